@@ -22,7 +22,6 @@ type cli struct {
 	Status    statusCmd    `cmd:"" help:"Show nodes, slots and moves, and what to do about any trouble."`
 	Node      nodeCmd      `cmd:"" help:"Change the membership."`
 	Upgrade   upgradeCmd   `cmd:"" help:"End an upgrade that was made one node at a time."`
-	Shard     shardCmd     `cmd:"" help:"Run consensus on several cores of each node from now on, and not only once the load needs that."`
 	Prefer    preferCmd    `cmd:"" help:"Have one zone's nodes own the slots."`
 	Configure configureCmd `cmd:"" help:"Change a setting of the whole cluster."`
 	Resume    resumeCmd    `cmd:"" help:"Let a bare majority serve after reboots, if no volume was put back to an earlier state."`

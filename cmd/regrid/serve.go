@@ -138,7 +138,7 @@ func (c *serveCmd) serve(ctx context.Context, guard *generation.Guard, log *slog
 		go config.Creds.Run(ctx, hangUps)
 	}
 	config.Workers, config.Budget = node.TuneRuntime(), limits.Budget
-	data, err := node.Load(c.Dir, c.MarkerDir, guard, limits.Budget(), log)
+	data, err := node.Load(c.Dir, c.MarkerDir, guard, config.Workers, limits.Budget(), log)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -47,8 +48,9 @@ func expectOutput(t *testing.T, grid *local.Cluster, command string, succeeds bo
 
 func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) {
 	t.Parallel()
-	t.Run("unsharded", func(t *testing.T) { upgradeAndGoBack(t, false) })
-	t.Run("sharded", func(t *testing.T) { upgradeAndGoBack(t, true) })
+	for _, sharded := range []string{"never", "before", "meanwhile"} {
+		t.Run("sharded "+sharded, func(t *testing.T) { upgradeAndGoBack(t, sharded) })
+	}
 }
 
 // plantTimed stores a key and a lease that last for a century, and returns a check of both.
@@ -68,14 +70,14 @@ func plantTimed(t *testing.T, node *local.Node, name string) (check func()) {
 	}
 }
 
-func upgradeAndGoBack(t *testing.T, sharded bool) {
+func upgradeAndGoBack(t *testing.T, sharded string) {
 	old := previous.Binary(t, release.V5)
 	grid := layOut(t, local.Options{Nodes: 3, Binary: old}).With(binary)
 	must(t, grid.Start(t.Context()))
 	t.Cleanup(grid.Kill)
 	expectOutput(t, grid, "init", false, "runs an older release")
 	must(t, grid.With(old).Init(t.Context()))
-	if sharded {
+	if sharded == "before" {
 		operate(t, grid.With(old), "shard")
 	}
 	plant(t, grid.Nodes[0])
@@ -88,6 +90,13 @@ func upgradeAndGoBack(t *testing.T, sharded bool) {
 	awaitStep(t, grid, "The previous release still runs on n2, n3.")
 	expectOutput(t, grid, "upgrade finish", false, "still runs on n2, n3.")
 	expectOutput(t, grid.With(old), "status --wait 1m", true, "Healthy")
+	if sharded == "meanwhile" { // as an old node does by itself under load
+		if out, err := exec.CommandContext(t.Context(), old, "shard", "--addr", grid.Nodes[1].Addr).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		load.awaitProgress()
+		heal(t, grid)
+	}
 	for _, node := range grid.Nodes[1:] {
 		restartOn(t, grid, node, binary)
 	}

@@ -84,10 +84,10 @@ func (g *grid) found(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := g.awaitHealth(ctx); err != nil || g.run.Load.Seed%2 == 0 {
+	if err := g.awaitHealth(ctx); err != nil || g.upgrade == nil || g.run.Load.Seed%2 == 0 {
 		return err
 	}
-	// With an odd seed the cluster is sharded.
+	// With an odd seed, the previous release runs four engines on each node.
 	_, err = founders.Run(ctx, "shard")
 	return err
 }

@@ -270,10 +270,26 @@ func (p *process) receive(from *quorum.Peer, frame []byte) {
 		p.node.PeerCleared(from)
 	}
 	for e, body := range messages(frame) {
+		if end, ok := body.(*msg.EndBatch); ok {
+			p.answer(from, end)
+		}
 		must(p.node.Step(from, e, body))
 		p.handleEvents()
 	}
-	p.node.BeginFrame()
+	p.node.Tally.Reset()
+}
+
+// answer does what a node's hub does at the end of a batch. With one slot, the sum of the tallies is the only one.
+func (p *process) answer(to *quorum.Peer, end *msg.EndBatch) {
+	var sum paxos.Tally
+	sum.Take(&p.node.Tally)
+	out := &p.node.Output
+	if stored := new(msg.BatchStored); sum.Stored(end, stored) {
+		out.AfterSync = append(out.AfterSync, paxos.Mail{To: to, Data: msg.Append(nil, 0, 0, stored)})
+	}
+	if confirmed := new(msg.BatchConfirmed); sum.Confirmed(end, confirmed) {
+		out.Send = append(out.Send, paxos.Mail{To: to, Data: msg.Append(nil, 0, 0, confirmed)})
+	}
 }
 
 var decoders = sync.Pool{New: func() any { return msg.NewDecoder() }}

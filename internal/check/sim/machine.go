@@ -91,10 +91,11 @@ func (m *machine) open() (*process, error) {
 		m.boots++
 		m.bootID, m.mono, m.stepped = m.boots<<1, time.Duration(m.boots%3)*time.Hour, m.now
 	}
-	core := shard.New(shard.Config{Layout: m.layout(), Spread: m.spreads(m.id), Engine: engine.Config{
-		ID: m.id, Incarnation: s.Incarnation(), Past: s.Past(), Position: s.Notes(), Run: s.Run(), Boot: m.bootID, Version: m.upgrade.versionAt(m.now, m.id),
+	core := shard.New(engine.Config{
+		Layout: m.nextLayout(m.upgrade.versionAt(m.now, m.id)),
+		ID:     m.id, Incarnation: s.Incarnation(), Past: s.Past(), Position: s.Notes(), Run: s.Run(), Boot: m.bootID, Version: m.upgrade.versionAt(m.now, m.id),
 		Old: s.Notes().Old(), InDoubt: s.Doubt() != 0, Replicas: m.profile.replicas, Notes: m.notesOf(s), RetryWindow: m.profile.window, Limits: m.profile.limits,
-	}})
+	})
 	if err := m.load(s, core); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/link"
 )
 
@@ -64,6 +65,8 @@ type network struct {
 	delivered int
 	// tap, unless nil, lets a story see each frame that is sent, and lose it.
 	tap func(from *end, frame []byte) (lost bool)
+	// onSend, unless nil, is told of each frame, with its channel.
+	onSend func(engine.Frame)
 	// onDial, unless nil, is told of each attempt at a link.
 	onDial func(from *process, to engine.NodeID)
 }
@@ -119,7 +122,7 @@ func (n *network) connect(p, q *process) {
 		}
 		e.owner.links[e.peer()] = e
 		peer := e.other.owner
-		e.owner.inputForEach(func(i int) { e.owner.core.PeerUp(i, peer.id, peer.store.Incarnation(), peer.store.Run()) })
+		e.owner.linkInput(func(h *hub.Hub) { h.Up(peer.id, peer.store.Incarnation(), peer.store.Run()) })
 	}
 }
 
@@ -133,7 +136,7 @@ func (n *network) close(e *end) {
 	delete(e.owner.links, e.peer())
 	if !e.owner.dead {
 		n.logf("%v loses its link to %v", e.owner, e.other.owner)
-		e.owner.inputForEach(func(i int) { e.owner.core.PeerDown(i, e.peer()) })
+		e.owner.linkInput(func(h *hub.Hub) { h.Down(e.peer()) })
 	}
 	if !e.severed {
 		n.transmit(e, packet{})
@@ -157,13 +160,16 @@ func (n *network) sever(e *end, within time.Duration) {
 	}
 }
 
-func (n *network) send(p *process, channel int, frame engine.Frame) {
+func (n *network) send(p *process, frame engine.Frame) {
 	e := p.links[frame.To]
 	if e == nil || n.tap != nil && n.tap(e, frame.Data) {
 		return
 	}
 	n.totals.Frames++
-	data := packet{channel, append([]byte{}, frame.Data...)}
+	if n.onSend != nil {
+		n.onSend(frame)
+	}
+	data := packet{frame.Channel, append([]byte{}, frame.Data...)}
 	if n.stormy && n.chance(n.profile.unruly) {
 		n.mishandle(e, data)
 	} else {
@@ -192,7 +198,7 @@ func (n *network) trickle(e *end, size int) {
 	for at := began + trickleEvery; at < e.lastArrival; at += trickleEvery {
 		n.after(at-n.now, func() {
 			if !e.severed && !e.other.closed && !to.dead && !n.blocked(from, to) {
-				to.inputForEach(func(i int) { to.core.Arriving(i, from.id, size) })
+				to.linkInput(func(h *hub.Hub) { h.Arriving(from.id, size) })
 			}
 		})
 	}

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
-	"github.com/regrid/regrid/internal/server/engine/link"
-	"github.com/regrid/regrid/internal/server/shard"
 )
 
 func (w *world) clientOf(p *process) *client {
@@ -23,56 +21,6 @@ func (w *world) expectUnseen(first *attempt) {
 	if first.record.Outcome == history.OK && first.record.Seen != 1 {
 		w.failf("%w: the read has seen the write that was sent after it: %v", ErrUnsafe, first.record)
 	}
-}
-
-// readAmidSpreading has a node that has spread its slots forward a read to an owner that has yet to.
-// That owner turns it away, and then moves, which keeps its epoch. The story goes on before the forwarder knows.
-func readAmidSpreading(t *testing.T, story func(c *client, owner *process, first *attempt)) {
-	tellWith(t, 3, 1, sharded(time.Hour), func(w *world) {
-		const slot = 2*shard.Most - 2
-		owner, k := w.owners(slot)[0], w.keys[0]
-		k.slot = slot
-		forwarder := w.find(func(p *process) bool { return p != owner })
-		w.expect(history.OK, w.ask(forwarder, k, increment))
-
-		w.net.tap = func(_ *end, frame []byte) (lost bool) { return len(frame) < link.FramePrefix } // the notices
-		forwarder.input(forwarder.core.Spread)
-		w.runFor(3 * oneWay)
-		for _, p := range w.running() {
-			p.input(p.core.Spread)
-		}
-		w.runUntil(time.Second, oneWay, forwarder.core.IsSpread)
-		w.net.tap = nil
-		back := route{owner.machine, forwarder.machine}
-		w.net.lag[back] = 4 * oneWay
-
-		c := w.clientOf(forwarder)
-		first := c.send(c.newOperation(k, read), false)
-		w.runWhile(time.Second, func() bool { return !owner.core.IsSpread() })
-		story(c, owner, first)
-		w.net.lag[back] = oneWay
-	})
-}
-
-func TestAReadThatReachesAShardBeforeItsSlotIsSentAgain(t *testing.T) {
-	readAmidSpreading(t, func(c *client, _ *process, first *attempt) { c.expect(history.OK, first) })
-}
-
-func TestAConnectionKeepsItsOrderWhenTheOwnerSpreadsBetweenItsRequests(t *testing.T) {
-	readAmidSpreading(t, func(c *client, _ *process, first *attempt) {
-		c.expect(history.OK, c.send(c.newOperation(first.key, increment), false))
-		c.expectUnseen(first)
-	})
-}
-
-func TestAConnectionKeepsItsOrderWhenOnlyTheAnswerToItsWriteIsLost(t *testing.T) {
-	readAmidSpreading(t, func(c *client, owner *process, first *attempt) {
-		second := c.send(c.newOperation(first.key, increment), false)
-		c.runFor(5 * oneWay)
-		c.net.abort(c.conn.to.links[owner.id])
-		c.expect(history.OK, second)
-		c.expectUnseen(first)
-	})
 }
 
 // The write reaches only its owner's disk. The next owner knows nothing of it, takes the read,

@@ -169,25 +169,6 @@ func holdUpAPermit(t *testing.T, edit func(*engine.Permit)) {
 	})
 }
 
-func TestAPermitGoesWithItsSlotToAnotherShard(t *testing.T) {
-	const spreadAt = 3 * time.Second
-	tellWith(t, 3, 0, sharded(spreadAt), func(w *world) {
-		x, y := w.machines[0], w.machines[1]
-		w.reboot(x, y)
-		var plan rescue.Plan
-		x.process.inspect(w.allSlots(), func(s rescue.Survey) { plan = s.Resume() })
-		w.runFor(100 * time.Millisecond)
-		heal := w.block(y, x)
-		x.process.allow(plan.Permits[x.id])
-		w.runFor(spreadAt)
-		heal()
-		w.runFor(3 * time.Second)
-		if owners := owned(x.process) + owned(y.process); owners != w.profile.slots || !x.process.core.IsSpread() {
-			t.Errorf("%d of %d slots have an owner", owners, w.profile.slots)
-		}
-	})
-}
-
 // The operator's word is false, so data may go. But two tenures must not share their ballots.
 func TestAWrongAssumptionUsesNoEpochTwice(t *testing.T) {
 	tellWith(t, 3, 0, automatic(engine.BareMajority), func(w *world) {

@@ -32,7 +32,7 @@ func (c *connection) submit(a *attempt) {
 
 // holds reports whether a request has yet to enter the core.
 func (p *process) holds(request *engine.Request) bool {
-	return slices.ContainsFunc(p.requests[:], func(batch []*engine.Request) bool { return slices.Contains(batch, request) })
+	return slices.Contains(p.requests[p.core.Layout().Of(request.Slot)], request)
 }
 
 func (r *run) finish() {

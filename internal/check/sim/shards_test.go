@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,14 +9,12 @@ import (
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/engine/link"
-	"github.com/regrid/regrid/internal/server/shard"
+	"github.com/regrid/regrid/internal/server/engine/hub"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
-// sharded gives a story two slots in each of four shards, from the given time on.
-func sharded(from time.Duration) func(*profile) {
-	return func(p *profile) { p.slots, p.sharding = 2*shard.Most, sharding{shards: shard.Most, from: from} }
-}
+// sharded gives a story two slots in each of four shards.
+func sharded(p *profile) { p.slots, p.sharding = 8, sharding{shards: []int{4}} }
 
 func (w *world) setIn(slot uint16, name string, size int) {
 	value := make([]byte, size)
@@ -28,7 +25,7 @@ func (w *world) setIn(slot uint16, name string, size int) {
 }
 
 func TestShardsAtRestDoNotKeepOldCommits(t *testing.T) {
-	adjust := func(p *profile) { sharded(0)(p); p.limits.KeptBytes = 16 << 10 }
+	adjust := func(p *profile) { sharded(p); p.limits.KeptBytes = 16 << 10 }
 	tellWith(t, 3, 0, adjust, func(w *world) {
 		const keys, size = 40, 200
 		for i := range keys {
@@ -55,7 +52,7 @@ func TestShardsAtRestDoNotKeepOldCommits(t *testing.T) {
 }
 
 func TestOneShardMayUseAllOfTheMemoryAndNoShardMore(t *testing.T) {
-	tellWith(t, 3, 0, sharded(0), func(w *world) {
+	tellWith(t, 3, 0, sharded, func(w *world) {
 		const limit = 200 << 10
 		for _, m := range w.machines {
 			m.memory = engine.Memory{Full: limit, Brim: 2 * limit}
@@ -77,29 +74,6 @@ func TestOneShardMayUseAllOfTheMemoryAndNoShardMore(t *testing.T) {
 	})
 }
 
-func TestShardsAtRestSendTheirHeartbeatsTogether(t *testing.T) {
-	tellWith(t, 3, 0, sharded(0), func(w *world) {
-		for slot := range uint16(w.profile.slots) { // This puts their timers out of phase.
-			w.setIn(slot, "k", 1)
-			w.runFor(7 * time.Millisecond)
-		}
-		w.runFor(3 * time.Second)
-		p := w.running()[0]
-		var times []time.Duration
-		w.net.tap = func(from *end, _ []byte) bool {
-			if from.owner == p {
-				times = append(times, w.now)
-			}
-			return false
-		}
-		w.runFor(time.Second)
-		w.net.tap = nil
-		if frames, moments := len(times), len(slices.Compact(times)); frames == 0 || frames != 2*shard.Most*moments {
-			t.Errorf("%d frames to two peers at %d moments", frames, moments)
-		}
-	})
-}
-
 func (w *world) takeoversSoFar() (count uint64) {
 	for _, p := range w.running() {
 		count += p.core.Stats().Takeovers
@@ -107,104 +81,122 @@ func (w *world) takeoversSoFar() (count uint64) {
 	return count
 }
 
-// A real move takes longer than a busy peer may be silent, and longer on some nodes than on others.
-func TestASlowMoveCostsItsNodeNoSlot(t *testing.T) {
-	const from, move = 3 * time.Second, 120 * time.Millisecond
-	tellWith(t, 3, 2*shard.Most, sharded(from), func(w *world) {
-		slow, before := w.owners(0)[0], w.takeoversSoFar()
-		w.net.tap = func(from *end, frame []byte) (lost bool) {
-			if drained := []byte{2}; from.owner == slow && bytes.Equal(frame, drained) {
-				slow.paused = true
-				slow.after(move, slow.resume)
+// spreadKeys puts each key into a slot of its own.
+func (w *world) spreadKeys() {
+	for i, k := range w.keys {
+		k.slot = uint16(i)
+	}
+}
+
+// askAll has every node ask for every key, and returns the attempts.
+func (w *world) askAll(command history.Command) (attempts []*attempt) {
+	for _, p := range w.running() {
+		attempts = append(attempts, w.askOfEach(p, w.keys, command)...)
+	}
+	return attempts
+}
+
+func TestShardsSendNoMoreFramesThanOneDoes(t *testing.T) {
+	frames := map[int]int{}
+	for _, shards := range []int{1, 8} {
+		tellWith(t, 3, 8, func(p *profile) { p.slots, p.sharding.shards, p.batching = 8, []int{shards}, time.Millisecond }, func(w *world) {
+			w.spreadKeys()
+			before := w.totals.Frames
+			for range 50 {
+				w.askAll(increment)
+				w.runFor(2 * oneWay)
 			}
-			return false
-		}
-		for w.runFor(from - 100*time.Millisecond - w.now); w.now < from+time.Second; w.runFor(oneWay) {
-			for i, k := range w.keys {
-				k.slot = uint16(i)
-				w.ask(pick(w.rng, w.running()...), k, read)
-			}
-		}
-		if after := w.takeoversSoFar(); after != before || slow.resumed == 0 {
-			t.Errorf("%d takeovers; the pause ended at %v", after-before, slow.resumed)
-		}
+			w.runFor(2 * time.Second)
+			frames[shards] = w.totals.Frames - before
+		})
+	}
+	if 10*frames[8] > 11*frames[1] {
+		t.Errorf("frames by the number of shards: %v", frames)
+	}
+}
+
+// The other shards of its node would go on answering, and so vouch for it.
+func TestAShardThatIsStuckLosesItsSlots(t *testing.T) {
+	tellWith(t, 3, 1, sharded, func(w *world) {
+		owner, k := w.owners(0)[0], w.keys[0]
+		owner.stuck = owner.stuck.With(owner.core.Layout().Of(0), true)
+		w.expectWithin(answerTime, history.OK, w.ask(w.find(func(p *process) bool { return p != owner }), k, read))
+		owner.stuck = 0
+		owner.stepSoon()
 	})
 }
 
-func TestSpreadingFailsNoRequestAndKeepsTheOwners(t *testing.T) {
-	const from = 3 * time.Second
-	tellWith(t, 3, 2*shard.Most, sharded(from), func(w *world) {
-		for i, k := range w.keys {
-			k.slot = uint16(i)
+// The owner has one shard, so each of its batches is for several at the member which the majority needs.
+func TestABatchIsAnsweredOnlyOnceItsLastShardHasStoredIt(t *testing.T) {
+	tellWith(t, 3, 8, func(p *profile) { p.slots, p.sharding.shards = 8, []int{1, 4, 4} }, func(w *world) {
+		w.spreadKeys()
+		owner := w.find(func(p *process) bool { return p.core.Len() == 1 })
+		member := w.find(func(p *process) bool { return p != owner })
+		away := w.find(func(p *process) bool { return p != owner && p != member })
+		away.kill(false)
+		w.placement = slices.Repeat(placement{{owner.id, member.id, away.id}}, 8)
+		w.brief(owner)
+		w.brief(member)
+		w.runWhile(recoveryTime, func() bool { return owned(owner) < 8 })
+		w.runFor(time.Second)
+
+		member.stuck = member.stuck.With(member.core.Layout().Of(0), true)
+		first, second := w.ask(owner, w.keys[0], increment), w.ask(owner, w.keys[1], increment)
+		if w.runFor(4 * oneWay); first.record.Outcome == history.OK && first.record.Return > 0 {
+			w.failf("%w: a write that only its owner has stored is answered", ErrUnsafe)
 		}
-		if w.now >= from || w.running()[0].core.InUse() != 1 {
+		member.stuck = 0
+		member.stepSoon()
+		w.expect(history.OK, first, second)
+		away.boot()
+	})
+}
+
+// The nodes follow a peer of release 5 onto four channels, and leave those again at the finish.
+func TestChangesOfChannelsFailNoRequestAndKeepTheOwners(t *testing.T) {
+	const spreadAt, finished = 3 * time.Second, 4 * time.Second
+	w := newWorld(1, nil)
+	w.upgrade = upgrade{from: release.V5, finished: finished, gossipHop: 100 * time.Millisecond}
+	tellIn(t, w, 3, 8, func(p *profile) { sharded(p); p.sharding.channelsFrom = spreadAt }, func(w *world) {
+		w.spreadKeys()
+		if w.now >= spreadAt-time.Second/2 {
 			w.failf("the story starts too late")
 		}
-		before := w.takeoversSoFar()
+		w.runFor(spreadAt - time.Second/2 - w.now)
+		before, lastOnOthers := w.takeoversSoFar(), time.Duration(0)
+		w.net.onSend = func(frame engine.Frame) {
+			if frame.Channel > 0 && frame.Channel < hub.OldChannels {
+				lastOnOthers = w.now
+			}
+		}
 		var attempts []*attempt
-		spreading := func(p *process) bool { return !p.core.IsSpread() }
-		for w.runFor(from - 2*oneWay - w.now); slices.ContainsFunc(w.running(), spreading) && w.now < 2*from; w.runFor(oneWay) {
-			for _, p := range w.running() {
-				attempts = append(attempts, w.ask(p, pick(w.rng, w.keys...), increment), w.ask(p, pick(w.rng, w.keys...), read))
-			}
+		for ; w.now < finished+time.Second; w.runFor(4*oneWay + time.Millisecond) {
+			attempts = slices.Concat(attempts, w.askAll(increment), w.askAll(read))
 		}
-		w.expect(history.OK, attempts...)
-		for _, a := range attempts {
-			// A takeover with a merge is up to eight round trips, its news one each way, and a forwarded write two.
-			if took := a.record.Return - a.record.Call; took > 12*2*oneWay {
-				t.Errorf("%v took %v", a.record, took)
-			}
-		}
-		w.runFor(2 * time.Second)
-		if after := w.takeoversSoFar(); after != before {
-			t.Errorf("%d takeovers", after-before)
-		}
-		for _, p := range w.running() {
-			if !p.core.IsSpread() || p.core.Stats().HeldSlots != w.profile.slots {
-				t.Errorf("%v holds %d slots; spread: %t", p, p.core.Stats().HeldSlots, p.core.IsSpread())
-			}
+		w.expectWithin(8*oneWay, history.OK, attempts...)
+		if takeovers := w.takeoversSoFar() - before; takeovers > 0 || lastOnOthers < finished-time.Second/10 || lastOnOthers > finished+time.Second/2 {
+			t.Errorf("%d takeovers, and the other channels were last used at %v", takeovers, lastOnOthers)
 		}
 	})
 }
 
-// The wait for the peers grows with the round trip, and here their notices never come.
-func TestSlowLinksHoldNoRequestPastItsTimeWhileSpreading(t *testing.T) {
-	const from = time.Minute
-	tellWith(t, 3, 1, sharded(from), func(w *world) {
-		for r := range w.net.lag {
-			w.net.lag[r] = 150 * time.Millisecond
-		}
-		w.net.tap = func(_ *end, frame []byte) (lost bool) { return len(frame) < link.FramePrefix }
-		w.runFor(from - w.now)
-		owner := w.owner()
-		w.runWhile(time.Second, func() bool { return !owner.core.Spreading() })
-		w.expectWithin(answerTime, history.OK, w.ask(owner, w.keys[0], read))
-		w.net.tap = nil
-		for r := range w.net.lag {
-			w.net.lag[r] = oneWay
-		}
-	})
-}
-
-// A node returns from a reboot with its slots spread, and asks how old its locks are. Its peers
-// have yet to hear of that, as when its questions overtake its notice. So the shards that it
-// asks know nothing of the slot.
-func TestLocksEndOnTimeThroughARebootAmidSpreading(t *testing.T) {
-	tellWith(t, 3, 0, sharded(time.Hour), func(w *world) {
-		const last = 2*shard.Most - 2
-		l, rebooted := w.takeLocksIn(last), w.owners(last)[0].machine
-		w.runFor(time.Second)
-		rebooted.powerOff()
-		w.runFor(5 * time.Second)
-		for _, m := range w.machines {
-			m.clock.skew = time.Hour
-		}
-		w.net.tap = func(_ *end, frame []byte) (lost bool) { return len(frame) < link.FramePrefix } // the notices
-		w.profile.sharding.from = 0
-		rebooted.boot()
-		w.runFor(time.Second)
-		w.net.tap = nil
-		w.runWhile(recoveryTime, func() bool { return !slices.Contains(w.owners(last), rebooted.process) })
-		l.expectOnTime()
-	})
+// Each would otherwise have a page of its own on the way, and all else would wait behind those.
+func TestShardsShareOneWindowForTheirCatchUps(t *testing.T) {
+	most := map[int]int{}
+	for _, shards := range []int{1, 8} {
+		tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards, p.limits.CatchUpBytes = 24, []int{shards}, 1 }, func(w *world) {
+			late := w.machines[2]
+			late.kill(false)
+			w.runFor(time.Second)
+			for slot := range uint16(w.profile.slots) {
+				w.setIn(slot, "k", 8<<10)
+			}
+			w.net.onSend = func(frame engine.Frame) { most[shards] = max(most[shards], len(frame.Data)) }
+			late.boot()
+			w.awaitHealth()
+		})
+	}
+	if most[8] > 2*most[1] {
+		t.Errorf("the largest frame by the number of shards: %v", most)
+	}
 }

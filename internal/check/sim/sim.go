@@ -77,7 +77,9 @@ func Run(seed uint64, opts Options) (Totals, error) {
 // world is all that there is in one run.
 type world struct {
 	// boots counts the machines' starts, and wrongOne is the last whose wall clock has jumped.
-	boots    uint64
+	boots uint64
+	// starts counts the processes that have.
+	starts   int
 	wrongOne *machine
 
 	timeline

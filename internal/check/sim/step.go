@@ -5,84 +5,56 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/hub"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
-// This file steps a process's shards as the node's driver does: all that need it in turn, or
-// each by itself. Shards that run side by side meet only when one advances and when it is
-// flushed. So every real interleaving is an order of those, and the seed picks one.
+// This file steps a process's links and shards as the node's driver does: all that need it in turn, or
+// each by itself. Shards that run side by side meet the hub and each other when one advances and when
+// it is flushed. The seed picks an order of those, and of the hub's own turns.
 
-// sharding says how a run's slots are spread over shards. With the zero value there is one.
-type sharding struct {
-	shards int
-	// from is when the nodes begin to hear that they should spread their slots, if their upgrade is finished.
-	from time.Duration
-	// apart is the chance that shards step side by side.
-	apart float64
-}
-
-// shardingOf gives three seeds in five several shards. Half of those spread their slots under
-// faults. It draws no random number, so it changes no other run.
-func shardingOf(seed uint64) sharding {
-	s := sharding{shards: [...]int{1, 2, 4, 1, 2}[seed%5], apart: 0.7}
-	if seed%2 == 1 {
-		s.from = time.Duration(1+seed%47) * 100 * time.Millisecond
-	}
-	return s
-}
-
-func (w *world) layout() shard.Layout {
-	l := shard.Layout{Shards: max(w.profile.sharding.shards, 1), Slots: w.profile.slots}
-	if l.Slots == manySlots {
-		l.StripeBits = 4
-	}
-	return l
-}
-
-// spreads reports whether a node has heard that it should.
-func (w *world) spreads(id engine.NodeID) bool {
-	heard := w.profile.sharding.from == 0 || w.now >= w.profile.sharding.from+time.Duration(id%4)*70*time.Millisecond
-	return w.profile.sharding.shards > 1 && heard
-}
-
-// whole is the shard of an input that needs all of them.
-const whole = shard.Most
-
-// input is a call of the core that waits for a step of a shard.
+// input is a call that waits for a turn of the links, or for one of the whole core.
 type input struct {
-	shard int
+	whole bool
 	call  func()
 }
 
 // stepper is what a process needs in order to step its shards.
 type stepper struct {
 	inputs []input
-	// requests are those of each shard's next batch, which it gets in one call.
-	requests [whole + 1][]*engine.Request
+	// requests are those of each shard's next step, and taken those of the one under way, which it gets in one call.
+	requests, taken [shard.Most][]*engine.Request
 	// stepping is set while a step for the inputs is on its way, and alarm is when
 	// the timer will go off.
 	stepping bool
 	alarm    time.Duration
-	// due is when each shard needs its next step, and storing says that it waits for the disk.
-	due     [shard.Most]time.Duration
-	storing shard.Mask
-	// diskLimit is what the core was last told.
-	diskLimit int64
+	// due is when each shard needs its next step, and linksDue when the links do.
+	due      [shard.Most]time.Duration
+	linksDue time.Duration
+	// stuck are the shards whose steps a story keeps from ending, and begun those with one under way.
+	stuck, begun hub.Mask
+	// told is what the core was last told, and heardOfChannels whether it has had a notice as from release 5.
+	told            settings
+	heardOfChannels bool
 }
 
-// input queues a call of the whole core for the next batch.
-func (p *process) input(call func()) { p.inputFor(whole, call) }
+type settings struct {
+	version   release.Version
+	diskLimit int64
+	memory    engine.Memory
+}
 
-func (p *process) inputFor(shard int, call func()) {
-	p.inputs = append(p.inputs, input{shard, call})
+// input queues a call of the whole core for the next step.
+func (p *process) input(call func()) {
+	p.inputs = append(p.inputs, input{true, call})
 	p.stepSoon()
 }
 
-// inputForEach lets each shard take the call in its own time.
-func (p *process) inputForEach(call func(shard int)) {
-	for i := range p.core.Len() {
-		p.inputFor(i, func() { call(i) })
-	}
+// linkInput queues a call of its links.
+func (p *process) linkInput(call func(*hub.Hub)) {
+	p.inputs = append(p.inputs, input{false, func() { call(p.core.Links) }})
+	p.stepSoon()
 }
 
 func (p *process) stepSoon() {
@@ -96,38 +68,39 @@ func (p *process) stepSoon() {
 }
 
 func (p *process) submit(request *engine.Request) {
-	to := whole
-	if p.core.IsSpread() {
-		to = p.core.Of(request.Slot)
-	}
+	to := p.core.Layout().Of(request.Slot)
 	p.requests[to] = append(p.requests[to], request)
-	if len(p.requests[to]) > 1 {
-		return
-	}
-	p.inputFor(to, func() {
-		batch := p.requests[to]
-		p.requests[to] = nil
-		if to == whole {
-			p.core.SubmitAny(batch)
-		} else {
-			p.core.Submit(to, batch)
-		}
-	})
+	p.stepSoon()
 }
 
-// receive queues a frame of the first channel, which is all that a cluster of one shard has.
+// receive queues a frame of the first channel, which is all that a cluster has once its upgrade is finished.
 func (p *process) receive(e *end, frame []byte) { p.receiveOn(e, packet{0, frame}) }
 
 func (p *process) receiveOn(e *end, k packet) {
-	p.inputFor(shard.Reader(k.channel), func() {
+	p.linkInput(func(links *hub.Hub) {
 		if p.trace != nil {
 			p.logf("%v <- %v on %d: %s", p, e.other.owner, k.channel, k.describe())
 		}
-		if err := p.core.Receive(k.channel, e.peer(), k.frame); err != nil {
+		held := &hold{frame: k.frame, count: 1}
+		if err := links.Receive(k.channel, e.peer(), k.frame, held); err != nil {
 			p.failf("%v refuses a frame from %v: %v", p, e.other.owner, err)
 		}
-		clear(k.frame) // The core may keep no reference.
+		held.Release()
 	})
+}
+
+// hold wipes a frame as soon as the core has let go of it.
+type hold struct {
+	frame []byte
+	count int
+}
+
+func (h *hold) Keep() { h.count++ }
+
+func (h *hold) Release() {
+	if h.count--; h.count == 0 {
+		clear(h.frame)
+	}
 }
 
 func (p *process) step() {
@@ -143,94 +116,128 @@ func (p *process) step() {
 		p.store.Replenish()
 	}
 	p.core.File.SetCapacity(p.store.Capacity())
-	wanted, all := p.wanted()
-	if all || !p.core.IsSpread() || !p.chance(p.profile.sharding.apart) {
-		p.stepTogether(wanted)
-	} else {
-		p.stepApart(wanted)
+	p.listen()
+	if p.stuck == 0 && (p.clock.frozen || p.told != p.settings() || len(p.inputs) > 0) {
+		p.callWhole()
 	}
+	if p.core.Len() > 1 && p.chance(p.profile.sharding.apart) {
+		p.stepApart()
+	} else {
+		for i := range p.core.Len() {
+			if p.needsStep(i) {
+				p.begin(i)
+				p.finishStep(i)
+			}
+		}
+	}
+	p.speak()
 	p.startCommit()
 	p.planNextStep()
 	p.observe(p)
 	p.clearSign()
 }
 
-// wanted returns the shards that need a step, and whether something needs the whole core.
-func (p *process) wanted() (wanted shard.Mask, all bool) {
-	all = p.core.Len() == 1 || p.clock.frozen || p.diskLimit != p.store.LiveLimit() ||
-		p.spreads(p.id) && !p.core.Spreading() && !p.core.IsSpread()
-	for _, in := range p.inputs {
-		if in.shard == whole {
-			all = true
-		} else {
-			wanted[in.shard] = true
-		}
-	}
-	for i := range p.core.Len() {
-		wanted[i] = wanted[i] || all || p.due[i] <= p.now
-	}
-	return wanted, all
+func (p *process) settings() settings {
+	return settings{p.upgrade.versionAt(p.now, p.id), p.store.LiveLimit(), p.memory}
 }
 
-func (p *process) stepTogether(wanted shard.Mask) {
-	steps := p.core.AdvanceTogether(wanted, p.mono, p.clock.wall(p.now))
-	version := p.upgrade.versionAt(p.now, p.id)
-	p.store.SetFormat(version)
-	p.core.SetVersion(version)
-	p.diskLimit = p.store.LiveLimit()
-	p.core.SetDiskLimit(p.diskLimit)
-	p.core.SetMemory(p.memory)
-	if p.spreads(p.id) {
-		p.core.Spread()
+func (p *process) needsStep(shard int) bool {
+	if p.begun.Has(shard) {
+		return !p.stuck.Has(shard)
 	}
-	inUse := p.core.InUse()
-	for i := range p.core.Len() {
-		if steps[i] {
-			p.finishStep(i)
-		} else if inUse != p.core.InUse() {
-			p.due[i] = p.now
-		}
-	}
+	return p.core.Pending(shard) || len(p.requests[shard]) > 0 || p.due[shard] <= p.now
 }
 
-// stepApart begins the steps of some shards in one order, and ends them in another. A commit may start in between.
-func (p *process) stepApart(wanted shard.Mask) {
+// listen gives the links their inputs.
+func (p *process) listen() {
+	p.core.Listen(p.mono, p.clock.wall(p.now))
+	p.core.Links.SetJams(p.drawJams())
+	p.hearOfChannels()
+	p.runInputs(false)
+	p.core.Links.Tick()
+}
+
+func (p *process) runInputs(whole bool) {
+	for i := 0; i < len(p.inputs); i++ {
+		if in := p.inputs[i]; in.whole == whole {
+			in.call()
+		}
+	}
+	p.inputs = slices.DeleteFunc(p.inputs, func(in input) bool { return in.whole == whole })
+}
+
+// callWhole waits for the steps that are under way, and then makes the calls that need the whole core.
+func (p *process) callWhole() {
+	for i := range p.begun.Each {
+		p.finishStep(i)
+	}
+	p.core.Look(p.mono, p.clock.wall(p.now))
+	if now := p.settings(); now != p.told {
+		p.told = now
+		p.store.SetFormat(now.version)
+		p.core.SetVersion(now.version)
+		p.core.SetDiskLimit(now.diskLimit)
+		p.core.SetMemory(now.memory)
+	}
+	p.runInputs(true)
+	clear(p.due[:])
+}
+
+// stepApart begins the steps of some shards in one order, and ends them in another. In between the links may
+// send what there is, and a commit may start.
+func (p *process) stepApart() {
 	var begun []int
 	for _, i := range p.rng.Perm(p.core.Len()) {
-		if wanted[i] && (len(begun) == 0 || p.chance(0.5)) {
-			p.core.Advance(i, p.mono, p.clock.wall(p.now))
+		if p.needsStep(i) && (len(begun) == 0 || p.chance(0.5)) {
+			p.begin(i)
 			begun = append(begun, i)
 		}
 	}
 	p.rng.Shuffle(len(begun), func(i, j int) { begun[i], begun[j] = begun[j], begun[i] })
-	for _, i := range begun {
+	for n, i := range begun {
+		if n > 0 && p.chance(0.2) { // It stays under way while more arrives.
+			continue
+		}
 		p.finishStep(i)
 		if p.chance(0.5) {
+			p.speak()
 			p.startCommit()
 		}
 	}
 }
 
-// finishStep gives a shard its inputs, flushes it, and does what results. The first takes those for the whole core.
+// begin advances a shard and gives it its requests, unless its step is under way.
+func (p *process) begin(shard int) {
+	if p.begun.Has(shard) {
+		return
+	}
+	p.begun = p.begun.With(shard, true)
+	p.core.Advance(shard, p.mono, p.clock.wall(p.now))
+	p.taken[shard], p.requests[shard] = p.requests[shard], nil
+}
+
+// finishStep flushes a shard, and ends the requests that are done.
 func (p *process) finishStep(shard int) {
-	p.core.SetJams(shard, p.drawJams())
-	its := func(in input) bool { return in.shard%whole == shard }
-	for i := 0; i < len(p.inputs); i++ {
-		if in := p.inputs[i]; its(in) {
-			in.call()
-		}
+	if p.stuck.Has(shard) {
+		return
 	}
-	p.inputs = slices.DeleteFunc(p.inputs, its)
-	ready, notices := p.core.Flush(shard)
-	p.due[shard], p.storing[shard] = p.now+ready.Wake, ready.Storing
-	for _, notice := range notices {
-		p.net.send(p, notice.Channel, notice.Frame)
-	}
-	for _, frame := range ready.Frames {
-		p.net.send(p, shard, frame)
-	}
+	p.core.Submit(shard, p.taken[shard])
+	ready := p.core.Flush(shard)
+	p.begun, p.taken[shard], p.due[shard] = p.begun.With(shard, false), nil, p.now+ready.Wake
 	for _, request := range ready.Done {
 		request.Context.(func())()
+	}
+}
+
+// speak does what the links call for.
+func (p *process) speak() {
+	ready := p.core.Links.Flush()
+	p.linksDue = p.now + ready.Wake
+	for _, frame := range ready.Frames {
+		p.net.send(p, frame)
+	}
+	for _, refusal := range ready.Refused {
+		p.failf("%v refuses a message from node %d: %v", p, refusal.ID, refusal.Cause)
 	}
 	for _, id := range ready.HangUp {
 		if e := p.links[id]; e != nil {
@@ -252,13 +259,19 @@ func (p *process) drawJams() (jams []engine.NodeID) {
 }
 
 func (p *process) planNextStep() {
-	if len(p.inputs) > 0 {
+	due, soon := p.linksDue, len(p.inputs) > 0 && p.stuck == 0
+	for i := range p.core.Len() {
+		if !p.stuck.Has(i) {
+			due, soon = min(due, p.due[i]), soon || p.begun.Has(i) || p.core.Pending(i) || len(p.requests[i]) > 0
+		}
+	}
+	if soon {
 		p.stepSoon()
 	}
 	if p.clock.frozen {
 		p.setAlarm(100 * time.Millisecond)
 	} else {
-		p.setAlarm(max(slices.Min(p.due[:p.core.Len()])-p.now, p.profile.batching))
+		p.setAlarm(max(due-p.now, p.profile.batching))
 	}
 }
 
@@ -285,13 +298,7 @@ func (p *process) startCommit() {
 	}
 }
 
-// noteStored wakes only the shards that wait for the disk.
 func (p *process) noteStored() {
 	p.core.File.Stored()
-	for i, storing := range p.storing {
-		if storing {
-			p.inputFor(i, func() {})
-		}
-	}
 	p.stepSoon()
 }

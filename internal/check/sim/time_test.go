@@ -372,6 +372,7 @@ func TestTheFirstWriteAfterAPowerCutLengthensNoExpiry(t *testing.T) {
 
 // promote stops owners until the machine is one.
 func (w *world) promote(m *machine) {
+	w.runWhile(time.Second, func() bool { return len(w.owners(0)) == 0 }) // A hand-over may be under way.
 	for w.owner().machine != m {
 		former := w.owner().machine
 		former.kill(false)

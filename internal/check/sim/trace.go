@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/link"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
-	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wire"
 )
 
 // describe lists a packet's messages for a trace, each with its slot, its epoch and the start of its fields.
 func (k packet) describe() string {
-	if k.channel >= shard.Most || len(k.frame) < link.FramePrefix {
+	if k.channel >= hub.OldChannels || len(k.frame) < link.FramePrefix {
 		return fmt.Sprintf("%.64x", k.frame)
 	}
 	var text strings.Builder

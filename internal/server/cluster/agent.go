@@ -189,9 +189,6 @@ func (a *Agent) advise(before *identity.Record) {
 		for _, id := range now.Lost[len(before.Lost):] {
 			core.DeclareLost(id)
 		}
-		if now.Sharded() {
-			core.Spread()
-		}
 		if now.Map != before.Map {
 			core.SetPlacement(now.Map.Members)
 			core.SetTiers(now.Map.Tier)

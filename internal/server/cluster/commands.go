@@ -31,7 +31,6 @@ const (
 	ResumeCall        control.Method[Resumption, Recovery]     = "resume"
 	AutomaticCall     control.Method[engine.Automatic, None]   = "automatic"
 	PreferZoneCall    control.Method[string, None]             = "prefer-zone"
-	ShardCall         control.Method[None, None]               = "shard"
 	ClusterPortsCall  control.Method[bool, None]               = "cluster-ports"
 	FinishUpgradeCall control.Method[None, None]               = "finish-upgrade"
 )
@@ -62,7 +61,6 @@ func (a *Agent) adminHandlers() control.Handlers {
 	ResumeCall.Handle(h, a.resume)
 	AutomaticCall.Handle(h, a.setAutomatic)
 	PreferZoneCall.Handle(h, a.preferZone)
-	ShardCall.Handle(h, a.shard)
 	ClusterPortsCall.Handle(h, a.setClusterPorts)
 	FinishUpgradeCall.Handle(h, a.finishUpgrade)
 	return h

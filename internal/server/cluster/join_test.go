@@ -28,7 +28,7 @@ type stage struct {
 	steward *actor
 
 	mu    sync.Mutex
-	core  *engine.Node
+	core  *shard.Set
 	idle  *shard.Set // if set, it stands for every agent's core
 	now   time.Duration
 	ports map[string]string // of the peer addresses that can be reached
@@ -50,7 +50,7 @@ func must(t *testing.T, err error) {
 }
 
 func newStage(t *testing.T) *stage {
-	s := &stage{t: t, core: engine.New(engine.Config{ID: 1, Incarnation: 1, Run: 1}), ports: map[string]string{}}
+	s := &stage{t: t, core: shard.New(engine.Config{ID: 1, Incarnation: 1, Run: 1}), ports: map[string]string{}}
 	must(t, s.core.Start(0, 1))
 	s.core.SetPlacement(func(slot uint16) []engine.NodeID { return map[uint16][]engine.NodeID{mapSlot: {1}}[slot] })
 	s.core.Found()
@@ -72,12 +72,13 @@ func (s *stage) Do(f func(*shard.Set)) {
 func (s *stage) Execute(_ context.Context, req *engine.Request) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.core.Submit(req); ; s.now += time.Millisecond {
-		s.core.Advance(s.now, time.Now())
-		ready := s.core.Flush()
+	for s.core.Submit(0, []*engine.Request{req}); ; s.now += time.Millisecond {
+		s.core.Listen(s.now, time.Now())
+		s.core.Advance(0, s.now, time.Now())
+		ready := s.core.Flush(0)
 		done := len(ready.Done) > 0
-		if _, due := s.core.File().NextCommit(); due {
-			s.core.File().Stored()
+		if _, due := s.core.File.NextCommit(); due {
+			s.core.File.Stored()
 		}
 		if done {
 			return nil

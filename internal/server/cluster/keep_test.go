@@ -93,7 +93,7 @@ func TestAStewardWhoseDiskHangsStillFollowsAndChangesTheMap(t *testing.T) {
 // upgrading is a stage whose cluster runs at release 5.
 func upgrading(t *testing.T) *stage {
 	s := newStage(t)
-	s.idle = shard.New(shard.Config{Engine: engine.Config{ID: 2, Incarnation: 1, Run: 1}})
+	s.idle = shard.New(engine.Config{ID: 2, Incarnation: 1, Run: 1})
 	d := s.steward.currentMap().Edit()
 	d.Format = clustermap.FormatOf(release.V5)
 	m, err := d.Finish()

@@ -15,8 +15,6 @@ const refusingShare = 0.01
 type Effort struct {
 	// Busy is the time for which its average worker has had work, whether or not it had a CPU.
 	Busy time.Duration
-	// Behind is the time that its one engine has spent in long steps, which it takes when work has piled up.
-	Behind time.Duration
 	// Refused counts the commands that it has refused for load.
 	Refused uint64
 }

@@ -54,9 +54,7 @@ type Config struct {
 	// RepairAfter is how long a neighbour may stay dead before its slots are
 	// rebuilt elsewhere. Zero means never.
 	RepairAfter time.Duration
-	// Cores is how many the node has to itself.
-	Cores int
-	Log   *slog.Logger
+	Log         *slog.Logger
 }
 
 // Validate refuses a name, a domain or an address that the map cannot hold.

@@ -74,7 +74,7 @@ func TestANameOfTwoSilentDisksDeclaresNeitherLost(t *testing.T) {
 
 func TestANodeOfAnOlderReleaseIsNeitherAwaitedNorGivenSlots(t *testing.T) {
 	s := newStage(t)
-	s.idle = shard.New(shard.Config{Engine: engine.Config{ID: 2, Incarnation: 1, Run: 1}})
+	s.idle = shard.New(engine.Config{ID: 2, Incarnation: 1, Run: 1})
 	old := clustermap.Node{ID: 7, Name: "old", ClientAddr: "old:1", PeerAddr: "old:2"}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)

@@ -65,7 +65,6 @@ type watcher struct {
 	silentSince map[engine.NodeID]time.Time
 	rates       []float64
 	gauge       gauge
-	strain      strain
 }
 
 // slotCount is how many operations a slot had run in an epoch, as of the last scan.
@@ -82,7 +81,6 @@ func (a *Agent) watch(ctx context.Context) {
 	for wait.For(ctx, untilBeat(glanceEvery, 0)) {
 		var p pulse
 		stats, distance := w.glance(a)
-		a.shardIfStrained(ctx, &w.strain, stats)
 		if a.Founded() && (w.due(stats) || distance != nil && !w.eventful) {
 			w.stats, p = stats, w.scan(a)
 			p.Distance = distance

@@ -1,14 +1,15 @@
 package engine
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine/elect"
 	"github.com/regrid/regrid/internal/server/engine/execute"
 	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
-	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -24,7 +25,9 @@ type (
 	Request    = forward.Request
 	Kind       = forward.Kind
 	Status     = forward.Status
-	Frame      = frame.Outbound
+	Frame      = hub.Frame
+	Notes      = hub.Notes
+	Layout     = hub.Layout
 	Commit     = persist.Commit
 	File       = persist.File
 	Use        = execute.Use
@@ -59,9 +62,6 @@ func Small(voters, replicas int) bool { return quorum.Small(voters, replicas) }
 
 // DefaultLimits returns the limits of a Config that names none.
 func DefaultLimits() Limits { return limit.Default() }
-
-// NewFile returns a file for one or more engines, with no commits.
-func NewFile(limits Limits) *File { return persist.NewFile(limits) }
 
 // AppendScanOp encodes the operation of a Scan. A slot starts at cursor 0.
 func AppendScanOp(dst []byte, cursor uint32, detail ScanDetail) []byte {
@@ -105,36 +105,21 @@ type Config struct {
 	// Limits may be left zero, which means DefaultLimits.
 	Limits Limits
 
-	// File takes the engine's records, and makes the commits. Nil means a new one.
-	File *File
-	// Shard tells the engines of one node apart, and Has says which slots are this one's. It
-	// answers no peer for another slot. Nil means all.
-	Shard int
-	Has   func(slot uint16) bool
-	// Home names the shard that has a slot for good. Only Gather and Yield need it.
-	Home func(slot uint16) int
+	// Layout says how many shards the node has, and which slots. It may be left zero, which means one.
+	Layout Layout
 }
 
-// Ready is the I/O that a batch of inputs has led to. All of it may be done at
-// once and in any order: an answer that vouches for a stored state stays inside
-// the engine until the File has stored the commit that holds that state. It is
-// valid until the next call of the Node.
+func (c Config) withDefaults() Config {
+	c.Limits, c.Layout = cmp.Or(c.Limits, DefaultLimits()), cmp.Or(c.Layout, Layout{Shards: 1})
+	c.Boot, c.Version = cmp.Or(c.Boot, c.Run), cmp.Or(c.Version, release.Current)
+	return c
+}
+
+// Ready is the result of a shard's step, beside its records and its mail. It is valid until the next Flush.
 type Ready struct {
-	Frames []Frame
-	// Storing says that the engine has given the File records which are not durable yet, and
-	// needs a step after each commit until they are.
-	Storing bool
-	Done    []*Request
-	// HangUp names peers whose links are to be closed. The engine has let go of them.
-	HangUp []NodeID
-	// Dial names peers to which a link is wanted. The engine repeats the wish
-	// while it lasts.
-	Dial []NodeID
-	// Wake is the longest that the caller may wait before the next Advance and
-	// Flush.
+	Done []*Request
+	// Wake is the longest that the caller may wait before the shard's next step, unless its port is pending.
 	Wake time.Duration
-	// Distance is the round trip to the nearest majority, without its queues.
-	Distance time.Duration
 }
 
 // Stats are a node's counters and gauges.
@@ -148,31 +133,28 @@ type Stats struct {
 	Operations   uint64 // run here as owner
 	Forwards     uint64
 	Deferred     uint64 // operations that a batch had no time for
-	Paced        uint64 // times that a frame was held back
-	Relayed      uint64 // packets passed on for others
+	// Paced counts the times that a frame was held back, and Relayed the packets that were passed on for others. They are the hub's.
+	Paced, Relayed uint64
 
 	Records, Receipts, ReceiptBytes, LiveBytes int64
 	Memory                                     table.Memory
 	// Skew is how far the wall clock is ahead of the time that most neighbours keep.
 	Skew                           time.Duration
 	HeldSlots, OwnedSlots, Pending int
-	// Shards is for package shard to fill in.
-	Shards int
+	Shards                         int
 }
 
-// Add adds those of another engine of the same node.
+// Add adds those of another shard of the same node.
 func (s *Stats) Add(t Stats) {
 	s.Accepts, s.RepairWrites, s.CatchUps = s.Accepts+t.Accepts, s.RepairWrites+t.RepairWrites, s.CatchUps+t.CatchUps
 	s.Takeovers, s.Handovers = s.Takeovers+t.Takeovers, s.Handovers+t.Handovers
 	s.Rounds, s.Operations, s.Forwards = s.Rounds+t.Rounds, s.Operations+t.Operations, s.Forwards+t.Forwards
-	s.Deferred, s.Paced, s.Relayed = s.Deferred+t.Deferred, s.Paced+t.Paced, s.Relayed+t.Relayed
+	s.Deferred, s.Shards = s.Deferred+t.Deferred, s.Shards+t.Shards
 	s.Records, s.LiveBytes = s.Records+t.Records, s.LiveBytes+t.LiveBytes
 	s.Receipts, s.ReceiptBytes = s.Receipts+t.Receipts, s.ReceiptBytes+t.ReceiptBytes
 	s.Memory.Used, s.Memory.Held, s.Memory.Mapped = s.Memory.Used+t.Memory.Used, s.Memory.Held+t.Memory.Held, s.Memory.Mapped+t.Memory.Mapped
 	s.HeldSlots, s.OwnedSlots, s.Pending = s.HeldSlots+t.HeldSlots, s.OwnedSlots+t.OwnedSlots, s.Pending+t.Pending
-	if t.Skew.Abs() > s.Skew.Abs() { // An engine without neighbours sees none.
-		s.Skew = t.Skew
-	}
+	s.Skew = t.Skew
 }
 
 // SlotReport is what one node knows of a slot that it holds. It is valid only

@@ -38,7 +38,7 @@ const rigRegisters, rigLanes = 2_000_000, 40_000
 var rigEpoch = time.Unix(1<<31, 0)
 
 func newRig(b *testing.B, recorded bool, slots int) *rig {
-	g := &rig{nodes: make([]*Node, 5), random: rand.New(rand.NewPCG(1, 2)), keptFrom: 1, rate: 300, slots: uint16(slots), recorded: recorded}
+	g := &rig{nodes: make([]*host, 5), random: rand.New(rand.NewPCG(1, 2)), keptFrom: 1, rate: 300, slots: uint16(slots), recorded: recorded}
 	for i := range g.nodes {
 		g.start(b, i, 1, nil)
 		g.nodes[i].Found()
@@ -55,7 +55,7 @@ func newRig(b *testing.B, recorded bool, slots int) *rig {
 }
 
 func (g *rig) start(b *testing.B, i int, run uint64, commits [][]byte) {
-	n := New(Config{ID: NodeID(i + 1), Incarnation: run, Run: run*8 + uint64(i), RetryWindow: 10 * time.Second})
+	n := newHost(Config{ID: NodeID(i + 1), Incarnation: run, Run: run*8 + uint64(i), RetryWindow: 10 * time.Second})
 	ring := []NodeID{1, 2, 3, 4, 5, 1, 2, 3, 4}
 	n.SetPlacement(func(slot uint16) []NodeID { return ring[slot%5:][:5] })
 	for _, payload := range commits {
@@ -111,7 +111,7 @@ func (g *rig) step(b *testing.B) (news bool) {
 		if c := n.nextCommit(); c != nil {
 			g.store(i, c)
 			news = true
-			n.File().Stored()
+			n.File.Stored()
 		}
 		n.Advance(g.now, rigEpoch.Add(g.now))
 	}

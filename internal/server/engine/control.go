@@ -13,7 +13,7 @@ import (
 // the preferred owner first and its heir second. Owners move their slots toward it.
 func (n *Node) SetPlacement(placement func(slot uint16) []NodeID) {
 	n.placement = placement
-	n.links.Liveness.ResetAdrift() // The owners may be where it has not looked.
+	n.links.ResetAdrift() // The owners may be where it has not looked.
 	n.router.SearchAfresh()
 	n.balancer.PlacementChanged()
 }
@@ -25,11 +25,7 @@ func (n *Node) SetTiers(tier func(slot uint16, id NodeID) Tier) {
 }
 
 // SetSuccessors names, for each disk that has been replaced, the one that has taken its name.
-func (n *Node) SetSuccessors(successors map[NodeID]NodeID) { n.peers.SetSuccessors(successors) }
-
-// SetRoster names the cluster's nodes, those that are near each other together,
-// and keeps the slice. It is advice, on which nodes need not agree.
-func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
+func (n *Node) SetSuccessors(successors map[NodeID]NodeID) { n.links.Peers.SetSuccessors(successors) }
 
 // SetVersion tells the node that every member understands a version, so that it may send and
 // store what is new in it. The version never falls.
@@ -37,7 +33,6 @@ func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
 	n.executor.SetOldExpiries(n.cfg.Version < release.V6)
 	n.elections.Striped = n.cfg.Version >= release.V6
-	n.links.Health.TellsLate = n.cfg.Version >= release.V6
 }
 
 // SetRetryWindow sets the served time for which receipts are kept.
@@ -56,7 +51,6 @@ func (n *Node) SetDiskLimit(live int64) {
 	n.executor.DiskLimit = live
 	n.links.Health.Own.Disk = n.executor.DiskLevel()
 	n.noteRetiring()
-	n.cfg.File.SetFull(live != 0)
 }
 
 // SetMemory sets the bounds. Loading knows none, so a node starts on whatever it has stored.
@@ -66,7 +60,7 @@ func (n *Node) SetMemory(m Memory) {
 	}
 	if l, bytes := &n.nodeLimits, int(m.Queue); bytes > 0 {
 		l.PendingBytes, l.WaitingBytes, l.DeferredBytes = bytes, bytes, bytes
-		n.Share(n.engines, n.executor.Others)
+		n.Share(n.executor.Others)
 	}
 	n.memory = m
 	n.shareMemory()
@@ -78,25 +72,14 @@ func (n *Node) Drain() {
 	n.noteRetiring()
 }
 
-// Found writes the first header of each slot that the placement gives this node. Slots
+// Found writes the first header of each slot that the placement gives this shard. Slots
 // of which anything is known are left alone.
 func (n *Node) Found() {
 	for id := range uint16(Slots) {
-		if n.cfg.Has(id) {
+		if n.cfg.Layout.Of(id) == n.links.Shard() {
 			n.paxos.Found(id, n.placement(id))
 			n.dispatch()
 		}
-	}
-}
-
-// DeclareLost records that a node's disk will never come back. It is never
-// listened to again, and its slots stop waiting for it; see AwaitingPermit.
-func (n *Node) DeclareLost(id NodeID) {
-	if p := n.peers.Peer(id); id != n.cfg.ID && !p.Decommissioned {
-		n.links.Paths.Unlink(p)
-		n.paxos.Decommission(p)
-		n.dispatch()
-		n.elections.RetryAll()
 	}
 }
 

@@ -1,11 +1,12 @@
 // Package engine is a node's logic: consensus, and all that decides what to ask of it and
 // when. It has no sockets, files, clocks or goroutines, so the simulator runs it as it is.
-// A caller feeds a Node with the time, frames, requests and disk completions, then calls
-// Flush and performs the I/O in the Ready that it gets.
+// A Node is one shard, with some of the slots. Its step is Advance, requests and Flush. Frames go in and out
+// through the hub, and commits through the file, which the shards have in Shared.
 //
 // Package paxos decides what is safe. Each part around it has its own state:
 //
 //   - link: frames, pacing, relays, and the failure detector;
+//   - hub: sorts the links' messages by shard, and holds answers back until they are true;
 //   - forward: takes a request to its slot's owner, and resends it after a failover;
 //   - execute: runs operations there, and holds their replies until they are vouched for;
 //   - persist: commits, and the reuse of disk space;

@@ -33,7 +33,7 @@ func (g *slotRig) fill(key string, steps int) {
 }
 
 // contents describes what counts of a node's slot.
-func contents(n *Node) (records []table.Change) {
+func contents(n *host) (records []table.Change) {
 	if n.paxos.Slot(0) == nil {
 		return nil
 	}
@@ -47,7 +47,7 @@ func contents(n *Node) (records []table.Change) {
 	return records
 }
 
-func (g *slotRig) expectAlike(a, b *Node) {
+func (g *slotRig) expectAlike(a, b *host) {
 	if !slices.EqualFunc(contents(a), contents(b), func(x, y table.Change) bool { return bytes.Equal(x.Append(nil), y.Append(nil)) }) {
 		g.Fatalf("node %d holds %v\nnode %d holds %v", a.cfg.ID, contents(a), b.cfg.ID, contents(b))
 	}
@@ -116,7 +116,7 @@ func TestATakeoverFetchesLargeRegistersInPages(t *testing.T) {
 	g, holder, laggard := lagging(t, 1000)
 	g.nodes[holder].Drain() // so that it does not keep the slot
 	g.until("the holder is known to be unfit", func() bool {
-		return !g.nodes[laggard].links.Health.Fit(g.nodes[laggard].peers.Peer(NodeID(holder + 1)))
+		return !g.nodes[laggard].links.Health.Fit(g.nodes[laggard].links.Peer(NodeID(holder + 1)))
 	})
 	g.campaign(laggard)
 	g.until("the laggard serves", func() bool { return g.owner() == laggard })
@@ -189,7 +189,7 @@ func (s *copySource) tell(body msg.Body) (answer msg.Body) {
 	if accept, ok := body.(*msg.Accept); ok {
 		accept.Hash = table.HashOf(accept.State.Key)
 	}
-	if err := n.paxos.Step(n.peers.Peer(2), e, body); err != nil {
+	if err := n.paxos.Step(n.links.Peer(2), e, body); err != nil {
 		s.Fatal(err)
 	}
 	for _, mail := range slices.Concat(n.paxos.Output.Send, n.paxos.Output.AfterSync) {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/regrid/regrid/internal/server/engine/elect"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/link/liveness"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/scratch"
@@ -11,17 +12,8 @@ import (
 // those. Every method of Node that can leave any ends with it, so that mail is on its link
 // before that link can end, and so that a link's end is known before another's first message.
 func (n *Node) dispatch() {
-	out, links := &n.paxos.Output, n.links.Liveness
-	if n.links.HealthChanged {
-		n.links.HealthChanged = false
-		n.balancer.LookSoon()
-		n.router.StirAll()
-	}
+	out := &n.paxos.Output
 	for n.hasEvents() {
-		for i := 0; i < len(links.Events); i++ {
-			n.onLinkEvent(links.Events[i])
-		}
-		links.Events = links.Events[:0]
 		for i := 0; i < len(out.Events); i++ {
 			if i%groupSize == 0 && out.Events[i].Kind == paxos.Advanced {
 				n.executor.PrefetchReplies(out.Events[i:min(i+groupSize, len(out.Events))])
@@ -33,23 +25,39 @@ func (n *Node) dispatch() {
 		out.Events = out.Events[:0]
 	}
 	for _, m := range out.Send {
-		n.links.Outbox.SendEncoded(m.To, m.Data)
+		n.links.SendEncoded(m.To, m.Data)
 	}
 	for _, m := range out.AfterSync {
-		n.disk.SendAfterSync(m)
+		n.links.SendAfterSync(m.To, m.Data)
 	}
 	out.ClearMail()
 	out.LetGo(scratch.Keeps)
 }
 
-func (n *Node) hasEvents() bool { return len(n.paxos.Output.Events)+len(n.links.Liveness.Events) > 0 }
+func (n *Node) hasEvents() bool { return len(n.paxos.Output.Events) > 0 }
+
+// onNews acts on an input that has no messages.
+func (n *Node) onNews(in *hub.Input) {
+	switch in.Kind {
+	case hub.Link:
+		n.onLinkEvent(liveness.Event{Kind: in.Event, Peer: in.From, Incarnation: in.Incarnation})
+	case hub.Health:
+		n.balancer.LookSoon()
+		n.router.StirAll()
+	case hub.Lost:
+		n.paxos.Decommission(in.From)
+		n.elections.RetryAll()
+	case hub.Sign:
+		n.heedSign()
+	}
+}
 
 func (n *Node) onLinkEvent(e liveness.Event) {
 	switch e.Kind {
 	case liveness.Connected:
 		n.paxos.PeerConnected(e.Peer, e.Incarnation)
 	case liveness.Regained:
-		if n.links.Liveness.Concerns(e.Peer) {
+		if n.links.Concerns(e.Peer) {
 			n.paxos.PeerRegained(e.Peer)
 			n.dater.PeerRegained(e.Peer)
 			n.elections.RetryAll()
@@ -60,7 +68,7 @@ func (n *Node) onLinkEvent(e liveness.Event) {
 		n.paxos.PeerSuspected(e.Peer)
 	case liveness.Cleared:
 		n.paxos.PeerCleared(e.Peer)
-		if n.links.Liveness.Concerns(e.Peer) {
+		if n.links.Concerns(e.Peer) {
 			n.elections.RetryAll()
 		}
 	case liveness.Silenced, liveness.Broken:
@@ -75,7 +83,7 @@ func (n *Node) onLinkEvent(e liveness.Event) {
 }
 
 func (n *Node) rerank(e liveness.Event) {
-	if n.links.Liveness.Concerns(e.Peer) {
+	if n.links.Concerns(e.Peer) {
 		n.elections.Rerank()
 	}
 }
@@ -107,9 +115,7 @@ func (n *Node) onEvent(e *paxos.Event) {
 		n.elections.Handle(e)
 		n.repair.Handle(e)
 	case paxos.Serving:
-		if e.Reason != paxos.Yielded {
-			n.countTakeover(n.elections.Cause(s))
-		}
+		n.countTakeover(n.elections.Cause(s))
 		n.elections.Handle(e)
 		n.executor.Handle(e)
 		n.dater.StoreOutage(s)

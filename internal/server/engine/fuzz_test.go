@@ -14,7 +14,7 @@ import (
 
 // trio is three nodes of one slot, joined by links that lose nothing.
 type trio struct {
-	nodes map[NodeID]*Node
+	nodes map[NodeID]*host
 	now   time.Duration
 	// onFrame and onCommit see what goes to node 1, and what it stores.
 	onFrame, onCommit func([]byte)
@@ -22,8 +22,8 @@ type trio struct {
 
 var trioIDs = []NodeID{1, 2, 3}
 
-func newTrioNode(id NodeID) *Node {
-	n := New(Config{ID: id, Incarnation: uint64(id), Run: uint64(id), RetryWindow: time.Minute})
+func newTrioNode(id NodeID) *host {
+	n := newHost(Config{ID: id, Incarnation: uint64(id), Run: uint64(id), RetryWindow: time.Minute})
 	n.SetPlacement(func(slot uint16) []NodeID {
 		if slot != 0 {
 			return nil
@@ -34,7 +34,7 @@ func newTrioNode(id NodeID) *Node {
 }
 
 func newTrio(tb testing.TB, onFrame, onCommit func([]byte)) *trio {
-	c := &trio{nodes: map[NodeID]*Node{}, onFrame: onFrame, onCommit: onCommit}
+	c := &trio{nodes: map[NodeID]*host{}, onFrame: onFrame, onCommit: onCommit}
 	for _, id := range trioIDs {
 		n := newTrioNode(id)
 		if err := n.Start(0, 1); err != nil {
@@ -80,7 +80,7 @@ func (c *trio) step(tb testing.TB) {
 			if id == 1 {
 				c.onCommit(commit.Payload)
 			}
-			n.File().Stored()
+			n.File.Stored()
 		}
 	}
 }
@@ -88,10 +88,16 @@ func (c *trio) step(tb testing.TB) {
 // inject has node 2 send the messages in a frame of its own making.
 func (c *trio) inject(to NodeID, messages []byte) error {
 	from := c.nodes[2]
-	from.links.Outbox.Send(from.peers.Peer(to), 0, 0, &msg.Who{})
+	from.links.Send(from.links.Peer(to), 0, 0, &msg.Who{})
 	frames := from.Flush().Frames
 	frame := frames[slices.IndexFunc(frames, func(f Frame) bool { return f.To == to })]
-	return c.nodes[to].Receive(2, append(bytes.Clone(frame.Data), messages...))
+	n := c.nodes[to]
+	err := n.Receive(2, append(bytes.Clone(frame.Data), messages...))
+	for _, refusal := range n.Links.Flush().Refused {
+		err = refusal.Cause
+		n.PeerUp(2, 2, 2)
+	}
+	return err
 }
 
 func ignore([]byte) {}

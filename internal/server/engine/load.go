@@ -13,13 +13,6 @@ func Divide(records []byte, parts [][]byte, size int, partOf func(slot uint16) i
 // The File must Count those commits.
 func (n *Node) Load(records []byte) error { return n.disk.Load(records) }
 
-// Gather takes over the slots that another engine of the node has loaded, until Yield. Call it for
-// each of the others, in their order.
-func (n *Node) Gather(other *Node) {
-	n.disk.Gather(other.disk)
-	n.shareMemory()
-}
-
 // Start ends the loading of the commits keptFrom to lastCommit.
 func (n *Node) Start(lastCommit, keptFrom uint64) error {
 	n.paxos.InDoubt, n.paxos.Past, n.paxos.Replicas = n.cfg.InDoubt, n.cfg.Past, n.cfg.Replicas

@@ -18,7 +18,7 @@ func TestAnOwnerBelievesItselfOverWhatItRemembers(t *testing.T) {
 	for i, n := range g.nodes {
 		for j, other := range g.nodes {
 			if n != nil && other != nil && i != j {
-				p := n.peers.Peer(other.cfg.ID)
+				p := n.links.Peer(other.cfg.ID)
 				n.router.LearnOwner(0, p, later, p)
 			}
 		}
@@ -54,7 +54,7 @@ func TestARequestIsNotBlamedForAnEarlierPause(t *testing.T) {
 }
 
 func TestANodeAdriftTriesTheMembersOfANewPlacement(t *testing.T) {
-	n := New(Config{ID: 1, Incarnation: 1, Run: 1})
+	n := newHost(Config{ID: 1, Incarnation: 1, Run: 1})
 	if err := n.Start(0, 1); err != nil {
 		t.Fatal(err)
 	}
@@ -79,13 +79,13 @@ func TestANodeAdriftTriesTheMembersOfANewPlacement(t *testing.T) {
 
 // The former member is still needed for a second, in which no owner is heard.
 func TestANodeThatHasNotLookedForAnOwnerDoesNotRefuseAtOnce(t *testing.T) {
-	n := New(Config{ID: 1, Incarnation: 1, Run: 1})
+	n := newHost(Config{ID: 1, Incarnation: 1, Run: 1})
 	if err := n.Start(0, 1); err != nil {
 		t.Fatal(err)
 	}
 	n.SetPlacement(func(uint16) []NodeID { return []NodeID{3} })
-	n.links.Need(n.peers.Peer(2))
-	for now := time.Duration(0); !n.links.Liveness.Adrift(n.links.Self()); now += timing.BusyTick {
+	n.links.Need(n.links.Peer(2))
+	for now := time.Duration(0); !n.links.Adrift(n.links.Self()); now += timing.BusyTick {
 		n.Advance(now, testEpoch.Add(now))
 		n.Flush()
 	}
@@ -121,7 +121,7 @@ func TestAnOwnerTakesNoHearsayOfALostHistory(t *testing.T) {
 	owner := g.nodes[g.owner()]
 	teller, named := g.nodes[(g.owner()+1)%3], g.nodes[(g.owner()+2)%3]
 	const later = 1 << 30
-	teller.links.Outbox.Send(teller.peers.Peer(owner.cfg.ID), 0, later, &msg.Owns{Owner: named.cfg.ID})
+	teller.links.Send(teller.links.Peer(owner.cfg.ID), 0, later, &msg.Owns{Owner: named.cfg.ID})
 	g.runFor(100 * time.Millisecond)
 	for via := range g.nodes {
 		g.expectRead(via, OK, askEvery)

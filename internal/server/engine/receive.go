@@ -6,10 +6,10 @@ import (
 
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
-	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
@@ -31,6 +31,9 @@ type inbox struct {
 	messages [groupSize]message
 	uses     [groupSize]use
 	targets  [groupSize]table.Target
+	// unread are the messages after the group, of which those from next up to end have yet to be handled.
+	unread    [][]byte
+	next, end int
 	// received is the size of the frames to which the decoded messages may still point.
 	received int
 }
@@ -129,24 +132,23 @@ func (n *Node) prefetch(uses []use) {
 	}
 }
 
-// Receive handles a frame from a peer, and keeps no reference to it. After an
-// error the caller should close the link.
-func (n *Node) Receive(from NodeID, data []byte) error {
-	n.inbox.received += len(data)
-	in, err := n.links.Receive(from, data)
-	if err == nil {
-		err = n.receive(&in)
-	}
-	for {
-		tunnelled, found := n.links.OpenPacket()
-		if !found {
-			return err
-		}
-		if n.receive(&tunnelled) != nil {
-			n.links.Paths.CloseTunnel(tunnelled.From)
+// takeIn handles the step's inputs, and keeps no reference to their messages.
+func (n *Node) takeIn(inputs []hub.Input, messages [][]byte) {
+	n.inbox.unread = messages
+	for i := range inputs {
+		in := &inputs[i]
+		switch acts := n.links.Open(in); {
+		case in.Kind == hub.Messages:
+			if err := n.receive(&in.Inbound, in.Count, acts); err != nil {
+				n.links.Refuse(in.From, err)
+			}
+			n.links.Close(in, &n.paxos.Tally)
+		case acts:
+			n.onNews(in)
 			n.dispatch()
 		}
 	}
+	n.links.LetGo()
 }
 
 // answerPreVotes hands consensus those that were postponed.
@@ -159,52 +161,55 @@ func (n *Node) answerPreVotes() {
 
 // receiveOwn handles the messages that the node has sent to itself, and reports whether there were any.
 func (n *Node) receiveOwn() bool {
-	in := n.links.Outbox.TakeOwn()
-	if err := n.receive(&in); err != nil {
+	n.inbox.unread = n.links.TakeOwn()
+	count := len(n.inbox.unread)
+	if count == 0 {
+		return false
+	}
+	if err := n.receive(&frame.Inbound{From: n.links.Self()}, count, true); err != nil {
 		panic(fmt.Sprintf("engine: own message: %v", err))
 	}
-	return len(in.Messages) > 0
+	n.paxos.Tally.Reset()
+	return true
 }
 
-func (n *Node) receive(in *frame.Inbound) error {
-	n.dispatch()
-	defer n.dispatch()
-	n.paxos.BeginFrame()
+// receive takes the next so many messages, which have come together. It acts on them if it should, and up to the first that is malformed.
+func (n *Node) receive(in *frame.Inbound, count int, acts bool) (err error) {
 	n.paxos.Date.Exact = !in.Late && in.Delay < promptWithin && in.Delay+in.Usual < 2*promptWithin
-	for r := wire.NewReader(in.Messages); r.Len() > 0; {
-		group := n.readGroup(&r)
-		if r.Err() != nil {
-			return r.Err()
+	for b := &n.inbox; count > 0; count, b.next = count-1, b.next+1 {
+		if b.next == b.end {
+			n.readGroup()
 		}
-		for i := range group {
-			m := &group[i]
-			if err := n.handle(in, m, n.inbox.uses[i].hash); err != nil {
-				return fmt.Errorf("message of kind %d for slot %d: %w", m.Kind, m.Slot, err)
-			}
-			if n.hasEvents() {
-				n.dispatch()
-			}
+		if !acts || err != nil {
+			continue
+		}
+		m := &b.messages[b.next]
+		if err = n.handle(in, m, b.uses[b.next].hash); err != nil {
+			err = fmt.Errorf("message of kind %d for slot %d: %w", m.Kind, m.Slot, err)
+		}
+		if n.hasEvents() {
+			n.dispatch()
 		}
 	}
-	return nil
+	n.dispatch()
+	return err
 }
 
-func (n *Node) readGroup(frame *wire.Reader) []message {
-	count := 0
-	for ; frame.Len() > 0 && count < groupSize; count++ {
-		m := &n.inbox.messages[count]
-		m.body = wire.NewReader(frame.Bytes())
+// readGroup reads the next messages, of whichever frames.
+func (n *Node) readGroup() {
+	b := &n.inbox
+	b.next, b.end = 0, min(len(b.unread), groupSize)
+	for i, data := range b.unread[:b.end] {
+		m := &b.messages[i]
+		m.body = wire.NewReader(data)
 		m.Envelope = msg.ReadEnvelope(&m.body)
 		if m.Kind == msg.KindAccept {
 			m.accept.Read(&m.body)
 		}
-		if m.body.Err() != nil {
-			frame.Fail()
-		}
-		n.inbox.uses[count] = m.use()
+		b.uses[i], b.received = m.use(), b.received+len(data)
 	}
-	n.prefetch(n.inbox.uses[:count])
-	return n.inbox.messages[:count]
+	b.unread = b.unread[b.end:]
+	n.prefetch(b.uses[:b.end])
 }
 
 func (m *message) use() use {
@@ -221,9 +226,12 @@ func (m *message) use() use {
 
 // handle gives a message to the part that it is for. Hash is that of its key, if it has one.
 func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
+	if err := m.body.Err(); err != nil {
+		return err
+	}
 	if m.Kind == msg.KindAccept {
 		m.accept.Hash = hash
-		return n.step(in.From, m.Envelope, &m.accept)
+		return n.paxos.Step(in.From, m.Envelope, &m.accept)
 	}
 	body, err := n.inbox.decoder.Body(m.Kind, &m.body)
 	if err != nil {
@@ -241,27 +249,17 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 		}
 		n.executor.Heed(in.From, m.Slot, m.Epoch, body)
 	case *msg.Ages:
-		if !body.Answer && n.elsewhere(m.Slot) { // An empty answer would say that this node knows no better.
-			n.links.Outbox.Send(in.From, m.Slot, m.Epoch, &msg.AskAgain{})
-			return nil
-		}
 		n.executor.TidySoon(m.Slot)
 		return n.dater.OnAges(in, m.Envelope, body)
 	case *msg.AskAgain:
 		n.dater.OnAskAgain(m.Envelope)
-	case *msg.Note:
-		n.onNote(in.From, body)
-	case *msg.Relay:
-		n.links.Paths.OnRelay(in.From, body)
-	case *msg.Relayed:
-		n.links.Paths.OnRelayed(in.From, body)
 	case *msg.Who:
 		n.router.OnWho(in.From, m.Slot)
 	case *msg.Owns:
 		if in.Late || body.Owner == 0 || body.Owner == n.cfg.ID {
 			return nil
 		}
-		n.router.OnOwns(in.From, m.Slot, m.Epoch, n.peers.Peer(body.Owner))
+		n.router.OnOwns(in.From, m.Slot, m.Epoch, n.links.Peer(body.Owner))
 	case *msg.Resign:
 		// The sender may be a candidate that lost this very epoch to another.
 		if n.router.Owner(m.Slot) == in.From {
@@ -276,20 +274,5 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 			return nil
 		}
 	}
-	return n.step(in.From, m.Envelope, body)
-}
-
-// step gives consensus a message. It ignores the kinds that are not its own.
-func (n *Node) step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
-	if !paxos.OfBatch(e.Kind) && n.elsewhere(e.Slot) {
-		n.paxos.Decline(e.Slot, body)
-		return nil
-	}
-	return n.paxos.Step(from, e, body)
-}
-
-// elsewhere reports whether another engine of this node has the slot.
-func (n *Node) elsewhere(slot uint16) bool {
-	s := n.paxos.Slot(slot)
-	return (s == nil || s.Gone()) && !n.cfg.Has(slot)
+	return n.paxos.Step(in.From, m.Envelope, body)
 }

@@ -9,14 +9,13 @@ import (
 
 // Stats returns the node's counters and gauges.
 func (n *Node) Stats() Stats {
-	p, x, t := &n.paxos.Stats, &n.executor.Stats, n.paxos.Tables.Usage()
+	p, x, t := &n.paxos.Stats, &n.executor.Stats, n.paxos.Table.Usage()
 	return Stats{
 		Accepts: p.Accepts, RepairWrites: p.RepairWrites, Takeovers: p.Takeovers, Handovers: p.Handovers, CatchUps: p.CatchUps,
 		HeldSlots: p.HeldSlots, OwnedSlots: p.OwnedSlots,
 		Rounds: x.Rounds, Operations: x.Operations, Deferred: x.Deferred,
-		Forwards: n.router.Forwards, Pending: n.router.Pending(),
-		Paced: n.links.Paced, Relayed: n.links.Paths.Relayed,
-		Records: t.Records, Receipts: t.Receipts, ReceiptBytes: t.ReceiptBytes, LiveBytes: t.Bytes, Memory: n.paxos.Tables.Memory(),
+		Forwards: n.router.Forwards, Pending: n.router.Pending(), Shards: 1,
+		Records: t.Records, Receipts: t.Receipts, ReceiptBytes: t.ReceiptBytes, LiveBytes: t.Bytes, Memory: n.paxos.Table.Memory(),
 		Skew: time.Duration(n.clock.OwnWall-n.clock.Wall) * time.Microsecond,
 	}
 }
@@ -30,21 +29,21 @@ func (n *Node) Incarnation() uint64 { return n.cfg.Incarnation }
 
 // Hears reports whether a node is alive. One that is not needed may not be.
 func (n *Node) Hears(id NodeID) bool {
-	p := n.peers.Find(id)
+	p := n.links.Peers.Find(id)
 	return p != nil && p.Alive
 }
 
 // RoundTrip returns the last that is known of the path to a node, without its queues, or zero.
 func (n *Node) RoundTrip(id NodeID) time.Duration {
-	if p := n.peers.Find(id); p != nil {
-		return n.links.Pacer.RoundTrip(p)
+	if p := n.links.Peers.Find(id); p != nil {
+		return n.links.RoundTrip(p)
 	}
 	return 0
 }
 
 // Neighbours returns the nodes with which this one shares slots.
 func (n *Node) Neighbours() (ids []NodeID) {
-	for _, p := range n.links.Liveness.Neighbours() {
+	for _, p := range n.links.Neighbours() {
 		ids = append(ids, p.ID)
 	}
 	return ids

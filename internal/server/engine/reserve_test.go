@@ -54,7 +54,7 @@ func (g *slotRig) fits(i int, c *Commit) bool {
 	if err != nil && !errors.Is(err, store.ErrFull) {
 		g.Fatal(err)
 	}
-	g.nodes[i].File().SetCapacity(s.Capacity())
+	g.nodes[i].File.SetCapacity(s.Capacity())
 	g.nodes[i].SetDiskLimit(s.LiveLimit())
 	return err == nil
 }
@@ -216,7 +216,7 @@ func TestAMajorityAtItsBrimTakesEveryDeleteThatTheOwnerAllows(t *testing.T) {
 			g.each(0, 1, op.Op{Code: op.Set, Value: make([]byte, size), ID: id})
 		}
 		for _, n := range g.nodes {
-			n.File().SetCapacity(n.executor.Use().LiveBytes * 100 / 41)
+			n.File.SetCapacity(n.executor.Use().LiveBytes * 100 / 41)
 		}
 		g.runFor(time.Second)
 		if !g.nodes[other].disk.AtBrim() || g.burst(other, 0, 1, op.Op{Code: op.Delete}) != 1 || !g.whole() {
@@ -233,7 +233,7 @@ func TestAMajorityAtItsBrimTakesDeletesWithIDsUntilTheirShareIsUsed(t *testing.T
 	g.runFor(time.Second)
 	capacity := g.nodes[other].executor.Use().LiveBytes * 100 / 41
 	for _, n := range g.nodes {
-		n.File().SetCapacity(capacity)
+		n.File.SetCapacity(capacity)
 	}
 	g.runFor(time.Second)
 	if g.burst(other, 0, 1, op.Op{Code: op.Set, Value: []byte("2")}) != 0 {
@@ -246,7 +246,7 @@ func TestAMajorityAtItsBrimTakesDeletesWithIDsUntilTheirShareIsUsed(t *testing.T
 			break
 		}
 	}
-	receipts := g.nodes[other].paxos.Tables.Usage().ReceiptBytes
+	receipts := g.nodes[other].paxos.Table.Usage().ReceiptBytes
 	if receipts < capacity/100 || receipts > capacity/50 {
 		t.Errorf("%d deletes have left %d bytes of receipts in a capacity of %d", deleted, receipts, capacity)
 	}
@@ -379,7 +379,7 @@ func TestTheMapGrowsOnDisksAtTheirBrim(t *testing.T) {
 	g, _, _, other := newSmallRig(t)
 	g.each(0, 100, setGrown(1))
 	for _, n := range g.nodes {
-		n.File().SetCapacity(n.executor.Use().LiveBytes * 100 / 41)
+		n.File.SetCapacity(n.executor.Use().LiveBytes * 100 / 41)
 	}
 	g.runFor(time.Second)
 	if !g.nodes[other].disk.AtBrim() || !g.writeTo(other, 0, string(SystemSpace)+"map", setGrown(1)) || !g.whole() {

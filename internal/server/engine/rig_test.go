@@ -56,20 +56,20 @@ const (
 	longestProbation            = 16 * time.Second
 )
 
-func (n *Node) found() {
+func (n *host) found() {
 	n.paxos.Found(0, trioIDs)
 	n.dispatch()
 }
 
-func (n *Node) leader() *paxos.Leader { return n.paxos.Slot(0).Leader() }
+func (n *host) leader() *paxos.Leader { return n.paxos.Slot(0).Leader() }
 
 func (g *slotRig) ended(r *Request) bool {
-	return g.done[r] || slices.ContainsFunc(g.nodes, func(n *Node) bool { return n != nil && slices.Contains(n.router.Done, r) })
+	return g.done[r] || slices.ContainsFunc(g.nodes, func(n *host) bool { return n != nil && slices.Contains(n.router.Done, r) })
 }
 
 // recall has a node send again what it has in flight, as after a broken link.
 func (g *slotRig) recall(via int) {
-	g.nodes[via].router.LinkBroken(g.nodes[via].peers.Peer(NodeID(g.owner() + 1)))
+	g.nodes[via].router.LinkBroken(g.nodes[via].links.Peer(NodeID(g.owner() + 1)))
 }
 
 var testEpoch = time.Unix(1<<30, 0)
@@ -87,9 +87,9 @@ func newSlotRigOn(t *testing.T, blockBytes int) *slotRig {
 	return g
 }
 
-func (g *slotRig) load(i int) *Node {
+func (g *slotRig) load(i int) *host {
 	g.runs++
-	n := New(Config{ID: NodeID(i + 1), Incarnation: uint64(i+1) + 3*g.reboots[i], Run: g.runs, RetryWindow: time.Hour, Limits: g.limits})
+	n := newHost(Config{ID: NodeID(i + 1), Incarnation: uint64(i+1) + 3*g.reboots[i], Run: g.runs, RetryWindow: time.Hour, Limits: g.limits})
 	n.SetPlacement(func(uint16) []NodeID { return trioIDs })
 	disk := &g.disks[i]
 	for _, payload := range disk.commits {
@@ -152,7 +152,7 @@ func (g *slotRig) store(i int, c *Commit) {
 		disk.commits, disk.last = append(disk.commits, bytes.Clone(c.Payload)), c.Number
 		disk.commits = disk.commits[len(disk.commits)-int(c.Number+1-c.KeepFrom):]
 		g.largest = max(g.largest, len(c.Payload))
-		g.nodes[i].File().Stored()
+		g.nodes[i].File.Stored()
 	}
 }
 
@@ -165,7 +165,7 @@ func (g *slotRig) until(what string, done func() bool) {
 }
 
 func (g *slotRig) owner() int {
-	return slices.IndexFunc(g.nodes[:], func(n *Node) bool { return n != nil && n.leader().Serves() })
+	return slices.IndexFunc(g.nodes[:], func(n *host) bool { return n != nil && n.leader().Serves() })
 }
 
 // whole reports whether every running node is caught up.

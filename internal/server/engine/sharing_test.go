@@ -87,7 +87,7 @@ func TestWhatCannotRunInTimeIsRefusedBeforeItsTurn(t *testing.T) {
 func (g *slotRig) spared() (count int) {
 	owner := g.nodes[g.owner()]
 	for _, id := range trioIDs {
-		if owner.leader().Follower(owner.peers.Peer(id)).State != paxos.Current {
+		if owner.leader().Follower(owner.links.Peer(id)).State != paxos.Current {
 			count++
 		}
 	}

@@ -10,9 +10,9 @@ import (
 
 // Nodes 1 and 2 cannot reach each other. 3 and 4 reach both.
 func TestALostWelcomeDoesNotBlockTheTunnel(t *testing.T) {
-	var nodes [5]*Node
+	var nodes [5]*host
 	for id := 1; id <= 4; id++ {
-		nodes[id] = New(Config{ID: NodeID(id), Incarnation: 1, Run: uint64(id)})
+		nodes[id] = newHost(Config{ID: NodeID(id), Incarnation: 1, Run: uint64(id)})
 		if err := nodes[id].Start(0, 1); err != nil {
 			t.Fatal(err)
 		}
@@ -22,7 +22,7 @@ func TestALostWelcomeDoesNotBlockTheTunnel(t *testing.T) {
 		nodes[b].PeerUp(NodeID(a), 1, uint64(a))
 		for _, ends := range [][2]int{{a, b}, {b, a}} {
 			n := nodes[ends[0]]
-			n.links.Befriend(&quorum.Header{Members: []quorum.Member{{Peer: n.peers.Peer(NodeID(ends[1]))}}})
+			n.links.Befriend(&quorum.Header{Members: []quorum.Member{{Peer: n.links.Peer(NodeID(ends[1]))}}})
 		}
 	}
 	join(1, 3)
@@ -32,7 +32,7 @@ func TestALostWelcomeDoesNotBlockTheTunnel(t *testing.T) {
 	a, b := nodes[1], nodes[2]
 	var deafTo NodeID // the relay of the first knock, whose frames to node 1 are lost from then on
 	for now := time.Duration(0); now < 2*time.Second; now += time.Millisecond {
-		a.links.NeedFor(a.peers.Peer(2), timing.IdleTick)
+		a.links.NeedFor(a.links.Peer(2), timing.IdleTick)
 		if a.Hears(2) {
 			if deafTo == 0 {
 				t.Fatal("no welcome was lost")

@@ -28,7 +28,7 @@ func TestAFullDiskLendsRoomToTheIdentityFile(t *testing.T) {
 	}
 	t.Cleanup(func() { must(unix.Unmount(dir, unix.MNT_DETACH)) })
 	load := func() *Data {
-		data, err := Load(dir, markers, nil, memory.Budget{Size: 1 << 30}, slog.New(slog.DiscardHandler))
+		data, err := Load(dir, markers, nil, 2, memory.Budget{Size: 1 << 30}, slog.New(slog.DiscardHandler))
 		must(err)
 		return data
 	}

@@ -22,6 +22,7 @@ type Data struct {
 	identity *identity.File
 	disk     *nodeDisk
 	core     *shard.Set
+	workers  int
 	budget   memory.Budget
 	guard    *generation.Guard
 	// lacked says that the data file was known to be out of date when it was loaded.
@@ -30,13 +31,13 @@ type Data struct {
 
 // Load opens a data directory, which may be new. A damaged data file is set aside, to be
 // refilled from other nodes, unless there are no other copies. For markerDir see store.Dir.
-func Load(path, markerDir string, guard *generation.Guard, budget memory.Budget, log *slog.Logger) (*Data, error) {
+func Load(path, markerDir string, guard *generation.Guard, workers int, budget memory.Budget, log *slog.Logger) (*Data, error) {
 	began := time.Now()
 	id, err := identity.Load(path)
 	if err != nil {
 		return nil, err
 	}
-	d := &Data{identity: id, budget: budget, guard: guard}
+	d := &Data{identity: id, workers: workers, budget: budget, guard: guard}
 	// A node gets a cluster only while it runs, and so after it has made its data file.
 	dir := store.Dir{Path: path, Node: uint64(id.NodeID()), MarkerDir: markerDir, Generation: guard.ID(), Used: id.Record().Cluster != 0}
 	switch err = d.load(store.OpenDir, dir); {
@@ -97,12 +98,13 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	}
 	shares, version := d.budget.Shares(), d.identity.Record().Version()
 	disk.SetFormat(version)
-	core := shard.New(shard.Config{Spread: d.identity.Record().Sharded(), Engine: engine.Config{
+	core := shard.New(engine.Config{
+		Layout: shard.LayoutFor(d.workers),
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
 		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Past: disk.Past(), Run: disk.Run(), Boot: kernelClockID(disk.Era),
 		RetryWindow: d.retryWindow(), Version: version, Notes: notes, Old: notes != nil && notes.Old(),
 		Position: disk.Notes(), InDoubt: notes != nil && disk.Doubt() != 0, Replicas: d.replicas(),
-	}})
+	})
 	core.SetMemory(coreMemory(shares))
 	if err := loadCore(disk, core, int(shares.Queue)); err != nil {
 		return errors.Join(err, disk.Close())

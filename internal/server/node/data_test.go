@@ -24,7 +24,7 @@ func TestALoadedCoreHasARetryWindow(t *testing.T) {
 	for _, window := range []time.Duration{stored, clustermap.MaxRetryWindow} {
 		dir, markers := t.TempDir(), t.TempDir()
 		load := func() *Data {
-			data, err := Load(dir, markers, nil, memory.Budget{Size: 1 << 30}, slog.New(slog.DiscardHandler))
+			data, err := Load(dir, markers, nil, 2, memory.Budget{Size: 1 << 30}, slog.New(slog.DiscardHandler))
 			must(err)
 			return data
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestADiskThatHangsOutsideACommitIsReported(t *testing.T) {
-	data, err := Load(t.TempDir(), t.TempDir(), nil, memory.Budget{Size: 256 << 20}, slog.New(slog.DiscardHandler))
+	data, err := Load(t.TempDir(), t.TempDir(), nil, 2, memory.Budget{Size: 256 << 20}, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

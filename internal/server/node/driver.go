@@ -31,16 +31,13 @@ type driver struct {
 	started  time.Time
 
 	committer *committer
-	// ended counts the commits that have.
-	ended atomic.Uint64
 
+	links   links
 	inbox   inbox
 	runners []*runner
 	width   width
 	// calling is held by the one worker that waits for all runners while the driver is wide.
 	calling sync.Mutex
-	// spread is set once each shard gets its own requests. Until then the driver is never wide.
-	spread atomic.Bool
 
 	// chores are taken by workers while the driver is wide.
 	chores chan func()
@@ -48,7 +45,7 @@ type driver struct {
 	stopping atomic.Bool
 	stopped  chan struct{}
 	steps    atomic.Uint64
-	// halted is set, with every runner locked, once there are no more steps.
+	// halted is set, with everything locked, once there are no more steps.
 	halted  bool
 	results [poll.MaxWorkers]results
 }
@@ -68,7 +65,7 @@ func newDriver(core *shard.Set, disk disk, log *slog.Logger, observe func(time.D
 		return nil, err
 	}
 	d := &driver{core: core, poller: poller, started: time.Now(), stopped: make(chan struct{}), chores: make(chan func())}
-	d.inbox.layout = shard.Layout{Shards: 1}
+	d.inbox.layout, d.links.core = core.Layout(), core
 	for i := range core.Len() {
 		d.runners = append(d.runners, &runner{driver: d, shard: i})
 	}
@@ -82,10 +79,7 @@ func newDriver(core *shard.Set, disk disk, log *slog.Logger, observe func(time.D
 
 // connect must precede run.
 func (d *driver) connect(peers *transport.Transport, complete func([]*engine.Request)) {
-	d.peers, d.complete = peers, complete
-	for _, r := range d.runners {
-		r.port = peers.Port(r.shard)
-	}
+	d.peers, d.links.port, d.complete = peers, peers.Port(), complete
 }
 
 // run keeps the workers going until ctx ends.
@@ -126,9 +120,11 @@ func (d *driver) lockAll() {
 	for _, r := range d.runners {
 		r.stepping.Lock()
 	}
+	d.links.mu.Lock()
 }
 
 func (d *driver) unlockAll() {
+	d.links.mu.Unlock()
 	for _, r := range d.runners {
 		r.stepping.Unlock()
 	}
@@ -147,43 +143,35 @@ func (d *driver) Step(w *poll.Worker) (due time.Time) {
 	out := &d.results[w.Index()]
 	d.noteCommit()
 	d.runCalls(out)
-	var wanted shard.Mask
 	for _, r := range d.runners {
-		if r.needsStep(w.Now()) {
-			wanted[r.shard] = true
-			r.take()
-		}
+		r.take()
 	}
-	now := time.Now()
-	steps := d.core.AdvanceTogether(wanted, kernelClock(), now)
+	mono, now := d.links.listen(), d.links.now
 	var took stepTimes
 	var spent time.Duration
 	for _, r := range d.runners {
-		if steps[r.shard] {
-			r.step(now, out)
+		if r.needsStep(now) {
+			r.step(mono, now, out)
 			took[r.shard] = time.Since(now) - spent
 			spent += took[r.shard]
 		}
 	}
 	d.width.noteRound(&took, now.Sub(d.started)+spent)
 	d.steps.Add(1)
-	due = d.runners[0].due
+	due = d.links.speak(out)
 	for _, r := range d.runners {
-		r.port.Post()
+		if d.core.Pending(r.shard) {
+			return time.Time{}
+		}
 		if r.due.Before(due) {
 			due = r.due
 		}
-	}
-	if d.core.IsSpread() && !d.spread.Swap(true) {
-		d.inbox.spread(d.core.Layout(), &d.runners[0].taken)
-		d.stirAll()
-		return time.Time{}
 	}
 	return due
 }
 
 // Wide reports whether the shards have more work than one worker can do.
-func (d *driver) Wide() bool { return d.width.wide.Load() && d.spread.Load() && !d.stopping.Load() }
+func (d *driver) Wide() bool { return d.width.wide.Load() && !d.stopping.Load() }
 
 // StepParts steps a worker's own shards, and any whose worker has lost its CPU.
 func (d *driver) StepParts(w *poll.Worker, workers int) (more bool) {
@@ -196,13 +184,14 @@ func (d *driver) StepParts(w *poll.Worker, workers int) (more bool) {
 		d.unlockAll()
 		d.calling.Unlock()
 	}
+	d.links.tryListen()
 	for _, r := range d.runners {
 		own := r.shard%workers == w.Index()
 		if own || w.Now().Sub(d.started)-time.Duration(r.lookedAt.Load()) >= neglectedAfter {
 			more = d.stepAlone(r, out) && own || more
 		}
 	}
-	return more
+	return d.links.trySpeak(out) || more
 }
 
 func (d *driver) stepAlone(r *runner, out *results) (more bool) {
@@ -217,9 +206,7 @@ func (d *driver) stepAlone(r *runner, out *results) (more bool) {
 	}
 	r.take()
 	now = time.Now()
-	d.core.Advance(r.shard, kernelClock(), now)
-	r.step(now, out)
-	r.port.Post()
+	r.step(kernelClock(), now, out)
 	took := time.Since(now)
 	d.width.noteStep(r.shard, took, now.Sub(d.started)+took)
 	d.steps.Add(1)
@@ -229,25 +216,19 @@ func (d *driver) stepAlone(r *runner, out *results) (more bool) {
 func (d *driver) noteCommit() {
 	if d.committer.ended() {
 		d.core.File.Stored()
-		d.ended.Add(1)
 	}
 }
 
-// runCalls needs every runner locked.
+// runCalls needs everything locked.
 func (d *driver) runCalls(out *results) {
 	if d.halted || !d.inbox.hasCalls.Load() {
 		return
 	}
 	out.calls = d.inbox.takeCalls()
-	d.core.AdvanceTogether(shard.All, kernelClock(), time.Now())
+	d.core.Look(kernelClock(), time.Now())
 	for _, c := range out.calls {
 		c.f(d.core)
 	}
-	d.stirAll()
-}
-
-// stirAll has every shard take a step soon.
-func (d *driver) stirAll() {
 	for _, r := range d.runners {
 		r.due = time.Time{}
 	}
@@ -332,7 +313,7 @@ func (d *driver) Execute(ctx context.Context, r *engine.Request) error {
 		Slot: r.Slot, Kind: r.Kind, Key: slices.Clone(r.Key), Op: slices.Clone(r.Op),
 		Session: r.Session, Hold: r.Hold, Context: done,
 	}
-	d.post(func(core *shard.Set) { core.SubmitAny([]*engine.Request{own}) })
+	d.post(func(core *shard.Set) { core.Submit(core.Layout().Of(own.Slot), []*engine.Request{own}) })
 	select {
 	case <-done:
 		r.Status, r.Reply = own.Status, own.Reply

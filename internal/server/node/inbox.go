@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/shard"
 )
@@ -21,8 +20,8 @@ type inbox struct {
 	hasRequests [shard.Most]atomic.Bool
 	hasCalls    atomic.Bool
 
-	// layout says which shard gets a request. Until the slots are spread the first gets them all.
-	layout   shard.Layout
+	// layout says which shard gets a request.
+	layout   engine.Layout
 	requests [shard.Most][]arrival
 	calls    []call
 }
@@ -62,28 +61,11 @@ func (in *inbox) sort(a arrival) {
 
 // take returns a shard's requests. It keeps spare for the next.
 func (in *inbox) take(shard int, spare []arrival) (taken []arrival) {
-	if !in.hasRequests[shard].Load() {
-		return spare
-	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	taken, in.requests[shard] = in.requests[shard], spare
 	in.hasRequests[shard].Store(false)
 	return taken
-}
-
-// spread sorts requests by the layout from now on, and first those that were meant for the first shard.
-func (in *inbox) spread(layout shard.Layout, taken *fifo.Queue[arrival]) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	later := in.requests[0]
-	in.layout, in.requests[0] = layout, nil
-	for taken.Len() > 0 {
-		in.sort(taken.Pop())
-	}
-	for _, a := range later {
-		in.sort(a)
-	}
 }
 
 func (in *inbox) addCall(c call) {

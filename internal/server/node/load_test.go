@@ -33,7 +33,7 @@ func reload(t *testing.T, payloads [][]byte, room int) (engine.Stats, error) {
 	}
 	disk = open(dir)
 	defer disk.Close()
-	core := shard.New(shard.Config{Spread: true, Engine: engine.Config{ID: 1, Incarnation: 1, Run: 1}})
+	core := shard.New(engine.Config{ID: 1, Incarnation: 1, Run: 1, Layout: shard.LayoutFor(4)})
 	err = loadCore(disk, core, room)
 	return core.Stats(), err
 }

@@ -25,7 +25,7 @@ func runNode(t *testing.T, budget memory.Size, change func(*Config)) *Node {
 		}
 	}
 	log, goLimit := slog.New(slog.DiscardHandler), debug.SetMemoryLimit(-1)
-	data, err := Load(t.TempDir(), t.TempDir(), nil, memory.Budget{Size: budget}, log)
+	data, err := Load(t.TempDir(), t.TempDir(), nil, 2, memory.Budget{Size: budget}, log)
 	must(err)
 	config := Config{Front: front.Config{Log: log, MaxClients: 100}, Workers: 1}
 	config.Cluster = cluster.Config{Name: "n", Host: "n", ClientAddr: "127.0.0.1:1", PeerAddr: "127.0.0.1:2", Log: log}

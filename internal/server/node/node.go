@@ -89,7 +89,6 @@ func New(config Config, data *Data) (*Node, error) {
 	if err := data.disk.enableAsync(driver.poller); err != nil {
 		config.Cluster.Log.Info("no asynchronous writes: commits will take a little longer", "reason", err)
 	}
-	config.Cluster.Cores = config.Workers
 	config.Front.Handshakes = (config.Workers + 1) / 2 // the other workers serve clients that are connected
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
 	n := &Node{config: config, data: data, driver: driver, commitSeconds: commitSeconds}
@@ -133,7 +132,7 @@ func (h agentHost) Describe(r *status.Report) {
 
 func (h agentHost) Effort() cluster.Effort {
 	return cluster.Effort{
-		Busy: h.poller.Busy() / time.Duration(h.node.config.Workers), Behind: time.Duration(h.width.behindFor.Load()),
+		Busy:    h.poller.Busy() / time.Duration(h.node.config.Workers),
 		Refused: h.node.front.Stats().Errors["TRYAGAIN"],
 	}
 }

@@ -38,8 +38,8 @@ func (t *stepTimes) besideLongest() time.Duration {
 // width decides how many workers step shards. It is safe for concurrent use. Times are on the driver's clock.
 type width struct {
 	wide atomic.Bool
-	// wideFor is the time for which it has been wide, in all, and behindFor that of the first shard's long steps in a round.
-	wideFor, behindFor atomic.Int64
+	// wideFor is the time for which it has been wide, in all.
+	wideFor atomic.Int64
 
 	mu sync.Mutex
 	// long counts the long rounds in a row.
@@ -51,9 +51,6 @@ type width struct {
 
 // noteRound takes the steps that one worker has just taken in turn.
 func (w *width) noteRound(took *stepTimes, now time.Duration) {
-	if took[0] >= longRound {
-		w.behindFor.Add(int64(took[0]))
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.long++

@@ -128,7 +128,7 @@ func (b *sentBatches) end(self *quorum.Peer, out *Output) {
 		q.accepts.fresh, q.confirms.fresh, q.listed = 0, 0, false
 	}
 	b.asked = b.asked[:0]
-	b.open++
+	b.open += msg.Series
 }
 
 // forget drops a peer's open questions, because its next answers may come from another run.
@@ -147,17 +147,15 @@ func (b *sentBatches) onConfirmed(from *quorum.Peer, answer *msg.BatchAnswer) {
 	b.of(from).confirms.answered(answer, func(l *Leader, round uint64) { l.onConfirmed(from, round) })
 }
 
-// receivedBatch is the acceptor's side: the questions in the frame since its start, or since
-// its last EndBatch.
-type receivedBatch struct{ accepts, confirms received }
+// Tally is the acceptor's side: the questions of one batch that have come, and how they were answered. If several
+// Nodes share a process's slots, each tallies its own, and the batch is answered from the sum.
+type Tally struct{ accepts, confirms received }
 
 // received counts the questions of one kind, and has the slots in which one was refused.
 type received struct {
 	count   uint64
 	refused []uint16
 }
-
-func (r *received) reset() { r.count, r.refused = 0, r.refused[:0] }
 
 func (r *received) note(slot uint16, taken bool) {
 	r.count++
@@ -166,29 +164,36 @@ func (r *received) note(slot uint16, taken bool) {
 	}
 }
 
-// has reports whether the batch asked something, and all of it has come.
-func (r *received) has(asked uint64) bool { return asked > 0 && r.count >= asked }
+func (r *received) add(other *received) {
+	r.count, r.refused = r.count+other.count, append(r.refused, other.refused...)
+}
 
-func (r *received) answer(batch uint64) msg.BatchAnswer {
+// answer reports false unless the batch asked something, and all of it has come.
+func (r *received) answer(asked, batch uint64, answer *msg.BatchAnswer) bool {
 	slices.Sort(r.refused)
-	return msg.BatchAnswer{Number: batch, Except: slices.Compact(r.refused)}
+	r.refused = slices.Compact(r.refused)
+	*answer = msg.BatchAnswer{Number: batch, Except: r.refused}
+	return asked > 0 && r.count >= asked
 }
 
-func (b *receivedBatch) reset() {
-	b.accepts.reset()
-	b.confirms.reset()
+// Reset empties the tally.
+func (t *Tally) Reset() {
+	*t = Tally{received{refused: t.accepts.refused[:0]}, received{refused: t.confirms.refused[:0]}}
 }
 
-// answer vouches for accepts once they are on disk. A confirm needs no disk: it says
-// only that nothing higher had been promised when it came.
-func (b *receivedBatch) answer(to *quorum.Peer, end *msg.EndBatch, out *Output) {
-	if b.accepts.has(end.Accepts) {
-		out.stored.BatchAnswer = b.accepts.answer(end.Number)
-		out.AfterSync = append(out.AfterSync, Mail{to, out.encode(0, 0, &out.stored)})
-	}
-	if b.confirms.has(end.Confirms) {
-		out.confirmed.BatchAnswer = b.confirms.answer(end.Number)
-		out.Send = append(out.Send, Mail{to, out.encode(0, 0, &out.confirmed)})
-	}
-	b.reset()
+// Take adds another tally of the same batch, and empties that.
+func (t *Tally) Take(other *Tally) {
+	t.accepts.add(&other.accepts)
+	t.confirms.add(&other.confirms)
+	other.Reset()
+}
+
+// Stored makes the answer to the batch's accepts, if it has one. That may leave once they are on disk.
+func (t *Tally) Stored(end *msg.EndBatch, answer *msg.BatchStored) bool {
+	return t.accepts.answer(end.Accepts, end.Number, &answer.BatchAnswer)
+}
+
+// Confirmed does so for its confirms. That needs no disk: it says only that nothing higher had been promised when they came.
+func (t *Tally) Confirmed(end *msg.EndBatch, answer *msg.BatchConfirmed) bool {
+	return t.confirms.answer(end.Confirms, end.Number, &answer.BatchAnswer)
 }

@@ -67,9 +67,11 @@ type Node struct {
 	Regranted func()
 
 	Output Output
-	Stats  Stats
-	Table  table.Table
-	Borrowing
+	// Tally counts the accepts and confirms that Step has been given. The caller empties it at the end of
+	// each frame and at each msg.EndBatch, which it answers itself.
+	Tally Tally
+	Stats Stats
+	Table table.Table
 
 	self   *quorum.Peer
 	peers  *quorum.Directory
@@ -78,8 +80,7 @@ type Node struct {
 	// slots is indexed by id, and known lists those that are not nil, oldest first.
 	slots, known []*Slot
 
-	sent     sentBatches
-	received receivedBatch
+	sent sentBatches
 	// unacked are the slots whose owners are owed an Accepted.
 	unacked []*Slot
 	// fetchers are the campaigns that await a register, and some that have done so.
@@ -88,12 +89,10 @@ type Node struct {
 
 // NewNode returns a node with no slots. Self has the node's own incarnation.
 func NewNode(self *quorum.Peer, peers *quorum.Directory, limits Limits, random *rand.Rand) *Node {
-	n := &Node{self: self, peers: peers, limits: limits, random: random, RecordLimit: math.MaxInt, MemoryLimit: math.MaxInt64}
-	n.Tables = table.Group{&n.Table}
-	return n
+	return &Node{self: self, peers: peers, limits: limits, random: random, RecordLimit: math.MaxInt, MemoryLimit: math.MaxInt64}
 }
 
-func (n *Node) outOfMemory() bool { return n.Tables.Usage().Used >= n.MemoryLimit }
+func (n *Node) outOfMemory() bool { return n.Table.Usage().Used >= n.MemoryLimit }
 
 // Slot returns a slot of which something is known, or nil.
 func (n *Node) Slot(id uint16) *Slot {
@@ -129,11 +128,7 @@ func (n *Node) walk(yield func(*Slot) bool) {
 func (n *Node) open(id uint16) *Slot {
 	s := n.Slot(id)
 	if s == nil {
-		home := &n.Table
-		if len(n.Tables) > 1 {
-			home = n.Tables[n.Home(id)]
-		}
-		s = &Slot{progress: progress{id: id}, registers: home.NewSlot()}
+		s = &Slot{progress: progress{id: id}, registers: n.Table.NewSlot()}
 		n.add(s)
 	}
 	return s
@@ -154,11 +149,9 @@ func (n *Node) Step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
 		if m.State.Ballot.Epoch != e.Epoch {
 			return wire.ErrMalformed
 		}
-		n.received.accepts.note(e.Slot, n.open(e.Slot).onAccept(from, m))
+		n.Tally.accepts.note(e.Slot, n.open(e.Slot).onAccept(from, m))
 	case *msg.Confirm:
-		n.received.confirms.note(e.Slot, n.open(e.Slot).admit(from, e.Epoch))
-	case *msg.EndBatch:
-		n.received.answer(from, m, &n.Output)
+		n.Tally.confirms.note(e.Slot, n.open(e.Slot).admit(from, e.Epoch))
 	case *msg.BatchStored:
 		n.sent.onStored(from, &m.BatchAnswer)
 	case *msg.BatchConfirmed:
@@ -210,8 +203,8 @@ func (s *Slot) step(from *quorum.Peer, epoch uint32, body msg.Body) error {
 	return nil
 }
 
-// BeginFrame must precede the messages of each frame.
-func (n *Node) BeginFrame() { n.received.reset() }
+// SetSeries gives the node's batches numbers of their own, among those of other Nodes of the process. Call it first.
+func (n *Node) SetSeries(series int) { n.sent.open = uint64(series) }
 
 // EndBatch must follow any calls before their mail leaves, in one frame for each peer.
 func (n *Node) EndBatch() {

@@ -20,9 +20,8 @@ type Output struct {
 	// data holds the bytes of the mail.
 	data []byte
 	// Encoding a message makes it escape to the heap, so those of every batch are built here.
-	endBatch  msg.EndBatch
-	stored    msg.BatchStored
-	confirmed msg.BatchConfirmed
+	endBatch msg.EndBatch
+	stored   msg.BatchStored
 }
 
 // Mail is one encoded message. A node sends itself the same ones as others.
@@ -127,6 +126,4 @@ const (
 	// OwnerLost means that the owner's link has ended, and OwnerSilent that it is suspect.
 	OwnerLost
 	OwnerSilent
-	// Yielded means that the tenure has passed from one Node of the process to another.
-	Yielded
 )

@@ -204,11 +204,14 @@ func only(kind msg.Kind, frames []frame) []frame {
 }
 
 func (n *node) receive(f frame) error {
-	n.BeginFrame()
+	n.Tally.Reset()
 	for _, data := range f.messages {
 		e, body := n.cluster.decode(data)
 		if n.cluster.onMail != nil {
 			n.cluster.onMail(f.route, e, body)
+		}
+		if end, ok := body.(*msg.EndBatch); ok {
+			n.answer(n.peers.Peer(f.from), end)
 		}
 		if err := n.Step(n.peers.Peer(f.from), e, body); err != nil {
 			return err
@@ -216,6 +219,17 @@ func (n *node) receive(f frame) error {
 		n.handleEvents()
 	}
 	return nil
+}
+
+func (n *node) answer(to *quorum.Peer, end *msg.EndBatch) {
+	out := &n.Output
+	if n.Tally.Stored(end, &out.stored) {
+		out.AfterSync = append(out.AfterSync, Mail{to, out.encode(0, 0, &out.stored)})
+	}
+	if confirmed := new(msg.BatchConfirmed); n.Tally.Confirmed(end, confirmed) {
+		out.Send = append(out.Send, Mail{to, out.encode(0, 0, confirmed)})
+	}
+	n.Tally.Reset()
 }
 
 // mostPages ends the catch-up of a member that has been lied to. A real owner would go on trying.

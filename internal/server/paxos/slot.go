@@ -71,8 +71,6 @@ type progress struct {
 	id                uint16
 	isServed, unacked bool
 	counting          bool
-	// gone says that the slot has been yielded.
-	gone bool
 }
 
 // hardState is what an acceptor stores for a slot beside its registers.

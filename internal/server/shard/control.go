@@ -7,16 +7,16 @@ import (
 	"github.com/regrid/regrid/internal/server/release"
 )
 
-// This file passes on what the rest of the node tells its engines. Each method is described
+// This file passes on what the rest of the node tells its shards. Each method is described
 // at that of engine.Node.
 
 func (s *Set) each(f func(*engine.Node)) {
-	for _, e := range s.engines {
+	for _, e := range s.shards {
 		f(e)
 	}
 }
 
-func (s *Set) engineOf(slot uint16) *engine.Node { return s.engines[s.Of(slot)] }
+func (s *Set) engineOf(slot uint16) *engine.Node { return s.shards[s.layout.Of(slot)] }
 
 // SetPlacement gives the cluster map's advice on members.
 func (s *Set) SetPlacement(placement func(slot uint16) []engine.NodeID) {
@@ -34,10 +34,13 @@ func (s *Set) SetSuccessors(successors map[engine.NodeID]engine.NodeID) {
 }
 
 // SetRoster names the cluster's nodes.
-func (s *Set) SetRoster(ids []engine.NodeID) { s.each(func(e *engine.Node) { e.SetRoster(ids) }) }
+func (s *Set) SetRoster(ids []engine.NodeID) { s.Links.SetRoster(ids) }
 
 // SetVersion raises the version of what is sent and stored.
-func (s *Set) SetVersion(v release.Version) { s.each(func(e *engine.Node) { e.SetVersion(v) }) }
+func (s *Set) SetVersion(v release.Version) {
+	s.Links.SetVersion(v)
+	s.each(func(e *engine.Node) { e.SetVersion(v) })
+}
 
 // SetRetryWindow sets the served time for which receipts are kept.
 func (s *Set) SetRetryWindow(window time.Duration) {
@@ -51,7 +54,10 @@ func (s *Set) SetReplicas(count int) { s.each(func(e *engine.Node) { e.SetReplic
 func (s *Set) SetAutomatic(a engine.Automatic) { s.each(func(e *engine.Node) { e.SetAutomatic(a) }) }
 
 // SetDiskLimit says whether the disk is down to its reserve.
-func (s *Set) SetDiskLimit(live int64) { s.each(func(e *engine.Node) { e.SetDiskLimit(live) }) }
+func (s *Set) SetDiskLimit(live int64) {
+	s.File.SetFull(live != 0)
+	s.each(func(e *engine.Node) { e.SetDiskLimit(live) })
+}
 
 // SetMemory sets the bounds of all shards together.
 func (s *Set) SetMemory(m engine.Memory) { s.each(func(e *engine.Node) { e.SetMemory(m) }) }
@@ -62,8 +68,13 @@ func (s *Set) Drain() { s.each((*engine.Node).Drain) }
 // Found writes the first header of each slot that the placement gives this node.
 func (s *Set) Found() { s.each((*engine.Node).Found) }
 
-// DeclareLost records that a node's disk will never come back.
-func (s *Set) DeclareLost(id engine.NodeID) { s.each(func(e *engine.Node) { e.DeclareLost(id) }) }
+// DeclareLost records that a node's disk will never come back. It is never listened to again, and its
+// slots stop waiting for it; see AwaitingPermit.
+func (s *Set) DeclareLost(id engine.NodeID) {
+	if s.Links.DeclareLost(id) {
+		s.each(func(e *engine.Node) { e.Advance(s.mono, s.wall) })
+	}
+}
 
 // Allow acts on a permit.
 func (s *Set) Allow(p engine.Permit) { s.engineOf(p.Slot).Allow(p) }

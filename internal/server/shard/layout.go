@@ -1,25 +1,20 @@
 package shard
 
-import "github.com/regrid/regrid/internal/server/engine"
+import (
+	"math/bits"
 
-// Most is the number of shards of a node that has more than one. More would cost a light load
-// more than they gain a heavy one on four cores (journal/shards.md).
-const Most = 4
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/hub"
+)
 
-// Layout says which shard has each slot, once they are spread. All nodes of a cluster have the same.
-type Layout struct {
-	// Shards is 1, 2 or Most.
-	Shards int
-	// The slots go to the shards in stripes of 1 << StripeBits.
-	StripeBits uint8
-	// Slots is how many are in use. Only a simulation has fewer than all.
-	Slots int
+// Most bounds a node's shards.
+const Most = hub.MostShards
+
+// stripeBits makes a stripe a page of the shards' tables of slots.
+const stripeBits = 6
+
+// LayoutFor returns that of a node with so many workers. It has a shard for each, and at least as many as
+// peers of release 5 need. On one core four cost no more than one (journal/links.md).
+func LayoutFor(workers int) engine.Layout {
+	return engine.Layout{Shards: min(1<<bits.Len(uint(max(workers, hub.OldChannels)-1)), Most), StripeBits: stripeBits}
 }
-
-// Standard is the layout of every real cluster, and so part of the peer protocol. A stripe is a
-// page of the engines' tables of slots.
-var Standard = Layout{Shards: Most, StripeBits: 6, Slots: engine.Slots}
-
-// Of returns a slot's shard. The first stripe is not the first shard's, so that even a
-// simulation with one slot has it move when the slots are spread.
-func (l Layout) Of(slot uint16) int { return (int(slot)>>l.StripeBits + 1) & (l.Shards - 1) }

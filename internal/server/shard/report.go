@@ -8,40 +8,35 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
-// This file adds up what the engines know. Each method is described at that of engine.Node.
+// This file adds up what the shards know. Each method is described at that of engine.Node.
 
-func (s *Set) inUse() []*engine.Node { return s.engines[:s.InUse()] }
-
-// Stats returns the counters and gauges of the whole node. It counts one shard until all slots are spread.
+// Stats returns the counters and gauges of the whole node.
 func (s *Set) Stats() (sum engine.Stats) {
-	for _, e := range s.inUse() {
+	for _, e := range s.shards {
 		sum.Add(e.Stats())
 	}
-	sum.Pending, sum.Shards = sum.Pending+len(s.held), 1
-	if s.IsSpread() {
-		sum.Shards = s.Len()
-	}
+	sum.Paced, sum.Relayed = s.Links.Counts()
 	return sum
 }
 
 // Durable reports whether all that the node holds is on disk.
 func (s *Set) Durable() bool {
-	return !slices.ContainsFunc(s.inUse(), func(e *engine.Node) bool { return !e.Durable() })
+	return !slices.ContainsFunc(s.shards, func(e *engine.Node) bool { return !e.Durable() })
 }
 
 // ShedItsPast reports whether, even after a power cut, no slot would count the disk for what it stored
 // before this incarnation. It then no longer matters whether that was all there.
 func (s *Set) ShedItsPast() bool {
-	return s.Durable() && !slices.ContainsFunc(s.inUse(), (*engine.Node).HasEarlierGrants)
+	return s.Durable() && !slices.ContainsFunc(s.shards, (*engine.Node).HasEarlierGrants)
 }
 
 // HasGrant reports whether this incarnation has been trusted in some slot. Until then a copy has
 // replaced nothing, and its original may be the one that goes on.
-func (s *Set) HasGrant() bool { return slices.ContainsFunc(s.inUse(), (*engine.Node).HasGrant) }
+func (s *Set) HasGrant() bool { return slices.ContainsFunc(s.shards, (*engine.Node).HasGrant) }
 
 // HotKeys returns the busiest registers of the last second, the busiest first.
 func (s *Set) HotKeys() (hot []engine.HotKey) {
-	for _, e := range s.inUse() {
+	for _, e := range s.shards {
 		hot = append(hot, e.HotKeys()...)
 	}
 	slices.SortStableFunc(hot, func(a, b engine.HotKey) int { return cmp.Compare(b.PerSecond, a.PerSecond) })
@@ -49,16 +44,16 @@ func (s *Set) HotKeys() (hot []engine.HotKey) {
 }
 
 // Incarnation is the one that a Permit must name for this node.
-func (s *Set) Incarnation() uint64 { return s.engines[0].Incarnation() }
+func (s *Set) Incarnation() uint64 { return s.shards[0].Incarnation() }
 
 // Hears reports whether any shard finds a node alive.
 func (s *Set) Hears(id engine.NodeID) bool {
-	return slices.ContainsFunc(s.inUse(), func(e *engine.Node) bool { return e.Hears(id) })
+	return slices.ContainsFunc(s.shards, func(e *engine.Node) bool { return e.Hears(id) })
 }
 
 // RoundTrip returns the shortest that a shard knows of the path to a node, or zero.
 func (s *Set) RoundTrip(id engine.NodeID) (shortest time.Duration) {
-	for _, e := range s.inUse() {
+	for _, e := range s.shards {
 		if trip := e.RoundTrip(id); trip > 0 {
 			shortest = min(cmp.Or(shortest, trip), trip)
 		}
@@ -68,7 +63,7 @@ func (s *Set) RoundTrip(id engine.NodeID) (shortest time.Duration) {
 
 // Neighbours returns the nodes with which this one shares slots.
 func (s *Set) Neighbours() (ids []engine.NodeID) {
-	for _, e := range s.inUse() {
+	for _, e := range s.shards {
 		ids = append(ids, e.Neighbours()...)
 	}
 	slices.Sort(ids)
@@ -83,7 +78,7 @@ func (s *Set) Holding(slot uint16) (engine.Holding, bool) { return s.engineOf(sl
 
 // AwaitingPermit returns the slots that lack only a permit.
 func (s *Set) AwaitingPermit() (slots []uint16) {
-	for _, e := range s.inUse() {
+	for _, e := range s.shards {
 		slots = append(slots, e.AwaitingPermit()...)
 	}
 	return slots
@@ -91,7 +86,7 @@ func (s *Set) AwaitingPermit() (slots []uint16) {
 
 // TakeTakeovers returns the takeovers since the last call, by their reasons.
 func (s *Set) TakeTakeovers() (list []engine.Takeover) {
-	for _, e := range s.inUse() {
+	for _, e := range s.shards {
 		for _, t := range e.TakeTakeovers() {
 			i := slices.IndexFunc(list, func(u engine.Takeover) bool { return u.Former == t.Former && u.Reason == t.Reason })
 			if i < 0 {
@@ -107,7 +102,7 @@ func (s *Set) TakeTakeovers() (list []engine.Takeover) {
 // Report describes each slot that this node holds. With all 16,384 that takes
 // milliseconds, so a node that serves clients should use ReportInSteps.
 func (s *Set) Report(visit func(*engine.SlotReport)) {
-	for _, e := range s.inUse() {
+	for _, e := range s.shards {
 		e.Report(visit)
 	}
 }
@@ -124,22 +119,15 @@ func ReportServingInSteps(do func(func(*Set)), visit func(*engine.SlotReport)) {
 
 func reportInSteps(do func(func(*Set)), onlyServing bool, visit func(*engine.SlotReport)) {
 	const slotsInStep = 512
-	var seen [engine.Slots]bool // A slot may move to another shard between two steps.
-	once := func(r *engine.SlotReport) {
-		if !seen[r.Slot] {
-			seen[r.Slot] = true
-			visit(r)
-		}
-	}
 	for shard, next, more := 0, 0, true; more; {
 		more = false // as it stays if the node has stopped
 		do(func(s *Set) {
-			if s.engines[shard].ReportSome(next, slotsInStep, onlyServing, once) {
+			if s.shards[shard].ReportSome(next, slotsInStep, onlyServing, visit) {
 				next += slotsInStep
 			} else {
 				shard, next = shard+1, 0
 			}
-			more = shard < s.InUse()
+			more = shard < s.Len()
 		})
 	}
 }

@@ -56,6 +56,14 @@ func (t *Table) Memory() Memory {
 	return Memory{t.arena.Used() + t.onHeap, t.arena.Held() + t.onHeap, t.arena.Mapped()}
 }
 
+// Usage is what a table holds, in the terms of Table and Memory.
+type Usage struct{ Records, Timed, Bytes, Receipts, ReceiptBytes, Used int64 }
+
+// Usage returns what the table holds now.
+func (t *Table) Usage() Usage {
+	return Usage{t.Records, t.Timed, t.Bytes, t.Receipts, t.ReceiptBytes, t.arena.Used() + t.onHeap}
+}
+
 // NewSlot returns an empty slot that counts toward t's totals.
 func (t *Table) NewSlot() Slot { return Slot{table: t, buckets: []bucket{emptyBucket(0, End)}} }
 

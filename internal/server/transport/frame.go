@@ -5,7 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"github.com/regrid/regrid/internal/server/shard"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 )
 
 // A frame follows a header of 32 bits, big-endian: its channel in the top three, and its length.
@@ -32,9 +32,7 @@ var (
 
 // framed is a frame as it lies in a link's input.
 type framed struct {
-	channel int
-	// size includes the header and the seal.
-	size       int
+	channel    int
 	seal, body []byte
 }
 
@@ -46,12 +44,12 @@ func cutFrames(data []byte, use func(f framed) error) (rest []byte, err error) {
 		switch {
 		case first != sealed<<lengthBits|header&MaxFrame:
 			return data, errDamaged
-		case channel >= shard.Channels:
+		case channel >= hub.Channels:
 			return data, errChannel
 		case end > len(data):
 			return data, nil
 		}
-		if err := use(framed{channel, end, data[:sealSize], data[sealSize:end:end]}); err != nil {
+		if err := use(framed{channel, data[:sealSize], data[sealSize:end:end]}); err != nil {
 			return data, err
 		}
 		data = data[end:]
@@ -61,20 +59,16 @@ func cutFrames(data []byte, use func(f framed) error) (rest []byte, err error) {
 
 func (f framed) frame() []byte { return f.body[headerSize:] }
 
-// shares is how many bytes of some frames are for each shard, with their headers.
-type shares [shard.Most]int
-
-// wholeFrames checks the whole frames at the start of the input, and returns their size and whose they are.
-func (l *link) wholeFrames() (size int, of shares, err error) {
+// wholeFrames checks the whole frames at the start of the input, and returns their size.
+func (l *link) wholeFrames() (size int, err error) {
 	rest, err := cutFrames(l.input.bytes, func(f framed) error {
 		if binary.BigEndian.Uint32(f.seal[headerSize:]) != crc32.Checksum(f.body, castagnoli) {
 			return errDamaged
 		}
-		of[shard.Reader(f.channel)] += f.size
 		return nil
 	})
 	l.missing.Store(int64(missingBytes(rest)))
-	return len(l.input.bytes) - len(rest), of, err
+	return len(l.input.bytes) - len(rest), err
 }
 
 // missingBytes returns about how many the start of a frame lacks.

@@ -16,7 +16,7 @@ func TestNoFrameWithAFlippedBitIsPassedOn(t *testing.T) {
 		stream := sealedStream()
 		stream[bit/8] ^= 1 << (bit % 8)
 		l.Received(append(stream, make([]byte, 100)...))
-		if size, _, err := l.wholeFrames(); err == nil {
+		if size, err := l.wholeFrames(); err == nil {
 			t.Errorf("with bit %d flipped, %d bytes passed", bit, size)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/release"
-	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // FuzzFraming checks that the frames delivered are together the start of the stream,
@@ -19,7 +19,7 @@ func FuzzFraming(f *testing.F) {
 	f.Add(slices.Concat(spell(0, []byte("hi")), spell(3, nil), spell(0, []byte("the first part"))[:20]), true)
 	f.Add([]byte("\x00\x00\x00\x09no seal!!"), false)
 	f.Add(binary.BigEndian.AppendUint32([]byte("\xff\xff\xff\xffseal"), MaxFrame), false)
-	f.Add(spell(shard.Channels, nil), false)
+	f.Add(spell(hub.Channels, nil), false)
 	f.Add(sealedStream(), true)
 	f.Fuzz(func(t *testing.T, stream []byte, trickle bool) {
 		l, size := &link{transport: &Transport{}}, max(len(stream), 1)
@@ -36,7 +36,7 @@ func FuzzFraming(f *testing.F) {
 			if room := cap(l.input.bytes); room > minBuffer+2*len(stream) {
 				t.Fatalf("a buffer of %d bytes for a stream of %d", room, len(stream))
 			}
-			whole, _, err := l.wholeFrames()
+			whole, err := l.wholeFrames()
 			_, _ = cutFrames(l.input.cut(whole).bytes, rebuild)
 			if err != nil {
 				break
@@ -69,7 +69,7 @@ func startsWithFrame(data []byte) bool {
 		return false
 	}
 	header := binary.BigEndian.Uint32(data)
-	return header>>lengthBits < shard.Channels && int(header&MaxFrame) <= len(data)-headerSize
+	return header>>lengthBits < hub.Channels && int(header&MaxFrame) <= len(data)-headerSize
 }
 
 // FuzzHandshake checks that only a valid hello gets a link, whatever follows it.

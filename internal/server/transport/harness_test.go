@@ -15,6 +15,7 @@ import (
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -52,13 +53,15 @@ func (d *directory) PeerAddr(id engine.NodeID) (string, bool) {
 // is its driver, and counts silence for it too, so that no clock ends a link.
 type end struct {
 	*Transport
-	// Port is the first shard's.
 	*Port
 	t        testing.TB
 	worker   *poll.Worker
 	runs     map[engine.NodeID]uint64
 	downs    int
 	received [][]byte
+	// holds has it keep the frames themselves, as a shard does that has yet to step.
+	holds bool
+	held  []hub.Hold
 }
 
 func newEnd(t testing.TB, config Config) *end {
@@ -70,7 +73,7 @@ func newEnd(t testing.TB, config Config) *end {
 	must(t, err)
 	t.Cleanup(config.Poller.Close)
 	e := &end{Transport: New(config, listener), t: t, worker: config.Poller.NewWorker(64 << 10), runs: map[engine.NodeID]uint64{}}
-	e.Port = e.Transport.Port(0)
+	e.Port = e.Transport.Port()
 	config.Directory.(*directory).addrs.Store(config.ID, e.addr())
 	e.workers.Go(e.acceptAll)
 	t.Cleanup(e.Close)
@@ -84,29 +87,35 @@ func (e *end) Send(to engine.NodeID, frame []byte) {
 
 func (e *end) addr() string { return e.listener.Addr().String() }
 
-func (e *end) PeerUp(_ int, id engine.NodeID, _, run uint64) {
+func (e *end) Up(id engine.NodeID, _, run uint64) {
 	if e.runs[id] != 0 {
-		e.t.Errorf("PeerUp(%d) without PeerDown", id)
+		e.t.Errorf("Up(%d) without Down", id)
 	}
 	e.runs[id] = run
 }
 
-func (e *end) PeerDown(_ int, id engine.NodeID) {
+func (e *end) Down(id engine.NodeID) {
 	if e.runs[id] == 0 {
-		e.t.Errorf("PeerDown(%d) without PeerUp", id)
+		e.t.Errorf("Down(%d) without Up", id)
 	}
 	delete(e.runs, id)
 	e.downs++
 }
 
-func (e *end) Receive(_ int, from engine.NodeID, frame []byte) error {
+func (e *end) Receive(_ int, from engine.NodeID, frame []byte, hold hub.Hold) error {
 	if e.runs[from] == 0 {
 		e.t.Errorf("a frame from %d outside a session", from)
 	}
 	if string(frame) == "bad" {
 		return errors.New("bad")
 	}
-	e.received = append(e.received, bytes.Clone(frame))
+	if e.holds {
+		hold.Keep()
+		e.held = append(e.held, hold)
+	} else {
+		frame = bytes.Clone(frame)
+	}
+	e.received = append(e.received, frame)
 	return nil
 }
 

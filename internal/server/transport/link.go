@@ -8,7 +8,6 @@ import (
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/generation"
-	"github.com/regrid/regrid/internal/server/shard"
 )
 
 const (
@@ -26,7 +25,7 @@ const (
 var errBacklog = errors.New("the peer does not read what it is sent")
 
 // link is one connection whose handshake is done, and its poll.Handler. Workers read and
-// write it, and the shards only take and leave buffers.
+// write it, and the core only takes and leaves buffers.
 type link struct {
 	transport *Transport
 	peer      hello
@@ -38,19 +37,19 @@ type link struct {
 	// cause is why the link ended. Transport.mu guards it.
 	cause error
 
-	// undelivered is the bytes that await Deliver, and backlog those that await the kernel.
+	// undelivered is the bytes that await Deliver or are held, and backlog those that await the kernel.
 	undelivered, backlog atomic.Int64
-	// reads counts the bytes that have come. Each port has in told the count that its shard knows of,
+	// reads counts the bytes that have come. The port has in told the count that its Handler knows of,
 	// and in delivered the count at its last frame.
 	reads           atomic.Uint64
-	told, delivered [shard.Most]uint64
+	told, delivered uint64
 	// missing is the bytes that the frame which has begun to come still lacks.
 	missing atomic.Int64
 	// behind is set while a write has left something over.
 	behind atomic.Bool
 
-	// rejected is set after a frame that its shard could not read.
-	rejected atomic.Bool
+	// refused is set by the port after a frame that the core could not read.
+	refused bool
 
 	mu sync.Mutex
 	// queued is the frames that no worker has taken yet. largest is the largest since there was no backlog.
@@ -133,12 +132,12 @@ func (l *link) End() {
 
 // passFrames hands the whole frames of the input to the driver.
 func (l *link) passFrames() {
-	size, of, err := l.wholeFrames()
+	size, err := l.wholeFrames()
 	if err != nil {
 		l.fail(err)
 	} else if size > 0 {
 		l.undelivered.Add(int64(size))
-		l.transport.received(l, l.input.cut(size), of)
+		l.transport.received(l, l.input.cut(size))
 		l.worker.WantStep()
 	}
 }

@@ -4,11 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/shard"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 )
 
 // maxTaken bounds the frames of one batch, but for the last read, so that a step is short.
@@ -16,20 +17,18 @@ const maxTaken = 256 << 10
 
 var errBypassed = errors.New("silent, though the peer answers through another node")
 
-// Handler hears what happens on links. *shard.Set is one.
+// Handler hears what happens on links. *hub.Hub is one.
 type Handler interface {
-	PeerUp(shard int, id engine.NodeID, incarnation, run uint64)
-	PeerDown(shard int, id engine.NodeID)
-	// Receive must keep no reference to frame. An error ends the link.
-	Receive(channel int, from engine.NodeID, frame []byte) error
+	Up(id engine.NodeID, incarnation, run uint64)
+	Down(id engine.NodeID)
+	// Receive must keep no reference to frame, but through hold. An error ends the link.
+	Receive(channel int, from engine.NodeID, frame []byte, hold hub.Hold) error
 }
 
-// Port is one shard's use of the links. It hears of every link, and gets the frames of the
-// channels that the shard reads. Its methods belong to whoever steps that shard, one goroutine
-// at a time. They only move buffers: the Poller's workers read and write the sockets.
+// Port is the core's use of the links. Its methods belong to one goroutine at a time, but for Pending.
+// They only move buffers: the Poller's workers read and write the sockets.
 type Port struct {
 	transport *Transport
-	shard     int
 	// Transport.mu guards news. hasNews says that there is some.
 	news    []event
 	hasNews atomic.Bool
@@ -42,8 +41,6 @@ type Port struct {
 	backlogged, jams []engine.NodeID
 	// unposted are the sockets that have been sent something since Post.
 	unposted []*poll.Socket
-
-	_ [64]byte // Ports are used on different cores.
 }
 
 type eventKind uint8
@@ -57,39 +54,49 @@ const (
 type event struct {
 	kind eventKind
 	link *link
-	// number orders the events of all ports.
-	number uint64
-	// read is what a linkData event brings, of which size bytes are for this port.
+	// read is what a linkData event brings.
 	read *read
-	size int
 }
 
-// read is the whole frames that were read at one time. The last port to deliver its own releases them.
+// read is the whole frames that were read at one time, and a hub.Hold for them.
 type read struct {
+	link    *link
 	frames  buffer
-	readers atomic.Int32
+	holders atomic.Int32
 }
 
-// Port returns that of a shard.
-func (t *Transport) Port(shard int) *Port { return &t.ports[shard] }
+var spareReads = sync.Pool{New: func() any { return new(read) }}
+
+func (r *read) Keep() { r.holders.Add(1) }
+
+func (r *read) Release() {
+	if r.holders.Add(-1) > 0 {
+		return
+	}
+	l, size := r.link, int64(len(r.frames.bytes))
+	r.frames.release()
+	r.link = nil
+	spareReads.Put(r)
+	if before := l.undelivered.Add(-size) + size; before >= maxUndelivered {
+		l.transport.config.Poller.Schedule(l.socket) // to read again
+	}
+}
+
+// Port returns the core's.
+func (t *Transport) Port() *Port { return &t.port }
 
 // tell queues an event. The caller holds Transport.mu.
 func (p *Port) tell(e event) {
-	p.transport.events++
-	e.number = p.transport.events
 	p.news = append(p.news, e)
 	p.hasNews.Store(true)
 }
 
-// Pending reports whether Take or Jams may have something new.
-func (p *Port) Pending() bool { return p.hasNews.Load() || len(p.backlogged) > 0 }
+// Pending reports whether Take has something.
+func (p *Port) Pending() bool { return p.hasNews.Load() }
 
 // Take sets a batch of what has happened on links aside for Deliver, and reports whether
 // more is waiting. It is a call of its own so that the caller can read its clocks in between.
-func (p *Port) Take() (more bool) { return p.TakeAfter(p) }
-
-// TakeAfter is Take, but leaves whatever came later than something that another port has yet to take.
-func (p *Port) TakeAfter(first *Port) (more bool) {
+func (p *Port) Take() (more bool) {
 	if !p.hasNews.Load() {
 		return false
 	}
@@ -97,10 +104,9 @@ func (p *Port) TakeAfter(first *Port) (more bool) {
 	defer p.transport.mu.Unlock()
 	count := 0
 	for size := 0; count < len(p.news) && size < maxTaken; count++ {
-		if first != p && len(first.news) > 0 && first.news[0].number < p.news[count].number {
-			break
+		if r := p.news[count].read; r != nil {
+			size += len(r.frames.bytes)
 		}
-		size += p.news[count].size
 	}
 	p.taken = append(p.taken, p.news[:count]...)
 	p.news = slices.Delete(p.news, 0, count)
@@ -115,10 +121,10 @@ func (p *Port) Deliver(h Handler) {
 		switch e.kind {
 		case linkUp:
 			p.announced[peer.id] = e.link
-			h.PeerUp(p.shard, peer.id, peer.incarnation, peer.run)
+			h.Up(peer.id, peer.incarnation, peer.run)
 		case linkDown:
 			delete(p.announced, peer.id)
-			h.PeerDown(p.shard, peer.id)
+			h.Down(peer.id)
 		case linkData:
 			p.deliver(e.link, e.read, h)
 		}
@@ -128,47 +134,37 @@ func (p *Port) Deliver(h Handler) {
 }
 
 func (p *Port) deliver(l *link, r *read, h Handler) {
-	l.told[p.shard] = l.reads.Load()
-	l.delivered[p.shard] = l.told[p.shard]
-	_, err := cutFrames(r.frames.bytes, func(f framed) error {
-		if shard.Reader(f.channel) != p.shard || l.rejected.Load() {
-			return nil
-		}
-		return h.Receive(f.channel, l.peer.id, f.frame())
-	})
-	if err != nil {
-		l.rejected.Store(true)
-		l.transport.end(l, fmt.Errorf("bad frame: %w", err))
-	}
-	if r.readers.Add(-1) > 0 {
+	defer r.Release()
+	l.told = l.reads.Load()
+	l.delivered = l.told
+	if l.refused {
 		return
 	}
-	size := int64(len(r.frames.bytes))
-	r.frames.release()
-	spareReads.Put(r)
-	if before := l.undelivered.Add(-size) + size; before >= maxUndelivered {
-		l.transport.config.Poller.Schedule(l.socket) // to read again
+	_, err := cutFrames(r.frames.bytes, func(f framed) error { return h.Receive(f.channel, l.peer.id, f.frame(), r) })
+	if err != nil {
+		p.Refuse(l.peer.id, err)
 	}
 }
 
-// Arriving yields the peers from which bytes have come since the last that were delivered or yielded:
-// the start of a frame, or frames for other shards. This shard's own may wait long behind either.
-func (p *Port) Arriving(yield func(engine.NodeID) bool) {
+// Refuse ends the link that the Handler knows for a bad frame. None of its later ones is delivered.
+func (p *Port) Refuse(id engine.NodeID, cause error) {
+	if l := p.announced[id]; l != nil {
+		l.refused = true
+		p.transport.end(l, fmt.Errorf("bad frame: %w", cause))
+	}
+}
+
+// Arriving yields the peers from which bytes have come since the last that were delivered or yielded, and
+// how many are known to lie between the last frame and the end of the next.
+func (p *Port) Arriving(yield func(id engine.NodeID, ahead int) bool) {
 	for id, l := range p.announced {
-		if reads := l.reads.Load(); reads != l.told[p.shard] {
-			l.told[p.shard] = reads
-			if !yield(id) {
+		if reads := l.reads.Load(); reads != l.told {
+			l.told = reads
+			if !yield(id, int(l.told-l.delivered)+int(l.missing.Load())) {
 				return
 			}
 		}
 	}
-}
-
-// Ahead returns the bytes that are known to lie between this shard's last frame from a peer that Arriving
-// has yielded, and the end of its next.
-func (p *Port) Ahead(id engine.NodeID) int {
-	l := p.announced[id]
-	return int(l.told[p.shard]-l.delivered[p.shard]) + int(l.missing.Load())
 }
 
 // Send queues a frame on the link that the Handler knows, or drops it if there is
@@ -189,8 +185,7 @@ func (p *Port) Send(to engine.NodeID, channel int, frame []byte) {
 	t.sentFrames.Add(1)
 }
 
-// Post has the workers write what has been sent. If several ports send and then post, their
-// frames for a peer leave in one write.
+// Post has the workers write what has been sent.
 func (p *Port) Post() {
 	if len(p.unposted) > 0 {
 		p.transport.config.Poller.Schedule(p.unposted...)

@@ -2,10 +2,10 @@
 // to talk to, and shares the peer port with the cluster's control traffic.
 //
 // A link is one ordered, reliable connection to one run of a peer. Whenever a
-// frame may have been lost the link ends: the Handler sees PeerDown before the
-// next PeerUp, and no frame of the old link after it.
+// frame may have been lost the link ends: the Handler sees Down before the
+// next Up, and no frame of the old link after it.
 //
-// Each shard of the node has a Port, which one goroutine uses at a time. Everything else is
+// The core has a Port, which one goroutine uses at a time. Everything else is
 // safe for concurrent use.
 package transport
 
@@ -25,7 +25,6 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/release"
-	"github.com/regrid/regrid/internal/server/shard"
 )
 
 const (
@@ -93,9 +92,7 @@ type Transport struct {
 	mu    sync.Mutex
 	links map[engine.NodeID]*link
 	dials map[engine.NodeID]*dial
-	ports [shard.Most]Port
-	// events counts those of all ports.
-	events uint64
+	port  Port
 }
 
 // New makes a transport that owns listener. It accepts nothing until Start.
@@ -113,10 +110,7 @@ func New(config Config, listener net.Listener) *Transport {
 		dials:          map[engine.NodeID]*dial{},
 	}
 	t.LimitBacklogs(maxBacklog)
-	for i := range t.ports {
-		p := &t.ports[i]
-		p.transport, p.shard, p.announced = t, i, map[engine.NodeID]*link{}
-	}
+	t.port.transport, t.port.announced = t, map[engine.NodeID]*link{}
 	return t
 }
 
@@ -167,19 +161,15 @@ func (t *Transport) install(l *link) {
 	}
 }
 
-var spareReads = sync.Pool{New: func() any { return new(read) }}
-
-// received queues frames for the ports that have a share in them, unless their link has ended.
-func (t *Transport) received(l *link, frames buffer, of shares) {
+// received queues frames for the port, unless their link has ended.
+func (t *Transport) received(l *link, frames buffer) {
 	r := spareReads.Get().(*read)
-	r.frames = frames
-	t.mu.Lock() // No port takes the frames before all have been counted.
+	r.link, r.frames = l, frames
+	r.Keep()
+	t.mu.Lock()
 	defer t.mu.Unlock()
-	for i, size := range of {
-		if size > 0 && t.links[l.peer.id] == l {
-			r.readers.Add(1)
-			t.ports[i].tell(event{kind: linkData, link: l, read: r, size: size})
-		}
+	if t.links[l.peer.id] == l {
+		t.port.tell(event{linkData, l, r})
 	}
 }
 
@@ -212,9 +202,7 @@ func (t *Transport) closeLink(l *link, cause error) {
 }
 
 func (t *Transport) report(kind eventKind, l *link) {
-	for i := range t.ports {
-		t.ports[i].tell(event{kind: kind, link: l})
-	}
+	t.port.tell(event{kind: kind, link: l})
 	t.config.Poller.Wake()
 }
 

@@ -3,16 +3,15 @@ package transport
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/shard"
 )
 
 func TestFramesArriveWholeAndInOrder(t *testing.T) {
@@ -229,55 +228,30 @@ func TestControlConnectionsShareThePort(t *testing.T) {
 	})
 }
 
-// listener is the Handler of a port other than the first.
-type listener struct{ heard []string }
-
-func (l *listener) PeerUp(int, engine.NodeID, uint64, uint64) { l.heard = append(l.heard, "up") }
-func (l *listener) PeerDown(int, engine.NodeID)               { l.heard = append(l.heard, "down") }
-
-func (l *listener) Receive(_ int, _ engine.NodeID, frame []byte) error {
-	l.heard = append(l.heard, string(frame))
-	return nil
-}
-
-func TestEachPortGetsItsOwnChannelsInItsOwnTime(t *testing.T) {
+func TestFramesThatAreHeldStayIntactAndStopTheReading(t *testing.T) {
 	a, b := newPair(t, nil)
 	connect(t, a, b)
-	for round := range 2 {
-		for channel := range shard.Channels {
-			a.Port.Send(2, channel, fmt.Append(nil, channel, round))
+	b.holds = true
+	const size, frames = 16 << 10, 4 * maxUndelivered / (16 << 10)
+	for i := range frames {
+		a.Send(2, bytes.Repeat([]byte{byte(i)}, size))
+	}
+	until(t, func() bool { return len(b.received)*size >= maxUndelivered-2*size }, a, b)
+	turns := 0
+	until(t, func() bool { turns++; return turns > 100 }, a, b)
+	if len(b.received) > frames/2 {
+		t.Errorf("%d frames of %d have been read", len(b.received), frames)
+	}
+	for i, frame := range b.received {
+		if bytes.Count(frame, []byte{byte(i)}) != size {
+			t.Fatalf("frame %d has been written over", i)
 		}
 	}
-	a.Post()
-	until(t, func() bool { return len(b.received) == 4 }, a, b)
-	if got := string(bytes.Join(b.received, []byte(","))); got != "0 0,4 0,0 1,4 1" {
-		t.Errorf("the first port got %s", got)
+	b.holds = false
+	for _, hold := range b.held {
+		hold.Release()
 	}
-	b.HangUp(1)
-	for i := 1; i < shard.Most; i++ {
-		var l listener
-		port := b.Transport.Port(i)
-		port.Take()
-		port.Deliver(&l)
-		if want := []string{"up", fmt.Sprint(i, 0), fmt.Sprint(i, 1), "down"}; !slices.Equal(l.heard, want) {
-			t.Errorf("port %d got %q", i, l.heard)
-		}
-	}
-}
-
-// A shard's own heartbeats may wait behind the frames of another.
-func TestAPortIsToldOfBytesThatAreNotForIt(t *testing.T) {
-	a, b := newPair(t, nil)
-	connect(t, a, b)
-	other := b.Transport.Port(1)
-	other.Take()
-	other.Deliver(&listener{})
-	a.Send(2, []byte("for the first"))
-	until(t, func() bool { return len(b.received) == 1 }, a, b)
-	first, second, again := slices.Collect(b.Arriving), slices.Collect(other.Arriving), slices.Collect(other.Arriving)
-	if len(first) != 0 || !slices.Equal(second, []engine.NodeID{1}) || len(again) != 0 {
-		t.Errorf("the first port is told of %v, and the second of %v and then %v", first, second, again)
-	}
+	until(t, func() bool { return len(b.received) == frames }, a, b)
 }
 
 func TestAPortKnowsTheSizeOfAFrameThatHasOnlyBegun(t *testing.T) {
@@ -288,26 +262,7 @@ func TestAPortKnowsTheSizeOfAFrameThatHasOnlyBegun(t *testing.T) {
 	p := Port{announced: map[engine.NodeID]*link{1: l}}
 	l.Received(whole.bytes[:100])
 	l.passFrames()
-	if arriving := slices.Collect(p.Arriving); len(arriving) != 1 || p.Ahead(1) != size {
-		t.Errorf("it is told of %v, with %d bytes", arriving, p.Ahead(1))
-	}
-}
-
-func TestAPortCanKeepBehindAnother(t *testing.T) {
-	a, b := newPair(t, nil)
-	connect(t, a, b)
-	a.Port.Send(2, 0, []byte("first"))
-	a.Port.Send(2, 1, []byte("second"))
-	a.Post()
-	until(t, func() bool { a.serve(); b.serve(); return b.Stats().ReceivedBytes == 2*(sealSize+headerSize)+11 })
-	var l listener
-	port := b.Transport.Port(1)
-	for _, want := range [][]string{{"up"}, {"up", "second"}} {
-		port.TakeAfter(b.Port)
-		port.Deliver(&l)
-		if !slices.Equal(l.heard, want) {
-			t.Errorf("it has heard %q", l.heard)
-		}
-		b.Take()
+	if arriving := maps.Collect(p.Arriving); len(arriving) != 1 || arriving[1] != size {
+		t.Errorf("it is told of %v", arriving)
 	}
 }

@@ -145,10 +145,10 @@ var mistakes = []mistake{
 		{"paxos/reconfigure.go", "h.Bases || !l.HeaderChosen() {", "h.Bases {"},
 	}},
 	{name: "a batch answer that hides a refusal", story: "TestSmallWorlds/any_order", in: explorer, edits: []edit{
-		{"paxos/batch.go", "Except: slices.Compact(r.refused)", "Except: nil"},
+		{"paxos/batch.go", "Except: r.refused", "Except: nil"},
 	}},
 	{name: "a batch answer before the sync", aim: "--scenes --faults=wide-power-loss", edits: []edit{
-		{"paxos/batch.go", "out.AfterSync = append(out.AfterSync, Mail{to,", "out.Send = append(out.Send, Mail{to,"},
+		{"engine/hub/answers.go", "h.encode(&h.stored), b.after)", "h.encode(&h.stored), 0)"},
 	}},
 	{name: "trusting a restarted node", aim: "--scenes --faults=old-disk", edits: []edit{
 		{"store/marker.go", "if !keepIncarnation {", "if s.runRecord.incarnation == 0 {"},
@@ -307,7 +307,7 @@ var mistakes = []mistake{
 		{"engine/forward/resend.go", "!t.overtaken && writesBehind[req.stream()]", "false"},
 	}},
 	{name: "an expiry by the own wall clock", story: "TestOneWrongClockEndsNoLockEarly", edits: []edit{
-		{"engine/link/timeofday/vote.go", "v.clock; v.held {", "v.clock; false {"},
+		{"engine/link/timeofday/vote.go", "c.OwnWall\n\tif v.held {", "c.OwnWall\n\tif false {"},
 	}},
 	{name: "a deadline by the slower of two clocks", story: "TestADeadlineThatAPowerCutLeavesWide", in: registers, symptom: "ended early", edits: []edit{
 		{"register/expiry.go", "(env.Wall+env.MayLag)/1000", "env.Wall/1000"},
@@ -337,7 +337,7 @@ var mistakes = []mistake{
 		{"engine/persist/clock.go", "if boot == l.boot {", "if l.boot != 0 {"},
 	}},
 	{name: "a monotonic clock that ends with its process", story: "TestLocksEndOnTimeAfterAllProcessesRestart", edits: []edit{
-		{"engine/node.go", "cmp.Or(cfg.Boot, cfg.Run)", "cmp.Or(cfg.Run)"},
+		{"engine/api.go", "cmp.Or(c.Boot, c.Run)", "c.Run"},
 	}},
 	{name: "a carried state without its date", aim: "--faults=wide-crash", edits: []edit{
 		{"engine/persist/carry.go", "&c.change, r.When())", "&c.change, table.When{})"},
@@ -464,7 +464,7 @@ var mistakes = []mistake{
 		{"store/old.go", "s.notes.encode(block)", ""},
 	}},
 	{name: "a revealed disk that keeps its grants", story: "TestPeersRevealTwoOldDisks", edits: []edit{
-		{"engine/notes.go", "n.paxos.DisownEarlierGrants()", ""},
+		{"engine/node.go", "n.paxos.DisownEarlierGrants()", ""},
 	}},
 	{name: "a strict rule that ends with the grace", story: "TestTheStrictRuleSurvivesTwoHiddenOldDisks", edits: []edit{
 		{"paxos/basis.go", "\treturn quorum.MaxMembers\n", "\treturn 1\n"},
@@ -511,13 +511,17 @@ var mistakes = []mistake{
 		{"paxos/quorum/header.go", "return grant.Epoch != 0 || len(ranAs)", "return len(ranAs)"},
 	}},
 	{name: "a copy that passes its original before it is trusted", story: "TestACopyThatIsNeverTrusted", symptom: "--- FAIL", edits: []edit{
-		{"shard/report.go", "return slices.ContainsFunc(s.inUse(), (*engine.Node).HasGrant)", "return true"},
+		{"shard/report.go", "return slices.ContainsFunc(s.shards, (*engine.Node).HasGrant)", "return true"},
 	}},
 	{name: "a sign that is heeded while grants are left", story: "TestADoubtLastsWhile", symptom: "has ended", edits: []edit{
-		{"shard/report.go", " && !slices.ContainsFunc(s.inUse(), (*engine.Node).HasEarlierGrants)", ""},
+		{"shard/report.go", " && !slices.ContainsFunc(s.shards, (*engine.Node).HasEarlierGrants)", ""},
 	}},
 	{name: "a learned age that is not stored", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
 		{"paxos/record.go", "s.mergeDate(held, n.restoreDate(d.date))", ""},
+	}},
+	{name: "an answer before its last shard has been asked", story: "TestABatchIsAnsweredOnlyOnce", edits: []edit{
+		{"engine/hub/answers.go", "b.awaited.With(shard, false)", "0"},
+		{"paxos/batch.go", " && r.count >= asked", ""},
 	}},
 	{name: "a commit that keeps only what its own shards need", aim: "--faults=wide-crash", edits: []edit{
 		{"engine/persist/file.go", "f.parts[engine] = p.part", "if len(p.records) > 0 { f.parts[engine] = p.part }"},
@@ -525,21 +529,6 @@ var mistakes = []mistake{
 	}},
 	{name: "a commit that vouches for a piece which it lacks", aim: "--faults=wide-power-loss", edits: []edit{
 		{"engine/persist/file.go", "return f.number, buffer", "if f.storing { return f.number - 1, buffer }; return f.number, buffer"},
-	}},
-	{name: "a slot that moves without its hard state", aim: "--scenes --faults=link-reset", edits: []edit{
-		{"paxos/yield.go", "adopted = to.take(s)", "if s.leader == nil { s.hard.promise = 0 }; adopted = to.take(s)"},
-	}},
-	{name: "a shard that needs none of the commits that it inherits", aim: "--faults=wide-crash", edits: []edit{
-		{"engine/persist/carry.go", "c.turns.Push(turn{s, t.mark})", "c.turns.Push(turn{s, c.file.watermark})"},
-	}},
-	{name: "a shard that does not wait for the commit that it inherits", story: "TestAnHeirVouches", in: "../../../server/engine", edits: []edit{
-		{"engine/persist/load.go", "d.needed = max(d.needed, from.needed)", ""},
-	}},
-	{name: "a slot that its former shard still answers for", story: "ForASlotThatItHasYielded", in: "../../../server/engine", edits: []edit{
-		{"engine/receive.go", "!n.cfg.Has(slot)", "false"},
-	}},
-	{name: "a shard that knows no age in another's slot", story: "ARebootAmidSpreading", edits: []edit{
-		{"engine/receive.go", "!body.Answer && n.elsewhere(m.Slot)", "false"},
 	}},
 	{name: "a delayed accept that passes for exact", story: "TakenDuringAPause", edits: []edit{
 		{"engine/receive.go", " && in.Delay < promptWithin && in.Delay+in.Usual < 2*promptWithin", ""},

@@ -61,7 +61,7 @@ type Contents struct {
 	FourOfFive bool `json:"fourOfFive,omitempty"`
 	// OnUntil is the last revision that had AutoResume, until every node has stored a later one.
 	OnUntil uint64 `json:"onUntil,omitempty"`
-	// Sharded says that each node spreads its slots over several engines. It is never cleared.
+	// Sharded tells nodes of release 5 to run four engines. It is only passed on.
 	Sharded bool `json:"sharded,omitempty"`
 	// ClusterPorts says that stock cluster clients are sent to the nodes' cluster ports. It needs release.V6.
 	ClusterPorts bool `json:"clusterPorts,omitempty"`

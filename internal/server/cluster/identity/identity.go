@@ -68,9 +68,6 @@ func (r *Record) Version() release.Version {
 // format is the version that a release must understand to start on the directory.
 func (r *Record) format() release.Version { return max(r.Version(), r.Finishing) }
 
-// Sharded reports whether the node's cluster runs several shards on each node.
-func (r *Record) Sharded() bool { return r.Map != nil && r.Map.Sharded }
-
 // File is a Record on disk. It is safe for concurrent use.
 type File struct {
 	// dir is held open, since another directory may take its path while the node runs.

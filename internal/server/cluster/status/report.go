@@ -31,7 +31,7 @@ type Report struct {
 	Generation generation.Source `json:"generation,omitzero"`
 	// Finishing says that an upgrade finish has begun here, so that the node cannot go back.
 	Finishing bool `json:"finishing,omitempty"`
-	// Shards is the number of engines over which all its slots are spread.
+	// Shards is the number among which its slots are divided.
 	Shards int `json:"shards,omitempty"`
 	// SkewSeconds is how far its wall clock is ahead of the time that most of its neighbours keep.
 	SkewSeconds float64 `json:"skewSeconds,omitempty"`

@@ -27,7 +27,6 @@ type Status struct {
 	Replicas       int `json:"replicas"`
 	// Copies is below Replicas if there are too few nodes.
 	Copies        int       `json:"copies"`
-	Sharded       bool      `json:"sharded"`
 	AutoResume    bool      `json:"autoResume"`
 	Strict        bool      `json:"strict"`
 	PreferredZone string    `json:"preferredZone,omitempty"`
@@ -145,7 +144,6 @@ func (s Survey) Status() *Status {
 		NewestProtocol: int(release.Current),
 		Replicas:       s.Map.Replicas,
 		Copies:         Copies(s.Map),
-		Sharded:        s.Map.Sharded,
 		AutoResume:     s.Map.AutoResume,
 		Strict:         s.Map.Automatic() == engine.Strict,
 		PreferredZone:  s.Map.PreferredZone,

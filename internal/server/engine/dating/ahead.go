@@ -45,7 +45,7 @@ func (d *Dater) askFree(s *paxos.Slot, from table.Position, left *budget) table.
 	if len(peers) == 0 || !d.wantsAsking(s) {
 		return table.End
 	}
-	if peers = slices.DeleteFunc(peers, d.jams.Jammed); len(peers) == 0 {
+	if peers = slices.DeleteFunc(peers, d.links.Jammed); len(peers) == 0 {
 		return from
 	}
 	if from == 0 {

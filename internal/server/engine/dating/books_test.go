@@ -50,7 +50,7 @@ func TestASlotTakesOneQuestionAndIsLostOnlyWhenAllHaveAnswered(t *testing.T) {
 func TestAJammedMemberHoldsUpNoQuestionForABook(t *testing.T) {
 	r := newBookRig(t, 1)
 	free, jammed := r.others[0], r.others[1]
-	r.Links.Jams.Set([]quorum.NodeID{jammed.ID})
+	r.SetJams([]quorum.NodeID{jammed.ID})
 	for _, question := range r.questions(free) {
 		r.answerWithBook(free, question, time.Minute)
 	}

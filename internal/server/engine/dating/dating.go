@@ -11,9 +11,9 @@ import (
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine/dense"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
-	"github.com/regrid/regrid/internal/server/engine/link/reach"
 	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
@@ -33,8 +33,7 @@ const (
 // an answer is lost only with its link, and the peer's return starts another look.
 type Dater struct {
 	node   *paxos.Node
-	outbox *frame.Outbox
-	jams   *reach.Jams
+	links  *hub.Port
 	disk   *persist.Disk
 	clock  *timing.Clock
 	limits *limit.Limits
@@ -84,8 +83,8 @@ type budget struct{ records, bytes int }
 func (b *budget) spent() bool { return b.records <= 0 || b.bytes <= 0 }
 
 // New returns a dater with no doubts.
-func New(node *paxos.Node, outbox *frame.Outbox, jams *reach.Jams, disk *persist.Disk, clock *timing.Clock, limits *limit.Limits) *Dater {
-	return &Dater{node: node, outbox: outbox, jams: jams, disk: disk, clock: clock, limits: limits}
+func New(node *paxos.Node, links *hub.Port, disk *persist.Disk, clock *timing.Clock, limits *limit.Limits) *Dater {
+	return &Dater{node: node, links: links, disk: disk, clock: clock, limits: limits}
 }
 
 func (d *Dater) standing(s *paxos.Slot) *standing { return d.slots.At(int(s.ID())) }
@@ -171,7 +170,7 @@ func (d *Dater) askForDates(peers []*quorum.Peer, s *paxos.Slot, number uint32, 
 		return false
 	}
 	for _, p := range peers {
-		d.outbox.Send(p, s.ID(), number, &msg.Ages{Dated: true})
+		d.links.Send(p, s.ID(), number, &msg.Ages{Dated: true})
 	}
 	left.records -= questionCost + s.Dates().Len()
 	return true
@@ -247,12 +246,12 @@ func (d *Dater) conclude(s *paxos.Slot) {
 // whether the asking should wait.
 func (d *Dater) reachable(s *paxos.Slot) (peers []*quorum.Peer, others int, jammed bool) {
 	for _, m := range s.Header().Members {
-		if m.Peer == d.outbox.Self() || m.Peer.Decommissioned {
+		if m.Peer == d.links.Self() || m.Peer.Decommissioned {
 			continue
 		}
 		others++
 		if m.Peer.Alive {
-			peers, jammed = append(peers, m.Peer), jammed || d.jams.Jammed(m.Peer)
+			peers, jammed = append(peers, m.Peer), jammed || d.links.Jammed(m.Peer)
 		}
 	}
 	return peers, others, jammed
@@ -268,7 +267,7 @@ func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
 		if d.states = d.states[:0]; s != nil {
 			d.states = s.Dates().Append(d.states, d.node.Date.Stored)
 		}
-		d.outbox.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, Dated: true, Dates: d.states})
+		d.links.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, Dated: true, Dates: d.states})
 		return nil
 	case s == nil:
 		return nil

@@ -26,8 +26,8 @@ type rig struct {
 // newRig has the node take some leases from an owner that does not know their age.
 func newRig(t *testing.T, leases int) *rig {
 	r := &rig{Rig: parttest.New(t)}
-	disk := persist.New(persist.NewFile(r.Limits), r.Node, r.Links.Outbox, &r.Clock, &r.Limits)
-	r.Dater = New(r.Node, r.Links.Outbox, r.Links.Jams, disk, &r.Clock, &r.Limits)
+	disk := persist.New(persist.NewFile(r.Limits), r.Node, r.Clock, &r.Limits)
+	r.Dater = New(r.Node, r.Links, disk, r.Clock, &r.Limits)
 	r.OnTick = r.Tick
 	r.OnEvent = func(e *paxos.Event) {
 		if e.Kind == paxos.Undated {
@@ -163,7 +163,7 @@ func TestAJammedMemberHoldsUpNoQuestionToTheOthers(t *testing.T) {
 	r := newRig(t, 100)
 	free, jammed := r.others[0], r.others[1]
 	r.Limits.PageRecords = 20
-	r.Links.Jams.Set([]quorum.NodeID{jammed.ID})
+	r.SetJams([]quorum.NodeID{jammed.ID})
 	for _, question := range r.questions(free) {
 		r.answer(free, question, table.Age{Duration: time.Minute})
 	}
@@ -185,9 +185,9 @@ func TestAJammedMemberHoldsUpNoQuestionToTheOthers(t *testing.T) {
 func TestAnAnswerToAQuestionAheadEndsNoDoubt(t *testing.T) {
 	r := newRig(t, 1)
 	free, jammed := r.others[0], r.others[1]
-	r.Links.Jams.Set([]quorum.NodeID{jammed.ID})
+	r.SetJams([]quorum.NodeID{jammed.ID})
 	r.Elected(r.slot)
-	r.Links.Jams.Set(nil)
+	r.SetJams(nil)
 	questions := r.questions(free)
 	if len(questions) != 2 {
 		t.Fatalf("there are %d questions, and should be the new owner's and the look's", len(questions))

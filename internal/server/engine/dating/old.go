@@ -28,7 +28,7 @@ func (d *Dater) askAboutOld(s *paxos.Slot, r table.Record) {
 // send asks about d.states.
 func (d *Dater) send(peers []*quorum.Peer, s *paxos.Slot, number uint32) {
 	for _, p := range peers {
-		d.outbox.Send(p, s.ID(), number, &msg.Ages{States: d.states})
+		d.links.Send(p, s.ID(), number, &msg.Ages{States: d.states})
 	}
 }
 
@@ -74,7 +74,7 @@ func (d *Dater) onOldAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error 
 		}
 	}
 	if !m.Answer {
-		d.outbox.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, States: d.states, Recall: recall(s)})
+		d.links.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, States: d.states, Recall: recall(s)})
 	} else if s != nil {
 		d.hear(s, m)
 		d.countAnswer(in, e, s)

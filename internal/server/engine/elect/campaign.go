@@ -118,9 +118,9 @@ func (e *Elections) campaign(s *paxos.Slot) {
 // review looks at a campaign whose step takes long.
 func (e *Elections) review(s *paxos.Slot) {
 	v, now := e.of(s), e.clock.Awake
-	giveUpAt := v.advancedAt + e.links.Pacer.Slowed(timing.GiveUpAfter)
+	giveUpAt := v.advancedAt + e.links.Slowed(timing.GiveUpAfter)
 	// A register that is on its way would be thrown away, and the next campaign would ask again.
-	onItsWay := func(p *quorum.Peer) bool { return e.links.Pacer.Answered(p) < v.advancedAt+timing.GiveUpAfter }
+	onItsWay := func(p *quorum.Peer) bool { return e.links.Answered(p) < v.advancedAt+timing.GiveUpAfter }
 	switch rivals := s.Rivals(); {
 	case len(rivals) > 0 && !v.gaveWay: // Only once, since no other may be in touch with a majority.
 		v.gaveWay = true

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/dense"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
 	"github.com/regrid/regrid/internal/server/engine/link"
 	"github.com/regrid/regrid/internal/server/engine/timing"
@@ -70,7 +71,7 @@ type Elections struct {
 	// Striped says that no member ranks by a hash of each slot, as those before release.V6 do.
 	Striped bool
 
-	links     *link.Set
+	links     *hub.Port
 	clock     *timing.Clock
 	limits    *limit.Limits
 	random    *rand.Rand
@@ -93,7 +94,7 @@ type Elections struct {
 }
 
 // New returns elections with no vacancies.
-func New(links *link.Set, clock *timing.Clock, limits *limit.Limits, random *rand.Rand, placement quorum.Placement) *Elections {
+func New(links *hub.Port, clock *timing.Clock, limits *limit.Limits, random *rand.Rand, placement quorum.Placement) *Elections {
 	alike := func(uint16, quorum.NodeID) Tier { return 0 }
 	return &Elections{Tier: alike, links: links, clock: clock, limits: limits, random: random, placement: placement}
 }
@@ -167,7 +168,7 @@ func (e *Elections) vacated(s *paxos.Slot, event *paxos.Event) {
 
 // successorsTime is how long the node that an owner has named has the slot to itself.
 func (e *Elections) successorsTime(s *paxos.Slot) time.Duration {
-	return e.links.Pacer.Slowed(2*rankStep) + e.roundTrip(s)
+	return e.links.Slowed(2*rankStep) + e.roundTrip(s)
 }
 
 // failed waits longer each time before it tries again.
@@ -246,7 +247,7 @@ func (e *Elections) Want(s *paxos.Slot) {
 			e.campaignAt(s, at)
 		}
 	}
-	v.wantedUntil = now + e.links.Pacer.Slowed(wantLasts)
+	v.wantedUntil = now + e.links.Slowed(wantLasts)
 }
 
 // Wanted reports whether Want has just been called for a slot.

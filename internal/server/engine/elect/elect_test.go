@@ -23,7 +23,7 @@ var members = []quorum.NodeID{2, 1, 3, 4, 5}
 
 func newRig(t *testing.T) *rig {
 	r := &rig{Rig: parttest.New(t), peers: map[quorum.NodeID]*parttest.Peer{}}
-	r.Elections = New(r.Links, &r.Clock, &r.Limits, r.Random, func(uint16) []quorum.NodeID { return members })
+	r.Elections = New(r.Links, r.Clock, &r.Limits, r.Random, func(uint16) []quorum.NodeID { return members })
 	r.OnEvent, r.OnTick = r.Handle, r.Tick
 	r.OnLinkEvent = func(e liveness.Event) {
 		if e.Kind == liveness.Regained {
@@ -208,7 +208,7 @@ func (r *rig) congest() (drain func()) {
 	r.Limits.Delay = 10 * time.Second
 	r.Found(1, members...) // Only the queues to neighbours count.
 	// A steady delay would be taken for a longer path.
-	for trip := 100 * time.Millisecond; r.Links.Pacer.Slowed(0) < 10*time.Second; trip += trip / 2 {
+	for trip := 100 * time.Millisecond; r.Links.Slowed(0) < 10*time.Second; trip += trip / 2 {
 		if trip > time.Minute {
 			r.Fatal("waits do not allow for the queue")
 		}

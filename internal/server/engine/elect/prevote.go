@@ -30,7 +30,7 @@ func (e *Elections) Postpone(from *quorum.Peer, s *paxos.Slot) bool {
 		return false
 	}
 	owner := s.Owner()
-	if owner == nil || owner == from || owner == e.links.Self() || !e.links.Liveness.Neighbour(owner) {
+	if owner == nil || owner == from || owner == e.links.Self() || !e.links.Neighbour(owner) {
 		return false
 	}
 	e.postponed = append(e.postponed, PreVote{from, s, owner, e.clock.Awake})
@@ -40,11 +40,14 @@ func (e *Elections) Postpone(from *quorum.Peer, s *paxos.Slot) bool {
 // DuePreVotes returns the postponed ones whose answer is now known.
 func (e *Elections) DuePreVotes() (due []PreVote) {
 	e.postponed = slices.DeleteFunc(e.postponed, func(v PreVote) bool {
-		waits := v.Slot.Owner() == v.owner && v.owner.Heard() && e.links.Liveness.HeardAt(v.owner) <= v.came
+		waits := v.Slot.Owner() == v.owner && v.owner.Heard() && e.links.HeardAt(v.owner) <= v.came
 		if !waits {
 			due = append(due, v)
 		}
 		return !waits
 	})
+	if len(e.postponed) > 0 {
+		e.links.Listen()
+	}
 	return due
 }

@@ -23,7 +23,7 @@ const (
 // headStart is how long the members of better rank have to themselves. Beside the
 // step, each needs time for its pre-vote, and for its prepare to get here.
 func (e *Elections) headStart(s *paxos.Slot, step time.Duration) time.Duration {
-	return time.Duration(e.betterClaims(s)) * (e.links.Pacer.Slowed(step) + 2*e.roundTrip(s))
+	return time.Duration(e.betterClaims(s)) * (e.links.Slowed(step) + 2*e.roundTrip(s))
 }
 
 // roundTrip returns that to the nearest majority that is heard, or zero if there is none.
@@ -32,7 +32,7 @@ func (e *Elections) roundTrip(s *paxos.Slot) time.Duration {
 	trips := make([]time.Duration, 0, quorum.MaxMembers)
 	for _, m := range members {
 		if m.Peer.Heard() {
-			trips = append(trips, e.links.Pacer.RoundTrip(m.Peer))
+			trips = append(trips, e.links.RoundTrip(m.Peer))
 		}
 	}
 	if len(trips) <= len(members)/2 {

@@ -94,7 +94,7 @@ func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
 // mustWait reports whether an operation could add much to a queue for the disks or the
 // network, which would hold up every other.
 func (x *Executor) mustWait(t *tenure, o *forward.Operation) bool {
-	return (x.windowFull() || x.Jams.Any() && x.jammed(t, o)) && x.costly(t, o)
+	return (x.windowFull() || x.Links.AnyJammed() && x.jammed(t, o)) && x.costly(t, o)
 }
 
 func (x *Executor) windowFull() bool {
@@ -102,8 +102,8 @@ func (x *Executor) windowFull() bool {
 }
 
 func (x *Executor) jammed(t *tenure, o *forward.Operation) bool {
-	free := func(m *quorum.Member) bool { return m.Peer.Alive && !x.Jams.Jammed(m.Peer) }
-	return x.Jams.Jammed(o.From.Peer) || o.Kind.Writes() && !t.leader.Slot().Header().Majority(free)
+	free := func(m *quorum.Member) bool { return m.Peer.Alive && !x.Links.Jammed(m.Peer) }
+	return x.Links.Jammed(o.From.Peer) || o.Kind.Writes() && !t.leader.Slot().Header().Majority(free)
 }
 
 func (x *Executor) putOff(t *tenure, o *forward.Operation) {

@@ -13,10 +13,8 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/dating"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
-	"github.com/regrid/regrid/internal/server/engine/link/frame"
-	"github.com/regrid/regrid/internal/server/engine/link/health"
-	"github.com/regrid/regrid/internal/server/engine/link/reach"
 	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/engine/repair"
 	"github.com/regrid/regrid/internal/server/engine/timing"
@@ -29,9 +27,7 @@ import (
 // Parts are what an Executor works with.
 type Parts struct {
 	Node   *paxos.Node
-	Outbox *frame.Outbox
-	Health *health.Board
-	Jams   *reach.Jams
+	Links  *hub.Port
 	Router *forward.Router
 	Repair *repair.Scheduler
 	Disk   *persist.Disk
@@ -258,7 +254,7 @@ func (x *Executor) Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.War
 	if t == nil {
 		return
 	}
-	fromLink := forward.Origin{Peer: from, Generation: x.Outbox.Generation(from)}
+	fromLink := forward.Origin{Peer: from, Generation: x.Links.Generation(from)}
 	if !t.deferred[string(m.Key)].fedBy(fromLink) && x.openKey(t, m.Key).register.Fresh(m.Op) {
 		return
 	}
@@ -271,8 +267,11 @@ func (x *Executor) Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.War
 // overtaken reports whether a request would take effect behind a later write of
 // its stream. One that has run already is merely answered from its receipt.
 func (x *Executor) overtaken(t *tenure, o *forward.Operation) bool {
-	switch {
-	case o.ResentBy == 0 || o.From.Try() >= x.ranAhead[stream{o.From.Peer, o.ResentBy, string(o.Key)}]:
+	if o.ResentBy == 0 {
+		return false
+	}
+	switch try, warned := x.ranAhead[stream{o.From.Peer, o.ResentBy, string(o.Key)}]; {
+	case !warned || !o.From.Precedes(try):
 		return false
 	case o.Kind == forward.LentAgain:
 		return !x.open(t, o.Key, o.Hash).register.RanLent(o.Op)

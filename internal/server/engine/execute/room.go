@@ -14,12 +14,12 @@ import (
 // a member that the others can do without is offered more than fits, and deletes get through.
 
 func (x *Executor) memoryUse() ceiling.Use {
-	own := x.Node.Tables.Usage()
+	own := x.Node.Table.Usage()
 	return ceiling.Use{Total: own.Used + x.Others.Memory, Receipts: own.ReceiptBytes + x.Others.ReceiptBytes}
 }
 
 func (x *Executor) diskUse() ceiling.Use {
-	own := x.Node.Tables.Usage()
+	own := x.Node.Table.Usage()
 	return ceiling.Use{Total: own.Bytes + x.Others.LiveBytes, Receipts: own.ReceiptBytes + x.Others.ReceiptBytes}
 }
 
@@ -65,7 +65,7 @@ func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
 	}
 	h := t.leader.Slot().Header()
 	needed := waiting * 2 * len(h.Members)
-	hasRoom := func(m *quorum.Member) bool { return m.Peer.Alive && needed <= x.Health.Room(m.Peer) }
+	hasRoom := func(m *quorum.Member) bool { return m.Peer.Alive && needed <= x.Links.Health.Room(m.Peer) }
 	return needed > x.Disk.Room() || !h.Majority(hasRoom)
 }
 
@@ -77,11 +77,11 @@ func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
 // further behind would be a copy lost for good, so every member that is alive must have room.
 func (x *Executor) fullness(l *paxos.Leader) (ceiling.Level, op.Fault) {
 	memory, disk := x.MemoryLevel(), x.Disk.BrimLevel()
-	if x.Health.AnyFull() {
+	if x.Links.Health.AnyFull() {
 		h := l.Slot().Header()
 		for _, m := range h.Members {
 			if m.Peer.Alive {
-				memory = max(memory, x.Health.MemoryLevel(m.Peer))
+				memory = max(memory, x.Links.Health.MemoryLevel(m.Peer))
 			}
 		}
 		noFuller := func(m *quorum.Member) bool { return m.Peer.Alive && x.diskLevel(l, m.Peer) <= disk }
@@ -100,7 +100,7 @@ func (x *Executor) fullness(l *paxos.Leader) (ceiling.Level, op.Fault) {
 
 // diskLevel counts a member that lacks some of the slot as full, since its word leaves out what it has yet to store.
 func (x *Executor) diskLevel(l *paxos.Leader, p *quorum.Peer) ceiling.Level {
-	if level := x.Health.DiskLevel(p); level > ceiling.Roomy || !l.Lacks(p) || x.Repair.Excused(l, p) {
+	if level := x.Links.Health.DiskLevel(p); level > ceiling.Roomy || !l.Lacks(p) || x.Repair.Excused(l, p) {
 		return level
 	}
 	return ceiling.Full

@@ -104,7 +104,7 @@ func (x *Executor) tickTidy() {
 // pressure is how many times over the memory in use is that which is free, from 1 to mostPressure.
 // Garbage then stays a part of both.
 func (x *Executor) pressure() int {
-	if x.Health.AnyFull() {
+	if x.Links.Health.AnyFull() {
 		return mostPressure
 	}
 	used := x.memoryUse().Total

@@ -1,26 +1,33 @@
 package execute
 
-// Use is how much an engine holds of the things that are bounded for a whole node.
+// Use is how much a shard holds of the things that are bounded for a whole node.
 type Use struct {
 	Memory, LiveBytes, ReceiptBytes int64
 	// These are in the terms of limit.Limits.
 	Pending, PendingBytes, Waiting, WaitingBytes, DeferredBytes, Watches int
+	// These are bounded by nothing, but set the pace of moves.
+	Operations uint64
+	OwnedSlots int
 }
 
-// Add adds another engine's.
-func (u *Use) Add(v *Use) {
-	u.Memory, u.LiveBytes, u.ReceiptBytes = u.Memory+v.Memory, u.LiveBytes+v.LiveBytes, u.ReceiptBytes+v.ReceiptBytes
-	u.Pending, u.PendingBytes = u.Pending+v.Pending, u.PendingBytes+v.PendingBytes
-	u.Waiting, u.WaitingBytes = u.Waiting+v.Waiting, u.WaitingBytes+v.WaitingBytes
-	u.DeferredBytes, u.Watches = u.DeferredBytes+v.DeferredBytes, u.Watches+v.Watches
+// Add adds another shard's, so many times.
+func (u *Use) Add(v *Use, times int) {
+	u.Memory += int64(times) * v.Memory
+	u.LiveBytes += int64(times) * v.LiveBytes
+	u.ReceiptBytes += int64(times) * v.ReceiptBytes
+	u.Pending, u.PendingBytes = u.Pending+times*v.Pending, u.PendingBytes+times*v.PendingBytes
+	u.Waiting, u.WaitingBytes = u.Waiting+times*v.Waiting, u.WaitingBytes+times*v.WaitingBytes
+	u.DeferredBytes, u.Watches = u.DeferredBytes+times*v.DeferredBytes, u.Watches+times*v.Watches
+	u.Operations, u.OwnedSlots = u.Operations+uint64(times)*v.Operations, u.OwnedSlots+times*v.OwnedSlots
 }
 
-// Use returns this engine's.
+// Use returns this shard's.
 func (x *Executor) Use() Use {
-	t := x.Node.Tables.Usage()
+	t := x.Node.Table.Usage()
 	return Use{
 		Memory: t.Used, LiveBytes: t.Bytes, ReceiptBytes: t.ReceiptBytes,
 		Pending: x.Router.Pending(), PendingBytes: x.Router.PendingBytes(),
 		Waiting: x.rounds.waiting, WaitingBytes: x.rounds.waitingBytes, DeferredBytes: x.backlog.bytes, Watches: x.watches.count,
+		Operations: x.Stats.Operations, OwnedSlots: x.Node.Stats.OwnedSlots,
 	}
 }

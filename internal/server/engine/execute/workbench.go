@@ -133,7 +133,7 @@ func (x *Executor) env(l *paxos.Leader) register.Env {
 	env.BaseVersion, env.BaseHorizon, env.BaseFence, env.Outage = h.Version, h.Horizon, h.Fence, h.Outage
 	env.Now, env.Dates, env.OldExpiries = moment.Moment{Epoch: l.Epoch(), Reading: x.Node.Date.Stored}, l.Slot().Dates(), x.oldExpiries
 	env.Fullness, env.NoRoom = x.fullness(l)
-	env.Tight = x.Health.AnyShort()
+	env.Tight = x.Links.Health.AnyShort()
 	return env
 }
 

@@ -51,7 +51,7 @@ func (r *Router) tickRoute(rt *route) {
 	r.expire(rt, r.hopeless(rt))
 	switch {
 	case rt.inFlight == 0 || rt.sentTo == r.Links.Self():
-	case rt.epoch != rt.sentEpoch && r.Clock.Awake-rt.learnedAt >= r.Links.Pacer.Slowed(lastAnswersWithin):
+	case rt.epoch != rt.sentEpoch && r.Clock.Awake-rt.learnedAt >= r.Links.Slowed(lastAnswersWithin):
 		r.recall(rt)
 	default:
 		r.keepInTouch(rt.sentTo)
@@ -61,7 +61,7 @@ func (r *Router) tickRoute(rt *route) {
 
 // keepInTouch keeps the link to an owner from which answers are awaited.
 func (r *Router) keepInTouch(owner *quorum.Peer) {
-	if !r.Links.Liveness.Neighbour(owner) {
+	if !r.Links.Neighbour(owner) {
 		r.Links.NeedFor(owner, briefInterest)
 		r.troubled = true
 	}

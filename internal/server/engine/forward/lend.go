@@ -19,7 +19,7 @@ func (r *Router) lend(req *Request, owner *quorum.Peer) {
 	if req.repeatable() || req.Key[0] != UserSpace || r.Links.Health.ShortOfRoom(owner) {
 		return
 	}
-	if past, known := r.Links.Time.Past(owner); known {
+	if past, known := r.Links.Past(owner); known {
 		req.transit.lane = r.lanes.Take(past)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/parttest"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 )
@@ -68,25 +67,5 @@ func TestAnOvertakenWriteIsRefusedUnlessItMayHaveRun(t *testing.T) {
 		r.expectDone(second, OK)
 		r.Pass(parttest.Step)
 		r.expectDone(first, status)
-	}
-}
-
-func TestARequestStaysOvertakenInAnotherEngine(t *testing.T) {
-	r, heir := newRig(t), newRig(t)
-	owner := r.elect(0, 1)
-	first := r.submit(newRequest(Read))
-	r.submit(newRequest(WriteOnce))
-	other := newRequest(Write)
-	other.Session++
-	owner.Flags = frame.Short // So this one gets no id, and passes the first as it fails.
-	r.Pass(parttest.Step)
-	r.submit(other)
-	r.Pass(parttest.Step)
-	tries, _ := r.forwards(owner)
-	r.answer(owner, tries[1], msg.Answered)
-	r.router.Yield(0, heir.router)
-	heir.Pass(parttest.Step)
-	if done := heir.router.Done; len(done) != 2 || first.Status != Overloaded || heir.router.route(0).passed != nil {
-		t.Errorf("%d are done, the first with the status %d; %v stay listed", len(done), first.Status, heir.router.route(0).passed)
 	}
 }

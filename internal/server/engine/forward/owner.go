@@ -46,7 +46,7 @@ func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 	s, rt := r.Node.Slot(slot), r.route(slot)
 	r.Elections.Want(s)
 	if rt.usable() {
-		r.Links.Outbox.Send(from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
+		r.Links.Send(from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
 		return
 	}
 	if s.Held() {
@@ -60,7 +60,7 @@ func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 
 // OnOwns takes a node's word for a slot's owner, which that node hears.
 func (r *Router) OnOwns(from *quorum.Peer, slot uint16, epoch uint32, owner *quorum.Peer) {
-	r.Links.Paths.Introduce(owner, from)
+	r.Links.Introduce(owner, from)
 	r.LearnOwner(slot, owner, epoch, from)
 	if rt := r.route(slot); rt.owner == owner && rt.search != nil {
 		rt.search.answered(r.Clock.Awake)
@@ -88,7 +88,7 @@ func (r *Router) answerQuestions(slot uint16, rt *route) {
 	}
 	for _, q := range r.questions[slot] {
 		if r.Clock.Awake < q.until {
-			r.Links.Outbox.Send(q.from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
+			r.Links.Send(q.from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
 		}
 	}
 	delete(r.questions, slot)
@@ -103,7 +103,7 @@ func (r *Router) ForgetOwner(slot uint16, epoch uint32) {
 
 // Owner returns the node that serves a slot as far as this one knows, or nil.
 func (r *Router) Owner(slot uint16) *quorum.Peer {
-	if p := r.route(slot).owner; p != nil && (p.Heard() || !r.Links.Liveness.Needs(p)) {
+	if p := r.route(slot).owner; p != nil && (p.Heard() || !r.Links.Needs(p)) {
 		return p
 	}
 	return nil

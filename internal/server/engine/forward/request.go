@@ -5,6 +5,7 @@ import (
 
 	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -136,9 +137,8 @@ type Origin struct {
 	Ticket     uint64
 }
 
-// A ticket is a place in Router.sent and a count of tries, so that the answer to
-// an earlier try finds nothing.
-const ticketPlaceBits = 20
-
-// Try returns the number of the try, which rises with each that its sender makes.
-func (o Origin) Try() uint64 { return o.Ticket >> ticketPlaceBits }
+// Precedes reports whether the try is an earlier one of its sender than that with a number. A ticket is a place in
+// Router.sent and the number of a try, so that the answer to an earlier try finds nothing.
+func (o Origin) Precedes(try uint64) bool {
+	return int64((o.Ticket>>msg.PlaceBits-try)<<msg.PlaceBits) < 0
+}

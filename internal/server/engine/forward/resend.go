@@ -38,7 +38,7 @@ func (r *Router) warn(rt *route) (warned bool) {
 	var begun map[stream]bool
 	try := r.tries
 	for req := rt.unsent; req != nil; req = req.transit.next {
-		try++
+		try += msg.Series
 		if !req.transit.doubtful || req.Session == 0 {
 			continue
 		}
@@ -65,7 +65,7 @@ func (r *Router) sendWarning(rt *route, w warning) {
 	if rt.owner == r.Links.Self() {
 		r.local.warnings = append(r.local.warnings, w)
 	} else {
-		r.Links.Outbox.Send(rt.owner, rt.slot, rt.epoch, r.encodeWarning(w))
+		r.Links.Send(rt.owner, rt.slot, rt.epoch, r.encodeWarning(w))
 	}
 }
 

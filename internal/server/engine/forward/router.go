@@ -11,8 +11,8 @@ import (
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/elect"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
-	"github.com/regrid/regrid/internal/server/engine/link"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -31,7 +31,7 @@ const (
 // Parts are what a Router works with.
 type Parts struct {
 	Node      *paxos.Node
-	Links     *link.Set
+	Links     *hub.Port
 	Elections *elect.Elections
 	Clock     *timing.Clock
 	Limits    *limit.Limits
@@ -75,13 +75,18 @@ type Router struct {
 }
 
 // New returns a router that knows no owners.
-func New(parts Parts) *Router { return &Router{Parts: parts, questions: map[uint16][]question{}} }
+func New(parts Parts) *Router {
+	return &Router{Parts: parts, questions: map[uint16][]question{}, tries: uint64(parts.Links.Shard())}
+}
 
 // Prefetch starts to load what a request for the slot will need.
 func (r *Router) Prefetch(slot uint16) { prefetch.Value(r.route(slot)) }
 
 // Pending returns the number of requests that are not done.
 func (r *Router) Pending() int { return r.pending }
+
+// PendingBytes returns their size.
+func (r *Router) PendingBytes() int { return r.pendingBytes }
 
 // Stirred reports whether Pump has work.
 func (r *Router) Stirred() bool { return len(r.stirred) > 0 }

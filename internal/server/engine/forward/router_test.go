@@ -26,8 +26,8 @@ func newRig(t *testing.T) *rig {
 	r := &rig{Rig: parttest.New(t)}
 	placement := func(uint16) []quorum.NodeID { return []quorum.NodeID{2, 3, 4} }
 	r.router = New(Parts{
-		Node: r.Node, Links: r.Links, Elections: elect.New(r.Links, &r.Clock, &r.Limits, r.Random, placement),
-		Clock: &r.Clock, Limits: &r.Limits, Random: r.Random, Placement: placement, FirstLane: 1 << 50,
+		Node: r.Node, Links: r.Links, Elections: elect.New(r.Links, r.Clock, &r.Limits, r.Random, placement),
+		Clock: r.Clock, Limits: &r.Limits, Random: r.Random, Placement: placement, FirstLane: 1 << 50,
 	})
 	r.OnTick = r.router.Tick
 	r.OnStep = func() {
@@ -190,7 +190,7 @@ type refuser struct {
 }
 
 func (x *refuser) Execute(o *Operation) {
-	x.tries = append(x.tries, o.From.Try())
+	x.tries = append(x.tries, o.From.Ticket>>msg.PlaceBits)
 	x.router.Reply(o.From, msg.Misdirected, nil)
 }
 

@@ -67,7 +67,7 @@ func (s *spell) extend(now time.Duration) {
 // it need not try each slot. A node that has not looked may be adrift beside a healthy cluster.
 func (r *Router) searchedInVain() bool {
 	now := r.Clock.Awake
-	return r.Links.Liveness.Adrift(r.Links.Self()) && now < r.searching.until && now-r.searching.since >= timing.CutOffAfter
+	return r.Links.Adrift(r.Links.Self()) && now < r.searching.until && now-r.searching.since >= timing.CutOffAfter
 }
 
 // askForOwner is for a request that has no owner to go to.
@@ -81,7 +81,7 @@ func (r *Router) askForOwner(rt *route) {
 	if rt.usable() {
 		return
 	}
-	if s := r.keepSearching(rt); s.failed && r.Links.Paths.GridSize() > 0 {
+	if s := r.keepSearching(rt); s.failed && r.Links.GridSize() > 0 {
 		r.beginRound(s)
 		r.list(rt)
 	}
@@ -93,15 +93,15 @@ func (r *Router) keepSearching(rt *route) *search {
 	if !rt.search.running(now) {
 		rt.search = &search{since: now}
 	}
-	rt.search.lapsesAt = now + r.Links.Pacer.Slowed(lapsesAfter)
+	rt.search.lapsesAt = now + r.Links.Slowed(lapsesAfter)
 	return rt.search
 }
 
 func (r *Router) beginRound(s *search) {
-	s.rest = min(max(2*s.rest, roundLasts), time.Duration(r.Links.Paths.GridSize())*restPerNode)
-	s.roundEnds = r.Clock.Awake + r.Links.Pacer.Slowed(roundLasts)
+	s.rest = min(max(2*s.rest, roundLasts), time.Duration(r.Links.GridSize())*restPerNode)
+	s.roundEnds = r.Clock.Awake + r.Links.Slowed(roundLasts)
 	s.restEnds = s.roundEnds + s.rest/2 + time.Duration(r.Random.Int64N(int64(s.rest)))
-	s.lapsesAt = s.restEnds + r.Links.Pacer.Slowed(lapsesAfter)
+	s.lapsesAt = s.restEnds + r.Links.Slowed(lapsesAfter)
 }
 
 // inRound reports whether the route's members are to be asked, though no request waits.
@@ -115,16 +115,16 @@ func (r *Router) inRound(rt *route) bool {
 func (r *Router) askMembers(rt *route) {
 	s := rt.search
 	// The network may have become much quicker since the last question.
-	s.askAt = min(s.askAt, r.Clock.Awake+r.Links.Pacer.Slowed(askAtLeastEvery))
+	s.askAt = min(s.askAt, r.Clock.Awake+r.Links.Slowed(askAtLeastEvery))
 	if r.Clock.Awake < s.askAt {
 		return
 	}
 	r.searching.extend(r.Clock.Awake)
 	r.Elections.Want(r.Node.Slot(rt.slot))
 	searched := r.Clock.Awake - s.since
-	wait := r.Links.Pacer.Slowed(min(max(searched/2, askEvery), askAtLeastEvery))
+	wait := r.Links.Slowed(min(max(searched/2, askEvery), askAtLeastEvery))
 	interest := wait + briefInterest
-	if s.failed && r.Links.Paths.GridSize() == 0 {
+	if s.failed && r.Links.GridSize() == 0 {
 		interest = link.InterestLasts // Requests for the members' other slots then fail at once too.
 	}
 	all := rt.epoch != 0 || s.failed || searched >= askEvery
@@ -134,10 +134,10 @@ func (r *Router) askMembers(rt *route) {
 		}
 		r.Links.NeedFor(p, interest)
 		if p.Alive {
-			r.Links.Outbox.Send(p, rt.slot, 0, &msg.Who{})
+			r.Links.Send(p, rt.slot, 0, &msg.Who{})
 			s.askAt = r.Clock.Awake + wait
 		}
-		if !all && r.Links.Liveness.InReach(p) {
+		if !all && r.Links.InReach(p) {
 			return
 		}
 	}
@@ -148,13 +148,12 @@ func (r *Router) hopeless(rt *route) bool {
 	if rt.usable() {
 		return rt.first != nil && r.usableInName(rt) && r.cutOff(rt)
 	}
-	return rt.first != nil && (rt.inFlight == 0 || rt.stranded() || r.Links.Liveness.Stale(rt.sentTo)) && r.cutOff(rt)
+	return rt.first != nil && (rt.inFlight == 0 || rt.stranded() || r.Links.Stale(rt.sentTo)) && r.cutOff(rt)
 }
 
 // usableInName reports whether a usable route may be so only because stale peers count as alive.
 func (r *Router) usableInName(rt *route) bool {
-	peers := r.Links.Liveness
-	return peers.SomeStale() && (rt.owner == r.Links.Self() || peers.Stale(rt.owner))
+	return r.Links.SomeStale() && (rt.owner == r.Links.Self() || r.Links.Stale(rt.owner))
 }
 
 // cutOff reports whether the slot has been without a majority for so long that
@@ -164,7 +163,7 @@ func (r *Router) cutOff(rt *route) bool {
 		return false
 	}
 	if s := r.Node.Slot(rt.slot); s.Held() {
-		return r.Elections.Hopeless(s) || !r.majority(rt, r.Links.Liveness.InReach)
+		return r.Elections.Hopeless(s) || !r.majority(rt, r.Links.InReach)
 	}
 	if !r.searchFails(rt) {
 		return false
@@ -182,7 +181,7 @@ func (r *Router) searchFails(rt *route) bool {
 	var searched time.Duration
 	if s := rt.search; s.running(r.Clock.Awake) {
 		searched = r.Clock.Awake - s.since
-		if resting := s.roundEnds <= r.Clock.Awake && r.Clock.Awake < s.restEnds; s.failed && r.Links.Paths.GridSize() > 0 {
+		if resting := s.roundEnds <= r.Clock.Awake && r.Clock.Awake < s.restEnds; s.failed && r.Links.GridSize() > 0 {
 			// Requests await the end of a round, since the slot may have recovered during the rest.
 			return resting || r.searchedInVain()
 		}
@@ -191,14 +190,14 @@ func (r *Router) searchFails(rt *route) bool {
 		}
 	}
 	promising := func(p *quorum.Peer) bool {
-		return p != r.Links.Self() && r.Links.Liveness.InReach(p) && !r.Links.Liveness.Adrift(p)
+		return p != r.Links.Self() && r.Links.InReach(p) && !r.Links.Adrift(p)
 	}
 	if !r.searchedInVain() && r.majority(rt, promising) {
 		return false
 	}
 	for p := range r.candidates(rt.slot) {
 		r.Links.NeedFor(p, briefInterest) // An idle link then counts as alive.
-		if p.Alive && promising(p) && searched < r.Links.Pacer.Slowed(answersWithin)+2*r.Links.Pacer.RoundTrip(p) {
+		if p.Alive && promising(p) && searched < r.Links.Slowed(answersWithin)+2*r.Links.RoundTrip(p) {
 			return false
 		}
 	}

@@ -21,9 +21,9 @@ func (r *Router) send(rt *route, req *Request) {
 	}
 	place := r.vacant[len(r.vacant)-1]
 	r.vacant, r.sent[place] = r.vacant[:len(r.vacant)-1], req
-	r.tries++
+	r.tries += msg.Series
 	t := &req.transit
-	t.ticket = r.tries<<ticketPlaceBits | uint64(place)
+	t.ticket = r.tries<<msg.PlaceBits | uint64(place)
 	rt.sentTo, rt.sentEpoch = rt.owner, rt.epoch
 	rt.inFlight++
 	if rt.owner == r.Links.Self() {
@@ -37,7 +37,7 @@ func (r *Router) send(rt *route, req *Request) {
 		Key: req.Key, Op: encoded, Ticket: t.ticket, RequestKind: byte(kind), ResentBy: req.resentBy(),
 		Micros: uint32(max(t.deadline-r.Clock.Now, 0).Microseconds()),
 	}
-	r.Links.Outbox.Send(rt.owner, req.Slot, rt.epoch, &r.forward)
+	r.Links.Send(rt.owner, req.Slot, rt.epoch, &r.forward)
 	r.Forwards++
 }
 
@@ -59,7 +59,7 @@ func (r *Router) OnForward(x Executor, in *frame.Inbound, e msg.Envelope, m *msg
 		r.operation = Operation{
 			Slot: e.Slot, Epoch: e.Epoch, Kind: Kind(m.RequestKind), Key: m.Key, Op: m.Op, Hash: hash, ResentBy: m.ResentBy,
 			Deadline: r.Clock.Now + time.Duration(m.Micros)*time.Microsecond - in.Delay,
-			From:     Origin{in.From, r.Links.Outbox.Generation(in.From), m.Ticket},
+			From:     Origin{in.From, r.Links.Generation(in.From), m.Ticket},
 		}
 		x.Execute(&r.operation)
 	}
@@ -74,7 +74,7 @@ func (r *Router) PrefetchRequest(to Origin) {
 }
 
 // Awaited reports whether a reply could still reach its origin.
-func (r *Router) Awaited(to Origin) bool { return r.Links.Outbox.Generation(to.Peer) == to.Generation }
+func (r *Router) Awaited(to Origin) bool { return r.Links.Generation(to.Peer) == to.Generation }
 
 // Reply answers a try that was meant to run here.
 func (r *Router) Reply(to Origin, how msg.Outcome, reply []byte) {
@@ -82,7 +82,7 @@ func (r *Router) Reply(to Origin, how msg.Outcome, reply []byte) {
 	if to.Peer == r.Links.Self() {
 		r.OnReply(to.Peer, &r.reply)
 	} else if r.Awaited(to) {
-		r.Links.Outbox.Send(to.Peer, 0, 0, &r.reply)
+		r.Links.Send(to.Peer, 0, 0, &r.reply)
 	}
 }
 
@@ -117,7 +117,7 @@ func (r *Router) OnReply(from *quorum.Peer, m *msg.Reply) {
 	}
 }
 
-func placeOf(ticket uint64) int { return int(ticket & (1<<ticketPlaceBits - 1)) }
+func placeOf(ticket uint64) int { return int(ticket & (1<<msg.PlaceBits - 1)) }
 
 // endTry ends the wait for the answer to a request's try.
 func (r *Router) endTry(rt *route, req *Request) {

@@ -61,6 +61,8 @@ type Limits struct {
 	CarryBytes int
 	// BlockBytes is the least that a commit takes on disk.
 	BlockBytes int
+	// Shards is set by Divided.
+	Shards int
 }
 
 // Default returns limits that suit a node with 4 GB or more of memory.
@@ -87,7 +89,16 @@ func Default() Limits {
 		KeptBytes:     1 << 20,
 		CarryBytes:    128 << 10,
 		BlockBytes:    4096,
+		Shards:        1,
 	}
+}
+
+// Divided returns the limits for one of so many shards. Background work is spread over the slots, so each does an equal part of that.
+func (l Limits) Divided(shards int) Limits {
+	part := func(limit int) int { return (limit + shards - 1) / shards }
+	l.Campaigns, l.Moves, l.CatchUps, l.TidyRecords = part(l.Campaigns), part(l.Moves), part(l.CatchUps), part(l.TidyRecords)
+	l.Shards = shards
+	return l
 }
 
 // WithQueues returns the limits with each queue bounded to so many bytes.

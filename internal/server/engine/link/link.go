@@ -46,9 +46,8 @@ type Set struct {
 
 	// Frames are those that Flush has packed. The caller empties the list.
 	Frames []frame.Outbound
-	// HealthChanged says that a peer with a part in the slots held here may have become fit or
-	// unfit to own them. The caller resets it.
-	HealthChanged bool
+	// Changed are the peers that have said something new of their health. The caller empties the list.
+	Changed []*quorum.Peer
 	// Paced counts the times that a frame was held back.
 	Paced uint64
 
@@ -141,16 +140,14 @@ func (s *Set) NeedFor(p *quorum.Peer, period time.Duration) {
 	}
 }
 
-// Befriend makes a slot's members neighbours.
-func (s *Set) Befriend(h *quorum.Header) {
-	for _, m := range h.Members {
-		if !s.Liveness.AddNeighbour(m.Peer) {
-			continue
-		}
-		s.Time.VoterJoined()
-		if !s.Paths.Direct(m.Peer) {
-			s.Paths.DialDirect(m.Peer)
-		}
+// Befriend makes a peer a neighbour.
+func (s *Set) Befriend(p *quorum.Peer) {
+	if !s.Liveness.AddNeighbour(p) {
+		return
+	}
+	s.Time.VoterJoined()
+	if !s.Paths.Direct(p) {
+		s.Paths.DialDirect(p)
 	}
 }
 
@@ -162,11 +159,6 @@ func (s *Set) MayGiveTo(p *quorum.Peer) bool {
 
 // Slower reports whether the peer's disk or links are slow, and this node's are not.
 func (s *Set) Slower(p *quorum.Peer) bool { return s.Health.Slower(p) || s.Paths.Narrower(p) }
-
-// HasRoom reports whether the peer's link should be given a large request now.
-func (s *Set) HasRoom(p *quorum.Peer) bool {
-	return !s.Jams.Jammed(p) && s.Outbox.Size(p) < frame.Large
-}
 
 // AgreeOnTime must follow each advance of the clock. It sets the bounds on the time of day.
 func (s *Set) AgreeOnTime() {

@@ -35,7 +35,7 @@ func fillQueue(r *parttest.Rig, queue time.Duration, peers ...*parttest.Peer) {
 	r.OnStep = func() {
 		for _, p := range peers {
 			p.RoundTrip = queue + queue/2*(r.Clock.Now/(100*time.Millisecond)%2)
-			r.Links.Outbox.Send(p.Peer, 0, 0, &msg.Who{})
+			r.Links.Send(p.Peer, 0, 0, &msg.Who{})
 		}
 	}
 	r.Pass(time.Second)
@@ -55,7 +55,7 @@ func TestAFrozenPeerIsSuspectedOnTime(t *testing.T) {
 
 func TestOneMessageMakesALinkOfASmallClusterBrisk(t *testing.T) {
 	r, peer, _ := withNeighbours(t)
-	r.Links.Outbox.Send(peer.Peer, 0, 0, &msg.Who{})
+	r.Links.Send(peer.Peer, 0, 0, &msg.Who{})
 	r.Pass(parttest.Step)
 	if !peer.Told.Has(frame.Brisk) {
 		t.Error("the peer would wait long to suspect this node")
@@ -105,7 +105,7 @@ func TestAPacedLinkPromisesNoBriskHeartbeats(t *testing.T) {
 	r, peer, other := withNeighbours(t)
 	fillQueue(r, 50*time.Millisecond, peer, other)
 	if peer.Told.Has(frame.Brisk) {
-		t.Errorf("a frame promises the next soon, though the gap is %v", r.Links.Pacer.Gap(peer.Peer, true))
+		t.Error("a frame promises the next soon")
 	}
 }
 
@@ -123,11 +123,11 @@ func TestANodeThatHearsFewOfItsNeighboursAsksForNoSlots(t *testing.T) {
 
 func TestManyRequestsAskForOneDial(t *testing.T) {
 	r := parttest.New(t)
-	for range 1000 {
-		r.Links.NeedFor(r.Links.Peer(2), time.Second)
+	for period := range time.Duration(1000) {
+		r.Links.NeedFor(r.Links.Peer(2), time.Second+period)
 	}
-	if dials := len(r.Links.Paths.Dial); dials != 1 {
-		t.Errorf("%d dials", dials)
+	if r.Pass(parttest.Step); r.Dials != 1 {
+		t.Errorf("%d dials", r.Dials)
 	}
 }
 
@@ -146,11 +146,11 @@ func TestALateCopyOfAKnockReopensNoTunnel(t *testing.T) {
 	r, relay, _ := withNeighbours(t)
 	opens := func(kind byte, tunnel uint64) bool {
 		packet := binary.LittleEndian.AppendUint64([]byte{kind}, tunnel)
-		r.Links.Paths.OnRelayed(relay.Peer, &msg.Relayed{Packet: msg.Packet{Far: far, Data: append(packet, make([]byte, 16)...)}})
-		generation := r.Links.Outbox.Generation(r.Links.Peer(far))
-		wasLinked := r.Links.Outbox.Linked(r.Links.Peer(far))
-		r.Links.OpenPacket()
-		return !wasLinked && r.Links.Outbox.Linked(r.Links.Peer(far)) || r.Links.Outbox.Generation(r.Links.Peer(far)) != generation
+		opened := false
+		r.OnLinkEvent = func(e liveness.Event) { opened = opened || e.Kind == liveness.Connected && e.Peer.ID == far }
+		r.Hear(relay, &msg.Relayed{Packet: msg.Packet{Far: far, Data: append(packet, make([]byte, 16)...)}})
+		r.Pass(parttest.Step)
+		return opened
 	}
 	r.Links.NeedFor(r.Links.Peer(far), time.Second)
 	var knocks []parttest.Message

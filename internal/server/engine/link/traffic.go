@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
+	"github.com/regrid/regrid/internal/server/engine/link/health"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
@@ -62,9 +63,10 @@ func (s *Set) unpack(from *quorum.Peer, data []byte) (frame.Inbound, error) {
 }
 
 func (s *Set) hear(from *quorum.Peer, flags frame.Flags, delay time.Duration) {
-	if s.Health.Read(from, flags) && s.Liveness.Concerns(from) {
-		s.HealthChanged = true
+	if (flags^s.Health.Said(from))&^health.OfLink != 0 {
+		s.Changed = append(s.Changed, from)
 	}
+	s.Health.Read(from, flags)
 	wasAlive := from.Alive
 	if s.Liveness.Read(from, flags, delay) {
 		s.Outbox.Touch(from)
@@ -75,8 +77,8 @@ func (s *Set) hear(from *quorum.Peer, flags frame.Flags, delay time.Duration) {
 }
 
 // Flush adds to Frames one for each direct link that is owed one, and returns how soon any that it
-// has held back is due. A frame lasts until more is sent to its peer.
-func (s *Set) Flush() (due time.Duration) {
+// has held back is due. It holds none back unless paced is set. A frame lasts until the next call.
+func (s *Set) Flush(paced bool) (due time.Duration) {
 	// A tunnel's frame becomes a message to its relay, so the longest tunnels go first.
 	for relays := 2; relays > 0; relays-- {
 		for _, p := range s.Outbox.Due() {
@@ -87,10 +89,10 @@ func (s *Set) Flush() (due time.Duration) {
 	}
 	due = timing.Never
 	s.Outbox.Drain(func(p *quorum.Peer) (done bool) {
-		if p == s.self || !s.Paths.Direct(p) {
+		if !s.Paths.Direct(p) {
 			return true
 		}
-		if wait := s.Pacer.Admit(p, s.Liveness.Neighbour(p), s.Outbox.Size(p)); wait > 0 {
+		if wait := s.Pacer.Admit(p, s.Liveness.Neighbour(p), s.Outbox.Size(p)); wait > 0 && paced {
 			s.Paced++
 			due = min(due, wait)
 			return false

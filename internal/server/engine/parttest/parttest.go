@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
-	"github.com/regrid/regrid/internal/server/engine/link"
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/link/liveness"
 	"github.com/regrid/regrid/internal/server/engine/timing"
@@ -17,6 +17,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -27,20 +28,23 @@ const Step = time.Millisecond
 // Rig is node 1.
 type Rig struct {
 	testing.TB
-	Clock  timing.Clock
+	Clock  *timing.Clock
 	Limits limit.Limits
 	Random *rand.Rand
 	Node   *paxos.Node
-	Links  *link.Set
+	Links  *hub.Port
+	// Dials counts the links that have been asked for.
+	Dials int
 
 	// A test connects its part by these. OnStep runs in each step, and OnTick before it when the timers are due.
 	OnTick, OnStep func()
 	OnEvent        func(*paxos.Event)
 	OnLinkEvent    func(liveness.Event)
-	// AfterSync takes the mail that awaits the disk. By default that is sent at once.
-	AfterSync func(paxos.Mail)
+	// Commits returns the last that the node needs, and the last that is durable. By default no mail awaits any.
+	Commits func() (needed, durable uint64)
 
-	peers quorum.Directory
+	hub   *hub.Hub
+	now   time.Duration
 	fakes []*Peer
 }
 
@@ -69,33 +73,39 @@ var startOfTime = time.Unix(1_800_000_000, 0)
 // New returns a node with the default limits, and no slots or links.
 func New(t testing.TB) *Rig {
 	r := &Rig{TB: t, Limits: limit.Default(), Random: rand.New(rand.NewPCG(1, 2))}
-	self := r.peers.Peer(1)
-	self.Incarnation = 1
+	r.hub = hub.New(hub.Config{ID: 1, Incarnation: 1, Run: 1, Version: release.Current, Layout: hub.Layout{Shards: 1}, Limits: &r.Limits})
+	r.Links = r.hub.Port(0)
+	r.Clock = &r.Links.Clock
 	page := delta.Limits{Records: r.Limits.PageRecords, Bytes: r.Limits.PageBytes, Parts: r.Limits.PageParts}
-	r.Node = paxos.NewNode(self, &r.peers, paxos.Limits{Page: page}, r.Random)
+	r.Node = paxos.NewNode(r.Links.Self(), &r.Links.Peers, paxos.Limits{Page: page}, r.Random)
 	r.Node.Table.BucketRecords, r.Node.Boot = r.Limits.BucketRecords, 1
-	r.Clock.Advance(time.Hour, startOfTime)
-	r.Links = link.New(self, 1, &r.peers, &r.Clock, &r.Limits, r.Random)
+	r.Links.Begin(time.Hour, startOfTime)
 	r.OnTick, r.OnStep, r.OnEvent, r.OnLinkEvent = func() {}, func() {}, func(*paxos.Event) {}, func(liveness.Event) {}
-	r.AfterSync = func(m paxos.Mail) { r.Links.Outbox.SendEncoded(m.To, m.Data) }
+	r.Commits = func() (needed, durable uint64) { return 0, 0 }
 	return r
 }
 
 // Connect begins a link to a node, whose incarnation and run are its id.
 func (r *Rig) Connect(id quorum.NodeID) *Peer {
-	p := &Peer{Peer: r.peers.Peer(id), RoundTrip: 100 * time.Microsecond}
+	p := &Peer{Peer: r.Links.Peer(id), RoundTrip: 100 * time.Microsecond}
 	p.outbox = frame.NewOutbox(p.Peer, uint64(id))
 	p.outbox.Open(r.Links.Self(), 1)
 	r.fakes = append(r.fakes, p)
-	r.Links.Up(id, uint64(id), uint64(id))
-	r.Dispatch()
+	r.hub.Up(id, uint64(id), uint64(id))
+	r.takeIn()
 	return p
 }
 
 // Disconnect ends a peer's link.
 func (r *Rig) Disconnect(p *Peer) {
-	r.Links.Down(p.ID)
-	r.Dispatch()
+	r.hub.Down(p.ID)
+	r.takeIn()
+}
+
+// SetJams names the peers whose links are jammed.
+func (r *Rig) SetJams(ids []quorum.NodeID) {
+	r.hub.SetJams(ids)
+	r.takeIn()
 }
 
 // Found makes a slot, and takes each member that has a link for the incarnation that its header names.
@@ -144,47 +154,68 @@ func (r *Rig) Until(what string, holds func() bool) (took time.Duration) {
 }
 
 func (r *Rig) step() {
-	now := r.Clock.Now + Step
-	r.Clock.Advance(now, startOfTime.Add(now-time.Hour))
-	r.Links.AgreeOnTime()
+	_, durable := r.Commits()
+	r.now += Step
+	r.hub.Advance(time.Hour+r.now, startOfTime.Add(r.now), durable)
 	for _, p := range r.fakes {
 		if !p.Silent {
-			r.heartbeat(p)
+			r.Hear(p)
 		}
 	}
+	r.hub.Tick()
+	r.takeIn()
 	if r.Clock.Awake >= r.Clock.NextTick {
 		r.Clock.PlanIdleTick()
 		r.Links.Tick()
-		r.Dispatch()
 		r.OnTick()
 	}
 	r.Node.EndBatch()
 	r.Dispatch()
 	r.OnStep()
-	r.receiveOwn()
+	r.stepOwn(r.Links.TakeOwn())
+	needed, _ := r.Commits()
+	r.Links.End(needed, false)
+	r.takeIn()
 	r.flush()
 }
 
-func (r *Rig) heartbeat(p *Peer) {
-	now := uint32(r.Clock.Now.Microseconds())
-	prefix := frame.Prefix{Flags: p.Flags, Timestamp: now, Echo: now - uint32(p.RoundTrip.Microseconds()), Wall: r.Clock.OwnWall}
-	if _, err := r.Links.Receive(p.ID, p.outbox.Pack(r.Links.Self(), prefix, false)); err != nil {
+// Hear has a frame come from a peer, with some messages for the hub.
+func (r *Rig) Hear(p *Peer, messages ...msg.Body) {
+	for _, body := range messages {
+		p.outbox.Send(r.Links.Self(), 0, 0, body)
+	}
+	now := uint32((time.Hour + r.now).Microseconds())
+	prefix := frame.Prefix{Flags: p.Flags, Timestamp: now, Echo: now - uint32(p.RoundTrip.Microseconds()), Wall: startOfTime.Add(r.now).UnixMicro()}
+	if err := r.hub.Receive(0, p.ID, p.outbox.Pack(r.Links.Self(), prefix, false), nil); err != nil {
 		r.Fatal(err)
 	}
 }
 
+// takeIn handles what the hub has for the shard.
+func (r *Rig) takeIn() {
+	inputs, own := r.Links.Begin(time.Hour+r.now, startOfTime.Add(r.now))
+	for i := range inputs {
+		if in := &inputs[i]; r.Links.Open(in) && in.Kind == hub.Link {
+			r.onLinkEvent(liveness.Event{Kind: in.Event, Peer: in.From, Incarnation: in.Incarnation})
+		}
+	}
+	r.stepOwn(own)
+	r.Links.LetGo()
+}
+
+func (r *Rig) onLinkEvent(e liveness.Event) {
+	switch e.Kind {
+	case liveness.Connected:
+		r.Node.PeerConnected(e.Peer, e.Incarnation)
+	case liveness.Silenced, liveness.Broken:
+		r.Node.PeerDisconnected(e.Peer)
+	}
+	r.OnLinkEvent(e)
+}
+
 // Dispatch passes on the events and the mail that calls have left, as the engine does.
 func (r *Rig) Dispatch() {
-	out, detector := &r.Node.Output, r.Links.Liveness
-	for _, e := range detector.Events {
-		switch e.Kind {
-		case liveness.Connected:
-			r.Node.PeerConnected(e.Peer, e.Incarnation)
-		case liveness.Silenced, liveness.Broken:
-			r.Node.PeerDisconnected(e.Peer)
-		}
-		r.OnLinkEvent(e)
-	}
+	out := &r.Node.Output
 	for i := 0; i < len(out.Events); i++ {
 		e := out.Events[i]
 		if e.Kind == paxos.HeaderChanged {
@@ -192,19 +223,19 @@ func (r *Rig) Dispatch() {
 		}
 		r.OnEvent(&e)
 	}
-	detector.Events, out.Events = nil, nil
+	out.Events = nil
 	for _, m := range out.Send {
-		r.Links.Outbox.SendEncoded(m.To, m.Data)
+		r.Links.SendEncoded(m.To, m.Data)
 	}
 	for _, m := range out.AfterSync {
-		r.AfterSync(m)
+		r.Links.SendAfterSync(m.To, m.Data)
 	}
 	out.ClearMail()
 }
 
-func (r *Rig) receiveOwn() {
-	r.Node.BeginFrame()
-	for _, m := range r.decode(r.Links.Outbox.TakeOwn().Messages) {
+func (r *Rig) stepOwn(messages [][]byte) {
+	for _, data := range messages {
+		m := r.decode(data)
 		if err := r.Node.Step(r.Links.Self(), m.Envelope, m.Body); err != nil {
 			r.Fatal(err)
 		}
@@ -213,33 +244,36 @@ func (r *Rig) receiveOwn() {
 }
 
 func (r *Rig) flush() {
-	r.Links.Flush()
-	for _, f := range r.Links.Frames {
+	ready := r.hub.Flush()
+	r.Dials += len(ready.Dial)
+	for _, f := range ready.Frames {
 		for _, p := range r.fakes {
-			if p.ID != f.To {
-				continue
+			if p.ID == f.To {
+				r.deliver(p, f.Data)
 			}
-			in, prefix, err := p.outbox.Unpack(r.Links.Self(), f.Data)
-			if err != nil {
-				r.Fatal(err)
-			}
-			p.Told, p.mail = prefix.Flags, append(p.mail, r.decode(in.Messages)...)
 		}
 	}
-	r.Links.Frames = nil
 }
 
-func (r *Rig) decode(messages []byte) (list []Message) {
-	for all := wire.NewReader(bytes.Clone(messages)); all.Len() > 0; {
-		one := wire.NewReader(all.Bytes())
-		e := msg.ReadEnvelope(&one)
-		body, err := msg.NewDecoder().Body(e.Kind, &one)
-		if err != nil {
-			r.Fatal(err)
-		}
-		list = append(list, Message{e, body})
+func (r *Rig) deliver(to *Peer, data []byte) {
+	in, prefix, err := to.outbox.Unpack(r.Links.Self(), data)
+	if err != nil {
+		r.Fatal(err)
 	}
-	return list
+	to.Told = prefix.Flags
+	for all := wire.NewReader(in.Messages); all.Len() > 0; {
+		to.mail = append(to.mail, r.decode(all.Bytes()))
+	}
+}
+
+func (r *Rig) decode(message []byte) Message {
+	one := wire.NewReader(bytes.Clone(message))
+	e := msg.ReadEnvelope(&one)
+	body, err := msg.NewDecoder().Body(e.Kind, &one)
+	if err != nil {
+		r.Fatal(err)
+	}
+	return Message{e, body}
 }
 
 // Take returns the messages of one kind that the peer has been sent, and forgets them.

@@ -108,7 +108,7 @@ func (c *carrier) ordinal(commit uint64) uint32 { return uint32(commit + 1 - c.f
 // part says what the engine needs of the file. The turns are in order of their marks, so the
 // first has the oldest commit.
 func (c *carrier) part() part {
-	held := c.node.Tables.Usage()
+	held := c.node.Table.Usage()
 	p := part{holdings: holdings{slots: int64(c.turns.Len()), records: held.Records, bytes: held.Bytes, receiptBytes: held.ReceiptBytes, saved: c.saved}, keepFrom: needsNothing}
 	if p.largest = p.live(); c.stages != nil {
 		p.stages, p.largest = c.stages, c.largest
@@ -330,27 +330,4 @@ func (c *carrier) takeParts(s *paxos.Slot, parts *table.Parts, from table.Ballot
 		return !cut
 	})
 	return cut
-}
-
-// inherit takes over the turns of the slots that another engine has yielded to this one.
-func (c *carrier) inherit(from *carrier) {
-	for i := range from.turns.Len() {
-		t := from.turns.Nth(i)
-		if s := c.node.Slot(t.slot.ID()); s != nil {
-			c.turns.Push(turn{s, t.mark, 0})
-		}
-	}
-	c.enlisted, c.counted = len(c.node.Known()), from.counted
-}
-
-// forgetYielded drops those turns. One that is under way begins again.
-func (c *carrier) forgetYielded() {
-	for range c.turns.Len() {
-		if t := c.turns.Pop(); !t.slot.Gone() {
-			c.turns.Push(t)
-		} else {
-			c.saved -= t.saved
-		}
-	}
-	c.underWay, c.stages = mark{}, nil
 }

@@ -1,5 +1,5 @@
 // Package persist takes consensus's records to the disk and back. It joins those of a node's
-// engines into commits, holds back the answers that vouch for them, and keeps disk use in proportion
+// engines into commits, and keeps disk use in proportion
 // to live data. docs/storage.md has the format.
 package persist
 
@@ -9,10 +9,8 @@ import (
 
 	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/engine/limit"
-	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
-	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
 const (
@@ -30,7 +28,6 @@ const (
 // Disk is one engine's use of the File.
 type Disk struct {
 	node   *paxos.Node
-	outbox *frame.Outbox
 	clock  *timing.Clock
 	limits *limit.Limits
 
@@ -40,8 +37,6 @@ type Disk struct {
 	// needed is the last commit with new records of this engine, which got the first of them at neededAt.
 	needed   uint64
 	neededAt time.Duration
-	// held is the mail that awaits commits, oldest first.
-	held heldMail
 
 	// storing says that a commit has been under way since storingAt, or is about to be.
 	storing   bool
@@ -57,26 +52,10 @@ type Disk struct {
 	loader  loader
 }
 
-type heldMail struct {
-	letters []letter
-	data    []byte
-}
-
-// letter is a message of the given size in heldMail.data.
-type letter struct {
-	to         *quorum.Peer
-	generation uint32
-	size       int
-	// after is the commit that it awaits, or unjoined while some of its records are in none.
-	after uint64
-}
-
-const unjoined = math.MaxUint64
-
 // New joins an engine to a file, before either is in use.
-func New(file *File, node *paxos.Node, outbox *frame.Outbox, clock *timing.Clock, limits *limit.Limits) *Disk {
+func New(file *File, node *paxos.Node, clock *timing.Clock, limits *limit.Limits) *Disk {
 	node.RecordLimit = limits.UnstoredBytes
-	d := &Disk{node: node, outbox: outbox, clock: clock, limits: limits, file: file, index: file.join(), loader: loader{node: node}}
+	d := &Disk{node: node, clock: clock, limits: limits, file: file, index: file.join(), loader: loader{node: node}}
 	d.view.room, d.view.brim.distance = math.MaxInt, math.MaxInt
 	d.carrier = carrier{node: node, limits: limits, file: &d.view}
 	return d
@@ -89,6 +68,9 @@ func (d *Disk) Durable() bool { return d.unjoined() == 0 && !d.Waiting() }
 
 // Waiting reports whether the engine has added new records to a commit that it does not know to be durable.
 func (d *Disk) Waiting() bool { return d.needed > d.view.stored }
+
+// Needed returns the last commit with new records of the engine. After Flush, it vouches for all that the engine holds.
+func (d *Disk) Needed() uint64 { return d.needed }
 
 // Backlogged reports whether so much awaits the disk that writes should be refused.
 func (d *Disk) Backlogged() bool {
@@ -124,14 +106,13 @@ func (d *Disk) Late() bool { return d.clock.Awake < d.lateUntil }
 // Slow reports whether a commit has lately taken long.
 func (d *Disk) Slow() bool { return d.clock.Awake < d.slowUntil }
 
-// Advance starts a step. It sends the mail whose commits have become durable, and returns the
+// Advance starts a step. It learns which commits have become durable, and returns the
 // date of the present, given the boot, which is never zero.
 func (d *Disk) Advance(boot uint64) (date time.Duration) {
 	stored := d.view.stored
 	d.view, date = d.file.look(d.index, boot, d.clock.Now)
 	if d.view.stored > stored {
 		d.storing, d.stalled, d.storedAt = false, false, d.clock.Now
-		d.release()
 	}
 	d.noteStoring(d.view.stored+1 < d.view.open || d.Waiting())
 	d.node.Date.Commit = d.carrier.ordinal(d.view.open)
@@ -161,33 +142,6 @@ func (d *Disk) limitRecords() {
 	d.node.RecordLimit = min(limit-d.view.openBytes, d.view.room-1)
 }
 
-// SendAfterSync sends a message once all records so far are durable, unless its link has ended
-// by then.
-func (d *Disk) SendAfterSync(m paxos.Mail) {
-	if d.Durable() {
-		d.outbox.SendEncoded(m.To, m.Data)
-		return
-	}
-	after := d.needed
-	if d.unjoined() > 0 {
-		after = unjoined
-	}
-	d.held.data = append(d.held.data, m.Data...)
-	d.held.letters = append(d.held.letters, letter{m.To, d.outbox.Generation(m.To), len(m.Data), after})
-}
-
-func (d *Disk) release() {
-	letters, data := d.held.letters, d.held.data
-	for len(letters) > 0 && letters[0].after <= d.view.stored {
-		l := letters[0]
-		if d.outbox.Generation(l.to) == l.generation {
-			d.outbox.SendEncoded(l.to, data[:l.size])
-		}
-		letters, data = letters[1:], data[l.size:]
-	}
-	d.held = heldMail{append(d.held.letters[:0], letters...), append(d.held.data[:0], data...)}
-}
-
 // Flush adds the engine's records to the open commit, with its share of the carry. It reports
 // whether more of that share is left than one step should take.
 func (d *Disk) Flush() (more bool) {
@@ -206,9 +160,6 @@ func (d *Disk) Flush() (more bool) {
 			d.needed, d.neededAt = commit, d.clock.Awake
 		}
 		d.noteStoring(true)
-		for i := len(d.held.letters) - 1; i >= 0 && d.held.letters[i].after == unjoined; i-- {
-			d.held.letters[i].after = commit
-		}
 	}
 	return more
 }
@@ -223,7 +174,7 @@ func (d *Disk) Tick() {
 	}
 	d.limitRecords()
 	d.carrier.tick()
-	if !d.storing && d.clock.Now-d.storedAt >= readingEvery && d.unjoined() == 0 && !d.Backlogged() && d.node.Tables.Usage().Timed > 0 {
+	if !d.storing && d.clock.Now-d.storedAt >= readingEvery && d.unjoined() == 0 && !d.Backlogged() && d.node.Table.Usage().Timed > 0 {
 		d.node.Output.Records = d.file.appendReading(d.node.Output.Records)
 	}
 }

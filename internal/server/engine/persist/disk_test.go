@@ -60,9 +60,9 @@ func (m *medium) kept() (size int) {
 func (m *medium) join(t *testing.T) *engine {
 	e := &engine{Rig: parttest.New(t)}
 	e.Limits.KeptBytes = 0
-	e.disk = New(m.file, e.Node, e.Links.Outbox, &e.Clock, &e.Limits)
+	e.disk = New(m.file, e.Node, e.Clock, &e.Limits)
 	e.disk.Start(0, 1)
-	e.AfterSync, e.OnTick = e.disk.SendAfterSync, e.disk.Tick
+	e.OnTick, e.Commits = e.disk.Tick, func() (needed, durable uint64) { return e.disk.Needed(), m.file.Durable() }
 	e.OnStep = func() {
 		e.fresh += len(e.Node.Output.Records)
 		e.disk.Flush()
@@ -98,7 +98,7 @@ func TestAnAnswerWaitsForItsCommitAndEndsWithItsLink(t *testing.T) {
 	e.stuck = true
 	parttest.Write(e.leader, "uk", []byte("v"))
 	for _, p := range []*parttest.Peer{steady, broken} {
-		e.disk.SendAfterSync(paxos.Mail{To: p.Peer, Data: msg.Append(nil, 0, 0, &msg.Who{})})
+		e.Links.SendAfterSync(p.Peer, msg.Append(nil, 0, 0, &msg.Who{}))
 	}
 	if e.Pass(10 * time.Millisecond); len(steady.Take(msg.KindWho)) > 0 || e.disk.Durable() {
 		t.Fatal("an answer vouches for what is not stored")

@@ -175,12 +175,9 @@ func (f *File) look(engine int, boot uint64, mono time.Duration) (view, time.Dur
 	f.foresee(total)
 	f.planPass(total)
 	v := view{
-		open: f.number, stored: f.number - 1, full: f.full, brim: f.brim(total),
+		open: f.number, stored: f.durable(), full: f.full, brim: f.brim(total),
 		room: f.grant(engine, total), passUntil: f.pass.until, order: f.order(total), wasteable: f.slackInPass(total) / int64(len(f.parts)),
 		written: f.written, window: f.written - f.keeping.offset, earned: f.earned, watermark: f.watermark, total: total,
-	}
-	if f.storing {
-		v.stored--
 	}
 	if f.due { // Carried records that wait for company must not keep it out.
 		v.openBytes = len(f.open)
@@ -295,4 +292,18 @@ func (f *File) Stored() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.storing, f.kept = false, f.keeping
+}
+
+// Durable returns the last commit that is.
+func (f *File) Durable() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.durable()
+}
+
+func (f *File) durable() uint64 {
+	if f.storing {
+		return f.number - 2
+	}
+	return f.number - 1
 }

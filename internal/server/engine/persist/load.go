@@ -1,8 +1,6 @@
 package persist
 
 import (
-	"maps"
-
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
@@ -96,15 +94,6 @@ func (l *loader) readGroup(r *wire.Reader) []paxos.Record {
 	return l.group[:count]
 }
 
-// Gather takes over the slots that another engine has loaded.
-func (d *Disk) Gather(other *Disk) {
-	d.node.Gather(other.node)
-	if d.loader.carried == nil {
-		d.loader.carried = map[uint16]uint64{}
-	}
-	maps.Copy(d.loader.carried, other.loader.carried)
-}
-
 // Start ends the loading of the commits keptFrom to lastCommit. The engines start one after another.
 func (d *Disk) Start(lastCommit, keptFrom uint64) {
 	f := d.file
@@ -119,18 +108,3 @@ func (d *Disk) Start(lastCommit, keptFrom uint64) {
 	d.node.Date.Commit = d.carrier.ordinal(f.number)
 	d.loader = loader{node: d.node}
 }
-
-// Inherit follows the yielding of another engine's slots to this one, which had none. The other
-// was flushed just before. What the slots have stored stays where it is, so this engine now needs
-// those commits, and must wait for the last.
-func (d *Disk) Inherit(from *Disk) {
-	if from.unjoined() > 0 {
-		panic("persist: records of a yielded slot could replace later ones")
-	}
-	d.needed = max(d.needed, from.needed)
-	d.carrier.inherit(&from.carrier)
-	d.Flush()
-}
-
-// ForgetYielded follows Inherit for all engines that were given slots of this one.
-func (d *Disk) ForgetYielded() { d.carrier.forgetYielded() }

@@ -9,8 +9,8 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/elect"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
-	"github.com/regrid/regrid/internal/server/engine/link"
 	"github.com/regrid/regrid/internal/server/engine/repair"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
@@ -33,7 +33,7 @@ const (
 // Parts are what a Balancer works with.
 type Parts struct {
 	Node      *paxos.Node
-	Links     *link.Set
+	Links     *hub.Port
 	Elections *elect.Elections
 	Repair    *repair.Scheduler
 	Clock     *timing.Clock
@@ -89,9 +89,9 @@ func (b *Balancer) lapBy(at time.Duration) {
 	b.Clock.TickBy(b.next)
 }
 
-// Tick takes the next step if it is due. Operations counts all that this node has run.
-func (b *Balancer) Tick(operations uint64) {
-	b.pace.measure(operations, b.Node.Stats.OwnedSlots)
+// Tick takes the next step if it is due. It is given the operations that the whole node has run, and the slots that it owns.
+func (b *Balancer) Tick(operations uint64, ownedSlots int) {
+	b.pace.measure(operations, ownedSlots)
 	b.tickStrays()
 	if b.Clock.Awake >= b.next {
 		b.step()
@@ -181,7 +181,7 @@ func (b *Balancer) markMisplaced(most int) {
 func (b *Balancer) hurryIfShort(s *paxos.Slot) {
 	for _, m := range s.Header().Members {
 		p := m.Peer
-		if !p.Alive && m.Roles != 0 && b.Clock.Awake-b.Links.Liveness.HeardAt(p) < freshLoss && !slices.Contains(b.Placement(s.ID()), p.ID) {
+		if !p.Alive && m.Roles != 0 && b.Clock.Awake-b.Links.HeardAt(p) < freshLoss && !slices.Contains(b.Placement(s.ID()), p.ID) {
 			b.pace.hurryUntil = b.Clock.Awake + 2*lapAgainAfter
 		}
 	}
@@ -202,7 +202,7 @@ func (b *Balancer) startHandOvers(most int) {
 
 func (b *Balancer) spend(cost time.Duration) {
 	if b.paced() {
-		b.pace.spend(cost)
+		b.pace.spend(cost * time.Duration(b.Limits.Shards)) // The other shards are taken to do as much.
 	}
 }
 
@@ -216,7 +216,7 @@ func (b *Balancer) signpost(s *paxos.Slot) {
 			continue
 		}
 		b.Links.Need(p)
-		if p.Alive && t.signpostedAt <= max(b.Links.Liveness.AliveAt(p), b.placedAt) {
+		if p.Alive && t.signpostedAt <= max(b.Links.AliveAt(p), b.placedAt) {
 			s.Leader().Announce(p)
 		}
 	}
@@ -281,8 +281,8 @@ func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {
 	if l.Moving() {
 		b.moves.add(l, newcomers)
 		// The slot is taken to be of this node's average size.
-		copied := int64(max(len(h.Members)-members, 0)) * b.Node.Tables.Usage().Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
-		b.spend(b.pace.moveCost(b.toMove.count, copied))
+		copied := int64(max(len(h.Members)-members, 0)) * b.Node.Table.Usage().Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
+		b.spend(b.pace.moveCost(b.toMove.count*b.Limits.Shards, copied))
 	}
 }
 

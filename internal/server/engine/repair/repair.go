@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/dense"
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
-	"github.com/regrid/regrid/internal/server/engine/link"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -64,7 +64,8 @@ type Scheduler struct {
 	// Wanted reports whether a request awaits the end of a takeover.
 	Wanted func(*paxos.Slot) bool
 
-	links  *link.Set
+	links  *hub.Port
+	shared *Windows
 	clock  *timing.Clock
 	limits *limit.Limits
 
@@ -80,9 +81,9 @@ type Scheduler struct {
 }
 
 // New returns a scheduler with nothing to do.
-func New(links *link.Set, clock *timing.Clock, limits *limit.Limits) *Scheduler {
+func New(links *hub.Port, shared *Windows, clock *timing.Clock, limits *limit.Limits) *Scheduler {
 	never := func(*paxos.Slot) bool { return false }
-	return &Scheduler{Wanted: never, links: links, clock: clock, limits: limits}
+	return &Scheduler{Wanted: never, links: links, shared: shared, clock: clock, limits: limits}
 }
 
 // Handle acts on an event of a tenure.
@@ -141,7 +142,7 @@ func (r *Scheduler) lagging(l *paxos.Leader, p *quorum.Peer, why paxos.Reason) {
 
 // PeerLost ends a peer's catch-ups. Any member that was spared may be needed in its place.
 func (r *Scheduler) PeerLost(p *quorum.Peer) {
-	r.windows.At(p.Index).widened = 0
+	r.window(p).pages.narrow()
 	for jobs := range r.jobs.Values {
 		if len(*jobs) == 0 {
 			continue
@@ -189,7 +190,7 @@ func (s state) underWay() bool { return s == running || s == paused }
 // become changes a job's state, updates what it takes of its peer's window, and returns that
 // window.
 func (r *Scheduler) become(j *job, next state) *window {
-	w := r.windows.At(j.peer.Index)
+	w := r.window(j.peer)
 	if j.state.underWay() {
 		w.running--
 	}
@@ -197,7 +198,7 @@ func (r *Scheduler) become(j *job, next state) *window {
 		w.running++
 	}
 	r.abandonPage(j, w)
-	w.peer, j.state = j.peer, next
+	j.state = next
 	if (next == queued || next == paused) && !w.listed {
 		w.listed, r.waiting = true, append(r.waiting, w)
 	}
@@ -279,7 +280,7 @@ func (r *Scheduler) Tick() {
 func (r *Scheduler) tickJobs() {
 	r.timed = slices.DeleteFunc(r.timed, func(j *job) bool {
 		waits := j.state == resting || j.state == spared || j.state == running
-		if j.state == running && r.links.Pacer.Answered(j.peer) < j.askedAt {
+		if j.state == running && r.links.Answered(j.peer) < j.askedAt {
 			j.dueAt = r.clock.Awake + timing.GiveUpAfter // To ask again would only lengthen the queue in which the question waits.
 		}
 		if waits && r.clock.Awake >= j.dueAt {

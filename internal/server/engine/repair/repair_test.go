@@ -11,7 +11,7 @@ import (
 func TestAnUrgentCatchUpLeavesTheWindowToOthers(t *testing.T) {
 	for p := range priorities {
 		rig := parttest.New(t)
-		r, node, learner := New(rig.Links, &rig.Clock, &rig.Limits), rig.Node, rig.Connect(2).Peer
+		r, node, learner := New(rig.Links, new(Windows), rig.Clock, &rig.Limits), rig.Node, rig.Connect(2).Peer
 		l := rig.ServeAlone(0)
 		l.MoveTo([]quorum.NodeID{1, 2})
 
@@ -21,7 +21,7 @@ func TestAnUrgentCatchUpLeavesTheWindowToOthers(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.pageDue(j)
-		if charged := r.windows.At(learner.Index).lanes[ordinary].charged; (charged == 0) != (p != ordinary) {
+		if charged := r.window(learner).pages.lanes[ordinary].charged; (charged == 0) != (p != ordinary) {
 			t.Errorf("a page of priority %d takes %d bytes of the ordinary lane", p, charged)
 		}
 	}

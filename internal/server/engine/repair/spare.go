@@ -40,7 +40,7 @@ func (r *Scheduler) BeforeProposal(l *paxos.Leader, c *table.Change, size int) {
 func (r *Scheduler) leaveOutBacklogged(l *paxos.Leader) {
 	h := l.Slot().Header()
 	backlogged := func(p *quorum.Peer) bool {
-		return p != r.links.Self() && r.links.Pacer.Backlogged(p)
+		return p != r.links.Self() && r.links.Backlogged(p)
 	}
 	keepsUp := func(m *quorum.Member) bool {
 		f := l.Follower(m.Peer)
@@ -107,7 +107,7 @@ func (r *Scheduler) slowest(l *paxos.Leader) (slowest *quorum.Peer) {
 }
 
 func (r *Scheduler) slow(p *quorum.Peer) bool {
-	return p.Suspect || r.links.Health.Slow(p) || r.links.Jams.Jammed(p)
+	return p.Suspect || r.links.Health.Slow(p) || r.links.Jammed(p)
 }
 
 func (r *Scheduler) behind(l *paxos.Leader, p, other *quorum.Peer) bool {

@@ -30,7 +30,7 @@ func (r *Scheduler) noteProgress(l *paxos.Leader) {
 func (r *Scheduler) queueMovedAt(l *paxos.Leader) (at time.Duration) {
 	for _, j := range *r.jobsOf(l) {
 		if j.state == paused && !j.noRoom {
-			at = max(at, r.windows.At(j.peer.Index).answeredAt)
+			at = max(at, r.window(j.peer).pages.lastAnswer())
 		}
 	}
 	return at
@@ -65,7 +65,7 @@ func (r *Scheduler) tickTenure(t *busyTenure) {
 	}
 	t.chosen, t.confirmed = chosen, confirmed
 	switch waited := r.clock.Awake - t.progressAt; {
-	case waited >= r.links.Pacer.Slowed(timing.GiveUpAfter):
+	case waited >= r.links.Slowed(timing.GiveUpAfter):
 		l.StepDown()
 	case waited >= recallAfter && len(r.timed)+len(r.waiting) > 0:
 		r.recallSpared(l)

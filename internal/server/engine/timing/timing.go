@@ -47,6 +47,13 @@ func (c *Clock) Advance(mono time.Duration, wall time.Time) {
 	c.Wall, c.Earliest, c.Latest = c.OwnWall, c.OwnWall, c.OwnWall
 }
 
+// Follow sets the clocks to those of another, and keeps its own timers.
+func (c *Clock) Follow(other *Clock) {
+	next := c.NextTick
+	*c = *other
+	c.NextTick = next
+}
+
 // Uptime is the time since the first Advance, pauses included.
 func (c *Clock) Uptime() time.Duration { return c.Now - c.startedAt }
 

@@ -54,6 +54,10 @@ type Confirm struct{ empty }
 
 func (*Confirm) Kind() Kind { return KindConfirm }
 
+// Series is how many a node's batches and forwards are numbered in. Each shard has one, and counts in steps of
+// Series, so that an answer finds it by the number alone.
+const Series = 16
+
 // EndBatch follows some accepts and confirms, of any slots, in the same frame.
 type EndBatch struct {
 	// Number is never used again by this run of the sender.

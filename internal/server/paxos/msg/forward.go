@@ -47,6 +47,9 @@ const (
 	Interrupted
 )
 
+// PlaceBits are the low bits of a ticket, which mean something only to the forwarder. The rest is the number of its try, which wraps around.
+const PlaceBits = 20
+
 // Reply answers a forward.
 type Reply struct {
 	Ticket  uint64
@@ -123,4 +126,21 @@ func PeekKey(kind Kind, r wire.Reader) []byte {
 		return nil
 	}
 	return r.Bytes()
+}
+
+// Peek returns the kind and slot of an encoded message, unchecked. It reports false if that is too short.
+func Peek(message []byte) (kind Kind, slot uint16, ok bool) {
+	if len(message) < 3 {
+		return 0, 0, false
+	}
+	return Kind(message[0]), binary.LittleEndian.Uint16(message[1:]), true
+}
+
+// PeekNumber returns that of the batch or try which an encoded answer is for.
+func PeekNumber(message []byte) uint64 {
+	r := wire.NewReader(message)
+	if ReadEnvelope(&r).Kind == KindReply {
+		return r.Uint64() >> PlaceBits
+	}
+	return r.Uvarint()
 }

@@ -67,6 +67,9 @@ func (d *Directory) Peer(id NodeID) *Peer {
 // Find returns the node's entry, or nil.
 func (d *Directory) Find(id NodeID) *Peer { return d.peers[id] }
 
+// IDs returns the nodes that have entries, in order.
+func (d *Directory) IDs() []NodeID { return slices.Sorted(maps.Keys(d.peers)) }
+
 // SetSuccessors gives each node its successor, and all others none.
 func (d *Directory) SetSuccessors(successors map[NodeID]NodeID) {
 	for _, p := range d.peers {

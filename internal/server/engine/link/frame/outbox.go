@@ -25,16 +25,14 @@ type Outbox struct {
 	postscript  []byte
 	postscripts uint64
 
-	// message is scratch space, and spare the buffer of the last messages to self.
-	message, spare []byte
+	// message is scratch space.
+	message []byte
 }
 
 type link struct {
 	up, due bool
-	// generation counts the links that have ended.
-	generation uint32
-	// out is the next frame, with room for its prefix.
-	out []byte
+	// out is the next frame, with room for its prefix, and packed is the last.
+	out, packed []byte
 	// run is the peer's, and sent and received are the numbers of the last frames.
 	run            uint64
 	sent, received uint32
@@ -49,13 +47,8 @@ type formerRun struct {
 	received uint32
 }
 
-// NewOutbox returns an outbox whose only link is the node's own: it sends itself the same
-// messages as its peers. Run is new at every start of the process.
-func NewOutbox(self *quorum.Peer, run uint64) *Outbox {
-	o := &Outbox{self: self, run: run}
-	o.of(self).up = true
-	return o
-}
+// NewOutbox returns an outbox with no links. Run is new at every start of the process.
+func NewOutbox(self *quorum.Peer, run uint64) *Outbox { return &Outbox{self: self, run: run} }
 
 func (o *Outbox) of(p *quorum.Peer) *link { return o.links.At(p.Index) }
 
@@ -68,9 +61,6 @@ func (o *Outbox) Run() uint64 { return o.run }
 // Linked reports whether there is a link to the peer.
 func (o *Outbox) Linked(p *quorum.Peer) bool { return o.of(p).up }
 
-// Generation returns a number that changes whenever the peer's link ends.
-func (o *Outbox) Generation(p *quorum.Peer) uint32 { return o.of(p).generation }
-
 // RunOf returns the run of a peer to which its latest link goes.
 func (o *Outbox) RunOf(p *quorum.Peer) uint64 { return o.of(p).run }
 
@@ -80,7 +70,7 @@ func (o *Outbox) Open(p *quorum.Peer, run uint64) {
 	if l.run != run {
 		l.switchRun(run)
 	}
-	l.up, l.out, l.hadPostscript = true, emptyFrame(nil), 0
+	l.up, l.out, l.hadPostscript = true, Empty(nil), 0
 	o.Touch(p)
 }
 
@@ -100,8 +90,7 @@ func (l *link) switchRun(to uint64) {
 // Close ends a link. The messages that have not left are lost.
 func (o *Outbox) Close(p *quorum.Peer) {
 	l := o.of(p)
-	l.up, l.out = false, nil
-	l.generation++
+	l.up, l.out, l.packed = false, nil, nil
 }
 
 // Send queues a message for the peer's next frame. Without a link it is lost.
@@ -119,6 +108,19 @@ func (o *Outbox) SendEncoded(to *quorum.Peer, message []byte) {
 			o.Touch(to)
 		}
 	}
+}
+
+// SendAll queues the messages that follow an Empty frame, on a link that is up. It may keep that buffer, and
+// returns one for the caller to use in its place.
+func (o *Outbox) SendAll(to *quorum.Peer, frame []byte) (spare []byte) {
+	l := o.of(to)
+	o.Touch(to)
+	if len(l.out) > PrefixSize {
+		l.out = append(l.out, frame[PrefixSize:]...)
+		return frame
+	}
+	spare, l.out = l.out, frame
+	return spare
 }
 
 // SetPostscript is for a message to all neighbours that is not worth a frame of its own. It
@@ -151,7 +153,7 @@ func (o *Outbox) Drain(done func(*quorum.Peer) bool) {
 	})
 }
 
-// Pack returns the peer's next frame, which lasts until more is sent to that peer.
+// Pack returns the peer's next frame, which lasts until the one after it is packed.
 func (o *Outbox) Pack(p *quorum.Peer, prefix Prefix, neighbour bool) []byte {
 	l := o.of(p)
 	frame := l.out
@@ -159,7 +161,7 @@ func (o *Outbox) Pack(p *quorum.Peer, prefix Prefix, neighbour bool) []byte {
 		frame, l.hadPostscript = append(frame, o.postscript...), o.postscripts
 	}
 	l.sent++
-	l.out = emptyFrame(frame)
+	l.out, l.packed = Empty(l.packed), scratch.Reuse(frame)
 	binary.LittleEndian.PutUint64(frame, tag(o.run, l.run))
 	binary.LittleEndian.PutUint32(frame[atNumber:], l.sent)
 	prefix.put(frame)
@@ -186,18 +188,10 @@ func (o *Outbox) Unpack(from *quorum.Peer, frame []byte) (Inbound, Prefix, error
 
 func tag(senderRun, receiverRun uint64) uint64 { return senderRun*3 + receiverRun }
 
-// TakeOwn returns the messages that the node has sent to itself. They last until the next call.
-func (o *Outbox) TakeOwn() Inbound {
-	l := o.of(o.self)
-	messages := l.out
-	l.out, o.spare = scratch.Reuse(o.spare), messages
-	return Inbound{From: o.self, Messages: messages}
-}
-
-// emptyFrame reuses a frame's memory without writing to it.
-func emptyFrame(frame []byte) []byte {
+// Empty returns a frame without messages, in the memory of another. It does not write to that.
+func Empty(frame []byte) []byte {
 	frame = scratch.Reuse(frame)
-	if frame == nil {
+	if cap(frame) < PrefixSize {
 		return make([]byte, PrefixSize)
 	}
 	return frame[:PrefixSize]

@@ -14,6 +14,9 @@ import (
 // lasting are the flags that change seldom enough to move slots by.
 const lasting = frame.Unfit | frame.Stalled | frame.DiskFull
 
+// OfLink are the flags that say nothing of health, and change often.
+const OfLink = frame.Listening | frame.Crowded | frame.Brisk | frame.Owner | frame.Adrift
+
 // leastRoom is the least Condition.Room, by the number in the flags Narrow and Narrower.
 var leastRoom = [...]int{math.MaxInt, 32 << 20, 2 << 20, 0}
 
@@ -60,6 +63,12 @@ type Board struct {
 
 // NewBoard returns a board on which all nodes are well.
 func NewBoard(self *quorum.Peer) *Board { return &Board{self: self, Own: Condition{Room: math.MaxInt}} }
+
+// SetOwn replaces Own, but for what the links find themselves.
+func (b *Board) SetOwn(own Condition) {
+	own.Narrow, own.Clogged = b.Own.Narrow, b.Own.Clogged
+	b.Own = own
+}
 
 func (b *Board) says(p *quorum.Peer, some frame.Flags) bool { return b.said.At(p.Index).Has(some) }
 

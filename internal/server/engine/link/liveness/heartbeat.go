@@ -39,7 +39,7 @@ func (d *Detector) Write(to *quorum.Peer, prefix *frame.Prefix, hasMessages bool
 	}
 	c.sentAt = now
 	prefix.Flags |= frame.Listening.If(d.listensTo(to)) |
-		frame.Brisk.If(now < c.briskUntil && !d.Pausing && d.pacer.Gap(to, c.neighbour) < briskHeartbeat) |
+		frame.Brisk.If(now < c.briskUntil && d.pacer.Gap(to, c.neighbour) < briskHeartbeat) |
 		frame.Unheard.If(d.unheard(to)) |
 		frame.Owner.If(d.Owner) |
 		frame.Adrift.If(d.Adrift(d.self))

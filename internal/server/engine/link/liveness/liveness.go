@@ -48,8 +48,6 @@ type Detector struct {
 	Events []Event
 	// Owner says that this node owns some slot. The caller keeps it up to date.
 	Owner bool
-	// Pausing says that this node is about to take a long step. Its frames then promise no next one soon.
-	Pausing bool
 	// LargeCluster says that the cluster is too large for a full mesh.
 	LargeCluster bool
 
@@ -162,17 +160,8 @@ func (d *Detector) AddNeighbour(p *quorum.Peer) (added bool) {
 	return true
 }
 
-// KeepNeighbours forgets the neighbours that are not among the members of these headers.
-func (d *Detector) KeepNeighbours(headers func(yield func(*quorum.Header) bool)) {
-	for _, p := range d.watched {
-		d.of(p).neighbour = false
-	}
-	for h := range headers {
-		for _, m := range h.Members {
-			d.of(m.Peer).neighbour = true
-		}
-	}
-}
+// DropNeighbour is for a peer with which no slot is shared any more.
+func (d *Detector) DropNeighbour(p *quorum.Peer) { d.of(p).neighbour = false }
 
 // Neighbour reports whether this node shares slots with a peer.
 func (d *Detector) Neighbour(p *quorum.Peer) bool { return d.of(p).neighbour }

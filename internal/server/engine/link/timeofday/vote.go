@@ -65,12 +65,12 @@ func (v *Vote) Read(p *quorum.Peer, wall int64, trip time.Duration) {
 	*r = reading{low: low, high: high, known: true}
 }
 
-// InheritBounds starts from the last count of another engine of this node.
+// InheritBounds starts from the last count of another vote of this node.
 func (v *Vote) InheritBounds(from *Vote) {
 	v.earliest, v.latest, v.held = from.earliest, from.latest, from.held
 }
 
-// InheritReading takes that engine's reading of a peer's clock.
+// InheritReading takes that vote's reading of a peer's clock.
 func (v *Vote) InheritReading(ours *quorum.Peer, from *Vote, theirs *quorum.Peer) {
 	*v.readings.At(ours.Index) = *from.readings.At(theirs.Index)
 }
@@ -134,10 +134,12 @@ func (v *Vote) addAbsent(neighbours []*quorum.Peer) {
 
 // SetClock gives the clock its bounds on the time of day.
 func (v *Vote) SetClock() {
-	if c := v.clock; v.held {
+	c := v.clock
+	c.Earliest, c.Latest = c.OwnWall, c.OwnWall
+	if v.held {
 		c.Earliest, c.Latest = v.ownWallWithin(v.earliest), v.ownWallWithin(v.latest)
-		c.Wall = min(max(c.OwnWall, c.Earliest), c.Latest)
 	}
+	c.Wall = min(max(c.OwnWall, c.Earliest), c.Latest)
 }
 
 func (v *Vote) ownWallWithin(bounds span) int64 {
@@ -148,9 +150,12 @@ func (v *Vote) ownWallWithin(bounds span) int64 {
 // Past returns a time of day that has surely come, even if this node's clock is ahead.
 // A node without neighbours needs the given peer's word as well, and knows none until it has that.
 func (v *Vote) Past(p *quorum.Peer) (micros int64, known bool) {
-	if v.held {
-		return v.ownWallWithin(v.earliest), true // The clock's bounds may be from before the first count.
+	if micros, known := v.Counted(); known {
+		return micros, true
 	}
 	r := v.readings.At(p.Index)
-	return min(v.clock.Earliest, v.clock.Now.Microseconds()+r.low), r.known
+	return min(v.clock.OwnWall, v.clock.Now.Microseconds()+r.low), r.known
 }
+
+// Counted is Past if the neighbours' word suffices.
+func (v *Vote) Counted() (micros int64, known bool) { return v.ownWallWithin(v.earliest), v.held }

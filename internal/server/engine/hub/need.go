@@ -1,0 +1,106 @@
+package hub
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file tells the hub which links a shard wants.
+
+// Need is link.Set.Need.
+func (p *Port) Need(peer *quorum.Peer) { p.want(peer, (*link.Set).Need) }
+
+// NeedFor is link.Set.NeedFor.
+func (p *Port) NeedFor(peer *quorum.Peer, period time.Duration) {
+	e, now := p.of(peer), p.Clock.Awake
+	if e.neededAt == now && now+period <= e.neededUntil { // Every forward of the step asks.
+		return
+	}
+	e.neededAt, e.neededUntil = now, now+period
+	p.want(peer, func(s *link.Set, far *quorum.Peer) { s.NeedFor(far, period) })
+}
+
+func (p *Port) want(peer *quorum.Peer, need func(*link.Set, *quorum.Peer)) {
+	p.hub.mu.Lock()
+	defer p.hub.mu.Unlock()
+	c, far := p.far(peer)
+	need(c.Set, far)
+	p.hub.passNews(c, 0)
+	// An idle link counts as alive once it is needed, and the caller need not wait for that news.
+	peer.Alive = peer.Alive || far.Alive && c.of(far).serial == p.of(peer).serial
+}
+
+// Introduce is reach.Paths.Introduce.
+func (p *Port) Introduce(peer, by *quorum.Peer) {
+	if peer == by {
+		return
+	}
+	p.hub.mu.Lock()
+	defer p.hub.mu.Unlock()
+	c, far := p.far(peer)
+	_, guide := p.far(by)
+	c.Paths.Introduce(far, guide)
+}
+
+// ResetAdrift is liveness.Detector.ResetAdrift.
+func (p *Port) ResetAdrift() {
+	p.hub.mu.Lock()
+	defer p.hub.mu.Unlock()
+	p.shared.channel.Liveness.ResetAdrift()
+}
+
+// Neighbour reports whether the shard shares slots with a peer.
+func (p *Port) Neighbour(peer *quorum.Peer) bool { return p.of(peer).member }
+
+// Neighbours returns the other nodes with which it does. The list lasts until the next change.
+func (p *Port) Neighbours() []*quorum.Peer { return p.members }
+
+// Befriend makes a slot's members neighbours.
+func (p *Port) Befriend(h *quorum.Header) {
+	for _, m := range h.Members {
+		if e := p.of(m.Peer); !e.member && m.Peer != p.self {
+			p.members = append(p.members, m.Peer)
+			p.share(m.Peer, true)
+		}
+	}
+}
+
+// KeepNeighbours forgets the neighbours that are not among the members of these headers.
+func (p *Port) KeepNeighbours(headers func(yield func(*quorum.Header) bool)) {
+	for _, m := range p.members {
+		p.of(m).member = false
+	}
+	for h := range headers {
+		for _, m := range h.Members {
+			p.of(m.Peer).member = m.Peer != p.self
+		}
+	}
+	p.members = slices.DeleteFunc(p.members, func(m *quorum.Peer) bool {
+		left := !p.of(m).member
+		if left {
+			p.share(m, false)
+		}
+		return left
+	})
+}
+
+func (p *Port) share(peer *quorum.Peer, shares bool) {
+	p.of(peer).member = shares
+	p.hub.mu.Lock()
+	defer p.hub.mu.Unlock()
+	c, far := p.far(peer)
+	c.share(far, p.shard, shares)
+}
+
+// share notes whether a shard shares slots with a peer, which is the channel's neighbour while any does.
+func (c *channel) share(p *quorum.Peer, shard int, shares bool) {
+	far := c.of(p)
+	if far.sharing = far.sharing.With(shard, shares); far.sharing != 0 {
+		c.Befriend(p)
+	} else {
+		c.Liveness.DropNeighbour(p)
+	}
+}
