@@ -47,7 +47,8 @@ The first version took the time of day in the batch that had the last answer. `T
 It also took that time only when the last member was back. A step before then still ended keys, which I saw on reading it again. It is now taken once a majority has answered, and dropped if a member can date the readings after all.
 If the clocks have gone back by the time that all have answered, the later reading wins, so a boot with fast clocks leaves no trace.
 
-The shift and the spread stay in the head. A tenure could carry those too, and a step of the clocks would then rewrite no key. That was not tried.
+The shift and the spread stay in the head. A tenure could carry those too, and a step of the clocks would then rewrite no key.
+That would also close the one gap that is left, a power cut before the rewriting ends. But each mark would need its own time of day, kept up through moves and stopped clocks. It was not tried.
 
 ## The head
 
