@@ -19,9 +19,10 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [former-members.md](former-members.md) | Only witnesses count in a takeover, and the whole cluster decides the rest | |
 | [reboots.md](reboots.md) | How many members must be back after a power cut | |
 | [copies.md](copies.md) | The split brain of a disk and its copy | |
-| [shards.md](shards.md) | Several engines in a node, and when to use them | [spreading.md](spreading.md) |
+| [shards.md](shards.md) | Several engines in a node, and when to use them | [links.md](links.md) |
+| [links.md](links.md) | One hub for the links of a node, and a shard for each core | |
 | [spread.md](spread.md) | The cost of a spread write: pages, not cache lines | |
-| [spreading.md](spreading.md) | Moving the slots into their shards with no copy and no takeover | |
+| [spreading.md](spreading.md) | Moving the slots into their shards with no copy and no takeover | [links.md](links.md) |
 | [catch-up.md](catch-up.md) | Paged copies of large registers, and restarts under load | |
 
 ## Registers and commands

@@ -22,6 +22,9 @@ var keepLostElectors = edit{"paxos/candidate.go", "case el == nil:", "case el ==
 // explorer is the package of the exhaustive search.
 const explorer = "../../explore"
 
+// hub is the package that joins shards to links.
+const hub = "../../../server/engine/hub"
+
 // registers is the package that tries every order of an id's attempts.
 const registers = "../../../server/register"
 
@@ -522,6 +525,17 @@ var mistakes = []mistake{
 	{name: "an answer before its last shard has been asked", story: "TestABatchIsAnsweredOnlyOnce", edits: []edit{
 		{"engine/hub/answers.go", "b.awaited.With(shard, false)", "0"},
 		{"paxos/batch.go", " && r.count >= asked", ""},
+	}},
+	{name: "an answer before its last shard has stored", story: "TestABatchIsAnsweredAfterTheLastCommit", in: hub, edits: []edit{
+		{"engine/hub/answers.go", "max(b.after, after)", "after"},
+	}},
+	{name: "a new link that overtakes queued messages", story: "TestAShardHearsOfANewLink", in: hub, edits: []edit{
+		{"engine/hub/news.go", "p.shared.queue.inputs = append(p.shared.queue.inputs, *in)", `q := append(p.shared.queue.inputs, *in)
+			for i := len(q) - 1; in.Kind == Link && i > 0 && q[i-1].Kind != Link; i-- { q[i], q[i-1] = q[i-1], q[i] }
+			p.shared.queue.inputs = q`},
+	}},
+	{name: "an answer on a later link", story: "TestMailForALinkThatEnds", in: hub, edits: []edit{
+		{"engine/hub/answers.go", "c.of(p).serial == to.serial", "true"},
 	}},
 	{name: "a commit that keeps only what its own shards need", aim: "--faults=wide-crash", edits: []edit{
 		{"engine/persist/file.go", "f.parts[engine] = p.part", "if len(p.records) > 0 { f.parts[engine] = p.part }"},
