@@ -155,7 +155,7 @@ func (load contention) measure(b *testing.B, call operationFunc) {
 // BenchmarkBatches has goroutines add to a million keys through one client, a batch at a time, and checks the sum.
 func BenchmarkBatches(b *testing.B) {
 	const registers = 1 << 20
-	for _, load := range []struct{ callers, size int }{{4096, 0}, {1, 1}, {1, 4096}, {256, 16}, {16, 256}, {16, 1024}} {
+	for _, load := range []struct{ callers, size int }{{4096, 0}, {32768, 0}, {1, 1}, {1, 4096}, {256, 16}, {16, 256}, {16, 1024}, {32, 1024}} {
 		b.Run(fmt.Sprintf("%dx%d", load.callers, load.size), func(b *testing.B) {
 			c, prefix, keys := dialCluster(b), "bench:"+rand.Text()[:8], make([]string, registers)
 			for i := range keys {

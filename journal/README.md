@@ -113,6 +113,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 |---|---|---|
 | [resp.md](resp.md) | The Redis protocol for clients | |
 | [client.md](client.md) | The Go client's lanes and retries; export and import | [acknowledgements.md](acknowledgements.md), [hedging.md](hedging.md) |
+| [batches.md](batches.md) | The Go client's call for many operations | |
 | [hedging.md](hedging.md) | Hedging past a silent node | |
 | [detours.md](detours.md) | Going round an owner that is behind | |
 | [update.md](update.md) | Compare-and-swap under contention | |

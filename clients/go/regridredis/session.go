@@ -71,11 +71,7 @@ func (s *session) passOnFailure(batch []*call) {
 		return
 	}
 	for _, c := range stillOpen(batch) {
-		if !s.greeted && c.command.lower(0) == "readonly" {
-			c.reply = "+OK\r\n"
-		} else {
-			c.giveUp(failure)
-		}
+		c.giveUp(failure)
 	}
 	if s.greeted && s.transaction == nil {
 		s.failure.Store(nil)
@@ -112,6 +108,7 @@ func (s *session) translate(c command) *call {
 		return s.queue(c)
 	case name == "multi":
 		s.transaction = []command{c}
+	case name == "readonly" && !s.greeted: // which a node only confirms
 	case name == "unwatch":
 		s.endTransaction()
 	case name == "watch":

@@ -369,7 +369,7 @@ func TestAClientThatStartsInAnOutage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var up atomic.Bool
 			c := redis.NewUniversalClient(regridredis.ExactlyOnce(&redis.UniversalOptions{
-				Addrs: []string{"127.0.0.1:" + os.Getenv("OPEN_PORT")}, IsClusterMode: cluster, ClientName: "till",
+				Addrs: []string{"127.0.0.1:" + os.Getenv("OPEN_PORT")}, IsClusterMode: cluster, ClientName: "till", ReadOnly: true,
 				ReadTimeout: time.Second, ContextTimeoutEnabled: true, MaxRetries: -1,
 				Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
 					if !up.Load() {
