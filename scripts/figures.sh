@@ -193,7 +193,7 @@ run_row() {
 	zones) bench 4 zones ;;
 	storm) bench 4 storm --kill-at $midway ;;
 	go-client) bench 4 spread $registers --clients 1 --callers $(sized 4096) ;;
-	go-batch) bench 4 spread $registers --clients 1 --batch 512 --callers $(sized 32768) ;;
+	go-batch) bench 4 spread $registers --clients 1 --batch 1024 --callers $(sized 32768) ;;
 	overload-spread) generator_cores=26 bench 1 spread $registers --workers 24 --conns 120 --callers $(sized 16384) --overload 2,5 ;;
 	overload-script) bench 2 script --callers $(sized 4096) --overload 2,5 ;;
 	flood-deep) flood --conns 120 ;;
