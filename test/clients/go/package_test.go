@@ -56,8 +56,22 @@ func (w *worker) round(ctx context.Context) error {
 		piped = fmt.Errorf("in round %d: %v; %v; %v", number, before, sum, after)
 	}
 	_, unlocked := lock.Unlock()
-	return errors.Join(added, limited, committed, locked, piped, unlocked,
+	return errors.Join(added, limited, committed, locked, piped, unlocked, w.deleteSeveral(ctx),
 		c.Incr(ctx, w.shared+"plain").Err(), count.Run(ctx, c, []string{w.shared + "script"}).Err())
+}
+
+// deleteSeveral would count too few if a repeat had no receipts.
+func (w *worker) deleteSeveral(ctx context.Context) error {
+	keys := []string{w.own + "a", w.own + "b", w.own + "c"}
+	for _, key := range keys {
+		if err := w.client.Set(ctx, key, 1, 0).Err(); err != nil {
+			return err
+		}
+	}
+	if deleted := w.client.Del(ctx, keys...); deleted.Val() != int64(len(keys)) {
+		return errors.New(deleted.String())
+	}
+	return nil
 }
 
 func (w *worker) work(t *testing.T, stop *atomic.Bool) {
