@@ -436,7 +436,7 @@ var ofTheCluster = []heuristic{
 	missed("a rest after a move", cluster, "TestALargeClustersMapIsSeldomChangedForLoad",
 		instead("cluster/balance.go", "max(restAfterMove, lapsApart*lap(m))", "0")),
 	missed("heirs for hot slots", cluster, "TestNoSurvivorInheritsTwoHotSlots",
-		then("cluster/placement/balance.go", "members func(slot uint16) []engine.NodeID) map[uint16]engine.NodeID {", "return nil")),
+		then("cluster/placement/balance.go", "zone func(engine.NodeID) string) map[uint16]engine.NodeID {", "return nil")),
 	missed("heirs stay", cluster, "TestANoisyLoadChangesHeirsSeldom",
 		never("cluster/balance.go", "now.Before(b.heirsStayUntil)")),
 	missed("a returning node's slots count as its own", cluster, "TestAReturningNodeGetsOnlyItsOwnHotSlots",
