@@ -44,3 +44,13 @@ Five real nodes with a window of 8 s, of which three had their file systems froz
 **Cost.** Receipts take their memory for as much longer as the trouble lasts. A member that hears the owner but no majority counts nothing, so it keeps receipts for up to another window if it takes over.
 
 **What still counts.** Time in which requests fail though the disks and the members are sound, as under overload or behind a narrow link.
+
+## It came back with the shards
+
+A model that wrote none of the code ran the simulator's stories with four shards, which is the least that a real node has. They had run with one.
+With three of five disks stalling for 700 ms at a time, an id expired inside its window again.
+
+A disk is late if a record has waited for 800 ms, and each shard knows that only of its own records. The hub told the peers what any shard had found, but a shard went by its own finding for itself.
+So one that wrote nothing counted its own node among the sound three. It now goes by what the peers are told (`Port.Late`).
+
+`TestReceiptsAgeOnlyWhileAMajoritysCommitsAreInTime` runs with one shard and with four. The second failed before the fix.

@@ -68,6 +68,11 @@ func TestReceiptsAgeOnlyWhileAMajorityOfDisksWorks(t *testing.T) {
 
 // The disks finish every commit, but take long. Where writes still succeed, receipts must not pile up.
 func TestReceiptsAgeOnlyWhileAMajoritysCommitsAreInTime(t *testing.T) {
+	t.Run("one shard", func(t *testing.T) { ageReceiptsBesideSlowDisks(t, 1) })
+	t.Run("in a shard that writes nothing", func(t *testing.T) { ageReceiptsBesideSlowDisks(t, 4) })
+}
+
+func ageReceiptsBesideSlowDisks(t *testing.T, shards int) {
 	const window, ms = 8 * time.Second, time.Millisecond
 	for _, c := range []struct {
 		slow int
@@ -78,7 +83,7 @@ func TestReceiptsAgeOnlyWhileAMajoritysCommitsAreInTime(t *testing.T) {
 		{3, 700 * ms, 0, false}, {3, 1300 * ms, 0, false}, {3, 1300 * ms, 50 * ms, false}, {5, 2500 * ms, 50 * ms, false},
 		{2, 1300 * ms, 0, true}, {5, 300 * ms, 0, true}, {5, 650 * ms, 100 * ms, true},
 	} {
-		tellWith(t, 5, 0, func(p *profile) { p.slots, p.window = 2, window }, func(w *world) {
+		tellWith(t, 5, 0, func(p *profile) { p.slots, p.window, p.sharding.shards = 2, window, []int{shards} }, func(w *world) {
 			fare := op.Op{ID: op.ID{Lane: 1, Time: epoch.Add(w.now).UnixMicro(), Form: op.Plain}, Code: op.Add, Shape: op.VerdictNumber, Number: 1}
 			expired := func() bool {
 				return errors.Is(w.tryIn(0, w.owners(0)[0], "fare", engine.WriteOnce, fare).Err(), op.IDExpired)

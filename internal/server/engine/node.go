@@ -169,7 +169,7 @@ func (n *Node) tick() {
 	n.heedSign()
 	n.tickNeighbours()
 	n.links.Tick()
-	if n.links.Health.NoteLagging(n.links.Neighbours()) {
+	if n.links.Health.NoteLagging(n.links.Late(), n.links.Neighbours()) {
 		n.paxos.LaggingChanged()
 	}
 	n.dispatch()

@@ -16,6 +16,8 @@ type glance struct {
 	slowing           time.Duration
 	gridSize          int
 	someStale, jammed bool
+	// othersLate says that another shard has found the disk late.
+	othersLate bool
 	// past is set if the neighbours' clocks have been counted.
 	past    int64
 	hasPast bool
@@ -28,6 +30,7 @@ func (p *Port) look(mono time.Duration, wall time.Time) {
 	c.AgreeOnTime()
 	p.Clock.Follow(&p.hub.clock)
 	p.glance = glance{slowing: c.Pacer.Slowed(0), gridSize: c.Paths.GridSize(), someStale: c.Liveness.SomeStale(), jammed: c.Jams.Any()}
+	p.glance.othersLate = p.hub.late.With(p.shard, false) != 0
 	p.glance.past, p.glance.hasPast = c.Time.Counted()
 	p.Health.Own.Narrow, p.Health.Own.Clogged = c.Health.Own.Narrow, c.Health.Own.Clogged
 }
@@ -51,6 +54,9 @@ func (p *Port) SomeStale() bool { return p.glance.someStale }
 
 // AnyJammed is reach.Jams.Any.
 func (p *Port) AnyJammed() bool { return p.glance.jammed }
+
+// Late is health.Condition.Late for the whole node, as its peers are told.
+func (p *Port) Late() bool { return p.Health.Own.Late || p.glance.othersLate }
 
 // Jammed is reach.Jams.Jammed.
 func (p *Port) Jammed(peer *quorum.Peer) bool {

@@ -119,9 +119,10 @@ func (b *Board) Survey(neighbours []*quorum.Peer) {
 }
 
 // NoteLagging is for each tick. It sets Lagging for this node and its neighbours, and reports whether that has changed for any.
-func (b *Board) NoteLagging(neighbours []*quorum.Peer) (changed bool) {
+// Late is the whole node's: a shard that writes nothing would not find the disk late itself.
+func (b *Board) NoteLagging(late bool, neighbours []*quorum.Peer) (changed bool) {
 	note := func(p *quorum.Peer, lagging bool) { changed, p.Lagging = changed || p.Lagging != lagging, lagging }
-	note(b.self, b.Own.Late)
+	note(b.self, late)
 	for _, p := range neighbours {
 		note(p, !p.Alive || b.says(p, frame.Late|frame.Stalled))
 	}
