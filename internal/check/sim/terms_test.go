@@ -84,6 +84,65 @@ func TestAStepOfTheClocksBeforeTheLastMemberIsBackEndsNoKey(t *testing.T) {
 	}
 }
 
+// The owner would need minutes to write each key anew. The steps are shorter than the outage, so that only the disks can tell of them.
+func TestAPowerCutJustAfterAStepOfTheClocksMovesNoExpiry(t *testing.T) {
+	const keys, step = 500, outage / 2
+	stories := map[string]func(w *world){
+		"all see it": func(w *world) { w.setClocks(step) },
+		"all are stopped for it": func(w *world) {
+			for _, m := range w.machines {
+				m.kill(false)
+			}
+			w.setClocks(step)
+			for _, m := range w.machines {
+				m.boot()
+			}
+			w.awaitOwner()
+		},
+		"one misses it": func(w *world) {
+			w.owner().kill(false)
+			w.setClocks(step)
+		},
+		"one misses that it is taken back": func(w *world) {
+			w.setClocks(step)
+			w.runFor(500 * time.Millisecond)
+			w.follower().kill(false)
+			w.setClocks(0)
+		},
+		"one starts alone with a fast clock": func(w *world) {
+			for _, m := range w.machines {
+				m.kill(false)
+			}
+			alone := w.machines[0]
+			alone.clock.skew = step
+			alone.boot()
+			w.runFor(500 * time.Millisecond)
+			alone.kill(false)
+			alone.clock.skew = 0
+		},
+	}
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			tellWith(t, 3, 0, func(p *profile) { p.limits.TidyRecords = 1 }, func(w *world) {
+				ends := make([]time.Duration, keys)
+				for i := range ends {
+					ends[i] = w.now + 3*term
+					w.doIn(0, w.owner(), fmt.Sprint("k", i), engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: 3 * term.Milliseconds()})
+				}
+				story(w)
+				w.runFor(500 * time.Millisecond)
+				w.cutPower()
+				for i := 0; i < keys; i += keys / 10 {
+					left := time.Duration(w.doIn(0, w.owner(), fmt.Sprint("k", i), engine.Read, op.Op{Code: op.Get, Shape: op.TTLMillis}).Int) * time.Millisecond
+					if off := w.now + left - ends[i]; off < 0 || off > time.Second {
+						w.failf("%w: the end of key %d is %v off", ErrUnsafe, i, off)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestAStepOfTheClocksThatIsTakenBackLeavesNoKeyOverdue(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		tell(t, 3, 0, func(w *world) {

@@ -46,6 +46,13 @@ func (e *expiry) redate(env *Env) {
 	}
 }
 
+// followStep gives the shift that there was no time or room to store before an outage.
+func (e *expiry) followStep(setAt int64) {
+	if shift := (setAt+e.term.length)/1000 - clampMillis(e.deadline); setAt != 0 && shift-e.shift > toleranceMillis {
+		e.shift = clampMillis(shift)
+	}
+}
+
 // shiftInForce leaves the shift out if the countdown is nearer to the deadline without it, as when a reboot has undone the step.
 func (e *expiry) shiftInForce(env *Env) int64 {
 	if (env.Wall+e.left)/1000-clampMillis(e.deadline) < e.shift/2 {

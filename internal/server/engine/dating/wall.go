@@ -6,7 +6,7 @@ import (
 )
 
 // This file gives the time of day to the slots in which no member knows some age: once a majority has said so, once all
-// have, and again whenever it steps. It waits for clocks that agree.
+// have, and again whenever it steps. The other slots get it at each step too, in case of a power cut. It waits for clocks that agree.
 
 // clockNoise is the microseconds by which clocks may differ, or move, unnoticed.
 const clockNoise = 500_000
@@ -15,6 +15,8 @@ type wallWatch struct {
 	settling fifo.Queue[*paxos.Slot]
 	// atZero is the time of day less the date, in microseconds, as of its last step.
 	atZero int64
+	// unanchored says that the books have yet to be given that step. A start counts as one.
+	unanchored bool
 }
 
 func (d *Dater) clocksAgree() bool { return d.clock.Latest-d.clock.Earliest <= clockNoise }
@@ -44,9 +46,17 @@ func (d *Dater) tickWall() {
 		}
 	}
 	if moved := wall - now.Microseconds() - w.atZero; max(moved, -moved) > clockNoise {
-		w.atZero += moved
+		w.atZero, w.unanchored = w.atZero+moved, true
 		for _, s := range d.node.Known() {
 			if s.Dates().FollowWall(now, wall) {
+				s.StoreDates()
+			}
+		}
+	}
+	if w.unanchored && !d.links.Health.Isolated() { // A node that has just started has only its own clock.
+		w.unanchored = false
+		for _, s := range d.node.Known() {
+			if s.Dates().Anchor(now, wall) {
 				s.StoreDates()
 			}
 		}

@@ -97,6 +97,9 @@ func (b *Book) Age(m Moment, now time.Duration) (age Age) {
 	if l := t.loss; l != nil && !exact {
 		age.Lost, age.FirstWall = l.from <= m.Reading && m.Reading < l.to, l.wallAtZero+now.Microseconds()
 	}
+	if !exact && t.anchor != nil {
+		age.SetAt = t.anchor.wall + m.Reading.Microseconds()
+	}
 	return age
 }
 
@@ -135,6 +138,7 @@ func (b *Book) Append(dst []byte, now time.Duration) []byte {
 		if dst = wire.AppendBool(dst, t.loss != nil); t.loss != nil {
 			dst = t.loss.append(dst, now)
 		}
+		dst = t.anchor.append(dst)
 	}
 	return dst
 }
@@ -160,6 +164,7 @@ func (b *Book) Learn(encoded []byte, when table.When) (lesson Lesson, _ error) {
 			}
 			lesson.Gained = t.learn(m) || lesson.Gained
 		}
+		lesson.Gained = t.learnAnchor(theirs.anchor) || lesson.Gained
 		if t.loss != nil && theirs.loss != nil {
 			lesson.Gained = t.loss.merge(*theirs.loss) || lesson.Gained
 		} else if theirs.loss != nil {
@@ -181,7 +186,7 @@ func (b *Book) Restore(encoded []byte, when table.When) error {
 			for _, m := range stored.marks {
 				t.learn(m)
 			}
-			t.loss = stored.loss
+			t.loss, t.anchor = stored.loss, stored.anchor
 		}
 	}
 	return r.Err()
@@ -189,9 +194,10 @@ func (b *Book) Restore(encoded []byte, when table.When) error {
 
 // entry is a tenure as it is told or stored.
 type entry struct {
-	epoch uint32
-	marks []mark
-	loss  *loss
+	epoch  uint32
+	marks  []mark
+	loss   *loss
+	anchor *anchor
 }
 
 // readTenure also reports whether its writer knew anything exactly.
@@ -208,5 +214,6 @@ func readTenure(r *wire.Reader, when table.When) (t entry, sure bool) {
 		t.loss = new(readLoss(r, when.Stored))
 		t.loss.exact, sure = t.loss.exact && when.Exact, sure || t.loss.exact
 	}
+	t.anchor = readAnchor(r)
 	return t, sure
 }

@@ -42,6 +42,9 @@ type Age struct {
 	// FirstWall is the time of day in Unix microseconds, by the wall clocks as they first stood after the outage.
 	// It may be zero unless the age is lost.
 	FirstWall int64
+	// SetAt is the moment's time of day, likewise, by the wall clocks as they last stood before the outage.
+	// It may be zero if they have not stepped since the moment, or if the age is exact.
+	SetAt int64
 }
 
 // longestSpan keeps sums of spans from overflowing.

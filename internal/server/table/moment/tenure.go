@@ -36,6 +36,7 @@ type tenure struct {
 	last    mark
 	earlier []mark
 	loss    *loss
+	anchor  *anchor
 }
 
 // newTenure returns one whose mark covers no reading, and gives way to any other.

@@ -118,6 +118,9 @@ func (b *Board) Survey(neighbours []*quorum.Peer) {
 	b.isolated = 2*alive < known
 }
 
+// Isolated reports whether most neighbours were not alive at the last Survey.
+func (b *Board) Isolated() bool { return b.isolated }
+
 // NoteLagging is for each tick. It sets Lagging for this node and its neighbours, and reports whether that has changed for any.
 // Late is the whole node's: a shard that writes nothing would not find the disk late itself.
 func (b *Board) NoteLagging(late bool, neighbours []*quorum.Peer) (changed bool) {
