@@ -48,7 +48,7 @@ It also took that time only when the last member was back. A step before then st
 If the clocks have gone back by the time that all have answered, the later reading wins, so a boot with fast clocks leaves no trace.
 
 The shift and the spread stay in the head. A tenure could carry those too, and a step of the clocks would then rewrite no key.
-That would also close the one gap that is left, a power cut before the rewriting ends. But each mark would need its own time of day, kept up through moves and stopped clocks. It was not tried.
+But each mark would need its own time of day, kept up through moves and stopped clocks. It was not tried. A tenure has only an *anchor*, for [a power cut before the rewriting ends](bugs/cut-after-a-step-ends-keys.md).
 
 ## The head
 
@@ -80,7 +80,7 @@ That share was 13% at first. The book was a list of tenures, each with a list of
 
 Three nodes on three cores converted three million keys in about 25 s after the finish, beside 20,000 commands a second and with no error. The p99 of 4 ms rose to 17 ms at times, and once to 50.
 
-A tenure takes 64 bytes of Go's heap, and about 16 in each turn of the carry. Neither is counted among a node's data. A slot has at most one for each of its timed keys, and usually a few.
+A tenure takes 72 bytes of Go's heap and 16 for an anchor, and about 16 in each turn of the carry. Neither is counted among a node's data. A slot has at most one for each of its timed keys, and usually a few.
 Owners that change hundreds of times within the life of their keys would make that matter, and the newest could then take the old terms over. That was not built.
 
 `TestLocksKeepTheirEndsThroughRandomFaults` holds long locks to their ends through restarts, reboots, moves, pauses, power cuts and steps of all clocks. It passed 600 seeds. The simulator has 17 new planted mistakes, and plays each older story of time in both formats.

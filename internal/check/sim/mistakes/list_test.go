@@ -439,6 +439,18 @@ var mistakes = []mistake{
 	{name: "a step that an absent member hides", story: "TestAStepOfTheClocksBeforeTheLastMember", edits: []edit{
 		{"engine/dating/dating.go", "l.books >= len(s.Header().Members)/2", "false"},
 	}},
+	{name: "a step that only the keys keep", story: "TestAPowerCutJustAfterAStep", edits: []edit{
+		{"register/expiry.go", "e.followStep(age.SetAt)", ""},
+	}},
+	{name: "an anchor that is not passed on", story: "TestAPowerCutJustAfterAStep", edits: []edit{
+		{"table/moment/book.go", "t.learnAnchor(theirs.anchor) || ", ""},
+	}},
+	{name: "an anchor that outlasts its step", story: "TestAPowerCutJustAfterAStep", edits: []edit{
+		{"table/moment/anchor.go", "other.seen <= t.anchor.seen", "other.wall <= t.anchor.wall"},
+	}},
+	{name: "an anchor by one clock", story: "TestAPowerCutJustAfterAStep", edits: []edit{
+		{"engine/dating/wall.go", " && !d.links.Health.Isolated()", ""},
+	}},
 	{name: "a step that another outage hides", story: "TestAStepOfTheClocksAfterAPowerCut", edits: []edit{
 		{"table/moment/loss.go", "(now+t.loss.step)", "now"},
 	}},
