@@ -25,7 +25,7 @@ func (e *expiry) mayEndEitherSide(millis int64) bool {
 
 // byTimeOfDay returns the microseconds until a plain expiry's deadline may have passed, and until it surely has.
 func (e *expiry) byTimeOfDay(env *Env) (soonest, latest int64) {
-	left := (clampMillis(e.deadline)+e.shiftInForce(env)+deadlineSlackMillis)*1000 - env.Wall
+	left := (clampMillis(e.deadline)+e.shiftAt(env.Wall)+deadlineSlackMillis)*1000 - env.Wall
 	return left - env.MayLag - e.spread*1000, left + env.MayLead
 }
 
@@ -36,6 +36,7 @@ func (e *expiry) weigh(age moment.Age, env *Env) {
 	if age.FirstWall == 0 || max(step, -step) <= deadlineSlackMillis*1000 {
 		step = 0
 	}
+	step += (e.shiftAt(env.Wall-step) - e.shiftAt(env.Wall)) * 1000 // Each time of day is judged with its own shift.
 	if e.stepped = max(step, 0) / 1000; age.Lost {
 		soonest, e.left = min(soonest, latest+step-e.spread*1000), min(e.left, latest+max(step, 0))
 		if step == 0 && !env.ClocksDisagree() && e.spread == 0 {

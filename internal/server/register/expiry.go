@@ -31,7 +31,7 @@ type expiry struct {
 	// disputed says that it may end sooner, after soonest. See dispute.go.
 	disputed bool
 	soonest  int64
-	// stepped is how many milliseconds the wall clocks have gained since they told the length of an outage.
+	// stepped is how many milliseconds later it ends by the wall clocks as they first told the length of an outage.
 	stepped int64
 	// outdated says that the head should be stored anew.
 	outdated bool

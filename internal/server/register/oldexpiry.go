@@ -85,7 +85,7 @@ func (e *expiry) weighOld(s *Stored, env *Env) {
 		behind := latest-e.left > toleranceMillis*1000 // By such clocks the outage was shorter than none.
 		e.left, e.unsure = min(e.left, latest), behind || env.ClocksDisagree() || e.spread > 0
 		if !e.unsure {
-			e.shift = e.shiftInForce(env)
+			e.shift = e.shiftAt(env.Wall)
 		}
 	}
 	e.disputed, e.soonest = e.unsure && e.left > soonest, soonest

@@ -53,9 +53,9 @@ func (e *expiry) followStep(setAt int64) {
 	}
 }
 
-// shiftInForce leaves the shift out if the countdown is nearer to the deadline without it, as when a reboot has undone the step.
-func (e *expiry) shiftInForce(env *Env) int64 {
-	if (env.Wall+e.left)/1000-clampMillis(e.deadline) < e.shift/2 {
+// shiftAt leaves the shift out if the countdown is nearer to the deadline without it, as when a reboot has undone the step.
+func (e *expiry) shiftAt(wall int64) int64 {
+	if (wall+e.left)/1000-clampMillis(e.deadline) < e.shift/2 {
 		return 0
 	}
 	return e.shift
@@ -67,7 +67,7 @@ func (e *expiry) backupMillis(env *Env) int64 {
 	if e.absolute {
 		return millis
 	}
-	return max(millis, clampMillis(millis)+e.shiftInForce(env)+e.stepped)
+	return max(millis, clampMillis(millis)+e.shiftAt(env.Wall)+e.stepped)
 }
 
 // untilStored returns when to seal the state for the sake of its expiry alone, or to see again if that can be done.

@@ -114,6 +114,20 @@ func TestABackupHasNoShiftThatAPowerCutHasUndone(t *testing.T) {
 	}
 }
 
+// The clocks were set two hours ahead where half an hour was right, and that is mended only after a power cut.
+func TestAStepThatIsPartlyTakenBackAfterAPowerCutEndsNoKey(t *testing.T) {
+	o := newOwner(t)
+	o.expect(`SET k a EX 60 -> OK`)
+	o.env.Wall += 2 * time.Hour.Microseconds()
+	o.tidy()
+	o.restart()
+	o.expect(`GET k -> "a"`)
+	o.env.Wall -= 90 * time.Minute.Microseconds()
+	o.expect(`GET k -> -TRYAGAIN`, fmt.Sprint(`REG.DUMP k -> [1 "a" 1 `, o.env.Wall/1000+60_250, ` 0]`))
+	o.pass(61 * time.Second)
+	o.expect(`GET k -> nil`)
+}
+
 func TestAShiftThatCannotBeStoredYetIsLookedAtAgain(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`SET k a EX 3600 -> OK`)
