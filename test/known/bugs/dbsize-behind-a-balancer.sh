@@ -8,15 +8,16 @@ cd "$KNOWN/../.." || broken cd
 P=$P FROZEN=${PID[n1]} timeout 100 node --input-type=module - <<'JS'
 import { once } from "node:events";
 import net from "node:net";
-import { exactlyOnce } from "./clients/javascript/src/ioredis.js";
+import { Grid } from "./clients/javascript/src/grid.js";
+import { GridSocket } from "./clients/javascript/src/socket.js";
 const [P, host] = [Number(process.env.P), "127.0.0.1"];
 let healthy = P + 1;
 net.createServer((client) => {
   const node = net.connect(healthy, host).on("error", () => {});
   client.on("error", () => {}).pipe(node).pipe(client);
 }).listen(P + 60, host);
-const { Connector } = exactlyOnce({}, { discover: false, timeout: 30_000 });
-const socket = await new Connector({ host, port: P + 60 }).connect(() => {});
+const grid = new Grid({ discover: false, timeout: 30_000 }, false);
+const socket = new GridSocket(host, P + 60, grid, (host, port) => net.connect(port, host), {});
 await once(socket, "connect");
 const ask = (command) => (socket.write(command), once(socket, "data"));
 const exists = "*2\r\n$6\r\nEXISTS\r\n$1\r\nk\r\n";
