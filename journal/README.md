@@ -42,6 +42,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [watches.md](watches.md) | Watching many keys on one connection | |
 | [many-keys.md](many-keys.md) | `MGET` and `DEL` across slots, as a pipeline inside one command | |
 | [cluster-port.md](cluster-port.md) | Each key once from `SCAN` and `DBSIZE`, for plain and cluster clients | |
+| [redis-tools.md](redis-tools.md) | What `INFO` and `SLOWLOG` say, and what that may cost | |
+| [front-packages.md](front-packages.md) | Moving the commands that name no register off the path of requests | |
 | [recipes.md](recipes.md) | A line for leases, a promo, and a shift's end | |
 
 ## Memory and disk

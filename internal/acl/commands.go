@@ -68,11 +68,11 @@ var groups = []struct {
 	{"fast", ordinary, "time"},
 	{"", ordinary, "cluster|slots cluster|nodes cluster|shards cluster|myid cluster|info cluster|keyslot acl|whoami regrid|status regrid|metrics"},
 	{"dangerous", ordinary, "info"},
-	{"admin dangerous", ordinary, "config|get config|set slowlog|len slowlog|reset"},
-	{"admin dangerous fast", ordinary, "role"},
+	{"dangerous fast", ordinary, "role"}, // not in @admin, so that writers' clients can send it
+	{"admin dangerous", ordinary, "config|get config|set slowlog|len"},
 	{"admin dangerous", readsAll, "slowlog|get"},
 	{"admin dangerous connection", changesAll, "client|list client|kill"},
-	{"admin dangerous", changesAll, "regrid|admin acl|list acl|users acl|setuser acl|deluser acl|load"},
+	{"admin dangerous", changesAll, "regrid|admin slowlog|reset acl|list acl|users acl|setuser acl|deluser acl|load"},
 }
 
 // emptyCategories are those of Valkey's that have no command here.
