@@ -54,7 +54,7 @@ func TestStockClientsKnowOneOwnerByItsClientPort(t *testing.T) {
 	}{
 		{[4]string{"h:11", "h:12", "h:13", "h:14"}, [3]int64{2, 13, 14}},
 		{[4]string{"", "h:12", "h:13", "h:14"}, [3]int64{2, 13, 14}}, // The first node owns nothing.
-		{[4]string{"h:11", "h:12", "h:13", ""}, [3]int64{12, 13, 4}},
+		{[4]string{"h:11", "h:12", "h:13", ""}, [3]int64{4, 12, 13}}, // redis-py sends DBSIZE to the first alone.
 		{[4]string{}, [3]int64{2, 3, 4}},
 	} {
 		view := &topology.Topology{Self: 4}

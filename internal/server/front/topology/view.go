@@ -74,9 +74,11 @@ func newView(t *Topology, stock bool) *view {
 	for _, run := range v.runs {
 		run.owner.runs = append(run.owner.runs, run)
 	}
-	counter := v.counter()
+	if stock {
+		v.putCounterFirst()
+	}
 	for _, n := range v.nodes {
-		if stock && n != counter {
+		if stock && n != v.runs[0].owner {
 			n.placeAt(cmp.Or(n.ClusterAddr, n.Addr))
 		} else {
 			n.placeAt(n.Addr)
@@ -85,14 +87,15 @@ func newView(t *Topology, stock bool) *view {
 	return v
 }
 
-// counter returns the node that a stock client is to know by its client port. Such a client sends SCAN
+// putCounterFirst starts the runs with the node that a stock client is to know by its client port. Such a client sends SCAN
 // and DBSIZE to every owner, and adds the replies up. A client port answers them for the whole cluster, and a
 // cluster port for nothing, so the sum is right however old the client's view is. See journal/cluster-port.md.
 //
-// It is the owner of the first slot, which some clients ask alone, unless another has no cluster port.
-func (v *view) counter() *nodeView {
-	lacking := slices.IndexFunc(v.runs, func(run slotRun) bool { return run.owner.ClusterAddr == "" })
-	return v.runs[max(lacking, 0)].owner
+// It is the owner of slot 0, unless another has no cluster port. It comes first because some clients ask the first alone.
+func (v *view) putCounterFirst() {
+	if i := slices.IndexFunc(v.runs, func(run slotRun) bool { return run.owner.ClusterAddr == "" }); i > 0 {
+		v.runs = slices.Concat(v.runs[i:], v.runs[:i])
+	}
 }
 
 func (n *nodeView) placeAt(addr string) {
