@@ -128,3 +128,16 @@ func TestARepairWithoutRoomForAllRebuildsWhatFits(t *testing.T) {
 	awaitNodes(t, grid, 4)
 	expectPlanted(t, grid.Nodes[4])
 }
+
+func TestARecoveryRebuildsNoMoreThanFits(t *testing.T) {
+	t.Parallel()
+	grid := filledCluster(t, "aaaaa", 0.78)
+	declareLost(t, grid.Nodes[0], grid.Nodes[1:3]...)
+	awaitProblem(t, grid, "regrid recover")
+	operate(t, grid, "recover", "--accept-data-loss")
+	awaitHeldBack(t, grid, 0.95)
+	joinIn(t, grid, 'a')
+	joinIn(t, grid, 'a')
+	awaitNodes(t, grid, 5)
+	expectPlanted(t, grid.Nodes[0])
+}

@@ -40,7 +40,7 @@ func (a *Agent) releaseHolds(ctx context.Context) {
 }
 
 func (a *Agent) release(ctx context.Context, m *clustermap.Map, accounts map[engine.NodeID]*room.Account) {
-	verdict := room.Reckon(m, accounts)
+	verdict := room.Reckon(m, accounts, a.file.Record().Lost)
 	if verdict.Fit.IsZero() {
 		return
 	}

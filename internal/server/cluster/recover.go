@@ -41,7 +41,7 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	plan.Resumed = plan.Resumed.Without(plan.Doubted)
 	// The lists reach each node's disk with its permits, since the answer may not reach the operator.
 	editor := a.currentMap().Edit()
-	editor.Release(state.Unserved()) // They start anew on their planned members.
+	editor.Release(plan.Emptied) // They start anew on their planned members. The others need room there first.
 	editor.NoteLoss(clustermap.Loss{At: time.Now().Unix(), Salvaged: plan.Salvaged, Emptied: plan.Emptied})
 	if _, err := a.overtake(editor); err != nil {
 		return Recovery{}, err

@@ -58,9 +58,13 @@ type reckoning struct {
 	gone    map[engine.NodeID]bool
 }
 
-// Reckon goes by the accounts of the nodes that have answered.
-func Reckon(m *clustermap.Map, accounts map[engine.NodeID]*Account) (v Verdict) {
+// Reckon goes by the accounts of the nodes that have answered, and by the disks that are declared lost.
+// No owner misses those in a slot that a recovery has left without them.
+func Reckon(m *clustermap.Map, accounts map[engine.NodeID]*Account, lost []engine.NodeID) (v Verdict) {
 	r := newReckoning(m, accounts)
+	for _, id := range lost {
+		r.gone[id] = true
+	}
 	short, skips := map[engine.NodeID]Shortage{}, map[[2]engine.NodeID]int{}
 	for _, slot := range r.neediestFirst() {
 		size, sized := r.sizes[slot]

@@ -90,7 +90,7 @@ func (w *world) accounts() map[engine.NodeID]*Account {
 }
 
 func (w *world) look() Verdict {
-	v := Reckon(w.m, w.accounts())
+	v := Reckon(w.m, w.accounts(), nil)
 	w.edit(func(d *clustermap.Editor) error { d.Release(v.Fit); return nil })
 	return v
 }
@@ -197,6 +197,16 @@ func TestARepairGoesAsFarAsItFitsAndFirstWhereMostIsLacking(t *testing.T) {
 	}
 	if fit := w.look().Fit; fit.Without(lastCopies).Len() > fit.Len()/2 {
 		t.Errorf("of %d slots that move, %d have two copies", fit.Len(), fit.Without(lastCopies).Len())
+	}
+}
+
+func TestALostDiskThatNoOwnerMissesStillCountsAsALackingCopy(t *testing.T) {
+	w := newWorld(t, "aaaa", Memory, 0.78)
+	w.remove(4)
+	accounts := w.accounts()
+	delete(accounts, 4)
+	if fit := Reckon(w.m, accounts, []engine.NodeID{4}).Fit.Len(); fit < w.m.Held().Len()/4 {
+		t.Errorf("only %d of %d slots get their copy back", fit, w.m.Held().Len())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/room"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -20,6 +21,17 @@ func (s Survey) stuckAt() map[engine.NodeID]int {
 		}
 	}
 	return stuck
+}
+
+// heldAtLost returns the slots that the map holds at a lost disk. One that a recovery has left without
+// that member differs from the map, but is not on its way there.
+func (s Survey) heldAtLost() (slots slotset.Set) {
+	for slot := range s.Map.Held().All() {
+		if slices.ContainsFunc(s.Map.Members(slot), func(id engine.NodeID) bool { return slices.Contains(s.Lost, id) }) {
+			slots.Add(slot)
+		}
+	}
+	return slots
 }
 
 // noRoom says which nodes are too small for what is planned for them, and all the ways on.

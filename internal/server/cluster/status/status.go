@@ -176,6 +176,9 @@ func (s Survey) slots() Slots {
 	serving, moving, unreported := s.serving(), s.moving(), s.unreported()
 	degraded := s.union(func(r *Report) slotset.Set { return r.Degraded })
 	standIn := s.union(func(r *Report) slotset.Set { return r.StandIn })
+	stranded := moving.Without(s.heldAtLost().Complement())
+	moving = moving.Without(stranded)
+	degraded.AddAll(stranded)
 	return Slots{
 		Total:       engine.Slots,
 		Serving:     serving.Len(),
