@@ -39,6 +39,13 @@ A tenure takes 8 bytes more, and 16 for its anchor. No write and no read of an e
 
 **Fix.** Each of the two times of day is judged with its own shift. The keys are now overdue until the later end, and a backup has that one. `TestAStepThatIsPartlyTakenBackAfterAPowerCutEndsNoKey` has it.
 
+A random story with steps of any size then ended keys early in 7 seeds of 300, and in none after two more fixes. `TestAStepThatIsPartlyTakenBackBeforeAPowerCutEndsNoKey` has both.
+
+| The story | Cause | Cost of the fix |
+|---|---|---|
+| Forward, partly back, and a cut at once | My own: the anchor counted only if it was above the head's shift, even where that was left out. | |
+| Forward, a cut, partly back, and another cut | Members stored only steps forward from the first time of day, so a reboot forgot that time. | A key that is overdue after a step back stays so through reboots. |
+
 ## What no fix can mend
 
 These are [stated limits](../../docs/guarantees.md#when-all-members-have-rebooted). In each pair, every disk and every clock reads the same at the boot.

@@ -143,6 +143,32 @@ func TestAPowerCutJustAfterAStepOfTheClocksMovesNoExpiry(t *testing.T) {
 	}
 }
 
+// The clocks are set two hours ahead where half an hour was right. The owner has stored that, and has no time to store the correction.
+func TestAStepThatIsPartlyTakenBackBeforeAPowerCutEndsNoKey(t *testing.T) {
+	const keys = 500
+	for _, cutFirst := range []bool{false, true} {
+		tell(t, 3, 0, func(w *world) {
+			for i := range keys {
+				w.doIn(0, w.owner(), fmt.Sprint("k", i), engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: 10 * time.Minute.Milliseconds()})
+			}
+			w.setClocks(2 * time.Hour)
+			if w.runFor(3 * time.Minute); cutFirst {
+				w.cutPower()
+				w.runFor(time.Second)
+			}
+			w.setClocks(time.Hour / 2)
+			w.runFor(500 * time.Millisecond)
+			w.cutPower()
+			for i := 0; i < keys; i += keys / 10 {
+				reply := w.tryIn(0, w.owner(), fmt.Sprint("k", i), engine.Read, versionedGet)
+				if isOverdue(reply) != cutFirst || !cutFirst && reply.Items[0].Int == 0 {
+					w.failf("%w: after an earlier power cut: %t, key %d gives %v", ErrUnsafe, cutFirst, i, reply)
+				}
+			}
+		})
+	}
+}
+
 func TestAStepOfTheClocksThatIsTakenBackLeavesNoKeyOverdue(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		tell(t, 3, 0, func(w *world) {

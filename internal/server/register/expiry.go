@@ -143,7 +143,7 @@ func (e *expiry) ageTerm(env *Env) {
 		e.left = max(e.left, left)
 	case e.token != 0:
 	case !age.Exact:
-		e.followStep(age.SetAt)
+		e.followStep(age.SetAt, env)
 		e.weigh(age, env)
 	case !env.ClocksDisagree():
 		e.redate(env)

@@ -47,8 +47,8 @@ func (e *expiry) redate(env *Env) {
 }
 
 // followStep gives the shift that there was no time or room to store before an outage.
-func (e *expiry) followStep(setAt int64) {
-	if shift := (setAt+e.term.length)/1000 - clampMillis(e.deadline); setAt != 0 && shift-e.shift > toleranceMillis {
+func (e *expiry) followStep(setAt int64, env *Env) {
+	if shift := (setAt+e.term.length)/1000 - clampMillis(e.deadline); setAt != 0 && shift-e.shiftAt(env.Wall) > toleranceMillis {
 		e.shift = clampMillis(shift)
 	}
 }

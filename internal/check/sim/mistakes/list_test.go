@@ -440,7 +440,7 @@ var mistakes = []mistake{
 		{"engine/dating/dating.go", "l.books >= len(s.Header().Members)/2", "false"},
 	}},
 	{name: "a step that only the keys keep", story: "TestAPowerCutJustAfterAStep", edits: []edit{
-		{"register/expiry.go", "e.followStep(age.SetAt)", ""},
+		{"register/expiry.go", "e.followStep(age.SetAt, env)", ""},
 	}},
 	{name: "an anchor that is not passed on", story: "TestAPowerCutJustAfterAStep", edits: []edit{
 		{"table/moment/book.go", "t.learnAnchor(theirs.anchor) || ", ""},
@@ -450,6 +450,12 @@ var mistakes = []mistake{
 	}},
 	{name: "an anchor by one clock", story: "TestAPowerCutJustAfterAStep", edits: []edit{
 		{"engine/dating/wall.go", " && !d.links.Health.Isolated()", ""},
+	}},
+	{name: "an anchor behind a shift that is not in force", story: "TestAStepThatIsPartlyTakenBack", edits: []edit{
+		{"register/timeofday.go", "shift-e.shiftAt(env.Wall) >", "shift-e.shift >"},
+	}},
+	{name: "a step back that another outage hides", story: "TestAStepThatIsPartlyTakenBack", edits: []edit{
+		{"table/moment/loss.go", "max(micros, -longestSpan.Microseconds())", "max(micros, 0)"},
 	}},
 	{name: "a step that another outage hides", story: "TestAStepOfTheClocksAfterAPowerCut", edits: []edit{
 		{"table/moment/loss.go", "(now+t.loss.step)", "now"},

@@ -37,7 +37,7 @@ type loss struct {
 	// wallAtZero is the first time of day less the date, in microseconds. Unless it is exact, it has missed another outage.
 	wallAtZero int64
 	exact      bool
-	// step is by how much the wall clocks were last seen to be ahead of it, which tells it anew after another outage.
+	// step is by how much the wall clocks were last seen to be ahead of it, or behind, which tells it anew after another outage.
 	step time.Duration
 }
 
@@ -99,8 +99,7 @@ func (t *tenure) dropNeedlessLoss() {
 func (b *Book) FollowWall(now time.Duration, wall int64) (changed bool) {
 	for t := range b.tenures {
 		if l := t.loss; l != nil && l.exact {
-			ahead := min(max(wall-now.Microseconds()-l.wallAtZero, 0), longestSpan.Microseconds())
-			if step := time.Duration(ahead) * time.Microsecond; (step - l.step).Abs() > leastStep {
+			if step := stepOf(wall - now.Microseconds() - l.wallAtZero); (step - l.step).Abs() > leastStep {
 				l.step, changed = step, true
 			}
 		}
@@ -108,11 +107,15 @@ func (b *Book) FollowWall(now time.Duration, wall int64) (changed bool) {
 	return changed
 }
 
+func stepOf(micros int64) time.Duration {
+	return time.Duration(min(max(micros, -longestSpan.Microseconds()), longestSpan.Microseconds())) * time.Microsecond
+}
+
 func (l *loss) append(dst []byte, now time.Duration) []byte {
 	dst = binary.AppendVarint(appendSpan(appendSpan(dst, l.from), l.to), l.wallAtZero+now.Microseconds())
-	return appendSpan(wire.AppendBool(dst, l.exact), l.step)
+	return binary.AppendVarint(wire.AppendBool(dst, l.exact), l.step.Microseconds())
 }
 
 func readLoss(r *wire.Reader, then time.Duration) loss {
-	return loss{span{readSpan(r), readSpan(r)}, r.Varint() - then.Microseconds(), r.Bool(), readSpan(r)}
+	return loss{span{readSpan(r), readSpan(r)}, r.Varint() - then.Microseconds(), r.Bool(), stepOf(r.Varint())}
 }
