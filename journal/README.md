@@ -132,6 +132,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [guards.md](guards.md) | Tests that notice a deleted safety rule, and faults found by reading | |
 | [fault-checking.md](fault-checking.md) | Checking the promises from outside | |
 | [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source | [interpreter.md](interpreter.md) |
+| [headroom.md](headroom.md) | What a core of a busy machine is worth, and the roofline of a lone request | |
 | [load-generator.md](load-generator.md) | Making the load, and being fair to other systems | |
 | [figures.md](figures.md) | How the published figures were taken, and the earlier ones | |
 | [figures-8df9e75.md](figures-8df9e75.md) | The figures of that release | |
