@@ -59,7 +59,7 @@ func (p *pool) help(w *Worker) bool {
 }
 
 func (p *pool) helpsFor(w *Worker, now time.Duration) time.Duration {
-	repliesWait := p.queues.count(replies) > 0
+	repliesWait := p.queues.lengthOf(scheduled) > 0
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.pair.helpsFor(w, now, repliesWait)
@@ -67,12 +67,12 @@ func (p *pool) helpsFor(w *Worker, now time.Duration) time.Duration {
 
 // restAtBell is the helper's rest. It has none while there is something to write.
 func (p *pool) restAtBell(d time.Duration) {
-	p.bell.rest(d, func() bool { return p.queues.count(replies|nudges) > 0 })
+	p.bell.rest(d, func() bool { return p.queues.lengthOf(scheduled)+p.queues.lengthOf(background) > 0 })
 }
 
 // callHelper follows a step.
 func (p *pool) callHelper(behind bool) {
-	if behind || p.queues.count(replies) >= worthRinging {
+	if behind || p.queues.lengthOf(scheduled) >= worthRinging {
 		p.bell.ring()
 	}
 }

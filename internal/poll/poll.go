@@ -3,7 +3,7 @@
 //
 // A connection shakes hands as a Conn, which blocks. It then becomes a Socket, which
 // does not, and joins a Poller. A socket that needs attention waits in one of the
-// Poller's queues, from which any Worker may take it, though one is preferred. So a worker that loses its CPU
+// Poller's queues, from which any Worker may take it. So a worker that loses its CPU
 // holds up one socket, and no share of them.
 package poll
 
@@ -69,9 +69,6 @@ type Poller struct {
 	// busy is the length of all of a pool's turns.
 	busy atomic.Int64
 
-	// added counts the sockets so far.
-	added atomic.Uint32
-
 	risky riskyCall
 
 	alarmMu sync.Mutex
@@ -86,7 +83,6 @@ func NewPortable() (*Poller, error) { return newPoller(newPortableWatcher) }
 
 func newPoller(newWatcher func(*Poller) (watcher, error)) (*Poller, error) {
 	p := &Poller{started: time.Now(), bell: newBell(), risky: riskyCall{begun: make(chan struct{}, 1)}}
-	p.queues.started = p.started
 	w, err := newWatcher(p)
 	if err != nil {
 		return nil, err
@@ -99,7 +95,7 @@ func newPoller(newWatcher func(*Poller) (watcher, error)) (*Poller, error) {
 func (p *Poller) Add(s *Socket, h Handler) error {
 	s.mu.Lock()
 	defer s.unlock()
-	s.handler, s.poller, s.number = h, p, p.added.Add(1)
+	s.handler, s.poller = h, p
 	s.prefetcher, _ = h.(Prefetcher)
 	// A TLS handshake may have read some input already, which the kernel would not report.
 	s.wanted, s.ready = readable, readable|writable

@@ -329,7 +329,7 @@ func TestAPoolReadsFirstUnlessRepliesPileUp(t *testing.T) {
 		replies[i] = add("reply")
 	}
 	for waiting, want := range map[int]string{mostDeferred: "input", mostDeferred + 1: "reply"} {
-		for p.queues.count(anything) > 0 {
+		for p.queues.length.Load() > 0 {
 			w.Turn()
 		}
 		p.Schedule(replies[:waiting]...)
@@ -422,7 +422,7 @@ func TestRestsFollowTheLoad(t *testing.T) {
 		}
 	}
 	for waiting, want := range map[int32]time.Duration{backlog: longestGap / 2, backlog + 1: timeSlice} {
-		p.queues.shelves[0].lengths[reported].Store(waiting)
+		p.queues.length.Store(waiting)
 		if _, _, slice := p.plan(&workers[0], now, now, false); slice != want {
 			t.Errorf("with %d sockets waiting, the driver serves them for %v", waiting, slice)
 		}

@@ -73,10 +73,6 @@ func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
 	for i := range pool.size {
 		w := p.NewWorker(poolReadSize)
 		w.index = i
-		if pool.size > 2 { // A pair divides its work by kind.
-			w.home = int32(i)
-			p.queues.lastHome.Store(w.home)
-		}
 		running.Go(func() {
 			pin(i, pool.size)
 			pool.work(w)
@@ -110,7 +106,7 @@ func (p *pool) work(w *Worker) {
 		switch {
 		case !driving:
 			w.await()
-		case p.queues.count(anything) == 0 && !p.woken.Load():
+		case p.queues.length.Load() == 0 && !p.woken.Load():
 			p.stopDriving(w)
 			w.await()
 		default:
@@ -198,7 +194,7 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	p.addLoad(began, ended)
 	gap := p.gap()
 	driving, slice = p.driver == w, timeSlice
-	if driving && p.queues.count(anything) <= backlog {
+	if driving && p.queues.length.Load() <= backlog {
 		slice = max(gap/2, wakeCost)
 	}
 	if driving && ended >= p.due {
@@ -207,7 +203,7 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	switch {
 	case more && p.size > 1:
 		return ended, driving, 0
-	case more || p.queues.count(anything) > 0:
+	case more || p.queues.length.Load() > 0:
 		return ended, driving, slice
 	case driving:
 		return began + gap, driving, slice

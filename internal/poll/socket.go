@@ -35,7 +35,6 @@ type Socket struct {
 	handler    Handler
 	prefetcher Prefetcher // or nil
 	serial     int32      // of the epoller
-	number     uint32     // in the order of Add, by which homes are dealt
 	urgent     bool
 	file       *os.File // of the portable watcher
 

@@ -32,7 +32,7 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 		w.makeUp(began)
 		w.serveBackground()
 		p.busy.Add(int64(w.now.Sub(began)))
-		if rest := longestGap - w.now.Sub(began); rest > wakeCost && !more && p.queues.count(anything) == 0 {
+		if rest := longestGap - w.now.Sub(began); rest > wakeCost && !more && p.queues.length.Load() == 0 {
 			sleep(rest)
 		}
 	}

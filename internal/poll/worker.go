@@ -28,10 +28,6 @@ type Worker struct {
 	now, yielded time.Time
 	inputAt      time.Duration
 	gatherer
-	// home is the index of its own shelf, and shelf the one that it has lately chosen to serve.
-	home    int32
-	shelf   *shelf
-	choseAt time.Time
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
 	plain [maxRecord]byte
@@ -108,7 +104,7 @@ func (w *Worker) await() {
 }
 
 func (p *Poller) idle() bool {
-	return p.queues.count(anything) == 0 && (!p.woken.Load() || p.driven.Load()) && !p.stopped.Load()
+	return p.queues.length.Load() == 0 && (!p.woken.Load() || p.driven.Load()) && !p.stopped.Load()
 }
 
 // Turn serves the sockets that need attention, for a time slice at most. It never waits.
@@ -120,13 +116,13 @@ func (w *Worker) Turn() {
 }
 
 // Behind reports whether sockets still await a turn.
-func (w *Worker) Behind() bool { return w.poller.queues.count(anything) > 0 }
+func (w *Worker) Behind() bool { return w.poller.queues.length.Load() > 0 }
 
 // serveInput is the part of a pool's turn before its step. A read is cheap and starts a long wait,
 // in which the replies can be written, so it comes first. But once replies pile up they do, or an
 // overloaded node would go on taking requests whose replies come too late.
 func (w *Worker) serveInput(slice time.Duration) {
-	if slice == 0 || w.poller.queues.count(replies) > mostDeferred {
+	if slice == 0 || w.poller.queues.lengthOf(scheduled) > mostDeferred {
 		w.serve(foreground, slice)
 	} else {
 		w.serve(inputs, timeSlice)
@@ -140,14 +136,13 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 	p := w.poller
 	w.now = time.Now()
 	began, helped := w.now, false
-	w.shelf = nil
 	for spent := time.Duration(0); spent < timeSlice; spent = time.Since(began) {
 		w.now = began.Add(spent)
 		if spent >= slice {
 			from = links
 		}
-		s := w.next(from)
-		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.count(anything) > 0 {
+		s := p.queues.pop(from)
+		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.length.Load() > 0 {
 			helped = true
 			p.rouse()
 			if from&replies != 0 || spent >= slice {
@@ -170,7 +165,7 @@ func (w *Worker) makeUp(began time.Time) {
 		return
 	}
 	w.look()
-	for end := w.now.Add(min(took, 2*longStep)); w.now.Before(end) && w.poller.queues.count(foreground) > 0; {
+	for end := w.now.Add(min(took, 2*longStep)); w.now.Before(end) && w.poller.queues.waiting(foreground); {
 		w.serve(foreground, timeSlice)
 	}
 }
@@ -180,13 +175,13 @@ func (w *Worker) makeUp(began time.Time) {
 func (w *Worker) serveBackground() {
 	p := w.poller
 	for began := w.now; w.now.Sub(began) < wakeCost; w.now = time.Now() {
-		s := p.queues.shelves[common].pop(nudges)
+		s := p.queues.pop(1 << background)
 		if s == nil {
 			return
 		}
 		s.serve(w)
 	}
-	if p.queues.count(anything) > 0 {
+	if p.queues.length.Load() > 0 {
 		p.rouse()
 	}
 }
