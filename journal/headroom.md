@@ -35,13 +35,13 @@ was just as slow in two rounds, with no steal to show for it, presumably when ot
 
 ## The base
 
-ed15fc2's nodes under the mended generator, by `scripts/figures.sh`. Waits are in ms. Most of these runs met a busy host, and the one to go by is in bold.
+ed15fc2's nodes under the mended generator, by `scripts/figures.sh`. Waits are in ms. Most of these runs met a busy host, and the one to go by is in bold. `peak-fixed` was not run.
 
 | Row | Highest p99 of a class over the 30 s | Steal, % | Answered a second while the zone was silent |
 |---|---|---|---|
 | `silent` | 9,044; **3,981**; endless | 9.2; **1.2**; 24 | **About 400,000** |
 | `peak` | Endless; endless; **7,373** | 32; 26; **2.6** | **About 370,000** |
-FIXEDROWS
+| `silent-fixed` | 6,128, and 4 operations timed out; 4,227; **3,293** | 2.9; 0.3; **0** | Not noted |
 
 | `rush-750`, 4 s at each rate | 400,000 | 500,000 | 600,000 | 750,000 |
 |---|---|---|---|---|
