@@ -31,3 +31,13 @@ Single calls are as fast as before: 426,000–503,000 a second against 422,000�
 
 **A wrong guess** was that less CPU would by itself give more writes. With the same 4,096 calls under way, batches are slower. A batch ends with its slowest call, after about 9 ms where a single call takes 5.
 So a batch saves three quarters of the CPU, and needs more calls under way to turn that into rate.
+
+With every answer checked, by `scripts/figures.sh -d 8`, three runs each in turn:
+
+| | Writes a second | Median wait | Nodes' CPU for each |
+|---|--:|--:|--:|
+| The previous release's `go-client`: 4,096 callers | 406,000–469,000 | 5.2–5.6 ms | 19–23 µs |
+| `go-batch`: 32,768 callers, in batches of 1,024 | 1,060,000–1,104,000 | 18–19 ms | 11.6–12.4 µs |
+
+That gain includes the nodes' own changes and the deeper load. **The target of 1.2 million is missed.** The nodes used 13 of their 20 cores, and the client's process 5 of 11.
+The likely limit is the one connection to each node, which one worker serves, with at most 4,096 commands under way. That is untested: run the row with `--clients 2`, and if it gains, give batches connections of their own.
