@@ -29,6 +29,9 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Scripts | Behind 600 pipelined endless scripts on shared cores, a light `INCR` got `UNKNOWN`, in one run of two. Under heavy scripts on starved cores, light clients waited up to 10 s. |
 | Reboots | Beside a narrow member and on shared cores, 659 slots had no owner at the end of one run in five. |
 | Watches | Behind a balancer, and without `NoDiscovery`, a Go `Watch` took over 20 s to start. |
+| Python | Of 11,000 alarms, 0.6% [were lost](alarm-is-swallowed.md). All 27 that were traced were lost in redis-py's own code. |
+| Scripts | A user with `+evalsha` but not `+eval` may get `NOPERM` for a package's `ONCE id EVALSHA`. |
+| Scouts | One that a new connection sends has no key to read, so it takes a cut-off node for sound. |
 | JavaScript | Behind a balancer, node-redis's cluster client waited out a 4 s freeze of one node, before the scouts too. |
 
 Testers judged these changed tests less strict than before, and they have not been replaced:
