@@ -46,10 +46,10 @@ func (s *Slot) AmendDraft(c *Change) (complete bool) {
 // InstallDraft stores c's state with the draft's parts, and ends the draft.
 func (s *Slot) InstallDraft(c *Change, when When) {
 	defer s.reweigh(s.table.Bytes)
-	spot := s.locate(c.Key)
+	spot, now := s.locate(c.Key), when.Commit // store may change when
 	s.freeParts(spot.Record().partsPlace())
 	s.store(spot, c, s.draft.place, &when)
-	s.Get(c.Key).SetCommit(when.Commit, false)
+	s.Get(c.Key).SetCommit(now, false)
 	s.draft = nil
 }
 

@@ -113,3 +113,21 @@ func FuzzChange(f *testing.F) {
 		}
 	})
 }
+
+// The parts of a draft may be in any commit, however its register was stored before.
+func TestAnInstalledDraftNeverCountsAsLatelyStored(t *testing.T) {
+	const now = 100
+	for _, whole := range []bool{true, false} {
+		s, key := new((&Table{BucketRecords: 8}).NewSlot()), []byte("k")
+		s.Propose(&Change{Key: key, Add: []Part{{Ballot{1, 1}, []byte("one")}}}, When{Commit: now})
+		s.Get(key).SetCommit(now, whole)
+		s.ForkDraft(key)
+		c := Change{Key: key, Add: []Part{{Ballot{1, 2}, []byte("two")}}}
+		s.AmendDraft(&c)
+		c.Sum = s.DraftParts().Sum()
+		s.InstallDraft(&c, When{Commit: now})
+		if ago := now - s.Get(key).When().Commit; ago < 1<<30 {
+			t.Errorf("its register had been stored whole: %t; it counts as stored %d commits ago", whole, ago)
+		}
+	}
+}
