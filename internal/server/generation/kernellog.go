@@ -2,10 +2,10 @@ package generation
 
 import (
 	"bytes"
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -33,12 +33,13 @@ func openKernelLog(root string) (reader, error) {
 	buffer := make([]byte, longestRecord)
 	return func() (uint64, error) {
 		for {
-			switch n, err := unix.Read(fd, buffer); {
-			case n == 0 || errors.Is(err, unix.EAGAIN):
+			// This never blocks. A call that told Go that it might would wake the runtime's monitor at each heartbeat of an idle node.
+			switch n, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(fd), uintptr(unsafe.Pointer(&buffer[0])), longestRecord); {
+			case n == 0 || errno == unix.EAGAIN:
 				return lastFork, nil
-			case errors.Is(err, unix.EPIPE) || errors.Is(err, unix.EINTR): // EPIPE says that records were overwritten.
-			case err != nil:
-				return 0, &fs.PathError{Op: "read", Path: path, Err: err}
+			case errno == unix.EPIPE || errno == unix.EINTR: // EPIPE says that records were overwritten.
+			case errno != 0:
+				return 0, &fs.PathError{Op: "read", Path: path, Err: errno}
 			case bytes.HasPrefix(buffer[:n], []byte(forkPriority)) && bytes.HasSuffix(buffer[:n], []byte(forkText)):
 				lastFork = xxh3.Hash(buffer[:n])
 			}
