@@ -140,6 +140,8 @@ func (f *fakes) answer(r request) string {
 	switch r.args[0] {
 	case "PING":
 		return "+PONG"
+	case "CLIENT":
+		return "-ERR unknown subcommand 'CAPA' for 'client'"
 	case "CLUSTER":
 		if r.args[1] == "ID" {
 			return f.clusterOf(r.node)

@@ -18,7 +18,7 @@ func (c *Client) greet(ctx context.Context, socket io.Writer, replies *resp.Read
 	if err != nil {
 		return err
 	}
-	if _, err := socket.Write(resp.AppendCommand(login, "CLUSTER", "ID")); err != nil {
+	if _, err := socket.Write(resp.AppendCommand(resp.AppendCommand(login, "CLUSTER", "ID"), "CLIENT", "CAPA", "keywise")); err != nil {
 		return err
 	}
 	if login != nil {
@@ -28,6 +28,9 @@ func (c *Client) greet(ctx context.Context, socket io.Writer, replies *resp.Read
 	}
 	id, err := readText(replies)
 	if err != nil {
+		return err
+	}
+	if _, err := replies.Read(); err != nil { // Any reply will do: nodes of format 5 refuse CLIENT CAPA.
 		return err
 	}
 	return c.cluster.check(id)

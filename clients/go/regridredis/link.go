@@ -101,13 +101,16 @@ func (l *link) open(addr string, check bool, p patience) error {
 	return l.greet(commands, check, p)
 }
 
+// The second of checkQuestions lets a command have several keys. Its reply is ignored, since nodes of format 5 refuse it.
+var checkQuestions = []command{{"CLUSTER", "ID"}, {"CLIENT", "CAPA", "keywise"}}
+
 // greet takes one round trip at most.
 func (l *link) greet(greeting []command, check bool, p patience) error {
 	var questions []command
 	if check && l.nodes.stale() {
-		questions = []command{{"CLUSTER", "ID"}, {"CLUSTER", "NODES"}}
+		questions = slices.Concat(checkQuestions, []command{{"CLUSTER", "NODES"}})
 	} else if check && !l.checked {
-		questions = []command{{"CLUSTER", "ID"}}
+		questions = checkQuestions
 	}
 	if err := l.wire.send(slices.Concat(greeting, questions), p); err != nil {
 		return err
@@ -131,8 +134,8 @@ func (l *link) greet(greeting []command, check bool, p patience) error {
 		return errors.New(errorOf(replies[0]))
 	case !l.nodes.isOurs(replies[0]):
 		return errors.New("the node is of another cluster")
-	case len(replies) > 1:
-		l.nodes.learn(replies[1], l.addr)
+	case len(replies) > len(checkQuestions):
+		l.nodes.learn(replies[len(checkQuestions)], l.addr)
 	}
 	l.checked = true
 	l.nodes.needsNoLogin.CompareAndSwap(false, len(l.greeting.login) == 0)

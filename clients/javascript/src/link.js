@@ -19,6 +19,9 @@ export const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + 
 /** The longest hold for which a node's silence is simply waited out. */
 const BRIEF_HOLD = 750;
 
+/** The second lets a command have several keys. Its reply is ignored, since nodes of format 5 refuse it. */
+const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise"]];
+
 /** Its cause is a node's error to a command that sets a connection up. */
 export class RefusedGreeting extends Error {}
 
@@ -114,14 +117,14 @@ export class Link {
 
   /** Takes one round trip at most. @param {Command[]} greeting @param {number} patience @param {boolean} check */
   async #greet(greeting, patience, check) {
-    const questions = !check ? [] : this.stale ? ["ID", "NODES"] : this.#checked ? [] : ["ID"];
-    this.send([...greeting, ...questions.map((question) => ["CLUSTER", question])]);
+    const questions = !check ? [] : this.stale ? [...CHECK, ["CLUSTER", "NODES"]] : this.#checked ? [] : CHECK;
+    this.send([...greeting, ...questions]);
     for (let left = greeting.length; left > 0; left--) {
       const error = errorOf((await this.receive(1, patience))[0]);
       this.loginRefused = codeOf(error) === "WRONGPASS";
       if (error) throw new RefusedGreeting(`the login was refused: ${error}`, { cause: error });
     }
-    const [id, list] = await this.receive(questions.length, patience);
+    const [id, , list] = await this.receive(questions.length, patience);
     if (!id || (codeOf(errorOf(id)) === "NOAUTH" && !this.#nodes.needsNoLogin)) return; // the node will tell the client so
     if (errorOf(id) || !this.#nodes.isOurs(String(id))) throw new Error(errorOf(id) || "the node is of another cluster");
     this.#checked = true;

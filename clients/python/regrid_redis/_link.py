@@ -21,6 +21,9 @@ _T = TypeVar("_T")
 
 _BRIEF_HOLD = 0.75  # the longest hold for which a node's silence is simply waited out
 
+# The second lets a command have several keys. Its reply is ignored, since nodes of format 5 refuse it.
+_CHECK: list[Command] = [[b"CLUSTER", b"ID"], [b"CLIENT", b"CAPA", b"keywise"]]
+
 
 class RefusedGreeting(Trouble):
     """Has a node's error to a command that sets a connection up."""
@@ -129,16 +132,16 @@ class Link:
 
     async def _greet(self, greeting: list[Command], patience: float, check: bool) -> None:
         """Take one round trip at most."""
-        subjects = [] if not check else [b"ID", b"NODES"] if self.stale else [] if self._checked else [b"ID"]
-        await self.send(greeting + [[b"CLUSTER", subject] for subject in subjects], patience)
+        questions = [] if not check else [*_CHECK, [b"CLUSTER", b"NODES"]] if self.stale else [] if self._checked else _CHECK
+        await self.send(greeting + questions, patience)
         for _ in greeting:
             error = error_of(await self.receive(patience))
             self.login_refused = code_of(error) == "WRONGPASS"
             if error:
                 raise RefusedGreeting(error)
-        if not subjects:
+        if not questions:
             return
-        cluster, *listing = [await self.receive(patience) for _ in subjects]
+        cluster, _, *listing = [await self.receive(patience) for _ in questions]
         if code_of(error_of(cluster)) == "NOAUTH" and not self._nodes.needs_no_login:
             return  # the node will tell the client so
         if error_of(cluster) or not self._nodes.is_ours(cluster):

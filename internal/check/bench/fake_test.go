@@ -116,7 +116,7 @@ func (f *fake) answer(node int, args []string) []byte {
 	defer f.mu.Unlock()
 	r := request{node: node, args: args}
 	switch args[0] {
-	case "PING", "AUTH":
+	case "PING", "AUTH", "CLIENT":
 		return resp.AppendSimple(nil, "OK")
 	case "CLUSTER":
 		if args[1] == "ID" {

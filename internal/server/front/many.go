@@ -22,8 +22,7 @@ const maxJoinedReply = 16 << 20
 
 var errJoinedReply = fmt.Sprintf("ERR the reply would be longer than %d bytes: ask for fewer keys at a time", maxJoinedReply)
 
-// regrid's clients settle one of their own ids by asking its first key, which cannot speak for the others.
-const errOneLane = "ERR this client must delete one key at a time, or be upgraded"
+const errFirstKeyOnly = "ERR this client must name one key at a time, or be upgraded"
 
 // manyKeys is one such command.
 type manyKeys struct {
@@ -54,8 +53,8 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 		s.replyError(err.Error())
 		return
 	}
-	if _, acks := op.AckingLane(split.Each.Op); acks && s.origin == builtin.Own {
-		s.replyError(errOneLane)
+	if s.goesByFirstKey(split.Each.Op) {
+		s.replyError(errFirstKeyOnly)
 		return
 	}
 	if !s.user.MayRun(split.Each.Right) {
@@ -80,6 +79,13 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 		since: s.worker.now - s.arrivals.waited(s.worker.now),
 	}
 	s.continueManyKeys()
+}
+
+// goesByFirstKey reports whether one of regrid's clients would take an operation's first key for all. Those of release 5 order their
+// retries by it, so a read could overtake a write of another key. And all settle an acking id by asking that key alone.
+func (s *session) goesByFirstKey(operation []byte) bool {
+	_, acks := op.AckingLane(operation)
+	return s.origin == builtin.Own && (acks || !s.profile.Keywise)
 }
 
 // continueManyKeys starts keys while there is room, and reports whether it did anything.

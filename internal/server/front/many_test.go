@@ -98,8 +98,25 @@ func TestOwnClientsGiveEachKeyALane(t *testing.T) {
 	r.dial().converse(`
 		ONCE ack~x@1 DEL a b -> 2
 		CLUSTER ID           -> "0000000000000000"
+		CLIENT CAPA keywise  -> OK
 		ONCE ack~x@1 DEL a b -> -ERR ...
 		ONCE x:1 DEL a b     -> 2`)
+}
+
+// The packages of release 5 would let such a read overtake a retried write of b.
+func TestOwnClientsMustSayThatTheyKnowSeveralKeys(t *testing.T) {
+	r := startNamesRig(t, Config{})
+	r.topology.Store(scattered())
+	r.dial().converse(`
+		CLUSTER ID                   -> "0000000000000000"
+		CLIENT CAPA redirect         -> OK
+		MGET a b                     -> -ERR this client must name one key...
+		EXISTS a b                   -> -ERR this client must name one key...
+		ONCE x:1 DEL a b             -> -ERR this client must name one key...
+		CLIENT CAPA redirect KEYWISE -> OK
+		EXISTS a b                   -> 2
+		RESET                        -> RESET
+		EXISTS a b                   -> 2`)
 }
 
 func TestEachKeyKeepsItsPlaceInThePipeline(t *testing.T) {

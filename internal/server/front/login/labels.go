@@ -19,6 +19,7 @@ func ClientCommands() builtin.Table {
 		"getname":  with(2, getName),
 		"setname":  with(3, func(c Client, args [][]byte) { setLabel(c, &c.Profile().Name, args[0]) }),
 		"setinfo":  with(4, setInfo),
+		"capa":     with(-3, noteCapabilities),
 		"tracking": with(-3, tracking),
 		"caching":  builtin.Refuse(-3, errNoCaching),
 	}
@@ -59,6 +60,16 @@ func setInfo(c Client, args [][]byte) {
 	default:
 		builtin.Error(c, fmt.Sprintf("ERR Unrecognized option '%s'", builtin.Printable(args[0])))
 	}
+}
+
+// noteCapabilities passes over those that it does not know, as Valkey does.
+func noteCapabilities(c Client, args [][]byte) {
+	for _, name := range args {
+		if builtin.Lower(name) == "keywise" {
+			c.Profile().Keywise = true
+		}
+	}
+	builtin.OK(c)
 }
 
 func tracking(c Client, args [][]byte) {

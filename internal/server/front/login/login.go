@@ -17,6 +17,8 @@ const defaultUser = "default"
 // Profile is what a client has said of itself.
 type Profile struct {
 	Name, Library, LibraryVersion string
+	// Keywise is set if it keeps each of a command's keys in order through its retries, and not just the first.
+	Keywise bool
 
 	// user and password are what it logged in with.
 	user     string
