@@ -122,8 +122,8 @@ func (t *Transport) dialTCP(ctx context.Context, addr string) (conn net.Conn, er
 		return nil, err
 	}
 	ips, err := t.names.resolve(ctx, cmp.Or(host, "0.0.0.0")) // as package net reads an empty host
-	// Links have their own test of silence, so they need no keep-alive probes.
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	// Its keep-alive probes keep a firewall from forgetting a link that is idle.
+	dialer := net.Dialer{Timeout: connectTimeout}
 	for _, ip := range ips {
 		if conn, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip.String(), port)); err == nil {
 			break

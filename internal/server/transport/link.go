@@ -187,10 +187,9 @@ type silence struct {
 	asked                   bool
 }
 
-// tick returns the ticks since the peer was last heard or, if that is later,
-// since the first frame that it has not answered. So an idle link is not closed
-// just behind a request.
-func (s *silence) tick() int {
+// tick reports whether the link is to end. It counts from when the peer was last heard or, if that is later,
+// from the first frame that it has not answered. So an idle link is not closed just behind a request.
+func (s *silence) tick() (ends bool) {
 	s.age++
 	s.sinceHeard++
 	s.waited++
@@ -201,5 +200,5 @@ func (s *silence) tick() int {
 	case spoke && !s.asked:
 		s.waited, s.asked = 0, true
 	}
-	return s.waited
+	return s.asked && s.waited >= silentTicks || s.waited >= idleTicks
 }

@@ -31,7 +31,9 @@ const (
 	// tick is the step in which silence is counted. Counting steps, not reading a
 	// clock, keeps a process that was itself paused from blaming its peers.
 	tick = 250 * time.Millisecond
-	// silentTicks end a link. It exceeds any request's deadline, and is short
+	// idleTicks end a link on which nothing awaits an answer. To dial anew would cost a rare forward a handshake.
+	idleTicks = int(10 * time.Minute / tick)
+	// silentTicks end any other. It exceeds any request's deadline, and is short
 	// enough that a healed partition never waits out a long TCP backoff.
 	silentTicks = 8
 	// heardTicks is how long a silent link keeps another run of its peer out.
@@ -223,7 +225,7 @@ func (t *Transport) countSilence() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, l := range t.links {
-		if l.silence.tick() >= silentTicks {
+		if l.silence.tick() {
 			t.remove(l, errSilent)
 		} else if t.config.Directory.ClusterID() == 0 {
 			t.remove(l, errStandingBy)

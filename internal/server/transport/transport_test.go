@@ -140,7 +140,7 @@ func TestSlowEngineJamsItsPeerAndLosesNothing(t *testing.T) {
 func TestSilenceEndsALinkButNotJustBehindARequest(t *testing.T) {
 	a, b := newPair(t, nil)
 	connect(t, a, b)
-	for range silentTicks - 1 {
+	for range idleTicks - 1 {
 		a.countSilence()
 	}
 	for range silentTicks {
@@ -151,6 +151,15 @@ func TestSilenceEndsALinkButNotJustBehindARequest(t *testing.T) {
 		t.Fatalf("the link ended early: %v", cause)
 	}
 	a.countSilence()
+	until(t, func() bool { return a.downs == 1 && b.downs == 1 }, a, b)
+}
+
+func TestAnIdleLinkEndsAtLast(t *testing.T) {
+	a, b := newPair(t, nil)
+	connect(t, a, b)
+	for range idleTicks {
+		a.countSilence()
+	}
 	until(t, func() bool { return a.downs == 1 && b.downs == 1 }, a, b)
 }
 
