@@ -86,8 +86,28 @@ The simulator's seeds found nothing in the first run of 1,000. Nor did 6,000 cat
 
 A forward's number now rises by 16, so its ticket wraps after 2^40 forwards of one shard, where it took 2^44. That is days at the highest rates. The owner's comparison of tries had never allowed for wrapping, and now does.
 
+**Bounds that had been a node's became a shard's.** The stories ran with one shard, which no real node has any more. A tester, which was a model, ran them with four: eight failed, and twelve with sixteen.
+ed15fc2's sharded nodes had the same mistakes four times over, and no story had looked. The stories now run with four.
+
+| Bound | What a client saw | Now |
+|---|---|---|
+| Bytes on their way to a member's brim, and the window for costly writes | 96 writers of 1 MiB into full disks got 22 `UNKNOWN`s where ed15fc2 gave none, and a node took 1,450 MB for 790 | Counted for the node |
+| Takeovers that fetch at once | `UNKNOWN` for small writes beside a catch-up | Counted for the node |
+| Moves to one newcomer | 32 under way for 8, and moves to a full disk | `rebalance.Intakes` |
+| The wait before a node that is cut off refuses | 500 ms once for each shard | `forward.Spell` |
+| "My disk is late" | An idle shard aged its receipts, so `IDEXPIRED` came inside the window | Any shard's word counts |
+| A worker's round over all shards | Up to 16 times `StepWork` | It ends after 2 ms, and the next starts where it stopped |
+
+## Idle links
+
+A link ended after 2 s of rest. With 40 nodes and 100 writes a second from clients that do not route, most forwards paid for a handshake and a line of log.
+Silence now ends a link only while a frame awaits an answer, and rest after 10 minutes. The kernel's keep-alive is on, since a firewall would forget such a link sooner. 2,000 writes then ended 20 links.
+
 ## Tests that changed
 
 - Those of the switch went with it: the drain, yielded slots, strain, and five planted mistakes and three heuristics. `TestChangesOfChannelsFailNoRequestAndKeepTheOwners` and the upgrade's "sharded meanwhile" keep the story that a client could feel.
 - `promote` waits for an owner before it looks, since one story now looks during a hand-over.
 - `TestAFormerMemberAmongEmptyFellowsDropsItsSlot` has a third lag. The other two no longer showed the loss of its heuristic.
+- The planted mistake "a first time of day from before the vote" went. No story catches it now; by reading, that is because the hub counts the vote before each shard's step.
+- `TestAFailoverOnAFullNetworkAnswersMostReads` has 16 seeds for 4, and the same limit of a third. A seed fails 120 to 390 reads of 800. The mean is 204 at ed15fc2, 219 with one shard, and 248 with four.
+- `TestALinkThatKeepsReturningPutsNoCampaignOffForGood` breaks its link every 150 to 250 ms, and not every 200. With the fixed beat it had passed by luck: 5 seeds of 12 fail at ed15fc2. With the other, none of 24 does.

@@ -1,6 +1,6 @@
 # A failover over a narrow link does not end
 
-**Open.** **Found by** a tester, which was a model. 80ced39 has it. Nothing is lost or wrong.
+**Fixed** by [credit](../credit.md). **Found by** a tester, which was a model. 80ced39 has it. Nothing is lost or wrong.
 
 **How it shows.** Three nodes hold one-byte values. The link between two of them carries 1 Mbit/s, of which the load takes a tenth. The third is killed. For the 50 s that were watched no write succeeds, also in the slots of the living two.
 The takeovers need about 1 MB, and each node sends 7. The cluster serves within 3 s of the link being freed. At 1.5 and 2 Mbit/s the tester saw it end after some seconds.
@@ -16,8 +16,8 @@ Owners whose accepts wait in that queue step down, and add their slots to it.
 | 500 kbit/s | Not run | Still down after 80 s | Ends, with 202 errors |
 | 300 kbit/s | Not run | Still down after 80 s | Ends, with 1,169 errors |
 
-**Why neither is in.** B alone only moves the limit. A is the likely fix, but by reading, a link counts as backlogged 50 ms after its usual lag, as those of starved nodes often will.
+**Why neither went in.** B alone only moves the limit. A is the likely fix, but by reading, a link counts as backlogged 50 ms after its usual lag, as those of starved nodes often will.
 Such a cluster would then take its idle slots over one at a time, and a failover that takes seconds could take minutes. Large fleets have suffered from changes to campaigns before, and A was not measured on one.
 It needs a window that follows what the link drains, as catch-ups have, and those measurements.
 
-**Test.** [`failover-over-a-narrow-link-never-ends.sh`](../../test/known/bugs/failover-over-a-narrow-link-never-ends.sh). It showed in every run, but in one the takeovers were more than half done when it looked, so it is marked as a race.
+**Test.** `TestAFailoverOverAThinLinkEndsAndFailsNoRequest`.

@@ -127,6 +127,7 @@ func TestOnlyAFaultCountsAsAnUnplannedTakeover(t *testing.T) {
 		return sum("unplanned_takeovers_total") == before
 	})
 	heal(t, grid)
+	eventually(t, "its slots are back", func() bool { return gaugeOf(t, grid.Nodes[2], "slots_owned") >= keyslot.Count/3 })
 	before := sum("unplanned_takeovers_total")
 	grid.Nodes[2].Kill()
 	eventually(t, "a kill counts", func() bool { return sum("unplanned_takeovers_total") >= before+keyslot.Count/4 })

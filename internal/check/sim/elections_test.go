@@ -129,7 +129,7 @@ func TestOwnersOutlastALongQueue(t *testing.T) {
 // The queue grows to hundreds of milliseconds, so that not all reads can be answered in time. With
 // timers that made no allowance for it, two in five would fail.
 func TestAFailoverOnAFullNetworkAnswersMostReads(t *testing.T) {
-	const slots, seeds = 20, 4
+	const slots, seeds = 20, 16
 	failed, all := 0, 0
 	for seed := range uint64(seeds) {
 		tellSeeded(t, seed+1, 5, 0, func(p *profile) { p.slots = slots }, func(w *world) {

@@ -119,19 +119,22 @@ func TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds(t *testing.T) {
 }
 
 func TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong(t *testing.T) {
-	tellOfANarrowReturn(t, time.Second, func(w *world, n []*process) {
-		// The second is sent the slots without large values. So its own link to the third is free.
-		small := slices.Repeat(placement{{n[1].id, n[0].id, n[2].id}}, narrowSlots-largeSlots)
-		w.placeAtOnce(slices.Concat(w.placement[:largeSlots], small))
-		w.runFor(3 * time.Second)
-		w.placeAll(n[2], n[0], n[1])
-		for range 100 {
-			w.runFor(100 * time.Millisecond)
-			if owned := n[2].core.Stats().OwnedSlots; owned > 0 {
-				w.failf("it owns %d slots", owned)
+	for _, fromAFreeLink := range []bool{false, true} {
+		tellOfANarrowReturn(t, time.Second, func(w *world, n []*process) {
+			if fromAFreeLink { // The second is sent the slots without large values. So its own link to the third is free.
+				small := slices.Repeat(placement{{n[1].id, n[0].id, n[2].id}}, narrowSlots-largeSlots)
+				w.placeAtOnce(slices.Concat(w.placement[:largeSlots], small))
+				w.runFor(3 * time.Second)
 			}
-		}
-	})
+			w.placeAll(n[2], n[0], n[1])
+			for range 15 * 10 {
+				w.runFor(100 * time.Millisecond)
+				if owned := n[2].core.Stats().OwnedSlots; owned > 0 {
+					w.failf("it owns %d slots", owned)
+				}
+			}
+		})
+	}
 }
 
 // writeLarge sends values that no one waits for through a node, each under a new key, at four times the pace of a narrow link.

@@ -40,7 +40,7 @@ func TestALinkThatKeepsReturningPutsNoCampaignOffForGood(t *testing.T) {
 				w.net.abort(link)
 			}
 			if flapping {
-				w.after(200*time.Millisecond, flap)
+				w.after(time.Duration(150+w.rng.IntN(100))*time.Millisecond, flap) // A fixed beat could meet each try while it is down.
 			}
 		}
 		flap()

@@ -8,7 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/server/release"
 )
 
-// sharding says how a run's nodes divide their slots. With the zero value each has as few shards as it may.
+// sharding says how a run's nodes divide their slots. With the zero value each has four shards, as a small machine does.
 type sharding struct {
 	// shards has the numbers among which each start of a process takes the next.
 	shards []int
@@ -29,7 +29,7 @@ func shardingOf(seed uint64) sharding {
 
 // nextLayout returns that of a process which starts at a version.
 func (w *world) nextLayout(version release.Version) engine.Layout {
-	l := engine.Layout{Shards: 1}
+	l := engine.Layout{Shards: hub.OldChannels}
 	if choices := w.profile.sharding.shards; len(choices) > 0 {
 		w.starts++
 		l.Shards = choices[w.starts%len(choices)]

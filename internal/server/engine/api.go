@@ -154,7 +154,9 @@ func (s *Stats) Add(t Stats) {
 	s.Receipts, s.ReceiptBytes = s.Receipts+t.Receipts, s.ReceiptBytes+t.ReceiptBytes
 	s.Memory.Used, s.Memory.Held, s.Memory.Mapped = s.Memory.Used+t.Memory.Used, s.Memory.Held+t.Memory.Held, s.Memory.Mapped+t.Memory.Mapped
 	s.HeldSlots, s.OwnedSlots, s.Pending = s.HeldSlots+t.HeldSlots, s.OwnedSlots+t.OwnedSlots, s.Pending+t.Pending
-	s.Skew = t.Skew
+	if t.Skew.Abs() > s.Skew.Abs() { // A shard learns of it with its next step.
+		s.Skew = t.Skew
+	}
 }
 
 // SlotReport is what one node knows of a slot that it holds. It is valid only

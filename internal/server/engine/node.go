@@ -75,14 +75,15 @@ func New(cfg Config, shared *Shared, shard int) *Node {
 	n.disk = persist.New(shared.File, n.paxos, clock, limits)
 	n.dater = dating.New(n.paxos, links, n.disk, clock, limits)
 	n.elections = elect.New(n.links, clock, limits, random, placement)
-	n.repair = repair.New(links, shared.windows, clock, limits)
+	n.repair = repair.New(links, &shared.windows, clock, limits)
 	n.repair.Wanted = n.elections.Wanted
 	n.balancer = rebalance.New(rebalance.Parts{
-		Node: n.paxos, Links: n.links, Elections: n.elections, Repair: n.repair, Clock: clock, Limits: limits, Placement: placement,
+		Node: n.paxos, Links: links, Intakes: &shared.intakes, Elections: n.elections, Repair: n.repair,
+		Clock: clock, Limits: limits, Placement: placement,
 	})
 	n.router = forward.New(forward.Parts{
 		Node: n.paxos, Links: n.links, Elections: n.elections, Clock: clock, Limits: limits, Random: random, Placement: placement,
-		FirstLane: cfg.Run + uint64(shard)<<laneBits,
+		Searching: &shared.searching, FirstLane: cfg.Run + uint64(shard)<<laneBits,
 	})
 	n.executor = execute.New(execute.Parts{
 		Node: n.paxos, Links: links, Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
@@ -214,7 +215,7 @@ func (n *Node) tickDisk() {
 func (n *Node) noteHealth() {
 	own := &n.links.Health.Own
 	own.Disk, own.Memory, own.Tight = n.executor.DiskLevel(), n.executor.MemoryLevel(), n.executor.Tight()
-	own.Room = n.disk.ToBrim() / n.cfg.Layout.Shards
+	own.Room = n.disk.ToBrim()
 	own.AtBrim = n.paxos.Table.Usage().Used >= n.paxos.MemoryLimit
 	n.noteRetiring()
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/persist"
+	"github.com/regrid/regrid/internal/server/engine/rebalance"
 	"github.com/regrid/regrid/internal/server/engine/repair"
 )
 
@@ -18,7 +20,9 @@ type Shared struct {
 	// File takes the shards' records. Ask it for a commit after each Flush.
 	File *File
 
-	windows *repair.Windows
+	windows   repair.Windows
+	intakes   rebalance.Intakes
+	searching forward.Spell
 }
 
 // NewShared returns a node with no links or commits.
@@ -27,7 +31,7 @@ func NewShared(cfg Config) *Shared {
 	links := hub.New(hub.Config{
 		ID: cfg.ID, Incarnation: cfg.Incarnation, Run: cfg.Run, Version: cfg.Version, Layout: cfg.Layout, Limits: &cfg.Limits, Notes: cfg.Notes,
 	})
-	return &Shared{links, persist.NewFile(cfg.Limits), new(repair.Windows)}
+	return &Shared{Links: links, File: persist.NewFile(cfg.Limits)}
 }
 
 // Use returns how much the shard holds of the things that are bounded for a whole node.
@@ -36,6 +40,7 @@ func (n *Node) Use() Use { return n.executor.Use() }
 // Share tells the shard what the others use. It may use all the room that they leave, since one slot can have most of a node's data and work.
 func (n *Node) Share(others Use) {
 	n.executor.Others, n.paxos.MemoryLimit = others, n.memory.Brim-others.Memory
+	n.paxos.OtherFetchers = others.Fetchers
 	l, whole := &n.cfg.Limits, &n.nodeLimits
 	l.Pending, l.PendingBytes = whole.Pending-others.Pending, whole.PendingBytes-others.PendingBytes
 	l.Waiting, l.WaitingBytes = whole.Waiting-others.Waiting, whole.WaitingBytes-others.WaitingBytes

@@ -15,6 +15,10 @@ import (
 	"github.com/regrid/regrid/internal/server/transport"
 )
 
+// longestRound is when a round of steps leaves the other shards for the next, so that links and sockets
+// never wait for every shard's longest step.
+const longestRound = 2 * time.Millisecond
+
 // neglectedAfter is how long a shard may need a step, while the driver is wide, before any worker takes it.
 const neglectedAfter = 2 * time.Millisecond
 
@@ -35,7 +39,9 @@ type driver struct {
 	links   links
 	inbox   inbox
 	runners []*runner
-	width   width
+	// next is the runner with which the next round begins.
+	next  int
+	width width
 	// calling is held by the one worker that waits for all runners while the driver is wide.
 	calling sync.Mutex
 
@@ -149,8 +155,9 @@ func (d *driver) Step(w *poll.Worker) (due time.Time) {
 	mono, now := d.links.listen(), d.links.now
 	var took stepTimes
 	var spent time.Duration
-	for _, r := range d.runners {
-		if r.needsStep(now) {
+	for left := len(d.runners); left > 0 && spent < longestRound; left-- {
+		r := d.runners[d.next]
+		if d.next = (d.next + 1) % len(d.runners); r.needsStep(now) {
 			r.step(mono, now, out)
 			took[r.shard] = time.Since(now) - spent
 			spent += took[r.shard]

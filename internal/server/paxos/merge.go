@@ -120,8 +120,8 @@ func (c *candidate) mergePage() {
 // fetchAll asks for the registers that a page has shown to be missing here, unless too many campaigns do so.
 func (c *candidate) fetchAll(keys []string) {
 	n := c.slot.node
-	n.fetchers = slices.DeleteFunc(n.fetchers, func(f *candidate) bool { return f == c || f.slot.candidate != f || len(f.fetching) == 0 })
-	if holder := c.fetching[keys[0]]; len(n.fetchers) >= mostFetchers && c.header.Votes(holder) {
+	n.fetchers = slices.DeleteFunc(n.fetchers, func(f *candidate) bool { return f == c })
+	if holder := c.fetching[keys[0]]; n.Fetchers()+n.OtherFetchers >= mostFetchers && c.header.Votes(holder) {
 		c.leaveTo(holder)
 		return
 	}
@@ -129,6 +129,12 @@ func (c *candidate) fetchAll(keys []string) {
 	for _, key := range keys {
 		c.fetch(key)
 	}
+}
+
+// Fetchers returns how many campaigns await registers.
+func (n *Node) Fetchers() int {
+	n.fetchers = slices.DeleteFunc(n.fetchers, func(f *candidate) bool { return f.slot.candidate != f || len(f.fetching) == 0 })
+	return len(n.fetchers)
 }
 
 // Fetches reports whether the slot's campaign awaits a register from a peer of which something holds.

@@ -40,6 +40,8 @@ type Node struct {
 	AwakeMillis int64
 	// Boot, which is not zero, tells the dates that have stayed exact on disk. Set it before Restore.
 	Boot uint32
+	// OtherFetchers is the sum of Fetchers over the other Nodes of the process.
+	OtherFetchers int
 	// RecordLimit is the size of Output.Records beyond which no state is accepted.
 	RecordLimit int
 	// MemoryLimit is the table's size from which it takes growth only in states that have just been proposed.

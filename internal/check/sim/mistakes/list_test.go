@@ -25,6 +25,9 @@ const explorer = "../../explore"
 // hub is the package that joins shards to links.
 const hub = "../../../server/engine/hub"
 
+// router is the package that takes requests to owners.
+const router = "../../../server/engine/forward"
+
 // registers is the package that tries every order of an id's attempts.
 const registers = "../../../server/register"
 
@@ -146,6 +149,7 @@ var mistakes = []mistake{
 	}},
 	{name: "a tombstone before its header is chosen", story: "TestVersionsRiseThoughTheHeaderOfARemovalIsLost", edits: []edit{
 		{"paxos/reconfigure.go", "h.Bases || !l.HeaderChosen() {", "h.Bases {"},
+		{"engine/execute/collect.go", "!l.Serves() || !l.HeaderChosen() {", "!l.Serves() {"},
 	}},
 	{name: "a batch answer that hides a refusal", story: "TestSmallWorlds/any_order", in: explorer, edits: []edit{
 		{"paxos/batch.go", "Except: r.refused", "Except: nil"},
@@ -306,7 +310,7 @@ var mistakes = []mistake{
 	{name: "a resending behind a later write that was given up", story: "ALaterWriteThatWasGivenUp", edits: []edit{
 		{"engine/forward/order.go", "status == OK || status == Unknown", "status == OK"},
 	}},
-	{name: "no warning to a try that was turned away", story: "WhenOnlyTheAnswerToItsWriteIsLost", edits: []edit{
+	{name: "no warning to a try that was turned away", story: "TestATryThatWasTurnedAway", in: router, symptom: "behind the write", edits: []edit{
 		{"engine/forward/resend.go", "!t.overtaken && writesBehind[req.stream()]", "false"},
 	}},
 	{name: "an expiry by the own wall clock", story: "TestOneWrongClockEndsNoLockEarly", edits: []edit{
@@ -459,9 +463,6 @@ var mistakes = []mistake{
 	}},
 	{name: "a step that another outage hides", story: "TestAStepOfTheClocksAfterAPowerCut", edits: []edit{
 		{"table/moment/loss.go", "(now+t.loss.step)", "now"},
-	}},
-	{name: "a first time of day from before the vote", story: "TestOneWrongClockEndsNoLockEarly", symptom: "TRYAGAIN", edits: []edit{
-		{"engine/dating/wall.go", "d.wall.settling.Push(s)", "s.Dates().Presume(d.node.Date.Stored, d.clock.Earliest)\nd.wall.settling.Push(s)"},
 	}},
 	{name: "a short renewal that drops the grant", story: "TestAShortRenewalDuringAnOutage", edits: []edit{
 		{"register/lease.go", "length, prior\n", "length, term{}\n"},

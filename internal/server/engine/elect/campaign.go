@@ -23,6 +23,7 @@ func (e *Elections) Tick() {
 	if e.clock.Awake >= e.startedAt+timing.BusyTick {
 		e.started, e.startedAt = 0, e.clock.Awake
 	}
+	var passed []vacantSlot
 	e.vacant = slices.DeleteFunc(e.vacant, func(entry vacantSlot) bool {
 		// In a failover nearly every batch gets here, with thousands of slots that must wait.
 		// That is told from the vacancy alone, since each slot would cost several cache misses.
@@ -37,12 +38,21 @@ func (e *Elections) Tick() {
 			v.open = v.open && s.Leader() != nil
 		case e.othersAreAtWork(s):
 			e.campaignAt(s, e.filledAt+e.headStart(s, idleRankStep))
+		case e.idle(v) && !e.links.HasCredit(s.Header()):
+			// It has had its turn, and goes to the back. So slots with other members go on, and no tick looks at all.
+			e.started, passed = e.started+1, append(passed, entry)
+			e.dueAt(e.startedAt + timing.BusyTick)
+			return true
 		default:
 			e.campaign(s)
+			if !v.running && s.Campaigning() {
+				e.links.Charge(s.Header())
+			}
 			e.count(s)
 		}
 		return !v.listed
 	})
+	e.vacant = append(e.vacant, passed...)
 }
 
 // reviewLongWaits cuts each long wait to what it would be if it began now. Waits are made of round

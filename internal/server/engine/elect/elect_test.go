@@ -140,7 +140,12 @@ func TestCampaignsThatGetNoAnswerDoNotPileUp(t *testing.T) {
 	for slot := range uint16(2 * ticksUnderWay) {
 		r.Handle(&paxos.Event{Kind: paxos.Vacated, Slot: r.Found(slot, members...)})
 	}
-	r.Pass(900 * time.Millisecond)
+	for step := range 900 * time.Millisecond / parttest.Step {
+		for _, p := range r.peers { // They read what they are sent, so their links have credit.
+			p.RoundTrip = (100 + step%2) * time.Microsecond
+		}
+		r.Pass(parttest.Step)
+	}
 	if campaigns := len(r.peers[3].Take(msg.KindPreVote)); campaigns != ticksUnderWay {
 		t.Errorf("%d campaigns are under way", campaigns)
 	}

@@ -98,7 +98,9 @@ func (x *Executor) mustWait(t *tenure, o *forward.Operation) bool {
 }
 
 func (x *Executor) windowFull() bool {
-	return x.rounds.waitingBytes >= x.Limits.CostlyWindow || x.rounds.waitingBytes+x.Others.WaitingBytes >= x.Window
+	own, all := x.rounds.waitingBytes, x.rounds.waitingBytes+x.Others.WaitingBytes
+	// A shard may always fill its own part, or a busy one could keep the window from the others.
+	return all >= x.Limits.CostlyWindow && own*x.Limits.Shards >= x.Limits.CostlyWindow || all >= x.Window
 }
 
 func (x *Executor) jammed(t *tenure, o *forward.Operation) bool {

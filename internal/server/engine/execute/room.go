@@ -52,13 +52,13 @@ func (x *Executor) receiptShare() int64 {
 // awaitsRoom reports whether a write of any size must wait for those before it. A member at its brim refuses
 // growth for good, so no takeover could finish what had taken a majority there. Each member stores the writes of
 // as many owners as it has fellows, and together they have at most half of its way to the brim under way.
-// Less than one large change is always allowed, as one write of any size is.
+// Less than one large change is always allowed, as one write of any size is. Other shards hold up no cheap write.
 func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
-	waiting := x.rounds.waitingBytes
+	own, waiting := x.rounds.waitingBytes, x.rounds.waitingBytes+x.Others.WaitingBytes
 	switch {
 	case !o.Kind.Writes():
 		return false
-	case waiting >= x.Disk.Room():
+	case own >= x.Disk.Room():
 		return true
 	case waiting < x.Limits.LargeChange:
 		return false
@@ -66,7 +66,8 @@ func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
 	h := t.leader.Slot().Header()
 	needed := waiting * 2 * len(h.Members)
 	hasRoom := func(m *quorum.Member) bool { return m.Peer.Alive && needed <= x.Links.Health.Room(m.Peer) }
-	return needed > x.Disk.Room() || !h.Majority(hasRoom)
+	tight := own*2*len(h.Members) > x.Disk.Room() || !h.Majority(hasRoom)
+	return tight && (own >= x.Limits.LargeChange || x.costly(t, o))
 }
 
 // fullness returns how full a slot's members are and, unless they are roomy, with what to refuse.

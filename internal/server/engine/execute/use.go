@@ -5,6 +5,8 @@ type Use struct {
 	Memory, LiveBytes, ReceiptBytes int64
 	// These are in the terms of limit.Limits.
 	Pending, PendingBytes, Waiting, WaitingBytes, DeferredBytes, Watches int
+	// Fetchers is paxos.Node.Fetchers.
+	Fetchers int
 	// These are bounded by nothing, but set the pace of moves.
 	Operations uint64
 	OwnedSlots int
@@ -18,6 +20,7 @@ func (u *Use) Add(v *Use, times int) {
 	u.Pending, u.PendingBytes = u.Pending+times*v.Pending, u.PendingBytes+times*v.PendingBytes
 	u.Waiting, u.WaitingBytes = u.Waiting+times*v.Waiting, u.WaitingBytes+times*v.WaitingBytes
 	u.DeferredBytes, u.Watches = u.DeferredBytes+times*v.DeferredBytes, u.Watches+times*v.Watches
+	u.Fetchers += times * v.Fetchers
 	u.Operations, u.OwnedSlots = u.Operations+uint64(times)*v.Operations, u.OwnedSlots+times*v.OwnedSlots
 }
 
@@ -28,6 +31,6 @@ func (x *Executor) Use() Use {
 		Memory: t.Used, LiveBytes: t.Bytes, ReceiptBytes: t.ReceiptBytes,
 		Pending: x.Router.Pending(), PendingBytes: x.Router.PendingBytes(),
 		Waiting: x.rounds.waiting, WaitingBytes: x.rounds.waitingBytes, DeferredBytes: x.backlog.bytes, Watches: x.watches.count,
-		Operations: x.Stats.Operations, OwnedSlots: x.Node.Stats.OwnedSlots,
+		Fetchers: x.Node.Fetchers(), Operations: x.Stats.Operations, OwnedSlots: x.Node.Stats.OwnedSlots,
 	}
 }

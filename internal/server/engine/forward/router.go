@@ -37,6 +37,7 @@ type Parts struct {
 	Limits    *limit.Limits
 	Random    *rand.Rand
 	Placement quorum.Placement
+	Searching *Spell
 	// FirstLane is random, and new in every run. The lanes of lent ids count on from it.
 	FirstLane uint64
 }
@@ -60,7 +61,6 @@ type Router struct {
 	local  local
 	// questions await the owners of slots that are held here.
 	questions map[uint16][]question
-	searching spell
 	// troubled says that some route has more to do than to await a neighbour's answers.
 	troubled   bool
 	tickedAt   time.Duration

@@ -26,7 +26,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{Rig: parttest.New(t)}
 	placement := func(uint16) []quorum.NodeID { return []quorum.NodeID{2, 3, 4} }
 	r.router = New(Parts{
-		Node: r.Node, Links: r.Links, Elections: elect.New(r.Links, r.Clock, &r.Limits, r.Random, placement),
+		Node: r.Node, Links: r.Links, Searching: new(Spell), Elections: elect.New(r.Links, r.Clock, &r.Limits, r.Random, placement),
 		Clock: r.Clock, Limits: &r.Limits, Random: r.Random, Placement: placement, FirstLane: 1 << 50,
 	})
 	r.OnTick = r.router.Tick
@@ -213,5 +213,18 @@ func TestRequestsThatThisNodeTurnsAwayGoOnInOrder(t *testing.T) {
 	}
 	if len(x.tries) != 3 || keys != "abc" || tries[0].ResentBy != 0 {
 		t.Errorf("%d ran here, and then %q were forwarded, resent by %d", len(x.tries), keys, tries[0].ResentBy)
+	}
+}
+
+func TestATryThatWasTurnedAwayHeedsALaterWriteThatMayHaveRun(t *testing.T) {
+	r := newRig(t)
+	former := r.elect(0, 1)
+	first := r.submit(newRequest(Read))
+	r.submit(newRequest(WriteOnce))
+	tries, _ := r.forwards(former)
+	r.router.OnReply(former.Peer, &msg.Reply{Ticket: tries[0].Ticket, Outcome: msg.Misdirected})
+	r.Disconnect(former)
+	if tries, _ = r.forwards(r.elect(1, 2)); len(tries) != 2 || tries[0].ResentBy != first.Session {
+		t.Errorf("the owner would run the read behind the write: %d are sent again, the first by %d", len(tries), tries[0].ResentBy)
 	}
 }

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/link"
@@ -50,24 +51,40 @@ func (r *Router) SearchAfresh() {
 	for rt := range r.routes.Values {
 		rt.search = nil
 	}
-	r.searching = spell{}
+	r.Searching.end()
 }
 
-// spell is a run of searches, in any slots, with no gap as long as link.InterestLasts.
-type spell struct{ since, until time.Duration }
+// Spell is a run of searches, in any slots of a node's shards, with no gap as long as link.InterestLasts. It is safe for concurrent use.
+type Spell struct {
+	mu           sync.Mutex
+	since, until time.Duration
+}
 
-func (s *spell) extend(now time.Duration) {
+func (s *Spell) extend(now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if now >= s.until {
 		s.since = now
 	}
-	s.until = now + link.InterestLasts
+	s.until = max(s.until, now+link.InterestLasts)
+}
+
+func (s *Spell) end() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.until = 0
+}
+
+func (s *Spell) hasLasted(period, now time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now < s.until && now-s.since >= period
 }
 
 // searchedInVain reports whether this node has looked for owners for so long, and heard none, that
 // it need not try each slot. A node that has not looked may be adrift beside a healthy cluster.
 func (r *Router) searchedInVain() bool {
-	now := r.Clock.Awake
-	return r.Links.Adrift(r.Links.Self()) && now < r.searching.until && now-r.searching.since >= timing.CutOffAfter
+	return r.Links.Adrift(r.Links.Self()) && r.Searching.hasLasted(timing.CutOffAfter, r.Clock.Awake)
 }
 
 // askForOwner is for a request that has no owner to go to.
@@ -119,7 +136,7 @@ func (r *Router) askMembers(rt *route) {
 	if r.Clock.Awake < s.askAt {
 		return
 	}
-	r.searching.extend(r.Clock.Awake)
+	r.Searching.extend(r.Clock.Awake)
 	r.Elections.Want(r.Node.Slot(rt.slot))
 	searched := r.Clock.Awake - s.since
 	wait := r.Links.Slowed(min(max(searched/2, askEvery), askAtLeastEvery))

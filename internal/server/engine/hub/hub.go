@@ -253,6 +253,7 @@ func (h *Hub) Flush() *Ready {
 
 func (h *Hub) flushChannel(c *channel) {
 	c.Health.SetOwn(h.own)
+	c.Health.Own.Room /= len(h.inUse()) // Each engine of release 5 takes all that it is told of.
 	c.Liveness.Owner = h.owning != 0
 	h.ready.Wake = min(h.ready.Wake, c.Flush(true))
 	for _, f := range c.Frames {

@@ -32,6 +32,9 @@ type Mask uint32
 // Has reports whether a shard is among them.
 func (m Mask) Has(shard int) bool { return m>>shard&1 != 0 }
 
+// Len returns how many they are.
+func (m Mask) Len() int { return bits.OnesCount32(uint32(m)) }
+
 // With returns the mask with a shard in it or not.
 func (m Mask) With(shard int, in bool) Mask {
 	if in {

@@ -96,7 +96,7 @@ func Default() Limits {
 // Divided returns the limits for one of so many shards. Background work is spread over the slots, so each does an equal part of that.
 func (l Limits) Divided(shards int) Limits {
 	part := func(limit int) int { return (limit + shards - 1) / shards }
-	l.Campaigns, l.Moves, l.CatchUps, l.TidyRecords = part(l.Campaigns), part(l.Moves), part(l.CatchUps), part(l.TidyRecords)
+	l.Campaigns, l.CatchUps, l.TidyRecords = part(l.Campaigns), part(l.CatchUps), part(l.TidyRecords)
 	l.Shards = shards
 	return l
 }

@@ -34,6 +34,7 @@ const (
 type Parts struct {
 	Node      *paxos.Node
 	Links     *hub.Port
+	Intakes   *Intakes
 	Elections *elect.Elections
 	Repair    *repair.Scheduler
 	Clock     *timing.Clock
@@ -63,7 +64,7 @@ type ownedSlot struct{ startedAt, signpostedAt time.Duration }
 
 // New returns a balancer.
 func New(parts Parts) *Balancer {
-	return &Balancer{Parts: parts, moves: moves{intakes: map[quorum.NodeID]intake{}}, pace: pace{clock: parts.Clock}}
+	return &Balancer{Parts: parts, moves: moves{Intakes: parts.Intakes}, pace: pace{clock: parts.Clock}}
 }
 
 // Serving notes the start of a tenure.
@@ -110,7 +111,7 @@ func (b *Balancer) step() {
 	b.startHandOvers(most)
 	b.startMoves(most)
 	b.next = b.lapAt
-	if b.lapLeft+b.toMove.count+b.toHandOver.count > 0 {
+	if b.lapLeft+b.toMove.count+b.toHandOver.count+len(b.moves.list) > 0 { // Other shards may wait for those moves to end.
 		b.next = b.Clock.Awake + stepEvery
 	}
 }
@@ -120,16 +121,14 @@ func (b *Balancer) startMoves(most int) {
 	putOff := 0
 	for most = min(most, b.toMove.count); most > 0 && putOff < b.Limits.Moves && b.mayStartMove(); most-- {
 		s := b.Node.Slot(b.toMove.take())
-		if s.Leader().Serves() && !b.moves.admits(b.newcomers(s), b.Limits.Moves) {
+		if s.Leader().Serves() && (!b.moves.admits(b.newcomers(s), b.Limits.Moves) || !b.Links.HasCredit(s.Header())) {
 			b.toMove.add(s.ID())
 			putOff++
 		} else {
 			b.redirect(s)
 		}
 	}
-	if len(b.moves.list)+b.toMove.count == 0 {
-		clear(b.moves.intakes)
-	}
+	b.moves.noteMoving(b.Links.Shard(), b.toMove.count > 0)
 }
 
 // newcomers returns the nodes that should have a vote in a slot, and have none.
@@ -188,12 +187,18 @@ func (b *Balancer) hurryIfShort(s *paxos.Slot) {
 }
 
 func (b *Balancer) startHandOvers(most int) {
-	room := max(1, b.Limits.Moves/2)
+	room := max(1, b.Limits.Moves/2/b.Limits.Shards)
 	if !b.Links.Health.Retiring() && b.Clock.Awake < b.pace.hurryUntil {
 		return // A node that is being filled at full speed would keep its clients waiting.
 	}
 	for ; most > 0 && room > 0 && b.toHandOver.count > 0 && (!b.paced() || b.pace.allows()); most-- {
-		if b.redirect(b.Node.Slot(b.toHandOver.take())) {
+		s := b.Node.Slot(b.toHandOver.take())
+		if !b.Links.Health.Retiring() && !b.Links.HasCredit(s.Header()) {
+			b.toHandOver.add(s.ID())
+			return
+		}
+		if b.redirect(s) {
+			b.Links.Charge(s.Header())
 			room--
 			b.spend(handoverGap)
 		}
@@ -280,6 +285,7 @@ func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {
 	l.MoveTo(wanted)
 	if l.Moving() {
 		b.moves.add(l, newcomers)
+		b.Links.Charge(h)
 		// The slot is taken to be of this node's average size.
 		copied := int64(max(len(h.Members)-members, 0)) * b.Node.Table.Usage().Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
 		b.spend(b.pace.moveCost(b.toMove.count*b.Limits.Shards, copied))

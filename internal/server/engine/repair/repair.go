@@ -251,8 +251,12 @@ func (r *Scheduler) Pump() {
 	r.waiting = slices.DeleteFunc(r.waiting, func(w *window) bool {
 		pagesLeft := r.resume(w)
 		room := min(w.running+startsInBatch, r.limits.CatchUps)
-		for w.queued.Len() > 0 && ((*w.queued.Nth(0)).state != queued || w.running < room && !w.peer.Stalled) {
+		mayStart := func(j *job) bool {
+			return w.running < room && !w.peer.Stalled && r.links.HasCredit(j.leader.Slot().Header())
+		}
+		for w.queued.Len() > 0 && ((*w.queued.Nth(0)).state != queued || mayStart(*w.queued.Nth(0))) {
 			if j := w.queued.Pop(); j.state == queued {
+				r.links.Charge(j.leader.Slot().Header())
 				if chosen, _ := j.leader.Progress(); chosen == 0 {
 					r.start(j, urgent)
 				} else {

@@ -38,7 +38,7 @@ type Condition struct {
 	// Disk and Memory say how full those are, and AtBrim that it has reached limit.Memory.Brim.
 	Disk, Memory ceiling.Level
 	AtBrim       bool
-	// Room is this engine's share of the growth that its disk can take before the brim.
+	// Room is the growth that its disk can take before the brim.
 	Room int
 	// Tight says that receipts take more memory than is still free.
 	Tight bool

@@ -54,6 +54,7 @@ type Pacer struct {
 type link struct {
 	path
 	receipts receipts
+	credit   credit
 	// length is for Length.
 	length time.Duration
 	// crowded says that the peer has asked for fewer frames.
@@ -101,6 +102,7 @@ func (pc *Pacer) Read(from *quorum.Peer, prefix *frame.Prefix) (trip, delay time
 		return 0, 0
 	}
 	l.length = min(cmp.Or(l.length, trip), trip)
+	l.settle(trip, pc.clock.Awake)
 	return trip, l.lateness
 }
 

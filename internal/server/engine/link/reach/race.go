@@ -116,10 +116,7 @@ func (ps *Paths) tellIfRemote(l *path) {
 
 func (ps *Paths) tickRetrial(l *path) {
 	switch r := &l.race; {
-	case r.via == l:
-		if ps.parts.Pacer.Answered(l.Peer) > r.askedAt+liveness.UnheardAfter {
-			ps.endRace(l, true) // It has read the probe, so it runs release 4, and could never win.
-		}
+	case r.via == l: // One is under way.
 	case ps.Narrower(l.Peer) && l.Heard() && ps.now() >= l.retrial.until:
 		ps.beginRace(l, l, l, l.unproven>>((ps.now()-l.unprovenAt)/unprovenHalfLife))
 	default:

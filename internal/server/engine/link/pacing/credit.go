@@ -1,0 +1,84 @@
+package pacing
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file paces chores: the campaigns, catch-ups, moves and hand-overs that no request awaits. A chore is
+// charged to each member's link as it starts, and the charge ends after as many round trips with that member as
+// a chore takes. So chores go only as fast as the link drains, and a delay cannot make more work that adds to it.
+
+const (
+	// choreTrips is how many round trips that is.
+	choreTrips = 4
+	// A link's window for chores starts at what firstRate bytes a second carry in its round trip and 2*freeQueue.
+	firstRate               = 128 << 10
+	leastCredit, mostCredit = 2 << 10, 1 << 20
+	// It grows while a round trip has less than freeQueue of queue. It halves, once in a round trip, if all have
+	// had fullQueue of late. A peer that waits for a CPU has long round trips too, but seldom only those.
+	freeQueue, fullQueue = 15 * time.Millisecond, 50 * time.Millisecond
+)
+
+// credit is a link's account. Each of the node's shards has an equal part of the window, so that none waits for all the others.
+type credit struct {
+	charges fifo.Queue[charge]
+	owed    [msg.Series]int
+	window  int
+	// These are by Clock.Awake.
+	cutAt, chargedAt time.Duration
+}
+
+type charge struct {
+	at           time.Duration
+	shard, bytes int
+	// trips counts those that have ended.
+	trips int
+	// pressing says that the window was what limited its shard.
+	pressing bool
+}
+
+// HasCredit reports whether one of so many shards may start a chore that involves a peer. It always may start one.
+func (pc *Pacer) HasCredit(p *quorum.Peer, shard, shards int) bool {
+	c := &pc.of(p).credit
+	return c.owed[shard]*shards < max(c.window, 1)
+}
+
+// Charge takes credit. Work that a request awaits takes it too, but never waits for it.
+func (pc *Pacer) Charge(p *quorum.Peer, shard, shards, bytes int) {
+	c, now := &pc.of(p).credit, pc.clock.Awake
+	if c.window == 0 || c.charges.Len() == 0 && now-c.chargedAt > timing.GiveUpAfter { // The link may have changed since.
+		c.window = int((pc.RoundTrip(p) + 2*freeQueue).Seconds() * firstRate)
+	}
+	c.owed[shard], c.chargedAt = c.owed[shard]+bytes, now
+	pressing := 2*c.owed[shard]*shards >= c.window
+	if last := c.charges.Len() - 1; last >= 0 && c.charges.Nth(last).at == now && c.charges.Nth(last).shard == shard && c.charges.Nth(last).trips == 0 {
+		c.charges.Nth(last).bytes += bytes
+		c.charges.Nth(last).pressing = pressing
+	} else {
+		c.charges.Push(charge{at: now, shard: shard, bytes: bytes, pressing: pressing})
+	}
+}
+
+// settle follows each frame from the peer.
+func (l *link) settle(trip, now time.Duration) {
+	c := &l.credit
+	for c.charges.Len() > 0 && c.charges.Nth(0).at < l.receipts.answered {
+		paid := c.charges.Pop()
+		switch {
+		case trip-l.base < freeQueue && paid.pressing:
+			c.window = min(c.window+paid.bytes/2, mostCredit)
+		case l.standing-l.base >= fullQueue && paid.at > c.cutAt:
+			c.window, c.cutAt = max(c.window/2, leastCredit), now
+		}
+		if paid.at, paid.trips = now, paid.trips+1; paid.trips < choreTrips {
+			c.charges.Push(paid)
+		} else {
+			c.owed[paid.shard] -= paid.bytes
+		}
+	}
+}
