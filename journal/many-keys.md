@@ -47,7 +47,7 @@ It now asks for at least six bytes for each argument that is still missing, beyo
 
 With 4,096 in flight the last 904 keys wait for the first replies, which costs about 2 ms. That limit was left alone, since it holds for every pipeline, and a flood's share of the window goes by it.
 
-On three shared cores, the node that was asked spent about 9 ms of CPU on each command. A fifth of that was the front's. Two thirds were the engine's, much of it cache misses on each key's route and request.
+On three shared cores, the node that was asked spent about 11 ms of CPU on each command. A fifth of that was the front's. Two thirds were the engine's, much of it cache misses on each key's route and request.
 So the next steps are to let one command's keys all start at once, and then to hand the engine an owner's keys as one batch.
 
 Commands on one key are no slower, as far as the noise shows. Three runs each, in turn:
