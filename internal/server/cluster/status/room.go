@@ -20,7 +20,29 @@ func (s Survey) stuckAt() map[engine.NodeID]int {
 			}
 		}
 	}
+	outgrown := s.outgrown()
+	for id, r := range s.Reports {
+		for slot := range outgrown.All() {
+			if r.Held.Has(slot) && !slices.Contains(s.Map.Members(slot), id) {
+				stuck[id]++
+			}
+		}
+	}
 	return stuck
+}
+
+// outgrown returns the moving slots whose room has gone to clients' writes since they were released.
+func (s Survey) outgrown() (slots slotset.Set) {
+	for slot := range s.moving().All() {
+		refuses := func(id engine.NodeID) bool {
+			r := s.Reports[id]
+			return r != nil && !r.Held.Has(slot) && (r.Memory.Full() || r.Disk.Full)
+		}
+		if slices.ContainsFunc(s.Map.Members(slot), refuses) {
+			slots.Add(slot)
+		}
+	}
+	return slots
 }
 
 // heldAtLost returns the slots that the map holds at a lost disk. One that a recovery has left without
@@ -35,7 +57,16 @@ func (s Survey) heldAtLost() (slots slotset.Set) {
 }
 
 // noRoom says which nodes are too small for what is planned for them, and all the ways on.
-func (s Survey) noRoom(st *Status) (p problems) {
+func (s Survey) noRoom(st *Status) problems {
+	p := s.shortage(st)
+	p.about(st.Nodes, func(n Node) bool { return n.Stuck > 0 && n.State == string(clustermap.Leaving) && n.Answers },
+		"The removal of %s waits for that room.", "Keep it running. To take the removal back: regrid node remove NAME --cancel")
+	p.about(st.Nodes, func(n Node) bool { return n.Stuck > 0 && n.State != Down && n.State != Slow && !n.Answers },
+		"Until then, some slots lack the copy that was on %s.", "Make room soon: those slots can spare one member fewer.")
+	return p
+}
+
+func (s Survey) shortage(st *Status) (p problems) {
 	if len(s.Room.Short) == 0 {
 		return nil
 	}
@@ -54,9 +85,5 @@ func (s Survey) noRoom(st *Status) (p problems) {
 		count(st.Slots.NoRoom, "slot is", "slots are"), list(names), tightest.Name, 100*worst.Share, worst.Resource, 100*room.Mark)
 	action := fmt.Sprintf("Add nodes%s, delete keys, or give those nodes more %v. The moves then go on by themselves.", where, worst.Resource)
 	p.add(1, what, action)
-	p.about(st.Nodes, func(n Node) bool { return n.Stuck > 0 && n.State == string(clustermap.Leaving) && n.Answers },
-		"The removal of %s waits for that room.", "Keep it running. To take the removal back: regrid node remove NAME --cancel")
-	p.about(st.Nodes, func(n Node) bool { return n.Stuck > 0 && n.State != Down && n.State != Slow && !n.Answers },
-		"Until then, some slots lack the copy that was on %s.", "Make room soon: those slots can spare one member fewer.")
 	return p
 }

@@ -138,6 +138,20 @@ func TestASlowNodeIsNotGivenUp(t *testing.T) {
 	expect(t, s, false, "16384 slots have no owner (0-16383), waiting for n1, n2, n3.", "no report in time: n4.")
 }
 
+func TestARemovalWaitsForRoomOnceClientsHaveFilledAReceiver(t *testing.T) {
+	before := founded(t, 6)
+	d := before.Edit()
+	if err := d.Remove(6, false); err != nil {
+		t.Fatal(err)
+	}
+	s := surveyOf(before, released(t, finished(t, d)))
+	if stuck := s.stuckAt()[6]; stuck != 0 {
+		t.Errorf("%d slots are stuck though all nodes have room", stuck)
+	}
+	s.Reports[1].Memory = Memory{LimitBytes: 100, UsedBytes: 100}
+	expect(t, s, false, "regrid node remove n6 --cancel")
+}
+
 func TestAChangeIsPendingFromTheMomentThatTheMapHasIt(t *testing.T) {
 	before := founded(t, 6)
 	d := before.Edit()
