@@ -28,8 +28,9 @@ const (
 	bytesPerLook = 4
 	// looksPerWrite is as much of a write's payment as its own step spends.
 	looksPerWrite = 32
-	// mostPressure multiplies payments, and shortens the lap, when the memory is nearly full.
-	mostPressure = 8
+	// Pressure shortens the lap. From paidPressure on it also raises payments, which by themselves
+	// leave an eighth of the data as garbage, and so half of what is then free.
+	paidPressure, mostPressure = 4, 32
 	// clockStep is the change in the time of day for which deadlines are looked at.
 	clockStep = 250 * time.Millisecond
 )
@@ -102,7 +103,6 @@ func (x *Executor) tickTidy() {
 }
 
 // pressure is how many times over the memory in use is that which is free, from 1 to mostPressure.
-// Garbage then stays a part of both.
 func (x *Executor) pressure() int {
 	if x.Links.Health.AnyFull() {
 		return mostPressure
@@ -126,8 +126,9 @@ func (x *Executor) tidy() {
 		return
 	}
 	pressure := x.pressure()
-	p.credit += gained * pressure / bytesPerLook
-	for left := min(p.credit, x.Limits.TidyRecords+writes*pressure*looksPerWrite); left > 0; {
+	price := max(pressure, paidPressure)
+	p.credit += gained * price / (paidPressure * bytesPerLook)
+	for left := min(p.credit, x.Limits.TidyRecords+writes*looksPerWrite*price/paidPressure); left > 0; {
 		if p.early = x.handIsEarly(pressure); p.early || x.hauls.keys >= x.Limits.Waiting {
 			p.credit = 0
 			return
