@@ -40,7 +40,8 @@ type bucket struct {
 	scale      uint64
 	digest     Digest
 	// The bucket is rebuilt when count, which includes tombstones, passes limit.
-	count, limit, tombstones int32
+	count, limit int32
+	_            [8]byte
 }
 
 // window is how many links a lookup reads without a branch. So many follow the last home.
@@ -101,6 +102,23 @@ func (b *bucket) insert(i int, l link) bool {
 	return true
 }
 
+// remove takes out the link at i, and moves those after it toward their homes.
+func (b *bucket) remove(a *arena.Arena, i int) {
+	if b.count == 1 {
+		b.free(a)
+		return
+	}
+	links := b.links()
+	for ; links[i+1] != gap && b.home(links[i+1].position()) <= i; i++ {
+		links[i] = links[i+1]
+	}
+	links[i] = gap
+	b.count--
+}
+
+// sparse reports whether the bucket is under half full.
+func (b *bucket) sparse() bool { return b.count < b.limit*8/13-1 }
+
 // squeeze copies the links of src to dst, which is no shorter, and returns them.
 func squeeze(dst, src []link) []link {
 	count := 0
@@ -145,7 +163,7 @@ func (b *bucket) place(a *arena.Arena, ref arena.Ref) {
 	b.ref, b.first = ref, (*link)(unsafe.Pointer(&a.Cell(ref)[0]))
 }
 
-// free leaves the bucket without links. Its digest and count of tombstones stay.
+// free leaves the bucket without links. Its digest stays.
 func (b *bucket) free(a *arena.Arena) {
 	if b.count > 0 {
 		a.Free(b.ref)

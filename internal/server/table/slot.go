@@ -20,7 +20,9 @@ type Slot struct {
 
 	// listedAt is one more than the slot's place in Table.slots, or zero.
 	listedAt int
-	bytes    int64
+	// graves has the position of each tombstone, and of some that have been replaced since.
+	graves []uint32
+	bytes  int64
 }
 
 // Bytes returns the slot's part of Table.Bytes.
@@ -182,15 +184,13 @@ func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
 		s.freeParts(partsPlace)
 	}
 	var change Digest
-	if c.Removed {
-		b.tombstones++
-	} else {
+	if !c.Removed {
 		change = digestOf(p.hash, c.FirstBallot)
+	} else if held == nil || held.Live() {
+		s.setGraves(append(s.graves, uint32(p.hash.Position())))
 	}
 	if held.Live() {
 		change = change.minus(digestOf(p.hash, held.FirstBallot()))
-	} else if held != nil {
-		b.tombstones--
 	}
 	s.digest, b.digest = s.digest.plus(change), b.digest.plus(change)
 	if held != nil {
@@ -266,70 +266,13 @@ func (s *Slot) split(k int) {
 	low, high := emptyBucket(whole.start(), middle), emptyBucket(middle, whole.end())
 	s.Walk(middle, whole.end(), func(r Record) bool {
 		high.digest = high.digest.plus(r.digest())
-		if !r.Live() {
-			high.tombstones++
-		}
 		return true
 	})
-	low.digest, low.tombstones = whole.digest.minus(high.digest), whole.tombstones-high.tombstones
+	low.digest = whole.digest.minus(high.digest)
 	whole.free(&t.arena)
 	low.rebuild(&t.arena, all[:cut])
 	high.rebuild(&t.arena, all[cut:])
 	s.buckets = slices.Replace(s.buckets, k, k+1, low, high)
-}
-
-// DropTombstones forgets the tombstones at or below floor.
-func (s *Slot) DropTombstones(floor Ballot) {
-	defer s.reweigh(s.table.Bytes)
-	t, kept := s.table, 0
-	for k := range s.buckets {
-		b := &s.buckets[k]
-		if b.tombstones > 0 {
-			t.dropTombstones(b, floor)
-		}
-		if kept < k {
-			s.buckets[kept] = *b
-		}
-		for kept > 0 && t.join(&s.buckets[kept-1], &s.buckets[kept]) {
-			kept--
-		}
-		kept++
-	}
-	if kept < len(s.buckets) {
-		s.buckets = slices.Clone(s.buckets[:kept])
-	}
-}
-
-func (t *Table) dropTombstones(b *bucket, floor Ballot) {
-	all := t.linksOf(b)
-	t.fetch(all)
-	left := slices.DeleteFunc(all, func(l link) bool {
-		r := t.record(l)
-		if r.Live() || floor.Less(r.Ballot()) {
-			return false
-		}
-		t.discount(r)
-		t.arena.Free(l.ref())
-		b.tombstones--
-		return true
-	})
-	if len(left) < len(all) {
-		b.rebuild(&t.arena, left)
-	}
-}
-
-// join makes b cover the next bucket's range too, if the two are the halves of one
-// split and now hold little.
-func (t *Table) join(b, next *bucket) bool {
-	width := b.end() - b.start()
-	if int(b.count+next.count) > t.BucketRecords/2 || next.end()-next.start() != width || b.start()&width != 0 {
-		return false
-	}
-	all := t.linksOf(b, next)
-	next.free(&t.arena)
-	b.last, b.digest, b.tombstones = next.last, b.digest.plus(next.digest), b.tombstones+next.tombstones
-	b.rebuild(&t.arena, all)
-	return true
 }
 
 // Clear forgets every record, and the draft.
@@ -346,6 +289,7 @@ func (s *Slot) Clear() {
 		}
 		s.buckets[k].free(&t.arena)
 	}
+	s.setGraves(nil)
 	t.delist(s)
 	*s = t.NewSlot()
 }

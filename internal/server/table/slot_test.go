@@ -67,6 +67,40 @@ func TestSlotMatchesMap(t *testing.T) {
 	}
 }
 
+func TestOnlyTombstonesUpToTheFloorGo(t *testing.T) {
+	const keys = 3000
+	table := &Table{BucketRecords: 64}
+	s, seq := table.NewSlot(), uint64(0)
+	write := func(key int, removed bool) {
+		seq++
+		s.Put(&Change{Key: fmt.Append(nil, key), Ballot: Ballot{1, seq}, FirstBallot: Ballot{1, seq}, Removed: removed}, When{})
+	}
+	for key := range keys {
+		write(key, true)
+	}
+	for key := 0; key < keys; key += 3 { // These come back, and every other one goes again.
+		if write(key, false); key%2 == 0 {
+			write(key, true)
+		}
+	}
+	for _, sweep := range []struct {
+		floor uint64
+		left  int64
+	}{{keys / 2, keys - keys/3}, {keys, keys / 3}, {seq, keys / 6}} {
+		if s.DropTombstones(Ballot{1, sweep.floor}); table.Records != sweep.left {
+			t.Errorf("a floor of %d leaves %d records, want %d", sweep.floor, table.Records, sweep.left)
+		}
+	}
+	for key := range keys {
+		if held := s.Get(fmt.Append(nil, key)) != nil; held != (key%6 == 3) {
+			t.Errorf("key %d is held: %t", key, held)
+		}
+	}
+	if len(s.graves) > 0 {
+		t.Errorf("%d tombstones are still listed", len(s.graves))
+	}
+}
+
 func TestDifferenceAppliesOnlyToItsBase(t *testing.T) {
 	table := &Table{BucketRecords: 8}
 	owner, current, behind := table.NewSlot(), table.NewSlot(), table.NewSlot()

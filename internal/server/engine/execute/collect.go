@@ -10,6 +10,9 @@ import (
 // This file collects the registers that the hand has found. Each is a change like any other. One that is left
 // empty is removed as soon as a chosen header covers it, and a sweep then lets the members forget it.
 
+// mostUnswept tombstones are swept before the hand is through their slot, so that a large one makes no long step.
+const mostUnswept = 2048
+
 // haul is the keys that one look has found due.
 type haul struct {
 	leader *paxos.Leader
@@ -60,8 +63,8 @@ func (x *Executor) finish(h *haul) bool {
 		l.Cover(needed)
 		return false
 	}
-	if h.last && t.unswept {
-		t.unswept = false
+	if h.last && t.unswept > 0 || t.unswept >= mostUnswept {
+		t.unswept = 0
 		l.SweepTombstones()
 	}
 	return true
@@ -82,7 +85,7 @@ func (x *Executor) tidyKey(t *tenure, key []byte) (_ quorum.Bases, done bool) {
 	if !t.leader.Remove(key, left) {
 		return left, false
 	}
-	t.unswept = true
+	t.unswept++
 	x.wakeWatches(t, key)
 	return quorum.Bases{}, true
 }

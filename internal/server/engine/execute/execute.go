@@ -84,8 +84,8 @@ type tenure struct {
 	tidyAt     time.Duration
 	deferred   map[string]*queue
 	watches    map[string][]*watch
-	// unswept says that the slot holds tombstones.
-	unswept bool
+	// unswept is how many tombstones the slot holds at least.
+	unswept int
 }
 
 // stream is one connection's requests for one key.

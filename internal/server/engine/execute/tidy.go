@@ -184,7 +184,7 @@ func (x *Executor) look(t *tenure, allowed int) (work int) {
 	p.position = s.Registers().Walk(p.position, table.End, func(r table.Record) bool {
 		work++
 		if !r.Live() {
-			t.unswept = true
+			t.unswept = max(t.unswept, 1)
 		} else if key := r.Key(); key[0] != paxos.HeaderSpace {
 			wait := register.Due(x.stored(s, key, r), env)
 			soonest = min(soonest, max(wait, 0))
