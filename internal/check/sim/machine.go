@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -109,22 +108,16 @@ func (m *machine) open() (*process, error) {
 }
 
 func (m *machine) load(s *store.Store, core *shard.Set) error {
-	const partBytes = 500
-	parts := make([][]byte, core.Len())
-	var damage error
-	load := func(i int) {
-		damage, parts[i] = cmp.Or(damage, core.Load(i, parts[i])), nil
-	}
-	if err := s.Load(func(payload []byte) error { return core.Divide(payload, parts, partBytes, load) }); err != nil {
+	layout := core.Layout()
+	sorter := persist.Sorter{StripeBits: layout.StripeBits, Slots: m.profile.slots}
+	return s.Load(func(payload []byte) error {
+		core.File.Count(payload)
+		err := sorter.Sort(make([]byte, len(payload)), payload)
+		for slot := uint16(0); int(slot) < sorter.Slots && err == nil; slot += 1 << layout.StripeBits {
+			err = core.Load(layout.Of(slot), sorter.Stripe(slot))
+		}
 		return err
-	}
-	for i := range parts {
-		load(i)
-	}
-	if damage != nil {
-		return fmt.Errorf("%w: %w", store.ErrDamaged, damage)
-	}
-	return nil
+	})
 }
 
 // kill ends the process at some step of any commit that it has begun. Its

@@ -1,13 +1,6 @@
 package engine
 
-import "github.com/regrid/regrid/internal/server/engine/persist"
-
 // This file reads the disk at start-up. Every error means that it is damaged.
-
-// Divide sorts a commit's records into parts; see persist.Divide.
-func Divide(records []byte, parts [][]byte, size int, partOf func(slot uint16) int) (left []byte, err error) {
-	return persist.Divide(records, parts, size, partOf)
-}
 
 // Load takes in the engine's records of the commits that are kept on disk, oldest first.
 // The File must Count those commits.

@@ -39,7 +39,7 @@ type sortedBatch struct {
 func loadCore(disk *store.Disk, core *shard.Set, room int) error {
 	const copies = 4 // the batch, two sorted ones, and the sorters' lists
 	cores := min(runtime.GOMAXPROCS(0), core.Len())
-	pieces := slices.Repeat([]persist.Sorter{{StripeBits: core.Layout().StripeBits}}, cores)
+	pieces := slices.Repeat([]persist.Sorter{{StripeBits: core.Layout().StripeBits, Slots: engine.Slots}}, cores)
 	l := &loader{core: core, pieceBytes: room / copies / cores, next: &sortedBatch{pieces: pieces}, last: &sortedBatch{pieces: slices.Clone(pieces)}}
 	if err := disk.Load(l.add); err != nil {
 		_ = l.loading.Wait() // The first error says enough.

@@ -47,24 +47,8 @@ func (s *Set) Len() int { return len(s.shards) }
 // Layout says which shard has each slot.
 func (s *Set) Layout() engine.Layout { return s.layout }
 
-// Divide counts a commit that is kept on disk, and appends its records to one part for each shard.
-// Whenever a part has reached the size, it calls full, which must empty or replace that part. Call it
-// for each commit, oldest first. Like Load and Start, it fails if the disk is damaged.
-func (s *Set) Divide(payload []byte, parts [][]byte, size int, full func(shard int)) (err error) {
-	s.File.Count(payload)
-	for len(payload) > 0 && err == nil {
-		payload, err = engine.Divide(payload, parts, size, s.layout.Of)
-		for i := range parts {
-			if len(parts[i]) >= size {
-				full(i)
-			}
-		}
-	}
-	return err
-}
-
-// Load takes in what Divide has put into a shard's part. It may run at the same time as Divide, and
-// as the loading of other shards.
+// Load takes in records of a shard's slots, each slot's oldest first. The File must Count their commits. It may run at the same
+// time as the loading of other shards. Like Start, it fails if the disk is damaged.
 func (s *Set) Load(shard int, part []byte) error { return s.shards[shard].Load(part) }
 
 // Start ends the loading of the commits keptFrom to lastCommit.

@@ -20,20 +20,6 @@ type loader struct {
 	targets []table.Target
 }
 
-// Divide appends each record to the part for its slot, until one of the parts has reached a size. It
-// returns the records that are left. Notes go with slot 0.
-func Divide(records []byte, parts [][]byte, size int, partOf func(slot uint16) int) (left []byte, err error) {
-	var record paxos.Record
-	r := wire.NewReader(records)
-	for full := false; r.Len() > 0 && !full; {
-		rest := r.Rest()
-		part := &parts[partOf(record.Skip(&r))]
-		*part = append(*part, rest[:len(rest)-r.Len()]...)
-		full = len(*part) >= size
-	}
-	return r.Rest(), r.Err()
-}
-
 // Check reads all of a commit's records, and returns the error if one is malformed.
 func Check(records []byte) error {
 	var record paxos.Record

@@ -1,7 +1,6 @@
 package persist
 
 import (
-	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -10,6 +9,8 @@ import (
 // one stripe keep their order, and notes go with slot 0. It keeps its memory from one use to the next.
 type Sorter struct {
 	StripeBits uint8
+	// Slots is how many there are. Only a simulation has fewer than all.
+	Slots int
 
 	sorted []byte
 	// bounds has where each stripe begins in sorted, and last where they end.
@@ -23,7 +24,7 @@ type found struct{ size, stripe uint32 }
 // Sort copies records to a buffer that is no shorter. An error means that they are damaged.
 func (s *Sorter) Sort(into, records []byte) error {
 	if s.bounds == nil {
-		s.bounds = make([]int, keyslot.Count>>s.StripeBits+2)
+		s.bounds = make([]int, (s.Slots-1)>>s.StripeBits+3)
 	}
 	// The sizes are counted two places on, and the copying moves each start from one place on to its own.
 	counts, next := s.bounds[2:], s.bounds[1:]
