@@ -111,6 +111,9 @@ func TestABusySlotDoesNotHoldUpOthers(t *testing.T) {
 		c.nodes[2].Submit(r)
 		return r
 	}
+	for first := read(1); first.Status != OK; { // Reads share no try once the value is known to be small.
+		c.step(t)
+	}
 	for range 50 {
 		read(1)
 	}

@@ -380,6 +380,9 @@ var mistakes = []mistake{
 	{name: "a register that counts as stored anew with only its newest part", story: "TestAPartIsCarriedThough", in: "../../../server/engine/persist", symptom: "lacks parts", edits: []edit{
 		{"table/slot.go", "when.Commit = held.When().Commit", "_ = held"},
 	}},
+	{name: "a read that shares a try from before it began", story: "TestAReadSharesNoTry", in: "../../../server/engine/forward", symptom: "the end of a batch", edits: []edit{
+		{"engine/forward/share.go", " && ahead.transit.batch == r.batch", ""},
+	}},
 	{name: "writes that do not pay for their garbage", story: "TestCollectionKeepsUpThroughAFailover", symptom: "a node held", edits: []edit{
 		{"engine/execute/tidy.go", "if growth > 0 {", "if false {"},
 	}},

@@ -40,8 +40,9 @@ func (r *Router) RunLocal(x Executor) {
 	r.local = local{tries: r.local.tries[:0]}
 }
 
-// LetGo keeps the router's scratch space from holding large values between batches.
+// LetGo ends a batch, and keeps the router's scratch space from holding large values until the next.
 func (r *Router) LetGo() {
+	r.batch++
 	r.withID, r.forward.Op, r.reply.Reply = scratch.Reuse(r.withID), nil, nil
 	r.operation.Key, r.operation.Op = nil, nil
 }

@@ -104,6 +104,11 @@ type transit struct {
 	hash                table.Hash
 	// ticket is set while an answer is awaited.
 	ticket uint64
+	// answeredBy is that ticket, or the one whose try the request shares. batch is Router.batch as of the try.
+	answeredBy uint64
+	batch      uint32
+	// sharers counts those ahead of it with the same try.
+	sharers int32
 	// doubtful says that some try may have run.
 	doubtful bool
 	// passed says that a later request of its slot has ended and may have run, and overtaken that one of its stream has.

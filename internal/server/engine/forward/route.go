@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 // This file is the queue of each slot, and how a request enters and leaves it.
@@ -23,6 +24,8 @@ type route struct {
 	slot                     uint16
 	rewound, listed, stirred bool
 	learnedAt                time.Duration
+	// small is the key of the last read, if its reply was small.
+	small table.Hash
 	// search is nil until the members have been asked for the owner.
 	search *search
 	// passed lists, in order, the requests that are passed and not overtaken. So Limits.Pending bounds it.

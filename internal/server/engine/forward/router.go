@@ -58,7 +58,9 @@ type Router struct {
 	sent   []*Request
 	vacant []int
 	tries  uint64
-	local  local
+	// batch is the number of the one under way.
+	batch uint32
+	local local
 	// questions await the owners of slots that are held here.
 	questions map[uint16][]question
 	// troubled says that some route has more to do than to await a neighbour's answers.

@@ -26,6 +26,9 @@ func (r *Router) send(rt *route, req *Request) {
 	t.ticket = r.tries<<msg.PlaceBits | uint64(place)
 	rt.sentTo, rt.sentEpoch = rt.owner, rt.epoch
 	rt.inFlight++
+	if t.answeredBy, t.batch, t.sharers = t.ticket, r.batch, 0; r.share(rt, req) {
+		return
+	}
 	if rt.owner == r.Links.Self() {
 		r.local.tries = append(r.local.tries, req)
 		return
@@ -97,6 +100,19 @@ func (r *Router) OnReply(from *quorum.Peer, m *msg.Reply) {
 	if rt.sentTo != from {
 		return
 	}
+	if req.Kind == Read && m.Outcome == msg.Answered {
+		if rt.small = 0; len(m.Reply) < r.Limits.LargeChange {
+			rt.small = req.transit.hash
+		}
+	}
+	for req.awaits(m.Ticket) {
+		next := req.transit.next
+		r.answer(rt, req, m)
+		req = next
+	}
+}
+
+func (r *Router) answer(rt *route, req *Request, m *msg.Reply) {
 	r.endTry(rt, req)
 	switch {
 	case m.Outcome == msg.Answered && req.transit.doubtful && register.Unsure(m.Reply):

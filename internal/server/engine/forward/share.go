@@ -1,0 +1,32 @@
+package forward
+
+import "bytes"
+
+// This file lets a crowd that reads one large value share a try, so that the value is copied and sent once.
+//
+// A read shares the try of the request just ahead of it in its slot's queue, if that is the same read and was sent
+// in the same batch. Both had then arrived before the try left, and nothing of any connection lies between
+// them. So it is as if the owner had run the two together. The read keeps its place and has a ticket of its own, and
+// every rule for failures and resending holds for it as for any other.
+//
+// Reads of a value that is known to be small do not share. They cost little, and their owner must count them to know what is hot.
+
+// share reports whether a request that is being sent need not be, and then has it await the try ahead of it.
+func (r *Router) share(rt *route, req *Request) bool {
+	ahead := req.transit.previous
+	if req.Kind != Read || req.transit.hash == rt.small || req.transit.doubtful || ahead == nil || ahead.Kind != Read || ahead.transit.doubtful {
+		return false
+	}
+	sentNow := ahead.transit.ticket != 0 && ahead.transit.batch == r.batch
+	// An owner answers a window of large reads at a time. The copies of that must fit the room for requests.
+	hasRoom := int(ahead.transit.sharers)+2 <= r.Limits.PendingBytes/max(r.Limits.CostlyWindow, 1)
+	if sentNow && hasRoom && bytes.Equal(ahead.Key, req.Key) && bytes.Equal(ahead.Op, req.Op) {
+		req.transit.answeredBy, req.transit.sharers = ahead.transit.answeredBy, ahead.transit.sharers+1
+	}
+	return req.transit.answeredBy != req.transit.ticket
+}
+
+// awaits reports whether the answer to a try is also that of the request, which may be nil.
+func (req *Request) awaits(ticket uint64) bool {
+	return req != nil && req.transit.ticket != 0 && req.transit.answeredBy == ticket
+}
