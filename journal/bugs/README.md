@@ -39,4 +39,3 @@ Testers judged these changed tests less strict than before, and they have not be
 | Test | How |
 |---|---|
 | `TestNothingThatAWriterDoesStopsBackups` | It gives `--after 0`, so one writer's `REG.RESTORE` stops an unattended import. That is [the price of never lowering a token](high-versions-still-lower-tokens.md), unless writers lose the right to restore high versions. |
-| `TestRewritesOfLargeValuesStayWithinTheBudget` | It runs alone, and passes with one write that succeeds. |

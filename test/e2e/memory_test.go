@@ -186,8 +186,8 @@ func TestAFullNodeRestartsWithinItsBudget(t *testing.T) {
 	}
 }
 
-// It runs alone, since a collector that is starved of CPU lets the heap pass its limit.
 func TestRewritesOfLargeValuesStayWithinTheBudget(t *testing.T) {
+	t.Parallel()
 	const budget, writers, rewrites = 256 << 20, 24, 20
 	grid := layOut(t, local.Options{Nodes: 3, Flags: []string{"--max-memory", "256MiB"}})
 	for _, node := range grid.Nodes {
@@ -212,7 +212,7 @@ func TestRewritesOfLargeValuesStayWithinTheBudget(t *testing.T) {
 	}
 	all.Wait()
 	for _, node := range grid.Nodes {
-		if peak := peakResident(t, node); peak > budget || done.Load() == 0 {
+		if peak := peakResident(t, node); peak > budget || done.Load() < writers*rewrites/10 {
 			t.Errorf("after %d rewrites a node has taken %d MiB, with a budget of %d", done.Load(), peak>>20, budget>>20)
 		}
 	}
