@@ -368,7 +368,7 @@ var ofTheDisk = []heuristic{
 	missed("the watermark lags", persist, "TestRegistersInUseAreSeldomCarried",
 		instead("engine/persist/file.go", "total.records*lagPerRecord", "0")),
 	missed("the file shrinks without writes", persist, "TestTheFileShrinksAfterDeletionsWithoutMoreWrites",
-		never("engine/persist/carry.go", "c.file.window > expected+4*c.limits.KeptBytes+2*shrinkStep")),
+		never("engine/persist/carry.go", "c.file.window > most")),
 	missed("a full disk carries more", persist, "TestAFullDiskKeepsLittleMoreThanWhatIsLive",
 		instead("engine/persist/file.go", "fullShare * int64(fresh)", "int64(fresh)")),
 	missed("a small commit's block is filled", sim, "TestShardsAtRestDoNotKeepOldCommits",

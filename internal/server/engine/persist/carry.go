@@ -135,12 +135,16 @@ func (c *carrier) keptBytes() int64 {
 }
 
 // tick notices if deletions have left the disk far larger than what is live, which new
-// writes alone might never mend.
-func (c *carrier) tick() {
+// writes alone might never mend. A file at rest needs no slack for them.
+func (c *carrier) tick(atRest bool) {
 	total := c.file.total
 	total.saved = 0
-	expected := 3*total.size() + 2*lag(total, c.file.full) + total.records*skipCost
-	c.shrinking = c.file.window > expected+4*c.limits.KeptBytes+2*shrinkStep
+	expected := 3*total.size() + 2*lag(total, c.file.full) + total.records*skipCost + 2*shrinkStep
+	most := expected + 4*c.limits.KeptBytes
+	if atRest {
+		most = max(expected, c.limits.KeptBytes)
+	}
+	c.shrinking = c.file.window > most
 }
 
 // add appends the engine's share of unchanged states to a step's new records. It reports

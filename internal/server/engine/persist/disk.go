@@ -173,8 +173,9 @@ func (d *Disk) Tick() {
 		d.lateUntil = d.clock.Awake + lateLasts
 	}
 	d.limitRecords()
-	d.carrier.tick()
-	if !d.storing && d.clock.Now-d.storedAt >= readingEvery && d.unjoined() == 0 && !d.Backlogged() && d.node.Table.Usage().Timed > 0 {
+	atRest := !d.storing && d.clock.Now-d.storedAt >= readingEvery
+	d.carrier.tick(atRest)
+	if atRest && d.unjoined() == 0 && !d.Backlogged() && d.node.Table.Usage().Timed > 0 {
 		d.node.Output.Records = d.file.appendReading(d.node.Output.Records)
 	}
 }
