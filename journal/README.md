@@ -54,7 +54,10 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [table.md](table.md) | An arena and an ordered hash index | |
 | [memory.md](memory.md) | One memory budget, and who refuses when it is spent | |
 | [storage.md](storage.md) | A moving window of packed commits, against fixed cells and bbolt | [carry.md](carry.md), [full-disk.md](full-disk.md) |
-| [carry.md](carry.md) | Writing fewer unchanged states again | |
+| [carry.md](carry.md) | Writing fewer unchanged states again | [nine-million.md](nine-million.md) |
+| [nine-million.md](nine-million.md) | Why medium values gave seconds of waiting; a lag that follows what it saves | |
+| [upkeep.md](upkeep.md) | Collection that writes pay for | |
+| [start-up.md](start-up.md) | Loading a file stripe by stripe | |
 | [full-disk.md](full-disk.md) | The room that lets deletes work on a full disk | |
 | [reverts.md](reverts.md) | Noticing a virtual machine that is put back with its memory | |
 | [old-copies.md](old-copies.md) | What a disk can show of being an old copy | |
