@@ -13,10 +13,10 @@ Found by a tester (a model). **Mostly mended: on starved cores some are still re
 | Nobody | 1,776, 1,697 |
 | Reads in a slot whose last reply was large | 2,072, 241, 1,590. The whole herd has been sent before the first reply comes. |
 | All but those of a key whose last reply was small | 0, 0, 0, and none of 10,000 |
-| **The same, at most 32 to a try** | None in seven runs of ten, and none of 10,000; 111, 246 and 848 in the others |
+| **The same, at most 32 to a try** | None in 11 runs of 15, and none of 10,000 in one; 111, 246, 848 and 1,805 in the others |
 
 Small values do not share because their owner counts reads to find hot slots. The bound is the room for requests over the owner's window, so 2 on the smallest nodes. Without it, one reply of 1 MiB could become gigabytes of copies in one step.
-We did not find out whether the bound or the host's load caused the three bad runs.
+We did not find out whether the bound or the host's load caused the four bad runs.
 
 **What is left.** Each client still gets a copy of its own in Go's heap, which is a fifth of the node's time in the herd. Replies could share one buffer, as those of watches do.
 
