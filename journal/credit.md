@@ -49,3 +49,6 @@ The last three are one run each.
 ## Left
 
 The older limits are still there: campaigns for each tick, catch-ups and moves under way. They bound a node's own work, which credit does not see. A link that carries chores for many disks' worth of slots, as in a large fleet's joins, was not measured.
+
+Credit hid the loss of four heuristics and one planted mistake from their stories. Two stories now also run with one shard, one has three times the slots, and the pace of idle slots has a test of its own.
+That is a hint that some of those rules could go.

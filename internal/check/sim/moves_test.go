@@ -36,8 +36,8 @@ func (w *world) placeAtOnce(next placement) {
 }
 
 // tellOfOneOwner plays a story on six nodes. The first three hold all slots, and the first owns them.
-func tellOfOneOwner(t *testing.T, slots int, story func(w *world, nodes []*process)) {
-	tellWith(t, 3, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+func tellOfOneOwner(t *testing.T, slots int, story func(w *world, nodes []*process), shards ...int) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, shards }, func(w *world) {
 		w.addKeys(slots)
 		for range 3 {
 			w.addMachine(w.newID(), &fakedisk.File{}).boot()
@@ -114,15 +114,17 @@ func TestAHungNewcomerHoldsUpNoMoveToAnother(t *testing.T) {
 // It takes its first slots well, and so may have many on the way when it hangs.
 func TestANewcomerThatHangsLaterLeavesRoomForOthers(t *testing.T) {
 	const slots = 600
-	tellOfOneOwner(t, slots, func(w *world, n []*process) {
-		w.placeInTurn(n[0], n[1], n[3], n[4])
-		w.runUntil(10*time.Second, time.Millisecond, func() bool { return heldBy(n[3]) > slots/4 })
-		n[3].stalls++
-		w.runFor(10 * time.Second)
-		if n[3].stalls--; heldBy(n[4]) != slots/2 {
-			t.Errorf("the sound newcomer has %d of its %d slots", heldBy(n[4]), slots/2)
-		}
-	})
+	for _, shards := range []int{1, 4} {
+		tellOfOneOwner(t, slots, func(w *world, n []*process) {
+			w.placeInTurn(n[0], n[1], n[3], n[4])
+			w.runUntil(10*time.Second, time.Millisecond, func() bool { return heldBy(n[3]) > slots/4 })
+			n[3].stalls++
+			w.runFor(10 * time.Second)
+			if n[3].stalls--; heldBy(n[4]) != slots/2 {
+				t.Errorf("the sound newcomer has %d of its %d slots", heldBy(n[4]), slots/2)
+			}
+		}, shards)
+	}
 }
 
 func TestNoSlotIsHandedToANodeThatIsBeingFilledInAHurry(t *testing.T) {

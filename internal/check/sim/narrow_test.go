@@ -29,8 +29,8 @@ func (w *world) narrow(perValue time.Duration, matches func(route) bool) {
 
 // tellOfANarrowReturn plays a story from when the last of three nodes returns. It has missed the large values, and
 // a write to each counter. The first owns all slots.
-func tellOfANarrowReturn(t *testing.T, perValue time.Duration, story func(w *world, n []*process)) {
-	tellWith(t, 3, 0, func(p *profile) { p.slots = narrowSlots }, func(w *world) {
+func tellOfANarrowReturn(t *testing.T, perValue time.Duration, story func(w *world, n []*process), shards ...int) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = narrowSlots, shards }, func(w *world) {
 		w.addKeys(narrowSlots)
 		w.setRoundTrip(time.Millisecond)
 		n := w.running()
@@ -120,20 +120,22 @@ func TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds(t *testing.T) {
 
 func TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong(t *testing.T) {
 	for _, fromAFreeLink := range []bool{false, true} {
-		tellOfANarrowReturn(t, time.Second, func(w *world, n []*process) {
-			if fromAFreeLink { // The second is sent the slots without large values. So its own link to the third is free.
-				small := slices.Repeat(placement{{n[1].id, n[0].id, n[2].id}}, narrowSlots-largeSlots)
-				w.placeAtOnce(slices.Concat(w.placement[:largeSlots], small))
-				w.runFor(3 * time.Second)
-			}
-			w.placeAll(n[2], n[0], n[1])
-			for range 15 * 10 {
-				w.runFor(100 * time.Millisecond)
-				if owned := n[2].core.Stats().OwnedSlots; owned > 0 {
-					w.failf("it owns %d slots", owned)
+		for _, shards := range []int{1, 4} {
+			tellOfANarrowReturn(t, time.Second, func(w *world, n []*process) {
+				if fromAFreeLink { // The second is sent the slots without large values. So its own link to the third is free.
+					small := slices.Repeat(placement{{n[1].id, n[0].id, n[2].id}}, narrowSlots-largeSlots)
+					w.placeAtOnce(slices.Concat(w.placement[:largeSlots], small))
+					w.runFor(3 * time.Second)
 				}
-			}
-		})
+				w.placeAll(n[2], n[0], n[1])
+				for range 15 * 10 {
+					w.runFor(100 * time.Millisecond)
+					if owned := n[2].core.Stats().OwnedSlots; owned > 0 {
+						w.failf("it owns %d slots", owned)
+					}
+				}
+			}, shards)
+		}
 	}
 }
 

@@ -124,9 +124,10 @@ func TestOneSlowClockOfTwoHidesNoDispute(t *testing.T) {
 
 // The slots take their turns at asking, but one that is elected must not wait for its own.
 func TestTheFirstReadAfterAPowerCutIsNotRefused(t *testing.T) {
-	const last = manySlots - 1
-	tellInBothFormats(t, 3, 0, func(p *profile) { p.slots, p.limits.PageRecords = manySlots, 2 }, func(w *world) {
-		for slot := range uint16(manySlots) {
+	const slots = 3 * manySlots // To ask about so many takes longer than to take them over.
+	const last = slots - 1
+	tellInBothFormats(t, 3, 0, func(p *profile) { p.slots, p.limits.PageRecords = slots, 2 }, func(w *world) {
+		for slot := range uint16(slots) {
 			w.doIn(slot, w.running()[0], "quota", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: outage.Milliseconds() / 2})
 		}
 		w.reboot()

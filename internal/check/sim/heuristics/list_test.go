@@ -240,7 +240,7 @@ var ofElections = []heuristic{
 		then("engine/elect/campaign.go", "reviewLongWaits() {", "return")),
 	missed("awaited slots first", sim, "TestIdleSlotsAreTakenOverAFewAtATime",
 		then("engine/elect/elect.go", "Want(s *paxos.Slot) {", "return")),
-	missed("a pace for idle slots", sim, "TestIdleSlotsAreTakenOverAFewAtATime",
+	missed("a pace for idle slots", elect, "TestIdleSlotsCampaignAFewAtEachTick",
 		never("engine/elect/campaign.go", "e.started >= e.limits.Campaigns")),
 	missed("campaigns wait for credit", sim, "TestAFailoverOverAThinLinkEndsAndFailsNoRequest",
 		always("engine/elect/campaign.go", "e.links.HasCredit(s.Header())")),

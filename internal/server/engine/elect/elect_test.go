@@ -7,6 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/link/liveness"
 	"github.com/regrid/regrid/internal/server/engine/parttest"
+	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -24,7 +25,14 @@ var members = []quorum.NodeID{2, 1, 3, 4, 5}
 func newRig(t *testing.T) *rig {
 	r := &rig{Rig: parttest.New(t), peers: map[quorum.NodeID]*parttest.Peer{}}
 	r.Elections = New(r.Links, r.Clock, &r.Limits, r.Random, func(uint16) []quorum.NodeID { return members })
-	r.OnEvent, r.OnTick = r.Handle, r.Tick
+	nudge := time.Microsecond
+	r.OnEvent, r.OnTick = r.Handle, func() {
+		nudge = -nudge
+		for _, p := range r.peers { // An echo that changes says that it reads what it is sent, so its link has credit.
+			p.RoundTrip += nudge
+		}
+		r.Tick()
+	}
 	r.OnLinkEvent = func(e liveness.Event) {
 		if e.Kind == liveness.Regained {
 			r.RetryAll()
@@ -140,14 +148,22 @@ func TestCampaignsThatGetNoAnswerDoNotPileUp(t *testing.T) {
 	for slot := range uint16(2 * ticksUnderWay) {
 		r.Handle(&paxos.Event{Kind: paxos.Vacated, Slot: r.Found(slot, members...)})
 	}
-	for step := range 900 * time.Millisecond / parttest.Step {
-		for _, p := range r.peers { // They read what they are sent, so their links have credit.
-			p.RoundTrip = (100 + step%2) * time.Microsecond
-		}
-		r.Pass(parttest.Step)
-	}
+	r.Pass(900 * time.Millisecond)
 	if campaigns := len(r.peers[3].Take(msg.KindPreVote)); campaigns != ticksUnderWay {
 		t.Errorf("%d campaigns are under way", campaigns)
+	}
+}
+
+func TestIdleSlotsCampaignAFewAtEachTick(t *testing.T) {
+	r := newRig(t)
+	r.Limits.Campaigns = 2
+	r.Disconnect(r.peers[2])
+	for slot := range uint16(10) {
+		r.Handle(&paxos.Event{Kind: paxos.Vacated, Slot: r.Found(slot, members...)})
+	}
+	r.Pass(timing.BusyTick)
+	if campaigns := len(r.peers[3].Take(msg.KindPreVote)); campaigns == 0 || campaigns > 2*r.Limits.Campaigns {
+		t.Errorf("%d campaigns have started", campaigns)
 	}
 }
 
