@@ -34,7 +34,7 @@ Owners give each slot's size, since one hash tag can hold most of the data. A re
 |---|---|---|
 | To 90% | Its whole share fits below that | The manual says to plan for 70%, so this leaves that advice slack. The last tenth is for what clients write during the moves. |
 | To 90% | The slot lacks a copy | See below. |
-| To the median of the slot's members | Always | A cluster that is 100% full must be able to use a new node that ends at 93%. With the fullest member as the bar, removing one small, full node would fill all others. |
+| To the median of the slot's members | Always | A cluster that is 100% full must be able to use a new node that ends at 93%. With the fullest member as the bar, removing one small, full node would fill all others. Members that the plan is filling count as empty, or [they would lift each other](bugs/held-removal-creeps-on.md). |
 
 **A repair that does not fit as a whole.** To rebuild nothing keeps the most room, but leaves every affected slot one fault nearer to a loss. To rebuild all that the limit takes turns a risk into a certain
 refusal of writes. Copies cannot be had back and room can, so a repair goes up to the mark, first where most copies lack. A removal or a new zone has no such gain from half of its moves, and so takes no room from clients.

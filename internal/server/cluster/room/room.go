@@ -176,10 +176,13 @@ func (r *reckoning) takes(l *ledger, slot uint16, size Size) bool {
 }
 
 // level is how full most of a slot's members are. One small node among them says nothing of the others.
+// Nor does one that the plan is filling, which counts as empty: such nodes would lift each other without end.
 func (r *reckoning) level(slot uint16, resource Resource) float64 {
 	var shares []float64
 	for _, id := range r.m.Members(slot) {
-		if l := r.ledgers[id]; l != nil {
+		if l := r.ledgers[id]; l != nil && l.planned[resource] > l.Used[resource] {
+			shares = append(shares, 0)
+		} else if l != nil {
 			shares = append(shares, l.share(l.Used, resource))
 		}
 	}

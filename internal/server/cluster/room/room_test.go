@@ -143,6 +143,30 @@ func TestARemovalThatDoesNotFitFillsNobodyAndGoesOnOnceItDoes(t *testing.T) {
 	}
 }
 
+// What a node uses goes up and down with receipts and garbage, so each is now and then the emptiest.
+func TestARemovalThatDoesNotFitDoesNotCreepOn(t *testing.T) {
+	w := newWorld(t, "aaaa", Memory, 0.78)
+	w.remove(4)
+	for look := range 30 {
+		accounts := w.accounts()
+		accounts[engine.NodeID(1+look%3)].Used[Memory] -= limit / 100
+		w.edit(func(d *clustermap.Editor) error { d.Release(Reckon(w.m, accounts, nil).Fit); return nil })
+		w.moved = w.m
+	}
+	for id, a := range w.accounts() {
+		if share := a.share(a.Used, Memory); share > 0.79 {
+			t.Errorf("n%d has been filled to %.3f", id, share)
+		}
+	}
+}
+
+func TestANodeOfAFullClusterCanBeSwappedForANewOne(t *testing.T) {
+	w := newWorld(t, "aaa", Memory, 0.95)
+	w.join(4, 'a')
+	w.remove(3)
+	w.expect(false, 0.95)
+}
+
 func TestARemovalThatFitsMovesAtOnce(t *testing.T) {
 	w := newWorld(t, "aaaa", Memory, 0.66)
 	w.remove(4)
