@@ -4,7 +4,7 @@
 // A connection shakes hands as a Conn, which blocks. It then becomes a Socket, which
 // does not, and joins a Poller. A socket that needs attention waits in one of the
 // Poller's queues, from which any Worker may take it. So a worker that loses its CPU
-// holds up one socket, and no share of them.
+// holds up a few sockets, and no share of them.
 package poll
 
 import (

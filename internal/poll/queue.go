@@ -110,24 +110,59 @@ func (q *queues) waiting(in prioritySet) bool {
 	return false
 }
 
-// pop returns the first socket of those queues, or nil.
-func (q *queues) pop(from prioritySet) *Socket {
-	if q.length.Load() == 0 {
+// handful is the most sockets that a worker takes at once. The lock and the queue then pass between
+// CPUs less often, and the sockets' cache misses overlap. journal/headroom.md has the measurements.
+const handful = 8
+
+// hand is the sockets that a worker has taken from a queue, and has yet to serve.
+type hand struct {
+	sockets     [handful]*Socket
+	next, count int
+}
+
+func (h *hand) empty() bool { return h.next == h.count }
+
+// pop returns the hand's next socket, or nil, and has the handler of the one after it prefetched.
+func (h *hand) pop() (s *Socket) {
+	if h.empty() {
 		return nil
+	}
+	s, h.sockets[h.next] = h.sockets[h.next], nil
+	if h.next++; !h.empty() && h.sockets[h.next].prefetcher != nil {
+		h.sockets[h.next].prefetcher.Prefetch()
+	}
+	return s
+}
+
+// deal fills an empty hand from the first of those queues that has sockets. It leaves three quarters
+// of them to other workers, and takes up to most, or one if they are urgent.
+func (q *queues) deal(h *hand, from prioritySet, most int) {
+	if q.length.Load() == 0 {
+		return
 	}
 	q.mu.Lock()
 	for queue := range priorities {
 		if line := &q.lines[queue]; from&(1<<queue) != 0 && line.Len() > 0 {
-			s := line.Pop()
+			if queue == urgent {
+				most = 1
+			}
+			h.next, h.count = 0, min(max(line.Len()/4, 1), most)
+			for i := range h.count {
+				h.sockets[i] = line.Pop()
+			}
 			if line.Len() > 0 {
 				prefetch.Value(*line.Nth(0))
 			}
-			q.length.Add(-1)
+			q.length.Add(-int32(h.count))
 			q.mu.Unlock()
-			s.news.And(^queue.flag())
-			return s
+			for _, s := range h.sockets[1:h.count] {
+				prefetch.Value(s)
+			}
+			for _, s := range h.sockets[:h.count] {
+				s.news.And(^queue.flag())
+			}
+			return
 		}
 	}
 	q.mu.Unlock()
-	return nil
 }

@@ -17,6 +17,8 @@ const (
 	yieldEvery = 7 * time.Millisecond
 	// mostDeferred bounds the replies that new input may pass. Writing them takes a few milliseconds.
 	mostDeferred = 256
+	// quickSocket is more than it takes to serve one request, and less than a deep pipeline takes.
+	quickSocket = timeSlice / handful / 2
 )
 
 // Worker serves a Poller's sockets on one goroutine. Poller.Run keeps a pool of them. A
@@ -28,6 +30,8 @@ type Worker struct {
 	now, yielded time.Time
 	inputAt      time.Duration
 	gatherer
+	// hand is empty between turns.
+	hand hand
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
 	plain [maxRecord]byte
@@ -136,12 +140,12 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 	p := w.poller
 	w.now = time.Now()
 	began, helped := w.now, false
-	for spent := time.Duration(0); spent < timeSlice; spent = time.Since(began) {
+	for served, spent := 0, time.Duration(0); spent < timeSlice || !w.hand.empty(); served, spent = served+1, time.Since(began) {
 		w.now = began.Add(spent)
 		if spent >= slice {
 			from = links
 		}
-		s := p.queues.pop(from)
+		s := w.next(from, spent < time.Duration(served)*quickSocket)
 		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.length.Load() > 0 {
 			helped = true
 			p.rouse()
@@ -155,6 +159,19 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 		s.serve(w)
 	}
 	w.now = time.Now()
+}
+
+// next returns a socket to serve, or nil. It takes several at once only while they are quick, since no
+// other worker can serve them meanwhile, and this one's turn lasts until it has.
+func (w *Worker) next(from prioritySet, quick bool) *Socket {
+	if w.hand.empty() {
+		most := 1
+		if quick {
+			most = handful
+		}
+		w.poller.queues.deal(&w.hand, from, most)
+	}
+	return w.hand.pop()
 }
 
 // makeUp follows a step that began at the given time. If it was long, as in a catch-up or a takeover,
@@ -175,7 +192,7 @@ func (w *Worker) makeUp(began time.Time) {
 func (w *Worker) serveBackground() {
 	p := w.poller
 	for began := w.now; w.now.Sub(began) < wakeCost; w.now = time.Now() {
-		s := p.queues.pop(1 << background)
+		s := w.next(1<<background, false)
 		if s == nil {
 			return
 		}
