@@ -79,3 +79,24 @@ What could is fewer packets for an operation, cores that are not shared, or clie
 
 The peak has a second limit. The top register's owner gets its 100,000 and a fifth of the rest, which is 170,000 even with no fault. [Detours](detours.md) carried that before the freeze, at a p99 of 9 to 19. But a call goes round only while its client
 has an idle connection to the owner. Once all are busy the detours stop, and after the thaw that node alone stayed full while the others used 2.4 to 2.7 cores.
+
+## Small gains on the socket path
+
+Whole runs could not tell 3% apart: the same build answered 410,000 to 460,000 a second. So switches were flipped each second within one run, on three nodes of four cores, with 24,000 connections and a closed loop of 4,000 callers.
+Each figure is the median and the range of 15 seconds' rates, each over that of the nearest earlier second without the switch, from three runs.
+
+| Change, by itself | Rate | |
+|---|---|---|
+| **A worker takes up to eight sockets from a queue at once**, and prefetches them together | **1.04** (0.98 to 1.11) | Kept |
+| Each socket has a home with one worker, which reads it and mostly writes its reply (06159958, removed in d0d9922d) | 1.02 (0.96 to 1.08) | It needs a queue for each worker, and a rule for taking another's |
+| The front adds to its shared load once in 64 visits | 1.01 (0.98 to 1.08) | Every limit on requests would become inexact |
+| Prefetch the next socket's session | 0.99 (0.96 to 1.04) | |
+| The last three together | 1.03 (0.98 to 1.07) | |
+
+We expected most of homes, on the guess that the reply found the socket in another CPU's cache. But half of a reply's misses are in the client's socket, and the request has lain for milliseconds by then.
+In whole runs, a home that follows whoever last read the socket did no better than a fixed one. Joining Go's heap into huge pages on such a node could not be told from the noise.
+
+The kept change takes several sockets only while those of its turn have been quick, since eight deep pipelines would make a turn of milliseconds.
+
+**Left to try.** At 330,000 a second, or four fifths of those nodes' capacity, slices of 250 µs with a quarter of the gap gave a p99 of 7.0, 6.3 and 6.5 ms against 7.4, 8.4 and 7.4. A request waits for a turn at each of its hops.
+What that costs at saturation, on two cores and at light loads was not measured, so it was not kept.
