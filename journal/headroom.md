@@ -96,7 +96,15 @@ Each figure is the median and the range of 15 seconds' rates, each over that of 
 We expected most of homes, on the guess that the reply found the socket in another CPU's cache. But half of a reply's misses are in the client's socket, and the request has lain for milliseconds by then.
 In whole runs, a home that follows whoever last read the socket did no better than a fixed one. Joining Go's heap into huge pages on such a node could not be told from the noise.
 
-The kept change takes several sockets only while those of its turn have been quick, since eight deep pipelines would make a turn of milliseconds.
+The kept change takes several sockets only while those of its turn have been quick, since eight deep pipelines would make a turn of milliseconds. As built, in turn with its parent, for 3 to 6 s a run.
+The host stole up to 14% in the first round, and more from the parent, so go by the other two:
+
+| | Before | After |
+|---|---|---|
+| That closed loop, thousands a second | 335, 401, 393 | 370, **424, 437** |
+| `noise`: p99, ms | 21.9, 10.8, 10.0 | 12.5, 9.1, 10.2 |
+| `rush-2` | 6.2, 5.1, 5.0 | 6.3, 5.0, 4.7 |
+| `pipelined` at 1.5 million | 21.8, 9.7, 7.9 | 13.2, 8.2, 6.8 |
 
 **Left to try.** At 330,000 a second, or four fifths of those nodes' capacity, slices of 250 µs with a quarter of the gap gave a p99 of 7.0, 6.3 and 6.5 ms against 7.4, 8.4 and 7.4. A request waits for a turn at each of its hops.
 What that costs at saturation, on two cores and at light loads was not measured, so it was not kept.
