@@ -145,8 +145,19 @@ func (s *Slot) AppendDates(dst []byte) []byte {
 	if s.dates.Empty() {
 		return dst
 	}
+	return s.appendTenures(dst, s.dates.Append(nil, s.node.Date.Stored))
+}
+
+// AnchorDates gives them the time of day, and puts only those on the disk that have changed.
+func (s *Slot) AnchorDates(wall int64) {
+	if changed := s.dates.Anchor(s.node.Date.Stored, wall); len(changed) > 0 {
+		s.node.Output.Records = s.appendTenures(s.node.Output.Records, changed)
+	}
+}
+
+func (s *Slot) appendTenures(dst, tenures []byte) []byte {
 	now := table.When{Stored: s.node.Date.Stored, Exact: true}
-	return s.node.appendDate(wire.AppendBytes(s.appendRecord(dst, recordDates), s.dates.Append(nil, now.Stored)), now)
+	return s.node.appendDate(wire.AppendBytes(s.appendRecord(dst, recordDates), tenures), now)
 }
 
 // AppendNote appends a record that is the caller's own, and belongs to no slot.

@@ -56,9 +56,7 @@ func (d *Dater) tickWall() {
 	if w.unanchored && !d.links.Health.Isolated() { // A node that has just started has only its own clock.
 		w.unanchored = false
 		for _, s := range d.node.Known() {
-			if s.Dates().Anchor(now, wall) {
-				s.StoreDates()
-			}
+			s.AnchorDates(wall)
 		}
 	}
 }

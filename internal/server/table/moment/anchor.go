@@ -17,8 +17,8 @@ type anchor struct {
 	seen time.Duration
 }
 
-// Anchor takes the time of day for the tenures that are dated exactly, and reports whether that changes anything.
-func (b *Book) Anchor(now time.Duration, wall int64) (changed bool) {
+// Anchor takes the time of day for the tenures that are dated exactly. It returns those that this changes, as Append has them.
+func (b *Book) Anchor(now time.Duration, wall int64) (changed []byte) {
 	for t := range b.tenures {
 		zero, exact := t.latestZero()
 		if !exact || t.states == 0 || t.loss != nil { // A loss keeps its own account of the steps.
@@ -26,7 +26,8 @@ func (b *Book) Anchor(now time.Duration, wall int64) (changed bool) {
 		}
 		a := anchor{wall - (now - zero).Microseconds(), now - zero}
 		if t.anchor == nil || max(a.wall-t.anchor.wall, t.anchor.wall-a.wall) > nearEnough.Microseconds() {
-			t.anchor, changed = &a, true
+			t.anchor = new(a)
+			changed = t.append(changed, now)
 		}
 	}
 	return changed

@@ -128,19 +128,22 @@ func (b *Book) Empty() bool {
 // Append encodes the book as it stands now, in a form that needs no date.
 func (b *Book) Append(dst []byte, now time.Duration) []byte {
 	for t := range b.tenures {
-		if t.states == 0 {
-			continue
+		if t.states > 0 {
+			dst = t.append(dst, now)
 		}
-		dst = append(binary.AppendUvarint(dst, uint64(t.epoch)), byte(len(t.earlier)+1))
-		for m := range t.marks {
-			dst = table.Age{Duration: now - m.zero - m.reading, Exact: m.exact}.Append(appendSpan(dst, m.reading))
-		}
-		if dst = wire.AppendBool(dst, t.loss != nil); t.loss != nil {
-			dst = t.loss.append(dst, now)
-		}
-		dst = t.anchor.append(dst)
 	}
 	return dst
+}
+
+func (t *tenure) append(dst []byte, now time.Duration) []byte {
+	dst = append(binary.AppendUvarint(dst, uint64(t.epoch)), byte(len(t.earlier)+1))
+	for m := range t.marks {
+		dst = table.Age{Duration: now - m.zero - m.reading, Exact: m.exact}.Append(appendSpan(dst, m.reading))
+	}
+	if dst = wire.AppendBool(dst, t.loss != nil); t.loss != nil {
+		dst = t.loss.append(dst, now)
+	}
+	return t.anchor.append(dst)
 }
 
 // Lesson is what has come of another member's book.

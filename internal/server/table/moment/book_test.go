@@ -89,6 +89,19 @@ func TestTheFirstTimeOfDayOutlastsAStepAndAnotherOutage(t *testing.T) {
 	}
 }
 
+func TestAStartStoresOnlyTheAnchorsOfNewTenures(t *testing.T) {
+	var b, stored Book
+	b.Hold(Moment{1, 0}, exactly(0))
+	b.Anchor(second, noon)
+	b.Hold(Moment{2, 0}, exactly(2*second))
+	if err := stored.Restore(b.Anchor(3*second, noon+2e6), table.When{Stored: 3 * second}); err != nil {
+		t.Fatal(err)
+	}
+	if got := stored.Age(Moment{2, 0}, 3*second).SetAt; stored.Len() != 1 || got != noon+1e6 {
+		t.Errorf("%d tenures are stored, and the new one began at %d", stored.Len(), got)
+	}
+}
+
 func TestATenureGoesOnceNoStateNamesIt(t *testing.T) {
 	var b Book
 	b.Hold(Moment{1, 0}, exactly(0))
