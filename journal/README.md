@@ -136,6 +136,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [guards.md](guards.md) | Tests that notice a deleted safety rule, and faults found by reading | |
 | [fault-checking.md](fault-checking.md) | Checking the promises from outside | |
 | [check-clients.md](check-clients.md) | A tester's check of many keys, the cluster port and the clients | |
+| [check-time.md](check-time.md) | A check of expiries, reverts and the retry window on real processes | |
 | [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source | [interpreter.md](interpreter.md) |
 | [headroom.md](headroom.md) | What a core of a busy machine is worth, and the roofline of a lone request | |
 | [load-generator.md](load-generator.md) | Making the load, and being fair to other systems | |

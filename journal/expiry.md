@@ -81,7 +81,7 @@ That share was 13% at first. The book was a list of tenures, each with a list of
 Three nodes on three cores converted three million keys in about 25 s after the finish, beside 20,000 commands a second and with no error. The p99 of 4 ms rose to 17 ms at times, and once to 50.
 
 A tenure takes 72 bytes of Go's heap and 16 for an anchor, and about 16 in each turn of the carry. Neither is counted among a node's data. A slot has at most one for each of its timed keys, and usually a few.
-Owners that change hundreds of times within the life of their keys would make that matter, and the newest could then take the old terms over. That was not built.
+[Twenty owners within the life of their keys make that matter](bugs/many-tenures-pass-max-memory.md) on the smallest nodes. The newest could take the old terms over, which was not built.
 
 `TestLocksKeepTheirEndsThroughRandomFaults` holds long locks to their ends through restarts, reboots, moves, pauses, power cuts and steps of all clocks. It passed 600 seeds. The simulator has 17 new planted mistakes, and plays each older story of time in both formats.
 

@@ -114,6 +114,31 @@ func TestABackupHasNoShiftThatAPowerCutHasUndone(t *testing.T) {
 	}
 }
 
+func TestABackupOfATermHasNoShiftThatAPowerCutHasUndone(t *testing.T) {
+	o, hour := newOwner(t), time.Hour.Microseconds()
+	o.expect(`SET k a EX 60 -> OK`)
+	o.env.Wall += hour
+	o.tidy()
+	o.env.Wall -= hour
+	o.restart()
+	o.expect(fmt.Sprint(`REG.DUMP k -> [1 "a" 60000 `, startWall/1000+60_000, ` 0]`))
+}
+
+// The clocks are an hour slow after an outage of 40 s. Or they are right, and then become an hour fast.
+func TestAWriteUnderSlowClocksLetsNoTermBeServedPastItsDeadline(t *testing.T) {
+	o, hour := newOwner(t), time.Hour.Microseconds()
+	o.expect(`SET k 1 EX 60 -> OK`)
+	o.env.Wall += 40e6 - hour
+	o.restart()
+	o.expect(`INCR k -> 2`)
+	o.env.Wall += hour
+	o.expect(`PTTL k -> 20000`)
+	o.pass(21 * time.Second)
+	o.expect(`GET k -> -TRYAGAIN`)
+	o.pass(40 * time.Second)
+	o.expect(`GET k -> nil`)
+}
+
 // The clocks were set two hours ahead where half an hour was right, and that is mended only after a power cut.
 func TestAStepThatIsPartlyTakenBackAfterAPowerCutEndsNoKey(t *testing.T) {
 	o := newOwner(t)
