@@ -9,7 +9,7 @@
 | | Runs in which writes still failed after 19 s |
 |---|---|
 | ed15fc2 | 2 of 2 |
-| With the hub | 3 of 3 |
+| With the hub | 4 of 4 |
 | With the hub, if n5 still reaches n3 | 0 of 1 |
 
 **Cause, by reading.** n5 keeps its slots, since it has a majority: itself, n4, and n3 through a tunnel. n3 hears it, so it votes for no other owner. But n1 is two relays from n5.
