@@ -138,6 +138,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [check-links.md](check-links.md) | A tester's check of the hub, the shards and the upgrade from ed15fc2 | |
 | [check-clients.md](check-clients.md) | A tester's check of many keys, the cluster port and the clients | |
 | [check-time.md](check-time.md) | A check of expiries, reverts and the retry window on real processes | |
+| [check-room.md](check-room.md) | A check of held slots, collection and the start-up on real processes | |
 | [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source | [interpreter.md](interpreter.md) |
 | [headroom.md](headroom.md) | What a core of a busy machine is worth, and the roofline of a lone request | |
 | [load-generator.md](load-generator.md) | Making the load, and being fair to other systems | |

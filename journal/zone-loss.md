@@ -36,5 +36,5 @@ Skipping both gave 2.8 to 3.2 s. They were not timed apart.
 
 ## The way back
 
-Slots return at about 2,000 a second, beginning a second after the thaw, and all were back within 6 to 7 s in most runs. Hot slots wait for their turn like the others. In one run of eight, with these changes and on a very busy machine, a survivor kept 1,075 slots for over 10 s; the likely cause is probation.
+Slots return at about 2,000 a second, beginning a second after the thaw, and all were back within 6 to 7 s in most runs. Hot slots wait for their turn like the others. In one run of eight, with these changes and on a very busy machine, a survivor kept 1,075 slots for over 10 s; the likely cause is [probation](check-room.md#found).
 Under overload, in 8 thaws of 14 the thawed node cut one of its new links within 0.3 s. That survivor counted a second loss, and alone doubled the probation from 2 s to 4, once to 8. Not tried: a loss within 2 s of a return need not count.
