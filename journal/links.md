@@ -77,6 +77,19 @@ A quiet 32-core machine, old and new in turn, three runs each of 4 to 7 s. The o
 
 Four shards on one core were expected to cost 5 to 14%, as four engines did. They gained instead. Groups for prefetching now span frames, and a member no longer steps for each commit; which of those it is was not measured.
 
+**The rush pays for it.** Those first runs hid that in noise. Four more, of 10 s, against ed15fc2 and with the other changes of release 6 so far:
+
+| Row | ed15fc2 | 9e80f8a9 |
+|---|---|---|
+| Two cores: p99 | 5.7, 4.2, 3.2, 3.4 | 8.6, 4.4, 5.2, 4.7 |
+| … p99.9 | 18.3, 5.3, 4.8, 4.5 | 28.3, 7.9, 9.4, 10.2 |
+| Four cores: p99 | 3.8, 3.0, 2.8, 2.8 | 3.7, 3.1, 3.1, 3.5 |
+| One hot register in a closed loop, millions a second; three runs of 6 s at c4866fd9 | 1.22, 1.35, 1.15 | 1.10, 1.15, 1.10 |
+
+The CPU for an operation of the rush is the same, and the hub's own commit measures like 9e80f8a9. So it is the hub, or something just before it, that adds about 0.5 ms to the median and 1.3 to the p99 on two cores.
+There are a fifth fewer bytes on disk for an operation, which suggests fewer and later commits. A request now waits for a round over four shards, where the old node ran one. That is a guess, and open.
+Nor did the gain on one core show again: 475, 411 and 506 thousand spread writes against ed15fc2's 457, 564 and 517, with 3.5% of steal in our worst run.
+
 ## What went wrong
 
 **The first version made 1.08 to 1.23 million spread writes where the old made 1.44 to 1.55, with 0.1 to 0.5 million `TRYAGAIN`.** I blamed the hub's lock, and had designed sections for the frames, so that it need not scan.
