@@ -16,6 +16,7 @@ const (
 	urgent     priority = iota // sockets from AddUrgent, whatever they need
 	scheduled                  // those that their owners have scheduled
 	reported                   // those that the kernel has reported
+	yielding                   // the same, after Socket.Yield
 	background                 // those that have been nudged
 	priorities
 )
@@ -26,7 +27,7 @@ type prioritySet uint8
 const (
 	links      prioritySet = 1 << urgent
 	replies    prioritySet = 1 << scheduled
-	inputs                 = links | 1<<reported
+	inputs                 = links | 1<<reported | 1<<yielding
 	outputs                = links | replies
 	foreground             = inputs | outputs
 )
@@ -45,6 +46,8 @@ type queues struct {
 
 	mu    sync.Mutex
 	lines [priorities]fifo.Queue[*Socket]
+	// deals counts those for which a yielding socket was waiting.
+	deals uint8
 }
 
 // arrivals gathers sockets for the queues, so that a batch of them takes the lock once.
@@ -66,6 +69,8 @@ func (a *arrivals) add(s *Socket, news events) {
 		queue = scheduled
 	} else if news&nudged != 0 {
 		queue = background
+	} else if s.yields.Load() {
+		queue = yielding
 	}
 	if s.news.Or(uint32(news)|queue.flag())&queue.flag() != 0 {
 		return
@@ -114,6 +119,9 @@ func (q *queues) waiting(in prioritySet) bool {
 // CPUs less often, and the sockets' cache misses overlap. journal/headroom.md has the measurements.
 const handful = 8
 
+// Yielding sockets go ahead of the others in one deal of yieldingTurn, so that they cannot starve.
+const yieldingTurn = 8
+
 // hand is the sockets that a worker has taken from a queue, and has yet to serve.
 type hand struct {
 	sockets     [handful]*Socket
@@ -141,6 +149,11 @@ func (q *queues) deal(h *hand, from prioritySet, most int) {
 		return
 	}
 	q.mu.Lock()
+	if from&(1<<yielding) != 0 && q.lines[yielding].Len() > 0 {
+		if q.deals++; q.deals%yieldingTurn == 0 {
+			from &^= 1 << reported
+		}
+	}
 	for queue := range priorities {
 		if line := &q.lines[queue]; from&(1<<queue) != 0 && line.Len() > 0 {
 			if queue == urgent {

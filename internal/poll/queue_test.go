@@ -35,6 +35,25 @@ func TestAWorkerTakesSeveralSocketsOnlyIfManyQuickOnesWait(t *testing.T) {
 	}
 }
 
+func TestYieldingSocketsWaitBehindOthersButDoNotStarve(t *testing.T) {
+	const each = 10 * yieldingTurn
+	w := &Worker{poller: new(Poller)}
+	for i := range 2 * each {
+		s := new(Socket)
+		s.Yield(i < each)
+		w.poller.report(s, readable)
+	}
+	yielded := 0
+	for range each {
+		if w.next(inputs, false).yields.Load() {
+			yielded++
+		}
+	}
+	if yielded != each/yieldingTurn {
+		t.Errorf("%d of the first %d sockets are yielding ones", yielded, each)
+	}
+}
+
 // dawdler counts its visits, and uses up a turn if its worker has other sockets in hand.
 type dawdler struct {
 	Handler

@@ -39,7 +39,8 @@ type Socket struct {
 	file       *os.File // of the portable watcher
 
 	// news is the events that no worker has taken yet, and the flags of the queues that it is in.
-	news atomic.Uint32
+	news   atomic.Uint32
+	yields atomic.Bool
 	// inputAt is since when input has awaited a worker, on the Poller's clock, or zero.
 	inputAt atomic.Int64
 
@@ -184,6 +185,13 @@ func (s *Socket) writePlain(p []byte) (n int, full bool, err error) {
 		s.over(writable)
 	}
 	return n, n < len(p), nil
+}
+
+// Yield says whether the socket's input is to wait behind that of sockets that do not yield.
+func (s *Socket) Yield(yields bool) {
+	if s.yields.Load() != yields {
+		s.yields.Store(yields)
+	}
 }
 
 // HungUp reports whether the other end is known to send no more, even if some input is unread.
