@@ -22,7 +22,7 @@ type fingerprint [16]byte
 // other field is read by reflection, so one that is added to consensus cannot be forgotten here.
 var ignored = map[reflect.Type]bool{
 	reflect.TypeFor[paxos.Stats](): true, reflect.TypeFor[paxos.Output](): true, reflect.TypeFor[paxos.Limits](): true,
-	reflect.TypeFor[table.Table](): true, reflect.TypeFor[table.Slot](): true,
+	reflect.TypeFor[table.Table](): true, reflect.TypeFor[table.Slot](): true, reflect.TypeFor[paxos.Crew](): true, reflect.TypeFor[paxos.Crews](): true,
 	reflect.TypeFor[rand.Rand](): true, reflect.TypeFor[quorum.Directory](): true, reflect.TypeFor[msg.Recall](): true,
 }
 

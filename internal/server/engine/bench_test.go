@@ -56,8 +56,14 @@ func newRig(b *testing.B, recorded bool, slots int) *rig {
 
 func (g *rig) start(b *testing.B, i int, run uint64, commits [][]byte) {
 	n := newHost(Config{ID: NodeID(i + 1), Incarnation: run, Run: run*8 + uint64(i), RetryWindow: 10 * time.Second})
-	ring := []NodeID{1, 2, 3, 4, 5, 1, 2, 3, 4}
-	n.SetPlacement(func(slot uint16) []NodeID { return ring[slot%5:][:5] })
+	var lists [rigRuns][]NodeID
+	for k := range lists {
+		lists[k] = []NodeID{NodeID(k/4 + 1)}
+		for place := range 4 {
+			lists[k] = append(lists[k], NodeID((k/4+1+(k+place)%4)%5+1))
+		}
+	}
+	n.SetPlacement(func(slot uint16) []NodeID { return lists[g.runOf(slot)] })
 	for _, payload := range commits {
 		if err := n.loadCommit(payload); err != nil {
 			b.Fatal(err)
@@ -68,6 +74,11 @@ func (g *rig) start(b *testing.B, i int, run uint64, commits [][]byte) {
 	}
 	g.nodes.add(i, n)
 }
+
+// rigRuns is how many runs of slots the placement has: as in a real one, one for each owner and heir.
+const rigRuns = 5 * 4
+
+func (g *rig) runOf(slot uint16) int { return int(slot%g.slots) * rigRuns / int(g.slots) }
 
 func (g *rig) submit(register int, o op.Op) {
 	if len(g.spare) == 0 {
@@ -82,7 +93,8 @@ func (g *rig) submit(register int, o op.Op) {
 	}
 	r.Key, r.Op = strconv.AppendInt(append(r.Key[:0], "ubench:promo:"...), int64(register), 10), o.Append(r.Op[:0])
 	r.Slot = keyslot.Of(r.Key[1:]) % g.slots
-	g.batches[r.Slot%5] = append(g.batches[r.Slot%5], r)
+	owner := g.runOf(r.Slot) / 4
+	g.batches[owner] = append(g.batches[owner], r)
 }
 
 // step lets each node run one batch, and reports whether any had news.
@@ -207,6 +219,43 @@ func BenchmarkOperations(b *testing.B) {
 	}
 }
 
+// BenchmarkTakeover cuts a node off, and times the work of the other four until its slots serve again.
+func BenchmarkTakeover(b *testing.B) {
+	g := newRig(b, false, Slots)
+	victim, steps, bytes, slots := g.nodes[0], 0, 0, 0
+	for b.Loop() {
+		share, before := victim.paxos.Stats.OwnedSlots, g.peerBytes
+		steps += g.takeOver(b)
+		b.StopTimer()
+		slots, bytes = slots+share, bytes+g.peerBytes-before
+		for _, other := range g.nodes[1:] {
+			victim.PeerDown(other.cfg.ID)
+		}
+		for g.nodes.add(0, victim); victim.paxos.Stats.OwnedSlots < share; {
+			g.step(b)
+		}
+		g.drive(b, 300_000, g.spread()) // This takes the slots out of the caches.
+		b.StartTimer()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(slots), "ns/slot")
+	b.ReportMetric(float64(bytes)/float64(slots), "peer-B/slot")
+	b.ReportMetric(float64(steps)/float64(b.N), "steps")
+}
+
+// takeOver kills node 0, and returns the number of steps until every slot has an owner.
+func (g *rig) takeOver(b *testing.B) (steps int) {
+	g.nodes.kill(0)
+	for owned := 0; owned < Slots; steps++ {
+		g.step(b)
+		owned = 0
+		for _, n := range g.nodes[1:] {
+			owned += n.paxos.Stats.OwnedSlots
+		}
+	}
+	g.settle(b)
+	return steps
+}
+
 // BenchmarkFailover kills a node, and starts it again untrusted.
 func BenchmarkFailover(b *testing.B) {
 	g := newRig(b, true, Slots)
@@ -217,8 +266,7 @@ func BenchmarkFailover(b *testing.B) {
 		b.ReportMetric(time.Since(began).Seconds()*1000, unit)
 	}
 	for run := uint64(2); b.Loop(); run++ {
-		g.nodes.kill(0)
-		timed("takeover-ms", func() { b.ReportMetric(float64(g.settle(b)), "takeover-steps") })
+		timed("takeover-ms", func() { b.ReportMetric(float64(g.takeOver(b)), "takeover-steps") })
 		timed("load-ms", func() { g.start(b, 0, run, g.kept) })
 		timed("rejoin-ms", func() { b.ReportMetric(float64(g.settle(b)), "rejoin-steps") })
 		for range 2 * longestProbation / time.Millisecond {

@@ -44,7 +44,7 @@ func (s *Slot) follow(owner *quorum.Peer, epoch uint32) {
 		s.setServed(false)
 		s.storeHardState()
 	}
-	s.owner = owner
+	s.setOwner(owner)
 	if !owner.Alive { // The frame was delayed, and its sender has been lost since.
 		s.vacate(nil, 0, OwnerLost)
 	}
@@ -56,7 +56,7 @@ func (s *Slot) vacate(successor *quorum.Peer, epoch uint32, why Reason) {
 	if s.owner != nil {
 		event.Former = s.owner.ID
 	}
-	s.owner = nil
+	s.setOwner(nil)
 	s.setServed(false)
 	s.emit(event)
 }
@@ -236,7 +236,8 @@ func (s *Slot) onDrop(from *quorum.Peer, epoch uint32, m *msg.Drop) error {
 // floor goes too, or it would claim that every register is absent.
 func (s *Slot) drop(ballot table.Ballot, pointer []byte) {
 	s.hard = hardState{promise: s.hard.promise, droppedAt: ballot, pointer: bytes.Clone(pointer)}
-	s.highest, s.through, s.wasThrough, s.owner = ballot, table.Ballot{}, table.Ballot{}, nil
+	s.highest, s.through, s.wasThrough = ballot, table.Ballot{}, table.Ballot{}
+	s.setOwner(nil)
 	s.setServed(false)
 	s.clear()
 	s.storeClear()

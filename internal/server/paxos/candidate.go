@@ -111,7 +111,7 @@ func (s *Slot) LeaveTo(successor *quorum.Peer) { s.candidate.leaveTo(successor) 
 
 func (s *Slot) newCandidate() *candidate {
 	s.assert(s.Held() && s.leader == nil && s.candidate == nil, "a node has one role in a slot beside the acceptor's")
-	s.candidate = &candidate{slot: s, electors: make([]elector, 0, len(s.header.Members))}
+	s.setCandidate(&candidate{slot: s, electors: make([]elector, 0, len(s.header.Members))})
 	return s.candidate
 }
 
@@ -282,7 +282,7 @@ func (c *candidate) fail(why Reason) {
 	s := c.slot
 	c.abandon(nil)
 	if s.owner == s.node.self {
-		s.owner = nil
+		s.setOwner(nil)
 	}
 	s.emit(Event{Kind: CampaignFailed, Reason: why})
 }
@@ -291,7 +291,7 @@ func (c *candidate) fail(why Reason) {
 // wait for this node.
 func (c *candidate) abandon(successor *quorum.Peer) {
 	s := c.slot
-	s.candidate = nil
+	s.setCandidate(nil)
 	if c.phase == preVoting {
 		return
 	}
@@ -319,14 +319,15 @@ func (s *Slot) sendResign(to *quorum.Peer, epoch uint32, successor *quorum.Peer)
 // No reply leaves until a trusted majority has accepted that, by a sweep.
 func (c *candidate) win() {
 	s := c.slot
-	s.assert(s.hard.promise == c.epoch, "a candidate holds its own promise")
+	s.assert(s.hard.promise == c.epoch && s.owner == s.node.self, "a candidate holds its own promise")
 	l := &Leader{replication: replication{slot: s, out: &s.node.Output, id: s.id, epoch: c.epoch, seq: adoptionSeq, proposed: adoptionSeq}}
 	l.headerSeq = adoptionSeq
 	if c.phase == naming {
 		l.seq, l.proposed = namingSeq, namingSeq
 		l.membership = membership{headerSeq: namingSeq, electorsNamed: c.namingBallot(), departed: c.departed}
 	}
-	s.leader, s.candidate = l, nil
+	s.leader = l
+	s.setCandidate(nil)
 	s.node.Stats.OwnedSlots++
 	l.matchFollowers()
 	for _, el := range c.electors {

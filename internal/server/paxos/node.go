@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -81,6 +80,7 @@ type Node struct {
 	random *rand.Rand
 	// slots is indexed by id, and known lists those that are not nil, oldest first.
 	slots, known []*Slot
+	crews        Crews
 
 	sent sentBatches
 	// unacked are the slots whose owners are owed an Accepted.
@@ -91,7 +91,8 @@ type Node struct {
 
 // NewNode returns a node with no slots. Self has the node's own incarnation.
 func NewNode(self *quorum.Peer, peers *quorum.Directory, limits Limits, random *rand.Rand) *Node {
-	return &Node{self: self, peers: peers, limits: limits, random: random, RecordLimit: math.MaxInt, MemoryLimit: math.MaxInt64}
+	crews := Crews{byKey: map[crewKey]*Crew{}}
+	return &Node{self: self, peers: peers, limits: limits, random: random, crews: crews, RecordLimit: math.MaxInt, MemoryLimit: math.MaxInt64}
 }
 
 func (n *Node) outOfMemory() bool { return n.Table.Usage().Used >= n.MemoryLimit }
@@ -106,25 +107,6 @@ func (n *Node) Slot(id uint16) *Slot {
 
 // Known returns the slots that are not nil. The list only grows.
 func (n *Node) Known() []*Slot { return n.known }
-
-// walk yields the known slots, and prefetches the next few. A peer's failure or return
-// concerns all of them, and all requests wait until they have been looked at.
-func (n *Node) walk(yield func(*Slot) bool) {
-	const ahead = 8
-	for i, s := range n.known {
-		if i+2*ahead < len(n.known) {
-			n.known[i+2*ahead].Prefetch()
-			n.known[i+2*ahead].PrefetchRoles()
-			if next := n.known[i+ahead]; next.leader != nil || next.owner != nil && !next.owner.Heard() {
-				prefetch.Value(next.leader)
-				prefetch.Slice(next.header.Members)
-			}
-		}
-		if !yield(s) {
-			return
-		}
-	}
-}
 
 // open returns a slot, which it adds if need be.
 func (n *Node) open(id uint16) *Slot {
@@ -141,6 +123,7 @@ func (n *Node) add(s *Slot) {
 		n.slots = append(n.slots, nil)
 	}
 	s.node, n.slots[s.id], n.known = n, s, append(n.known, s)
+	s.matchCrew()
 }
 
 // Step handles a message. The sender must be the run of the peer whose incarnation is
@@ -234,36 +217,37 @@ func (n *Node) Decommission(p *quorum.Peer) { p.Decommissioned = true }
 // any message of another link to that peer.
 func (n *Node) PeerDisconnected(p *quorum.Peer) {
 	n.sent.forget(p)
-	for s := range n.walk {
-		if s.owner == p {
-			s.vacate(nil, 0, OwnerLost)
-		}
+	for s := range n.slotsOf(ownedBy(p)) {
+		s.vacate(nil, 0, OwnerLost)
+	}
+	for s := range n.slotsOf(n.ledWith(p)) {
 		if s.leader != nil {
 			s.leader.loseFollower(p)
-		} else if s.candidate != nil {
-			s.candidate.loseElector(p)
 		}
+	}
+	for s := range n.walk(&n.crews.campaigning) {
+		s.candidate.loseElector(p)
 	}
 }
 
 // PeerSuspected stops campaigns waiting for a peer, and reports its slots as vacated. One that
 // awaits a register goes on, since that may be the very frame that takes so long.
 func (n *Node) PeerSuspected(p *quorum.Peer) {
-	for s := range n.walk {
-		if c := s.candidate; c != nil && len(c.fetching) == 0 {
-			c.loseElector(p)
-		} else if c == nil && s.owner == p {
+	for s := range n.slotsOf(ownedBy(p)) {
+		if s.candidate == nil {
 			s.emit(Event{Kind: Vacated, Reason: OwnerSilent, Former: p.ID})
+		}
+	}
+	for s := range n.walk(&n.crews.campaigning) {
+		if c := s.candidate; len(c.fetching) == 0 {
+			c.loseElector(p)
 		}
 	}
 }
 
 // PeerCleared follows a suspect again, now that it is heard, where it still holds the promise.
 func (n *Node) PeerCleared(p *quorum.Peer) {
-	for s := range n.walk {
-		if s.owner != p {
-			continue
-		}
+	for s := range n.slotsOf(ownedBy(p)) {
 		s.follow(p, s.hard.promise)
 		if s.isServed {
 			s.leeway = leeway{}
@@ -273,7 +257,7 @@ func (n *Node) PeerCleared(p *quorum.Peer) {
 
 // PeerRegained tells a peer that is alive again which of its slots are owned here.
 func (n *Node) PeerRegained(p *quorum.Peer) {
-	for s := range n.walk {
+	for s := range n.slotsOf(n.ledWith(p)) {
 		if l := s.leader; l != nil && l.follower(p) != nil {
 			l.Announce(p)
 			l.leaveBehind(l.follower(p), Interrupted)

@@ -8,14 +8,20 @@ import "github.com/regrid/regrid/internal/server/paxos/quorum"
 
 // LaggingChanged must follow a change of any peer's Lagging.
 func (n *Node) LaggingChanged() {
-	for s := range n.walk {
+	for s := range n.slotsOf((*Crew).notePromptness) {
 		s.setServed(s.isServed)
 	}
 }
 
+func (c *Crew) notePromptness() (changed bool) {
+	before := c.prompt
+	c.prompt = c.header.Majority(func(m *quorum.Member) bool { return !m.Peer.Lagging })
+	return c.prompt != before
+}
+
 func (s *Slot) setServed(served bool) {
 	total := s.servedMillis()
-	s.isServed, s.counting = served, served && s.header.Majority(func(m *quorum.Member) bool { return !m.Peer.Lagging })
+	s.isServed, s.counting = served, served && s.crew.prompt
 	s.served = total - s.runningMillis()
 }
 

@@ -53,6 +53,7 @@ type roles struct {
 	// At most one of leader and candidate is set.
 	leader    *Leader
 	candidate *candidate
+	crew      *Crew
 }
 
 // progress is what an acceptor knows of a slot only in memory.
@@ -179,6 +180,7 @@ func (s *Slot) fallBehind() { s.through, s.wasThrough = table.Ballot{}, s.wasThr
 func (s *Slot) setHeader(h quorum.Header) {
 	s.node.Stats.HeldSlots += min(len(h.Members), 1) - min(len(s.header.Members), 1)
 	s.header = h
+	s.matchCrew()
 	s.setServed(s.isServed)
 	s.emit(Event{Kind: HeaderChanged})
 }

@@ -4,18 +4,15 @@ package slotset
 import (
 	"fmt"
 	"iter"
-	"math/bits"
 	"strconv"
 	"strings"
 
-	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/keyslot"
 )
-
-const words = engine.Slots / 64
 
 // Set is a set of slots. The zero value is empty, and takes no memory until the
 // first addition. Copies of a set that is not empty share its contents.
-type Set struct{ bits *[words]uint64 }
+type Set struct{ bits *keyslot.Set }
 
 // Of returns the set of the given slots.
 func Of(slots ...uint16) Set {
@@ -29,9 +26,9 @@ func Of(slots ...uint16) Set {
 // Add puts slot in the set.
 func (s *Set) Add(slot uint16) {
 	if s.bits == nil {
-		s.bits = new([words]uint64)
+		s.bits = new(keyslot.Set)
 	}
-	s.bits[slot/64] |= 1 << (slot % 64)
+	s.bits.Add(slot)
 }
 
 // AddAll puts every slot of other in the set.
@@ -43,16 +40,15 @@ func (s *Set) AddAll(other Set) {
 
 // Has reports whether slot is in the set.
 func (s Set) Has(slot uint16) bool {
-	return s.bits != nil && s.bits[slot/64]&(1<<(slot%64)) != 0
+	return s.bits != nil && s.bits.Has(slot)
 }
 
 // Len counts the slots.
 func (s Set) Len() int {
-	n := 0
-	for range s.All() {
-		n++
+	if s.bits == nil {
+		return 0
 	}
-	return n
+	return s.bits.Len()
 }
 
 // IsZero reports whether the set is empty.
@@ -72,7 +68,7 @@ func (s Set) Without(other Set) Set {
 // Complement returns the slots that s lacks.
 func (s Set) Complement() Set {
 	var rest Set
-	for slot := range uint16(engine.Slots) {
+	for slot := range uint16(keyslot.Count) {
 		if !s.Has(slot) {
 			rest.Add(slot)
 		}
@@ -83,15 +79,8 @@ func (s Set) Complement() Set {
 // All yields the slots in rising order.
 func (s Set) All() iter.Seq[uint16] {
 	return func(yield func(uint16) bool) {
-		if s.bits == nil {
-			return
-		}
-		for i, word := range s.bits {
-			for ; word != 0; word &= word - 1 {
-				if !yield(uint16(i*64 + bits.TrailingZeros64(word))) {
-					return
-				}
-			}
+		if s.bits != nil {
+			s.bits.All(yield)
 		}
 	}
 }
@@ -105,7 +94,7 @@ func (s Set) String() string {
 			first = slot
 		}
 		switch {
-		case slot+1 < engine.Slots && s.Has(slot+1):
+		case slot+1 < keyslot.Count && s.Has(slot+1):
 		case slot == first:
 			ranges = append(ranges, strconv.Itoa(int(slot)))
 		default:
@@ -132,7 +121,7 @@ func (s *Set) UnmarshalText(text []byte) error {
 		}
 		first, err1 := strconv.ParseUint(from, 10, 16)
 		last, err2 := strconv.ParseUint(to, 10, 16)
-		if err1 != nil || err2 != nil || first < next || last < first || last >= engine.Slots {
+		if err1 != nil || err2 != nil || first < next || last < first || last >= keyslot.Count {
 			return fmt.Errorf("bad slot range %.20q", part)
 		}
 		for next = first; next <= last; next++ {

@@ -111,7 +111,7 @@ func (b *Balancer) step() {
 	b.startHandOvers(most)
 	b.startMoves(most)
 	b.next = b.lapAt
-	if b.lapLeft+b.toMove.count+b.toHandOver.count+len(b.moves.list) > 0 { // Other shards may wait for those moves to end.
+	if b.lapLeft+b.toMove.Len()+b.toHandOver.Len()+len(b.moves.list) > 0 { // Other shards may wait for those moves to end.
 		b.next = b.Clock.Awake + stepEvery
 	}
 }
@@ -119,16 +119,16 @@ func (b *Balancer) step() {
 // startMoves leaves a slot in the queue while one of its newcomers has enough on the way.
 func (b *Balancer) startMoves(most int) {
 	putOff := 0
-	for most = min(most, b.toMove.count); most > 0 && putOff < b.Limits.Moves && b.mayStartMove(); most-- {
+	for most = min(most, b.toMove.Len()); most > 0 && putOff < b.Limits.Moves && b.mayStartMove(); most-- {
 		s := b.Node.Slot(b.toMove.take())
 		if s.Leader().Serves() && (!b.moves.admits(b.newcomers(s), b.Limits.Moves) || !b.Links.HasCredit(s.Header())) {
-			b.toMove.add(s.ID())
+			b.toMove.Add(s.ID())
 			putOff++
 		} else {
 			b.redirect(s)
 		}
 	}
-	b.moves.noteMoving(b.Links.Shard(), b.toMove.count > 0)
+	b.moves.noteMoving(b.Links.Shard(), b.toMove.Len() > 0)
 }
 
 // newcomers returns the nodes that should have a vote in a slot, and have none.
@@ -166,11 +166,11 @@ func (b *Balancer) markMisplaced(most int) {
 		b.hurryIfShort(s)
 		switch {
 		case b.getsRidOf(s) || s.Header().Is(b.Placement(s.ID())):
-			b.toHandOver.add(s.ID())
+			b.toHandOver.Add(s.ID())
 		case s.Leader().Moving():
 			b.redirect(s)
 		default:
-			b.toMove.add(s.ID())
+			b.toMove.Add(s.ID())
 		}
 	}
 }
@@ -191,10 +191,10 @@ func (b *Balancer) startHandOvers(most int) {
 	if !b.Links.Health.Retiring() && b.Clock.Awake < b.pace.hurryUntil {
 		return // A node that is being filled at full speed would keep its clients waiting.
 	}
-	for ; most > 0 && room > 0 && b.toHandOver.count > 0 && (!b.paced() || b.pace.allows()); most-- {
+	for ; most > 0 && room > 0 && b.toHandOver.Len() > 0 && (!b.paced() || b.pace.allows()); most-- {
 		s := b.Node.Slot(b.toHandOver.take())
 		if !b.Links.Health.Retiring() && !b.Links.HasCredit(s.Header()) {
-			b.toHandOver.add(s.ID())
+			b.toHandOver.Add(s.ID())
 			return
 		}
 		if b.redirect(s) {
@@ -288,7 +288,7 @@ func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {
 		b.Links.Charge(h)
 		// The slot is taken to be of this node's average size.
 		copied := int64(max(len(h.Members)-members, 0)) * b.Node.Table.Usage().Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
-		b.spend(b.pace.moveCost(b.toMove.count*b.Limits.Shards, copied))
+		b.spend(b.pace.moveCost(b.toMove.Len()*b.Limits.Shards, copied))
 	}
 }
 
