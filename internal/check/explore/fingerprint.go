@@ -23,7 +23,7 @@ type fingerprint [16]byte
 var ignored = map[reflect.Type]bool{
 	reflect.TypeFor[paxos.Stats](): true, reflect.TypeFor[paxos.Output](): true, reflect.TypeFor[paxos.Limits](): true,
 	reflect.TypeFor[table.Table](): true, reflect.TypeFor[table.Slot](): true, reflect.TypeFor[paxos.Crew](): true, reflect.TypeFor[paxos.Crews](): true,
-	reflect.TypeFor[rand.Rand](): true, reflect.TypeFor[quorum.Directory](): true, reflect.TypeFor[msg.Recall](): true,
+	reflect.TypeFor[rand.Rand](): true, reflect.TypeFor[quorum.Directory](): true, reflect.TypeFor[msg.Recall](): true, reflect.TypeFor[paxos.Stock](): true,
 }
 
 // fingerprint covers all of the process but its disk, for which the caller gives a name.

@@ -20,131 +20,155 @@ import (
 // question is safe: the answer to a later accept covers it.
 const mostQuestions = 1 << 18
 
-// lookAhead is how many questions' leaders are prefetched together.
-const lookAhead = 16
-
-// question is an accept up to a seq, or a confirm of a round.
-type question struct {
-	leader *Leader
-	number uint64
+// debt is a cohort that a peer has yet to answer.
+type debt struct {
+	cohort *cohort
+	seat   seats
 	batch  uint64
+	size   uint64
 }
 
-// questions are those of one kind that a peer has yet to answer, oldest first.
-type questions struct {
-	fifo.Queue[question]
-	// fresh counts those of the batch that is open.
-	fresh uint64
+// debts are those of one kind, oldest first.
+type debts struct {
+	fifo.Queue[debt]
+	// total counts their questions, and fresh those of the batch that is ending.
+	total, fresh uint64
 }
 
-func (q *questions) ask(l *Leader, number, batch uint64) {
-	if q.Len() == mostQuestions {
-		q.Pop()
-	}
-	q.Push(question{l, number, batch})
-	q.fresh++
-}
-
-// answered removes a batch's questions, and passes on those to which the answer says yes.
-// Those of earlier batches, whose answers were lost, go too.
-func (q *questions) answered(answer *msg.BatchAnswer, yes func(*Leader, uint64)) {
-	for taken := 0; q.Len() > 0 && q.Nth(0).batch <= answer.Number; taken++ {
-		if taken%lookAhead == 0 {
-			q.prefetch(answer.Number)
-		}
-		asked := q.Pop()
-		if asked.batch != answer.Number || asked.leader.ended {
-			continue
-		}
-		if len(answer.Except) > 0 {
-			if _, excepted := slices.BinarySearch(answer.Except, asked.leader.id); excepted {
-				continue
-			}
-		}
-		yes(asked.leader, asked.number)
-	}
-}
-
-func (q *questions) prefetch(batch uint64) {
-	for i := 0; i < min(lookAhead, q.Len()) && q.Nth(i).batch <= batch; i++ {
-		q.Nth(i).leader.Prefetch()
-	}
-}
-
-type peerQuestions struct {
-	peer              *quorum.Peer
-	accepts, confirms questions
-	listed            bool
+// debtor is what a peer has been asked.
+type debtor struct {
+	peer *quorum.Peer
+	owes [questionKinds]debts
 }
 
 // sentBatches is the owner's side.
 type sentBatches struct {
-	// open is the number of the batch that takes new questions, and asked are its peers.
-	open  uint64
-	asked []*peerQuestions
+	// open is the number of the batch that takes new questions, and cohorts has those.
+	open    uint64
+	cohorts []*cohort
+	// holding are the cohorts that hold answers back, of any batch.
+	holding []*cohort
 	// peers is indexed by quorum.Peer.Index.
-	peers []*peerQuestions
+	peers []*debtor
+	Stock
 }
 
-func (b *sentBatches) of(p *quorum.Peer) *peerQuestions {
+func (b *sentBatches) of(p *quorum.Peer) *debtor {
 	for p.Index >= len(b.peers) {
 		b.peers = append(b.peers, nil)
 	}
 	if b.peers[p.Index] == nil {
-		b.peers[p.Index] = &peerQuestions{peer: p}
+		b.peers[p.Index] = &debtor{peer: p}
 	}
 	return b.peers[p.Index]
 }
 
-func (b *sentBatches) asking(p *quorum.Peer) *peerQuestions {
-	q := b.of(p)
-	if !q.listed {
-		q.listed, b.asked = true, append(b.asked, q)
+// ask notes a question to some members, who are the same for each of that kind and panel.
+func (b *sentBatches) ask(kind questionKind, p *panel, whom seats, q question) *cohort {
+	c := p.open[kind]
+	if c == nil {
+		c = b.takeCohort()
+		c.panel, c.kind, c.awaited, c.holding = p, kind, whom, kind != confirms && p.even()
+		p.open[kind], b.cohorts = c, append(b.cohorts, c)
+		if c.holding {
+			b.holding = append(b.holding, c)
+		}
 	}
-	return q
-}
-
-func (b *sentBatches) noteAccept(to *quorum.Peer, l *Leader) {
-	b.asking(to).accepts.ask(l, l.seq, b.open)
-}
-
-func (b *sentBatches) noteConfirm(to *quorum.Peer, l *Leader) {
-	b.asking(to).confirms.ask(l, l.asked, b.open)
+	c.questions = append(c.questions, q)
+	return c
 }
 
 // end closes the open batch. The owner has stored its own accepts already, and so answers them itself.
 func (b *sentBatches) end(self *quorum.Peer, out *Output) {
-	if len(b.asked) == 0 {
+	if len(b.cohorts) == 0 {
 		return
 	}
-	for _, q := range b.asked {
-		if q.peer == self {
+	b.trim()
+	for _, c := range b.cohorts {
+		c.panel.open[c.kind] = nil
+		for i := range c.awaited.each {
+			b.charge(b.of(c.panel.peers[i]), debt{c, 1 << i, b.open, uint64(len(c.questions))})
+		}
+		if c.awaited == 0 {
+			b.release(c)
+		}
+	}
+	for _, d := range b.asked {
+		if d.peer == self {
 			out.stored.BatchAnswer = msg.BatchAnswer{Number: b.open}
 			out.AfterSync = append(out.AfterSync, Mail{self, out.encode(0, 0, &out.stored)})
 		} else {
-			out.endBatch = msg.EndBatch{Number: b.open, Accepts: q.accepts.fresh, Confirms: q.confirms.fresh}
-			out.Send = append(out.Send, Mail{q.peer, out.encode(0, 0, &out.endBatch)})
+			out.endBatch = msg.EndBatch{Number: b.open, Accepts: d.owes[accepts].fresh, Confirms: d.owes[confirms].fresh}
+			out.Send = append(out.Send, Mail{d.peer, out.encode(0, 0, &out.endBatch)})
 		}
-		q.accepts.fresh, q.confirms.fresh, q.listed = 0, 0, false
+		for kind := range d.owes {
+			d.owes[kind].fresh = 0
+		}
 	}
-	b.asked = b.asked[:0]
+	clear(b.cohorts)
+	b.cohorts = b.cohorts[:0]
 	b.open += msg.Series
 }
 
-// forget drops a peer's open questions, because its next answers may come from another run.
-func (b *sentBatches) forget(p *quorum.Peer) {
-	if p.Index < len(b.peers) && b.peers[p.Index] != nil {
-		q := b.peers[p.Index]
-		q.accepts, q.confirms = questions{}, questions{}
+// trim keeps the peers of the last batch within mostQuestions. That may release answers, and so add to the open batch.
+func (b *sentBatches) trim() {
+	for _, d := range b.asked {
+		b.forgive(d, mostQuestions)
+	}
+	b.asked = b.asked[:0]
+}
+
+// forgive settles a peer's oldest debts, until at most so many questions of each kind are left.
+func (b *sentBatches) forgive(d *debtor, most uint64) {
+	for kind := range d.owes {
+		for q := &d.owes[kind]; q.total > most; {
+			b.settle(q)
+		}
 	}
 }
 
-func (b *sentBatches) onStored(from *quorum.Peer, answer *msg.BatchAnswer) {
-	b.of(from).accepts.answered(answer, func(l *Leader, seq uint64) { l.onStored(from, seq) })
+func (b *sentBatches) charge(d *debtor, owed debt) {
+	if !slices.Contains(b.asked, d) {
+		b.asked = append(b.asked, d)
+	}
+	q := &d.owes[owed.cohort.kind]
+	q.Push(owed)
+	q.total, q.fresh = q.total+owed.size, q.fresh+owed.size
 }
 
-func (b *sentBatches) onConfirmed(from *quorum.Peer, answer *msg.BatchAnswer) {
-	b.of(from).confirms.answered(answer, func(l *Leader, round uint64) { l.onConfirmed(from, round) })
+// settle stops waiting for the answer to a peer's oldest debt.
+func (b *sentBatches) settle(q *debts) {
+	owed := q.Pop()
+	q.total -= owed.size
+	owed.cohort.awaited &^= owed.seat
+	if c := owed.cohort; c.awaited == 0 {
+		b.release(c)
+		b.giveCohort(c)
+	}
+}
+
+// answered takes a peer's answer to a batch. Its debts of earlier batches, whose answers were lost, go too.
+func (b *sentBatches) answered(kind questionKind, from *quorum.Peer, answer *msg.BatchAnswer) {
+	for q := &b.of(from).owes[kind]; q.Len() > 0 && q.Nth(0).batch <= answer.Number; b.settle(q) {
+		if owed := q.Nth(0); owed.batch == answer.Number {
+			b.hear(owed.cohort, owed.seat, answer.Except)
+		}
+	}
+}
+
+// forget drops a peer's debts and the answers of its that are held back, because it may return as another run.
+func (b *sentBatches) forget(p *quorum.Peer) {
+	for _, c := range b.holding {
+		c.agreed &^= c.panel.seatOf(p)
+	}
+	for _, c := range b.cohorts {
+		c.awaited &^= c.panel.seatOf(p)
+		c.panel.open[c.kind] = nil
+	}
+	if p.Index < len(b.peers) && b.peers[p.Index] != nil {
+		b.forgive(b.peers[p.Index], 0)
+		b.peers[p.Index] = nil
+	}
 }
 
 // Tally is the acceptor's side: the questions of one batch that have come, and how they were answered. If several

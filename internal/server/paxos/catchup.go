@@ -74,6 +74,7 @@ type arrears struct {
 func (l *Leader) leaveBehind(f *follower, why Reason) {
 	if f.peer != l.slot.node.self {
 		f.state, f.catchUp = Behind, nil
+		l.regroup()
 		l.emit(Lagging, f.peer, why)
 	}
 }
@@ -82,12 +83,14 @@ func (l *Leader) leaveBehind(f *follower, why Reason) {
 func (l *Leader) Spare(p *quorum.Peer) {
 	f := l.follower(p)
 	f.state, f.catchUp = Behind, nil
+	l.regroup()
 }
 
 // CatchUp starts a member's catch-up afresh.
 func (l *Leader) CatchUp(p *quorum.Peer, mayGuess bool) {
 	f := l.follower(p)
 	f.state, f.catchUp = Syncing, &catchUp{mayGuess: mayGuess}
+	l.regroup()
 	switch owed := f.arrears; {
 	case owed == nil:
 		l.sweep(f)
@@ -138,6 +141,7 @@ func (l *Leader) SweepTombstones() {
 func (l *Leader) noteSwept(f *follower, through uint64) {
 	if c := f.catchUp; c != nil && c.sweptAt != 0 && through >= c.sweptAt {
 		f.state, f.catchUp = Current, nil
+		l.regroup()
 		l.emit(CatchUpEnded, f.peer, 0)
 	}
 }

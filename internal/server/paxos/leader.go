@@ -13,6 +13,9 @@ import (
 // of its own acceptor, always exactly as of ballot (epoch, seq).
 type Leader struct {
 	replication
+	// followers has one entry for each member of the header, in its order. room holds up to five.
+	followers []follower
+	room      [5]follower
 	successor *quorum.Peer
 	membership
 }
@@ -21,14 +24,14 @@ type Leader struct {
 type replication struct {
 	slot *Slot
 	// out and id are the slot's, so that an answer need not touch that.
-	out *Output
-	id  uint16
+	out   *Output
+	id    uint16
+	epoch uint32
 	// seq is the last that was used. Up to chosen, a
 	// trusted majority has stored every state.
 	seq, chosen uint64
-	// followers has one entry for each member of the header, in its order.
-	followers []follower
-	epoch     uint32
+	// panel is nil from a change of the followers until it is next needed.
+	panel *panel
 	// serving is set once the takeover's sweep is chosen, or is about to be.
 	serving, ended, busy bool
 	// reconfiguring says that an answer may allow the next step of reconfigure.
@@ -36,11 +39,11 @@ type replication struct {
 	leaving       leaving
 	// proposed is the seq of the last accept. Parts use up seqs too.
 	proposed uint64
+	// pooled is that of the last whose answers a cohort was to hold back.
+	pooled uint64
 	// asked is the last round of confirms, which was sent at seq askedAt. Up to round
 	// confirmed, a trusted majority has seen no higher epoch.
 	asked, askedAt, confirmed uint64
-	// room holds the followers of a slot with up to five members.
-	room [5]follower
 }
 
 // follower is the owner's view of a member, which may be the owner itself.
@@ -101,6 +104,11 @@ func (l *Leader) Rest() { l.busy = false }
 // Prefetch starts to load what a proposal or an answer will need. The leader may be nil.
 func (l *Leader) Prefetch() { prefetch.Value((*replication)(unsafe.Pointer(l))) }
 
+func (l *Leader) prefetchFollowers() {
+	const size = unsafe.Sizeof(l.followers) + unsafe.Sizeof(l.room)
+	prefetch.Value((*[size]byte)(unsafe.Add(unsafe.Pointer(l), unsafe.Offsetof(l.followers))))
+}
+
 func (l *Leader) ballot() table.Ballot { return table.Ballot{Epoch: l.epoch, Seq: l.seq} }
 
 // NextID uses up a seq, as the ID of a part that the next proposal adds.
@@ -142,19 +150,16 @@ func (l *Leader) Propose(c *table.Change, hash table.Hash) {
 	s.storeChange(out.data[state:], c, when)
 	l.proposed = l.seq
 
-	for i := range l.followers {
-		f := &l.followers[i]
-		if f.state < Syncing {
-			continue
+	p := l.seated()
+	for i := range (p.following &^ p.own).each {
+		if p.peers[i].Stalled { // Its answers would pile up behind its disk, without limit.
+			l.leaveBehind(&l.followers[i], Interrupted)
+		} else {
+			out.Send = append(out.Send, Mail{p.peers[i], out.data[start:]})
 		}
-		if f.peer.Stalled { // Its answers would pile up behind its disk, without limit.
-			l.leaveBehind(f, Interrupted)
-			continue
-		}
-		n.sent.noteAccept(f.peer, l)
-		if f.peer != n.self {
-			out.Send = append(out.Send, Mail{f.peer, out.data[start:]})
-		}
+	}
+	if p = l.seated(); n.sent.ask(accepts, p, p.following, question{l, l.seq}).holding {
+		l.pooled = l.seq
 	}
 	l.beBusy()
 }
@@ -186,10 +191,11 @@ func (l *Leader) askToConfirm() {
 	n := l.slot.node
 	l.asked, l.askedAt = l.asked+1, l.seq
 	confirm := n.Output.encode(l.slot.id, l.epoch, &msg.Confirm{})
-	for i := range l.followers {
-		if f := &l.followers[i]; f.trusted && f.peer != n.self {
-			n.sent.noteConfirm(f.peer, l)
-			n.Output.Send = append(n.Output.Send, Mail{f.peer, confirm})
+	p := l.seated()
+	if others := p.trusted &^ p.own; others != 0 {
+		n.sent.ask(confirms, p, others, question{l, l.asked})
+		for i := range others.each {
+			n.Output.Send = append(n.Output.Send, Mail{p.peers[i], confirm})
 		}
 	}
 	l.beBusy()
@@ -260,6 +266,9 @@ func (l *Leader) onAccepted(f *follower, m *msg.Accepted) {
 	}
 	wasTrusted := f.trusted
 	f.stored, f.trusted, f.rejects = max(f.stored, m.Through), l.member(f).Trusts(m.Grant), false
+	if f.trusted != wasTrusted {
+		l.regroup()
+	}
 	f.outranks = l.member(f).Named.Less(m.Grant)
 	l.reconfiguring = l.reconfiguring || !f.trusted || l.target != nil
 	l.noteSwept(f, m.Through)
@@ -272,6 +281,12 @@ func (l *Leader) onAccepted(f *follower, m *msg.Accepted) {
 		}
 	}
 	l.proceed()
+	if l.chosen < min(m.Through, l.pooled) { // This answer may make a majority with some that are held back.
+		sent := &l.slot.node.sent
+		for _, c := range sent.held(accepts) {
+			sent.release(c)
+		}
+	}
 }
 
 func (l *Leader) member(f *follower) *quorum.Member {
@@ -327,10 +342,15 @@ func (l *Leader) onConfirmed(from *quorum.Peer, round uint64) {
 		t.Vote(f.roles, f.trusted && f.confirmed >= round)
 	}
 	if t.Won() {
-		l.confirmed = round
-		l.emit(Advanced, nil, 0)
-		l.resignIfIdle()
+		l.confirm(round)
 	}
+}
+
+// confirm records that a trusted majority has confirmed a round.
+func (l *Leader) confirm(round uint64) {
+	l.confirmed = round
+	l.emit(Advanced, nil, 0)
+	l.resignIfIdle()
 }
 
 // proceed takes the next step that the members' answers allow.

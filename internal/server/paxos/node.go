@@ -138,9 +138,9 @@ func (n *Node) Step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
 	case *msg.Confirm:
 		n.Tally.confirms.note(e.Slot, n.open(e.Slot).admit(from, e.Epoch))
 	case *msg.BatchStored:
-		n.sent.onStored(from, &m.BatchAnswer)
+		n.sent.answered(accepts, from, &m.BatchAnswer)
 	case *msg.BatchConfirmed:
-		n.sent.onConfirmed(from, &m.BatchAnswer)
+		n.sent.answered(confirms, from, &m.BatchAnswer)
 	case *msg.Repair:
 		if m.State.Ballot.Epoch != e.Epoch {
 			return wire.ErrMalformed
@@ -216,7 +216,6 @@ func (n *Node) Decommission(p *quorum.Peer) { p.Decommissioned = true }
 // PeerDisconnected acts on a peer whose link has ended or gone silent. It must be called before
 // any message of another link to that peer.
 func (n *Node) PeerDisconnected(p *quorum.Peer) {
-	n.sent.forget(p)
 	for s := range n.slotsOf(ownedBy(p)) {
 		s.vacate(nil, 0, OwnerLost)
 	}
@@ -228,6 +227,7 @@ func (n *Node) PeerDisconnected(p *quorum.Peer) {
 	for s := range n.walk(&n.crews.campaigning) {
 		s.candidate.loseElector(p)
 	}
+	n.sent.forget(p) // This may pass on others' answers, so no leader may still hold the peer's.
 }
 
 // PeerSuspected stops campaigns waiting for a peer, and reports its slots as vacated. One that

@@ -56,6 +56,7 @@ func (l *Leader) matchFollowers() {
 		}
 	}
 	l.followers = append(l.room[:0], followers...)
+	l.regroup()
 }
 
 // proposeHeader writes the header, and names in it the incarnations that are new.

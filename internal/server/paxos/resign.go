@@ -30,6 +30,7 @@ func (l *Leader) onReject(f *follower, m *msg.Reject) {
 func (l *Leader) loseFollower(p *quorum.Peer) {
 	if f := l.follower(p); f != nil {
 		*f = follower{peer: p, roles: f.roles}
+		l.regroup()
 		l.checkMajority()
 	}
 }

@@ -1,0 +1,111 @@
+package paxos
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// panel is a summary of a leader's followers: who they are, and which of them are sent accepts and are
+// trusted. It never changes, and thousands of leaders share a few. So it is in the processor's
+// cache where their own followers are not, and their answers can be counted together.
+type panel struct {
+	lineup
+	// own is the owner's seat, if it has one.
+	own seats
+	// open has the cohorts of the batch that is open, for each kind of question.
+	open [questionKinds]*cohort
+}
+
+// lineup is what tells panels apart.
+type lineup struct {
+	peers [quorum.MaxMembers]*quorum.Peer
+	roles [quorum.MaxMembers]quorum.Roles
+	// following are those that are not Behind.
+	all, following, current, trusted seats
+}
+
+// seats has a bit for each of some members, by their places in the header.
+type seats uint16
+
+const _ = seats(1 << (quorum.MaxMembers - 1))
+
+func (s seats) each(yield func(int) bool) {
+	for s != 0 && yield(bits.TrailingZeros16(uint16(s))) {
+		s &= s - 1
+	}
+}
+
+func seatIf(holds bool, place int) seats {
+	if holds {
+		return 1 << place
+	}
+	return 0
+}
+
+func (p *panel) seatOf(peer *quorum.Peer) seats {
+	place := slices.Index(p.peers[:], peer)
+	return seatIf(place >= 0, place)
+}
+
+// decides reports whether those of some members that are trusted are a majority.
+func (p *panel) decides(agree seats) bool {
+	var t quorum.Tally
+	for i := range p.all.each {
+		t.Vote(p.roles[i], agree&p.trusted&(1<<i) != 0)
+	}
+	return t.Won()
+}
+
+// even reports whether the trusted members are a majority, and none of them is being left out or caught up.
+// If one is, the caller of Leader.Follower needs to know how far each has come.
+func (p *panel) even() bool { return p.trusted&^p.current == 0 && p.decides(p.trusted) }
+
+// regroup must go with each change of the followers, or of one's state or trust.
+func (l *Leader) regroup() { l.panel = nil }
+
+// seated returns the leader's panel.
+func (l *Leader) seated() *panel {
+	if l.panel == nil {
+		l.seat()
+	}
+	return l.panel
+}
+
+func (l *Leader) seat() {
+	n, p := l.slot.node, panel{}
+	for i := range l.followers {
+		f := &l.followers[i]
+		p.peers[i], p.roles[i] = f.peer, f.roles
+		p.all |= 1 << i
+		p.following |= seatIf(f.state != Behind, i)
+		p.current |= seatIf(f.state == Current, i)
+		p.trusted |= seatIf(f.trusted, i)
+		p.own |= seatIf(f.peer == n.self, i)
+	}
+	l.panel = n.sent.share(&p)
+}
+
+// Stock is what a Node keeps only to use it again. It decides nothing.
+type Stock struct {
+	panels map[lineup]*panel
+	spare  []*cohort
+	// asked are the peers of the last batch.
+	asked []*debtor
+}
+
+// mostPanels bounds those that are kept for sharing. A leader's own stays valid when they are forgotten.
+const mostPanels = 4096
+
+func (s *Stock) share(p *panel) *panel {
+	shared := s.panels[p.lineup]
+	if shared == nil {
+		if s.panels == nil || len(s.panels) == mostPanels {
+			s.panels = map[lineup]*panel{}
+		}
+		shared = new(*p)
+		s.panels[p.lineup] = shared
+	}
+	return shared
+}
