@@ -31,6 +31,8 @@ func (w *world) apply(e event) {
 	case ownerCheck:
 		w.tell(m, input{kind: inAskOwner})
 	case staleRead:
+		w.tell(m, input{kind: inStaleRead})
+	case read:
 		w.tell(m, input{kind: inRead})
 	case write:
 		w.writtenIn[w.used[writes]-1] = w.machines[m].epoch

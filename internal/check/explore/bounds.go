@@ -21,6 +21,7 @@ type Bounds struct {
 	NoPasts     bool `help:"Have each disk's earlier incarnations erased, as an earlier release does."`
 
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
+	Reads         int `help:"Reads by an owner that no other has replaced. With any, owners poll, and the first is sworn from the start."`
 	Tidyings      int `help:"Steps toward removing the register: cover it, propose its tombstone, and sweep."`
 	Campaigns     int `default:"2" help:"Takeovers that get beyond their pre-vote."`
 	HandOvers     int `help:"Resignations in favour of another member."`
@@ -76,6 +77,7 @@ const (
 	preemptions
 	reconnections
 	writes
+	reads
 	tidyings
 	campaigns
 	handOvers
@@ -97,7 +99,7 @@ const (
 func (b *Bounds) limits() [budgets]int {
 	return [budgets]int{
 		preemptions: b.Preemptions, reconnections: b.Reconnections, tidyings: b.Tidyings, strays: b.Strays,
-		writes: b.Writes, campaigns: b.Campaigns, handOvers: b.HandOvers, moves: b.Moves,
+		writes: b.Writes, reads: b.Reads, campaigns: b.Campaigns, handOvers: b.HandOvers, moves: b.Moves,
 		rescues: b.Rescues, snapshots: b.OldDisks, cuts: b.Cuts, crashes: b.Crashes, reboots: b.Reboots,
 		emptyDisks: b.EmptyDisks, lostNodes: b.LostNodes, oldDisks: b.OldDisks, copies: b.Copies,
 	}

@@ -52,7 +52,7 @@ func (w *world) describe(e event) string {
 
 var phrases = [...]string{
 	diskSync: "syncs", notice: "notices the end of its link to", reconnection: "connects to", ownerCheck: "checks its owner",
-	staleRead: "reads", write: "writes", campaign: "campaigns, hearing", handOver: "hands over to", move: "moves the slot to",
+	staleRead: "reads", read: "reads", write: "writes", campaign: "campaigns, hearing", handOver: "hands over to", move: "moves the slot to",
 	confirm: "a member asks for a permit", resume: "the operator resumes", recovery: "the operator recovers",
 	diskSnapshot: "has a snapshot taken", cut: "loses its link to", crash: "crashes", reboot: "reboots",
 	tidying: "tidies", straying: "will be late to get the next frame from", strayDelivery: "gets the late frame from",

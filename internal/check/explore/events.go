@@ -26,6 +26,7 @@ const (
 	reconnection
 	ownerCheck
 	staleRead
+	read
 	write
 	tidying
 	campaign
@@ -46,7 +47,7 @@ const (
 )
 
 var costs = [...]budget{
-	reconnection: reconnections, write: writes, campaign: campaigns, handOver: handOvers, move: moves, confirm: rescues, resume: rescues, recovery: rescues,
+	reconnection: reconnections, write: writes, read: reads, campaign: campaigns, handOver: handOvers, move: moves, confirm: rescues, resume: rescues, recovery: rescues,
 	diskSnapshot: snapshots, cut: cuts, crash: crashes, reboot: reboots, emptyDisk: emptyDisks, lostNode: lostNodes,
 	tidying: tidyings, straying: strays, oldDisk: oldDisks, diskCopy: copies,
 }
@@ -174,6 +175,8 @@ func (x *lister) listOwner(m machine) {
 	}
 	if l.epoch < x.saved.epoch && !l.reading {
 		x.add(staleRead, m, 0, false)
+	} else if !l.reading {
+		x.add(read, m, 0, false)
 	}
 	for peer, e := range x.ends[m] {
 		if e >= open && l.members.has(quorum.NodeID(peer)) {

@@ -74,7 +74,9 @@ func (w *walker) walk(v reflect.Value) {
 		w.walkMap(v)
 	case kind == reflect.Pointer:
 		w.walkPointer(v)
-	case kind == reflect.Func && v.IsNil():
+	case (kind == reflect.Func || kind == reflect.Interface) && v.IsNil():
+	case kind == reflect.Interface:
+		w.walk(v.Elem())
 	case kind != reflect.Struct:
 		panic("explore: no fingerprint for " + v.Type().String())
 	case !ignored[v.Type()]:

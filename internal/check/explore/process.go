@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/delta"
@@ -45,6 +46,7 @@ const (
 	inWrite
 	inTidy
 	inRead
+	inStaleRead
 	inMove
 	inHandOver
 )
@@ -57,6 +59,7 @@ type process struct {
 	peers  []*quorum.Peer
 	past   past
 	driver
+	promises atomic.Uint64
 	// disk has the records that are synced.
 	disk []byte
 	// own are the frames that it has sent itself. sent and observed gather for the caller.
@@ -124,6 +127,10 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, ranAs past, disk []b
 	p.node = paxos.NewNode(p.self, directory, limits, rand.New(sameJump{}))
 	p.node.Table.BucketRecords, p.node.Automatic = 16, paxos.BareMajority-paxos.Automatic(min(b.Assume, 2))
 	p.node.Replicas, p.node.InDoubt, p.node.Past = b.Members, old && b.Doubts, ranAs.incarnations()
+	if b.Reads > 0 {
+		p.node.Promises = &p.promises
+		p.node.StartPolling()
+	}
 	if b.NoPasts {
 		p.node.Past = []uint64{paxos.Forgotten}
 	}
@@ -216,6 +223,8 @@ func (p *process) take(in input) {
 	case inTidy:
 		p.tidy(l)
 	case inRead:
+		l.Barrier(l.Seq())
+	case inStaleRead:
 		p.read = new(l.Barrier(l.Seq()))
 	case inMove:
 		l.MoveTo(nodeSet(in.number).ids())
@@ -270,8 +279,12 @@ func (p *process) receive(from *quorum.Peer, frame []byte) {
 		p.node.PeerCleared(from)
 	}
 	for e, body := range messages(frame) {
-		if end, ok := body.(*msg.EndBatch); ok {
-			p.answer(from, end)
+		switch m := body.(type) {
+		case *msg.EndBatch:
+			p.answer(from, m)
+		case *msg.Poll:
+			answer := &msg.Polled{Number: m.Number, Promises: p.promises.Load()}
+			p.node.Output.Send = append(p.node.Output.Send, paxos.Mail{To: from, Data: msg.Append(nil, 0, 0, answer)})
 		}
 		must(p.node.Step(from, e, body))
 		p.handleEvents()

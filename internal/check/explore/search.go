@@ -93,13 +93,21 @@ func (s *search) found() error {
 		w.tell(m, input{kind: inFound, number: uint64(members)})
 	}
 	w.campaign(0, machineSet(members)&^1, false)
-	for e, found := w.due(); found; e, found = w.due() {
-		w.apply(e)
-	}
+	w.settle()
 	if w.fault != nil || !w.machines[0].holding.Serving {
 		return errors.Join(errors.New("the slot cannot be founded"), w.fault)
 	}
-	return nil
+	for range 2 * min(b.Reads, 1) { // The first read learns the members' counts, and the second swears the owner in.
+		w.tell(0, input{kind: inRead})
+		w.settle()
+	}
+	return w.fault
+}
+
+func (w *world) settle() {
+	for e, found := w.due(); found; e, found = w.due() {
+		w.apply(e)
+	}
 }
 
 // share offers a state to other workers, and reports whether there was room.

@@ -217,6 +217,7 @@ func drawLimits(t *timeline) engine.Limits {
 	l.PageBytes = pick(rng, l.PageBytes, 3000, 300, 1)
 	l.PageParts = pick(rng, l.PageParts, 2, 5)
 	l.FetchPages = pick(rng, l.FetchPages, 2)
+	l.Calm = 1
 	l.CatchUps = pick(rng, l.CatchUps, 1)
 	l.CatchUpBytes = pick(rng, l.CatchUpBytes, 1)
 	l.Campaigns = pick(rng, l.Campaigns, 1)

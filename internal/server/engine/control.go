@@ -33,6 +33,9 @@ func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
 	n.executor.SetOldExpiries(n.cfg.Version < release.V6)
 	n.elections.Striped = n.cfg.Version >= release.V6
+	if n.cfg.Version >= release.V6 {
+		n.paxos.StartPolling()
+	}
 }
 
 // SetRetryWindow sets the served time for which receipts are kept.

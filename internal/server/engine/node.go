@@ -67,11 +67,12 @@ func New(cfg Config, shared *Shared, shard int) *Node {
 	placement := func(slot uint16) []NodeID { return n.placement(slot) }
 
 	page := delta.Limits{Records: limits.PageRecords, Bytes: limits.PageBytes, Parts: limits.PageParts}
-	n.paxos = paxos.NewNode(links.Self(), &links.Peers, paxos.Limits{Page: page, FetchPages: limits.FetchPages}, random)
+	n.paxos = paxos.NewNode(links.Self(), &links.Peers, paxos.Limits{Page: page, FetchPages: limits.FetchPages, Calm: limits.Calm}, random)
 	n.paxos.Table.BucketRecords = limits.BucketRecords
 	n.paxos.HasValue, n.paxos.Elapsed, n.paxos.Origin = register.HasValue, register.Elapsed, register.Origin
 	n.paxos.Moments, n.paxos.Boot = register.Moments, uint32(cfg.Boot)|1
 	n.paxos.SetSeries(shard)
+	n.paxos.Promises = links.Promises()
 	n.disk = persist.New(shared.File, n.paxos, clock, limits)
 	n.dater = dating.New(n.paxos, links, n.disk, clock, limits)
 	n.elections = elect.New(n.links, clock, limits, random, placement)

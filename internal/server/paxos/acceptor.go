@@ -40,7 +40,7 @@ func (s *Slot) follow(owner *quorum.Peer, epoch uint32) {
 		s.emit(Event{Kind: Followed})
 	}
 	if epoch > s.hard.promise {
-		s.hard.promise = epoch
+		s.raisePromise(epoch)
 		s.setServed(false)
 		s.storeHardState()
 	}

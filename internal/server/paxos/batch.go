@@ -39,6 +39,8 @@ type debts struct {
 type debtor struct {
 	peer *quorum.Peer
 	owes [questionKinds]debts
+	// promises is the count that it last gave on this link, or else the zero with which its run began.
+	promises uint64
 }
 
 // sentBatches is the owner's side.
@@ -50,6 +52,9 @@ type sentBatches struct {
 	holding []*cohort
 	// peers is indexed by quorum.Peer.Index.
 	peers []*debtor
+	// polling says that polls may be sent.
+	polling bool
+	eras
 	Stock
 }
 
@@ -68,7 +73,8 @@ func (b *sentBatches) ask(kind questionKind, p *panel, whom seats, q question) *
 	c := p.open[kind]
 	if c == nil {
 		c = b.takeCohort()
-		c.panel, c.kind, c.awaited, c.holding = p, kind, whom, kind != confirms && p.even()
+		c.panel, c.kind, c.awaited, c.era = p, kind, whom, b.era
+		c.holding = kind == polls || kind == accepts && p.even()
 		p.open[kind], b.cohorts = c, append(b.cohorts, c)
 		if c.holding {
 			b.holding = append(b.holding, c)
@@ -98,8 +104,7 @@ func (b *sentBatches) end(self *quorum.Peer, out *Output) {
 			out.stored.BatchAnswer = msg.BatchAnswer{Number: b.open}
 			out.AfterSync = append(out.AfterSync, Mail{self, out.encode(0, 0, &out.stored)})
 		} else {
-			out.endBatch = msg.EndBatch{Number: b.open, Accepts: d.owes[accepts].fresh, Confirms: d.owes[confirms].fresh}
-			out.Send = append(out.Send, Mail{d.peer, out.encode(0, 0, &out.endBatch)})
+			b.sendEnd(d, out)
 		}
 		for kind := range d.owes {
 			d.owes[kind].fresh = 0
@@ -108,6 +113,18 @@ func (b *sentBatches) end(self *quorum.Peer, out *Output) {
 	clear(b.cohorts)
 	b.cohorts = b.cohorts[:0]
 	b.open += msg.Series
+}
+
+func (b *sentBatches) sendEnd(to *debtor, out *Output) {
+	out.endBatch = msg.EndBatch{Number: b.open, Accepts: to.owes[accepts].fresh, Confirms: to.owes[confirms].fresh}
+	if out.endBatch.Accepts+out.endBatch.Confirms > 0 {
+		out.Send = append(out.Send, Mail{to.peer, out.encode(0, 0, &out.endBatch)})
+	}
+	// Beside confirms, a poll only keeps the count up to date.
+	if b.polling && out.endBatch.Confirms+to.owes[polls].fresh > 0 {
+		out.poll.Number = b.open
+		out.Send = append(out.Send, Mail{to.peer, out.encode(0, 0, &out.poll)})
+	}
 }
 
 // trim keeps the peers of the last batch within mostQuestions. That may release answers, and so add to the open batch.
@@ -157,7 +174,8 @@ func (b *sentBatches) answered(kind questionKind, from *quorum.Peer, answer *msg
 }
 
 // forget drops a peer's debts and the answers of its that are held back, because it may return as another run.
-func (b *sentBatches) forget(p *quorum.Peer) {
+// It reports whether the peer had been asked anything.
+func (b *sentBatches) forget(p *quorum.Peer) (asked bool) {
 	for _, c := range b.holding {
 		c.agreed &^= c.panel.seatOf(p)
 	}
@@ -165,10 +183,11 @@ func (b *sentBatches) forget(p *quorum.Peer) {
 		c.awaited &^= c.panel.seatOf(p)
 		c.panel.open[c.kind] = nil
 	}
-	if p.Index < len(b.peers) && b.peers[p.Index] != nil {
+	if asked = p.Index < len(b.peers) && b.peers[p.Index] != nil; asked {
 		b.forgive(b.peers[p.Index], 0)
 		b.peers[p.Index] = nil
 	}
+	return asked
 }
 
 // Tally is the acceptor's side: the questions of one batch that have come, and how they were answered. If several

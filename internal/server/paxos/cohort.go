@@ -16,6 +16,7 @@ type questionKind byte
 const (
 	accepts questionKind = iota
 	confirms
+	polls
 	questionKinds
 )
 
@@ -34,6 +35,8 @@ type cohort struct {
 	awaited, agreed seats
 	// holding says that the leaders have yet to hear of those. Otherwise they hear of each answer as it comes.
 	holding bool
+	// era is the one in which its first question was asked.
+	era uint64
 }
 
 const (
@@ -71,6 +74,9 @@ func (b *sentBatches) hear(c *cohort, seat seats, except []uint16) {
 	} else if c.panel.decides(c.agreed) {
 		c.decide()
 		b.release(c)
+	}
+	if c.kind == confirms && c.agreed == c.panel.others() {
+		b.swear(c)
 	}
 }
 

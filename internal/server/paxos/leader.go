@@ -44,6 +44,8 @@ type replication struct {
 	// asked is the last round of confirms, which was sent at seq askedAt. Up to round
 	// confirmed, a trusted majority has seen no higher epoch.
 	asked, askedAt, confirmed uint64
+	// swornIn is the era in which polls stand for its confirms, if any.
+	swornIn uint64
 }
 
 // follower is the owner's view of a member, which may be the owner itself.
@@ -190,15 +192,18 @@ func (l *Leader) Passed(b Barrier) bool {
 func (l *Leader) askToConfirm() {
 	n := l.slot.node
 	l.asked, l.askedAt = l.asked+1, l.seq
+	l.beBusy()
+	if l.poll() {
+		return
+	}
 	confirm := n.Output.encode(l.slot.id, l.epoch, &msg.Confirm{})
 	p := l.seated()
-	if others := p.trusted &^ p.own; others != 0 {
+	if others := p.others(); others != 0 {
 		n.sent.ask(confirms, p, others, question{l, l.asked})
 		for i := range others.each {
 			n.Output.Send = append(n.Output.Send, Mail{p.peers[i], confirm})
 		}
 	}
-	l.beBusy()
 	l.onConfirmed(n.self, l.asked)
 }
 

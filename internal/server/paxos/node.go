@@ -17,6 +17,8 @@ type Limits struct {
 	Page delta.Limits
 	// FetchPages is how many pages a takeover fetches before it lets their holder try.
 	FetchPages int
+	// Calm is for how many batches no poll stands for a confirm, once a member has raised a promise.
+	Calm int
 }
 
 // Stats are a node's counters and gauges.
@@ -66,6 +68,8 @@ type Node struct {
 	Past []uint64
 	// Regranted, if set, is called before an incarnation stores a second grant for a slot. A copy of the disk has then had its place.
 	Regranted func()
+	// Promises, if set, counts those that are raised. The caller shares it among the Nodes of the process, and answers each msg.Poll with it.
+	Promises interface{ Add(uint64) uint64 }
 
 	Output Output
 	// Tally counts the accepts and confirms that Step has been given. The caller empties it at the end of
@@ -92,7 +96,9 @@ type Node struct {
 // NewNode returns a node with no slots. Self has the node's own incarnation.
 func NewNode(self *quorum.Peer, peers *quorum.Directory, limits Limits, random *rand.Rand) *Node {
 	crews := Crews{byKey: map[crewKey]*Crew{}}
-	return &Node{self: self, peers: peers, limits: limits, random: random, crews: crews, RecordLimit: math.MaxInt, MemoryLimit: math.MaxInt64}
+	n := &Node{self: self, peers: peers, limits: limits, random: random, crews: crews, RecordLimit: math.MaxInt, MemoryLimit: math.MaxInt64}
+	n.sent.era = 1
+	return n
 }
 
 func (n *Node) outOfMemory() bool { return n.Table.Usage().Used >= n.MemoryLimit }
@@ -141,6 +147,8 @@ func (n *Node) Step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
 		n.sent.answered(accepts, from, &m.BatchAnswer)
 	case *msg.BatchConfirmed:
 		n.sent.answered(confirms, from, &m.BatchAnswer)
+	case *msg.Polled:
+		n.onPolled(from, m)
 	case *msg.Repair:
 		if m.State.Ballot.Epoch != e.Epoch {
 			return wire.ErrMalformed
@@ -227,7 +235,9 @@ func (n *Node) PeerDisconnected(p *quorum.Peer) {
 	for s := range n.walk(&n.crews.campaigning) {
 		s.candidate.loseElector(p)
 	}
-	n.sent.forget(p) // This may pass on others' answers, so no leader may still hold the peer's.
+	if n.sent.forget(p) { // This may pass on others' answers, so no leader may still hold the peer's.
+		n.beginEra()
+	}
 }
 
 // PeerSuspected stops campaigns waiting for a peer, and reports its slots as vacated. One that

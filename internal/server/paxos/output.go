@@ -22,6 +22,7 @@ type Output struct {
 	// Encoding a message makes it escape to the heap, so those of every batch are built here.
 	endBatch msg.EndBatch
 	stored   msg.BatchStored
+	poll     msg.Poll
 }
 
 // Mail is one encoded message. A node sends itself the same ones as others.

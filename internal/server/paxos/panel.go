@@ -49,6 +49,9 @@ func (p *panel) seatOf(peer *quorum.Peer) seats {
 	return seatIf(place >= 0, place)
 }
 
+// others returns the trusted members beside the owner.
+func (p *panel) others() seats { return p.trusted &^ p.own }
+
 // decides reports whether those of some members that are trusted are a majority.
 func (p *panel) decides(agree seats) bool {
 	var t quorum.Tally
@@ -63,7 +66,7 @@ func (p *panel) decides(agree seats) bool {
 func (p *panel) even() bool { return p.trusted&^p.current == 0 && p.decides(p.trusted) }
 
 // regroup must go with each change of the followers, or of one's state or trust.
-func (l *Leader) regroup() { l.panel = nil }
+func (l *Leader) regroup() { l.panel, l.swornIn = nil, 0 }
 
 // seated returns the leader's panel.
 func (l *Leader) seated() *panel {

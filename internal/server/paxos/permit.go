@@ -150,7 +150,8 @@ func (n *Node) found(id uint16, epoch uint32, members []quorum.NodeID) {
 	n.RecordLimit = math.MaxInt
 	defer func() { n.RecordLimit = limit }()
 	if s.acceptAs(table.Change{Key: headerKey, Head: h.Append(nil), FirstBallot: first}, first) {
-		s.hard.promise, s.hard.floor = max(s.hard.promise, epoch), first
+		s.raisePromise(max(s.hard.promise, epoch))
+		s.hard.floor = first
 		s.hard.grant, s.hard.grantee = first, 0 // A founder is a onceTrusted, under no incarnation.
 		s.storeHardState()
 		s.vacate(nil, 0, Interrupted)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/paxos/delta"
@@ -40,6 +41,7 @@ type node struct {
 	stuck    bool
 	unsynced []Mail
 	events   []Event
+	promises atomic.Uint64
 }
 
 // newCluster founds the slot on the first few of its nodes, and has node 1 take it over.
@@ -73,7 +75,7 @@ func (c *cluster) start(id quorum.NodeID, incarnation uint64, disk []byte, old b
 	self.Incarnation, self.Alive = incarnation, true
 	limits := Limits{Page: delta.Limits{Records: 64, Bytes: 1 << 16, Parts: 64}, FetchPages: 8}
 	n := &node{Node: NewNode(self, peers, limits, rand.New(rand.NewPCG(1, uint64(id)))), cluster: c, id: id, disk: bytes.Clone(disk)}
-	n.Table.BucketRecords = 16
+	n.Table.BucketRecords, n.Promises = 16, &n.promises
 	for r := wire.NewReader(disk); r.Len() > 0; {
 		var record Record
 		record.Read(&r)
@@ -210,8 +212,11 @@ func (n *node) receive(f frame) error {
 		if n.cluster.onMail != nil {
 			n.cluster.onMail(f.route, e, body)
 		}
-		if end, ok := body.(*msg.EndBatch); ok {
-			n.answer(n.peers.Peer(f.from), end)
+		switch m := body.(type) {
+		case *msg.EndBatch:
+			n.answer(n.peers.Peer(f.from), m)
+		case *msg.Poll:
+			n.open(0).send(n.peers.Peer(f.from), 0, &msg.Polled{Number: m.Number, Promises: n.promises.Load()})
 		}
 		if err := n.Step(n.peers.Peer(f.from), e, body); err != nil {
 			return err

@@ -22,6 +22,9 @@ var keepLostElectors = edit{"paxos/candidate.go", "case el == nil:", "case el ==
 // explorer is the package of the exhaustive search.
 const explorer = "../../explore"
 
+// consensus is the package of Paxos alone.
+const consensus = "../../../server/paxos"
+
 // hub is the package that joins shards to links.
 const hub = "../../../server/engine/hub"
 
@@ -43,6 +46,7 @@ var (
 			case m.Peer.Decommissioned && withRestarted:
 				restarted++
 			case el == nil || !el.agrees || !el.onceTrusted ||`}
+	ignoreCounts = edit{"paxos/poll.go", "m.Promises != d.promises {", "false {"}
 	countEmpty   = edit{"paxos/basis.go", " || !el.agrees || !el.onceTrusted ||", " || !el.agrees ||"}
 	nameAlone    = edit{"paxos/naming.go", "el.answered = !h.Has(el.peer)", "el.answered = el.peer != s.node.self"}
 	recoverAlone = edit{"cluster/rescue/rescue.go", "p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot})", `
@@ -153,6 +157,26 @@ var mistakes = []mistake{
 	}},
 	{name: "a batch answer that hides a refusal", story: "TestSmallWorlds/any_order", in: explorer, edits: []edit{
 		{"paxos/batch.go", "Except: r.refused", "Except: nil"},
+	}},
+	{name: "a cohort that decides by its old panel", story: "TestHeldAnswersCountByTheHeader", in: consensus, edits: []edit{
+		{"paxos/cohort.go", "if q.leader.panel == c.panel {", "if true {"},
+	}},
+	{name: "a held answer that outlasts its link", story: "TestAHeldAnswerEndsWithItsLink", in: consensus, edits: []edit{
+		{"paxos/batch.go", "c.agreed &^= c.panel.seatOf(p)", "_ = c"},
+	}},
+	{name: "a poll whose count is ignored", aim: "--scenes --faults=link-reset", edits: []edit{ignoreCounts}},
+	{name: "a poll whose count is ignored, in a small world", story: "TestSmallWorlds/polls_in_any_order", in: explorer, edits: []edit{ignoreCounts}},
+	{name: "a poll that speaks for one shard", aim: "--scenes --faults=link-reset", edits: []edit{
+		{"engine/node.go", "n.paxos.Promises = links.Promises()", "if shard == 0 { n.paxos.Promises = links.Promises() }"},
+	}},
+	{name: "a poll that outlasts its era", story: "TestSmallWorlds/polls_in_any_order", in: explorer, edits: []edit{
+		{"paxos/poll.go", "for d != nil && d.owes[polls].Len() > 0 {", "for false {"},
+	}},
+	{name: "an oath from an earlier era", story: "TestAYesFromBeforeAPromise", in: consensus, edits: []edit{
+		{"paxos/poll.go", " || c.era != b.era", ""},
+	}},
+	{name: "an oath that not every member has given", story: "TestAPollSpeaksOnlyForMembers", in: consensus, edits: []edit{
+		{"paxos/cohort.go", "c.agreed == c.panel.others()", "c.panel.decides(c.agreed|c.panel.own)"},
 	}},
 	{name: "a batch answer before the sync", aim: "--scenes --faults=wide-power-loss", edits: []edit{
 		{"engine/hub/answers.go", "h.encode(&h.stored), b.after)", "h.encode(&h.stored), 0)"},

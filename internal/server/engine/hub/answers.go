@@ -2,6 +2,7 @@ package hub
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/paxos"
@@ -25,11 +26,14 @@ type answers struct {
 	read int
 	// durable is the last commit that is.
 	durable uint64
+	// promises is paxos.Node.Promises, for all shards.
+	promises atomic.Uint64
 
 	// These are scratch space.
 	message   []byte
 	stored    msg.BatchStored
 	confirmed msg.BatchConfirmed
+	polled    msg.Polled
 }
 
 // address is a link on which to answer. Its peer is one of the channel's.
@@ -96,6 +100,15 @@ func (h *Hub) answerBatches() {
 		h.spare = append(h.spare, b)
 	}
 	h.open = waiting
+}
+
+// Promises returns the count with which the hub answers polls. The shard must add each promise to it before raising that.
+func (p *Port) Promises() *atomic.Uint64 { return &p.hub.promises }
+
+// answerPoll needs neither a shard nor the disk.
+func (h *Hub) answerPoll(c *channel, from *quorum.Peer, m *msg.Poll) {
+	h.polled = msg.Polled{Number: m.Number, Promises: h.promises.Load()}
+	h.send(address{c, from, c.of(from).serial}, h.encode(&h.polled))
 }
 
 func (h *Hub) sameSeries(a, b *batch) bool {

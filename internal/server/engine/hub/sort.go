@@ -93,9 +93,9 @@ func (h *Hub) sortOne(message []byte) error {
 func (l Layout) address(message []byte) (kind msg.Kind, shard int) {
 	kind, slot, ok := msg.Peek(message)
 	switch {
-	case !ok || kind == msg.KindEndBatch || kind == msg.KindNote || kind == msg.KindRelay || kind == msg.KindRelayed:
+	case !ok || kind == msg.KindEndBatch || kind == msg.KindPoll || kind == msg.KindNote || kind == msg.KindRelay || kind == msg.KindRelayed:
 		return kind, -1
-	case kind == msg.KindBatchStored || kind == msg.KindBatchConfirmed || kind == msg.KindReply:
+	case kind == msg.KindBatchStored || kind == msg.KindBatchConfirmed || kind == msg.KindPolled || kind == msg.KindReply:
 		return kind, l.ofSeries(msg.PeekNumber(message))
 	}
 	return kind, l.Of(slot)
@@ -111,6 +111,10 @@ func (h *Hub) takeIn(message []byte) error {
 	}
 	if end, ok := body.(*msg.EndBatch); ok {
 		h.queueSorted(h.openBatch(s.channel, s.in.From, end, s.asked))
+		return nil
+	}
+	if poll, ok := body.(*msg.Poll); ok {
+		h.answerPoll(s.channel, s.in.From, poll)
 		return nil
 	}
 	if s.channel.shards == 0 { // Nothing is sent on it.

@@ -32,6 +32,8 @@ type Limits struct {
 	PageParts int
 	// FetchPages is how many pages a takeover fetches before it lets their holder try.
 	FetchPages int
+	// Calm is for how many batches each read is confirmed in its own slot, once a member has raised a promise in any.
+	Calm int
 	// CatchUps bounds the slots in which one peer is caught up at a time, and
 	// CatchUpBytes the pages that are on their way to it.
 	CatchUps, CatchUpBytes int
@@ -77,6 +79,7 @@ func Default() Limits {
 		PageRecords:   2048, PageBytes: 256 << 10,
 		PageParts:  2048,
 		FetchPages: 8,
+		Calm:       256,
 		CatchUps:   128, CatchUpBytes: 128 << 10,
 		Campaigns:     32,
 		Suspicion:     30 * time.Millisecond,

@@ -109,6 +109,27 @@ type BatchConfirmed struct{ BatchAnswer }
 
 func (*BatchConfirmed) Kind() Kind { return KindBatchConfirmed }
 
+// Poll asks a node how many promises it has raised. It is sent from release.V6 on.
+type Poll struct {
+	// Number is that of the sender's batch.
+	Number uint64
+}
+
+func (*Poll) Kind() Kind                 { return KindPoll }
+func (m *Poll) Append(dst []byte) []byte { return binary.AppendUvarint(dst, m.Number) }
+func (m *Poll) Read(r *wire.Reader)      { m.Number = r.Uvarint() }
+
+// Polled answers it with the count for all slots, since the start of the process.
+type Polled struct{ Number, Promises uint64 }
+
+func (*Polled) Kind() Kind { return KindPolled }
+
+func (m *Polled) Append(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, m.Number), m.Promises)
+}
+
+func (m *Polled) Read(r *wire.Reader) { *m = Polled{r.Uvarint(), r.Uvarint()} }
+
 // Accepted is a member's answer for one slot, after a sweep or a missed accept.
 type Accepted struct {
 	// Through is the seq up to which all is on disk, or zero if there is a gap.

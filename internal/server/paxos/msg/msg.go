@@ -55,6 +55,9 @@ const (
 	KindAges
 	KindNote
 	KindAskAgain
+
+	KindPoll
+	KindPolled
 	kindCount
 )
 
@@ -110,6 +113,7 @@ func NewDecoder() *Decoder {
 		new(Owns), new(Resign), new(Drop),
 		new(Forward), new(Reply), new(Warning), new(Who), new(CutOff),
 		new(Relay), new(Relayed), new(Ages), new(Note), new(AskAgain),
+		new(Poll), new(Polled),
 	} {
 		d.bodies[body.Kind()] = body
 	}

@@ -44,7 +44,8 @@ func samples() []Body {
 		&Verdict{Standing{OnceTrusted: true, Header: []byte("header"), InDoubt: true, LastGrant: table.Ballot{Epoch: 3, Seq: 2}, RanAs: []uint64{1 << 63, 7}}}, &Owns{1 << 63}, &Resign{1 << 62}, &Drop{300, []byte("header")},
 		&Forward{Key: key, Op: []byte("op"), Ticket: 1 << 50, RequestKind: 2, ResentBy: 77, Micros: 800_000},
 		&Reply{1 << 50, Interrupted, []byte("reply")}, &Warning{5, 6, key, []byte("op")}, &Who{}, &CutOff{},
-		&Note{true, 1 << 41}, &AskAgain{}, &Relay{packet}, &Relayed{packet}, &Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil)},
+		&Note{true, 1 << 41}, &AskAgain{}, &Poll{1 << 40}, &Polled{1 << 40, 1 << 33},
+		&Relay{packet}, &Relayed{packet}, &Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil)},
 		&Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil), Recall: Recall{ballot(7, 1), ballot(8, 200)}},
 		&Ages{Dated: true, Dates: []byte{}}, &Ages{Answer: true, Dated: true, Dates: []byte{8, 0, 0}},
 	}
