@@ -53,10 +53,12 @@ func (p *panel) seatOf(peer *quorum.Peer) seats {
 func (p *panel) others() seats { return p.trusted &^ p.own }
 
 // decides reports whether those of some members that are trusted are a majority.
-func (p *panel) decides(agree seats) bool {
+func (p *panel) decides(agree seats) bool { return p.majority(agree & p.trusted) }
+
+func (p *panel) majority(agree seats) bool {
 	var t quorum.Tally
 	for i := range p.all.each {
-		t.Vote(p.roles[i], agree&p.trusted&(1<<i) != 0)
+		t.Vote(p.roles[i], agree&(1<<i) != 0)
 	}
 	return t.Won()
 }
@@ -88,6 +90,18 @@ func (l *Leader) seat() {
 		p.own |= seatIf(f.peer == n.self, i)
 	}
 	l.panel = n.sent.share(&p)
+}
+
+// Members returns how many the slot has.
+func (l *Leader) Members() int { return bits.OnesCount16(uint16(l.seated().all)) }
+
+// Majority is quorum.Header.Majority, without a look at the slot's own list of members, which is seldom cached.
+func (l *Leader) Majority(agrees func(*quorum.Peer) bool) bool {
+	p, agreed := l.seated(), seats(0)
+	for i := range p.all.each {
+		agreed |= seatIf(agrees(p.peers[i]), i)
+	}
+	return p.majority(agreed)
 }
 
 // Stock is what a Node keeps only to use it again. It decides nothing.

@@ -63,10 +63,9 @@ func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
 	case waiting < x.Limits.LargeChange:
 		return false
 	}
-	h := t.leader.Slot().Header()
-	needed := waiting * 2 * len(h.Members)
-	hasRoom := func(m *quorum.Member) bool { return m.Peer.Alive && needed <= x.Links.Health.Room(m.Peer) }
-	tight := own*2*len(h.Members) > x.Disk.Room() || !h.Majority(hasRoom)
+	owners := t.leader.Members()
+	hasRoom := func(p *quorum.Peer) bool { return p.Alive && waiting*2*owners <= x.Links.Health.Room(p) }
+	tight := own*2*owners > x.Disk.Room() || !t.leader.Majority(hasRoom)
 	return tight && (own >= x.Limits.LargeChange || x.costly(t, o))
 }
 
