@@ -9,6 +9,9 @@ import (
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // These stories are of a node behind links on which one value takes longer than a peer may be silent.
@@ -27,10 +30,22 @@ func (w *world) narrow(perValue time.Duration, matches func(route) bool) {
 	w.repairs = append(w.repairs, func() { clear(w.net.byteCost) })
 }
 
+// withoutLanes has each large value go in one frame, as it does until an upgrade is finished.
+func withoutLanes(p *profile) { p.limits.ParcelBytes = 1 << 30 }
+
+func withSlots(slots int, more []func(*profile)) func(*profile) {
+	return func(p *profile) {
+		p.slots = slots
+		for _, adjust := range more {
+			adjust(p)
+		}
+	}
+}
+
 // tellOfANarrowReturn plays a story from when the last of three nodes returns. It has missed the large values, and
 // a write to each counter. The first owns all slots.
-func tellOfANarrowReturn(t *testing.T, perValue time.Duration, story func(w *world, n []*process), shards ...int) {
-	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = narrowSlots, shards }, func(w *world) {
+func tellOfANarrowReturn(t *testing.T, perValue time.Duration, story func(w *world, n []*process), more ...func(*profile)) {
+	tellWith(t, 3, 0, withSlots(narrowSlots, more), func(w *world) {
 		w.addKeys(narrowSlots)
 		w.setRoundTrip(time.Millisecond)
 		n := w.running()
@@ -49,12 +64,21 @@ func tellOfANarrowReturn(t *testing.T, perValue time.Duration, story func(w *wor
 	})
 }
 
+// valueBytes returns about how much a frame has of large values, whole or in pieces.
+func valueBytes(frame []byte) int {
+	messages := wire.NewReader(frame[link.FramePrefix:])
+	if kind, _, _ := msg.Peek(messages.Bytes()); kind == msg.KindPiece {
+		return len(frame)
+	}
+	return len(frame) - len(frame)%largeValue
+}
+
 // expectEachValueOnce waits for the catch-up, which must take no more than twice the time that its bytes need.
 func (w *world) expectEachValueOnce(perValue time.Duration, late *process) {
-	values := 0
+	sent := 0
 	w.net.tap = func(from *end, frame []byte) bool {
 		if from.other.owner == late {
-			values += len(frame) / largeValue
+			sent += valueBytes(frame)
 		}
 		return false
 	}
@@ -63,14 +87,16 @@ func (w *world) expectEachValueOnce(perValue time.Duration, late *process) {
 		w.failf("%v has only %d bytes", late, late.core.Stats().LiveBytes)
 	}
 	w.runFor(3 * perValue)
-	if values != largeSlots {
+	if values := sent / largeValue; values != largeSlots {
 		w.failf("%d values were sent for %d", values, largeSlots)
 	}
 }
 
 func TestACatchUpOverANarrowLinkSendsEachValueOnce(t *testing.T) {
 	for _, perValue := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
-		tellOfANarrowReturn(t, perValue, func(w *world, n []*process) { w.expectEachValueOnce(perValue, n[2]) })
+		story := func(w *world, n []*process) { w.expectEachValueOnce(perValue, n[2]) }
+		tellOfANarrowReturn(t, perValue, story)
+		tellOfANarrowReturn(t, perValue, story, withoutLanes)
 	}
 }
 
@@ -89,11 +115,13 @@ func TestACatchUpEndsBehindALongQueue(t *testing.T) {
 func TestATakeoverOverANarrowLinkSendsEachValueOnce(t *testing.T) {
 	for _, perValue := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
 		for heir := 1; heir <= 2; heir++ {
-			tellOfANarrowReturn(t, perValue, func(w *world, n []*process) {
+			story := func(w *world, n []*process) {
 				w.placeAll(n[0], n[heir], n[3-heir])
 				n[0].kill(false)
 				w.expectEachValueOnce(perValue, n[2])
-			})
+			}
+			tellOfANarrowReturn(t, perValue, story)
+			tellOfANarrowReturn(t, perValue, story, withoutLanes)
 		}
 	}
 }
@@ -112,7 +140,7 @@ func TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds(t *testing.T) {
 						w.expect(history.OK, w.ask(n[1-dead], w.keys[i], increment))
 						w.runFor(50 * time.Millisecond)
 					}
-				})
+				}, withoutLanes)
 			})
 		}
 	}
@@ -134,7 +162,7 @@ func TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong(t *testing.T) {
 						w.failf("it owns %d slots", owned)
 					}
 				}
-			}, shards)
+			}, withoutLanes, func(p *profile) { p.sharding.shards = []int{shards} })
 		}
 	}
 }
@@ -152,7 +180,7 @@ func (w *world) setWithoutWaiting(through *process, slot uint16, name string) {
 }
 
 func TestLargeWritesDoNotPileUpOnANarrowLink(t *testing.T) {
-	tellWith(t, 3, 0, func(p *profile) { p.slots = 2 }, func(w *world) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots = 2; withoutLanes(p) }, func(w *world) {
 		w.addKeys(2)
 		n := w.running()
 		w.placeAll(n...)
@@ -167,7 +195,7 @@ func TestLargeWritesDoNotPileUpOnANarrowLink(t *testing.T) {
 
 // Its peers' frames are large, because they own other slots. So requests that are forwarded to it wait too long.
 func TestANodeWhoseLinksAreCloggedGivesUpItsSlots(t *testing.T) {
-	tellWith(t, 3, 0, func(p *profile) { p.slots = 3 }, func(w *world) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots = 3; withoutLanes(p) }, func(w *world) {
 		w.addKeys(3)
 		n := w.running()
 		w.placeAtOnce(placement{{n[0].id, n[1].id, n[2].id}, {n[1].id, n[0].id, n[2].id}, {n[2].id, n[0].id, n[1].id}})
@@ -201,8 +229,8 @@ func TestAPathThatHasGrownLongerIsNoBacklog(t *testing.T) {
 }
 
 // tellOfThreeOwners plays a story of three nodes, each of which owns the slot of its number.
-func tellOfThreeOwners(t *testing.T, story func(w *world, n []*process)) {
-	tellWith(t, 3, 0, func(p *profile) { p.slots = 3 }, func(w *world) {
+func tellOfThreeOwners(t *testing.T, story func(w *world, n []*process), more ...func(*profile)) {
+	tellWith(t, 3, 0, withSlots(3, more), func(w *world) {
 		w.addKeys(3)
 		w.setRoundTrip(time.Millisecond)
 		n := w.running()
@@ -234,7 +262,7 @@ func TestANarrowLinkIsGoneRound(t *testing.T) {
 			if w.runFor(time.Second); w.sum(relayed) != before {
 				w.failf("the relay is still used")
 			}
-		})
+		}, withoutLanes)
 	}
 }
 
@@ -248,7 +276,7 @@ func TestADetourEndsWithItsRelay(t *testing.T) {
 		}
 		n[2].kill(false)
 		w.expect(history.OK, w.ask(n[1], w.keys[0], increment), w.ask(n[0], w.keys[1], increment))
-	})
+	}, withoutLanes)
 }
 
 // cutBetween leaves two nodes only the way through a relay, until the story ends.
@@ -291,12 +319,12 @@ func TestANodeWithANarrowUplinkGetsNoSlotsUntilThatIsWide(t *testing.T) {
 		if !w.runUntil(20*time.Second, 10*time.Millisecond, func() bool { return owned(n[0]) == 1 }) {
 			w.failf("it has not got its slot back")
 		}
-	})
+	}, withoutLanes)
 }
 
 // Its peers take idle slots over only a few at a time, and stop when the frame has come.
 func TestANodeWithANarrowUplinkGivesUpItsSlots(t *testing.T) {
-	tellWith(t, 3, 1, func(p *profile) { p.limits.Campaigns, p.slots = 1, 1024 }, func(w *world) {
+	tellWith(t, 3, 1, func(p *profile) { p.limits.Campaigns, p.slots = 1, 1024; withoutLanes(p) }, func(w *world) {
 		w.setRoundTrip(time.Millisecond)
 		n := w.running()
 		w.placeAll(n...)
@@ -316,7 +344,7 @@ func TestNoNodeIsPassedOverIfAllLinksAreNarrow(t *testing.T) {
 		if w.runFor(20 * time.Second); owned(n[0]) != 1 {
 			w.failf("it owns %d slots", owned(n[0]))
 		}
-	})
+	}, withoutLanes)
 }
 
 func TestAnUplinkThatIsMendedButNotFastGetsItsSlotsBack(t *testing.T) {
@@ -330,7 +358,7 @@ func TestAnUplinkThatIsMendedButNotFastGetsItsSlotsBack(t *testing.T) {
 			if owned(n[0]) > 0 || !w.runUntil(within, 10*time.Millisecond, func() bool { return owned(n[0]) == 1 }) {
 				w.failf("at %v for a value it has not lost its slot and got it back", perValue)
 			}
-		})
+		}, withoutLanes)
 	}
 }
 
@@ -348,5 +376,5 @@ func TestALongNarrowLinkIsGoneRoundAtItsFirstSlowFrame(t *testing.T) {
 		if w.runFor(time.Second); w.sum(relayed) < before+20 {
 			w.failf("there is no detour")
 		}
-	})
+	}, withoutLanes)
 }

@@ -231,5 +231,7 @@ func drawLimits(t *timeline) engine.Limits {
 	l.DeferredBytes = pick(rng, l.DeferredBytes, l.DeferredBytes, 1<<10)
 	l.CostlyWindow = pick(rng, l.CostlyWindow, 1)
 	l.CarryBytes = pick(rng, l.CarryBytes, 1, 300)
+	l.ParcelBytes = pick(rng, l.ParcelBytes, 2000, 100)
+	l.BurstBytes = pick(rng, l.BurstBytes, 1500)
 	return l
 }

@@ -185,7 +185,7 @@ func (n *Node) receive(in *frame.Inbound, count int, acts bool) (err error) {
 		}
 		m := &b.messages[b.next]
 		if err = n.handle(in, m, b.uses[b.next].hash); err != nil {
-			err = fmt.Errorf("message of kind %d for slot %d: %w", m.Kind, m.Slot, err)
+			err = fmt.Errorf("bad frame: message of kind %d for slot %d: %w", m.Kind, m.Slot, err)
 		}
 		if n.hasEvents() {
 			n.dispatch()
@@ -230,7 +230,9 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 		return err
 	}
 	if m.Kind == msg.KindAccept {
-		m.accept.Hash = hash
+		if m.accept.Hash = hash; in.Parcel {
+			n.paxos.AnswerAlone(m.Slot)
+		}
 		return n.paxos.Step(in.From, m.Envelope, &m.accept)
 	}
 	body, err := n.inbox.decoder.Body(m.Kind, &m.body)

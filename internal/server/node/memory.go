@@ -83,6 +83,7 @@ func (w *memoryWatch) share(budget memory.Budget) {
 	w.front.SetConnectionLimit(budget.ConnectionLimit(w.table.Used))
 	w.front.LimitRequests(w.heap.Requests())
 	w.peers.LimitBacklogs(w.heap.Spare)
+	w.driver.links.core.Links.LimitBacklogs(w.heap.Spare)
 	w.collector.most.Store(w.heap.Most)
 	// Setting the limit stops the world, so small changes wait.
 	if want := w.heap.Limit; want < w.goLimit-w.goLimit/32 || want > w.goLimit+w.goLimit/32 {

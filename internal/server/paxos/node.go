@@ -141,6 +141,8 @@ func (n *Node) Step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
 			return wire.ErrMalformed
 		}
 		n.Tally.accepts.note(e.Slot, n.open(e.Slot).onAccept(from, m))
+	case *msg.Withheld:
+		n.Tally.accepts.note(e.Slot, false)
 	case *msg.Confirm:
 		n.Tally.confirms.note(e.Slot, n.open(e.Slot).admit(from, e.Epoch))
 	case *msg.BatchStored:
@@ -174,6 +176,9 @@ func (n *Node) Step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
 	}
 	return nil
 }
+
+// AnswerAlone is for an accept that is in no batch. Its slot answers for itself.
+func (n *Node) AnswerAlone(slot uint16) { n.open(slot).oweAck() }
 
 // step handles the messages that mean nothing to a node which has never seen the slot.
 func (s *Slot) step(from *quorum.Peer, epoch uint32, body msg.Body) error {

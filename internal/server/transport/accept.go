@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/engine/link/lane"
 )
 
 const (
@@ -112,7 +113,7 @@ func (t *Transport) admit(l *link) error {
 	case err != nil:
 		return err
 	case full:
-		return errBacklog
+		return lane.ErrBacklog
 	case v != accepted:
 		return v
 	}

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 
 	"github.com/regrid/regrid/internal/server/engine/hub"
+	"github.com/regrid/regrid/internal/server/scratch"
 )
 
 // A frame follows a header of 32 bits, big-endian: its channel in the top three, and its length.
@@ -61,14 +62,14 @@ func (f framed) frame() []byte { return f.body[headerSize:] }
 
 // wholeFrames checks the whole frames at the start of the input, and returns their size.
 func (l *link) wholeFrames() (size int, err error) {
-	rest, err := cutFrames(l.input.bytes, func(f framed) error {
+	rest, err := cutFrames(l.input.Bytes, func(f framed) error {
 		if binary.BigEndian.Uint32(f.seal[headerSize:]) != crc32.Checksum(f.body, castagnoli) {
 			return errDamaged
 		}
 		return nil
 	})
 	l.missing.Store(int64(missingBytes(rest)))
-	return len(l.input.bytes) - len(rest), err
+	return len(l.input.Bytes) - len(rest), err
 }
 
 // missingBytes returns about how many the start of a frame lacks.
@@ -80,12 +81,12 @@ func missingBytes(start []byte) int {
 }
 
 // appendFrame returns how many bytes it has added.
-func (b *buffer) appendFrame(channel int, frame []byte) int {
+func appendFrame(b *scratch.Buffer, channel int, frame []byte) int {
 	var front [sealSize + headerSize]byte
 	binary.BigEndian.PutUint32(front[:], sealed<<lengthBits|uint32(len(frame)))
 	binary.BigEndian.PutUint32(front[sealSize:], uint32(channel<<lengthBits|len(frame)))
-	start := len(b.bytes)
-	b.append(front[:], frame)
-	binary.BigEndian.PutUint32(b.bytes[start+headerSize:], crc32.Checksum(b.bytes[start+sealSize:], castagnoli))
-	return len(b.bytes) - start
+	start := len(b.Bytes)
+	b.Append(front[:], frame)
+	binary.BigEndian.PutUint32(b.Bytes[start+headerSize:], crc32.Checksum(b.Bytes[start+sealSize:], castagnoli))
+	return len(b.Bytes) - start
 }

@@ -1,13 +1,17 @@
 package transport
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/regrid/regrid/internal/server/scratch"
+)
 
 func sealedStream() []byte {
-	var b buffer
+	var b scratch.Buffer
 	for channel, frame := range []string{"credit=100", "", "next"} {
-		b.appendFrame(channel, []byte(frame))
+		appendFrame(&b, channel, []byte(frame))
 	}
-	return b.bytes
+	return b.Bytes
 }
 
 func TestNoFrameWithAFlippedBitIsPassedOn(t *testing.T) {

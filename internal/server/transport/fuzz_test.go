@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/scratch"
 )
 
 // FuzzFraming checks that the frames delivered are together the start of the stream,
@@ -33,11 +34,11 @@ func FuzzFraming(f *testing.F) {
 		}
 		for piece := range slices.Chunk(stream, size) {
 			l.Received(piece)
-			if room := cap(l.input.bytes); room > minBuffer+2*len(stream) {
+			if room := cap(l.input.Bytes); room > scratch.Least+2*len(stream) {
 				t.Fatalf("a buffer of %d bytes for a stream of %d", room, len(stream))
 			}
 			whole, err := l.wholeFrames()
-			_, _ = cutFrames(l.input.cut(whole).bytes, rebuild)
+			_, _ = cutFrames(l.input.Cut(whole).Bytes, rebuild)
 			if err != nil {
 				break
 			}

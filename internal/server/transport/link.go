@@ -1,13 +1,14 @@
 package transport
 
 import (
-	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/engine/link/lane"
 	"github.com/regrid/regrid/internal/server/generation"
+	"github.com/regrid/regrid/internal/server/scratch"
 )
 
 const (
@@ -15,14 +16,7 @@ const (
 	maxUndelivered = 1 << 20
 	// maxWrite is the most that is written at a time, so that a huge frame keeps no worker for long.
 	maxWrite = 2 << 20
-	// maxBacklog bounds the bytes that wait for one peer, not counting the largest
-	// frame among them. A peer that falls further behind loses its link.
-	maxBacklog = 64 << 20
-	// jamBacklog is where the engine is asked to hold large operations back.
-	jamBacklog = 256 << 10
 )
-
-var errBacklog = errors.New("the peer does not read what it is sent")
 
 // link is one connection whose handshake is done, and its poll.Handler. Workers read and
 // write it, and the core only takes and leaves buffers.
@@ -53,7 +47,7 @@ type link struct {
 
 	mu sync.Mutex
 	// queued is the frames that no worker has taken yet. largest is the largest since there was no backlog.
-	queued  buffer
+	queued  scratch.Buffer
 	largest int
 	// made is when the last of them was queued.
 	made generation.Stamp
@@ -62,9 +56,9 @@ type link struct {
 	worker *poll.Worker
 	// input is the start of a frame. It grows only as bytes arrive, so that a claimed
 	// length costs nothing.
-	input buffer
-	// output.bytes[sent:] waits for the kernel.
-	output buffer
+	input scratch.Buffer
+	// output.Bytes[sent:] waits for the kernel.
+	output scratch.Buffer
 	sent   int
 }
 
@@ -87,17 +81,17 @@ func (l *link) send(channel int, frame []byte) error {
 	}
 	l.largest = max(l.largest, len(frame))
 	if backlog+len(frame)-l.largest > int(l.transport.backlogLimit.Load()) {
-		return errBacklog
+		return lane.ErrBacklog
 	}
 	l.silence.spoke.Store(true)
 	l.made = l.transport.config.Guard.Now()
-	size := l.queued.appendFrame(channel, frame)
+	size := appendFrame(&l.queued, channel, frame)
 	l.backlog.Add(int64(size))
 	l.transport.sentBytes.Add(uint64(size))
 	return nil
 }
 
-func (l *link) jammed() bool { return l.behind.Load() && l.backlog.Load() >= jamBacklog }
+func (l *link) jammed() bool { return l.behind.Load() && l.backlog.Load() >= lane.JamBacklog }
 
 func (l *link) Begin(w *poll.Worker) { l.worker = w }
 
@@ -106,7 +100,7 @@ func (l *link) Received(data []byte) {
 	l.silence.heard.Store(true)
 	l.reads.Add(uint64(len(data)))
 	l.transport.receivedBytes.Add(uint64(len(data)))
-	l.input.append(data)
+	l.input.Append(data)
 }
 
 func (l *link) Ended(err error) {
@@ -137,25 +131,25 @@ func (l *link) passFrames() {
 		l.fail(err)
 	} else if size > 0 {
 		l.undelivered.Add(int64(size))
-		l.transport.received(l, l.input.cut(size))
+		l.transport.received(l, l.input.Cut(size))
 		l.worker.WantStep()
 	}
 }
 
 // write writes once. Usually the kernel takes all there is.
 func (l *link) write() {
-	if len(l.output.bytes) == 0 {
+	if len(l.output.Bytes) == 0 {
 		l.mu.Lock()
-		l.output, l.queued = l.queued, buffer{}
+		l.output, l.queued = l.queued, scratch.Buffer{}
 		made := l.made
 		l.mu.Unlock()
 		if err := l.transport.config.Guard.Check(made); err != nil {
-			l.output.release()
+			l.output.Release()
 			l.fail(err)
 			return
 		}
 	}
-	rest := l.output.bytes[l.sent:]
+	rest := l.output.Bytes[l.sent:]
 	n, full, err := l.socket.Write(rest[:min(len(rest), maxWrite)])
 	if err != nil {
 		l.fail(err)
@@ -164,7 +158,7 @@ func (l *link) write() {
 	l.backlog.Add(int64(-n))
 	l.sent += n
 	if n == len(rest) {
-		l.output.release()
+		l.output.Release()
 		l.sent = 0
 	}
 	// Stay behind for one more write: frames that were queued meanwhile have had their call,

@@ -10,6 +10,8 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/engine/hub"
+	"github.com/regrid/regrid/internal/server/engine/link/lane"
+	"github.com/regrid/regrid/internal/server/scratch"
 )
 
 // maxTaken bounds the frames of one batch, but for the last read, so that a step is short.
@@ -61,7 +63,7 @@ type event struct {
 // read is the whole frames that were read at one time, and a hub.Hold for them.
 type read struct {
 	link    *link
-	frames  buffer
+	frames  scratch.Buffer
 	holders atomic.Int32
 }
 
@@ -73,8 +75,8 @@ func (r *read) Release() {
 	if r.holders.Add(-1) > 0 {
 		return
 	}
-	l, size := r.link, int64(len(r.frames.bytes))
-	r.frames.release()
+	l, size := r.link, int64(len(r.frames.Bytes))
+	r.frames.Release()
 	r.link = nil
 	spareReads.Put(r)
 	if before := l.undelivered.Add(-size) + size; before >= maxUndelivered {
@@ -105,7 +107,7 @@ func (p *Port) Take() (more bool) {
 	count := 0
 	for size := 0; count < len(p.news) && size < maxTaken; count++ {
 		if r := p.news[count].read; r != nil {
-			size += len(r.frames.bytes)
+			size += len(r.frames.Bytes)
 		}
 	}
 	p.taken = append(p.taken, p.news[:count]...)
@@ -140,17 +142,17 @@ func (p *Port) deliver(l *link, r *read, h Handler) {
 	if l.refused {
 		return
 	}
-	_, err := cutFrames(r.frames.bytes, func(f framed) error { return h.Receive(f.channel, l.peer.id, f.frame(), r) })
+	_, err := cutFrames(r.frames.Bytes, func(f framed) error { return h.Receive(f.channel, l.peer.id, f.frame(), r) })
 	if err != nil {
-		p.Refuse(l.peer.id, err)
+		p.Refuse(l.peer.id, fmt.Errorf("bad frame: %w", err))
 	}
 }
 
-// Refuse ends the link that the Handler knows for a bad frame. None of its later ones is delivered.
+// Refuse ends the link that the Handler knows. None of its later frames is delivered.
 func (p *Port) Refuse(id engine.NodeID, cause error) {
 	if l := p.announced[id]; l != nil {
 		l.refused = true
-		p.transport.end(l, fmt.Errorf("bad frame: %w", cause))
+		p.transport.end(l, cause)
 	}
 }
 
@@ -178,7 +180,7 @@ func (p *Port) Send(to engine.NodeID, channel int, frame []byte) {
 		t.end(l, err)
 		return
 	}
-	if l.backlog.Load() >= jamBacklog && !slices.Contains(p.backlogged, to) {
+	if l.backlog.Load() >= lane.JamBacklog && !slices.Contains(p.backlogged, to) {
 		p.backlogged = append(p.backlogged, to)
 	}
 	p.unposted = append(p.unposted, l.socket)
@@ -197,7 +199,7 @@ func (p *Port) Post() {
 // Jams returns the peers for which much output awaits the kernel.
 func (p *Port) Jams() []engine.NodeID {
 	p.backlogged = slices.DeleteFunc(p.backlogged, func(id engine.NodeID) bool {
-		return p.announced[id] == nil || p.announced[id].backlog.Load() < jamBacklog
+		return p.announced[id] == nil || p.announced[id].backlog.Load() < lane.JamBacklog
 	})
 	p.jams = p.jams[:0]
 	for _, id := range p.backlogged {

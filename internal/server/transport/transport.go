@@ -23,8 +23,10 @@ import (
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/link/lane"
 	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/scratch"
 )
 
 const (
@@ -111,13 +113,13 @@ func New(config Config, listener net.Listener) *Transport {
 		links:          map[engine.NodeID]*link{},
 		dials:          map[engine.NodeID]*dial{},
 	}
-	t.LimitBacklogs(maxBacklog)
+	t.LimitBacklogs(lane.MostBacklog)
 	t.port.transport, t.port.announced = t, map[engine.NodeID]*link{}
 	return t
 }
 
 // LimitBacklogs bounds what waits for each peer to so many bytes, if that is less than usual.
-func (t *Transport) LimitBacklogs(bytes int64) { t.backlogLimit.Store(min(bytes, maxBacklog)) }
+func (t *Transport) LimitBacklogs(bytes int64) { t.backlogLimit.Store(min(bytes, lane.MostBacklog)) }
 
 // Start begins to accept connections.
 func (t *Transport) Start() {
@@ -164,7 +166,7 @@ func (t *Transport) install(l *link) {
 }
 
 // received queues frames for the port, unless their link has ended.
-func (t *Transport) received(l *link, frames buffer) {
+func (t *Transport) received(l *link, frames scratch.Buffer) {
 	r := spareReads.Get().(*read)
 	r.link, r.frames = l, frames
 	r.Keep()

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/link/lane"
+	"github.com/regrid/regrid/internal/server/scratch"
 )
 
 func TestFramesArriveWholeAndInOrder(t *testing.T) {
@@ -94,11 +96,11 @@ func TestFrozenPeerLosesItsLinkAndNeverBlocksSend(t *testing.T) {
 	plainAndTLS(t, func(t *testing.T, a, b *end) {
 		connect(t, a, b)
 		l, frame := a.announced[2], make([]byte, 1<<20)
-		for range 2 * maxBacklog / len(frame) {
+		for range 2 * lane.MostBacklog / len(frame) {
 			a.Send(2, frame)
 		}
 		until(t, func() bool { return a.downs == 1 }, a)
-		if !errors.Is(l.cause, errBacklog) {
+		if !errors.Is(l.cause, lane.ErrBacklog) {
 			t.Errorf("the link ended with %v", l.cause)
 		}
 	})
@@ -107,7 +109,7 @@ func TestFrozenPeerLosesItsLinkAndNeverBlocksSend(t *testing.T) {
 func TestFrameAboveTheBacklogLimitGetsThrough(t *testing.T) {
 	a, b := newPair(t, nil)
 	connect(t, a, b)
-	a.Send(2, make([]byte, maxBacklog+1))
+	a.Send(2, make([]byte, lane.MostBacklog+1))
 	a.Send(2, []byte("heartbeat"))
 	until(t, func() bool { return len(b.received) == 2 }, a, b)
 }
@@ -265,11 +267,11 @@ func TestFramesThatAreHeldStayIntactAndStopTheReading(t *testing.T) {
 
 func TestAPortKnowsTheSizeOfAFrameThatHasOnlyBegun(t *testing.T) {
 	const size = 1 << 20
-	var whole buffer
-	whole.appendFrame(0, make([]byte, size))
+	var whole scratch.Buffer
+	appendFrame(&whole, 0, make([]byte, size))
 	l := &link{transport: &Transport{}}
 	p := Port{announced: map[engine.NodeID]*link{1: l}}
-	l.Received(whole.bytes[:100])
+	l.Received(whole.Bytes[:100])
 	l.passFrames()
 	if arriving := maps.Collect(p.Arriving); len(arriving) != 1 || arriving[1] != size {
 		t.Errorf("it is told of %v", arriving)

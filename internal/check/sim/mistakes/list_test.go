@@ -580,6 +580,15 @@ var mistakes = []mistake{
 			for i := len(q) - 1; in.Kind == Link && i > 0 && q[i-1].Kind != Link; i-- { q[i], q[i-1] = q[i-1], q[i] }
 			p.shared.queue.inputs = q`},
 	}},
+	{name: "a withheld accept that counts as stored", edits: []edit{
+		{"paxos/node.go", "n.Tally.accepts.note(e.Slot, false)", "n.Tally.accepts.note(e.Slot, true)"},
+	}},
+	{name: "a slot's mail that overtakes its parcel", story: "TestALaneKeepsEachSlotsOrder", in: hub, symptom: "not in order", edits: []edit{
+		{"engine/link/lane/parcel.go", "case l.queued == 0 && large.bytes == 0:", "case large.bytes == 0:"},
+	}},
+	{name: "a parcel made of two others' pieces", story: "TestAParcelThatLacksAPieceIsLost", in: hub, symptom: "not the last", edits: []edit{
+		{"engine/link/lane/receive.go", "a.number != m.Parcel || ", ""},
+	}},
 	{name: "an answer on a later link", story: "TestMailForALinkThatEnds", in: hub, edits: []edit{
 		{"engine/hub/answers.go", "c.of(p).serial == to.serial", "true"},
 	}},

@@ -139,7 +139,9 @@ type Origin struct {
 	Peer *quorum.Peer
 	// Generation is that of the peer's link. No one awaits the reply once it has ended.
 	Generation uint32
-	Ticket     uint64
+	// Slot keeps a reply to a peer in order with the others of its slot.
+	Slot   uint16
+	Ticket uint64
 }
 
 // Precedes reports whether the try is an earlier one of its sender than that with a number. A ticket is a place in

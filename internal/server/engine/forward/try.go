@@ -62,7 +62,7 @@ func (r *Router) OnForward(x Executor, in *frame.Inbound, e msg.Envelope, m *msg
 		r.operation = Operation{
 			Slot: e.Slot, Epoch: e.Epoch, Kind: Kind(m.RequestKind), Key: m.Key, Op: m.Op, Hash: hash, ResentBy: m.ResentBy,
 			Deadline: r.Clock.Now + time.Duration(m.Micros)*time.Microsecond - in.Delay,
-			From:     Origin{in.From, r.Links.Generation(in.From), m.Ticket},
+			From:     Origin{in.From, r.Links.Generation(in.From), e.Slot, m.Ticket},
 		}
 		x.Execute(&r.operation)
 	}
@@ -85,7 +85,7 @@ func (r *Router) Reply(to Origin, how msg.Outcome, reply []byte) {
 	if to.Peer == r.Links.Self() {
 		r.OnReply(to.Peer, &r.reply)
 	} else if r.Awaited(to) {
-		r.Links.Send(to.Peer, 0, 0, &r.reply)
+		r.Links.Send(to.Peer, to.Slot, 0, &r.reply)
 	}
 }
 

@@ -29,7 +29,7 @@ func (p *Port) look(mono time.Duration, wall time.Time) {
 	p.hub.setClock(mono, wall)
 	c.AgreeOnTime()
 	p.Clock.Follow(&p.hub.clock)
-	p.glance = glance{slowing: c.Pacer.Slowed(0), gridSize: c.Paths.GridSize(), someStale: c.Liveness.SomeStale(), jammed: c.Jams.Any()}
+	p.glance = glance{slowing: c.Pacer.Slowed(0), gridSize: c.Paths.GridSize(), someStale: c.Liveness.SomeStale(), jammed: c.AnyJammed()}
 	p.glance.othersLate = p.hub.late.With(p.shard, false) != 0
 	p.glance.past, p.glance.hasPast = c.Time.Counted()
 	p.Health.Own.Narrow, p.Health.Own.Clogged = c.Health.Own.Narrow, c.Health.Own.Clogged
@@ -52,15 +52,15 @@ func (p *Port) GridSize() int { return p.glance.gridSize }
 // SomeStale is liveness.Detector.SomeStale.
 func (p *Port) SomeStale() bool { return p.glance.someStale }
 
-// AnyJammed is reach.Jams.Any.
+// AnyJammed is link.Set.AnyJammed.
 func (p *Port) AnyJammed() bool { return p.glance.jammed }
 
 // Late is health.Condition.Late for the whole node, as its peers are told.
 func (p *Port) Late() bool { return p.Health.Own.Late || p.glance.othersLate }
 
-// Jammed is reach.Jams.Jammed.
+// Jammed is link.Set.Jammed.
 func (p *Port) Jammed(peer *quorum.Peer) bool {
-	return p.glance.jammed && ask(p, peer, func(s *link.Set, far *quorum.Peer) bool { return s.Jams.Jammed(far) })
+	return p.glance.jammed && ask(p, peer, (*link.Set).Jammed)
 }
 
 // HasRoom reports whether the peer's link should be given a large request now.
@@ -90,14 +90,14 @@ func (p *Port) Shortest(peer *quorum.Peer) time.Duration {
 	return ask(p, peer, func(s *link.Set, far *quorum.Peer) time.Duration { return s.Pacer.Shortest(far) })
 }
 
-// Answered is pacing.Pacer.Answered.
+// Answered is lane.Set.Answered.
 func (p *Port) Answered(peer *quorum.Peer) time.Duration {
-	return ask(p, peer, func(s *link.Set, far *quorum.Peer) time.Duration { return s.Pacer.Answered(far) })
+	return ask(p, peer, func(s *link.Set, far *quorum.Peer) time.Duration { return s.Lanes.Answered(far) })
 }
 
-// Backlogged is pacing.Pacer.Backlogged.
+// Backlogged is link.Set.Backlogged.
 func (p *Port) Backlogged(peer *quorum.Peer) bool {
-	return ask(p, peer, func(s *link.Set, far *quorum.Peer) bool { return s.Pacer.Backlogged(far) })
+	return ask(p, peer, (*link.Set).Backlogged)
 }
 
 // HeardAt is liveness.Detector.HeardAt.

@@ -64,7 +64,7 @@ type Hub struct {
 // Ready is the I/O that the node's links call for. It is valid until the next Flush.
 type Ready struct {
 	Frames []Frame
-	// Refused are peers whose links are to be closed, since a shard could not read a message.
+	// Refused are peers whose links are to be closed, since a shard could not read a message or a lane has overflowed.
 	Refused []Refusal
 	// HangUp names more peers whose links are to be closed. The hub has let go of those.
 	HangUp []quorum.NodeID
@@ -255,7 +255,11 @@ func (h *Hub) flushChannel(c *channel) {
 	c.Health.SetOwn(h.own)
 	c.Health.Own.Room /= len(h.inUse()) // Each engine of release 5 takes all that it is told of.
 	c.Liveness.Owner = h.owning != 0
+	jams := c.Lanes.Jams()
 	h.ready.Wake = min(h.ready.Wake, c.Flush(true))
+	if c.Lanes.Jams() < jams {
+		h.wake(c.shards)
+	}
 	for _, f := range c.Frames {
 		h.ready.Frames = append(h.ready.Frames, Frame{f.To, c.number, f.Data})
 	}

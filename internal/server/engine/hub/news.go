@@ -92,6 +92,7 @@ func (h *Hub) passNews(c *channel, direct uint64) {
 			}
 		case liveness.Broken:
 			far.serial = 0
+			c.Lanes.Close(e.Peer)
 		}
 		h.tellLink(c.shards, e.Peer.ID, e.Kind, far)
 	}

@@ -75,7 +75,7 @@ func (p *Port) post(needed uint64) {
 	for _, to := range p.due {
 		e := p.of(to)
 		if c, far := p.far(to); len(e.out) > 0 && c.of(far).serial == e.serial {
-			e.out = c.Outbox.SendAll(far, e.out)
+			e.out = c.Outbox.SendAll(far, p.divide(c, far, e))
 		}
 		e.out = scratch.Reuse(e.out)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/link/health"
+	"github.com/regrid/regrid/internal/server/engine/link/lane"
 	"github.com/regrid/regrid/internal/server/engine/link/liveness"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
@@ -56,7 +57,8 @@ type nearEnd struct {
 	serial     uint64
 	generation uint32
 	// out is the step's messages for the peer, after room for a frame's prefix.
-	out []byte
+	out   []byte
+	large lane.Large
 	// refused says that the link is about to end for a bad message.
 	member, refused bool
 	// neededUntil is the latest time, by Clock.Awake, for which the hub has been asked to keep the link, as of neededAt.
@@ -206,6 +208,7 @@ func (p *Port) LetGo() {
 
 // End hands the step's mail to the hub. All the shard's records are in commits up to the given one.
 func (p *Port) End(needed uint64, owner bool) {
+	p.findLarge()
 	h := p.hub
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -61,12 +61,16 @@ func (h *Hub) sort(c *channel, in frame.Inbound, hold Hold) error {
 	}
 	s := &h.sorter
 	s.channel, s.in, s.hold, s.reached = c, in, hold, h.reached(c, in.From)
-	var err error
-	for r := wire.NewReader(in.Messages); r.Len() > 0 && err == nil; {
+	err := h.sortAll()
+	s.in, s.hold = frame.Inbound{}, nil
+	return err
+}
+
+func (h *Hub) sortAll() (err error) {
+	for r := wire.NewReader(h.sorter.in.Messages); r.Len() > 0 && err == nil; {
 		err = h.sortOne(r.Bytes())
 	}
 	h.queueSorted(nil)
-	s.in, s.hold = frame.Inbound{}, nil
 	return err
 }
 
@@ -93,7 +97,8 @@ func (h *Hub) sortOne(message []byte) error {
 func (l Layout) address(message []byte) (kind msg.Kind, shard int) {
 	kind, slot, ok := msg.Peek(message)
 	switch {
-	case !ok || kind == msg.KindEndBatch || kind == msg.KindPoll || kind == msg.KindNote || kind == msg.KindRelay || kind == msg.KindRelayed:
+	case !ok || kind == msg.KindEndBatch || kind == msg.KindPoll || kind == msg.KindNote || kind == msg.KindRelay || kind == msg.KindRelayed,
+		kind == msg.KindBurst || kind == msg.KindBurstSeen || kind == msg.KindPiece:
 		return kind, -1
 	case kind == msg.KindBatchStored || kind == msg.KindBatchConfirmed || kind == msg.KindPolled || kind == msg.KindReply:
 		return kind, l.ofSeries(msg.PeekNumber(message))
@@ -127,6 +132,8 @@ func (h *Hub) takeIn(message []byte) error {
 		s.channel.Paths.OnRelay(s.in.From, body)
 	case *msg.Relayed:
 		s.channel.Paths.OnRelayed(s.in.From, body)
+	default:
+		return h.onLane(e.Slot, body)
 	}
 	return nil
 }

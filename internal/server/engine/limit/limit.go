@@ -25,6 +25,8 @@ type Limits struct {
 	UnstoredBytes int
 	// LargeChange is the size from which a state goes at first to a bare majority.
 	LargeChange int
+	// ParcelBytes of one step's messages for a slot go through a link's lane, at most BurstBytes at a time.
+	ParcelBytes, BurstBytes int
 	// PageRecords and PageBytes bound the registers that one listing covers.
 	PageRecords, PageBytes int
 	// PageParts bounds the parts that one want lists, and is at least 2. PageBytes
@@ -76,7 +78,8 @@ func Default() Limits {
 		Watches:       1 << 17,
 		UnstoredBytes: 128 << 20,
 		LargeChange:   16 << 10,
-		PageRecords:   2048, PageBytes: 256 << 10,
+		ParcelBytes:   16 << 10, BurstBytes: 4 << 20,
+		PageRecords: 2048, PageBytes: 256 << 10,
 		PageParts:  2048,
 		FetchPages: 8,
 		Calm:       256,

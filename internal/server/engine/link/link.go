@@ -3,13 +3,14 @@
 //
 //   - frame packs messages into frames.
 //   - pacing measures round trips and queues, and holds frames back.
+//   - lane sends large messages in pieces, which other frames pass.
 //   - health and timeofday keep what frames say of their senders' condition and clocks.
 //   - liveness is the failure detector.
 //   - reach dials, and finds a way round a broken link.
 //
 // This package takes frames and ticks through them.
 //
-// A link delivers a prefix of what was sent, in order. Speed depends on that, and no answer does.
+// A link delivers a prefix of what was sent for each slot, in order. Speed depends on that, and no answer does.
 package link
 
 import (
@@ -19,6 +20,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/limit"
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/link/health"
+	"github.com/regrid/regrid/internal/server/engine/link/lane"
 	"github.com/regrid/regrid/internal/server/engine/link/liveness"
 	"github.com/regrid/regrid/internal/server/engine/link/pacing"
 	"github.com/regrid/regrid/internal/server/engine/link/reach"
@@ -38,6 +40,7 @@ const (
 type Set struct {
 	Outbox   *frame.Outbox
 	Pacer    *pacing.Pacer
+	Lanes    *lane.Set
 	Health   *health.Board
 	Time     *timeofday.Vote
 	Liveness *liveness.Detector
@@ -62,6 +65,7 @@ func New(self *quorum.Peer, run uint64, peers *quorum.Directory, clock *timing.C
 	s := &Set{self: self, peers: peers, clock: clock, limits: limits}
 	s.Outbox = frame.NewOutbox(self, run)
 	s.Pacer = pacing.New(clock, limits)
+	s.Lanes = lane.NewSet(s.Outbox, s.Pacer, clock, limits)
 	s.Health = health.NewBoard(self)
 	s.Time = timeofday.NewVote(clock)
 	s.Liveness = liveness.New(self, clock, limits, s.Pacer)
@@ -154,8 +158,19 @@ func (s *Set) Befriend(p *quorum.Peer) {
 // MayGiveTo reports whether the peer should be given a slot that this node could keep. A takeover
 // waits twice for the new owner's disk and links, so a slow one would hold up the slot's clients.
 func (s *Set) MayGiveTo(p *quorum.Peer) bool {
-	return s.Health.Fit(p) && s.Liveness.Steady(p) && !s.Slower(p) && !s.Pacer.Backlogged(p)
+	return s.Health.Fit(p) && s.Liveness.Steady(p) && !s.Slower(p) && !s.Backlogged(p)
 }
+
+// Backlogged reports whether lane.Set.Answered trails by more than it does on a free link.
+func (s *Set) Backlogged(p *quorum.Peer) bool {
+	return s.clock.Awake-s.Lanes.Answered(p)-s.Pacer.Shortest(p) >= 3*timing.IdleTick
+}
+
+// Jammed reports whether large messages to the peer should wait, since its lane or its connection has enough.
+func (s *Set) Jammed(p *quorum.Peer) bool { return s.Lanes.Jammed(p) || s.Jams.Jammed(p) }
+
+// AnyJammed reports whether that is true of any peer.
+func (s *Set) AnyJammed() bool { return s.Lanes.Jams() > 0 || s.Jams.Any() }
 
 // Slower reports whether the peer's disk or links are slow, and this node's are not.
 func (s *Set) Slower(p *quorum.Peer) bool { return s.Health.Slower(p) || s.Paths.Narrower(p) }

@@ -20,6 +20,7 @@ func (s *Set) Receive(from quorum.NodeID, data []byte) (frame.Inbound, error) {
 	if !s.Liveness.Neighbour(p) {
 		s.Pacer.CountStranger(p)
 	}
+	s.Lanes.Arrived(p, len(data))
 	return s.unpack(p, data)
 }
 
@@ -79,6 +80,7 @@ func (s *Set) hear(from *quorum.Peer, flags frame.Flags, delay time.Duration) {
 // Flush adds to Frames one for each direct link that is owed one, and returns how soon any that it
 // has held back is due. It holds none back unless paced is set. A frame lasts until the next call.
 func (s *Set) Flush(paced bool) (due time.Duration) {
+	s.Lanes.LetGo()
 	// A tunnel's frame becomes a message to its relay, so the longest tunnels go first.
 	for relays := 2; relays > 0; relays-- {
 		for _, p := range s.Outbox.Due() {
@@ -97,15 +99,35 @@ func (s *Set) Flush(paced bool) (due time.Duration) {
 			due = min(due, wait)
 			return false
 		}
-		s.Frames = append(s.Frames, frame.Outbound{To: p.ID, Data: s.pack(p)})
+		s.packDirect(p)
 		return true
 	})
 	return due
 }
 
+// packDirect adds the peer's next frame to Frames, with those of its lane.
+func (s *Set) packDirect(to *quorum.Peer) {
+	add := func(data []byte) { s.Frames = append(s.Frames, frame.Outbound{To: to.ID, Data: data}) }
+	s.Lanes.Answer(to)
+	if !s.Lanes.Due(to) {
+		add(s.pack(to))
+		return
+	}
+	head, pieces := s.Lanes.Burst(to, s.Outbox.Size(to))
+	add(s.Outbox.PackOwn(to, s.prefix(to), head))
+	add(s.pack(to))
+	if pieces != nil {
+		add(s.Outbox.PackOwn(to, s.prefix(to), pieces))
+	}
+}
+
 func (s *Set) pack(to *quorum.Peer) []byte {
+	return s.Outbox.Pack(to, s.prefix(to), s.Liveness.Neighbour(to))
+}
+
+func (s *Set) prefix(to *quorum.Peer) frame.Prefix {
 	prefix := frame.Prefix{Flags: s.Health.Flags(), Wall: s.clock.OwnWall}
 	s.Liveness.Write(to, &prefix, s.Outbox.Size(to) > frame.PrefixSize)
 	s.Pacer.Write(to, &prefix)
-	return s.Outbox.Pack(to, prefix, s.Liveness.Neighbour(to))
+	return prefix
 }

@@ -44,6 +44,8 @@ type job struct {
 	offeredAt time.Duration
 	// excusedUntil is set if the member is behind only because it was spared.
 	excusedUntil time.Duration
+	// takes is how long its link would have taken for the change that it was spared.
+	takes time.Duration
 }
 
 type state byte
@@ -150,7 +152,7 @@ func (r *Scheduler) PeerLost(p *quorum.Peer) {
 		s := (*jobs)[0].leader.Slot()
 		if l := s.Leader(); l != nil {
 			r.endJobs(s.ID(), func(j *job) bool { return j.peer == p })
-			r.recallSpared(l)
+			r.recallSpared(l, timing.Never)
 		}
 	}
 }

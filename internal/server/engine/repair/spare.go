@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
@@ -17,22 +18,28 @@ const (
 	spareFor = 500 * time.Millisecond
 	// excuseFor is how long such a member may take to catch up before it is reported as behind.
 	excuseFor = 5 * time.Second
-	// recallAfter is the wait for a bare majority after which all are asked.
+	// recallAfter is the wait for a bare majority after which a member is asked too, beyond what its link would take for the change.
 	recallAfter = 20 * time.Millisecond
+	// longChange is a time on one link of which a request cannot afford one for each member. The links may share an uplink.
+	longChange = 100 * time.Millisecond
 )
 
 // BeforeProposal spares the members that a change of this size can do without.
 func (r *Scheduler) BeforeProposal(l *paxos.Leader, c *table.Change, size int) {
 	switch {
 	case size < r.limits.LargeChange:
-	case size-droppedBytes(l, c) >= r.limits.LargeChange:
-		r.recallSpared(l) // Growth goes to all members, or data could outrun the memory of those left out.
+	case size-droppedBytes(l, c) >= r.limits.LargeChange && !r.takesLong(l, size):
+		r.recallSpared(l, timing.Never) // Growth goes to all members, or data could outrun the memory of those left out.
 	case r.worthSkipping(c) && l.Steady():
-		r.spareMinority(l)
+		r.spareMinority(l, size)
 	}
 	if size >= r.limits.LargeChange {
 		r.leaveOutBacklogged(l)
 	}
+}
+
+func (r *Scheduler) takesLong(l *paxos.Leader, size int) bool {
+	return !l.Slot().Header().Majority(func(m *quorum.Member) bool { return r.links.Takes(m.Peer, size) < longChange })
 }
 
 // leaveOutBacklogged sends no more to the members whose links are far behind, if a majority does without them.
@@ -73,7 +80,7 @@ func (r *Scheduler) worthSkipping(c *table.Change) bool {
 
 // spareMinority leaves out first the members that are furthest behind. If it can, it
 // keeps a majority without slow links or disks, the owner's included.
-func (r *Scheduler) spareMinority(l *paxos.Leader) {
+func (r *Scheduler) spareMinority(l *paxos.Leader, size int) {
 	h := l.Slot().Header()
 	counts := func(m *quorum.Member) bool {
 		f := l.Follower(m.Peer)
@@ -81,25 +88,25 @@ func (r *Scheduler) spareMinority(l *paxos.Leader) {
 	}
 	choosy := h.Majority(func(m *quorum.Member) bool { return counts(m) && !r.slow(m.Peer) })
 	for {
-		slowest := r.slowest(l)
+		slowest := r.slowest(l, size)
 		stays := func(m *quorum.Member) bool { return m.Peer != slowest && counts(m) && (!choosy || !r.slow(m.Peer)) }
 		if slowest == nil || !h.Majority(stays) {
 			return
 		}
 		l.Spare(slowest)
 		j := r.jobFor(l, slowest)
-		j.excusedUntil = r.clock.Awake + excuseFor
+		j.excusedUntil, j.takes = r.clock.Awake+excuseFor, r.links.Takes(slowest, size)
 		r.rest(j, spared, spareFor)
 	}
 }
 
 // slowest returns the current member that is furthest behind, or nil.
-func (r *Scheduler) slowest(l *paxos.Leader) (slowest *quorum.Peer) {
+func (r *Scheduler) slowest(l *paxos.Leader, size int) (slowest *quorum.Peer) {
 	members := l.Slot().Header().Members
 	for k := range members {
 		// Starting at a place that depends on the slot spreads the traffic.
 		p := members[(k+int(l.Slot().ID()))%len(members)].Peer
-		if p != r.links.Self() && l.Follower(p).State == paxos.Current && (slowest == nil || r.behind(l, p, slowest)) {
+		if p != r.links.Self() && l.Follower(p).State == paxos.Current && (slowest == nil || r.behind(l, p, slowest, size)) {
 			slowest = p
 		}
 	}
@@ -110,17 +117,20 @@ func (r *Scheduler) slow(p *quorum.Peer) bool {
 	return p.Suspect || r.links.Health.Slow(p) || r.links.Jammed(p)
 }
 
-func (r *Scheduler) behind(l *paxos.Leader, p, other *quorum.Peer) bool {
+func (r *Scheduler) behind(l *paxos.Leader, p, other *quorum.Peer, size int) bool {
 	if r.slow(p) != r.slow(other) {
 		return r.slow(p)
+	}
+	if longer := r.links.Takes(p, size) - r.links.Takes(other, size); longer.Abs() >= recallAfter {
+		return longer > 0
 	}
 	return l.Follower(p).Stored < l.Follower(other).Stored
 }
 
-// recallSpared catches up at once the members that were left out.
-func (r *Scheduler) recallSpared(l *paxos.Leader) {
+// recallSpared catches up at once the members that were left out, but for those whose links would take longer than the given time.
+func (r *Scheduler) recallSpared(l *paxos.Leader, within time.Duration) {
 	for _, j := range *r.jobsOf(l) {
-		if j.state == spared {
+		if j.state == spared && j.takes <= within {
 			r.start(j, urgent)
 		}
 	}

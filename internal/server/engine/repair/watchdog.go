@@ -68,7 +68,7 @@ func (r *Scheduler) tickTenure(t *busyTenure) {
 	case waited >= r.links.Slowed(timing.GiveUpAfter):
 		l.StepDown()
 	case waited >= recallAfter && len(r.timed)+len(r.waiting) > 0:
-		r.recallSpared(l)
+		r.recallSpared(l, waited-recallAfter)
 		r.hurry(l)
 	}
 }

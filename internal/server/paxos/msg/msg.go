@@ -58,6 +58,11 @@ const (
 
 	KindPoll
 	KindPolled
+
+	KindBurst
+	KindBurstSeen
+	KindPiece
+	KindWithheld
 	kindCount
 )
 
@@ -114,6 +119,7 @@ func NewDecoder() *Decoder {
 		new(Forward), new(Reply), new(Warning), new(Who), new(CutOff),
 		new(Relay), new(Relayed), new(Ages), new(Note), new(AskAgain),
 		new(Poll), new(Polled),
+		new(Burst), new(BurstSeen), new(Piece), new(Withheld),
 	} {
 		d.bodies[body.Kind()] = body
 	}

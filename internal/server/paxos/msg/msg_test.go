@@ -47,6 +47,7 @@ func samples() []Body {
 		&Note{true, 1 << 41}, &AskAgain{}, &Poll{1 << 40}, &Polled{1 << 40, 1 << 33},
 		&Relay{packet}, &Relayed{packet}, &Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil)},
 		&Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil), Recall: Recall{ballot(7, 1), ballot(8, 200)}},
+		&Burst{1 << 40, 9000, 70, true, true}, &BurstSeen{1 << 40, 9000, 800}, &Piece{7, 1 << 20, 4096, 900, true, []byte("piece")}, &Withheld{},
 		&Ages{Dated: true, Dates: []byte{}}, &Ages{Answer: true, Dated: true, Dates: []byte{8, 0, 0}},
 	}
 }

@@ -112,6 +112,8 @@ type Inbound struct {
 	Messages []byte
 	// Late marks a frame that was repeated or overtaken.
 	Late bool
+	// Parcel marks messages that have come through the lane, and so are in no batch.
+	Parcel bool
 	// Delay bounds how much longer than usual it took on its way here.
 	Delay time.Duration
 	// Usual is the round trip that counts as usual. On a new link it may be that of a frame which was itself held up.

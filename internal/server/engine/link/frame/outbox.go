@@ -160,8 +160,14 @@ func (o *Outbox) Pack(p *quorum.Peer, prefix Prefix, neighbour bool) []byte {
 	if neighbour && l.hadPostscript != o.postscripts {
 		frame, l.hadPostscript = append(frame, o.postscript...), o.postscripts
 	}
-	l.sent++
 	l.out, l.packed = Empty(l.packed), scratch.Reuse(frame)
+	return o.PackOwn(p, prefix, frame)
+}
+
+// PackOwn makes the peer's next frame of the caller's messages, which follow room for the prefix.
+func (o *Outbox) PackOwn(p *quorum.Peer, prefix Prefix, frame []byte) []byte {
+	l := o.of(p)
+	l.sent++
 	binary.LittleEndian.PutUint64(frame, tag(o.run, l.run))
 	binary.LittleEndian.PutUint32(frame[atNumber:], l.sent)
 	prefix.put(frame)

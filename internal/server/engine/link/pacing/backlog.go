@@ -39,11 +39,6 @@ func (r *receipts) read(prefix *frame.Prefix, trip, now time.Duration) {
 // Whatever the peer said at once in return has arrived. On a free link it trails by a round trip and two heartbeats.
 func (pc *Pacer) Answered(p *quorum.Peer) time.Duration { return pc.of(p).receipts.answered }
 
-// Backlogged reports whether Answered trails by more than that.
-func (pc *Pacer) Backlogged(p *quorum.Peer) bool {
-	return pc.clock.Awake-pc.Answered(p)-pc.Shortest(p) >= 3*timing.IdleTick
-}
-
 // Length returns the least round trip that any link to the peer has had. A new one may have a queue from its first frame on.
 func (pc *Pacer) Length(p *quorum.Peer) time.Duration { return pc.of(p).length }
 

@@ -162,6 +162,9 @@ func (pc *Pacer) Distance() time.Duration { return min(pc.distance, pc.limits.De
 // RoundTrip returns that of the path to a peer without its queues, or zero if it is not known.
 func (pc *Pacer) RoundTrip(p *quorum.Peer) time.Duration { return pc.of(p).base }
 
+// Usual returns a moving average of the round trips to a peer, with their queues.
+func (pc *Pacer) Usual(p *quorum.Peer) time.Duration { return pc.of(p).usual }
+
 // Slowed lengthens a wait that is meant to outlast a round trip or two, by the network's standing queue.
 func (pc *Pacer) Slowed(wait time.Duration) time.Duration { return wait + 2*pc.queue }
 
