@@ -55,6 +55,21 @@ var groups = []struct {
 	{"write keyspace fast", ordinary, "reg.resolve"},
 	{"write keyspace dangerous", changesAll, "flushall flushdb reg.raisefloor"},
 
+	{"read hash fast", callable, "hget hmget hexists hstrlen hlen"},
+	{"read hash", callable, "hgetall hkeys hvals hrandfield hscan"},
+	{"write hash fast", callable, "hset hmset hsetnx hincrby hincrbyfloat hdel"},
+	{"read set fast", callable, "sismember smismember scard"},
+	{"read set", callable, "smembers srandmember sscan"},
+	{"write set fast", callable, "sadd srem spop"},
+	{"read sortedset fast", callable, "zscore zmscore zcard zcount zlexcount zrank zrevrank"},
+	{"read sortedset", callable, "zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex zrevrangebylex zrandmember zscan"},
+	{"write sortedset fast", callable, "zadd zincrby zrem zpopmin zpopmax"},
+	{"write sortedset", callable, "zremrangebyrank zremrangebyscore zremrangebylex"},
+	{"read list fast", callable, "llen"},
+	{"read list", callable, "lindex lrange lpos"},
+	{"write list fast", callable, "lpush rpush lpushx rpushx lpop rpop"},
+	{"write list", callable, "lset lrem ltrim"},
+
 	{"scripting", ordinary, "eval evalsha eval_ro evalsha_ro script|load script|exists script|flush"},
 	{"scripting write", ordinary, "function|flush"},
 	{"transaction fast", ordinary, "multi discard watch unwatch"},
@@ -76,7 +91,7 @@ var groups = []struct {
 }
 
 // emptyCategories are those of Valkey's that have no command here.
-var emptyCategories = strings.Fields("set sortedset list hash hyperloglog geo stream")
+var emptyCategories = strings.Fields("hyperloglog geo stream")
 
 type commandInfo struct {
 	name       string

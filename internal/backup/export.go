@@ -123,7 +123,7 @@ func (e *exporter) noteFloor(ctx context.Context, slot int) error {
 func (e *exporter) writeDump(key string, dump any) error {
 	r := &register{key: key}
 	var ttl, deadline int64
-	if !unpack(dump, &r.version, &r.value, &ttl, &deadline, &r.token) {
+	if dump, r.kind = cutType(dump); !r.kind.Valid() || !unpack(dump, &r.version, &r.value, &ttl, &deadline, &r.token) {
 		return unexpected("REG.DUMP", dump)
 	}
 	if r.token != 0 {
@@ -131,7 +131,11 @@ func (e *exporter) writeDump(key string, dump any) error {
 	} else {
 		r.expires = max(deadline, 0)
 	}
-	return e.write(r.line(), r)
+	l, err := r.line()
+	if err != nil {
+		return err
+	}
+	return e.write(l, r)
 }
 
 // write adds a line, and counts its register if it has one.

@@ -18,8 +18,8 @@ import (
 const (
 	formatName = "regrid-export"
 	// formatVersion rises with each new field, since a reader refuses one that it does not know.
-	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32.
-	formatVersion = 3
+	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32, and 4 collections.
+	formatVersion = 4
 
 	// floorMargin is added to the highest exported version to get the one from
 	// which new keys count after an import. It covers the versions that the
@@ -49,6 +49,11 @@ type line struct {
 	LeaseToken  int64   `json:"lease_token,omitzero"`
 	LeaseTTL    int64   `json:"lease_ttl_ms,omitzero"`
 
+	// A collection's items are its members, each followed by any value or score. If one is not text, all are base64.
+	Type        string   `json:"type,omitzero"`
+	Items       []string `json:"items,omitzero"`
+	ItemsBase64 [][]byte `json:"items_base64,omitzero"`
+
 	Registers *int64 `json:"registers,omitzero"`
 	// HighestVersion covers deleted keys too.
 	HighestVersion int64 `json:"highest_version,omitzero"`
@@ -66,6 +71,10 @@ func (l *line) checksum() int64 {
 		fmt.Fprintf(sum, "%d,%d,%d", orZero(l.Registers), l.HighestVersion, l.LatestID)
 	} else {
 		fmt.Fprintf(sum, "%d,%d,%d,%d,%d,%s%s%s", l.Version, orZero(l.Expires), l.LeaseToken, l.LeaseTTL, len(key), key, orZero(l.Value), l.ValueBase64)
+	}
+	fmt.Fprint(sum, l.Type)
+	for _, item := range l.items() {
+		fmt.Fprintf(sum, ",%d,%s", len(item), item)
 	}
 	return int64(sum.Sum32())
 }
@@ -92,6 +101,7 @@ func orZero[T any](p *T) (value T) {
 // register is one key's state.
 type register struct {
 	key, value string
+	kind       op.Type
 	version    int64
 	// expires is in Unix milliseconds, or zero for never.
 	expires int64
@@ -99,14 +109,18 @@ type register struct {
 	token, ttl int64
 }
 
-func (r *register) line() *line {
+func (r *register) line() (_ *line, err error) {
 	l := &line{Version: r.version, LeaseToken: r.token, LeaseTTL: r.ttl}
 	l.Key, l.KeyBase64 = spell(&r.key)
-	l.Value, l.ValueBase64 = spell(&r.value)
+	if r.kind == op.String {
+		l.Value, l.ValueBase64 = spell(&r.value)
+	} else {
+		err = l.setItems(r.kind, r.value)
+	}
 	if r.expires != 0 {
 		l.Expires = &r.expires
 	}
-	return l.sealed()
+	return l.sealed(), err
 }
 
 func spell(s *string) (text *string, binary []byte) {
@@ -122,7 +136,7 @@ func (l *line) isEnd() bool { return l.Registers != nil || l.HighestVersion != 0
 
 func (l *line) isRegister() bool {
 	return l.Key != nil || l.KeyBase64 != nil || l.Value != nil || l.ValueBase64 != nil ||
-		l.Version != 0 || l.Expires != nil || l.LeaseToken != 0 || l.LeaseTTL != 0
+		l.Version != 0 || l.Expires != nil || l.LeaseToken != 0 || l.LeaseTTL != 0 || l.isCollection()
 }
 
 // register checks everything for which the cluster would refuse the line.
@@ -134,7 +148,12 @@ func (l *line) register() (r register, err error) {
 	if r.key, err = either("key", l.Key, l.KeyBase64, client.MaxKey); err != nil {
 		return r, err
 	}
-	if r.value, err = either("value", l.Value, l.ValueBase64, client.MaxValue); err != nil {
+	if l.isCollection() {
+		r.kind, r.value, err = l.collection()
+	} else {
+		r.value, err = either("value", l.Value, l.ValueBase64, client.MaxValue)
+	}
+	if err != nil {
 		return r, err
 	}
 	if err := within("version", r.version, 1, maxVersion); err != nil {

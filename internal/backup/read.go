@@ -76,7 +76,7 @@ func explain(err error, partial *line) error {
 	case semantic.JSONPointer == "":
 		return errors.New("not a JSON object; each line must be one")
 	default:
-		return fmt.Errorf("%q must be %s", semantic.JSONPointer.LastToken(), kindOf(semantic.GoType))
+		return fmt.Errorf("%q must be %s", semantic.JSONPointer[1:], kindOf(semantic.GoType))
 	}
 }
 
@@ -85,6 +85,9 @@ func kindOf(t reflect.Type) string {
 	case reflect.String:
 		return "a string"
 	case reflect.Slice:
+		if t.Elem().Kind() != reflect.Uint8 {
+			return "a list of strings"
+		}
 		return "a string of padded base64"
 	default:
 		return "a whole number in plain digits, without quotes"

@@ -8,6 +8,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/regrid/regrid/internal/op"
 )
 
 const (
@@ -88,6 +90,17 @@ func TestBadLineIsNamed(t *testing.T) {
 		{`{"key":"k","version":1,"value":"v","lease_token":1}`, `"lease_ttl_ms" is 0`},
 		{`{"key":"` + strings.Repeat("k", 1025) + `","version":1,"value":"v"}`, "over the limit"},
 		{`{"key":"k","version":1,"value":"v"} {}`, "not one JSON object"},
+		{`{"key":"k","version":1,"type":"stream","items":["a"]}`, `"type" is "stream"`},
+		{`{"key":"k","version":1,"items":["a"]}`, `"type" is ""`},
+		{`{"key":"k","version":1,"type":"set"}`, `one of "items"`},
+		{`{"key":"k","version":1,"type":"set","items":"a"}`, `"items" must be a list`},
+		{`{"key":"k","version":1,"type":"zset","items":["a",1]}`, `"items/1" must be a string`},
+		{`{"key":"k","version":1,"type":"set","items":["a"],"value":"v"}`, "has no value"},
+		{`{"key":"k","version":1,"type":"set","items":["a","a"]}`, `"a" twice`},
+		{`{"key":"k","version":1,"type":"list","items":[]}`, "0 items"},
+		{`{"key":"k","version":1,"type":"hash","items":["a"]}`, "1 items"},
+		{`{"key":"k","version":1,"type":"zset","items":["a","nan"]}`, "no score"},
+		{`{"key":"k","version":1,"type":"list","items":["` + strings.Repeat("v", 1<<20) + `"]}`, "over the limit"},
 		{`{"key":"k",`, "cut short"},
 		{`[1]`, "not a JSON object"},
 		{`{}`, "neither"},
@@ -103,8 +116,8 @@ func TestBadLineIsNamed(t *testing.T) {
 }
 
 func TestLaterFormatIsNamed(t *testing.T) {
-	_, err := check(t, `{"format":"regrid-export","format_version":4,"new":1}`, false)
-	if err == nil || !strings.Contains(err.Error(), "version 4") {
+	_, err := check(t, `{"format":"regrid-export","format_version":5,"new":1}`, false)
+	if err == nil || !strings.Contains(err.Error(), "version 5") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -115,7 +128,8 @@ func FuzzAnyBytesSurviveALine(f *testing.F) {
 	f.Add("\xed\xa0\x80", "\ufeff\r")
 	f.Fuzz(func(t *testing.T, key, value string) {
 		want := register{key: key[:min(len(key), 1024)], value: value[:min(len(value), 1<<20)], version: 1}
-		text, err := json.Marshal(want.line())
+		written, _ := want.line()
+		text, err := json.Marshal(written)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -154,11 +168,20 @@ func meaning(t *testing.T, text []byte) (string, error) {
 
 func TestNoFlippedBitChangesWhatIsImported(t *testing.T) {
 	text := []byte(header)
+	lineOf := func(r register) *line {
+		l, err := r.line()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return l
+	}
 	for _, l := range []*line{
-		(&register{key: "balance:é", value: "1000", version: 3}).line(),
-		(&register{key: "\xff", value: "\xfe\x00", version: 9, expires: 1799157600000}).line(),
-		(&register{key: "lease", value: "north", version: 8, token: 7, ttl: 3000}).line(),
-		(&line{Registers: new(int64(3)), HighestVersion: 12, LatestID: 1799157639000}).sealed(),
+		lineOf(register{key: "balance:é", value: "1000", version: 3}),
+		lineOf(register{key: "\xff", value: "\xfe\x00", version: 9, expires: 1799157600000}),
+		lineOf(register{key: "lease", value: "north", version: 8, token: 7, ttl: 3000}),
+		lineOf(register{key: "hash", kind: op.Hash, value: "\x01a\x02bc", version: 2}),
+		lineOf(register{key: "set", kind: op.PlainSet, value: "\x01\xff\x00", version: 2}),
+		(&line{Registers: new(int64(5)), HighestVersion: 12, LatestID: 1799157639000}).sealed(),
 	} {
 		encoded, err := json.Marshal(l)
 		if err != nil {

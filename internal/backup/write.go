@@ -1,6 +1,10 @@
 package backup
 
-import "context"
+import (
+	"context"
+
+	"github.com/regrid/regrid/internal/op"
+)
 
 // An attempt to write that was held up must not undo what is written after the import. An id sees to
 // that, but makes a small register nearly twice as large for the retry window, and an eighth larger for good.
@@ -38,12 +42,16 @@ func (im *importer) write(ctx context.Context, r *register) (applied int64, err 
 }
 
 func (im *importer) holds(ctx context.Context, r *register) bool {
-	value, _ := im.client.Query(ctx, "GET", r.key)
-	return value == r.value
+	reply, _ := im.client.Query(ctx, "REG.DUMP", r.key)
+	dump, _ := reply.([]any)
+	return len(dump) > 1 && dump[1] == r.value
 }
 
 func (r *register) arguments(overwrite bool) []string {
 	args := append(make([]string, 0, 6), decimal(r.version), r.value)
+	if r.kind != op.String {
+		args = append(args, "TYPE", r.kind.String())
+	}
 	if r.token != 0 {
 		args = append(args, "LEASE", decimal(r.token), decimal(r.ttl))
 	} else if r.expires != 0 {

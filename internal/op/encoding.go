@@ -2,6 +2,7 @@ package op
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -27,6 +28,7 @@ const (
 	fieldFloatMin
 	fieldFloatMax
 	fieldItems
+	fieldType
 )
 
 // Append encodes o.
@@ -41,11 +43,28 @@ func (o *Op) Append(dst []byte) []byte {
 	dst = appendNumber(dst, fieldMillis, o.Millis)
 	dst = appendNumber(dst, fieldVersion, int64(o.Version))
 	dst = appendNumber(dst, fieldToken, int64(o.Token))
+	dst = appendNumber(dst, fieldType, int64(o.Type))
 	dst = appendText(dst, fieldValue, o.Value)
 	dst = appendText(dst, fieldMatch, o.Match)
 	dst = appendText(dst, fieldFloatMin, o.FloatMin)
 	dst = appendText(dst, fieldFloatMax, o.FloatMax)
 	return appendText(dst, fieldItems, o.Items)
+}
+
+// AppendItems gives Items to an operation that has just been encoded without.
+func AppendItems(dst []byte, items [][]byte) []byte {
+	if len(items) == 0 {
+		return dst
+	}
+	size := 0
+	for _, item := range items {
+		size += (bits.Len(uint(len(item))|1)+6)/7 + len(item)
+	}
+	dst = binary.AppendUvarint(append(dst, fieldItems), uint64(size))
+	for _, item := range items {
+		dst = wire.AppendBytes(dst, item)
+	}
+	return dst
 }
 
 func (id ID) append(dst []byte) []byte {
@@ -140,6 +159,10 @@ func (o *Op) decodeFields(b []byte) bool {
 			o.FloatMax = r.Bytes()
 		case fieldItems:
 			o.Items = r.Bytes()
+		case fieldType:
+			if o.Type = Type(r.Varint()); !o.Type.Valid() {
+				return false
+			}
 		default:
 			return false
 		}

@@ -25,6 +25,9 @@ const (
 	Damaged
 	Indexing
 	MemoryFull
+	WrongType
+	CollectionFull
+	BadDump
 	faultEnd
 )
 
@@ -47,9 +50,13 @@ var faultTexts = [faultEnd][]byte{
 	DiskFull:     []byte("TRYAGAIN the disk is full"),
 	MemoryFull:   []byte("OOM a node that holds this key has reached its --max-memory; delete keys, or add memory or nodes"),
 	ReplyTooLong: []byte("ERR the reply would be too long, so nothing was changed"),
-	Malformed:    []byte("ERR malformed operation"),
+	Malformed:    []byte(`ERR malformed operation, or one that the key's owner does not know before "regrid upgrade finish"`),
 	Damaged:      []byte("DAMAGED the register's stored state cannot be read"),
 	Indexing:     []byte("TRYAGAIN the register's new owner is still indexing receipts as old as this id"),
+
+	WrongType:      []byte("WRONGTYPE Operation against a key holding the wrong kind of value"),
+	CollectionFull: []byte("ERR collection exceeds maximum allowed size (1 MiB, counting 8 more bytes for each member), so nothing was changed"),
+	BadDump:        []byte("ERR the value is not the dump of a collection of that type"),
 }
 
 // Error returns the line that a client sees.

@@ -45,7 +45,7 @@ const (
 	Renew           // Token, Millis
 	Release         // Token
 	Resolve         // ID
-	Restore         // Version, Value, Expiry; for a lease, Token and Millis
+	Restore         // Version, Value, Type, Expiry; for a lease, Token and Millis
 	RaiseFloor      // Version, Millis (the Unix time up to which to refuse ids)
 	Multi           // Items, each an encoded operation; If
 	Eval            // Value (the script), Items (its arguments)
@@ -53,13 +53,14 @@ const (
 	SetBit          // Number (the offset), BitOn
 	CountBits       // Min and Max, as for GetRange; InBits
 	FindBit         // Min, Max if HasMax, InBits, BitOn
+	Collect         // Type, Number (which of its commands), Items (the arguments after the key)
 	codeEnd
 )
 
 // Shape says which facts the reply holds.
 type Shape uint8
 
-// GetRange, Resolve, Multi, Eval and those on bits have one reply each,
+// GetRange, Resolve, Multi, Eval, Collect and those on bits have one reply each,
 // and ignore the shape.
 const (
 	Verdict       Shape = iota // [applied, version]
@@ -73,12 +74,12 @@ const (
 	Length                     // the length of the value
 	Sum                        // the result of an addition
 	SumAndStep                 // [result, what was added]
-	TypeName                   // string or none
+	TypeName                   // that of the Type, or none
 	TTLSeconds
 	TTLMillis
 	DeadlineSeconds
 	DeadlineMillis
-	Dump        // nil or [version, value, ttl, deadline, token]
+	Dump        // nil or [version, value, ttl, deadline, token], and then any collection's type
 	Floor       // the version from which the slot's new registers count
 	Stamp       // a number that any later change of the register exceeds
 	FloorAndIDs // [that floor, the Unix ms up to which the slot refuses ids, and beyond which it does]
@@ -131,6 +132,7 @@ const (
 	NoKey      // the script names no register
 	BitOn      // the bit to set or find is 1
 	InBits     // a range counts bits, not bytes
+	OfAnyType  // the Length of a collection is its size
 )
 
 // Op is one operation. Fields that its Code does not read are left zero.
@@ -140,6 +142,7 @@ type Op struct {
 	If     Condition
 	Expiry Expiry
 	Flags  Flags
+	Type   Type
 	// ID makes a write run at most once. The zero ID is none.
 	ID ID
 

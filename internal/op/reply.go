@@ -23,11 +23,22 @@ const (
 // A reply is kept in every receipt, so it is compact: it starts with its Kind,
 // or with a byte that holds the whole of a common reply or an array's length.
 const (
+	tagGroup      = 0x0a // plus a Grouping
 	tagNilArray   = 0x0e
 	tagOK         = 0x0f
 	tagShortArray = 0x10
 	tagFault      = 0x20
 	tagSmallInt   = 0x80
+)
+
+// Grouping says how RESP3 shows an Array's items. RESP2 and scripts always get them flat.
+type Grouping uint8
+
+// The groupings. Zero is none.
+const (
+	AsMap Grouping = iota + 1
+	AsSet
+	AsPairs
 )
 
 // MaxDepth bounds the nesting of arrays in a reply.
@@ -50,6 +61,14 @@ func AppendInt(dst []byte, n int64) []byte {
 	return binary.AppendVarint(append(dst, byte(Int)), n)
 }
 
+// AppendBool appends 1 or 0.
+func AppendBool(dst []byte, b bool) []byte {
+	if b {
+		return AppendInt(dst, 1)
+	}
+	return AppendInt(dst, 0)
+}
+
 // AppendText appends a Bulk, a Status, an Error or a Double.
 func AppendText[T string | []byte](dst []byte, kind Kind, text T) []byte {
 	dst = binary.AppendUvarint(append(dst, byte(kind)), uint64(len(text)))
@@ -64,6 +83,11 @@ func AppendArray(dst []byte, n int) []byte {
 	return binary.AppendVarint(append(dst, byte(Array)), int64(n))
 }
 
+// AppendGroup is AppendArray with a grouping. A pair counts as two items.
+func AppendGroup(dst []byte, g Grouping, n int) []byte {
+	return binary.AppendUvarint(append(dst, tagGroup+byte(g)), uint64(n))
+}
+
 // AppendFault appends a well-known error.
 func AppendFault(dst []byte, f Fault) []byte { return append(dst, tagFault+byte(f)) }
 
@@ -74,7 +98,8 @@ func IsFault(reply []byte, faults ...Fault) bool {
 
 // Token is one step through a reply: a scalar, or the start of an array.
 type Token struct {
-	Kind Kind
+	Kind     Kind
+	Grouping Grouping
 	// Int is an integer, or the length of an array. It is -1 for the Nil in place of one.
 	Int  int64
 	Text []byte
@@ -105,6 +130,10 @@ func NextToken(reply []byte) (t Token, rest []byte, ok bool) {
 	case kind == Int || kind == Array:
 		if n, size := binary.Varint(rest); size > 0 && (kind == Int || uint64(n) <= uint64(len(rest))) {
 			return Token{Kind: kind, Int: n}, rest[size:], true
+		}
+	case tag > tagGroup && tag < tagNilArray:
+		if n, size := binary.Uvarint(rest); size > 0 && n <= uint64(len(rest)) {
+			return Token{Kind: Array, Grouping: Grouping(tag - tagGroup), Int: int64(n)}, rest[size:], true
 		}
 	case kind < Array:
 		if n, size := binary.Uvarint(rest); size > 0 && n <= uint64(len(rest)-size) {

@@ -35,6 +35,15 @@ var examples = strings.FieldsFunc(`
 	reg.restore KEY 1 1; reg.raisefloor KEY 1; lease.acquire KEY me 1; lease.renew KEY 1 1; lease.release KEY 1
 	eval return(redis.call('getdel',KEYS[1])) 1 KEY; eval_ro return(redis.call('get',KEYS[1])) 1 KEY
 	eval return(redis.call('getdel',ARGV[1])) 0 KEY; evalsha SHA 1 KEY; evalsha_ro SHA 1 KEY
+	hset KEY f 1; hmset KEY f 1; hsetnx KEY g 1; hincrby KEY f 0; hincrbyfloat KEY f 1; hdel KEY f; hget KEY f; hmget KEY f; hexists KEY f
+	hstrlen KEY f; hlen KEY; hgetall KEY; hkeys KEY; hvals KEY; hrandfield KEY 1 WITHVALUES; hscan KEY 0
+	sadd KEY m; srem KEY m; spop KEY; sismember KEY 7310586; smismember KEY 7310586; scard KEY; smembers KEY; srandmember KEY; sscan KEY 0
+	zadd KEY 1 f; zadd KEY XX INCR 0 f; zadd KEY GT CH 5000000 f; zincrby KEY 0 f; zrem KEY f; zpopmin KEY; zpopmax KEY
+	zremrangebyrank KEY 0 0; zremrangebyscore KEY 0 inf; zremrangebylex KEY - +
+	zscore KEY f; zmscore KEY f; zcard KEY; zcount KEY 0 5000000; zlexcount KEY - +; zrank KEY f WITHSCORE; zrevrank KEY f; zrandmember KEY; zscan KEY 0
+	zrange KEY 0 0 WITHSCORES; zrevrange KEY 0 0; zrangebyscore KEY 0 5000000; zrevrangebyscore KEY 5000000 0; zrangebylex KEY - +; zrevrangebylex KEY + -
+	lpush KEY 1; rpush KEY 1; lpushx KEY 1; rpushx KEY 1; lpop KEY; rpop KEY; lset KEY 0 1; lrem KEY 0 1; ltrim KEY 1 0
+	llen KEY; lindex KEY 0; lrange KEY 0 0; lpos KEY 7310586
 	watch KEY; unwatch; multi; exec; discard; once ID exec KEY 1
 	subscribe KEY; ssubscribe KEY; unsubscribe KEY; sunsubscribe KEY; punsubscribe KEY
 	scan CURSOR COUNT 1 ENDSLOT NEXT; scan CURSOR ENDSLOT NEXT MATCH KEY WITH DUMPS; dbsize; flushall; flushdb
@@ -128,6 +137,7 @@ func (p *prober) try(commands string, values ...string) (outcomes []outcome) {
 		used, slot := fmt.Sprint("used:", micros), int64(keyslot.Of([]byte(key)))
 		if value != "" {
 			p.admin.say(fmt.Sprintf("reg.restore %s %d %s; once %s incrby %[1]s 0", key, version, value, used))
+			p.admin.say(strings.NewReplacer("KEY", key, "VALUE", value).Replace(plantingFor(commands)))
 		}
 		before := p.admin.say("reg.dump " + key)
 		c := converse(p.t, p.user, p.addr)
@@ -139,6 +149,20 @@ func (p *prober) try(commands string, values ...string) (outcomes []outcome) {
 		outcomes = append(outcomes, outcome{strings.ReplaceAll(replies, key, "KEY"), p.admin.say("reg.dump "+key) != before})
 	}
 	return outcomes
+}
+
+// plantingFor returns what makes KEY a collection with VALUE, if the commands are for one.
+func plantingFor(commands string) string {
+	plantings := map[string]string{"hash": "hset KEY f VALUE", "set": "sadd KEY VALUE", "sortedset": "zadd KEY VALUE f", "list": "rpush KEY VALUE"}
+	names := acl.Names()
+	for word := range strings.FieldsSeq(commands) {
+		for category, planting := range plantings {
+			if slices.Contains(names, word) && slices.Contains(acl.Named(word).Categories(), category) {
+				return "del KEY; " + planting
+			}
+		}
+	}
+	return "ping"
 }
 
 // checks hold for each user, whatever it sends.

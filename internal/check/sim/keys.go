@@ -24,6 +24,7 @@ const (
 	// rush is a counter that takes ids in floods, so that its receipts fill many
 	// parts. It is only added to, which lets its history be checked with no search.
 	rush
+	roster
 )
 
 const (
@@ -106,7 +107,7 @@ func (k *key) drawWrite(w *world) history.Command {
 		return history.Command{Kind: history.Add, Value: 1}
 	case setting:
 		return history.Command{Kind: history.Set, Value: w.values, HasIf: w.chance(0.4), If: k.version, TTL: pick(w.rng, 0, 0, 0, ttl)}
-	case document:
+	case document, roster:
 		return k.drawEdit(w)
 	}
 	return pick(w.rng,
@@ -132,6 +133,9 @@ func (k *key) drawEdit(w *world) history.Command {
 // encode returns the bytes that a number stands for. Every byte of a document
 // depends on its place, and a field of zero is what a patch pads with.
 func (k *key) encode(value int64) []byte {
+	if k.use == roster {
+		return k.encodeRoster(value)
+	}
 	if k.use != document {
 		return strconv.AppendInt(nil, value, 10)
 	}
@@ -143,6 +147,9 @@ func (k *key) encode(value int64) []byte {
 }
 
 func (k *key) decode(text []byte) (int64, error) {
+	if k.use == roster {
+		return k.decodeRoster(text)
+	}
 	if k.use != document {
 		return strconv.ParseInt(string(text), 10, 64)
 	}
@@ -162,7 +169,7 @@ func (o *operation) request(w *world, resolve bool) engine.Request {
 	switch {
 	case resolve:
 		encoded = op.Op{Code: op.Resolve, ID: o.id}
-	case o.Kind == history.Get && w.stormy && w.chance(0.05):
+	case o.Kind == history.Get && o.key.use != roster && w.stormy && w.chance(0.05):
 		encoded = op.Op{Code: op.Wait, Version: o.key.version}
 		r.Kind, r.Hold = engine.Watch, w.between(time.Millisecond, engine.MaxHold)
 	case o.Kind == history.Get:
@@ -182,8 +189,14 @@ func (o *operation) op() op.Op {
 	switch o.Kind {
 	case history.Get:
 		encoded.Code, encoded.Shape = op.Get, op.Versioned
+		if o.key.use == roster {
+			encoded.Shape = op.Dump
+		}
 	case history.Set:
 		encoded.Code, encoded.Value, encoded.Expiry = op.Set, o.key.encode(o.Value), op.NoExpiry
+		if o.key.use == roster {
+			encoded.Code, encoded.Type = op.Restore, o.key.rosterType()
+		}
 		if o.TTL > 0 {
 			encoded.Expiry = op.ExpireIn
 		}
@@ -193,6 +206,9 @@ func (o *operation) op() op.Op {
 			encoded.Flags, encoded.Max = op.HasMin|op.HasMax, o.Limit
 		}
 	case history.Patch:
+		if o.key.use == roster {
+			return o.rosterPatch()
+		}
 		offset := bits.TrailingZeros64(uint64(o.Mask)) / 8 * fieldSize
 		encoded.Code, encoded.Number, encoded.Value = op.Patch, int64(offset), o.key.encode(o.Value)[offset:][:fieldSize]
 	case history.Del:
@@ -247,6 +263,9 @@ func (o *operation) answer(w *world, r *engine.Request, sent time.Duration, sent
 			return history.Answer{}, errOverdueBesideAll
 		}
 		return history.Answer{Outcome: history.Refused}, nil
+	}
+	if o.key.use == roster {
+		reply = o.fromRoster(reply)
 	}
 	if len(reply.Items) < 2 {
 		return history.Answer{}, errors.Join(errors.New("unexpected reply"), reply.Err())

@@ -65,6 +65,7 @@ func Run(seed uint64, opts Options) (Totals, error) {
 		return Totals{}, err
 	}
 	w.profile, w.upgrade = drawProfile(&w.timeline, w.faults, opts), upgradeOf(seed)
+	w.profile.addRosters(seed)
 	w.profile.sharding = shardingOf(seed)
 	err = w.guard(w.play)
 	w.totals.Time = w.now

@@ -39,7 +39,7 @@ func parseSetBit(o op.Op, args [][]byte) (op.Op, error) {
 }
 
 func parseBitPos(o op.Op, args [][]byte) (op.Op, error) {
-	if _, err := parseInt(args[0]); err != nil {
+	if _, err := op.IntArg(args[0]); err != nil {
 		return o, err
 	}
 	if !takeBit(&o, args[0]) {
@@ -55,7 +55,7 @@ func parseBitRange(o op.Op, args [][]byte) (_ op.Op, err error) {
 		return o, errSyntax
 	}
 	if len(args) > 0 {
-		if o.Min, err = parseInt(args[0]); err != nil {
+		if o.Min, err = op.IntArg(args[0]); err != nil {
 			return o, err
 		}
 	}
@@ -66,7 +66,7 @@ func parseBitRange(o op.Op, args [][]byte) (_ op.Op, err error) {
 	}
 	if len(args) > 1 {
 		o.Flags |= op.HasMax
-		o.Max, err = parseInt(args[1])
+		o.Max, err = op.IntArg(args[1])
 	}
 	return o, err
 }

@@ -9,12 +9,12 @@ import (
 // This file parses Redis's counter commands.
 
 func parseIncrement(o op.Op, args [][]byte) (_ op.Op, err error) {
-	o.Number, err = parseInt(args[0])
+	o.Number, err = op.IntArg(args[0])
 	return o, err
 }
 
 func parseDecrement(o op.Op, args [][]byte) (op.Op, error) {
-	n, err := parseInt(args[0])
+	n, err := op.IntArg(args[0])
 	if n == math.MinInt64 {
 		return o, errDecrement
 	}
@@ -67,12 +67,12 @@ func parseIncrEx(o op.Op, args [][]byte) (op.Op, error) {
 
 // withIntegers replaces the texts of a step and its bounds with their numbers.
 func withIntegers(o op.Op) (_ op.Op, err error) {
-	o.Number, err = parseInt(o.Value)
+	o.Number, err = op.IntArg(o.Value)
 	if err == nil && o.Flags&op.HasMin != 0 {
-		o.Min, err = parseInt(o.FloatMin)
+		o.Min, err = op.IntArg(o.FloatMin)
 	}
 	if err == nil && o.Flags&op.HasMax != 0 {
-		o.Max, err = parseInt(o.FloatMax)
+		o.Max, err = op.IntArg(o.FloatMax)
 	}
 	if err == nil && hasBothBounds(&o) && o.Min > o.Max {
 		err = errBounds

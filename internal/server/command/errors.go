@@ -32,10 +32,6 @@ var (
 	errDigest      = errors.New("ERR IFDEQ and IFDNE are not supported: use IFEQ, IFNE or REG.SET with IFVER")
 )
 
-func errArity(name string) error {
-	return fmt.Errorf("ERR wrong number of arguments for '%s' command", name)
-}
-
 // ErrOtherKey refuses a script's command on a key that the script did not name.
 var ErrOtherKey = Unsupported{errors.New("ERR a script can use only the one key that it was given as KEYS[1]")}
 

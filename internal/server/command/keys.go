@@ -35,7 +35,7 @@ func SeveralKeys(keys [][]byte) error {
 // Keys returns the keys among a command's words, of which args[0] is its name.
 func (s *Spec) Keys(args [][]byte) ([][]byte, error) {
 	if !s.takes(len(args)) {
-		return nil, errArity(s.Name)
+		return nil, op.ErrArity(s.Name)
 	}
 	switch {
 	case IsOnceExec(args):
@@ -46,7 +46,7 @@ func (s *Spec) Keys(args [][]byte) ([][]byte, error) {
 			return nil, err
 		}
 		return inner.Keys(args[2:])
-	case s.form != formPlain:
+	case s.FirstKey == 0:
 		return scriptKeys(args)
 	case s.LastKey < 0:
 		return everyNth(args[1:], s.KeyStep), nil
@@ -69,7 +69,7 @@ func (s *Spec) checkOneKey(args [][]byte) error {
 	case s.LastKey >= 0:
 		return nil
 	case (len(args)-1)%s.KeyStep != 0:
-		return errArity(s.Name)
+		return op.ErrArity(s.Name)
 	case len(args)-1 > s.KeyStep:
 		return SeveralKeys(everyNth(args[1:], s.KeyStep))
 	}

@@ -41,15 +41,15 @@ func parseIfVersion(o op.Op, args [][]byte) (_ op.Op, err error) {
 }
 
 func parseRegAdd(o op.Op, args [][]byte) (_ op.Op, err error) {
-	o.Number, err = parseInt(args[0])
+	o.Number, err = op.IntArg(args[0])
 	for args = args[1:]; err == nil && len(args) >= 2; args = args[2:] {
 		switch {
 		case Is(args[0], "min") && o.Flags&op.HasMin == 0:
 			o.Flags |= op.HasMin
-			o.Min, err = parseInt(args[1])
+			o.Min, err = op.IntArg(args[1])
 		case Is(args[0], "max") && o.Flags&op.HasMax == 0:
 			o.Flags |= op.HasMax
-			o.Max, err = parseInt(args[1])
+			o.Max, err = op.IntArg(args[1])
 		default:
 			err = errSyntax
 		}
@@ -143,7 +143,7 @@ func parseRaiseFloor(o op.Op, args [][]byte) (op.Op, error) {
 	case len(args) != 2 || !Is(args[0], "ids"):
 		return o, errSyntax
 	}
-	o.Millis, err = parseInt(args[1])
+	o.Millis, err = op.IntArg(args[1])
 	return o, err
 }
 
@@ -156,10 +156,15 @@ func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
 	if last := len(args) - 1; last >= 0 && Is(args[last], "nx") {
 		o.If, args = op.IfAbsent, args[:last]
 	}
+	if len(args) >= 2 && Is(args[0], "type") {
+		o.Type, args = op.TypeNamed(args[1]), args[2:]
+	}
 	switch {
+	case !o.Type.Valid():
+		err = errSyntax
 	case len(args) == 2 && Is(args[0], "pxat"):
 		err = atMillis.setPositive(&o, args[1])
-	case len(args) == 3 && Is(args[0], "lease"):
+	case len(args) == 3 && Is(args[0], "lease") && o.Type == op.String:
 		if o, err = parseRenew(o, args[1:]); err == nil && (o.Token == 0 || o.Token > o.Version) {
 			err = errVersion
 		}

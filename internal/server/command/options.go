@@ -7,28 +7,7 @@ import (
 )
 
 // Is reports whether arg is the given lower-case word, in any case.
-func Is(arg []byte, word string) bool {
-	if len(arg) != len(word) {
-		return false
-	}
-	for i, c := range arg {
-		if c >= 'A' && c <= 'Z' {
-			c += 'a' - 'A'
-		}
-		if c != word[i] {
-			return false
-		}
-	}
-	return true
-}
-
-func parseInt(arg []byte) (int64, error) {
-	n, ok := op.ParseInt(arg)
-	if !ok {
-		return 0, op.NotInteger
-	}
-	return n, nil
-}
+func Is(arg []byte, word string) bool { return op.Is(arg, word) }
 
 func parseVersion(arg []byte) (uint64, error) {
 	n, ok := op.ParseInt(arg)
@@ -56,7 +35,7 @@ const maxRelative = math.MaxInt64 - 1<<43
 
 // set gives o an expiry, which may be in the past.
 func (u unit) set(o *op.Op, arg []byte) error {
-	n, err := parseInt(arg)
+	n, err := op.IntArg(arg)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,10 @@ func AppendNextRESP(dst, reply []byte, resp3 bool) (_, rest []byte) {
 		if !ok {
 			return resp.AppendError(dst[:start], op.ErrBadReply.Error()), nil
 		}
+		if token.Grouping == op.AsPairs && resp3 {
+			dst, reply = appendPairs(dst, rest, int(token.Int/2))
+			continue
+		}
 		if token.Kind == op.Array {
 			left += token.Int
 		}
@@ -36,10 +40,25 @@ func AppendNextRESP(dst, reply []byte, resp3 bool) (_, rest []byte) {
 	return dst, reply
 }
 
+func appendPairs(dst, reply []byte, pairs int) (_, rest []byte) {
+	dst = resp.AppendArray(dst, pairs)
+	for range pairs {
+		dst, reply = AppendNextRESP(resp.AppendArray(dst, 2), reply, true)
+		dst, reply = AppendNextRESP(dst, reply, true)
+	}
+	return dst, reply
+}
+
 func appendToken(dst []byte, t op.Token, resp3 bool) []byte {
 	switch {
 	case t.Kind == op.Int:
 		return resp.AppendInt(dst, t.Int)
+	case t.Grouping == op.AsMap:
+		return resp.AppendMap(dst, int(t.Int/2), resp3)
+	case t.Grouping == op.AsSet && resp3:
+		line := resp.AppendArray(dst, int(t.Int))
+		line[len(dst)] = byte(resp.Set)
+		return line
 	case t.Kind == op.Array:
 		return resp.AppendArray(dst, int(t.Int))
 	case t.Kind == op.Status:

@@ -168,7 +168,7 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 }
 
 func scriptKeys(args [][]byte) ([][]byte, error) {
-	switch count, err := parseInt(args[2]); {
+	switch count, err := op.IntArg(args[2]); {
 	case err != nil:
 		return nil, err
 	case count < 0:

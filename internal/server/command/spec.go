@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/collection"
 )
 
 // Spec describes a command, in the terms of Redis's COMMAND.
@@ -46,6 +47,7 @@ const (
 	formOnce
 	formEval
 	formEvalSHA
+	formCollection
 )
 
 // Parsed is a command that is ready to be sent to its register's owner.
@@ -101,6 +103,9 @@ func (s *Spec) Native() bool { return s.form == formOnce || strings.IndexByte(s.
 
 // MayGrow reports whether the command can add data, and so may be refused for lack of room.
 func (s *Spec) MayGrow() bool {
+	if s.form == formCollection {
+		return collection.CommandOf(&s.base).Traits&collection.Grows != 0
+	}
 	return slices.Contains([]op.Code{op.Set, op.Patch, op.Add, op.AddFloat, op.SetBit, op.Acquire, op.Restore}, s.base.Code)
 }
 
@@ -127,7 +132,7 @@ func (s *Spec) takes(words int) bool { return words == s.Arity || s.Arity < 0 &&
 
 func (s *Spec) parseWithID(id op.ID, args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err error) {
 	if !s.takes(len(args)) {
-		return Parsed{}, errArity(s.Name)
+		return Parsed{}, op.ErrArity(s.Name)
 	}
 	switch s.form {
 	case formOnce:
@@ -136,6 +141,8 @@ func (s *Spec) parseWithID(id op.ID, args [][]byte, buf []byte, scripts *Scripts
 		p, err = s.parseEval(id, args, buf, scripts)
 	case formPlain:
 		p, err = s.parsePlain(id, args, buf)
+	case formCollection:
+		p = s.parseCollection(id, args, buf)
 	}
 	switch {
 	case err != nil:

@@ -56,7 +56,7 @@ func parseSetEx(u unit) parser {
 
 func parseRange(o op.Op, args [][]byte) (_ op.Op, err error) {
 	o.Value = args[1]
-	o.Number, err = parseInt(args[0])
+	o.Number, err = op.IntArg(args[0])
 	if o.Number < 0 {
 		err = errOffset
 	}
@@ -64,8 +64,8 @@ func parseRange(o op.Op, args [][]byte) (_ op.Op, err error) {
 }
 
 func parseGetRange(o op.Op, args [][]byte) (_ op.Op, err error) {
-	if o.Min, err = parseInt(args[0]); err == nil {
-		o.Max, err = parseInt(args[1])
+	if o.Min, err = op.IntArg(args[0]); err == nil {
+		o.Max, err = op.IntArg(args[1])
 	}
 	return o, err
 }

@@ -2,7 +2,9 @@ package command
 
 import "github.com/regrid/regrid/internal/op"
 
-var specs = []*Spec{
+var specs = append(plainSpecs, collectionSpecs()...)
+
+var plainSpecs = []*Spec{
 	read("reg.get", 2, op.Versioned),
 	read("reg.stamp", 2, op.Stamp),
 	write("reg.set", -3, op.Op{Code: op.Set, Expiry: op.NoExpiry}, parseRegSet),

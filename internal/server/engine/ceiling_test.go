@@ -32,6 +32,12 @@ var (
 		"REG.DEL $key", "LEASE.RELEASE $key $token", "DEL $key", "UNLINK $key", "GETDEL $key", "DELIFEQ $key 5", "DELEX $key",
 		"EVAL redis.call('DEL',KEYS[1])_return_ARGV[1] 1 $key $long", "EXPIRE $key -1",
 	}
+	collectionCommands = []string{
+		"HSET $key $serial 5", "HMSET $key a $long", "HSETNX $key $serial 5", "HINCRBY $key a 1", "HINCRBYFLOAT $key a 0", "HDEL $key a",
+		"SADD $key $serial", "SREM $key a", "SPOP $key", "ZADD $key $serial a", "ZADD $key 1 $serial", "ZINCRBY $key 1 $long", "ZREM $key a",
+		"ZREMRANGEBYRANK $key 0 0", "ZREMRANGEBYSCORE $key 0 1", "ZREMRANGEBYLEX $key - [a", "ZPOPMIN $key", "ZPOPMAX $key",
+		"LPUSH $key a", "RPUSH $key a ; LPOP $key", "LPUSHX $key a", "RPUSHX $key a", "LPOP $key", "RPOP $key", "LSET $key 0 b", "LREM $key 1 a", "LTRIM $key 1 -1",
+	}
 	// idForms are in the words of the manual. A write without an id gets a lent one if it is forwarded.
 	idForms = []string{"none", "lent", "new ack~lane@", "same ack~lane@", "new lane:", "same lane:", "uuid"}
 )
@@ -55,7 +61,8 @@ type flood struct {
 	serial  int64
 }
 
-func newFlood(t *testing.T, seed uint64) *flood {
+// newFlood makes some of the keys with the extra commands.
+func newFlood(t *testing.T, seed uint64, extra ...string) *flood {
 	f := &flood{slotRig: newSlotRig(t), ofDisk: seed%2 == 0, small: int(seed % 3), tokens: map[string]int64{}}
 	f.random = rand.New(rand.NewPCG(seed, 25))
 	f.sha, _ = f.scripts.Load([]byte("return redis.call('SETRANGE', KEYS[1], 0, 1)"))
@@ -68,6 +75,9 @@ func newFlood(t *testing.T, seed uint64) *flood {
 			line = "SET " + key + " $long"
 		case 1, 2, 3, 4:
 			line = "LEASE.ACQUIRE " + key + " me 600000"
+		}
+		if i := f.keys%16 - 5; i >= 0 && len(extra) > 0 {
+			line = fmt.Sprintf(extra[i%len(extra)], key)
 		}
 		reply := f.run(f.submit(line, "none"))[0]
 		if lacksRoom(reply) {
@@ -249,13 +259,17 @@ func floods(commands []string) [][]floodWrite {
 }
 
 func TestNoCommandPassesTheCeiling(t *testing.T) {
-	keeping := floods(keepingCommands)
-	for i, writes := range slices.Concat(keeping, floods(deletingCommands)) {
+	keeping, deleting := floods(keepingCommands), floods(deletingCommands)
+	for i, writes := range slices.Concat(keeping, deleting, floods(collectionCommands)) {
+		var extra []string
+		if i >= len(keeping)+len(deleting) {
+			extra = []string{"HSET %s a 5 b 5", "SADD %s a b c $long $long.", "ZADD %s 1 a 1 b 1 $long", "RPUSH %s a a a a a a a a"}
+		}
 		for _, seed := range []int{2 * i, 2*i + 1} {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				t.Log(writes)
-				f := newFlood(t, uint64(seed))
+				f := newFlood(t, uint64(seed), extra...)
 				f.send(writes, 300)
 				f.restart()
 				f.send(writes, 100)
@@ -303,7 +317,7 @@ func TestOneLaneEmptiesAFullNodeWithoutRunningAnIDTwice(t *testing.T) {
 func TestTheFloodsHaveEveryWrite(t *testing.T) {
 	for _, spec := range command.Specs() {
 		uses := func(line string) bool { return strings.HasPrefix(line, strings.ToUpper(spec.Name)+" ") }
-		if spec.Write && spec.Name != "once" && !slices.ContainsFunc(slices.Concat(keepingCommands, deletingCommands), uses) {
+		if spec.Write && spec.Name != "once" && !slices.ContainsFunc(slices.Concat(keepingCommands, deletingCommands, collectionCommands), uses) {
 			t.Errorf("no flood has %s", spec.Name)
 		}
 	}

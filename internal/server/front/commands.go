@@ -97,13 +97,13 @@ var unsupported = []struct {
 	reason string
 	names  []string
 }{
-	{"a register holds one string, counter or lease; there are no lists, hashes, sets or streams", strings.Fields(`
-		lpush rpush lpop rpop blpop brpop lrange llen lindex lrem lset ltrim lmove rpoplpush
-		hset hget hmset hmget hgetall hdel hincrby hincrbyfloat hexists hkeys hvals hlen hsetnx hscan
-		sadd srem spop smembers sismember scard sscan
-		zadd zrem zrange zrangebyscore zremrangebyscore zscore zcard zcount zincrby zpopmin zscan
-		xadd xread xrange xreadgroup pfadd pfcount geoadd`)},
-	{"regrid is atomic for one key only", strings.Fields("rename renamenx copy move bitop lcs msetex")},
+	{"there are no streams, HyperLogLogs or geospatial indexes", strings.Fields("xadd xread xrange xreadgroup pfadd pfcount geoadd")},
+	{"no pop blocks: pop without blocking, and wait for a change with REG.WAIT or SUBSCRIBE", strings.Fields(
+		"blpop brpop blmove blmpop brpoplpush bzpopmin bzpopmax bzmpop")},
+	{"a list grows only at its ends", []string{"linsert"}},
+	{"a hash expires as a whole, with EXPIRE", strings.Fields("hexpire hpexpire hexpireat hpexpireat httl hpttl hpersist hsetex hgetex")},
+	{"regrid is atomic for one key only", strings.Fields(`rename renamenx copy move bitop lcs msetex lmove rpoplpush lmpop zmpop smove
+		sunion sinter sdiff sunionstore sinterstore sdiffstore zunion zinter zdiff zunionstore zinterstore zdiffstore zrangestore`)},
 	{"use SETBIT and GETBIT, or SETRANGE in a script (EVAL)", strings.Fields("bitfield bitfield_ro")},
 	{"a channel is a key: SUBSCRIBE to it by name, and write it to publish; there are no patterns or keyspace notifications", strings.Fields("publish spublish psubscribe pubsub")},
 	{"use SCAN, which lists the keys a page at a time", []string{"keys", "randomkey"}},

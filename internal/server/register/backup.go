@@ -9,16 +9,20 @@ const importGap = 1 << 31
 
 // restore gives the register its exported version, or the next that it has
 // never had. It leaves a held lease alone, whose holder may be relying on it.
-func (r *Register) restore(o *op.Op) bool {
+func (r *Register) restore(o *op.Op) (bool, op.Fault) {
 	if r.expiry.token != 0 {
-		return false
+		return false, 0
 	}
-	r.set(o)
+	if o.Type == op.String {
+		r.set(o)
+	} else if fault := r.setMembers(o); fault != 0 {
+		return false, fault
+	}
 	r.version = max(r.version, o.Version)
 	if o.Token != 0 && r.present {
 		r.grant(o.Token, o.Millis)
 	}
-	return true
+	return true, 0
 }
 
 // raiseFloor makes an absent register look as if it was deleted at the given version, and had
@@ -42,19 +46,26 @@ func (r *Register) raiseFloor(version uint64, unixMillis int64) bool {
 // otherwise nil.
 func AppendSmallDump(reply []byte, s Stored, env Env) []byte {
 	var h head
-	if !h.read(&s, &env) || h.chain.size > 0 || h.expired() {
+	if !h.read(&s, &env) || h.chain.size > 0 || h.kind != op.String || h.expired() {
 		return op.AppendNil(reply)
 	}
-	c := content{version: h.version, present: h.present, value: h.inline, expiry: h.expiry}
-	return c.appendDump(reply, &env)
+	c := content{version: h.version, present: h.present, expiry: h.expiry}
+	return c.appendDump(reply, h.inline, &env)
 }
 
-func (c *content) appendDump(reply []byte, env *Env) []byte {
+func (c *content) appendDump(reply, value []byte, env *Env) []byte {
 	if !c.present {
 		return op.AppendNil(reply)
 	}
-	reply = op.AppendText(op.AppendInt(op.AppendArray(reply, 5), int64(c.version)), op.Bulk, c.value)
+	items := 5
+	if c.kind != op.String {
+		items++
+	}
+	reply = op.AppendText(op.AppendInt(op.AppendArray(reply, items), int64(c.version)), op.Bulk, value)
 	reply = op.AppendInt(reply, c.expiry.millisLeft())
 	reply = op.AppendInt(reply, c.expiry.backupMillis(env))
-	return op.AppendInt(reply, int64(c.expiry.token))
+	if reply = op.AppendInt(reply, int64(c.expiry.token)); c.kind != op.String {
+		return op.AppendText(reply, op.Bulk, c.kind.String())
+	}
+	return reply
 }

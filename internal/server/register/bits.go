@@ -30,7 +30,7 @@ func (r *Register) setBit(o *op.Op, reply []byte) []byte {
 	if _, fault := r.patch(&op.Op{Number: at, Value: cell[:]}); fault != 0 {
 		return op.AppendFault(reply, fault)
 	}
-	return appendBool(reply, was)
+	return op.AppendBool(reply, was)
 }
 
 // bitSpan returns the bits that an operation's range covers.

@@ -1,11 +1,16 @@
 package register
 
-import "github.com/regrid/regrid/internal/server/table"
+import (
+	"github.com/regrid/regrid/internal/server/collection/leaves"
+	"github.com/regrid/regrid/internal/server/table"
+)
 
 // cache is what an owner keeps beside a register's parts. It describes only the
 // sealed state, so a working copy can be abandoned.
 type cache struct {
 	index *packIndex
+	// directory is a collection's. It knows by itself whether it is sealed.
+	directory *leaves.Directory
 
 	// The lane table knows every id in the packs that is newer than unnoted.
 	lanes   *Lanes
@@ -16,6 +21,9 @@ type cache struct {
 	// The search for acknowledged packs goes round from firstPack. hand is the next pack that it looks at.
 	firstPack, hand table.Ballot
 }
+
+// weigh counts the cache toward the table's memory.
+func (c *cache) weigh(parts *table.Parts) { parts.SetCacheBytes(c.index.bytes() + c.directory.Bytes()) }
 
 func cacheOf(parts *table.Parts) *cache {
 	c, ok := parts.Cache().(*cache)

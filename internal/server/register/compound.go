@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/script"
 	"github.com/regrid/regrid/internal/wire"
@@ -124,9 +125,14 @@ func (h *host) Call(args [][]byte) (reply []byte, work time.Duration, err error)
 		h.reply = op.AppendText(h.reply[:0], op.Error, err.Error())
 		return h.reply, parsing, nil
 	}
+	if r.refusesType(&o) {
+		return nil, 0, collection.ErrNotYet
+	}
 	h.reply, work = r.runCounted(&o, h.reply[:0])
-	if op.IsFault(h.reply, op.TooLong) { // Redis's limit is higher
-		return nil, 0, op.TooLong
+	if op.IsFault(h.reply, op.TooLong, op.CollectionFull, op.ReplyTooLong) { // Redis's limits are higher
+		refusal, _ := op.ParseReply(h.reply)
+		r.work += work
+		return nil, 0, refusal.Err()
 	}
 	return h.reply, parsing + work, nil
 }

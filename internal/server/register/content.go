@@ -1,5 +1,7 @@
 package register
 
+import "github.com/regrid/regrid/internal/op"
+
 // visibleVersion is the version that clients see.
 func (r *Register) visibleVersion() uint64 {
 	if !r.present {
@@ -30,6 +32,9 @@ func (r *Register) touch() {
 
 // setValue copies in a whole value.
 func (r *Register) setValue(value []byte) {
+	if r.kind != op.String {
+		r.dropMembers()
+	}
 	if len(value) > ownedBytes {
 		r.borrow()
 	}
@@ -59,10 +64,15 @@ type checkpoint struct {
 	undoAt int
 	// horizon is the one part of the ledger that an operation can change.
 	horizon int64
+	// mark is that of the collection, or zero if it is yet to be opened.
+	mark int
 }
 
 func (r *Register) checkpoint() checkpoint {
-	c := checkpoint{r.content, len(r.undo), r.receipts.horizon}
+	c := checkpoint{r.content, len(r.undo), r.receipts.horizon, 0}
+	if r.checkpoints++; r.members != nil {
+		c.mark = r.members.Mark()
+	}
 	if r.owned {
 		r.undo = append(r.undo, r.value...)
 		r.work += scanWork(len(r.value))
@@ -74,6 +84,9 @@ func (r *Register) checkpoint() checkpoint {
 func (r *Register) finish(c *checkpoint, keep bool) {
 	if !keep {
 		r.content, r.receipts.horizon = c.content, c.horizon
+		if r.members != nil {
+			r.members.Undo(c.mark)
+		}
 		if c.owned {
 			r.buffer = append(r.buffer[:0], r.undo[c.undoAt:]...)
 			r.value = r.buffer
@@ -81,4 +94,7 @@ func (r *Register) finish(c *checkpoint, keep bool) {
 		}
 	}
 	r.undo = r.undo[:c.undoAt]
+	if r.checkpoints--; r.checkpoints == 0 && r.members != nil {
+		r.members.Settle()
+	}
 }

@@ -253,13 +253,16 @@ func (o *owner) apply(words ...string) string {
 }
 
 func (o *owner) render(reply []byte) string {
+	return o.decode(command.AppendRESP(nil, reply, false)).String()
+}
+
+func (o *owner) decode(encoded []byte) resp.Value {
 	var decoder resp.Decoder
-	encoded := command.AppendRESP(nil, reply, false)
 	value, size, err := decoder.Decode(encoded)
 	if err != nil || size != len(encoded) {
 		o.tb.Fatalf("the reply %q is not one RESP value: %v", encoded, err)
 	}
-	return value.String()
+	return value
 }
 
 // do runs a command in a round of its own.

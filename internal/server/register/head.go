@@ -16,8 +16,9 @@ import (
 type head struct {
 	version uint64
 	present bool
+	kind    op.Type
 	expiry  expiry
-	// A value is inline or, if chain.size is not zero, in parts.
+	// A value is inline or, if chain.size is not zero, in parts. A collection has its root inline.
 	inline []byte
 	chain  chain
 
@@ -51,17 +52,17 @@ const (
 	moreTerm = 1 << 0
 	// moreAbsolute says that the client gave the deadline, and not the term's length.
 	moreAbsolute = 1 << 3
-	// moreType is three bits for the value's type. Zero, the only one so far, is a string.
-	moreType = 7 << 4
+	// moreType is three bits for the value's op.Type.
+	moreType, typeShift = 7 << typeShift, 4
 	// moreDoubts says that a spread and a shift follow the deadline.
 	moreDoubts = 1 << 7
 	// morePrior says that a lease has a second term.
 	morePrior = 1 << 8
 
-	moreKnown = (1<<9 - 1) &^ moreType
+	moreKnown = 1<<9 - 1
 )
 
-// The first byte of a part.
+// The first byte of a part. Package leaves has one more.
 const (
 	partOldPack = iota + 1
 	partBase
@@ -82,6 +83,14 @@ func HasValue(head []byte) bool {
 		return head[1]&moreValue != 0
 	}
 	return len(head) > 0 && head[0]&(hasInline|hasChain) != 0
+}
+
+// TypeOf returns that of an encoded head's value.
+func TypeOf(head []byte) op.Type {
+	if len(head) > 1 && head[0]&hasMore == hasMore {
+		return op.Type(head[1] & moreType >> typeShift)
+	}
+	return op.String
 }
 
 // Timed reports whether an encoded head has a lease or an expiry.
@@ -111,9 +120,12 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 	if e.set {
 		flags |= e.flags()
 	}
-	if e.term.isSet() {
-		dst = e.appendTerms(binary.AppendUvarint(append(dst, flags|hasMore), e.moreFlags()|uint64(value)))
-	} else {
+	switch more := value | byte(h.kind)<<typeShift; {
+	case e.term.isSet():
+		dst = e.appendTerms(binary.AppendUvarint(append(dst, flags|hasMore), e.moreFlags()|uint64(more)))
+	case h.kind != op.String:
+		dst = append(dst, flags|hasMore, more)
+	default:
 		dst = append(dst, flags)
 	}
 	dst = binary.AppendUvarint(dst, h.version)
@@ -225,7 +237,7 @@ func (h *head) readStored(encoded []byte) bool {
 	flags, r := encoded[0], wire.NewReader(encoded[1:])
 	value, more := flags&moreValue, uint64(0)
 	if value == hasMore {
-		if more = r.Uvarint(); more&^moreKnown != 0 {
+		if more, h.kind = r.Uvarint(), TypeOf(encoded); more&^moreKnown != 0 || !h.kind.Valid() {
 			r.Fail()
 		}
 		h.expiry.term, h.expiry.prior = readTerms(&r, more)

@@ -18,7 +18,7 @@ func (c *content) appendImplied(dst []byte, start byte) (_ []byte, ok bool) {
 	if start != startOfVerdict && (start != startOfVerdictNumber || !c.parseNumber()) {
 		return dst, false
 	}
-	dst = op.AppendInt(appendBool(append(dst, start), true), int64(c.version))
+	dst = op.AppendInt(op.AppendBool(append(dst, start), true), int64(c.version))
 	if start == startOfVerdictNumber {
 		dst = op.AppendInt(dst, c.number)
 	}

@@ -91,9 +91,14 @@ func applyEdits(value, edits []byte) []byte {
 	return value
 }
 
-// load makes a large value available, and reports whether the state is whole.
+// load makes a large value or a collection available, and reports whether the state is whole.
 func (r *Register) load() bool {
-	if !r.loaded {
+	switch {
+	case r.loaded:
+	case r.kind != op.String:
+		r.collected, r.loaded = int32(r.openMembers().Size()), true
+		r.work += r.members.TakeWork()
+	default:
 		if c := &r.chain; c.splices > 0 && r.parts != nil && r.parts.Assembled() == nil {
 			r.work += scanWork(min(c.debt*movedPerDebt, c.splices*c.size)) // the most that its edits move
 		}

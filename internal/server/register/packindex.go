@@ -70,7 +70,7 @@ func (b *receipts) index(needed bool) *packIndex {
 	if c.index != nil && needed {
 		c.index.lastNeeded = c.index.end
 	}
-	b.parts.SetCacheBytes(c.index.bytes())
+	c.weigh(b.parts)
 	return c.index
 }
 

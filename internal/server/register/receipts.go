@@ -274,7 +274,7 @@ func (b *receipts) dropSuperseded(c *table.Change, index *packIndex, limit int) 
 	}
 	if b.packs.count == 0 {
 		cacheOf(b.parts).index = nil
-		b.parts.SetCacheBytes(0)
+		cacheOf(b.parts).weigh(b.parts)
 		b.foldFence()
 	}
 }

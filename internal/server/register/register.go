@@ -14,6 +14,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/ceiling"
+	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/server/script"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/server/table/moment"
@@ -97,6 +98,13 @@ type Register struct {
 	loaded, damaged bool
 	// recorded says that the table has a record of the register.
 	recorded bool
+	// root is that of the collection that Open found, or empty. members is nil until an operation needs it.
+	root    []byte
+	members *collection.Collection
+	// leafBytes is zero but in tests.
+	leafBytes int
+	// checkpoints counts those that are open.
+	checkpoints int
 
 	buffer   []byte // holds the value when content.owned
 	inline   []byte // holds sealedValue if that was in the head
@@ -119,8 +127,11 @@ type content struct {
 	// version keeps counting while the register is absent.
 	version uint64
 	present bool
-	value   []byte
-	expiry  expiry
+	kind    op.Type
+	// collected is a collection's size.
+	collected int32
+	value     []byte
+	expiry    expiry
 	// owned is false while value is the sealed one.
 	owned            bool
 	changed, rewrote bool
@@ -139,13 +150,16 @@ func (r *Register) Open(s Stored, env Env) {
 		h, r.receipts.ledger = head{}, ledger{}
 	}
 	r.env, r.key, r.parts, r.counted, r.recorded = env, s.Key, s.Parts, 0, len(s.Head) > 0
+	if r.root = r.root[:0]; h.kind != op.String {
+		r.root, h.inline = append(r.root, h.inline...), nil
+	}
 	r.buffer = append(r.buffer[:0], h.inline...)
-	r.content = content{version: h.version, present: h.present, value: r.buffer, owned: true, expiry: h.expiry}
+	r.content = content{version: h.version, present: h.present, kind: h.kind, value: r.buffer, owned: true, expiry: h.expiry}
 	if len(h.inline) > maxInline { // Seal will want to know how much of it has changed.
 		r.buffer, r.inline = r.inline[:0], r.buffer
 		r.sealedValue, r.owned = r.inline, false
 	}
-	r.chain, r.loaded, r.sealedVersion = h.chain, h.chain.size == 0, h.version
+	r.chain, r.loaded, r.sealedVersion = h.chain, h.chain.size == 0 && h.kind == op.String, h.version
 	r.receipts.open(&r.content, s.Parts, &r.env)
 	if h.expired() {
 		r.remove()
@@ -215,11 +229,17 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	if r.rewrote || r.chain.size == 0 && r.sealedValue != nil && r.version != r.sealedVersion {
 		r.sealValue(c, nextID)
 	}
+	if r.members != nil {
+		r.root = r.members.Seal(r.root[:0], c, nextID)
+	}
 	r.receipts.seal(c, nextID)
 	if len(c.Drop) > 1 {
 		slices.SortFunc(c.Drop, table.Ballot.Compare)
 	}
 	h := head{version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain}
+	if r.kind != op.String {
+		h.kind, h.inline = r.kind, r.root
+	}
 	r.head = h.append(r.head[:0], &r.receipts.ledger)
 	c.Head, c.Timed, c.SameEnd = r.head, r.expiry.set, r.expiry.sameEnd
 }

@@ -26,19 +26,19 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 	case op.Versioned:
 		return r.appendVersioned(reply)
 	case op.Applied:
-		return appendBool(reply, out.applied)
+		return op.AppendBool(reply, out.applied)
 	case op.OKOrNil:
 		if out.applied {
 			return op.AppendOK(reply)
 		}
 		return op.AppendNil(reply)
 	case op.Length:
-		return op.AppendInt(reply, int64(len(r.value)))
+		return op.AppendInt(reply, int64(r.size()))
 	case op.Sum, op.SumAndStep:
 		return appendSum(reply, o, out)
 	case op.TypeName:
 		if r.present {
-			return op.AppendText(reply, op.Status, "string")
+			return op.AppendText(reply, op.Status, r.kind.String())
 		}
 		return op.AppendText(reply, op.Status, "none")
 	case op.TTLSeconds, op.TTLMillis:
@@ -46,7 +46,7 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 	case op.DeadlineSeconds, op.DeadlineMillis:
 		return r.appendTime(reply, r.deadline(), o.Shape == op.DeadlineSeconds)
 	case op.Dump:
-		return r.appendDump(reply, &r.env)
+		return r.appendDump(reply, r.dumped(), &r.env)
 	case op.Stamp:
 		return op.AppendInt(reply, int64(r.stamp()))
 	case op.FloorAndIDs:
@@ -67,11 +67,11 @@ func (r *Register) appendVerdict(reply []byte, out *outcome) []byte {
 	if !out.applied {
 		version = r.visibleVersion()
 	}
-	return op.AppendInt(appendBool(reply, out.applied), int64(version))
+	return op.AppendInt(op.AppendBool(reply, out.applied), int64(version))
 }
 
 func (r *Register) appendVersioned(reply []byte) []byte {
-	return r.appendValue(op.AppendInt(op.AppendArray(reply, 2), int64(r.visibleVersion())))
+	return r.appendWatched(op.AppendInt(op.AppendArray(reply, 2), int64(r.visibleVersion())))
 }
 
 // appendNews leaves out a value that the asker has. An absence is always reported, since
@@ -80,11 +80,19 @@ func (r *Register) appendNews(reply []byte, known uint64) []byte {
 	if r.present && r.version == known {
 		return op.AppendNil(reply)
 	}
-	return r.appendValue(op.AppendInt(op.AppendArray(reply, 2), int64(r.stamp())))
+	return r.appendWatched(op.AppendInt(op.AppendArray(reply, 2), int64(r.stamp())))
+}
+
+// appendWatched gives a collection's type in the place of its value.
+func (r *Register) appendWatched(reply []byte) []byte {
+	if r.kind != op.String {
+		return op.AppendText(reply, op.Bulk, r.kind.String())
+	}
+	return r.appendValue(reply)
 }
 
 func (r *Register) appendValue(reply []byte) []byte {
-	if !r.present {
+	if !r.present || r.kind != op.String {
 		return op.AppendNil(reply)
 	}
 	return op.AppendText(reply, op.Bulk, r.value)
@@ -112,11 +120,4 @@ func appendSum(reply []byte, o *op.Op, out *outcome) []byte {
 		return op.AppendText(op.AppendText(op.AppendArray(reply, 2), op.Double, out.floatSum), op.Double, out.floatStep)
 	}
 	return op.AppendInt(op.AppendInt(op.AppendArray(reply, 2), out.sum), out.step)
-}
-
-func appendBool(reply []byte, b bool) []byte {
-	if b {
-		return op.AppendInt(reply, 1)
-	}
-	return op.AppendInt(reply, 0)
 }

@@ -94,13 +94,14 @@ func (r *Register) receiptSize(c claim, reply int) int {
 
 // hasRoom judges an operation that has just led from before to the present content.
 func (r *Register) hasRoom(o *op.Op, before *content, c claim, receipt int) bool {
-	level, deleted := r.env.Fullness, before.present && !r.present
-	grew := !r.recorded && o.Code != op.Resolve || len(r.value) > len(before.value) || r.present && !before.present
+	level, deleted, freed := r.env.Fullness, before.present && !r.present, before.size()-r.size()
+	shrank := deleted || before.kind != op.String && r.kind == before.kind && freed > 0
+	grew := !r.recorded && o.Code != op.Resolve || freed < 0 || r.present && !before.present
 	switch {
 	case !r.changed && receipt == 0:
 		return true
 	case level == ceiling.Reached:
-		return deleted && (receipt == 0 || receipt+packCost <= len(before.value))
+		return deleted && (receipt == 0 || receipt+packCost <= freed)
 	case level == ceiling.DeletesOnly && !deleted:
 		return false
 	case c == closingClaim:
@@ -109,7 +110,7 @@ func (r *Register) hasRoom(o *op.Op, before *content, c claim, receipt int) bool
 		return false
 	case receipt == 0:
 		return true
-	case deleted && receipt <= smallReceipt+len(before.value):
+	case shrank && receipt <= smallReceipt+freed:
 		return r.receipts.bytes()+receipt <= maxReceiptBytes
 	}
 	return r.hasRoomForReceipt(o, c, receipt)

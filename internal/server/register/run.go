@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/collection"
 )
 
 // outcome is what an operation did. Its shape then picks the facts to report.
@@ -17,7 +18,16 @@ type outcome struct {
 }
 
 func (r *Register) run(o *op.Op, reply []byte) []byte {
+	switch {
+	case r.kind|o.Type == op.String:
+	case r.refusesType(o):
+		return op.AppendText(reply, op.Error, collection.ErrNotYet.Error())
+	case r.kind != op.String && needsString(o):
+		return op.AppendFault(reply, op.WrongType)
+	}
 	switch o.Code {
+	case op.Collect:
+		return r.collect(o, reply)
 	case op.Multi:
 		return r.runMulti(o, reply)
 	case op.Eval:
@@ -32,7 +42,7 @@ func (r *Register) run(o *op.Op, reply []byte) []byte {
 	case op.GetRange:
 		return op.AppendText(reply, op.Bulk, substring(r.value, o.Min, o.Max))
 	case op.GetBit:
-		return appendBool(reply, bitAt(r.value, o.Number))
+		return op.AppendBool(reply, bitAt(r.value, o.Number))
 	case op.SetBit:
 		return r.setBit(o, reply)
 	case op.CountBits:
@@ -83,7 +93,7 @@ func (r *Register) perform(o *op.Op, out *outcome) {
 	case op.Release:
 		out.applied = r.deleteIf(r.leasedTo(o.Token))
 	case op.Restore:
-		out.applied = r.restore(o)
+		out.applied, out.fault = r.restore(o)
 	case op.RaiseFloor:
 		out.applied = r.raiseFloor(o.Version, o.Millis)
 	default:

@@ -38,6 +38,10 @@ func (r *Register) Close() {
 		spareScratch.Put(r.borrowed)
 		r.borrowed, r.buffer, r.undo, r.value = nil, nil, nil, nil
 	}
+	if r.members != nil {
+		r.members.Close()
+		r.members = nil
+	}
 	if r.sealedValue != nil {
 		r.sealedValue, r.value = nil, nil
 	}

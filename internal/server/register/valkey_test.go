@@ -50,7 +50,9 @@ func startValkey(t *testing.T) *valkey {
 	return nil
 }
 
-func (v *valkey) do(words ...string) string {
+func (v *valkey) do(words ...string) string { return v.reply(words...).String() }
+
+func (v *valkey) reply(words ...string) resp.Value {
 	if _, err := v.conn.Write(resp.AppendCommand(nil, words...)); err != nil {
 		v.t.Fatal(err)
 	}
@@ -58,7 +60,7 @@ func (v *valkey) do(words ...string) string {
 	if err != nil {
 		v.t.Fatal(err)
 	}
-	return reply.String()
+	return reply
 }
 
 // In a template, a word that starts with $ is drawn from choices, and one that

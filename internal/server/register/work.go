@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/collection"
 )
 
 // This file estimates the processor time of operations, so that an owner can keep its
@@ -31,7 +32,13 @@ func (r *Register) Costly(encoded []byte) bool {
 	var o op.Op
 	return max(len(encoded), len(r.value), r.chain.size) >= costlyBytes ||
 		o.Decode(encoded) && (o.Code == op.Eval || o.Code == op.Multi || o.Code == op.Patch && o.Number >= costlyBytes ||
-			o.Code == op.SetBit && o.Number/8 >= costlyBytes)
+			o.Code == op.SetBit && o.Number/8 >= costlyBytes || r.kind != op.String && r.mayRange(&o))
+}
+
+// mayRange reports whether an operation may go through much of a large collection.
+func (r *Register) mayRange(o *op.Op) bool {
+	c := collection.CommandOf(o)
+	return max(int(r.collected), collection.SizeOf(r.root)) >= costlyBytes && (c == nil || c.Traits&collection.Ranges != 0)
 }
 
 // TakeWork returns the work of the last Apply, whose operation and reply had size bytes.

@@ -29,8 +29,8 @@ func appendArgument(dst []byte, f float64) []byte {
 	return appendDecimal(dst, digits, power, f < 0)
 }
 
-// appendDouble writes a reply of the type double.
-func appendDouble(dst []byte, f float64) []byte {
+// AppendDouble writes a reply of the type double.
+func AppendDouble(dst []byte, f float64) []byte {
 	switch {
 	case math.IsNaN(f):
 		return append(dst, "nan"...)

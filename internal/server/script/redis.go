@@ -228,7 +228,7 @@ func (e *Engine) appendTable(v lua.Value, depth int) {
 	}
 	if double := t.Get(table, keyDouble); double.Kind() == lua.KindNumber {
 		t.Spend(4)
-		e.reply = op.AppendText(e.reply, op.Double, appendDouble(nil, double.Float()))
+		e.reply = op.AppendText(e.reply, op.Double, AppendDouble(nil, double.Float()))
 		return
 	}
 	for _, other := range otherReplies {

@@ -3,7 +3,9 @@ package execute
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
@@ -17,12 +19,22 @@ type ScanPage struct {
 	Keys [][]byte
 	// Dumps has each key's compact reply to REG.DUMP, or a nil reply if its value is large.
 	Dumps [][]byte
+	// types has each key's op.Type, unless all are strings, as they are before release.V6.
+	types []byte
 	Count int
 	// Timed is how many of those have a lease or an expiry. It is for a ScanCount, from release.V6 on.
 	Timed int
 	// Next is the cursor of the next page, if there is More.
 	Next uint32
 	More bool
+}
+
+// Type returns that of the i-th key.
+func (p *ScanPage) Type(i int) op.Type {
+	if i < len(p.types) {
+		return op.Type(p.types[i])
+	}
+	return op.String
 }
 
 // ScanDetail says how much of a ScanPage is filled.
@@ -48,12 +60,13 @@ func ParseScanReply(reply []byte, detail ScanDetail) (ScanPage, error) {
 	if detail == ScanCount && r.Len() > 0 {
 		page.Timed = int(r.Uint32())
 	}
-	for r.Len() > 0 {
+	for r.Len() > 0 && len(page.Keys) < page.Count {
 		page.Keys = append(page.Keys, r.Bytes())
 		if detail == ScanDumps {
 			page.Dumps = append(page.Dumps, r.Bytes())
 		}
 	}
+	page.types = r.Rest()
 	return page, r.Err()
 }
 
@@ -61,7 +74,7 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 	x.sealAll()
 	s, request := t.leader.Slot(), wire.NewReader(o.Op)
 	cursor, detail := table.Position(request.Uint32()), ScanDetail(request.Byte())
-	var keys, dump []byte
+	var keys, types, dump []byte
 	var expired [][]byte
 	env, seen, count, timed := x.env(t.leader), 0, 0, uint64(0)
 	next := s.Registers().Walk(cursor, table.End, func(r table.Record) bool {
@@ -75,7 +88,7 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 				timed++
 			}
 			if detail != ScanCount {
-				keys = wire.AppendBytes(keys, key[1:])
+				keys, types = wire.AppendBytes(keys, key[1:]), append(types, byte(register.TypeOf(r.Head())))
 			}
 			if detail == ScanDumps {
 				dump = register.AppendSmallDump(dump[:0], x.stored(s, key, r), env)
@@ -87,6 +100,9 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 	})
 	if detail == ScanCount && timed > 0 && !env.OldExpiries {
 		keys = binary.AppendUvarint(keys, timed)
+	}
+	if len(types) > 0 && op.Type(slices.Max(types)) != op.String {
+		keys = append(keys, types...)
 	}
 	// An end must be chosen before it is seen, or a later owner could serve the key again.
 	for _, key := range expired {

@@ -23,19 +23,23 @@ var builtinKeys = map[string]keySpec{
 
 // useOfKeys says what each command does with its keys, in Redis's words.
 var useOfKeys = byCommand(map[string]string{
-	"RO": "strlen exists touch type reg.stamp reg.floor watch memory|usage",
+	"RO": "strlen exists touch type reg.stamp reg.floor watch memory|usage hexists hstrlen hlen sismember scard zcard llen",
 	"RO access": `get mget getrange substr getbit bitcount bitpos ttl pttl expiretime pexpiretime
-		reg.get reg.wait reg.dump eval_ro evalsha_ro`,
+		reg.get reg.wait reg.dump eval_ro evalsha_ro
+		hget hmget hgetall hkeys hvals hrandfield hscan smismember smembers srandmember sscan lindex lrange lpos
+		zscore zmscore zcount zlexcount zrank zrevrank zrandmember zscan
+		zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex zrevrangebylex`,
 	"OW insert":        "setnx msetnx",
 	"OW update":        "setex psetex mset",
-	"RW insert":        "append",
+	"RW insert":        "append hsetnx sadd lpush rpush lpushx rpushx",
 	"RW access insert": "lease.acquire",
 	"RW update": `setrange expire pexpire expireat pexpireat persist
-		reg.set reg.patch reg.restore reg.raisefloor lease.renew`,
+		reg.set reg.patch reg.restore reg.raisefloor lease.renew hset hmset zadd lset`,
 	"RW access update": `getset getex setbit incr decr incrby decrby incrbyfloat increx
-		reg.add reg.resolve eval evalsha`,
+		reg.add reg.resolve eval evalsha hincrby hincrbyfloat zincrby`,
 	"RM delete":                       "del unlink delifeq delex reg.del lease.release",
-	"RW access delete":                "getdel",
+	"RW access delete":                "getdel spop zpopmin zpopmax lpop rpop",
+	"RW delete":                       "hdel srem zrem zremrangebyrank zremrangebyscore zremrangebylex lrem ltrim",
 	"RW access update variable_flags": "set",
 	// The command that it wraps may have more keys, or have them elsewhere.
 	"RW access update incomplete variable_flags": "once",

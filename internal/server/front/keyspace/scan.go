@@ -37,11 +37,11 @@ type scan struct {
 	namesSlots bool
 	count      int
 	pattern    []byte
-	// noMatch is set if TYPE names anything but strings.
-	noMatch bool
-	detail  engine.ScanDetail
-	resp3   bool
-	user    *acl.User
+	// only is the type that TYPE names, or nil.
+	only   *op.Type
+	detail engine.ScanDetail
+	resp3  bool
+	user   *acl.User
 
 	// examined leaves out the keys that the user may not read, or the cursor would show where they are.
 	examined, matched int
@@ -87,7 +87,7 @@ func (sc *scan) setOption(name string, value []byte) bool {
 	case name == "match" && len(value) <= op.MaxKey:
 		sc.pattern = bytes.Clone(value)
 	case name == "type":
-		sc.noMatch = builtin.Lower(value) != "string"
+		sc.only = new(op.TypeNamed(value))
 	case name == "with" && builtin.Lower(value) == "dumps":
 		sc.detail = engine.ScanDumps
 	case name == "count" && isNumber && n > 0:
@@ -145,7 +145,7 @@ func (sc *scan) take(pages []engine.ScanPage) {
 				continue
 			}
 			sc.examined++
-			if sc.noMatch || !glob.Match(sc.pattern, key) {
+			if sc.only != nil && page.Type(i) != *sc.only || !glob.Match(sc.pattern, key) {
 				continue
 			}
 			sc.keys, sc.matched = resp.AppendBulk(sc.keys, key), sc.matched+1

@@ -45,12 +45,9 @@ func (k *Keyspace) memoryUsage(c builtin.Client, args [][]byte) {
 
 func presenceAndLength(key []byte) (command.Parsed, error) {
 	var both command.Transaction
-	for _, name := range [][]byte{[]byte("exists"), []byte("strlen")} {
-		step, err := command.Lookup(name).Parse([][]byte{name, key}, nil, nil)
-		if err != nil {
-			return step, err
-		}
-		both.Steps = append(both.Steps, step)
+	for _, shape := range []op.Shape{op.Applied, op.Length} {
+		step := op.Op{Code: op.Get, Shape: shape, Flags: op.OfAnyType}
+		both.Steps = append(both.Steps, command.Parsed{Key: key, Op: step.Append(nil)})
 	}
 	return both.Join()
 }

@@ -1,4 +1,4 @@
-// Package stdlib has the libraries that Valkey gives its scripts: Lua's own, bit and
+// Package stdlib has the libraries that Valkey gives its scripts: Lua's own, bit, struct and
 // cjson. Each function pays for its work from the thread's budget. Error texts are those
 // of the originals, since a script can catch and return them.
 package stdlib
@@ -53,7 +53,7 @@ func Open(t *lua.Thread, more Fields) {
 	maps.Copy(globals, more)
 	maps.Copy(globals, Fields{
 		"string": texts, "table": tableLibrary().Table(t).Value(), "math": mathLibrary().Table(t).Value(),
-		"bit": bitLibrary().Table(t).Value(), "cjson": jsonLibrary().Table(t).Value(),
+		"bit": bitLibrary().Table(t).Value(), "cjson": jsonLibrary().Table(t).Value(), "struct": structLibrary().Table(t).Value(),
 	})
 	t.StringMeta, t.Globals = Fields{"__index": texts}.Table(t), globals.Table(t)
 	t.Globals.Meta = Functions{"__index": missingGlobal}.Fields("", "").Table(t)
@@ -61,7 +61,7 @@ func Open(t *lua.Thread, more Fields) {
 }
 
 // missingGlobals are those that only Valkey has.
-var missingGlobals = []string{"coroutine", "os", "struct", "cmsgpack", "__redis__err__handler", "__server__err__handler"}
+var missingGlobals = []string{"coroutine", "os", "cmsgpack", "__redis__err__handler", "__server__err__handler"}
 
 func refuseIfMissing(t *lua.Thread, global string) {
 	if slices.Contains(missingGlobals, global) {

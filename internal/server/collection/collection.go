@@ -1,0 +1,177 @@
+// Package collection has hashes, sets, sorted sets and lists, and runs Valkey's commands on them.
+// Each is one sorted map, of package leaves; element.go says with which entries. Versions,
+// expiries and ids are up to package register.
+package collection
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/collection/leaves"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// MaxSize bounds a collection: its members, values and scores, and elementBytes more for each member.
+// So its dump fits in a value.
+const (
+	MaxSize      = op.MaxValue
+	elementBytes = 8
+)
+
+// ErrNotYet refuses collections before release.V6. It is no op.Fault, since a node of an earlier release may have to pass it on.
+var ErrNotYet = fmt.Errorf("ERR hashes, sets, sorted sets and lists need the cluster's upgrade to be finished: run %q", "regrid upgrade finish")
+
+// Collection is a working copy. Its Type is the register's to keep: an empty one has none.
+type Collection struct {
+	entries leaves.Map
+	tally
+	marks  []mark
+	random rand.PCG
+
+	// The rest belongs to the command that is running.
+	request
+	reply      []byte
+	key, value []byte
+	gathered   []element
+}
+
+type tally struct {
+	size int
+	// arrivals numbers the members of a small hash or set; see element.arrival.
+	arrivals uint64
+}
+
+type mark struct {
+	tally
+	entries leaves.Mark
+}
+
+var spare = sync.Pool{New: func() any { return new(Collection) }}
+
+// Open starts work on a collection, and reports whether it is whole. The seeds decide which members are drawn at random.
+func Open(s leaves.Stored, seed1, seed2 uint64) (_ *Collection, whole bool) {
+	c := spare.Get().(*Collection)
+	c.tally = tally{}
+	if r := wire.NewReader(s.Root); r.Len() > 0 {
+		c.size, c.arrivals = int(r.Uint32()), r.Uvarint()
+		s.Root = r.Rest()
+	}
+	c.random.Seed(seed1, seed2)
+	whole = c.entries.Open(s)
+	c.marks = append(c.marks[:0], c.mark())
+	return c, whole
+}
+
+// Size returns what counts toward MaxSize. It is zero only for an empty collection.
+func (c *Collection) Size() int { return c.size }
+
+// SizeOf returns the Size of the collection that has a root.
+func SizeOf(root []byte) int {
+	size, _ := binary.Uvarint(root)
+	return int(size)
+}
+
+// Mark names the present state for Undo. Until the first Settle, zero names that as of Open.
+func (c *Collection) Mark() int {
+	c.marks = append(c.marks, c.mark())
+	return len(c.marks) - 1
+}
+
+// Undo returns to a state.
+func (c *Collection) Undo(name int) { c.undo(c.marks[name]) }
+
+// Settle ends all marks.
+func (c *Collection) Settle() {
+	c.marks = c.marks[:0]
+	c.entries.Settle()
+}
+
+func (c *Collection) mark() mark { return mark{c.tally, c.entries.Mark()} }
+
+func (c *Collection) undo(m mark) {
+	c.tally = m.tally
+	c.entries.Undo(m.entries)
+}
+
+// Clear removes all members.
+func (c *Collection) Clear() {
+	c.tally = tally{}
+	c.entries.Clear()
+}
+
+// Run runs an op.Collect and appends its reply. An error changes nothing. If the register holds
+// something of another type, the caller gives the fault for that.
+func (c *Collection) Run(o *op.Op, wrongType op.Fault, reply []byte) (_ []byte, changed bool) {
+	command := CommandOf(o)
+	args, items := c.args[:0], wire.NewReader(o.Items)
+	for items.Len() > 0 {
+		args = append(args, items.Bytes())
+	}
+	if command == nil || !command.takes(len(args)) {
+		return op.AppendFault(reply, op.Malformed), false
+	}
+	c.request, c.reply = request{kind: o.Type, args: args, options: command.options}, reply
+	before := c.mark()
+	err := c.perform(command, wrongType)
+	if len(c.reply)-len(reply) > op.MaxReply {
+		err = op.ReplyTooLong
+	}
+	if err != nil {
+		c.undo(before)
+		c.reply = appendError(reply, err)
+	}
+	reply, c.reply = c.reply, nil
+	clear(args)
+	return reply, c.entries.ChangedSince(before.entries)
+}
+
+func (c *Collection) perform(command *Command, wrongType op.Fault) error {
+	if command.parse != nil {
+		if err := command.parse(&c.request); err != nil {
+			return err
+		}
+	}
+	if wrongType != 0 {
+		return wrongType
+	}
+	err := command.run(c)
+	if c.size > MaxSize {
+		return op.CollectionFull
+	}
+	return err
+}
+
+func appendError(reply []byte, err error) []byte {
+	if fault, ok := err.(op.Fault); ok { //nolint:errorlint // None is wrapped.
+		return op.AppendFault(reply, fault)
+	}
+	return op.AppendText(reply, op.Error, err.Error())
+}
+
+// TakeWork estimates the processor time taken since its last call.
+func (c *Collection) TakeWork() (work time.Duration) {
+	work, c.entries.Work, c.work = c.entries.Work+c.work, 0, 0
+	return work
+}
+
+// Seal writes the leaves that have changed into a change, and appends the root, which belongs in the head.
+func (c *Collection) Seal(root []byte, change *table.Change, nextID func() table.Ballot) []byte {
+	return c.entries.Seal(binary.AppendUvarint(binary.AppendUvarint(root, uint64(c.size)), c.arrivals), change, nextID)
+}
+
+// Close ends the work, sealed or not. The collection must not be used again.
+func (c *Collection) Close() {
+	const kept = 1 << 10
+	if max(cap(c.key), cap(c.value), cap(c.args), cap(c.gathered)) > kept {
+		c.key, c.value, c.args, c.gathered = nil, nil, nil, nil
+	}
+	clear(c.gathered)
+	c.request, c.gathered = request{args: c.args}, c.gathered[:0]
+	c.entries.Close()
+	spare.Put(c)
+}

@@ -1,0 +1,169 @@
+package collection
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/script"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// A dump is a collection as REG.DUMP gives it and REG.RESTORE takes it: each member, and after
+// it any value or score, as wire.AppendBytes writes them.
+
+func hasValues(kind op.Type) bool { return kind == op.Hash || kind == op.SortedSet }
+
+// Dump returns that of a collection of the given type.
+func (c *Collection) Dump(kind op.Type) []byte {
+	c.kind = kind
+	dump := make([]byte, 0, c.size)
+	for e := range c.all {
+		if dump = wire.AppendBytes(dump, e.member); hasValues(kind) {
+			dump = wire.AppendBytes(dump, e.value)
+		}
+	}
+	return dump
+}
+
+// Restore replaces the collection with a dump. A fault changes nothing.
+func (c *Collection) Restore(kind op.Type, dump []byte) op.Fault {
+	elements, size, fault := readDump(kind, dump)
+	if fault != 0 {
+		return fault
+	}
+	before := c.mark()
+	c.Clear()
+	c.kind, c.size = kind, size
+	c.spend(len(elements), 2*sortWork)
+	if fault = c.fill(elements); fault != 0 {
+		c.undo(before)
+	}
+	return fault
+}
+
+func readDump(kind op.Type, dump []byte) (elements []element, size int, _ op.Fault) {
+	r := wire.NewReader(dump)
+	for r.Len() > 0 {
+		e := element{member: r.Bytes()}
+		if hasValues(kind) {
+			e.value = r.Bytes()
+		}
+		if kind == op.SortedSet && !isScore(e.value) {
+			return nil, 0, op.BadDump
+		}
+		if size += e.size(); size > MaxSize {
+			return nil, 0, op.CollectionFull
+		}
+		elements = append(elements, e)
+	}
+	if r.Err() != nil || size == 0 {
+		return nil, 0, op.BadDump
+	}
+	return elements, size, 0
+}
+
+func isScore(stored []byte) bool {
+	return len(stored) == scoreBytes && !math.IsNaN(readScore(stored)) && orderOf(readScore(stored)) == binary.BigEndian.Uint64(stored)
+}
+
+// fill makes the entries of an empty collection in their order, which takes no search.
+func (c *Collection) fill(elements []element) op.Fault {
+	switch c.kind {
+	case op.List:
+		for i, e := range elements {
+			c.entries.Append(c.positionKey(firstPosition+uint64(i)), e.member)
+		}
+		return 0
+	case op.SortedSet:
+		for _, e := range sortedBy(elements, func(e *element) uint64 { return binary.BigEndian.Uint64(e.value) }) {
+			c.entries.Append(c.scoreKey(e.value, e.member), nil)
+		}
+	default:
+		for i := range elements {
+			elements[i].arrival = c.nextArrival(i)
+		}
+	}
+	byHash := sortedBy(elements, func(e *element) uint64 { return uint64(hashOf(e.member)) })
+	for i, e := range byHash {
+		if i > 0 && e.compare(byHash[i-1]) == 0 {
+			return op.BadDump
+		}
+		value := e.value
+		if c.kind != op.SortedSet {
+			value = c.withArrival(e.arrival, value)
+		}
+		c.entries.Append(c.hashKey(uint32(e.number), e.member), value)
+	}
+	return 0
+}
+
+// numbered is an element with the number that starts its key.
+type numbered struct {
+	number uint64
+	*element
+}
+
+func (a numbered) compare(b numbered) int {
+	if a.number != b.number {
+		return cmp.Compare(a.number, b.number)
+	}
+	return bytes.Compare(a.member, b.member)
+}
+
+func sortedBy(elements []element, number func(*element) uint64) []numbered {
+	sorted := make([]numbered, len(elements))
+	for i := range elements {
+		sorted[i] = numbered{number(&elements[i]), &elements[i]}
+	}
+	slices.SortFunc(sorted, numbered.compare)
+	return sorted
+}
+
+// Items spells a dump for people: each member, and after it any value or score.
+func Items(kind op.Type, dump []byte) (items [][]byte, _ error) {
+	elements, _, fault := readDump(kind, dump)
+	if fault != 0 {
+		return nil, fault
+	}
+	for _, e := range elements {
+		if kind == op.SortedSet {
+			e.value = script.AppendDouble(nil, readScore(e.value))
+		}
+		if items = append(items, e.member); hasValues(kind) {
+			items = append(items, e.value)
+		}
+	}
+	return items, nil
+}
+
+// DumpOf is the inverse of Items. It refuses whatever Restore would.
+func DumpOf(kind op.Type, items [][]byte) (dump []byte, _ error) {
+	if len(items) == 0 || hasValues(kind) && len(items)%2 != 0 {
+		return nil, fmt.Errorf("a %v cannot have %d items", kind, len(items))
+	}
+	seen := map[string]bool{}
+	for i, item := range items {
+		switch isMember := !hasValues(kind) || i%2 == 0; {
+		case isMember && seen[string(item)]:
+			return nil, fmt.Errorf("the %v has the member %.60q twice", kind, item)
+		case isMember && kind != op.List:
+			seen[string(item)] = true
+		case kind == op.SortedSet:
+			score, err := parseScore(item)
+			if err != nil {
+				return nil, fmt.Errorf("%.60q is no score", item)
+			}
+			item = appendScore(nil, score)
+		}
+		dump = wire.AppendBytes(dump, item)
+	}
+	if _, _, fault := readDump(kind, dump); fault != 0 {
+		return nil, fmt.Errorf("the %v is over the limit of %d bytes", kind, MaxSize)
+	}
+	return dump, nil
+}

@@ -1,0 +1,117 @@
+package leaves
+
+import (
+	"bytes"
+	"slices"
+	"time"
+)
+
+// Place is where a key is, or would go. It lasts until the map's next change.
+type Place struct {
+	Found bool
+	Value []byte
+	// The entry is a leaf's index-th, and takes its bytes from one offset to another.
+	leaf, index, from, to int
+}
+
+// Find searches for a key.
+func (m *Map) Find(key []byte) (p Place) {
+	if len(m.leaves) == 0 {
+		return p
+	}
+	prefix := prefixOf(key)
+	p.leaf = m.leafFor(key, prefix)
+	for entries := m.entries(p.leaf); p.to < len(entries); p.index++ {
+		other, value, end := entryAt(entries, p.from)
+		if first := prefixOf(other); first > prefix || first == prefix && bytes.Compare(other, key) >= 0 {
+			if first == prefix && bytes.Equal(other, key) {
+				p.Found, p.Value, p.to = true, value, end
+			}
+			break
+		}
+		p.from, p.to = end, end
+	}
+	m.Work += searchWork + time.Duration(p.index)*entryWork/4
+	return p
+}
+
+// leafFor returns the last leaf that starts no later than a key, or else the first.
+func (m *Map) leafFor(key []byte, prefix uint64) int {
+	low, high := 0, len(m.leaves)
+	for high-low > 1 {
+		middle := (low + high) / 2
+		if first := m.leaves[middle].prefix; first < prefix || first == prefix && bytes.Compare(firstKey(m.entries(middle)), key) <= 0 {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// Rank returns the number of entries before a key.
+func (m *Map) Rank(key []byte) int {
+	p := m.Find(key)
+	rank, before := p.index, m.leaves[:p.leaf]
+	for i := range before {
+		rank += int(before[i].count)
+	}
+	m.Work += time.Duration(p.leaf)
+	return rank
+}
+
+// locate returns the leaf that has the entry of a rank, and the entry's index there.
+func (m *Map) locate(rank int) (i, index int) {
+	leaves := m.leaves
+	if rank <= m.count/2 {
+		for index = rank; index >= int(leaves[i].count); i++ {
+			index -= int(leaves[i].count)
+		}
+	} else {
+		for i, index = len(leaves), rank-m.count; index < 0; index += int(leaves[i].count) {
+			i--
+		}
+	}
+	m.Work += searchWork + time.Duration(min(i, len(leaves)-i))
+	return i, index
+}
+
+// Ascend visits the entries from one rank up to another, while visit returns true.
+func (m *Map) Ascend(from, to int, visit func(key, value []byte) bool) {
+	if from >= to {
+		return
+	}
+	for i, index := m.locate(from); from < to; i, index = i+1, 0 {
+		entries := m.entries(i)
+		for at := skip(entries, 0, index); at < len(entries) && from < to; from++ {
+			key, value, end := entryAt(entries, at)
+			if m.Work += entryWork; !visit(key, value) {
+				return
+			}
+			at = end
+		}
+	}
+}
+
+// Descend visits the same entries as Ascend, the last one first.
+func (m *Map) Descend(from, to int, visit func(key, value []byte) bool) {
+	if from >= to {
+		return
+	}
+	starts := make([]int, 0, 64)
+	i, last := m.locate(to - 1)
+	for ; from < to; i, last = i-1, m.count {
+		entries := m.entries(i)
+		starts = starts[:0]
+		for at := 0; at < len(entries) && len(starts) <= last; at = skip(entries, at, 1) {
+			starts = append(starts, at)
+		}
+		for _, at := range slices.Backward(starts[max(len(starts)-(to-from), 0):]) {
+			key, value, _ := entryAt(entries, at)
+			if m.Work += entryWork; !visit(key, value) {
+				return
+			}
+		}
+		to -= len(starts)
+	}
+}

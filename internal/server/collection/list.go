@@ -1,0 +1,184 @@
+package collection
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+// firstPosition leaves room for pushes at either end. Positions need only rise, so a removal leaves a gap.
+const firstPosition = 1 << 63
+
+var (
+	errNoKey      = errors.New("ERR no such key")
+	errIndex      = errors.New("ERR index out of range")
+	errZeroRank   = errors.New("ERR RANK can't be zero: use 1 to start from the first match, 2 from the second ... or use negative to start from the end of the list")
+	errCountSign  = errors.New("ERR COUNT can't be negative")
+	errMaxLenSign = errors.New("ERR MAXLEN can't be negative")
+)
+
+func (c *Collection) positionKey(position uint64) []byte {
+	c.key = binary.BigEndian.AppendUint64(c.key[:0], position)
+	return c.key
+}
+
+func (c *Collection) push() error {
+	position, end, step := uint64(firstPosition), 0, -1
+	if c.has(backward) {
+		end, step = c.length()-1, 1
+	}
+	if c.length() > 0 {
+		key, _ := c.entryAt(end)
+		position = binary.BigEndian.Uint64(key)
+	} else if c.has(ifPresent) {
+		return c.replyInt(0)
+	}
+	for _, member := range c.args {
+		position += uint64(step)
+		c.putEntry(c.positionKey(position), member)
+		c.size += element{member: member}.size()
+	}
+	return c.replyInt(c.length())
+}
+
+func popCountFor(name string) func(*request) error {
+	return func(r *request) error {
+		if len(r.args) > 1 {
+			return op.ErrArity(name)
+		}
+		return parsePop(r)
+	}
+}
+
+func (c *Collection) lpop() error {
+	if c.length() == 0 {
+		return c.replyNil()
+	}
+	c.startIfListed(c.available())
+	c.takeEnd(c.available())
+	return nil
+}
+
+// index reads the first argument as a rank.
+func (c *Collection) index() (int, error) {
+	if c.length() == 0 {
+		return 0, errNoKey
+	}
+	index, err := op.IntArg(c.args[0])
+	if index < 0 {
+		index += int64(c.length())
+	}
+	if index < 0 || index >= int64(c.length()) {
+		return 0, errIndex
+	}
+	return int(index), err
+}
+
+func (c *Collection) lindex() error {
+	switch rank, err := c.index(); {
+	case errors.Is(err, op.NotInteger):
+		return err
+	case err != nil:
+		return c.replyNil()
+	default:
+		c.addElement(c.at(rank))
+		return nil
+	}
+}
+
+func (c *Collection) lset() error {
+	rank, err := c.index()
+	if err != nil {
+		return err
+	}
+	key, old := c.entryAt(rank)
+	c.size += len(c.args[1]) - len(old)
+	c.putEntry(key, c.args[1])
+	return c.replyOK()
+}
+
+func (c *Collection) ltrim() error {
+	from, to := c.ranks()
+	c.cut(to, c.length())
+	c.cut(0, from)
+	return c.replyOK()
+}
+
+// parseDirected reads a number whose sign says from which end to search, and returns its magnitude.
+func (r *request) parseDirected(arg []byte) (int64, error) {
+	n, err := parseSigned(arg)
+	if r.options &^= backward; n < 0 {
+		r.options |= backward
+	}
+	return max(n, -n), err
+}
+
+func parseRemoval(r *request) (err error) {
+	r.count, err = r.parseDirected(r.args[0])
+	return err
+}
+
+func parseSearch(r *request) (err error) {
+	r.count = 1
+	for args := r.args[1:]; len(args) > 0 && err == nil; args = args[2:] {
+		switch word := args[0]; {
+		case len(args) < 2:
+			return errSyntax
+		case op.Is(word, "rank"):
+			if r.offset, err = r.parseDirected(args[1]); err == nil && r.offset == 0 {
+				err = errZeroRank
+			}
+			r.offset--
+		case op.Is(word, "count"):
+			r.options |= listed
+			r.count, err = parseCount(args[1], errCountSign)
+		case op.Is(word, "maxlen"):
+			r.reach, err = parseCount(args[1], errMaxLenSign)
+		default:
+			err = errSyntax
+		}
+	}
+	return err
+}
+
+// search returns the ranks of an element, in the order found. A count or a reach of zero is no limit.
+func (c *Collection) search(member []byte) (ranks []int) {
+	rank, step, seen := 0, 1, int64(0)
+	if c.has(backward) {
+		rank, step = c.length()-1, -1
+	}
+	c.walk(0, c.length(), c.has(backward), func(e element) bool {
+		if bytes.Equal(e.member, member) {
+			if c.offset--; c.offset < 0 {
+				ranks = append(ranks, rank)
+			}
+		}
+		rank, seen = rank+step, seen+1
+		return seen != c.reach && (c.count == 0 || int64(len(ranks)) < c.count)
+	})
+	return ranks
+}
+
+func (c *Collection) lpos() error {
+	ranks := c.search(c.args[0])
+	if len(ranks) == 0 && !c.has(listed) {
+		return c.replyNil()
+	}
+	c.startIfListed(len(ranks))
+	for _, rank := range ranks {
+		c.reply = op.AppendInt(c.reply, int64(rank))
+	}
+	return nil
+}
+
+func (c *Collection) lrem() error {
+	ranks := c.search(c.args[1])
+	if len(ranks) > 0 {
+		c.size -= len(ranks) * element{member: c.args[1]}.size()
+		c.entries.DeleteFunc(slices.Min(ranks), slices.Max(ranks)+1, func(_, value []byte) bool { return bytes.Equal(value, c.args[1]) })
+	}
+	return c.replyInt(len(ranks))
+}

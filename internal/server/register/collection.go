@@ -1,0 +1,107 @@
+package register
+
+import (
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/collection"
+	"github.com/regrid/regrid/internal/server/collection/leaves"
+)
+
+// This file joins package collection to a register. A collection's head has its root in the
+// place of an inline value, and content.value is then empty.
+
+// listedAnew is how many parts are quicker to look through at each Open than to keep a directory of.
+const listedAnew = 16
+
+// openMembers returns the working copy of the collection that Open found, or of an empty one.
+func (r *Register) openMembers() *collection.Collection {
+	if r.members != nil {
+		return r.members
+	}
+	s := leaves.Stored{Root: r.root, Parts: r.parts, LeafBytes: r.leafBytes}
+	if r.parts != nil && (r.parts.Cache() != nil || r.parts.Len() > listedAnew) {
+		c := cacheOf(r.parts)
+		if c.directory == nil {
+			c.directory = new(leaves.Directory)
+		}
+		s.Directory = c.directory
+		defer c.weigh(r.parts)
+	}
+	var whole bool
+	r.members, whole = collection.Open(s, uint64(r.env.Wall)^uint64(r.env.Now.Reading)<<32, r.version)
+	r.damaged = r.damaged || !whole
+	return r.members
+}
+
+// refusesType reports whether an operation would make a collection that some node may be unable to read.
+func (r *Register) refusesType(o *op.Op) bool {
+	return o.Type != op.String && r.env.OldExpiries && len(r.root) == 0
+}
+
+// collect runs a command on a collection. An empty one is absent.
+func (r *Register) collect(o *op.Op, reply []byte) []byte {
+	var wrongType op.Fault
+	if r.expiry.token != 0 {
+		wrongType = op.HeldLease
+	} else if r.present && r.kind != o.Type {
+		wrongType = op.WrongType
+	}
+	m := r.openMembers()
+	reply, changed := m.Run(o, wrongType, reply)
+	switch {
+	case changed && m.Size() == 0:
+		r.remove()
+	case changed:
+		r.touch()
+		r.kind, r.collected = o.Type, int32(m.Size())
+	}
+	r.work += m.TakeWork()
+	if r.checkpoints == 0 {
+		m.Settle()
+	}
+	return reply
+}
+
+// dropMembers leaves an empty string.
+func (r *Register) dropMembers() {
+	m := r.openMembers()
+	m.Clear()
+	r.kind, r.collected, r.work = op.String, 0, r.work+m.TakeWork()
+}
+
+// setMembers is set for a restored collection.
+func (r *Register) setMembers(o *op.Op) op.Fault {
+	m := r.openMembers()
+	fault := m.Restore(o.Type, o.Value)
+	if r.work += m.TakeWork(); fault == 0 {
+		r.touch()
+		r.hold(r.buffer[:0])
+		r.kind, r.collected = o.Type, int32(m.Size())
+		r.setExpiry(o)
+	}
+	return fault
+}
+
+// dumped returns the value as REG.DUMP gives it.
+func (r *Register) dumped() []byte {
+	if r.kind == op.String {
+		return r.value
+	}
+	dump := r.members.Dump(r.kind)
+	r.work += r.members.TakeWork()
+	return dump
+}
+
+// needsString reports whether a collection refuses an operation. A plain set replaces it, and MGET reads it as absent.
+func needsString(o *op.Op) bool {
+	switch o.Code {
+	case op.GetRange, op.Patch, op.Add, op.AddFloat, op.GetBit, op.SetBit, op.CountBits, op.FindBit:
+		return true
+	case op.Get, op.Set, op.Delete, op.Expire:
+		return o.If == op.IfEqual || o.If == op.IfNotEqual ||
+			o.Shape == op.OldValue || o.Shape == op.Versioned || o.Shape == op.Length && o.Flags&op.OfAnyType == 0
+	}
+	return false
+}
+
+// size is that of the string or of the collection.
+func (c *content) size() int { return len(c.value) + int(c.collected) }
