@@ -25,7 +25,7 @@ var (
 	ErrOtherCluster = errors.New("a node of another cluster")
 	// ErrOverloaded means that the cluster or this client is at a limit.
 	ErrOverloaded = errors.New("overloaded")
-	// ErrWrongType means that a lease and a plain value met on one key.
+	// ErrWrongType means that the key holds another kind of thing: a plain value, a lease or some collection.
 	ErrWrongType = errors.New("wrong type of register")
 	// ErrDenied means that the password is missing or wrong, or its role too weak.
 	ErrDenied = errors.New("access denied")
