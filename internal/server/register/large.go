@@ -1,7 +1,6 @@
 package register
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/regrid/regrid/internal/op"
@@ -13,8 +12,6 @@ const (
 	// maxInline bounds a value that always lives in the head, and maxRewritten one that does for
 	// as long as each change replaces it. Parts take longer to reach, but need not be sent again.
 	maxInline, maxRewritten = 256, 1024
-	// maxPart bounds the parts in which a whole value is stored.
-	maxPart = 16 << 10
 	// maxSplices bounds the parts that a new owner must put together.
 	maxSplices = 2000
 	// A splice's debt is its size, spliceCost for holding it, the bytes by which it
@@ -126,14 +123,8 @@ func (r *Register) sealValue(c *table.Change, nextID func() table.Ballot) {
 	}
 	if inParts {
 		r.chain = chain{size: len(r.value), last: nextID()}
-		at := min(len(r.value), maxPart)
-		c.Add = append(c.Add, table.Part{ID: r.chain.last, Data: append(append(c.PartRoom(1+at), partBase), r.value[:at]...)})
-		for piece := range slices.Chunk(r.value[at:], maxPart) { // Each is a splice that appends.
-			data := r.chain.last.Append(append(c.PartRoom(32+len(piece)), partSplice))
-			data = wire.AppendBytes(append(binary.AppendUvarint(data, uint64(at)), 0), piece)
-			r.chain.last, r.chain.splices, at = nextID(), r.chain.splices+1, at+len(piece)
-			c.Add = append(c.Add, table.Part{ID: r.chain.last, Data: data})
-		}
+		data := append(append(c.PartRoom(1+len(r.value)), partBase), r.value...)
+		c.Add = append(c.Add, table.Part{ID: r.chain.last, Data: data})
 	}
 }
 

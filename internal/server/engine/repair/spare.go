@@ -28,20 +28,13 @@ const (
 func (r *Scheduler) BeforeProposal(l *paxos.Leader, c *table.Change, size int) {
 	switch {
 	case size < r.limits.LargeChange:
-	case size-droppedBytes(l, c) >= r.limits.LargeChange && size < 256<<10:
+	case size-droppedBytes(l, c) >= r.limits.LargeChange && !r.takesLong(l, size):
 		r.recallSpared(l, timing.Never) // Growth goes to all members, or data could outrun the memory of those left out.
 	case r.worthSkipping(c) && l.Steady():
 		r.spareMinority(l, size)
 	}
 	if size >= r.limits.LargeChange {
-		for _, m := range l.Slot().Header().Members { // Those that are left get the change in pages.
-			if m.Peer != r.links.Self() && l.Follower(m.Peer).State != paxos.Behind && r.worthSkipping(c) {
-				l.Spare(m.Peer)
-				j := r.jobFor(l, m.Peer)
-				j.excusedUntil = r.clock.Awake + excuseFor
-				r.queue(j)
-			}
-		}
+		r.leaveOutBacklogged(l)
 	}
 }
 
@@ -102,7 +95,7 @@ func (r *Scheduler) spareMinority(l *paxos.Leader, size int) {
 		}
 		l.Spare(slowest)
 		j := r.jobFor(l, slowest)
-		j.excusedUntil, j.takes = r.clock.Awake+excuseFor, spareFor
+		j.excusedUntil, j.takes = r.clock.Awake+excuseFor, r.links.Takes(slowest, size)
 		r.rest(j, spared, spareFor)
 	}
 }
