@@ -27,13 +27,14 @@ func makeRemainders() (table [256]uint16) {
 // anything, only that tag is hashed.
 func Of(key []byte) uint16 {
 	var crc uint16
-	for _, b := range hashed(key) {
+	for _, b := range Tag(key) {
 		crc = crc<<8 ^ remainders[byte(crc>>8)^b]
 	}
 	return crc % Count
 }
 
-func hashed(key []byte) []byte {
+// Tag returns the part of key that is hashed.
+func Tag(key []byte) []byte {
 	open := bytes.IndexByte(key, '{')
 	if open < 0 {
 		return key

@@ -20,8 +20,8 @@ func TestTags(t *testing.T) {
 		"a{b":             "a{b",
 		"a}b{":            "a}b{",
 	} {
-		if got := string(hashed([]byte(key))); got != want {
-			t.Errorf("hashed(%q) = %q, want %q", key, got, want)
+		if got := string(Tag([]byte(key))); got != want {
+			t.Errorf("Tag(%q) = %q, want %q", key, got, want)
 		}
 	}
 }

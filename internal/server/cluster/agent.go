@@ -31,11 +31,13 @@ type Agent struct {
 	config  Config
 	self    clustermap.Node
 	started time.Time
-	file    *identity.File
-	node    Node
-	peers   *control.Client
-	local   control.Handlers // what other nodes may call
-	admin   control.Handlers // what the operator may call
+	// restarted is set if an earlier process has served from this directory.
+	restarted bool
+	file      *identity.File
+	node      Node
+	peers     *control.Client
+	local     control.Handlers // what other nodes may call
+	admin     control.Handlers // what the operator may call
 
 	// advising orders what is written to the file and then told to the core.
 	advising sync.Mutex
@@ -48,34 +50,38 @@ type Agent struct {
 	meter    loadMeter
 	stewards stewards
 	topology topologyCache
+	sums     sums
 
-	surveys chan struct{} // one for each survey under way
-	news    chan struct{} // there is something to tell the neighbours
-	review  chan struct{} // the map may no longer describe this node
-	rebased chan struct{} // the map has changed in more than its overrides
-	unsaved chan struct{} // the identity may have news for the disk
-	offers  chan offer
-	edits   chan edit
+	surveys  chan struct{} // one for each survey under way
+	news     chan struct{} // there is something to tell the neighbours
+	review   chan struct{} // the map may no longer describe this node
+	rebased  chan struct{} // the map has changed in more than its overrides
+	unsaved  chan struct{} // the identity may have news for the disk
+	reshaped chan struct{} // clients have been shown a new Topology
+	offers   chan offer
+	edits    chan edit
 }
 
 // New returns an Agent that does nothing until Run.
 func New(config Config, file *identity.File, node Node) *Agent {
 	a := &Agent{
-		config:  config,
-		self:    config.describe(file.NodeID()),
-		started: time.Now(),
-		file:    file,
-		node:    node,
-		peers:   control.NewClient(node.DialControl),
-		surveys: make(chan struct{}, maxSurveys),
-		news:    make(chan struct{}, 1),
-		review:  make(chan struct{}, 1),
-		rebased: make(chan struct{}, 1),
-		unsaved: make(chan struct{}, 1),
-		offers:  make(chan offer, maxOffers),
-		edits:   make(chan edit, clustermap.MaxNodes),
+		config:   config,
+		self:     config.describe(file.NodeID()),
+		started:  time.Now(),
+		file:     file,
+		node:     node,
+		peers:    control.NewClient(node.DialControl),
+		surveys:  make(chan struct{}, maxSurveys),
+		news:     make(chan struct{}, 1),
+		review:   make(chan struct{}, 1),
+		rebased:  make(chan struct{}, 1),
+		unsaved:  make(chan struct{}, 1),
+		reshaped: make(chan struct{}, 1),
+		offers:   make(chan offer, maxOffers),
+		edits:    make(chan edit, clustermap.MaxNodes),
 	}
 	a.local, a.admin = a.peerHandlers(), a.adminHandlers()
+	a.restarted = a.Founded()
 	last := file.Record().PeerAddr
 	a.unvetted.Store(a.otherAddress(a.currentMap()) != "" || last != "" && last != a.self.PeerAddr)
 	return a
@@ -97,7 +103,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return control.Serve(ctx, a.node.ControlListener(), a.local, a.config.Log) })
 	group.Go(func() error { return a.belong(ctx) })
-	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.raiseIfOutdated} {
+	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.raiseIfOutdated, a.keepSeniority} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	kept := make(chan struct{})

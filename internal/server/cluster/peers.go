@@ -40,6 +40,8 @@ const (
 	pulseCall     peerMethod[pulse, None]                         = "pulse"
 	loadCall      peerMethod[None, placement.Load]                = "load"
 	standInsCall  peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
+	noteSumCall   peerMethod[bool, None]                          = "note-sum"
+	joinSumCall   peerMethod[engine.NodeID, bool]                 = "join-sum"
 	lostCall      peerMethod[[]engine.NodeID, None]               = "lost"
 	finishingCall peerMethod[finishing, None]                     = "finishing"
 	inspectCall   peerMethod[slotset.Set, inspection]             = "inspect"
@@ -61,6 +63,8 @@ func (a *Agent) peerHandlers() control.Handlers {
 	pulseCall.handle(a, h, a.board.post)
 	loadCall.handle(a, h, a.meter.answer)
 	standInsCall.handle(a, h, a.board.standIns)
+	noteSumCall.handle(a, h, a.sums.note)
+	joinSumCall.handle(a, h, a.sums.join)
 	lostCall.handle(a, h, func(_ context.Context, ids []engine.NodeID) (None, error) {
 		return None{}, errors.Join(a.learnLost(ids), a.file.Flush())
 	})

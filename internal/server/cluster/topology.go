@@ -14,11 +14,10 @@ import (
 	"github.com/regrid/regrid/internal/server/front/topology"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
-	// topologyLife bounds the cost when thousands of clients ask at once.
-	topologyLife = 25 * time.Millisecond
 	// standInsLife bounds a node's questions to the steward, as a lap does in a large cluster.
 	standInsLife = 500 * time.Millisecond
 	// standInsWait is how long a client is kept waiting for the steward's answer.
@@ -53,7 +52,7 @@ func (a *Agent) Topology() *topology.Topology {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.madeFrom == m && time.Since(c.madeAt) < topologyLife {
+	if c.madeFrom == m && time.Since(c.madeAt) < topology.Lag { // which bounds the cost when thousands of clients ask at once
 		return c.snapshot
 	}
 	holdsAll := len(m.Layout.Ring) <= m.Replicas && len(m.Holds) == 0 && slices.Contains(m.Layout.Ring, a.self.ID)
@@ -64,7 +63,8 @@ func (a *Agent) Topology() *topology.Topology {
 	a.findOwners(m, &c.owners)
 	nodes := a.clientNodes(m, a.findSilent(m, &c.owners))
 	if c.madeFrom != m || c.snapshot.Owners != c.owners || !slices.Equal(c.snapshot.Nodes, nodes) {
-		c.snapshot = &topology.Topology{Cluster: m.Cluster, Self: a.self.ID, Nodes: nodes, Owners: c.owners, Members: m.Members, Epoch: m.Number}
+		c.snapshot = &topology.Topology{Cluster: m.Cluster, Self: a.self.ID, Nodes: nodes, Owners: c.owners, Members: m.Members, Epoch: m.Number, Elders: m.Seniority()}
+		wait.Signal(a.reshaped)
 	}
 	c.madeFrom, c.madeAt = m, time.Now()
 	return c.snapshot

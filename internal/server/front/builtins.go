@@ -10,7 +10,6 @@ import (
 	"github.com/regrid/regrid/internal/server/front/catalog"
 	"github.com/regrid/regrid/internal/server/front/keyspace"
 	"github.com/regrid/regrid/internal/server/front/login"
-	"github.com/regrid/regrid/internal/server/front/topology"
 )
 
 // This file gathers the commands that name no register. Those that change how a connection
@@ -18,13 +17,13 @@ import (
 
 func (s *Server) gatherBuiltins() builtin.Table {
 	all := sessionCommands()
-	keys := &keyspace.Keyspace{Execute: s.execute, Turns: s.jobs, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
+	keys := &keyspace.Keyspace{Execute: s.execute, Turns: s.jobs, IsCounter: s.guide.IsCounter, Sums: s.backend, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
 	operator := &admin.Node{
 		Call: s.backend.Admin, Stats: s.Stats, Turns: s.jobs, Scripts: &s.scripts, Users: s.config.Users, Log: s.config.Log,
 		Version: s.config.Version, Started: s.started, MaxClients: s.config.MaxClients, MaxMemory: s.config.MaxMemory,
 		Memory: s.config.Memory, Size: keys.Size, SlowLog: &s.slowLog,
 	}
-	for _, table := range []builtin.Table{s.gate.Commands(), keys.Commands(), operator.Commands(), topology.Commands(s.backend.Topology)} {
+	for _, table := range []builtin.Table{s.gate.Commands(), keys.Commands(), operator.Commands(), s.guide.Commands()} {
 		maps.Copy(all, table)
 	}
 	catalog.AddTo(all)
@@ -78,6 +77,7 @@ func (c client) User() *acl.User            { return c.s.user }
 func (c client) RESP3() bool                { return c.s.resp3 }
 func (c client) SetRESP3(on bool)           { c.s.resp3 = on }
 func (c client) Origin() builtin.Origin     { return c.s.origin }
+func (c client) NoteHabit(h builtin.Habit)  { c.s.habits |= h }
 func (c client) SetOwn()                    { c.s.origin = builtin.Own }
 func (c client) Profile() *login.Profile    { return &c.s.profile }
 func (c client) Subscribed() bool           { return c.s.subscriber != nil }
@@ -87,6 +87,10 @@ func (c client) Reply(encoded []byte)       { c.s.reply(encoded) }
 func (c client) ReplyLater(w builtin.Work)  { c.s.replyLater(w) }
 func (c client) ReplySlowly(w builtin.Work) { c.s.replyLater(w).slow = true }
 func (c client) ReplyShared(w builtin.Work) { c.s.replyLater(w).shared = true }
+
+func (c client) Library() builtin.Library {
+	return builtin.Library{Name: c.s.profile.Library, Habits: c.s.habits}
+}
 
 func (c client) Become(user *acl.User, users *acl.Users) {
 	c.s.user, c.s.checkedUsers, c.s.withdrawn = user, users, false

@@ -16,6 +16,10 @@ func (s *session) execute(args [][]byte) {
 		return
 	}
 	s.worker.counters.Commands++
+	s.dispatch(args)
+}
+
+func (s *session) dispatch(args [][]byte) {
 	spec := command.Lookup(args[0])
 	if s.native = spec != nil && spec.Native(); s.native {
 		s.arrivals.noteNative(s.arrivals.position())

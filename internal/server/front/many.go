@@ -69,7 +69,7 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 		}
 		keys = wire.AppendBytes(keys, key)
 	}
-	if !s.mayStart(&split.Each) {
+	if s.divertsAll(args, split.Keys) || !s.mayStart(&split.Each) {
 		return
 	}
 	s.worker.counters.ByCommand[split.Each.Right].Calls++

@@ -2,6 +2,8 @@ package front
 
 import (
 	"net"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/engine"
@@ -21,7 +23,7 @@ func (r *rig) clusterPort() *rig {
 func TestClusterPortLeavesListingToTheClientPort(t *testing.T) {
 	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
 		newKeyspace(r)
-		r.topology.Store(scattered())
+		r.topology.Store(twoNodes(2))
 		r.dial().converse("DBSIZE -> 220")
 		r.clusterPort().dial().converse(`
 			DBSIZE                          -> 0
@@ -37,6 +39,38 @@ func TestClusterPortLeavesListingToTheClientPort(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestClusterPortRefusesWhatCanBePartOfNoSum(t *testing.T) {
+	r := startRig(t, Config{})
+	newKeyspace(r)
+	r.topology.Store(twoNodes(1))
+	for library, refused := range map[string]bool{"": true, "ioredis": true, "node-redis": false} {
+		c := r.clusterPort().dialAs(library)
+		for _, command := range []string{"SCAN 0", "DBSIZE"} {
+			if got := c.do(command).String(); strings.Contains(got, "out of date") != refused {
+				t.Errorf("%s from %q gave %s", command, library, got)
+			}
+		}
+	}
+	here, counter := r.clusterPort().dialAs("redis-py"), r.dialAs("redis-py")
+	for range 2 {
+		if got := here.do("DBSIZE").String(); !strings.Contains(got, "target_nodes") {
+			t.Errorf("a DBSIZE by itself gave %s", got)
+		}
+		counter.converse("DBSIZE -> 220")
+		here.converse("DBSIZE -> 0")
+	}
+}
+
+func TestClientPortListsItselfAsTheOnlyOne(t *testing.T) {
+	r := startRig(t, Config{})
+	r.topology.Store(twoNodes(2))
+	for port, want := range map[*rig]string{r: `(?s) h:1@.* h:12@`, r.clusterPort(): `(?s) h:11@.* h:2@`} {
+		if got := port.dial().do("CLUSTER NODES").Bytes; !regexp.MustCompile(want).Match(got) {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
 }
 
 func TestStockClientsKnowOneOwnerByItsClientPort(t *testing.T) {

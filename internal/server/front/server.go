@@ -18,6 +18,7 @@ import (
 	"github.com/regrid/regrid/internal/server/front/builtin"
 	"github.com/regrid/regrid/internal/server/front/login"
 	"github.com/regrid/regrid/internal/server/front/stats"
+	"github.com/regrid/regrid/internal/server/front/topology"
 )
 
 // acceptPause is the wait after a failed accept, which mostly means that the
@@ -44,6 +45,7 @@ type Server struct {
 	footprints   footprints
 	feeds        *feed.Hub
 	gate         *login.Gate
+	guide        *topology.Guide
 
 	load                                 sharedLoad
 	pacing                               pacing
@@ -80,6 +82,7 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 	s.shared.byStart = map[*byte]*sharedValue{}
 	s.feeds = feed.New(feedHost{s})
 	s.gate = login.NewGate(config.Users, s.config.Log)
+	s.guide = topology.NewGuide(backend.Topology)
 	s.builtins = s.gatherBuiltins()
 	if config.Users != nil {
 		config.Users.OnReplace(s.wakeSessions)

@@ -29,6 +29,7 @@ type session struct {
 
 	input   []byte // received but not yet run
 	need    int    // the length of input at which its first command may be whole
+	burst   int    // the size of the last input that found none waiting
 	skipper resp.Skipper
 	// tlsBytes is what counts for long records; see footprint.go.
 	tlsBytes int32
@@ -53,6 +54,7 @@ type session struct {
 	// native is set while one of regrid's own commands runs.
 	native bool
 	origin builtin.Origin
+	habits builtin.Habit
 	opened bool
 	// unrepeatable is set by the first write without an id.
 	unrepeatable bool
@@ -81,6 +83,7 @@ type session struct {
 	subscriber  *subscriber
 	transaction *transaction
 	guard       *guard
+	detours     *detours
 	timer       *time.Timer
 	addr        net.Addr
 	connected   time.Duration

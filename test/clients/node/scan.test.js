@@ -2,8 +2,10 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import IORedis from "ioredis";
 import { createCluster } from "redis";
+import { startRig } from "./rig.js";
 
 const host = "127.0.0.1";
 const port = Number(process.env.OPEN_PORT);
@@ -40,4 +42,31 @@ test("node-redis gets each key once", async (t) => {
   const connections = await Promise.all(client.masters.map((master) => client.nodeClient(master)));
   const nodes = connections.map((node) => ({ size: () => node.dbSize(), scan: (MATCH) => node.scanIterator({ MATCH, COUNT: 1000 }) }));
   await checkEachKeyComesOnce(t, client, nodes);
+});
+
+test("ioredis is told that it has lost a node, and finds it again", { timeout: 120_000 }, async (t) => {
+  const rig = await startRig(t, "-stock");
+  const client = new IORedis.Cluster([{ host, port: rig.ports[0] }]).on("error", () => {});
+  t.after(() => client.disconnect());
+  const list = async () => (await Promise.all(client.nodes("master").map((node) => node.scanStream({ count: 1000 }).toArray()))).flat(2);
+  let added = 0;
+  const addToAll = async () => {
+    for (let i = 0; i < 30; i++) {
+      const replies = [await client.incr(`key:${i}`), ...(await Promise.all([client.incr(`key:${i}`), client.incr(`key:${i}`)]))];
+      assert.deepEqual(replies, [added + 1, added + 2, added + 3]);
+    }
+    added += 3;
+  };
+  await addToAll();
+  await rig.cause(`kill ${rig.ports.findIndex((port) => client.nodes("master").some((node) => node.options.port === port))}`);
+  await rig.cause("mend");
+  const refused = () => list().then(() => false, (error) => /out of date/.test(error.message));
+  while (!(await refused())) await sleep(50, undefined, { signal: t.signal });
+  // Until it has the node back, ioredis sends each of that node's commands to another at random, and so keeps no order.
+  for (let i = 0; client.nodes("master").length !== 3 || (await refused()); i++) {
+    assert.equal(await client.get(`key:${i % 30}`), "3");
+    await sleep(50, undefined, { signal: t.signal });
+  }
+  await addToAll();
+  assert.equal((await list()).length, 30);
 });

@@ -29,8 +29,9 @@ func main() {
 	work := filepath.Dir(os.Getenv("RIG")) // run.sh puts the server there too, and removes it all
 	options := local.Options{Nodes: 3, Binary: filepath.Join(work, "regrid")}
 	flag.StringVar(&options.Creds, "creds", "", "a directory of credentials, with which the proxy does not work")
+	stock := flag.Bool("stock", false, "take writes without ids too")
 	flag.Parse()
-	options.Flags = []string{"--require-ids", "--marker-dir", os.Getenv("RIG_MARKERS")}
+	options.Flags = []string{fmt.Sprint("--require-ids=", !*stock), "--marker-dir", os.Getenv("RIG_MARKERS")}
 	if err := run(options, work); err != nil {
 		log.Fatal(err)
 	}

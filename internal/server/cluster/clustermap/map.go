@@ -65,6 +65,8 @@ type Contents struct {
 	Sharded bool `json:"sharded,omitempty"`
 	// ClusterPorts says that stock cluster clients are sent to the nodes' cluster ports. It needs release.V6.
 	ClusterPorts bool `json:"clusterPorts,omitempty"`
+	// Elders starts the Seniority. It needs release.V6.
+	Elders []engine.NodeID `json:"elders,omitempty"`
 	// Removed keeps nodes that the operator has removed from joining again.
 	Removed []engine.NodeID  `json:"removed,omitempty"`
 	Layout  placement.Layout `json:"layout"`

@@ -47,6 +47,8 @@ type Client interface {
 	// User is nil until the client has logged in.
 	User() *acl.User
 	RESP3() bool
+	Library() Library
+	NoteHabit(Habit)
 	Origin() Origin
 	// SetOwn makes its Origin Own.
 	SetOwn()

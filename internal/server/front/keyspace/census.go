@@ -23,11 +23,15 @@ type census struct {
 }
 
 func (k *Keyspace) dbSize(c builtin.Client, _ [][]byte) {
+	mayBeAlone := c.Origin() != builtin.Own && c.Library().CountsAtOneNode()
 	if c.Origin() == builtin.StockOnClusterPort {
-		builtin.Int(c, 0)
+		k.leaveToCounter(c, ":0\r\n", mayBeAlone)
 		return
 	}
 	c.ReplySlowly(func(ctx context.Context) ([]byte, error) {
+		if mayBeAlone {
+			defer k.Sums.OpenSum()()
+		}
 		return k.census.share(ctx, k.Turns.Limit(k.countKeys))
 	})
 }

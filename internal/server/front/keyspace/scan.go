@@ -59,7 +59,8 @@ func (k *Keyspace) scan(c builtin.Client, args [][]byte) {
 		return
 	}
 	if c.Origin() == builtin.StockOnClusterPort && sc.isForEveryNode() {
-		sc.endSlot = 0
+		k.leaveToCounter(c, "*2\r\n$1\r\n0\r\n*0\r\n", false)
+		return
 	}
 	sc.resp3, sc.user = c.RESP3(), c.User()
 	c.ReplyLater(k.Turns.Limit(func(ctx context.Context) ([]byte, error) {

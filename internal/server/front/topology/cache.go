@@ -1,25 +1,30 @@
 package topology
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/regrid/regrid/internal/server/engine"
 )
 
-// viewPair is the two ways in which one Topology is shown.
-type viewPair struct {
+// viewSet is the ways in which one Topology is shown.
+type viewSet struct {
 	*Topology
+	counter engine.NodeID
 	// own is for regrid's clients, and names every node's client port. stock is for all others.
-	own, stock func() *view
+	// fromHere is stock with this node in the counter's place.
+	own, stock, fromHere func() *view
 }
 
 // cache keeps the views of the latest Topology. The zero value is ready, and it is safe for concurrent use.
 type cache struct {
 	mu     sync.Mutex // so that a crowd makes one view
-	latest atomic.Pointer[viewPair]
+	latest atomic.Pointer[viewSet]
 }
 
 // of returns nil until the cluster is founded.
-func (c *cache) of(t *Topology) *viewPair {
+func (c *cache) of(t *Topology) *viewSet {
 	if t == nil || len(t.Nodes) == 0 {
 		return nil
 	}
@@ -27,7 +32,14 @@ func (c *cache) of(t *Topology) *viewPair {
 	defer c.mu.Unlock()
 	views := c.latest.Load()
 	if views == nil || views.Topology != t {
-		views = &viewPair{t, sync.OnceValue(func() *view { return newView(t, false) }), sync.OnceValue(func() *view { return newView(t, true) })}
+		with := func(counter engine.NodeID) func() *view {
+			return sync.OnceValue(func() *view { return newView(t, counter) })
+		}
+		counter := t.Counter()
+		views = &viewSet{t, counter, with(0), with(counter), with(t.Self)}
+		if t.node(counter).ClusterAddr == "" || !slices.Contains(t.Owners[:], t.Self) {
+			views.fromHere = views.stock // Other clients ask just the owners, at their listed addresses.
+		}
 		c.latest.Store(views)
 	}
 	return views

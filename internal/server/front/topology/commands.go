@@ -12,38 +12,35 @@ import (
 
 const errNotFounded = "CLUSTERDOWN this node is not part of a cluster yet: run regrid init, or check its --join"
 
-// source has the views of a node's Topology.
-type source struct {
-	current func() *Topology
-	views   cache
-}
-
-// Commands returns CLUSTER, and what cluster clients send beside it. They call current only from a job.
-func Commands(current func() *Topology) builtin.Table {
-	s := &source{current: current}
-	clusterID := s.fromAnyView(func(t *Topology) string { return fmt.Sprintf("%016x", t.Cluster) })
+// Commands returns CLUSTER, and what cluster clients send beside it.
+func (g *Guide) Commands() builtin.Table {
+	clusterID := g.fromAnyView(func(t *Topology) string { return fmt.Sprintf("%016x", t.Cluster) })
 	cluster := builtin.Table{
-		"slots":  s.fromView(func(v *view, _ bool) []byte { return v.slots() }),
-		"nodes":  s.fromView(func(v *view, resp3 bool) []byte { return v.nodeLines(resp3) }),
-		"shards": s.fromView(func(v *view, resp3 bool) []byte { return v.shards(resp3) }),
-		"myid":   s.fromAnyView(func(t *Topology) string { return RedisID(t.Self) }),
+		"slots":  g.fromView(false, func(v *view, _ bool) []byte { return v.slots() }),
+		"nodes":  g.fromView(true, func(v *view, resp3 bool) []byte { return v.nodeLines(resp3) }),
+		"shards": g.fromView(false, func(v *view, resp3 bool) []byte { return v.shards(resp3) }),
+		"myid":   g.fromAnyView(func(t *Topology) string { return RedisID(t.Self) }),
 		"id": {Arity: 2, Run: func(c builtin.Client, args [][]byte) {
 			c.SetOwn()
 			clusterID.Run(c, args)
 		}},
-		"routes":  {Arity: -2, Run: s.clusterRoutes},
-		"info":    {Arity: 2, Run: s.clusterInfo},
+		"routes":  {Arity: -2, Run: g.clusterRoutes},
+		"info":    {Arity: 2, Run: g.clusterInfo},
 		"keyslot": {Arity: 3, Run: func(c builtin.Client, args [][]byte) { builtin.Int(c, int64(keyslot.Of(args[0]))) }},
 	}
 	// Any node serves any key, so the other three have nothing to change.
 	nothing := builtin.NothingToDo(1)
-	return builtin.Table{"cluster": {Arity: -2, Subcommands: cluster}, "asking": nothing, "readonly": nothing, "readwrite": nothing}
+	readOnly := builtin.Command{Arity: 1, Run: func(c builtin.Client, _ [][]byte) {
+		c.NoteHabit(builtin.SendsReadOnly)
+		builtin.OK(c)
+	}}
+	return builtin.Table{"cluster": {Arity: -2, Subcommands: cluster}, "asking": nothing, "readonly": readOnly, "readwrite": nothing}
 }
 
 // replyFromViews answers by a job, since a view takes milliseconds to make and render.
-func (s *source) replyFromViews(c builtin.Client, render func(*viewPair) []byte) {
+func (g *Guide) replyFromViews(c builtin.Client, render func(*viewSet) []byte) {
 	c.ReplyShared(func(context.Context) ([]byte, error) {
-		views := s.views.of(s.current())
+		views := g.views.of(g.current())
 		if views == nil {
 			return nil, builtin.Refusal(errNotFounded)
 		}
@@ -51,12 +48,20 @@ func (s *source) replyFromViews(c builtin.Client, render func(*viewPair) []byte)
 	})
 }
 
-func (s *source) fromView(render func(v *view, resp3 bool) []byte) builtin.Command {
+// fromView is a command that lists the nodes. If it marksSelf, redis-cli keeps the address that it has dialled
+// for this node, so a client port must then be the only one in the list.
+func (g *Guide) fromView(marksSelf bool, render func(v *view, resp3 bool) []byte) builtin.Command {
 	return builtin.Command{Arity: 2, Run: func(c builtin.Client, _ [][]byte) {
-		own, resp3 := c.Origin() == builtin.Own, c.RESP3()
-		s.replyFromViews(c, func(views *viewPair) []byte {
-			if own {
+		origin, resp3 := c.Origin(), c.RESP3()
+		if marksSelf {
+			c.NoteHabit(builtin.ReadsNodes)
+		}
+		g.replyFromViews(c, func(views *viewSet) []byte {
+			switch {
+			case origin == builtin.Own:
 				return render(views.own(), resp3)
+			case origin == builtin.Stock && marksSelf:
+				return render(views.fromHere(), resp3)
 			}
 			return render(views.stock(), resp3)
 		})
@@ -64,23 +69,23 @@ func (s *source) fromView(render func(v *view, resp3 bool) []byte) builtin.Comma
 }
 
 // fromAnyView is a command that asks for what never changes, so that the last view will do.
-func (s *source) fromAnyView(text func(*Topology) string) builtin.Command {
+func (g *Guide) fromAnyView(text func(*Topology) string) builtin.Command {
 	return builtin.Command{Arity: 2, Run: func(c builtin.Client, _ [][]byte) {
-		if views := s.views.latest.Load(); views != nil {
+		if views := g.views.latest.Load(); views != nil {
 			builtin.Bulk(c, text(views.Topology))
 		} else {
-			s.replyFromViews(c, func(views *viewPair) []byte { return resp.AppendBulk(nil, text(views.Topology)) })
+			g.replyFromViews(c, func(views *viewSet) []byte { return resp.AppendBulk(nil, text(views.Topology)) })
 		}
 	}}
 }
 
-func (s *source) clusterRoutes(c builtin.Client, args [][]byte) {
+func (g *Guide) clusterRoutes(c builtin.Client, args [][]byte) {
 	if len(args) > 1 {
 		builtin.Error(c, builtin.ErrSyntax)
 		return
 	}
 	known, resp3 := string(bytes.Join(args, nil)), c.RESP3()
-	s.replyFromViews(c, func(views *viewPair) []byte {
+	g.replyFromViews(c, func(views *viewSet) []byte {
 		reply, tag := views.own().routes()
 		if known == tag {
 			return resp.AppendNull(nil, resp3)
@@ -89,11 +94,11 @@ func (s *source) clusterRoutes(c builtin.Client, args [][]byte) {
 	})
 }
 
-func (s *source) clusterInfo(c builtin.Client, _ [][]byte) {
+func (g *Guide) clusterInfo(c builtin.Client, _ [][]byte) {
 	resp3 := c.RESP3()
 	c.ReplyShared(func(context.Context) ([]byte, error) {
 		var v *view
-		if views := s.views.of(s.current()); views != nil {
+		if views := g.views.of(g.current()); views != nil {
 			v = views.stock()
 		}
 		return resp.AppendVerbatim(nil, v.info(), resp3), nil

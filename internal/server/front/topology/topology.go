@@ -2,6 +2,9 @@
 package topology
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
 )
@@ -20,6 +23,47 @@ type Topology struct {
 	Members func(slot uint16) []engine.NodeID
 	// Epoch is the version of the cluster map.
 	Epoch uint64
+	// Elders are the nodes that have served for longest, in that order.
+	Elders []engine.NodeID
+}
+
+// Counter returns the one owner that stock clients are to know by its client port. Such a client sends SCAN and DBSIZE
+// to every owner, and adds the replies up. A client port answers them for the whole cluster, and a cluster port
+// for nothing, so the sum is right however old the client's list is. See journal/cluster-port.md.
+//
+// It is the eldest, unless another has no cluster port.
+func (t *Topology) Counter() engine.NodeID {
+	owns := map[engine.NodeID]bool{}
+	for slot, id := range &t.Owners {
+		if slot == 0 || id != t.Owners[slot-1] {
+			owns[id] = true
+		}
+	}
+	rank := func(n Node) int {
+		if n.ClusterAddr == "" {
+			return -1
+		} else if i := slices.Index(t.Elders, n.ID); i >= 0 {
+			return i
+		}
+		return len(t.Elders)
+	}
+	for id := range owns {
+		owns[t.node(id).ID] = true
+	}
+	owners := slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return !owns[n.ID] })
+	return slices.MinFunc(owners, func(a, b Node) int { return cmp.Compare(rank(a), rank(b)) }).ID
+}
+
+func (t *Topology) owner(slot uint16) Node { return t.node(t.Owners[slot]) }
+
+// node returns Self in place of one that is not known.
+func (t *Topology) node(id engine.NodeID) Node {
+	for _, id := range [...]engine.NodeID{id, t.Self} {
+		if i := slices.IndexFunc(t.Nodes, func(n Node) bool { return n.ID == id }); i >= 0 {
+			return t.Nodes[i]
+		}
+	}
+	return t.Nodes[0]
 }
 
 // Node is a member of the cluster, as clients see it.

@@ -53,7 +53,8 @@ func renderOnce(render func(resp3 bool) []byte) func(resp3 bool) []byte {
 	}
 }
 
-func newView(t *Topology, stock bool) *view {
+// newView names all nodes but the counter by their cluster ports, unless that is zero.
+func newView(t *Topology, counter engine.NodeID) *view {
 	v := &view{topology: t}
 	v.slots, v.nodeLines, v.shards = sync.OnceValue(v.renderSlots), renderOnce(v.renderNodes), renderOnce(v.renderShards)
 	v.routes = sync.OnceValues(v.renderRoutes)
@@ -74,28 +75,17 @@ func newView(t *Topology, stock bool) *view {
 	for _, run := range v.runs {
 		run.owner.runs = append(run.owner.runs, run)
 	}
-	if stock {
-		v.putCounterFirst()
+	if i := slices.IndexFunc(v.runs, func(run slotRun) bool { return run.owner.ID == counter }); i > 0 {
+		v.runs = slices.Concat(v.runs[i:], v.runs[:i]) // Some clients ask only the first for DBSIZE.
 	}
 	for _, n := range v.nodes {
-		if stock && n != v.runs[0].owner {
+		if counter != 0 && n.ID != counter {
 			n.placeAt(cmp.Or(n.ClusterAddr, n.Addr))
 		} else {
 			n.placeAt(n.Addr)
 		}
 	}
 	return v
-}
-
-// putCounterFirst starts the runs with the node that a stock client is to know by its client port. Such a client sends SCAN
-// and DBSIZE to every owner, and adds the replies up. A client port answers them for the whole cluster, and a
-// cluster port for nothing, so the sum is right however old the client's view is. See journal/cluster-port.md.
-//
-// It is the owner of slot 0, unless another has no cluster port. It comes first because some clients ask the first alone.
-func (v *view) putCounterFirst() {
-	if i := slices.IndexFunc(v.runs, func(run slotRun) bool { return run.owner.ClusterAddr == "" }); i > 0 {
-		v.runs = slices.Concat(v.runs[i:], v.runs[:i])
-	}
 }
 
 func (n *nodeView) placeAt(addr string) {

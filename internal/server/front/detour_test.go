@@ -1,0 +1,112 @@
+package front
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/stats"
+	"github.com/regrid/regrid/internal/server/front/topology"
+)
+
+// twoNodes is the view of node 1, which owns only the key "here".
+func twoNodes(eldest engine.NodeID) *topology.Topology {
+	t := &topology.Topology{
+		Self: 1, Elders: []engine.NodeID{eldest},
+		Nodes: []topology.Node{{ID: 1, Addr: "h:1", ClusterAddr: "h:11"}, {ID: 2, Addr: "h:2", ClusterAddr: "h:12"}},
+	}
+	for slot := range t.Owners {
+		t.Owners[slot] = 2
+	}
+	t.Owners[keyslot.Of([]byte("here"))] = 1
+	t.Members = func(slot uint16) []engine.NodeID { return t.Owners[slot : slot+1] }
+	return t
+}
+
+func (r *rig) dialAs(library string) *testClient {
+	c := r.dial()
+	if library != "" {
+		c.converse("CLIENT SETINFO LIB-NAME " + library + " -> OK")
+	}
+	return c
+}
+
+func TestWhatFollowsAMovedCommandIsMovedToo(t *testing.T) {
+	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
+		r.topology.Store(twoNodes(2))
+		r.answerWith(func(req *engine.Request) {
+			if req.Slot == 7629 {
+				t.Errorf("%s ran", req.Key)
+			}
+			answerWithKey(req)
+		})
+		c := r.clusterPort().dialAs("redis-py")
+		c.converse(`INCR here -> "here"`)
+		c.converse("INCR k -> -MOVED 7629 h:12")
+		c.sendRaw(encode("INCR other") + encode("INCR k") + encode("DEL {k}a {k}b") + encode("MULTI") + encode("INCR k") + encode("EXEC"))
+		c.expect(`"other"`, "-MOVED 7629 h:12", "-MOVED 7629 h:12", "OK", "-MOVED 7629 h:12", "-EXECABORT Transaction discarded because of previous errors.")
+
+		r.answerWith(answerWithKey)
+		back := twoNodes(2)
+		back.Owners[7629] = 1
+		r.topology.Store(back)
+		c.converse(`INCR k -> "k"`)
+	})
+}
+
+func TestWhatIsNeverMoved(t *testing.T) {
+	r := startRig(t, Config{})
+	r.topology.Store(twoNodes(2))
+	r.dialAs("go-redis").converse(`INCR k -> "k"`)
+	port := r.clusterPort()
+	port.dial().converse(`INCR k -> "k"`)
+	for first, want := range map[string]string{"CLUSTER ID": `"k"`, "MULTI": "QUEUED", "READONLY": `"k"`} {
+		c := port.dialAs("redis-py")
+		c.do(first)
+		c.converse("INCR k -> " + want)
+	}
+	c := port.dialAs("go-redis")
+	c.sendRaw(encode("INCR a") + encode("INCR b"))
+	c.expect(`"a"`, `"b"`)
+	for _, unsettle := range []func(*topology.Topology){
+		func(t *topology.Topology) { t.Nodes[1].Down = true },
+		func(t *topology.Topology) { t.Nodes[1].ClusterAddr = "" },
+		func(t *topology.Topology) { t.Members = func(uint16) []engine.NodeID { return []engine.NodeID{1} } },
+	} {
+		view := twoNodes(2)
+		unsettle(view)
+		r.topology.Store(view)
+		port.dialAs("go-redis").converse(`INCR k -> "k"`)
+	}
+}
+
+func TestANodeNoticesByItselfThatASlotHasLeft(t *testing.T) {
+	r := startRig(t, Config{})
+	before := twoNodes(2)
+	before.Owners[7629] = 1
+	r.topology.Store(before)
+	c := r.clusterPort().dialAs("go-redis")
+	c.converse(`GET k -> "k"`)
+	r.topology.Store(twoNodes(2))
+	r.await("MOVED", func(stats.Stats) bool { return c.do("GET k").Kind == resp.Error })
+}
+
+func TestAConnectionIsMovedOnlyAFewTimes(t *testing.T) {
+	r := startRig(t, Config{})
+	r.topology.Store(twoNodes(2))
+	c := r.clusterPort().dialAs("go-redis")
+	for i := range 2 * maxDetours {
+		if got := c.do(fmt.Sprint("GET key", i)); (got.Kind == resp.Error) != (i < maxDetours) {
+			t.Errorf("command %d gave %s", i, got)
+		}
+	}
+}
+
+func TestAClientThatMayHaveLostTheCounterIsSentToIt(t *testing.T) {
+	r := startRig(t, Config{})
+	r.topology.Store(twoNodes(1))
+	r.clusterPort().dialAs("ioredis").converse(fmt.Sprintf("GET here -> -MOVED %d h:1", keyslot.Of([]byte("here"))))
+	r.clusterPort().dialAs("redis-py").converse(`GET here -> "here"`)
+}

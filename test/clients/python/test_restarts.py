@@ -1,0 +1,35 @@
+"""A stock RedisCluster, through the restart of the node that counts its keys."""
+
+import time
+import unittest
+
+import redis
+from test_package import Rig
+
+KEYS = [f"key:{i}" for i in range(30)]
+
+
+class Restart(unittest.TestCase):
+    def test_it_never_counts_nothing_and_finds_the_node_again(self) -> None:
+        rig = Rig("-stock")
+        self.addCleanup(rig.stop)
+        client = self.enterContext(redis.RedisCluster("127.0.0.1", rig.ports[0]))
+        for key in KEYS:
+            client.set(key, 0)
+        rig.cause(f"kill {rig.ports.index(client.get_default_node().port)}")
+        deadline = time.monotonic() + 90
+        while len(client.get_primaries()) == 3:
+            self.assertLess(time.monotonic(), deadline)
+            client.nodes_manager.initialize()
+        client.replace_default_node()  # as it does when a call finds that node dead
+        with self.assertRaisesRegex(redis.ResponseError, "target_nodes"):
+            client.dbsize()
+        rig.cause("mend")
+        added = 0
+        while len(client.get_primaries()) < 3:
+            self.assertLess(time.monotonic(), deadline)
+            for key in KEYS:
+                self.assertEqual([client.incr(key), *client.pipeline().incr(key).incr(key).execute()], [added + 1, added + 2, added + 3])
+            added += 3
+        self.assertEqual(client.dbsize(target_nodes="primaries"), len(KEYS))
+        self.assertEqual(len(list(client.scan_iter(count=1000))), len(KEYS))
