@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"net"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -70,17 +71,23 @@ func (n *nodes) choose(home, current string) string {
 	if addr := cmp.Or(n.another(home), current); addr != "" {
 		return addr
 	}
-	return slices.MinFunc(slices.Concat(n.seeds, n.listed), func(a, b string) int { return n.avoidUntil[a].Compare(n.avoidUntil[b]) })
+	return n.firstToFail(slices.Concat(n.seeds, n.listed))
 }
 
-// another returns any address but home that has not failed lately, or "". The caller holds mu.
+// another returns an address but home that has not failed lately, or "". Those that have failed take turns. The caller holds mu.
 func (n *nodes) another(home string) string {
 	now := time.Now()
 	good := slices.DeleteFunc(slices.Concat(n.seeds, n.listed), func(addr string) bool { return addr == home || n.avoidUntil[addr].After(now) })
 	if len(good) == 0 {
 		return ""
 	}
-	return good[rand.IntN(len(good))]
+	rand.Shuffle(len(good), reflect.Swapper(good))
+	return n.firstToFail(good)
+}
+
+// firstToFail prefers an address that has not failed at all.
+func (n *nodes) firstToFail(addrs []string) string {
+	return slices.MinFunc(addrs, func(a, b string) int { return n.avoidUntil[a].Compare(n.avoidUntil[b]) })
 }
 
 // insteadOf notes that an address has failed, and returns another, or "".

@@ -59,16 +59,20 @@ export class Nodes {
   choose(home, current) {
     if (!this.#avoidUntil.has(home)) return home;
     const now = performance.now();
-    /** @param {string} address */
-    const until = (address) => this.#avoidUntil.get(address) ?? 0;
-    if (current !== undefined && current !== home && until(current) <= now) return current;
-    return this.another(home) ?? current ?? this.all.reduce((a, b) => (until(a) <= until(b) ? a : b));
+    if (current !== undefined && current !== home && this.#until(current) <= now) return current;
+    return this.another(home) ?? current ?? this.all.reduce((a, b) => (this.#until(a) <= this.#until(b) ? a : b));
   }
 
-  /** Gives any address but home that has not failed lately. @param {string} home @returns {string | undefined} */
+  /** @param {string} address */
+  #until(address) {
+    return this.#avoidUntil.get(address) ?? 0;
+  }
+
+  /** Gives an address but home that has not failed lately. Those that have failed take turns. @param {string} home @returns {string | undefined} */
   another(home) {
-    const now = performance.now();
-    const good = this.all.filter((address) => address !== home && (this.#avoidUntil.get(address) ?? 0) <= now);
+    const others = this.all.filter((address) => address !== home);
+    const first = Math.min(performance.now(), ...others.map((address) => this.#until(address)));
+    const good = others.filter((address) => this.#until(address) === first);
     return good[Math.floor(Math.random() * good.length)];
   }
 

@@ -83,10 +83,11 @@ class Nodes:
         return self.another(home) or current or min(self.all, key=self._until)
 
     def another(self, home: Address) -> Address | None:
-        """Return any address but home that has not failed lately."""
+        """Return an address but home that has not failed lately. Those that have failed take turns."""
         now = time.monotonic()
         good = [address for address in self.all if address != home and self._until(address) <= now]
-        return random.choice(good) if good else None
+        random.shuffle(good)
+        return min(good, key=self._until, default=None)
 
     def _until(self, address: Address) -> float:
         return self._avoid_until.get(address, -math.inf)
