@@ -28,11 +28,14 @@ type Client struct {
 	stale chan struct{}
 	// used is set if a call was made since the last refresh.
 	used atomic.Bool
+	// rider is a question for news that awaits a call to travel with.
+	rider atomic.Pointer[call]
+	// changes counts the times that a node has gone down or come up.
+	changes atomic.Uint64
 
 	// born is the zero of the clocks of budget and of each connection's patience.
-	born       time.Time
-	budget     routing.Budget
-	medianWait routing.Median
+	born   time.Time
+	budget routing.Budget
 
 	calls, waits limit
 	ids          ids

@@ -53,6 +53,8 @@ type conn struct {
 	stopwatch stopwatch
 	context   sharedContext
 	failure   error
+	// sinceNews counts the calls that were sent since the last question for news.
+	sinceNews int
 }
 
 func newConn(n *node, replacement bool) *conn {
@@ -132,6 +134,7 @@ func (c *conn) enqueue(call *call) (direct bool) {
 	}
 	if direct {
 		c.addToBatch(call)
+		c.addRider()
 		return true
 	}
 	if c.unsent.Len() == 0 {
@@ -270,6 +273,9 @@ func (c *conn) fillBatch() {
 			c.addToBatch(call)
 		}
 	}
+	if len(c.batch) > 0 {
+		c.addRider()
+	}
 	if c.unsent.Len() > 0 {
 		wait.Signal(c.wake)
 	}
@@ -278,8 +284,21 @@ func (c *conn) fillBatch() {
 // addToBatch needs both locks.
 func (c *conn) addToBatch(call *call) {
 	c.batch = call.appendTo(c.batch)
+	c.sinceNews++
 	c.timeCall(call)
 	call.sent, call.place = true, c.sent.Push(call)
+}
+
+// addRider ends the batch with the client's question for news, if one is due. It needs both locks.
+func (c *conn) addRider() {
+	client := c.node.client
+	if client.rider.Load() == nil || c.sinceNews < client.routes.Load().table.NewsCalls() {
+		return
+	}
+	if rider := client.rider.Swap(nil); rider != nil {
+		c.addToBatch(rider)
+		rider.pending, c.sinceNews = true, 0
+	}
 }
 
 // flush writes the batch, and releases c.writing.

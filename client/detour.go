@@ -1,71 +1,45 @@
 package client
 
-import (
-	"math/rand/v2"
-	"time"
-)
+import "github.com/regrid/regrid/internal/routing"
 
-// stopwatch times one call of a connection at a time. The connection's mu guards it.
-type stopwatch struct {
-	running bool
-	// ahead counts the replies that come before that of the call.
-	ahead   int
-	sent    time.Duration
-	toOwner bool
+// weighing has the weights for some loads, and for the nodes that were up at a value of Client.changes.
+type weighing struct {
+	routing.Weights
+	loads   routing.Loads
+	changes uint64
 }
 
-// timeCall is for a call that is about to be sent.
-func (c *conn) timeCall(call *call) {
-	if !c.stopwatch.running {
-		c.stopwatch = stopwatch{running: true, ahead: c.sent.Len(), sent: time.Since(c.node.client.born), toOwner: call.toOwner}
+func (c *Client) weigh(r *routes, loads routing.Loads) *weighing {
+	if len(loads.Hot) == 0 || c.config.NoDetours {
+		return nil
 	}
+	changes := c.changes.Load()
+	return &weighing{r.table.Weigh(loads, func(i int) bool { return r.inUse[i] == nil || !r.inUse[i].down.Load() }), loads, changes}
 }
 
-// timeReply is for each reply.
-func (c *conn) timeReply() {
-	s, client := &c.stopwatch, c.node.client
-	if !s.running {
-		return
-	}
-	if s.ahead--; s.ahead >= 0 {
-		return
-	}
-	s.running = false
-	now := time.Since(client.born)
-	c.node.waited(now-s.sent, now)
-	if s.toOwner {
-		c.node.detour.Observe(now-s.sent, &client.medianWait)
-	}
-}
-
-// goRound returns the node for a call that was meant for n: another member, which will
-// forward it, if n is its owner and is behind.
-func (c *Client) goRound(call *call, n *node) *node {
+// goRound returns the node for a call that was meant for n. If its slot is hot, that may be another member, which will forward it.
+func (c *Client) goRound(slot uint16, n *node) *node {
 	r := c.routes.Load()
-	if len(r.table.Runs) == 0 || c.config.NoDetours {
+	w := r.weighed.Load()
+	if w == nil {
 		return n
 	}
-	members := r.table.Runs[r.runOf[call.slot]].Nodes
-	call.toOwner = r.inUse[members[0]] == n
-	if !call.toOwner || !n.detour.Taken() || !n.idle() {
-		return n
+	if old := w; old.changes != c.changes.Load() {
+		w = c.weigh(r, old.loads)
+		r.weighed.CompareAndSwap(old, w)
 	}
-	for _, i := range rand.Perm(len(members)) {
-		if other := r.inUse[members[i]]; other != nil && other != n && !other.detour.Behind() && other.idle() {
-			call.toOwner = false
+	if i, drawn := w.Draw(slot); drawn && r.inUse[i] != nil && !n.crowded() {
+		if other := r.inUse[i]; other.connect().greeted.Load() && !other.crowded() {
 			return other
 		}
 	}
 	return n
 }
 
-// idle reports whether the node is up, and a call would have its open connection to itself.
-func (n *node) idle() bool {
-	c := n.shared.Load()
-	if c == nil || n.down.Load() || !c.greeted.Load() {
-		return false
-	}
+// crowded reports whether the calls to a node share packets.
+func (n *node) crowded() bool {
+	c := n.connect()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.failure == nil && !c.watchdog.running
+	return c.sent.Len()+c.unsent.Len() >= routing.Crowd
 }

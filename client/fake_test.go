@@ -35,8 +35,6 @@ type fakes struct {
 	addrs  []string
 	script func(request) string
 	ended  chan struct{}
-	// detours are off unless a test wants them, since a busy machine makes any node late.
-	detours bool
 	// delay is how long each answer is under way.
 	delay atomic.Int64
 
@@ -46,6 +44,10 @@ type fakes struct {
 	ids   map[int]string
 	log   []request
 	conns int
+	// loads go with the news. If it is nil, the nodes have none, as those of release 5.
+	loads *routing.Loads
+	// refreshes counts the other questions for routes.
+	refreshes int
 }
 
 func startFakes(t testing.TB, nodes int, script func(request) string) *fakes {
@@ -81,7 +83,7 @@ func inTurn(answers ...string) func(request) string {
 // dial never suspects a node unless the test sets Silence, since a busy machine
 // would otherwise add attempts that the script does not expect.
 func (f *fakes) dial(t testing.TB, config Config) *Client {
-	config.Addrs, config.NoDetours = f.addrs[:1], !f.detours
+	config.Addrs = f.addrs[:1]
 	if config.Silence == 0 {
 		config.Silence = time.Minute
 	}
@@ -146,7 +148,7 @@ func (f *fakes) answer(r request) string {
 		if r.args[1] == "ID" {
 			return f.clusterOf(r.node)
 		}
-		return f.routes(r.args[2])
+		return f.routes(r.args[2], len(r.args) > 3)
 	case "ONCE":
 		r.id, r.args = r.args[1], r.args[2:]
 	}
@@ -157,7 +159,7 @@ func (f *fakes) answer(r request) string {
 }
 
 // routes names an owner for each 256 slots, and the next node as the other member.
-func (f *fakes) routes(tag string) string {
+func (f *fakes) routes(tag string, news bool) string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var t routing.Table
@@ -167,10 +169,19 @@ func (f *fakes) routes(tag string) string {
 	for slot := 0; slot < 16384; slot += 256 {
 		t.Runs = append(t.Runs, routing.Run{Last: slot + 255, Nodes: []int{f.owner(slot), f.member(slot)}})
 	}
-	if reply := t.Encode(); t.Tag != tag {
-		return strings.TrimSuffix(string(reply), "\r\n")
+	reply := t.Encode()
+	if t.Tag == tag {
+		reply = resp.AppendNull(nil, false)
 	}
-	return "$-1"
+	switch {
+	case !news:
+		f.refreshes++
+	case f.loads == nil:
+		return "-ERR syntax error"
+	default:
+		reply = routing.AppendNews(nil, reply, *f.loads)
+	}
+	return strings.TrimSuffix(string(reply), "\r\n")
 }
 
 func (f *fakes) clusterOf(node int) string {

@@ -13,8 +13,8 @@ func (op *operation) attempt(ctx context.Context) *node {
 	first := op.opened
 	if first == nil {
 		n := op.client.pick(op.slot, op.avoid)
-		if op.toOwner = false; op.avoid == nil {
-			n = op.client.goRound(op.call, n)
+		if op.avoid == nil {
+			n = op.client.goRound(op.slot, n)
 		}
 		first = n.connect()
 		op.mayHedge, op.ctx = true, ctx

@@ -29,7 +29,6 @@ type node struct {
 	down atomic.Bool
 	// shared carries every call.
 	shared atomic.Pointer[conn]
-	detour routing.Detour
 	// leftAt is when the watches' connection to it last failed. Only keepSubscribed uses it.
 	leftAt time.Time
 
@@ -52,15 +51,15 @@ func (n *node) unavailable(err error) error {
 	return fmt.Errorf("%s is %w: %w", n.addr, ErrUnavailable, err)
 }
 
-func (n *node) answered() {
-	if n.down.Load() {
-		n.down.Store(false)
-	}
-}
+func (n *node) answered() { n.setDown(false) }
 
-func (n *node) lost() {
-	n.down.Store(true)
-	n.detour.Lost()
+func (n *node) lost() { n.setDown(true) }
+
+func (n *node) setDown(down bool) {
+	if n.down.Load() != down {
+		n.down.Store(down)
+		n.client.changes.Add(1)
+	}
 }
 
 func (n *node) heardAfter(gap time.Duration) {

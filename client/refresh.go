@@ -14,41 +14,80 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 )
 
-// Any node forwards, so a stale route costs only a hop. Refreshes are
-// therefore rare, and rarer the longer the reply.
+// Routes mostly come as news, which travels with calls. Any node forwards, so a stale route costs only a
+// hop. Refreshes that take a packet of their own are therefore rare, and rarer the longer the reply.
 const (
-	refreshGap    = time.Second
-	refreshPerRun = time.Millisecond
-	// quietRefresh is the number of gaps between refreshes while nothing fails.
-	quietRefresh = 30
-	// failoverTime lets the cluster settle on new owners before it is asked.
-	failoverTime = 400 * time.Millisecond
+	// troubleRefresh and quietRefresh are the gaps between news that such a refresh waits: after trouble, and while nothing fails.
+	troubleRefresh, quietRefresh = 2, 60
 )
 
-// keepRoutes refreshes the routes soon after trouble, and now and then while
-// the client is in use.
+// keepRoutes follows the news. Where that does not come, it refreshes the routes soon
+// after trouble, and now and then while the client is in use.
 func (c *Client) keepRoutes() {
-	var failed *node
+	after := func(gaps time.Duration) <-chan time.Time {
+		return time.After(routing.Jitter(gaps * c.routes.Load().table.NewsGap()))
+	}
+	var (
+		failed   *node
+		quoted   *routing.Table
+		question *call
+		answered chan news
+	)
+	ask, refresh, stale := after(1), after(quietRefresh), c.stale
 	for {
-		gap := refreshGap + time.Duration(len(c.routes.Load().table.Runs))*refreshPerRun
 		select {
 		case <-c.life.Done():
 			return
-		case <-c.stale:
-		case <-time.After(routing.Jitter(quietRefresh * gap)):
-		}
-		if !c.used.Swap(false) || c.pause(c.life, routing.Jitter(failoverTime)) != nil {
-			continue
-		}
-		n := c.pick(rand.N[uint16](keyslot.Count), failed)
-		failed = nil
-		if c.refresh(c.life, n, 0) != nil {
-			failed = n
-		}
-		if c.pause(c.life, routing.Jitter(gap)) != nil {
-			return
+		case <-stale:
+			refresh, stale = after(troubleRefresh), nil
+		case <-refresh:
+			if c.used.Swap(false) {
+				failed = c.refreshBeside(failed)
+			}
+			refresh, stale = after(quietRefresh), c.stale
+		case <-ask:
+			quoted = c.routes.Load().table
+			question = newCall(plain, "").word("CLUSTER").word("ROUTES").word(quoted.Tag).word("NEWS")
+			answered = question.done
+			c.rider.Store(question)
+		case <-answered:
+			switch table, loads, err := quoted.ParseNews(question.reply); {
+			case question.failure != nil || question.reply.Kind == resp.Null:
+				ask = time.After(routing.NewsAgain)
+			case err != nil: // from a node of release 5
+				ask = after(quietRefresh)
+			default:
+				if ask = after(1); c.takeNews(table, loads) {
+					refresh, stale = after(quietRefresh), c.stale
+				}
+			}
+			question.free()
+			answered = nil
 		}
 	}
+}
+
+// takeNews reports whether the table is a new one, which then accounts for the trouble so far.
+func (c *Client) takeNews(table *routing.Table, loads routing.Loads) bool {
+	changed := table != c.routes.Load().table
+	if changed {
+		c.install(table)
+		select {
+		case <-c.stale:
+		default:
+		}
+	}
+	r := c.routes.Load()
+	r.weighed.Store(c.weigh(r, loads))
+	return changed
+}
+
+// refreshBeside asks another node than the one that failed last, and returns that if it fails too.
+func (c *Client) refreshBeside(failed *node) *node {
+	if n := c.pick(rand.N[uint16](keyslot.Count), failed); c.refresh(c.life, n, 0) != nil {
+		return n
+	}
+	return nil
 }
 
 // refresh asks a node for the routes. A node that answers but knows none, as
@@ -103,6 +142,9 @@ func (c *Client) install(table *routing.Table) {
 		r.traffic = newTraffic(len(table.Nodes))
 	}
 	r.index(nodes)
+	if w := old.weighed.Load(); w != nil && slices.Equal(table.Nodes, old.table.Nodes) {
+		r.weighed.Store(c.weigh(r, w.loads))
+	}
 	c.routes.Store(r)
 	for _, n := range old.nodes {
 		if nodes[n.addr] == nil {

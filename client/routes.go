@@ -2,13 +2,14 @@ package client
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/wait"
 )
 
-// routes says where to send each slot's calls. It is immutable, but for its tally.
+// routes says where to send each slot's calls. It is immutable, but for its tally and its weights.
 type routes struct {
 	table *routing.Table
 	// runOf indexes the table's runs, and inUse has nil for the table's other nodes.
@@ -20,6 +21,8 @@ type routes struct {
 	busy, regular int
 	// traffic is nil if every node is in use.
 	traffic *traffic
+	// weighed is nil while no slot is hot.
+	weighed atomic.Pointer[weighing]
 }
 
 // pick returns the slot's owner, or failing that a node that will forward: a

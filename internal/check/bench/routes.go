@@ -6,30 +6,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
 
-	"github.com/regrid/regrid/internal/check/bench/drive"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/routing"
-	"github.com/regrid/regrid/internal/wait"
 )
 
-const (
-	// routePeriod is the time between topology requests, for the whole generator.
-	// A stale route costs only a hop, since any node serves any key.
-	routePeriod  = 500 * time.Millisecond
-	routeTimeout = 2 * time.Second
-)
+const routeTimeout = 2 * time.Second
 
-// fetchRoutes returns nil if the table still has the given tag.
-func fetchRoutes(ctx context.Context, target remote.Target, addr, tag string, limit time.Duration) (*routing.Table, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+func fetchRoutes(ctx context.Context, target remote.Target, addr string) (*routing.Table, error) {
+	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
 	defer cancel()
-	reply, err := target.Do(ctx, addr, "CLUSTER", "ROUTES", tag)
+	reply, err := target.Do(ctx, addr, "CLUSTER", "ROUTES", "")
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +34,7 @@ func discover(ctx context.Context, target remote.Target) (addrs []string, table 
 		if table != nil && slices.Contains(addrs, addr) {
 			continue
 		}
-		found, failure := fetchRoutes(ctx, target, addr, "", routeTimeout)
+		found, failure := fetchRoutes(ctx, target, addr)
 		switch {
 		case found == nil:
 			addrs, err = append(addrs, addr), errors.Join(err, failure)
@@ -78,40 +69,4 @@ func slotsOwnedBy(names []string, table *routing.Table) ([]bool, error) {
 		return nil, errors.New("--apart names no owner: spell hosts as regrid status does")
 	}
 	return marks, nil
-}
-
-// publish gives the workers each slot's choices, among the nodes to which they connect.
-func publish(routes *drive.Routes, addrs []string, table *routing.Table) {
-	index := make([]uint32, len(table.Nodes))
-	for i, n := range table.Nodes {
-		if at, found := slices.BinarySearch(addrs, n.Addr); found {
-			index[i] = uint32(at + 1)
-		}
-	}
-	var choices []uint32
-	for _, run := range table.Runs {
-		choices = choices[:0]
-		for node := range table.Choices(run) {
-			if index[node] > 0 {
-				choices = append(choices, index[node])
-			}
-		}
-		for slot := run.First; slot <= run.Last; slot++ {
-			routes.Set(slot, choices)
-		}
-	}
-}
-
-// followRoutes asks one node for as long as it answers, and then another.
-func followRoutes(ctx context.Context, target remote.Target, routes *drive.Routes, tag string) {
-	for asked := rand.N(len(target.Addrs)); wait.For(ctx, routePeriod); {
-		table, err := fetchRoutes(ctx, target, target.Addrs[asked], tag, routePeriod)
-		if err != nil {
-			// Not the next, which is likely to be on the same host.
-			asked = (asked + 1 + rand.N(max(len(target.Addrs)-1, 1))) % len(target.Addrs)
-		} else if table != nil {
-			tag = table.Tag
-			publish(routes, target.Addrs, table)
-		}
-	}
 }

@@ -77,21 +77,24 @@ func (r *runner) prepare() (m machine, err error) {
 	return m, err
 }
 
-// runWith starts the workers, and keeps their routes fresh while they work.
+// runWith starts the workers, and takes them through the stages.
 func (r *runner) runWith(ctx context.Context, worker func(i int) []string) error {
 	target, err := r.config.Remote.Target()
 	if err != nil {
 		return err
 	}
-	var table *routing.Table
 	if r.config.ToOwner {
+		var table *routing.Table
 		if target.Addrs, table, err = discover(ctx, target); err != nil {
 			return err
 		}
-		r.config.Remote.Addr = target.Addrs
+		r.config.Remote.Addr, r.config.Routes = target.Addrs, *table
 		if r.config.Apart, err = slotsOwnedBy(r.Apart, table); err != nil {
 			return err
 		}
+	}
+	if r.config.Sharded {
+		r.config.Routes = shardRoutes(target.Addrs)
 	}
 	if r.crew, err = startCrew(worker, r.config, r.plan); err != nil {
 		return err
@@ -101,12 +104,7 @@ func (r *runner) runWith(ctx context.Context, worker func(i int) []string) error
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if r.config.ToOwner {
-		publish(r.crew.shared.Routes, target.Addrs, table)
-		background.Go(func() { followRoutes(ctx, target, r.crew.shared.Routes, table.Tag) })
-	}
 	if r.config.Sharded {
-		publishShards(r.crew.shared.Routes, len(target.Addrs))
 		for _, addr := range target.Addrs {
 			background.Go(func() { promptReplicas(ctx, target, addr) })
 		}

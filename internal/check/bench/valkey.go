@@ -5,17 +5,21 @@ package bench
 import (
 	"context"
 
-	"github.com/regrid/regrid/internal/check/bench/drive"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
 )
 
-// publishShards deals the slots to primaries that know nothing of each other.
-func publishShards(routes *drive.Routes, shards int) {
-	for slot := range keyslot.Count {
-		routes.Set(slot, []uint32{uint32(slot%shards + 1)})
+// shardRoutes deals the slots to primaries that know nothing of each other.
+func shardRoutes(addrs []string) (table routing.Table) {
+	for _, addr := range addrs {
+		table.Nodes = append(table.Nodes, routing.Node{Addr: addr})
 	}
+	for slot := range keyslot.Count {
+		table.Runs = append(table.Runs, routing.Run{First: slot, Last: slot, Nodes: []int{slot % len(addrs)}})
+	}
+	return table
 }
 
 // promptReplicas keeps Valkey asking its replicas how far they have synced. It

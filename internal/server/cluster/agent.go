@@ -48,6 +48,7 @@ type Agent struct {
 	contacts contacts
 	board    board
 	meter    loadMeter
+	heat     heatLog
 	stewards stewards
 	topology topologyCache
 	sums     sums

@@ -77,6 +77,7 @@ func (a *Agent) balance(ctx context.Context) {
 		}
 		pulses := a.board.pulses()
 		b.asked = loadCall.multicast(ctx, a, b.unknownTakers(time.Now(), m, pulses), lookAfter, None{})
+		a.heat.measured.Store(new(measureHeat(gather(m, pulses), pulses, b.loads(pulses))))
 		c := b.decide(time.Now(), m, pulses)
 		if len(c.owners)+len(c.heirs)+len(c.distances) == 0 {
 			continue
@@ -133,13 +134,19 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 
 // plan returns the slots to move, and whether one of them leaves a strained node.
 func (b *balancer) plan(hot []placement.HotSlot, pulses []posted) (moves map[uint16]engine.NodeID, urgent bool) {
-	loads := pulsedLoads(pulses)
+	loads := b.loads(pulses)
 	if len(loads) == 0 {
 		return placement.Balance(hot), false
 	}
-	maps.Copy(loads, b.asked)
 	moves = placement.BalanceLoads(hot, loads)
 	return moves, slices.ContainsFunc(hot, func(h placement.HotSlot) bool { return moves[h.Slot] != 0 && loads[h.Owner].Strained() })
+}
+
+// loads has those of the pulses, and of the nodes that were asked.
+func (b *balancer) loads(pulses []posted) map[engine.NodeID]placement.Load {
+	loads := pulsedLoads(pulses)
+	maps.Copy(loads, b.asked)
+	return loads
 }
 
 func pulsedLoads(pulses []posted) map[engine.NodeID]placement.Load {
@@ -152,17 +159,17 @@ func pulsedLoads(pulses []posted) map[engine.NodeID]placement.Load {
 	return loads
 }
 
-// unknownTakers lists the nodes to which a slot might move, but whose loads are not known. A node
+// unknownTakers lists the nodes to which a slot or its calls might move, but whose loads are not known. A node
 // without hot slots sends no pulse, and neither does one that is too busy to.
 func (b *balancer) unknownTakers(now time.Time, m *clustermap.Map, pulses []posted) (ids []engine.NodeID) {
 	loads := pulsedLoads(pulses)
-	if len(loads) == 0 || now.Before(b.restUntil) {
+	if len(loads) == 0 {
 		return nil
 	}
 	hot := b.pin(now, gather(m, pulses))
 	byRate := placement.Balance(hot)
 	for _, h := range hot {
-		if byRate[h.Slot] == 0 && !loads[h.Owner].Strained() {
+		if (byRate[h.Slot] == 0 || now.Before(b.restUntil)) && loads[h.Owner].Busy < warmBusy {
 			continue
 		}
 		for _, id := range h.Takers {

@@ -15,8 +15,8 @@ const refusingShare = 0.01
 type Effort struct {
 	// Busy is the time for which its average worker has had work, whether or not it had a CPU.
 	Busy time.Duration
-	// Refused counts the commands that it has refused for load.
-	Refused uint64
+	// Calls counts the reads and writes of its own clients, and Refused the commands that it has refused for load.
+	Calls, Refused uint64
 }
 
 // loadMeter turns a node's counters into its load between the last two readings.
@@ -33,6 +33,7 @@ func (m *loadMeter) read(now time.Time, effort Effort, operations uint64) {
 	defer m.mu.Unlock()
 	elapsed, ran := now.Sub(m.at).Seconds(), float64(operations-m.operations)
 	m.load = placement.Load{Busy: min((effort.Busy-m.effort.Busy).Seconds()/elapsed, 1), PerSecond: ran / elapsed}
+	m.load.Calls = float64(effort.Calls-m.effort.Calls) / elapsed
 	if refused := float64(effort.Refused - m.effort.Refused); refused > refusingShare*ran+1 {
 		m.load.Busy, m.load.Refused = 1, refused/elapsed
 	}

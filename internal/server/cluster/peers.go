@@ -39,6 +39,7 @@ const (
 	roomCall      peerMethod[None, *room.Account]                 = "room"
 	pulseCall     peerMethod[pulse, None]                         = "pulse"
 	loadCall      peerMethod[None, placement.Load]                = "load"
+	heatCall      peerMethod[None, *heat]                         = "heat"
 	standInsCall  peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
 	noteSumCall   peerMethod[bool, None]                          = "note-sum"
 	joinSumCall   peerMethod[engine.NodeID, bool]                 = "join-sum"
@@ -62,6 +63,7 @@ func (a *Agent) peerHandlers() control.Handlers {
 	roomCall.handle(a, h, a.account)
 	pulseCall.handle(a, h, a.board.post)
 	loadCall.handle(a, h, a.meter.answer)
+	heatCall.handle(a, h, a.heat.answer)
 	standInsCall.handle(a, h, a.board.standIns)
 	noteSumCall.handle(a, h, a.sums.note)
 	joinSumCall.handle(a, h, a.sums.join)

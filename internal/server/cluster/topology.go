@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/topology"
@@ -64,6 +65,10 @@ func (a *Agent) Topology() *topology.Topology {
 	nodes := a.clientNodes(m, a.findSilent(m, &c.owners))
 	if c.madeFrom != m || c.snapshot.Owners != c.owners || !slices.Equal(c.snapshot.Nodes, nodes) {
 		c.snapshot = &topology.Topology{Cluster: m.Cluster, Self: a.self.ID, Nodes: nodes, Owners: c.owners, Members: m.Members, Epoch: m.Number, Elders: m.Seniority()}
+		c.snapshot.Loads = func() routing.Loads {
+			a.askForHeat(m)
+			return a.heat.loads(time.Now(), nodes)
+		}
 		wait.Signal(a.reshaped)
 	}
 	c.madeFrom, c.madeAt = m, time.Now()

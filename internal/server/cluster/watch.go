@@ -35,8 +35,9 @@ type pulse struct {
 	// StandIn holds the slots that the node owns though the map prefers another.
 	StandIn slotset.Set         `json:"standIn,omitzero"`
 	Hot     []placement.HotSlot `json:"hot,omitempty"`
-	// Load comes with Hot.
-	Load *placement.Load `json:"load,omitempty"`
+	// Load comes with Hot. So does Usual, the mean operations a second of the node's other slots.
+	Load  *placement.Load `json:"load,omitempty"`
+	Usual float64         `json:"usual,omitempty"`
 	// Dead lists the neighbours that have been silent for Config.RepairAfter.
 	Dead []engine.NodeID `json:"dead,omitempty"`
 	// Distance is the node's own, if the map's is wrong.
@@ -156,6 +157,7 @@ func (w *watcher) scan(a *Agent) pulse {
 		}
 	})
 	p.Hot, w.silentSince = hottest(p.Hot, w.rates), silent
+	p.Usual = usualRate(w.rates, len(p.Hot))
 	for id, since := range silent {
 		if a.config.RepairAfter > 0 && now.Sub(since) >= a.config.RepairAfter {
 			p.Dead = append(p.Dead, id)
@@ -210,6 +212,19 @@ func hottest(busy []placement.HotSlot, rates []float64) []placement.HotSlot {
 	slices.Sort(rates)
 	bar := hotFactor * rates[(len(rates)-1)/2]
 	busy = slices.DeleteFunc(busy, func(h placement.HotSlot) bool { return h.PerSecond < bar })
-	slices.SortFunc(busy, func(a, b placement.HotSlot) int { return cmp.Compare(b.PerSecond, a.PerSecond) })
+	slices.SortFunc(busy, busiestFirst)
 	return busy[:min(len(busy), maxHot)]
+}
+
+func busiestFirst(a, b placement.HotSlot) int { return cmp.Compare(b.PerSecond, a.PerSecond) }
+
+// usualRate takes the rates as hottest has sorted them.
+func usualRate(rates []float64, hot int) (mean float64) {
+	if hot == 0 {
+		return 0
+	}
+	for _, rate := range rates[:len(rates)-hot] {
+		mean += rate / float64(len(rates)-hot)
+	}
+	return mean
 }

@@ -131,9 +131,11 @@ func (h agentHost) Describe(r *status.Report) {
 }
 
 func (h agentHost) Effort() cluster.Effort {
+	stats := h.node.front.Stats()
 	return cluster.Effort{
 		Busy:    h.poller.Busy() / time.Duration(h.node.config.Workers),
-		Refused: h.node.front.Stats().Errors["TRYAGAIN"],
+		Calls:   stats.Reads.Count + stats.Writes.Count,
+		Refused: stats.Errors["TRYAGAIN"],
 	}
 }
 

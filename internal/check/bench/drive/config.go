@@ -5,7 +5,7 @@
 //
 // A process may hold only so many files, and a loop can use only one core, so a
 // run has several workers. They take their orders on standard input, report on
-// standard output, and share the checks' ledger and the routing table in memory.
+// standard output, and share the checks' ledger in memory.
 package drive
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"github.com/regrid/regrid/internal/check/bench/work"
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/routing"
 )
 
 // The ways to give writes an id.
@@ -32,8 +33,10 @@ type Config struct {
 	Remote remote.Flags
 	// ToOwner sends each operation to its key's owner, and not to any node.
 	ToOwner bool
-	// NoDetours does so even if the owner is behind the others.
+	// NoDetours does so even if a hot slot's owner is busier than its other members.
 	NoDetours bool
+	// Routes are those at the start, for ToOwner and Sharded.
+	Routes routing.Table
 	// Conns are divided evenly among the nodes. Each carries up to Pipeline
 	// operations at once, and is closed after ConnUses commands unless that is 0.
 	Conns, Pipeline, ConnUses int

@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
 )
 
 // readSize is the most that one read takes.
@@ -58,13 +59,15 @@ func newConn(l *loop, n *node, socket *poll.Socket) *conn {
 	return c
 }
 
-// attempt is a command in flight, or a barrier.
+// attempt is a command in flight, a barrier, or a question for news.
 type attempt struct {
 	task *task
 	// round is the task's when it was sent.
 	round          uint32
 	hedge, barrier bool
 	sent           time.Duration
+	// news is the table that such a question quoted.
+	news *routing.Table
 }
 
 // awaited is false once the task has gone on without this attempt. Its reply then
@@ -121,6 +124,7 @@ func (l *loop) flush() {
 			c.out = resp.AppendCommand(c.out, "WAITAOF", "1", strconv.Itoa(l.cfg.Barrier), "0")
 			l.expect(c, attempt{barrier: true})
 		}
+		l.askForNews(c)
 		c.Writable()
 	}
 	l.dirty = l.dirty[:0]

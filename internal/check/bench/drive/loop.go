@@ -4,6 +4,7 @@ package drive
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -25,7 +26,7 @@ type loop struct {
 	worker   int
 	plan     *work.Plan
 	source   *work.Source
-	routes   *Routes
+	routes   routes
 	ids      *ids
 	arrivals arrivals
 	reports  chan<- Report
@@ -48,10 +49,9 @@ type loop struct {
 	now      time.Duration
 	nextTick time.Duration
 	// born is the zero of the clocks of paused and budget.
-	born       time.Duration
-	paused     paused
-	budget     routing.Budget
-	medianWait routing.Median
+	born   time.Duration
+	paused paused
+	budget routing.Budget
 	// goClients is nil unless they carry the load.
 	goClients *goClients
 	// turnBegan is when the loop last stopped waiting.
@@ -75,7 +75,7 @@ func newLoop(cfg Config, worker int, plan *work.Plan, shared *Shared, reports ch
 		return nil, err
 	}
 	l := &loop{
-		born: Now(), cfg: cfg, target: target, worker: worker, plan: plan, source: work.NewSource(plan, shared.ledger, worker), routes: shared.Routes,
+		born: Now(), cfg: cfg, target: target, worker: worker, plan: plan, source: work.NewSource(plan, shared.ledger, worker),
 		ids: newIDs(cfg.IDs, cfg.share(worker, cfg.Lanes)), reports: reports,
 		poller: poller, sockets: poller.NewWorker(readSize), dialed: make(chan dialed, maxDials*len(target.Addrs)),
 	}
@@ -86,6 +86,7 @@ func newLoop(cfg Config, worker int, plan *work.Plan, shared *Shared, reports ch
 		// Workers give their odd connections to different nodes.
 		l.nodes = append(l.nodes, &node{addr: addr, want: max((conns+(i+worker)%nodes)/nodes, 1)})
 	}
+	l.install(&cfg.Routes)
 	if cfg.Clients > 0 {
 		l.goClients, err = dialGoClients(&cfg, target, cfg.share(worker, cfg.Clients), l.source)
 	}
@@ -118,6 +119,9 @@ func (l *loop) chores(phases <-chan Phase) {
 	for _, n := range l.nodes {
 		l.watch(n)
 		l.replenish(n)
+	}
+	if slices.ContainsFunc(l.nodes, func(n *node) bool { return n.wasUp != (n.health == up) }) {
+		l.weigh()
 	}
 	l.listStandIns()
 	l.losePatience()

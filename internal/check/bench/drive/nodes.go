@@ -38,6 +38,8 @@ const (
 type node struct {
 	addr   string
 	health health
+	// wasUp is as of the last weighing.
+	wasUp bool
 	// free is the connections with room; filling is the one whose batch is open.
 	free    fifo.Queue[*conn]
 	filling *conn
@@ -46,7 +48,6 @@ type node struct {
 	owed     int
 	heard    time.Duration
 	patience routing.Patience
-	detour   routing.Detour
 
 	want, open, dials int
 	nextDial          time.Duration
@@ -67,15 +68,9 @@ var errNoReply = errors.New("no reply within the timeout")
 func (l *loop) choose(t *task) *node {
 	var busy *node
 	reached := false
-	for rank := range l.routes {
-		choice := l.routes[rank][t.op.Slot].Load()
-		if choice == 0 {
-			break
-		}
-		n := l.nodes[choice-1]
+	for rank, n := range l.routes.choicesOf(t.op.Slot) {
 		reached = reached || n.health != down
-		// An owner that is still being reconnected gets what it has room for.
-		if n.health == up && n != t.avoid && (rank == 0 && n.open == n.want || l.connFor(n) != nil) {
+		if n.health == up && n != t.avoid && (rank == 0 && l.takes(n) || l.connFor(n) != nil) {
 			return n
 		}
 		busy = lessBusy(t, busy, n)
@@ -89,34 +84,8 @@ func (l *loop) choose(t *task) *node {
 	return l.chooseAny(t, l.nodes)
 }
 
-// goRound returns another member in place of an owner that is behind, as the Go client does.
-func (l *loop) goRound(t *task, n *node) *node {
-	if l.cfg.NoDetours || l.phase.Stage != Load || t.retried || !n.detour.Taken() || !l.owns(n, t) || !l.sendsAlone(n) {
-		return n
-	}
-	const others = len(l.routes) - 1
-	l.turn++
-	for i := range others {
-		if choice := l.routes[1+(l.turn+i)%others][t.op.Slot].Load(); choice != 0 {
-			if other := l.nodes[choice-1]; other.health == up && !other.detour.Behind() && l.sendsAlone(other) {
-				t.second.Detours++
-				return other
-			}
-		}
-	}
-	return n
-}
-
-func (l *loop) owns(n *node, t *task) bool {
-	choice := l.routes[0][t.op.Slot].Load()
-	return choice != 0 && l.nodes[choice-1] == n
-}
-
-// sendsAlone reports whether a task would get a connection to itself.
-func (l *loop) sendsAlone(n *node) bool {
-	c := l.connFor(n)
-	return c != nil && l.depth == 1
-}
+// takes reports whether a task may go to a node. One that is still being reconnected gets only what it has room for.
+func (l *loop) takes(n *node) bool { return n.open == n.want || l.connFor(n) != nil }
 
 // listStandIns keeps to a few, so that neither a choice nor the calls on a slot's members grow with the cluster.
 func (l *loop) listStandIns() {
@@ -183,13 +152,8 @@ func (l *loop) hear(n *node) {
 
 // noteWait learns from the oldest attempt on a connection, whose reply has come.
 func (l *loop) noteWait(c *conn) {
-	if c.owed.Len() == 0 {
-		return
-	}
-	a, n := c.owed.Nth(0), c.node
-	n.patience.Waited(l.now-a.sent, l.now)
-	if l.phase.Stage == Load && a.awaited() && l.owns(n, a.task) {
-		n.detour.Observe(l.now-a.sent, &l.medianWait)
+	if c.owed.Len() > 0 {
+		c.node.patience.Waited(l.now-c.owed.Nth(0).sent, l.now)
 	}
 }
 
@@ -200,7 +164,6 @@ func (l *loop) broken(c *conn, err error) {
 	l.drop(c)
 	if n.health != down {
 		n.health = down
-		n.detour.Lost()
 		l.evacuate(n, failBroken)
 	}
 	l.loseAll(c, failBroken, n.addr+": "+err.Error())

@@ -12,34 +12,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/regrid/regrid/internal/check/bench/work"
-	"github.com/regrid/regrid/internal/keyslot"
 )
-
-// maxChoices is the most members that a slot has.
-const maxChoices = 5
-
-// Routes holds the nodes to try for each slot, best first, each as an index into
-// the addresses plus one, or 0. Only the coordinator writes it, so the cluster
-// gets one topology request however many connections there are.
-type Routes [maxChoices][keyslot.Count]atomic.Uint32
-
-// Set replaces a slot's choices.
-func (r *Routes) Set(slot int, choices []uint32) {
-	for rank := range r {
-		var choice uint32
-		if rank < len(choices) {
-			choice = choices[rank]
-		}
-		// Writing only changes keeps the table in the workers' caches.
-		if r[rank][slot].Load() != choice {
-			r[rank][slot].Store(choice)
-		}
-	}
-}
 
 // Shared is the memory that all processes of a run have mapped.
 type Shared struct {
-	Routes  *Routes
 	nextDue *atomic.Int64
 	ledger  work.Ledger
 	file    *os.File
@@ -48,7 +24,6 @@ type Shared struct {
 
 // header is the part before the ledger.
 type header struct {
-	routes Routes
 	// nextDue has its cache lines to itself, since all workers write it.
 	nextDue atomic.Int64
 	_       [120]byte
@@ -78,10 +53,10 @@ func mapShared(file *os.File, plan *work.Plan) (*Shared, error) {
 		return nil, fmt.Errorf("mapping shared memory: %w", err)
 	}
 	h := (*header)(unsafe.Pointer(&memory[0]))
-	return &Shared{Routes: &h.routes, nextDue: &h.nextDue, ledger: plan.NewLedger(memory[headerSize:]), file: file, memory: memory}, nil
+	return &Shared{nextDue: &h.nextDue, ledger: plan.NewLedger(memory[headerSize:]), file: file, memory: memory}, nil
 }
 
-// Close unmaps the memory, after which Routes must not be used.
+// Close unmaps the memory.
 func (s *Shared) Close() {
 	_ = unix.Munmap(s.memory)
 	_ = s.file.Close()

@@ -126,6 +126,7 @@ func (l *loop) send(c *conn, t *task) {
 	t.flying++
 	t.mayHaveRun++
 	c.uses++
+	l.routes.callsToAsk--
 	c.needsBarrier = c.needsBarrier || l.awaitsBarrier(t)
 	if !c.dirty {
 		c.dirty = true
@@ -134,6 +135,10 @@ func (l *loop) send(c *conn, t *task) {
 }
 
 func (l *loop) replied(c *conn, a attempt, reply resp.Value) {
+	if a.news != nil {
+		l.takeNews(a.news, reply)
+		return
+	}
 	if l.cfg.Impatience > 0 {
 		l.timeReply(&a, reply)
 	}

@@ -19,6 +19,8 @@ type Load struct {
 	PerSecond float64 `json:"perSecond"`
 	// Refused is the commands a second that it has no room for.
 	Refused float64 `json:"refused,omitempty"`
+	// Calls is the reads and writes a second that it takes from clients, whoever owns their slots.
+	Calls float64 `json:"calls,omitempty"`
 }
 
 // demand is what the node is asked to run, for each operation that it does. Most refusals

@@ -80,6 +80,10 @@ func (g *Guide) fromAnyView(text func(*Topology) string) builtin.Command {
 }
 
 func (g *Guide) clusterRoutes(c builtin.Client, args [][]byte) {
+	if len(args) == 2 && bytes.EqualFold(args[1], []byte("news")) {
+		g.replyWithNews(c, args[0])
+		return
+	}
 	if len(args) > 1 {
 		builtin.Error(c, builtin.ErrSyntax)
 		return

@@ -21,6 +21,7 @@ const glimpseLife = time.Second
 type Guide struct {
 	current func() *Topology
 	views   cache
+	desk    newsDesk
 	glimpse atomic.Pointer[glimpse]
 	looking atomic.Bool
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -25,6 +26,8 @@ type Topology struct {
 	Epoch uint64
 	// Elders are the nodes that have served for longest, in that order.
 	Elders []engine.NodeID
+	// Loads returns the latest, for these Nodes. It may be nil.
+	Loads func() routing.Loads
 }
 
 // Counter returns the one owner that stock clients are to know by its client port. Such a client sends SCAN and DBSIZE

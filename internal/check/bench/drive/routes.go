@@ -1,0 +1,108 @@
+//go:build linux
+
+package drive
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
+)
+
+// routes is what a worker knows of the cluster. The worker stands for as many clients as it has connections
+// to each node. It asks for news as often as they all would, and heeds only as many answers as one of them gets.
+type routes struct {
+	table *routing.Table
+	loads routing.Loads
+	// inUse has nil for those of the table's nodes to which the worker does not connect.
+	inUse []*node
+	// choices has the nodes to try for each of the table's runs, best first, and runOf indexes it.
+	choices [][]*node
+	runOf   [keyslot.Count]uint16
+	// weights are for the nodes whose wasUp is set.
+	weights routing.Weights
+
+	// nextAsk and callsToAsk both lie before the next question, and nextHeed before the next answer that counts.
+	nextAsk, nextHeed time.Duration
+	callsToAsk        int
+}
+
+func (r *routes) choicesOf(slot uint16) []*node { return r.choices[r.runOf[slot]] }
+
+// install takes a table, which has no runs if the clients do not route.
+func (l *loop) install(table *routing.Table) {
+	r := &l.routes
+	r.table, r.inUse, r.choices = table, make([]*node, len(table.Nodes)), make([][]*node, max(len(table.Runs), 1))
+	for i, known := range table.Nodes {
+		if at := slices.Index(l.target.Addrs, known.Addr); at >= 0 {
+			r.inUse[i] = l.nodes[at]
+		}
+	}
+	for i, run := range table.Runs {
+		for choice := range table.Choices(run) {
+			if n := r.inUse[choice]; n != nil {
+				r.choices[i] = append(r.choices[i], n)
+			}
+		}
+		for slot := run.First; slot <= run.Last; slot++ {
+			r.runOf[slot] = uint16(i)
+		}
+	}
+}
+
+func (l *loop) weigh() {
+	for _, n := range l.nodes {
+		n.wasUp = n.health == up
+	}
+	r := &l.routes
+	r.weights = r.table.Weigh(r.loads, func(i int) bool { return r.inUse[i] == nil || r.inUse[i].wasUp })
+}
+
+// goRound returns the node for a task that was meant for n: by the weights, as in the Go client.
+func (l *loop) goRound(t *task, n *node) *node {
+	i, drawn := l.routes.weights.Draw(t.op.Slot)
+	if !drawn || l.cfg.NoDetours || l.phase.Stage != Load || t.retried || n.crowded() {
+		return n
+	}
+	if other := l.routes.inUse[i]; other != nil && other.health == up && !other.crowded() && l.takes(other) {
+		t.second.Detours++
+		return other
+	}
+	return n
+}
+
+func (n *node) crowded() bool { return n.owed >= routing.Crowd*n.open }
+
+// askForNews adds the question to a connection's batch, if it is some client's turn.
+func (l *loop) askForNews(c *conn) {
+	r := &l.routes
+	if r.callsToAsk > 0 || l.now < r.nextAsk || !l.cfg.ToOwner {
+		return
+	}
+	r.callsToAsk, r.nextAsk = r.table.NewsCalls(), max(r.nextAsk, l.now-tick)+r.table.NewsGap()/time.Duration(c.node.want)
+	c.out = resp.AppendCommand(c.out, "CLUSTER", "ROUTES", r.table.Tag, "NEWS")
+	l.expect(c, attempt{news: r.table})
+}
+
+// takeNews handles the answer to a question that quoted a table.
+func (l *loop) takeNews(quoted *routing.Table, reply resp.Value) {
+	r := &l.routes
+	if l.now < r.nextHeed {
+		return
+	}
+	table, loads, err := quoted.ParseNews(reply)
+	switch {
+	case reply.Kind == resp.Null:
+		r.nextAsk = min(r.nextAsk, l.now+routing.NewsAgain)
+		return
+	case err != nil: // from a node of release 5, which clients hardly ask again
+		r.nextAsk = l.now + quoted.NewsGap()
+		return
+	}
+	if r.loads, r.nextHeed = loads, l.now+routing.Jitter(table.NewsGap()); table != r.table {
+		l.install(table)
+	}
+	l.weigh()
+}
