@@ -71,6 +71,9 @@ type connection struct {
 // attempt is one sending of an operation.
 type attempt struct {
 	*operation
+	// hold is the request's as it was sent.
+	hold time.Duration
+
 	client  *client
 	conn    *connection
 	request engine.Request
@@ -192,6 +195,7 @@ func (c *client) send(o *operation, resolve bool) *attempt {
 	a := &attempt{operation: o, client: c, conn: conn, sentSettled: o.settled}
 	a.record = history.Op{Command: o.Command, Call: c.now, ID: o.number, Seq: conn.sent, Node: uint16(conn.to.id), Resolve: resolve}
 	a.request = o.request(c.world, resolve)
+	a.hold = a.request.Hold
 	if a.request.Kind != engine.Watch { // A real connection sends nothing behind a watch.
 		a.record.Conn = conn.id
 	}
@@ -206,7 +210,7 @@ func (c *client) send(o *operation, resolve bool) *attempt {
 
 func (a *attempt) finish() {
 	w := a.client.world
-	if wait := w.now - max(a.record.Call, a.conn.to.resumed); wait > answerTime+a.request.Hold && w.profile.timely() {
+	if wait := w.now - max(a.record.Call, a.conn.to.resumed); wait > answerTime+a.hold && w.profile.timely() {
 		w.failf("%v took %v to answer %v", a.conn.to, wait, a.record)
 	}
 	answer, err := a.answer(w, &a.request, a.record.Call, a.sentSettled)

@@ -32,6 +32,7 @@ func (n *Node) SetSuccessors(successors map[NodeID]NodeID) { n.links.Peers.SetSu
 func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
 	n.executor.SetOldExpiries(n.cfg.Version < release.V6)
+	n.router.MayStand = n.cfg.Version >= release.V6
 	n.elections.Striped = n.cfg.Version >= release.V6
 	if n.cfg.Version >= release.V6 {
 		n.paxos.StartPolling()

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
@@ -12,6 +13,8 @@ import (
 const (
 	// retryPause follows a read that has failed.
 	retryPause = 100 * time.Millisecond
+	// longHold is that of a watch on an idle register. It ends only as a precaution.
+	longHold = time.Minute
 	// noVersion is one that no register has.
 	noVersion = math.MaxUint64
 )
@@ -28,13 +31,15 @@ type feed struct {
 	// A watcher passes through these in turn.
 	joining, checking, current group
 
-	// check is answered at once, and watch when the register changes or after engine.MaxHold.
+	// check is answered at once, and watch when the register changes or after its hold.
 	check, watch read
+	// idle says that the last watch brought no news, and standing that one is out which has a long hold and has not been taken back.
+	idle, standing bool
 	// wanted says that there has been a watcher since the last watch began. A feed thus
 	// outlasts the gap between one REG.WAIT of a client and the next.
 	wanted bool
 	paused bool
-	// failingSince is zero if the last read was answered, and otherwise when the first to fail began.
+	// failingSince is zero if the last read was answered, and otherwise when the copy was last known to be right.
 	failingSince time.Time
 }
 
@@ -52,7 +57,7 @@ func newFeed(h *Hub, key []byte) *feed {
 	f := &feed{hub: h, key: string(key)}
 	request := engine.Request{Slot: keyslot.Of(key), Key: append([]byte{engine.UserSpace}, key...)}
 	f.check, f.watch = read{feed: f, request: request}, read{feed: f, request: request}
-	f.check.request.Kind, f.check.request.Context = engine.Read, &f.check
+	f.check.request.Context = &f.check
 	f.watch.request.Kind, f.watch.request.Context = engine.Watch, &f.watch
 	return f
 }
@@ -68,19 +73,32 @@ func (f *feed) advance() {
 	}
 	if !f.check.out && len(f.joining) > 0 {
 		f.joining.moveTo(&f.checking)
+		f.check.request.Kind = engine.Read
+		f.start(&f.check)
+	}
+	if !f.check.out && f.standing && f.watchers() == 0 { // A watch with no hold ends the one that stands.
+		f.standing, f.check.request.Kind = false, engine.Watch
 		f.start(&f.check)
 	}
 	if !f.watch.out && f.state != nil && (f.wanted || len(f.current) > 0) {
-		f.wanted, f.watch.request.Hold = len(f.current) > 0, engine.MaxHold
-		if !f.failingSince.IsZero() { // A read that may be held takes that much longer to fail.
-			f.watch.request.Hold = time.Millisecond
-		}
+		f.wanted, f.watch.request.Hold = len(f.current) > 0, f.nextHold()
+		f.standing = f.watch.request.Hold > engine.MaxHold
 		f.start(&f.watch)
 	}
 	if !f.check.out && !f.watch.out && f.watchers() == 0 {
 		f.setState(nil)
 		f.hub.remove(f)
 	}
+}
+
+func (f *feed) nextHold() time.Duration {
+	switch {
+	case !f.failingSince.IsZero(): // A read that may be held takes that much longer to fail.
+		return time.Millisecond
+	case f.idle && len(f.current) > 0:
+		return longHold + rand.N(longHold)
+	}
+	return engine.MaxHold
 }
 
 // start names the version that is here already, so that its value is not sent again.
@@ -90,7 +108,7 @@ func (f *feed) start(r *read) {
 		o.Version = f.state.Version()
 	}
 	r.request.Op, r.request.Queued, r.out = o.Append(r.request.Op[:0]), 0, true
-	r.began = time.Now()
+	r.began, r.request.Stood = time.Now(), 0
 	r.after, f.hub.requests = f.state, append(f.hub.requests, &r.request)
 }
 
@@ -98,6 +116,7 @@ func (f *feed) start(r *read) {
 func (f *feed) finish(r *read) {
 	status, reply, overtaken := r.request.Status, r.request.Reply, r.after != f.state
 	r.out, r.after, r.request.Reply = false, nil, nil // a state may keep the buffer
+	before := f.state
 	switch state, ok := parseNews(reply); {
 	case status != engine.OK || !ok:
 		f.fail(r, &Failure{status, reply})
@@ -109,6 +128,9 @@ func (f *feed) finish(r *read) {
 		if r == &f.check {
 			f.admit()
 		}
+	}
+	if r == &f.watch {
+		f.idle, f.standing = f.state == before, false
 	}
 	f.advance()
 }
@@ -169,7 +191,7 @@ func (f *feed) show(w *Watcher) {
 func (f *feed) fail(r *read, failure *Failure) {
 	now := time.Now()
 	if f.failingSince.IsZero() {
-		f.failingSince = r.began
+		f.failingSince = r.began.Add(r.request.Stood)
 	}
 	if r == &f.check {
 		f.checking.moveTo(&f.joining)

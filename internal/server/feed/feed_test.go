@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,10 @@ type fadingOwner struct {
 func (o *fadingOwner) Dispatch(_ []*poll.Socket, requests []*engine.Request) {
 	for _, r := range requests {
 		go func() {
+			if r.Hold > engine.MaxHold { // It stands, and its end is noticed that much later.
+				r.Stood = max(time.Until(o.lostAt), 0)
+				r.Hold = r.Stood + engine.MaxHold
+			}
 			time.Sleep(r.Hold)
 			if time.Now().Before(o.lostAt) {
 				r.Status, r.Reply = engine.OK, op.AppendText(op.AppendInt(op.AppendArray(nil, 2), 7), op.Bulk, "v")
@@ -48,4 +53,43 @@ func TestPatienceCountsFromTheLastAnswer(t *testing.T) {
 			}
 		})
 	}
+}
+
+// idleOwner has one register that never changes. A watch ends with its hold, or when the next comes.
+type idleOwner struct {
+	hub      *Hub
+	requests atomic.Int64
+	next     chan struct{}
+}
+
+func (o *idleOwner) Dispatch(_ []*poll.Socket, requests []*engine.Request) {
+	for _, r := range requests {
+		if o.requests.Add(1); r.Kind == engine.Watch {
+			close(o.next)
+			o.next = make(chan struct{})
+		}
+		go func(next chan struct{}) {
+			select {
+			case <-time.After(r.Hold):
+			case <-next:
+			}
+			r.Status, r.Reply = engine.OK, op.AppendText(op.AppendInt(op.AppendArray(nil, 2), 7), op.Bulk, "v")
+			o.hub.Complete(r)
+		}(o.next)
+	}
+}
+
+func TestAnIdleKeyIsSeldomReadAndIsLetGoWithItsLastWatcher(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, w := &idleOwner{next: make(chan struct{})}, &Watcher{Inbox: new(Inbox)}
+		o.hub = New(o)
+		o.hub.SetLimit(1 << 20)
+		o.hub.Join([]byte("k"), w)
+		time.Sleep(10 * time.Minute)
+		o.hub.Leave(w)
+		time.Sleep(2 * engine.MaxHold)
+		if reads, stats := o.requests.Load(), o.hub.Stats(); reads > 15 || stats != (Stats{}) {
+			t.Errorf("%d reads, and then %+v", reads, stats)
+		}
+	})
 }

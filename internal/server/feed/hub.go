@@ -82,7 +82,7 @@ func (h *Hub) Join(key []byte, w *Watcher) bool {
 		h.feeds[f.key] = f
 		h.bytes += costOf(len(key))
 	}
-	w.joined, f.wanted = time.Now(), true
+	w.feed, w.joined, f.wanted = f, time.Now(), true
 	f.joining.add(w)
 	h.watchers++
 	f.advance()
@@ -92,17 +92,19 @@ func (h *Hub) Join(key []byte, w *Watcher) bool {
 // Leave ends a watcher, which may have failed already.
 func (h *Hub) Leave(w *Watcher) {
 	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.drop(w)
+	defer h.unlock()
+	if w.group != nil {
+		h.drop(w)
+		w.feed.advance()
+	}
+	w.feed = nil
 	w.state.Store(nil) // It may stay in the inbox of a slow connection.
 }
 
 // drop leaves the feed to end by itself, when its reads have come back.
 func (h *Hub) drop(w *Watcher) {
-	if w.group != nil {
-		w.group.remove(w)
-		h.watchers--
-	}
+	w.group.remove(w)
+	h.watchers--
 }
 
 func (h *Hub) remove(f *feed) {

@@ -47,6 +47,7 @@ type Watcher struct {
 	next   *Watcher
 
 	// The hub's lock guards these.
+	feed   *feed
 	joined time.Time
 	group  *group
 	index  int

@@ -86,6 +86,8 @@ type tenure struct {
 	watches    map[string][]*watch
 	// unswept is how many tombstones the slot holds at least.
 	unswept int
+	// vigilant says that the slot has a vigil.
+	vigilant bool
 }
 
 // stream is one connection's requests for one key.
@@ -204,8 +206,7 @@ func (x *Executor) shareOf(size int) int {
 
 func (x *Executor) apply(t *tenure, o *forward.Operation) {
 	reg := &x.open(t, o.Key, o.Hash).register
-	if o.Kind == forward.Watch && x.mayHold(o) && reg.Unchanged(o.Op) {
-		x.holdWatch(t, o)
+	if (o.Kind == forward.Watch || o.Kind == forward.Standing) && x.holdWatch(t, o, reg) {
 		return
 	}
 	r := x.openRound(t)
@@ -214,7 +215,7 @@ func (x *Executor) apply(t *tenure, o *forward.Operation) {
 	switch {
 	case o.IsRun:
 		r.replies, operations = x.applyRun(reg, o.Op, r.replies)
-	case o.Kind < forward.Lent:
+	case o.Kind != forward.Lent && o.Kind != forward.LentAgain:
 		r.replies = reg.Apply(o.Op, r.replies)
 	default:
 		r.replies = reg.ApplyLent(o.Op, r.replies, o.Kind == forward.LentAgain)
@@ -311,5 +312,5 @@ func (x *Executor) Tick() {
 
 // Busy reports whether some timer needs the finer tick.
 func (x *Executor) Busy() bool {
-	return x.tidier.lapping && !x.tidier.early || x.watches.count > 0 || x.backlog.turns.Len() > 0
+	return x.tidier.lapping && !x.tidier.early || len(x.watches.timed) > 0 || x.backlog.turns.Len() > 0
 }

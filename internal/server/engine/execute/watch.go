@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/register"
@@ -24,44 +25,70 @@ type watch struct {
 }
 
 type watches struct {
-	// all may have some that are done, and count leaves those out.
-	all, woken []*watch
-	count      int
-	next       time.Duration
+	// timed leaves out those that stand on a value without an expiry. It may have some that are done.
+	timed, woken []*watch
+	// count is of all that are held.
+	count  int
+	next   time.Duration
+	vigils fifo.Queue[vigil]
 }
 
-// holdLeft returns how long a watch may yet be held. The rest of its time is for the answer.
-func (x *Executor) holdLeft(o *forward.Operation) time.Duration {
-	return min(o.Deadline-timing.AnswerWithin-x.Clock.Now, forward.MaxHold)
-}
+// A standing watch has no deadline until it is woken. It then gets one of these times.
+const (
+	noTime       = 0
+	timeToAnswer = timing.AnswerWithin
+	timeToHold   = timing.AnswerWithin + forward.MaxHold
+	// timeToStand alone leaves it standing.
+	timeToStand = timeToHold + 1
+)
 
-func (x *Executor) mayHold(o *forward.Operation) bool { return x.holdLeft(o) > 0 }
-
-func (x *Executor) holdWatch(t *tenure, o *forward.Operation) {
+// holdWatch reports false if the watch is to be answered now.
+func (x *Executor) holdWatch(t *tenure, o *forward.Operation, reg *register.Register) bool {
 	ws, s := &x.watches, t.leader.Slot()
-	if ws.count >= x.Limits.Watches {
+	if t.watches[string(o.Key)] != nil { // This is also how a node takes back a standing watch.
+		x.wakeWhere(t, string(o.Key), timeToAnswer, func(w *watch) bool { return w.Standing && w.From.Peer == o.From.Peer })
+	}
+	// The rest of its time is for the answer.
+	hold, stands := min(o.Deadline-timing.AnswerWithin-x.Clock.Now, forward.MaxHold), o.Standing || o.Kind == forward.Standing
+	switch {
+	case hold <= 0 && !stands || !reg.Unchanged(o.Op):
+		return false
+	case ws.count >= x.Limits.Watches:
 		x.refuse(o.From)
-		return
+		return true
+	case o.Kind == forward.Standing:
+		x.rounds.await(x.openRound(t), o.From, len(o.Op))
+	}
+	if stands {
+		hold = forward.MaxHold
+		x.keepVigil(t)
 	}
 	expires := register.Expires(x.stored(s, o.Key, s.Registers().Get(o.Key)), x.env(t.leader))
-	w := &watch{Operation: *o, due: x.Clock.Now + min(x.holdLeft(o), expires)}
-	w.Key, w.Op, w.ResentBy = bytes.Clone(o.Key), bytes.Clone(o.Op), 0
+	w := &watch{Operation: *o, due: x.Clock.Now + min(hold, expires)}
+	w.Kind, w.Standing, w.Key, w.Op, w.ResentBy = forward.Watch, stands, bytes.Clone(o.Key), bytes.Clone(o.Op), 0
 	if t.watches == nil {
 		t.watches = map[string][]*watch{}
 	}
 	t.watches[string(w.Key)] = append(t.watches[string(w.Key)], w)
-	ws.all = append(ws.all, w)
-	ws.count++
+	if ws.count++; !stands || expires != register.Never {
+		ws.timed = append(ws.timed, w)
+	}
+	return true
 }
 
 // wakeWhere wakes some of a register's watches.
-func (ws *watches) wakeWhere(t *tenure, key string, wakes func(*watch) bool) {
+func (x *Executor) wakeWhere(t *tenure, key string, given time.Duration, wakes func(*watch) bool) {
+	ws := &x.watches
 	left := slices.DeleteFunc(t.watches[key], func(w *watch) bool {
-		if wakes(w) {
-			w.done, ws.woken = true, append(ws.woken, w)
-			ws.count--
+		if !wakes(w) {
+			return false
 		}
-		return w.done
+		if w.Standing {
+			w.Deadline, w.Standing = x.Clock.Now+given, given == timeToStand
+		}
+		w.done, ws.woken = true, append(ws.woken, w)
+		ws.count--
+		return true
 	})
 	if len(left) > 0 {
 		t.watches[key] = left
@@ -70,20 +97,22 @@ func (ws *watches) wakeWhere(t *tenure, key string, wakes func(*watch) bool) {
 	}
 }
 
+func (x *Executor) wakeAllWhere(t *tenure, given time.Duration, wakes func(*watch) bool) {
+	for _, key := range slices.Sorted(maps.Keys(t.watches)) { // in an order that can be replayed
+		x.wakeWhere(t, key, given, wakes)
+	}
+}
+
 func always(*watch) bool { return true }
 
 func (x *Executor) wakeWatches(t *tenure, key []byte) {
 	if len(t.watches) > 0 && t.watches[string(key)] != nil {
-		x.watches.wakeWhere(t, string(key), always)
+		x.wakeWhere(t, string(key), timeToHold, always)
 	}
 }
 
 // releaseWatches wakes a tenure's watches, which then find that it has ended.
-func (x *Executor) releaseWatches(t *tenure) {
-	for _, key := range slices.Sorted(maps.Keys(t.watches)) { // in an order that can be replayed
-		x.watches.wakeWhere(t, key, always)
-	}
-}
+func (x *Executor) releaseWatches(t *tenure) { x.wakeAllWhere(t, timeToAnswer, always) }
 
 func (x *Executor) runWokenWatches() {
 	woken := x.watches.woken
@@ -99,10 +128,11 @@ func (x *Executor) tickWatches() {
 		return
 	}
 	ws.next = now + watchStep
+	x.tickVigils()
 	due := func(w *watch) bool { return w.due <= now }
-	ws.all = slices.DeleteFunc(ws.all, func(w *watch) bool {
+	ws.timed = slices.DeleteFunc(ws.timed, func(w *watch) bool {
 		if !w.done && due(w) {
-			ws.wakeWhere(x.tenure(w.Slot), string(w.Key), due)
+			x.wakeWhere(x.tenure(w.Slot), string(w.Key), timeToStand, due)
 		}
 		return w.done
 	})

@@ -23,6 +23,7 @@ const (
 // Under load thousands of routes have requests, so it looks at them only at idle ticks
 // unless one of them needs more, and then at busy ones.
 func (r *Router) Tick() {
+	r.tickParked()
 	due := r.tickedAt + timing.IdleTick
 	if r.troubled {
 		due = r.tickedAt + timing.BusyTick

@@ -33,6 +33,9 @@ func (r *Router) reclaim(req *Request, status Status) {
 
 // outgoing returns a request as its owner gets it. The operation lasts until the next call.
 func (r *Router) outgoing(req *Request) (Kind, []byte) {
+	if req.stands() {
+		return Standing, req.Op
+	}
 	if !req.lent() {
 		return req.Kind, req.Op
 	}

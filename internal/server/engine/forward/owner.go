@@ -77,6 +77,7 @@ func (r *Router) LearnOwner(slot uint16, owner *quorum.Peer, epoch uint32, from 
 	}
 	if rt := r.route(slot); epoch > rt.epoch || from == owner && (owner == r.Links.Self() || !rt.usable()) {
 		rt.owner, rt.epoch, rt.learnedAt = owner, epoch, r.Clock.Awake
+		r.doubtParked(rt)
 		r.stir(rt)
 		r.answerQuestions(slot, rt)
 	}

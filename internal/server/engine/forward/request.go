@@ -35,6 +35,8 @@ const (
 	// Lent is a Write as an owner gets it, with an id from its forwarder. LentAgain is one that may have run.
 	Lent
 	LentAgain
+	// Standing is a Watch with a Hold above MaxHold, as an owner gets it from release.V6 on; see park.go.
+	Standing
 )
 
 // Status says how a request ended.
@@ -55,7 +57,8 @@ const (
 	Mixed
 )
 
-// MaxHold bounds Request.Hold. A longer wait is a series of watches.
+// MaxHold is how long a watch goes without a majority's word that its owner still serves. A longer
+// Request.Hold is cut to this unless the watch can stand. Any watch may also end early.
 const MaxHold = 500 * time.Millisecond
 
 // Request is one operation on one register. From Submit until it is done
@@ -72,7 +75,8 @@ type Request struct {
 	// Session is the same for requests of one connection, which take effect in
 	// order for each key. Zero asks for no order.
 	Session uint64
-	Hold    time.Duration
+	// Hold is a Watch's, and may be lowered.
+	Hold time.Duration
 	// Queued is how long the request had waited before Submit. It counts toward
 	// the deadline.
 	Queued time.Duration
@@ -82,6 +86,8 @@ type Request struct {
 	Status Status
 	// Reply is overwritten, reusing its capacity.
 	Reply []byte
+	// Stood is for how long after Submit a watch that has failed was still known to be up to date.
+	Stood time.Duration
 
 	transit transit
 	// statuses is for a run that is Mixed, and partOf for one of the requests into which a run was split.
@@ -90,11 +96,11 @@ type Request struct {
 }
 
 // Writes reports whether a request of this kind may change its register.
-func (k Kind) Writes() bool { return k == Write || k == WriteOnce || k >= Lent }
+func (k Kind) Writes() bool { return k == Write || k == WriteOnce || k == Lent || k == LentAgain }
 
 // WellFormed reports whether a request may have this kind and key.
 func WellFormed(k Kind, key []byte) bool {
-	return k == Scan || k <= LentAgain && len(key) > 0 && len(key) <= table.MaxKey && (key[0] == UserSpace || key[0] == SystemSpace)
+	return k == Scan || k <= Standing && len(key) > 0 && len(key) <= table.MaxKey && (key[0] == UserSpace || key[0] == SystemSpace)
 }
 
 // transit is the router's part of a Request.
@@ -109,6 +115,8 @@ type transit struct {
 	batch      uint32
 	// sharers counts those ahead of it with the same try.
 	sharers int32
+	// parkedAs is its place in its slot's parking, from 1, or zero.
+	parkedAs int32
 	// doubtful says that some try may have run.
 	doubtful bool
 	// passed says that a later request of its slot has ended and may have run, and overtaken that one of its stream has.
@@ -124,9 +132,11 @@ type Operation struct {
 	Epoch uint32
 	Kind  Kind
 	// IsRun says that Op holds several writes; see Writes.
-	IsRun   bool
-	Key, Op []byte
-	Hash    table.Hash
+	IsRun bool
+	// Standing is set on a Watch whose forwarder has been told that it stands.
+	Standing bool
+	Key, Op  []byte
+	Hash     table.Hash
 	// ResentBy is the session of a request that may have been here before, or zero.
 	ResentBy uint64
 	// Deadline is when its sender gives up, on the monotonic clock.

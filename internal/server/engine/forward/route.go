@@ -28,6 +28,8 @@ type route struct {
 	small table.Hash
 	// search is nil until the members have been asked for the owner.
 	search *search
+	// parking is nil unless watches have lately been parked.
+	parking *parking
 	// passed lists, in order, the requests that are passed and not overtaken. So Limits.Pending bounds it.
 	passed map[stream][]*Request
 }
@@ -78,6 +80,13 @@ func (r *Router) fail(rt *route, req *Request, status Status) {
 }
 
 func (r *Router) finish(rt *route, req *Request, status Status) {
+	r.unlink(rt, req, status)
+	r.reclaim(req, status)
+	r.complete(req, status)
+}
+
+// unlink takes a request out of its slot's queue.
+func (r *Router) unlink(rt *route, req *Request, status Status) {
 	previous, next := req.transit.previous, req.transit.next
 	if previous != nil || req.transit.passed {
 		rt.keepOrder(req, status)
@@ -97,8 +106,6 @@ func (r *Router) finish(rt *route, req *Request, status Status) {
 	}
 	r.pending--
 	r.pendingBytes -= len(req.Op)
-	r.reclaim(req, status)
-	r.complete(req, status)
 }
 
 func (r *Router) complete(req *Request, status Status) {

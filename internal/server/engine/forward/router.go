@@ -47,8 +47,10 @@ type Router struct {
 	Parts
 	// Done are the requests that have ended. The caller empties it.
 	Done []*Request
-	// Forwards counts the tries that went to other nodes.
-	Forwards uint64
+	// Forwards counts the tries that went to other nodes, and Breaks the links that have ended.
+	Forwards, Breaks uint64
+	// MayStand says that all owners know the kind Standing.
+	MayStand bool
 
 	routes dense.Map[route]
 	// waiting are the routes with requests or a search, and stirred those to look at in this batch.
@@ -68,6 +70,9 @@ type Router struct {
 	tickedAt   time.Duration
 	lanes      lanes.Pool
 	spareParts []*Request
+	// parkings are those of all routes, which are next looked at at parkedLookAt.
+	parkings     []*parking
+	parkedLookAt time.Duration
 
 	// These are scratch space.
 	operation Operation
@@ -97,8 +102,11 @@ func (r *Router) Stirred() bool { return len(r.stirred) > 0 }
 func (r *Router) Submit(req *Request, hash table.Hash) {
 	now := r.Clock.Now
 	req.transit = transit{submitted: now, deadline: now - req.Queued + timing.AnswerWithin, hash: hash}
-	if req.Kind == Watch {
-		req.transit.deadline += min(req.Hold, MaxHold)
+	if req.Kind == Watch && !r.MayStand {
+		req.Hold = min(req.Hold, MaxHold)
+	}
+	if req.Kind == Watch && !req.stands() {
+		req.transit.deadline += req.Hold
 	}
 	if req.Queued > LongestQueued || req.Slot >= keyslot.Count || !WellFormed(req.Kind, req.Key) ||
 		r.pending >= r.Limits.Pending || r.pendingBytes >= r.Limits.PendingBytes {
@@ -150,6 +158,7 @@ func (r *Router) StirAll() {
 
 // LinkBroken stops waiting for a peer's answers.
 func (r *Router) LinkBroken(p *quorum.Peer) {
+	r.Breaks++
 	for _, rt := range r.waiting {
 		if rt.sentTo == p && rt.inFlight > 0 {
 			r.recall(rt)

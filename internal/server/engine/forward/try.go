@@ -97,7 +97,18 @@ func (r *Router) OnReply(from *quorum.Peer, m *msg.Reply) {
 	}
 	req := r.sent[place]
 	rt := r.route(req.Slot)
+	if req.transit.parkedAs > 0 {
+		if rt.parking.owner == from {
+			r.answerParked(rt, req, m)
+		}
+		return
+	}
 	if rt.sentTo != from {
+		return
+	}
+	if req.stands() && m.Outcome == msg.Answered && len(m.Reply) == 0 {
+		r.park(rt, req)
+		r.stir(rt)
 		return
 	}
 	if req.Kind == Read && m.Outcome == msg.Answered {
@@ -121,6 +132,9 @@ func (r *Router) answer(rt *route, req *Request, m *msg.Reply) {
 	case m.Outcome == msg.Answered:
 		req.Reply = append(req.Reply[:0], m.Reply...)
 		r.finish(rt, req, OK)
+	case m.Outcome == msg.Refused && req.stands():
+		r.unlink(rt, req, Overloaded)
+		r.readInstead(rt, req, 0)
 	case m.Outcome == msg.Refused:
 		r.fail(rt, req, Overloaded)
 	default:
@@ -137,10 +151,14 @@ func placeOf(ticket uint64) int { return int(ticket & (1<<msg.PlaceBits - 1)) }
 
 // endTry ends the wait for the answer to a request's try.
 func (r *Router) endTry(rt *route, req *Request) {
+	r.freeTicket(req)
+	rt.inFlight--
+}
+
+func (r *Router) freeTicket(req *Request) {
 	place := placeOf(req.transit.ticket)
 	r.sent[place], r.vacant = nil, append(r.vacant, place)
 	req.transit.ticket = 0
-	rt.inFlight--
 }
 
 // recall stops waiting for the answers of an owner that is gone.
