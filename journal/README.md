@@ -40,7 +40,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [expiry.md](expiry.md) | An expiry that never changes, one question for a slot, and the head of format 6 | |
 | [scripts.md](scripts.md) | Scripts on gopher-lua | [interpreter.md](interpreter.md) |
 | [interpreter.md](interpreter.md) | A Lua interpreter of our own | |
-| [watches.md](watches.md) | Watching many keys on one connection | |
+| [watches.md](watches.md) | Watching many keys on one connection | [standing-watches.md](standing-watches.md) |
+| [standing-watches.md](standing-watches.md) | A watch on an idle key costs nothing by itself | |
 | [many-keys.md](many-keys.md) | `MGET` and `DEL` across slots, as a pipeline inside one command | |
 | [cluster-port.md](cluster-port.md) | Each key once from `SCAN` and `DBSIZE`, for plain and cluster clients | |
 | [redis-tools.md](redis-tools.md) | What `INFO` and `SLOWLOG` say, and what that may cost | |
@@ -121,7 +122,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [client.md](client.md) | The Go client's lanes and retries; export and import | [acknowledgements.md](acknowledgements.md), [hedging.md](hedging.md) |
 | [batches.md](batches.md) | The Go client's call for many operations | |
 | [hedging.md](hedging.md) | Hedging past a silent node | |
-| [detours.md](detours.md) | Going round an owner that is behind | |
+| [detours.md](detours.md) | Going round an owner that is behind | [weights.md](weights.md) |
+| [weights.md](weights.md) | Spreading a hot slot's sockets over its members, and news that travels with calls | |
 | [update.md](update.md) | Compare-and-swap under contention | |
 | [stock-clients.md](stock-clients.md) | Errors, `WATCH` and the packages for Redis clients | |
 | [many-keys-in-clients.md](many-keys-in-clients.md) | How the clients learn commands, and delete many keys once | |

@@ -1,6 +1,6 @@
 # Many idle watches make a failover give errors on few cores
 
-Part of row 65. Found by a tester (a model), as a lead. **Open; reproduced, and no fix has been built.**
+Part of row 65. Found by a tester (a model), as a lead. Fixed by [standing watches](../standing-watches.md), from format 6 on.
 
 Five nodes on three cores; four have a subscriber, and the fifth is killed. 300 writes with ids follow. One run each.
 
@@ -14,5 +14,7 @@ Five nodes on three cores; four have a subscriber, and the fifth is killed. 300 
 **Cause, by reading.** An idle watch is two reads a second, so from 30,000 on these cores were overloaded before the kill. Below that, the watches make all 3,277 vacant slots *wanted* at once, and the slots that writes await lose their head start.
 Any load that touches every slot does the same, and the failover then takes as long as the CPUs need for all of it.
 
-**What a fix needs.** A watch's first try must not make its slot wanted, nor count as a failure for `REG.WAIT`, which has no patience. A node that does not hold the slot must ask for the owner without wanting it, which is a new message.
-To ask only once the watch's own half second is over would not help: with a dozen watches in a slot, the first is over within 50 ms.
+**Fix.** An idle watch is no request in flight, and on a member it waits up to 0.5 s for news of the next owner before it asks. With 20,000 keys on each node, the writes at the kill took 0.06 s in two runs, against 0.56 before and 0.04 with no watches.
+A node that does not hold the slot still asks, within 0.1 s, since no one would tell it.
+
+**Test.** `TestIdleWatchesAskForNoOwnerInAFailover`, in the simulator.

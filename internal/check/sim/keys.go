@@ -172,8 +172,8 @@ func (o *operation) request(w *world, resolve bool) engine.Request {
 	case o.Kind == history.Get && o.key.use != roster && w.stormy && w.chance(0.05):
 		encoded = op.Op{Code: op.Wait, Version: o.key.version}
 		r.Kind, r.Hold = engine.Watch, w.between(time.Millisecond, engine.MaxHold)
-		if r.Hold%2 == 1 { // Most of these stand.
-			r.Hold *= 5
+		if r.Hold%2 == 1 { // These stand.
+			r.Hold += engine.MaxHold
 		}
 	case o.Kind == history.Get:
 		r.Kind = engine.Read

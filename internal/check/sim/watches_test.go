@@ -139,3 +139,16 @@ func TestNoWatchStandsBeforeTheUpgradeIsFinished(t *testing.T) {
 		w.expectEnd(w.watchKey(w.follower(), "w", 0, time.Minute), engine.MaxHold+6*oneWay, engine.OK)
 	})
 }
+
+// Whoever asks for an owner makes its slot wanted, and the slots that writes await would lose their head start.
+func TestIdleWatchesAskForNoOwnerInAFailover(t *testing.T) {
+	tellOfWatch(t, func(w *world, through *process, s *watching) {
+		if owner := w.owner(); through != owner && through.seen[0].held {
+			w.setRoundTrip(40 * time.Millisecond)
+			owner.kill(false)
+			if asked := w.messagesIn(msg.KindWho, func() { w.expectEnd(s, 400*time.Millisecond, engine.OK) }); asked > 0 {
+				w.failf("%d questions", asked)
+			}
+		}
+	})
+}

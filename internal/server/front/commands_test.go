@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/topology"
 )
@@ -187,5 +188,30 @@ func TestCommandListsEveryCommand(t *testing.T) {
 	entries := c.do("COMMAND").Elems
 	if int64(len(entries)) != count || !slices.ContainsFunc(entries, func(v resp.Value) bool { return string(v.Elems[0].Bytes) == "reg.add" }) {
 		t.Errorf("COMMAND COUNT is %d, and COMMAND gives %v", count, entries)
+	}
+}
+
+func TestNewsOfRoutesNeverWaits(t *testing.T) {
+	r, view := startRig(t, Config{}), scattered()
+	measured := make(chan struct{})
+	view.Loads = func() routing.Loads {
+		<-measured
+		return routing.Loads{Capacity: 9, Rest: 8, Hot: []routing.Rate{{Of: 7, PerSecond: 6}}}
+	}
+	r.topology.Store(view)
+	c := r.dial()
+	tag := string(c.do("CLUSTER ROUTES").Elems[2].Bytes)
+	if reply := c.do("CLUSTER ROUTES stale NEWS"); reply.Kind != resp.Null {
+		t.Errorf("before there is any: %v", reply)
+	}
+	close(measured)
+	for quoted, table := range map[string]resp.Kind{"stale": resp.Array, tag: resp.Null} {
+		reply := resp.Value{Kind: resp.Null}
+		for reply.Kind == resp.Null {
+			reply = c.do("CLUSTER ROUTES " + quoted + " news")
+		}
+		if len(reply.Elems) != 5 || reply.Elems[0].Kind != table || reply.Elems[3].String() != "[7 6]" {
+			t.Errorf("for %s: %.200v", quoted, reply)
+		}
 	}
 }

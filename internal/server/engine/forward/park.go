@@ -33,6 +33,8 @@ type parking struct {
 
 func (req *Request) stands() bool { return req.Kind == Watch && req.Hold > MaxHold }
 
+func saysItStands(m *msg.Reply) bool { return m.Outcome == msg.Answered && len(m.Reply) == 0 }
+
 func (r *Router) park(rt *route, req *Request) {
 	r.unlink(rt, req, OK)
 	rt.inFlight--
@@ -56,6 +58,9 @@ func (r *Router) park(rt *route, req *Request) {
 
 // answerParked takes the owner's second reply.
 func (r *Router) answerParked(rt *route, req *Request, m *msg.Reply) {
+	if saysItStands(m) { // The request was delivered twice.
+		return
+	}
 	r.unpark(rt.parking, req)
 	if m.Outcome != msg.Answered { // It may have been without a majority for as long as it takes to notice that.
 		r.readInstead(rt, req, r.Clock.Now-timing.GiveUpAfter)

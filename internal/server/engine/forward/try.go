@@ -106,7 +106,7 @@ func (r *Router) OnReply(from *quorum.Peer, m *msg.Reply) {
 	if rt.sentTo != from {
 		return
 	}
-	if req.stands() && m.Outcome == msg.Answered && len(m.Reply) == 0 {
+	if req.stands() && saysItStands(m) {
 		r.park(rt, req)
 		r.stir(rt)
 		return
