@@ -44,3 +44,6 @@ In a profile of one node, the barriers took 0.8% of a core, and the looks at par
 ## What went wrong
 
 The simulator delivered a forward twice (seed 1060). The owner then sent its empty answer twice, and the forwarder took the second for the register's.
+
+**A wrong guess** was that the barrier is what frees the watchers of an owner that is cut off from its members. That story passed without it, since such an owner steps down at their silence.
+The barrier stays, so that watchers depend on the same proof as reads, and not on what else may tell an owner of its end.

@@ -152,3 +152,14 @@ func TestIdleWatchesAskForNoOwnerInAFailover(t *testing.T) {
 		}
 	})
 }
+
+// The owner hears all its members, so nothing else tells it that they no longer vouch for it.
+func TestAStandingWatchEndsIfNoMajorityConfirmsItsOwner(t *testing.T) {
+	tellOfWatch(t, func(w *world, _ *process, s *watching) {
+		w.lose(w.owner(), ofKind(msg.KindConfirm, msg.KindPoll))
+		if w.runFor(2500 * time.Millisecond); !s.ended {
+			w.failf("the watch still stands")
+		}
+		w.net.tap = nil
+	})
+}

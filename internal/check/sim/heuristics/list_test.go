@@ -176,7 +176,7 @@ var ofForwarding = []heuristic{
 		never("engine/forward/deadline.go", "r.Clock.Awake-rt.learnedAt >= r.Links.Slowed(lastAnswersWithin)")),
 	missed("large forwards wait for a jam", engine, "TestLargeOperationsWaitForAJammedLink",
 		never("engine/forward/router.go", "!r.Links.HasRoom(owner)")),
-	missed("a standing watch is renewed by a confirm", sim, "TestAStandingWatchLeavesAnOwnerThatHasLostItsMembers",
+	missed("a standing watch is renewed by a confirm", sim, "TestAStandingWatchEndsIfNoMajorityConfirmsItsOwner",
 		skip("engine/execute/watch.go", "x.keepVigil(t)")),
 	missed("a member's standing watches await the next owner", sim, "TestIdleWatchesAskForNoOwnerInAFailover",
 		never("engine/forward/park.go", "now < p.heardAt+orphanedFor")),
