@@ -27,6 +27,8 @@ type routes struct {
 	// nextAsk and callsToAsk both lie before the next question, and nextHeed before the next answer that counts.
 	nextAsk, nextHeed time.Duration
 	callsToAsk        int
+	// newsless says that a node has refused the question, as one of release 5 does. The worker then asks for plain routes, as one client.
+	newsless bool
 }
 
 func (r *routes) choicesOf(slot uint16) []*node { return r.choices[r.runOf[slot]] }
@@ -81,24 +83,31 @@ func (l *loop) askForNews(c *conn) {
 	if r.callsToAsk > 0 || l.now < r.nextAsk || !l.cfg.ToOwner {
 		return
 	}
-	r.callsToAsk, r.nextAsk = r.table.NewsCalls(), max(r.nextAsk, l.now-tick)+r.table.NewsGap()/time.Duration(c.node.want)
-	c.out = resp.AppendCommand(c.out, "CLUSTER", "ROUTES", r.table.Tag, "NEWS")
+	question, clients := []string{"CLUSTER", "ROUTES", r.table.Tag, "NEWS"}, c.node.want
+	if r.newsless {
+		question, clients = question[:3], 1
+	}
+	r.callsToAsk, r.nextAsk = r.table.NewsCalls(), max(r.nextAsk, l.now-tick)+r.table.NewsGap()/time.Duration(clients)
+	c.out = resp.AppendCommand(c.out, question...)
 	l.expect(c, attempt{news: r.table})
 }
 
 // takeNews handles the answer to a question that quoted a table.
 func (l *loop) takeNews(quoted *routing.Table, reply resp.Value) {
 	r := &l.routes
+	if r.newsless = r.newsless || reply.Kind == resp.Error && string(reply.Bytes) == "ERR syntax error"; r.newsless {
+		if table, _ := routing.Parse(reply); table != nil { // Any error leaves the routes as they are.
+			r.loads, r.weights = routing.Loads{}, nil
+			l.install(table)
+		}
+		return
+	}
 	if l.now < r.nextHeed {
 		return
 	}
 	table, loads, err := quoted.ParseNews(reply)
-	switch {
-	case reply.Kind == resp.Null:
+	if err != nil {
 		r.nextAsk = min(r.nextAsk, l.now+routing.NewsAgain)
-		return
-	case err != nil: // from a node of release 5, which clients hardly ask again
-		r.nextAsk = l.now + quoted.NewsGap()
 		return
 	}
 	if r.loads, r.nextHeed = loads, l.now+routing.Jitter(table.NewsGap()); table != r.table {
