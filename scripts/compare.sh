@@ -7,8 +7,8 @@ usage() {
 	cat >&2 <<-EOF
 		usage: scripts/compare.sh [-s SYSTEMS] [-w WORKLOADS] [-r RUNS] [-d SECONDS] [-c CORES] [-n SHARDS] [-p PORT] [-o DIR]
 		  -s  any of regrid,valkey,sharded,etcd (default: all). Valkey needs valkey-server and valkey-cli on PATH.
-		      sharded is Valkey too, and runs only spread and pipelined
-		  -w  any of hot,spread,pipelined,unpipelined,single (default: all)
+		      sharded is Valkey too, and runs only pipelined and the spread ones
+		  -w  any of hot,spread,pipelined,unpipelined,single (the default), and hash-hot,hash-spread,window-hot,window-spread
 		  -r  runs of each (default 3)
 		  -d  measured seconds at each rate (default 3)
 		  -c  cores a node (default 2); the generator gets the next ten. 0 pins nothing
@@ -39,7 +39,7 @@ while getopts s:w:r:d:c:n:p:o:h option; do
 	*) usage ;;
 	esac
 done
-[[ ,$systems =~ ^(,(regrid|valkey|sharded|etcd))+$ && ,$workloads =~ ^(,(hot|spread|pipelined|unpipelined|single))+$ ]] || usage
+[[ ,$systems =~ ^(,(regrid|valkey|sharded|etcd))+$ && ,$workloads =~ ^(,((hash-|window-)?(hot|spread)|pipelined|unpipelined|single))+$ ]] || usage
 [[ $runs,$seconds,$cores,$port,$shards =~ ^[0-9]+(,[0-9]+){4}$ && $shards -gt 0 && $OPTIND -gt $# ]] || usage
 [[ ! $systems =~ valkey|sharded ]] || hash valkey-server valkey-cli || die "install Valkey, or leave it out with -s"
 
@@ -147,11 +147,11 @@ load() {
 	local search='--search 10ms --timeout 2s --rate'
 	case $1,$2 in
 	etcd,hot) echo hot --callers 1024 --conns 1024 --pipeline 1 --timeout 2s ;;
-	*,hot) echo hot --callers 1024 --conns 64 --pipeline 256 ;;
+	*,*hot) echo "$2" --callers 1024 --conns 64 --pipeline 256 ;;
 	etcd,spread) echo spread --callers 2048 --conns 2048 --pipeline 1 ;;
-	valkey,spread) echo spread --callers 16384 --conns 64 --pipeline 512 ;;
-	sharded,spread) echo spread --callers $((4096 * shards)) --conns $((10 * shards)) --pipeline 4096 ;;
-	regrid,spread) echo spread --callers 32768 --conns 64 --pipeline 1024 ;;
+	valkey,*spread) echo "$2" --callers 16384 --conns 64 --pipeline 512 ;;
+	sharded,*spread) echo "$2" --callers $((4096 * shards)) --conns $((10 * shards)) --pipeline 4096 ;;
+	regrid,*spread) echo "$2" --callers 32768 --conns 64 --pipeline 1024 ;;
 	etcd,*pipelined) echo counters --conns 4000 --pipeline 1 "$search" 2000 ;;
 	valkey,pipelined) echo counters --conns 64 --pipeline 1024 --gather 1ms "$search" 200000 ;;
 	sharded,pipelined) echo counters --conns $((10 * shards)) --pipeline 1024 --gather 1ms "$search" 400000 ;;
@@ -166,7 +166,7 @@ load() {
 measure() {
 	local flags on=$generator_cpus
 	read -ra flags <<<"$(load "$1" "$2") --json --warmup 1s --duration ${seconds}s"
-	[[ $2 == hot || $2 == single ]] || flags+=(--registers 2000000)
+	[[ $2 != *pipelined ]] || flags+=(--registers 2000000)
 	if [[ $1 == regrid ]]; then
 		on=$(cpu_list 0 $((nodes * cores + generator_cores)))
 		flags+=(--nodes "$nodes" --cores-per-node "$cores" --dir "$scratch" --port "$port")
@@ -190,7 +190,8 @@ go build -C "$root/scripts/peers" -o "$scratch" ./figures
 for run in $(seq "$runs"); do
 	for workload in ${workloads//,/ }; do
 		for system in ${systems//,/ }; do
-			[[ $system != sharded || $workload == spread || $workload == pipelined ]] || continue
+			[[ $system != sharded || $workload == *spread || $workload == pipelined ]] || continue
+			[[ $system != etcd || $workload != *-* ]] || continue
 			echo "run $run of $runs: $workload on $system" >&2
 			measure "$system" "$workload" >"$scratch/result"
 			mv "$scratch/result" "$out/$workload.$system.$run.json"

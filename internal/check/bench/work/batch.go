@@ -8,10 +8,14 @@ import (
 )
 
 // Batchable reports whether op's current command can be part of a client.Batch.
-func (op *Op) Batchable() bool { return op.whole == nil }
+func (op *Op) Batchable() bool { return op.whole == nil && (op.Writes() || !op.onCollection()) }
 
 // Enlist is the first half of Call for a command in a batch.
 func (k *Caller) Enlist(b *client.Batch, s *Source, op *Op) {
+	if op.onCollection() {
+		s.enlistOnCollection(b, op)
+		return
+	}
 	switch key := string(op.key); op.verb {
 	case get:
 		b.Get(key)
@@ -38,6 +42,9 @@ func (k *Caller) Enlist(b *client.Batch, s *Source, op *Op) {
 
 // Reply is the second half.
 func (k *Caller) Reply(s *Source, op *Op, r *client.Reply) (resp.Value, error) {
+	if op.onCollection() {
+		return toReply(r.Other, r.Err)
+	}
 	switch op.verb {
 	case get:
 		return k.read(s, op, client.Value{Version: r.Version, Data: r.Data}), r.Err

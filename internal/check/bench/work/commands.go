@@ -37,6 +37,9 @@ func (s *Source) Append(dst []byte, op *Op, id []byte) []byte {
 	if op.whole != nil {
 		return append(dst, op.whole.command...)
 	}
+	if op.onCollection() {
+		return s.appendOnCollection(dst, op, id)
+	}
 	if s.unversioned(op) {
 		return s.appendRedis(dst, op, id)
 	}
@@ -92,7 +95,7 @@ func (s *Source) appendReset(dst []byte, op *Op, id []byte) []byte {
 // unversioned reports whether op is spelled as in Redis, and so sees no versions.
 func (s *Source) unversioned(op *Op) bool {
 	c, ok := op.kind.(counter)
-	return ok && (s.plan.Redis || c.by == script)
+	return ok && (s.plan.Redis || c.by == script) || op.onCollection()
 }
 
 func (s *Source) appendRedis(dst []byte, op *Op, id []byte) []byte {
@@ -104,8 +107,7 @@ func (s *Source) appendRedis(dst []byte, op *Op, id []byte) []byte {
 	case op.verb == add:
 		return resp.AppendBulk(start(dst, id, "INCRBY", op, 1), "1")
 	case op.verb == script:
-		dst = resp.AppendBulk(resp.AppendBulk(once(dst, id, 5), "EVAL"), addScript)
-		return resp.AppendBulk(resp.AppendBulk(resp.AppendBulk(dst, "1"), op.key), "1")
+		return resp.AppendBulk(startScript(dst, id, addScript, op, 1), "1")
 	default:
 		return start(dst, id, "GET", op, 0)
 	}
@@ -114,6 +116,11 @@ func (s *Source) appendRedis(dst []byte, op *Op, id []byte) []byte {
 // start appends a command up to its key, which args more arguments must follow.
 func start(dst, id []byte, name string, op *Op, args int) []byte {
 	return resp.AppendBulk(resp.AppendBulk(once(dst, id, args+2), name), op.key)
+}
+
+func startScript(dst, id []byte, source string, op *Op, args int) []byte {
+	dst = resp.AppendBulk(resp.AppendBulk(once(dst, id, args+4), "EVAL"), source)
+	return resp.AppendBulk(resp.AppendBulk(dst, "1"), op.key)
 }
 
 func once(dst, id []byte, words int) []byte {
@@ -167,7 +174,7 @@ func decodeRedis(op *Op, v resp.Value) (answer, error) {
 	switch {
 	case op.verb == reset:
 		return answer{applied: true, version: 1}, nil
-	case op.verb != get && v.Kind == resp.Integer:
+	case (op.verb != get || op.onCollection() && op.field == "") && v.Kind == resp.Integer:
 		return answer{applied: true, version: uint64(v.Int) + 1, number: v.Int}, nil
 	case op.verb == get && v.Kind == resp.Null:
 		return answer{}, nil

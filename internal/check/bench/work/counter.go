@@ -12,6 +12,8 @@ type counter struct {
 	limit int64
 	// by is swap or script if it does not rise by REG.ADD.
 	by verb
+	// fields, unless zero, is how many counters share a hash.
+	fields int
 }
 
 var (

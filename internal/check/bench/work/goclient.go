@@ -21,6 +21,9 @@ func (k *Caller) Call(ctx context.Context, c *client.Client, s *Source, op *Op) 
 	if op.whole != nil {
 		return toReply(c.Query(ctx, "MGET", op.whole.keys...))
 	}
+	if op.onCollection() {
+		return s.callOnCollection(ctx, c, op)
+	}
 	key := string(op.key)
 	switch op.verb {
 	case get:

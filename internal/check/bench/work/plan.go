@@ -158,8 +158,8 @@ func (p *Plan) layOut(i int) error {
 	s.firstCell, s.firstClass = p.Total, len(p.Classes)
 	p.Total += s.count
 	for _, g := range s.groups {
-		if p.Redis && g.kind != plain {
-			return fmt.Errorf("workload %s needs regrid: other systems run plain counters only", p.Name)
+		if p.Redis && !portable(g.kind) {
+			return fmt.Errorf("workload %s needs regrid: other systems run plain counters and collections only", p.Name)
 		}
 		if b, ok := g.kind.(blob); ok {
 			p.LargestValue = max(p.LargestValue, b.sizes.Most)
@@ -173,6 +173,12 @@ func (p *Plan) layOut(i int) error {
 	s.zipfLow = math.Pow(1.5, power) - power
 	s.zipfWidth = math.Pow(float64(s.count)+0.5, power) - s.zipfLow
 	return nil
+}
+
+func portable(k kind) bool {
+	c, isCounter := k.(counter)
+	_, isWindow := k.(window)
+	return isWindow || isCounter && c == counter{fields: c.fields}
 }
 
 // keyPrefix names a stream, and numbers its first key. Large streams keep their keys

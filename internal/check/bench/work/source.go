@@ -42,6 +42,8 @@ type Op struct {
 	// key lies in keyBuf, unless it has outgrown that.
 	key    []byte
 	keyBuf [24]byte
+	// field is set for a counter in a hash.
+	field string
 	// value and version are the command's arguments, as its verb defines them.
 	value   int64
 	version uint64
@@ -155,7 +157,10 @@ func (s *Source) Audit(op *Op, n int) bool {
 func (s *Source) aim(op *Op, st *stream, index int, p purpose) {
 	g := index % len(st.groups)
 	op.purpose, op.step, op.kind, op.register = p, 0, st.groups[g].kind, st.firstCell+index
-	op.whole = nil
+	op.whole, op.field = nil, ""
+	if k, _ := op.kind.(counter); k.fields > 0 {
+		op.field, index = fieldNames[index%k.fields], index/k.fields
+	}
 	prefetch.Line(&s.ledger.cells[op.register])
 	op.Class = st.firstClass + 2*g
 	if p == toWrite || p == toPreload {

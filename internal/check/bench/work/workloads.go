@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Workload is a mix of traffic, with the load at which it runs unless the user
@@ -113,6 +114,15 @@ var workloads = map[string]Workload{
 	"vanish": {About: "clients that connect, send three commands and reset the connection", Rate: 15_000, Conns: 200, Pipeline: 1, ConnUses: 3, Registers: 100_000, Writes: 0.5, streams: only("counter", plain)},
 	"zones":  zonesWorkload,
 	"storm":  {About: "100,000 reads a second on counters that are being written", Rate: 110_000, Conns: 64, Pipeline: 256, Registers: 1000, Writes: 1.0 / 11, streams: only("counter", plain)},
+
+	"hash-hot":      pipelined("HINCRBY on one hash of 100 fields", 1024, 100, only("field", counter{fields: 100})),
+	"hash-spread":   pipelined("HINCRBY spread evenly over hashes of four fields", 8192, kestrelRegisters, only("hash", counter{fields: 4})),
+	"window-hot":    pipelined("a script that keeps a sliding window of 100 ms in one sorted set", 1024, 1, only("window", window{100 * time.Millisecond, 30_000})),
+	"window-spread": pipelined("sliding windows of 1 s, spread evenly", 8192, 100_000, only("window", window{time.Second, 100})),
+}
+
+func pipelined(about string, callers, registers int, streams func(Options) []stream) Workload {
+	return Workload{About: about, Callers: callers, Conns: 64, Pipeline: 256, Registers: registers, Writes: 1, streams: streams}
 }
 
 // Names lists the workloads.
