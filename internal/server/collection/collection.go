@@ -44,6 +44,8 @@ type tally struct {
 	size int
 	// arrivals numbers the members of a small hash or set; see element.arrival.
 	arrivals uint64
+	// indexed is set for a sorted set that has entries by name; see index.go.
+	indexed bool
 }
 
 type mark struct {
@@ -58,7 +60,7 @@ func Open(s leaves.Stored, seed1, seed2 uint64) (_ *Collection, whole bool) {
 	c := spare.Get().(*Collection)
 	c.tally = tally{}
 	if r := wire.NewReader(s.Root); r.Len() > 0 {
-		c.size, c.arrivals = int(r.Uint32()), r.Uvarint()
+		c.size, c.arrivals, c.indexed = int(r.Uint32()), r.Uvarint(), r.Bool()
 		s.Root = r.Rest()
 	}
 	c.random.Seed(seed1, seed2)
@@ -140,6 +142,7 @@ func (c *Collection) perform(command *Command, wrongType op.Fault) error {
 		return wrongType
 	}
 	err := command.run(c)
+	c.dropIndexIfSmall()
 	if c.size > MaxSize {
 		return op.CollectionFull
 	}
@@ -161,7 +164,8 @@ func (c *Collection) TakeWork() (work time.Duration) {
 
 // Seal writes the leaves that have changed into a change, and appends the root, which belongs in the head.
 func (c *Collection) Seal(root []byte, change *table.Change, nextID func() table.Ballot) []byte {
-	return c.entries.Seal(binary.AppendUvarint(binary.AppendUvarint(root, uint64(c.size)), c.arrivals), change, nextID)
+	root = binary.AppendUvarint(binary.AppendUvarint(root, uint64(c.size)), c.arrivals)
+	return c.entries.Seal(wire.AppendBool(root, c.indexed), change, nextID)
 }
 
 // Close ends the work, sealed or not. The collection must not be used again.

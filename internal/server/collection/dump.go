@@ -47,7 +47,15 @@ func (c *Collection) Restore(kind op.Type, dump []byte) op.Fault {
 }
 
 func readDump(kind op.Type, dump []byte) (elements []element, size int, _ op.Fault) {
+	items := 0
+	for r := wire.NewReader(dump); r.Len() > 0; r.Bytes() {
+		items++
+	}
+	if hasValues(kind) {
+		items /= 2
+	}
 	r := wire.NewReader(dump)
+	elements = make([]element, 0, min(items, MaxSize/elementBytes))
 	for r.Len() > 0 {
 		e := element{member: r.Bytes()}
 		if hasValues(kind) {
@@ -83,6 +91,7 @@ func (c *Collection) fill(elements []element) op.Fault {
 		for _, e := range sortedBy(elements, func(e *element) uint64 { return binary.BigEndian.Uint64(e.value) }) {
 			c.entries.Append(c.scoreKey(e.value, e.member), nil)
 		}
+		c.indexed = true
 	default:
 		for i := range elements {
 			elements[i].arrival = c.nextArrival(i)
@@ -99,6 +108,7 @@ func (c *Collection) fill(elements []element) op.Fault {
 		}
 		c.entries.Append(c.hashKey(uint32(e.number), e.member), value)
 	}
+	c.dropIndexIfSmall()
 	return 0
 }
 

@@ -1,7 +1,6 @@
 package collection
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection/leaves"
-	"github.com/regrid/regrid/internal/wire"
 )
 
 // This file says how elements are stored. The entries of each type are:
@@ -18,7 +16,7 @@ import (
 //	hash        hash of the field 4, field -> arrival, value
 //	set         hash of the member 4, member -> arrival
 //	sorted set  score 8, member -> nothing
-//	            afterScores 2, hash of the member 4, member -> score 8
+//	            afterScores 2, hash of the member 4, member -> score 8, if it is indexed
 //	list        position 8 -> element
 //
 // Numbers in keys are big-endian, so that they sort. A member's hash is also a scan's cursor.
@@ -56,7 +54,7 @@ func (c *Collection) decode(key, value []byte) element {
 }
 
 func (c *Collection) length() int {
-	if c.kind == op.SortedSet {
+	if c.indexed {
 		return c.entries.Len() / 2
 	}
 	return c.entries.Len()
@@ -74,11 +72,6 @@ func (c *Collection) hashKey(hash uint32, member []byte) []byte {
 	return c.key
 }
 
-func (c *Collection) scoreKey(score, member []byte) []byte {
-	c.key = append(append(c.key[:0], score...), member...)
-	return c.key
-}
-
 // sought is the outcome of a search for a member. It lasts until the next search or change.
 type sought struct {
 	element
@@ -86,6 +79,9 @@ type sought struct {
 }
 
 func (c *Collection) find(member []byte) (s sought) {
+	if c.kind == op.SortedSet && !c.indexed {
+		return c.findUnindexed(member)
+	}
 	if s.place = c.entries.Find(c.hashKey(hashOf(member), member)); s.place.Found {
 		s.element = c.decode(c.key, s.place.Value)
 	}
@@ -99,20 +95,14 @@ func (c *Collection) put(s *sought, value []byte) {
 	if !s.place.Found {
 		c.size += s.size()
 	}
-	if c.kind != op.SortedSet {
-		if !s.place.Found {
-			s.arrival = c.nextArrival(c.entries.Len())
-		}
-		c.entries.Put(s.place, c.key, c.withArrival(s.arrival, value))
+	if c.kind == op.SortedSet {
+		c.putScore(s, value)
 		return
 	}
-	var old [scoreBytes]byte
-	copy(old[:], s.value)
-	c.entries.Put(s.place, c.key, value)
-	if s.place.Found {
-		c.entries.Delete(c.entries.Find(c.scoreKey(old[:], s.member)))
+	if !s.place.Found {
+		s.arrival = c.nextArrival(c.entries.Len())
 	}
-	c.putEntry(c.scoreKey(value, s.member), nil)
+	c.entries.Put(s.place, c.key, c.withArrival(s.arrival, value))
 }
 
 func (c *Collection) putEntry(key, value []byte) { c.entries.Put(c.entries.Find(key), key, value) }
@@ -137,13 +127,11 @@ func (c *Collection) remove(member []byte) bool {
 		return false
 	}
 	c.size -= s.size()
-	if c.kind != op.SortedSet {
+	if c.kind == op.SortedSet {
+		c.removeScored(&s)
+	} else {
 		c.entries.Delete(s.place)
-		return true
 	}
-	byScore := c.scoreKey(s.value, member)
-	c.entries.Delete(s.place)
-	c.entries.Delete(c.entries.Find(byScore))
 	return true
 }
 
@@ -153,33 +141,14 @@ func (c *Collection) cut(from, to int) {
 		c.Clear()
 		return
 	}
-	byName := c.kind == op.SortedSet && !c.worthAPass(to-from)
-	members := c.value[:0]
 	c.walk(from, to, false, func(e element) bool {
-		if c.size -= e.size(); byName {
-			members = wire.AppendBytes(members, e.member)
-		}
+		c.size -= e.size()
 		return true
 	})
-	c.value = members
-	for r := wire.NewReader(members); r.Len() > 0; {
-		c.entries.Delete(c.find(r.Bytes()).place)
-	}
-	if c.kind == op.SortedSet && !byName {
-		c.dropNames(from, to)
+	if c.indexed {
+		c.unindex(from, to)
 	}
 	c.entries.Cut(from, to)
-}
-
-// dropNames takes one pass to remove the entries by which a sorted set finds the members of some ranks.
-func (c *Collection) dropNames(from, to int) {
-	first, _ := c.entryAt(from)
-	last, _ := c.entryAt(to - 1)
-	first, last = bytes.Clone(first), bytes.Clone(last)
-	c.entries.DeleteFunc(c.length(), c.entries.Len(), func(key, score []byte) bool {
-		key = c.scoreKey(score, c.decode(key, score).member)
-		return bytes.Compare(first, key) <= 0 && bytes.Compare(key, last) <= 0
-	})
 }
 
 // worthAPass reports whether to go through all elements is quicker than so many searches.

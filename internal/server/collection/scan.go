@@ -23,10 +23,11 @@ const (
 )
 
 var (
-	errCursor   = errors.New("ERR invalid cursor")
-	errNoValues = errors.New("ERR NOVALUES option can only be used in HSCAN")
-	errNoScores = errors.New("ERR NOSCORES option can only be used in ZSCAN")
-	errPattern  = fmt.Errorf("ERR the length of the pattern times that of a member is over %d; scan without MATCH", matchSteps)
+	errCursor      = errors.New("ERR invalid cursor")
+	errNoValues    = errors.New("ERR NOVALUES option can only be used in HSCAN")
+	errNoScores    = errors.New("ERR NOSCORES option can only be used in ZSCAN")
+	errLongPattern = fmt.Errorf("ERR the pattern is longer than %d bytes", op.MaxKey)
+	errPattern     = fmt.Errorf("ERR the length of the pattern times that of a member is over %d; scan without MATCH", matchSteps)
 )
 
 func parseCursor(r *request) (err error) {
@@ -46,6 +47,8 @@ func parseScanOptions(r *request) (pattern []byte, err error) {
 			if r.count, err = op.IntArg(args[0]); err == nil && r.count < 1 {
 				err = errSyntax
 			}
+		case op.Is(word, "match") && len(args) > 1 && len(args[1]) > op.MaxKey:
+			err = errLongPattern
 		case op.Is(word, "match") && len(args) > 1:
 			args = args[1:]
 			if pattern = args[0]; string(pattern) == "*" {

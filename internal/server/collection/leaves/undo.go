@@ -129,7 +129,7 @@ func (m *Map) newDraft(entries []byte) (number int32) {
 		number = int32(len(m.drafts))
 	}
 	d := &m.drafts[number-1]
-	d.entries, d.marks = append(d.entries[:0], entries...), m.marks
+	d.entries, d.marks = append(slices.Grow(d.entries[:0], m.limit()), entries...), m.marks
 	m.Work += time.Duration(len(entries) / 8)
 	return number
 }
