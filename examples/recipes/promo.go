@@ -58,3 +58,20 @@ func (p Promo) Count(ctx context.Context) (int, error) {
 	}
 	return 0, err
 }
+
+// RedeemByNameScript keeps a small promo in a set of its riders' names.
+const RedeemByNameScript = `if not ARGV[2]:match('^%d+$') then return redis.error_reply('ERR supply is a number from 0') end
+if redis.call('SISMEMBER', KEYS[1], ARGV[1]) == 1 then return 'already admitted' end
+if redis.call('SCARD', KEYS[1]) >= tonumber(ARGV[2]) then return 'sold out' end
+redis.call('SADD', KEYS[1], ARGV[1])
+return 'admitted'`
+
+// NamedPromo is a Promo for riders with names, all of which must fit in one set.
+type NamedPromo Promo
+
+// Redeem is as for a Promo.
+func (p NamedPromo) Redeem(ctx context.Context, rider string, options ...client.Option) (Verdict, error) {
+	reply, err := p.Client.Eval(ctx, RedeemByNameScript, p.Key, []string{rider, strconv.Itoa(p.Supply)}, options...)
+	verdict, _ := reply.(string)
+	return Verdict(verdict), err
+}

@@ -3,9 +3,9 @@
 # an open cluster and one with TLS and passwords. Then its package of clients/, installed as a user would:
 # through the kills and freezes of rig/, and through the cases of clients/SPEC.md, which suite/ holds.
 #
-#   test/clients/run.sh [tools] [go] [node] [python] [ruby]      (default: all)
+#   test/clients/run.sh [tools] [go] [node] [python] [ruby] [php]    (default: all)
 #
-# Needs Go, npm, micromamba, and Debian's ruby-activesupport and ruby-redis.
+# Needs Go, npm, micromamba, and Debian's ruby-activesupport, ruby-redis, php-cli, php-redis, php-symfony-lock and php-illuminate-redis.
 set -euo pipefail
 cd "$(dirname "$0")"
 source ../../.ci/retry.sh
@@ -96,7 +96,9 @@ test_python() {
 
 test_ruby() { with_clusters ruby ruby/test_rails.rb; }
 
-[ $# -gt 0 ] || set -- tools go node python ruby
+test_php() { with_clusters php php/libraries_test.php; }
+
+[ $# -gt 0 ] || set -- tools go node python ruby php
 [[ $* != *tools* && $* != *python* ]] || install_tools
 (cd ../.. && go build -o "$work/" ./cmd/regrid ./test/clients/rig && go test -c -o "$work/suite" ./test/clients/suite)
 ../../scripts/build-previous-release.sh "$work/previous" || [ $? = 3 ] # which says that the history is missing

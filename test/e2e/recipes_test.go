@@ -27,7 +27,7 @@ var promoRiders = flag.Int("riders", 5000, "how many of a million riders try for
 func TestTheManualHasTheRecipesScripts(t *testing.T) {
 	page, err := os.ReadFile("../../docs/recipes.md")
 	must(t, err)
-	for _, script := range []string{recipes.RedeemScript, recipes.ReportScript, recipes.AssignScript} {
+	for _, script := range []string{recipes.RedeemScript, recipes.ReportScript, recipes.AssignScript, recipes.RedeemByNameScript, recipes.EnterScript, recipes.PresentScript} {
 		if !strings.Contains(string(page), script) {
 			t.Errorf("docs/recipes.md lacks:\n%s", script)
 		}
@@ -111,7 +111,7 @@ func TestRecipes(t *testing.T) {
 	grid := found(t, local.Options{Nodes: 1, Flags: []string{"--require-ids"}})
 	for name, test := range map[string]func(*testing.T, *local.Cluster){
 		"promo": promoEdges, "surge": surgeEdges, "shift": shiftEnds, "quota script": quotaScriptKeepsItsLimit, "order": waitersKeepTheirOrder,
-		"dead waiters": deadWaitersArePassed, "fence": lateDispatcherIsFenced,
+		"dead waiters": deadWaitersArePassed, "fence": lateDispatcherIsFenced, "named promo": namedPromoEdges, "roster": rosterEdges,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, grid) })
 	}
@@ -138,6 +138,30 @@ func promoEdges(t *testing.T, grid *local.Cluster) {
 	same(t, got(promo.Redeem(ctx, 7)), recipes.SoldOut)
 	same(t, got(promo.Redeem(ctx, recipes.MaxRider)), recipes.AlreadyAdmitted)
 	same(t, got(promo.Count(ctx)), 2)
+}
+
+func namedPromoEdges(t *testing.T, grid *local.Cluster) {
+	promo := recipes.NamedPromo{Client: dialClient(t, grid), Key: "named", Supply: 2}
+	for i, want := range []recipes.Verdict{recipes.Admitted, recipes.Admitted, recipes.SoldOut, recipes.AlreadyAdmitted} {
+		same(t, got(promo.Redeem(t.Context(), fmt.Sprint("rider ", i%3))), want)
+	}
+}
+
+func rosterEdges(t *testing.T, grid *local.Cluster) {
+	ctx, roster := t.Context(), recipes.Roster{Client: dialClient(t, grid), Key: "roster", Limit: 2, Term: time.Hour}
+	brief, endless := roster, roster
+	brief.Term, endless.Term = 50*time.Millisecond, 0
+	for i, want := range []bool{true, true, false, true} {
+		same(t, got(roster.Enter(ctx, strconv.Itoa(i%3))), want)
+	}
+	same(t, shown(roster.Present(ctx)), "[1 0]")
+	must(t, roster.Leave(ctx, "1"))
+	same(t, got(brief.Enter(ctx, "brief")), true)
+	eventually(t, "the brief term ends, and no other", func() bool { return shown(roster.Present(ctx)) == "[0]" })
+	same(t, got(roster.Enter(ctx, "2")), true)
+	if _, err := endless.Enter(ctx, "2"); !errors.Is(err, client.ErrNotApplied) {
+		t.Errorf("a term of 0: %v", err)
+	}
 }
 
 func surgeEdges(t *testing.T, grid *local.Cluster) {

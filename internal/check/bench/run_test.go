@@ -65,7 +65,7 @@ func pass(t *testing.T, f *fake, flags string) *Step {
 func TestHonestServerPassesEveryWorkload(t *testing.T) {
 	runs := []string{"rush --ids uuid --route fixed", "rush --no-preload", "patch --no-preload --writes 0.5", "rewrite --value-size 1048576 --writes 0.5 --rate 20"}
 	runs = append(runs, "peak --callers 4", "rush --prefix b --key-size 8-200 --small-size 8-1024 --burst 3 --bulk 0.1", "moving --move-every 100ms")
-	for _, name := range []string{"rush", "cas", "script", "patch", "churn", "expiry"} {
+	for _, name := range []string{"rush", "cas", "script", "patch", "churn", "expiry", "hash-hot", "window-spread"} {
 		runs = append(runs, name+" --clients 3", name+" --clients 2 --batch 4 --gather 5ms")
 	}
 	for _, flags := range append(runs, work.Names()...) {
@@ -130,6 +130,11 @@ func TestLiesAreCaught(t *testing.T) {
 		{"add applied twice, through the Go client", "hot --clients 1", lie("REG.ADD", twice), []string{"above the count of adds"}},
 		{"add applied twice, in a batch", "hot --clients 1 --batch 8", lie("REG.ADD", twice), []string{"above the count of adds"}},
 		{"script applied twice", "script", lie("EVAL", twice), []string{"above the count of adds"}},
+		{"HINCRBY applied twice", "hash-hot --registers 3", lie("HINCRBY", twice), []string{"above the count of adds"}},
+		{"window that forgets", "window-spread --registers 1", lie("EVAL", func(f *fake, r request) []byte {
+			f.run("DEL", r.args[3])
+			return honest(f, r)
+		}), []string{"only just admitted"}},
 		{"set applied twice", "rewrite --registers 1 --no-preload", func(f *fake, r request) []byte {
 			defer f.run(r.args...)
 			return honest(f, r)

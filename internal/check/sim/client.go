@@ -215,7 +215,7 @@ func (a *attempt) finish() {
 	}
 	answer, err := a.answer(w, &a.request, a.record.Call, a.sentSettled)
 	if err != nil {
-		w.failf("%s: %v: %v", a.key.name, a.record, err)
+		w.failf("%s: %v: %w", a.key.name, a.record, err)
 	}
 	a.end(answer)
 }

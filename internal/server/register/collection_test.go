@@ -64,6 +64,16 @@ func TestAChangeShipsOnlyItsLeaves(t *testing.T) {
 	})
 }
 
+func TestAnAbandonedCopyLeavesNoTrace(t *testing.T) {
+	forEachType(t, func(t *testing.T, o *owner, _ string, add func(int) []string) {
+		o.grow(2000, add)
+		before := o.do("REG.DUMP", "k")
+		o.open()
+		o.apply(add(2000)...)
+		o.check("the sealed state", o.do("REG.DUMP", "k"), before)
+	})
+}
+
 func TestAFullCollectionRefusesGrowthAndCanBeRestored(t *testing.T) {
 	forEachType(t, func(t *testing.T, o *owner, kind string, add func(int) []string) {
 		fitted := o.grow(99_999, add)

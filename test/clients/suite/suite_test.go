@@ -50,6 +50,7 @@ const (
 
 var cases = map[string]testCase{
 	"lost-reply":            {run: lostReply},
+	"lost-pop":              {run: lostPop},
 	"refusals":              {run: refusals},
 	"fence":                 {run: fence},
 	"own-error":             {run: ownError},

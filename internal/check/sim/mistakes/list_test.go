@@ -72,6 +72,24 @@ var (
 )
 
 var mistakes = []mistake{
+	{name: "a split that loses an entry", story: "ListsLastingMembers", in: registers, symptom: "pages list", edits: []edit{
+		{"collection/leaves/change.go", "m.insertLeaf(i+1, entries[at:], count-kept)", `
+			next := skip(entries, at, 1)
+			m.count, m.size = m.count-1, m.size-(next-at)
+			m.insertLeaf(i+1, entries[next:], count-kept-1)`},
+	}},
+	{name: "a directory that outlasts its abandoned copy", story: "AbandonedCopy", in: registers, symptom: "FAIL: TestAnAbandoned", edits: []edit{
+		{"collection/leaves/undo.go", "m.steps, m.sealed = append(m.steps, s), false", "m.steps = append(m.steps, s)"},
+	}},
+	{name: "an old score left behind", edits: []edit{
+		{"collection/index.go", "c.entries.Delete(c.entries.Find(c.scoreKey(old[:], s.member)))", ""},
+	}},
+	{name: "a failed script that keeps a leaf", story: "ShipsOnlyItsLeaves", in: registers, symptom: "a failed script changes leaves", edits: []edit{
+		{"register/content.go", "r.members.Undo(c.mark)", ""},
+	}},
+	{name: "leaves that never join", story: "LeavesJoin", in: registers, symptom: "members take", edits: []edit{
+		{"collection/leaves/change.go", "> m.limit()/4", "> 0"},
+	}},
 	{name: "a read without a confirm", aim: "--scenes --faults=link-reset", edits: []edit{
 		{"paxos/leader.go", "if l.seq == since {", "if false {"},
 	}},
