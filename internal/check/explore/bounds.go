@@ -18,6 +18,7 @@ type Bounds struct {
 	Assume      int  `default:"2" help:"The hidden old disks that a takeover allows for: 2 as by default, 1 as with four of five, 0 as with automatic resuming."`
 	AnySize     bool `help:"Let a move change the number of members, down to one."`
 	Doubts      bool `help:"Have an old disk that is revealed be only in doubt."`
+	Upgrading   bool `help:"Send no digest with a prepare, so that every takeover has a survey."`
 	NoPasts     bool `help:"Have each disk's earlier incarnations erased, as an earlier release does."`
 
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`

@@ -11,6 +11,8 @@ import (
 var smallWorlds = map[string]Bounds{
 	"any order":           {AnyOrder: true, SlowDisks: true, Writes: 1, Campaigns: 1, Crashes: 1},
 	"a duel":              {Preemptions: 2, Writes: 1, Campaigns: 2, Cuts: 1},
+	"an upgrade":          {Upgrading: true, Preemptions: 2, Writes: 1, Campaigns: 2, Cuts: 1},
+	"a forgotten match":   {Preemptions: 2, Campaigns: 2, OldDisks: 1},
 	"a copy":              {Preemptions: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
 	"a former member":     {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, LostNodes: 1, OldDisks: 1},
 	"a permit":            {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, EmptyDisks: 1, OldDisks: 1},

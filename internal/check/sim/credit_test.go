@@ -11,8 +11,8 @@ import (
 // These stories are of work on many slots that no request awaits, over a link on which all of it takes many seconds.
 
 // tellOfAThinLink plays one on three nodes of four shards. Narrow makes the link between the first two carry 200 kbit/s.
-func tellOfAThinLink(t *testing.T, story func(w *world, n []*process, narrow func())) {
-	const slots, perByte = 900, 40 * time.Microsecond
+func tellOfAThinLink(t *testing.T, slots int, story func(w *world, n []*process, narrow func())) {
+	const perByte = 40 * time.Microsecond
 	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, []int{4} }, func(w *world) {
 		w.addKeys(8)
 		w.setRoundTrip(time.Millisecond)
@@ -35,7 +35,7 @@ func (w *world) serveUntil(limit time.Duration, through *process, holds func() b
 }
 
 func TestAFailoverOverAThinLinkEndsAndFailsNoRequest(t *testing.T) {
-	tellOfAThinLink(t, func(w *world, n []*process, narrow func()) {
+	tellOfAThinLink(t, 900, func(w *world, n []*process, narrow func()) {
 		narrow()
 		gone := n[2].machine
 		gone.kill(false)
@@ -46,7 +46,7 @@ func TestAFailoverOverAThinLinkEndsAndFailsNoRequest(t *testing.T) {
 
 // The headers that name it again need both other members.
 func TestARebootBesideAThinLinkFailsNoRequest(t *testing.T) {
-	tellOfAThinLink(t, func(w *world, n []*process, narrow func()) {
+	tellOfAThinLink(t, 900, func(w *world, n []*process, narrow func()) {
 		away := n[2].machine
 		away.powerOff()
 		w.runFor(5 * time.Second)
@@ -58,7 +58,7 @@ func TestARebootBesideAThinLinkFailsNoRequest(t *testing.T) {
 }
 
 func TestCreditGrowsOnALongWideLink(t *testing.T) {
-	tellOfAThinLink(t, func(w *world, n []*process, _ func()) {
+	tellOfAThinLink(t, 3000, func(w *world, n []*process, _ func()) {
 		w.setRoundTrip(60 * time.Millisecond)
 		w.runFor(15 * time.Second)
 		gone := n[2].machine

@@ -28,35 +28,39 @@ func (w *world) fallsVacant() (keys []*key) {
 	return keys
 }
 
-func tellOfManySlots(t *testing.T, story func(w *world)) {
-	const slots = 270
-	tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.Campaigns = slots, 1 }, func(w *world) {
-		w.addKeys(slots)
-		story(w)
-	})
-}
-
 func TestIdleSlotsAreTakenOverAFewAtATime(t *testing.T) {
-	tellOfManySlots(t, func(w *world) {
+	const slots = 1200
+	tellWith(t, 3, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+		w.addKeys(slots)
+		w.keys = w.keys[slots-30:]
 		keys := w.fallsVacant()
-		before := w.sum(takeovers)
+		vacant, before := slots-owned(w.running()[0])-owned(w.running()[1]), w.sum(takeovers)
 		w.expectWithin(17*oneWay, history.OK, w.ask(w.running()[0], keys[len(keys)-1], increment))
-		if early := int(w.sum(takeovers) - before); early > len(keys)/2 {
-			t.Errorf("%d of %d takeovers have shared the processor with the one that a request awaits", early, len(keys))
+		if early := int(w.sum(takeovers) - before); early > vacant/2 {
+			t.Errorf("%d of %d takeovers have shared the processor with the one that a request awaits", early, vacant)
 		}
 		w.runFor(2 * time.Second)
-		if all := int(w.sum(takeovers) - before); all != len(keys) {
-			t.Errorf("%d of %d slots have been taken over", all, len(keys))
+		if all := int(w.sum(takeovers) - before); all != vacant {
+			t.Errorf("%d of %d slots have been taken over", all, vacant)
 		}
 	})
 }
 
-func TestSlotsThatAreOverdueAtBothMembersCauseNoDuel(t *testing.T) {
-	tellOfManySlots(t, func(w *world) {
-		keys := w.fallsVacant()
-		w.runFor(250 * time.Millisecond)
-		attempts := slices.Concat(w.askOfEach(w.running()[0], keys, read), w.askOfEach(w.running()[1], keys, read))
-		w.expectWithin(16*oneWay, history.OK, attempts...)
+func TestAFailoverOfIdleSlotsSendsNoHeaders(t *testing.T) {
+	const slots = 900
+	tellWith(t, 3, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+		n := w.running()
+		lost, bytes := owned(n[2]), 0
+		w.net.tap = func(_ *end, frame []byte) bool {
+			bytes += len(frame)
+			return false
+		}
+		n[2].kill(false)
+		served := w.runUntil(time.Second, oneWay, func() bool { return owned(n[0])+owned(n[1]) == slots })
+		w.runFor(4 * oneWay)
+		if w.net.tap = nil; !served || bytes > 130*lost {
+			t.Errorf("%d slots took %d bytes each; all are served: %t", lost, bytes/lost, served)
+		}
 	})
 }
 

@@ -324,7 +324,7 @@ func TestANodeWithANarrowUplinkGetsNoSlotsUntilThatIsWide(t *testing.T) {
 
 // Its peers take idle slots over only a few at a time, and stop when the frame has come.
 func TestANodeWithANarrowUplinkGivesUpItsSlots(t *testing.T) {
-	tellWith(t, 3, 1, func(p *profile) { p.limits.Campaigns, p.slots = 1, 1024; withoutLanes(p) }, func(w *world) {
+	tellWith(t, 3, 1, func(p *profile) { p.slots = 1024; withoutLanes(p) }, func(w *world) {
 		w.setRoundTrip(time.Millisecond)
 		n := w.running()
 		w.placeAll(n...)

@@ -175,7 +175,7 @@ func (p *profile) arm(t *timeline) {
 func (p *profile) widen(t *timeline) {
 	p.slots, p.keys, p.ambush, p.audits = manySlots, 32, p.ambush/manySlots, p.audits/manySlots
 	roomy := engine.DefaultLimits()
-	p.limits.Campaigns, p.limits.CatchUps = pick(t.rng, roomy.Campaigns, 16), pick(t.rng, roomy.CatchUps, 16)
+	p.limits.CatchUps = pick(t.rng, roomy.CatchUps, 16)
 	p.limits.Moves, p.limits.CatchUpBytes = roomy.Moves, roomy.CatchUpBytes
 	p.limits.UnstoredBytes, p.limits.PageBytes = roomy.UnstoredBytes, max(p.limits.PageBytes, 3000)
 }
@@ -220,7 +220,6 @@ func drawLimits(t *timeline) engine.Limits {
 	l.Calm = 1
 	l.CatchUps = pick(rng, l.CatchUps, 1)
 	l.CatchUpBytes = pick(rng, l.CatchUpBytes, 1)
-	l.Campaigns = pick(rng, l.Campaigns, 1)
 	l.Suspicion = pick(rng, l.Suspicion, l.Suspicion, 5*time.Millisecond, 200*time.Millisecond)
 	l.Moves = pick(rng, l.Moves, 1)
 	l.Mesh = pick(rng, l.Mesh, 1)

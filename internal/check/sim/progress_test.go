@@ -51,7 +51,7 @@ func TestALinkThatKeepsReturningPutsNoCampaignOffForGood(t *testing.T) {
 
 // An owner that it finds by asking is no sign that other members are filling vacancies, so the next campaigns need not wait.
 func TestAFormerMemberDropsManySlotsWithoutPauses(t *testing.T) {
-	tellWith(t, 6, 0, func(p *profile) { p.replicas, p.slots, p.limits.Campaigns = 5, 100, 2 }, func(w *world) {
+	tellWith(t, 6, 0, func(p *profile) { p.replicas, p.slots = 5, 100 }, func(w *world) {
 		w.moveOnWithout(w.machines[0])
 		w.expectHealthWithin(3 * time.Second)
 	})

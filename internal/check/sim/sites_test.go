@@ -13,7 +13,7 @@ const farTrip = 60 * time.Millisecond
 
 // tellOfSites plays a story on two sites of two nodes each, and a far one with the fifth.
 func tellOfSites(t *testing.T, seed uint64, slots int, story func(w *world, far *process)) {
-	tellSeeded(t, seed, 5, 0, func(p *profile) { p.slots, p.limits.Campaigns = slots, 2 }, func(w *world) {
+	tellSeeded(t, seed, 5, 0, func(p *profile) { p.slots = slots }, func(w *world) {
 		far := w.machines[4].process
 		for r := range w.net.lag {
 			w.net.lag[r] = 0

@@ -33,6 +33,7 @@ func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
 	n.executor.SetOldExpiries(n.cfg.Version < release.V6)
 	n.router.MayStand = n.cfg.Version >= release.V6
+	n.paxos.Matching = n.cfg.Version >= release.V6
 	n.elections.Striped = n.cfg.Version >= release.V6
 	if n.cfg.Version >= release.V6 {
 		n.paxos.StartPolling()

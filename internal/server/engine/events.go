@@ -95,7 +95,7 @@ func (n *Node) onEvent(e *paxos.Event) {
 		n.executor.Handle(e)
 	case paxos.Busy, paxos.Lagging, paxos.PageDue, paxos.PagesSent, paxos.CatchUpEnded:
 		n.repair.Handle(e)
-	case paxos.Vacated, paxos.Followed, paxos.CampaignAdvanced, paxos.CampaignFailed:
+	case paxos.Vacated, paxos.Followed, paxos.CampaignAdvanced, paxos.Welcomed, paxos.CampaignFailed:
 		if e.Reason == paxos.Disowned {
 			n.router.ForgetOwner(s.ID(), e.Epoch)
 		}

@@ -137,6 +137,10 @@ func (n *Node) Flush() *Ready {
 	}
 	n.answerPreVotes()
 	unfinished := n.executor.RunDeferred()
+	n.router.Pump() // This tells which slots are awaited.
+	n.dispatch()
+	unfinished = n.elections.Step() || unfinished
+	n.dispatch()
 	for more := true; more; more = n.receiveOwn() || n.router.Stirred() || n.executor.Unfinished() {
 		n.router.Pump()
 		n.router.RunLocal(n.executor)
@@ -174,8 +178,6 @@ func (n *Node) tick() {
 	if n.links.Health.NoteLagging(n.links.Late(), n.links.Neighbours()) {
 		n.paxos.LaggingChanged()
 	}
-	n.dispatch()
-	n.elections.Tick()
 	n.dispatch()
 	n.tickPosition()
 	n.repair.Tick()

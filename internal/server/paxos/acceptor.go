@@ -152,6 +152,7 @@ func (s *Slot) put(place table.Place, c *table.Change, when table.When) error {
 			return wire.ErrMalformed
 		}
 		s.setHeader(h)
+		s.headerAt = heldSince(c)
 	}
 	s.highest, c.Ballot = s.highest.Max(c.Ballot), heldSince(c)
 	s.noteDate(c, place.Record(), when)
@@ -172,11 +173,12 @@ func (s *Slot) acknowledge() {
 	if s.owner == nil {
 		return
 	}
-	answer := msg.Accepted{Grant: s.grant()}
+	answer := &s.node.Output.accepted
+	*answer = msg.Accepted{Grant: s.grant()}
 	if s.through.Epoch == s.hard.promise {
 		answer.Through = s.through.Seq
 	}
-	s.sendAfterSync(s.owner, s.hard.promise, &answer)
+	s.sendAfterSync(s.owner, s.hard.promise, answer)
 }
 
 func (s *Slot) onSweep(from *quorum.Peer, epoch uint32, m *msg.Sweep) {
@@ -267,8 +269,12 @@ func (s *Slot) newestHeader() (table.Ballot, []byte) {
 		return s.hard.droppedAt, s.hard.pointer
 	}
 	record := s.registers.Get(headerKey)
+	s.assert(s.effective(record) == s.headerBallot(), "the header's ballot is known")
 	return s.effective(record), record.Head()
 }
+
+// headerBallot returns the effective ballot of the header held, without a look at its register.
+func (s *Slot) headerBallot() table.Ballot { return s.headerAt.Max(s.hard.floor) }
 
 // welcomes reports whether no other owner is heard. So one badly connected node cannot unseat a working owner.
 func (s *Slot) welcomes(candidate *quorum.Peer) bool { return s.Owner() == nil || s.owner == candidate }
@@ -294,7 +300,7 @@ func (s *Slot) onPrepare(from *quorum.Peer, epoch uint32, m *msg.Prepare) {
 	if agrees {
 		s.promiseTo(from, epoch, m.Salvage)
 	}
-	s.sendAfterSync(from, epoch, &msg.Promise{Standing: s.standing(agrees)})
+	s.answerPrepare(from, epoch, agrees, m.Digest)
 }
 
 // promiseTo follows a candidate. A salvage changes the members without a joint phase, so

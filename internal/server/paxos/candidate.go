@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
@@ -22,9 +21,12 @@ type candidate struct {
 	// electors are the nodes asked; from the survey on, those that have promised.
 	electors []elector
 	// header is the one with the highest ballot among the answers. The quorum is counted by it.
+	// Until the survey, headerData is nil if it is the one held here.
 	header       quorum.Header
 	headerData   []byte
 	headerBallot table.Ballot
+	// digest is the one that the prepare carries.
+	digest table.Digest
 	// basis is that of the latest quorum: the pre-vote's, and then the promises'.
 	basis basis
 	// salvagers are the new members, if that is bySalvage.
@@ -50,12 +52,14 @@ const (
 type elector struct {
 	peer     *quorum.Peer
 	answered bool
+	// matches says that its copy had the prepare's digest when it promised.
+	matches bool
 	// These are from its msg.Standing.
 	agrees, onceTrusted, inDoubt bool
 	grant, lastGrant             table.Ballot
 	ranAs                        []uint64
-	copy                         surveyedCopy
-	listing                      delta.Listing
+	// account is nil before the survey.
+	*account
 	// arrears is nil unless it lacks some register's latest state.
 	arrears *arrears
 }
@@ -74,7 +78,8 @@ func (s *Slot) Campaign(others []quorum.NodeID) {
 	}
 }
 
-// Succeed starts the takeover of a slot whose owner has resigned in this node's favour.
+// Succeed starts the takeover of a slot whose owner has resigned in this node's favour. With
+// zero, it is that of one whose members are known to hear no owner. Either needs no pre-vote.
 func (s *Slot) Succeed(resigned uint32) {
 	c := s.newCandidate()
 	c.resigned = resigned
@@ -117,9 +122,8 @@ func (s *Slot) newCandidate() *candidate {
 
 // begin forgets a phase's answers, and goes back to the header held here.
 func (c *candidate) begin(next phase) {
-	ballot, data := c.slot.newestHeader()
 	c.phase, c.electors = next, c.electors[:0]
-	c.header, c.headerData, c.headerBallot = c.slot.header, bytes.Clone(data), ballot
+	c.header, c.headerData, c.headerBallot = c.slot.header, nil, c.slot.headerBallot()
 	c.slot.emit(Event{Kind: CampaignAdvanced})
 }
 
@@ -135,7 +139,10 @@ func (c *candidate) prepare() {
 	c.begin(preparing)
 	s.promiseTo(self, c.epoch, c.basis == bySalvage)
 	c.electors = append(c.electors, elector{peer: self})
-	s.sendAfterSync(self, c.epoch, &msg.Promise{Standing: s.standing(true)})
+	if s.node.Matching {
+		c.digest = s.registers.Digest()
+	}
+	s.answerPrepare(self, c.epoch, true, c.digest)
 	c.askMembers(&c.header)
 	c.askMembers(&found)
 }
@@ -167,7 +174,9 @@ func (c *candidate) ask(p *quorum.Peer) {
 	if c.phase == preVoting {
 		s.send(p, 0, &msg.PreVote{})
 	} else {
-		s.send(p, c.epoch, &msg.Prepare{Resigned: c.resigned, Salvage: c.basis == bySalvage})
+		prepare := &s.node.Output.prepare
+		*prepare = msg.Prepare{Resigned: c.resigned, Salvage: c.basis == bySalvage, Digest: c.digest}
+		s.send(p, c.epoch, prepare)
 	}
 }
 
@@ -199,6 +208,10 @@ func (c *candidate) step(from *quorum.Peer, body msg.Body) error {
 		} else if due(naming) {
 			c.onNamed(el, &m.Standing)
 		}
+	case *msg.Match:
+		if due(preparing) {
+			c.onMatch(el, m)
+		}
 	case *msg.Surveyed:
 		if due(surveying) {
 			c.onSurveyed(el, m)
@@ -222,7 +235,7 @@ func (c *candidate) onStanding(el *elector, m *msg.Standing) error {
 	s.highestPromise = max(s.highestPromise, m.Promise)
 	if len(m.Header) > 0 && c.headerBallot.Less(m.HeaderBallot) {
 		c.headerBallot = m.HeaderBallot
-		if !bytes.Equal(m.Header, c.headerData) {
+		if !bytes.Equal(m.Header, c.countedBy()) {
 			h, err := s.node.peers.ParseHeader(m.Header)
 			if err != nil {
 				return err
@@ -238,12 +251,23 @@ func (c *candidate) onStanding(el *elector, m *msg.Standing) error {
 	return nil
 }
 
+// countedBy returns the encoding of c.header.
+func (c *candidate) countedBy() []byte {
+	if c.headerData != nil {
+		return c.headerData
+	}
+	_, held := c.slot.newestHeader()
+	return held
+}
+
 // tally moves on if the answers make a quorum, and gives up if they cannot.
 func (c *candidate) tally() {
 	found := c.judge()
 	switch {
 	case found > afterGrace && c.phase == preVoting:
-		c.basis = found
+		if c.basis = found; found == byTrust {
+			c.slot.emit(Event{Kind: Welcomed})
+		}
 		c.prepare()
 	// A weaker quorum than the pre-vote's needs a random jump of the epoch, which this prepare lacks.
 	case found > afterGrace && found <= max(c.basis, byAll):
@@ -251,7 +275,11 @@ func (c *candidate) tally() {
 		if found == bySalvage {
 			c.salvagers = c.slot.leeway.permit.Quorum
 		}
-		c.survey()
+		if c.needsSurvey() {
+			c.survey()
+		} else {
+			c.win()
+		}
 	case !c.allAnswered():
 	case !c.unopposed():
 		c.slot.leeway.accounted = false

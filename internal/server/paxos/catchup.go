@@ -112,19 +112,20 @@ func (l *Leader) sweep(f *follower) { l.sweepAfter(f, nil) }
 // sweepAfter is a sweep that first brings some states, which must be those held now.
 func (l *Leader) sweepAfter(f *follower, patches msg.Patches) {
 	s := l.slot
-	m := msg.Sweep{Seq: l.seq, Digest: s.registers.Digest(), Patches: patches}
+	m := &l.out.sweep
+	*m = msg.Sweep{Seq: l.seq, Digest: s.registers.Digest(), Patches: patches}
 	if member := l.member(f); l.mayTrust(member) {
 		m.Grant, m.Grantee, f.granted = member.Named, member.Incarnation, true
 	}
 	if f.peer == s.node.self {
-		s.acceptSweep(l.epoch, &m)
+		s.acceptSweep(l.epoch, m)
 		return
 	}
 	if c := f.catchUp; c != nil {
 		c.sweptAt, c.ranges, c.todo = l.seq, s.registers.Ranges(), nil
 		m.Ranges = c.ranges
 	}
-	s.send(f.peer, l.epoch, &m)
+	s.send(f.peer, l.epoch, m)
 }
 
 // SweepTombstones lets the members forget removed registers. One that is away need

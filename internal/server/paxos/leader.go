@@ -330,7 +330,8 @@ func (l *Leader) beginServing() {
 // Announce tells a peer that this node serves the slot.
 func (l *Leader) Announce(to *quorum.Peer) {
 	if self := l.slot.node.self; l.Serves() && to != self {
-		l.slot.send(to, l.epoch, &msg.Owns{Owner: self.ID})
+		l.out.owns.Owner = self.ID
+		l.slot.send(to, l.epoch, &l.out.owns)
 	}
 }
 

@@ -33,12 +33,22 @@ type merge struct {
 	pages int
 }
 
+// account is what an elector has said of its copy.
+type account struct {
+	copy    surveyedCopy
+	listing delta.Listing
+}
+
 // survey asks again each run that has promised. One may have restarted on an old disk
 // since, and helped another candidate to the same epoch. Nothing is written before all
 // have answered, so of two such candidates at most one goes on.
 func (c *candidate) survey() {
-	c.phase = surveying
+	c.phase, c.headerData = surveying, bytes.Clone(c.countedBy())
 	c.electors = slices.DeleteFunc(c.electors, func(el elector) bool { return !el.agrees })
+	accounts := make([]account, len(c.electors))
+	for i := range c.electors {
+		c.electors[i].account = &accounts[i]
+	}
 	c.ranges = c.slot.registers.Ranges()
 	c.differ = make(delta.Marks, len(c.ranges))
 	c.askElectors(&msg.Survey{Ranges: c.ranges, Through: c.slot.through})

@@ -60,6 +60,8 @@ type Node struct {
 	Origin  table.Origin
 	// Automatic is the operator's standing word on old disks.
 	Automatic Automatic
+	// Matching says that all peers can read a prepare with a digest, and msg.Match.
+	Matching bool
 	// Replicas is how many members the cluster gives a slot if it has the nodes.
 	Replicas int
 	// InDoubt says that the disk may have lost something before this incarnation, though nothing proves it.

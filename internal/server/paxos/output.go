@@ -19,10 +19,15 @@ type Output struct {
 
 	// data holds the bytes of the mail.
 	data []byte
-	// Encoding a message makes it escape to the heap, so those of every batch are built here.
+	// Encoding a message makes it escape to the heap, so those of every batch and every takeover are built here.
 	endBatch msg.EndBatch
 	stored   msg.BatchStored
 	poll     msg.Poll
+	prepare  msg.Prepare
+	match    msg.Match
+	sweep    msg.Sweep
+	owns     msg.Owns
+	accepted msg.Accepted
 }
 
 // Mail is one encoded message. A node sends itself the same ones as others.
@@ -81,6 +86,8 @@ const (
 	Undated
 	// CampaignAdvanced says that a campaign has begun a step.
 	CampaignAdvanced
+	// Welcomed says that a trusted majority has agreed to its pre-vote.
+	Welcomed
 	// CampaignFailed says that it has ended for Reason, and the slot has no owner.
 	CampaignFailed
 

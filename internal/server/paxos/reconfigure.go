@@ -40,7 +40,7 @@ func (l *Leader) Steady() bool { return !l.reconfiguring && l.target == nil && l
 // matchFollowers makes the followers those of the header.
 func (l *Leader) matchFollowers() {
 	h, self := &l.slot.header, l.slot.node.self
-	followers := make([]follower, len(h.Members))
+	followers := make([]follower, len(h.Members), quorum.MaxMembers)
 	for i, m := range h.Members {
 		if f := l.follower(m.Peer); f != nil {
 			followers[i] = *f
@@ -73,7 +73,7 @@ func (l *Leader) proposeHeader(h quorum.Header) {
 	l.slot.setHeader(h)
 	l.matchFollowers()
 	l.Propose(&table.Change{Key: headerKey, Head: h.Append(nil)}, table.HashOf(headerKey))
-	l.headerSeq, l.reconfiguring = l.seq, true
+	l.slot.headerAt, l.headerSeq, l.reconfiguring = l.ballot(), l.seq, true
 }
 
 // reconfigure takes the next step. Each waits for the header before it to be chosen,

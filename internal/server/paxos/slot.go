@@ -54,6 +54,8 @@ type roles struct {
 	leader    *Leader
 	candidate *candidate
 	crew      *Crew
+	// headerAt is the ballot of the header's register.
+	headerAt table.Ballot
 }
 
 // progress is what an acceptor knows of a slot only in memory.

@@ -40,6 +40,14 @@ var stories = []story{
 		served(c)
 		c.isolate(1)
 	}, func(c *cluster) { c.elect(2) }},
+	{"matching-takeover", func(c *cluster) {
+		served(c)
+		c.isolate(1)
+		c.nodes[2].Matching = true
+	}, func(c *cluster) {
+		c.nodes[2].slot().Succeed(0)
+		c.run()
+	}},
 	{"split-takeover", func(c *cluster) {
 		served(c)
 		c.hold(1, 2)
@@ -137,6 +145,8 @@ func describe(body msg.Body) string {
 		return describeStanding(&m.Standing)
 	case *msg.Promise:
 		return describeStanding(&m.Standing)
+	case *msg.Match:
+		return fmt.Sprintf("grant %v, header at %v", m.Grant, m.HeaderBallot)
 	case *msg.Surveyed:
 		return fmt.Sprintf("differs %d, through %v%s", m.Marks, m.Copy.Through, describePatches(m.Copy.Patches))
 	case *msg.Resign:

@@ -19,6 +19,9 @@ type mistake struct {
 // keepLostElectors makes a campaign keep the promise of a peer that has gone.
 var keepLostElectors = edit{"paxos/candidate.go", "case el == nil:", "case el == nil || el.agrees:"}
 
+// matchAnyDigest has every trusted member say that its copy is the candidate's.
+var matchAnyDigest = edit{"paxos/match.go", " || digest != s.registers.Digest()", ""}
+
 // explorer is the package of the exhaustive search.
 const explorer = "../../explore"
 
@@ -138,6 +141,11 @@ var mistakes = []mistake{
 	}},
 	{name: "promising an equal epoch", story: "TestSmallWorlds/a_duel", in: explorer, edits: []edit{
 		{"paxos/acceptor.go", "agrees := epoch > s.hard.promise", "agrees := epoch >= s.hard.promise"},
+	}},
+	{name: "a match that ignores the digest", story: "TestSmallWorlds/a_duel", in: explorer, edits: []edit{matchAnyDigest}},
+	{name: "a match that hides a later naming", story: "TestAMatchDoesNotCountOnce", in: "../../../server/paxos", symptom: "a forgotten promise", edits: []edit{matchAnyDigest}},
+	{name: "no survey though an elector differs", story: "TestSmallWorlds/a_duel", in: explorer, edits: []edit{
+		{"paxos/match.go", "return el.agrees && !el.matches", "return false"},
 	}},
 	{name: "promises not confirmed before writing", story: "TestStalePromisesFromEveryMemberAreNoQuorum", edits: []edit{
 		// The survey is skipped. In the story the copies are alike, as promises with digests would show.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -12,47 +13,88 @@ import (
 
 // This file starts the campaigns whose time has come, at a pace that leaves room for requests.
 
-// Tick starts the campaigns that are due, and ends those that have taken too long.
-func (e *Elections) Tick() {
+// Step starts the campaigns that are due, and ends those that have taken too long. It reports whether the next step should follow at once.
+func (e *Elections) Step() (unfinished bool) {
 	e.reviewLongWaits()
-	if e.clock.Awake < e.next {
+	if e.clock.Awake < e.next && !e.backlog {
 		e.clock.TickBy(e.next)
-		return
+		return false
 	}
-	e.next = timing.Never
-	if e.clock.Awake >= e.startedAt+timing.BusyTick {
-		e.started, e.startedAt = 0, e.clock.Awake
-	}
+	e.next, e.backlog = timing.Never, false
+	var t turns
 	var passed []vacantSlot
-	e.vacant = slices.DeleteFunc(e.vacant, func(entry vacantSlot) bool {
-		// In a failover nearly every batch gets here, with thousands of slots that must wait.
-		// That is told from the vacancy alone, since each slot would cost several cache misses.
-		v := entry.vacancy
-		switch s := entry.slot; {
-		case e.clock.Awake < v.retryAt:
-			e.dueAt(v.retryAt)
-		case e.mustTakeTurn(v):
-			e.dueAt(e.startedAt + timing.BusyTick)
-		case !s.Vacant():
-			v.listed = false
-			v.open = v.open && s.Leader() != nil
-		case e.othersAreAtWork(s):
-			e.campaignAt(s, e.filledAt+e.headStart(s, idleRankStep))
-		case e.idle(v) && !e.links.HasCredit(s.Header()):
-			// It has had its turn, and goes to the back. So slots with other members go on, and no tick looks at all.
-			e.started, passed = e.started+1, append(passed, entry)
-			e.dueAt(e.startedAt + timing.BusyTick)
-			return true
-		default:
-			e.campaign(s)
-			if !v.running && s.Campaigning() {
-				e.links.Charge(s.Header())
-			}
-			e.count(s)
+	listed, kept := len(e.vacant), 0
+	for i := range listed { // Slots that leave their runs lengthen the list meanwhile.
+		entry, refused := e.vacant[i], t.refused
+		for e.attend(entry, &t) && entry.vacancy.run != nil {
 		}
-		return !v.listed
-	})
-	e.vacant = append(e.vacant, passed...)
+		if t.refused > refused { // It goes to the back. So slots with other members go on, and no step asks for all.
+			passed = append(passed, entry)
+		} else if entry.vacancy.listed {
+			e.vacant[kept], kept = entry, kept+1
+		}
+	}
+	e.vacant = append(slices.Delete(e.vacant, kept, listed), passed...)
+	if e.backlog {
+		e.dueAt(e.clock.Awake + timing.BusyTick)
+	}
+	return t.started > 0 && t.spent()
+}
+
+// turns counts the idle slots of one step whose campaigns have started, and those that had no credit.
+type turns struct{ started, refused int }
+
+func (t *turns) spent() bool { return t.started+t.refused >= startsInStep }
+
+// attend acts on a listed vacancy if its time has come, and reports whether it has dealt with a slot.
+func (e *Elections) attend(entry vacantSlot, t *turns) (dealt bool) {
+	v, s := entry.vacancy, e.slotOf(entry)
+	// Thousands may have to wait. That is told from the vacancy alone, since each slot would cost several cache misses.
+	switch {
+	case s == nil:
+		v.listed = false
+	case e.clock.Awake < v.retryAt:
+		e.dueAt(v.retryAt)
+	case e.awaitsCanvass(v):
+		e.dueAt(v.canvass.awaitedUntil)
+	case e.idle(v) && t.spent():
+		e.backlog = true
+	case !s.Vacant():
+		e.leaveRun(s)
+		v = e.own(s)
+		v.listed, v.open = false, v.open && s.Leader() != nil
+		return true
+	case s.Campaigning():
+		e.campaign(s)
+	case e.othersAreAtWork(s):
+		e.campaignAt(s, e.filledAt+e.headStart(s, idleRankStep))
+	case e.idle(v) && !e.links.HasCredit(s.Header()):
+		t.refused, e.backlog = t.refused+1, true
+	default:
+		return e.start(s, t)
+	}
+	return false
+}
+
+// start reports false if the slot must wait for another's pre-vote.
+func (e *Elections) start(s *paxos.Slot, t *turns) bool {
+	v := e.of(s)
+	if e.joinCanvass(s); e.awaitsCanvass(v) {
+		e.dueAt(v.canvass.awaitedUntil)
+		return false
+	}
+	if e.idle(v) {
+		t.started++
+	}
+	size := hub.LongChore
+	if e.Striped && v.canvass != nil && v.canvass.welcome {
+		size = hub.ShortChore
+	}
+	e.leaveRun(s)
+	if e.campaign(s); s.Campaigning() {
+		e.links.Charge(s.Header(), size)
+	}
+	return true
 }
 
 // reviewLongWaits cuts each long wait to what it would be if it began now. Waits are made of round
@@ -63,9 +105,10 @@ func (e *Elections) reviewLongWaits() {
 		return
 	}
 	e.reviewAt = now + timing.GiveUpAfter
+	clear(e.canvasses)
 	for _, entry := range e.vacant {
-		switch s, v := entry.slot, entry.vacancy; {
-		case v.retryAt <= now+longestRetry || !s.Vacant():
+		switch s, v := e.slotOf(entry), entry.vacancy; {
+		case s == nil || v.retryAt <= now+longestRetry || !s.Vacant():
 		default:
 			if v.spokenFor && v.tries == 0 {
 				v.turnsBegin = min(v.turnsBegin, now+e.successorsTime(s))
@@ -82,19 +125,14 @@ func (e *Elections) idle(v *vacancy) bool {
 	return !v.running && e.clock.Awake >= v.wantedUntil && v.resigned == 0
 }
 
-// mustTakeTurn reports whether an idle slot must wait. What disturbs requests is the work of
-// campaigns, and not their waits for disks and far members. So it is their pace that is limited.
-func (e *Elections) mustTakeTurn(v *vacancy) bool {
-	return e.idle(v) && (e.started >= e.limits.Campaigns || e.running >= ticksUnderWay*e.limits.Campaigns)
-}
-
 // othersAreAtWork reports whether to leave an idle slot to a member with a better claim, because
 // other vacancies are still being filled. That member is probably only waiting for the slot's
 // turn, and two campaigns for one slot would spoil each other. But requests also fill vacancies,
 // and that member may lack the slot, so the wait is bounded.
 func (e *Elections) othersAreAtWork(s *paxos.Slot) bool {
 	v, now := e.of(s), e.clock.Awake
-	return e.idle(v) && v.tries == 0 && now < e.filledAt+e.headStart(s, idleRankStep) &&
+	outranked := v.retryAt > v.turnsBegin
+	return outranked && e.idle(v) && v.tries == 0 && now < e.filledAt+e.headStart(s, idleRankStep) &&
 		now < max(v.since, e.peersChangedAt)+time.Duration(e.betterClaims(s))*longestRetry
 }
 
@@ -112,7 +150,7 @@ func (e *Elections) campaign(s *paxos.Slot) {
 	case resigned != 0 && h.Votes(e.links.Self()):
 		s.Succeed(resigned)
 	case v.tries == 0 && (s.Permitted() || h.Majority(heard) || h.Everyone(heard)):
-		s.Campaign(nil)
+		e.campaignFirst(s)
 	case v.tries == 0 && !e.mayHaveMoved(s):
 		v.tries, v.stuck = 1, true
 		e.campaignAt(s, e.clock.Awake+longestRetry)

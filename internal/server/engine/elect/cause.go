@@ -26,6 +26,9 @@ func (e *Elections) causeOf(event *paxos.Event) Cause {
 // Cause returns why the slot's present vacancy began.
 func (e *Elections) Cause(s *paxos.Slot) Cause { return e.of(s).cause }
 
+// failure reports whether the owner has left all its slots at once.
+func (c Cause) failure() bool { return c.Reason == paxos.OwnerLost || c.Reason == paxos.OwnerSilent }
+
 // String says it for an operator.
 func (c Cause) String() string {
 	switch c.Reason {

@@ -28,11 +28,11 @@ const (
 	maxTries      = 10
 	// ownDiskPatience is how long a campaign keeps a majority waiting for this node's disk alone.
 	ownDiskPatience = 200 * time.Millisecond
-	// ticksUnderWay bounds the campaigns of idle slots to those that so many ticks may start.
-	ticksUnderWay = 64
+	// startsInStep keeps a step, and those of the members that answer it, to some 100 µs of idle slots' campaigns.
+	startsInStep = stripe
 )
 
-// vacancy is a slot's state while this node hears no owner.
+// vacancy is the state of a slot, or of a run of them, while this node hears no owner.
 type vacancy struct {
 	// open says that since is set, and listed that the slot is in Elections.vacant.
 	open, listed, running bool
@@ -46,6 +46,9 @@ type vacancy struct {
 	resigned uint32
 	tries    int
 	cause    Cause
+	// run is set in the vacancy of a run, and in those of its slots.
+	run     *run
+	canvass *canvass
 	// strangers are the nodes outside the header that its campaigns have wanted to ask.
 	strangers []*quorum.Peer
 
@@ -81,10 +84,12 @@ type Elections struct {
 	// vacant are the slots that have no owner, or for which this node campaigns.
 	vacant []vacantSlot
 	next   time.Duration
-	// running counts the campaigns. started counts those that have begun since startedAt, which is within a tick.
-	running, started int
-	startedAt        time.Duration
-	postponed        []PreVote
+	// backlog says that some are overdue, and wait for credit or for the next step.
+	backlog   bool
+	lastTrip  crewTrip
+	lastRun   *run
+	canvasses map[canvassKey]*canvass
+	postponed []PreVote
 	// filledAt is when another node last stood for a slot that had lost its owner.
 	filledAt time.Duration
 	// peersChangedAt is the time of the last RetryAll.
@@ -96,19 +101,21 @@ type Elections struct {
 // New returns elections with no vacancies.
 func New(links *hub.Port, clock *timing.Clock, limits *limit.Limits, random *rand.Rand, placement quorum.Placement) *Elections {
 	alike := func(uint16, quorum.NodeID) Tier { return 0 }
-	return &Elections{Tier: alike, links: links, clock: clock, limits: limits, random: random, placement: placement}
+	return &Elections{Tier: alike, links: links, clock: clock, limits: limits, random: random, placement: placement, canvasses: map[canvassKey]*canvass{}}
 }
-
-func (e *Elections) of(s *paxos.Slot) *vacancy { return e.vacancies.At(int(s.ID())) }
 
 // Handle acts on an event that concerns a slot's owner.
 func (e *Elections) Handle(event *paxos.Event) {
 	s := event.Slot
-	v := e.of(s)
+	if event.Kind == paxos.Vacated || event.Kind == paxos.Followed {
+		e.leaveRun(s)
+	}
+	v := e.single(s)
 	switch event.Kind {
 	case paxos.Vacated:
 		e.vacated(s, event)
 	case paxos.Followed:
+		e.tellCanvass(v, false)
 		// What this node's own campaign has found may have been so for long.
 		if v.open && !v.spokenFor && !v.running && v.tries == 0 {
 			e.filledAt = e.clock.Awake
@@ -126,23 +133,13 @@ func (e *Elections) Handle(event *paxos.Event) {
 		if s.Vacant() && !slices.Contains(v.strangers, event.Peer) {
 			v.strangers = append(v.strangers, event.Peer)
 		}
+	case paxos.Welcomed:
+		e.tellCanvass(v, true)
 	case paxos.CampaignFailed:
+		e.tellCanvass(v, false)
 		e.failed(s, event.Reason)
 	}
-	e.count(s)
-}
-
-// count keeps track of the campaigns under way.
-func (e *Elections) count(s *paxos.Slot) {
-	v := e.of(s)
-	if v.running == s.Campaigning() {
-		return
-	}
-	if v.running = s.Campaigning(); v.running {
-		e.running, e.started = e.running+1, e.started+1
-	} else {
-		e.running--
-	}
+	v.running = s.Campaigning()
 }
 
 func (e *Elections) vacated(s *paxos.Slot, event *paxos.Event) {
@@ -155,7 +152,7 @@ func (e *Elections) vacated(s *paxos.Slot, event *paxos.Event) {
 	}
 	switch event.Peer {
 	case nil:
-		e.schedule(s, 0)
+		e.scheduleTogether(s)
 	case e.links.Self():
 		e.schedule(s, 0)
 		v.resigned = event.Epoch
@@ -201,9 +198,6 @@ func (e *Elections) schedule(s *paxos.Slot, delay time.Duration) {
 		return
 	}
 	v, now := e.of(s), e.clock.Awake
-	if !v.listed {
-		v.listed, e.vacant = true, append(e.vacant, vacantSlot{s, v})
-	}
 	if !v.open {
 		v.open, v.since = true, now
 	}
@@ -224,7 +218,11 @@ func (e *Elections) keepTurn(s *paxos.Slot) {
 }
 
 func (e *Elections) campaignAt(s *paxos.Slot, at time.Duration) {
-	e.of(s).retryAt = at
+	v := e.of(s)
+	if !v.listed {
+		v.listed, e.vacant = true, append(e.vacant, vacantSlot{s, v})
+	}
+	v.retryAt = at
 	e.dueAt(at)
 }
 
@@ -235,12 +233,12 @@ func (e *Elections) dueAt(at time.Duration) {
 
 // Want notes that a request awaits the slot's owner. A dead node leaves thousands
 // of slots, and taking all at once would make each wait for the work of the rest.
-// So those that are wanted go at once, and the others a few at a time.
+// So those that are wanted go at once, and the others as the links have credit.
 func (e *Elections) Want(s *paxos.Slot) {
 	if !s.Held() {
 		return
 	}
-	v, now := e.of(s), e.clock.Awake
+	v, now := e.single(s), e.clock.Awake
 	if now >= v.wantedUntil && s.Owner() == nil && !s.Campaigning() && v.tries == 0 && !v.spokenFor {
 		// A slot that has been waiting for its turn is overdue at all members, who would start together.
 		if at := now + e.headStart(s, rankStep); at < v.retryAt || v.retryAt < now && v.resigned == 0 {
@@ -271,6 +269,7 @@ func (e *Elections) Retry(s *paxos.Slot) {
 // behind it move up, and the nearest majority may be another. This matters when a site fails,
 // and so several members at once.
 func (e *Elections) Rerank() {
+	e.lastTrip = crewTrip{}
 	for s := range e.Vacant {
 		if v := e.of(s); v.tries == 0 && v.resigned == 0 && !v.spokenFor && s.Vacant() && !s.Campaigning() {
 			e.keepTurn(s)
@@ -282,15 +281,16 @@ func (e *Elections) Rerank() {
 // have made a quorum possible.
 func (e *Elections) RetryAll() {
 	e.peersChangedAt = e.clock.Awake
+	clear(e.canvasses)
 	for s := range e.Vacant {
 		e.Retry(s)
 	}
 }
 
-// Vacant yields all vacant slots, and perhaps some that have just found an owner.
+// Vacant yields the vacant slots, but only one of each run, and perhaps some that have just found an owner.
 func (e *Elections) Vacant(yield func(*paxos.Slot) bool) {
 	for _, entry := range e.vacant {
-		if !yield(entry.slot) {
+		if s := e.slotOf(entry); s != nil && !yield(s) {
 			return
 		}
 	}

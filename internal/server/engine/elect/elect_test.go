@@ -7,7 +7,6 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/link/liveness"
 	"github.com/regrid/regrid/internal/server/engine/parttest"
-	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -31,7 +30,7 @@ func newRig(t *testing.T) *rig {
 		for _, p := range r.peers { // An echo that changes says that it reads what it is sent, so its link has credit.
 			p.RoundTrip += nudge
 		}
-		r.Tick()
+		r.Step()
 	}
 	r.OnLinkEvent = func(e liveness.Event) {
 		if e.Kind == liveness.Regained {
@@ -139,32 +138,6 @@ func TestAnIdleSlotIsLeftToAMemberThatIsFillingOthers(t *testing.T) {
 		}
 	}
 	r.untilCampaign(s)
-}
-
-func TestCampaignsThatGetNoAnswerDoNotPileUp(t *testing.T) {
-	r := newRig(t)
-	r.Limits.Campaigns = 1
-	r.Disconnect(r.peers[2])
-	for slot := range uint16(2 * ticksUnderWay) {
-		r.Handle(&paxos.Event{Kind: paxos.Vacated, Slot: r.Found(slot, members...)})
-	}
-	r.Pass(900 * time.Millisecond)
-	if campaigns := len(r.peers[3].Take(msg.KindPreVote)); campaigns != ticksUnderWay {
-		t.Errorf("%d campaigns are under way", campaigns)
-	}
-}
-
-func TestIdleSlotsCampaignAFewAtEachTick(t *testing.T) {
-	r := newRig(t)
-	r.Limits.Campaigns = 2
-	r.Disconnect(r.peers[2])
-	for slot := range uint16(10) {
-		r.Handle(&paxos.Event{Kind: paxos.Vacated, Slot: r.Found(slot, members...)})
-	}
-	r.Pass(timing.BusyTick)
-	if campaigns := len(r.peers[3].Take(msg.KindPreVote)); campaigns == 0 || campaigns > 2*r.Limits.Campaigns {
-		t.Errorf("%d campaigns have started", campaigns)
-	}
 }
 
 func TestFailedCampaignsGrowRare(t *testing.T) {

@@ -28,7 +28,19 @@ func (e *Elections) headStart(s *paxos.Slot, step time.Duration) time.Duration {
 
 // roundTrip returns that to the nearest majority that is heard, or zero if there is none.
 func (e *Elections) roundTrip(s *paxos.Slot) time.Duration {
-	members := s.Header().Members
+	if last := &e.lastTrip; last.crew != s.Crew() || last.at != e.clock.Awake {
+		*last = crewTrip{s.Crew(), e.clock.Awake, e.tripToMajority(s.Header().Members)}
+	}
+	return e.lastTrip.trip
+}
+
+// crewTrip is a crew's round trip as of one step. To ask the links for each slot would have the shards queue for them.
+type crewTrip struct {
+	crew     *paxos.Crew
+	at, trip time.Duration
+}
+
+func (e *Elections) tripToMajority(members []quorum.Member) time.Duration {
 	trips := make([]time.Duration, 0, quorum.MaxMembers)
 	for _, m := range members {
 		if m.Peer.Heard() {

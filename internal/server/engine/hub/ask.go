@@ -122,7 +122,7 @@ func (p *Port) Needs(peer *quorum.Peer) bool {
 
 // InReach is liveness.Detector.InReach.
 func (p *Port) InReach(peer *quorum.Peer) bool {
-	return ask(p, peer, func(s *link.Set, far *quorum.Peer) bool { return s.Liveness.InReach(far) })
+	return peer.Alive && !p.SomeStale() || ask(p, peer, func(s *link.Set, far *quorum.Peer) bool { return s.Liveness.InReach(far) })
 }
 
 // Stale is liveness.Detector.Stale.

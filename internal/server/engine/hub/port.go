@@ -35,6 +35,7 @@ type Port struct {
 	tallies []tally
 	listens bool
 	glance  glance
+	chores  []chores
 	outbox
 
 	_       [64]byte // The rest is written on other cores.
@@ -213,6 +214,7 @@ func (p *Port) End(needed uint64, owner bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	p.post(needed)
+	p.passCharges()
 	for i := range p.tallies {
 		p.tallies[i].batch.add(p.shard, &p.tallies[i].Tally, needed)
 	}

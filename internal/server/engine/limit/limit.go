@@ -39,8 +39,6 @@ type Limits struct {
 	// CatchUps bounds the slots in which one peer is caught up at a time, and
 	// CatchUpBytes the pages that are on their way to it.
 	CatchUps, CatchUpBytes int
-	// Campaigns bounds the takeovers that one tick starts for slots that no request awaits.
-	Campaigns int
 	// Suspicion is the least silence for which a peer that was sending briskly is suspected.
 	Suspicion time.Duration
 	// Grace is how long a takeover waits for missing members before it goes on with
@@ -84,7 +82,6 @@ func Default() Limits {
 		FetchPages: 8,
 		Calm:       256,
 		CatchUps:   128, CatchUpBytes: 128 << 10,
-		Campaigns:     32,
 		Suspicion:     30 * time.Millisecond,
 		Grace:         5 * time.Second,
 		Moves:         64,
@@ -102,7 +99,7 @@ func Default() Limits {
 // Divided returns the limits for one of so many shards. Background work is spread over the slots, so each does an equal part of that.
 func (l Limits) Divided(shards int) Limits {
 	part := func(limit int) int { return (limit + shards - 1) / shards }
-	l.Campaigns, l.CatchUps, l.TidyRecords = part(l.Campaigns), part(l.CatchUps), part(l.TidyRecords)
+	l.CatchUps, l.TidyRecords = part(l.CatchUps), part(l.TidyRecords)
 	l.Shards = shards
 	return l
 }

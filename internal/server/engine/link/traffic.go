@@ -54,6 +54,7 @@ func (s *Set) unpack(from *quorum.Peer, data []byte) (frame.Inbound, error) {
 	if in.From == nil || in.Late {
 		return in, err
 	}
+	s.Pacer.Count(from, 0, len(data))
 	trip, delay := s.Pacer.Read(from, &prefix)
 	if in.Usual = timing.Never; trip > 0 {
 		in.Delay, in.Usual = delay, s.Pacer.RoundTrip(from)
@@ -129,5 +130,6 @@ func (s *Set) prefix(to *quorum.Peer) frame.Prefix {
 	prefix := frame.Prefix{Flags: s.Health.Flags(), Wall: s.clock.OwnWall}
 	s.Liveness.Write(to, &prefix, s.Outbox.Size(to) > frame.PrefixSize)
 	s.Pacer.Write(to, &prefix)
+	s.Pacer.Count(to, s.Outbox.Size(to), 0)
 	return prefix
 }

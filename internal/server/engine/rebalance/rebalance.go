@@ -198,7 +198,7 @@ func (b *Balancer) startHandOvers(most int) {
 			return
 		}
 		if b.redirect(s) {
-			b.Links.Charge(s.Header())
+			b.Links.Charge(s.Header(), hub.LongChore)
 			room--
 			b.spend(handoverGap)
 		}
@@ -285,7 +285,7 @@ func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {
 	l.MoveTo(wanted)
 	if l.Moving() {
 		b.moves.add(l, newcomers)
-		b.Links.Charge(h)
+		b.Links.Charge(h, hub.LongChore)
 		// The slot is taken to be of this node's average size.
 		copied := int64(max(len(h.Members)-members, 0)) * b.Node.Table.Usage().Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
 		b.spend(b.pace.moveCost(b.toMove.Len()*b.Limits.Shards, copied))

@@ -258,7 +258,7 @@ func (r *Scheduler) Pump() {
 		}
 		for w.queued.Len() > 0 && ((*w.queued.Nth(0)).state != queued || mayStart(*w.queued.Nth(0))) {
 			if j := w.queued.Pop(); j.state == queued {
-				r.links.Charge(j.leader.Slot().Header())
+				r.links.Charge(j.leader.Slot().Header(), hub.LongChore)
 				if chosen, _ := j.leader.Progress(); chosen == 0 {
 					r.start(j, urgent)
 				} else {

@@ -63,6 +63,8 @@ const (
 	KindBurstSeen
 	KindPiece
 	KindWithheld
+
+	KindMatch
 	kindCount
 )
 
@@ -114,7 +116,7 @@ func NewDecoder() *Decoder {
 	for _, body := range []Body{
 		new(Accept), new(Confirm), new(EndBatch), new(BatchStored), new(BatchConfirmed), new(Accepted), new(Reject),
 		new(Sweep), new(Differs), new(Offer), new(Wants), new(Repair),
-		new(PreVote), new(Verdict), new(Prepare), new(Promise), new(Survey), new(Surveyed), new(List), new(Listed), new(Fetch), new(Fetched),
+		new(PreVote), new(Verdict), new(Prepare), new(Promise), new(Match), new(Survey), new(Surveyed), new(List), new(Listed), new(Fetch), new(Fetched),
 		new(Owns), new(Resign), new(Drop),
 		new(Forward), new(Reply), new(Warning), new(Who), new(CutOff),
 		new(Relay), new(Relayed), new(Ages), new(Note), new(AskAgain),

@@ -22,15 +22,24 @@ type Prepare struct {
 	Resigned uint32
 	// Salvage says that the takeover will replace the members outright.
 	Salvage bool
+	// Digest, unless zero, is that of the candidate's copy, and allows a Match. It is sent since release.V6.
+	Digest table.Digest
 }
 
 func (*Prepare) Kind() Kind { return KindPrepare }
 
 func (m *Prepare) Append(dst []byte) []byte {
-	return wire.AppendBool(binary.AppendUvarint(dst, uint64(m.Resigned)), m.Salvage)
+	if dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(m.Resigned)), m.Salvage); m.Digest == (table.Digest{}) {
+		return dst
+	}
+	return appendDigest(dst, m.Digest)
 }
 
-func (m *Prepare) Read(r *wire.Reader) { *m = Prepare{r.Uint32(), r.Bool()} }
+func (m *Prepare) Read(r *wire.Reader) {
+	if *m = (Prepare{Resigned: r.Uint32(), Salvage: r.Bool()}); r.Len() > 0 {
+		m.Digest = readDigest(r)
+	}
+}
 
 // Standing is what an acceptor tells a candidate of itself.
 type Standing struct {
@@ -97,6 +106,13 @@ func (*Verdict) Kind() Kind { return KindVerdict }
 type Promise struct{ Standing }
 
 func (*Promise) Kind() Kind { return KindPromise }
+
+// Match is the promise of an acceptor that has a grant, and whose copy has the prepare's digest. So it holds the candidate's header too.
+type Match struct{ Grant, HeaderBallot table.Ballot }
+
+func (*Match) Kind() Kind                 { return KindMatch }
+func (m *Match) Append(dst []byte) []byte { return m.HeaderBallot.Append(m.Grant.Append(dst)) }
+func (m *Match) Read(r *wire.Reader)      { *m = Match{table.ReadBallot(r), table.ReadBallot(r)} }
 
 // Survey asks an acceptor to confirm its promise, and to compare its slot with the candidate's.
 type Survey struct {

@@ -16,7 +16,8 @@ import (
 const (
 	// choreTrips is how many round trips that is.
 	choreTrips = 4
-	// A link's window for chores starts at what firstRate bytes a second carry in its round trip and 2*freeQueue.
+	// A link's window for chores starts at what it carries in its round trip and 2*freeQueue: at the rate
+	// of its present traffic, or at firstRate bytes a second if that is more.
 	firstRate               = 128 << 10
 	leastCredit, mostCredit = 2 << 10, 1 << 20
 	// It grows while a round trip has less than freeQueue of queue. It halves, once in a round trip, if all have
@@ -29,6 +30,7 @@ type credit struct {
 	charges fifo.Queue[charge]
 	owed    [msg.Series]int
 	window  int
+	flow    flow
 	// These are by Clock.Awake.
 	cutAt, chargedAt time.Duration
 }
@@ -42,18 +44,51 @@ type charge struct {
 	pressing bool
 }
 
-// HasCredit reports whether one of so many shards may start a chore that involves a peer. It always may start one.
-func (pc *Pacer) HasCredit(p *quorum.Peer, shard, shards int) bool {
-	c := &pc.of(p).credit
-	return c.owed[shard]*shards < max(c.window, 1)
+// flow counts the bytes of a link's frames, in this span of an idle tick and in the last.
+type flow struct {
+	span          time.Duration
+	present, last [2]int
 }
 
-// Charge takes credit. Work that a request awaits takes it too, but never waits for it.
+func (f *flow) advance(now time.Duration) {
+	switch span := now / timing.IdleTick; span - f.span {
+	case 0:
+	case 1:
+		*f = flow{span: span, last: f.present}
+	default:
+		*f = flow{span: span}
+	}
+}
+
+// Count takes the size of a frame that is sent to a peer, or of one from it.
+func (pc *Pacer) Count(p *quorum.Peer, sent, received int) {
+	f := &pc.of(p).credit.flow
+	f.advance(pc.clock.Awake)
+	f.present[0], f.present[1] = f.present[0]+sent, f.present[1]+received
+}
+
+// provenRate returns the bytes a second that a link has just carried both ways, if it shows no queue.
+func (l *link) provenRate(now time.Duration) int {
+	f := &l.credit.flow
+	if f.advance(now); l.standing-l.base >= freeQueue {
+		return 0
+	}
+	return min(f.last[0], f.last[1]) * int(time.Second/timing.IdleTick)
+}
+
+// Credit returns the bytes for which one of so many shards may start chores that involve a peer. It always may start one.
+func (pc *Pacer) Credit(p *quorum.Peer, shard, shards int) int {
+	l, now := pc.of(p), pc.clock.Awake
+	c := &l.credit
+	if c.window == 0 || c.charges.Len() == 0 && now-c.chargedAt > timing.GiveUpAfter { // The link may have changed since.
+		c.window = min(int((l.base+2*freeQueue).Seconds()*float64(max(firstRate, l.provenRate(now)))), mostCredit)
+	}
+	return c.window/shards - c.owed[shard]
+}
+
+// Charge follows Credit. Work that a request awaits takes it too, but never waits for it.
 func (pc *Pacer) Charge(p *quorum.Peer, shard, shards, bytes int) {
 	c, now := &pc.of(p).credit, pc.clock.Awake
-	if c.window == 0 || c.charges.Len() == 0 && now-c.chargedAt > timing.GiveUpAfter { // The link may have changed since.
-		c.window = int((pc.RoundTrip(p) + 2*freeQueue).Seconds() * firstRate)
-	}
 	c.owed[shard], c.chargedAt = c.owed[shard]+bytes, now
 	pressing := 2*c.owed[shard]*shards >= c.window
 	if last := c.charges.Len() - 1; last >= 0 && c.charges.Nth(last).at == now && c.charges.Nth(last).shard == shard && c.charges.Nth(last).trips == 0 {

@@ -1,0 +1,42 @@
+package paxos
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// This file is the shortest way through a takeover. Most slots had no accept on its way when their owner failed,
+// so all copies are alike. The prepare carries the candidate's digest, and a member whose own is the same says so
+// with its promise. If a trusted majority does, there is nothing to merge.
+//
+// Nor need those promises be confirmed. A member that has forgotten one is trusted again only once a header that names
+// its new incarnation is on a majority. One of that majority is an elector, and stored the header before it promised. It
+// matches, so the candidate has counted by that header, in which the forgetful incarnation has no vote.
+
+// answerPrepare tells a candidate, after the sync, whether it has the promise. The digest is the candidate's, or zero.
+func (s *Slot) answerPrepare(candidate *quorum.Peer, epoch uint32, agrees bool, digest table.Digest) {
+	if !agrees || digest == (table.Digest{}) || digest != s.registers.Digest() || s.grant().Epoch == 0 {
+		s.sendAfterSync(candidate, epoch, &msg.Promise{Standing: s.standing(agrees)})
+		return
+	}
+	match := &s.node.Output.match
+	*match = msg.Match{Grant: s.grant(), HeaderBallot: s.headerBallot()}
+	s.sendAfterSync(candidate, epoch, match)
+}
+
+func (c *candidate) onMatch(el *elector, m *msg.Match) {
+	el.answered, el.agrees, el.matches, el.onceTrusted, el.grant = true, true, true, true, m.Grant
+	if c.headerBallot.Less(m.HeaderBallot) {
+		c.header, c.headerData, c.headerBallot = c.slot.header, nil, m.HeaderBallot
+	}
+	c.tally()
+}
+
+// needsSurvey is for a campaign that has its quorum of promises.
+func (c *candidate) needsSurvey() bool {
+	differs := func(el elector) bool { return el.agrees && !el.matches }
+	return c.basis != byTrust || c.headerData != nil || slices.ContainsFunc(c.electors, differs)
+}
