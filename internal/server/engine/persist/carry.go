@@ -80,6 +80,9 @@ const (
 	// skipCost is the credit that it takes to skip a record. It is about twice a small
 	// record's size, since looking at one costs the processor as much as storing it.
 	skipCost = 128
+	// shortestRound is the least new bytes over which a round of turns is spread, as a multiple of Limits.KeptBytes.
+	// It takes no more than one part in roundShare of the disk.
+	shortestRound, roundShare = 64, 32
 	// hardStateBytes bounds what a slot stores beside its registers.
 	hardStateBytes = 256
 )
@@ -140,18 +143,31 @@ func (c *carrier) tick(atRest bool) {
 	total := c.file.total
 	total.saved = 0
 	expected := 3*total.size() + 2*lag(total, c.file.full) + total.records*skipCost + 2*shrinkStep
-	most := expected + 4*c.limits.KeptBytes
+	most := expected + 4*c.limits.KeptBytes + c.leastRound()
 	if atRest {
 		most = max(expected, c.limits.KeptBytes)
 	}
 	c.shrinking = c.file.window > most
 }
 
-// add appends the engine's share of unchanged states to a step's new records. It reports
+func (c *carrier) leastRound() int64 {
+	return min(shortestRound*c.limits.KeptBytes, cmp.Or(c.file.capacity, math.MaxInt64)/roundShare)
+}
+
+// earnings is how much is to be carried for a step's new bytes. With little data that is less than usual, or one busy
+// register would have every slot take dozens of turns a second.
+func (c *carrier) earnings(fresh int) int64 {
+	usual := earnings(fresh, c.file.full)
+	if size, least := c.file.total.size(), c.leastRound(); size < least && !c.file.full {
+		return (usual*size + least - 1) / least
+	}
+	return usual
+}
+
+// add appends the engine's share of unchanged states to a step's new records, which have earned own. It reports
 // whether it has left some of that share for the next step.
-func (c *carrier) add(payload []byte) (_ []byte, more bool) {
+func (c *carrier) add(payload []byte, own int64) (_ []byte, more bool) {
 	c.enlist()
-	own := earnings(len(payload), c.file.full)
 	c.earn(c.file.earned + own)
 	if c.file.passUntil != 0 {
 		return c.addToPass(payload)

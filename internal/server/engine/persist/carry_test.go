@@ -101,3 +101,23 @@ func TestAPartIsCarriedThoughItsRegisterHasNewerOnes(t *testing.T) {
 	})
 	s.expectLoadable(t)
 }
+
+func TestABusyRegisterCarriesLittleDataSlowly(t *testing.T) {
+	const keptBytes = 64 << 10
+	for _, c := range []struct {
+		capacity      int64
+		amplification float64
+		window        int
+	}{{0, 1.1, shortestRound * keptBytes * 5 / 4}, {roundShare << 20, 1.25, 5 << 18}} {
+		s := newSpread(t, 300)
+		s.Limits.KeptBytes = keptBytes
+		s.file.SetCapacity(c.capacity)
+		for register := range 400 {
+			s.write(register, false)
+		}
+		if amplification, _ := s.run(5, func(int) { s.write(0, false) }); amplification > c.amplification || s.peak > c.window {
+			t.Errorf("with a capacity of %d, each new byte took %.2f, and the window reached %d bytes", c.capacity, amplification, s.peak)
+		}
+		s.expectLoadable(t)
+	}
+}

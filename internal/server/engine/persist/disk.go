@@ -146,8 +146,8 @@ func (d *Disk) limitRecords() {
 // whether more of that share is left than one step should take.
 func (d *Disk) Flush() (more bool) {
 	records := &d.node.Output.Records
-	p := piece{fresh: len(*records), urgent: d.carrier.shrinking || d.carrier.passing()}
-	p.records, more = d.carrier.add(*records)
+	p := piece{fresh: len(*records), earned: d.carrier.earnings(len(*records)), urgent: d.carrier.shrinking || d.carrier.passing()}
+	p.records, more = d.carrier.add(*records, p.earned)
 	d.carrier.survey(len(p.records) > 0)
 	p.part = d.carrier.part()
 	if d.carrier.passing() {

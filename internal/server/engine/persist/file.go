@@ -103,8 +103,9 @@ const needsNothing = math.MaxUint64
 type piece struct {
 	part
 	records []byte
-	// fresh is how much of them is not carried.
-	fresh int
+	// fresh is how much of them is not carried, and earned how much all engines are to carry for that.
+	fresh  int
+	earned int64
 	// urgent asks for a commit even if they are all carried.
 	urgent bool
 }
@@ -124,9 +125,9 @@ type view struct {
 	wasteable int64
 
 	// window is the size of the commits that are kept.
-	written, window, earned int64
-	watermark               mark
-	total                   holdings
+	written, window, earned, capacity int64
+	watermark                         mark
+	total                             holdings
 }
 
 // NewFile returns a file with no commits and no engines.
@@ -177,7 +178,7 @@ func (f *File) look(engine int, boot uint64, mono time.Duration) (view, time.Dur
 	v := view{
 		open: f.number, stored: f.durable(), full: f.full, brim: f.brim(total),
 		room: f.grant(engine, total), passUntil: f.pass.until, order: f.order(total), wasteable: f.slackInPass(total) / int64(len(f.parts)),
-		written: f.written, window: f.written - f.keeping.offset, earned: f.earned, watermark: f.watermark, total: total,
+		written: f.written, window: f.written - f.keeping.offset, earned: f.earned, capacity: f.capacity, watermark: f.watermark, total: total,
 	}
 	if f.due { // Carried records that wait for company must not keep it out.
 		v.openBytes = len(f.open)
@@ -213,7 +214,7 @@ func (f *File) add(engine int, p piece) (commit uint64, buffer []byte) {
 	f.granted[engine] = 0
 	f.pass.spent += int64(p.fresh)
 	f.fresh += p.fresh
-	f.earned += earnings(p.fresh, f.full)
+	f.earned += p.earned
 	// Carried records wait for company. Otherwise each commit would earn the next.
 	f.due = f.due || p.fresh > 0 || p.urgent && len(f.open) > 0 || len(f.open) >= f.carryBytes
 	return f.number, buffer
