@@ -110,12 +110,20 @@ func (x *Executor) closeRound(t *tenure) {
 	x.release(t)
 }
 
+// replyGroup is how many of a round's requests are prefetched together.
+const replyGroup = 8
+
 // release sends the replies whose barriers have been passed.
 func (x *Executor) release(t *tenure) {
 	for r := t.first; r != nil && t.leader.Passed(r.barrier); r = t.first {
 		t.first = r.next
 		start := 0
-		for _, w := range r.waiters {
+		for i, w := range r.waiters {
+			if i%replyGroup == 0 { // The first has been fetched already.
+				for _, next := range r.waiters[i+1 : min(i+1+replyGroup, len(r.waiters))] {
+					x.Router.PrefetchRequest(next.Origin)
+				}
+			}
 			x.Router.Reply(w.Origin, msg.Answered, r.replies[start:w.replyEnd])
 			start = w.replyEnd
 		}
