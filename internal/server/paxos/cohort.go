@@ -39,12 +39,8 @@ type cohort struct {
 	era uint64
 }
 
-const (
-	// lookAhead is how many questions' leaders are prefetched together.
-	lookAhead = 16
-	// So many cohorts are kept for their memory, if they have room for no more than so many questions.
-	mostSpareCohorts, largestSpareCohort = 256, 4096
-)
+// lookAhead is how many questions' leaders are prefetched together.
+const lookAhead = 16
 
 // living yields the questions whose tenures have not ended.
 func (c *cohort) living(yield func(question) bool) {
@@ -138,23 +134,5 @@ func (q question) carry(kind questionKind) {
 		l.proceed()
 	case kind != accepts && q.number > l.confirmed:
 		l.confirm(q.number)
-	}
-}
-
-func (s *Stock) takeCohort() *cohort {
-	if len(s.spare) == 0 {
-		return new(cohort)
-	}
-	last := len(s.spare) - 1
-	c := s.spare[last]
-	s.spare = s.spare[:last]
-	return c
-}
-
-func (s *Stock) giveCohort(c *cohort) {
-	if len(s.spare) < mostSpareCohorts && cap(c.questions) <= largestSpareCohort {
-		clear(c.questions)
-		*c = cohort{questions: c.questions[:0]}
-		s.spare = append(s.spare, c)
 	}
 }

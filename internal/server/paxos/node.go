@@ -118,20 +118,21 @@ func (n *Node) Known() []*Slot { return n.known }
 
 // open returns a slot, which it adds if need be.
 func (n *Node) open(id uint16) *Slot {
-	s := n.Slot(id)
-	if s == nil {
-		s = &Slot{progress: progress{id: id}, registers: n.Table.NewSlot()}
-		n.add(s)
+	if s := n.Slot(id); s != nil {
+		return s
 	}
-	return s
+	return n.add(id)
 }
 
-func (n *Node) add(s *Slot) {
-	for int(s.id) >= len(n.slots) {
+func (n *Node) add(id uint16) *Slot {
+	for int(id) >= len(n.slots) {
 		n.slots = append(n.slots, nil)
 	}
-	s.node, n.slots[s.id], n.known = n, s, append(n.known, s)
+	s := n.sent.takeSlot(len(n.known))
+	s.node, s.id, s.registers = n, id, n.Table.NewSlot()
+	n.slots[id], n.known = s, append(n.known, s)
 	s.matchCrew()
+	return s
 }
 
 // Step handles a message. The sender must be the run of the peer whose incarnation is

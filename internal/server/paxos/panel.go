@@ -103,26 +103,3 @@ func (l *Leader) Majority(agrees func(*quorum.Peer) bool) bool {
 	}
 	return p.majority(agreed)
 }
-
-// Stock is what a Node keeps only to use it again. It decides nothing.
-type Stock struct {
-	panels map[lineup]*panel
-	spare  []*cohort
-	// asked are the peers of the last batch.
-	asked []*debtor
-}
-
-// mostPanels bounds those that are kept for sharing. A leader's own stays valid when they are forgotten.
-const mostPanels = 4096
-
-func (s *Stock) share(p *panel) *panel {
-	shared := s.panels[p.lineup]
-	if shared == nil {
-		if s.panels == nil || len(s.panels) == mostPanels {
-			s.panels = map[lineup]*panel{}
-		}
-		shared = new(*p)
-		s.panels[p.lineup] = shared
-	}
-	return shared
-}

@@ -11,7 +11,14 @@ type Draft struct {
 }
 
 // Draft returns the slot's draft, or nil. A slot has at most one.
-func (s *Slot) Draft() *Draft { return s.draft }
+func (s *Slot) Draft() *Draft {
+	if !s.drafting {
+		return nil
+	}
+	return s.draft
+}
+
+func (s *Slot) setDraft(d *Draft) { s.draft, s.drafting = d, d != nil }
 
 // For reports whether there is a draft, and it is that of the key.
 func (d *Draft) For(key []byte) bool { return d != nil && bytes.Equal(d.Key, key) }
@@ -22,7 +29,7 @@ func (s *Slot) DraftParts() *Parts { return s.partsAt(s.draft.place) }
 // BeginDraft replaces the slot's draft with an empty one.
 func (s *Slot) BeginDraft(key []byte) {
 	s.DropDraft()
-	s.draft = &Draft{bytes.Clone(key), s.allotParts(0)}
+	s.setDraft(&Draft{bytes.Clone(key), s.allotParts(0)})
 }
 
 // ForkDraft replaces the slot's draft with one that has the register's parts. The two
@@ -50,7 +57,7 @@ func (s *Slot) InstallDraft(c *Change, when When) {
 	s.freeParts(spot.Record().partsPlace())
 	s.store(spot, c, s.draft.place, &when)
 	s.Get(c.Key).SetCommit(now, false)
-	s.draft = nil
+	s.setDraft(nil)
 }
 
 // DropDraft forgets the slot's draft, if it has one.
@@ -58,6 +65,6 @@ func (s *Slot) DropDraft() {
 	if s.draft != nil {
 		defer s.reweigh(s.table.Bytes)
 		s.freeParts(s.draft.place)
-		s.draft = nil
+		s.setDraft(nil)
 	}
 }

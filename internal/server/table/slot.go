@@ -12,9 +12,11 @@ type Slot struct {
 	table   *Table
 	buckets []bucket // in order, covering every position
 	digest  Digest
-	draft   *Draft
+	bytes   int64
 	// partSets counts its sets of parts.
-	partSets int
+	partSets int32
+	// drafting says that there is a draft.
+	drafting bool
 	// only holds the bucket until it is split, so that a lookup finds it in the next line.
 	only [1]bucket
 
@@ -22,7 +24,7 @@ type Slot struct {
 	listedAt int
 	// graves has the position of each tombstone, and of some that have been replaced since.
 	graves []uint32
-	bytes  int64
+	draft  *Draft
 }
 
 // Bytes returns the slot's part of Table.Bytes.
