@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/lanes"
@@ -115,18 +116,37 @@ func (b *receipts) dropAcknowledgedPacks(limit int) {
 			c.hand = part.ID
 			return false
 		}
-		if b.dropIfAcknowledged(p, c.home) {
-			b.leaving = append(b.leaving, part)
-		}
+		b.leaving = append(b.leaving, part)
 		return true
 	})
+	looked := b.leaving[aged:]
+	for _, part := range looked {
+		b.prefetchLanes(part.Data)
+	}
+	stays := func(part table.Part) bool { return !b.dropIfAcknowledged(part.Data, c.home) }
+	b.leaving = b.leaving[:aged+len(slices.DeleteFunc(looked, stays))]
+}
+
+func (b *receipts) mayFence(p pack) bool {
+	return b.pastGrace(b.env, p.latest(), b.age(p.madeAt()), packGrace)
+}
+
+// prefetchLanes starts to load the entries that dropIfAcknowledged is likely to need. Within its grace, a
+// pack that must stay mostly shows that by its first receipt.
+func (b *receipts) prefetchLanes(p pack) {
+	whole := b.mayFence(p)
+	for _, r := range p.receipts().all {
+		if b.env.Lanes.prefetch(r.lane()); !whole {
+			return
+		}
+	}
 }
 
 // dropIfAcknowledged drops a pack whose receipts are all acknowledged, and raises the fence
 // over them. A receipt whose lane has a later one in this register needs neither the grace nor
 // the fence, since that later one refuses its id.
 func (b *receipts) dropIfAcknowledged(p pack, home uint64) bool {
-	mayFence, raised := b.pastGrace(b.env, p.latest(), b.age(p.madeAt()), packGrace), b.fences
+	mayFence, raised := b.mayFence(p), b.fences
 	for _, r := range p.receipts().all {
 		switch next := b.env.successor(r); {
 		case next == nil:
