@@ -48,8 +48,8 @@ type Config struct {
 	MaxMemory func() int64
 	// Memory, unless nil, returns the bytes that registers take, and that the whole process does. It may wait for the engine.
 	Memory func() (data, all int64)
-	// Handshakes is how many TLS handshakes may compute at once. Zero means one.
-	Handshakes int
+	// Workers is the number that the Poller runs. Zero means one.
+	Workers int
 	// Version is the product's version, for INFO.
 	Version string
 	// Log may be nil.

@@ -7,6 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/admission"
 )
 
 const (
@@ -14,6 +15,10 @@ const (
 	maxWait = engine.LongestQueued
 	// dateStep is the precision of arrival times. It bounds the number of dates.
 	dateStep = 5 * time.Millisecond
+	// Input stands still once it has been held back for stillAfter.
+	stillAfter = 50 * time.Millisecond
+	// fewCommands is how many of a bulk load's count as a backlog.
+	fewCommands = 64
 	// nativeReach is how much of the input behind one of regrid's own commands is no bulk load.
 	nativeReach = 4 * maxReadAhead
 )
@@ -79,7 +84,7 @@ func (a *arrivals) noteNative(end uint64) { a.strictUntil = max(a.strictUntil, e
 // lookAhead searches the input that has yet to run for regrid's own commands. That parses
 // it twice, so it is done only for input that has stood still, and has an excuse.
 func (a *arrivals) lookAhead(input []byte, parser *resp.Parser, now time.Duration) {
-	if len(a.dates) == 0 || now-a.dates[0].at < paceInterval || a.strictUntil >= a.received {
+	if len(a.dates) == 0 || now-a.dates[0].at < stillAfter || a.strictUntil >= a.received {
 		return
 	}
 	a.searched = max(a.searched, a.received-uint64(len(input)))
@@ -122,23 +127,24 @@ func (a *arrivals) waited(now time.Duration) time.Duration {
 	return max(now-a.since(arrival{a.position(), a.arrivedAt(now)}), 0)
 }
 
-// noteWaiting records what the session holds back when its worker leaves it.
-func (s *session) noteWaiting() {
-	a, now := &s.arrivals, s.worker.now
-	var d demand
+// noteWaiting dates what the session holds back when its worker leaves it, and estimates the bytes of those requests.
+// Plain commands can wait for as long as they move, so only a few of them count.
+func (s *session) noteWaiting() (heldBytes int) {
+	if s.closed {
+		return 0
+	}
+	a, now, held := &s.arrivals, s.worker.now, 0
 	switch {
 	case s.waitsForItself():
 		a.dates, a.pausedAt = a.dates[:0], 0
 	case s.hasCommand():
 		a.date(a.received, now)
-		d.held = len(s.input) / max(a.size, 1)
+		held = len(s.input)
 		if !s.reading && (s.native || a.strictUntil > a.received) {
 			// More input brings a worker here even now, so this dates it as well as a read would.
 			unread := s.socket.Unread()
 			a.date(min(a.received+uint64(unread), a.strictUntil), now)
-			if s.native {
-				d.held += unread / max(a.size, 1)
-			}
+			held += unread
 		}
 	case len(a.dates) > 0 && (a.dates[len(a.dates)-1].end <= a.received || s.socket.Unread() == 0):
 		a.dates = a.dates[:0]
@@ -150,13 +156,21 @@ func (s *session) noteWaiting() {
 			a.date(a.received+uint64(s.socket.Unread()), max(a.pausedAt, a.servedAt))
 		}
 		a.pausedAt = 0
-	case !s.reading && a.pausedAt == 0 && d.held > 0:
+	case !s.reading && a.pausedAt == 0 && held > 0:
 		a.pausedAt = now
 	}
-	if s.inFlight > 0 {
-		d.active = 1
-	} else if len(s.input) == 0 {
+	if s.inFlight == 0 && len(s.input) == 0 {
 		a.strictUntil = 0 // The next pipeline may be a bulk load.
 	}
-	s.setDemand(d)
+	switch {
+	case s.many != nil && s.waits:
+		return fewCommands * admission.Overhead
+	case held == 0:
+		return 0
+	}
+	commands := held / max(a.size, 1)
+	if !s.native {
+		commands = min(commands, fewCommands)
+	}
+	return commands * (a.size + admission.Overhead)
 }

@@ -1,19 +1,12 @@
 package front
 
-import (
-	"sync/atomic"
-	"time"
-)
-
 // DefaultBufferLimit is the limit on BufferedBytes until SetBufferLimit is called.
 const DefaultBufferLimit = 512 << 20
 
 // The limit on buffered bytes is shared out. Each constant here divides it, to give one part.
 // As a part fills, those who use it most are held back first, which leaves room for the rest.
 const (
-	// Requests in flight get one half. Beyond half of that, deep pipelines wait and large
-	// requests get TRYAGAIN. Beyond all of it, every request does. REG.WAIT does not count,
-	// since a connection has only one at a time.
+	// Requests in flight get one half.
 	requestsPart = 2
 	// Partial commands, open transactions, subscriptions and unsent replies get the other. Beyond half of
 	// that, clients that do not read wait. Beyond all of it, those that hold most are closed.
@@ -22,44 +15,7 @@ const (
 	expectedPart = 16
 	// The values of watched keys may take this part, beyond the limit.
 	feedsPart = 4
-
-	// requestOverhead is about what a request takes besides its operation, here and in the engine.
-	requestOverhead = 1 << 10
 )
-
-// load is what connections ask of the backend, or a change in that.
-type load struct {
-	inFlight, requestBytes, expectedBytes int
-	demand
-	// finished counts requests, and delay is the sum of their waits.
-	finished int
-	// refused counts the commands that were refused early.
-	refused int
-	delay   time.Duration
-}
-
-// sharedLoad is the load of all connections. Each worker adds to it once for each
-// batch, and not for each request.
-type sharedLoad struct {
-	inFlight, requestBytes, expectedBytes, held, active, finished, refused, delay atomic.Int64
-}
-
-func (l *sharedLoad) add(change load) {
-	add(&l.inFlight, change.inFlight)
-	add(&l.requestBytes, change.requestBytes)
-	add(&l.expectedBytes, change.expectedBytes)
-	add(&l.held, change.held)
-	add(&l.active, change.active)
-	add(&l.refused, change.refused)
-	add(&l.finished, change.finished)
-	add(&l.delay, int(change.delay))
-}
-
-func add(total *atomic.Int64, change int) {
-	if change != 0 {
-		total.Add(int64(change))
-	}
-}
 
 // quota is the use of a part of the limit.
 type quota struct{ used, limit int64 }
@@ -67,18 +23,14 @@ type quota struct{ used, limit int64 }
 func (q quota) spent() bool     { return q.used >= q.limit }
 func (q quota) halfSpent() bool { return 2*q.used >= q.limit }
 
-func (s *session) requestQuota() quota {
-	return quota{s.server.load.requestBytes.Load() + int64(s.worker.change.requestBytes), s.server.requestLimit.Load()}
-}
-
 func (s *session) expectedQuota() quota {
-	return quota{s.server.load.expectedBytes.Load() + int64(s.worker.change.expectedBytes), s.server.bufferLimit.Load() / expectedPart}
+	return quota{s.server.expectedBytes.Load() + int64(s.worker.expectedBytes), s.server.bufferLimit.Load() / expectedPart}
 }
 
 func (s *Server) heldQuota() quota { return quota{s.heldBytes.Load(), s.bufferLimit.Load() / heldPart} }
 
 // BufferedBytes is the memory held for partial commands, requests in flight and unread replies.
-func (s *Server) BufferedBytes() int64 { return s.load.requestBytes.Load() + s.heldBytes.Load() }
+func (s *Server) BufferedBytes() int64 { return s.admission.InFlight() + s.heldBytes.Load() }
 
 // SetBufferLimit bounds BufferedBytes. It may be called at any time.
 func (s *Server) SetBufferLimit(bytes int64) {
@@ -90,7 +42,7 @@ func (s *Server) SetBufferLimit(bytes int64) {
 
 // LimitRequests bounds the requests in flight to so many bytes, if that is less than their part.
 func (s *Server) LimitRequests(bytes int64) {
-	s.requestLimit.Store(min(bytes, s.bufferLimit.Load()/requestsPart))
+	s.admission.SetLimit(min(bytes, s.bufferLimit.Load()/requestsPart))
 }
 
 // hold sets the session's part of the server's held bytes, or closes the session.

@@ -93,6 +93,7 @@ func (c client) Library() builtin.Library {
 }
 
 func (c client) Become(user *acl.User, users *acl.Users) {
-	c.s.user, c.s.checkedUsers, c.s.withdrawn = user, users, false
+	c.s.become(user)
+	c.s.checkedUsers, c.s.withdrawn = users, false
 	c.s.stopTimer()
 }

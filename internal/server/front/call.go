@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/admission"
 )
 
 // call is one command's place in its connection's line of replies. Calls are
@@ -23,8 +24,12 @@ type call struct {
 	resp3        bool        // a later HELLO must not change this reply
 	bare         bool        // its errors get no resp.Mask
 	joinable     bool        // a write to which others may be joined
+	unhurried    bool        // an early refusal of a command that was not held back
 	name         acl.Command // of a command on a register
 	started      time.Duration
+	// heldBack is how long its request had waited by then, and user whose it is.
+	heldBack time.Duration
+	user     *admission.User
 	// expected counts toward the server's expectedBytes. It is zero if the reply holds no value.
 	expected int
 	// refusals is the number of commands right behind this one that were refused early.
@@ -51,7 +56,10 @@ const (
 	sharedReply                   // shared is RESP that other calls use too
 )
 
-func (c *call) answered() bool { return c.state >= compactReply }
+// isDue reports whether c's reply is to be sent. An unhurried one awaits the next, which saves a write.
+func (c *call) isDue() bool {
+	return c.state >= compactReply && (!c.unhurried || c.next == nil || c.next.state != submitted)
+}
 
 // spareCalls is a worker's calls for reuse, linked by next. Mostly one worker takes calls and
 // another gives them back, so they pass between workers in whole chains.
@@ -90,7 +98,7 @@ func (s *spareCalls) give(c *call) {
 	c.request.Op = giveBack(c.request.Op, keptCallBytes)
 	c.request.Reply = reuse(c.request.Reply, keptCallBytes)
 	c.session, c.nextFinished, c.partOf, c.shared = nil, nil, nil, nil
-	c.refusals, c.request.Joined = 0, 0
+	c.refusals, c.request.Joined, c.unhurried = 0, 0, false
 	if s.length == chainLength {
 		spareChains.Put(s.first)
 		*s = spareCalls{}

@@ -11,19 +11,30 @@ import (
 
 const errNoAuth = "NOAUTH Authentication required."
 
+// execute runs or refuses a command, unless it sets s.waits.
 func (s *session) execute(args [][]byte) {
 	if len(args) == 0 {
 		return
 	}
-	s.worker.counters.Commands++
-	s.dispatch(args)
-}
-
-func (s *session) dispatch(args [][]byte) {
 	spec := command.Lookup(args[0])
 	if s.native = spec != nil && spec.Native(); s.native {
 		s.arrivals.noteNative(s.arrivals.position())
 	}
+	var refusal string
+	if s.startsRequest(spec, args) {
+		if refusal = s.admit(s.arrivals.size, s.arrivals.waited(s.worker.now), s.native); s.waits {
+			return
+		}
+	}
+	if s.worker.counters.Commands++; refusal != "" {
+		s.turnAway(refusal) // unparsed, since this may be most of the node's work
+		return
+	}
+	s.dispatch(spec, args)
+}
+
+// dispatch runs a command that has been admitted.
+func (s *session) dispatch(spec *command.Spec, args [][]byte) {
 	switch {
 	case s.onlyListens() && !slices.Contains(listenersCommands, builtin.Lower(args[0])):
 		s.replyError(errOnlyListens(args[0]))

@@ -122,7 +122,7 @@ func (s *session) holdCommand(args [][]byte, look func(), verdict func() string)
 			return
 		}
 		d.cleared = true
-		s.dispatch(args)
+		s.dispatch(command.Lookup(args[0]), args)
 		d.cleared = false
 	}
 }

@@ -158,12 +158,13 @@ func (v variant) start(t testing.TB, config Config) *rig {
 	}
 	poller, err := v.newPoller()
 	must(t, err)
+	config.Workers = 2
 	r.server = New(config, r.fakeBackend, poller)
-	r.server.maxWait = patience
+	r.server.admission.MaxWait = patience
 	working, stopWorking := context.WithCancel(context.Background())
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 4)) // the workers keep two
 	var workers sync.WaitGroup
-	workers.Go(func() { poller.Run(working, 2, noMachine{}) })
+	workers.Go(func() { poller.Run(working, config.Workers, noMachine{}) })
 	t.Cleanup(func() {
 		stopWorking()
 		workers.Wait()

@@ -68,9 +68,10 @@ func (s *session) run(input []byte) {
 			s.keep(input)
 			return
 		default:
-			input = input[size:]
-			s.arrivals.size, s.arrivals.rest = size, len(input)
-			s.execute(args)
+			s.arrivals.size, s.arrivals.rest = size, len(input)-size
+			if s.execute(args); !s.waits {
+				input = input[size:]
+			}
 		}
 	}
 	s.keep(input)
@@ -104,7 +105,7 @@ func (s *session) skip(input []byte) []byte {
 }
 
 func (s *session) keep(rest []byte) {
-	if s.leaving {
+	if s.leaving || len(rest) > 0 && len(rest) == len(s.input) && &rest[0] == &s.input[0] {
 		return
 	}
 	// rest may lie in the old buffer, which therefore goes back last.

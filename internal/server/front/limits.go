@@ -7,12 +7,11 @@ import (
 )
 
 // Limits at which a connection's further commands wait, so that TCP pushes back on
-// the client. The busy ones apply when the server as a whole runs short.
+// the client. The busy one applies when the server as a whole runs short.
 const (
 	// maxPipeline bounds the commands that await their replies. At 4 ms a round,
 	// it lets one connection carry a million a second.
-	maxPipeline  = 4096
-	busyPipeline = 16
+	maxPipeline = 4096
 	// maxExpectedBytes bounds the replies that the requests in flight are likely
 	// to bring, going by the latest ones.
 	maxExpectedBytes  = 16 << 20

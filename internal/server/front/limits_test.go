@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
@@ -102,21 +103,23 @@ func TestPipelineDepthIsBounded(t *testing.T) {
 
 func TestOverloadIsRefusedEarly(t *testing.T) {
 	r := startRig(t, Config{})
-	first, second := r.dialWarm(), r.dial()
-	r.server.SetBufferLimit(2 * requestOverhead * requestsPart)
+	first, other, second := r.dial(), r.dial(), r.dial()
+	r.server.SetBufferLimit(2 * admission.Overhead * requestsPart)
 	r.hold()
-	first.sendRaw("GET a\r\nGET b\r\n")
+	first.sendRaw("GET a\r\n")
+	other.sendRaw("GET b\r\n")
 	r.awaitHeld(2)
 	second.converse("INCR c -> -ERR " + errOverloaded + "\nPING -> PONG")
 	r.release()
-	first.expect(`"a"`, `"b"`)
+	first.expect(`"a"`)
+	other.expect(`"b"`)
 	second.converse(`INCR c -> "c"`)
 }
 
 func TestDeepPipelineLeavesRoomForOthers(t *testing.T) {
 	r := startRig(t, Config{})
 	deep, light := r.dialWarm(), r.dial()
-	r.server.SetBufferLimit(40 * requestOverhead * requestsPart)
+	r.server.SetBufferLimit(40 * admission.Overhead * requestsPart)
 	r.hold()
 	deep.sendRaw(strings.Repeat("GET a\r\n", 100))
 	r.awaitHeld(20)
@@ -131,13 +134,16 @@ func TestDeepPipelineLeavesRoomForOthers(t *testing.T) {
 
 func TestLargeWritesDoNotCrowdOutSmallOnes(t *testing.T) {
 	r := startRig(t, Config{})
-	c := r.dialWarm()
+	first, second := r.dialWarm(), r.dialWarm()
 	r.server.SetBufferLimit(2 << 20 * requestsPart)
 	r.hold()
-	c.sendRaw(encode("SET a "+megabyte) + encode("SET b "+megabyte) + encode("SET c 1"))
+	first.sendRaw(encode("SET a " + megabyte))
+	r.awaitHeld(1)
+	second.sendRaw(encode("SET b "+megabyte) + encode("SET c 1"))
 	r.awaitHeld(2)
 	r.release()
-	c.expect(`"a"`, "-ERR "+errOverloaded, `"c"`)
+	first.expect(`"a"`)
+	second.expect("-ERR "+errOverloaded, `"c"`)
 }
 
 func TestLargestHolderOfMemoryIsEvicted(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 // logOut gives the session the standing of a new connection.
 func (s *session) logOut() {
 	if s.server.config.Users == nil {
-		s.user = acl.Anyone
+		s.become(acl.Anyone)
 		return
 	}
 	s.user, s.checkedUsers = nil, nil
@@ -18,8 +18,9 @@ func (s *session) logOut() {
 
 // checkLoginAgain is called once the users have been replaced. New rights apply at once.
 func (s *session) checkLoginAgain() {
-	var withdrawn bool
-	if s.user, s.checkedUsers, withdrawn = s.server.gate.CheckAgain(&s.profile, s.user, s.addr); withdrawn {
+	user, users, withdrawn := s.server.gate.CheckAgain(&s.profile, s.user, s.addr)
+	s.become(user)
+	if s.checkedUsers = users; withdrawn {
 		s.withdraw()
 	}
 }

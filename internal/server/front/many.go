@@ -72,6 +72,10 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 	if s.divertsAll(args, split.Keys) || !s.mayStart(&split.Each) {
 		return
 	}
+	if s.lacksID(&split.Each) {
+		s.replyError(errNeedsID)
+		return
+	}
 	s.worker.counters.ByCommand[split.Each.Right].Calls++
 	split.Each.Key = bytes.Clone(split.Each.Key)
 	s.many = &manyKeys{
@@ -94,8 +98,17 @@ func (s *session) continueManyKeys() (advanced bool) {
 	if m.paused {
 		m.since = s.worker.now
 	}
-	for !m.allStarted() && !s.lacksRoom() && !s.paced() {
-		s.startKey(m, m.waiting.Bytes())
+	for !m.allStarted() && !s.lacksRoom() {
+		// A command that has begun is not refused early.
+		switch refusal := s.admit(len(m.each.Op), s.worker.now-m.since, false); {
+		case s.waits:
+			continue
+		case refusal != "":
+			m.waiting.Bytes()
+			m.fail(refusal)
+		default:
+			s.startKey(m, m.waiting.Bytes())
+		}
 		advanced = true
 	}
 	if m.paused = s.waitsForItself(); !m.allStarted() {
@@ -112,10 +125,6 @@ func (m *manyKeys) allStarted() bool { return m.waiting.Len() == 0 || m.failed >
 
 func (s *session) startKey(m *manyKeys, key []byte) {
 	parsed, waited := m.each, s.worker.now-m.since
-	if refusal := s.admit(parsed, waited); refusal != "" {
-		m.fail(refusal)
-		return
-	}
 	c := s.worker.calls.take()
 	c.partOf, parsed.Key, parsed.Op = m, key, append(c.request.Op[:0], parsed.Op...)
 	s.launch(c, &parsed, waited)

@@ -44,16 +44,19 @@ const (
 	bareRefusal     = "-" + errRefusedEarly + "\r\n"
 )
 
-// refuseEarly refuses the current command. If others are ahead of it, that takes no
-// place in the line of replies, so it is cheap and does not fill the pipeline.
-func (s *session) refuseEarly() {
-	s.worker.change.refused++
-	if s.calls.length == 0 {
-		s.replyError(errRefusedEarly)
-		return
+// turnAway refuses a command that was not admitted. If it is refused early and others are ahead of
+// it, that takes no place in the line of replies, so it is cheap and does not fill the pipeline.
+func (s *session) turnAway(refusal string) {
+	switch {
+	case refusal != errRefusedEarly || s.transaction != nil:
+		s.refuseEnd(refusal)
+	case s.calls.length == 0:
+		s.replyError(refusal)
+		s.calls.last.unhurried = len(s.arrivals.dates) == 0
+	default:
+		s.calls.last.refusals++
+		s.unsent += len(earlyRefusal)
 	}
-	s.calls.last.refusals++
-	s.unsent += len(earlyRefusal)
 }
 
 // scratch returns an empty buffer in which to build the argument of reply.
@@ -67,7 +70,7 @@ func (s *session) replyOK()                { s.replySimple("OK") }
 // It goes on when the socket is full, to make room for a client's further commands.
 func (s *session) sendReplies() {
 	out := s.scratch()
-	for s.calls.length > 0 && s.calls.first.answered() && !s.keepsLastReply() {
+	for s.calls.length > 0 && s.calls.first.isDue() && !s.keepsLastReply() {
 		if s.full && s.calls.first.state == sharedReply {
 			break // the backlog may have one already
 		}

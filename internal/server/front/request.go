@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
@@ -23,12 +24,6 @@ const (
 
 // runRegisterCommand parses the operation straight into its request's buffer.
 func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
-	// A command with a queue behind it is stale, and its sender may have given up. To refuse
-	// those too gives all the time to emptying the queue, after which the newest commands run.
-	if s.transaction == nil && s.refusesEarly() && (s.socket.Behind() || s.paced()) {
-		s.refuseEarly() // unparsed, since this may be most of the node's work
-		return
-	}
 	c := s.worker.calls.take()
 	c.request.Op = borrow(c.request.Op, s.arrivals.size)
 	parsed, err := spec.Parse(args, c.request.Op, &s.server.scripts)
@@ -64,10 +59,9 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 		s.worker.calls.give(c)
 		return
 	}
-	waited := s.arrivals.waited(s.worker.now)
-	if refusal := s.admit(parsed, waited); refusal != "" {
+	if s.lacksID(&parsed) {
 		s.worker.calls.give(c)
-		s.replyError(refusal)
+		s.replyError(errNeedsID)
 		return
 	}
 	if s.joinRun(&parsed) {
@@ -75,7 +69,7 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 		s.worker.calls.give(c)
 		return
 	}
-	s.launch(c, &parsed, waited)
+	s.launch(c, &parsed, s.arrivals.waited(s.worker.now))
 }
 
 // mayStart notes a write without an id. It ends the session instead if the rest of that
@@ -97,11 +91,12 @@ func (s *session) launch(c *call, parsed *command.Parsed, waited time.Duration) 
 	fill(&c.request, *parsed)
 	c.request.Session, c.request.Queued, c.joinable, c.name = s.id, waited, parsed.Joinable, parsed.Right
 	s.enqueue(c, submitted)
-	c.expected = 0
+	c.expected, c.heldBack, c.user = 0, waited, s.standing.User()
 	if !leavesAtOnce(parsed) {
 		c.expected = max(s.replyGuess, 1)
 	}
 	s.count(c, 1)
+	s.worker.admission.Start(c.bytes())
 	s.submit(c)
 }
 
@@ -112,29 +107,21 @@ func leavesAtOnce(parsed *command.Parsed) bool {
 	return parsed.Joinable || parsed.HasID && parsed.Access == acl.Write
 }
 
-// count adds a request to the load, or takes it off.
+// count adds a request to those in flight, or takes it off.
 func (s *session) count(c *call, sign int) {
-	change := &s.worker.change
 	s.inFlight += sign * c.commands()
-	change.inFlight += sign * c.commands()
-	bytes := sign * (len(c.request.Op) + c.commands()*requestOverhead)
-	s.requestBytes += bytes
-	change.requestBytes += bytes
+	s.worker.inFlight += sign * c.commands()
 	if c.expected > 0 {
 		s.reads += sign
-		change.expectedBytes += sign * c.expected
+		s.worker.expectedBytes += sign * c.expected
 	}
 }
 
-// admit returns the error with which to refuse an operation, if any.
-func (s *session) admit(parsed command.Parsed, waited time.Duration) string {
-	switch requests := s.requestQuota(); {
-	case s.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
-		return errNeedsID
-	case waited > s.server.maxWait || s.abandoned(waited) || requests.spent() || requests.halfSpent() && len(parsed.Op) > keptCallBytes:
-		return errOverloaded
-	}
-	return ""
+// bytes is what c's request counts for in admission.
+func (c *call) bytes() int { return len(c.request.Op) + c.commands()*admission.Overhead }
+
+func (s *session) lacksID(parsed *command.Parsed) bool {
+	return s.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable
 }
 
 // fill makes req ask for an operation, and takes over parsed.Op.
@@ -161,8 +148,7 @@ func (s *session) completed(c *call) {
 		return // Each try takes the index further.
 	}
 	s.count(c, -1)
-	w.change.finished += c.commands()
-	w.change.delay += (w.now - c.started) * time.Duration(c.commands())
+	w.admission.Finish(c.user, c.bytes(), w.now-c.started, req.Queued-c.heldBack)
 	w.counters.Observe(req.Kind, w.now-c.started, c.commands())
 	if c.partOf == nil {
 		s.timed(c.name, req.Key[1:], w.now-c.started, c.commands())
@@ -174,7 +160,7 @@ func (s *session) completed(c *call) {
 func (s *session) repeat(c *call) bool {
 	w, req := s.worker, &c.request
 	waited := req.Queued + w.now - c.started
-	if s.closed || waited > s.server.maxWait {
+	if s.closed || waited > s.server.admission.MaxWait {
 		return false
 	}
 	for later := c.next; later != nil; later = later.next {
@@ -182,7 +168,7 @@ func (s *session) repeat(c *call) bool {
 			return false
 		}
 	}
-	req.Queued, c.started = waited, w.now
+	req.Queued, c.heldBack, c.started = waited, waited, w.now
 	s.submit(c)
 	return true
 }

@@ -24,9 +24,11 @@ func (s *session) joinRun(parsed *command.Parsed) bool {
 	if !last.joinable || last.refusals > 0 || req.Joined == maxRun-1 || !bytes.Equal(req.Key[1:], parsed.Key) {
 		return false
 	}
+	before := last.bytes()
 	s.count(last, -1)
 	req.Join(parsed.Op)
 	s.count(last, 1)
+	w.admission.Start(last.bytes() - before)
 	return true
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/feed"
+	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 	"github.com/regrid/regrid/internal/server/front/login"
 	"github.com/regrid/regrid/internal/server/front/stats"
@@ -33,25 +34,25 @@ type Server struct {
 	drainTime    time.Duration
 	quietTime    time.Duration
 	pipelineTime time.Duration
-	maxWait      time.Duration
 	workers      [poll.MaxWorkers]*worker
 	sessions     sessionSet
 	started      time.Time
-	scripts      command.Scripts
-	builtins     builtin.Table
-	jobs         builtin.Turns
-	handshakes   handshakeGate
-	slowLog      stats.SlowLog
-	footprints   footprints
-	feeds        *feed.Hub
-	gate         *login.Gate
-	guide        *topology.Guide
+	// clock turns a time into one since then.
+	clock      func(time.Time) time.Duration
+	scripts    command.Scripts
+	builtins   builtin.Table
+	jobs       builtin.Turns
+	handshakes handshakeGate
+	slowLog    stats.SlowLog
+	footprints footprints
+	feeds      *feed.Hub
+	gate       *login.Gate
+	guide      *topology.Guide
 
-	load                                 sharedLoad
-	pacing                               pacing
-	heldBytes, bufferLimit, requestLimit atomic.Int64
-	shared                               sharedValues
-	evicting                             atomic.Bool
+	admission                             *admission.Gate
+	heldBytes, expectedBytes, bufferLimit atomic.Int64
+	shared                                sharedValues
+	evicting                              atomic.Bool
 
 	clients                     atomic.Int64
 	accepted, rejected, evicted atomic.Uint64
@@ -74,10 +75,10 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 		drainTime:    drainTime,
 		quietTime:    quietTime,
 		pipelineTime: PipelineTime,
-		maxWait:      maxWait,
 		started:      time.Now(),
 		jobs:         make(builtin.Turns, maxJobs),
 	}
+	s.clock = func(t time.Time) time.Duration { return t.Sub(s.started) }
 	s.closing, s.beginClosing = context.WithCancel(context.Background())
 	s.shared.byStart = map[*byte]*sharedValue{}
 	s.feeds = feed.New(feedHost{s})
@@ -87,12 +88,11 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 	if config.Users != nil {
 		config.Users.OnReplace(s.wakeSessions)
 	}
+	s.admission = admission.New(&admissionHost{Server: s}, maxWait, config.Workers)
 	s.SetBufferLimit(DefaultBufferLimit)
-	s.handshakes.free = max(config.Handshakes, 1)
-	s.pacing.pacer = newPacer()
-	s.pacing.window.Store(calmWindow)
+	s.handshakes.free = max((config.Workers+1)/2, 1) // the others serve clients that are connected
 	for i := range s.workers {
-		s.workers[i] = &worker{}
+		s.workers[i] = &worker{admission: s.admission.NewWorker()}
 	}
 	return s
 }
@@ -231,17 +231,13 @@ func (s *Server) Stats() stats.Stats {
 		Watched:  s.feeds.Stats(),
 		Errors:   map[string]uint64{},
 	}
-	for _, w := range s.workers {
-		w.mu.Lock()
+	s.eachWorker(func(w *worker) {
 		w.counters.AddTo(&sum)
-		w.mu.Unlock()
-	}
-	sum.InFlight, sum.BufferedBytes = int(s.load.inFlight.Load()), s.BufferedBytes()
+		sum.InFlight += w.inFlight
+	})
+	sum.InFlight, sum.BufferedBytes = max(sum.InFlight, 0), s.BufferedBytes()
 	return sum
 }
-
-// clock turns a time into one since the server's start.
-func (s *Server) clock(t time.Time) time.Duration { return t.Sub(s.started) }
 
 // eachSession calls f under each session's lock in turn. It is not for workers.
 func (s *Server) eachSession(f func(*session)) {

@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 	"github.com/regrid/regrid/internal/server/front/login"
 )
@@ -36,15 +37,14 @@ type session struct {
 
 	heardAt  time.Duration
 	arrivals arrivals
-	demand   demand // what counts toward the server's load
+	standing admission.Conn
 
-	calls        callQueue
-	inFlight     int
-	requestBytes int     // of those in flight
-	reads        int     // those in flight whose replies may hold a value
-	replyGuess   int     // the likely size of the next reply from the backend
-	unsent       int     // bytes of the answered calls and of the backlog
-	backlog      []chunk // encoded replies that the socket has not taken
+	calls      callQueue
+	inFlight   int
+	reads      int     // those in flight whose replies may hold a value
+	replyGuess int     // the likely size of the next reply from the backend
+	unsent     int     // bytes of the answered calls and of the backlog
+	backlog    []chunk // encoded replies that the socket has not taken
 
 	// user is nil until the client has logged in.
 	user *acl.User
@@ -75,6 +75,7 @@ type session struct {
 	closed     bool
 
 	// While any of these is set, later commands wait.
+	waits    bool // for admission
 	deferred func()
 	wait     *wait
 	job      *job
@@ -97,15 +98,13 @@ func (s *session) open() {
 	s.logOut()
 }
 
-// stalled reports whether the next command must wait. Each reason ends with an event
-// of this session, so no other needs to wake it.
+// stalled reports whether the next command must wait. Each reason ends with a visit to this session.
 func (s *session) stalled() bool { return s.many != nil || s.lacksRoom() }
 
 // lacksRoom reports whether the next request must wait, even if its command has begun.
 func (s *session) lacksRoom() bool {
 	expected := s.reads * s.replyGuess
-	return s.waitsForItself() || s.job != nil || s.paced() && !s.refusesEarly() ||
-		max(s.calls.length, s.inFlight) >= maxPipeline || s.inFlight >= busyPipeline && s.requestQuota().halfSpent() ||
+	return s.waits || s.waitsForItself() || s.job != nil || max(s.calls.length, s.inFlight) >= maxPipeline ||
 		expected >= maxExpectedBytes || expected >= busyExpectedBytes && s.expectedQuota().spent()
 }
 
@@ -125,6 +124,7 @@ func (s *session) advance() {
 	if s.wait != nil {
 		s.continueWait()
 	}
+	s.waits = false
 	for s.sendReplies(); s.runMore(); {
 		s.sendReplies()
 	}
@@ -133,7 +133,7 @@ func (s *session) advance() {
 		s.startJob()
 	}
 	s.drain()
-	if s.calls.length == 0 && !s.full && s.expectsNothing() {
+	if s.calls.length == 0 && !s.full && !s.waits && s.expectsNothing() {
 		s.finish()
 	}
 	if s.server.phase() == stopped {
@@ -142,12 +142,9 @@ func (s *session) advance() {
 	if !s.closed {
 		s.account()
 	}
-	if s.closed {
-		s.setDemand(demand{})
-		return
+	if !s.closed {
+		s.updateWatch()
 	}
-	s.updateWatch()
-	s.noteWaiting()
 }
 
 // runMore runs what has had to wait, and reports whether anything could.

@@ -216,7 +216,7 @@ func (s *session) pong(args [][]byte) {
 // sendMessages follows sendReplies, and stops when the socket is full. What changes
 // until it has room again is sent as one state for each key.
 func (s *session) sendMessages() {
-	if s.subscriber == nil || s.calls.length > 0 && s.calls.first.answered() {
+	if s.subscriber == nil || s.calls.length > 0 && s.calls.first.isDue() {
 		return // That reply may be a confirmation, which must come first.
 	}
 	inbox, out := &s.subscriber.inbox, s.scratch()

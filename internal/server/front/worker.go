@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
@@ -16,9 +17,13 @@ import (
 type worker struct {
 	pool *poll.Worker
 	now  time.Duration // since the server's start
-	// batch is the session's new requests, and change what it has added to the server's load.
-	batch  []*engine.Request
-	change load
+	// batch is the session's new requests.
+	batch     []*engine.Request
+	admission admission.Worker
+	// inFlight is the commands that it has started, less those that it has finished.
+	inFlight int
+	// expectedBytes is what it has yet to add to the server's.
+	expectedBytes int
 
 	// nextSlow is when it may next add to the slow log.
 	nextSlow time.Duration
@@ -41,6 +46,7 @@ func (s *session) Begin(pool *poll.Worker) {
 	w := s.server.workers[pool.Index()]
 	w.mu.Lock()
 	w.pool, w.now, s.worker = pool, s.server.clock(pool.Now()), w
+	w.admission.Begin(&s.standing, w.now, admission.Input{Unread: pool.Waited(), Behind: s.socket.Behind(), HungUp: s.socket.HungUp()})
 	if !s.opened {
 		s.open()
 	}
@@ -61,10 +67,10 @@ func (s *session) Begin(pool *poll.Worker) {
 func (s *session) End() {
 	w := s.worker
 	s.advance()
+	s.socket.Yield(w.admission.End(s.noteWaiting(), s.socket))
 	s.submitBatch()
 	s.worker = nil
 	w.mu.Unlock()
-	s.server.pace(w.now)
 }
 
 // submit puts c's request into the batch, after which it belongs to the backend.
@@ -77,13 +83,17 @@ func (s *session) submit(c *call) {
 
 func (s *session) submitBatch() {
 	w := s.worker
-	s.server.load.add(w.change)
+	w.admission.MayReport()
+	if max(w.expectedBytes, -w.expectedBytes) >= largeReply {
+		s.server.expectedBytes.Add(int64(w.expectedBytes))
+		w.expectedBytes = 0
+	}
 	if len(w.batch) > 0 {
 		s.server.backend.Submit(w.batch)
 		w.pool.WantStep()
 		clear(w.batch)
 	}
-	w.batch, w.change = w.batch[:0], load{}
+	w.batch = w.batch[:0]
 }
 
 // prefetchAhead is about the number of cache misses that a processor can have under way.

@@ -89,7 +89,7 @@ func New(config Config, data *Data) (*Node, error) {
 	if err := data.disk.enableAsync(driver.poller); err != nil {
 		config.Cluster.Log.Info("no asynchronous writes: commits will take a little longer", "reason", err)
 	}
-	config.Front.Handshakes = (config.Workers + 1) / 2 // the other workers serve clients that are connected
+	config.Front.Workers = config.Workers
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
 	n := &Node{config: config, data: data, driver: driver, commitSeconds: commitSeconds}
 	config.Front.MaxMemory, config.Front.Memory = n.budget.Load, n.memoryInUse

@@ -13,141 +13,18 @@ import (
 	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
-// run gives the pacer a stretch of time at a steady rate, with the backlog that
-// backlog gives for each interval, and reports whether it was ever ready to refuse.
-func (p *pacer) run(during time.Duration, rate int, backlog func(interval int) int) (refused bool) {
-	for i := range int(during / paceInterval) {
-		s := sample{elapsed: paceInterval, finished: rate / int(time.Second/paceInterval), inFlight: min(backlog(i), p.window)}
-		s.held = backlog(i) - s.inFlight
-		s.delay = time.Duration(s.inFlight) * paceInterval // by Little's law
-		p.update(s)
-		refused = refused || p.refusing()
-	}
-	return refused
-}
-
-func steady(backlog int) func(int) int { return func(int) int { return backlog } }
-
-func TestStandingBacklogIsPacedAndThenRefused(t *testing.T) {
-	const rate = 50_000
-	p := newPacer()
-	p.run(time.Second, rate, steady(50))
-	if p.run(refuseAfter/2, rate, steady(100_000)) || p.window > rate/30 {
-		t.Errorf("early in the flood: %+v", p)
-	}
-	if !p.run(time.Second, rate, steady(100_000)) {
-		t.Errorf("later in the flood: %+v", p)
-	}
-	p.run(time.Second, rate, steady(50))
-	if p.refusing() || p.window != calmWindow {
-		t.Errorf("a second after the flood: %+v", p)
-	}
-}
-
-func TestOnlyAStandingBacklogIsRefused(t *testing.T) {
-	p := newPacer()
-	if p.run(time.Minute, 40_000, steady(16_384)) || p.window != calmWindow {
-		t.Errorf("a closed loop: %+v", p)
-	}
-	if p.run(time.Second, 0, steady(60_000)) {
-		t.Errorf("a stall: %+v", p)
-	}
-	if p.run(time.Second, 250_000, func(i int) int { return 60_000 - 2500*i }) {
-		t.Errorf("a backlog that is being worked off: %+v", p)
-	}
-}
-
-// Once it refuses, little is left to hold back. If that passed for calm, the backlog would build again.
-func TestRefusalsGoOnForAsLongAsTheFlood(t *testing.T) {
-	const rate = 50_000
-	p := newPacer()
-	p.run(time.Second, rate, steady(100_000))
-	each := rate / int(time.Second/paceInterval)
-	for i := range 100 {
-		p.update(sample{elapsed: paceInterval, finished: each, delay: time.Duration(p.window) * paceInterval, inFlight: p.window, refused: 2 * each})
-		if !p.refusing() {
-			t.Fatalf("after %d intervals: %+v", i, p)
-		}
-	}
-}
-
-// One short pipeline can ask for more than can be sent in a second.
-func TestTheTimeToCarryLargeRepliesDoesNotCountAgainstLaterCommands(t *testing.T) {
-	a := arrivals{received: 100, strictUntil: 100}
-	a.date(100, 0)
-	const replies, each = 10, 100 * time.Millisecond
-	for i := range time.Duration(replies) {
-		a.served(1<<20, (i+1)*each)
-	}
-	if waited := a.waited(replies * each); waited > maxWait {
-		t.Errorf("the next command has waited %v", waited)
-	}
-}
-
-func TestPacingLeavesRoomForDistance(t *testing.T) {
-	const rate, trip = 50_000, 40 * time.Millisecond
-	p := newPacer()
-	p.run(time.Minute, rate, steady(int(rate*trip.Seconds())))
-	p.run(time.Minute, rate, steady(100_000))
-	if p.window < int(rate*trip.Seconds()) {
-		t.Errorf("the window cannot keep the rate up: %+v", p)
-	}
-}
-
-func TestFloodFillsOnlyTheWindow(t *testing.T) {
-	const floods = 4
-	r := startRig(t, Config{})
-	light, deep := r.dialWarm(), make([]*testClient, floods)
-	for i := range deep {
-		deep[i] = r.dialWarm()
-	}
-	r.hold()
-	before := r.server.Stats().BytesRead
-	for _, c := range deep {
-		c.sendRaw(strings.Repeat("GET a\r\n", maxPipeline))
-	}
-	light.sendRaw("GET b\r\n")
-	r.await("all input", func(s stats.Stats) bool { return s.BytesRead == before+7*(floods*maxPipeline+1) })
-	if n := r.heldCount(); n > calmWindow*5/4+floods*busyPipeline+maxBatch {
-		t.Errorf("%d requests are in flight", n)
-	}
-	r.release()
-	light.expect(`"b"`)
-	for _, c := range deep {
-		for range maxPipeline {
-			c.expect(`"a"`)
-		}
-	}
-}
-
-func TestLargeWritesFillTheWindowSooner(t *testing.T) {
-	const fit = calmWindow * requestOverhead / op.MaxValue
-	r := startRig(t, Config{})
-	c := r.dialWarm()
-	r.hold()
-	var writer sync.WaitGroup
-	writer.Go(func() { c.sendRaw(strings.Repeat(encode("SET a "+megabyte), 2*fit)) })
-	r.await("reading to stop", func(stats.Stats) (stopped bool) {
-		r.server.eachSession(func(s *session) { stopped = !s.reading })
-		return stopped
-	})
-	if n := r.heldCount(); n != fit {
-		t.Errorf("%d writes of a megabyte are in flight", n)
-	}
-	r.release()
-	for range 2 * fit {
-		c.expect(`"a"`)
-	}
-	writer.Wait()
-}
-
-// age makes all that the server has seen older, and lets commands wait for a minute.
-func (r *rig) age(by time.Duration) {
+// paused runs f while no worker serves a connection.
+func (r *rig) paused(f func()) {
 	for _, w := range r.server.workers {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 	}
-	r.server.started, r.server.maxWait = r.server.started.Add(-by), time.Minute
+	f()
+}
+
+// age makes all that the server has seen older, and lets commands wait for a minute.
+func (r *rig) age(by time.Duration) {
+	r.paused(func() { r.server.started, r.server.admission.MaxWait = r.server.started.Add(-by), time.Minute })
 }
 
 // awaitArrival waits until the only connection has stopped reading, and it or the kernel has so many bytes.
@@ -454,64 +331,6 @@ func TestACommandIsRepeatedWhileItsOwnerIndexes(t *testing.T) {
 	c.expect("-ERR "+op.Indexing.Error(), `"followed"`)
 }
 
-func TestOverloadRefusesOnlyWhatExceedsAShareAndIsRetried(t *testing.T) {
-	const window, commands = 40, 2 * maxPipeline
-	r := startRig(t, Config{})
-	flood, bulk, light := r.dialWarm(), r.dialWarm(), r.dialWarm()
-	pacing := &r.server.pacing
-	pacing.sampledAt.Store(int64(time.Hour))
-	pacing.mu.Lock()
-	pacing.window.Store(window)
-	pacing.refusing.Store(true)
-	pacing.mu.Unlock()
-	r.hold()
-	before := r.server.Stats().Commands
-	for _, sent := range []uint64{commands / 2, commands} { // a read that fills its buffer is refused whole
-		flood.sendRaw(strings.Repeat("REG.GET a\r\n", commands/2))
-		r.await("the flood to be read", func(s stats.Stats) bool { return s.Commands == before+sent })
-	}
-	r.awaitHeld(window)
-	light.sendRaw(strings.Repeat("REG.GET b\r\n", 3))
-	r.awaitHeld(window + 3)
-	bulk.sendRaw(strings.Repeat("GET c\r\n", 1000))
-	r.awaitHeld(window + 3 + busyPipeline)
-	r.release()
-	for i := range commands {
-		if i < window {
-			flood.expect(`"a"`)
-		} else {
-			flood.expect("-ERR TRYAGAIN ...")
-		}
-	}
-	light.expect(`"b"`, `"b"`, `"b"`)
-	for range 1000 {
-		bulk.expect(`"c"`)
-	}
-	if s := r.server.Stats(); s.Errors["TRYAGAIN"] != commands-window {
-		t.Errorf("the errors were counted as %v", s.Errors)
-	}
-}
-
-func TestOverloadRunsTheNewestCommandsOfAQueue(t *testing.T) {
-	r := startRig(t, Config{})
-	c := r.dialWarm()
-	r.server.pacing.sampledAt.Store(int64(time.Hour))
-	r.server.pacing.refusing.Store(true)
-	stale := "REG.GET " + strings.Repeat("k", 1014) + "\r\n"
-	queue := strings.Repeat(stale, readSize/len(stale)) + "REG.GET new\r\n"
-	r.server.eachSession(func(s *session) {
-		c.sendRaw(queue)
-		must(t, c.Conn.(*net.TCPConn).CloseWrite()) // the end of the input is no queue
-		for deadline := time.Now().Add(patience); s.socket.Unread() < len(queue) && time.Now().Before(deadline); {
-			time.Sleep(time.Millisecond)
-		}
-	})
-	for range readSize / len(stale) {
-		c.expect("-ERR TRYAGAIN ...")
-	}
-	c.expect(`"new"`)
-}
-
 func TestCommandsOfAClientThatGaveUpDoNotRun(t *testing.T) {
 	r := startRig(t, Config{})
 	ran := map[string]int{}
@@ -536,27 +355,4 @@ func TestCommandsOfAClientThatGaveUpDoNotRun(t *testing.T) {
 			t.Errorf("these ran: %v", ran)
 		}
 	})
-}
-
-// A near site is lost, so that every request takes a long round trip, and a backlog has built up meanwhile.
-func TestALongerPathIsNoOverload(t *testing.T) {
-	const rate, distance = 150_000, 65 * time.Millisecond
-	p, backlog := newPacer(), rate/2
-	p.run(time.Second, rate, steady(rate/200))
-	for range 2 * time.Second / paceInterval {
-		backlog += int(rate * paceInterval.Seconds())
-		inFlight := min(backlog, p.window)
-		finished := int(time.Duration(inFlight) * paceInterval / distance)
-		backlog -= finished
-		p.update(sample{
-			elapsed: paceInterval, finished: finished, delay: time.Duration(finished) * distance,
-			inFlight: inFlight - finished, held: backlog - (inFlight - finished), distance: distance,
-		})
-		if p.refusing() {
-			t.Fatalf("it refuses: %+v", p)
-		}
-	}
-	if backlog > int(rate*distance.Seconds()) {
-		t.Errorf("%d requests still wait: %+v", backlog, p)
-	}
 }

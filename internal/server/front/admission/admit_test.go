@@ -1,0 +1,160 @@
+//go:build !race
+
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+const (
+	capacity = 100_000
+	prompt   = 100 * time.Millisecond
+)
+
+func (cr *crowd) String() string {
+	return fmt.Sprintf("%d served with a p99 of %v, and %d refused with one of %v", len(cr.served), cr.served.p99(), len(cr.refused), cr.refused.p99())
+}
+
+func (cr *crowd) spared(longest time.Duration) bool {
+	return len(cr.served) > 0 && len(cr.refused) == 0 && cr.served.p99() <= longest
+}
+
+// warmModel has light clients, who have been served for a second.
+func warmModel() (m *model, light *crowd) {
+	m = newModel(capacity)
+	light = m.add(crowd{conns: 2000, rate: 2000})
+	m.run(time.Second)
+	return m, light
+}
+
+func TestAFloodIsServedToCapacityAndTheRestRefusedAtOnce(t *testing.T) {
+	for _, conns := range []int{1, 20, 1000, 10_000} {
+		m, light := warmModel()
+		flood := m.add(crowd{conns: conns, rate: 4 * capacity})
+		m.run(400 * time.Millisecond)
+		if len(flood.refused) == 0 || flood.refused.p99() > 2*prompt {
+			t.Errorf("at the start of a flood on %d connections: %v", conns, flood)
+		}
+		m.run(time.Second)
+		if len(flood.served) < capacity*95/100 || flood.served.p99() > prompt || flood.refused.p99() > prompt || !light.spared(prompt) {
+			t.Errorf("a flood on %d connections: %v; light clients: %v", conns, flood, light)
+		}
+		flood.rate = 0
+		m.run(time.Second)
+		if m.run(time.Second); m.gate.pacer.crowded || !light.spared(m.path+tick) {
+			t.Errorf("after a flood on %d connections: %v, %+v", conns, light, m.gate.pacer)
+		}
+	}
+}
+
+func TestAClosedLoopWaitsBehindLightClientsAndIsNotRefused(t *testing.T) {
+	const callers = capacity * 3 / 10
+	for _, conns := range []int{10, 1000, callers / 4, callers} {
+		m, light := warmModel()
+		loop := m.add(crowd{conns: conns, depth: callers / conns})
+		if m.run(2 * time.Second); len(loop.refused) > 0 {
+			t.Errorf("at the start of a loop on %d connections: %v", conns, loop)
+		}
+		if m.run(time.Second); len(loop.served) < capacity*95/100 || len(loop.refused) > 0 || !light.spared(prompt) {
+			t.Errorf("a loop on %d connections: %v; light clients: %v", conns, loop, light)
+		}
+	}
+}
+
+func TestTheBacklogOfAFailoverIsNotRefused(t *testing.T) {
+	for _, conns := range []int{20, 10_000} {
+		m := newModel(capacity)
+		load := m.add(crowd{conns: conns, rate: capacity * 9 / 10})
+		m.run(time.Second)
+		m.stall(300 * time.Millisecond)
+		refused := len(load.refused)
+		m.run(3 * time.Second) // It has a tenth to spare.
+		if refused += len(load.refused); refused > 0 {
+			t.Errorf("on %d connections, %d were refused", conns, refused)
+		}
+		if m.run(time.Second); !load.spared(m.path + 2*tick) {
+			t.Errorf("on %d connections, it was not worked off: %v", conns, load)
+		}
+	}
+}
+
+func TestRefusalsEndThoughCallersRetryAtOnce(t *testing.T) {
+	m := newModel(capacity / 4)
+	loop, flood := m.add(crowd{conns: 4, depth: 400}), m.add(crowd{conns: 4, rate: capacity})
+	if m.run(time.Second); len(loop.refused) == 0 {
+		t.Fatalf("beside its user's flood: %v", loop)
+	}
+	flood.rate = 0
+	m.run(refusalSpell)
+	if m.run(time.Second); !loop.spared(maxWait) {
+		t.Errorf("after the flood: %v", loop)
+	}
+}
+
+func TestCapacityIsSharedAmongUsersBeforeConnections(t *testing.T) {
+	m, _ := warmModel()
+	wide := m.add(crowd{user: "wide", conns: 10_000, rate: 3 * capacity})
+	deep := m.add(crowd{user: "deep", conns: 2, rate: capacity})
+	// Each of its connections asks for far more than one of the wide flood's.
+	modest := m.add(crowd{user: "modest", conns: 4, rate: capacity / 5})
+	m.run(time.Second)
+	m.run(time.Second)
+	if modest.yielded > 0 || wide.yielded < len(wide.served) {
+		t.Errorf("the modest user was read last %d times, and the wide one %d", modest.yielded, wide.yielded)
+	}
+	if !modest.spared(prompt) || min(len(wide.served), len(deep.served)) < capacity/4 {
+		t.Errorf("wide: %v; deep: %v; modest: %v", wide, deep, modest)
+	}
+}
+
+func TestPlainCommandsAreRefusedOnlyAtTheirDeadline(t *testing.T) {
+	m, light := warmModel()
+	flood := m.add(crowd{conns: 5000, rate: 2 * capacity, plain: true})
+	m.run(time.Second)
+	m.run(time.Second)
+	for _, wait := range flood.refused {
+		if wait <= maxWait {
+			t.Fatalf("one was refused after %v", wait)
+		}
+	}
+	if len(flood.served) < capacity*95/100 || !light.spared(prompt) {
+		t.Errorf("the flood: %v; light clients: %v", flood, light)
+	}
+}
+
+func TestNoOneIsLeftInLineInAnOutage(t *testing.T) {
+	m := newModel(capacity)
+	loop := m.add(crowd{conns: 20_000, depth: 1})
+	if m.run(2 * time.Second); m.queue.Len() > loop.conns/2 {
+		t.Fatalf("%d are in flight, so few are in line", m.queue.Len())
+	}
+	loop.depth = 0
+	m.stall(maxWait)
+	if open := loop.conns - len(loop.served) - len(loop.refused); open != m.queue.Len() {
+		t.Errorf("%d are unanswered, and %d in flight: %v", open, m.queue.Len(), loop)
+	}
+}
+
+// The node knows when its majority is suddenly far away, but not when the disks become slow.
+func TestALongerPathIsNoOverload(t *testing.T) {
+	for _, known := range []bool{true, false} {
+		const rate, longer = 150_000, 65 * time.Millisecond
+		m := newModel(2 * rate)
+		load := m.add(crowd{conns: 20, rate: rate})
+		m.run(time.Second)
+		m.stall(100 * time.Millisecond)
+		if known {
+			m.distance = longer
+		} else {
+			m.path = longer
+		}
+		if m.run(3 * time.Second); known && len(load.refused) > 0 {
+			t.Errorf("at a distance: %v", load)
+		}
+		if m.run(time.Second); !load.spared(prompt) {
+			t.Errorf("later, with the distance known (%v): %v", known, load)
+		}
+	}
+}

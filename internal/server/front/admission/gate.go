@@ -1,0 +1,122 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Interval is the time between the samples by which a Gate judges.
+const Interval = 20 * time.Millisecond
+
+// Host is what a Gate needs of its node. No method blocks.
+type Host interface {
+	// Distance is how much of a request's time is the path to a majority.
+	Distance() time.Duration
+	// Wake has the connections of those owners visited.
+	Wake(owners []any)
+	// Remind has every Worker report after Interval.
+	Remind()
+}
+
+// Gate is a node's admission. It is safe for concurrent use.
+type Gate struct {
+	// MaxWait is how long a command may be held back and still run.
+	MaxWait time.Duration
+	host    Host
+	// guest stands for clients that have not logged in.
+	guest *User
+
+	// Workers read these for each command, and they seldom change.
+	limit, window    atomic.Int64
+	crowded, hasLine atomic.Bool
+	_                [64]byte
+
+	// inFlight includes what has been granted to connections in line.
+	inFlight atomic.Int64
+
+	// mu guards the rest, and what is not atomic in users.
+	mu        sync.Mutex
+	users     []*User
+	byName    map[string]*User
+	inLine    []*User
+	pacer     pacer
+	sampledAt time.Duration
+}
+
+// New returns the Gate of a node with so many workers. It has no limit on memory.
+func New(host Host, maxWait time.Duration, workers int) *Gate {
+	g := &Gate{MaxWait: maxWait, host: host, byName: map[string]*User{}}
+	g.guest = g.user("")
+	g.limit.Store(math.MaxInt)
+	g.pacer.calm = calmWindow
+	if workers <= 1 {
+		g.pacer.calm /= 2
+	}
+	g.window.Store(int64(g.pacer.calm))
+	return g
+}
+
+// NewWorker returns a Worker of the Gate.
+func (g *Gate) NewWorker() Worker { return Worker{gate: g} }
+
+// SetLimit bounds InFlight. The window is at most half of that.
+func (g *Gate) SetLimit(bytes int64) { g.limit.Store(bytes) }
+
+// InFlight is the bytes of the requests that workers have reported.
+func (g *Gate) InFlight() int64 { return max(g.inFlight.Load(), 0) }
+
+func (g *Gate) lastChance() time.Duration { return g.MaxWait - 4*Interval }
+
+func (g *Gate) user(name string) *User {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	u := g.byName[name]
+	if u == nil {
+		u = newUser(name, len(g.users))
+		g.byName[name], g.users = u, append(g.users, u)
+	}
+	return u
+}
+
+// advance takes a sample if one is due, and returns those whose wait in line is over.
+func (g *Gate) advance(now time.Duration) (called []any) {
+	if elapsed := now - g.sampledAt; elapsed >= Interval {
+		g.sampledAt = now
+		g.sample(elapsed)
+		for _, u := range g.inLine {
+			called = g.callOverdue(u, now, called)
+		}
+	}
+	if len(g.inLine) == 0 {
+		return nil
+	}
+	called = g.callNext(called)
+	g.inLine = slices.DeleteFunc(g.inLine, func(u *User) bool { return u.line.Len() == 0 })
+	if len(g.inLine) == 0 {
+		g.hasLine.Store(false)
+	} else {
+		g.host.Remind()
+	}
+	return called
+}
+
+func (g *Gate) sample(elapsed time.Duration) {
+	var all load
+	var others rivals
+	p, overloaded := &g.pacer, false
+	p.distance = g.host.Distance()
+	for _, u := range g.users {
+		all.add(&u.load)
+		overloaded = u.measure(elapsed, p) || overloaded
+		others.add(u)
+	}
+	p.update(&all, elapsed, overloaded)
+	g.window.Store(int64(p.window()))
+	g.crowded.Store(p.crowded)
+	for _, u := range g.users {
+		u.setTerms(p, others)
+	}
+}

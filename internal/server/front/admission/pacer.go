@@ -1,0 +1,94 @@
+package admission
+
+import "time"
+
+const (
+	// targetDelay is the queueing that the window allows, beyond twice the base delay.
+	targetDelay = 25 * time.Millisecond
+	// longWait is more than a request waits for a worker and a step, on average, at a node that keeps up.
+	longWait = 15 * time.Millisecond
+	// standsAfter is how long a queue must last to be more than a burst. Stalls do not count.
+	standsAfter = 3 * Interval
+
+	// The window is at least calmWindow, or minWindow at a crowded node. The first bounds the queue
+	// that a flood can build before its delay is known, so a node of one core has half.
+	calmWindow = 8192 * Overhead
+	minWindow  = 512 * Overhead
+
+	// The base delay is measured with at most lightLoad in flight. It rises
+	// by baseStep an interval at most, so that the start of a flood hardly moves it.
+	lightLoad = calmWindow / 3
+	baseStep  = Interval / 200
+)
+
+// pacer sizes the window. It goes by the time from request to reply, which takes in every queue on the way, on any node.
+type pacer struct {
+	// calm is the node's part of calmWindow.
+	calm int
+	// pressure grows while work queues, and falls while none does. The node is crowded from standsAfter, until it is zero.
+	pressure time.Duration
+	crowded  bool
+	// rate is in finished bytes a second.
+	rate float64
+	// base is the delay without queues, less the distance.
+	base, distance time.Duration
+	// leastFor is how long the window, and about all that is in flight, has been minWindow.
+	leastFor time.Duration
+}
+
+func (p *pacer) update(l *load, elapsed time.Duration, overloaded bool) {
+	queued := overloaded || p.crowded && l.denied > 0
+	full := l.denied > 0 || l.inFlight >= p.window()
+	if p.leastFor += elapsed; p.window() > minWindow || l.inFlight > 2*minWindow {
+		p.leastFor = 0
+	}
+	if l.finished > 0 || p.crowded { // A failover's stall says nothing of how much the cluster can carry.
+		p.rate = smooth(p.rate, l.finished, elapsed)
+	}
+	if l.finished > 0 {
+		delay := mean(l.delay, l.finished)
+		p.learnBase(max(delay-p.distance-mean(l.queued, l.finished), 0), l.inFlight)
+		queued = queued || full && delay > p.target() || mean(l.queued, l.finished)+mean(l.unread, l.asked) > longWait
+	}
+	// A sample is late only if no worker was busy.
+	p.pressure = max(p.pressure-elapsed, 0)
+	if queued {
+		p.pressure = min(p.pressure+min(elapsed, 2*Interval)+Interval, 4*standsAfter)
+	}
+	p.crowded = overloaded || p.pressure > standsAfter+Interval/2 || p.crowded && p.pressure > 0
+}
+
+func (p *pacer) learnBase(delay time.Duration, inFlight int) {
+	switch {
+	case p.leastFor > delay:
+		// The least window has not cured the delay, so it is no queue. The disks may have become slow.
+		p.base = delay
+	case !p.crowded && inFlight <= lightLoad:
+		p.base += baseStep
+	}
+	p.base = min(p.base, delay)
+}
+
+func (p *pacer) target() time.Duration { return targetDelay + 2*(p.base+p.distance) }
+
+// window is what, by Little's law, takes the target time.
+func (p *pacer) window() int {
+	least := p.calmWindow()
+	if p.crowded {
+		least = minWindow
+	}
+	return max(int(p.rate*p.target().Seconds()), least)
+}
+
+// calmWindow adds the requests that would only be on the path. When the nearest majority
+// is suddenly far away, the same load has many more in flight, and no more queued.
+func (p *pacer) calmWindow() int { return p.calm + p.calm*int(p.distance)/int(Interval) }
+
+func mean(weightedSum float64, bytes int) time.Duration {
+	return time.Duration(weightedSum / float64(max(bytes, 1)))
+}
+
+// smooth moves a rate toward that of a sample.
+func smooth(rate float64, bytes int, elapsed time.Duration) float64 {
+	return rate + (float64(bytes)/elapsed.Seconds()-rate)/4
+}

@@ -1,0 +1,83 @@
+package front
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/front/admission"
+)
+
+// This file is where every request of a client is admitted. Package admission has the rule.
+
+// startsRequest reports whether a command would, if it is sound. spec is nil unless it names a register.
+// A connection has one REG.WAIT at a time, so that does not count.
+func (s *session) startsRequest(spec *command.Spec, args [][]byte) bool {
+	switch {
+	case s.user == nil:
+		return false
+	case s.transaction != nil:
+		return command.Is(args[0], "exec") || command.IsOnceExec(args)
+	}
+	return spec != nil && spec != waitSpec
+}
+
+var waitSpec = command.Lookup([]byte("reg.wait"))
+
+// admit judges the current command, or one of its keys, and returns the error with which to refuse it, if any.
+// If it sets s.waits, the command must be tried again.
+func (s *session) admit(size int, heldBack time.Duration, retried bool) (refusal string) {
+	switch s.worker.admission.Admit(admission.Command{Size: size, HeldBack: heldBack, Retried: retried, Newest: s.arrivals.rest == 0}) {
+	case admission.Run:
+	case admission.Wait:
+		s.waits = true
+	case admission.Shed:
+		return errRefusedEarly
+	case admission.Refuse:
+		return errOverloaded
+	}
+	return ""
+}
+
+// become makes the session's further commands those of a user.
+func (s *session) become(user *acl.User) {
+	if s.user = user; user != nil {
+		s.worker.admission.Become(user.Name())
+	}
+}
+
+// admissionHost is an admission.Host, to which the owner of a connection is its socket.
+type admissionHost struct {
+	*Server
+	reminding atomic.Bool
+}
+
+func (h *admissionHost) Distance() time.Duration { return h.backend.Distance() }
+
+func (h *admissionHost) Wake(owners []any) {
+	for _, socket := range owners {
+		h.poller.Schedule(socket.(*poll.Socket))
+	}
+	h.poller.Wake()
+}
+
+func (h *admissionHost) Remind() {
+	if !h.reminding.Swap(true) {
+		time.AfterFunc(admission.Interval, func() {
+			h.reminding.Store(false)
+			h.eachWorker(func(*worker) {})
+		})
+	}
+}
+
+// eachWorker has each worker report its load, and calls f while it serves no connection. It is not for workers.
+func (s *Server) eachWorker(f func(*worker)) {
+	for _, w := range s.workers {
+		w.mu.Lock()
+		w.admission.Report(s.clock(time.Now()))
+		f(w)
+		w.mu.Unlock()
+	}
+}
