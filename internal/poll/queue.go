@@ -47,7 +47,7 @@ type queues struct {
 	mu    sync.Mutex
 	lines [priorities]fifo.Queue[*Socket]
 	// deals counts those for which a yielding socket was waiting.
-	deals uint8
+	deals int
 }
 
 // arrivals gathers sockets for the queues, so that a batch of them takes the lock once.
@@ -119,8 +119,9 @@ func (q *queues) waiting(in prioritySet) bool {
 // CPUs less often, and the sockets' cache misses overlap. journal/headroom.md has the measurements.
 const handful = 8
 
-// Yielding sockets go ahead of the others in one deal of yieldingTurn, so that they cannot starve.
-const yieldingTurn = 8
+// While yielding sockets wait, there is more work than time, and any queue could starve those behind it.
+// So each deal of a round passes over these.
+var passedOver = [8]prioritySet{1: replies, 3: replies, 5: replies, 7: replies | 1<<reported}
 
 // hand is the sockets that a worker has taken from a queue, and has yet to serve.
 type hand struct {
@@ -150,8 +151,8 @@ func (q *queues) deal(h *hand, from prioritySet, most int) {
 	}
 	q.mu.Lock()
 	if from&(1<<yielding) != 0 && q.lines[yielding].Len() > 0 {
-		if q.deals++; q.deals%yieldingTurn == 0 {
-			from &^= 1 << reported
+		if q.deals = (q.deals + 1) % len(passedOver); q.lines[reported].Len() > 0 || q.deals == len(passedOver)-1 {
+			from &^= passedOver[q.deals]
 		}
 	}
 	for queue := range priorities {

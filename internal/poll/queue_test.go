@@ -35,22 +35,22 @@ func TestAWorkerTakesSeveralSocketsOnlyIfManyQuickOnesWait(t *testing.T) {
 	}
 }
 
-func TestYieldingSocketsWaitBehindOthersButDoNotStarve(t *testing.T) {
-	const each = 10 * yieldingTurn
-	w := &Worker{poller: new(Poller)}
-	for i := range 2 * each {
-		s := new(Socket)
-		s.Yield(i < each)
-		w.poller.report(s, readable)
-	}
-	yielded := 0
+func TestYieldingSocketsWaitBehindOthersAndNoneStarve(t *testing.T) {
+	const each = 10 * len(passedOver)
+	w, kinds, served := &Worker{poller: new(Poller)}, map[*Socket]priority{}, map[priority]int{}
 	for range each {
-		if w.next(inputs, false).yields.Load() {
-			yielded++
+		for kind, news := range map[priority]events{yielding: readable, scheduled: asked, reported: readable} {
+			s := new(Socket)
+			s.Yield(kind != reported)
+			kinds[s] = kind
+			w.poller.report(s, news)
 		}
 	}
-	if yielded != each/yieldingTurn {
-		t.Errorf("%d of the first %d sockets are yielding ones", yielded, each)
+	for range each {
+		served[kinds[w.next(foreground, false)]]++
+	}
+	if served[yielding] == 0 || served[reported] <= served[yielding] || served[scheduled] <= served[reported] {
+		t.Errorf("it served %v", served)
 	}
 }
 
