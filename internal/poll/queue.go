@@ -46,7 +46,7 @@ type queues struct {
 
 	mu    sync.Mutex
 	lines [priorities]fifo.Queue[*Socket]
-	// deals counts those for which a yielding socket was waiting.
+	// deals is the place in passedOver.
 	deals int
 }
 
@@ -107,6 +107,10 @@ func (q *queues) lengthOf(queue priority) int {
 func (q *queues) waiting(in prioritySet) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	return q.any(in)
+}
+
+func (q *queues) any(in prioritySet) bool {
 	for queue := range priorities {
 		if in&(1<<queue) != 0 && q.lines[queue].Len() > 0 {
 			return true
@@ -119,9 +123,9 @@ func (q *queues) waiting(in prioritySet) bool {
 // CPUs less often, and the sockets' cache misses overlap. journal/headroom.md has the measurements.
 const handful = 8
 
-// While yielding sockets wait, there is more work than time, and any queue could starve those behind it.
+// While yielding sockets wait or replies pile up, there is more work than time, and any queue could starve those behind it.
 // So each deal of a round passes over these.
-var passedOver = [8]prioritySet{1: replies, 3: replies, 5: replies, 7: replies | 1<<reported}
+var passedOver = [8]prioritySet{2: replies, 4: replies, 6: replies, 7: replies | 1<<reported}
 
 // hand is the sockets that a worker has taken from a queue, and has yet to serve.
 type hand struct {
@@ -150,9 +154,10 @@ func (q *queues) deal(h *hand, from prioritySet, most int) {
 		return
 	}
 	q.mu.Lock()
-	if from&(1<<yielding) != 0 && q.lines[yielding].Len() > 0 {
-		if q.deals = (q.deals + 1) % len(passedOver); q.lines[reported].Len() > 0 || q.deals == len(passedOver)-1 {
-			from &^= passedOver[q.deals]
+	if from&inputs == inputs && (q.lines[yielding].Len() > 0 || q.lines[scheduled].Len() > mostDeferred) {
+		q.deals = (q.deals + 1) % len(passedOver)
+		if rest := from &^ passedOver[q.deals]; q.any(rest) {
+			from = rest
 		}
 	}
 	for queue := range priorities {

@@ -22,7 +22,7 @@ const (
 	// largeCommand is the size beyond which a command may use only half of the memory.
 	largeCommand = 2 << 10
 	// patience is the longest that a command waits if its sender has hung up, or floods an overloaded node.
-	patience = 40 * time.Millisecond
+	patience = 50 * time.Millisecond
 )
 
 // Command is one that would become a request.

@@ -50,8 +50,8 @@ func TestAFloodIsServedToCapacityAndTheRestRefusedAtOnce(t *testing.T) {
 }
 
 func TestAClosedLoopWaitsBehindLightClientsAndIsNotRefused(t *testing.T) {
-	const callers = capacity * 3 / 10
-	for _, conns := range []int{10, 1000, callers / 4, callers} {
+	const many = capacity * 3 / 10
+	for conns, callers := range map[int]int{10: many, 1000: many, many / 4: many, 20_000: 20_000} {
 		m, light := warmModel()
 		loop := m.add(crowd{conns: conns, depth: callers / conns})
 		if m.run(2 * time.Second); len(loop.refused) > 0 {

@@ -9,6 +9,8 @@ const (
 	longWait = 15 * time.Millisecond
 	// standsAfter is how long a queue must last to be more than a burst. Stalls do not count.
 	standsAfter = 3 * Interval
+	// calmAfter is how long it must then be gone.
+	calmAfter = 4 * standsAfter
 
 	// The window is at least calmWindow, or minWindow at a crowded node. The first bounds the queue
 	// that a flood can build before its delay is known, so a node of one core has half.
@@ -53,7 +55,7 @@ func (p *pacer) update(l *load, elapsed time.Duration, overloaded bool) {
 	// A sample is late only if no worker was busy.
 	p.pressure = max(p.pressure-elapsed, 0)
 	if queued {
-		p.pressure = min(p.pressure+min(elapsed, 2*Interval)+Interval, 4*standsAfter)
+		p.pressure = min(p.pressure+min(elapsed, 2*Interval)+Interval, calmAfter)
 	}
 	p.crowded = overloaded || p.pressure > standsAfter+Interval/2 || p.crowded && p.pressure > 0
 }

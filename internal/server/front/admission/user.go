@@ -86,8 +86,8 @@ type User struct {
 	// backlog is all that it is owed. It has had one for behindFor, and that has mostly grown for grownFor.
 	backlog             float64
 	behindFor, grownFor time.Duration
-	// refuseFor is how much longer it is overloaded.
-	refuseFor time.Duration
+	// refuseFor is how much longer it is overloaded, and contentFor how long all its commands have found room.
+	refuseFor, contentFor time.Duration
 }
 
 func newUser(name string, index int) *User {
@@ -102,6 +102,11 @@ func newUser(name string, index int) *User {
 func (u *User) measure(elapsed time.Duration, p *pacer) (overloaded bool) {
 	l := &u.load
 	u.refuseFor = max(u.refuseFor-elapsed, 0)
+	if u.contentFor += elapsed; l.denied > 0 {
+		u.contentFor = 0
+	} else if u.contentFor > calmAfter {
+		u.refuseFor = 0
+	}
 	u.rate = smooth(u.rate, l.finished, elapsed)
 	if l.finished == 0 {
 		return false
@@ -109,7 +114,7 @@ func (u *User) measure(elapsed time.Duration, p *pacer) (overloaded bool) {
 	u.best = max(u.rate, u.best*float64(bestMemory)/float64(bestMemory+Interval))
 	u.noteBacklog(float64(l.inFlight+l.held)+l.unread/float64(elapsed), p)
 	if overloaded = u.isHopeless(p); overloaded {
-		u.refuseFor = refusalSpell
+		u.refuseFor, u.contentFor = refusalSpell, 0
 	}
 	if l.withinLevel > 0 {
 		// Connections that ask for the same are all heavy, even if they wait for their replies and so ask for no more than they get.
@@ -156,9 +161,6 @@ func (r *rivals) add(u *User) {
 
 // setTerms ends a sample.
 func (u *User) setTerms(p *pacer, all rivals) {
-	if !p.crowded {
-		u.refuseFor = 0
-	}
 	heavyFrom := int64(math.MaxInt64)
 	if p.crowded && u.rate >= 0.75*all.highestRate || u.refuseFor > 0 {
 		heavyFrom = u.level.Load() + usageSlack
