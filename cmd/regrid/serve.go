@@ -137,7 +137,7 @@ func (c *serveCmd) serve(ctx context.Context, guard *generation.Guard, log *slog
 	if config.Creds != nil {
 		go config.Creds.Run(ctx, hangUps)
 	}
-	config.Workers, config.Budget = node.TuneRuntime(), limits.Budget
+	config.Workers, config.Budget = node.TuneRuntime(limits.Budget()), limits.Budget
 	data, err := node.Load(c.Dir, c.MarkerDir, guard, config.Workers, limits.Budget(), log)
 	if err != nil {
 		return err

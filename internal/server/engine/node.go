@@ -88,7 +88,7 @@ func New(cfg Config, shared *Shared, shard int) *Node {
 	})
 	n.executor = execute.New(execute.Parts{
 		Node: n.paxos, Links: links, Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
-		Clock: clock, Limits: limits, Random: random,
+		Clock: clock, Limits: limits, Random: random, Reservations: &shared.reservations,
 	})
 	n.executor.RetryWindow = cfg.RetryWindow
 	n.SetMemory(Memory{})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/regrid/regrid/internal/server/engine/execute"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/persist"
@@ -20,9 +21,10 @@ type Shared struct {
 	// File takes the shards' records. Ask it for a commit after each Flush.
 	File *File
 
-	windows   repair.Windows
-	intakes   rebalance.Intakes
-	searching forward.Spell
+	windows      repair.Windows
+	intakes      rebalance.Intakes
+	reservations execute.Reservations
+	searching    forward.Spell
 }
 
 // NewShared returns a node with no links or commits.

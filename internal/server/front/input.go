@@ -1,8 +1,7 @@
 package front
 
 import (
-	"slices"
-
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -34,7 +33,7 @@ func (s *session) Received(data []byte) {
 func (s *session) extendInput(data []byte) {
 	if total := len(s.input) + len(data); total > cap(s.input) {
 		room := max(total, min(2*total, s.need+keptInputBytes))
-		s.input = slices.Grow(s.input, room-len(s.input))
+		s.input = pool.Move(s.input, room-len(s.input))
 	}
 	s.input = append(s.input, data...)
 }

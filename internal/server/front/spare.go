@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"sync"
 
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/scratch"
 )
 
@@ -16,8 +17,10 @@ var spareBuffers [bits.UintSize]sync.Pool
 
 // borrow returns an empty buffer with room for size bytes, which is b if that will do.
 func borrow(b []byte, size int) []byte {
-	if size <= cap(b) || size < smallestSpare || size > largestSpare || !scratch.Keeps(size) {
+	if size <= cap(b) || size < smallestSpare {
 		return b[:0]
+	} else if size > largestSpare || !scratch.Keeps(size) {
+		return pool.Grow(nil, size)
 	}
 	class := bits.Len(uint(size - 1))
 	if spare, ok := spareBuffers[class].Get().(*[]byte); ok {
@@ -31,6 +34,8 @@ func giveBack(b []byte, limit int) []byte {
 	if size := cap(b); size > limit && size >= smallestSpare && size <= largestSpare && scratch.Keeps(size) {
 		spare := b[:0]
 		spareBuffers[bits.Len(uint(size))-1].Put(&spare)
+	} else if size > limit {
+		pool.Give(b)
 	}
 	return reuse(b, limit)
 }

@@ -12,8 +12,8 @@ type Shares struct {
 	Queue, Clients int64
 	// Cache is for large values that have been put together from their edits.
 	Cache int64
-	// Scratch is the largest buffer that is kept for another use.
-	Scratch int64
+	// Scratch is the largest buffer that is kept for another use. Larger ones go back to the pool, which holds Pool at most.
+	Scratch, Pool int64
 	// Full is the size of values and receipts from which writes that add to them are
 	// refused. Brim is that from which the node takes no more from other nodes either.
 	Full, Brim int64
@@ -25,6 +25,8 @@ const (
 	base    = 40 << 20
 	// baseConnections is the part of base that is for connections. More take the room of data.
 	baseConnections = 4 << 20
+	// Base allows for leastCores, and more need a budget of perCore each.
+	leastCores, perCore = 4, 64 << 20
 	// leastState leaves a limit, which zero would not be.
 	leastState = 1 << 20
 	// A queue holds at least a few of the largest values. With more than maxQueue in it,
@@ -38,14 +40,17 @@ const (
 // Shares shares the budget out.
 func (b Budget) Shares() Shares {
 	total := int64(b.Size)
-	s := Shares{Queue: min(max(total/32, minQueue), maxQueue), Cache: total / 32, Scratch: min(total/1024, scratch.Most)}
-	s.Clients = clientQueues * s.Queue
+	s := Shares{Queue: min(max(total/32, minQueue), maxQueue), Cache: total / 32, Scratch: min(total/4096, scratch.Most)}
+	s.Clients, s.Pool = clientQueues*s.Queue, 2*s.Queue
 	state := min(max(total-program-s.besideTable()-b.beyondBase()-b.Excess, leastState), table.Capacity)
 	// Between compactions, the table may hold a quarter more than it uses.
 	s.Brim = state / 5 * 4
 	s.Full = s.Brim / 8 * 7
 	return s
 }
+
+// Cores returns how many the budget has room for. Each takes a few MiB of buffers and half-empty spans.
+func (b Budget) Cores() int { return int(max(b.Size/perCore, leastCores)) }
 
 // ConnectionLimit returns what connections may take beside so much data, whatever they take now. They leave the data a quarter
 // of its room, and keep it below Brim. They may take it past Full and its ceiling, so that a full node still lets clients in.

@@ -7,6 +7,7 @@ import (
 	runtimemetrics "runtime/metrics"
 	"time"
 
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/memory"
@@ -110,6 +111,7 @@ func (w *memoryWatch) tend(stats engine.Stats) {
 		w.config.Cluster.Log.Warn("the memory is full: writes that add data are refused",
 			"used", memory.Size(m.UsedBytes), "limit", memory.Size(m.LimitBytes), "max_memory", memory.Size(m.BudgetBytes))
 	}
+	pool.Trim()
 	w.trimmer.look(stats)
 	w.followBudget()
 }
@@ -128,6 +130,7 @@ func (w *memoryWatch) followBudget() {
 func (n *Node) setBudget(budget memory.Budget) {
 	n.budget.Store(int64(budget.Size))
 	n.front.SetBufferLimit(budget.Shares().Clients)
+	pool.SetLimit(budget.Shares().Pool)
 	scratch.SetLimit(budget.Shares().Scratch)
 }
 

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
@@ -44,6 +45,7 @@ func (o *Output) ClearMail() {
 // LetGo drops the memory of the cleared mail, unless the caller keeps a buffer of its size.
 func (o *Output) LetGo(keeps func(size int) bool) {
 	if !keeps(cap(o.data)) {
+		pool.Give(o.data)
 		o.Send, o.AfterSync, o.data = nil, nil, nil
 	}
 }

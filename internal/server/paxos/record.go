@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
@@ -39,7 +40,7 @@ func (s *Slot) storeHardState() { s.node.Output.Records = s.AppendHardState(s.no
 func (s *Slot) storeClear() { s.node.Output.Records = s.AppendHardState(s.beginRecord(recordClear)) }
 
 func (s *Slot) storeChange(encoded []byte, c *table.Change, when table.When) {
-	s.node.Output.Records = s.node.appendDateOf(append(s.beginRecord(recordChange), encoded...), c, when)
+	s.node.Output.Records = s.node.appendDateOf(append(pool.Move(s.beginRecord(recordChange), len(encoded)), encoded...), c, when)
 	s.node.Stats.Accepts++
 }
 

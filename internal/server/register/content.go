@@ -1,6 +1,9 @@
 package register
 
-import "github.com/regrid/regrid/internal/op"
+import (
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/pool"
+)
 
 // visibleVersion is the version that clients see.
 func (r *Register) visibleVersion() uint64 {
@@ -38,7 +41,7 @@ func (r *Register) setValue(value []byte) {
 	if len(value) > ownedBytes {
 		r.borrow()
 	}
-	r.hold(append(r.buffer[:0], value...))
+	r.hold(append(pool.Grow(r.buffer[:0], len(value)), value...))
 }
 
 // hold makes the value what was just built in the buffer.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/collection"
 )
 
@@ -156,7 +157,7 @@ func (r *Register) patch(o *op.Op) (bool, op.Fault) {
 	if len(r.value)+padding > ownedBytes {
 		r.borrow()
 	}
-	r.hold(append(r.value, make([]byte, padding)...))
+	r.hold(append(pool.Grow(r.value, padding), make([]byte, padding)...))
 	copy(r.value[offset:], o.Value)
 	return true, 0
 }

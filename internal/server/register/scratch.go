@@ -1,6 +1,10 @@
 package register
 
-import "sync"
+import (
+	"sync"
+
+	kept "github.com/regrid/regrid/internal/server/scratch"
+)
 
 // An owner has hundreds of working copies. If each kept room for the largest value that
 // it had seen, they would take hundreds of megabytes, so they borrow it.
@@ -34,7 +38,7 @@ func (r *Register) borrow() {
 // The change that Seal wrote stays valid.
 func (r *Register) Close() {
 	if r.borrowed != nil {
-		r.borrowed.buffer, r.borrowed.undo = r.buffer, r.undo
+		r.borrowed.buffer, r.borrowed.undo = kept.Return(r.buffer), kept.Return(r.undo)
 		spareScratch.Put(r.borrowed)
 		r.borrowed, r.buffer, r.undo, r.value = nil, nil, nil, nil
 	}

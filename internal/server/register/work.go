@@ -41,6 +41,9 @@ func (r *Register) mayRange(o *op.Op) bool {
 	return max(int(r.collected), collection.SizeOf(r.root)) >= costlyBytes && (c == nil || c.Traits&collection.Ranges != 0)
 }
 
+// Rewritten returns the largest size that the value has been given since the register was opened, as of TakeWork.
+func (r *Register) Rewritten() int { return r.counted }
+
 // TakeWork returns the work of the last Apply, whose operation and reply had size bytes.
 func (r *Register) TakeWork(size int) time.Duration {
 	work := commandWork + r.work + copyWork(size)

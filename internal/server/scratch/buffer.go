@@ -3,6 +3,8 @@ package scratch
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/regrid/regrid/internal/pool"
 )
 
 // Least is the size of the smallest Buffer.
@@ -42,8 +44,8 @@ func (b *Buffer) Reserve(need int) {
 }
 
 func newBuffer(need, outgrown int) Buffer {
-	if !Keeps(need) { // The eighth is for the frames that follow a huge one.
-		return Buffer{Bytes: make([]byte, 0, max(need+need/8, outgrown+outgrown/2))}
+	if need >= pool.Least && !Keeps(need) {
+		return Buffer{Bytes: pool.Grow(nil, max(need, outgrown+outgrown/4))}
 	}
 	class := bits.Len(uint(max(need, Least) - 1))
 	if home, ok := spareBuffers[class].Get().(*[]byte); ok {
@@ -57,6 +59,8 @@ func newBuffer(need, outgrown int) Buffer {
 func (b *Buffer) Release() {
 	if b.home != nil {
 		spareBuffers[bits.Len(uint(cap(*b.home)-1))].Put(b.home)
+	} else {
+		pool.Give(b.Bytes)
 	}
 	*b = Buffer{}
 }

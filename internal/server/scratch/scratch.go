@@ -5,7 +5,11 @@
 // and affects only speed.
 package scratch
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/regrid/regrid/internal/pool"
+)
 
 // Most is the limit until SetLimit is called.
 const Most = 4 << 20
@@ -19,6 +23,15 @@ func SetLimit(bytes int64) { limit.Store(bytes) }
 
 // Keeps reports whether a buffer of this size may be kept while it is not in use.
 func Keeps(size int) bool { return int64(size) <= limit.Load() }
+
+// Return is Reuse for a buffer to which nothing else refers, so that the pool may lend it at once.
+func Return(buffer []byte) []byte {
+	if !Keeps(cap(buffer)) {
+		pool.Give(buffer)
+		return nil
+	}
+	return buffer[:0]
+}
 
 // Reuse empties a buffer, or lets go of it if it is too large to keep.
 func Reuse(buffer []byte) []byte {

@@ -2,8 +2,8 @@ package table
 
 import (
 	"encoding/binary"
-	"slices"
 
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -62,12 +62,18 @@ func (c *Change) Reset() {
 	c.Add, c.Drop, c.room = c.Add[:0], c.Drop[:0], c.room[:0]
 }
 
+// LetGo is Reset, but keeps no memory.
+func (c *Change) LetGo() {
+	pool.Give(c.room)
+	*c = Change{}
+}
+
 // PartRoom returns an empty buffer for the data of a part that is to be proposed.
 // It lasts until Reset.
 func (c *Change) PartRoom(size int) []byte {
 	const roomBytes = 4 << 20
 	if len(c.room)+size > cap(c.room) {
-		c.room = make([]byte, 0, max(min(2*cap(c.room)+size, roomBytes), size))
+		c.room = pool.Grow(nil, max(min(2*cap(c.room)+size, roomBytes), size))
 	}
 	start := len(c.room)
 	c.room = c.room[:start+size]
@@ -110,7 +116,7 @@ func (c *Change) Append(dst []byte) []byte {
 	}
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, c.Sum), uint64(len(c.Add)))
 	// A page adds hundreds of parts, which append alone would copy five times over.
-	dst = slices.Grow(dst, c.addedBytes())
+	dst = pool.Grow(dst, c.addedBytes())
 	for _, part := range c.Add {
 		dst = wire.AppendBytes(part.ID.Append(dst), part.Data)
 	}

@@ -100,7 +100,7 @@ func (x *Executor) mustWait(t *tenure, o *forward.Operation) bool {
 func (x *Executor) windowFull() bool {
 	own, all := x.rounds.waitingBytes, x.rounds.waitingBytes+x.Others.WaitingBytes
 	// A shard may always fill its own part, or a busy one could keep the window from the others.
-	return all >= x.Limits.CostlyWindow && own*x.Limits.Shards >= x.Limits.CostlyWindow || all >= x.Window
+	return all >= x.Limits.CostlyWindow && own*x.Limits.Shards >= x.Limits.CostlyWindow || x.lacksMemory(all)
 }
 
 func (x *Executor) jammed(t *tenure, o *forward.Operation) bool {

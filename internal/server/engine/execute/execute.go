@@ -26,15 +26,16 @@ import (
 
 // Parts are what an Executor works with.
 type Parts struct {
-	Node   *paxos.Node
-	Links  *hub.Port
-	Router *forward.Router
-	Repair *repair.Scheduler
-	Disk   *persist.Disk
-	Dater  *dating.Dater
-	Clock  *timing.Clock
-	Limits *limit.Limits
-	Random *rand.Rand
+	Node         *paxos.Node
+	Links        *hub.Port
+	Router       *forward.Router
+	Repair       *repair.Scheduler
+	Disk         *persist.Disk
+	Dater        *dating.Dater
+	Clock        *timing.Clock
+	Limits       *limit.Limits
+	Random       *rand.Rand
+	Reservations *Reservations
 }
 
 // Stats count the operations run, those that a batch had no time for, and the rounds of replies.
@@ -63,13 +64,14 @@ type Executor struct {
 	// ranAhead has, for resent streams, the last try whose write may have run.
 	ranAhead map[stream]uint64
 
-	bench   workbench
-	rounds  rounds
-	backlog backlog
-	watches watches
-	tidier  tidier
-	hauls   hauls
-	heat    heat
+	reserved reserved
+	bench    workbench
+	rounds   rounds
+	backlog  backlog
+	watches  watches
+	tidier   tidier
+	hauls    hauls
+	heat     heat
 }
 
 // tenure is a slot's state while this node serves it.
@@ -186,6 +188,8 @@ func (x *Executor) run(t *tenure, o *forward.Operation) {
 	case o.Kind == forward.Scan:
 		x.scan(t, o)
 		x.backlog.worked += scanWork
+	case x.mustReserve() && x.costly(t, o):
+		x.applyReserved(t, o)
 	default:
 		x.apply(t, o)
 	}
@@ -296,6 +300,7 @@ func (x *Executor) EndBatch() {
 	}
 	x.touched, x.ranAhead = x.touched[:0], nil
 	x.tidy()
+	x.settle(0)
 }
 
 // Unfinished reports whether EndBatch has work.

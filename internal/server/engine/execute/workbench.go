@@ -176,7 +176,7 @@ func (x *Executor) seal(o *opened) {
 	l.Propose(c, o.hash)
 	x.tidier.pay(l.Slot().Registers().Bytes() - before)
 	if c.Reset(); !scratch.Keeps(size) {
-		*c = table.Change{}
+		c.LetGo()
 	}
 	x.rounds.grow(t.open, size)
 	x.wakeWatches(t, o.key)

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
@@ -40,7 +41,7 @@ func (r *Router) outgoing(req *Request) (Kind, []byte) {
 		return req.Kind, req.Op
 	}
 	t := &req.transit
-	r.withID = op.AppendWithID(r.withID[:0], op.ID{Lane: r.FirstLane + t.lane.Number, Time: t.lane.Time, Form: op.Acking}, req.Op)
+	r.withID = op.AppendWithID(pool.Grow(r.withID[:0], len(req.Op)), op.ID{Lane: r.FirstLane + t.lane.Number, Time: t.lane.Time, Form: op.Acking}, req.Op)
 	if t.doubtful {
 		return LentAgain, r.withID
 	}

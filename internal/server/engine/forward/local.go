@@ -43,6 +43,6 @@ func (r *Router) RunLocal(x Executor) {
 // LetGo ends a batch, and keeps the router's scratch space from holding large values until the next.
 func (r *Router) LetGo() {
 	r.batch++
-	r.withID, r.forward.Op, r.reply.Reply = scratch.Reuse(r.withID), nil, nil
+	r.withID, r.forward.Op, r.reply.Reply = scratch.Return(r.withID), nil, nil
 	r.operation.Key, r.operation.Op = nil, nil
 }

@@ -1,6 +1,9 @@
 package hub
 
 import (
+	"encoding/binary"
+
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -36,7 +39,7 @@ func (p *Port) Generation(peer *quorum.Peer) uint32 { return p.of(peer).generati
 func (p *Port) Send(to *quorum.Peer, slot uint16, epoch uint32, body msg.Body) {
 	p.message = msg.Append(p.message, slot, epoch, body)
 	p.SendEncoded(to, p.message)
-	p.message = scratch.Reuse(p.message)
+	p.message = scratch.Return(p.message)
 }
 
 // SendEncoded is Send for a message that is encoded already.
@@ -48,7 +51,7 @@ func (p *Port) SendEncoded(to *quorum.Peer, message []byte) {
 		if len(e.out) == 0 {
 			e.out, p.due = frame.Empty(e.out), append(p.due, to)
 		}
-		e.out = wire.AppendBytes(e.out, message)
+		e.out = wire.AppendBytes(pool.Move(e.out, binary.MaxVarintLen32+len(message)), message)
 	}
 }
 
@@ -77,7 +80,7 @@ func (p *Port) post(needed uint64) {
 		if c, far := p.far(to); len(e.out) > 0 && c.of(far).serial == e.serial {
 			e.out = c.Outbox.SendAll(far, p.divide(c, far, e))
 		}
-		e.out = scratch.Reuse(e.out)
+		e.out = scratch.Return(e.out)
 	}
 	data := p.vouched
 	for _, v := range p.vouching {

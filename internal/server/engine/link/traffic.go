@@ -81,6 +81,7 @@ func (s *Set) hear(from *quorum.Peer, flags frame.Flags, delay time.Duration) {
 // Flush adds to Frames one for each direct link that is owed one, and returns how soon any that it
 // has held back is due. It holds none back unless paced is set. A frame lasts until the next call.
 func (s *Set) Flush(paced bool) (due time.Duration) {
+	s.Outbox.LetGo()
 	s.Lanes.LetGo()
 	// A tunnel's frame becomes a message to its relay, so the longest tunnels go first.
 	for relays := 2; relays > 0; relays-- {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/engine/limit"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/table"
@@ -181,6 +182,7 @@ func (c *carrier) add(payload []byte, own int64) (_ []byte, more bool) {
 		later = c.credit - c.file.room
 	}
 	c.credit -= later
+	payload = pool.Move(payload, c.credit)
 	for c.credit > 0 && c.behind() {
 		before := len(payload)
 		payload = c.goOn(payload, c.turns.Nth(0).slot)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/engine/limit"
 	"github.com/regrid/regrid/internal/server/scratch"
 )
@@ -206,9 +207,9 @@ func (f *File) add(engine int, p piece) (commit uint64, buffer []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.open) == 0 && len(p.records) > cap(f.open) {
-		f.open, buffer = p.records, f.open
+		f.open, buffer = p.records, scratch.Return(f.open)
 	} else {
-		f.open, buffer = append(f.open, p.records...), emptied(p.records)
+		f.open, buffer = append(pool.Move(f.open, len(p.records)), p.records...), scratch.Return(p.records)
 	}
 	f.parts[engine] = p.part
 	f.granted[engine] = 0
@@ -228,14 +229,6 @@ func earnings(fresh int, full bool) int64 {
 	return int64(fresh)
 }
 
-// emptied lets go of a buffer that a burst has left far too large.
-func emptied(buffer []byte) []byte {
-	if cap(buffer) > 4*len(buffer) && !scratch.Keeps(cap(buffer)) {
-		return nil
-	}
-	return buffer[:0]
-}
-
 // NextCommit closes the open commit, unless nothing waits for it or another is under way.
 func (f *File) NextCommit() (commit Commit, due bool) {
 	f.mu.Lock()
@@ -243,7 +236,7 @@ func (f *File) NextCommit() (commit Commit, due bool) {
 	if f.storing || !f.due {
 		return Commit{}, false
 	}
-	total, spare := f.total(), emptied(f.last.Payload)
+	total, spare := f.total(), scratch.Return(f.last.Payload)
 	if oldest := f.oldestNeeded(); oldest.commit > f.last.KeepFrom {
 		f.keeping = oldest
 	}

@@ -3,12 +3,16 @@ package msg
 import (
 	"encoding/binary"
 
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/wire"
 )
 
 // This file has the messages that take requests to owners, and packets past a relay.
 // Consensus sees none of them.
+
+// numbersSize bounds what a forward or reply takes beside its texts.
+const numbersSize = 40
 
 // Forward is a client's request. It runs under the envelope's epoch and no other, so
 // one that was stuck on the way cannot land behind its own resending.
@@ -25,6 +29,7 @@ type Forward struct {
 func (*Forward) Kind() Kind { return KindForward }
 
 func (m *Forward) Append(dst []byte) []byte {
+	dst = pool.Grow(dst, len(m.Key)+len(m.Op)+numbersSize)
 	dst = binary.LittleEndian.AppendUint64(wire.AppendBytes(wire.AppendBytes(dst, m.Key), m.Op), m.Ticket)
 	return binary.AppendUvarint(binary.AppendUvarint(append(dst, m.RequestKind), m.ResentBy), uint64(m.Micros))
 }
@@ -60,6 +65,7 @@ type Reply struct {
 func (*Reply) Kind() Kind { return KindReply }
 
 func (m *Reply) Append(dst []byte) []byte {
+	dst = pool.Grow(dst, len(m.Reply)+numbersSize)
 	return wire.AppendBytes(append(binary.LittleEndian.AppendUint64(dst, m.Ticket), byte(m.Outcome)), m.Reply)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -25,6 +26,8 @@ type Outbox struct {
 	postscript  []byte
 	postscripts uint64
 
+	// lent are the frames packed since LetGo that are too large to keep.
+	lent [][]byte
 	// message is scratch space.
 	message []byte
 }
@@ -115,8 +118,8 @@ func (o *Outbox) SendEncoded(to *quorum.Peer, message []byte) {
 func (o *Outbox) SendAll(to *quorum.Peer, frame []byte) (spare []byte) {
 	l := o.of(to)
 	o.Touch(to)
-	if len(l.out) > PrefixSize {
-		l.out = append(l.out, frame[PrefixSize:]...)
+	if len(l.out) > PrefixSize || !scratch.Keeps(cap(frame)) && scratch.Keeps(len(frame)) {
+		l.out = append(pool.Move(l.out, len(frame)), frame[PrefixSize:]...)
 		return frame
 	}
 	spare, l.out = l.out, frame
@@ -153,7 +156,7 @@ func (o *Outbox) Drain(done func(*quorum.Peer) bool) {
 	})
 }
 
-// Pack returns the peer's next frame, which lasts until the one after it is packed.
+// Pack returns the peer's next frame, which lasts until the one after it is packed, or LetGo.
 func (o *Outbox) Pack(p *quorum.Peer, prefix Prefix, neighbour bool) []byte {
 	l := o.of(p)
 	frame := l.out
@@ -161,7 +164,18 @@ func (o *Outbox) Pack(p *quorum.Peer, prefix Prefix, neighbour bool) []byte {
 		frame, l.hadPostscript = append(frame, o.postscript...), o.postscripts
 	}
 	l.out, l.packed = Empty(l.packed), scratch.Reuse(frame)
+	if l.packed == nil {
+		o.lent = append(o.lent, frame)
+	}
 	return o.PackOwn(p, prefix, frame)
+}
+
+// LetGo ends the life of the frames that have been packed.
+func (o *Outbox) LetGo() {
+	for _, frame := range o.lent {
+		pool.Give(frame)
+	}
+	o.lent = nil
 }
 
 // PackOwn makes the peer's next frame of the caller's messages, which follow room for the prefix.
