@@ -188,23 +188,41 @@ func TestAFullNodeRestartsWithinItsBudget(t *testing.T) {
 
 func TestRewritesOfLargeValuesStayWithinTheBudget(t *testing.T) {
 	t.Parallel()
-	const budget, writers, rewrites = 256 << 20, 24, 20
+	expectWithinBudget(t, "GOMAXPROCS=3", 270, 24, func(s *session, writer int, random *rand.ChaCha8) error {
+		value := make([]byte, 1<<20)
+		_, _ = random.Read(value)
+		_, err := s.do("SET", fmt.Sprint("large", writer%8), string(value))
+		return err
+	})
+}
+
+func TestShortCommandsThatMakeLargeValuesStayWithinTheBudget(t *testing.T) {
+	t.Parallel()
+	expectWithinBudget(t, "GOMAXPROCS=16", 150, 200, func(s *session, writer int, _ *rand.ChaCha8) error {
+		_, err := s.do("SETRANGE", fmt.Sprint("made", writer), "1000000", "x")
+		_, _ = s.do("DEL", fmt.Sprint("made", writer))
+		return err
+	})
+}
+
+// expectWithinBudget has writers make large values on nodes that hold so many from fill.
+func expectWithinBudget(t *testing.T, env string, filled, writers int, write func(s *session, writer int, random *rand.ChaCha8) error) {
+	const budget, writes = 256 << 20, 480
 	grid := layOut(t, local.Options{Nodes: 3, Flags: []string{"--max-memory", "256MiB"}})
 	for _, node := range grid.Nodes {
-		node.Env = []string{"GOMAXPROCS=3"}
+		node.Env = []string{env}
 	}
 	must(t, grid.Start(t.Context()))
 	must(t, grid.Init(t.Context()))
-	fill(t, grid.Nodes[0].Addr, 270)
+	fill(t, grid.Nodes[0].Addr, filled)
 	var all sync.WaitGroup
 	var done atomic.Int64
 	for i := range writers {
 		all.Go(func() {
-			s, value, random := session{addr: grid.Nodes[i%3].Addr}, make([]byte, 1<<20), rand.NewChaCha8([32]byte{byte(i)})
+			s, random := session{addr: grid.Nodes[i%3].Addr}, rand.NewChaCha8([32]byte{byte(i)})
 			defer s.close()
-			for end := time.Now().Add(patience); done.Load() < writers*rewrites && time.Now().Before(end); {
-				_, _ = random.Read(value)
-				if _, err := s.do("SET", fmt.Sprint("large", i%8), string(value)); err == nil {
+			for end := time.Now().Add(patience); done.Load() < writes && time.Now().Before(end); {
+				if write(&s, i, random) == nil {
 					done.Add(1)
 				}
 			}
@@ -212,8 +230,8 @@ func TestRewritesOfLargeValuesStayWithinTheBudget(t *testing.T) {
 	}
 	all.Wait()
 	for _, node := range grid.Nodes {
-		if peak := peakResident(t, node); peak > budget || done.Load() < writers*rewrites/10 {
-			t.Errorf("after %d rewrites a node has taken %d MiB, with a budget of %d", done.Load(), peak>>20, budget>>20)
+		if peak := peakResident(t, node); peak > budget || done.Load() < writes/10 {
+			t.Errorf("after %d writes a node has taken %d MiB, with a budget of %d", done.Load(), peak>>20, budget>>20)
 		}
 	}
 }

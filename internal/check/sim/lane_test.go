@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -127,4 +129,29 @@ func TestAValueThatTakesLongGoesToAMajorityFirst(t *testing.T) {
 			w.failf("%d copies had left before the reply", sent/largeValue)
 		}
 	})
+}
+
+// TestMain has each buffer wiped as it goes back to the pool.
+func TestLargeValuesSurviveEveryBufferOnTheirWay(t *testing.T) {
+	for _, lanes := range []func(*profile){func(*profile) {}, withoutLanes} {
+		tellOfThreeOwners(t, func(w *world, n []*process) {
+			value := func(i int) []byte { return bytes.Repeat([]byte{byte(1 + i)}, (20+i*i)<<10) }
+			const values = 18
+			for i := range values {
+				if i == values/2 {
+					w.cutBetween(n[0], n[1])
+					w.runFor(5 * time.Second)
+				}
+				w.setWithoutWaiting(n[i%3], uint16(i%2), "beside")
+				w.doIn(uint16(i/3%3), n[i%3], fmt.Sprint(i), engine.Write, op.Op{Code: op.Set, Value: value(i)})
+			}
+			w.interrupt(kill, w.machines...)
+			w.runFor(5 * time.Second)
+			for i := range values {
+				if got := w.doIn(uint16(i/3%3), w.running()[i%3], fmt.Sprint(i), engine.Read, op.Op{Code: op.Get, Shape: op.OldValue}); !bytes.Equal(got.Text, value(i)) {
+					w.failf("%w: value %d has changed", ErrUnsafe, i)
+				}
+			}
+		}, lanes)
+	}
 }

@@ -341,3 +341,33 @@ func TestOneWrongClockIsOutvotedBesideANodeThatHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestEachTenureThatAKeyNamesCountsAsUsedMemory(t *testing.T) {
+	const tenures = 12
+	var grown [2]int64
+	for restarts := range grown {
+		tellWith(t, 3, 0, func(p *profile) { p.window = time.Second }, func(w *world) {
+			used := func() int64 {
+				w.runFor(10 * time.Second)
+				return w.running()[0].core.Stats().Memory.Used
+			}
+			before := used()
+			for i := range tenures {
+				w.doIn(0, w.owner(), string(rune('a'+i)), engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: time.Hour.Milliseconds()})
+				for range restarts {
+					w.interrupt(kill, w.machines...)
+				}
+			}
+			grown[restarts] = used() - before
+			for i := range tenures {
+				w.doIn(0, w.owner(), string(rune('a'+i)), engine.Write, op.Op{Code: op.Delete})
+			}
+			if left := used() - before; left > 100 {
+				w.failf("%d bytes stay in use without any key", left)
+			}
+		})
+	}
+	if grown[1]-grown[0] < (tenures-1)*88 {
+		t.Errorf("the keys take %d bytes from one tenure, and %d from one each", grown[0], grown[1])
+	}
+}

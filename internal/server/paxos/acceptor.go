@@ -248,6 +248,7 @@ func (s *Slot) drop(ballot table.Ballot, pointer []byte) {
 func (s *Slot) clear() {
 	s.dropDraft()
 	s.registers.Clear()
+	s.node.Table.Charge(-s.dates.Bytes())
 	s.dates = moment.Book{}
 	s.setHeader(quorum.Header{})
 }

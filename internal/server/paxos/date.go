@@ -91,6 +91,10 @@ func (s *Slot) momentsOf(timed bool, head []byte) (latest, prior moment.Moment) 
 // noteDate precedes the storing of a state in place of the one that is held. If its age is not known exactly,
 // the caller is told, so that it can ask.
 func (s *Slot) noteDate(c *table.Change, held table.Record, when table.When) {
+	if !c.Timed && !held.Timed() {
+		return
+	}
+	before := s.dates.Bytes()
 	if c.Timed {
 		s.holdMoments(c, when)
 	}
@@ -98,6 +102,10 @@ func (s *Slot) noteDate(c *table.Change, held table.Record, when table.When) {
 		latest, prior := s.momentsOf(true, held.Head())
 		s.dates.Release(latest)
 		s.dates.Release(prior)
+	}
+	s.node.Table.Charge(s.dates.Bytes() - before)
+	if s.node.started { // In the file, more of a tenure's states may follow.
+		s.dates.Shrink()
 	}
 }
 

@@ -93,6 +93,8 @@ type Node struct {
 	unacked []*Slot
 	// fetchers are the campaigns that await a register, and some that have done so.
 	fetchers []*candidate
+	// started says that the loading has ended.
+	started bool
 }
 
 // NewNode returns a node with no slots. Self has the node's own incarnation.

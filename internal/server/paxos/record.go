@@ -154,7 +154,7 @@ func (d *Record) Skip(r *wire.Reader) (slot uint16) {
 // Restore applies a record from the disk. Call it for each, oldest first, and then Start.
 func (n *Node) Restore(d *Record) error {
 	s, c := n.open(d.Slot), &d.change
-	n.Output.Events = n.Output.Events[:0]
+	n.Output.Events, n.started = n.Output.Events[:0], true
 	switch d.kind {
 	case recordChange:
 		return s.put(s.registers.Find(c.Key, d.Hash), c, n.restoreDate(d.date))

@@ -56,6 +56,9 @@ func (t *Table) Memory() Memory {
 	return Memory{t.arena.Used() + t.onHeap, t.arena.Held() + t.onHeap, t.arena.Mapped()}
 }
 
+// Charge counts memory that its user holds for the sake of some records, or with a negative size ends that.
+func (t *Table) Charge(bytes int64) { t.onHeap += bytes }
+
 // Usage is what a table holds, in the terms of Table and Memory.
 type Usage struct{ Records, Timed, Bytes, Receipts, ReceiptBytes, Used int64 }
 

@@ -17,7 +17,15 @@ type Book struct {
 	// newest lies in the slot itself, since nearly every write needs it. The earlier are in the order of their epochs.
 	newest  tenure
 	earlier []tenure
+	// named counts the tenures that some state names.
+	named int32
 }
+
+// tenureBytes is about what one takes of Go's heap, with its anchor and the slack of its list.
+const tenureBytes = 128
+
+// Bytes returns about what the book takes beyond its first tenure. That falls as states go.
+func (b *Book) Bytes() int64 { return int64(max(b.named-1, 0)) * tenureBytes }
 
 func (b *Book) tenures(yield func(*tenure) bool) {
 	for i := range b.earlier {
@@ -66,7 +74,9 @@ func (b *Book) Prefetch() { prefetch.Value(&b.newest) }
 // Hold counts a state that names a moment, which had come by the given date. It reports whether its age is known exactly.
 func (b *Book) Hold(m Moment, when table.When) (exact bool) {
 	t := b.open(m.Epoch)
-	t.states++
+	if t.states++; t.states == 1 {
+		b.named++
+	}
 	t.learn(mark{m.Reading, when.Stored - m.Reading, when.Exact})
 	_, exact = t.date(m.Reading, when.Stored)
 	return exact
@@ -74,15 +84,28 @@ func (b *Book) Hold(m Moment, when table.When) (exact bool) {
 
 // Release undoes the count of Hold, unless the moment is zero.
 func (b *Book) Release(m Moment) {
-	if !m.IsZero() {
-		b.find(m.Epoch).states--
+	if m.IsZero() {
+		return
+	}
+	t := b.find(m.Epoch)
+	if t.states--; t.states == 0 {
+		b.named--
 	}
 }
+
+// Shrink gives back the room of the earlier tenures that no state names, once they are most.
+func (b *Book) Shrink() {
+	if len(b.earlier) > 2*int(b.named)+1 {
+		b.earlier = append([]tenure(nil), slices.DeleteFunc(b.earlier, unnamed)...)
+	}
+}
+
+func unnamed(t tenure) bool { return t.states == 0 }
 
 // Prune forgets the earlier tenures that no state names, before the first state of a new one is held.
 func (b *Book) Prune(next Moment) {
 	if b.find(next.Epoch) == nil {
-		b.earlier = slices.DeleteFunc(b.earlier, func(t tenure) bool { return t.states == 0 })
+		b.earlier = slices.DeleteFunc(b.earlier, unnamed)
 	}
 }
 
