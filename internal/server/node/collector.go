@@ -5,10 +5,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/regrid/regrid/internal/wait"
 )
 
 // weighEvery is too short for the workers to allocate more than a few MiB.
 const weighEvery = 2 * time.Millisecond
+
+// stirBytes of allocation are worth a glance at the limits.
+const stirBytes = 256 << 10
 
 // collector makes the workers wait for a collection before garbage takes the process past its budget.
 // Go's limit does not: once collecting takes half the CPU, the runtime lets the heap grow.
@@ -18,8 +23,12 @@ type collector struct {
 	most atomic.Int64
 	// weighedAt stays as it is during a collection, so that all workers come to mu.
 	weighedAt atomic.Int64
+	// stirred is signalled after each stirBytes.
+	stirred chan struct{}
 
 	mu sync.Mutex
+	// allocated is what the process had allocated by then.
+	allocated int64
 	// least is the least that the runtime has held since the last wait.
 	least int64
 }
@@ -34,6 +43,10 @@ func (c *collector) await(now time.Time) {
 	defer c.mu.Unlock()
 	if !due() {
 		return
+	}
+	if allocated := runtimeGauge("/gc/heap/allocs:bytes"); allocated >= c.allocated+stirBytes {
+		c.allocated = allocated
+		wait.Signal(c.stirred)
 	}
 	held, most := runtimeBytes(), c.most.Load()
 	c.least = min(c.least, held)

@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -31,12 +32,12 @@ const (
 // watchMemory keeps Go's heap and the connections within what the table leaves of the budget.
 func (n *Node) watchMemory(ctx context.Context) {
 	w := memoryWatch{Node: n}
-	for ticks := time.Tick(glanceEvery); ; {
-		w.glance()
+	for w.glance(); wait.For(ctx, glanceEvery); w.glance() {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-n.collector.stirred:
+		case <-time.After(watchMemoryEvery - time.Since(w.tendedAt)):
 		}
 	}
 }

@@ -93,6 +93,7 @@ func New(config Config, data *Data) (*Node, error) {
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
 	n := &Node{config: config, data: data, driver: driver, commitSeconds: commitSeconds}
 	config.Front.MaxMemory, config.Front.Memory = n.budget.Load, n.memoryInUse
+	n.collector.stirred = make(chan struct{}, 1)
 	n.collector.started, driver.poller.BetweenTurns = driver.started, n.collector.await
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})
 	n.front = front.New(config.Front, backend{n.driver, n.agent}, driver.poller)
