@@ -299,6 +299,39 @@ func TestLocksEndOnTimeThroughTheFinishOfAnUpgrade(t *testing.T) {
 	})
 }
 
+// The owner has had no time to convert the keys, or to store the step in them. On full nodes it would have no room.
+func TestAKeyThatWasNotConvertedNeitherEndsEarlyNorIsServedLate(t *testing.T) {
+	const keys = 500
+	for _, step := range []time.Duration{0, time.Hour} {
+		w := newWorld(1, nil)
+		w.upgrade = upgrade{from: release.V5, finished: term / 2, gossipHop: 100 * time.Millisecond}
+		tellIn(t, w, 3, 0, func(p *profile) { p.limits.TidyRecords = 1 }, func(w *world) {
+			for i := range keys {
+				w.doIn(0, w.owner(), fmt.Sprint("k", i), engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: 3 * term.Milliseconds()})
+			}
+			end := w.now + 3*term
+			w.runFor(w.upgrade.finished + 500*time.Millisecond - w.now)
+			w.setClocks(step)
+			w.runFor(200 * time.Millisecond)
+			w.cutPower()
+			expect := func(complaint string, ok func(present, overdue bool) bool) {
+				for i := 0; i < keys; i += keys / 20 {
+					key := fmt.Sprint("k", i)
+					overdue := isOverdue(w.tryIn(0, w.owner(), key, engine.Read, versionedGet))
+					if !ok(!overdue && w.holds(key), overdue) {
+						w.failf("%w: key %d %s", ErrUnsafe, i, complaint)
+					}
+				}
+			}
+			expect("has ended early", func(present, overdue bool) bool { return present || overdue && step > 0 })
+			w.runFor(end + time.Second - w.now)
+			expect("is served past its end", func(present, _ bool) bool { return !present })
+			w.runFor(outage + 5*time.Second)
+			expect("has outlasted its countdown", func(present, overdue bool) bool { return !present && !overdue })
+		})
+	}
+}
+
 // Asking for one key's age at each tick would take a quarter of a minute.
 func TestARebootTakesNoQuestionForEachKey(t *testing.T) {
 	const keys = 3000

@@ -81,7 +81,8 @@ func (e *expiry) weighOld(s *Stored, env *Env) {
 		return
 	}
 	soonest, latest := e.byTimeOfDay(env)
-	if lost {
+	// No member can tell if such a head has missed a step of the clocks. Only the upgrade takes that risk, as format 5 did.
+	if lost && !env.BootedUpgraded {
 		behind := latest-e.left > toleranceMillis*1000 // By such clocks the outage was shorter than none.
 		e.left, e.unsure = min(e.left, latest), behind || env.ClocksDisagree() || e.spread > 0
 		if !e.unsure {

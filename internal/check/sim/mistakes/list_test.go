@@ -405,6 +405,9 @@ var mistakes = []mistake{
 	{name: "an overdue key that is served", story: "TestNoExpiredKeyIsServed", edits: []edit{
 		{"register/oldexpiry.go", "e.unsure && e.left > soonest", "false"},
 	}},
+	{name: "an unconverted expiry that goes by the time of day", story: "TestAKeyThatWasNotConverted", edits: []edit{
+		{"register/oldexpiry.go", " && !env.BootedUpgraded", ""},
+	}},
 	{name: "a write that settles a disputed expiry", story: "TestNoExpiredKeyIsServed", edits: []edit{
 		{"register/oldexpiry.go", "return e.unsure || ", "return "},
 	}},

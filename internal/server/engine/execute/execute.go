@@ -56,7 +56,7 @@ type Executor struct {
 	Others Use
 	Stats  Stats
 
-	oldExpiries bool
+	oldExpiries, hadOldExpiries bool
 
 	tenures dense.Map[tenure]
 	// touched are the tenures with an open round.
