@@ -1,7 +1,7 @@
 // Package regridredis makes a go-redis client apply every write once on regrid,
 // through the failure of any node:
 //
-//	rdb := redis.NewClient(regridredis.ExactlyOnce(&redis.Options{Addr: "127.0.0.1:7400"}))
+//	rdb := regridredis.New(redis.NewClient, &redis.Options{Addr: "127.0.0.1:7400"})
 //
 // It takes the place of the client's sockets, so it covers pipelines, transactions,
 // scripts and the libraries that are built on them. A command is tried until the
@@ -35,7 +35,20 @@ type Settings struct {
 	NoDiscovery bool
 }
 
-// ExactlyOnce returns a copy of options. The nodes are those of Settings.
+// New makes a client with one of go-redis's constructors. The nodes are those of Settings. It panics where ExactlyOnce does.
+func New[C redis.UniversalClient, T Options](construct func(*T) C, options *T, nodes ...string) C {
+	return NewWith(construct, options, Settings{Nodes: nodes})
+}
+
+// NewWith is New with more settings.
+func NewWith[C redis.UniversalClient, T Options](construct func(*T) C, options *T, settings Settings) C {
+	client := construct(ExactlyOnceWith(options, settings))
+	client.AddHook(ownIDs{})
+	return client
+}
+
+// ExactlyOnce returns a copy of options, for a library that makes its client itself. A program that sends ONCE needs
+// New, since options cannot add an id to the errors of go-redis's pool, or to those of a context or a callback.
 // It panics at options for Sentinel or a Unix socket, with which it could not keep its promise.
 func ExactlyOnce[T Options](options *T, nodes ...string) *T {
 	return ExactlyOnceWith(options, Settings{Nodes: nodes})

@@ -91,7 +91,7 @@ func TestCountsAreExactThroughKillsAndFreezes(t *testing.T) {
 	var workers []*worker
 	for _, addr := range r.addrs[:2] {
 		for _, c := range []redis.UniversalClient{
-			redis.NewClient(regridredis.ExactlyOnce(&redis.Options{Addr: addr, TLSConfig: secureConfig(t), Password: password})),
+			regridredis.New(redis.NewClient, &redis.Options{Addr: addr, TLSConfig: secureConfig(t), Password: password}),
 			redis.NewClusterClient(regridredis.ExactlyOnce(&redis.ClusterOptions{
 				Addrs: []string{addr}, TLSConfig: secureConfig(t), Password: password,
 			})),

@@ -88,8 +88,10 @@ func open(r request) *driven {
 			return new(net.Dialer).DialContext(ctx, network, cmp.Or(r.Map[addr], addr))
 		}
 	}
-	d.options = regridredis.ExactlyOnceWith(options, regridredis.Settings{NoDiscovery: r.NoDiscovery})
-	d.Client = redis.NewUniversalClient(d.options)
+	d.Client = regridredis.NewWith(func(wrapped *redis.UniversalOptions) redis.UniversalClient {
+		d.options = wrapped
+		return redis.NewUniversalClient(wrapped)
+	}, options, regridredis.Settings{NoDiscovery: r.NoDiscovery})
 	return d
 }
 
