@@ -97,6 +97,9 @@ func TestNothingThatAWriterDoesStopsBackups(t *testing.T) {
 	must(t, err)
 	runBackup(t, source, "exported 3 registers", "export", file)
 	runBackup(t, target, "needs --after", "import", "--check", file)
+	if out, err := regrid(t, nil, "import", file, "--addr", target.Nodes[0].Addr); err == nil || !strings.Contains(out, "give --after") {
+		t.Fatalf("an import that cannot know of earlier ones gave %v: %s", err, out)
+	}
 	runBackup(t, target, "restored 3 and kept 0", "import", "--after", "0", file)
 	if restored, err := to.Get(ctx, "k"); err != nil || restored.Version != changed.Version {
 		t.Errorf("version %d came back as %d (%v)", changed.Version, restored.Version, err)
