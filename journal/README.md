@@ -43,6 +43,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [watches.md](watches.md) | Watching many keys on one connection | [standing-watches.md](standing-watches.md) |
 | [standing-watches.md](standing-watches.md) | A watch on an idle key costs nothing by itself | |
 | [many-keys.md](many-keys.md) | `MGET` and `DEL` across slots, as a pipeline inside one command | |
+| [moved.md](moved.md) | When a node says `MOVED`, so that stock clients find nodes again | |
 | [cluster-port.md](cluster-port.md) | Each key once from `SCAN` and `DBSIZE`, for plain and cluster clients | |
 | [redis-tools.md](redis-tools.md) | What `INFO` and `SLOWLOG` say, and what that may cost | |
 | [front-packages.md](front-packages.md) | Moving the commands that name no register off the path of requests | |

@@ -8,7 +8,7 @@ By a model that wrote none of the code. It ran real nodes on four cores of a bus
 |---|---|
 | [With a released package, `MGET` overtook a write](bugs/released-packages-reorder-many-keys.md) | Mended by the tester, so the fix has had no second check |
 | [With one cluster port taken, redis-py counted no keys](bugs/taken-port-empties-dbsize.md) | The same |
-| [After a restart, two stock cluster clients find no keys](bugs/cluster-clients-find-no-keys.md) | Open |
+| [After a restart, two stock cluster clients find no keys](bugs/cluster-clients-find-no-keys.md) | Mended, but for two stated limits |
 | After `configure --cluster-ports on`, open clients of redis-py and node-redis keep getting repeats. | A step in the changelog |
 | A redis-py pipeline raises its first command's error. That can be a read's `CLUSTERDOWN`, ahead of a write's `UNKNOWN`. | In the manual |
 | `async with` on a pipeline of an asyncio `RedisCluster` that has never connected raises the library's error. It has no id, since no command has been given yet. | Left |

@@ -8,7 +8,7 @@ By a model that wrote none of the code. It then mended what it found, and nobody
 |---|---|
 | [A power cut soon after a forward step of the clocks](bugs/cut-after-a-step-ends-keys.md) ended keys early. On full nodes, so did one at any time after it. | Mended |
 | So did a step that was partly taken back, in three ways | Mended, but for two stated limits |
-| On nodes that are full at `upgrade finish`, keys stay in format 5. A step and a power cut then ended 458 of 1,492 early. | The manual says so. Converting takes room, and an old head has no tenure to anchor. |
+| On nodes that are full at `upgrade finish`, keys stay in format 5. A step and a power cut then ended 458 of 1,492 early. | [Mended](expiry.md#keys-that-are-not-converted) |
 | [Tenures take a small node past its budget](bugs/many-tenures-pass-max-memory.md) | Open |
 | Behind a narrow link, 31 of 200 ids got only errors and then `IDEXPIRED`, the first 13 s into a window of 8 | The manual's rule allowed that, and now says it outright |
 

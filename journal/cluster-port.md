@@ -26,10 +26,10 @@ The one thing that a node tells a cluster client, and not a plain one, is **the 
 ## What the second port should answer
 
 The obvious rule is Redis's: on the second port, a node answers for the slots that it owns. That is right only while the client's list of nodes is fresh and no slot moves. Here slots move unasked,
-and no node sends `MOVED`, so a client that last asked while a node was down never hears of it again. It would then miss that node's keys, in silence and for good.
+and a client that last asked while a node was down hears of it again only [if it uses one of its keys](moved.md). Until then it would miss them, in silence.
 
 The rule that was built needs no freshness. **`CLUSTER SLOTS` names one owner by its client port, which answers for everything, and the others by their cluster ports, which answer for nothing.**
-Every list that was ever handed out has exactly one such address. If that node is down, the client gets an error, and not a short count. The node is the owner of slot 0, since redis-py sends its
+Every list that was ever handed out has exactly one such address. If that node is down, the client gets an error, and not a short count. The node is the one that has served for longest, and comes first, since redis-py sends its
 `DBSIZE` to the first node alone. If an owner has no cluster port, it is that one, and [the list starts there](bugs/taken-port-empties-dbsize.md).
 
 One ioredis 6.2 client, 300 keys, three nodes, which were killed and restarted in turn. The middle column is worked out from the client's list and the owners at that moment.
@@ -44,12 +44,9 @@ One ioredis 6.2 client, 300 keys, three nodes, which were killed and restarted i
 
 ## What is left
 
-- **ioredis can hold a list that was never handed out.** I had assumed that a client's list is always some reply to `CLUSTER SLOTS`. But ioredis drops a node whose idle connection ends, and asks again only at a
-  failed command or a `MOVED`. No rule can serve that: the lists {A}, {B} and {A, B} would each have to add up to the total. Redis Cluster has the same gap until its next `MOVED`. The manual asks for `slotsRefreshInterval`.
-  Two ways to force a refresh were turned down. `MOVED` lets a later command on a key overtake an earlier one. Closing all cluster ports' connections when slot 0 changes hands adds a storm of connections to a failover.
-- **redis-py asks another node after a failure,** and its `dbsize()` then gives 0. Both are [known issues](bugs/cluster-clients-find-no-keys.md).
+- **A client may ask other nodes than a list names.** I had assumed that none would, but ioredis drops nodes, and redis-py asks just one. That gave the 0 in the table, and [is now mostly an error](bugs/cluster-clients-find-no-keys.md).
 - **A pattern with a hash tag.** Jedis sends such a `SCAN` only to the tag's owner, and redis-py sends the same bytes to all. A cluster port answers it, so Jedis misses nothing and redis-py gets repeats, which `SCAN` allows.
-- When slot 0 changes hands, its new owner changes its address in the list, and a client that refreshes connects to it anew.
+- When that part passes on, the heir changes its address in the list, and a client that refreshes connects to it anew.
 - One node runs a cluster client's whole scan. It only gathers pages, which the owners make.
 
 ## Defaults

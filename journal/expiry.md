@@ -85,6 +85,21 @@ A tenure takes 72 bytes of Go's heap and 16 for an anchor, and about 16 in each 
 
 `TestLocksKeepTheirEndsThroughRandomFaults` holds long locks to their ends through restarts, reboots, moves, pauses, power cuts and steps of all clocks. It passed 600 seeds. The simulator has 17 new planted mistakes, and plays each older story of time in both formats.
 
+## Keys that are not converted
+
+A term takes more room than an old head, so full nodes keep those. They have no tenure to anchor, and a step of the clocks and a power cut ended them early.
+
+| Option | Why not, or why |
+|---|---|
+| Convert in the twentieth above the limit | That is for renewals and deletes, and 8 bytes for each small key would use it up. |
+| Refuse the finish while a node is full | Format 5 has the same fault. |
+| Never end an old head by the time of day after the finish | Every key that had outlived a power cut before the upgrade would be refused for that outage's length. |
+| The same, but only while there is no room | Keys would end as soon as there was some. |
+| **The same, but only at an owner that started after the finish** | It takes no room. After a power cut all owners are such, and an ordinary upgrade has converted its keys by then. |
+
+Such a key is overdue for the length of the outage, even if no clock has stepped. `TestAKeyThatWasNotConvertedNeitherEndsEarlyNorIsServedLate` failed before. It keeps the keys old by slow tidying, and was not run on real full nodes.
+One case keeps format 5's rule: the power cut came before the finish, and the nodes have been full and running ever since.
+
 ## What can go after this release
 
 Until `upgrade finish` a mixed cluster must give ed15fc2's guarantees, and those rest on every special case of the old dating. So none could be deleted yet. They were moved aside, and no term passes through them:

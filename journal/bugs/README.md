@@ -34,8 +34,4 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Scouts | One that a new connection sends has no key to read, so it takes a cut-off node for sound. |
 | JavaScript | Behind a balancer, node-redis's cluster client waited out a 4 s freeze of one node, before the scouts too. |
 
-Testers judged these changed tests less strict than before, and they have not been replaced:
-
-| Test | How |
-|---|---|
-| `TestNothingThatAWriterDoesStopsBackups` | It gives `--after 0`, so one writer's `REG.RESTORE` stops an unattended import. That is [the price of never lowering a token](high-versions-still-lower-tokens.md), unless writers lose the right to restore high versions. |
+`TestNothingThatAWriterDoesStopsBackups` once had a file with a forced version imported unasked. [No import can do that and never lower a token](high-versions-still-lower-tokens.md), so the test now demands the refusal, and then the whole import with `--after 0`.

@@ -1,6 +1,6 @@
 # After a restart, two stock cluster clients find no keys
 
-**Found by** a tester, which was a model. **Open.** The author of the [cluster port](../cluster-port.md) knew of the first case. Three nodes held 300 keys, and the clients had their default settings and stayed open.
+**Found by** a tester, which was a model. The author of the [cluster port](../cluster-port.md) knew of the first case. Three nodes held 300 keys, and the clients had their default settings and stayed open.
 
 | Client and call | At first | After the node of slot 0 has restarted | The same at ed15fc2 |
 |---|--:|--:|--:|
@@ -9,20 +9,50 @@
 | `redis-cli --cluster info`, at another node's client port | **Twice the keys** | | |
 | redis-py's `scan_iter`; node-redis; go-redis; ioredis with `slotsRefreshInterval`; the Python package | 300 | 300 | Up to 900, or 300 for the package |
 
-There is no error, and the 0 lasts until something makes the client ask for the slots again. Removing the node does the same. So where the previous release repeated keys, which `SCAN` allows, this one can miss them all.
+There was no error, and the 0 lasted until something made the client ask for the slots again. Removing the node did the same. So where the previous release repeated keys, which `SCAN` allows, this one could miss them all.
 
 **Cause.** A sum is right if the client asks exactly one client port. Every reply to `CLUSTER SLOTS` names exactly one, but these clients ask another set of addresses.
 
-- ioredis drops a node whose idle connection ends, and waits for a `MOVED` that never comes.
+- ioredis drops a node whose idle connection ends, and waits for a `MOVED` that never came.
 - redis-py sends `DBSIZE` to its default node, at first the first of the list. When that fails, it reads the list again and then picks any node but the first. In Redis Cluster the call gives one node's share.
 - redis-cli uses the address that it was given for the node that calls itself `myself`.
 
-**Two histories.** A cluster port gets `DBSIZE` from a client that asks all nodes, and must say 0. Or it gets the same bytes from one that asks no client port, and must say the total. Nothing on its connection tells which.
+## The fix
 
-| Considered, and not built | Why |
+A cluster port gets the same bytes from a client that asks all nodes, and from one that asks no client port. Nothing on the connection tells which, so the evidence has to come from elsewhere.
+
+| Client | Evidence | Answer |
+|---|---|---|
+| ioredis | The part of the *counter*, the node that is named by its client port, now passes for good to the node that has served for longest. The map keeps that order. No new list has the heir's cluster port, and an old one still has it, since the heir has not restarted. | A scan there gets an error, and a single command gets [`MOVED`](../moved.md), which mends the list. |
+| redis-py | A client port tells the steward of each count. A cluster port asks there, and may say 0 once for each. | Otherwise an error, which names `target_nodes`. |
+| redis-cli | It asks for `CLUSTER NODES` at a client port. | That reply makes the node itself the counter. |
+
+The same stories beside Valkey Cluster with three primaries, and 300 keys. One run each:
+
+| Story | Client | Valkey | Before | Now |
+|---|---|--:|--:|--:|
+| Nothing has failed | redis-py's bare `dbsize()` | 93 | 300 | 300 |
+| | `redis-cli --cluster info` | 300 | 600 | 300 |
+| The first node restarts while the clients are idle | ioredis | 207 | 0 | An error |
+| | The same, after 20 `GET`s | 300 | 0 | 300 |
+| | asyncio's bare `dbsize()` | 105 | 0 | An error |
+| Another node restarts | ioredis | 195 | 300 | 300 |
+| A node joins | Scans of ioredis, node-redis and redis-py | 225 | 300 | 300 |
+
+| Not built | Why |
 |---|---|
-| Each cluster port answers for its own slots | ioredis then misses a part and not all, and redis-py and node-redis miss keys too. |
-| Go by the library's name, and give these two the whole from every port | It brings back the repeats for all who use them rightly. |
-| Close a connection at `SCAN 0` or `DBSIZE` if slot 0 has changed hands since it opened | ioredis would get an error in the usual case, and might recover. But a connection that opens later still gives 0, and so does redis-py. It is the best next try. |
+| Each node answers for its own slots | That is Valkey's column. It is wrong in more stories, and slots move unasked here. |
+| Close a connection that is older than the last change of owners | A sound ioredis then drops that node too, and its next try is wrong. |
+| Give the whole in place of the error | An ioredis that never dialled the old counter still has it, and would count twice. |
+| Pass the part to the next node in the map | If that one had restarted earlier, the client has dropped it too. |
 
-**Tests.** `test/known/bugs/ioredis-lists-no-keys.sh` and `redis-py-counts-no-keys.sh`. With `CONTROL=1` each uses the manual's remedy, and passes.
+## What no fix can mend
+
+These are [stated limits](../../docs/clients.md#listing-and-counting-keys). All nodes see the same in both histories. Valkey is silently wrong in the second of each too, but gives a share where regrid gives nothing.
+
+| A cluster port must say 0 | It must not |
+|---|---|
+| A redis-py asks all primaries in turn, and has yet to reach the last. | One redis-py asks the counter, and just then another asks only this node. |
+| A plain ioredis has left the counter. A cluster client scans its nodes in turn, and has yet to dial that one. | The cluster client's own connection to the counter has ended, and it has used no key since. |
+
+**Tests.** "ioredis is told that it has lost a node" in `test/clients/node/scan.test.js`, `test_restarts.py`, and `TestClusterPortRefusesWhatCanBePartOfNoSum`.

@@ -13,6 +13,7 @@ how high the last import went. An import that ends ahead of the line prints that
 | Not taken | Why |
 |---|---|
 | Start the line above all that a writer may set, at 1.5 × 2^52 | Right with no operator. But every import would need an admin's rights, and versions would stop being exact in JSON and Lua in 17 years. |
+| Let only admins restore above the line | It breaks the same programs, and does nothing for a cluster without users. A writer's import would fail at a node with a slow clock. |
 | Refuse `REG.RESTORE` above the line | It breaks programs that follow the manual, and clusters and files that have such versions would need the refusal at import anyway. |
 
 **Tests.** `TestVersionsAheadOfTheClockLowerNoToken` fails without the fix. `TestALaterImportSetsAHigherFloor` was a table of pairs, each of which had been added after a tester found it; it now imports random files in random orders.

@@ -20,7 +20,8 @@ The second way would be wrong in JavaScript, where `connect()` would succeed wit
 | Confirm `AUTH` too, for programs that log in from `OnConnect` | A program that checks a password that way would be told `OK`. |
 | Take a client in `ExactlyOnce` | Programs that pass options would gain nothing. |
 
-**Limit.** go-redis's errors of the pool, the context, `OnConnect` and the credentials provider still have no id. The manual lists them.
+**What options cannot reach.** go-redis's errors of the pool, the context, `OnConnect` and the credentials provider pass no socket. So `New` makes the client and adds a hook, which wraps them; `errors.Is` still finds the cause.
+A client that is made from `ExactlyOnce` alone lacks that. `TestTheLibrarysOwnErrorsLeaveTheCallersIDInDoubt` has each error.
 
 **Cost.** A wrong address gives go-redis its error after `ReadTimeout`, as `ERR CLUSTERDOWN` with the dial's words.
 

@@ -44,6 +44,7 @@ Five real nodes with a window of 8 s, of which three had their file systems froz
 **Cost.** Receipts take their memory for as much longer as the trouble lasts. A member that hears the owner but no majority counts nothing, so it keeps receipts for up to another window if it takes over.
 
 **What still counts.** Time in which requests fail though the disks and the members are sound, as under overload or behind a narrow link.
+The `IDEXPIRED` then comes only after a whole window by the clock, and is true. To stop the window under overload would keep receipts without bound just when most are made, and turn the overload into a full memory.
 
 ## It came back with the shards
 

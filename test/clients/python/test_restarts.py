@@ -29,7 +29,9 @@ class Restart(unittest.TestCase):
         while len(client.get_primaries()) < 3:
             self.assertLess(time.monotonic(), deadline)
             for key in KEYS:
-                self.assertEqual([client.incr(key), *client.pipeline().incr(key).incr(key).execute()], [added + 1, added + 2, added + 3])
+                self.assertEqual(
+                    [client.incr(key), *client.pipeline().incr(key).incr(key).execute()], [added + 1, added + 2, added + 3]
+                )
             added += 3
         self.assertEqual(client.dbsize(target_nodes="primaries"), len(KEYS))
         self.assertEqual(len(list(client.scan_iter(count=1000))), len(KEYS))
