@@ -20,22 +20,22 @@ ioredis did worse. It drops a node whose connection ends, and sends each of its 
 | A node says `MOVED` only | Because |
 |---|---|
 | On its [cluster port](cluster-port.md), and not to regrid's own clients | No plain client is sent there. |
-| To ioredis, node-redis, go-redis and blocking redis-py, by their names | Their sources were read, and they were run. |
+| To ioredis, node-redis and go-redis, by their names | Their sources were read, and they were run. |
 | Before the command has run | They send it again. |
 | To a command that arrived by itself, outside `MULTI` and `WATCH`, with none of its slot under way | In a pipeline, two of them show the error to their user. |
 | If no other command on its key arrives while it is held for 30 ms | It may be the start of a pipeline after all. |
 | If the owner is the same before and after that wait, is up, and is not about to hand the slot on | A node's view may be 25 ms old. In a failover it would send clients back to the dead node. |
-| Five times, until the connection has had none for 10 s | redis-py reads the slots at the fifth. |
+| Three times, until the connection has had none for 10 s | Each holds the connection up. |
 
 **From then on every command of that slot on that connection gets `MOVED` too,** for those 10 s or until the slot comes back. So of a key's commands a first part runs here, and the rest is sent again in order.
 Left out is a command whose keys are in several slots, which Redis Cluster would refuse.
 
-`MOVED` names a cluster port even for the node that counts. redis-py adds the address to its old list, and a second client port there would double its sums.
-
 ## What I got wrong
 
 - **The first version made redis-py's asyncio client repeat writes.** At its fifth `MOVED` it closes all its connections, and then retries the commands that were on them. I had read only the blocking client.
-  Both give the same name, but this one sends `READONLY` on every connection. So it gets no `MOVED`, and the list of libraries became one of those that are allowed.
+  The list of libraries then became one of those that are allowed.
+- **The second told the two apart by `READONLY`,** and two runs passed by luck. But asyncio sends that only when it reads from replicas, which showed once I counted its `MOVED`s. So redis-py gets none, and does not come back by itself.
+  Were it to get one, that must name a cluster port: it adds the address to its old list, where a second client port would double the sums.
 - A node looked at the owners again only for a slot that it took to be another's. So it never noticed a new node, though the story of the restart passed.
 
 ## Figures

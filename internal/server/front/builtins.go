@@ -77,7 +77,7 @@ func (c client) User() *acl.User            { return c.s.user }
 func (c client) RESP3() bool                { return c.s.resp3 }
 func (c client) SetRESP3(on bool)           { c.s.resp3 = on }
 func (c client) Origin() builtin.Origin     { return c.s.origin }
-func (c client) NoteHabit(h builtin.Habit)  { c.s.habits |= h }
+func (c client) SetReadsNodes()             { c.s.readsNodes = true }
 func (c client) SetOwn()                    { c.s.origin = builtin.Own }
 func (c client) Profile() *login.Profile    { return &c.s.profile }
 func (c client) Subscribed() bool           { return c.s.subscriber != nil }
@@ -89,7 +89,7 @@ func (c client) ReplySlowly(w builtin.Work) { c.s.replyLater(w).slow = true }
 func (c client) ReplyShared(w builtin.Work) { c.s.replyLater(w).shared = true }
 
 func (c client) Library() builtin.Library {
-	return builtin.Library{Name: c.s.profile.Library, Habits: c.s.habits}
+	return builtin.Library{Name: c.s.profile.Library, ReadsNodes: c.s.readsNodes}
 }
 
 func (c client) Become(user *acl.User, users *acl.Users) {

@@ -18,8 +18,8 @@ import (
 const (
 	// detourWait is how long a command is held before it is sent away. The owner is then one that was seen after the command came.
 	detourWait = topology.Lag + 5*time.Millisecond
-	// maxDetours lets redis-py have the five after which it reads the slots.
-	maxDetours = 5
+	// maxDetours bounds the commands that are held for that, until detourLife has passed.
+	maxDetours = 3
 	// detourLife is how long a connection's detours are remembered after the last.
 	detourLife = 10 * time.Second
 )

@@ -42,11 +42,11 @@ func TestWhatFollowsAMovedCommandIsMovedToo(t *testing.T) {
 			}
 			answerWithKey(req)
 		})
-		c := r.clusterPort().dialAs("redis-py")
+		c := r.clusterPort().dialAs("node-redis")
 		c.converse(`INCR here -> "here"`)
-		c.converse("INCR k -> -MOVED 7629 h:12")
+		c.converse("INCR k -> -MOVED 7629 h:2")
 		c.sendRaw(encode("INCR other") + encode("INCR k") + encode("DEL {k}a {k}b") + encode("MULTI") + encode("INCR k") + encode("EXEC"))
-		c.expect(`"other"`, "-MOVED 7629 h:12", "-MOVED 7629 h:12", "OK", "-MOVED 7629 h:12", "-EXECABORT Transaction discarded because of previous errors.")
+		c.expect(`"other"`, "-MOVED 7629 h:2", "-MOVED 7629 h:2", "OK", "-MOVED 7629 h:2", "-EXECABORT Transaction discarded because of previous errors.")
 
 		r.answerWith(answerWithKey)
 		back := twoNodes(2)
@@ -62,8 +62,9 @@ func TestWhatIsNeverMoved(t *testing.T) {
 	r.dialAs("go-redis").converse(`INCR k -> "k"`)
 	port := r.clusterPort()
 	port.dial().converse(`INCR k -> "k"`)
-	for first, want := range map[string]string{"CLUSTER ID": `"k"`, "MULTI": "QUEUED", "READONLY": `"k"`} {
-		c := port.dialAs("redis-py")
+	port.dialAs("redis-py").converse(`INCR k -> "k"`)
+	for first, want := range map[string]string{"CLUSTER ID": `"k"`, "MULTI": "QUEUED"} {
+		c := port.dialAs("ioredis")
 		c.do(first)
 		c.converse("INCR k -> " + want)
 	}
@@ -108,5 +109,5 @@ func TestAClientThatMayHaveLostTheCounterIsSentToIt(t *testing.T) {
 	r := startRig(t, Config{})
 	r.topology.Store(twoNodes(1))
 	r.clusterPort().dialAs("ioredis").converse(fmt.Sprintf("GET here -> -MOVED %d h:1", keyslot.Of([]byte("here"))))
-	r.clusterPort().dialAs("redis-py").converse(`GET here -> "here"`)
+	r.clusterPort().dialAs("go-redis").converse(`GET here -> "here"`)
 }

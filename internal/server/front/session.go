@@ -52,10 +52,10 @@ type session struct {
 	checkedUsers *acl.Users
 	resp3        bool
 	// native is set while one of regrid's own commands runs.
-	native bool
-	origin builtin.Origin
-	habits builtin.Habit
-	opened bool
+	native     bool
+	origin     builtin.Origin
+	readsNodes bool
+	opened     bool
 	// unrepeatable is set by the first write without an id.
 	unrepeatable bool
 	// pipelines is set once such a write has been on its way together with another command.

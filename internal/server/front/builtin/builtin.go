@@ -48,7 +48,8 @@ type Client interface {
 	User() *acl.User
 	RESP3() bool
 	Library() Library
-	NoteHabit(Habit)
+	// SetReadsNodes sets that in its Library.
+	SetReadsNodes()
 	Origin() Origin
 	// SetOwn makes its Origin Own.
 	SetOwn()

@@ -30,11 +30,7 @@ func (g *Guide) Commands() builtin.Table {
 	}
 	// Any node serves any key, so the other three have nothing to change.
 	nothing := builtin.NothingToDo(1)
-	readOnly := builtin.Command{Arity: 1, Run: func(c builtin.Client, _ [][]byte) {
-		c.NoteHabit(builtin.SendsReadOnly)
-		builtin.OK(c)
-	}}
-	return builtin.Table{"cluster": {Arity: -2, Subcommands: cluster}, "asking": nothing, "readonly": readOnly, "readwrite": nothing}
+	return builtin.Table{"cluster": {Arity: -2, Subcommands: cluster}, "asking": nothing, "readonly": nothing, "readwrite": nothing}
 }
 
 // replyFromViews answers by a job, since a view takes milliseconds to make and render.
@@ -54,7 +50,7 @@ func (g *Guide) fromView(marksSelf bool, render func(v *view, resp3 bool) []byte
 	return builtin.Command{Arity: 2, Run: func(c builtin.Client, _ [][]byte) {
 		origin, resp3 := c.Origin(), c.RESP3()
 		if marksSelf {
-			c.NoteHabit(builtin.ReadsNodes)
+			c.SetReadsNodes()
 		}
 		g.replyFromViews(c, func(views *viewSet) []byte {
 			switch {

@@ -28,9 +28,8 @@ type Guide struct {
 
 // glimpse is the last Topology that a Guide has seen.
 type glimpse struct {
-	*Topology
-	isCounter bool
-	at        time.Time
+	*viewSet
+	at time.Time
 }
 
 // NewGuide does not call current, which may block.
@@ -42,7 +41,7 @@ func (g *Guide) look() *glimpse {
 	if views == nil {
 		return nil
 	}
-	seen := &glimpse{views.Topology, views.counter == views.Self, time.Now()}
+	seen := &glimpse{views, time.Now()}
 	g.glimpse.Store(seen)
 	return seen
 }
@@ -50,7 +49,7 @@ func (g *Guide) look() *glimpse {
 // IsCounter reports whether this node is the Counter. If so, no new list of nodes has its cluster port. It may block.
 func (g *Guide) IsCounter() bool {
 	seen := g.look()
-	return seen != nil && seen.isCounter
+	return seen != nil && seen.counter == seen.Self
 }
 
 // Visit is a command that a library has sent to this node's cluster port.
@@ -98,15 +97,14 @@ func (g *Guide) Advise(v Visit) string {
 }
 
 func (g *glimpse) isAstray(v Visit) bool {
-	return g.Owners[v.Slot] != g.Self && g.owner(v.Slot).ID != g.Self || g.isCounter && v.Library.DropsNodes()
+	return g.Owners[v.Slot] != g.Self && g.owner(v.Slot).ID != g.Self || g.counter == g.Self && v.Library.DropsNodes()
 }
 
-// moved names another node by its cluster port even if it is the Counter. redis-py adds the address
-// to its old list, which must not get a second client port.
+// moved names the owner as a new list does.
 func (g *glimpse) moved(v Visit) string {
 	owner := g.owner(v.Slot)
 	addr := cmp.Or(owner.ClusterAddr, owner.Addr)
-	if owner.ID == g.Self || v.Library.DropsNodes() && owner.ID == g.Counter() {
+	if owner.ID == g.counter {
 		addr = owner.Addr
 	}
 	host, port, _ := net.SplitHostPort(addr)
