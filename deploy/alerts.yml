@@ -128,6 +128,13 @@ groups:
         annotations:
           summary: "Slots keep changing owner. Look for a bad link or a stalling disk."
 
+      - alert: RegridNodeAnswersLate
+        expr: max_over_time(regrid_benched[3m]) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers late, and is given no slots. Look for a CPU limit, lost packets or a narrow link."
+
       - alert: RegridCertificateExpiring
         expr: (regrid_certificate_expiry_timestamp_seconds - time()) and regrid_certificate_expiring == 1
         labels: {severity: warning}

@@ -22,6 +22,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [shards.md](shards.md) | Several engines in a node, and when to use them | [links.md](links.md) |
 | [links.md](links.md) | One hub for the links of a node, and a shard for each core | |
 | [credit.md](credit.md) | Pacing the work that no request awaits by what a link drains | |
+| [late-owners.md](late-owners.md) | One rule for nodes that answer late, and patience on a crowded machine | |
 | [spread.md](spread.md) | The cost of a spread write: pages, not cache lines | |
 | [spreading.md](spreading.md) | Moving the slots into their shards with no copy and no takeover | [links.md](links.md) |
 | [catch-up.md](catch-up.md) | Paged copies of large registers, and restarts under load | |

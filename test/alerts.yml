@@ -42,6 +42,18 @@ tests:
           - exp_labels: {severity: critical, job: regrid}
             exp_annotations: {summary: "Prometheus finds no node to scrape. Check that the pods exist and can be scheduled."}
 
+  - name: one node answers late for a moment, and another whenever it gets its slots back
+    interval: 1m
+    input_series:
+      - {series: 'regrid_benched{instance="n1"}', values: 0x9 1 0x4}
+      - {series: 'regrid_benched{instance="n2"}', values: 1x5 0 1x8}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: RegridNodeAnswersLate
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n2}
+            exp_annotations: {summary: "n2 answers late, and is given no slots. Look for a CPU limit, lost packets or a narrow link."}
+
   - name: hot slots are handed over all the time, and from minute 40 owners keep failing too
     interval: 1m
     input_series:

@@ -1,6 +1,6 @@
 # A chain of links hides an owner from a sound majority
 
-**Open.** ed15fc2 has it too. No answer is wrong.
+**Mended.** ed15fc2 has it too. No answer was wrong.
 
 **Found by** a model that wrote none of the code. Its checker cut random links of two nodes of five, and then wrote through the other three. One pattern left those with errors.
 
@@ -15,9 +15,10 @@
 **Cause, by reading.** n5 keeps its slots, since it has a majority: itself, n4, and n3 through a tunnel. n3 hears it, so it votes for no other owner. But n1 is two relays from n5.
 A tunnel can be nested in the link *to* its relay, and a relay passes packets on only by a direct link.
 
-**Ways to mend it.** None was tried.
+**Fix.** A relay counts as lag in [the rule for late owners](../late-owners.md). n3 has a direct majority without n5, so it complains, and n5 is left without a majority of its own.
+An owner that keeps its slots has a direct majority, and so is at most one relay from any other node that has one. If only one node reaches the rest, no other has a direct majority, and none complains.
+In the tester's script, only the writes that were sent at the moment of the cut then failed.
 
-- A relay passes packets on through a tunnel of its own. Loops and the size of a frame then need new bounds.
-- An owner gives its slots up if it reaches most members only through relays, or not at all. That must not stop a cluster in which only one node reaches the rest, or one that takes detours round narrow links.
+**Not tried:** a relay that passes packets on through a tunnel of its own. Loops and the size of a frame would need new bounds.
 
-**Test.** `test/known/bugs/chain-of-links-hides-an-owner.sh`.
+**Test.** `TestAnOwnerAtTheEndOfAChainOfLinksGivesUpItsSlots`.

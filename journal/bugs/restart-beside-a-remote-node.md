@@ -1,6 +1,6 @@
 # A remote node kept its slots once a neighbour had no direct link to it
 
-**Found by** a tester, which was a model, on [the fix for remote nodes](slow-owner-keeps-its-slots.md). **Mended in one form of three.** Nothing was lost or wrong.
+**Found by** a tester, which was a model, on [the fix for remote nodes](slow-owner-keeps-its-slots.md). **Mended**, at the second try. Nothing was lost or wrong.
 
 **How it showed.** One node of three is a second away. No new connection can be made over that round trip.
 
@@ -14,7 +14,9 @@
 
 **Fix.** They tell it through a tunnel too. `TestARemoteNodeBehindARelayGivesUpItsSlots` fails without that.
 
-## What is left
+## The second try
 
-I expected that to mend all three forms, and it did not. My guess is that a new tunnel does not last long enough for a verdict at that round trip; I did not trace it. The test is `test/known/bugs/restart-beside-a-remote-node.sh`.
-Left to try: count only the neighbours that have a link. A neighbour of release 4 never tells either.
+I expected that to mend all three forms, and it did not. A neighbour with no lasting link never gets to tell the node anything, so "most neighbours" was never reached.
+
+[The rule for late owners](../late-owners.md) counts the other way: a node stays only if those that it hears *and* that do not complain are a majority with it.
+The second form then had no error in 3,450 writes, and the third no takeover in 15 s. The test is `TestARemoteNodeGivesUpItsSlotsThoughANeighbourCannotReachIt`.

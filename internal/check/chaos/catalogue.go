@@ -65,6 +65,7 @@ var catalogue = []*kind{
 	{"pause", one, handles, (*fault).pause},
 	{"pause-minority", minority, handles, (*fault).pause},
 	{"pause-all", everyone, handles | single, (*fault).pause},
+	{"slow-cpu", one, handles, (*fault).slowCPU},
 	{"rolling-restart", everyone, handles | long, (*fault).roll},
 	{"reboot", one, handles | distrusts, (*fault).reboot},
 	{"reboot-majority", majority, handles | distrusts | single, (*fault).reboot},
@@ -83,6 +84,8 @@ var catalogue = []*kind{
 	{"flap", one, 0, (*fault).flap},
 	{"reset-links", one, 0, (*fault).resetLinks},
 	{"slow-node", one, 0, (*fault).slowNode},
+	{"lost-packets", one, 0, (*fault).losePackets},
+	{"narrow-node", one, 0, (*fault).narrowNode},
 	{"delay-20ms", everyone, 0, (*fault).delay},
 
 	{"empty-disk", one, handles | destroys | unseats | single, (*fault).emptyDisk},

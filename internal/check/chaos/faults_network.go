@@ -101,10 +101,18 @@ func (f *fault) resetLinks() error {
 }
 
 func (f *fault) slowNode() error {
-	delay := time.Duration(f.rng.Int64N(int64(150 * time.Millisecond)))
+	return f.spoilLinks(proxy.Effect{Delay: time.Duration(f.rng.Int64N(int64(150 * time.Millisecond)))})
+}
+
+func (f *fault) losePackets() error { return f.spoilLinks(proxy.Effect{Loss: 0.02}) }
+
+// narrowNode leaves each of the victim's links 2 Mbit/s.
+func (f *fault) narrowNode() error { return f.spoilLinks(proxy.Effect{ByteTime: 4 * time.Microsecond}) }
+
+func (f *fault) spoilLinks(effect proxy.Effect) error {
 	return f.impose(func(from, to proxy.Host) proxy.Effect {
 		if f.isVictim(from) != f.isVictim(to) {
-			return proxy.Effect{Delay: delay}
+			return effect
 		}
 		return proxy.Effect{}
 	}, neitherWay)

@@ -38,6 +38,18 @@ func (f *fault) pause() error {
 	return nil
 }
 
+// slowCPU lets the victim run for a quarter of the time, as a container does that uses up its quota.
+func (f *fault) slowCPU() error {
+	const period = 100 * time.Millisecond
+	for end := time.Now().Add(2 * f.length); time.Now().Before(end) && f.ctx.Err() == nil; {
+		thaw := f.freeze(f.victims[0])
+		f.sleep(period * 3 / 4)
+		thaw()
+		f.sleep(period / 4)
+	}
+	return nil
+}
+
 func (f *fault) freeze(m *member) (thaw func()) {
 	end := f.load.During(&m.endpoint.Frozen)
 	m.Pause()

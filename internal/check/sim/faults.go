@@ -24,12 +24,14 @@ var faults = []fault{
 	{"power-loss", (*machine).losePower},
 	{"wide-power-loss", func(m *machine) { m.widely((*machine).losePower) }},
 	{"pause", (*machine).pause},
+	{"slow-cpu", (*machine).starve},
 	{"drain", (*machine).drain},
 	{"isolation", (*machine).isolate},
 	{"partition", (*machine).partition},
 	{"partial-cut", (*machine).cutSomeRoutes},
 	{"link-reset", (*machine).resetLinks},
 	{"slow-routes", (*machine).slowRoutes},
+	{"lost-packets", (*machine).losePackets},
 	{"congestion", (*machine).congest},
 	{"old-disk", (*machine).revertVolume},
 	{"old-disk-under-marker", (*machine).revertUnderMarker},
@@ -139,6 +141,17 @@ func (m *machine) pause() {
 	}
 }
 
+func (m *machine) starve() {
+	period := m.between(10*time.Millisecond, 200*time.Millisecond)
+	m.later(m.throttle(period/time.Duration(2+m.rng.IntN(7)), period))
+}
+
+// throttle lets the machine's process run only for a part of each period, as a quota or other programs would.
+func (m *machine) throttle(runs, period time.Duration) (end func()) {
+	m.quota = quota{runs, period}
+	return func() { m.quota = quota{} }
+}
+
 // drain is a clean shutdown, which may be cut short.
 func (m *machine) drain() {
 	if p := m.process; p != nil {
@@ -201,6 +214,13 @@ func (m *machine) slowRoutes() {
 			m.net.byteCost[r] = m.net.lag[r] / 1200
 		}
 		m.later(func() { delete(m.net.lag, r); delete(m.net.byteCost, r) })
+	}
+}
+
+func (m *machine) losePackets() {
+	for _, r := range m.routesWhere(func(r route) bool { return (r.from == m || r.to == m) && m.chance(0.8) }) {
+		m.net.loss[r] = pick(m.rng, 0.01, 0.05, 0.2)
+		m.later(func() { delete(m.net.loss, r) })
 	}
 }
 

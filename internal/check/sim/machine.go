@@ -35,6 +35,7 @@ type machine struct {
 	// stalledSince is when the disk last took a write, while it is stalled.
 	stalledSince time.Duration
 	memory       engine.Memory
+	quota        quota
 	// unplugged is set while the machine is away, or gone for good.
 	unplugged bool
 	// changed is when the node last changed its standing in a slot, or its disk.
@@ -45,6 +46,9 @@ type machine struct {
 	// process is nil while the machine runs none.
 	process *process
 }
+
+// quota is for how long a process runs at the start of each period. The zero value sets none.
+type quota struct{ runs, period time.Duration }
 
 func (m *machine) String() string { return m.name }
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -146,27 +145,6 @@ func TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds(t *testing.T) {
 	}
 }
 
-func TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong(t *testing.T) {
-	for _, fromAFreeLink := range []bool{false, true} {
-		for _, shards := range []int{1, 4} {
-			tellOfANarrowReturn(t, time.Second, func(w *world, n []*process) {
-				if fromAFreeLink { // The second is sent the slots without large values. So its own link to the third is free.
-					small := slices.Repeat(placement{{n[1].id, n[0].id, n[2].id}}, narrowSlots-largeSlots)
-					w.placeAtOnce(slices.Concat(w.placement[:largeSlots], small))
-					w.runFor(3 * time.Second)
-				}
-				w.placeAll(n[2], n[0], n[1])
-				for range 15 * 10 {
-					w.runFor(100 * time.Millisecond)
-					if owned := n[2].core.Stats().OwnedSlots; owned > 0 {
-						w.failf("it owns %d slots", owned)
-					}
-				}
-			}, withoutLanes, func(p *profile) { p.sharding.shards = []int{shards} })
-		}
-	}
-}
-
 // writeLarge sends values that no one waits for through a node, each under a new key, at four times the pace of a narrow link.
 func (w *world) writeLarge(through *process, slot uint16, length time.Duration) {
 	for end := w.now + length; w.now < end; w.runFor(250 * time.Millisecond) {
@@ -175,7 +153,11 @@ func (w *world) writeLarge(through *process, slot uint16, length time.Duration) 
 }
 
 func (w *world) setWithoutWaiting(through *process, slot uint16, name string) {
-	o := op.Op{Code: op.Set, Value: make([]byte, largeValue)}
+	w.setSizeWithoutWaiting(through, slot, name, largeValue)
+}
+
+func (w *world) setSizeWithoutWaiting(through *process, slot uint16, name string, size int) {
+	o := op.Op{Code: op.Set, Value: make([]byte, size)}
 	through.submit(&engine.Request{Slot: slot, Kind: engine.Write, Key: append([]byte{engine.UserSpace}, name...), Op: o.Append(nil), Context: func() {}})
 }
 
@@ -228,55 +210,12 @@ func TestAPathThatHasGrownLongerIsNoBacklog(t *testing.T) {
 	})
 }
 
-// tellOfThreeOwners plays a story of three nodes, each of which owns the slot of its number.
 func tellOfThreeOwners(t *testing.T, story func(w *world, n []*process), more ...func(*profile)) {
-	tellWith(t, 3, 0, withSlots(3, more), func(w *world) {
-		w.addKeys(3)
-		w.setRoundTrip(time.Millisecond)
-		n := w.running()
-		w.placeAtOnce(placement{{n[0].id, n[1].id, n[2].id}, {n[1].id, n[0].id, n[2].id}, {n[2].id, n[0].id, n[1].id}})
-		w.runFor(3 * time.Second)
-		story(w, n)
-	})
+	tellOfOwners(t, 3, story, more...)
 }
 
 func between(a, b *process) func(route) bool {
 	return func(r route) bool { return r == route{a.machine, b.machine} || r == route{b.machine, a.machine} }
-}
-
-// The direct link is tried again several times in this story, and is taken for good once it is wide.
-func TestANarrowLinkIsGoneRound(t *testing.T) {
-	for writers := 1; writers <= 2; writers++ {
-		tellOfThreeOwners(t, func(w *world, n []*process) {
-			w.narrow(2*time.Second, between(n[0], n[1]))
-			for i := range 40 {
-				for slot := range uint16(writers) {
-					w.setWithoutWaiting(n[slot], slot, fmt.Sprint(i))
-				}
-				w.expect(history.OK, w.ask(n[1], w.keys[0], increment), w.ask(n[0], w.keys[1], increment))
-				w.runFor(250 * time.Millisecond)
-			}
-			clear(w.net.byteCost)
-			w.runFor(time.Minute)
-			before := w.sum(relayed)
-			if w.runFor(time.Second); w.sum(relayed) != before {
-				w.failf("the relay is still used")
-			}
-		}, withoutLanes)
-	}
-}
-
-func TestADetourEndsWithItsRelay(t *testing.T) {
-	tellOfThreeOwners(t, func(w *world, n []*process) {
-		w.narrow(2*time.Second, between(n[0], n[1]))
-		w.setWithoutWaiting(n[0], 0, "large")
-		w.runFor(time.Second)
-		if w.sum(relayed) == 0 {
-			w.failf("there is no detour")
-		}
-		n[2].kill(false)
-		w.expect(history.OK, w.ask(n[1], w.keys[0], increment), w.ask(n[0], w.keys[1], increment))
-	}, withoutLanes)
 }
 
 // cutBetween leaves two nodes only the way through a relay, until the story ends.
@@ -307,22 +246,6 @@ func TestATunnelOutlastsAFrameThatIsSlowToReachItsRelay(t *testing.T) {
 	})
 }
 
-func TestANodeWithANarrowUplinkGetsNoSlotsUntilThatIsWide(t *testing.T) {
-	tellOfThreeOwners(t, func(w *world, n []*process) {
-		w.narrow(time.Second, func(r route) bool { return r.from == n[0].machine })
-		w.setWithoutWaiting(n[1], 0, "large")
-		w.runFor(3 * time.Second)
-		if w.runUntil(time.Minute, 10*time.Millisecond, func() bool { return owned(n[0]) > 0 }) {
-			w.failf("it owns %d slots", owned(n[0]))
-		}
-		clear(w.net.byteCost)
-		if !w.runUntil(20*time.Second, 10*time.Millisecond, func() bool { return owned(n[0]) == 1 }) {
-			w.failf("it has not got its slot back")
-		}
-	}, withoutLanes)
-}
-
-// Its peers take idle slots over only a few at a time, and stop when the frame has come.
 func TestANodeWithANarrowUplinkGivesUpItsSlots(t *testing.T) {
 	tellWith(t, 3, 1, func(p *profile) { p.slots = 1024; withoutLanes(p) }, func(w *world) {
 		w.setRoundTrip(time.Millisecond)
@@ -331,9 +254,10 @@ func TestANodeWithANarrowUplinkGivesUpItsSlots(t *testing.T) {
 		w.runFor(10 * time.Second)
 		w.narrow(time.Second, func(r route) bool { return r.from == n[0].machine })
 		w.setWithoutWaiting(n[1], 0, "large")
-		if w.runFor(2 * time.Second); owned(n[0]) > 0 {
-			w.failf("it owns %d slots", owned(n[0]))
+		if w.runFor(900 * time.Millisecond); owned(n[1])+owned(n[2]) < w.profile.slots {
+			w.failf("the others own only %d slots", owned(n[1])+owned(n[2]))
 		}
+		w.awaitOwning(n[0], 0, 1100*time.Millisecond)
 	})
 }
 
@@ -343,38 +267,6 @@ func TestNoNodeIsPassedOverIfAllLinksAreNarrow(t *testing.T) {
 		w.setWithoutWaiting(n[0], 0, "large")
 		if w.runFor(20 * time.Second); owned(n[0]) != 1 {
 			w.failf("it owns %d slots", owned(n[0]))
-		}
-	}, withoutLanes)
-}
-
-func TestAnUplinkThatIsMendedButNotFastGetsItsSlotsBack(t *testing.T) {
-	for perValue, within := range map[time.Duration]time.Duration{150 * time.Millisecond: 20 * time.Second, 300 * time.Millisecond: 90 * time.Second} {
-		tellOfThreeOwners(t, func(w *world, n []*process) {
-			uplink := func(r route) bool { return r.from == n[0].machine }
-			w.narrow(time.Second, uplink)
-			w.setWithoutWaiting(n[1], 0, "large")
-			w.runFor(3 * time.Second)
-			w.narrow(perValue, uplink)
-			if owned(n[0]) > 0 || !w.runUntil(within, 10*time.Millisecond, func() bool { return owned(n[0]) == 1 }) {
-				w.failf("at %v for a value it has not lost its slot and got it back", perValue)
-			}
-		}, withoutLanes)
-	}
-}
-
-// The round trip may be a true one, or a queue that a new link has had from its start.
-func TestALongNarrowLinkIsGoneRoundAtItsFirstSlowFrame(t *testing.T) {
-	tellOfThreeOwners(t, func(w *world, n []*process) {
-		for _, r := range w.routesWhere(between(n[0], n[1])) {
-			w.net.lag[r] = 25 * time.Millisecond
-		}
-		w.net.abort(n[0].links[n[1].id])
-		w.runFor(10 * time.Second)
-		w.narrow(600*time.Millisecond, between(n[0], n[1]))
-		before := w.sum(relayed)
-		w.setWithoutWaiting(n[0], 0, "large")
-		if w.runFor(time.Second); w.sum(relayed) < before+20 {
-			w.failf("there is no detour")
 		}
 	}, withoutLanes)
 }

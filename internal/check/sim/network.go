@@ -13,6 +13,8 @@ import (
 const (
 	// longestQueue bounds the wait at the bottleneck.
 	longestQueue = 2 * time.Second
+	// resendAfter is TCP's first wait for a lost packet.
+	resendAfter = 200 * time.Millisecond
 	// trickleEvery is how often the receiver of a slow frame is told of its bytes.
 	trickleEvery = 20 * time.Millisecond
 )
@@ -54,6 +56,8 @@ type network struct {
 	lag map[route]time.Duration
 	// byteCost is the time that each byte takes on the routes that are narrow.
 	byteCost map[route]time.Duration
+	// loss is the chance, on the routes that lose packets, that a frame and those behind it wait for one to be sent again.
+	loss map[route]float64
 	// narrowUntil is when the last frame that was sent on such a route arrives.
 	narrowUntil time.Duration
 	// frameCost, unless zero, is the time that each frame takes at a bottleneck which
@@ -79,6 +83,9 @@ func (n *network) delay(from, to *process) time.Duration {
 	d := n.about(n.profile.latency)
 	if len(n.lag) > 0 {
 		d += n.lag[route{from.machine, to.machine}]
+	}
+	for wait := resendAfter; len(n.loss) > 0 && wait < time.Second && n.chance(n.loss[route{from.machine, to.machine}]); wait *= 2 {
+		d += wait
 	}
 	if n.frameCost > 0 {
 		n.busyUntil = min(max(n.busyUntil, n.now)+n.frameCost, n.now+longestQueue)
@@ -198,7 +205,7 @@ func (n *network) trickle(e *end, size int) {
 	for at := began + trickleEvery; at < e.lastArrival; at += trickleEvery {
 		n.after(at-n.now, func() {
 			if !e.severed && !e.other.closed && !to.dead && !n.blocked(from, to) {
-				to.linkInput(func(h *hub.Hub) { h.Arriving(from.id, size) })
+				to.linkInput(func(h *hub.Hub) { h.Arriving(from.id) })
 			}
 		})
 	}

@@ -125,7 +125,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		harms:    harms{impaired: map[engine.NodeID]harm{}, everImpaired: map[engine.NodeID]bool{}},
 		tenures:  map[tenure]*process{},
 	}
-	w.net = network{world: w, cuts: map[route]int{}, lag: map[route]time.Duration{}, byteCost: map[route]time.Duration{}}
+	w.net = network{world: w, cuts: map[route]int{}, lag: map[route]time.Duration{}, byteCost: map[route]time.Duration{}, loss: map[route]float64{}}
 	return w
 }
 

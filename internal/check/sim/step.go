@@ -107,6 +107,12 @@ func (p *process) step() {
 	if p.dead || p.paused {
 		return
 	}
+	if q := p.quota; q.period > 0 && p.now%q.period > q.runs {
+		wait := q.period - p.now%q.period
+		p.resumed = p.now + wait
+		p.setAlarm(wait)
+		return
+	}
 	p.totals.Steps++
 	if !p.clock.frozen {
 		p.mono += p.clock.measure(p.now - p.stepped)

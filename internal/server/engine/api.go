@@ -142,6 +142,8 @@ type Stats struct {
 	Skew                           time.Duration
 	HeldSlots, OwnedSlots, Pending int
 	Shards                         int
+	// Benched says that the node gives up its slots, because it has answered late.
+	Benched bool
 }
 
 // Add adds those of another shard of the same node.
@@ -154,6 +156,7 @@ func (s *Stats) Add(t Stats) {
 	s.Receipts, s.ReceiptBytes = s.Receipts+t.Receipts, s.ReceiptBytes+t.ReceiptBytes
 	s.Memory.Used, s.Memory.Held, s.Memory.Mapped = s.Memory.Used+t.Memory.Used, s.Memory.Held+t.Memory.Held, s.Memory.Mapped+t.Memory.Mapped
 	s.HeldSlots, s.OwnedSlots, s.Pending = s.HeldSlots+t.HeldSlots, s.OwnedSlots+t.OwnedSlots, s.Pending+t.Pending
+	s.Benched = s.Benched || t.Benched
 	if t.Skew.Abs() > s.Skew.Abs() { // A shard learns of it with its next step.
 		s.Skew = t.Skew
 	}

@@ -138,7 +138,7 @@ func (n *Node) leave(e *paxos.Event) {
 	n.router.ForgetOwner(e.Slot.ID(), e.Epoch)
 	n.executor.Handle(e)
 	successor := e.Peer
-	if successor == nil {
+	if successor == nil && !n.abdicating {
 		successor = n.balancer.Successor(e.Leader)
 	}
 	e.Leader.Resign(successor)

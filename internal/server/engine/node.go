@@ -45,8 +45,10 @@ type Node struct {
 	memory     Memory
 
 	// retiring says that the node should own nothing, as far as its parts have been told. So for
-	// its links being clogged or jammed, and for its file being an old copy.
-	retiring, clogged, jammed, old bool
+	// its being benched, its links being jammed, and for its file being an old copy.
+	retiring, benched, jammed, old bool
+	// abdicating is set during noteBenched.
+	abdicating bool
 	// membersChanged says that the neighbours must be worked out again, at neighboursAt.
 	membersChanged bool
 	neighboursAt   time.Duration
@@ -127,7 +129,7 @@ func (n *Node) beginBatch() {
 		n.router.StirAll()
 	}
 	n.jammed = n.links.AnyJammed()
-	n.noteClogging()
+	n.noteBenched()
 }
 
 // Flush ends a step. It gives its records to the File, and its mail to the hub.
@@ -193,18 +195,21 @@ func (n *Node) tick() {
 	}
 }
 
-// noteClogging has a node give up its slots when its links clog. It could not hand them over, since answers take too long.
-func (n *Node) noteClogging() {
-	wasClogged := n.clogged
-	if n.clogged = n.links.Health.Own.Clogged; wasClogged || !n.clogged {
+// noteBenched has a node that answers late give up all its slots at once. It names no successors, so the
+// members take them as they would a dead node's: first those that requests await.
+func (n *Node) noteBenched() {
+	was := n.benched
+	if n.benched = n.links.Health.Own.Benched; was || !n.benched {
 		return
 	}
-	defer n.dispatch()
+	n.abdicating = true
 	for _, s := range n.paxos.Known() {
 		if l := s.Leader(); l != nil {
-			l.StepDown()
+			l.HandOver(nil)
 		}
 	}
+	n.dispatch()
+	n.abdicating = false
 }
 
 func (n *Node) tickDisk() {

@@ -16,7 +16,7 @@ func (n *Node) Stats() Stats {
 		Rounds: x.Rounds, Operations: x.Operations, Deferred: x.Deferred,
 		Forwards: n.router.Forwards, Pending: n.router.Pending(), Shards: 1,
 		Records: t.Records, Receipts: t.Receipts, ReceiptBytes: t.ReceiptBytes, LiveBytes: t.Bytes, Memory: n.paxos.Table.Memory(),
-		Skew: time.Duration(n.clock.OwnWall-n.clock.Wall) * time.Microsecond,
+		Skew: time.Duration(n.clock.OwnWall-n.clock.Wall) * time.Microsecond, Benched: n.benched,
 	}
 }
 
@@ -99,7 +99,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 			member.Trusted, member.CaughtUp = f.Trusted, f.State == paxos.Current && f.Stored > 0
 			member.Awaited = f.Stored == 0 && m.Incarnation == m.Peer.Incarnation
 			member.Spared = n.repair.Excused(l, m.Peer) && f.Stored > 0
-			member.Slow, member.Ready = n.links.Slower(m.Peer), n.links.MayGiveTo(m.Peer)
+			member.Slow, member.Ready = n.links.Health.Slower(m.Peer), n.links.MayGiveTo(m.Peer)
 		}
 		report.Members = append(report.Members, member)
 	}

@@ -33,8 +33,8 @@ func (l *links) listen() (mono time.Duration) {
 	hub.SetJams(l.port.Jams())
 	l.port.Deliver(hub)
 	if hub.TickDue() {
-		for id, ahead := range l.port.Arriving {
-			hub.Arriving(id, ahead)
+		for id := range l.port.Arriving {
+			hub.Arriving(id)
 		}
 		hub.Tick()
 	}

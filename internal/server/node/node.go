@@ -129,6 +129,7 @@ func (h agentHost) Describe(r *status.Report) {
 	r.Version, r.Disk = h.node.config.Front.Version, h.node.data.disk.report()
 	stats := h.node.coreStats()
 	r.Memory, r.Shards, r.SkewSeconds = h.node.memoryReport(stats), stats.Shards, stats.Skew.Seconds()
+	r.Benched = stats.Benched
 }
 
 func (h agentHost) Effort() cluster.Effort {

@@ -68,16 +68,7 @@ func (l *link) wholeFrames() (size int, err error) {
 		}
 		return nil
 	})
-	l.missing.Store(int64(missingBytes(rest)))
 	return len(l.input.Bytes) - len(rest), err
-}
-
-// missingBytes returns about how many the start of a frame lacks.
-func missingBytes(start []byte) int {
-	if len(start) < headerSize {
-		return 0
-	}
-	return max(int(binary.BigEndian.Uint32(start)&MaxFrame)-len(start), 0)
 }
 
 // appendFrame returns how many bytes it has added.

@@ -33,12 +33,9 @@ type link struct {
 
 	// undelivered is the bytes that await Deliver or are held, and backlog those that await the kernel.
 	undelivered, backlog atomic.Int64
-	// reads counts the bytes that have come. The port has in told the count that its Handler knows of,
-	// and in delivered the count at its last frame.
-	reads           atomic.Uint64
-	told, delivered uint64
-	// missing is the bytes that the frame which has begun to come still lacks.
-	missing atomic.Int64
+	// reads counts the bytes that have come. The port has in told the count that its Handler knows of.
+	reads atomic.Uint64
+	told  uint64
 	// behind is set while a write has left something over.
 	behind atomic.Bool
 

@@ -138,7 +138,6 @@ func (p *Port) Deliver(h Handler) {
 func (p *Port) deliver(l *link, r *read, h Handler) {
 	defer r.Release()
 	l.told = l.reads.Load()
-	l.delivered = l.told
 	if l.refused {
 		return
 	}
@@ -156,13 +155,12 @@ func (p *Port) Refuse(id engine.NodeID, cause error) {
 	}
 }
 
-// Arriving yields the peers from which bytes have come since the last that were delivered or yielded, and
-// how many are known to lie between the last frame and the end of the next.
-func (p *Port) Arriving(yield func(id engine.NodeID, ahead int) bool) {
+// Arriving yields the peers from which bytes have come since the last that were delivered or yielded.
+func (p *Port) Arriving(yield func(id engine.NodeID) bool) {
 	for id, l := range p.announced {
 		if reads := l.reads.Load(); reads != l.told {
 			l.told = reads
-			if !yield(id, int(l.told-l.delivered)+int(l.missing.Load())) {
+			if !yield(id) {
 				return
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -265,7 +264,7 @@ func TestFramesThatAreHeldStayIntactAndStopTheReading(t *testing.T) {
 	until(t, func() bool { return len(b.received) == frames }, a, b)
 }
 
-func TestAPortKnowsTheSizeOfAFrameThatHasOnlyBegun(t *testing.T) {
+func TestAPortKnowsOfAFrameThatHasOnlyBegun(t *testing.T) {
 	const size = 1 << 20
 	var whole scratch.Buffer
 	appendFrame(&whole, 0, make([]byte, size))
@@ -273,7 +272,7 @@ func TestAPortKnowsTheSizeOfAFrameThatHasOnlyBegun(t *testing.T) {
 	p := Port{announced: map[engine.NodeID]*link{1: l}}
 	l.Received(whole.Bytes[:100])
 	l.passFrames()
-	if arriving := maps.Collect(p.Arriving); len(arriving) != 1 || arriving[1] != size {
+	if arriving := slices.Collect(p.Arriving); !slices.Equal(arriving, []engine.NodeID{1}) {
 		t.Errorf("it is told of %v", arriving)
 	}
 }

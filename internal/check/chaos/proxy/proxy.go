@@ -7,6 +7,7 @@ package proxy
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ type Effect struct {
 	Delay time.Duration
 	// ByteTime is how long each byte takes on each connection.
 	ByteTime time.Duration
+	// Loss is the chance that some bytes, and those behind them, wait as TCP does to send a packet again.
+	Loss float64
 }
 
 // Rule gives the effect on each direction between two hosts.
@@ -53,6 +56,8 @@ const (
 	maxChunks = 1024
 	// cutPoll is how often a cut flow looks at the rules.
 	cutPoll = 2 * time.Millisecond
+	// resendAfter is the least that Linux waits for a lost packet that no other follows.
+	resendAfter = 200 * time.Millisecond
 )
 
 // Listen passes connections to addr on to the host at target. Closing the
@@ -105,7 +110,7 @@ func (n *Network) effect(f *flow) (sum Effect) {
 	defer n.mu.RUnlock()
 	for _, rule := range n.rules {
 		effect := (*rule)(f.from, f.to)
-		sum = Effect{Cut: sum.Cut || effect.Cut, Delay: sum.Delay + effect.Delay, ByteTime: max(sum.ByteTime, effect.ByteTime)}
+		sum = Effect{Cut: sum.Cut || effect.Cut, Delay: sum.Delay + effect.Delay, ByteTime: max(sum.ByteTime, effect.ByteTime), Loss: max(sum.Loss, effect.Loss)}
 	}
 	return sum
 }
@@ -172,6 +177,9 @@ func (n *Network) collect(f *flow, chunks chan<- chunk) {
 		}
 		effect := n.effect(f)
 		time.Sleep(time.Duration(size) * effect.ByteTime)
+		if rand.Float64() < effect.Loss {
+			effect.Delay += resendAfter
+		}
 		chunks <- chunk{bytes.Clone(buf[:size]), time.Now().Add(effect.Delay)}
 	}
 }

@@ -33,6 +33,8 @@ type Report struct {
 	Finishing bool `json:"finishing,omitempty"`
 	// Shards is the number among which its slots are divided.
 	Shards int `json:"shards,omitempty"`
+	// Benched says that it gives up its slots, because it has answered late.
+	Benched bool `json:"benched,omitempty"`
 	// SkewSeconds is how far its wall clock is ahead of the time that most of its neighbours keep.
 	SkewSeconds float64 `json:"skewSeconds,omitempty"`
 
@@ -51,7 +53,7 @@ type Report struct {
 	Short slotset.Set `json:"short,omitzero"`
 	// Shedding says that a crash could make some slot count on a node again that Members lacks.
 	Shedding bool `json:"shedding,omitempty"`
-	// StandIn holds those whose preferred owner is another node, unless that one's disk is slow.
+	// StandIn holds those whose preferred owner is another node, unless that one is slow.
 	StandIn slotset.Set `json:"standIn,omitzero"`
 
 	// Of the slots with no owner, Restarted holds those in which the node counts but is not
@@ -71,7 +73,7 @@ type Member struct {
 	Unreachable int `json:"unreachable,omitempty"`
 	Untrusted   int `json:"untrusted,omitempty"`
 	Behind      int `json:"behind,omitempty"`
-	// Withheld counts those that it should own, but is not given because its disk is slow.
+	// Withheld counts those that it should own, but is not given because it is slow.
 	Withheld int `json:"withheld,omitempty"`
 }
 
@@ -127,8 +129,8 @@ func (t *Tally) Add(r *engine.SlotReport) {
 func (t *Tally) addServing(r *engine.SlotReport) {
 	wanted := t.m.Members(r.Slot)
 	t.report.Serving.Add(r.Slot)
-	waitsForDisk := func(m engine.MemberReport) bool { return m.ID == wanted[0] && m.Slow }
-	if slices.ContainsFunc(r.Members, waitsForDisk) {
+	withheld := func(m engine.MemberReport) bool { return m.ID == wanted[0] && m.Slow }
+	if slices.ContainsFunc(r.Members, withheld) {
 		t.member(wanted[0]).Withheld++
 	} else if wanted[0] != t.self {
 		t.report.StandIn.Add(r.Slot)

@@ -96,6 +96,7 @@ type Node struct {
 	Credentials    Credentials       `json:"credentials,omitzero"`
 	Generation     generation.Source `json:"generation,omitzero"`
 	Shards         int               `json:"shards,omitempty"`
+	Benched        bool              `json:"benched,omitempty"`
 	SkewSeconds    float64           `json:"skewSeconds,omitempty"`
 	// DistanceMillis is the round trip to its majority, as the map has it. Far says
 	// that nearer members are therefore given its slots.
@@ -214,6 +215,7 @@ func (s Survey) nodes() []Node {
 			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
 			line.NewestProtocol, line.Finishing = r.NewestProtocol, r.Finishing
 			line.Memory, line.Credentials, line.Shards, line.SkewSeconds = r.Memory, r.Credentials, r.Shards, r.SkewSeconds
+			line.Benched = r.Benched
 			line.Generation = r.Generation
 			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)
 			line.Untrusted = max(line.Untrusted, r.Untrusted)

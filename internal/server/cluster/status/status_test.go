@@ -232,3 +232,10 @@ func TestASlowDiskIsANoteAndASparedMemberNoProblem(t *testing.T) {
 	s.Reports[2].Disk.CommitSeconds = 2 * slowCommit
 	expect(t, s, true, "Given no slots while the disk is slow: n2.", "check the disk")
 }
+
+func TestANodeThatAnswersLateIsNamed(t *testing.T) {
+	m := founded(t, 5)
+	s := surveyOf(m, m)
+	s.Reports[2].Benched = true
+	expect(t, s, false, "Given no slots after late answers: n2.", "processor time")
+}

@@ -18,7 +18,7 @@ func (e *Elections) causeOf(event *paxos.Event) Cause {
 	c := Cause{Former: event.Former, Reason: event.Reason}
 	if c.Reason == paxos.Resigned && c.Former != 0 {
 		former := e.links.Peer(c.Former)
-		c.Planned = event.Peer != nil && !former.Stalled && !e.links.Slower(former)
+		c.Planned = event.Peer != nil && !former.Stalled && !e.links.Health.Slower(former)
 	}
 	return c
 }

@@ -32,7 +32,7 @@ func (p *Port) look(mono time.Duration, wall time.Time) {
 	p.glance = glance{slowing: c.Pacer.Slowed(0), gridSize: c.Paths.GridSize(), someStale: c.Liveness.SomeStale(), jammed: c.AnyJammed()}
 	p.glance.othersLate = p.hub.late.With(p.shard, false) != 0
 	p.glance.past, p.glance.hasPast = c.Time.Counted()
-	p.Health.Own.Narrow, p.Health.Own.Clogged = c.Health.Own.Narrow, c.Health.Own.Clogged
+	p.Health.Own.Benched = c.Health.Own.Benched
 }
 
 // ask puts a question on a peer to the shard's channel.
@@ -137,6 +137,3 @@ func (p *Port) Adrift(peer *quorum.Peer) bool {
 
 // MayGiveTo is link.Set.MayGiveTo.
 func (p *Port) MayGiveTo(peer *quorum.Peer) bool { return ask(p, peer, (*link.Set).MayGiveTo) }
-
-// Slower is link.Set.Slower.
-func (p *Port) Slower(peer *quorum.Peer) bool { return ask(p, peer, (*link.Set).Slower) }

@@ -148,12 +148,12 @@ func (h *Hub) Down(id quorum.NodeID) {
 }
 
 // Arriving reports that bytes have come from a peer since the last frame that Receive was given. Call it at
-// least whenever TickDue holds. Ahead is how many are known to lie between that frame and the end of the next.
-func (h *Hub) Arriving(id quorum.NodeID, ahead int) {
+// least whenever TickDue holds.
+func (h *Hub) Arriving(id quorum.NodeID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, c := range h.inUse() {
-		c.Arriving(id, ahead)
+		c.Arriving(id)
 	}
 }
 
@@ -218,11 +218,11 @@ func (h *Hub) Tick() {
 	h.clock.PlanIdleTick()
 	h.tickNotes()
 	for _, c := range h.inUse() {
-		clogged := c.Health.Own.Clogged
+		benched := c.Health.Own.Benched
 		c.Health.SetOwn(h.own)
 		c.Tick()
 		h.passNews(c, 0)
-		if c.Health.Own.Clogged != clogged {
+		if c.Health.Own.Benched != benched {
 			h.wake(c.shards)
 		}
 	}

@@ -34,6 +34,8 @@ const (
 	InterestLasts = time.Second
 	// FramePrefix is the size of a frame without its messages.
 	FramePrefix = frame.PrefixSize
+	// relayLag is what a relay counts for. Some nodes could not reach an owner whose majority is behind relays.
+	relayLag = 150 * time.Millisecond
 )
 
 // Set is a node's links. It is not safe for concurrent use.
@@ -114,8 +116,6 @@ func (s *Set) connect(p *quorum.Peer, incarnation, run uint64) {
 func (s *Set) Down(id quorum.NodeID) {
 	if p := s.directPeer(id); p != nil {
 		s.Paths.DirectDown(p)
-	} else if p := s.peers.Find(id); p != nil {
-		s.Paths.BypassedDown(p)
 	}
 }
 
@@ -158,7 +158,7 @@ func (s *Set) Befriend(p *quorum.Peer) {
 // MayGiveTo reports whether the peer should be given a slot that this node could keep. A takeover
 // waits twice for the new owner's disk and links, so a slow one would hold up the slot's clients.
 func (s *Set) MayGiveTo(p *quorum.Peer) bool {
-	return s.Health.Fit(p) && s.Liveness.Steady(p) && !s.Slower(p) && !s.Backlogged(p)
+	return s.Health.Fit(p) && s.Liveness.Steady(p) && !s.Health.Slower(p) && !s.Backlogged(p)
 }
 
 // Backlogged reports whether lane.Set.Answered trails by more than it does on a free link.
@@ -172,9 +172,6 @@ func (s *Set) Jammed(p *quorum.Peer) bool { return s.Lanes.Jammed(p) || s.Jams.J
 // AnyJammed reports whether that is true of any peer.
 func (s *Set) AnyJammed() bool { return s.Lanes.Jams() > 0 || s.Jams.Any() }
 
-// Slower reports whether the peer's disk or links are slow, and this node's are not.
-func (s *Set) Slower(p *quorum.Peer) bool { return s.Health.Slower(p) || s.Paths.Narrower(p) }
-
 // AgreeOnTime must follow each advance of the clock. It sets the bounds on the time of day.
 func (s *Set) AgreeOnTime() {
 	if s.Time.Stale() {
@@ -187,12 +184,13 @@ func (s *Set) AgreeOnTime() {
 func (s *Set) Tick() {
 	neighbours := s.Liveness.Neighbours()
 	s.Pacer.JudgeQueue(neighbours)
+	s.Liveness.JudgeLags(neighbours)
 	s.Paths.Tick()
 	for _, p := range s.Liveness.Watched() {
 		s.tickPeer(p)
 	}
 	s.Pacer.JudgeDistance(neighbours)
-	s.Health.Own.Narrow, s.Health.Own.Clogged = s.Liveness.Narrow(), s.Liveness.Clogged(neighbours)
+	s.Health.Own.Benched = s.Liveness.Benched()
 	s.Health.Survey(neighbours)
 	s.Time.Count(neighbours)
 	s.Liveness.EndTick()
@@ -206,7 +204,19 @@ func (s *Set) tickPeer(p *quorum.Peer) {
 		}
 		s.Paths.Improve(p)
 	}
-	if s.Outbox.Linked(p) && s.Liveness.HeartbeatDue(p) {
+	if !s.Outbox.Linked(p) {
+		return
+	}
+	if !s.Paths.Direct(p) {
+		s.Liveness.NoteLag(p, relayLag)
+	} else if lane := s.Lanes.Answered(p); lane < s.Pacer.Answered(p) {
+		// Large values take their time at any owner, so only what no request can wait for counts.
+		s.Liveness.NoteLag(p, s.clock.Awake-lane-timing.AnswerWithin)
+	}
+	if s.Health.Fit(s.self) && s.Liveness.Complain(p) {
+		s.Paths.Complain(p)
+	}
+	if s.Liveness.HeartbeatDue(p) {
 		s.Outbox.Touch(p)
 	}
 }

@@ -25,9 +25,9 @@ func (s *Set) Receive(from quorum.NodeID, data []byte) (frame.Inbound, error) {
 }
 
 // Arriving reports bytes on a direct link, after its last frame.
-func (s *Set) Arriving(from quorum.NodeID, ahead int) {
+func (s *Set) Arriving(from quorum.NodeID) {
 	if p := s.directPeer(from); p != nil {
-		s.Liveness.Arriving(p, ahead)
+		s.Liveness.Arriving(p)
 		s.Paths.Arriving(p)
 	}
 }
@@ -59,6 +59,7 @@ func (s *Set) unpack(from *quorum.Peer, data []byte) (frame.Inbound, error) {
 	if in.Usual = timing.Never; trip > 0 {
 		in.Delay, in.Usual = delay, s.Pacer.RoundTrip(from)
 		s.Time.Read(from, prefix.Wall, trip)
+		s.Liveness.Echoed(from, &prefix, trip)
 	}
 	s.hear(from, prefix.Flags, in.Delay)
 	return in, nil

@@ -58,8 +58,10 @@ type Peer struct {
 	// Told has the flags of the last frame that it was sent.
 	Told frame.Flags
 
-	outbox *frame.Outbox
-	mail   []Message
+	outbox   *frame.Outbox
+	mail     []Message
+	parity   uint32
+	unechoed bool
 }
 
 // Message is one that a peer has been sent.
@@ -184,8 +186,11 @@ func (r *Rig) Hear(p *Peer, messages ...msg.Body) {
 	for _, body := range messages {
 		p.outbox.Send(r.Links.Self(), 0, 0, body)
 	}
+	if p.unechoed { // An echo's shift shows that a frame has been read.
+		p.parity, p.unechoed = 1-p.parity, false
+	}
 	now := uint32((time.Hour + r.now).Microseconds())
-	prefix := frame.Prefix{Flags: p.Flags, Timestamp: now, Echo: now - uint32(p.RoundTrip.Microseconds()), Wall: startOfTime.Add(r.now).UnixMicro()}
+	prefix := frame.Prefix{Flags: p.Flags, Timestamp: now, Echo: now - uint32(p.RoundTrip.Microseconds()) - p.parity, Wall: startOfTime.Add(r.now).UnixMicro()}
 	if err := r.hub.Receive(0, p.ID, p.outbox.Pack(r.Links.Self(), prefix, false), nil); err != nil {
 		r.Fatal(err)
 	}
@@ -260,7 +265,7 @@ func (r *Rig) deliver(to *Peer, data []byte) {
 	if err != nil {
 		r.Fatal(err)
 	}
-	to.Told = prefix.Flags
+	to.Told, to.unechoed = prefix.Flags, true
 	for all := wire.NewReader(in.Messages); all.Len() > 0; {
 		to.mail = append(to.mail, r.decode(all.Bytes()))
 	}

@@ -44,8 +44,8 @@ type Condition struct {
 	Tight bool
 	// Stalled says that its disk takes no writes, Late that commits take too long for a request, and Slow that they take long.
 	Stalled, Late, Slow bool
-	// Narrow says that frames from some neighbour take long, and Clogged that those from most do.
-	Narrow, Clogged bool
+	// Benched says that it has answered late.
+	Benched bool
 }
 
 // Board has this node's health, and the last word of each peer on its own.
@@ -66,7 +66,7 @@ func NewBoard(self *quorum.Peer) *Board { return &Board{self: self, Own: Conditi
 
 // SetOwn replaces Own, but for what the links find themselves.
 func (b *Board) SetOwn(own Condition) {
-	own.Narrow, own.Clogged = b.Own.Narrow, b.Own.Clogged
+	own.Benched = b.Own.Benched
 	b.Own = own
 }
 
@@ -133,20 +133,22 @@ func (b *Board) NoteLagging(late bool, neighbours []*quorum.Peer) (changed bool)
 }
 
 // Retiring reports whether this node should own nothing.
-func (b *Board) Retiring() bool { return b.Own.Draining || b.Own.Stalled || b.Own.Disk >= ceiling.Full }
+func (b *Board) Retiring() bool {
+	return b.Own.Draining || b.Own.Stalled || b.Own.Benched || b.Own.Disk >= ceiling.Full
+}
 
 // Fit reports whether a node could take a slot over.
 func (b *Board) Fit(p *quorum.Peer) bool {
 	if p == b.self {
-		return !b.Retiring() && !b.Own.AtBrim && !b.Own.Clogged
+		return !b.Retiring() && !b.Own.AtBrim
 	}
 	return p.Heard() && !b.says(p, frame.Unheard|frame.Unfit)
 }
 
-// Slow reports whether a node's disk, or a link to it, has lately been slow.
+// Slow reports whether a node's disk has lately been slow, or it is benched.
 func (b *Board) Slow(p *quorum.Peer) bool {
 	if p == b.self {
-		return b.Own.Slow || b.Own.Narrow
+		return b.Own.Slow || b.Own.Benched
 	}
 	return b.says(p, frame.Slow)
 }

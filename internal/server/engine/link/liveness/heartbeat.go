@@ -31,6 +31,9 @@ type heartbeats struct {
 	paidUntil time.Duration
 }
 
+// busy reports whether messages have lately left more often than brisk heartbeats would.
+func (h *heartbeats) busy(now time.Duration) bool { return h.paidUntil-now >= briskLasts/2 }
+
 // Write fills in the detector's part of a frame that is about to leave.
 func (d *Detector) Write(to *quorum.Peer, prefix *frame.Prefix, hasMessages bool) {
 	c, now := d.of(to), d.clock.Awake
@@ -38,6 +41,7 @@ func (d *Detector) Write(to *quorum.Peer, prefix *frame.Prefix, hasMessages bool
 		d.extendBriskSpell(c)
 	}
 	c.sentAt = now
+	d.ask(c)
 	prefix.Flags |= frame.Listening.If(d.listensTo(to)) |
 		frame.Brisk.If(now < c.briskUntil && d.pacer.Gap(to, c.neighbour) < briskHeartbeat) |
 		frame.Unheard.If(d.unheard(to)) |
@@ -57,7 +61,7 @@ func (d *Detector) listensTo(p *quorum.Peer) bool {
 func (d *Detector) extendBriskSpell(c *contact) {
 	now := d.clock.Awake
 	c.paidUntil = min(max(c.paidUntil, now)+briskHeartbeat, now+briskLasts)
-	if !d.LargeCluster || c.paidUntil-now >= briskLasts/2 {
+	if !d.LargeCluster || c.busy(now) {
 		c.briskUntil = now + briskLasts
 		d.clock.TickBy(now + briskHeartbeat)
 	}

@@ -64,10 +64,17 @@ type Detector struct {
 	notAdriftAt time.Duration
 	// someStale is set while a peer may be alive and yet not in reach.
 	someStale bool
-	// narrowUntil is for Narrow.
-	narrowUntil time.Duration
 
-	neighbours []*quorum.Peer // scratch space
+	// window is the open one of each link's lags, until windowEnd.
+	window    int
+	windowEnd time.Duration
+	// This node's own pauses have added up to asleep, and the last counts until crowdedUntil. Excuse is for that time.
+	asleep, crowdedUntil, excuse time.Duration
+	bench                        bench
+
+	// These are scratch space.
+	neighbours []*quorum.Peer
+	samples    []time.Duration
 }
 
 // contact is what is known of one peer. Its times are by Clock.Awake, unless stated.
@@ -86,13 +93,15 @@ type contact struct {
 	// freshAt is heardAt less the time for which the frames were held up, beyond what a standing queue explains.
 	// freshUptime is the same by Clock.Uptime.
 	freshAt, freshUptime time.Duration
-	// aliveAt is when it last became alive. To be Steady it must have been so, on a link that is not clogged, for its probation.
-	aliveAt, steadySince, probation time.Duration
+	// aliveAt is when it last became alive. To be Steady it must have been so for its probation.
+	aliveAt, probation time.Duration
 	// pause is the longest silence that it has come back from, as of pauseAt.
 	pause, pauseAt time.Duration
 
 	heartbeats
 	narrowness
+	lags
+	complaints
 }
 
 // New returns a detector to which only the node itself is alive.
@@ -156,12 +165,16 @@ func (d *Detector) AddNeighbour(p *quorum.Peer) (added bool) {
 		return false
 	}
 	d.expect(p)
-	d.of(p).neighbour = true
+	c := d.of(p)
+	c.neighbour, c.lags = true, lags{}
 	return true
 }
 
 // DropNeighbour is for a peer with which no slot is shared any more.
-func (d *Detector) DropNeighbour(p *quorum.Peer) { d.of(p).neighbour = false }
+func (d *Detector) DropNeighbour(p *quorum.Peer) {
+	c := d.of(p)
+	c.neighbour, c.complaints = false, complaints{}
+}
 
 // Neighbour reports whether this node shares slots with a peer.
 func (d *Detector) Neighbour(p *quorum.Peer) bool { return d.of(p).neighbour }

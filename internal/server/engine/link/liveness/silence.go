@@ -62,7 +62,7 @@ func (d *Detector) Read(from *quorum.Peer, flags frame.Flags, delay time.Duratio
 	}
 	if !from.Alive {
 		d.Regain(from)
-	} else if from.Suspect {
+	} else if from.Suspect && !c.hopeless {
 		from.Suspect = false
 		d.emit(Cleared, from)
 	}
@@ -72,7 +72,8 @@ func (d *Detector) Read(from *quorum.Peer, flags frame.Flags, delay time.Duratio
 // Regain makes a peer alive. There must be a link to it.
 func (d *Detector) Regain(p *quorum.Peer) {
 	c := d.of(p)
-	p.Alive, c.aliveAt, c.steadySince = true, d.clock.Awake, d.clock.Awake
+	p.Alive, c.aliveAt = true, d.clock.Awake
+	c.lags, c.late, c.hopeless = lags{}, false, false
 	d.watch(p)
 	d.emit(Regained, p)
 }
@@ -94,21 +95,33 @@ func (d *Detector) lose(p *quorum.Peer, how EventKind) {
 }
 
 func (d *Detector) prolongProbation(c *contact) {
-	// A peer that gave notice, as in a clean shutdown, is not flapping.
-	if d.clock.Awake-c.steadySince > calmSpell || c.flags.Has(frame.Unfit) {
-		c.probation = 0
+	switch steady := d.clock.Awake - c.aliveAt; {
+	case c.probation == 0 || steady > calmSpell || c.flags.Has(frame.Unfit): // One that gave notice, as in a clean shutdown, is not flapping.
+		c.probation = shortestProbation
+	case steady >= c.probation: // Before that it had no slots, so the loss has cost nothing.
+		c.probation = min(2*c.probation, longestProbation)
 	}
-	c.probation = min(max(2*c.probation, shortestProbation), longestProbation)
 }
 
 // Steady reports whether the peer has been alive for long enough, given how often it has been lost, to be given slots.
 func (d *Detector) Steady(p *quorum.Peer) bool {
 	c := d.of(p)
-	return d.clock.Awake-c.steadySince >= c.probation
+	return d.clock.Awake-c.aliveAt >= c.probation
 }
 
 func (c *contact) longestPause(now time.Duration) time.Duration {
 	return c.pause >> ((now - c.pauseAt) / pauseHalfLife)
+}
+
+// findExcuse has a node that has been kept from running accuse no peer that is not far slower than a majority. They may all wait for the same CPUs.
+func (d *Detector) findExcuse(neighbours []*quorum.Peer) {
+	if asleep := d.clock.Uptime() - d.clock.Awake; asleep > d.asleep {
+		d.asleep, d.crowdedUntil = asleep, d.clock.Awake+lagWindows*lagWindow
+	}
+	if d.excuse = 0; d.clock.Awake < d.crowdedUntil {
+		worst := d.ofMajority(neighbours, func(p *quorum.Peer) (time.Duration, bool) { return d.of(p).worst(), true })
+		d.excuse = lateFactor * min(worst, UnheardAfter)
+	}
 }
 
 // patience is the silence after which the peer is suspected, on a link without delay.
@@ -125,6 +138,8 @@ func (d *Detector) patience(p *quorum.Peer) time.Duration {
 	return min(max(d.limits.Suspicion, 2*c.longestPause(d.clock.Awake)), UnheardAfter)
 }
 
+func (d *Detector) excused(p *quorum.Peer) bool { return d.clock.Awake-d.of(p).heardAt < d.excuse }
+
 // Judge looks at the silence of a peer that is alive, and reports whether it is now lost. Only a neighbour on a
 // direct link is given until loseAfter: to lose any other costs no catch-up, or may find a better relay.
 func (d *Detector) Judge(p *quorum.Peer, direct bool) (lost bool) {
@@ -132,10 +147,12 @@ func (d *Detector) Judge(p *quorum.Peer, direct bool) (lost bool) {
 	total, allowance := d.quiet(p), d.pacer.Allowance(p, c.neighbour)
 	silent := d.clock.Awake - c.heardAt - allowance
 	switch {
+	case silent >= d.patience(p) && d.excused(p):
+		d.clock.TickBy(c.heardAt + d.excuse)
 	case total-allowance >= UnheardAfter && (total >= loseAfter || !c.neighbour || !direct):
 		d.lose(p, Silenced)
 	case p.Suspect:
-	case silent >= d.patience(p):
+	case silent >= d.patience(p) || c.hopeless:
 		p.Suspect = true
 		d.emit(Suspected, p)
 	case c.flags.Has(frame.Brisk):
@@ -151,7 +168,7 @@ func (d *Detector) Overdue(p *quorum.Peer) bool {
 	if c := d.of(p); !p.Alive {
 		return c.bytesAt <= c.arrivedAt || d.quiet(p) >= UnheardAfter
 	}
-	return p.Suspect && d.quiet(p) >= UnheardAfter
+	return p.Suspect && d.quiet(p) >= UnheardAfter && !d.excused(p)
 }
 
 // unheard reports whether to tell the peer that its frames do not arrive. Any frame ends

@@ -4,15 +4,11 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
-	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
 // This file tells how far a peer has come in reading what it was sent. A link keeps its order, so a
 // question is not overdue while it, or its answer, is still behind other bytes, however long those take.
-
-// TooLong is a delay on one link that no request can wait for.
-const TooLong = timing.CutOffAfter - timing.IdleTick
 
 // receipts is what a peer's echoes have shown. Its times are by Clock.Awake.
 type receipts struct {
@@ -47,23 +43,4 @@ func (pc *Pacer) Length(p *quorum.Peer) time.Duration { return pc.of(p).length }
 func (pc *Pacer) Shortest(p *quorum.Peer) time.Duration {
 	lately := &pc.of(p).lately
 	return min(lately[0], lately[1])
-}
-
-// Remote reports whether every round trip to a peer has, for a whole span, taken TooLong more than those to a
-// majority of the neighbours and this node do now. So no node is remote if all are far apart, or if the majority needs it.
-func (pc *Pacer) Remote(p *quorum.Peer, neighbours func() []*quorum.Peer) bool {
-	bound := pc.Shortest(p) - TooLong
-	if bound <= 0 || !pc.of(p).spanned {
-		return false
-	}
-	nodes, near := 1, 1
-	for _, q := range neighbours() {
-		if !q.Decommissioned {
-			nodes++
-		}
-		if l := pc.of(q); q.Heard() && l.least > 0 && max(l.least, l.previous) <= bound {
-			near++
-		}
-	}
-	return 2*near > nodes
 }

@@ -56,8 +56,6 @@ type path struct {
 	// lately has the least round trips of the span that ends at spanEnd, and of the one before.
 	lately  [2]time.Duration
 	spanEnd time.Duration
-	// spanned says that the link's first span has ended.
-	spanned bool
 	// level is where the least round trip has stayed for steady windows. extraSteady is
 	// what failed trials have added to the wait for the next.
 	level               time.Duration
@@ -103,7 +101,6 @@ func (d *path) read(prefix *frame.Prefix, clock *timing.Clock, longest time.Dura
 	}
 	d.shortest = min(cmp.Or(d.shortest, trip), trip)
 	if clock.Awake >= d.spanEnd {
-		d.spanned = d.lately[0] != 0
 		d.lately, d.spanEnd = [2]time.Duration{trip, cmp.Or(d.lately[0], trip)}, clock.Awake+pathSpan
 	}
 	d.lately[0] = min(d.lately[0], trip)

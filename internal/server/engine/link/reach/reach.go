@@ -3,6 +3,7 @@
 package reach
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -59,8 +60,6 @@ type path struct {
 
 	tunnel
 	knocking
-	racing
-	detouring
 	relaying
 }
 
@@ -95,12 +94,9 @@ func (ps *Paths) mayDial(l *path) bool {
 	return ps.parts.Liveness.Concerns(l.Peer) || ps.grid.inLine(ps.self.ID, l.ID)
 }
 
-// DialDirect asks for a direct link, unless it has just done so, or keeps to a detour.
+// DialDirect asks for a direct link, unless it has just done so.
 func (ps *Paths) DialDirect(p *quorum.Peer) {
-	if l := ps.of(p); ps.now() >= l.dialAt && !p.Decommissioned && !ps.onDetour(l) {
-		if l.bypassed {
-			ps.HangUp, l.bypassed = append(ps.HangUp, p.ID), false
-		}
+	if l := ps.of(p); ps.now() >= l.dialAt && !p.Decommissioned {
 		ps.Dial, l.dialAt = append(ps.Dial, p.ID), ps.now()+redialAfter
 	}
 }
@@ -108,7 +104,7 @@ func (ps *Paths) DialDirect(p *quorum.Peer) {
 // DirectUp follows the opening of a direct link.
 func (ps *Paths) DirectUp(p *quorum.Peer) {
 	l := ps.of(p)
-	l.offer, l.bypassed, l.race = 0, false, race{}
+	l.offer = 0
 	ps.sendParked(l)
 }
 
@@ -143,10 +139,15 @@ func (ps *Paths) unlink(l *path) {
 	ps.parts.Liveness.LinkBroken(l.Peer)
 }
 
+// Complain tells a peer, to which there is a link, that it answers late.
+func (ps *Paths) Complain(p *quorum.Peer) {
+	l := ps.of(p)
+	ps.sendPacket(l, cmp.Or(l.via, l), l.nested, ps.beginPacket(complaint, 0))
+}
+
 // Improve is for each tick and each peer that is needed. It looks for a link if there is none, or for a better one.
 func (ps *Paths) Improve(p *quorum.Peer) {
 	l := ps.of(p)
-	ps.tellIfRemote(l)
 	switch {
 	case !ps.linked(l):
 		ps.Seek(p)
@@ -154,7 +155,5 @@ func (ps *Paths) Improve(p *quorum.Peer) {
 		ps.DialDirect(p)
 	case l.via == nil && ps.parts.Liveness.Overdue(p) && ps.parts.Pacer.Calm():
 		ps.Seek(p)
-	case l.via == nil:
-		ps.tickRace(l)
 	}
 }

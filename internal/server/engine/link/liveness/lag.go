@@ -1,0 +1,130 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file measures a neighbour's *lag*: how much longer than it should a frame waits until one comes back that
+// echoes it. A request would have waited as long, whether for a CPU, for a lost packet or behind other bytes.
+
+const (
+	// A link keeps the worst lag of each of its last lagWindows windows.
+	lagWindow  = 100 * time.Millisecond
+	lagWindows = 16
+	// longestPath bounds the round trip that is put down to distance. A forwarded request could hardly wait for two longer ones.
+	longestPath = 300 * time.Millisecond
+)
+
+// lags are those of one link. Their times are by Clock.Uptime, so a pause of this node shows on all its links.
+type lags struct {
+	// askedAt is when the oldest frame left that has had no echo, if asking. The newest left at wroteAt.
+	askedAt, wroteAt time.Duration
+	asking           bool
+	// eager says that the peer was then expected to answer at once.
+	eager bool
+	// shift is the peer's last echo less its timestamp. That changes only when it has read another frame.
+	shift uint32
+	// windows is a ring, in which Detector.window is the open one. sorted has the same as of the last that was closed.
+	windows, sorted [lagWindows]time.Duration
+}
+
+// usual is the lag that half of the windows have had, occasional that of a quarter, and worst that of any.
+func (l *lags) usual() time.Duration      { return l.sorted[lagWindows/2] }
+func (l *lags) occasional() time.Duration { return l.sorted[lagWindows*3/4] }
+func (l *lags) worst() time.Duration      { return l.sorted[lagWindows-1] }
+
+// ask is for each frame that leaves.
+func (d *Detector) ask(c *contact) {
+	if c.wroteAt = d.clock.Uptime(); !c.asking {
+		c.askedAt, c.asking, c.eager = c.wroteAt, true, d.prompt(c, c.flags)
+	}
+}
+
+// prompt reports whether the peer's frames follow each other closely. One that is sent many messages has as many to answer.
+func (d *Detector) prompt(c *contact, flags frame.Flags) bool {
+	return flags.Has(frame.Brisk) || c.busy(d.clock.Awake)
+}
+
+// Echoed precedes Read for a frame whose round trip is known.
+func (d *Detector) Echoed(from *quorum.Peer, prefix *frame.Prefix, trip time.Duration) {
+	c, now, shift := d.of(from), d.clock.Uptime(), prefix.Echo-prefix.Timestamp
+	if shift == c.shift {
+		return
+	}
+	// On a link at rest the wait for a heartbeat hides most lag, so without round trips only busy nodes would seem late.
+	d.noteWait(from, max(d.overdueEcho(from), trip))
+	c.shift, c.askedAt, c.asking = shift, max(c.askedAt, now-trip), c.wroteAt > now-trip+time.Microsecond
+	c.eager = d.prompt(c, prefix.Flags)
+}
+
+// unanswered returns for how long a frame has awaited a peer's echo.
+func (d *Detector) unanswered(p *quorum.Peer) time.Duration {
+	if c := d.of(p); c.asking && c.neighbour && p.Alive {
+		return d.clock.Uptime() - c.askedAt
+	}
+	return 0
+}
+
+// overdueEcho is that less the wait for the peer's next heartbeat.
+func (d *Detector) overdueEcho(p *quorum.Peer) time.Duration {
+	c := d.of(p)
+	heartbeat := heartbeatAfter + timing.IdleTick
+	if c.eager && d.prompt(c, c.flags) {
+		heartbeat = briskHeartbeat + timing.BusyTick
+	}
+	return d.unanswered(p) - heartbeat
+}
+
+func (d *Detector) noteWait(p *quorum.Peer, wait time.Duration) {
+	d.NoteLag(p, wait-min(d.pacer.Shortest(p), longestPath))
+}
+
+// NoteLag counts one toward a peer's open window.
+func (d *Detector) NoteLag(p *quorum.Peer, lag time.Duration) {
+	open := &d.of(p).windows[d.window]
+	*open = max(*open, lag)
+}
+
+// JudgeLags is for each tick. It closes the window if that is due.
+func (d *Detector) JudgeLags(neighbours []*quorum.Peer) {
+	now := d.clock.Uptime()
+	if now < d.windowEnd {
+		return
+	}
+	next := (d.window + 1) % lagWindows
+	for _, p := range neighbours {
+		c := d.of(p)
+		d.noteWait(p, d.overdueEcho(p))
+		c.sorted, c.windows[next] = c.windows, 0
+		slices.Sort(c.sorted[:])
+	}
+	d.window, d.windowEnd = next, now-now%lagWindow+lagWindow
+	d.findExcuse(neighbours)
+	d.findLate(neighbours)
+	d.heedComplaints(neighbours)
+}
+
+// ofMajority returns the least lag within which this node and some of the neighbours that count are a majority, or timing.Never.
+func (d *Detector) ofMajority(neighbours []*quorum.Peer, lagOf func(*quorum.Peer) (lag time.Duration, counts bool)) time.Duration {
+	nodes := 1
+	d.samples = append(d.samples[:0], 0)
+	for _, p := range neighbours {
+		if p.Decommissioned {
+			continue
+		}
+		nodes++
+		if lag, counts := lagOf(p); counts {
+			d.samples = append(d.samples, lag)
+		}
+	}
+	if len(d.samples) <= nodes/2 {
+		return timing.Never
+	}
+	slices.Sort(d.samples)
+	return d.samples[nodes/2]
+}
