@@ -58,6 +58,9 @@ func (n *Node) SetDiskLimit(live int64) {
 	n.noteRetiring()
 }
 
+// SetBacked says whether the data file has secured the room for a burst of large writes. At first it counts as having done so.
+func (n *Node) SetBacked(backed bool) { n.links.Health.Own.Unbacked = !backed }
+
 // SetMemory sets the bounds. Loading knows none, so a node starts on whatever it has stored.
 func (n *Node) SetMemory(m Memory) {
 	if m == (Memory{}) {

@@ -223,7 +223,7 @@ func (n *Node) tickDisk() {
 func (n *Node) noteHealth() {
 	own := &n.links.Health.Own
 	own.Disk, own.Memory, own.Tight = n.executor.DiskLevel(), n.executor.MemoryLevel(), n.executor.Tight()
-	own.Room = n.disk.ToBrim()
+	own.Room, own.WantsRoom = n.disk.ToBrim(), n.executor.WantsRoom()
 	own.AtBrim = n.paxos.Table.Usage().Used >= n.paxos.MemoryLimit
 	n.noteRetiring()
 }

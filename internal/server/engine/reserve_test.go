@@ -442,3 +442,25 @@ func TestSmallDisksTakeABurstThatFits(t *testing.T) {
 		t.Errorf("%d of %d writes were done", done, keys)
 	}
 }
+
+func TestALargeWriteAwaitsRoomThatAMajorityHasSecured(t *testing.T) {
+	g, owner, member, other := newSmallRig(t)
+	for _, n := range g.nodes {
+		n.SetBacked(false)
+	}
+	g.runFor(100 * time.Millisecond)
+	large := &Request{Kind: Write, Key: []byte("ularge"), Op: (&op.Op{Code: op.Set, Value: make([]byte, 1<<20)}).Append(nil)}
+	g.nodes[owner].Submit(large)
+	g.each(0, 1, setGrown(1))
+	g.nodes[owner].SetBacked(true)
+	if g.runFor(100 * time.Millisecond); g.ended(large) || !g.nodes[other].Links.Flush().RoomWanted {
+		t.Fatal("the write has not waited, or a member has not been asked")
+	}
+	g.nodes[member].SetBacked(true)
+	if g.runFor(100 * time.Millisecond); !g.ended(large) || large.Status != OK {
+		t.Fatalf("the write has not been done: %v", large.Status)
+	}
+	if g.runFor(2 * time.Second); g.nodes[other].Links.Flush().RoomWanted {
+		t.Error("room is still wanted")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,8 +52,9 @@ type committer struct {
 	failure chan error
 	// stored is set from when run has stored a commit until ended has reported it.
 	stored atomic.Bool
-	// limit is what onLimit was last told.
-	limit int64
+	// limit is what onLimit was last told. Noting keeps such reports in order.
+	limit  atomic.Int64
+	noting sync.Mutex
 }
 
 type commit struct {
@@ -129,12 +131,12 @@ func (c *committer) run(ctx context.Context) (err error) {
 // rest sleeps until there may be a commit, or until a full disk has been asked for room.
 func (c *committer) rest(sleeper *poll.Worker) {
 	due := time.Now().Add(fullDiskPoll)
-	if c.limit != 0 {
+	if c.limit.Load() != 0 {
 		c.sleeper.WakeAt(due)
 	}
 	sleeper.Wait()
 	sleeper.Turn()
-	if c.limit != 0 && !time.Now().Before(due) {
+	if c.limit.Load() != 0 && !time.Now().Before(due) {
 		c.disk.Replenish()
 		c.noteLimit()
 	}
@@ -164,17 +166,21 @@ func (c *committer) store(ctx context.Context, commit commit) error {
 	}
 }
 
+// noteLimit follows any change of the disk's room. Any goroutine may call it.
 func (c *committer) noteLimit() {
+	c.noting.Lock()
+	defer c.noting.Unlock()
 	c.onCapacity(c.disk.Capacity())
-	before := c.limit
-	c.limit = c.disk.LiveLimit()
-	if c.limit == before {
+	limit := c.disk.LiveLimit()
+	before := c.limit.Swap(limit)
+	if limit == before {
 		return
 	}
-	c.onLimit(c.limit)
+	c.onLimit(limit)
+	c.sleeper.Wake() // It must now ask for room, or stop that.
 	if before == 0 {
 		c.log.Error("the disk is full: handing slots over, and refusing growth where no majority has room")
-	} else if c.limit == 0 {
+	} else if limit == 0 {
 		c.log.Info("the disk has room again")
 	}
 }

@@ -71,7 +71,7 @@ func newDriver(core *shard.Set, disk disk, log *slog.Logger, observe func(time.D
 		return nil, err
 	}
 	d := &driver{core: core, poller: poller, started: time.Now(), stopped: make(chan struct{}), chores: make(chan func())}
-	d.inbox.layout, d.links.core = core.Layout(), core
+	d.inbox.layout, d.links.core, d.links.roomWanted = core.Layout(), core, make(chan struct{}, 1)
 	for i := range core.Len() {
 		d.runners = append(d.runners, &runner{driver: d, shard: i})
 	}

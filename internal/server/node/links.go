@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 // links passes frames between the transport and the core's hub. One worker at a time does that, for all shards.
@@ -14,6 +15,8 @@ type links struct {
 	core *shard.Set
 	// distance is that of the last hub.Ready.
 	distance atomic.Int64
+	// roomWanted is signalled while a hub.Ready says so.
+	roomWanted chan struct{}
 
 	// mu guards the hub's own methods, and the rest.
 	mu   sync.Mutex
@@ -53,6 +56,9 @@ func (l *links) speak(out *results) (due time.Time) {
 	}
 	for _, id := range ready.HangUp {
 		l.port.HangUp(id)
+	}
+	if ready.RoomWanted {
+		wait.Signal(l.roomWanted)
 	}
 	out.dial = append(out.dial, ready.Dial...)
 	if int64(ready.Distance) != l.distance.Load() {

@@ -178,6 +178,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.peers.Start()
 	parts.Go(func() error { return n.clearOld(alive) })
 	parts.Go(func() error { return n.tendDisk(alive) })
+	parts.Go(func() error { n.grantRoom(alive); return nil })
 	parts.Go(func() error { n.watchMemory(alive); return nil })
 	parts.Go(func() error { n.joinPages(alive); return nil })
 	parts.Go(func() error { n.logTakeovers(alive); return nil })

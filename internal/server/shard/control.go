@@ -59,6 +59,9 @@ func (s *Set) SetDiskLimit(live int64) {
 	s.each(func(e *engine.Node) { e.SetDiskLimit(live) })
 }
 
+// SetBacked is engine.Node.SetBacked.
+func (s *Set) SetBacked(backed bool) { s.each(func(e *engine.Node) { e.SetBacked(backed) }) }
+
 // SetMemory sets the bounds of all shards together.
 func (s *Set) SetMemory(m engine.Memory) { s.each(func(e *engine.Node) { e.SetMemory(m) }) }
 

@@ -50,6 +50,8 @@ type space struct {
 	durable int
 	// live is the size of the states that the kept commits hold.
 	live atomic.Int64
+	// pledged is how many extents the file keeps in all, for Secure.
+	pledged int
 }
 
 func (sp *space) offset(index int) int64 { return extentOffset + int64(index)*sp.extentSize }
@@ -164,7 +166,9 @@ func (sp *space) shrink(promised int) {
 	}
 }
 
-func (sp *space) excess() int { return sp.spare - sp.reserve() - sp.margin() }
+func (sp *space) excess() int {
+	return min(sp.spare-sp.reserve()-sp.margin(), len(sp.kept)+sp.spare-sp.pledged)
+}
 
 func (sp *space) releaseExcess() {
 	excess := min(sp.excess(), maxReleases)
@@ -207,8 +211,7 @@ func (sp *space) endsInSpareAfterHole() bool {
 
 // steady reports that a commit into the newest extent would leave no extent to free, take or give back.
 func (sp *space) steady(keepFrom uint64) bool {
-	excess := sp.spare - sp.reserve()
-	return (len(sp.kept) == 1 || sp.kept[0].newest >= keepFrom) && excess >= 0 && excess <= sp.margin() &&
+	return (len(sp.kept) == 1 || sp.kept[0].newest >= keepFrom) && sp.spare >= sp.reserve() && sp.excess() <= 0 &&
 		sp.needed() == len(sp.states) && sp.durable == len(sp.states) && !sp.endsInSpareAfterHole()
 }
 

@@ -57,6 +57,8 @@ type Executor struct {
 	Stats  Stats
 
 	oldExpiries, hadOldExpiries bool
+	// wantsRoomUntil is for WantsRoom.
+	wantsRoomUntil time.Duration
 
 	tenures dense.Map[tenure]
 	// touched are the tenures with an open round.

@@ -4,6 +4,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/register"
@@ -12,6 +13,9 @@ import (
 // This file is about running out of room, on disk or in memory. A node says in every frame
 // how full it is, and owners then refuse the operations that would add to what it holds. So only
 // a member that the others can do without is offered more than fits, and deletes get through.
+
+// unbackedBytes from each owner fit into the reserve of even an empty file.
+const unbackedBytes = 128 << 10
 
 func (x *Executor) memoryUse() ceiling.Use {
 	own := x.Node.Table.Usage()
@@ -58,7 +62,7 @@ func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
 	switch {
 	case !o.Kind.Writes():
 		return false
-	case own >= x.Disk.Room():
+	case own >= x.Disk.Room(), waiting+len(o.Op) >= unbackedBytes && x.awaitsBacking(t, o):
 		return true
 	case waiting < x.Limits.LargeChange:
 		return false
@@ -68,6 +72,16 @@ func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
 	tight := own*2*owners > x.Disk.Room() || !t.leader.Majority(hasRoom)
 	return tight && (own >= x.Limits.LargeChange || x.costly(t, o))
 }
+
+// awaitsBacking has the members secure their room, and holds a costly write back until a majority has. Another
+// program could otherwise fill their disks just as it is proposed.
+func (x *Executor) awaitsBacking(t *tenure, o *forward.Operation) bool {
+	x.wantsRoomUntil = x.Clock.Awake + timing.AnswerWithin
+	return !t.leader.Majority(func(p *quorum.Peer) bool { return p.Alive && x.Links.Health.Backed(p) }) && x.costly(t, o)
+}
+
+// WantsRoom reports whether there has lately been such a write.
+func (x *Executor) WantsRoom() bool { return x.Clock.Awake < x.wantsRoomUntil }
 
 // fullness returns how full a slot's members are and, unless they are roomy, with what to refuse.
 //

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/limit"
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/link/health"
 	"github.com/regrid/regrid/internal/server/engine/link/liveness"
 	"github.com/regrid/regrid/internal/server/engine/timing"
@@ -54,8 +55,10 @@ type Hub struct {
 	// own is the node's health, as the last shard to end a step has found it.
 	own health.Condition
 	// These name the shards of which something holds.
-	owning, stalled, late, slow, listening, stepping Mask
-	jams                                             []quorum.NodeID
+	owning, stalled, late, slow, listening, stepping, wanting Mask
+	jams                                                      []quorum.NodeID
+	// roomWord is what the neighbours were last told of room.
+	roomWord frame.Flags
 
 	refused []Refusal
 	ready   Ready
@@ -74,6 +77,8 @@ type Ready struct {
 	Wake time.Duration
 	// Distance is the round trip to the nearest majority, without its queues.
 	Distance time.Duration
+	// RoomWanted says that an owner has large writes for this node, which await Node.SetBacked.
+	RoomWanted bool
 }
 
 // Frame is one for a peer.
@@ -236,7 +241,7 @@ func (h *Hub) Flush() *Ready {
 	clear(r.Frames)
 	r.Frames, r.HangUp, r.Dial = h.takeNotices(r.Frames[:0]), r.HangUp[:0], r.Dial[:0]
 	r.Refused, h.refused = h.refused, nil
-	r.Wake, r.Distance = timing.Never, 0
+	r.Wake, r.Distance, r.RoomWanted = timing.Never, 0, h.askForRoom()
 	for _, c := range h.inUse() {
 		if h.stuck() {
 			h.clock.TickBy(h.clock.Awake + timing.BusyTick)

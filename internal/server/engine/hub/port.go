@@ -229,6 +229,8 @@ func (p *Port) End(needed uint64, owner bool) {
 	h.stalled, h.late, h.slow = h.stalled.With(p.shard, own.Stalled), h.late.With(p.shard, own.Late), h.slow.With(p.shard, own.Slow)
 	h.own = *own
 	h.own.Stalled, h.own.Late, h.own.Slow = h.stalled != 0, h.late != 0, h.slow != 0
+	h.wanting = h.wanting.With(p.shard, own.WantsRoom)
+	h.own.WantsRoom = h.wanting != 0
 	h.owning, h.stepping = h.owning.With(p.shard, owner), h.stepping.With(p.shard, false)
 	h.listening, p.listens = h.listening.With(p.shard, p.listens), false
 }

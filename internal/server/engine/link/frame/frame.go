@@ -87,6 +87,9 @@ const (
 	Narrower
 	// Late says that the sender's commits take too long for a request. Flags from here on are not sent before version 6.
 	Late
+	// Unbacked says that other files could take the room of which Narrow and Narrower tell. WantsRoom asks the receiver to secure it.
+	Unbacked
+	WantsRoom
 )
 
 // Has reports whether any of the given flags is set.

@@ -40,6 +40,8 @@ type Condition struct {
 	AtBrim       bool
 	// Room is the growth that its disk can take before the brim.
 	Room int
+	// Unbacked says that its file has yet to secure that room, and WantsRoom that it has large writes for its members.
+	Unbacked, WantsRoom bool
 	// Tight says that receipts take more memory than is still free.
 	Tight bool
 	// Stalled says that its disk takes no writes, Late that commits take too long for a request, and Slow that they take long.
@@ -52,7 +54,7 @@ type Condition struct {
 type Board struct {
 	// Own is what the peers are told. The caller keeps it up to date.
 	Own Condition
-	// TellsLate says that all peers can read frame.Late.
+	// TellsLate says that all peers can read frame.Late, and the flags after it.
 	TellsLate bool
 
 	self *quorum.Peer
@@ -82,6 +84,8 @@ func (b *Board) Flags() frame.Flags {
 	return frame.Unfit.If(!b.Fit(b.self) || b.isolated) |
 		frame.Stalled.If(own.Stalled) |
 		frame.Late.If(own.Late && b.TellsLate) |
+		frame.Unbacked.If(own.Unbacked && b.TellsLate) |
+		frame.WantsRoom.If(own.WantsRoom && b.TellsLate) |
 		frame.Slow.If(b.Slow(b.self)) |
 		frame.DiskFull.If(own.Disk >= ceiling.Full) |
 		frame.MemoryFull.If(own.Memory >= ceiling.Full) |
@@ -173,6 +177,14 @@ func (b *Board) Room(p *quorum.Peer) int {
 		return b.Own.Room
 	}
 	return leastRoom[int(b.Said(p)/frame.Narrow)%len(leastRoom)]
+}
+
+// Backed reports whether a node has secured its Room.
+func (b *Board) Backed(p *quorum.Peer) bool {
+	if p == b.self {
+		return !b.Own.Unbacked
+	}
+	return !b.says(p, frame.Unbacked)
 }
 
 // MemoryLevel returns how full a peer's memory is.
