@@ -35,6 +35,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [acknowledgements.md](acknowledgements.md) | Receipts that do not grow with the rate | |
 | [lent-ids.md](lent-ids.md) | Ids for forwarded writes that have none | |
 | [order.md](order.md) | A connection's order, whatever owners and links do | |
+| [lane.md](lane.md) | Keeping large messages from holding up small ones | |
 | [large-values.md](large-values.md) | Sending an edit and not the whole value | |
 | [runs.md](runs.md) | A connection's run of writes to one key as one request | |
 | [time.md](time.md) | Leases and expiries through restarts and wrong clocks | [expiry.md](expiry.md) |
@@ -55,6 +56,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | File | Decision | Replaced, in whole or part, by |
 |---|---|---|
 | [table.md](table.md) | An arena and an ordered hash index | |
+| [reserving.md](reserving.md) | Finding memory and disk for a large write before it runs | |
 | [memory.md](memory.md) | One memory budget, and who refuses when it is spent | |
 | [storage.md](storage.md) | A moving window of packed commits, against fixed cells and bbolt | [carry.md](carry.md), [full-disk.md](full-disk.md) |
 | [carry.md](carry.md) | Writing fewer unchanged states again | [nine-million.md](nine-million.md) |

@@ -1,6 +1,6 @@
 # Rewrites of 1 MiB values passed --max-memory
 
-Part of row 42. Found by a tester (a model), with `large-rewrites-pass-max-memory`. **Mended from 256 MiB up. At the least budget a few MiB are still open.**
+Part of row 42. Found by a tester (a model), with `large-rewrites-pass-max-memory`. **Mended from 256 MiB up. At the least budget, [a pool](../reserving.md) did the rest.**
 
 **How it showed.** Twelve clients rewrote eight values on well-filled nodes, which peaked at 349 MiB of 256, and 242 of 128.
 
@@ -35,4 +35,4 @@ A link whose backlog is more than the heap has to spare ends, and its peer is ca
 ## What is left
 
 At 128 MiB the executable takes 20, the slots' bookkeeping 45 to 50 once they are sharded, and a full table 27. One value in flight from each peer, and its garbage, then passed the budget by up to 11 MiB on starved cores.
-The process's own pages, without the executable's, stayed within it. The script in `test/known` runs at that size. A smaller limit for data would mend it, but would shut growth out of nodes that are within theirs today.
+The process's own pages, without the executable's, stayed within it. A smaller limit for data would mend it, but would shut growth out of nodes that are within theirs today.

@@ -1,6 +1,6 @@
 # Tenures can take a small node past its budget
 
-**Found by** a tester, which was a model, from a cost that [expiry.md](../expiry.md) admitted. It is open.
+**Found by** a tester, which was a model, from a cost that [expiry.md](../expiry.md) admitted. They are [now counted](../reserving.md#tenures).
 
 **How it shows.** Three nodes with `--max-memory 128MiB` restarted 16 times, and 14,000 keys with a long expiry were set in between. Nearly every key then names a tenure of its own. One or two runs of each, on three nodes:
 

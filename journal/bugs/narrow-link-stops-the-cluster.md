@@ -41,7 +41,7 @@ Three nodes on three cores, one run each. Four clients write small keys at a sou
 | 8 Mbit/s, 12 values of 1 MiB | one killed | Most writes fail for the 15 s that the values take, and none afterwards. |
 
 **What is left.** A value is sent whole, so a majority that needs the link waits for one value in each round trip. Where a value takes most of a second, as a client's own write of it would, requests fail until the catch-up is done.
-To cut values into pieces needs a new message, and a sender that keeps the queue short on any link. It was not built, so this part is **open**, as `small-writes-wait-behind-a-value` in `test/known`.
+To cut values into pieces needs a new message, and a sender that keeps the queue short on any link. [The lane](../lane.md) has since done that.
 
 **Cost.** Urgent pages start with 256 KiB in flight, and double that in each round trip. A third campaign that must fetch costs one more prepare.
 

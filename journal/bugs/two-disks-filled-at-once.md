@@ -1,6 +1,6 @@
 # Two disks that are filled just before a burst can stop a slot
 
-[The engine's rig](bulk-load-wedges-full-disks.md#a-large-disk-beside-two-small-ones) had shown it to the author of the window. **Reproduced on real nodes, and open.** It is in `test/known`.
+[The engine's rig](bulk-load-wedges-full-disks.md#a-large-disk-beside-two-small-ones) had shown it to the author of the window. It was reproduced on real nodes, and later [mended](../reserving.md#disk).
 
 **How it shows.** On a nearly empty cluster, two disks of three lose all their free room, and twelve writes of 1 MiB follow within milliseconds. In 2 of 4 runs one or two slots could not be read 8 s later.
 It did not show in 5 runs in which the clients began to send only then, nor with a second in between.

@@ -1,0 +1,49 @@
+# A lane for large messages
+
+## The problem
+
+All mail for a peer shared one queue. On uplinks of 50 Mbit/s, one write of 1 MiB every 4 s held its owner's heartbeats up for over 300 ms, and caused some 30,000 takeovers in 20 s.
+And while a member caught up on such values over 8 Mbit/s, most small writes that needed it failed.
+
+Two cures had been proposed: a lane in the link, or values stored as small parts that the catch-up's pages could carry. Both were built.
+
+| | Before | Small parts (567d110d, removed in dc0e1cf7) | **The lane** (f36aba34) |
+|---|---|---|---|
+| That write, at its owner: takeovers; longest small write | 32,648; 843 ms | 0; 71 ms | 0; 23, 28 and 40 ms |
+| … the longest large one | failed | 672 ms | 559 to 595 ms |
+| The same through another node: longest small write | not run | **221 ms** | 26 ms |
+| Small writes done in 10 s beside the catch-up, 50 ms apart | most failed | 84 | 149, 152 |
+| Rewrites of 1 MiB in 15 s, on loopback | | 646 | 957 |
+
+These are single runs unless several are given, on three cores of a busy machine. In a pair of their own, the lane made 1,297 such rewrites and the build before it 1,201.
+
+The spike of parts was some 25 lines, since a part can be a splice that appends. But it covers only what consensus sends, and a client's value first travels as a forward or last as a reply.
+Each page costs two round trips and a sync, every read must put the value together, and values stored by earlier releases stay whole. The lane is 550 lines, and covers all messages.
+
+## How it works
+
+| Question | Chosen | The other way, and why not |
+|---|---|---|
+| Where? | **In the link layer**, as messages in ordinary frames. The simulator runs it | In the transport, paced by the kernel. An earlier spike did that, and still had 71 takeovers, probably because TCP fills a short queue until it drops |
+| What is large? | **16 KiB in a row for one slot**, in one step's mail | Single messages: a page of a catch-up is thousands of small ones |
+| What goes with it? | **All of that step's mail of the slot**, as one *parcel*, and later mail until it has left | Only the large message: a warning must arrive in one batch with the forwards that it is about |
+| And its batch? | **A stub stays, and counts as a refusal.** The slot answers for itself later | A second series of batches would have touched the leader |
+| How much leaves at once? | **What the link carries in a round trip and 1 ms.** The receiver times a burst from its first frame to its last | A window by round trips. A peer that waits for a CPU has long ones, and would get the least. It reads a burst in one go, so here its bursts grow |
+| Which parcel first? | **The smaller**, until the link has carried 16 times the other's size | In turns, twelve values would all arrive at the end |
+
+A message that fits the open burst stays in its frame, so a wide link copies nothing more than before. It is timed all the same, or a link that narrows would go unnoticed.
+A parcel's time in the lane counts as its frame's delay, so deadlines and dates needed no new rule.
+
+## What went wrong
+
+- **With the lane alone, the first large write still failed.** New data went to all four members at once, which takes that uplink over 0.7 s. Such a change now goes to a majority first too, if the lanes would take 100 ms.
+  And a member that was left out was asked after 20 ms, which undid that. It is now asked only after the time that its own link would have taken.
+- **One order for a whole slot** let a member's catch-up hold up the replies to its forwards. Requests and replies now have a line of their own.
+- By reading: a parcel bore the hub's time, and its question the step's, which is earlier. The question would have counted as answered while it waited.
+
+## What is left
+
+- Small keys that share the slot wait for its large value, if the majority needs that link.
+- A tunnel has no lane, and so neither have most forwards in a cluster of over 64 nodes. Nor has any link before `upgrade finish`.
+- A link that narrows takes up to five bursts to be believed.
+- Other frames pass a value in the network, but not on the disk: see [large values](large-values.md#what-still-misses).
