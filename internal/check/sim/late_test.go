@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
 )
 
 // These stories are of nodes that work, but answer late.
@@ -253,5 +254,26 @@ func TestALinkThatBreaksJustAfterAThawDoesNotProlongProbation(t *testing.T) {
 			w.net.abort(n[0].links[p.id])
 		}
 		w.awaitOwning(n[0], 1, 3500*time.Millisecond)
+	})
+}
+
+func TestAMemberThatWasSilentIsCaughtUpOnlyWhereItMissedSomething(t *testing.T) {
+	tellOfOneOwner(t, 64, func(w *world, n []*process) {
+		n[2].paused = true
+		w.runFor(time.Second)
+		w.expect(history.OK, w.askOfEach(n[0], w.keys[:3], increment)...)
+		sweeps := 0
+		w.lose(n[0], func(body msg.Body) bool {
+			if body.Kind() == msg.KindSweep {
+				sweeps++
+			}
+			return false
+		})
+		n[2].resume()
+		if w.runFor(time.Second); sweeps < 3 || sweeps > 6 {
+			w.failf("three slots were written, and there were %d sweeps", sweeps)
+		}
+		n[1].kill(false)
+		w.expect(history.OK, w.askOfEach(n[0], w.keys, increment)...)
 	})
 }

@@ -71,10 +71,12 @@ func (n *Node) onLinkEvent(e liveness.Event) {
 		if n.links.Concerns(e.Peer) {
 			n.elections.RetryAll()
 		}
-	case liveness.Silenced, liveness.Broken:
-		if e.Kind == liveness.Broken {
-			n.router.LinkBroken(e.Peer)
-		}
+	case liveness.Silenced:
+		n.rerank(e)
+		n.paxos.PeerSilenced(e.Peer)
+		n.repair.PeerLost(e.Peer)
+	case liveness.Broken:
+		n.router.LinkBroken(e.Peer)
 		n.rerank(e)
 		n.paxos.PeerDisconnected(e.Peer)
 		n.repair.PeerLost(e.Peer)

@@ -33,9 +33,9 @@ type Follower struct {
 	Stored uint64
 }
 
-// Follower describes a member. Any other peer is behind.
+// Follower describes a member that is alive. Any other peer is behind.
 func (l *Leader) Follower(p *quorum.Peer) Follower {
-	if f := l.follower(p); f != nil {
+	if f := l.follower(p); f != nil && p.Alive {
 		return Follower{f.state, f.trusted, f.stored}
 	}
 	return Follower{}

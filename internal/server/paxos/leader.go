@@ -222,7 +222,11 @@ func (l *Leader) step(from *quorum.Peer, body msg.Body) {
 		l.onReject(f, reject)
 		return
 	}
-	if f == nil || !from.Alive {
+	if f == nil {
+		return
+	} else if !from.Alive { // This may be its word that it is behind.
+		f.forget()
+		l.regroup()
 		return
 	}
 	switch m := body.(type) {

@@ -231,15 +231,21 @@ func (n *Node) PeerConnected(p *quorum.Peer, incarnation uint64) {
 // Decommission takes an operator's word that a peer's disk is lost for good. Its link must have ended.
 func (n *Node) Decommission(p *quorum.Peer) { p.Decommissioned = true }
 
-// PeerDisconnected acts on a peer whose link has ended or gone silent. It must be called before
+// PeerDisconnected acts on a peer whose link has ended. It must be called before
 // any message of another link to that peer.
-func (n *Node) PeerDisconnected(p *quorum.Peer) {
+func (n *Node) PeerDisconnected(p *quorum.Peer) { n.lose(p, (*Leader).loseFollower) }
+
+// PeerSilenced acts on one that is no longer alive, though its link stays. It will have
+// to be caught up only in the slots that are used meanwhile.
+func (n *Node) PeerSilenced(p *quorum.Peer) { n.lose(p, (*Leader).missFollower) }
+
+func (n *Node) lose(p *quorum.Peer, asFollower func(*Leader, *quorum.Peer)) {
 	for s := range n.slotsOf(ownedBy(p)) {
 		s.vacate(nil, 0, OwnerLost)
 	}
 	for s := range n.slotsOf(n.ledWith(p)) {
 		if s.leader != nil {
-			s.leader.loseFollower(p)
+			asFollower(s.leader, p)
 		}
 	}
 	for s := range n.walk(&n.crews.campaigning) {
@@ -280,7 +286,9 @@ func (n *Node) PeerRegained(p *quorum.Peer) {
 	for s := range n.slotsOf(n.ledWith(p)) {
 		if l := s.leader; l != nil && l.follower(p) != nil {
 			l.Announce(p)
-			l.leaveBehind(l.follower(p), Interrupted)
+			if f := l.follower(p); f.state != Current {
+				l.leaveBehind(f, Interrupted)
+			}
 		}
 	}
 }

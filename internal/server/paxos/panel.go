@@ -82,6 +82,9 @@ func (l *Leader) seat() {
 	n, p := l.slot.node, panel{}
 	for i := range l.followers {
 		f := &l.followers[i]
+		if !f.peer.Alive {
+			f.forget()
+		}
 		p.peers[i], p.roles[i] = f.peer, f.roles
 		p.all |= 1 << i
 		p.following |= seatIf(f.state != Behind, i)

@@ -29,11 +29,23 @@ func (l *Leader) onReject(f *follower, m *msg.Reject) {
 // loseFollower forgets a member's answers, which count only from the run that gave them.
 func (l *Leader) loseFollower(p *quorum.Peer) {
 	if f := l.follower(p); f != nil {
-		*f = follower{peer: p, roles: f.roles}
+		f.forget()
 		l.regroup()
 		l.checkMajority()
 	}
 }
+
+// missFollower keeps a silent member's answers if it lacks nothing. The next question to the others forgets them.
+func (l *Leader) missFollower(p *quorum.Peer) {
+	if f := l.follower(p); f == nil || f.state != Current || !f.trusted || !l.Idle() || !l.Steady() {
+		l.loseFollower(p)
+		return
+	}
+	l.regroup()
+	l.checkMajority()
+}
+
+func (f *follower) forget() { *f = follower{peer: f.peer, roles: f.roles} }
 
 // checkMajority steps down if no trusted majority can answer any more.
 func (l *Leader) checkMajority() {

@@ -144,6 +144,8 @@ var ofLateness = []heuristic{
 		skip("engine/link/liveness/late.go", "lag = c.occasional()")),
 	missed("a term ends if the node is needed", sim, "TestABenchedNodeIsSoonBackIfTheMajorityNeedsIt",
 		always("engine/link/liveness/late.go", "d.dispensable(neighbours)")),
+	missed("silence forgets only what is used", sim, "TestAMemberThatWasSilentIsCaughtUpOnlyWhereItMissedSomething",
+		always("paxos/resign.go", "!l.Idle() || !l.Steady()")),
 	missed("a loss on probation does not double it", sim, "TestALinkThatBreaksJustAfterAThawDoesNotProlongProbation",
 		always("engine/link/liveness/silence.go", "steady >= c.probation")),
 }
