@@ -44,14 +44,15 @@ A fourth node joined three. Each client ran single `INCR`s and pipelines of thre
 
 | | Before | Now, two runs | Valkey Cluster, one run |
 |---|---|---|---|
-| Commands forwarded afterwards | 25% | 4%, which is asyncio's share | |
+| Commands forwarded afterwards | 25% | 7 to 11% | |
 | Replies that showed a write to have run twice | 0 | 0 | 718, in asyncio |
 | Pipelines out of order | 0 | 0 | 0 |
-| Separate calls out of order | 0 | 0, but 1 in a run of the first version | 10 |
+| Separate calls out of order | 0 | 2 and 0 | 10 |
 | Errors of node-redis | 0 | 0 | 13 |
-| Errors of ioredis with `enableAutoPipelining` | 0 | 20 and 23 | 52 |
+| Errors of ioredis with `enableAutoPipelining` | 0 | 19 and 11 | 52 |
 
 After a restart, an ioredis that had never come back sent the node 334 of 1,099 commands, and none was forwarded.
+With a restart before the load above, 390 to 470 of its groups of calls were out of order, and now 1 to 5. In that story asyncio repeats writes by itself, before too, when it meets its dead connection.
 
 ## What it costs
 
@@ -59,6 +60,6 @@ These belong to a library's change of its table, whatever brings that about, and
 
 - A call that does not wait for the last one on its key may take another connection, and overtake it.
 - ioredis fails the automatic pipelines that it has gathered by the old table, without sending them.
-- node-redis fails the commands that are under way to an address that has left the list, as two do once the node that counts has restarted. That was 2 to 6 commands in three runs. None ran twice.
+- node-redis fails the commands that are under way to an address that has left the list, as two do once the node that counts has restarted. That was 0 to 6 commands in four runs. None ran twice.
 
 A client that sends only pipelines, or knows only a client port, is never told. Nor is one whose only key is never left alone for 30 ms.

@@ -23,11 +23,11 @@ func primaries(t *testing.T, node *local.Node) (addrs []string) {
 	return slices.Compact(slices.Sorted(slices.Values(addrs)))
 }
 
-// countAt adds up what DBSIZE and SCAN give at each address.
+// countAt adds up what DBSIZE and SCAN give at each address, as a library that keeps its list of nodes.
 func countAt(t *testing.T, addrs []string) (counted, listed int) {
 	for _, addr := range addrs {
 		c := talkTo(t, "tcp", addr)
-		counted += int(c.pipeline("DBSIZE")[0].Int)
+		counted += int(c.pipeline("CLIENT SETINFO LIB-NAME node-redis", "DBSIZE")[1].Int)
 		for cursor := ""; cursor != "0"; {
 			page := c.pipeline("SCAN " + cmp.Or(cursor, "0") + " COUNT 100")[0]
 			must(t, page.Err())
