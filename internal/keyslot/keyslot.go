@@ -10,25 +10,32 @@ const Count = 16384
 // polynomial is that of CRC-16/XMODEM, which the standard library lacks.
 const polynomial = 0x1021
 
+// remainders has that of each byte, followed by none to three zero bytes.
 var remainders = makeRemainders()
 
-func makeRemainders() (table [256]uint16) {
-	for i := range table {
+func makeRemainders() (tables [4][256]uint16) {
+	for i := range 256 {
 		crc := uint16(i) << 8
-		for range 8 {
-			crc = crc<<1 ^ polynomial*(crc>>15)
+		for zeros := range tables {
+			for range 8 {
+				crc = crc<<1 ^ polynomial*(crc>>15)
+			}
+			tables[zeros][i] = crc
 		}
-		table[i] = crc
 	}
-	return table
+	return tables
 }
 
 // Of returns the slot of key. If the first pair of braces in the key holds
 // anything, only that tag is hashed.
 func Of(key []byte) uint16 {
 	var crc uint16
-	for _, b := range Tag(key) {
-		crc = crc<<8 ^ remainders[byte(crc>>8)^b]
+	// Four lookups at a time do not wait for each other.
+	for key = Tag(key); len(key) >= 4; key = key[4:] {
+		crc = remainders[3][byte(crc>>8)^key[0]] ^ remainders[2][byte(crc)^key[1]] ^ remainders[1][key[2]] ^ remainders[0][key[3]]
+	}
+	for _, b := range key {
+		crc = crc<<8 ^ remainders[0][byte(crc>>8)^b]
 	}
 	return crc % Count
 }
