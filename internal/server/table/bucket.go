@@ -61,10 +61,15 @@ func (b *bucket) links() []link   { return unsafe.Slice(b.first, b.length) }
 func (b *bucket) covers(at Position) bool { return uint32(at)-b.from <= b.last-b.from }
 func (b *bucket) home(at Position) int    { return int(uint64(uint32(at)-b.from) * b.scale >> 32) }
 
+// windowAt returns the links from a home on. It needs no check of bounds, since a whole window follows the last home.
+func (b *bucket) windowAt(home int) *[window]link {
+	return (*[window]link)(unsafe.Add(unsafe.Pointer(b.first), uintptr(home)*unsafe.Sizeof(gap)))
+}
+
 // seek returns where the links at a position begin, or would.
 func (b *bucket) seek(at Position) int {
 	home, least := b.home(at), linkTo(at, 0)
-	near := (*[window]link)(b.links()[home:])
+	near := b.windowAt(home)
 	i := 4 * near[3].before(least)
 	i += 2 * near[(i+1)&(window-1)].before(least)
 	i += near[i&(window-1)].before(least)

@@ -44,7 +44,7 @@ func (t *Table) warm(targets []Target) {
 	for i, target := range targets {
 		s, at := target.Slot, target.Hash.Position()
 		b := &s.buckets[s.bucketAt(at)]
-		prefetch.Value((*[window]link)(b.links()[b.home(at):]))
+		prefetch.Value(b.windowAt(b.home(at)))
 		buckets[i] = b
 	}
 	withParts := t.withParts[:0]
