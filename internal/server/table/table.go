@@ -53,7 +53,7 @@ type Memory struct {
 
 // Memory returns what the table takes now.
 func (t *Table) Memory() Memory {
-	return Memory{t.arena.Used() + t.onHeap, t.arena.Held() + t.onHeap, t.arena.Mapped()}
+	return Memory{t.Used(), t.arena.Held() + t.onHeap, t.arena.Mapped()}
 }
 
 // Charge counts memory that its user holds for the sake of some records, or with a negative size ends that.
@@ -64,8 +64,11 @@ type Usage struct{ Records, Timed, Bytes, Receipts, ReceiptBytes, Used int64 }
 
 // Usage returns what the table holds now.
 func (t *Table) Usage() Usage {
-	return Usage{t.Records, t.Timed, t.Bytes, t.Receipts, t.ReceiptBytes, t.arena.Used() + t.onHeap}
+	return Usage{t.Records, t.Timed, t.Bytes, t.Receipts, t.ReceiptBytes, t.Used()}
 }
+
+// Used returns Memory.Used.
+func (t *Table) Used() int64 { return t.arena.Used() + t.onHeap }
 
 // NewSlot returns an empty slot that counts toward t's totals.
 func (t *Table) NewSlot() Slot { return Slot{table: t, buckets: []bucket{emptyBucket(0, End)}} }

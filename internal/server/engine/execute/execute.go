@@ -64,7 +64,8 @@ type Executor struct {
 	// touched are the tenures with an open round.
 	touched []*tenure
 	// ranAhead has, for resent streams, the last try whose write may have run.
-	ranAhead map[stream]uint64
+	ranAhead  map[stream]uint64
+	knownRoom knownRoom
 
 	reserved reserved
 	bench    workbench
@@ -289,7 +290,7 @@ func (x *Executor) overtaken(t *tenure, o *forward.Operation) bool {
 // BeginBatch must precede each change of the clock, since time stands still for an open register.
 func (x *Executor) BeginBatch() {
 	x.sealAll()
-	x.backlog.worked, x.backlog.overdrawn = 0, 0
+	x.backlog.worked, x.backlog.overdrawn, x.knownRoom = 0, 0, knownRoom{}
 }
 
 // EndBatch proposes what the batch has changed, and sets the barriers for its replies. Then it collects garbage.

@@ -18,8 +18,8 @@ import (
 const unbackedBytes = 128 << 10
 
 func (x *Executor) memoryUse() ceiling.Use {
-	own := x.Node.Table.Usage()
-	return ceiling.Use{Total: own.Used + x.Others.Memory, Receipts: own.ReceiptBytes + x.Others.ReceiptBytes}
+	own := &x.Node.Table
+	return ceiling.Use{Total: own.Used() + x.Others.Memory, Receipts: own.ReceiptBytes + x.Others.ReceiptBytes}
 }
 
 func (x *Executor) diskUse() ceiling.Use {
@@ -68,8 +68,7 @@ func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
 		return false
 	}
 	owners := t.leader.Members()
-	hasRoom := func(p *quorum.Peer) bool { return p.Alive && waiting*2*owners <= x.Links.Health.Room(p) }
-	tight := own*2*owners > x.Disk.Room() || !t.leader.Majority(hasRoom)
+	tight := own*2*owners > x.Disk.Room() || !x.majorityHasRoom(t.leader, waiting*2*owners)
 	return tight && (own >= x.Limits.LargeChange || x.costly(t, o))
 }
 
@@ -82,6 +81,26 @@ func (x *Executor) awaitsBacking(t *tenure, o *forward.Operation) bool {
 
 // WantsRoom reports whether there has lately been such a write.
 func (x *Executor) WantsRoom() bool { return x.Clock.Awake < x.wantsRoomUntil }
+
+// knownRoom says that most of a leader's members had room for so many bytes, earlier in the batch.
+type knownRoom struct {
+	leader *paxos.Leader
+	bytes  int
+}
+
+func (x *Executor) majorityHasRoom(l *paxos.Leader, bytes int) bool {
+	if known := x.knownRoom; bytes <= known.bytes && l.SameMembers(known.leader) {
+		return true
+	}
+	hasRoom := func(bytes int) bool {
+		return l.Majority(func(p *quorum.Peer) bool { return p.Alive && bytes <= x.Links.Health.Room(p) })
+	}
+	if !hasRoom(2 * bytes) { // The next writes will ask for a little more.
+		return hasRoom(bytes)
+	}
+	x.knownRoom = knownRoom{l, 2 * bytes}
+	return true
+}
 
 // fullness returns how full a slot's members are and, unless they are roomy, with what to refuse.
 //
