@@ -67,12 +67,10 @@ func shapeOf(c *Change, exact bool) shape {
 	if len(c.Key) > MaxKey || len(c.Head) > MaxHead {
 		panic("table: a key or head is too long")
 	}
-	return plainShapeOf(c, exact) | flagIf(c.Sum != 0, hasParts) | ballotFlags(c) | flagIf(c.Removed, isRemoved)
-}
-
-// plainShapeOf is shapeOf for a live state with no parts and only one ballot.
-func plainShapeOf(c *Change, exact bool) shape {
-	return shape(len(c.Key)|len(c.Head)<<keyBits) | flagIf(c.Receipts|c.ReceiptBytes != 0, hasReceipts) | flagIf(exact, isExact) | flagIf(c.Timed, isTimed)
+	return shape(len(c.Key)|len(c.Head)<<keyBits) |
+		flagIf(c.Receipts|c.ReceiptBytes != 0, hasReceipts) | flagIf(c.Sum != 0, hasParts) |
+		ballotFlags(c) | flagIf(c.Removed, isRemoved) | flagIf(exact, isExact) |
+		flagIf(c.Timed, isTimed)
 }
 
 // ballotFlags lets a copy take no more room than its original, if its two ballots fit the room for one.
@@ -206,8 +204,8 @@ func (r Record) Describe(c *Change) {
 	c.Receipts, c.ReceiptBytes = r.receipts()
 }
 
-// fillPlain is fill for a plain shape.
-func (r Record) fillPlain(s shape, c *Change, when *When) {
+// fill writes everything but the key.
+func (r Record) fill(s shape, c *Change, partsPlace uint32, when *When) {
 	f := r.fixed()
 	f.shape, f.epoch, f.seq = uint32(s), c.Ballot.Epoch, c.Ballot.Seq
 	f.stored, f.served, f.commit = when.Stored, when.Served, when.Commit
@@ -215,17 +213,12 @@ func (r Record) fillPlain(s shape, c *Change, when *When) {
 	if s&hasReceipts != 0 {
 		le.PutUint64(r[s.atReceipts():], uint64(c.Receipts)|uint64(c.ReceiptBytes)<<32)
 	}
-}
-
-// fill writes everything but the key.
-func (r Record) fill(s shape, c *Change, partsPlace uint32, when *When) {
-	r.fillPlain(s, c, when)
 	if s&hasParts != 0 {
 		le.PutUint64(r[s.atParts():], c.Sum)
 		le.PutUint32(r[s.atParts()+8:], partsPlace)
 	}
 	if s&isAdopted != 0 {
-		r.fixed().seq = uint64(c.Ballot.Epoch-c.FirstBallot.Epoch)<<seqBits | c.FirstBallot.Seq
+		f.seq = uint64(c.Ballot.Epoch-c.FirstBallot.Epoch)<<seqBits | c.FirstBallot.Seq
 	}
 	if s&hasFirstBallot != 0 {
 		le.PutUint32(r[s.atFirstBallot():], c.FirstBallot.Epoch)

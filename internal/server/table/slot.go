@@ -150,9 +150,6 @@ func (s *Slot) Propose(c *Change, when When) { s.ProposeAt(s.locate(c.Key), c, w
 
 // ProposeAt is Propose for a key that has been looked up.
 func (s *Slot) ProposeAt(p Place, c *Change, when When) {
-	if c.Sum = 0; len(c.Add) == 0 && s.overwrite(p, c, &when) {
-		return
-	}
 	defer s.reweigh(s.table.Bytes)
 	parts := p.Record().partsPlace()
 	switch {
@@ -172,9 +169,6 @@ func (s *Slot) Put(c *Change, when When) { s.PutAt(s.locate(c.Key), c, when) }
 
 // PutAt is Put for a key that has been looked up.
 func (s *Slot) PutAt(p Place, c *Change, when When) {
-	if c.Sum == 0 && s.overwrite(p, c, &when) {
-		return
-	}
 	defer s.reweigh(s.table.Bytes)
 	parts := p.Record().partsPlace()
 	if c.Sum != 0 && !keepsParts(p.Record(), c) {
@@ -186,36 +180,8 @@ func (s *Slot) PutAt(p Place, c *Change, when When) {
 // recordOverhead is about what a record takes on disk beside its key and head.
 const recordOverhead = 16
 
-// overwrite is store for what most changes are: a new state without parts, in the cell of another such. It
-// reports false for any other case.
-func (s *Slot) overwrite(p Place, c *Change, when *When) bool {
-	if p.record == nil || c.Removed || c.FirstBallot != c.Ballot || len(c.Head) > MaxHead {
-		return false
-	}
-	t, held := s.table, p.Record()
-	was, is := held.shape(), plainShapeOf(c, when.Exact)
-	if was&(hasParts|hasFirstBallot|isAdopted|isRemoved) != 0 || !keepsCell(len(held), is) {
-		return false
-	}
-	f := held.fixed()
-	s.addToDigests(p, digestOf(p.hash, c.Ballot).minus(digestOf(p.hash, Ballot{f.epoch, f.seq})))
-	receipts, receiptBytes := held.receipts()
-	growth := int64(is.atReceipts() - was.atReceipts())
-	t.Bytes, s.bytes = t.Bytes+growth, s.bytes+growth
-	t.Receipts += int64(c.Receipts) - int64(receipts)
-	t.ReceiptBytes += int64(c.ReceiptBytes) - int64(receiptBytes)
-	t.Timed += int64(is/isTimed%2) - int64(was/isTimed%2)
-	held.fillPlain(is, c, when)
-	return true
-}
-
-func (s *Slot) addToDigests(p Place, change Digest) {
-	b := &s.buckets[p.link.bucket]
-	s.digest, b.digest = s.digest.plus(change), b.digest.plus(change)
-}
-
 func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
-	t, held := s.table, p.Record()
+	t, b, held := s.table, &s.buckets[p.link.bucket], p.Record()
 	if c.Sum == 0 && partsPlace != 0 {
 		s.freeParts(partsPlace)
 	}
@@ -228,7 +194,7 @@ func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
 	if held.Live() {
 		change = change.minus(digestOf(p.hash, held.FirstBallot()))
 	}
-	s.addToDigests(p, change)
+	s.digest, b.digest = s.digest.plus(change), b.digest.plus(change)
 	if held != nil {
 		t.discount(held)
 	}
@@ -257,8 +223,7 @@ func keepsCell(cell int, record shape) bool {
 	if record&hasParts != 0 {
 		least = cell / 3
 	}
-	size := record.size()
-	return size <= cell && size >= least
+	return record.size() <= cell && record.size() >= least
 }
 
 // storeAfresh puts a state in a new cell. The change's bytes may lie in the old one.
