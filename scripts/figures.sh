@@ -140,6 +140,19 @@ restart() (
 	jq -n '{ready_ms: $ARGS.positional}' --args "${times[@]}"
 )
 
+# crowd FLAG... has stock clients connect at once to a node of one core.
+crowd() (
+	local pid markers pinned=(taskset -c 0) addr=(--addr "127.0.0.1:$port")
+	markers=$(mktemp -d -p /dev/shm)
+	trap 'kill -9 "$pid"; wait; rm -rf "$markers" "$scratch/lone"' EXIT
+	go build -C "$root" -o "$scratch" ./scripts/crowd
+	! trying || pinned=()
+	"${pinned[@]}" "$server" serve --dir "$scratch/lone" --name lone --marker-dir "$markers" --listen "127.0.0.1:$port" \
+		--peer-listen "127.0.0.1:$((port + 10))" --join "127.0.0.1:$((port + 10))" "$@" >&2 &
+	pid=$!
+	"$server" init "${addr[@]}" "$@" >&2 && on 1-30 "$scratch/crowd" "${addr[@]}" --clients "$(sized 18000)" --within "$((2 * seconds))s" "$@"
+)
+
 # run_row NAME prints the generator's report. Each group of flags is meant to be split into words.
 # shellcheck disable=SC2046,SC2086
 run_row() {
@@ -199,6 +212,8 @@ run_row() {
 	flood-deep) flood --conns 120 ;;
 	flood-many) flood --conns $(sized 10000) --pipeline 16 ;;
 	flood-wide) flood --conns $(sized 40000) --pipeline 4 ;;
+	crowd) crowd ;;
+	crowd-tls) with_tls crowd ;;
 	default-32) on 0-31 "$REGRID" bench peak --json --binary "$server" ;;
 	default-2) on 0-1 "$REGRID" bench peak --json --binary "$server" ;;
 	*) echo "there is no row $1" >&2 && return 2 ;;
@@ -211,6 +226,7 @@ readonly line='
 	def short: if type == "string" then . elif . >= 100 then round else . * 10 | round / 10 end;
 	def field($name; value): value // empty | " \($name)=\(short)";
 	(.ready_ms // empty | "\($row) ready_ms=\(join(","))"),
+	(select(.attempts) | "\($row) in=\(.in) seconds=\(.seconds) attempts=\(.attempts)"),
 	(.wrong as $wrong | .steps[]? | [
 		$row, field("rate"; .rate),
 		(.all | field("p50"; .p50_ms), field("p99"; .p99_ms), field("p99.9"; .p999_ms), field("max"; .max_ms), field("failed"; .failed)),

@@ -7,7 +7,7 @@ import "sync/atomic"
 
 const (
 	plainFootprint, tlsFootprint = 1 << 10, 6 << 10
-	// A handshake has a goroutine, and once it has begun, whatever its client makes crypto/tls gather.
+	// A handshake may have a goroutine, and once it has begun, whatever its client makes crypto/tls gather.
 	awaitingFootprint, handshakeFootprint = 8 << 10, 80 << 10
 	// tlsFootprint covers the room that an ordinary handshake needs. Beyond that, crypto/tls grows its buffers by doubling.
 	handshakeRoom, roomFactor = 4 << 10, 3

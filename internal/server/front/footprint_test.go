@@ -89,7 +89,10 @@ func TestAHandshakeHasALimit(t *testing.T) {
 	go func() { _, _ = client.Write(longHello(8)) }() // The server stops reading.
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	if _, err := r.server.shakeHands(ctx, server); !errors.Is(err, errLongHandshake) {
+	tcp := server.(*net.TCPConn)
+	raw, err := tcp.SyscallConn()
+	must(t, err)
+	if _, err := r.server.shakeHands(ctx, &newcomer{TCPConn: tcp, raw: raw}); !errors.Is(err, errLongHandshake) {
 		t.Errorf("the handshake ended with %v", err)
 	}
 }

@@ -42,7 +42,7 @@ type Server struct {
 	scripts    command.Scripts
 	builtins   builtin.Table
 	jobs       builtin.Turns
-	handshakes handshakeGate
+	lobby      lobby
 	slowLog    stats.SlowLog
 	footprints footprints
 	feeds      *feed.Hub
@@ -90,7 +90,9 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 	}
 	s.admission = admission.New(&admissionHost{Server: s}, maxWait, config.Workers)
 	s.SetBufferLimit(DefaultBufferLimit)
-	s.handshakes.free = max((config.Workers+1)/2, 1) // the others serve clients that are connected
+	if s.lobby.free = plainTurns; config.TLS != nil {
+		s.lobby.free = max((config.Workers+1)/2, 1) // the others serve clients that are connected
+	}
 	for i := range s.workers {
 		s.workers[i] = &worker{admission: s.admission.NewWorker()}
 	}
@@ -142,7 +144,7 @@ func (s *Server) Serve(listener net.Listener, port Port) error {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.admit(conn, port)
+			s.accept(conn.(*net.TCPConn), port)
 		case s.closing.Err() != nil:
 			return ErrClosed
 		case errors.Is(err, net.ErrClosed):
@@ -164,7 +166,7 @@ func (s *Server) start() error {
 	return nil
 }
 
-func (s *Server) admit(conn net.Conn, port Port) {
+func (s *Server) accept(conn *net.TCPConn, port Port) {
 	if s.clients.Load() >= int64(s.config.MaxClients) {
 		s.rejected.Add(1)
 		refuseConn(conn, "ERR max number of clients reached")
@@ -175,31 +177,29 @@ func (s *Server) admit(conn net.Conn, port Port) {
 		refuseConn(conn, "ERR max number of clients reached: --max-memory has no room for more")
 		return
 	}
-	id := s.count()
-	if s.config.TLS == nil {
-		s.attach(id, port, poll.Wrap(conn, nil, nil))
-	} else {
-		go s.admitTLS(id, port, conn)
-	}
+	raw, _ := conn.SyscallConn() // fails only for a nil connection
+	s.arrive(&newcomer{TCPConn: conn, raw: raw, id: s.count(), port: port, accepted: time.Now()})
 }
 
-func (s *Server) attach(id uint64, port Port, c poll.Conn) {
+func (s *Server) attach(n *newcomer, c poll.Conn) (attached bool) {
 	addr := c.RemoteAddr()
 	socket, err := c.Detach(0)
 	if err != nil {
 		s.config.Log.Warn("cannot serve a client", "error", err)
 		s.leave()
-		return
+		return false
 	}
-	session := &session{server: s, socket: socket, id: id, addr: addr}
-	if port == ClusterPort {
+	session := &session{server: s, socket: socket, id: n.id, addr: addr}
+	if n.port == ClusterPort {
 		session.origin = builtin.StockOnClusterPort
 	}
 	if err := s.poller.Add(socket, session); err != nil {
 		s.config.Log.Warn("cannot serve a client", "error", err)
 		socket.Close()
 		s.leave()
+		return false
 	}
+	return true
 }
 
 // refuseConn cannot block, because a new socket has room for one line.

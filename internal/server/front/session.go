@@ -96,6 +96,9 @@ func (s *session) open() {
 	s.opened, s.reading, s.replyGuess, s.connected = true, true, firstReplyGuess, s.worker.now
 	s.server.sessions.add(s)
 	s.logOut()
+	if s.server.config.TLS == nil {
+		s.server.passTurn()
+	}
 }
 
 // stalled reports whether the next command must wait. Each reason ends with a visit to this session.
