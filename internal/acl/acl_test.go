@@ -127,6 +127,8 @@ func TestBadFilesAreRefusedWithoutQuotingAPassword(t *testing.T) {
 		"user a <hunter2":                  "does not have",
 		"user a on nopass":                 "nopass is not supported",
 		"user a (~a* +get)":                "selectors",
+		"user a rate=0":                    "a rate is from 1",
+		"user a rate=10k":                  "a rate is from 1",
 		"user a db=0":                      "not a supported rule",
 		"user a %X~a":                      "%R~PATTERN",
 		"user a ~ a*":                      "the pattern is empty",

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 )
@@ -17,6 +18,7 @@ const (
 	maxPatterns = 256
 	// MaxPasswords bounds those of one user.
 	MaxPasswords = 64
+	maxRate      = 10_000_000
 )
 
 // Parse reads the lines of a users file. Its errors quote no word that might be a
@@ -110,7 +112,19 @@ func (d *draft) apply(rule string) error {
 	}
 }
 
+const ratePrefix = "rate="
+
+func (d *draft) applyRate(text string) (err error) {
+	if d.rate, err = strconv.Atoi(text); err != nil || d.rate < 1 || d.rate > maxRate {
+		return fmt.Errorf("a rate is from 1 to %d commands a second; leave it out for no limit", maxRate)
+	}
+	return nil
+}
+
 func (d *draft) applyWord(word string) error {
+	if rate, ok := strings.CutPrefix(word, ratePrefix); ok {
+		return d.applyRate(rate)
+	}
 	switch word {
 	case "on", "off":
 		d.enabled = word == "on"

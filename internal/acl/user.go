@@ -29,6 +29,7 @@ type User struct {
 	name      string
 	enabled   bool
 	passwords []Hash
+	rate      int
 
 	// granted is what the rules allow. usable lacks those for which the user has too few keys.
 	granted, usable commandSet
@@ -81,6 +82,9 @@ func anyGrants(patterns []pattern, needed Access, key []byte) bool {
 
 // Name is what ACL WHOAMI answers.
 func (u *User) Name() string { return u.name }
+
+// Rate is how many commands on keys the user may send each node in a second, or zero if there is no limit.
+func (u *User) Rate() int { return u.rate }
 
 // MayRun reports whether the user may run a command, on the keys that MayUse allows.
 func (u *User) MayRun(c Command) bool { return u.usable[c] }
@@ -154,6 +158,9 @@ func (u *User) String() string {
 	}
 	for _, hash := range u.passwords {
 		words = append(words, fmt.Sprintf("#%x", hash))
+	}
+	if u.rate > 0 {
+		words = append(words, fmt.Sprint(ratePrefix, u.rate))
 	}
 	for _, p := range u.keys {
 		words = append(words, [...]string{Read: "%R~", Write: "%W~", ReadWrite: "~"}[p.access]+string(p.text))

@@ -94,3 +94,51 @@ func TestServicesShareACluster(t *testing.T) {
 		})
 	})
 }
+
+func TestEachUserIsCountedAndKeptToItsRate(t *testing.T) {
+	t.Parallel()
+	dir, _, anonymous := makeCreds(t)
+	const others = "user dispatch on >d ~lease:* +@all\nuser ops on >o ~* +@all\n"
+	writeFile(t, dir, creds.UsersFile, others+"user promo on >p rate=1 ~promo:* +@all\n")
+	grid := found(t, local.Options{Nodes: 3, Creds: dir})
+	as := func(user string) remote.Target {
+		return remote.Target{TLS: anonymous.TLS, User: user, Password: user[:1]}
+	}
+	node, served := grid.Nodes[0], 0
+	eventually(t, "a refusal", func() bool {
+		reply := say(t, as("promo"), node.Addr, "INCR promo:n")
+		if reply == strconv.Itoa(served+1) {
+			served++
+		} else if !strings.Contains(reply, "TRYAGAIN this user is over its rate") {
+			t.Fatalf("after %d increments: %s", served, reply)
+		}
+		return strings.Contains(reply, "TRYAGAIN")
+	})
+	for range 20 {
+		expect(t, as("dispatch"), node.Addr, "SET lease:1 north", "OK")
+	}
+	_, page := fetch(t, "https://ops:o@"+node.HTTPAddr+"/metrics", anonymous.TLS, "")
+	for _, line := range []string{
+		`regrid_user_operations_total{user="promo"} ` + strconv.Itoa(served), `regrid_user_refusals_total{user="promo"} 1`,
+		`regrid_user_wait_seconds_count{user="dispatch"} 20`, `regrid_user_refusals_total{user="dispatch"} 0`,
+	} {
+		if !strings.Contains(page, line+"\n") {
+			t.Errorf("the metrics lack %s", line)
+		}
+	}
+	eventually(t, "another node's status to show both", func() bool {
+		say(t, as("promo"), node.Addr, "GET promo:n")
+		say(t, as("dispatch"), node.Addr, "GET lease:1")
+		all, own := say(t, as("ops"), grid.Nodes[1].Addr, "REGRID STATUS"), say(t, as("dispatch"), grid.Nodes[1].Addr, "REGRID STATUS")
+		if strings.Contains(own, "promo") {
+			t.Fatalf("one user sees another: %s", own)
+		}
+		return strings.Contains(all, "promo") && strings.Contains(all, "dispatch") && strings.Contains(own, "dispatch")
+	})
+
+	writeFile(t, dir, creds.UsersFile, others+"user promo on >p rate=1000000 ~promo:* +@all\n")
+	eventually(t, "the new rate", func() bool { return strings.Contains(say(t, as("ops"), node.Addr, "ACL LIST"), "rate=1000000") })
+	for i := range 20 {
+		expect(t, as("promo"), node.Addr, "INCR promo:n", strconv.Itoa(served+1+i))
+	}
+}

@@ -12,6 +12,8 @@ import (
 
 // This file is where every request of a client is admitted. Package admission has the rule.
 
+const errOverRate = "TRYAGAIN this user is over its rate, so the command did not take effect"
+
 // startsRequest reports whether a command would, if it is sound. spec is nil unless it names a register.
 // A connection has one REG.WAIT at a time, so that does not count.
 func (s *session) startsRequest(spec *command.Spec, args [][]byte) bool {
@@ -37,6 +39,8 @@ func (s *session) admit(size int, heldBack time.Duration, retried bool) (refusal
 		return errRefusedEarly
 	case admission.Refuse:
 		return errOverloaded
+	case admission.OverRate:
+		return errOverRate
 	}
 	return ""
 }
@@ -44,7 +48,7 @@ func (s *session) admit(size int, heldBack time.Duration, retried bool) (refusal
 // become makes the session's further commands those of a user.
 func (s *session) become(user *acl.User) {
 	if s.user = user; user != nil {
-		s.worker.admission.Become(user.Name())
+		s.worker.admission.Become(user.Name(), user.Rate())
 	}
 }
 

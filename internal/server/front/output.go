@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/front/builtin"
@@ -75,6 +76,7 @@ func (s *session) sendReplies() {
 			break // the backlog may have one already
 		}
 		c := s.calls.pop()
+		prefetch.Value(c.next)
 		s.unsent -= len(c.request.Reply)
 		out = s.encode(out, c)
 		if len(out) >= writeSize || c.state == sharedReply {
@@ -94,7 +96,7 @@ func (s *session) sendReplies() {
 // sendRefusals adds the early refusals that follow c's reply to out, and sends it whenever it is full.
 func (s *session) sendRefusals(out []byte, c *call) []byte {
 	s.unsent -= c.refusals * len(earlyRefusal)
-	s.worker.counters.CountErrors([]byte(errRefusedEarly), c.refusals)
+	s.worker.counters.CountErrors(s.standing.User().Index, []byte(errRefusedEarly), c.refusals)
 	refusal := earlyRefusal
 	if s.origin == builtin.Own {
 		refusal = bareRefusal
@@ -128,7 +130,10 @@ func (s *session) encode(out []byte, c *call) []byte {
 // finishReply counts and masks the reply at out[start:], if it is an error.
 func (s *session) finishReply(out []byte, start int, c *call) []byte {
 	if len(out) > start && resp.Kind(out[start]) == resp.Error {
-		s.worker.counters.CountErrors(out[start+1:], 1)
+		s.worker.counters.CountErrors(s.standing.User().Index, out[start+1:], 1)
+		if bytes.HasPrefix(out[start+1:], []byte(errOverRate)) {
+			s.worker.counters.OverRate++
+		}
 		if !c.bare && resp.InvitesRetry(out[start+1:]) {
 			out = slices.Insert(out, start+1, []byte(resp.Mask)...)
 		}

@@ -150,6 +150,9 @@ func (s *session) completed(c *call) {
 	s.count(c, -1)
 	w.admission.Finish(c.user, c.bytes(), w.now-c.started, req.Queued-c.heldBack)
 	w.counters.Observe(req.Kind, w.now-c.started, c.commands())
+	if req.Status != engine.Overloaded {
+		w.counters.ByUser.Of(c.user.Index).Waits.Observe(c.heldBack+w.now-c.started, c.commands())
+	}
 	if c.partOf == nil {
 		s.timed(c.name, req.Key[1:], w.now-c.started, c.commands())
 	}

@@ -239,6 +239,21 @@ func (s *Server) Stats() stats.Stats {
 	return sum
 }
 
+// Users returns the counters of each user that has had an operation answered or refused. It is not for workers.
+func (s *Server) Users() map[string]stats.User {
+	users, sums := s.admission.Users(), map[string]stats.User{}
+	s.eachWorker(func(w *worker) {
+		for _, u := range users {
+			if counted := w.counters.ByUser; u.Index < len(counted) && counted[u.Index] != (stats.User{}) {
+				sum := sums[u.Name]
+				sum.Add(&counted[u.Index])
+				sums[u.Name] = sum
+			}
+		}
+	})
+	return sums
+}
+
 // eachSession calls f under each session's lock in turn. It is not for workers.
 func (s *Server) eachSession(f func(*session)) {
 	for _, session := range s.sessions.list() {

@@ -30,6 +30,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	n.collectDisk(out)
 	n.collectMemory(out)
 	n.collectClients(out)
+	n.collectUsers(out)
 	n.collectCredentials(out)
 }
 
@@ -150,16 +151,16 @@ func (n *Node) collectClients(out metrics) {
 	for prefix, count := range s.Errors {
 		out <- prometheus.MustNewConstMetric(failures, prometheus.CounterValue, float64(count), prefix)
 	}
-	out <- latency("read", s.Reads)
-	out <- latency("write", s.Writes)
+	waits := describe("command_seconds", "Time from reading a command to having its reply.", "kind")
+	out <- latency(waits, "read", s.Reads)
+	out <- latency(waits, "write", s.Writes)
 }
 
-func latency(kind string, h stats.Histogram) prometheus.Metric {
+func latency(desc *prometheus.Desc, label string, h stats.Histogram) prometheus.Metric {
 	buckets, total := map[float64]uint64{}, uint64(0)
 	for i, bound := range stats.LatencyBounds {
 		total += h.Buckets[i]
 		buckets[bound.Seconds()] = total
 	}
-	desc := describe("command_seconds", "Time from reading a command to having its reply.", "kind")
-	return prometheus.MustNewConstHistogram(desc, h.Count, h.Sum.Seconds(), buckets, kind)
+	return prometheus.MustNewConstHistogram(desc, h.Count, h.Sum.Seconds(), buckets, label)
 }

@@ -76,6 +76,7 @@ type Node struct {
 	// budget is for the whole process, and dataLimit is the core's limit for values and receipts.
 	budget, dataLimit  atomic.Int64
 	unplannedTakeovers atomic.Uint64
+	usersBefore        atomic.Pointer[usersSample]
 	collector          collector
 }
 
@@ -127,6 +128,7 @@ func (h agentHost) Describe(r *status.Report) {
 	r.Credentials, r.Generation = h.node.credentialsReport(), h.node.data.guard.Source()
 	r.Protocol, r.NewestProtocol = int(max(h.node.agent.Version(), release.Oldest)), int(release.Current)
 	r.Version, r.Disk = h.node.config.Front.Version, h.node.data.disk.report()
+	r.Users = h.node.usersReport()
 	stats := h.node.coreStats()
 	r.Memory, r.Shards, r.SkewSeconds = h.node.memoryReport(stats), stats.Shards, stats.Skew.Seconds()
 	r.Benched = stats.Benched
@@ -137,7 +139,7 @@ func (h agentHost) Effort() cluster.Effort {
 	return cluster.Effort{
 		Busy:    h.poller.Busy() / time.Duration(h.node.config.Workers),
 		Calls:   stats.Reads.Count + stats.Writes.Count,
-		Refused: stats.Errors["TRYAGAIN"],
+		Refused: stats.Errors["TRYAGAIN"] - stats.OverRate,
 	}
 }
 
@@ -181,6 +183,7 @@ func (n *Node) Run(ctx context.Context) error {
 	parts.Go(func() error { n.grantRoom(alive); return nil })
 	parts.Go(func() error { n.watchMemory(alive); return nil })
 	parts.Go(func() error { n.joinPages(alive); return nil })
+	parts.Go(func() error { n.sampleUsers(alive); return nil })
 	parts.Go(func() error { n.logTakeovers(alive); return nil })
 	parts.Go(func() error { return ignore(n.driver.committer.run(alive), context.Canceled) })
 	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })

@@ -30,6 +30,7 @@ func (s *Status) Render(w io.Writer, all bool) error {
 		}
 		fmt.Fprintln(out)
 	}
+	s.renderUsers(out)
 	for _, p := range s.Problems {
 		fmt.Fprintf(out, "Problem: %s\n  To do: %s\n", p.What, p.Action)
 	}

@@ -64,6 +64,7 @@ type Report struct {
 	Stalled []*Stall          `json:"stalled,omitempty"`
 	Joining []clustermap.Node `json:"joining,omitempty"`
 	HotKeys []HotKey          `json:"hotKeys,omitempty"`
+	Users   []User            `json:"users,omitempty"`
 }
 
 // Member counts the slots in which one node is a member, and those in which it

@@ -37,6 +37,7 @@ type Status struct {
 	// Notes deserve attention, but do not make the cluster unhealthy.
 	Notes   []Problem `json:"notes"`
 	HotKeys []HotKey  `json:"hotKeys"`
+	Users   []User    `json:"users,omitempty"`
 }
 
 // Slots counts slots. One may be both degraded and moving.
@@ -151,6 +152,7 @@ func (s Survey) Status() *Status {
 		RetryWindow:    s.Map.RetryWindow.String(),
 		Slots:          s.slots(),
 		Nodes:          s.nodes(),
+		Users:          s.users(),
 		HotKeys:        []HotKey{},
 	}
 	for _, r := range s.Reports {
@@ -163,10 +165,11 @@ func (s Survey) Status() *Status {
 	return st
 }
 
-// SeenBy returns a copy without the hot keys that a user may not read.
+// SeenBy returns a copy without the hot keys that a user may not read. Only one who may read every key sees other users.
 func (s *Status) SeenBy(user *acl.User) *Status {
 	seen := *s
 	seen.HotKeys = slices.DeleteFunc(slices.Clone(s.HotKeys), func(h HotKey) bool { return !user.MayUse([]byte(h.Key), acl.Read) })
+	seen.Users = slices.DeleteFunc(slices.Clone(s.Users), func(u User) bool { return u.Name != user.Name() && !user.MayReadAll() })
 	return &seen
 }
 

@@ -49,6 +49,8 @@ const (
 	Shed
 	// Refuse is for a command that is out of time, or for which there is no memory.
 	Refuse
+	// OverRate refuses it because its user has a rate.
+	OverRate
 )
 
 // Admit judges the next command of the connection that is being visited.
@@ -84,6 +86,8 @@ func (w *Worker) judge(cmd Command) Verdict {
 		return Wait
 	case used >= limit || used >= limit/2 && cmd.Size > largeCommand:
 		return Refuse
+	case !c.user.allowance.spend(w.now):
+		return OverRate
 	}
 	return Run
 }

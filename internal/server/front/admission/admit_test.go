@@ -109,6 +109,17 @@ func TestCapacityIsSharedAmongUsersBeforeConnections(t *testing.T) {
 	}
 }
 
+func TestAUserKeepsToItsRate(t *testing.T) {
+	const allowed = 5000
+	m, light := warmModel()
+	limited := m.add(crowd{user: "limited", conns: 100, rate: 4 * allowed, allowed: allowed})
+	for _, want := range []int{2 * allowed, allowed} { // It starts with a second's worth saved up.
+		if m.run(time.Second); len(limited.served) > want+50 || len(limited.served) < want-50 || limited.refused.p99() > 0 || !light.spared(prompt) {
+			t.Errorf("want %d served: %v; light clients: %v", want, limited, light)
+		}
+	}
+}
+
 func TestPlainCommandsAreRefusedOnlyAtTheirDeadline(t *testing.T) {
 	m, light := warmModel()
 	flood := m.add(crowd{conns: 5000, rate: 2 * capacity, plain: true})

@@ -68,6 +68,13 @@ func (g *Gate) SetLimit(bytes int64) { g.limit.Store(bytes) }
 // InFlight is the bytes of the requests that workers have reported.
 func (g *Gate) InFlight() int64 { return max(g.inFlight.Load(), 0) }
 
+// Users returns those who have logged in since the start.
+func (g *Gate) Users() []*User {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Clone(g.users[g.guest.Index+1:])
+}
+
 func (g *Gate) lastChance() time.Duration { return g.MaxWait - 4*Interval }
 
 func (g *Gate) user(name string) *User {

@@ -37,7 +37,9 @@ type model struct {
 type crowd struct {
 	user               string
 	conns, rate, depth int
-	plain              bool
+	// allowed is the user's rate.
+	allowed int
+	plain   bool
 
 	clients         []*client
 	served, refused waits
@@ -98,7 +100,7 @@ func (m *model) add(cr crowd) *crowd {
 	for range cr.conns {
 		c, w := &client{crowd: &cr}, &m.workers[0]
 		w.Begin(&c.Conn, m.now, Input{})
-		w.Become(cmp.Or(cr.user, "default"))
+		w.Become(cmp.Or(cr.user, "default"), cr.allowed)
 		cr.clients = append(cr.clients, c)
 		for range cr.depth {
 			m.send(c)

@@ -77,6 +77,7 @@ type User struct {
 	level, heavyFrom atomic.Int64
 	// It copes if it is being served at a crowded node, and is not overloaded.
 	overloaded, copes atomic.Bool
+	allowance         allowance
 	_                 [64]byte
 
 	load load

@@ -80,10 +80,11 @@ func (w *Worker) Begin(c *Conn, now time.Duration, input Input) {
 	}
 }
 
-// Become makes the connection's further commands those of a user.
-func (w *Worker) Become(name string) {
+// Become makes the connection's further commands those of a user, who may run so many a second. Zero sets no limit.
+func (w *Worker) Become(name string, rate int) {
 	w.setDemand(demand{})
 	w.conn.user = w.gate.user(name)
+	w.conn.user.allowance.setRate(rate)
 }
 
 // Start counts a request of the connection, or an addition to one.

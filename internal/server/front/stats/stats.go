@@ -47,6 +47,8 @@ type Stats struct {
 	// Errors counts error replies by prefix, such as TRYAGAIN. The set of keys is
 	// fixed: any other prefix counts as ERR.
 	Errors map[string]uint64
+	// OverRate is the part of TRYAGAIN that kept users to their rates.
+	OverRate uint64
 	// Reads and Writes leave out REG.WAIT.
 	Reads, Writes Histogram
 	ByCommand     ByCommand
@@ -68,19 +70,23 @@ var ErrorPrefixes = [...]string{
 
 // Counters belong to one worker, so that counting needs no atomic operations.
 type Counters struct {
-	Commands, Messages   uint64
-	BytesRead, BytesSent uint64
-	errors               [len(ErrorPrefixes)]uint64
-	reads, writes        Histogram
-	ByCommand            ByCommand
+	Commands, Messages, OverRate uint64
+	BytesRead, BytesSent         uint64
+	errors                       [len(ErrorPrefixes)]uint64
+	reads, writes                Histogram
+	ByCommand                    ByCommand
+	ByUser                       ByUser
 }
 
-// CountErrors counts n replies that are this error.
-func (c *Counters) CountErrors(line []byte, n int) {
+// CountErrors counts n replies to a user that are this error.
+func (c *Counters) CountErrors(user int, line []byte, n int) {
 	if end := bytes.IndexAny(line, " \r"); end > 0 {
 		for i, prefix := range ErrorPrefixes {
 			if string(line[:end]) == prefix {
 				c.errors[i] += uint64(n)
+				if prefix == "TRYAGAIN" || prefix == "OOM" {
+					c.ByUser.Of(user).Refusals += uint64(n)
+				}
 				return
 			}
 		}
@@ -94,6 +100,11 @@ func (c *Counters) Observe(kind engine.Kind, latency time.Duration, commands int
 	if kind == engine.Read {
 		h = &c.reads
 	}
+	h.Observe(latency, commands)
+}
+
+// Observe counts so many commands that took that long.
+func (h *Histogram) Observe(latency time.Duration, commands int) {
 	bucket := bits.Len64(uint64(max(latency-1, 0) / firstLatencyBound))
 	h.Buckets[min(bucket, latencyBuckets)] += uint64(commands)
 	h.Count += uint64(commands)
@@ -111,6 +122,7 @@ func (h *Histogram) add(other *Histogram) {
 // AddTo adds the counters to a sum, whose Errors must not be nil.
 func (c *Counters) AddTo(stats *Stats) {
 	stats.Commands += c.Commands
+	stats.OverRate += c.OverRate
 	stats.Messages += c.Messages
 	stats.BytesRead += c.BytesRead
 	stats.BytesSent += c.BytesSent

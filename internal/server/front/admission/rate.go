@@ -1,0 +1,37 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// rateBurst is how much of its rate a user may save up.
+const rateBurst = time.Second
+
+// allowance keeps a user to its rate.
+type allowance struct {
+	// gap is the time that a command uses up, or zero for any rate. spentUntil is how much is gone.
+	gap, spentUntil atomic.Int64
+}
+
+func (a *allowance) setRate(perSecond int) {
+	var gap time.Duration
+	if perSecond > 0 {
+		gap = time.Second / time.Duration(perSecond)
+	}
+	a.gap.Store(int64(gap))
+}
+
+func (a *allowance) spend(now time.Duration) bool {
+	for gap := a.gap.Load(); gap > 0; {
+		before := a.spentUntil.Load()
+		after := max(before, int64(now)) + gap
+		if after > int64(now+rateBurst) {
+			return false
+		}
+		if a.spentUntil.CompareAndSwap(before, after) {
+			break
+		}
+	}
+	return true
+}
