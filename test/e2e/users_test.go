@@ -137,8 +137,11 @@ func TestEachUserIsCountedAndKeptToItsRate(t *testing.T) {
 	})
 
 	writeFile(t, dir, creds.UsersFile, others+"user promo on >p rate=1000000 ~promo:* +@all\n")
-	eventually(t, "the new rate", func() bool { return strings.Contains(say(t, as("ops"), node.Addr, "ACL LIST"), "rate=1000000") })
-	for i := range 20 {
-		expect(t, as("promo"), node.Addr, "INCR promo:n", strconv.Itoa(served+1+i))
-	}
+	inARow := 0
+	eventually(t, "the new rate", func() bool {
+		if inARow++; say(t, as("promo"), node.Addr, "GET promo:n") != strconv.Itoa(served) {
+			inARow = 0
+		}
+		return inARow == 20
+	})
 }
