@@ -210,7 +210,7 @@ run_row() {
 	overload-spread) generator_cores=26 bench 1 spread $registers --workers 24 --conns 120 --callers $(sized 16384) --overload 2,5 ;;
 	overload-script) bench 2 script --callers $(sized 4096) --overload 2,5 ;;
 	flood-deep) flood --conns 120 ;;
-	flood-many) flood --conns $(sized 10000) --pipeline 16 ;;
+	flood-many) flood --conns $(sized 10000) --pipeline 64 ;;
 	flood-wide) flood --conns $(sized 40000) --pipeline 4 ;;
 	crowd) crowd ;;
 	crowd-tls) with_tls crowd ;;

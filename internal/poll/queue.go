@@ -32,8 +32,13 @@ const (
 	foreground             = inputs | outputs
 )
 
-// flag is the bit of Socket.news that says that the socket waits in this queue.
-func (p priority) flag() uint32 { return 1 << (16 + p) }
+// flag is the bit of Socket.news that says that the socket waits in this queue. The two for input share one.
+func (p priority) flag() uint32 {
+	if p == yielding {
+		p = reported
+	}
+	return 1 << (16 + p)
+}
 
 // allEvents is the other bits.
 const allEvents = 1<<16 - 1
@@ -83,6 +88,10 @@ func (a *arrivals) add(s *Socket, news events) {
 	}
 }
 
+// mostAhead bounds the sockets that go ahead of yielding ones. The oldest of any more yield
+// too, since a flood's own sockets are told to only when they are first read.
+const mostAhead = 512
+
 func (a *arrivals) flush() {
 	if a.count == 0 {
 		return
@@ -91,6 +100,9 @@ func (a *arrivals) flush() {
 	q.mu.Lock()
 	for _, entry := range a.entries[:a.count] {
 		q.lines[entry.queue].Push(entry.socket)
+	}
+	for q.lines[yielding].Len() > 0 && q.lines[reported].Len() > mostAhead {
+		q.lines[yielding].Push(q.lines[reported].Pop())
 	}
 	q.length.Add(int32(a.count))
 	q.mu.Unlock()

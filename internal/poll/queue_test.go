@@ -54,6 +54,20 @@ func TestYieldingSocketsWaitBehindOthersAndNoneStarve(t *testing.T) {
 	}
 }
 
+func TestOnceSocketsYieldNewInputPassesALongQueue(t *testing.T) {
+	w, heavy, fresh := &Worker{poller: new(Poller)}, new(Socket), new(Socket)
+	for range 10 * mostAhead {
+		w.poller.report(new(Socket), readable)
+	}
+	heavy.Yield(true)
+	w.poller.reportAll([]*Socket{heavy, fresh}, readable)
+	for served := 0; w.next(inputs, false) != fresh; served++ {
+		if served > 2*mostAhead {
+			t.Fatal("it waits behind them")
+		}
+	}
+}
+
 // dawdler counts its visits, and uses up a turn if its worker has other sockets in hand.
 type dawdler struct {
 	Handler
