@@ -81,7 +81,9 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [peer-links.md](peer-links.md) | Links between nodes, and which goroutine drives the core | [workers.md](workers.md) |
 | [scheduling.md](scheduling.md) | Where the tail of latency comes from, and the profile | [workers.md](workers.md) |
 | [pauses.md](pauses.md) | Collections, and the slow seconds of a long rush | [table.md](table.md), [workers.md](workers.md) |
-| [early-refusal.md](early-refusal.md) | Refusing early, crowds of handshakes, and a clean stop | |
+| [admission.md](admission.md) | One rule for whether a request runs, waits or is refused; shares for users and connections | |
+| [crowds.md](crowds.md) | Thousands of clients that reconnect at once | |
+| [early-refusal.md](early-refusal.md) | Refusing early, crowds of handshakes, and a clean stop | [admission.md](admission.md), [crowds.md](crowds.md) |
 | [overload.md](overload.md) | Pacing, shedding and the one-second deadline | [early-refusal.md](early-refusal.md) |
 | [backlog.md](backlog.md) | Bounding an owner's steps, so that overload causes no failovers | [interpreter.md](interpreter.md), [early-refusal.md](early-refusal.md) |
 | [mechanisms.md](mechanisms.md) | Each heuristic, and the test that fails without it; one failure detector | |

@@ -1,0 +1,71 @@
+# Admission in one place
+
+## The problem
+
+[Early refusal](early-refusal.md) held against deep pipelines, but told light clients from heavy ones only by depth. A connection with nothing in flight always got in, and a node was overloaded only if it owed 20,000 replies.
+Under four times its capacity from 10,000 connections, a cluster answered 40% of its peak in time, and light clients had a p99 of 4.3 s. The decision was also spread over five functions of the session.
+
+Two loads look like a flood and must not be refused: the 100 to 300 ms of backlog that a failover leaves, and a closed loop with many callers.
+
+## The roofline
+
+To refuse a pipelined command costs about 0.3 µs, against 15 to serve it on five nodes of one core. So three refusals for each answer cost 6%.
+But a visit to a socket costs about 12 µs, whatever is said. To answer N connections within 100 ms takes 12 N µs of every 100 ms: **a quarter of a core for 2,000, and all of it for 8,000.**
+With 8,000 busy connections for each core, no rule can both refuse promptly and serve 90%. And it never pays to refuse a command that came alone.
+
+## The rule
+
+`front/admission` judges each command once, before it is parsed. It goes by times, where the old rule went by counts.
+
+| State | From when | What changes |
+|---|---|---|
+| Crowded | For 60 ms, requests have waited 15 ms for a worker and a step, or have filled the window and taken too long | The window becomes 25 ms of work. Heavy connections stand in line for it, even with nothing in flight, and their sockets are read last. |
+| A user is overloaded | Its backlog would take 0.4 s at its best recent rate, and is growing or has stood for that long | Its heavy connections' own commands are refused at once if they find no room, or are stale and have a newer one behind them. |
+
+A stall leaves a backlog of its own length, and a closed loop has one of its callers' wait. Under 0.4 s neither is refused, and beyond that the deadline would refuse them anyway.
+
+A connection's *usage* is what it asked for in the last second. It is *heavy* above the level to which all would have to be cut to fit what their user gets. That level is found by one multiplication in each sample,
+so nothing is sorted or counted. Only the users that get most have heavy connections.
+
+Deleted: `calmBacklog`, `refuseAfter`, the rule that refusals count as backlog, the memory quota's own limit on pipelines, and four of the five places.
+**The new rule is not shorter**, since it has a line, users and shares that the old one lacked. The engine's deadlines and bounds on memory stay, because requests from peers and scans do not pass the front's gate.
+
+## What the model found
+
+`admission/model_test.go` runs the rule in simulated time, against a queue of 100,000 a second. The first version passed a run with deep pipelines on real nodes, and failed six of the model's eight stories.
+
+| Fault | Seen | Cure |
+|---|---|---|
+| Shares were the window over all active connections, light ones too. Whoever held the rest kept it. | A closed loop with a wait of 300 ms had 40,000 refusals a second | Divide only what is left by those who want no more |
+| After a stall, light connections passed the line for as long as the backlog lasted | 8,151 refusals after 300 ms, at 90% of capacity | A command that has waited 370 ms runs, unless its user is overloaded |
+| 30,000 callers with one command each ask for little, because they wait | Light clients were refused in their place | A wait counts as usage |
+| A rate that is still rising makes any new closed loop look hopeless | Ten seconds of refusals | The backlog must be growing, or have stood for 0.4 s |
+| With disks that suddenly take 65 ms, the window shrank for good | 17,000 of 150,000 a second served | If the least window does not cure a delay, that delay is the base |
+| A user that was starved as it began stayed heavy | | Its refusals end when its commands have found room for 240 ms |
+
+**A wrong guess.** To keep one slow commit from closing the window, its rate was let fall only by a tenth in each sample, and samples without answers were skipped. Answers come in bursts, so both overstate the rate,
+and the window then settled far below capacity without reaching its floor. A crowded node now averages all samples alike.
+
+## What real nodes found
+
+One node of one core on a crowded machine, one run each, with 2,000 to 8,000 flooding connections. Each row adds to the one before.
+
+| Change | Light clients' median, ms | Their p99 |
+|---|--:|--:|
+| The old rule; 8,000 connections of depth 4 | 3,244 | 4,358 |
+| The new rule, with heavy sockets read last | 1,491 to 3,490 | 2,040 to 4,555 |
+| A wait counts as usage | 18 | 261 |
+| The same, on 2,000 connections of depth 16 | 113 | 1,450 |
+| While sockets yield, input gets half of a worker's turns among replies | 14 to 22 | 176 to 184 |
+| Only the newest 512 sockets go ahead of those that yield | 20 | 86 |
+
+The second row gained little because a flooding connection that is kept waiting sends 10 commands a second, and a light one 5. In the fourth, workers wrote replies first, and each reply let in another command that had been held back, so no input was read.
+The last is for the start of a flood, whose sockets are not known to be heavy until each has been read once.
+
+## What is left
+
+- **A flood whose senders cap what they have unanswered is a closed loop.** If all of it is under 0.4 s of work, it is served in full and nothing is refused. Senders that give up after 100 ms then get almost nothing in time: 3 to 5% in two runs.
+  Serving their newest first would help them, and make some patient callers wait 0.4 s. It was not built.
+- Within one user, a connection that asks for as much as each of a wide flood's is heavy too.
+- Work is counted in requests and bytes. A user's slow scripts or large replies count for no more than its small ones.
+- Shares and rates hold at the node that a client talks to. An owner does not know whose the forwarded requests are.
