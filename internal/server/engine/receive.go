@@ -50,6 +50,8 @@ type use struct {
 	slot uint16
 	// keyed says that it has a key, with that hash, and runs that it may be an operation to run here.
 	keyed, runs bool
+	// elsewhere says that it is a request for another owner, or the reply to one. This node's copy of the slot has no part in it.
+	elsewhere bool
 	// keepsParts says that it is an accept which adds and drops none.
 	keepsParts bool
 	// timed says that it is an accept with a lease or an expiry.
@@ -80,11 +82,14 @@ func (n *Node) SubmitAll(requests []*Request) {
 		for _, r := range group {
 			prefetch.Slice(r.Key)
 			prefetch.Slice(r.Op)
+			n.router.Prefetch(r.Slot % Slots)
 		}
 		for i, r := range group {
-			n.inbox.uses[i] = use{hash: table.HashOf(r.Key), slot: r.Slot, keyed: true, runs: true}
-			n.router.Prefetch(r.Slot % Slots)
-			n.executor.PrefetchOp(r.Op)
+			here := !n.router.Forwarding(r.Slot % Slots)
+			n.inbox.uses[i] = use{hash: table.HashOf(r.Key), slot: r.Slot, keyed: here, runs: here, elsewhere: !here}
+			if here {
+				n.executor.PrefetchOp(r.Op)
+			}
 		}
 		n.prefetch(n.inbox.uses[:len(group)])
 		for i, r := range group {
@@ -104,7 +109,9 @@ func (n *Node) prefetch(uses []use) {
 	}
 	var slots [groupSize]*paxos.Slot
 	for i := range uses {
-		slots[i] = n.paxos.Slot(uses[i].slot)
+		if !uses[i].elsewhere {
+			slots[i] = n.paxos.Slot(uses[i].slot)
+		}
 	}
 	targets := n.inbox.targets[:0]
 	for i, u := range uses {
@@ -203,8 +210,11 @@ func (n *Node) readGroup() {
 		m := &b.messages[i]
 		m.body = wire.NewReader(data)
 		m.Envelope = msg.ReadEnvelope(&m.body)
-		if m.Kind == msg.KindAccept {
+		switch m.Kind {
+		case msg.KindAccept:
 			m.accept.Read(&m.body)
+		case msg.KindReply:
+			n.router.PrefetchReply(m.Slot%Slots, msg.PeekTicket(m.body))
 		}
 		b.uses[i], b.received = m.use(), b.received+len(data)
 	}
@@ -217,7 +227,7 @@ func (m *message) use() use {
 		c := &m.accept.State.Change
 		return use{slot: m.Slot, hash: table.HashOf(c.Key), keyed: true, keepsParts: c.Sum != 0 && len(c.Add)+len(c.Drop) == 0, timed: c.Timed}
 	}
-	u := use{slot: m.Slot, runs: m.Kind == msg.KindForward}
+	u := use{slot: m.Slot, runs: m.Kind == msg.KindForward, elsewhere: m.Kind == msg.KindReply}
 	if key := msg.PeekKey(m.Kind, m.body); key != nil {
 		u.hash, u.keyed = table.HashOf(key), true
 	}

@@ -89,6 +89,9 @@ func New(parts Parts) *Router {
 // Prefetch starts to load what a request for the slot will need.
 func (r *Router) Prefetch(slot uint16) { prefetch.Value(r.route(slot)) }
 
+// Forwarding reports whether a slot's requests go to another node.
+func (r *Router) Forwarding(slot uint16) bool { return r.route(slot).owner != r.Links.Self() }
+
 // Pending returns the number of requests that are not done.
 func (r *Router) Pending() int { return r.pending }
 

@@ -76,6 +76,14 @@ func (r *Router) PrefetchRequest(to Origin) {
 	}
 }
 
+// PrefetchReply starts to load what OnReply will need for a peer's answer.
+func (r *Router) PrefetchReply(slot uint16, ticket uint64) {
+	if place := placeOf(ticket); place < len(r.sent) {
+		prefetch.Value(r.sent[place])
+		r.Prefetch(slot)
+	}
+}
+
 // Awaited reports whether a reply could still reach its origin.
 func (r *Router) Awaited(to Origin) bool { return r.Links.Generation(to.Peer) == to.Generation }
 

@@ -134,6 +134,9 @@ func PeekKey(kind Kind, r wire.Reader) []byte {
 	return r.Bytes()
 }
 
+// PeekTicket returns that of a reply, given a reader of its body.
+func PeekTicket(r wire.Reader) uint64 { return r.Uint64() }
+
 // Peek returns the kind and slot of an encoded message, unchecked. It reports false if that is too short.
 func Peek(message []byte) (kind Kind, slot uint16, ok bool) {
 	if len(message) < 3 {
@@ -146,7 +149,7 @@ func Peek(message []byte) (kind Kind, slot uint16, ok bool) {
 func PeekNumber(message []byte) uint64 {
 	r := wire.NewReader(message)
 	if ReadEnvelope(&r).Kind == KindReply {
-		return r.Uint64() >> PlaceBits
+		return PeekTicket(r) >> PlaceBits
 	}
 	return r.Uvarint()
 }
