@@ -57,6 +57,8 @@ type call struct {
 	words  int
 	// mayHedge is set if the caller wants to hear that an attempt is overdue.
 	mayHedge bool
+	// toOwner is set if the attempt goes straight to the slot's owner.
+	toOwner bool
 	// deadline, if set, counts from the client's birth. After it the attempt is not sent, nor awaited at a silent node.
 	deadline time.Duration
 	// silences counts the earlier attempts that were withdrawn from silent nodes.

@@ -34,8 +34,9 @@ type Client struct {
 	changes atomic.Uint64
 
 	// born is the zero of the clocks of budget and of each connection's patience.
-	born   time.Time
-	budget routing.Budget
+	born       time.Time
+	budget     routing.Budget
+	medianWait routing.Median
 
 	calls, waits limit
 	ids          ids

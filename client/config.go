@@ -19,8 +19,8 @@ type Config struct {
 	Addrs []string
 	// NoDiscovery keeps to Addrs, for a cluster behind a proxy or a tunnel.
 	NoDiscovery bool
-	// NoDetours sends each call to its key's owner, even if a hot key makes that far busier than the
-	// other nodes. Otherwise some of that key's calls go through other members, which relieves it.
+	// NoDetours sends each call to its key's owner even while that is behind the other nodes, or a hot
+	// key makes it far busier. Otherwise some of its calls then go through other members, which relieves it.
 	NoDetours bool
 
 	// TLS, if set, secures every connection.

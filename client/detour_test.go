@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/routing"
@@ -11,6 +12,7 @@ import (
 func startHotFakes(t *testing.T, script func(request) string) (f *fakes, owner int) {
 	slot := int(keyslot.Of([]byte("k")))
 	f = startFakes(t, 2, script)
+	f.detours = true
 	f.loads = &routing.Loads{Capacity: 100, Hot: []routing.Rate{{Of: slot, PerSecond: 200}}}
 	f.setOwner(func(slot int) int { return slot / 256 % 2 })
 	return f, f.owner(slot)
@@ -26,7 +28,7 @@ func (f *fakes) nodeOfACall(t *testing.T, c *Client) int {
 
 func TestCallsGoRoundAnOwnerWhileItsSlotIsHot(t *testing.T) {
 	f, owner := startHotFakes(t, inTurn(added))
-	c, direct := f.dial(t, Config{}), f.dial(t, Config{NoDetours: true})
+	c := f.dial(t, Config{})
 	detours := func(c *Client) (count int) {
 		for range 100 {
 			if f.nodeOfACall(t, c) != owner {
@@ -36,9 +38,6 @@ func TestCallsGoRoundAnOwnerWhileItsSlotIsHot(t *testing.T) {
 		return count
 	}
 	eventually(t, "about half go round", func() bool { n := detours(c); return n > 40 && n < 60 })
-	if direct.weigh(direct.routes.Load(), *f.loads) != nil {
-		t.Error("a client with NoDetours has weights")
-	}
 	f.mu.Lock()
 	f.loads = new(routing.Loads)
 	f.mu.Unlock()
@@ -57,7 +56,7 @@ func TestCallsGoRoundABusyConnectionUntilTheyShareItsPackets(t *testing.T) {
 	for open := range routing.Crowd + 1 {
 		round := false
 		for range 100 {
-			round = round || c.goRound(slot, owner) != owner
+			round = round || c.goRound(newCall(plain, "k"), owner) != owner
 		}
 		if round != (open < routing.Crowd) {
 			t.Fatalf("with %d calls open, going round is %v", open, round)
@@ -74,7 +73,7 @@ func TestNoCallGoesRoundThroughANodeThatIsDown(t *testing.T) {
 	nodes[1-owner].exchange(t.Context(), newCall(plain, "").word("PING")) // after which it owes nothing
 	nodes[1-owner].lost()
 	for range 100 {
-		if c.goRound(keyslot.Of([]byte("k")), nodes[owner]) != nodes[owner] {
+		if c.goRound(newCall(plain, "k"), nodes[owner]) != nodes[owner] {
 			t.Fatal("a call went round")
 		}
 	}
@@ -92,4 +91,32 @@ func TestNewsBringsANewOwnerWithoutTrouble(t *testing.T) {
 	if f.refreshes != 1 {
 		t.Errorf("%d refreshes, with that of Dial", f.refreshes)
 	}
+}
+
+func TestTheClientLearnsOfASlowOwnerFromItsReplies(t *testing.T) {
+	f := startFakes(t, 2, func(r request) string {
+		if r.node == 0 {
+			time.Sleep(5 * time.Millisecond)
+		}
+		return "+OK"
+	})
+	f.setOwner(func(slot int) int { return slot / 256 % 2 })
+	f.detours = true
+	c := f.dial(t, Config{})
+	keys := map[uint16]string{}
+	for key := "k"; len(keys) < 2; key += "k" {
+		keys[keyslot.Of([]byte(key))/256%2] = key
+	}
+	for range 2000 {
+		for _, key := range []string{keys[1], keys[1], keys[0]} {
+			must(t, c.run(t.Context(), command(plain, "GET", key), func() bool { return true }))
+		}
+		f.mu.Lock()
+		last := f.log[len(f.log)-1]
+		f.mu.Unlock()
+		if last.node == 1 {
+			return
+		}
+	}
+	t.Error("no call went round the slow owner")
 }

@@ -35,6 +35,8 @@ type fakes struct {
 	addrs  []string
 	script func(request) string
 	ended  chan struct{}
+	// detours are off unless a test wants them, since a busy machine makes any node late.
+	detours bool
 	// delay is how long each answer is under way.
 	delay atomic.Int64
 
@@ -83,7 +85,7 @@ func inTurn(answers ...string) func(request) string {
 // dial never suspects a node unless the test sets Silence, since a busy machine
 // would otherwise add attempts that the script does not expect.
 func (f *fakes) dial(t testing.TB, config Config) *Client {
-	config.Addrs = f.addrs[:1]
+	config.Addrs, config.NoDetours = f.addrs[:1], !f.detours
 	if config.Silence == 0 {
 		config.Silence = time.Minute
 	}

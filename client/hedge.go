@@ -13,8 +13,8 @@ func (op *operation) attempt(ctx context.Context) *node {
 	first := op.opened
 	if first == nil {
 		n := op.client.pick(op.slot, op.avoid)
-		if op.avoid == nil {
-			n = op.client.goRound(op.slot, n)
+		if op.toOwner = false; op.avoid == nil {
+			n = op.client.goRound(op.call, n)
 		}
 		first = n.connect()
 		op.mayHedge, op.ctx = true, ctx

@@ -29,6 +29,7 @@ type node struct {
 	down atomic.Bool
 	// shared carries every call.
 	shared atomic.Pointer[conn]
+	detour routing.Detour
 	// leftAt is when the watches' connection to it last failed. Only keepSubscribed uses it.
 	leftAt time.Time
 
@@ -53,7 +54,10 @@ func (n *node) unavailable(err error) error {
 
 func (n *node) answered() { n.setDown(false) }
 
-func (n *node) lost() { n.setDown(true) }
+func (n *node) lost() {
+	n.setDown(true)
+	n.detour.Lost()
+}
 
 func (n *node) setDown(down bool) {
 	if n.down.Load() != down {

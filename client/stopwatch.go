@@ -1,21 +1,20 @@
 package client
 
-import (
-	"time"
-)
+import "time"
 
 // stopwatch times one call of a connection at a time. The connection's mu guards it.
 type stopwatch struct {
 	running bool
 	// ahead counts the replies that come before that of the call.
-	ahead int
-	sent  time.Duration
+	ahead   int
+	sent    time.Duration
+	toOwner bool
 }
 
 // timeCall is for a call that is about to be sent.
 func (c *conn) timeCall(call *call) {
 	if !c.stopwatch.running {
-		c.stopwatch = stopwatch{running: true, ahead: c.sent.Len(), sent: time.Since(c.node.client.born)}
+		c.stopwatch = stopwatch{running: true, ahead: c.sent.Len(), sent: time.Since(c.node.client.born), toOwner: call.toOwner}
 	}
 }
 
@@ -31,4 +30,7 @@ func (c *conn) timeReply() {
 	s.running = false
 	now := time.Since(client.born)
 	c.node.waited(now-s.sent, now)
+	if s.toOwner {
+		c.node.detour.Observe(now-s.sent, &client.medianWait)
+	}
 }

@@ -152,3 +152,36 @@ func TestPatienceFollowsTheMeanWaitButNotAHiccup(t *testing.T) {
 		t.Errorf("after an idle time: %v", got)
 	}
 }
+
+func TestOnlyAnOwnerThatIsBehindTheOthersIsGoneRound(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		waits  []time.Duration
+		behind []bool
+	}{
+		"one is slow":           {[]time.Duration{2 * ms, 2 * ms, 9 * ms}, []bool{false, false, true}},
+		"all are slow":          {[]time.Duration{90 * ms, 95 * ms, 100 * ms}, []bool{false, false, false}},
+		"a detour costs more":   {[]time.Duration{ms / 10, ms / 10, ms / 2}, []bool{false, false, false}},
+		"there is only one key": {[]time.Duration{50 * ms}, []bool{false}},
+	} {
+		var median Median
+		owners := make([]Detour, len(c.waits))
+		for range 1000 {
+			for i, wait := range c.waits {
+				owners[i].Observe(wait, &median)
+			}
+		}
+		for i, want := range c.behind {
+			taken := 0
+			for range 1000 {
+				if owners[i].taken() {
+					taken++
+				}
+			}
+			// At most half go round, so the rest still show how the owner does.
+			if owners[i].behind() != want || taken > 0 != want || taken > 700 {
+				t.Errorf("%s: %d of 1000 calls went round owner %d", name, taken, i)
+			}
+		}
+	}
+}

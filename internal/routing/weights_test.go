@@ -85,3 +85,50 @@ func TestNewsIsParsedOrRefused(t *testing.T) {
 		}
 	}
 }
+
+type member struct {
+	detour Detour
+	open   int
+	down   bool
+}
+
+func (m *member) Detour() *Detour   { return &m.detour }
+func (m *member) Load() (int, bool) { return m.open, !m.down }
+
+func TestWhichCallsGoRound(t *testing.T) {
+	type state struct {
+		open       int
+		late, down bool
+	}
+	for name, c := range map[string]struct {
+		owner, other state
+		drawn        bool
+		share        float64
+	}{
+		"none by default":                          {},
+		"all that are drawn":                       {state{open: 5}, state{open: 5}, true, 1},
+		"but half, if that member is late":         {state{}, state{late: true}, true, 0.5},
+		"and none if it is down":                   {state{late: true}, state{down: true}, true, 0},
+		"or has a crowd":                           {state{}, state{open: Crowd}, true, 0},
+		"none leave a crowd":                       {state{open: Crowd, late: true}, state{}, true, 0},
+		"half of a late owner's, even a busy one":  {state{open: 5, late: true}, state{}, false, 0.5},
+		"but only through an idle connection":      {state{late: true}, state{open: 1}, false, 0},
+		"and not through one that has just thawed": {state{late: true}, state{late: true}, false, 0},
+	} {
+		var members []*member
+		for _, s := range []state{c.owner, c.other} {
+			if members = append(members, &member{open: s.open, down: s.down}); s.late {
+				members[len(members)-1].detour.Lost()
+			}
+		}
+		drawn, share := map[bool]*member{true: members[1]}[c.drawn], 0.0
+		for range 10_000 {
+			if GoRound(members[0], drawn, 2, func(i int) *member { return members[i] }) == members[1] {
+				share += 1e-4
+			}
+		}
+		if math.Abs(share-c.share) > 0.05 {
+			t.Errorf("%s: %.2f", name, share)
+		}
+	}
+}

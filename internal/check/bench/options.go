@@ -57,7 +57,7 @@ type Options struct {
 	System    string         `group:"Connections" default:"regrid" enum:"regrid,valkey,etcd" help:"What answers at --addr: ${enum}."`
 	Conns     int            `group:"Connections" help:"Connections in all, divided evenly among the nodes."`
 	Pipeline  int            `group:"Connections" help:"Most operations in flight on a connection."`
-	Route     string         `group:"Connections" default:"owner" enum:"owner,direct,fixed" help:"owner: to each key's owner, or round one that a hot key overloads, as the Go client does. direct: never round it. fixed: each client keeps to one node."`
+	Route     string         `group:"Connections" default:"owner" enum:"owner,direct,fixed" help:"owner: to each key's owner, or round one that is behind or hot, as the Go client does. direct: never round it. fixed: each client keeps to one node."`
 	IDs       string         `group:"Connections" name:"ids" default:"acks" enum:"acks,lane,uuid,none" help:"Ids of writes: ${enum}."`
 	Gather    *time.Duration `group:"Connections" help:"Least time between a worker's turns in an open loop. Default: 100us, or 250us if pipelined." placeholder:"TIME"`
 	QuickAcks *bool          `group:"Connections" negatable:"" help:"Acknowledge replies as they arrive. On loopback that moves work from the generator to the nodes. Default: only if the workers need it."`

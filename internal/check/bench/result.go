@@ -58,7 +58,7 @@ type Step struct {
 	All     Waits   `json:"all"`
 	Classes []Waits `json:"classes"`
 	Worst   Worst   `json:"worst"`
-	// Detours counts the operations that went round a hot slot's owner.
+	// Detours counts the operations that went round a busy owner.
 	Detours int64 `json:"detours,omitempty"`
 	// Sides are the slots of --apart, and the rest.
 	Sides []Waits `json:"sides,omitempty"`

@@ -106,7 +106,7 @@ func (s *Step) writeText(w io.Writer) {
 		fmt.Fprintln(w, "failed attempts:", describeErrors(s.Errors, s.ErrorTexts))
 	}
 	if s.Detours > 0 {
-		fmt.Fprintf(w, "%d operations went round a hot slot's owner\n", s.Detours)
+		fmt.Fprintf(w, "%d operations went round a busy owner\n", s.Detours)
 	}
 	s.writeOverload(w)
 	s.writeGenerator(w)

@@ -49,9 +49,10 @@ type loop struct {
 	now      time.Duration
 	nextTick time.Duration
 	// born is the zero of the clocks of paused and budget.
-	born   time.Duration
-	paused paused
-	budget routing.Budget
+	born       time.Duration
+	paused     paused
+	budget     routing.Budget
+	medianWait routing.Median
 	// goClients is nil unless they carry the load.
 	goClients *goClients
 	// turnBegan is when the loop last stopped waiting.
@@ -84,7 +85,7 @@ func newLoop(cfg Config, worker int, plan *work.Plan, shared *Shared, reports ch
 	l.firstStandIn = rand.N(nodes)
 	for i, addr := range target.Addrs {
 		// Workers give their odd connections to different nodes.
-		l.nodes = append(l.nodes, &node{addr: addr, want: max((conns+(i+worker)%nodes)/nodes, 1)})
+		l.nodes = append(l.nodes, &node{loop: l, addr: addr, want: max((conns+(i+worker)%nodes)/nodes, 1)})
 	}
 	l.install(&cfg.Routes)
 	if cfg.Clients > 0 {

@@ -36,6 +36,7 @@ const (
 
 // node is a server, with this worker's connections to it.
 type node struct {
+	loop   *loop
 	addr   string
 	health health
 	// wasUp is as of the last weighing.
@@ -48,6 +49,7 @@ type node struct {
 	owed     int
 	heard    time.Duration
 	patience routing.Patience
+	detour   routing.Detour
 
 	want, open, dials int
 	nextDial          time.Duration
@@ -152,8 +154,13 @@ func (l *loop) hear(n *node) {
 
 // noteWait learns from the oldest attempt on a connection, whose reply has come.
 func (l *loop) noteWait(c *conn) {
-	if c.owed.Len() > 0 {
-		c.node.patience.Waited(l.now-c.owed.Nth(0).sent, l.now)
+	if c.owed.Len() == 0 {
+		return
+	}
+	a, n := c.owed.Nth(0), c.node
+	n.patience.Waited(l.now-a.sent, l.now)
+	if l.phase.Stage == Load && a.awaited() && l.routes.owns(n, a.task.op.Slot) {
+		n.detour.Observe(l.now-a.sent, &l.medianWait)
 	}
 }
 
@@ -164,6 +171,7 @@ func (l *loop) broken(c *conn, err error) {
 	l.drop(c)
 	if n.health != down {
 		n.health = down
+		n.detour.Lost()
 		l.evacuate(n, failBroken)
 	}
 	l.loseAll(c, failBroken, n.addr+": "+err.Error())

@@ -62,20 +62,34 @@ func (l *loop) weigh() {
 	r.weights = r.table.Weigh(r.loads, func(i int) bool { return r.inUse[i] == nil || r.inUse[i].wasUp })
 }
 
-// goRound returns the node for a task that was meant for n: by the weights, as in the Go client.
+// goRound returns the node for a task that was meant for n, as the Go client does.
 func (l *loop) goRound(t *task, n *node) *node {
-	i, drawn := l.routes.weights.Draw(t.op.Slot)
-	if !drawn || l.cfg.NoDetours || l.phase.Stage != Load || t.retried || n.crowded() {
+	if !l.cfg.ToOwner || l.cfg.NoDetours || l.phase.Stage != Load || t.retried {
 		return n
 	}
-	if other := l.routes.inUse[i]; other != nil && other.health == up && !other.crowded() && l.takes(other) {
-		t.second.Detours++
-		return other
+	var drawn *node
+	if i, ok := l.routes.weights.Draw(t.op.Slot); ok {
+		drawn = l.routes.inUse[i]
 	}
-	return n
+	members := l.routes.choicesOf(t.op.Slot)
+	chosen := routing.GoRound(n, drawn, len(members), func(i int) *node { return members[i] })
+	if chosen != n {
+		t.second.Detours++
+	}
+	return chosen
 }
 
-func (n *node) crowded() bool { return n.owed >= routing.Crowd*n.open }
+func (r *routes) owns(n *node, slot uint16) bool { return slices.Index(r.choicesOf(slot), n) == 0 }
+
+// Detour implements routing.Member, as does Load.
+func (n *node) Detour() *routing.Detour { return &n.detour }
+
+func (n *node) Load() (open int, ready bool) {
+	if c := n.loop.connFor(n); c != nil {
+		return max(c.owed.Len(), n.owed/n.open), n.health == up
+	}
+	return n.loop.depth, n.health == up && n.open == n.want
+}
 
 // askForNews adds the question to a connection's batch, if it is some client's turn.
 func (l *loop) askForNews(c *conn) {

@@ -19,9 +19,11 @@ func (l *loop) watch(n *node) {
 	case wait <= n.patience.Limit(l.cfg.Silence, l.now) || !l.otherIsUp(n):
 	case wait > max(l.cfg.Silence, routing.LongestPatience):
 		n.health = silent
+		n.detour.Lost()
 		l.evacuate(n, failSilent)
 	default:
 		n.health = silent
+		n.detour.Lost()
 		l.hedge(n)
 	}
 }

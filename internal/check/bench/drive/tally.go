@@ -101,7 +101,7 @@ type Second struct {
 	// Completed counts the operations that succeeded during the second, whenever
 	// they were due. Only this shows the rate of a server that is falling behind.
 	Completed int64
-	// Detours counts those that went round a hot slot's owner.
+	// Detours counts those that went round a busy owner.
 	Detours int64
 	// Lag is the most that the generator itself added to each wait, by starting the operation
 	// late and by leaving its reply unread.
