@@ -2,6 +2,7 @@ package collection
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -88,7 +89,11 @@ func (c *Collection) unindex(from, to int) {
 	first, _ := c.entryAt(from)
 	last, _ := c.entryAt(to - 1)
 	first, last = bytes.Clone(first), bytes.Clone(last)
+	lowest, highest := binary.BigEndian.Uint64(first), binary.BigEndian.Uint64(last)
 	c.entries.DeleteFunc(c.length(), c.entries.Len(), func(key, score []byte) bool {
+		if order := binary.BigEndian.Uint64(score); order < lowest || order > highest {
+			return false
+		}
 		key = c.scoreKey(score, c.decode(key, score).member)
 		return bytes.Compare(first, key) <= 0 && bytes.Compare(key, last) <= 0
 	})

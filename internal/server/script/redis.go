@@ -2,6 +2,7 @@ package script
 
 import (
 	"maps"
+	"math/bits"
 	"strings"
 
 	"github.com/regrid/regrid/internal/op"
@@ -164,7 +165,8 @@ func (e *Engine) readValue(reply []byte) (_ lua.Value, rest []byte) {
 		e.thread.Set(failure.Table(), keyCounted, lua.Bool(true))
 		return failure, rest
 	case op.Array:
-		list := e.thread.NewTable(0, 0)
+		// Lua would have grown it to a power of two, on which the length of a list with holes depends.
+		list := e.thread.NewTable(1<<bits.Len(uint(token.Int-1)), 0)
 		for i := range int(token.Int) {
 			var item lua.Value
 			item, rest = e.readValue(rest)

@@ -2,6 +2,7 @@ package leaves
 
 import (
 	"slices"
+	"time"
 
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -130,21 +131,23 @@ func (m *Map) DeleteFunc(from, to int, doomed func(key, value []byte) bool) {
 	first, index := m.locate(from)
 	i := first
 	for rank := from - index; rank < to; {
-		entries, kept, count := m.entries(i), m.entry[:0], 0
+		entries, kept, count, passed := m.entries(i), m.entry[:0], int(m.leaves[i].count), 0
+		m.Work += time.Duration(count) * entryWork
 		for at := 0; at < len(entries); rank++ {
 			key, value, end := entryAt(entries, at)
-			if rank < from || rank >= to || !doomed(key, value) {
-				kept, count = append(kept, entries[at:end]...), count+1
+			if rank >= from && rank < to && doomed(key, value) {
+				kept, count, passed = append(kept, entries[passed:at]...), count-1, end
 			}
-			at, m.Work = end, m.Work+entryWork
+			at = end
 		}
-		if m.entry = kept; count == 0 {
+		if count == 0 {
 			m.removeLeaves(i, i+1)
 			continue
 		}
-		if len(kept) < len(entries) {
-			m.count, m.size = m.count-(int(m.leaves[i].count)-count), m.size-(len(entries)-len(kept))
-			m.store(i, append(m.edit(i)[:0], kept...), count)
+		if passed > 0 {
+			m.entry = append(kept, entries[passed:]...)
+			m.count, m.size = m.count-(int(m.leaves[i].count)-count), m.size-(len(entries)-len(m.entry))
+			m.store(i, append(m.edit(i)[:0], m.entry...), count)
 		}
 		i++
 	}

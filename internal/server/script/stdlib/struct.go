@@ -60,7 +60,7 @@ func (l *layout) next() bool {
 				l.thread.Errorf("integral size %d is larger than limit of %d", l.size, maxIntegerBytes)
 			}
 		default:
-			if l.size == 0 && l.letter != 's' && !(l.lenient && escapeHas('w', l.letter)) {
+			if l.size == 0 && l.letter != 's' && (!l.lenient || !escapeHas('w', l.letter)) {
 				l.thread.ArgError(1, fmt.Sprintf("invalid format option '%s'", []byte{l.letter}))
 			}
 		}
@@ -117,10 +117,10 @@ func unsigned(n float64) uint64 {
 
 func (l *layout) appendNumber(dst []byte, n float64) []byte {
 	var bits uint64
-	switch {
-	case l.letter == 'f':
+	switch l.letter {
+	case 'f':
 		bits = uint64(math.Float32bits(float32(n)))
-	case l.letter == 'd':
+	case 'd':
 		bits = math.Float64bits(n)
 	default:
 		bits = unsigned(n)
