@@ -114,6 +114,16 @@ func Command(encoded []byte) []byte {
 	return encoded
 }
 
+// IsDrawn reports whether an encoded operation may draw its reply at random, as any script may. No other's reply will then do for it.
+func IsDrawn(encoded []byte) bool {
+	var o Op
+	drawn := o.Decode(encoded) && (o.Code == Eval || o.Flags&Drawn != 0)
+	for steps := wire.NewReader(o.Items); o.Code == Multi && steps.Len() > 0 && !drawn; {
+		drawn = IsDrawn(steps.Bytes())
+	}
+	return drawn
+}
+
 // Decode overwrites o, and reports whether the bytes were a valid operation.
 // The byte fields of o point into encoded.
 func (o *Op) Decode(encoded []byte) bool {

@@ -133,6 +133,7 @@ const (
 	BitOn      // the bit to set or find is 1
 	InBits     // a range counts bits, not bytes
 	OfAnyType  // the Length of a collection is its size
+	Drawn      // the reply is drawn at random
 )
 
 // Op is one operation. Fields that its Code does not read are left zero.

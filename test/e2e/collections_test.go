@@ -15,6 +15,7 @@ import (
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/check/previous"
+	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -90,6 +91,38 @@ func keysOfType(t *testing.T, c *client.Client, kind string) (keys []any) {
 		cursor, keys = page.([]any)[0].(string), append(keys, page.([]any)[1].([]any)...)
 	}
 	return keys
+}
+
+// A node sends like reads to their owner as one, and an owner's clock stands still for a batch.
+func TestPipelinedDrawsDiffer(t *testing.T) {
+	t.Parallel()
+	const draws = 20
+	grid := found(t, local.Options{Nodes: 3})
+	for _, keys := range []int{1, 30} {
+		var pipeline []byte
+		for i := range keys * draws {
+			pipeline = resp.AppendCommand(pipeline, "SRANDMEMBER", fmt.Sprint("{set}", i%keys), "-40")
+		}
+		for key := range keys {
+			say(t, plain, grid.Nodes[0].Addr, fmt.Sprint("SADD {set}", key, " a b c d"))
+		}
+		for _, node := range grid.Nodes {
+			s, drawn := session{addr: node.Addr}, map[string]bool{}
+			defer s.close()
+			for range 3 { // A connection's depth grows with its replies.
+				_, err := s.do("SCARD", "absent")
+				must(t, err)
+				_, err = s.conn.Write(pipeline)
+				must(t, err)
+				for range keys * draws {
+					reply, err := s.replies.Read()
+					must(t, errors.Join(err, reply.Err()))
+					drawn[reply.String()] = true
+				}
+			}
+			same(t, len(drawn), 3*keys*draws)
+		}
+	}
 }
 
 func TestCollectionsThroughKills(t *testing.T) {

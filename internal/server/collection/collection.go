@@ -31,7 +31,7 @@ type Collection struct {
 	entries leaves.Map
 	tally
 	marks  []mark
-	random rand.PCG
+	random *rand.Rand
 
 	// The rest belongs to the command that is running.
 	request
@@ -55,15 +55,15 @@ type mark struct {
 
 var spare = sync.Pool{New: func() any { return new(Collection) }}
 
-// Open starts work on a collection, and reports whether it is whole. The seeds decide which members are drawn at random.
-func Open(s leaves.Stored, seed1, seed2 uint64) (_ *Collection, whole bool) {
+// Open starts work on a collection, and reports whether it is whole.
+func Open(s leaves.Stored, random *rand.Rand) (_ *Collection, whole bool) {
 	c := spare.Get().(*Collection)
 	c.tally = tally{}
 	if r := wire.NewReader(s.Root); r.Len() > 0 {
 		c.size, c.arrivals, c.indexed = int(r.Uint32()), r.Uvarint(), r.Bool()
 		s.Root = r.Rest()
 	}
-	c.random.Seed(seed1, seed2)
+	c.random = random
 	whole = c.entries.Open(s)
 	c.marks = append(c.marks[:0], c.mark())
 	return c, whole

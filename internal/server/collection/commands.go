@@ -27,6 +27,8 @@ const (
 	Reveals
 	// Ranges marks a command whose work or reply can be far larger than its arguments.
 	Ranges
+	// Draws marks a read whose reply is drawn at random.
+	Draws
 
 	adds = Writes | Grows
 	pops = Writes | Reveals | Ranges
@@ -49,7 +51,7 @@ var Commands = [...][]Command{
 		{"hgetall", 2, Ranges, withValues, nil, (*Collection).whole},
 		{"hkeys", 2, Ranges, 0, nil, (*Collection).whole},
 		{"hvals", 2, Ranges, withValues | noMembers, nil, (*Collection).whole},
-		{"hrandfield", -2, Ranges, 0, parseDraw, (*Collection).randomMembers},
+		{"hrandfield", -2, Ranges | Draws, 0, parseDraw, (*Collection).randomMembers},
 		{"hscan", -3, Ranges, withValues, parseCursor, (*Collection).scan},
 	},
 	op.PlainSet: {
@@ -60,7 +62,7 @@ var Commands = [...][]Command{
 		{"smismember", -3, 0, listed, nil, (*Collection).contains},
 		{"scard", 2, 0, 0, nil, (*Collection).card},
 		{"smembers", 2, Ranges, 0, nil, (*Collection).whole},
-		{"srandmember", -2, Ranges, 0, parseDraw, (*Collection).randomMembers},
+		{"srandmember", -2, Ranges | Draws, 0, parseDraw, (*Collection).randomMembers},
 		{"sscan", -3, Ranges, 0, parseCursor, (*Collection).scan},
 	},
 	op.SortedSet: {
@@ -85,7 +87,7 @@ var Commands = [...][]Command{
 		{"zrevrangebyscore", -4, Ranges, byScore | backward, parseRange, (*Collection).ranged},
 		{"zrangebylex", -4, Ranges, byMember, parseRange, (*Collection).ranged},
 		{"zrevrangebylex", -4, Ranges, byMember | backward, parseRange, (*Collection).ranged},
-		{"zrandmember", -2, Ranges, 0, parseDraw, (*Collection).randomMembers},
+		{"zrandmember", -2, Ranges | Draws, 0, parseDraw, (*Collection).randomMembers},
 		{"zscan", -3, Ranges, withValues | scoresAsText, parseCursor, (*Collection).scan},
 	},
 	op.List: {

@@ -60,8 +60,6 @@ func (c *Collection) randomMembers() error {
 	return nil
 }
 
-func (c *Collection) below(n int) int { return int(c.random.Uint64() % uint64(n)) }
-
 func (c *Collection) drawWithRepeats(count int64) error {
 	if count > maxRepeats {
 		return errManyRepeat
@@ -74,7 +72,7 @@ func (c *Collection) drawWithRepeats(count int64) error {
 	c.spend(int(count), scoreWork)
 	c.startElements(int(count))
 	for start := len(c.reply); count > 0 && len(c.reply)-start <= op.MaxReply; count-- {
-		c.addElement(at(c.below(c.length())))
+		c.addElement(at(c.random.IntN(c.length())))
 	}
 	return nil
 }
@@ -84,14 +82,14 @@ func (c *Collection) drawDistinct(count int) []element {
 	if c.worthAPass(count) {
 		all := c.gather()
 		for i := range count {
-			k := i + c.below(len(all)-i)
+			k := i + c.random.IntN(len(all)-i)
 			all[i], all[k] = all[k], all[i]
 		}
 		return all[:count]
 	}
 	c.gathered = c.gathered[:0]
 	for drawn := map[int]bool{}; len(drawn) < count; {
-		if rank := c.below(c.length()); !drawn[rank] {
+		if rank := c.random.IntN(c.length()); !drawn[rank] {
 			drawn[rank], c.gathered = true, append(c.gathered, c.at(rank))
 		}
 	}

@@ -47,7 +47,7 @@ func (c *Collection) spop() error {
 func (c *Collection) popInOnePass(wanted int) {
 	unseen := c.length()
 	c.entries.DeleteFunc(0, unseen, func(key, value []byte) bool {
-		taken := c.below(unseen) < wanted
+		taken := c.random.IntN(unseen) < wanted
 		if unseen--; taken {
 			e := c.decode(key, value)
 			c.addElement(e)

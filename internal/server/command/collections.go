@@ -14,6 +14,9 @@ func collectionSpecs() (list []*Spec) {
 		for number, c := range commands {
 			s := write(c.Name, c.Arity, op.Op{Code: op.Collect, Type: op.Type(kind), Number: int64(number)}, nil)
 			s.Write, s.form = c.Traits&collection.Writes != 0, formCollection
+			if c.Traits&collection.Draws != 0 {
+				s.base.Flags = op.Drawn
+			}
 			list = append(list, s)
 		}
 	}

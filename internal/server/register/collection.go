@@ -27,7 +27,7 @@ func (r *Register) openMembers() *collection.Collection {
 		defer c.weigh(r.parts)
 	}
 	var whole bool
-	r.members, whole = collection.Open(s, uint64(r.env.Wall)^uint64(r.env.Now.Reading)<<32, r.version)
+	r.members, whole = collection.Open(s, r.env.Random)
 	r.damaged = r.damaged || !whole
 	return r.members
 }

@@ -3,6 +3,7 @@ package register
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -50,7 +51,7 @@ func newOwner(tb testing.TB) *owner {
 	t := &table.Table{BucketRecords: 32}
 	o := &owner{
 		tb: tb, table: t, key: []byte("uk"), slot: new(t.NewSlot()), follower: newSlot(),
-		env: Env{Wall: startWall, Window: window, Lanes: new(Lanes)}, ballot: table.Ballot{Epoch: 1},
+		env: Env{Wall: startWall, Window: window, Lanes: new(Lanes), Random: rand.New(rand.NewPCG(1, 1))}, ballot: table.Ballot{Epoch: 1},
 	}
 	o.setClock()
 	return o

@@ -9,6 +9,7 @@ package register
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -51,6 +52,8 @@ type Env struct {
 	Outage table.Ballot
 	// Lanes is what the owner has seen of acknowledgements. Its registers share one.
 	Lanes *Lanes
+	// Random draws the members of collections.
+	Random *rand.Rand
 	// ReceiptShare, unless zero, bounds the bytes of one register's receipts. See Share.
 	ReceiptShare int64
 	// Fullness is that of the slot's members. Unless it is Roomy, NoRoom is op.DiskFull or

@@ -134,7 +134,7 @@ func (x *Executor) env(l *paxos.Leader) register.Env {
 	env.Now, env.Dates, env.OldExpiries = moment.Moment{Epoch: l.Epoch(), Reading: x.Node.Date.Stored}, l.Slot().Dates(), x.oldExpiries
 	env.Fullness, env.NoRoom = x.fullness(l)
 	env.BootedUpgraded = !x.hadOldExpiries
-	env.Tight = x.Links.Health.AnyShort()
+	env.Tight, env.Random = x.Links.Health.AnyShort(), x.Random
 	return env
 }
 

@@ -1,6 +1,10 @@
 package forward
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/regrid/regrid/internal/op"
+)
 
 // This file lets a crowd that reads one large value share a try, so that the value is copied and sent once.
 //
@@ -20,7 +24,7 @@ func (r *Router) share(rt *route, req *Request) bool {
 	sentNow := ahead.transit.ticket != 0 && ahead.transit.batch == r.batch
 	// An owner answers a window of large reads at a time. The copies of that must fit the room for requests.
 	hasRoom := int(ahead.transit.sharers)+2 <= r.Limits.PendingBytes/max(r.Limits.CostlyWindow, 1)
-	if sentNow && hasRoom && bytes.Equal(ahead.Key, req.Key) && bytes.Equal(ahead.Op, req.Op) {
+	if sentNow && hasRoom && bytes.Equal(ahead.Key, req.Key) && bytes.Equal(ahead.Op, req.Op) && !op.IsDrawn(req.Op) {
 		req.transit.answeredBy, req.transit.sharers = ahead.transit.answeredBy, ahead.transit.sharers+1
 	}
 	return req.transit.answeredBy != req.transit.ticket
