@@ -44,6 +44,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [interpreter.md](interpreter.md) | A Lua interpreter of our own | |
 | [watches.md](watches.md) | Watching many keys on one connection | [standing-watches.md](standing-watches.md) |
 | [standing-watches.md](standing-watches.md) | A watch on an idle key costs nothing by itself | |
+| [collections.md](collections.md) | Hashes, sets, sorted sets and lists as one sorted map, cut into leaves | |
 | [many-keys.md](many-keys.md) | `MGET` and `DEL` across slots, as a pipeline inside one command | |
 | [moved.md](moved.md) | When a node says `MOVED`, so that stock clients find nodes again | |
 | [cluster-port.md](cluster-port.md) | Each key once from `SCAN` and `DBSIZE`, for plain and cluster clients | |

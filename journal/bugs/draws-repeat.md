@@ -5,6 +5,6 @@
 | Cause | Fix |
 |---|---|
 | The generator was seeded from the clock and the version whenever a register was opened. A batch has one time, and opens a register again if others have come between. | Draw from the engine's generator, which the simulator seeds. |
-| A forwarder lets like reads [share one trip](../fan-in.md) to the owner. | A draw has a flag, and shares none. Nor does a script, which may draw. |
+| A forwarder lets like reads [share one trip](herd-on-a-large-value-is-refused.md) to the owner. | A draw has a flag, and shares none. Nor does a script, which may draw. |
 
 `TestPipelinedDrawsDiffer` has both.

@@ -1,0 +1,66 @@
+# Hashes, sets, sorted sets and lists
+
+## The problem
+
+Semaphores, sliding windows and sessions in common libraries keep a hash, a sorted set or a list, and so failed. A script on one JSON value was the only stand-in: 5,900 heartbeats a second with 100 members,
+1,200 with 1,000, and out of steps at 15,000. A collection must be one register, so that ids, expiries and takeovers need nothing new. And a change must not ship all of it.
+
+## The layout
+
+| Option | Verdict |
+|---|---|
+| One packed value, with the [splices](large-values.md) of large strings | Not built. Each round compares and copies the whole value, and a new owner assembles it. |
+| A part for each change, cleaned later | Not built. That is a log, and a new owner would index every member: 125 to 390 ms for a million in a prototype. |
+| A B-tree whose inner nodes are parts | Not built. Each change would ship its path, too. |
+| **Sorted entries, cut into leaves that name nothing** | Chosen. The owner's directory follows from the leaves' first keys. In a prototype of a million members, leaves of 512 B shipped 425 B an add, and those of 4 KiB 2,970 B. |
+
+One map serves all four types, so splitting, joining, ranks and undo exist once.
+
+- **Leaves grow with the collection**, from 512 B to 4 KiB, at 1/512 of it. A takeover's patch lists 2,048 parts. At a fixed 512 B that would be about 700 KiB of entries; now a full sorted set of 20,164 UUIDs, whose entries take 1.98 MB, has 1,901 parts, and a full set 931.
+- **Up to one small leaf lives in the head**, so the millions of small hashes have no parts. Up to 16 parts are listed anew at each opening, so they keep nothing on Go's heap.
+- **Undo restores the very same leaves.** A leaf is copied before its first change after a mark. Inverse commands would have been simpler, but could leave a split behind, and a member at its brim refuses any growth.
+- **The directory is edited in place**, and flagged until it is sealed. An abandoned copy then costs a rebuild, and a round no copy.
+- **Members sort by hash**, which makes a scan's cursor a number that survives splits and failovers. Valkey lists small hashes and sets in order of arrival. It promises none, but a byte a member buys the same.
+- **A list's positions only rise**, and ranks come from the directory, so `LREM` needs no renumbering. `LINSERT` would, and is left out.
+- **The owner reads the arguments.** Valkey checks some before the key's type and some after, so the front could not give its errors. Parsing there too would have been a second parser.
+
+## What each change gained
+
+| Change | Before | After |
+|---|---|---|
+| No index by name in sorted sets up to 2 KiB (a41c2e55; 3a989f1c always has it). Windows of about 7 members on three nodes. | 1,009 and 990 B to peers, 3,237 and 3,126 B to disks, for each write | 602 and 597; 2,069 and 1,987. Processor time is the same. |
+| A reply's Lua table is sized at once, and a pass over the index copies only leaves that lose an entry. Measured together, on a busy machine. | 6.5, 7.5 and 7.7 µs for a script on a window of 10,000 | 5.9, 5.9 and 7.1 |
+
+A write to a plain key takes 3,994 instructions from opening to proposal, where it took 3,962, and 1,833 to parse, where it took 1,824 (cachegrind; timings were lost in the noise).
+
+On full collections, a trim, pop or read of everything took 2 to 4 ms, so it fits a step. Removing many members takes one pass, not a search for each.
+A restore took 8 to 14 ms with UUIDs, and up to 54 ms with 86,000 members of four bytes, before its lists were sized at once. That is the longest step that collections cause.
+
+## Beside Valkey
+
+The aim was twice the best durable Valkey of `scripts/compare.sh -c 4`. One run of 2 s each, before the second change above:
+
+| Workload | regrid | Valkey | Ratio | Steal, % |
+|---|--:|--:|--:|---|
+| `hash-hot` | 389,000 | 128,000 | 3.0 | 0 |
+| `hash-spread` | 923,000 | 748,000 in 15 shards | 1.2 | 9; 15 |
+| `window-hot` | 67,000 | 42,000 | 1.6 | 0 |
+| `window-spread` | 145,000 | 175,000 in 15 shards | 0.8 | 17; 29 |
+
+In the spread loads the commands take 3% of the nodes' time, so those rates are the engine's for any cold register. In `window-spread` the nodes used only 7 of their 20 cores, for a reason not yet known.
+A hot window is bound by its owner's one core: a quarter is Lua, a fifth the commands and a fifth sockets. Each admission also ships about 500 B, nearly all of it two random leaves of the index by name.
+An index that only the owner keeps would save those, but a new owner would have to build it.
+
+## Toward 64 MiB
+
+No stored byte depends on the limit, or on the size or number of leaves. A million UUIDs would take 43 MB in about 15,000 leaves. What must change is all in memory or in messages:
+
+- Patches must name the parts that were dropped, and not those kept. Searches for packs of receipts must not walk over leaves.
+- The directory is one array, with ranks by summing. It needs a second level, and to be built across steps.
+- Dumps, restores and trims of everything must go in pages. A dump that fits one value is why the limit is 1 MiB.
+
+## Wrong guesses and loose ends
+
+- Valkey does not always agree with itself. `LIMIT` with a negative offset, and the digits of `ZSCAN`'s scores, depend on its encoding, and `LSET` takes an index beyond 32 bits. Those are left out of the comparison.
+- The comparison missed that [draws repeated](bugs/draws-repeat.md).
+- An owner of release 5 refuses a command on a collection as malformed, and keeps no receipt. A duplicate that is held up until after the upgrade's finish, yet within the retry window, would then run.
