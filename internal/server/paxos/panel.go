@@ -98,8 +98,8 @@ func (l *Leader) seat() {
 // Members returns how many the slot has.
 func (l *Leader) Members() int { return bits.OnesCount16(uint16(l.seated().all)) }
 
-// SameMembers reports whether two leaders are known to have the same, in the same roles.
-func (l *Leader) SameMembers(other *Leader) bool { return l.seated() == other.panel }
+// SameMembers reports whether two leaders are known to have the same, in the same roles. The other may be nil.
+func (l *Leader) SameMembers(other *Leader) bool { return other != nil && l.seated() == other.panel }
 
 // Majority is quorum.Header.Majority, without a look at the slot's own list of members, which is seldom cached.
 func (l *Leader) Majority(agrees func(*quorum.Peer) bool) bool {

@@ -76,20 +76,25 @@ func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
 // program could otherwise fill their disks just as it is proposed.
 func (x *Executor) awaitsBacking(t *tenure, o *forward.Operation) bool {
 	x.wantsRoomUntil = x.Clock.Awake + timing.AnswerWithin
-	return !t.leader.Majority(func(p *quorum.Peer) bool { return p.Alive && x.Links.Health.Backed(p) }) && x.costly(t, o)
+	if l := t.leader; l.SameMembers(x.knownRoom.backed) || l.Majority(func(p *quorum.Peer) bool { return p.Alive && x.Links.Health.Backed(p) }) {
+		x.knownRoom.backed = l
+		return false
+	}
+	return x.costly(t, o)
 }
 
 // WantsRoom reports whether there has lately been such a write.
 func (x *Executor) WantsRoom() bool { return x.Clock.Awake < x.wantsRoomUntil }
 
-// knownRoom says that most of a leader's members had room for so many bytes, earlier in the batch.
+// knownRoom is what has been found earlier in the batch. Most slots have the same members as the last.
 type knownRoom struct {
-	leader *paxos.Leader
-	bytes  int
+	// Most of the members of roomy had room for so many bytes, and most of those of backed had secured theirs.
+	roomy, backed *paxos.Leader
+	bytes         int
 }
 
 func (x *Executor) majorityHasRoom(l *paxos.Leader, bytes int) bool {
-	if known := x.knownRoom; bytes <= known.bytes && l.SameMembers(known.leader) {
+	if known := x.knownRoom; bytes <= known.bytes && l.SameMembers(known.roomy) {
 		return true
 	}
 	hasRoom := func(bytes int) bool {
@@ -98,7 +103,7 @@ func (x *Executor) majorityHasRoom(l *paxos.Leader, bytes int) bool {
 	if !hasRoom(2 * bytes) { // The next writes will ask for a little more.
 		return hasRoom(bytes)
 	}
-	x.knownRoom = knownRoom{l, 2 * bytes}
+	x.knownRoom.roomy, x.knownRoom.bytes = l, 2*bytes
 	return true
 }
 
