@@ -67,6 +67,9 @@ type cursor struct {
 	key   []byte
 	part  table.Ballot
 	draft bool
+	// last is the newest of the register's parts when its turn came. Later ones are in later commits, and a turn
+	// that went on to them might never end.
+	last table.Ballot
 	// draftsEnded is the slot's count as of then.
 	draftsEnded uint32
 }
@@ -87,6 +90,9 @@ const (
 	// hardStateBytes bounds what a slot stores beside its registers.
 	hardStateBytes = 256
 )
+
+// afterAll is later than the ID of any part.
+var afterAll = table.Ballot{Epoch: math.MaxUint32, Seq: math.MaxUint64}
 
 // size bounds what it takes to write all of it again.
 func (h holdings) size() int64 { return h.bytes + h.slots*hardStateBytes }
@@ -276,13 +282,13 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 	case at.key != nil:
 		c.cursor = cursor{position: at.position}
 		if at.draftsEnded != s.DraftsEnded() { // The register's parts may now be the draft's.
-			at.part, at.draft = table.Ballot{}, false
+			at.part, at.last, at.draft = table.Ballot{}, afterAll, false
 		}
 		if at.draft {
 			return c.carryDraft(payload, s, at.part, end)
 		}
 		if r := registers.Get(at.key); r != nil {
-			return c.carryRecord(payload, s, r, at.part, end)
+			return c.carryRecord(payload, s, r, at.part, at.last, end)
 		}
 		return payload
 	case at.position < table.End:
@@ -291,7 +297,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 				c.credit, end = c.credit-skipCost, end-skipCost
 				c.saving += max(2*registers.BytesOf(r)-skipCost, 0) // as many new bytes would have gone with it
 			} else {
-				payload = c.carryRecord(payload, s, r, table.Ballot{}, end)
+				payload = c.carryRecord(payload, s, r, table.Ballot{}, afterAll, end)
 			}
 			return len(payload) < end && c.cursor.key == nil
 		})
@@ -314,10 +320,10 @@ func (c *carrier) writtenSinceWatermark(r table.Record) bool {
 	return c.underWay.commit >= c.first && uint64(c.ordinal(c.file.open)-r.When().Commit) <= c.file.open-c.underWay.commit
 }
 
-// carryRecord appends a record with its parts from the given one on.
-func (c *carrier) carryRecord(payload []byte, s *paxos.Slot, r table.Record, from table.Ballot, end int) []byte {
+// carryRecord appends a record with its parts between two IDs.
+func (c *carrier) carryRecord(payload []byte, s *paxos.Slot, r table.Record, from, last table.Ballot, end int) []byte {
 	r.Describe(&c.change)
-	cut := c.takeParts(s, s.Registers().Parts(r), from, end-len(payload))
+	cut := c.takeParts(s, s.Registers().Parts(r), from, last, end-len(payload))
 	r.SetCommit(c.ordinal(c.file.open), !cut && from == table.Ballot{})
 	payload = s.AppendChange(payload, &c.change, r.When())
 	if !cut && s.Registers().Draft().For(r.Key()) {
@@ -330,19 +336,22 @@ func (c *carrier) carryDraft(payload []byte, s *paxos.Slot, from table.Ballot, e
 	parts := s.Registers().DraftParts()
 	c.change.Reset()
 	c.change.Key, c.change.Sum = s.Registers().Draft().Key, parts.Sum()
-	if c.takeParts(s, parts, from, end-len(payload)) {
+	if c.takeParts(s, parts, from, afterAll, end-len(payload)) {
 		c.cursor.draft = true
 	}
 	return s.AppendDraft(payload, &c.change)
 }
 
-// takeParts adds parts to the change from the given one on. If they do not fit, it stops
+// takeParts adds parts between two IDs to the change. If they do not fit, it stops
 // the cursor at the first that is left, unless another key of the same position has stopped it.
-func (c *carrier) takeParts(s *paxos.Slot, parts *table.Parts, from table.Ballot, room int) (cut bool) {
+func (c *carrier) takeParts(s *paxos.Slot, parts *table.Parts, from, last table.Ballot, room int) (cut bool) {
 	if parts == nil {
 		return false
 	}
 	parts.Ascend(from, func(part table.Part) bool {
+		if last.Less(part.ID) {
+			return false
+		}
 		cut = room <= 0 && len(c.change.Add) > 0 && c.cursor.key == nil
 		if cut {
 			c.cursor.key, c.cursor.part, c.cursor.draftsEnded = bytes.Clone(c.change.Key), part.ID, s.DraftsEnded()
@@ -351,5 +360,8 @@ func (c *carrier) takeParts(s *paxos.Slot, parts *table.Parts, from table.Ballot
 		}
 		return !cut
 	})
+	if cut {
+		parts.DescendFrom(last, func(newest table.Part) bool { c.cursor.last = newest.ID; return false })
+	}
 	return cut
 }

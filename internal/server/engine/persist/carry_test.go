@@ -121,3 +121,23 @@ func TestABusyRegisterCarriesLittleDataSlowly(t *testing.T) {
 		s.expectLoadable(t)
 	}
 }
+
+func TestATurnEndsThoughItsRegisterGainsPartsFasterThanTheyAreCarried(t *testing.T) {
+	s := newSpread(t, 0)
+	s.Limits.KeptBytes = 16 << 10
+	const partBytes, held = 1000, 200
+	l := s.leaders[0]
+	var ids []table.Ballot
+	s.run(2, func(serial int) {
+		ids = append(ids, l.NextID())
+		c := table.Change{Key: []byte("ubusy"), Add: []table.Part{{ID: ids[serial], Data: make([]byte, partBytes)}}}
+		if serial > held { // The first part stays for good, so it must be carried.
+			c.Drop = []table.Ballot{ids[serial-held]}
+		}
+		l.Propose(&c, table.HashOf(c.Key))
+	})
+	if int64(s.peak) > 2*shortestRound*s.Limits.KeptBytes {
+		t.Errorf("%d bytes of data took %d on disk, after %d of writes", held*partBytes, s.peak, s.fresh)
+	}
+	s.expectLoadable(t)
+}
