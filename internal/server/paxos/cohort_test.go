@@ -35,7 +35,7 @@ func TestAHeldAnswerEndsWithItsLink(t *testing.T) {
 	c.isolate(2)
 	c.deliver(c.release(1, 3)...)
 	c.deliver(c.release(1, 4)...)
-	stored := owner.leader().Follower(owner.peers.Peer(2)).Stored
+	stored := owner.leader().follower(owner.peers.Peer(2)).stored
 	c.expect(stored == 0, "unsafe: the next run of a member would count as having stored through %d", stored)
 }
 

@@ -403,7 +403,7 @@ var ofTheDisk = []heuristic{
 		never("engine/persist/carry.go", "c.file.window > most")),
 	missed("a full disk carries more", persist, "TestAFullDiskKeepsLittleMoreThanWhatIsLive",
 		instead("engine/persist/file.go", "fullShare * int64(fresh)", "int64(fresh)")),
-	missed("a small commit's block is filled", sim, "TestShardsAtRestDoNotKeepOldCommits",
+	missed("a small commit's block is filled", persist, "TestALoneWriterKeepsASmallFileSmall",
 		never("engine/persist/file.go", "f.fresh > 0")),
 	missed("a large share is carried over several steps", persist, "TestAnEngineCarriesForAnotherInShortSteps",
 		instead("engine/persist/carry.go", "max(c.credit-max(int(own), c.limits.CarryBytes), 0)", "0")),

@@ -141,3 +141,18 @@ func TestATurnEndsThoughItsRegisterGainsPartsFasterThanTheyAreCarried(t *testing
 	}
 	s.expectLoadable(t)
 }
+
+func TestALoneWriterKeepsASmallFileSmall(t *testing.T) {
+	s := newSpread(t, 20)
+	s.Limits.KeptBytes = 16 << 10
+	for register := range 400 {
+		s.write(register, false)
+	}
+	for range 2000 {
+		s.write(0, false)
+		s.Pass(parttest.Step)
+	}
+	if live := s.Node.Table.Bytes; int64(s.peak) > 4*live {
+		t.Errorf("%d bytes of data took %d on disk", live, s.peak)
+	}
+}
