@@ -85,10 +85,12 @@ type session struct {
 	transaction *transaction
 	guard       *guard
 	detours     *detours
-	timer       *time.Timer
-	addr        net.Addr
-	connected   time.Duration
-	profile     login.Profile
+
+	// An ordinary request needs nothing from here on, so that is not prefetched.
+	timer     *time.Timer
+	addr      net.Addr
+	connected time.Duration
+	profile   login.Profile
 }
 
 // open is called by the first worker that serves the session.

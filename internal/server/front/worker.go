@@ -3,6 +3,7 @@ package front
 import (
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/prefetch"
@@ -39,7 +40,7 @@ type worker struct {
 }
 
 // Prefetch makes a session a poll.Prefetcher.
-func (s *session) Prefetch() { prefetch.Value(s) }
+func (s *session) Prefetch() { prefetch.Value((*[unsafe.Offsetof(s.timer)]byte)(unsafe.Pointer(s))) }
 
 // Begin lends the session a worker, and takes in the requests that have finished.
 func (s *session) Begin(pool *poll.Worker) {
