@@ -418,6 +418,8 @@ var ofTheFront = []heuristic{
 		never("front/admission/pacer.go", "full && delay > p.target()")),
 	missed("the window allows for the base delay", admission, "TestALongerPathIsNoOverload",
 		never("front/admission/pacer.go", "p.leastFor > delay")),
+	missed("the base delay falls while requests await a step", admission, "TestASlowSpellInAFloodLeavesNoLongQueue",
+		never("front/admission/pacer.go", "forStep > longWait/2")),
 	missed("the window allows for distance", admission, "TestALongerPathIsNoOverload",
 		skip("front/admission/gate.go", "p.distance = g.host.Distance()")),
 	missed("early refusals", admission, "TestAFloodIsServedToCapacityAndTheRestRefusedAtOnce",

@@ -148,6 +148,18 @@ func TestNoOneIsLeftInLineInAnOutage(t *testing.T) {
 	}
 }
 
+func TestASlowSpellInAFloodLeavesNoLongQueue(t *testing.T) {
+	m, light := warmModel()
+	m.add(crowd{conns: 20, rate: 2 * capacity})
+	m.ownQueue, m.path = true, 100*time.Millisecond
+	m.run(4 * time.Second)
+	m.path = 2 * tick
+	m.run(time.Second)
+	if m.run(time.Second); !light.spared(prompt) {
+		t.Errorf("light clients: %v; %+v", light, m.gate.pacer)
+	}
+}
+
 // The node knows when its majority is suddenly far away, but not when the disks become slow.
 func TestALongerPathIsNoOverload(t *testing.T) {
 	for _, known := range []bool{true, false} {

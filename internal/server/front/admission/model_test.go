@@ -21,6 +21,8 @@ const (
 type model struct {
 	rate           int
 	path, distance time.Duration
+	// ownQueue puts a third of the queue on the node itself, which cannot see the rest.
+	ownQueue bool
 
 	gate    *Gate
 	workers [2]Worker
@@ -152,7 +154,11 @@ func (m *model) visit(w *Worker, c *client) {
 	c.due = false
 	w.Begin(&c.Conn, m.now, Input{})
 	for _, r := range c.finished {
-		w.Finish(c.User(), Overhead, m.now-r.started, 0) // as if the queue were on another node
+		var queued time.Duration
+		if m.ownQueue {
+			queued = (r.stepped - r.started) / 3
+		}
+		w.Finish(c.User(), Overhead, m.now-r.started, queued)
 		c.served = append(c.served, m.now-r.sent)
 	}
 	w.MayReport()

@@ -48,9 +48,9 @@ func (p *pacer) update(l *load, elapsed time.Duration, overloaded bool) {
 		p.rate = smooth(p.rate, l.finished, elapsed)
 	}
 	if l.finished > 0 {
-		delay := mean(l.delay, l.finished)
-		p.learnBase(max(delay-p.distance-mean(l.queued, l.finished), 0), l.inFlight)
-		queued = queued || full && delay > p.target() || mean(l.queued, l.finished)+mean(l.unread, l.asked) > longWait
+		delay, forStep := mean(l.delay, l.finished), mean(l.queued, l.finished)
+		p.learnBase(max(delay-p.distance-forStep, 0), forStep, l.inFlight)
+		queued = queued || full && delay > p.target() || forStep+mean(l.unread, l.asked) > longWait
 	}
 	// A sample is late only if no worker was busy.
 	p.pressure = max(p.pressure-elapsed, 0)
@@ -60,8 +60,10 @@ func (p *pacer) update(l *load, elapsed time.Duration, overloaded bool) {
 	p.crowded = overloaded || p.pressure > standsAfter+Interval/2 || p.crowded && p.pressure > 0
 }
 
-func (p *pacer) learnBase(delay time.Duration, inFlight int) {
+func (p *pacer) learnBase(delay, forStep time.Duration, inFlight int) {
 	switch {
+	case forStep > longWait/2:
+		p.base -= p.base / 8 // A smaller window would keep the node as busy.
 	case p.leastFor > delay:
 		// The least window has not cured the delay, so it is no queue. The disks may have become slow.
 		p.base = delay
