@@ -42,6 +42,7 @@ Deleted: `calmBacklog`, `refuseAfter`, the rule that refusals count as backlog, 
 | A rate that is still rising makes any new closed loop look hopeless | Ten seconds of refusals | The backlog must be growing, or have stood for 0.4 s |
 | With disks that suddenly take 65 ms, the window shrank for good | 17,000 of 150,000 a second served | If the least window does not cure a delay, that delay is the base |
 | A user that was starved as it began stayed heavy | | Its refusals end when its commands have found room for 240 ms |
+| That last chance let in all of a closed loop of one second, just before it counted as overloaded | Light clients waited 693 ms | It is only for a backlog that can be worked off in time |
 
 **A wrong guess.** To keep one slow commit from closing the window, its rate was let fall only by a tenth in each sample, and samples without answers were skipped. Answers come in bursts, so both overstate the rate,
 and the window then settled far below capacity without reaching its floor. A crowded node now averages all samples alike.
@@ -61,6 +62,18 @@ One node of one core on a crowded machine, one run each, with 2,000 to 8,000 flo
 
 The second row gained little because a flooding connection that is kept waiting sends 10 commands a second, and a light one 5. In the fourth, workers wrote replies first, and each reply let in another command that had been held back, so no input was read.
 The last is for the start of a flood, whose sockets are not known to be heavy until each has been read once.
+
+`regrid chaos --mode alone --faults overload --rate 2000 --callers 64` floods as fast as TCP allows. Five nodes and the flood shared four crowded cores, and these are the checked callers' figures:
+
+| | Their p99, ms | Their errors |
+|---|---|---|
+| The old rule | 195, 222, 219, 281, 197 | 82, 79, 141, 117, 134 |
+| The new one | 352, 383, 340, 383 | 66, 24, 23, 10 |
+| The base delay falls while requests await a step | 324, 336, 311 | 91, 72, 38 |
+| At most 16 refusals for each request that can be served, or 800,000 a second | 242, 231 | 10, 0 |
+
+In the second row, a moment without CPU had passed for a slow disk. In the third, each node refused 2.7 million commands a second and served 17,000. With the budget it served 21,000.
+[The first budget](overload.md) had been dropped because it left a stale queue in the kernel. This one does too, but only beyond about 17 times the capacity.
 
 ## What is left
 

@@ -71,17 +71,19 @@ func (w *Worker) judge(cmd Command) Verdict {
 	c, limit := w.conn, int(w.gate.limit.Load())
 	used := int(w.gate.inFlight.Load()) + w.inFlight
 	stale := cmd.HeldBack+w.input.Unread > patience
-	if cmd.HeldBack > w.gate.MaxWait || cmd.Retried && stale && w.input.HungUp {
-		return Refuse
-	}
+	late := cmd.HeldBack > w.gate.MaxWait || cmd.Retried && stale && w.input.HungUp
 	room := w.hasRoom(used, min(int(w.gate.window.Load()), limit/2)) || w.isLastChance(cmd)
 	if cmd.Retried && c.user.overloaded.Load() && w.heavy() {
 		// To refuse a lone command takes the same system calls as to serve it.
-		if alone := cmd.Newest && c.inFlight == 0; !alone && (stale || w.input.Behind || !room) || !room && cmd.HeldBack > patience {
+		alone := cmd.Newest && c.inFlight == 0
+		excess := !alone && (stale || w.input.Behind || !room) || !room && cmd.HeldBack > patience
+		if late || excess && !c.user.refusalsSpent.Load() {
 			return Shed
 		}
 	}
 	switch {
+	case late:
+		return Refuse
 	case !room:
 		return Wait
 	case used >= limit || used >= limit/2 && cmd.Size > largeCommand:

@@ -93,6 +93,15 @@ func TestRefusalsEndThoughCallersRetryAtOnce(t *testing.T) {
 	}
 }
 
+func TestSendersThatNeverWaitGetNoEndlessRefusals(t *testing.T) {
+	m, light := warmModel()
+	flood := m.add(crowd{conns: 20, depth: capacity / 20})
+	m.run(time.Second)
+	if m.run(time.Second / 4); len(flood.refused) == 0 || len(flood.refused) > 2*refusalsEach*len(flood.served) || !light.spared(prompt) {
+		t.Errorf("the flood: %v; light clients: %v", flood, light)
+	}
+}
+
 func TestCapacityIsSharedAmongUsersBeforeConnections(t *testing.T) {
 	m, _ := warmModel()
 	wide := m.add(crowd{user: "wide", conns: 10_000, rate: 3 * capacity})

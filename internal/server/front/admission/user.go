@@ -15,6 +15,9 @@ const (
 	// Refusals leave no backlog to judge by, and callers that retry at once look like a flood that goes on.
 	// So after refusalSpell the backlog is let grow again.
 	refusalSpell = 10 * time.Second
+	// Refusing is not free, and a sender that never waits refills its socket at once. So in a sample a user gets up to
+	// refusalsEach for each request that it can be served, or cheapRefusals if that is more. Beyond that, TCP slows it.
+	refusalsEach, cheapRefusals = 16, 16 << 10
 	// bestMemory is about the time for which a rate counts as one that the user can get.
 	bestMemory = 2 * time.Second
 	// usageSlack keeps a few commands in a row from making a connection heavy.
@@ -75,10 +78,10 @@ type User struct {
 	// level is the usage to which all connections would have to be cut to fit what the user gets.
 	// One is heavy beyond heavyFrom.
 	level, heavyFrom atomic.Int64
-	// It copes if it is being served at a crowded node, and is not overloaded.
-	overloaded, copes atomic.Bool
-	allowance         allowance
-	_                 [64]byte
+	// It copes if it is being served at a crowded node, and can work off its backlog in time.
+	overloaded, refusalsSpent, copes atomic.Bool
+	allowance                        allowance
+	_                                [64]byte
 
 	load load
 	line fifo.Queue[*place]
@@ -97,6 +100,14 @@ func newUser(name string, index int) *User {
 	u.level.Store(Overhead)
 	u.heavyFrom.Store(math.MaxInt64)
 	return u
+}
+
+// add takes a worker's report.
+func (u *User) add(change *load) {
+	u.load.add(change)
+	if u.load.denied > max(cheapRefusals, int(refusalsEach*u.best*Interval.Seconds()/Overhead)) {
+		u.refusalsSpent.Store(true)
+	}
 }
 
 // measure takes a sample, and reports whether that shows the user to be overloaded.
@@ -140,9 +151,10 @@ func (u *User) noteBacklog(backlog float64, p *pacer) {
 // isHopeless goes by the best rate of late, so a stall leaves a backlog of just its own length. That rate says little
 // of a load that has just begun. So a backlog that does not grow, as in a closed loop, must also have stood for long.
 func (u *User) isHopeless(p *pacer) bool {
-	return (u.grownFor > standsAfter || u.behindFor > hopeless) && (p.crowded || u.backlog > float64(p.calmWindow())) &&
-		u.backlog > u.best*(hopeless+2*p.distance).Seconds()
+	return (u.grownFor > standsAfter || u.behindFor > hopeless) && (p.crowded || u.backlog > float64(p.calmWindow())) && !u.isInTime(p)
 }
+
+func (u *User) isInTime(p *pacer) bool { return u.backlog <= u.best*(hopeless+2*p.distance).Seconds() }
 
 // rivals is what the users of a node have between them.
 type rivals struct {
@@ -169,7 +181,8 @@ func (u *User) setTerms(p *pacer, all rivals) {
 	u.heavyFrom.Store(heavyFrom)
 	u.share.Store(int64(u.shareOf(p.window(), all)))
 	u.overloaded.Store(u.refuseFor > 0)
-	u.copes.Store(p.crowded && u.refuseFor == 0 && u.load.finished > 0)
+	u.refusalsSpent.Store(false)
+	u.copes.Store(p.crowded && u.refuseFor == 0 && u.load.finished > 0 && u.isInTime(p))
 	u.load = load{inFlight: u.load.inFlight, demand: u.load.demand}
 }
 

@@ -178,7 +178,7 @@ func (w *Worker) Report(now time.Duration) {
 	g := w.gate
 	g.mu.Lock()
 	for _, u := range w.changed {
-		u.load.add(&w.loads[u.Index])
+		u.add(&w.loads[u.Index])
 		w.loads[u.Index] = load{}
 	}
 	g.inFlight.Add(int64(w.inFlight))
