@@ -141,6 +141,7 @@ restart() (
 )
 
 # crowd FLAG... has stock clients connect at once to a node of one core.
+# shellcheck disable=SC2120
 crowd() (
 	local pid markers pinned=(taskset -c 0) addr=(--addr "127.0.0.1:$port")
 	markers=$(mktemp -d -p /dev/shm)
