@@ -31,7 +31,8 @@ One map serves all four types, so splitting, joining, ranks and undo exist once.
 | No index by name in sorted sets up to 2 KiB (a41c2e55; 3a989f1c always has it). Windows of about 7 members on three nodes. | 1,009 and 990 B to peers, 3,237 and 3,126 B to disks, for each write | 602 and 597; 2,069 and 1,987. Processor time is the same. |
 | A reply's Lua table is sized at once, and a pass over the index copies only leaves that lose an entry. Measured together, on a busy machine. | 6.5, 7.5 and 7.7 µs for a script on a window of 10,000 | 5.9, 5.9 and 7.1 |
 
-A write to a plain key takes 3,994 instructions from opening to proposal, where it took 3,962, and 1,833 to parse, where it took 1,824 (cachegrind; timings were lost in the noise).
+An add to a plain key went from 3,962 instructions to 3,994, from opening to proposal, and from 1,824 to 1,833 to parse (cachegrind; timings were lost in the noise).
+Skipping three calls that had nothing to do brought the first to 3,929. A set went from 4,192 to 4,177.
 
 On full collections, a trim, pop or read of everything took 2 to 4 ms, so it fits a step. Removing many members takes one pass, not a search for each.
 A restore took 8 to 14 ms with UUIDs, and up to 54 ms with 86,000 members of four bytes, before its lists were sized at once. That is the longest step that collections cause.

@@ -151,6 +151,7 @@ load() {
 	etcd,spread) echo spread --callers 2048 --conns 2048 --pipeline 1 ;;
 	valkey,*spread) echo "$2" --callers 16384 --conns 64 --pipeline 512 ;;
 	sharded,*spread) echo "$2" --callers $((4096 * shards)) --conns $((10 * shards)) --pipeline 4096 ;;
+	regrid,window-spread) echo "$2" --callers 12288 --conns 64 --pipeline 1024 ;; # more would wait long enough to hedge
 	regrid,*spread) echo "$2" --callers 32768 --conns 64 --pipeline 1024 ;;
 	etcd,*pipelined) echo counters --conns 4000 --pipeline 1 "$search" 2000 ;;
 	valkey,pipelined) echo counters --conns 64 --pipeline 1024 --gather 1ms "$search" 200000 ;;

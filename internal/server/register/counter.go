@@ -41,7 +41,9 @@ func (r *Register) add(o *op.Op, out *outcome) {
 	out.applied, out.sum, out.step = true, sum, sum-current
 	r.touch()
 	r.setNumber(sum)
-	r.setExpiry(o)
+	if o.Expiry != op.KeepExpiry {
+		r.setExpiry(o)
+	}
 }
 
 func (r *Register) setNumber(n int64) {

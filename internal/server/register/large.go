@@ -93,21 +93,25 @@ func applyEdits(value, edits []byte) []byte {
 
 // load makes a large value or a collection available, and reports whether the state is whole.
 func (r *Register) load() bool {
-	switch {
-	case r.loaded:
-	case r.kind != op.String:
-		r.collected, r.loaded = int32(r.openMembers().Size()), true
-		r.work += r.members.TakeWork()
-	default:
-		if c := &r.chain; c.splices > 0 && r.parts != nil && r.parts.Assembled() == nil {
-			r.work += scanWork(min(c.debt*movedPerDebt, c.splices*c.size)) // the most that its edits move
-		}
-		r.sealedValue = r.chain.value(r.parts)
-		r.value, r.owned, r.loaded = r.sealedValue, false, true
-		r.damaged = len(r.value) != r.chain.size
-		r.work += copyWork(len(r.value))
+	if !r.loaded {
+		r.loadParts()
 	}
 	return !r.damaged
+}
+
+func (r *Register) loadParts() {
+	if r.kind != op.String {
+		r.collected, r.loaded = int32(r.openMembers().Size()), true
+		r.work += r.members.TakeWork()
+		return
+	}
+	if c := &r.chain; c.splices > 0 && r.parts != nil && r.parts.Assembled() == nil {
+		r.work += scanWork(min(c.debt*movedPerDebt, c.splices*c.size)) // the most that its edits move
+	}
+	r.sealedValue = r.chain.value(r.parts)
+	r.value, r.owned, r.loaded = r.sealedValue, false, true
+	r.damaged = len(r.value) != r.chain.size
+	r.work += copyWork(len(r.value))
 }
 
 // sealValue stores the round's last value as a splice if that is cheap, and

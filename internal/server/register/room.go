@@ -54,10 +54,13 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	if r.overdue() && !rightEitherWay(o) {
 		return op.AppendText(reply, op.Error, overdueRefusal), false
 	}
-	defer r.returnHost()
 	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.ClocksDisagree() && !r.expiry.disputed && r.expiry.spread == 0 {
-		return r.run(o, reply), true
+		if reply = r.run(o, reply); r.host != nil {
+			r.returnHost()
+		}
+		return reply, true
 	}
+	defer r.returnHost()
 	start, before := len(reply), r.checkpoint()
 	r.changed, r.undated = false, ""
 	reply = r.run(o, reply)
