@@ -416,8 +416,8 @@ func TestRestsFollowTheLoad(t *testing.T) {
 	}
 	// A crowd has kept every worker busy.
 	p.load, p.loadAt = 2*float64(len(workers)), now
-	for i, gaps := range []time.Duration{1, 1, 2, 3} {
-		if next, _, _ := p.plan(&workers[i], now, now, false); next != now+gaps*longestGap {
+	for i, halves := range []time.Duration{2, 1, 2, 3} {
+		if next, _, _ := p.plan(&workers[i], now, now, false); next != now+halves*longestGap/2 {
 			t.Errorf("worker %d rests for %v", i, next-now)
 		}
 	}

@@ -60,6 +60,8 @@ type pool struct {
 	pair pair
 	// lastTurn is the latest time for which another worker has planned its turn.
 	lastTurn time.Duration
+	// spareAt is when a turn last ended with no socket waiting, or with the machine behind.
+	spareAt time.Duration
 	// load is the number of cores that turns have lately kept busy, as of loadAt.
 	load   float64
 	loadAt time.Duration
@@ -97,6 +99,9 @@ func (p *pool) work(w *Worker) {
 		if wide != nil && p.size > 1 && wide.Wide() {
 			p.workWide(w, wide)
 			driving, slice = false, timeSlice
+		}
+		if driving && p.driveApart(w) {
+			continue
 		}
 		if p.paired() && p.help(w) {
 			driving, slice = false, timeSlice
@@ -187,11 +192,14 @@ func (p *pool) stopDriving(w *Worker) {
 
 // plan returns when a worker's next turn is to begin, given its last, and for how long it may
 // serve ordinary sockets before and after a step. The driver takes one turn in each gap, and
-// leaves to the others what does not fit. All the others together take one more.
+// leaves to the others what does not fit. All the others together take two more.
 func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time.Duration, driving bool, slice time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.addLoad(began, ended)
+	if more || p.queues.length.Load() == 0 {
+		p.spareAt = ended
+	}
 	gap := p.gap()
 	driving, slice = p.driver == w, timeSlice
 	if driving && p.queues.length.Load() <= backlog {
@@ -208,7 +216,7 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	case driving:
 		return began + gap, driving, slice
 	}
-	p.lastTurn = max(p.lastTurn, began) + gap
+	p.lastTurn = max(p.lastTurn, began) + gap/2
 	return p.lastTurn, driving, slice
 }
 

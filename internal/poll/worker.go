@@ -126,11 +126,18 @@ func (w *Worker) Behind() bool { return w.poller.queues.length.Load() > 0 }
 // in which the replies can be written, so it comes first. But once replies pile up they do, or an
 // overloaded node would go on taking requests whose replies come too late.
 func (w *Worker) serveInput(slice time.Duration) {
-	if slice == 0 || w.poller.queues.lengthOf(scheduled) > mostDeferred {
+	if slice == 0 || w.takenFirst() == foreground {
 		w.serve(foreground, slice)
 	} else {
 		w.serve(inputs, timeSlice)
 	}
+}
+
+func (w *Worker) takenFirst() prioritySet {
+	if w.poller.queues.lengthOf(scheduled) > mostDeferred {
+		return foreground
+	}
+	return inputs
 }
 
 // serve takes sockets from those queues for up to slice, and urgent ones for up to
