@@ -153,17 +153,17 @@ func (d *driver) Step(w *poll.Worker) (due time.Time) {
 		r.take()
 	}
 	mono, now := d.links.listen(), d.links.now
-	var took stepTimes
 	var spent time.Duration
 	for left := len(d.runners); left > 0 && spent < longestRound; left-- {
 		r := d.runners[d.next]
-		if d.next = (d.next + 1) % len(d.runners); r.needsStep(now) {
+		d.next, d.width.took[r.shard] = (d.next+1)%len(d.runners), 0
+		if r.needsStep(now) {
 			r.step(mono, now, out)
-			took[r.shard] = time.Since(now) - spent
-			spent += took[r.shard]
+			d.width.took[r.shard] = time.Since(now) - spent
+			spent += d.width.took[r.shard]
 		}
 	}
-	d.width.noteRound(&took, now.Sub(d.started)+spent)
+	d.width.noteRound(now.Sub(d.started)+spent)
 	d.steps.Add(1)
 	due = d.links.speak(out)
 	for _, r := range d.runners {
@@ -191,6 +191,7 @@ func (d *driver) StepParts(w *poll.Worker, workers int) (more bool) {
 		d.unlockAll()
 		d.calling.Unlock()
 	}
+	d.width.noteTime(w.Now().Sub(d.started))
 	d.links.tryListen()
 	for _, r := range d.runners {
 		own := r.shard%workers == w.Index()
@@ -214,8 +215,6 @@ func (d *driver) stepAlone(r *runner, out *results) (more bool) {
 	r.take()
 	now = time.Now()
 	r.step(kernelClock(), now, out)
-	took := time.Since(now)
-	d.width.noteStep(r.shard, took, now.Sub(d.started)+took)
 	d.steps.Add(1)
 	return r.due.IsZero()
 }

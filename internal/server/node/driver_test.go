@@ -121,6 +121,7 @@ func (s *solo) awaitWrite(t *testing.T) {
 // Under the race detector this shows that only one goroutine steps a shard at a time, whether the driver is wide or not.
 func TestEveryWayInReachesTheCoreOnce(t *testing.T) {
 	s := startSolo(t)
+	s.width.until.Store(int64(time.Hour))
 	const callers, rounds = 8, 300
 	calls := 0
 	var before, after uint64

@@ -10,6 +10,9 @@ import (
 	"github.com/regrid/regrid/internal/wait"
 )
 
+// speakEvery lets the steps of several workers share a frame.
+const speakEvery = 300 * time.Microsecond
+
 // links passes frames between the transport and the core's hub. One worker at a time does that, for all shards.
 type links struct {
 	core *shard.Set
@@ -24,6 +27,8 @@ type links struct {
 	// more says that frames were left in the port, and now is the time of the last listen.
 	more bool
 	now  time.Time
+	// spokeAt is the time of the last trySpeak that spoke.
+	spokeAt time.Time
 }
 
 // listen gives the hub what has arrived. It reads the clocks only after taking that, so that
@@ -78,12 +83,17 @@ func (l *links) tryListen() {
 	}
 }
 
-// trySpeak is speak, likewise. It reports whether the caller should soon try again.
+// trySpeak is speak, likewise, but no sooner than speakEvery after the last. It reports whether the caller should soon try again.
 func (l *links) trySpeak(out *results) (more bool) {
 	if !l.mu.TryLock() {
 		return true
 	}
 	defer l.mu.Unlock()
+	now := time.Now()
+	if now.Sub(l.spokeAt) < speakEvery {
+		return l.more
+	}
+	l.spokeAt = now
 	return l.speak(out).IsZero()
 }
 

@@ -23,9 +23,9 @@ func (n *Node) joinPages(ctx context.Context) {
 		began := time.Now()
 		return n.driver.runChore(work) && wait.For(ctx, time.Since(began)) // so that its shards can catch up
 	}
-	for before := int64(0); wait.For(ctx, joinEvery); {
-		wideFor := n.driver.width.wideFor.Load()
-		switch lately := time.Duration(wideFor - before); {
+	for before := time.Duration(0); wait.For(ctx, joinEvery); {
+		wideFor := n.driver.wideFor()
+		switch lately := wideFor - before; {
 		case lately == 0:
 			joiner = memory.Joiner{} // Go may split pages again when it gives memory back.
 		case lately > joinEvery/2:
@@ -44,7 +44,7 @@ func (d *driver) runChore(f func()) bool {
 	case d.chores <- func() { f(); close(done) }:
 		<-done
 		return true
-	case <-time.After(widthWindow):
+	case <-time.After(shortestSpell):
 		return false
 	}
 }

@@ -8,20 +8,19 @@ import (
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
-// One worker steps all shards for as long as it keeps up. Their frames then share packets, their
-// records share commits, and the other workers may rest. Only when it falls behind does each
-// worker take shards of its own: the driver is then wide.
+// One worker steps all shards for as long as it keeps up, which takes half the CPU that several
+// would. Only when it falls behind does each worker take shards of its own: the driver is then wide.
 //
 // What counts is the time of all shards but the busiest, which is what other workers could take
-// over. How busy one worker is says little: it takes more and smaller steps when it has time.
-// journal/shards.md has the measurements.
+// over. The cost of wide steps does not tell whether one worker could manage again, so it tries
+// after each spell. journal/driver-apart.md has the measurements.
 const (
 	// The driver goes wide after longRounds in a row, in each of which the other shards took longRound.
 	longRound  = 400 * time.Microsecond
 	longRounds = 8
-	// It is narrow again after a widthWindow in which they took less than narrowAt of one core.
-	widthWindow = 20 * time.Millisecond
-	narrowAt    = 0.7
+	// A try has failed if it lasts for less than the shortest spell. The next spell is then twice as long.
+	shortestSpell = 20 * time.Millisecond
+	longestSpell  = 2 * time.Second
 )
 
 // stepTimes is how long each shard has taken.
@@ -38,39 +37,53 @@ func (t *stepTimes) besideLongest() time.Duration {
 // width decides how many workers step shards. It is safe for concurrent use. Times are on the driver's clock.
 type width struct {
 	wide atomic.Bool
-	// wideFor is the time for which it has been wide, in all.
-	wideFor atomic.Int64
+	// until is the end of the last spell.
+	until atomic.Int64
+
+	// took is for the worker in a round to fill in. It has each shard's last turn, since one long step may be all of a round.
+	took stepTimes
 
 	mu sync.Mutex
 	// long counts the long rounds in a row.
 	long int
-	// busy is the time in steps since windowAt, while it is wide.
-	busy     stepTimes
-	windowAt time.Duration
+	// spell is the length of the last, and spells that of all.
+	spell, spells time.Duration
 }
 
-// noteRound takes the steps that one worker has just taken in turn.
-func (w *width) noteRound(took *stepTimes, now time.Duration) {
+// noteRound follows the steps that one worker has just taken in turn.
+func (w *width) noteRound(now time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.long++
-	if took.besideLongest() < longRound {
+	others, trying := w.took.besideLongest(), w.spell > 0 && now-time.Duration(w.until.Load()) < shortestSpell
+	switch {
+	case others < longRound:
 		w.long = 0
+	case trying: // A very long round is then no mere stall, and the requests must not wait for more.
+		w.long += int(others / longRound)
+	default:
+		w.long++
 	}
-	if w.long == longRounds {
-		w.long, w.busy, w.windowAt = 0, stepTimes{}, now
-		w.wide.Store(true)
+	if w.long < longRounds || w.wide.Load() { // An only worker goes on with rounds.
+		return
+	}
+	if w.long, w.spell = 0, min(2*w.spell, longestSpell); !trying {
+		w.spell = shortestSpell
+	}
+	w.until.Store(int64(now + w.spell))
+	w.spells += w.spell
+	w.wide.Store(true)
+}
+
+// noteTime ends a spell that is over.
+func (w *width) noteTime(now time.Duration) {
+	if now >= time.Duration(w.until.Load()) {
+		w.wide.Store(false)
 	}
 }
 
-// noteStep takes a step that has just ended beside others.
-func (w *width) noteStep(shard int, took, now time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.busy[shard] += took
-	if window := now - w.windowAt; window >= widthWindow && w.wide.Load() {
-		w.wide.Store(float64(w.busy.besideLongest()) >= narrowAt*float64(window))
-		w.wideFor.Add(int64(window))
-		w.busy, w.windowAt = stepTimes{}, now
-	}
+// wideFor returns the time for which the driver has been wide, in all.
+func (d *driver) wideFor() time.Duration {
+	d.width.mu.Lock()
+	defer d.width.mu.Unlock()
+	return d.width.spells - max(time.Duration(d.width.until.Load())-time.Since(d.started), 0)
 }

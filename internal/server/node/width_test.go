@@ -12,7 +12,8 @@ func TestWidthFollowsTheWorkThatOthersCouldTakeOver(t *testing.T) {
 	rounds := func(count int, took stepTimes) {
 		for range count {
 			now += took[0] + took[1] + took[2] + took[3]
-			w.noteRound(&took, now)
+			w.took = took
+			w.noteRound(now)
 		}
 	}
 	expect := func(when string, wide bool) {
@@ -32,16 +33,20 @@ func TestWidthFollowsTheWorkThatOthersCouldTakeOver(t *testing.T) {
 	rounds(longRounds, long)
 	expect("long rounds", true)
 
-	sideBySide := func(took stepTimes) {
-		for range 100 {
-			now += ms / 2
-			for shard := range took {
-				w.noteStep(shard, took[shard], now)
-			}
-		}
+	lasts := func(spell time.Duration) {
+		t.Helper()
+		now += spell
+		w.noteTime(now - 1)
+		expect("within a spell", true)
+		w.noteTime(now)
+		expect("after a spell", false)
 	}
-	sideBySide(long)
-	expect("all busy", true)
-	sideBySide(short)
-	expect("little to do", false)
+	for spell := shortestSpell; spell < 4*longestSpell; spell *= 2 {
+		lasts(min(spell, longestSpell))
+		rounds(3, long)
+	}
+	lasts(longestSpell)
+	rounds(1000, short)
+	rounds(longRounds, long)
+	lasts(shortestSpell)
 }
