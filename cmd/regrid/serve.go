@@ -80,21 +80,22 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--generation: %w", err)
 	}
-	reverted, err := c.serveUntilReverted(ctx, guard, log)
+	again, err := c.serveOnce(ctx, guard, log)
 	flushing, cancel := context.WithTimeout(context.WithoutCancel(ctx), logPatience)
 	defer cancel()
 	if err != nil { // The caller prints it, which may wait for ever too.
 		time.AfterFunc(logPatience, func() { os.Exit(1) })
 	}
 	lines.Close(flushing)
-	if reverted && ctx.Err() == nil {
+	if again && ctx.Err() == nil {
 		return startAnew()
 	}
 	return err
 }
 
-// serveUntilReverted abandons a reverted node, as a crash would. A clean stop would write from a memory that is out of date.
-func (c *serveCmd) serveUntilReverted(ctx context.Context, guard *generation.Guard, log *slog.Logger) (reverted bool, err error) {
+// serveOnce reports whether the process is to start anew. It abandons a reverted node, as a crash would.
+// A clean stop would write from a memory that is out of date.
+func (c *serveCmd) serveOnce(ctx context.Context, guard *generation.Guard, log *slog.Logger) (again bool, err error) {
 	if stopKeeper, err := keeper.Start(); err != nil {
 		log.Warn("if this process is killed, its peers will notice some tens of milliseconds later", "error", err)
 	} else {
@@ -104,6 +105,10 @@ func (c *serveCmd) serveUntilReverted(ctx context.Context, guard *generation.Gua
 	go func() { served <- c.serve(ctx, guard, log) }()
 	select {
 	case err := <-served:
+		if errors.Is(err, node.ErrStartAnew) {
+			log.Info("starting anew", "reason", err)
+			return true, nil
+		}
 		return false, err
 	case <-guard.Changed():
 		log.Warn("this machine may have been put back to a snapshot: starting anew, as after a reboot", "reason", guard.Check(guard.Now()))
@@ -163,7 +168,9 @@ func (c *serveCmd) serve(ctx context.Context, guard *generation.Guard, log *slog
 	}
 	log.Info("serving", "clients", config.Cluster.ClientAddr, "peers", config.Cluster.PeerAddr,
 		"cluster_port", config.Cluster.ClusterAddr, "http", c.Ports.HTTP, "tls", c.Creds != "", "workers", config.Workers, "version", version())
-	if err := n.Run(ctx); err != nil {
+	if err := n.Run(ctx); errors.Is(err, node.ErrStartAnew) {
+		return err
+	} else if err != nil {
 		log.Error("stopped after a failure", "error", err)
 		return err
 	}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -183,5 +184,27 @@ func operateInVain(t *testing.T, node *local.Node, args ...string) {
 	t.Helper()
 	if out, err := regrid(t, nil, append(args, "--addr", node.Addr)...); err == nil {
 		t.Fatalf("regrid %s through %s has succeeded: %s", args[0], node.Name, out)
+	}
+}
+
+func TestANewNodeOfOneCoreJoinsAShardedClusterOfRelease5(t *testing.T) {
+	t.Parallel()
+	grid := layOut(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)})
+	must(t, grid.Start(t.Context()))
+	t.Cleanup(grid.Kill)
+	must(t, grid.Init(t.Context()))
+	operate(t, grid, "shard")
+	plant(t, grid.Nodes[0])
+	node, err := grid.Add()
+	must(t, err)
+	node.Binary, node.Env = binary, []string{"GOMAXPROCS=1"}
+	must(t, grid.Start(t.Context()))
+	eventually(t, "the new node owns slots", func() bool {
+		routes, err := plain.Do(t.Context(), grid.Nodes[0].Addr, "CLUSTER", "NODES")
+		return err == nil && regexp.MustCompile(regexp.QuoteMeta(node.Addr)+`.* connected \d`).Match(routes.Bytes)
+	})
+	expectPlanted(t, node)
+	if starts := strings.Count(node.LogTail(1000), "starting anew"); starts != 1 {
+		t.Errorf("it started anew %d times", starts)
 	}
 }

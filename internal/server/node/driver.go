@@ -163,7 +163,7 @@ func (d *driver) Step(w *poll.Worker) (due time.Time) {
 			spent += d.width.took[r.shard]
 		}
 	}
-	d.width.noteRound(now.Sub(d.started)+spent)
+	d.width.noteRound(now.Sub(d.started) + spent)
 	d.steps.Add(1)
 	due = d.links.speak(out)
 	for _, r := range d.runners {

@@ -41,7 +41,10 @@ const (
 	folded
 )
 
-var errNotice = errors.New("malformed notice")
+var (
+	errNotice       = errors.New("malformed notice")
+	errTooFewShards = errors.New("too few shards for a peer of release 5")
+)
 
 // channel is one set of links.
 type channel struct {
@@ -124,6 +127,9 @@ func (h *Hub) takeNotices(frames []Frame) []Frame {
 func (h *Hub) onNotice(data []byte) error {
 	if len(data) != 1 || stage(data[0]) == gathered || stage(data[0]) > folded {
 		return errNotice
+	}
+	if stage(data[0]) != folded && h.stage != folded && len(h.all) < OldChannels {
+		return errTooFewShards
 	}
 	h.reach(max(stage(data[0]), drained)) // No slot moves here, so there is nothing to wait for.
 	return nil

@@ -244,3 +244,14 @@ func TestNoMessageOvertakesAnotherAsTheChannelsChange(t *testing.T) {
 	send(14)
 	r.expectSent("slot 10 on 3", "notice 4", "slot 14 on 0")
 }
+
+func TestAHubOfTwoShardsRefusesToSpread(t *testing.T) {
+	limits := limit.Default()
+	h := New(Config{ID: 1, Incarnation: 1, Run: 1, Version: release.V5, Layout: Layout{Shards: 2}, Limits: &limits})
+	h.Up(peerID, 1, 1)
+	for _, s := range []stage{draining, spread, folded} {
+		if err := h.Receive(noticeChannel, peerID, []byte{byte(s)}, nil); (err == nil) != (s == folded) {
+			t.Errorf("notice %d: %v", s, err)
+		}
+	}
+}
