@@ -45,12 +45,15 @@ type driver struct {
 	// calling is held by the one worker that waits for all runners while the driver is wide.
 	calling sync.Mutex
 
-	// chores are taken by workers while the driver is wide.
+	// chores are taken by workers while the driver is wide, and at any time by one that is alone.
 	chores chan func()
+	alone  bool
 
 	stopping atomic.Bool
 	stopped  chan struct{}
 	steps    atomic.Uint64
+	// inRounds is the time that steps have taken while the driver was not wide.
+	inRounds atomic.Int64
 	// halted is set, with everything locked, once there are no more steps.
 	halted  bool
 	results [poll.MaxWorkers]results
@@ -90,6 +93,7 @@ func (d *driver) connect(peers *transport.Transport, complete func([]*engine.Req
 
 // run keeps the workers going until ctx ends.
 func (d *driver) run(ctx context.Context, workers int) {
+	d.alone = workers == 1
 	d.poller.Wake()
 	d.poller.Run(ctx, workers, d)
 }
@@ -165,6 +169,7 @@ func (d *driver) Step(w *poll.Worker) (due time.Time) {
 	}
 	d.width.noteRound(now.Sub(d.started) + spent)
 	d.steps.Add(1)
+	d.inRounds.Add(int64(spent))
 	due = d.links.speak(out)
 	for _, r := range d.runners {
 		if d.core.Pending(r.shard) {
@@ -268,6 +273,9 @@ func (d *driver) Finish(w *poll.Worker) {
 	}
 	clear(s.done)
 	*s = results{done: s.done[:0], dial: s.dial[:0]}
+	if d.alone {
+		d.takeChore()
+	}
 }
 
 // Submit leaves clients' requests for the next step.

@@ -14,8 +14,12 @@ import (
 // have more work than one worker can do, when requests queue for longer than that anyway.
 // journal/spread.md has the figures.
 
-// joinEvery is how often such a node looks for ranges that have filled.
-const joinEvery = 500 * time.Millisecond
+const (
+	// joinEvery is how often such a node looks for ranges that have filled.
+	joinEvery = 500 * time.Millisecond
+	// Go may split pages again when it gives memory back. So after so long without joining, all are tried again.
+	rejoinAfter = time.Minute
+)
 
 func (n *Node) joinPages(ctx context.Context) {
 	var joiner memory.Joiner
@@ -23,15 +27,20 @@ func (n *Node) joinPages(ctx context.Context) {
 		began := time.Now()
 		return n.driver.runChore(work) && wait.For(ctx, time.Since(began)) // so that its shards can catch up
 	}
-	for before := time.Duration(0); wait.For(ctx, joinEvery); {
-		wideFor := n.driver.wideFor()
-		switch lately := wideFor - before; {
-		case lately == 0:
-			joiner = memory.Joiner{} // Go may split pages again when it gives memory back.
-		case lately > joinEvery/2:
-			joiner.Join(paced)
+	behindFor := n.driver.wideFor
+	if n.config.Workers == 1 { // It never goes wide, but its sockets take what its steps leave.
+		behindFor = func() time.Duration { return time.Duration(n.driver.inRounds.Load()) }
+	}
+	var joinedAt time.Time
+	for before := behindFor(); wait.For(ctx, joinEvery); before = behindFor() {
+		if behindFor()-before <= joinEvery/2 {
+			continue
 		}
-		before = wideFor
+		if time.Since(joinedAt) > rejoinAfter {
+			joiner = memory.Joiner{}
+		}
+		joiner.Join(paced)
+		joinedAt = time.Now()
 	}
 }
 
