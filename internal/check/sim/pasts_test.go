@@ -189,16 +189,21 @@ func (m *machine) expectNoSign() {
 	}
 }
 
+// runOnAClone restarts the node on a copy of its file, with no marker, and lets the cluster settle.
+func (m *machine) runOnAClone() {
+	m.kill(false)
+	m.file, m.marker, m.everImpaired[m.id] = m.file.Clone(), &fakedisk.Marker{}, true
+	m.boot()
+	m.awaitHealth()
+	m.runFor(time.Second)
+}
+
 // The clone's position has leapt above the original's. The peers' word of that reaches the original only after a reboot.
 func TestAnOriginalThatHasReplacedItsCloneShowsNoSignAfterAReboot(t *testing.T) {
 	tellWith(t, 3, 1, func(p *profile) { p.notes = true }, func(w *world) {
 		x := w.machines[0]
-		x.kill(false)
 		original, marker := x.file, x.marker
-		x.file, x.marker, w.everImpaired[x.id] = original.Clone(), &fakedisk.Marker{}, true
-		x.boot()
-		w.awaitHealth()
-		w.runFor(time.Second)
+		x.runOnAClone()
 
 		x.kill(false)
 		x.file, x.marker = original, marker
@@ -219,12 +224,8 @@ func TestAnOriginalThatHasReplacedItsCloneShowsNoSignAfterAReboot(t *testing.T) 
 func TestAReplacedOriginalDoesNotCostItsCloneTheVote(t *testing.T) {
 	tellWith(t, 3, 1, func(p *profile) { p.notes = true }, func(w *world) {
 		x, y, z := w.machines[0], w.machines[1], w.machines[2]
-		x.kill(false)
 		original, marker := x.file, x.marker
-		x.file, x.marker, w.everImpaired[x.id] = original.Clone(), &fakedisk.Marker{}, true
-		x.boot()
-		w.awaitHealth()
-		w.runFor(time.Second)
+		x.runOnAClone()
 
 		x.powerOff()
 		y.kill(false)

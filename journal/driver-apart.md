@@ -1,0 +1,77 @@
+# A core for the engine alone
+
+## The problem
+
+With two of five nodes frozen, the survivors' p99 was 9 ms at 300,000 operations a second, when they used only 8.4 of their 12 cores. So it was not just [their capacity](headroom.md).
+After a thaw, a node also took 3.3 cores for a load that had taken 2.8 before the fault, and stayed so.
+
+## Method
+
+A 32-core virtual machine that ran nothing else. Five nodes of four cores, of which two were frozen, with 40,000 connections and 2 million registers. Commit c3efe602 has every variant behind a switch, which the
+generator flipped each second, and timers at each stage. Each figure is the median of three seconds of one run, so trust no difference under a tenth. Steal was under 0.2%, unless stated.
+
+## A step's cost depends on what else its core does
+
+At 300,000 a second:
+
+| Who steps | p50, ms | p99 | Cores | Of those, in steps | A shard's step, µs |
+|---|--:|--:|--:|--:|--:|
+| The driver, which also serves clients, and is wide at times | 4.2 | 9.2 | 8.4 | About 2.4 | About 117 |
+| Always wide: each worker its shard, and clients | 3.8 | 8.1 | 9.4 | 3.6 | 180 |
+| The same with turns of 350 µs for 1,000 | 3.3 | 7.2 | 9.4 | 3.3 | 146 |
+| **The driver, which serves only links** | **2.7** | **6.5** | 8.5 | **1.9** | **37** |
+
+The last takes two and a half times as many steps as the second, in half the time. Part of that is the cache, which the kernel's work on sockets empties. But a pipelined load of 1.2 million, with little such work, showed the same:
+7.1 cores in wide steps, and 3.7 in one driver's. I took that for workers that sleep on the hub's lock. Locks that spin for 100 µs first gave medians of 3.5, 3.7 and 3.7 ms against 3.9, 3.8 and 4.2, and the same CPU, so they were not kept.
+What is left is that each message, buffer and request then passes between cores.
+
+[An earlier trial](rush.md#what-did-not-help) of such a driver had shown nothing. That was at 60,000 a second for a node, where a round is short either way.
+
+## Refinements
+
+At 360,000 a second, and in a closed loop of 7,000 callers:
+
+| | p50 | p99 | Closed loop, thousands a second |
+|---|--:|--:|--:|
+| As before | 4.5 | 9.4 | 396 |
+| Always wide, with a frame each 0.5 ms at most | 4.7 | 9.6 | 448 |
+| Apart, and never helping | 3.2 | 11.5 | 362 |
+| It helps for an eighth of the time that sockets have waited | 3.3 | 7.1 | 424 |
+| For a twenty-fourth | 3.4 | 7.6 | 469 |
+| That, and it rests for the gap even while sockets wait | 3.4 | 9.2 | 400 |
+| A twenty-fourth, with one worker to read and two to write | 4.1 | 10.4 | 391 |
+| That, and the others rest for one gap, not three | 3.4 | 7.9 | 403 |
+
+It helps for a sixteenth, and the others rest for half as long as they did. I had expected most of a reader and two writers, since that is how [a pair](pair.md) gained.
+The price is CPU where there is some to spare: the plain rush on four cores takes 12.3 cores for 11.5, at a median of 1.9 ms for 2.2.
+
+## Wide was a trap, in both directions
+
+- **It stuck.** A node became narrow again when its steps took under 0.7 of a core. But wide steps cost double, so a burst left it wide at a load that one driver carries with ease.
+  No measure of wide steps tells what narrow ones would cost. So it now tries, after 20 ms, and after twice as long each time that fails, up to 2 s. A failed try takes about 4 ms.
+- **A node that was far behind could not become wide.** A round ends after 2 ms, so one long step was all of it, and the time of *the other* shards was zero. The first version of the tries ran into that each time:
+  spread writes fell from 1.7 million to 0.98, with a p99 of 200 ms. The time of each shard's last turn now counts.
+
+Wide workers each sent their own frame. One frame in 0.5 ms took that pipelined load from 13.9 cores to 12.5, and its median from 3.6 ms to 3.8. The rate of spread writes stayed. It is 0.3 ms now.
+
+## Fewer shards on small nodes
+
+[The hub](links.md#figures) gave every node four shards, and the rush on two cores paid for it. A profile showed no one place: a round of four is a third dearer throughout, with four times the batches and a quarter of each group to prefetch.
+
+| The rush on two cores: p50, ms | |
+|---|---|
+| One shard against four, in two pairs of runs, one with 1% of steal | 2.3 against 2.9; 3.2 against 3.6 |
+| Two against four, three runs each | 2.6, 2.5, 2.3 against 2.8, 2.4, 2.8 |
+
+Two cores get two, since spread writes need both. Four were for peers of release 5, which may ask for four channels. Cutting one shard's batches by channel would have been much code for one upgrade.
+So a node takes four only if it starts in such a cluster. A new node cannot know that, and starts anew if it has joined one.
+
+## Not built: late requests last
+
+A backlog makes every request late until it is gone. If fresh ones went first, and the rest waited for at most A, a backlog B with headroom h would make B²/2hA requests late, and not the whole rate for B/h.
+With 12,000, 50 ms and 450,000 a second, that decides the p99 of 30 s only if the headroom is 2 to 9%. But so near its capacity a node's p99 is over 10 ms with no backlog at all.
+
+## What did not help
+
+Starting a commit before the round, and not yielding to Go's scheduler, which costs a pinned worker 70 µs in each 7 ms, were within the noise.
+Slices of 250 µs lowered the median on two cores by 0.2 ms. But the generator shares that code, and had the switch too, so the gain may be its own.
