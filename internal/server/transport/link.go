@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/poll"
+	frames "github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/link/lane"
 	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/scratch"
@@ -80,7 +81,9 @@ func (l *link) send(channel int, frame []byte) error {
 	if backlog+len(frame)-l.largest > int(l.transport.backlogLimit.Load()) {
 		return lane.ErrBacklog
 	}
-	l.silence.spoke.Store(true)
+	if !frames.AsksNothing(frame) {
+		l.silence.spoke.Store(true)
+	}
 	l.made = l.transport.config.Guard.Now()
 	size := appendFrame(&l.queued, channel, frame)
 	l.backlog.Add(int64(size))

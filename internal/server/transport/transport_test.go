@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	frames "github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/link/lane"
 	"github.com/regrid/regrid/internal/server/scratch"
 )
@@ -153,6 +154,18 @@ func TestSilenceEndsALinkButNotJustBehindARequest(t *testing.T) {
 	}
 	a.countSilence()
 	until(t, func() bool { return a.downs == 1 && b.downs == 1 }, a, b)
+}
+
+func TestALinkOutlastsItsLastHeartbeat(t *testing.T) {
+	a, b := newPair(t, nil)
+	connect(t, a, b)
+	for range 2 * silentTicks {
+		a.Send(2, frames.Empty(nil))
+		a.countSilence()
+	}
+	if cause := a.announced[2].cause; cause != nil {
+		t.Fatalf("the link has ended: %v", cause)
+	}
 }
 
 func TestAnIdleLinkEndsAtLast(t *testing.T) {

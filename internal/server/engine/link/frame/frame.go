@@ -125,3 +125,8 @@ type Inbound struct {
 
 // Large is the size from which a frame takes no more large requests.
 const Large = 4 << 20
+
+// AsksNothing reports whether a frame is a heartbeat that wants none in return, as the last on a link that falls idle is.
+func AsksNothing(frame []byte) bool {
+	return len(frame) == PrefixSize && !readPrefix(frame).Flags.Has(Listening)
+}
