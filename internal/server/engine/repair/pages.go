@@ -63,7 +63,8 @@ func (ps *pages) takeTurn(p priority, shard *hub.Port, peer *quorum.Peer, limits
 	defer ps.mu.Unlock()
 	l, bound := &ps.lanes[p], limits.CatchUpBytes
 	if p != ordinary {
-		bound = limits.PageBytes + ps.widened
+		// A few bytes of room would admit a whole page.
+		bound = limits.PageBytes + ps.widened - ps.widened%limits.PageBytes
 	}
 	if !slices.Contains(l.turns, shard) {
 		l.turns = append(l.turns, shard)
