@@ -46,7 +46,7 @@ func TestAFailoverOverAThinLinkEndsAndFailsNoRequest(t *testing.T) {
 
 // The headers that name it again need both other members.
 func TestARebootBesideAThinLinkFailsNoRequest(t *testing.T) {
-	tellOfAThinLink(t, 900, func(w *world, n []*process, narrow func()) {
+	tellOfAThinLink(t, 1500, func(w *world, n []*process, narrow func()) {
 		away := n[2].machine
 		away.powerOff()
 		w.runFor(5 * time.Second)
@@ -58,7 +58,7 @@ func TestARebootBesideAThinLinkFailsNoRequest(t *testing.T) {
 }
 
 func TestCreditGrowsOnALongWideLink(t *testing.T) {
-	tellOfAThinLink(t, 3000, func(w *world, n []*process, _ func()) {
+	tellOfAThinLink(t, 2100, func(w *world, n []*process, _ func()) {
 		w.setRoundTrip(60 * time.Millisecond)
 		w.runFor(15 * time.Second)
 		gone := n[2].machine

@@ -37,19 +37,24 @@ func (w *world) placeAtOnce(next placement) {
 
 // tellOfOneOwner plays a story on six nodes. The first three hold all slots, and the first owns them.
 func tellOfOneOwner(t *testing.T, slots int, story func(w *world, nodes []*process), shards ...int) {
-	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, shards }, func(w *world) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards, p.limits.Moves = slots, shards, 64 }, func(w *world) {
 		w.addKeys(slots)
-		for range 3 {
-			w.addMachine(w.newID(), &fakedisk.File{}).boot()
-		}
-		for _, r := range w.routesWhere(func(route) bool { return true }) {
-			w.net.lag[r] = time.Millisecond
-		}
-		nodes := w.running()
-		w.placeAll(nodes[:3]...)
-		w.runFor(3 * time.Second)
-		story(w, nodes)
+		story(w, w.addSpares(3))
 	})
+}
+
+// addSpares adds empty nodes to three, lets the first own all slots, and returns all.
+func (w *world) addSpares(count int) []*process {
+	for range count {
+		w.addMachine(w.newID(), &fakedisk.File{}).boot()
+	}
+	for _, r := range w.routesWhere(func(route) bool { return true }) {
+		w.net.lag[r] = time.Millisecond
+	}
+	nodes := w.running()
+	w.placeAll(nodes[:3]...)
+	w.runFor(3 * time.Second)
+	return nodes
 }
 
 // keepBusy reads often enough for an owner to pace its moves, and calls look between reads.
@@ -63,14 +68,15 @@ func (w *world) keepBusy(through *process, length time.Duration, look func()) {
 
 func heldBy(p *process) int { return p.core.Stats().HeldSlots }
 
-func TestHandOversAreSpreadOverTimeForClients(t *testing.T) {
-	const slots = 100
+func TestHandOversGoInSmallBatchesAndEndSoon(t *testing.T) {
+	const slots = 600
 	tellOfOneOwner(t, slots, func(w *world, n []*process) {
+		w.keys = w.keys[:1]
 		w.keepBusy(n[0], time.Second, func() {})
 		w.placeAll(n[1], n[0], n[2])
 		most, last := 0, 0
-		w.keepBusy(n[0], time.Second, func() { most, last = max(most, owned(n[1])-last), owned(n[1]) })
-		if last != slots || most > 10 {
+		w.keepBusy(n[0], time.Second/2, func() { most, last = max(most, owned(n[1])-last), owned(n[1]) })
+		if last != slots || most > 100 {
 			t.Errorf("%d slots were handed over, up to %d in 10 ms", last, most)
 		}
 	})
@@ -170,6 +176,47 @@ func TestASlotIsFoundThroughMembersThatItHasYetToMoveTo(t *testing.T) {
 	})
 }
 
+// tellOfAWaitingCourse plays a story in which half of the slots should go to nodes 3 to 5, of which one hangs, and the rest to 6 to 8.
+func tellOfAWaitingCourse(t *testing.T, story func(w *world, n []*process)) {
+	const slots = 40
+	tellWith(t, 3, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+		w.addKeys(slots)
+		n := w.addSpares(7)
+		n[3].stalls++
+		w.placeAtOnce(slices.Concat(
+			slices.Repeat(placement{{n[3].id, n[4].id, n[5].id}}, slots/2), slices.Repeat(placement{{n[6].id, n[7].id, n[8].id}}, slots/2)))
+		w.runFor(2 * time.Second)
+		story(w, n)
+		n[3].stalls--
+	})
+}
+
+func TestASlotIsFoundThroughFutureMembersWhoseLinksAreAtRest(t *testing.T) {
+	tellOfAWaitingCourse(t, func(w *world, n []*process) {
+		w.expectWithin(100*time.Millisecond, history.OK, w.askOfEach(n[9], w.keys, read)...)
+	})
+}
+
+func TestAnOwnerFillsFewNewcomersAtATimeAndLeavesTheOthersInPeace(t *testing.T) {
+	tellOfAWaitingCourse(t, func(w *world, n []*process) {
+		frames := 0
+		w.net.tap = func(from *end, _ []byte) bool {
+			if from.other.owner == n[8] {
+				frames++
+			}
+			return false
+		}
+		w.runFor(2 * time.Second)
+		if w.net.tap = nil; frames > 0 {
+			t.Errorf("a newcomer that awaits its turn was sent %d frames", frames)
+		}
+		w.runFor(4 * time.Second)
+		if heldBy(n[8]) != w.profile.slots/2 {
+			t.Errorf("behind a newcomer that hangs, it has got only %d slots", heldBy(n[8]))
+		}
+	})
+}
+
 // Another slot keeps the two nodes in touch.
 func TestAFormerMemberThatMissedItsDropLetsTheSlotGo(t *testing.T) {
 	tellOfOneOwner(t, 2, func(w *world, n []*process) {
@@ -191,18 +238,20 @@ func TestAFormerMemberThatMissedItsDropLetsTheSlotGo(t *testing.T) {
 	})
 }
 
-func TestAReturningMemberIsNotCaughtUpInAllSlotsAtOnce(t *testing.T) {
-	tellOfOneOwner(t, 100, func(w *world, n []*process) {
-		n[2].kill(false)
-		most := 0
-		w.net.tap = func(_ *end, frame []byte) bool {
-			most = max(most, countMessages(frame, msg.KindSweep))
-			return false
-		}
-		n[2].boot()
-		w.runFor(time.Second)
-		if w.net.tap = nil; most > 32 {
-			t.Errorf("one frame has begun %d catch-ups", most)
+func TestAReturningMemberIsCaughtUpFirstWhereItShouldBeTheOwner(t *testing.T) {
+	const slots, its = 300, 20
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.CatchUps, p.sharding.shards = slots, 4, []int{1} }, func(w *world) {
+		n := w.running()
+		w.placeAtOnce(slices.Concat(
+			slices.Repeat(placement{{n[0].id, n[1].id, n[2].id}}, slots-its), slices.Repeat(placement{{n[2].id, n[0].id, n[1].id}}, its)))
+		w.runFor(3 * time.Second)
+		away := n[2].machine
+		away.powerOff()
+		w.runFor(3 * time.Second)
+		away.boot()
+		w.runUntil(10*time.Second, oneWay, func() bool { return away.process.seen[slots-1].trusted })
+		if away.process.seen[slots/2].trusted {
+			t.Error("its own slots have waited behind the others")
 		}
 	})
 }

@@ -155,6 +155,7 @@ func (n *Node) Flush() *Ready {
 	n.router.LetGo()
 	n.inbox.letGo()
 	ready := &n.ready
+	unfinished = n.repair.EndStep() || unfinished
 	unfinished = n.disk.Flush() || unfinished
 	n.noteHealth()
 	n.links.End(n.disk.Needed(), n.paxos.Stats.OwnedSlots > 0)

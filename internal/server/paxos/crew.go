@@ -84,14 +84,18 @@ func (n *Node) ledWith(p *quorum.Peer) func(*Crew) bool {
 }
 
 // slotsOf yields the slots that some crews have now.
-func (n *Node) slotsOf(picks func(*Crew) bool) iter.Seq[*Slot] {
-	var slots keyslot.Set
+func (n *Node) slotsOf(picks func(*Crew) bool) iter.Seq[*Slot] { return n.walk(new(n.gather(picks))) }
+
+// Owned returns the slots whose promise this node holds, as their leader or their candidate.
+func (n *Node) Owned() keyslot.Set { return n.gather(ownedBy(n.self)) }
+
+func (n *Node) gather(picks func(*Crew) bool) (slots keyslot.Set) {
 	for _, c := range n.crews.byKey {
 		if picks(c) {
 			slots.AddAll(&c.slots)
 		}
 	}
-	return n.walk(&slots)
+	return slots
 }
 
 // walk yields in order the slots that a set has now, and prefetches the next few. Requests wait until it has ended.

@@ -45,6 +45,9 @@ func (r *Router) candidates(id uint16) func(yield func(*quorum.Peer) bool) {
 func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 	s, rt := r.Node.Slot(slot), r.route(slot)
 	r.Elections.Want(s)
+	if !s.Held() && rt.owner != nil { // The slot has yet to move here, and the link to its owner may be at rest.
+		r.Links.NeedFor(rt.owner, askAtLeastEvery+briefInterest)
+	}
 	if rt.usable() {
 		r.Links.Send(from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
 		return

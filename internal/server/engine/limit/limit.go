@@ -44,8 +44,7 @@ type Limits struct {
 	// Grace is how long a takeover waits for missing members before it goes on with
 	// restarted ones that could not outvote two old disks.
 	Grace time.Duration
-	// Moves bounds the slots that this node moves at a time. In one step it starts
-	// at most half as many hand-overs.
+	// Moves bounds the slots that this node moves at a time.
 	Moves int
 	// Delay bounds the round trip that is allowed for, and so the pacing of frames
 	// and the lengthening of timers.
@@ -84,7 +83,7 @@ func Default() Limits {
 		CatchUps:   128, CatchUpBytes: 128 << 10,
 		Suspicion:     30 * time.Millisecond,
 		Grace:         5 * time.Second,
-		Moves:         64,
+		Moves:         512,
 		Delay:         500 * time.Millisecond,
 		Mesh:          64,
 		TidyRecords:   1024,

@@ -14,8 +14,6 @@ const (
 	spreadOver, longestGap = 20 * time.Second, 25 * time.Millisecond
 	// copyRate is the bytes a second for which an owner waits on top of that.
 	copyRate = 16 << 20
-	// handoverGap is the time between two hand-overs, which copy nothing.
-	handoverGap = 1500 * time.Microsecond
 
 	// The cluster is busy at busyRate operations a second, and for busyLasts after.
 	busyRate  = 500
@@ -26,7 +24,7 @@ const (
 	freshLoss = time.Minute
 )
 
-// pace spreads moves and hand-overs evenly over time while there are clients,
+// pace spreads moves evenly over time while there are clients,
 // who would otherwise queue behind bursts of them.
 type pace struct {
 	clock *timing.Clock

@@ -1,4 +1,4 @@
-// Package rebalance takes a node's slots toward the placement. A lap over all slots marks
+// Package rebalance takes a node's slots toward the placement. A lap over its own slots marks
 // those that are out of place, and their moves and hand-overs then take turns.
 package rebalance
 
@@ -20,9 +20,12 @@ import (
 const (
 	// stepEvery is the time between two steps of the work.
 	stepEvery = timing.BusyTick
-	// lapStep is the slots that a busy node looks at in one step. All 16,384 would
-	// hold its clients up for 5 ms.
-	lapStep = 512
+	// lapStep is the slots that a busy shard looks at in one step. Each costs some cache misses.
+	lapStep = 128
+	// handOversInStep bounds those of all shards. Each is a takeover that starts at once, and has no pre-vote.
+	handOversInStep = 32
+	// No more than largeMoves are under way, unless they copy less than batchBytes together.
+	largeMoves, batchBytes = 64, 4 << 20
 	// shortestTenure gives the nodes time to agree on the placement, so that they
 	// do not pass a slot back and forth.
 	shortestTenure = time.Second
@@ -47,20 +50,23 @@ type Balancer struct {
 	Parts
 	owned dense.Map[ownedSlot]
 	next  time.Duration
-	// lapAt is when the next lap starts. The one under way has lapLeft slots to go,
-	// from index hand among the known slots.
-	lapAt              time.Duration
-	lapLeft, hand      int
-	toMove, toHandOver slotQueue
-	// placedAt is when the placement last changed.
-	placedAt time.Duration
+	// lapAt is when the next lap starts. The one under way has the slots toLookAt to go.
+	lapAt                        time.Duration
+	toLookAt, toMove, toHandOver slotQueue
+	course                       course
+	// heldUp says that no move could start until the intakes had more changes than heldUpAt, or there is another lap.
+	heldUp   bool
+	heldUpAt uint64
 	moves    moves
 	pace     pace
 	strays   strays
 }
 
-// ownedSlot says when this node began to serve a slot, and when it last announced that to future members.
-type ownedSlot struct{ startedAt, signpostedAt time.Duration }
+// ownedSlot says when this node began to serve a slot, and when and on which links it last announced that to future members.
+type ownedSlot struct {
+	startedAt, signpostedAt time.Duration
+	signposted              uint64
+}
 
 // New returns a balancer.
 func New(parts Parts) *Balancer {
@@ -75,7 +81,7 @@ func (b *Balancer) Serving(s *paxos.Slot) {
 
 // PlacementChanged notes a new placement.
 func (b *Balancer) PlacementChanged() {
-	b.placedAt, b.strays.possible = b.Clock.Awake, true
+	b.strays.possible = true
 	b.LookSoon()
 }
 
@@ -101,8 +107,8 @@ func (b *Balancer) Tick(operations uint64, ownedSlots int) {
 }
 
 func (b *Balancer) step() {
-	b.pace.stepDue = b.next
-	b.moves.dropEnded()
+	b.pace.stepDue, b.course = b.next, course{}
+	b.moves.dropEnded(b.Clock.Awake)
 	most := lapStep
 	if !b.paced() {
 		most = keyslot.Count
@@ -111,87 +117,110 @@ func (b *Balancer) step() {
 	b.startHandOvers(most)
 	b.startMoves(most)
 	b.next = b.lapAt
-	if b.lapLeft+b.toMove.Len()+b.toHandOver.Len()+len(b.moves.list) > 0 { // Other shards may wait for those moves to end.
+	if b.toLookAt.Len()+b.toMove.Len()+b.toHandOver.Len()+len(b.moves.list) > 0 { // Other shards may wait for those moves to end.
 		b.next = b.Clock.Awake + stepEvery
 	}
 }
 
-// startMoves leaves a slot in the queue while one of its newcomers has enough on the way.
+// startMoves goes by the order of the slots, so those of one course move together. It passes over
+// a course while one of its newcomers has enough on the way, or one of its links has no credit.
 func (b *Balancer) startMoves(most int) {
-	putOff := 0
-	for most = min(most, b.toMove.Len()); most > 0 && putOff < b.Limits.Moves && b.mayStartMove(); most-- {
-		s := b.Node.Slot(b.toMove.take())
-		if s.Leader().Serves() && (!b.moves.admits(b.newcomers(s), b.Limits.Moves) || !b.Links.HasCredit(s.Header())) {
-			b.toMove.Add(s.ID())
-			putOff++
-		} else {
+	changes := b.moves.changes.Load()
+	if changes == b.heldUpAt && b.heldUp {
+		return
+	}
+	b.heldUp, b.heldUpAt = true, changes
+	var passedOver []quorum.NodeID
+	for id := range b.toMove.All {
+		if passedOver != nil && slices.Equal(passedOver, b.Placement(id)) {
+			continue
+		}
+		if most--; most < 0 || !b.mayStartMove() {
+			b.heldUp = false
+			break
+		}
+		s := b.Node.Slot(id)
+		switch c := b.courseOf(s); {
+		case !b.moves.admits(c.newcomers, b.mostMoves(), b.Clock.Awake):
+			passedOver = c.wanted
+		case !b.Links.HasCredit(s.Header()):
+			passedOver, b.heldUp = c.wanted, false
+		default:
+			b.toMove.Remove(id)
 			b.redirect(s)
 		}
 	}
 	b.moves.noteMoving(b.Links.Shard(), b.toMove.Len() > 0)
 }
 
-// newcomers returns the nodes that should have a vote in a slot, and have none.
-func (b *Balancer) newcomers(s *paxos.Slot) (ids []quorum.NodeID) {
-	for _, id := range b.Placement(s.ID()) {
-		if !s.Header().Votes(b.Links.Peer(id)) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
 // paced reports whether work is spread over time, for the sake of clients.
 func (b *Balancer) paced() bool { return b.pace.applies() && !b.Links.Health.Retiring() }
 
+// mostMoves bounds those under way. A newcomer's room is checked only as one starts, so only small slots go in large batches.
+func (b *Balancer) mostMoves() int {
+	return min(b.Limits.Moves, max(largeMoves, int(batchBytes/(1+b.slotBytes()))))
+}
+
+// slotBytes returns the average size of this shard's slots.
+func (b *Balancer) slotBytes() int64 {
+	return b.Node.Table.Usage().Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
+}
+
 func (b *Balancer) mayStartMove() bool {
-	return len(b.moves.list) < b.Limits.Moves && (!b.paced() || b.pace.allows())
+	return len(b.moves.list) < b.mostMoves() && (!b.paced() || b.pace.allows())
 }
 
 // markMisplaced goes on with the lap. A slot that cannot go on when its turn comes
 // is marked again by the next.
 func (b *Balancer) markMisplaced(most int) {
-	known := b.Node.Known()
 	if b.Clock.Awake >= b.lapAt {
-		b.lapAt, b.lapLeft = timing.Never, len(known)
+		b.lapAt, b.toLookAt.Set = timing.Never, b.Node.Owned()
 	}
-	for range min(most, b.lapLeft) {
-		b.lapLeft, b.hand = b.lapLeft-1, (b.hand+1)%len(known)
-		s := known[b.hand]
-		if !s.Leader().Serves() || b.inPlace(s) {
+	for range min(most, b.toLookAt.Len()) {
+		s := b.Node.Slot(b.toLookAt.take())
+		if b.inPlace(s) || !s.Leader().Serves() {
 			continue
 		}
 		b.lapBy(b.Clock.Awake + lapAgainAfter)
 		b.signpost(s)
 		b.hurryIfShort(s)
 		switch {
-		case b.getsRidOf(s) || s.Header().Is(b.Placement(s.ID())):
+		case b.getsRidOf(s):
 			b.toHandOver.Add(s.ID())
+		case b.courseOf(s).arrived:
+			b.awaitBetterOwner(s)
 		case s.Leader().Moving():
 			b.redirect(s)
 		default:
 			b.toMove.Add(s.ID())
+			b.heldUp = false
 		}
+	}
+}
+
+// awaitBetterOwner is for a slot that has its members. If one of them should own it, that one's catch-up goes first here,
+// since a node that stands in for others has little time to spare until it has given their slots back.
+func (b *Balancer) awaitBetterOwner(s *paxos.Slot) {
+	if better := b.courseOf(s).better; better != nil {
+		b.Repair.Prefer(s.Leader(), better)
+		b.toHandOver.Add(s.ID())
 	}
 }
 
 // hurryIfShort lifts the pace for a slot whose move replaces a member that has just
 // died. After a longer absence, some seconds more add little to the risk.
 func (b *Balancer) hurryIfShort(s *paxos.Slot) {
-	for _, m := range s.Header().Members {
-		p := m.Peer
-		if !p.Alive && m.Roles != 0 && b.Clock.Awake-b.Links.HeardAt(p) < freshLoss && !slices.Contains(b.Placement(s.ID()), p.ID) {
-			b.pace.hurryUntil = b.Clock.Awake + 2*lapAgainAfter
-		}
+	if b.courseOf(s).short {
+		b.pace.hurryUntil = b.Clock.Awake + 2*lapAgainAfter
 	}
 }
 
 func (b *Balancer) startHandOvers(most int) {
-	room := max(1, b.Limits.Moves/2/b.Limits.Shards)
+	room := handOversInStep / b.Limits.Shards
 	if !b.Links.Health.Retiring() && b.Clock.Awake < b.pace.hurryUntil {
 		return // A node that is being filled at full speed would keep its clients waiting.
 	}
-	for ; most > 0 && room > 0 && b.toHandOver.Len() > 0 && (!b.paced() || b.pace.allows()); most-- {
+	for ; most > 0 && room > 0 && b.toHandOver.Len() > 0; most-- {
 		s := b.Node.Slot(b.toHandOver.take())
 		if !b.Links.Health.Retiring() && !b.Links.HasCredit(s.Header()) {
 			b.toHandOver.Add(s.ID())
@@ -200,7 +229,6 @@ func (b *Balancer) startHandOvers(most int) {
 		if b.redirect(s) {
 			b.Links.Charge(s.Header(), hub.LongChore)
 			room--
-			b.spend(handoverGap)
 		}
 	}
 }
@@ -211,26 +239,9 @@ func (b *Balancer) spend(cost time.Duration) {
 	}
 }
 
-// signpost tells the nodes that should hold a slot, and do not yet, who owns it.
-// Others look for it there, and its turn to move may be a long way off.
-func (b *Balancer) signpost(s *paxos.Slot) {
-	t := b.owned.At(int(s.ID()))
-	for _, id := range b.Placement(s.ID()) {
-		p := b.Links.Peer(id)
-		if s.Header().Has(p) {
-			continue
-		}
-		b.Links.Need(p)
-		if p.Alive && t.signpostedAt <= max(b.Links.AliveAt(p), b.placedAt) {
-			s.Leader().Announce(p)
-		}
-	}
-	t.signpostedAt = b.Clock.Awake
-}
-
 func (b *Balancer) inPlace(s *paxos.Slot) bool {
-	wanted := b.Placement(s.ID())
-	return !b.Links.Health.Retiring() && (len(wanted) == 0 || wanted[0] == b.Links.Self().ID && s.Header().Is(wanted))
+	c := b.courseOf(s)
+	return !b.Links.Health.Retiring() && (len(c.wanted) == 0 || c.wanted[0] == b.Links.Self().ID && c.arrived)
 }
 
 // getsRidOf reports whether a hand-over comes before a move. If every member's disk is full, only a move
@@ -276,18 +287,17 @@ func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {
 		l.MoveTo(wanted)
 		return
 	}
-	newcomers := b.newcomers(l.Slot())
-	if !b.mayStartMove() || !b.moves.admits(newcomers, b.Limits.Moves) {
+	newcomers := b.courseOf(l.Slot()).newcomers
+	if !b.mayStartMove() || !b.moves.admits(newcomers, b.mostMoves(), b.Clock.Awake) {
 		return
 	}
 	h := l.Slot().Header()
 	members := len(h.Members)
 	l.MoveTo(wanted)
 	if l.Moving() {
-		b.moves.add(l, newcomers)
+		b.moves.add(l, slices.Clone(newcomers), b.Clock.Awake)
 		b.Links.Charge(h, hub.LongChore)
-		// The slot is taken to be of this node's average size.
-		copied := int64(max(len(h.Members)-members, 0)) * b.Node.Table.Usage().Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
+		copied := int64(max(len(h.Members)-members, 0)) * b.slotBytes()
 		b.spend(b.pace.moveCost(b.toMove.Len()*b.Limits.Shards, copied))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
@@ -19,8 +20,9 @@ const (
 	retryAfter = 100 * time.Millisecond
 	// retryFullAfter is that for one with no room. It is tried again, because a catch-up also brings it the deletions.
 	retryFullAfter = 5 * time.Second
-	// startsInBatch keeps the listings of many catch-ups from all coming in one batch.
-	startsInBatch = 8
+	// pagedInStep ends a step's ordinary pages, at some 30 µs of work. Requests wait for no more than that, and
+	// the busier a shard is, the fewer steps it takes. So catch-ups get the time that is spare.
+	pagedInStep = 4 << 10
 	// tickEvery is as fine as any timer here. Under load thousands of tenures are busy.
 	tickEvery = recallAfter / 2
 )
@@ -33,6 +35,8 @@ type job struct {
 	// dueAt is when a job that rests or is spared is queued, and when one that runs is begun again.
 	dueAt time.Duration
 	timed bool
+	// preferred says that it is in both of its window's queues.
+	preferred bool
 	// askedAt is when one that runs last sent something that must be answered.
 	askedAt  time.Duration
 	priority priority
@@ -80,6 +84,9 @@ type Scheduler struct {
 	timed    []*job
 	busy     []busyTenure
 	nextTick time.Duration
+	// paged is the size of this step's pages, and putOff says that another awaits the next step.
+	paged  int
+	putOff bool
 }
 
 // New returns a scheduler with nothing to do.
@@ -200,7 +207,7 @@ func (r *Scheduler) become(j *job, next state) *window {
 		w.running++
 	}
 	r.abandonPage(j, w)
-	j.state = next
+	j.state, j.preferred = next, false
 	if (next == queued || next == paused) && !w.listed {
 		w.listed, r.waiting = true, append(r.waiting, w)
 	}
@@ -252,23 +259,53 @@ func (r *Scheduler) pageDue(j *job) {
 func (r *Scheduler) Pump() {
 	r.waiting = slices.DeleteFunc(r.waiting, func(w *window) bool {
 		pagesLeft := r.resume(w)
-		room := min(w.running+startsInBatch, r.limits.CatchUps)
-		mayStart := func(j *job) bool {
-			return w.running < room && !w.peer.Stalled && r.links.HasCredit(j.leader.Slot().Header())
-		}
-		for w.queued.Len() > 0 && ((*w.queued.Nth(0)).state != queued || mayStart(*w.queued.Nth(0))) {
-			if j := w.queued.Pop(); j.state == queued {
-				r.links.Charge(j.leader.Slot().Header(), hub.LongChore)
-				if chosen, _ := j.leader.Progress(); chosen == 0 {
-					r.start(j, urgent)
-				} else {
-					r.start(j, ordinary)
-				}
-			}
-		}
-		w.listed = pagesLeft || w.queued.Len() > 0
+		r.startSome(w, &w.preferred)
+		r.startSome(w, &w.queued)
+		w.listed = pagesLeft || w.queued.Len()+w.preferred.Len() > 0
 		return !w.listed
 	})
+}
+
+func (r *Scheduler) startSome(w *window, jobs *fifo.Queue[*job]) {
+	mayStart := func(j *job) bool {
+		return w.running < r.limits.CatchUps && !w.peer.Stalled && r.links.HasCredit(new(j.involved()))
+	}
+	for jobs.Len() > 0 && ((*jobs.Nth(0)).state != queued || mayStart(*jobs.Nth(0))) {
+		if j := jobs.Pop(); j.state == queued {
+			r.links.Charge(new(j.involved()), hub.LongChore)
+			if chosen, _ := j.leader.Progress(); chosen == 0 {
+				r.start(j, urgent)
+			} else {
+				r.start(j, ordinary)
+			}
+		}
+	}
+}
+
+// involved returns the members whose links a job uses. If its own has restarted, all are sent a header that names it.
+func (j *job) involved() quorum.Header {
+	h := j.leader.Slot().Header()
+	if i := h.Index(j.peer); i >= 0 && h.Members[i].Present() {
+		return quorum.Header{Members: h.Members[i : i+1]}
+	}
+	return *h
+}
+
+// Prefer lets a member's catch-up pass those of other slots, if it waits for its turn.
+func (r *Scheduler) Prefer(l *paxos.Leader, p *quorum.Peer) {
+	if j := r.find(l, p); j != nil && j.state == queued && !j.preferred {
+		j.preferred = true
+		r.window(p).preferred.Push(j)
+	}
+}
+
+// EndStep reports whether the next should follow at once. Another peer then comes first.
+func (r *Scheduler) EndStep() (unfinished bool) {
+	unfinished, r.paged, r.putOff = r.putOff, 0, false
+	if unfinished && len(r.waiting) > 1 {
+		r.waiting = append(r.waiting[1:], r.waiting[0])
+	}
+	return unfinished
 }
 
 // Tick looks at the timers.

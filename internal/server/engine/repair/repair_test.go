@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/engine/parttest"
@@ -23,6 +24,30 @@ func TestAnUrgentCatchUpLeavesTheWindowToOthers(t *testing.T) {
 		r.pageDue(j)
 		if charged := r.window(learner).pages.lanes[ordinary].charged; (charged == 0) != (p != ordinary) {
 			t.Errorf("a page of priority %d takes %d bytes of the ordinary lane", p, charged)
+		}
+	}
+}
+
+func TestAStepSendsFewOrdinaryPages(t *testing.T) {
+	const slots = 3
+	rig := parttest.New(t)
+	r, learner := New(rig.Links, new(Windows), rig.Clock, &rig.Limits), rig.Connect(2).Peer
+	for slot := range uint16(slots) {
+		l := rig.ServeAlone(slot)
+		for i := range pagedInStep / 100 {
+			parttest.Write(l, fmt.Sprint("u", i), make([]byte, 100))
+		}
+		l.MoveTo([]quorum.NodeID{1, 2})
+		r.start(r.jobFor(l, learner), ordinary)
+		if err := rig.Node.Step(learner, msg.Envelope{Slot: slot, Epoch: l.Epoch()}, &msg.Differs{}); err != nil {
+			t.Fatal(err)
+		}
+		r.pageDue(r.jobFor(l, learner))
+	}
+	for left := slots - 1; left >= 0; left-- {
+		r.Pump()
+		if waiting, unfinished := r.window(learner).paused[ordinary].Len(), r.EndStep(); waiting != left || unfinished != (left > 0) {
+			t.Errorf("%d pages wait, not %d; another step is asked for: %t", waiting, left, unfinished)
 		}
 	}
 }

@@ -26,9 +26,9 @@ const (
 
 // window is one shard's catch-ups of one peer. Its queues may hold jobs that have moved on.
 type window struct {
-	peer   *quorum.Peer
-	pages  *pages
-	queued fifo.Queue[*job]
+	peer              *quorum.Peer
+	pages             *pages
+	queued, preferred fifo.Queue[*job]
 	// running counts the jobs that run or are paused.
 	running int
 	paused  [priorities]fifo.Queue[*job]
@@ -61,6 +61,10 @@ func (r *Scheduler) pageAnswered(j *job) {
 }
 
 func (r *Scheduler) hasRoom(w *window, p priority) bool {
+	if p == ordinary && r.paged >= pagedInStep {
+		r.putOff = true
+		return false
+	}
 	return w.pages.takeTurn(p, r.links, w.peer, r.limits)
 }
 
@@ -92,5 +96,6 @@ func (r *Scheduler) resume(w *window) (left bool) {
 func (r *Scheduler) offer(j *job, w *window) {
 	r.await(j)
 	j.charged, j.offeredAt = j.leader.Offer(j.peer), r.clock.Awake
+	r.paged += j.charged
 	w.pages.charge(j.priority, j.charged)
 }
