@@ -269,7 +269,7 @@ var ofElections = []heuristic{
 	missed("awaited slots first", sim, "TestIdleSlotsAreTakenOverAFewAtATime",
 		then("engine/elect/elect.go", "Want(s *paxos.Slot) {", "return")),
 	missed("few idle slots campaign in one step", elect, "TestAStepStartsOnlySomeOfTheIdleSlotsCampaigns",
-		never("engine/elect/campaign.go", "t.started+t.refused >= startsInStep")),
+		never("engine/elect/campaign.go", "t.started+t.refused >= t.most")),
 	missed("slots of a stripe share a timer", elect, "TestSlotsOfAStripeShareOneTimerUntilOneIsAwaited",
 		always("engine/elect/run.go", "!e.Striped")),
 	missed("one pre-vote for a crew", sim, "TestAFailoverOfIdleSlotsSendsNoHeaders",

@@ -21,7 +21,7 @@ func (e *Elections) Step() (unfinished bool) {
 		return false
 	}
 	e.next, e.backlog = timing.Never, false
-	var t turns
+	t := turns{most: startsInStep / e.limits.Shards}
 	var passed []vacantSlot
 	listed, kept := len(e.vacant), 0
 	for i := range listed { // Slots that leave their runs lengthen the list meanwhile.
@@ -42,9 +42,9 @@ func (e *Elections) Step() (unfinished bool) {
 }
 
 // turns counts the idle slots of one step whose campaigns have started, and those that had no credit.
-type turns struct{ started, refused int }
+type turns struct{ started, refused, most int }
 
-func (t *turns) spent() bool { return t.started+t.refused >= startsInStep }
+func (t *turns) spent() bool { return t.started+t.refused >= t.most }
 
 // attend acts on a listed vacancy if its time has come, and reports whether it has dealt with a slot.
 func (e *Elections) attend(entry vacantSlot, t *turns) (dealt bool) {
