@@ -25,7 +25,8 @@ With 8,000 busy connections for each core, no rule can both refuse promptly and 
 A stall leaves a backlog of its own length, and a closed loop has one of its callers' wait. Under 0.4 s neither is refused, and beyond that the deadline would refuse them anyway.
 
 A connection's *usage* is what it asked for in the last second. It is *heavy* above the level to which all would have to be cut to fit what their user gets. That level is found by one multiplication in each sample,
-so nothing is sorted or counted. Only the users that get most have heavy connections.
+so nothing is sorted or counted. Only the users that get most have heavy connections. A flood of `PING`, of errors or of commands over a rate gets nothing, and so would be read
+ahead of real work. Hence a connection that sends 16 commands in a row without a request is read last too.
 
 Deleted: `calmBacklog`, `refuseAfter`, the rule that refusals count as backlog, the memory quota's own limit on pipelines, and four of the five places.
 **The new rule is not shorter**, since it has a line, users and shares that the old one lacked. The engine's deadlines and bounds on memory stay, because requests from peers and scans do not pass the front's gate.

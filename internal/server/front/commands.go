@@ -21,10 +21,10 @@ func (s *session) execute(args [][]byte) {
 		s.arrivals.noteNative(s.arrivals.position())
 	}
 	var refusal string
-	if s.startsRequest(spec, args) {
-		if refusal = s.admit(s.arrivals.size, s.arrivals.waited(s.worker.now), s.native); s.waits {
-			return
-		}
+	if !s.startsRequest(spec, args) {
+		s.worker.admission.Pass()
+	} else if refusal = s.admit(s.arrivals.size, s.arrivals.waited(s.worker.now), s.native); s.waits {
+		return
 	}
 	if s.worker.counters.Commands++; refusal != "" {
 		s.turnAway(refusal) // unparsed, since this may be most of the node's work

@@ -442,6 +442,8 @@ var ofTheFront = []heuristic{
 		never("front/admission/admit.go", "w.isLastChance(cmd)")),
 	missed("only the busiest users have heavy connections", admission, "TestCapacityIsSharedAmongUsersBeforeConnections",
 		always("front/admission/user.go", "u.rate >= 0.75*all.highestRate")),
+	missed("a flood that starts no requests is read last", admission, "TestAFloodOfCommandsThatNeverRunIsReadLast",
+		never("front/admission/worker.go", "c.chatter > mostChatter")),
 	missed("waits count as usage", admission, "TestAClosedLoopWaitsBehindLightClientsAndIsNotRefused",
 		skip("front/admission/worker.go", "w.conn.usage += forWait(bytes, took)")),
 	missed("abandoned commands do not run", front, "TestCommandsOfAClientThatGaveUpDoNotRun",

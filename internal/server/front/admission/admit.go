@@ -61,9 +61,10 @@ func (w *Worker) Admit(cmd Command) Verdict {
 	}
 	if w.waits = verdict == Wait; w.waits {
 		w.waiting = cmd
-	} else {
-		w.asked, w.heldBack = w.asked+cmd.Size+Overhead, cmd.HeldBack
+		return Wait
 	}
+	w.asked, w.heldBack = w.asked+cmd.Size+Overhead, cmd.HeldBack
+	w.Pass()
 	return verdict
 }
 

@@ -129,6 +129,16 @@ func TestAUserKeepsToItsRate(t *testing.T) {
 	}
 }
 
+func TestAFloodOfCommandsThatNeverRunIsReadLast(t *testing.T) {
+	m, light := warmModel()
+	m.add(crowd{conns: 10, depth: 2000})
+	limited := m.add(crowd{user: "limited", conns: 100, rate: capacity, allowed: 10})
+	m.run(time.Second)
+	if m.run(time.Second); limited.yielded < len(limited.refused)/2 || light.yielded > 0 {
+		t.Errorf("the flood was read last %d times, and light clients %d", limited.yielded, light.yielded)
+	}
+}
+
 func TestPlainCommandsAreRefusedOnlyAtTheirDeadline(t *testing.T) {
 	m, light := warmModel()
 	flood := m.add(crowd{conns: 5000, rate: 2 * capacity, plain: true})

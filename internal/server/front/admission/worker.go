@@ -9,6 +9,8 @@ const (
 	reportEvery = time.Millisecond
 	// usageMemory is about the time over which a connection's commands count toward its usage.
 	usageMemory = time.Second
+	// mostChatter is more than a greeting. Commands that never run take no part of the window, but a flood of them takes the workers.
+	mostChatter = 16
 )
 
 // Conn is a connection's standing. One Worker at a time visits it.
@@ -22,6 +24,8 @@ type Conn struct {
 	// usage is how much it has lately asked for, as of usageAt.
 	usage   int
 	usageAt time.Duration
+	// chatter counts its recent commands since the last that became a request.
+	chatter float32
 	// place is set while it is in line.
 	place *place
 }
@@ -72,7 +76,8 @@ func (w *Worker) Begin(c *Conn, now time.Duration, input Input) {
 		c.user = w.gate.guest
 	}
 	if passed := now - c.usageAt; passed >= reportEvery {
-		c.usage, c.usageAt = int(float64(c.usage)*max(1-float64(passed)*(1/float64(usageMemory)), 0)), now
+		kept := max(1-float64(passed)*(1/float64(usageMemory)), 0)
+		c.usage, c.chatter, c.usageAt = int(float64(c.usage)*kept), c.chatter*float32(kept), now
 	}
 	if p := c.place; p != nil && p.called.Load() {
 		w.granted, c.place = p.granted, nil
@@ -87,9 +92,12 @@ func (w *Worker) Become(name string, rate int) {
 	w.conn.user.allowance.setRate(rate)
 }
 
+// Pass notes a command that needs no admission.
+func (w *Worker) Pass() { w.conn.chatter++ }
+
 // Start counts a request of the connection, or an addition to one.
 func (w *Worker) Start(bytes int) {
-	w.conn.inFlight += bytes
+	w.conn.inFlight, w.conn.chatter = w.conn.inFlight+bytes, 0
 	w.add(w.conn.user, bytes)
 }
 
@@ -123,10 +131,10 @@ func (w *Worker) list(u *User) {
 }
 
 // End finishes a visit after which the connection holds back so many bytes of requests. If it must be
-// woken for them, the Gate will name it by owner. End reports whether the connection is heavy.
-func (w *Worker) End(held int, owner any) (heavy bool) {
+// woken for them, the Gate will name it by owner. End reports whether the connection is to be read last.
+func (w *Worker) End(held int, owner any) (yields bool) {
 	c := w.conn
-	heavy = w.heavy()
+	yields = w.heavy() || c.chatter > mostChatter && w.gate.crowded.Load()
 	if w.asked > 0 {
 		l, asked := w.loadOf(c.user), float64(w.asked)
 		c.usage += w.asked + forWait(w.asked, w.input.Unread+w.heldBack)
@@ -147,7 +155,7 @@ func (w *Worker) End(held int, owner any) (heavy bool) {
 		w.gate.join(c.place)
 		w.Report(w.now)
 	}
-	return heavy
+	return yields
 }
 
 // forWait is the usage that a wait adds. A sender that awaits its replies would have asked for more meanwhile.
