@@ -24,6 +24,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [credit.md](credit.md) | Pacing the work that no request awaits by what a link drains | |
 | [late-owners.md](late-owners.md) | One rule for nodes that answer late, and patience on a crowded machine | |
 | [spread.md](spread.md) | The cost of a spread write: pages, not cache lines | |
+| [cohorts.md](cohorts.md) | Counting answers once for many slots, and confirming reads by a poll | |
+| [engine-cost.md](engine-cost.md) | Small gains in the engine, the carry of little data, and what gained nothing | |
 | [spreading.md](spreading.md) | Moving the slots into their shards with no copy and no takeover | [links.md](links.md) |
 | [catch-up.md](catch-up.md) | Paged copies of large registers, and restarts under load | |
 

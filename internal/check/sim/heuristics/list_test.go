@@ -411,6 +411,8 @@ var ofTheDisk = []heuristic{
 		instead("engine/persist/file.go", "fullShare * int64(fresh)", "int64(fresh)")),
 	missed("a small commit's block is filled", persist, "TestALoneWriterKeepsASmallFileSmall",
 		never("engine/persist/file.go", "f.fresh > 0")),
+	missed("little data is carried slowly", persist, "TestABusyRegisterCarriesLittleDataSlowly",
+		never("engine/persist/carry.go", "size < least")),
 	missed("a large share is carried over several steps", persist, "TestAnEngineCarriesForAnotherInShortSteps",
 		instead("engine/persist/carry.go", "max(c.credit-max(int(own), c.limits.CarryBytes), 0)", "0")),
 }

@@ -1,0 +1,50 @@
+# What an operation costs in the engine
+
+## The problem
+
+At 9280c1ca five nodes of four cores made about 1.36 million spread writes a second, where twice Valkey is about 2.4. One hot register had become slower than at ed15fc2.
+And the survivors of the peak need every microsecond ([headroom.md](headroom.md)).
+
+## Method
+
+Unless it says otherwise, a figure is from a shared machine with a load average of 40 to 200, where one build's speed swung by a factor of two. So two builds of the five-engine benchmark ran at the same time on one CPU,
+with 2 million registers and huge pages, and each reported its CPU time for an operation. A ratio is one such run of 6 to 9 s. **Nothing within 5% of 1 is sure from one run.** Cachegrind counted instructions.
+
+## What each change gained by itself
+
+| Change | Measured by | Gain |
+|---|---|---|
+| [Cohorts](cohorts.md) | Spread writes | 1.05, 0.99, 0.90, 0.92 |
+| [Polls](cohorts.md#polls) | Spread reads | 0.58, 0.59, 0.65 |
+| Check the members' room by the panel, and not the slot's list | A cluster's profile | The misses were 3.1% of it |
+| … and once for many writes | Spread writes | 0.95, 0.98, 0.97 |
+| Slots on cache lines again, with their count of bytes in the first | Spread writes | 1.00, 0.87, 0.89 |
+| Prefetch the lanes of the packs that a change looks at | The rush; one register | 0.98, 0.93; 1.02 |
+| Huge pages for a node with one worker | Two such nodes at once: writes; reads | 0.93, 0.81, 0.87; 0.84, 0.89, 0.83 |
+| A round of the carry takes at least 64 MiB | One register on five nodes, one run each | 3.13 µs to 2.17, and 619 disk bytes to 415 |
+| [A busy register's turn ends](bugs/hot-register-fills-the-disk.md), with the last | One node of two cores, one run each | 1.41 million adds a second to 1.72, and 104 disk bytes to 38. ed15fc2: 1.49 and 86 |
+| Prefetch a round's later requests; hash a key's slot four bytes at a time | | Not timed. The second was 1.8% of a read's profile |
+
+**The slots had lost their alignment unnoticed.** Go puts a header of 8 bytes before an object of over 512 that has pointers, and a slot had grown to 656. They are now cut from arrays.
+
+**The carry was half of the steps for one hot register.** An empty cluster has 16,384 headers, and carrying a byte for each new one went round them many times a second.
+Pausing between rounds would make the window a sawtooth, and the store would give extents back and allocate them again. So the rate is lowered instead. A small commit still earns its half block, which keeps a lone writer's file small.
+
+**Huge pages are still not joined on a node of several cores that is not wide.** A join stops its worker for up to 10 ms, and a driver at three quarters of a core is just what the peak's survivors have. That was reasoned, and not measured.
+
+## What did not
+
+| Idea | Result |
+|---|---|
+| A short path that overwrites a plain record (cdf6e4d8, removed in fd4e1605) | 1.01, 1.00, 1.00 |
+| One decoder without calls for plain changes | 360 of 26,300 instructions, so it was not timed |
+| Profile-guided optimisation | 8.5% fewer instructions, and 0.96, 0.96, 0.98, 0.98. It needs a profile kept up to date, and a second build of every package |
+| A lane in one cache line (e450d99 again, since the cache is now busier) | The rush 1.07, 0.99, 0.98; spread 1.01, 0.96, 0.99; one register 1.03, 1.03 |
+| Prefetching for writing, for requests that pass between workers | In C, six lines from another core took 122 to 131 ns against 130 to 138 |
+| Marking a lane's home as its receipt is made | A spike gained 4% of one register's step. But a working copy can be dropped unsealed, and the mark would then name a receipt that does not exist |
+
+## What is left
+
+A spread write takes 25,000 instructions in five engines, and prefetches about 90 cache lines, counted from the code. With a dozen fetches under way a line costs some 20 ns.
+On the quiet machine the prefetches are a tenth of the profile, the kernel a fifth, copying 3%, and no other function much over 2%. Twice Valkey needs a third less of everything.
+Receipts in a table of lanes were not built: writes with no ids at all had saved only a fifth to a quarter, and an entry must be chosen together with its register, which needs groups of slots and a new format.
