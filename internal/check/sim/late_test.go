@@ -165,6 +165,16 @@ func TestANodeThatIsLateOnlyAsAnOwnerIsSeldomTriedAgain(t *testing.T) {
 	})
 }
 
+func TestANodeThatStillLagsWithoutSlotsIsNotTriedAgain(t *testing.T) {
+	tellOfOwners(t, 3, func(w *world, n []*process) {
+		w.hum(n[1], 0, 2)
+		quarterOfACPU(w, n[0])
+		w.runFor(2 * time.Second)
+		defer n[0].throttle(3*time.Millisecond, 25*time.Millisecond)()
+		w.expectNoTakeover(15 * time.Second)
+	})
+}
+
 func TestNoOwnerIsUnseatedForBeingBusy(t *testing.T) {
 	// Each node loses its CPU at other times, and for longer and longer.
 	crowd := func(w *world, pause time.Duration, n ...*process) {
@@ -183,7 +193,7 @@ func TestNoOwnerIsUnseatedForBeingBusy(t *testing.T) {
 			n[0].paused = true
 			w.after(500*time.Millisecond, n[0].resume)
 		},
-		"the owner is the busiest": func(w *world, n []*process) { crowd(w, 15*time.Millisecond, n[0]) },
+		"the owner is the busiest": func(w *world, n []*process) { crowd(w, 25*time.Millisecond, n[0]) },
 		"the majority needs it": func(w *world, n []*process) {
 			n[3].kill(false)
 			n[4].kill(false)

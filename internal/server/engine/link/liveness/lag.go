@@ -56,8 +56,7 @@ func (d *Detector) Echoed(from *quorum.Peer, prefix *frame.Prefix, trip time.Dur
 	if shift == c.shift {
 		return
 	}
-	// On a link at rest the wait for a heartbeat hides most lag, so without round trips only busy nodes would seem late.
-	d.noteWait(from, max(d.overdueEcho(from), trip))
+	d.noteWait(from)
 	c.shift, c.askedAt, c.asking = shift, max(c.askedAt, now-trip), c.wroteAt > now-trip+time.Microsecond
 	c.eager = d.prompt(c, prefix.Flags)
 }
@@ -70,19 +69,17 @@ func (d *Detector) unanswered(p *quorum.Peer) time.Duration {
 	return 0
 }
 
-// overdueEcho is that less the wait for the peer's next heartbeat.
-func (d *Detector) overdueEcho(p *quorum.Peer) time.Duration {
+// noteWait counts that toward the open window, less the path's length and the wait for the peer's next heartbeat.
+func (d *Detector) noteWait(p *quorum.Peer) {
 	c := d.of(p)
 	heartbeat := heartbeatAfter + timing.IdleTick
 	if c.eager && d.prompt(c, c.flags) {
 		heartbeat = briskHeartbeat + timing.BusyTick
 	}
-	return d.unanswered(p) - heartbeat
+	d.NoteLag(p, d.unanswered(p)-heartbeat-d.path(p))
 }
 
-func (d *Detector) noteWait(p *quorum.Peer, wait time.Duration) {
-	d.NoteLag(p, wait-min(d.pacer.Shortest(p), longestPath))
-}
+func (d *Detector) path(p *quorum.Peer) time.Duration { return min(d.pacer.Shortest(p), longestPath) }
 
 // NoteLag counts one toward a peer's open window.
 func (d *Detector) NoteLag(p *quorum.Peer, lag time.Duration) {
@@ -99,7 +96,7 @@ func (d *Detector) JudgeLags(neighbours []*quorum.Peer) {
 	next := (d.window + 1) % lagWindows
 	for _, p := range neighbours {
 		c := d.of(p)
-		d.noteWait(p, d.overdueEcho(p))
+		d.noteWait(p)
 		c.sorted, c.windows[next] = c.windows, 0
 		slices.Sort(c.sorted[:])
 	}

@@ -17,7 +17,8 @@ import (
 
 const (
 	// A neighbour is late if its usual lag is more than harmlessLag beyond lateFactor times the majority's occasional one.
-	harmlessLag = 20 * time.Millisecond
+	// An owner whose core is merely full must stay well under that.
+	harmlessLag = 25 * time.Millisecond
 	lateFactor  = 3
 	// For one that is benched the occasional lag counts, and so it does for a trial while its slots return.
 	trial = 10 * time.Second
@@ -58,14 +59,15 @@ func (d *Detector) couldOwn(p *quorum.Peer) bool {
 
 func (d *Detector) findLate(neighbours []*quorum.Peer) {
 	majority := d.ofMajority(neighbours, func(p *quorum.Peer) (time.Duration, bool) { return d.of(p).occasional(), d.couldOwn(p) })
+	// On a link at rest the wait for a heartbeat hides most lag, so without round trips only busy nodes would seem late.
+	trips := d.ofMajority(neighbours, func(p *quorum.Peer) (time.Duration, bool) { return d.pacer.Usual(p) - d.path(p), d.couldOwn(p) })
+	excessive := func(lag time.Duration) bool { return (lag-harmlessLag)/lateFactor > max(majority, trips) }
 	for _, p := range neighbours {
-		c := d.of(p)
-		lag := c.usual()
-		if d.clock.Awake < c.trialEnds {
-			lag = c.occasional()
-		}
-		if c.late = (lag-harmlessLag)/lateFactor > majority; c.flags.Has(frame.Unfit) && (c.late || d.clock.Awake < c.trialEnds) {
-			c.trialEnds = d.clock.Awake + trial
+		c, now := d.of(p), d.clock.Awake
+		c.late = excessive(c.usual()) || now < c.trialEnds && excessive(c.occasional())
+		if c.flags.Has(frame.Unfit) && (c.late || now < c.trialEnds) {
+			// Without an owner's work, it has no reason to lag at all.
+			c.late, c.trialEnds = c.late || c.usual()/lateFactor > majority, now+trial
 		}
 		c.hopeless = c.late && d.unanswered(p) >= timing.AnswerWithin
 	}
