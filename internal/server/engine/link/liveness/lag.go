@@ -29,7 +29,8 @@ type lags struct {
 	eager bool
 	// shift is the peer's last echo less its timestamp. That changes only when it has read another frame.
 	shift uint32
-	// windows is a ring, in which Detector.window is the open one. sorted has the same as of the last that was closed.
+	// windows is a ring, in which Detector.window is the open one. It includes the path, whose length may be learned late.
+	// sorted has the lags without that, as of the last window that was closed.
 	windows, sorted [lagWindows]time.Duration
 }
 
@@ -84,7 +85,7 @@ func (d *Detector) path(p *quorum.Peer) time.Duration { return min(d.pacer.Short
 // NoteLag counts one toward a peer's open window.
 func (d *Detector) NoteLag(p *quorum.Peer, lag time.Duration) {
 	open := &d.of(p).windows[d.window]
-	*open = max(*open, lag)
+	*open = max(*open, lag+d.path(p))
 }
 
 // JudgeLags is for each tick. It closes the window if that is due.
@@ -97,7 +98,10 @@ func (d *Detector) JudgeLags(neighbours []*quorum.Peer) {
 	for _, p := range neighbours {
 		c := d.of(p)
 		d.noteWait(p)
-		c.sorted, c.windows[next] = c.windows, 0
+		for i, wait := range c.windows {
+			c.sorted[i] = max(wait-d.path(p), 0)
+		}
+		c.windows[next] = 0
 		slices.Sort(c.sorted[:])
 	}
 	d.window, d.windowEnd = next, now-now%lagWindow+lagWindow
