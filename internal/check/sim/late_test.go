@@ -175,6 +175,22 @@ func TestANodeThatStillLagsWithoutSlotsIsNotTriedAgain(t *testing.T) {
 	})
 }
 
+func TestAFarNodeThatHasBeenLateGetsItsSlotsBack(t *testing.T) {
+	tellOfOwners(t, 3, func(w *world, n []*process) {
+		for _, r := range w.routesWhere(touching(n[0])) {
+			w.net.lag[r] = farTrip / 2
+		}
+		mend := quarterOfACPU(w, n[0])
+		w.busy(n[1:], 3*time.Second)
+		w.awaitOwning(n[0], 0, 0)
+		mend()
+		for end := w.now + 20*time.Second; w.now < end; w.runFor(17 * time.Millisecond) {
+			w.setSizeWithoutWaiting(pick(w.rng, n...), uint16(w.rng.IntN(3)), "now and then", 8)
+		}
+		w.awaitOwning(n[0], 1, 0)
+	})
+}
+
 func TestNoOwnerIsUnseatedForBeingBusy(t *testing.T) {
 	// Each node loses its CPU at other times, and for longer and longer.
 	crowd := func(w *world, pause time.Duration, n ...*process) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -16,22 +17,27 @@ const (
 	// A link keeps the worst lag of each of its last lagWindows windows.
 	lagWindow  = 100 * time.Millisecond
 	lagWindows = 16
+	// mostUnechoed bounds the departures that a link remembers.
+	mostUnechoed = 4096
 	// longestPath bounds the round trip that is put down to distance. A forwarded request could hardly wait for two longer ones.
 	longestPath = 300 * time.Millisecond
 )
 
 // lags are those of one link. Their times are by Clock.Uptime, so a pause of this node shows on all its links.
 type lags struct {
-	// askedAt is when the oldest frame left that has had no echo, if asking. The newest left at wroteAt.
-	askedAt, wroteAt time.Duration
-	asking           bool
-	// eager says that the peer was then expected to answer at once.
-	eager bool
+	// unechoed are the frames that await an echo, oldest first.
+	unechoed fifo.Queue[departure]
 	// shift is the peer's last echo less its timestamp. That changes only when it has read another frame.
 	shift uint32
 	// windows is a ring, in which Detector.window is the open one. It includes the path, whose length may be learned late.
 	// sorted has the lags without that, as of the last window that was closed.
 	windows, sorted [lagWindows]time.Duration
+}
+
+// departure stands for the frames that left within a millisecond from a time. Eager says that the peer was then prompt.
+type departure struct {
+	at    time.Duration
+	eager bool
 }
 
 // usual is the lag that half of the windows have had, occasional that of a quarter, and worst that of any.
@@ -41,14 +47,15 @@ func (l *lags) worst() time.Duration      { return l.sorted[lagWindows-1] }
 
 // ask is for each frame that leaves.
 func (d *Detector) ask(c *contact) {
-	if c.wroteAt = d.clock.Uptime(); !c.asking {
-		c.askedAt, c.asking, c.eager = c.wroteAt, true, d.prompt(c, c.flags)
+	q, now := &c.unechoed, d.clock.Uptime()
+	if c.neighbour && q.Len() < mostUnechoed && (q.Len() == 0 || now-q.Nth(q.Len()-1).at >= time.Millisecond) {
+		q.Push(departure{now, d.prompt(c)})
 	}
 }
 
 // prompt reports whether the peer's frames follow each other closely. One that is sent many messages has as many to answer.
-func (d *Detector) prompt(c *contact, flags frame.Flags) bool {
-	return flags.Has(frame.Brisk) || c.busy(d.clock.Awake)
+func (d *Detector) prompt(c *contact) bool {
+	return c.flags.Has(frame.Brisk) || c.busy(d.clock.Awake)
 }
 
 // Echoed precedes Read for a frame whose round trip is known.
@@ -58,26 +65,29 @@ func (d *Detector) Echoed(from *quorum.Peer, prefix *frame.Prefix, trip time.Dur
 		return
 	}
 	d.noteWait(from)
-	c.shift, c.askedAt, c.asking = shift, max(c.askedAt, now-trip), c.wroteAt > now-trip+time.Microsecond
-	c.eager = d.prompt(c, prefix.Flags)
+	c.shift = shift
+	const rounding = 5 * time.Microsecond
+	for c.unechoed.Len() > 0 && c.unechoed.Nth(0).at <= now-trip+rounding {
+		c.unechoed.Pop()
+	}
 }
 
 // unanswered returns for how long a frame has awaited a peer's echo.
 func (d *Detector) unanswered(p *quorum.Peer) time.Duration {
-	if c := d.of(p); c.asking && c.neighbour && p.Alive {
-		return d.clock.Uptime() - c.askedAt
+	if c := d.of(p); c.unechoed.Len() > 0 && c.neighbour && p.Alive {
+		return d.clock.Uptime() - c.unechoed.Nth(0).at
 	}
 	return 0
 }
 
 // noteWait counts that toward the open window, less the path's length and the wait for the peer's next heartbeat.
 func (d *Detector) noteWait(p *quorum.Peer) {
-	c := d.of(p)
+	c, wait := d.of(p), d.unanswered(p)
 	heartbeat := heartbeatAfter + timing.IdleTick
-	if c.eager && d.prompt(c, c.flags) {
+	if wait > 0 && c.unechoed.Nth(0).eager && d.prompt(c) {
 		heartbeat = briskHeartbeat + timing.BusyTick
 	}
-	d.NoteLag(p, d.unanswered(p)-heartbeat-d.path(p))
+	d.NoteLag(p, wait-heartbeat-d.path(p))
 }
 
 func (d *Detector) path(p *quorum.Peer) time.Duration { return min(d.pacer.Shortest(p), longestPath) }
