@@ -76,6 +76,36 @@ The last is for the start of a flood, whose sockets are not known to be heavy un
 In the second row, a moment without CPU had passed for a slow disk. In the third, each node refused 2.7 million commands a second and served 17,000. With the budget it served 21,000.
 [The first budget](overload.md) had been dropped because it left a stale queue in the kernel. This one does too, but only beyond about 17 times the capacity.
 
+## At full size
+
+`scripts/figures.sh` offers five nodes of one core four times their closed loop's rate, from clients that repeat a command after 100 ms. Light clients send 1,000 a second on 200 connections.
+Each line is one run on a quiet machine, and no answer was wrong. In the runs of 10 s, other work on the engine lies between the two builds.
+
+| Row | Rule | Answered in time, a second | Of the closed loop's | Refusals' p99, ms | Light p99, ms |
+|---|---|--:|--:|--:|--:|
+| `flood-deep`, 120 connections, 4 s | Old | 303,000 | 103% | 231 | 110 |
+| | New, before the changes to the workers' queues | 330,000 | 106% | 143 | 92 |
+| The same for 10 s | **New** | 413,000 | 109% | **115** | **105** |
+| `flood-many`, 10,000 connections, 10 s | Old | 150,000 | 73% | 2,654 | 565 failed |
+| | **New** | 183,000 | 126% | **256** | **111** |
+| `flood-wide`, 40,000 connections of depth 4, 4 s | New, before those changes | 45,000 | 45% | 391 | 614 |
+
+After the runs of 10 s only the first second was not normal. **Both waits miss the 100 ms.** Late refusals come mostly in the first second, and wait in order behind a full window's replies.
+`flood-wide` is beyond the roofline, and 114 of its registers could not be read back afterwards; the cause was not found.
+
+The 126% flatters. That row's closed loop made 145,000 a second, where the old rule made 205,000, of which 183,000 is 89%. Its callers repeat their commands too, so it is not quite closed, and it got 900,000 refusals.
+Probably they pile up at the slowest node until that counts as overloaded, and it then runs one command for each visit.
+
+Two users shared one node of one core, with TLS. One offered 500,000 a second on 1,500 connections, and the other 5,000 on four, so that each of its connections was the heavier:
+
+| Rule | The flood, in time | The other user |
+|---|--:|---|
+| Old | 9,500 a second | 2,281 a second, a p99 of 5,931 ms and 23,187 refusals |
+| New | 98,800 | 4,961 a second, a p99 of 54 ms and none |
+
+**Cost.** A worker tells the gate of its load once in 16 requests or a millisecond, where it wrote up to eight shared words at each visit. In one profile each of unpipelined writes on two cores,
+the front's own code took 0.41 of the time of the kernel's TCP functions, against 0.49. Over a fifth of what is left is one miss, on the first finished call of a visit.
+
 ## What is left
 
 - **A flood whose senders cap what they have unanswered is a closed loop.** If all of it is under 0.4 s of work, it is served in full and nothing is refused. Senders that give up after 100 ms then get almost nothing in time: 3 to 5% in two runs.

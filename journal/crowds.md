@@ -22,12 +22,17 @@ stays short, and a greeting that has begun ends within milliseconds. With TLS a 
 
 ## Figures
 
-A node of one core. Each cell is one run: clients that got in, and when.
+A node of one core. Each figure is one run: clients that got in, and when.
 
 | | Before | After |
 |---|---|---|
 | Plain, on a machine with a load average over 100, the clients on three cores | 2,707 in 10 s | All in 4.4 s |
 | TLS, the same | 9,674 in 25 s | All in 21.5 s |
+| `scripts/figures.sh crowd`, on a quiet machine with 30 cores for the clients | 5,968 in 10 s | **All in 3.4, 3.2 and 3.2 s** |
+| `crowd-tls-1` | Not run | 17,660 and 17,657 in 20 s |
+
+**With TLS, one core misses the 15 s.** By the profile, a client that gets in costs about 0.8 ms, half of it the handshake, which alone makes 14 s. Accepting and closing those who give up takes another quarter of the core.
+The post-quantum half of the key exchange is only 7%, so it stays.
 
 **A wrong start.** The first generator began all its attempts at once, and on three cores they used up their second waiting for each other. It now begins one only when those before have had the CPU.
 Even so three cores were full with TLS, since a Go client computes two key shares for each attempt.

@@ -140,18 +140,18 @@ restart() (
 	jq -n '{ready_ms: $ARGS.positional}' --args "${times[@]}"
 )
 
-# crowd FLAG... has stock clients connect at once to a node of one core.
-# shellcheck disable=SC2120
+# crowd CORES FLAG... has stock clients connect at once to one node.
 crowd() (
-	local pid markers pinned=(taskset -c 0) addr=(--addr "127.0.0.1:$port")
+	local pid markers pinned=(taskset -c "0-$(($1 - 1))") rest=$1-30 addr=(--addr "127.0.0.1:$port")
+	shift
 	markers=$(mktemp -d -p /dev/shm)
-	trap 'kill -9 "$pid"; wait; rm -rf "$markers" "$scratch/lone"' EXIT
+	trap 'kill -9 "$pid"; wait 2>/dev/null; rm -rf "$markers" "$scratch/lone"' EXIT
 	go build -C "$root" -o "$scratch" ./scripts/crowd
 	! trying || pinned=()
 	"${pinned[@]}" "$server" serve --dir "$scratch/lone" --name lone --marker-dir "$markers" --listen "127.0.0.1:$port" \
 		--peer-listen "127.0.0.1:$((port + 10))" --join "127.0.0.1:$((port + 10))" "$@" >&2 &
 	pid=$!
-	"$server" init "${addr[@]}" "$@" >&2 && on 1-30 "$scratch/crowd" "${addr[@]}" --clients "$(sized 18000)" --within "$((2 * seconds))s" "$@"
+	"$server" init "${addr[@]}" "$@" >&2 && on "$rest" "$scratch/crowd" "${addr[@]}" --clients "$(sized 18000)" --within "$((2 * seconds))s" "$@"
 )
 
 # run_row NAME prints the generator's report. Each group of flags is meant to be split into words.
@@ -213,8 +213,10 @@ run_row() {
 	flood-deep) flood --conns 120 ;;
 	flood-many) flood --conns $(sized 10000) --pipeline 64 ;;
 	flood-wide) flood --conns $(sized 40000) --pipeline 4 ;;
-	crowd) crowd ;;
-	crowd-tls) with_tls crowd ;;
+	crowd) crowd 1 ;;
+	crowd-tls-1) with_tls crowd 1 ;;
+	crowd-tls-2) with_tls crowd 2 ;;
+	crowd-tls-4) with_tls crowd 4 ;;
 	default-32) on 0-31 "$REGRID" bench peak --json --binary "$server" ;;
 	default-2) on 0-1 "$REGRID" bench peak --json --binary "$server" ;;
 	*) echo "there is no row $1" >&2 && return 2 ;;
