@@ -291,6 +291,9 @@ func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {
 	if !b.mayStartMove() || !b.moves.admits(newcomers, b.mostMoves(), b.Clock.Awake) {
 		return
 	}
+	for _, id := range newcomers {
+		b.Links.Need(b.Links.Peer(id)) // This wakes a link that is at rest.
+	}
 	h := l.Slot().Header()
 	members := len(h.Members)
 	l.MoveTo(wanted)
