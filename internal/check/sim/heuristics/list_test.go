@@ -268,7 +268,7 @@ var ofElections = []heuristic{
 		instead("engine/elect/elect.go", "e.links.Slowed(2*rankStep) + e.roundTrip(s)", "0")),
 	missed("long waits are reviewed", elect, "TestWaitsThatBeganAmidCongestionEndSoonAfterIt",
 		then("engine/elect/campaign.go", "reviewLongWaits() {", "return")),
-	missed("awaited slots first", sim, "TestIdleSlotsAreTakenOverAFewAtATime",
+	missed("awaited slots first", elect, "TestASlotThatHasWaitedForCreditKeepsItsRankWhenItIsAwaited",
 		then("engine/elect/elect.go", "Want(s *paxos.Slot) {", "return")),
 	missed("few idle slots campaign in one step", elect, "TestAStepStartsOnlySomeOfTheIdleSlotsCampaigns",
 		never("engine/elect/campaign.go", "t.started+t.refused >= t.most")),
