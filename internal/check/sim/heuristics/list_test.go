@@ -536,7 +536,7 @@ var ofRegisters = []heuristic{
 
 var ofTheProcess = []heuristic{
 	missed("input is read first", poll, "TestAPoolReadsFirstUnlessRepliesPileUp",
-		always("../poll/worker.go", "slice == 0 || w.poller.queues.lengthOf(scheduled) > mostDeferred")),
+		always("../poll/worker.go", "slice == 0 || w.takenFirst() == foreground")),
 	missed("unless replies pile up", poll, "TestAPoolReadsFirstUnlessRepliesPileUp",
 		never("../poll/worker.go", "w.poller.queues.lengthOf(scheduled) > mostDeferred")),
 	missed("rests follow the load", poll, "TestRestsFollowTheLoad",
@@ -548,7 +548,11 @@ var ofTheProcess = []heuristic{
 	missed("a stuck shard silences its node", sim, "TestAShardThatIsStuckLosesItsSlots",
 		never("engine/hub/hub.go", "h.clock.Awake-h.ports[shard].shared.beganAt >= stuckAfter")),
 	missed("the driver goes wide", node, "TestWidthFollowsTheWorkThatOthersCouldTakeOver",
-		never("node/width.go", "w.long == longRounds")),
+		always("node/width.go", "w.long < longRounds")),
+	missed("a wide driver tries to be narrow", node, "TestWidthFollowsTheWorkThatOthersCouldTakeOver",
+		never("node/width.go", "now >= time.Duration(w.until.Load())")),
+	missed("a busy driver stands apart", poll, "TestOnlyTheDriverOfALargeAndBusyPoolStandsApart",
+		never("../poll/apart.go", "p.load >= apartFrom")),
 	missed("a pool of two divides its work", poll, "TestAHelperWritesRepliesAndReadsNothing",
 		then("../poll/pair.go", "repliesWait bool) time.Duration {", "return 0")),
 }
