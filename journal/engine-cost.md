@@ -43,6 +43,21 @@ Pausing between rounds would make the window a sawtooth, and the store would giv
 | Prefetching for writing, for requests that pass between workers | In C, six lines from another core took 122 to 131 ns against 130 to 138 |
 | Marking a lane's home as its receipt is made | A spike gained 4% of one register's step. But a working copy can be dropped unsealed, and the mark would then name a receipt that does not exist |
 
+## Where the targets stand
+
+A quiet machine of 32 cores, by `scripts/figures.sh`, in turn, with 4 s a run and at most 0.6% of steal. Every answer was checked. d844fec6 has other work of the same day, such as [the driver apart](driver-apart.md).
+
+| Row | 9280c1ca | d844fec6 | Target |
+|---|---|---|---|
+| `spread-4`, millions a second | 1.47, 1.58, 1.45 | **1.80, 1.79, 1.76** | Missed: 1.35 times Valkey's 1.25, 1.37 and 1.32, and not 2. It was not held for 150 s |
+| `reads-1`, µs a read | 3.5, in one earlier run | **2.6, 2.3, 2.7** | Missed: 1.5 |
+| `hot-closed`, millions a second (p99 in ms) | 1.32 (11.4), 1.37 (11.4), 1.33 (11.6) | **1.87, 1.91, 1.99 (6.2 each)** | |
+| `hot-2m`, p99 in ms (the generator's own lag) | Not run | **88 (9.3), 25 (9.3), 12 (6.9)** | Missed: 10, though all 2 million were answered |
+| `alone-4`; `alone-8`; `alone-16`, millions a second | 2.20 on 16, in one earlier run | 1.11, 1.12, 1.18; 1.75, 1.79, 2.04; 2.48, 2.57, 2.64 | Missed: 1.6 and 2.3 times, for 1.7 and 3 |
+
+Two fifths of a read on one core are now the kernel's, which alone is most of its target. On 16 cores a write costs 5.0 µs against 3.4 on four, and no lock shows in the profile.
+That fits [what a busy machine's cores are worth](headroom.md#the-writes-cost-is-the-machines).
+
 ## What is left
 
 A spread write takes 25,000 instructions in five engines, and prefetches about 90 cache lines, counted from the code. With a dozen fetches under way a line costs some 20 ns.
