@@ -39,16 +39,18 @@ A restore took 8 to 14 ms with UUIDs, and up to 54 ms with 86,000 members of fou
 
 ## Beside Valkey
 
-The aim was twice the best durable Valkey of `scripts/compare.sh -c 4`. One run of 2 s each, before the second change above:
+The aim was twice the best durable Valkey of `scripts/compare.sh -c 4`. These are three runs of 3 s at 27aa04c6, in turn, in thousands a second. The host stole up to 21% in the first, and 1% in the others.
 
-| Workload | regrid | Valkey | Ratio | Steal, % |
-|---|--:|--:|--:|---|
-| `hash-hot` | 389,000 | 128,000 | 3.0 | 0 |
-| `hash-spread` | 923,000 | 748,000 in 15 shards | 1.2 | 9; 15 |
-| `window-hot` | 67,000 | 42,000 | 1.6 | 0 |
-| `window-spread` | 145,000 | 175,000 in 15 shards | 0.8 | 17; 29 |
+| Workload | regrid | Valkey | Ratio of medians |
+|---|--:|--:|--:|
+| `hash-hot` | 393, 476, 492 | 112, 171, 161 | 2.9 |
+| `hash-spread` | 927, 1,241, 1,234 | 696, 1,055, 1,056 in 15 shards | **1.2** |
+| `window-hot` | 62, 83, 88 | 34, 39, 44 | 2.1, but 1.8 and 1.98 in two of the pairs |
+| `window-spread` | 482, 561, 550 | 280, 309, 302 in 15 shards | **1.8** |
 
-In the spread loads the commands take 3% of the nodes' time, so those rates are the engine's for any cold register. In `window-spread` the nodes used only 7 of their 20 cores, for a reason not yet known.
+The hot rows have 1,024 callers on both systems; more were not tried. In the spread loads the commands take 3% of the nodes' time, so what is missing lies in the engine's cost for any cold register.
+An earlier run of `window-spread` gave 145,000, on 7 of the nodes' 20 cores. It had 32,768 callers in place of 12,288, 17% of steal, and an older rule for when a driver goes wide. Which of those mattered was not separated.
+
 A hot window is bound by its owner's one core: a quarter is Lua, a fifth the commands and a fifth sockets. Each admission also ships about 500 B, nearly all of it two random leaves of the index by name.
 An index that only the owner keeps would save those, but a new owner would have to build it.
 
