@@ -15,7 +15,8 @@ Two cures had been proposed: a lane in the link, or values stored as small parts
 | Small writes done in 10 s beside the catch-up, 50 ms apart | most failed | 84 | 149, 152 |
 | Rewrites of 1 MiB in 15 s, on loopback | | 646 | 957 |
 
-These are single runs unless several are given, on three cores of a busy machine. In a pair of their own, the lane made 1,297 such rewrites and the build before it 1,201.
+These are single runs unless several are given, on three cores of a busy machine. Of ten later runs of the first case, nine passed. One, beside a heavy load of tests, had 260 takeovers. The five after it counted dropped packets, and had none.
+In a pair of their own, the lane made 1,297 such rewrites and the build before it 1,201.
 
 The spike of parts was some 25 lines, since a part can be a splice that appends. But it covers only what consensus sends, and a client's value first travels as a forward or last as a reply.
 Each page costs two round trips and a sync, every read must put the value together, and values stored by earlier releases stay whole. The lane is 550 lines, and covers all messages.
@@ -39,7 +40,32 @@ A parcel's time in the lane counts as its frame's delay, so deadlines and dates 
 - **With the lane alone, the first large write still failed.** New data went to all four members at once, which takes that uplink over 0.7 s. Such a change now goes to a majority first too, if the lanes would take 100 ms.
   And a member that was left out was asked after 20 ms, which undid that. It is now asked only after the time that its own link would have taken.
 - **One order for a whole slot** let a member's catch-up hold up the replies to its forwards. Requests and replies now have a line of their own.
+- **The hub did not await a shard that had only a stub.** Between nodes with different numbers of shards, the rest of that batch would have got no answer. It showed when a story failed to catch the planted mistake of a stub that counts.
 - By reading: a parcel bore the hub's time, and its question the step's, which is earlier. The question would have counted as answered while it waited.
+
+## It does nothing for the `bulk` row
+
+That row puts 100 MB/s of rewrites beside the rush, and its p99 was meant to come within 1.5 times the plain rush's. It is still 2.4 times.
+These are runs of 5 s on 32 cores, of one build with switches. The share of CPU time that the host took is in brackets.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| The plain rush on four cores | 2.4, 2.8 | 4.2 (0.2%), 5.8 (1.2%) |
+| `bulk` | 4.6, 4.9, 6.0 | 9.9 (0.2%), 10.5 (0.4%), 22.5 (2.2%) |
+| … without the lane | 4.5, 4.8, 6.2 | 10.2 (0%), 10.6 (0.3%), 17.0 (2.6%) |
+| … carrying at most 8 KiB in a step | 5.4 | 10.5 (1.1%) |
+| … with extents of 16 MiB, so that few commits span two | 4.9 | 24.6 (0.4%) |
+| … sending to all members at once | 5.2 | 14.0 (0.9%) |
+| … with all three | 4.2 | 41.5 (0.1%) |
+
+On loopback no link is the narrow place. The five nodes write some 900 MB/s to one disk, which is the likely one. These trials do not show that, though: none of them lowered the bytes written, presumably because a file that grows fills each new extent first.
+Next to try: a disk for each node, and commits of their own for large values.
+
+The plain rush took 39.4 µs of CPU an operation with the lane and [the reservations](reserving.md), and 38.8 before. That is one pair of runs, with 5 to 7% stolen and other changes in between.
+
+## What it deleted
+
+With it, the rule for late owners could replace the races of padding and the detours round narrow links. The catch-up's windows and the limit on fetching campaigns stay, since links have no lane before the finish.
 
 ## What is left
 

@@ -19,7 +19,7 @@ The first two changes were not measured apart. With three workers, 208 rewrites 
   That is done only where the window is too small for one such value in every shard, so a node with memory to spare pays nothing.
 - **Cores.** I had blamed the large values for all of it. A profile of the heap showed some 30 MiB that go with sixteen workers and shards: their buffers and stacks, and the half-empty spans of each table.
 
-Not built: a pool outside Go's heap, where a buffer that is dropped would leak. The heap check stays, for Lua and TLS.
+Not built: a pool outside Go's heap, where a buffer that is dropped would leak. The heap check stays, for Lua and TLS. So all that this deleted is the file's own rule for keeping buffers.
 
 ### Tenures
 

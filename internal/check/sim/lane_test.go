@@ -155,3 +155,14 @@ func TestLargeValuesSurviveEveryBufferOnTheirWay(t *testing.T) {
 		}, lanes)
 	}
 }
+
+// The answer to its batch comes long before.
+func TestALargeWriteIsConfirmedOnlyOnceItsPiecesHaveReachedAMajority(t *testing.T) {
+	tellOfThreeOwners(t, func(w *world, n []*process) {
+		w.narrow(200*time.Millisecond, func(route) bool { return true })
+		w.setIn(0, "large", largeValue)
+		if max(n[1].core.Stats().LiveBytes, n[2].core.Stats().LiveBytes) < largeValue {
+			w.failf("%w: only the owner has a value that was confirmed", ErrUnsafe)
+		}
+	})
+}

@@ -609,7 +609,7 @@ var mistakes = []mistake{
 			for i := len(q) - 1; in.Kind == Link && i > 0 && q[i-1].Kind != Link; i-- { q[i], q[i-1] = q[i-1], q[i] }
 			p.shared.queue.inputs = q`},
 	}},
-	{name: "a withheld accept that counts as stored", edits: []edit{
+	{name: "a withheld accept that counts as stored", story: "TestALargeWriteIsConfirmedOnlyOnceItsPiecesHaveReachedAMajority", edits: []edit{
 		{"paxos/node.go", "n.Tally.accepts.note(e.Slot, false)", "n.Tally.accepts.note(e.Slot, true)"},
 	}},
 	{name: "a slot's mail that overtakes its parcel", story: "TestALaneKeepsEachSlotsOrder", in: hub, symptom: "not in order", edits: []edit{

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/limit"
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/link/lane"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -177,5 +178,19 @@ func TestALaneThatIsNotReadJamsAndThenEndsItsLink(t *testing.T) {
 	p.step(0)
 	if p.exchange(10); port.AnyJammed() || len(p.got) > 0 {
 		t.Errorf("the next link has the parcels of the last")
+	}
+}
+
+// The sender has fewer shards, so its batch spans two here.
+func TestABatchIsAnsweredThoughAShardHasOnlyAStubOfIt(t *testing.T) {
+	r := newRig(t, release.V6)
+	r.theirs.Send(r.self, 1, 0, &msg.Withheld{})
+	r.theirs.Send(r.self, 0, 0, &msg.Withheld{})
+	r.theirs.Send(r.self, 0, 0, &msg.EndBatch{Accepts: 2})
+	r.receive()
+	r.step(1, 0)
+	r.step(2, 0)
+	if frames := r.Flush().Frames; len(frames) != 1 || !bytes.Contains(frames[0].Data[frame.PrefixSize:], msg.Envelope{Kind: msg.KindBatchStored}.Append(nil)) {
+		t.Errorf("it sends %v", frames)
 	}
 }
