@@ -97,7 +97,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | File | Decision | Replaced, in whole or part, by |
 |---|---|---|
 | [failover.md](failover.md) | The wait after a kill or a freeze | [takeover.md](takeover.md) |
-| [takeover.md](takeover.md) | Fewer round trips in a takeover | |
+| [takeover.md](takeover.md) | Fewer round trips in a takeover | [crews.md](crews.md) |
+| [crews.md](crews.md) | Slots that share members and an owner: one pre-vote, no survey, the thaw and large joins | |
 | [heirs.md](heirs.md) | Keeping hot slots spread through a failure and a return | [zone-loss.md](zone-loss.md) |
 | [zone-loss.md](zone-loss.md) | Sharing a zone's slots evenly, in few runs | |
 | [timing.md](timing.md) | Late replies, slow refusals and one slow disk | [mechanisms.md](mechanisms.md), [cut-off.md](cut-off.md) |
@@ -113,7 +114,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 |---|---|---|
 | [placement.md](placement.md) | Which nodes hold a slot | |
 | [cluster-map.md](cluster-map.md) | How nodes learn the placement, with no master | |
-| [moves.md](moves.md) | The pace of moves, joining and full disks | |
+| [moves.md](moves.md) | The pace of moves, joining and full disks | [crews.md](crews.md) |
 | [room.md](room.md) | Holding slots back until there is room, and how far a repair may go | |
 | [scale.md](scale.md) | What broke on separate machines, and where clients retry | |
 | [readiness.md](readiness.md) | What `/readyz` means, and what the status blames | |
