@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
 )
 
 // Each of these stories fails without one of the heuristics that time takeovers and catch-ups.
@@ -60,6 +61,21 @@ func TestAFailoverOfIdleSlotsSendsNoHeaders(t *testing.T) {
 		w.runFor(4 * oneWay)
 		if w.net.tap = nil; !served || bytes > 130*lost {
 			t.Errorf("%d slots took %d bytes each; all are served: %t", lost, bytes/lost, served)
+		}
+	})
+}
+
+func TestAFrozenOwnerIsNotSweptInEverySlotThatItLoses(t *testing.T) {
+	const slots = 900
+	tellWith(t, 3, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+		n := w.running()
+		lost := owned(n[2])
+		n[2].paused = true
+		sweeps := w.messagesIn(msg.KindSweep, func() {
+			w.runUntil(time.Second, oneWay, func() bool { return owned(n[0])+owned(n[1]) == slots })
+		})
+		if n[2].resume(); sweeps < lost || sweeps > lost*3/2 {
+			t.Errorf("%d slots took %d sweeps", lost, sweeps)
 		}
 	})
 }

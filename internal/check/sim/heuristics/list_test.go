@@ -335,6 +335,8 @@ var ofRepair = []heuristic{
 		then("engine/repair/window.go", "j.leader.Offer(j.peer), r.clock.Awake", "j.charged = 0")),
 	missed("urgent catch-ups pass it", engine, "TestAnUrgentCatchUpDoesNotWaitForRoomInTheWindow",
 		then("engine/repair/repair.go", "j.priority = p", "j.priority = ordinary")),
+	missed("a winner's sweep of a suspect waits its turn", sim, "TestAFrozenOwnerIsNotSweptInEverySlotThatItLoses",
+		always("engine/repair/repair.go", "!m.Peer.Suspect")),
 	missed("few pages go in one step", repair, "TestAStepSendsFewOrdinaryPages",
 		never("engine/repair/window.go", "r.paged >= pagedInStep")),
 	missed("a future owner is caught up first", sim, "TestAReturningMemberIsCaughtUpFirstWhereItShouldBeTheOwner",

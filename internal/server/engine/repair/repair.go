@@ -107,7 +107,7 @@ func (r *Scheduler) Handle(e *paxos.Event) {
 	switch e.Kind {
 	case paxos.Elected:
 		for _, m := range e.Slot.Header().Members {
-			if m.Peer != r.links.Self() && m.Present() {
+			if m.Peer != r.links.Self() && m.Present() && !m.Peer.Suspect {
 				r.start(r.jobFor(l, m.Peer), urgent)
 			} else if m.Peer != r.links.Self() && m.Peer.Alive {
 				r.queue(r.jobFor(l, m.Peer))
