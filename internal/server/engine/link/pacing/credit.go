@@ -23,6 +23,9 @@ const (
 	// It grows while a round trip has less than freeQueue of queue. It halves, once in a round trip, if all have
 	// had fullQueue of late. A peer that waits for a CPU has long round trips too, but seldom only those.
 	freeQueue, fullQueue = 15 * time.Millisecond, 50 * time.Millisecond
+	// Once a link has shown a queue, only bytes that have come earn growth.
+	// A chore may use a link long after its start, and until then a thin one shows no queue either.
+	earnedPerByte = 4
 )
 
 // credit is a link's account. Each of the node's shards has an equal part of the window, so that none waits for all the others.
@@ -31,6 +34,8 @@ type credit struct {
 	owed    [msg.Series]int
 	window  int
 	flow    flow
+	// earned bounds the window's growth.
+	earned int
 	// These are by Clock.Awake.
 	cutAt, chargedAt time.Duration
 }
@@ -62,7 +67,9 @@ func (f *flow) advance(now time.Duration) {
 
 // Count takes the size of a frame that is sent to a peer, or of one from it.
 func (pc *Pacer) Count(p *quorum.Peer, sent, received int) {
-	f := &pc.of(p).credit.flow
+	c := &pc.of(p).credit
+	c.earned += earnedPerByte * received
+	f := &c.flow
 	f.advance(pc.clock.Awake)
 	f.present[0], f.present[1] = f.present[0]+sent, f.present[1]+received
 }
@@ -82,6 +89,7 @@ func (pc *Pacer) Credit(p *quorum.Peer, shard, shards int) int {
 	c := &l.credit
 	if c.window == 0 || c.charges.Len() == 0 && now-c.chargedAt > timing.GiveUpAfter { // The link may have changed since.
 		c.window = min(int((l.base+2*freeQueue).Seconds()*float64(max(firstRate, l.provenRate(now)))), mostCredit)
+		c.earned = mostCredit
 	}
 	return c.window/shards - c.owed[shard]
 }
@@ -102,11 +110,15 @@ func (pc *Pacer) Charge(p *quorum.Peer, shard, shards, bytes int) {
 // settle follows each frame from the peer.
 func (l *link) settle(trip, now time.Duration) {
 	c := &l.credit
+	if trip-l.base >= freeQueue {
+		c.earned = 0
+	}
 	for c.charges.Len() > 0 && c.charges.Nth(0).at < l.receipts.answered {
 		paid := c.charges.Pop()
 		switch {
 		case trip-l.base < freeQueue && paid.pressing:
-			c.window = min(c.window+paid.bytes/2, mostCredit)
+			growth := min(paid.bytes/2, c.earned)
+			c.window, c.earned = min(c.window+growth, mostCredit), c.earned-growth
 		case l.standing-l.base >= fullQueue && paid.at > c.cutAt:
 			c.window, c.cutAt = max(c.window/2, leastCredit), now
 		}
