@@ -52,3 +52,5 @@ The older limits are still there: campaigns for each tick, catch-ups and moves u
 
 Credit hid the loss of four heuristics and one planted mistake from their stories. Two stories now also run with one shard, one has three times the slots, and the pace of idle slots has a test of its own.
 That is a hint that some of those rules could go.
+
+[crews.md](crews.md) has the limits that went since, and two more rules for the window.

@@ -38,7 +38,23 @@ The exhaustive search found nothing in its small worlds, nor in 4.8 million stat
 **Why not one message for a set of slots.** After matches, envelopes are a quarter of the bytes, and the profile is flat: no part of the protocol has over 11%. A set would save those, and with one digest for a run most of the rest.
 But it must be cut up for the receiver's shards, needs a second path for the slots that differ, and cannot be shown to a search of one slot. It was not built.
 
-FIGURES
+## At full size
+
+Rows of `scripts/figures.sh` on 32 cores, with a throwaway build that counted events in each ms. Times run from the first node's suspicion. "Before" is 9280c1ca, and "after" has the other work of the same hours too.
+The runs of `killed` alternated. The host stole 12 and 2% before, and 8, 0.2 and 0% after. No operation failed.
+
+| ms | Before | After | Aim |
+|---|---|---|--:|
+| `killed`: the first slot serves | 15, 14 | 9, 7, 6 | |
+| Half of them | 77, 69 | 19, 16, 14 | |
+| 999 in 1,000 | 163, 152 | 43, 34, 39 | 30 |
+| The longest wait | 56, 46 | 45, 29, 38 | 20 |
+| `silent`, one run each, with 3.6 and 0.5% stolen: the first; half; 999 in 1,000 | 22; 102; 306 | 7; 36; 82 | |
+
+**Both aims are missed.** Seconds with no fault had waits of 6 to 55 ms. The longest wait in `frozen` was 57 and 93 ms with two builds on the way, against an aim of 45, and was not recorded for the last.
+`silent` is from such a build too. Its survivors were over their capacity, so the p99 stayed above 2 s.
+
+For the first 15 to 20 ms a survivor's one stepping core is nearly full, and it answers half as many requests as arrive. So what is left is CPU, and not round trips.
 
 ## The thaw
 
@@ -51,10 +67,14 @@ A returning node is caught up by those that stand in for it, which have the leas
 | **A catch-up takes credit from one link** | It was charged to all members, which is right only if a naming follows. A move to five newcomers paid six times on ten links. |
 | **No gap between hand-overs**, but 32 in 5 ms | A hand-over is now as cheap as any match, and clients' routes are stale for as long as any is under way. |
 
-Hot slots do not go back first, since all do within half a second.
+Hot slots do not go back first, since all do within half a second, where it was 1.5 s. In `silent` that was one second, and over three before.
+**The aim of no wait over 10 ms is missed:** in one run of `frozen`, the second of the thaw had 32 ms, and that of the hand-overs 17.
 
 The story of small writes beside a catch-up that the majority needs failed after these. Over 40 seeds it had failed for 9 before any of them, and for 18 after. A prompt page of 63 bytes widened the urgent window by as much,
 which let a second page of 256 KiB onto the narrow link. The window now widens by whole pages, and none of the 40 fails.
+
+A reboot beside a link of 200 kbit/s failed a request for 2 seeds of 8, once its story had 1,500 slots. A catch-up is charged at once and sends its header later, so between bursts that link looked free, and its credit grew to 80 KB.
+Letting credit grow only by the bytes that come mended that, but made moves and hand-overs five times as slow. So the rule holds only once a link has shown a queue. None of the 8 fails.
 
 ## Moves
 
@@ -72,12 +92,12 @@ A batch costs each of ten nodes a waking and a sync at each of its seven steps, 
 
 Links that should have stayed at rest ended after 2 s: the last heartbeat of a spell is never answered. Such a frame no longer counts as a question.
 
-[On one core](bugs/crowded-joins-never-settle.md) CROWD
+[On one core](bugs/crowded-joins-never-settle.md) **it still fails**: not healthy in 70 to 75 s in four runs, one of them on a quiet machine. The longest writes took 8 to 14 s, where they took 88.
 
 ## Wrong guesses
 
 - That the walks were much of a failover. They were a tenth.
-- That cheap campaigns could all start at once. At 256 in a round of steps, requests for the slots of living owners waited 12 ms longer.
+- That cheap campaigns could all start at once. At 256 in a round of steps, requests for the slots of living owners waited 12 ms longer. At 64 it is still about 8.
 - That batches of 512 had made the crowded join no better. The 50 nodes then took 1.3 to 1.5 cores of that machine at rest, so no rule could have shown on one.
 
 ## Left

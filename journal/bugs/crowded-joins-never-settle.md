@@ -25,3 +25,6 @@ So it moves the threshold, and does not remove it. It touches every failover, an
 
 **What a fix needs.** That, and a bound on the newcomers that an owner works with at a time: the heartbeats of 65 neighbours take much of a founder's share by themselves.
 At rest, 70 nodes took 1.45 cores. So the 50 on one core of `test/known/bugs/crowded-joins-never-settle.sh` may be too many under any rule.
+
+**The third attempt** built both; see [crews.md](../crews.md#moves). With 45 joining on two cores the cluster is healthy after 38 s. On one it goes on moving slots, but is not done after 75 s, and writes wait up to 14 s.
+Brisk heartbeats only on busy links, and no knocks round a silent one, did not change that. Less work at rest must come first.
