@@ -42,6 +42,8 @@ A fixed gap would add 6 ms to every hop on machines that have CPUs to spare. A n
 - It stops by itself when turns have little mail, or more work than one worker can do in them.
 - If the one worker blocks on the disk, the others start again within about 15 ms. At first one of the others was to look for that. The test showed that they may all be asleep in the kernel, and never learn of the spell.
 
+As built, in turn with its parent, whose driver had meanwhile improved, those sixteen nodes did 35.3, 35.9 and 30.2 against 25.8, 23.9 and 21.3. The p99 was 81, 73 and 151 ms against 134, 136 and 164.
+
 Routed clients on those nodes did 47.9 without it and 52.4 with it. On eight nodes, 32 callers did 3.8 and 5.3, and 400 did 19.7 and 20.2. The runs without it had 1 to 3% of steal, so these show only that it does no great harm.
 
 ## The forwarder's cache misses
