@@ -387,7 +387,7 @@ func TestRetriesStayWithTheMembers(t *testing.T) {
 		}
 		return honest(f, r)
 	}}
-	step := pass(t, f.start(t, nil), "spread --no-preload --registers 300 --rate 500 --silence 1m --apart "+f.addrs[0])
+	step := pass(t, f.start(t, nil), "spread --no-preload --registers 300 --rate 500 --silence 1m --route direct --apart "+f.addrs[0])
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if strays > 0 || step.Errors["CLUSTERDOWN"] != step.All.Ops {
