@@ -97,6 +97,7 @@ func (l *loop) expect(c *conn, a attempt) {
 		c.node.heard = l.now
 	}
 	c.node.owed++
+	c.node.evacuated = false
 	a.sent = l.now
 	if c.owed.Len() == 0 {
 		c.oldest = a.task

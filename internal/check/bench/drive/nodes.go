@@ -39,6 +39,8 @@ type node struct {
 	loop   *loop
 	addr   string
 	health health
+	// evacuated says that it has been sent nothing since its attempts were given up. That spares a look at every connection.
+	evacuated bool
 	// wasUp is as of the last weighing.
 	wasUp bool
 	// free is the connections with room; filling is the one whose batch is open.

@@ -51,6 +51,9 @@ func (l *loop) owing(n *node) iter.Seq[*conn] {
 // repeatable lists the attempts at a node that are awaited and safe to send twice.
 func (l *loop) repeatable(n *node) iter.Seq[*attempt] {
 	return func(yield func(*attempt) bool) {
+		if n.evacuated {
+			return
+		}
 		for c := range l.owing(n) {
 			for i := range c.owed.Len() {
 				if a := c.owed.Nth(i); a.awaited() && a.task.idempotent() && !yield(a) {
@@ -90,6 +93,7 @@ func (l *loop) evacuate(n *node, why string) {
 	for a := range l.repeatable(n) {
 		l.lose(a, n, why, n.addr)
 	}
+	n.evacuated = true
 }
 
 // losePatience repeats the attempts that are older than Config.Impatience.
