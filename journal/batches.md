@@ -41,3 +41,6 @@ With every answer checked, by `scripts/figures.sh -d 8`, three runs each in turn
 
 That gain includes the nodes' own changes and the deeper load. **The target of 1.2 million is missed.** The nodes used 13 of their 20 cores, and the client's process 5 of 11.
 The likely limit is the one connection to each node, which one worker serves, with at most 4,096 commands under way. That is untested: run the row with `--clients 2`, and if it gains, give batches connections of their own.
+
+**That guess was wrong.** With two clients under one worker, 1ef87634 did 699,000 against 983,000 with one, in one run each. So batches got no connections of their own.
+With the nodes of 2e7f36f2 and the same batches, two runs of 3 s did 1,241,000 and 1,231,000.

@@ -50,6 +50,8 @@ With 4,096 in flight the last 904 keys wait for the first replies, which costs a
 On three shared cores, the node that was asked spent about 11 ms of CPU on each command. A fifth of that was the front's. Two thirds were the engine's, much of it cache misses on each key's route and request.
 So the next steps are to let one command's keys all start at once, and then to hand the engine an owner's keys as one batch.
 
+At 2e7f36f2 one run of 3 s had a median of 9.1 ms and a p99 of 19. Among other changes, it [prefetches what a forwarder uses](sparing.md#the-forwarders-cache-misses).
+
 Commands on one key are no slower, as far as the noise shows. Three runs each, in turn:
 
 | | ed15fc2 | 67d40b66 |

@@ -46,6 +46,18 @@ As built, in turn with its parent, whose driver had meanwhile improved, those si
 
 Routed clients on those nodes did 47.9 without it and 52.4 with it. On eight nodes, 32 callers did 3.8 and 5.3, and 400 did 19.7 and 20.2. The runs without it had 1 to 3% of steal, so these show only that it does no great harm.
 
+## At full size it is no gain in rate
+
+The aim was twice ed15fc2's rate on 80 nodes for clients that do not route, and 1.5 times for those that do. Both are **missed**. Three runs of 4 s each, in turn, with up to 2.4% of steal:
+
+| | ed15fc2: thousands a second | CPU µs each | 2e7f36f2: thousands a second | CPU µs each |
+|---|---|---|---|---|
+| Keep to one node | 186, 195, 197 | 140, 135, 133 | 176, 175, 182 | 124, 124, 120 |
+| Go to owners | 499, 509, 486 | 48, 47, 49 | 473, 486, 511 | 44, 43, 41 |
+
+That build has many other changes, and sparing turns were not timed alone there. The nodes now use 22 cores where they used 26, so the gaps are probably too long or too uneven.
+Replies on a connection come in order, so each waits for the slowest of many paths. Next, try fixed gaps of 1 to 3 ms at this size, and then turns on a common beat.
+
 ## The forwarder's cache misses
 
 On five nodes frames are full, and the engine's own work shows. A forwarder prefetched its own copy of each request's slot and register, which it never uses. It then missed the cache on the request and its route when the reply came.

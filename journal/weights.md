@@ -47,6 +47,12 @@ The generator's workers now ask as often as all their clients would, and each he
 Weights level the survivors, which on that machine are [over their capacity](headroom.md) even so. But they come two seconds after a load begins. By then the owner has a backlog, and a level share gives it little time to work that off.
 Detours act within milliseconds. So a call now goes by the weights, and then round any node that is late, even if that node's connection is busy. Neither applies from 32 open calls on, where calls share packets.
 
+With both, and with the other work up to 2e7f36f2, `peak` ran three times for 12 s. Before the freeze a second's p99 was 5 to 22 ms, and the nodes' cores came within 0.6 of each other. The survivors each used 3.9.
+The highest p99 of a class was 1,155, 647 and 1,237 ms, so **the 10 ms are missed**. The freeze's own second answered only 267,000 to 353,000, and the survivors hardly gain on that backlog.
+
+The generator's lag was 200 to 375 ms in those runs, so a part of that is its own. It looked through all its connections every millisecond for each frozen node, and again for each hedge that won.
+It no longer does. That was found by reading, and its gain was not measured at full size.
+
 ## What the generator still shares
 
 A worker stands for about 700 clients, and when one finds a node silent or late, all know. By arithmetic, at 450,000 a second with two of five nodes frozen:
