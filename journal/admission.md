@@ -19,7 +19,7 @@ With 8,000 busy connections for each core, no rule can both refuse promptly and 
 
 | State | From when | What changes |
 |---|---|---|
-| Crowded | For 60 ms, requests have waited 15 ms for a worker and a step, or have filled the window and taken too long | The window becomes 25 ms of work. Heavy connections stand in line for it, even with nothing in flight, and their sockets are read last. |
+| Crowded | For 60 ms, requests have waited 15 ms for a worker and a step, or have filled the window and taken too long | The window becomes 20 ms of work. Heavy connections stand in line for it, even with nothing in flight, and their sockets are read last. |
 | A user is overloaded | Its backlog would take 0.4 s at its best recent rate, and is growing or has stood for that long | Its heavy connections' own commands are refused at once if they find no room, or are stale and have a newer one behind them. |
 
 A stall leaves a backlog of its own length, and a closed loop has one of its callers' wait. Under 0.4 s neither is refused, and beyond that the deadline would refuse them anyway.
@@ -79,21 +79,23 @@ In the second row, a moment without CPU had passed for a slow disk. In the third
 ## At full size
 
 `scripts/figures.sh` offers five nodes of one core four times their closed loop's rate, from clients that repeat a command after 100 ms. Light clients send 1,000 a second on 200 connections.
-Each line is one run on a quiet machine, and no answer was wrong. In the runs of 10 s, other work on the engine lies between the two builds.
+Each line is one run on a quiet machine, and no answer was wrong. The window was 25 ms unless stated. In the runs of 10 s, other work on the engine lies between the two builds.
 
 | Row | Rule | Answered in time, a second | Of the closed loop's | Refusals' p99, ms | Light p99, ms |
 |---|---|--:|--:|--:|--:|
 | `flood-deep`, 120 connections, 4 s | Old | 303,000 | 103% | 231 | 110 |
 | | New, before the changes to the workers' queues | 330,000 | 106% | 143 | 92 |
-| The same for 10 s | **New** | 413,000 | 109% | **115** | **105** |
+| The same for 10 s | New | 413,000 | 109% | 115 | 105 |
+| | **New, with a window of 20 ms**; 2.2% of steal | 358,000 | 126% | **99** | **96** |
 | `flood-many`, 10,000 connections, 10 s | Old | 150,000 | 73% | 2,654 | 565 failed |
 | | **New** | 183,000 | 126% | **256** | **111** |
 | `flood-wide`, 40,000 connections of depth 4, 4 s | New, before those changes | 45,000 | 45% | 391 | 614 |
 
-After the runs of 10 s only the first second was not normal. **Both waits miss the 100 ms.** Late refusals come mostly in the first second, and wait in order behind a full window's replies.
+After the runs of 10 s only the first second was not normal. Deep pipelines only just meet the 100 ms, in one run on a slower machine. **With many connections both waits miss it.** Late refusals probably come mostly in the first second, when they wait in order behind a full window's replies.
 `flood-wide` is beyond the roofline, and 114 of its registers could not be read back afterwards; the cause was not found.
 
-The 126% flatters. That row's closed loop made 145,000 a second, where the old rule made 205,000, of which 183,000 is 89%. Its callers repeat their commands too, so it is not quite closed, and it got 900,000 refusals.
+The shares flatter, because the closed loop's impatient callers are themselves refused. 16,384 patient callers on 110 connections and a quarter of the registers made 549,000 a second with no refusal, and 358,000 is 65% of that.
+`flood-many`'s closed loop made 145,000 a second, where the old rule made 205,000, of which 183,000 is 89%. Its callers repeat their commands too, so it is not quite closed, and it got 900,000 refusals.
 Probably they pile up at the slowest node until that counts as overloaded, and it then runs one command for each visit.
 
 Two users shared one node of one core, with TLS. One offered 500,000 a second on 1,500 connections, and the other 5,000 on four, so that each of its connections was the heavier:

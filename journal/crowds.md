@@ -22,7 +22,7 @@ stays short, and a greeting that has begun ends within milliseconds. With TLS a 
 
 ## Figures
 
-A node of one core. Each figure is one run: clients that got in, and when.
+The node has one core, unless the row names more. Each figure is one run: clients that got in, and when.
 
 | | Before | After |
 |---|---|---|
@@ -30,6 +30,7 @@ A node of one core. Each figure is one run: clients that got in, and when.
 | TLS, the same | 9,674 in 25 s | All in 21.5 s |
 | `scripts/figures.sh crowd`, on a quiet machine with 30 cores for the clients | 5,968 in 10 s | **All in 3.4, 3.2 and 3.2 s** |
 | `crowd-tls-1` | Not run | 17,660 and 17,657 in 20 s |
+| `crowd-tls-2`; `crowd-tls-4` | Not run | All in 14.8 s; **all in 7.2 s** |
 
 **With TLS, one core misses the 15 s.** By the profile, a client that gets in costs about 0.8 ms, half of it the handshake, which alone makes 14 s. Accepting and closing those who give up takes another quarter of the core.
 The post-quantum half of the key exchange is only 7%, so it stays.

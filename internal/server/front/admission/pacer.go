@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// targetDelay is the queueing that the window allows, beyond twice the base delay.
-	targetDelay = 25 * time.Millisecond
+	targetDelay = 20 * time.Millisecond
 	// longWait is more than a request waits for a worker and a step, on average, at a node that keeps up.
 	longWait = 15 * time.Millisecond
 	// standsAfter is how long a queue must last to be more than a burst. Stalls do not count.
