@@ -49,7 +49,18 @@ The stories of padding and detours went. Those in which a client is harmed remai
 
 ## Figures
 
-FIGURES
+| Fault at one node | Before | Now |
+|---|---|---|
+| It runs for 25 ms in 100; three nodes | p90 47 ms, p99 75 | 7 and 11. Benched after about 1.5 s |
+| It has an eighth of its core; five nodes at 250,000 a second | Median 150 to 540 ms, and 15% fail | In two runs, the median was back at 4 to 6 ms within 2 s, and stayed there. Until then 92 commands failed in one, and none in the other |
+| It loses 5% of its packets; three nodes | Its slots moved after 18 s | After 1.1 s, with the first version |
+
+The figures before are a tester's, which was a model.
+
+No node was complained of in the peak with its three survivors saturated, nor under a flood of four times capacity, one hot register, or large values. The host took 6 to 28% of the CPUs in those runs.
+The highest usual lags were 11, 24, 0 and 24 ms, where a complaint needs 25 more than three times the majority's.
+
+**The cost to the rush** is a clock comparison or a queue entry for each frame, and a sort of sixteen numbers for each link, ten times a second. Nothing is added for a request. It was not timed against the build before.
 
 ## Wrong suspicions
 
@@ -62,6 +73,9 @@ Forty nodes shared two cores, under three bursts of load of 4 s. Each figure is 
 | Four times its own longest pause | 23 | A node sees only the part of a pause that outlasts its next timer. |
 | **The first, but only if it has been paused itself** | 12 | It changes nothing on a machine with cores to spare. No slot was taken. |
 
+Under 20 s of load, two runs of three still had over 800 takeovers. Traces showed suspicions in the load's first moments, before any lag was known. So a node that has just been paused takes its peers to be at rest.
+With 50 ms of that, two runs had 0 and 15 takeovers. With 200 ms, five had none.
+
 A loss during probation no longer doubles it. The node had been given no slots, so that loss cost nothing. This ends the [uneven return after a thaw](zone-loss.md#the-way-back), in the simulator.
 
 **Silence forgets less.** After 450 ms an owner used to forget a member's answers in every slot, though safety needs that only when a link ends. Now it forgets them when the slot is next used.
@@ -70,8 +84,12 @@ After a freeze of 1 s at 500 writes a second, the next 1.5 s carried 1.4 to 1.9 
 
 To keep sending to a silent member until its link ends would forget nothing at all. But at the peak that is tens of MB for a dead zone, just when the survivors have least to spare. It was not built.
 
+**Suspicion stays at 30 ms.** In the rush, survivors suspected a frozen node after 30 to 38 ms, and their patience was 30 or 32 at the median and 40 to 52 at the 90th percentile.
+A wrong suspicion by a majority now takes all of a node's slots at once, and heartbeats may be 15 ms apart. So 20 ms was not tried again.
+
 ## Left
 
+- A tester, which was a model, found that a node without a copy goes on forwarding to a late former owner for seconds.
 - One lossy link is not gone round. A complaint that leaves its peer unbenched would be the sign.
 - A key that fills any owner's uplink looks like a narrow uplink, and benches up to a minority in turn.
 - A steady delay of up to 300 ms counts as distance after 5 to 10 s, and is left to the map's rule for far nodes.

@@ -136,6 +136,8 @@ var ofLateness = []heuristic{
 		never("engine/link/liveness/late.go", "d.ofMajority(neighbours, content) != timing.Never")),
 	missed("a late node suspects later", sim, "TestNoOwnerIsUnseatedForBeingBusy",
 		never("engine/link/liveness/silence.go", "d.clock.Awake-d.of(p).heardAt < d.excuse")),
+	missed("and not just after its pause", sim, "TestNoOwnerIsUnseatedForBeingBusy",
+		never("engine/link/liveness/silence.go", "since < 2*lagWindow")),
 	missed("a hopeless peer is suspect", sim, "TestAnOwnerThatAnswersLateLosesItsSlotsUntilItIsMended",
 		never("engine/link/liveness/late.go", "d.unanswered(p) >= timing.AnswerWithin")),
 	missed("terms on the bench grow", sim, "TestANodeThatIsLateOnlyAsAnOwnerIsSeldomTriedAgain",

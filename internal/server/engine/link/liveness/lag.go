@@ -100,6 +100,7 @@ func (d *Detector) NoteLag(p *quorum.Peer, lag time.Duration) {
 
 // JudgeLags is for each tick. It closes the window if that is due.
 func (d *Detector) JudgeLags(neighbours []*quorum.Peer) {
+	d.findExcuse(neighbours)
 	now := d.clock.Uptime()
 	if now < d.windowEnd {
 		return
@@ -115,7 +116,6 @@ func (d *Detector) JudgeLags(neighbours []*quorum.Peer) {
 		slices.Sort(c.sorted[:])
 	}
 	d.window, d.windowEnd = next, now-now%lagWindow+lagWindow
-	d.findExcuse(neighbours)
 	d.findLate(neighbours)
 	d.heedComplaints(neighbours)
 }

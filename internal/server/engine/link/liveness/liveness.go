@@ -68,9 +68,9 @@ type Detector struct {
 	// window is the open one of each link's lags, until windowEnd.
 	window    int
 	windowEnd time.Duration
-	// This node's own pauses have added up to asleep, and the last counts until crowdedUntil. Excuse is for that time.
-	asleep, crowdedUntil, excuse time.Duration
-	bench                        bench
+	// This node's own pauses have added up to asleep, and the last ended at wokenAt. Excuse is the silence that they explain.
+	asleep, wokenAt, excuse time.Duration
+	bench                   bench
 
 	// These are scratch space.
 	neighbours []*quorum.Peer

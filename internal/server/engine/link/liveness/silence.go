@@ -113,14 +113,19 @@ func (c *contact) longestPause(now time.Duration) time.Duration {
 	return c.pause >> ((now - c.pauseAt) / pauseHalfLife)
 }
 
-// findExcuse has a node that has been kept from running accuse no peer that is not far slower than a majority. They may all wait for the same CPUs.
+// findExcuse is for each tick. A node that has been kept from running accuses no peer that is not far slower than
+// a majority, since they may all wait for the same CPUs. Until lags can show that, it takes all peers to be at rest.
 func (d *Detector) findExcuse(neighbours []*quorum.Peer) {
 	if asleep := d.clock.Uptime() - d.clock.Awake; asleep > d.asleep {
-		d.asleep, d.crowdedUntil = asleep, d.clock.Awake+lagWindows*lagWindow
+		d.asleep, d.wokenAt = asleep, d.clock.Awake
 	}
-	if d.excuse = 0; d.clock.Awake < d.crowdedUntil {
-		worst := d.ofMajority(neighbours, func(p *quorum.Peer) (time.Duration, bool) { return d.of(p).worst(), true })
-		d.excuse = lateFactor * min(worst, UnheardAfter)
+	since := d.clock.Awake - d.wokenAt
+	if d.excuse = 0; d.asleep == 0 || since >= lagWindows*lagWindow {
+		return
+	}
+	worst := d.ofMajority(neighbours, func(p *quorum.Peer) (time.Duration, bool) { return d.of(p).worst(), true })
+	if d.excuse = lateFactor * min(worst, UnheardAfter); since < 2*lagWindow {
+		d.excuse = max(d.excuse, UnheardAfter)
 	}
 }
 
@@ -148,7 +153,7 @@ func (d *Detector) Judge(p *quorum.Peer, direct bool) (lost bool) {
 	silent := d.clock.Awake - c.heardAt - allowance
 	switch {
 	case silent >= d.patience(p) && d.excused(p):
-		d.clock.TickBy(c.heardAt + d.excuse)
+		d.clock.TickBy(d.clock.Awake + timing.BusyTick)
 	case total-allowance >= UnheardAfter && (total >= loseAfter || !c.neighbour || !direct):
 		d.lose(p, Silenced)
 	case p.Suspect:
