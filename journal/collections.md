@@ -67,3 +67,9 @@ No stored byte depends on the limit, or on the size or number of leaves. A milli
 - Valkey does not always agree with itself. `LIMIT` with a negative offset, and the digits of `ZSCAN`'s scores, depend on its encoding, and `LSET` takes an index beyond 32 bits. Those are left out of the comparison.
 - The comparison missed that [draws repeated](bugs/draws-repeat.md).
 - An owner of release 5 refuses a command on a collection as malformed, and keeps no receipt. A duplicate that is held up until after the upgrade's finish, yet within the retry window, would then run.
+
+## Scripts and rights
+
+A users file is refused if a user's script could call what the user may not. With 61 new commands, that would have refused a file that listed every old one, and so stopped an upgraded node from starting.
+Such a user's scripts now carry a flag that keeps them away from collections. A bit for each command would be exact, but would lengthen every script's operation.
+The flag is left out of a receipt's fingerprint, since a retry through a node of release 5 has none.

@@ -151,6 +151,11 @@ func (c Command) IsOpen() bool { return commands[c].trait == open }
 // IsCallable reports whether a script may call the command.
 func (c Command) IsCallable() bool { return commands[c].trait == callable }
 
+// IsOnCollections reports whether the command is one on hashes, sets, sorted sets or lists.
+func (c Command) IsOnCollections() bool {
+	return c.in("hash") || c.in("set") || c.in("sortedset") || c.in("list")
+}
+
 // Categories lists those that the command is in, but for @all.
 func (c Command) Categories() []string {
 	return slices.DeleteFunc(slices.Clone(commands[c].categories), func(category string) bool { return category == "all" })

@@ -232,7 +232,7 @@ func (d *draft) finish() (*User, error) {
 }
 
 // checkScripts refuses a user who could run in a script what it may not run by itself. A
-// script runs at its key's owner, which does not know the user.
+// script runs at its key's owner, which knows of the user only whether it is Confined.
 func (u *User) checkScripts() error {
 	writesKeys := slices.ContainsFunc(u.keys, func(p pattern) bool { return p.access == ReadWrite })
 	readsKeys := slices.ContainsFunc(u.keys, func(p pattern) bool { return p.access.covers(Read) })
@@ -242,6 +242,8 @@ func (u *User) checkScripts() error {
 	for i := range commands {
 		switch c := Command(i); {
 		case !c.IsCallable() || u.usable[c]:
+		case c.IsOnCollections():
+			u.confined, u.confinedInReads = true, u.confinedInReads || c.in("read")
 		case writesKeys && mayRun("eval", "evalsha"):
 			return fmt.Errorf("scripts can call any command on their key, but %s is not allowed: add +@read +@write, or -eval -evalsha", c)
 		case readsKeys && mayRun("eval_ro", "evalsha_ro") && c.in("read"):

@@ -34,6 +34,8 @@ type User struct {
 	// granted is what the rules allow. usable lacks those for which the user has too few keys.
 	granted, usable commandSet
 	commandRules    []string
+	// These say that it lacks a command on collections, and one that reads.
+	confined, confinedInReads bool
 
 	keys []pattern
 	// everywhere is the access that the pattern * gives.
@@ -88,6 +90,9 @@ func (u *User) Rate() int { return u.rate }
 
 // MayRun reports whether the user may run a command, on the keys that MayUse allows.
 func (u *User) MayRun(c Command) bool { return u.usable[c] }
+
+// Confined reports whether the user's scripts, in a command that writes or not, must keep away from collections.
+func (u *User) Confined(writes bool) bool { return u.confined && (writes || u.confinedInReads) }
 
 var eval, acquire = Named("eval"), Named("lease.acquire")
 

@@ -114,6 +114,18 @@ func Command(encoded []byte) []byte {
 	return encoded
 }
 
+// SetConfined changes that flag of an encoded operation, if it can have scripts.
+func SetConfined(encoded []byte, confined bool) {
+	b := Command(encoded)
+	if code := Code(b[0]); code == Eval || code == Multi {
+		flags := Flags(binary.LittleEndian.Uint16(b[4:])) &^ Confined
+		if confined {
+			flags |= Confined
+		}
+		binary.LittleEndian.PutUint16(b[4:], uint16(flags))
+	}
+}
+
 // IsDrawn reports whether an encoded operation may draw its reply at random, as any script may. No other's reply will then do for it.
 func IsDrawn(encoded []byte) bool {
 	var o Op

@@ -134,6 +134,7 @@ const (
 	InBits     // a range counts bits, not bytes
 	OfAnyType  // the Length of a collection is its size
 	Drawn      // the reply is drawn at random
+	Confined   // its scripts may use no command on a collection
 )
 
 // Op is one operation. Fields that its Code does not read are left zero.

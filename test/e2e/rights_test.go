@@ -259,3 +259,25 @@ func expectAnExampleOfEveryCommand(t *testing.T, admin remote.Target, addr strin
 		}
 	}
 }
+
+func TestAUserWithoutCollectionsKeepsItsOtherScripts(t *testing.T) {
+	t.Parallel()
+	dir, _, anonymous := makeCreds(t)
+	writeFile(t, dir, creds.UsersFile, "user narrow on >p ~* +@all -hdel\nuser wide on >p ~* +@all\n")
+	addr := found(t, local.Options{Nodes: 3, Creds: dir}).Nodes[0].Addr
+	narrow, wide := anonymous, anonymous
+	narrow.User, narrow.Password, wide.User, wide.Password = "narrow", "p", "wide", "p"
+	const deletion = "eval return(redis.call('hdel',KEYS[1],'f')) 1 h"
+	counting := fmt.Sprintf("once a:%d eval return(redis.call('incr',KEYS[1])) 1 n", time.Now().UnixMicro())
+
+	expect(t, narrow, addr, "hset h f 7", "1")
+	for _, commands := range []string{deletion, "multi; " + deletion + "; exec"} {
+		if got := fmt.Sprint(converse(t, narrow, addr).say(commands)); !strings.Contains(got, "NOPERM") {
+			t.Errorf("%s: %s", commands, got)
+		}
+	}
+	expect(t, narrow, addr, "eval_ro return(redis.call('hget',KEYS[1],'f')) 1 h", "7")
+	expect(t, narrow, addr, counting, "1")
+	expect(t, wide, addr, counting, "1")
+	expect(t, wide, addr, deletion, "1")
+}

@@ -64,6 +64,9 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 		s.replyError(errNeedsID)
 		return
 	}
+	if s.user.Confined(parsed.Write) {
+		op.SetConfined(parsed.Op, true)
+	}
 	if s.joinRun(&parsed) {
 		c.request.Op = parsed.Op
 		s.worker.calls.give(c)

@@ -87,6 +87,8 @@ func (r *Register) returnHost() {
 	}
 }
 
+var errConfined = errors.New("NOPERM a script can use collections only if its user has +@hash +@set +@sortedset +@list")
+
 var errReadOnly = errors.New("ERR Write commands are not allowed from read-only scripts.") //nolint:staticcheck,revive // Redis's text
 
 // runScript undoes a script whose reply is an error, so that an error always
@@ -148,6 +150,8 @@ func (h *host) parse(args [][]byte, o *op.Op) error {
 		return errReadOnly
 	case !o.Decode(p.Op):
 		return op.Malformed
+	case h.register.confined && p.Right.IsOnCollections():
+		return errConfined
 	}
 	h.op = p.Op
 	return nil

@@ -125,6 +125,8 @@ type Register struct {
 	counted int
 	// undated is the refusal of an operation that has needed a time which is not known. No checkpoint undoes it.
 	undated string
+	// confined is that flag of the current operation.
+	confined bool
 }
 
 // content is the part of the state that a failed script must not change.
@@ -180,7 +182,12 @@ func (r *Register) Apply(encoded, reply []byte) []byte {
 		return op.AppendFault(reply, op.Malformed)
 	case !r.load():
 		return op.AppendFault(reply, op.Damaged)
-	case o.ID.Time != 0:
+	}
+	if o.Flags&op.Confined != 0 {
+		encoded = slices.Clone(encoded)
+		op.SetConfined(encoded, false) // A retry is the same command, whatever its user's rights are by then.
+	}
+	if o.ID.Time != 0 {
 		return r.runOnce(&o, op.Command(encoded), reply)
 	}
 	reply, _ = r.runIfRoom(&o, reply, noClaim)

@@ -51,6 +51,7 @@ const (
 // runIfRoom runs an operation, unless there is no room for what it leaves, or no time of day for its expiry,
 // or the key is overdue.
 func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran bool) {
+	r.confined = o.Flags&op.Confined != 0
 	if r.overdue() && !rightEitherWay(o) {
 		return op.AppendText(reply, op.Error, overdueRefusal), false
 	}
