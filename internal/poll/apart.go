@@ -8,8 +8,8 @@ import "time"
 // journal/driver-apart.md has the measurements.
 
 const (
-	// apartFrom is the load, in cores, at which the others are awake anyway.
-	apartFrom = 1.5
+	// apartFrom is the load, in cores, from which it pays. Below that, more steps only mean that more of them meet a stall.
+	apartFrom = 2.5
 	// Once sockets have waited for longer than helpAfter without a break, the driver gives them
 	// one part in helpShare of the excess in each turn.
 	helpAfter = time.Millisecond
