@@ -20,6 +20,8 @@ No run gave a wrong answer, a crash or a race.
 It took this: read some keys at their owner and write none, cut what two members send to it, pause it for about 100 ms, write those keys through one of the two, and read at the owner as it wakes.
 Seven such faults gave that build 3,451 stale reads, and the real one none.
 
+The records missed [a batch that got no answer](lane.md) if one shard had only a stub of it, which the lane's author found. They do not judge waits of under a second.
+
 ## Records of real nodes
 
 Five nodes, each in a network namespace, under the [recording checker](fault-checking.md), with one more workload: reads of 48 hot keys through every node, against the highest version that any reply had shown, with values of up to 300 KB that vouch for themselves, and waits of 12 s on idle keys.
@@ -37,19 +39,21 @@ Each start drew 1, 2, 4 or 16 workers, or some of those. In the runs marked †,
 | Two nodes down or badly linked † | The other three must serve | 0.3 |
 | From ed15fc2, sharded or not, three times † | Going back, a new one-core node, late nodes, an empty disk; two were finished, one while links flapped | 3.9 |
 | `-race`, twice †, wide for over 100 s | Kills, pauses, relays | 0.1 |
-| `regrid chaos`: five nodes; seven with TLS and disks of their own †; eight with `-race` † | 218, 58 and 34 faults | 2.5 |
+| Four more on later builds, up to 2cea7abe † | Most of the above, with moves and an upgrade | 4.9 |
+| `regrid chaos`: five nodes; seven with TLS and disks of their own †; eight with `-race` †; from ed15fc2 † | 218, 58, 34 and 67 faults | 3.4 |
 
-All 97,100 writes that a sound majority had to serve were served. Of 6,900 waits that lasted over 1.2 s, none ended more than 6 s after a change, or 20 s with `-race`.
+A sound majority served all of over 130,000 writes that it had to. Of some 9,000 waits that lasted over 1.2 s, none ended more than 6 s after a change, or 20 s with `-race`.
 
 Five nodes with a core each were saturated for 8 s each by one hot script, counter, sorted set, hash tag and value of 1 MB. None was benched, and one slot changed its owner. With one hot register, no data directory passed 72 MB.
 
 ## The simulator
 
-21,000 fresh seeds passed: 3,000 from 7100000, 10,000 from 7200000 and 8,000 from 7300000. Seed 7205109 takes minutes: its links keep breaking, and 200 slots campaign anew each time.
+29,000 fresh seeds passed: 3,000 from 7100000, 10,000 from 7200000, 8,000 from 7300000, and 4,000 each from 7400000 and 7500000. Seeds 7205109 and 7402144 take minutes: their links keep breaking, and 200 slots campaign anew each time.
 
 A story outside the project harmed a random minority of 3 to 9 nodes four times over, by CPU, loss, delay, narrow links, cuts, stalled disks or kills. From 5 s after each harm, the rest had to answer every request.
 Without narrow links and cuts, 8 seeds of 70 had errors, and with narrow links alone 5 of 70. One seed of another run was traced, to the find above. The rest were not, and some cannot be that, since every node was a member.
 The worst had 60 errors in 300 requests and no takeover: one node of five read 400 ms late, another had a fifth of a CPU, and the cluster had been idle. A guess is that a path of 300 ms and the wait for a heartbeat together excuse a round trip that no forwarded request survives.
+The simulator has no rule for far nodes. Of three real ones, a node 380 to 440 ms away had lost its slots after 14 s, and no write failed from then on. The time before that was not measured.
 
 ## The arguments
 
