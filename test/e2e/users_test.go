@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/check/local"
@@ -144,4 +145,20 @@ func TestEachUserIsCountedAndKeptToItsRate(t *testing.T) {
 		}
 		return inARow == 20
 	})
+}
+
+func TestACommandMayHaveMoreKeysThanItsUsersRate(t *testing.T) {
+	t.Parallel()
+	dir, _, anonymous := makeCreds(t)
+	writeFile(t, dir, creds.UsersFile, "user promo on >p rate=1 ~* +@all\nuser ops on >o ~* +@all\n")
+	addr := found(t, local.Options{Nodes: 1, Creds: dir}).Nodes[0].Addr
+	promo := remote.Target{TLS: anonymous.TLS, User: "promo", Password: "p"}
+	expect(t, remote.Target{TLS: anonymous.TLS, User: "ops", Password: "o"}, addr, "SET last 1", "OK")
+	if reply := say(t, promo, addr, "DEL "+strings.Repeat("absent ", 100)+"last"); reply != "1" {
+		t.Errorf("the delete got %s", reply)
+	}
+	time.Sleep(1100 * time.Millisecond) // That would pay for one command.
+	if reply := say(t, promo, addr, "GET last"); !strings.Contains(reply, "over its rate") {
+		t.Errorf("its keys were not counted: the next command got %s", reply)
+	}
 }

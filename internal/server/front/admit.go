@@ -30,8 +30,9 @@ var waitSpec = command.Lookup([]byte("reg.wait"))
 
 // admit judges the current command, or one of its keys, and returns the error with which to refuse it, if any.
 // If it sets s.waits, the command must be tried again.
-func (s *session) admit(size int, heldBack time.Duration, retried bool) (refusal string) {
-	switch s.worker.admission.Admit(admission.Command{Size: size, HeldBack: heldBack, Retried: retried, Newest: s.arrivals.rest == 0}) {
+func (s *session) admit(cmd admission.Command) (refusal string) {
+	cmd.Newest = s.arrivals.rest == 0
+	switch s.worker.admission.Admit(cmd) {
 	case admission.Run:
 	case admission.Wait:
 		s.waits = true

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
@@ -23,7 +24,7 @@ func (s *session) execute(args [][]byte) {
 	var refusal string
 	if !s.startsRequest(spec, args) {
 		s.worker.admission.Pass()
-	} else if refusal = s.admit(s.arrivals.size, s.arrivals.waited(s.worker.now), s.native); s.waits {
+	} else if refusal = s.admit(admission.Command{Size: s.arrivals.size, HeldBack: s.arrivals.waited(s.worker.now), Retried: s.native}); s.waits {
 		return
 	}
 	if s.worker.counters.Commands++; refusal != "" {

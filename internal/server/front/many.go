@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -100,7 +101,7 @@ func (s *session) continueManyKeys() (advanced bool) {
 	}
 	for !m.allStarted() && !s.lacksRoom() {
 		// A command that has begun is not refused early.
-		switch refusal := s.admit(len(m.each.Op), s.worker.now-m.since, false); {
+		switch refusal := s.admit(admission.Command{Size: len(m.each.Op), HeldBack: s.worker.now - m.since, Part: true}); {
 		case s.waits:
 			continue
 		case refusal != "":

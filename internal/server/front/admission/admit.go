@@ -35,6 +35,8 @@ type Command struct {
 	Retried bool
 	// Newest says that nothing has been read behind it.
 	Newest bool
+	// Part says that it is one key of a command that has been admitted.
+	Part bool
 }
 
 // Verdict is what becomes of a Command.
@@ -89,7 +91,7 @@ func (w *Worker) judge(cmd Command) Verdict {
 		return Wait
 	case used >= limit || used >= limit/2 && cmd.Size > largeCommand:
 		return Refuse
-	case !c.user.allowance.spend(w.now):
+	case !c.user.allowance.spend(w.now, cmd.Part):
 		return OverRate
 	}
 	return Run

@@ -22,11 +22,12 @@ func (a *allowance) setRate(perSecond int) {
 	a.gap.Store(int64(gap))
 }
 
-func (a *allowance) spend(now time.Duration) bool {
+// spend never fails on credit. Otherwise a command with more keys than can be saved up would fail at each try.
+func (a *allowance) spend(now time.Duration, onCredit bool) bool {
 	for gap := a.gap.Load(); gap > 0; {
 		before := a.spentUntil.Load()
 		after := max(before, int64(now)) + gap
-		if after > int64(now+rateBurst) {
+		if after > int64(now+rateBurst) && !onCredit {
 			return false
 		}
 		if a.spentUntil.CompareAndSwap(before, after) {
