@@ -41,5 +41,8 @@ func (p *pool) driveApart(w *Worker) bool {
 func (p *pool) standsApart(w *Worker, now time.Duration) (help time.Duration, apart bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return min(max(now-p.spareAt-helpAfter, 0)/helpShare, timeSlice), p.size > 2 && p.driver == w && p.load >= apartFrom
+	return min(max(now-p.spareAt-helpAfter, 0)/helpShare, timeSlice), p.driver == w && p.apart()
 }
+
+// apart needs mu.
+func (p *pool) apart() bool { return p.size > 2 && p.load >= apartFrom }

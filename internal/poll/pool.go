@@ -197,7 +197,7 @@ func (p *pool) stopDriving(w *Worker) {
 
 // plan returns when a worker's next turn is to begin, given its last, and for how long it may
 // serve ordinary sockets before and after a step. The driver takes one turn in each gap, and
-// leaves to the others what does not fit. All the others together take two more.
+// leaves to the others what does not fit. All the others together take one more, or two while it stands apart.
 func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time.Duration, driving bool, slice time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -221,7 +221,10 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	case driving:
 		return began + gap, driving, slice
 	}
-	p.lastTurn = max(p.lastTurn, began) + gap/2
+	if p.apart() {
+		gap /= 2
+	}
+	p.lastTurn = max(p.lastTurn, began) + gap
 	return p.lastTurn, driving, slice
 }
 
