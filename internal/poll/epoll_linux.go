@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/regrid/regrid/internal/prefetch"
+	"github.com/regrid/regrid/internal/x"
 )
 
 // parkAfter is how long a worker with nothing to do keeps its thread and its Go processor. One
@@ -139,6 +140,9 @@ func (e *epoller) remove(s *Socket) {
 // gather has a busy worker wait in the kernel, so that an event wakes just the thread that will serve it.
 func (e *epoller) gather(w *Worker, block bool) {
 	if !block {
+		if e.poller.pooled {
+			defer x.Since(14, time.Now())
+		}
 		e.take(w, 0)
 		return
 	}
@@ -239,6 +243,7 @@ func (e *epoller) setAlarm(after time.Duration) {
 }
 
 func sleep(d time.Duration) {
+	defer x.Since(8, time.Now())
 	t := unix.NsecToTimespec(int64(d))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
 }

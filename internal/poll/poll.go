@@ -55,6 +55,7 @@ type Poller struct {
 	BetweenTurns func(now time.Time)
 
 	watcher watcher
+	pooled  bool
 	started time.Time
 
 	queues queues
@@ -121,7 +122,11 @@ func (p *Poller) Nudge(sockets ...*Socket) { p.reportAll(sockets, nudged) }
 
 func (p *Poller) reportAll(sockets []*Socket, news events) {
 	batch := arrivals{queues: &p.queues}
+	now := time.Since(p.started)
 	for _, s := range sockets {
+		if p.pooled {
+			s.askedAt.Store(int64(now))
+		}
 		batch.add(s, news)
 	}
 	batch.flush()

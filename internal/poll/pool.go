@@ -5,6 +5,9 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/regrid/regrid/internal/spin"
+	"github.com/regrid/regrid/internal/x"
 )
 
 const (
@@ -49,7 +52,7 @@ type pool struct {
 	size    int
 
 	// mu guards the rest. Times are on the Poller's clock.
-	mu sync.Mutex
+	mu spin.Mutex
 	// driver is nil, or has the machine until absentAt.
 	driver   *Worker
 	absentAt time.Duration
@@ -61,14 +64,15 @@ type pool struct {
 	// lastTurn is the latest time for which another worker has planned its turn.
 	lastTurn time.Duration
 	// load is the number of cores that turns have lately kept busy, as of loadAt.
-	load   float64
-	loadAt time.Duration
+	load            float64
+	loadAt, emptyAt time.Duration
 }
 
 // Run serves the sockets and drives the machine with a pool of identical workers, until
 // ctx ends. A worker keeps its Go processor while it rests, so GOMAXPROCS should exceed workers.
 func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
 	pool := &pool{Poller: p, machine: machine, size: min(max(workers, 1), MaxWorkers)}
+	p.pooled = true
 	var running sync.WaitGroup
 	for i := range pool.size {
 		w := p.NewWorker(poolReadSize)
@@ -102,6 +106,10 @@ func (p *pool) work(w *Worker) {
 			driving, slice = false, timeSlice
 			continue
 		}
+		if x.On(1) && p.size > 2 && p.crewTurn(w) {
+			driving, slice = p.driver == w, timeSlice
+			continue
+		}
 		w.look()
 		switch {
 		case !driving:
@@ -121,6 +129,7 @@ func (p *pool) work(w *Worker) {
 			slice = min(slice, longestGap/2)
 		}
 		w.serve(outputs, slice)
+		w.most = 0
 		w.makeUp(p.started.Add(began))
 		w.serveBackground()
 
@@ -193,6 +202,9 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	defer p.mu.Unlock()
 	p.addLoad(began, ended)
 	gap := p.gap()
+	if p.queues.length.Load() == 0 {
+		p.emptyAt = ended
+	}
 	driving, slice = p.driver == w, timeSlice
 	if driving && p.queues.length.Load() <= backlog {
 		slice = max(gap/2, wakeCost)
@@ -206,6 +218,9 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	case more || p.queues.length.Load() > 0:
 		return ended, driving, slice
 	case driving:
+		return began + gap, driving, slice
+	}
+	if x.On(2) {
 		return began + gap, driving, slice
 	}
 	p.lastTurn = max(p.lastTurn, began) + gap
@@ -226,4 +241,55 @@ func (p *pool) addLoad(began, ended time.Duration) {
 func (p *pool) gap() time.Duration {
 	busy := min(p.load/float64(p.size), 1)
 	return time.Duration(busy * busy * float64(longestGap))
+}
+
+func (p *pool) crewTurn(w *Worker) bool {
+	w.now = time.Now()
+	began := w.now.Sub(p.started)
+	p.mu.Lock()
+	driver, load, full, absent := p.driver, p.load, began-p.emptyAt, began >= p.absentAt
+	p.mu.Unlock()
+	if driver == nil || load < 1 || absent && driver != w {
+		return false
+	}
+	more := false
+	switch {
+	case driver == w:
+		w.look()
+		help := min(max(full-time.Millisecond, 0)/8, timeSlice)
+		if x.On(128) {
+			help = 0
+		} else if x.On(512) {
+			help /= 3
+		}
+		w.serve(inputs, help)
+		spent := w.now.Sub(p.started) - began
+		more = p.woken.Load() && p.step(w, began)
+		w.serve(outputs, max(help-spent, 0))
+	case !x.On(32):
+		w.look()
+		w.serveInput(timeSlice)
+		w.serve(outputs, timeSlice)
+		w.serveBackground()
+	case (w.index-driver.index+p.size)%p.size == 1:
+		w.look()
+		w.serveInput(timeSlice)
+		w.serve(outputs, 2*wakeCost)
+	default:
+		w.yield()
+		if !p.queues.waiting(replies) || p.queues.lengthOf(reported) > 128 && p.queues.lengthOf(scheduled) < 64 {
+			w.serve(inputs, 2*wakeCost)
+		}
+		w.serve(replies, timeSlice)
+		w.serveBackground()
+	}
+	ended := w.now.Sub(p.started)
+	next, _, _ := p.plan(w, began, ended, more)
+	if driver == w && !more && (x.On(256) && full < time.Millisecond || !p.woken.Load() && p.queues.length.Load() == 0) {
+		next = began + p.gap()
+	}
+	if rest := next - ended; rest > wakeCost {
+		sleep(rest)
+	}
+	return true
 }

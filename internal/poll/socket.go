@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/internal/x"
 	"golang.org/x/sys/unix"
 )
 
@@ -42,7 +43,7 @@ type Socket struct {
 	news   atomic.Uint32
 	yields atomic.Bool
 	// inputAt is since when input has awaited a worker, on the Poller's clock, or zero.
-	inputAt atomic.Int64
+	inputAt, askedAt atomic.Int64
 
 	// mu guards the rest, and the Handler. No worker waits for it: its holder looks
 	// for news after it has let go.
@@ -66,6 +67,14 @@ func (s *Socket) serve(w *Worker) {
 	// to its end, since its input may be answers itself.
 	reading := s.ready&s.wanted&readable != 0 && !s.closed && (s.urgent || s.ready&broken == 0)
 	w.inputAt = 0
+	if at := s.askedAt.Load(); at != 0 {
+		s.askedAt.Store(0)
+		id := 2
+		if s.urgent {
+			id = 4
+		}
+		x.Add(id, w.now.Sub(s.poller.started)-time.Duration(at))
+	}
 	var data []byte
 	var errno unix.Errno
 	if reading {
@@ -137,6 +146,9 @@ func (s *Socket) read(w *Worker) ([]byte, unix.Errno) {
 		buf = buf[:len(buf)/urgentReads]
 	}
 	w.inputAt = time.Duration(s.inputAt.Swap(0))
+	if !s.urgent && s.poller.pooled {
+		x.Add(0, w.Waited())
+	}
 	n, errno := receive(s.fd, buf)
 	s.behind = n == len(buf)
 	// A short read has taken all that there is, except for the end of the stream or what follows a mark.

@@ -1,6 +1,10 @@
 package poll
 
-import "time"
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/x"
+)
 
 // WideMachine is a Machine in parts, which can have more work than one driver could do.
 type WideMachine interface {
@@ -21,7 +25,13 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 		p.rouse()
 		w.look()
 		began := time.Now()
+		if x.On(512) {
+			w.most = 100 * time.Microsecond
+		}
 		w.serveInput(slice)
+		if x.On(512) {
+			w.most = 250 * time.Microsecond
+		}
 		more := m.StepParts(w, p.size)
 		m.Finish(w)
 		slice = timeSlice
@@ -29,6 +39,8 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 			slice = 2 * wakeCost
 		}
 		w.serve(outputs, slice)
+		w.most = 0
+		x.Since(12, began)
 		w.makeUp(began)
 		w.serveBackground()
 		p.busy.Add(int64(w.now.Sub(began)))

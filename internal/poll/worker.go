@@ -3,6 +3,8 @@ package poll
 import (
 	"runtime"
 	"time"
+
+	"github.com/regrid/regrid/internal/x"
 )
 
 const (
@@ -25,10 +27,10 @@ const (
 // program with a loop of its own calls Wait and Turn instead. If that is the only worker,
 // its goroutine may use any socket at any time.
 type Worker struct {
-	poller       *Poller
-	index        int
-	now, yielded time.Time
-	inputAt      time.Duration
+	poller        *Poller
+	index         int
+	now, yielded  time.Time
+	inputAt, most time.Duration
 	gatherer
 	// hand is empty between turns.
 	hand hand
@@ -84,8 +86,11 @@ func (w *Worker) yield() {
 	if f := w.poller.BetweenTurns; f != nil {
 		f(w.now)
 	}
-	if w.now.Sub(w.yielded) >= yieldEvery {
+	if w.now.Sub(w.yielded) >= yieldEvery && !x.On(64) {
 		w.yielded = w.now
+		if w.poller.pooled {
+			defer x.Since(9, time.Now())
+		}
 		runtime.Gosched()
 	}
 }
@@ -126,7 +131,7 @@ func (w *Worker) Behind() bool { return w.poller.queues.length.Load() > 0 }
 // in which the replies can be written, so it comes first. But once replies pile up they do, or an
 // overloaded node would go on taking requests whose replies come too late.
 func (w *Worker) serveInput(slice time.Duration) {
-	if slice == 0 || w.poller.queues.lengthOf(scheduled) > mostDeferred {
+	if slice == 0 || w.poller.queues.lengthOf(scheduled) > mostDeferred || x.On(2048) {
 		w.serve(foreground, slice)
 	} else {
 		w.serve(inputs, timeSlice)
@@ -140,6 +145,12 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 	p := w.poller
 	w.now = time.Now()
 	began, helped := w.now, false
+	if x.On(16) {
+		slice = min(slice, timeSlice/2)
+	}
+	if w.most > 0 {
+		slice = min(slice, w.most)
+	}
 	for served, spent := 0, time.Duration(0); spent < timeSlice || !w.hand.empty(); served, spent = served+1, time.Since(began) {
 		w.now = began.Add(spent)
 		if spent >= slice {

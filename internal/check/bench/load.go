@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrid/regrid/internal/check/bench/drive"
+	"github.com/regrid/regrid/internal/x"
 )
 
 // headStart is the time for an order to reach every worker.
@@ -30,6 +31,20 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 	fmt.Fprintf(r.progress, "%s\n%s\n", step.title(), progressHeader)
 	servers, before := r.servers(), r.cluster.counters(ctx)
 	phase.Start = drive.Now() + headStart
+	go func() {
+		l := x.List()
+		secs := make([]int, 12)
+		x.Cur.Store(11)
+		defer func() { time.Sleep(time.Second - 5*time.Millisecond); x.Print(secs) }()
+		for i := 0; i < int(phase.Length/time.Second); i++ {
+			time.Sleep(phase.Start + time.Duration(i)*time.Second - drive.Now())
+			x.Word.Store(l[i%len(l)])
+			if i >= x.Int("X_FIRST") {
+				x.Cur.Store(uint32(i % len(l)))
+				secs[i%len(l)]++
+			}
+		}
+	}()
 	var writes int64
 	measured := drive.NewSecond(0, len(r.plan.Classes))
 	worst := newWorstFinder(r.plan.Classes, step.Seconds)

@@ -7,6 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/front/builtin"
+	"github.com/regrid/regrid/internal/x"
 )
 
 // chunk is a stretch of encoded replies that waits for room in the socket.
@@ -72,6 +73,7 @@ func (s *session) sendReplies() {
 			break // the backlog may have one already
 		}
 		c := s.calls.pop()
+		x.Add(3, s.worker.now-c.started)
 		s.unsent -= len(c.request.Reply)
 		out = s.encode(out, c)
 		if len(out) >= writeSize || c.state == sharedReply {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/x"
 )
 
 // fullDiskPoll is how often a full disk is asked for room.
@@ -78,6 +79,7 @@ func (c *committer) close() { c.sleeper.Close() }
 // start begins a commit, whose payload must stay as it is until ended has reported it. live is the size
 // of all states. It makes a system call, so it is not for a step.
 func (c *committer) start(payload []byte, keepFrom uint64, live int64) {
+	defer x.Since(10, time.Now())
 	c.disk.SetLive(live)
 	if c.async == nil || !c.async.begin(payload, keepFrom) {
 		c.commits <- commit{payload, keepFrom}
@@ -102,6 +104,7 @@ func (c *committer) ended() bool {
 	}
 	if ended {
 		c.observe(took)
+		x.Add(5, took)
 	}
 	return ended
 }
@@ -147,6 +150,7 @@ func (c *committer) store(ctx context.Context, commit commit) error {
 		err := c.disk.Commit(commit.payload, commit.keepFrom)
 		if err == nil {
 			c.observe(time.Since(began))
+			x.Since(5, began)
 			c.noteLimit()
 			c.stored.Store(true)
 			c.workers.Wake()

@@ -13,6 +13,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
+	"github.com/regrid/regrid/internal/x"
 )
 
 // longestRound is when a round of steps leaves the other shards for the next, so that links and sockets
@@ -140,6 +141,7 @@ func (d *driver) unlockAll() {
 func (d *driver) Step(w *poll.Worker) (due time.Time) {
 	d.lockAll()
 	defer d.unlockAll()
+	defer x.Since(13, time.Now())
 	if d.stopping.Load() {
 		if !d.halted {
 			d.halt()
@@ -148,6 +150,11 @@ func (d *driver) Step(w *poll.Worker) (due time.Time) {
 	}
 	out := &d.results[w.Index()]
 	d.noteCommit()
+	if x.On(4096) {
+		if c, due := d.core.File.NextCommit(); due {
+			d.committer.start(c.Payload, c.KeepFrom, c.LiveBytes)
+		}
+	}
 	d.runCalls(out)
 	for _, r := range d.runners {
 		r.take()
@@ -178,7 +185,9 @@ func (d *driver) Step(w *poll.Worker) (due time.Time) {
 }
 
 // Wide reports whether the shards have more work than one worker can do.
-func (d *driver) Wide() bool { return d.width.wide.Load() && !d.stopping.Load() }
+func (d *driver) Wide() bool {
+	return (d.width.wide.Load() && !x.On(4) || x.On(8)) && !d.stopping.Load()
+}
 
 // StepParts steps a worker's own shards, and any whose worker has lost its CPU.
 func (d *driver) StepParts(w *poll.Worker, workers int) (more bool) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
+	"github.com/regrid/regrid/internal/x"
 )
 
 // links passes frames between the transport and the core's hub. One worker at a time does that, for all shards.
@@ -19,13 +20,14 @@ type links struct {
 	mu   sync.Mutex
 	port *transport.Port
 	// more says that frames were left in the port, and now is the time of the last listen.
-	more bool
-	now  time.Time
+	more       bool
+	now, spoke time.Time
 }
 
 // listen gives the hub what has arrived. It reads the clocks only after taking that, so that
 // nothing seems to have arrived earlier than it did. A lease counts on that.
 func (l *links) listen() (mono time.Duration) {
+	defer x.Since(11, time.Now())
 	l.more = l.port.Take()
 	l.now, mono = time.Now(), kernelClock()
 	hub := l.core.Links
@@ -45,6 +47,7 @@ func (l *links) listen() (mono time.Duration) {
 func (l *links) speak(out *results) (due time.Time) {
 	ready := l.core.Links.Flush()
 	for _, frame := range ready.Frames {
+		x.Add(7, time.Duration(len(frame.Data))*1000)
 		l.port.Send(frame.To, frame.Channel, frame.Data)
 	}
 	l.port.Post()
@@ -78,6 +81,12 @@ func (l *links) trySpeak(out *results) (more bool) {
 		return true
 	}
 	defer l.mu.Unlock()
+	if x.On(1024) {
+		if time.Since(l.spoke) < 500*time.Microsecond {
+			return false
+		}
+		l.spoke = time.Now()
+	}
 	return l.speak(out).IsZero()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/x"
 )
 
 // A step feeds a shard requests, a chunk at a time, for requestTime at most. So heartbeats,
@@ -60,6 +61,7 @@ func (r *runner) take() {
 
 // step takes one at the given time. Work that is under way comes before new work.
 func (r *runner) step(mono time.Duration, now time.Time, out *results) {
+	defer x.Since(6, time.Now())
 	r.core.Advance(r.shard, mono, now)
 	r.submit(now.Sub(r.started))
 	ready := r.core.Flush(r.shard)
@@ -77,6 +79,7 @@ func (r *runner) submit(now time.Duration) {
 	for began := time.Now(); ; {
 		for size := 0; r.taken.Len() > 0 && len(r.chunk) < chunkRequests && size < chunkBytes; {
 			a := r.taken.Pop()
+			x.Add(1, now-a.at)
 			a.request.Queued += now - a.at
 			r.chunk = append(r.chunk, a.request)
 			size += len(a.request.Op)

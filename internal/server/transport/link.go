@@ -2,13 +2,13 @@ package transport
 
 import (
 	"net"
-	"sync"
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine/link/lane"
 	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/scratch"
+	"github.com/regrid/regrid/internal/spin"
 )
 
 const (
@@ -45,7 +45,7 @@ type link struct {
 	// refused is set by the port after a frame that the core could not read.
 	refused bool
 
-	mu sync.Mutex
+	mu spin.Mutex
 	// queued is the frames that no worker has taken yet. largest is the largest since there was no backlog.
 	queued  scratch.Buffer
 	largest int
