@@ -70,8 +70,6 @@ type Poller struct {
 	busy atomic.Int64
 
 	risky riskyCall
-	// oversleeps is the function of that name, but in tests.
-	oversleeps func(time.Duration) bool
 
 	alarmMu sync.Mutex
 	alarm   time.Time
@@ -84,7 +82,7 @@ func New() (*Poller, error) { return newPoller(newNativeWatcher) }
 func NewPortable() (*Poller, error) { return newPoller(newPortableWatcher) }
 
 func newPoller(newWatcher func(*Poller) (watcher, error)) (*Poller, error) {
-	p := &Poller{started: time.Now(), bell: newBell(), oversleeps: oversleeps, risky: riskyCall{begun: make(chan struct{}, 1)}}
+	p := &Poller{started: time.Now(), bell: newBell(), risky: riskyCall{begun: make(chan struct{}, 1)}}
 	w, err := newWatcher(p)
 	if err != nil {
 		return nil, err

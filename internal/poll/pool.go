@@ -47,7 +47,6 @@ type pool struct {
 	*Poller
 	machine Machine
 	size    int
-	sparing sparing
 
 	// mu guards the rest. Times are on the Poller's clock.
 	mu sync.Mutex
@@ -97,9 +96,6 @@ func (p *pool) work(w *Worker) {
 	driving, slice := false, timeSlice
 	wide, _ := p.machine.(WideMachine)
 	for !p.stopped.Load() {
-		if p.spare(w) {
-			driving, slice = false, timeSlice
-		}
 		if wide != nil && p.size > 1 && wide.Wide() {
 			p.workWide(w, wide)
 			driving, slice = false, timeSlice
@@ -153,7 +149,6 @@ func (p *pool) step(w *Worker, began time.Duration) (more bool) {
 	}
 	p.woken.Store(false)
 	due := p.machine.Step(w)
-	p.sparing.noteStep(p.queues.lengthOf(urgent))
 	if due.IsZero() {
 		w.WantStep()
 	}
