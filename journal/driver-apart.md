@@ -75,3 +75,34 @@ With 12,000, 50 ms and 450,000 a second, that decides the p99 of 30 s only if th
 
 Starting a commit before the round, and not yielding to Go's scheduler, which costs a pinned worker 70 µs in each 7 ms, were within the noise.
 Slices of 250 µs lowered the median on two cores by 0.2 ms. But the generator shares that code, and had the switch too, so the gain may be its own.
+
+## What the first version cost
+
+It stood apart from a load of 1.5 cores, and the others' rests were halved at every load. In turn with ed15fc2, the `noise` row then had a p99 of 11.2, 13.1 and 11.4 ms against 12.5, 10.2 and 8.0, and took 41 µs an operation for 36.
+The likely reason is that more steps meet more stalls. So both now begin at 2.5 cores.
+
+Nor did two shards mend all of the rush on two cores. With 500,000 registers and runs of 4 s, in turn:
+
+| Build | p50, ms | p99 |
+|---|---|---|
+| ed15fc2 | 2.7, 2.5, 2.4 | 4.1, 4.1, 4.1 |
+| 9280c1ca, given two shards | 3.0, 2.7, 2.6 | 6.5, 4.6, 4.4 |
+| 3c719c81, likewise: with cohorts, the lane and admission | 2.8, 2.8, 2.8 | 5.6, 5.3, 5.3 |
+| **6498af46** | 2.8, 2.4, 3.0 | **4.9, 4.6, 5.4** |
+| The same, with no weights or detours | 2.7, 3.2, 2.5 | 4.7, 8.1, 5.0 |
+
+All take the same CPU. In three runs shortly before, one shard did little better than two, so the rest of the gap is probably the hub's own. It is open.
+
+## The peak, with all of that
+
+The `silent` row in turn, with 0.1% of steal at most. 6498af46 also has [crews](crews.md), [weights](weights.md) and [a cheaper engine](engine-cost.md). No operation failed.
+
+| p99, ms | ed15fc2 | 6498af46 |
+|---|---|---|
+| Of the worst class, over the 30 s | 3,965; 516; 1,098 | **557, 408, 309** |
+| In the second of the freeze | 688, 270, 200 | 352, 100, 59 |
+| In its last second | 2,900; 56; 1,425 | 13, 11, 14 |
+| In the worst second after the thaw | 4,620; 545; 1,647 | 1,417; 778; 877 |
+
+Three survivors now carry the load. **The thaw is the larger harm**, for three to four seconds. At 300,000 a second the slots are back in half a second. The likely cause is that the survivors then also
+replicate to two more nodes and catch them up, and are over their capacity until slots have gone back. That was not traced.

@@ -87,7 +87,7 @@ Four shards on one core were expected to cost 5 to 14%, as four engines did. The
 | One hot register in a closed loop, millions a second; three runs of 6 s at c4866fd9 | 1.22, 1.35, 1.15 | 1.10, 1.15, 1.10 |
 
 The CPU for an operation of the rush is the same, and the hub's own commit measures like 9e80f8a9. So it is the hub, or something just before it, that adds about 0.5 ms to the median and 1.3 to the p99 on two cores.
-There are a fifth fewer bytes on disk for an operation, which suggests fewer and later commits. A request now waits for a round over four shards, where the old node ran one. That was the cause, and such a node now has [two](driver-apart.md#fewer-shards-on-small-nodes).
+There are a fifth fewer bytes on disk for an operation, which suggests fewer and later commits. A request now waits for a round over four shards, where the old node ran one. That was part of it, and such a node now has [two](driver-apart.md#fewer-shards-on-small-nodes).
 Nor did the gain on one core show again: 475, 411 and 506 thousand spread writes against ed15fc2's 457, 564 and 517, with 3.5% of steal in our worst run.
 
 ## What went wrong

@@ -62,3 +62,8 @@ Replies on a connection come in order, so each waits for the slowest of many pat
 
 On five nodes frames are full, and the engine's own work shows. A forwarder prefetched its own copy of each request's slot and register, which it never uses. It then missed the cache on the request and its route when the reply came.
 Now it prefetches just those. In profiles of `bench zones` on three shared cores, taking and ending the requests of an `MGET` of 5,000 keys, with all prefetching, fell from 10.3, 10.1 and 10.8 ms of CPU to 7.0, 6.5 and 6.3.
+
+## Taken out
+
+The same build on those 80 nodes, with clients that keep to one node, in turn and without steal: **182, 185 and 190 thousand with sparing turns, and 195, 211 and 215 without.**
+So the rule gains only where five nodes share a core, and loses where it was meant to gain. It is in aff86f2c, and was removed in 29a88d3d.
