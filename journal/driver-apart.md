@@ -93,6 +93,14 @@ Nor did two shards mend all of the rush on two cores. With 500,000 registers and
 
 All take the same CPU. In three runs shortly before, one shard did little better than two, so the rest of the gap is probably the hub's own. It is open.
 
+At full size, in runs of 8 s, in turn. ed15fc2's first run had up to 1.8% of steal.
+
+| ms | ed15fc2 | b63ca205 |
+|---|---|---|
+| `rush-2`: p99 | 4.4, 3.8, 3.5 | 7.0, 6.0, 3.9 |
+| `noise`: p99 | 10.6, 8.7, 8.3 | 11.5, 10.0, 9.3 |
+| `frozen`: longest wait | 75, 82, 65 | 75, 59, 53 |
+
 ## The peak, with all of that
 
 The `silent` row in turn, with 0.1% of steal at most. 6498af46 also has [crews](crews.md), [weights](weights.md) and [a cheaper engine](engine-cost.md). No operation failed.
@@ -106,3 +114,5 @@ The `silent` row in turn, with 0.1% of steal at most. 6498af46 also has [crews](
 
 Three survivors now carry the load. **The thaw is the larger harm**, for three to four seconds. At 300,000 a second the slots are back in half a second. The likely cause is that the survivors then also
 replicate to two more nodes and catch them up, and are over their capacity until slots have gone back. That was not traced.
+
+One run of `peak` on b63ca205 gave 705 ms. The generator's own lag had a p99 of 281, so that says little of the nodes.
