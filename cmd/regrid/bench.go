@@ -32,6 +32,13 @@ func (*benchCmd) Help() string {
 }
 
 func (c *benchCmd) Run(ctx context.Context) error {
+	if len(c.Merge) > 0 {
+		result, err := bench.Merge(c.Merge)
+		if err != nil {
+			return err
+		}
+		return c.print(result, nil)
+	}
 	self, err := os.Executable()
 	if err != nil {
 		return err

@@ -31,8 +31,7 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 	servers, before := r.servers(), r.cluster.counters(ctx)
 	phase.Start = drive.Now() + headStart
 	var writes int64
-	measured := drive.NewSecond(0, len(r.plan.Classes))
-	worst := newWorstFinder(r.plan.Classes, step.Seconds)
+	sums := newStepSums(step, r.plan.Classes)
 	watch := newMonitor(servers, r.crew.workers, r.cpus)
 
 	group, running := errgroup.WithContext(ctx)
@@ -45,11 +44,10 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 	}
 	group.Go(func() error {
 		out, err := r.crew.run(running, phase, func(s *drive.Second) {
-			if s.Index >= step.Warmup && s.Index < step.Warmup+step.Seconds {
-				measured.Merge(s)
-				worst.add(s)
+			sums.add(s)
+			if r.Record != "" {
+				r.seconds = append(r.seconds, s)
 			}
-			step.Series = append(step.Series, newPoint(s, r.plan.Classes))
 			fmt.Fprintln(r.progress, step.Series[s.Index].line(s.Index < step.Warmup))
 		})
 		if out.total != nil {
@@ -61,8 +59,7 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	step.summarise(r.plan.Classes, measured)
-	step.Worst = worst.result()
+	sums.finish()
 	watch.summarise(step)
 	after := r.cluster.counters(ctx)
 	step.Counters = growth(before, after)
@@ -79,6 +76,33 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 	step.Host.judge(step.All.P99)
 	r.result.Steps = append(r.result.Steps, step)
 	return step, nil
+}
+
+// stepSums works out a step's waits from its seconds.
+type stepSums struct {
+	step     *Step
+	classes  []string
+	measured *drive.Second
+	worst    *worstFinder
+}
+
+func newStepSums(step *Step, classes []string) stepSums {
+	step.Series, step.Classes = nil, nil
+	return stepSums{step, classes, drive.NewSecond(0, len(classes)), newWorstFinder(classes, step.Seconds)}
+}
+
+// add takes the seconds in order.
+func (t stepSums) add(s *drive.Second) {
+	if s.Index >= t.step.Warmup && s.Index < t.step.Warmup+t.step.Seconds {
+		t.measured.Merge(s)
+		t.worst.add(s)
+	}
+	t.step.Series = append(t.step.Series, newPoint(s, t.classes))
+}
+
+func (t stepSums) finish() {
+	t.step.summarise(t.classes, t.measured)
+	t.step.Worst = t.worst.result()
 }
 
 // countWrites relies on the classes being reads and writes in turn.

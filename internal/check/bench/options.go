@@ -37,7 +37,11 @@ type Options struct {
 	Bulk       float64       `group:"Load" help:"Add rewrites of large values, at this many MB a second of the first --rate." placeholder:"MB"`
 	Duration   time.Duration `group:"Load" help:"Measured time at each rate, in whole seconds. Default: 10s, or 30s for the peak." placeholder:"TIME"`
 	Warmup     time.Duration `group:"Load" default:"2s" help:"Unmeasured time before that, in whole seconds."`
-	StartAt    int64         `group:"Load" help:"Unix time at which to start the load, to align several machines." placeholder:"SECONDS"`
+
+	StartAt int64     `group:"Several machines" help:"Unix time at which to start the load." placeholder:"SECONDS"`
+	Part    work.Part `group:"Several machines" help:"Send this part of --rate, to this part of the registers. Each register, hot or not, belongs to one part." placeholder:"2/5"`
+	Record  string    `group:"Several machines" help:"Write the part's tallies to this file." placeholder:"FILE"`
+	Merge   []string  `group:"Several machines" help:"Send nothing, and report the records of all parts as one load." placeholder:"FILE"`
 
 	Registers int           `group:"Keys" help:"Number of registers."`
 	HotShare  *float64      `group:"Keys" help:"Share of the load that goes to hot registers. Default: two thirds of a rush, and up to a third of the peak." placeholder:"SHARE"`
@@ -128,7 +132,17 @@ func (o *Options) check() error {
 	case o.Duration < time.Second || o.Duration%time.Second != 0 || o.Warmup%time.Second != 0:
 		return errors.New("--duration and --warmup must be whole seconds, and --duration at least one")
 	}
-	return cmp.Or(o.checkShape(), o.checkCluster())
+	return cmp.Or(o.checkShape(), o.checkCluster(), o.checkPart())
+}
+
+func (o *Options) checkPart() error {
+	switch {
+	case o.Part.Of == 0 && o.Record != "":
+		return errors.New("--record needs --part")
+	case o.Part.Of > 0 && (o.local() || o.StartAt <= 0 || len(o.Rate) != 1 || o.Search > 0 || o.Shared):
+		return errors.New("--part needs --addr, --start-at and one --rate, and has no --search or --shared")
+	}
+	return nil
 }
 
 // checkShape checks the flags that vary the load, and the kind of client.

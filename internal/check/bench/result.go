@@ -28,6 +28,7 @@ type Result struct {
 	IDs          string       `json:"ids"`
 	TLS          bool         `json:"tls"`
 	Workers      int          `json:"workers"`
+	Parts        int          `json:"parts,omitempty"`
 	QuickAcks    bool         `json:"quick_acks,omitempty"`
 	Clients      int          `json:"go_clients,omitempty"`
 	Batch        int          `json:"batch,omitempty"`

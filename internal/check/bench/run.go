@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/wait"
 )
+
+var errLate = errors.New("this part's preloading has outlasted --start-at")
 
 // runner holds one run together.
 type runner struct {
@@ -29,6 +32,8 @@ type runner struct {
 	cluster *cluster
 	crew    *crew
 	result  *Result
+	// seconds are kept for --record.
+	seconds []*drive.Second
 }
 
 // Run carries out a benchmark, and tells progress how it goes. The command line
@@ -109,7 +114,22 @@ func (r *runner) runWith(ctx context.Context, worker func(i int) []string) error
 			background.Go(func() { promptReplicas(ctx, target, addr) })
 		}
 	}
+	if r.Record != "" {
+		return r.recordedStages(ctx)
+	}
 	return r.stages(ctx)
+}
+
+// recordedStages makes the file first, so that a bad path costs no run. It stays empty unless all stages end.
+func (r *runner) recordedStages(ctx context.Context) error {
+	file, err := os.Create(r.Record)
+	if err != nil {
+		return err
+	}
+	if err := r.stages(ctx); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return (&record{r.StartAt, r.result, r.seconds}).write(file)
 }
 
 func (r *runner) stages(ctx context.Context) error {
@@ -122,6 +142,9 @@ func (r *runner) stages(ctx context.Context) error {
 	}
 	if failed := preload.All().Failed; failed > 0 {
 		return fmt.Errorf("%d registers could not be preloaded: %s", failed, describeErrors(preload.Errors, preload.Texts))
+	}
+	if late := time.Since(time.Unix(r.StartAt, 0)); late > 0 && r.Part.Of > 0 {
+		return fmt.Errorf("%w, by %v", errLate, late.Round(time.Millisecond))
 	}
 	if r.StartAt > 0 && !wait.For(ctx, time.Until(time.Unix(r.StartAt, 0))) {
 		return context.Cause(ctx)

@@ -67,6 +67,9 @@ func (r *Result) WriteText(w io.Writer) {
 	if r.Batch > 0 {
 		through += fmt.Sprintf(", batches of %d", r.Batch)
 	}
+	if r.Parts > 0 {
+		through += fmt.Sprintf(", in %d parts", r.Parts)
+	}
 	fmt.Fprintf(w, "\n%s on %s: %d nodes, %d registers, %s, seed %d\n", r.Workload.Name, r.System, r.Nodes, r.Workload.Registers, through, r.Workload.Seed)
 	for _, step := range r.Steps {
 		step.writeText(w)

@@ -50,7 +50,7 @@ type schedule struct {
 
 func (l *loop) begin(p Phase) {
 	l.schedule = schedule{phase: p, active: true, depth: l.cfg.Pipeline, register: l.worker}
-	l.source.SetRate(p.Rate)
+	l.phase.Rate = l.source.SetRate(p.Rate)
 	switch {
 	case p.Stage == Preload || p.Stage == Audit:
 		l.depth = max(l.depth, bulkDepth)

@@ -39,6 +39,8 @@ type Options struct {
 	// Shared says that other generators use the same keys. It drops the checks
 	// that need to know of every write, and preloading overwrites nothing.
 	Shared bool `json:"shared"`
+	// Part is this generator's, if others send the rest of the load.
+	Part Part `json:"part,omitzero"`
 	// Absent starts from registers that do not exist, in place of preloading.
 	Absent bool `json:"absent"`
 	// Redis spells operations as GET and INCRBY, whose replies hold no version.
@@ -80,7 +82,9 @@ type stream struct {
 	// transient streams use a new key for each operation, and need no preloading.
 	transient bool
 
-	prefix string
+	// inAllParts is what count was before Plan.divide.
+	inAllParts int
+	prefix     string
 	// firstNumber is the number in the key of its first register.
 	firstNumber           uint64
 	firstCell, firstClass int
@@ -112,6 +116,9 @@ func NewPlan(o Options) (*Plan, error) {
 	p := &Plan{Options: o, LargestValue: stampSize, streams: w.streams(o)}
 	if o.LargeShare > 0 {
 		p.addLarge()
+	}
+	if err := p.divide(); err != nil {
+		return nil, err
 	}
 	for i := range p.streams {
 		if err := p.layOut(i); err != nil {
@@ -205,7 +212,7 @@ func (p *Plan) keyPrefix(i int) (prefix string, firstNumber uint64) {
 	return name + ":", 0
 }
 
-// mixAt returns the streams as they are at a rate. Those whose registers have a rate of their own keep as
+// mixAt returns the part's streams, with their shares of a rate. Those whose registers have a rate of their own keep as
 // many as fit in HotShare, the first stream's first. The stream that follows them gives up that share.
 func (p *Plan) mixAt(rate float64) []stream {
 	const rounding = 1.001 // so that 0.3333 is a third
@@ -216,20 +223,28 @@ func (p *Plan) mixAt(rate float64) []stream {
 			s.share = max(s.share-taken, 0)
 			break
 		}
-		s.count = min(s.count, int((p.HotShare*rounding-taken)*rate/s.each))
-		s.share = float64(s.count) * s.each / rate
+		s.inAllParts = min(s.inAllParts, int((p.HotShare*rounding-taken)*rate/s.each))
+		s.share = float64(s.inAllParts) * s.each / rate
 		taken += s.share
+	}
+	for i := range streams {
+		s := &streams[i]
+		s.count = p.Part.take(s.inAllParts)
+		s.share *= float64(s.count) / float64(max(s.inAllParts, 1))
 	}
 	return streams
 }
 
-// choose draws a stream by its share.
-func choose(streams []stream, rng *rand.Rand) *stream {
-	total := 0.0
+func totalShare(streams []stream) (total float64) {
 	for i := range streams {
 		total += streams[i].share
 	}
-	u := rng.Float64() * total
+	return total
+}
+
+// choose draws a stream by its share.
+func choose(streams []stream, rng *rand.Rand) *stream {
+	u := rng.Float64() * totalShare(streams)
 	for i := range streams {
 		u -= streams[i].share
 		if u < 0 {

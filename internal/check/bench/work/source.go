@@ -113,9 +113,15 @@ func NewSource(p *Plan, l Ledger, worker int) *Source {
 	return &Source{plan: p, streams: p.mixAt(peakRate), ledger: l, rng: rand.New(rand.NewPCG(p.Seed, uint64(worker))), noise: makeNoise(p.LargestValue)}
 }
 
-// SetRate takes the operations a second of all workers together, on which the peak's mix depends. A closed
-// loop, whose rate is 0, has the mix of the full size.
-func (s *Source) SetRate(rate float64) { s.streams = s.plan.mixAt(cmp.Or(rate, peakRate)) }
+// SetRate takes the operations a second of the whole load, on which the peak's mix depends, and returns those of
+// the plan's part. A closed loop, whose rate is 0, has the mix of the full size.
+func (s *Source) SetRate(rate float64) (own float64) {
+	s.streams = s.plan.mixAt(cmp.Or(rate, peakRate))
+	if s.plan.Part.Of == 0 {
+		return rate
+	}
+	return rate * totalShare(s.streams) / totalShare(s.plan.streams)
+}
 
 // Next fills op with the workload's next operation.
 func (s *Source) Next(op *Op, now time.Duration) {
