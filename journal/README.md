@@ -117,6 +117,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [moves.md](moves.md) | The pace of moves, joining and full disks | [crews.md](crews.md) |
 | [room.md](room.md) | Holding slots back until there is room, and how far a repair may go | |
 | [scale.md](scale.md) | What broke on separate machines, and where clients retry | |
+| [machines.md](machines.md) | The peak on separate machines, and its waits against bare round trips | |
 | [readiness.md](readiness.md) | What `/readyz` means, and what the status blames | |
 | [credentials.md](credentials.md) | Changing passwords and certificates while a node runs | |
 | [users.md](users.md) | Users, and rights by key | |
