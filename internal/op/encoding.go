@@ -29,6 +29,11 @@ const (
 	fieldFloatMax
 	fieldItems
 	fieldType
+	fieldKeys // comes first
+	fieldAt
+	fieldTie
+	fieldPlaces
+	fieldGuards
 )
 
 // Append encodes o.
@@ -37,6 +42,13 @@ func (o *Op) Append(dst []byte) []byte {
 		dst = o.ID.append(dst)
 	}
 	dst = append(dst, byte(o.Code), byte(o.Shape), byte(o.If), byte(o.Expiry), byte(o.Flags), byte(o.Flags>>8))
+	dst = appendText(dst, fieldKeys, o.Keys)
+	dst = appendNumber(dst, fieldAt, int64(o.At))
+	if o.Tie != Untied {
+		dst = AppendGuard(append(dst, fieldTie, byte(o.Tie)), o.LeaseAt, o.LeaseToken)
+	}
+	dst = appendText(dst, fieldPlaces, o.Places)
+	dst = appendText(dst, fieldGuards, o.Guards)
 	dst = appendNumber(dst, fieldNumber, o.Number)
 	dst = appendNumber(dst, fieldMin, o.Min)
 	dst = appendNumber(dst, fieldMax, o.Max)
@@ -181,6 +193,16 @@ func (o *Op) decodeFields(b []byte) bool {
 			o.FloatMax = r.Bytes()
 		case fieldItems:
 			o.Items = r.Bytes()
+		case fieldKeys:
+			o.Keys = r.Bytes()
+		case fieldAt:
+			o.At = Place(min(uint64(r.Varint()), MaxKeys))
+		case fieldTie:
+			o.Tie, o.LeaseAt, o.LeaseToken = Tie(r.Below(uint64(tieEnd))), Place(r.Below(MaxKeys)), r.Uvarint()
+		case fieldPlaces:
+			o.Places = r.Bytes()
+		case fieldGuards:
+			o.Guards = r.Bytes()
 		case fieldType:
 			if o.Type = Type(r.Varint()); !o.Type.Valid() {
 				return false

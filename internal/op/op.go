@@ -1,4 +1,4 @@
-// Package op encodes the operations on one register, and their replies. It is
+// Package op encodes the operations on registers, and their replies. It is
 // the language between the node that a client talks to, which parses commands
 // (package command), and the slot's owner, which runs them (package register).
 //
@@ -47,8 +47,8 @@ const (
 	Resolve         // ID
 	Restore         // Version, Value, Type, Expiry; for a lease, Token and Millis
 	RaiseFloor      // Version, Millis (the Unix time up to which to refuse ids)
-	Multi           // Items, each an encoded operation; If
-	Eval            // Value (the script), Items (its arguments)
+	Multi           // Items, each an encoded operation; If, Guards
+	Eval            // Value (the script), Items (its arguments), Places
 	GetBit          // Number (the offset)
 	SetBit          // Number (the offset), BitOn
 	CountBits       // Min and Max, as for GetRange; InBits
@@ -79,7 +79,7 @@ const (
 	TTLMillis
 	DeadlineSeconds
 	DeadlineMillis
-	Dump        // nil or [version, value, ttl, deadline, token], and then any collection's type
+	Dump        // nil or [version, value, ttl, deadline, token], and then a collection's [type] or a bound key's [type, lease, token]
 	Floor       // the version from which the slot's new registers count
 	Stamp       // a number that any later change of the register exceeds
 	FloorAndIDs // [that floor, the Unix ms up to which the slot refuses ids, and beyond which it does]
@@ -147,6 +147,11 @@ type Op struct {
 	Type   Type
 	// ID makes a write run at most once. The zero ID is none.
 	ID ID
+	// At is the key that an item of a Multi acts on.
+	At         Place
+	Tie        Tie
+	LeaseAt    Place
+	LeaseToken uint64
 
 	Number, Min, Max, Millis int64
 	Version, Token           uint64
@@ -155,4 +160,9 @@ type Op struct {
 	FloatMin, FloatMax []byte
 	// Items is a series of byte strings, each written by wire.AppendBytes.
 	Items []byte
+	// Keys is such a series too: the keys from place 1 on. An item of a Multi has none of its own.
+	Keys []byte
+	// Places, for an Eval, lists the script's KEYS. Without any it has the key at At, or NoKey.
+	// Guards, for a Multi, lists keys that must not have changed since their stamps.
+	Places, Guards []byte
 }

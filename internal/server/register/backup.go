@@ -49,7 +49,7 @@ func AppendSmallDump(reply []byte, s Stored, env Env) []byte {
 	if !h.read(&s, &env) || h.chain.size > 0 || h.kind != op.String || h.expired() {
 		return op.AppendNil(reply)
 	}
-	c := content{version: h.version, present: h.present, expiry: h.expiry}
+	c := content{version: h.version, present: h.present, expiry: h.expiry, binding: h.binding}
 	return c.appendDump(reply, h.inline, &env)
 }
 
@@ -58,14 +58,19 @@ func (c *content) appendDump(reply, value []byte, env *Env) []byte {
 		return op.AppendNil(reply)
 	}
 	items := 5
-	if c.kind != op.String {
+	if c.binding != nil {
+		items += 3
+	} else if c.kind != op.String {
 		items++
 	}
 	reply = op.AppendText(op.AppendInt(op.AppendArray(reply, items), int64(c.version)), op.Bulk, value)
 	reply = op.AppendInt(reply, c.expiry.millisLeft())
 	reply = op.AppendInt(reply, c.expiry.backupMillis(env))
-	if reply = op.AppendInt(reply, int64(c.expiry.token)); c.kind != op.String {
-		return op.AppendText(reply, op.Bulk, c.kind.String())
+	if reply = op.AppendInt(reply, int64(c.expiry.token)); items > 5 {
+		reply = op.AppendText(reply, op.Bulk, c.kind.String())
+	}
+	if b := c.binding; b != nil {
+		reply = op.AppendInt(op.AppendText(reply, op.Bulk, b.Lease), int64(b.Token))
 	}
 	return reply
 }

@@ -76,7 +76,7 @@ func (r *Register) setMembers(o *op.Op) op.Fault {
 		r.touch()
 		r.hold(r.buffer[:0])
 		r.kind, r.collected = o.Type, int32(m.Size())
-		r.setExpiry(o)
+		r.endSet(o)
 	}
 	return fault
 }

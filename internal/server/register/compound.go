@@ -17,7 +17,7 @@ import (
 // runMulti runs a transaction. As in Redis, a step that fails does not undo the
 // others.
 func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
-	if o.If == op.IfUnchanged && r.version > o.Version {
+	if !r.guardsHold(o) {
 		return op.AppendNilArray(reply)
 	}
 	var step op.Op
@@ -47,15 +47,6 @@ func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
 }
 
 var longTransaction = fmt.Sprintf("ERR the transaction exceeded its time limit of %d steps, so nothing was changed", script.MaxSteps)
-
-// runCounted runs one command of a transaction or a script, and returns its work for the
-// caller to take from the budget.
-func (r *Register) runCounted(o *op.Op, reply []byte) (_ []byte, work time.Duration) {
-	earlier := r.work
-	reply = r.run(o, reply)
-	work, r.work = r.work-earlier, earlier
-	return reply, work
-}
 
 // host lets scripts run commands on a register.
 type host struct {

@@ -57,11 +57,10 @@ func (r *Register) remove() {
 
 func (r *Register) clear() {
 	r.setValue(nil)
-	r.present, r.expiry, r.loaded = false, expiry{}, true
+	r.present, r.expiry, r.binding, r.loaded = false, expiry{}, nil, true
 }
 
-// checkpoint is a content to which the register can return. Checkpoints nest,
-// and each must be passed to finish.
+// checkpoint is a content to which the register can return.
 type checkpoint struct {
 	content
 	undoAt int
@@ -71,7 +70,8 @@ type checkpoint struct {
 	mark int
 }
 
-func (r *Register) checkpoint() checkpoint {
+// save and settle are checkpoint and finish for this register alone.
+func (r *Register) save() checkpoint {
 	c := checkpoint{r.content, len(r.undo), r.receipts.horizon, 0}
 	if r.checkpoints++; r.members != nil {
 		c.mark = r.members.Mark()
@@ -83,8 +83,7 @@ func (r *Register) checkpoint() checkpoint {
 	return c
 }
 
-// finish keeps or undoes the changes since a checkpoint.
-func (r *Register) finish(c *checkpoint, keep bool) {
+func (r *Register) settle(c *checkpoint, keep bool) {
 	if !keep {
 		r.content, r.receipts.horizon = c.content, c.horizon
 		if r.members != nil {

@@ -18,6 +18,7 @@ type head struct {
 	present bool
 	kind    op.Type
 	expiry  expiry
+	binding *Binding
 	// A value is inline or, if chain.size is not zero, in parts. A collection has its root inline.
 	inline []byte
 	chain  chain
@@ -58,8 +59,10 @@ const (
 	moreDoubts = 1 << 7
 	// morePrior says that a lease has a second term.
 	morePrior = 1 << 8
+	// moreBound says that a Binding follows the terms.
+	moreBound = 1 << 9
 
-	moreKnown = 1<<9 - 1
+	moreKnown = 1<<10 - 1
 )
 
 // The first byte of a part. Package leaves has one more.
@@ -74,7 +77,7 @@ func (h *head) expired() bool { return h.expiry.set && h.expiry.left <= 0 }
 
 // idle reports whether an encoded head has a value, and nothing that time would change.
 func idle(head []byte) bool {
-	return HasValue(head) && head[0]&(hasDeadline|hasLease|hasReceipts) == 0
+	return HasValue(head) && head[0]&(hasDeadline|hasLease|hasReceipts) == 0 && !mayBeBound(head)
 }
 
 // HasValue reports whether an encoded head has one, expired or not.
@@ -121,6 +124,8 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 		flags |= e.flags()
 	}
 	switch more := value | byte(h.kind)<<typeShift; {
+	case h.binding != nil:
+		dst = h.appendBound(append(dst, flags|hasMore), moreBound|uint64(more))
 	case e.term.isSet():
 		dst = e.appendTerms(binary.AppendUvarint(append(dst, flags|hasMore), e.moreFlags()|uint64(more)))
 	case h.kind != op.String:
@@ -139,6 +144,13 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 		dst = e.append(dst)
 	}
 	return l.append(dst)
+}
+
+func (h *head) appendBound(dst []byte, more uint64) []byte {
+	if e := &h.expiry; e.term.isSet() {
+		return h.binding.append(e.appendTerms(binary.AppendUvarint(dst, e.moreFlags()|more)))
+	}
+	return h.binding.append(binary.AppendUvarint(dst, more))
 }
 
 func (e *expiry) flags() byte {
@@ -241,7 +253,9 @@ func (h *head) readStored(encoded []byte) bool {
 			r.Fail()
 		}
 		h.expiry.term, h.expiry.prior = readTerms(&r, more)
-		value = byte(more & moreValue)
+		if value = byte(more & moreValue); more&moreBound != 0 {
+			h.binding = readBinding(&r)
+		}
 	}
 	h.version = r.Uvarint()
 	if flags&(hasHorizon|isFormat3) == hasHorizon {

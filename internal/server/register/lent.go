@@ -34,7 +34,7 @@ func (r *Register) ApplyLent(encoded, reply []byte, again bool) []byte {
 	reply, _ = r.runIfRoom(&o, reply, lentClaim)
 	// A write that changed nothing may as well run again. So may REG.RAISEFLOOR, which a
 	// receipt would delay.
-	if r.version == version || o.Code == op.RaiseFloor {
+	if r.version == version && (r.group == nil || !r.group.changed) || o.Code == op.RaiseFloor {
 		return reply
 	}
 	kept := reply[start:]

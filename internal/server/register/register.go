@@ -99,6 +99,7 @@ type Register struct {
 	chain         chain
 	sealedValue   []byte
 	sealedVersion uint64
+	sealedToken   uint64
 	// loaded is set once content.value is valid.
 	loaded, damaged bool
 	// recorded says that the table has a record of the register.
@@ -110,6 +111,8 @@ type Register struct {
 	leafBytes int
 	// checkpoints counts those that are open.
 	checkpoints int
+	// group is set during an operation on several keys.
+	group *Group
 
 	buffer   []byte // holds the value when content.owned
 	inline   []byte // holds sealedValue if that was in the head
@@ -139,6 +142,7 @@ type content struct {
 	collected int32
 	value     []byte
 	expiry    expiry
+	binding   *Binding
 	// owned is false while value is the sealed one.
 	owned            bool
 	changed, rewrote bool
@@ -161,12 +165,13 @@ func (r *Register) Open(s Stored, env Env) {
 		r.root, h.inline = append(r.root, h.inline...), nil
 	}
 	r.buffer = append(r.buffer[:0], h.inline...)
-	r.content = content{version: h.version, present: h.present, kind: h.kind, value: r.buffer, owned: true, expiry: h.expiry}
+	r.content = content{version: h.version, present: h.present, kind: h.kind, value: r.buffer, owned: true, expiry: h.expiry, binding: h.binding}
 	if len(h.inline) > maxInline { // Seal will want to know how much of it has changed.
 		r.buffer, r.inline = r.inline[:0], r.buffer
 		r.sealedValue, r.owned = r.inline, false
 	}
 	r.chain, r.loaded, r.sealedVersion = h.chain, h.chain.size == 0 && h.kind == op.String, h.version
+	r.sealedToken = h.expiry.token
 	r.receipts.open(&r.content, s.Parts, &r.env)
 	if h.expired() {
 		r.remove()
@@ -248,7 +253,7 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	if len(c.Drop) > 1 {
 		slices.SortFunc(c.Drop, table.Ballot.Compare)
 	}
-	h := head{version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain}
+	h := head{version: r.version, present: r.present, expiry: r.expiry, binding: r.binding, inline: r.value, chain: r.chain}
 	if r.kind != op.String {
 		h.kind, h.inline = r.kind, r.root
 	}

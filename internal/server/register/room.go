@@ -55,6 +55,9 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	if r.overdue() && !rightEitherWay(o) {
 		return op.AppendText(reply, op.Error, overdueRefusal), false
 	}
+	if o.Keys != nil {
+		return r.runInGroup(o, reply, c)
+	}
 	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.ClocksDisagree() && !r.expiry.disputed && r.expiry.spread == 0 {
 		if reply = r.run(o, reply); r.host != nil {
 			r.returnHost()
@@ -66,7 +69,7 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	r.changed, r.undated = false, ""
 	reply = r.run(o, reply)
 	undated, deleted := r.undated, before.present && !r.present
-	ran = undated == "" && r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start))
+	ran = undated == "" && r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start, r.changed))
 	r.changed = r.changed || before.changed
 	r.finish(&before, ran)
 	switch {
@@ -86,9 +89,9 @@ func (r *Register) withinShare(receipt int) bool {
 }
 
 // receiptSize returns zero for an operation that has just run and leaves no receipt.
-func (r *Register) receiptSize(c claim, reply int) int {
+func (r *Register) receiptSize(c claim, reply int, changed bool) int {
 	switch {
-	case c == noClaim || c == lentClaim && !r.changed:
+	case c == noClaim || c == lentClaim && !changed:
 		return 0
 	case c == lentClaim && reply > keptReply:
 		return receiptFixed + len(lostReply)

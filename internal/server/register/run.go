@@ -54,7 +54,11 @@ func (r *Register) run(o *op.Op, reply []byte) []byte {
 	start := len(reply)
 	reply = r.appendBefore(reply, o.Shape)
 	var out outcome
-	r.perform(o, &out)
+	if o.Tie == op.Untied {
+		r.perform(o, &out)
+	} else {
+		r.performTied(o, &out)
+	}
 	if out.fault != 0 {
 		r.work += scanWork(len(reply) - start)
 		return op.AppendFault(reply[:start], out.fault)
@@ -128,8 +132,16 @@ func (r *Register) meets(o *op.Op) bool {
 func (r *Register) set(o *op.Op) bool {
 	r.touch()
 	r.setValue(o.Value)
-	r.setExpiry(o)
+	r.endSet(o)
 	return true
+}
+
+// endSet keeps a binding only where it keeps an expiry.
+func (r *Register) endSet(o *op.Op) {
+	if r.binding != nil && o.Expiry != op.KeepExpiry {
+		r.binding = nil
+	}
+	r.setExpiry(o)
 }
 
 // patch follows SETRANGE and APPEND: it pads with zeros, and an empty patch

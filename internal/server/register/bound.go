@@ -1,0 +1,100 @@
+package register
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// A key may be bound to a lease of its slot, and is then present only while that has the same token. The
+// lease knows nothing of it, so a renewal or an end writes one register, however many keys are bound.
+
+// Binding names a lease. It never changes.
+type Binding struct {
+	// Lease is a key without its space.
+	Lease string
+	Token uint64
+	// held is the lease's working copy.
+	held *Register
+}
+
+func (b *Binding) append(dst []byte) []byte {
+	return binary.AppendUvarint(wire.AppendBytes(dst, []byte(b.Lease)), b.Token)
+}
+
+func readBinding(r *wire.Reader) *Binding {
+	return &Binding{Lease: string(r.Bytes()), Token: r.Uvarint()}
+}
+
+// mayBeBound reports whether an encoded head's further flags take a second byte.
+func mayBeBound(head []byte) bool {
+	return len(head) > 1 && head[0]&hasMore == hasMore && head[1] >= 0x80
+}
+
+// BindingOf returns that of an encoded head, or nil.
+func BindingOf(encoded []byte) *Binding {
+	var h head
+	if mayBeBound(encoded) {
+		h.readStored(encoded)
+	}
+	return h.binding
+}
+
+// Lasts returns the time until the lease ends, given its state. That is zero if it has.
+func (b *Binding) Lasts(lease Stored, env Env) time.Duration {
+	var h head
+	if !h.read(&lease, &env) || h.expiry.token != b.Token {
+		return 0
+	}
+	return h.expiry.until()
+}
+
+// Binding returns nil unless the key is bound. Its caller must then call Attach before anything else.
+func (r *Register) Binding() *Binding { return r.binding }
+
+// Attach gives a bound key the working copy of its lease, which must stay open for as long as the key does.
+func (r *Register) Attach(lease *Register) { r.binding.held = lease }
+
+// FollowLease deletes a bound key whose lease has ended.
+func (r *Register) FollowLease() {
+	if b := r.binding; b != nil && !b.held.leasedTo(b.Token) {
+		r.remove()
+	}
+}
+
+// EndedLease reports whether the stored state has a lease that the working copy has not.
+func (r *Register) EndedLease() bool { return r.sealedToken != 0 && r.sealedToken != r.expiry.token }
+
+// tie returns the lease that a write depends on, or nil if that is not held. A Restore may also name a key
+// that is bound to it, so that a copy of that key is bound too.
+func (r *Register) tie(o *op.Op) *Register {
+	lease := r.at(o.LeaseAt)
+	if lease != nil && lease.binding != nil && o.Code == op.Restore {
+		lease = lease.binding.held
+	}
+	if lease == nil || !lease.leasedTo(o.LeaseToken) {
+		return nil
+	}
+	return lease
+}
+
+// performTied is perform for an operation that depends on a lease.
+func (r *Register) performTied(o *op.Op, out *outcome) {
+	binds := o.Tie == op.Bound
+	switch lease := r.tie(o); {
+	case binds && (o.Code != op.Set && o.Code != op.Restore || o.Token != 0):
+		out.fault = op.Malformed
+	case lease == nil:
+		if o.Code == op.Add && r.parseNumber() {
+			out.sum = r.number
+		}
+	case binds && len(lease.key) > op.MaxBoundLease:
+		out.fault = op.LeaseKeyTooLong
+	default:
+		if r.perform(o, out); binds && out.applied && r.present {
+			r.binding = &Binding{string(lease.key), o.LeaseToken, lease}
+		}
+	}
+}

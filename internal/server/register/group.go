@@ -1,0 +1,179 @@
+package register
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// This file runs an operation on several keys. The first key's register leads: it has the receipt, the
+// budget and the script, and its checkpoints cover the others. Package bundle keeps the result whole.
+
+// Group is the working copies of one operation's keys, by their places. The zero value is empty.
+type Group struct {
+	members []member
+	// depth counts the leader's open checkpoints. The others take theirs when they are next used.
+	depth int
+	// changed says that the operation has changed some key, and damaged that it has needed one that is so.
+	changed, damaged bool
+}
+
+type member struct {
+	*Register
+	saved []checkpoint
+}
+
+// Add gives a register the next place. The first then runs operations on all of them, until Disband.
+func (g *Group) Add(r *Register) {
+	g.members = slices.Grow(g.members, 1)[:len(g.members)+1]
+	g.members[len(g.members)-1].Register, r.group = r, g
+}
+
+// Disband empties the group, and reports whether a key was changed meanwhile.
+func (g *Group) Disband() (changed bool) {
+	for i := range g.members {
+		g.members[i].group, g.members[i].Register = nil, nil
+	}
+	changed, *g = g.changed, Group{members: g.members[:0]}
+	return changed
+}
+
+// Grouped reports whether the register has a place in a group.
+func (r *Register) Grouped() bool { return r.group != nil }
+
+// keyAt returns the key with a place in the present operation.
+func (r *Register) keyAt(place op.Place) (key []byte, ok bool) {
+	if r.group == nil || int(place) >= len(r.group.members) {
+		return r.key, place == 0
+	}
+	return r.group.members[place].key, true
+}
+
+// at makes the register at a place ready for use. It returns nil if there is none, or it is damaged.
+func (r *Register) at(place op.Place) *Register {
+	g := r.group
+	if _, ok := r.keyAt(place); !ok {
+		return nil
+	} else if g == nil {
+		return r
+	}
+	m := &g.members[place]
+	if !m.load() {
+		g.damaged = true
+		return nil
+	}
+	for place > 0 && len(m.saved) < g.depth {
+		if m.saved = append(m.saved, m.save()); len(m.saved) == 1 {
+			m.changed, m.undated = false, ""
+		}
+	}
+	if m.FollowLease(); m.overdue() {
+		m.undated = overdueRefusal
+	}
+	return m.Register
+}
+
+// runCounted runs one command of a transaction or a script on the key at o.At, and returns its work for the
+// caller to take from the budget. What is made of other commands runs in the leader.
+func (r *Register) runCounted(o *op.Op, reply []byte) (_ []byte, work time.Duration) {
+	earlier, target := r.work, r
+	if o.Code != op.Eval {
+		target = r.at(o.At)
+	}
+	if target == nil {
+		return op.AppendFault(reply, op.Malformed), 0
+	}
+	if reply = target.run(o, reply); target != r {
+		r.work, target.work = r.work+target.work, 0
+	}
+	work, r.work = r.work-earlier, earlier
+	return reply, work
+}
+
+// guardsHold reports whether no key of a transaction has changed since its stamp.
+func (r *Register) guardsHold(o *op.Op) bool {
+	for guards := wire.NewReader(o.Guards); guards.Len() > 0; {
+		if guarded := r.at(op.Place(guards.Below(op.MaxKeys))); guarded == nil || guarded.version > guards.Uvarint() {
+			return false
+		}
+	}
+	return o.If != op.IfUnchanged || r.version <= o.Version
+}
+
+// checkpoint covers all keys of the operation. Checkpoints nest, and each must be passed to finish.
+func (r *Register) checkpoint() checkpoint {
+	if r.group != nil {
+		r.group.depth++
+	}
+	return r.save()
+}
+
+// finish keeps or undoes the changes since a checkpoint.
+func (r *Register) finish(c *checkpoint, keep bool) {
+	r.settle(c, keep)
+	g := r.group
+	if g == nil {
+		return
+	}
+	g.depth--
+	r.work += time.Duration(len(g.members))
+	for i := range g.members {
+		if m := &g.members[i]; len(m.saved) > g.depth {
+			m.settle(&m.saved[g.depth], keep)
+			m.saved = slices.Delete(m.saved, g.depth, g.depth+1)
+		}
+	}
+}
+
+// runInGroup is runIfRoom for the leader of a group. If any key refuses, none changes.
+func (r *Register) runInGroup(o *op.Op, reply []byte, c claim) (_ []byte, ran bool) {
+	if r.env.OldExpiries {
+		return op.AppendFault(reply, op.OneKeyYet), false
+	} else if r.group == nil {
+		return op.AppendFault(reply, op.Malformed), false
+	}
+	defer r.returnHost()
+	g, start, before := r.group, len(reply), r.checkpoint()
+	r.changed, r.undated = false, ""
+	reply = r.run(o, reply)
+	undated, room := r.undated, r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start, g.anyChanged()))
+	changed, written := 0, 0
+	for i := range g.members {
+		m, was := &g.members[i], &before.content
+		if len(m.saved) > 0 {
+			was = &m.saved[0].content
+			undated, room = cmp.Or(undated, m.undated), room && m.hasRoom(o, was, noClaim, 0)
+		} else if i > 0 {
+			continue
+		}
+		if m.changed {
+			changed, written = changed+1, written+len(m.value)+int(max(m.collected-was.collected, 0))
+		}
+		m.changed = m.changed || was.changed
+	}
+	switch {
+	case g.damaged:
+		reply = op.AppendFault(reply[:start], op.Damaged)
+	case undated != "":
+		reply = op.AppendText(reply[:start], op.Error, undated)
+	case changed > 1 && written > op.MaxChanged:
+		// The receipt keeps this refusal, as it does any that is no advice to try again.
+		reply = op.AppendFault(reply[:start], op.ChangesTooMuch)
+		r.finish(&before, false)
+		return reply, room
+	case !room:
+		reply = op.AppendFault(reply[:start], cmp.Or(r.env.NoRoom, op.ReceiptsFull))
+	default:
+		ran, g.changed = true, g.changed || changed > 0
+	}
+	r.finish(&before, ran)
+	return reply, ran
+}
+
+// anyChanged is for an operation that has just run under the outermost checkpoint.
+func (g *Group) anyChanged() bool {
+	return g.members[0].changed || slices.ContainsFunc(g.members, func(m member) bool { return len(m.saved) > 0 && m.changed })
+}
