@@ -3,4 +3,5 @@
 ## The questions, written before each cluster
 
 1. **Where do the milliseconds go on five servers?** The rush had a median of 16 ms at 300,000 a second, where two round trips and a sync took 7. A proxy on one machine gives delay and jitter,
-   but not a network whose delay depends on the packets that it carries, or that shares the nodes' cores. The smallest cluster that answers is five servers of four cores, and two generators for 1 million a second.
+   but not a network whose delay depends on the packets that it carries, or that shares the nodes' cores. The smallest cluster that answers is five servers of four cores, and three generators for 1 million a second.
+   Behind such a proxy, at 20,000 a second, the pacer took the jitter for a queue and left 4 ms between frames: the median was 1.79 times the floor, and 1.23 without that rule.
