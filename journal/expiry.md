@@ -93,12 +93,19 @@ A term takes more room than an old head, so full nodes keep those. They have no 
 |---|---|
 | Convert in the twentieth above the limit | That is for renewals and deletes, and 8 bytes for each small key would use it up. |
 | Refuse the finish while a node is full | Format 5 has the same fault. |
-| Never end an old head by the time of day after the finish | Every key that had outlived a power cut before the upgrade would be refused for that outage's length. |
+| **Never end an old head by the time of day after the finish** | It takes no room, and is the only one that leaves no early end. |
 | The same, but only while there is no room | Keys would end as soon as there was some. |
-| **The same, but only at an owner that started after the finish** | It takes no room. After a power cut all owners are such, and an ordinary upgrade has converted its keys by then. |
+| The same, but only at an owner that started after the finish | Built first, to spare the refusals below. It missed a power cut before the finish: a step at any time then ended keys early, also a step after it. |
 
-Such a key is overdue for the length of the outage, even if no clock has stepped. `TestAKeyThatWasNotConvertedNeitherEndsEarlyNorIsServedLate` failed before. It keeps the keys old by slow tidying, and was not run on real full nodes.
-One case keeps format 5's rule: the power cut came before the finish, and the nodes have been full and running ever since.
+Such a key is overdue for the length of the outage, even if no clock has stepped. It is not converted either, since a term that is dated exactly has one end. These two histories leave the same disks and clocks at the finish:
+
+| The key has time left | The key has expired |
+|---|---|
+| The nodes are full, and their clocks are an hour slow. Those are put right, and the power fails for a second. | The clocks are right, and the power fails for an hour. |
+
+`TestAKeyThatWasNotConvertedNeitherEndsEarlyNorIsServedLate` has a cut after the finish. `TestAKeyThatOutlivedAPowerCutBeforeTheFinishDoesNotEndEarlyAfterIt` has one before it, on full nodes. The key ended early in all three of its cases with a step.
+
+Until the finish, format 5's rule holds, as an owner of release 5 would apply it anyway. A write by that rule replaces the countdown with the time of day, and nothing is left from which a later owner could tell.
 
 ## What can go after this release
 

@@ -332,6 +332,53 @@ func TestAKeyThatWasNotConvertedNeitherEndsEarlyNorIsServedLate(t *testing.T) {
 	}
 }
 
+// The nodes are full, and run on from the power cut through the finish. So they have stored neither a step nor a term.
+func TestAKeyThatOutlivedAPowerCutBeforeTheFinishDoesNotEndEarlyAfterIt(t *testing.T) {
+	for name, steps := range map[string]struct{ beforeCut, beforeFinish, afterFinish time.Duration }{
+		"no step":                  {},
+		"a step before the cut":    {term, term, term},
+		"a step before the finish": {0, term, term},
+		"a step after the finish":  {0, 0, term},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(1, nil)
+			w.upgrade = upgrade{from: release.V5, finished: term, gossipHop: 100 * time.Millisecond}
+			tellIn(t, w, 3, 0, usual, func(w *world) {
+				end := w.now + 3*term
+				w.doIn(0, w.owner(), "k", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: 3 * term.Milliseconds()})
+				for _, m := range w.machines {
+					m.memory = engine.Memory{Full: 1, Brim: 1}
+				}
+				w.restartRunning()
+				w.setClocks(steps.beforeCut)
+				w.cutPower()
+				w.setClocks(steps.beforeFinish)
+				w.runFor(w.upgrade.finished + time.Second - w.now)
+				w.setClocks(steps.afterFinish)
+				expect := func(at time.Duration, want string) {
+					w.runFor(at - w.now)
+					got := "ended"
+					if isOverdue(w.tryIn(0, w.owner(), "k", engine.Read, versionedGet)) {
+						got = "overdue"
+					} else if w.holds("k") {
+						got = "served"
+					}
+					if got != want {
+						w.failf("%w: %v from its end, the key is %s", ErrUnsafe, w.now-end, got)
+					}
+				}
+				if steps.afterFinish == 0 {
+					expect(end-500*time.Millisecond, "served")
+				} else {
+					expect(end-500*time.Millisecond, "overdue")
+				}
+				expect(end+time.Second, "overdue")
+				expect(end+outage+5*time.Second, "ended")
+			})
+		})
+	}
+}
+
 // Asking for one key's age at each tick would take a quarter of a minute.
 func TestARebootTakesNoQuestionForEachKey(t *testing.T) {
 	const keys = 3000

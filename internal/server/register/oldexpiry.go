@@ -11,7 +11,7 @@ import (
 // that was left when it was sealed, and each node subtracts the head's age. See journal/expiry.md for when this can go.
 //
 // A change takes the place of the state that an absent member could have dated, so its head says that the countdown
-// is unsure, whatever the wall clocks say just then. That is settled if all members turn out to have been down together.
+// is unsure, whatever the wall clocks say just then. Until the finish, that is settled if all members turn out to have been down together.
 // The head, also a lease's, names that state, so that a member who holds it can date the new one.
 
 // oldDoubt says that the time left may have missed an outage, at the state whose first ballot is since.
@@ -81,8 +81,8 @@ func (e *expiry) weighOld(s *Stored, env *Env) {
 		return
 	}
 	soonest, latest := e.byTimeOfDay(env)
-	// No member can tell if such a head has missed a step of the clocks. Only the upgrade takes that risk, as format 5 did.
-	if lost && !env.BootedUpgraded {
+	// No member can tell if such a head has missed a step of the clocks. So from the finish on, it keeps both ends.
+	if lost && env.OldExpiries {
 		behind := latest-e.left > toleranceMillis*1000 // By such clocks the outage was shorter than none.
 		e.left, e.unsure = min(e.left, latest), behind || env.ClocksDisagree() || e.spread > 0
 		if !e.unsure {

@@ -1,10 +1,12 @@
 package register
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 func TestAWriteKeepsTheOutageOpenWhileTheClocksDenyIt(t *testing.T) {
@@ -34,7 +36,12 @@ func TestAnOldExpiryGetsATermOnceItsAgeIsKnownAndThereIsRoom(t *testing.T) {
 		o.restart()
 		o.env.OldExpiries, o.memberAway = false, true
 		expectTerm(false)
-		o.memberAway, o.env.NoRoom = false, op.MemoryFull
+		o.memberAway = false
+		if strings.HasPrefix(set, "SET") { // A lease has only its countdown, but an expiry whose age is lost has two ends.
+			expectTerm(false)
+			o.slot.Get(o.key).Backdate(table.When{Stored: o.mono, Exact: true})
+		}
+		o.env.NoRoom = op.MemoryFull
 		expectTerm(false)
 		o.pass(5 * time.Second)
 		o.env.NoRoom = 0

@@ -46,8 +46,6 @@ type Env struct {
 	Dates *moment.Book
 	// OldExpiries is set until the cluster is at release.V6.
 	OldExpiries bool
-	// BootedUpgraded is set if the cluster was at release.V6 before this process started.
-	BootedUpgraded bool
 	// Outage is a ballot up to which no member can date any state whose expiry is of a format before 6.
 	Outage table.Ballot
 	// Lanes is what the owner has seen of acknowledgements. Its registers share one.

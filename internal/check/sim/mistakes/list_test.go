@@ -406,7 +406,7 @@ var mistakes = []mistake{
 		{"register/oldexpiry.go", "e.unsure && e.left > soonest", "false"},
 	}},
 	{name: "an unconverted expiry that goes by the time of day", story: "TestAKeyThatWasNotConverted", edits: []edit{
-		{"register/oldexpiry.go", " && !env.BootedUpgraded", ""},
+		{"register/oldexpiry.go", "lost && env.OldExpiries", "lost"},
 	}},
 	{name: "a write that settles a disputed expiry", story: "TestNoExpiredKeyIsServed", edits: []edit{
 		{"register/oldexpiry.go", "return e.unsure || ", "return "},

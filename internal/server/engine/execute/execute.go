@@ -56,7 +56,7 @@ type Executor struct {
 	Others Use
 	Stats  Stats
 
-	oldExpiries, hadOldExpiries bool
+	oldExpiries bool
 	// wantsRoomUntil is for WantsRoom.
 	wantsRoomUntil time.Duration
 

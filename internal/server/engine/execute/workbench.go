@@ -133,7 +133,6 @@ func (x *Executor) env(l *paxos.Leader) register.Env {
 	env.BaseVersion, env.BaseHorizon, env.BaseFence, env.Outage = h.Version, h.Horizon, h.Fence, h.Outage
 	env.Now, env.Dates, env.OldExpiries = moment.Moment{Epoch: l.Epoch(), Reading: x.Node.Date.Stored}, l.Slot().Dates(), x.oldExpiries
 	env.Fullness, env.NoRoom = x.fullness(l)
-	env.BootedUpgraded = !x.hadOldExpiries
 	env.Tight, env.Random = x.Links.Health.AnyShort(), x.Random
 	return env
 }
@@ -145,7 +144,7 @@ func (x *Executor) SetOldExpiries(old bool) {
 			x.TidySoon(s.ID())
 		}
 	}
-	x.oldExpiries, x.hadOldExpiries = old, x.hadOldExpiries || old
+	x.oldExpiries = old
 }
 
 func (x *Executor) timeOfDay() register.Env {
