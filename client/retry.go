@@ -32,9 +32,8 @@ type operation struct {
 	clockSet bool
 	avoid    *node
 	pauses   int
-	// confirming is set once the register is being asked whether scriptError is its saved reply.
-	confirming  bool
-	scriptError ServerError
+	// unconfirmed is set once the register is being asked whether that error is its saved reply.
+	unconfirmed ServerError
 }
 
 // run makes attempts until the call has a reply that is not an error, and has that
@@ -161,6 +160,9 @@ func (op *operation) judge(ctx context.Context, n *node) (again bool, cause erro
 		return true, op.failure
 	case op.reply.Kind == resp.Error:
 		refusal := op.refusal()
+		if op.unconfirmed != "" && isClosed(refusal) {
+			refusal = op.unconfirmed // No attempt has run or will, so that is the outcome.
+		}
 		return op.judgeRefusal(ctx, n, refusal), refusal
 	default:
 		op.doubt = false
@@ -182,27 +184,28 @@ func (op *operation) judgeRefusal(ctx context.Context, n *node, refusal ServerEr
 		return true
 	case routing.Closed:
 		op.doubt = false
-		return !op.confirming && op.renewID(refusal)
+		return op.renewID(refusal)
 	case routing.Misdated:
 		return !op.doubt && op.followClock(ctx, n)
 	case routing.Barred:
 		return false
 	case routing.Failed:
-		op.doubt = op.doubt && op.keywise
-		return false
+		// A node of an earlier release may refuse a command that another attempt runs.
+		op.doubt = op.doubt && op.form == once
+		return op.doubt && !op.keywise && op.confirm(refusal)
 	default:
-		return op.judgeUnfamiliar(refusal)
+		// A script may fail with any words, and then has changed nothing.
+		op.doubt = op.form != plain && (refusal == "" || refusal != op.unconfirmed)
+		return op.script && refusal != "" && op.confirm(refusal)
 	}
 }
 
-// judgeUnfamiliar leaves a write in doubt. But a script may fail with any words,
-// and then has changed nothing, so the register is asked whether they are its saved reply.
-func (op *operation) judgeUnfamiliar(refusal ServerError) (again bool) {
-	op.doubt = op.form != plain && (!op.confirming || refusal != op.scriptError)
-	if !op.script || op.confirming {
+// confirm turns to asking the register whether an error is the write's outcome, unless it has done so.
+func (op *operation) confirm(refusal ServerError) (again bool) {
+	if op.unconfirmed != "" {
 		return false
 	}
-	op.confirming, op.scriptError, op.form = true, refusal, resolve
+	op.unconfirmed, op.form = refusal, resolve
 	return true
 }
 

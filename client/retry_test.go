@@ -53,7 +53,7 @@ func TestOutcomeOfAWrite(t *testing.T) {
 		"in doubt and overloaded: ran": {[]string{hangUp, "-TRYAGAIN x", added}, "A A ?A", nil},
 		"in doubt and overloaded: not": {[]string{hangUp, "-TRYAGAIN x", "-NOTAPPLIED x", added}, "A A ?A B", nil},
 		"own error":                    {[]string{"-WRONGTYPE x"}, "A", ErrNotApplied},
-		"saved error":                  {[]string{hangUp, "-ERR not an integer"}, "A A", ErrNotApplied},
+		"saved error":                  {[]string{hangUp, "-ERR not an integer"}, "A A ?A", ErrNotApplied},
 		"denied":                       {[]string{"-NOPERM x"}, "A", ErrNotApplied},
 		"denied in doubt":              {[]string{hangUp, "-NOPERM x"}, "A A", ErrUnknown},
 		"no script in doubt":           {[]string{hangUp, "-NOSCRIPT x"}, "A A", ErrUnknown},
@@ -268,6 +268,18 @@ func TestScriptsOwnErrorIsNotAppliedOnceTheRegisterConfirmsIt(t *testing.T) {
 		f := startFakes(t, 1, inTurn("-SOLDOUT x", saved))
 		_, err := f.dial(t, Config{}).Eval(t.Context(), "return 1", "k", nil)
 		if !errors.Is(err, want) || story(f.requests()) != "A ?A" {
+			t.Errorf("with %q saved: %v after %q, want %v", saved, err, story(f.requests()), want)
+		}
+	}
+}
+
+// A node of an earlier release keeps no receipt of refusing a command that it does not know.
+func TestAFailureEndsNoDoubtUntilTheRegisterConfirmsIt(t *testing.T) {
+	const failure = "-ERR unknown command"
+	for saved, want := range map[string]error{failure: ErrNotApplied, "-NOTAPPLIED x": ErrNotApplied, "-IDEXPIRED x": ErrUnknown, added: nil} {
+		f := startFakes(t, 1, inTurn("-UNKNOWN x", failure, saved))
+		_, err := f.dial(t, Config{}).Add(t.Context(), "k", 1)
+		if !errors.Is(err, want) || story(f.requests()) != "A A ?A" || errors.Is(err, ErrNotApplied) && !errors.Is(err, ServerError(failure[1:])) {
 			t.Errorf("with %q saved: %v after %q, want %v", saved, err, story(f.requests()), want)
 		}
 	}

@@ -66,7 +66,7 @@ No stored byte depends on the limit, or on the size or number of leaves. A milli
 
 - Valkey does not always agree with itself. `LIMIT` with a negative offset, and the digits of `ZSCAN`'s scores, depend on its encoding, and `LSET` takes an index beyond 32 bits. Those are left out of the comparison.
 - The comparison missed that [draws repeated](bugs/draws-repeat.md).
-- An owner of release 5 refuses a command on a collection as malformed, and keeps no receipt. A duplicate that is held up until after the upgrade's finish, yet within the retry window, would then run.
+- Release 5 refuses a command on a collection [without a receipt](bugs/refused-by-an-earlier-release.md).
 
 ## Scripts and rights
 

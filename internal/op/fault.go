@@ -54,7 +54,7 @@ var faultTexts = [faultEnd][]byte{
 	DiskFull:     []byte("TRYAGAIN the disk is full"),
 	MemoryFull:   []byte("OOM a node that holds this key has reached its --max-memory; delete keys, or add memory or nodes"),
 	ReplyTooLong: []byte("ERR the reply would be too long, so nothing was changed"),
-	Malformed:    []byte(`ERR malformed operation, or one that the key's owner does not know before "regrid upgrade finish"`),
+	Malformed:    []byte(`TRYAGAIN the key's owner does not know this operation, which may need "regrid upgrade finish"`),
 	Damaged:      []byte("DAMAGED the register's stored state cannot be read"),
 	Indexing:     []byte("TRYAGAIN the register's new owner is still indexing receipts as old as this id"),
 

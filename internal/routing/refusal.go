@@ -21,7 +21,7 @@ const (
 	Barred
 	// Closed means that no attempt with this id has run, or ever will.
 	Closed
-	// Failed is the command's own error, which every attempt meets. Nothing changed.
+	// Failed is the command's own error. This attempt changed nothing, and a repeat would not help.
 	Failed
 )
 

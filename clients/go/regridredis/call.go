@@ -100,6 +100,12 @@ func answered(line string) *call { return &call{kind: repeatable, reply: line + 
 
 func (c *call) open() bool { return c.reply == "" }
 
+// given reports whether its id is the caller's own.
+func (c *call) given() bool { return c.id != "" && c.lane == 0 }
+
+// unresolvable reports whether no one register is known to speak for it.
+func (c *call) unresolvable() bool { return c.keywise || c.given() && len(c.keys) == 0 }
+
 // ordered reports whether it runs under an id, and so has a fixed place among its key's commands.
 func (c *call) ordered() bool { return c.id != "" || c.lane != 0 }
 
@@ -174,9 +180,9 @@ func (c *call) renew(text string) {
 
 func (c *call) judgeFailure(reply, text string) {
 	switch {
-	case c.resolving && hasCode(text, barred...) || c.keywise && (c.doubt || c.lane == 0):
+	case c.resolving && hasCode(text, barred...) || c.unresolvable() && (c.doubt || c.given()):
 		c.giveUp(text)
-	case c.resolving || hasCode(text, failed...) && !c.doubt:
+	case c.resolving || hasCode(text, failed...) && !c.doubt && !c.given():
 		c.serve(reply)
 	case c.doubt || !hasCode(text, barred...):
 		// Only the register can tell an error that it has saved from one of this attempt alone.
@@ -218,11 +224,11 @@ func (c *call) giveUp(text string) {
 		text = unknownFlush
 	case c.doubt && c.kind == write && c.lane != 0:
 		text = unknown(strings.Replace(c.id, "@", ":", 1)) // no fence refuses an id in this spelling
-	case c.id != "" && c.lane == 0 && (hasCode(text, barred...) && !hasCode(text, "IDREUSED") || c.keywise && hasCode(text, failed...)):
+	case c.given() && (hasCode(text, barred...) && !hasCode(text, "IDREUSED") || c.unresolvable() && hasCode(text, failed...)):
 		text = unknown(c.id) + " (this try got " + text + ")"
 	case c.doubt && c.kind == write:
 		text = unknown(c.id)
-	case c.id != "" && c.lane == 0 && hasCode(cmp.Or(text, late), refused...):
+	case c.given() && hasCode(cmp.Or(text, late), refused...):
 		// The caller may have sent its id before, and a refusal says nothing of that.
 		text = unknown(c.id)
 	case c.command.lower(0) == "reg.resolve":

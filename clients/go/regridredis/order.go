@@ -32,7 +32,7 @@ func due(batch []*call) (calls []*call) {
 	type lookup struct{ key, name string }
 	small, busy, reading, shut := map[lookup]bool{}, keySet{}, keySet{}, keySet{}
 	for _, c := range batch {
-		alone, like := c.keywise || c.id != "" && c.lane == 0, lookup{c.key(), c.command.lower(0)}
+		alone, like := c.keywise || c.given(), lookup{c.key(), c.command.lower(0)}
 		switch {
 		case !c.open():
 			small[like] = c.served && len(c.reply) <= smallReply

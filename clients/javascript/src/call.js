@@ -63,8 +63,8 @@ export class Call {
       keys = [...described.flatMap((step) => step.keys), ...this.#command.filter((_, at) => at % 2 === 1)];
       kind = command.length > 1 || described.some((step) => step.kind === "write" || step.kind === "keywise") ? "write" : "read";
     }
-    /** No one register speaks for such a write, so it cannot be resolved. It is only repeated. */
-    this.keywise = kind === "keywise";
+    /** No one register is known to speak for such a write, so it cannot be resolved. It is only repeated. */
+    this.keywise = kind === "keywise" || (this.given && keys.length === 0);
     this.kind = this.keywise || hasID ? "write" : kind;
     this.keys = keys;
     /** The one to which its id belongs. */
@@ -138,7 +138,7 @@ export class Call {
   #judgeFailure(reply, error, code) {
     if ((this.#resolving && BARRED.includes(code)) || (this.keywise && (this.doubt || this.given))) {
       this.giveUp(error);
-    } else if (this.#resolving || (FAILED.includes(code) && !this.doubt)) {
+    } else if (this.#resolving || (FAILED.includes(code) && !this.doubt && !this.given)) {
       this.#serve(reply);
     } else if (this.doubt || !BARRED.includes(code)) {
       // Only the register can tell an error that it has saved from one of this attempt alone.

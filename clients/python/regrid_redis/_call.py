@@ -33,8 +33,8 @@ class Call:
             self.keys = [key for _, keys in described for key in keys] + self._command[1::2]
             writes = len(command) > 1 or any(kind in (Kind.WRITE, Kind.KEYWISE) for kind, _ in described)
             self.kind = Kind.WRITE if writes else Kind.READ
-        # No one register speaks for such a write, so it cannot be resolved. It is only repeated.
-        self.keywise = self.kind is Kind.KEYWISE
+        # No one register is known to speak for such a write, so it cannot be resolved. It is only repeated.
+        self.keywise = self.kind is Kind.KEYWISE or (self.given and not self.keys)
         if self.keywise or has_id:
             self.kind = Kind.WRITE
         self.key = self.keys[0] if self.keys else b""  # to which its id belongs
@@ -114,7 +114,7 @@ class Call:
     def _judge_failure(self, reply: bytes, error: str, code: str) -> None:
         if (self._resolving and code in BARRED) or (self.keywise and (self.doubt or self.given)):
             self.give_up(error)
-        elif self._resolving or (code in FAILED and not self.doubt):
+        elif self._resolving or (code in FAILED and not self.doubt and not self.given):
             self._serve(reply)
         elif self.doubt or code not in BARRED:
             # Only the register can tell an error that it has saved from one of this attempt alone.

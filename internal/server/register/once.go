@@ -15,7 +15,7 @@ var closedReply = op.AppendFault(nil, op.NotApplied)
 
 // Unsure reports whether a reply leaves it open if the operation's id has run before.
 func Unsure(reply []byte) bool {
-	return op.IsFault(reply, op.IDExpired, op.LaneMovedOn, op.Indexing, op.Damaged)
+	return op.IsFault(reply, op.IDExpired, op.LaneMovedOn, op.Indexing, op.Damaged, op.Malformed)
 }
 
 // runOnce answers an operation that has an id, from its receipt if there is one.

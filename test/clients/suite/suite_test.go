@@ -97,6 +97,7 @@ var cases = map[string]testCase{
 	"slow-upload":           {run: slowUpload},
 	"foreign-script":        {run: foreignScript, lacking: noWalks},
 	"given-id-unconnected":  {run: givenIDUnconnected},
+	"failure-is-final":      {run: failureIsFinal},
 	"given-id-barred":       {run: givenIDBarred},
 	"given-id-comes-back":   {run: givenIDComesBack},
 	"given-id-script":       {run: givenIDScript, lacking: noWalks},

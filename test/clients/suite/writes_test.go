@@ -189,6 +189,17 @@ func givenIDBarred(s *scene) {
 	s.do(request{Op: "send", Commands: [][]string{write}})
 }
 
+// In failureIsFinal a node of an earlier release refuses a command, of which an earlier attempt is still on its way.
+func failureIsFinal(s *scene) {
+	s.open(request{})
+	write := s.given(0, s.add())
+	s.inTurn(pass, proxy.Refuse("ERR syntax error"))
+	s.want(s.next(s.start(request{Op: "send", Commands: [][]string{write}})), "refused")
+	if _, err := s.direct.Add(s.Context(), s.key, 1, client.WithID(write[1])); err == nil {
+		s.Error("the write ran after it was reported as failed")
+	}
+}
+
 // In givenIDComesBack an error that named any other id would have its write resolved as one that never ran.
 func givenIDComesBack(s *scene) {
 	s.open(request{})

@@ -114,6 +114,17 @@ func TestAWriteThatMayHaveRunIsNeverReportedAsRefused(t *testing.T) {
 	}
 }
 
+func TestAnOwnerThatDoesNotKnowAWriteSaysNothingOfEarlierTries(t *testing.T) {
+	r := newRig(t)
+	former := r.elect(0, 1)
+	req := r.submit(newRequest(WriteOnce))
+	r.Disconnect(former)
+	owner := r.elect(1, 2)
+	tries, _ := r.forwards(owner)
+	r.router.OnReply(owner.Peer, &msg.Reply{Ticket: tries[0].Ticket, Outcome: msg.Answered, Reply: op.AppendFault(nil, op.Malformed)})
+	r.expectDone(req, Unknown)
+}
+
 func TestAWriteIsLentAnIDUnlessTheOwnerIsShortOfRoom(t *testing.T) {
 	for flags, kind := range map[frame.Flags]Kind{0: Lent, frame.Short: Write} {
 		r := newRig(t)
