@@ -56,6 +56,12 @@ bench() {
 		--nodes "${nodes:-5}" --duration "${seconds}s" "${pinning[@]}" "${@:2}"
 }
 
+# many FLAG... has 80 nodes share all cores with the generator.
+many() {
+	on 0-31 "$REGRID" bench spread --json --binary "$server" --dir "$scratch" --nodes 80 --no-pin --duration "${seconds}s" \
+		--callers "$(sized 8192)" --registers "$(sized 500000)" --no-preload "$@"
+}
+
 noisy() {
 	local cpus=0-19
 	! trying || cpus=0
@@ -192,6 +198,10 @@ run_row() {
 	alone-4) nodes=1 bench 4 spread $registers $deep --callers $(sized 32768) ;;
 	alone-8) nodes=1 bench 8 spread $registers $deep --callers $(sized 32768) ;;
 	alone-16) nodes=1 bench 16 spread $registers $deep --callers $(sized 32768) ;;
+	cores-6) nodes=6 generator_cores=7 bench 1 spread $registers --conns 168 --pipeline 1024 --callers $(sized 12288) ;;
+	cores-24) nodes=24 generator_cores=7 bench 1 spread $registers --conns 168 --pipeline 1024 --callers $(sized 49152) ;;
+	many) many ;;
+	many-fixed) many --route fixed ;;
 	uuid) bench 4 spread $registers $deep --callers $(sized 16384) --ids uuid ;;
 	valkey) sharded_valkey ;;
 	valkey-held) sharded_valkey ;;
