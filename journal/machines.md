@@ -5,3 +5,5 @@
 1. **Where do the milliseconds go on five servers?** The rush had a median of 16 ms at 300,000 a second, where two round trips and a sync took 7. A proxy on one machine gives delay and jitter,
    but not a network whose delay depends on the packets that it carries, or that shares the nodes' cores. The smallest cluster that answers is five servers of four cores, and three generators for 1 million a second.
    Behind such a proxy, at 20,000 a second, the pacer took the jitter for a queue and left 4 ms between frames: the median was 1.79 times the floor, and 1.23 without that rule.
+2. **What breaks when fifteen servers carry the whole peak, and a zone is cut off, loses power and returns?** One machine has half their cores, and its generator is full at 600,000 a second.
+   That takes fifteen servers of four cores and five generators, first for three minutes. The same machines say whether a shorter gap between frames also holds with eight neighbours.
