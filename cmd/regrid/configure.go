@@ -2,14 +2,39 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"strings"
+	"time"
 
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/cluster/admin"
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 )
 
 type configureCmd struct {
 	remote.Flags
-	ClusterPorts string `env:"-" required:"" enum:"on,off" placeholder:"on|off" help:"Send stock cluster clients to the nodes' cluster ports, so that SCAN and DBSIZE give them each key once. They must be able to reach those."`
+	Replicas       *int           `env:"-" enum:"3,5" placeholder:"3|5" help:"Copies of each slot. 'regrid status --wait' waits for the moves."`
+	NoOldSnapshots bool           `env:"-" help:"With --replicas 5: your word that no volume will ever be put back to a snapshot from before the change has ended. It is needed if a node is down, or a disk was ever removed or lost."`
+	RetryWindow    *time.Duration `env:"-" placeholder:"TIME" help:"How long the outcome of an operation with an id is kept, from 1s to 24h."`
+	ClusterPorts   *string        `env:"-" enum:"on,off" placeholder:"on|off" help:"Send stock cluster clients to the nodes' cluster ports, so that SCAN and DBSIZE give them each key once. They must be able to reach those."`
+}
+
+// clientsRetry is for how long the Go client and the packages repeat a call by default.
+const clientsRetry = 30 * time.Second
+
+func (c *configureCmd) Validate() error {
+	switch {
+	case c.NoOldSnapshots && c.Replicas == nil:
+		return errors.New("--no-old-snapshots goes with --replicas 5")
+	case c.RetryWindow != nil:
+		return clustermap.ValidateWindow(*c.RetryWindow)
+	case c.Replicas == nil && c.ClusterPorts == nil:
+		return errors.New("say what to change: --replicas, --retry-window or --cluster-ports")
+	}
+	return nil
 }
 
 func (c *configureCmd) Run(ctx context.Context) error {
@@ -17,9 +42,52 @@ func (c *configureCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := client.SetClusterPorts(ctx, c.ClusterPorts == "on"); err != nil {
+	if c.ClusterPorts != nil {
+		if err := client.SetClusterPorts(ctx, *c.ClusterPorts == "on"); err != nil {
+			return err
+		}
+		fmt.Printf("cluster ports are %s: clients follow when they next ask for the slots\n", *c.ClusterPorts)
+	}
+	settings := cluster.Settings{NoOldSnapshots: c.NoOldSnapshots}
+	if c.Replicas != nil {
+		settings.Replicas = *c.Replicas
+	}
+	if c.RetryWindow != nil {
+		settings.RetryWindow = *c.RetryWindow
+	}
+	if settings == (cluster.Settings{}) {
+		return nil
+	}
+	lacking, err := client.Configure(ctx, settings)
+	if err != nil {
 		return err
 	}
-	fmt.Printf("cluster ports are %s: clients follow when they next ask for the slots\n", c.ClusterPorts)
+	if window := settings.RetryWindow; window != 0 {
+		fmt.Printf("the retry window is %v for operations that are first sent from now on; earlier ones have the shorter of the two windows\n", window)
+		if window <= clientsRetry {
+			fmt.Printf("warning: clients repeat a call for %v by default, and get IDEXPIRED once the window has passed\n", clientsRetry)
+		}
+	}
+	if len(lacking) > 0 {
+		fmt.Printf("not stored by %s: each keeps its settings until it is in touch again, and for a few seconds more\n", strings.Join(lacking, ", "))
+	}
+	if settings.Replicas == 0 {
+		return nil
+	}
+	return reportMoves(ctx, client)
+}
+
+func reportMoves(ctx context.Context, client *admin.Client) error {
+	st, err := client.Status(ctx)
+	switch {
+	case err != nil:
+		return fmt.Errorf("the change has begun, but how it goes is not known: %w", err)
+	case st.Slots.NoRoom > 0:
+		return errors.Join(st.Render(os.Stdout, false), errors.New("the change is held back for want of room, and goes on by itself once there is some"))
+	case st.GrowingFrom != 0:
+		fmt.Printf("slots move to %d replicas, and the guarantees of %d apply until that has ended: regrid status --wait 10m\n", st.Replicas, st.GrowingFrom)
+	default:
+		fmt.Printf("the cluster has the guarantees of %d replicas; to wait for any moves: regrid status --wait 10m\n", st.Replicas)
+	}
 	return nil
 }

@@ -100,11 +100,11 @@ func layOut(t *testing.T, options local.Options) *local.Cluster {
 	return grid
 }
 
-func found(t *testing.T, options local.Options) *local.Cluster {
+func found(t *testing.T, options local.Options, initFlags ...string) *local.Cluster {
 	t.Helper()
 	grid := layOut(t, options)
 	must(t, grid.Start(t.Context()))
-	must(t, grid.Init(t.Context()))
+	must(t, grid.Init(t.Context(), initFlags...))
 	return grid
 }
 

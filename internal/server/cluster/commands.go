@@ -32,6 +32,7 @@ const (
 	AutomaticCall     control.Method[engine.Automatic, None]   = "automatic"
 	PreferZoneCall    control.Method[string, None]             = "prefer-zone"
 	ClusterPortsCall  control.Method[bool, None]               = "cluster-ports"
+	ConfigureCall     control.Method[Settings, []string]       = "configure"
 	FinishUpgradeCall control.Method[None, None]               = "finish-upgrade"
 )
 
@@ -62,6 +63,7 @@ func (a *Agent) adminHandlers() control.Handlers {
 	AutomaticCall.Handle(h, a.setAutomatic)
 	PreferZoneCall.Handle(h, a.preferZone)
 	ClusterPortsCall.Handle(h, a.setClusterPorts)
+	ConfigureCall.Handle(h, a.configure)
 	FinishUpgradeCall.Handle(h, a.finishUpgrade)
 	return h
 }

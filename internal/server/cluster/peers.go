@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/control"
+	"github.com/regrid/regrid/internal/server/cluster/growth"
 	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
@@ -47,6 +48,7 @@ const (
 	finishingCall peerMethod[finishing, None]                     = "finishing"
 	inspectCall   peerMethod[slotset.Set, inspection]             = "inspect"
 	allowCall     peerMethod[allowance, None]                     = "allow"
+	growthCall    peerMethod[uint64, growth.Answer]               = "growth"
 	storeCall     peerMethod[*clustermap.Map, None]               = "store"
 )
 
@@ -73,6 +75,7 @@ func (a *Agent) peerHandlers() control.Handlers {
 	finishingCall.handle(a, h, a.finishing)
 	inspectCall.handle(a, h, a.answerInspection)
 	allowCall.handle(a, h, a.allow)
+	growthCall.handle(a, h, a.answerGrowth)
 	storeCall.handle(a, h, a.store)
 	return h
 }

@@ -164,7 +164,7 @@ func (a *Agent) dryRun(ctx context.Context, state status.Survey) []rescue.Case {
 }
 
 func sumUp(ctx context.Context, r *identity.Record, slots slotset.Set, answers map[engine.NodeID]inspection) (rescue.Survey, error) {
-	survey := rescue.Survey{Slots: slots, Answers: map[engine.NodeID]rescue.Answer{}, Replicas: r.Map.Replicas, Placement: r.Map.Members}
+	survey := rescue.Survey{Slots: slots, Answers: map[engine.NodeID]rescue.Answer{}, Replicas: r.Map.Assured(), Placement: r.Map.Members}
 	for _, n := range r.Map.Nodes {
 		switch answer, answered := answers[n.ID]; {
 		case slices.Contains(r.Lost, n.ID):

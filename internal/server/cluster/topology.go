@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -169,7 +168,7 @@ func (a *Agent) clientNodes(m *clustermap.Map, silent map[engine.NodeID]bool) []
 func (a *Agent) setClusterPorts(ctx context.Context, on bool) (None, error) {
 	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {
 		if d.Version() < release.V6 {
-			return errors.New("finish the upgrade first: regrid upgrade finish")
+			return clustermap.ErrUpgrading
 		}
 		d.ClusterPorts = on
 		return nil

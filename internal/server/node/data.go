@@ -140,7 +140,7 @@ func (d *Data) onlyReplica() bool { return d.replicas() == 1 }
 func (d *Data) replicas() int {
 	record := d.identity.Record()
 	if known := cmp.Or(record.Map, record.Founding); known != nil {
-		return known.Replicas
+		return known.Assured()
 	}
 	return 0
 }

@@ -35,6 +35,8 @@ type Env struct {
 	Wall, MayLead, MayLag int64
 	// Window is the served time for which receipts are kept.
 	Window time.Duration
+	// IDsUpTo is the latest date of an id that may have run under a longer Window.
+	IDsUpTo int64
 	// BaseVersion and BaseHorizon cover every register that the slot has removed. No
 	// register runs an id as old as BaseHorizon.
 	BaseVersion uint64

@@ -82,7 +82,7 @@ func (c *Client) warn(st *status.Status, founders []*founder, options InitOption
 // agree refuses to let init seem to have changed a cluster that existed.
 func (o InitOptions) agree(st *status.Status) error {
 	if o.Replicas != 0 && o.Replicas != st.Replicas || o.RetryWindow != 0 && o.RetryWindow.String() != st.RetryWindow {
-		return fmt.Errorf("the cluster was founded earlier, with --replicas %d and --retry-window %s, which cannot be changed", st.Replicas, st.RetryWindow)
+		return fmt.Errorf("the cluster was founded earlier, with --replicas %d and --retry-window %s, which only 'regrid configure' changes", st.Replicas, st.RetryWindow)
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ func (d *Editor) Finish() (*Map, error) {
 	if !d.changed() {
 		return d.base, nil
 	}
-	if !slices.Equal(d.active(), d.base.active()) {
+	if !slices.Equal(d.active(), d.base.active()) || d.Replicas != d.base.Replicas {
 		next := d.plan()
 		if d.Version() >= release.V6 {
 			d.Holds = d.holdFor(next)

@@ -55,6 +55,10 @@ type Contents struct {
 	Replicas    int           `json:"replicas"`
 	RetryWindow time.Duration `json:"retryWindow"`
 	Nodes       []Node        `json:"nodes"`
+	// Growth is set until every slot has as many members as Replicas has risen to. It needs release.V6.
+	Growth Growth `json:"growth,omitzero"`
+	// IDsUpTo is the latest date of an id that may have run under a longer RetryWindow, in Unix microseconds. It needs release.V6.
+	IDsUpTo int64 `json:"idsUpTo,omitempty"`
 	// These say who serves unasked after reboots; see Automatic. Only release 4 read Strict, but maps still have it.
 	AutoResume bool `json:"autoResume,omitempty"`
 	Strict     bool `json:"strict,omitempty"`
@@ -154,8 +158,8 @@ func (c *Contents) validateRoster() error {
 		return errors.New("no cluster id")
 	case c.Replicas != 1 && c.Replicas != 3 && c.Replicas != 5:
 		return fmt.Errorf("replicas must be 1, 3 or 5, not %d", c.Replicas)
-	case c.RetryWindow < MinRetryWindow || c.RetryWindow > MaxRetryWindow:
-		return fmt.Errorf("the retry window must be from %v to %v, not %v", MinRetryWindow, MaxRetryWindow, c.RetryWindow)
+	case c.Growing() && (c.Growth.From != 3 || c.Replicas != 5):
+		return fmt.Errorf("replicas cannot grow from %d to %d", c.Growth.From, c.Replicas)
 	case len(c.Nodes) > MaxNodes:
 		return fmt.Errorf("a cluster has at most %d nodes", MaxNodes)
 	}
@@ -169,7 +173,7 @@ func (c *Contents) validateRoster() error {
 		}
 		seen[n.ID] = n
 	}
-	return nil
+	return ValidateWindow(c.RetryWindow)
 }
 
 func (m *Map) validateLayout() error {

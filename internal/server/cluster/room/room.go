@@ -152,6 +152,7 @@ func (r *reckoning) neediestFirst() []uint16 {
 }
 
 // lacks counts the copies that a slot would gain. A member that is down, but not given up, is expected back.
+// Nor does a slot lack those of a rise of the replicas, which can wait until all of it fits.
 func (r *reckoning) lacks(slot uint16) int {
 	copies := 0
 	for _, id := range r.m.Members(slot) {
@@ -159,7 +160,7 @@ func (r *reckoning) lacks(slot uint16) int {
 			copies++
 		}
 	}
-	return max(len(r.m.Planned(slot))-copies, 0)
+	return max(min(len(r.m.Planned(slot)), r.m.Assured())-copies, 0)
 }
 
 func (r *reckoning) takes(l *ledger, slot uint16, size Size) bool {

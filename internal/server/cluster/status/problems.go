@@ -124,7 +124,7 @@ func (s Survey) problems(st *Status) []Problem {
 		p.about(st.Nodes, func(n Node) bool { return n.State == Lost && n.Slots > 0 }, "The slots of %s are about to be rebuilt.", noAction)
 		p.add(st.Slots.Degraded, count(st.Slots.Degraded, "slot lacks", "slots lack")+" a working member.", noAction)
 	}
-	return p
+	return append(p, s.growing()...)
 }
 
 func (s Survey) notes(st *Status) []Problem {

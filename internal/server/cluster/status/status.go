@@ -25,6 +25,8 @@ type Status struct {
 	// NewestProtocol is the newest that the node which gave this status could run at. Releases 3 and 4 leave it out.
 	NewestProtocol int `json:"newestProtocol,omitempty"`
 	Replicas       int `json:"replicas"`
+	// GrowingFrom is the number of replicas whose guarantees apply, until a rise to Replicas has ended.
+	GrowingFrom int `json:"growingFrom,omitempty"`
 	// Copies is below Replicas if there are too few nodes.
 	Copies        int       `json:"copies"`
 	AutoResume    bool      `json:"autoResume"`
@@ -145,6 +147,7 @@ func (s Survey) Status() *Status {
 		Protocol:       int(s.Map.Version()),
 		NewestProtocol: int(release.Current),
 		Replicas:       s.Map.Replicas,
+		GrowingFrom:    s.Map.Growth.From,
 		Copies:         Copies(s.Map),
 		AutoResume:     s.Map.AutoResume,
 		Strict:         s.Map.Automatic() == engine.Strict,

@@ -46,6 +46,8 @@ type Executor struct {
 	Parts
 	// RetryWindow is the served time for which receipts are kept.
 	RetryWindow time.Duration
+	// IDsUpTo is register.Env.IDsUpTo.
+	IDsUpTo int64
 	// MemoryLimit is the table's size from which growth is refused.
 	MemoryLimit int64
 	// Window is limit.Memory.Window.

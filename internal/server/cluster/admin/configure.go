@@ -1,0 +1,25 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/regrid/regrid/internal/server/cluster"
+)
+
+// Configure changes the replicas or the retry window, and names the nodes that have yet to hear of it. It waits for no move.
+func (c *Client) Configure(ctx context.Context, settings cluster.Settings) (lacking []string, err error) {
+	addr, err := c.findUpgraded(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return cluster.ConfigureCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, settings)
+}
+
+func (c *Client) findUpgraded(ctx context.Context) (addr string, err error) {
+	addr, st, err := c.findNode(ctx)
+	if err == nil && st.FromOlderRelease() {
+		err = fmt.Errorf("%s still runs the previous release: upgrade every node first", addr)
+	}
+	return addr, err
+}
