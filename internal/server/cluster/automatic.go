@@ -39,7 +39,7 @@ func (a *Agent) setAutomatic(ctx context.Context, wanted engine.Automatic) (None
 		})
 	case len(lacking) > 0 && (wanted == engine.Strict || wanted == engine.FourOfFive && m.OnUntil != 0):
 		return None{}, fmt.Errorf("the setting is not safe until every node has stored it, and %s did not say so: "+
-			"start each, or give its disk room, and run the command again", strings.Join(lacking, ", "))
+			"start each, or give its disk room, and run the command again; or give it up: regrid node remove NAME --lost", strings.Join(lacking, ", "))
 	}
 	return None{}, nil
 }

@@ -47,6 +47,7 @@ func (a *Agent) tidy(ctx context.Context, surveyed *clustermap.Map, drained, ove
 			return errMapChanged
 		}
 		for _, id := range drained {
+			d.Vacate(id)
 			d.Forget(id)
 		}
 		for _, id := range overdue {
@@ -70,7 +71,8 @@ func (a *Agent) allAdmitted(ids []engine.NodeID) bool {
 }
 
 func (a *Agent) hasChores(m *clustermap.Map, dead []engine.NodeID) bool {
-	return len(dead) > 0 && len(m.Layout.Ring) > m.Replicas || !a.allAdmitted(m.Layout.Ring) || hasDeparting(m)
+	mayBeDrained := func(n clustermap.Node) bool { return m.Draining(n) && !m.HoldsAt(n.ID) }
+	return len(dead) > 0 && len(m.Layout.Ring) > m.Replicas || !a.allAdmitted(m.Layout.Ring) || slices.ContainsFunc(m.Nodes, mayBeDrained)
 }
 
 // hasDeparting leaves out the nodes that cannot depart yet, since the map holds slots at them.

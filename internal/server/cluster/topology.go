@@ -145,7 +145,7 @@ func (a *Agent) findSilent(m *clustermap.Map, owners *[engine.Slots]engine.NodeI
 func (a *Agent) clientNodes(m *clustermap.Map, silent map[engine.NodeID]bool) []topology.Node {
 	nodes := make([]topology.Node, 0, len(m.Nodes)+1)
 	add := func(n clustermap.Node) {
-		node := topology.Node{ID: n.ID, Zone: n.Zone, Addr: n.ClientAddr, Down: n.State == clustermap.Out || silent[n.ID]}
+		node := topology.Node{ID: n.ID, Zone: n.Zone, Addr: n.ClientAddr, Down: n.State.IsOut() || silent[n.ID]}
 		if m.ClusterPorts {
 			node.ClusterAddr = n.ClusterAddr
 		}

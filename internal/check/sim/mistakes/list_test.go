@@ -307,7 +307,7 @@ var mistakes = []mistake{
 	{name: "an empty member that counts as present, by search", story: "TestSmallWorlds/empty_disks", in: explorer, edits: []edit{countEmpty}},
 	{name: "a recovery by each holder alone, by search", story: "TestSmallWorlds/a_recovery", in: explorer, edits: []edit{recoverAlone}},
 	{name: "a permit although one other node is silent", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{
-		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(isOnceTrusted)"},
+		{"cluster/rescue/rescue.go", "len(s.unheard(c)) == 0 && c.most(isOnceTrusted)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(isOnceTrusted)"},
 	}},
 	{name: "a permit that vouches for those it does not name", story: "TestAPermitVouchesForNoMember", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
 		{"paxos/basis.go", "c.vouchedFor(permit.Quorum, permit.Wary):", "c.survives(0, true):"},
@@ -319,7 +319,7 @@ var mistakes = []mistake{
 		{"paxos/basis.go", "\treturn 1\n", "\treturn 0\n"},
 	}},
 	{name: "a permit although nodes are silent", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
-		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "c.most(isOnceTrusted)"},
+		{"cluster/rescue/rescue.go", "len(s.unheard(c)) == 0 && c.most(isOnceTrusted)", "c.most(isOnceTrusted)"},
 	}},
 	{name: "a permit for any incarnation", story: "TestAPermitSaysNothingOfADiskThatIsPutBackLater", edits: anyIncarnation},
 	{name: "a permit for any incarnation, by search", story: "TestSmallWorlds/a_former_member", in: explorer, edits: anyIncarnation},

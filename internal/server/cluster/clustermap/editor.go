@@ -201,6 +201,18 @@ func (d *Editor) Reinstate(isLeft func(engine.NodeID) bool) {
 	}
 }
 
+// Draining reports whether the map waits for a node to hold no slot any more.
+func (c *Contents) Draining(n Node) bool {
+	return n.State.Departing() || n.State == Out && c.Version() >= release.V6
+}
+
+// Vacate notes that of a node that is out.
+func (d *Editor) Vacate(id engine.NodeID) {
+	if entry := d.find(id); entry != nil && entry.State == Out {
+		entry.State = Vacated
+	}
+}
+
 // Forget drops a departing node, which must hold no slot any more.
 func (d *Editor) Forget(id engine.NodeID) {
 	if entry := d.find(id); entry == nil || !entry.State.Departing() {

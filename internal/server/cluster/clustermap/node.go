@@ -23,7 +23,12 @@ const (
 	Replaced State = "replaced"
 	// Out is a node that stayed dead for too long. It becomes Active if it returns.
 	Out State = "out"
+	// Vacated is one that is Out, and that has since been seen to be a member of no slot. It needs release.V6.
+	Vacated State = "vacated"
 )
+
+// IsOut reports whether the node has no share of the slots until it returns.
+func (s State) IsOut() bool { return s == Out || s == Vacated }
 
 // Departing reports whether the node is to be forgotten once it holds no slot.
 func (s State) Departing() bool { return s == Leaving || s == Replaced }

@@ -44,6 +44,8 @@ type Survey struct {
 	Answers map[engine.NodeID]Answer
 	// Silent are the cluster's nodes that gave no answer, and are not declared lost.
 	Silent []engine.NodeID
+	// Vacated are the nodes that have been seen to be members of no slot, and have been given none since.
+	Vacated []engine.NodeID
 	// Replicas is how many members the cluster gives a slot if it has the nodes.
 	Replicas int
 	// Placement says where a slot should be.
@@ -70,11 +72,17 @@ func (s Survey) Confirm() Plan {
 	})
 }
 
-// confirms needs every node's answer. Of the members that chose a newer header, all but a silent one
+// confirms needs the answer of every node that may be a member. Of the members that chose a newer header, all but a silent one
 // may be old disks. A header from a smaller past comes with a map from then, which lacks nodes.
 // A doubt is no obstacle, or a power cut could need an operator.
 func (s Survey) confirms(c *copies) bool {
-	return len(s.Silent) == 0 && c.most(isOnceTrusted) && !s.small(c)
+	return len(s.unheard(c)) == 0 && c.most(isOnceTrusted) && !s.small(c)
+}
+
+// unheard returns the silent nodes that may have a newer header. One that is vacated has none, unless
+// the newest that is known still names it, and so cannot be the latest.
+func (s Survey) unheard(c *copies) []engine.NodeID {
+	return slices.DeleteFunc(slices.Clone(s.Silent), func(id engine.NodeID) bool { return slices.Contains(s.Vacated, id) && !c.votes(id) })
 }
 
 func (s Survey) small(c *copies) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/rescue"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -91,8 +92,8 @@ func (s Survey) stalls(st *Status) problems {
 	}
 	blame(inGrace, ", giving %s a few seconds to return.", noAction)
 	blame(incomplete, " after reboots, waiting for %s.", startAdvice+"To go on without it, run 'regrid resume' if "+noReverts+". "+lostAdvice)
-	say(unconfirmed, " after reboots, and a node that does not answer may have a newer copy.",
-		"Start the nodes that are down. To go on without them, if "+noReverts+": regrid resume")
+	blame(unconfirmed, " after reboots, and a node that does not answer may have a newer copy: %s.",
+		"Start the nodes that are down. To go on without them, run 'regrid resume' if "+noReverts+". "+lostAdvice)
 	say(small, " after reboots, and too few members to show that the cluster has not grown since.",
 		"Start any nodes that are down. If there are none, and "+noReverts+": regrid resume")
 	blame(inDoubt, " after reboots, and no majority without the disk of %s, which is in doubt.",
@@ -118,6 +119,10 @@ func (s Survey) stalls(st *Status) problems {
 // explain returns a case's cause, and the nodes to name for it.
 func (s Survey) explain(c rescue.Case, down []engine.NodeID) (cause, []engine.NodeID) {
 	away := slices.DeleteFunc(slices.Clone(c.Silent), func(id engine.NodeID) bool { return !slices.Contains(down, id) })
+	unheard := slices.DeleteFunc(slices.Clone(down), func(id engine.NodeID) bool {
+		n, _ := s.Map.Node(id)
+		return n.State == clustermap.Vacated
+	})
 	switch automatic := s.Map.Automatic(); {
 	case c.Remedy == rescue.Await && 2*len(away) > Copies(s.Map):
 		return awaited, away
@@ -131,8 +136,8 @@ func (s Survey) explain(c rescue.Case, down []engine.NodeID) (cause, []engine.No
 		return inDoubt, c.InDoubt
 	case c.Remedy == rescue.Resume && c.Small:
 		return small, nil
-	case c.Remedy == rescue.Resume && len(down) > 0:
-		return unconfirmed, nil
+	case c.Remedy == rescue.Resume && len(unheard) > 0:
+		return unconfirmed, unheard
 	case c.Remedy == rescue.Await && len(c.Silent) > 0:
 		return awaited, c.Silent
 	case c.Remedy == rescue.Await:

@@ -213,6 +213,9 @@ func (s Survey) nodes() []Node {
 	var lines []Node
 	slowTogether, stuck := s.slowTogether(), s.stuckAt()
 	for _, n := range s.Map.Nodes {
+		if n.State.IsOut() {
+			n.State = clustermap.Out
+		}
 		line := newNode(n)
 		line.Member, line.Stuck, line.State = members[n.ID], stuck[n.ID], cmp.Or(string(n.State), Down)
 		line.Holds, line.holdsUpSlots = max(line.Slots, shares[n.ID]), slowTogether[n.ID]

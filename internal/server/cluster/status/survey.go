@@ -105,8 +105,8 @@ func (s Survey) sparesTheSilent() bool {
 	return s.accountsForAll() && short.IsZero()
 }
 
-// Drained returns the departing nodes that no slot needs any more. That is known
-// only while every slot has an owner, and each has heard that they are departing.
+// Drained returns the nodes that are departing or out, and that no slot needs any more. That is known
+// only while every slot has an owner, and each has heard that they are to get none.
 func (s Survey) Drained() []engine.NodeID {
 	if s.outOfStep() > 0 || !s.accountsForAll() {
 		return nil
@@ -114,7 +114,7 @@ func (s Survey) Drained() []engine.NodeID {
 	members := s.members()
 	var drained []engine.NodeID
 	for _, n := range s.Map.Nodes {
-		if n.State.Departing() && members[n.ID].Slots == 0 && !s.Map.HoldsAt(n.ID) {
+		if s.Map.Draining(n) && members[n.ID].Slots == 0 && !s.Map.HoldsAt(n.ID) {
 			drained = append(drained, n.ID)
 		}
 	}
