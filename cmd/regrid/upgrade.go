@@ -3,13 +3,14 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
 type upgradeCmd struct {
-	Finish upgradeFinishCmd `cmd:"" help:"Once every node runs the new release, move to its protocol and format. No node can go back afterwards."`
+	Finish upgradeFinishCmd `cmd:"" help:"Once every node that is up runs the new release, move to its protocol and format. No node can go back afterwards."`
 }
 
 type upgradeFinishCmd struct {
@@ -21,9 +22,13 @@ func (c *upgradeFinishCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := client.FinishUpgrade(ctx); err != nil {
+	absent, err := client.FinishUpgrade(ctx)
+	if err != nil {
 		return err
 	}
 	fmt.Printf("the cluster runs at protocol and format %d, and the previous release cannot join it\n", release.Current)
+	if len(absent) > 0 {
+		fmt.Printf("finished without %s: start each on the new release, and it follows by itself\n", strings.Join(absent, ", "))
+	}
 	return nil
 }

@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -62,4 +64,38 @@ func TestRoutineWorkGoesOnBesideADeadNode(t *testing.T) {
 	operate(t, grid, "node", "remove", "n2")
 	must(t, grid.WaitHealthy(t.Context(), patience))
 	expectPlanted(t, grid.Nodes[4])
+}
+
+func TestAnUpgradeIsFinishedWithoutNodesThatAreDown(t *testing.T) {
+	t.Parallel()
+	old := previous.Binary(t, release.V5)
+	grid := found(t, local.Options{Nodes: 5, Binary: old}).With(binary)
+	plant(t, grid.Nodes[0])
+	for _, node := range grid.Nodes[:4] {
+		restartOn(t, grid, node, binary)
+	}
+	first, down, frozen := grid.Nodes[0], grid.Nodes[3], grid.Nodes[4]
+	expectOutput(t, grid, "configure --replicas 3", false, "finish the upgrade first")
+	load := startLoad(t, func(lane int) func(string) (int64, bool) { return retryingCaller(t, grid.Addrs(), lane) })
+	down.Kill()
+	frozen.Pause()
+	awaitStep(t, grid, "n4, n5 can return only on the new release")
+	expectOutput(t, grid, "upgrade finish", true, "finished without n4, n5")
+	check := plantTimed(t, first, "later")
+
+	frozen.Resume()
+	load.awaitProgress()
+	insist(t, frozen.Addr, "GET later", "ERR CLUSTERDOWN")
+	start(t, down) // It may meet the old node before it hears of the finish.
+	insist(t, down.Addr, "GET later", "1")
+	frozen.Kill()
+	start(t, frozen)
+	insist(t, frozen.Addr, "GET later", "ERR CLUSTERDOWN")
+	awaitProblem(t, grid, "an older one on n5")
+
+	restartOn(t, grid, frozen, binary)
+	heal(t, grid)
+	load.verify(frozen.Addr)
+	expectPlanted(t, frozen)
+	check()
 }

@@ -121,7 +121,9 @@ func upgradeAndGoBack(t *testing.T, sharded string) {
 	}
 	last := grid.Nodes[2]
 	must(t, last.Stop())
-	expectOutput(t, grid, "upgrade finish", false, "the release of n3 is not known")
+	must(t, grid.Nodes[1].Stop())
+	awaitStep(t, grid, "the release of n2, n3 is not known")
+	expectOutput(t, grid, "upgrade finish", false, "the release of n2, n3 is not known")
 	restartOn(t, grid, last, binary)
 	for range 2 {
 		expectOutput(t, grid, "upgrade finish", true, "protocol and format 6")

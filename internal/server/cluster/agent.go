@@ -44,6 +44,8 @@ type Agent struct {
 	// unvetted is set while another process may have this node's place: the map or
 	// the directory gives its id another address, or a rival has answered.
 	unvetted atomic.Bool
+	// allBound is set once this process knows that no node with which it may link can run the previous release.
+	allBound atomic.Bool
 	// latestID is the latest date of an id that this process may have run under a longer retry window.
 	latestID atomic.Int64
 
@@ -142,7 +144,7 @@ func (a *Agent) Version() release.Version { return a.file.Record().Version() }
 // Founded reports whether the node has a cluster map.
 func (a *Agent) Founded() bool { return a.currentMap() != nil }
 
-// Admits reports whether a node of this cluster may have a link. It need not be
+// Admits reports whether a node of this cluster may take part. It need not be
 // in the map, which may be behind.
 func (a *Agent) Admits(id engine.NodeID) bool { return !slices.Contains(a.file.Record().Lost, id) }
 
@@ -198,6 +200,7 @@ func (a *Agent) advise(before *identity.Record) {
 		roster = now.Map.Roster() // sorted here, so that the core does not wait for it
 		wait.Signal(a.rebased)
 	}
+	a.node.ReviewLinks()
 	a.node.SetVersion(now.Version())
 	a.node.Do(func(core *shard.Set) {
 		for _, id := range now.Lost[len(before.Lost):] {

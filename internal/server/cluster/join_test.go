@@ -106,6 +106,8 @@ func (*actor) Limits() room.Size { return room.Size{} }
 
 func (*actor) SetVersion(release.Version) {}
 
+func (*actor) ReviewLinks() {}
+
 func (p *actor) ControlListener() net.Listener { return p.listener }
 
 func (s *stage) launch(name, addr, dir string) *actor {

@@ -40,7 +40,7 @@ func (s *stage) hangDisk() (keeping *sync.WaitGroup, thaw func()) {
 
 func TestADiskThatHangsBetweenTheStepsOfAFinishHoldsUpNoMap(t *testing.T) {
 	s := upgrading(t)
-	_, err := s.steward.finishing(t.Context(), finishing{release.Current})
+	_, err := s.steward.finishing(t.Context(), finishing{Version: release.Current})
 	must(t, err)
 	keeping, thaw := s.hangDisk()
 	defer thaw()
@@ -74,7 +74,7 @@ func TestAStewardWhoseDiskHangsStillFollowsAndChangesTheMap(t *testing.T) {
 		must(t, newcomer.try())
 		s.expectHolder(newcomer)
 	}
-	keeping.Go(func() { _, _ = s.steward.finishing(t.Context(), finishing{release.Current}) }) // It waits for the disk.
+	keeping.Go(func() { _, _ = s.steward.finishing(t.Context(), finishing{Version: release.Current}) }) // It waits for the disk.
 	for deadline := time.Now().Add(time.Minute); s.steward.file.Record().Finishing == 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the first step of a finish holds up every change")
@@ -143,4 +143,33 @@ func TestFinishWritesNoMapUntilNoNodeCanGoBack(t *testing.T) {
 	if err != nil || s.stewardsMap().Version() != release.Current {
 		t.Errorf("a second finish: %v", err)
 	}
+}
+
+func TestNoLinkLeadsFromAFinishedUpgradeToANodeThatMissedIt(t *testing.T) {
+	s := upgrading(t)
+	present, absent := s.start("present", "present:1", t.TempDir()), s.start("absent", "absent:1", t.TempDir())
+	must(t, present.try())
+	must(t, absent.try())
+	expect := func(when string, from, to *actor, madeAt release.Version, want bool) {
+		t.Helper()
+		if from.MayLink(to.self.ID, madeAt) != want {
+			t.Errorf("%s, %s may keep a link of version %d with %s: %t", when, from.self.Name, madeAt, to.self.Name, !want)
+		}
+	}
+	_, err := s.steward.finishing(t.Context(), finishing{release.V6, []engine.NodeID{present.self.ID}})
+	must(t, err)
+	expect("after a finish without it was cut short", s.steward, present, release.V5, false)
+
+	s.setReachable(absent, false, s.steward, present)
+	_, err = s.steward.finishUpgrade(t.Context(), None{})
+	must(t, err)
+	expect("after the finish", s.steward, present, release.V5, true)
+	expect("after the finish", s.steward, absent, release.V5, false)
+	expect("after the finish", s.steward, absent, release.V6, true)
+	expect("before it has heard", present, absent, release.V5, false)
+	expect("after a restart", s.launch("present", "present:1", present.copyOfDir()), absent, release.V5, false)
+
+	expect("before it has heard", absent, present, release.V5, true)
+	must(t, absent.adopt(s.stewardsMap()))
+	expect("once it has heard", absent, present, release.V5, false)
 }

@@ -32,6 +32,8 @@ type Node interface {
 	Execute(ctx context.Context, req *engine.Request) error
 	// SetVersion lets the disk and the core use a version.
 	SetVersion(release.Version)
+	// ReviewLinks ends the links that the Agent's MayLink no longer allows.
+	ReviewLinks()
 	// Describe adds what the process knows of itself and its machine.
 	Describe(*status.Report)
 	Effort() Effort

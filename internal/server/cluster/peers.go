@@ -46,6 +46,7 @@ const (
 	joinSumCall   peerMethod[engine.NodeID, bool]                 = "join-sum"
 	lostCall      peerMethod[[]engine.NodeID, None]               = "lost"
 	finishingCall peerMethod[finishing, None]                     = "finishing"
+	boundCall     peerMethod[[]engine.NodeID, None]               = "bound"
 	inspectCall   peerMethod[slotset.Set, inspection]             = "inspect"
 	allowCall     peerMethod[allowance, None]                     = "allow"
 	growthCall    peerMethod[uint64, growth.Answer]               = "growth"
@@ -73,6 +74,7 @@ func (a *Agent) peerHandlers() control.Handlers {
 		return None{}, errors.Join(a.learnLost(ids), a.file.Flush())
 	})
 	finishingCall.handle(a, h, a.finishing)
+	boundCall.handle(a, h, a.noteBound)
 	inspectCall.handle(a, h, a.answerInspection)
 	allowCall.handle(a, h, a.allow)
 	growthCall.handle(a, h, a.answerGrowth)

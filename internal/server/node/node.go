@@ -162,6 +162,8 @@ func (h agentHost) SetVersion(version release.Version) {
 	h.Do(func(core *shard.Set) { core.SetVersion(version) })
 }
 
+func (h agentHost) ReviewLinks() { h.node.peers.Review() }
+
 func (h agentHost) ControlListener() net.Listener { return h.node.peers.ControlListener() }
 
 func (h agentHost) DialControl(ctx context.Context, addr string) (net.Conn, error) {

@@ -113,7 +113,7 @@ func (t *Transport) judge(peer hello) verdict {
 		return otherCluster
 	case peer.to != t.config.ID || peer.id == t.config.ID:
 		return otherNode
-	case peer.id == 0 || peer.incarnation == 0 || peer.run == 0 || !t.config.Directory.Admits(peer.id):
+	case peer.id == 0 || peer.incarnation == 0 || peer.run == 0 || !t.config.Directory.MayLink(peer.id, peer.version):
 		return notAdmitted
 	}
 	return accepted

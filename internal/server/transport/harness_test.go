@@ -40,8 +40,8 @@ type directory struct {
 func (d *directory) Version() release.Version {
 	return release.Current - release.Version(d.behind.Load())
 }
-func (d *directory) ClusterID() uint64            { return d.cluster }
-func (d *directory) Admits(id engine.NodeID) bool { return id != d.banned }
+func (d *directory) ClusterID() uint64                                { return d.cluster }
+func (d *directory) MayLink(id engine.NodeID, _ release.Version) bool { return id != d.banned }
 
 func (d *directory) PeerAddr(id engine.NodeID) (string, bool) {
 	addr, _ := d.addrs.Load(id)

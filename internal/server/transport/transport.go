@@ -45,6 +45,7 @@ const (
 var (
 	errSilent     = errors.New("nothing heard")
 	errReplaced   = errors.New("the peer connected again")
+	errShutOut    = errors.New("the peer is lost, or may run an older release")
 	errStandingBy = errors.New("another process may have this node's place")
 )
 
@@ -52,10 +53,11 @@ var (
 type Directory interface {
 	// ClusterID is zero while this node has no place in a cluster, and so no links.
 	ClusterID() uint64
-	// Version must be the same at both ends of a new link. A link outlasts a change of it.
+	// Version must be the same at both ends of a new link. A link may outlast a change of it.
 	Version() release.Version
 	PeerAddr(engine.NodeID) (string, bool)
-	Admits(engine.NodeID) bool
+	// MayLink reports whether a link that is made at some version may begin, or last.
+	MayLink(engine.NodeID, release.Version) bool
 }
 
 // Config describes this end of all links.
@@ -163,6 +165,27 @@ func (t *Transport) install(l *link) {
 	if err := t.config.Poller.AddUrgent(l.socket, l); err != nil {
 		t.remove(l, err)
 	}
+	t.review() // The Directory may have changed during the handshake.
+}
+
+// Review ends the links that the Directory no longer allows. Nothing is sent on them once it has returned.
+func (t *Transport) Review() {
+	t.mu.Lock()
+	ended := t.review()
+	t.mu.Unlock()
+	for _, l := range ended {
+		l.socket.Do(l.socket.Abort)
+	}
+}
+
+func (t *Transport) review() (ended []*link) {
+	for id, l := range t.links {
+		if !t.config.Directory.MayLink(id, l.peer.version) {
+			t.remove(l, errShutOut)
+			ended = append(ended, l)
+		}
+	}
+	return ended
 }
 
 // received queues frames for the port, unless their link has ended.

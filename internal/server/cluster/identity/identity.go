@@ -54,6 +54,8 @@ type Record struct {
 	Lost []engine.NodeID `json:"lost,omitempty"`
 	// Finishing is the version to which an upgrade may have been finished, unknown to this node.
 	Finishing release.Version `json:"finishing,omitempty"`
+	// Absent lists the nodes that such a finish may have done without. They have no links here until they run at that version.
+	Absent []engine.NodeID `json:"absent,omitempty"`
 }
 
 // Version is what the node's cluster runs at. A node without one keeps to release.Oldest, since
@@ -180,7 +182,7 @@ func (f *File) Change(change func(*Record) error) error {
 func onlyNewsDiffers(before, after Record) bool {
 	hadMap := before.Map != nil
 	before.Map, after.Map, before.Lost, after.Lost = nil, nil, nil, nil
-	before.Finishing, after.Finishing = 0, 0
+	before.Finishing, after.Finishing, before.Absent, after.Absent = 0, 0, nil, nil
 	return hadMap && reflect.DeepEqual(before, after)
 }
 

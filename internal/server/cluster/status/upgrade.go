@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
 const (
 	upgradeSteps = "Upgrade one node at a time, and wait in between: regrid status --wait 1m"
+	finishStep   = "To move to the new protocol and format, for good: regrid upgrade finish"
 	fullStop     = "This release runs only beside release 5, and after its upgrade finish. " +
 		"Either stop every node, and start all on this release, or take the upgraded ones back, and go through release 5."
 )
@@ -20,8 +22,17 @@ func (s *Status) outdated() bool { return s.Cluster != "" && s.Protocol < int(re
 // upgrading reports whether nodes of the previous release can still be in the cluster.
 func (s *Status) upgrading() bool { return s.Cluster != "" && s.Protocol < int(release.Current) }
 
+// Absent returns the nodes that gave no report, and are not lost.
+func (s *Status) Absent() (ids []engine.NodeID) {
+	for _, n := range s.Nodes {
+		if !n.Answers && n.State != Lost {
+			ids = append(ids, n.id)
+		}
+	}
+	return ids
+}
+
 // NotUpgraded names the nodes that run the previous release, and those that cannot be asked.
-// An upgrade may be finished once there are none of either.
 func (s *Status) NotUpgraded() (old, silent []string) {
 	for _, n := range s.Nodes {
 		switch {
@@ -38,6 +49,14 @@ func (s *Status) NotUpgraded() (old, silent []string) {
 // NextUpgradeStep says where an unfinished upgrade stands, and whether it may now be finished.
 func (s *Status) NextUpgradeStep() (step Problem, mayFinish bool) {
 	old, silent := s.NotUpgraded()
+	var bound []string
+	for _, n := range s.Nodes {
+		if n.Finishing {
+			bound = append(bound, n.Name)
+		}
+	}
+	// A finish shuts the silent out, so no slot may need them. But one that was cut short may have shut out those that are needed now.
+	dispensable := s.Slots.Serving == s.Slots.Total && !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.State == Slow })
 	switch {
 	case s.outdated() && len(old) > 0:
 		return Problem{fmt.Sprintf("Upgraded nodes serve nothing, since the cluster is from before protocol 5, and an older release still runs on %s.", list(old)), fullStop}, false
@@ -50,25 +69,20 @@ func (s *Status) NextUpgradeStep() (step Problem, mayFinish bool) {
 		return Problem{"The cluster is moving to protocol 5.", "Nothing, unless this lasts. Then see the nodes' logs."}, true
 	case len(old) > 0:
 		return Problem{fmt.Sprintf("The previous release still runs on %s.", list(old)), upgradeSteps}, false
-	case len(silent) > 0:
+	case len(silent) > 0 && !dispensable && len(bound) == 0:
 		return Problem{
 			fmt.Sprintf("The upgrade is not finished, and the release of %s is not known.", list(silent)),
-			"Start each on the new release, or give it up: regrid node remove NAME",
+			"Start each on the new release. A finish does without a node only while it is down, and every slot serves.",
 		}, false
-	}
-	var bound []string
-	for _, n := range s.Nodes {
-		if n.Finishing {
-			bound = append(bound, n.Name)
-		}
-	}
-	if len(bound) > 0 {
+	case len(bound) > 0:
 		return Problem{fmt.Sprintf("A finish of the upgrade was cut short, and %s cannot go back.", list(bound)), "Run it again: regrid upgrade finish"}, true
+	case len(silent) > 0:
+		return Problem{
+			fmt.Sprintf("Every node that answers runs the new release, and can still go back. After a finish, %s can return only on the new release.", list(silent)),
+			finishStep,
+		}, true
 	}
-	return Problem{
-		"Every node runs the new release, and any can still go back.",
-		"To move to the new protocol and format, for good: regrid upgrade finish",
-	}, true
+	return Problem{"Every node runs the new release, and any can still go back.", finishStep}, true
 }
 
 func (s *Status) upgradeNotes() []Problem {
