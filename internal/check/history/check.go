@@ -13,6 +13,7 @@ type Promise string
 // The promises that Check tests.
 const (
 	Linearizable    Promise = "linearizable"
+	Atomic          Promise = "operations on several keys are atomic and linearizable"
 	AtMostOnce      Promise = "all answers to an id agree"
 	KeptReceipt     Promise = "an outcome is kept for the retry window"
 	TrueRefusal     Promise = "a refused attempt takes no effect"

@@ -3,7 +3,8 @@
 // It shares no code with the server: the rules here are written from the
 // documented interface alone, so that one mistake cannot hide in both.
 //
-// Registers are independent, so each is checked alone. A register's history is
+// Registers are independent, so each is checked alone, unless it is one of a Tag's.
+// A register's history is
 // cut into segments at moments when no command is in flight, and all that one
 // segment hands to the next is a small Carry. Memory therefore does not grow
 // with the length of a run.
