@@ -251,6 +251,9 @@ func (a *attempt) end(answer history.Answer) {
 	}
 	if w.trace != nil {
 		w.logf("client hears of %s: %v; status %d, reply %.16x", a.key.name, a.record, a.request.Status, a.request.Reply)
+		if a.key.use == tag {
+			w.logf("its steps:%s", a.key.tagged.Describe(&a.record))
+		}
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	// parts. It is only added to, which lets its history be checked with no search.
 	rush
 	roster
+	tag
 )
 
 const (
@@ -52,6 +53,7 @@ type key struct {
 	limit int64
 	// doubts counts the writes that may yet turn out to have run.
 	inFlight, doubts int
+	tagged           *tagged
 }
 
 func (k *key) note(record *history.Op) {
@@ -72,10 +74,14 @@ func (k *key) note(record *history.Op) {
 
 func (w *world) newKey(name string) *key {
 	const noToken = 1 << 40
-	return &key{
+	k := &key{
 		name: name, slot: uint16(w.rng.IntN(w.profile.slots)), use: pick(w.rng, w.profile.uses...),
 		token: noToken, limit: pick[int64](w.rng, 0, 0, 10),
 	}
+	if k.use == tag {
+		k.tagged = w.newTag(k)
+	}
+	return k
 }
 
 // pickKey makes a few keys hot and leaves others nearly alone. A lost write
@@ -91,6 +97,8 @@ func (k *key) draw(w *world, reads float64) history.Command {
 		return k.drawWrite(w)
 	case k.use == rush || k.doubts >= maxDoubts || w.chance(reads):
 		return history.Command{Kind: history.Get}
+	case k.use == tag:
+		return k.tagged.draw(w, 0.25)
 	case k.use != lease && w.chance(w.profile.deletes):
 		return history.Command{Kind: history.Del, HasIf: w.chance(0.2), If: k.version}
 	}
@@ -107,6 +115,8 @@ func (k *key) drawWrite(w *world) history.Command {
 		return history.Command{Kind: history.Add, Value: 1}
 	case setting:
 		return history.Command{Kind: history.Set, Value: w.values, HasIf: w.chance(0.4), If: k.version, TTL: pick(w.rng, 0, 0, 0, ttl)}
+	case tag:
+		return k.tagged.draw(w, 0)
 	case document, roster:
 		return k.drawEdit(w)
 	}
@@ -164,12 +174,12 @@ func (k *key) decode(text []byte) (int64, error) {
 }
 
 func (o *operation) request(w *world, resolve bool) engine.Request {
-	r := engine.Request{Slot: o.key.slot, Key: append([]byte{engine.UserSpace}, o.key.name...), Kind: engine.WriteOnce}
+	r := engine.Request{Slot: o.key.slot, Key: append([]byte{engine.UserSpace}, o.firstKey().name...), Kind: engine.WriteOnce}
 	encoded := o.op()
 	switch {
 	case resolve:
 		encoded = op.Op{Code: op.Resolve, ID: o.id}
-	case o.Kind == history.Get && o.key.use != roster && w.stormy && w.chance(0.05):
+	case o.Kind == history.Get && o.key.use < roster && w.stormy && w.chance(0.05):
 		encoded = op.Op{Code: op.Wait, Version: o.key.version}
 		r.Kind, r.Hold = engine.Watch, w.between(time.Millisecond, engine.MaxHold)
 		if r.Hold%2 == 1 { // These stand.
@@ -185,6 +195,9 @@ func (o *operation) request(w *world, resolve bool) engine.Request {
 }
 
 func (o *operation) op() op.Op {
+	if o.key.use == tag {
+		return o.key.tagged.op(o)
+	}
 	encoded := op.Op{ID: o.id, Millis: o.TTL.Milliseconds()}
 	if o.HasIf {
 		encoded.If, encoded.Version = op.IfVersion, o.If
@@ -233,6 +246,7 @@ var faultOutcomes = map[error]history.Outcome{
 	op.IDAhead:      history.Refused,
 	op.ReceiptsFull: history.Refused,
 	op.MemoryFull:   history.Refused,
+	op.OneKeyYet:    history.Refused,
 	op.DiskFull:     history.Refused,
 }
 
@@ -261,12 +275,22 @@ func (o *operation) answer(w *world, r *engine.Request, sent time.Duration, sent
 	if outcome, ok := faultOutcomes[reply.Err()]; ok {
 		return history.Answer{Outcome: outcome}, nil
 	}
-	if o.key.use == setting && isOverdue(reply) {
+	if (o.key.use == setting || o.key.use == tag) && isOverdue(reply) {
 		if !w.anyAbsence(sent) {
 			return history.Answer{}, errOverdueBesideAll
 		}
 		return history.Answer{Outcome: history.Refused}, nil
 	}
+	if errors.Is(reply.Err(), op.Damaged) {
+		return history.Answer{}, fmt.Errorf("%w: %w", ErrUnsafe, op.Damaged)
+	} else if o.key.use == tag {
+		return o.key.tagged.answer(o, reply)
+	}
+	return o.read(reply)
+}
+
+// read takes the result of a command on one key.
+func (o *operation) read(reply op.Reply) (history.Answer, error) {
 	if o.key.use == roster {
 		reply = o.fromRoster(reply)
 	}

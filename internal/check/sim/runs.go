@@ -17,7 +17,7 @@ type run struct {
 // submit gives an attempt to its node. Every other connection makes runs.
 func (c *connection) submit(a *attempt) {
 	switch r := &a.request; {
-	case c.id%2 == 0 || r.Kind != engine.WriteOnce:
+	case c.id%2 == 0 || r.Kind != engine.WriteOnce || op.HasKeys(r.Op):
 		c.run = nil
 		c.to.submit(r)
 	case c.run != nil && bytes.Equal(c.run.request.Key, r.Key) && c.to.holds(&c.run.request):

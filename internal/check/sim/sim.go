@@ -53,6 +53,8 @@ type Options struct {
 	Faults []string
 	// Scenes, Sagas and Raids each rule out the other kinds of run.
 	Scenes, Sagas, Raids bool
+	// Tags has operations name several keys, whatever the seed.
+	Tags bool
 }
 
 // Run plays one seed.
@@ -66,6 +68,9 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	}
 	w.profile, w.upgrade = drawProfile(&w.timeline, w.faults, opts), upgradeOf(seed)
 	w.profile.addRosters(seed)
+	if opts.Tags || seed >= firstTagSeed && seed%tagEvery == 0 {
+		w.profile.addTags(&w.timeline)
+	}
 	w.profile.sharding = shardingOf(seed)
 	err = w.guard(w.play)
 	w.totals.Time = w.now

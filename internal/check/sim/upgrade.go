@@ -23,6 +23,8 @@ func upgradeOf(seed uint64) upgrade {
 	return upgrade{from: release.V5, finished: time.Duration(1+seed%61) * 100 * time.Millisecond, gossipHop: time.Duration(seed%7) * 20 * time.Millisecond}
 }
 
+func (u upgrade) knownToAll() time.Duration { return u.finished + 8*u.gossipHop }
+
 func (u upgrade) versionAt(now time.Duration, id engine.NodeID) release.Version {
 	if now < u.finished+time.Duration(id%8)*u.gossipHop {
 		return u.from

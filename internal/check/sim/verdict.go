@@ -34,6 +34,9 @@ func (w *world) readAll() {
 // insist demands the outcome of an operation from a whole cluster. The first try
 // at a node may still meet a link that is about to be reset, so the second goes to the same.
 func (w *world) insist(o *operation, resolve bool) history.Answer {
+	if o.key.use == tag {
+		w.runFor(max(w.upgrade.knownToAll()-w.now, 0))
+	}
 	c, node := &client{world: w}, pick(w.rng, w.running()...)
 	for range 2 {
 		c.connect(node)
@@ -68,7 +71,12 @@ func (w *world) checkHistories() {
 }
 
 func (w *world) check(k *key, ops []history.Op) {
-	_, err := history.Check(&history.Segment{Key: k.name, Hot: k.use == rush, Ops: ops})
+	var err error
+	if k.use == tag {
+		err = k.tagged.Check(ops)
+	} else {
+		_, err = history.Check(&history.Segment{Key: k.name, Hot: k.use == rush, Ops: ops})
+	}
 	if _, ok := errors.AsType[*history.Breach](err); ok {
 		err = fmt.Errorf("%w: %w", ErrUnsafe, err)
 	}
@@ -95,11 +103,16 @@ func (w *world) checkPiledUpOrder(k *key) {
 func (w *world) promised(k *key) []history.Op {
 	ops := slices.Clone(k.history)
 	for i := range ops {
-		if k.use != lease && w.profile.outvoted() || !w.profile.timely() {
-			ops[i].TTL = min(ops[i].TTL, 1)
-		}
+		ops[i].TTL = w.promisedTerm(k, ops[i].TTL)
 	}
 	return ops
+}
+
+func (w *world) promisedTerm(k *key, asked time.Duration) time.Duration {
+	if k.use != lease && w.profile.outvoted() || !w.profile.timely() {
+		return min(asked, 1)
+	}
+	return asked
 }
 
 // checkScans compares each slot's list of keys with the last reads, leaving out
@@ -108,6 +121,9 @@ func (w *world) checkScans() {
 	for slot := range uint16(w.profile.slots) {
 		listed, ok := w.scan(slot)
 		for _, k := range w.keys {
+			if k.use == tag && k.slot == slot && ok {
+				w.checkListed(k, listed)
+			}
 			last := k.history[len(k.history)-1]
 			expires := slices.ContainsFunc(k.history, func(op history.Op) bool { return op.TTL > 0 })
 			want := 0

@@ -361,7 +361,7 @@ var mistakes = []mistake{
 		{"engine/forward/order.go", "status == OK || status == Unknown", "status == OK"},
 	}},
 	{name: "no warning to a try that was turned away", story: "TestATryThatWasTurnedAway", in: router, symptom: "behind the write", edits: []edit{
-		{"engine/forward/resend.go", "!t.overtaken && writesBehind[req.stream()]", "false"},
+		{"engine/forward/resend.go", "!t.overtaken && writesBehind.meets(req)", "false"},
 	}},
 	{name: "an expiry by the own wall clock", story: "TestOneWrongClockEndsNoLockEarly", edits: []edit{
 		{"engine/link/timeofday/vote.go", "c.OwnWall\n\tif v.held {", "c.OwnWall\n\tif false {"},
