@@ -62,7 +62,7 @@ var faultTexts = [faultEnd][]byte{
 	CollectionFull: []byte("ERR collection exceeds maximum allowed size (1 MiB, counting 8 more bytes for each member), so nothing was changed"),
 	BadDump:        []byte("ERR the value is not the dump of a collection of that type"),
 
-	TooManyKeys:     []byte("ERR an atomic command, transaction or script may name at most 1000 keys"),
+	TooManyKeys:     []byte("ERR an atomic command, transaction or script may name at most 1024 keys"),
 	ChangesTooMuch:  []byte("ERR an atomic change to several keys may write at most 2 MiB, so nothing was changed"),
 	LeaseKeyTooLong: []byte("ERR a key can be bound only to a lease whose key has at most 256 bytes"),
 	OneKeyYet:       []byte(`ERR several keys in one operation, IFLEASE and BOUND work only after "regrid upgrade finish"`),

@@ -13,7 +13,7 @@ import (
 const (
 	// MaxKeys bounds the keys of one operation, and MaxChanged the bytes of the strings that it
 	// changes and of what it adds to collections.
-	MaxKeys    = 1000
+	MaxKeys    = 1024
 	MaxChanged = 2 * MaxValue
 	// MaxBoundLease bounds the key of a lease to which another key is bound.
 	MaxBoundLease = 256

@@ -12,14 +12,15 @@ type Bounds struct {
 	Spares  int `help:"Further nodes, to which it can move."`
 	Full    int `help:"Nodes, from the first on, that say that their disks are full."`
 
-	AnyOrder    bool `help:"Try every order of events."`
-	Preemptions int  `default:"1" help:"Otherwise, how many events may come out of turn."`
-	SlowDisks   bool `help:"Make each sync an event, so that a crash can lose what was not synced."`
-	Assume      int  `default:"2" help:"The hidden old disks that a takeover allows for: 2 as by default, 1 as with four of five, 0 as with automatic resuming."`
-	AnySize     bool `help:"Let a move change the number of members, down to one."`
-	Doubts      bool `help:"Have an old disk that is revealed be only in doubt."`
-	Upgrading   bool `help:"Send no digest with a prepare, so that every takeover has a survey."`
-	NoPasts     bool `help:"Have each disk's earlier incarnations erased, as an earlier release does."`
+	AnyOrder    bool   `help:"Try every order of events."`
+	Preemptions int    `default:"1" help:"Otherwise, how many events may come out of turn."`
+	SlowDisks   bool   `help:"Make each sync an event, so that a crash can lose what was not synced."`
+	Assume      int    `default:"2" help:"The hidden old disks that a takeover allows for: 2 as by default, 1 as with four of five, 0 as with automatic resuming."`
+	AnySize     bool   `help:"Let a move change the number of members, down to one."`
+	Doubts      bool   `help:"Have an old disk that is revealed be only in doubt."`
+	Upgrading   bool   `help:"Send no digest with a prepare, so that every takeover has a survey."`
+	NoPasts     bool   `help:"Have each disk's earlier incarnations erased, as an earlier release does."`
+	Pairs       string `help:"The writes that change a second register too, as letters from a on. Pages then hold one register."`
 
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
 	Reads         int `help:"Reads by an owner that no other has replaced. With any, owners poll, and the first is sworn from the start."`

@@ -1,5 +1,5 @@
 // Package explore searches every behaviour of the real packages paxos and rescue in a small
-// world: one slot, one register, a few machines, and a bounded number of each kind of event.
+// world: one slot, a register or two, a few machines, and a bounded number of each kind of event.
 // A fault is reported with the steps that lead to it:
 //
 //	go run ./internal/check/explore/search --campaigns 2 --writes 1 --copies 1 --reboots 1 --cuts 1

@@ -61,6 +61,9 @@ func (w *world) check(s *step) error {
 			return err
 		}
 	}
+	if s.torn {
+		return fmt.Errorf("node %d serves half of a write to two registers", s.to.id)
+	}
 	if s.staleRead {
 		return fmt.Errorf("node %d answers a read that began after epoch %d had served", s.to.id, w.saved.epoch)
 	}
@@ -112,6 +115,9 @@ func (w *world) decided() bool {
 	for _, l := range w.machines {
 		if l == nil || !l.active() {
 			continue
+		}
+		if w.lib.bounds.Pairs != "" && !l.holding.Serving { // It has yet to look for torn writes.
+			return false
 		}
 		if owners++; owners > 1 || l.campaigning || l.epoch < w.saved.epoch || !strings.HasPrefix(l.value, w.saved.value) || w.revives(l.value) {
 			return false

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -80,6 +81,7 @@ type driver struct {
 	values []proposal
 	// read is one that began after a later owner had served.
 	read *paxos.Barrier
+	book *bundle.Book
 }
 
 type proposal struct {
@@ -101,6 +103,8 @@ type observations struct {
 	staleRead bool
 	// futile says that a campaign has ended in its pre-vote.
 	futile bool
+	// torn says that an owner serves half of a write.
+	torn bool
 }
 
 // choice is a value of the register, which has a letter for each write that led to it.
@@ -124,6 +128,9 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, ranAs past, disk []b
 	p.self = directory.Peer(id)
 	p.self.Incarnation, p.self.Alive = incarnation, true
 	limits := paxos.Limits{Page: delta.Limits{Records: 64, Bytes: 1 << 16, Parts: 64}, FetchPages: 8}
+	if b.Pairs != "" {
+		limits.Page.Records = 1
+	}
 	p.node = paxos.NewNode(p.self, directory, limits, rand.New(sameJump{}))
 	p.node.Table.BucketRecords, p.node.Automatic = 16, paxos.BareMajority-paxos.Automatic(min(b.Assume, 2))
 	p.node.Replicas, p.node.InDoubt, p.node.Past = b.Members, old && b.Doubts, ranAs.incarnations()
@@ -172,7 +179,9 @@ func (p *process) tidy(l *paxos.Leader) {
 	version, err := strconv.ParseUint(p.value(), 16, 64)
 	must(err)
 	switch s := p.slot(); {
-	case !s.Registers().Get(registerKey).Live():
+	case p.book != nil:
+		p.tidyUndos(l)
+	case !s.Registers().Get(registerKey).Live() || p.bounds.Pairs != "":
 		l.SweepTombstones()
 	case version != s.Header().Version:
 		l.Cover(quorum.Bases{Version: version})
@@ -218,9 +227,7 @@ func (p *process) take(in input) {
 	case inAskOwner:
 		p.slot().AskOwner()
 	case inWrite:
-		value := p.value() + string(rune(in.number))
-		l.Propose(&table.Change{Key: registerKey, Head: []byte(value)}, table.HashOf(registerKey))
-		p.values = append(p.values, proposal{l.Seq(), value})
+		p.write(l, rune(in.number))
 	case inTidy:
 		p.tidy(l)
 	case inRead:
@@ -359,12 +366,18 @@ func (p *process) observeTenure(e paxos.Event) {
 	case paxos.Elected:
 		p.observed.elected = append(p.observed.elected, e.Epoch)
 		p.values, p.preVoting = []proposal{{0, p.value()}}, false
+	case paxos.Serving:
+		if !l.Ended() {
+			p.mend(l)
+		}
 	case paxos.Advanced:
 		chosen, _ := l.Progress()
 		for len(p.values) > 1 && p.values[1].seq <= chosen {
 			p.values = p.values[1:]
 		}
-		p.observed.chosen = append(p.observed.chosen, choice{e.Epoch, p.values[0].value})
+		if p.values[0].seq <= chosen {
+			p.observed.chosen = append(p.observed.chosen, choice{e.Epoch, p.values[0].value})
+		}
 		p.observed.staleRead = p.observed.staleRead || p.read != nil && l.Passed(*p.read)
 	case paxos.Deposed:
 		p.values, p.read = nil, nil

@@ -97,6 +97,9 @@ func (l *Leader) Ended() bool { return l.ended }
 // Progress returns how far states are chosen, and how far confirms have been answered.
 func (l *Leader) Progress() (chosen, confirmed uint64) { return l.chosen, l.confirmed }
 
+// ChosenThrough reports whether every later owner will find each register as the slot held it at seq, or later.
+func (l *Leader) ChosenThrough(seq uint64) bool { return seq <= l.chosen }
+
 // Idle reports whether the leader awaits no majority.
 func (l *Leader) Idle() bool { return l.chosen == l.seq && l.confirmed == l.asked }
 

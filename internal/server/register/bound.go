@@ -35,10 +35,11 @@ func mayBeBound(head []byte) bool {
 
 // BindingOf returns that of an encoded head, or nil.
 func BindingOf(encoded []byte) *Binding {
-	var h head
-	if mayBeBound(encoded) {
-		h.readStored(encoded)
+	if !mayBeBound(encoded) {
+		return nil
 	}
+	var h head
+	h.readStored(encoded)
 	return h.binding
 }
 

@@ -19,6 +19,8 @@ type Group struct {
 	depth int
 	// changed says that the operation has changed some key, and damaged that it has needed one that is so.
 	changed, damaged bool
+	// receipts is how many the leader had gained before it.
+	receipts int
 }
 
 type member struct {
@@ -28,16 +30,20 @@ type member struct {
 
 // Add gives a register the next place. The first then runs operations on all of them, until Disband.
 func (g *Group) Add(r *Register) {
+	if len(g.members) == 0 {
+		g.receipts = r.receipts.fresh.count
+	}
 	g.members = slices.Grow(g.members, 1)[:len(g.members)+1]
 	g.members[len(g.members)-1].Register, r.group = r, g
 }
 
-// Disband empties the group, and reports whether a key was changed meanwhile.
+// Disband empties the group, and reports whether anything has changed meanwhile. A receipt counts, since it tells of all keys.
 func (g *Group) Disband() (changed bool) {
+	changed = g.changed || len(g.members) > 0 && g.members[0].receipts.fresh.count != g.receipts
 	for i := range g.members {
 		g.members[i].group, g.members[i].Register = nil, nil
 	}
-	changed, *g = g.changed, Group{members: g.members[:0]}
+	*g = Group{members: g.members[:0]}
 	return changed
 }
 

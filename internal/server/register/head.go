@@ -65,13 +65,16 @@ const (
 	moreKnown = 1<<10 - 1
 )
 
-// The first byte of a part. Package leaves has one more.
+// The first byte of a part. Packages leaves and table each have one more.
 const (
 	partOldPack = iota + 1
 	partBase
 	partSplice
 	partPack
 )
+
+// MayStay reports whether a part would go unnoticed in a state that has no more use for it. A pack would be found.
+func MayStay(part []byte) bool { return asPack(part) == nil }
 
 func (h *head) expired() bool { return h.expiry.set && h.expiry.left <= 0 }
 

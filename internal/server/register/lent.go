@@ -42,6 +42,7 @@ func (r *Register) ApplyLent(encoded, reply []byte, again bool) []byte {
 		kept = lostReply
 	}
 	r.receipts.add(o.ID, 0, kept)
+	r.changed = true // Perhaps only another key has.
 	return reply
 }
 

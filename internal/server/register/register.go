@@ -229,6 +229,12 @@ func (r *Register) Tidy() {
 // Changed reports whether there is anything to seal.
 func (r *Register) Changed() bool { return r.changed }
 
+// Renew asks for a new state even if nothing has changed. It reports false if the register is damaged.
+func (r *Register) Renew() bool {
+	r.changed = r.changed || !r.damaged
+	return r.changed
+}
+
 // PrefetchSeal starts to load what Seal will need.
 func (r *Register) PrefetchSeal() {
 	if r.receipts.fresh.latestAcks == 0 {

@@ -211,6 +211,9 @@ func (s *Slot) changeParts(place uint32, c *Change, foreign bool) uint32 {
 	}
 	parts := s.partsAt(place)
 	for _, id := range c.Drop {
+		if s.undos != nil {
+			s.undos.dropping(parts, id)
+		}
 		parts.drop(id)
 	}
 	if foreign {
@@ -220,6 +223,9 @@ func (s *Slot) changeParts(place uint32, c *Change, foreign bool) uint32 {
 	place = s.table.fit(place, len(c.Add))
 	parts = s.partsAt(place)
 	for _, part := range c.Add {
+		if part.IsUndo() {
+			s.undos.adding(parts, part.ID, c.Key)
+		}
 		parts.add(part)
 	}
 	return place
@@ -237,6 +243,9 @@ func (s *Slot) freeParts(place uint32) {
 	parts := s.partsAt(place)
 	if parts == nil {
 		return
+	}
+	if s.undos != nil {
+		s.undos.holdAll(parts, -1)
 	}
 	for _, l := range parts.leaves(new([1]leaf)) {
 		for _, e := range l {

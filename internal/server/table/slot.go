@@ -25,6 +25,7 @@ type Slot struct {
 	// graves has the position of each tombstone, and of some that have been replaced since.
 	graves []uint32
 	draft  *Draft
+	undos  undos
 }
 
 // Bytes returns the slot's part of Table.Bytes.
@@ -125,7 +126,7 @@ func (s *Slot) partsApply(held Record, c *Change) bool {
 	return keepsParts(held, c) || s.Parts(held).sumAfter(c) == c.Sum
 }
 
-// Grows reports whether c's state has more bytes than the one held.
+// Grows reports whether c's state has more bytes than the one held. Undos do not count: they go soon, and even a delete may need one.
 func (s *Slot) Grows(held Record, c *Change) bool {
 	if c.Removed || !held.Live() {
 		return !c.Removed
@@ -139,7 +140,9 @@ func (s *Slot) Grows(held Record, c *Change) bool {
 		growth -= int(dropped.size)
 	}
 	for _, part := range c.Add {
-		growth += len(part.Data)
+		if !part.IsUndo() {
+			growth += len(part.Data)
+		}
 	}
 	return growth > 0
 }

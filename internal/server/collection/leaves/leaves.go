@@ -13,6 +13,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -109,10 +110,14 @@ func (m *Map) Open(s Stored) bool {
 // list fills the directory from the parts, and reports whether they add up to the totals.
 func (m *Map) list(expected int) bool {
 	var found totals
+	retired := map[table.Ballot]bool{}
 	m.leaves = m.leaves[:0]
 	m.parts.Descend(func(part table.Part) bool {
 		m.Work += entryWork
-		if r := wire.NewReader(part.Data); r.Byte() == partKind {
+		for _, id := range bundle.Retired(part) {
+			retired[id] = true
+		}
+		if r := wire.NewReader(part.Data); r.Byte() == partKind && !retired[part.ID] {
 			count, entries := int(r.Uint32()), r.Rest()
 			m.leaves = append(m.leaves, leaf{id: part.ID, prefix: prefixOf(firstKey(entries)), count: int32(count), size: int32(len(entries))})
 			found.count, found.size = found.count+count, found.size+len(entries)

@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 // This file keeps an owner's steps short when operations come faster than it can run them. A
@@ -37,10 +38,15 @@ type backlog struct {
 	sweepAt time.Duration
 }
 
-// queue is the operations that have been put off for one register.
+// queued says in which queue a register's operations wait, and how many they are.
+type queued struct {
+	*queue
+	count int
+}
+
+// queue is the operations that have been put off for one register, or for several that some of them share.
 type queue struct {
 	tenure *tenure
-	key    []byte
 	links  []forward.Origin // without tickets
 	fifo.Queue[forward.Operation]
 }
@@ -50,18 +56,22 @@ func (q *queue) fedBy(link forward.Origin) bool { return q != nil && slices.Cont
 
 func sizeOf(o *forward.Operation) int {
 	const overhead = 512 // of a queue, or of a place in one that doubles
-	return overhead + len(o.Key) + len(o.Op)
+	const perKey = 64    // of an entry in tenure.deferred
+	size := overhead + len(o.Op) - perKey
+	for key := range o.Keys {
+		size += perKey + len(key)
+	}
+	return size
 }
 
 // schedule runs an operation now, or puts it off.
 func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 	b, limit := &x.backlog, x.Limits.StepWork
 	switch {
-	case len(t.deferred) > 0 && t.deferred[string(o.Key)] != nil, x.awaitsRoom(t, o):
+	case len(t.deferred) > 0 && t.longestQueue(o) != nil, x.awaitsRoom(t, o):
 		x.putOff(t, o)
 	case x.awaitsAge(t, o):
-		s := t.leader.Slot()
-		x.Dater.AskAbout(s, s.Registers().Get(o.Key))
+		x.Dater.AskAbout(t.leader.Slot(), x.undated(t, o))
 		x.putOff(t, o)
 	case b.worked < limit && !x.mustWait(t, o):
 		x.run(t, o)
@@ -76,12 +86,18 @@ func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 
 // awaitsAge reports whether an operation would be refused as overdue, though one question may settle that.
 func (x *Executor) awaitsAge(t *tenure, o *forward.Operation) bool {
+	return x.Dater.Doubtful(t.leader.Slot()) && o.Kind != forward.Scan && x.undated(t, o) != nil
+}
+
+// undated returns the record to ask about, or nil.
+func (x *Executor) undated(t *tenure, o *forward.Operation) table.Record {
 	s := t.leader.Slot()
-	if !x.Dater.Doubtful(s) || o.Kind == forward.Scan {
-		return false
+	for key := range o.Keys {
+		if r := s.Registers().Get(key); x.Dater.MayLearn(s, r) && register.Overdue(x.stored(s, key, r), x.env(t.leader)) {
+			return r
+		}
 	}
-	r := s.Registers().Get(o.Key)
-	return x.Dater.MayLearn(s, r) && register.Overdue(x.stored(s, o.Key, r), x.env(t.leader))
+	return nil
 }
 
 func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
@@ -114,33 +130,66 @@ func (x *Executor) putOff(t *tenure, o *forward.Operation) {
 		x.refuse(o.From)
 		return
 	}
-	q := t.deferred[string(o.Key)]
+	q := t.longestQueue(o)
 	if q == nil {
 		if t.deferred == nil {
-			t.deferred = map[string]*queue{}
+			t.deferred = map[string]queued{}
 		}
-		q = &queue{tenure: t, key: bytes.Clone(o.Key)}
-		t.deferred[string(q.key)] = q
+		q = &queue{tenure: t}
 		b.turns.Push(q)
 	}
-	if link := (forward.Origin{Peer: o.From.Peer, Generation: o.From.Generation}); !q.fedBy(link) {
-		q.links = slices.DeleteFunc(q.links, func(old forward.Origin) bool { return old.Peer == link.Peer })
-		q.links = append(q.links, link)
+	for key := range o.Keys { // It must come after all that waits for any of its keys, so their queues become one.
+		for other := t.deferred[string(key)].queue; other != nil && other != q && other.Len() > 0; {
+			q.add(other.take())
+		}
 	}
 	kept := *o
-	kept.Key, kept.Op = q.key, bytes.Clone(o.Op)
-	q.Push(kept)
+	kept.Key, kept.Op = bytes.Clone(o.Key), bytes.Clone(o.Op)
+	q.add(kept)
 	b.bytes += sizeOf(o)
 	x.Stats.Deferred++
 }
 
+// longestQueue returns nil if nothing has been put off for any of an operation's keys.
+func (t *tenure) longestQueue(o *forward.Operation) (longest *queue) {
+	for key := range o.Keys {
+		if q := t.deferred[string(key)].queue; q != nil && (longest == nil || q.Len() > longest.Len()) {
+			longest = q
+		}
+	}
+	return longest
+}
+
+func (q *queue) add(o forward.Operation) {
+	if link := (forward.Origin{Peer: o.From.Peer, Generation: o.From.Generation}); !q.fedBy(link) {
+		q.links = slices.DeleteFunc(q.links, func(old forward.Origin) bool { return old.Peer == link.Peer })
+		q.links = append(q.links, link)
+	}
+	q.Push(o)
+	q.tally(&o, 1)
+}
+
+func (q *queue) take() forward.Operation {
+	o := q.Pop()
+	q.tally(&o, -1)
+	return o
+}
+
+func (q *queue) tally(o *forward.Operation, sign int) {
+	deferred := q.tenure.deferred
+	for key := range o.Keys {
+		if count := deferred[string(key)].count + sign; count > 0 {
+			deferred[string(key)] = queued{q, count}
+		} else {
+			delete(deferred, string(key))
+		}
+	}
+}
+
 // drop removes a queue's first operation, and returns where it came from.
 func (b *backlog) drop(q *queue) forward.Origin {
-	o := q.Pop()
+	o := q.take()
 	b.bytes -= sizeOf(&o)
-	if q.Len() == 0 {
-		delete(q.tenure.deferred, string(q.key))
-	}
 	return o.From
 }
 
@@ -192,7 +241,7 @@ func (x *Executor) tickDeferred() {
 
 func (x *Executor) releaseDeferred(t *tenure) {
 	for _, key := range slices.Sorted(maps.Keys(t.deferred)) { // in an order that can be replayed
-		for q := t.deferred[key]; q.Len() > 0; {
+		for q := t.deferred[key].queue; q != nil && q.Len() > 0; {
 			x.Router.Reply(x.backlog.drop(q), msg.Misdirected, nil)
 		}
 	}

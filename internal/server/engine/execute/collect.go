@@ -3,6 +3,7 @@ package execute
 import (
 	"slices"
 
+	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
@@ -58,6 +59,7 @@ func (x *Executor) finish(h *haul) bool {
 		needed = needed.Max(left)
 		return done
 	})
+	x.sealAll()
 	if len(h.keys) > 0 && !h.covered {
 		h.covered = true
 		l.Cover(needed)
@@ -73,19 +75,29 @@ func (x *Executor) finish(h *haul) bool {
 // tidyKey tidies a register, or removes it if that leaves it empty. If the header does not cover
 // it yet, it changes nothing, and returns what must be covered.
 func (x *Executor) tidyKey(t *tenure, key []byte) (_ quorum.Bases, done bool) {
+	if string(key) == bundle.MarkKey {
+		x.tidyMark(t, key)
+		return quorum.Bases{}, true
+	}
 	o := x.openKey(t, key)
-	o.register.Tidy()
+	if o.register.Tidy(); o.pinned { // Its end may rest on a lease's, so that is proposed first, and its removal in a later lap.
+		return quorum.Bases{}, true
+	}
 	remains, empty := o.register.Removable()
-	if !empty {
+	if !empty || t.book.Has(key) {
 		x.seal(o)
 		return quorum.Bases{}, true
 	}
+	endsLease := o.register.EndedLease()
 	x.bench.free(o)
 	left := quorum.Bases{Version: remains.Version, Horizon: remains.Horizon, Fence: remains.Fence}
 	if !t.leader.Remove(key, left) {
 		return left, false
 	}
-	t.unswept++
+	t.unswept, t.firmFrom = t.unswept+1, t.leader.Seq()
+	if endsLease {
+		x.afterLease(t, key)
+	}
 	x.wakeWatches(t, key)
 	return quorum.Bases{}, true
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/prefetch"
+	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/engine/dating"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/forward"
@@ -38,8 +39,9 @@ type Parts struct {
 	Reservations *Reservations
 }
 
-// Stats count the operations run, those that a batch had no time for, and the rounds of replies.
-type Stats struct{ Operations, Deferred, Rounds uint64 }
+// Stats count the operations run, those that a batch had no time for, the rounds of replies, and the keys
+// whose changes a takeover has torn from others'.
+type Stats struct{ Operations, Deferred, Rounds, TakenBack uint64 }
 
 // Executor is the owner's side of requests.
 type Executor struct {
@@ -76,6 +78,7 @@ type Executor struct {
 	watches  watches
 	tidier   tidier
 	hauls    hauls
+	undos    undoKeeper
 	heat     heat
 }
 
@@ -89,12 +92,21 @@ type tenure struct {
 	repliedAt  uint64
 	operations uint64
 	tidyAt     time.Duration
-	deferred   map[string]*queue
-	watches    map[string][]*watch
+	// book is nil while no key has undos.
+	book     *bundle.Book
+	deferred map[string]queued
+	watches  map[string][]*watch
 	// unswept is how many tombstones the slot holds at least.
 	unswept int
 	// vigilant says that the slot has a vigil.
 	vigilant bool
+	// crowded says that it is among undoKeeper.crowded.
+	crowded bool
+	// pieces counts those of the bundle that is about to be proposed.
+	pieces int32
+	// firmFrom is the seq of the last proposal that no state is dated by: the takeover's, or a removal.
+	firmFrom     uint64
+	boundWatches boundWatches
 }
 
 // stream is one connection's requests for one key.
@@ -123,6 +135,7 @@ func (x *Executor) Handle(e *paxos.Event) {
 	if e.Kind == paxos.Serving {
 		*t = tenure{leader: e.Leader, tidyAt: timing.Never}
 		x.tidyAfter(t, tidyLap)
+		x.mend(t)
 	}
 	if t.leader != e.Leader {
 		return
@@ -214,7 +227,14 @@ func (x *Executor) shareOf(size int) int {
 }
 
 func (x *Executor) apply(t *tenure, o *forward.Operation) {
-	reg := &x.open(t, o.Key, o.Hash).register
+	if o.HasKeys() {
+		x.applyToGroup(t, o)
+	} else {
+		x.applyTo(&x.open(t, o.Key, o.Hash).register, t, o)
+	}
+}
+
+func (x *Executor) applyTo(reg *register.Register, t *tenure, o *forward.Operation) {
 	if (o.Kind == forward.Watch || o.Kind == forward.Standing) && x.holdWatch(t, o, reg) {
 		return
 	}
@@ -271,7 +291,9 @@ func (x *Executor) Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.War
 	if x.ranAhead == nil {
 		x.ranAhead = map[stream]uint64{}
 	}
-	x.ranAhead[stream{from, m.Session, string(m.Key)}] = m.Try
+	for key := range (&forward.Operation{Key: m.Key, Op: m.Op}).Keys {
+		x.ranAhead[stream{from, m.Session, string(key)}] = m.Try
+	}
 }
 
 // overtaken reports whether a request would take effect behind a later write of
@@ -280,13 +302,22 @@ func (x *Executor) overtaken(t *tenure, o *forward.Operation) bool {
 	if o.ResentBy == 0 {
 		return false
 	}
-	switch try, warned := x.ranAhead[stream{o.From.Peer, o.ResentBy, string(o.Key)}]; {
-	case !warned || !o.From.Precedes(try):
+	switch {
+	case !x.precedesWarning(o):
 		return false
 	case o.Kind == forward.LentAgain:
 		return !x.open(t, o.Key, o.Hash).register.RanLent(o.Op)
 	}
 	return !o.Kind.Writes() || x.open(t, o.Key, o.Hash).register.Fresh(o.Op)
+}
+
+func (x *Executor) precedesWarning(o *forward.Operation) bool {
+	for key := range o.Keys {
+		if try, warned := x.ranAhead[stream{o.From.Peer, o.ResentBy, string(key)}]; warned && o.From.Precedes(try) {
+			return true
+		}
+	}
+	return false
 }
 
 // BeginBatch must precede each change of the clock, since time stands still for an open register.
@@ -304,6 +335,9 @@ func (x *Executor) EndBatch() {
 		x.closeRound(t)
 	}
 	x.touched, x.ranAhead = x.touched[:0], nil
+	if x.undos.credit > 0 {
+		x.tidyUndos()
+	}
 	x.tidy()
 	x.settle(0)
 }
@@ -315,6 +349,7 @@ func (x *Executor) Unfinished() bool { return len(x.touched)+len(x.watches.woken
 func (x *Executor) Tick() {
 	x.sealAll()
 	x.tickTidy()
+	x.undos.credit += x.Limits.TidyRecords
 	x.tickWatches()
 	x.tickDeferred()
 	x.heat.tick(x.Clock.Now)
@@ -322,5 +357,5 @@ func (x *Executor) Tick() {
 
 // Busy reports whether some timer needs the finer tick.
 func (x *Executor) Busy() bool {
-	return x.tidier.lapping && !x.tidier.early || len(x.watches.timed) > 0 || x.backlog.turns.Len() > 0
+	return x.tidier.lapping && !x.tidier.early || len(x.watches.timed) > 0 || x.backlog.turns.Len() > 0 || x.undosDue() || len(x.undos.crowded) > 0
 }

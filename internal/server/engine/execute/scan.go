@@ -80,7 +80,7 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 	next := s.Registers().Walk(cursor, table.End, func(r table.Record) bool {
 		switch key := r.Key(); {
 		case key[0] != forward.UserSpace || !r.Live() || !register.HasValue(r.Head()):
-		case !register.Present(x.stored(s, key, r), env):
+		case !register.Present(x.stored(s, key, r), env), x.untilUnbound(s, r, &env) == 0:
 			expired = append(expired, bytes.Clone(key))
 		default:
 			count++

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/register"
@@ -173,6 +174,14 @@ func (x *Executor) moveHand(allowed int) (work int) {
 	return work
 }
 
+// untilDue returns the time until a live record should be collected.
+func (x *Executor) untilDue(s *paxos.Slot, key []byte, r table.Record, env *register.Env) time.Duration {
+	if string(key) == bundle.MarkKey {
+		return 0
+	}
+	return min(register.Due(x.stored(s, key, r), *env), x.untilUnbound(s, r, env))
+}
+
 // look goes on through a slot, and collects the registers that are due. It returns the work done.
 func (x *Executor) look(t *tenure, allowed int) (work int) {
 	s, p := t.leader.Slot(), &x.tidier
@@ -186,7 +195,7 @@ func (x *Executor) look(t *tenure, allowed int) (work int) {
 		if !r.Live() {
 			t.unswept = max(t.unswept, 1)
 		} else if key := r.Key(); key[0] != paxos.HeaderSpace {
-			wait := register.Due(x.stored(s, key, r), env)
+			wait := x.untilDue(s, key, r, &env)
 			soonest = min(soonest, max(wait, 0))
 			if wait <= 0 {
 				due, work = append(due, bytes.Clone(key)), work+tidyChange

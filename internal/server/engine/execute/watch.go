@@ -22,6 +22,9 @@ type watch struct {
 	// due is when to look again, which is sooner if the value expires.
 	due  time.Duration
 	done bool
+	// bound says that the key is, and lease to which.
+	bound bool
+	lease string
 }
 
 type watches struct {
@@ -64,7 +67,12 @@ func (x *Executor) holdWatch(t *tenure, o *forward.Operation, reg *register.Regi
 		x.keepVigil(t)
 	}
 	expires := register.Expires(x.stored(s, o.Key, s.Registers().Get(o.Key)), x.env(t.leader))
-	w := &watch{Operation: *o, due: x.Clock.Now + min(hold, expires)}
+	w := &watch{Operation: *o}
+	if b := reg.Binding(); b != nil {
+		w.bound, w.lease, expires = true, b.Lease, min(expires, x.leaseLasts(s, b, new(x.env(t.leader))))
+		t.boundWatches.add(w)
+	}
+	w.due = x.Clock.Now + min(hold, expires)
 	w.Kind, w.Standing, w.Key, w.Op, w.ResentBy = forward.Watch, stands, bytes.Clone(o.Key), bytes.Clone(o.Op), 0
 	if t.watches == nil {
 		t.watches = map[string][]*watch{}
@@ -87,7 +95,9 @@ func (x *Executor) wakeWhere(t *tenure, key string, given time.Duration, wakes f
 			w.Deadline, w.Standing = x.Clock.Now+given, given == timeToStand
 		}
 		w.done, ws.woken = true, append(ws.woken, w)
-		ws.count--
+		if ws.count--; w.bound {
+			t.boundWatches.remove(w)
+		}
 		return true
 	})
 	if len(left) > 0 {

@@ -1,8 +1,8 @@
 package execute
 
 import (
-	"bytes"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/ceiling"
@@ -38,6 +38,7 @@ type workbench struct {
 	newer, older placeSet
 	// spare has the copy that was used last at its end.
 	spare  []*opened
+	pins   pins
 	lanes  register.Lanes
 	change table.Change
 	// sealing is the leader for which nextID draws, so that no seal has to make a closure.
@@ -46,11 +47,14 @@ type workbench struct {
 }
 
 type opened struct {
-	leader   *paxos.Leader
-	tenure   *tenure
-	hash     table.Hash
-	key      []byte
-	register register.Register
+	leader *paxos.Leader
+	tenure *tenure
+	hash   table.Hash
+	key    []byte
+	// The next four are for a copy that is pinned; see group.go. Lease is that to which it was bound when it was last used.
+	pinned, piece bool
+	next, lease   *opened
+	register      register.Register
 }
 
 // all yields the places in order.
@@ -81,20 +85,50 @@ func (w *workbench) keep(place table.Hash) {
 
 // free drops a working copy. Its key lasts until the next take.
 func (w *workbench) free(o *opened) {
+	if o.register.Close(); o.pinned {
+		o.pinned, o.piece, o.next, o.lease = false, false, nil, nil
+	} else {
+		w.vacate(o)
+	}
+	w.spare = append(w.spare, o)
+}
+
+func (w *workbench) vacate(o *opened) {
 	place := o.hash % workbenchSize
-	o.register.Close()
 	w.keep(place)
 	w.taken &^= 1 << place
-	w.places[place], w.spare = nil, append(w.spare, o)
+	w.places[place] = nil
+}
+
+// trim lets go of the copies that an operation on very many keys has needed.
+func (w *workbench) trim() {
+	if most := workbenchSize + 2*mostPinned; len(w.spare) > most {
+		w.spare = slices.Delete(w.spare, most, len(w.spare))
+		clear(w.pins.all[:cap(w.pins.all)])
+		clear(w.pins.needed[:cap(w.pins.needed)])
+	}
 }
 
 func (x *Executor) openKey(t *tenure, key []byte) *opened { return x.open(t, key, table.HashOf(key)) }
 
 // open returns the working copy of a register, which lasts until the next call.
 func (x *Executor) open(t *tenure, key []byte, hash table.Hash) *opened {
+	if o := x.openAlone(t, key, hash); o.register.Binding() == nil {
+		return o
+	}
+	return x.openBound(t, key)
+}
+
+// openAlone is open without regard to a lease.
+func (x *Executor) openAlone(t *tenure, key []byte, hash table.Hash) *opened {
 	w := &x.bench
+	if len(w.pins.all) > 0 {
+		if o := w.pins.find(t, key, hash); o != nil {
+			return o
+		}
+	}
 	if o := w.places[hash%workbenchSize]; o != nil {
-		if o.leader == t.leader && o.hash == hash && bytes.Equal(o.key, key) {
+		if o.is(t, key, hash) {
 			w.keep(hash % workbenchSize)
 			return o
 		}
@@ -166,6 +200,12 @@ func (x *Executor) seal(o *opened) {
 	c.Key, w.sealing = o.key, l
 	o.register.Seal(c, w.nextID)
 	x.tidyAfter(t, o.register.SoonestDue())
+	if t.book != nil {
+		t.book.Amend(c, o.hash, o.piece)
+	}
+	if o.register.EndedLease() {
+		x.afterLease(t, o.key)
+	}
 	w.free(o)
 	size := len(c.Key) + len(c.Head)
 	for _, part := range c.Add {
@@ -196,6 +236,9 @@ func (x *Executor) sealOlder() {
 
 func (x *Executor) sealAll() {
 	w := &x.bench
+	if len(w.pins.all) > 0 {
+		x.sealPinned()
+	}
 	if w.newer != 0 {
 		x.sealOlder()
 	}

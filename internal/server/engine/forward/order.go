@@ -1,10 +1,6 @@
 package forward
 
-import (
-	"slices"
-
-	"github.com/regrid/regrid/internal/server/table"
-)
+import "slices"
 
 // This file keeps the first rule of a connection's order: once a request has ended and may have taken
 // effect, no earlier one of its stream is sent again. The rule trusts no owner and no link. An owner can
@@ -14,21 +10,23 @@ import (
 // Most requests end at the head of their queue, which costs nothing here. One that ends further back
 // passes those ahead of it. They are then listed by stream, once each, so that no queue is searched.
 
-// stream is one connection's requests for one key.
-type stream struct {
-	session uint64
-	key     table.Hash
-}
-
-func (req *Request) stream() stream { return stream{req.Session, req.transit.hash} }
-
 // keepOrder is for a request that is about to leave its queue, and has passed others or been passed.
 func (rt *route) keepOrder(req *Request, status Status) {
 	mayHaveRun := status == OK || status == Unknown
 	if mayHaveRun {
 		rt.listAhead(req)
 	}
-	ahead, behind := rt.listedAround(req)
+	if rt.passed == nil {
+		return
+	}
+	for id := range req.streams {
+		rt.leave(id, req, mayHaveRun)
+	}
+}
+
+// leave takes a request out of one of its streams.
+func (rt *route) leave(id stream, req *Request, mayHaveRun bool) {
+	ahead, behind := rt.listedAround(id, req)
 	if mayHaveRun {
 		for _, earlier := range ahead {
 			earlier.transit.overtaken = true
@@ -37,10 +35,10 @@ func (rt *route) keepOrder(req *Request, status Status) {
 		behind = append(ahead, behind...)
 	}
 	if len(behind) > 0 {
-		rt.passed[req.stream()] = behind
+		rt.passed[id] = behind
 		return
 	}
-	delete(rt.passed, req.stream())
+	delete(rt.passed, id)
 	if len(rt.passed) == 0 {
 		rt.passed = nil // A map never shrinks.
 	}
@@ -60,19 +58,21 @@ func (rt *route) listAhead(req *Request) {
 		if rt.passed == nil {
 			rt.passed = map[stream][]*Request{}
 		}
-		rt.passed[earlier.stream()] = append(rt.passed[earlier.stream()], earlier)
+		for id := range earlier.streams {
+			rt.passed[id] = append(rt.passed[id], earlier)
+		}
 	}
 }
 
-// listedAround returns the other listed requests of a request's stream.
-func (rt *route) listedAround(req *Request) (ahead, behind []*Request) {
-	listed := rt.passed[req.stream()]
-	switch {
-	case req.transit.overtaken: // It has left the list, with all ahead of it.
-		return nil, listed
-	case req.transit.passed && req.Session != 0:
-		i := slices.Index(listed, req)
-		return listed[:i], listed[i+1:]
+// listedAround returns the other listed requests of one of a request's streams.
+func (rt *route) listedAround(id stream, req *Request) (ahead, behind []*Request) {
+	listed := rt.passed[id]
+	if !req.transit.passed {
+		return listed, nil
 	}
-	return listed, nil
+	i := slices.Index(listed, req)
+	if i < 0 { // It was overtaken, and has left the list with all ahead of it.
+		return nil, listed
+	}
+	return listed[:i], listed[i+1:]
 }

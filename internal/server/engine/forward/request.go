@@ -61,7 +61,7 @@ const (
 // Request.Hold is cut to this unless the watch can stand. Any watch may also end early.
 const MaxHold = 500 * time.Millisecond
 
-// Request is one operation on one register. From Submit until it is done
+// Request is one operation on one register, or on several of a slot. From Submit until it is done
 // it belongs to the engine; after that it may be used again.
 type Request struct {
 	Slot uint16

@@ -14,19 +14,16 @@ import "github.com/regrid/regrid/internal/server/paxos/msg"
 // An owner heeds warnings only for requests in doubt. So all that precedes a write in doubt counts
 // as in doubt too, even if its own try was turned away.
 func (r *Router) sortOut(rt *route) {
-	var writesBehind map[stream]bool
+	var writesBehind streamSet
 	for next := rt.last; next != nil; {
 		req, t := next, &next.transit
 		next = t.previous
-		t.doubtful = t.doubtful || !t.overtaken && writesBehind[req.stream()]
+		t.doubtful = t.doubtful || !t.overtaken && writesBehind.meets(req)
 		switch {
 		case t.overtaken || t.doubtful && !req.repeatable():
 			r.fail(rt, req, Overloaded)
 		case t.doubtful && req.Kind.Writes() && req.Session != 0:
-			if writesBehind == nil {
-				writesBehind = map[stream]bool{}
-			}
-			writesBehind[req.stream()] = true
+			writesBehind.add(req)
 		}
 	}
 }
@@ -35,22 +32,18 @@ func (r *Router) sortOut(rt *route) {
 // of their stream, each with the number that its try is going to have. It
 // reports whether there were any.
 func (r *Router) warn(rt *route) (warned bool) {
-	var begun map[stream]bool
+	var begun streamSet
 	try := r.tries
 	for req := rt.unsent; req != nil; req = req.transit.next {
 		try += msg.Series
 		if !req.transit.doubtful || req.Session == 0 {
 			continue
 		}
-		if begun == nil {
-			begun = map[stream]bool{}
-		}
-		id := req.stream()
-		if begun[id] && req.Kind.Writes() {
+		if begun.meets(req) && req.Kind.Writes() {
 			r.sendWarning(rt, warning{req, try})
 			warned = true
 		}
-		begun[id] = true
+		begun.add(req)
 	}
 	return warned
 }

@@ -1,0 +1,62 @@
+package explore
+
+import (
+	"strings"
+
+	"github.com/regrid/regrid/internal/server/bundle"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// With Bounds.Pairs, some writes also add their letter to a second register, through the real package bundle.
+// Whoever serves must find the same of those letters in both.
+
+var twinKey = []byte("uj")
+
+func (b *Bounds) paired(letter rune) bool { return strings.ContainsRune(b.Pairs, letter) }
+
+func (p *process) bundleSlot(l *paxos.Leader) bundle.Slot {
+	return bundle.Slot{Leader: l, Registers: p.slot().Registers()}
+}
+
+func (p *process) propose(l *paxos.Leader, key []byte, value string, piece bool) {
+	c := table.Change{Key: key, Head: []byte(value)}
+	if p.book != nil {
+		p.book.Amend(&c, table.HashOf(key), piece)
+	}
+	l.Propose(&c, table.HashOf(key))
+}
+
+func (p *process) head(key []byte) string { return string(p.slot().Registers().Get(key).Head()) }
+
+func (p *process) write(l *paxos.Leader, letter rune) {
+	value, paired := p.value()+string(letter), p.bounds.paired(letter)
+	if paired {
+		if p.book == nil {
+			p.book = bundle.New(p.bundleSlot(l))
+		}
+		p.book.Begin(2)
+	}
+	if p.propose(l, registerKey, value, paired); paired {
+		p.flush() // A large piece travels apart from the others.
+		p.propose(l, twinKey, p.head(twinKey)+string(letter), true)
+	}
+	p.values = append(p.values, proposal{l.Seq(), value})
+}
+
+// tidyUndos drops one key's, or else proposes the mark.
+func (p *process) tidyUndos(l *paxos.Leader) {
+	before := l.Seq()
+	if p.book.Tidy(1, func(key []byte) { p.propose(l, key, p.head(key), false) }); l.Seq() == before {
+		p.book.Mark()
+	}
+}
+
+// mend begins a tenure's service.
+func (p *process) mend(l *paxos.Leader) {
+	if p.book = bundle.TakeOver(p.bundleSlot(l)); p.book != nil {
+		p.values = []proposal{{l.Seq(), p.value()}}
+	}
+	unpaired := func(letter rune) bool { return !p.bounds.paired(letter) }
+	p.observed.torn = strings.Join(strings.FieldsFunc(p.value(), unpaired), "") != p.head(twinKey)
+}

@@ -1,0 +1,173 @@
+// Package bundle makes changes to several registers of one slot stand or fall together.
+//
+// Consensus knows nothing of it. A takeover picks each register's state by itself, and so may find only
+// some pieces of a bundle. But such a bundle was never chosen, and nobody has seen it. Each piece therefore
+// brings an undo, and the new owner takes a torn bundle back before it runs anything. docs/safety.md has the rules.
+package bundle
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/server/scratch"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// Leader is a tenure as a slot's owner.
+type Leader interface {
+	Seq() uint64
+	NextID() table.Ballot
+	ChosenThrough(seq uint64) bool
+	Propose(c *table.Change, hash table.Hash)
+}
+
+// Slot is what a Book works on.
+type Slot struct {
+	Leader    Leader
+	Registers *table.Slot
+	// MayStay reports whether a part would go unnoticed in a state that has no more use for it.
+	MayStay func(data []byte) bool
+}
+
+// Book is what an owner knows of the undos in one slot. While there are none it needs no book.
+type Book struct {
+	Slot
+	// chains has each key with undos, and turns all of those and some that have none any more.
+	chains map[string]*chain
+	turns  fifo.Queue[*chain]
+	// open is the bundle whose pieces are being proposed, of which missing are still to come.
+	open            table.Ballot
+	pieces, missing int
+	// Bundles are chosen up to settled. Up to released, a state that is there to stay says so.
+	settled, released table.Ballot
+	awaited           fifo.Queue[milestone]
+
+	// These are scratch space.
+	undo    undo
+	encoded []byte
+}
+
+// chain is a key's undos, oldest first.
+type chain struct {
+	key   string
+	links []link
+}
+
+type link struct{ part, bundle table.Ballot }
+
+// milestone says what will be settled and released once a seq is chosen.
+type milestone struct {
+	seq               uint64
+	settles, releases table.Ballot
+}
+
+// New returns the book of a slot that has no undos.
+func New(s Slot) *Book { return &Book{Slot: s, chains: map[string]*chain{}} }
+
+func (b *Book) await(settles, releases table.Ballot) {
+	b.awaited.Push(milestone{b.Leader.Seq(), settles, releases})
+}
+
+// advance takes note of what has been chosen.
+func (b *Book) advance() {
+	for b.awaited.Len() > 0 && b.Leader.ChosenThrough(b.awaited.Nth(0).seq) {
+		m := b.awaited.Pop()
+		b.settled, b.released = b.settled.Max(m.settles), b.released.Max(m.releases)
+	}
+}
+
+// Has reports whether a key has undos. It may then not be removed. The book may be nil.
+func (b *Book) Has(key []byte) bool { return b != nil && b.chains[string(key)] != nil }
+
+// InDoubt reports whether a takeover might take back some of a key's state. The book may be nil.
+func (b *Book) InDoubt(key []byte) bool {
+	if !b.Has(key) {
+		return false
+	}
+	b.advance()
+	return b.settled.Less(b.chains[string(key)].last())
+}
+
+func (c *chain) last() table.Ballot { return c.links[len(c.links)-1].bundle }
+
+// Begin starts a bundle. Its pieces must all be proposed before anything else happens to the slot.
+func (b *Book) Begin(pieces int) {
+	b.advance()
+	b.open, b.pieces, b.missing = b.Leader.NextID(), pieces, pieces
+}
+
+// Amend must come just before the proposal of each change to a register, while the slot has a book. A change that
+// builds on a bundle in doubt gets an undo too, though it is no piece.
+func (b *Book) Amend(c *table.Change, hash table.Hash, piece bool) {
+	ch := b.chains[string(c.Key)]
+	if ch == nil && !piece {
+		return
+	}
+	b.advance()
+	held := b.Registers.Find(c.Key, hash).Record()
+	switch {
+	case piece:
+		ch = b.chainOf(c.Key)
+		ch.links = append(ch.links, b.addUndo(c, held, b.open, b.pieces))
+	case b.settled.Less(ch.last()):
+		ch.links = append(ch.links, b.addUndo(c, held, ch.last(), 0))
+	}
+	b.dropReleased(c, b.Registers.Parts(held), ch)
+	slices.SortFunc(c.Drop, table.Ballot.Compare)
+	if piece {
+		if b.missing--; b.missing == 0 {
+			b.awaited.Push(milestone{b.Leader.Seq() + 1, b.open, b.settled})
+		}
+	}
+}
+
+func (b *Book) chainOf(key []byte) *chain {
+	ch := b.chains[string(key)]
+	if ch == nil {
+		ch = &chain{key: string(key)}
+		b.chains[ch.key] = ch
+		b.turns.Push(ch)
+	}
+	return ch
+}
+
+func (b *Book) addUndo(c *table.Change, held table.Record, bundle table.Ballot, pieces int) link {
+	u, parts := &b.undo, b.Registers.Parts(held)
+	u.bundle, u.pieces, u.settled, u.before.Removed = bundle, pieces, b.settled, true
+	if held.Live() {
+		held.Describe(&u.before)
+	}
+	for _, part := range c.Add {
+		u.added = append(u.added, part.ID)
+	}
+	slices.SortFunc(u.added, table.Ballot.Compare)
+	c.Drop = slices.DeleteFunc(c.Drop, func(id table.Ballot) bool {
+		data, _ := parts.Get(id)
+		if b.MayStay(data) {
+			u.retired = append(u.retired, id)
+			return true
+		}
+		u.dropped = append(u.dropped, table.Part{ID: id, Data: data})
+		return false
+	})
+	encoded := u.append(b.encoded[:0])
+	part := table.Part{ID: b.Leader.NextID(), Data: append(c.PartRoom(len(encoded)), encoded...)}
+	c.Add = append(c.Add, part)
+	*u, b.encoded = undo{retired: u.retired[:0], added: u.added[:0], dropped: u.dropped[:0]}, scratch.Reuse(encoded)
+	return link{part.ID, bundle}
+}
+
+// dropReleased has a change drop the undos that no takeover will need.
+func (b *Book) dropReleased(c *table.Change, parts *table.Parts, ch *chain) {
+	ch.links = slices.DeleteFunc(ch.links, func(l link) bool {
+		if b.released.Less(l.bundle) {
+			return false
+		}
+		data, _ := parts.Get(l.part)
+		c.Drop = append(append(c.Drop, Retired(table.Part{Data: data})...), l.part)
+		return true
+	})
+	if len(ch.links) == 0 {
+		delete(b.chains, ch.key)
+	}
+}

@@ -1,0 +1,51 @@
+package bundle
+
+import (
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// A bundle that has lost an undo looks torn. So an undo goes only once a chosen state says that its bundle
+// is settled. Later bundles say so. Where none follows, the slot's mark does.
+
+// MarkKey is that register's. It is in the system's space, for which a full member still has room.
+const MarkKey = "ssettled"
+
+func markOf(registers *table.Slot) table.Ballot {
+	r := wire.NewReader(registers.Get([]byte(MarkKey)).Head())
+	return table.ReadBallot(&r)
+}
+
+// Mark proposes the mark, if undos are waiting for nothing else.
+func (b *Book) Mark() {
+	if b.advance(); b.awaited.Len() == 0 && b.released.Less(b.settled) && len(b.chains) > 0 {
+		c := table.Change{Key: []byte(MarkKey), Head: b.settled.Append(nil)}
+		b.Leader.Propose(&c, table.HashOf(c.Key))
+		b.await(b.settled, b.settled)
+	}
+}
+
+// Backlog returns at least the number of keys with undos.
+func (b *Book) Backlog() int { return b.turns.Len() }
+
+// Tidy looks at up to so many keys, those first that have had undos for longest. For each whose undos may all go it
+// calls rewrite, which should propose the key's state anew. It returns how many it has looked at.
+func (b *Book) Tidy(most int, rewrite func(key []byte)) (looks int) {
+	b.advance()
+	for most = min(most, b.turns.Len()); looks < most; looks++ {
+		ch := *b.turns.Nth(0)
+		if len(ch.links) > 0 && b.released.Less(ch.links[0].bundle) {
+			break
+		}
+		if b.turns.Pop(); len(ch.links) > 0 && !b.released.Less(ch.last()) {
+			rewrite([]byte(ch.key))
+		}
+		if len(ch.links) > 0 {
+			b.turns.Push(ch)
+		}
+	}
+	return looks
+}
+
+// Empty reports whether no key has undos. Once that is chosen the mark may be removed.
+func (b *Book) Empty() bool { return len(b.chains) == 0 }

@@ -1,0 +1,81 @@
+package bundle
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// undo is a part that says how to take back the proposal that added it.
+type undo struct {
+	// bundle names the one with which the proposal stands or falls. Pieces is how many that has, or zero if this is none of them.
+	bundle table.Ballot
+	pieces int
+	// settled is the latest bundle that its owner knew to be chosen.
+	settled table.Ballot
+	// retired are the parts that the proposal has replaced. They stay until the undo goes.
+	retired []table.Ballot
+
+	// added are the proposal's new parts, and dropped copies of those that could not stay.
+	added   []table.Ballot
+	dropped []table.Part
+	// before is the earlier state without its parts.
+	before table.Change
+}
+
+func (u *undo) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(u.bundle.Append(append(dst, table.UndoKind)), uint64(u.pieces))
+	dst = table.AppendBallots(table.AppendBallots(u.settled.Append(dst), u.retired), u.added)
+	dst = binary.AppendUvarint(dst, uint64(len(u.dropped)))
+	for _, part := range u.dropped {
+		dst = wire.AppendBytes(part.ID.Append(dst), part.Data)
+	}
+	if u.before.Removed {
+		return dst
+	}
+	dst = wire.AppendBool(wire.AppendBytes(dst, u.before.Head), u.before.Timed)
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(u.before.Receipts)), uint64(u.before.ReceiptBytes))
+}
+
+// readUndo shares the part's bytes. Those have passed the checksum of a frame or a commit, and the hash of their state.
+func readUndo(data []byte) (u undo) {
+	r := wire.NewReader(data[1:])
+	u.bundle, u.pieces, u.settled = table.ReadBallot(&r), int(r.Uint32()), table.ReadBallot(&r)
+	u.retired, u.added = table.ReadBallots(&r, nil), table.ReadBallots(&r, nil)
+	for range r.Count() {
+		u.dropped = append(u.dropped, table.Part{ID: table.ReadBallot(&r), Data: r.Bytes()})
+	}
+	if c := &u.before; r.Len() == 0 {
+		c.Removed = true
+	} else {
+		c.Head, c.Timed, c.Receipts, c.ReceiptBytes = r.Bytes(), r.Bool(), r.Uint32(), r.Uint32()
+	}
+	return u
+}
+
+// Retired returns the parts that a state has only for the sake of an undo, if this part is one. All are older than it.
+func Retired(part table.Part) []table.Ballot {
+	if !part.IsUndo() {
+		return nil
+	}
+	r := wire.NewReader(part.Data[1:])
+	_, _, _ = table.ReadBallot(&r), r.Uint32(), table.ReadBallot(&r)
+	return table.ReadBallots(&r, nil)
+}
+
+// takeBack extends a change that has taken back all later undos of its key.
+func (u *undo) takeBack(id table.Ballot, c *table.Change) {
+	for _, added := range append(u.added, id) {
+		if i := slices.IndexFunc(c.Add, func(part table.Part) bool { return part.ID == added }); i >= 0 {
+			c.Add = slices.Delete(c.Add, i, i+1)
+		} else {
+			c.Drop = append(c.Drop, added)
+		}
+	}
+	c.Add = append(c.Add, u.dropped...)
+	was := &u.before
+	c.Removed, c.Head, c.Receipts, c.ReceiptBytes = was.Removed, was.Head, was.Receipts, was.ReceiptBytes
+	c.Timed, c.SameEnd = was.Timed, was.Timed // Its term did not begin now.
+}

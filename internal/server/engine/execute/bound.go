@@ -1,0 +1,59 @@
+package execute
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// This file has scans, tidying and watches heed the leases to which keys are bound.
+
+// untilUnbound returns the time until a record's lease ends. That is zero if it has, and Never if there is none.
+func (x *Executor) untilUnbound(s *paxos.Slot, r table.Record, env *register.Env) time.Duration {
+	if b := register.BindingOf(r.Head()); b != nil {
+		return x.leaseLasts(s, b, env)
+	}
+	return register.Never
+}
+
+func (x *Executor) leaseLasts(s *paxos.Slot, b *register.Binding, env *register.Env) time.Duration {
+	key := leaseKey(b)
+	return b.Lasts(x.stored(s, key, s.Registers().Get(key)), *env)
+}
+
+// boundWatches counts a slot's watches on bound keys, by the lease's key and then their own.
+type boundWatches map[string]map[string]int
+
+func (b *boundWatches) add(w *watch) {
+	if *b == nil {
+		*b = boundWatches{}
+	}
+	if (*b)[w.lease] == nil {
+		(*b)[w.lease] = map[string]int{}
+	}
+	(*b)[w.lease][string(w.Key)]++
+}
+
+func (b boundWatches) remove(w *watch) {
+	keys := b[w.lease]
+	if keys[string(w.Key)]--; keys[string(w.Key)] == 0 {
+		delete(keys, string(w.Key))
+	}
+	if len(keys) == 0 {
+		delete(b, w.lease)
+	}
+}
+
+// afterLease follows the proposal of a lease's end, which has ended its keys too.
+func (x *Executor) afterLease(t *tenure, lease []byte) {
+	x.tidyAfter(t, 0)
+	if keys := t.boundWatches[string(lease[1:])]; keys != nil {
+		for _, key := range slices.Sorted(maps.Keys(keys)) { // in an order that can be replayed
+			x.wakeWhere(t, key, timeToHold, always)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/server/bundle"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/register"
+)
+
+// This file keeps a bundle.Book for each slot that has undos, and clears those away. A key's next write does
+// that for nothing, so the owner gives it some time before it proposes the key's state again without them.
+
+const (
+	// undoRest is that time, and mostWithUndos how many of a slot's keys get it.
+	undoRest      = 100 * time.Millisecond
+	mostWithUndos = 256
+)
+
+type undoKeeper struct {
+	// visits has one for each book.
+	visits fifo.Queue[visit]
+	// crowded are the slots in which more keys than that have undos.
+	crowded []*tenure
+	// credit is how many keys may be looked at. Each piece pays for three, and each tick for some.
+	credit int
+}
+
+type visit struct {
+	leader *paxos.Leader
+	due    time.Duration
+}
+
+func bundleSlot(l *paxos.Leader) bundle.Slot {
+	return bundle.Slot{Leader: l, Registers: l.Slot().Registers(), MayStay: register.MayStay}
+}
+
+// mend begins a tenure, by taking back any bundle that its takeover has torn.
+func (x *Executor) mend(t *tenure) {
+	if t.leader.Ended() {
+		return
+	}
+	before := t.leader.Seq()
+	if t.book = bundle.TakeOver(bundleSlot(t.leader)); t.book != nil {
+		x.planVisit(t)
+	}
+	t.firmFrom = t.leader.Seq()
+	x.Stats.TakenBack += t.firmFrom - before
+}
+
+func (x *Executor) planVisit(t *tenure) { x.undos.visits.Push(visit{t.leader, x.Clock.Now + undoRest}) }
+
+func (x *Executor) beginBundle(t *tenure) {
+	u := &x.undos
+	if t.book == nil {
+		t.book = bundle.New(bundleSlot(t.leader))
+		x.planVisit(t)
+	}
+	if !t.crowded && t.book.Backlog()+int(t.pieces) > mostWithUndos {
+		t.crowded, u.crowded = true, append(u.crowded, t)
+	}
+	t.book.Begin(int(t.pieces))
+	u.credit, t.pieces = u.credit+3*int(t.pieces), 0
+}
+
+// tidyUndos spends the credit. No register may be open.
+func (x *Executor) tidyUndos() {
+	u := &x.undos
+	if x.Disk.Backlogged() {
+		u.credit = 0
+	}
+	u.crowded = slices.DeleteFunc(u.crowded, func(t *tenure) bool {
+		if t.crowded = t.crowded && t.book != nil && t.leader.Serves() && t.book.Backlog() > mostWithUndos; t.crowded {
+			x.dropUndos(t, t.book.Backlog()-mostWithUndos)
+		}
+		return !t.crowded
+	})
+	for u.credit > 0 && x.undosDue() {
+		if l := u.visits.Pop().leader; l.Serves() {
+			x.visit(x.tenure(l.Slot().ID()))
+		}
+		u.credit--
+	}
+	u.credit = 0
+}
+
+func (x *Executor) undosDue() bool {
+	return x.undos.visits.Len() > 0 && x.undos.visits.Nth(0).due <= x.Clock.Now
+}
+
+func (x *Executor) visit(t *tenure) {
+	x.dropUndos(t, t.book.Backlog())
+	if t.book.Mark(); !t.book.Empty() {
+		x.planVisit(t)
+		return
+	}
+	t.book, t.firmFrom = nil, t.leader.Seq()
+	x.tidyAfter(t, tidyLap) // for the mark
+}
+
+func (x *Executor) dropUndos(t *tenure, keys int) {
+	x.undos.credit -= t.book.Tidy(min(keys, x.undos.credit), func(key []byte) {
+		o := x.openKey(t, key)
+		o.register.Renew()
+		x.sealAll()
+	})
+}
+
+// tidyMark removes the slot's mark, once no takeover can find an undo that needs it.
+func (x *Executor) tidyMark(t *tenure, key []byte) {
+	if t.book == nil && t.leader.ChosenThrough(t.firmFrom) && t.leader.Remove(key, quorum.Bases{}) {
+		t.unswept++
+	}
+}
