@@ -22,6 +22,8 @@ const (
 	open
 	// callable is one that a script can call.
 	callable
+	// confining is that too, but release 5 lacked it. A users file need not allow it to a user who runs scripts.
+	confining
 	// readsAll and changesAll reach keys that they do not name, and so need rights on every key.
 	readsAll
 	changesAll
@@ -52,23 +54,26 @@ var groups = []struct {
 	{"write bitmap", callable, "setbit"},
 	{"write keyspace fast", callable, "unlink expire pexpire expireat pexpireat persist reg.del"},
 	{"write keyspace", callable, "del reg.restore"},
+	{"write keyspace", confining, "rename copy"},
+	{"write keyspace fast", confining, "renamenx"},
 	{"write keyspace fast", ordinary, "reg.resolve"},
 	{"write keyspace dangerous", changesAll, "flushall flushdb reg.raisefloor"},
 
-	{"read hash fast", callable, "hget hmget hexists hstrlen hlen"},
-	{"read hash", callable, "hgetall hkeys hvals hrandfield hscan"},
-	{"write hash fast", callable, "hset hmset hsetnx hincrby hincrbyfloat hdel"},
-	{"read set fast", callable, "sismember smismember scard"},
-	{"read set", callable, "smembers srandmember sscan"},
-	{"write set fast", callable, "sadd srem spop"},
-	{"read sortedset fast", callable, "zscore zmscore zcard zcount zlexcount zrank zrevrank"},
-	{"read sortedset", callable, "zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex zrevrangebylex zrandmember zscan"},
-	{"write sortedset fast", callable, "zadd zincrby zrem zpopmin zpopmax"},
-	{"write sortedset", callable, "zremrangebyrank zremrangebyscore zremrangebylex"},
-	{"read list fast", callable, "llen"},
-	{"read list", callable, "lindex lrange lpos"},
-	{"write list fast", callable, "lpush rpush lpushx rpushx lpop rpop"},
-	{"write list", callable, "lset lrem ltrim"},
+	{"read hash fast", confining, "hget hmget hexists hstrlen hlen"},
+	{"read hash", confining, "hgetall hkeys hvals hrandfield hscan"},
+	{"write hash fast", confining, "hset hmset hsetnx hincrby hincrbyfloat hdel"},
+	{"read set fast", confining, "sismember smismember scard"},
+	{"read set", confining, "smembers srandmember sscan sunion sinter sdiff"},
+	{"write set fast", confining, "sadd srem spop smove"},
+	{"write set", confining, "sunionstore sinterstore sdiffstore"},
+	{"read sortedset fast", confining, "zscore zmscore zcard zcount zlexcount zrank zrevrank"},
+	{"read sortedset", confining, "zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex zrevrangebylex zrandmember zscan"},
+	{"write sortedset fast", confining, "zadd zincrby zrem zpopmin zpopmax"},
+	{"write sortedset", confining, "zremrangebyrank zremrangebyscore zremrangebylex zunionstore zinterstore zdiffstore"},
+	{"read list fast", confining, "llen"},
+	{"read list", confining, "lindex lrange lpos"},
+	{"write list fast", confining, "lpush rpush lpushx rpushx lpop rpop"},
+	{"write list", confining, "lset lrem ltrim lmove rpoplpush"},
 
 	{"scripting", ordinary, "eval evalsha eval_ro evalsha_ro script|load script|exists script|flush"},
 	{"scripting write", ordinary, "function|flush"},
@@ -149,12 +154,10 @@ func (c Command) String() string { return commands[c].name }
 func (c Command) IsOpen() bool { return commands[c].trait == open }
 
 // IsCallable reports whether a script may call the command.
-func (c Command) IsCallable() bool { return commands[c].trait == callable }
+func (c Command) IsCallable() bool { return commands[c].trait == callable || c.Confines() }
 
-// IsOnCollections reports whether the command is one on hashes, sets, sorted sets or lists.
-func (c Command) IsOnCollections() bool {
-	return c.in("hash") || c.in("set") || c.in("sortedset") || c.in("list")
-}
+// Confines reports whether a user who lacks the command is Confined.
+func (c Command) Confines() bool { return commands[c].trait == confining }
 
 // Categories lists those that the command is in, but for @all.
 func (c Command) Categories() []string {

@@ -242,7 +242,7 @@ func (u *User) checkScripts() error {
 	for i := range commands {
 		switch c := Command(i); {
 		case !c.IsCallable() || u.usable[c]:
-		case c.IsOnCollections():
+		case c.Confines():
 			u.confined, u.confinedInReads = true, u.confinedInReads || c.in("read")
 		case writesKeys && mayRun("eval", "evalsha"):
 			return fmt.Errorf("scripts can call any command on their key, but %s is not allowed: add +@read +@write, or -eval -evalsha", c)

@@ -34,7 +34,7 @@ type User struct {
 	// granted is what the rules allow. usable lacks those for which the user has too few keys.
 	granted, usable commandSet
 	commandRules    []string
-	// These say that it lacks a command on collections, and one that reads.
+	// These say that it lacks a command that Confines, and one that reads.
 	confined, confinedInReads bool
 
 	keys []pattern
@@ -91,7 +91,7 @@ func (u *User) Rate() int { return u.rate }
 // MayRun reports whether the user may run a command, on the keys that MayUse allows.
 func (u *User) MayRun(c Command) bool { return u.usable[c] }
 
-// Confined reports whether the user's scripts, in a command that writes or not, must keep away from collections.
+// Confined reports whether the user's scripts, in a command that writes or not, must keep away from all commands that confine.
 func (u *User) Confined(writes bool) bool { return u.confined && (writes || u.confinedInReads) }
 
 var eval, acquire = Named("eval"), Named("lease.acquire")

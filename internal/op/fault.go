@@ -32,6 +32,7 @@ const (
 	ChangesTooMuch
 	LeaseKeyTooLong
 	OneKeyYet
+	CombinesTooMuch
 	faultEnd
 )
 
@@ -65,6 +66,7 @@ var faultTexts = [faultEnd][]byte{
 	TooManyKeys:     []byte("ERR an atomic command, transaction or script may name at most 1024 keys"),
 	ChangesTooMuch:  []byte("ERR an atomic change to several keys may write at most 2 MiB, so nothing was changed"),
 	LeaseKeyTooLong: []byte("ERR a key can be bound only to a lease whose key has at most 256 bytes"),
+	CombinesTooMuch: []byte("ERR a union, intersection or difference may read at most 32768 members and 4 MiB, so nothing was changed"),
 	OneKeyYet:       []byte(`ERR several keys in one operation, IFLEASE and BOUND work only after "regrid upgrade finish"`),
 }
 

@@ -54,6 +54,7 @@ const (
 	CountBits       // Min and Max, as for GetRange; InBits
 	FindBit         // Min, Max if HasMax, InBits, BitOn
 	Collect         // Type, Number (which of its commands), Items (the arguments after the key)
+	Joint           // Number (a joint.Command), Places (its keys), Items (its other arguments)
 	codeEnd
 )
 
@@ -134,7 +135,7 @@ const (
 	InBits     // a range counts bits, not bytes
 	OfAnyType  // the Length of a collection is its size
 	Drawn      // the reply is drawn at random
-	Confined   // its scripts may use no command on a collection
+	Confined   // its scripts may use no command that release 5 lacks
 )
 
 // Op is one operation. Fields that its Code does not read are left zero.

@@ -57,7 +57,7 @@ var refusals = map[string]string{
 	"DEL a b":                                 "CROSSSLOT",
 	"MSET a 1 b 2":                            "CROSSSLOT",
 	"EVAL return 2 a b":                       "CROSSSLOT",
-	"MSET {a}1 1 {a}2 2":                      "ERR regrid is atomic",
+	"RENAME {a}1 {b}1":                        "CROSSSLOT",
 	"EVAL return 1":                           "ERR Number of keys",
 	"EVALSHA ffff 0":                          "NOSCRIPT",
 }

@@ -33,7 +33,13 @@ var (
 )
 
 // ErrOtherKey refuses a script's command on a key that the script did not name.
-var ErrOtherKey = Unsupported{errors.New("ERR a script can use only the one key that it was given as KEYS[1]")}
+var ErrOtherKey = Unsupported{errors.New("ERR a script can use only the keys that it was given in KEYS")}
+
+// BadArgument is an error in a command's arguments that Valkey finds only when it runs the command.
+// So it does not abort a transaction.
+type BadArgument struct{ error }
+
+func (b BadArgument) Unwrap() error { return b.error }
 
 // ErrDatabase refuses SELECT of another database than the first.
 var ErrDatabase = errors.New("ERR DB index is out of range: there is only database 0")

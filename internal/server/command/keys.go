@@ -5,32 +5,15 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 )
 
-// This file deals with commands that name several keys. A few of them run key by key. The
-// others are atomic in Redis, so they are refused, and never split.
+// This file finds a command's keys, and splits the few commands that run key by key across slots.
 
 // MaxKeys bounds the keys of a command that runs key by key.
 const MaxKeys = 1 << 14
 
-const remedy = "send one command, script or transaction for each key, or keep what must change together in one value"
-
-var (
-	errSeveralKeys = errors.New("ERR regrid is atomic for one key only: " + remedy)
-	errCrossSlot   = errors.New("CROSSSLOT Keys in request don't hash to the same slot, so it cannot be atomic: " + remedy)
-	errTooManyKeys = fmt.Errorf("ERR a command takes at most %d keys", MaxKeys)
-)
-
-// SeveralKeys returns the refusal of something that would have to be atomic for all these keys.
-func SeveralKeys(keys [][]byte) error {
-	first := keyslot.Of(keys[0])
-	if slices.ContainsFunc(keys[1:], func(key []byte) bool { return keyslot.Of(key) != first }) {
-		return errCrossSlot
-	}
-	return errSeveralKeys
-}
+var errTooManyKeys = fmt.Errorf("ERR a command takes at most %d keys", MaxKeys)
 
 // Keys returns the keys among a command's words, of which args[0] is its name.
 func (s *Spec) Keys(args [][]byte) ([][]byte, error) {
@@ -39,7 +22,7 @@ func (s *Spec) Keys(args [][]byte) ([][]byte, error) {
 	}
 	switch {
 	case IsOnceExec(args):
-		return everyNth(args[3:], 2), nil
+		return everyOther(args[3:]), nil
 	case s.form == formOnce:
 		inner, err := wrapped(args)
 		if err != nil {
@@ -48,32 +31,13 @@ func (s *Spec) Keys(args [][]byte) ([][]byte, error) {
 		return inner.Keys(args[2:])
 	case s.FirstKey == 0:
 		return scriptKeys(args)
-	case s.LastKey < 0:
-		return everyNth(args[1:], s.KeyStep), nil
+	case s.KeyWords != nil:
+		if o, err := s.parse(s.base, args[2:]); err == nil && o.Tie != op.Untied {
+			return [][]byte{args[1], o.Keys}, nil
+		}
 	}
-	return args[1:2], nil
-}
-
-func everyNth(words [][]byte, n int) (picked [][]byte) {
-	if n == 1 {
-		return words
-	}
-	for group := range slices.Chunk(words, n) {
-		picked = append(picked, group[0])
-	}
-	return picked
-}
-
-func (s *Spec) checkOneKey(args [][]byte) error {
-	switch {
-	case s.LastKey >= 0:
-		return nil
-	case (len(args)-1)%s.KeyStep != 0:
-		return op.ErrArity(s.Name)
-	case len(args)-1 > s.KeyStep:
-		return SeveralKeys(everyNth(args[1:], s.KeyStep))
-	}
-	return nil
+	keys, _, err := s.divide(args)
+	return keys, err
 }
 
 // KeyByKey is a command that runs as one operation for each of its keys.
@@ -86,12 +50,12 @@ type KeyByKey struct {
 	Lists bool
 }
 
-// Splits reports whether a command, which Parse would refuse, is for Split.
-func (s *Spec) Splits(args [][]byte) bool {
-	if s.form == formOnce && len(args) > 2 {
-		s, args = Lookup(args[2]), args[2:]
+// Splits reports whether a command, which Parse has refused, is for Split.
+func (s *Spec) Splits(args [][]byte, refusal error) bool {
+	if !errors.Is(refusal, ErrCrossSlot) {
+		return false
 	}
-	return s != nil && s.splits && len(args) > 2
+	return s.splits || s.form == formOnce && Lookup(args[2]).splits
 }
 
 // Split checks a command for which Splits holds.
@@ -106,12 +70,14 @@ func (s *Spec) Split(args [][]byte) (KeyByKey, error) {
 	case slices.ContainsFunc(keys, func(key []byte) bool { return len(key) > op.MaxKey }):
 		return KeyByKey{}, errKeyTooLong
 	case each.Write:
-		keys = distinct(keys) // Under an id, the second delete would find the first one's receipt, and count again.
+		keys = Distinct(keys) // Under an id, the second delete would find the first one's receipt, and count again.
 	}
+	each.Several = true
 	return KeyByKey{Each: each, Keys: keys, Lists: s.base.Shape == op.OldValueList}, nil
 }
 
-func distinct(keys [][]byte) [][]byte {
+// Distinct returns each key once, in the order of their first mention.
+func Distinct(keys [][]byte) [][]byte {
 	seen := make(map[string]bool, len(keys))
 	return slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
 		again := seen[string(key)]

@@ -9,34 +9,41 @@ import (
 
 // This file parses regrid's own commands: REG.* and LEASE.*.
 
-func parseRegSet(o op.Op, args [][]byte) (op.Op, error) {
+func parseRegSet(o op.Op, args [][]byte) (_ op.Op, err error) {
 	var expiry expiryOption
 	o.Value, args = args[0], args[1:]
-	for len(args) > 0 {
+	for len(args) > 0 && err == nil {
 		if used := expiry.take(args, "keepttl", op.KeepExpiry); used > 0 {
 			args = args[used:]
-			continue
+		} else if isTie(&o, args, op.Bound) {
+			args, err = takeTie(&o, args, op.Bound)
+		} else {
+			args, err = takeCondition(&o, args)
 		}
-		var err error
-		if o, err = parseIfVersion(o, args[:min(len(args), 2)]); err != nil {
-			return o, err
-		}
-		args = args[2:]
 	}
-	err := expiry.apply(&o)
+	if err == nil {
+		err = expiry.apply(&o)
+	}
 	return o, err
 }
 
-// parseIfVersion reads arguments that are either none or IFVER and a version.
-func parseIfVersion(o op.Op, args [][]byte) (_ op.Op, err error) {
-	if len(args) == 0 {
-		return o, nil
-	}
-	if len(args) != 2 || !Is(args[0], "ifver") || o.If != op.Always {
-		return o, errSyntax
+// takeCondition reads IFVER or IFLEASE from the start of args.
+func takeCondition(o *op.Op, args [][]byte) (rest [][]byte, err error) {
+	switch {
+	case isTie(o, args, op.IfLease):
+		return takeTie(o, args, op.IfLease)
+	case len(args) < 2 || !Is(args[0], "ifver") || o.If != op.Always:
+		return nil, errSyntax
 	}
 	o.If = op.IfVersion
 	o.Version, err = parseVersion(args[1])
+	return args[2:], err
+}
+
+func parseConditions(o op.Op, args [][]byte) (_ op.Op, err error) {
+	for len(args) > 0 && err == nil {
+		args, err = takeCondition(&o, args)
+	}
 	return o, err
 }
 
@@ -50,6 +57,9 @@ func parseRegAdd(o op.Op, args [][]byte) (_ op.Op, err error) {
 		case Is(args[0], "max") && o.Flags&op.HasMax == 0:
 			o.Flags |= op.HasMax
 			o.Max, err = op.IntArg(args[1])
+		case isTie(&o, args, op.IfLease):
+			_, err = takeTie(&o, args, op.IfLease)
+			args = args[tieWords-2:]
 		default:
 			err = errSyntax
 		}
@@ -72,7 +82,7 @@ func parseRegPatch(o op.Op, args [][]byte) (op.Op, error) {
 	if err != nil {
 		return o, err
 	}
-	return parseIfVersion(o, args[2:])
+	return parseConditions(o, args[2:])
 }
 
 func parseWait(o op.Op, args [][]byte) (_ op.Op, err error) {
@@ -156,15 +166,20 @@ func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
 	if last := len(args) - 1; last >= 0 && Is(args[last], "nx") {
 		o.If, args = op.IfAbsent, args[:last]
 	}
+	if last := max(len(args)-tieWords, 0); isTie(&o, args[last:], op.Bound) {
+		_, err = takeTie(&o, args[last:], op.Bound)
+		args = args[:last]
+	}
 	if len(args) >= 2 && Is(args[0], "type") {
 		o.Type, args = op.TypeNamed(args[1]), args[2:]
 	}
 	switch {
+	case err != nil:
 	case !o.Type.Valid():
 		err = errSyntax
 	case len(args) == 2 && Is(args[0], "pxat"):
 		err = atMillis.setPositive(&o, args[1])
-	case len(args) == 3 && Is(args[0], "lease") && o.Type == op.String:
+	case len(args) == 3 && Is(args[0], "lease") && o.Type == op.String && o.Tie == op.Untied:
 		if o, err = parseRenew(o, args[1:]); err == nil && (o.Token == 0 || o.Token > o.Version) {
 			err = errVersion
 		}

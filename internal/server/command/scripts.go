@@ -142,18 +142,21 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 	switch {
 	case err != nil:
 		return Parsed{}, err
-	case len(keys) > 1:
-		return Parsed{}, SeveralKeys(keys)
-	case len(keys) == 1:
+	case len(keys) > 0:
 		p.Key = keys[0]
 	default:
-		o.Flags, p.Write = o.Flags|op.NoKey, p.HasID
+		o.Flags, p.Write, p.Keyless = o.Flags|op.NoKey, p.HasID, true
 	}
 	// A script without a key needs no access, unless it leaves a receipt in the empty key.
 	if p.Write {
 		p.Access = acl.ReadWrite
-	} else if len(keys) == 1 {
+	} else if len(keys) > 0 {
 		p.Access = acl.Read
+	}
+	if len(keys) > 1 {
+		if err := list(keys, p.Access, &o, &p); err != nil {
+			return Parsed{}, err
+		}
 	}
 	if o.Value, err = scripts.resolve(s.form, args[1]); err != nil {
 		return Parsed{}, err
@@ -192,9 +195,9 @@ func CallSelect(args [][]byte) error {
 	return nil
 }
 
-// ParseCall parses what a script passes to redis.call: a command, of which
-// args[0] is the name, on the script's own key.
-func ParseCall(args [][]byte, buf, key []byte) (Parsed, error) {
+// ParseCall parses what a script passes to redis.call: a command, of which args[0] is the name.
+// The caller must check that its keys are the script's.
+func ParseCall(args [][]byte, buf []byte) (Parsed, error) {
 	s := Lookup(args[0])
 	switch {
 	case s == nil:
@@ -203,18 +206,15 @@ func ParseCall(args [][]byte, buf, key []byte) (Parsed, error) {
 		return Parsed{}, errCallArity
 	case !s.right.IsCallable():
 		return Parsed{}, errCallNotAllowed
-	case !bytes.Equal(args[1], key):
-		return Parsed{}, ErrOtherKey
 	}
 	p, err := s.Parse(args, buf, nil)
-	if p.NeedsAdmin {
+	switch _, inValkeyToo := errors.AsType[BadArgument](err); {
+	case p.NeedsAdmin:
 		return Parsed{}, errCallNotAllowed
-	}
-	if errors.Is(err, errSeveralKeys) || errors.Is(err, errCrossSlot) {
+	case err == nil || inValkeyToo:
+		return p, err
+	case errors.Is(err, ErrCrossSlot):
 		return Parsed{}, ErrOtherKey
 	}
-	if errors.Is(err, op.TooLong) || errors.Is(err, errTooLarge) {
-		err = Unsupported{err}
-	}
-	return p, err
+	return Parsed{}, Unsupported{err}
 }

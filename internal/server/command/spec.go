@@ -1,5 +1,5 @@
-// Package command turns the commands that clients send into operations on one
-// register, and compact replies into RESP. It knows spellings, options and
+// Package command turns the commands that clients send into operations on
+// registers, and compact replies into RESP. It knows spellings, options and
 // Redis's error texts; what an operation does is up to package register.
 package command
 
@@ -23,11 +23,16 @@ type Spec struct {
 	Arity int
 	// Write is set if the command may change its register.
 	Write bool
-	// FirstKey is zero for a script, which says how many keys it has.
+	// FirstKey is zero for a script.
 	FirstKey, LastKey, KeyStep int
+	// Counted is set if its third word is the number of keys that follow that.
+	Counted bool
+	// KeyWords are the options that are followed by a key.
+	KeyWords []string
 
-	form form
-	// splits is set if it runs key by key when it has several.
+	form    form
+	jointly jointly
+	// splits is set if it runs key by key when its keys are in several slots.
 	splits bool
 	right  acl.Command
 	// base is the operation before parse has filled in the arguments.
@@ -48,6 +53,7 @@ const (
 	formEval
 	formEvalSHA
 	formCollection
+	formJoint
 )
 
 // Parsed is a command that is ready to be sent to its register's owner.
@@ -61,9 +67,13 @@ type Parsed struct {
 	Repeatable bool
 	// Joinable marks a write with an id that is short, quick and has a short reply.
 	Joinable bool
-	// Right is the command that a user must be allowed, and Access what it needs of Key.
-	Right  acl.Command
-	Access acl.Access
+	// Right is the command that a user must be allowed, Access what it needs of Key, and OthersAccess of op.OtherKeys.
+	Right                acl.Command
+	Access, OthersAccess acl.Access
+	// Several marks what release 5 would refuse, since it took one key for everything.
+	Several bool
+	// Keyless marks a command that names no key.
+	Keyless bool
 	// NeedsAdmin marks a restore of a version that a writer may not ask for.
 	NeedsAdmin bool
 	// Wait marks REG.WAIT, which polls for as long as Timeout.
@@ -106,7 +116,7 @@ func (s *Spec) MayGrow() bool {
 	if s.form == formCollection {
 		return collection.CommandOf(&s.base).Traits&collection.Grows != 0
 	}
-	return slices.Contains([]op.Code{op.Set, op.Patch, op.Add, op.AddFloat, op.SetBit, op.Acquire, op.Restore}, s.base.Code)
+	return s.jointly.grows || slices.Contains([]op.Code{op.Set, op.Patch, op.Add, op.AddFloat, op.SetBit, op.Acquire, op.Restore}, s.base.Code)
 }
 
 // Lookup finds a command in any case, or returns nil.
@@ -141,6 +151,8 @@ func (s *Spec) parseWithID(id op.ID, args [][]byte, buf []byte, scripts *Scripts
 		p, err = s.parseEval(id, args, buf, scripts)
 	case formPlain:
 		p, err = s.parsePlain(id, args, buf)
+	case formJoint:
+		p, err = s.parseJoint(id, args, buf)
 	case formCollection:
 		p = s.parseCollection(id, args, buf)
 	}
@@ -156,15 +168,15 @@ func (s *Spec) parseWithID(id op.ID, args [][]byte, buf []byte, scripts *Scripts
 }
 
 func (s *Spec) parsePlain(id op.ID, args [][]byte, buf []byte) (Parsed, error) {
-	if err := s.checkOneKey(args); err != nil {
-		return Parsed{}, err
+	if s.LastKey < 0 && len(args) != 1+s.KeyStep {
+		return s.parseJoint(id, args, buf)
 	}
 	o := s.base
 	o.ID = id
 	if s.parse != nil {
 		var err error
 		if o, err = s.parse(o, args[2:]); err != nil {
-			return Parsed{}, s.named(err)
+			return Parsed{}, BadArgument{s.named(err)}
 		}
 	}
 	if len(o.Value) > op.MaxValue {
@@ -176,8 +188,13 @@ func (s *Spec) parsePlain(id op.ID, args [][]byte, buf []byte) (Parsed, error) {
 	if o.Code == op.Wait {
 		p.Wait, p.Timeout, o.Millis = true, time.Duration(o.Millis)*time.Millisecond, 0
 	}
+	if o.Tie != op.Untied {
+		if err := placeLease(&o, &p); err != nil {
+			return Parsed{}, err
+		}
+	}
 	p.Op = o.Append(buf)
-	p.Joinable = p.HasID && len(p.Op)-len(buf) <= maxJoinable && (o.Code == op.Add || o.Code == op.Set && o.Shape != op.OldValue)
+	p.Joinable = p.HasID && !p.Several && len(p.Op)-len(buf) <= maxJoinable && (o.Code == op.Add || o.Code == op.Set && o.Shape != op.OldValue)
 	return p, nil
 }
 

@@ -1,16 +1,21 @@
 package command
 
-import "github.com/regrid/regrid/internal/op"
+import (
+	"slices"
 
-var specs = append(plainSpecs, collectionSpecs()...)
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/joint"
+)
+
+var specs = slices.Concat(plainSpecs, collectionSpecs(), jointSpecs)
 
 var plainSpecs = []*Spec{
 	read("reg.get", 2, op.Versioned),
-	read("reg.stamp", 2, op.Stamp),
-	write("reg.set", -3, op.Op{Code: op.Set, Expiry: op.NoExpiry}, parseRegSet),
-	write("reg.add", -3, op.Op{Code: op.Add, Shape: op.VerdictNumber}, parseRegAdd),
-	write("reg.patch", -4, op.Op{Code: op.Patch}, parseRegPatch),
-	write("reg.del", -2, op.Op{Code: op.Delete}, parseIfVersion),
+	read("reg.stamp", -2, op.Stamp).atomically(joint.Stamp, 1),
+	write("reg.set", -3, op.Op{Code: op.Set, Expiry: op.NoExpiry}, parseRegSet).tied(op.IfLease, op.Bound),
+	write("reg.add", -3, op.Op{Code: op.Add, Shape: op.VerdictNumber}, parseRegAdd).tied(op.IfLease),
+	write("reg.patch", -4, op.Op{Code: op.Patch}, parseRegPatch).tied(op.IfLease),
+	write("reg.del", -2, op.Op{Code: op.Delete}, parseConditions).tied(op.IfLease),
 	readWith("reg.wait", 4, op.Wait, parseWait),
 	write("reg.resolve", 3, op.Op{Code: op.Resolve}, parseResolve),
 	write("lease.acquire", 4, op.Op{Code: op.Acquire, Shape: op.VerdictValue}, parseAcquire),
@@ -19,15 +24,15 @@ var plainSpecs = []*Spec{
 	{Name: "once", Arity: -4, Write: true, FirstKey: 3, LastKey: 3, KeyStep: 1, form: formOnce},
 
 	read("reg.dump", 2, op.Dump),
-	write("reg.restore", -4, op.Op{Code: op.Restore, Expiry: op.NoExpiry}, parseRestore),
+	write("reg.restore", -4, op.Op{Code: op.Restore, Expiry: op.NoExpiry}, parseRestore).tied(op.Bound),
 	readWith("reg.floor", -2, op.Get, parseFloor),
 	write("reg.raisefloor", -3, op.Op{Code: op.RaiseFloor}, parseRaiseFloor),
 
 	read("get", 2, op.OldValue),
-	read("mget", -2, op.OldValueList).keyByKey(),
+	read("mget", -2, op.OldValueList).keyByKey(joint.MGet),
 	read("strlen", 2, op.Length),
-	read("exists", -2, op.Applied).keyByKey(),
-	read("touch", -2, op.Applied).keyByKey(),
+	read("exists", -2, op.Applied).keyByKey(joint.Exists),
+	read("touch", -2, op.Applied).keyByKey(joint.Exists),
 	read("type", 2, op.TypeName),
 	readWith("getrange", 4, op.GetRange, parseGetRange),
 	readWith("substr", 4, op.GetRange, parseGetRange),
@@ -37,8 +42,8 @@ var plainSpecs = []*Spec{
 	write("setex", 4, set(op.Always, op.OKOrNil), parseSetEx(inSeconds)),
 	write("psetex", 4, set(op.Always, op.OKOrNil), parseSetEx(inMillis)),
 	write("getset", 3, set(op.Always, op.OldValue), parseValue),
-	write("mset", -3, set(op.Always, op.OKOrNil), parseValue).keysEvery(2),
-	write("msetnx", -3, set(op.IfAbsent, op.Applied), parseValue).keysEvery(2),
+	write("mset", -3, set(op.Always, op.OKOrNil), parseValue).atomically(joint.MSet, 2),
+	write("msetnx", -3, set(op.IfAbsent, op.Applied), parseValue).atomically(joint.MSetNX, 2),
 	write("append", 3, op.Op{Code: op.Patch, Shape: op.Length, Flags: op.AtEnd}, parseValue),
 	write("setrange", 4, op.Op{Code: op.Patch, Shape: op.Length}, parseRange),
 
@@ -54,8 +59,8 @@ var plainSpecs = []*Spec{
 	write("incrbyfloat", 3, op.Op{Code: op.AddFloat, Shape: op.Sum}, parseValue),
 	write("increx", -2, op.Op{Code: op.Add, Shape: op.SumAndStep}, parseIncrEx),
 
-	write("del", -2, op.Op{Code: op.Delete, Shape: op.Applied}, nil).keyByKey(),
-	write("unlink", -2, op.Op{Code: op.Delete, Shape: op.Applied}, nil).keyByKey(),
+	write("del", -2, op.Op{Code: op.Delete, Shape: op.Applied}, nil).keyByKey(joint.Del),
+	write("unlink", -2, op.Op{Code: op.Delete, Shape: op.Applied}, nil).keyByKey(joint.Del),
 	write("getdel", 2, op.Op{Code: op.Delete, Shape: op.OldValue}, nil),
 	write("delifeq", 3, op.Op{Code: op.Delete, Shape: op.Applied, If: op.IfEqual}, parseMatch),
 	write("delex", -2, op.Op{Code: op.Delete, Shape: op.Applied}, parseDelEx),
@@ -100,17 +105,11 @@ func read(name string, arity int, shape op.Shape) *Spec {
 }
 
 func eval(name string, form form, flags op.Flags) *Spec {
-	return &Spec{Name: name, Arity: -3, Write: flags&op.ReadOnly == 0, form: form, base: op.Op{Code: op.Eval, Flags: flags}}
+	return &Spec{Name: name, Arity: -3, Write: flags&op.ReadOnly == 0, Counted: true, form: form, base: op.Op{Code: op.Eval, Flags: flags}}
 }
 
-// keysEvery marks a command that is atomic for several keys in Redis, and takes one here.
-func (s *Spec) keysEvery(step int) *Spec {
-	s.LastKey, s.KeyStep = -1, step
-	return s
-}
-
-// keyByKey marks a command all of whose arguments are keys.
-func (s *Spec) keyByKey() *Spec {
+// keyByKey marks a command all of whose arguments are keys, and which need not be atomic across slots.
+func (s *Spec) keyByKey(c joint.Command) *Spec {
 	s.splits = true
-	return s.keysEvery(1)
+	return s.atomically(c, 1)
 }

@@ -2,9 +2,11 @@ package command
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/joint"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -47,37 +49,37 @@ func (t *Transaction) Empty() bool { return len(t.Steps)+len(t.Guards) == 0 }
 var execRight = acl.Named("exec")
 
 // Join makes one operation of a transaction that is not empty. Its Access is what the
-// id and the guards need, besides that of each step.
+// id needs. The caller must check that of each step, and that each guard's key may be read.
 func (t *Transaction) Join() (Parsed, error) {
 	if t.Empty() || len(t.Steps) > op.MaxSteps {
 		return Parsed{}, errMultiLength
 	}
-	o := op.Op{Code: op.Multi, ID: t.ID}
-	joined := Parsed{Key: t.key(), HasID: t.ID != op.ID{}, Right: execRight}
+	o, all := op.Op{Code: op.Multi, ID: t.ID}, places{first: t.key()}
+	joined := Parsed{Key: all.first, HasID: t.ID != op.ID{}, Right: execRight}
 	if joined.HasID {
 		joined.Write, joined.Access = true, acl.Write
 	}
-	for _, guard := range t.Guards {
-		if !bytes.Equal(guard.Key, joined.Key) {
-			return Parsed{}, SeveralKeys(t.keys())
-		}
-		joined.Access |= acl.Read
-		if o.If == op.Always || guard.Stamp < o.Version {
-			o.If, o.Version = op.IfUnchanged, guard.Stamp
-		}
-	}
-	for _, step := range t.Steps {
-		switch {
-		case !bytes.Equal(step.Key, joined.Key):
-			return Parsed{}, SeveralKeys(t.keys())
-		case step.HasID:
+	for i := range t.Steps {
+		step := &t.Steps[i]
+		if step.HasID {
 			return Parsed{}, errIDInMulti
 		}
 		joined.Write = joined.Write || step.Write
-		o.Items = wire.AppendBytes(o.Items, step.Op)
+		joined.Several = joined.Several || step.Several || !bytes.Equal(step.Key, all.first)
+		o.Items = wire.AppendBytes(o.Items, step.within(&all))
 	}
+	for _, guard := range t.Guards {
+		if place := all.of(guard.Key); place > 0 {
+			o.Guards, joined.Several = op.AppendGuard(o.Guards, place, guard.Stamp), true
+		} else if o.If == op.Always || guard.Stamp < o.Version {
+			o.If, o.Version = op.IfUnchanged, guard.Stamp
+		}
+	}
+	o.Keys = all.others
 	joined.Op = o.Append(nil)
 	switch {
+	case all.err != nil:
+		return Parsed{}, all.err
 	case len(joined.Key) > op.MaxKey:
 		return Parsed{}, errKeyTooLong
 	case len(joined.Op) > op.MaxSize:
@@ -86,19 +88,43 @@ func (t *Transaction) Join() (Parsed, error) {
 	return joined, nil
 }
 
-func (t *Transaction) keys() (keys [][]byte) {
-	for _, step := range t.Steps {
-		keys = append(keys, step.Key)
+// within returns the operation as a step of one with all these keys.
+func (p *Parsed) within(all *places) []byte {
+	if p.Keyless || !p.Several && all.of(p.Key) == 0 {
+		return p.Op
 	}
-	for _, guard := range t.Guards {
-		keys = append(keys, guard.Key)
-	}
-	return keys
+	var o op.Op
+	o.Decode(p.Op)
+	Relocate(&o, p.Key, all.of)
+	return o.Append(make([]byte, 0, len(p.Op)+8))
 }
 
+// key returns the first that is named. Without any, the empty key stands in.
 func (t *Transaction) key() []byte {
-	if len(t.Steps) > 0 {
-		return t.Steps[0].Key
+	for i := range t.Steps {
+		if !t.Steps[i].Keyless {
+			return t.Steps[i].Key
+		}
 	}
-	return t.Guards[0].Key
+	if len(t.Guards) > 0 {
+		return t.Guards[0].Key
+	}
+	return nil
+}
+
+// Saying returns a step that only gives a compact reply.
+func Saying(reply []byte) Parsed {
+	o := op.Op{Code: op.Joint, Number: int64(joint.Say), Items: wire.AppendBytes(nil, reply)}
+	return Parsed{Op: o.Append(nil), Several: true, Keyless: true}
+}
+
+// FailingStep takes an error of Parse within a transaction. A BadArgument becomes a step that gives it.
+// That keeps its first key, since clients may take that for the one to which the transaction's id belongs.
+func (s *Spec) FailingStep(args [][]byte, err error) (Parsed, error) {
+	if _, late := errors.AsType[BadArgument](err); !late || !s.right.IsCallable() || s.base.Code == op.Wait {
+		return Parsed{}, err
+	}
+	p := Saying(op.AppendText(nil, op.Error, err.Error()))
+	p.Key, p.Keyless, p.Right = args[1], false, s.right
+	return p, nil
 }

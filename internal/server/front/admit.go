@@ -23,7 +23,7 @@ func (s *session) startsRequest(spec *command.Spec, args [][]byte) bool {
 	case s.transaction != nil:
 		return command.Is(args[0], "exec") || command.IsOnceExec(args)
 	}
-	return spec != nil && spec != waitSpec
+	return spec != nil && spec != waitSpec || command.Is(args[0], "watch")
 }
 
 var waitSpec = command.Lookup([]byte("reg.wait"))

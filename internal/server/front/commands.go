@@ -27,11 +27,14 @@ func (s *session) execute(args [][]byte) {
 	} else if refusal = s.admit(admission.Command{Size: s.arrivals.size, HeldBack: s.arrivals.waited(s.worker.now), Retried: s.native}); s.waits {
 		return
 	}
-	if s.worker.counters.Commands++; refusal != "" {
+	switch s.worker.counters.Commands++; {
+	case refusal == "":
+		s.dispatch(spec, args)
+	case spec == nil && s.transaction == nil:
+		s.refuseWatch(refusal)
+	default:
 		s.turnAway(refusal) // unparsed, since this may be most of the node's work
-		return
 	}
-	s.dispatch(spec, args)
 }
 
 // dispatch runs a command that has been admitted.
@@ -118,8 +121,8 @@ var unsupported = []struct {
 		"blpop brpop blmove blmpop brpoplpush bzpopmin bzpopmax bzmpop")},
 	{"a list grows only at its ends", []string{"linsert"}},
 	{"a hash expires as a whole, with EXPIRE", strings.Fields("hexpire hpexpire hexpireat hpexpireat httl hpttl hpersist hsetex hgetex")},
-	{"regrid is atomic for one key only", strings.Fields(`rename renamenx copy move bitop lcs msetex lmove rpoplpush lmpop zmpop smove
-		sunion sinter sdiff sunionstore sinterstore sdiffstore zunion zinter zdiff zunionstore zinterstore zdiffstore zrangestore`)},
+	{"use a script or a transaction on keys with one hash tag", strings.Fields("bitop lcs msetex lmpop zmpop sintercard zunion zinter zdiff zintercard zrangestore")},
+	{"there is only database 0", []string{"move", "swapdb"}},
 	{"use SETBIT and GETBIT, or SETRANGE in a script (EVAL)", strings.Fields("bitfield bitfield_ro")},
 	{"a channel is a key: SUBSCRIBE to it by name, and write it to publish; there are no patterns or keyspace notifications", strings.Fields("publish spublish psubscribe pubsub")},
 	{"use SCAN, which lists the keys a page at a time", []string{"keys", "randomkey"}},

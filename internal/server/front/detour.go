@@ -48,12 +48,6 @@ func (s *session) diverts(args [][]byte, key []byte) bool {
 	return s.origin == builtin.StockOnClusterPort && s.considerDetour(args, key)
 }
 
-// divertsAll is diverts for several keys. Those of different slots have no one place to go.
-func (s *session) divertsAll(args, keys [][]byte) bool {
-	elsewhere := func(key []byte) bool { return keyslot.Of(key) != keyslot.Of(keys[0]) }
-	return s.origin == builtin.StockOnClusterPort && !slices.ContainsFunc(keys, elsewhere) && s.considerDetour(args, keys[0])
-}
-
 func (s *session) considerDetour(args [][]byte, key []byte) bool {
 	guide, d := s.server.guide, s.detours
 	visit := topology.Visit{Slot: keyslot.Of(key), Library: client{s}.Library()}

@@ -2,7 +2,10 @@ package front
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"slices"
+	"unsafe"
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
@@ -15,35 +18,40 @@ import (
 // guard is what WATCH leaves for the next EXEC. Some clients never look at the
 // reply to WATCH, so one that fails must fail the EXEC too.
 type guard struct {
-	command.Guard
-	// set says that the stamp has been read.
+	keys []command.Guard
+	// bytes is the memory that they take.
+	bytes int
+	// set says that all their stamps have been read.
 	set bool
 }
 
 var stampCommand = command.Lookup([]byte("reg.stamp"))
 
-// watchKey serves WATCH. It is a job, so an EXEC behind it waits for the stamp.
-func (s *session) watchKey(keys [][]byte) {
-	parsed, err := stampCommand.Parse([][]byte{nil, keys[0]}, nil, nil)
-	earlier := s.guard
-	if earlier != nil && earlier.set {
-		keys = append(keys[:len(keys):len(keys)], earlier.Key)
+func parseStamp(keys [][]byte) (command.Parsed, error) {
+	return stampCommand.Parse(append([][]byte{nil}, keys...), nil, nil)
+}
+
+// watchKeys serves WATCH. It is a job, so an EXEC behind it waits for the stamps.
+func (s *session) watchKeys(keys [][]byte) {
+	g := cmp.Or(s.guard, &guard{set: true})
+	if !g.set {
+		*g = guard{}
 	}
-	for _, key := range keys {
-		if err == nil && !bytes.Equal(key, parsed.Key) {
-			err = command.SeveralKeys(keys)
-		}
+	all := make([][]byte, len(g.keys))
+	for i, earlier := range g.keys {
+		all[i] = earlier.Key
 	}
-	switch {
+	all = command.Distinct(append(all, keys...)) // A key's first WATCH decides.
+	switch _, err := parseStamp(all); {
 	case err != nil:
 		s.refuseWatch(err.Error())
-	case !s.user.MayUse(parsed.Key, acl.Read):
+	case !s.mayUseEach(slices.Values(keys), acl.Read):
 		s.refuseWatch(errNoKeyRight)
-	case earlier != nil:
-		s.replyOK() // the first WATCH decides
+	case !g.set || len(all) == len(g.keys):
+		s.replyOK()
 	default:
-		s.guard = &guard{Guard: command.Guard{Key: bytes.Clone(parsed.Key)}}
-		s.replyLater(s.server.readStamp(s.guard, parsed))
+		s.guard = g
+		s.replyLater(s.server.readStamps(g, all[len(g.keys):]))
 	}
 }
 
@@ -52,23 +60,38 @@ func (s *session) refuseWatch(text string) {
 	s.refuse(text)
 }
 
-func (s *Server) readStamp(g *guard, parsed command.Parsed) builtin.Work {
-	req := new(engine.Request)
+// readStamps adds keys to a guard, and returns the work that gives them their stamps.
+func (s *Server) readStamps(g *guard, keys [][]byte) builtin.Work {
+	for _, key := range keys {
+		g.keys = append(g.keys, command.Guard{Key: bytes.Clone(key)})
+		g.bytes += len(key) + 2*int(unsafe.Sizeof(command.Guard{}))
+	}
+	g.set = false
+	added, req := g.keys[len(g.keys)-len(keys):], new(engine.Request)
+	parsed, _ := parseStamp(keys)
 	fill(req, parsed)
 	return func(ctx context.Context) ([]byte, error) {
 		if _, err := s.execute(ctx, []*engine.Request{req}); err != nil {
 			return nil, err
 		}
-		stamp, _, _ := op.NextToken(req.Reply)
-		if stamp.Kind != op.Int {
+		stamps, _ := op.ParseReply(req.Reply)
+		if stamps.Kind == op.Int {
+			stamps.Items = []op.Reply{stamps}
+		}
+		if len(stamps.Items) != len(added) {
 			return command.AppendRESP(nil, req.Reply, false), nil
 		}
-		g.Stamp, g.set = uint64(stamp.Int), true
+		for i, stamp := range stamps.Items {
+			added[i].Stamp = uint64(stamp.Int)
+		}
+		g.set = true
 		return resp.AppendSimple(nil, "OK"), nil
 	}
 }
 
 func (s *session) unwatch([][]byte) {
-	s.guard = nil
-	s.replyOK()
+	if s.transaction == nil {
+		s.guard = nil
+	}
+	s.say(op.AppendOK(nil))
 }

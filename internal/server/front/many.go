@@ -14,7 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// This file runs MGET, DEL and their like on several keys. Each key gets a call of its own, as if the client
+// This file runs MGET, DEL and their like on keys of several slots. Each key gets a call of its own, as if the client
 // had pipelined a command for it. So each keeps its place in the connection's order, and all limits on
 // pipelines hold. Their replies are joined as they reach the head of the line; see journal/many-keys.md.
 
@@ -54,7 +54,7 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 		s.replyError(err.Error())
 		return
 	}
-	if s.goesByFirstKey(split.Each.Op) {
+	if _, acks := op.AckingLane(split.Each.Op); acks && s.origin == builtin.Own { // It would settle that id by asking the first key alone.
 		s.replyError(errFirstKeyOnly)
 		return
 	}
@@ -70,11 +70,11 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 		}
 		keys = wire.AppendBytes(keys, key)
 	}
-	if s.divertsAll(args, split.Keys) || !s.mayStart(&split.Each) {
+	if !s.mayStart(&split.Each) {
 		return
 	}
-	if s.lacksID(&split.Each) {
-		s.replyError(errNeedsID)
+	if refusal := s.unfit(&split.Each); refusal != "" {
+		s.replyError(refusal)
 		return
 	}
 	s.worker.counters.ByCommand[split.Each.Right].Calls++
@@ -84,13 +84,6 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 		since: s.worker.now - s.arrivals.waited(s.worker.now),
 	}
 	s.continueManyKeys()
-}
-
-// goesByFirstKey reports whether one of regrid's clients would take an operation's first key for all. Those of release 5 order their
-// retries by it, so a read could overtake a write of another key. And all settle an acking id by asking that key alone.
-func (s *session) goesByFirstKey(operation []byte) bool {
-	_, acks := op.AckingLane(operation)
-	return s.origin == builtin.Own && (acks || !s.profile.Keywise)
 }
 
 // continueManyKeys starts keys while there is room, and reports whether it did anything.

@@ -58,16 +58,16 @@ func TestSeveralKeysRunOneByOneOrAreRefused(t *testing.T) {
 		EXISTS a absent a         -> 2
 		TOUCH a b absent          -> 2
 		DEL a b absent a          -> 2
-		ONCE x:1 UNLINK a a       -> 1
+		ONCE x:1 UNLINK a a b     -> 2
 		ONCE x:1 MGET a b         -> -ERR ONCE needs a write command...
 		ONCE x DEL a b            -> -ERR invalid operation id...
 		MGET a ` + strings.Repeat("k", op.MaxKey+1) + ` -> -ERR key is longer...
 		MSET a 1 b 2              -> -CROSSSLOT ...
-		MSETNX {a}1 1 {a}2 2      -> -ERR regrid is atomic for one key only...
+		RENAME a b                -> -CROSSSLOT ...
 		EVAL return 3 {a}1 {a}2 b -> -CROSSSLOT ...
 		MULTI                     -> OK
 		DEL a b                   -> -CROSSSLOT ...
-		MGET {a}1 {a}2            -> -ERR regrid is atomic for one key only...
+		MGET {a}1 {a}2            -> QUEUED
 		EXEC                      -> -EXECABORT ...`)
 }
 
@@ -167,10 +167,10 @@ func TestManyKeysAreBoundedAsAPipelineIs(t *testing.T) {
 func TestJoinedReplyIsBounded(t *testing.T) {
 	r := startNamesRig(t, Config{})
 	c := r.dial()
-	if got := c.do("MGET" + strings.Repeat(" big", 15)).Elems; len(got) != 15 || string(got[14].Bytes) != megabyte {
+	if got := c.do("MGET a" + strings.Repeat(" big", 15)).Elems; len(got) != 16 || string(got[15].Bytes) != megabyte {
 		t.Errorf("got %d values", len(got))
 	}
-	c.converse("MGET" + strings.Repeat(" big", 5000) + " -> -ERR the reply would be longer than...\nMGET a b -> [\"a\" \"b\"]")
+	c.converse("MGET a" + strings.Repeat(" big", 5000) + " -> -ERR the reply would be longer than...\nMGET a b -> [\"a\" \"b\"]")
 	r.await("the memory to be returned", func(s stats.Stats) bool { return s.BufferedBytes < 1<<20 })
 	if reads := r.server.Stats().Reads.Count; reads > 100 {
 		t.Errorf("%d values were fetched", reads)
@@ -192,7 +192,7 @@ func TestClientThatReadsLateGetsAllItsKeys(t *testing.T) {
 	const commands = 8
 	r := startNamesRig(t, Config{})
 	c := r.dial()
-	c.sendRaw(strings.Repeat(encode("MGET"+strings.Repeat(" big", 15)), commands))
+	c.sendRaw(strings.Repeat(encode("MGET a"+strings.Repeat(" big", 15)), commands))
 	r.await("a backlog", func(s stats.Stats) bool { return s.BufferedBytes >= maxUnsentBytes && s.InFlight == 0 })
 	r.server.eachSession(func(s *session) {
 		if s.many != nil {
@@ -200,7 +200,7 @@ func TestClientThatReadsLateGetsAllItsKeys(t *testing.T) {
 		}
 	})
 	for range commands {
-		if got := c.read(); len(got.Elems) != 15 {
+		if got := c.read(); len(got.Elems) != 16 {
 			t.Fatalf("got %.100s", got)
 		}
 	}

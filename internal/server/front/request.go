@@ -27,9 +27,12 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 	c := s.worker.calls.take()
 	c.request.Op = borrow(c.request.Op, s.arrivals.size)
 	parsed, err := spec.Parse(args, c.request.Op, &s.server.scripts)
+	if err != nil && s.transaction != nil {
+		parsed, err = spec.FailingStep(args, err)
+	}
 	s.worker.counters.ByCommand[parsed.Right].Calls++
 	switch {
-	case err != nil && s.transaction == nil && spec.Splits(args):
+	case err != nil && s.transaction == nil && spec.Splits(args, err):
 		s.startManyKeys(spec, args)
 	case err != nil && spec.Name == "once" && len(args) > 2 && s.isUnknown(args[2]):
 		s.refuseUnknown(builtin.Lower(args[2]), args[2])
@@ -37,7 +40,7 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 		s.refuse(err.Error())
 	case !s.user.MayRun(parsed.Right) && !s.waitsInLine(&parsed, args):
 		s.refuse(s.denial(parsed.Right))
-	case !s.user.MayUse(parsed.Key, parsed.Access):
+	case !s.user.MayUse(parsed.Key, parsed.Access) || parsed.Several && !s.mayUseEach(op.OtherKeys(parsed.Op), parsed.OthersAccess):
 		s.refuse(errNoKeyRight)
 	case parsed.NeedsAdmin && !s.user.MayRun(acl.Admin):
 		s.refuse("NOPERM only an admin can restore so high a version")
@@ -59,9 +62,9 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 		s.worker.calls.give(c)
 		return
 	}
-	if s.lacksID(&parsed) {
+	if refusal := s.unfit(&parsed); refusal != "" {
 		s.worker.calls.give(c)
-		s.replyError(errNeedsID)
+		s.replyError(refusal)
 		return
 	}
 	if s.user.Confined(parsed.Write) {
@@ -123,8 +126,15 @@ func (s *session) count(c *call, sign int) {
 // bytes is what c's request counts for in admission.
 func (c *call) bytes() int { return len(c.request.Op) + c.commands()*admission.Overhead }
 
-func (s *session) lacksID(parsed *command.Parsed) bool {
-	return s.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable
+// unfit says why a sound command may not run on this connection, if it may not.
+func (s *session) unfit(parsed *command.Parsed) string {
+	switch {
+	case s.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
+		return errNeedsID
+	case parsed.Several && s.origin == builtin.Own && !s.profile.Keywise:
+		return errFirstKeyOnly // The clients of release 5 order their retries by each command's first key alone.
+	}
+	return ""
 }
 
 // fill makes req ask for an operation, and takes over parsed.Op.
@@ -170,13 +180,17 @@ func (s *session) repeat(c *call) bool {
 		return false
 	}
 	for later := c.next; later != nil; later = later.next {
-		if bytes.Equal(later.request.Key, req.Key) {
+		if mayShareAKey(&later.request, req) {
 			return false
 		}
 	}
 	req.Queued, c.heldBack, c.started = waited, waited, w.now
 	s.submit(c)
 	return true
+}
+
+func mayShareAKey(a, b *engine.Request) bool {
+	return a.Slot == b.Slot && (bytes.Equal(a.Key, b.Key) || op.HasKeys(a.Op) || op.HasKeys(b.Op))
 }
 
 func (s *session) answerRequest(c *call) {

@@ -169,6 +169,9 @@ func (s *session) account() {
 	if s.transaction != nil {
 		held += s.transaction.held()
 	}
+	if s.guard != nil {
+		held += s.guard.bytes
+	}
 	if s.subscriber != nil {
 		held += s.subscriber.bytes
 	}

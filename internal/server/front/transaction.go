@@ -3,15 +3,17 @@ package front
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"unsafe"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 )
 
 // transaction gathers the commands between MULTI and EXEC. They reach the owner as
-// one operation, so they must all name one key.
+// one operation, so their keys must share a slot.
 type transaction struct {
 	steps []command.Parsed
 	bytes int
@@ -32,7 +34,7 @@ func (t *transaction) doom() { t.steps, t.bytes, t.doomed = nil, 0, true }
 const errUnopened = "ERR MULTI was refused, so no command runs until EXEC or DISCARD"
 
 func errNotInMulti(name string) string {
-	return fmt.Sprintf("ERR '%s' cannot be part of a transaction, which holds reads and writes of one key", name)
+	return fmt.Sprintf("ERR '%s' cannot be part of a transaction, which holds reads and writes of keys", name)
 }
 
 // refuse answers a command that is wrong in itself. It dooms an open transaction.
@@ -96,6 +98,15 @@ func (s *session) queue(step command.Parsed) {
 	}
 }
 
+// say gives a compact reply that needs no register. In a transaction, EXEC gives it.
+func (s *session) say(reply []byte) {
+	if s.transaction != nil {
+		s.queue(command.Saying(reply))
+	} else {
+		s.reply(command.AppendRESP(s.scratch(), reply, s.resp3))
+	}
+}
+
 func (s *session) discard([][]byte) {
 	if s.transaction == nil {
 		s.replyError("ERR DISCARD without MULTI")
@@ -121,7 +132,7 @@ func (s *session) finishTransaction(once [][]byte) {
 	case g == nil:
 		s.startTransaction(&command.Transaction{Steps: t.steps}, once)
 	case g.set:
-		s.startTransaction(&command.Transaction{Steps: t.steps, Guards: []command.Guard{g.Guard}}, once)
+		s.startTransaction(&command.Transaction{Steps: t.steps, Guards: g.keys}, once)
 	default:
 		s.replyError("EXECABORT Transaction discarded because its WATCH was refused.")
 	}
@@ -138,10 +149,11 @@ func (s *session) startTransaction(t *command.Transaction, once [][]byte) {
 		s.reply(resp.AppendArray(s.scratch(), 0))
 		return
 	}
+	hidden := func(g command.Guard) bool { return !s.user.MayUse(g.Key, acl.Read) }
 	switch parsed, err := t.Join(); {
 	case err != nil:
 		s.replyError(err.Error())
-	case !s.user.MayUse(parsed.Key, parsed.Access):
+	case !s.user.MayUse(parsed.Key, parsed.Access) || slices.ContainsFunc(t.Guards, hidden):
 		s.replyError(errNoKeyRight)
 	default:
 		s.startRequest(s.worker.calls.take(), parsed)

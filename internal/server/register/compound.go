@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/joint"
 	"github.com/regrid/regrid/internal/server/script"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -25,6 +26,10 @@ func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
 	for items := wire.NewReader(o.Items); items.Len() > 0; steps++ {
 		if steps == op.MaxSteps || !step.Decode(items.Bytes()) || step.Code == op.Multi || step.ID.Time != 0 {
 			return op.AppendFault(reply, op.Malformed)
+		}
+		// A retry through a node of release 5 would be told that such a transaction cannot have run.
+		if r.env.OldExpiries && (step.Code == op.Joint || len(step.Places) > 0 || step.Tie != op.Untied || step.Flags&op.NoKey != 0 && len(r.key) > 0) {
+			return op.AppendFault(reply, op.OneKeyYet)
 		}
 	}
 	r.borrowHost()
@@ -48,11 +53,16 @@ func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
 
 var longTransaction = fmt.Sprintf("ERR the transaction exceeded its time limit of %d steps, so nothing was changed", script.MaxSteps)
 
-// host lets scripts run commands on a register.
+// host lets scripts and package joint run commands on an operation's registers.
 type host struct {
-	register  *Register
-	engine    *script.Engine
-	flags     op.Flags
+	register *Register
+	engine   *script.Engine
+	joint    joint.Runner
+	// flags and keys are those of the script that is running.
+	flags op.Flags
+	keys  scriptKeys
+	// answer is for the operations of which a joint command is made.
+	answer    []byte
 	op, reply []byte
 }
 
@@ -78,17 +88,22 @@ func (r *Register) returnHost() {
 	}
 }
 
-var errConfined = errors.New("NOPERM a script can use collections only if its user has +@hash +@set +@sortedset +@list")
+var errConfined = errors.New("NOPERM a script can use collections, RENAME and COPY only if its user has +@hash +@set +@sortedset +@list +rename +renamenx +copy")
 
 var errReadOnly = errors.New("ERR Write commands are not allowed from read-only scripts.") //nolint:staticcheck,revive // Redis's text
 
 // runScript undoes a script whose reply is an error, so that an error always
 // means that nothing changed.
 func (r *Register) runScript(o *op.Op, reply []byte) []byte {
+	if len(o.Places) > 0 && r.env.OldExpiries {
+		return op.AppendFault(reply, op.OneKeyYet)
+	}
 	r.borrowHost()
-	r.host.flags = o.Flags
+	if r.host.flags = o.Flags; !r.host.keys.take(r, o) {
+		return op.AppendFault(reply, op.Malformed)
+	}
 	start, before := len(reply), r.checkpoint()
-	job := script.Job{Source: o.Value, Key: r.key, HasKey: o.Flags&op.NoKey == 0, Args: o.Items}
+	job := script.Job{Source: o.Value, Keys: r.host.keys.given, Args: o.Items}
 	reply = r.host.engine.Run(job, r.host, &r.scripts, reply)
 	first, _, _ := op.NextToken(reply[start:])
 	r.finish(&before, first.Kind != op.Error)
@@ -122,7 +137,7 @@ func (h *host) Call(args [][]byte) (reply []byte, work time.Duration, err error)
 		return nil, 0, collection.ErrNotYet
 	}
 	h.reply, work = r.runCounted(&o, h.reply[:0])
-	if op.IsFault(h.reply, op.TooLong, op.CollectionFull, op.ReplyTooLong) { // Redis's limits are higher
+	if op.IsFault(h.reply, op.TooLong, op.CollectionFull, op.ReplyTooLong, op.CombinesTooMuch, op.OneKeyYet) { // Redis's limits are higher
 		refusal, _ := op.ParseReply(h.reply)
 		r.work += work
 		return nil, 0, refusal.Err()
@@ -131,19 +146,19 @@ func (h *host) Call(args [][]byte) (reply []byte, work time.Duration, err error)
 }
 
 func (h *host) parse(args [][]byte, o *op.Op) error {
-	p, err := command.ParseCall(args, h.op[:0], h.register.key)
-	switch {
-	case err != nil:
+	p, err := command.ParseCall(args, h.op[:0])
+	if err != nil {
 		return err
-	case h.flags&op.NoKey != 0:
+	} else if h.op = p.Op; !o.Decode(p.Op) {
+		return op.Malformed
+	}
+	switch command.Relocate(o, p.Key, h.keys.placeOf); {
+	case h.keys.strayed:
 		return command.ErrOtherKey
 	case h.flags&op.ReadOnly != 0 && p.Write:
 		return errReadOnly
-	case !o.Decode(p.Op):
-		return op.Malformed
-	case h.register.confined && p.Right.IsOnCollections():
+	case h.register.confined && p.Right.Confines():
 		return errConfined
 	}
-	h.op = p.Op
 	return nil
 }

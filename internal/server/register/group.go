@@ -86,7 +86,7 @@ func (r *Register) at(place op.Place) *Register {
 // caller to take from the budget. What is made of other commands runs in the leader.
 func (r *Register) runCounted(o *op.Op, reply []byte) (_ []byte, work time.Duration) {
 	earlier, target := r.work, r
-	if o.Code != op.Eval {
+	if o.Code != op.Eval && o.Code != op.Joint {
 		target = r.at(o.At)
 	}
 	if target == nil {

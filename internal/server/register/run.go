@@ -33,6 +33,8 @@ func (r *Register) run(o *op.Op, reply []byte) []byte {
 		return r.runMulti(o, reply)
 	case op.Eval:
 		return r.runScript(o, reply)
+	case op.Joint:
+		return r.runJoint(o, reply)
 	case op.Resolve:
 		return append(reply, closedReply...)
 	case op.Wait:

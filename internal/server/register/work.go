@@ -31,7 +31,7 @@ func digitWork(digits int) time.Duration { return time.Duration(32 * digits) }
 func (r *Register) Costly(encoded []byte) bool {
 	var o op.Op
 	return max(len(encoded), len(r.value), r.chain.size) >= costlyBytes ||
-		o.Decode(encoded) && (o.Code == op.Eval || o.Code == op.Multi || o.Keys != nil && o.Tie == op.Untied ||
+		o.Decode(encoded) && (o.Code == op.Eval || o.Code == op.Multi || o.Code == op.Joint ||
 			o.Code == op.Patch && o.Number >= costlyBytes || o.Code == op.SetBit && o.Number/8 >= costlyBytes || r.kind != op.String && r.mayRange(&o))
 }
 

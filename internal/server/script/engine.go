@@ -44,8 +44,7 @@ type Host interface {
 // Job is one run of a script.
 type Job struct {
 	Source []byte
-	Key    []byte
-	HasKey bool
+	Keys   [][]byte
 	// Args is a series of byte strings, each written by wire.AppendBytes.
 	Args []byte
 }
@@ -155,22 +154,20 @@ var keyKeys, keyArgs = lua.Key("KEYS"), lua.Key("ARGV")
 
 func (e *Engine) setArguments(job *Job) {
 	t := &e.thread
-	t.Allocate(len(job.Key) + len(job.Args))
+	t.Allocate(len(job.Args))
 	count := 0
 	for r := wire.NewReader(job.Args); r.Len() > 0; r.Bytes() {
 		count++
 	}
-	t.Spend(2 * count)
+	t.Spend(2 * (count + max(len(job.Keys)-1, 0)))
 	args := t.NewTable(count, 0)
 	for i, r := 1, wire.NewReader(job.Args); i <= count; i++ {
 		t.Set(args, lua.Int(i), t.Copy(r.Bytes()))
 	}
-	var keys *lua.Table
-	if job.HasKey {
-		keys = t.NewTable(1, 0)
-		t.Set(keys, lua.Int(1), t.Copy(job.Key))
-	} else {
-		keys = t.NewTable(0, 0)
+	keys := t.NewTable(len(job.Keys), 0)
+	for i, key := range job.Keys {
+		t.Allocate(len(key))
+		t.Set(keys, lua.Int(i+1), t.Copy(key))
 	}
 	t.Replace(t.Globals, keyKeys, keys.Value())
 	t.Replace(t.Globals, keyArgs, args.Value())

@@ -21,7 +21,7 @@ func (echo) Call(args [][]byte) ([]byte, time.Duration, error) {
 
 func run(tb testing.TB, e *Engine, source string) string {
 	e.Refuel()
-	job := Job{Source: []byte(source), Key: []byte("k"), HasKey: true, Args: wire.AppendBytes(nil, []byte("arg"))}
+	job := Job{Source: []byte(source), Keys: [][]byte{[]byte("k")}, Args: wire.AppendBytes(nil, []byte("arg"))}
 	reply, err := op.ParseReply(e.Run(job, echo{}, new(Recent), nil))
 	if err != nil || reply.Kind == op.Error && bytes.Contains(reply.Text, []byte("inside the interpreter: runtime")) {
 		tb.Fatalf("%s: %s (%v)", source, reply.Text, err)

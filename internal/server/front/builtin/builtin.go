@@ -22,7 +22,7 @@ type Command struct {
 	Run func(c Client, args [][]byte)
 	// Subcommands are chosen by the second word, if there is one.
 	Subcommands Table
-	// InMulti is set if the command acts at once inside a transaction.
+	// InMulti is set if Run is called inside a transaction too.
 	InMulti bool
 }
 

@@ -51,17 +51,21 @@ func newCatalog(builtins builtin.Table) *catalog {
 }
 
 func describeSpec(spec *command.Spec) *entry {
-	e := &entry{name: spec.Name, arity: spec.Arity, keys: keySpec{first: spec.FirstKey, last: spec.LastKey, step: spec.KeyStep}}
+	e := &entry{name: spec.Name, arity: spec.Arity}
+	e.keys = keySpec{spec.FirstKey, spec.LastKey, spec.KeyStep, spec.Counted, spec.KeyWords, -spec.Arity}
 	if spec.Name == "once" { // It has the rights of what it wraps, and its keys too.
 		e.flags, e.categories = []string{"write", "denyoom", "noscript"}, []string{"write"}
 		return e
 	}
 	e.describeRight(acl.Named(spec.Name))
 	if spec.FirstKey == 0 {
-		e.keys.counted, e.flags = true, append(e.flags, "no_mandatory_keys", "movablekeys")
+		e.flags = append(e.flags, "no_mandatory_keys")
 		if !spec.Write {
 			e.flags = slices.Insert(e.flags, 0, "readonly")
 		}
+	}
+	if spec.Counted { // KeyWords do not count: the first key gives the slot, and at this flag some clients ask for each command's keys.
+		e.flags = append(e.flags, "movablekeys")
 	}
 	if spec.MayGrow() {
 		e.flags = slices.Insert(e.flags, 1, "denyoom")

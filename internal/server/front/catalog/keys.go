@@ -10,8 +10,11 @@ import (
 type keySpec struct {
 	// last is negative if it counts from the end.
 	first, last, step int
-	// counted is set for a script, whose third word is the number of the keys that follow it.
+	// counted is set if the third word is the number of keys that follow it.
 	counted bool
+	// words are the options that a key follows. They come no earlier than wordsFrom.
+	words     []string
+	wordsFrom int
 }
 
 var builtinKeys = map[string]keySpec{
@@ -21,12 +24,12 @@ var builtinKeys = map[string]keySpec{
 	"sunsubscribe": {first: 1, last: -1, step: 1},
 }
 
-// useOfKeys says what each command does with its keys, in Redis's words.
+// useOfKeys says what each command does with its keys, in Redis's words. What follows a semicolon is for all but the first.
 var useOfKeys = byCommand(map[string]string{
 	"RO": "strlen exists touch type reg.stamp reg.floor watch memory|usage hexists hstrlen hlen sismember scard zcard llen",
 	"RO access": `get mget getrange substr getbit bitcount bitpos ttl pttl expiretime pexpiretime
 		reg.get reg.wait reg.dump eval_ro evalsha_ro
-		hget hmget hgetall hkeys hvals hrandfield hscan smismember smembers srandmember sscan lindex lrange lpos
+		hget hmget hgetall hkeys hvals hrandfield hscan smismember smembers srandmember sscan sunion sinter sdiff lindex lrange lpos
 		zscore zmscore zcount zlexcount zrank zrevrank zrandmember zscan
 		zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex zrevrangebylex`,
 	"OW insert":        "setnx msetnx",
@@ -34,59 +37,95 @@ var useOfKeys = byCommand(map[string]string{
 	"RW insert":        "append hsetnx sadd lpush rpush lpushx rpushx",
 	"RW access insert": "lease.acquire",
 	"RW update": `setrange expire pexpire expireat pexpireat persist
-		reg.set reg.patch reg.restore reg.raisefloor lease.renew hset hmset zadd lset`,
+		reg.raisefloor lease.renew hset hmset zadd lset`,
 	"RW access update": `getset getex setbit incr decr incrby decrby incrbyfloat increx
-		reg.add reg.resolve eval evalsha hincrby hincrbyfloat zincrby`,
-	"RM delete":                       "del unlink delifeq delex reg.del lease.release",
+		reg.resolve eval evalsha hincrby hincrbyfloat zincrby`,
+	"RM delete":                       "del unlink delifeq delex lease.release",
 	"RW access delete":                "getdel spop zpopmin zpopmax lpop rpop",
 	"RW delete":                       "hdel srem zrem zremrangebyrank zremrangebyscore zremrangebylex lrem ltrim",
 	"RW access update variable_flags": "set",
+	"RW update; RO":                   "reg.set reg.patch reg.restore",
+	"RW access update; RO":            "reg.add",
+	"RM delete; RO":                   "reg.del",
+	"RW access delete; OW update":     "rename",
+	"RW access delete; OW insert":     "renamenx",
+	"RW access delete; RW insert":     "smove lmove rpoplpush",
+	"RO access; OW update":            "copy",
+	"OW update; RO access":            "sunionstore sinterstore sdiffstore zunionstore zinterstore zdiffstore",
 	// The command that it wraps may have more keys, or have them elsewhere.
 	"RW access update incomplete variable_flags": "once",
 	"not_key": "ssubscribe sunsubscribe",
 })
 
-func byCommand(commandsByUse map[string]string) map[string][]string {
-	uses := map[string][]string{}
+func byCommand(commandsByUse map[string]string) map[string]string {
+	uses := map[string]string{}
 	for use, names := range commandsByUse {
 		for name := range strings.FieldsSeq(names) {
-			uses[name] = strings.Fields(use)
+			uses[name] = use
 		}
 	}
 	return uses
 }
 
-// append appends the list of key specifications.
-func (k keySpec) append(b []byte, use []string, resp3 bool) []byte {
-	if k == (keySpec{}) {
-		return resp.AppendArray(b, 0)
+// search is a key specification: where to begin, and how to find keys from there.
+type search struct{ begin, find step }
+
+// step has names and their values, in turn.
+type step struct {
+	kind   string
+	fields []any
+}
+
+func at(index int) step { return step{"index", []any{"index", index}} }
+
+// upTo takes a last key that counts from the first, or from the end if it is negative.
+func upTo(last, every int) step {
+	return step{"range", []any{"lastkey", last, "keystep", every, "limit", 0}}
+}
+
+// searches gives the first key one of its own if the others have another use.
+func (k keySpec) searches(firstApart bool) (all []search) {
+	if firstApart && k.last != k.first {
+		all, k.first = append(all, search{at(k.first), upTo(0, 1)}), k.first+1
 	}
-	b = resp.AppendMap(resp.AppendArray(b, 1), 3, resp3)
-	b = appendWords(resp.AppendBulk(b, "flags"), "", use)
+	if k.last > 0 {
+		k.last -= k.first
+	}
+	if k.first > 0 {
+		all = append(all, search{at(k.first), upTo(k.last, k.step)})
+	}
 	if k.counted {
-		b = appendSearch(b, "begin_search", "index", resp3, number{"index", 2})
-		return appendSearch(b, "find_keys", "keynum", resp3, number{"keynumidx", 0}, number{"firstkey", 1}, number{"keystep", 1})
+		all = append(all, search{at(2), step{"keynum", []any{"keynumidx", 0, "firstkey", 1, "keystep", 1}}})
 	}
-	b = appendSearch(b, "begin_search", "index", resp3, number{"index", k.first})
-	// Unless it is negative, lastkey counts from the first.
-	last := k.last
-	if last > 0 {
-		last -= k.first
+	for _, word := range k.words {
+		all = append(all, search{step{"keyword", []any{"keyword", strings.ToUpper(word), "startfrom", k.wordsFrom}}, upTo(0, 1)})
 	}
-	return appendSearch(b, "find_keys", "range", resp3, number{"lastkey", last}, number{"keystep", k.step}, number{"limit", 0})
+	return all
 }
 
-type number struct {
-	name  string
-	value int
+// append appends the list of key specifications.
+func (k keySpec) append(b []byte, uses string, resp3 bool) []byte {
+	use, othersUse, differ := strings.Cut(uses, ";")
+	searches := k.searches(differ)
+	b = resp.AppendArray(b, len(searches))
+	for _, s := range searches {
+		b = appendWords(resp.AppendBulk(resp.AppendMap(b, 3, resp3), "flags"), "", strings.Fields(use))
+		b, use = s.find.append(s.begin.append(b, "begin_search", resp3), "find_keys", resp3), othersUse
+	}
+	return b
 }
 
-func appendSearch(b []byte, step, kind string, resp3 bool, numbers ...number) []byte {
-	b = resp.AppendMap(resp.AppendBulk(b, step), 2, resp3)
-	b = resp.AppendBulk(resp.AppendBulk(b, "type"), kind)
-	b = resp.AppendMap(resp.AppendBulk(b, "spec"), len(numbers), resp3)
-	for _, n := range numbers {
-		b = resp.AppendInt(resp.AppendBulk(b, n.name), int64(n.value))
+func (s step) append(b []byte, name string, resp3 bool) []byte {
+	b = resp.AppendMap(resp.AppendBulk(b, name), 2, resp3)
+	b = resp.AppendBulk(resp.AppendBulk(b, "type"), s.kind)
+	b = resp.AppendMap(resp.AppendBulk(b, "spec"), len(s.fields)/2, resp3)
+	for _, field := range s.fields {
+		switch field := field.(type) {
+		case int:
+			b = resp.AppendInt(b, int64(field))
+		case string:
+			b = resp.AppendBulk(b, field)
+		}
 	}
 	return b
 }

@@ -1,0 +1,119 @@
+package register
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// This file gives scripts and package joint the keys of a group.
+
+// runJoint undoes a command that fails.
+func (r *Register) runJoint(o *op.Op, reply []byte) []byte {
+	if r.env.OldExpiries {
+		return op.AppendFault(reply, op.OneKeyYet)
+	}
+	r.borrowHost()
+	before := r.checkpoint()
+	reply, err := r.host.joint.Run(o, r.host, reply)
+	r.finish(&before, err == nil)
+	if fault, ok := errors.AsType[op.Fault](err); ok {
+		return op.AppendFault(reply, fault)
+	} else if err != nil {
+		return op.AppendText(reply, op.Error, err.Error())
+	}
+	return reply
+}
+
+// Run implements joint.Registers.
+func (h *host) Run(o *op.Op) []byte {
+	var work time.Duration
+	h.answer, work = h.register.runCounted(o, h.answer[:0])
+	h.Spend(commandWork + work + scanWork(len(h.answer)))
+	return h.answer
+}
+
+// Spend implements joint.Registers.
+func (h *host) Spend(work time.Duration) { h.register.work += work }
+
+// Copy implements joint.Registers. A lease is neither copied nor replaced.
+func (h *host) Copy(from, to op.Place) error {
+	source, target := h.register.at(from), h.register.at(to)
+	if source.expiry.token|target.expiry.token != 0 {
+		return op.HeldLease
+	}
+	o := op.Op{Code: op.Restore, Shape: op.Applied, At: to, Type: source.kind, Value: source.dumped()}
+	o.Expiry, o.Millis = source.expiryToCopy()
+	if b := source.binding; b != nil {
+		o.Tie, o.LeaseAt, o.LeaseToken = op.Bound, from, b.Token
+	}
+	if source != h.register {
+		h.Spend(source.work)
+		source.work = 0
+	}
+	h.Spend(scanWork(len(o.Value)))
+	outcome, _ := op.ParseReply(h.Run(&o))
+	return outcome.Err()
+}
+
+// expiryToCopy returns one that ends when the register's does, on the clock that the client used.
+func (r *Register) expiryToCopy() (op.Expiry, int64) {
+	switch e := &r.expiry; {
+	case !e.set:
+		return op.NoExpiry, 0
+	case e.disputed:
+		r.undated = disputedRefusal
+	case e.absolute && r.deadline() > r.env.Wall/1000:
+		return op.ExpireAt, e.deadline
+	}
+	return op.ExpireIn, r.expiry.millisLeft()
+}
+
+// scriptKeys are a script's KEYS. It may use no other, even of its transaction, since its user's rights were checked for these alone.
+type scriptKeys struct {
+	given  [][]byte
+	sorted []placedKey
+	// strayed is set once another key has been asked for.
+	strayed bool
+}
+
+type placedKey struct {
+	key   []byte
+	place op.Place
+}
+
+func (a placedKey) compare(b placedKey) int { return bytes.Compare(a.key, b.key) }
+
+// take reports whether the operation has all of a script's keys.
+func (k *scriptKeys) take(r *Register, o *op.Op) bool {
+	*k = scriptKeys{given: k.given[:0], sorted: k.sorted[:0]}
+	if len(o.Places) == 0 {
+		return o.Flags&op.NoKey != 0 || k.add(r, o.At)
+	}
+	for places := wire.NewReader(o.Places); places.Len() > 0; {
+		if !k.add(r, op.Place(places.Below(op.MaxKeys))) {
+			return false
+		}
+	}
+	slices.SortFunc(k.sorted, placedKey.compare)
+	return true
+}
+
+func (k *scriptKeys) add(r *Register, place op.Place) bool {
+	key, ok := r.keyAt(place)
+	k.given, k.sorted = append(k.given, key), append(k.sorted, placedKey{key, place})
+	return ok
+}
+
+func (k *scriptKeys) placeOf(key []byte) op.Place {
+	i, found := slices.BinarySearchFunc(k.sorted, placedKey{key: key}, placedKey.compare)
+	if !found {
+		k.strayed = true
+		return 0
+	}
+	return k.sorted[i].place
+}
