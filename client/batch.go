@@ -2,11 +2,12 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/regrid/regrid/internal/resp"
 )
 
-// Batch is a list of calls for Client.Run, which costs far less than a goroutine for each.
+// Batch is a list of calls for Client.Run, which costs far less than a goroutine for each, or for Client.Commit.
 // Its methods are those of Client. The zero value is ready. It is not safe for concurrent use.
 type Batch struct {
 	items []item
@@ -69,17 +70,42 @@ func (b *Batch) Add(key string, delta int64, options ...Option) {
 
 // Eval adds a Client.Eval.
 func (b *Batch) Eval(script, key string, args []string, options ...Option) {
-	b.push(evalCall(script, key, args).withIDOnly(options), ofAny)
+	b.EvalKeys(script, []string{key}, args, options...)
 }
 
-// Exec adds a Client.ExecWith. Only its first key has a place in the batch's order.
+// EvalKeys adds a Client.EvalKeys.
+func (b *Batch) EvalKeys(script string, keys, args []string, options ...Option) {
+	b.push(evalCall(script, keys, args).withIDOnly(options), ofAny)
+}
+
+// Exec adds a Client.ExecWith. For Commit, the command may also be a read.
 func (b *Batch) Exec(name, key string, args []string, options ...Option) {
-	b.push(execCall(name, key, args).withIDOnly(options), ofAny)
+	call := execCall(name, key, args)
+	for _, word := range args { // Any of them might be a key, if it is in the right slot.
+		if call.keywise || !call.liesElsewhere(word) {
+			call.others = append(call.others, word)
+		}
+	}
+	b.push(call.withIDOnly(options), ofAny)
 }
 
 func (b *Batch) push(c *call, s shape) {
 	b.mixed = b.mixed || len(b.items) > 0 && !b.items[0].shape.goesWith(s)
 	b.items = append(b.items, item{c, s})
+}
+
+func (b *Batch) reset() {
+	for _, it := range b.items {
+		it.call.free()
+	}
+	clear(b.items)
+	b.items, b.mixed = b.items[:0], false
+}
+
+func (it item) keys(yield func(string) bool) {
+	if yield(it.call.key) {
+		slices.Values(it.call.others)(yield)
+	}
 }
 
 func (s shape) goesWith(next shape) bool { return s == next && (s == ofGet || s == ofAdd) }
@@ -118,14 +144,21 @@ func (b *Batch) stages() [][]int {
 	var stages [][]int
 	latest := make(map[string]place, len(b.items))
 	for i, it := range b.items {
-		last, seen := latest[it.call.key]
-		if seen && !last.shape.goesWith(it.shape) {
-			last.stage++
+		stage := 0
+		for key := range it.keys {
+			last, seen := latest[key]
+			if seen && !last.shape.goesWith(it.shape) {
+				last.stage++
+			}
+			stage = max(stage, last.stage)
 		}
-		if last.stage == len(stages) {
+		if stage == len(stages) {
 			stages = append(stages, nil)
 		}
-		stages[last.stage], latest[it.call.key] = append(stages[last.stage], i), place{last.stage, it.shape}
+		stages[stage] = append(stages[stage], i)
+		for key := range it.keys {
+			latest[key] = place{stage, it.shape}
+		}
 	}
 	return stages
 }
@@ -138,11 +171,7 @@ func (b *Batch) stages() [][]int {
 func (c *Client) Run(ctx context.Context, b *Batch) ([]Reply, error) {
 	replies := make([]Reply, len(b.items))
 	b.round.runAll(ctx, c, b.items, b.stages(), replies)
-	for _, it := range b.items {
-		it.call.free()
-	}
-	clear(b.items)
-	b.items, b.mixed = b.items[:0], false
+	b.reset()
 	for i := range replies {
 		if err := replies[i].Err; err != nil {
 			return replies, err

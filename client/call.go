@@ -41,20 +41,25 @@ const (
 // call is one operation, through all its attempts. Calls are pooled, so that an
 // operation allocates only the value that it returns.
 type call struct {
-	key  string
-	slot uint16
-	form form
-	id   []byte
+	key string
+	// others are its further keys, and any words that might be such. They give it its place in a batch.
+	others []string
+	slot   uint16
+	form   form
+	id     []byte
 	// givenID is set if the id is the caller's, and so may have been sent before.
 	givenID bool
-	// unfitting is set if it was given an option that it does not take.
-	unfitting bool
+	// unfitting is set if it was given an option that it does not take, and keyless if it was given no key.
+	unfitting, keyless bool
 	// keywise is set for a write that may run for some of its keys and not for others. No one register speaks for it.
 	keywise bool
 	// script is set if the command runs one.
 	script bool
 	body   []byte // the command's words, encoded
 	words  int
+	// preamble has a transaction's MULTI and steps, which are so many commands that each get a reply.
+	preamble []byte
+	queued   int
 	// mayHedge is set if the caller wants to hear that an attempt is overdue.
 	mayHedge bool
 	// toOwner is set if the attempt goes straight to the slot's owner.
@@ -76,8 +81,10 @@ type call struct {
 	sent    bool       // the node may have received this attempt
 	pending bool       // it is in one of those queues
 	failure error      // why this attempt has no reply
-	reply   resp.Value
-	elems   [3]resp.Value // room for the usual reply's elements
+	// refusedStep is the first error among the replies to the preamble.
+	refusedStep []byte
+	reply       resp.Value
+	elems       [3]resp.Value // room for the usual reply's elements
 }
 
 var calls = sync.Pool{New: func() any { return &call{done: make(chan news, 2)} }}
@@ -101,12 +108,13 @@ func (c *call) clone() *call {
 	twin.key, twin.slot, twin.form, twin.words, twin.mayHedge = c.key, c.slot, c.form, c.words, c.mayHedge
 	twin.deadline, twin.silences = c.deadline, c.silences
 	twin.id, twin.body = append(twin.id, c.id...), append(twin.body, c.body...)
+	twin.preamble, twin.queued = append(twin.preamble, c.preamble...), c.queued
 	return twin
 }
 
 func (c *call) free() {
-	if cap(c.body) <= keptBuffer {
-		*c = call{done: c.done, id: c.id[:0], body: c.body[:0]}
+	if cap(c.body)+cap(c.preamble) <= keptBuffer {
+		*c = call{done: c.done, id: c.id[:0], body: c.body[:0], preamble: c.preamble[:0]}
 		calls.Put(c)
 	}
 }
@@ -138,7 +146,11 @@ func (c *call) check() error {
 	const envelopeWords, envelopeBytes = 2, 64
 	switch {
 	case c.unfitting:
-		return fmt.Errorf("%w: this call takes no option but WithID", ErrInvalid)
+		return fmt.Errorf("%w: an option that this call does not take", ErrInvalid)
+	case c.keyless:
+		return fmt.Errorf("%w: no key", ErrInvalid)
+	case c.queued > 1+MaxSteps || len(c.preamble) > resp.MaxCommand:
+		return fmt.Errorf("%w: a transaction of %d calls and %d bytes is too large", ErrInvalid, c.queued-1, len(c.preamble))
 	case c.givenID && len(c.id) == 0:
 		return fmt.Errorf("%w: an empty operation id", ErrInvalid)
 	case c.words+envelopeWords > resp.MaxArgs || len(c.body)+len(c.id)+envelopeBytes > resp.MaxCommand:
@@ -169,6 +181,9 @@ func (c *call) appendTo(dst []byte) []byte {
 
 // receive ends an attempt with a copy of a reply in the connection's buffer.
 func (c *call) receive(v resp.Value) {
+	if c.refusedStep != nil && v.Kind == resp.Error {
+		v.Bytes = c.refusedStep
+	}
 	if len(v.Elems) > len(c.elems) {
 		c.reply = v.Clone()
 	} else {

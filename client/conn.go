@@ -130,7 +130,7 @@ func (c *conn) enqueue(call *call) (direct bool) {
 	call.watched = call.ctx != nil && c.watches(call.ctx)
 	if !c.watchdog.running {
 		c.startWatchdog()
-		direct = len(call.body)+len(call.id) <= directBytes && c.greeted.Load() && c.writing.TryLock()
+		direct = len(call.preamble)+len(call.body)+len(call.id) <= directBytes && c.greeted.Load() && c.writing.TryLock()
 	}
 	if direct {
 		c.addToBatch(call)
@@ -283,6 +283,12 @@ func (c *conn) fillBatch() {
 
 // addToBatch needs both locks.
 func (c *conn) addToBatch(call *call) {
+	if call.refusedStep = nil; call.queued > 0 && call.form != resolve {
+		c.batch = append(c.batch, call.preamble...)
+		for range call.queued {
+			c.sent.Push(nil)
+		}
+	}
 	c.batch = call.appendTo(c.batch)
 	c.sinceNews++
 	c.timeCall(call)
@@ -335,6 +341,8 @@ func (c *conn) deliver(reply resp.Value) bool {
 	c.timeReply()
 	if call := c.sent.Pop(); call != nil {
 		call.receive(reply)
+	} else if reply.Kind == resp.Error {
+		c.noteRefusedStep(reply)
 	}
 	c.stopWatchdogIfIdle()
 	return true

@@ -17,6 +17,8 @@
 //   - [Client.Watch] follows any number of registers as they change.
 //   - [Client.Get], [Client.Set], [Client.CompareAndSwap], [Client.Patch],
 //     [Client.Delete] and [Client.Wait] are the plain operations.
+//   - [Client.EvalKeys], [Client.Commit], [Client.Transact] and [Client.SetMany] change
+//     several keys at one moment, if they share a hash tag, as {a}:x and {a}:y do.
 //   - [Client.Run] makes a [Batch] of calls, for bulk work.
 //
 // Every write carries an operation id, and is sent again through another node,
@@ -32,7 +34,7 @@
 //     [Client.Resolve] to stop it; either tells what happened. An Update can only be
 //     stopped, and Acquire stops its own grant.
 //
-// Calls on one register are linearizable. Calls on different registers are not
+// Calls on the keys of one slot are linearizable. Concurrent calls are not
 // ordered. The client keeps no slice that it is given, and those that it
 // returns are the caller's.
 package client

@@ -49,8 +49,8 @@ func (e *HeldError) Unwrap() error { return ErrLeaseHeld }
 // or lost, and is safe for concurrent use.
 //
 // A process can be paused between checking a lease and acting on it. Where that
-// matters, send the Token along, and have the receiver refuse one below the
-// highest that it has seen.
+// matters, write with IfLease, or send the Token along and have the receiver
+// refuse one below the highest that it has seen.
 type Lease struct {
 	client *Client
 	key    string
@@ -115,6 +115,9 @@ func decodeGrant(v resp.Value) (grant, bool) {
 	}
 	return grant{Result: leadingResult(v), holder: string(v.Elems[2].Bytes)}, true
 }
+
+// Key is the lease's own, for IfLease and Bound.
+func (l *Lease) Key() string { return l.key }
 
 // Token is the fencing token: it is higher for each later grant of the key.
 func (l *Lease) Token() uint64 { return l.token }

@@ -54,3 +54,8 @@ func (l List) Trim(ctx context.Context, first, last int) error {
 func (l List) Remove(ctx context.Context, element string) (int, error) {
 	return do(ctx, l.client, l.write("LREM").number(0).word(element), decodeInt)
 }
+
+// MoveTo takes the first element to the back of the list at another key of the same slot, and returns it.
+func (l List) MoveTo(ctx context.Context, key string) (element string, found bool, err error) {
+	return optional(ctx, l.client, l.write("LMOVE").word(key).word("LEFT").word("RIGHT"), decodeString)
+}

@@ -47,3 +47,8 @@ func (s MemberSet) Remove(ctx context.Context, members ...string) (int, error) {
 func (s MemberSet) Pop(ctx context.Context, count int) ([]string, error) {
 	return do(ctx, s.client, s.write("SPOP").number(int64(count)), decodeStrings)
 }
+
+// MoveTo takes a member to the set at another key of the same slot, and reports whether it was there.
+func (s MemberSet) MoveTo(ctx context.Context, key, member string) (bool, error) {
+	return do(ctx, s.client, s.write("SMOVE").word(key).word(member), decodeBool)
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"strings"
 )
 
@@ -11,18 +12,23 @@ import (
 //
 // The reply is nil, an int64, a string or a []any of these.
 func (c *Client) Eval(ctx context.Context, script, key string, args []string, options ...Option) (any, error) {
-	return do(ctx, c, evalCall(script, key, args).withIDOnly(options), decodeAny)
+	return c.EvalKeys(ctx, script, []string{key}, args, options...)
 }
 
-func evalCall(script, key string, args []string) *call {
-	call := newCall(once, key).word("EVAL").word(script).number(1).word(key).all(args)
+// EvalKeys is Eval on several keys, which must share a slot, as those with one hash tag do.
+// The script changes them all at one moment, or none. The id belongs to the first.
+func (c *Client) EvalKeys(ctx context.Context, script string, keys, args []string, options ...Option) (any, error) {
+	return do(ctx, c, evalCall(script, keys, args).withIDOnly(options), decodeAny)
+}
+
+func evalCall(script string, keys, args []string) *call {
+	call := forKeys(once, keys).word("EVAL").word(script).number(int64(len(keys))).all(keys).all(args)
 	call.script = true
 	return call
 }
 
 // Exec runs any write command whose first argument is its key, at most once.
-// The reply is as for Eval. After ErrUnknown from a DEL of several keys, its ID
-// can be resolved for each of them.
+// The reply is as for Eval. A DEL of several keys is as DeleteMany.
 func (c *Client) Exec(ctx context.Context, name, key string, args ...string) (any, error) {
 	return c.ExecWith(ctx, name, key, args)
 }
@@ -34,7 +40,7 @@ func (c *Client) ExecWith(ctx context.Context, name, key string, args []string, 
 
 func execCall(name, key string, args []string) *call {
 	call := command(once, name, key).all(args)
-	call.keywise = len(args) > 0 && (strings.EqualFold(name, "DEL") || strings.EqualFold(name, "UNLINK"))
+	call.keywise = (strings.EqualFold(name, "DEL") || strings.EqualFold(name, "UNLINK")) && slices.ContainsFunc(args, call.liesElsewhere)
 	return call
 }
 

@@ -65,11 +65,15 @@ func decodeValue(v resp.Value) (Value, bool) {
 	if !shaped(v, 2, 1) {
 		return Value{}, false
 	}
-	value := Value{Version: uint64(v.Elems[0].Int), Data: v.Elems[1].Bytes}
-	if value.Data == nil && v.Elems[1].Kind == resp.Bulk {
-		value.Data = []byte{}
+	data, ok := decodeData(v.Elems[1])
+	return Value{Version: uint64(v.Elems[0].Int), Data: data}, ok
+}
+
+func decodeData(v resp.Value) ([]byte, bool) {
+	if v.Bytes == nil && v.Kind == resp.Bulk {
+		return []byte{}, true
 	}
-	return value, v.Elems[1].Kind == resp.Bulk || v.Elems[1].Kind == resp.Null
+	return v.Bytes, v.Kind == resp.Bulk || v.Kind == resp.Null
 }
 
 func leadingResult(v resp.Value) Result {

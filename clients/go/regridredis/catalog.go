@@ -47,9 +47,18 @@ type entry struct {
 var unfamiliar = entry{write: true, spans: []span{{first: 1, last: 1, step: 1}}}
 
 // span gives the positions of some keys. last counts from the end if it is negative. If counter is set, the word there gives their number.
-type span struct{ first, last, step, counter int }
+// If keyword is set, the one key follows that word, which comes no earlier than first.
+type span struct {
+	first, last, step, counter int
+	keyword                    string
+}
 
 func (s span) appendKeys(keys []string, c command) []string {
+	for at := s.first; s.keyword != "" && at+1 < len(c); at++ {
+		if strings.EqualFold(c[at], s.keyword) {
+			return append(keys, c[at+1])
+		}
+	}
 	end := s.last + 1
 	if s.counter != 0 {
 		number, _ := strconv.ParseInt(c.word(s.counter), 10, 24) // the node refuses a bad one
@@ -95,14 +104,12 @@ func (k *catalog) add(descriptions []value) {
 }
 
 func spansOf(description value) (spans []span) {
-	if !description.at(2).has("movablekeys") {
-		if first := description.at(3).number(); first != 0 {
-			spans = []span{{first: first, last: description.at(4).number(), step: description.at(5).number()}}
-		}
-		return spans
-	}
 	for _, spec := range description.at(8).elems {
-		at, find := spec.field("begin_search").field("spec").field("index").number(), spec.field("find_keys").field("spec")
+		begin, find := spec.field("begin_search").field("spec"), spec.field("find_keys").field("spec")
+		if begin.has("keyword") {
+			spans = append(spans, span{first: begin.field("startfrom").number(), keyword: strings.Clone(begin.field("keyword").text)})
+		}
+		at := begin.field("index").number()
 		s := span{first: at + find.field("firstkey").number(), last: find.field("lastkey").number(), step: find.field("keystep").number()}
 		if find.has("keynumidx") {
 			s.counter = at + find.field("keynumidx").number()
@@ -113,8 +120,11 @@ func spansOf(description value) (spans []span) {
 			spans = append(spans, s)
 		}
 	}
-	if spans == nil { // Nodes of format 5 give no specification for scripts.
+	switch first := description.at(3).number(); { // Nodes of format 5 give no specifications.
+	case spans == nil && description.at(2).has("movablekeys"):
 		return []span{{first: 3, step: 1, counter: 2}}
+	case spans == nil && first != 0:
+		return []span{{first: first, last: description.at(4).number(), step: description.at(5).number()}}
 	}
 	return spans
 }

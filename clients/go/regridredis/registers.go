@@ -10,7 +10,7 @@ import (
 )
 
 // Registers offers regrid's own commands on a client. An absent register has version 0.
-// The options of a method are the words of its command, such as "IFVER", 7.
+// The options of a method are the words of its command, such as "IFVER", 7. Each write takes "IFLEASE", a lease's key and its token.
 type Registers struct{ Client redis.UniversalClient }
 
 // Result is a reply. Each method fills in what its command gives.
@@ -45,7 +45,7 @@ func (r Registers) await(ctx context.Context, key string, wanted func(version in
 	return result, err
 }
 
-// Set takes IFVER and the options for an expiry.
+// Set takes IFVER, BOUND and the options for an expiry.
 func (r Registers) Set(ctx context.Context, key string, value any, options ...any) (Result, error) {
 	return r.write(ctx, append([]any{"REG.SET", key, value}, options...)...)
 }

@@ -9,7 +9,8 @@ import { decode } from "./resp.js";
  */
 /**
  * The positions of some keys. last counts from the end if it is negative. If counter is set, the word there gives their number.
- * @typedef {{ first: number, last: number, step: number, counter?: number }} Span
+ * If keyword is set, the one key follows that word, which comes no earlier than first.
+ * @typedef {{ first: number, last: number, step: number, counter?: number, keyword?: string }} Span
  */
 /** @typedef {{ flags: string[], spans: Span[], isParent?: boolean }} Entry */
 
@@ -30,20 +31,24 @@ const fields = (pairs) => Object.fromEntries(pairs.flatMap((name, at) => (at % 2
 
 /** @param {any[]} description @returns {Span[]} */
 function spansOf([, , flags, first, last, step, , , specs]) {
-  if (!flags.includes("movablekeys")) return first ? [{ first, last, step }] : [];
   const spans = [];
   for (const spec of specs.map(fields)) {
-    const [{ index }, { keynumidx, firstkey, lastkey, keystep }] = [spec.begin_search, spec.find_keys].map((part) => fields(fields(part).spec));
-    if (index && keynumidx !== undefined) spans.push({ first: index + firstkey, last: 0, step: keystep, counter: index + keynumidx });
+    const [{ index, keyword, startfrom }, { keynumidx, firstkey, lastkey, keystep }] = [spec.begin_search, spec.find_keys].map((part) => fields(fields(part).spec));
+    if (keyword) spans.push({ first: startfrom, last: 0, step: 1, keyword: keyword.toLowerCase() });
+    else if (index && keynumidx !== undefined) spans.push({ first: index + firstkey, last: 0, step: keystep, counter: index + keynumidx });
     else if (index && lastkey !== undefined) spans.push({ first: index, last: lastkey < 0 ? lastkey : index + lastkey, step: keystep });
   }
-  return spans.length > 0 ? spans : [{ first: 3, last: 0, step: 1, counter: 2 }]; // Nodes of format 5 give no specification for scripts.
+  if (spans.length > 0) return spans;
+  // Nodes of format 5 give no specifications.
+  if (flags.includes("movablekeys")) return [{ first: 3, last: 0, step: 1, counter: 2 }];
+  return first ? [{ first, last, step }] : [];
 }
 
 /** @param {Command} command @param {Span[]} spans */
 function keysOf(command, spans) {
   const keys = [];
-  for (const { first, last, step, counter } of spans) {
+  for (const { first, last, step, counter, keyword } of spans) {
+    for (let at = first; keyword && at + 1 < command.length; at++) if (nameOf(command, at) === keyword) keys.push(command[at + 1]);
     const end = counter ? first + step * Number(command[counter]) : last + 1 + (last < 0 ? command.length : 0);
     for (let at = first; at < Math.min(end, command.length); at += step) keys.push(command[at]);
   }

@@ -21,14 +21,14 @@ export class LeaseLost extends Error {}
 /** A granted lease. Its stopwatch starts before each request, so it runs out before the cluster's does. */
 export class Lease {
   #send;
-  #key;
   #left;
   #life = new AbortController();
 
   /** @param {Send} send @param {string} key @param {number} token @param {() => number} left */
   constructor(send, key, token, left) {
     this.#send = send;
-    this.#key = key;
+    /** The key, with any prefix. */
+    this.key = key;
     this.#left = left;
     /** The fencing token, to pass to whatever the lease protects. */
     this.token = token;
@@ -44,7 +44,7 @@ export class Lease {
   /** Gives false if the lease is lost. @param {number} ttl */
   async renew(ttl) {
     const left = countdown(ttl);
-    const [applied] = await this.#send(this.#key, ["LEASE.RENEW", this.#key, this.token, ttl]);
+    const [applied] = await this.#send(this.key, ["LEASE.RENEW", this.key, this.token, ttl]);
     if (Number(applied) !== 1) this.#lose();
     else if (left() > this.#left()) this.#left = left;
     return Number(applied) === 1;
@@ -53,7 +53,7 @@ export class Lease {
   /** Gives false if the lease was already lost. */
   async release() {
     this.#life.abort();
-    const [applied] = await this.#send(this.#key, ["LEASE.RELEASE", this.#key, this.token]);
+    const [applied] = await this.#send(this.key, ["LEASE.RELEASE", this.key, this.token]);
     return Number(applied) === 1;
   }
 
@@ -91,7 +91,7 @@ export class Lease {
   }
 
   #loss() {
-    return new LeaseLost(`the lease "${this.#key}" ended before its work`);
+    return new LeaseLost(`the lease "${this.key}" ended before its work`);
   }
 
   #lose() {

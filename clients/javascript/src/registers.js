@@ -9,6 +9,7 @@ import { takeInTurn } from "./line.js";
 /** @typedef {Bytes | number | bigint} Word */
 /** @typedef {(key: string, command: Word[]) => Promise<any>} Send Keys have their prefix, and strings come back as Buffers. */
 /** @typedef {{ applied: boolean, version: number }} Verdict */
+/** @typedef {{ key: string, token: number }} Held A Lease in the slot of the key to be written, or its token and its key with any prefix. */
 
 /** A wait polls, since REG.WAIT would hold up the client's other commands, renewals included. */
 const POLL_MS = 50;
@@ -27,6 +28,9 @@ function asText({ version, value }) {
 
 /** @param {string} word @param {number | bigint | undefined} value */
 const option = (word, value) => (value === undefined ? [] : [word, value]);
+
+/** @param {string} word @param {Held | undefined} lease */
+const tie = (word, lease) => (lease === undefined ? [] : [word, lease.key, lease.token]);
 
 /** regrid's own commands. Times are in milliseconds, and an absent register has version 0. */
 export class Registers {
@@ -77,28 +81,32 @@ export class Registers {
     }
   }
 
-  /** @param {string} key @param {Bytes} value @param {{ ifVersion?: number, ttl?: number }} [options] */
-  async set(key, value, { ifVersion, ttl } = {}) {
-    return verdict(await this.#call("REG.SET", key, value, ...option("IFVER", ifVersion), ...option("PX", ttl)));
+  /**
+   * With ifLease, any write applies only while that is held. With bound, the key also vanishes when the lease ends.
+   * @param {string} key @param {Bytes} value @param {{ ifVersion?: number, ttl?: number, ifLease?: Held, bound?: Held }} [options]
+   */
+  async set(key, value, { ifVersion, ttl, ifLease, bound } = {}) {
+    const ties = [...tie("IFLEASE", ifLease), ...tie("BOUND", bound)];
+    return verdict(await this.#call("REG.SET", key, value, ...option("IFVER", ifVersion), ...option("PX", ttl), ...ties));
   }
 
   /**
    * Adds, unless the sum would be out of bounds. The number is exact up to 2^53.
-   * @param {string} key @param {number} delta @param {{ min?: number, max?: number }} [bounds]
+   * @param {string} key @param {number} delta @param {{ min?: number, max?: number, ifLease?: Held }} [options]
    */
-  async add(key, delta, { min, max } = {}) {
-    const reply = await this.#call("REG.ADD", key, delta, ...option("MIN", min), ...option("MAX", max));
+  async add(key, delta, { min, max, ifLease } = {}) {
+    const reply = await this.#call("REG.ADD", key, delta, ...option("MIN", min), ...option("MAX", max), ...tie("IFLEASE", ifLease));
     return { ...verdict(reply), number: Number(reply[2]) };
   }
 
-  /** @param {string} key @param {number} offset @param {Bytes} bytes @param {{ ifVersion?: number }} [options] */
-  async patch(key, offset, bytes, { ifVersion } = {}) {
-    return verdict(await this.#call("REG.PATCH", key, offset, bytes, ...option("IFVER", ifVersion)));
+  /** @param {string} key @param {number} offset @param {Bytes} bytes @param {{ ifVersion?: number, ifLease?: Held }} [options] */
+  async patch(key, offset, bytes, { ifVersion, ifLease } = {}) {
+    return verdict(await this.#call("REG.PATCH", key, offset, bytes, ...option("IFVER", ifVersion), ...tie("IFLEASE", ifLease)));
   }
 
-  /** @param {string} key @param {{ ifVersion?: number }} [options] */
-  async delete(key, { ifVersion } = {}) {
-    return verdict(await this.#call("REG.DEL", key, ...option("IFVER", ifVersion)));
+  /** @param {string} key @param {{ ifVersion?: number, ifLease?: Held }} [options] */
+  async delete(key, { ifVersion, ifLease } = {}) {
+    return verdict(await this.#call("REG.DEL", key, ...option("IFVER", ifVersion), ...tie("IFLEASE", ifLease)));
   }
 
   /**

@@ -27,14 +27,20 @@ _OWN = dict.fromkeys(
 
 
 class _Span(NamedTuple):
-    """The positions of some keys. last counts from the end if it is negative. If counter is set, the word there gives their number."""
+    """The positions of some keys. last counts from the end if it is negative. If counter is set, the word there gives their number.
+
+    If keyword is set, the one key follows that word, which comes no earlier than first.
+    """
 
     first: int
     last: int
     step: int
     counter: int = 0
+    keyword: bytes = b""
 
     def keys_of(self, command: Command) -> Command:
+        if self.keyword:
+            return [command[at + 1] for at in range(self.first, len(command) - 1) if command[at].lower() == self.keyword]
         if not self.counter:
             return command[self.first : self.last + 1 or None : self.step]
         number = word(command, self.counter)[:9]
@@ -56,16 +62,18 @@ def _fields(pairs: list[Any]) -> dict[bytes, Any]:
 
 def _spans_of(description: list[Any]) -> list[_Span]:
     _, _, flags, first, last, step, _, _, specs, *_ = description
-    if b"movablekeys" not in flags:
-        return [_Span(first, last, step)] if first else []
     spans = []
     for spec in map(_fields, specs):
         begin, find = (_fields(_fields(spec[part])[b"spec"]) for part in (b"begin_search", b"find_keys"))
-        if (at := begin.get(b"index")) and b"keynumidx" in find:
+        if b"keyword" in begin:
+            spans.append(_Span(begin[b"startfrom"], 0, 1, keyword=begin[b"keyword"].lower()))
+        elif (at := begin.get(b"index")) and b"keynumidx" in find:
             spans.append(_Span(at + find[b"firstkey"], 0, find[b"keystep"], at + find[b"keynumidx"]))
         elif at and b"lastkey" in find:
             spans.append(_Span(at, find[b"lastkey"] + (at if find[b"lastkey"] >= 0 else 0), find[b"keystep"]))
-    return spans or [_Span(3, 0, 1, 2)]  # Nodes of format 5 give no specification for scripts.
+    if not spans and b"movablekeys" in flags:  # Nodes of format 5 give no specifications.
+        return [_Span(3, 0, 1, 2)]
+    return spans or ([_Span(first, last, step)] if first else [])
 
 
 class Catalog:

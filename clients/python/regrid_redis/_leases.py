@@ -46,7 +46,7 @@ class Hold:
 
     def __init__(self, send: Send, key: Text, token: int, left: Callable[[], float]) -> None:
         self.token = token
-        self._send, self._key, self._left = send, key, left
+        self._send, self.key, self._left = send, key, left
         self._ended = False
         self._process = os.getpid()
 
@@ -60,13 +60,13 @@ class Hold:
 
     async def renew(self, ttl: float) -> bool:
         left = _countdown(ttl)
-        applied: bool = (await self._send("LEASE.RENEW", self._key, self.token, millis(ttl)))[0] == 1
+        applied: bool = (await self._send("LEASE.RENEW", self.key, self.token, millis(ttl)))[0] == 1
         self._left, self._ended = max(self._left, left, key=lambda read: read()), self._ended or not applied
         return applied
 
     async def release(self) -> bool:
         self._ended = True
-        applied: bool = (await self._send("LEASE.RELEASE", self._key, self.token))[0] == 1
+        applied: bool = (await self._send("LEASE.RELEASE", self.key, self.token))[0] == 1
         return applied
 
     async def freshen(self, ttl: float) -> bool:

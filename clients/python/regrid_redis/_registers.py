@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import enum
 import threading
 from collections.abc import AsyncIterator, Iterator
 from typing import Any, NamedTuple
@@ -59,6 +60,7 @@ async def _resolve(send: Send, key: Text, unknown: BaseException | Text) -> Outc
 
 class _Granted:
     def __init__(self, hold: Hold) -> None:
+        self.key = hold.key
         self.token = hold.token  # the fencing token, to pass to whatever the lease protects
         self._hold = hold
 
@@ -87,7 +89,25 @@ class AsyncLease(_Granted):
         return await self._hold.release()
 
 
+class _Untied(enum.Enum):
+    """The default is not None, which acquire gives for a lease that is held by another."""
+
+    UNTIED = enum.auto()
+
+
+Held = _Granted | tuple[Text, int] | _Untied  # a lease in the slot of the key to be written, or its key and token
+_UNTIED = _Untied.UNTIED
+
+
+def _ties(if_lease: Held, bound: Held = _UNTIED) -> Iterator[Text | int]:
+    for name, lease in ("IFLEASE", if_lease), ("BOUND", bound):
+        if not isinstance(lease, _Untied):
+            yield from (name, lease.key, lease.token) if isinstance(lease, _Granted) else (name, *lease)
+
+
 class Registers:
+    """With if_lease, a write applies only while that is held. With bound, the key also vanishes when the lease ends."""
+
     def __init__(self, client: redis.Redis | redis.RedisCluster) -> None:
         self._client = client
         self._send: Any = client.execute_command
@@ -102,19 +122,30 @@ class Registers:
         """Read once the version is another or the time is up. It holds no pooled connection, which a renewal could need."""
         return Register(*BlockingWait(self._client).once("REG.WAIT", key, version, millis(timeout)))
 
-    def set(self, key: Text, value: Text, *, if_version: int | None = None, ttl: float | None = None) -> Verdict:
-        return _verdict(self._send("REG.SET", key, value, *_options(ttl, IFVER=if_version)))
+    def set(
+        self,
+        key: Text,
+        value: Text,
+        *,
+        if_version: int | None = None,
+        ttl: float | None = None,
+        if_lease: Held = _UNTIED,
+        bound: Held = _UNTIED,
+    ) -> Verdict:
+        return _verdict(self._send("REG.SET", key, value, *_options(ttl, IFVER=if_version), *_ties(if_lease, bound)))
 
-    def add(self, key: Text, delta: int, *, minimum: int | None = None, maximum: int | None = None) -> Sum:
+    def add(
+        self, key: Text, delta: int, *, minimum: int | None = None, maximum: int | None = None, if_lease: Held = _UNTIED
+    ) -> Sum:
         """Add, unless the sum would be out of bounds."""
-        reply = self._send("REG.ADD", key, delta, *_options(MIN=minimum, MAX=maximum))
+        reply = self._send("REG.ADD", key, delta, *_options(MIN=minimum, MAX=maximum), *_ties(if_lease))
         return Sum(*_verdict(reply), reply[2])
 
-    def patch(self, key: Text, offset: int, data: Text, *, if_version: int | None = None) -> Verdict:
-        return _verdict(self._send("REG.PATCH", key, offset, data, *_options(IFVER=if_version)))
+    def patch(self, key: Text, offset: int, data: Text, *, if_version: int | None = None, if_lease: Held = _UNTIED) -> Verdict:
+        return _verdict(self._send("REG.PATCH", key, offset, data, *_options(IFVER=if_version), *_ties(if_lease)))
 
-    def delete(self, key: Text, *, if_version: int | None = None) -> Verdict:
-        return _verdict(self._send("REG.DEL", key, *_options(IFVER=if_version)))
+    def delete(self, key: Text, *, if_version: int | None = None, if_lease: Held = _UNTIED) -> Verdict:
+        return _verdict(self._send("REG.DEL", key, *_options(IFVER=if_version), *_ties(if_lease)))
 
     def resolve(self, key: Text, unknown: BaseException | Text) -> Outcome:
         """Settle a write, given its UNKNOWN error or its id. If it has not run, it never will.
@@ -165,18 +196,31 @@ class AsyncRegisters:
     async def wait(self, key: Text, version: int, timeout: float) -> Register:
         return Register(*await AsyncWait(self._client).once("REG.WAIT", key, version, millis(timeout)))
 
-    async def set(self, key: Text, value: Text, *, if_version: int | None = None, ttl: float | None = None) -> Verdict:
-        return _verdict(await self._send("REG.SET", key, value, *_options(ttl, IFVER=if_version)))
+    async def set(
+        self,
+        key: Text,
+        value: Text,
+        *,
+        if_version: int | None = None,
+        ttl: float | None = None,
+        if_lease: Held = _UNTIED,
+        bound: Held = _UNTIED,
+    ) -> Verdict:
+        return _verdict(await self._send("REG.SET", key, value, *_options(ttl, IFVER=if_version), *_ties(if_lease, bound)))
 
-    async def add(self, key: Text, delta: int, *, minimum: int | None = None, maximum: int | None = None) -> Sum:
-        reply = await self._send("REG.ADD", key, delta, *_options(MIN=minimum, MAX=maximum))
+    async def add(
+        self, key: Text, delta: int, *, minimum: int | None = None, maximum: int | None = None, if_lease: Held = _UNTIED
+    ) -> Sum:
+        reply = await self._send("REG.ADD", key, delta, *_options(MIN=minimum, MAX=maximum), *_ties(if_lease))
         return Sum(*_verdict(reply), reply[2])
 
-    async def patch(self, key: Text, offset: int, data: Text, *, if_version: int | None = None) -> Verdict:
-        return _verdict(await self._send("REG.PATCH", key, offset, data, *_options(IFVER=if_version)))
+    async def patch(
+        self, key: Text, offset: int, data: Text, *, if_version: int | None = None, if_lease: Held = _UNTIED
+    ) -> Verdict:
+        return _verdict(await self._send("REG.PATCH", key, offset, data, *_options(IFVER=if_version), *_ties(if_lease)))
 
-    async def delete(self, key: Text, *, if_version: int | None = None) -> Verdict:
-        return _verdict(await self._send("REG.DEL", key, *_options(IFVER=if_version)))
+    async def delete(self, key: Text, *, if_version: int | None = None, if_lease: Held = _UNTIED) -> Verdict:
+        return _verdict(await self._send("REG.DEL", key, *_options(IFVER=if_version), *_ties(if_lease)))
 
     async def resolve(self, key: Text, unknown: BaseException | Text) -> Outcome:
         return await _resolve(self._send, key, unknown)
