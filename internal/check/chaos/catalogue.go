@@ -81,6 +81,7 @@ var catalogue = []*kind{
 	{"mute", one, 0, (*fault).mute},
 	{"deafen", one, 0, (*fault).deafen},
 	{"partial", one, 0, (*fault).partial},
+	{"unaware-owner", one, handles | long, (*fault).unawareOwner},
 	{"flap", one, 0, (*fault).flap},
 	{"reset-links", one, 0, (*fault).resetLinks},
 	{"slow-node", one, 0, (*fault).slowNode},

@@ -67,6 +67,14 @@ func TestAFormerMemberThatComesBackDoesNoHarm(t *testing.T) {
 	mustPass(t, config)
 }
 
+func TestAnOwnerThatWakesUnawareGivesNoOldValue(t *testing.T) {
+	config := testConfig(t)
+	config.Mode, config.Faults, config.Load.Rate, config.FaultCount = Alone, []string{"unaware-owner"}, 400, 3
+	if report := mustPass(t, config); report.Ambushed == 0 {
+		t.Error("no read was checked")
+	}
+}
+
 func TestMixedReleasesKeepEveryPromise(t *testing.T) {
 	t.Run("unsharded", func(t *testing.T) { runMixedReleases(t, 0) })
 	t.Run("sharded", func(t *testing.T) { runMixedReleases(t, 1) })
@@ -95,6 +103,9 @@ func mustPass(t *testing.T, config Config) *Report {
 	}
 	if report.ReadBack < int64(config.Load.Cold/2) {
 		t.Fatalf("only %d registers were read back", report.ReadBack)
+	}
+	if config.PreviousBinary == "" && min(report.Transfers, report.Collected) == 0 {
+		t.Fatal("transfers or collections were not checked")
 	}
 	return report
 }

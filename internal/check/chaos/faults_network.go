@@ -78,6 +78,29 @@ func (f *fault) partial() error {
 	}, neitherWay)
 }
 
+// unawareOwner pauses the victim until its slots are taken over, and keeps it from hearing of that from some of the new owners.
+// It still reaches a majority, which must tell it.
+func (f *fault) unawareOwner() error {
+	victim, unheard := f.victims[0], f.others()[:f.tolerated()]
+	for _, m := range unheard {
+		defer f.load.During(&m.endpoint.Faulty)()
+	}
+	lift := func() {}
+	err := f.load.Ambush(f.ctx, victim.endpoint, unheard[0].endpoint, func() func() {
+		thaw := f.freeze(victim)
+		lift = f.grid.network.Impose(func(from, to proxy.Host) proxy.Effect {
+			return proxy.Effect{Cut: f.isVictim(to) && slices.Contains(unheard, from.(*member))}
+		})
+		return thaw
+	})
+	defer lift()
+	if err != nil {
+		f.logf("no reads were made as %s woke: %v", victim.Name, err)
+	}
+	f.hold()
+	return nil
+}
+
 // flap cuts the victim off again and again, for times on both sides of the
 // failure detector's.
 func (f *fault) flap() error {

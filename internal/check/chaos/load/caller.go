@@ -190,8 +190,13 @@ func (c *caller) exchange(reg *register, calls []*call, rival *call) {
 		}
 	}
 	reg.record(calls)
+	c.spend(len(calls))
+}
+
+// spend counts commands toward the caller's share of the rate.
+func (c *caller) spend(commands int) {
 	if c.config.Rate > 0 {
-		c.due += time.Second * time.Duration(len(calls)*c.config.Callers) / time.Duration(c.config.Rate)
+		c.due += time.Second * time.Duration(commands*c.config.Callers) / time.Duration(c.config.Rate)
 	}
 }
 

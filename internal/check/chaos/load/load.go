@@ -146,6 +146,12 @@ func (l *Load) Run(ctx, stop context.Context) {
 	for i := range sweepers {
 		others.Go(func() { l.newCaller(ctx, "m", i).sweep(stop) })
 	}
+	for i := range tellers {
+		others.Go(func() { l.newCaller(ctx, "t", i).tell(stop, i%banks) })
+	}
+	for i := range collectors {
+		others.Go(func() { l.newCaller(ctx, "c", i).collect(stop, collectionKinds[i%len(collectionKinds)]) })
+	}
 	l.each(ctx, "r", l.config.Callers, repeat((*caller).visit))
 	others.Wait()
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/resp"
 	regcommand "github.com/regrid/regrid/internal/server/command"
@@ -37,7 +38,7 @@ type fake struct {
 	commands   int
 	slot       table.Slot
 	seq        uint64
-	register   reg.Register
+	registers  [accounts + 2]reg.Register
 	memory     map[string][]byte
 	scripts    regcommand.Scripts
 	surveyKeys map[string]bool
@@ -53,18 +54,20 @@ func (f *fake) parse(args []string) (regcommand.Parsed, error) {
 
 // run takes a transaction as EXEC, followed by a word for each of its commands.
 func (f *fake) run(args ...string) []byte {
-	switch args[0] {
-	case "SCAN":
-		return f.scan(args)
-	case "EXEC":
-		var steps []regcommand.Parsed
-		for _, step := range args[1:] {
-			parsed, _ := f.parse(strings.Fields(step))
-			steps = append(steps, parsed)
+	if at := slices.Index(args, "EXEC"); at >= 0 {
+		var whole regcommand.Transaction
+		if at > 0 {
+			whole.ID, _ = op.ParseID([]byte(args[1]))
 		}
-		return f.apply((&regcommand.Transaction{Steps: steps}).Join())
+		for _, step := range args[at+1:] {
+			parsed, _ := f.parse(strings.Fields(step))
+			whole.Steps = append(whole.Steps, parsed)
+		}
+		return f.apply(whole.Join())
 	}
 	switch {
+	case args[0] == "SCAN":
+		return f.scan(args)
 	case args[0] == "MGET" && len(args) > 2:
 		reply := resp.AppendArray(nil, len(args)-1)
 		for _, key := range args[1:] {
@@ -129,22 +132,39 @@ func (f *fake) apply(parsed regcommand.Parsed, err error) []byte {
 	if key := string(parsed.Key); strings.Contains(key, ":survey:") {
 		f.surveyKeys[key] = true
 	}
-	now, record := time.Since(f.start), f.slot.Get(parsed.Key)
-	stored := reg.Stored{Key: parsed.Key, Head: record.Head()}
+	now, keys := time.Since(f.start), slices.AppendSeq([][]byte{parsed.Key}, op.OtherKeys(parsed.Op))
+	var group reg.Group
+	for i, key := range keys {
+		if f.open(&f.registers[i], key, now); len(keys) > 1 {
+			group.Add(&f.registers[i])
+		}
+	}
+	reply := f.registers[0].Apply(parsed.Op, nil)
+	group.Disband()
+	for i, key := range keys {
+		f.seal(&f.registers[i], key, now)
+	}
+	return regcommand.AppendRESP(nil, reply, false)
+}
+
+func (f *fake) open(r *reg.Register, key []byte, now time.Duration) {
+	record := f.slot.Get(key)
+	stored := reg.Stored{Key: key, Head: record.Head()}
 	if record.Live() {
 		stored.Parts, stored.Age = f.slot.Parts(record), now-record.When().Stored
 	}
-	f.register.Open(stored, reg.Env{Wall: time.Now().UnixMicro(), Window: testWindow})
-	reply := f.register.Apply(parsed.Op, nil)
-	if f.register.Changed() {
+	r.Open(stored, reg.Env{Wall: time.Now().UnixMicro(), Window: testWindow})
+}
+
+func (f *fake) seal(r *reg.Register, key []byte, now time.Duration) {
+	if r.TakeWork(0); r.Changed() {
 		next := func() table.Ballot { f.seq++; return table.Ballot{Epoch: 1, Seq: f.seq} }
-		change := table.Change{Key: parsed.Key}
-		f.register.Seal(&change, next)
+		change := table.Change{Key: key}
+		r.Seal(&change, next)
 		change.Ballot = next()
 		change.FirstBallot = change.Ballot
 		f.slot.Propose(&change, table.When{Stored: now})
 	}
-	return regcommand.AppendRESP(nil, reply, false)
 }
 
 // answer returns nil to hang up.
@@ -177,7 +197,7 @@ func isWrite(args []string) bool {
 	if args[0] == "EXEC" {
 		return isWrite(strings.Fields(args[1]))
 	}
-	return !slices.Contains(strings.Fields("REG.GET REG.WAIT GET MGET GETRANGE EXISTS STRLEN EVAL_RO SCAN"), args[0])
+	return !slices.Contains(strings.Fields("REG.GET REG.WAIT GET MGET GETRANGE EXISTS STRLEN EVAL_RO SCAN HGETALL ZRANGE SMEMBERS LRANGE"), args[0])
 }
 
 func (f *fake) serve(conn net.Conn) {
@@ -196,8 +216,8 @@ func (f *fake) serve(conn net.Conn) {
 		switch {
 		case args[0] == "MULTI":
 			queue, reply = []string{"EXEC"}, []byte("+OK\r\n")
-		case args[0] == "EXEC":
-			queue, reply = nil, f.answer(queue)
+		case args[len(args)-1] == "EXEC":
+			queue, reply = nil, f.answer(append(args, queue[1:]...))
 		case queue != nil:
 			queue = append(queue, strings.Join(args, " "))
 		default:
@@ -210,7 +230,7 @@ func (f *fake) serve(conn net.Conn) {
 }
 
 // exercise loads a fake until it has seen a breach, or that many commands and two
-// listings of each kind, and two sweeps.
+// listings of each kind, and two rounds of each solo caller.
 func exercise(t *testing.T, f *fake, commands int64) Totals {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -232,7 +252,7 @@ func exercise(t *testing.T, f *fake, commands int64) Totals {
 	defer l.Close()
 	stop, cancel := context.WithCancel(t.Context())
 	go func() {
-		for (l.sent.Load() < commands || min(l.scans.Load(), l.exports.Load(), l.sweeps.Load()) < 2) && l.Totals().Breached == 0 {
+		for (l.sent.Load() < commands || min(l.scans.Load(), l.exports.Load(), l.sweeps.Load(), l.transfers.Load(), l.collected.Load()) < 2) && l.Totals().Breached == 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
 		cancel()

@@ -169,12 +169,18 @@ func (c *caller) export() (listing, error) {
 	defer file.Close()
 	go func() { sink.CloseWithError(c.config.Export(c.ctx, target, sink)) }()
 
-	found, prefix := listing{}, []byte(c.keyPrefix(surveyClass))
+	found, prefix, sums := listing{}, []byte(c.keyPrefix(surveyClass)), bankSums{}
 	lines := bufio.NewScanner(file)
 	for lines.Buffer(nil, maxExportLine); lines.Scan(); {
 		var item listed
 		if bytes.Contains(lines.Bytes(), prefix) && json.Unmarshal(lines.Bytes(), &item) == nil {
 			found.add(item)
+		}
+		sums.add(lines.Bytes())
+	}
+	for bank, sum := range sums {
+		if sum != 0 && lines.Err() == nil {
+			c.Breach(fmt.Sprintf("an export has half of a transfer: the accounts of %s} add up to %d", bank, sum))
 		}
 	}
 	return found, lines.Err()

@@ -2,14 +2,12 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/resp"
-	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -18,42 +16,37 @@ const (
 	sweepKeys = 8
 	// sweepRest comes before each delete, so that it is mostly a delete that meets a new fault.
 	sweepRest = 100 * time.Millisecond
-	// sweepTries bounds the attempts at one command. An id can stay refused, as under wrong clocks.
-	sweepTries = 200
 )
 
 // sweeper checks DEL and MGET of many keys. It alone writes its keys, so it knows what each must hold. It deletes them
 // all under one id, and between the attempts makes again those that have gone: no repeat may delete such a key, or miss another.
 type sweeper struct {
-	*caller
+	solo
 	keys []string
 	// remade says which keys were set again after their delete.
 	remade []bool
 }
 
-var errGaveUp = errors.New("no attempt was answered")
-
 func (c *caller) sweep(stop context.Context) {
-	for s := (sweeper{caller: c}); stop.Err() == nil && c.ctx.Err() == nil; {
-		for len(s.keys) < sweepKeys {
-			s.keys = append(s.keys, c.newKey(&class{name: "sweep"}))
+	s := sweeper{solo: solo{caller: c}, keys: make([]string, sweepKeys)}
+	s.repeat(stop, func() {
+		for i := range s.keys {
+			s.keys[i] = c.newKey(&class{name: "sweep"})
 		}
-		err := s.round()
-		if err == nil {
-			c.sweeps.Add(1)
-			continue
+	}, func() error {
+		if err := s.round(); err != nil {
+			return fmt.Errorf("deleting %s: %w", s.keys, err)
 		}
-		if !errors.Is(err, errGaveUp) {
-			c.Breach(fmt.Sprintf("deleting %s: %v", s.keys, err))
-		}
-		s.keys = nil // A write to them may yet take effect.
-	}
+		c.sweeps.Add(1)
+		c.due = 0 // Its rest is its pace.
+		return nil
+	})
 }
 
 func (s *sweeper) round() error {
 	s.remade = make([]bool, len(s.keys))
 	for _, key := range s.keys {
-		if _, err := s.insist(s.once("set", "SET", key, "first")...); err != nil {
+		if _, err := s.insist(s.once("set", "SET", key, "first")); err != nil {
 			return err
 		}
 	}
@@ -61,13 +54,14 @@ func (s *sweeper) round() error {
 	del := s.once("del", slices.Concat([]string{"DEL"}, s.keys, s.keys[:1])...)
 	// The last repeat follows a result, so that rounds without a fault have one too.
 	for results, tries, mayHaveRun := 0, 0, false; results < 2; tries++ {
-		reply, err := s.attempt(del...)
-		text, refused := errors.AsType[control.Refusal](err)
-		mayHaveRun = mayHaveRun || !refused || strings.HasPrefix(string(text), "UNKNOWN")
+		s.hangUp() // so that each attempt draws its node
+		reply := s.attempt(del)
+		refused := reply.Kind == resp.Error
+		mayHaveRun = mayHaveRun || !refused || strings.HasPrefix(string(reply.Bytes), "UNKNOWN")
 		switch {
-		case tries == sweepTries || s.ctx.Err() != nil:
+		case tries == soloTries || s.ctx.Err() != nil:
 			return errGaveUp
-		case err != nil:
+		case refused:
 		case reply.Kind != resp.Integer || reply.Int != sweepKeys:
 			return fmt.Errorf("DEL gave %.50s", reply)
 		default:
@@ -82,7 +76,7 @@ func (s *sweeper) round() error {
 
 // inspect reads the keys after an attempt, and makes some of those that have gone again.
 func (s *sweeper) inspect(mayHaveRun, hasRun bool) error {
-	reply, err := s.insist(append([]string{"MGET"}, s.keys...)...)
+	reply, err := s.insist(append([]string{"MGET"}, s.keys...))
 	if err != nil {
 		return err
 	}
@@ -99,35 +93,10 @@ func (s *sweeper) inspect(mayHaveRun, hasRun bool) error {
 			return fmt.Errorf("%s has gone, though every attempt was refused", s.keys[i])
 		case gone && s.oneIn(2):
 			s.remade[i] = true
-			if _, err := s.insist(s.once("set", "SET", s.keys[i], "again")...); err != nil {
+			if _, err := s.insist(s.once("set", "SET", s.keys[i], "again")); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-// once gives a command a new id. A lane's receipts belong to keys, so all sweepers can use the same lanes.
-func (s *sweeper) once(lane string, command ...string) []string {
-	s.lastDate = max(s.lastDate+1, time.Now().UnixMicro())
-	return append([]string{"ONCE", fmt.Sprintf("%s-%s:%d", s.prefix, lane, s.lastDate)}, command...)
-}
-
-func (s *sweeper) attempt(command ...string) (resp.Value, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, patience)
-	defer cancel()
-	reply, err := s.config.Target.Do(ctx, s.anyNode().addr, command...)
-	if err != nil {
-		wait.For(s.ctx, retryDelay)
-	}
-	return reply, err
-}
-
-func (s *sweeper) insist(command ...string) (resp.Value, error) {
-	for tries := 0; tries < sweepTries && s.ctx.Err() == nil; tries++ {
-		if reply, err := s.attempt(command...); err == nil {
-			return reply, nil
-		}
-	}
-	return resp.Value{}, errGaveUp
 }
