@@ -31,6 +31,9 @@ func run(ctx context.Context, addr string) error {
 	}
 	defer c.Close()
 
+	if _, err := c.Delete(ctx, "{"+driver+"}:minutes"); err != nil { // left by an earlier run
+		return err
+	}
 	var group errgroup.Group
 	for _, name := range []string{"north", "south", "airport"} {
 		group.Go(func() error { return dispatch(ctx, c, name) })
@@ -47,13 +50,11 @@ func dispatch(ctx context.Context, c *client.Client, name string) error {
 	if err := offerRide(lease.Context(), name, lease.Token()); err != nil {
 		return err
 	}
-	assigned, err := recipes.Assign(ctx, c, driver+":ride", lease.Token(), name+"'s ride")
+	verdict, err := recipes.Assign(ctx, c, lease, name+"'s ride", 250, 600)
 	if err != nil {
 		return err
 	}
-	if !assigned {
-		return client.ErrLeaseLost
-	}
+	fmt.Println("250 of the shift's 600 minutes:", verdict)
 	return lease.Release(ctx)
 }
 

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"flag"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	code   = "example:promo:ENCORE"
+	code   = "example:promo:"
 	supply = 1000
 	riders = 5000
 )
@@ -37,15 +38,15 @@ func run(ctx context.Context, addr string) error {
 	}
 	defer c.Close()
 
-	if _, err := c.Delete(ctx, code); err != nil { // left by an earlier run
+	promo := recipes.Promo{Client: c, Key: code + rand.Text(), Supply: supply}
+	if err := promo.Open(ctx, 10*time.Minute); err != nil {
 		return err
 	}
 	var winners atomic.Int64
 	var group errgroup.Group
-	promo := recipes.Promo{Client: c, Key: code, Supply: supply}
 	for try := range 2 * riders {
 		group.Go(func() error {
-			verdict, err := redeem(ctx, promo, try/2)
+			verdict, err := redeem(ctx, promo, fmt.Sprint("rider-", try/2))
 			if verdict == recipes.Admitted {
 				winners.Add(1)
 			}
@@ -62,7 +63,7 @@ func run(ctx context.Context, addr string) error {
 	return err
 }
 
-func redeem(ctx context.Context, promo recipes.Promo, rider int) (recipes.Verdict, error) {
+func redeem(ctx context.Context, promo recipes.Promo, rider string) (recipes.Verdict, error) {
 	quick, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	verdict, err := promo.Redeem(quick, rider)

@@ -7,16 +7,27 @@ import (
 	"github.com/regrid/regrid/client"
 )
 
-// AssignScript keeps "token ride", and refuses a token below the one that it has.
-const AssignScript = `if not ARGV[1]:match('^%d+$') then return redis.error_reply('ERR the token is a number from 0') end
-local highest = tonumber((redis.call('GET', KEYS[1]) or '0'):match('^%d+'))
-if tonumber(ARGV[1]) < highest then return 0 end
-redis.call('SET', KEYS[1], ARGV[1] .. ' ' .. ARGV[2])
-return 1`
+// The verdicts of Assign.
+const (
+	Assigned  Verdict = "assigned"
+	OverQuota Verdict = "over quota"
+	LeaseLost Verdict = "lease lost"
+)
 
-// Assign records a driver's ride under the token of the lease on that driver. It reports
-// false if a later holder has been there, as after a long pause of this process.
-func Assign(ctx context.Context, c *client.Client, key string, token uint64, ride string) (bool, error) {
-	reply, err := c.Eval(ctx, AssignScript, key, []string{strconv.FormatUint(token, 10), ride})
-	return reply == int64(1), err
+// AssignScript gets the keys of a driver's ride, minutes and lease. It changes the first two together, and only while the lease is held.
+const AssignScript = `local token, ride, minutes, limit = unpack(ARGV)
+if not (minutes:match('^%d+$') and limit:match('^%d+$')) then return redis.error_reply('ERR minutes and limit are numbers from 0') end
+if (redis.call('GET', KEYS[2]) or 0) + minutes > tonumber(limit) then return 'over quota' end
+if redis.call('REG.SET', KEYS[1], ride, 'IFLEASE', KEYS[3], token)[1] == 0 then return 'lease lost' end
+redis.call('INCRBY', KEYS[2], minutes)
+return 'assigned'`
+
+// Assign gives a ride to the driver whose lease this is, and books its minutes within a limit.
+// The lease's key must have no braces, since it becomes the hash tag of the driver's other keys.
+func Assign(ctx context.Context, c *client.Client, driver *client.Lease, ride string, minutes, limit int) (Verdict, error) {
+	tag := "{" + driver.Key() + "}"
+	args := []string{strconv.FormatUint(driver.Token(), 10), ride, strconv.Itoa(minutes), strconv.Itoa(limit)}
+	reply, err := c.EvalKeys(ctx, AssignScript, []string{tag + ":ride", tag + ":minutes", driver.Key()}, args)
+	verdict, _ := reply.(string)
+	return Verdict(verdict), err
 }

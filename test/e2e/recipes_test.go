@@ -22,12 +22,12 @@ import (
 	"github.com/regrid/regrid/internal/check/local"
 )
 
-var promoRiders = flag.Int("riders", 5000, "how many of a million riders try for the promo")
+var promoRiders = flag.Int("riders", 5000, "how many riders try for the promo")
 
 func TestTheManualHasTheRecipesScripts(t *testing.T) {
 	page, err := os.ReadFile("../../docs/recipes.md")
 	must(t, err)
-	for _, script := range []string{recipes.RedeemScript, recipes.ReportScript, recipes.AssignScript, recipes.RedeemByNameScript, recipes.EnterScript, recipes.PresentScript} {
+	for _, script := range []string{recipes.RedeemScript, recipes.ReportScript, recipes.AssignScript, recipes.RedeemByNameScript, recipes.EnterScript, recipes.PresentScript, recipes.PermitScript, recipes.WindowsScript} {
 		if !strings.Contains(string(page), script) {
 			t.Errorf("docs/recipes.md lacks:\n%s", script)
 		}
@@ -60,10 +60,10 @@ func TestRecipesThroughKills(t *testing.T) {
 	quota := c.QuotaUntil("shift", int64(riders/5*4), time.Now().Add(time.Hour))
 	admissions := make([]atomic.Int32, riders)
 	var booked atomic.Int64
-	// Each rider tries twice, at about the same time. Their numbers are spread over a million.
-	number := func(rider int) int { return rider * 999_983 % 1_000_000 }
+	must(t, promo.Open(ctx, time.Hour))
+	// Each rider tries twice, at about the same time.
 	throughKills(t, grid, 2*riders, 512, func(i int) error {
-		verdict, err := promo.Redeem(ctx, number(i/2))
+		verdict, err := promo.Redeem(ctx, strconv.Itoa(i/2))
 		if verdict == recipes.Admitted {
 			admissions[i/2].Add(1)
 		}
@@ -81,12 +81,15 @@ func TestRecipesThroughKills(t *testing.T) {
 		return err
 	})
 
-	state, err := c.Get(ctx, promo.Key)
+	var batch client.Batch
+	for rider := range riders {
+		batch.Get(fmt.Sprint("{promo}:", rider))
+	}
+	marks, err := c.Run(ctx, &batch)
 	must(t, err)
 	admitted := 0
-	for rider := range riders {
-		bit := 80 + number(rider)
-		marked := bit/8 < len(state.Data) && state.Data[bit/8]&(0x80>>(bit%8)) != 0
+	for rider, mark := range marks {
+		marked := mark.Version != 0
 		if times := admissions[rider].Load(); times > 1 || marked != (times == 1) {
 			t.Fatalf("rider %d was admitted %d times, and marked: %v", rider, times, marked)
 		}
@@ -112,6 +115,7 @@ func TestRecipes(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *local.Cluster){
 		"promo": promoEdges, "surge": surgeEdges, "shift": shiftEnds, "quota script": quotaScriptKeepsItsLimit, "order": waitersKeepTheirOrder,
 		"dead waiters": deadWaitersArePassed, "fence": lateDispatcherIsFenced, "named promo": namedPromoEdges, "roster": rosterEdges,
+		"presence": announcementsEndWithTheirLease, "semaphore": permitsHaveTokens, "windows": allWindowsOrNone,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, grid) })
 	}
@@ -120,23 +124,18 @@ func TestRecipes(t *testing.T) {
 func promoEdges(t *testing.T, grid *local.Cluster) {
 	ctx, promo := t.Context(), recipes.Promo{Client: dialClient(t, grid), Key: "promo", Supply: 2}
 	id := client.WithID(fmt.Sprint("checkout:", time.Now().UnixMicro()))
-	same(t, got(promo.Count(ctx)), 0)
-	same(t, got(promo.Redeem(ctx, 0, id)), recipes.Admitted)
-	same(t, got(promo.Redeem(ctx, 0, id)), recipes.Admitted) // a repeat of a call whose answer was lost
-	same(t, got(promo.Redeem(ctx, 0)), recipes.AlreadyAdmitted)
-	for _, rider := range []int{-1, recipes.MaxRider + 1} {
-		if _, err := promo.Redeem(ctx, rider); err == nil {
-			t.Errorf("rider %d was taken", rider)
-		}
+	same(t, got(promo.Redeem(ctx, "early")), recipes.SoldOut)
+	must(t, promo.Open(ctx, time.Hour))
+	same(t, got(promo.Redeem(ctx, "ann", id)), recipes.Admitted)
+	same(t, got(promo.Redeem(ctx, "ann", id)), recipes.Admitted) // a repeat of a call whose answer was lost
+	same(t, got(promo.Redeem(ctx, "ann")), recipes.AlreadyAdmitted)
+	must(t, promo.Open(ctx, time.Hour))
+	same(t, got(promo.Redeem(ctx, "")), recipes.Admitted)
+	same(t, got(promo.Redeem(ctx, "late")), recipes.SoldOut)
+	same(t, got(promo.Redeem(ctx, "")), recipes.AlreadyAdmitted)
+	if left, _ := got(promo.Client.Query(ctx, "TTL", "{promo}:ann")).(int64); left < 3000 {
+		t.Errorf("a rider's mark ends in %d s", left)
 	}
-	for _, args := range [][]string{{"-80", "2"}, {"-1", "2"}, {"1.5", "2"}, {"1", "nan"}} { // as another client may send
-		if reply, err := promo.Client.Eval(ctx, recipes.RedeemScript, promo.Key, args); !errors.Is(err, client.ErrNotApplied) {
-			t.Errorf("%q got %v, %v", args, reply, err)
-		}
-	}
-	same(t, got(promo.Redeem(ctx, recipes.MaxRider)), recipes.Admitted)
-	same(t, got(promo.Redeem(ctx, 7)), recipes.SoldOut)
-	same(t, got(promo.Redeem(ctx, recipes.MaxRider)), recipes.AlreadyAdmitted)
 	same(t, got(promo.Count(ctx)), 2)
 }
 
@@ -317,12 +316,48 @@ func lateDispatcherIsFenced(t *testing.T, grid *local.Cluster) {
 	paused.Close() // it renews no more
 	lease, err := c.Acquire(ctx, "cab", "south", time.Minute)
 	must(t, err)
-	same(t, got(recipes.Assign(ctx, c, "cab:ride", lease.Token(), "airport")), true)
-	same(t, got(recipes.Assign(ctx, c, "cab:ride", old.Token(), "stadium")), false)
-	for _, token := range []string{"nan", "inf", "1e30", " 99999999999999999999", ""} {
-		if _, err := c.Eval(ctx, recipes.AssignScript, "cab:ride", []string{token, "nowhere"}); err == nil {
-			t.Errorf("the token %q was taken", token)
-		}
+	same(t, got(recipes.Assign(ctx, c, old, "stadium", 5, 60)), recipes.LeaseLost) // though the new holder has not written yet
+	same(t, got(recipes.Assign(ctx, c, lease, "airport", 40, 60)), recipes.Assigned)
+	same(t, got(recipes.Assign(ctx, c, lease, "harbour", 21, 60)), recipes.OverQuota)
+	if _, err := recipes.Assign(ctx, c, lease, "nowhere", -40, 60); !errors.Is(err, client.ErrNotApplied) {
+		t.Errorf("negative minutes: %v", err)
 	}
-	same(t, got(c.Query(ctx, "GET", "cab:ride")), fmt.Sprint(lease.Token(), " airport"))
+	same(t, shown(c.Query(ctx, "MGET", "{cab}:ride", "{cab}:minutes")), "[airport 40]")
+}
+
+func announcementsEndWithTheirLease(t *testing.T, grid *local.Cluster) {
+	ctx, c, phone := t.Context(), dialClient(t, grid), dialClient(t, grid)
+	online, err := phone.Acquire(ctx, "d17", "phone", 2*time.Second)
+	must(t, err)
+	facts := func() string { return shown(c.Query(ctx, "MGET", "{d17}:zone", "{d17}:car")) }
+	must(t, recipes.Announce(ctx, phone, online, map[string]string{"zone": "12", "car": "van"}))
+	same(t, facts(), "[12 van]")
+	phone.Close()
+	eventually(t, "something vanishes", func() bool { return facts() != "[12 van]" })
+	same(t, errors.Is(recipes.Announce(ctx, c, online, map[string]string{"zone": "13"}), client.ErrLeaseLost), true)
+	same(t, facts(), "[<nil> <nil>]")
+}
+
+func permitsHaveTokens(t *testing.T, grid *local.Cluster) {
+	ctx, semaphore := t.Context(), recipes.Semaphore{Client: dialClient(t, grid), Tag: "chargers", Limit: 2, Term: time.Hour}
+	var permits [3]*recipes.Permit
+	for i := range permits {
+		permits[i], _ = got(semaphore.TryAcquire(ctx, "holder")).(*recipes.Permit)
+		same(t, permits[i] != nil, i < 2)
+	}
+	must(t, permits[0].Release(ctx))
+	next, err := semaphore.TryAcquire(ctx, "next")
+	must(t, err)
+	same(t, next.Key == permits[0].Key && next.Token > permits[0].Token, true)
+	same(t, shown(got(permits[0].Renew(ctx)), got(next.Renew(ctx))), "false true")
+}
+
+func allWindowsOrNone(t *testing.T, grid *local.Cluster) {
+	ctx, c, fleet := t.Context(), dialClient(t, grid), recipes.Window{Key: "{fleet}", Length: time.Hour, Limit: 3}
+	admit := func(request int, driver string) any {
+		return got(recipes.Admit(ctx, c, strconv.Itoa(request), fleet, recipes.Window{Key: "{fleet}" + driver, Length: time.Hour, Limit: 2}))
+	}
+	same(t, shown(admit(1, "a"), admit(2, "a"), admit(3, "a"), admit(4, "b"), admit(5, "b")), "true true false true false")
+	fleet.Length = time.Millisecond
+	eventually(t, "the fleet's window has moved on", func() bool { return admit(6, "b") == true })
 }

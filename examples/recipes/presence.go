@@ -1,0 +1,20 @@
+package recipes
+
+import (
+	"context"
+
+	"github.com/regrid/regrid/client"
+)
+
+// Announce writes each fact to the key {LEASE}:NAME, all at one moment. They vanish together when the lease ends.
+func Announce(ctx context.Context, c *client.Client, online *client.Lease, facts map[string]string) error {
+	var batch client.Batch
+	for name, value := range facts {
+		batch.Set("{"+online.Key()+"}:"+name, []byte(value), client.Bound(online.Key(), online.Token()))
+	}
+	replies, err := c.Commit(ctx, &batch)
+	if err == nil && len(replies) > 0 && !replies[0].Applied {
+		return client.ErrLeaseLost
+	}
+	return err
+}
