@@ -187,14 +187,16 @@ func TestCollectionsSurviveExportAndImport(t *testing.T) {
 	}
 }
 
-func TestCollectionsAreRefusedUntilTheUpgradeIsFinished(t *testing.T) {
+func TestCollectionsAndSeveralKeysAreRefusedUntilTheUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}).With(binary)
 	for _, node := range grid.Nodes {
 		restartOn(t, grid, node, binary)
 		for key := range 20 { // of owners of either release
-			if got := say(t, plain, node.Addr, fmt.Sprint("HSET ", key, " a 1")); !strings.Contains(got, "regrid upgrade finish") {
-				t.Errorf("through %s: %s", node.Name, got)
+			for _, command := range []string{"HSET # a 1", "MSET # 1 {#} 1", "EVAL return 2 # {#}", "REG.DEL # IFLEASE {#} 1"} {
+				if got := say(t, plain, node.Addr, strings.ReplaceAll(command, "#", strconv.Itoa(key))); !strings.Contains(got, "regrid upgrade finish") {
+					t.Errorf("%s through %s: %s", command, node.Name, got)
+				}
 			}
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bsm/redislock"
 	"github.com/go-redis/redis_rate/v10"
 	"github.com/go-redsync/redsync/v4"
 	"github.com/go-redsync/redsync/v4/redis/goredis/v9"
@@ -80,7 +81,7 @@ func TestStringsAndCounters(t *testing.T) {
 		big := strings.Repeat("x", 1<<20)
 		expect(t, c.Set(ctx, key, big, 0), "OK")
 		expect(t, c.GetDel(ctx, key), big)
-		expect(t, c.MSet(ctx, "{a}1", 1, "{a}2", 2), "ERR regrid is atomic for one key only")
+		expect(t, c.MSet(ctx, "{a}1", 1, "{a}2", 2), "OK")
 	})
 }
 
@@ -108,10 +109,12 @@ func TestPipelineAndTransaction(t *testing.T) {
 		}
 		tx := c.TxPipeline()
 		count, set := tx.Incr(ctx, key), tx.Expire(ctx, key, time.Hour)
+		moved := tx.RenameNX(ctx, key, "{"+key+"}new")
 		_, err = tx.Exec(ctx)
 		must(t, err)
 		expect(t, count, "1")
 		expect(t, set, "true")
+		expect(t, moved, "true")
 	})
 }
 
@@ -175,6 +178,21 @@ func TestRedsync(t *testing.T) {
 			}
 		}
 		must(t, second.TryLock())
+	})
+}
+
+func TestRedislockOnSeveralKeys(t *testing.T) {
+	eachClient(t, func(t *testing.T, c redis.UniversalClient, key string) {
+		ctx, keys := t.Context(), []string{key, "{" + key + "}b", "{" + key + "}c"}
+		lock, err := redislock.ObtainMulti(ctx, c, keys[:2], time.Hour, nil)
+		must(t, err)
+		if _, err := redislock.ObtainMulti(ctx, c, keys[1:], time.Hour, nil); !errors.Is(err, redislock.ErrNotObtained) {
+			t.Fatal("with one of its keys taken:", err)
+		}
+		must(t, lock.Refresh(ctx, 2*time.Hour, nil))
+		expect(t, c.Exists(ctx, keys...), "2")
+		must(t, lock.Release(ctx))
+		expect(t, c.Exists(ctx, keys...), "0")
 	})
 }
 

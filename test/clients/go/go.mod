@@ -8,6 +8,8 @@ require (
 	github.com/redis/go-redis/v9 v9.24.0
 )
 
+require github.com/bsm/redislock v0.10.0
+
 require (
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect
 	github.com/regrid/regrid/clients/go/regridredis v0.0.0

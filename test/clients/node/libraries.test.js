@@ -8,6 +8,7 @@ import { RedisStore } from "connect-redis";
 import IORedis from "ioredis";
 import Keyv from "keyv";
 import { createClient, createCluster } from "redis";
+import OldRedlock from "redlock";
 import * as forIORedis from "regrid-redis/ioredis";
 import * as forNodeRedis from "regrid-redis/node-redis";
 
@@ -31,6 +32,20 @@ for (const [mode, connect] of Object.entries({
     assert.equal(await redlock.using([key], 600_000, () => client.exists(key, "absent")), 1);
     assert.deepEqual(await client.mget(key, "absent"), [null, null]);
   });
+
+  test(`both redlocks take several resources or none on ${mode} ioredis`, async (t) => {
+    const client = connect();
+    t.after(() => client.disconnect());
+    for (const redlock of [new Redlock([client], { retryCount: 0 }), new OldRedlock([client], { retryCount: 0 })]) {
+      const tag = randomUUID();
+      const [a, b, c] = ["a", "b", "c"].map((name) => `{${tag}}${name}`);
+      const lock = await redlock.acquire([a, b], 600_000);
+      await assert.rejects(async () => redlock.acquire([c, b], 600_000));
+      assert.equal(await client.exists(a, b, c), 2);
+      await redlock.release(await lock.extend(900_000));
+      assert.equal(await client.exists(a, b, c), 0);
+    }
+  });
 }
 
 test("keyv reads and clears many keys", async (t) => {
@@ -42,6 +57,14 @@ test("keyv reads and clears many keys", async (t) => {
   await own.clear();
   assert.deepEqual(await own.getMany(names), names.map(() => undefined));
   assert.equal(await other.get("n0"), "kept");
+});
+
+test("keyv writes many keys under a hash tag", async (t) => {
+  const keyv = new Keyv(new KeyvRedis(url), { namespace: `{${randomUUID()}}`, throwOnErrors: true });
+  t.after(() => keyv.disconnect());
+  await keyv.setMany(names.map((key) => ({ key, value: key, ttl: 600_000 })));
+  await keyv.deleteMany(names.slice(2));
+  assert.deepEqual(await keyv.getMany(names.slice(0, 3)), ["n0", "n1", undefined]);
 });
 
 for (const [mode, create] of Object.entries({

@@ -1,5 +1,6 @@
 <?php
-// Tests Symfony's lock, which keeps a sorted set, and Laravel's throttle, which keeps a hash. ../run.sh starts the clusters and runs it.
+// Tests Symfony's lock, which keeps a sorted set, Laravel's throttle, which keeps a hash, and its funnel, which has a key for each place.
+// ../run.sh starts the clusters and runs it.
 declare(strict_types=1);
 
 require 'Illuminate/Redis/autoload.php';
@@ -34,3 +35,9 @@ expect('it ends with its last reader', [$redis->exists("lock:$name"), $first->ac
 $laravel = new PhpRedisConnection($redis);
 $throttled = fn () => $laravel->throttle("throttle:$name")->allow(2)->every(600)->block(0)->then(fn () => true, fn () => false);
 expect('the throttle admits two', [$throttled(), $throttled(), $throttled()], [true, true, false]);
+
+$funnelled = fn (callable $work) => $laravel->funnel("{funnel:$name}")->limit(2)->releaseAfter(600)->block(0)->then($work, fn () => 'full');
+$nested = function (int $depth) use (&$nested, $funnelled) {
+    return $depth === 0 ? 'admitted' : $funnelled(fn () => $nested($depth - 1));
+};
+expect('the funnel admits two at a time', [$nested(2), $nested(3), $nested(2)], ['admitted', 'full', 'admitted']);

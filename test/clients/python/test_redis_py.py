@@ -25,8 +25,7 @@ class Alone(unittest.TestCase):
         self.assertEqual(self.client.incrby(self.key, 4), 5)
         self.assertGreater(self.client.ttl(self.key), 3000)
         self.assertEqual(self.client.getdel(self.key), b"5")
-        with self.assertRaisesRegex(redis.ResponseError, "one key only"):
-            self.client.mset({"{a}1": 1, "{a}2": 2})
+        self.assertTrue(self.client.mset({"{a}1": 1, "{a}2": 2}))
 
     def test_each_key_comes_once(self) -> None:
         keys = sorted(f"{self.key}:{i}".encode() for i in range(100))

@@ -5,12 +5,23 @@ require "minitest/autorun"
 require "securerandom"
 
 class RailsCache < Minitest::Test
-  def test_many_keys
-    cache = ActiveSupport::Cache.lookup_store(
-      :redis_cache_store, url: "redis://127.0.0.1:#{ENV.fetch("OPEN_PORT")}", namespace: SecureRandom.hex, read_timeout: 60,
+  def cache_in(namespace)
+    ActiveSupport::Cache.lookup_store(
+      :redis_cache_store, url: "redis://127.0.0.1:#{ENV.fetch("OPEN_PORT")}", namespace: namespace, read_timeout: 60,
       error_handler: ->(exception:, **) { raise exception }
     )
-    values = (1..300).to_h { |number| ["n#{number}", number] }
+  end
+
+  def values = (1..300).to_h { |number| ["n#{number}", number] }
+
+  def test_many_writes_under_a_hash_tag
+    cache = cache_in("{#{SecureRandom.hex}}")
+    cache.write_multi(values)
+    assert_equal values, cache.read_multi(*values.keys)
+  end
+
+  def test_many_keys
+    cache = cache_in(SecureRandom.hex)
     values.each { |key, value| cache.write(key, value) }
     assert_equal values, cache.read_multi(*values.keys, "absent")
     assert_equal 2, cache.delete_multi(%w[n1 n2 absent])

@@ -157,16 +157,21 @@ func (c *driven) send(ctx context.Context, command []string) (any, error) {
 func (c *driven) transact(ctx context.Context, r request, tell func(...result)) (any, error) {
 	var guards []client.Option
 	if !r.Unguarded {
-		value, err := c.Get(ctx, r.Key)
+		guard, err := c.Stamp(ctx, r.Key)
 		if err != nil {
 			return nil, err
 		}
 		tell(result{})
 		<-c.commit
-		guards = append(guards, client.IfVersion(value.Version))
+		guards = append(guards, guard)
 	}
-	set, err := c.Set(ctx, r.Key, []byte("1000"), guards...)
-	return set.Applied, err
+	var batch client.Batch
+	batch.Set(r.Key, []byte("1000"))
+	_, err := c.Commit(ctx, &batch, guards...)
+	if errors.Is(err, client.ErrChanged) {
+		return false, nil
+	}
+	return true, err
 }
 
 func (c *driven) hold(ctx context.Context, r request, tell func(...result)) error {

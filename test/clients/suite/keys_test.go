@@ -125,6 +125,29 @@ func severalKeysInPlace(s *scene) {
 	}
 }
 
+func atomicInPlace(s *scene) {
+	s.open(request{})
+	other, busy := "{"+s.key+"}+", proxy.Refuse("TRYAGAIN busy")
+	add, both := []string{"INCR", other}, []string{"MGET", s.key, other}
+	for _, faults := range [][]proxy.Action{{busy}, {deafen}, {cutAfter}, {pass, busy}, {pass, pass, cutAfter}} {
+		s.writeTo("5", s.key)
+		s.inTurn(pass, faults...)
+		s.wantValues("[1 [<nil> 5] 6 [<nil> 6] 1]", []string{"RENAMENX", s.key, other}, both, add, both, []string{"DEL", s.key, other})
+	}
+}
+
+func leaseInPlace(s *scene) {
+	s.open(request{})
+	grant, err := s.direct.Exec(s.Context(), "LEASE.ACQUIRE", s.key, "me", "600000")
+	must(s.T, err)
+	token := fmt.Sprint(grant.([]any)[1])
+	s.inTurn(pass, proxy.Refuse("TRYAGAIN busy"))
+	got := s.values([]string{"LEASE.RELEASE", s.key, token}, []string{"REG.SET", "{" + s.key + "}+", "1", "iflease", s.key, token})
+	if strings.Count(got, "[1 ") != 1 {
+		s.Errorf("the release and the write got %s", got)
+	}
+}
+
 // describe gives an entry in the reply to COMMAND, for a command whose second argument is its key.
 func describe(name, flag string) string {
 	return fmt.Sprintf("*10\r\n%s:3\r\n*1\r\n+%s\r\n:2\r\n:2\r\n:1\r\n*0\r\n*0\r\n*0\r\n*0\r\n", resp.AppendBulk(nil, name), flag)

@@ -69,6 +69,8 @@ var cases = map[string]testCase{
 	"delete-in-part":        {run: deleteInPart},
 	"delete-meets-old-node": {run: deleteMeetsAnOldNode},
 	"several-keys-in-place": {run: severalKeysInPlace},
+	"atomic-in-place":       {run: atomicInPlace},
+	"lease-in-place":        {run: leaseInPlace},
 	"new-command":           {run: newCommand, lacking: noWalks},
 	"several-guards":        {run: severalGuards, lacking: noBareMulti},
 	"flush-once":            {run: flushOnce, lacking: noWalks},
