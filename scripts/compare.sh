@@ -8,7 +8,7 @@ usage() {
 		usage: scripts/compare.sh [-s SYSTEMS] [-w WORKLOADS] [-r RUNS] [-d SECONDS] [-c CORES] [-n SHARDS] [-p PORT] [-o DIR]
 		  -s  any of regrid,valkey,sharded,etcd (default: all). Valkey needs valkey-server and valkey-cli on PATH.
 		      sharded is Valkey too, and runs only pipelined and the spread ones
-		  -w  any of hot,spread,pipelined,unpipelined,single (the default), and hash-hot,hash-spread,window-hot,window-spread
+		  -w  any of hot,spread,pipelined,unpipelined,single (the default), and hash-hot,hash-spread,window-hot,window-spread,transfers-hot,transfers-spread
 		  -r  runs of each (default 3)
 		  -d  measured seconds at each rate (default 3)
 		  -c  cores a node (default 2); the generator gets the next ten. 0 pins nothing
@@ -39,7 +39,7 @@ while getopts s:w:r:d:c:n:p:o:h option; do
 	*) usage ;;
 	esac
 done
-[[ ,$systems =~ ^(,(regrid|valkey|sharded|etcd))+$ && ,$workloads =~ ^(,((hash-|window-)?(hot|spread)|pipelined|unpipelined|single))+$ ]] || usage
+[[ ,$systems =~ ^(,(regrid|valkey|sharded|etcd))+$ && ,$workloads =~ ^(,((hash-|window-|transfers-)?(hot|spread)|pipelined|unpipelined|single))+$ ]] || usage
 [[ $runs,$seconds,$cores,$port,$shards =~ ^[0-9]+(,[0-9]+){4}$ && $shards -gt 0 && $OPTIND -gt $# ]] || usage
 [[ ! $systems =~ valkey|sharded ]] || hash valkey-server valkey-cli || die "install Valkey, or leave it out with -s"
 
@@ -146,6 +146,7 @@ start_etcd() {
 load() {
 	local search='--search 10ms --timeout 2s --rate'
 	case $1,$2 in
+	*,transfers-spread) load "$1" window-spread | sed s/window-spread/transfers/ ;;
 	etcd,hot) echo hot --callers 1024 --conns 1024 --pipeline 1 --timeout 2s ;;
 	*,*hot) echo "$2" --callers 1024 --conns 64 --pipeline 256 ;;
 	etcd,spread) echo spread --callers 2048 --conns 2048 --pipeline 1 ;;

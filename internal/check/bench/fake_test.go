@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/server/command"
@@ -148,26 +149,37 @@ func (f *fake) routes() []byte {
 
 // run applies a command and returns its true reply.
 func (f *fake) run(args ...string) []byte {
-	if args[0] == "MGET" {
-		reply := resp.AppendArray(nil, len(args)-1)
-		for _, key := range args[1:] {
-			reply = append(reply, f.run("GET", key)...)
-		}
-		return reply
-	}
 	var words [][]byte
 	for _, arg := range args {
 		words = append(words, []byte(arg))
 	}
 	parsed, err := command.Lookup(words[0]).Parse(words, nil, &f.scripts)
-	if err != nil {
+	if err != nil && args[0] == "MGET" {
+		reply := resp.AppendArray(nil, len(args)-1)
+		for _, key := range args[1:] {
+			reply = append(reply, f.run("GET", key)...)
+		}
+		return reply
+	} else if err != nil {
 		return resp.AppendError(nil, err.Error())
 	}
-	r := f.registers[string(parsed.Key)]
+	var group register.Group
+	defer group.Disband()
+	if op.HasKeys(parsed.Op) {
+		group.Add(f.register(parsed.Key))
+	}
+	for key := range op.OtherKeys(parsed.Op) {
+		group.Add(f.register(key))
+	}
+	return command.AppendRESP(nil, f.register(parsed.Key).Apply(parsed.Op, nil), false)
+}
+
+func (f *fake) register(key []byte) *register.Register {
+	r := f.registers[string(key)]
 	if r == nil {
 		r = new(register.Register)
-		r.Open(register.Stored{Key: parsed.Key}, register.Env{Wall: time.Now().UnixMicro(), Window: time.Hour})
-		f.registers[string(parsed.Key)] = r
+		r.Open(register.Stored{Key: key}, register.Env{Wall: time.Now().UnixMicro(), Window: time.Hour})
+		f.registers[string(key)] = r
 	}
-	return command.AppendRESP(nil, r.Apply(parsed.Op, nil), false)
+	return r
 }

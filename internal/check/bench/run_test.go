@@ -65,7 +65,7 @@ func pass(t *testing.T, f *fake, flags string) *Step {
 func TestHonestServerPassesEveryWorkload(t *testing.T) {
 	runs := []string{"rush --ids uuid --route fixed", "rush --no-preload", "patch --no-preload --writes 0.5", "rewrite --value-size 1048576 --writes 0.5 --rate 20"}
 	runs = append(runs, "peak --callers 4", "rush --prefix b --key-size 8-200 --small-size 8-1024 --burst 3 --bulk 0.1", "moving --move-every 100ms")
-	for _, name := range []string{"rush", "cas", "script", "patch", "churn", "expiry", "hash-hot", "window-spread"} {
+	for _, name := range []string{"rush", "cas", "script", "patch", "churn", "expiry", "hash-hot", "window-spread", "transfers --writes 0.5"} {
 		runs = append(runs, name+" --clients 3", name+" --clients 2 --batch 4 --gather 5ms")
 	}
 	for _, flags := range append(runs, work.Names()...) {
@@ -135,6 +135,10 @@ func TestLiesAreCaught(t *testing.T) {
 			f.run("DEL", r.args[3])
 			return honest(f, r)
 		}), []string{"only just admitted"}},
+		{"half of a transfer", "transfers-hot", lie("EVAL", func(f *fake, r request) []byte {
+			f.run("INCR", r.args[4])
+			return honest(f, r)
+		}), []string{"has not kept the sum"}},
 		{"set applied twice", "rewrite --registers 1 --no-preload", func(f *fake, r request) []byte {
 			defer f.run(r.args...)
 			return honest(f, r)

@@ -8,12 +8,18 @@ import (
 )
 
 // Batchable reports whether op's current command can be part of a client.Batch.
-func (op *Op) Batchable() bool { return op.whole == nil && (op.Writes() || !op.onCollection()) }
+func (op *Op) Batchable() bool {
+	return op.whole == nil && (op.Writes() || !op.onCollection() && !op.onPair())
+}
 
 // Enlist is the first half of Call for a command in a batch.
 func (k *Caller) Enlist(b *client.Batch, s *Source, op *Op) {
 	if op.onCollection() {
 		s.enlistOnCollection(b, op)
+		return
+	}
+	if op.onPair() {
+		b.EvalKeys(transferScript, op.pair(), nil)
 		return
 	}
 	switch key := string(op.key); op.verb {

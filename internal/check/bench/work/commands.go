@@ -40,6 +40,9 @@ func (s *Source) Append(dst []byte, op *Op, id []byte) []byte {
 	if op.onCollection() {
 		return s.appendOnCollection(dst, op, id)
 	}
+	if op.onPair() {
+		return s.appendOnPair(dst, op, id)
+	}
 	if s.unversioned(op) {
 		return s.appendRedis(dst, op, id)
 	}
@@ -170,7 +173,12 @@ func (s *Source) decode(op *Op, v resp.Value) (answer, error) {
 func isVersion(v resp.Value) bool { return v.Kind == resp.Integer && v.Int >= 0 && v.Int < 1<<53 }
 
 // decodeRedis derives a version from the number, which only ever rises by one.
-func decodeRedis(op *Op, v resp.Value) (answer, error) {
+func decodeRedis(op *Op, v resp.Value) (_ answer, err error) {
+	if op.verb != reset && op.onPair() {
+		if v, err = firstOfPair(v); err != nil {
+			return answer{}, err
+		}
+	}
 	switch {
 	case op.verb == reset:
 		return answer{applied: true, version: 1}, nil

@@ -14,6 +14,8 @@ type counter struct {
 	by verb
 	// fields, unless zero, is how many counters share a hash.
 	fields int
+	// paired is set if each add is a transfer from another key.
+	paired bool
 }
 
 var (

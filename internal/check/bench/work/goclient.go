@@ -24,6 +24,9 @@ func (k *Caller) Call(ctx context.Context, c *client.Client, s *Source, op *Op) 
 	if op.onCollection() {
 		return s.callOnCollection(ctx, c, op)
 	}
+	if op.onPair() {
+		return callOnPair(ctx, c, op)
+	}
 	key := string(op.key)
 	switch op.verb {
 	case get:

@@ -185,7 +185,7 @@ func (p *Plan) layOut(i int) error {
 func portable(k kind) bool {
 	c, isCounter := k.(counter)
 	_, isWindow := k.(window)
-	return isWindow || isCounter && c == counter{fields: c.fields}
+	return isWindow || c.paired || isCounter && c == counter{fields: c.fields}
 }
 
 // keyPrefix names a stream, and numbers its first key. Large streams keep their keys
