@@ -23,7 +23,7 @@ var jointSpecs = []*Spec{
 	onTwoKeys("rename", 3, jointly{joint.Rename, acl.ReadWrite, acl.Write, false}),
 	onTwoKeys("renamenx", 3, jointly{joint.RenameNX, acl.ReadWrite, acl.Write, false}),
 	onTwoKeys("copy", -3, jointly{joint.Copy, acl.Read, acl.Write, true}),
-	onTwoKeys("smove", 4, jointly{joint.SMove, acl.ReadWrite, acl.Write, true}),
+	onTwoKeys("smove", 4, jointly{joint.SMove, acl.ReadWrite, acl.Write, false}),
 	onTwoKeys("lmove", 5, jointly{joint.LMove, acl.ReadWrite, acl.Write, true}),
 	onTwoKeys("rpoplpush", 3, jointly{joint.RPopLPush, acl.ReadWrite, acl.Write, true}),
 
