@@ -43,6 +43,12 @@ func (w *world) apply(e event) {
 		w.tell(m, input{kind: inHandOver, peer: peer})
 	case move:
 		w.move(m, nodeSet(e.with))
+	case resize:
+		w.resize(m, nodeSet(e.with))
+	case growthEnd:
+		w.grown, w.evident = true, w.evident&w.placement
+	case vacating:
+		w.vacated |= nodeSet(e.with)
 	case confirm:
 		w.rescue(rescue.Survey.Confirm, machineSet(e.with))
 	case resume:
@@ -81,7 +87,7 @@ func (w *world) campaign(m machine, heard machineSet, permitted bool) {
 }
 
 func (w *world) move(m machine, target nodeSet) {
-	w.placement, w.involved = target, w.involved|target
+	w.placement, w.involved, w.vacated = target, w.involved|target, w.vacated&^target
 	for _, id := range (target &^ w.machines[m].members).ids() {
 		if newcomer := machine(id - 1); !w.linked(m, newcomer) {
 			w.connect(m, newcomer)
@@ -112,6 +118,9 @@ func (w *world) strike(e event) {
 		w.harm(m, !e.variant)
 		w.reboot(m, w.snapshot.disk, w.snapshot.ranAs, e.variant)
 		w.snapshot = snapshot{}
+	case oldVolume:
+		w.harm(m, true)
+		w.reboot(m, w.volumes[m].disk, w.volumes[m].ranAs(), false)
 	case diskCopy:
 		w.harm(m, !e.variant) // Until a copy is trusted, it is an old disk beside its original.
 		spare := machine(w.lib.bounds.nodes() + int(w.used[copies]) - 1)

@@ -29,6 +29,8 @@ type Bounds struct {
 	HandOvers     int `help:"Resignations in favour of another member."`
 	Reconnections int `help:"Links that an owner regains. Campaigns and moves make their own."`
 	Moves         int `help:"Changes of the members."`
+	Resizes       int `help:"Changes of the replicas, from three to five or back."`
+	Vacatings     int `help:"Times at which the map notes which nodes are no members."`
 	Rescues       int `help:"Permits, from a member's own survey, from resume or from recover."`
 
 	Cuts       int `help:"Links that break."`
@@ -38,6 +40,7 @@ type Bounds struct {
 	EmptyDisks int `help:"Nodes that restart with no data."`
 	LostNodes  int `help:"Nodes that are gone for good, and declared lost."`
 	OldDisks   int `help:"Nodes that restart on a snapshot, revealed or not."`
+	OldVolumes int `help:"Nodes that restart on a hidden snapshot from the first change of the replicas."`
 	Copies     int `help:"Copies of a disk that start beside the original, revealed or not."`
 	Faults     int `help:"A bound on the sum of those faults, unless zero."`
 }
@@ -67,9 +70,6 @@ func (b *Bounds) Validate() error {
 
 func (b *Bounds) nodes() int { return b.Members + b.Spares }
 
-// minority is how many members' disks may be bad.
-func (b *Bounds) minority() int { return (b.Members - 1) / 2 }
-
 // budget is something that is bounded.
 type budget byte
 
@@ -84,6 +84,8 @@ const (
 	campaigns
 	handOvers
 	moves
+	resizes
+	vacatings
 	rescues
 	snapshots
 	// The rest are faults.
@@ -94,6 +96,7 @@ const (
 	emptyDisks
 	lostNodes
 	oldDisks
+	oldVolumes
 	copies
 	budgets
 )
@@ -104,5 +107,6 @@ func (b *Bounds) limits() [budgets]int {
 		writes: b.Writes, reads: b.Reads, campaigns: b.Campaigns, handOvers: b.HandOvers, moves: b.Moves,
 		rescues: b.Rescues, snapshots: b.OldDisks, cuts: b.Cuts, crashes: b.Crashes, reboots: b.Reboots,
 		emptyDisks: b.EmptyDisks, lostNodes: b.LostNodes, oldDisks: b.OldDisks, copies: b.Copies,
+		resizes: b.Resizes, vacatings: b.Vacatings, oldVolumes: b.OldVolumes,
 	}
 }

@@ -36,7 +36,7 @@ func (w *world) describe(e event) string {
 	case delivery:
 		data := w.flights[w.nextFlight(e.at, quorum.NodeID(e.with))].frame.data
 		return fmt.Sprintf("    %d>%s%s", e.with, w.name(e.at), strings.ReplaceAll(describeFrame(data), "*msg.", ""))
-	case confirm, resume, recovery:
+	case confirm, resume, recovery, growthEnd:
 		return fmt.Sprintf("%s, with answers from %v", phrases[e.kind], w.names(machineSet(e.with)))
 	case notice, cut, handOver, straying, strayDelivery:
 		return fmt.Sprintf("%s %s %d%s", w.name(e.at), phrases[e.kind], e.with, variant)
@@ -44,7 +44,7 @@ func (w *world) describe(e event) string {
 		return fmt.Sprintf("%s %s %s", w.name(e.at), phrases[e.kind], w.name(machine(e.with)))
 	case campaign:
 		return fmt.Sprintf("%s %s %v%s", w.name(e.at), phrases[e.kind], w.names(machineSet(e.with)), variant)
-	case move:
+	case move, resize, vacating:
 		return fmt.Sprintf("%s %s %v", w.name(e.at), phrases[e.kind], nodeSet(e.with).ids())
 	}
 	return fmt.Sprintf("%s %s%s", w.name(e.at), phrases[e.kind], variant)
@@ -57,6 +57,8 @@ var phrases = [...]string{
 	diskSnapshot: "has a snapshot taken", cut: "loses its link to", crash: "crashes", reboot: "reboots",
 	tidying: "tidies", straying: "will be late to get the next frame from", strayDelivery: "gets the late frame from",
 	emptyDisk: "restarts empty", lostNode: "is lost", oldDisk: "restarts on the snapshot", diskCopy: "gets a copy",
+	resize: "changes the replicas, and moves the slot to", growthEnd: "the growth ends", vacating: "has the map vacate",
+	oldVolume: "restarts on its snapshot from the first change",
 }
 
 func describeFrame(data []byte) (text string) {

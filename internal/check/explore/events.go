@@ -32,6 +32,9 @@ const (
 	campaign
 	handOver
 	move
+	resize
+	growthEnd
+	vacating
 	confirm
 	resume
 	recovery
@@ -43,6 +46,7 @@ const (
 	emptyDisk
 	lostNode
 	oldDisk
+	oldVolume
 	diskCopy
 )
 
@@ -50,6 +54,7 @@ var costs = [...]budget{
 	reconnection: reconnections, write: writes, read: reads, campaign: campaigns, handOver: handOvers, move: moves, confirm: rescues, resume: rescues, recovery: rescues,
 	diskSnapshot: snapshots, cut: cuts, crash: crashes, reboot: reboots, emptyDisk: emptyDisks, lostNode: lostNodes,
 	tidying: tidyings, straying: strays, oldDisk: oldDisks, diskCopy: copies,
+	resize: resizes, vacating: vacatings, oldVolume: oldVolumes,
 }
 
 // machineSet has bit i for machine i.
@@ -113,6 +118,7 @@ func (w *world) possible(limits *[budgets]int, events []event) []event {
 			x.listOwner(machine(m))
 			x.listCampaigns(machine(m))
 			x.listFaults(machine(m))
+			x.listResizes(machine(m))
 		}
 	}
 	if s := w.stray; s.from != 0 && w.linked(s.to, s.sender) {
@@ -170,6 +176,9 @@ func (x *lister) listOwner(m machine) {
 		return
 	}
 	x.add(write, m, 0, false)
+	if others := allNodes(b) &^ (l.members | x.placement); l.mayMove && others&^x.vacated != 0 {
+		x.add(vacating, m, uint8(others), false)
+	}
 	if l.value != "" {
 		x.add(tidying, m, 0, false)
 	}

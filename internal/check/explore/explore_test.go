@@ -15,7 +15,7 @@ var smallWorlds = map[string]Bounds{
 	"a forgotten match":   {Preemptions: 2, Campaigns: 2, OldDisks: 1},
 	"a copy":              {Preemptions: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
 	"a former member":     {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, LostNodes: 1, OldDisks: 1},
-	"a permit":            {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, EmptyDisks: 1, OldDisks: 1},
+	"a permit":            {Spares: 1, Moves: 1, Vacatings: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, EmptyDisks: 1, OldDisks: 1},
 	"empty disks":         {Writes: 1, Campaigns: 2, Rescues: 1, Cuts: 1, EmptyDisks: 2},
 	"a late permit":       {Campaigns: 1, Rescues: 1, Copies: 1, Reconnections: 1, Cuts: 1, Writes: 1},
 	"an old permit":       {Campaigns: 1, Rescues: 1, Copies: 1, Reboots: 1, Reconnections: 1, Cuts: 1, Writes: 1},
@@ -37,19 +37,23 @@ var smallWorlds = map[string]Bounds{
 }
 
 func TestSmallWorlds(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	for name, b := range smallWorlds {
 		t.Run(name, func(t *testing.T) {
 			b.Members, b.Assume = 3, 1
-			totals, err := Search(t.Context(), b)
-			if err != nil {
-				t.Fatal(err)
-			}
-			t.Logf("%+v", totals)
-			if totals.Takeovers < 1000 {
-				t.Error("the search shows little")
-			}
+			expectSound(t, b)
 		})
+	}
+}
+
+func expectSound(t *testing.T, b Bounds) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	totals, err := Search(t.Context(), b)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%+v", totals)
+	if totals.Takeovers < 1000 {
+		t.Error("the search shows little")
 	}
 }
 

@@ -126,7 +126,7 @@ func (w *world) decided() bool {
 	return true
 }
 
-// harms are the nodes whose disks have lost something. None is ever struck off.
+// harms are the nodes whose disks have lost something. Only the end of a growth strikes any off: those that it has done without.
 type harms struct {
 	// hidden have had an old disk that nothing revealed, or such a copy beside them.
 	hidden, evident nodeSet
@@ -145,14 +145,14 @@ func (w *world) harm(m machine, hidden bool) {
 	case l.holding.Held || l.holding.Voters == nil || w.placement.has(l.id): // A former member's disk is not the slot's.
 		w.evident.add(l.id)
 	}
-	if w.hidden != 0 && (w.hidden.size() > b.Assume || w.bad() > b.minority()) {
+	if w.hidden != 0 && (w.hidden.size() > b.Assume || w.bad() > w.minority()) {
 		w.futile = true
 	}
 }
 
 // mostInDoubt reports whether doubts may hide the loss of a majority. No assumption may count them even then. But a
 // slot that has all its members goes on, as does one that has heard from every node, and nothing is promised of those.
-func (w *world) mostInDoubt() bool { return w.lib.bounds.Doubts && w.bad() > w.lib.bounds.minority() }
+func (w *world) mostInDoubt() bool { return w.lib.bounds.Doubts && w.bad() > w.minority() }
 
 // allMayElect reports whether some candidate has links to as many nodes as the slot has other members.
 func (w *world) allMayElect() bool {

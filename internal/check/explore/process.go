@@ -133,7 +133,7 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, ranAs past, disk []b
 	}
 	p.node = paxos.NewNode(p.self, directory, limits, rand.New(sameJump{}))
 	p.node.Table.BucketRecords, p.node.Automatic = 16, paxos.BareMajority-paxos.Automatic(min(b.Assume, 2))
-	p.node.Replicas, p.node.InDoubt, p.node.Past = b.Members, old && b.Doubts, ranAs.incarnations()
+	p.node.Replicas, p.node.InDoubt, p.node.Past = b.replicas(), old && b.Doubts, ranAs.incarnations()
 	if b.Reads > 0 {
 		p.node.Promises = &p.promises
 		p.node.StartPolling()

@@ -27,9 +27,9 @@ func (p *plan) permitFor(id quorum.NodeID) *paxos.Permit {
 
 // rescue surveys some machines, all at one moment, and has the real rules decide.
 func (w *world) rescue(decide func(rescue.Survey) rescue.Plan, answering machineSet) {
-	survey := rescue.Survey{Slots: theSlot, Answers: map[quorum.NodeID]rescue.Answer{}, Replicas: w.lib.bounds.Members}
+	survey := rescue.Survey{Slots: theSlot, Answers: map[quorum.NodeID]rescue.Answer{}, Vacated: w.vacated.ids(), Replicas: w.lib.bounds.replicas()}
 	survey.Placement = func(uint16) []quorum.NodeID { return w.placement.ids() }
-	silent, holders := allNodes(w.lib.bounds)&^w.lost, map[quorum.NodeID]*local{}
+	silent, holders := w.listed(answering), map[quorum.NodeID]*local{}
 	for m := range answering.all {
 		l := w.machines[m]
 		answer := rescue.Answer{Incarnation: l.incarnation}
@@ -49,7 +49,7 @@ func (w *world) rescue(decide func(rescue.Survey) rescue.Plan, answering machine
 	if decided.Resumed.Len() > 0 {
 		return
 	}
-	if w.bad() <= w.lib.bounds.minority() {
+	if w.bad() <= w.minority() {
 		w.fault = errors.New("a slot is salvaged although a majority of its disks is intact")
 	}
 	w.forgive(holders)

@@ -87,7 +87,7 @@ type task struct {
 func (s *search) found() error {
 	w, b := &s.first, s.lib.bounds
 	members := nodeSet(1<<b.Members - 1)
-	*w = world{lib: s.lib, placement: members, involved: members}
+	*w = world{lib: s.lib, placement: members, involved: members, resizing: resizing{grown: b.Members == more}}
 	for m := range machine(b.nodes()) {
 		w.machines[m] = s.lib.start(boot{id: quorum.NodeID(m + 1), incarnation: firstIncarnation(m), disk: s.lib.diskOf(nil)})
 		w.tell(m, input{kind: inFound, number: uint64(members)})

@@ -272,7 +272,7 @@ func (m *machine) jumpClock() {
 
 // move changes some of the members, and perhaps how many there are.
 func (m *machine) move() {
-	m.size = m.profile.replicas
+	m.size = max(m.profile.replicas, m.set.Replicas)
 	if m.size+2 <= len(m.ids) && m.chance(0.2) {
 		m.size += 2
 	}

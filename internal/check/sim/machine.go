@@ -97,7 +97,7 @@ func (m *machine) open() (*process, error) {
 	core := shard.New(engine.Config{
 		Layout: m.nextLayout(m.upgrade.versionAt(m.now, m.id)),
 		ID:     m.id, Incarnation: s.Incarnation(), Past: s.Past(), Position: s.Notes(), Run: s.Run(), Boot: m.bootID, Version: m.upgrade.versionAt(m.now, m.id),
-		Old: s.Notes().Old(), InDoubt: s.Doubt() != 0, Replicas: m.profile.replicas, Notes: m.notesOf(s), RetryWindow: m.profile.window, Limits: m.profile.limits,
+		Old: s.Notes().Old(), InDoubt: s.Doubt() != 0, Replicas: m.believedReplicas(), Notes: m.notesOf(s), RetryWindow: m.retryWindow(), Limits: m.profile.limits,
 	})
 	if err := m.load(s, core); err != nil {
 		return nil, err
@@ -168,6 +168,8 @@ type process struct {
 	core         *shard.Set
 	store        *store.Store
 	dead, paused bool
+	// revision is that of the settings which it has heard.
+	revision uint64
 	// resumed is when the latest pause ended.
 	resumed time.Duration
 

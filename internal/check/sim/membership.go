@@ -108,10 +108,13 @@ func (w *world) replace(leaves func(engine.NodeID) bool) {
 	w.spread()
 }
 
+// longestNews is how long a node may take to hear of a change.
+const longestNews = 300 * time.Millisecond
+
 // spread lets each node hear the news in its own time.
 func (w *world) spread() {
 	for _, p := range w.running() {
-		w.after(w.between(time.Millisecond, 300*time.Millisecond), func() { w.brief(p) })
+		w.after(w.between(time.Millisecond, longestNews), func() { w.brief(p) })
 	}
 }
 
@@ -120,6 +123,10 @@ func (w *world) brief(p *process) {
 	p.input(func() {
 		p.core.SetPlacement(w.placement.of)
 		p.core.SetTiers(w.tier)
+		if p.revision = w.set.Number; w.set.Replicas != 0 {
+			p.core.SetReplicas(p.believedReplicas())
+			p.core.SetRetryWindow(w.retryWindow(), 0)
+		}
 		p.core.SetAutomatic(w.profile.automatic)
 		p.core.SetRoster(slices.Clone(w.ids))
 		p.core.SetSuccessors(w.successors)

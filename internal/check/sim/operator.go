@@ -71,7 +71,7 @@ func (p *process) allow(permits []engine.Permit) {
 
 // inspect asks every node of the cluster about some slots. Each answers in its own time.
 func (p *process) inspect(slots []uint16, done func(rescue.Survey)) {
-	survey := rescue.Survey{Slots: slotset.Of(slots...), Answers: map[engine.NodeID]rescue.Answer{}, Replicas: p.profile.replicas, Placement: p.placement.of}
+	survey := rescue.Survey{Slots: slotset.Of(slots...), Answers: map[engine.NodeID]rescue.Answer{}, Replicas: p.believedReplicas(), Placement: p.placement.of}
 	listed := p.listed()
 	for _, id := range listed {
 		p.call(id, func(q *process) {

@@ -65,6 +65,8 @@ type profile struct {
 	chapters int
 	// raids, unless zero, is how many are played in place of a storm.
 	raids int
+	// configures has the operator change the replicas and the window. The first then follows what is assured, and the second is the shortest.
+	configures bool
 
 	// hiddenHarms is how many old disks that nothing reveals the cluster should survive
 	// at a time. It follows from the setting.

@@ -55,6 +55,8 @@ type Options struct {
 	Scenes, Sagas, Raids bool
 	// Tags has operations name several keys, whatever the seed.
 	Tags bool
+	// Settings has the replicas and the retry window change in every storm, and in all scenes.
+	Settings bool
 }
 
 // Run plays one seed.
@@ -70,6 +72,9 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	w.profile.addRosters(seed)
 	if opts.Tags || seed >= firstTagSeed && seed%tagEvery == 0 {
 		w.profile.addTags(&w.timeline)
+	}
+	if opts.Settings || seed%configureEvery == configureEvery-1 {
+		w.profile.allowSettings(seed)
 	}
 	w.profile.sharding = shardingOf(seed)
 	err = w.guard(w.play)
@@ -90,6 +95,7 @@ type world struct {
 
 	timeline
 	membership
+	configuration
 	harms
 	profile profile
 	upgrade upgrade
@@ -158,6 +164,10 @@ func (w *world) play() {
 	w.logf("%+v %v", w.profile, w.faults)
 	w.found()
 	w.populate()
+	if w.profile.configures {
+		w.beginSettings()
+		w.after(time.Microsecond, w.changeSettings)
+	}
 	switch {
 	case w.profile.scenes > 0:
 		w.playScenes()

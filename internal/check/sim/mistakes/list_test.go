@@ -49,8 +49,14 @@ var (
 			case m.Peer.Decommissioned && withRestarted:
 				restarted++
 			case el == nil || !el.agrees || !el.onceTrusted ||`}
-	ignoreCounts = edit{"paxos/poll.go", "m.Promises != d.promises {", "false {"}
-	countEmpty   = edit{"paxos/basis.go", " || !el.agrees || !el.onceTrusted ||", " || !el.agrees ||"}
+	ignoreCounts    = edit{"paxos/poll.go", "m.Promises != d.promises {", "false {"}
+	countEmpty      = edit{"paxos/basis.go", " || !el.agrees || !el.onceTrusted ||", " || !el.agrees ||"}
+	growPastSilence = edit{"cluster/growth/growth.go", "!answered || answer.Small", "answered && answer.Small"}
+	skipJoint       = []edit{
+		{"paxos/reconfigure.go", "return m.Roles | quorum.InNew", "return quorum.InBoth"},
+		{"paxos/reconfigure.go", "return m.Roles &^ quorum.InNew", "return 0"},
+	}
+	growPastLoss = edit{"cluster/growth/growth.go", "!s.GivenUp && ", ""}
 	nameAlone    = edit{"paxos/naming.go", "el.answered = !h.Has(el.peer)", "el.answered = el.peer != s.node.self"}
 	recoverAlone = edit{"cluster/rescue/rescue.go", "p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot})", `
 			for i := range quorum {
@@ -236,10 +242,7 @@ var mistakes = []mistake{
 		{"paxos/reconfigure.go", "(chosen || elector)", "(chosen || elector || true)"},
 		{"paxos/reconfigure.go", "\treturn h.Members != nil", "l.grantTrust(); return h.Members != nil"},
 	}},
-	{name: "a move without the joint phase", aim: "--scenes --faults=move", edits: []edit{
-		{"paxos/reconfigure.go", "return m.Roles | quorum.InNew", "return quorum.InBoth"},
-		{"paxos/reconfigure.go", "return m.Roles &^ quorum.InNew", "return 0"},
-	}},
+	{name: "a move without the joint phase", aim: "--scenes --faults=move", edits: skipJoint},
 	{name: "ending a move before the sweep", aim: "--scenes --faults=move", edits: []edit{
 		// Only a member that has been swept answers for the joint header, so to
 		// wait for the new members' answers is to wait for their sweep.
@@ -308,6 +311,23 @@ var mistakes = []mistake{
 	{name: "a recovery by each holder alone, by search", story: "TestSmallWorlds/a_recovery", in: explorer, edits: []edit{recoverAlone}},
 	{name: "a permit although one other node is silent", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{
 		{"cluster/rescue/rescue.go", "len(s.unheard(c)) == 0 && c.most(isOnceTrusted)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(isOnceTrusted)"},
+	}},
+	{name: "a vacated node that excuses others", story: "TestSmallWorlds/a_permit$", in: explorer, edits: []edit{
+		{"cluster/rescue/rescue.go", "slices.Contains(s.Vacated, id)", "len(s.Vacated) > 0"},
+	}},
+	{name: "a growth that ends without a silent node", story: "TestAGrowthDoesNotEndWhile", edits: []edit{growPastSilence}},
+	{name: "a growth that ends without a silent node, by search", story: "TestChangesOfTheReplicas/a_growth$", in: explorer, edits: []edit{growPastSilence}},
+	{name: "a growth that ends though a member has missed it", story: "TestChangesOfTheReplicas/a_growth$", in: explorer, edits: []edit{
+		{"cluster/growth/growth.go", "!answered || answer.Small", "!answered || answer.Small && false"},
+	}},
+	{name: "a growth that forgets a loss", story: "TestAGrowthDoesNotEndWithoutAWord", edits: []edit{growPastLoss}},
+	{name: "a growth that forgets a loss, by search", story: "TestChangesOfTheReplicas/a_growth_after_a_loss", in: explorer, edits: []edit{growPastLoss}},
+	{name: "a growth without a joint header", story: "TestChangesOfTheReplicas/a_takeover_in_a_growth", in: explorer, edits: skipJoint},
+	{name: "replicas that rise before the moves", story: "TestASlotThatHasYetToGrow", symptom: "expected ", edits: []edit{
+		{"cluster/clustermap/replicas.go", "return c.Growth.From\n", "return c.Replicas\n"},
+	}},
+	{name: "a horizon that is worked out from the window", story: "TestNoChangeOfTheWindow", edits: []edit{
+		{"register/receipts.go", "case id.Time <= max(b.horizon, b.env.BaseHorizon):", "case id.Time <= b.env.Wall-b.env.Window.Microseconds():"},
 	}},
 	{name: "a permit that vouches for those it does not name", story: "TestAPermitVouchesForNoMember", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
 		{"paxos/basis.go", "c.vouchedFor(permit.Quorum, permit.Wary):", "c.survives(0, true):"},

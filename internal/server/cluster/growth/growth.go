@@ -34,11 +34,16 @@ func (a *Answer) Counter(replicas int) func(*engine.SlotReport) {
 				after++
 			}
 		}
-		if engine.Small(min(before, after), replicas) {
-			a.Small = true
-		} else if r.Serving {
-			a.Grown.Add(r.Slot)
-		}
+		a.Add(r.Slot, r.Serving, min(before, after), replicas)
+	}
+}
+
+// Add notes a slot that the node holds, by the smaller of its sets of voters.
+func (a *Answer) Add(slot uint16, serving bool, voters, replicas int) {
+	if engine.Small(voters, replicas) {
+		a.Small = true
+	} else if serving {
+		a.Grown.Add(slot)
 	}
 }
 
