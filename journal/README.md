@@ -97,6 +97,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | File | Decision | Replaced, in whole or part, by |
 |---|---|---|
 | [failover.md](failover.md) | The wait after a kill or a freeze | [takeover.md](takeover.md) |
+| [vouching.md](vouching.md) | Serving a slot whose majority needs a member that is behind | |
 | [takeover.md](takeover.md) | Fewer round trips in a takeover | [crews.md](crews.md) |
 | [crews.md](crews.md) | Slots that share members and an owner: one pre-vote, no survey, the thaw and large joins | |
 | [heirs.md](heirs.md) | Keeping hot slots spread through a failure and a return | [zone-loss.md](zone-loss.md) |

@@ -2,7 +2,7 @@
 
 What was left of [a disk that could not stand in](full-member-cannot-stand-in.md), which two testers (models) had found.
 
-**Open. The fix below was built, and [taken out again](#why-it-was-undone).** `test/known/bugs/overfull-member-beside-an-empty-disk.sh` shows the bug.
+**Fixed by [vouching](../vouching.md)**, which lets the full member vote for headers without the data. The test is `TestAReplacementJoinsBesideAMemberWithoutRoom`. The first fix, below, was [taken out again](#why-it-was-undone).
 
 **How it showed.** One disk of three had 40 MB, and 45 MB of values were written. Another node then came back with an empty disk. All three were up and one had every key, but some slots stayed down.
 
@@ -37,4 +37,4 @@ Its tester, a model, showed two things within ten minutes.
 - **The old one after a reboot.** A member without room never gets a new grant, so once it has rebooted there is no trusted majority, and no stand-in. About 1,640 slots stayed down.
 
 So it traded one outage for another, and added a rule to consensus whose safety was only argued. The code is in cdcb733. What is kept of that commit is the map's advice on successors, which [the refill](full-memory-leaves-replacement-short.md) uses.
-A next attempt must let a member without room be granted again, and cope with an original that returns.
+Vouching has no stand-in, so the first of those cannot happen. The second still can: a member that has rebooted is trusted only once it has the whole slot.

@@ -22,6 +22,8 @@ func (w *world) apply(e event) {
 		w.deliverStray()
 	case tidying:
 		w.tell(m, input{kind: inTidy})
+	case vouching:
+		w.vouch(m, e.variant)
 	case diskSync:
 		w.tell(m, input{kind: inSync})
 	case notice, cut:
@@ -83,6 +85,12 @@ func (w *world) campaign(m machine, heard machineSet, permitted bool) {
 	}
 	if w.machines[m].holding.Held { // An owner that has moved the slot away drops it as it resigns.
 		w.tell(m, input{kind: inCampaign, number: uint64(w.lost)})
+	}
+}
+
+func (w *world) vouch(m machine, settle bool) {
+	if w.tell(m, input{kind: inVouch}); settle {
+		w.tell(m, input{kind: inSettle})
 	}
 }
 

@@ -21,11 +21,13 @@ type Bounds struct {
 	Upgrading   bool   `help:"Send no digest with a prepare, so that every takeover has a survey."`
 	NoPasts     bool   `help:"Have each disk's earlier incarnations erased, as an earlier release does."`
 	Pairs       string `help:"The writes that change a second register too, as letters from a on. Pages then hold one register."`
+	LongCopies  bool   `help:"Let no voter's catch-up send a page, as if the slot were huge."`
 
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
 	Reads         int `help:"Reads by an owner that no other has replaced. With any, owners poll, and the first is sworn from the start."`
 	Tidyings      int `help:"Steps toward removing the register: cover it, propose its tombstone, and sweep."`
 	Campaigns     int `default:"2" help:"Takeovers that get beyond their pre-vote."`
+	Vouchings     int `help:"Times that an owner begins to count answers for single registers."`
 	HandOvers     int `help:"Resignations in favour of another member."`
 	Reconnections int `help:"Links that an owner regains. Campaigns and moves make their own."`
 	Moves         int `help:"Changes of the members."`
@@ -82,6 +84,7 @@ const (
 	reads
 	tidyings
 	campaigns
+	vouchings
 	handOvers
 	moves
 	resizes
@@ -103,7 +106,7 @@ const (
 
 func (b *Bounds) limits() [budgets]int {
 	return [budgets]int{
-		preemptions: b.Preemptions, reconnections: b.Reconnections, tidyings: b.Tidyings, strays: b.Strays,
+		preemptions: b.Preemptions, reconnections: b.Reconnections, tidyings: b.Tidyings, strays: b.Strays, vouchings: b.Vouchings,
 		writes: b.Writes, reads: b.Reads, campaigns: b.Campaigns, handOvers: b.HandOvers, moves: b.Moves,
 		rescues: b.Rescues, snapshots: b.OldDisks, cuts: b.Cuts, crashes: b.Crashes, reboots: b.Reboots,
 		emptyDisks: b.EmptyDisks, lostNodes: b.LostNodes, oldDisks: b.OldDisks, copies: b.Copies,

@@ -29,6 +29,8 @@ func (w *world) describe(e event) string {
 		variant = ", with its permit"
 	case e.variant && e.kind == straying:
 		variant = ", as a copy"
+	case e.variant && e.kind == vouching:
+		variant = ", and settles the register"
 	case e.variant:
 		variant = ", which is revealed"
 	}
@@ -55,7 +57,7 @@ var phrases = [...]string{
 	staleRead: "reads", read: "reads", write: "writes", campaign: "campaigns, hearing", handOver: "hands over to", move: "moves the slot to",
 	confirm: "a member asks for a permit", resume: "the operator resumes", recovery: "the operator recovers",
 	diskSnapshot: "has a snapshot taken", cut: "loses its link to", crash: "crashes", reboot: "reboots",
-	tidying: "tidies", straying: "will be late to get the next frame from", strayDelivery: "gets the late frame from",
+	vouching: "has members vouch", tidying: "tidies", straying: "will be late to get the next frame from", strayDelivery: "gets the late frame from",
 	emptyDisk: "restarts empty", lostNode: "is lost", oldDisk: "restarts on the snapshot", diskCopy: "gets a copy",
 	resize: "changes the replicas, and moves the slot to", growthEnd: "the growth ends", vacating: "has the map vacate",
 	oldVolume: "restarts on its snapshot from the first change",

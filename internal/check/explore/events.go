@@ -12,7 +12,8 @@ type event struct {
 	at   machine
 	// with is a peer's id, or else a machine, a machineSet or a nodeSet, as the kind says.
 	with uint8
-	// variant says that a campaign has its permit, that an old disk is revealed, or that a stray is a copy.
+	// variant says that a campaign has its permit, that an old disk is revealed, that a stray is a copy,
+	// or that an owner which vouches also settles the register.
 	variant bool
 }
 
@@ -29,6 +30,7 @@ const (
 	read
 	write
 	tidying
+	vouching
 	campaign
 	handOver
 	move
@@ -53,7 +55,7 @@ const (
 var costs = [...]budget{
 	reconnection: reconnections, write: writes, read: reads, campaign: campaigns, handOver: handOvers, move: moves, confirm: rescues, resume: rescues, recovery: rescues,
 	diskSnapshot: snapshots, cut: cuts, crash: crashes, reboot: reboots, emptyDisk: emptyDisks, lostNode: lostNodes,
-	tidying: tidyings, straying: strays, oldDisk: oldDisks, diskCopy: copies,
+	tidying: tidyings, vouching: vouchings, straying: strays, oldDisk: oldDisks, diskCopy: copies,
 	resize: resizes, vacating: vacatings, oldVolume: oldVolumes,
 }
 
@@ -172,6 +174,10 @@ func (x *lister) listLinks(m machine) {
 
 func (x *lister) listOwner(m machine) {
 	l, b := x.machines[m], x.lib.bounds
+	if l.epoch != 0 {
+		x.add(vouching, m, 0, false)
+		x.add(vouching, m, 0, true)
+	}
 	if !l.holding.Serving {
 		return
 	}

@@ -34,6 +34,13 @@ var smallWorlds = map[string]Bounds{
 	"late polls":          {Preemptions: 2, Reads: 3, Campaigns: 1, Strays: 2},
 	"polls in any order":  {AnyOrder: true, Reads: 2, Campaigns: 1},
 	"polls and a move":    {Spares: 1, Moves: 1, Reads: 2, Campaigns: 1, Reboots: 1, Reconnections: 1, Cuts: 1},
+
+	"vouching":              {LongCopies: true, Vouchings: 2, Writes: 2, Tidyings: 1, Campaigns: 2, Cuts: 2},
+	"vouching out of turn":  {Preemptions: 2, Vouchings: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1},
+	"vouching and a move":   {LongCopies: true, Vouchings: 1, Spares: 1, Moves: 1, Writes: 1, Campaigns: 2, Cuts: 1},
+	"vouching and removals": {LongCopies: true, Vouchings: 1, Writes: 2, Tidyings: 3, Campaigns: 1, Cuts: 1, Reconnections: 1},
+	"vouching and pairs":    {LongCopies: true, Pairs: "a", Preemptions: 1, Vouchings: 1, Writes: 2, Campaigns: 2, Cuts: 1},
+	"vouching and a copy":   {LongCopies: true, Vouchings: 1, Writes: 1, Campaigns: 2, Copies: 1, Cuts: 1},
 }
 
 func TestSmallWorlds(t *testing.T) {

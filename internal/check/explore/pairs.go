@@ -31,6 +31,9 @@ func (p *process) head(key []byte) string { return string(p.slot().Registers().G
 
 func (p *process) write(l *paxos.Leader, letter rune) {
 	value, paired := p.value()+string(letter), p.bounds.paired(letter)
+	if l.Vouching() && !l.Swept() && (paired || p.book.Has(registerKey)) {
+		return
+	}
 	if paired {
 		if p.book == nil {
 			p.book = bundle.New(p.bundleSlot(l))
@@ -41,7 +44,7 @@ func (p *process) write(l *paxos.Leader, letter rune) {
 		p.flush() // A large piece travels apart from the others.
 		p.propose(l, twinKey, p.head(twinKey)+string(letter), true)
 	}
-	p.values = append(p.values, proposal{l.Seq(), value})
+	p.values = append(p.values, proposal{l.Seq(), value, true})
 }
 
 // tidyUndos drops one key's, or else proposes the mark.
@@ -55,7 +58,7 @@ func (p *process) tidyUndos(l *paxos.Leader) {
 // mend begins a tenure's service.
 func (p *process) mend(l *paxos.Leader) {
 	if p.book = bundle.TakeOver(p.bundleSlot(l)); p.book != nil {
-		p.values = []proposal{{l.Seq(), p.value()}}
+		p.values = []proposal{{seq: l.Seq(), value: p.value()}}
 	}
 	unpaired := func(letter rune) bool { return !p.bounds.paired(letter) }
 	p.observed.torn = strings.Join(strings.FieldsFunc(p.value(), unpaired), "") != p.head(twinKey)

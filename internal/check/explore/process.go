@@ -46,6 +46,8 @@ const (
 	inAskOwner
 	inWrite
 	inTidy
+	inVouch
+	inSettle
 	inRead
 	inStaleRead
 	inMove
@@ -79,6 +81,8 @@ type driver struct {
 	preVoting bool
 	// values are the register's, in this tenure, from the last that was chosen.
 	values []proposal
+	// settling says that an operation awaits the register, in a tenure that vouches.
+	settling bool
 	// read is one that began after a later owner had served.
 	read *paxos.Barrier
 	book *bundle.Book
@@ -87,6 +91,8 @@ type driver struct {
 type proposal struct {
 	seq   uint64
 	value string
+	// written says that it is a client's, and not what the takeover has found.
+	written bool
 }
 
 // letter is a frame: messages, each after its length.
@@ -130,6 +136,9 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, ranAs past, disk []b
 	limits := paxos.Limits{Page: delta.Limits{Records: 64, Bytes: 1 << 16, Parts: 64}, FetchPages: 8}
 	if b.Pairs != "" {
 		limits.Page.Records = 1
+	}
+	if b.LongCopies {
+		limits.Page.Records = 0 // Nor do any patches fit.
 	}
 	p.node = paxos.NewNode(p.self, directory, limits, rand.New(sameJump{}))
 	p.node.Table.BucketRecords, p.node.Automatic = 16, paxos.BareMajority-paxos.Automatic(min(b.Assume, 2))
@@ -230,6 +239,10 @@ func (p *process) take(in input) {
 		p.write(l, rune(in.number))
 	case inTidy:
 		p.tidy(l)
+	case inVouch:
+		l.BeginVouching()
+	case inSettle:
+		p.settling = l != nil && l.Vouching()
 	case inRead:
 		l.Barrier(l.Seq())
 	case inStaleRead:
@@ -365,7 +378,7 @@ func (p *process) observeTenure(e paxos.Event) {
 	switch l := e.Leader; e.Kind {
 	case paxos.Elected:
 		p.observed.elected = append(p.observed.elected, e.Epoch)
-		p.values, p.preVoting = []proposal{{0, p.value()}}, false
+		p.values, p.preVoting = []proposal{{value: p.value()}}, false
 	case paxos.Serving:
 		if !l.Ended() {
 			p.mend(l)
@@ -375,12 +388,19 @@ func (p *process) observeTenure(e paxos.Event) {
 		for len(p.values) > 1 && p.values[1].seq <= chosen {
 			p.values = p.values[1:]
 		}
-		if p.values[0].seq <= chosen {
+		if p.values[0].seq <= chosen && (l.Swept() || p.values[0].written) {
 			p.observed.chosen = append(p.observed.chosen, choice{e.Epoch, p.values[0].value})
 		}
 		p.observed.staleRead = p.observed.staleRead || p.read != nil && l.Passed(*p.read)
 	case paxos.Deposed:
-		p.values, p.read = nil, nil
+		p.values, p.read, p.settling = nil, nil, false
+	}
+}
+
+// settle observes the register's value as soon as an operation could show it.
+func (p *process) settle() {
+	if l := p.slot().Leader(); p.settling && l.Serves() && (l.Swept() || !p.book.Has(registerKey) && l.Settle(registerKey)) && l.Idle() {
+		p.settling, p.observed.chosen = false, append(p.observed.chosen, choice{l.Epoch(), p.values[0].value})
 	}
 }
 
@@ -395,7 +415,7 @@ func (p *process) driveTenure(e paxos.Event) {
 		}
 	case e.Kind == paxos.Lagging && e.Reason != paxos.Refused && e.Peer.Alive && e.Slot.Header().Has(e.Peer):
 		l.CatchUp(e.Peer, l.Serves())
-	case e.Kind == paxos.PageDue:
+	case e.Kind == paxos.PageDue && (!p.bounds.LongCopies || !e.Slot.Header().Votes(e.Peer)):
 		l.Offer(e.Peer)
 	case e.Kind == paxos.Leaving:
 		l.Resign(e.Peer)
@@ -406,6 +426,7 @@ func (p *process) driveTenure(e paxos.Event) {
 func (p *process) flush() {
 	out := &p.node.Output
 	p.handleEvents()
+	p.settle()
 	p.node.EndBatch()
 	p.post(p.pack(out.Send))
 	p.unsynced = append(p.unsynced, p.pack(out.AfterSync)...)

@@ -322,11 +322,7 @@ func (s *Slot) onInquiry(from *quorum.Peer, epoch uint32, body msg.Body) {
 	}
 	switch m := body.(type) {
 	case *msg.Survey:
-		answer := msg.Surveyed{Marks: delta.Compare(&s.registers, m.Ranges)}
-		if m.Through.Epoch != 0 {
-			answer.Copy = s.describeCopy(m, answer.Marks)
-		}
-		s.send(from, epoch, &answer)
+		s.send(from, epoch, &msg.Surveyed{Marks: delta.Compare(&s.registers, m.Ranges), Copy: s.describeCopy(m.Through)})
 	case *msg.List:
 		s.send(from, epoch, &msg.Listed{Listing: delta.List(&s.registers, s.hard.floor, m.Span, s.node.limits.Page)})
 	case *msg.Fetch:

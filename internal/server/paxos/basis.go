@@ -62,6 +62,8 @@ type leeway struct {
 	permit     *Permit
 	// accounted says that the last campaign lacked only a Permit.
 	accounted bool
+	// yielded says that a campaign has been left to a member with a later copy.
+	yielded bool
 }
 
 // EndGrace stops campaigns waiting for missing members, until the slot has had an owner.

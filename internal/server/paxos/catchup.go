@@ -104,6 +104,7 @@ func (l *Leader) CatchUp(p *quorum.Peer, mayGuess bool) {
 		l.emit(PageDue, p, 0)
 	}
 	f.arrears = nil
+	l.enlist(f)
 }
 
 // sweep sends an accept of the whole slot at the present ballot, with a grant of trust if one is due.
@@ -218,7 +219,9 @@ func (l *Leader) onWants(f *follower, m *msg.Wants) {
 
 // repair answers a want with an accept at the present ballot, and reports whether one page was enough.
 func (l *Leader) repair(f *follower, w delta.Want, m *msg.Repair) bool {
-	l.slot.supply(w, &m.Page)
+	if l.slot.supply(w, &m.Page); !m.Left.Empty() && f.voucher.usesDraft() {
+		return false
+	}
 	m.State.Ballot = l.ballot()
 	l.slot.send(f.peer, l.epoch, m)
 	if m.Left.Empty() {

@@ -9,8 +9,8 @@ import (
 )
 
 func TestAWriteNeedsTwoCacheLinesOfItsLeader(t *testing.T) {
-	// Go's size class of 448 bytes starts each object at a line.
-	if hot, all := unsafe.Sizeof(replication{}), unsafe.Sizeof(Leader{}); hot > 128 || all <= 416 || all > 448 {
+	// Go's size class of 512 bytes starts each object at a line.
+	if hot, all := unsafe.Sizeof(replication{}), unsafe.Sizeof(Leader{}); hot > 128 || all <= 480 || all > 512 {
 		t.Errorf("a leader takes %d bytes, of which a write needs %d", all, hot)
 	}
 }

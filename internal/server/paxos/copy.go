@@ -61,11 +61,17 @@ func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
 }
 
 func (s *Slot) onRepair(from *quorum.Peer, m *msg.Repair) {
-	ballot := m.State.Ballot
-	if s.admit(from, ballot.Epoch) && s.through.Less(ballot) {
+	if s.admit(from, m.State.Ballot.Epoch) {
+		s.takePage(&m.Page)
+	}
+}
+
+// takePage accepts one from the owner, unless all is here as of its ballot.
+func (s *Slot) takePage(page *msg.Page) {
+	if ballot := page.State.Ballot; s.through.Less(ballot) {
 		s.fallBehind()
-		s.notePage(&m.Page, ballot.Epoch)
-		s.accept(&m.State, table.HashOf(m.State.Key), copied)
+		s.notePage(page, ballot.Epoch)
+		s.accept(&page.State, table.HashOf(page.State.Key), copied)
 	}
 }
 

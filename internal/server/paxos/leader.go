@@ -46,6 +46,8 @@ type replication struct {
 	asked, askedAt, confirmed uint64
 	// swornIn is the era in which polls stand for its confirms, if any.
 	swornIn uint64
+	// vouching is nil while answers count only for the whole slot.
+	vouching *vouching
 }
 
 // follower is the owner's view of a member, which may be the owner itself.
@@ -67,6 +69,7 @@ type follower struct {
 	catchUp  *catchUp
 	// arrears is what the takeover has found it to lack, until its first catch-up.
 	arrears *arrears
+	voucher *voucher
 }
 
 type leaving byte
@@ -98,7 +101,7 @@ func (l *Leader) Ended() bool { return l.ended }
 func (l *Leader) Progress() (chosen, confirmed uint64) { return l.chosen, l.confirmed }
 
 // ChosenThrough reports whether every later owner will find each register as the slot held it at seq, or later.
-func (l *Leader) ChosenThrough(seq uint64) bool { return seq <= l.chosen }
+func (l *Leader) ChosenThrough(seq uint64) bool { return seq <= l.chosen && l.Swept() }
 
 // Idle reports whether the leader awaits no majority.
 func (l *Leader) Idle() bool { return l.chosen == l.seq && l.confirmed == l.asked }
@@ -165,6 +168,9 @@ func (l *Leader) Propose(c *table.Change, hash table.Hash) {
 	}
 	if p = l.seated(); n.sent.ask(accepts, p, p.following, question{l, l.seq}).holding {
 		l.pooled = l.seq
+	}
+	if l.vouching != nil {
+		l.vouchProposal(c.Key)
 	}
 	l.beBusy()
 }
@@ -239,6 +245,8 @@ func (l *Leader) step(from *quorum.Peer, body msg.Body) {
 		l.onDiffers(f, m)
 	case *msg.Wants:
 		l.onWants(f, m)
+	case *msg.Vouched:
+		l.onVouched(f, m)
 	}
 }
 
@@ -276,14 +284,20 @@ func (l *Leader) onAccepted(f *follower, m *msg.Accepted) {
 		}
 		return
 	}
+	f.stored = max(f.stored, m.Through)
+	l.noteSwept(f, m.Through)
+	l.countAnswer(f, m.Through, m.Grant)
+}
+
+// countAnswer acts on one that a member has given for this slot alone, about a seq, with the grant that it holds.
+func (l *Leader) countAnswer(f *follower, about uint64, grant table.Ballot) {
 	wasTrusted := f.trusted
-	f.stored, f.trusted, f.rejects = max(f.stored, m.Through), l.member(f).Trusts(m.Grant), false
+	f.trusted, f.rejects = l.member(f).Trusts(grant), false
 	if f.trusted != wasTrusted {
 		l.regroup()
 	}
-	f.outranks = l.member(f).Named.Less(m.Grant)
+	f.outranks = l.member(f).Named.Less(grant)
 	l.reconfiguring = l.reconfiguring || !f.trusted || l.target != nil
-	l.noteSwept(f, m.Through)
 	if f.trusted && !wasTrusted && l.confirmed < l.asked {
 		l.askToConfirm() // The majority may now depend on this member.
 	}
@@ -293,7 +307,7 @@ func (l *Leader) onAccepted(f *follower, m *msg.Accepted) {
 		}
 	}
 	l.proceed()
-	if l.chosen < min(m.Through, l.pooled) { // This answer may make a majority with some that are held back.
+	if l.chosen < min(about, l.pooled) { // This answer may make a majority with some that are held back.
 		sent := &l.slot.node.sent
 		for _, c := range sent.held(accepts) {
 			sent.release(c)
@@ -308,6 +322,14 @@ func (l *Leader) member(f *follower) *quorum.Member {
 
 // choose records that a trusted majority has stored every state up to seq.
 func (l *Leader) choose(seq uint64) {
+	if l.vouching != nil {
+		l.noteWhole(seq)
+	}
+	l.advance(seq)
+}
+
+// advance records that every proposal up to seq is chosen.
+func (l *Leader) advance(seq uint64) {
 	if seq > l.seq {
 		l.slot.broken("only what was proposed is chosen")
 	}
@@ -368,6 +390,9 @@ func (l *Leader) confirm(round uint64) {
 
 // proceed takes the next step that the members' answers allow.
 func (l *Leader) proceed() {
+	if l.vouching != nil {
+		l.countVouches()
+	}
 	if l.leaving != staying {
 		l.resignIfIdle()
 	} else if l.reconfiguring {

@@ -76,6 +76,19 @@ func (c *candidate) onSurveyed(el *elector, m *msg.Surveyed) {
 	c.mergeNext()
 }
 
+// yieldToFurthest leaves the slot to the member with the latest exact copy, if the listing will be long, going by a
+// page that has this end. That member needs none. It does so once, as the other may be unable to take over.
+func (c *candidate) yieldToFurthest(end table.Position) bool {
+	s, best := c.slot, c.furthest()
+	long := c.todo.Width() > (end-c.todo[0].From)*table.Position(s.node.limits.FetchPages)
+	if !long || c.basis != byTrust || s.leeway.yielded || !s.through.Less(best.copy.Through) || !c.header.Votes(best.peer) || best.peer.Full() {
+		return false
+	}
+	s.leeway.yielded = true
+	c.leaveTo(best.peer)
+	return true
+}
+
 // mergeNext asks for the next page, or ends the merge. The quorum was counted by one header,
 // so the candidate wins only if that is the header which the merge has chosen.
 func (c *candidate) mergeNext() {
@@ -107,6 +120,9 @@ func (c *candidate) mergePage() {
 	end := table.End
 	for i := range c.electors {
 		end = min(end, c.electors[i].listing.To)
+	}
+	if c.yieldToFurthest(end) {
+		return
 	}
 	keys, views := collate(c.electors, end)
 	c.todo, c.fetching = c.todo.After(end), map[string]*quorum.Peer{}
@@ -221,9 +237,11 @@ func (c *candidate) noteArrears(view []delta.Entry, latest delta.Entry) {
 	}
 }
 
-func (c *candidate) adopt(state table.Change) bool {
-	return c.slot.acceptAs(state, table.Ballot{Epoch: c.epoch, Seq: adoptionSeq})
+func (c *candidate) adoptionBallot() table.Ballot {
+	return table.Ballot{Epoch: c.epoch, Seq: adoptionSeq}
 }
+
+func (c *candidate) adopt(state table.Change) bool { return c.slot.acceptAs(state, c.adoptionBallot()) }
 
 func (c *candidate) fetch(key string) {
 	c.slot.emit(Event{Kind: CampaignAdvanced})

@@ -60,7 +60,7 @@ type Node struct {
 	Origin  table.Origin
 	// Automatic is the operator's standing word on old disks.
 	Automatic Automatic
-	// Matching says that all peers can read a prepare with a digest, and msg.Match.
+	// Matching says that all peers can read a prepare with a digest, msg.Match, and msg.Vouch.
 	Matching bool
 	// Replicas is how many members the cluster gives a slot if it has the nodes.
 	Replicas int
@@ -161,6 +161,11 @@ func (n *Node) Step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
 			return wire.ErrMalformed
 		}
 		n.open(e.Slot).onRepair(from, m)
+	case *msg.Vouch:
+		if m.State.Ballot.Epoch != e.Epoch {
+			return wire.ErrMalformed
+		}
+		n.open(e.Slot).onVouch(from, m)
 	case *msg.Sweep:
 		if (table.Ballot{Epoch: e.Epoch, Seq: m.Seq}).Less(m.Grant) {
 			return wire.ErrMalformed

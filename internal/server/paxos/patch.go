@@ -3,7 +3,6 @@ package paxos
 import (
 	"slices"
 
-	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -13,31 +12,74 @@ import (
 // ballot, and says so in the survey. The one that is furthest along then has the state with the
 // highest ballot for every register, so no listing is needed. Its answer brings the candidate the
 // difference, and the sweep brings that to the others. Digests show whether it was enough.
+//
+// A member that is behind may have had some of those last accepts too. However much it lacks, only what it has
+// accepted above the candidate's ballot can be later than the candidate's own. So it sends just that.
 
-// mergeByPatches tries to make the slot here equal to the latest copy, and reports whether it is.
+// mergeByPatches tries to give the slot here the latest state of each register, and reports whether it has.
 func (c *candidate) mergeByPatches() bool {
-	s, latest := c.slot, c.latestCopy()
-	if latest == nil || c.basis != byTrust {
+	s, latest := c.slot, c.furthest()
+	if c.basis != byTrust || latest.copy.Through.Epoch == 0 {
 		return false
 	}
-	// The ages in the patches are as of their arrival.
-	now := s.node.Date
-	s.node.Date = latest.arrived
-	s.acceptPatches(latest.Patches, table.Ballot{Epoch: c.epoch, Seq: adoptionSeq})
-	s.node.Date = now
-	if s.registers.Digest() != latest.Digest {
-		return false
-	}
-	split := countRegisters(latest.Patches)
+	var beyond []*surveyedCopy
 	for i := range c.electors {
-		if el := &c.electors[i]; el.copy.Digest != latest.Digest && el.peer != s.node.self {
-			el.arrears = &arrears{spans: c.differ.Spans(c.ranges), since: el.copy.Through}
-			el.arrears.patches = s.patchesSince(el.copy.Through, el.arrears.spans)
+		switch other := &c.electors[i].copy; {
+		case other.Highest.Epoch == 0:
+			return false
+		case !latest.copy.Through.Less(other.Highest):
+		case other.Through.Epoch != 0 || latest.copy.Through != s.through:
+			return false
+		default:
+			beyond = append(beyond, other)
+		}
+	}
+	s.asOf(latest.copy.arrived, func() { s.acceptPatches(latest.copy.Patches, c.adoptionBallot()) })
+	if s.registers.Digest() != latest.copy.Digest || !c.adoptHighest(beyond) {
+		return false
+	}
+	c.noteArrearsOfCopies(countRegisters(latest.copy.Patches))
+	return true
+}
+
+// adoptHighest adopts, of each register, the patch with the highest ballot.
+func (c *candidate) adoptHighest(copies []*surveyedCopy) (all bool) {
+	s, highest := c.slot, map[string]table.Ballot{}
+	for _, other := range copies {
+		for p := range other.Patches.All {
+			highest[string(p.Key)] = highest[string(p.Key)].Max(p.Ballot)
+		}
+	}
+	all = true
+	for _, other := range copies {
+		s.asOf(other.arrived, func() {
+			for p := range other.Patches.All {
+				all = all && (p.Ballot != highest[string(p.Key)] || s.acceptPatch(p, c.adoptionBallot()))
+			}
+		})
+	}
+	return all
+}
+
+// asOf stores states whose ages are as of an earlier date.
+func (s *Slot) asOf(arrived table.When, store func()) {
+	now := s.node.Date
+	s.node.Date = arrived
+	store()
+	s.node.Date = now
+}
+
+// noteArrearsOfCopies follows a merge that has found so many registers split.
+func (c *candidate) noteArrearsOfCopies(split uint64) {
+	s := c.slot
+	for i := range c.electors {
+		if el := &c.electors[i]; el.copy.Digest != s.registers.Digest() && el.peer != s.node.self {
+			el.arrears = &arrears{spans: c.differ.Spans(c.ranges), since: el.copy.Through.Max(el.copy.Since)}
+			el.arrears.patches, _ = s.patchesSince(el.copy.Through)
 			split = max(split, countRegisters(el.arrears.patches))
 		}
 	}
 	s.node.Stats.RepairWrites += split
-	return true
 }
 
 // surveyedCopy is an elector's account of its copy, with the date at which that arrived.
@@ -46,22 +88,15 @@ type surveyedCopy struct {
 	arrived table.When
 }
 
-// latestCopy returns the copy that is exactly an owner's at a ballot above which no elector has
-// accepted anything. It returns nil if there is none, or if some elector may lack more than the
-// last accepts.
-func (c *candidate) latestCopy() *surveyedCopy {
-	latest := &c.electors[0].copy
+// furthest returns the elector whose copy is exact at the highest ballot.
+func (c *candidate) furthest() *elector {
+	best := &c.electors[0]
 	for i := range c.electors {
-		if other := &c.electors[i].copy; latest.Through.Less(other.Through) {
-			latest = other
+		if el := &c.electors[i]; best.copy.Through.Less(el.copy.Through) {
+			best = el
 		}
 	}
-	for i := range c.electors {
-		if other := &c.electors[i].copy; other.Through.Epoch == 0 || latest.Through.Less(other.Highest) {
-			return nil
-		}
-	}
-	return latest
+	return best
 }
 
 func countRegisters(patches msg.Patches) (count uint64) {
@@ -73,35 +108,40 @@ func countRegisters(patches msg.Patches) (count uint64) {
 	return count
 }
 
-// describeCopy answers a candidate whose own copy is exact at a ballot, and differs in the marked ranges.
-func (s *Slot) describeCopy(m *msg.Survey, marks delta.Marks) msg.Copy {
+// describeCopy answers a candidate whose own copy is exact at a ballot, unless that is zero.
+func (s *Slot) describeCopy(theirs table.Ballot) msg.Copy {
 	answer := msg.Copy{Through: s.through, Highest: s.highest, Digest: s.registers.Digest()}
-	if m.Through.Less(s.through) {
-		answer.Patches = s.patchesSince(m.Through, marks.Spans(m.Ranges))
+	told := s.node.Matching || theirs.Epoch != 0
+	switch {
+	case theirs.Less(s.through):
+		answer.Patches, _ = s.patchesSince(theirs)
+	case s.through.Epoch != 0:
+	case s.node.Matching && !theirs.Less(s.hard.floor): // A higher floor would stand for accepts that no patch shows.
+		answer.Since = s.wasThrough
+		answer.Patches, told = s.patchesSince(theirs)
+	default:
+		told = false
+	}
+	if !told {
+		return msg.Copy{}
 	}
 	return answer
 }
 
-// patchesSince returns what has changed in some spans since a ballot, or nil if that is more than a page.
-func (s *Slot) patchesSince(since table.Ballot, spans delta.Spans) (list msg.Patches) {
+// patchesSince returns what has been accepted above a ballot, unless that is zero, or they are more than a page.
+func (s *Slot) patchesSince(since table.Ballot) (list msg.Patches, fits bool) {
+	if since.Epoch == 0 {
+		return nil, false
+	}
 	limits, records := s.node.limits.Page, 0
 	var p msg.Patch
-	fits := true
-	for _, span := range spans {
-		s.registers.Walk(span.From, span.To, func(r table.Record) bool {
-			records++
-			fits = fits && records <= limits.Records
-			if fits && since.Less(delta.ChangedAt(r)) {
-				fits = s.describePatch(r, since, limits.Bytes-len(list), &p)
-				list = p.Append(list)
-			}
-			return fits
-		})
-		if !fits {
-			return nil
+	for r := range s.registers.Above(since) {
+		if records++; records > limits.Records || !s.describePatch(r, since, limits.Bytes-len(list), &p) {
+			return nil, false
 		}
+		list = p.Append(list)
 	}
-	return list
+	return list, true
 }
 
 // describePatch sets p to a record's state, with the parts that are newer than a ballot. It reports
@@ -127,17 +167,22 @@ func (s *Slot) describePatch(r table.Record, since table.Ballot, room int, p *ms
 // difference counts only if it leads to the state's hash.
 func (s *Slot) acceptPatches(patches msg.Patches, ballot table.Ballot) {
 	for p := range patches.All {
-		held := s.registers.Get(p.Key)
-		if held.FirstBallot() == p.FirstBallot {
-			continue
-		}
-		p.Drop = p.Drop[:0]
-		s.registers.Parts(held).Ascend(table.Ballot{}, func(part table.Part) bool {
-			if _, kept := slices.BinarySearchFunc(p.Kept, part.ID, table.Ballot.Compare); !kept && p.Sum != 0 {
-				p.Drop = append(p.Drop, part.ID)
-			}
-			return true
-		})
-		s.acceptAs(p.Change, ballot)
+		s.acceptPatch(p, ballot)
 	}
+}
+
+// acceptPatch reports whether the state is held afterwards.
+func (s *Slot) acceptPatch(p *msg.Patch, ballot table.Ballot) bool {
+	held := s.registers.Get(p.Key)
+	if held.FirstBallot() == p.FirstBallot {
+		return true
+	}
+	p.Drop = p.Drop[:0]
+	s.registers.Parts(held).Ascend(table.Ballot{}, func(part table.Part) bool {
+		if _, kept := slices.BinarySearchFunc(p.Kept, part.ID, table.Ballot.Compare); !kept && p.Sum != 0 {
+			p.Drop = append(p.Drop, part.ID)
+		}
+		return true
+	})
+	return s.acceptAs(p.Change, ballot)
 }

@@ -170,11 +170,12 @@ func (s *Slot) hasRoomAt(p *quorum.Peer) bool {
 }
 
 // stepMove goes from trusted learners to the joint header, and from there to the new
-// set. Answers are cumulative, so once the joint header is chosen, most of the new
-// members hold the whole slot.
+// set, once most of that holds the whole slot.
 func (l *Leader) stepMove() {
 	h := &l.slot.header
 	switch {
+	case h.Joint() && !l.newSetIsWhole():
+		l.reconfiguring = true
 	case h.Joint():
 		l.recast(func(m quorum.Member) quorum.Roles {
 			if m.Roles&quorum.InNew == 0 {

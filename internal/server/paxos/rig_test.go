@@ -23,6 +23,8 @@ type cluster struct {
 	queue  []frame
 	held   map[route][]frame
 	onMail func(route, msg.Envelope, msg.Body)
+	// longCopies says that no voter's catch-up sends a page.
+	longCopies bool
 }
 
 type route struct{ from, to quorum.NodeID }
@@ -254,6 +256,7 @@ func (n *node) handleEvents() {
 			}
 		case e.Kind == Lagging && e.Reason != Refused && e.Peer.Alive && !e.Peer.Stalled:
 			l.CatchUp(e.Peer, false)
+		case e.Kind == PageDue && n.cluster.longCopies && e.Slot.Header().Votes(e.Peer):
 		case e.Kind == PageDue && n.count(PageDue) < mostPages:
 			l.Offer(e.Peer)
 		case e.Kind == Leaving:

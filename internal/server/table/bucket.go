@@ -41,7 +41,8 @@ type bucket struct {
 	digest     Digest
 	// The bucket is rebuilt when count, which includes tombstones, passes limit.
 	count, limit int32
-	_            [8]byte
+	// newest is no lower than the rank of any record's ballot.
+	newest rank
 }
 
 // window is how many links a lookup reads without a branch. So many follow the last home.

@@ -198,6 +198,7 @@ func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
 		change = change.minus(digestOf(p.hash, held.FirstBallot()))
 	}
 	s.digest, b.digest = s.digest.plus(change), b.digest.plus(change)
+	b.newest = max(b.newest, rankOf(c.Ballot))
 	if held != nil {
 		t.discount(held)
 	}
@@ -273,7 +274,7 @@ func (s *Slot) split(k int) {
 		high.digest = high.digest.plus(r.digest())
 		return true
 	})
-	low.digest = whole.digest.minus(high.digest)
+	low.digest, low.newest, high.newest = whole.digest.minus(high.digest), whole.newest, whole.newest
 	whole.free(&t.arena)
 	low.rebuild(&t.arena, all[:cut])
 	high.rebuild(&t.arena, all[cut:])

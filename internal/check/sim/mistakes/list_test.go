@@ -120,16 +120,41 @@ var mistakes = []mistake{
 			}`},
 	}},
 	{name: "patches that are believed without their digest", story: "FindsEachChosenWriteWhoeverMissedIt", in: "../../../server/paxos", symptom: "holds swept", edits: []edit{
-		{"paxos/patch.go", "if s.registers.Digest() != latest.Digest {", "if false {"},
+		{"paxos/patch.go", "s.registers.Digest() != latest.copy.Digest || ", ""},
 	}},
 	{name: "a latest copy that ignores inexact ones", story: "AMemberThatCannotSayHowFarItIs", in: "../../../server/paxos", symptom: "holds k", edits: []edit{
-		{"paxos/patch.go", "other.Through.Epoch == 0 || latest.Through.Less(other.Highest) {", "other == nil {"},
+		{"paxos/patch.go", "case other.Highest.Epoch == 0:", "case other.Through.Epoch == 0:\ncase false:"},
+	}},
+	{name: "a merge that passes over a member that is behind", story: "ALaggardsLastAccepts", in: consensus, symptom: "holds", edits: []edit{
+		{"paxos/patch.go", "beyond = append(beyond, other)", "_ = other"},
+	}},
+	{name: "a vouch under an earlier epoch", story: "SmallWorlds/^vouching$", in: explorer, symptom: "finishes an earlier write", edits: []edit{
+		{"paxos/vouch.go", "same := r.Live() && r.FirstBallot()", "same := r.FirstBallot()"},
+		{"paxos/vouch.go", "same && s.effective(r).Epoch == ballot.Epoch", "same"},
+	}},
+	{name: "a vouch that stands for later states", story: "AVouchCountsOnlyForTheStateThatItIsAbout", in: consensus, symptom: "is chosen", edits: []edit{
+		{"paxos/voucher.go", "max(e.held, m.Seq)", "l.seq"},
+	}},
+	{name: "a sweep that a vouch chooses", story: "SmallWorlds/^vouching$", in: explorer, symptom: "epoch", edits: []edit{
+		{"paxos/vouch.go", "swept: l.chosen > 0", "swept: true"},
+	}},
+	{name: "a move that ends before the new members have all", story: "AMoveEndsOnlyWhenMostNewMembers", in: consensus, symptom: "has ended", edits: []edit{
+		{"paxos/vouch.go", "l.vouching == nil || t.Won()", "true"},
+	}},
+	{name: "vouching that begins after a forgotten removal", story: "NoVouchingHidesARemoval", in: consensus, symptom: "is chosen", edits: []edit{
+		{"paxos/vouch.go", "l.serving && l.chosen < s.hard.floor.Seq", "false"},
+	}},
+	{name: "vouching that begins after a read", story: "NoVouchingPassesAReadThatRanBefore", in: consensus, symptom: "is answered", edits: []edit{
+		{"paxos/vouch.go", "case l.serving && l.chosen == 0:", "case l.chosen == 0:\ncase false:"},
+	}},
+	{name: "an operation on a register that is not settled", story: "TestAReadOfALargeSlotBeatsAnUnfinishedWrite", edits: []edit{
+		{"engine/execute/settle.go", "dependsOnOthers || !l.Settle(o.Key)", "dependsOnOthers"},
 	}},
 	{name: "absence with no ballot", aim: "--scenes --faults=link-reset", edits: []edit{
 		{"paxos/merge.go", "view[j].Ballot = electors[j].listing.Floor", "view[j].Ballot = table.Ballot{}"},
 	}},
 	{name: "a listing without tombstones", story: "TestADeletionOutlastsItsOwner", edits: []edit{
-		{"paxos/patch.go", "if fits && since.Less(", "if fits && r.Live() && since.Less("},
+		{"paxos/patch.go", "if records++; ", "if !r.Live() { continue }; if records++; "},
 		{"paxos/delta/listing.go", "l.Entries = r.FirstBallot()", "if !r.Live() { return }; l.Entries = r.FirstBallot()"},
 	}},
 	{name: "a listing from a restarted acceptor", aim: "--scenes --faults=old-disk", edits: []edit{

@@ -68,7 +68,7 @@ func sizeOf(o *forward.Operation) int {
 func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 	b, limit := &x.backlog, x.Limits.StepWork
 	switch {
-	case len(t.deferred) > 0 && t.longestQueue(o) != nil, x.awaitsRoom(t, o):
+	case len(t.deferred) > 0 && t.longestQueue(o) != nil, x.unsettled(t, o), x.awaitsRoom(t, o):
 		x.putOff(t, o)
 	case x.awaitsAge(t, o):
 		x.Dater.AskAbout(t.leader.Slot(), x.undated(t, o))
@@ -205,6 +205,8 @@ func (x *Executor) RunDeferred() (unfinished bool) {
 		x.refuseOverdue(q)
 		switch {
 		case q.Len() == 0:
+		case q.tenure.leader.Serves() && x.unsettled(q.tenure, q.Nth(0)):
+			passed++
 		case !q.tenure.leader.Serves() || x.awaitsRoom(q.tenure, q.Nth(0)) || x.awaitsAge(q.tenure, q.Nth(0)) || x.mustWait(q.tenure, q.Nth(0)):
 			passed++
 		default:

@@ -163,7 +163,7 @@ func (x *Executor) moveHand(allowed int) (work int) {
 	}
 	switch t := x.tenure(known[p.hand].ID()); {
 	case !t.leader.Serves():
-	case p.position == 0 && t.tidyAt > x.Clock.Now:
+	case p.position == 0 && (t.tidyAt > x.Clock.Now || t.leader.Vouching() && !t.leader.Swept()):
 		x.tidyBy(t, t.tidyAt)
 	default:
 		if work = x.look(t, allowed); p.position < table.End {

@@ -106,9 +106,13 @@ func (r *Scheduler) Handle(e *paxos.Event) {
 	}
 	switch e.Kind {
 	case paxos.Elected:
+		first := urgent
+		if r.Wanted(e.Slot) {
+			first = awaited
+		}
 		for _, m := range e.Slot.Header().Members {
 			if m.Peer != r.links.Self() && m.Present() && !m.Peer.Suspect {
-				r.start(r.jobFor(l, m.Peer), urgent)
+				r.start(r.jobFor(l, m.Peer), first)
 			} else if m.Peer != r.links.Self() && m.Peer.Alive {
 				r.queue(r.jobFor(l, m.Peer))
 			}
@@ -132,7 +136,6 @@ func (r *Scheduler) Handle(e *paxos.Event) {
 }
 
 func (r *Scheduler) lagging(l *paxos.Leader, p *quorum.Peer, why paxos.Reason) {
-	chosen, _ := l.Progress()
 	if p.Alive && why == paxos.Refused && p.Full() {
 		r.jobFor(l, p).noRoom = true
 	}
@@ -140,9 +143,9 @@ func (r *Scheduler) lagging(l *paxos.Leader, p *quorum.Peer, why paxos.Reason) {
 	case !p.Alive:
 	case why != paxos.Refused:
 		r.queue(r.jobFor(l, p))
-	case p.MemoryFull && chosen > 0:
+	case p.MemoryFull && l.Swept():
 		r.rest(r.jobFor(l, p), resting, retryFullAfter)
-	case p.DiskFull && chosen > 0: // It is tried at once if it is needed.
+	case p.DiskFull && l.Swept(): // It is tried at once if it is needed.
 		r.rest(r.jobFor(l, p), spared, retryFullAfter)
 	default:
 		r.rest(r.jobFor(l, p), resting, retryAfter)
@@ -273,7 +276,7 @@ func (r *Scheduler) startSome(w *window, jobs *fifo.Queue[*job]) {
 	for jobs.Len() > 0 && ((*jobs.Nth(0)).state != queued || mayStart(*jobs.Nth(0))) {
 		if j := jobs.Pop(); j.state == queued {
 			r.links.Charge(new(j.involved()), hub.LongChore)
-			if chosen, _ := j.leader.Progress(); chosen == 0 {
+			if !j.leader.Swept() {
 				r.start(j, urgent)
 			} else {
 				r.start(j, ordinary)

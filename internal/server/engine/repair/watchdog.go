@@ -42,7 +42,7 @@ func (r *Scheduler) tickTenures() {
 		if ahead := i + 8; ahead < len(r.busy) {
 			r.busy[ahead].leader.Prefetch()
 		}
-		if t.leader.Ended() || t.leader.Idle() {
+		if t.leader.Ended() || t.leader.Idle() && t.leader.Swept() {
 			t.leader.Rest()
 			continue
 		}
@@ -56,14 +56,18 @@ func (r *Scheduler) tickTenures() {
 func (r *Scheduler) tickTenure(t *busyTenure) {
 	l := t.leader
 	chosen, confirmed := l.Progress()
-	if chosen == 0 {
+	if !l.Swept() {
 		t.progressAt = max(t.progressAt, *r.pagedAt.At(int(l.Slot().ID())), r.queueMovedAt(l))
 	}
-	// Confirms must not hide a write that is stuck.
-	if chosen > t.chosen || confirmed > t.confirmed && chosen == l.Seq() {
+	// Confirms must not hide a write that is stuck, nor writes a sweep.
+	advanced := chosen > t.chosen || confirmed > t.confirmed && chosen == l.Seq()
+	if advanced && (l.Swept() || t.chosen == 0) || (advanced || l.Idle()) && r.awaitsMove(l) {
 		t.progressAt = r.clock.Awake
 	}
 	t.chosen, t.confirmed = chosen, confirmed
+	if !advanced && len(r.timed)+len(r.waiting) > 0 && r.shouldVouch(l) {
+		l.BeginVouching()
+	}
 	switch waited := r.clock.Awake - t.progressAt; {
 	case waited >= r.links.Slowed(timing.GiveUpAfter):
 		l.StepDown()
@@ -73,13 +77,17 @@ func (r *Scheduler) tickTenure(t *busyTenure) {
 	}
 }
 
-// hurry is for a tenure that holds up a request. Its catch-ups stop waiting behind others, if it has no majority without them.
-func (r *Scheduler) hurry(l *paxos.Leader) {
-	suffices := func(m *quorum.Member) bool {
+// needsLaggard reports whether a tenure has no majority without a member that is being caught up.
+func (r *Scheduler) needsLaggard(l *paxos.Leader) bool {
+	return len(*r.jobsOf(l)) > 0 && !l.Slot().Header().Majority(func(m *quorum.Member) bool {
 		f := l.Follower(m.Peer)
 		return f.State == paxos.Current && f.Trusted && m.Peer.Heard() && !m.Peer.Stalled
-	}
-	if len(*r.jobsOf(l)) == 0 || !l.Serves() && !r.Wanted(l.Slot()) || l.Slot().Header().Majority(suffices) {
+	})
+}
+
+// hurry is for a tenure that holds up a request. Its catch-ups stop waiting behind others, if it has no majority without them.
+func (r *Scheduler) hurry(l *paxos.Leader) {
+	if !l.Serves() && !r.Wanted(l.Slot()) || !r.needsLaggard(l) {
 		return
 	}
 	for _, j := range *r.jobsOf(l) {

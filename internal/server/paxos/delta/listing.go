@@ -49,6 +49,14 @@ func (list Spans) After(done table.Position) Spans {
 	return list
 }
 
+// Width counts the positions.
+func (list Spans) Width() (width table.Position) {
+	for _, s := range list {
+		width += s.To - s.From
+	}
+	return width
+}
+
 // Marks has one byte for each of some ranges, which is not zero if they differ there.
 type Marks []byte
 

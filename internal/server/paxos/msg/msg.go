@@ -65,6 +65,9 @@ const (
 	KindWithheld
 
 	KindMatch
+
+	KindVouch
+	KindVouched
 	kindCount
 )
 
@@ -115,7 +118,7 @@ func NewDecoder() *Decoder {
 	d := new(Decoder)
 	for _, body := range []Body{
 		new(Accept), new(Confirm), new(EndBatch), new(BatchStored), new(BatchConfirmed), new(Accepted), new(Reject),
-		new(Sweep), new(Differs), new(Offer), new(Wants), new(Repair),
+		new(Sweep), new(Differs), new(Offer), new(Wants), new(Repair), new(Vouch), new(Vouched),
 		new(PreVote), new(Verdict), new(Prepare), new(Promise), new(Match), new(Survey), new(Surveyed), new(List), new(Listed), new(Fetch), new(Fetched),
 		new(Owns), new(Resign), new(Drop),
 		new(Forward), new(Reply), new(Warning), new(Who), new(CutOff),

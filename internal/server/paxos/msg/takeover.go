@@ -140,16 +140,20 @@ func (m *Survey) Read(r *wire.Reader) {
 // Surveyed answers a survey.
 type Surveyed struct {
 	Marks delta.Marks
-	// Copy is zero unless it was asked for, and the acceptor's is exact too.
+	// Copy is zero if the acceptor has nothing to say of it.
 	Copy Copy
 }
 
-// Copy describes a slot that is exactly what an owner held at the ballot Through.
+// Copy describes a slot that is exactly what an owner held at the ballot Through. From release.V6
+// on that may be zero, for one that is behind.
 type Copy struct {
 	// Highest is the highest ballot that has been accepted in it.
 	Through, Highest table.Ballot
 	Digest           table.Digest
-	// Patches lead to it from the candidate's copy, unless they would be more than a page.
+	// Since is for one that is behind: a guess at the last ballot through which it had missed nothing.
+	Since table.Ballot
+	// Patches lead to an exact one from the candidate's copy, unless they would be more than a page.
+	// Of one that is behind, they are all that it has accepted above the candidate's Through.
 	Patches Patches
 }
 
@@ -157,16 +161,26 @@ func (*Surveyed) Kind() Kind { return KindSurveyed }
 
 func (m *Surveyed) Append(dst []byte) []byte {
 	c := &m.Copy
-	if dst = wire.AppendBytes(dst, m.Marks); c.Through.Epoch == 0 {
+	if dst = wire.AppendBytes(dst, m.Marks); c.Highest.Epoch == 0 {
 		return dst
 	}
-	return append(appendDigest(c.Highest.Append(c.Through.Append(dst)), c.Digest), c.Patches...)
+	if dst = appendDigest(c.Highest.Append(c.Through.Append(dst)), c.Digest); c.Through.Epoch == 0 {
+		dst = c.Since.Append(dst)
+	}
+	return append(dst, c.Patches...)
 }
 
 func (m *Surveyed) Read(r *wire.Reader) {
-	if *m = (Surveyed{Marks: r.Bytes()}); r.Len() > 0 {
-		m.Copy = Copy{table.ReadBallot(r), table.ReadBallot(r), readDigest(r), readPatches(r)}
+	if *m = (Surveyed{Marks: r.Bytes()}); r.Len() == 0 {
+		return
 	}
+	m.Copy = Copy{Through: table.ReadBallot(r), Highest: table.ReadBallot(r), Digest: readDigest(r)}
+	if m.Copy.Highest.Epoch == 0 {
+		r.Fail()
+	} else if m.Copy.Through.Epoch == 0 {
+		m.Copy.Since = table.ReadBallot(r)
+	}
+	m.Copy.Patches = readPatches(r)
 }
 
 // List asks for the first page of a span.
