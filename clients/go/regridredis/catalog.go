@@ -14,7 +14,7 @@ const (
 	write kind = iota
 	read
 	repeatable
-	keywise // a write that may run for some of its keys and not for others, as DEL does
+	keywise // a write that may run for some of its keys and not for others, as DEL does across slots
 	flush   // which can carry no id, and so is sent only once
 )
 
@@ -161,8 +161,22 @@ func (k *catalog) describe(c command) (_ kind, keys []string) {
 		return read, keys
 	case len(e.spans) == 0:
 		return flush, nil
-	case len(keys) > 1 && slices.Equal(e.spans, []span{{first: 1, last: -1, step: 1}}):
+	case len(keys) > 1 && e.spans[0] == span{first: 1, last: -1, step: 1} && !haveOneTag(keys):
 		return keywise, keys
 	}
 	return write, keys
+}
+
+// haveOneTag reports whether keys surely share a slot, within which every command is atomic.
+func haveOneTag(keys []string) bool {
+	first := tagOf(keys[0])
+	return !slices.ContainsFunc(keys, func(key string) bool { return tagOf(key) != first })
+}
+
+func tagOf(key string) string {
+	_, rest, _ := strings.Cut(key, "{")
+	if tag, _, closed := strings.Cut(rest, "}"); closed && tag != "" {
+		return tag
+	}
+	return key
 }

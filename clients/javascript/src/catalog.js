@@ -4,7 +4,7 @@ import { decode } from "./resp.js";
 
 /** @import { Command } from "./resp.js" */
 /**
- * A keywise write may run for some of its keys and not for others, as DEL does. A flush can carry no id, and so is sent only once.
+ * A keywise write may run for some of its keys and not for others, as DEL does across slots. A flush can carry no id, and so is sent only once.
  * @typedef {"repeatable" | "read" | "write" | "keywise" | "flush"} Kind
  */
 /**
@@ -55,6 +55,9 @@ function keysOf(command, spans) {
   return keys;
 }
 
+/** Keys with the same tag share a slot, within which every command is atomic. @param {string} key */
+const tagOf = (key) => /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key;
+
 export class Catalog {
   /** @type {Map<string, Entry>} */
   #entries = new Map();
@@ -88,6 +91,6 @@ export class Catalog {
     if (!flags.includes("write")) return { kind: keys.length === 0 ? "repeatable" : flags.includes("readonly") ? "read" : "write", keys };
     if (spans.length === 0) return { kind: "flush", keys };
     const [{ first, last, step }] = spans;
-    return { kind: keys.length > 1 && first === 1 && last === -1 && step === 1 ? "keywise" : "write", keys };
+    return { kind: first === 1 && last === -1 && step === 1 && new Set(keys.map(tagOf)).size > 1 ? "keywise" : "write", keys };
   }
 }

@@ -15,7 +15,7 @@ class Kind(enum.Enum):
     REPEATABLE = enum.auto()
     READ = enum.auto()
     WRITE = enum.auto()
-    KEYWISE = enum.auto()  # a write that may run for some of its keys and not for others, as DEL does
+    KEYWISE = enum.auto()  # a write that may run for some of its keys and not for others, as DEL does across slots
     FLUSH = enum.auto()  # which can carry no id, and so is sent only once
 
 
@@ -54,6 +54,12 @@ class _Entry(NamedTuple):
 
 _ALL_ARGUMENTS = [_Span(1, -1, 1)]
 _UNFAMILIAR = _Entry(frozenset([b"write"]), [_Span(1, 1, 1)])  # which is the safe mistake
+
+
+def _tag_of(key: bytes) -> bytes:
+    """Keys with the same tag share a slot, within which every command is atomic."""
+    tag, closed, _ = key.partition(b"{")[2].partition(b"}")
+    return tag if tag and closed else key
 
 
 def _fields(pairs: list[Any]) -> dict[bytes, Any]:
@@ -109,4 +115,4 @@ class Catalog:
             return Kind.REPEATABLE if not keys else Kind.READ if b"readonly" in entry.flags else Kind.WRITE, keys
         if not entry.spans:
             return Kind.FLUSH, keys
-        return Kind.KEYWISE if len(keys) > 1 and entry.spans == _ALL_ARGUMENTS else Kind.WRITE, keys
+        return Kind.KEYWISE if entry.spans == _ALL_ARGUMENTS and len(set(map(_tag_of, keys))) > 1 else Kind.WRITE, keys

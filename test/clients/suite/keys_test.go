@@ -137,6 +137,9 @@ func atomicInPlace(s *scene) {
 			s.Errorf("the pipeline got %s", got)
 		}
 	}
+	if ids := locked(s, func() string { return fmt.Sprint(s.ids) }); strings.Contains(ids, ":") {
+		s.Errorf("some of its receipts must last: %s", ids)
+	}
 }
 
 func leaseInPlace(s *scene) {
