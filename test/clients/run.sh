@@ -5,7 +5,7 @@
 #
 #   test/clients/run.sh [tools] [go] [node] [python] [ruby] [php]    (default: all)
 #
-# Needs Go, npm, micromamba, and Debian's ruby-activesupport, ruby-redis, php-cli, php-redis, php-symfony-lock and php-illuminate-redis.
+# Needs Go, npm, micromamba, and Debian's ruby-activesupport, ruby-redis, php-cli, php-redis, php-symfony-lock, php-symfony-semaphore and php-illuminate-redis.
 set -euo pipefail
 cd "$(dirname "$0")"
 source ../../.ci/retry.sh

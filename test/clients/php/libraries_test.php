@@ -1,14 +1,15 @@
 <?php
-// Tests Symfony's lock, which keeps a sorted set, Laravel's throttle, which keeps a hash, and its funnel, which has a key for each place.
-// ../run.sh starts the clusters and runs it.
+// Tests Symfony's lock and semaphore, and Laravel's throttle and funnel. ../run.sh starts the clusters and runs it.
 declare(strict_types=1);
 
 require 'Illuminate/Redis/autoload.php';
 require 'Symfony/Component/Lock/autoload.php';
+require 'Symfony/Component/Semaphore/autoload.php';
 
 use Illuminate\Redis\Connections\PhpRedisConnection;
 use Symfony\Component\Lock\LockFactory;
 use Symfony\Component\Lock\Store\RedisStore;
+use Symfony\Component\Semaphore;
 
 function expect(string $what, array $got, array $want): void
 {
@@ -41,3 +42,18 @@ $nested = function (int $depth) use (&$nested, $funnelled) {
     return $depth === 0 ? 'admitted' : $funnelled(fn () => $nested($depth - 1));
 };
 expect('the funnel admits two at a time', [$nested(2), $nested(3), $nested(2)], ['admitted', 'full', 'admitted']);
+
+// The semaphore's scripts make up two keys from the one that they are given, so its connection must declare those.
+$declaring = new class extends Redis {
+    public function eval($script, $args = [], $num_keys = 0): mixed
+    {
+        return parent::eval($script, [$args[0], "$args[0]:weight", "$args[0]:time", ...array_slice($args, 1)], 3);
+    }
+};
+$declaring->connect('127.0.0.1', (int) getenv('OPEN_PORT'));
+$semaphores = new Semaphore\SemaphoreFactory(new Semaphore\Store\RedisStore($declaring));
+[$first, $second, $third] = array_map(fn (int $weight) => $semaphores->createSemaphore($name, 3, $weight), [2, 2, 1]);
+expect('the semaphore admits a weight of three', [$first->acquire(), $second->acquire(), $third->acquire()], [true, false, true]);
+$third->refresh(900);
+$first->release();
+expect('it frees that weight', [$first->isAcquired(), $second->acquire(), $third->isAcquired()], [false, true, true]);
