@@ -148,13 +148,18 @@ func TestEachUserIsCountedAndKeptToItsRate(t *testing.T) {
 }
 
 func TestACommandMayHaveMoreKeysThanItsUsersRate(t *testing.T) {
+	t.Run("across slots", func(t *testing.T) { deleteOverTheRate(t, strings.Repeat("absent ", 100)) })
+	t.Run("within one", func(t *testing.T) { deleteOverTheRate(t, strings.Join(strings.Split("abcdefghijklmnopqrstuvwxyz ", ""), "{last} ")) })
+}
+
+func deleteOverTheRate(t *testing.T, absent string) {
 	t.Parallel()
 	dir, _, anonymous := makeCreds(t)
 	writeFile(t, dir, creds.UsersFile, "user promo on >p rate=1 ~* +@all\nuser ops on >o ~* +@all\n")
 	addr := found(t, local.Options{Nodes: 1, Creds: dir}).Nodes[0].Addr
 	promo := remote.Target{TLS: anonymous.TLS, User: "promo", Password: "p"}
 	expect(t, remote.Target{TLS: anonymous.TLS, User: "ops", Password: "o"}, addr, "SET last 1", "OK")
-	if reply := say(t, promo, addr, "DEL "+strings.Repeat("absent ", 100)+"last"); reply != "1" {
+	if reply := say(t, promo, addr, "DEL "+absent+"last"); reply != "1" {
 		t.Errorf("the delete got %s", reply)
 	}
 	time.Sleep(1100 * time.Millisecond) // That would pay for one command.

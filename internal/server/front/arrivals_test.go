@@ -237,7 +237,7 @@ func TestRegridsOwnCommandsAgeBehindALargeWriteThatStopsTheReading(t *testing.T)
 
 func TestAJobAndTheCommandsBehindItKeepTheirDeadlines(t *testing.T) {
 	const held = 20 * time.Second
-	for job, requests := range map[string]int{"WATCH k": 1, "SCAN 0": 1, "INFO": 0, "DBSIZE": 0} {
+	for job, requests := range map[string]int{"WATCH k": 0, "SCAN 0": 1, "INFO": 0, "DBSIZE": 0} {
 		r := startRig(t, Config{})
 		var waits []time.Duration
 		r.answerWith(func(req *engine.Request) {

@@ -3,16 +3,13 @@ package front
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"slices"
 	"unsafe"
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
-	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 // guard is what WATCH leaves for the next EXEC. Some clients never look at the
@@ -21,17 +18,18 @@ type guard struct {
 	keys []command.Guard
 	// bytes is the memory that they take.
 	bytes int
-	// set says that all their stamps have been read.
+	// stamped counts those whose stamps have been read, and set says that all have.
+	stamped int
 	set bool
 }
 
-var stampCommand = command.Lookup([]byte("reg.stamp"))
+var stampCommand, watchRight = command.Lookup([]byte("reg.stamp")), acl.Named("watch")
 
 func parseStamp(keys [][]byte) (command.Parsed, error) {
 	return stampCommand.Parse(append([][]byte{nil}, keys...), nil, nil)
 }
 
-// watchKeys serves WATCH. It is a job, so an EXEC behind it waits for the stamps.
+// watchKeys serves WATCH. Later commands wait for the stamps, so none reads a state from before them.
 func (s *session) watchKeys(keys [][]byte) {
 	g := cmp.Or(s.guard, &guard{set: true})
 	if !g.set {
@@ -51,7 +49,7 @@ func (s *session) watchKeys(keys [][]byte) {
 		s.replyOK()
 	default:
 		s.guard = g
-		s.replyLater(s.server.readStamps(g, all[len(g.keys):]))
+		s.readStamps(all[len(g.keys):])
 	}
 }
 
@@ -60,33 +58,34 @@ func (s *session) refuseWatch(text string) {
 	s.refuse(text)
 }
 
-// readStamps adds keys to a guard, and returns the work that gives them their stamps.
-func (s *Server) readStamps(g *guard, keys [][]byte) builtin.Work {
+// readStamps adds keys to the guard, and asks for their stamps.
+func (s *session) readStamps(keys [][]byte) {
+	g := s.guard
 	for _, key := range keys {
 		g.keys = append(g.keys, command.Guard{Key: bytes.Clone(key)})
 		g.bytes += len(key) + 2*int(unsafe.Sizeof(command.Guard{}))
 	}
-	g.set = false
-	added, req := g.keys[len(g.keys)-len(keys):], new(engine.Request)
 	parsed, _ := parseStamp(keys)
-	fill(req, parsed)
-	return func(ctx context.Context) ([]byte, error) {
-		if _, err := s.execute(ctx, []*engine.Request{req}); err != nil {
-			return nil, err
-		}
-		stamps, _ := op.ParseReply(req.Reply)
-		if stamps.Kind == op.Int {
-			stamps.Items = []op.Reply{stamps}
-		}
-		if len(stamps.Items) != len(added) {
-			return command.AppendRESP(nil, req.Reply, false), nil
-		}
-		for i, stamp := range stamps.Items {
-			added[i].Stamp = uint64(stamp.Int)
-		}
-		g.set = true
-		return resp.AppendSimple(nil, "OK"), nil
+	g.set, s.stamping, parsed.Right = false, true, watchRight
+	s.launch(s.worker.calls.take(), &parsed, s.arrivals.waited(s.worker.now))
+}
+
+// takeStamps turns the reply to that request into WATCH's.
+func (s *session) takeStamps(req *engine.Request) {
+	stamps, _ := op.ParseReply(req.Reply)
+	if s.stamping = false; req.Status != engine.OK || stamps.Kind == op.Error {
+		return
 	}
+	if stamps.Kind == op.Int {
+		stamps.Items = []op.Reply{stamps}
+	}
+	if g := s.guard; g != nil && g.stamped+len(stamps.Items) == len(g.keys) {
+		for i, stamp := range stamps.Items {
+			g.keys[g.stamped+i].Stamp = uint64(stamp.Int)
+		}
+		g.stamped, g.set = len(g.keys), true
+	}
+	req.Reply = op.AppendOK(req.Reply[:0])
 }
 
 func (s *session) unwatch([][]byte) {

@@ -103,6 +103,9 @@ func (s *session) launch(c *call, parsed *command.Parsed, waited time.Duration) 
 	}
 	s.count(c, 1)
 	s.worker.admission.Start(c.bytes())
+	if parsed.Several {
+		s.worker.admission.Charge(op.OtherKeys(parsed.Op))
+	}
 	s.submit(c)
 }
 
@@ -168,6 +171,9 @@ func (s *session) completed(c *call) {
 	}
 	if c.partOf == nil {
 		s.timed(c.name, req.Key[1:], w.now-c.started, c.commands())
+	}
+	if s.stamping && c.name == watchRight {
+		s.takeStamps(req)
 	}
 	s.answerRequest(c)
 }

@@ -76,6 +76,7 @@ type session struct {
 
 	// While any of these is set, later commands wait.
 	waits    bool // for admission
+	stamping bool // for WATCH
 	deferred func()
 	wait     *wait
 	job      *job
@@ -109,7 +110,7 @@ func (s *session) stalled() bool { return s.many != nil || s.lacksRoom() }
 // lacksRoom reports whether the next request must wait, even if its command has begun.
 func (s *session) lacksRoom() bool {
 	expected := s.reads * s.replyGuess
-	return s.waits || s.waitsForItself() || s.job != nil || max(s.calls.length, s.inFlight) >= maxPipeline ||
+	return s.waits || s.stamping || s.waitsForItself() || s.job != nil || max(s.calls.length, s.inFlight) >= maxPipeline ||
 		expected >= maxExpectedBytes || expected >= busyExpectedBytes && s.expectedQuota().spent()
 }
 

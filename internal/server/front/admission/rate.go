@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"iter"
 	"sync/atomic"
 	"time"
 )
@@ -35,4 +36,13 @@ func (a *allowance) spend(now time.Duration, onCredit bool) bool {
 		}
 	}
 	return true
+}
+
+// Charge counts the further keys of a command that has been admitted toward its user's rate.
+func (w *Worker) Charge(keys iter.Seq[[]byte]) {
+	if a := &w.conn.user.allowance; a.gap.Load() > 0 {
+		for range keys {
+			a.spend(w.now, true)
+		}
+	}
 }
