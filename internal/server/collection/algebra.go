@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 	"unsafe"
 
 	"github.com/regrid/regrid/internal/op"
@@ -22,63 +21,96 @@ const (
 	Difference
 )
 
-// Input is a set or a sorted set of Count members. Those of a set have the score 1.
-type Input struct {
-	Kind  op.Type
-	Count int
-	Dump  []byte
+// These bound the members that one combination reads or seeks, since other keys wait meanwhile. The text of op.CombinesTooMuch has them too.
+const maxCombined, maxCombinedBytes = 1 << 15, 4 << 20
 
+// Input is a set or a sorted set. The members of a set have the score 1.
+type Input struct {
+	*Collection
+	Kind   op.Type
 	weight float64
 }
 
-// CombineWork estimates the time that Combine takes for inputs with so many members.
-func CombineWork(members int) time.Duration { return time.Duration(members) * sortWork }
+func (in Input) score(e element) float64 {
+	if in.Kind != op.SortedSet {
+		return in.weight
+	}
+	return float64(in.weight * readScore(e.value))
+}
+
+// candidate is a member of a combination. Its bytes are an input's.
+type candidate struct {
+	member []byte
+	score  float64
+}
 
 // Combine returns the dump of a set or sorted set, and its number of members. The options are those of ZUNIONSTORE.
+// Its work counts as that of the inputs.
 func Combine(kind op.Type, how Combination, inputs []Input, options [][]byte) (dump []byte, count int, _ error) {
 	aggregate, err := parseCombination(how, inputs, options)
 	if err != nil {
 		return nil, 0, err
 	}
-	if how != Difference { // Valkey adds in this order, which shows in the last digits of a sum.
-		slices.SortStableFunc(inputs, func(a, b Input) int { return cmp.Compare(a.Count, b.Count) })
+	if how != Difference { // Valkey adds in this order too, which shows in the last digits of a sum.
+		slices.SortStableFunc(inputs, func(a, b Input) int { return cmp.Compare(a.length(), b.length()) })
 	}
-	for _, c := range candidates(how, inputs, aggregate) {
-		if how == Intersection && c.found < len(inputs) || how == Difference && c.found > 1 {
-			continue
+	// Only a union goes through all its inputs. The others seek the members of the first in the rest.
+	members, size := 0, 0
+	for _, in := range inputs {
+		if in.kind = in.Kind; how != Union {
+			in = inputs[0]
 		}
-		if dump, count = wire.AppendBytes(dump, c.member), count+1; kind == op.SortedSet {
+		members, size = members+in.length(), size+in.size
+	}
+	if members > maxCombined || size > maxCombinedBytes {
+		return nil, 0, op.CombinesTooMuch
+	}
+	inputs[0].spend(members, sortWork)
+	var all []candidate
+	if how == Union {
+		all = unite(inputs, aggregate, members)
+	} else {
+		all = sift(inputs, aggregate, how == Intersection)
+	}
+	for _, c := range all {
+		if dump = wire.AppendBytes(dump, c.member); kind == op.SortedSet {
 			dump = appendScore(append(dump, scoreBytes), c.score)
 		}
 	}
-	return dump, count, nil
+	return dump, len(all), nil
 }
 
-// candidate is a member that was found in so many inputs.
-type candidate struct {
-	member []byte
-	score  float64
-	found  int
-}
-
-func candidates(how Combination, inputs []Input, aggregate aggregate) (all []candidate) {
-	places := make(map[string]int, inputs[0].Count)
-	for i, in := range inputs {
-		for r := wire.NewReader(in.Dump); r.Len() > 0; {
-			member, score := r.Bytes(), in.weight
-			if in.Kind == op.SortedSet {
-				score = float64(score * readScore(r.Bytes()))
-			}
-			if at, known := places[string(member)]; known {
-				if how == Union {
-					score = zeroIfNaN(score)
-				}
-				all[at].score, all[at].found = aggregate(all[at].score, score), all[at].found+1
-			} else if i == 0 || how == Union {
-				places[unsafe.String(unsafe.SliceData(member), len(member))] = len(all)
-				all = append(all, candidate{member, zeroIfNaN(score), 1})
+func unite(inputs []Input, aggregate aggregate, members int) []candidate {
+	all, places := make([]candidate, 0, members), make(map[string]int, members)
+	for _, in := range inputs {
+		for e := range in.all {
+			score := zeroIfNaN(in.score(e))
+			if at, known := places[string(e.member)]; known {
+				all[at].score = aggregate(all[at].score, score)
+			} else {
+				places[unsafe.String(unsafe.SliceData(e.member), len(e.member))] = len(all)
+				all = append(all, candidate{e.member, score})
 			}
 		}
+	}
+	return all
+}
+
+// sift keeps the members of the first input that all the others have, or that none has.
+func sift(inputs []Input, aggregate aggregate, wanted bool) (all []candidate) {
+	for e := range inputs[0].all {
+		all = append(all, candidate{e.member, zeroIfNaN(inputs[0].score(e))})
+	}
+	for _, in := range inputs[1:] {
+		kept := all[:0]
+		for _, c := range all {
+			if s := in.find(c.member); s.place.Found && wanted {
+				kept = append(kept, candidate{c.member, aggregate(c.score, in.score(s.element))})
+			} else if !s.place.Found && !wanted {
+				kept = append(kept, c)
+			}
+		}
+		all = kept
 	}
 	return all
 }

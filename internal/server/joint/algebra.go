@@ -1,19 +1,12 @@
 package joint
 
 import (
-	"bytes"
-
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/wire"
 )
 
 // This file has the unions, intersections and differences of sets and sorted sets.
-
-// These bound all the inputs of one command, since other keys wait while it runs. The text of op.CombinesTooMuch has them too.
-const maxCombined, maxCombinedBytes = 1 << 15, 4 << 20
-
-var zcard = collectionOp(op.SortedSet, "zcard")
 
 func combiningSets(how collection.Combination) func(*Runner) error {
 	return func(r *Runner) error {
@@ -49,31 +42,14 @@ func storing(kind op.Type, how collection.Combination) func(*Runner) error {
 func (r *Runner) combine(kind op.Type, how collection.Combination, keys []op.Place, options [][]byte) (dump []byte, count int, _ error) {
 	inputs := make([]collection.Input, len(keys))
 	for i, key := range keys {
-		in := collection.Input{Kind: op.PlainSet}
-		a, err := r.collect(key, scard)
-		if err != nil && kind == op.SortedSet {
-			in.Kind = op.SortedSet
-			a, err = r.collect(key, zcard)
-		}
-		if err != nil {
+		var err error
+		if inputs[i], err = r.registers.Input(key, kind); err != nil {
 			return nil, 0, err
 		}
-		in.Count = int(a.Int)
-		inputs[i], count = in, count+in.Count
 	}
-	if count > maxCombined {
-		return nil, 0, op.CombinesTooMuch
+	dump, count, err := collection.Combine(kind, how, inputs, options)
+	for _, in := range inputs {
+		r.registers.Spend(in.TakeWork())
 	}
-	size := 0
-	for i, key := range keys {
-		a, _ := r.do(key, op.Op{Code: op.Get, Shape: op.Dump})
-		if dumped, _ := op.ParseReply(a.whole); len(dumped.Items) > 1 {
-			inputs[i].Dump = bytes.Clone(dumped.Items[1].Text)
-		}
-		if size += len(inputs[i].Dump); size > maxCombinedBytes {
-			return nil, 0, op.CombinesTooMuch
-		}
-	}
-	r.registers.Spend(collection.CombineWork(count))
-	return collection.Combine(kind, how, inputs, options)
+	return dump, count, err
 }

@@ -18,6 +18,8 @@ type Registers interface {
 	Run(o *op.Op) []byte
 	// Copy gives a key the value, expiry and binding of another, which is present.
 	Copy(from, to op.Place) error
+	// Input returns what a key holds, which must be nothing, a set or of the given type.
+	Input(key op.Place, kind op.Type) (collection.Input, error)
 	// Spend counts processor time that was taken outside those.
 	Spend(time.Duration)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -46,18 +47,35 @@ func (h *host) Copy(from, to op.Place) error {
 	if source.expiry.token|target.expiry.token != 0 {
 		return op.HeldLease
 	}
-	o := op.Op{Code: op.Restore, Shape: op.Applied, At: to, Type: source.kind, Value: source.dumped()}
-	o.Expiry, o.Millis = source.expiryToCopy()
-	if b := source.binding; b != nil {
-		o.Tie, o.LeaseAt, o.LeaseToken = op.Bound, from, b.Token
+	if source.size() > op.MaxChanged {
+		return op.ChangesTooMuch
 	}
-	if source != h.register {
-		h.Spend(source.work)
-		source.work = 0
+	target.touch()
+	target.setValue(source.value)
+	if h.Spend(commandWork + copyWork(source.size())); source.kind != op.String {
+		target.openMembers().CopyFrom(source.members)
+		target.kind, target.collected = source.kind, source.collected
+		h.Spend(source.members.TakeWork() + target.members.TakeWork())
 	}
-	h.Spend(scanWork(len(o.Value)))
-	outcome, _ := op.ParseReply(h.Run(&o))
-	return outcome.Err()
+	var expiring op.Op
+	expiring.Expiry, expiring.Millis = source.expiryToCopy()
+	target.binding = source.binding
+	target.setExpiry(&expiring)
+	return nil
+}
+
+// Input implements joint.Registers.
+func (h *host) Input(key op.Place, kind op.Type) (in collection.Input, _ error) {
+	switch r := h.register.at(key); {
+	case r == nil:
+		return in, op.Malformed
+	case r.expiry.token != 0:
+		return in, op.HeldLease
+	case r.present && r.kind != op.PlainSet && r.kind != kind:
+		return in, op.WrongType
+	default:
+		return collection.Input{Collection: r.openMembers(), Kind: r.kind}, nil
+	}
 }
 
 // expiryToCopy returns one that ends when the register's does, on the clock that the client used.

@@ -244,7 +244,8 @@ func TestLimitsOnSeveralKeysChangeNothing(t *testing.T) {
 		members = append(members, strconv.Itoa(i))
 	}
 	g.reply(false, members...)
-	g.expect("SUNIONSTORE #a #set #set -> -ERR a union", "TYPE #a -> string", "SUNIONSTORE #a #set -> 16385")
+	g.expect("SUNIONSTORE #a #set #set -> -ERR a union", "TYPE #a -> string", "SUNIONSTORE #a #set -> 16385",
+		"SADD #few 7 x -> 2", `SINTER #set #a #few -> ["7"]`, `SDIFF #few #set #a -> ["x"]`)
 }
 
 func TestSeveralKeysAreRefusedBeforeFormat6(t *testing.T) {
