@@ -44,6 +44,10 @@ var examples = strings.FieldsFunc(`
 	zrange KEY 0 0 WITHSCORES; zrevrange KEY 0 0; zrangebyscore KEY 0 5000000; zrevrangebyscore KEY 5000000 0; zrangebylex KEY - +; zrevrangebylex KEY + -
 	lpush KEY 1; rpush KEY 1; lpushx KEY 1; rpushx KEY 1; lpop KEY; rpop KEY; lset KEY 0 1; lrem KEY 0 1; ltrim KEY 1 0
 	llen KEY; lindex KEY 0; lrange KEY 0 0; lpos KEY 7310586
+	mget NEAR KEY; exists NEAR KEY; del NEAR KEY; mset NEAR 1 KEY 1; msetnx NEAR 1 KEY 1; reg.stamp NEAR KEY; watch NEAR KEY
+	reg.set NEAR 1 IFLEASE KEY 1; reg.set KEY 1 BOUND NEAR 1; rename KEY NEAR; renamenx KEY NEAR; copy KEY NEAR; copy NEAR KEY REPLACE
+	smove KEY NEAR 7310586; lmove KEY NEAR LEFT LEFT; rpoplpush KEY NEAR; sunion NEAR KEY; sinter KEY; sdiff KEY NEAR
+	sunionstore NEAR KEY; sinterstore KEY NEAR; sdiffstore KEY KEY NEAR; zunionstore NEAR 1 KEY; zinterstore KEY 1 NEAR; zdiffstore NEAR 1 KEY
 	watch KEY; unwatch; multi; exec; discard; once ID exec KEY 1
 	subscribe KEY; ssubscribe KEY; unsubscribe KEY; sunsubscribe KEY; punsubscribe KEY
 	scan CURSOR COUNT 1 ENDSLOT NEXT; scan CURSOR ENDSLOT NEXT MATCH KEY WITH DUMPS; dbsize; flushall; flushdb
@@ -64,6 +68,16 @@ var ways = []string{
 	"eval return(redis.call(unpack(ARGV))) 1 OWN COMMAND",
 	"eval return(redis.call(unpack(ARGV))) 1 KEY COMMAND",
 	"eval_ro return(redis.call(unpack(ARGV))) 1 KEY COMMAND",
+}
+
+// waysForTwoKeys are for a command that also has NEAR, a key of the user's own in the slot of KEY.
+var waysForTwoKeys = []string{
+	"COMMAND; reg.dump NEAR",
+	"multi; set NEAR 1; COMMAND; once ID exec",
+	"eval return(redis.call(unpack(ARGV))) 1 NEAR COMMAND",
+	"eval return(redis.call(unpack(ARGV))) 2 NEAR KEY COMMAND",
+	"eval_ro return(redis.call(unpack(ARGV))) 2 NEAR KEY COMMAND",
+	"multi; incrby KEY bad; eval return(redis.call(unpack(ARGV))) 1 NEAR COMMAND; exec",
 }
 
 const tenants = `
@@ -142,7 +156,7 @@ func (p *prober) try(commands string, values ...string) (outcomes []outcome) {
 		before := p.admin.say("reg.dump " + key)
 		c := converse(p.t, p.user, p.addr)
 		replies := c.say(strings.NewReplacer(
-			"KEYS", "KEYS", "KEY", key, "OWN", "own:"+p.user.User, "USED", used, "ID", fmt.Sprint(key[6:], ":", micros), "SHA", sha,
+			"KEYS", "KEYS", "KEY", key, "OWN", "own:"+p.user.User, "NEAR", "own:{"+key+"}", "USED", used, "ID", fmt.Sprint(key[6:], ":", micros), "SHA", sha,
 			"CURSOR", fmt.Sprint(slot<<32), "NEXT", fmt.Sprint(slot+1),
 		).Replace(commands))
 		c.conn.Close()
@@ -238,6 +252,9 @@ func TestNoCommandReachesBeyondAUsersRights(t *testing.T) {
 
 // waysOf wraps only what names a key: the server's own commands cannot be wrapped.
 func waysOf(example string) []string {
+	if strings.Contains(example, "NEAR") {
+		return slices.Concat(ways, waysForTwoKeys)
+	}
 	if strings.Contains(example, "KEY") {
 		return ways
 	}

@@ -149,7 +149,9 @@ func TestEachUserIsCountedAndKeptToItsRate(t *testing.T) {
 
 func TestACommandMayHaveMoreKeysThanItsUsersRate(t *testing.T) {
 	t.Run("across slots", func(t *testing.T) { deleteOverTheRate(t, strings.Repeat("absent ", 100)) })
-	t.Run("within one", func(t *testing.T) { deleteOverTheRate(t, strings.Join(strings.Split("abcdefghijklmnopqrstuvwxyz ", ""), "{last} ")) })
+	t.Run("within one", func(t *testing.T) {
+		deleteOverTheRate(t, strings.Join(strings.Split("abcdefghijklmnopqrstuvwxyz ", ""), "{last} "))
+	})
 }
 
 func deleteOverTheRate(t *testing.T, absent string) {

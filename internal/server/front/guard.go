@@ -20,7 +20,7 @@ type guard struct {
 	bytes int
 	// stamped counts those whose stamps have been read, and set says that all have.
 	stamped int
-	set bool
+	set     bool
 }
 
 var stampCommand, watchRight = command.Lookup([]byte("reg.stamp")), acl.Named("watch")
