@@ -150,7 +150,10 @@ func (cmd *importCmd) restore(ctx context.Context, file *os.File, progress backu
 		return err
 	}
 	fmt.Printf("read %v\nrestored %d and kept %d that the cluster already had, in %.1f s\n",
-		imported.Contents, imported.Registers-imported.Kept-imported.Outside, imported.Kept, time.Since(start).Seconds())
+		imported.Contents, imported.Registers-imported.Kept-imported.Lapsed-imported.Outside, imported.Kept, time.Since(start).Seconds())
+	if imported.Lapsed > 0 {
+		fmt.Printf("left out %d that were bound to leases which have ended\n", imported.Lapsed)
+	}
 	if !cmd.Slots.set.IsZero() {
 		fmt.Printf("left out %d that are not in the %d slots\n", imported.Outside, cmd.Slots.set.Len())
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
@@ -25,17 +26,22 @@ const (
 	scanPage     = "2000"
 	// readers bounds the large values in flight, and so memory: 256 MiB at worst.
 	readers = 256
+	// cutters bounds the slots that are read under a cut at a time.
+	cutters = 128
 )
 
 // Export writes every register that exists throughout the call. Each is read
 // linearizably, but at its own moment, so the file is not one instant's picture.
+// It has all or nothing of each change to several keys.
 func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progress) (Contents, error) {
-	e := &exporter{client: c, progress: progress, out: bufio.NewWriterSize(w, 256<<10)}
+	buffered := bufio.NewWriterSize(w, 256<<10)
+	e := &exporter{client: c, progress: progress, readers: semaphore.NewWeighted(readers), file: output{to: buffered}}
+	contents := &e.file.contents
 	header := &line{Format: formatName, FormatVersion: formatVersion, Started: time.Now().UTC().Format(time.RFC3339)}
-	if err := e.write(header, nil); err != nil {
+	if err := e.file.write(header, nil); err != nil {
 		return Contents{}, err
 	}
-	if err := inParallel(ctx, readers, e.scan, e.exportLarge); err != nil {
+	if err := inParallel(ctx, cutters, e.scan, e.exportSlot); err != nil {
 		return Contents{}, err
 	}
 	// The floors come last, to cover the keys that were deleted before the scan came by.
@@ -44,12 +50,12 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progres
 	}
 	// The median, since one wrong clock must not hold up an import.
 	slices.Sort(e.latestIDs[:])
-	e.contents.LatestID = e.latestIDs[keyslot.Count/2]
-	end := &line{Registers: &e.contents.Registers, HighestVersion: e.contents.HighestVersion, LatestID: e.contents.LatestID}
-	if err := e.write(end.sealed(), nil); err != nil {
+	contents.LatestID = e.latestIDs[keyslot.Count/2]
+	end := &line{Registers: &contents.Registers, HighestVersion: contents.HighestVersion, LatestID: contents.LatestID}
+	if err := e.file.write(end.sealed(), nil); err != nil {
 		return Contents{}, err
 	}
-	return e.contents, e.out.Flush()
+	return *contents, buffered.Flush()
 }
 
 type exporter struct {
@@ -57,73 +63,115 @@ type exporter struct {
 	progress Progress
 	slots    atomic.Int64 // those scanned so far
 
-	mu        sync.Mutex
-	out       *bufio.Writer
-	contents  Contents
+	readers   *semaphore.Weighted
+	file      output
 	latestIDs [keyslot.Count]int64
 }
 
-// scan writes the registers that come with their keys, and sends the other keys on.
-func (e *exporter) scan(ctx context.Context, large func(key string) error) error {
-	return eachSlot(ctx, scanners, slotsPerScan, func(ctx context.Context, first int) (err error) {
-		for cursor := decimal(int64(first) << 32); ; {
-			if cursor, err = e.scanPage(ctx, cursor, first+slotsPerScan, large); err != nil {
-				return fmt.Errorf("slots %d-%d: %w", first, first+slotsPerScan-1, err)
+// output takes lines from many goroutines.
+type output struct {
+	mu       sync.Mutex
+	to       io.Writer
+	contents Contents
+}
+
+// page is a reply to SCAN. Next is zero at the end.
+type page struct {
+	entries []entry
+	next    int64
+}
+
+// entry has no dump if its value is large.
+type entry struct {
+	key  string
+	dump any
+}
+
+func (e entry) slot() int { return int(keyslot.Of([]byte(e.key))) }
+
+func cursorAt(slot int) int64 { return int64(slot) << 32 }
+
+// scan writes the slots that come whole in one reply, and so were read at one moment. It sends the others on.
+func (e *exporter) scan(ctx context.Context, send func(slot int) error) error {
+	return eachSlot(ctx, scanners, slotsPerScan, func(ctx context.Context, first int) error {
+		for slot, end := first, first+slotsPerScan; slot < end; {
+			page, err := e.scanPage(ctx, cursorAt(slot), end)
+			if err == nil {
+				err = e.sortOut(page, send)
 			}
-			if cursor == "0" {
-				e.progress("exporting slots", e.slots.Add(slotsPerScan), keyslot.Count)
-				return nil
+			if err != nil {
+				return fmt.Errorf("slots %d-%d: %w", first, end-1, err)
+			}
+			if slot = int((page.next + cursorAt(1) - 1) >> 32); page.next == 0 {
+				break
 			}
 		}
+		e.progress("exporting slots", e.slots.Add(slotsPerScan), keyslot.Count)
+		return nil
 	})
 }
 
-func (e *exporter) scanPage(ctx context.Context, cursor string, endSlot int, large func(key string) error) (next string, err error) {
-	reply, err := e.client.Query(ctx, "SCAN", cursor, "COUNT", scanPage, "ENDSLOT", strconv.Itoa(endSlot), "WITH", "DUMPS")
-	if failure, ok := errors.AsType[*client.Error](err); ok {
-		return "", failure.Cause // its key is only the cursor
+func (e *exporter) sortOut(p page, send func(slot int) error) error {
+	unfinished := map[int]bool{}
+	if last := int(p.next >> 32); p.next != cursorAt(last) {
+		unfinished[last] = true
 	}
-	var items []any
-	if !unpack(reply, &next, &items) {
-		return "", unexpected("SCAN", reply)
-	}
-	for pair := range slices.Chunk(items, 2) {
-		switch key, ok := pair[0].(string); {
-		case !ok || len(pair) < 2:
-			err = unexpected("SCAN", reply)
-		case pair[1] == nil:
-			err = large(key)
-		default:
-			err = e.writeDump(key, pair[1])
-		}
-		if err != nil {
-			return "", err
+	for _, listed := range p.entries {
+		if listed.dump == nil {
+			unfinished[listed.slot()] = true
 		}
 	}
-	return next, nil
+	for _, listed := range p.entries {
+		if unfinished[listed.slot()] {
+			continue
+		}
+		if err := e.file.writeDump(listed.key, listed.dump); err != nil {
+			return err
+		}
+	}
+	for slot := range unfinished {
+		if err := send(slot); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (e *exporter) exportLarge(ctx context.Context, key string) error {
-	reply, err := e.client.Query(ctx, "REG.DUMP", key)
-	if err != nil || reply == nil { // nil: deleted since it was listed
-		return err
+func (e *exporter) scanPage(ctx context.Context, cursor int64, endSlot int, options ...string) (p page, err error) {
+	args := append([]string{decimal(cursor), "COUNT", scanPage, "ENDSLOT", strconv.Itoa(endSlot), "WITH", "DUMPS"}, options...)
+	reply, err := e.client.Query(ctx, "SCAN", args...)
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		return p, failure.Cause // its key is only the cursor
 	}
-	return e.writeDump(key, reply)
+	var next string
+	var items []any
+	if !unpack(reply, &next, &items) {
+		return p, unexpected("SCAN", reply)
+	}
+	for pair := range slices.Chunk(items, 2) {
+		key, ok := pair[0].(string)
+		if !ok || len(pair) < 2 {
+			return p, unexpected("SCAN", reply)
+		}
+		p.entries = append(p.entries, entry{key, pair[1]})
+	}
+	p.next, err = strconv.ParseInt(next, 10, 64)
+	return p, err
 }
 
 func (e *exporter) noteFloor(ctx context.Context, slot int) error {
 	floor, err := floorOf(ctx, e.client, slot)
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.contents.HighestVersion = max(e.contents.HighestVersion, floor.version)
+	e.file.mu.Lock()
+	defer e.file.mu.Unlock()
+	e.file.contents.HighestVersion = max(e.file.contents.HighestVersion, floor.version)
 	e.latestIDs[slot] = floor.latestID
 	return err
 }
 
-func (e *exporter) writeDump(key string, dump any) error {
+func (o *output) writeDump(key string, dump any) error {
 	r := &register{key: key}
 	var ttl, deadline int64
-	if dump, r.kind = cutType(dump); !r.kind.Valid() || !unpack(dump, &r.version, &r.value, &ttl, &deadline, &r.token) {
+	if dump, r.kind = cutType(r.cutBinding(dump)); !r.kind.Valid() || !unpack(dump, &r.version, &r.value, &ttl, &deadline, &r.token) {
 		return unexpected("REG.DUMP", dump)
 	}
 	if r.token != 0 {
@@ -135,22 +183,29 @@ func (e *exporter) writeDump(key string, dump any) error {
 	if err != nil {
 		return err
 	}
-	return e.write(l, r)
+	return o.write(l, r)
 }
 
 // write adds a line, and counts its register if it has one.
-func (e *exporter) write(l *line, r *register) error {
+func (o *output) write(l *line, r *register) error {
 	text, err := json.Marshal(l)
 	if err != nil {
 		return err
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	if r != nil {
-		e.contents.add(r)
+		o.contents.add(r)
 	}
-	_, _ = e.out.Write(text) // an error sticks, and comes back below
-	return e.out.WriteByte('\n')
+	_, err = o.to.Write(append(text, '\n'))
+	return err
+}
+
+func (o *output) addAll(lines *spool, contents Contents) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.contents.addAll(contents)
+	return lines.copyTo(o.to)
 }
 
 // unpack stores the elements of an array reply, if they are of the fields' types.

@@ -18,7 +18,7 @@ import (
 const (
 	formatName = "regrid-export"
 	// formatVersion rises with each new field, since a reader refuses one that it does not know.
-	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32, and 4 collections.
+	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32, and 4 collections and bound keys.
 	formatVersion = 4
 
 	// floorMargin is added to the highest exported version to get the one from
@@ -49,6 +49,11 @@ type line struct {
 	LeaseToken  int64   `json:"lease_token,omitzero"`
 	LeaseTTL    int64   `json:"lease_ttl_ms,omitzero"`
 
+	// A bound key names its lease in the same two ways.
+	BoundTo       *string `json:"bound_to,omitzero"`
+	BoundToBase64 []byte  `json:"bound_to_base64,omitzero"`
+	BoundToken    int64   `json:"bound_token,omitzero"`
+
 	// A collection's items are its members, each followed by any value or score. If one is not text, all are base64.
 	Type        string   `json:"type,omitzero"`
 	Items       []string `json:"items,omitzero"`
@@ -75,6 +80,9 @@ func (l *line) checksum() int64 {
 	fmt.Fprint(sum, l.Type)
 	for _, item := range l.items() {
 		fmt.Fprintf(sum, ",%d,%s", len(item), item)
+	}
+	if l.isBound() {
+		fmt.Fprintf(sum, ";%d,%s%s", l.BoundToken, orZero(l.BoundTo), l.BoundToBase64)
 	}
 	return int64(sum.Sum32())
 }
@@ -107,6 +115,9 @@ type register struct {
 	expires int64
 	// token is zero unless the register is a lease, which has ttl milliseconds left.
 	token, ttl int64
+	// boundToken is zero unless the key is bound to the lease boundTo.
+	boundTo    string
+	boundToken int64
 }
 
 func (r *register) line() (_ *line, err error) {
@@ -119,6 +130,9 @@ func (r *register) line() (_ *line, err error) {
 	}
 	if r.expires != 0 {
 		l.Expires = &r.expires
+	}
+	if l.BoundToken = r.boundToken; r.boundToken != 0 {
+		l.BoundTo, l.BoundToBase64 = spell(&r.boundTo)
 	}
 	return l.sealed(), err
 }
@@ -136,7 +150,7 @@ func (l *line) isEnd() bool { return l.Registers != nil || l.HighestVersion != 0
 
 func (l *line) isRegister() bool {
 	return l.Key != nil || l.KeyBase64 != nil || l.Value != nil || l.ValueBase64 != nil ||
-		l.Version != 0 || l.Expires != nil || l.LeaseToken != 0 || l.LeaseTTL != 0 || l.isCollection()
+		l.Version != 0 || l.Expires != nil || l.LeaseToken != 0 || l.LeaseTTL != 0 || l.isCollection() || l.isBound()
 }
 
 // register checks everything for which the cluster would refuse the line.
@@ -156,7 +170,7 @@ func (l *line) register() (r register, err error) {
 	if err != nil {
 		return r, err
 	}
-	if err := within("version", r.version, 1, maxVersion); err != nil {
+	if err := errors.Join(within("version", r.version, 1, maxVersion), l.readBinding(&r)); err != nil {
 		return r, err
 	}
 	switch lease := r.token != 0 || r.ttl != 0; {

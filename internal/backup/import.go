@@ -41,6 +41,8 @@ type Imported struct {
 	Contents
 	// Kept counts the registers that were left as the cluster had them.
 	Kept int64
+	// Lapsed counts the bound keys whose leases were not held any more.
+	Lapsed int64
 	// Outside counts the registers of other slots than those asked for.
 	Outside int64
 	// After, unless zero, is what the next import must be given, since this one's versions are ahead of the clock.
@@ -55,19 +57,17 @@ func Import(ctx context.Context, c *client.Client, file io.ReadSeeker, options I
 	if err != nil {
 		return Imported{}, fmt.Errorf("%w (nothing was imported)", err)
 	}
-	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return Imported{}, err
-	}
 	im := &importer{client: c, file: file, options: options, contents: contents, room: semaphore.NewWeighted(bytesInFlight)}
 	if err := im.run(ctx); err != nil {
 		return Imported{}, fmt.Errorf("%w (stopped after %d of %d registers; it is safe to import again)", err, im.done.Load(), contents.Registers)
 	}
-	return Imported{Contents: contents, Kept: im.kept.Load(), Outside: im.outside.Load(), After: im.after}, nil
+	lapsed := im.lapsed.Load()
+	return Imported{Contents: contents, Kept: im.kept.Load() - lapsed, Lapsed: lapsed, Outside: im.outside.Load(), After: im.after}, nil
 }
 
 type importer struct {
 	client   *client.Client
-	file     io.Reader
+	file     io.ReadSeeker
 	options  ImportOptions
 	contents Contents
 	room     *semaphore.Weighted // for the bytes of values in flight
@@ -77,8 +77,8 @@ type importer struct {
 	// after is the floor that was set, if that is ahead of the clock.
 	after int64
 	// reached is the floor that all slots of the import are known to have.
-	reached             floor
-	done, kept, outside atomic.Int64
+	reached                     floor
+	done, kept, lapsed, outside atomic.Int64
 }
 
 // run shuts out old ids first, since one that ran on a restored value would count twice.
@@ -108,7 +108,7 @@ func (im *importer) run(ctx context.Context) error {
 		return err
 	}
 	im.prepareFence(ctx, now)
-	if err := inParallel(ctx, writers, im.read, im.restore); err != nil {
+	if err := im.restoreAll(ctx); err != nil {
 		return err
 	}
 	if im.done.Load() != im.contents.Registers {
@@ -136,9 +136,24 @@ type numbered struct {
 	line int
 }
 
-func (im *importer) read(ctx context.Context, send func(numbered) error) error {
+// restoreAll leaves the bound keys for a second pass, since each needs its lease.
+func (im *importer) restoreAll(ctx context.Context) error {
+	pass := func(bound bool) error {
+		read := func(ctx context.Context, send func(numbered) error) error { return im.read(ctx, bound, send) }
+		return inParallel(ctx, writers, read, im.restore)
+	}
+	if err := pass(false); err != nil || im.contents.Bound == 0 {
+		return err
+	}
+	return pass(true)
+}
+
+func (im *importer) read(ctx context.Context, bound bool, send func(numbered) error) error {
+	if _, err := im.file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
 	return readLines(ctx, im.file, func(number int, l *line) error {
-		if !l.isRegister() {
+		if !l.isRegister() || l.isBound() != bound {
 			return nil
 		}
 		r, err := l.register()

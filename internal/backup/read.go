@@ -18,7 +18,7 @@ import (
 )
 
 // maxLine holds the largest register with every byte escaped as \u0000.
-const maxLine = 6*(client.MaxValue+client.MaxKey) + 1<<10
+const maxLine = 6*(client.MaxValue+2*client.MaxKey) + 1<<10
 
 var strictly = json.RejectUnknownMembers(true)
 
@@ -96,7 +96,7 @@ func kindOf(t reflect.Type) string {
 
 // Contents describes a file.
 type Contents struct {
-	Registers, Leases, Expiring int64
+	Registers, Leases, Expiring, Bound int64
 	// Bytes counts keys and values.
 	Bytes          int64
 	HighestVersion int64
@@ -113,6 +113,14 @@ func (c *Contents) add(r *register) {
 	} else if r.expires != 0 {
 		c.Expiring++
 	}
+	if r.boundToken != 0 {
+		c.Bound++
+	}
+}
+
+func (c *Contents) addAll(more Contents) {
+	c.Registers, c.Leases, c.Expiring, c.Bound = c.Registers+more.Registers, c.Leases+more.Leases, c.Expiring+more.Expiring, c.Bound+more.Bound
+	c.Bytes, c.HighestVersion = c.Bytes+more.Bytes, max(c.HighestVersion, more.HighestVersion)
 }
 
 func (c Contents) String() string {

@@ -23,7 +23,7 @@ func (im *importer) prepareFence(ctx context.Context, now int64) {
 // write returns 1 if it has restored the register, and 0 if it has kept the cluster's.
 func (im *importer) write(ctx context.Context, r *register) (applied int64, err error) {
 	var version int64
-	if im.fence != 0 {
+	if im.fence != 0 && r.boundToken == 0 {
 		// Any failure is met again below, unless it was the script's own.
 		had, _ := im.client.Query(ctx, "EXISTS", r.key)
 		reply, _ := im.client.Query(ctx, "EVAL", append([]string{belowFence, "1", r.key, decimal(im.fence)}, r.arguments(false)...)...)
@@ -37,6 +37,9 @@ func (im *importer) write(ctx context.Context, r *register) (applied int64, err 
 	reply, err := im.client.Exec(ctx, "REG.RESTORE", r.key, r.arguments(im.options.Overwrite)...)
 	if err == nil && !unpack(reply, &applied, &version) {
 		err = unexpected("REG.RESTORE", reply)
+	}
+	if err == nil && r.boundToken != 0 && version == 0 {
+		im.lapsed.Add(1)
 	}
 	return applied, err
 }
@@ -56,6 +59,9 @@ func (r *register) arguments(overwrite bool) []string {
 		args = append(args, "LEASE", decimal(r.token), decimal(r.ttl))
 	} else if r.expires != 0 {
 		args = append(args, "PXAT", decimal(r.expires))
+	}
+	if r.boundToken != 0 {
+		args = append(args, "BOUND", r.boundTo, decimal(r.boundToken))
 	}
 	if !overwrite {
 		args = append(args, "NX")

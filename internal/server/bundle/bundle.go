@@ -25,8 +25,8 @@ type Leader interface {
 type Slot struct {
 	Leader    Leader
 	Registers *table.Slot
-	// MayStay reports whether a part would go unnoticed in a state that has no more use for it.
-	MayStay func(data []byte) bool
+	// MustGo reports whether a part would be found in a state that has no more use for it.
+	MustGo func(data []byte) bool
 }
 
 // Book is what an owner knows of the undos in one slot. While there are none it needs no book.
@@ -143,7 +143,7 @@ func (b *Book) addUndo(c *table.Change, held table.Record, bundle table.Ballot, 
 	slices.SortFunc(u.added, table.Ballot.Compare)
 	c.Drop = slices.DeleteFunc(c.Drop, func(id table.Ballot) bool {
 		data, _ := parts.Get(id)
-		if b.MayStay(data) {
+		if !b.MustGo(data) {
 			u.retired = append(u.retired, id)
 			return true
 		}

@@ -23,7 +23,7 @@ var plainSpecs = []*Spec{
 	write("lease.release", 3, op.Op{Code: op.Release}, parseRelease),
 	{Name: "once", Arity: -4, Write: true, FirstKey: 3, LastKey: 3, KeyStep: 1, form: formOnce},
 
-	read("reg.dump", 2, op.Dump),
+	readWith("reg.dump", -2, op.Get, parseDump),
 	write("reg.restore", -4, op.Op{Code: op.Restore, Expiry: op.NoExpiry}, parseRestore).tied(op.Bound),
 	readWith("reg.floor", -2, op.Get, parseFloor),
 	write("reg.raisefloor", -3, op.Op{Code: op.RaiseFloor}, parseRaiseFloor),

@@ -68,6 +68,9 @@ func AppendScanOp(dst []byte, cursor uint32, detail ScanDetail) []byte {
 	return execute.AppendScanOp(dst, cursor, detail)
 }
 
+// AppendScanCut has an encoded Scan read under a cut, unless the id is zero.
+func AppendScanCut(scan []byte, id uint64) []byte { return execute.AppendScanCut(scan, id) }
+
 // ParseScanReply decodes the reply to a Scan. The keys share its memory.
 func ParseScanReply(reply []byte, detail ScanDetail) (ScanPage, error) {
 	return execute.ParseScanReply(reply, detail)

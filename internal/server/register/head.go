@@ -73,8 +73,8 @@ const (
 	partPack
 )
 
-// MayStay reports whether a part would go unnoticed in a state that has no more use for it. A pack would be found.
-func MayStay(part []byte) bool { return asPack(part) == nil }
+// IsPack reports whether a part holds receipts.
+func IsPack(part []byte) bool { return asPack(part) != nil }
 
 func (h *head) expired() bool { return h.expiry.set && h.expiry.left <= 0 }
 

@@ -46,6 +46,9 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 	case op.DeadlineSeconds, op.DeadlineMillis:
 		return r.appendTime(reply, r.deadline(), o.Shape == op.DeadlineSeconds)
 	case op.Dump:
+		if o.Token != 0 { // Only a command by itself can read under a cut.
+			return op.AppendFault(reply, op.CutEnded)
+		}
 		return r.appendDump(reply, r.dumped(), &r.env)
 	case op.Stamp:
 		return op.AppendInt(reply, int64(r.stamp()))

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -13,16 +12,15 @@ import (
 // This file has scans, tidying and watches heed the leases to which keys are bound.
 
 // untilUnbound returns the time until a record's lease ends. That is zero if it has, and Never if there is none.
-func (x *Executor) untilUnbound(s *paxos.Slot, r table.Record, env *register.Env) time.Duration {
+func (x *Executor) untilUnbound(v view, r table.Record, env *register.Env) time.Duration {
 	if b := register.BindingOf(r.Head()); b != nil {
-		return x.leaseLasts(s, b, env)
+		return x.leaseLasts(v, b, env)
 	}
 	return register.Never
 }
 
-func (x *Executor) leaseLasts(s *paxos.Slot, b *register.Binding, env *register.Env) time.Duration {
-	key := leaseKey(b)
-	return b.Lasts(x.stored(s, key, s.Registers().Get(key)), *env)
+func (x *Executor) leaseLasts(v view, b *register.Binding, env *register.Env) time.Duration {
+	return b.Lasts(x.storedIn(v, leaseKey(b)), *env)
 }
 
 // boundWatches counts a slot's watches on bound keys, by the lease's key and then their own.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/engine/dating"
@@ -79,6 +80,7 @@ type Executor struct {
 	tidier   tidier
 	hauls    hauls
 	undos    undoKeeper
+	cuts     cutKeeper
 	heat     heat
 }
 
@@ -107,6 +109,7 @@ type tenure struct {
 	// firmFrom is the seq of the last proposal that no state is dated by: the takeover's, or a removal.
 	firmFrom     uint64
 	boundWatches boundWatches
+	cuts         []*cut
 }
 
 // stream is one connection's requests for one key.
@@ -150,6 +153,7 @@ func (x *Executor) Handle(e *paxos.Event) {
 	case paxos.Deposed:
 		x.abortRounds(t)
 		x.releaseWaiting(t)
+		x.endCuts(t, everyCut)
 		*t = tenure{}
 	}
 }
@@ -199,6 +203,13 @@ func (x *Executor) Execute(o *forward.Operation) {
 
 func (x *Executor) refuse(from forward.Origin) { x.Router.Reply(from, msg.Refused, nil) }
 
+// answer is for a reply that no register has made.
+func (x *Executor) answer(t *tenure, o *forward.Operation, reply []byte) {
+	r := x.openRound(t)
+	r.replies = append(r.replies, reply...)
+	x.rounds.await(r, o.From, len(reply))
+}
+
 func (x *Executor) run(t *tenure, o *forward.Operation) {
 	switch {
 	case x.rounds.waiting >= x.Limits.Waiting || x.crowded(len(o.Op)) || o.Kind.Writes() && x.Disk.Backlogged():
@@ -206,6 +217,7 @@ func (x *Executor) run(t *tenure, o *forward.Operation) {
 	case o.Kind == forward.Scan:
 		x.scan(t, o)
 		x.backlog.worked += scanWork
+	case o.Kind == forward.Read && op.MayConcernCut(o.Op) && x.applyToCut(t, o):
 	case x.mustReserve() && x.costly(t, o):
 		x.applyReserved(t, o)
 	default:
@@ -352,6 +364,7 @@ func (x *Executor) Tick() {
 	x.undos.credit += x.Limits.TidyRecords
 	x.tickWatches()
 	x.tickDeferred()
+	x.tickCuts()
 	x.heat.tick(x.Clock.Now)
 }
 

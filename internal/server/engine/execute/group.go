@@ -67,7 +67,9 @@ func (x *Executor) followLease(o *opened) *opened {
 	if b := o.register.Binding(); b != nil {
 		o.lease = x.pin(o.tenure, leaseKey(b))
 		o.register.Attach(&o.lease.register)
-		o.register.FollowLease()
+		if o.register.FollowLease(); o.register.Binding() == nil {
+			x.setAside(o.tenure, o.key, func(c *cut) bool { return c.aside.Get(o.lease.key) != nil })
+		}
 	}
 	return o
 }
@@ -89,6 +91,9 @@ func (x *Executor) gather(t *tenure, o *forward.Operation) (*register.Register, 
 		if member.register.Grouped() {
 			return nil, op.Malformed
 		}
+		if o.Kind.Writes() {
+			x.setAside(t, key, everyCut)
+		}
 		p.group.Add(&member.register)
 		if p.needed = append(p.needed, member); member.lease != nil {
 			p.needed = append(p.needed, member.lease)
@@ -101,9 +106,7 @@ func (x *Executor) gather(t *tenure, o *forward.Operation) (*register.Register, 
 func (x *Executor) applyToGroup(t *tenure, o *forward.Operation) {
 	p := &x.bench.pins
 	if leader, fault := x.gather(t, o); fault != 0 {
-		r := x.openRound(t)
-		r.replies = op.AppendFault(r.replies, fault)
-		x.rounds.await(r, o.From, len(o.Op))
+		x.answer(t, o, op.AppendFault(nil, fault))
 	} else {
 		x.applyTo(leader, t, o)
 	}

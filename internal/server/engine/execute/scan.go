@@ -52,8 +52,14 @@ func AppendScanOp(dst []byte, cursor uint32, detail ScanDetail) []byte {
 	return append(binary.AppendUvarint(dst, uint64(cursor)), byte(detail))
 }
 
+// AppendScanCut has an encoded Scan read under a cut, unless the id is zero; see op.BeginCut.
+func AppendScanCut(scan []byte, id uint64) []byte { return binary.AppendUvarint(scan, id) }
+
 // ParseScanReply decodes the reply to a Scan. The keys share its memory.
 func ParseScanReply(reply []byte, detail ScanDetail) (ScanPage, error) {
+	if len(reply) == 0 {
+		return ScanPage{}, op.CutEnded
+	}
 	r := wire.NewReader(reply)
 	next := table.Position(r.Uvarint())
 	page := ScanPage{Count: int(r.Uint32()), Next: uint32(next), More: next < table.End}
@@ -70,46 +76,91 @@ func ParseScanReply(reply []byte, detail ScanDetail) (ScanPage, error) {
 	return page, r.Err()
 }
 
+// listing is a page in the making.
+type listing struct {
+	*Executor
+	view
+	env    register.Env
+	detail ScanDetail
+
+	keys, types, dump []byte
+	count, timed      uint64
+	// ended are the keys that have expired, or whose leases have.
+	ended [][]byte
+}
+
 func (x *Executor) scan(t *tenure, o *forward.Operation) {
 	x.sealAll()
-	s, request := t.leader.Slot(), wire.NewReader(o.Op)
-	cursor, detail := table.Position(request.Uint32()), ScanDetail(request.Byte())
-	var keys, types, dump []byte
-	var expired [][]byte
-	env, seen, count, timed := x.env(t.leader), 0, 0, uint64(0)
-	next := s.Registers().Walk(cursor, table.End, func(r table.Record) bool {
-		switch key := r.Key(); {
-		case key[0] != forward.UserSpace || !r.Live() || !register.HasValue(r.Head()):
-		case !register.Present(x.stored(s, key, r), env), x.untilUnbound(s, r, &env) == 0:
-			expired = append(expired, bytes.Clone(key))
-		default:
-			count++
-			if register.Timed(r.Head()) {
-				timed++
-			}
-			if detail != ScanCount {
-				keys, types = wire.AppendBytes(keys, key[1:]), append(types, byte(register.TypeOf(r.Head())))
-			}
-			if detail == ScanDumps {
-				dump = register.AppendSmallDump(dump[:0], x.stored(s, key, r), env)
-				keys = wire.AppendBytes(keys, dump)
-			}
+	request := wire.NewReader(o.Op)
+	cursor := table.Position(request.Uint32())
+	l := listing{Executor: x, view: view{slot: t.leader.Slot()}, env: x.env(t.leader), detail: ScanDetail(request.Byte())}
+	if id := request.Uvarint(); id != 0 {
+		if l.cut = x.useCut(t, id); l.cut == nil {
+			x.answer(t, o, nil)
+			return
 		}
-		seen++
-		return seen < x.Limits.PageRecords && len(keys) < x.Limits.PageBytes
-	})
-	if detail == ScanCount && timed > 0 && !env.OldExpiries {
-		keys = binary.AppendUvarint(keys, timed)
 	}
-	if len(types) > 0 && op.Type(slices.Max(types)) != op.String {
-		keys = append(keys, types...)
+	next := l.walk(cursor)
+	if l.detail == ScanCount && l.timed > 0 && !l.env.OldExpiries {
+		l.keys = binary.AppendUvarint(l.keys, l.timed)
+	}
+	if len(l.types) > 0 && op.Type(slices.Max(l.types)) != op.String {
+		l.keys = append(l.keys, l.types...)
 	}
 	// An end must be chosen before it is seen, or a later owner could serve the key again.
-	for _, key := range expired {
+	for _, key := range l.ended {
 		x.openKey(t, key)
 	}
 	x.sealAll()
 	r := x.openRound(t)
-	r.replies = append(binary.AppendUvarint(binary.AppendUvarint(r.replies, uint64(next)), uint64(count)), keys...)
-	x.rounds.await(r, o.From, len(keys))
+	r.replies = append(binary.AppendUvarint(binary.AppendUvarint(r.replies, uint64(next)), l.count), l.keys...)
+	x.rounds.await(r, o.From, len(l.keys))
+}
+
+// walk lists up to a page of the slot's records, and as much again of what a cut has set aside.
+func (l *listing) walk(from table.Position) (next table.Position) {
+	to, seen, size := table.End, 0, 0
+	fits := func(bytes int) bool {
+		seen++
+		return seen < l.Limits.PageRecords && bytes < l.Limits.PageBytes
+	}
+	if l.cut != nil {
+		to = l.cut.aside.Walk(from, to, func(r table.Record) bool {
+			size += len(r.Key()) + len(r.Head())
+			return fits(size)
+		})
+	}
+	seen = 0
+	next = l.slot.Registers().Walk(from, to, func(r table.Record) bool {
+		if !l.hides(r.Key()) {
+			l.add(r)
+		}
+		return fits(len(l.keys))
+	})
+	if l.cut != nil {
+		l.cut.aside.Walk(from, next, func(r table.Record) bool { l.add(r); return true })
+	}
+	return next
+}
+
+func (l *listing) add(r table.Record) {
+	key := r.Key()
+	if key[0] != forward.UserSpace || !r.Live() || !register.HasValue(r.Head()) {
+		return
+	}
+	stored := l.stored(l.slot, key, r)
+	if !register.Present(stored, l.env) || l.untilUnbound(l.view, r, &l.env) == 0 {
+		l.ended = append(l.ended, bytes.Clone(key))
+		return
+	}
+	if l.count++; register.Timed(r.Head()) {
+		l.timed++
+	}
+	if l.detail != ScanCount {
+		l.keys, l.types = wire.AppendBytes(l.keys, key[1:]), append(l.types, byte(register.TypeOf(r.Head())))
+	}
+	if l.detail == ScanDumps {
+		l.dump = register.AppendSmallDump(l.dump[:0], stored, l.env)
+		l.keys = wire.AppendBytes(l.keys, l.dump)
+	}
 }

@@ -179,7 +179,7 @@ func (x *Executor) untilDue(s *paxos.Slot, key []byte, r table.Record, env *regi
 	if string(key) == bundle.MarkKey {
 		return 0
 	}
-	return min(register.Due(x.stored(s, key, r), *env), x.untilUnbound(s, r, env))
+	return min(register.Due(x.stored(s, key, r), *env), x.untilUnbound(view{slot: s}, r, env))
 }
 
 // look goes on through a slot, and collects the registers that are due. It returns the work done.

@@ -35,7 +35,7 @@ type visit struct {
 }
 
 func bundleSlot(l *paxos.Leader) bundle.Slot {
-	return bundle.Slot{Leader: l, Registers: l.Slot().Registers(), MayStay: register.MayStay}
+	return bundle.Slot{Leader: l, Registers: l.Slot().Registers(), MustGo: register.IsPack}
 }
 
 // mend begins a tenure, by taking back any bundle that its takeover has torn.

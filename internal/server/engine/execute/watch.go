@@ -69,7 +69,7 @@ func (x *Executor) holdWatch(t *tenure, o *forward.Operation, reg *register.Regi
 	expires := register.Expires(x.stored(s, o.Key, s.Registers().Get(o.Key)), x.env(t.leader))
 	w := &watch{Operation: *o}
 	if b := reg.Binding(); b != nil {
-		w.bound, w.lease, expires = true, b.Lease, min(expires, x.leaseLasts(s, b, new(x.env(t.leader))))
+		w.bound, w.lease, expires = true, b.Lease, min(expires, x.leaseLasts(view{slot: s}, b, new(x.env(t.leader))))
 		t.boundWatches.add(w)
 	}
 	w.due = x.Clock.Now + min(hold, expires)

@@ -73,7 +73,7 @@ func parseScan(args [][]byte) (*scan, error) {
 	if !ok || cursor < 0 || cursor>>32 >= keyslot.Count {
 		return nil, builtin.Refusal("ERR invalid cursor")
 	}
-	sc := &scan{at: position{int(cursor >> 32), uint32(cursor)}, endSlot: keyslot.Count, count: defaultScanCount, pattern: []byte("*")}
+	sc := &scan{at: position{slot: int(cursor >> 32), offset: uint32(cursor)}, endSlot: keyslot.Count, count: defaultScanCount, pattern: []byte("*")}
 	for pair := range slices.Chunk(args[1:], 2) {
 		if len(pair) < 2 || !sc.setOption(builtin.Lower(pair[0]), pair[1]) {
 			return nil, builtin.Refusal(builtin.ErrSyntax)
@@ -91,6 +91,8 @@ func (sc *scan) setOption(name string, value []byte) bool {
 		sc.only = new(op.TypeNamed(value))
 	case name == "with" && builtin.Lower(value) == "dumps":
 		sc.detail = engine.ScanDumps
+	case name == "cut" && isNumber && n > 0:
+		sc.at.cut = uint64(n)
 	case name == "count" && isNumber && n > 0:
 		sc.count = int(min(n, maxScanCount))
 	case name == "endslot" && isNumber && n >= 0 && n <= keyslot.Count:

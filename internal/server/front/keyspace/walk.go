@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"context"
+	"strings"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -15,6 +16,8 @@ const maxWave = 1024
 type position struct {
 	slot   int
 	offset uint32
+	// cut, unless zero, is that under which the slot is read.
+	cut uint64
 }
 
 func (p position) cursor() int64 { return int64(p.slot)<<32 | int64(p.offset) }
@@ -22,7 +25,7 @@ func (p position) cursor() int64 { return int64(p.slot)<<32 | int64(p.offset) }
 // after returns where the page that follows the one at p starts.
 func (p position) after(page engine.ScanPage) position {
 	if page.More {
-		return position{p.slot, page.Next}
+		return position{p.slot, page.Next, p.cut}
 	}
 	return position{slot: p.slot + 1}
 }
@@ -41,14 +44,14 @@ func wave(from position, width, end int) []position {
 func (k *Keyspace) fetchPages(ctx context.Context, positions []position, detail engine.ScanDetail) ([]engine.ScanPage, error) {
 	reqs := make([]*engine.Request, len(positions))
 	for i, p := range positions {
-		reqs[i] = &engine.Request{Kind: engine.Scan, Slot: uint16(p.slot), Op: engine.AppendScanOp(nil, p.offset, detail)}
+		reqs[i] = &engine.Request{Kind: engine.Scan, Slot: uint16(p.slot), Op: engine.AppendScanCut(engine.AppendScanOp(nil, p.offset, detail), p.cut)}
 	}
 	succeeded, failed := k.Execute(ctx, reqs)
 	pages := make([]engine.ScanPage, 0, succeeded)
 	for _, req := range reqs[:succeeded] {
 		page, err := engine.ParseScanReply(req.Reply, detail)
 		if err != nil {
-			return pages, builtin.Refusal("ERR " + err.Error())
+			return pages, builtin.Refusal("ERR " + strings.TrimPrefix(err.Error(), "ERR "))
 		}
 		pages = append(pages, page)
 	}

@@ -1,0 +1,34 @@
+package backup
+
+import (
+	"errors"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/op"
+)
+
+func (l *line) isBound() bool { return l.BoundTo != nil || l.BoundToBase64 != nil || l.BoundToken != 0 }
+
+func (l *line) readBinding(r *register) (err error) {
+	if !l.isBound() {
+		return nil
+	}
+	switch r.boundTo, err = either("bound_to", l.BoundTo, l.BoundToBase64, op.MaxBoundLease); {
+	case err != nil:
+		return err
+	case l.LeaseToken != 0:
+		return errors.New("a lease cannot be bound to another")
+	case keyslot.Of([]byte(r.boundTo)) != keyslot.Of([]byte(r.key)):
+		return errors.New(`"bound_to" must name a lease in the key's slot`)
+	}
+	r.boundToken = l.BoundToken
+	return within("bound_token", r.boundToken, 1, maxVersion)
+}
+
+// cutBinding takes a bound key's lease and token from the end of a reply to REG.DUMP.
+func (r *register) cutBinding(dump any) (rest any) {
+	if items, _ := dump.([]any); len(items) == 8 && unpack(items[6:], &r.boundTo, &r.boundToken) {
+		return items[:6]
+	}
+	return dump
+}

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+)
+
+// spooledBytes is how much of one slot waits in memory.
+const spooledBytes = 1 << 20
+
+// spool holds lines until they are known to belong in the file. What does not fit goes to a temporary file without a name.
+type spool struct {
+	file   *os.File
+	latest bytes.Buffer
+}
+
+func (s *spool) Write(text []byte) (n int, err error) {
+	if n, _ = s.latest.Write(text); s.latest.Len() < spooledBytes {
+		return n, nil
+	}
+	if s.file == nil {
+		if s.file, err = os.CreateTemp("", "regrid-export-"); err == nil {
+			err = os.Remove(s.file.Name())
+		}
+	}
+	if err == nil {
+		_, err = s.latest.WriteTo(s.file)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("a large slot needs room in TMPDIR: %w", err)
+	}
+	return n, nil
+}
+
+func (s *spool) copyTo(w io.Writer) (err error) {
+	if s.file != nil {
+		_, err = io.Copy(w, io.NewSectionReader(s.file, 0, 1<<62))
+	}
+	if err == nil {
+		_, err = s.latest.WriteTo(w)
+	}
+	return err
+}
+
+func (s *spool) close() { _ = s.file.Close() } // It may be nil, and nothing in it is wanted.
