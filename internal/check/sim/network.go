@@ -69,6 +69,8 @@ type network struct {
 	delivered int
 	// tap, unless nil, lets a story see each frame that is sent, and lose it.
 	tap func(from *end, frame []byte) (lost bool)
+	// sieve, unless nil, returns what is left of a frame.
+	sieve func(frame []byte) []byte
 	// onSend, unless nil, is told of each frame, with its channel.
 	onSend func(engine.Frame)
 	// onDial, unless nil, is told of each attempt at a link.
@@ -177,6 +179,9 @@ func (n *network) send(p *process, frame engine.Frame) {
 		n.onSend(frame)
 	}
 	data := packet{frame.Channel, append([]byte{}, frame.Data...)}
+	if n.sieve != nil {
+		data.frame = n.sieve(frame.Data)
+	}
 	if n.stormy && n.chance(n.profile.unruly) {
 		n.mishandle(e, data)
 	} else {

@@ -63,8 +63,8 @@ type profile struct {
 	cuts   float64
 	// chapters, unless zero, is the length of a saga that is played in place of a storm.
 	chapters int
-	// raids, unless zero, is how many are played in place of a storm.
-	raids int
+	// raids and tears, unless zero, are how many are played in place of a storm.
+	raids, tears int
 	// configures has the operator change the replicas and the window. The first then follows what is assured, and the second is the shortest.
 	configures bool
 
@@ -125,6 +125,8 @@ func drawProfile(t *timeline, faults []fault, opts Options) profile {
 	p.notes = p.replicas > 1 && p.keys > 4
 	p.drawAssumption(t)
 	switch {
+	case opts.Tears:
+		p.tear(t)
 	case opts.Raids:
 		p.arm(t)
 	case opts.Sagas || !opts.Scenes && t.chance(0.1):

@@ -4,7 +4,7 @@
 //
 //	go run ./internal/check/sim/simulate --from SEED --count 1 --trace
 //
-// A run founds a cluster and works it through a storm, scenes, a saga or raids. Then it heals
+// A run founds a cluster and works it through a storm, scenes, a saga, raids or tears. Then it heals
 // the faults and demands progress and full trust, and has package history check
 // all that the clients saw.
 package sim
@@ -51,9 +51,9 @@ type Options struct {
 	Trace io.Writer
 	// Faults names the kinds to inject. With none, the seed picks a few.
 	Faults []string
-	// Scenes, Sagas and Raids each rule out the other kinds of run.
-	Scenes, Sagas, Raids bool
-	// Tags has operations name several keys, whatever the seed.
+	// Scenes, Sagas, Raids and Tears each rule out the other kinds of run.
+	Scenes, Sagas, Raids, Tears bool
+	// Tags has operations name several keys, whatever the seed. So do Tears.
 	Tags bool
 	// Settings has the replicas and the retry window change in every storm, and in all scenes.
 	Settings bool
@@ -70,7 +70,7 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	}
 	w.profile, w.upgrade = drawProfile(&w.timeline, w.faults, opts), upgradeOf(seed)
 	w.profile.addRosters(seed)
-	if opts.Tags || seed >= firstTagSeed && seed%tagEvery == 0 {
+	if opts.Tags || opts.Tears || seed >= firstTagSeed && seed%tagEvery == 0 {
 		w.profile.addTags(&w.timeline)
 	}
 	if opts.Settings || seed%configureEvery == configureEvery-1 {
@@ -175,6 +175,8 @@ func (w *world) play() {
 		w.playSaga()
 	case w.profile.raids > 0:
 		w.playRaids()
+	case w.profile.tears > 0:
+		w.playTears()
 	default:
 		w.storm()
 	}

@@ -136,6 +136,7 @@ type Stats struct {
 	Operations   uint64 // run here as owner
 	Forwards     uint64
 	Deferred     uint64 // operations that a batch had no time for
+	TakenBack    uint64 // keys whose changes a takeover had torn from others'
 	// Paced counts the times that a frame was held back, and Relayed the packets that were passed on for others. They are the hub's.
 	Paced, Relayed uint64
 
@@ -154,7 +155,7 @@ func (s *Stats) Add(t Stats) {
 	s.Accepts, s.RepairWrites, s.CatchUps = s.Accepts+t.Accepts, s.RepairWrites+t.RepairWrites, s.CatchUps+t.CatchUps
 	s.Takeovers, s.Handovers = s.Takeovers+t.Takeovers, s.Handovers+t.Handovers
 	s.Rounds, s.Operations, s.Forwards = s.Rounds+t.Rounds, s.Operations+t.Operations, s.Forwards+t.Forwards
-	s.Deferred, s.Shards = s.Deferred+t.Deferred, s.Shards+t.Shards
+	s.Deferred, s.TakenBack, s.Shards = s.Deferred+t.Deferred, s.TakenBack+t.TakenBack, s.Shards+t.Shards
 	s.Records, s.LiveBytes = s.Records+t.Records, s.LiveBytes+t.LiveBytes
 	s.Receipts, s.ReceiptBytes = s.Receipts+t.Receipts, s.ReceiptBytes+t.ReceiptBytes
 	s.Memory.Used, s.Memory.Held, s.Memory.Mapped = s.Memory.Used+t.Memory.Used, s.Memory.Held+t.Memory.Held, s.Memory.Mapped+t.Memory.Mapped

@@ -13,7 +13,7 @@ func (n *Node) Stats() Stats {
 	return Stats{
 		Accepts: p.Accepts, RepairWrites: p.RepairWrites, Takeovers: p.Takeovers, Handovers: p.Handovers, CatchUps: p.CatchUps,
 		HeldSlots: p.HeldSlots, OwnedSlots: p.OwnedSlots,
-		Rounds: x.Rounds, Operations: x.Operations, Deferred: x.Deferred,
+		Rounds: x.Rounds, Operations: x.Operations, Deferred: x.Deferred, TakenBack: x.TakenBack,
 		Forwards: n.router.Forwards, Pending: n.router.Pending(), Shards: 1,
 		Records: t.Records, Receipts: t.Receipts, ReceiptBytes: t.ReceiptBytes, LiveBytes: t.Bytes, Memory: n.paxos.Table.Memory(),
 		Skew: time.Duration(n.clock.OwnWall-n.clock.Wall) * time.Microsecond, Benched: n.benched,

@@ -66,6 +66,7 @@ func (n *Node) collectCore(out metrics) {
 	counter(out, "rounds_total", s.Rounds, "Rounds that this node began as owner.")
 	counter(out, "operations_total", s.Operations, "Operations that this node ran as owner.")
 	counter(out, "deferred_total", s.Deferred, "Operations that this owner had no time for when they came.")
+	counter(out, "taken_back_total", s.TakenBack, "Keys that this owner put back, because it found only part of an unconfirmed transaction.")
 	counter(out, "relayed_total", s.Relayed, "Packets passed on between two other nodes.")
 	counter(out, "paced_total", s.Paced, "Times that a frame was held back for a congested network or a crowded peer.")
 	counter(out, "forwards_total", s.Forwards, "Requests sent on to another node.")

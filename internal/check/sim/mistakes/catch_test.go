@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -30,7 +31,7 @@ func TestMistakesAreCaught(t *testing.T) {
 		t.Skip("builds the core once for each mistake")
 	}
 	sound := (&mistake{}).build(t)
-	for _, m := range mistakes {
+	for _, m := range slices.Concat(mistakes, mistakesWithKeys) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			if m.story != "" {

@@ -26,6 +26,7 @@ type batch struct {
 	Scenes   bool     `help:"Play only scenes."`
 	Sagas    bool     `help:"Play only sagas."`
 	Raids    bool     `help:"Play only raids."`
+	Tears    bool     `help:"Play only tears, which have takeovers find half of a transaction."`
 	Tags     bool     `help:"Have every seed change several keys at once."`
 	Settings bool     `help:"Change the replicas and the retry window in every storm, and in all scenes."`
 	Unsafe   bool     `help:"Count only wrong answers as failures, and not a lack of progress."`
@@ -66,7 +67,7 @@ func (b *batch) Run() error {
 
 func (b *batch) work(trace io.Writer) {
 	for seed, ok := b.next(); ok; seed, ok = b.next() {
-		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes, Sagas: b.Sagas, Raids: b.Raids, Tags: b.Tags, Settings: b.Settings}))
+		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes, Sagas: b.Sagas, Raids: b.Raids, Tears: b.Tears, Tags: b.Tags, Settings: b.Settings}))
 	}
 }
 

@@ -1,0 +1,53 @@
+package mistakes
+
+const (
+	groupFile    = "engine/execute/group.go"
+	takeoverFile = "bundle/takeover.go"
+)
+
+// bundles is the package whose test lets a takeover find any state that it could.
+const bundles = "../../../server/bundle"
+
+func inTears(name string, edits ...edit) mistake {
+	return mistake{name: name, aim: "--tears", edits: edits}
+}
+
+func inBundles(name string, edits ...edit) mistake {
+	return mistake{name: name, story: "TestAnyTakeover", in: bundles, edits: edits}
+}
+
+var keepTornBundles = edit{takeoverFile, "count != 0 &&", "count < 0 &&"}
+
+// mistakesWithKeys are those about operations on several keys, and keys that are bound to leases.
+var mistakesWithKeys = []mistake{
+	inTears("each key by itself", edit{groupFile, "first.piece, o.piece = true, true", ""}),
+	inTears("a torn bundle that is kept", keepTornBundles),
+	{name: "a torn bundle in the search", story: "TestSmallWorlds/two_registers", in: explorer, symptom: "half of a write", edits: []edit{keepTornBundles}},
+	inTears("no undo for a later write", edit{"bundle/bundle.go", "case b.settled.Less(ch.last()):", "case false:"}),
+	inTears("a key that is read and is no piece", edit{groupFile, "return o.leader.ChosenThrough(proposedAt)", "return true"}),
+	inTears("a receipt outside its bundle", edit{"register/group.go", "len(g.members) > 0 && g.members[0].receipts", "false && g.members[0].receipts"}),
+	inBundles("a chosen piece that counts as firm", edit{"bundle/bundle.go", "if !b.Has(key) {", "if len(key) > 0 {"}),
+	inTears("an undo that goes once it is chosen", edit{"bundle/bundle.go", "b.released.Max(m.releases)", "b.released.Max(m.settles)"}),
+	inBundles("an undo that goes by an unchosen mark", edit{"bundle/tidy.go", "b.await(b.settled, b.settled)", "b.released = b.settled"}),
+	inTears("a bundle that is kept after a torn one", edit{
+		takeoverFile, "c := table.Change{Key: []byte(ch.key)}",
+		"c := table.Change{Key: []byte(ch.key)}; if !slices.ContainsFunc(ch.links, func(l link) bool { return l.bundle == from }) { return }",
+	}),
+	inBundles("an inherited bundle that is settled at once", edit{takeoverFile, "b.await(latest, table.Ballot{})", "b.settled = latest"}),
+	inBundles("a bundle that is settled before the take-backs",
+		edit{takeoverFile, "b.await(latest, table.Ballot{})", ""},
+		edit{takeoverFile, "for i := 0; i < b.turns.Len()", "b.await(latest, table.Ballot{}); for i := 0; i < b.turns.Len()"}),
+	inBundles("a pack that is not restored", edit{"bundle/undo.go", "c.Add = append(c.Add, u.dropped...)", ""}),
+	inTears("a retired leaf that is listed", edit{"bundle/undo.go", "if !part.IsUndo() {", "if part.ID != (table.Ballot{}) {"}),
+	{name: "a removal with an undo", story: "TestADeletedPieceStays", edits: []edit{{"engine/execute/collect.go", " || t.book.Has(key)", ""}}},
+	inTears("a lent id that is judged by one key", edit{"register/lent.go", " && (r.group == nil || !r.group.changed)", ""}),
+	{name: "a stream of only the first key", story: "TestAWriteIsNotSentAgainBehind", in: router, symptom: "is sent again", edits: []edit{
+		{"engine/forward/keys.go", "req.Joined > 0 ||", "true ||"},
+	}},
+	{name: "a queue for only the first key", aim: "--tags", edits: []edit{
+		{"engine/execute/backlog.go", "len(t.deferred) > 0 && t.longestQueue(o) != nil", "t.deferred[string(o.Key)].queue != nil"},
+	}},
+	{name: "a binding to any token", aim: "--tags", edits: []edit{{"register/bound.go", "!b.held.leasedTo(b.Token)", "b.held.expiry.token == 0"}}},
+	{name: "a bound key that goes outside the bundle", story: "TestABoundKeyComesBack", edits: []edit{{groupFile, "join(o, o.lease)", ""}}},
+	{name: "a scan that skips the lease", story: "TestBoundKeysVanish", edits: []edit{{"engine/execute/scan.go", " || l.untilUnbound(l.view, r, &l.env) == 0", ""}}},
+}

@@ -1,0 +1,197 @@
+package bundle
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// A key's head has a letter for each write that led to it. It also has two parts that repeat the head: one
+// that may stay when it is replaced, as a value's do, and one that must go, as a pack of receipts.
+const stays, goes = 1, 2
+
+var keys = []string{"a", "b", "c", MarkKey}
+
+// slot has no members. A takeover finds, for each register by itself, any state that an owner has held since the last chosen ballot.
+type slot struct {
+	*rand.Rand
+	table     table.Table
+	registers table.Slot
+	book      *Book
+	at        table.Ballot
+	chosen    uint64
+	findable  map[string][]table.Change
+	// writes has the keys of each letter, and ended the seq at which those of this tenure were proposed in full.
+	writes    [][]string
+	ended     map[byte]uint64
+	confirmed []byte
+	// firm has the last head of each key that was chosen and not in doubt.
+	firm map[string][]byte
+}
+
+func (s *slot) Seq() uint64                   { return s.at.Seq }
+func (s *slot) NextID() table.Ballot          { s.at.Seq++; return s.at }
+func (s *slot) ChosenThrough(seq uint64) bool { return seq <= s.chosen }
+
+func (s *slot) Propose(c *table.Change, _ table.Hash) {
+	c.Ballot = s.NextID()
+	c.FirstBallot = c.Ballot
+	s.registers.Propose(c, table.When{})
+	s.note(string(c.Key))
+}
+
+func (s *slot) head(key string) []byte { return bytes.Clone(s.registers.Get([]byte(key)).Head()) }
+
+func (s *slot) parts(key string) (parts []table.Part) {
+	s.registers.Parts(s.registers.Get([]byte(key))).Ascend(table.Ballot{}, func(p table.Part) bool {
+		parts = append(parts, table.Part{ID: p.ID, Data: bytes.Clone(p.Data)})
+		return true
+	})
+	return parts
+}
+
+// live leaves out undos, and what they have retired.
+func (s *slot) live(key string) []table.Part {
+	var retired []table.Ballot
+	for _, p := range s.parts(key) {
+		retired = append(retired, Retired(p)...)
+	}
+	return slices.DeleteFunc(s.parts(key), func(p table.Part) bool { return p.IsUndo() || slices.Contains(retired, p.ID) })
+}
+
+func (s *slot) note(key string) {
+	state := table.Change{Key: []byte(key), Ballot: s.at, FirstBallot: s.at, Head: s.head(key), Add: s.parts(key), Removed: s.head(key) == nil}
+	s.findable[key] = append(s.findable[key], state)
+}
+
+func (s *slot) forBook() Slot {
+	return Slot{s, &s.registers, func(data []byte) bool { return data[0] == goes }}
+}
+
+func (s *slot) write(written []string) {
+	letter := byte('A' + len(s.writes))
+	if s.book == nil {
+		s.book = New(s.forBook())
+	}
+	if s.writes = append(s.writes, written); len(written) > 1 {
+		s.book.Begin(len(written))
+	}
+	for _, key := range written {
+		c := table.Change{Key: []byte(key), Head: append(s.head(key), letter)}
+		for _, p := range s.live(key) {
+			c.Drop = append(c.Drop, p.ID)
+		}
+		c.Add = []table.Part{{ID: s.NextID(), Data: append([]byte{stays}, c.Head...)}, {ID: s.NextID(), Data: append([]byte{goes}, c.Head...)}}
+		s.book.Amend(&c, table.HashOf(c.Key), len(written) > 1)
+		s.Propose(&c, 0)
+	}
+	s.ended[letter] = s.Seq()
+}
+
+func (s *slot) tidy(most int) {
+	s.book.Tidy(most, func(key []byte) {
+		c := table.Change{Key: key, Head: s.head(string(key))}
+		s.book.Amend(&c, table.HashOf(key), false)
+		s.Propose(&c, 0)
+	})
+}
+
+func (s *slot) choose(seq uint64) {
+	s.chosen = seq
+	for key, states := range s.findable {
+		for len(states) > 1 && !(table.Ballot{Epoch: s.at.Epoch, Seq: seq}).Less(states[1].Ballot) {
+			states = states[1:]
+		}
+		if s.findable[key] = states; len(states) == 1 && !s.book.InDoubt([]byte(key)) {
+			s.firm[key] = s.head(key)
+		}
+	}
+	for _, letter := range slices.Sorted(maps.Keys(s.ended)) {
+		if s.ended[letter] <= seq {
+			s.confirmed = append(s.confirmed, letter)
+		}
+	}
+}
+
+func (s *slot) takeOver() {
+	s.registers.Clear()
+	s.at, s.chosen, s.ended = table.Ballot{Epoch: s.at.Epoch + 1, Seq: table.AdoptionSeq}, 0, map[byte]uint64{}
+	for _, key := range keys {
+		if states := s.findable[key]; len(states) > 0 {
+			s.registers.Propose(new(states[s.IntN(len(states))]), table.When{})
+		}
+		s.note(key)
+	}
+	s.book = TakeOver(s.forBook())
+}
+
+func (s *slot) step() {
+	switch n := s.IntN(10); {
+	case n < 2:
+		s.write([][]string{{"a"}, {"b"}, {"a", "b"}, {"c", "a"}, {"b", "c", "a"}}[s.IntN(5)])
+	case n < 3:
+		s.takeOver()
+	case n < 6 && s.chosen < s.Seq():
+		s.choose(max(s.Seq()-s.Uint64N(3)*s.Uint64N(s.Seq())/2, s.chosen+1))
+	case s.book == nil:
+	case n < 8:
+		s.book.Mark()
+	default:
+		s.tidy(1)
+	}
+}
+
+func (s *slot) check() error {
+	for i, written := range s.writes {
+		letter := byte('A' + i)
+		lacks := func(key string) bool { return !slices.Contains(s.head(key), letter) }
+		if has := slices.DeleteFunc(slices.Clone(written), lacks); len(has) < len(written) && (len(has) > 0 || slices.Contains(s.confirmed, letter)) {
+			return fmt.Errorf("only %v of %v have the write %c", has, written, letter)
+		}
+	}
+	for _, key := range keys[:3] {
+		if !bytes.HasPrefix(s.head(key), s.firm[key]) {
+			return fmt.Errorf("the firm head %s has become %s", s.firm[key], s.head(key))
+		}
+		var texts strings.Builder
+		for _, p := range s.live(key) {
+			texts.Write(p.Data[1:])
+		}
+		if texts.String() != strings.Repeat(string(s.head(key)), 2) {
+			return fmt.Errorf("the head %s has the parts %s", s.head(key), &texts)
+		}
+	}
+	return nil
+}
+
+func TestAnyTakeoverLeavesWholeBundlesAndInTheEndNoUndo(t *testing.T) {
+	s := &slot{table: table.Table{BucketRecords: 8}}
+	s.registers = s.table.NewSlot()
+	for seed := range uint64(4000) {
+		s.Rand, s.findable, s.writes, s.confirmed = rand.New(rand.NewPCG(seed, 0)), map[string][]table.Change{}, nil, nil
+		s.firm = map[string][]byte{}
+		s.takeOver()
+		for range 40 {
+			s.step()
+			if err := s.check(); err != nil {
+				t.Fatalf("seed %d: unsafe: %v", seed, err)
+			}
+		}
+		if s.choose(s.Seq()); s.book != nil {
+			s.book.Mark()
+			s.choose(s.Seq())
+			s.tidy(s.book.Backlog())
+		}
+		for _, key := range keys {
+			if len(s.parts(key)) > 2 || s.book.Has([]byte(key)) {
+				t.Fatalf("seed %d: %s is left with %v", seed, key, s.parts(key))
+			}
+		}
+	}
+}
