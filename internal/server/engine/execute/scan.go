@@ -53,7 +53,12 @@ func AppendScanOp(dst []byte, cursor uint32, detail ScanDetail) []byte {
 }
 
 // AppendScanCut has an encoded Scan read under a cut, unless the id is zero; see op.BeginCut.
-func AppendScanCut(scan []byte, id uint64) []byte { return binary.AppendUvarint(scan, id) }
+func AppendScanCut(scan []byte, id uint64) []byte {
+	if id == 0 {
+		return scan
+	}
+	return binary.AppendUvarint(scan, id)
+}
 
 // ParseScanReply decodes the reply to a Scan. The keys share its memory.
 func ParseScanReply(reply []byte, detail ScanDetail) (ScanPage, error) {

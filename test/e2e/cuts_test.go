@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrid/regrid/internal/backup"
+	"github.com/regrid/regrid/internal/check/local"
+)
+
+// One account in fifty is padded, so that an export reads it by itself.
+const transferScript = `for i, step in ipairs{-1, 1} do
+	local padding = KEYS[i]:match('%d+') % 50 == 0 and 2000 or 0
+	redis.call('SET', KEYS[i], (redis.call('GET', KEYS[i]) or 0) + step .. string.rep(' ', padding + 200))
+end`
+
+func sumOfExport(t *testing.T, file []byte) (sum int) {
+	for text := range bytes.Lines(file) {
+		var line struct {
+			Value string `json:"value"`
+		}
+		must(t, json.Unmarshal(text, &line))
+		n, _ := strconv.Atoi(strings.TrimSpace(line.Value))
+		sum += n
+	}
+	return sum
+}
+
+func TestABackupHoldsNoHalfOfATransfer(t *testing.T) {
+	t.Parallel()
+	const accounts, movers = 6000, 8
+	grid := foundBriefly(t, local.Options{Nodes: 3})
+	c := dialClient(t, grid)
+	transfer := func(from, to int) error {
+		_, err := c.Query(t.Context(), "EVAL", transferScript, "2", fmt.Sprint("{bank}", from), fmt.Sprint("{bank}", to))
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(64)
+	for i := 0; i < accounts; i += 2 {
+		group.Go(func() error { return transfer(i, i+1) })
+	}
+	must(t, group.Wait())
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	for seed := range uint64(movers) {
+		group.Go(func() (err error) {
+			for random := rand.New(rand.NewPCG(seed, 0)); ctx.Err() == nil && err == nil; {
+				err = transfer(random.IntN(accounts), random.IntN(accounts))
+			}
+			return err
+		})
+	}
+	for range 5 {
+		var file bytes.Buffer
+		contents, err := backup.Export(t.Context(), c, &file, func(string, int64, int64) {})
+		if sum := sumOfExport(t, file.Bytes()); sum != 0 || contents.Registers != accounts || err != nil {
+			t.Errorf("the backup has %v, whose sum is %d: %v", contents, sum, err)
+		}
+	}
+	stop()
+	must(t, group.Wait())
+}
+
+func TestBoundKeysSurviveABackup(t *testing.T) {
+	t.Parallel()
+	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup.jsonl")
+	source, target := foundBriefly(t, local.Options{Nodes: 1}), foundBriefly(t, local.Options{Nodes: 1})
+	from, to := dialClient(t, source), dialClient(t, target)
+	for _, lease := range []string{"{a}\xff", "{b}ended"} {
+		_, err := from.Exec(ctx, "LEASE.ACQUIRE", lease, "me", "3600000")
+		must(t, err)
+		for _, size := range []int{1, 5000} {
+			_, err = from.Exec(ctx, "REG.SET", fmt.Sprint(lease[:3], size), strings.Repeat("v", size), "BOUND", lease, "1")
+			must(t, err)
+		}
+	}
+	runBackup(t, source, "6 registers", "export", file)
+	text, err := os.ReadFile(file)
+	must(t, err)
+	var kept []byte
+	for line := range bytes.Lines(text) {
+		if !bytes.HasPrefix(line, []byte(`{"key":"{b}ended"`)) {
+			kept = append(kept, line...)
+		}
+	}
+	must(t, os.WriteFile(file, kept, 0o600))
+	runBackup(t, target, "left out 2 that were bound", "import", "--partial", file)
+	same(t, got(to.Query(ctx, "EXISTS", "{a}1", "{a}5000")), got(int64(2), nil))
+	_, err = to.Exec(ctx, "LEASE.RELEASE", "{a}\xff", "1")
+	must(t, err)
+	same(t, got(to.Query(ctx, "EXISTS", "{a}1", "{a}5000")), got(int64(0), nil))
+}
