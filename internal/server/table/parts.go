@@ -206,14 +206,14 @@ func (p *Parts) fork(from *Parts) {
 // changeParts applies c's difference to the set at a place, or to a new one, and
 // returns its new place. A change that is foreign came from another node or the disk.
 func (s *Slot) changeParts(place uint32, c *Change, foreign bool) uint32 {
+	if s.undos.any() {
+		s.dropUndos(s.partsAt(place), c.Drop)
+	}
 	if place == 0 {
 		place = s.allotParts(len(c.Add))
 	}
 	parts := s.partsAt(place)
 	for _, id := range c.Drop {
-		if s.undos != nil {
-			s.undos.dropping(parts, id)
-		}
 		parts.drop(id)
 	}
 	if foreign {
@@ -224,7 +224,7 @@ func (s *Slot) changeParts(place uint32, c *Change, foreign bool) uint32 {
 	parts = s.partsAt(place)
 	for _, part := range c.Add {
 		if part.IsUndo() {
-			s.undos.adding(parts, part.ID, c.Key)
+			s.addUndo(parts, part.ID, c.Key)
 		}
 		parts.add(part)
 	}
@@ -244,9 +244,7 @@ func (s *Slot) freeParts(place uint32) {
 	if parts == nil {
 		return
 	}
-	if s.undos != nil {
-		s.undos.holdAll(parts, -1)
-	}
+	s.undos.countAll(parts, -1)
 	for _, l := range parts.leaves(new([1]leaf)) {
 		for _, e := range l {
 			parts.release(e)

@@ -25,7 +25,7 @@ type Slot struct {
 	// graves has the position of each tombstone, and of some that have been replaced since.
 	graves []uint32
 	draft  *Draft
-	undos  undos
+	undos  *undos
 }
 
 // Bytes returns the slot's part of Table.Bytes.

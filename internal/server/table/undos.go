@@ -1,9 +1,6 @@
 package table
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // UndoKind is the first byte of the parts that package bundle adds to a state. A new owner must find all
 // of them before it serves, however large the slot is, so each slot lists its own.
@@ -12,70 +9,99 @@ const UndoKind = 32
 // IsUndo reports whether the part is one of those.
 func (p Part) IsUndo() bool { return len(p.Data) > 0 && p.Data[0] == UndoKind }
 
-// undos is by the parts' IDs, and nil if there are none.
-type undos map[Ballot]undoPlace
+// undos has all that are in the slot's states or its draft, and some that have gone. It is nil until there has been one.
+type undos struct {
+	list []undoPlace
+	held int
+	room [fewUndos]undoPlace
+}
+
+func (u *undos) any() bool { return u != nil && u.held > 0 }
 
 type undoPlace struct {
-	position uint32
-	// holders counts the sets that have the part: the register's and its draft's.
-	holders int32
+	seq             uint64
+	epoch, position uint32
 }
 
-// hold counts a set as having a part, or with -1 as having it no more, if it is listed.
-func (u *undos) hold(id Ballot, sign int32) {
-	place, listed := (*u)[id]
-	switch place.holders += sign; {
-	case !listed:
-	case place.holders > 0:
-		(*u)[id] = place
-	case len(*u) == 1:
-		*u = nil // A map never shrinks.
-	default:
-		delete(*u, id)
+func (p undoPlace) id() Ballot { return Ballot{p.epoch, p.seq} }
+
+// fewUndos is as many as most slots have at a time.
+const fewUndos = 6
+
+// addUndo precedes the adding of one to a set.
+func (s *Slot) addUndo(parts *Parts, id Ballot, key []byte) {
+	if s.undos == nil {
+		s.undos = new(undos)
+		s.undos.list = s.undos.room[:0]
+	}
+	u := s.undos
+	if _, had := parts.find(id); !had {
+		u.list, u.held = append(u.list, undoPlace{id.Seq, id.Epoch, uint32(PositionOf(key))}), u.held+1
 	}
 }
 
-// holdAll is hold for each part of a set.
-func (u *undos) holdAll(parts *Parts, sign int32) {
-	for _, l := range parts.leaves(new([1]leaf)) {
-		for i := 0; i < len(l) && *u != nil; i++ {
-			u.hold(l[i].id, sign)
-		}
-	}
-}
-
-// dropping and adding precede those changes of a set.
-func (u *undos) dropping(parts *Parts, id Ballot) {
-	if _, listed := (*u)[id]; listed {
-		if _, held := parts.find(id); held {
-			u.hold(id, -1)
-		}
-	}
-}
-
-func (u *undos) adding(parts *Parts, id Ballot, key []byte) {
-	if _, held := parts.find(id); held {
+// count notes that one more set has a part, or with -1 that one fewer has.
+func (u *undos) count(part Part, sign int) {
+	if !part.IsUndo() {
 		return
 	}
-	if *u == nil {
-		*u = undos{}
+	if u.held += sign; u.held == 0 {
+		u.list = u.room[:0]
 	}
-	(*u)[id] = undoPlace{uint32(PositionOf(key)), (*u)[id].holders + 1}
+}
+
+func (u *undos) countAll(parts *Parts, sign int) {
+	if u.any() {
+		parts.Descend(func(part Part) bool { u.count(part, sign); return u.held > 0 })
+	}
+}
+
+// findUndo returns no record if none has the undo.
+func (s *Slot) findUndo(p undoPlace) (holder Record, data []byte) {
+	s.Walk(Position(p.position), Position(p.position)+1, func(r Record) bool {
+		if found, held := s.Parts(r).Get(p.id()); held {
+			holder, data = r, found
+		}
+		return true
+	})
+	return holder, data
+}
+
+// weedUndos leaves each that is held once, oldest first.
+func (s *Slot) weedUndos() {
+	list := slices.DeleteFunc(s.undos.list, func(p undoPlace) bool {
+		holder, _ := s.findUndo(p)
+		if holder == nil && s.drafting {
+			_, drafted := s.DraftParts().find(p.id())
+			return !drafted
+		}
+		return holder == nil
+	})
+	slices.SortFunc(list, func(p, q undoPlace) int { return p.id().Compare(q.id()) })
+	s.undos.list = slices.Compact(list)
 }
 
 // Undos yields the undos of the slot's states with their keys, oldest first. Both are the table's own bytes.
 func (s *Slot) Undos(yield func(key []byte, undo Part) bool) {
-	if s.undos == nil {
+	if !s.undos.any() {
 		return
 	}
-	more := true
-	for _, id := range slices.SortedFunc(maps.Keys(s.undos), Ballot.Compare) {
-		at := Position(s.undos[id].position)
-		s.Walk(at, at+1, func(r Record) bool {
-			if data, held := s.Parts(r).Get(id); held && more {
-				more = yield(r.Key(), Part{id, data})
-			}
-			return true
-		})
+	s.weedUndos()
+	for _, p := range s.undos.list {
+		if holder, data := s.findUndo(p); holder != nil && !yield(holder.Key(), Part{p.id(), data}) {
+			return
+		}
+	}
+}
+
+// dropUndos precedes a change of a set, in a slot that has undos.
+func (s *Slot) dropUndos(parts *Parts, dropped []Ballot) {
+	if len(s.undos.list) > 2*s.undos.held+4*fewUndos {
+		s.weedUndos()
+	}
+	for i, id := range dropped {
+		if data, _ := parts.Get(id); i == 0 || dropped[i-1] != id {
+			s.undos.count(Part{id, data}, -1)
+		}
 	}
 }

@@ -1,0 +1,55 @@
+package table
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestASlotListsExactlyTheUndosOfItsStates(t *testing.T) {
+	random, s := rand.New(rand.NewPCG(1, 0)), (&Table{BucketRecords: 2}).NewSlot()
+	for step := range uint64(20_000) {
+		key := random.Uint64N(3)
+		c := Change{Key: []byte{byte(key)}, Head: []byte{1}, Removed: random.IntN(5) == 0}
+		// Each key has its own ids, which may come again.
+		id := func() Ballot { return Ballot{1, 3*(step/20+random.Uint64N(5)) + key} }
+		if added := id(); !c.Removed {
+			c.Add, c.Drop = []Part{{added, []byte{UndoKind - byte(added.Seq%2)}}}, []Ballot{id()}
+		}
+		switch n := random.IntN(8); {
+		case n == 0:
+			s.ForkDraft(c.Key)
+		case n < 5 && s.Draft().For(c.Key) && !c.Removed:
+			if s.AmendDraft(&c); n == 1 {
+				c.Sum = s.DraftParts().Sum()
+				s.InstallDraft(&c, When{})
+			}
+		default:
+			s.Propose(&c, When{})
+		}
+		if s.undos.any() && len(s.undos.list) > 100 {
+			t.Fatalf("the list has grown to %d", len(s.undos.list))
+		} else if step%2000 < 1000 {
+			compareUndos(t, &s)
+		}
+	}
+}
+
+func compareUndos(t *testing.T, s *Slot) {
+	var got, want []Ballot
+	for _, undo := range s.Undos {
+		got = append(got, undo.ID)
+	}
+	s.Walk(0, End, func(r Record) bool {
+		s.Parts(r).Descend(func(part Part) bool {
+			if part.IsUndo() {
+				want = append(want, part.ID)
+			}
+			return true
+		})
+		return true
+	})
+	if slices.SortFunc(want, Ballot.Compare); !slices.Equal(got, want) {
+		t.Fatalf("it lists %v, not %v", got, want)
+	}
+}
