@@ -25,7 +25,7 @@ func (p *pool) driveApart(w *Worker) bool {
 		return false
 	}
 	w.look()
-	w.serve(w.takenFirst(), help)
+	w.serve(inputs, help)
 	help -= w.now.Sub(p.started) - began
 	more := p.woken.Load() && p.step(w, began)
 	w.serve(outputs, help)
@@ -45,4 +45,6 @@ func (p *pool) standsApart(w *Worker, now time.Duration) (help time.Duration, ap
 }
 
 // apart needs mu.
-func (p *pool) apart() bool { return p.size > 2 && p.load >= apartFrom }
+func (p *pool) apart() bool { return p.mayStandApart() && p.load >= apartFrom }
+
+func (p *pool) mayStandApart() bool { return p.size > 2 }

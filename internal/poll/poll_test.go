@@ -421,7 +421,7 @@ func TestRestsFollowTheLoad(t *testing.T) {
 			t.Errorf("worker %d rests for %v", i, next-now)
 		}
 	}
-	for waiting, want := range map[int32]time.Duration{backlog: longestGap / 2, backlog + 1: timeSlice} {
+	for waiting, want := range map[int32]time.Duration{backlog: longestGap / 3, backlog + 1: timeSlice} {
 		p.queues.length.Store(waiting)
 		if _, _, slice := p.plan(&workers[0], now, now, false); slice != want {
 			t.Errorf("with %d sockets waiting, the driver serves them for %v", waiting, slice)

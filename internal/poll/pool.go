@@ -46,13 +46,16 @@ type Machine interface {
 type pool struct {
 	*Poller
 	machine Machine
-	size    int
+	// parts is the machine too, if it is a WideMachine and there are several workers.
+	parts WideMachine
+	size  int
 
 	// mu guards the rest. Times are on the Poller's clock.
 	mu sync.Mutex
-	// driver is nil, or has the machine until absentAt.
+	// driver is nil, or has the machine until absentAt, and while it is stepping.
 	driver   *Worker
 	absentAt time.Duration
+	stepping bool
 	// due is when the machine needs a step. A driver looks at the clock, so only one that
 	// stops driving has to set the alarm.
 	due time.Duration
@@ -71,6 +74,9 @@ type pool struct {
 // ctx ends. A worker keeps its Go processor while it rests, so GOMAXPROCS should exceed workers.
 func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
 	pool := &pool{Poller: p, machine: machine, size: min(max(workers, 1), MaxWorkers)}
+	if pool.size > 1 {
+		pool.parts, _ = machine.(WideMachine)
+	}
 	var running sync.WaitGroup
 	for i := range pool.size {
 		w := p.NewWorker(poolReadSize)
@@ -94,13 +100,12 @@ func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
 func (p *pool) work(w *Worker) {
 	defer p.rouse() // so that the next one stops too
 	driving, slice := false, timeSlice
-	wide, _ := p.machine.(WideMachine)
 	for !p.stopped.Load() {
-		if wide != nil && p.size > 1 && wide.Wide() {
-			p.workWide(w, wide)
+		if p.parts != nil && p.parts.Wide() {
+			p.workWide(w, p.parts)
 			driving, slice = false, timeSlice
 		}
-		if driving && p.driveApart(w) {
+		if driving && p.mayStandApart() && p.driveApart(w) {
 			continue
 		}
 		if p.paired() && p.help(w) {
@@ -144,8 +149,16 @@ func (p *pool) work(w *Worker) {
 
 // step runs one, unless that is for another worker to do. began is when the worker's turn did.
 func (p *pool) step(w *Worker, began time.Duration) (more bool) {
-	if !p.startStep(w) {
+	switch started, stalled := p.startStep(w); {
+	case stalled && p.parts != nil:
+		p.stepBeside(w, p.parts)
 		return false
+	case !started:
+		return false
+	}
+	if w.now.Sub(p.started)-began > wakeCost { // A frame that has come meanwhile would wait for a whole turn.
+		p.watcher.gather(w, false)
+		w.serveLinks()
 	}
 	p.woken.Store(false)
 	due := p.machine.Step(w)
@@ -154,10 +167,11 @@ func (p *pool) step(w *Worker, began time.Duration) (more bool) {
 	}
 	now := time.Since(p.started)
 	p.mu.Lock()
-	p.absentAt, p.due = now+absentAfter, due.Sub(p.started)
+	p.stepping, p.absentAt, p.due = false, now+absentAfter, due.Sub(p.started)
 	p.pair.noteStep(w, began, now, due.IsZero())
 	behind := p.pair.behind
 	p.mu.Unlock()
+	w.serveLinks()
 	p.machine.Finish(w)
 	if p.paired() {
 		p.callHelper(behind)
@@ -165,16 +179,17 @@ func (p *pool) step(w *Worker, began time.Duration) (more bool) {
 	return due.IsZero()
 }
 
-// startStep makes w the driver, unless another is and has not been absent.
-func (p *pool) startStep(w *Worker) bool {
+// startStep makes w the driver, unless another is and has not been absent, or is stalled in a step.
+func (p *pool) startStep(w *Worker) (started, stalled bool) {
+	now := w.now.Sub(p.started)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.driver != nil && p.driver != w && w.now.Sub(p.started) < p.absentAt {
-		return false
+	if absent := now >= p.absentAt; p.stepping || p.driver != nil && p.driver != w && !absent {
+		return false, absent
 	}
-	p.driver, p.absentAt = w, math.MaxInt64
+	p.driver, p.stepping, p.absentAt = w, true, now+absentAfter
 	p.driven.Store(true)
-	return true
+	return true, false
 }
 
 func (p *pool) stopDriving(w *Worker) {
@@ -203,7 +218,7 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	gap := p.gap()
 	driving, slice = p.driver == w, timeSlice
 	if driving && p.queues.length.Load() <= backlog {
-		slice = max(gap/2, wakeCost)
+		slice = max(gap/3, wakeCost)
 	}
 	if driving && ended >= p.due {
 		p.woken.Store(true)

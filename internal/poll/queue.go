@@ -135,8 +135,12 @@ func (q *queues) any(in prioritySet) bool {
 // CPUs less often, and the sockets' cache misses overlap. journal/headroom.md has the measurements.
 const handful = 8
 
+// mostDeferred bounds the replies that new input may pass. Writing them takes a few milliseconds.
+const mostDeferred = 256
+
 // While yielding sockets wait or replies pile up, there is more work than time, and any queue could starve those behind it.
-// So each deal of a round passes over these.
+// So each deal of a round passes over these. Replies that pile up take part even in deals of input, or an
+// overloaded node would go on taking requests whose replies come too late.
 var passedOver = [8]prioritySet{2: replies, 4: replies, 6: replies, 7: replies | 1<<reported}
 
 // hand is the sockets that a worker has taken from a queue, and has yet to serve.
@@ -166,7 +170,10 @@ func (q *queues) deal(h *hand, from prioritySet, most int) {
 		return
 	}
 	q.mu.Lock()
-	if from&inputs == inputs && (q.lines[yielding].Len() > 0 || q.lines[scheduled].Len() > mostDeferred) {
+	if piled := q.lines[scheduled].Len() > mostDeferred; from&inputs == inputs && (piled || q.lines[yielding].Len() > 0) {
+		if piled {
+			from = foreground
+		}
 		q.deals = (q.deals + 1) % len(passedOver)
 		if rest := from &^ passedOver[q.deals]; q.any(rest) {
 			from = rest

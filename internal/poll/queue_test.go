@@ -9,25 +9,28 @@ import (
 func TestAWorkerTakesSeveralSocketsOnlyIfManyQuickOnesWait(t *testing.T) {
 	for _, test := range []struct {
 		waiting, want int
-		quick, urgent bool
+		// each is the time that the turn's sockets have taken so far.
+		each, left time.Duration
+		urgent     bool
 	}{
-		{waiting: 100, quick: true, want: handful},
-		{waiting: 12, quick: true, want: 3},
-		{waiting: 3, quick: true, want: 1},
-		{waiting: 100, want: 1},
-		{waiting: 100, quick: true, urgent: true, want: 1},
+		{waiting: 100, each: 10, left: 400, want: handful},
+		{waiting: 12, each: 10, left: 400, want: 3},
+		{waiting: 3, each: 10, left: 400, want: 1},
+		{waiting: 100, each: 300, left: 400, want: 1},
+		{waiting: 100, each: 10, left: 40, want: 2},
+		{waiting: 100, each: 10, left: 400, urgent: true, want: 1},
 	} {
 		w, sockets := &Worker{poller: new(Poller)}, make([]*Socket, test.waiting)
 		for i := range sockets {
 			sockets[i] = &Socket{urgent: test.urgent}
 		}
 		w.poller.Schedule(sockets...)
-		order := []*Socket{w.next(foreground, test.quick)}
+		order := []*Socket{w.next(foreground, fitting(1, test.each, test.left))}
 		if taken := test.waiting - int(w.poller.queues.length.Load()); taken != test.want {
 			t.Errorf("%+v: it took %d", test, taken)
 		}
 		for len(order) <= test.waiting {
-			order = append(order, w.next(foreground, test.quick))
+			order = append(order, w.next(foreground, fitting(1, test.each, test.left)))
 		}
 		if !slices.Equal(order, append(sockets, nil)) {
 			t.Errorf("%+v: it did not get each socket once, in order", test)
@@ -47,7 +50,7 @@ func TestYieldingSocketsWaitBehindOthersAndNoneStarve(t *testing.T) {
 		}
 	}
 	for range each {
-		served[kinds[w.next(foreground, false)]]++
+		served[kinds[w.next(foreground, 1)]]++
 	}
 	if served[yielding] == 0 || served[reported] <= served[yielding] || served[scheduled] <= served[reported] {
 		t.Errorf("it served %v", served)
@@ -61,7 +64,7 @@ func TestOnceSocketsYieldNewInputPassesALongQueue(t *testing.T) {
 	}
 	heavy.Yield(true)
 	w.poller.reportAll([]*Socket{heavy, fresh}, readable)
-	for served := 0; w.next(inputs, false) != fresh; served++ {
+	for served := 0; w.next(inputs, 1) != fresh; served++ {
 		if served > 2*mostAhead {
 			t.Fatal("it waits behind them")
 		}

@@ -11,6 +11,16 @@ type WideMachine interface {
 	// StepParts steps those that fall to one of so many workers, and reports whether they have
 	// left input. All workers call it at once, and often, whether there is input or not. Finish follows.
 	StepParts(w *Worker, workers int) (more bool)
+	// StandIn steps those that are free while another worker is stalled in Step. Any number may call it at once. Finish follows.
+	StandIn(w *Worker)
+}
+
+// stepBeside is for a worker that finds the driver stalled in a step. So a driver that has lost its CPU holds up only one part.
+func (p *pool) stepBeside(w *Worker, m WideMachine) {
+	m.StandIn(w)
+	w.serveLinks()
+	m.Finish(w)
+	p.Wake() // The driver may have passed over the parts that w held.
 }
 
 // workWide takes turns for as long as the machine is wide. No worker blocks meanwhile, so there

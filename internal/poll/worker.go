@@ -15,10 +15,6 @@ const (
 	// Go preempts a goroutine that has run for 10 ms, wherever it is. A worker yields a
 	// little sooner, between turns, when it holds no lock.
 	yieldEvery = 7 * time.Millisecond
-	// mostDeferred bounds the replies that new input may pass. Writing them takes a few milliseconds.
-	mostDeferred = 256
-	// quickSocket is more than it takes to serve one request, and less than a deep pipeline takes.
-	quickSocket = timeSlice / handful / 2
 )
 
 // Worker serves a Poller's sockets on one goroutine. Poller.Run keeps a pool of them. A
@@ -122,22 +118,22 @@ func (w *Worker) Turn() {
 // Behind reports whether sockets still await a turn.
 func (w *Worker) Behind() bool { return w.poller.queues.length.Load() > 0 }
 
-// serveInput is the part of a pool's turn before its step. A read is cheap and starts a long wait,
-// in which the replies can be written, so it comes first. But once replies pile up they do, or an
-// overloaded node would go on taking requests whose replies come too late.
+// serveInput is the part of a pool's turn before its step. A read is cheap and starts a long wait, in which the
+// replies can be written, so it comes first, and gets a whole time slice unless the turn has none for clients.
 func (w *Worker) serveInput(slice time.Duration) {
-	if slice == 0 || w.takenFirst() == foreground {
-		w.serve(foreground, slice)
-	} else {
-		w.serve(inputs, timeSlice)
+	if slice > 0 {
+		slice = timeSlice
 	}
+	w.serve(inputs, slice)
 }
 
-func (w *Worker) takenFirst() prioritySet {
-	if w.poller.queues.lengthOf(scheduled) > mostDeferred {
-		return foreground
+// serveLinks gives each urgent socket that is waiting one visit.
+func (w *Worker) serveLinks() {
+	for range w.poller.queues.lengthOf(urgent) {
+		if s := w.next(links, 1); s != nil {
+			s.serve(w)
+		}
 	}
-	return inputs
 }
 
 // serve takes sockets from those queues for up to slice, and urgent ones for up to
@@ -152,7 +148,7 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 		if spent >= slice {
 			from = links
 		}
-		s := w.next(from, spent < time.Duration(served)*quickSocket)
+		s := w.next(from, fitting(served, spent, slice-spent))
 		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.length.Load() > 0 {
 			helped = true
 			p.rouse()
@@ -168,15 +164,16 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 	w.now = time.Now()
 }
 
-// next returns a socket to serve, or nil. It takes several at once only while they are quick, since no
-// other worker can serve them meanwhile, and this one's turn lasts until it has.
-func (w *Worker) next(from prioritySet, quick bool) *Socket {
+// fitting returns how many sockets take half of the time that is left, at the pace of those that have been served.
+func fitting(served int, spent, left time.Duration) int {
+	return int(time.Duration(served) * left / max(2*spent, 1))
+}
+
+// next returns a socket to serve, or nil. It takes up to so many at once. No other worker can serve
+// them meanwhile, and this one's turn lasts until it has.
+func (w *Worker) next(from prioritySet, most int) *Socket {
 	if w.hand.empty() {
-		most := 1
-		if quick {
-			most = handful
-		}
-		w.poller.queues.deal(&w.hand, from, most)
+		w.poller.queues.deal(&w.hand, from, min(max(most, 1), handful))
 	}
 	return w.hand.pop()
 }
@@ -199,7 +196,7 @@ func (w *Worker) makeUp(began time.Time) {
 func (w *Worker) serveBackground() {
 	p := w.poller
 	for began := w.now; w.now.Sub(began) < wakeCost; w.now = time.Now() {
-		s := w.next(1<<background, false)
+		s := w.next(1<<background, 1)
 		if s == nil {
 			return
 		}

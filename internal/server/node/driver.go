@@ -42,12 +42,12 @@ type driver struct {
 	// next is the runner with which the next round begins.
 	next  int
 	width width
-	// calling is held by the one worker that waits for all runners while the driver is wide.
+	// calling is held by the one worker that waits for all runners.
 	calling sync.Mutex
 
 	// chores are taken by workers while the driver is wide, and at any time by one that is alone.
-	chores chan func()
-	alone  bool
+	chores  chan func()
+	workers int
 
 	stopping atomic.Bool
 	stopped  chan struct{}
@@ -68,12 +68,12 @@ type results struct {
 	_ [64]byte // Each is used on another core.
 }
 
-func newDriver(core *shard.Set, disk disk, log *slog.Logger, observe func(time.Duration)) (*driver, error) {
+func newDriver(core *shard.Set, disk disk, workers int, log *slog.Logger, observe func(time.Duration)) (*driver, error) {
 	poller, err := poll.New()
 	if err != nil {
 		return nil, err
 	}
-	d := &driver{core: core, poller: poller, started: time.Now(), stopped: make(chan struct{}), chores: make(chan func())}
+	d := &driver{core: core, poller: poller, workers: workers, started: time.Now(), stopped: make(chan struct{}), chores: make(chan func())}
 	d.inbox.layout, d.links.core, d.links.roomWanted = core.Layout(), core, make(chan struct{}, 1)
 	for i := range core.Len() {
 		d.runners = append(d.runners, &runner{driver: d, shard: i})
@@ -92,11 +92,13 @@ func (d *driver) connect(peers *transport.Transport, complete func([]*engine.Req
 }
 
 // run keeps the workers going until ctx ends.
-func (d *driver) run(ctx context.Context, workers int) {
-	d.alone = workers == 1
+func (d *driver) run(ctx context.Context) {
 	d.poller.Wake()
-	d.poller.Run(ctx, workers, d)
+	d.poller.Run(ctx, d.workers, d)
 }
+
+// alone reports whether there is only one worker. It takes rounds even while the driver is wide.
+func (d *driver) alone() bool { return d.workers == 1 }
 
 // stop ends the steps for good, and refuses the requests that wait. The workers go on
 // serving sockets.
@@ -107,6 +109,11 @@ func (d *driver) stop() {
 }
 
 func (d *driver) halt() {
+	d.lockAll()
+	defer d.unlockAll()
+	if d.halted {
+		return
+	}
 	d.inbox.close()
 	var left []*engine.Request
 	for _, r := range d.runners {
@@ -140,46 +147,56 @@ func (d *driver) unlockAll() {
 	}
 }
 
-// Step steps the shards that need it, one after another.
+// Step takes a round: it steps the shards that need it, one after another. It holds one at a time, so that
+// others can go on with the rest if its worker loses its CPU.
 func (d *driver) Step(w *poll.Worker) (due time.Time) {
-	d.lockAll()
-	defer d.unlockAll()
 	if d.stopping.Load() {
-		if !d.halted {
-			d.halt()
-		}
+		d.halt()
 		return time.Now().Add(time.Hour)
 	}
 	out := &d.results[w.Index()]
 	d.noteCommit()
 	d.runCalls(out)
-	for _, r := range d.runners {
-		r.take()
-	}
-	mono, now := d.links.listen(), d.links.now
+	d.links.mu.Lock()
+	began := d.links.listen()
+	d.links.mu.Unlock()
+
 	var spent time.Duration
-	for left := len(d.runners); left > 0 && spent < longestRound; left-- {
-		r := d.runners[d.next]
-		d.next, d.width.took[r.shard] = (d.next+1)%len(d.runners), 0
-		if r.needsStep(now) {
-			r.step(mono, now, out)
-			d.width.took[r.shard] = time.Since(now) - spent
-			spent += d.width.took[r.shard]
+	due = began.Add(time.Hour)
+	for range d.runners {
+		if spent >= longestRound {
+			due = time.Time{}
+			break
 		}
+		r := d.runners[d.next]
+		next, _ := r.tryStep(began, out)
+		d.next, due, spent = (d.next+1)%len(d.runners), earlier(due, next), time.Since(began)
 	}
-	d.width.noteRound(now.Sub(d.started) + spent)
+	var took stepTimes
+	for _, r := range d.runners {
+		took[r.shard] = time.Duration(r.took.Load())
+	}
+	d.width.noteRound(&took, began.Sub(d.started)+spent)
 	d.steps.Add(1)
 	d.inRounds.Add(int64(spent))
-	due = d.links.speak(out)
+
+	d.noteCommit() // One that has ended meanwhile would otherwise wait for a whole turn, and so would the next.
+	d.links.mu.Lock()
+	due = earlier(due, d.links.speak(out))
+	d.links.mu.Unlock()
 	for _, r := range d.runners {
 		if d.core.Pending(r.shard) {
-			return time.Time{}
-		}
-		if r.due.Before(due) {
-			due = r.due
+			return earlier(due, began)
 		}
 	}
 	return due
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
 }
 
 // Wide reports whether the shards have more work than one worker can do.
@@ -190,38 +207,39 @@ func (d *driver) StepParts(w *poll.Worker, workers int) (more bool) {
 	d.takeChore()
 	out := &d.results[w.Index()]
 	d.noteCommit()
-	if d.inbox.hasCalls.Load() && d.calling.TryLock() {
-		d.lockAll()
-		d.runCalls(out)
-		d.unlockAll()
-		d.calling.Unlock()
-	}
-	d.width.noteTime(w.Now().Sub(d.started))
+	d.runCalls(out)
+	now := w.Now().Sub(d.started)
+	d.width.noteTime(now)
 	d.links.tryListen()
 	for _, r := range d.runners {
 		own := r.shard%workers == w.Index()
-		if own || w.Now().Sub(d.started)-time.Duration(r.lookedAt.Load()) >= neglectedAfter {
-			more = d.stepAlone(r, out) && own || more
+		if own || now-time.Duration(r.lookedAt.Load()) >= neglectedAfter {
+			due, stepped := r.tryStep(time.Now(), out)
+			if stepped {
+				d.steps.Add(1)
+			}
+			more = more || own && due.IsZero()
 		}
 	}
-	return d.links.trySpeak(out) || more
+	d.noteCommit()
+	return d.links.trySpeak(out, speakEvery) || more
 }
 
-func (d *driver) stepAlone(r *runner, out *results) (more bool) {
-	if !r.stepping.TryLock() {
-		return false
+// StandIn steps the shards that no other worker holds.
+func (d *driver) StandIn(w *poll.Worker) {
+	if d.stopping.Load() {
+		return
 	}
-	defer r.stepping.Unlock()
-	now := time.Now()
-	r.lookedAt.Store(int64(now.Sub(d.started)))
-	if d.halted || !r.needsStep(now) {
-		return false
+	out := &d.results[w.Index()]
+	d.noteCommit()
+	d.links.tryListen()
+	for _, r := range d.runners {
+		if now := time.Now(); now.Sub(w.Now()) < longestRound {
+			r.tryStep(now, out)
+		}
 	}
-	r.take()
-	now = time.Now()
-	r.step(kernelClock(), now, out)
-	d.steps.Add(1)
-	return r.due.IsZero()
+	d.noteCommit()
+	d.links.trySpeak(out, 0)
 }
 
 func (d *driver) noteCommit() {
@@ -230,9 +248,15 @@ func (d *driver) noteCommit() {
 	}
 }
 
-// runCalls needs everything locked.
+// runCalls has one worker wait for all shards, if there are any calls.
 func (d *driver) runCalls(out *results) {
-	if d.halted || !d.inbox.hasCalls.Load() {
+	if !d.inbox.hasCalls.Load() || !d.calling.TryLock() {
+		return
+	}
+	defer d.calling.Unlock()
+	d.lockAll()
+	defer d.unlockAll()
+	if d.halted {
 		return
 	}
 	out.calls = d.inbox.takeCalls()
@@ -273,7 +297,7 @@ func (d *driver) Finish(w *poll.Worker) {
 	}
 	clear(s.done)
 	*s = results{done: s.done[:0], dial: s.dial[:0]}
-	if d.alone {
+	if d.alone() {
 		d.takeChore()
 	}
 }

@@ -68,7 +68,7 @@ func startSoloWith(t *testing.T, core *shard.Set, id engine.NodeID, other disk) 
 		t.Fatal(err)
 	}
 	s := &solo{diskError: make(chan error, 1)}
-	l, err := newDriver(core, cmp.Or[disk](other, &s.disk), slog.New(slog.DiscardHandler), func(time.Duration) {})
+	l, err := newDriver(core, cmp.Or[disk](other, &s.disk), 3, slog.New(slog.DiscardHandler), func(time.Duration) {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -86,7 +86,7 @@ func startSoloWith(t *testing.T, core *shard.Set, id engine.NodeID, other disk) 
 		s.close()
 	})
 	running.Go(func() { s.diskError <- s.committer.run(ctx) })
-	running.Go(func() { s.run(ctx, 3) })
+	running.Go(func() { s.run(ctx) })
 	s.Do((*shard.Set).Found)
 	// Idle slots are taken in turns. A test's first commit must be its own.
 	for settled := false; !settled; time.Sleep(time.Millisecond) {
@@ -148,6 +148,22 @@ func TestEveryWayInReachesTheCoreOnce(t *testing.T) {
 	s.Do(func(core *shard.Set) { after = core.Stats().Operations })
 	if calls != callers*rounds || after-before != 2*callers*rounds {
 		t.Errorf("%d calls and %d operations", calls, after-before)
+	}
+}
+
+// A worker that waits for a lock stands for one that has lost its CPU.
+func TestOthersStepTheShardsWhileARoundIsStalled(t *testing.T) {
+	s := startSolo(t)
+	s.width.mu.Lock() // Each round needs it.
+	defer s.width.mu.Unlock()
+	s.width.wide.Store(false)
+	answered := make(chan engine.Status, 1)
+	go func() { answered <- s.submit(increment("k")) }()
+	for deadline := time.Now().Add(time.Minute); len(answered) == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a write waits for the stalled worker")
+		}
+		s.poller.WakeAt(time.Now()) // like any input
 	}
 }
 

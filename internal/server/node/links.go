@@ -24,20 +24,21 @@ type links struct {
 	// mu guards the hub's own methods, and the rest.
 	mu   sync.Mutex
 	port *transport.Port
-	// more says that frames were left in the port, and now is the time of the last listen.
+	// more says that frames were left in the port, and now and mono are the clocks of the last listen.
 	more bool
 	now  time.Time
+	mono time.Duration
 	// spokeAt is the time of the last trySpeak that spoke.
 	spokeAt time.Time
 }
 
 // listen gives the hub what has arrived. It reads the clocks only after taking that, so that
 // nothing seems to have arrived earlier than it did. A lease counts on that.
-func (l *links) listen() (mono time.Duration) {
+func (l *links) listen() (now time.Time) {
 	l.more = l.port.Take()
-	l.now, mono = time.Now(), kernelClock()
+	l.now, l.mono = time.Now(), kernelClock()
 	hub := l.core.Links
-	l.core.Listen(mono, l.now)
+	l.core.Listen(l.mono, l.now)
 	hub.SetJams(l.port.Jams())
 	l.port.Deliver(hub)
 	if hub.TickDue() {
@@ -46,11 +47,12 @@ func (l *links) listen() (mono time.Duration) {
 		}
 		hub.Tick()
 	}
-	return mono
+	return l.now
 }
 
 // speak queues the hub's frames. It returns when the links must next be tended, or the zero time for at once.
 func (l *links) speak(out *results) (due time.Time) {
+	l.core.Listen(l.mono, l.now) // for the answers that await a commit which has ended since
 	ready := l.core.Links.Flush()
 	for _, frame := range ready.Frames {
 		l.port.Send(frame.To, frame.Channel, frame.Data)
@@ -83,14 +85,14 @@ func (l *links) tryListen() {
 	}
 }
 
-// trySpeak is speak, likewise, but no sooner than speakEvery after the last. It reports whether the caller should soon try again.
-func (l *links) trySpeak(out *results) (more bool) {
+// trySpeak is speak, likewise, but no sooner than a gap after the last. It reports whether the caller should soon try again.
+func (l *links) trySpeak(out *results, gap time.Duration) (more bool) {
 	if !l.mu.TryLock() {
 		return true
 	}
 	defer l.mu.Unlock()
 	now := time.Now()
-	if now.Sub(l.spokeAt) < speakEvery {
+	if now.Sub(l.spokeAt) < gap {
 		return l.more
 	}
 	l.spokeAt = now

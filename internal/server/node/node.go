@@ -89,7 +89,7 @@ type Node struct {
 // New joins the parts, and starts nothing.
 func New(config Config, data *Data) (*Node, error) {
 	commitSeconds := newCommitHistogram()
-	driver, err := newDriver(data.core, data.disk, config.Cluster.Log, func(d time.Duration) { commitSeconds.Observe(d.Seconds()) })
+	driver, err := newDriver(data.core, data.disk, config.Workers, config.Cluster.Log, func(d time.Duration) { commitSeconds.Observe(d.Seconds()) })
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +182,7 @@ func (n *Node) Run(ctx context.Context) error {
 	// The workers outlive the parts, because they close the clients' connections.
 	working, stopWorking := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
-	workers.Go(func() { n.driver.run(working, n.config.Workers) })
+	workers.Go(func() { n.driver.run(working) })
 	defer func() {
 		stopWorking()
 		workers.Wait()

@@ -19,6 +19,8 @@ const (
 	joinEvery = 500 * time.Millisecond
 	// Go may split pages again when it gives memory back. So after so long without joining, all are tried again.
 	rejoinAfter = time.Minute
+	// choreWaits is several turns of a worker that is behind.
+	choreWaits = 20 * time.Millisecond
 )
 
 func (n *Node) joinPages(ctx context.Context) {
@@ -27,13 +29,9 @@ func (n *Node) joinPages(ctx context.Context) {
 		began := time.Now()
 		return n.driver.runChore(work) && wait.For(ctx, time.Since(began)) // so that its shards can catch up
 	}
-	behindFor := n.driver.wideFor
-	if n.config.Workers == 1 { // It never goes wide, but its sockets take what its steps leave.
-		behindFor = func() time.Duration { return time.Duration(n.driver.inRounds.Load()) }
-	}
 	var joinedAt time.Time
-	for before := behindFor(); wait.For(ctx, joinEvery); before = behindFor() {
-		if behindFor()-before <= joinEvery/2 {
+	for before := n.driver.behindFor(); wait.For(ctx, joinEvery); before = n.driver.behindFor() {
+		if n.driver.behindFor()-before <= joinEvery/2 {
 			continue
 		}
 		if time.Since(joinedAt) > rejoinAfter {
@@ -42,6 +40,14 @@ func (n *Node) joinPages(ctx context.Context) {
 		joiner.Join(paced)
 		joinedAt = time.Now()
 	}
+}
+
+// behindFor returns for how long, in all, the shards have had more work than one worker can do.
+func (d *driver) behindFor() time.Duration {
+	if d.alone() { // Its sockets take what its steps leave.
+		return time.Duration(d.inRounds.Load())
+	}
+	return d.wideFor()
 }
 
 // runChore has a worker run f between its steps, and reports false if none takes it soon, as when the
@@ -53,7 +59,7 @@ func (d *driver) runChore(f func()) bool {
 	case d.chores <- func() { f(); close(done) }:
 		<-done
 		return true
-	case <-time.After(shortestSpell):
+	case <-time.After(choreWaits):
 		return false
 	}
 }

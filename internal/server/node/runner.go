@@ -22,8 +22,10 @@ const (
 type runner struct {
 	*driver
 	shard int
-	// lookedAt is when, on the driver's clock, a worker last saw to the shard while the driver was wide.
+	// lookedAt is when, on the driver's clock, a worker last saw to the shard.
 	lookedAt atomic.Int64
+	// took is how long its step took then, if it had one.
+	took atomic.Int64
 	// submitted counts the requests that the shard has been given.
 	submitted atomic.Int64
 
@@ -42,6 +44,25 @@ type runner struct {
 // needsStep reports whether the shard has input, or a timer that is due.
 func (r *runner) needsStep(now time.Time) bool {
 	return r.core.Pending(r.shard) || r.inbox.hasRequests[r.shard].Load() || !now.Before(r.due)
+}
+
+// tryStep takes a step if the shard needs one, and returns when the next is due. If another worker holds
+// the shard, that one sees to both.
+func (r *runner) tryStep(now time.Time, out *results) (due time.Time, stepped bool) {
+	if !r.stepping.TryLock() {
+		return now.Add(time.Hour), false
+	}
+	defer r.stepping.Unlock()
+	r.lookedAt.Store(int64(now.Sub(r.started)))
+	var took time.Duration
+	if stepped = !r.halted && r.needsStep(now); stepped {
+		r.take()
+		now = time.Now()
+		r.step(kernelClock(), now, out)
+		took = time.Since(now)
+	}
+	r.took.Store(int64(took))
+	return r.due, stepped
 }
 
 // take sets the requests of the next step aside. The clocks are read afterwards, so that

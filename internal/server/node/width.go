@@ -40,9 +40,6 @@ type width struct {
 	// until is the end of the last spell.
 	until atomic.Int64
 
-	// took is for the worker in a round to fill in. It has each shard's last turn, since one long step may be all of a round.
-	took stepTimes
-
 	mu sync.Mutex
 	// long counts the long rounds in a row.
 	long int
@@ -50,11 +47,12 @@ type width struct {
 	spell, spells time.Duration
 }
 
-// noteRound follows the steps that one worker has just taken in turn.
-func (w *width) noteRound(now time.Duration) {
+// noteRound follows the steps that one worker has just taken in turn. It takes each shard's last turn on any worker, since
+// one long step may be all of a round.
+func (w *width) noteRound(took *stepTimes, now time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	others, trying := w.took.besideLongest(), w.spell > 0 && now-time.Duration(w.until.Load()) < shortestSpell
+	others, trying := took.besideLongest(), w.spell > 0 && now-time.Duration(w.until.Load()) < shortestSpell
 	switch {
 	case others < longRound:
 		w.long = 0

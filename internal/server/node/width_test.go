@@ -12,8 +12,7 @@ func TestWidthFollowsTheWorkThatOthersCouldTakeOver(t *testing.T) {
 	rounds := func(count int, took stepTimes) {
 		for range count {
 			now += took[0] + took[1] + took[2] + took[3]
-			w.took = took
-			w.noteRound(now)
+			w.noteRound(&took, now)
 		}
 	}
 	expect := func(when string, wide bool) {
