@@ -439,7 +439,7 @@ var ofTheFront = []heuristic{
 	missed("early refusals", admission, "TestAFloodIsServedToCapacityAndTheRestRefusedAtOnce",
 		never("front/admission/user.go", "u.grownFor > standsAfter")),
 	missed("none of a load that has just begun", admission, "TestAClosedLoopWaitsBehindLightClientsAndIsNotRefused",
-		always("front/admission/user.go", "u.behindFor > hopeless")),
+		always("front/admission/user.go", "u.behindFor > p.maxWait")),
 	missed("a budget for refusals", admission, "TestSendersThatNeverWaitGetNoEndlessRefusals",
 		skip("front/admission/user.go", "u.refusalsSpent.Store(true)")),
 	missed("no last chance for a hopeless backlog", admission, "TestSendersThatNeverWaitGetNoEndlessRefusals",

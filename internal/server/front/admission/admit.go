@@ -75,7 +75,7 @@ func (w *Worker) judge(cmd Command) Verdict {
 	used := int(w.gate.inFlight.Load()) + w.inFlight
 	stale := cmd.HeldBack+w.input.Unread > patience
 	late := cmd.HeldBack > w.gate.MaxWait || cmd.Retried && stale && w.input.HungUp
-	room := w.hasRoom(used, min(int(w.gate.window.Load()), limit/2)) || w.isLastChance(cmd)
+	room := w.hasRoom(used, w.gate.usableWindow()) || w.isLastChance(cmd)
 	if cmd.Retried && c.user.overloaded.Load() && w.heavy() {
 		// To refuse a lone command takes the same system calls as to serve it.
 		alone := cmd.Newest && c.inFlight == 0

@@ -51,7 +51,7 @@ func New(host Host, maxWait time.Duration, workers int) *Gate {
 	g := &Gate{MaxWait: maxWait, host: host, byName: map[string]*User{}}
 	g.guest = g.user("")
 	g.limit.Store(math.MaxInt)
-	g.pacer.calm = calmWindow
+	g.pacer = pacer{calm: calmWindow, maxWait: maxWait}
 	if workers <= 1 {
 		g.pacer.calm /= 2
 	}
@@ -74,6 +74,8 @@ func (g *Gate) Users() []*User {
 	defer g.mu.Unlock()
 	return slices.Clone(g.users[g.guest.Index+1:])
 }
+
+func (g *Gate) usableWindow() int { return int(min(g.window.Load(), g.limit.Load()/2)) }
 
 func (g *Gate) lastChance() time.Duration { return g.MaxWait - 4*Interval }
 
@@ -101,7 +103,6 @@ func (g *Gate) advance(now time.Duration) (called []any) {
 		return nil
 	}
 	called = g.callNext(called)
-	g.inLine = slices.DeleteFunc(g.inLine, func(u *User) bool { return u.line.Len() == 0 })
 	if len(g.inLine) == 0 {
 		g.hasLine.Store(false)
 	} else {

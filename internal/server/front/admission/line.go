@@ -46,13 +46,12 @@ func (g *Gate) callOverdue(u *User, now time.Duration, called []any) []any {
 	return called
 }
 
-// callNext gives out the room in the window, each time to the user who has least of it.
+// callNext gives out the room in the window, each time to the user who has least of it. It leaves only users in line who still wait.
 func (g *Gate) callNext(called []any) []any {
-	window := int(min(g.window.Load(), g.limit.Load()/2))
-	for int(g.inFlight.Load()) < window {
+	for {
 		g.inLine = slices.DeleteFunc(g.inLine, func(u *User) bool { return u.line.Len() == 0 })
-		if len(g.inLine) == 0 {
-			break
+		if len(g.inLine) == 0 || int(g.inFlight.Load()) >= g.usableWindow() {
+			return called
 		}
 		u := slices.MinFunc(g.inLine, func(a, b *User) int { return a.load.inFlight - b.load.inFlight })
 		p, share := u.line.Pop(), int(u.share.Load())
@@ -63,5 +62,4 @@ func (g *Gate) callNext(called []any) []any {
 		p.called.Store(true)
 		called = append(called, p.owner)
 	}
-	return called
 }

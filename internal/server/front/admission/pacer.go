@@ -27,6 +27,8 @@ const (
 type pacer struct {
 	// calm is the node's part of calmWindow.
 	calm int
+	// maxWait is how long a command may be held back. A backlog that takes longer to work off is hopeless.
+	maxWait time.Duration
 	// pressure grows while work queues, and falls while none does. The node is crowded from standsAfter, until it is zero.
 	pressure time.Duration
 	crowded  bool

@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// hopeless is the backlog, as the time to work it off, from which a user is overloaded. Its
-	// newest commands would then be at their deadline before they could start.
-	hopeless = 400 * time.Millisecond
 	// Refusals leave no backlog to judge by, and callers that retry at once look like a flood that goes on.
 	// So after refusalSpell the backlog is let grow again.
 	refusalSpell = 10 * time.Second
@@ -151,10 +148,10 @@ func (u *User) noteBacklog(backlog float64, p *pacer) {
 // isHopeless goes by the best rate of late, so a stall leaves a backlog of just its own length. That rate says little
 // of a load that has just begun. So a backlog that does not grow, as in a closed loop, must also have stood for long.
 func (u *User) isHopeless(p *pacer) bool {
-	return (u.grownFor > standsAfter || u.behindFor > hopeless) && (p.crowded || u.backlog > float64(p.calmWindow())) && !u.isInTime(p)
+	return (u.grownFor > standsAfter || u.behindFor > p.maxWait) && (p.crowded || u.backlog > float64(p.calmWindow())) && !u.isInTime(p)
 }
 
-func (u *User) isInTime(p *pacer) bool { return u.backlog <= u.best*(hopeless+2*p.distance).Seconds() }
+func (u *User) isInTime(p *pacer) bool { return u.backlog <= u.best*(p.maxWait+2*p.distance).Seconds() }
 
 // rivals is what the users of a node have between them.
 type rivals struct {
