@@ -92,7 +92,9 @@ Each line is one run on a quiet machine, and no answer was wrong. The window was
 | `flood-wide`, 40,000 connections of depth 4, 4 s | New, before those changes | 45,000 | 45% | 391 | 614 |
 
 After the runs of 10 s only the first second was not normal. Deep pipelines only just meet the 100 ms, in one run on a slower machine. **With many connections both waits miss it.** Late refusals probably come mostly in the first second, when they wait in order behind a full window's replies.
-`flood-wide` is beyond the roofline, and 114 of its registers could not be read back afterwards; the cause was not found.
+`flood-wide` is beyond the roofline, and 114 of its registers could not be read back afterwards.
+None of those had a wrong or missing value, which is counted apart. The bench then gave a read-back only the flood's 300 ms, on nodes that were still working the flood off, so refusals or waits are the likely cause.
+But any other error would have counted alike, and the bench kept none. It now waits 10 s, and names the errors.
 
 The shares flatter, because the closed loop's impatient callers are themselves refused. 16,384 patient callers on 110 connections and a quarter of the registers made 549,000 a second with no refusal, and 358,000 is 65% of that.
 `flood-many`'s closed loop made 145,000 a second, where the old rule made 205,000, of which 183,000 is 89%. Its callers repeat their commands too, so it is not quite closed, and it got 900,000 refusals.

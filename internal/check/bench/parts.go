@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/gob"
 	"errors"
@@ -95,6 +96,7 @@ func (r *record) add(other record) {
 	sum.Wrong += part.Wrong
 	sum.ReadBack += part.ReadBack
 	sum.Unread += part.Unread
+	sum.UnreadAfter = cmp.Or(sum.UnreadAfter, part.UnreadAfter)
 	sum.Examples = append(sum.Examples, part.Examples...)
 	sum.Steps[0].GeneratorCores += part.Steps[0].GeneratorCores
 	for i, s := range other.Seconds {

@@ -43,6 +43,8 @@ type Result struct {
 	// ReadBack counts the registers found right at the end; Unread got no answer.
 	ReadBack int64 `json:"read_back"`
 	Unread   int64 `json:"unread"`
+	// UnreadAfter has the errors that reading back met, if any register is unread.
+	UnreadAfter string `json:"unread_after,omitempty"`
 }
 
 // Step is the load at one rate. Its sums leave the warm-up out; Series, Servers
@@ -240,7 +242,7 @@ func (r *Result) Err() error {
 	case r.Wrong > 0:
 		return fmt.Errorf("%d wrong answers", r.Wrong)
 	case r.Unread > 0:
-		return fmt.Errorf("%d registers could not be read back", r.Unread)
+		return fmt.Errorf("%d registers could not be read back: %s", r.Unread, r.UnreadAfter)
 	case answered == 0:
 		return errors.New("no operation was answered")
 	}

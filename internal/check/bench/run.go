@@ -156,6 +156,9 @@ func (r *runner) stages(ctx context.Context) error {
 	if err == nil {
 		r.result.ReadBack, r.result.Unread = audit.All().Answered(), audit.All().Failed-audit.Wrong
 	}
+	if r.result.Unread > 0 {
+		r.result.UnreadAfter = describeErrors(audit.Errors, audit.Texts)
+	}
 	return err
 }
 

@@ -254,6 +254,17 @@ func TestRefusedPreloadThatRunsIsAWrongAnswer(t *testing.T) {
 	}
 }
 
+func TestARegisterThatCannotBeReadBackHasItsErrorNamed(t *testing.T) {
+	f := &fake{behave: lie("REG.GET", func(*fake, request) []byte { return resp.AppendError(nil, "ERR damaged") })}
+	result, err := try(t, f.start(t, nil), "spread --registers 200 --rate 1000")
+	if err == nil {
+		err = result.Err()
+	}
+	if err == nil || !strings.Contains(err.Error(), "read back") || !strings.Contains(err.Error(), "ERR damaged") {
+		t.Errorf("the run has ended with %v", err)
+	}
+}
+
 func TestUnknownWriteWithoutIDIsInfinitelySlow(t *testing.T) {
 	f := (&fake{behave: lie("REG.ADD", func(f *fake, r request) []byte {
 		honest(f, r)

@@ -57,7 +57,7 @@ func (o *Options) settle(m machine) (drive.Config, error) {
 		Work: o.workOptions(w), ToOwner: o.Route != "fixed", NoDetours: o.Route == "direct", IDs: o.IDs, Clients: o.Clients, Batch: o.Batch,
 		Conns: cmp.Or(o.Conns, w.Conns), Pipeline: cmp.Or(o.Pipeline, w.Pipeline), ConnUses: w.ConnUses, Gather: leastGather,
 		Silence: cmp.Or(o.Silence, routing.Silence), Impatience: o.Impatient, HangUp: o.HangUp,
-		Timeout: cmp.Or(o.Timeout, overloadAttempts*o.Impatient, defaultTimeout),
+		Timeout: cmp.Or(o.Timeout, overloadAttempts*o.Impatient, defaultTimeout), BulkTimeout: cmp.Or(o.Timeout, defaultTimeout),
 	}
 	if c.Pipeline == 1 {
 		c.Lanes = c.Conns

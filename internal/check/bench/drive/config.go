@@ -63,8 +63,8 @@ type Config struct {
 	Batch int
 	// Sharded says that only a key's owner can serve it.
 	Sharded bool
-	// Timeout is how long after it was due an operation is given up.
-	Timeout time.Duration
+	// Timeout is how long after it was due an operation is given up. BulkTimeout may lengthen that for a preload or an audit.
+	Timeout, BulkTimeout time.Duration
 	// Barrier is the number of replicas that must have synced a batch of writes,
 	// by Valkey's WAITAOF, before the writes count as done. Zero means no WAITAOF.
 	Barrier int

@@ -11,8 +11,8 @@ import (
 // watch acts on a node that has owed replies for too long, as the Go client does.
 func (l *loop) watch(n *node) {
 	switch wait := l.now - n.heard; {
-	case n.owed == 0 || n.health == down && wait <= l.cfg.Timeout:
-	case wait > max(l.cfg.Timeout, routing.LongestPatience):
+	case n.owed == 0 || n.health == down && wait <= l.timeout():
+	case wait > max(l.timeout(), routing.LongestPatience):
 		for c := range l.owing(n) {
 			l.broken(c, errNoReply)
 		}

@@ -101,11 +101,18 @@ func (l *loop) dispatch() {
 	}
 }
 
+func (l *loop) timeout() time.Duration {
+	if l.phase.Stage == Load {
+		return l.cfg.Timeout
+	}
+	return max(l.cfg.Timeout, l.cfg.BulkTimeout)
+}
+
 // gaveUp fails a task that is not in flight, if its time is up. In a preload, which judges nothing, that
 // counts from the last answer to any task. It fills the cluster, whose slowest node then refuses
 // some tasks many times over, and those get through once the rest are done.
 func (l *loop) gaveUp(t *task) bool {
-	if l.now-max(t.due, l.progressAt) <= l.cfg.Timeout {
+	if l.now-max(t.due, l.progressAt) <= l.timeout() {
 		return false
 	}
 	t.second.countError(failTimeout, errNoReply.Error(), 1)

@@ -24,3 +24,12 @@ func TestOnlyAPreloadsTaskOutlastsItsTimeoutWhileOthersAreAnswered(t *testing.T)
 		}
 	}
 }
+
+func TestImpatientClientsDoNotShortenTheTimeForReadingBack(t *testing.T) {
+	for _, stage := range []Stage{Preload, Load, Audit} {
+		l := &loop{cfg: Config{Timeout: 300 * time.Millisecond, BulkTimeout: 10 * time.Second}, now: time.Second}
+		if l.phase.Stage = stage; l.gaveUp(&task{second: NewSecond(0, 1)}) != (stage == Load) {
+			t.Errorf("after a second in stage %v, it is given up: %t", stage, stage != Load)
+		}
+	}
+}
