@@ -109,7 +109,21 @@ Until the finish, format 5's rule holds, as an owner of release 5 would apply it
 
 ## What can go after this release
 
-Until `upgrade finish` a mixed cluster must give ed15fc2's guarantees, and those rest on every special case of the old dating. So none could be deleted yet. They were moved aside, and no term passes through them:
+Until `upgrade finish` a mixed cluster must give ed15fc2's guarantees, and those rest on every special case of the old dating. So none could be deleted yet.
+Each was switched off in turn, under the stories of time in both formats:
+
+| Without | Harm before the finish | After it |
+|---|---|---|
+| Dating a write by the state before it | A pause makes a lease late | None |
+| The head's origin, or telling others of a better date for it | A lease is late though a member ran on | None |
+| The mark "unsure" | An expired key is served | Unconverted keys keep their two ends by it |
+| The header's outage ballot | Keys stay overdue after all members are back | None |
+| Asking again after a slow answer about one key | A key ends early | None |
+| Asking out of turn at an election | The first read after a power cut is refused | None |
+| Asking out of turn for one overdue key | None in those stories. But ed15fc2 holds such a request for that answer, where it would be refused | None |
+| `Change.SameEnd` on a term | None | An expired key is served. **This one stays for good:** a write that copies a term must not pass for the one that set it |
+
+The rest were moved aside, and no term passes through them:
 
 | Goes | What |
 |---|---|
@@ -118,5 +132,5 @@ Until `upgrade finish` a mixed cluster must give ed15fc2's guarantees, and those
 | Most of `register/oldexpiry.go`; `Env.Outage`, `Env.OldExpiries`, `Stored.AgeLost` and `AgeAwaited` | Writing and weighing the old heads |
 | The simulator's stories "in format 5", and their planted mistakes | |
 
-Old heads must open for ever. For that, keep `readOld`, skip records of kind 8 and the header's outage ballot, and convert a head by its record's date, or by its deadline if that date is not exact.
-Owners convert all keys after the finish, so that will serve only data that was never run at version 6.
+Old heads must open for ever. For that, keep `readOld`, skip records of kind 8 and the header's outage ballot, and convert a head by its record's date, or keep both of its ends if that date is not exact.
+Owners convert the other keys after the finish.

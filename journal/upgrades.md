@@ -57,3 +57,8 @@ On a quiet machine, under the whole rush on four cores, the same steps took 44 s
 
 **Removals in a mixed cluster were slow.** Twice a fault run with both releases gave up on a removal that was still moving after two minutes, at about 140 slots a second. Both were short of CPU, one with
 six nodes on two shared cores. No answer was wrong. The mix was [not the cause](moves.md#moves-on-starved-cores).
+
+## Two fields that do not wait for the finish
+
+A pulse's `usual` and a load's `calls` are sent at any version. Release 5 reads both messages with a plain `json.Unmarshal`, which skips them, and it neither stores nor passes on either message.
+They feed only the steward's measure of heat, which no node asks for before the finish. So a gate would change nothing.
