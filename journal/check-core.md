@@ -13,7 +13,7 @@ No run gave a wrong answer, a crash or a race.
 
 | Find | State |
 |---|---|
-| [A node outside a slot asks its late former owner](bugs/stranger-asks-a-late-former-owner.md), as in ed15fc2 | Open |
+| [A node outside a slot asks its late former owner](bugs/stranger-asks-a-late-former-owner.md), as in ed15fc2 | Mended |
 | A node that was late three times in a minute stayed benched for 80 s after it was sound, and `status --wait 60s` failed. A script that waits for health must allow for that. | [By design](late-owners.md) |
 
 **Ordinary faults do not test polls.** A build whose hub always answers with a count of zero passed 168,000 reads under pauses and flapping links. An owner that wakes hears of its successor at once, or has a write rejected.
@@ -51,8 +51,8 @@ Five nodes with a core each were saturated for 8 s each by one hot script, count
 29,000 fresh seeds passed: 3,000 from 7100000, 10,000 from 7200000, 8,000 from 7300000, and 4,000 each from 7400000 and 7500000. Seeds 7205109 and 7402144 take minutes: their links keep breaking, and 200 slots campaign anew each time.
 
 A story outside the project harmed a random minority of 3 to 9 nodes four times over, by CPU, loss, delay, narrow links, cuts, stalled disks or kills. From 5 s after each harm, the rest had to answer every request.
-Without narrow links and cuts, 8 seeds of 70 had errors, and with narrow links alone 5 of 70. One seed of another run was traced, to the find above. The rest were not, and some cannot be that, since every node was a member.
-The worst had 60 errors in 300 requests and no takeover: one node of five read 400 ms late, another had a fifth of a CPU, and the cluster had been idle. A guess is that a path of 300 ms and the wait for a heartbeat together excuse a round trip that no forwarded request survives.
+Without narrow links and cuts, 8 seeds of 70 had errors, and with narrow links alone 5 of 70. The first kind [was traced later](bugs/late-minority-fails-the-majority.md).
+The worst had 60 errors in 300 requests and no takeover: one node of five read 400 ms late, another had a fifth of a CPU, and the cluster had been idle.
 The simulator has no rule for far nodes. Of three real ones, a node 380 to 440 ms away had lost its slots after 14 s, and no write failed from then on. The time before that was not measured.
 
 ## The arguments

@@ -30,7 +30,7 @@ A benched node names no successors. So its slots go by the path of a death, the 
 | Remote nodes, with a verdict after 5 to 10 s | Lag, in under 2 s |
 | Clogged nodes, and the flag for a narrow link | Lag |
 | Races of padding, retrials and their debts | Lag, and terms that grow |
-| Detours round one narrow link | Nothing. Lanes let small requests pass there, but only once an upgrade is finished |
+| Detours round one narrow link | Lanes let small requests pass there, but only once an upgrade is finished. So detours [came back, with a simpler race](bugs/one-narrow-link-is-not-avoided.md#it-came-back) |
 
 That is about 370 lines, for about 260. It also mended [a restart beside a remote node](bugs/restart-beside-a-remote-node.md) and [a chain of links](bugs/chain-of-links-hides-an-owner.md).
 The stories of padding and detours went. Those in which a client is harmed remain, some in their form with lanes.
@@ -89,7 +89,6 @@ A wrong suspicion by a majority now takes all of a node's slots at once, and hea
 
 ## Left
 
-- A tester, which was a model, found that a node without a copy goes on forwarding to a late former owner for seconds.
 - One lossy link is not gone round. A complaint that leaves its peer unbenched would be the sign.
 - A key that fills any owner's uplink looks like a narrow uplink, and benches up to a minority in turn.
 - A steady delay of up to 300 ms counts as distance after 5 to 10 s, and is left to the map's rule for far nodes.

@@ -23,3 +23,19 @@ The tester's script had 92 errors among 372 small writes before, and none among 
 
 **Cost.** Each return to a link that is still narrow holds requests up for 0.3 to 0.4 s. A lost race costs the narrow place up to 0.1 s, and the rest before the next doubles up to 16 s.
 Five kinds of packet are new. Release 4 relays them and otherwise ignores them, so a detour needs both its ends upgraded.
+
+## It came back
+
+Detours were [deleted](../late-owners.md) when lanes came. But a link has no lane until `upgrade finish`, and a new node no longer answered release 5's probes. The same script, one run each:
+
+| Nodes, before the finish | Small writes that failed, without detours | With them again |
+|---|---|---|
+| Three of ed15fc2 | | 0 of 4,184 |
+| One upgraded | 98 of 383 | 0 of 3,913 |
+| Three upgraded | 99 of 340 | 0 of 3,621 |
+
+A detour at each complaint would need no race. But a complaint takes 0.8 s, by when requests have failed, and it cannot tell a narrow link from a narrow node with one busy link.
+
+So the race is back, in release 5's packets and in less than half of its code. It no longer judges uplinks, and needs no frame's size from the transport: a relay wins by taking 128 KiB there and back in 100 ms.
+That takes about 20 Mbit/s, where release 5 accepted a slower relay for a small frame. A node whose own links are a little faster than that may take a needless detour, if one frame needs over 200 ms.
+The race also starts for a neighbour that echoes nothing for 800 ms, which no lane helps.

@@ -1,6 +1,6 @@
 # A node outside a slot asks its late former owner
 
-**Open.** Found by a model that wrote none of the code, in a seeded story that gives random minorities slow links ([the check](../check-core.md)).
+Found by a model that wrote none of the code, in a seeded story that gives random minorities slow links ([the check](../check-core.md)).
 
 ## How it shows
 
@@ -20,9 +20,15 @@ Only members are told of a resignation or a new owner. Any other node keeps its 
 So the slot's next requests go there, until the first is turned away a round trip later. The node asks the members only when all its tries are back, which takes a second round trip. By then the first requests' 800 ms are over.
 It happens once for each slot and node.
 
-## What might mend it
+## The fix
 
-Neither was tried.
+| Rule | Errors in that run |
+|---|---|
+| None | 14 |
+| Ask the members once a request has waited 200 ms on a link that is as far behind | 1, 5, 1, all `UNKNOWN` |
+| Also forget the routes to a neighbour whose frames begin to say that it is unfit | 0, 0, 0 |
 
-- Forget the routes to a peer when its frames begin to say that it is unfit. That costs a question for each slot that it still owns. A link at rest would bring that news only with the first reply.
-- Ask the members at the first refusal. That saves little, since requests go to no new owner while the old one may still answer.
+The first rule alone sends pipelined writes again while they are in doubt, which cannot always be settled. The second alone misses nodes that share no slot with the late one, since their link is at rest.
+A member's answer is trusted for a second, so a far owner is not doubted at each request.
+
+`TestANodeOutsideASlotDoesNotWaitForItsLateFormerOwner` fails without either rule.

@@ -44,17 +44,20 @@ func TestAFailoverOverAThinLinkEndsAndFailsNoRequest(t *testing.T) {
 	})
 }
 
-// The headers that name it again need both other members.
+// The headers that name it again need both other members. With the slower links of its own, it is no way round the thin one.
 func TestARebootBesideAThinLinkFailsNoRequest(t *testing.T) {
-	tellOfAThinLink(t, 1500, func(w *world, n []*process, narrow func()) {
-		away := n[2].machine
-		away.powerOff()
-		w.runFor(5 * time.Second)
-		narrow()
-		away.boot()
-		untrusted := func(v slotView) bool { return !v.trusted }
-		w.serveUntil(30*time.Second, n[0], func() bool { return !slices.ContainsFunc(away.process.seen, untrusted) })
-	})
+	for _, perValue := range []time.Duration{0, 150 * time.Millisecond} {
+		tellOfAThinLink(t, 1500, func(w *world, n []*process, narrow func()) {
+			away := n[2].machine
+			away.powerOff()
+			w.runFor(5 * time.Second)
+			narrow()
+			w.narrow(perValue, touching(n[2]))
+			away.boot()
+			untrusted := func(v slotView) bool { return !v.trusted }
+			w.serveUntil(30*time.Second, n[0], func() bool { return !slices.ContainsFunc(away.process.seen, untrusted) })
+		})
+	}
 }
 
 func TestCreditGrowsOnALongWideLink(t *testing.T) {

@@ -310,3 +310,96 @@ func TestAMemberThatWasSilentIsCaughtUpOnlyWhereItMissedSomething(t *testing.T) 
 		w.expect(history.OK, w.askOfEach(n[0], w.keys, increment)...)
 	})
 }
+
+// At rest, the wait for a heartbeat could pass for a part of the round trip.
+func TestAnIdleOwnerThatIsTooFarForAForwardedRequestLosesItsSlots(t *testing.T) {
+	for trip := 360 * time.Millisecond; trip <= 440*time.Millisecond; trip += 20 * time.Millisecond {
+		tellOfOwners(t, 3, func(w *world, n []*process) {
+			for _, r := range w.routesWhere(func(r route) bool { return r.to == n[0].machine }) {
+				w.net.lag[r] = trip
+			}
+			w.awaitOwning(n[0], 0, 3*time.Second)
+			w.runFor(time.Second)
+			w.expectNoTakeover(20 * time.Second)
+			w.expectWithin(10*time.Millisecond, history.OK, w.askOfEach(n[1], w.keys, increment)...)
+			w.setRoundTrip(time.Millisecond)
+		})
+	}
+}
+
+// Only members are told of a new owner, and the former one is still heard.
+func TestANodeOutsideASlotDoesNotWaitForItsLateFormerOwner(t *testing.T) {
+	for _, lag := range []time.Duration{250 * time.Millisecond, 450 * time.Millisecond, 900 * time.Millisecond} {
+		// A neighbour hears that the owner is unfit. Any other node finds out by its first request.
+		for neighbour, limit := range map[bool]time.Duration{true: 10 * time.Millisecond, false: 400 * time.Millisecond} {
+			t.Run(fmt.Sprint(lag, neighbour), func(t *testing.T) {
+				tellWith(t, 4, 1, func(p *profile) { p.replicas, p.slots = 3, 2 }, func(w *world) {
+					w.setRoundTrip(time.Millisecond)
+					n := w.running()
+					third := n[2]
+					if neighbour {
+						third = n[0]
+					}
+					w.placeAtOnce(placement{{n[0].id, n[1].id, n[2].id}, {n[3].id, n[1].id, third.id}})
+					w.runFor(3 * time.Second)
+					w.expect(history.OK, w.ask(n[3], w.keys[0], increment))
+					for _, r := range w.routesWhere(func(r route) bool { return r.to == n[0].machine }) {
+						w.net.lag[r] = lag
+					}
+					w.runFor(5 * time.Second)
+					var writes []*attempt
+					for range 20 {
+						writes = append(writes, w.ask(n[3], w.keys[0], increment))
+						w.runFor(50 * time.Millisecond)
+					}
+					w.expectWithin(limit, history.OK, writes...)
+					w.setRoundTrip(time.Millisecond)
+				})
+			})
+		}
+	}
+}
+
+func TestALateOwnerLosesItsSlotsThoughItsLinksKeepEnding(t *testing.T) {
+	tellOfOwners(t, 3, func(w *world, n []*process) {
+		for _, r := range w.routesWhere(func(r route) bool { return r.to == n[0].machine }) {
+			w.net.lag[r] = 400 * time.Millisecond
+		}
+		var writes []*attempt
+		for i := range 50 {
+			for _, p := range n[1:] {
+				w.net.connect(n[0], p)
+			}
+			if w.runFor(150 * time.Millisecond); i >= 20 {
+				writes = append(writes, w.askOfEach(n[1], w.keys, increment)...)
+			}
+		}
+		w.expect(history.OK, writes...)
+		w.setRoundTrip(time.Millisecond)
+	})
+}
+
+func TestANewLinkDoesNotEndATermOnTheBench(t *testing.T) {
+	tellOfOwners(t, 3, func(w *world, n []*process) {
+		w.hum(n[1], 0)
+		mend := quarterOfACPU(w, n[0])
+		w.runFor(2 * time.Second)
+		mend()
+		w.runFor(3 * time.Second)
+		w.net.connect(n[0], n[2])
+		w.expectNoTakeover(2 * time.Second)
+	})
+}
+
+// Those links keep being replaced, and what is on its way is lost with them.
+func TestComplaintsReachALateOwnerThatMostOfItsLinksDoNot(t *testing.T) {
+	tellOfOwners(t, 5, func(w *world, n []*process) {
+		for _, p := range n[2:] {
+			w.net.lag[route{p.machine, n[0].machine}] = 400 * time.Millisecond
+		}
+		w.runFor(10 * time.Second)
+		w.awaitOwning(n[0], 0, 0)
+		w.expectWithin(10*time.Millisecond, history.OK, w.askOfEach(n[2], w.keys, increment)...)
+		w.setRoundTrip(time.Millisecond)
+	})
+}

@@ -42,6 +42,7 @@ func (n *Node) onNews(in *hub.Input) {
 	case hub.Link:
 		n.onLinkEvent(liveness.Event{Kind: in.Event, Peer: in.From, Incarnation: in.Incarnation})
 	case hub.Health:
+		n.router.HealthChanged(in.From)
 		n.balancer.LookSoon()
 		n.router.StirAll()
 	case hub.Lost:

@@ -56,6 +56,7 @@ func (r *Router) tickRoute(rt *route) {
 		r.recall(rt)
 	default:
 		r.keepInTouch(rt.sentTo)
+		r.doubtOwner(rt)
 	}
 	r.stir(rt)
 }

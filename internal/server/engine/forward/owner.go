@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
@@ -102,6 +103,18 @@ func (r *Router) answerQuestions(slot uint16, rt *route) {
 func (r *Router) ForgetOwner(slot uint16, epoch uint32) {
 	if rt := r.route(slot); rt.epoch == epoch {
 		rt.owner = nil
+	}
+}
+
+// HealthChanged forgets what an unfit peer owns of the slots that are not held here. It tells only their members when it resigns.
+func (r *Router) HealthChanged(p *quorum.Peer) {
+	if !r.Links.Health.Said(p).Has(frame.Unfit) {
+		return
+	}
+	for rt := range r.routes.Values {
+		if rt.owner == p && rt.sentTo == p && rt.inFlight == 0 && !r.Node.Slot(rt.slot).Held() {
+			rt.owner = nil
+		}
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	askAtLeastEvery = timing.IdleTick
 	// answersWithin is how long a member that knows the owner may take to say so.
 	answersWithin = 2 * askEvery
+	// doubtAfter leaves a request the time to go to another owner.
+	doubtAfter = timing.AnswerWithin / 4
 	// lapsesAfter ends a search that no request has kept up. The next one starts with an open mind.
 	lapsesAfter = 3 * askAtLeastEvery
 	// roundLasts is how long a failed search asks between rests. It leaves time for both corners.
@@ -34,6 +36,8 @@ const (
 type search struct {
 	// since is when it began, or when a member last named the owner.
 	since, askAt, lapsesAt time.Duration
+	// trustedUntil is set when a member names the owner, so that a far one is not doubted at each request.
+	trustedUntil time.Duration
 	// failed says that requests are refused until a member names the owner.
 	failed bool
 	// A failed search asks until roundEnds, and then not before restEnds. rest is the mean of that gap.
@@ -43,7 +47,7 @@ type search struct {
 func (s *search) running(now time.Duration) bool { return s != nil && now < s.lapsesAt }
 
 func (s *search) answered(now time.Duration) {
-	*s = search{since: now, askAt: s.askAt, lapsesAt: s.lapsesAt}
+	*s = search{since: now, askAt: s.askAt, lapsesAt: s.lapsesAt, trustedUntil: now + link.InterestLasts}
 }
 
 // SearchAfresh forgets all searches, because the slots may have other members now.
@@ -103,6 +107,18 @@ func (r *Router) askForOwner(rt *route) {
 		r.list(rt)
 	}
 	r.askMembers(rt)
+}
+
+// doubtOwner asks the members if a request has waited on a link that is behind. Only they are told when a late owner is replaced.
+func (r *Router) doubtOwner(rt *route) {
+	now := r.Clock.Awake
+	if r.Clock.Now-rt.first.transit.submitted < doubtAfter || rt.search != nil && now < rt.search.trustedUntil {
+		return
+	}
+	if !r.Node.Slot(rt.slot).Held() && now-r.Links.Answered(rt.sentTo) >= doubtAfter {
+		r.keepSearching(rt)
+		r.askMembers(rt)
+	}
 }
 
 func (r *Router) keepSearching(rt *route) *search {

@@ -27,6 +27,9 @@ const (
 type lags struct {
 	// unechoed are the frames that await an echo, oldest first.
 	unechoed fifo.Queue[departure]
+	// They have been measured from since on. A link that begins before keptUntil inherits them,
+	// or a peer whose links keep ending would never be late.
+	since, keptUntil time.Duration
 	// shift is the peer's last echo less its timestamp. That changes only when it has read another frame.
 	shift uint32
 	// windows is a ring, in which Detector.window is the open one. It includes the path, whose length may be learned late.
@@ -65,6 +68,7 @@ func (d *Detector) Echoed(from *quorum.Peer, prefix *frame.Prefix, trip time.Dur
 		return
 	}
 	d.noteWait(from)
+	d.NoteLag(from, trip-longestPath) // The wait for a heartbeat is no part of a round trip, and excuses none.
 	c.shift = shift
 	const rounding = 5 * time.Microsecond
 	for c.unechoed.Len() > 0 && c.unechoed.Nth(0).at <= now-trip+rounding {

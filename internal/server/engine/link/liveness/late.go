@@ -54,7 +54,7 @@ type bench struct {
 // couldOwn reports whether a neighbour could stand in for a late node. It must have been alive for long enough to tell.
 func (d *Detector) couldOwn(p *quorum.Peer) bool {
 	c := d.of(p)
-	return p.Alive && d.clock.Awake-c.aliveAt >= lagWindows/2*lagWindow && !c.flags.Has(frame.Unfit)
+	return p.Alive && d.clock.Awake-c.since >= lagWindows/2*lagWindow && !c.flags.Has(frame.Unfit)
 }
 
 func (d *Detector) findLate(neighbours []*quorum.Peer) {

@@ -166,7 +166,7 @@ func (d *Detector) AddNeighbour(p *quorum.Peer) (added bool) {
 	}
 	d.expect(p)
 	c := d.of(p)
-	c.neighbour, c.lags = true, lags{}
+	c.neighbour, c.lags = true, lags{since: c.aliveAt}
 	return true
 }
 

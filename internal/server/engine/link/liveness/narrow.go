@@ -29,6 +29,12 @@ func (d *Detector) HeldUp(p *quorum.Peer) bool {
 	return c.bytesAt > c.arrivedAt && now-c.bytesAt < UnheardAfter && now-c.arrivedAt >= 2*heartbeatAfter
 }
 
+// Stuck reports whether a peer's link is about to fail requests, though it works.
+func (d *Detector) Stuck(p *quorum.Peer) bool {
+	c := d.of(p)
+	return c.hopeless || d.HeldUp(p) && d.clock.Awake-c.arrivedAt >= UnheardAfter
+}
+
 // Carried is for a peer behind a relay, when either hop is held up. The peer's frame may be the one that takes so long.
 func (d *Detector) Carried(p *quorum.Peer) { d.of(p).carriedAt = d.clock.Awake }
 

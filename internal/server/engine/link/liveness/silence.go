@@ -73,7 +73,9 @@ func (d *Detector) Read(from *quorum.Peer, flags frame.Flags, delay time.Duratio
 func (d *Detector) Regain(p *quorum.Peer) {
 	c := d.of(p)
 	p.Alive, c.aliveAt = true, d.clock.Awake
-	c.lags, c.late, c.hopeless = lags{}, false, false
+	if d.clock.Awake >= c.keptUntil {
+		c.lags, c.late, c.hopeless = lags{since: d.clock.Awake}, false, false
+	}
 	d.watch(p)
 	d.emit(Regained, p)
 }
@@ -84,7 +86,12 @@ func (d *Detector) LinkOpened(p *quorum.Peer, incarnation uint64) {
 }
 
 // LinkBroken is for a peer whose link has ended.
-func (d *Detector) LinkBroken(p *quorum.Peer) { d.lose(p, Broken) }
+func (d *Detector) LinkBroken(p *quorum.Peer) {
+	if p.Alive {
+		d.of(p).keptUntil = d.clock.Awake + UnheardAfter
+	}
+	d.lose(p, Broken)
+}
 
 func (d *Detector) lose(p *quorum.Peer, how EventKind) {
 	if c := d.of(p); p.Alive && c.neighbour {

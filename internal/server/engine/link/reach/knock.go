@@ -93,12 +93,19 @@ func (ps *Paths) knockThroughGuide(l *path) {
 func (ps *Paths) knockThroughNeighbours(l *path) {
 	loud, first := l.knocks < loudKnocks, ps.nextNeighbour(l)
 	ps.knock(l, first)
-	for _, p := range ps.parts.Liveness.Watched() {
-		if relay := ps.of(p); loud && relay != first && ps.couldRelay(relay) {
-			ps.sendPacket(l, relay, false, ps.greeting(knock, l.offer))
-		}
+	if loud {
+		ps.sendThroughAll(l, first, ps.greeting(knock, l.offer))
 	}
 	ps.knockThroughGuide(l)
+}
+
+// sendThroughAll gives a packet to each neighbour that could relay it, but one.
+func (ps *Paths) sendThroughAll(l, but *path, body []byte) {
+	for _, p := range ps.parts.Liveness.Watched() {
+		if relay := ps.of(p); relay != but && ps.couldRelay(relay) {
+			ps.sendPacket(l, relay, false, body)
+		}
+	}
 }
 
 // nextNeighbour takes turns among the neighbours that could relay to a peer. It returns nil if none could.
@@ -106,7 +113,7 @@ func (ps *Paths) nextNeighbour(l *path) *path {
 	watched := ps.parts.Liveness.Watched()
 	for range watched {
 		l.rotation++
-		if relay := ps.of(watched[l.rotation%len(watched)]); ps.couldRelay(relay) {
+		if relay := ps.of(watched[l.rotation%len(watched)]); relay != l && ps.couldRelay(relay) {
 			return relay
 		}
 	}

@@ -60,6 +60,7 @@ type path struct {
 
 	tunnel
 	knocking
+	detouring
 	relaying
 }
 
@@ -94,9 +95,12 @@ func (ps *Paths) mayDial(l *path) bool {
 	return ps.parts.Liveness.Concerns(l.Peer) || ps.grid.inLine(ps.self.ID, l.ID)
 }
 
-// DialDirect asks for a direct link, unless it has just done so.
+// DialDirect asks for a direct link, unless it has just done so, or keeps to a detour.
 func (ps *Paths) DialDirect(p *quorum.Peer) {
-	if l := ps.of(p); ps.now() >= l.dialAt && !p.Decommissioned {
+	if l := ps.of(p); ps.now() >= l.dialAt && !p.Decommissioned && !ps.onDetour(l) {
+		if l.bypassed {
+			ps.HangUp, l.bypassed = append(ps.HangUp, p.ID), false
+		}
 		ps.Dial, l.dialAt = append(ps.Dial, p.ID), ps.now()+redialAfter
 	}
 }
@@ -104,7 +108,7 @@ func (ps *Paths) DialDirect(p *quorum.Peer) {
 // DirectUp follows the opening of a direct link.
 func (ps *Paths) DirectUp(p *quorum.Peer) {
 	l := ps.of(p)
-	l.offer = 0
+	l.offer, l.race, l.bypassed = 0, 0, false
 	ps.sendParked(l)
 }
 
@@ -143,6 +147,9 @@ func (ps *Paths) unlink(l *path) {
 func (ps *Paths) Complain(p *quorum.Peer) {
 	l := ps.of(p)
 	ps.sendPacket(l, cmp.Or(l.via, l), l.nested, ps.beginPacket(complaint, 0))
+	if ps.parts.Pacer.Shortest(p) == 0 { // This link has yet to carry anything both ways, and may end before it does.
+		ps.sendThroughAll(l, l, ps.beginPacket(complaint, 0))
+	}
 }
 
 // Improve is for each tick and each peer that is needed. It looks for a link if there is none, or for a better one.
@@ -155,5 +162,7 @@ func (ps *Paths) Improve(p *quorum.Peer) {
 		ps.DialDirect(p)
 	case l.via == nil && ps.parts.Liveness.Overdue(p) && ps.parts.Pacer.Calm():
 		ps.Seek(p)
+	case l.via == nil && ps.parts.Liveness.Stuck(p):
+		ps.beginRace(l)
 	}
 }

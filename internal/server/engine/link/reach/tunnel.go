@@ -13,7 +13,7 @@ import (
 // A tunnel is a link through a relay. It carries the same frames as a direct link,
 // and keeps the same contract by numbering them and ending at the first gap. Nodes
 // of a large cluster forward through tunnels, and any two nodes use one while they
-// cannot reach each other. A direct link always replaces it.
+// cannot reach each other, or as a detour. A direct link always replaces it.
 //
 // A forwarder that neither corner can take to an owner goes through another member of the slot.
 // That tunnel is nested in the forwarder's tunnel to the member, so it adds no link anywhere.
@@ -22,14 +22,17 @@ import (
 type packetKind byte
 
 const (
-	knock   packetKind = iota // incarnation, run
-	welcome                   // incarnation, run
-	carry                     // number, frame
-	hangUp                    // nothing
-	broken                    // nothing, and no id: it is the relay's own word
-	coming                    // nothing, and no id: it is the relay's word that a frame trickles in
-	// Release 5 has kinds on both sides of this one, which need no answer.
-	complaint packetKind = 8 // nothing, and no id
+	knock     packetKind = iota // incarnation, run
+	welcome                     // incarnation, run
+	carry                       // number, frame
+	hangUp                      // nothing
+	broken                      // nothing, and no id: it is the relay's own word
+	coming                      // nothing, and no id: it is the relay's word that a frame trickles in
+	probe                       // size, and perhaps padding
+	padding                     // as many bytes as the probe has asked for
+	complaint                   // nothing, and no id
+	detour                      // as knock
+	detoured                    // as welcome
 )
 
 type tunnel struct {
@@ -146,6 +149,8 @@ func (ps *Paths) OpenPacket() (arrival Arrival, found bool) {
 	case k.body.Err() != nil || k.from.Decommissioned || !ps.canCarry(k.via) || k.via.via == k.from:
 	case kind == complaint:
 		ps.parts.Liveness.Complained(k.from.Peer)
+	case kind >= probe && ps.direct(k.via):
+		arrival = ps.onDetourPacket(k.from, k.via, kind, id, &k.body)
 	case k.from == k.via:
 	case ps.direct(k.from) && !ps.parts.Liveness.Overdue(k.from.Peer):
 		// No tunnel is wanted while the direct link works, as far as this end knows.
