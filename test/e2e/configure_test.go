@@ -39,7 +39,8 @@ func TestReplicasGrowAndShrinkUnderLoadAndKills(t *testing.T) {
 		grid.Nodes[round].Kill()
 		load.awaitProgress()
 		powerCut(t, grid) // Slots of both sizes must serve unasked.
-		heal(t, grid)
+		must(t, grid.Start(t.Context()))
+		must(t, grid.WaitHealthy(t.Context(), 3*patience)) // Moves are paced under load.
 		expectCopies(t, grid, replicas)
 		for _, node := range grid.Nodes[2 : 2+replicas/2] {
 			node.Kill()

@@ -10,22 +10,17 @@ import (
 	"github.com/regrid/regrid/internal/wait"
 )
 
-// endGrowth has the steward end a rise of the replicas, once package growth says that it may.
-func (a *Agent) endGrowth(ctx context.Context) {
-	for rest := minRest; wait.For(ctx, rest); {
-		rest = minRest
-		r := a.file.Record()
-		if r.Map == nil || !r.Map.Growing() || !growth.Placed(r.Map) || !a.isSteward(ctx, r.Map) {
-			continue
-		}
-		rest += lap(r.Map)
-		survey := growth.Survey{
-			Slots: slotset.Set{}.Complement(), Nodes: everyNode(r.Map), GivenUp: growth.GivenUp(r.Map, r.Lost), Vouched: r.Map.Growth.Vouched,
-			Answers: growthCall.broadcast(ctx, a, inspectTimeout, r.Map.Base()),
-		}
-		if !survey.MayEnd() {
-			continue
-		}
+// endGrowth has the steward end a rise of the replicas, if package growth says that it may. It reports whether it has asked the nodes.
+func (a *Agent) endGrowth(ctx context.Context) (asked bool) {
+	r := a.file.Record()
+	if r.Map == nil || !growth.Due(r.Map, r.Lost) || !a.isSteward(ctx, r.Map) {
+		return false
+	}
+	survey := growth.Survey{
+		Slots: slotset.Set{}.Complement(), Nodes: everyNode(r.Map), GivenUp: growth.GivenUp(r.Map, r.Lost), Vouched: r.Map.Growth.Vouched,
+		Answers: growthCall.broadcast(ctx, a, inspectTimeout, r.Map.Base()),
+	}
+	if survey.MayEnd() {
 		err := a.edit(ctx, func(d *clustermap.Editor) error {
 			if d.Base() != r.Map.Base() {
 				return errMapChanged
@@ -35,6 +30,7 @@ func (a *Agent) endGrowth(ctx context.Context) {
 		})
 		a.config.Log.Info("every slot has its new members", "replicas", r.Map.Replicas, "on_the_operators_word", survey.Vouched, "error", err)
 	}
+	return true
 }
 
 // answerGrowth answers only once the map with that base, and all that it says of its slots, are on the disk.

@@ -22,10 +22,12 @@ const (
 )
 
 // steward does the map's chores: it takes out nodes that are lost or long dead,
-// and forgets those that have handed everything over.
+// notes or forgets those that have handed everything over, and ends a rise of the replicas.
 func (a *Agent) steward(ctx context.Context) {
 	for rest := minRest; wait.For(ctx, rest); {
-		rest = minRest
+		if rest = minRest; a.endGrowth(ctx) {
+			rest += lap(a.currentMap())
+		}
 		m, dead := a.currentMap(), a.reportedDead()
 		if m == nil || !a.hasChores(m, dead) || !a.isSteward(ctx, m) {
 			continue

@@ -28,6 +28,9 @@ const explorer = "../../explore"
 // consensus is the package of Paxos alone.
 const consensus = "../../../server/paxos"
 
+// agents is the package that runs the cluster.
+const agents = "../../../server/cluster"
+
 // hub is the package that joins shards to links.
 const hub = "../../../server/engine/hub"
 
@@ -336,6 +339,12 @@ var mistakes = []mistake{
 	{name: "a recovery by each holder alone, by search", story: "TestSmallWorlds/a_recovery", in: explorer, edits: []edit{recoverAlone}},
 	{name: "a permit although one other node is silent", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{
 		{"cluster/rescue/rescue.go", "len(s.unheard(c)) == 0 && c.most(isOnceTrusted)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(isOnceTrusted)"},
+	}},
+	{name: "a finish that leaves an absent node its links", story: "TestNoLinkLeadsFrom", in: agents, symptom: "may keep a link", edits: []edit{
+		{"cluster/upgrade.go", "madeAt < r.Finishing &&", "false &&"},
+	}},
+	{name: "an absent node that keeps its links after a finish", story: "TestNoLinkLeadsFrom", in: agents, symptom: "may keep a link", edits: []edit{
+		{"cluster/upgrade.go", "madeAt < r.Version() &&", "false &&"},
 	}},
 	{name: "a vacated node that excuses others", story: "TestSmallWorlds/a_permit$", in: explorer, edits: []edit{
 		{"cluster/rescue/rescue.go", "slices.Contains(s.Vacated, id)", "len(s.Vacated) > 0"},

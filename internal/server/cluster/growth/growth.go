@@ -76,8 +76,11 @@ func GivenUp(m *clustermap.Map, lost []engine.NodeID) bool {
 	return len(m.Removed)+len(m.Losses)+len(lost) > 0
 }
 
-// Placed reports whether the map holds no slot back with too few members. Until then a survey is in vain.
-func Placed(m *clustermap.Map) bool {
+// Due reports whether a survey could end a rise: it lacks no word, and the map holds no slot back with too few members.
+func Due(m *clustermap.Map, lost []engine.NodeID) bool {
+	if !m.Growing() || GivenUp(m, lost) && !m.Growth.Vouched {
+		return false
+	}
 	for slot := range uint16(engine.Slots) {
 		if engine.Small(len(m.Members(slot)), m.Replicas) {
 			return false
