@@ -122,6 +122,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [readiness.md](readiness.md) | What `/readyz` means, and what the status blames | |
 | [credentials.md](credentials.md) | Changing passwords and certificates while a node runs | |
 | [users.md](users.md) | Users, and rights by key | |
+| [replicas.md](replicas.md) | Changing the replicas and the retry window, and when old disks need the operator's word | |
+| [absent-nodes.md](absent-nodes.md) | What needs every node's answer, and how a finish and a permit do without some | |
 | [upgrades.md](upgrades.md) | Upgrading one node at a time, with a way back | |
 | [dropping-protocols.md](dropping-protocols.md) | Running only beside the last release, and raising older clusters once all their nodes are back | Raising by a majority, which left a lost write |
 | [import.md](import.md) | The ids and versions that an import must shut out | |

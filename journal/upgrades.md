@@ -37,7 +37,7 @@ restarts in the second before it hears the news waits for the gossip, which does
 - The disk is told before the engine, and raises its label before the next commit, so no new record lies under an old label.
 - The map's own `format` field carries the version, since 8df9e75 already refuses one that it does not know.
 - The identity file takes the map's format. Without that, the old binary would have called the file *damaged*, and advised emptying the directory.
-- `finish` needs a fresh answer from every node, and checks in the edit itself that no node has joined since. A node that goes back in that very moment is shut out, and loses nothing.
+- `finish` needed a fresh answer from every node ([no longer](absent-nodes.md)), and checks in the edit itself that no node has joined since. A node that goes back in that very moment is shut out, and loses nothing.
 - `init` refuses a founder of the old release, which could not read the first map.
 
 ## How it is checked
