@@ -200,3 +200,25 @@ func TestALongerPathIsNoOverload(t *testing.T) {
 		}
 	}
 }
+
+// On a busy host a request waits at each of its stages for a CPU, however few others there are.
+func TestStallsAreNoOverload(t *testing.T) {
+	const spell = 25 * time.Millisecond
+	m := newModel(capacity)
+	load := m.add(crowd{conns: 10, rate: capacity * 7 / 10})
+	m.run(time.Second)
+	m.stall(150 * time.Millisecond)
+	var all crowd
+	for range 10 * time.Second / spell {
+		m.path = time.Duration(2+m.random.IntN(50)) * tick
+		if m.random.IntN(8) == 0 {
+			m.stall(spell)
+		} else {
+			m.run(spell)
+		}
+		all.served, all.refused = append(all.served, load.served...), append(all.refused, load.refused...)
+	}
+	if !all.spared(3 * prompt) {
+		t.Errorf("%v; %+v", &all, m.gate.pacer)
+	}
+}

@@ -5,6 +5,9 @@ import "time"
 const (
 	// targetDelay is the queueing that the window allows, beyond twice the base delay.
 	targetDelay = 20 * time.Millisecond
+	// A queue's delay is steady. One that jumps from sample to sample comes from stalls, which a smaller window would
+	// not shorten. So the window allows at least swingsAllowed times the mean jump, over about swingSamples.
+	swingsAllowed, swingSamples = 5, 32
 	// longWait is more than a request waits for a worker and a step, on average, at a node that keeps up.
 	longWait = 15 * time.Millisecond
 	// standsAfter is how long a queue must last to be more than a burst. Stalls do not count.
@@ -36,6 +39,8 @@ type pacer struct {
 	rate float64
 	// base is the delay without queues, less the distance.
 	base, distance time.Duration
+	// delay is that of the last sample, and swing how far it usually is from the one before.
+	delay, swing time.Duration
 	// leastFor is how long the window, and about all that is in flight, has been minWindow.
 	leastFor time.Duration
 }
@@ -51,6 +56,7 @@ func (p *pacer) update(l *load, elapsed time.Duration, overloaded bool) {
 	}
 	if l.finished > 0 {
 		delay, forStep := mean(l.delay, l.finished), mean(l.queued, l.finished)
+		p.learnSwing(delay)
 		p.learnBase(max(delay-p.distance-forStep, 0), forStep, l.inFlight)
 		queued = queued || full && delay > p.target() || forStep+mean(l.unread, l.asked) > longWait
 	}
@@ -75,7 +81,15 @@ func (p *pacer) learnBase(delay, forStep time.Duration, inFlight int) {
 	p.base = min(p.base, delay)
 }
 
-func (p *pacer) target() time.Duration { return targetDelay + 2*(p.base+p.distance) }
+// learnSwing counts one long stall, such as a failover, for no more than a short one.
+func (p *pacer) learnSwing(delay time.Duration) {
+	p.swing += (min((delay-p.delay).Abs(), 2*targetDelay) - p.swing) / swingSamples
+	p.delay = delay
+}
+
+func (p *pacer) target() time.Duration {
+	return max(targetDelay, swingsAllowed*p.swing) + 2*(p.base+p.distance)
+}
 
 // window is what, by Little's law, takes the target time.
 func (p *pacer) window() int {
