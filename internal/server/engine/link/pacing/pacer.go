@@ -19,6 +19,8 @@ const (
 	widestGap = 100 * time.Millisecond
 	// shortPath is a round trip between processes of one machine.
 	shortPath = 250 * time.Microsecond
+	// framesPerTrip is how many a link without a standing queue may send in a round trip. See journal/machines.md.
+	framesPerTrip = 3
 	// calmQueue is the queue up to which a silent link is taken for a cut one.
 	calmQueue = 4 * harmlessQueue
 	// A paced link may save up for burstFrames, and never holds back fullFrame bytes.
@@ -188,10 +190,10 @@ func (pc *Pacer) Allowance(p *quorum.Peer, neighbour bool) time.Duration {
 func (pc *Pacer) Gap(p *quorum.Peer, neighbour bool) time.Duration {
 	l := pc.of(p)
 	gap := max(l.queue(), pc.queue) - harmlessQueue
-	// Queues that come and go leave no standing one. Pacing for them may cost only
-	// in proportion to the path's length, so a short path is left alone.
+	// Queues that come and go leave no standing one. They look like jitter, which fewer frames do
+	// not cure, so pacing for them may cost only a part of a round trip. A short path is left alone.
 	if l.shortest >= shortPath && !l.onTrial() {
-		gap = max(gap, min(2*(l.usual-l.base), 5*l.base))
+		gap = max(gap, min(l.usual-l.base, l.usual/framesPerTrip))
 	}
 	if l.crowded && !neighbour {
 		gap = max(gap, crowdedGap)

@@ -47,6 +47,19 @@ func TestQueuesThatComeAndGoPaceOnlyARealNetwork(t *testing.T) {
 	}
 }
 
+// A request waits for half a gap on its way to a member, and for as long on the way back.
+func TestPacingForJitterAddsLittleToARoundTrip(t *testing.T) {
+	for _, path := range []time.Duration{300 * time.Microsecond, 1400 * time.Microsecond, 60 * time.Millisecond} {
+		w := newWire(path)
+		for i := range 10_000 {
+			w.exchange(time.Millisecond, path+time.Duration(i%5)*path/2)
+		}
+		if gap, mean := w.gap(), 2*path; gap <= 0 || gap > mean*2/5 {
+			t.Errorf("round trips of about %v have a gap of %v", mean, gap)
+		}
+	}
+}
+
 func TestAFullFrameIsNotHeldBack(t *testing.T) {
 	w := newWire(time.Millisecond)
 	for range 250 {
