@@ -7,3 +7,4 @@
    Behind such a proxy, at 20,000 a second, the pacer took the jitter for a queue and left 4 ms between frames: the median was 1.79 times the floor, and 1.23 without that rule.
 2. **What breaks when fifteen servers carry the whole peak, and a zone is cut off, loses power and returns?** One machine has half their cores, and its generator is full at 600,000 a second.
    That takes fifteen servers of four cores and five generators, first for three minutes. The same machines say whether a shorter gap between frames also holds with eight neighbours.
+3. **Does a machine that loses a third of its CPUs still refuse, once admission allows for stalls?** Real-time noise on one machine showed a part of the collapse, but not the stalls of the network and the disk. The cluster is that of question 2.
