@@ -15,7 +15,11 @@ import (
 
 // tellOfOwners plays a story of nodes, each of which owns the slot of its number.
 func tellOfOwners(t *testing.T, nodes int, story func(w *world, n []*process), more ...func(*profile)) {
-	tellWith(t, nodes, 0, withSlots(nodes, more), func(w *world) {
+	tellOfOwnersSeeded(t, 1, nodes, story, more...)
+}
+
+func tellOfOwnersSeeded(t *testing.T, seed uint64, nodes int, story func(w *world, n []*process), more ...func(*profile)) {
+	tellSeeded(t, seed, nodes, 0, withSlots(nodes, more), func(w *world) {
 		w.addKeys(nodes)
 		w.setRoundTrip(time.Millisecond)
 		n := w.running()
@@ -76,14 +80,44 @@ func (w *world) losePacketsOn(matches func(route) bool) (mend func()) {
 	return func() { clear(w.net.loss) }
 }
 
+// loseEvenlyOn is losePacketsOn without the luck.
+func (w *world) loseEvenlyOn(matches func(route) bool) (mend func()) {
+	w.net.lossDue = map[route]float64{}
+	return w.losePacketsOn(matches)
+}
+
+// It is stalled for just under half of the time, so how soon a spell of more comes is a matter of luck.
+func TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		mean := expectWaits(t, 12, 2*time.Second, 10*time.Second, func(seed uint64) (took time.Duration) {
+			tellOfOwnersSeeded(t, seed, nodes, func(w *world, n []*process) {
+				w.hum(n[1], 0, 1, 2)
+				w.runFor(time.Second)
+				w.repairs = append(w.repairs, w.losePacketsOn(func(r route) bool {
+					return seed%2 == 0 && r.from == n[0].machine || seed%2 == 1 && r.to == n[0].machine
+				}))
+				began := w.now
+				w.runUntil(time.Minute, 10*time.Millisecond, func() bool {
+					return reportsAsSlow(n[1], n[0]) && slices.ContainsFunc(n[1:], func(p *process) bool { return p.seen[0].serving })
+				})
+				took = w.now - began
+			})
+			return took
+		})
+		if mean > 3*time.Second {
+			t.Errorf("among %d nodes it took %v on average", nodes, mean)
+		}
+	}
+}
+
 func TestAnOwnerThatAnswersLateLosesItsSlotsUntilItIsMended(t *testing.T) {
 	for name, harm := range map[string]func(*world, *process) (mend func()){
 		"short of CPU": quarterOfACPU,
 		"loses what it sends": func(w *world, p *process) func() {
-			return w.losePacketsOn(func(r route) bool { return r.from == p.machine })
+			return w.loseEvenlyOn(func(r route) bool { return r.from == p.machine })
 		},
 		"loses what it is sent": func(w *world, p *process) func() {
-			return w.losePacketsOn(func(r route) bool { return r.to == p.machine })
+			return w.loseEvenlyOn(func(r route) bool { return r.to == p.machine })
 		},
 		"falls seconds behind in reading": func(w *world, p *process) func() {
 			for _, r := range w.routesWhere(func(r route) bool { return r.to == p.machine }) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -58,6 +59,8 @@ type network struct {
 	byteCost map[route]time.Duration
 	// loss is the chance, on the routes that lose packets, that a frame and those behind it wait for one to be sent again.
 	loss map[route]float64
+	// lossDue, unless nil, spreads those losses evenly. It adds up each route's chances since its last.
+	lossDue map[route]float64
 	// narrowUntil is when the last frame that was sent on such a route arrives.
 	narrowUntil time.Duration
 	// frameCost, unless zero, is the time that each frame takes at a bottleneck which
@@ -81,12 +84,21 @@ func (n *network) blocked(from, to *process) bool {
 	return len(n.cuts) > 0 && n.cuts[route{from.machine, to.machine}] > 0
 }
 
+func (n *network) loses(r route) bool {
+	if n.lossDue == nil {
+		return n.chance(n.loss[r])
+	}
+	lost, due := math.Modf(n.lossDue[r] + n.loss[r])
+	n.lossDue[r] = due
+	return lost > 0
+}
+
 func (n *network) delay(from, to *process) time.Duration {
 	d := n.about(n.profile.latency)
 	if len(n.lag) > 0 {
 		d += n.lag[route{from.machine, to.machine}]
 	}
-	for wait := resendAfter; len(n.loss) > 0 && wait < time.Second && n.chance(n.loss[route{from.machine, to.machine}]); wait *= 2 {
+	for wait := resendAfter; len(n.loss) > 0 && wait < time.Second && n.loses(route{from.machine, to.machine}); wait *= 2 {
 		d += wait
 	}
 	if n.frameCost > 0 {
