@@ -132,9 +132,10 @@ func (o *Options) check() error {
 	case o.Duration < time.Second || o.Duration%time.Second != 0 || o.Warmup%time.Second != 0:
 		return errors.New("--duration and --warmup must be whole seconds, and --duration at least one")
 	}
-	return cmp.Or(o.checkShape(), o.checkCluster(), o.checkPart())
+	return cmp.Or(o.checkShape(), o.checkCluster())
 }
 
+// checkPart follows settleLoad, which may supply the rate.
 func (o *Options) checkPart() error {
 	switch {
 	case o.Part.Of == 0 && o.Record != "":
@@ -157,6 +158,8 @@ func (o *Options) checkShape() error {
 		return errors.New("--burst-for must be positive, and at most --burst-every")
 	case len(o.Overload) > 0 && (len(o.Rate) > 0 || o.Search > 0 || o.Burst > 0 || o.faultAt() > 0):
 		return errors.New("--overload sets its own rates, and has no --rate, --search, --burst or fault")
+	case o.Workload == WatchWorkload && (o.Part.Of > 0 || o.Record != ""):
+		return errors.New("the watch workload has no --part or --record")
 	case o.HangUp && !impatient:
 		return errors.New("--hang-up needs --impatient or --overload")
 	case o.Batch > 0 && o.Clients == 0:

@@ -50,7 +50,7 @@ func (o *Options) settle(m machine) (drive.Config, error) {
 	if o.local() && w.Rate > 0 {
 		w = shrink(w, min(float64(m.cores)/fullCores, 1), m.files*o.Nodes)
 	}
-	if err := o.settleLoad(&w); err != nil {
+	if err := cmp.Or(o.settleLoad(&w), o.checkPart()); err != nil {
 		return drive.Config{}, err
 	}
 	c := drive.Config{
