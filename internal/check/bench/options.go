@@ -44,6 +44,7 @@ type Options struct {
 	Merge   []string  `group:"Several machines" help:"Send nothing, and report the records of all parts as one load." placeholder:"FILE"`
 
 	Registers int           `group:"Keys" help:"Number of registers."`
+	Hot       int           `group:"Keys" help:"Number of hot counters in a rush. Default: 10."`
 	HotShare  *float64      `group:"Keys" help:"Share of the load that goes to hot registers. Default: two thirds of a rush, and up to a third of the peak." placeholder:"SHARE"`
 	Writes    *float64      `group:"Keys" help:"Share of operations that write." placeholder:"SHARE"`
 	ValueSize int           `group:"Keys" default:"65536" help:"Bytes in a large value."`

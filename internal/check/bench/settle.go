@@ -142,7 +142,7 @@ func (o *Options) workOptions(w work.Workload) work.Options {
 		KeySize: o.KeySize, SmallSize: o.SmallSize, MoveEvery: o.MoveEvery, LargeShare: largeShare,
 		Name: o.Workload, Registers: cmp.Or(o.Registers, w.Registers), HotShare: *cmp.Or(o.HotShare, &w.HotShare), Writes: *cmp.Or(o.Writes, &w.Writes),
 		ValueSize: o.ValueSize, Prefix: o.Prefix, Seed: *cmp.Or(o.Seed, &fresh),
-		Shared: o.Shared, Part: o.Part, Absent: o.NoPreload, Redis: o.System == "valkey",
+		Shared: o.Shared, Part: o.Part, Hot: o.Hot, Absent: o.NoPreload, Redis: o.System == "valkey",
 	}
 }
 

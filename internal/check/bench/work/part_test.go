@@ -49,3 +49,12 @@ func TestBadParts(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARushTakesMoreHotCounters(t *testing.T) {
+	for name, takes := range map[string]bool{"rush": true, "moving": false, "spread": false, Peak: false} {
+		plan, err := NewPlan(Options{Name: name, Registers: 1000, Hot: 100, ValueSize: stampSize, MoveEvery: time.Second, Part: Part{1, 4}})
+		if (err == nil) != takes || takes && plan.streams[0].count != 25 {
+			t.Errorf("%s: %v, %+v", name, err, plan)
+		}
+	}
+}

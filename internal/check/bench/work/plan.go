@@ -26,6 +26,8 @@ type Options struct {
 	HotShare  float64 `json:"hot_share"`
 	Writes    float64 `json:"write_share"`
 	ValueSize int     `json:"value_size"`
+	// Hot, unless 0, is how many hot counters a rush has in place of ten.
+	Hot int `json:"hot,omitempty"`
 	// KeySize and SmallSize are the lengths of keys and of small values. The zero
 	// Sizes leaves each at its shortest.
 	KeySize   Sizes `json:"key_size"`
@@ -114,6 +116,9 @@ func NewPlan(o Options) (*Plan, error) {
 		return nil, err
 	}
 	p := &Plan{Options: o, LargestValue: stampSize, streams: w.streams(o)}
+	if first := p.streams[0]; o.Hot > 0 && (first.groups[0].name != "hot" || first.spread != uniform) {
+		return nil, fmt.Errorf("workload %s has no --hot", o.Name)
+	}
 	if o.LargeShare > 0 {
 		p.addLarge()
 	}
@@ -140,6 +145,8 @@ func (o Options) check() error {
 	switch {
 	case o.Registers < 1 || o.Registers > maxRegisters:
 		return fmt.Errorf("--registers must be from 1 to %d", maxRegisters)
+	case o.Hot < 0 || o.Hot > o.Registers:
+		return errors.New("--hot must be from 1 to --registers")
 	case !(o.HotShare >= 0 && o.HotShare <= 1 && o.Writes >= 0 && o.Writes <= 1):
 		return errors.New("--hot-share and --writes must be from 0 to 1")
 	case o.ValueSize < stampSize || o.ValueSize > maxValue:

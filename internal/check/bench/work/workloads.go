@@ -85,16 +85,16 @@ var workloads = map[string]Workload{
 		Rate:  peakRate, Conns: peakConns, Pipeline: 1, Registers: peakRegisters, Writes: 0.5, HotShare: 1.0 / 3, streams: peak,
 	},
 	"rush": rush("ten hot counters, and Zipf traffic on surge multipliers, quotas, promo counters and leases", func(o Options) []stream {
-		return []stream{hot(o, hotRegisters, uniform), kestrel(o)}
+		return []stream{hot(o, cmp.Or(o.Hot, hotRegisters), uniform), kestrel(o)}
 	}),
 	"counters": rush("the rush with counters only, which other systems can run too", func(o Options) []stream {
-		return []stream{hot(o, hotRegisters, uniform), rest(o, group{"cold", plain})}
+		return []stream{hot(o, cmp.Or(o.Hot, hotRegisters), uniform), rest(o, group{"cold", plain})}
 	}),
 	"moving": rush("the rush, with other hot registers after each --move-every", func(o Options) []stream {
 		return []stream{hot(o, movingRegisters, moving), kestrel(o)}
 	}),
 	"mixed": rush("the rush, with one operation in a hundred on large values", func(o Options) []stream {
-		return []stream{hot(o, hotRegisters, uniform), kestrel(o), large(o, 0.01)}
+		return []stream{hot(o, cmp.Or(o.Hot, hotRegisters), uniform), kestrel(o), large(o, 0.01)}
 	}),
 	"values":  rush("reads and writes of small values, spread evenly", func(o Options) []stream { return only("value", small(o))(o) }),
 	"leases":  rush("leases read, acquired, renewed and released, spread evenly", only("lease", lease{})),
