@@ -208,11 +208,14 @@ func ParseCall(args [][]byte, buf []byte) (Parsed, error) {
 		return Parsed{}, errCallNotAllowed
 	}
 	p, err := s.Parse(args, buf, nil)
+	if err == nil && !p.NeedsAdmin {
+		return p, nil
+	}
 	switch _, inValkeyToo := errors.AsType[BadArgument](err); {
 	case p.NeedsAdmin:
 		return Parsed{}, errCallNotAllowed
-	case err == nil || inValkeyToo:
-		return p, err
+	case inValkeyToo:
+		return Parsed{}, err
 	case errors.Is(err, ErrCrossSlot):
 		return Parsed{}, ErrOtherKey
 	}

@@ -128,6 +128,9 @@ func (k *scriptKeys) add(r *Register, place op.Place) bool {
 }
 
 func (k *scriptKeys) placeOf(key []byte) op.Place {
+	if len(k.sorted) == 1 && bytes.Equal(key, k.sorted[0].key) { // as in most scripts
+		return k.sorted[0].place
+	}
 	i, found := slices.BinarySearchFunc(k.sorted, placedKey{key: key}, placedKey.compare)
 	if !found {
 		k.strayed = true
