@@ -38,6 +38,12 @@ var (
 		"ZREMRANGEBYRANK $key 0 0", "ZREMRANGEBYSCORE $key 0 1", "ZREMRANGEBYLEX $key - [a", "ZPOPMIN $key", "ZPOPMAX $key",
 		"LPUSH $key a", "RPUSH $key a ; LPOP $key", "LPUSHX $key a", "RPUSHX $key a", "LPOP $key", "RPOP $key", "LSET $key 0 b", "LREM $key 1 a", "LTRIM $key 1 -1",
 	}
+	jointCommands = []string{
+		"MSET $key 5 {$key} 5", "MSETNX {$key} $long {$key}+ 5", "DEL $key {$key}", "RENAME $key {$key}", "RENAMENX $key {$key} ; RENAME {$key} $key",
+		"COPY $key {$key}$serial", "INCRBY $key 0 ; INCRBY {$key} 0", "REG.SET {$key} 5 BOUND $key $token", "REG.DEL {$key} IFLEASE $key $token",
+		"SMOVE $key {$key} a", "LMOVE $key {$key} LEFT LEFT", "RPOPLPUSH $key $key", "SUNIONSTORE {$key} $key", "SINTERSTORE $key $key {$key}",
+		"SDIFFSTORE $key $key {$key}", "ZUNIONSTORE $key 1 $key", "ZINTERSTORE {$key} 1 $key", "ZDIFFSTORE $key 2 $key {$key}",
+	}
 	// idForms are in the words of the manual. A write without an id gets a lent one if it is forwarded.
 	idForms = []string{"none", "lent", "new ack~lane@", "same ack~lane@", "new lane:", "same lane:", "uuid"}
 )
@@ -259,11 +265,14 @@ func floods(commands []string) [][]floodWrite {
 }
 
 func TestNoCommandPassesTheCeiling(t *testing.T) {
-	keeping, deleting := floods(keepingCommands), floods(deletingCommands)
-	for i, writes := range slices.Concat(keeping, deleting, floods(collectionCommands)) {
+	keeping, deleting, collecting := floods(keepingCommands), floods(deletingCommands), floods(collectionCommands)
+	for i, writes := range slices.Concat(keeping, deleting, collecting, floods(jointCommands)) {
 		var extra []string
 		if i >= len(keeping)+len(deleting) {
 			extra = []string{"HSET %s a 5 b 5", "SADD %s a b c $long $long.", "ZADD %s 1 a 1 b 1 $long", "RPUSH %s a a a a a a a a"}
+		}
+		if i >= len(keeping)+len(deleting)+len(collecting) {
+			extra = append(extra, "MSET %s 5 {%[1]s} 5", "SADD %s a b ; SADD {%[1]s} c")
 		}
 		for _, seed := range []int{2 * i, 2*i + 1} {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -317,7 +326,7 @@ func TestOneLaneEmptiesAFullNodeWithoutRunningAnIDTwice(t *testing.T) {
 func TestTheFloodsHaveEveryWrite(t *testing.T) {
 	for _, spec := range command.Specs() {
 		uses := func(line string) bool { return strings.HasPrefix(line, strings.ToUpper(spec.Name)+" ") }
-		if spec.Write && spec.Name != "once" && !slices.ContainsFunc(slices.Concat(keepingCommands, deletingCommands, collectionCommands), uses) {
+		if spec.Write && spec.Name != "once" && !slices.ContainsFunc(slices.Concat(keepingCommands, deletingCommands, collectionCommands, jointCommands), uses) {
 			t.Errorf("no flood has %s", spec.Name)
 		}
 	}
