@@ -211,6 +211,8 @@ run_row() {
 	pipelined) bench 4 $registers $deep $(at 1000000) ;;
 	stepped) bench 4 $registers $deep --warmup 0s --rate "${rate:-$(for n in 3 6 10 15 20 25; do sized ${n}00000; done | paste -sd,)}" ;;
 	script) bench 2 script --callers $(sized 4096) ;;
+	promo) bench 4 promo $(at 100000) --warmup 1s ;;
+	promo-killed) bench 4 promo $(at 100000) --warmup 1s --kill-at $((seconds - 2))s --down-for 2s ;;
 	single) bench 4 single ;;
 	idle) bench 4 single --rate 1 ;;
 	edit) bench 4 edit ;;

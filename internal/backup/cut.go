@@ -102,7 +102,7 @@ func (r *reading) take(ctx context.Context, group *errgroup.Group, listed entry)
 	}
 	group.Go(func() error {
 		defer r.readers.Release(1)
-		reply, err := r.dump(ctx, listed.key)
+		reply, err := dumpWhole(func(options ...string) (any, error) { return r.dump(ctx, listed.key, options...) })
 		if err != nil || reply == nil { // nil: deleted since it was listed
 			return err
 		}

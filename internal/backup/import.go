@@ -165,15 +165,17 @@ func (im *importer) read(ctx context.Context, bound bool, send func(numbered) er
 			im.done.Add(1)
 			return nil
 		}
-		if err := im.room.Acquire(ctx, int64(len(r.value))); err != nil {
+		if err := im.room.Acquire(ctx, r.weight()); err != nil {
 			return err
 		}
 		return send(numbered{r, number})
 	})
 }
 
+func (r *register) weight() int64 { return int64(min(len(r.value), bytesInFlight)) }
+
 func (im *importer) restore(ctx context.Context, r numbered) error {
-	defer im.room.Release(int64(len(r.value)))
+	defer im.room.Release(r.weight())
 	var applied int64
 	err := im.receipts.retry(ctx, im.options.Progress, func() (err error) {
 		applied, err = im.write(ctx, &r.register)

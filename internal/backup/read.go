@@ -15,10 +15,11 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/server/collection"
 )
 
-// maxLine holds the largest register with every byte escaped as \u0000.
-const maxLine = 6*(client.MaxValue+2*client.MaxKey) + 1<<10
+// maxLine holds the largest register with every byte escaped as \u0000. Tests lower it.
+var maxLine = 6*(collection.MaxRestored+2*client.MaxKey) + 1<<10
 
 var strictly = json.RejectUnknownMembers(true)
 
@@ -29,6 +30,7 @@ var strictly = json.RejectUnknownMembers(true)
 func readLines(ctx context.Context, source io.Reader, visit func(number int, l *line) error) error {
 	lines := bufio.NewScanner(transform.NewReader(source, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, 256<<10), maxLine)
+	lines.Split(splitLongLines())
 	var l line
 	number := 1
 	for ; lines.Scan() && ctx.Err() == nil; number++ {
@@ -55,6 +57,19 @@ func readLines(ctx context.Context, source io.Reader, visit func(number int, l *
 		return atLine(number, fmt.Errorf("over %d bytes long; a line holds one register", maxLine))
 	}
 	return errors.Join(lines.Err(), context.Cause(ctx))
+}
+
+// splitLongLines is bufio.ScanLines, but does not search a line from its start again after each read.
+func splitLongLines() bufio.SplitFunc {
+	searched := 0
+	return func(data []byte, atEOF bool) (int, []byte, error) {
+		if !atEOF && bytes.IndexByte(data[searched:], '\n') < 0 {
+			searched = len(data)
+			return 0, nil, nil
+		}
+		searched = 0
+		return bufio.ScanLines(data, atEOF)
+	}
 }
 
 func atLine(number int, err error) error { return fmt.Errorf("line %d: %w", number, err) }

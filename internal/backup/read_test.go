@@ -213,3 +213,8 @@ func TestTheChecksumIsAsDocumentedAndCanBeLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestMain(m *testing.M) {
+	maxLine = 16 << 20
+	m.Run()
+}

@@ -22,6 +22,9 @@ func (im *importer) prepareFence(ctx context.Context, now int64) {
 
 // write returns 1 if it has restored the register, and 0 if it has kept the cluster's.
 func (im *importer) write(ctx context.Context, r *register) (applied int64, err error) {
+	if r.kind != op.String && len(r.value) > op.MaxValue {
+		return im.writeInPages(ctx, r)
+	}
 	var version int64
 	if im.fence != 0 && r.boundToken == 0 {
 		// Any failure is met again below, unless it was the script's own.
@@ -34,7 +37,12 @@ func (im *importer) write(ctx context.Context, r *register) (applied int64, err 
 			return applied, nil
 		}
 	}
-	reply, err := im.client.Exec(ctx, "REG.RESTORE", r.key, r.arguments(im.options.Overwrite)...)
+	return im.restoreWithID(ctx, r, r.arguments(im.options.Overwrite))
+}
+
+func (im *importer) restoreWithID(ctx context.Context, r *register, args []string) (applied int64, _ error) {
+	var version int64
+	reply, err := im.client.Exec(ctx, "REG.RESTORE", r.key, args...)
 	if err == nil && !unpack(reply, &applied, &version) {
 		err = unexpected("REG.RESTORE", reply)
 	}
@@ -50,10 +58,10 @@ func (im *importer) holds(ctx context.Context, r *register) bool {
 	return len(dump) > 1 && dump[1] == r.value
 }
 
-func (r *register) arguments(overwrite bool) []string {
+func (r *register) arguments(overwrite bool, page ...string) []string {
 	args := append(make([]string, 0, 6), decimal(r.version), r.value)
 	if r.kind != op.String {
-		args = append(args, "TYPE", r.kind.String())
+		args = append(append(args, "TYPE", r.kind.String()), page...)
 	}
 	if r.token != 0 {
 		args = append(args, "LEASE", decimal(r.token), decimal(r.ttl))

@@ -34,6 +34,9 @@ const (
 	OneKeyYet
 	CombinesTooMuch
 	CutEnded
+	RewritesTooMuch
+	NeedsPages
+	BeingRestored
 	faultEnd
 )
 
@@ -61,8 +64,12 @@ var faultTexts = [faultEnd][]byte{
 	Indexing:     []byte("TRYAGAIN the register's new owner is still indexing receipts as old as this id"),
 
 	WrongType:      []byte("WRONGTYPE Operation against a key holding the wrong kind of value"),
-	CollectionFull: []byte("ERR collection exceeds maximum allowed size (1 MiB, counting 8 more bytes for each member), so nothing was changed"),
+	CollectionFull: []byte("ERR collection exceeds maximum allowed size (64 MiB, and 1 MiB for a member, counting 8 more bytes for each), so nothing was changed"),
 	BadDump:        []byte("ERR the value is not the dump of a collection of that type"),
+
+	RewritesTooMuch: []byte("ERR the command would rewrite over 16 MiB of the collection, so nothing was changed; change at most 10,000 members at a time"),
+	NeedsPages:      []byte("ERR a collection of over 1 MiB cannot be dumped at once; use REG.DUMP key FROM cursor"),
+	BeingRestored:   []byte("ERR the collection is being imported; if the import was cut short, run it again or delete the key"),
 
 	TooManyKeys:     []byte("ERR an atomic command, transaction or script may name at most 1024 keys"),
 	ChangesTooMuch:  []byte("ERR an atomic change to several keys may write at most 2 MiB, so nothing was changed"),

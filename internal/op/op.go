@@ -124,7 +124,7 @@ const (
 	HasMin Flags = 1 << iota
 	HasMax
 	Saturate   // stop at a bound instead of refusing
-	AtEnd      // patch at the end of the value
+	AtEnd      // patch at the end of the value, or restore the last page
 	IfLasting  // set the expiry only if there is none
 	IfExpiring // only if there is one
 	IfLater    // only if that lengthens the register's life

@@ -187,6 +187,34 @@ func TestCollectionsSurviveExportAndImport(t *testing.T) {
 	}
 }
 
+func TestALargeSetSurvivesKillsExportAndImport(t *testing.T) {
+	t.Parallel()
+	const commands, each = 1000, 40
+	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup.jsonl")
+	source, target := found(t, local.Options{Nodes: 3}), found(t, local.Options{Nodes: 1})
+	from, to := dialClient(t, source).MemberSet("riders"), dialClient(t, target).MemberSet("riders")
+	throughKills(t, source, commands, 8, func(i int) error {
+		var riders []string
+		for k := range each {
+			riders = append(riders, fmt.Sprintf("%036d", i*each+k))
+		}
+		_, err := from.Add(ctx, riders...)
+		return err
+	})
+	runBackup(t, source, "exported 1 register", "export", file)
+	text, _ := os.ReadFile(file)
+	must(t, os.WriteFile(file, []byte(strings.Split(string(text), "\n")[1]), 0o600)) // With the end line, it would wait for the ids' dates.
+	runBackup(t, target, "restored 1 and kept 0", "import", "--partial", file)
+	runBackup(t, target, "restored 0 and kept 1", "import", "--partial", file)
+	sum := 0
+	for rider, err := range to.Scan(ctx) {
+		must(t, err)
+		n, _ := strconv.Atoi(rider)
+		sum += n + 1
+	}
+	same(t, sum, commands*each*(commands*each+1)/2)
+}
+
 func TestCollectionsAndSeveralKeysAreRefusedUntilTheUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}).With(binary)

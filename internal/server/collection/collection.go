@@ -16,11 +16,13 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// MaxSize bounds a collection: its members, values and scores, and elementBytes more for each member.
-// So its dump fits in a value.
 const (
-	MaxSize      = op.MaxValue
+	// MaxSize bounds a collection: its members, values and scores, and elementBytes more for each member.
+	// One member may take op.MaxValue of that, so that it fits in a reply.
+	MaxSize      = 64 << 20
 	elementBytes = 8
+	// maxRewritten bounds the leaves that one command changes, all of which go into one accept.
+	maxRewritten = 16 << 20
 )
 
 // ErrNotYet refuses collections before release.V6. It is no op.Fault, since a node of an earlier release may have to pass it on.
@@ -38,6 +40,11 @@ type Collection struct {
 	reply      []byte
 	key, value []byte
 	gathered   []element
+	// before is the state as it began, and replyEnd how long reply may get.
+	before   mark
+	replyEnd int
+	// largest is the size of the largest element that it has written.
+	largest int
 }
 
 type tally struct {
@@ -46,11 +53,17 @@ type tally struct {
 	arrivals uint64
 	// indexed is set for a sorted set that has entries by name; see index.go.
 	indexed bool
+	// partial is set while it is being restored in pages.
+	partial bool
 }
+
+// The flags of a root.
+const isIndexed, isPartial = 1, 2
 
 type mark struct {
 	tally
-	entries leaves.Mark
+	entries   leaves.Mark
+	rewritten int
 }
 
 var spare = sync.Pool{New: func() any { return new(Collection) }}
@@ -60,7 +73,9 @@ func Open(s leaves.Stored, random *rand.Rand) (_ *Collection, whole bool) {
 	c := spare.Get().(*Collection)
 	c.tally = tally{}
 	if r := wire.NewReader(s.Root); r.Len() > 0 {
-		c.size, c.arrivals, c.indexed = int(r.Uint32()), r.Uvarint(), r.Bool()
+		c.size, c.arrivals = int(r.Uint32()), r.Uvarint()
+		flags := r.Byte()
+		c.indexed, c.partial = flags&isIndexed != 0, flags&isPartial != 0
 		s.Root = r.Rest()
 	}
 	c.random = random
@@ -93,7 +108,7 @@ func (c *Collection) Settle() {
 	c.entries.Settle()
 }
 
-func (c *Collection) mark() mark { return mark{c.tally, c.entries.Mark()} }
+func (c *Collection) mark() mark { return mark{c.tally, c.entries.Mark(), c.entries.Rewritten} }
 
 func (c *Collection) undo(m mark) {
 	c.tally = m.tally
@@ -118,18 +133,14 @@ func (c *Collection) Run(o *op.Op, wrongType op.Fault, reply []byte) (_ []byte, 
 		return op.AppendFault(reply, op.Malformed), false
 	}
 	c.request, c.reply = request{kind: o.Type, args: args, options: command.options}, reply
-	before := c.mark()
-	err := c.perform(command, wrongType)
-	if len(c.reply)-len(reply) > op.MaxReply {
-		err = op.ReplyTooLong
-	}
-	if err != nil {
-		c.undo(before)
+	c.before, c.replyEnd, c.largest = c.mark(), len(reply)+op.MaxReply, 0
+	if err := c.perform(command, wrongType); err != nil {
+		c.undo(c.before)
 		c.reply = appendError(reply, err)
 	}
 	reply, c.reply = c.reply, nil
 	clear(args)
-	return reply, c.entries.ChangedSince(before.entries)
+	return reply, c.entries.ChangedSince(c.before.entries)
 }
 
 func (c *Collection) perform(command *Command, wrongType op.Fault) error {
@@ -141,13 +152,25 @@ func (c *Collection) perform(command *Command, wrongType op.Fault) error {
 	if wrongType != 0 {
 		return wrongType
 	}
+	if c.partial {
+		return op.BeingRestored
+	}
 	err := command.run(c)
-	c.dropIndexIfSmall()
-	if c.size > MaxSize {
+	switch {
+	case !c.replyFits():
+		return op.ReplyTooLong
+	case c.entries.Rewritten > c.mostRewritten():
+		return op.RewritesTooMuch
+	case c.size > max(MaxSize, c.before.size) || c.largest > op.MaxValue:
 		return op.CollectionFull
 	}
+	c.dropIndexIfSmall()
 	return err
 }
+
+// A command may stop half-way once it is past one of these two limits, since it is then undone.
+func (c *Collection) replyFits() bool    { return len(c.reply) <= c.replyEnd }
+func (c *Collection) mostRewritten() int { return c.before.rewritten + maxRewritten }
 
 func appendError(reply []byte, err error) []byte {
 	if fault, ok := err.(op.Fault); ok { //nolint:errorlint // None is wrapped.
@@ -165,7 +188,10 @@ func (c *Collection) TakeWork() (work time.Duration) {
 // Seal writes the leaves that have changed into a change, and appends the root, which belongs in the head.
 func (c *Collection) Seal(root []byte, change *table.Change, nextID func() table.Ballot) []byte {
 	root = binary.AppendUvarint(binary.AppendUvarint(root, uint64(c.size)), c.arrivals)
-	return c.entries.Seal(wire.AppendBool(root, c.indexed), change, nextID)
+	if root = wire.AppendBool(root, c.indexed); c.partial {
+		root[len(root)-1] |= isPartial
+	}
+	return c.entries.Seal(root, change, nextID)
 }
 
 // Close ends the work, sealed or not. The collection must not be used again.

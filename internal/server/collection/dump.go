@@ -18,16 +18,35 @@ import (
 
 func hasValues(kind op.Type) bool { return kind == op.Hash || kind == op.SortedSet }
 
-// Dump returns that of a collection of the given type.
-func (c *Collection) Dump(kind op.Type) []byte {
+// Dump returns that of a collection of the given type, unless it must go in pages.
+func (c *Collection) Dump(kind op.Type) ([]byte, op.Fault) {
+	switch {
+	case c.partial:
+		return nil, op.BeingRestored
+	case c.size > op.MaxValue:
+		return nil, op.NeedsPages
+	}
 	c.kind = kind
 	dump := make([]byte, 0, c.size)
 	for e := range c.all {
-		if dump = wire.AppendBytes(dump, e.member); hasValues(kind) {
-			dump = wire.AppendBytes(dump, e.value)
-		}
+		dump = appendDumped(dump, kind, e)
+	}
+	return dump, 0
+}
+
+func appendDumped(dump []byte, kind op.Type, e element) []byte {
+	if dump = wire.AppendBytes(dump, e.member); hasValues(kind) {
+		dump = wire.AppendBytes(dump, e.value)
 	}
 	return dump
+}
+
+func readElement(r *wire.Reader, kind op.Type) element {
+	e := element{member: r.Bytes()}
+	if hasValues(kind) {
+		e.value = r.Bytes()
+	}
+	return e
 }
 
 // Restore replaces the collection with a dump. A fault changes nothing.
@@ -55,16 +74,13 @@ func readDump(kind op.Type, dump []byte) (elements []element, size int, _ op.Fau
 		items /= 2
 	}
 	r := wire.NewReader(dump)
-	elements = make([]element, 0, min(items, MaxSize/elementBytes))
+	elements = make([]element, 0, items)
 	for r.Len() > 0 {
-		e := element{member: r.Bytes()}
-		if hasValues(kind) {
-			e.value = r.Bytes()
-		}
+		e := readElement(&r, kind)
 		if kind == op.SortedSet && !isScore(e.value) {
 			return nil, 0, op.BadDump
 		}
-		if size += e.size(); size > MaxSize {
+		if size += e.size(); size > MaxRestored || e.size() > op.MaxValue {
 			return nil, 0, op.CollectionFull
 		}
 		elements = append(elements, e)
@@ -173,7 +189,7 @@ func DumpOf(kind op.Type, items [][]byte) (dump []byte, _ error) {
 		dump = wire.AppendBytes(dump, item)
 	}
 	if _, _, fault := readDump(kind, dump); fault != 0 {
-		return nil, fmt.Errorf("the %v is over the limit of %d bytes", kind, MaxSize)
+		return nil, fmt.Errorf("the %v is over the limit of %d bytes, or a member over that of %d", kind, MaxSize, op.MaxValue)
 	}
 	return dump, nil
 }

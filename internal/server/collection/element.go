@@ -91,7 +91,7 @@ func (c *Collection) find(member []byte) (s sought) {
 
 // put adds a member, or gives it another value.
 func (c *Collection) put(s *sought, value []byte) {
-	c.size += len(value) - len(s.value)
+	c.size, c.largest = c.size+len(value)-len(s.value), max(c.largest, element{s.member, value, 0}.size())
 	if !s.place.Found {
 		c.size += s.size()
 	}

@@ -81,7 +81,7 @@ func (c *Collection) dropIndexIfSmall() {
 // unindex takes the members of some ranks out of the index.
 func (c *Collection) unindex(from, to int) {
 	if !c.worthAPass(to - from) {
-		for keys := c.copiedKeys(from, to); keys.Len() > 0; {
+		for keys := c.copiedKeys(from, to); keys.Len() > 0 && c.entries.Rewritten <= c.mostRewritten(); {
 			c.entries.Delete(c.find(keys.Bytes()[scoreBytes:]).place)
 		}
 		return
@@ -90,7 +90,7 @@ func (c *Collection) unindex(from, to int) {
 	last, _ := c.entryAt(to - 1)
 	first, last = bytes.Clone(first), bytes.Clone(last)
 	lowest, highest := binary.BigEndian.Uint64(first), binary.BigEndian.Uint64(last)
-	c.entries.DeleteFunc(c.length(), c.entries.Len(), func(key, score []byte) bool {
+	c.entries.DeleteFunc(c.length(), c.entries.Len(), c.mostRewritten(), func(key, score []byte) bool {
 		if order := binary.BigEndian.Uint64(score); order < lowest || order > highest {
 			return false
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/regrid/regrid/internal/op"
 )
@@ -39,7 +38,8 @@ func (c *Collection) push() error {
 	for _, member := range c.args {
 		position += uint64(step)
 		c.putEntry(c.positionKey(position), member)
-		c.size += element{member: member}.size()
+		size := element{member: member}.size()
+		c.size, c.largest = c.size+size, max(c.largest, size)
 	}
 	return c.replyInt(c.length())
 }
@@ -95,7 +95,7 @@ func (c *Collection) lset() error {
 		return err
 	}
 	key, old := c.entryAt(rank)
-	c.size += len(c.args[1]) - len(old)
+	c.size, c.largest = c.size+len(c.args[1])-len(old), element{member: c.args[1]}.size()
 	c.putEntry(key, c.args[1])
 	return c.replyOK()
 }
@@ -144,41 +144,44 @@ func parseSearch(r *request) (err error) {
 	return err
 }
 
-// search returns the ranks of an element, in the order found. A count or a reach of zero is no limit.
-func (c *Collection) search(member []byte) (ranks []int) {
-	rank, step, seen := 0, 1, int64(0)
+// search visits the ranks of an element in the order found, while visit returns true. A count or a reach of zero is no limit.
+func (c *Collection) search(member []byte, visit func(rank int) bool) (found int) {
+	rank, step, seen, more := 0, 1, int64(0), true
 	if c.has(backward) {
 		rank, step = c.length()-1, -1
 	}
 	c.walk(0, c.length(), c.has(backward), func(e element) bool {
 		if bytes.Equal(e.member, member) {
 			if c.offset--; c.offset < 0 {
-				ranks = append(ranks, rank)
+				found, more = found+1, visit(rank)
 			}
 		}
 		rank, seen = rank+step, seen+1
-		return seen != c.reach && (c.count == 0 || int64(len(ranks)) < c.count)
+		return more && seen != c.reach && (c.count == 0 || int64(found) < c.count)
 	})
-	return ranks
+	return found
 }
 
 func (c *Collection) lpos() error {
-	ranks := c.search(c.args[0])
-	if len(ranks) == 0 && !c.has(listed) {
+	c.value = c.value[:0]
+	found := c.search(c.args[0], func(rank int) bool {
+		c.value = op.AppendInt(c.value, int64(rank))
+		return len(c.value) <= op.MaxReply
+	})
+	if found == 0 && !c.has(listed) {
 		return c.replyNil()
 	}
-	c.startIfListed(len(ranks))
-	for _, rank := range ranks {
-		c.reply = op.AppendInt(c.reply, int64(rank))
-	}
-	return nil
+	c.startIfListed(found)
+	return c.replyWith(append(c.reply, c.value...))
 }
 
 func (c *Collection) lrem() error {
-	ranks := c.search(c.args[1])
-	if len(ranks) > 0 {
-		c.size -= len(ranks) * element{member: c.args[1]}.size()
-		c.entries.DeleteFunc(slices.Min(ranks), slices.Max(ranks)+1, func(_, value []byte) bool { return bytes.Equal(value, c.args[1]) })
-	}
-	return c.replyInt(len(ranks))
+	from, to := c.length(), 0
+	found := c.search(c.args[1], func(rank int) bool {
+		from, to = min(from, rank), max(to, rank+1)
+		return true
+	})
+	c.size -= found * element{member: c.args[1]}.size()
+	c.entries.DeleteFunc(from, to, c.mostRewritten(), func(_, value []byte) bool { return bytes.Equal(value, c.args[1]) })
+	return c.replyInt(found)
 }

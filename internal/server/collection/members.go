@@ -27,9 +27,8 @@ func (c *Collection) contains() error {
 
 func (c *Collection) values() error {
 	c.startIfListed(len(c.args))
-	start := len(c.reply)
 	for _, member := range c.args {
-		if len(c.reply)-start > op.MaxReply {
+		if !c.replyFits() {
 			return op.ReplyTooLong
 		}
 		if s := c.find(member); s.place.Found {
@@ -68,8 +67,9 @@ func (c *Collection) takeEnd(count int) {
 	if c.has(backward) {
 		from, to = c.length()-count, c.length()
 	}
-	c.walk(from, to, c.has(backward), c.addElement)
-	c.cut(from, to)
+	if c.walk(from, to, c.has(backward), c.addElement); c.replyFits() {
+		c.cut(from, to)
+	}
 }
 
 // available returns how many of the members asked for there are.
@@ -97,7 +97,7 @@ func (c *Collection) startIfListed(count int) {
 	}
 }
 
-// addElement returns true, to go on with a walk.
+// addElement reports whether to go on with a walk.
 func (c *Collection) addElement(e element) bool {
 	if !c.has(noMembers) {
 		c.reply = op.AppendText(c.reply, op.Bulk, e.member)
@@ -105,7 +105,7 @@ func (c *Collection) addElement(e element) bool {
 	if c.has(withValues) {
 		c.addValue(e.value)
 	}
-	return true
+	return c.replyFits()
 }
 
 func (c *Collection) addValue(value []byte) {

@@ -4,17 +4,30 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/regrid/regrid/internal/op"
 )
 
-// maxRepeats bounds the draws of a command that may return a member many times.
-const maxRepeats = 1 << 16
+const (
+	// maxRepeats bounds the draws of a command that may return a member many times.
+	maxRepeats = 1 << 16
+	// Of more than mostGathered members, each draw takes a search, and maxDraws bounds those.
+	mostGathered, maxDraws = 1 << 17, 10_000
+)
 
 var (
 	errDrawRange  = errors.New("ERR value is out of range")
 	errManyRepeat = fmt.Errorf("ERR a negative count may draw at most %d members", maxRepeats)
+	errManyDraws  = fmt.Errorf("ERR at most %d members can be drawn at once from over %d", maxDraws, mostGathered)
 )
+
+func (c *Collection) drawsTooMany(count int) bool {
+	return count > maxDraws && c.length() > mostGathered
+}
+func (c *Collection) worthGathering(count int) bool {
+	return c.worthAPass(count) && c.length() <= mostGathered
+}
 
 func parseDraw(r *request) (err error) {
 	if r.count = 1; len(r.args) == 0 {
@@ -49,14 +62,14 @@ func (c *Collection) randomMembers() error {
 	switch {
 	case c.length() == 0 && !c.has(listed):
 		return c.replyNil()
+	case c.drawsTooMany(int(max(c.count, -c.count))):
+		return errManyDraws
 	case c.length() > 0 && c.count < 0:
 		return c.drawWithRepeats(-c.count)
 	}
 	drawn := c.drawDistinct(max(c.available(), 0))
 	c.startIfListed(len(drawn))
-	for _, e := range drawn {
-		c.addElement(e)
-	}
+	slices.Values(drawn)(c.addElement)
 	return nil
 }
 
@@ -65,13 +78,13 @@ func (c *Collection) drawWithRepeats(count int64) error {
 		return errManyRepeat
 	}
 	at := c.at
-	if c.worthAPass(int(count)) {
+	if c.worthGathering(int(count)) {
 		all := c.gather()
 		at = func(rank int) element { return all[rank] }
 	}
 	c.spend(int(count), scoreWork)
 	c.startElements(int(count))
-	for start := len(c.reply); count > 0 && len(c.reply)-start <= op.MaxReply; count-- {
+	for ; count > 0 && c.replyFits(); count-- {
 		c.addElement(at(c.random.IntN(c.length())))
 	}
 	return nil
@@ -79,7 +92,7 @@ func (c *Collection) drawWithRepeats(count int64) error {
 
 // drawDistinct returns so many of the elements. They last until the next change.
 func (c *Collection) drawDistinct(count int) []element {
-	if c.worthAPass(count) {
+	if c.worthGathering(count) {
 		all := c.gather()
 		for i := range count {
 			k := i + c.random.IntN(len(all)-i)

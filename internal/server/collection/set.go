@@ -23,18 +23,23 @@ func (c *Collection) spop() error {
 	} else if count == 0 {
 		return c.replyNil()
 	}
+	if c.drawsTooMany(count) {
+		return errManyDraws
+	}
 	if count == c.length() {
 		c.all(c.addElement)
 		c.Clear()
 		return nil
 	}
-	if c.worthAPass(count) {
+	if c.worthGathering(count) {
 		c.popInOnePass(count)
 		return nil
 	}
 	drawn := c.drawDistinct(count)
 	for i, e := range drawn {
-		c.addElement(e)
+		if !c.addElement(e) {
+			return nil
+		}
 		drawn[i].member = bytes.Clone(e.member)
 	}
 	for _, e := range drawn {
@@ -46,8 +51,8 @@ func (c *Collection) spop() error {
 // popInOnePass takes each member with the chance that is still needed.
 func (c *Collection) popInOnePass(wanted int) {
 	unseen := c.length()
-	c.entries.DeleteFunc(0, unseen, func(key, value []byte) bool {
-		taken := c.random.IntN(unseen) < wanted
+	c.entries.DeleteFunc(0, unseen, c.mostRewritten(), func(key, value []byte) bool {
+		taken := c.random.IntN(unseen) < wanted && c.replyFits()
 		if unseen--; taken {
 			e := c.decode(key, value)
 			c.addElement(e)

@@ -2,6 +2,7 @@ package command
 
 import (
 	"math"
+	"strconv"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
@@ -157,6 +158,15 @@ func parseRaiseFloor(o op.Op, args [][]byte) (op.Op, error) {
 	return o, err
 }
 
+// setCursor makes a dump or a restore that of a page.
+func setCursor(o *op.Op, arg []byte) error {
+	cursor, err := strconv.ParseUint(string(arg), 10, 64)
+	if o.Min, o.Flags = int64(cursor), o.Flags|op.HasMin; err != nil {
+		return op.NotInteger
+	}
+	return nil
+}
+
 func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
 	o.Value = args[1]
 	args, err := parseRestoredVersion(&o, args[0], args[2:])
@@ -172,6 +182,12 @@ func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
 	}
 	if len(args) >= 2 && Is(args[0], "type") {
 		o.Type, args = op.TypeNamed(args[1]), args[2:]
+	}
+	if len(args) >= 3 && Is(args[0], "page") && o.Type != op.String && (Is(args[2], "more") || Is(args[2], "last")) {
+		if Is(args[2], "last") {
+			o.Flags |= op.AtEnd
+		}
+		err, args = setCursor(&o, args[1]), args[3:]
 	}
 	switch {
 	case err != nil:

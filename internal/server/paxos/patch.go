@@ -151,16 +151,22 @@ func (s *Slot) describePatch(r table.Record, since table.Ballot, room int, p *ms
 	if p.Timed {
 		p.Age = s.ageOf(r)
 	}
+	parts, mostKept := s.registers.Parts(r), s.node.limits.Page.Parts
 	p.Kept, room = p.Kept[:0], room-len(p.Head)
-	s.registers.Parts(r).Ascend(table.Ballot{}, func(part table.Part) bool {
-		if !since.Less(part.ID) {
-			p.Kept = append(p.Kept, part.ID)
-		} else if room -= len(part.Data); room >= 0 {
-			p.Add = append(p.Add, part)
-		}
-		return room >= 0 && len(p.Kept) <= s.node.limits.Page.Parts
+	parts.Ascend(table.Ballot{Epoch: since.Epoch, Seq: since.Seq + 1}, func(part table.Part) bool {
+		p.Add, room = append(p.Add, part), room-len(part.Data)
+		return room >= 0
 	})
-	return room >= 0 && len(p.Kept) <= s.node.limits.Page.Parts
+	if parts.Len()-len(p.Add) > mostKept {
+		p.Drop = parts.AppendRecentDrops(p.Drop)
+		return room >= 0 && s.node.Matching && len(p.Drop) > 0
+	}
+	parts.DescendFrom(since, func(part table.Part) bool {
+		p.Kept = append(p.Kept, part.ID)
+		return true
+	})
+	slices.Reverse(p.Kept)
+	return room >= 0
 }
 
 // acceptPatches stores under a ballot those of the states that are not held already. As ever, a
@@ -177,12 +183,13 @@ func (s *Slot) acceptPatch(p *msg.Patch, ballot table.Ballot) bool {
 	if held.FirstBallot() == p.FirstBallot {
 		return true
 	}
-	p.Drop = p.Drop[:0]
-	s.registers.Parts(held).Ascend(table.Ballot{}, func(part table.Part) bool {
-		if _, kept := slices.BinarySearchFunc(p.Kept, part.ID, table.Ballot.Compare); !kept && p.Sum != 0 {
-			p.Drop = append(p.Drop, part.ID)
-		}
-		return true
-	})
+	if len(p.Drop) == 0 && p.Sum != 0 {
+		s.registers.Parts(held).Ascend(table.Ballot{}, func(part table.Part) bool {
+			if _, kept := slices.BinarySearchFunc(p.Kept, part.ID, table.Ballot.Compare); !kept {
+				p.Drop = append(p.Drop, part.ID)
+			}
+			return true
+		})
+	}
 	return s.acceptAs(p.Change, ballot)
 }

@@ -114,6 +114,25 @@ func TestATakeoverAdoptsALaggardsLastAcceptsWithoutAListing(t *testing.T) {
 	owner.expectValue("9", "missed")
 }
 
+func TestATakeoverPatchesACollectionOfMorePartsThanItCouldList(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	owner, change := c.nodes[1], table.Change{Key: key("set"), Head: []byte("head")}
+	for range 3000 {
+		change.Add = append(change.Add, table.Part{ID: owner.leader().NextID(), Data: []byte{table.LeafKind}})
+	}
+	owner.leader().Propose(&change, table.HashOf(change.Key))
+	c.run()
+	c.hold(1, 2)
+	change.Head, change.Drop = []byte("last"), []table.Ballot{change.Add[1500].ID}
+	change.Add = []table.Part{{ID: owner.leader().NextID(), Data: []byte{table.LeafKind}}}
+	owner.leader().Propose(&change, table.HashOf(change.Key))
+	c.run()
+	c.isolate(1)
+	c.nodes[3].Matching = true
+	c.onMail = func(_ route, e msg.Envelope, _ msg.Body) { c.expect(e.Kind != msg.KindList, "the slot is listed") }
+	c.elect(2).expectValue("set", "last")
+}
+
 func TestALaggardLeavesTheTakeoverToAMemberThatHasTheSlot(t *testing.T) {
 	c := withLaggard(t, 3, nil)
 	c.isolate(1)

@@ -103,7 +103,7 @@ func (b *receipts) dropAcknowledgedPacks(limit int) {
 	from := c.hand.Max(c.firstPack)
 	atFirst := from == c.firstPack
 	c.hand = table.Ballot{}
-	b.parts.Ascend(from, func(part table.Part) bool {
+	b.parts.AscendOthers(from, func(part table.Part) bool {
 		p := asPack(part.Data)
 		if p == nil || aged > 0 && part.ID.Compare(b.leaving[aged-1].ID) <= 0 {
 			return true

@@ -15,7 +15,7 @@ func (r *Register) restore(o *op.Op) (bool, op.Fault) {
 	}
 	if o.Type == op.String {
 		r.set(o)
-	} else if fault := r.setMembers(o); fault != 0 {
+	} else if applied, fault := r.setMembers(o); !applied {
 		return false, fault
 	}
 	r.version = max(r.version, o.Version)

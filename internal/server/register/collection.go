@@ -1,6 +1,8 @@
 package register
 
 import (
+	"strconv"
+
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/server/collection/leaves"
@@ -68,27 +70,53 @@ func (r *Register) dropMembers() {
 	r.kind, r.collected, r.work = op.String, 0, r.work+m.TakeWork()
 }
 
-// setMembers is set for a restored collection.
-func (r *Register) setMembers(o *op.Op) op.Fault {
+// setMembers is set for a restored collection, or a page of one. It refuses a page that is out of turn.
+func (r *Register) setMembers(o *op.Op) (applied bool, fault op.Fault) {
 	m := r.openMembers()
-	fault := m.Restore(o.Type, o.Value)
+	switch {
+	case !isPage(o):
+		fault = m.Restore(o.Type, o.Value)
+	case o.Min == 0 || r.kind == o.Type && m.Follows(o.Min):
+		fault = m.RestorePage(o.Type, o.Value, o.Min == 0, o.Flags&op.AtEnd != 0)
+	default:
+		return false, 0
+	}
 	if r.work += m.TakeWork(); fault == 0 {
 		r.touch()
 		r.hold(r.buffer[:0])
 		r.kind, r.collected = o.Type, int32(m.Size())
 		r.endSet(o)
 	}
-	return fault
+	return fault == 0, fault
 }
 
-// dumped returns the value as REG.DUMP gives it.
-func (r *Register) dumped() []byte {
-	if r.kind == op.String {
-		return r.value
+// isPage reports whether a dump or a restore has a cursor, in Min.
+func isPage(o *op.Op) bool { return o.Flags&op.HasMin != 0 }
+
+// partial reports whether the register is a collection that awaits more pages. To a restore, and to a dump in pages, it is absent.
+func (r *Register) partial() bool { return r.kind != op.String && r.members.Partial() }
+
+// appendDumped appends the reply to REG.DUMP. A page comes after the next cursor.
+func (r *Register) appendDumped(reply []byte, o *op.Op) []byte {
+	value, next, fault := r.value, uint64(0), op.Fault(0)
+	switch {
+	case !r.present || isPage(o) && r.partial():
+		return op.AppendNil(reply)
+	case r.kind == op.String:
+	case isPage(o):
+		value, next = r.members.DumpPage(r.kind, uint64(o.Min))
+		r.work += r.members.TakeWork()
+	default:
+		value, fault = r.members.Dump(r.kind)
+		r.work += r.members.TakeWork()
 	}
-	dump := r.members.Dump(r.kind)
-	r.work += r.members.TakeWork()
-	return dump
+	if fault != 0 {
+		return op.AppendFault(reply, fault)
+	}
+	if isPage(o) {
+		reply = op.AppendText(op.AppendArray(reply, 2), op.Bulk, strconv.FormatUint(next, 10))
+	}
+	return r.appendDump(reply, value, &r.env)
 }
 
 // needsString reports whether a collection refuses an operation. A plain set replaces it, and MGET reads it as absent.

@@ -137,7 +137,7 @@ func (h *host) Call(args [][]byte) (reply []byte, work time.Duration, err error)
 		return nil, 0, collection.ErrNotYet
 	}
 	h.reply, work = r.runCounted(&o, h.reply[:0])
-	if op.IsFault(h.reply, op.TooLong, op.CollectionFull, op.ReplyTooLong, op.CombinesTooMuch, op.OneKeyYet) { // Redis's limits are higher
+	if op.IsFault(h.reply, op.TooLong, op.CollectionFull, op.RewritesTooMuch, op.ReplyTooLong, op.CombinesTooMuch, op.OneKeyYet) { // Redis's limits are higher
 		refusal, _ := op.ParseReply(h.reply)
 		r.work += work
 		return nil, 0, refusal.Err()

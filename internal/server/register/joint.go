@@ -73,6 +73,8 @@ func (h *host) Input(key op.Place, kind op.Type) (in collection.Input, _ error) 
 		return in, op.HeldLease
 	case r.present && r.kind != op.PlainSet && r.kind != kind:
 		return in, op.WrongType
+	case r.partial():
+		return in, op.BeingRestored
 	default:
 		return collection.Input{Collection: r.openMembers(), Kind: r.kind}, nil
 	}

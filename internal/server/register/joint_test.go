@@ -13,6 +13,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/server/command"
 )
 
@@ -236,7 +237,10 @@ func TestAScriptUsesOnlyItsOwnKeysOfATransaction(t *testing.T) {
 
 func TestLimitsOnSeveralKeysChangeNothing(t *testing.T) {
 	g, large := newTagged(t), strings.Repeat("x", op.MaxValue-8)
-	g.expect("RPUSH #full "+large+" -> 1", "RPUSH #list x -> 1", "RPOPLPUSH #list #full -> -ERR collection exceeds", "LLEN #list -> 1",
+	for i := range collection.MaxSize / op.MaxValue {
+		g.expect("RPUSH #full " + large + " -> " + strconv.Itoa(i+1))
+	}
+	g.expect("RPUSH #list x -> 1", "RPOPLPUSH #list #full -> -ERR collection exceeds", "LLEN #list -> 1",
 		"SET #a "+large+" -> OK", "COPY #a #b -> 1", "MGET #a #b -> -ERR the reply would be too long",
 		"COPY #a #c; COPY #a #d; COPY #a #e -> -ERR an atomic change", "EXISTS #c #d #e -> 0")
 	members := []string{"SADD", "#set"}

@@ -92,7 +92,7 @@ func (b *receipts) inPacks(id op.ID) (found receipt, sure bool) {
 	if index := b.index(true); index != nil {
 		return index.find(b.parts, id, &b.mayIndex)
 	}
-	b.parts.Descend(func(part table.Part) bool {
+	b.parts.DescendOthers(table.LastID, func(part table.Part) bool {
 		p := asPack(part.Data)
 		if p == nil {
 			return true

@@ -63,7 +63,7 @@ func (b *receipts) index(needed bool) *packIndex {
 		c.index = nil
 	}
 	if c.index == nil && wanted {
-		c.index = &packIndex{below: table.Ballot{Epoch: math.MaxUint32, Seq: math.MaxUint64}, reach: math.MaxInt64}
+		c.index = &packIndex{below: table.LastID, reach: math.MaxInt64}
 		allowance := indexedAtOnce
 		c.index.extend(b.parts, &allowance, func() bool { return true })
 	}
@@ -125,7 +125,7 @@ func (x *packIndex) find(parts *table.Parts, id op.ID, allowance *int) (_ receip
 // allowance of receipts lasts.
 func (x *packIndex) extend(parts *table.Parts, allowance *int, more func() bool) {
 	stopped := false
-	parts.DescendFrom(x.below, func(part table.Part) bool {
+	parts.DescendOthers(x.below, func(part table.Part) bool {
 		p := asPack(part.Data)
 		if p == nil || part.ID == x.below {
 			return true

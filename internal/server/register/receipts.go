@@ -148,7 +148,7 @@ func (b *receipts) foldFence() {
 }
 
 func (b *receipts) dropOldPacks(limit int) {
-	b.parts.Ascend(table.Ballot{}, func(part table.Part) bool {
+	b.parts.AscendOthers(table.Ballot{}, func(part table.Part) bool {
 		p := asPack(part.Data)
 		if p == nil {
 			return true

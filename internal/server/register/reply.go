@@ -49,7 +49,7 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 		if o.Token != 0 { // Only a command by itself can read under a cut.
 			return op.AppendFault(reply, op.CutEnded)
 		}
-		return r.appendDump(reply, r.dumped(), &r.env)
+		return r.appendDumped(reply, o)
 	case op.Stamp:
 		return op.AppendInt(reply, int64(r.stamp()))
 	case op.FloorAndIDs:

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -68,53 +67,37 @@ func (p *Parts) find(id Ballot) (entry, bool) {
 	return entry{}, false
 }
 
-// seek searches the set's leaves. A small set is searched from its start, where most parts go.
 func (p *Parts) seek(leaves tree, id Ballot) (k, i int, found bool) {
-	if p != nil && p.annex != 0 {
-		return leaves.seek(id, &p.annexed().near)
-	}
-	return leaves.seek(id, &finger{})
+	return leaves.seek(id, p.finger(new(finger)))
 }
 
-func (p *Parts) part(e entry) Part { return Part{e.id, p.table.arena.Cell(e.cell)[:e.size:e.size]} }
+// finger returns where to search the set's leaves. A small set is searched from its start, where most parts go.
+func (p *Parts) finger(atStart *finger) *finger {
+	if p != nil && p.annex != 0 {
+		return &p.annexed().near
+	}
+	return atStart
+}
+
+func (p *Parts) part(e entry) Part {
+	return Part{e.id, p.table.arena.Cell(e.cell)[:e.bytes():e.bytes()]}
+}
+
+func (p *Parts) fetched(e entry) Part {
+	part := p.part(e)
+	prefetch.Slice(part.Data[:min(len(part.Data), fetchedBytes)])
+	return part
+}
 
 // Ascend visits the parts from the given ID upward, while visit returns true. It fetches each
 // part's data, for a visitor that gathers them first and reads them later.
 func (p *Parts) Ascend(from Ballot, visit func(Part) bool) {
-	leaves := p.leaves(new([1]leaf))
-	for k, i, _ := p.seek(leaves, from); k < len(leaves); k, i = k+1, 0 {
-		for _, e := range leaves[k][i:] {
-			part := p.part(e)
-			prefetch.Slice(part.Data[:min(len(part.Data), fetchedBytes)])
-			if !visit(part) {
-				return
-			}
-		}
-	}
-}
-
-// Descend visits the parts from the newest downward, while visit returns true.
-func (p *Parts) Descend(visit func(Part) bool) {
-	p.DescendFrom(Ballot{math.MaxUint32, math.MaxUint64}, visit)
+	p.leaves(new([1]leaf)).ascend(from, p.finger(new(finger)), func(e *entry) bool { return visit(p.fetched(*e)) })
 }
 
 // DescendFrom visits the parts from the given ID downward, while visit returns true.
 func (p *Parts) DescendFrom(from Ballot, visit func(Part) bool) {
-	leaves := p.leaves(new([1]leaf))
-	if len(leaves) == 0 {
-		return
-	}
-	k, end, found := p.seek(leaves, from)
-	if found {
-		end++
-	}
-	for ; k >= 0; k, end = k-1, leafEntries {
-		for i := min(end, len(leaves[k])) - 1; i >= 0; i-- {
-			if !visit(p.part(leaves[k][i])) {
-				return
-			}
-		}
-	}
+	p.leaves(new([1]leaf)).descend(from, p.finger(new(finger)), func(e *entry) bool { return visit(p.part(*e)) })
 }
 
 // Sum returns the running hash of the parts.
@@ -143,7 +126,9 @@ func (p *Parts) sumAfter(c *Change) uint64 {
 func (p *Parts) add(part Part) {
 	t := p.table
 	e := entry{part.ID, part.hash(), t.arena.Alloc(len(part.Data)), uint32(len(part.Data))}
-	copy(t.arena.Cell(e.cell), part.Data)
+	if copy(t.arena.Cell(e.cell), part.Data) > 0 && part.Data[0] == LeafKind {
+		e.size |= leafBit
+	}
 	p.tally(e, 1)
 	leaves := p.leaves(new([1]leaf))
 	switch k, i, found := p.seek(leaves, part.ID); {
@@ -151,7 +136,9 @@ func (p *Parts) add(part Part) {
 		p.release(leaves[k][i])
 		leaves[k][i] = e
 	case p.large() != nil:
-		p.large().tree = p.large().tree.insert(t, k, i, e)
+		a := p.large()
+		a.tree, a.hasLeaves = a.tree.insert(t, k, i, e), a.hasLeaves || e.isLeaf()
+		a.others.add(t, &e)
 	default:
 		p.count++
 		own := p.own()
@@ -168,6 +155,8 @@ func (p *Parts) drop(id Ballot) {
 	}
 	p.release(leaves[k][i])
 	if a := p.large(); a != nil {
+		a.others.drop(p.table, &leaves[k][i])
+		a.noteDrop(p.table, id)
 		a.tree = a.tree.remove(p.table, k, i)
 	} else {
 		p.count = uint16(len(slices.Delete(p.own(), i, i+1)))
@@ -177,8 +166,8 @@ func (p *Parts) drop(id Ballot) {
 // tally adds an entry to the totals, or with sign -1 takes it out.
 func (p *Parts) tally(e entry, sign int) {
 	p.sum += uint64(sign) * e.sum
-	p.bytes += sign * int(e.size)
-	p.table.Bytes += int64(sign) * int64(e.size)
+	p.bytes += sign * e.bytes()
+	p.table.Bytes += int64(sign) * int64(e.bytes())
 	if p.large() != nil {
 		p.table.onHeap += int64(sign) * treeEntryBytes
 	}
@@ -194,7 +183,7 @@ func (p *Parts) release(e entry) {
 // fork fills an empty set with the parts of another that has no twin. It copies no data.
 func (p *Parts) fork(from *Parts) {
 	ours, theirs := p.enlarge(), from.enlarge()
-	ours.twin, theirs.twin = theirs, ours
+	ours.twin, theirs.twin, ours.hasLeaves = theirs, ours, theirs.hasLeaves
 	for _, l := range theirs.tree {
 		ours.tree = append(ours.tree, slices.Clone(l))
 		for _, e := range l {
@@ -213,7 +202,7 @@ func (s *Slot) changeParts(place uint32, c *Change, foreign bool) uint32 {
 		place = s.allotParts(len(c.Add))
 	}
 	parts := s.partsAt(place)
-	for _, id := range c.Drop {
+	for _, id := range slices.Backward(c.Drop) { // If many go, few entries then have to move.
 		parts.drop(id)
 	}
 	if foreign {

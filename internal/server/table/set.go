@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/table/arena"
 )
 
@@ -21,6 +22,10 @@ type annex struct {
 	near    finger
 	// twin is the set with which this one shares parts' cells: a register's and its draft's. Both have trees.
 	twin *annex
+	// hasLeaves says that the tree has had a part of LeafKind. large.go explains the next two.
+	hasLeaves bool
+	others    *others
+	drops     fifo.Queue[Ballot]
 
 	cache any
 	// cacheBytes is what the owner has said that the cache takes.
@@ -90,7 +95,7 @@ func (t *Table) fit(place uint32, added int) uint32 {
 		}
 		entries = slices.Concat(a.tree...)
 		t.onHeap -= int64(len(entries)) * treeEntryBytes
-		a.hasTree, a.tree = false, nil
+		a.hasTree, a.tree, a.hasLeaves, a.others = false, nil, false, nil
 	}
 	if a := p.annexed(); a != nil && a.cache == nil && a.assembled == nil {
 		p.dropAnnex()
@@ -147,7 +152,7 @@ func (p *Parts) dropAnnex() {
 		a.twin.twin = nil
 	}
 	t.annexes[p.annex-1], t.vacantAnnexes = nil, append(t.vacantAnnexes, p.annex)
-	t.onHeap -= annexBytes + a.cacheBytes
+	t.onHeap -= annexBytes + a.cacheBytes + int64(a.drops.Len())*notedDropBytes
 	p.annex = 0
 	if len(t.vacantAnnexes) == len(t.annexes) {
 		t.annexes, t.vacantAnnexes = nil, nil
@@ -158,7 +163,7 @@ func (p *Parts) dropAnnex() {
 func (p *Parts) enlarge() *annex {
 	a := p.needAnnex()
 	if p.count > 0 {
-		a.tree = tree{slices.Clone(p.own())}
+		a.tree, a.hasLeaves = tree{slices.Clone(p.own())}, slices.ContainsFunc(p.own(), entry.isLeaf)
 		p.table.onHeap += int64(p.count) * treeEntryBytes
 	}
 	a.hasTree, p.count = true, 0

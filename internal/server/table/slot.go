@@ -137,7 +137,7 @@ func (s *Slot) Grows(held Record, c *Change) bool {
 	}
 	for _, id := range c.Drop {
 		dropped, _ := parts.find(id)
-		growth -= int(dropped.size)
+		growth -= dropped.bytes()
 	}
 	for _, part := range c.Add {
 		if !part.IsUndo() {

@@ -52,7 +52,7 @@ func (u *undos) count(part Part, sign int) {
 
 func (u *undos) countAll(parts *Parts, sign int) {
 	if u.any() {
-		parts.Descend(func(part Part) bool { u.count(part, sign); return u.held > 0 })
+		parts.DescendOthers(LastID, func(part Part) bool { u.count(part, sign); return u.held > 0 })
 	}
 }
 

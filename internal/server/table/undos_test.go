@@ -41,7 +41,7 @@ func compareUndos(t *testing.T, s *Slot) {
 		got = append(got, undo.ID)
 	}
 	s.Walk(0, End, func(r Record) bool {
-		s.Parts(r).Descend(func(part Part) bool {
+		s.Parts(r).DescendFrom(LastID, func(part Part) bool {
 			if part.IsUndo() {
 				want = append(want, part.ID)
 			}

@@ -75,11 +75,22 @@ func (k window) check(s *Source, op *Op, c *cell, a answer) (bool, error) {
 // onCollection reports whether the operation's commands are those of collectionCommand.
 func (op *Op) onCollection() bool {
 	_, isWindow := op.kind.(window)
-	return isWindow || op.field != ""
+	_, isPromo := op.kind.(promo)
+	return isWindow || isPromo || op.field != ""
 }
 
-// collectionCommand appends the arguments that follow the key. The name is empty for slideScript.
+func (op *Op) collectionScript() string {
+	if _, isPromo := op.kind.(promo); isPromo {
+		return admitScript
+	}
+	return slideScript
+}
+
+// collectionCommand appends the arguments that follow the key. The name is empty for collectionScript.
 func (s *Source) collectionCommand(op *Op, args []string) (name string, _ []string) {
+	if k, isPromo := op.kind.(promo); isPromo {
+		return k.command(op, args)
+	}
 	switch k, isWindow := op.kind.(window); {
 	case isWindow && op.verb == script:
 		return "", append(args, strconv.FormatInt(k.length.Milliseconds(), 10), strconv.FormatInt(k.limit, 10), strconv.FormatInt(op.value, 36))
@@ -100,7 +111,7 @@ func (s *Source) collectionCommand(op *Op, args []string) (name string, _ []stri
 func (s *Source) appendOnCollection(dst []byte, op *Op, id []byte) []byte {
 	name, args := s.collectionCommand(op, make([]string, 0, 3))
 	if name == "" {
-		dst = startScript(dst, id, slideScript, op, len(args))
+		dst = startScript(dst, id, op.collectionScript(), op, len(args))
 	} else {
 		dst = start(dst, id, name, op, len(args))
 	}
@@ -113,7 +124,7 @@ func (s *Source) appendOnCollection(dst []byte, op *Op, id []byte) []byte {
 func (s *Source) callOnCollection(ctx context.Context, c *client.Client, op *Op) (resp.Value, error) {
 	switch name, args := s.collectionCommand(op, []string{string(op.key)}); {
 	case name == "":
-		return toReply(c.Eval(ctx, slideScript, args[0], args[1:]))
+		return toReply(c.Eval(ctx, op.collectionScript(), args[0], args[1:]))
 	case op.Writes():
 		return toReply(c.Exec(ctx, name, args[0], args[1:]...))
 	default:
@@ -123,7 +134,7 @@ func (s *Source) callOnCollection(ctx context.Context, c *client.Client, op *Op)
 
 func (s *Source) enlistOnCollection(b *client.Batch, op *Op) {
 	if name, args := s.collectionCommand(op, nil); name == "" {
-		b.Eval(slideScript, string(op.key), args)
+		b.Eval(op.collectionScript(), string(op.key), args)
 	} else {
 		b.Exec(name, string(op.key), args)
 	}

@@ -192,7 +192,8 @@ func (p *Plan) layOut(i int) error {
 func portable(k kind) bool {
 	c, isCounter := k.(counter)
 	_, isWindow := k.(window)
-	return isWindow || c.paired || isCounter && c == counter{fields: c.fields}
+	_, isPromo := k.(promo)
+	return isWindow || isPromo || c.paired || isCounter && c == counter{fields: c.fields}
 }
 
 // keyPrefix names a stream, and numbers its first key. Large streams keep their keys

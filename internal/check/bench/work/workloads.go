@@ -119,6 +119,10 @@ var workloads = map[string]Workload{
 	"hash-spread":   pipelined("HINCRBY spread evenly over hashes of four fields", 8192, kestrelRegisters, only("hash", counter{fields: 4})),
 	"window-hot":    pipelined("a script that keeps a sliding window of 100 ms in one sorted set", 1024, 1, only("window", window{100 * time.Millisecond, 30_000})),
 	"window-spread": pipelined("sliding windows of 1 s, spread evenly", 8192, 100_000, only("window", window{time.Second, 100})),
+	"promo": {
+		About: "a script that admits each rider once, up to a million, into one set of UUIDs",
+		Rate:  100_000, Conns: 64, Pipeline: 256, Registers: 1, Writes: 1, streams: only("promo", promo{1_000_000}),
+	},
 
 	"transfers":     pipelined("a script that moves 1 between two keys of a slot, spread evenly over pairs", 8192, 100_000, only("pair", counter{by: script, paired: true})),
 	"transfers-hot": pipelined("transfers within one pair of keys", 1024, 1, only("pair", counter{by: script, paired: true})),

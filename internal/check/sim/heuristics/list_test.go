@@ -358,7 +358,7 @@ var ofRepair = []heuristic{
 	missed("a future owner is caught up first", sim, "TestAReturningMemberIsCaughtUpFirstWhereItShouldBeTheOwner",
 		skip("engine/rebalance/rebalance.go", "b.Repair.Prefer(s.Leader(), better)")),
 	missed("a full member is tried seldom", sim, "TestAMemberAtItsBrimIsSeldomTried",
-		never("engine/repair/repair.go", "p.MemoryFull && chosen > 0")),
+		never("engine/repair/repair.go", "p.MemoryFull && l.Swept()")),
 	missed("a stalled member is not caught up", engine, "TestAnswersDoNotPileUpBehindAStalledDisk",
 		always("engine/repair/repair.go", "!w.peer.Stalled")),
 	missed("bytes keep a peer", sim, "TestACatchUpOverANarrowLinkSendsEachValueOnce",

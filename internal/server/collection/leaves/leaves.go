@@ -6,58 +6,27 @@
 package leaves
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"time"
-	"unsafe"
 
-	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
 
 // partKind is the first byte of a leaf, and of no other part of a register. A varint
 // with the number of entries follows, and then those.
-const partKind = 16
+const partKind = table.LeafKind
 
 const (
-	// A leaf may take usualBytes, or one share of a larger map, up to mostBytes. So a map
-	// of 2 MiB has no more parts than a takeover can list in one message.
-	usualBytes, mostBytes = 512, 4096
-	shares                = 512
+	// usualBytes bounds a leaf of several entries, and so what a change to one of them ships.
+	usualBytes = 512
 
 	// Estimates of processor time.
 	searchWork = 100 * time.Nanosecond
 	entryWork  = 20 * time.Nanosecond
 	leafWork   = 200 * time.Nanosecond
 )
-
-// Directory lists a map's leaves in order. Only an owner has one, and may keep it from one
-// Open to the next for as long as no one else changes the parts. The zero value is ready.
-type Directory struct {
-	leaves []leaf
-	// sealed is unset while it describes a working copy, which may be abandoned.
-	sealed bool
-}
-
-type leaf struct {
-	id table.Ballot
-	// prefix is that of its first key, which spares most searches a look at the part.
-	prefix      uint64
-	count, size int32
-	// draft is one more than its place in Map.drafts, or zero if the part with the id is still right.
-	draft int32
-}
-
-// Bytes returns the memory that a directory takes. It may be nil.
-func (d *Directory) Bytes() int64 {
-	if d == nil {
-		return 0
-	}
-	return int64(cap(d.leaves)) * int64(unsafe.Sizeof(leaf{}))
-}
 
 // Map is a working copy of one map at a time. Reusing one keeps it from allocating.
 // The keys and values that it hands out last until its next change.
@@ -71,6 +40,8 @@ type Map struct {
 	edits
 	// Work adds up estimates of the processor time taken.
 	Work time.Duration
+	// Rewritten adds up the bytes of the stored leaves that have been changed.
+	Rewritten int
 }
 
 type totals struct{ count, size int }
@@ -99,44 +70,19 @@ func (m *Map) Open(s Stored) bool {
 		m.sealed = m.sealed || m.list(inParts)
 		return m.sealed
 	}
-	m.leaves, m.size, m.sealed, m.edited = m.leaves[:0], r.Len(), false, true
+	m.empty()
+	m.size, m.sealed, m.edited = r.Len(), false, true
 	if m.size > 0 {
-		m.leaves = append(m.leaves, leaf{draft: m.newDraft(r.Rest())})
+		m.insert(0, leaf{draft: m.newDraft(r.Rest())})
 		m.store(0, m.entries(0), m.count)
 	}
 	return r.Err() == nil && (m.count == 0) == (m.size == 0)
 }
 
-// list fills the directory from the parts, and reports whether they add up to the totals.
-func (m *Map) list(expected int) bool {
-	var found totals
-	retired := map[table.Ballot]bool{}
-	m.leaves = m.leaves[:0]
-	m.parts.Descend(func(part table.Part) bool {
-		m.Work += entryWork
-		for _, id := range bundle.Retired(part) {
-			retired[id] = true
-		}
-		if r := wire.NewReader(part.Data); r.Byte() == partKind && !retired[part.ID] {
-			count, entries := int(r.Uint32()), r.Rest()
-			m.leaves = append(m.leaves, leaf{id: part.ID, prefix: prefixOf(firstKey(entries)), count: int32(count), size: int32(len(entries))})
-			found.count, found.size = found.count+count, found.size+len(entries)
-		}
-		return len(m.leaves) < expected
-	})
-	slices.SortFunc(m.leaves, func(a, b leaf) int {
-		if a.prefix != b.prefix {
-			return cmp.Compare(a.prefix, b.prefix)
-		}
-		return bytes.Compare(firstKey(m.inPart(a.id, a.size)), firstKey(m.inPart(b.id, b.size)))
-	})
-	m.Work += time.Duration(len(m.leaves)) * leafWork
-	return found == m.totals
-}
-
 // entries returns those of a leaf, which must not be changed.
-func (m *Map) entries(i int) []byte {
-	l := &m.leaves[i]
+func (m *Map) entries(i int) []byte { return m.entriesOf(m.at(i)) }
+
+func (m *Map) entriesOf(l *leaf) []byte {
 	if l.draft != 0 {
 		return m.drafts[l.draft-1].entries
 	}
@@ -148,9 +94,7 @@ func (m *Map) inPart(id table.Ballot, size int32) []byte {
 	return data[len(data)-int(size):]
 }
 
-func (m *Map) limit() int {
-	return cmp.Or(m.leafBytes, min(max(m.size/shares, usualBytes), mostBytes))
-}
+func (m *Map) limit() int { return cmp.Or(m.leafBytes, usualBytes) }
 
 // Len returns the number of entries.
 func (m *Map) Len() int { return m.count }
@@ -159,28 +103,30 @@ func (m *Map) Len() int { return m.count }
 // That holds the entries too, if they fit in one small leaf.
 func (m *Map) Seal(root []byte, c *table.Change, nextID func() table.Ballot) []byte {
 	m.Settle()
-	c.Drop = append(c.Drop, m.dropped...)
+	c.Drop = appendRoughlySorted(c.Drop, m.dropped)
 	root = binary.AppendUvarint(root, uint64(m.count))
 	switch {
 	case m.count == 0:
 		return append(root, 0)
-	case len(m.leaves) == 1 && m.leaves[0].draft != 0 && m.size <= m.limit():
+	case m.length == 1 && m.at(0).draft != 0 && m.size <= m.limit():
 		return append(append(root, 0), m.entries(0)...)
 	}
-	for i := 0; m.edited && i < len(m.leaves); i++ {
-		if l := &m.leaves[i]; l.draft != 0 {
-			data := append(c.PartRoom(1+binary.MaxVarintLen32+int(l.size)), partKind)
-			data = append(binary.AppendUvarint(data, uint64(l.count)), m.entries(i)...)
-			l.id, l.draft = nextID(), 0
-			c.Add = append(c.Add, table.Part{ID: l.id, Data: data})
+	for k := 0; m.edited && k < len(m.shelves); k++ {
+		for s, i := &m.shelves[k], 0; s.drafts > 0; i++ {
+			if l := &s.leaves[i]; l.draft != 0 {
+				data := append(c.PartRoom(1+binary.MaxVarintLen32+int(l.size)), partKind)
+				data = append(binary.AppendUvarint(data, uint64(l.count)), m.entriesOf(l)...)
+				l.id, l.draft, s.drafts = nextID(), 0, s.drafts-1
+				c.Add = append(c.Add, table.Part{ID: l.id, Data: data})
+			}
 		}
 	}
 	m.sealed = true
-	return binary.AppendUvarint(binary.AppendUvarint(root, uint64(len(m.leaves))), uint64(m.size))
+	return binary.AppendUvarint(binary.AppendUvarint(root, uint64(m.length)), uint64(m.size))
 }
 
 // Close ends the work on a map, sealed or not.
 func (m *Map) Close() {
-	m.Directory, m.parts, m.Work = nil, nil, 0
+	m.Directory, m.parts, m.Work, m.Rewritten = nil, nil, 0, 0
 	m.reset()
 }

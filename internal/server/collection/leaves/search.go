@@ -3,6 +3,7 @@ package leaves
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -16,7 +17,7 @@ type Place struct {
 
 // Find searches for a key.
 func (m *Map) Find(key []byte) (p Place) {
-	if len(m.leaves) == 0 {
+	if m.length == 0 {
 		return p
 	}
 	prefix := prefixOf(key)
@@ -37,42 +38,25 @@ func (m *Map) Find(key []byte) (p Place) {
 
 // leafFor returns the last leaf that starts no later than a key, or else the first.
 func (m *Map) leafFor(key []byte, prefix uint64) int {
-	low, high := 0, len(m.leaves)
-	for high-low > 1 {
-		middle := (low + high) / 2
-		if first := m.leaves[middle].prefix; first < prefix || first == prefix && bytes.Compare(firstKey(m.entries(middle)), key) <= 0 {
-			low = middle
-		} else {
-			high = middle
-		}
+	later := func(l *leaf) bool {
+		return l.prefix > prefix || l.prefix == prefix && bytes.Compare(firstKey(m.entriesOf(l)), key) > 0
 	}
-	return low
+	m.near = sort.Search(len(m.shelves)-1, func(k int) bool { return later(&m.shelves[k+1].leaves[0]) })
+	s := &m.shelves[m.near]
+	return int(s.start) + sort.Search(len(s.leaves)-1, func(i int) bool { return later(&s.leaves[i+1]) })
 }
 
 // Rank returns the number of entries before a key.
 func (m *Map) Rank(key []byte) int {
 	p := m.Find(key)
-	rank, before := p.index, m.leaves[:p.leaf]
-	for i := range before {
-		rank += int(before[i].count)
-	}
-	m.Work += time.Duration(p.leaf)
-	return rank
+	m.Work += time.Duration(m.near + min(p.leaf, shelfLeaves))
+	return m.before(p.leaf) + p.index
 }
 
 // locate returns the leaf that has the entry of a rank, and the entry's index there.
 func (m *Map) locate(rank int) (i, index int) {
-	leaves := m.leaves
-	if rank <= m.count/2 {
-		for index = rank; index >= int(leaves[i].count); i++ {
-			index -= int(leaves[i].count)
-		}
-	} else {
-		for i, index = len(leaves), rank-m.count; index < 0; index += int(leaves[i].count) {
-			i--
-		}
-	}
-	m.Work += searchWork + time.Duration(min(i, len(leaves)-i))
+	i, index = m.holder(rank, m.count)
+	m.Work += searchWork + time.Duration(min(m.near, len(m.shelves)-m.near))
 	return i, index
 }
 

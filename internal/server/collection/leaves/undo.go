@@ -57,15 +57,15 @@ func (m *Map) ChangedSince(mark Mark) bool { return len(m.steps) > mark.steps }
 func (m *Map) Undo(mark Mark) {
 	for _, s := range slices.Backward(m.steps[mark.steps:]) {
 		if s.added {
-			m.free = append(m.free, m.leaves[s.at].draft)
+			m.free = append(m.free, m.at(s.at).draft)
 		}
 		switch {
 		case !s.removed:
-			m.leaves = slices.Delete(m.leaves, s.at, s.at+1)
+			m.remove(s.at, s.at+1)
 		case !s.added:
-			m.leaves = slices.Insert(m.leaves, s.at, s.old)
+			m.insert(s.at, s.old)
 		default:
-			m.leaves[s.at] = s.old
+			m.set(s.at, s.old)
 		}
 	}
 	m.sealed = m.sealed || !m.edited && mark.steps == 0 && len(m.steps) > 0
@@ -74,6 +74,7 @@ func (m *Map) Undo(mark Mark) {
 
 // Settle ends all marks.
 func (m *Map) Settle() {
+	m.dropped = slices.Grow(m.dropped, len(m.steps))
 	for i := range m.steps {
 		if s := &m.steps[i]; s.old.draft != 0 {
 			m.free = append(m.free, s.old.draft)
@@ -89,36 +90,41 @@ func (m *Map) note(s step) { m.steps, m.sealed = append(m.steps, s), false }
 
 // edit returns a leaf's entries for the caller to change, and then to store.
 func (m *Map) edit(i int) []byte {
-	l := &m.leaves[i]
+	l := *m.at(i)
 	if l.draft == 0 {
 		m.Work += leafWork + time.Duration(l.size) // for sending and storing it
+		m.Rewritten += int(l.size)
 	}
 	if l.draft == 0 || m.drafts[l.draft-1].marks != m.marks {
-		m.note(step{at: i, old: *l, added: true, removed: true})
+		m.note(step{at: i, old: l, added: true, removed: true})
 		l.draft = m.newDraft(m.entries(i))
+		m.set(i, l)
 	}
 	return m.drafts[l.draft-1].entries
 }
 
 func (m *Map) store(i int, entries []byte, count int) {
-	l := &m.leaves[i]
+	l := *m.at(i)
 	m.drafts[l.draft-1].entries = entries
 	l.prefix, l.count, l.size = prefixOf(firstKey(entries)), int32(count), int32(len(entries))
+	m.set(i, l)
 }
 
 func (m *Map) insertLeaf(i int, entries []byte, count int) {
 	m.Work += leafWork + time.Duration(len(entries))
 	m.note(step{at: i, added: true})
-	m.leaves = slices.Insert(m.leaves, i, leaf{draft: m.newDraft(entries)})
+	m.insert(i, leaf{draft: m.newDraft(entries)})
 	m.store(i, m.entries(i), count)
 }
 
 func (m *Map) removeLeaves(from, to int) {
-	for i, l := range slices.Backward(m.leaves[from:to]) {
-		m.note(step{at: from + i, old: l, removed: true})
+	m.steps = slices.Grow(m.steps, to-from)
+	for i := to - 1; i >= from; i-- {
+		l := *m.at(i)
+		m.note(step{at: i, old: l, removed: true})
 		m.count, m.size, m.Work = m.count-int(l.count), m.size-int(l.size), m.Work+leafWork
 	}
-	m.leaves = slices.Delete(m.leaves, from, to)
+	m.remove(from, to)
 }
 
 func (m *Map) newDraft(entries []byte) (number int32) {
@@ -136,7 +142,10 @@ func (m *Map) newDraft(entries []byte) (number int32) {
 
 // reset keeps only so much memory as most rounds need.
 func (e *edits) reset() {
-	const keptBytes, keptDrafts = 2 * mostBytes, 1024
+	const keptBytes, keptDrafts, keptSteps = 8 << 10, 1024, 4096
+	if max(cap(e.steps), cap(e.drafts), cap(e.dropped)) > keptSteps {
+		*e = edits{}
+	}
 	for i := range e.drafts {
 		if d := &e.drafts[i]; cap(d.entries) > keptBytes || i >= keptDrafts {
 			d.entries = nil

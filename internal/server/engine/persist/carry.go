@@ -91,9 +91,6 @@ const (
 	hardStateBytes = 256
 )
 
-// afterAll is later than the ID of any part.
-var afterAll = table.Ballot{Epoch: math.MaxUint32, Seq: math.MaxUint64}
-
 // size bounds what it takes to write all of it again.
 func (h holdings) size() int64 { return h.bytes + h.slots*hardStateBytes }
 
@@ -282,7 +279,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 	case at.key != nil:
 		c.cursor = cursor{position: at.position}
 		if at.draftsEnded != s.DraftsEnded() { // The register's parts may now be the draft's.
-			at.part, at.last, at.draft = table.Ballot{}, afterAll, false
+			at.part, at.last, at.draft = table.Ballot{}, table.LastID, false
 		}
 		if at.draft {
 			return c.carryDraft(payload, s, at.part, end)
@@ -297,7 +294,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 				c.credit, end = c.credit-skipCost, end-skipCost
 				c.saving += max(2*registers.BytesOf(r)-skipCost, 0) // as many new bytes would have gone with it
 			} else {
-				payload = c.carryRecord(payload, s, r, table.Ballot{}, afterAll, end)
+				payload = c.carryRecord(payload, s, r, table.Ballot{}, table.LastID, end)
 			}
 			return len(payload) < end && c.cursor.key == nil
 		})
@@ -336,7 +333,7 @@ func (c *carrier) carryDraft(payload []byte, s *paxos.Slot, from table.Ballot, e
 	parts := s.Registers().DraftParts()
 	c.change.Reset()
 	c.change.Key, c.change.Sum = s.Registers().Draft().Key, parts.Sum()
-	if c.takeParts(s, parts, from, afterAll, end-len(payload)) {
+	if c.takeParts(s, parts, from, table.LastID, end-len(payload)) {
 		c.cursor.draft = true
 	}
 	return s.AppendDraft(payload, &c.change)
