@@ -111,7 +111,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error { return control.Serve(ctx, a.node.ControlListener(), a.local, a.config.Log) })
 	group.Go(func() error { return a.belong(ctx) })
 	for _, loop := range []func(context.Context){
-		a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.raiseIfOutdated, a.keepSeniority, a.coverIDs,
+		a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.standAsideIfWeak, a.raiseIfOutdated, a.keepSeniority, a.coverIDs,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

@@ -68,6 +68,9 @@ func (s *Set) SetMemory(m engine.Memory) { s.each(func(e *engine.Node) { e.SetMe
 // Drain hands every owned slot over.
 func (s *Set) Drain() { s.each((*engine.Node).Drain) }
 
+// StandAside is hub.Hub.StandAside.
+func (s *Set) StandAside() { s.Links.StandAside() }
+
 // Found writes the first header of each slot that the placement gives this node.
 func (s *Set) Found() { s.each((*engine.Node).Found) }
 

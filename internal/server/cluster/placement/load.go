@@ -34,6 +34,22 @@ func (l Load) Strained() bool { return l.Busy >= strainedBusy }
 // in truth, since a part of Busy does not grow with the rate.
 func (l Load) cost(perSecond float64) float64 { return l.Busy * perSecond / max(l.PerSecond, 1) }
 
+// Weak reports whether a node should leave all its slots to their other members, whose loads are given. That is if it
+// refuses commands though it does little more than they do, and they have room for its work. Of one that is
+// asked for much more, or for commands that cost several times as much, the next owner would only take the place.
+func (l Load) Weak(others map[engine.NodeID]Load) bool {
+	const littleMore, leastBusy = 1.25, 0.2
+	takers := slices.DeleteFunc(slices.Collect(maps.Values(others)), func(o Load) bool { return o.PerSecond == 0 })
+	if l.Refused == 0 || l.PerSecond == 0 || len(takers) < 2 {
+		return false
+	}
+	lacksRoom := func(o Load) bool { return o.Busy+o.cost(l.PerSecond/float64(len(takers))) >= roomyBusy }
+	doesAsMuch := func(o Load) bool {
+		return o.Busy >= leastBusy && max(l.PerSecond, l.Calls) <= littleMore*max(o.PerSecond, o.Calls)
+	}
+	return !slices.ContainsFunc(takers, lacksRoom) && slices.ContainsFunc(takers, doesAsMuch)
+}
+
 // BalanceLoads is Balance for nodes that differ. No slot goes to a node whose load is unknown, or that
 // is short of time and busier than the owner. Once rates are level, a node that is still strained
 // gives a slot to one that has room for it.

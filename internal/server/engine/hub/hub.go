@@ -189,6 +189,15 @@ func (h *Hub) SetRoster(ids []quorum.NodeID) {
 	}
 }
 
+// StandAside benches the node from the next tick on, as complaints would.
+func (h *Hub) StandAside() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, c := range h.inUse() {
+		c.Liveness.StandAside()
+	}
+}
+
 // DeclareLost records that a node's disk will never come back. It is never listened to again.
 func (h *Hub) DeclareLost(id quorum.NodeID) (news bool) {
 	h.mu.Lock()
