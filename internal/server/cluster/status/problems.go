@@ -105,7 +105,7 @@ func (s Survey) problems(st *Status) []Problem {
 		"Keep the disk that runs: it takes its place back by itself.")
 	p.about(st.Nodes, func(n Node) bool { return s.Slow[n.id] }, "Running, but no report in time: %s.",
 		"Ask again. If this lasts, look for a shortage of processor time or memory, a disk that hangs, or a bad network.")
-	p.about(st.Nodes, func(n Node) bool { return n.Benched }, "Given no slots after late answers: %s.",
+	p.about(st.Nodes, func(n Node) bool { return n.Benched }, "Given no slots after late answers or refusals: %s.",
 		"If this lasts, look there for a shortage of processor time, lost packets, or links that are narrow or cut.")
 	p.about(st.Nodes, func(n Node) bool { return otherwiseWell(n) && n.Unreachable > 0 },
 		"Some owners cannot reach %s, though it is running.",

@@ -237,5 +237,5 @@ func TestANodeThatAnswersLateIsNamed(t *testing.T) {
 	m := founded(t, 5)
 	s := surveyOf(m, m)
 	s.Reports[2].Benched = true
-	expect(t, s, false, "Given no slots after late answers: n2.", "processor time")
+	expect(t, s, false, "Given no slots after late answers or refusals: n2.", "processor time")
 }
