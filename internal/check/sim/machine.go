@@ -36,6 +36,9 @@ type machine struct {
 	stalledSince time.Duration
 	memory       engine.Memory
 	quota        quota
+	// busy, unless zero, is the share of its time for which the process says that it is, as it last did at busyAt.
+	busy   float64
+	busyAt time.Duration
 	// unplugged is set while the machine is away, or gone for good.
 	unplugged bool
 	// changed is when the node last changed its standing in a slot, or its disk.

@@ -256,6 +256,40 @@ func TestAReturningMemberIsCaughtUpFirstWhereItShouldBeTheOwner(t *testing.T) {
 	})
 }
 
+func TestFullCoresCatchUpTheBusiestSlotFirstAndAllInTheEnd(t *testing.T) {
+	const slots, hot = 300, 200
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, []int{1} }, func(w *world) {
+		n := w.running()
+		w.placeAtOnce(slices.Repeat(placement{{n[2].id, n[0].id, n[1].id}}, slots))
+		w.runFor(3 * time.Second)
+		away := n[2].machine
+		away.powerOff()
+		w.runFor(3 * time.Second)
+		w.addKeys(slots)
+		w.expect(history.OK, w.ask(n[0], w.keys[len(w.keys)-slots+hot], increment))
+		n[0].busy, n[1].busy = 1, 1
+		w.runFor(time.Second)
+
+		away.boot()
+		caughtUp := func() (count int) {
+			for slot := range slots {
+				if away.process.seen[slot].trusted {
+					count++
+				}
+			}
+			return count
+		}
+		w.runUntil(2*time.Second, oneWay, func() bool { return away.process.seen[hot].trusted })
+		w.runFor(50 * time.Millisecond)
+		if !away.process.seen[hot].trusted || caughtUp() > slots/4 {
+			t.Errorf("%d slots are caught up. The busiest is: %t", caughtUp(), away.process.seen[hot].trusted)
+		}
+		if w.runFor(5 * time.Second); caughtUp() < slots {
+			t.Errorf("only %d slots are caught up in the end", caughtUp())
+		}
+	})
+}
+
 func TestAMemberAtItsBrimIsSeldomTried(t *testing.T) {
 	tell(t, 3, 8, func(w *world) {
 		owner, full := w.owner(), w.follower().machine

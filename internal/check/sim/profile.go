@@ -35,6 +35,8 @@ type profile struct {
 	hiccups, unruly float64
 	// jams is the chance that a step is told that a link is jammed.
 	jams float64
+	// busy is machine.busy, for those that have none of their own.
+	busy float64
 	// timeouts is the chance that a link does not outlast a partition.
 	timeouts float64
 

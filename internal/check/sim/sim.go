@@ -76,7 +76,7 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	if opts.Settings || seed%configureEvery == configureEvery-1 {
 		w.profile.allowSettings(seed)
 	}
-	w.profile.sharding = shardingOf(seed)
+	w.profile.sharding, w.profile.busy = shardingOf(seed), busyOf(seed)
 	err = w.guard(w.play)
 	w.totals.Time = w.now
 	if err != nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -138,9 +139,25 @@ func (p *process) step() {
 	}
 	p.speak()
 	p.startCommit()
+	p.noteBusy()
 	p.planNextStep()
 	p.observe(p)
 	p.clearSign()
+}
+
+// busyOf draws nothing, and leaves out the low seeds that tests name.
+func busyOf(seed uint64) float64 {
+	if seed < firstTagSeed {
+		return 0
+	}
+	return [...]float64{0, 0, 0.5, 0.5, 0.8, 1, 1}[seed%7]
+}
+
+func (p *process) noteBusy() {
+	if busy, elapsed := cmp.Or(p.busy, p.profile.busy), p.now-p.busyAt; busy > 0 && elapsed >= engine.BusyEvery {
+		p.core.NoteBusy(busy, 1, elapsed)
+		p.busyAt = p.now
+	}
 }
 
 func (p *process) settings() settings {

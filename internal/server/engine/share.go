@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/execute"
 	"github.com/regrid/regrid/internal/server/engine/forward"
@@ -34,6 +35,15 @@ func NewShared(cfg Config) *Shared {
 		ID: cfg.ID, Incarnation: cfg.Incarnation, Run: cfg.Run, Version: cfg.Version, Layout: cfg.Layout, Limits: &cfg.Limits, Notes: cfg.Notes,
 	})
 	return &Shared{Links: links, File: persist.NewFile(cfg.Limits)}
+}
+
+// BusyEvery is how often NoteBusy should be called, unless the node is at rest.
+const BusyEvery = repair.SpareEvery
+
+// NoteBusy takes the share of the time since the last call for which the node's cores have been busy.
+// Catch-ups that nothing awaits keep to the rest. Calls must not overlap.
+func (s *Shared) NoteBusy(busy float64, cores int, elapsed time.Duration) {
+	s.windows.SpareTime.Note(busy, cores, elapsed)
 }
 
 // Use returns how much the shard holds of the things that are bounded for a whole node.

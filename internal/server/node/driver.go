@@ -42,6 +42,7 @@ type driver struct {
 	// next is the runner with which the next round begins.
 	next  int
 	width width
+	meter meter
 	// calling is held by the one worker that waits for all runners.
 	calling sync.Mutex
 
@@ -284,6 +285,7 @@ func (d *driver) Finish(w *poll.Worker) {
 		}
 	}
 	d.complete(clients)
+	d.noteBusy(w.Now().Sub(d.started))
 	if c, due := d.core.File.NextCommit(); due {
 		d.committer.start(c.Payload, c.KeepFrom, c.LiveBytes)
 	}

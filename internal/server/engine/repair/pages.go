@@ -16,6 +16,9 @@ import (
 
 // Windows has that account for each peer. The zero value is empty, and it is safe for concurrent use.
 type Windows struct {
+	// SpareTime is shared by all peers.
+	SpareTime SpareTime
+
 	mu    sync.Mutex
 	peers map[quorum.NodeID]*pages
 }

@@ -4,9 +4,9 @@ package repair
 
 import (
 	"slices"
+	"sort"
 	"time"
 
-	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
@@ -35,8 +35,9 @@ type job struct {
 	// dueAt is when a job that rests or is spared is queued, and when one that runs is begun again.
 	dueAt time.Duration
 	timed bool
-	// preferred says that it is in both of its window's queues.
-	preferred bool
+	// preferred says that it is in both of its window's queues, since its slot had run so many operations.
+	preferred  bool
+	operations uint64
 	// askedAt is when one that runs last sent something that must be answered.
 	askedAt  time.Duration
 	priority priority
@@ -69,6 +70,8 @@ const (
 type Scheduler struct {
 	// Wanted reports whether a request awaits the end of a takeover.
 	Wanted func(*paxos.Slot) bool
+	// Operations returns how many a slot has run in this tenure.
+	Operations func(slot uint16) uint64
 
 	links  *hub.Port
 	shared *Windows
@@ -258,31 +261,41 @@ func (r *Scheduler) pageDue(j *job) {
 	r.offerOrPause(j)
 }
 
-// Pump sends the pages and starts the catch-ups for which peers have room.
+// Pump sends the pages and starts the catch-ups for which there is room and time.
 func (r *Scheduler) Pump() {
+	for _, w := range r.waiting {
+		r.resume(w)
+	}
+	for _, w := range r.waiting {
+		for len(w.preferred) > 0 && r.takeUp(w.preferred[0]) {
+			w.preferred[0], w.preferred = nil, w.preferred[1:]
+		}
+	}
 	r.waiting = slices.DeleteFunc(r.waiting, func(w *window) bool {
-		pagesLeft := r.resume(w)
-		r.startSome(w, &w.preferred)
-		r.startSome(w, &w.queued)
-		w.listed = pagesLeft || w.queued.Len()+w.preferred.Len() > 0
+		for w.queued.Len() > 0 && r.takeUp(*w.queued.Nth(0)) {
+			w.queued.Pop()
+		}
+		w.listed = !w.empty()
 		return !w.listed
 	})
 }
 
-func (r *Scheduler) startSome(w *window, jobs *fifo.Queue[*job]) {
-	mayStart := func(j *job) bool {
-		return w.running < r.limits.CatchUps && !w.peer.Stalled && r.links.HasCredit(new(j.involved()))
+// takeUp starts a job if it is still queued, and reports false if it has to wait.
+func (r *Scheduler) takeUp(j *job) bool {
+	if j.state != queued {
+		return true
 	}
-	for jobs.Len() > 0 && ((*jobs.Nth(0)).state != queued || mayStart(*jobs.Nth(0))) {
-		if j := jobs.Pop(); j.state == queued {
-			r.links.Charge(new(j.involved()), hub.LongChore)
-			if !j.leader.Swept() {
-				r.start(j, urgent)
-			} else {
-				r.start(j, ordinary)
-			}
-		}
+	w, p := r.window(j.peer), ordinary
+	if !j.leader.Swept() {
+		p = urgent
 	}
+	mayStart := w.running < r.limits.CatchUps && !w.peer.Stalled && r.hasTime(p) && r.links.HasCredit(new(j.involved()))
+	if mayStart {
+		r.links.Charge(new(j.involved()), hub.LongChore)
+		r.shared.SpareTime.spend(startCost)
+		r.start(j, p)
+	}
+	return mayStart
 }
 
 // involved returns the members whose links a job uses. If its own has restarted, all are sent a header that names it.
@@ -294,18 +307,21 @@ func (j *job) involved() quorum.Header {
 	return *h
 }
 
-// Prefer lets a member's catch-up pass those of other slots, if it waits for its turn.
+// Prefer lets a member's catch-up pass those of other slots, if it waits for its turn. Among such slots the busiest goes first.
 func (r *Scheduler) Prefer(l *paxos.Leader, p *quorum.Peer) {
 	if j := r.find(l, p); j != nil && j.state == queued && !j.preferred {
-		j.preferred = true
-		r.window(p).preferred.Push(j)
+		w := r.window(p)
+		j.preferred, j.operations = true, r.Operations(l.Slot().ID())
+		place := sort.Search(len(w.preferred), func(i int) bool { return w.preferred[i].operations < j.operations })
+		w.preferred = slices.Insert(w.preferred, place, j)
 	}
 }
 
-// EndStep reports whether the next should follow at once. Another peer then comes first.
+// EndStep reports whether the next should follow at once. After any page, another peer comes first.
 func (r *Scheduler) EndStep() (unfinished bool) {
+	paged := r.paged > 0
 	unfinished, r.paged, r.putOff = r.putOff, 0, false
-	if unfinished && len(r.waiting) > 1 {
+	if paged && len(r.waiting) > 1 {
 		r.waiting = append(r.waiting[1:], r.waiting[0])
 	}
 	return unfinished

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
@@ -26,13 +27,18 @@ const (
 
 // window is one shard's catch-ups of one peer. Its queues may hold jobs that have moved on.
 type window struct {
-	peer              *quorum.Peer
-	pages             *pages
-	queued, preferred fifo.Queue[*job]
+	peer      *quorum.Peer
+	pages     *pages
+	queued    fifo.Queue[*job]
+	preferred []*job
 	// running counts the jobs that run or are paused.
 	running int
 	paused  [priorities]fifo.Queue[*job]
 	listed  bool
+}
+
+func (w *window) empty() bool {
+	return w.queued.Len()+len(w.preferred)+w.paused[ordinary].Len()+w.paused[urgent].Len()+w.paused[awaited].Len() == 0
 }
 
 func (r *Scheduler) window(p *quorum.Peer) *window {
@@ -65,7 +71,15 @@ func (r *Scheduler) hasRoom(w *window, p priority) bool {
 		r.putOff = true
 		return false
 	}
-	return w.pages.takeTurn(p, r.links, w.peer, r.limits)
+	return r.hasTime(p) && w.pages.takeTurn(p, r.links, w.peer, r.limits)
+}
+
+func (r *Scheduler) hasTime(p priority) bool {
+	if p == ordinary && r.shared.SpareTime.usedUp() {
+		r.clock.TickBy(r.clock.Awake + timing.BusyTick)
+		return false
+	}
+	return true
 }
 
 // offerOrPause sends a job's next page if it is its turn.
@@ -79,8 +93,8 @@ func (r *Scheduler) offerOrPause(j *job) {
 	}
 }
 
-// resume sends the pages for which a window has room again, and reports whether any is left.
-func (r *Scheduler) resume(w *window) (left bool) {
+// resume sends the pages for which a window has room again.
+func (r *Scheduler) resume(w *window) {
 	for _, p := range [...]priority{awaited, urgent, ordinary} {
 		waiting := &w.paused[p]
 		for waiting.Len() > 0 && r.hasRoom(w, p) {
@@ -88,14 +102,13 @@ func (r *Scheduler) resume(w *window) (left bool) {
 				r.offer(j, w)
 			}
 		}
-		left = left || waiting.Len() > 0
 	}
-	return left
 }
 
 func (r *Scheduler) offer(j *job, w *window) {
 	r.await(j)
 	j.charged, j.offeredAt = j.leader.Offer(j.peer), r.clock.Awake
 	r.paged += j.charged
+	r.shared.SpareTime.spend(time.Duration(j.charged) * byteCost)
 	w.pages.charge(j.priority, j.charged)
 }

@@ -1,0 +1,35 @@
+package repair
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func TestCatchUpsTakeWhatIsSpareWhateverTheyAreThoughtToCost(t *testing.T) {
+	for _, requests := range []float64{0, 0.5, 0.95} {
+		for _, trueCost := range []float64{0.1, 1, 1.5} {
+			var s SpareTime
+			var share float64
+			for range 2 * assuredAfter / SpareEvery {
+				s.Note(min(requests+share, 1), 1, SpareEvery)
+				granted := time.Duration(s.left.Load())
+				s.spend(granted)
+				share = trueCost * float64(granted) / float64(SpareEvery)
+			}
+			if want := max(busyEnough-requests, trueCost*assuredShare); math.Abs(share-want) > 0.01 {
+				t.Errorf("beside %v for requests, and at %v times the cost, they take %v and not %v", requests, trueCost, share, want)
+			}
+		}
+	}
+}
+
+func TestUnusedTimeDoesNotAddUp(t *testing.T) {
+	var s SpareTime
+	for range 100 {
+		s.Note(0, 4, time.Second)
+	}
+	if s.Note(1, 4, SpareEvery); !s.usedUp() {
+		t.Errorf("full cores have %v to spare", time.Duration(s.left.Load()))
+	}
+}
