@@ -280,12 +280,63 @@ func TestFullCoresCatchUpTheBusiestSlotFirstAndAllInTheEnd(t *testing.T) {
 			return count
 		}
 		w.runUntil(2*time.Second, oneWay, func() bool { return away.process.seen[hot].trusted })
-		w.runFor(50 * time.Millisecond)
-		if !away.process.seen[hot].trusted || caughtUp() > slots/4 {
+		w.runFor(300 * time.Millisecond)
+		if !away.process.seen[hot].trusted || caughtUp() > slots/2 {
 			t.Errorf("%d slots are caught up. The busiest is: %t", caughtUp(), away.process.seen[hot].trusted)
 		}
 		if w.runFor(5 * time.Second); caughtUp() < slots {
 			t.Errorf("only %d slots are caught up in the end", caughtUp())
+		}
+	})
+}
+
+func TestNoSlotIsHandedBackWhileAnotherMemberIsBeingCaughtUp(t *testing.T) {
+	const slots = 100
+	tellWith(t, 5, 0, func(p *profile) { p.slots, p.limits.CatchUps, p.sharding.shards = slots, 1, []int{1} }, func(w *world) {
+		n := w.running()
+		w.placeAtOnce(slices.Repeat(placement{{n[3].id, n[0].id, n[1].id, n[2].id, n[4].id}}, slots))
+		w.runFor(5 * time.Second)
+		owner, other := n[3].machine, n[4].machine
+		owner.powerOff()
+		other.powerOff()
+		w.runFor(3 * time.Second)
+		w.setRoundTrip(20 * time.Millisecond)
+		owner.boot()
+		w.runFor(1500 * time.Millisecond)
+		other.boot()
+		early, back := 0, 0
+		w.runUntil(20*time.Second, 10*time.Millisecond, func() bool {
+			back = 0
+			for slot := range slots {
+				if owner.process.seen[slot].serving && !other.process.seen[slot].trusted {
+					early++
+				} else if owner.process.seen[slot].serving {
+					back++
+				}
+			}
+			return back == slots
+		})
+		if early > 0 || back < slots {
+			t.Errorf("%d slots are back, and one was seen to be back early %d times", back, early)
+		}
+	})
+}
+
+func TestFewSlotsAreHandedToASuccessorThatIsSlowToServe(t *testing.T) {
+	const slots = 900
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, []int{1} }, func(w *world) {
+		n := w.running()
+		w.placeAtOnce(slices.Repeat(placement{{n[0].id, n[1].id, n[2].id}}, slots))
+		w.runFor(5 * time.Second)
+		w.placeAtOnce(slices.Repeat(placement{{n[1].id, n[0].id, n[2].id}}, slots))
+		handed := func() uint64 { return n[0].core.Stats().Handovers }
+		first := handed()
+		w.runUntil(5*time.Second, oneWay, func() bool { return handed() > first+slots/4 })
+		before := handed()
+		n[1].stalls, n[1].stalledSince = 1, w.now
+		w.runFor(150 * time.Millisecond)
+		if n[1].stalls = 0; handed()-before > 128 { // what 20 ms allow
+			t.Errorf("%d more slots were handed over", handed()-before)
 		}
 	})
 }

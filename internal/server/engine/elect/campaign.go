@@ -111,7 +111,7 @@ func (e *Elections) reviewLongWaits() {
 		case s == nil || v.retryAt <= now+longestRetry || !s.Vacant():
 		default:
 			if v.spokenFor && v.tries == 0 {
-				v.turnsBegin = min(v.turnsBegin, now+e.successorsTime(s))
+				v.turnsBegin = min(v.turnsBegin, now+e.SuccessorsTime(s))
 			}
 			before := v.retryAt
 			e.keepTurn(s)

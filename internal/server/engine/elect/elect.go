@@ -159,13 +159,13 @@ func (e *Elections) vacated(s *paxos.Slot, event *paxos.Event) {
 		v.resigned = event.Epoch
 		e.campaignAt(s, e.clock.Awake)
 	default:
-		e.schedule(s, e.successorsTime(s))
+		e.schedule(s, e.SuccessorsTime(s))
 		v.spokenFor = true
 	}
 }
 
-// successorsTime is how long the node that an owner has named has the slot to itself.
-func (e *Elections) successorsTime(s *paxos.Slot) time.Duration {
+// SuccessorsTime is how long the node that an owner has named has the slot to itself.
+func (e *Elections) SuccessorsTime(s *paxos.Slot) time.Duration {
 	return e.links.Slowed(2*rankStep) + e.roundTrip(s)
 }
 

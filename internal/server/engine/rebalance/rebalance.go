@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/elect"
@@ -54,6 +55,7 @@ type Balancer struct {
 	lapAt                        time.Duration
 	toLookAt, toMove, toHandOver slotQueue
 	course                       course
+	handedOver                   fifo.Queue[handOver]
 	// heldUp says that no move could start until the intakes had more changes than heldUpAt, or there is another lap.
 	heldUp   bool
 	heldUpAt uint64
@@ -198,11 +200,11 @@ func (b *Balancer) markMisplaced(most int) {
 	}
 }
 
-// awaitBetterOwner is for a slot that has its members. If one of them should own it, that one's catch-up goes first here,
+// awaitBetterOwner is for a slot that has its members. If one of them should own it, their catch-ups go first here,
 // since a node that stands in for others has little time to spare until it has given their slots back.
 func (b *Balancer) awaitBetterOwner(s *paxos.Slot) {
-	if better := b.courseOf(s).better; better != nil {
-		b.Repair.Prefer(s.Leader(), better)
+	if b.courseOf(s).better != nil {
+		b.Repair.Prefer(s.Leader())
 		b.toHandOver.Add(s.ID())
 	}
 }
@@ -220,6 +222,9 @@ func (b *Balancer) startHandOvers(most int) {
 	if !b.Links.Health.Retiring() && b.Clock.Awake < b.pace.hurryUntil {
 		return // A node that is being filled at full speed would keep its clients waiting.
 	}
+	if b.successorsLag() && !b.Links.Health.Retiring() {
+		return
+	}
 	for ; most > 0 && room > 0 && b.toHandOver.Len() > 0; most-- {
 		s := b.Node.Slot(b.toHandOver.take())
 		if !b.Links.Health.Retiring() && !b.Links.HasCredit(s.Header()) {
@@ -228,9 +233,34 @@ func (b *Balancer) startHandOvers(most int) {
 		}
 		if b.redirect(s) {
 			b.Links.Charge(s.Header(), hub.LongChore)
+			b.handedOver.Push(handOver{s, b.Clock.Awake})
 			room--
 		}
 	}
+}
+
+type handOver struct {
+	slot *paxos.Slot
+	at   time.Duration
+}
+
+// successorsLag reports whether a slot that was handed over is overdue to serve again. Any more would wait behind it.
+func (b *Balancer) successorsLag() bool {
+	for ; b.handedOver.Len() > 0; b.handedOver.Pop() {
+		oldest := b.handedOver.Nth(0)
+		s, waited := oldest.slot, b.Clock.Awake-oldest.at
+		if open := s.Held() && (!s.Served() || s.Leader() != nil && !s.Leader().Serves()); open && waited < timing.GiveUpAfter {
+			return waited > b.Elections.SuccessorsTime(s)/2
+		}
+	}
+	return false
+}
+
+// catchingUp reports whether a sound member has yet to be caught up. A successor would have to do that before it served.
+func (b *Balancer) catchingUp(l *paxos.Leader) bool {
+	return slices.ContainsFunc(l.Slot().Header().Members, func(m quorum.Member) bool {
+		return b.Repair.Awaits(l, m.Peer) && b.Links.Health.Fit(m.Peer) && !b.Links.Backlogged(m.Peer)
+	})
 }
 
 func (b *Balancer) spend(cost time.Duration) {
@@ -268,7 +298,7 @@ func (b *Balancer) redirect(s *paxos.Slot) bool {
 		return false
 	}
 	p := b.Successor(l)
-	if p == nil || !retiring && (!b.betterOwner(s, p) || !b.Links.MayGiveTo(p)) {
+	if p == nil || !retiring && (!b.betterOwner(s, p) || !b.Links.MayGiveTo(p) || b.catchingUp(l)) {
 		return false
 	}
 	l.HandOver(p)

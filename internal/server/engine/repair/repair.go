@@ -307,10 +307,19 @@ func (j *job) involved() quorum.Header {
 	return *h
 }
 
-// Prefer lets a member's catch-up pass those of other slots, if it waits for its turn. Among such slots the busiest goes first.
-func (r *Scheduler) Prefer(l *paxos.Leader, p *quorum.Peer) {
-	if j := r.find(l, p); j != nil && j.state == queued && !j.preferred {
-		w := r.window(p)
+// Awaits reports whether a member's catch-up is under way, or waits only for its turn.
+func (r *Scheduler) Awaits(l *paxos.Leader, p *quorum.Peer) bool {
+	j := r.find(l, p)
+	return j != nil && (j.state == queued || j.state.underWay()) && !r.Excused(l, p)
+}
+
+// Prefer lets a slot's catch-ups pass those of other slots, if they wait for their turn. Among such slots the busiest goes first.
+func (r *Scheduler) Prefer(l *paxos.Leader) {
+	for _, j := range *r.jobsOf(l) {
+		if j.state != queued || j.preferred {
+			continue
+		}
+		w := r.window(j.peer)
 		j.preferred, j.operations = true, r.Operations(l.Slot().ID())
 		place := sort.Search(len(w.preferred), func(i int) bool { return w.preferred[i].operations < j.operations })
 		w.preferred = slices.Insert(w.preferred, place, j)
