@@ -409,7 +409,7 @@ func (p *process) driveTenure(e paxos.Event) {
 	case l.Ended():
 	case e.Kind == paxos.Elected:
 		for _, m := range e.Slot.Header().Members {
-			if m.Peer != p.self && m.Peer.Alive {
+			if m.Peer.Alive && l.Follower(m.Peer).State == paxos.Behind {
 				l.CatchUp(m.Peer, false)
 			}
 		}

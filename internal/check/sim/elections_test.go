@@ -71,9 +71,13 @@ func TestAFrozenOwnerIsNotSweptInEverySlotThatItLoses(t *testing.T) {
 		n := w.running()
 		lost := owned(n[2])
 		n[2].paused = true
-		sweeps := w.messagesIn(msg.KindSweep, func() {
-			w.runUntil(time.Second, oneWay, func() bool { return owned(n[0])+owned(n[1]) == slots })
-		})
+		sweeps := 0
+		w.net.tap = func(_ *end, frame []byte) bool {
+			sweeps += countMessages(frame, msg.KindSweep) + countMessages(frame, msg.KindAdopt)
+			return false
+		}
+		w.runUntil(time.Second, oneWay, func() bool { return owned(n[0])+owned(n[1]) == slots })
+		w.net.tap = nil
 		if n[2].resume(); sweeps < lost || sweeps > lost*3/2 {
 			t.Errorf("%d slots took %d sweeps", lost, sweeps)
 		}

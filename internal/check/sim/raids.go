@@ -71,7 +71,7 @@ func (w *world) raid() {
 	}
 	step, passing, struck := pick(w.rng, takeoverSteps...), pick(w.rng, 0, 0, 0, 1, 3), false
 	w.net.tap = func(e *end, frame []byte) (lost bool) {
-		if !struck && carries(frame, step) {
+		if !struck && (carries(frame, step) || step == msg.KindSweep && carries(frame, msg.KindAdopt)) {
 			if passing--; passing < 0 {
 				struck = true
 				w.after(0, func() { w.strikeBetween(e.owner.machine, e.other.owner.machine) })

@@ -272,6 +272,13 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 			return nil
 		}
 		n.router.OnOwns(in.From, m.Slot, m.Epoch, n.links.Peer(body.Owner))
+	case *msg.Adopt:
+		if in.Parcel {
+			n.paxos.AnswerAlone(m.Slot)
+		}
+		if !in.Late {
+			n.router.OnOwns(in.From, m.Slot, m.Epoch, in.From)
+		}
 	case *msg.Resign:
 		// The sender may be a candidate that lost this very epoch to another.
 		if n.router.Owner(m.Slot) == in.From {

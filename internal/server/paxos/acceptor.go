@@ -189,7 +189,9 @@ func (s *Slot) onSweep(from *quorum.Peer, epoch uint32, m *msg.Sweep) {
 		s.fallBehind()
 		s.acceptPatches(m.Patches, ballot)
 	}
-	if !s.acceptSweep(epoch, m) {
+	if s.acceptSweep(epoch, m) {
+		s.oweAck()
+	} else {
 		s.send(from, epoch, &msg.Differs{Marks: delta.Compare(&s.registers, m.Ranges), Since: s.through.Max(s.wasThrough)})
 	}
 }
@@ -213,7 +215,6 @@ func (s *Slot) acceptSweep(epoch uint32, m *msg.Sweep) bool {
 		s.hard.grant, s.hard.grantee = m.Grant, m.Grantee
 	}
 	s.storeHardState()
-	s.oweAck()
 	return true
 }
 

@@ -365,7 +365,9 @@ func (c *candidate) win() {
 			f.arrears, f.trusted = el.arrears, l.member(f).Trusts(el.grant)
 		}
 	}
-	if own := l.follower(s.node.self); own != nil {
+	if own := l.follower(s.node.self); c.phase == preparing && own.trusted {
+		l.adopt(c)
+	} else if own != nil {
 		l.sweep(own)
 	}
 	l.emit(Elected, nil, 0)

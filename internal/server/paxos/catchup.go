@@ -36,6 +36,9 @@ type Follower struct {
 // Follower describes a member that is alive. Any other peer is behind.
 func (l *Leader) Follower(p *quorum.Peer) Follower {
 	if f := l.follower(p); f != nil && p.Alive {
+		if f.matched && l.chosen > 0 { // Its answer may have been counted by a cohort alone.
+			return Follower{f.state, f.trusted, max(f.stored, adoptionSeq)}
+		}
 		return Follower{f.state, f.trusted, f.stored}
 	}
 	return Follower{}
@@ -119,7 +122,9 @@ func (l *Leader) sweepAfter(f *follower, patches msg.Patches) {
 		m.Grant, m.Grantee, f.granted = member.Named, member.Incarnation, true
 	}
 	if f.peer == s.node.self {
-		s.acceptSweep(l.epoch, m)
+		if s.acceptSweep(l.epoch, m) {
+			s.oweAck()
+		}
 		return
 	}
 	if c := f.catchUp; c != nil {

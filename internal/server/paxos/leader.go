@@ -59,6 +59,8 @@ type follower struct {
 	state             FollowerState
 	// trusted says that it has quoted, on its present link, the grant that the header expects.
 	trusted bool
+	// matched says that it had all of the slot on disk when it promised, and has been sent msg.Adopt.
+	matched bool
 	// granted says that it has been sent the trust that it is due.
 	granted bool
 	// rejects says that it has promised a higher epoch.
@@ -166,13 +168,18 @@ func (l *Leader) Propose(c *table.Change, hash table.Hash) {
 			out.Send = append(out.Send, Mail{p.peers[i], out.data[start:]})
 		}
 	}
-	if p = l.seated(); n.sent.ask(accepts, p, p.following, question{l, l.seq}).holding {
-		l.pooled = l.seq
-	}
+	l.awaitStored()
 	if l.vouching != nil {
 		l.vouchProposal(c.Key)
 	}
 	l.beBusy()
+}
+
+// awaitStored notes that the members which follow have been sent all up to the present seq, in the open batch.
+func (l *Leader) awaitStored() {
+	if p := l.seated(); l.slot.node.sent.ask(accepts, p, p.following, question{l, l.seq}).holding {
+		l.pooled = l.seq
+	}
 }
 
 // Barrier is a point after which some replies may leave.
@@ -352,7 +359,9 @@ func (l *Leader) beginServing() {
 	l.slot.leeway = leeway{}
 	l.emit(Serving, nil, 0)
 	for i := range l.followers {
-		l.Announce(l.followers[i].peer)
+		if f := &l.followers[i]; !f.matched {
+			l.Announce(f.peer)
+		}
 	}
 }
 

@@ -40,3 +40,36 @@ func (c *candidate) needsSurvey() bool {
 	differs := func(el elector) bool { return el.agrees && !el.matches }
 	return c.basis != byTrust || c.headerData != nil || slices.ContainsFunc(c.electors, differs)
 }
+
+// adopt sends the first sweep to the trusted members that have matched, this node among them. Each has just shown its trust
+// on its link, so one answer to the batch will do for all of its slots, and none needs a catch-up unless it refuses.
+func (l *Leader) adopt(c *candidate) {
+	s, n := l.slot, l.slot.node
+	n.Output.adopt.Digest = c.digest
+	message := n.Output.encode(s.id, l.epoch, &n.Output.adopt)
+	for i := range l.followers {
+		f := &l.followers[i]
+		if el := c.elector(f.peer); el == nil || !el.matches || !f.trusted {
+			continue
+		}
+		if f.state, f.matched = Current, true; f.peer == n.self {
+			s.assert(s.acceptSweep(l.epoch, &msg.Sweep{Seq: adoptionSeq, Digest: c.digest}), "an owner accepts its own sweep")
+		} else {
+			n.Output.Send = append(n.Output.Send, Mail{f.peer, message})
+		}
+	}
+	l.regroup()
+	l.awaitStored()
+}
+
+// onAdopt reports whether the sweep is stored.
+func (s *Slot) onAdopt(from *quorum.Peer, epoch uint32, m *msg.Adopt) bool {
+	if !s.admit(from, epoch) || s.through.Epoch == epoch {
+		return false
+	}
+	if s.acceptSweep(epoch, &msg.Sweep{Seq: adoptionSeq, Digest: m.Digest}) {
+		return true
+	}
+	s.oweAck()
+	return false
+}

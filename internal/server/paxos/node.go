@@ -146,6 +146,8 @@ func (n *Node) Step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
 			return wire.ErrMalformed
 		}
 		n.Tally.accepts.note(e.Slot, n.open(e.Slot).onAccept(from, m))
+	case *msg.Adopt:
+		n.Tally.accepts.note(e.Slot, n.open(e.Slot).onAdopt(from, e.Epoch, m))
 	case *msg.Withheld:
 		n.Tally.accepts.note(e.Slot, false)
 	case *msg.Confirm:

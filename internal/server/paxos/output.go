@@ -26,6 +26,7 @@ type Output struct {
 	poll     msg.Poll
 	prepare  msg.Prepare
 	match    msg.Match
+	adopt    msg.Adopt
 	sweep    msg.Sweep
 	owns     msg.Owns
 	accepted msg.Accepted
@@ -93,7 +94,7 @@ const (
 	// CampaignFailed says that it has ended for Reason, and the slot has no owner.
 	CampaignFailed
 
-	// Elected begins a tenure, all of whose other members need a catch-up.
+	// Elected begins a tenure. Its members that are Behind need a catch-up.
 	Elected
 	// Serving says that operations may run.
 	Serving

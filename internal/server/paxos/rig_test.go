@@ -250,7 +250,7 @@ func (n *node) handleEvents() {
 		case l == nil || l.Ended():
 		case e.Kind == Elected:
 			for _, m := range e.Slot.Header().Members {
-				if m.Peer != n.self && m.Peer.Alive {
+				if m.Peer.Alive && l.Follower(m.Peer).State == Behind {
 					l.CatchUp(m.Peer, false)
 				}
 			}

@@ -85,7 +85,7 @@ func (h *Hub) sortOne(message []byte) error {
 		q.messages = append(q.messages, message)
 		s.counts[shard]++
 		s.some |= 1 << shard
-		if kind == msg.KindAccept || kind == msg.KindWithheld || kind == msg.KindConfirm {
+		if kind.Stored() || kind == msg.KindWithheld || kind == msg.KindConfirm {
 			s.asked |= 1 << shard
 		}
 	}

@@ -114,9 +114,11 @@ func (r *Scheduler) Handle(e *paxos.Event) {
 			first = awaited
 		}
 		for _, m := range e.Slot.Header().Members {
-			if m.Peer != r.links.Self() && m.Present() && !m.Peer.Suspect {
+			switch {
+			case !m.Peer.Alive || l.Follower(m.Peer).State == paxos.Current:
+			case m.Present() && !m.Peer.Suspect:
 				r.start(r.jobFor(l, m.Peer), first)
-			} else if m.Peer != r.links.Self() && m.Peer.Alive {
+			default:
 				r.queue(r.jobFor(l, m.Peer))
 			}
 		}

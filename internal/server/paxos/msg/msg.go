@@ -65,11 +65,15 @@ const (
 	KindWithheld
 
 	KindMatch
+	KindAdopt
 
 	KindVouch
 	KindVouched
 	kindCount
 )
+
+// Stored reports whether a message of this kind is answered by the BatchStored of its batch.
+func (k Kind) Stored() bool { return k == KindAccept || k == KindAdopt }
 
 // Envelope is what every message starts with. Messages about no slot have zeros.
 type Envelope struct {
@@ -119,7 +123,8 @@ func NewDecoder() *Decoder {
 	for _, body := range []Body{
 		new(Accept), new(Confirm), new(EndBatch), new(BatchStored), new(BatchConfirmed), new(Accepted), new(Reject),
 		new(Sweep), new(Differs), new(Offer), new(Wants), new(Repair), new(Vouch), new(Vouched),
-		new(PreVote), new(Verdict), new(Prepare), new(Promise), new(Match), new(Survey), new(Surveyed), new(List), new(Listed), new(Fetch), new(Fetched),
+		new(PreVote), new(Verdict), new(Prepare), new(Promise), new(Match), new(Adopt),
+		new(Survey), new(Surveyed), new(List), new(Listed), new(Fetch), new(Fetched),
 		new(Owns), new(Resign), new(Drop),
 		new(Forward), new(Reply), new(Warning), new(Who), new(CutOff),
 		new(Relay), new(Relayed), new(Ages), new(Note), new(AskAgain),

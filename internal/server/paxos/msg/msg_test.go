@@ -40,7 +40,7 @@ func samples() []Body {
 		&Wants{span, []delta.Want{want, want}}, &Repair{Page{state, ids}},
 		&PreVote{}, &Verdict{standing}, &Prepare{Resigned: 6, Salvage: true}, &Promise{standing}, &Survey{Ranges: ranges}, &Surveyed{Marks: delta.Marks{1, 0}},
 		&Survey{ranges, ballot(4, 5)}, &Surveyed{delta.Marks{1}, Copy{ballot(4, 6), ballot(5, 1), digest, table.Ballot{}, patches}}, &Sweep{Ranges: ranges, Patches: patches},
-		&Prepare{6, true, digest}, &Match{ballot(5, 6), ballot(7, 8)},
+		&Prepare{6, true, digest}, &Match{ballot(5, 6), ballot(7, 8)}, &Adopt{digest},
 		&Surveyed{delta.Marks{1}, Copy{table.Ballot{}, ballot(5, 1), digest, ballot(4, 6), patches}},
 		&Vouch{Page{state, ids}}, &Vouched{300, Lacks, ballot(2, 3), want},
 		&List{span}, &Listed{listing}, &Fetch{want}, &Fetched{Page{State{timed, timed.Append(nil)}, ids}},

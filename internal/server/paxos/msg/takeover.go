@@ -114,6 +114,14 @@ func (*Match) Kind() Kind                 { return KindMatch }
 func (m *Match) Append(dst []byte) []byte { return m.HeaderBallot.Append(m.Grant.Append(dst)) }
 func (m *Match) Read(r *wire.Reader)      { *m = Match{table.ReadBallot(r), table.ReadBallot(r)} }
 
+// Adopt is the first sweep of a tenure, for a member that has sent a Match. It says that its sender serves the slot, as Owns would,
+// and is answered with the accepts of its batch.
+type Adopt struct{ Digest table.Digest }
+
+func (*Adopt) Kind() Kind                 { return KindAdopt }
+func (m *Adopt) Append(dst []byte) []byte { return appendDigest(dst, m.Digest) }
+func (m *Adopt) Read(r *wire.Reader)      { m.Digest = readDigest(r) }
+
 // Survey asks an acceptor to confirm its promise, and to compare its slot with the candidate's.
 type Survey struct {
 	Ranges []table.Range

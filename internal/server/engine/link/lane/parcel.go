@@ -140,7 +140,7 @@ func (q *sending) sortOut(mail []byte) (rest []byte, opened []*line) {
 		if kind == msg.KindResign { // It also goes ahead, so that an owner whose uplink is full can be replaced.
 			rest = append(rest, framed...)
 		}
-		if kind == msg.KindAccept { // The stub is the shorter, so it reaches no byte that has yet to be read.
+		if kind.Stored() { // The stub is the shorter, so it reaches no byte that has yet to be read.
 			var stub [4]byte
 			rest = wire.AppendBytes(rest, msg.Envelope{Kind: msg.KindWithheld, Slot: id.slot}.Append(stub[:0]))
 		}
