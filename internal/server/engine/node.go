@@ -245,13 +245,7 @@ func (n *Node) tickNeighbours() {
 		return
 	}
 	n.membersChanged, n.neighboursAt = false, n.clock.Awake+link.InterestLasts
-	n.links.KeepNeighbours(func(yield func(*quorum.Header) bool) {
-		for _, s := range n.paxos.Known() {
-			if !yield(s.Header()) {
-				return
-			}
-		}
-	})
+	n.links.KeepNeighbours(n.paxos.Fellows)
 }
 
 // Durable reports whether all that the node holds is on disk.

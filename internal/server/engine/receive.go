@@ -56,6 +56,8 @@ type use struct {
 	keepsParts bool
 	// timed says that it is an accept with a lease or an expiry.
 	timed bool
+	// takeover says that it is one of a takeover's messages, thousands of which come together.
+	takeover bool
 }
 
 // message is one whose envelope has been read. So has its body, if it is an accept, as most are.
@@ -123,6 +125,11 @@ func (n *Node) prefetch(uses []use) {
 		if u.keyed {
 			targets = append(targets, table.Target{Slot: s.Registers(), Hash: u.hash, KeepsParts: u.keepsParts})
 		}
+		if u.takeover {
+			s.PrefetchAll()
+			n.elections.Prefetch(u.slot)
+			n.router.Prefetch(u.slot)
+		}
 		if u.timed {
 			s.PrefetchDates()
 		}
@@ -135,6 +142,8 @@ func (n *Node) prefetch(uses []use) {
 	for i, u := range uses {
 		if u.runs {
 			slots[i].Leader().Prefetch()
+		} else if u.takeover {
+			slots[i].PrefetchRole()
 		}
 	}
 }
@@ -228,6 +237,7 @@ func (m *message) use() use {
 		return use{slot: m.Slot, hash: table.HashOf(c.Key), keyed: true, keepsParts: c.Sum != 0 && len(c.Add)+len(c.Drop) == 0, timed: c.Timed}
 	}
 	u := use{slot: m.Slot, runs: m.Kind == msg.KindForward, elsewhere: m.Kind == msg.KindReply}
+	u.takeover = m.Kind == msg.KindPrepare || m.Kind == msg.KindMatch || m.Kind == msg.KindAdopt || m.Kind == msg.KindOwns || m.Kind == msg.KindAccepted
 	if key := msg.PeekKey(m.Kind, m.body); key != nil {
 		u.hash, u.keyed = table.HashOf(key), true
 	}

@@ -18,8 +18,9 @@ type candidate struct {
 	epoch uint32
 	// resigned is the epoch whose owner has named this node as its successor, or zero.
 	resigned uint32
-	// electors are the nodes asked; from the survey on, those that have promised.
+	// electors are the nodes asked; from the survey on, those that have promised. room holds up to five.
 	electors []elector
+	room     [5]elector
 	// header is the one with the highest ballot among the answers. The quorum is counted by it.
 	// Until the survey, headerData is nil if it is the one held here.
 	header       quorum.Header
@@ -116,12 +117,14 @@ func (s *Slot) LeaveTo(successor *quorum.Peer) { s.candidate.leaveTo(successor) 
 
 func (s *Slot) newCandidate() *candidate {
 	s.assert(s.Held() && s.leader == nil && s.candidate == nil, "a node has one role in a slot beside the acceptor's")
-	s.setCandidate(&candidate{slot: s, electors: make([]elector, 0, len(s.header.Members))})
+	s.setCandidate(&candidate{slot: s})
+	s.candidate.electors = s.candidate.room[:0]
 	return s.candidate
 }
 
 // begin forgets a phase's answers, and goes back to the header held here.
 func (c *candidate) begin(next phase) {
+	clear(c.room[:])
 	c.phase, c.electors = next, c.electors[:0]
 	c.header, c.headerData, c.headerBallot = c.slot.header, nil, c.slot.headerBallot()
 	c.slot.emit(Event{Kind: CampaignAdvanced})

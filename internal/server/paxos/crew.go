@@ -3,6 +3,7 @@ package paxos
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -13,11 +14,13 @@ import (
 // It is derived and never stored. No quorum is counted by it: promises, ballots and namings differ from slot to slot.
 type Crew struct {
 	crewKey
-	// header is that of the first slot to join.
+	// header is that of one of its slots.
 	header quorum.Header
 	// prompt says that a majority of the members is not lagging.
 	prompt bool
 	slots  keyslot.Set
+	// next is the crew to which the last slot went, and so probably the one to which the next will.
+	next *Crew
 }
 
 type crewKey struct {
@@ -55,24 +58,50 @@ func (s *Slot) matchCrew() {
 		members = binary.AppendUvarint(binary.LittleEndian.AppendUint64(append(members, byte(m.Roles)), m.Incarnation), uint64(m.Peer.Index))
 	}
 	s.join(crewKey{string(members), s.owner})
+	if shared := s.crew.header.Members; slices.Equal(shared, s.header.Members) { // That list is in the processor's cache.
+		s.header.Members = shared
+	} else {
+		s.crew.header = s.header
+	}
 }
 
 func (s *Slot) join(key crewKey) {
-	crews := s.node.crews.byKey
-	if former := s.crew; former != nil {
-		if former.crewKey == key {
-			return
-		}
-		if former.slots.Remove(s.id); former.slots.Len() == 0 {
-			delete(crews, former.crewKey)
-		}
+	crews, former := s.node.crews.byKey, s.crew
+	switch {
+	case former != nil && former.crewKey == key:
+		return
+	case former != nil && former.next != nil && former.next.crewKey == key && former.next.Len() > 0:
+		s.crew = former.next
+	default:
+		s.crew = crews[key]
 	}
-	if s.crew = crews[key]; s.crew == nil {
+	if s.crew == nil {
 		s.crew = &Crew{crewKey: key, header: s.header}
 		s.crew.notePromptness()
 		crews[key] = s.crew
 	}
-	s.crew.slots.Add(s.id)
+	if s.crew.slots.Add(s.id); former == nil {
+		return
+	}
+	former.next = s.crew
+	if former.slots.Remove(s.id); former.Len() == 0 {
+		delete(crews, former.crewKey)
+		former.next = nil
+	}
+}
+
+// Len returns the number of its slots.
+func (c *Crew) Len() int { return c.slots.Len() }
+
+// Fellows yields the members of each crew, and the number of its slots. Their order means nothing.
+func (n *Node) Fellows(yield func(p *quorum.Peer, slots int) bool) {
+	for _, c := range n.crews.byKey {
+		for _, m := range c.header.Members {
+			if !yield(m.Peer, c.Len()) {
+				return
+			}
+		}
+	}
 }
 
 // ownedBy picks the crews that follow a peer.
@@ -110,7 +139,7 @@ func (n *Node) walk(set *keyslot.Set) iter.Seq[*Slot] {
 			if i+2*ahead < len(slots) {
 				slots[i+2*ahead].Prefetch()
 				slots[i+2*ahead].PrefetchRoles()
-				slots[i+ahead].leader.Prefetch()
+				slots[i+ahead].PrefetchRole()
 			}
 			if !yield(s) {
 				return

@@ -163,6 +163,20 @@ func (s *Slot) PrefetchRoles() {
 	}
 }
 
+// PrefetchAll starts to load what a takeover will need.
+func (s *Slot) PrefetchAll() { prefetch.Value(s) }
+
+// PrefetchRole follows that a little later, for all of this node's campaign or tenure.
+func (s *Slot) PrefetchRole() {
+	switch {
+	case s == nil:
+	case s.leader != nil:
+		prefetch.Value(s.leader)
+	case s.candidate != nil:
+		prefetch.Value(s.candidate)
+	}
+}
+
 // PrefetchDates starts to load what a timed state will need.
 func (s *Slot) PrefetchDates() { s.dates.Prefetch() }
 

@@ -3,6 +3,7 @@ package elect
 import (
 	"slices"
 
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
@@ -20,6 +21,9 @@ type run struct {
 
 // own returns a slot's vacancy, which is empty while it is in a run.
 func (e *Elections) own(s *paxos.Slot) *vacancy { return e.vacancies.At(int(s.ID())) }
+
+// Prefetch starts to load what an event of the slot will need.
+func (e *Elections) Prefetch(slot uint16) { prefetch.Value(e.vacancies.At(int(slot))) }
 
 // of returns the vacancy that goes for a slot.
 func (e *Elections) of(s *paxos.Slot) *vacancy {
@@ -83,6 +87,7 @@ func (e *Elections) slotOf(entry vacantSlot) *paxos.Slot {
 		if s := r.slots[0]; e.own(s).run == r {
 			return s
 		}
+		r.slots[min(4, len(r.slots)-1)].PrefetchAll()
 	}
 	return nil
 }

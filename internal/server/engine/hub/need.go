@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -68,15 +69,13 @@ func (p *Port) Befriend(h *quorum.Header) {
 	}
 }
 
-// KeepNeighbours forgets the neighbours that are not among the members of these headers.
-func (p *Port) KeepNeighbours(headers func(yield func(*quorum.Header) bool)) {
+// KeepNeighbours forgets the neighbours that are not among these, of which it is also given how many slots they share.
+func (p *Port) KeepNeighbours(fellows iter.Seq2[*quorum.Peer, int]) {
 	for _, m := range p.members {
 		p.of(m).member = false
 	}
-	for h := range headers {
-		for _, m := range h.Members {
-			p.of(m.Peer).member = m.Peer != p.self
-		}
+	for m := range fellows {
+		p.of(m).member = m != p.self
 	}
 	p.members = slices.DeleteFunc(p.members, func(m *quorum.Peer) bool {
 		left := !p.of(m).member
