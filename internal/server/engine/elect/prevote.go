@@ -33,6 +33,7 @@ func (e *Elections) Postpone(from *quorum.Peer, s *paxos.Slot) bool {
 	if owner == nil || owner == from || owner == e.links.Self() || !e.links.Neighbour(owner) {
 		return false
 	}
+	e.links.Await(owner)
 	e.postponed = append(e.postponed, PreVote{from, s, owner, e.clock.Awake})
 	return true
 }

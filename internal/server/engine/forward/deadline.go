@@ -63,10 +63,12 @@ func (r *Router) tickRoute(rt *route) {
 
 // keepInTouch keeps the link to an owner from which answers are awaited.
 func (r *Router) keepInTouch(owner *quorum.Peer) {
-	if !r.Links.Neighbour(owner) {
-		r.Links.NeedFor(owner, briefInterest)
-		r.troubled = true
+	if r.Links.Neighbour(owner) {
+		r.Links.Await(owner)
+		return
 	}
+	r.Links.NeedFor(owner, briefInterest)
+	r.troubled = true
 }
 
 // expire fails the requests whose time is up, or all of them. Those ahead of one that fails

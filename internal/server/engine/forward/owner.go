@@ -50,6 +50,7 @@ func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 		r.Links.NeedFor(rt.owner, askAtLeastEvery+briefInterest)
 	}
 	if rt.usable() {
+		r.Links.Await(rt.owner) // The question may come of its silence.
 		r.Links.Send(from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
 		return
 	}

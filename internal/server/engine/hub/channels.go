@@ -89,6 +89,7 @@ func (h *Hub) openChannels(random *rand.Rand) {
 		h.all = append(h.all, c)
 	}
 	h.all[0].shards, h.all[0].Health.TellsLate = h.cfg.Layout.All(), h.stage == folded
+	h.all[0].Liveness.Probes = h.stage == folded
 	h.connected, h.decoder = map[quorum.NodeID]bool{}, msg.NewDecoder()
 }
 
@@ -141,7 +142,7 @@ func (h *Hub) reach(next stage) {
 	}
 	h.part()
 	h.stage, h.untold = next, slices.Sorted(maps.Keys(h.connected))
-	h.all[0].Health.TellsLate = next == folded
+	h.all[0].Health.TellsLate, h.all[0].Liveness.Probes = next == folded, next == folded
 	inUse := h.inUse()
 	for _, c := range inUse[1:] {
 		c.Inherit(h.all[0].Set)

@@ -34,6 +34,23 @@ func (p *Port) want(peer *quorum.Peer, need func(*link.Set, *quorum.Peer)) {
 	peer.Alive = peer.Alive || far.Alive && c.of(far).serial == p.of(peer).serial
 }
 
+// Await is liveness.Detector.Await, as of the step's end.
+func (p *Port) Await(peer *quorum.Peer) {
+	if e := p.of(peer); !e.awaited {
+		e.awaited, p.awaited = true, append(p.awaited, peer)
+	}
+}
+
+// passAwaited is for End.
+func (p *Port) passAwaited() {
+	for _, peer := range p.awaited {
+		c, far := p.far(peer)
+		c.Liveness.Await(far)
+		p.of(peer).awaited = false
+	}
+	p.awaited = p.awaited[:0]
+}
+
 // Introduce is reach.Paths.Introduce.
 func (p *Port) Introduce(peer, by *quorum.Peer) {
 	if peer == by {

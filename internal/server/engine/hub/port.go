@@ -30,6 +30,8 @@ type Port struct {
 	ends  dense.Map[nearEnd]
 	// members are the other nodes with which the shard shares slots.
 	members []*quorum.Peer
+	// awaited are those for which Await has been called in this step.
+	awaited []*quorum.Peer
 	taken   queue
 	// tallies are those of this step, and some spare ones.
 	tallies []tally
@@ -62,6 +64,8 @@ type nearEnd struct {
 	large lane.Large
 	// refused says that the link is about to end for a bad message.
 	member, refused bool
+	// awaited says that the peer is in Port.awaited.
+	awaited bool
 	// neededUntil is the latest time, by Clock.Awake, for which the hub has been asked to keep the link, as of neededAt.
 	neededAt, neededUntil time.Duration
 	// far is the channel's entry for the peer. Hub.mu guards what that points to.
@@ -215,6 +219,7 @@ func (p *Port) End(needed uint64, owner bool) {
 	defer h.mu.Unlock()
 	p.post(needed)
 	p.passCharges()
+	p.passAwaited()
 	for i := range p.tallies {
 		p.tallies[i].batch.add(p.shard, &p.tallies[i].Tally, needed)
 	}

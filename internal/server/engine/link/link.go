@@ -34,6 +34,8 @@ const (
 	InterestLasts = time.Second
 	// FramePrefix is the size of a frame without its messages.
 	FramePrefix = frame.PrefixSize
+	// fewNodes can afford brisk heartbeats after every message.
+	fewNodes = 16
 	// relayLag is what a relay counts for. Some nodes could not reach an owner whose majority is behind relays.
 	relayLag = 150 * time.Millisecond
 )
@@ -60,6 +62,11 @@ type Set struct {
 	peers  *quorum.Directory
 	clock  *timing.Clock
 	limits *limit.Limits
+	// nodes counts those of the roster, and gridded says that they are too many for a full mesh.
+	nodes   int
+	gridded bool
+	// said is this node's health as of the last Flush.
+	said frame.Flags
 }
 
 // New returns a set with no links. Run is new at every start of the process.
@@ -85,8 +92,8 @@ func (s *Set) Peer(id quorum.NodeID) *quorum.Peer { return s.peers.Peer(id) }
 // SetRoster names the cluster's nodes, those that are near each other together,
 // and keeps the slice. It is advice, on which nodes need not agree.
 func (s *Set) SetRoster(ids []quorum.NodeID) {
-	s.Liveness.LargeCluster = len(ids) > s.limits.Mesh
-	if !s.Liveness.LargeCluster {
+	gridded := len(ids) > s.limits.Mesh
+	if s.nodes, s.gridded = len(ids), gridded; !gridded {
 		ids = nil
 	}
 	s.Paths.SetGrid(ids)
@@ -163,7 +170,7 @@ func (s *Set) MayGiveTo(p *quorum.Peer) bool {
 
 // Backlogged reports whether lane.Set.Answered trails by more than it does on a free link.
 func (s *Set) Backlogged(p *quorum.Peer) bool {
-	return s.clock.Awake-s.Lanes.Answered(p)-s.Pacer.Shortest(p) >= 3*timing.IdleTick
+	return s.clock.Awake-s.Lanes.Answered(p)-s.Pacer.Shortest(p) >= 3*timing.IdleTick+2*s.Liveness.Slack(p)
 }
 
 // Jammed reports whether large messages to the peer should wait, since its lane or its connection has enough.
@@ -183,6 +190,7 @@ func (s *Set) AgreeOnTime() {
 // Tick looks at the timers. It asks for the finer tick itself when it needs it.
 func (s *Set) Tick() {
 	neighbours := s.Liveness.Neighbours()
+	s.Liveness.LargeCluster = s.gridded || s.Liveness.Probes && s.nodes > fewNodes
 	s.Pacer.JudgeQueue(neighbours)
 	s.Liveness.JudgeLags(neighbours)
 	s.Paths.Tick()

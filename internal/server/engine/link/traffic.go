@@ -84,6 +84,10 @@ func (s *Set) hear(from *quorum.Peer, flags frame.Flags, delay time.Duration) {
 func (s *Set) Flush(paced bool) (due time.Duration) {
 	s.Outbox.LetGo()
 	s.Lanes.LetGo()
+	if flags := s.Health.Flags(); flags != s.said {
+		s.said = flags
+		s.Liveness.Rouse()
+	}
 	// A tunnel's frame becomes a message to its relay, so the longest tunnels go first.
 	for relays := 2; relays > 0; relays-- {
 		for _, p := range s.Outbox.Due() {

@@ -8,6 +8,8 @@ const (
 	// BusyTick and IdleTick are how often timers are looked at.
 	BusyTick = 5 * time.Millisecond
 	IdleTick = 50 * time.Millisecond
+	// RestTick takes the place of IdleTick while no link has carried a message of late.
+	RestTick = 4 * IdleTick
 	// CutOffAfter is the time without a majority after which requests fail at once.
 	CutOffAfter = 500 * time.Millisecond
 	// AnswerWithin leaves a fifth of the promised second for the way in and out.
@@ -17,6 +19,7 @@ const (
 	// Never is later than any timer.
 	Never = time.Duration(1 << 62)
 
+	longestIdleTick = IdleTick + BusyTick
 	// oversleep is how much later than it asked a node may wake, and count all of the time.
 	oversleep = 2 * BusyTick
 )
@@ -31,6 +34,8 @@ type Clock struct {
 	OwnWall, Wall, Earliest, Latest int64
 	// NextTick is when, by Awake, timers are next looked at.
 	NextTick time.Duration
+	// Resting says that a RestTick will do. Rouse clears it.
+	Resting bool
 
 	started   bool
 	startedAt time.Duration
@@ -39,6 +44,9 @@ type Clock struct {
 // Advance sets the clocks.
 func (c *Clock) Advance(mono time.Duration, wall time.Time) {
 	if c.started {
+		if mono-c.Now > c.NextTick-c.Awake+IdleTick { // The pause may have begun early in a rest.
+			c.TickBy(c.Awake + longestIdleTick)
+		}
 		c.Awake += min(max(mono-c.Now, 0), max(c.NextTick-c.Awake, 0)+oversleep)
 	} else {
 		c.started, c.startedAt = true, mono
@@ -51,7 +59,15 @@ func (c *Clock) Advance(mono time.Duration, wall time.Time) {
 func (c *Clock) Follow(other *Clock) {
 	next := c.NextTick
 	*c = *other
-	c.NextTick = next
+	if c.NextTick = next; !c.Resting {
+		c.Rouse()
+	}
+}
+
+// Rouse ends a rest.
+func (c *Clock) Rouse() {
+	c.Resting = false
+	c.TickBy(c.Awake + longestIdleTick)
 }
 
 // Uptime is the time since the first Advance, pauses included.
@@ -60,12 +76,21 @@ func (c *Clock) Uptime() time.Duration { return c.Now - c.startedAt }
 // TickBy has the timers looked at no later than the given time, by Awake.
 func (c *Clock) TickBy(at time.Duration) { c.NextTick = min(c.NextTick, at) }
 
-// PlanIdleTick sets the next tick for the next multiple of IdleTick on the wall clock. Nodes at
-// rest thus send their heartbeats together, and one waking serves several.
+// PlanIdleTick sets the next tick for the next multiple of IdleTick or RestTick on the wall clock. Idle
+// nodes thus send their heartbeats together, and one waking serves several.
 func (c *Clock) PlanIdleTick() {
-	wait := IdleTick - (time.Duration(c.OwnWall%IdleTick.Microseconds()) * time.Microsecond).Abs()
-	if wait < BusyTick {
-		wait += IdleTick
+	beat := IdleTick
+	if c.Resting {
+		beat = RestTick
 	}
+	wait := beat + BusyTick - c.sinceBeat(beat)
 	c.NextTick = c.Awake + wait
+}
+
+// BeatSince reports whether a multiple of RestTick has come since a time by Awake.
+func (c *Clock) BeatSince(at time.Duration) bool { return c.Awake-at > c.sinceBeat(RestTick) }
+
+// sinceBeat counts from a BusyTick before the last multiple, so that a tick which comes a little early stands for it.
+func (c *Clock) sinceBeat(beat time.Duration) time.Duration {
+	return (time.Duration((c.OwnWall+BusyTick.Microseconds())%beat.Microseconds()) * time.Microsecond).Abs()
 }

@@ -92,6 +92,13 @@ const (
 	WantsRoom
 )
 
+const (
+	// Probe asks for a frame at once.
+	Probe Flags = 1 << 22
+	// Resting says that the sender would be content with rare heartbeats. If the receiver says so too, both send those.
+	Resting Flags = 1 << 23
+)
+
 // Has reports whether any of the given flags is set.
 func (f Flags) Has(some Flags) bool { return f&some != 0 }
 

@@ -15,7 +15,7 @@ import (
 const lasting = frame.Unfit | frame.Stalled | frame.DiskFull
 
 // OfLink are the flags that say nothing of health, and change often.
-const OfLink = frame.Listening | frame.Crowded | frame.Brisk | frame.Owner | frame.Adrift
+const OfLink = frame.Listening | frame.Crowded | frame.Brisk | frame.Owner | frame.Adrift | frame.Probe | frame.Resting
 
 // leastRoom is the least Condition.Room, by the number in the flags Narrow and Narrower.
 var leastRoom = [...]int{math.MaxInt, 32 << 20, 2 << 20, 0}

@@ -38,11 +38,14 @@ func (h *heartbeats) busy(now time.Duration) bool { return h.paidUntil-now >= br
 func (d *Detector) Write(to *quorum.Peer, prefix *frame.Prefix, hasMessages bool) {
 	c, now := d.of(to), d.clock.Awake
 	if hasMessages && c.neighbour {
+		d.rouse(c)
 		d.extendBriskSpell(c)
 	}
 	c.sentAt = now
 	d.ask(c)
-	prefix.Flags |= frame.Listening.If(d.listensTo(to)) |
+	prefix.Flags |= d.sendProbe(c)
+	prefix.Flags |= frame.Resting.If(d.mayRest(c)) |
+		frame.Listening.If(d.listensTo(to)) |
 		frame.Brisk.If(now < c.briskUntil && d.pacer.Gap(to, c.neighbour) < briskHeartbeat) |
 		frame.Unheard.If(d.unheard(to)) |
 		frame.Owner.If(d.Owner) |
@@ -70,12 +73,15 @@ func (d *Detector) extendBriskSpell(c *contact) {
 // HeartbeatDue reports whether the peer must be sent a frame now.
 func (d *Detector) HeartbeatDue(p *quorum.Peer) bool {
 	c, now := d.of(p), d.clock.Awake
+	if d.probeDue(c) {
+		return true
+	}
 	// If the last frame said that the next would follow soon, it must, even if the brisk spell has ended since.
 	if c.sentAt < c.briskUntil {
 		d.clock.TickBy(now + timing.BusyTick)
 		return now-c.sentAt >= briskHeartbeat
 	}
-	return d.inTouch(p) && now-c.sentAt >= heartbeatAfter
+	return d.inTouch(p) && now-c.sentAt >= heartbeatAfter && (d.Slack(p) == 0 || d.clock.BeatSince(c.sentAt))
 }
 
 // inTouch reports whether either of the two nodes needs the other.

@@ -48,8 +48,10 @@ type Detector struct {
 	Events []Event
 	// Owner says that this node owns some slot. The caller keeps it up to date.
 	Owner bool
-	// LargeCluster says that the cluster is too large for a full mesh.
+	// LargeCluster says that the cluster is so large that most of its links have a message only now and then.
 	LargeCluster bool
+	// Probes says that all peers know frame.Probe and frame.Resting.
+	Probes bool
 
 	self   *quorum.Peer
 	clock  *timing.Clock
@@ -62,6 +64,8 @@ type Detector struct {
 	watched []*quorum.Peer
 	// notAdriftAt is the last time that the node was certainly not adrift.
 	notAdriftAt time.Duration
+	// restsAt is the earliest that any link may rest.
+	restsAt time.Duration
 	// someStale is set while a peer may be alive and yet not in reach.
 	someStale bool
 
@@ -99,6 +103,8 @@ type contact struct {
 	pause, pauseAt time.Duration
 
 	heartbeats
+	rest
+	probe
 	narrowness
 	lags
 	complaints
@@ -114,6 +120,9 @@ func (d *Detector) of(p *quorum.Peer) *contact { return d.contacts.At(p.Index) }
 
 func (d *Detector) emit(kind EventKind, p *quorum.Peer) {
 	d.Events = append(d.Events, Event{Kind: kind, Peer: p})
+	if d.Neighbour(p) {
+		d.Rouse()
+	}
 }
 
 func (d *Detector) watch(p *quorum.Peer) {
@@ -134,6 +143,7 @@ func (d *Detector) EndTick() {
 		c.watched = p.Alive || d.Needs(p)
 		return !c.watched
 	})
+	d.tickRest()
 }
 
 // Need has heartbeats go both ways for some time, if there is a link.
@@ -156,6 +166,7 @@ func (d *Detector) expect(p *quorum.Peer) {
 		c.heardAt, c.reachedAt = d.clock.Awake, d.clock.Uptime()
 		c.freshAt, c.freshUptime = c.heardAt, c.reachedAt
 		d.watch(p)
+		d.rouse(c)
 	}
 }
 

@@ -37,19 +37,25 @@ func (d *Detector) Read(from *quorum.Peer, flags frame.Flags, delay time.Duratio
 	if flags.Has(frame.Brisk) {
 		d.clock.TickBy(now + timing.BusyTick)
 	}
-	if pause := now - c.arrivedAt; from.Alive && c.flags.Has(frame.Brisk) && pause > c.longestPause(now) {
+	if !flags.Has(frame.Resting) {
+		d.clock.Rouse()
+	}
+	if pause := c.overdueFor(now); from.Alive && pause > c.longestPause(now) {
 		c.pause, c.pauseAt = pause, now
 	}
-	c.flags = flags
+	c.flags, c.probe = flags, probe{}
 	if flags.Has(frame.Listening) {
 		c.listensUntil = now + listeningLasts
 	}
 	// Either end may await a sign that frames go both ways again.
-	answer = d.Deaf(from) || d.unheard(from)
-	c.arrivedAt = now
+	answer = d.Deaf(from) || d.unheard(from) || flags.Has(frame.Probe)
+	unheardFor := UnheardAfter + c.slack
+	if c.arrivedAt, c.slack = now, 0; flags.Has(frame.Resting) {
+		c.slack = restSlack
+	}
 	if d.Deaf(from) {
 		// A link that works one way is no link, and has been none for a while.
-		c.heardAt, c.reachedAt = min(c.heardAt, now-UnheardAfter), min(c.reachedAt, d.clock.Uptime()-UnheardAfter)
+		c.heardAt, c.reachedAt = min(c.heardAt, now-unheardFor), min(c.reachedAt, d.clock.Uptime()-unheardFor)
 		c.freshUptime = min(c.freshUptime, c.reachedAt)
 		return answer
 	}
@@ -116,6 +122,17 @@ func (d *Detector) Steady(p *quorum.Peer) bool {
 	return d.clock.Awake-c.aliveAt >= c.probation
 }
 
+// overdueFor returns for how long a frame has been expected at any moment.
+func (c *contact) overdueFor(now time.Duration) time.Duration {
+	switch {
+	case c.flags.Has(frame.Brisk):
+		return now - c.arrivedAt
+	case c.probed:
+		return now - c.probeAt
+	}
+	return 0
+}
+
 func (c *contact) longestPause(now time.Duration) time.Duration {
 	return c.pause >> ((now - c.pauseAt) / pauseHalfLife)
 }
@@ -145,8 +162,12 @@ func (d *Detector) patience(p *quorum.Peer) time.Duration {
 		// little: this node only asks the slot's members whether there is a new owner.
 		return min(timing.IdleTick+d.limits.Suspicion, UnheardAfter)
 	case !c.flags.Has(frame.Brisk):
-		return UnheardAfter
+		return UnheardAfter + c.slack
 	}
+	return d.briskPatience(c)
+}
+
+func (d *Detector) briskPatience(c *contact) time.Duration {
 	return min(max(d.limits.Suspicion, 2*c.longestPause(d.clock.Awake)), UnheardAfter)
 }
 
@@ -161,10 +182,10 @@ func (d *Detector) Judge(p *quorum.Peer, direct bool) (lost bool) {
 	switch {
 	case silent >= d.patience(p) && d.excused(p):
 		d.clock.TickBy(d.clock.Awake + timing.BusyTick)
-	case total-allowance >= UnheardAfter && (total >= loseAfter || !c.neighbour || !direct):
+	case total-allowance >= UnheardAfter+c.slack && (total >= loseAfter || !c.neighbour || !direct):
 		d.lose(p, Silenced)
 	case p.Suspect:
-	case silent >= d.patience(p) || c.hopeless:
+	case silent >= d.patience(p) || c.hopeless || d.ignoresProbe(p):
 		p.Suspect = true
 		d.emit(Suspected, p)
 	case c.flags.Has(frame.Brisk):
@@ -180,7 +201,7 @@ func (d *Detector) Overdue(p *quorum.Peer) bool {
 	if c := d.of(p); !p.Alive {
 		return c.bytesAt <= c.arrivedAt || d.quiet(p) >= UnheardAfter
 	}
-	return p.Suspect && d.quiet(p) >= UnheardAfter && !d.excused(p)
+	return p.Suspect && d.quiet(p) >= UnheardAfter+d.of(p).slack && !d.excused(p)
 }
 
 // unheard reports whether to tell the peer that its frames do not arrive. Any frame ends
