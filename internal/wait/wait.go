@@ -16,6 +16,15 @@ func For(ctx context.Context, d time.Duration) bool {
 	}
 }
 
+// started is the process's first beat. Each has its own, so that the members of a slot do not all do their chores at once.
+var started = time.Now()
+
+// UntilBeat returns the time to the next multiple of a period since the process began.
+func UntilBeat(period time.Duration) time.Duration { return period - time.Since(started)%period }
+
+// Beat is For until then. Waking an idle process costs far more than most periodic chores do, and this lets them share one waking.
+func Beat(ctx context.Context, period time.Duration) bool { return For(ctx, UntilBeat(period)) }
+
 // Signal wakes the goroutine that waits on c, which must have room for one.
 func Signal(c chan<- struct{}) {
 	select {

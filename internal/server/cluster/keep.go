@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 // This file sees to it that what a node knows of its cluster is on its disk.
@@ -56,7 +57,7 @@ func (a *Agent) keepIdentity(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-a.unsaved:
-		case <-time.After(time.Second):
+		case <-time.After(wait.UntilBeat(time.Second)):
 		}
 	}
 }

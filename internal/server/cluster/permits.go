@@ -95,7 +95,7 @@ type allowance struct {
 // declared lost, once the whole cluster has shown that nobody has a newer copy.
 func (a *Agent) confirmSlots(ctx context.Context) {
 	for rest := minRest; wait.For(ctx, rest); {
-		rest = minRest
+		rest = wait.UntilBeat(minRest)
 		var waiting []uint16
 		a.node.Do(func(core *shard.Set) { waiting = core.AwaitingPermit() })
 		if len(waiting) == 0 || !a.Founded() {

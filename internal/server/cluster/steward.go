@@ -25,7 +25,7 @@ const (
 // notes or forgets those that have handed everything over, and ends a rise of the replicas.
 func (a *Agent) steward(ctx context.Context) {
 	for rest := minRest; wait.For(ctx, rest); {
-		if rest = minRest; a.endGrowth(ctx) {
+		if rest = wait.UntilBeat(minRest); a.endGrowth(ctx) {
 			rest += lap(a.currentMap())
 		}
 		m, dead := a.currentMap(), a.reportedDead()

@@ -30,7 +30,7 @@ func (n *Node) joinPages(ctx context.Context) {
 		return n.driver.runChore(work) && wait.For(ctx, time.Since(began)) // so that its shards can catch up
 	}
 	var joinedAt time.Time
-	for before := n.driver.behindFor(); wait.For(ctx, joinEvery); before = n.driver.behindFor() {
+	for before := n.driver.behindFor(); wait.Beat(ctx, joinEvery); before = n.driver.behindFor() {
 		if n.driver.behindFor()-before <= joinEvery/2 {
 			continue
 		}

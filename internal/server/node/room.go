@@ -33,7 +33,7 @@ func (n *Node) grantRoom(ctx context.Context) {
 			told = backed
 			n.driver.post(func(core *shard.Set) { core.SetBacked(backed) })
 		}
-		if told && !wait.For(ctx, tendEvery) {
+		if told && !wait.Beat(ctx, tendEvery) {
 			return
 		}
 		select {
@@ -41,7 +41,7 @@ func (n *Node) grantRoom(ctx context.Context) {
 			return
 		case <-n.driver.links.roomWanted:
 			wantedAt = time.Now()
-		case <-time.After(time.Second):
+		case <-time.After(wait.UntilBeat(time.Second)):
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // logTakeovers says once a second which slots this node has taken over, and why, and counts
 // those that a fault caused. A line for each would be thousands.
 func (n *Node) logTakeovers(ctx context.Context) {
-	for wait.For(ctx, time.Second) {
+	for wait.Beat(ctx, time.Second) {
 		var takeovers []engine.Takeover
 		n.driver.Do(func(core *shard.Set) { takeovers = core.TakeTakeovers() })
 		for _, t := range takeovers {

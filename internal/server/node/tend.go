@@ -23,7 +23,7 @@ const (
 func (n *Node) tendDisk(ctx context.Context) error {
 	disk, log := n.data.disk, n.config.Cluster.Log
 	sign, markerFails := disk.Old(), false
-	for wait.For(ctx, tendEvery) {
+	for wait.Beat(ctx, tendEvery) {
 		deleted := disk.change(disk.CheckPresent)
 		if n.data.identity.Renew() {
 			log.Warn("the identity file had been deleted, and has been written again")

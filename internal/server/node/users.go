@@ -21,7 +21,7 @@ type usersSample struct {
 
 func (n *Node) sampleUsers(ctx context.Context) {
 	next := &usersSample{at: time.Now()}
-	for wait.For(ctx, usersPeriod) {
+	for wait.Beat(ctx, usersPeriod) {
 		n.usersBefore.Store(next)
 		next = &usersSample{time.Now(), n.front.Users()}
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/scratch"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -234,15 +235,8 @@ func (t *Transport) report(kind eventKind, l *link) {
 }
 
 func (t *Transport) watchSilence() {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-ticker.C:
-			t.countSilence()
-		}
+	for wait.Beat(t.ctx, tick) {
+		t.countSilence()
 	}
 }
 
