@@ -38,6 +38,14 @@ func (s *Set) AddAll(other *Set) {
 	}
 }
 
+// RemoveAll takes every slot of other out of the set.
+func (s *Set) RemoveAll(other *Set) {
+	for i, word := range &other.words {
+		s.count -= bits.OnesCount64(word & s.words[i])
+		s.words[i] &^= word
+	}
+}
+
 // Next returns the lowest slot in the set that is at least from, or else Count.
 func (s *Set) Next(from int) int {
 	for ; from < Count; from = (from/64 + 1) * 64 {

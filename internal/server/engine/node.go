@@ -103,9 +103,12 @@ func New(cfg Config, shared *Shared, shard int) *Node {
 // after taking the step's requests from their queue: a lease must not start before its request arrived.
 func (n *Node) Advance(mono time.Duration, wall time.Time) {
 	n.endBatch()
+	woken := n.links.Pending()
 	inputs, messages := n.links.Begin(mono, wall)
 	n.beginBatch()
-	n.takeIn(inputs, messages)
+	if n.takeIn(inputs, messages); woken {
+		n.balancer.Heard()
+	}
 }
 
 // Look is Advance without what has come, which is left for the next.

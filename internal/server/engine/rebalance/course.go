@@ -56,22 +56,29 @@ func (b *Balancer) courseOf(s *paxos.Slot) *course {
 // signpost tells the nodes that should hold a slot, and do not yet, who owns it. Others look for it there, and its turn
 // to move may be a long way off. Once they are told their links may rest: an owner may have hundreds of future members.
 func (b *Balancer) signpost(s *paxos.Slot) {
+	if !b.signpostDue(s) {
+		return
+	}
+	t, strangers := b.owned.At(int(s.ID())), b.courseOf(s).strangers
+	t.signposted, t.signpostedAt = b.sumOfLinks(strangers, true), b.Clock.Awake
+	for _, p := range strangers {
+		s.Leader().Announce(p)
+	}
+}
+
+// signpostDue reports whether one of them could now be told. It asks for links to those that have yet to be.
+func (b *Balancer) signpostDue(s *paxos.Slot) bool {
 	t, strangers := b.owned.At(int(s.ID())), b.courseOf(s).strangers
 	if b.Clock.Awake-t.signpostedAt >= signpostLasts {
 		t.signposted = 0
 	}
 	if t.signposted == b.sumOfLinks(strangers, false) {
-		return
+		return false
 	}
 	for _, p := range strangers {
 		b.Links.NeedFor(p, lapAgainAfter+timing.IdleTick)
 	}
-	if alive := b.sumOfLinks(strangers, true); alive != t.signposted {
-		t.signposted, t.signpostedAt = alive, b.Clock.Awake
-		for _, p := range strangers {
-			s.Leader().Announce(p)
-		}
-	}
+	return t.signposted != b.sumOfLinks(strangers, true)
 }
 
 // sumOfLinks returns a number that changes with the peers, and when the link to one has ended.

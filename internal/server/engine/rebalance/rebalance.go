@@ -50,18 +50,17 @@ type Parts struct {
 type Balancer struct {
 	Parts
 	owned dense.Map[ownedSlot]
-	next  time.Duration
+	// The last step was at steppedAt.
+	steppedAt, next time.Duration
 	// lapAt is when the next lap starts. The one under way has the slots toLookAt to go.
-	lapAt                        time.Duration
-	toLookAt, toMove, toHandOver slotQueue
-	course                       course
-	handedOver                   fifo.Queue[handOver]
-	// heldUp says that no move could start until the intakes had more changes than heldUpAt, or there is another lap.
-	heldUp   bool
-	heldUpAt uint64
-	moves    moves
-	pace     pace
-	strays   strays
+	lapAt                time.Duration
+	toLookAt, toHandOver slotQueue
+	toMove               convoys
+	course               course
+	handedOver           fifo.Queue[handOver]
+	moves                moves
+	pace                 pace
+	strays               strays
 }
 
 // ownedSlot says when this node began to serve a slot, and when and on which links it last announced that to future members.
@@ -78,12 +77,13 @@ func New(parts Parts) *Balancer {
 // Serving notes the start of a tenure.
 func (b *Balancer) Serving(s *paxos.Slot) {
 	*b.owned.At(int(s.ID())) = ownedSlot{startedAt: b.Clock.Awake}
+	b.toMove.waiting.Remove(s.ID())
 	b.lapBy(b.Clock.Awake + lapAgainAfter)
 }
 
 // PlacementChanged notes a new placement.
 func (b *Balancer) PlacementChanged() {
-	b.strays.possible = true
+	b.strays.possible, b.toMove = true, convoys{}
 	b.LookSoon()
 }
 
@@ -117,42 +117,23 @@ func (b *Balancer) step() {
 	}
 	b.markMisplaced(most)
 	b.startHandOvers(most)
-	b.startMoves(most)
-	b.next = b.lapAt
-	if b.toLookAt.Len()+b.toMove.Len()+b.toHandOver.Len()+len(b.moves.list) > 0 { // Other shards may wait for those moves to end.
-		b.next = b.Clock.Awake + stepEvery
+	more, soon := b.startMoves(most), b.Clock.Awake+stepEvery
+	switch b.next, b.steppedAt = b.lapAt, b.Clock.Awake; {
+	case b.toLookAt.Len()+b.toHandOver.Len() > 0 || more && !b.paced():
+		b.next = soon
+	case more:
+		b.next = min(b.next, max(soon, b.pace.freeAt))
+	case b.toMove.waiting.Len()+len(b.moves.list) > 0: // It may wait for other shards' moves, and those for its own.
+		b.next = min(b.next, b.Clock.Awake+timing.IdleTick)
 	}
 }
 
-// startMoves goes by the order of the slots, so those of one course move together. It passes over
-// a course while one of its newcomers has enough on the way, or one of its links has no credit.
-func (b *Balancer) startMoves(most int) {
-	changes := b.moves.changes.Load()
-	if changes == b.heldUpAt && b.heldUp {
-		return
+// Heard follows any messages, since they may have ended a move or freed some credit.
+func (b *Balancer) Heard() {
+	if len(b.moves.list) > 0 || b.toMove.waiting.Len() > 0 && b.pace.allows() {
+		b.next = min(b.next, max(b.steppedAt+stepEvery, b.Clock.Awake))
+		b.Clock.TickBy(b.next)
 	}
-	b.heldUp, b.heldUpAt = true, changes
-	var passedOver []quorum.NodeID
-	for id := range b.toMove.All {
-		if passedOver != nil && slices.Equal(passedOver, b.Placement(id)) {
-			continue
-		}
-		if most--; most < 0 || !b.mayStartMove() {
-			b.heldUp = false
-			break
-		}
-		s := b.Node.Slot(id)
-		switch c := b.courseOf(s); {
-		case !b.moves.admits(c.newcomers, b.mostMoves(), b.Clock.Awake):
-			passedOver = c.wanted
-		case !b.Links.HasCredit(s.Header()):
-			passedOver, b.heldUp = c.wanted, false
-		default:
-			b.toMove.Remove(id)
-			b.redirect(s)
-		}
-	}
-	b.moves.noteMoving(b.Links.Shard(), b.toMove.Len() > 0)
 }
 
 // paced reports whether work is spread over time, for the sake of clients.
@@ -168,15 +149,13 @@ func (b *Balancer) slotBytes() int64 {
 	return b.Node.Table.Usage().Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
 }
 
-func (b *Balancer) mayStartMove() bool {
-	return len(b.moves.list) < b.mostMoves() && (!b.paced() || b.pace.allows())
-}
-
 // markMisplaced goes on with the lap. A slot that cannot go on when its turn comes
 // is marked again by the next.
 func (b *Balancer) markMisplaced(most int) {
 	if b.Clock.Awake >= b.lapAt {
 		b.lapAt, b.toLookAt.Set = timing.Never, b.Node.Owned()
+		b.reviewConvoys()
+		b.toLookAt.RemoveAll(&b.toMove.waiting)
 	}
 	for range min(most, b.toLookAt.Len()) {
 		s := b.Node.Slot(b.toLookAt.take())
@@ -194,8 +173,7 @@ func (b *Balancer) markMisplaced(most int) {
 		case s.Leader().Moving():
 			b.redirect(s)
 		default:
-			b.toMove.Add(s.ID())
-			b.heldUp = false
+			b.toMove.add(s, b.courseOf(s))
 		}
 	}
 }
@@ -318,7 +296,7 @@ func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {
 		return
 	}
 	newcomers := b.courseOf(l.Slot()).newcomers
-	if !b.mayStartMove() || !b.moves.admits(newcomers, b.mostMoves(), b.Clock.Awake) {
+	if !b.moves.admits(newcomers, b.mostMoves(), b.Clock.Awake) {
 		return
 	}
 	for _, id := range newcomers {
@@ -331,7 +309,7 @@ func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {
 		b.moves.add(l, slices.Clone(newcomers), b.Clock.Awake)
 		b.Links.Charge(h, hub.LongChore)
 		copied := int64(max(len(h.Members)-members, 0)) * b.slotBytes()
-		b.spend(b.pace.moveCost(b.toMove.Len()*b.Limits.Shards, copied))
+		b.spend(b.pace.moveCost(b.toMove.waiting.Len()*b.Limits.Shards, copied))
 	}
 }
 

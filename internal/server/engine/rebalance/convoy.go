@@ -1,0 +1,94 @@
+package rebalance
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file has the slots that wait to move. An owner may have thousands for minutes, so no step and no lap visits them all.
+
+const (
+	// Each step of a move costs ten nodes a waking and a sync, however many slots take it together. So
+	// even at the pace for clients, up to so many start at once, unless they copy more than togetherBytes.
+	mostTogether, togetherBytes = 32, 256 << 10
+)
+
+// convoy is the waiting slots of one course. The first speaks for all.
+type convoy struct {
+	crew              *paxos.Crew
+	wanted, newcomers []quorum.NodeID
+	// slots may have some that are no longer in convoys.waiting.
+	slots []*paxos.Slot
+}
+
+type convoys struct {
+	list    []*convoy
+	waiting keyslot.Set
+}
+
+func (cs *convoys) add(s *paxos.Slot, c *course) {
+	fits := func(v *convoy) bool { return v.crew == c.crew && slices.Equal(v.wanted, c.wanted) }
+	i := len(cs.list) - 1
+	for i >= 0 && !fits(cs.list[i]) {
+		i--
+	}
+	if i < 0 {
+		i, cs.list = len(cs.list), append(cs.list, &convoy{crew: c.crew, wanted: c.wanted, newcomers: slices.Clone(c.newcomers)})
+	}
+	cs.list[i].slots = append(cs.list[i].slots, s)
+	cs.waiting.Add(s.ID())
+}
+
+// first returns nil once a convoy has no slot left.
+func (cs *convoys) first(v *convoy) *paxos.Slot {
+	for ; len(v.slots) > 0; v.slots = v.slots[1:] {
+		if cs.waiting.Has(v.slots[0].ID()) {
+			return v.slots[0]
+		}
+	}
+	return nil
+}
+
+// reviewConvoys begins a lap. It disbands those whose slots must each be looked at.
+func (b *Balancer) reviewConvoys() {
+	b.toMove.list = slices.DeleteFunc(b.toMove.list, func(v *convoy) bool {
+		s := b.toMove.first(v)
+		if s != nil && s.Crew() == v.crew && s.Leader().Serves() && !b.Links.Health.Retiring() && !b.signpostDue(s) {
+			b.lapBy(b.Clock.Awake + lapAgainAfter)
+			b.hurryIfShort(s)
+			return false
+		}
+		for _, s := range v.slots {
+			b.toMove.waiting.Remove(s.ID())
+		}
+		return true
+	})
+}
+
+// startMoves passes over a convoy while one of its newcomers has enough on the way, or one of its links has no credit.
+// It reports whether more could start, but for the pace or the given limit.
+func (b *Balancer) startMoves(most int) (more bool) {
+	defer func() { b.moves.noteMoving(b.Links.Shard(), b.toMove.waiting.Len() > 0) }()
+	together := min(mostTogether, int(togetherBytes/(1+b.slotBytes()))) / b.Limits.Shards
+	for _, v := range b.toMove.list {
+		for started := 0; len(b.moves.list) < b.mostMoves(); started++ {
+			s := b.toMove.first(v)
+			if s == nil {
+				break
+			}
+			if most == 0 || b.paced() && !b.pace.allows() && (started == 0 || started >= together) {
+				return true
+			}
+			if !b.moves.admits(v.newcomers, b.mostMoves(), b.Clock.Awake) || !b.Links.HasCredit(s.Header()) {
+				break
+			}
+			most--
+			b.toMove.waiting.Remove(s.ID())
+			b.redirect(s)
+		}
+	}
+	return false
+}
