@@ -88,18 +88,21 @@ func (p *Port) Befriend(h *quorum.Header) {
 
 // KeepNeighbours forgets the neighbours that are not among these, of which it is also given how many slots they share.
 func (p *Port) KeepNeighbours(fellows iter.Seq2[*quorum.Peer, int]) {
-	for _, m := range p.members {
-		p.of(m).member = false
+	shared := map[*quorum.Peer]int{}
+	for m, slots := range fellows {
+		shared[m] += slots
 	}
-	for m := range fellows {
-		p.of(m).member = m != p.self
+	p.hub.mu.Lock()
+	for _, m := range append(p.members, p.self) {
+		c, far := p.far(m)
+		c.Liveness.Share(far, p.shard, shared[m])
 	}
+	p.hub.mu.Unlock()
 	p.members = slices.DeleteFunc(p.members, func(m *quorum.Peer) bool {
-		left := !p.of(m).member
-		if left {
+		if shared[m] == 0 {
 			p.share(m, false)
 		}
-		return left
+		return shared[m] == 0
 	})
 }
 

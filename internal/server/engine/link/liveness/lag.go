@@ -37,10 +37,11 @@ type lags struct {
 	windows, sorted [lagWindows]time.Duration
 }
 
-// departure stands for the frames that left within a millisecond from a time. Eager says that the peer was then prompt.
+// departure stands for the frames that left within a millisecond from a time. Eager says that the peer was then prompt,
+// and resting that they let it rest.
 type departure struct {
-	at    time.Duration
-	eager bool
+	at             time.Duration
+	eager, resting bool
 }
 
 // usual is the lag that half of the windows have had, occasional that of a quarter, and worst that of any.
@@ -52,7 +53,7 @@ func (l *lags) worst() time.Duration      { return l.sorted[lagWindows-1] }
 func (d *Detector) ask(c *contact) {
 	q, now := &c.unechoed, d.clock.Uptime()
 	if c.neighbour && q.Len() < mostUnechoed && (q.Len() == 0 || now-q.Nth(q.Len()-1).at >= time.Millisecond) {
-		q.Push(departure{now, d.prompt(c)})
+		q.Push(departure{now, d.prompt(c), d.mayRest(c)})
 	}
 }
 
@@ -88,7 +89,9 @@ func (d *Detector) unanswered(p *quorum.Peer) time.Duration {
 func (d *Detector) noteWait(p *quorum.Peer) {
 	c, wait := d.of(p), d.unanswered(p)
 	heartbeat := heartbeatAfter + timing.IdleTick
-	if wait > 0 && c.unechoed.Nth(0).eager && d.prompt(c) {
+	if wait > 0 && c.unechoed.Nth(0).resting {
+		heartbeat += restSlack
+	} else if wait > 0 && c.unechoed.Nth(0).eager && d.prompt(c) {
 		heartbeat = briskHeartbeat + timing.BusyTick
 	}
 	d.NoteLag(p, wait-heartbeat-d.path(p))
@@ -122,24 +125,4 @@ func (d *Detector) JudgeLags(neighbours []*quorum.Peer) {
 	d.window, d.windowEnd = next, now-now%lagWindow+lagWindow
 	d.findLate(neighbours)
 	d.heedComplaints(neighbours)
-}
-
-// ofMajority returns the least lag within which this node and some of the neighbours that count are a majority, or timing.Never.
-func (d *Detector) ofMajority(neighbours []*quorum.Peer, lagOf func(*quorum.Peer) (lag time.Duration, counts bool)) time.Duration {
-	nodes := 1
-	d.samples = append(d.samples[:0], 0)
-	for _, p := range neighbours {
-		if p.Decommissioned {
-			continue
-		}
-		nodes++
-		if lag, counts := lagOf(p); counts {
-			d.samples = append(d.samples, lag)
-		}
-	}
-	if len(d.samples) <= nodes/2 {
-		return timing.Never
-	}
-	slices.Sort(d.samples)
-	return d.samples[nodes/2]
 }

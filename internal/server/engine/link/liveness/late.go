@@ -116,12 +116,12 @@ func (b *bench) serve(least, now time.Duration) {
 
 // dispensable reports whether the neighbours that could own slots are a majority without this node.
 func (d *Detector) dispensable(neighbours []*quorum.Peer) bool {
-	margin := -1
+	margin := -d.weight(d.self)
 	for _, p := range neighbours {
 		if d.couldOwn(p) {
-			margin++
-		} else if !p.Decommissioned {
-			margin--
+			margin += d.weight(p)
+		} else {
+			margin -= d.weight(p)
 		}
 	}
 	return margin > 0

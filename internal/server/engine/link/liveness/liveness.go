@@ -78,7 +78,7 @@ type Detector struct {
 
 	// These are scratch space.
 	neighbours []*quorum.Peer
-	samples    []time.Duration
+	samples    []sample
 }
 
 // contact is what is known of one peer. Its times are by Clock.Awake, unless stated.
@@ -102,6 +102,7 @@ type contact struct {
 	// pause is the longest silence that it has come back from, as of pauseAt.
 	pause, pauseAt time.Duration
 
+	share
 	heartbeats
 	rest
 	probe
