@@ -70,7 +70,7 @@ await_listening() {
 # await_health SECONDS returns once the cluster has all the nodes that run, and no slot has yet to move.
 await_health() {
 	local end=$((SECONDS + $1))
-	until "$server" status --json --addr "$(addresses 21000 3)" >"$logs/status.json" 2>/dev/null &&
+	until "$server" status --json --wait $((end - SECONDS + 2))s --addr "$(addresses 21000 3)" >"$logs/status.json" 2>>"$logs/status.log" &&
 		jq -e ".nodes | length == ${#pids[@]}" "$logs/status.json" >/dev/null; do
 		((SECONDS < end)) || return
 		sleep 1

@@ -33,9 +33,9 @@ func (n *Node) Hears(id NodeID) bool {
 	return p != nil && p.Alive
 }
 
-// RoundTrip returns the last that is known of the path to a node, without its queues, or zero.
+// RoundTrip returns the last that is known of the path to a node, without its queues. It is zero if none is, or if waits for a CPU could explain it.
 func (n *Node) RoundTrip(id NodeID) time.Duration {
-	if p := n.links.Peers.Find(id); p != nil {
+	if p := n.links.Peers.Find(id); p != nil && n.links.RoundTrip(p) > n.clock.Starved() {
 		return n.links.RoundTrip(p)
 	}
 	return 0

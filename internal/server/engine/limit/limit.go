@@ -83,7 +83,7 @@ func Default() Limits {
 		CatchUps:   128, CatchUpBytes: 128 << 10,
 		Suspicion:     30 * time.Millisecond,
 		Grace:         5 * time.Second,
-		Moves:         512,
+		Moves:         1024,
 		Delay:         500 * time.Millisecond,
 		Mesh:          64,
 		TidyRecords:   1024,

@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/regrid/regrid/internal/keyslot"
@@ -13,11 +14,13 @@ import (
 const (
 	// Each step of a move costs ten nodes a waking and a sync, however many slots take it together. So
 	// even at the pace for clients, up to so many start at once, unless they copy more than togetherBytes.
-	mostTogether, togetherBytes = 32, 256 << 10
+	mostTogether, togetherBytes = 16, 256 << 10
 )
 
 // convoy is the waiting slots of one course. The first speaks for all.
 type convoy struct {
+	// from is the slot with which it began. Convoys take turns in that order.
+	from              uint16
 	crew              *paxos.Crew
 	wanted, newcomers []quorum.NodeID
 	// slots may have some that are no longer in convoys.waiting.
@@ -36,7 +39,8 @@ func (cs *convoys) add(s *paxos.Slot, c *course) {
 		i--
 	}
 	if i < 0 {
-		i, cs.list = len(cs.list), append(cs.list, &convoy{crew: c.crew, wanted: c.wanted, newcomers: slices.Clone(c.newcomers)})
+		i, _ = slices.BinarySearchFunc(cs.list, s.ID(), func(v *convoy, id uint16) int { return cmp.Compare(v.from, id) })
+		cs.list = slices.Insert(cs.list, i, &convoy{from: s.ID(), crew: c.crew, wanted: c.wanted, newcomers: slices.Clone(c.newcomers)})
 	}
 	cs.list[i].slots = append(cs.list[i].slots, s)
 	cs.waiting.Add(s.ID())

@@ -3,7 +3,6 @@ package rebalance
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/hub"
@@ -22,9 +21,6 @@ const (
 // the reason. So a node gets more as it takes them, and never the room that others need. The zero value has none,
 // and it is safe for concurrent use.
 type Intakes struct {
-	// changes counts the moves that have begun or ended.
-	changes atomic.Uint64
-
 	mu     sync.Mutex
 	open   int
 	toward map[quorum.NodeID]intake
@@ -67,7 +63,6 @@ func (m *Intakes) count(newcomers []quorum.NodeID, open, ended int, now time.Dur
 	if m.toward == nil {
 		m.toward = map[quorum.NodeID]intake{}
 	}
-	m.changes.Add(1)
 	m.open += open
 	for _, id := range newcomers {
 		m.toward[id] = intake{m.toward[id].open + open, m.toward[id].ended + ended, now}

@@ -20,6 +20,10 @@ const (
 	Never = time.Duration(1 << 62)
 
 	longestIdleTick = IdleTick + BusyTick
+	// A pause counts for longestPause at most, and for half as much after each pauseHalfLife.
+	longestPause, pauseHalfLife = 150 * time.Millisecond, 500 * time.Millisecond
+	// pausesInTrip is how often a round trip may wait for a CPU: to be sent and to be read, each way.
+	pausesInTrip = 4
 	// oversleep is how much later than it asked a node may wake, and count all of the time.
 	oversleep = 2 * BusyTick
 )
@@ -39,6 +43,8 @@ type Clock struct {
 
 	started   bool
 	startedAt time.Duration
+	// pause is the longest of late, as of pausedAt by Now.
+	pause, pausedAt time.Duration
 }
 
 // Advance sets the clocks.
@@ -47,7 +53,10 @@ func (c *Clock) Advance(mono time.Duration, wall time.Time) {
 		if mono-c.Now > c.NextTick-c.Awake+IdleTick { // The pause may have begun early in a rest.
 			c.TickBy(c.Awake + longestIdleTick)
 		}
-		c.Awake += min(max(mono-c.Now, 0), max(c.NextTick-c.Awake, 0)+oversleep)
+		awake := min(max(mono-c.Now, 0), max(c.NextTick-c.Awake, 0)+oversleep)
+		if c.Awake += awake; mono-c.Now > awake {
+			c.pause, c.pausedAt = max(c.recentPause(), min(mono-c.Now-awake, longestPause)), mono
+		}
 	} else {
 		c.started, c.startedAt = true, mono
 	}
@@ -68,6 +77,13 @@ func (c *Clock) Follow(other *Clock) {
 func (c *Clock) Rouse() {
 	c.Resting = false
 	c.TickBy(c.Awake + longestIdleTick)
+}
+
+// Starved returns what waits for a CPU may add to a round trip, if the peers are kept from running as this node has lately been.
+func (c *Clock) Starved() time.Duration { return pausesInTrip * c.recentPause() }
+
+func (c *Clock) recentPause() time.Duration {
+	return (c.pause >> (max(c.Now-c.pausedAt, 0) / pauseHalfLife)).Truncate(time.Millisecond)
 }
 
 // Uptime is the time since the first Advance, pauses included.

@@ -22,7 +22,7 @@ type probe struct {
 
 // Await notes that a request depends on whether a peer still works.
 func (d *Detector) Await(p *quorum.Peer) {
-	if c := d.of(p); d.Probes && c.neighbour && !c.awaited && !c.flags.Has(frame.Brisk) {
+	if c := d.of(p); d.Probes && c.neighbour && !c.awaited && !c.flags.Has(frame.Brisk) && d.pacer.Calm() {
 		c.probe = probe{awaited: true, probeAt: d.clock.Awake + probeAfter}
 		d.clock.TickBy(c.probeAt)
 	}

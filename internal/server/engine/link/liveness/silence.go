@@ -148,7 +148,7 @@ func (d *Detector) findExcuse(neighbours []*quorum.Peer) {
 		return
 	}
 	worst := d.ofMajority(neighbours, func(p *quorum.Peer) (time.Duration, bool) { return d.of(p).worst(), true })
-	if d.excuse = lateFactor * min(worst, UnheardAfter); since < 2*lagWindow {
+	if d.excuse = max(lateFactor*min(worst, UnheardAfter), d.clock.Starved()); since < 2*lagWindow {
 		d.excuse = max(d.excuse, UnheardAfter)
 	}
 }

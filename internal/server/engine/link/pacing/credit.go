@@ -107,19 +107,20 @@ func (pc *Pacer) Charge(p *quorum.Peer, shard, shards, bytes int) {
 	}
 }
 
-// settle follows each frame from the peer.
-func (l *link) settle(trip, now time.Duration) {
-	c := &l.credit
-	if trip-l.base >= freeQueue {
+// settle follows each frame from the peer. What this node's own pauses explain is no queue: nodes that are
+// short of CPU pay for each waking whatever it does, and so need larger batches and not smaller ones.
+func (l *link) settle(trip, now, starved time.Duration) {
+	c, base := &l.credit, l.base+starved
+	if trip-base >= freeQueue {
 		c.earned = 0
 	}
 	for c.charges.Len() > 0 && c.charges.Nth(0).at < l.receipts.answered {
 		paid := c.charges.Pop()
 		switch {
-		case trip-l.base < freeQueue && paid.pressing:
+		case trip-base < freeQueue && paid.pressing:
 			growth := min(paid.bytes/2, c.earned)
 			c.window, c.earned = min(c.window+growth, mostCredit), c.earned-growth
-		case l.standing-l.base >= fullQueue && paid.at > c.cutAt:
+		case l.standing-base >= fullQueue && paid.at > c.cutAt:
 			c.window, c.cutAt = max(c.window/2, leastCredit), now
 		}
 		if paid.at, paid.trips = now, paid.trips+1; paid.trips < choreTrips {

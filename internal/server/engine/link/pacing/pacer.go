@@ -104,7 +104,7 @@ func (pc *Pacer) Read(from *quorum.Peer, prefix *frame.Prefix) (trip, delay time
 		return 0, 0
 	}
 	l.length = min(cmp.Or(l.length, trip), trip)
-	l.settle(trip, pc.clock.Awake)
+	l.settle(trip, pc.clock.Awake, pc.clock.Starved())
 	return trip, l.lateness
 }
 
