@@ -59,7 +59,7 @@ func TestAFailoverOfIdleSlotsSendsNoHeaders(t *testing.T) {
 		n[2].kill(false)
 		served := w.runUntil(time.Second, oneWay, func() bool { return owned(n[0])+owned(n[1]) == slots })
 		w.runFor(4 * oneWay)
-		if w.net.tap = nil; !served || bytes > 130*lost {
+		if w.net.tap = nil; !served || bytes > 90*lost {
 			t.Errorf("%d slots took %d bytes each; all are served: %t", lost, bytes/lost, served)
 		}
 	})

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 func TestAMatchingTakeoverStillFindsAWriteThatOneElectorAloneHas(t *testing.T) {
@@ -38,4 +40,17 @@ func TestAMatchDoesNotCountOnceItsMemberHasBeenNamedAgain(t *testing.T) {
 	c.deliver(c.release(2, 4)...)
 	c.expect(c.nodes[4].slot().Promise() == candidate.slot().Promise(), "node 4 has not promised")
 	c.expect(candidate.count(Elected) == 0, "a forgotten promise has counted")
+}
+
+func TestAFirstSweepWithAnotherDigestIsExceptedFromItsBatch(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	member := c.nodes[3]
+	s := member.slot()
+	for digest, excepted := range map[table.Digest]int{{}: 1, s.registers.Digest(): 0} {
+		member.Tally.Reset()
+		err := member.Step(member.peers.Peer(2), msg.Envelope{Kind: msg.KindAdopt, Slot: s.id, Epoch: s.Promise() + 1}, &msg.Adopt{Digest: digest})
+		var answer msg.BatchStored
+		answered := member.Tally.Stored(&msg.EndBatch{Accepts: 1}, &answer)
+		c.expect(err == nil && answered && len(answer.Except) == excepted, "the answer excepts %v", answer.Except)
+	}
 }

@@ -176,6 +176,9 @@ var mistakes = []mistake{
 	{name: "promising an equal epoch", story: "TestSmallWorlds/a_duel", in: explorer, edits: []edit{
 		{"paxos/acceptor.go", "agrees := epoch > s.hard.promise", "agrees := epoch >= s.hard.promise"},
 	}},
+	{name: "a first sweep that counts though it was refused", story: "TestAFirstSweepWithAnotherDigest", in: "../../../server/paxos", symptom: "the answer excepts", edits: []edit{
+		{"paxos/node.go", "onAdopt(from, e.Epoch, m))", "onAdopt(from, e.Epoch, m) || true)"},
+	}},
 	{name: "a match that ignores the digest", story: "TestSmallWorlds/a_duel", in: explorer, edits: []edit{matchAnyDigest}},
 	{name: "a match that hides a later naming", story: "TestAMatchDoesNotCountOnce", in: "../../../server/paxos", symptom: "a forgotten promise", edits: []edit{matchAnyDigest}},
 	{name: "no survey though an elector differs", story: "TestSmallWorlds/a_duel", in: explorer, edits: []edit{
