@@ -11,9 +11,14 @@ import (
 
 // These stories are of clusters in which most nodes have little to do, or little CPU to do it with.
 
+// tellOfFiveAmongMany is tellOfOwners for nodes that take their cluster for a large one.
+func tellOfFiveAmongMany(t *testing.T, story func(w *world, n []*process)) {
+	tellOfOwners(t, 5, story, func(p *profile) { p.limits.Mesh = 4 })
+}
+
 func TestAnIdleNodeWakesAndSendsOnlyFiveTimesASecond(t *testing.T) {
 	const nodes, beats = 5, 20
-	tellOfOwners(t, nodes, func(w *world, _ []*process) {
+	tellOfFiveAmongMany(t, func(w *world, _ []*process) {
 		w.runFor(3 * time.Second)
 		before := w.totals
 		w.runFor(beats * timing.RestTick)
@@ -26,7 +31,7 @@ func TestAnIdleNodeWakesAndSendsOnlyFiveTimesASecond(t *testing.T) {
 
 func TestARequestSoonFindsThatAnIdleOwnerHasFrozen(t *testing.T) {
 	for through := 1; through < 5; through++ {
-		tellOfOwners(t, 5, func(w *world, n []*process) {
+		tellOfFiveAmongMany(t, func(w *world, n []*process) {
 			w.runFor(3*time.Second + time.Duration(through)*timing.IdleTick)
 			n[0].paused = true
 			w.expectWithin(110*time.Millisecond, history.OK, w.askOfEach(n[through], w.keys, increment)...)
@@ -37,7 +42,7 @@ func TestARequestSoonFindsThatAnIdleOwnerHasFrozen(t *testing.T) {
 
 func TestAnIdleOwnerThatFreezesIsReplacedWithoutARequest(t *testing.T) {
 	for phase := range time.Duration(4) {
-		tellOfOwners(t, 5, func(w *world, n []*process) {
+		tellOfFiveAmongMany(t, func(w *world, n []*process) {
 			w.runFor(3*time.Second + phase*timing.IdleTick)
 			n[0].paused = true
 			if w.runFor(timing.CutOffAfter); !n[1].seen[0].serving {
@@ -49,11 +54,38 @@ func TestAnIdleOwnerThatFreezesIsReplacedWithoutARequest(t *testing.T) {
 }
 
 func TestLinksThatKeepFallingIdleAndWakingCostNoTakeover(t *testing.T) {
-	tellOfOwners(t, 5, func(w *world, n []*process) {
+	tellOfFiveAmongMany(t, func(w *world, n []*process) {
 		for gap := 400 * time.Millisecond; gap < time.Second; gap += 13 * time.Millisecond {
 			w.expectWithin(10*time.Millisecond, history.OK, w.askOfEach(n[1], w.keys, increment)...)
 			w.expectNoTakeover(gap)
 		}
+	})
+}
+
+func TestAPauseOfAllNodesAtRestCostsNoTakeover(t *testing.T) {
+	tellOfFiveAmongMany(t, func(w *world, n []*process) {
+		for phase := range time.Duration(8) {
+			w.expectNoTakeover(4*time.Second + phase*25*time.Millisecond)
+			for i, p := range n {
+				p.paused = true
+				w.after(time.Second+time.Duration(i)*10*time.Millisecond, p.resume)
+			}
+		}
+		w.expectNoTakeover(2 * time.Second)
+	})
+}
+
+func TestALateOwnerIsBenchedThoughItsLinksWereAtRest(t *testing.T) {
+	tellOfFiveAmongMany(t, func(w *world, n []*process) {
+		w.runFor(3 * time.Second)
+		for _, r := range w.routesWhere(func(r route) bool { return r.to == n[0].machine }) {
+			w.net.lag[r] = 450 * time.Millisecond
+		}
+		w.awaitOwning(n[0], 0, 4*time.Second)
+		w.runFor(4 * time.Second)
+		w.expectNoTakeover(20 * time.Second)
+		w.expectWithin(10*time.Millisecond, history.OK, w.askOfEach(n[1], w.keys, increment)...)
+		w.setRoundTrip(time.Millisecond)
 	})
 }
 

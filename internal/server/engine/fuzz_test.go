@@ -134,7 +134,7 @@ func FuzzLoad(f *testing.F) {
 		}
 		for i := range time.Duration(8) {
 			n.Advance(i*timing.IdleTick, time.Unix(1<<30, 0))
-			if wake := n.Flush().Wake; wake > timing.RestTick {
+			if wake := n.Flush().Wake; wake > timing.IdleTick {
 				t.Fatalf("the node asks to sleep for %v", wake)
 			}
 		}

@@ -154,6 +154,9 @@ func (n *Node) Flush() *Ready {
 		n.repair.Pump()
 		n.dispatch()
 		n.paxos.EndBatch()
+		for _, question := range n.paxos.Output.Send {
+			n.links.Await(question.To)
+		}
 		n.dispatch()
 	}
 	n.router.LetGo()

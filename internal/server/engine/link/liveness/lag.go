@@ -69,7 +69,10 @@ func (d *Detector) Echoed(from *quorum.Peer, prefix *frame.Prefix, trip time.Dur
 		return
 	}
 	d.noteWait(from)
-	d.NoteLag(from, trip-longestPath) // The wait for a heartbeat is no part of a round trip, and excuses none.
+	d.NoteLag(from, trip-longestPath)                      // The wait for a heartbeat is no part of a round trip, and excuses none.
+	if c.unechoed.Len() > 0 && c.unechoed.Nth(0).resting { // The wait for so rare a heartbeat would hide nearly any lag.
+		d.NoteLag(from, trip-briskHeartbeat-d.path(from))
+	}
 	c.shift = shift
 	const rounding = 5 * time.Microsecond
 	for c.unechoed.Len() > 0 && c.unechoed.Nth(0).at <= now-trip+rounding {

@@ -119,6 +119,9 @@ func New(self *quorum.Peer, clock *timing.Clock, limits *limit.Limits, pacer *pa
 
 func (d *Detector) of(p *quorum.Peer) *contact { return d.contacts.At(p.Index) }
 
+// sparing reports whether links rest and peers are probed. A small cluster can afford steady heartbeats, which show a queue sooner.
+func (d *Detector) sparing() bool { return d.LargeCluster && d.Probes }
+
 func (d *Detector) emit(kind EventKind, p *quorum.Peer) {
 	d.Events = append(d.Events, Event{Kind: kind, Peer: p})
 	if d.Neighbour(p) {

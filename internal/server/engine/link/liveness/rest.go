@@ -9,7 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
-// This file makes a node that has nothing to do cheap. It says frame.Resting to a neighbour for which it has had no message of late,
+// This file makes an idle node of a large cluster cheap. It says frame.Resting to a neighbour for which it has had no message of late,
 // and while both ends say so, they send a heartbeat only at each timing.RestTick. No request is the slower to find a
 // failure, since it has the peer probed. Any trouble among a node's neighbours ends the rest of all its links.
 
@@ -41,7 +41,7 @@ func (d *Detector) rouse(c *contact) {
 
 // mayRest reports whether this end of a link says so.
 func (d *Detector) mayRest(c *contact) bool {
-	return d.Probes && c.neighbour && d.clock.Awake >= max(c.restsAt, d.restsAt)
+	return d.sparing() && c.neighbour && d.clock.Awake >= max(c.restsAt, d.restsAt)
 }
 
 // Slack returns how much later than otherwise each end of a link now sends its heartbeats.
@@ -54,14 +54,19 @@ func (d *Detector) Slack(p *quorum.Peer) time.Duration {
 
 // tickRest lets the node's own timers rest too, if all its links do.
 func (d *Detector) tickRest() {
-	troubled := func(p *quorum.Peer) bool { return d.Neighbour(p) && !p.Heard() && !p.Decommissioned }
+	troubled := func(p *quorum.Peer) bool {
+		lags := d.of(p).occasional() > harmlessLag+d.clock.Starved()/lateFactor
+		return d.Neighbour(p) && !p.Decommissioned && (lags || !p.Heard())
+	}
 	active := func(p *quorum.Peer) bool {
 		return d.Slack(p) == 0 || d.clock.Awake-d.of(p).heardAt > timing.RestTick+timing.BusyTick
 	}
 	switch {
+	case !d.sparing():
+		d.clock.Rouse()
 	case d.Adrift(d.self) || slices.ContainsFunc(d.watched, troubled):
 		d.Rouse()
-	case !d.Probes || slices.ContainsFunc(d.watched, active):
+	case slices.ContainsFunc(d.watched, active):
 		d.clock.Rouse()
 	default:
 		d.clock.Resting = true
