@@ -48,6 +48,11 @@ func (s *session) diverts(args [][]byte, key []byte) bool {
 	return s.origin == builtin.StockOnClusterPort && s.considerDetour(args, key)
 }
 
+// followsDetour is diverts for a command that only follows others of its slot.
+func (s *session) followsDetour(args [][]byte, key []byte) bool {
+	return s.detours != nil && slices.Contains(s.detours.slots, keyslot.Of(key)) && s.diverts(args, key)
+}
+
 func (s *session) considerDetour(args [][]byte, key []byte) bool {
 	guide, d := s.server.guide, s.detours
 	visit := topology.Visit{Slot: keyslot.Of(key), Library: client{s}.Library()}
@@ -113,7 +118,7 @@ func (s *session) holdCommand(args [][]byte, look func(), verdict func() string)
 		d := s.detours
 		if moved := verdict(); moved != "" {
 			d.last = s.worker.now
-			s.refuse(moved)
+			s.refuserOf(builtin.Lower(args[0]))(moved)
 			return
 		}
 		d.cleared = true

@@ -47,12 +47,13 @@ func TestWhatFollowsAMovedCommandIsMovedToo(t *testing.T) {
 		c.converse("INCR k -> -MOVED 7629 h:2")
 		c.sendRaw(encode("INCR other") + encode("INCR k") + encode("DEL {k}a {k}b") + encode("MULTI") + encode("INCR k") + encode("EXEC"))
 		c.expect(`"other"`, "-MOVED 7629 h:2", "-MOVED 7629 h:2", "OK", "-MOVED 7629 h:2", "-EXECABORT Transaction discarded because of previous errors.")
+		c.converse("WATCH k {k}a -> -MOVED 7629 h:2") // Its transaction will go there, and would run with no guard.
 
 		r.answerWith(answerWithKey)
 		back := twoNodes(2)
 		back.Owners[7629] = 1
 		r.topology.Store(back)
-		c.converse(`INCR k -> "k"`)
+		c.converse(`INCR k -> "k"` + transactionOnK + "-EXECABORT ...")
 	})
 }
 
