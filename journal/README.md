@@ -140,6 +140,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [weights.md](weights.md) | Spreading a hot slot's sockets over its members, and news that travels with calls | |
 | [update.md](update.md) | Compare-and-swap under contention | |
 | [stock-clients.md](stock-clients.md) | Errors, `WATCH` and the packages for Redis clients | |
+| [several-keys.md](several-keys.md) | Commands, transactions and scripts on the keys of one slot, from the parser to the clients | |
 | [many-keys-in-clients.md](many-keys-in-clients.md) | How the clients learn commands, and delete many keys once | |
 | [client-specification.md](client-specification.md) | One specification and one suite for all clients | |
 

@@ -18,7 +18,7 @@ No run gave a wrong answer, a crash or a race.
 
 **Ordinary faults do not test polls.** A build whose hub always answers with a count of zero passed 168,000 reads under pauses and flapping links. An owner that wakes hears of its successor at once, or has a write rejected.
 It took this: read some keys at their owner and write none, cut what two members send to it, pause it for about 100 ms, write those keys through one of the two, and read at the owner as it wakes.
-Seven such faults gave that build 3,451 stale reads, and the real one none.
+Seven such faults gave that build 3,451 stale reads, and the real one none. `regrid chaos` now has it, as `unaware-owner`.
 
 The records missed [a batch that got no answer](lane.md) if one shard had only a stub of it, which the lane's author found. They do not judge waits of under a second.
 

@@ -28,7 +28,7 @@ A command on one key pays two tests of a pointer: the split is found on the path
 
 ## What is not split
 
-`MSET`, `MSETNX`, scripts and transactions are atomic in Redis, and a split would break that unseen. They get `CROSSSLOT`, or the old error within one slot. That error does not advise a hash tag, which would not help yet.
+`MSET`, `MSETNX`, scripts and transactions are atomic in Redis, and a split would break that unseen. They get `CROSSSLOT`. Within one slot, [nothing is split](several-keys.md).
 
 ## The limit on arguments
 
