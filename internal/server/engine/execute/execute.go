@@ -110,6 +110,8 @@ type tenure struct {
 	firmFrom     uint64
 	boundWatches boundWatches
 	cuts         []*cut
+	redo         *redo
+	entry        []byte
 }
 
 // stream is one connection's requests for one key.
@@ -145,7 +147,9 @@ func (x *Executor) Handle(e *paxos.Event) {
 	}
 	switch e.Kind {
 	case paxos.Advanced:
-		x.release(t)
+		if x.release(t); t.redo != nil {
+			x.applyEntries(t)
+		}
 	case paxos.Leaving:
 		x.sealAll()
 		x.closeRound(t)

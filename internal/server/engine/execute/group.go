@@ -160,6 +160,9 @@ func (x *Executor) sealPinned() {
 			o.tenure.pieces++
 		}
 	}
+	if throughRegister {
+		x.sealThroughRegister()
+	}
 	for _, o := range p.all {
 		if t := o.tenure; o.piece && t.pieces > 0 {
 			x.beginBundle(t)
