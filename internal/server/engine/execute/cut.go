@@ -20,6 +20,8 @@ const (
 	cutRest = time.Minute
 	// mostCuts bounds a slot's. Another replaces the oldest.
 	mostCuts = 4
+	// leastCutBytes is what one may set aside however full the memory is.
+	leastCutBytes = 64 << 10
 )
 
 type cut struct {
@@ -136,7 +138,7 @@ func (x *Executor) setAside(t *tenure, key []byte, needs func(*cut) bool) {
 				return true
 			})
 		}
-		if 2*size-c.aside.Bytes() > max(x.MemoryLimit-x.memoryUse().Total, op.MaxChanged) {
+		if 2*size-c.aside.Bytes() > max(x.MemoryLimit-x.memoryUse().Total, leastCutBytes) {
 			return true
 		}
 		x.backlog.worked += time.Duration(size-c.aside.Bytes()) / 2
