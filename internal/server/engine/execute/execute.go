@@ -110,8 +110,6 @@ type tenure struct {
 	firmFrom     uint64
 	boundWatches boundWatches
 	cuts         []*cut
-	redo         *redo
-	entry        []byte
 }
 
 // stream is one connection's requests for one key.
@@ -147,9 +145,7 @@ func (x *Executor) Handle(e *paxos.Event) {
 	}
 	switch e.Kind {
 	case paxos.Advanced:
-		if x.release(t); t.redo != nil {
-			x.applyEntries(t)
-		}
+		x.release(t)
 	case paxos.Leaving:
 		x.sealAll()
 		x.closeRound(t)

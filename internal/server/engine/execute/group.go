@@ -160,9 +160,6 @@ func (x *Executor) sealPinned() {
 			o.tenure.pieces++
 		}
 	}
-	if throughRegister {
-		x.sealThroughRegister()
-	}
 	for _, o := range p.all {
 		if t := o.tenure; o.piece && t.pieces > 0 {
 			x.beginBundle(t)

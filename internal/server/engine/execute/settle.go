@@ -9,7 +9,7 @@ import (
 
 // unsettled reports whether an operation must wait until that member has more.
 func (x *Executor) unsettled(t *tenure, o *forward.Operation) bool {
-	return t.leader.Vouching() && x.awaitsVouch(t, o) || throughRegister && x.awaitsRedo(t, o)
+	return t.leader.Vouching() && x.awaitsVouch(t, o)
 }
 
 func (x *Executor) awaitsVouch(t *tenure, o *forward.Operation) bool {

@@ -176,9 +176,6 @@ func (x *Executor) moveHand(allowed int) (work int) {
 
 // untilDue returns the time until a live record should be collected.
 func (x *Executor) untilDue(s *paxos.Slot, key []byte, r table.Record, env *register.Env) time.Duration {
-	if string(key) == redoKey {
-		return register.Never
-	}
 	if string(key) == bundle.MarkKey {
 		return 0
 	}
