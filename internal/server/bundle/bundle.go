@@ -7,6 +7,7 @@ package bundle
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/scratch"
@@ -41,16 +42,20 @@ type Book struct {
 	// Bundles are chosen up to settled. Up to released, a state that is there to stay says so.
 	settled, released table.Ballot
 	awaited           fifo.Queue[milestone]
+	// lively says that a bundle has followed another since the last call of Mark.
+	lively bool
 
 	// These are scratch space.
-	undo    undo
-	encoded []byte
+	undo         undo
+	encoded, key []byte
+	mark         table.Change
 }
 
 // chain is a key's undos, oldest first.
 type chain struct {
 	key   string
 	links []link
+	room  [2]link
 }
 
 type link struct{ part, bundle table.Ballot }
@@ -62,7 +67,21 @@ type milestone struct {
 }
 
 // New returns the book of a slot that has no undos.
-func New(s Slot) *Book { return &Book{Slot: s, chains: map[string]*chain{}} }
+func New(s Slot) *Book {
+	b := spareBooks.Get().(*Book)
+	b.Slot, b.settled, b.released, b.lively = s, table.Ballot{}, table.Ballot{}, false
+	return b
+}
+
+// Where transactions are spread over many slots, each needs a book of its own.
+var spareBooks = sync.Pool{New: func() any { return &Book{chains: map[string]*chain{}} }}
+
+// Close ends the use of a book that is Empty.
+func (b *Book) Close() {
+	if b.Slot = (Slot{}); b.turns.Len()+b.awaited.Len() == 0 {
+		spareBooks.Put(b)
+	}
+}
 
 func (b *Book) await(settles, releases table.Ballot) {
 	b.awaited.Push(milestone{b.Leader.Seq(), settles, releases})
@@ -93,6 +112,7 @@ func (c *chain) last() table.Ballot { return c.links[len(c.links)-1].bundle }
 // Begin starts a bundle. Its pieces must all be proposed before anything else happens to the slot.
 func (b *Book) Begin(pieces int) {
 	b.advance()
+	b.lively = !b.Empty()
 	b.open, b.pieces, b.missing = b.Leader.NextID(), pieces, pieces
 }
 
@@ -125,7 +145,7 @@ func (b *Book) chainOf(key []byte) *chain {
 	ch := b.chains[string(key)]
 	if ch == nil {
 		ch = &chain{key: string(key)}
-		b.chains[ch.key] = ch
+		b.chains[ch.key], ch.links = ch, ch.room[:0]
 		b.turns.Push(ch)
 	}
 	return ch

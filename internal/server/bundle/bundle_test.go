@@ -185,6 +185,7 @@ func TestAnyTakeoverLeavesWholeBundlesAndInTheEndNoUndo(t *testing.T) {
 		}
 		if s.choose(s.Seq()); s.book != nil {
 			s.book.Mark()
+			s.book.Mark()
 			s.choose(s.Seq())
 			s.tidy(s.book.Backlog())
 		}

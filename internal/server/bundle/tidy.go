@@ -11,18 +11,21 @@ import (
 // MarkKey is that register's. It is in the system's space, for which a full member still has room.
 const MarkKey = "ssettled"
 
+var markKey = []byte(MarkKey)
+
 func markOf(registers *table.Slot) table.Ballot {
-	r := wire.NewReader(registers.Get([]byte(MarkKey)).Head())
+	r := wire.NewReader(registers.Get(markKey).Head())
 	return table.ReadBallot(&r)
 }
 
-// Mark proposes the mark, if undos are waiting for nothing else.
+// Mark proposes the mark, if undos are waiting for nothing else and no more bundles seem to come.
 func (b *Book) Mark() {
-	if b.advance(); b.awaited.Len() == 0 && b.released.Less(b.settled) && len(b.chains) > 0 {
-		c := table.Change{Key: []byte(MarkKey), Head: b.settled.Append(nil)}
-		b.Leader.Propose(&c, table.HashOf(c.Key))
+	if b.advance(); !b.lively && b.awaited.Len() == 0 && b.released.Less(b.settled) && !b.Empty() {
+		b.mark = table.Change{Key: markKey, Head: b.settled.Append(b.mark.Head[:0])}
+		b.Leader.Propose(&b.mark, table.HashOf(markKey))
 		b.await(b.settled, b.settled)
 	}
+	b.lively = false
 }
 
 // Backlog returns at least the number of keys with undos.
@@ -38,7 +41,8 @@ func (b *Book) Tidy(most int, rewrite func(key []byte)) (looks int) {
 			break
 		}
 		if b.turns.Pop(); len(ch.links) > 0 && !b.released.Less(ch.last()) {
-			rewrite([]byte(ch.key))
+			b.key = append(b.key[:0], ch.key...)
+			rewrite(b.key)
 		}
 		if len(ch.links) > 0 {
 			b.turns.Push(ch)

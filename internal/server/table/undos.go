@@ -26,7 +26,7 @@ type undoPlace struct {
 func (p undoPlace) id() Ballot { return Ballot{p.epoch, p.seq} }
 
 // fewUndos is as many as most slots have at a time.
-const fewUndos = 6
+const fewUndos = 14
 
 // addUndo precedes the adding of one to a set.
 func (s *Slot) addUndo(parts *Parts, id Ballot, key []byte) {

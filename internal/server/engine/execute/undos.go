@@ -97,6 +97,7 @@ func (x *Executor) visit(t *tenure) {
 		x.planVisit(t)
 		return
 	}
+	t.book.Close()
 	t.book, t.firmFrom = nil, t.leader.Seq()
 	x.tidyAfter(t, tidyLap) // for the mark
 }
