@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,8 +16,12 @@ import (
 // A slot that takes more than one request is read under a cut, which shows no half of a change to several keys.
 // A cut ends if the slot changes owner. The slot is then read again, so its lines wait in a spool until all are there.
 
-// cutTries bounds the readings of one slot.
-const cutTries = 8
+const (
+	// cutTries bounds the readings of one slot.
+	cutTries = 8
+	// touchEvery is well within the minute after which an idle cut ends.
+	touchEvery = 15 * time.Second
+)
 
 // reading is one try at a slot.
 type reading struct {
@@ -47,6 +52,11 @@ func (e *exporter) trySlot(ctx context.Context, slot int) (err error) {
 	if err := r.beginCut(ctx); err != nil {
 		return err
 	}
+	touching, stop := context.WithCancel(ctx)
+	defer stop()
+	if r.cut != nil {
+		go r.keepCut(touching)
+	}
 	if err := r.read(ctx); err != nil {
 		return err
 	}
@@ -67,6 +77,13 @@ func (r *reading) beginCut(ctx context.Context) error {
 		r.cut = []string{"CUT", decimal(id)}
 	}
 	return err
+}
+
+// keepCut is for a slot whose large values wait behind others'. Their reads will meet any error.
+func (r *reading) keepCut(ctx context.Context) {
+	for sleep(ctx, touchEvery) == nil {
+		_, _ = r.dump(ctx, slotKeys()[r.slot])
+	}
 }
 
 // endCut only frees the owner's memory sooner.
