@@ -18,9 +18,9 @@ import (
 	"github.com/regrid/regrid/internal/check/local"
 )
 
-// One account in fifty is padded, so that an export reads it by itself.
+// A few accounts are padded, so that an export reads each by itself.
 const transferScript = `for i, step in ipairs{-1, 1} do
-	local padding = KEYS[i]:match('%d+') % 50 == 0 and 2000 or 0
+	local padding = KEYS[i]:match('%d+') % 200 == 0 and 40000 or 0
 	redis.call('SET', KEYS[i], (redis.call('GET', KEYS[i]) or 0) + step .. string.rep(' ', padding + 200))
 end`
 

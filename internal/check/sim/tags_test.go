@@ -260,7 +260,7 @@ func TestACutShowsNoPartOfALaterTransaction(t *testing.T) {
 	tellWith(t, 3, 0, func(p *profile) { p.limits.PageRecords = 1 }, func(w *world) {
 		w.bind(600_000, "bound", "bound too")
 		w.writeEach(addOne, "a", "b", "c", "d")
-		w.writeEach(op.Op{Code: op.Set, Value: bytes.Repeat([]byte("old"), 1000)}, "large", "larger")
+		w.writeEach(op.Op{Code: op.Set, Value: bytes.Repeat([]byte("old"), 20_000)}, "large", "larger")
 		got, err := w.readUnderCut(func() {
 			w.writeEach(addOne, "a", "b", "new", "newer")
 			w.writeEach(op.Op{Code: op.Delete}, "c", "d", "large", "lease")

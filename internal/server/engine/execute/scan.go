@@ -165,7 +165,27 @@ func (l *listing) add(r table.Record) {
 		l.keys, l.types = wire.AppendBytes(l.keys, key[1:]), append(l.types, byte(register.TypeOf(r.Head())))
 	}
 	if l.detail == ScanDumps {
-		l.dump = register.AppendSmallDump(l.dump[:0], stored, l.env)
-		l.keys = wire.AppendBytes(l.keys, l.dump)
+		l.keys = wire.AppendBytes(l.keys, l.dumpOf(stored))
 	}
+}
+
+// listedBytes bounds the parts of a register that is dumped in a page. Each slot with a larger one costs an export a cut.
+const listedBytes = 32 << 10
+
+var dumpOp = (&op.Op{Code: op.Get, Shape: op.Dump}).Append(nil)
+
+func (l *listing) dumpOf(stored register.Stored) []byte {
+	l.dump = register.AppendSmallDump(l.dump[:0], stored, l.env)
+	if op.Kind(l.dump[0]) != op.Nil || stored.Parts.Bytes() > listedBytes {
+		return l.dump
+	}
+	reader := &l.cuts.reader
+	defer reader.Close()
+	reader.Open(stored, l.env)
+	l.dump = reader.Apply(dumpOp, l.dump[:0])
+	l.backlog.worked += reader.TakeWork(len(l.dump))
+	if first, _, _ := op.NextToken(l.dump); first.Kind == op.Error { // REG.DUMP will report it.
+		return op.AppendNil(l.dump[:0])
+	}
+	return l.dump
 }

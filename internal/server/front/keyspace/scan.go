@@ -129,9 +129,9 @@ func (sc *scan) run(ctx context.Context, k *Keyspace, deadline time.Time) ([]byt
 		} else if err != nil {
 			break // the next call starts at the slot that failed
 		}
-		// Aim at the keys still wanted, going by the density so far.
+		// Aim at the keys and bytes still wanted, going by the density so far.
 		slots := sc.at.slot - start.slot
-		width = min(1+slots*(sc.count-sc.examined)/(sc.examined+1), 8*width, keyWave)
+		width = min(1+slots*(sc.count-sc.examined)/(sc.examined+1), 1+slots*(maxScanBytes-len(sc.keys))/(len(sc.keys)+1), 8*width, keyWave)
 	}
 	if sc.at.slot >= sc.endSlot {
 		sc.at = position{}
