@@ -179,7 +179,7 @@ func (a *Agent) report(context.Context, None) (*status.Report, error) {
 	tally := status.NewTally(m, a.self.ID)
 	var hot []engine.HotKey
 	err := errStopping
-	shard.ReportInSteps(a.doGently, tally.Add)
+	a.node.Report(false, tally.Add)
 	a.node.Do(func(core *shard.Set) { hot, err = slices.Clone(core.HotKeys()), nil })
 	report := tally.Report(hot)
 	a.node.Describe(report)

@@ -39,7 +39,7 @@ func (a *Agent) answerGrowth(ctx context.Context, base uint64) (answer growth.An
 	if m.Base() != base {
 		return answer, errMapChanged
 	}
-	shard.ReportInSteps(a.doGently, answer.Counter(m.Replicas))
+	a.node.Report(false, answer.Counter(m.Replicas))
 	if err := a.awaitCommits(ctx); err != nil {
 		return answer, err
 	}

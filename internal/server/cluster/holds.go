@@ -80,7 +80,7 @@ func (a *Agent) accounts(ctx context.Context, ids []engine.NodeID) map[engine.No
 
 func (a *Agent) account(context.Context, None) (*room.Account, error) {
 	tally := room.NewTally(a.self.ID)
-	shard.ReportInSteps(a.doGently, tally.Add)
+	a.node.Report(false, tally.Add)
 	var stats engine.Stats
 	err := errStopping
 	a.node.Do(func(core *shard.Set) { stats, err = core.Stats(), nil })

@@ -69,6 +69,10 @@ func (s *stage) Do(f func(*shard.Set)) {
 	}
 }
 
+func (s *stage) Report(onlyServing bool, visit func(*engine.SlotReport)) {
+	s.Do(func(core *shard.Set) { core.ReportSome(0, 0, engine.Slots, onlyServing, visit) })
+}
+
 func (s *stage) Execute(_ context.Context, req *engine.Request) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

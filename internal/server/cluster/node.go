@@ -27,6 +27,8 @@ type Node interface {
 	// Do runs f with the core to itself, and waits. Once the core has stopped it returns
 	// without running f.
 	Do(f func(*shard.Set))
+	// Report describes each slot that the node holds, or only those that it serves, in short steps. It waits, unless the node has stopped.
+	Report(onlyServing bool, visit func(*engine.SlotReport))
 	// Execute runs one request to its end. After an error the request may still
 	// belong to the core.
 	Execute(ctx context.Context, req *engine.Request) error

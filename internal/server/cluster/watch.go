@@ -138,7 +138,7 @@ func (w *watcher) scan(a *Agent) pulse {
 	p, silent := pulse{From: a.self.ID}, map[engine.NodeID]time.Time{}
 	suspects := map[engine.NodeID]bool{}
 	w.scanned, w.quiet, w.before, w.rates = now, now, 0, w.rates[:0]
-	shard.ReportServingInSteps(a.doGently, func(r *engine.SlotReport) {
+	a.node.Report(true, func(r *engine.SlotReport) {
 		if m.Members(r.Slot)[0] != a.self.ID {
 			p.StandIn.Add(r.Slot)
 		}

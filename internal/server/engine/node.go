@@ -54,8 +54,9 @@ type Node struct {
 	neighboursAt   time.Duration
 	takeovers      map[elect.Cause]int
 
-	inbox inbox
-	ready Ready
+	inbox  inbox
+	ready  Ready
+	report report
 }
 
 // New returns a shard with no slots. Load its part of the disk into it, then call Start.

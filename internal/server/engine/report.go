@@ -1,8 +1,11 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/prefetch"
+	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
@@ -71,15 +74,47 @@ func (n *Node) Report(visit func(*SlotReport)) { n.ReportSome(0, Slots, false, v
 // ReportSome is Report for some places in the list of known slots, which only grows. It reports
 // whether there are more. Leaving out the slots that others own saves most of the work.
 func (n *Node) ReportSome(from, count int, onlyServing bool, visit func(*SlotReport)) (more bool) {
-	var report SlotReport
 	known := n.paxos.Known()
-	for _, s := range known[from:min(from+count, len(known))] {
-		if s.Held() && (!onlyServing || s.Leader().Serves()) {
-			n.describe(s, &report)
-			visit(&report)
+	some := known[from:min(from+count, len(known))]
+	n.report.calls++
+	for group := range slices.Chunk(some, groupSize) {
+		for _, s := range group {
+			s.PrefetchRoles()
+		}
+		for _, s := range group {
+			if !onlyServing || s.Leader() != nil {
+				s.PrefetchAll()
+				s.PrefetchRole()
+				prefetch.Slice(s.Header().Members)
+			}
+		}
+		for _, s := range group {
+			if s.Held() && (!onlyServing || s.Leader().Serves()) {
+				n.describe(s, &n.report.SlotReport)
+				visit(&n.report.SlotReport)
+			}
 		}
 	}
 	return from+count < len(known)
+}
+
+// report is scratch space for ReportSome.
+type report struct {
+	SlotReport
+	// calls counts those so far, and ready has what the hub said of each peer in one of them.
+	calls uint64
+	ready dense.Map[struct {
+		call uint64
+		is   bool
+	}]
+}
+
+func (n *Node) mayGiveTo(p *quorum.Peer) bool {
+	ready := n.report.ready.At(p.Index)
+	if ready.call != n.report.calls {
+		ready.call, ready.is = n.report.calls, n.links.MayGiveTo(p)
+	}
+	return ready.is
 }
 
 func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
@@ -99,7 +134,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 			member.Trusted, member.CaughtUp = f.Trusted, f.State == paxos.Current && f.Stored > 0
 			member.Awaited = f.Stored == 0 && m.Incarnation == m.Peer.Incarnation
 			member.Spared = n.repair.Excused(l, m.Peer) && f.Stored > 0
-			member.Slow, member.Ready = n.links.Health.Slower(m.Peer), n.links.MayGiveTo(m.Peer)
+			member.Slow, member.Ready = n.links.Health.Slower(m.Peer), n.mayGiveTo(m.Peer)
 		}
 		report.Members = append(report.Members, member)
 	}

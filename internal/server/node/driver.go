@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,8 +42,8 @@ type driver struct {
 	next  int
 	width width
 	meter meter
-	// calling is held by the one worker that waits for all runners.
-	calling sync.Mutex
+	// calling is set by the one worker that waits for all runners. No step begins meanwhile.
+	calling atomic.Bool
 
 	// chores are taken by workers while the driver is wide, and at any time by one that is alone.
 	chores  chan func()
@@ -251,10 +250,10 @@ func (d *driver) noteCommit() {
 
 // runCalls has one worker wait for all shards, if there are any calls.
 func (d *driver) runCalls(out *results) {
-	if !d.inbox.hasCalls.Load() || !d.calling.TryLock() {
+	if !d.inbox.hasCalls.Load() || d.calling.Swap(true) {
 		return
 	}
-	defer d.calling.Unlock()
+	defer d.calling.Store(false)
 	d.lockAll()
 	defer d.unlockAll()
 	if d.halted {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -157,13 +158,33 @@ func TestOthersStepTheShardsWhileARoundIsStalled(t *testing.T) {
 	s.width.mu.Lock() // Each round needs it.
 	defer s.width.mu.Unlock()
 	s.width.wide.Store(false)
+	if !s.answersBesideAStall() {
+		t.Error("a write waits for the stalled worker")
+	}
+}
+
+// answersBesideAStall reports whether a write to slot 0 is answered.
+func (s *solo) answersBesideAStall() bool {
 	answered := make(chan engine.Status, 1)
 	go func() { answered <- s.submit(increment("k")) }()
-	for deadline := time.Now().Add(time.Minute); len(answered) == 0; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("a write waits for the stalled worker")
-		}
+	for deadline := time.Now().Add(time.Minute); len(answered) == 0 && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		s.poller.WakeAt(time.Now()) // like any input
+	}
+	return len(answered) > 0
+}
+
+func TestAReportHasEachSlotOnceAndStopsNoOtherShard(t *testing.T) {
+	s := startSolo(t)
+	var seen [engine.Slots]int
+	var answered bool
+	var once sync.Once
+	s.Report(true, func(r *engine.SlotReport) {
+		if seen[r.Slot]++; s.core.Layout().Of(r.Slot) != s.core.Layout().Of(0) {
+			once.Do(func() { answered = s.answersBesideAStall() })
+		}
+	})
+	if slot := slices.IndexFunc(seen[:], func(times int) bool { return times != 1 }); slot >= 0 || !answered {
+		t.Errorf("the first slot that was not reported once is %d; a write was answered meanwhile: %t", slot, answered)
 	}
 }
 
@@ -192,6 +213,7 @@ func TestStoppedDriverKeepsNoCallerWaiting(t *testing.T) {
 	s := startSolo(t)
 	s.stop()
 	s.Do(func(*shard.Set) { t.Error("a call ran") })
+	s.Report(false, func(*engine.SlotReport) { t.Error("a slot was reported") })
 	if err := s.Execute(t.Context(), increment("k")); !errors.Is(err, errStopped) {
 		t.Errorf("Execute: %v", err)
 	}

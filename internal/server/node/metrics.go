@@ -7,7 +7,6 @@ import (
 
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/stats"
-	"github.com/regrid/regrid/internal/server/shard"
 )
 
 func newCommitHistogram() prometheus.Histogram {
@@ -88,7 +87,7 @@ func (n *Node) collectCore(out metrics) {
 
 func (n *Node) collectSlots(out metrics) {
 	var ownerless, untrusted, degraded, moving int
-	shard.ReportInSteps(n.driver.Do, func(slot *engine.SlotReport) {
+	n.driver.Report(false, func(slot *engine.SlotReport) {
 		ownerless += oneIf(slot.Owner == 0)
 		untrusted += oneIf(!slot.Trusted)
 		degraded += oneIf(slot.Serving && !allSound(slot.Members))

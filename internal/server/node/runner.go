@@ -28,6 +28,9 @@ type runner struct {
 	took atomic.Int64
 	// submitted counts the requests that the shard has been given.
 	submitted atomic.Int64
+	// report is nil unless one is under way, whose caller holds reporting.
+	report    atomic.Pointer[report]
+	reporting sync.Mutex
 
 	// stepping guards the shard and the rest.
 	stepping sync.Mutex
@@ -41,15 +44,15 @@ type runner struct {
 	_ [64]byte // Runners are used on different cores.
 }
 
-// needsStep reports whether the shard has input, or a timer that is due.
+// needsStep reports whether the shard has input, a timer that is due or a report to go on with.
 func (r *runner) needsStep(now time.Time) bool {
-	return r.core.Pending(r.shard) || r.inbox.hasRequests[r.shard].Load() || !now.Before(r.due)
+	return r.core.Pending(r.shard) || r.inbox.hasRequests[r.shard].Load() || !now.Before(r.due) || r.report.Load() != nil
 }
 
 // tryStep takes a step if the shard needs one, and returns when the next is due. If another worker holds
-// the shard, that one sees to both.
+// the shard or waits for it, that one sees to both.
 func (r *runner) tryStep(now time.Time, out *results) (due time.Time, stepped bool) {
-	if !r.stepping.TryLock() {
+	if r.calling.Load() || !r.stepping.TryLock() {
 		return now.Add(time.Hour), false
 	}
 	defer r.stepping.Unlock()
@@ -60,6 +63,9 @@ func (r *runner) tryStep(now time.Time, out *results) (due time.Time, stepped bo
 		now = time.Now()
 		r.step(kernelClock(), now, out)
 		took = time.Since(now)
+		if p := r.report.Load(); p != nil {
+			r.reportSome(p)
+		}
 	}
 	r.took.Store(int64(took))
 	return r.due, stepped

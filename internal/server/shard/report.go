@@ -100,34 +100,14 @@ func (s *Set) TakeTakeovers() (list []engine.Takeover) {
 }
 
 // Report describes each slot that this node holds. With all 16,384 that takes
-// milliseconds, so a node that serves clients should use ReportInSteps.
+// milliseconds, so a node that serves clients should use ReportSome.
 func (s *Set) Report(visit func(*engine.SlotReport)) {
 	for _, e := range s.shards {
 		e.Report(visit)
 	}
 }
 
-// ReportInSteps is Report in short steps, each of which it has do run on the set.
-func ReportInSteps(do func(func(*Set)), visit func(*engine.SlotReport)) {
-	reportInSteps(do, false, visit)
-}
-
-// ReportServingInSteps leaves out the slots that others own, and so most of the work.
-func ReportServingInSteps(do func(func(*Set)), visit func(*engine.SlotReport)) {
-	reportInSteps(do, true, visit)
-}
-
-func reportInSteps(do func(func(*Set)), onlyServing bool, visit func(*engine.SlotReport)) {
-	const slotsInStep = 512
-	for shard, next, more := 0, 0, true; more; {
-		more = false // as it stays if the node has stopped
-		do(func(s *Set) {
-			if s.shards[shard].ReportSome(next, slotsInStep, onlyServing, visit) {
-				next += slotsInStep
-			} else {
-				shard, next = shard+1, 0
-			}
-			more = shard < s.Len()
-		})
-	}
+// ReportSome needs only the one shard, and follows its Flush.
+func (s *Set) ReportSome(shard, from, count int, onlyServing bool, visit func(*engine.SlotReport)) (more bool) {
+	return s.shards[shard].ReportSome(from, count, onlyServing, visit)
 }
