@@ -22,6 +22,8 @@ type sorter struct {
 	// those with an accept or a confirm.
 	counts      [MostShards]int
 	some, asked Mask
+	// reader is for takeIn, whose own would escape to the heap.
+	reader wire.Reader
 }
 
 // Receive handles a frame from a peer. Hold may be nil, if its memory is never used again. After an
@@ -62,7 +64,7 @@ func (h *Hub) sort(c *channel, in frame.Inbound, hold Hold) error {
 	s := &h.sorter
 	s.channel, s.in, s.hold, s.reached = c, in, hold, h.reached(c, in.From)
 	err := h.sortAll()
-	s.in, s.hold = frame.Inbound{}, nil
+	s.in, s.hold, s.reader = frame.Inbound{}, nil, wire.Reader{}
 	return err
 }
 
@@ -108,9 +110,10 @@ func (l Layout) address(message []byte) (kind msg.Kind, shard int) {
 
 // takeIn handles a message that is for no shard.
 func (h *Hub) takeIn(message []byte) error {
-	s, r := &h.sorter, wire.NewReader(message)
-	e := msg.ReadEnvelope(&r)
-	body, err := h.decoder.Body(e.Kind, &r)
+	s := &h.sorter
+	s.reader = wire.NewReader(message)
+	e := msg.ReadEnvelope(&s.reader)
+	body, err := h.decoder.Body(e.Kind, &s.reader)
 	if err != nil {
 		return fmt.Errorf("message of kind %d: %w", e.Kind, err)
 	}
