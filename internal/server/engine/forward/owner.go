@@ -82,6 +82,7 @@ func (r *Router) LearnOwner(slot uint16, owner *quorum.Peer, epoch uint32, from 
 	}
 	if rt := r.route(slot); epoch > rt.epoch || from == owner && (owner == r.Links.Self() || !rt.usable()) {
 		rt.owner, rt.epoch, rt.learnedAt = owner, epoch, r.Clock.Awake
+		*r.owners.At(int(slot)) = owner
 		r.doubtParked(rt)
 		r.stir(rt)
 		r.answerQuestions(slot, rt)
@@ -103,7 +104,7 @@ func (r *Router) answerQuestions(slot uint16, rt *route) {
 // ForgetOwner notes that an epoch has ended.
 func (r *Router) ForgetOwner(slot uint16, epoch uint32) {
 	if rt := r.route(slot); rt.epoch == epoch {
-		rt.owner = nil
+		rt.owner, *r.owners.At(int(slot)) = nil, nil
 	}
 }
 
@@ -121,7 +122,7 @@ func (r *Router) HealthChanged(p *quorum.Peer) {
 
 // Owner returns the node that serves a slot as far as this one knows, or nil.
 func (r *Router) Owner(slot uint16) *quorum.Peer {
-	if p := r.route(slot).owner; p != nil && (p.Heard() || !r.Links.Needs(p)) {
+	if p := *r.owners.At(int(slot)); p != nil && (p.Heard() || !r.Links.Needs(p)) {
 		return p
 	}
 	return nil

@@ -53,6 +53,8 @@ type Router struct {
 	MayStand bool
 
 	routes dense.Map[route]
+	// owners repeats theirs, so that listing them all takes a twelfth of the cache.
+	owners dense.Map[*quorum.Peer]
 	// waiting are the routes with requests or a search, and stirred those to look at in this batch.
 	waiting, stirred      []*route
 	pending, pendingBytes int
