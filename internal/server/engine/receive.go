@@ -78,9 +78,6 @@ func (n *Node) Submit(r *Request) {
 func (n *Node) SubmitAll(requests []*Request) {
 	for len(requests) > 0 {
 		group := requests[:min(len(requests), groupSize)]
-		for _, next := range requests[len(group):min(len(requests), 2*groupSize)] {
-			prefetch.Value(next)
-		}
 		for _, r := range group {
 			prefetch.Slice(r.Key)
 			prefetch.Slice(r.Op)

@@ -38,12 +38,6 @@ type call struct {
 	partOf *manyKeys
 	// shared is the reply of a call in the state sharedReply.
 	shared []byte
-	// room holds a short key, operation and reply, which then lie beside the request.
-	room struct {
-		key   [32]byte
-		op    [40]byte
-		reply [24]byte
-	}
 }
 
 type callState uint8
@@ -90,7 +84,8 @@ func (s *spareCalls) take() *call {
 func newCall() *call {
 	c := new(call)
 	c.request.Context = c
-	c.request.Key, c.request.Op, c.request.Reply = c.room.key[:0], c.room.op[:0], c.room.reply[:0]
+	room := &c.request.Room
+	c.request.Key, c.request.Op, c.request.Reply = room.Key[:0], room.Op[:0], room.Reply[:0]
 	return c
 }
 

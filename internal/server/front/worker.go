@@ -44,6 +44,9 @@ func (s *session) Prefetch() { prefetch.Value((*[unsafe.Offsetof(s.timer)]byte)(
 
 // Begin lends the session a worker, and takes in the requests that have finished.
 func (s *session) Begin(pool *poll.Worker) {
+	if c := s.finished.latest.Load(); c != nil {
+		prefetch.Value(c)
+	}
 	w := s.server.workers[pool.Index()]
 	w.mu.Lock()
 	w.pool, w.now, s.worker = pool, s.server.clock(pool.Now()), w

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -17,6 +18,9 @@ const (
 	chunkRequests = 128
 	chunkBytes    = 1 << 20
 )
+
+// fetchAhead is how many requests are on their way from the caches of the workers that made them.
+const fetchAhead = 4
 
 // runner takes the steps of one shard.
 type runner struct {
@@ -103,6 +107,9 @@ func (r *runner) submit(now time.Duration) {
 	}
 	for began := time.Now(); ; {
 		for size := 0; r.taken.Len() > 0 && len(r.chunk) < chunkRequests && size < chunkBytes; {
+			if r.taken.Len() > fetchAhead {
+				prefetch.Value(r.taken.Nth(fetchAhead).request)
+			}
 			a := r.taken.Pop()
 			a.request.Queued += now - a.at
 			r.chunk = append(r.chunk, a.request)

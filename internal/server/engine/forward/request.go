@@ -89,6 +89,13 @@ type Request struct {
 	// Stood is for how long after Submit a watch that has failed was still known to be up to date.
 	Stood time.Duration
 
+	// Room is for the caller to put a short key, operation and reply in, which are then prefetched with the request.
+	Room struct {
+		Key   [32]byte
+		Op    [40]byte
+		Reply [24]byte
+	}
+
 	transit transit
 	// statuses is for a run that is Mixed, and partOf for one of the requests into which a run was split.
 	statuses []Status
