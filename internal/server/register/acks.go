@@ -98,8 +98,16 @@ func (b *receipts) markHome() {
 
 // dropAcknowledgedPacks looks at the next few packs in a cycle. It looks at more than a change
 // adds, so packs that could be dropped never outnumber those that are still needed.
-func (b *receipts) dropAcknowledgedPacks(limit int) {
+//
+// Small changes save their looks up, since every member finds several neighbours at little more cost than one.
+func (b *receipts) dropAcknowledgedPacks(looks int) {
+	const together = 16
 	c, aged := b.cache(), len(b.leaving)
+	if c.looks += looks; c.looks < min(together, b.packs.count/together) {
+		return
+	}
+	limit := c.looks
+	c.looks = 0
 	from := c.hand.Max(c.firstPack)
 	atFirst := from == c.firstPack
 	c.hand = table.Ballot{}

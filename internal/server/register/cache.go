@@ -20,6 +20,8 @@ type cache struct {
 	home uint64
 	// The search for acknowledged packs goes round from firstPack. hand is the next pack that it looks at.
 	firstPack, hand table.Ballot
+	// looks is at how many it is due to look.
+	looks int
 }
 
 // weigh counts the cache toward the table's memory.
