@@ -70,9 +70,9 @@ func (p *pool) restAtBell(d time.Duration) {
 	p.bell.rest(d, func() bool { return p.queues.lengthOf(scheduled)+p.queues.lengthOf(background) > 0 })
 }
 
-// callHelper follows a step.
-func (p *pool) callHelper(behind bool) {
-	if behind || p.queues.lengthOf(scheduled) >= worthRinging {
-		p.bell.ring()
+// CallHelper ends a helper's rest, if it has enough to write.
+func (w *Worker) CallHelper() {
+	if w.poller.queues.lengthOf(scheduled) >= worthRinging {
+		w.poller.bell.ring()
 	}
 }

@@ -56,7 +56,7 @@ func TestAHelperWritesRepliesAndReadsNothing(t *testing.T) {
 				}
 				return
 			case <-time.After(time.Millisecond):
-				pool.callHelper(true)
+				p.bell.ring()
 			}
 		}
 		t.Fatal("the bell did not end the helper's rest")

@@ -171,11 +171,10 @@ func (p *pool) step(w *Worker, began time.Duration) (more bool) {
 	p.pair.noteStep(w, began, now, due.IsZero())
 	behind := p.pair.behind
 	p.mu.Unlock()
-	w.serveLinks()
-	p.machine.Finish(w)
-	if p.paired() {
-		p.callHelper(behind)
+	if behind {
+		p.bell.ring()
 	}
+	p.machine.Finish(w)
 	return due.IsZero()
 }
 

@@ -18,7 +18,6 @@ type WideMachine interface {
 // stepBeside is for a worker that finds the driver stalled in a step. So a driver that has lost its CPU holds up only one part.
 func (p *pool) stepBeside(w *Worker, m WideMachine) {
 	m.StandIn(w)
-	w.serveLinks()
 	m.Finish(w)
 	p.Wake() // The driver may have passed over the parts that w held.
 }

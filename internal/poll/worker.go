@@ -127,6 +127,13 @@ func (w *Worker) serveInput(slice time.Duration) {
 	w.serve(inputs, slice)
 }
 
+// Dispatch is for a Machine that has scheduled sockets, and has more to do. It calls a resting helper
+// to the ordinary ones, and serves the urgent ones itself.
+func (w *Worker) Dispatch() {
+	w.CallHelper()
+	w.serveLinks()
+}
+
 // serveLinks gives each urgent socket that is waiting one visit.
 func (w *Worker) serveLinks() {
 	for range w.poller.queues.lengthOf(urgent) {

@@ -272,11 +272,10 @@ func (d *driver) runCalls(out *results) {
 // ownRequest is the Context of a request from Execute, closed when it is done.
 type ownRequest chan struct{}
 
-// Finish passes on the results of a worker's steps.
-func (d *driver) Finish(w *poll.Worker) {
-	s := &d.results[w.Index()]
-	clients := s.done[:0]
-	for _, r := range s.done {
+// handBack passes the requests that are done to those who await them.
+func (d *driver) handBack(out *results) {
+	clients := out.done[:0]
+	for _, r := range out.done {
 		if own, ok := r.Context.(ownRequest); ok {
 			close(own)
 		} else {
@@ -284,6 +283,15 @@ func (d *driver) Finish(w *poll.Worker) {
 		}
 	}
 	d.complete(clients)
+	clear(out.done)
+	out.done = out.done[:0]
+}
+
+// Finish passes on the results of a worker's steps. Starting a commit takes longest, and so comes last.
+func (d *driver) Finish(w *poll.Worker) {
+	s := &d.results[w.Index()]
+	d.handBack(s)
+	w.Dispatch()
 	d.noteBusy(w.Now().Sub(d.started))
 	if c, due := d.core.File.NextCommit(); due {
 		d.committer.start(c.Payload, c.KeepFrom, c.LiveBytes)
@@ -296,7 +304,6 @@ func (d *driver) Finish(w *poll.Worker) {
 	for _, id := range s.dial {
 		d.peers.Dial(id)
 	}
-	clear(s.done)
 	*s = results{done: s.done[:0], dial: s.dial[:0]}
 	if d.alone() {
 		d.takeChore()

@@ -88,7 +88,7 @@ func (l *links) tryListen() {
 // trySpeak is speak, likewise, but no sooner than a gap after the last. It reports whether the caller should soon try again.
 func (l *links) trySpeak(out *results, gap time.Duration) (more bool) {
 	if !l.mu.TryLock() {
-		return true
+		return false
 	}
 	defer l.mu.Unlock()
 	now := time.Now()
