@@ -134,27 +134,28 @@ func Lookup(name []byte) *Spec {
 
 // Parse checks a command, whose name is args[0], and appends its operation to
 // buf. The text of an error is the line to send to the client.
-func (s *Spec) Parse(args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
-	return s.parseWithID(op.ID{}, args, buf, scripts)
-}
-
-func (s *Spec) takes(words int) bool { return words == s.Arity || s.Arity < 0 && words >= -s.Arity }
-
-func (s *Spec) parseWithID(id op.ID, args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err error) {
-	if !s.takes(len(args)) {
-		return Parsed{}, op.ErrArity(s.Name)
+func (s *Spec) Parse(args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err error) {
+	var id op.ID
+	if s.form == formOnce && s.takes(len(args)) {
+		if id, err = op.ParseID(args[1]); err != nil {
+			return Parsed{}, err
+		}
+		if s, err = wrapped(args); err != nil {
+			return Parsed{}, err
+		}
+		args = args[2:]
 	}
-	switch s.form {
-	case formOnce:
-		return parseOnce(args, buf, scripts)
-	case formEval, formEvalSHA:
+	switch {
+	case !s.takes(len(args)):
+		err = op.ErrArity(s.Name)
+	case s.form == formEval || s.form == formEvalSHA:
 		p, err = s.parseEval(id, args, buf, scripts)
-	case formPlain:
-		p, err = s.parsePlain(id, args, buf)
-	case formJoint:
-		p, err = s.parseJoint(id, args, buf)
-	case formCollection:
+	case s.form == formCollection:
 		p = s.parseCollection(id, args, buf)
+	case s.form == formJoint || s.LastKey < 0 && len(args) != 1+s.KeyStep:
+		p, err = s.parseJoint(id, args, buf)
+	default:
+		err = s.parsePlain(&p, id, args, buf)
 	}
 	switch {
 	case err != nil:
@@ -167,35 +168,35 @@ func (s *Spec) parseWithID(id op.ID, args [][]byte, buf []byte, scripts *Scripts
 	return p, nil
 }
 
-func (s *Spec) parsePlain(id op.ID, args [][]byte, buf []byte) (Parsed, error) {
-	if s.LastKey < 0 && len(args) != 1+s.KeyStep {
-		return s.parseJoint(id, args, buf)
-	}
+func (s *Spec) takes(words int) bool { return words == s.Arity || s.Arity < 0 && words >= -s.Arity }
+
+// parsePlain fills in a zero p, since copying one that has just been written is slow.
+func (s *Spec) parsePlain(p *Parsed, id op.ID, args [][]byte, buf []byte) error {
 	o := s.base
 	o.ID = id
 	if s.parse != nil {
 		var err error
 		if o, err = s.parse(o, args[2:]); err != nil {
-			return Parsed{}, BadArgument{s.named(err)}
+			return BadArgument{s.named(err)}
 		}
 	}
 	if len(o.Value) > op.MaxValue {
-		return Parsed{}, op.TooLong
+		return op.TooLong
 	}
-	p := Parsed{Key: args[1], Write: s.Write, HasID: o.ID != op.ID{}, Repeatable: o.Code == op.RaiseFloor}
+	p.Key, p.Write, p.HasID, p.Repeatable = args[1], s.Write, o.ID != op.ID{}, o.Code == op.RaiseFloor
 	p.Right, p.Access = s.right, s.accessOf(&o)
 	p.NeedsAdmin = (o.Code == op.Restore || o.Code == op.RaiseFloor) && o.Version > op.MaxForcedVersion
 	if o.Code == op.Wait {
 		p.Wait, p.Timeout, o.Millis = true, time.Duration(o.Millis)*time.Millisecond, 0
 	}
 	if o.Tie != op.Untied {
-		if err := placeLease(&o, &p); err != nil {
-			return Parsed{}, err
+		if err := placeLease(&o, p); err != nil {
+			return err
 		}
 	}
 	p.Op = o.Append(buf)
 	p.Joinable = p.HasID && !p.Several && len(p.Op)-len(buf) <= maxJoinable && (o.Code == op.Add || o.Code == op.Set && o.Shape != op.OldValue)
-	return p, nil
+	return nil
 }
 
 // accessOf says what an operation needs of its key. A write needs the right to read as
@@ -223,18 +224,6 @@ func (s *Spec) named(err error) error {
 		return fmt.Errorf("%w in '%s' command", err, s.Name)
 	}
 	return err
-}
-
-func parseOnce(args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
-	id, err := op.ParseID(args[1])
-	if err != nil {
-		return Parsed{}, err
-	}
-	inner, err := wrapped(args)
-	if err != nil {
-		return Parsed{}, err
-	}
-	return inner.parseWithID(id, args[2:], buf, scripts)
 }
 
 // wrapped returns the command that follows ONCE and its id.
