@@ -12,7 +12,7 @@ import (
 
 // A step feeds a shard requests, a chunk at a time, for requestTime at most. So heartbeats,
 // frames and finished commits never wait long behind clients, here or at the peers that
-// get the accepts.
+// get the accepts. A wide driver allows twice as long: requests then queue anyway, and larger steps cost less.
 const (
 	requestTime   = 500 * time.Microsecond
 	chunkRequests = 128
@@ -105,6 +105,10 @@ func (r *runner) submit(now time.Duration) {
 	if r.taken.Len() == 0 {
 		return
 	}
+	allowed := requestTime
+	if r.width.wide.Load() {
+		allowed *= 2
+	}
 	for began := time.Now(); ; {
 		for size := 0; r.taken.Len() > 0 && len(r.chunk) < chunkRequests && size < chunkBytes; {
 			if r.taken.Len() > fetchAhead {
@@ -119,7 +123,7 @@ func (r *runner) submit(now time.Duration) {
 		r.submitted.Add(int64(len(r.chunk)))
 		clear(r.chunk)
 		r.chunk = r.chunk[:0]
-		if r.taken.Len() == 0 || time.Since(began) >= requestTime {
+		if r.taken.Len() == 0 || time.Since(began) >= allowed {
 			return
 		}
 	}
