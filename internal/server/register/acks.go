@@ -89,7 +89,7 @@ func (b *receipts) markHome() {
 		return
 	}
 	home := b.cache().home
-	for _, r := range b.fresh.list.all {
+	for r := range b.env.Lanes.fetching(b.fresh.list) {
 		if e := b.env.Lanes.find(r.lane()); e != nil && e.time == r.time() {
 			e.home = home
 		}
@@ -129,7 +129,9 @@ func (b *receipts) dropAcknowledgedPacks(looks int) {
 	})
 	looked := b.leaving[aged:]
 	for _, part := range looked {
-		b.prefetchLanes(part.Data)
+		if first := firstReceipt(pack(part.Data).receipts()); first != nil {
+			b.env.Lanes.prefetch(first.lane())
+		}
 	}
 	stays := func(part table.Part) bool { return !b.dropIfAcknowledged(part.Data, c.home) }
 	b.leaving = b.leaving[:aged+len(slices.DeleteFunc(looked, stays))]
@@ -139,23 +141,12 @@ func (b *receipts) mayFence(p pack) bool {
 	return b.pastGrace(b.env, p.latest(), b.age(p.madeAt()), packGrace)
 }
 
-// prefetchLanes starts to load the entries that dropIfAcknowledged is likely to need. Within its grace, a
-// pack that must stay mostly shows that by its first receipt.
-func (b *receipts) prefetchLanes(p pack) {
-	whole := b.mayFence(p)
-	for _, r := range p.receipts().all {
-		if b.env.Lanes.prefetch(r.lane()); !whole {
-			return
-		}
-	}
-}
-
 // dropIfAcknowledged drops a pack whose receipts are all acknowledged, and raises the fence
 // over them. A receipt whose lane has a later one in this register needs neither the grace nor
 // the fence, since that later one refuses its id.
 func (b *receipts) dropIfAcknowledged(p pack, home uint64) bool {
 	mayFence, raised := b.mayFence(p), b.fences
-	for _, r := range p.receipts().all {
+	for r := range b.env.Lanes.fetching(p.receipts()) {
 		switch next := b.env.successor(r); {
 		case next == nil:
 			return false

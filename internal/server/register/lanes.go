@@ -1,6 +1,7 @@
 package register
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -69,6 +70,32 @@ func (t *Lanes) Prefetch(encoded []byte) {
 func (t *Lanes) prefetch(lane uint64) {
 	if t != nil && len(t.segments) > 0 {
 		prefetch.Value(t.bucket(lane))
+	}
+}
+
+// fetching yields a list's receipts, and prefetches their lanes in groups. The first is a group by
+// itself, since a search that ends early mostly ends there.
+func (t *Lanes) fetching(list receiptList) iter.Seq[receipt] {
+	return func(yield func(receipt) bool) {
+		for at, fetched, group := 0, 0, 1; ; group = maxPackReceipts {
+			for ; group > 0; group-- {
+				r := firstReceipt(list[fetched:])
+				if r == nil {
+					break
+				}
+				t.prefetch(r.lane())
+				fetched += len(r)
+			}
+			if at == fetched {
+				return
+			}
+			for at < fetched {
+				r := firstReceipt(list[at:])
+				if at += len(r); !yield(r) {
+					return
+				}
+			}
+		}
 	}
 }
 

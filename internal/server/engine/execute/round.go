@@ -38,7 +38,7 @@ type rounds struct {
 }
 
 // A free round keeps its lists only within these bounds, for one and for all.
-const largestSpare, mostSpareBytes = 32 << 10, 16 << 20
+const largestSpare, mostSpareBytes = 256 << 10, 16 << 20
 
 func (r *round) capacity() int { return cap(r.replies) + cap(r.waiters)*int(unsafe.Sizeof(waiter{})) }
 
