@@ -201,7 +201,7 @@ func watchOutlivesItsNode(t *testing.T, r *rig, c *redis.Client, key string) {
 	}
 	conn := c.Conn()
 	defer conn.Close()
-	expect(t, conn.Do(ctx, "WATCH", key, "other"), "ERR ")
+	expect(t, conn.Do(ctx, "WATCH", key, "other"), "CROSSSLOT ")
 	expect(t, conn.Do(ctx, "MULTI"), "OK")
 	expect(t, conn.Do(ctx, "INCR", key), "QUEUED")
 	expect(t, conn.Do(ctx, "EXEC"), "EXECABORT ")
