@@ -5,6 +5,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/regrid/regrid/internal/spin"
 )
 
 const (
@@ -51,7 +53,7 @@ type pool struct {
 	size  int
 
 	// mu guards the rest. Times are on the Poller's clock.
-	mu sync.Mutex
+	mu spin.Mutex
 	// driver is nil, or has the machine until absentAt, and while it is stepping.
 	driver   *Worker
 	absentAt time.Duration

@@ -1,11 +1,11 @@
 package poll
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/prefetch"
+	"github.com/regrid/regrid/internal/spin"
 )
 
 // A priority is one of a Poller's queues. Work that is under way comes before new work,
@@ -49,7 +49,7 @@ type queues struct {
 	// length is that of all together.
 	length atomic.Int32
 
-	mu    sync.Mutex
+	mu    spin.Mutex
 	lines [priorities]fifo.Queue[*Socket]
 	// deals is the place in passedOver.
 	deals int

@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/stats"
+	"github.com/regrid/regrid/internal/spin"
 )
 
 // worker is what a poll.Worker lends to the session that it is serving. The scratch space
@@ -35,7 +36,7 @@ type worker struct {
 	output []byte
 
 	// mu is held while a session is served, for the sake of Stats.
-	mu       sync.Mutex
+	mu       spin.Mutex
 	counters stats.Counters
 }
 

@@ -1,18 +1,18 @@
 package node
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/shard"
+	"github.com/regrid/regrid/internal/spin"
 )
 
 // inbox is the requests and calls that wait for a step. The front's budget bounds the requests.
 // Those who add calls wait for them, or add few.
 type inbox struct {
-	mu sync.Mutex
+	mu spin.Mutex
 	// added counts the requests so far.
 	added  int64
 	closed bool

@@ -7,10 +7,10 @@ package shard
 
 import (
 	"cmp"
-	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/spin"
 )
 
 // Set is a node's shards. A shard's step is Advance, Submit and Flush. Steps of different shards may run at the
@@ -26,7 +26,7 @@ type Set struct {
 	wall time.Time
 
 	// mu guards uses, which has each shard's as of its last step, and their total.
-	mu    sync.Mutex
+	mu    spin.Mutex
 	uses  []engine.Use
 	total engine.Use
 }

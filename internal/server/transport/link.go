@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net"
-	"sync"
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/poll"
@@ -10,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/link/lane"
 	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/scratch"
+	"github.com/regrid/regrid/internal/spin"
 )
 
 const (
@@ -43,7 +43,7 @@ type link struct {
 	// refused is set by the port after a frame that the core could not read.
 	refused bool
 
-	mu sync.Mutex
+	mu spin.Mutex
 	// queued is the frames that no worker has taken yet. largest is the largest since there was no backlog.
 	queued  scratch.Buffer
 	largest int

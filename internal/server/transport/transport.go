@@ -27,6 +27,7 @@ import (
 	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/scratch"
+	"github.com/regrid/regrid/internal/spin"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -96,7 +97,7 @@ type Transport struct {
 	backlogLimit                                 atomic.Int64
 
 	// mu orders changes of links with the events that report them.
-	mu    sync.Mutex
+	mu    spin.Mutex
 	links map[engine.NodeID]*link
 	dials map[engine.NodeID]*dial
 	port  Port

@@ -12,7 +12,6 @@ package hub
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/limit"
@@ -22,6 +21,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/spin"
 )
 
 // stuckAfter is how long one shard's step may take before the whole node falls silent. The other
@@ -44,7 +44,7 @@ type Hub struct {
 	ports []*Port
 
 	// mu guards the rest, and each port's shared part.
-	mu    sync.Mutex
+	mu    spin.Mutex
 	clock timing.Clock
 	channels
 	// links counts those that have begun, and so gives each its serial number.

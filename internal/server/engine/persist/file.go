@@ -2,13 +2,13 @@ package persist
 
 import (
 	"math"
-	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/engine/limit"
 	"github.com/regrid/regrid/internal/server/scratch"
+	"github.com/regrid/regrid/internal/spin"
 )
 
 const (
@@ -41,7 +41,7 @@ type File struct {
 	// carryBytes of carried records make a commit by themselves. They leave room for new ones until then.
 	carryBytes int
 
-	mu sync.Mutex
+	mu spin.Mutex
 	// parts has the last word of each engine, and granted the room for its step under way.
 	parts   []part
 	granted []int64

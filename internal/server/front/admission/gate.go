@@ -3,9 +3,10 @@ package admission
 import (
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/regrid/regrid/internal/spin"
 )
 
 // Interval is the time between the samples by which a Gate judges.
@@ -38,7 +39,7 @@ type Gate struct {
 	inFlight atomic.Int64
 
 	// mu guards the rest, and what is not atomic in users.
-	mu        sync.Mutex
+	mu        spin.Mutex
 	users     []*User
 	byName    map[string]*User
 	inLine    []*User
