@@ -264,11 +264,12 @@ func TestFullCoresCatchUpTheBusiestSlotFirstAndAllInTheEnd(t *testing.T) {
 		w.runFor(3 * time.Second)
 		away := n[2].machine
 		away.powerOff()
-		w.runFor(3 * time.Second)
-		w.addKeys(slots)
-		w.expect(history.OK, w.ask(n[0], w.keys[len(w.keys)-slots+hot], increment))
-		n[0].busy, n[1].busy = 1, 1
 		w.runFor(time.Second)
+		w.addKeys(slots)
+		n[0].busy, n[1].busy = 1, 1
+		for range 20 {
+			w.expect(history.OK, w.askOfEach(n[0], slices.Repeat([]*key{w.keys[len(w.keys)-slots+hot]}, 100), read)...)
+		}
 
 		away.boot()
 		caughtUp := func() (count int) {

@@ -93,7 +93,7 @@ func New(cfg Config, shared *Shared, shard int) *Node {
 		Node: n.paxos, Links: links, Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
 		Clock: clock, Limits: limits, Random: random, Reservations: &shared.reservations,
 	})
-	n.repair.Operations = n.executor.Operations
+	n.balancer.Operations = n.executor.Operations
 	n.executor.RetryWindow = cfg.RetryWindow
 	n.SetMemory(Memory{})
 	n.SetVersion(cfg.Version)

@@ -171,12 +171,17 @@ func TestClusterCommands(t *testing.T) {
 
 func TestClusterRoutes(t *testing.T) {
 	r := startRig(t, Config{})
-	r.topology.Store(scattered())
+	aLittleScattered := func() *topology.Topology {
+		t := scattered()
+		clear(t.Owners[100:])
+		return t
+	}
+	r.topology.Store(aLittleScattered())
 	c := r.dial()
 	tag := string(c.do("CLUSTER ROUTES").Elems[2].Bytes)
 	c.converse(`CLUSTER ROUTES stale -> [[["127.0.0.1:7001" ""] ["[::1]:7002" ""]] [[1 0 1] [2 1] [4 0 1] ...
 		CLUSTER ROUTES a b -> -ERR syntax error`)
-	r.topology.Store(scattered())
+	r.topology.Store(aLittleScattered())
 	if reply := c.do("CLUSTER ROUTES " + tag); reply.Kind != resp.Null {
 		t.Errorf("an unchanged table was sent again: %.50s", reply)
 	}

@@ -30,6 +30,8 @@ const (
 	// shortestTenure gives the nodes time to agree on the placement, so that they
 	// do not pass a slot back and forth.
 	shortestTenure = time.Second
+	// Slots with hotRate operations a second go back first. The rest go in order, so that clients' routes stay short.
+	hotRate = 500
 	// lapAgainAfter is the wait before slots that could not move are looked at again.
 	lapAgainAfter = 250 * time.Millisecond
 )
@@ -49,6 +51,9 @@ type Parts struct {
 // Balancer starts the moves and hand-overs of the slots that a node owns.
 type Balancer struct {
 	Parts
+	// Operations returns how many a slot has run in this tenure. It must be set.
+	Operations func(slot uint16) uint64
+
 	owned dense.Map[ownedSlot]
 	// The last step was at steppedAt.
 	steppedAt, next time.Duration
@@ -182,7 +187,8 @@ func (b *Balancer) markMisplaced(most int) {
 // since a node that stands in for others has little time to spare until it has given their slots back.
 func (b *Balancer) awaitBetterOwner(s *paxos.Slot) {
 	if b.courseOf(s).better != nil {
-		b.Repair.Prefer(s.Leader())
+		tenure := max(b.Clock.Awake-b.owned.At(int(s.ID())).startedAt, shortestTenure)
+		b.Repair.Prefer(s.Leader(), int(float64(b.Operations(s.ID()))/tenure.Seconds()/hotRate))
 		b.toHandOver.Add(s.ID())
 	}
 }

@@ -35,9 +35,9 @@ type job struct {
 	// dueAt is when a job that rests or is spared is queued, and when one that runs is begun again.
 	dueAt time.Duration
 	timed bool
-	// preferred says that it is in both of its window's queues, since its slot had run so many operations.
-	preferred  bool
-	operations uint64
+	// preferred says that it is in both of its window's queues, and heat orders those that are.
+	preferred bool
+	heat      int
 	// askedAt is when one that runs last sent something that must be answered.
 	askedAt  time.Duration
 	priority priority
@@ -70,8 +70,6 @@ const (
 type Scheduler struct {
 	// Wanted reports whether a request awaits the end of a takeover.
 	Wanted func(*paxos.Slot) bool
-	// Operations returns how many a slot has run in this tenure.
-	Operations func(slot uint16) uint64
 
 	links  *hub.Port
 	shared *Windows
@@ -315,15 +313,15 @@ func (r *Scheduler) Awaits(l *paxos.Leader, p *quorum.Peer) bool {
 	return j != nil && (j.state == queued || j.state.underWay()) && !r.Excused(l, p)
 }
 
-// Prefer lets a slot's catch-ups pass those of other slots, if they wait for their turn. Among such slots the busiest goes first.
-func (r *Scheduler) Prefer(l *paxos.Leader) {
+// Prefer lets a slot's catch-ups pass those of other slots, if they wait for their turn. Among such slots the hottest goes first.
+func (r *Scheduler) Prefer(l *paxos.Leader, heat int) {
 	for _, j := range *r.jobsOf(l) {
 		if j.state != queued || j.preferred {
 			continue
 		}
 		w := r.window(j.peer)
-		j.preferred, j.operations = true, r.Operations(l.Slot().ID())
-		place := sort.Search(len(w.preferred), func(i int) bool { return w.preferred[i].operations < j.operations })
+		j.preferred, j.heat = true, heat
+		place := sort.Search(len(w.preferred), func(i int) bool { return w.preferred[i].heat < heat })
 		w.preferred = slices.Insert(w.preferred, place, j)
 	}
 }
