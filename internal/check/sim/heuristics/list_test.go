@@ -572,13 +572,13 @@ var ofRegisters = []heuristic{
 
 var ofTheProcess = []heuristic{
 	missed("input is read first", poll, "TestAPoolReadsFirstUnlessRepliesPileUp",
-		always("../poll/worker.go", "slice == 0 || w.takenFirst() == foreground")),
+		instead("../poll/worker.go", "w.serve(inputs, slice)", "w.serve(foreground, slice)")),
 	missed("unless replies pile up", poll, "TestAPoolReadsFirstUnlessRepliesPileUp",
-		never("../poll/worker.go", "w.poller.queues.lengthOf(scheduled) > mostDeferred")),
+		never("../poll/queue.go", "q.lines[scheduled].Len() > mostDeferred")),
 	missed("rests follow the load", poll, "TestRestsFollowTheLoad",
 		instead("../poll/pool.go", "busy * busy * float64(longestGap)", "0")),
 	missed("an absent driver is replaced", poll, "TestOthersServeAndStepWhileTheDriverIsStuck",
-		always("../poll/pool.go", "w.now.Sub(p.started) < p.absentAt")),
+		never("../poll/pool.go", "now >= p.absentAt")),
 	missed("sockets make up for a long step", poll, "TestSocketsThatWaitedBehindALongStepGetTheirTurn",
 		always("../poll/worker.go", "took < longStep")),
 	missed("a stuck shard silences its node", sim, "TestAShardThatIsStuckLosesItsSlots",
