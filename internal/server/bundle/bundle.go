@@ -56,6 +56,8 @@ type chain struct {
 	key   string
 	links []link
 	room  [2]link
+	// queuedAt is its last bundle as of when it joined the turns.
+	queuedAt table.Ballot
 }
 
 type link struct{ part, bundle table.Ballot }
@@ -69,7 +71,7 @@ type milestone struct {
 // New returns the book of a slot that has no undos.
 func New(s Slot) *Book {
 	b := spareBooks.Get().(*Book)
-	b.Slot, b.settled, b.released, b.lively = s, table.Ballot{}, table.Ballot{}, false
+	*b = Book{Slot: s, chains: b.chains, turns: b.turns, awaited: b.awaited, encoded: b.encoded, key: b.key}
 	return b
 }
 
@@ -144,7 +146,7 @@ func (b *Book) Amend(c *table.Change, hash table.Hash, piece bool) {
 func (b *Book) chainOf(key []byte) *chain {
 	ch := b.chains[string(key)]
 	if ch == nil {
-		ch = &chain{key: string(key)}
+		ch = &chain{key: string(key), queuedAt: b.open}
 		b.chains[ch.key], ch.links = ch, ch.room[:0]
 		b.turns.Push(ch)
 	}

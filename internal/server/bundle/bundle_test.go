@@ -196,3 +196,16 @@ func TestAnyTakeoverLeavesWholeBundlesAndInTheEndNoUndo(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatIsInEveryBundleKeepsNoOtherFromItsTurn(t *testing.T) {
+	s := &slot{table: table.Table{BucketRecords: 8}, findable: map[string][]table.Change{}, firm: map[string][]byte{}}
+	s.registers = s.table.NewSlot()
+	s.takeOver()
+	for i := range 100 {
+		s.choose(s.Seq())
+		s.write([]string{"hot", fmt.Sprint(i)})
+		if s.tidy(6); s.book.Backlog() > 4 {
+			t.Fatalf("after %d bundles, %d keys have undos", i+1, s.book.Backlog())
+		}
+	}
+}

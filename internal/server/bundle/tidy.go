@@ -37,7 +37,7 @@ func (b *Book) Tidy(most int, rewrite func(key []byte)) (looks int) {
 	b.advance()
 	for most = min(most, b.turns.Len()); looks < most; looks++ {
 		ch := *b.turns.Nth(0)
-		if len(ch.links) > 0 && b.released.Less(ch.links[0].bundle) {
+		if len(ch.links) > 0 && b.released.Less(ch.queuedAt) {
 			break
 		}
 		if b.turns.Pop(); len(ch.links) > 0 && !b.released.Less(ch.last()) {
@@ -45,6 +45,7 @@ func (b *Book) Tidy(most int, rewrite func(key []byte)) (looks int) {
 			rewrite(b.key)
 		}
 		if len(ch.links) > 0 {
+			ch.queuedAt = ch.last()
 			b.turns.Push(ch)
 		}
 	}

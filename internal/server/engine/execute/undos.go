@@ -72,18 +72,18 @@ func (x *Executor) tidyUndos() {
 	if x.Disk.Backlogged() {
 		u.credit = 0
 	}
-	u.crowded = slices.DeleteFunc(u.crowded, func(t *tenure) bool {
-		if t.crowded = t.crowded && t.book != nil && t.leader.Serves() && t.book.Backlog() > mostWithUndos; t.crowded {
-			x.dropUndos(t, t.book.Backlog()-mostWithUndos)
-		}
-		return !t.crowded
-	})
 	for u.credit > 0 && x.undosDue() {
 		if l := u.visits.Pop().leader; l.Serves() {
 			x.visit(x.tenure(l.Slot().ID()))
 		}
 		u.credit--
 	}
+	u.crowded = slices.DeleteFunc(u.crowded, func(t *tenure) bool {
+		if t.crowded = t.crowded && t.book != nil && t.leader.Serves() && t.book.Backlog() > mostWithUndos; t.crowded {
+			x.dropUndos(t, t.book.Backlog()-mostWithUndos)
+		}
+		return !t.crowded
+	})
 	u.credit = 0
 }
 
