@@ -48,6 +48,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [standing-watches.md](standing-watches.md) | A watch on an idle key costs nothing by itself | |
 | [collections.md](collections.md) | Hashes, sets, sorted sets and lists as one sorted map, cut into leaves | |
 | [many-keys.md](many-keys.md) | `MGET` and `DEL` across slots, as a pipeline inside one command | |
+| [transactions.md](transactions.md) | Several keys at once: undos that count their pieces, bound keys, and cuts for backups | |
 | [moved.md](moved.md) | When a node says `MOVED`, so that stock clients find nodes again | |
 | [cluster-port.md](cluster-port.md) | Each key once from `SCAN` and `DBSIZE`, for plain and cluster clients | |
 | [redis-tools.md](redis-tools.md) | What `INFO` and `SLOWLOG` say, and what that may cost | |
