@@ -572,7 +572,7 @@ var ofRegisters = []heuristic{
 
 var ofTheProcess = []heuristic{
 	missed("input is read first", poll, "TestAPoolReadsFirstUnlessRepliesPileUp",
-		instead("../poll/worker.go", "w.serve(inputs, slice)", "w.serve(foreground, slice)")),
+		then("../poll/worker.go", "serveInput(slice time.Duration) {", "w.serve(foreground, slice)")),
 	missed("unless replies pile up", poll, "TestAPoolReadsFirstUnlessRepliesPileUp",
 		never("../poll/queue.go", "q.lines[scheduled].Len() > mostDeferred")),
 	missed("rests follow the load", poll, "TestRestsFollowTheLoad",
