@@ -79,7 +79,7 @@ var groups = []struct {
 	{"scripting write", ordinary, "function|flush"},
 	{"transaction fast", ordinary, "multi discard watch unwatch"},
 	{"transaction", ordinary, "exec"},
-	{"pubsub", ordinary, "subscribe ssubscribe unsubscribe sunsubscribe punsubscribe"},
+	{"pubsub", ordinary, "subscribe ssubscribe psubscribe unsubscribe sunsubscribe punsubscribe"},
 
 	{"connection fast", open, "auth hello quit reset"},
 	{"connection fast", ordinary, "ping echo select asking readonly readwrite"},

@@ -116,6 +116,12 @@ func (u *User) MaySubscribe(key []byte) bool {
 	return u.MayUse(key, Read) && (len(u.channels) == 0 || grants(u.channels, Read, key))
 }
 
+// MayFollow reports whether the user may be sent the states of all keys with a prefix.
+func (u *User) MayFollow(prefix []byte) bool {
+	covers := func(p pattern) bool { return p.isPrefix && p.access.covers(Read) && p.matches(prefix) }
+	return (u.MayReadAll() || slices.ContainsFunc(u.keys, covers)) && (len(u.channels) == 0 || slices.ContainsFunc(u.channels, covers))
+}
+
 // Denial says why the user may not run a command. It begins as Valkey's does.
 func (u *User) Denial(c Command) string {
 	text := fmt.Sprintf("User %s has no permissions to run the '%s' command", u.name, c)

@@ -26,6 +26,16 @@ func Match(pattern, text []byte) bool {
 	return len(pattern) == 0
 }
 
+// CutLiteral returns the text with which every match starts, and the rest of the pattern.
+func CutLiteral(pattern []byte) (start, rest []byte) {
+	for len(pattern) > 0 && pattern[0] != '*' && pattern[0] != '?' && pattern[0] != '[' {
+		var c byte
+		c, pattern = nextLiteral(pattern)
+		start = append(start, c)
+	}
+	return start, pattern
+}
+
 // matchByte matches c with the pattern's first element, and returns what follows it.
 func matchByte(pattern []byte, c byte) (rest []byte, ok bool) {
 	switch {

@@ -52,3 +52,11 @@ func Tag(key []byte) []byte {
 	}
 	return key
 }
+
+// Under returns the slots that can have keys with a prefix: one if it has a whole hash tag, and otherwise all.
+func Under(prefix []byte) (first, end int) {
+	if len(Tag(prefix)) == len(prefix) {
+		return 0, Count
+	}
+	return int(Of(prefix)), int(Of(prefix)) + 1
+}

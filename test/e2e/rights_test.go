@@ -49,7 +49,7 @@ var examples = strings.FieldsFunc(`
 	smove KEY NEAR 7310586; lmove KEY NEAR LEFT LEFT; rpoplpush KEY NEAR; sunion NEAR KEY; sinter KEY; sdiff KEY NEAR
 	sunionstore NEAR KEY; sinterstore KEY NEAR; sdiffstore KEY KEY NEAR; zunionstore NEAR 1 KEY; zinterstore KEY 1 NEAR; zdiffstore NEAR 1 KEY
 	watch KEY; unwatch; multi; exec; discard; once ID exec KEY 1
-	subscribe KEY; ssubscribe KEY; unsubscribe KEY; sunsubscribe KEY; punsubscribe KEY
+	subscribe KEY; ssubscribe KEY; psubscribe their:*; psubscribe *; unsubscribe KEY; sunsubscribe KEY; punsubscribe KEY
 	scan CURSOR COUNT 1 ENDSLOT NEXT; scan CURSOR ENDSLOT NEXT MATCH KEY WITH DUMPS; dbsize; flushall; flushdb
 	script load return; script exists SHA; script flush; function flush
 	auth nobody wrong; hello 2; quit; reset; ping; echo hi; select 0; time; info; asking; readonly; readwrite

@@ -228,6 +228,7 @@ func (m *machine) disaster() {
 	}
 	members := pick(w.rng, w.placement...)
 	doomed := members[:len(members)-pick(w.rng, 0, 1, 1, 1, len(members)/2)]
+	w.stopFollowers() // Keys may go back, and a subscriber is then told.
 	w.forgetKeys(func(slot uint16) bool {
 		return !slices.ContainsFunc(w.placement[slot], func(id engine.NodeID) bool { return !slices.Contains(doomed, id) })
 	})
@@ -239,6 +240,7 @@ func (m *machine) disaster() {
 	}
 	w.followTheManual()
 	w.overwhelmed = false
+	w.startFollowers()
 	for _, other := range w.machines {
 		// A snapshot from a time when a slot had one copy would be a majority by itself.
 		other.backups = nil

@@ -55,6 +55,8 @@ type Options struct {
 	Scenes, Sagas, Raids, Tears bool
 	// Tags has operations name several keys, whatever the seed. So do Tears.
 	Tags bool
+	// Followers has two prefixes followed, whatever the seed.
+	Followers bool
 	// Settings has the replicas and the retry window change in every storm, and in all scenes.
 	Settings bool
 }
@@ -77,6 +79,9 @@ func Run(seed uint64, opts Options) (Totals, error) {
 		w.profile.allowSettings(seed)
 	}
 	w.profile.sharding, w.profile.busy = shardingOf(seed), busyOf(seed)
+	if opts.Followers || seed >= firstFollowerSeed && seed%followEvery == 0 {
+		w.addFollowers()
+	}
 	err = w.guard(w.play)
 	w.totals.Time = w.now
 	if err != nil {
@@ -122,6 +127,9 @@ type world struct {
 	keys     []*key
 	clients  []*client
 	inFlight int
+	// followed says that the run has followers.
+	followed  bool
+	followers []*follower
 	// These count up, to give unique names.
 	connections uint32
 	operations  uint64
@@ -164,6 +172,7 @@ func (w *world) play() {
 	w.logf("%+v %v", w.profile, w.faults)
 	w.found()
 	w.populate()
+	w.startFollowers()
 	if w.profile.configures {
 		w.beginSettings()
 		w.after(time.Microsecond, w.changeSettings)
@@ -192,6 +201,9 @@ func (w *world) play() {
 		w.heal()
 		w.awaitHealth()
 		w.readAll()
+	}
+	if w.followed {
+		w.checkFollowers()
 	}
 	w.checkHistories()
 	w.checkScans()

@@ -51,6 +51,14 @@ func (w *world) insist(o *operation, resolve bool) history.Answer {
 	return history.Answer{}
 }
 
+// runRequest sends it through any node.
+func (w *world) runRequest(request *engine.Request) {
+	request.Context = func() { w.inFlight-- }
+	w.inFlight++
+	pick(w.rng, w.running()...).submit(request)
+	w.awaitAnswers()
+}
+
 func (w *world) awaitAnswers() {
 	if !w.runUntil(2*answerTime, w.profile.latency, func() bool { return w.inFlight == 0 }) {
 		w.failf("%d requests are never answered", w.inFlight)
@@ -149,12 +157,8 @@ func (w *world) changedLate(k *key, slot uint16, listed int) bool {
 func (w *world) scan(slot uint16) (listed map[string]int, ok bool) {
 	listed = map[string]int{}
 	for page := (engine.ScanPage{More: true}); page.More; {
-		p := pick(w.rng, w.running()...)
 		request := &engine.Request{Slot: slot, Kind: engine.Scan, Op: engine.AppendScanOp(nil, page.Next, engine.ScanKeys)}
-		request.Context = func() { w.inFlight-- }
-		w.inFlight++
-		p.submit(request)
-		w.awaitAnswers()
+		w.runRequest(request)
 		if request.Status != engine.OK {
 			return nil, false
 		}

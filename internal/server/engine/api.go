@@ -47,6 +47,7 @@ const (
 	Slots                                 = keyslot.Count
 	LongestQueued                         = forward.LongestQueued
 	UserSpace, SystemSpace                = forward.UserSpace, forward.SystemSpace
+	PrefixSpace                           = forward.PrefixSpace
 	Read, Write, WriteOnce, Watch, Scan   = forward.Read, forward.Write, forward.WriteOnce, forward.Watch, forward.Scan
 	OK, Unavailable, Overloaded, Unknown  = forward.OK, forward.Unavailable, forward.Overloaded, forward.Unknown
 	Far, Elsewhere, LastTier              = elect.Far, elect.Elsewhere, elect.LastTier

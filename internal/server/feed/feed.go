@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/prefix"
 )
 
 const (
@@ -28,8 +29,7 @@ type feed struct {
 	key string
 	// state is nil until the first answer.
 	state *State
-	// A watcher passes through these in turn.
-	joining, checking, current group
+	audience
 
 	// check is answered at once, and watch when the register changes or after its hold.
 	check, watch read
@@ -61,10 +61,6 @@ func newFeed(h *Hub, key []byte) *feed {
 	f.watch.request.Kind, f.watch.request.Context = engine.Watch, &f.watch
 	return f
 }
-
-func (f *feed) groups() [3]*group { return [...]*group{&f.joining, &f.checking, &f.current} }
-
-func (f *feed) watchers() int { return len(f.joining) + len(f.checking) + len(f.current) }
 
 // advance starts the reads that are due, and ends a feed that nobody needs.
 func (f *feed) advance() {
@@ -113,11 +109,12 @@ func (f *feed) start(r *read) {
 }
 
 // finish takes the outcome of a read.
-func (f *feed) finish(r *read) {
+func (r *read) finish() {
+	f := r.feed
 	status, reply, overtaken := r.request.Status, r.request.Reply, r.after != f.state
 	r.out, r.after, r.request.Reply = false, nil, nil // a state may keep the buffer
 	before := f.state
-	switch state, ok := parseNews(reply); {
+	switch state, ok := prefix.ParseNews(reply); {
 	case status != engine.OK || !ok:
 		f.fail(r, &Failure{status, reply})
 	case !f.hasRoomFor(state):
@@ -135,18 +132,7 @@ func (f *feed) finish(r *read) {
 	f.advance()
 }
 
-// parseNews returns no state if the reply says that there is no news.
-func parseNews(reply []byte) (state *State, ok bool) {
-	list, rest, ok := op.NextToken(reply)
-	if list.Kind != op.Array {
-		return nil, ok && list.Kind == op.Nil
-	}
-	stamp, rest, _ := op.NextToken(rest)
-	value, _, ok := op.NextToken(rest)
-	return &State{Stamp: uint64(stamp.Int), Present: value.Kind == op.Bulk, Value: value.Text}, ok
-}
-
-func (s *State) size() int64 {
+func sizeOf(s *State) int64 {
 	if s == nil {
 		return 0
 	}
@@ -154,12 +140,12 @@ func (s *State) size() int64 {
 }
 
 func (f *feed) hasRoomFor(state *State) bool {
-	growth := state.size() - f.state.size()
+	growth := sizeOf(state) - sizeOf(f.state)
 	return growth <= 0 || f.hub.bytes+growth <= f.hub.maxBytes
 }
 
 func (f *feed) setState(state *State) {
-	f.hub.bytes += state.size() - f.state.size()
+	f.hub.bytes += sizeOf(state) - sizeOf(f.state)
 	f.state = state
 }
 
@@ -189,22 +175,13 @@ func (f *feed) show(w *Watcher) {
 
 // fail drops the watchers whose patience is at an end, and tries again later for the rest.
 func (f *feed) fail(r *read, failure *Failure) {
-	now := time.Now()
 	if f.failingSince.IsZero() {
 		f.failingSince = r.began.Add(r.request.Stood)
 	}
 	if r == &f.check {
 		f.checking.moveTo(&f.joining)
 	}
-	for _, g := range f.groups() {
-		for i := len(*g) - 1; i >= 0; i-- {
-			if w := (*g)[i]; min(now.Sub(f.failingSince), now.Sub(w.joined)) >= w.Patience {
-				w.failure.Store(failure)
-				f.hub.tell(w)
-				f.hub.drop(w)
-			}
-		}
-	}
+	f.dismiss(f.hub, failure, impatient(f.failingSince))
 	f.wanted = false
 	if !f.paused && f.watchers() > 0 {
 		f.paused = true

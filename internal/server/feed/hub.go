@@ -1,7 +1,7 @@
 // Package feed lets any number of a node's clients watch a register at the cost of one.
 // For each watched key the node keeps a feed: a copy of the register, and one read that
 // the owner holds back until the register changes. Feeds use ordinary linearizable reads,
-// so the owner keeps nothing for them that a failover could lose.
+// so the owner keeps nothing for them that a failover could lose. A prefix has a feed too.
 package feed
 
 import (
@@ -27,8 +27,8 @@ type Host interface {
 
 // Stats are a hub's gauges.
 type Stats struct {
-	Keys, Watchers int
-	Bytes          int64
+	Keys, Prefixes, Watchers int
+	Bytes                    int64
 }
 
 // Hub has a node's feeds. Its methods are safe for concurrent use.
@@ -37,21 +37,31 @@ type Hub struct {
 
 	mu              sync.Mutex
 	feeds           map[string]*feed
-	watchers        int
+	prefixes        map[string]*prefixFeed
+	watchers, wide  int
 	bytes, maxBytes int64
 	// These wait to be dispatched.
 	sockets  []*poll.Socket
 	requests []*engine.Request
+	changed  []*prefixFeed
 
 	// runMu guards the rest. It is apart from mu so that Complete never waits for a fan-out.
 	runMu    sync.Mutex
-	finished []*read
+	finished []finisher
 	// running says that run is under way, and due that it must go round again.
 	running, due bool
 }
 
+// A source is the feed of a key or of a prefix.
+type source interface{ advance() }
+
+// A finisher is the Context of a source's request. It takes the outcome.
+type finisher interface{ finish() }
+
 // New returns a hub that has no room until SetLimit is called.
-func New(host Host) *Hub { return &Hub{host: host, feeds: map[string]*feed{}} }
+func New(host Host) *Hub {
+	return &Hub{host: host, feeds: map[string]*feed{}, prefixes: map[string]*prefixFeed{}}
+}
 
 // SetLimit bounds the memory of the feeds. A key whose value does not fit counts as unreadable.
 func (h *Hub) SetLimit(bytes int64) {
@@ -64,7 +74,7 @@ func (h *Hub) SetLimit(bytes int64) {
 func (h *Hub) Stats() Stats {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return Stats{Keys: len(h.feeds), Watchers: h.watchers, Bytes: h.bytes}
+	return Stats{Keys: len(h.feeds), Prefixes: len(h.prefixes), Watchers: h.watchers, Bytes: h.bytes}
 }
 
 func costOf(keyLength int) int64 { return int64(overhead + 2*keyLength) }
@@ -82,11 +92,16 @@ func (h *Hub) Join(key []byte, w *Watcher) bool {
 		h.feeds[f.key] = f
 		h.bytes += costOf(len(key))
 	}
-	w.feed, w.joined, f.wanted = f, time.Now(), true
-	f.joining.add(w)
+	f.wanted = true
+	h.join(f, &f.joining, w)
+	return true
+}
+
+func (h *Hub) join(f source, joining *group, w *Watcher) {
+	w.feed, w.joined = f, time.Now()
+	joining.add(w)
 	h.watchers++
 	f.advance()
-	return true
 }
 
 // Leave ends a watcher, which may have failed already.
@@ -99,12 +114,18 @@ func (h *Hub) Leave(w *Watcher) {
 	}
 	w.feed = nil
 	w.state.Store(nil) // It may stay in the inbox of a slow connection.
+	w.place.Store(nil)
 }
 
 // drop leaves the feed to end by itself, when its reads have come back.
 func (h *Hub) drop(w *Watcher) {
 	w.group.remove(w)
 	h.watchers--
+	if p := w.place.Load(); p != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.Close()
+	}
 }
 
 func (h *Hub) remove(f *feed) {
@@ -121,16 +142,16 @@ func (h *Hub) tell(w *Watcher) {
 // Complete takes back a request, and reports false if it is not the hub's. It may be
 // called from inside Dispatch.
 func (h *Hub) Complete(request *engine.Request) bool {
-	r, ok := request.Context.(*read)
+	r, ok := request.Context.(finisher)
 	if ok {
 		h.schedule(r)
 	}
 	return ok
 }
 
-// unlock has any new requests dispatched.
+// unlock has any new requests and news dispatched.
 func (h *Hub) unlock() {
-	due := len(h.requests) > 0
+	due := len(h.requests)+len(h.sockets) > 0
 	h.mu.Unlock()
 	if due {
 		h.schedule()
@@ -138,7 +159,7 @@ func (h *Hub) unlock() {
 }
 
 // schedule leaves the work to a goroutine, since one change may concern every connection.
-func (h *Hub) schedule(finished ...*read) {
+func (h *Hub) schedule(finished ...finisher) {
 	h.runMu.Lock()
 	defer h.runMu.Unlock()
 	h.finished, h.due = append(h.finished, finished...), true
@@ -149,7 +170,7 @@ func (h *Hub) schedule(finished ...*read) {
 }
 
 // take reports false, and so ends a run, if nothing is due.
-func (h *Hub) take() (finished []*read, due bool) {
+func (h *Hub) take() (finished []finisher, due bool) {
 	h.runMu.Lock()
 	defer h.runMu.Unlock()
 	finished, h.running = h.finished, h.due
@@ -161,12 +182,15 @@ func (h *Hub) run() {
 	for finished, due := h.take(); due; finished, due = h.take() {
 		for _, r := range finished {
 			h.mu.Lock()
-			r.feed.finish(r)
+			r.finish()
 			h.mu.Unlock()
 		}
 		h.mu.Lock()
+		for _, f := range h.changed {
+			f.announce()
+		}
 		sockets, requests := h.sockets, h.requests
-		h.sockets, h.requests = nil, nil
+		h.sockets, h.requests, h.changed = nil, nil, nil
 		h.mu.Unlock()
 		h.host.Dispatch(sockets, requests)
 	}

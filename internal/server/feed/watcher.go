@@ -1,29 +1,17 @@
 package feed
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/prefix"
 )
 
-// State is a register at one moment. It never changes, so all watchers share it.
-type State struct {
-	// Stamp orders the states of a key. It is the version of a value. For an absence it is
-	// at least the version of the deletion, and less than that of any later value.
-	Stamp   uint64
-	Present bool
-	Value   []byte
-}
-
-// Version is as REG.GET reports it.
-func (s *State) Version() uint64 {
-	if !s.Present {
-		return 0
-	}
-	return s.Stamp
-}
+// State is a register at one moment.
+type State = prefix.State
 
 // Failure is why a hub has dropped a watcher.
 type Failure struct {
@@ -32,7 +20,7 @@ type Failure struct {
 	Reply []byte
 }
 
-// Watcher is one client's interest in one key, from Hub.Join to Hub.Leave. It is used once.
+// Watcher is one client's interest in one key or prefix, from Hub.Join to Hub.Leave. It is used once.
 type Watcher struct {
 	Inbox *Inbox
 	// Patience is for how long the key may be unreadable before the watcher fails.
@@ -41,13 +29,14 @@ type Watcher struct {
 	Context any
 
 	state   atomic.Pointer[State]
+	place   atomic.Pointer[place]
 	failure atomic.Pointer[Failure]
 	// While listed is set, the watcher is in its inbox, and next leads to the others there.
 	listed atomic.Bool
 	next   *Watcher
 
 	// The hub's lock guards these.
-	feed   *feed
+	feed   source
 	joined time.Time
 	group  *group
 	index  int
@@ -59,6 +48,30 @@ func (w *Watcher) State() *State { return w.state.Load() }
 
 // Failure returns nil for as long as the watcher is kept up to date.
 func (w *Watcher) Failure() *Failure { return w.failure.Load() }
+
+// place is where the watcher of a prefix is in its feed's view.
+type place struct {
+	mu *sync.RWMutex
+	*prefix.Reader
+}
+
+// Ready reports whether all of a prefix has been read since JoinPrefix. Next and Listed must wait for that, and are for one goroutine at a time.
+func (w *Watcher) Ready() bool { return w.place.Load() != nil }
+
+// Next returns the state of a key that has changed since the watcher last had it, if there is one.
+// It fails a watcher that is too far behind, which must then leave.
+func (w *Watcher) Next() (prefix.Entry, bool) {
+	p := w.place.Load()
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if p.Lost() {
+		w.failure.CompareAndSwap(nil, tooSlow)
+	}
+	return p.Next()
+}
+
+// Listed reports whether Next has been through all the keys once.
+func (w *Watcher) Listed() bool { return w.place.Load().Listed() }
 
 // Inbox lists the watchers of one connection that have news. Each is in it once at most,
 // however much has happened, so a connection that is slow to look costs no memory.
@@ -85,6 +98,9 @@ func (in *Inbox) add(w *Watcher) bool {
 	}
 }
 
+// PutBack is for a watcher whose news has not all been taken. It wakes no one.
+func (in *Inbox) PutBack(w *Watcher) { in.add(w) }
+
 // Next returns a watcher that has news, or nil. It may be one that has left. None is
 // returned again before all that were waiting with it have been. One goroutine at a
 // time may call it.
@@ -98,6 +114,32 @@ func (in *Inbox) Next() *Watcher {
 		w.listed.Store(false)
 	}
 	return w
+}
+
+// audience is a feed's watchers, each of which passes through these groups in turn.
+type audience struct{ joining, checking, current group }
+
+func (a *audience) watchers() int { return len(a.joining) + len(a.checking) + len(a.current) }
+
+// dismiss fails some of the watchers.
+func (a *audience) dismiss(h *Hub, failure *Failure, fails func(*Watcher) bool) {
+	for _, g := range [...]*group{&a.joining, &a.checking, &a.current} {
+		for i := len(*g) - 1; i >= 0; i-- {
+			if w := (*g)[i]; fails(w) {
+				w.failure.Store(failure)
+				h.tell(w)
+				h.drop(w)
+			}
+		}
+	}
+}
+
+func everyone(*Watcher) bool { return true }
+
+// impatient picks the watchers whose patience is at an end, given when their copy was last known to be right.
+func impatient(since time.Time) func(*Watcher) bool {
+	now := time.Now()
+	return func(w *Watcher) bool { return min(now.Sub(since), now.Sub(w.joined)) >= w.Patience }
 }
 
 // group is a set of watchers, each of which is in one group at most.

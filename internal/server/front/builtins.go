@@ -51,6 +51,7 @@ func sessionCommands() builtin.Table {
 		"unwatch":      inMulti(own(1, (*session).unwatch)),
 		"subscribe":    own(-2, subscribeTo(global)),
 		"ssubscribe":   own(-2, subscribeTo(sharded)),
+		"psubscribe":   own(-2, subscribeTo(pattern)),
 		"unsubscribe":  own(-1, unsubscribeFrom(global)),
 		"sunsubscribe": own(-1, unsubscribeFrom(sharded)),
 		"punsubscribe": own(-1, unsubscribeFrom(pattern)),

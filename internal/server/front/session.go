@@ -118,7 +118,7 @@ func (s *session) lacksRoom() bool {
 // doing: by a slow command ahead of it, or by replies that it has not read. Such a
 // wait counts toward no deadline.
 func (s *session) waitsForItself() bool {
-	return s.deferred != nil || s.wait != nil || s.job != nil && s.job.slow || s.unsent >= maxUnsentBytes ||
+	return s.deferred != nil || s.wait != nil || s.opens() || s.job != nil && s.job.slow || s.unsent >= maxUnsentBytes ||
 		s.full && (s.server.heldQuota().halfSpent() || s.calls.length >= maxPipeline)
 }
 
@@ -131,15 +131,20 @@ func (s *session) advance() {
 		s.continueWait()
 	}
 	s.waits = false
-	for s.sendReplies(); s.runMore(); {
-		s.sendReplies()
+	for more := true; more; more = s.endOpening() {
+		if s.opens() {
+			s.continueOpening()
+		}
+		for s.sendReplies(); s.runMore(); {
+			s.sendReplies()
+		}
+		s.sendMessages()
 	}
-	s.sendMessages()
 	if s.job != nil {
 		s.startJob()
 	}
 	s.drain()
-	if s.calls.length == 0 && !s.full && !s.waits && s.expectsNothing() {
+	if s.calls.length == 0 && !s.full && !s.waits && !s.opens() && s.expectsNothing() {
 		s.finish()
 	}
 	if s.server.phase() == stopped {

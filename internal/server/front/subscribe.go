@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/feed"
@@ -22,20 +23,25 @@ const (
 	maxSubscriptions = feed.MaxKeys
 	// subscriptionBytes is about what one takes besides its key.
 	subscriptionBytes = 256
+	// writesInTurn bounds the writes of messages to one connection before others have their turn.
+	writesInTurn = 4
+	// messageBytes is about what a message takes besides its names and value.
+	messageBytes = 48
 	// subscriberPatience outlasts any failover. A node that cannot read a key for so long
 	// closes its subscribers' connections, since they take silence to mean no change.
 	subscriberPatience = 3 * time.Second
 )
 
-// A family is the prefix of a set of commands and messages. Redis counts each one's channels apart.
+// A family is the prefix of a set of commands and messages. Redis counts the sharded channels apart.
 type family string
 
 const (
 	global  family = ""
 	sharded family = "s"
-	// pattern never has a channel, but clients leave it when they clean up.
 	pattern family = "p"
 )
+
+var errLongChannel = fmt.Sprintf("ERR a channel is a key, which has at most %d bytes", op.MaxKey)
 
 // subscriber is a connection's subscriptions. A session without any has none.
 type subscriber struct {
@@ -43,13 +49,15 @@ type subscriber struct {
 	channels map[family]map[string]*subscription
 	count    int
 	bytes    int
+	opening  *opening
 }
 
 type subscription struct {
 	watcher feed.Watcher
 	family  family
-	key     string
-	ended   bool
+	// key is a pattern, in that family.
+	key              string
+	confirmed, ended bool
 	// If told is set, the others describe the last state that the client was sent.
 	told, sentPresent bool
 	sentStamp         uint64
@@ -63,20 +71,27 @@ func isNotification(channel []byte) bool {
 	})
 }
 
+// channelRefusal returns why a channel or pattern cannot be subscribed to, if it cannot.
+func (s *session) channelRefusal(f family, channel []byte) string {
+	switch {
+	case f == pattern:
+		return s.patternRefusal(channel)
+	case len(channel) > op.MaxKey:
+		return errLongChannel
+	case isNotification(channel):
+		return builtin.ErrNoNotifications
+	case !s.user.MaySubscribe(channel):
+		return errNoChannelRight
+	}
+	return ""
+}
+
 func subscribeTo(f family) func(*session, [][]byte) {
 	return func(s *session, args [][]byte) {
 		keys := make([]string, len(args))
 		for i, arg := range args {
-			if len(arg) > op.MaxKey {
-				s.replyError(fmt.Sprintf("ERR a channel is a key, which has at most %d bytes", op.MaxKey))
-				return
-			}
-			if isNotification(arg) {
-				s.replyError(builtin.ErrNoNotifications)
-				return
-			}
-			if !s.user.MaySubscribe(arg) {
-				s.replyError(errNoChannelRight)
+			if refusal := s.channelRefusal(f, arg); refusal != "" {
+				s.replyError(refusal)
 				return
 			}
 			keys[i] = string(arg)
@@ -88,23 +103,35 @@ func subscribeTo(f family) func(*session, [][]byte) {
 // subscribe takes all of the keys or none. A key that is already subscribed is
 // subscribed anew, so that every confirmation is followed by the present state.
 func (s *session) subscribe(f family, keys []string) {
-	sub := s.subscriber
-	if sub == nil {
-		sub = &subscriber{inbox: feed.Inbox{Socket: s.socket}, channels: map[family]map[string]*subscription{global: {}, sharded: {}}}
+	if s.subscriber == nil {
+		s.subscriber = &subscriber{inbox: feed.Inbox{Socket: s.socket}, channels: map[family]map[string]*subscription{global: {}, sharded: {}, pattern: {}}}
 	}
-	joined, refusal := s.join(sub, f, keys)
-	if refusal != "" {
-		for _, c := range joined {
-			s.endSubscription(c)
-		}
-		s.replyError(refusal)
-		return
+	switch joined, refusal := s.join(s.subscriber, f, keys); {
+	case refusal != "":
+		s.refuseSubscriptions(joined, refusal)
+	case f == pattern:
+		s.subscriber.opening = &opening{patterns: joined}
+	default:
+		s.confirm(joined)
 	}
-	s.subscriber = sub
-	out := s.scratch()
+}
+
+func (s *session) refuseSubscriptions(joined []*subscription, refusal string) {
 	for _, c := range joined {
+		s.endSubscription(c)
+	}
+	if s.subscriber.count == 0 {
+		s.subscriber = nil
+	}
+	s.replyError(refusal)
+}
+
+func (s *session) confirm(joined []*subscription) {
+	sub, out := s.subscriber, s.scratch()
+	for _, c := range joined {
+		f := c.family
 		s.removeSubscription(f, c.key)
-		sub.channels[f][c.key] = c
+		sub.channels[f][c.key], c.confirmed = c, true
 		sub.count++
 		sub.bytes += subscriptionBytes + len(c.key)
 		out = s.appendConfirmation(out, f, "subscribe", &c.key)
@@ -123,7 +150,11 @@ func (s *session) join(sub *subscriber, f family, keys []string) (joined []*subs
 		}
 		c := &subscription{family: f, key: key}
 		c.watcher.Inbox, c.watcher.Patience, c.watcher.Context = &sub.inbox, s.server.config.subscriberPatience, c
-		if !s.server.feeds.Join([]byte(key), &c.watcher) {
+		if f == pattern {
+			if start, _ := glob.CutLiteral([]byte(key)); !s.server.feeds.JoinPrefix(start, &c.watcher) {
+				return joined, errTooManyPrefixes
+			}
+		} else if !s.server.feeds.Join([]byte(key), &c.watcher) {
 			return joined, errTooManyWatched
 		}
 		joined = append(joined, c)
@@ -173,6 +204,11 @@ func (s *session) endSubscriptions() {
 	if s.subscriber == nil {
 		return
 	}
+	if s.opens() {
+		for _, c := range s.subscriber.opening.patterns {
+			s.endSubscription(c)
+		}
+	}
 	for _, channels := range s.subscriber.channels {
 		for _, c := range channels {
 			s.endSubscription(c)
@@ -189,12 +225,11 @@ func (s *session) appendConfirmation(b []byte, f family, verb string, key *strin
 	} else {
 		b = resp.AppendBulk(b, *key)
 	}
-	if f == pattern {
-		f = global
-	}
 	left := 0
 	if s.subscriber != nil {
-		left = len(s.subscriber.channels[f])
+		if left = len(s.subscriber.channels[sharded]); f != sharded {
+			left = s.subscriber.count - left
+		}
 	}
 	return resp.AppendInt(b, int64(left))
 }
@@ -202,10 +237,10 @@ func (s *session) appendConfirmation(b []byte, f family, verb string, key *strin
 // onlyListens reports whether the client could not tell a reply from a message.
 func (s *session) onlyListens() bool { return s.subscriber != nil && !s.resp3 }
 
-var listenersCommands = strings.Fields("subscribe ssubscribe unsubscribe sunsubscribe punsubscribe ping quit reset")
+var listenersCommands = strings.Fields("subscribe ssubscribe psubscribe unsubscribe sunsubscribe punsubscribe ping quit reset")
 
 func errOnlyListens(name []byte) string {
-	return fmt.Sprintf("ERR Can't execute '%s': only (S)SUBSCRIBE / (S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", builtin.Printable(name))
+	return fmt.Sprintf("ERR Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", builtin.Printable(name))
 }
 
 // pong is how a connection that only listens answers PING.
@@ -220,22 +255,30 @@ func (s *session) sendMessages() {
 		return // That reply may be a confirmation, which must come first.
 	}
 	inbox, out := &s.subscriber.inbox, s.scratch()
-	for !s.full && !s.leaving {
+	for writes := 0; !s.full && !s.leaving; {
+		if writes == writesInTurn {
+			s.server.poller.Nudge(s.socket)
+			break
+		}
 		w := inbox.Next()
 		if w == nil {
 			break
 		}
 		switch c, state := w.Context.(*subscription), w.State(); {
-		case c.ended:
+		case c.ended || !c.confirmed:
 		case w.Failure() != nil:
-			s.server.evicted.Add(1)
+			if s.server.evicted.Add(1); c.family == pattern && s.calls.length == 0 { // or it would pass for a reply
+				out = resp.AppendError(out, failureText(w.Failure()))
+			}
 			s.leave()
+		case c.family == pattern:
+			out = s.appendPatternMessages(out, c)
 		case c.isNews(state):
-			out = s.appendMessage(out, c, state)
+			out = s.appendMessage(out, c, c.key, state)
 		}
 		if len(out) >= writeSize {
 			s.send(out, false)
-			out = out[:0]
+			out, writes = out[:0], writes+1
 		}
 	}
 	s.send(out, false)
@@ -248,7 +291,7 @@ func (c *subscription) isNews(state *feed.State) bool {
 
 // appendMessage appends the stamp, and then a space and the value if there is one.
 // It sends a large value from where it is, so that slow readers share it.
-func (s *session) appendMessage(out []byte, c *subscription, state *feed.State) []byte {
+func (s *session) appendMessage(out []byte, c *subscription, key string, state *feed.State) []byte {
 	c.told, c.sentStamp, c.sentPresent = true, state.Stamp, state.Present
 	s.worker.counters.Messages++
 	var room [24]byte
@@ -256,7 +299,12 @@ func (s *session) appendMessage(out []byte, c *subscription, state *feed.State) 
 	if state.Present {
 		head = append(head, ' ')
 	}
-	out = resp.AppendBulk(resp.AppendBulk(resp.AppendPush(out, 3, s.resp3), string(c.family)+"message"), c.key)
+	if c.family == pattern {
+		out = resp.AppendBulk(resp.AppendBulk(resp.AppendPush(out, 4, s.resp3), "pmessage"), c.key)
+	} else {
+		out = resp.AppendBulk(resp.AppendPush(out, 3, s.resp3), string(c.family)+"message")
+	}
+	out = resp.AppendBulk(out, key)
 	out = append(resp.AppendBulkHeader(out, len(head)+len(state.Value)), head...)
 	if len(state.Value) >= largeReply {
 		s.send(out, false)

@@ -146,6 +146,7 @@ func (n *Node) collectClients(out metrics) {
 	counter(out, "messages_total", s.Messages, "States sent to subscribers.")
 	gauge(out, "watchers", s.Watched.Watchers, "Subscriptions and waits.")
 	gauge(out, "watched_keys", s.Watched.Keys, "Keys that this node's clients watch.")
+	gauge(out, "watched_prefixes", s.Watched.Prefixes, "Prefixes that this node's clients follow.")
 	gauge(out, "watched_bytes", s.Watched.Bytes, "Memory held for watched keys and their values.")
 	failures := describe("errors_total", "Error replies, by prefix.", "prefix")
 	for prefix, count := range s.Errors {

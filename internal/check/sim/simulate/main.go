@@ -18,18 +18,19 @@ import (
 )
 
 type batch struct {
-	From     uint64   `help:"The first seed."`
-	Count    uint64   `default:"1000" help:"How many seeds to play."`
-	Failures int      `default:"10" help:"Stop after this many failures."`
-	Trace    bool     `help:"Print every event."`
-	Faults   []string `help:"The kinds of fault to inject. By default each seed picks a few."`
-	Scenes   bool     `help:"Play only scenes."`
-	Sagas    bool     `help:"Play only sagas."`
-	Raids    bool     `help:"Play only raids."`
-	Tears    bool     `help:"Play only tears, which have takeovers find half of a transaction."`
-	Tags     bool     `help:"Have every seed change several keys at once."`
-	Settings bool     `help:"Change the replicas and the retry window in every storm, and in all scenes."`
-	Unsafe   bool     `help:"Count only wrong answers as failures, and not a lack of progress."`
+	From      uint64   `help:"The first seed."`
+	Count     uint64   `default:"1000" help:"How many seeds to play."`
+	Failures  int      `default:"10" help:"Stop after this many failures."`
+	Trace     bool     `help:"Print every event."`
+	Faults    []string `help:"The kinds of fault to inject. By default each seed picks a few."`
+	Scenes    bool     `help:"Play only scenes."`
+	Sagas     bool     `help:"Play only sagas."`
+	Raids     bool     `help:"Play only raids."`
+	Tears     bool     `help:"Play only tears, which have takeovers find half of a transaction."`
+	Followers bool     `help:"Have every seed follow prefixes."`
+	Tags      bool     `help:"Have every seed change several keys at once."`
+	Settings  bool     `help:"Change the replicas and the retry window in every storm, and in all scenes."`
+	Unsafe    bool     `help:"Count only wrong answers as failures, and not a lack of progress."`
 
 	mu     sync.Mutex
 	played uint64
@@ -67,7 +68,7 @@ func (b *batch) Run() error {
 
 func (b *batch) work(trace io.Writer) {
 	for seed, ok := b.next(); ok; seed, ok = b.next() {
-		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes, Sagas: b.Sagas, Raids: b.Raids, Tears: b.Tears, Tags: b.Tags, Settings: b.Settings}))
+		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes, Sagas: b.Sagas, Raids: b.Raids, Tears: b.Tears, Tags: b.Tags, Followers: b.Followers, Settings: b.Settings}))
 	}
 }
 

@@ -104,7 +104,7 @@ func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
 	if o.IsRun { // Its writes are cheap, unless the value is large.
 		return x.open(t, o.Key, o.Hash).register.Costly(nil)
 	}
-	return o.Kind == forward.Scan || x.open(t, o.Key, o.Hash).register.Costly(o.Op)
+	return o.Kind == forward.Scan || o.OnPrefix() || x.open(t, o.Key, o.Hash).register.Costly(o.Op)
 }
 
 // mustWait reports whether an operation could add much to a queue for the disks or the

@@ -48,7 +48,9 @@ func (b boundWatches) remove(w *watch) {
 
 // afterLease follows the proposal of a lease's end, which has ended its keys too.
 func (x *Executor) afterLease(t *tenure, lease []byte) {
-	x.tidyAfter(t, 0)
+	if x.tidyAfter(t, 0); t.tracking != nil {
+		x.ringBound(t, lease)
+	}
 	if keys := t.boundWatches[string(lease[1:])]; keys != nil {
 		for _, key := range slices.Sorted(maps.Keys(keys)) { // in an order that can be replayed
 			x.wakeWhere(t, key, timeToHold, always)

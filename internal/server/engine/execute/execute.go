@@ -77,6 +77,7 @@ type Executor struct {
 	rounds   rounds
 	backlog  backlog
 	watches  watches
+	trackers trackers
 	tidier   tidier
 	hauls    hauls
 	undos    undoKeeper
@@ -98,6 +99,8 @@ type tenure struct {
 	book     *bundle.Book
 	deferred map[string]queued
 	watches  map[string][]*watch
+	// tracking is nil unless a prefix is followed.
+	tracking *tracking
 	// unswept is how many tombstones the slot holds at least.
 	unswept int
 	// vigilant says that the slot has a vigil.
@@ -217,6 +220,8 @@ func (x *Executor) run(t *tenure, o *forward.Operation) {
 	case o.Kind == forward.Scan:
 		x.scan(t, o)
 		x.backlog.worked += scanWork
+	case o.OnPrefix():
+		x.readPrefix(t, o)
 	case o.Kind == forward.Read && op.MayConcernCut(o.Op) && x.applyToCut(t, o):
 	case x.mustReserve() && x.costly(t, o):
 		x.applyReserved(t, o)
@@ -363,6 +368,7 @@ func (x *Executor) Tick() {
 	x.tickTidy()
 	x.undos.credit += x.Limits.TidyRecords
 	x.tickWatches()
+	x.tickTrackers()
 	x.tickDeferred()
 	x.tickCuts()
 	x.heat.tick(x.Clock.Now)
@@ -370,5 +376,6 @@ func (x *Executor) Tick() {
 
 // Busy reports whether some timer needs the finer tick.
 func (x *Executor) Busy() bool {
-	return x.tidier.lapping && !x.tidier.early || len(x.watches.timed) > 0 || x.backlog.turns.Len() > 0 || x.undosDue() || len(x.undos.crowded) > 0
+	return x.tidier.lapping && !x.tidier.early || len(x.watches.timed) > 0 || x.backlog.turns.Len() > 0 || x.undosDue() || len(x.undos.crowded) > 0 ||
+		x.alarmWithin(timing.IdleTick)
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"time"
 
+	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/register"
@@ -81,12 +83,39 @@ func ParseScanReply(reply []byte, detail ScanDetail) (ScanPage, error) {
 	return page, r.Err()
 }
 
+// filter is as much of a pattern as an owner has time for. The asking node applies the whole.
+type filter struct {
+	start, rest []byte
+	// skipped is the size of the keys that have not passed. They count toward a page, which bounds its time.
+	skipped int
+}
+
+func filterOf(key []byte) (f filter) {
+	const longestRest = 16 // A match can take its length times the key's.
+	if len(key) > 0 {
+		f.start, f.rest = glob.CutLiteral(key[1:])
+	}
+	if len(f.rest) > longestRest || string(f.rest) == "*" {
+		f.rest = nil
+	}
+	return f
+}
+
+func (f *filter) passes(key []byte) bool {
+	if rest, starts := bytes.CutPrefix(key, f.start); starts && (len(f.rest) == 0 || glob.Match(f.rest, rest)) {
+		return true
+	}
+	f.skipped += len(key)
+	return false
+}
+
 // listing is a page in the making.
 type listing struct {
 	*Executor
 	view
 	env    register.Env
 	detail ScanDetail
+	filter
 
 	keys, types, dump []byte
 	count, timed      uint64
@@ -99,6 +128,7 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 	request := wire.NewReader(o.Op)
 	cursor := table.Position(request.Uint32())
 	l := listing{Executor: x, view: view{slot: t.leader.Slot()}, env: x.env(t.leader), detail: ScanDetail(request.Byte())}
+	l.filter = filterOf(o.Key)
 	if id := request.Uvarint(); id != 0 {
 		if l.cut = x.useCut(t, id); l.cut == nil {
 			x.answer(t, o, nil)
@@ -106,6 +136,7 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 		}
 	}
 	next := l.walk(cursor)
+	x.backlog.worked += time.Duration(len(l.rest) * (len(l.keys) + l.skipped))
 	if l.detail == ScanCount && l.timed > 0 && !l.env.OldExpiries {
 		l.keys = binary.AppendUvarint(l.keys, l.timed)
 	}
@@ -140,7 +171,7 @@ func (l *listing) walk(from table.Position) (next table.Position) {
 		if !l.hides(r.Key()) {
 			l.add(r)
 		}
-		return fits(len(l.keys))
+		return fits(len(l.keys) + l.skipped)
 	})
 	if l.cut != nil {
 		l.cut.aside.Walk(from, next, func(r table.Record) bool { l.add(r); return true })
@@ -150,7 +181,7 @@ func (l *listing) walk(from table.Position) (next table.Position) {
 
 func (l *listing) add(r table.Record) {
 	key := r.Key()
-	if key[0] != forward.UserSpace || !r.Live() || !register.HasValue(r.Head()) {
+	if key[0] != forward.UserSpace || !r.Live() || !register.HasValue(r.Head()) || !l.passes(key[1:]) {
 		return
 	}
 	stored := l.stored(l.slot, key, r)

@@ -14,7 +14,7 @@ func (x *Executor) unsettled(t *tenure, o *forward.Operation) bool {
 
 func (x *Executor) awaitsVouch(t *tenure, o *forward.Operation) bool {
 	l, registers := t.leader, t.leader.Slot().Registers()
-	if o.Kind == forward.Scan {
+	if o.Kind == forward.Scan || o.OnPrefix() {
 		return !l.Swept()
 	}
 	r := registers.Get(o.Key)

@@ -27,10 +27,18 @@ type watch struct {
 	lease string
 }
 
+// weight leaves the watches on prefixes, of which a tracker has one for each node, out of the limit of those on keys.
+func (w *watch) weight() int {
+	if w.OnPrefix() {
+		return 0
+	}
+	return 1
+}
+
 type watches struct {
 	// timed leaves out those that stand on a value without an expiry. It may have some that are done.
 	timed, woken []*watch
-	// count is of all that are held.
+	// count is the weight of all that are held.
 	count  int
 	next   time.Duration
 	vigils fifo.Queue[vigil]
@@ -47,6 +55,11 @@ const (
 
 // holdWatch reports false if the watch is to be answered now.
 func (x *Executor) holdWatch(t *tenure, o *forward.Operation, reg *register.Register) bool {
+	return x.hold(t, o, reg.Unchanged(o.Op), reg.Binding())
+}
+
+// hold is holdWatch for a key or a prefix. The binding may be nil.
+func (x *Executor) hold(t *tenure, o *forward.Operation, unchanged bool, b *register.Binding) bool {
 	ws, s := &x.watches, t.leader.Slot()
 	if t.watches[string(o.Key)] != nil { // This is also how a node takes back a standing watch.
 		x.wakeWhere(t, string(o.Key), timeToAnswer, func(w *watch) bool { return w.Standing && w.From.Peer == o.From.Peer })
@@ -54,9 +67,9 @@ func (x *Executor) holdWatch(t *tenure, o *forward.Operation, reg *register.Regi
 	// The rest of its time is for the answer.
 	hold, stands := min(o.Deadline-timing.AnswerWithin-x.Clock.Now, forward.MaxHold), o.Standing || o.Kind == forward.Standing
 	switch {
-	case hold <= 0 && !stands || !reg.Unchanged(o.Op):
+	case hold <= 0 && !stands || !unchanged:
 		return false
-	case ws.count >= x.Limits.Watches:
+	case ws.count >= x.Limits.Watches && !o.OnPrefix():
 		x.refuse(o.From)
 		return true
 	case o.Kind == forward.Standing:
@@ -68,7 +81,7 @@ func (x *Executor) holdWatch(t *tenure, o *forward.Operation, reg *register.Regi
 	}
 	expires := register.Expires(x.stored(s, o.Key, s.Registers().Get(o.Key)), x.env(t.leader))
 	w := &watch{Operation: *o}
-	if b := reg.Binding(); b != nil {
+	if b != nil {
 		w.bound, w.lease, expires = true, b.Lease, min(expires, x.leaseLasts(view{slot: s}, b, new(x.env(t.leader))))
 		t.boundWatches.add(w)
 	}
@@ -78,7 +91,7 @@ func (x *Executor) holdWatch(t *tenure, o *forward.Operation, reg *register.Regi
 		t.watches = map[string][]*watch{}
 	}
 	t.watches[string(w.Key)] = append(t.watches[string(w.Key)], w)
-	if ws.count++; !stands || expires != register.Never {
+	if ws.count += w.weight(); !stands || expires != register.Never {
 		ws.timed = append(ws.timed, w)
 	}
 	return true
@@ -95,7 +108,7 @@ func (x *Executor) wakeWhere(t *tenure, key string, given time.Duration, wakes f
 			w.Deadline, w.Standing = x.Clock.Now+given, given == timeToStand
 		}
 		w.done, ws.woken = true, append(ws.woken, w)
-		if ws.count--; w.bound {
+		if ws.count -= w.weight(); w.bound {
 			t.boundWatches.remove(w)
 		}
 		return true
@@ -116,6 +129,9 @@ func (x *Executor) wakeAllWhere(t *tenure, given time.Duration, wakes func(*watc
 func always(*watch) bool { return true }
 
 func (x *Executor) wakeWatches(t *tenure, key []byte) {
+	if t.tracking != nil {
+		x.track(t, key)
+	}
 	if len(t.watches) > 0 && t.watches[string(key)] != nil {
 		x.wakeWhere(t, string(key), timeToHold, always)
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	UserSpace   = 'u'
 	SystemSpace = paxos.SystemSpace
+	// PrefixSpace has no registers. A read in it is of all clients' keys that start so, and is sent from release.V6 on; see package prefix.
+	PrefixSpace = 'p'
 )
 
 // Kind tells the engine how it may treat a request.
@@ -66,7 +68,7 @@ const MaxHold = 500 * time.Millisecond
 type Request struct {
 	Slot uint16
 	Kind Kind
-	// Key starts with its space. A Scan has none.
+	// Key starts with its space. A Scan has none, or a pattern in PrefixSpace, and may then leave out keys that do not match.
 	Key []byte
 	// Op is an operation as package register encodes it.
 	Op []byte
@@ -107,8 +109,14 @@ func (k Kind) Writes() bool { return k == Write || k == WriteOnce || k == Lent |
 
 // WellFormed reports whether a request may have this kind and key.
 func WellFormed(k Kind, key []byte) bool {
-	return k == Scan || k <= Standing && len(key) > 0 && len(key) <= table.MaxKey && (key[0] == UserSpace || key[0] == SystemSpace)
+	return k == Scan || k <= Standing && len(key) > 0 && len(key) <= table.MaxKey &&
+		(key[0] == UserSpace || key[0] == SystemSpace || key[0] == PrefixSpace && !k.Writes())
 }
+
+func isPrefix(key []byte) bool { return len(key) > 0 && key[0] == PrefixSpace }
+
+// OnPrefix reports whether the operation's key is in PrefixSpace.
+func (o *Operation) OnPrefix() bool { return isPrefix(o.Key) }
 
 // transit is the router's part of a Request.
 type transit struct {

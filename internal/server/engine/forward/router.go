@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/lanes"
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/elect"
@@ -17,6 +18,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/prefix"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
@@ -49,7 +51,7 @@ type Router struct {
 	Done []*Request
 	// Forwards counts the tries that went to other nodes, and Breaks the links that have ended.
 	Forwards, Breaks uint64
-	// MayStand says that all owners know the kind Standing.
+	// MayStand says that all owners know the kind Standing, and PrefixSpace.
 	MayStand bool
 
 	routes dense.Map[route]
@@ -116,6 +118,13 @@ func (r *Router) Submit(req *Request, hash table.Hash) {
 	if req.Queued > LongestQueued || req.Slot >= keyslot.Count || !WellFormed(req.Kind, req.Key) ||
 		r.pending >= r.Limits.Pending || r.pendingBytes >= r.Limits.PendingBytes {
 		r.complete(req, Overloaded)
+		return
+	}
+	if !r.MayStand && req.Kind == Scan {
+		req.Key = nil
+	} else if !r.MayStand && isPrefix(req.Key) {
+		req.Reply = op.AppendText(req.Reply[:0], op.Error, prefix.NotYet)
+		r.complete(req, OK)
 		return
 	}
 	rt := r.route(req.Slot)

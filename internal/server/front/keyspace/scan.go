@@ -112,6 +112,15 @@ func (sc *scan) isForEveryNode() bool {
 	return sc.at == position{} && !sc.namesSlots && !tagged
 }
 
+// narrow skips the slots that can have no matching key.
+func (sc *scan) narrow() {
+	literal, _ := glob.CutLiteral(sc.pattern)
+	first, end := keyslot.Under(literal)
+	if sc.endSlot = min(sc.endSlot, end); sc.at.slot < first {
+		sc.at = position{slot: first}
+	}
+}
+
 func (sc *scan) satisfied() bool {
 	return sc.at.slot >= sc.endSlot || sc.examined >= sc.count || len(sc.keys) >= maxScanBytes
 }
@@ -120,9 +129,10 @@ func (sc *scan) satisfied() bool {
 // that a sparse keyspace takes few round trips and a dense one wastes few pages.
 // It takes one page however late it is, since the cursor 0 would say that the scan has ended.
 func (sc *scan) run(ctx context.Context, k *Keyspace, deadline time.Time) ([]byte, error) {
+	sc.narrow()
 	start := sc.at
 	for width := 1; !sc.satisfied() && (sc.at == start || time.Now().Before(deadline)); {
-		pages, err := k.fetchPages(ctx, wave(sc.at, width, sc.endSlot), sc.detail)
+		pages, err := k.fetchPages(ctx, wave(sc.at, width, sc.endSlot), sc.detail, sc.pattern)
 		sc.take(pages)
 		if err != nil && sc.at == start {
 			return nil, err

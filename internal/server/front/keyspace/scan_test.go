@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -38,5 +39,24 @@ func TestHiddenKeysDoNotEndAPage(t *testing.T) {
 	sc.take([]engine.ScanPage{{Keys: [][]byte{[]byte("lease:1")}}})
 	if sc.satisfied() {
 		t.Error("a key that the user may not read ended the page, so the cursor shows its slot")
+	}
+}
+
+func TestAPatternWithATagVisitsOneSlot(t *testing.T) {
+	for pattern, want := range map[string]int{"a{b}c*": 1, `\*{b}`: 1, "*{b}": engine.Slots, "{b*}": engine.Slots, "{}{b}*": engine.Slots} {
+		asked := 0
+		k := &Keyspace{Execute: func(_ context.Context, reqs []*engine.Request) (int, error) {
+			for _, req := range reqs {
+				if asked++; want == 1 && req.Slot != keyslot.Of([]byte("b")) || string(req.Key[1:]) != pattern {
+					t.Errorf("%s: slot %d is asked for %s", pattern, req.Slot, req.Key)
+				}
+				req.Reply = append(binary.AppendUvarint(nil, uint64(table.End)), 0)
+			}
+			return len(reqs), nil
+		}}
+		sc := &scan{user: acl.Anyone, pattern: []byte(pattern), count: 10, endSlot: engine.Slots}
+		if _, err := sc.run(t.Context(), k, time.Now().Add(time.Hour)); err != nil || asked != want || sc.at.cursor() != 0 {
+			t.Errorf("%s: %d slots were asked, up to %+v: %v", pattern, asked, sc.at, err)
+		}
 	}
 }

@@ -40,11 +40,14 @@ func wave(from position, width, end int) []position {
 }
 
 // fetchPages asks for the page at each position. With an error, it still returns
-// the pages before the first that failed.
-func (k *Keyspace) fetchPages(ctx context.Context, positions []position, detail engine.ScanDetail) ([]engine.ScanPage, error) {
+// the pages before the first that failed. With a pattern, owners may leave out keys that do not match.
+func (k *Keyspace) fetchPages(ctx context.Context, positions []position, detail engine.ScanDetail, pattern []byte) ([]engine.ScanPage, error) {
+	if pattern != nil {
+		pattern = append([]byte{engine.PrefixSpace}, pattern...)
+	}
 	reqs := make([]*engine.Request, len(positions))
 	for i, p := range positions {
-		reqs[i] = &engine.Request{Kind: engine.Scan, Slot: uint16(p.slot), Op: engine.AppendScanCut(engine.AppendScanOp(nil, p.offset, detail), p.cut)}
+		reqs[i] = &engine.Request{Kind: engine.Scan, Slot: uint16(p.slot), Key: pattern, Op: engine.AppendScanCut(engine.AppendScanOp(nil, p.offset, detail), p.cut)}
 	}
 	succeeded, failed := k.Execute(ctx, reqs)
 	pages := make([]engine.ScanPage, 0, succeeded)
@@ -61,7 +64,7 @@ func (k *Keyspace) fetchPages(ctx context.Context, positions []position, detail 
 // walk visits every page of the keyspace, in no order, a wave of them at a time.
 func (k *Keyspace) walk(ctx context.Context, width int, detail engine.ScanDetail, visit func([]engine.ScanPage) error) error {
 	for todo := wave(position{}, keyslot.Count, keyslot.Count); len(todo) > 0; {
-		pages, err := k.fetchPages(ctx, todo[:min(width, len(todo))], detail)
+		pages, err := k.fetchPages(ctx, todo[:min(width, len(todo))], detail, nil)
 		if err == nil {
 			err = visit(pages)
 		}

@@ -1,0 +1,98 @@
+package front
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/regrid/regrid/internal/glob"
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/feed"
+	"github.com/regrid/regrid/internal/server/front/builtin"
+)
+
+// This file holds what PSUBSCRIBE does differently. It is confirmed only when its prefixes have been read, so that a
+// failure is its reply. Later commands then wait until the keys have been sent, so that a PING marks their end.
+
+const errOnlyPrefixes = `ERR a pattern must be a prefix and then one star, as in zone:*; put \ before any *, ? or [ in the prefix`
+
+var errTooManyPrefixes = fmt.Sprintf("TRYAGAIN this node follows as many prefixes as it can: "+
+	"%d without a hash tag and %d in all, if its memory for watches allows", feed.MaxWide, feed.MaxPrefixes)
+
+// opening is a PSUBSCRIBE that is under way.
+type opening struct {
+	patterns  []*subscription
+	confirmed bool
+}
+
+// patternRefusal returns why a pattern cannot be followed, if it cannot.
+func (s *session) patternRefusal(text []byte) string {
+	switch start, rest := glob.CutLiteral(text); {
+	case isNotification(start) || slices.Contains([]string{"__key", "__keyspace", "__keyevent"}, string(start)):
+		return builtin.ErrNoNotifications
+	case string(rest) != "*":
+		return errOnlyPrefixes
+	case len(start) > op.MaxKey:
+		return errLongChannel
+	case !s.user.MayFollow(start):
+		return errNoChannelRight
+	}
+	return ""
+}
+
+func (s *session) opens() bool { return s.subscriber != nil && s.subscriber.opening != nil }
+
+// continueOpening answers a PSUBSCRIBE once it can.
+func (s *session) continueOpening() {
+	o := s.subscriber.opening
+	if o.confirmed {
+		return
+	}
+	if i := slices.IndexFunc(o.patterns, func(c *subscription) bool { return c.watcher.Failure() != nil }); i >= 0 {
+		s.subscriber.opening = nil
+		s.refuseSubscriptions(o.patterns, failureText(o.patterns[i].watcher.Failure()))
+	} else if !slices.ContainsFunc(o.patterns, func(c *subscription) bool { return !c.watcher.Ready() }) {
+		o.confirmed = true
+		s.confirm(o.patterns)
+		for _, c := range o.patterns {
+			s.subscriber.inbox.PutBack(&c.watcher)
+		}
+	}
+}
+
+// endOpening reports whether later commands have just been let go on.
+func (s *session) endOpening() bool {
+	unlisted := func(c *subscription) bool { return !c.ended && !c.watcher.Listed() }
+	if !s.opens() || !s.subscriber.opening.confirmed || slices.ContainsFunc(s.subscriber.opening.patterns, unlisted) {
+		return false
+	}
+	s.subscriber.opening = nil
+	return true
+}
+
+func failureText(f *feed.Failure) string {
+	switch reply, _, _ := op.NextToken(f.Reply); {
+	case reply.Kind == op.Error:
+		return string(reply.Text)
+	case f.Status == engine.Overloaded:
+		return "TRYAGAIN an owner of keys with this prefix is overloaded, or tracks as many prefixes as it can"
+	}
+	return "CLUSTERDOWN some slot that can have keys with this prefix cannot be read; regrid status tells why"
+}
+
+// appendPatternMessages stops after a socket's write of them, and then gives the connection's other subscriptions a turn.
+func (s *session) appendPatternMessages(out []byte, c *subscription) []byte {
+	for size := 0; size < writeSize; {
+		e, ok := c.watcher.Next()
+		if !ok {
+			if c.watcher.Failure() == nil {
+				return out
+			}
+			break
+		}
+		out = s.appendMessage(out, c, e.Key, &e.State)
+		size += len(c.key) + len(e.Key) + len(e.Value) + messageBytes
+	}
+	s.subscriber.inbox.PutBack(&c.watcher)
+	return out
+}
