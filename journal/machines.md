@@ -11,3 +11,4 @@
 4. **At 1 million a second on five, does any division of the shards among workers shorten a request's 9 ms in the node?** The network's own threads preempt the workers, which noise on one machine only imitates. The cluster is that of question 1.
 5. **Do twenty servers hold ten times the rush past the retry window, with a p99 within three times that of two bare round trips?** That is 80 cores of servers, and ten generators of four.
 6. **What are the medians of the two releases now, in turn and beside the floor?** The cluster is that of question 1.
+7. **Is a zone's return smooth, now that catch-ups and hand-overs are paced?** The cluster is that of question 2, for two minutes and later for the whole ten.
