@@ -12,3 +12,4 @@
 5. **Do twenty servers hold ten times the rush past the retry window, with a p99 within three times that of two bare round trips?** That is 80 cores of servers, and ten generators of four.
 6. **What are the medians of the two releases now, in turn and beside the floor?** The cluster is that of question 1.
 7. **Is a zone's return smooth, now that catch-ups and hand-overs are paced?** The cluster is that of question 2, for two minutes and later for the whole ten.
+   The first such cluster had four machines with 30 to 60% of their CPUs stolen, which hid the answer. So a load of 12 s now comes first, and a machine that loses over a fifth in it is replaced.
