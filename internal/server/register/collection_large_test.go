@@ -139,3 +139,11 @@ func BenchmarkLargeCollections(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkPromo times an owner's work for one rider, in rounds of a hundred.
+func BenchmarkPromo(b *testing.B) {
+	const admit = `local n = redis.call('SCARD', KEYS[1]) if n >= tonumber(ARGV[1]) then return -n end return redis.call('SADD', KEYS[1], ARGV[2]) * (n + 1)`
+	o := newOwner(b)
+	o.alone = true
+	o.timeRounds(b, 100, func(i int) []string { return []string{"EVAL", admit, "1", "k", "1000000", fmt.Sprintf("%036d", i)} })
+}

@@ -215,24 +215,29 @@ redis.call('zadd', KEYS[1], ARGV[1], ARGV[1]) return redis.call('pexpire', KEYS[
 			},
 		} {
 			b.Run(fmt.Sprint(name, "/", size), func(b *testing.B) {
-				o, ops := newOwner(b), make([][]byte, b.N)
+				o := newOwner(b)
 				o.alone = true
 				o.grow(size, words)
-				for i := range ops {
-					ops[i] = o.encode(words(size + i)...)
-				}
-				var reply []byte
-				b.ReportAllocs()
-				b.ResetTimer()
-				for i, encoded := range ops {
-					if i%10 == 0 {
-						o.open()
-					}
-					if reply = o.register.Apply(encoded, reply[:0]); i%10 == 9 {
-						o.seal()
-					}
-				}
+				o.timeRounds(b, 10, func(i int) []string { return words(size + i) })
 			})
+		}
+	}
+}
+
+func (o *owner) timeRounds(b *testing.B, each int, words func(int) []string) {
+	ops := make([][]byte, b.N)
+	for i := range ops {
+		ops[i] = o.encode(words(i)...)
+	}
+	var reply []byte
+	b.ReportAllocs()
+	b.ResetTimer()
+	for i, encoded := range ops {
+		if i%each == 0 {
+			o.open()
+		}
+		if reply = o.register.Apply(encoded, reply[:0]); i%each == each-1 {
+			o.seal()
 		}
 	}
 }

@@ -3,6 +3,7 @@ package table
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/regrid/regrid/internal/prefetch"
 )
@@ -85,6 +86,43 @@ func (p *Parts) Glance(visit func(Part)) {
 		for _, e := range l {
 			visit(p.part(e))
 		}
+	}
+}
+
+// aim moves the finger to about where an ID is. A collection's changes fall anywhere, and each step
+// of a search through the runs themselves would be a cache miss.
+func (a *annex) aim(id Ballot) {
+	k := sort.Search(len(a.starts)-1, func(k int) bool { return id.Less(a.starts[k+1]) })
+	if k == a.near.k {
+		return
+	}
+	a.near = finger{k: k}
+	if first := a.starts[k]; k+1 < len(a.starts) && first.Epoch == a.starts[k+1].Epoch && first.Less(id) {
+		l := a.tree[k]
+		a.near.i = int(float64(len(l)) * float64(id.Seq-first.Seq) / float64(a.starts[k+1].Seq-first.Seq))
+		prefetch.Value(&l[0])
+		prefetch.Value(&a.tree[k+1][0])
+		prefetch.Slice(l[max(a.near.i-8, 0):min(a.near.i+8, len(l))])
+	}
+}
+
+// noteStarts follows a change of run k, which may have added a run or removed one.
+func (a *annex) noteStarts(k int) {
+	from, to := max(k-1, 0), min(k+2, len(a.tree))
+	switch {
+	case !a.hasLeaves || len(a.tree) <= notedFrom:
+		a.starts, to = nil, 0
+	case a.starts == nil:
+		a.starts, from, to = make([]Ballot, len(a.tree)), 0, len(a.tree)
+	case len(a.starts) < len(a.tree):
+		a.starts = slices.Insert(a.starts, k, Ballot{})
+	case len(a.starts) > len(a.tree):
+		a.starts = slices.Delete(a.starts, k, k+1)
+	default:
+		return
+	}
+	for i := from; i < to; i++ {
+		a.starts[i] = a.tree[i][0].id
 	}
 }
 

@@ -49,18 +49,6 @@ func searchNear(n, guess int, reached func(int) bool) int {
 	return low + sort.Search(high-low, func(i int) bool { return reached(low + i) })
 }
 
-// fingerReach is how many leaves away a finger is still worth following.
-const fingerReach = 8
-
-// likelyPlace takes the IDs to be spread evenly.
-func (l leaf) likelyPlace(id Ballot) int {
-	first, last := l[0].id, l[len(l)-1].id
-	if first.Epoch != last.Epoch || !first.Less(id) || last.Less(id) {
-		return 0
-	}
-	return int(float64(len(l)-1) * float64(id.Seq-first.Seq) / float64(last.Seq-first.Seq))
-}
-
 // seek returns where an ID is, or would go: entry i of leaf k.
 func (leaves tree) seek(id Ballot, near *finger) (k, i int, found bool) {
 	if len(leaves) == 0 {
@@ -70,16 +58,11 @@ func (leaves tree) seek(id Ballot, near *finger) (k, i int, found bool) {
 	if last := leaves[k]; last[len(last)-1].id.Less(id) {
 		return k, len(last), false // as for nearly every new part
 	}
-	within := func(k int) bool { return id.Less(leaves[k+1][0].id) }
-	if k > 2*fingerReach && (near.k >= k || near.k > fingerReach && within(near.k-fingerReach) || near.k+fingerReach < k && !within(near.k+fingerReach)) {
-		k = sort.Search(k, within) // Its first steps are always the same, and so are cached.
-	} else {
-		k = searchNear(k, near.k, within)
+	k = searchNear(k, near.k, func(k int) bool { return id.Less(leaves[k+1][0].id) })
+	if k != near.k {
+		near.i = 0
 	}
 	l := leaves[k]
-	if k != near.k {
-		near.i = l.likelyPlace(id)
-	}
 	i = searchNear(len(l), near.i, func(i int) bool { return !l[i].id.Less(id) })
 	*near = finger{k, i}
 	return k, i, i < len(l) && l[i].id == id

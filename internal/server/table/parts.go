@@ -68,6 +68,9 @@ func (p *Parts) find(id Ballot) (entry, bool) {
 }
 
 func (p *Parts) seek(leaves tree, id Ballot) (k, i int, found bool) {
+	if p != nil && p.annex != 0 && p.annexed().starts != nil {
+		p.annexed().aim(id)
+	}
 	return leaves.seek(id, p.finger(new(finger)))
 }
 
@@ -139,6 +142,7 @@ func (p *Parts) add(part Part) {
 		a := p.large()
 		a.tree, a.hasLeaves = a.tree.insert(t, k, i, e), a.hasLeaves || e.isLeaf()
 		a.others.add(t, &e)
+		a.noteStarts(k)
 	default:
 		p.count++
 		own := p.own()
@@ -158,6 +162,7 @@ func (p *Parts) drop(id Ballot) {
 		a.others.drop(p.table, &leaves[k][i])
 		a.noteDrop(p.table, id)
 		a.tree = a.tree.remove(p.table, k, i)
+		a.noteStarts(k)
 	} else {
 		p.count = uint16(len(slices.Delete(p.own(), i, i+1)))
 	}

@@ -22,10 +22,11 @@ type annex struct {
 	near    finger
 	// twin is the set with which this one shares parts' cells: a register's and its draft's. Both have trees.
 	twin *annex
-	// hasLeaves says that the tree has had a part of LeafKind. large.go explains the next two.
+	// hasLeaves says that the tree has had a part of LeafKind. large.go explains the next three.
 	hasLeaves bool
 	others    *others
 	drops     fifo.Queue[Ballot]
+	starts    []Ballot
 
 	cache any
 	// cacheBytes is what the owner has said that the cache takes.

@@ -334,7 +334,7 @@ var ofElections = []heuristic{
 
 var ofRepair = []heuristic{
 	missed("large changes spare members", engine, "TestALargeRewriteGoesToABareMajorityButGrowthToAll",
-		never("engine/repair/spare.go", "r.worthSkipping(c) && l.Steady()")),
+		never("engine/repair/spare.go", "skippable && l.Steady()")),
 	missed("slow members are spared first", engine, "TestALargeChangeDoesNotWaitForASlowDisk",
 		then("engine/repair/spare.go", "slow(p *quorum.Peer) bool {", "return false")),
 	missed("growth spares none", engine, "TestALargeRewriteGoesToABareMajorityButGrowthToAll",

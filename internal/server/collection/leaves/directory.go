@@ -25,9 +25,11 @@ const shelfLeaves = 128
 // shelf is a run of leaves, of which the first has the index start.
 type shelf struct {
 	leaves []leaf
+	// prefix is that of the first, which spares a search a look at the others.
+	prefix uint64
 	start  int32
-	// count adds up their entries, and drafts is how many of them have one.
-	count, drafts int32
+	// count adds up their entries. So many of them have drafts, and none before firstDraft.
+	count, drafts, firstDraft int32
 }
 
 type leaf struct {
@@ -60,6 +62,13 @@ func (s *shelf) tally(l *leaf, sign int32) {
 	s.count, s.drafts = s.count+sign*l.count, s.drafts+sign*min(l.draft, 1)
 }
 
+// note follows a change at a place.
+func (s *shelf) note(place int) {
+	if s.firstDraft = min(s.firstDraft, int32(place)); place == 0 && len(s.leaves) > 0 {
+		s.prefix = s.leaves[0].prefix
+	}
+}
+
 // seek returns the shelf of a leaf, and its place there. The index may be the length.
 func (d *Directory) seek(i int) (*shelf, int) {
 	s := &d.shelves[d.near]
@@ -82,6 +91,7 @@ func (d *Directory) set(i int, l leaf) {
 	s.tally(&s.leaves[place], -1)
 	s.tally(&l, 1)
 	s.leaves[place] = l
+	s.note(place)
 }
 
 func (d *Directory) insert(i int, l leaf) {
@@ -96,6 +106,7 @@ func (d *Directory) insert(i int, l leaf) {
 	}
 	s.leaves = slices.Insert(s.leaves, place, l)
 	s.tally(&l, 1)
+	s.note(place)
 	d.shift(1)
 }
 
@@ -107,6 +118,7 @@ func (d *Directory) splitShelf(kept int) {
 		s.tally(&next.leaves[i], -1)
 		next.tally(&next.leaves[i], 1)
 	}
+	next.note(0)
 	s.leaves = s.leaves[:kept]
 	d.shelves = slices.Insert(d.shelves, d.near+1, next)
 }
@@ -134,6 +146,7 @@ func (d *Directory) remove(from, to int) {
 			s.tally(&s.leaves[i], -1)
 		}
 		s.leaves, s.start, left = slices.Delete(s.leaves, place, end), int32(from-place), left-(end-place)
+		s.note(place)
 	}
 	d.near--
 	if d.shift(from - to); d.length == 0 {

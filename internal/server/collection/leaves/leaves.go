@@ -112,7 +112,8 @@ func (m *Map) Seal(root []byte, c *table.Change, nextID func() table.Ballot) []b
 		return append(append(root, 0), m.entries(0)...)
 	}
 	for k := 0; m.edited && k < len(m.shelves); k++ {
-		for s, i := &m.shelves[k], 0; s.drafts > 0; i++ {
+		s := &m.shelves[k]
+		for i := s.firstDraft; s.drafts > 0; i, s.firstDraft = i+1, shelfLeaves {
 			if l := &s.leaves[i]; l.draft != 0 {
 				data := append(c.PartRoom(1+binary.MaxVarintLen32+int(l.size)), partKind)
 				data = append(binary.AppendUvarint(data, uint64(l.count)), m.entriesOf(l)...)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/regrid/regrid/internal/prefetch"
 )
 
 // Place is where a key is, or would go. It lasts until the map's next change.
@@ -22,7 +24,11 @@ func (m *Map) Find(key []byte) (p Place) {
 	}
 	prefix := prefixOf(key)
 	p.leaf = m.leafFor(key, prefix)
-	for entries := m.entries(p.leaf); p.to < len(entries); p.index++ {
+	entries := m.entries(p.leaf)
+	if len(m.shelves) > 1 {
+		prefetch.Slice(entries[:min(len(entries), usualBytes)])
+	}
+	for ; p.to < len(entries); p.index++ {
 		other, value, end := entryAt(entries, p.from)
 		if first := prefixOf(other); first > prefix || first == prefix && bytes.Compare(other, key) >= 0 {
 			if first == prefix && bytes.Equal(other, key) {
@@ -41,8 +47,21 @@ func (m *Map) leafFor(key []byte, prefix uint64) int {
 	later := func(l *leaf) bool {
 		return l.prefix > prefix || l.prefix == prefix && bytes.Compare(firstKey(m.entriesOf(l)), key) > 0
 	}
-	m.near = sort.Search(len(m.shelves)-1, func(k int) bool { return later(&m.shelves[k+1].leaves[0]) })
+	m.near = sort.Search(len(m.shelves)-1, func(k int) bool {
+		next := &m.shelves[k+1]
+		return next.prefix > prefix || next.prefix == prefix && later(&next.leaves[0])
+	})
 	s := &m.shelves[m.near]
+	if m.near+1 < len(m.shelves) && prefix > s.prefix { // Hashes are spread evenly, so the search's last steps can be foreseen.
+		const reach = 8
+		guess := int(float64(len(s.leaves)) * float64(prefix-s.prefix) / float64(m.shelves[m.near+1].prefix-s.prefix))
+		from, to := max(guess-reach, 0), min(guess+reach, len(s.leaves))
+		around := s.leaves[from:to]
+		prefetch.Slice(around)
+		if (from == 0 || !later(&around[0])) && (to == len(s.leaves) || later(&around[len(around)-1])) {
+			return int(s.start) + from + sort.Search(len(around)-1, func(i int) bool { return later(&around[i+1]) })
+		}
+	}
 	return int(s.start) + sort.Search(len(s.leaves)-1, func(i int) bool { return later(&s.leaves[i+1]) })
 }
 

@@ -26,16 +26,17 @@ const (
 
 // BeforeProposal spares the members that a change of this size can do without.
 func (r *Scheduler) BeforeProposal(l *paxos.Leader, c *table.Change, size int) {
-	switch {
-	case size < r.limits.LargeChange:
+	if size < r.limits.LargeChange {
+		return
+	}
+	switch skippable := r.worthSkipping(c); {
+	case !skippable && len(*r.jobsOf(l)) == 0:
 	case size-droppedBytes(l, c) >= r.limits.LargeChange && !r.takesLong(l, size):
 		r.recallSpared(l, timing.Never) // Growth goes to all members, or data could outrun the memory of those left out.
-	case r.worthSkipping(c) && l.Steady():
+	case skippable && l.Steady():
 		r.spareMinority(l, size)
 	}
-	if size >= r.limits.LargeChange {
-		r.leaveOutBacklogged(l)
-	}
+	r.leaveOutBacklogged(l)
 }
 
 func (r *Scheduler) takesLong(l *paxos.Leader, size int) bool {
