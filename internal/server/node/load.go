@@ -18,16 +18,21 @@ import (
 // of slots. Each shard then takes in one stripe after another, and so touches few pages of its table at
 // a time. See journal/start-up.md.
 
-// loader has the batch that is being read, and loads the one before it meanwhile.
+// loader has three batches under way: one is being read, one sorted and one loaded. So the disk never waits for the cores.
 type loader struct {
-	core    *shard.Set
-	loading errgroup.Group
-	// A batch is whole commits, and has a piece of about pieceBytes for each core. cuts has where the pieces end.
-	batch      []byte
-	cuts       []int
-	pieceBytes int
-	// next takes that batch, and last has the one before.
-	next, last *sortedBatch
+	core             *shard.Set
+	sorting, loading errgroup.Group
+	// A batch has a piece of about pieceBytes for each core.
+	cores, pieceBytes int
+	// reading follows read, which is sorted into next. last has the one before.
+	reading, read batch
+	next, last    *sortedBatch
+}
+
+// batch is whole commits. cuts has where its pieces end.
+type batch struct {
+	records []byte
+	cuts    []int
 }
 
 type sortedBatch struct {
@@ -37,15 +42,15 @@ type sortedBatch struct {
 
 // loadCore takes about the given room beside the table, since a node that is full must still start within its memory.
 func loadCore(disk *store.Disk, core *shard.Set, room int) error {
-	const copies = 4 // the batch, two sorted ones, and the sorters' lists
+	const copies = 5 // two batches, two sorted ones, and the sorters' lists
 	cores := min(runtime.GOMAXPROCS(0), core.Len())
 	pieces := slices.Repeat([]persist.Sorter{{StripeBits: core.Layout().StripeBits, Slots: engine.Slots}}, cores)
-	l := &loader{core: core, pieceBytes: room / copies / cores, next: &sortedBatch{pieces: pieces}, last: &sortedBatch{pieces: slices.Clone(pieces)}}
+	l := &loader{core: core, cores: cores, pieceBytes: room / copies / cores, next: &sortedBatch{pieces: pieces}, last: &sortedBatch{pieces: slices.Clone(pieces)}}
 	if err := disk.Load(l.add); err != nil {
-		_ = l.loading.Wait() // The first error says enough.
+		_, _ = l.sorting.Wait(), l.loading.Wait() // The first error says enough.
 		return err
 	}
-	if err := cmp.Or(l.endBatch(), l.loading.Wait()); err != nil {
+	if err := cmp.Or(l.endBatch(), l.sorting.Wait(), l.loading.Wait()); err != nil {
 		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
 	}
 	return nil
@@ -53,31 +58,42 @@ func loadCore(disk *store.Disk, core *shard.Set, room int) error {
 
 func (l *loader) add(payload []byte) error {
 	l.core.File.Count(payload)
-	if len(l.batch)+len(payload) > cap(l.batch) {
+	b := &l.reading
+	if len(b.records)+len(payload) > cap(b.records) {
 		if err := l.endBatch(); err != nil {
 			return err
 		}
-		l.batch = slices.Grow(l.batch, max(len(payload), len(l.next.pieces)*l.pieceBytes))
+		b.records = slices.Grow(b.records, max(len(payload), l.cores*l.pieceBytes))
 	}
-	if len(l.batch) >= (len(l.cuts)+1)*l.pieceBytes && len(l.cuts)+1 < len(l.next.pieces) {
-		l.cuts = append(l.cuts, len(l.batch))
+	if len(b.records) >= (len(b.cuts)+1)*l.pieceBytes && len(b.cuts)+1 < l.cores {
+		b.cuts = append(b.cuts, len(b.records))
 	}
-	l.batch = append(l.batch, payload...)
+	b.records = append(b.records, payload...)
 	return nil
 }
 
-// endBatch sorts the batch that has been read, waits for the one before, and begins to load it.
+// endBatch waits until the one before is sorted, and begins to sort the one that has been read.
 func (l *loader) endBatch() error {
-	next := l.next
-	if len(next.records) < cap(l.batch) {
-		next.records = make([]byte, cap(l.batch))
-	}
-	cuts := slices.Concat([]int{0}, l.cuts, slices.Repeat([]int{len(l.batch)}, len(next.pieces)))
-	sort := func(i int) error { return next.pieces[i].Sort(next.records[cuts[i]:], l.batch[cuts[i]:cuts[i+1]]) }
-	if err := cmp.Or(inParallel(len(next.pieces), sort), l.loading.Wait()); err != nil {
+	if err := l.sorting.Wait(); err != nil {
 		return err
 	}
-	l.batch, l.cuts, l.next, l.last = l.batch[:0], l.cuts[:0], l.last, next
+	l.read, l.reading = l.reading, batch{l.read.records[:0], l.read.cuts[:0]}
+	l.sorting.Go(l.sort)
+	return nil
+}
+
+// sort then waits until the batch before is loaded, and begins to load this one.
+func (l *loader) sort() error {
+	next, read := l.next, l.read
+	if len(next.records) < cap(read.records) {
+		next.records = make([]byte, cap(read.records))
+	}
+	cuts := slices.Concat([]int{0}, read.cuts, slices.Repeat([]int{len(read.records)}, l.cores))
+	sort := func(i int) error { return next.pieces[i].Sort(next.records[cuts[i]:], read.records[cuts[i]:cuts[i+1]]) }
+	if err := cmp.Or(inParallel(l.cores, sort), l.loading.Wait()); err != nil {
+		return err
+	}
+	l.next, l.last = l.last, next
 	l.loading.Go(func() error { return inParallel(l.core.Len(), l.load) })
 	return nil
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// readAhead is how many reads start-up keeps in flight.
-const readAhead = 8
+// Start-up keeps readAhead reads in flight, or blocksAhead if each is of one block.
+const readAhead, blocksAhead = 8, 64
 
 // fragment is a valid header as found in the file, with what follows it.
 type fragment struct {
@@ -52,7 +52,11 @@ func (s *Store) scan(extents []int, length int) iter.Seq2[*fragment, error] {
 // scanExtents reads and checks later extents while the caller works.
 func (s *Store) scanExtents(extents []int, length int) iter.Seq[*scanned] {
 	return func(yield func(*scanned) bool) {
-		window := make([]scanned, min(readAhead, len(extents)))
+		ahead := readAhead
+		if length == BlockSize {
+			ahead = blocksAhead
+		}
+		window := make([]scanned, min(ahead, len(extents)))
 		for i := range window {
 			window[i].buffer, window[i].bodies = alignedBuffer(length), make([]byte, length)
 			s.startScan(&window[i], extents[i])

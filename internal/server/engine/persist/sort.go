@@ -1,6 +1,7 @@
 package persist
 
 import (
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -42,6 +43,7 @@ func (s *Sorter) Sort(into, records []byte) error {
 	for _, f := range all {
 		next[f.stripe] += copy(into[next[f.stripe]:], records[:f.size])
 		records = records[f.size:]
+		prefetch.Line(&into[min(next[f.stripe]+128, len(into)-1)]) // The processor cannot follow so many runs by itself.
 	}
 	s.sorted, s.found = into, all
 	return r.Err()
