@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/regrid/regrid/internal/server/collection/leaves"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -76,6 +77,12 @@ func (c *Collection) dropIndexIfSmall() {
 		c.entries.Cut(c.length(), c.entries.Len())
 		c.indexed = false
 	}
+}
+
+// scattersTooWidely foresees that to take so many members out of the index would pass maxRewritten. Each that
+// goes changes a leaf of its own, unless few stay.
+func (c *Collection) scattersTooWidely(count int) bool {
+	return min(count, c.length()-count) > maxRewritten/leaves.UsualBytes && c.size > maxRewritten
 }
 
 // unindex takes the members of some ranks out of the index.

@@ -98,6 +98,9 @@ func (c *Collection) zcount() error {
 
 func (c *Collection) zremrange() error {
 	from, to := c.ranks()
+	if c.scattersTooWidely(to - from) {
+		return op.RewritesTooMuch
+	}
 	c.cut(from, to)
 	return c.replyInt(to - from)
 }

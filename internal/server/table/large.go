@@ -76,6 +76,18 @@ func (o *others) drop(t *Table, e *entry) {
 	}
 }
 
+// LeafIDs returns those of the leaves, in order.
+func (p *Parts) LeafIDs() []Ballot {
+	ids := make([]Ballot, 0, p.Len())
+	p.leaves(new([1]leaf)).ascend(Ballot{}, new(finger), func(e *entry) bool {
+		if e.isLeaf() {
+			ids = append(ids, e.id)
+		}
+		return true
+	})
+	return ids
+}
+
 // Glance visits all parts in order, for a visitor that reads only the start of each.
 func (p *Parts) Glance(visit func(Part)) {
 	for _, l := range p.leaves(new([1]leaf)) {

@@ -83,6 +83,9 @@ func (m *Map) Cut(from, to int) {
 
 // Clear removes all leaves, even of a map that is not whole.
 func (m *Map) Clear() {
+	if len(m.shelves) > 1 {
+		m.removeShelves()
+	}
 	m.removeLeaves(0, m.length)
 	m.totals = totals{}
 }

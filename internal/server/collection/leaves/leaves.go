@@ -8,6 +8,7 @@ package leaves
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/table"
@@ -19,8 +20,8 @@ import (
 const partKind = table.LeafKind
 
 const (
-	// usualBytes bounds a leaf of several entries, and so what a change to one of them ships.
-	usualBytes = 512
+	// UsualBytes bounds a leaf of several entries, and so what a change to one of them ships.
+	UsualBytes = 512
 
 	// Estimates of processor time.
 	searchWork = 100 * time.Nanosecond
@@ -94,7 +95,7 @@ func (m *Map) inPart(id table.Ballot, size int32) []byte {
 	return data[len(data)-int(size):]
 }
 
-func (m *Map) limit() int { return cmp.Or(m.leafBytes, usualBytes) }
+func (m *Map) limit() int { return cmp.Or(m.leafBytes, UsualBytes) }
 
 // Len returns the number of entries.
 func (m *Map) Len() int { return m.count }
@@ -103,7 +104,11 @@ func (m *Map) Len() int { return m.count }
 // That holds the entries too, if they fit in one small leaf.
 func (m *Map) Seal(root []byte, c *table.Change, nextID func() table.Ballot) []byte {
 	m.Settle()
-	c.Drop = appendRoughlySorted(c.Drop, m.dropped)
+	if m.droppedAll {
+		retired := m.retired()
+		m.dropped = slices.DeleteFunc(m.parts.LeafIDs(), func(id table.Ballot) bool { return retired[id] })
+	}
+	c.Drop = append(c.Drop, m.dropped...)
 	root = binary.AppendUvarint(root, uint64(m.count))
 	switch {
 	case m.count == 0:

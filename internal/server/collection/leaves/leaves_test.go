@@ -41,7 +41,12 @@ func TestAMapOfManyLeavesAgreesWithASortedList(t *testing.T) {
 		from := random.IntN(len(want))
 		to := min(from+random.IntN([]int{3, 30, 30, 30, 600}[round%5]), len(want))
 		m.Cut(from, to)
-		if want = slices.Delete(want, from, to); round%7 == 6 {
+		if want = slices.Delete(want, from, to); round == 30 || round == 62 {
+			m.Clear()
+			m.Put(m.Find(want[0]), want[0], nil)
+			want = want[:1]
+		}
+		if round%7 == 6 {
 			m.Undo(mark)
 			want = before
 		}
@@ -57,6 +62,9 @@ func TestAMapOfManyLeavesAgreesWithASortedList(t *testing.T) {
 		change.Head = m.Seal(nil, &change, func() table.Ballot { id.Seq++; return id })
 		change.Ballot, change.FirstBallot, stored.Root = table.Ballot{Epoch: 1, Seq: id.Seq}, table.Ballot{Epoch: 1, Seq: id.Seq}, change.Head
 		registers.Propose(&change, table.When{})
+		if parts := registers.Parts(registers.Get(name)).Len(); parts > m.length {
+			t.Fatalf("round %d: %d parts are left for %d leaves", round, parts, m.length)
+		}
 		m.Close()
 	}
 	if shelves := len(stored.Directory.shelves); shelves < 20 {

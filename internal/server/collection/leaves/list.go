@@ -127,23 +127,6 @@ func breakTie(tied []ranked, offset int, keyOf func(int) []byte) {
 	}
 }
 
-// appendRoughlySorted appends IDs in an order that leaves a sort by comparison little to do.
-func appendRoughlySorted(dst, ids []table.Ballot) []table.Ballot {
-	if len(ids) < 8*leastByRadix {
-		return append(dst, ids...)
-	}
-	order := make([]ranked, len(ids))
-	for i, id := range ids {
-		order[i] = ranked{uint64(id.Epoch)<<40 | id.Seq, i}
-	}
-	sortByRadix(order)
-	dst = slices.Grow(dst, len(ids))
-	for _, r := range order {
-		dst = append(dst, ids[r.index])
-	}
-	return dst
-}
-
 func sortByRadix(order []ranked) {
 	from, to := order, make([]ranked, len(order))
 	for shift := 0; shift < 64; shift += 8 {

@@ -26,7 +26,7 @@ func (m *Map) Find(key []byte) (p Place) {
 	p.leaf = m.leafFor(key, prefix)
 	entries := m.entries(p.leaf)
 	if len(m.shelves) > 1 {
-		prefetch.Slice(entries[:min(len(entries), usualBytes)])
+		prefetch.Slice(entries[:min(len(entries), UsualBytes)])
 	}
 	for ; p.to < len(entries); p.index++ {
 		other, value, end := entryAt(entries, p.from)

@@ -19,6 +19,9 @@ type edits struct {
 	steps   []step
 	edited  bool
 	dropped []table.Ballot
+	// cleared has the directory from before each step that has emptied it, and droppedAll says that one was among the others.
+	cleared    []Directory
+	droppedAll bool
 	// marks counts the calls of Mark.
 	marks int
 	entry []byte
@@ -31,7 +34,7 @@ type draft struct {
 	marks int
 }
 
-// step has put one leaf or none at an index, in the place of one or none.
+// step has put one leaf or none at an index, in the place of one or none. With neither, it has removed all shelves.
 type step struct {
 	at             int
 	old            leaf
@@ -60,6 +63,9 @@ func (m *Map) Undo(mark Mark) {
 			m.free = append(m.free, m.at(s.at).draft)
 		}
 		switch {
+		case !s.removed && !s.added:
+			last := len(m.cleared) - 1
+			*m.Directory, m.cleared = m.cleared[last], m.cleared[:last]
 		case !s.removed:
 			m.remove(s.at, s.at+1)
 		case !s.added:
@@ -83,7 +89,7 @@ func (m *Map) Settle() {
 		}
 		m.edited = true
 	}
-	m.steps = m.steps[:0]
+	m.steps, m.cleared, m.droppedAll = m.steps[:0], nil, m.droppedAll || len(m.cleared) > 0
 }
 
 func (m *Map) note(s step) { m.steps, m.sealed = append(m.steps, s), false }
@@ -127,6 +133,13 @@ func (m *Map) removeLeaves(from, to int) {
 	m.remove(from, to)
 }
 
+// removeShelves takes the same time however many leaves there are.
+func (m *Map) removeShelves() {
+	m.note(step{})
+	m.cleared, m.Work = append(m.cleared, *m.Directory), m.Work+time.Duration(m.length)*entryWork
+	m.empty()
+}
+
 func (m *Map) newDraft(entries []byte) (number int32) {
 	if last := len(m.free) - 1; last >= 0 {
 		number, m.free = m.free[last], m.free[:last]
@@ -155,4 +168,5 @@ func (e *edits) reset() {
 		e.entry = nil
 	}
 	e.drafts, e.free, e.steps, e.dropped, e.edited = e.drafts[:0], e.free[:0], e.steps[:0], e.dropped[:0], false
+	e.cleared, e.droppedAll = nil, false
 }
