@@ -12,7 +12,7 @@ import (
 const EnterScript = `if not (ARGV[2]:match('^[1-9]%d*$') and ARGV[3]:match('^%d+$')) then return redis.error_reply('ERR term is a number from 1, and limit from 0') end
 local time = redis.call('TIME')
 local now = time[1] * 1000 + time[2] / 1000
-redis.call('ZREMRANGEBYSCORE', KEYS[1], 0, now)
+redis.call('ZPOPMIN', KEYS[1], math.min(redis.call('ZCOUNT', KEYS[1], 0, now), 100))
 if not redis.call('ZSCORE', KEYS[1], ARGV[1]) and redis.call('ZCARD', KEYS[1]) >= tonumber(ARGV[3]) then return 0 end
 redis.call('ZADD', KEYS[1], now + ARGV[2], ARGV[1])
 if redis.call('PTTL', KEYS[1]) < tonumber(ARGV[2]) then redis.call('PEXPIRE', KEYS[1], ARGV[2]) end

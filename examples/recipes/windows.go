@@ -14,7 +14,7 @@ local now = time[1] * 1000 + time[2] / 1000
 for i, key in ipairs(KEYS) do
   local length, limit = ARGV[2 * i], ARGV[2 * i + 1]
   if not (length:match('^[1-9]%d*$') and limit:match('^%d+$')) then return redis.error_reply('ERR length is a number from 1, and limit from 0') end
-  redis.call('ZREMRANGEBYSCORE', key, 0, now - length)
+  redis.call('ZPOPMIN', key, math.min(redis.call('ZCOUNT', key, 0, now - length), 100))
   if redis.call('ZCARD', key) >= tonumber(limit) then return 0 end
 end
 for i, key in ipairs(KEYS) do
