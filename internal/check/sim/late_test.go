@@ -253,10 +253,12 @@ func TestNoOwnerIsUnseatedForBeingBusy(t *testing.T) {
 	for name, strain := range map[string]func(w *world, n []*process){
 		"all are short of CPU": func(w *world, n []*process) { crowd(w, 75*time.Millisecond, n...) },
 		"all are from one moment on, and the owner most": func(w *world, n []*process) {
-			w.runFor(time.Second)
-			for i, p := range n {
-				p.paused = true
-				w.after([]time.Duration{70, 30, 30, 30, 30}[i]*time.Millisecond, p.resume)
+			for _, most := range []time.Duration{70, 150} {
+				w.expectNoTakeover(3 * time.Second)
+				for i, p := range n {
+					p.paused = true
+					w.after([]time.Duration{most, 30, 30, 30, 30}[i]*time.Millisecond, p.resume)
+				}
 			}
 		},
 		"all are, and one for longer at times": func(w *world, n []*process) {
