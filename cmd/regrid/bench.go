@@ -28,7 +28,7 @@ func (*benchCmd) Help() string {
 		w, _ := work.Lookup(name)
 		help += fmt.Sprintf("  %-9s %s\n", name, w.About)
 	}
-	return help + fmt.Sprintf("  %-9s %s\n", bench.WatchWorkload, bench.WatchAbout)
+	return help + fmt.Sprintf("  %-9s %s\n  %-9s %s\n", bench.WatchWorkload, bench.WatchAbout, bench.PrefixWorkload, bench.PrefixAbout)
 }
 
 func (c *benchCmd) Run(ctx context.Context) error {
@@ -43,7 +43,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Workload == bench.WatchWorkload {
+	if c.Watches() {
 		result, err := bench.RunWatch(ctx, c.Options, []string{self, "bench-watcher"}, os.Stderr)
 		if err != nil {
 			return err

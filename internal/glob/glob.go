@@ -1,6 +1,13 @@
 // Package glob matches keys with the patterns of Redis.
 package glob
 
+import "strings"
+
+var escaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
+
+// Escape returns the pattern that matches only the text.
+func Escape(text string) string { return escaper.Replace(text) }
+
 // Match matches text as Redis does: * and ? match any bytes, slashes included,
 // [a-c] and [^a-c] are classes, and \ escapes. It goes back only to the last star,
 // so its time is at worst the product of the two lengths.

@@ -137,7 +137,12 @@ func TestWatchWorkloadHearsEveryChange(t *testing.T) {
 	}
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 1})
-	out, err := regrid(t, nil, strings.Fields("bench watch --conns 30 --registers 20 --workers 2 --warmup 0s --duration 1s --json --addr "+grid.Nodes[0].Addr)...)
+	hearsEveryChange(t, grid, "watch --registers 20")
+	hearsEveryChange(t, grid, "prefix --rate 10")
+}
+
+func hearsEveryChange(t *testing.T, grid *local.Cluster, workload string) {
+	out, err := regrid(t, nil, strings.Fields("bench "+workload+" --conns 30 --workers 2 --warmup 0s --duration 1s --json --addr "+grid.Nodes[0].Addr)...)
 	var result struct{ Changes struct{ Ops, Failed int } }
 	if err == nil {
 		err = json.Unmarshal([]byte(out[strings.Index(out, "{"):]), &result)

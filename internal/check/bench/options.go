@@ -159,8 +159,8 @@ func (o *Options) checkShape() error {
 		return errors.New("--burst-for must be positive, and at most --burst-every")
 	case len(o.Overload) > 0 && (len(o.Rate) > 0 || o.Search > 0 || o.Burst > 0 || o.faultAt() > 0):
 		return errors.New("--overload sets its own rates, and has no --rate, --search, --burst or fault")
-	case o.Workload == WatchWorkload && (o.Part.Of > 0 || o.Record != ""):
-		return errors.New("the watch workload has no --part or --record")
+	case o.Watches() && (o.Part.Of > 0 || o.Record != ""):
+		return errors.New("the watch and prefix workloads have no --part or --record")
 	case o.HangUp && !impatient:
 		return errors.New("--hang-up needs --impatient or --overload")
 	case o.Batch > 0 && o.Clients == 0:

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -20,21 +21,28 @@ import (
 	"github.com/regrid/regrid/internal/wait"
 )
 
-// The workload that RunWatch runs.
+// The workloads that RunWatch runs.
 const (
-	WatchWorkload = "watch"
-	WatchAbout    = "--conns subscribers watch ten of --registers each, which change --rate times a second in all"
+	WatchWorkload  = "watch"
+	WatchAbout     = "--conns subscribers watch ten of --registers each, which change --rate times a second in all"
+	PrefixWorkload = "prefix"
+	PrefixAbout    = "--conns subscribers follow one prefix, under which --rate new keys appear a second"
 )
+
+// Watches reports whether the workload is one of those.
+func (o *Options) Watches() bool { return o.Workload == WatchWorkload || o.Workload == PrefixWorkload }
 
 const (
 	watchedEach      = 10
 	watchedRegisters = 1000
 	// subscribersPerCore makes 40,000 on sixteen cores.
 	subscribersPerCore, mostSubscribers = 2500, 40_000
+	mostFollowers, newKeysPerSecond     = 10_000, 5
 )
 
 // WatchResult is what the watch workload has measured.
 type WatchResult struct {
+	Workload  string  `json:"workload"`
 	Seed      uint64  `json:"seed"`
 	Conns     int     `json:"conns"`
 	Each      int     `json:"keys_each"`
@@ -112,20 +120,26 @@ func (r *watchRun) prepare() (err error) {
 	if r.Seed != nil {
 		seed = *r.Seed
 	}
+	most, each, follows := mostSubscribers, watchedEach, r.Workload == PrefixWorkload
+	if follows { // Each register is written once, and all hear of it.
+		r.Rate = append(r.Rate, newKeysPerSecond)
+		r.Registers = int(math.Ceil(r.Rate[0] * (r.Warmup + r.Duration).Seconds()))
+		most, each = mostFollowers, r.Registers
+	}
 	r.Registers = cmp.Or(r.Registers, watchedRegisters)
-	r.Conns = cmp.Or(r.Conns, min(subscribersPerCore*m.cores, mostSubscribers, m.files*r.Nodes/2))
+	r.Conns = cmp.Or(r.Conns, min(subscribersPerCore*m.cores, most, m.files*r.Nodes/2))
 	r.Workers = min(cmp.Or(r.Workers, max(m.workerCores-1, (r.Conns+m.files-1)/m.files)), r.Conns)
 	rate := append(r.Rate, float64(r.Registers))[0]
 	r.plan = watch.Plan{
-		Remote: remote.Flags{Addr: r.Addr, Access: r.Access}, Prefix: r.Prefix, Seed: seed,
-		Registers: r.Registers, Each: min(watchedEach, r.Registers), Period: time.Duration(float64(r.Registers) / rate * float64(time.Second)),
+		Remote: remote.Flags{Addr: r.Addr, Access: r.Access}, Prefix: r.Prefix, Seed: seed, Follows: follows,
+		Registers: r.Registers, Each: min(each, r.Registers), Period: time.Duration(float64(r.Registers) / rate * float64(time.Second)),
 	}
-	r.result = WatchResult{Seed: seed, Conns: r.Conns, Each: r.plan.Each, Registers: r.Registers, Rate: rate}
+	r.result = WatchResult{Workload: r.Workload, Seed: seed, Conns: r.Conns, Each: r.plan.Each, Registers: r.Registers, Rate: rate}
 	return nil
 }
 
 func (r *watchRun) stages(ctx context.Context, progress io.Writer) error {
-	fmt.Fprintf(progress, "watch, seed %d: writing with no one watching\n", r.plan.Seed)
+	fmt.Fprintf(progress, "%s, seed %d: writing with no one watching\n", r.Workload, r.plan.Seed)
 	if err := r.start(ctx, watch.Job{Plan: r.plan}); err != nil {
 		return err
 	}
@@ -221,7 +235,7 @@ func sumReports(processes []*watchProcess) (sum watch.Report, err error) {
 
 // WriteText writes the result for people.
 func (r *WatchResult) WriteText(w io.Writer) {
-	fmt.Fprintf(w, "watch, seed %d: %d connections watch %d of %d registers each, with %.0f changes a second\n", r.Seed, r.Conns, r.Each, r.Registers, r.Rate)
+	fmt.Fprintf(w, "%s, seed %d: %d connections watch %d of %d registers each, with %.0f changes a second\n", r.Workload, r.Seed, r.Conns, r.Each, r.Registers, r.Rate)
 	const row = "%-18s %10v %8v %8s %8s %8s %8s\n"
 	fmt.Fprintf(w, row, "", "count", "failed", "p50 ms", "p99", "p99.9", "max")
 	for _, waits := range []Waits{r.WritesAlone, r.Writes, r.Changes} {

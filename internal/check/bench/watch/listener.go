@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrid/regrid/internal/check/bench/drive"
+	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/resp"
@@ -87,6 +88,9 @@ func (l *listener) subscribe(number int) (*conn, error) {
 			c.watched, command = append(c.watched, w), append(command, l.keys[w.register])
 		}
 	}
+	if l.Follows {
+		command = []string{"PSUBSCRIBE", glob.Escape(l.prefix) + "*"}
+	}
 	if _, full, err := socket.Write(resp.AppendCommand(nil, command...)); err != nil || full {
 		return nil, errors.Join(errors.New("cannot send SUBSCRIBE"), err)
 	}
@@ -143,11 +147,18 @@ func (c *conn) Received(data []byte) {
 
 func (c *conn) check(reply resp.Value) {
 	l, now := c.listener, drive.Now()
+	if l.Follows && len(reply.Elems) == 4 { // The pattern takes the place of the name.
+		reply.Elems = reply.Elems[1:]
+	}
 	if len(reply.Elems) != 3 {
 		l.report.wrong("an unexpected reply: %.200s", reply)
 		return
 	}
-	if string(reply.Elems[0].Bytes) == "subscribe" {
+	switch string(reply.Elems[0].Bytes) {
+	case "psubscribe":
+		l.unheard -= l.Each
+		return
+	case "subscribe":
 		return
 	}
 	version, register, number, ok := parseMessage(reply.Elems[2].Bytes)

@@ -29,6 +29,8 @@ type Plan struct {
 	// Each of the Registers changes once in a Period, and each connection watches Each of them.
 	Registers, Each int
 	Period          time.Duration
+	// Follows says that they are watched by their prefix, and are absent until then.
+	Follows bool
 }
 
 // Job is one process's part: connections First up to End, or if there are none, the writing.
@@ -78,7 +80,7 @@ func Main() error {
 	}
 	var r role = &listener{Job: job, target: target, schedule: newSchedule(job.Plan)}
 	if job.First == job.End {
-		r = &writer{target: target, schedule: newSchedule(job.Plan)}
+		r = &writer{follows: job.Follows, target: target, schedule: newSchedule(job.Plan)}
 	}
 	var report Report
 	if err := r.prepare(&report); err != nil {
@@ -100,14 +102,18 @@ func Main() error {
 // schedule gives each register a random place in the period, so that changes come unevenly.
 type schedule struct {
 	period  time.Duration
+	prefix  string
 	keys    []string
 	offsets []time.Duration
 }
 
 func newSchedule(p Plan) *schedule {
-	s, random := &schedule{period: p.Period}, rand.New(rand.NewPCG(p.Seed, 0))
+	s, random := &schedule{period: p.Period, prefix: p.Prefix + ":watch:"}, rand.New(rand.NewPCG(p.Seed, 0))
+	if p.Follows { // No other run may have left keys there.
+		s.prefix = fmt.Sprint(p.Prefix, ":prefix:", p.Seed, ":", p.Registers, ":")
+	}
 	for register := range p.Registers {
-		s.keys = append(s.keys, fmt.Sprint(p.Prefix, ":watch:", register))
+		s.keys = append(s.keys, fmt.Sprint(s.prefix, register))
 		s.offsets = append(s.offsets, time.Duration(random.Int64N(int64(p.Period))))
 	}
 	return s

@@ -4,6 +4,8 @@ package watch
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,8 +19,9 @@ import (
 // writer changes the registers through the Go client.
 type writer struct {
 	*schedule
-	target remote.Target
-	client *client.Client
+	target  remote.Target
+	client  *client.Client
+	follows bool
 }
 
 func (w *writer) prepare(*Report) (err error) {
@@ -31,8 +34,12 @@ func (w *writer) prepare(*Report) (err error) {
 	var group errgroup.Group
 	group.SetLimit(together)
 	for register, key := range w.keys {
-		group.Go(func() error {
-			_, err := w.client.Set(ctx, key, valueOf(register, 0))
+		group.Go(func() (err error) {
+			if w.follows {
+				_, err = w.client.Delete(ctx, key)
+			} else {
+				_, err = w.client.Set(ctx, key, valueOf(register, 0))
+			}
 			return err
 		})
 	}
@@ -44,6 +51,9 @@ func (w *writer) run(phase Phase, report *Report) {
 	var writers sync.WaitGroup
 	var mu sync.Mutex
 	for register, key := range w.keys {
+		if w.follows && phase.Unwatched {
+			key = fmt.Sprint(strings.TrimSuffix(w.prefix, ":"), "-alone:", register)
+		}
 		writers.Go(func() {
 			for number := 1; w.due(phase, register, number) < phase.End; number++ {
 				due, value := w.due(phase, register, number), valueOf(register, number)
