@@ -30,8 +30,6 @@ type node struct {
 	// shared carries every call.
 	shared atomic.Pointer[conn]
 	detour routing.Detour
-	// leftAt is when the watches' connection to it last failed. Only keepSubscribed uses it.
-	leftAt time.Time
 
 	mu       sync.Mutex
 	redials  int

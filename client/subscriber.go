@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -30,7 +31,7 @@ const (
 
 // keepSubscribed keeps one connection for all watches, to any node, for as long as there are some.
 func (c *Client) keepSubscribed() {
-	var failed *node
+	var tried tour
 	var slow bool
 	for failures := 0; ; failures++ {
 		for c.channels.empty() {
@@ -40,7 +41,7 @@ func (c *Client) keepSubscribed() {
 				return
 			}
 		}
-		n, began := c.pickForWatches(failed), time.Now()
+		n, began := tried.next(c), time.Now()
 		s := &subscriber{channels: &c.channels, probe: make(chan struct{}, 1), retryFor: c.config.RetryFor}
 		s.patience, s.provedAt = probePatience+c.config.Silence, began
 		opening := probeAfter + s.patience
@@ -55,9 +56,7 @@ func (c *Client) keepSubscribed() {
 		}
 		lost := min(time.Since(s.provedAt), probeAfter+s.patience) // Any more is a pause of this process.
 		c.channels.reset(err, lost, patience)
-		c.used.Store(true)
-		wait.Signal(c.stale)
-		failed, n.leftAt = n, time.Now()
+		tried.leave(c, n)
 		if time.Since(began) > lastRedial {
 			failures = 0
 		}
@@ -67,11 +66,27 @@ func (c *Client) keepSubscribed() {
 	}
 }
 
-// pickForWatches goes back to a node that has failed the watches only once each other that is up has done so since.
-func (c *Client) pickForWatches(failed *node) *node {
-	best, r := c.pick(rand.N[uint16](keyslot.Count), failed), c.routes.Load()
+// tour is the nodes that have failed a connection for watches, and when.
+type tour struct {
+	last   *node
+	leftAt map[*node]time.Time
+}
+
+func (t *tour) leave(c *Client, n *node) {
+	if t.leftAt == nil {
+		t.leftAt = map[*node]time.Time{}
+	}
+	maps.DeleteFunc(t.leftAt, func(n *node, _ time.Time) bool { return n.life.Err() != nil })
+	t.last, t.leftAt[n] = n, time.Now()
+	c.used.Store(true)
+	wait.Signal(c.stale)
+}
+
+// next goes back to a node that has failed only once each other that is up has done so since.
+func (t *tour) next(c *Client) *node {
+	best, r := c.pick(rand.N[uint16](keyslot.Count), t.last), c.routes.Load()
 	for _, i := range rand.Perm(r.regular) {
-		if n := r.nodes[i]; n.leftAt.Before(best.leftAt) && n.usable() {
+		if n := r.nodes[i]; t.leftAt[n].Before(t.leftAt[best]) && n.usable() {
 			best = n
 		}
 	}
@@ -220,17 +235,24 @@ func (s *subscriber) receive(reply resp.Value) error {
 	case "subscribe", "unsubscribe":
 		return s.channels.confirm(nil, s.retryFor)
 	case "message":
-		number, data, present := bytes.Cut(reply.Elems[2].Bytes, []byte(" "))
-		stamp, err := strconv.ParseUint(string(number), 10, 64)
+		stamp, value, err := parseState(reply.Elems[2].Bytes)
 		if err != nil {
-			return fmt.Errorf("unexpected message %.100s", reply)
-		}
-		var value Value
-		if present {
-			value = Value{Version: stamp, Data: bytes.Clone(data)}
+			return err
 		}
 		s.prove()
 		s.channels.deliver(reply.Elems[1].Bytes, stamp, value)
 	}
 	return nil
+}
+
+// parseState decodes a message's payload, and copies its value.
+func parseState(payload []byte) (stamp uint64, value Value, err error) {
+	number, data, present := bytes.Cut(payload, []byte(" "))
+	if stamp, err = strconv.ParseUint(string(number), 10, 64); err != nil {
+		return 0, value, fmt.Errorf("unexpected message %.100q", payload)
+	}
+	if present {
+		value = Value{Version: stamp, Data: bytes.Clone(data)}
+	}
+	return stamp, value, nil
 }

@@ -136,9 +136,10 @@ func TestWatchTriesEveryNodeBeforeOneThatHasFailed(t *testing.T) {
 // Such an address may be another name for the node that has just failed.
 func TestWatchTakesNoUnadvertisedAddressWhileANodeIsUp(t *testing.T) {
 	var c Client
-	failed, other := &node{leftAt: time.Now()}, &node{leftAt: time.Now().Add(-time.Hour)}
+	failed, other := &node{}, &node{}
+	tried := tour{failed, map[*node]time.Time{failed: time.Now(), other: time.Now().Add(-time.Hour)}}
 	c.routes.Store(&routes{table: &routing.Table{}, nodes: []*node{failed, other, {}}, regular: 2})
-	if c.pickForWatches(failed) != other {
+	if tried.next(&c) != other {
 		t.Error("it passes the other node over")
 	}
 }

@@ -1,13 +1,17 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/resp"
@@ -108,7 +112,8 @@ func TestAPrefixIsFollowedThroughAKillUntilTheMajorityIsLost(t *testing.T) {
 
 func TestAPrefixWithTooManyKeysIsRefusedAndLetGo(t *testing.T) {
 	t.Parallel()
-	node := found(t, local.Options{Nodes: 1}).Nodes[0]
+	grid := found(t, local.Options{Nodes: 1})
+	node := grid.Nodes[0]
 	l, writer := listen(t, node), listen(t, node)
 	for from := 0; from < prefix.MaxKeys; from += 512 {
 		command := []byte("MSET")
@@ -124,8 +129,49 @@ func TestAPrefixWithTooManyKeysIsRefusedAndLetGo(t *testing.T) {
 	l.expect("", "ERR more than 65536 keys")
 	writer.expect("PSUBSCRIBE other:* {t}*", "ERR more than 65536 keys")
 	writer.expect("GET {t}more", "v")
+	for _, err := range dialClient(t, grid).WatchPrefix(t.Context(), "{t}") {
+		if err == nil || !strings.Contains(err.Error(), "more than 65536 keys") || errors.Is(err, client.ErrUnavailable) {
+			t.Fatal(err)
+		}
+	}
 	eventually(t, "the node lets the prefixes go", func() bool {
 		_, metrics := get(t, node, "/metrics")
 		return strings.Contains(metrics, "watched_prefixes 0\n") && strings.Contains(metrics, "watched_bytes 0\n")
 	})
+}
+
+func TestWatchPrefixOutlastsAFreezeOfEachNodeButNotTheMajority(t *testing.T) {
+	grid := found(t, local.Options{Nodes: 3})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	const start = `{a*}[?\:`
+	c := dialClient(t, grid)
+	pull, stop := iter.Pull2(c.WatchPrefix(ctx, start))
+	defer stop()
+	next := func() []client.Change {
+		changes, err, _ := pull()
+		must(t, err)
+		return changes
+	}
+	same(t, len(next()), 0)
+	for _, node := range grid.Nodes {
+		node.Pause()
+		set, err := c.Set(ctx, start+node.Addr, []byte("v"))
+		must(t, err)
+		changes := next()
+		same(t, fmt.Sprint(changes), fmt.Sprint([]client.Change{{Key: start + node.Addr, Value: client.Value{Version: set.Version, Data: []byte("v")}}}))
+		node.Resume()
+		heal(t, grid)
+	}
+	hasty, err := client.Dial(ctx, client.Config{Addrs: grid.Addrs(), RetryFor: 5 * time.Second})
+	must(t, err)
+	defer hasty.Close()
+	pull, stop = iter.Pull2(hasty.WatchPrefix(ctx, start))
+	defer stop()
+	same(t, len(next()), len(grid.Nodes))
+	grid.Nodes[0].Kill()
+	grid.Nodes[1].Kill()
+	if _, err, _ := pull(); !errors.Is(err, client.ErrUnavailable) {
+		t.Error(err)
+	}
 }

@@ -72,7 +72,7 @@ func (c command) greets(first bool) bool {
 }
 
 func (c command) isSubscription() bool {
-	return slices.Contains([]string{"subscribe", "ssubscribe", "unsubscribe", "sunsubscribe", "punsubscribe"}, c.lower(0))
+	return slices.Contains([]string{"subscribe", "ssubscribe", "psubscribe", "unsubscribe", "sunsubscribe", "punsubscribe"}, c.lower(0))
 }
 
 // standsAlone reports whether a command needs a batch of its own, since later ones depend on it or it takes long.

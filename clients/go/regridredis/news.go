@@ -8,6 +8,7 @@ import (
 // Unreadable is the payload of a message which says that its key's state is not known: no node
 // has served it for the ReadTimeout, or its subscription was refused. It follows the error,
 // which go-redis's Channel drops. Once the key is served again, its state comes.
+// For a prefix, one such message has the pattern as its channel.
 const Unreadable = "?"
 
 // channel is a key, with the prefix of the commands that subscribe to it.
@@ -39,6 +40,9 @@ func parseConfirmation(push string) (c channel, ok bool) {
 }
 
 func unreadable(c channel) message {
+	if c.family == "p" {
+		return message{c, Unreadable, patternPush(c.key, c.key, Unreadable)}
+	}
 	return message{c, Unreadable, ">3\r\n" + bulk(c.family+"message") + bulk(c.key) + bulk(Unreadable)}
 }
 

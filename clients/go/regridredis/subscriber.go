@@ -32,6 +32,7 @@ type subscriber struct {
 	keys    map[string]map[string]bool // by the prefix of their commands
 	unseen  map[string]time.Time       // the keys whose state the present node has yet to give, and since when
 	news    news
+	mirrors mirrors
 
 	due      time.Time // when to probe, or to connect again
 	failures int
@@ -45,10 +46,18 @@ type subscriber struct {
 }
 
 func newSubscriber(l *link, timeout time.Duration) *subscriber {
-	return &subscriber{link: l, timeout: timeout, keys: map[string]map[string]bool{"": {}, "s": {}}}
+	return &subscriber{link: l, timeout: timeout, keys: map[string]map[string]bool{"": {}, "s": {}, "p": {}}, mirrors: mirrors{}}
 }
 
-func (s *subscriber) active() bool { return len(s.keys[""])+len(s.keys["s"]) > 0 }
+func (s *subscriber) active() bool { return s.count("")+s.count("s") > 0 }
+
+// count is as a family's confirmations have it.
+func (s *subscriber) count(family string) int {
+	if family == "s" {
+		return len(s.keys["s"])
+	}
+	return len(s.keys[""]) + len(s.keys["p"])
+}
 
 func (s *subscriber) connected() bool { return s.link.wire != nil && s.link.openings == s.opening }
 
@@ -87,13 +96,16 @@ func (s *subscriber) run(c command) string {
 	for _, key := range c[1:] {
 		held[key] = true
 		s.news.forget(channel{family, key})
-		replies.WriteString(s.confirmation(name, bulk(key), len(held)))
+		if family == "p" {
+			s.mirrors.tellAgain(key)
+		}
+		replies.WriteString(s.confirmation(name, bulk(key), s.count(family)))
 	}
 	return replies.String() + s.takeNews()
 }
 
 func (s *subscriber) unsubscribe(c command, family string) string {
-	held, counted, keys := s.keys[family], s.keys[strings.TrimPrefix(family, "p")], c[1:] // there are no patterns
+	held, keys := s.keys[family], c[1:]
 	if len(held) > 0 && s.connected() {
 		if _, err := s.request(c[0], keys); err != nil {
 			s.fail(err)
@@ -108,16 +120,16 @@ func (s *subscriber) unsubscribe(c command, family string) string {
 		delete(held, key)
 		delete(s.unseen, key)
 		s.news.forget(channel{family, key})
-		replies.WriteString(s.confirmation(c.lower(0), bulk(key), len(counted)))
+		replies.WriteString(s.confirmation(c.lower(0), bulk(key), s.count(family)))
 	}
 	if len(keys) == 0 {
-		replies.WriteString(s.confirmation(c.lower(0), "", len(counted)))
+		replies.WriteString(s.confirmation(c.lower(0), "", s.count(family)))
 	}
 	if !s.active() {
 		s.link.drop()
 		s.failures = 0
 	}
-	return replies.String()
+	return replies.String() + s.takeNews()
 }
 
 // confirmation takes an encoded key, or "" for none.
@@ -142,6 +154,9 @@ func (s *subscriber) pong(c command) string {
 func (s *subscriber) takeNews() string {
 	var pushes strings.Builder
 	for push := range s.news.take(s.keys) {
+		pushes.WriteString(s.inProtocol(push))
+	}
+	for _, push := range s.mirrors.take(s.keys["p"]) {
 		pushes.WriteString(s.inProtocol(push))
 	}
 	return pushes.String()
@@ -197,6 +212,9 @@ func (s *subscriber) report(trouble string) string {
 			s.news.add(unreadable(channel{family, key}))
 		}
 	}
+	for pattern := range s.keys["p"] {
+		s.mirrors.tellAgain(pattern)
+	}
 	return errorReply(masked(trouble)) + s.takeNews()
 }
 
@@ -229,13 +247,24 @@ func (s *subscriber) note(push string) {
 	if c, ok := parseConfirmation(push); ok { // What came before is older than the state that must follow ours.
 		delete(s.news.waiting, c)
 	}
-	m, ok := parseMessage(push)
-	if !ok {
+	if m, ok := parseMessage(push); ok {
+		s.news.add(m)
+		delete(s.unseen, m.key)
+	} else if !s.mirrors.note(push) {
 		return
 	}
-	s.news.add(m)
-	if delete(s.unseen, m.key); len(s.unseen) == 0 { // Other keys must not put the probe off.
+	if len(s.unseen) == 0 { // Other keys must not put the probe off.
 		s.succeed()
+	}
+}
+
+// endListings follows a PONG, which a node sends after the last key of a new pattern.
+func (s *subscriber) endListings() {
+	for _, pattern := range s.mirrors.endListings() {
+		s.news.forget(channel{"p", pattern})
+		if delete(s.unseen, pattern); len(s.unseen) == 0 {
+			s.succeed()
+		}
 	}
 }
 
@@ -257,6 +286,7 @@ func (s *subscriber) fail(err error) (trouble string) {
 	s.due = time.Now().Add(min(pauseAfter(s.failures), s.timeLeft()))
 	s.failures++
 	s.news.waiting = nil // They may be old by the time they are told, and the next node gives every state.
+	s.mirrors.lose()
 	return s.link.broke(err)
 }
 
@@ -360,8 +390,8 @@ func (s *subscriber) keyToProbe() string {
 	if len(s.unseen) > 0 {
 		return slices.MinFunc(slices.Collect(maps.Keys(s.unseen)), func(a, b string) int { return s.unseen[a].Compare(s.unseen[b]) })
 	}
-	for _, held := range s.keys {
-		for key := range held {
+	for _, family := range []string{"", "s", "p"} {
+		for key := range s.keys[family] {
 			return key
 		}
 	}
@@ -369,11 +399,13 @@ func (s *subscriber) keyToProbe() string {
 }
 
 // subscribeAgain has the node give a key's state, or returns why not. Unlike EXISTS, this
-// needs no other right, but has the value sent.
+// needs no other right, but has the value sent. For a prefix that would be every value, so the node is left to close by itself.
 func (s *subscriber) subscribeAgain(key string) (refusal string, err error) {
 	name := "subscribe"
-	if !s.keys[""][key] {
+	if s.keys["s"][key] {
 		name = "ssubscribe"
+	} else if !s.keys[""][key] {
+		return "", nil
 	}
 	s.expect([]string{key})
 	if refusal, err = s.ask(command{name, key}); refusal != "" || err != nil {
@@ -384,7 +416,7 @@ func (s *subscriber) subscribeAgain(key string) (refusal string, err error) {
 			return "the node gave no state of a key", nil
 		}
 		owed := len(s.unseen)
-		replies, err := s.receive()
+		replies, err := s.receive(false)
 		if err != nil {
 			return "", err
 		}
@@ -409,7 +441,7 @@ func (s *subscriber) ask(c command) (refusal string, err error) {
 		return "", err
 	}
 	for {
-		replies, err := s.receive()
+		replies, err := s.receive(c.lower(0) == "psubscribe")
 		if err != nil {
 			return "", err
 		}
@@ -418,14 +450,21 @@ func (s *subscriber) ask(c command) (refusal string, err error) {
 			s.link.drop()
 		}
 		if s.link.wire == nil || replies[0] == "+PONG\r\n" {
+			if refusal == "" {
+				s.endListings()
+			}
 			return refusal, nil
 		}
 		s.note(replies[0])
 	}
 }
 
-func (s *subscriber) receive() (replies []string, err error) {
+// receive allows for a node that is silent while it reads a whole prefix.
+func (s *subscriber) receive(listing bool) (replies []string, err error) {
 	err = s.hearingOut(func(p patience) error {
+		if listing {
+			p.silence = mostPatience
+		}
 		replies, err = s.link.receive(1, 0, p)
 		return err
 	})

@@ -21,7 +21,7 @@ export function setsUp(command) {
 }
 
 /** @param {Command} command */
-export const isSubscription = (command) => /^(s?|[sp]?un)subscribe$/.test(nameOf(command));
+export const isSubscription = (command) => /^[sp]?(un)?subscribe$/.test(nameOf(command));
 
 /** Tells whether a command needs a batch of its own, since later ones depend on it or it takes long. @param {Command} command */
 export const standsAlone = (command) =>

@@ -2,6 +2,7 @@ import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { nameOf } from "./commands.js";
 import { codeOf, masked } from "./errors.js";
 import { pauseAfter } from "./link.js";
+import { Mirrors } from "./mirrors.js";
 import { bulk, errorOf, errorReply, wordsOf } from "./resp.js";
 import { Silence } from "./wire.js";
 
@@ -28,13 +29,14 @@ const PUSH = /^>3\r\n\$\d+\r\n(s?)(message|subscribe)\r\n/;
  */
 export class Subscriber {
   /** By the prefix of their commands. @type {Record<string, Set<string>>} */
-  #keys = { "": new Set(), s: new Set() };
+  #keys = { "": new Set(), s: new Set(), p: new Set() };
   /** The keys whose state the present node has yet to give, oldest first. @type {Set<string>} */
   #unseen = new Set();
   /** The newest message, by family and key. @type {Map<string, { family: string, key: string, version: number, push: Buffer }>} */
   #news = new Map();
   /** The version that the caller has, by family and key. @type {Map<string, number>} */
   #told = new Map();
+  #mirrors = new Mirrors();
   /** When to probe. */
   #due = 0;
   #failures = 0;
@@ -64,7 +66,12 @@ export class Subscriber {
   }
 
   get active() {
-    return this.#keys[""].size + this.#keys.s.size > 0;
+    return this.#count("") + this.#count("s") > 0;
+  }
+
+  /** As a family's confirmations have it. @param {string} family */
+  #count(family) {
+    return family === "s" ? this.#keys.s.size : this.#keys[""].size + this.#keys.p.size;
   }
 
   get #connected() {
@@ -90,7 +97,7 @@ export class Subscriber {
   /** Ends every subscription without a word. */
   reset() {
     return this.#cutIn(async () => {
-      this.#keys = { "": new Set(), s: new Set() };
+      this.#keys = { "": new Set(), s: new Set(), p: new Set() };
       this.#told.clear();
       this.#link.drop();
     });
@@ -115,8 +122,14 @@ export class Subscriber {
       this.#news.delete(channel);
       if (!this.#keys[family].has(key) || this.#told.get(channel) === version) continue;
       this.#told.set(channel, version);
-      this.#audience.tell(this.#greeting.resp3 ? push : Buffer.concat([Buffer.from("*"), push.subarray(1)]));
+      this.#tellPush(push);
     }
+    for (const push of this.#mirrors.take(this.#keys.p)) this.#tellPush(push);
+  }
+
+  /** @param {Buffer} push */
+  #tellPush(push) {
+    this.#audience.tell(this.#greeting.resp3 ? push : Buffer.concat([Buffer.from("*"), push.subarray(1)]));
   }
 
   /** @param {string} name @param {string[]} keys */
@@ -127,22 +140,24 @@ export class Subscriber {
     if (refusal) return this.#audience.tell(errorReply(masked(refusal)));
     for (const key of keys) {
       this.#told.delete(`${family} ${key}`);
-      this.#confirm(name, key, this.#keys[family].add(key).size);
+      if (family === "p") this.#mirrors.tellAgain(key);
+      this.#keys[family].add(key);
+      this.#confirm(name, key, this.#count(family));
     }
   }
 
   /** @param {string} name @param {string[]} keys */
   async #unsubscribe(name, keys) {
-    const family = this.#keys[name.replace("unsubscribe", "")];
-    const [held, counted] = [family ?? new Set(), family ?? this.#keys[""]]; // there are no patterns
+    const family = name.replace("unsubscribe", "");
+    const held = this.#keys[family];
     if (held.size > 0 && this.#connected) await this.#request(name, keys).catch((error) => this.#fail(error));
     this.#tellNews();
-    if (keys.length + held.size === 0) this.#confirm(name, undefined, counted.size);
+    if (keys.length + held.size === 0) this.#confirm(name, undefined, this.#count(family));
     for (const key of keys.length > 0 ? keys : [...held]) {
       held.delete(key);
       this.#unseen.delete(key);
-      this.#told.delete(`${name.replace("unsubscribe", "")} ${key}`);
-      this.#confirm(name, key, counted.size);
+      this.#told.delete(`${family} ${key}`);
+      this.#confirm(name, key, this.#count(family));
     }
     if (!this.active) {
       this.#link.drop();
@@ -186,6 +201,7 @@ export class Subscriber {
       if ((this.#failures > 1 && this.#timeLeft <= 0) || this.#link.loginRefused) {
         this.#servedAt = performance.now();
         this.#told.clear();
+        for (const pattern of this.#keys.p) this.#mirrors.tellAgain(pattern);
         this.#audience.fail(new Error(trouble));
       }
     }
@@ -208,12 +224,18 @@ export class Subscriber {
 
   /** @param {Buffer} push */
   #note(push) {
+    if (this.#mirrors.note(push) && this.#unseen.size === 0) this.#succeed();
     const [, family, kind] = PUSH.exec(push.toString("latin1", 0, 24)) ?? [];
     // What came before a confirmation is older than the state that must follow ours.
     if (kind === "subscribe") this.#news.delete(`${family} ${wordsOf(push.subarray(0, push.lastIndexOf(":")))[1]}`);
     if (kind !== "message") return;
     const [, key, state] = wordsOf(push);
     this.#news.set(`${family} ${key}`, { family, key, version: Number(/^\d+ /.exec(state)?.[0] ?? 0), push });
+    this.#see(key);
+  }
+
+  /** @param {string} key */
+  #see(key) {
     this.#unseen.delete(key);
     if (this.#unseen.size === 0) this.#succeed(); // other keys must not put the probe off
   }
@@ -231,6 +253,7 @@ export class Subscriber {
     // A process that was kept from listening has lost no time.
     if (this.#failures++ === 0) this.#servedAt = Math.max(this.#servedAt, performance.now() - PROBE_AFTER - Math.max(PATIENCE, this.#heardOut));
     this.#news.clear(); // they may be old by the time they are told, and the next node gives every state
+    this.#mirrors.lose();
     return this.#link.broke(error);
   }
 
@@ -273,7 +296,7 @@ export class Subscriber {
   }
 
   async #probe() {
-    const [key] = [this.#unseen, this.#keys[""]].find((keys) => keys.size > 0) ?? this.#keys.s;
+    const [key] = [this.#unseen, this.#keys[""], this.#keys.s].find((keys) => keys.size > 0) ?? this.#keys.p;
     let refusal = await this.#ask(["EXISTS", key]);
     if (["TRYAGAIN", "NOPERM"].includes(codeOf(refusal))) refusal = await this.#subscribeAgain(key);
     if (refusal) throw new Silence(refusal);
@@ -282,6 +305,8 @@ export class Subscriber {
 
   /** Has the node give a key's state, or tells why not. Unlike EXISTS, this needs no other right, but has the value sent. @param {string} key */
   async #subscribeAgain(key) {
+    // For a prefix that would be every value, so the node is left to close by itself.
+    if (!this.#keys[""].has(key) && !this.#keys.s.has(key)) return "";
     this.#unseen.add(key);
     const refusal = await this.#ask([this.#keys[""].has(key) ? "subscribe" : "ssubscribe", key]);
     for (let until = performance.now() + this.#patience; !refusal && this.#unseen.has(key); ) {
@@ -306,16 +331,20 @@ export class Subscriber {
   async #ask(command) {
     this.#link.send([command, ["PING"]]);
     for (let refusal = ""; ; ) {
-      const reply = await this.#receive();
+      // A node is silent while it reads a whole prefix.
+      const reply = await this.#receive(command[0] === "psubscribe" ? MOST_PATIENCE : this.#patience);
       refusal ||= errorOf(reply);
       if (codeOf(refusal) === "NOAUTH") this.#link.drop(); // which the PING gets too
-      if (!this.#link.wire || reply.toString("latin1", 0, 5) === "+PONG") return refusal;
+      if (!this.#link.wire || reply.toString("latin1", 0, 5) === "+PONG") {
+        if (!refusal) for (const pattern of this.#mirrors.endListings()) this.#see(pattern);
+        return refusal;
+      }
       this.#note(reply);
     }
   }
 
-  async #receive() {
-    return (await this.#hearingOut(() => this.#link.receive(1, this.#patience)))[0];
+  async #receive(patience = this.#patience) {
+    return (await this.#hearingOut(() => this.#link.receive(1, patience)))[0];
   }
 
   /** Has the link leave a silent node only for one that answers, while there is time. @template T @param {() => Promise<T>} work */

@@ -30,7 +30,7 @@ def sets_up(command: Command) -> bool:
 
 
 def is_subscription(command: Command) -> bool:
-    return name_of(command) in (b"subscribe", b"ssubscribe", b"unsubscribe", b"sunsubscribe", b"punsubscribe")
+    return name_of(command) in (b"subscribe", b"ssubscribe", b"psubscribe", b"unsubscribe", b"sunsubscribe", b"punsubscribe")
 
 
 def stands_alone(command: Command) -> bool:

@@ -8,6 +8,7 @@ from ._commands import name_of
 from ._errors import code_of, masked
 from ._greeting import Greeting
 from ._link import Link, pause_after
+from ._mirrors import Mirrors
 from ._resp import Command, bulk, error_of, error_reply, words_of
 from ._trouble import Silence, Trouble
 
@@ -29,11 +30,12 @@ class Subscriber:
 
     def __init__(self, link: Link, greeting: Greeting, timeout: float) -> None:
         self._link, self._greeting, self._timeout = link, greeting, timeout
-        self._keys: dict[bytes, dict[bytes, None]] = {b"": {}, b"s": {}}  # by the prefix of their commands
+        self._keys: dict[bytes, dict[bytes, None]] = {b"": {}, b"s": {}, b"p": {}}  # by the prefix of their commands
         self._unseen: dict[bytes, None] = {}  # the keys whose state the present node has yet to give, oldest first
         # By family and key: the newest message with its version, and the version that the caller has.
         self._news: dict[tuple[bytes, bytes], tuple[bytes, bytes]] = {}
         self._told: dict[tuple[bytes, bytes], bytes] = {}
+        self._mirrors = Mirrors()
         self._due = 0.0  # when to probe, or to connect again
         self._failures = 0
         self._running = False
@@ -83,31 +85,33 @@ class Subscriber:
         for key in command[1:]:
             held[key] = None
             self._told.pop((family, key), None)
-            confirmations.append(self._confirmation(name, key, len(held)))
+            if family == b"p":
+                self._mirrors.tell_again(key)
+            confirmations.append(self._confirmation(name, key, family))
         return earlier + b"".join(confirmations) + self._take_news()
 
     async def _unsubscribe(self, name: bytes, keys: Command) -> bytes:
         family = name.removesuffix(b"unsubscribe")
-        held = self._keys.get(family, {})  # there are no patterns
+        held = self._keys[family]
         if held and self._connected:
             try:
                 await self._request(name, keys)
             except Trouble as error:
                 self._fail(error)
         news, confirmations = self._take_news(), []
-        counted = self._keys.get(family, self._keys[b""])
         for key in keys or list(held):
             held.pop(key, None)
             self._unseen.pop(key, None)
             self._told.pop((family, key), None)
-            confirmations.append(self._confirmation(name, key, len(counted)))
-        confirmations = confirmations or [self._confirmation(name, None, len(counted))]
+            confirmations.append(self._confirmation(name, key, family))
+        confirmations = confirmations or [self._confirmation(name, None, family)]
         if not self.active:
             self._link.drop()
             self._failures = 0
-        return news + b"".join(confirmations)
+        return news + b"".join(confirmations) + self._take_news()
 
-    def _confirmation(self, name: bytes, key: bytes | None, count: int) -> bytes:
+    def _confirmation(self, name: bytes, key: bytes | None, family: bytes) -> bytes:
+        count = len(self._keys[b"s"]) if family == b"s" else len(self._keys[b""]) + len(self._keys[b"p"])
         start, null = (b">", b"_\r\n") if self._greeting.resp3 else (b"*", b"$-1\r\n")
         return b"%b3\r\n%b%b:%d\r\n" % (start, bulk(name), null if key is None else bulk(key), count)
 
@@ -126,8 +130,9 @@ class Subscriber:
         for (family, key), (version, push) in news.items():
             if key in self._keys[family] and self._told.get((family, key)) != version:
                 self._told[family, key] = version
-                pushes.append(push if self._greeting.resp3 else b"*" + push[1:])
-        return b"".join(pushes)
+                pushes.append(push)
+        pushes += self._mirrors.take(self._keys[b"p"])
+        return b"".join(push if self._greeting.resp3 else b"*" + push[1:] for push in pushes)
 
     async def listen(self, seconds: float, wanted: Callable[[], bool]) -> bytes:
         """Return the messages that come in that time, or an error if no node has served for the whole timeout.
@@ -139,7 +144,12 @@ class Subscriber:
         if (seldom := away > _PROBE_AFTER) and self._failures:
             self._served_at = min(self._served_at + away, time.monotonic())
         error = await self._step(seconds)
-        while seldom and self.active and self._failures and not (error or self._news or self._link.closed):
+        while (
+            seldom
+            and self.active
+            and self._failures
+            and not (error or self._news or self._mirrors.have_news or self._link.closed)
+        ):
             if self._connected and self._time_left <= 0:
                 break
             error = await self._step(seconds)
@@ -159,6 +169,8 @@ class Subscriber:
             trouble = self._fail(error)
             if self._failures > 1 and self._time_left <= 0:
                 self._served_at, self._told = time.monotonic(), {}
+                for pattern in self._keys[b"p"]:
+                    self._mirrors.tell_again(pattern)
                 return error_reply(masked(trouble))
         return b""
 
@@ -180,9 +192,14 @@ class Subscriber:
             name, key, state = words_of(push)
             stamp, present, _ = state[:32].partition(b" ")
             self._news[name.removesuffix(b"message"), key] = stamp if present else b"0", push
-            self._unseen.pop(key, None)
-            if not self._unseen:  # other keys must not put the probe off
-                self._succeed()
+            self._see(key)
+        elif self._mirrors.note(push) and not self._unseen:
+            self._succeed()
+
+    def _see(self, key: bytes) -> None:
+        self._unseen.pop(key, None)
+        if not self._unseen:  # other keys must not put the probe off
+            self._succeed()
 
     def _succeed(self) -> None:
         """A node may read some keys and not others. It then closes the connection, and must not count as having served."""
@@ -197,6 +214,7 @@ class Subscriber:
         self._due = time.monotonic() + min(pause_after(self._failures), self._time_left)
         self._failures += 1
         self._news.clear()  # they may be old by the time they are told, and the next node gives every state
+        self._mirrors.lose()
         return self._link.broke(error)
 
     async def _subscribe(self, family: bytes, keys: Command) -> str:
@@ -249,6 +267,8 @@ class Subscriber:
 
     async def _subscribe_again(self, key: bytes) -> str:
         """Have the node give a key's state, or return why not. Unlike EXISTS, this needs no other right, but has the value sent."""
+        if key not in self._keys[b""] and key not in self._keys[b"s"]:
+            return ""  # for a prefix that would be every value, so the node is left to close by itself
         self._unseen[key] = None
         refusal = await self._ask([b"subscribe" if key in self._keys[b""] else b"ssubscribe", key])
         until = time.monotonic() + self._patience
@@ -271,18 +291,22 @@ class Subscriber:
     async def _ask(self, command: Command) -> str:
         """Return the command's error, if any. The PING marks the end of its replies."""
         await self._link.send([command, [b"PING"]], self._patience)
-        refusal = ""
-        while (reply := await self._receive()) != b"+PONG\r\n":
+        # A node is silent while it reads a whole prefix.
+        refusal, patience = "", _MOST_PATIENCE if command[0] == b"psubscribe" else 0
+        while (reply := await self._receive(patience)) != b"+PONG\r\n":
             refusal = refusal or error_of(reply)
             if code_of(refusal) == "NOAUTH":  # which the PING gets too
                 self._link.drop()
                 break
             self._note(reply)
+        if not refusal:
+            for pattern in self._mirrors.end_listings():
+                self._see(pattern)
         return refusal
 
-    async def _receive(self) -> bytes:
+    async def _receive(self, patience: float = 0) -> bytes:
         with self._hearing_out():
-            return await self._link.receive(self._patience)
+            return await self._link.receive(patience or self._patience)
 
     @contextmanager
     def _hearing_out(self) -> Iterator[None]:

@@ -17,7 +17,7 @@ const (
 	// MaxWide bounds the prefixes without a hash tag that one node's clients follow, and MaxPrefixes all of them.
 	MaxWide, MaxPrefixes = 16, 1 << 14
 	// checkWindow is how many slots a pass reads at a time.
-	checkWindow = 512
+	checkWindow = 1024
 	// wideHold is longHold for a prefix with a watch in every slot.
 	wideHold = 15 * time.Minute
 )

@@ -41,6 +41,7 @@ function driveIORedis(client) {
       client.on("message", (key, message) => tell(key, message));
       await client.subscribe(...keys);
     },
+    follow: (pattern, tell) => client.on("pmessage", (_, key, message) => tell(key, message)).psubscribe(pattern),
     close: () => client.disconnect(),
   };
 }
@@ -84,6 +85,7 @@ async function driveNodeRedis(client, isCluster) {
       return Promise.all(commands.map((command) => sendOne(command).catch((error) => error)));
     },
     subscribe: (keys, tell) => client.subscribe(keys, (message, key) => tell(key, message)),
+    follow: (pattern, tell) => client.pSubscribe(pattern, (message, key) => tell(key, message)),
     close: () => client.destroy(),
   };
 }
@@ -124,6 +126,11 @@ const operations = {
   async subscribe(request, driven, tell) {
     driven.onError = tell;
     await driven.subscribe([...(request.otherKey?.split(" ") ?? []), request.key], (key, message) => key === request.key && tell(valueOf(message)));
+  },
+  async follow(request, driven, tell) {
+    driven.onError = tell;
+    await driven.follow(`${request.key}*`, (key, message) => tell(`${key}=${message.replace(/^\d+ ?/, "")}`));
+    await new Promise(() => {}); // it has no last answer
   },
   lease(request, driven, tell) {
     const work = (lease) => {

@@ -130,6 +130,13 @@ class Driven(redis.CredentialProvider):
             if (message := await self.call(subscription.get_message, timeout=0.5)) and message["channel"] == request["key"]:
                 tell(message["data"].partition(" ")[2])
 
+    async def follow(self, request: Request, tell: Tell) -> None:
+        subscription = self.client.pubsub(ignore_subscribe_messages=True)
+        await self.call(subscription.psubscribe, request["key"] + "*")
+        while not self.closed:
+            if message := await self.call(subscription.get_message, timeout=0.5):
+                tell(message["channel"] + "=" + message["data"].partition(" ")[2])
+
     async def lease(self, request: Request, tell: Tell) -> None:
         wait = request["wait"] / 1000 if "wait" in request else None
         block = self.registers.lease(

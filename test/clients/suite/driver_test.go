@@ -25,6 +25,7 @@ type request struct {
 	//	wait        waits until Key has another Version, and gives the value
 	//	subscribe   answers with each value of Key, and each error. It also watches the keys in OtherKey, which has
 	//	            spaces between. With Stream, it reads as from go-redis's Channel.
+	//	follow      answers with key=value for each state under the prefix Key, with no value for a deletion
 	//	lease       answers with the token once it holds Key for TTL, and again, perhaps with an error, after leave
 	//	            or Hold. It gives up after Wait.
 	//	leave       ends that block

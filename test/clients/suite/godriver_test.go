@@ -78,6 +78,8 @@ func (d *goDriver) serve(r request) {
 				tell(resultOf(string(change.Data), err))
 			}
 		}
+	case "follow":
+		tell(resultOf(nil, follow(ctx, c.Client, r.Key, tell)))
 	case "lease":
 		tell(resultOf(nil, c.hold(ctx, r, tell)))
 	case "leave":
@@ -187,4 +189,16 @@ func (c *driven) hold(ctx context.Context, r request, tell func(...result)) erro
 	case <-time.After(cmp.Or(time.Duration(r.Hold)*time.Millisecond, time.Hour)):
 	}
 	return errors.Join(lease.Err(), lease.Release(ctx))
+}
+
+func follow(ctx context.Context, c *client.Client, prefix string, tell func(...result)) error {
+	for changes, err := range c.WatchPrefix(ctx, prefix) {
+		if err != nil {
+			return err
+		}
+		for _, change := range changes {
+			tell(result{Value: change.Key + "=" + string(change.Data)})
+		}
+	}
+	return nil
 }

@@ -27,20 +27,36 @@ func (s *scene) awaitValue(answers <-chan []result, value string) {
 	})
 }
 
-// subscribe returns once the key's state has come, and tells through which node.
-func (s *scene) subscribe(r request) (answers <-chan []result, node *proxy.Proxy) {
-	s.write("old")
+// noteNodeOf returns a function that tells which node last got such a command.
+func (s *scene) noteNodeOf(name string) func() *proxy.Proxy {
 	var latest *proxy.Proxy
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
-		if command.Is("SUBSCRIBE") {
+		if command.Is(name) {
 			latest = c.Proxy
 		}
 		return pass
 	})
+	return func() *proxy.Proxy { return locked(s, func() *proxy.Proxy { return latest }) }
+}
+
+// afflict has one node do that to each command.
+func (s *scene) afflict(node *proxy.Proxy, fault func(proxy.Command) proxy.Action) {
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if c.Proxy == node {
+			return fault(command)
+		}
+		return pass
+	})
+}
+
+// subscribe returns once the key's state has come, and tells through which node.
+func (s *scene) subscribe(r request) (answers <-chan []result, node *proxy.Proxy) {
+	s.write("old")
+	latest := s.noteNodeOf("SUBSCRIBE")
 	r.Op = "subscribe"
 	answers = s.start(r)
 	s.awaitValue(answers, "old")
-	return answers, locked(s, func() *proxy.Proxy { return latest })
+	return answers, latest()
 }
 
 // followsAfter wants a change to come through, though the subscriber's node now does that to each command.
@@ -48,12 +64,7 @@ func (s *scene) followsAfter(fault func(proxy.Command) proxy.Action) {
 	s.open(request{})
 	answers, node := s.subscribe(request{})
 	node.Mute(s.key)
-	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
-		if c.Proxy == node {
-			return fault(command)
-		}
-		return pass
-	})
+	s.afflict(node, fault)
 	began := time.Now()
 	s.write("new")
 	s.awaitValue(answers, "new")

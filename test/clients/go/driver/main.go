@@ -123,6 +123,8 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 		tell(resultOf(state.Value, err))
 	case "subscribe":
 		tell(resultOf(nil, d.subscribe(ctx, r, tell)))
+	case "follow":
+		tell(resultOf(nil, d.follow(ctx, r, tell)))
 	case "lease":
 		tell(resultOf(nil, d.hold(ctx, r, tell)))
 	case "leave":
@@ -190,6 +192,19 @@ func (d *driven) subscribe(ctx context.Context, r request, tell func(...result))
 		if _, value, _ := strings.Cut(message.Payload, " "); message.Channel == r.Key {
 			tell(result{Value: value})
 		}
+	}
+}
+
+func (d *driven) follow(ctx context.Context, r request, tell func(...result)) error {
+	subscription := d.Client.PSubscribe(ctx, r.Key+"*")
+	defer subscription.Close()
+	for {
+		message, err := receive(ctx, subscription, r.Stream)
+		if err != nil {
+			return err
+		}
+		_, value, _ := strings.Cut(message.Payload, " ")
+		tell(result{Value: message.Channel + "=" + value})
 	}
 }
 

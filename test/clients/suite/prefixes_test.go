@@ -1,0 +1,61 @@
+package suite
+
+import (
+	"maps"
+	"strings"
+
+	"github.com/regrid/regrid/test/clients/proxy"
+)
+
+// This file has the cases on prefixes.
+
+// followsPrefixAfter wants a change, a new key and a deletion to come through, all made while the follower's node does that to each command.
+func (s *scene) followsPrefixAfter(fault func(proxy.Command) proxy.Action) {
+	want, seen := map[string]string{}, map[string]string{}
+	write := func(name, value string) {
+		_, err := s.direct.Set(s.Context(), s.key+name, []byte(value))
+		must(s.T, err)
+		want[s.key+name] = value
+	}
+	remove := func(name string) {
+		_, err := s.direct.Delete(s.Context(), s.key+name)
+		must(s.T, err)
+		delete(want, s.key+name)
+	}
+	for _, name := range []string{"kept", "changed", "deleted"} {
+		write(name, "old")
+	}
+	latest := s.noteNodeOf("PSUBSCRIBE")
+	s.open(request{Timeout: enough.Milliseconds()})
+	answers := s.start(request{Op: "follow"})
+	await := func() {
+		for !maps.Equal(seen, want) {
+			results := s.next(answers)
+			s.want(results, "ok")
+			key, value, _ := strings.Cut(results[0].Value.(string), "=")
+			if seen[key] == value {
+				s.Fatalf("%s came as %q again", key, value)
+			}
+			if seen[key] = value; value == "" {
+				delete(seen, key)
+			}
+		}
+	}
+	await()
+	node := latest()
+	node.Mute(s.key + "*")
+	s.afflict(node, fault)
+	write("changed", "new")
+	remove("deleted")
+	write("added", "new")
+	await()
+	remove("kept")
+	await()
+}
+
+func frozenFollower(s *scene) { s.followsPrefixAfter(s.frozen) }
+func cutOffFollower(s *scene) { s.followsPrefixAfter(cutOff) }
+
+func killedFollower(s *scene) {
+	s.followsPrefixAfter(func(proxy.Command) proxy.Action { return proxy.Action{CutBefore: true} })
+}
