@@ -162,6 +162,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source | [interpreter.md](interpreter.md) |
 | [sparing.md](sparing.md) | What clients that do not route cost; fewer turns where nodes share too few CPUs | |
 | [headroom.md](headroom.md) | What a core of a busy machine is worth, and the roofline of a lone request | |
+| [thaw.md](thaw.md) | A zone's return at the peak: catch-up in spare time, paced hand-overs, short routes and spinning locks | |
 | [driver-apart.md](driver-apart.md) | A core for the engine alone, when all workers step, and how many shards a small node has | |
 | [load-generator.md](load-generator.md) | Making the load, and being fair to other systems | |
 | [figures.md](figures.md) | How the published figures were taken, and the earlier ones | |

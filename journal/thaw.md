@@ -1,0 +1,59 @@
+# A zone's return at the peak
+
+## The problem
+
+Three survivors carried 450,000 operations a second at a p99 of 11 to 14 ms. For three or four seconds after the other two thawed, it was 780 to 1,400. That set the peak's number.
+
+## Method
+
+The `silent` row for 18 s, on a 32-core virtual machine that ran nothing else. Each node wrote its counters every 50 ms (TRACE, removed in the next commit). The host's own load changed a node's capacity by a fifth from run to run, and a survivor has about a twentieth to spare.
+So what counts here is the rate that the nodes served in each phase, against the 150,000 that each was offered. Runs with over 1% of steal are left out.
+
+## What the trace showed
+
+| Thousands a second at a survivor | Zone away | From 0.25 to 2 s after the thaw | Lowest, while slots go back | Worst second's p99, ms |
+|---|--:|--:|--:|--:|
+| 664a11cf | 150 | 126 to 139 | 130 | 778 |
+| 800 catch-ups a second, in the slots' order | 149, 150 | 139 to 146 | No dip | 758, 453 |
+| Spare time, and slots in the order of their load | 150 | 144 to 149 | **42** | 684 |
+| That, with paced hand-overs | 150 to 155 | 137 to 151 | **27, 43, 49** | 1,139; 762; 688 |
+ROWS
+
+**Catch-up took the time that requests needed.** A slot costs its owner about 165 µs, most of it cache misses on 366 records of which 55 have changed. There are 10,900 for each survivor. A step sent only one page, but asked for the next step at once,
+and a full node's workers take 2,000 steps a second each. The old rule, that a busy shard takes fewer steps, had held only for one driver.
+
+**The routes were the dip.** Clients ask for news twice a second, and get the whole table if it has changed. When slots go back in the order of their load, or are taken over in the order of requests, the table has thousands of runs.
+A node gives one table out for 200 ms, so thousands of clients each got over 100 KB, and then waited seconds before they asked again. The same struck some freezes and not others, which is why their second had a p99 of either 90 ms or 650.
+It was also the generator's lag in `peak`, which had been put down to its search of connections.
+
+## The rules
+
+| Rule | Why |
+|---|---|
+| Ordinary catch-ups get the time that leaves the cores 85% busy | A full node's backlog lies in the kernel and the clients, so requests' waits in the node do not show it: they were 0.6 ms while clients waited 500 |
+| If that is none, their share grows from nothing to an eighth in 10 s | They must end under any load. In the 2 s before slots may go back they take 1% on average |
+| Slots with 500 operations a second go first, and the rest in order | Four hot slots are a seventh of the load, and cost no more than others. The time that they free pays for the rest |
+| A slot goes back once every sound member has it | Otherwise its takeover merges with the other node that has returned, and then catches it up at once, outside any pace. On [fifteen machines](machines.md) hundreds of slots had no owner for a second |
+| Hand-overs pause while one is 20 ms overdue | With a successor whose disk has stalled, the simulator hands over 69 more slots, and not 218 |
+| A scattered table names one owner for each 64 slots | That bounds it to about 8 KB. A call that goes to the wrong member is forwarded |
+
+I first took the dip for slow takeovers, and built the fourth and fifth rules against it. It stayed. They were kept for what the separate machines showed.
+
+## Headroom
+
+A full survivor's profile: `sendto` 36%, `recvfrom` 12%, `epoll_wait` 4%, the engine 21%, the front 14%, links and disk 2%. But it was also **idle for 4%**, with 1.4% in `futex`. A worker is locked to its thread,
+so one that sleeps on a lock needs two threads woken. Switches were flipped each second:
+
+| Two nodes frozen | Closed loop, thousands a second: median (range) | At 420,000: p50, ms | p99 |
+|---|---|--:|--:|
+| As before | 422 (394 to 441) | 5.1 | 11.8 |
+| **Locks that spin for 100 µs** | 438 (407 to 465) | 4.2 | 9.0 |
+| That, and turns twice as long under a backlog | 434 (412 to 480) | 4.2 | 9.4 |
+
+[An earlier trial](driver-apart.md) had dropped such locks since they saved no CPU. That was the wrong measure: they turn idle time into work.
+
+A worker yields to Go's scheduler every 7 ms, which also wakes two threads. Unlocking its thread for that moment moved it to another one time in three, and was slower.
+
+## Left
+
+A node that returns has no say in how fast it is filled. Only each owner's window of 128 KB bounds that.
