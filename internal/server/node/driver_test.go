@@ -188,6 +188,16 @@ func TestAReportHasEachSlotOnceAndStopsNoOtherShard(t *testing.T) {
 	}
 }
 
+func TestAChunkCountsEachWriteOfARun(t *testing.T) {
+	var r runner
+	for range chunkCommands {
+		r.taken.Push(arrival{request: &engine.Request{Joined: chunkCommands/2 - 1}})
+	}
+	if r.fillChunk(0); len(r.chunk) != 2 {
+		t.Errorf("it has %d runs of half its size", len(r.chunk))
+	}
+}
+
 func TestFailedCommitIsNeitherAcknowledgedNorRetried(t *testing.T) {
 	s := startSolo(t)
 	s.disk.failure.Store(&store.ErrFailed)

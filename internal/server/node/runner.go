@@ -15,7 +15,7 @@ import (
 // get the accepts. A wide driver allows twice as long: requests then queue anyway, and larger steps cost less.
 const (
 	requestTime   = 500 * time.Microsecond
-	chunkRequests = 128
+	chunkCommands = 128
 	chunkBytes    = 1 << 20
 )
 
@@ -110,15 +110,7 @@ func (r *runner) submit(now time.Duration) {
 		allowed *= 2
 	}
 	for began := time.Now(); ; {
-		for size := 0; r.taken.Len() > 0 && len(r.chunk) < chunkRequests && size < chunkBytes; {
-			if r.taken.Len() > fetchAhead {
-				prefetch.Value(r.taken.Nth(fetchAhead).request)
-			}
-			a := r.taken.Pop()
-			a.request.Queued += now - a.at
-			r.chunk = append(r.chunk, a.request)
-			size += len(a.request.Op)
-		}
+		r.fillChunk(now)
 		r.core.Submit(r.shard, r.chunk)
 		r.submitted.Add(int64(len(r.chunk)))
 		clear(r.chunk)
@@ -126,5 +118,18 @@ func (r *runner) submit(now time.Duration) {
 		if r.taken.Len() == 0 || time.Since(began) >= allowed {
 			return
 		}
+	}
+}
+
+// fillChunk counts each write of a run, or a hot register's would all pass through the node as one convoy.
+func (r *runner) fillChunk(now time.Duration) {
+	for commands, size := 0, 0; r.taken.Len() > 0 && commands < chunkCommands && size < chunkBytes; {
+		if r.taken.Len() > fetchAhead {
+			prefetch.Value(r.taken.Nth(fetchAhead).request)
+		}
+		a := r.taken.Pop()
+		a.request.Queued += now - a.at
+		r.chunk = append(r.chunk, a.request)
+		commands, size = commands+1+a.request.Joined, size+len(a.request.Op)
 	}
 }
