@@ -1,5 +1,7 @@
 package poll
 
+import xx "github.com/regrid/regrid/internal/x"
+
 import (
 	"errors"
 	"math"
@@ -239,6 +241,7 @@ func (e *epoller) setAlarm(after time.Duration) {
 }
 
 func sleep(d time.Duration) {
+	defer xx.Since(xx.Rest, xx.Now())
 	t := unix.NsecToTimespec(int64(d))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
 }

@@ -1,5 +1,7 @@
 package node
 
+import xx "github.com/regrid/regrid/internal/x"
+
 import (
 	"runtime/debug"
 	"sync"
@@ -39,6 +41,7 @@ func (c *collector) await(now time.Time) {
 	if !due() {
 		return
 	}
+	defer xx.Since(xx.Between, xx.Now())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !due() {

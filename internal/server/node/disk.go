@@ -1,5 +1,7 @@
 package node
 
+import xx "github.com/regrid/regrid/internal/x"
+
 import (
 	"context"
 	"sync"
@@ -120,6 +122,7 @@ func (d *nodeDisk) Replenish() {
 func (d *nodeDisk) change(do func() error) error {
 	d.changing.Lock()
 	defer d.unlock()
+	defer xx.Since(xx.Change, xx.Now())
 	d.changeBegan.Store(new(time.Now()))
 	defer d.changeBegan.Store(nil)
 	return do()

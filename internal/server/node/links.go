@@ -1,5 +1,7 @@
 package node
 
+import xx "github.com/regrid/regrid/internal/x"
+
 import (
 	"sync"
 	"sync/atomic"
@@ -92,6 +94,9 @@ func (l *links) trySpeak(out *results, gap time.Duration) (more bool) {
 	}
 	defer l.mu.Unlock()
 	now := time.Now()
+	if xx.On(256) {
+		gap *= 3
+	}
 	if now.Sub(l.spokeAt) < gap {
 		return l.more
 	}
