@@ -1,7 +1,5 @@
 package poll
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import "time"
 
 // In a busy pool of three or more, the driver stands apart: it serves the links and takes steps, and
@@ -47,8 +45,6 @@ func (p *pool) standsApart(w *Worker, now time.Duration) (help time.Duration, ap
 }
 
 // apart needs mu.
-func (p *pool) apart() bool {
-	return p.mayStandApart() && (p.load >= apartFrom || xx.On(16) && p.load >= 1.5)
-}
+func (p *pool) apart() bool { return p.mayStandApart() && p.load >= apartFrom }
 
 func (p *pool) mayStandApart() bool { return p.size > 2 }

@@ -1,7 +1,5 @@
 package poll
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"errors"
 	"math"
@@ -241,7 +239,6 @@ func (e *epoller) setAlarm(after time.Duration) {
 }
 
 func sleep(d time.Duration) {
-	defer xx.Since(xx.Rest, xx.Now())
 	t := unix.NsecToTimespec(int64(d))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
 }

@@ -1,7 +1,5 @@
 package poll
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import "time"
 
 // A pool of two divides its work by kind, since reading and stepping are about half of it, and
@@ -24,7 +22,7 @@ type pair struct {
 
 // noteStep takes a step that has just ended, in a turn that began at the given time.
 func (p *pair) noteStep(w *Worker, began, now time.Duration, more bool) {
-	*p = pair{driver: w, steppedAt: now, behind: more || now-began >= timeSlice || xx.On(32) && now-began >= timeSlice/2}
+	*p = pair{driver: w, steppedAt: now, behind: more || now-began >= timeSlice}
 }
 
 // helpsFor returns for how much longer w only writes replies, or zero. It reads too once the

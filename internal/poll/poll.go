@@ -7,8 +7,6 @@
 // holds up a few sockets, and no share of them.
 package poll
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"errors"
 	"sync"
@@ -59,12 +57,8 @@ type Poller struct {
 	watcher watcher
 	started time.Time
 
-	queues   queues
-	laterMu  sync.Mutex
-	later    []*Socket
-	hasLater atomic.Bool
-	laterAt  time.Time
-	bell     *bell
+	queues queues
+	bell   *bell
 
 	// sleepers is the number of workers that block.
 	sleepers       atomic.Int32
@@ -126,19 +120,8 @@ func (p *Poller) Schedule(sockets ...*Socket) { p.reportAll(sockets, asked) }
 func (p *Poller) Nudge(sockets ...*Socket) { p.reportAll(sockets, nudged) }
 
 func (p *Poller) reportAll(sockets []*Socket, news events) {
-	now := xx.Now().Sub(p.started)
 	batch := arrivals{queues: &p.queues}
 	for _, s := range sockets {
-		if xx.Timers {
-			s.askedAt.CompareAndSwap(0, int64(now))
-		}
-		if news == asked && s.Deep.Load() && xx.On(64|128) {
-			p.laterMu.Lock()
-			p.later = append(p.later, s)
-			p.hasLater.Store(true)
-			p.laterMu.Unlock()
-			continue
-		}
 		batch.add(s, news)
 	}
 	batch.flush()
@@ -190,25 +173,3 @@ func (p *Poller) Busy() time.Duration { return time.Duration(p.busy.Load()) }
 
 // Close must follow the last call of a Worker.
 func (p *Poller) Close() { p.watcher.close() }
-
-func (p *Poller) flushLater(now time.Time, force bool) {
-	if !p.hasLater.Load() {
-		return
-	}
-	p.laterMu.Lock()
-	defer p.laterMu.Unlock()
-	every := time.Millisecond
-	if xx.On(128) {
-		every = 2500 * time.Microsecond
-	}
-	if !force && now.Sub(p.laterAt) < every {
-		return
-	}
-	batch := arrivals{queues: &p.queues}
-	for _, s := range p.later {
-		batch.add(s, asked)
-	}
-	batch.flush()
-	p.later, p.laterAt = p.later[:0], now
-	p.hasLater.Store(false)
-}

@@ -1,7 +1,5 @@
 package poll
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"context"
 	"math"
@@ -133,9 +131,6 @@ func (p *pool) work(w *Worker) {
 			slice = 0
 		} else if driving && p.paired() { // A backlog of replies is the helper's.
 			slice = min(slice, longestGap/2)
-			if xx.On(4) {
-				slice = min(max(time.Duration(p.queues.lengthOf(scheduled)-24)*3*time.Microsecond, 30*time.Microsecond), longestGap/2)
-			}
 		}
 		w.serve(outputs, slice)
 		w.makeUp(p.started.Add(began))

@@ -1,7 +1,5 @@
 package poll
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"io"
 	"net"
@@ -41,10 +39,10 @@ type Socket struct {
 	file       *os.File // of the portable watcher
 
 	// news is the events that no worker has taken yet, and the flags of the queues that it is in.
-	news         atomic.Uint32
-	yields, Deep atomic.Bool
+	news   atomic.Uint32
+	yields atomic.Bool
 	// inputAt is since when input has awaited a worker, on the Poller's clock, or zero.
-	inputAt, askedAt atomic.Int64
+	inputAt atomic.Int64
 
 	// mu guards the rest, and the Handler. No worker waits for it: its holder looks
 	// for news after it has let go.
@@ -68,14 +66,6 @@ func (s *Socket) serve(w *Worker) {
 	// to its end, since its input may be answers itself.
 	reading := s.ready&s.wanted&readable != 0 && !s.closed && (s.urgent || s.ready&broken == 0)
 	w.inputAt = 0
-	if at := s.askedAt.Load(); at != 0 {
-		s.askedAt.Store(0)
-		if d := w.now.Sub(s.poller.started) - time.Duration(at); s.urgent {
-			xx.Add(xx.Link, d)
-		} else {
-			xx.Some(xx.Out, d)
-		}
-	}
 	var data []byte
 	var errno unix.Errno
 	if reading {
@@ -147,9 +137,6 @@ func (s *Socket) read(w *Worker) ([]byte, unix.Errno) {
 		buf = buf[:len(buf)/urgentReads]
 	}
 	w.inputAt = time.Duration(s.inputAt.Swap(0))
-	if !s.urgent {
-		xx.Some(xx.In, w.Waited())
-	}
 	n, errno := receive(s.fd, buf)
 	s.behind = n == len(buf)
 	// A short read has taken all that there is, except for the end of the stream or what follows a mark.
@@ -184,13 +171,6 @@ func (s *Socket) Write(p []byte) (n int, full bool, err error) {
 }
 
 func (s *Socket) writePlain(p []byte) (n int, full bool, err error) {
-	if len(p) > 0 {
-		if s.urgent {
-			defer xx.Since(xx.B, xx.Now())
-		} else {
-			defer xx.Since(xx.A, xx.Now())
-		}
-	}
 	if s.closed {
 		return 0, false, net.ErrClosed
 	}

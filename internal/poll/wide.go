@@ -1,7 +1,5 @@
 package poll
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import "time"
 
 // WideMachine is a Machine in parts, which can have more work than one driver could do.
@@ -32,11 +30,7 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 		p.rouse()
 		w.look()
 		began := time.Now()
-		if xx.On(2048) {
-			w.serve(inputs, slice)
-		} else {
-			w.serveInput(slice)
-		}
+		w.serveInput(slice)
 		more := m.StepParts(w, p.size)
 		m.Finish(w)
 		slice = timeSlice
@@ -47,7 +41,7 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 		w.makeUp(began)
 		w.serveBackground()
 		p.busy.Add(int64(w.now.Sub(began)))
-		if rest := longestGap - w.now.Sub(began); !xx.On(4096) && rest > wakeCost && !more && p.queues.length.Load() == 0 {
+		if rest := longestGap - w.now.Sub(began); rest > wakeCost && !more && p.queues.length.Load() == 0 {
 			sleep(rest)
 		}
 	}

@@ -1,7 +1,5 @@
 package poll
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"runtime"
 	"time"
@@ -84,7 +82,6 @@ func (w *Worker) yield() {
 	}
 	if w.now.Sub(w.yielded) >= yieldEvery {
 		w.yielded = w.now
-		defer xx.Since(xx.Yield, xx.Now())
 		runtime.Gosched()
 	}
 }
@@ -92,9 +89,6 @@ func (w *Worker) yield() {
 // await blocks if there is nothing to do.
 func (w *Worker) await() {
 	p := w.poller
-	if p.idle() {
-		p.flushLater(w.now, true)
-	}
 	if p.idle() {
 		p.sleepers.Add(1)
 		if p.idle() { // Whoever brings work after this sees the sleeper.
@@ -156,9 +150,6 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 	p := w.poller
 	w.now = time.Now()
 	began, helped := w.now, false
-	if from == outputs {
-		p.flushLater(began, false)
-	}
 	for served, spent := 0, time.Duration(0); spent < timeSlice || !w.hand.empty(); served, spent = served+1, time.Since(began) {
 		w.now = began.Add(spent)
 		if spent >= slice {

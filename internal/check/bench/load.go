@@ -30,7 +30,6 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 	fmt.Fprintf(r.progress, "%s\n%s\n", step.title(), progressHeader)
 	servers, before := r.servers(), r.cluster.counters(ctx)
 	phase.Start = drive.Now() + headStart
-	defer flip(step, phase, servers)()
 	var writes int64
 	sums := newStepSums(step, r.plan.Classes)
 	watch := newMonitor(servers, r.crew.workers, r.cpus)

@@ -1,7 +1,5 @@
 package engine
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"math/rand/v2"
 	"time"
@@ -183,7 +181,6 @@ func (n *Node) Flush() *Ready {
 
 // tick lets each part look at its timers, and act on what the parts before it have done.
 func (n *Node) tick() {
-	defer xx.Since(xx.Tick, xx.Now())
 	n.clock.PlanIdleTick()
 	n.tickDisk()
 	n.heedSign()

@@ -1,7 +1,5 @@
 package front
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"bytes"
 	"slices"
@@ -78,7 +76,6 @@ func (s *session) sendReplies() {
 			break // the backlog may have one already
 		}
 		c := s.calls.pop()
-		xx.Some(xx.Srv, s.worker.now-c.started)
 		prefetch.Value(c.next)
 		s.unsent -= len(c.request.Reply)
 		out = s.encode(out, c)

@@ -1,7 +1,5 @@
 package front
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"sync"
 	"time"
@@ -74,10 +72,6 @@ func (s *session) Begin(pool *poll.Worker) {
 func (s *session) End() {
 	w := s.worker
 	s.advance()
-	if deep := s.inFlight >= 16; s.socket.Deep.Load() != deep {
-		s.socket.Deep.Store(deep)
-	}
-	_ = xx.A
 	s.socket.Yield(w.admission.End(s.noteWaiting(), s.socket))
 	s.submitBatch()
 	s.worker = nil

@@ -6,8 +6,6 @@
 // the peer gets at worst a late or repeated frame. See journal/reverts.md.
 package generation
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"errors"
 	"fmt"
@@ -75,7 +73,6 @@ func (g *Guard) Check(made Stamp) error {
 	if g.err != nil || g.passed.Load() > uint64(made) {
 		return g.err
 	}
-	defer xx.Since(xx.Guard, xx.Now())
 	reading := g.begun.Add(1)
 	switch generation, err := g.read(); {
 	case err != nil:

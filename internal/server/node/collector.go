@@ -1,7 +1,5 @@
 package node
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"runtime/debug"
 	"sync"
@@ -41,7 +39,6 @@ func (c *collector) await(now time.Time) {
 	if !due() {
 		return
 	}
-	defer xx.Since(xx.Between, xx.Now())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !due() {

@@ -1,7 +1,5 @@
 package node
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"context"
 	"errors"
@@ -82,7 +80,6 @@ func (c *committer) close() { c.sleeper.Close() }
 // start begins a commit, whose payload must stay as it is until ended has reported it. live is the size
 // of all states. It makes a system call, so it is not for a step.
 func (c *committer) start(payload []byte, keepFrom uint64, live int64) {
-	defer xx.Since(xx.Start, xx.Now())
 	c.disk.SetLive(live)
 	if c.async == nil || !c.async.begin(payload, keepFrom) {
 		c.commits <- commit{payload, keepFrom}
@@ -107,7 +104,6 @@ func (c *committer) ended() bool {
 	}
 	if ended {
 		c.observe(took)
-		xx.Add(xx.Async, took)
 	}
 	return ended
 }
@@ -153,7 +149,6 @@ func (c *committer) store(ctx context.Context, commit commit) error {
 		err := c.disk.Commit(commit.payload, commit.keepFrom)
 		if err == nil {
 			c.observe(time.Since(began))
-			xx.Since(xx.Sync, began)
 			c.noteLimit()
 			c.stored.Store(true)
 			c.workers.Wake()

@@ -1,7 +1,5 @@
 package node
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"context"
 	"sync"
@@ -122,7 +120,6 @@ func (d *nodeDisk) Replenish() {
 func (d *nodeDisk) change(do func() error) error {
 	d.changing.Lock()
 	defer d.unlock()
-	defer xx.Since(xx.Change, xx.Now())
 	d.changeBegan.Store(new(time.Now()))
 	defer d.changeBegan.Store(nil)
 	return do()

@@ -1,7 +1,5 @@
 package node
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"context"
 	"errors"
@@ -152,7 +150,6 @@ func (d *driver) unlockAll() {
 // Step takes a round: it steps the shards that need it, one after another. It holds one at a time, so that
 // others can go on with the rest if its worker loses its CPU.
 func (d *driver) Step(w *poll.Worker) (due time.Time) {
-	defer xx.Since(xx.Round, xx.Now())
 	if d.stopping.Load() {
 		d.halt()
 		return time.Now().Add(time.Hour)
@@ -262,7 +259,6 @@ func (d *driver) runCalls(out *results) {
 	if d.halted {
 		return
 	}
-	defer xx.Since(xx.Calls, xx.Now())
 	out.calls = d.inbox.takeCalls()
 	d.core.Look(kernelClock(), time.Now())
 	for _, c := range out.calls {

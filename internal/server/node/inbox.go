@@ -29,7 +29,6 @@ type inbox struct {
 type arrival struct {
 	request *engine.Request
 	at      time.Duration
-	slot    uint16
 }
 
 // call is a function that needs the whole core. done, unless it is nil, is closed afterwards.
@@ -46,7 +45,7 @@ func (in *inbox) add(requests []*engine.Request, now time.Duration) bool {
 		return false
 	}
 	for _, r := range requests {
-		in.sort(arrival{r, now, r.Slot})
+		in.sort(arrival{r, now})
 	}
 	in.added += int64(len(requests))
 	return true

@@ -1,7 +1,5 @@
 package node
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"sync"
 	"sync/atomic"
@@ -94,9 +92,6 @@ func (l *links) trySpeak(out *results, gap time.Duration) (more bool) {
 	}
 	defer l.mu.Unlock()
 	now := time.Now()
-	if xx.On(256) {
-		gap *= 3
-	}
 	if now.Sub(l.spokeAt) < gap {
 		return l.more
 	}

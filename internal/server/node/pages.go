@@ -1,7 +1,5 @@
 package node
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"context"
 	"time"
@@ -27,13 +25,6 @@ const (
 
 func (n *Node) joinPages(ctx context.Context) {
 	var joiner memory.Joiner
-	go func() {
-		for !xx.On(1024) {
-			time.Sleep(100 * time.Millisecond)
-		}
-		var j memory.Joiner
-		j.Join(func(w func()) bool { defer xx.Since(xx.Change, xx.Now()); w(); return true })
-	}()
 	paced := func(work func()) bool {
 		began := time.Now()
 		return n.driver.runChore(work) && wait.For(ctx, time.Since(began)) // so that its shards can catch up

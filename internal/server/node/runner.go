@@ -1,7 +1,5 @@
 package node
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"sync"
 	"sync/atomic"
@@ -41,9 +39,9 @@ type runner struct {
 	// stepping guards the shard and the rest.
 	stepping sync.Mutex
 	// taken is the requests that have been taken from the inbox, and had no time yet.
-	taken          fifo.Queue[arrival]
-	spare, sorting []arrival
-	chunk          []*engine.Request
+	taken fifo.Queue[arrival]
+	spare []arrival
+	chunk []*engine.Request
 	// due is when the next step is, if no input comes first. The zero time means at once.
 	due time.Time
 
@@ -69,7 +67,6 @@ func (r *runner) tryStep(now time.Time, out *results) (due time.Time, stepped bo
 		now = time.Now()
 		r.step(kernelClock(), now, out)
 		took = time.Since(now)
-		xx.Add(xx.C, took)
 		if p := r.report.Load(); p != nil {
 			r.reportSome(p)
 		}
@@ -85,20 +82,6 @@ func (r *runner) take() {
 		return
 	}
 	arrivals := r.inbox.take(r.shard, r.spare)
-	if xx.On(1) && len(arrivals) > 64 {
-		var count [1025]int32
-		for _, a := range arrivals {
-			count[a.slot>>4&1023+1]++
-		}
-		for i := range 1024 {
-			count[i+1] += count[i]
-		}
-		r.sorting = append(r.sorting[:0], arrivals...)
-		for _, a := range r.sorting {
-			arrivals[count[a.slot>>4&1023]] = a
-			count[a.slot>>4&1023]++
-		}
-	}
 	for _, a := range arrivals {
 		r.taken.Push(a)
 	}
@@ -125,9 +108,6 @@ func (r *runner) submit(now time.Duration) {
 	allowed := requestTime
 	if r.width.wide.Load() {
 		allowed *= 2
-		if xx.On(512) {
-			allowed *= 2
-		}
 	}
 	for began := time.Now(); ; {
 		r.fillChunk(now)
@@ -148,7 +128,6 @@ func (r *runner) fillChunk(now time.Duration) {
 			prefetch.Value(r.taken.Nth(fetchAhead).request)
 		}
 		a := r.taken.Pop()
-		xx.Some(xx.Inbox, now-a.at)
 		a.request.Queued += now - a.at
 		r.chunk = append(r.chunk, a.request)
 		commands, size = commands+1+a.request.Joined, size+len(a.request.Op)

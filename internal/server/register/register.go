@@ -7,8 +7,6 @@
 // clock and does no I/O, so the same inputs always give the same bytes.
 package register
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"math"
 	"math/rand/v2"
@@ -194,7 +192,7 @@ func (r *Register) Apply(encoded, reply []byte) []byte {
 		encoded = slices.Clone(encoded)
 		op.SetConfined(encoded, false) // A retry is the same command, whatever its user's rights are by then.
 	}
-	if o.ID.Time != 0 && !xx.On(8192) {
+	if o.ID.Time != 0 {
 		return r.runOnce(&o, op.Command(encoded), reply)
 	}
 	reply, _ = r.runIfRoom(&o, reply, noClaim)

@@ -1,7 +1,5 @@
 package store
 
-import xx "github.com/regrid/regrid/internal/x"
-
 // This file has commits for which no thread waits. Most commits are one write in the
 // middle of an extent. Handing those to a thread takes three wake-ups each, and on a busy
 // machine each of them waits for a CPU. See journal/commits.md.
@@ -45,7 +43,7 @@ func (s *Store) Begin(w AsyncWriter, payload []byte, keepFrom uint64) bool {
 // needsOneWrite reports whether Commit would write one fragment, and make no other change
 // to the file, nor find an earlier one to sync.
 func (s *Store) needsOneWrite(h *header) bool {
-	return s.failed == nil && s.layout == checked && !s.unsynced && (!s.unwritten || xx.On(8)) && !s.Full() && s.labelIsCurrent() && s.leaseHolds() &&
+	return s.failed == nil && s.layout == checked && !s.unsynced && !s.unwritten && !s.Full() && s.labelIsCurrent() && s.leaseHolds() &&
 		!s.mustLeap() && !s.pulseRests() && s.extentsFor(int(h.total)) == 0 && s.space.steady(h.keepFrom)
 }
 

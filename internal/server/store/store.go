@@ -9,8 +9,6 @@
 // anything; see [Marker].
 package store
 
-import xx "github.com/regrid/regrid/internal/x"
-
 import (
 	"cmp"
 	"crypto/rand"
@@ -364,7 +362,7 @@ func (s *Store) writeFragment(h *header, rest []byte) error {
 	}
 	body := rest[:min(len(rest), s.room())]
 	out := s.buffer[:s.layout.footprint(len(body))]
-	if !xx.On(8) && s.unwritten && h.total*fewCommits < uint64(s.label.extentSize) {
+	if s.unwritten && h.total*fewCommits < uint64(s.label.extentSize) {
 		// The first write to allocated space changes the file's metadata, which slows the sync. Small commits
 		// pay for that once for the whole extent. Large ones would then write most bytes twice.
 		out, s.unwritten = s.buffer[:s.label.extentSize-s.filled], false
