@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,92 +19,109 @@ import (
 // of slots. Each shard then takes in one stripe after another, and so touches few pages of its table at
 // a time. See journal/start-up.md.
 
-// loader has three batches under way: one is being read, one sorted and one loaded. So the disk never waits for the cores.
+// loader has the batch that is being read, and loads the ones before it meanwhile.
 type loader struct {
-	core             *shard.Set
-	sorting, loading errgroup.Group
-	// A batch has a piece of about pieceBytes for each core.
+	core *shard.Set
+	// A batch is whole commits, and has a piece of about pieceBytes for each core. cuts has where the pieces end.
+	batch             []byte
+	cuts              []int
 	cores, pieceBytes int
-	// reading follows read, which is sorted into next. last has the one before.
-	reading, read batch
-	next, last    *sortedBatch
-}
-
-// batch is whole commits. cuts has where its pieces end.
-type batch struct {
-	records []byte
-	cuts    []int
+	// The batches take turns with these, so no shard waits for another unless it is two ahead.
+	sorted  [3]sortedBatch
+	batches int
+	// queues has the sorted batches that each shard has yet to load.
+	queues  []chan *sortedBatch
+	loading errgroup.Group
 }
 
 type sortedBatch struct {
 	records []byte
 	pieces  []persist.Sorter
+	// unloaded counts the shards that still need it.
+	unloaded sync.WaitGroup
 }
 
 // loadCore takes about the given room beside the table, since a node that is full must still start within its memory.
 func loadCore(disk *store.Disk, core *shard.Set, room int) error {
-	const copies = 5 // two batches, two sorted ones, and the sorters' lists
+	const copies = 5 // the batch, the sorted ones, and the sorters' lists
 	cores := min(runtime.GOMAXPROCS(0), core.Len())
-	pieces := slices.Repeat([]persist.Sorter{{StripeBits: core.Layout().StripeBits, Slots: engine.Slots}}, cores)
-	l := &loader{core: core, cores: cores, pieceBytes: room / copies / cores, next: &sortedBatch{pieces: pieces}, last: &sortedBatch{pieces: slices.Clone(pieces)}}
+	l := &loader{core: core, cores: cores, pieceBytes: room / copies / cores}
+	for i := range l.sorted {
+		l.sorted[i].pieces = slices.Repeat([]persist.Sorter{{StripeBits: core.Layout().StripeBits, Slots: engine.Slots}}, cores)
+	}
+	for shard := range core.Len() {
+		queue := make(chan *sortedBatch, len(l.sorted))
+		l.queues = append(l.queues, queue)
+		l.loading.Go(func() error { return l.loadAll(shard, queue) })
+	}
 	if err := disk.Load(l.add); err != nil {
-		_, _ = l.sorting.Wait(), l.loading.Wait() // The first error says enough.
+		_ = l.finish() // The first error says enough.
 		return err
 	}
-	if err := cmp.Or(l.endBatch(), l.sorting.Wait(), l.loading.Wait()); err != nil {
+	if err := cmp.Or(l.endBatch(), l.finish()); err != nil {
 		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
 	}
 	return nil
 }
 
+func (l *loader) finish() error {
+	for _, queue := range l.queues {
+		close(queue)
+	}
+	return l.loading.Wait()
+}
+
 func (l *loader) add(payload []byte) error {
 	l.core.File.Count(payload)
-	b := &l.reading
-	if len(b.records)+len(payload) > cap(b.records) {
+	if len(l.batch)+len(payload) > cap(l.batch) {
 		if err := l.endBatch(); err != nil {
 			return err
 		}
-		b.records = slices.Grow(b.records, max(len(payload), l.cores*l.pieceBytes))
+		l.batch = slices.Grow(l.batch, max(len(payload), l.cores*l.pieceBytes))
 	}
-	if len(b.records) >= (len(b.cuts)+1)*l.pieceBytes && len(b.cuts)+1 < l.cores {
-		b.cuts = append(b.cuts, len(b.records))
+	if len(l.batch) >= (len(l.cuts)+1)*l.pieceBytes && len(l.cuts)+1 < l.cores {
+		l.cuts = append(l.cuts, len(l.batch))
 	}
-	b.records = append(b.records, payload...)
+	l.batch = append(l.batch, payload...)
 	return nil
 }
 
-// endBatch waits until the one before is sorted, and begins to sort the one that has been read.
+// endBatch sorts the batch that has been read, and gives it to the shards.
 func (l *loader) endBatch() error {
-	if err := l.sorting.Wait(); err != nil {
+	next := &l.sorted[l.batches%len(l.sorted)]
+	if next.unloaded.Wait(); len(next.records) < cap(l.batch) {
+		next.records = make([]byte, cap(l.batch))
+	}
+	cuts := slices.Concat([]int{0}, l.cuts, slices.Repeat([]int{len(l.batch)}, l.cores))
+	sort := func(i int) error { return next.pieces[i].Sort(next.records[cuts[i]:], l.batch[cuts[i]:cuts[i+1]]) }
+	if err := inParallel(l.cores, sort); err != nil {
 		return err
 	}
-	l.read, l.reading = l.reading, batch{l.read.records[:0], l.read.cuts[:0]}
-	l.sorting.Go(l.sort)
+	l.batch, l.cuts, l.batches = l.batch[:0], l.cuts[:0], l.batches+1
+	next.unloaded.Add(len(l.queues))
+	for _, queue := range l.queues {
+		queue <- next
+	}
 	return nil
 }
 
-// sort then waits until the batch before is loaded, and begins to load this one.
-func (l *loader) sort() error {
-	next, read := l.next, l.read
-	if len(next.records) < cap(read.records) {
-		next.records = make([]byte, cap(read.records))
+// loadAll passes over the batches after an error, so that the reading can end.
+func (l *loader) loadAll(shard int, queue <-chan *sortedBatch) (err error) {
+	for batch := range queue {
+		if err == nil {
+			err = l.load(shard, batch)
+		}
+		batch.unloaded.Done()
 	}
-	cuts := slices.Concat([]int{0}, read.cuts, slices.Repeat([]int{len(read.records)}, l.cores))
-	sort := func(i int) error { return next.pieces[i].Sort(next.records[cuts[i]:], read.records[cuts[i]:cuts[i+1]]) }
-	if err := cmp.Or(inParallel(l.cores, sort), l.loading.Wait()); err != nil {
-		return err
-	}
-	l.next, l.last = l.last, next
-	l.loading.Go(func() error { return inParallel(l.core.Len(), l.load) })
-	return nil
+	return err
 }
 
-// load gives a shard its stripes of the last batch.
-func (l *loader) load(shard int) error {
+// load gives a shard its stripes of a batch.
+func (l *loader) load(shard int, batch *sortedBatch) error {
 	layout := l.core.Layout()
 	for slot := uint16(0); slot < engine.Slots; slot += 1 << layout.StripeBits {
-		for i := 0; i < len(l.last.pieces) && layout.Of(slot) == shard; i++ {
-			if err := l.core.Load(shard, l.last.pieces[i].Stripe(slot)); err != nil {
+		for i := 0; i < len(batch.pieces) && layout.Of(slot) == shard; i++ {
+			if err := l.core.Load(shard, batch.pieces[i].Stripe(slot)); err != nil {
 				return err
 			}
 		}
