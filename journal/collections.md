@@ -16,7 +16,7 @@ Semaphores, sliding windows and sessions in common libraries keep a hash, a sort
 
 One map serves all four types, so splitting, joining, ranks and undo exist once.
 
-- **Leaves grow with the collection**, from 512 B to 4 KiB, at 1/512 of it. A takeover's patch lists 2,048 parts. At a fixed 512 B that would be about 700 KiB of entries; now a full sorted set of 20,164 UUIDs, whose entries take 1.98 MB, has 1,901 parts, and a full set 931.
+- **Leaves have 512 B.** At first they grew to 4 KiB with the collection, so that a takeover's patch could list all parts of 1 MiB. [Collections of 64 MiB](large-collections.md) ended that.
 - **Up to one small leaf lives in the head**, so the millions of small hashes have no parts. Up to 16 parts are listed anew at each opening, so they keep nothing on Go's heap.
 - **Undo restores the very same leaves.** A leaf is copied before its first change after a mark. Inverse commands would have been simpler, but could leave a split behind, and a member at its brim refuses any growth.
 - **The directory is edited in place**, and flagged until it is sealed. An abandoned copy then costs a rebuild, and a round no copy.
@@ -53,14 +53,6 @@ An earlier run of `window-spread` gave 145,000, on 7 of the nodes' 20 cores. It 
 
 A hot window is bound by its owner's one core: a quarter is Lua, a fifth the commands and a fifth sockets. Each admission also ships about 500 B, nearly all of it two random leaves of the index by name.
 An index that only the owner keeps would save those, but a new owner would have to build it.
-
-## Toward 64 MiB
-
-No stored byte depends on the limit, or on the size or number of leaves. A million UUIDs would take 43 MB in about 15,000 leaves. What must change is all in memory or in messages:
-
-- Patches must name the parts that were dropped, and not those kept. Searches for packs of receipts must not walk over leaves.
-- The directory is one array, with ranks by summing. It needs a second level, and to be built across steps.
-- Dumps, restores and trims of everything must go in pages. A dump that fits one value is why the limit is 1 MiB.
 
 ## Wrong guesses and loose ends
 

@@ -59,7 +59,19 @@ These are runs of 5 s on 32 cores, of one build with switches. The share of CPU 
 | … with all three | 4.2 | 41.5 (0.1%) |
 
 On loopback no link is the narrow place. The five nodes write some 900 MB/s to one disk, which is the likely one. These trials do not show that, though: none of them lowered the bytes written, presumably because a file that grows fills each new extent first.
-Next to try: a disk for each node, and commits of their own for large values.
+
+**Commits of their own for large values would meet the target.** A spike took states of 32 KiB out of the commits and the carry, and had a thread write 1.5 times their bytes to a second file, with `O_DSYNC`.
+Nothing waited for that file or read it, so it is only a bound, and loses data. Two runs of 5 s each, in turn:
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| The plain rush | 2.4, 2.0 | 4.8 (0.8%), 3.4 (0.1%) |
+| `bulk` | 5.1, 4.3 | 13.4 (2.1%), 9.0 (0.1%) |
+| … with the second file | 3.1, 3.0 | 5.5 (0.2%), 5.2 (0.2%) |
+| … with large states not written at all | 2.8, 2.6 | 5.8 (0.3%), 4.4 (0.2%) |
+
+So the cause is the size of the commit that a small write waits for, and not the disk's load. **It is not built.** The likely design writes a large part ahead, in extents of its own, and has the commit name it.
+Its member's answer then waits for both, as a parcel's does now. The store's accounts of room and its signs of an old copy would have to cover those extents.
 
 The plain rush took 39.4 µs of CPU an operation with the lane and [the reservations](reserving.md), and 38.8 before. That is one pair of runs, with 5 to 7% stolen and other changes in between.
 

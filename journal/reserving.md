@@ -41,4 +41,4 @@ The script left slots down in two runs of four before, and in none of five after
 
 **Limits.** A node takes at most a quarter of what its file could have, since others may share the disk. The 64 MiB cover the owners' windows for costly writes, and not a flood of small ones. The first large write after a rest waits for a round trip and the allocation.
 
-**It did not help** [the overfull member](bugs/overfull-member-beside-an-empty-disk.md), by reading: that one is behind by design, and lacks a rule of consensus. Light clients beside growing values still waited 0.49 s.
+**It did not help** [the overfull member](bugs/overfull-member-beside-an-empty-disk.md), which took [a rule of consensus](vouching.md). Light clients beside growing values still waited 0.49 s.

@@ -41,7 +41,7 @@ The second row was a mistake: a takeover counts each page of its catch-up as pro
 - **A threshold of eight pages' bytes** missed slots of many small keys. It is now one page, of bytes or of records.
 - **Counting the candidate's differing buckets** never showed a long listing, since a laggard has few buckets.
 - **Skipping the listing broke a story of a narrow link.** A small slot that a request awaited had passed the large ones only because their listings took one more trip. Its catch-up now starts as awaited.
-- **The search did not catch three planted mistakes at first.** With one register, a patch always caught the laggard up, so hardly any path vouched. Its worlds now have copies that never end.
+- **The search did not catch three planted mistakes at first.** With one register, a patch always caught the laggard up, so hardly any path vouched. Its worlds now have copies that never end. In the simulator, one seed in five vouches.
 - By reading: proposals from before the start are found by their ballots, and a key's later state hides its earlier one. So they are chosen together. And a tombstone that the owner has swept cannot be found at all, so vouching does not begin while one may be unchosen.
 
 ## What is left

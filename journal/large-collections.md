@@ -1,0 +1,63 @@
+# Collections of 64 MiB
+
+## The problem
+
+A promo's million riders take 44 MB as a set of UUIDs, and [a collection](collections.md) could have 1 MiB. The format did not depend on that limit, but a dozen pieces of code went through all of a collection's parts.
+The aim was 100,000 admissions a second at a p99 of 10 ms, and no longer a failover.
+
+## The size of a leaf
+
+Random members hit another leaf each, so every admission ships one. With the old leaves of 4 KiB that would be 300 MB/s to each member, and with 512 bytes it is 42. So leaves no longer grow, and a million riders have about 116,000.
+
+| What went through all of them | Now |
+|---|---|
+| A split moved half the directory, a rank summed it, and each seal searched it | It has two levels, with *shelves* of up to 128 leaves |
+| Each search for packs of receipts | An entry says whether its part is a leaf, and a large set lists its other parts apart |
+| A takeover's patch named the parts to keep, up to 2,048 | Members remember their last 2,048 drops, and it names those. They need no ballots: a drop too many does nothing, and the parts' hash shows one too few |
+| A delete noted an undo for each leaf, and sorted their ids | It sets the shelves aside, and takes the ids from the table |
+| Replies that were made whole, and then found too long | They stop at the limit |
+| One dump | Pages |
+
+**A command may rewrite 16 MiB.** The index of a sorted set is in the order of hashes, so to trim half of one changes every leaf there. On a node of one core that took 0.8 s, was undone, and cost 286 slots their owner. It is now refused from the counts, in 1 ms.
+For the same reason the recipes remove at most 100 old members in a call. A script that must remove thousands runs out of steps, and so would every later one.
+
+## Exports and imports
+
+| Option | Verdict |
+|---|---|
+| Read the parts by their ids, until the reader has caught up with the writers | That is a snapshot, but a slow reader never ends. Not built. |
+| **Pages by hash, or by a list's position** | Each member that is there throughout comes once. Pages of different moments can add up to more than the limit, so an import takes twice that. |
+| Import by `SADD` and the like | A second import would keep the half that the first had left. |
+| **A flag in the root until the last page** | The collection refuses its commands meanwhile, and is absent to the next import. |
+
+A collection stays one line of the file. `bufio.Scanner` searches a line from its start after each read, which made a test of the longest line run for over ten minutes.
+
+## A new owner's directory
+
+It must read each leaf's first key, and sort those. These are single runs with a million members, in ms, on a busy machine. All of the sorted set's scores are equal, and its names share 29 bytes, which is the worst case for that sort.
+
+| | A set: first command; delete | The sorted set |
+|---|---|---|
+| A radix sort, eight bytes at a time | 32; 51 | 296; 150 |
+| **The first keys copied side by side**, and drops in reverse order | 38; 50 | 119; 78 |
+
+The delete without a look at the leaves came later, and was not timed by itself. With all of it, three nodes of one core held a sorted set of 1.27 million. After a kill it was read in 150 ms, and neither that nor its expiry moved another slot.
+
+**So a failover is longer**, by about 35 ms for a million riders. To end that, members would have to keep the directory as they take accepts. To build it across steps would spare only the shard's other keys.
+
+## The promo
+
+`scripts/figures.sh -d 9 promo`, on five nodes of four cores, with no steal. Each is one run.
+
+| | Offered | Answered | p50, ms | p99 |
+|---|--:|--:|--:|--:|
+| 4c03ad98 | 100,000 | 73,750 | 1,638 | 2,949 |
+| | 50,000 | all | 2.1 | 4.8 |
+| With fewer cache misses (caafcf61) | 100,000 | 99,579 | 9.8 | **57**, beside a profiler |
+| | 70,000 | all | 2.6 | 6.7 |
+| … and a node killed at 900,000 riders | 70,000 | all | 2.8 | 99; the longest wait was 332 |
+
+None failed, and no answer was wrong. **The p99 at 100,000 is missed.** One core runs the script, and its steps took 76% of it: 7.6 µs a rider, of which the script has 4.5 and the seal 1.2.
+
+In `BenchmarkPromo`, a rider took 6.4 and 5.7 µs at first. With each shelf's first prefix kept beside it, a guess within the shelf and a prefetch of the leaf, it took 5.8 and 5.4. With a list of where the table's runs of parts begin, 5.6 and 4.6.
+The next step is to overlap the misses of several operations, but the member is hidden in a script's arguments.
