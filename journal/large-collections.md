@@ -47,17 +47,19 @@ The delete without a look at the leaves came later, and was not timed by itself.
 
 ## The promo
 
-`scripts/figures.sh -d 9 promo`, on five nodes of four cores, with no steal. Each is one run.
+`scripts/figures.sh -d 9 promo`, on five nodes of four cores, with no steal unless it is given. Each is one run.
 
 | | Offered | Answered | p50, ms | p99 |
 |---|--:|--:|--:|--:|
 | 4c03ad98 | 100,000 | 73,750 | 1,638 | 2,949 |
 | | 50,000 | all | 2.1 | 4.8 |
-| With fewer cache misses (caafcf61) | 100,000 | 99,579 | 9.8 | **57**, beside a profiler |
+| With fewer cache misses (caafcf61) | 100,000 | 99,579 | 9.8 | 57 |
 | | 70,000 | all | 2.6 | 6.7 |
 | … and a node killed at 900,000 riders | 70,000 | all | 2.8 | 99; the longest wait was 332 |
+| A later build, on another machine, with 0, 0.9 and 2.2% of steal | 100,000 | 98,268; 93,100; 76,295 | 165; 121; 1,442 | 299; 741; 3,080 |
+| … and a node killed, with 1.3% | 100,000 | 86,860 | 799 | 2,359 |
 
-None failed, and no answer was wrong. **The p99 at 100,000 is missed.** One core runs the script, and its steps took 76% of it: 7.6 µs a rider, of which the script has 4.5 and the seal 1.2.
+None failed, and no answer was wrong. **The aim is missed: 100,000 is about all that the owner can do.** One core runs the script, and in the best run its steps took 76% of it: 7.6 µs a rider, of which the script has 4.5 and the seal 1.2.
 
 In `BenchmarkPromo`, a rider took 6.4 and 5.7 µs at first. With each shelf's first prefix kept beside it, a guess within the shelf and a prefetch of the leaf, it took 5.8 and 5.4. With a list of where the table's runs of parts begin, 5.6 and 4.6.
 The next step is to overlap the misses of several operations, but the member is hidden in a script's arguments.

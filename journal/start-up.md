@@ -38,7 +38,19 @@ A stripe's records touch about 1,300 pages, which the TLB holds, so the prefetch
 ## Result
 
 **The aim is missed.** In turn with ed15fc2, on four cores of a host whose load was near 60, a node listened after 5.5, 5.2 and 5.1 s, against 9.1, 7.5 and 6.9.
-It used 16 to 17 s of CPU against 23 to 30, and 130 MB more at its peak. It was not timed on a quiet machine.
+It used 16 to 17 s of CPU against 23 to 30, and 130 MB more at its peak.
+
+## On a quiet machine
+
+The file had 3 GB, after 14 s of writes with ids. Each pair was timed in turn.
+
+| Change | Without, s | With |
+|---|---|---|
+| The next batch is read during the sort, the extents' first blocks 64 at a time, and the sort prefetches (6ceb532a) | 4.04, 3.68, 3.69 | 3.59, 3.70, 3.68 |
+| In place of the first of those, **each shard loads at its own pace**, up to two batches ahead | 3.75, 3.32, 3.20 | 3.55, 3.07, 2.97 |
+
+I had taken the reads for the narrow place, since a fifth of the cores' time was idle. But that disk gave 8 GB/s. The shards were waiting for each other after every batch.
+**That is still just over the aim.** The work is 11 to 12 s of CPU, so only fewer records would bring much more.
 
 ## What is left
 
