@@ -90,13 +90,10 @@ const (
 	// Unbacked says that other files could take the room of which Narrow and Narrower tell. WantsRoom asks the receiver to secure it.
 	Unbacked
 	WantsRoom
-)
-
-const (
 	// Probe asks for a frame at once.
-	Probe Flags = 1 << 22
+	Probe
 	// Resting says that the sender would be content with rare heartbeats. If the receiver says so too, both send those.
-	Resting Flags = 1 << 23
+	Resting
 )
 
 // Has reports whether any of the given flags is set.
