@@ -81,7 +81,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [pair.md](pair.md) | On two cores one worker reads and the other writes; what else was tried for the cost of an operation | |
 | [commits.md](commits.md) | Who submits a commit | |
 | [other-loads.md](other-loads.md) | Long keys, larger values, leases, the Go client and a slow sync | |
-| [idle.md](idle.md) | What an idle node costs | |
+| [idle.md](idle.md) | What an idle node costs | [fleet.md](fleet.md) |
 | [client-sockets.md](client-sockets.md) | Event loops that sleep in Go's poller | [workers.md](workers.md) |
 | [peer-links.md](peer-links.md) | Links between nodes, and which goroutine drives the core | [workers.md](workers.md) |
 | [scheduling.md](scheduling.md) | Where the tail of latency comes from, and the profile | [workers.md](workers.md) |
@@ -101,7 +101,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [failover.md](failover.md) | The wait after a kill or a freeze | [takeover.md](takeover.md) |
 | [vouching.md](vouching.md) | Serving a slot whose majority needs a member that is behind | |
 | [takeover.md](takeover.md) | Fewer round trips in a takeover | [crews.md](crews.md) |
-| [crews.md](crews.md) | Slots that share members and an owner: one pre-vote, no survey, the thaw and large joins | |
+| [crews.md](crews.md) | Slots that share members and an owner: one pre-vote, no survey, the thaw and large joins | [fleet.md](fleet.md) |
+| [fleet.md](fleet.md) | Up to 300 nodes on one machine: resting links, probes, convoys and a cheaper first sweep | |
 | [heirs.md](heirs.md) | Keeping hot slots spread through a failure and a return | [zone-loss.md](zone-loss.md) |
 | [zone-loss.md](zone-loss.md) | Sharing a zone's slots evenly, in few runs | |
 | [timing.md](timing.md) | Late replies, slow refusals and one slow disk | [mechanisms.md](mechanisms.md), [cut-off.md](cut-off.md) |

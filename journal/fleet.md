@@ -1,0 +1,111 @@
+# Fifty to three hundred nodes on one machine
+
+## The problem
+
+Forty-five nodes that joined five on one core never settled, and nothing above 80 nodes had been run since the links were rebuilt. The guess was that work for each slot and heartbeats at rest were to blame.
+`scripts/fleet.sh` now runs those stories. Figures are single runs on a busy shared machine, unless stated. Its cores were up to twice as slow from one minute to the next, so only runs side by side compare.
+
+## The floor
+
+On four cores the join took 62 s of CPU in the 25 s around it. Handling messages was 4 s of that. The rest was wakings, heartbeats, timers and Go's scheduler.
+A move has about seven steps, and each costs ten nodes a waking and a sync, whether it is for one slot or a thousand. So **the number of batches counts, and not the number of slots**.
+
+## The crowded join
+
+Throwaway switches, five side by side, with 20 writes a second. "Never" is not within 75 s.
+
+| Switches | Healthy after | Longest write |
+|---|--:|--:|
+| No brisk heartbeats | Never | 5.4 s |
+| And no ticks finer than 50 ms | Never | 4.9 |
+| And heartbeats every 100 ms, and no look at the cgroup | Never | Over 10 |
+| And no node is benched | Never, but it kept moving | **1.2** |
+| Resting links, convoys and weights, as built below | Never, three times | 1.9 to 6.0 |
+| Those, with unlimited credit | Never | 6.8 |
+| And no limit on the moves toward five newcomers | **44 s** | 3.6 |
+| And toward all newcomers at once | Never; 922 writes failed | |
+
+So three rules that are right for a bad link were wrong for a short CPU.
+
+| Cause | Change | By itself |
+|---|---|---|
+| Idle newcomers were a majority of each founder's neighbours, and benched it | A neighbour counts by the slots that it shares | In the simulator's story, the founder is no longer benched |
+| Waits for a CPU looked like a queue, so credit fell to seven chores | Four times the node's own recent pause counts as part of the path | 600 slots move among throttled nodes in 17 simulated seconds; before these changes, in 64 |
+| They also looked like distance, and each new map woke all nodes | A round trip that they could explain is not recorded | Not timed |
+| Each step and lap visited every slot that waited to move | *Convoys*: the first slot of a course speaks for all, and a step follows messages, not a timer | From 11 to 6% of a founder's time |
+| Under load, slots moved one at a time | Up to 16 small ones start together | Not timed |
+
+[The bug's entry](bugs/crowded-joins-never-settle.md) has where that leaves it.
+
+## An idle node
+
+| 50 nodes, each change on top of the last | % of a core | Wakings a second |
+|---|--:|--:|
+| Before | 1.55 | 202 |
+| Links rest: a heartbeat and a tick every 200 ms | 1.36 | 193 |
+| Periodic chores share one beat | 0.95, 0.84, 0.99 | 131, 114, 122 |
+
+I had put three quarters down to heartbeats. But a dozen loops each had a timer of their own, and each waking brings Go's monitor thread and a spinning one with it.
+The beat is the process's own, since members that renewed their run records together would hold up a majority. What is left is flat. Its largest part, a tenth, is reading the cgroup's limits each second. **That is not yet nearly free.**
+
+## Probes
+
+Rare heartbeats must not make requests wait. So a neighbour that owes an answer is asked for a frame at once. In the simulator, a request finds a frozen idle owner's successor within 110 ms, where it took 194.
+
+| Tried | Result |
+|---|---|
+| Probe only for forwards and pre-votes | With a zone of 22 frozen, suspicions were spread from 60 to 260 ms, since each owner needed a hedge of its own. Accepts now count too. |
+| Rest and probe in clusters of any size | On a saturated network, five nodes failed 34 to 40% of reads in a failover, and 20 to 27% without. Rest alone gave 25 to 31%, and probes alone 24 to 30%. |
+| Suspect only if most other neighbours answer their probes | 31 to 40%. Kept, since it also finds the rest of a zone. |
+| Let a resting link's lag go by the wait for its heartbeat | That hid the majority's lag, so a busy owner was benched in 16 seeds of 16. Round trips now count, and lag ends the rest. |
+
+**So both are only for clusters of over 16.** A small one has a machine for each node, and loses nothing by steady heartbeats. A large one whose network is saturated from one moment to the next presumably pays that price.
+
+## A takeover
+
+`BenchmarkTakeover`, three runs side by side:
+
+| | Messages for a slot | Bytes | µs |
+|---|--:|--:|---|
+| Before | 17 | 323 | 13.2, 13.3, 14.4 |
+| `Adopt`: the first sweep is answered with its batch, says who owns, and needs no job | 12, or 10 if all match in time | 216 | 11.6, 13.5, 13.8 |
+| And a crew shares one list of members, and takeovers are prefetched | | 216 | 8.6, 10.9, 11.1 |
+
+**Prepares and promises still name single slots, and each is a record.** Encoding, sorting and decoding all messages is about a sixth of the profile, and no function but the prefetch has over 4%.
+The rest is each slot's campaign, tenure, vacancy and route, which a message for a set would leave. Only one ballot for a group would remove that.
+
+A peer's loss still visits the slots that it shares with this node, now at a tenth of a takeover's cost. To forget its answers lazily would put a check before every count of a quorum, for about 1 ms.
+
+## At full size
+
+32 cores, one run each, with 0 to 5% stolen unless stated. No operation failed.
+
+| | Aim | Seen | |
+|---|---|---|---|
+| `killed`; `frozen`: the longest wait | 20; 45 ms | 31; 54 | Missed |
+| 150 become 300 | 30 s; 500 ms | 11 s; 385 ms | Met. With 34% stolen, an earlier build took 21 s and 1,122 ms. |
+| Five become seven | 2 min; no p99 over 25 ms | 33 s; 27, 29 and 37 ms in three seconds of 36 | The second is missed |
+| A zone of 300 freezes | 200 ms | 274; that second's p99 was 140 | Missed |
+| All 300 reboot | 3 s | 3.9 s | Missed. The longest wait was 6.9 s, of which starting the processes took 4.3. |
+| 24 cores against 6 | 3.2 times | 3.8, with 10% stolen from the 24 | Met |
+| 80 nodes, routed; unrouted | 1.5; 2 times ed15fc2 | 0.9; 1.0, all with 20% stolen | Missed |
+
+### Eighty nodes
+
+With 8,192 callers an owner has 102 writes under way. In lock step they would share eight frames and five commits, and a write would cost what it does on 24 nodes with deep queues: 13 µs. It costs 45 or more, since nodes that share cores wake for a few writes each.
+No part is large: sending is a fifth to three tenths, and the engine's steps a sixth.
+
+| Tried | Routed | Unrouted |
+|---|---|---|
+| 80 nodes, with 20% stolen | 255,000 | 115,000 |
+| The same under `SCHED_BATCH`, so that a waking preempts nobody | 302,000 | 121,000 |
+| A turn only every 1 ms, with 8% stolen | 459,000 | 196,000 |
+| Every 2.5 ms, with 10 to 14% | 419,000 | 195,000 |
+
+Without steal, earlier builds did 490,000 and 205,000. So the gaps that [sparing.md](sparing.md) proposed come nowhere near the aim. Neither was kept: a policy for the scheduler is the operator's to choose.
+Cells of five would halve a node's links, but not its commits or its clients' packets, and were not built.
+
+## Left
+
+- When a zone of three is lost from a ring of 15, one surviving zone gets two thirds of its slots. It would be even if the slots whose heir is lost too all went to the member that is alone in its zone.
+- After a reboot of 66 nodes there were 2,500 refused campaigns, and then 1,900 hand-overs.
