@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/check/previous"
@@ -61,6 +62,7 @@ func TestANodeThatIsUpgradedBesideProtocol3Or4SaysSoAndCanGoBack(t *testing.T) {
 			grid := found(t, local.Options{Nodes: 3, Binary: old})
 			early, other := grid.Nodes[0], grid.Nodes[1]
 			plant(t, early)
+			plantTimed(t, early, "timed") // so that it has something to commit
 			must(t, early.Stop())
 			startOn(t, binary, early)
 			awaitLog(t, early, "an older release still runs on n2, n3")
@@ -69,6 +71,10 @@ func TestANodeThatIsUpgradedBesideProtocol3Or4SaysSoAndCanGoBack(t *testing.T) {
 			}
 			expect(t, plain, early.Addr, "SET k v", "ERR CLUSTERDOWN")
 			eventually(t, "the others serve", func() bool { return say(t, plain, other.Addr, "SET k v") == "OK" })
+			time.Sleep(time.Second) // Its first commit has now waited for as long as one on a stalled disk.
+			if out, _ := regrid(t, nil, "status", "--addr", early.Addr); regexp.MustCompile(`(?m)^n1 .*a commit takes`).MatchString(out) {
+				t.Errorf("the status blames its disk:\n%s", out)
+			}
 
 			restartOn(t, grid, early, old)
 			heal(t, grid)

@@ -72,6 +72,9 @@ func (d *nodeDisk) begin(payload []byte, keepFrom uint64) (begun bool) {
 		return false
 	}
 	defer d.unlock()
+	if d.Outdated() { // Commit will wait for the cluster, which is not the disk's time.
+		return false
+	}
 	d.startTiming()
 	d.workers.MayBlock(func() { begun = d.Begin(d.writer, payload, keepFrom) })
 	return begun
