@@ -54,5 +54,9 @@ These are [stated limits](../../docs/clients.md#listing-and-counting-keys). All 
 |---|---|
 | A redis-py asks all primaries in turn, and has yet to reach the last. | One redis-py asks the counter, and just then another asks only this node. |
 | A plain ioredis has left the counter. A cluster client scans its nodes in turn, and has yet to dial that one. | The cluster client's own connection to the counter has ended, and it has used no key since. |
+| A counter was frozen, and its part passed on. A client has read the list since, and keeps its connection to that node's cluster port. | The client has not read it, and has dropped the heir at an earlier restart. |
+| A client has asked the counter, which then dies. Before the map says so, it asks this node. | The counter died first, and the client has dropped it. |
+
+A second tester met the last two with an idle ioredis. The third lasts until the list is read again: let each node restart, and then freeze the counter for 3 s.
 
 **Tests.** "ioredis is told that it has lost a node" in `test/clients/node/scan.test.js`, `test_restarts.py`, and `TestClusterPortRefusesWhatCanBePartOfNoSum`.
