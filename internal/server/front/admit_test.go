@@ -112,8 +112,8 @@ func (r *rig) endFlood(flood *testClient, sent int) {
 			r.t.Fatalf("reply %d is %s", i, reply)
 		}
 	}
-	if errors := r.server.Stats().Errors; served > maxPipeline || errors["TRYAGAIN"] != uint64(sent-served) {
-		r.t.Errorf("%d of %d were served, and the errors were counted as %v", served, sent, errors)
+	if s := r.server.Stats(); served > maxPipeline || s.Errors["TRYAGAIN"] != uint64(sent-served) || s.Overloaded != uint64(sent-served) {
+		r.t.Errorf("%d of %d were served, and the errors were counted as %v, with %d for load", served, sent, s.Errors, s.Overloaded)
 	}
 }
 

@@ -90,6 +90,17 @@ func TestTransactionWithAnID(t *testing.T) {
 	startGuardRig(t, withUsers(t)).dial().converse("AUTH r -> OK\nMULTI -> OK\nGET k -> QUEUED\nONCE a:5 EXEC -> -NOPERM ...")
 }
 
+// A node that refuses for load may give its slots up.
+func TestOnlyRefusalsForLoadCountAsOverload(t *testing.T) {
+	for key, want := range map[string]uint64{"busy": 1, "full": 0} {
+		r := startGuardRig(t, Config{})
+		r.dial().converse("INCR " + key + " -> -ERR TRYAGAIN ...")
+		if got := r.server.Stats().Overloaded; got != want {
+			t.Errorf("%s counts %d times", key, got)
+		}
+	}
+}
+
 // At a bare CLUSTERDOWN or TRYAGAIN, stock clients send a whole pipeline again.
 func TestNoCommandGetsAnErrorThatClientsRetry(t *testing.T) {
 	r := startGuardRig(t, Config{})

@@ -145,7 +145,7 @@ func (h agentHost) Effort() cluster.Effort {
 	return cluster.Effort{
 		Busy:    h.poller.Busy() / time.Duration(h.node.config.Workers),
 		Calls:   stats.Reads.Count + stats.Writes.Count,
-		Refused: stats.Errors["TRYAGAIN"] - stats.OverRate,
+		Refused: stats.Overloaded,
 	}
 }
 

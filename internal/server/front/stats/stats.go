@@ -47,8 +47,8 @@ type Stats struct {
 	// Errors counts error replies by prefix, such as TRYAGAIN. The set of keys is
 	// fixed: any other prefix counts as ERR.
 	Errors map[string]uint64
-	// OverRate is the part of TRYAGAIN that kept users to their rates.
-	OverRate uint64
+	// Overloaded is the part of TRYAGAIN that came of load, and not of a user's rate, a key's state or the like.
+	Overloaded uint64
 	// Reads and Writes leave out REG.WAIT.
 	Reads, Writes Histogram
 	ByCommand     ByCommand
@@ -70,12 +70,12 @@ var ErrorPrefixes = [...]string{
 
 // Counters belong to one worker, so that counting needs no atomic operations.
 type Counters struct {
-	Commands, Messages, OverRate uint64
-	BytesRead, BytesSent         uint64
-	errors                       [len(ErrorPrefixes)]uint64
-	reads, writes                Histogram
-	ByCommand                    ByCommand
-	ByUser                       ByUser
+	Commands, Messages, Overloaded uint64
+	BytesRead, BytesSent           uint64
+	errors                         [len(ErrorPrefixes)]uint64
+	reads, writes                  Histogram
+	ByCommand                      ByCommand
+	ByUser                         ByUser
 }
 
 // CountErrors counts n replies to a user that are this error.
@@ -122,7 +122,7 @@ func (h *Histogram) add(other *Histogram) {
 // AddTo adds the counters to a sum, whose Errors must not be nil.
 func (c *Counters) AddTo(stats *Stats) {
 	stats.Commands += c.Commands
-	stats.OverRate += c.OverRate
+	stats.Overloaded += c.Overloaded
 	stats.Messages += c.Messages
 	stats.BytesRead += c.BytesRead
 	stats.BytesSent += c.BytesSent
