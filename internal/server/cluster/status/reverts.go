@@ -13,7 +13,7 @@ func (s *Status) renderReverts(out io.Writer, all bool) {
 	var sources []generation.Source
 	names := map[generation.Source][]string{}
 	for _, n := range s.Nodes {
-		if !n.Answers {
+		if !n.Answers || n.State == Joining { // One that waits to join has sent no report.
 			continue
 		}
 		if names[n.Generation] == nil {

@@ -177,7 +177,9 @@ func TestAWaitingNodeIsPending(t *testing.T) {
 	s := surveyOf(m, m)
 	s.Reports[1].Joining = []clustermap.Node{node(6), node(5)}
 	s.Reports[2].Joining = []clustermap.Node{node(6)}
-	expect(t, s, false, "Waiting to join: n6.")
+	if text := expect(t, s, false, "Waiting to join: n6."); strings.Contains(text, "n6: none") {
+		t.Errorf("it is said to miss reverts:\n%s", text)
+	}
 }
 
 func TestAThousandNodesFitOnAScreen(t *testing.T) {
