@@ -86,6 +86,26 @@ func (w *world) loseEvenlyOn(matches func(route) bool) (mend func()) {
 	return w.losePacketsOn(matches)
 }
 
+// expectBenchedUntil is for n[0], which must stay without its slot, and delay no request, until it is mended.
+func (w *world) expectBenchedUntil(mend func(), n []*process) {
+	reported := 0
+	for range 100 {
+		if !slices.ContainsFunc(n[1:], func(p *process) bool { return p.seen[0].serving }) {
+			w.failf("no other node owns its slot")
+		}
+		if reportsAsSlow(n[1], n[0]) {
+			reported++
+		}
+		w.expectWithin(10*time.Millisecond, history.OK, w.askOfEach(n[1], w.keys, increment)...)
+		w.runFor(100 * time.Millisecond)
+	}
+	if reported < 90 {
+		w.failf("it was reported as slow only %d%% of the time", reported)
+	}
+	mend()
+	w.awaitOwning(n[0], 1, 10*time.Second)
+}
+
 // It is stalled for just under half of the time, so how soon a spell of more comes is a matter of luck.
 func TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
@@ -93,14 +113,16 @@ func TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots(t *testing.T) {
 			tellOfOwnersSeeded(t, seed, nodes, func(w *world, n []*process) {
 				w.hum(n[1], 0, 1, 2)
 				w.runFor(time.Second)
-				w.repairs = append(w.repairs, w.losePacketsOn(func(r route) bool {
+				mend := w.losePacketsOn(func(r route) bool {
 					return seed%2 == 0 && r.from == n[0].machine || seed%2 == 1 && r.to == n[0].machine
-				}))
+				})
 				began := w.now
 				w.runUntil(time.Minute, 10*time.Millisecond, func() bool {
 					return reportsAsSlow(n[1], n[0]) && slices.ContainsFunc(n[1:], func(p *process) bool { return p.seen[0].serving })
 				})
 				took = w.now - began
+				w.runFor(100 * time.Millisecond)
+				w.expectBenchedUntil(mend, n)
 			})
 			return took
 		})
@@ -139,22 +161,7 @@ func TestAnOwnerThatAnswersLateLosesItsSlotsUntilItIsMended(t *testing.T) {
 					w.runFor(time.Second)
 					mend := harm(w, n[0])
 					w.runFor(2 * time.Second)
-					reported := 0
-					for range 100 {
-						if !slices.ContainsFunc(n[1:], func(p *process) bool { return p.seen[0].serving }) {
-							w.failf("no other node owns its slot")
-						}
-						if reportsAsSlow(n[1], n[0]) {
-							reported++
-						}
-						w.expectWithin(10*time.Millisecond, history.OK, w.askOfEach(n[1], w.keys, increment)...)
-						w.runFor(100 * time.Millisecond)
-					}
-					if reported < 90 {
-						w.failf("it was reported as slow only %d%% of the time", reported)
-					}
-					mend()
-					w.awaitOwning(n[0], 1, 10*time.Second)
+					w.expectBenchedUntil(mend, n)
 				})
 			})
 		}
