@@ -175,3 +175,12 @@ func TestWatchPrefixOutlastsAFreezeOfEachNodeButNotTheMajority(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The refusal before an upgrade is final, so a client would not try another node.
+func TestANodeWithoutAClusterDoesNotBlameAnUpgrade(t *testing.T) {
+	t.Parallel()
+	node := layOut(t, local.Options{Nodes: 1}).Nodes[0]
+	must(t, node.Start())
+	must(t, node.WaitListening(t.Context()))
+	listen(t, node).expect("PSUBSCRIBE zone:*", "CLUSTERDOWN")
+}

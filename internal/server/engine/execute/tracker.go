@@ -13,8 +13,8 @@ import (
 // This file notes which keys have lately changed under the prefixes that nodes follow. Forgetting any of that only costs a listing.
 
 const (
-	// mostTrackers bounds a node's.
-	mostTrackers = 1 << 19
+	// A node may have one tracker for so much of its memory for registers, within these bounds.
+	memoryPerTracker, leastTrackers, mostTrackers = 4 << 10, 1 << 15, 1 << 19
 	// trackerRest is the least time for which a change is remembered, and a tracker that no one reads is kept.
 	trackerRest = 5 * time.Second
 )
@@ -64,7 +64,7 @@ func (x *Executor) tracker(t *tenure, key []byte) *tracker {
 	if t.tracking != nil && t.tracking.byPrefix[string(key[1:])] != nil {
 		return t.tracking.byPrefix[string(key[1:])]
 	}
-	if x.trackers.visits.Len()*x.Limits.Shards >= mostTrackers {
+	if int64(x.trackers.visits.Len()*x.Limits.Shards) >= min(max(x.MemoryLimit/memoryPerTracker, leastTrackers), mostTrackers) {
 		return nil
 	}
 	if t.tracking == nil {

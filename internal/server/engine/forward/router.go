@@ -123,8 +123,7 @@ func (r *Router) Submit(req *Request, hash table.Hash) {
 	if !r.MayStand && req.Kind == Scan {
 		req.Key = nil
 	} else if !r.MayStand && isPrefix(req.Key) {
-		req.Reply = op.AppendText(req.Reply[:0], op.Error, prefix.NotYet)
-		r.complete(req, OK)
+		r.refusePrefix(req)
 		return
 	}
 	rt := r.route(req.Slot)
@@ -141,6 +140,16 @@ func (r *Router) Submit(req *Request, hash table.Hash) {
 	for _, part := range r.split(req) {
 		r.start(rt, part)
 	}
+}
+
+// refusePrefix is for a node that is not at release.V6. One without a map does not know its cluster's version yet.
+func (r *Router) refusePrefix(req *Request) {
+	if len(r.Placement(req.Slot)) == 0 {
+		r.complete(req, Unavailable)
+		return
+	}
+	req.Reply = op.AppendText(req.Reply[:0], op.Error, prefix.NotYet)
+	r.complete(req, OK)
 }
 
 func (r *Router) start(rt *route, req *Request) {

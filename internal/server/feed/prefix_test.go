@@ -1,0 +1,108 @@
+package feed
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/prefix"
+)
+
+// lateOwners have one key, in slot 0. They answer a watch only when it is taken back, as if its news were slow.
+type lateOwners struct {
+	hub *Hub
+
+	mu       sync.Mutex
+	version  uint64
+	requests int
+	held     map[string]*engine.Request
+}
+
+func newLateOwners() *lateOwners {
+	o := &lateOwners{version: 1, held: map[string]*engine.Request{}}
+	o.hub = New(o)
+	o.hub.SetLimit(1 << 30)
+	return o
+}
+
+func (o *lateOwners) Dispatch(_ []*poll.Socket, requests []*engine.Request) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.requests += len(requests)
+	for _, r := range requests {
+		name := fmt.Sprint(r.Slot, string(r.Key))
+		if earlier := o.held[name]; earlier != nil && r.Kind == engine.Watch {
+			delete(o.held, name)
+			o.answer(earlier)
+		}
+		if r.Hold > 0 {
+			o.held[name] = r
+		} else {
+			o.answer(r)
+		}
+	}
+}
+
+func (o *lateOwners) answer(r *engine.Request) {
+	var entries []byte
+	if r.Slot == 0 {
+		entries = prefix.AppendEntry(nil, []byte("k"), op.AppendText(op.AppendInt(op.AppendArray(nil, 2), int64(o.version)), op.Bulk, "v"))
+	}
+	r.Reply = prefix.AppendPage(nil, prefix.CursorOf(r.Op).Tracker == 0, prefix.Cursor{Tracker: 1, Since: o.version}, entries)
+	o.hub.Complete(r)
+}
+
+func (o *lateOwners) join(text string) *Watcher {
+	w := &Watcher{Inbox: new(Inbox), Patience: time.Second}
+	if !o.hub.JoinPrefix([]byte(text), w) {
+		return nil
+	}
+	time.Sleep(time.Second)
+	synctest.Wait()
+	return w
+}
+
+func TestANewWatcherOfAPrefixGetsNoOldCopyAndAnIdleOneCostsNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newLateOwners()
+		first := o.join("k")
+		time.Sleep(time.Minute)
+		if synctest.Wait(); o.requests != 2*engine.Slots {
+			t.Errorf("%d requests, where each slot needs a read and a watch", o.requests)
+		}
+		o.version++
+		second := o.join("k")
+		if e, _ := second.Next(); e.Stamp != o.version {
+			t.Errorf("a new watcher got %+v", e)
+		}
+		o.hub.Leave(first)
+		o.hub.Leave(second)
+		if synctest.Wait(); o.hub.Stats() != (Stats{}) || len(o.held) > 0 {
+			t.Errorf("%+v and %d watches are left", o.hub.Stats(), len(o.held))
+		}
+	})
+}
+
+// deaf never answers.
+type deaf struct{}
+
+func (deaf) Dispatch([]*poll.Socket, []*engine.Request) {}
+
+func TestPrefixesWithoutATagHaveALimitOfTheirOwn(t *testing.T) {
+	h := New(deaf{})
+	h.SetLimit(1 << 30)
+	joins := func(text string) bool { return h.JoinPrefix([]byte(text), &Watcher{Inbox: new(Inbox)}) }
+	for i := range MaxWide + 1 {
+		if joins(fmt.Sprint(i)) != (i < MaxWide) {
+			t.Fatalf("prefix %d", i)
+		}
+	}
+	if !joins("0") || !joins("{tag}") {
+		t.Error("it also holds for a prefix that is followed already, or has a tag")
+	}
+}
