@@ -232,6 +232,12 @@ func (f *fake) serve(conn net.Conn) {
 // exercise loads a fake until it has seen a breach, or that many commands and two
 // listings of each kind, and two rounds of each solo caller.
 func exercise(t *testing.T, f *fake, commands int64) Totals {
+	if testing.Short() {
+		if f.bug != nil || f.exportBug != nil {
+			t.Skip("under the race detector a planted bug takes minutes to show, and the lawful server has the same callers")
+		}
+		commands /= 10
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
