@@ -69,7 +69,7 @@ With no follower, `bench spread` on one node answered 260, 251 and 255 thousand 
 | The simulator | Only its own checks: runs that end before the upgrade, recoveries that lose writes, and limits so small that a follower's read shut the verdict's out. |
 
 In the simulator, what a follower holds after a whole round must fit the key's history as a read during that round would, and it must reach each key's last state by itself.
-Four planted mistakes were each caught within 30 seeds, and two more by stories. The simulator runs the owner and the view. The feed's passes and patience have only unit tests and tests on real nodes.
+Four planted mistakes were each caught within 40 seeds, and two more by stories. The simulator runs the owner and the view. The feed's passes and patience have only unit tests and tests on real nodes.
 
 ## Scans
 
