@@ -17,7 +17,7 @@ The rule that was chosen is in [docs/safety.md](../docs/safety.md#several-keys).
 
 Ordinary faults seldom tear anything, since a frame arrives whole. That is why runs of tears exist. With the rule, 8,500 seeds with tags and 4,500 of tears have passed.
 All 21 planted mistakes are caught. One was not caught by 1,500 seeds of tears: a piece that counts as firm once it is chosen, though its bundle is not. Members answer a
-batch as a whole, so probably no seed chooses half of a bundle. It is planted in `Book.InDoubt`, where the package's own test sees it. Nothing would notice if `execute` left that call out.
+batch as a whole, so probably no seed chooses half of a bundle. It is planted in `Book.InDoubt`, where the package's own test sees it, and in `execute`'s call, whose story has members acknowledge half of a batch.
 
 ## Three designs
 
@@ -116,7 +116,13 @@ Setting a large collection aside copies it in one step. Sharing its parts, as a 
 - **A receipt is a change.** A transaction with an id that only reads must still join the keys that are not firm, or its saved reply can show a write that was lost. Found by reading; it is now a planted mistake.
 - **A hot key stopped the tidying.** The queue waited until its first key had no undo that must stay, which a key in every bundle always has. The benchmark's bytes were too good, 117 for 140, and that went unnoticed until the code was read again.
 
-## Left as it is
+## Expiries that are taken back
 
-- Members forget an old tenure's clock once no head names it. If a take-back then restores a term of that tenure, it ends as after a reboot of all members. Undos would have to hold moments too. This is argued, and was not seen.
-- An expiry of format 5 that is taken back counts down from its stored time again. Also argued.
+Members forgot a tenure's clock once no head named it, so a restored lease began again. An expiry of format 5 counts from its proposal, and so did the same.
+
+- **Undos count as names.** The table reports each that comes or goes, since it alone sees drafts and whole sets go. Looking through a key's parts at each accept would cost a hot key all its packs.
+  An undo gives no mark: while the file is loaded there is no date yet, and a mark at zero would end leases early.
+- **An undo restates a format-5 head**, as a write would, and says when. Members take a mark from that, and store it. Converting the key by a proposal of its own would have needed no new field. But a countdown that
+  may have missed an outage must stay in format 5, or the member that has run on can no longer date it. Each member dates such a take-back by its own mark, since the new owner may have none.
+- **A cut had the same gap**, for the states that it sets aside. Its owner now forgets no tenure meanwhile.
+- **Loading forgot tenures too.** The flag that ends the loading was set by the first record. A file that has turned over lists all tenures before their states, so with four or more a restart lost their losses and anchors.

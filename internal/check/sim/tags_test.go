@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/joint"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -94,6 +97,37 @@ func TestATornTransactionIsTakenBackWithItsExpiry(t *testing.T) {
 		if back := w.owner().core.Stats().TakenBack; back != 1 || left != 49 {
 			w.failf("%d keys were taken back, and the first has %d s left", back, left)
 		}
+	})
+}
+
+// acknowledgeThrough has members that have met a gap say that they have stored all up to a key's state. That
+// must be true. The protocol allows such an answer, though a member of today says nothing.
+func (w *world) acknowledgeThrough(name string) {
+	var seq uint64
+	w.owner().core.Report(func(r *engine.SlotReport) { seq = r.Registers.Get([]byte("u" + name)).FirstBallot().Seq })
+	lose := w.net.sieve
+	w.net.sieve = func(frame []byte) []byte {
+		return rewrite(lose(frame), func(message []byte) []byte {
+			r := wire.NewReader(message)
+			if e := msg.ReadEnvelope(&r); e.Kind == msg.KindAccepted && r.Uvarint() == 0 {
+				return append(binary.AppendUvarint(e.Append(nil), seq), r.Rest()...)
+			}
+			return message
+		})
+	}
+}
+
+// The first piece is chosen, and its bundle is not.
+func TestACopyOfAChosenPieceGoesWithItsTornBundle(t *testing.T) {
+	tell(t, 3, 0, func(w *world) {
+		w.loseAccepts("usecond")
+		w.begin("first", engine.Write, onEach(addOne, "first", "second"))
+		w.acknowledgeThrough("first")
+		w.begin("shows the gap", engine.Write, addOne)
+		w.begin("first", engine.Write, op.Op{Code: op.Joint, Number: int64(joint.Copy), Places: []byte{0, 1}, Keys: wire.AppendBytes(nil, []byte("copy"))})
+		w.replaceOwner()
+		w.expectValues(`["" "" ""]`, "first", "second", "copy")
+		w.expectTakenBack(2)
 	})
 }
 

@@ -80,19 +80,27 @@ func (w *world) newSieve() func(frame []byte) []byte {
 // sieveOf returns one that also loses all that would catch a member up.
 func sieveOf(lost func(accept []byte) bool) func(frame []byte) []byte {
 	return func(frame []byte) []byte {
-		kept := slices.Clone(frame[:min(link.FramePrefix, len(frame))])
-		for r := wire.NewReader(frame[len(kept):]); r.Len() > 0; {
-			message := r.Bytes()
+		return rewrite(frame, func(message []byte) []byte {
 			switch msg.ReadEnvelope(new(wire.NewReader(message))).Kind {
 			case msg.KindSweep, msg.KindRepair, msg.KindOffer:
-				continue
+				return nil
 			case msg.KindAccept:
 				if lost(message) {
-					continue
+					return nil
 				}
 			}
+			return message
+		})
+	}
+}
+
+// rewrite replaces each message of a frame, or with nil drops it.
+func rewrite(frame []byte, replace func(message []byte) []byte) []byte {
+	kept := slices.Clone(frame[:min(link.FramePrefix, len(frame))])
+	for r := wire.NewReader(frame[len(kept):]); r.Len() > 0; {
+		if message := replace(r.Bytes()); message != nil {
 			kept = wire.AppendBytes(kept, message)
 		}
-		return kept
 	}
+	return kept
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 )
 
 // Leader is a tenure as a slot's owner.
@@ -28,6 +29,9 @@ type Slot struct {
 	Registers *table.Slot
 	// MustGo reports whether a part would be found in a state that has no more use for it.
 	MustGo func(data []byte) bool
+	// Restate returns a timed record's head. One of a format before 6 counts from its proposal, so it is written
+	// anew as of now, and comes with that moment. It may be nil if no state is timed.
+	Restate func(held table.Record) ([]byte, moment.Moment)
 }
 
 // Book is what an owner knows of the undos in one slot. While there are none it needs no book.
@@ -158,6 +162,9 @@ func (b *Book) addUndo(c *table.Change, held table.Record, bundle table.Ballot, 
 	u.bundle, u.pieces, u.settled, u.before.Removed = bundle, pieces, b.settled, true
 	if held.Live() {
 		held.Describe(&u.before)
+	}
+	if held.Timed() {
+		u.before.Head, u.restated = b.Restate(held)
 	}
 	for _, part := range c.Add {
 		u.added = append(u.added, part.ID)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -23,6 +24,8 @@ type undo struct {
 	dropped []table.Part
 	// before is the earlier state without its parts.
 	before table.Change
+	// restated, unless it is zero, is the moment as of which that head has been restated; see Slot.Restate.
+	restated moment.Moment
 }
 
 func (u *undo) append(dst []byte) []byte {
@@ -36,7 +39,11 @@ func (u *undo) append(dst []byte) []byte {
 		return dst
 	}
 	dst = wire.AppendBool(wire.AppendBytes(dst, u.before.Head), u.before.Timed)
-	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(u.before.Receipts)), uint64(u.before.ReceiptBytes))
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(u.before.Receipts)), uint64(u.before.ReceiptBytes))
+	if u.restated.IsZero() {
+		return dst
+	}
+	return u.restated.Append(dst)
 }
 
 // readUndo shares the part's bytes. Those have passed the checksum of a frame or a commit, and the hash of their state.
@@ -47,13 +54,42 @@ func readUndo(data []byte) (u undo) {
 	for range r.Count() {
 		u.dropped = append(u.dropped, table.Part{ID: table.ReadBallot(&r), Data: r.Bytes()})
 	}
+	u.readBefore(&r)
+	return u
+}
+
+func (u *undo) readBefore(r *wire.Reader) {
 	if c := &u.before; r.Len() == 0 {
 		c.Removed = true
 	} else {
 		c.Head, c.Timed, c.Receipts, c.ReceiptBytes = r.Bytes(), r.Bool(), r.Uint32(), r.Uint32()
 	}
-	return u
+	if r.Len() > 0 {
+		u.restated = moment.Read(r)
+	}
 }
+
+// Undone returns the head that an undo would bring back, if that is timed, and any moment as of which it was restated.
+// Members call it for each undo, so it allocates nothing.
+func Undone(data []byte) (timedHead []byte, restated moment.Moment) {
+	r := wire.NewReader(data[1:])
+	skipBundle(&r)
+	for range 2 { // retired and added
+		for range r.Count() {
+			table.ReadBallot(&r)
+		}
+	}
+	for range r.Count() {
+		_, _ = table.ReadBallot(&r), r.Bytes()
+	}
+	var u undo
+	if u.readBefore(&r); u.before.Timed {
+		timedHead = u.before.Head
+	}
+	return timedHead, u.restated
+}
+
+func skipBundle(r *wire.Reader) { _, _, _ = table.ReadBallot(r), r.Uint32(), table.ReadBallot(r) }
 
 // Retired returns the parts that a state has only for the sake of an undo, if this part is one. All are older than it.
 func Retired(part table.Part) []table.Ballot {
@@ -61,7 +97,7 @@ func Retired(part table.Part) []table.Ballot {
 		return nil
 	}
 	r := wire.NewReader(part.Data[1:])
-	_, _, _ = table.ReadBallot(&r), r.Uint32(), table.ReadBallot(&r)
+	skipBundle(&r)
 	return table.ReadBallots(&r, nil)
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/engine/dating"
 	"github.com/regrid/regrid/internal/server/engine/elect"
 	"github.com/regrid/regrid/internal/server/engine/execute"
@@ -73,7 +74,7 @@ func New(cfg Config, shared *Shared, shard int) *Node {
 	n.paxos = paxos.NewNode(links.Self(), &links.Peers, paxos.Limits{Page: page, FetchPages: limits.FetchPages, Calm: limits.Calm}, random)
 	n.paxos.Table.BucketRecords = limits.BucketRecords
 	n.paxos.HasValue, n.paxos.Elapsed, n.paxos.Origin = register.HasValue, register.Elapsed, register.Origin
-	n.paxos.Moments, n.paxos.Boot = register.Moments, uint32(cfg.Boot)|1
+	n.paxos.Moments, n.paxos.Undone, n.paxos.Boot = register.Moments, bundle.Undone, uint32(cfg.Boot)|1
 	n.paxos.SetSeries(shard)
 	n.paxos.Promises = links.Promises()
 	n.disk = persist.New(shared.File, n.paxos, clock, limits)

@@ -58,12 +58,17 @@ func (s *Slot) dateOf(c *table.Change, held table.Record, how arrival) table.Whe
 	when.Served++
 	if how == copied {
 		when = when.Before(c.Age)
+	} else if len(c.Add) > 0 {
+		s.dateUndo(c, when)
 	}
 	if !c.Timed {
 		return when
 	}
 	latest, _ := s.momentsOf(true, c.Head)
 	if latest.IsZero() {
+		if how != copied {
+			when = s.dateTakeBack(c, when)
+		}
 		return s.dateByPredecessor(c, held, how, when)
 	}
 	s.dates.Prune(latest)
@@ -74,9 +79,14 @@ func (s *Slot) dateOf(c *table.Change, held table.Record, how arrival) table.Whe
 // dateOwn is dateOf for this node's own proposal.
 func (s *Slot) dateOwn(c *table.Change) table.When {
 	when := s.When()
+	if len(c.Add) > 0 {
+		s.dateUndo(c, table.When{Stored: when.Stored, Exact: true})
+	}
 	latest, _ := s.momentsOf(c.Timed, c.Head)
 	if when.Exact = latest.IsZero() || !c.SameEnd; !latest.IsZero() {
 		s.dates.Prune(latest)
+	} else if c.Timed {
+		return s.dateTakeBack(c, when)
 	}
 	return when
 }
@@ -94,6 +104,10 @@ func (s *Slot) noteDate(c *table.Change, held table.Record, when table.When) {
 	if !c.Timed && !held.Timed() {
 		return
 	}
+	// This comes first, since the change's undo has yet to be counted. In the file, more of a tenure's states may follow.
+	if s.node.started {
+		s.dates.Shrink()
+	}
 	before := s.dates.Bytes()
 	if c.Timed {
 		s.holdMoments(c, when)
@@ -104,9 +118,6 @@ func (s *Slot) noteDate(c *table.Change, held table.Record, when table.When) {
 		s.dates.Release(prior)
 	}
 	s.node.Table.Charge(s.dates.Bytes() - before)
-	if s.node.started { // In the file, more of a tenure's states may follow.
-		s.dates.Shrink()
-	}
 }
 
 func (s *Slot) holdMoments(c *table.Change, when table.When) {

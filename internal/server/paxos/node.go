@@ -54,8 +54,9 @@ type Node struct {
 	SystemSlotRoom int64
 	// HasValue, if it is set, tells from a register's head whether the state has a value.
 	HasValue func(head []byte) bool
-	// Moments, Elapsed and Origin may be nil.
+	// Moments, Undone, Elapsed and Origin may be nil.
 	Moments moment.Finder
+	Undone  func(undo []byte) (timedHead []byte, restated moment.Moment)
 	Elapsed table.Elapsed
 	Origin  table.Origin
 	// Automatic is the operator's standing word on old disks.
@@ -132,6 +133,9 @@ func (n *Node) add(id uint16) *Slot {
 	}
 	s := n.sent.takeSlot(len(n.known))
 	s.node, s.id, s.registers = n, id, n.Table.NewSlot()
+	if n.Undone != nil {
+		s.registers.WatchUndos(s.countUndo)
+	}
 	n.slots[id], n.known = s, append(n.known, s)
 	s.matchCrew()
 	return s

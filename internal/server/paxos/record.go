@@ -154,7 +154,7 @@ func (d *Record) Skip(r *wire.Reader) (slot uint16) {
 // Restore applies a record from the disk. Call it for each, oldest first, and then Start.
 func (n *Node) Restore(d *Record) error {
 	s, c := n.open(d.Slot), &d.change
-	n.Output.Events, n.started = n.Output.Events[:0], true
+	n.Output.Events = n.Output.Events[:0]
 	switch d.kind {
 	case recordChange:
 		return s.put(s.registers.Find(c.Key, d.Hash), c, n.restoreDate(d.date))
@@ -190,7 +190,7 @@ var errMissingParts = errors.New("a register lacks parts of its state")
 // Start ends the loading. A disk that is known to be old counts in no slot until it
 // is trusted there again. An error means that the disk is damaged.
 func (n *Node) Start(old bool) error {
-	n.Output.Events = n.Output.Events[:0]
+	n.Output.Events, n.started = n.Output.Events[:0], true
 	for _, s := range n.known {
 		if err := s.start(old); err != nil {
 			return err

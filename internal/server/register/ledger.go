@@ -143,13 +143,17 @@ func (l *ledger) read(h *head, served time.Duration) bool {
 		toFences.read(&r)
 		l.tail = r.Rest()
 	}
-	l.origin = l.packs.latest
-	if _, first, _ := l.tail.first(); first != nil {
-		l.origin = first.time()
-	}
+	l.findOrigin()
 	if h.flags&hasHorizon != 0 {
 		l.horizon = l.origin - toHorizon
 	}
 	l.fences = toFences.from(l.origin)
 	return r.Err() == nil
+}
+
+func (l *ledger) findOrigin() {
+	l.origin = l.packs.latest
+	if _, first, _ := l.tail.first(); first != nil {
+		l.origin = first.time()
+	}
 }

@@ -97,6 +97,17 @@ func (h *head) readOldTimed(encoded []byte) bool {
 	return Timed(encoded) && encoded[0]&hasMore != hasMore && h.readStored(encoded)
 }
 
+// Restate returns a head with such an expiry as a write would leave it now, but with a term even if there is no room.
+func Restate(s Stored, env Env) []byte {
+	var h head
+	var l ledger
+	if env.OldExpiries, env.NoRoom = false, 0; !h.read(&s, &env) || !l.read(&h, 0) {
+		return s.Head
+	}
+	l.findOrigin() // Formats 1 and 2 had none.
+	return h.append(nil, &l)
+}
+
 // Elapsed is a table.Elapsed.
 func Elapsed(earlier, later []byte) (_ time.Duration, ok bool) {
 	var a, b head

@@ -39,7 +39,7 @@ func (s *Slot) ForkDraft(key []byte) {
 	defer s.reweigh(s.table.Bytes)
 	if held := s.Parts(s.Get(key)); held != nil {
 		s.DraftParts().fork(held)
-		s.undos.countAll(held, 1)
+		s.countUndos(held, 1)
 	}
 }
 

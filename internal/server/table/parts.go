@@ -218,7 +218,7 @@ func (s *Slot) changeParts(place uint32, c *Change, foreign bool) uint32 {
 	parts = s.partsAt(place)
 	for _, part := range c.Add {
 		if part.IsUndo() {
-			s.addUndo(parts, part.ID, c.Key)
+			s.addUndo(parts, part, c.Key)
 		}
 		parts.add(part)
 	}
@@ -238,7 +238,7 @@ func (s *Slot) freeParts(place uint32) {
 	if parts == nil {
 		return
 	}
-	s.undos.countAll(parts, -1)
+	s.countUndos(parts, -1)
 	for _, l := range parts.leaves(new([1]leaf)) {
 		for _, e := range l {
 			parts.release(e)

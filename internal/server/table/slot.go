@@ -26,6 +26,8 @@ type Slot struct {
 	graves []uint32
 	draft  *Draft
 	undos  *undos
+	// undoWatcher may be nil.
+	undoWatcher func(undo []byte, sign int)
 }
 
 // Bytes returns the slot's part of Table.Bytes.
@@ -297,7 +299,9 @@ func (s *Slot) Clear() {
 	}
 	s.setGraves(nil)
 	t.delist(s)
+	watcher := s.undoWatcher
 	*s = t.NewSlot()
+	s.undoWatcher = watcher
 }
 
 // Whole reports whether every register has just the parts that its head names.

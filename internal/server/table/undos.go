@@ -28,31 +28,39 @@ func (p undoPlace) id() Ballot { return Ballot{p.epoch, p.seq} }
 // fewUndos is as many as most slots have at a time.
 const fewUndos = 14
 
+// WatchUndos has a function told of each undo that a state or the draft gains, and with -1 of each that it loses.
+func (s *Slot) WatchUndos(watcher func(undo []byte, sign int)) { s.undoWatcher = watcher }
+
 // addUndo precedes the adding of one to a set.
-func (s *Slot) addUndo(parts *Parts, id Ballot, key []byte) {
+func (s *Slot) addUndo(parts *Parts, undo Part, key []byte) {
 	if s.undos == nil {
 		s.undos = new(undos)
 		s.undos.list = s.undos.room[:0]
 	}
 	u := s.undos
-	if _, had := parts.find(id); !had {
-		u.list, u.held = append(u.list, undoPlace{id.Seq, id.Epoch, uint32(PositionOf(key))}), u.held+1
+	if _, had := parts.find(undo.ID); !had {
+		u.list = append(u.list, undoPlace{undo.ID.Seq, undo.ID.Epoch, uint32(PositionOf(key))})
+		s.countUndo(undo, 1)
 	}
 }
 
-// count notes that one more set has a part, or with -1 that one fewer has.
-func (u *undos) count(part Part, sign int) {
+// countUndo notes that one more set has a part, or with -1 that one fewer has.
+func (s *Slot) countUndo(part Part, sign int) {
 	if !part.IsUndo() {
 		return
 	}
+	u := s.undos
 	if u.held += sign; u.held == 0 {
 		u.list = u.room[:0]
 	}
+	if s.undoWatcher != nil {
+		s.undoWatcher(part.Data, sign)
+	}
 }
 
-func (u *undos) countAll(parts *Parts, sign int) {
-	if u.any() {
-		parts.DescendOthers(LastID, func(part Part) bool { u.count(part, sign); return u.held > 0 })
+func (s *Slot) countUndos(parts *Parts, sign int) {
+	if s.undos.any() {
+		parts.DescendOthers(LastID, func(part Part) bool { s.countUndo(part, sign); return s.undos.any() })
 	}
 }
 
@@ -101,7 +109,7 @@ func (s *Slot) dropUndos(parts *Parts, dropped []Ballot) {
 	}
 	for i, id := range dropped {
 		if data, _ := parts.Get(id); i == 0 || dropped[i-1] != id {
-			s.undos.count(Part{id, data}, -1)
+			s.countUndo(Part{id, data}, -1)
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 
 func TestASlotListsExactlyTheUndosOfItsStates(t *testing.T) {
 	random, s := rand.New(rand.NewPCG(1, 0)), (&Table{BucketRecords: 2}).NewSlot()
+	watched := 0
+	s.WatchUndos(func(_ []byte, sign int) { watched += sign })
 	for step := range uint64(20_000) {
 		key := random.Uint64N(3)
 		c := Change{Key: []byte{byte(key)}, Head: []byte{1}, Removed: random.IntN(5) == 0}
@@ -31,6 +33,11 @@ func TestASlotListsExactlyTheUndosOfItsStates(t *testing.T) {
 			t.Fatalf("the list has grown to %d", len(s.undos.list))
 		} else if step%2000 < 1000 {
 			compareUndos(t, &s)
+		}
+		if step%4000 == 3999 {
+			if s.Clear(); watched != 0 {
+				t.Fatalf("the watcher counts %d in an empty slot", watched)
+			}
 		}
 	}
 }

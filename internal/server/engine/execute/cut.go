@@ -94,6 +94,7 @@ func (x *Executor) beginCut(t *tenure) (id uint64) {
 	}
 	id = 1 + x.Random.Uint64N(op.MaxRestoredVersion)
 	t.cuts = append(t.cuts, &cut{id, x.Clock.Now, x.Node.Table.NewSlot()})
+	t.leader.Slot().Dates().Pin(true) // What is set aside may be the last to name a tenure.
 	return id
 }
 
@@ -109,6 +110,7 @@ func (x *Executor) endCuts(t *tenure, ends func(*cut) bool) {
 		return ended
 	})
 	if len(t.cuts) == 0 {
+		t.leader.Slot().Dates().Pin(false)
 		x.cuts.tenures = slices.DeleteFunc(x.cuts.tenures, func(listed *tenure) bool { return listed == t })
 	}
 }

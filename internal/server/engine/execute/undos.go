@@ -9,6 +9,8 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 )
 
 // This file keeps a bundle.Book for each slot that has undos, and clears those away. A key's next write does
@@ -34,8 +36,16 @@ type visit struct {
 	due    time.Duration
 }
 
-func bundleSlot(l *paxos.Leader) bundle.Slot {
-	return bundle.Slot{Leader: l, Registers: l.Slot().Registers(), MustGo: register.IsPack}
+func (x *Executor) bundleSlot(l *paxos.Leader) bundle.Slot {
+	restate := func(held table.Record) ([]byte, moment.Moment) {
+		s := l.Slot()
+		if !s.OldTimed(held) {
+			return held.Head(), moment.Moment{}
+		}
+		env := x.env(l)
+		return register.Restate(x.stored(s, held.Key(), held), env), env.Now
+	}
+	return bundle.Slot{Leader: l, Registers: l.Slot().Registers(), MustGo: register.IsPack, Restate: restate}
 }
 
 // mend begins a tenure, by taking back any bundle that its takeover has torn.
@@ -44,7 +54,7 @@ func (x *Executor) mend(t *tenure) {
 		return
 	}
 	before := t.leader.Seq()
-	if t.book = bundle.TakeOver(bundleSlot(t.leader)); t.book != nil {
+	if t.book = bundle.TakeOver(x.bundleSlot(t.leader)); t.book != nil {
 		x.planVisit(t)
 	}
 	t.firmFrom = t.leader.Seq()
@@ -56,7 +66,7 @@ func (x *Executor) planVisit(t *tenure) { x.undos.visits.Push(visit{t.leader, x.
 func (x *Executor) beginBundle(t *tenure) {
 	u := &x.undos
 	if t.book == nil {
-		t.book = bundle.New(bundleSlot(t.leader))
+		t.book = bundle.New(x.bundleSlot(t.leader))
 		x.planVisit(t)
 	}
 	if !t.crowded && t.book.Backlog()+int(t.pieces) > mostWithUndos {

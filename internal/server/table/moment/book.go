@@ -11,14 +11,15 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// Book is what a member knows of the clocks of one slot's tenures. It has an entry for each that a state still names.
+// Book is what a member knows of the clocks of one slot's tenures. It has an entry for each that a state or an undo still names.
 // All that it holds are lower bounds on ages, which stay true whoever tells them and however late.
 type Book struct {
 	// newest lies in the slot itself, since nearly every write needs it. The earlier are in the order of their epochs.
 	newest  tenure
 	earlier []tenure
 	// named counts the tenures that some state names.
-	named int32
+	named  int32
+	pinned bool
 }
 
 // tenureBytes is about what one takes of Go's heap, with its anchor and the slack of its list.
@@ -73,16 +74,28 @@ func (b *Book) Prefetch() { prefetch.Value(&b.newest) }
 
 // Hold counts a state that names a moment, which had come by the given date. It reports whether its age is known exactly.
 func (b *Book) Hold(m Moment, when table.When) (exact bool) {
-	t := b.open(m.Epoch)
-	if t.states++; t.states == 1 {
-		b.named++
-	}
+	t := b.name(m.Epoch)
 	t.learn(mark{m.Reading, when.Stored - m.Reading, when.Exact})
 	_, exact = t.date(m.Reading, when.Stored)
 	return exact
 }
 
-// Release undoes the count of Hold, unless the moment is zero.
+// Keep is Hold for a moment that comes with no date, and may be zero.
+func (b *Book) Keep(m Moment) {
+	if !m.IsZero() {
+		b.name(m.Epoch)
+	}
+}
+
+func (b *Book) name(epoch uint32) *tenure {
+	t := b.open(epoch)
+	if t.states++; t.states == 1 {
+		b.named++
+	}
+	return t
+}
+
+// Release undoes the count of Hold or Keep, unless the moment is zero.
 func (b *Book) Release(m Moment) {
 	if m.IsZero() {
 		return
@@ -93,9 +106,12 @@ func (b *Book) Release(m Moment) {
 	}
 }
 
+// Pin says whether tenures are kept though nothing names them.
+func (b *Book) Pin(pinned bool) { b.pinned = pinned }
+
 // Shrink gives back the room of the earlier tenures that no state names, once they are most.
 func (b *Book) Shrink() {
-	if len(b.earlier) > 2*int(b.named)+1 {
+	if len(b.earlier) > 2*int(b.named)+1 && !b.pinned {
 		b.earlier = append([]tenure(nil), slices.DeleteFunc(b.earlier, unnamed)...)
 	}
 }
@@ -104,7 +120,7 @@ func unnamed(t tenure) bool { return t.states == 0 }
 
 // Prune forgets the earlier tenures that no state names, before the first state of a new one is held.
 func (b *Book) Prune(next Moment) {
-	if b.find(next.Epoch) == nil {
+	if b.find(next.Epoch) == nil && !b.pinned {
 		b.earlier = slices.DeleteFunc(b.earlier, unnamed)
 	}
 }
