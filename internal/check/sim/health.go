@@ -126,7 +126,7 @@ func (w *world) ownerAilment(owner *process, running []*process) (err error) {
 // awaitHealth does not count a congestion or a narrow route as mended while frames still wait in its queue.
 func (w *world) awaitHealth() {
 	drained := func() bool {
-		return (w.net.frameCost > 0 || w.now >= w.net.busyUntil) && (len(w.net.byteCost) > 0 || w.now >= w.net.narrowUntil)
+		return (w.net.frameCost > 0 || w.now >= w.net.busyUntil) && (len(w.net.byteCost) > 0 || w.now >= w.net.narrowUntil) && w.now >= w.net.closingUntil
 	}
 	if !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return drained() && w.ailment() == nil }) {
 		w.stuck(w.ailment())

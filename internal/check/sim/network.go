@@ -63,6 +63,8 @@ type network struct {
 	lossDue map[route]float64
 	// narrowUntil is when the last frame that was sent on such a route arrives.
 	narrowUntil time.Duration
+	// closingUntil is when the last end of a link arrives that a fault has held up. Until then a node may have no way to its peer.
+	closingUntil time.Duration
 	// frameCost, unless zero, is the time that each frame takes at a bottleneck which
 	// all routes share, and which is taken until busyUntil.
 	frameCost, busyUntil time.Duration
@@ -208,6 +210,9 @@ func (n *network) transmit(e *end, data packet) {
 	}
 	if e.lastArrival-n.now > slowFrame {
 		n.noteAbsence(e.lastArrival)
+		if data.frame == nil {
+			n.closingUntil = max(n.closingUntil, e.lastArrival)
+		}
 	}
 	n.after(e.lastArrival-n.now, func() { n.arrive(e, data) })
 }
