@@ -44,9 +44,19 @@ At most once rests on each register's stored horizon, so nodes may disagree on t
 
 - An owner had worked out when each slot's receipts were due, and would have kept them for the old window. A shorter one now has it look again.
 - An export says up to which date ids may have run: a quarter of the window ahead. After a change from 1 h to 1 s, an id dated 14 minutes ahead would have run again after an import.
-  The map now keeps the old bound as a time of day, so it lapses by itself. Keeping the longest window for good would be simpler, but every import after a day-long window would wait six hours.
+  The old bound is now kept as a time of day, so it lapses by itself. Keeping the longest window for good would be simpler, but every import after a day-long window would wait six hours.
 
-The command could have waited for every node, as a safer `resume --automatic` does. But [one is always down](absent-nodes.md). A node that hears late of a shorter window, and has run operations, raises the bound itself.
+At first each node went by its own map. One that had been cut off could own slots before its next gossip, and drop receipts that the longer window promised. And one that heard late of a shorter window had to raise the map's bound itself, and could die first.
+
+| Option | Verdict |
+|---|---|
+| Wait for every node | [One is always down](absent-nodes.md). |
+| Send the window in every frame | An owner would hear of it from its majority. But a whole group that is cut off serves on, and nothing stores for how long. |
+| Drop no receipt after a cut until a gossip has succeeded | The other node may be behind too, and the bound is not helped. |
+| **Keep the window and the bound in each slot's header** | Chosen; the others were only argued. Whoever takes a slot over has both. |
+
+The map counts the changes, and an owner whose header has fewer proposes a new one. The command waits until that is chosen in every slot. A header that has skipped a change allows for the longest window that there has been.
+An export took the median of the slots' bounds, which would hide a late slot. It now takes the highest, less what that slot's clock is ahead of the median.
 
 ## Checked
 
@@ -54,7 +64,7 @@ The command could have waited for every node, as a safer `resume --automatic` do
 |---|---|
 | Five worlds of the search, with two volumes from the moment of the change | 0.66 million states. In all, nodes believe in three replicas, which is never the safer. |
 | One such volume, and another from any moment | 3.1 million states, once. A world with two campaigns, a reboot and an empty disk did not end in 200 s. |
-| 20,000 seeds with `--settings` | No wrong answer. Seed 5006309 makes no progress, but has one replica, and did the same before. Of 100 seeds, 27 end a growth. |
+| 20,000 seeds with `--settings` | No wrong answer. Seed 5006309 made no progress, as before: lost packets held the end of a dead link up for a second beyond the healing, so the node had no way to the owner. The simulator now waits for such an end. Of 100 seeds, 27 end a growth. |
 | Eight planted mistakes | All caught. Two for the lost third were not at first: the search still counted that disk as bad after the growth, and the story let its successor tell the old disks. |
 | `regrid chaos` on six nodes and two shared cores, while a script changed both settings | Two runs, 231 faults, 126,000 commands checked, no breach. The first, with emptied disks, was not whole a minute after a storm: slots waited for `regrid resume`, which no node logged as carried out. The machine was overloaded, and the run gives a command 3 s. It was not traced further. The second had no emptied disks. |
 
@@ -64,6 +74,4 @@ At rest it took 2.4 and 1.2 s. From 5 to 1,000 nodes in three zones, a growth ma
 ## What is left
 
 - A `resume` from copied disks can leave a slot with two members for a moment, and the map does not note that. Snapshots of both from that moment would serve after a growth that asked for no word.
-- A node that was cut off goes by the old window until its next gossip. If it owns slots by then, it can drop receipts that a longer window promises, and their ids get `IDEXPIRED`.
-  If it dies just after hearing of a shorter one, it has not raised the exports' bound.
 - `regrid chaos` has no fault of its own for this, since its storms are planned for one number of replicas.

@@ -69,7 +69,7 @@ func (c *configureCmd) Run(ctx context.Context) error {
 		}
 	}
 	if len(lacking) > 0 {
-		fmt.Printf("not stored by %s: each keeps its settings until it is in touch again, and for a few seconds more\n", strings.Join(lacking, ", "))
+		fmt.Printf("not stored by %s: each hears of the change when it is in touch again\n", strings.Join(lacking, ", "))
 	}
 	if settings.Replicas == 0 {
 		return nil

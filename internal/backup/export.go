@@ -48,9 +48,7 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progres
 	if err := eachSlot(ctx, readers, 1, e.noteFloor); err != nil {
 		return Contents{}, err
 	}
-	// The median, since one wrong clock must not hold up an import.
-	slices.Sort(e.latestIDs[:])
-	contents.LatestID = e.latestIDs[keyslot.Count/2]
+	contents.LatestID = latestID(e.floors[:])
 	end := &line{Registers: &contents.Registers, HighestVersion: contents.HighestVersion, LatestID: contents.LatestID}
 	if err := e.file.write(end.sealed(), nil); err != nil {
 		return Contents{}, err
@@ -63,9 +61,9 @@ type exporter struct {
 	progress Progress
 	slots    atomic.Int64 // those scanned so far
 
-	readers   *semaphore.Weighted
-	file      output
-	latestIDs [keyslot.Count]int64
+	readers *semaphore.Weighted
+	file    output
+	floors  [keyslot.Count]floor
 }
 
 // output takes lines from many goroutines.
@@ -164,7 +162,7 @@ func (e *exporter) noteFloor(ctx context.Context, slot int) error {
 	e.file.mu.Lock()
 	defer e.file.mu.Unlock()
 	e.file.contents.HighestVersion = max(e.file.contents.HighestVersion, floor.version)
-	e.latestIDs[slot] = floor.latestID
+	e.floors[slot] = floor
 	return err
 }
 

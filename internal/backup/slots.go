@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -52,6 +54,16 @@ type floor struct {
 
 // window returns the retry window, a quarter of which an id may be dated ahead.
 func (f floor) window() time.Duration { return 4 * time.Duration(f.latestID-f.now) * time.Millisecond }
+
+// latestID returns that of all slots, which differ if one has been late to get a shorter retry window. What
+// a clock is ahead of the median does not count, since one wrong clock must not hold up an import.
+func latestID(floors []floor) (latest int64) {
+	slices.SortFunc(floors, func(a, b floor) int { return cmp.Compare(a.now, b.now) })
+	for _, f := range floors {
+		latest = max(latest, f.latestID-max(f.now-floors[len(floors)/2].now, 0))
+	}
+	return latest
+}
 
 func floorOf(ctx context.Context, c *client.Client, slot int) (f floor, _ error) {
 	reply, err := c.Query(ctx, "REG.FLOOR", slotKeys()[slot], "IDS")

@@ -164,3 +164,16 @@ func TestTheRetryWindowChangesAndNoIDRunsTwice(t *testing.T) {
 	insist(t, addr, fare, "IDEXPIRED")
 	insist(t, addr, "GET fare", "1")
 }
+
+func TestNoRetryWindowIsPromisedWhileASlotMayLackIt(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 2}, "--replicas", "1")
+	withoutMap := grid.Nodes[1]
+	if ownerAddrs(t, withoutMap)[0] == withoutMap.Addr {
+		withoutMap = grid.Nodes[0]
+	}
+	withoutMap.Kill()
+	expectRefusal(t, grid, "slots may keep the old retry window", "configure", "--retry-window", "1h")
+	heal(t, grid)
+	operate(t, grid, "configure", "--retry-window", "1h")
+}

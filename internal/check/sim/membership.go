@@ -125,7 +125,7 @@ func (w *world) brief(p *process) {
 		p.core.SetTiers(w.tier)
 		if p.revision = w.set.Number; w.set.Replicas != 0 {
 			p.core.SetReplicas(p.believedReplicas())
-			p.core.SetRetryWindow(w.retryWindow(), 0)
+			p.core.SetRetryWindow(w.retryWindow(), w.set.WindowChanges)
 		}
 		p.core.SetAutomatic(w.profile.automatic)
 		p.core.SetRoster(slices.Clone(w.ids))

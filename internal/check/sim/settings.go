@@ -61,6 +61,7 @@ func (w *world) setWindow(window time.Duration) {
 		return
 	}
 	w.logf("the retry window is %v", window)
+	w.set.WindowChanges = engine.WindowChanges{Count: w.set.WindowChanges.Count + 1, Longest: longWindow}
 	w.set.RetryWindow, w.lengthened = window, w.now+longestNews
 	w.spread()
 }

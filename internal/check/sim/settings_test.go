@@ -92,7 +92,7 @@ func TestASlotThatHasYetToGrowServesAfterAPowerCut(t *testing.T) {
 func TestNoChangeOfTheWindowLetsAnIDRunAgain(t *testing.T) {
 	tellWith(t, 3, 0, func(p *profile) { p.window = time.Second }, func(w *world) {
 		w.beginSettings()
-		fare := op.Op{ID: op.ID{Lane: 1, Time: epoch.Add(w.now).UnixMicro(), Form: op.Plain}, Code: op.Add, Shape: op.VerdictNumber, Number: 1}
+		fare := w.fareDated(0)
 		for i, window := range []time.Duration{longWindow, longWindow, time.Second, longWindow} {
 			w.setWindow(window)
 			w.runFor(10 * time.Second)
@@ -103,6 +103,47 @@ func TestNoChangeOfTheWindowLetsAnIDRunAgain(t *testing.T) {
 			if errors.Is(reply.Err(), op.IDExpired) != (i >= 2) || i < 2 && reply.Items[2].Int != 1 {
 				w.failf("%w: after %d changes of the window, a repeat gets %+v", ErrUnsafe, i, reply)
 			}
+		}
+	})
+}
+
+// setWindowPast changes the window while only the owner hears of it, and has another node take over.
+func (w *world) setWindowPast(window time.Duration) {
+	owner := w.owner()
+	owner.input(func() { owner.core.SetRetryWindow(window, engine.WindowChanges{Count: 1, Longest: w.profile.window}) })
+	w.runFor(3 * oneWay)
+	w.replaceOwner()
+}
+
+func (w *world) fareDated(ahead time.Duration) op.Op {
+	return op.Op{ID: op.ID{Lane: 1, Time: epoch.Add(w.now + ahead).UnixMicro(), Form: op.Plain}, Code: op.Add, Shape: op.VerdictNumber, Number: 1}
+}
+
+func TestAnOwnerThatHasNotHeardOfALongerWindowKeepsItsReceipts(t *testing.T) {
+	tellWith(t, 3, 0, func(p *profile) { p.window = time.Second }, func(w *world) {
+		w.setWindowPast(longWindow)
+		fare := w.fareDated(0)
+		for range 2 {
+			if reply := w.tryIn(0, w.owner(), "fare", engine.WriteOnce, fare); reply.Err() != nil || reply.Items[2].Int != 1 {
+				w.failf("%w: within the window, the id gets %+v", ErrUnsafe, reply)
+			}
+			w.runFor(10 * time.Second)
+		}
+	})
+}
+
+func TestAnExportCoversTheIDsOfAnOwnerThatHearsLateOfAShorterWindow(t *testing.T) {
+	tellWith(t, 3, 0, func(p *profile) { p.window = longWindow }, func(w *world) {
+		fare := w.fareDated(longWindow / 4)
+		w.doIn(0, w.owner(), "fare", engine.WriteOnce, fare)
+		w.setWindowPast(time.Second)
+		w.runFor(time.Minute)
+		if err := w.tryIn(0, w.owner(), "tip", engine.WriteOnce, w.fareDated(longWindow/4)).Err(); !errors.Is(err, op.IDAhead) {
+			w.failf("%w: the next owner goes by the old window", ErrUnsafe)
+		}
+		bound := w.doIn(0, w.owner(), "fare", engine.Read, op.Op{Code: op.Get, Shape: op.FloorAndIDs}).Items[2].Int
+		if beyond := bound - fare.ID.Time/1000; beyond < 0 || beyond > 1000 {
+			w.failf("%w: an export's bound is %d ms after the id", ErrUnsafe, beyond)
 		}
 	})
 }

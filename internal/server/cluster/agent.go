@@ -46,8 +46,6 @@ type Agent struct {
 	unvetted atomic.Bool
 	// allBound is set once this process knows that no node with which it may link can run the previous release.
 	allBound atomic.Bool
-	// latestID is the latest date of an id that this process may have run under a longer retry window.
-	latestID atomic.Int64
 
 	contacts contacts
 	board    board
@@ -57,35 +55,33 @@ type Agent struct {
 	topology topologyCache
 	sums     sums
 
-	surveys   chan struct{} // one for each survey under way
-	news      chan struct{} // there is something to tell the neighbours
-	review    chan struct{} // the map may no longer describe this node
-	rebased   chan struct{} // the map has changed in more than its overrides
-	unsaved   chan struct{} // the identity may have news for the disk
-	reshaped  chan struct{} // clients have been shown a new Topology
-	shortened chan struct{} // latestID has risen
-	offers    chan offer
-	edits     chan edit
+	surveys  chan struct{} // one for each survey under way
+	news     chan struct{} // there is something to tell the neighbours
+	review   chan struct{} // the map may no longer describe this node
+	rebased  chan struct{} // the map has changed in more than its overrides
+	unsaved  chan struct{} // the identity may have news for the disk
+	reshaped chan struct{} // clients have been shown a new Topology
+	offers   chan offer
+	edits    chan edit
 }
 
 // New returns an Agent that does nothing until Run.
 func New(config Config, file *identity.File, node Node) *Agent {
 	a := &Agent{
-		config:    config,
-		self:      config.describe(file.NodeID()),
-		started:   time.Now(),
-		file:      file,
-		node:      node,
-		peers:     control.NewClient(node.DialControl),
-		surveys:   make(chan struct{}, maxSurveys),
-		news:      make(chan struct{}, 1),
-		review:    make(chan struct{}, 1),
-		rebased:   make(chan struct{}, 1),
-		unsaved:   make(chan struct{}, 1),
-		reshaped:  make(chan struct{}, 1),
-		shortened: make(chan struct{}, 1),
-		offers:    make(chan offer, maxOffers),
-		edits:     make(chan edit, clustermap.MaxNodes),
+		config:   config,
+		self:     config.describe(file.NodeID()),
+		started:  time.Now(),
+		file:     file,
+		node:     node,
+		peers:    control.NewClient(node.DialControl),
+		surveys:  make(chan struct{}, maxSurveys),
+		news:     make(chan struct{}, 1),
+		review:   make(chan struct{}, 1),
+		rebased:  make(chan struct{}, 1),
+		unsaved:  make(chan struct{}, 1),
+		reshaped: make(chan struct{}, 1),
+		offers:   make(chan offer, maxOffers),
+		edits:    make(chan edit, clustermap.MaxNodes),
 	}
 	a.local, a.admin = a.peerHandlers(), a.adminHandlers()
 	a.restarted = a.Founded()
@@ -111,7 +107,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error { return control.Serve(ctx, a.node.ControlListener(), a.local, a.config.Log) })
 	group.Go(func() error { return a.belong(ctx) })
 	for _, loop := range []func(context.Context){
-		a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.standAsideIfWeak, a.raiseIfOutdated, a.keepSeniority, a.coverIDs,
+		a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.standAsideIfWeak, a.raiseIfOutdated, a.keepSeniority,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
@@ -210,16 +206,13 @@ func (a *Agent) advise(before *identity.Record) {
 			core.SetTiers(now.Map.Tier)
 		}
 		if rebased {
-			core.SetRetryWindow(now.Map.RetryWindow, now.Map.IDsUpTo)
+			core.SetRetryWindow(now.Map.RetryWindow, now.Map.WindowChanges)
 			core.SetReplicas(now.Map.Assured())
 			core.SetAutomatic(now.Map.Automatic())
 			core.SetRoster(roster)
 			core.SetSuccessors(now.Map.Successors())
 		}
 	})
-	if before.Map != nil && now.Map.RetryWindow < before.Map.RetryWindow {
-		a.leaveWindow(before.Map.RetryWindow)
-	}
 }
 
 // adopt makes m the current map if it is newer, and spreads it. The first map

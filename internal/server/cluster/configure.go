@@ -7,9 +7,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
-	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/shard"
-	"github.com/regrid/regrid/internal/wait"
 )
 
 // Settings are what the operator may change of those that init has set. A zero leaves one as it is.
@@ -26,14 +23,13 @@ func (a *Agent) configure(ctx context.Context, s Settings) (lacking []string, er
 		return nil, errNotFounded
 	}
 	doubt, inDoubt := a.survey(ctx).GrowthDoubt()
-	until := timeOfDay(a.stats()).Add(storeTimeout)
 	err = a.edit(ctx, func(d *clustermap.Editor) (err error) {
 		trial := *d
 		if s.Replicas != 0 {
 			err = trial.SetReplicas(s.Replicas, s.NoOldSnapshots)
 		}
 		if s.RetryWindow != 0 {
-			err = errors.Join(err, trial.SetRetryWindow(s.RetryWindow, until))
+			err = errors.Join(err, trial.SetRetryWindow(s.RetryWindow))
 		}
 		if err == nil && s.Replicas != 0 && inDoubt && trial.Growing() && !trial.Growth.Vouched {
 			err = fmt.Errorf("%s %s", doubt.What, doubt.Action)
@@ -46,39 +42,9 @@ func (a *Agent) configure(ctx context.Context, s Settings) (lacking []string, er
 	if err != nil {
 		return nil, err
 	}
-	return a.storeEverywhere(ctx, a.currentMap()), nil
-}
-
-func (a *Agent) stats() (stats engine.Stats) {
-	a.node.Do(func(core *shard.Set) { stats = core.Stats() })
-	return stats
-}
-
-// timeOfDay is that of most nodes, by which ids are judged.
-func timeOfDay(stats engine.Stats) time.Time { return time.Now().Add(-stats.Skew) }
-
-// leaveWindow is for a core that has just been given a shorter retry window. If it has heard of that
-// late, it may have run ids that are dated later than the map allows for.
-func (a *Agent) leaveWindow(longer time.Duration) {
-	if stats := a.stats(); stats.Operations > 0 {
-		a.latestID.Store(max(a.latestID.Load(), clustermap.LatestID(longer, timeOfDay(stats))))
-		wait.Signal(a.shortened)
+	m := a.currentMap()
+	if lacking = a.storeEverywhere(ctx, m); s.RetryWindow != 0 {
+		err = a.awaitWindow(ctx, m.WindowChanges.Count)
 	}
-}
-
-// coverIDs has the map allow for those ids, so that none runs again after an export and an import.
-func (a *Agent) coverIDs(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-a.shortened:
-		}
-		for a.currentMap().IDsUpTo < a.latestID.Load() && wait.For(ctx, firstRetry) {
-			_ = a.edit(ctx, func(d *clustermap.Editor) error { // The map shows whether it took effect.
-				d.CoverIDs(a.latestID.Load())
-				return nil
-			})
-		}
-	}
+	return lacking, err
 }

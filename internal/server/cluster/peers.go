@@ -50,6 +50,7 @@ const (
 	inspectCall   peerMethod[slotset.Set, inspection]             = "inspect"
 	allowCall     peerMethod[allowance, None]                     = "allow"
 	growthCall    peerMethod[uint64, growth.Answer]               = "growth"
+	windowCall    peerMethod[uint32, slotset.Set]                 = "window"
 	storeCall     peerMethod[*clustermap.Map, None]               = "store"
 )
 
@@ -78,6 +79,7 @@ func (a *Agent) peerHandlers() control.Handlers {
 	inspectCall.handle(a, h, a.answerInspection)
 	allowCall.handle(a, h, a.allow)
 	growthCall.handle(a, h, a.answerGrowth)
+	windowCall.handle(a, h, a.answerWindow)
 	storeCall.handle(a, h, a.store)
 	return h
 }

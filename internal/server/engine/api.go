@@ -41,6 +41,8 @@ type (
 	Naming     = quorum.Naming
 	Automatic  = paxos.Automatic
 	Tier       = elect.Tier
+
+	WindowChanges = execute.WindowChanges
 )
 
 const (
@@ -186,6 +188,8 @@ type SlotReport struct {
 	Moving bool
 	// Shedding is set while former members, which Members lacks, could count again after a crash.
 	Shedding bool
+	// WindowChange is a change of the retry window that every later owner will know of.
+	WindowChange uint32
 	// Operations counts those run in this tenure.
 	Operations uint64
 	Members    []MemberReport

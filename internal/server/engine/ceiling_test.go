@@ -99,7 +99,7 @@ func lacksRoom(reply []byte) bool { return op.IsFault(reply, op.MemoryFull, op.D
 
 func (f *flood) setLimits() {
 	for i, n := range f.nodes {
-		n.SetRetryWindow(floodWindow, 0)
+		n.SetRetryWindow(floodWindow, WindowChanges{})
 		if !f.ofDisk && i == f.small {
 			n.SetMemory(Memory{Full: floodLimit, Brim: floodLimit / 7 * 8})
 		}
@@ -293,7 +293,7 @@ func TestOneLaneEmptiesAFullNodeWithoutRunningAnIDTwice(t *testing.T) {
 	f := newFlood(t, 1)
 	longWindow := func() {
 		for _, n := range f.nodes {
-			n.SetRetryWindow(time.Hour, 0)
+			n.SetRetryWindow(time.Hour, WindowChanges{})
 		}
 	}
 	longWindow()

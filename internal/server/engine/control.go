@@ -40,14 +40,10 @@ func (n *Node) SetVersion(version release.Version) {
 	}
 }
 
-// SetRetryWindow sets the served time for which receipts are kept, and the latest date of an id that ran under a longer one.
-func (n *Node) SetRetryWindow(window time.Duration, idsUpTo int64) {
-	if window < n.executor.RetryWindow {
-		for _, s := range n.paxos.Known() {
-			n.executor.TidySoon(s.ID())
-		}
-	}
-	n.executor.RetryWindow, n.executor.IDsUpTo = window, idsUpTo
+// SetRetryWindow sets the served time for which receipts are kept. A slot that has had as many changes keeps its own.
+func (n *Node) SetRetryWindow(window time.Duration, changes WindowChanges) {
+	n.executor.SetRetryWindow(window, changes)
+	n.dispatch()
 }
 
 // SetReplicas says how many members the cluster gives a slot if it has the nodes.

@@ -95,7 +95,7 @@ func New(cfg Config, shared *Shared, shard int) *Node {
 		Clock: clock, Limits: limits, Random: random, Reservations: &shared.reservations,
 	})
 	n.balancer.Operations = n.executor.Operations
-	n.executor.RetryWindow = cfg.RetryWindow
+	n.executor.SetRetryWindow(cfg.RetryWindow, WindowChanges{})
 	n.SetMemory(Memory{})
 	n.SetVersion(cfg.Version)
 	return n

@@ -144,4 +144,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 		report.Moving = h.Joint() || report.Shedding || len(wanted) > 0 && !h.Is(wanted)
 		report.Operations = n.executor.Operations(s.ID())
 	}
+	if report.Serving && l.HeaderChosen() && l.Swept() {
+		report.WindowChange = h.Window.Change
+	}
 }

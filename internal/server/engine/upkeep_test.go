@@ -23,7 +23,7 @@ type stream struct {
 func newStream(t *testing.T, slots int, window time.Duration) *stream {
 	s := &stream{slotRig: newSlotRig(t), slots: slots}
 	for _, n := range s.nodes {
-		n.SetRetryWindow(window, 0)
+		n.SetRetryWindow(window, WindowChanges{})
 		n.cfg.Limits.TidyRecords = 16 // Far less than the writes need.
 	}
 	s.foundMore(uint16(slots))

@@ -90,6 +90,9 @@ func (r *Register) appendClosed(reply []byte, id op.ID) []byte {
 // latestID returns the latest time that an id may have now.
 func (e *Env) latestID() int64 { return min(e.Wall+e.MayLag+e.Window.Microseconds()/4, maxIDTime) }
 
+// LatestEverRun returns the latest time of an id that may have run, under this window or an earlier one.
+func (e *Env) LatestEverRun() int64 { return max(e.latestID(), e.IDsUpTo) }
+
 // now returns the time by which receipts go. That is the earliest that it may be, since a fence or a horizon
 // in the future shuts out right ids. But a slow clock must not fill the memory, so the latest counts once room is short.
 func (l *ledger) now(env *Env) int64 {

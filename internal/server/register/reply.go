@@ -54,7 +54,7 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 		return op.AppendInt(reply, int64(r.stamp()))
 	case op.FloorAndIDs:
 		reply = op.AppendInt(op.AppendArray(reply, 4), int64(r.env.BaseVersion))
-		reply = op.AppendInt(op.AppendInt(reply, r.env.BaseHorizon/1000), max(r.env.latestID(), r.env.IDsUpTo)/1000+1)
+		reply = op.AppendInt(op.AppendInt(reply, r.env.BaseHorizon/1000), r.env.LatestEverRun()/1000+1)
 		return op.AppendInt(reply, r.env.Wall/1000)
 	case op.Floor:
 		return op.AppendInt(reply, int64(r.env.BaseVersion))

@@ -42,9 +42,9 @@ func (s *Set) SetVersion(v release.Version) {
 	s.each(func(e *engine.Node) { e.SetVersion(v) })
 }
 
-// SetRetryWindow sets the served time for which receipts are kept, and the latest date of an id that ran under a longer one.
-func (s *Set) SetRetryWindow(window time.Duration, idsUpTo int64) {
-	s.each(func(e *engine.Node) { e.SetRetryWindow(window, idsUpTo) })
+// SetRetryWindow sets the served time for which receipts are kept. A slot that has had as many changes keeps its own.
+func (s *Set) SetRetryWindow(window time.Duration, changes engine.WindowChanges) {
+	s.each(func(e *engine.Node) { e.SetRetryWindow(window, changes) })
 }
 
 // SetReplicas says how many members the cluster gives a slot.

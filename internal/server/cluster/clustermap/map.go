@@ -57,8 +57,8 @@ type Contents struct {
 	Nodes       []Node        `json:"nodes"`
 	// Growth is set until every slot has as many members as Replicas has risen to. It needs release.V6.
 	Growth Growth `json:"growth,omitzero"`
-	// IDsUpTo is the latest date of an id that may have run under a longer RetryWindow, in Unix microseconds. It needs release.V6.
-	IDsUpTo int64 `json:"idsUpTo,omitempty"`
+	// WindowChanges is zero until RetryWindow has changed. It needs release.V6.
+	WindowChanges engine.WindowChanges `json:"windowChanges,omitzero"`
 	// These say who serves unasked after reboots; see Automatic. Only release 4 read Strict, but maps still have it.
 	AutoResume bool `json:"autoResume,omitempty"`
 	Strict     bool `json:"strict,omitempty"`

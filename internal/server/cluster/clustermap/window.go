@@ -15,23 +15,15 @@ func ValidateWindow(window time.Duration) error {
 	return nil
 }
 
-// SetRetryWindow changes the window. Nodes may use the present one until the given time of day.
-func (d *Editor) SetRetryWindow(window time.Duration, until time.Time) error {
+// SetRetryWindow changes the window. Each slot follows when its owner hears of that.
+func (d *Editor) SetRetryWindow(window time.Duration) error {
 	if err := ValidateWindow(window); err != nil || window == d.RetryWindow {
 		return err
 	}
 	if d.Version() < release.V6 {
 		return ErrUpgrading
 	}
-	if window < d.RetryWindow {
-		d.CoverIDs(LatestID(d.RetryWindow, until))
-	}
-	d.RetryWindow = window
+	d.WindowChanges.Count++
+	d.WindowChanges.Longest, d.RetryWindow = max(d.WindowChanges.Longest, d.RetryWindow), window
 	return nil
 }
-
-// CoverIDs notes that ids may have run which are dated up to a time, in Unix microseconds.
-func (d *Editor) CoverIDs(latest int64) { d.IDsUpTo = max(d.IDsUpTo, latest) }
-
-// LatestID returns the latest date of an id that a window lets run at some time, in Unix microseconds.
-func LatestID(window time.Duration, at time.Time) int64 { return at.Add(window / 4).UnixMicro() }

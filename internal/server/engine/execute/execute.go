@@ -47,10 +47,6 @@ type Stats struct{ Operations, Deferred, Rounds, TakenBack uint64 }
 // Executor is the owner's side of requests.
 type Executor struct {
 	Parts
-	// RetryWindow is the served time for which receipts are kept.
-	RetryWindow time.Duration
-	// IDsUpTo is register.Env.IDsUpTo.
-	IDsUpTo int64
 	// MemoryLimit is the table's size from which growth is refused.
 	MemoryLimit int64
 	// Window is limit.Memory.Window.
@@ -60,6 +56,10 @@ type Executor struct {
 	// Others is what the node's other engines use of those limits.
 	Others Use
 	Stats  Stats
+
+	// retryWindow and windowChanges are the cluster map's; see window.go.
+	retryWindow   time.Duration
+	windowChanges WindowChanges
 
 	oldExpiries bool
 	// wantsRoomUntil is for WantsRoom.
@@ -142,6 +142,7 @@ func (x *Executor) Handle(e *paxos.Event) {
 		*t = tenure{leader: e.Leader, tidyAt: timing.Never}
 		x.tidyAfter(t, tidyLap)
 		x.mend(t)
+		x.storeWindow(t)
 	}
 	if t.leader != e.Leader {
 		return

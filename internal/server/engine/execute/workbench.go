@@ -163,7 +163,7 @@ func (x *Executor) stored(s *paxos.Slot, key []byte, r table.Record) register.St
 func (x *Executor) env(l *paxos.Leader) register.Env {
 	h, env := l.Slot().Header(), x.timeOfDay()
 	x.tidier.awaitsClocks = x.tidier.awaitsClocks || env.ClocksDisagree()
-	env.Window, env.IDsUpTo, env.Lanes, env.ReceiptShare = x.RetryWindow, x.IDsUpTo, &x.bench.lanes, x.receiptShare()
+	env.Window, env.IDsUpTo, env.Lanes, env.ReceiptShare = x.windowOf(h), h.Window.IDsUpTo, &x.bench.lanes, x.receiptShare()
 	env.BaseVersion, env.BaseHorizon, env.BaseFence, env.Outage = h.Version, h.Horizon, h.Fence, h.Outage
 	env.Now, env.Dates, env.OldExpiries = moment.Moment{Epoch: l.Epoch(), Reading: x.Node.Date.Stored}, l.Slot().Dates(), x.oldExpiries
 	env.Fullness, env.NoRoom = x.fullness(l)

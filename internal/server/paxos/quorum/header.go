@@ -87,11 +87,26 @@ type Bases struct {
 	// Outage is the last ballot before all members were down together, so that none can date a state up to it.
 	// It has nothing to do with removals, and is also zero before release.V5.
 	Outage table.Ballot
+	// Window has nothing to do with them either. It is zero until the cluster's has changed, which needs release.V6.
+	Window Window
+}
+
+// Window is the retry window by which a slot's owners go.
+type Window struct {
+	// Change counts the cluster's changes up to this one.
+	Change uint32
+	// Length is in nanoseconds.
+	Length int64
+	// IDsUpTo is the latest date of an id that may have run under an earlier window, in Unix microseconds.
+	IDsUpTo int64
 }
 
 // Max returns the least bases that cover both.
 func (b Bases) Max(other Bases) Bases {
-	return Bases{max(b.Version, other.Version), max(b.Horizon, other.Horizon), max(b.Fence, other.Fence), b.Outage.Max(other.Outage)}
+	if b.Window.Change < other.Window.Change {
+		b.Window = other.Window
+	}
+	return Bases{max(b.Version, other.Version), max(b.Horizon, other.Horizon), max(b.Fence, other.Fence), b.Outage.Max(other.Outage), b.Window}
 }
 
 // Clone returns a header that can be edited.
@@ -196,6 +211,10 @@ func (h *Header) Append(dst []byte) []byte {
 		dst = binary.LittleEndian.AppendUint64(dst, m.Incarnation)
 		dst = append(m.Named.Append(dst), byte(m.Roles))
 	}
+	if w := h.Window; w.Change != 0 {
+		dst = binary.AppendUvarint(h.Outage.Append(binary.AppendVarint(dst, h.Fence)), uint64(w.Change))
+		return binary.AppendVarint(binary.AppendVarint(dst, w.Length), w.IDsUpTo)
+	}
 	if h.Outage.Epoch != 0 {
 		return h.Outage.Append(binary.AppendVarint(dst, h.Fence))
 	}
@@ -222,6 +241,9 @@ func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	}
 	if r.Len() > 0 {
 		h.Outage = table.ReadBallot(&r)
+	}
+	if r.Len() > 0 {
+		h.Window = Window{r.Uint32(), r.Varint(), r.Varint()}
 	}
 	return h, r.Err()
 }
