@@ -91,7 +91,7 @@ Nor did two shards mend all of the rush on two cores. With 500,000 registers and
 | **6498af46** | 2.8, 2.4, 3.0 | **4.9, 4.6, 5.4** |
 | The same, with no weights or detours | 2.7, 3.2, 2.5 | 4.7, 8.1, 5.0 |
 
-All take the same CPU. In three runs shortly before, one shard did little better than two, so the rest of the gap is probably the hub's own. It is open.
+All take the same CPU. In three runs shortly before, one shard did little better than two, so the rest of the gap is probably the hub's own. [turns.md](turns.md) goes on from there.
 
 At full size, in runs of 8 s, in turn. ed15fc2's first run had up to 1.8% of steal.
 
