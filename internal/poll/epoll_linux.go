@@ -1,5 +1,6 @@
 package poll
 
+import "github.com/regrid/regrid/internal/x"
 import (
 	"errors"
 	"math"
@@ -239,6 +240,7 @@ func (e *epoller) setAlarm(after time.Duration) {
 }
 
 func sleep(d time.Duration) {
+	defer x.Since(x.Oversleep, time.Now().Add(d))
 	t := unix.NsecToTimespec(int64(d))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
 }

@@ -1,5 +1,6 @@
 package poll
 
+import "github.com/regrid/regrid/internal/x"
 import (
 	"context"
 	"math"
@@ -85,6 +86,7 @@ func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
 		w.index = i
 		running.Go(func() {
 			pin(i, pool.size)
+			w.pooled = true
 			pool.work(w)
 		})
 	}
@@ -252,5 +254,5 @@ func (p *pool) addLoad(began, ended time.Duration) {
 // gap returns the one for the present load. The caller holds mu.
 func (p *pool) gap() time.Duration {
 	busy := min(p.load/float64(p.size), 1)
-	return time.Duration(busy * busy * float64(longestGap))
+	return max(time.Duration(busy*busy*float64(x.Now().Rest)), x.Now().Least)
 }

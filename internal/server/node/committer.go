@@ -1,5 +1,6 @@
 package node
 
+import "github.com/regrid/regrid/internal/x"
 import (
 	"context"
 	"errors"
@@ -104,6 +105,7 @@ func (c *committer) ended() bool {
 	}
 	if ended {
 		c.observe(took)
+		x.Add(x.Commit, took)
 	}
 	return ended
 }
@@ -149,6 +151,7 @@ func (c *committer) store(ctx context.Context, commit commit) error {
 		err := c.disk.Commit(commit.payload, commit.keepFrom)
 		if err == nil {
 			c.observe(time.Since(began))
+			x.Since(x.Commit, began)
 			c.noteLimit()
 			c.stored.Store(true)
 			c.workers.Wake()

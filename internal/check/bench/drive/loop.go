@@ -2,6 +2,7 @@
 
 package drive
 
+import "github.com/regrid/regrid/internal/x"
 import (
 	"math/rand/v2"
 	"slices"
@@ -145,7 +146,7 @@ func (l *loop) chores(phases <-chan Phase) {
 func (l *loop) poll() {
 	var turn time.Duration
 	if (l.phase.Rate > 0 || l.viaGoClients()) && !l.behind {
-		turn = l.cfg.Gather
+		turn = max(l.cfg.Gather, x.Now().Gather)
 		l.sleep(l.turnBegan + turn - Now())
 	}
 	next := min(l.nextTick, l.nextWork())
