@@ -1,6 +1,5 @@
 package poll
 
-import "github.com/regrid/regrid/internal/x"
 import (
 	"errors"
 	"math"
@@ -240,7 +239,6 @@ func (e *epoller) setAlarm(after time.Duration) {
 }
 
 func sleep(d time.Duration) {
-	defer x.Since(x.Oversleep, time.Now().Add(d))
 	t := unix.NsecToTimespec(int64(d))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
 }

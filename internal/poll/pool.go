@@ -1,6 +1,5 @@
 package poll
 
-import "github.com/regrid/regrid/internal/x"
 import (
 	"context"
 	"math"
@@ -86,7 +85,6 @@ func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
 		w.index = i
 		running.Go(func() {
 			pin(i, pool.size)
-			w.pooled = true
 			pool.work(w)
 		})
 	}
@@ -254,5 +252,5 @@ func (p *pool) addLoad(began, ended time.Duration) {
 // gap returns the one for the present load. The caller holds mu.
 func (p *pool) gap() time.Duration {
 	busy := min(p.load/float64(p.size), 1)
-	return max(time.Duration(busy*busy*float64(x.Now().Rest)), x.Now().Least)
+	return time.Duration(busy * busy * float64(longestGap))
 }

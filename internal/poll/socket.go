@@ -1,6 +1,5 @@
 package poll
 
-import "github.com/regrid/regrid/internal/x"
 import (
 	"io"
 	"net"
@@ -138,11 +137,6 @@ func (s *Socket) read(w *Worker) ([]byte, unix.Errno) {
 		buf = buf[:len(buf)/urgentReads]
 	}
 	w.inputAt = time.Duration(s.inputAt.Swap(0))
-	if !s.urgent {
-		x.Add(x.In, w.Waited())
-	} else {
-		x.Add(x.LinkIn, w.Waited())
-	}
 	n, errno := receive(s.fd, buf)
 	s.behind = n == len(buf)
 	// A short read has taken all that there is, except for the end of the stream or what follows a mark.

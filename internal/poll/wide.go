@@ -1,6 +1,5 @@
 package poll
 
-import "github.com/regrid/regrid/internal/x"
 import "time"
 
 // WideMachine is a Machine in parts, which can have more work than one driver could do.
@@ -42,7 +41,7 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 		w.makeUp(began)
 		w.serveBackground()
 		p.busy.Add(int64(w.now.Sub(began)))
-		if rest := max(x.Now().Rest, x.Now().Least) - w.now.Sub(began); rest > wakeCost && !more && p.queues.length.Load() == 0 {
+		if rest := longestGap - w.now.Sub(began); rest > wakeCost && !more && p.queues.length.Load() == 0 {
 			sleep(rest)
 		}
 	}

@@ -26,8 +26,6 @@ type Worker struct {
 	now, yielded time.Time
 	inputAt      time.Duration
 	gatherer
-	pooled bool
-	trial  trial
 	// hand is empty between turns.
 	hand hand
 	// All sockets share these buffers, so an idle one needs none.
@@ -75,7 +73,6 @@ func (w *Worker) Wait() {
 // look queues the sockets that have news.
 func (w *Worker) look() {
 	w.yield()
-	w.follow()
 	w.poller.watcher.gather(w, false)
 }
 

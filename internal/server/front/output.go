@@ -1,6 +1,5 @@
 package front
 
-import "github.com/regrid/regrid/internal/x"
 import (
 	"bytes"
 	"slices"
@@ -77,7 +76,6 @@ func (s *session) sendReplies() {
 			break // the backlog may have one already
 		}
 		c := s.calls.pop()
-		x.Add(x.Srv, s.worker.now-c.started)
 		prefetch.Value(c.next)
 		s.unsent -= len(c.request.Reply)
 		out = s.encode(out, c)

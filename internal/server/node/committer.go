@@ -1,6 +1,5 @@
 package node
 
-import "github.com/regrid/regrid/internal/x"
 import (
 	"context"
 	"errors"
@@ -105,7 +104,6 @@ func (c *committer) ended() bool {
 	}
 	if ended {
 		c.observe(took)
-		x.Add(x.Commit, took)
 	}
 	return ended
 }
@@ -151,7 +149,6 @@ func (c *committer) store(ctx context.Context, commit commit) error {
 		err := c.disk.Commit(commit.payload, commit.keepFrom)
 		if err == nil {
 			c.observe(time.Since(began))
-			x.Since(x.Commit, began)
 			c.noteLimit()
 			c.stored.Store(true)
 			c.workers.Wake()

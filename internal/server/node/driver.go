@@ -1,6 +1,5 @@
 package node
 
-import "github.com/regrid/regrid/internal/x"
 import (
 	"context"
 	"errors"
@@ -151,7 +150,6 @@ func (d *driver) unlockAll() {
 // Step takes a round: it steps the shards that need it, one after another. It holds one at a time, so that
 // others can go on with the rest if its worker loses its CPU.
 func (d *driver) Step(w *poll.Worker) (due time.Time) {
-	defer x.Since(x.Round, time.Now())
 	if d.stopping.Load() {
 		d.halt()
 		return time.Now().Add(time.Hour)
@@ -202,14 +200,11 @@ func earlier(a, b time.Time) time.Time {
 }
 
 // Wide reports whether the shards have more work than one worker can do.
-func (d *driver) Wide() bool {
-	return (d.width.wide.Load() && !x.Now().Narrow || x.Now().Wide) && !d.stopping.Load()
-}
+func (d *driver) Wide() bool { return d.width.wide.Load() && !d.stopping.Load() }
 
 // StepParts steps a worker's own shards, and any whose worker has lost its CPU.
 func (d *driver) StepParts(w *poll.Worker, workers int) (more bool) {
 	d.takeChore()
-	defer x.Since(x.Wide, time.Now())
 	out := &d.results[w.Index()]
 	d.noteCommit()
 	d.runCalls(out)
@@ -218,7 +213,7 @@ func (d *driver) StepParts(w *poll.Worker, workers int) (more bool) {
 	d.links.tryListen()
 	for _, r := range d.runners {
 		own := r.shard%workers == w.Index()
-		if own || now-time.Duration(r.lookedAt.Load()) >= x.Now().Neglect {
+		if own || now-time.Duration(r.lookedAt.Load()) >= neglectedAfter {
 			due, stepped := r.tryStep(time.Now(), out)
 			if stepped {
 				d.steps.Add(1)

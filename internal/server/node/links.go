@@ -1,6 +1,5 @@
 package node
 
-import "github.com/regrid/regrid/internal/x"
 import (
 	"sync"
 	"sync/atomic"
@@ -56,7 +55,6 @@ func (l *links) speak(out *results) (due time.Time) {
 	l.core.Listen(l.mono, l.now) // for the answers that await a commit which has ended since
 	ready := l.core.Links.Flush()
 	for _, frame := range ready.Frames {
-		x.Add(x.Frame, time.Duration(len(frame.Data))*1000)
 		l.port.Send(frame.To, frame.Channel, frame.Data)
 	}
 	l.port.Post()
@@ -90,7 +88,7 @@ func (l *links) tryListen() {
 // trySpeak is speak, likewise, but no sooner than a gap after the last. It reports whether the caller should soon try again.
 func (l *links) trySpeak(out *results, gap time.Duration) (more bool) {
 	if !l.mu.TryLock() {
-		return !x.Now().NoSpin
+		return false
 	}
 	defer l.mu.Unlock()
 	now := time.Now()

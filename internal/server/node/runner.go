@@ -1,6 +1,5 @@
 package node
 
-import "github.com/regrid/regrid/internal/x"
 import (
 	"sync"
 	"sync/atomic"
@@ -129,7 +128,6 @@ func (r *runner) fillChunk(now time.Duration) {
 			prefetch.Value(r.taken.Nth(fetchAhead).request)
 		}
 		a := r.taken.Pop()
-		x.Add(x.Inbox, now-a.at)
 		a.request.Queued += now - a.at
 		r.chunk = append(r.chunk, a.request)
 		commands, size = commands+1+a.request.Joined, size+len(a.request.Op)

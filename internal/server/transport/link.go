@@ -1,10 +1,8 @@
 package transport
 
-import "github.com/regrid/regrid/internal/x"
 import (
 	"net"
 	"sync/atomic"
-	"time"
 
 	"github.com/regrid/regrid/internal/poll"
 	frames "github.com/regrid/regrid/internal/server/engine/link/frame"
@@ -47,9 +45,8 @@ type link struct {
 
 	mu spin.Mutex
 	// queued is the frames that no worker has taken yet. largest is the largest since there was no backlog.
-	queued   scratch.Buffer
-	largest  int
-	queuedAt time.Time
+	queued  scratch.Buffer
+	largest int
 	// made is when the last of them was queued.
 	made generation.Stamp
 
@@ -88,9 +85,6 @@ func (l *link) send(channel int, frame []byte) error {
 		l.silence.spoke.Store(true)
 	}
 	l.made = l.transport.config.Guard.Now()
-	if len(l.queued.Bytes) == 0 {
-		l.queuedAt = time.Now()
-	}
 	size := appendFrame(&l.queued, channel, frame)
 	l.backlog.Add(int64(size))
 	l.transport.sentBytes.Add(uint64(size))
@@ -148,9 +142,6 @@ func (l *link) write() {
 		l.mu.Lock()
 		l.output, l.queued = l.queued, scratch.Buffer{}
 		made := l.made
-		if len(l.output.Bytes) > 0 {
-			x.Since(x.LinkOut, l.queuedAt)
-		}
 		l.mu.Unlock()
 		if err := l.transport.config.Guard.Check(made); err != nil {
 			l.output.Release()

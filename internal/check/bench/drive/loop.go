@@ -2,7 +2,6 @@
 
 package drive
 
-import "github.com/regrid/regrid/internal/x"
 import (
 	"math/rand/v2"
 	"slices"
@@ -146,7 +145,7 @@ func (l *loop) chores(phases <-chan Phase) {
 func (l *loop) poll() {
 	var turn time.Duration
 	if (l.phase.Rate > 0 || l.viaGoClients()) && !l.behind {
-		turn = max(l.cfg.Gather, x.Now().Gather)
+		turn = l.cfg.Gather
 		l.sleep(l.turnBegan + turn - Now())
 	}
 	next := min(l.nextTick, l.nextWork())

@@ -1,6 +1,5 @@
 package admission
 
-import "github.com/regrid/regrid/internal/x"
 import "time"
 
 const (
@@ -37,7 +36,7 @@ type pacer struct {
 	pressure time.Duration
 	crowded  bool
 	// rate is in finished bytes a second.
-	rate, best float64
+	rate float64
 	// base is the delay without queues, less the distance.
 	base, distance time.Duration
 	// delay is that of the last sample, and swing how far it usually is from the one before.
@@ -55,8 +54,6 @@ func (p *pacer) update(l *load, elapsed time.Duration, overloaded bool) {
 	if l.finished > 0 || p.crowded { // A failover's stall says nothing of how much the cluster can carry.
 		p.rate = smooth(p.rate, l.finished, elapsed)
 	}
-	memory := 1000 * x.Now().V["best"]
-	p.best = max(p.rate, p.best*float64(memory)/float64(memory+elapsed))
 	if l.finished > 0 {
 		delay, forStep := mean(l.delay, l.finished), mean(l.queued, l.finished)
 		p.learnSwing(delay)
@@ -97,10 +94,10 @@ func (p *pacer) target() time.Duration {
 // window is what, by Little's law, takes the target time.
 func (p *pacer) window() int {
 	least := p.calmWindow()
-	if p.crowded && x.Now().V["open"] == 0 {
+	if p.crowded {
 		least = minWindow
 	}
-	return max(int(p.best*p.target().Seconds()), least)
+	return max(int(p.rate*p.target().Seconds()), least)
 }
 
 // calmWindow adds the requests that would only be on the path. When the nearest majority

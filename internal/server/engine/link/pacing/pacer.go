@@ -2,7 +2,6 @@
 // cluster. Where links show a queue, a node sends fewer and larger frames, and waits longer for answers.
 package pacing
 
-import "github.com/regrid/regrid/internal/x"
 import (
 	"cmp"
 	"slices"
@@ -20,6 +19,8 @@ const (
 	widestGap = 100 * time.Millisecond
 	// shortPath is a round trip between processes of one machine.
 	shortPath = 250 * time.Microsecond
+	// framesPerTrip is how many a link without a standing queue may send in a round trip. See journal/machines.md.
+	framesPerTrip = 3
 	// calmQueue is the queue up to which a silent link is taken for a cut one.
 	calmQueue = 4 * harmlessQueue
 	// A paced link may save up for burstFrames, and never holds back fullFrame bytes.
@@ -102,8 +103,6 @@ func (pc *Pacer) Read(from *quorum.Peer, prefix *frame.Prefix) (trip, delay time
 	if trip == 0 {
 		return 0, 0
 	}
-	x.Add(x.Trip, trip)
-	x.Add(x.Base, l.base)
 	l.length = min(cmp.Or(l.length, trip), trip)
 	l.settle(trip, pc.clock.Awake, pc.clock.Starved())
 	return trip, l.lateness
@@ -191,26 +190,21 @@ func (pc *Pacer) Allowance(p *quorum.Peer, neighbour bool) time.Duration {
 func (pc *Pacer) Gap(p *quorum.Peer, neighbour bool) time.Duration {
 	l := pc.of(p)
 	gap := max(l.queue(), pc.queue) - harmlessQueue
-	// Queues that come and go leave no standing one. Pacing for them may cost only
-	// in proportion to the path's length, so a short path is left alone.
-	if l.shortest >= shortPath && !l.onTrial() && !x.Now().NoPace {
-		if x.Now().Third {
-			gap = max(gap, min(l.usual-l.base, l.usual/3))
-		} else {
-			gap = max(gap, min(2*(l.usual-l.base), 5*l.base))
-		}
+	// Queues that come and go leave no standing one. They look like jitter, which fewer frames do
+	// not cure, so pacing for them may cost only a part of a round trip. A short path is left alone.
+	if l.shortest >= shortPath && !l.onTrial() {
+		gap = max(gap, min(l.usual-l.base, l.usual/framesPerTrip))
 	}
 	if l.crowded && !neighbour {
 		gap = max(gap, crowdedGap)
 	}
-	return min(max(gap, x.Now().Gap), widestGap)
+	return min(gap, widestGap)
 }
 
 // Admit returns for how long a frame of some size must wait. If not at all, it counts as sent.
 func (pc *Pacer) Admit(to *quorum.Peer, neighbour bool, size int) (wait time.Duration) {
 	l, gap := pc.of(to), pc.Gap(to, neighbour)
 	l.demand++
-	x.Add(x.Gap, gap)
 	if gap <= 0 || size >= fullFrame {
 		return 0
 	}
