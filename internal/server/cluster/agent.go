@@ -61,6 +61,7 @@ type Agent struct {
 	rebased  chan struct{} // the map has changed in more than its overrides
 	unsaved  chan struct{} // the identity may have news for the disk
 	reshaped chan struct{} // clients have been shown a new Topology
+	refusing chan struct{} // the meter has just found the node refusing commands
 	offers   chan offer
 	edits    chan edit
 }
@@ -80,6 +81,7 @@ func New(config Config, file *identity.File, node Node) *Agent {
 		rebased:  make(chan struct{}, 1),
 		unsaved:  make(chan struct{}, 1),
 		reshaped: make(chan struct{}, 1),
+		refusing: make(chan struct{}, 1),
 		offers:   make(chan offer, maxOffers),
 		edits:    make(chan edit, clustermap.MaxNodes),
 	}

@@ -117,6 +117,9 @@ func (w *watcher) glance(a *Agent) (stats engine.Stats, distance *placement.Dist
 		}
 	})
 	a.meter.read(time.Now(), a.node.Effort(), stats.Operations)
+	if a.meter.latest().Refused > 0 {
+		wait.Signal(a.refusing)
+	}
 	return stats, distance
 }
 
