@@ -90,6 +90,9 @@ A peer's loss still visits the slots that it shares with this node, now at a ten
 | 24 cores against 6 | 3.2 times | 3.8, with 10% stolen from the 24 | Met |
 | 80 nodes, routed; unrouted | 1.5; 2 times ed15fc2 | 0.9; 1.0, all with 20% stolen | Missed |
 
+On six shared cores, three runs in turn with 664a11cf show no clear change. A freeze among five nodes had longest waits of 55, 47 and 64 ms, against 48, 68 and 73.
+Twenty nodes did 167, 143 and 157 thousand writes a second, against 157, 154 and 145.
+
 ### Eighty nodes
 
 With 8,192 callers an owner has 102 writes under way. In lock step they would share eight frames and five commits, and a write would cost what it does on 24 nodes with deep queues: 13 µs. It costs 45 or more, since nodes that share cores wake for a few writes each.

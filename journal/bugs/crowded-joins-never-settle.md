@@ -1,6 +1,6 @@
 # A cluster that many nodes join on crowded cores never settles
 
-Part of row 64, reported by testers (models) without a script. **Open; reproduced, and two attempts failed.**
+Part of row 64, reported by testers (models) without a script. **Open on one core, after four attempts. On two it settles.**
 
 **How it shows.** Five nodes on three cores are joined by 65 at once. The five then answer nothing, not even `status`, for the five minutes that were watched, and their clients wait for over a minute. 52,000 links ended.
 With 45 on one core, release 4 does the same. With 25 on three the cluster was healthy after 19 s, and none of 3,981 commands failed or took over 0.5 s.
@@ -28,3 +28,18 @@ At rest, 70 nodes took 1.45 cores. So the 50 on one core of `test/known/bugs/cro
 
 **The third attempt** built both; see [crews.md](../crews.md#moves). With 45 joining on two cores the cluster is healthy after 38 s. On one it goes on moving slots, but is not done after 75 s, and writes wait up to 14 s.
 Brisk heartbeats only on busy links, and no knocks round a silent one, did not change that. Less work at rest must come first.
+
+**The fourth attempt** is in [fleet.md](../fleet.md): cheaper rest, and no benching or loss of credit for a short CPU. Side by side on a busy machine, with 20 writes a second, one run each:
+
+| | Healthy after | Longest write |
+|---|--:|--:|
+| Two cores, before | Not in 75 s | 1.9 s |
+| Two cores, now | 26 s | 0.35 s |
+| One core, now | Not in 75 s | 4.6 s |
+
+The test, which has no load, passed in one run of two. In another run on one core, 109 of 1,200 writes failed.
+With 512 catch-ups at a time and a first window of up to 77 KB, one core was healthy after 45 s, but not in a second run at a busier time. Nor was it enough to lift the limit of spare time as well.
+Those were not kept, since such a window would flood a narrow link after a thaw.
+
+A founder gets 5% of the core. It uses that up, and then waits its turn behind 50 processes, while idle newcomers wake at once. So it is still suspected, and over a hundred sound links are hung up.
+Idle nodes take a third of the core. Next, try filling five newcomers at a time in the whole cluster, and not for each owner.

@@ -126,3 +126,15 @@ func TestNodesThatAreShortOfCPUMoveSlotsInLargeBatches(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitsForACPUAreNotTakenForDistance(t *testing.T) {
+	tellOfOwners(t, 3, func(w *world, n []*process) {
+		for i, p := range n {
+			w.repairs = append(w.repairs, p.throttle(time.Millisecond/2, time.Duration(150+7*i)*time.Millisecond))
+		}
+		far := func() bool { return n[0].core.RoundTrip(n[1].id) > 10*time.Millisecond }
+		if w.runUntil(10*time.Second, timing.IdleTick, far) {
+			t.Errorf("a round trip of 1 ms is given as %v", n[0].core.RoundTrip(n[1].id))
+		}
+	})
+}

@@ -97,6 +97,8 @@ var ofLiveness = []heuristic{
 		instead("engine/link/liveness/majority.go", "max(d.of(p).slots, 1)", "1")),
 	missed("a wait for a CPU takes no credit", sim, "TestNodesThatAreShortOfCPUMoveSlotsInLargeBatches",
 		instead("engine/link/pacing/credit.go", "l.base+starved", "l.base")),
+	missed("nor is it distance", sim, "TestWaitsForACPUAreNotTakenForDistance",
+		always("engine/report.go", "n.links.RoundTrip(p) > n.clock.Starved()")),
 	missed("not brisk while paced", link, "TestAPacedLinkPromisesNoBriskHeartbeats",
 		always("engine/link/liveness/heartbeat.go", "d.pacer.Gap(to, c.neighbour) < briskHeartbeat")),
 	missed("patience follows pauses", link, "TestAPeerThatKeepsPausingIsSuspectedOnlyOnce",
