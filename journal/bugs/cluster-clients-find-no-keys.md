@@ -57,6 +57,6 @@ These are [stated limits](../../docs/clients.md#listing-and-counting-keys). All 
 | A counter was frozen, and its part passed on. A client has read the list since, and keeps its connection to that node's cluster port. | The client has not read it, and has dropped the heir at an earlier restart. |
 | A client has asked the counter, which then dies. Before the map says so, it asks this node. | The counter died first, and the client has dropped it. |
 
-A second tester met the last two with an idle ioredis. The third lasts until the list is read again: let each node restart, and then freeze the counter for 3 s.
+A second tester met the last two with an idle ioredis. The third lasts until the list is read again. It came when the two other nodes had restarted, and the counter was then frozen for 3 s.
 
 **Tests.** "ioredis is told that it has lost a node" in `test/clients/node/scan.test.js`, `test_restarts.py`, and `TestClusterPortRefusesWhatCanBePartOfNoSum`.
