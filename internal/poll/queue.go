@@ -1,9 +1,7 @@
 package poll
 
 import (
-	"os"
 	"sync/atomic"
-	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/prefetch"
@@ -145,8 +143,6 @@ const mostDeferred = 256
 // overloaded node would go on taking requests whose replies come too late.
 var passedOver = [8]prioritySet{2: replies, 4: replies, 6: replies, 7: replies | 1<<reported}
 
-var xLIFO, _ = time.ParseDuration(os.Getenv("X_LIFO"))
-
 // hand is the sockets that a worker has taken from a queue, and has yet to serve.
 type hand struct {
 	sockets     [handful]*Socket
@@ -169,7 +165,7 @@ func (h *hand) pop() (s *Socket) {
 
 // deal fills an empty hand from the first of those queues that has sockets. It leaves three quarters
 // of them to other workers, and takes up to most, or one if they are urgent.
-func (q *queues) deal(h *hand, from prioritySet, most int, now time.Duration) {
+func (q *queues) deal(h *hand, from prioritySet, most int) {
 	if q.length.Load() == 0 {
 		return
 	}
@@ -189,17 +185,8 @@ func (q *queues) deal(h *hand, from prioritySet, most int, now time.Duration) {
 				most = 1
 			}
 			h.next, h.count = 0, min(max(line.Len()/4, 1), most)
-			newest := false
-			if xLIFO > 0 && queue == reported && line.Len() > 512 {
-				waited := now - time.Duration((*line.Nth(0)).inputAt.Load())
-				newest = waited < xLIFO
-			}
 			for i := range h.count {
-				if newest {
-					h.sockets[i] = line.PopNewest()
-				} else {
-					h.sockets[i] = line.Pop()
-				}
+				h.sockets[i] = line.Pop()
 			}
 			if line.Len() > 0 {
 				prefetch.Value(*line.Nth(0))

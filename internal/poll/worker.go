@@ -180,7 +180,7 @@ func fitting(served int, spent, left time.Duration) int {
 // them meanwhile, and this one's turn lasts until it has.
 func (w *Worker) next(from prioritySet, most int) *Socket {
 	if w.hand.empty() {
-		w.poller.queues.deal(&w.hand, from, min(max(most, 1), handful), w.now.Sub(w.poller.started))
+		w.poller.queues.deal(&w.hand, from, min(max(most, 1), handful))
 	}
 	return w.hand.pop()
 }

@@ -94,7 +94,6 @@ func (d *driver) connect(peers *transport.Transport, complete func([]*engine.Req
 // run keeps the workers going until ctx ends.
 func (d *driver) run(ctx context.Context) {
 	d.poller.Wake()
-	go d.xtrace()
 	d.poller.Run(ctx, d.workers, d)
 }
 

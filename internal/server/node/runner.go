@@ -111,8 +111,6 @@ func (r *runner) submit(now time.Duration) {
 	}
 	for began := time.Now(); ; {
 		r.fillChunk(now)
-		xRequests.Add(int64(len(r.chunk)))
-		xQueued.Add(int64(r.chunk[len(r.chunk)/2].Queued) * int64(len(r.chunk)))
 		r.core.Submit(r.shard, r.chunk)
 		r.submitted.Add(int64(len(r.chunk)))
 		clear(r.chunk)

@@ -40,12 +40,6 @@ func (s *Slot) storeHardState() { s.node.Output.Records = s.AppendHardState(s.no
 func (s *Slot) storeClear() { s.node.Output.Records = s.AppendHardState(s.beginRecord(recordClear)) }
 
 func (s *Slot) storeChange(encoded []byte, c *table.Change, when table.When) {
-	if Side != "" && len(encoded) >= 32<<10 {
-		if Side == "file" {
-			side <- len(encoded)
-		}
-		return
-	}
 	s.node.Output.Records = s.node.appendDateOf(append(pool.Move(s.beginRecord(recordChange), len(encoded)), encoded...), c, when)
 	s.node.Stats.Accepts++
 }

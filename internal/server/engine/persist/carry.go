@@ -319,9 +319,6 @@ func (c *carrier) writtenSinceWatermark(r table.Record) bool {
 
 // carryRecord appends a record with its parts between two IDs.
 func (c *carrier) carryRecord(payload []byte, s *paxos.Slot, r table.Record, from, last table.Ballot, end int) []byte {
-	if p := s.Registers().Parts(r); paxos.Side != "" && p.Bytes() >= 32<<10 && p.Len() < 8 {
-		return payload
-	}
 	r.Describe(&c.change)
 	cut := c.takeParts(s, s.Registers().Parts(r), from, last, end-len(payload))
 	r.SetCommit(c.ordinal(c.file.open), !cut && from == table.Ballot{})
