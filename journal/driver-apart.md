@@ -113,6 +113,6 @@ The `silent` row in turn, with 0.1% of steal at most. 6498af46 also has [crews](
 | In the worst second after the thaw | 4,620; 545; 1,647 | 1,417; 778; 877 |
 
 Three survivors now carry the load. **The thaw is the larger harm**, for three to four seconds. At 300,000 a second the slots are back in half a second. The likely cause is that the survivors then also
-replicate to two more nodes and catch them up, and are over their capacity until slots have gone back. That was not traced.
+replicate to two more nodes and catch them up, and are over their capacity until slots have gone back. [thaw.md](thaw.md) has the trace.
 
 One run of `peak` on b63ca205 gave 705 ms. The generator's own lag had a p99 of 281, so that says little of the nodes.

@@ -60,7 +60,7 @@ These are runs of 5 s on 32 cores, of one build with switches. The share of CPU 
 
 On loopback no link is the narrow place. The five nodes write some 900 MB/s to one disk, which is the likely one. These trials do not show that, though: none of them lowered the bytes written, presumably because a file that grows fills each new extent first.
 
-**Commits of their own for large values would meet the target.** A spike took states of 32 KiB out of the commits and the carry, and had a thread write 1.5 times their bytes to a second file, with `O_DSYNC`.
+**Commits of their own for large values would meet the target.** A spike (2ea12508, removed in the next commit) took states of 32 KiB out of the commits and the carry, and had a thread write 1.5 times their bytes to a second file, with `O_DSYNC`.
 Nothing waited for that file or read it, so it is only a bound, and loses data. Two runs of 5 s each, in turn:
 
 | | p50, ms | p99, ms |

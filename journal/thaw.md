@@ -6,8 +6,9 @@ Three survivors carried 450,000 operations a second at a p99 of 11 to 14 ms. For
 
 ## Method
 
-The `silent` row for 18 s, on a 32-core virtual machine that ran nothing else. Each node wrote its counters every 50 ms (TRACE, removed in the next commit). The host's own load changed a node's capacity by a fifth from run to run, and a survivor has about a twentieth to spare.
+The `silent` row for 18 s, on a 32-core virtual machine that ran nothing else. Each node wrote its counters every 50 ms (2ea12508, removed in the next commit). The host's own load changed a node's capacity by a fifth from run to run, and a survivor has about a twentieth to spare.
 So what counts here is the rate that the nodes served in each phase, against the 150,000 that each was offered. Runs with over 1% of steal are left out.
+In the two runs of the fifth row the host was slow, with 0.6% and 0.4%, and the first still had the freeze's backlog.
 
 ## What the trace showed
 
@@ -17,14 +18,15 @@ So what counts here is the rate that the nodes served in each phase, against the
 | 800 catch-ups a second, in the slots' order | 149, 150 | 139 to 146 | No dip | 758, 453 |
 | Spare time, and slots in the order of their load | 150 | 144 to 149 | **42** | 684 |
 | That, with paced hand-overs | 150 to 155 | 137 to 151 | **27, 43, 49** | 1,139; 762; 688 |
-ROWS
+| **With short routes, hot slots first and spinning locks** | 159, 148 | 145 to 155 | No dip | 459, 344 |
+| **The same, on `peak`** | 150, 150 | 148 to 151 | No dip | **31, 47** |
 
 **Catch-up took the time that requests needed.** A slot costs its owner about 165 µs, most of it cache misses on 366 records of which 55 have changed. There are 10,900 for each survivor. A step sent only one page, but asked for the next step at once,
 and a full node's workers take 2,000 steps a second each. The old rule, that a busy shard takes fewer steps, had held only for one driver.
 
 **The routes were the dip.** Clients ask for news twice a second, and get the whole table if it has changed. When slots go back in the order of their load, or are taken over in the order of requests, the table has thousands of runs.
 A node gives one table out for 200 ms, so thousands of clients each got over 100 KB, and then waited seconds before they asked again. The same struck some freezes and not others, which is why their second had a p99 of either 90 ms or 650.
-It was also the generator's lag in `peak`, which had been put down to its search of connections.
+The tables' sizes were worked out and not recorded. But with short routes the generator's lag in `peak` fell from 442 ms to under 2. It had been put down to its search of connections.
 
 ## The rules
 
@@ -54,6 +56,17 @@ so one that sleeps on a lock needs two threads woken. Switches were flipped each
 
 A worker yields to Go's scheduler every 7 ms, which also wakes two threads. Unlocking its thread for that moment moved it to another one time in three, and was slower.
 
+## Not settled
+
+Under a backlog, a node could read its newest sockets first, and leave the oldest for up to 200 ms. Fewer requests would then be late, though later (also in 2ea12508).
+Its three runs, and the three without it, met a host on which the survivors managed only 132,000 to 140,000 each. The backlog then lies in the generator, and the p99 was 3.5 to 5.6 s against 5.1 to 6.9. That says little, so it was not kept.
+
+Those runs also left catch-ups only what keeps the cores 75% busy. Six seconds after the thaw, over half of the slots had yet to go back.
+So **survivors that are over their capacity stay so for longer than they did**: there a quick catch-up would pay for itself. Hot slots relieve them by a fifth or more.
+
 ## Left
+
+The freeze costs about 70 ms of the survivors' time, which they make up at a twentieth of their rate. That, and the seconds in which slots go back, set the number now.
+
 
 A node that returns has no say in how fast it is filled. Only each owner's window of 128 KB bounds that.
