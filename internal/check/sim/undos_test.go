@@ -65,7 +65,9 @@ func TestLocksThatAreTakenBackEndOnTime(t *testing.T) {
 					w.upgrade = upgrade{from: format, finished: term / 2}
 					tellIn(t, w, 3, 0, untidy, func(w *world) {
 						l := w.takeLocks()
-						w.passTenures()
+						if format == release.V6 { // In format 5, converting the later key would give members a mark.
+							w.passTenures()
+						}
 						w.runFor(w.upgrade.finished + 500*time.Millisecond - w.now)
 						w.tearLocks(step)
 						story(w)
