@@ -14,6 +14,8 @@ const (
 	busyEnough = 0.85
 	// Catch-ups that go short get a share all the same, which grows to assuredShare in assuredAfter.
 	assuredShare, assuredAfter = 0.125, 10 * time.Second
+	// No more of the time between two notes counts toward that. The node may have been paused.
+	longestSpell = 10 * SpareEvery
 
 	// startCost and byteCost are about what a catch-up takes, and each byte of its pages. An error in
 	// them is made up for, since what is really used is no longer spare.
@@ -24,18 +26,19 @@ const (
 type SpareTime struct {
 	limited atomic.Bool
 	left    atomic.Int64
-	// granted is what the last Note gave, and short for how long each grant has been used up.
+	// granted is what the last Note gave, and short for how much longer grants have been used up than not.
 	granted, short time.Duration
 }
 
 // Note takes the share of the time since the last call for which so many cores have been busy. Calls must not overlap.
 func (s *SpareTime) Note(busy float64, cores int, elapsed time.Duration) {
 	unused := time.Duration(max(s.left.Load(), 0))
-	if s.short += elapsed; unused > 0 {
-		s.short = 0
+	if unused > 0 { // Even full cores have lulls, so one must not start the wait anew.
+		elapsed = -elapsed
 	}
+	s.short = min(max(s.short+min(elapsed, longestSpell), 0), assuredAfter)
 	spare := (busyEnough - busy) * float64(cores) * float64(SpareEvery)
-	assured := assuredShare * min(float64(s.short)/float64(assuredAfter), 1) * float64(cores) * float64(SpareEvery)
+	assured := assuredShare * float64(s.short) / float64(assuredAfter) * float64(cores) * float64(SpareEvery)
 	s.granted = max(s.granted-unused+time.Duration(spare), time.Duration(assured))
 	s.left.Add(int64(s.granted - unused))
 	s.limited.Store(true)

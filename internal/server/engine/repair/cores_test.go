@@ -33,3 +33,15 @@ func TestUnusedTimeDoesNotAddUp(t *testing.T) {
 		t.Errorf("full cores have %v to spare", time.Duration(s.left.Load()))
 	}
 }
+
+func TestLullsDoNotCostCatchUpsTheirAssuredShare(t *testing.T) {
+	var s SpareTime
+	for i := range 2 * assuredAfter / SpareEvery {
+		if s.Note(1, 1, SpareEvery); i%5 != 0 {
+			s.spend(time.Duration(s.left.Load()))
+		}
+	}
+	if share := float64(s.granted) / float64(SpareEvery); share < 0.9*assuredShare {
+		t.Errorf("they get %v of full cores", share)
+	}
+}
