@@ -67,6 +67,11 @@ func (s *Status) NextUpgradeStep() (step Problem, mayFinish bool) {
 		}, false
 	case s.outdated():
 		return Problem{"The cluster is moving to protocol 5.", "Nothing, unless this lasts. Then see the nodes' logs."}, true
+	case len(old) > 0 && len(bound) > 0:
+		return Problem{
+			fmt.Sprintf("A finish of the upgrade was cut short, and has shut out the nodes that missed it. The previous release still runs on %s.", list(old)),
+			"Start each on the new release, even if slots are down. Then run it again: regrid upgrade finish",
+		}, false
 	case len(old) > 0:
 		return Problem{fmt.Sprintf("The previous release still runs on %s.", list(old)), upgradeSteps}, false
 	case len(silent) > 0 && !dispensable && len(bound) == 0:
