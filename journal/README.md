@@ -162,6 +162,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [check-room.md](check-room.md) | A check of held slots, collection and the start-up on real processes | |
 | [check-core.md](check-core.md) | A check of polls, crews, lanes and the bench on real processes | |
 | [check-transactions.md](check-transactions.md) | A check of transactions, bound keys, vouching, large collections and prefixes on real processes | |
+| [check-fleet.md](check-fleet.md) | A check of takeovers, catch-ups, `configure` and the finish on real processes | |
 | [check-api.md](check-api.md) | A check of `MOVED`, collections and rates on real processes | |
 | [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source | [interpreter.md](interpreter.md) |
 | [sparing.md](sparing.md) | What clients that do not route cost; fewer turns where nodes share too few CPUs | |
