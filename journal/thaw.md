@@ -56,6 +56,28 @@ so one that sleeps on a lock needs two threads woken. Switches were flipped each
 
 A worker yields to Go's scheduler every 7 ms, which also wakes two threads. Unlocking its thread for that moment moved it to another one time in three, and was slower.
 
+## The result
+
+1f1cf077 in turn with ed15fc2, for 30 s. It has other work too, among it [cheaper takeovers](fleet.md). Steal was 0.8% in ed15fc2's first run, and at most 0.3% in the others.
+
+| The worst class's p99, ms | ed15fc2 | 1f1cf077 |
+|---|---|---|
+| `silent` | 5,243; 434; 242 | **62, 369, 14** |
+| `peak` | 3,899; 987; 745 | **20, 17, 35** |
+
+In the run of 369, the four seconds after the thaw still had a p99 of 550 to 780. It had no trace.
+
+The price is a slower refill of a node whose owners are saturated: [19 to 54 s for 7 to 11](check-fleet.md).
+
+e3b5ef71 likewise, for 8 s at 300,000 a second. ed15fc2's first runs had 1 to 9% of steal.
+
+| ms | ed15fc2 | e3b5ef71 |
+|---|---|---|
+| `rush-2`: p99 | 7.2, 4.4, 4.5 | 8.0, 6.0, 5.9 |
+| `noise`: p99 | 13.2, 9.8, 10.2 | 9.0, 8.1, 8.1 |
+| `frozen`: longest wait | 104, 74, 69 | 51, 53, 52 |
+| `killed`: longest wait | 35, 120, 29 | 26, 28, 81 |
+
 ## Not settled
 
 Under a backlog, a node could read its newest sockets first, and leave the oldest for up to 200 ms. Fewer requests would then be late, though later (also in 2ea12508).
