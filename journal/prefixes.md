@@ -75,3 +75,7 @@ Four planted mistakes were each caught within 40 seeds, and two more by stories.
 
 An owner applies a pattern's literal start, and the rest only if that has at most 16 bytes, since a match can take the product of two lengths inside a step. Keys that it skips still count toward the page.
 Among 10,000 keys, a whole scan for ten took 6 ms with a tag, and 141 ms without.
+
+## At full size
+
+`regrid bench prefix --conns 10000 --cores-per-node 4 --duration 4s` on 1f1cf077, on a quiet machine of 32 cores: in three runs the slowest subscriber heard of a new key after 48, 62 and 43 ms. The median was 14.
