@@ -81,8 +81,8 @@ func (r *Router) LearnOwner(slot uint16, owner *quorum.Peer, epoch uint32, from 
 		return
 	}
 	if rt := r.route(slot); epoch > rt.epoch || from == owner && (owner == r.Links.Self() || !rt.usable()) {
-		rt.owner, rt.epoch, rt.learnedAt = owner, epoch, r.Clock.Awake
-		*r.owners.At(int(slot)) = owner
+		r.setOwner(slot, owner)
+		rt.epoch, rt.learnedAt = epoch, r.Clock.Awake
 		r.doubtParked(rt)
 		r.stir(rt)
 		r.answerQuestions(slot, rt)
@@ -104,7 +104,7 @@ func (r *Router) answerQuestions(slot uint16, rt *route) {
 // ForgetOwner notes that an epoch has ended.
 func (r *Router) ForgetOwner(slot uint16, epoch uint32) {
 	if rt := r.route(slot); rt.epoch == epoch {
-		rt.owner, *r.owners.At(int(slot)) = nil, nil
+		r.setOwner(slot, nil)
 	}
 }
 
@@ -115,9 +115,13 @@ func (r *Router) HealthChanged(p *quorum.Peer) {
 	}
 	for rt := range r.routes.Values {
 		if rt.owner == p && rt.sentTo == p && rt.inFlight == 0 && !r.Node.Slot(rt.slot).Held() {
-			rt.owner = nil
+			r.setOwner(rt.slot, nil)
 		}
 	}
+}
+
+func (r *Router) setOwner(slot uint16, owner *quorum.Peer) {
+	r.route(slot).owner, *r.owners.At(int(slot)) = owner, owner
 }
 
 // Owner returns the node that serves a slot as far as this one knows, or nil.
