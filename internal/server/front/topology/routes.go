@@ -2,7 +2,6 @@ package topology
 
 import (
 	"slices"
-	"sort"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/routing"
@@ -26,11 +25,14 @@ func (v *view) renderRoutes() (reply []byte, tag string) {
 		stripe = stripeSlots
 	}
 	var nodes []int
-	for first, end := 0, 0; first < keyslot.Count; first = end {
+	for first, end, runs := 0, 0, v.runs; first < keyslot.Count; first = end {
+		for runs[0].last < int64(first) {
+			runs = runs[1:]
+		}
 		members := v.topology.Members(uint16(first))
 		for end++; end%stripe != 0 && slices.Equal(v.topology.Members(uint16(end)), members); end++ {
 		}
-		nodes = append(nodes[:0], index[v.mainOwner(int64(first), int64(end))])
+		nodes = append(nodes[:0], index[mainOwner(runs, int64(first), int64(end))])
 		for _, id := range members {
 			if i, known := index[id]; known && i != nodes[0] {
 				nodes = append(nodes, i)
@@ -46,11 +48,14 @@ func (v *view) renderRoutes() (reply []byte, tag string) {
 	return reply, t.Tag
 }
 
-// mainOwner returns the node that owns most of the slots from first until end.
-func (v *view) mainOwner(first, end int64) (most engine.NodeID) {
+// mainOwner returns the node that owns most of the slots from first until end. The first of the runs has first.
+func mainOwner(runs []slotRun, first, end int64) (most engine.NodeID) {
+	if end <= runs[0].last+1 {
+		return runs[0].owner.ID
+	}
 	owned := map[engine.NodeID]int64{}
-	for i := sort.Search(len(v.runs), func(i int) bool { return v.runs[i].last >= first }); first < end; i++ {
-		owner, next := v.runs[i].owner.ID, min(v.runs[i].last+1, end)
+	for ; first < end; runs = runs[1:] {
+		owner, next := runs[0].owner.ID, min(runs[0].last+1, end)
 		if owned[owner] += next - first; owned[owner] > owned[most] {
 			most = owner
 		}
