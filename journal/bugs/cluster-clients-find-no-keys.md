@@ -54,9 +54,15 @@ These are [stated limits](../../docs/clients.md#listing-and-counting-keys). All 
 |---|---|
 | A redis-py asks all primaries in turn, and has yet to reach the last. | One redis-py asks the counter, and just then another asks only this node. |
 | A plain ioredis has left the counter. A cluster client scans its nodes in turn, and has yet to dial that one. | The cluster client's own connection to the counter has ended, and it has used no key since. |
-| A counter was frozen, and its part passed on. A client has read the list since, and keeps its connection to that node's cluster port. | The client has not read it, and has dropped the heir at an earlier restart. |
+| A counter was frozen, and its part passed on. A client has read the list since, and dials that node's cluster port. | The client has not read it, has dropped the heir at an earlier restart, and dials this node for the first time. |
 | A client has asked the counter, which then dies. Before the map says so, it asks this node. | The counter died first, and the client has dropped it. |
 
-A second tester met the last two with an idle ioredis. The third lasts until the list is read again. It came when the two other nodes had restarted, and the counter was then frozen for 3 s.
+## A counter that was frozen
 
-**Tests.** "ioredis is told that it has lost a node" in `test/clients/node/scan.test.js`, `test_restarts.py`, and `TestClusterPortRefusesWhatCanBePartOfNoSum`.
+A second tester found an idle ioredis that counted 0 for good. Two nodes had restarted, and the third, by then the counter, was frozen for 3 s. A restart would have ended the client's last connection, and it would have read the slots again. The freeze did not.
+
+That was first taken for one more pair of histories, since a client that has read the list keeps the same connection, and would get an error for ever. But the node can end the connection. A sound client loses nothing by that, since this port adds nothing to a sum.
+So a node refuses such a scan on a connection that was open while it was the eldest, and then closes it. The idle client got 0 of 30 keys before, and now gets one error and then 30.
+Closing every connection that is older than the counter's term would be simpler, but a sound client that scans 15 nodes in turn would fail 14 times.
+
+**Tests.** "ioredis is told that it has lost a node" and "an idle ioredis misses no key" in `test/clients/node/scan.test.js`, `test_restarts.py`, and `TestClusterPortRefusesWhatCanBePartOfNoSum`.

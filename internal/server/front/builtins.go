@@ -3,6 +3,7 @@ package front
 import (
 	"maps"
 	"net"
+	"time"
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/server/front/admin"
@@ -17,7 +18,7 @@ import (
 
 func (s *Server) gatherBuiltins() builtin.Table {
 	all := sessionCommands()
-	keys := &keyspace.Keyspace{Execute: s.execute, Turns: s.jobs, IsCounter: s.guide.IsCounter, Sums: s.backend, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
+	keys := &keyspace.Keyspace{Execute: s.execute, Turns: s.jobs, Counter: s.guide, Sums: s.backend, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
 	operator := &admin.Node{
 		Call: s.backend.Admin, Stats: s.Stats, Turns: s.jobs, Scripts: &s.scripts, Users: s.config.Users, Log: s.config.Log,
 		Version: s.config.Version, Started: s.started, MaxClients: s.config.MaxClients, MaxMemory: s.config.MaxMemory,
@@ -88,6 +89,11 @@ func (c client) Reply(encoded []byte)       { c.s.reply(encoded) }
 func (c client) ReplyLater(w builtin.Work)  { c.s.replyLater(w) }
 func (c client) ReplySlowly(w builtin.Work) { c.s.replyLater(w).slow = true }
 func (c client) ReplyShared(w builtin.Work) { c.s.replyLater(w).shared = true }
+
+func (c client) Connected() time.Time {
+	now := time.Now()
+	return now.Add(c.s.connected - c.s.server.clock(now))
+}
 
 func (c client) Library() builtin.Library {
 	return builtin.Library{Name: c.s.profile.Library, ReadsNodes: c.s.readsNodes}

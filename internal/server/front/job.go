@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -59,7 +60,9 @@ func (s *session) startJob() {
 			if j.then != nil && !s.leaving {
 				s.deferred = j.then
 			}
-			if err == nil {
+			if errors.As(err, new(builtin.Parting)) {
+				s.leave()
+			} else if err == nil {
 				s.arrivals.served(len(reply), s.server.clock(time.Now()))
 			}
 			if j.shared && err == nil {

@@ -70,3 +70,29 @@ test("ioredis is told that it has lost a node, and finds it again", { timeout: 1
   await addToAll();
   assert.equal((await list()).length, 30);
 });
+
+test("an idle ioredis misses no key after two restarts and a freeze", { timeout: 120_000 }, async (t) => {
+  const rig = await startRig(t, "-stock");
+  const client = new IORedis.Cluster([{ host, port: rig.ports[0] }]).on("error", () => {});
+  t.after(() => client.disconnect());
+  const count = async () => (await Promise.all(client.nodes("master").map((node) => node.dbsize()))).reduce((a, b) => a + b);
+  const counterSeenBy = async (node) => {
+    const plain = new IORedis(rig.ports[node], host);
+    const slots = await plain.cluster("SLOTS").finally(() => plain.disconnect());
+    return rig.ports.indexOf(slots[0][2][1]);
+  };
+  for (let i = 0; i < 30; i++) await client.set(`key:${i}`, "1");
+  assert.equal(await count(), 30);
+  for (const fault of ["kill", "kill", "freeze"]) {
+    const counter = await counterSeenBy(0);
+    await rig.cause(`${fault} ${counter}`);
+    while ((await counterSeenBy((counter + 1) % 3)) === counter) await sleep(50, undefined, { signal: t.signal });
+    await rig.cause("mend");
+    for (const node of rig.ports.keys()) {
+      while ((await counterSeenBy(node)) === counter) await sleep(50, undefined, { signal: t.signal });
+    }
+  }
+  let counted;
+  while ((counted = await count().catch(() => null)) === null) await sleep(50, undefined, { signal: t.signal });
+  assert.equal(counted, 30);
+});

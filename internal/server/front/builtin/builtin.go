@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/resp"
@@ -44,6 +45,7 @@ func (t Table) NameRights(prefix string) {
 type Client interface {
 	ID() uint64
 	Addr() net.Addr
+	Connected() time.Time
 	// User is nil until the client has logged in.
 	User() *acl.User
 	RESP3() bool

@@ -15,6 +15,11 @@ type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
 
+// Parting is a Refusal after which the connection ends. Its later commands do not run.
+type Parting string
+
+func (p Parting) Error() string { return string(p) }
+
 // TurnWait is how long work waits for its turn. It then gets TRYAGAIN.
 const TurnWait = 500 * time.Millisecond
 

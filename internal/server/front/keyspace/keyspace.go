@@ -15,9 +15,8 @@ type Keyspace struct {
 	// Execute runs requests at once, and returns how many of the first ones succeeded.
 	Execute func(ctx context.Context, reqs []*engine.Request) (succeeded int, err error)
 	// Turns limits the commands that run at once.
-	Turns builtin.Turns
-	// IsCounter reports whether new lists of nodes have this one's client port. It may block.
-	IsCounter  func() bool
+	Turns      builtin.Turns
+	Counter    Counter
 	Sums       Sums
 	AllowFlush bool
 	Log        *slog.Logger

@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"context"
+	"time"
 
 	"github.com/regrid/regrid/internal/server/front/builtin"
 )
@@ -14,6 +15,12 @@ const (
 	errLoneAsk = `ERR this port leaves the count to another node, which was not asked: use dbsize(target_nodes="primaries")`
 )
 
+// Counter tells of the node that lists of nodes name by its client port. Its methods may block.
+type Counter interface {
+	IsCounter() bool
+	WasCounterSince(time.Time) bool
+}
+
 // Sums tells the nodes of each other's counts.
 type Sums interface {
 	// OpenSum says that a client port has begun a count. It never blocks.
@@ -24,11 +31,14 @@ type Sums interface {
 
 // leaveToCounter answers with nothing, in the form that the command has for that.
 func (k *Keyspace) leaveToCounter(c builtin.Client, nothing string, mayBeAlone bool) {
-	drops := c.Library().DropsNodes()
+	drops, connected := c.Library().DropsNodes(), c.Connected()
 	c.ReplyLater(func(ctx context.Context) ([]byte, error) {
 		switch {
-		case drops && k.IsCounter():
+		case drops && k.Counter.IsCounter():
 			return nil, builtin.Refusal(errOldList)
+		case drops && k.Counter.WasCounterSince(connected):
+			// A new list would not end this connection, so the node does. A client that has no other reads the slots again.
+			return nil, builtin.Parting(errOldList)
 		case mayBeAlone && !k.Sums.JoinSum(ctx):
 			return nil, builtin.Refusal(errLoneAsk)
 		}

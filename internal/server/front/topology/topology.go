@@ -4,6 +4,7 @@ package topology
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/routing"
@@ -26,6 +27,8 @@ type Topology struct {
 	Epoch uint64
 	// Elders are the nodes that have served for longest, in that order.
 	Elders []engine.NodeID
+	// WasEldestSince reports whether Self has been the first of them at any moment since then. It may be nil.
+	WasEldestSince func(time.Time) bool
 	// Loads returns the latest, for these Nodes. It may be nil.
 	Loads func() routing.Loads
 }
