@@ -26,7 +26,7 @@ For the same reason the recipes remove at most 100 old members in a call. A scri
 | Option | Verdict |
 |---|---|
 | Read the parts by their ids, until the reader has caught up with the writers | That is a snapshot, but a slow reader never ends. Not built. |
-| **Pages by hash, or by a list's position** | Each member that is there throughout comes once. Pages of different moments can add up to more than the limit, so an import takes twice that. |
+| **Pages by hash, or by a list's position** | Each member comes once. At first the pages were of different moments, which [tore transactions](bugs/export-tears-a-large-collection.md). |
 | Import by `SADD` and the like | A second import would keep the half that the first had left. |
 | **A flag in the root until the last page** | The collection refuses its commands meanwhile, and is absent to the next import. |
 

@@ -108,7 +108,7 @@ So a *cut* sets a state aside only before a write that names several keys. It li
 At first every slot with a value outside its head needed a cut, and so a `SCAN` of its own. With 30,000 values of 3 KB among 300,000 small ones, on two cores, an export took 8.5 to 9.2 s, where ed15fc2's took 3.0 to 3.5.
 Pages now hold values of up to 32 KiB: 2.8 to 2.9 s against 2.5 to 3.0, both from the new nodes. Without the large values it is 2.0 to 2.2 against 1.7 to 2.0.
 
-Setting a large collection aside copies it in one step. Sharing its parts, as a draft does, would avoid that.
+A large collection is set aside by [sharing its parts](bugs/export-tears-a-large-collection.md).
 
 ## Mistakes on the way
 

@@ -34,7 +34,7 @@ type reading struct {
 
 func (e *exporter) exportSlot(ctx context.Context, slot int) (err error) {
 	for range cutTries {
-		if err = e.trySlot(ctx, slot); !errors.Is(err, client.ServerError(op.CutEnded.Error())) {
+		if err = e.trySlot(ctx, slot); !errors.Is(err, errChanged) && !errors.Is(err, client.ServerError(op.CutEnded.Error())) {
 			break
 		}
 	}

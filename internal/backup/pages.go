@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 
@@ -14,6 +15,9 @@ import (
 // paging has one such collection in memory at a time.
 var paging sync.Mutex
 
+// errChanged is for pages of different states. An owner prevents that if it can.
+var errChanged = errors.New("a large collection changed while it was read, and its owner lacks the memory to keep the earlier state")
+
 // dumpWhole returns the reply to REG.DUMP however large the register is, given a function that sends that with more arguments.
 func dumpWhole(dump func(args ...string) (any, error)) (any, error) {
 	reply, err := dump()
@@ -23,20 +27,22 @@ func dumpWhole(dump func(args ...string) (any, error)) (any, error) {
 	paging.Lock()
 	defer paging.Unlock()
 	var whole strings.Builder
-	var kind op.Type
+	var version any
 	for cursor := "0"; ; {
-		if reply, err = dump("FROM", cursor); err != nil || reply == nil {
+		if reply, err = dump("FROM", cursor); err != nil || reply == nil && cursor == "0" {
 			return nil, err
+		} else if reply == nil {
+			return nil, errChanged
 		}
 		var next, page string
 		var fields []any
 		if !unpack(reply, &next, &fields) || len(fields) < 2 || !unpack(fields[1:2], &page) {
 			return nil, unexpected("REG.DUMP", reply)
 		}
-		if _, now := cutType(fields); cursor == "0" {
-			kind = now
-		} else if now != kind { // It has been replaced, so no member was there throughout.
-			return nil, nil
+		if cursor == "0" {
+			version = fields[0]
+		} else if fields[0] != version {
+			return nil, errChanged
 		}
 		if whole.WriteString(page); next == "0" {
 			fields[1] = whole.String()

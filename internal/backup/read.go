@@ -19,7 +19,7 @@ import (
 )
 
 // maxLine holds the largest register with every byte escaped as \u0000. Tests lower it.
-var maxLine = 6*(collection.MaxRestored+2*client.MaxKey) + 1<<10
+var maxLine = 6*(collection.MaxSize+2*client.MaxKey) + 1<<10
 
 var strictly = json.RejectUnknownMembers(true)
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/backup"
 	"github.com/regrid/regrid/internal/check/local"
 )
@@ -27,18 +29,21 @@ end`
 func sumOfExport(t *testing.T, file []byte) (sum int) {
 	for text := range bytes.Lines(file) {
 		var line struct {
-			Value string `json:"value"`
+			Value string   `json:"value"`
+			Items []string `json:"items"`
 		}
 		must(t, json.Unmarshal(text, &line))
-		n, _ := strconv.Atoi(strings.TrimSpace(line.Value))
-		sum += n
+		for pair := range slices.Chunk(append(line.Items, "", line.Value), 2) {
+			n, _ := strconv.Atoi(strings.TrimSpace(pair[1]))
+			sum += n
+		}
 	}
 	return sum
 }
 
 func TestABackupHoldsNoHalfOfATransfer(t *testing.T) {
 	t.Parallel()
-	const accounts, movers = 6000, 8
+	const accounts = 6000
 	grid := foundBriefly(t, local.Options{Nodes: 3})
 	c := dialClient(t, grid)
 	transfer := func(from, to int) error {
@@ -51,8 +56,36 @@ func TestABackupHoldsNoHalfOfATransfer(t *testing.T) {
 		group.Go(func() error { return transfer(i, i+1) })
 	}
 	must(t, group.Wait())
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
+	defer keepMoving(t, accounts, transfer)()
+	expectEvenBackups(t, c, accounts)
+}
+
+func TestABackupHoldsOneStateOfALargeCollection(t *testing.T) {
+	t.Parallel()
+	const fields, each = 40_000, 1000
+	const move = `redis.call('HINCRBY', KEYS[1], ARGV[1], -1) redis.call('HINCRBY', KEYS[1], ARGV[2], 1)`
+	c := dialClient(t, foundBriefly(t, local.Options{Nodes: 1}))
+	field := func(i int) string { return fmt.Sprintf("%090d", i) }
+	for first := 0; first < fields; first += each {
+		var pairs []string
+		for i := range each {
+			pairs = append(pairs, field(first+i), "0")
+		}
+		_, err := c.Exec(t.Context(), "HSET", "accounts", pairs...)
+		must(t, err)
+	}
+	defer keepMoving(t, fields, func(from, to int) error {
+		_, err := c.Eval(t.Context(), move, "accounts", []string{field(from), field(to)})
+		return err
+	})()
+	expectEvenBackups(t, c, 1)
+}
+
+// keepMoving makes random transfers until it is stopped.
+func keepMoving(t *testing.T, accounts int, transfer func(from, to int) error) (stop func()) {
+	const movers = 8
+	var group errgroup.Group
+	ctx, cancel := context.WithCancel(t.Context())
 	for seed := range uint64(movers) {
 		group.Go(func() (err error) {
 			for random := rand.New(rand.NewPCG(seed, 0)); ctx.Err() == nil && err == nil; {
@@ -61,15 +94,20 @@ func TestABackupHoldsNoHalfOfATransfer(t *testing.T) {
 			return err
 		})
 	}
+	return func() {
+		cancel()
+		must(t, group.Wait())
+	}
+}
+
+func expectEvenBackups(t *testing.T, c *client.Client, registers int64) {
 	for range 5 {
 		var file bytes.Buffer
 		contents, err := backup.Export(t.Context(), c, &file, func(string, int64, int64) {})
-		if sum := sumOfExport(t, file.Bytes()); sum != 0 || contents.Registers != accounts || err != nil {
+		if sum := sumOfExport(t, file.Bytes()); sum != 0 || contents.Registers != registers || err != nil {
 			t.Errorf("the backup has %v, whose sum is %d: %v", contents, sum, err)
 		}
 	}
-	stop()
-	must(t, group.Wait())
 }
 
 func TestBoundKeysSurviveABackup(t *testing.T) {

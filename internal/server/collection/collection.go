@@ -161,7 +161,7 @@ func (c *Collection) perform(command *Command, wrongType op.Fault) error {
 		return op.ReplyTooLong
 	case c.entries.Rewritten > c.mostRewritten():
 		return op.RewritesTooMuch
-	case c.size > max(MaxSize, c.before.size) || c.largest > op.MaxValue:
+	case c.size > MaxSize || c.largest > op.MaxValue:
 		return op.CollectionFull
 	}
 	c.dropIndexIfSmall()

@@ -80,7 +80,7 @@ func readDump(kind op.Type, dump []byte) (elements []element, size int, _ op.Fau
 		if kind == op.SortedSet && !isScore(e.value) {
 			return nil, 0, op.BadDump
 		}
-		if size += e.size(); size > MaxRestored || e.size() > op.MaxValue {
+		if size += e.size(); size > MaxSize || e.size() > op.MaxValue {
 			return nil, 0, op.CollectionFull
 		}
 		elements = append(elements, e)

@@ -13,8 +13,6 @@ import (
 const (
 	// A dumped page ends once it has dumpedBytes. Restored ones are smaller, since each member may change another leaf.
 	dumpedBytes, restoredBytes = 256 << 10, 64 << 10
-	// MaxRestored is above MaxSize, since pages are read at different moments, and so can add up to more.
-	MaxRestored = 2 * MaxSize
 )
 
 // DumpPage returns the members from a cursor on, and the next cursor. The first is zero, and so is that after the last page.
@@ -81,7 +79,7 @@ func (c *Collection) RestorePage(kind op.Type, page []byte, first, last bool) op
 			fault = op.RewritesTooMuch
 		}
 	}
-	if c.partial = !last; c.size > MaxRestored {
+	if c.partial = !last; c.size > MaxSize {
 		fault = op.CollectionFull
 	}
 	if fault != 0 {

@@ -35,3 +35,12 @@ func cacheOf(parts *table.Parts) *cache {
 	}
 	return c
 }
+
+// CopyDirectory spares a mirror of a collection the long work of making its own.
+func CopyDirectory(mirror, original *table.Parts) {
+	if theirs, ok := original.Cache().(*cache); ok && theirs.directory != nil {
+		ours := cacheOf(mirror)
+		ours.directory = theirs.directory.Clone()
+		ours.weigh(mirror)
+	}
+}

@@ -182,11 +182,18 @@ func (p *Parts) release(e entry) {
 	p.tally(e, -1)
 	if p.large().sharing(e) == nil {
 		p.table.arena.Free(e.cell)
+	} else {
+		p.large().twin.inherited += int64(e.bytes())
 	}
 }
 
-// fork fills an empty set with the parts of another that has no twin. It copies no data.
+// fork fills an empty set with the parts of another. It copies no data, unless that has a twin already.
 func (p *Parts) fork(from *Parts) {
+	if from.enlarge().twin != nil {
+		p.enlarge()
+		from.Ascend(Ballot{}, func(part Part) bool { p.add(part); return true })
+		return
+	}
 	ours, theirs := p.enlarge(), from.enlarge()
 	ours.twin, theirs.twin, ours.hasLeaves = theirs, ours, theirs.hasLeaves
 	for _, l := range theirs.tree {

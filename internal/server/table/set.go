@@ -20,8 +20,10 @@ type annex struct {
 	hasTree bool
 	tree    tree
 	near    finger
-	// twin is the set with which this one shares parts' cells: a register's and its draft's. Both have trees.
+	// twin is the set with which this one shares parts' cells: a register's, and its draft's or mirror's. Both have trees.
 	twin *annex
+	// inherited is the size of the parts that a twin has dropped, and so left to this set.
+	inherited int64
 	// hasLeaves says that the tree has had a part of LeafKind. large.go explains the next three.
 	hasLeaves bool
 	others    *others

@@ -49,6 +49,16 @@ func (d *Directory) Bytes() int64 {
 	return int64(cap(d.shelves[0].leaves)+(len(d.shelves)-1)*shelfLeaves) * int64(unsafe.Sizeof(leaf{}))
 }
 
+// Clone returns a directory for another set of the same parts.
+func (d *Directory) Clone() *Directory {
+	twin := *d
+	twin.shelves = slices.Clone(d.shelves)
+	for k := range twin.shelves {
+		twin.shelves[k].leaves = slices.Clone(d.shelves[k].leaves)
+	}
+	return &twin
+}
+
 // empty keeps the memory of one shelf.
 func (d *Directory) empty() {
 	if len(d.shelves) != 1 {

@@ -14,6 +14,7 @@ import (
 // This file keeps the cuts under which backups read; see op.BeginCut. Before an operation on several keys first
 // changes one, the owner sets all their states aside, and the cut shows those from then on. So it shows every such
 // operation from before it began, and no part of a later one. Writes to one key know nothing of it.
+// A collection that is read in pages is set aside too, so that all of them are of one state.
 
 const (
 	// A cut ends with its tenure, or when it has not been used for cutRest.
@@ -22,6 +23,8 @@ const (
 	mostCuts = 4
 	// leastCutBytes is what one may set aside however full the memory is.
 	leastCutBytes = 64 << 10
+	// mirroredBytes is what a mirror takes for each part that it shares, with the directory.
+	mirroredBytes = 96
 )
 
 type cut struct {
@@ -29,6 +32,17 @@ type cut struct {
 	usedAt time.Duration
 	// aside has a tombstone for a key that had no record.
 	aside table.Slot
+	// taken is the memory that it took to set them aside. The mirrored keys take more as their originals change.
+	taken    int64
+	mirrored [][]byte
+}
+
+func (c *cut) bytes() int64 {
+	total := c.taken
+	for _, key := range c.mirrored {
+		total += c.aside.Parts(c.aside.Get(key)).Inherited()
+	}
+	return total
 }
 
 type cutKeeper struct {
@@ -93,7 +107,7 @@ func (x *Executor) beginCut(t *tenure) (id uint64) {
 		x.cuts.tenures = append(x.cuts.tenures, t)
 	}
 	id = 1 + x.Random.Uint64N(op.MaxRestoredVersion)
-	t.cuts = append(t.cuts, &cut{id, x.Clock.Now, x.Node.Table.NewSlot()})
+	t.cuts = append(t.cuts, &cut{id: id, usedAt: x.Clock.Now, aside: x.Node.Table.NewSlot()})
 	t.leader.Slot().Dates().Pin(true) // What is set aside may be the last to name a tenure.
 	return id
 }
@@ -117,36 +131,54 @@ func (x *Executor) endCuts(t *tenure, ends func(*cut) bool) {
 
 func (x *Executor) tickCuts() {
 	for i := len(x.cuts.tenures) - 1; i >= 0; i-- {
-		x.endCuts(x.cuts.tenures[i], func(c *cut) bool { return x.Clock.Now-c.usedAt >= cutRest })
+		x.endCuts(x.cuts.tenures[i], func(c *cut) bool {
+			return x.Clock.Now-c.usedAt >= cutRest || len(c.mirrored) > 0 && !x.cutMayTake(c, 0)
+		})
 	}
 }
 
-// setAside precedes a change to a key. A cut ends rather than take more memory than it leaves free.
+// setAside precedes a change to a key. A cut that has no room for it ends.
 func (x *Executor) setAside(t *tenure, key []byte, needs func(*cut) bool) {
+	x.endCuts(t, func(c *cut) bool { return c.aside.Get(key) == nil && needs(c) && !x.keepState(t, c, key) })
+}
+
+// cutMayTake lets no cut have more memory than it leaves free.
+func (x *Executor) cutMayTake(c *cut, more int64) bool {
+	return c.bytes()+2*more <= max(x.MemoryLimit-x.memoryUse().Total, leastCutBytes)
+}
+
+// keepState gives a cut a key's sealed state, if it has the room.
+func (x *Executor) keepState(t *tenure, c *cut, key []byte) (kept bool) {
 	registers := t.leader.Slot().Registers()
-	x.endCuts(t, func(c *cut) bool {
-		if c.aside.Get(key) != nil || !needs(c) {
-			return false
-		}
-		r, state, when := registers.Get(key), table.Change{Key: key, Removed: true}, table.When{}
-		size := c.aside.Bytes()
-		if r.Live() {
-			state.Head, state.Removed, state.Timed, when = r.Head(), false, r.Timed(), r.When()
-			state.Ballot, state.FirstBallot = r.FirstBallot(), r.FirstBallot()
-			registers.Parts(r).Ascend(table.Ballot{}, func(part table.Part) bool {
-				if !register.IsPack(part.Data) {
-					state.Add, size = append(state.Add, part), size+int64(len(part.Data))
-				}
-				return true
-			})
-		}
-		if 2*size-c.aside.Bytes() > max(x.MemoryLimit-x.memoryUse().Total, leastCutBytes) {
+	r, state, when := registers.Get(key), table.Change{Key: key, Removed: true}, table.When{}
+	if r.Live() {
+		state.Head, state.Removed, state.Timed, when = r.Head(), false, r.Timed(), r.When()
+		state.Ballot, state.FirstBallot = r.FirstBallot(), r.FirstBallot()
+	}
+	parts, size := registers.Parts(r), int64(0)
+	if parts.Mirrorable() {
+		size = int64(parts.Len()) * mirroredBytes
+	} else {
+		parts.Ascend(table.Ballot{}, func(part table.Part) bool {
+			if !register.IsPack(part.Data) {
+				state.Add, size = append(state.Add, part), size+int64(len(part.Data))
+			}
 			return true
-		}
-		x.backlog.worked += time.Duration(size-c.aside.Bytes()) / 2
-		c.aside.Propose(&state, when)
+		})
+	}
+	if !x.cutMayTake(c, size) {
 		return false
-	})
+	}
+	x.backlog.worked += time.Duration(size) / 2
+	if before := c.aside.Bytes(); parts.Mirrorable() {
+		c.aside.Mirror(&state, parts, when)
+		register.CopyDirectory(c.aside.Parts(c.aside.Get(key)), parts)
+		c.taken, c.mirrored = c.taken+size, append(c.mirrored, slices.Clone(key))
+	} else {
+		c.aside.Propose(&state, when)
+		c.taken += c.aside.Bytes() - before
+	}
+	return true
 }
 
 func everyCut(*cut) bool { return true }
@@ -154,7 +186,10 @@ func everyCut(*cut) bool { return true }
 func (x *Executor) dumpUnderCut(t *tenure, o forward.Operation, asked op.Op) {
 	x.open(t, o.Key, o.Hash) // This sets the key aside if its lease has ended since.
 	v := view{t.leader.Slot(), x.useCut(t, asked.Token)}
-	asked.Token = 0
+	if asked.Token = 0; v.cut != nil && asked.Flags&op.HasMin != 0 && !v.hides(o.Key) {
+		x.sealAll()
+		x.keepState(t, v.cut, o.Key) // If there is no room, the pages' versions show any change.
+	}
 	switch o.Op = asked.Append(nil); {
 	case v.cut == nil:
 		x.answer(t, &o, op.AppendFault(nil, op.CutEnded))
