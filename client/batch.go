@@ -23,7 +23,7 @@ type Reply struct {
 	// Number is the sum of an Add, and Data the value of a Get.
 	Number int64
 	Data   []byte
-	// Other is the reply to Eval or Exec.
+	// Other is the reply to Eval, Exec or Query.
 	Other any
 	// Err is nil or an *Error.
 	Err error
@@ -88,6 +88,9 @@ func (b *Batch) Exec(name, key string, args []string, options ...Option) {
 	}
 	b.push(call.withIDOnly(options), ofAny)
 }
+
+// Query adds a Client.Query. It keeps its order only on its first key.
+func (b *Batch) Query(name string, args ...string) { b.push(queryCall(name, args), ofAny) }
 
 func (b *Batch) push(c *call, s shape) {
 	b.mixed = b.mixed || len(b.items) > 0 && !b.items[0].shape.goesWith(s)

@@ -48,11 +48,19 @@ func execCall(name, key string, args []string) *call {
 // PTTL or SCAN. It has no id and may be sent several times, over a connection that
 // other calls share. The reply is as for Eval.
 func (c *Client) Query(ctx context.Context, name string, args ...string) (any, error) {
-	var key string
-	if len(args) > 0 && len(args[0]) <= MaxKey {
-		key = args[0] // a guess, for the route and for errors
+	return do(ctx, c, queryCall(name, args), decodeAny)
+}
+
+// queryCall guesses the key, for the route and for errors.
+func queryCall(name string, args []string) *call {
+	key, at := "", 0
+	if strings.EqualFold(name, "EVAL") {
+		at = 2
 	}
-	return do(ctx, c, newCall(plain, key).word(name).all(args), decodeAny)
+	if len(args) > at && len(args[at]) <= MaxKey {
+		key = args[at]
+	}
+	return newCall(plain, key).word(name).all(args)
 }
 
 // Resolve settles a write whose outcome is unknown, without running it. If it
