@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
-# Builds an earlier release from this repository's history, for tests of upgrades:
+# Builds an earlier release from this repository's history, for tests of upgrades and for comparisons:
 #
-#   scripts/build-previous-release.sh /tmp/regrid-previous [3|4|5]     (default: 5)
+#   scripts/build-previous-release.sh /tmp/regrid-previous [1|3|4|5]     (default: 5)
 #   regrid chaos --previous-binary /tmp/regrid-previous
 #
 # It exits with 3 if the history is not there, as in a shallow clone or a release archive.
 set -euo pipefail
-commits=([3]=8df9e75 [4]=80ced39 [5]=ed15fc2)
-previous=${commits[${2:-5}]:?the release must be 3, 4 or 5}
+commits=([1]=7b7b6a5 [3]=8df9e75 [4]=80ced39 [5]=ed15fc2)
+previous=${commits[${2:-5}]:?the release must be 1, 3, 4 or 5}
 out=$(realpath "${1:?name the binary to make}")
 cd "$(dirname "$0")/.."
 

@@ -5,12 +5,13 @@ set -euo pipefail
 
 usage() {
 	cat >&2 <<-EOF
-		usage: scripts/figures.sh [-b BINARY] [-d SECONDS] [-r RATE] [-p PORT] [-o DIR] [-t] ROW...
+		usage: scripts/figures.sh [-b BINARY] [-d SECONDS] [-r RATE] [-p PORT] [-o DIR] [-s] [-t] ROW...
 		  -b  the build that serves (default: this checkout's). The generator is \$REGRID, or else this checkout's
 		  -d  measured seconds (default 10; 30 for the silent and peak rows, and 150 for the held ones)
 		  -r  operations a second, in place of an open loop's own. Several, with commas, run in turn
 		  -p  first of the loopback ports (default 7600); regrid also uses some 1000, 2000 and 3000 higher
 		  -o  directory for each run's full report (default: a new one)
+		  -s  add each second's p99 to the line, the warm-up's too, for scripts/plot.sh
 		  -t  only try the rows, unpinned and at a hundredth of their size
 		rows: $(sed -n '/^run_row/,/^}/s/^\t\([a-z0-9-]*\)) .*/\1/p' "$0" | xargs)
 		Waits are in ms. noise needs root, valkey needs valkey-server, and upgrade needs the old build in \$PREVIOUS.
@@ -18,14 +19,15 @@ usage() {
 	exit 2
 }
 
-server='' length='' rate='' port=7600 out='' divisor=1
-while getopts b:d:r:p:o:th option; do
+server='' length='' rate='' port=7600 out='' divisor=1 series=false
+while getopts b:d:r:p:o:sth option; do
 	case $option in
 	b) server=$(realpath "$OPTARG") ;;
 	d) length=$OPTARG ;;
 	r) rate=$OPTARG ;;
 	p) port=$OPTARG ;;
 	o) out=$OPTARG ;;
+	s) series=true ;;
 	t) divisor=100 ;;
 	*) usage ;;
 	esac
@@ -40,6 +42,7 @@ trap 'rm -rf "$scratch"' EXIT
 mkdir -p "$out"
 if [[ -n ${REGRID:-} ]]; then cp "$REGRID" "$scratch/regrid"; else go build -C "$root" -o "$scratch" ./cmd/regrid; fi
 export REGRID=$scratch/regrid
+served_by=(${server:+--binary "$server"})
 server=${server:-$REGRID}
 
 trying() { ((divisor > 1)); }
@@ -52,7 +55,7 @@ at() { echo --rate "${rate:-$(sized "$1")}"; }
 bench() {
 	local pinning=(--cores-per-node "$1")
 	! trying || pinning=(--no-pin)
-	on "0-$((${nodes:-5} * $1 + ${generator_cores:-11} - 1))" "${beside[@]}" "$REGRID" bench --json --binary "$server" --port "$port" --dir "$scratch" \
+	on "0-$((${nodes:-5} * $1 + ${generator_cores:-11} - 1))" "${beside[@]}" "$REGRID" bench --json "${served_by[@]}" --port "$port" --dir "$scratch" \
 		--nodes "${nodes:-5}" --duration "${seconds}s" "${pinning[@]}" "${@:2}"
 }
 
@@ -217,6 +220,7 @@ run_row() {
 	idle) bench 4 single --rate 1 ;;
 	edit) bench 4 edit ;;
 	zones) bench 4 zones ;;
+	subscribers) bench 4 prefix --conns $(sized 10000) --rate 2 ;;
 	storm) bench 4 storm --kill-at $midway ;;
 	go-client) bench 4 spread $registers --clients 1 --callers $(sized 4096) ;;
 	go-batch) bench 4 spread $registers --clients 1 --batch 1024 --callers $(sized 32768) ;;
@@ -257,6 +261,7 @@ readonly line='
 		(select(.seconds >= 60) | field("median_p99"; [.series[].p99_ms] | sort | .[length / 2 | floor]),
 			(.servers // empty | [.[].rss_mb] | transpose | map(max) |
 				" rss_quarters=" + ([.[length * (1, 2, 3, 4) / 4 - 1 | floor] | round | tostring] | join(",")))),
+		(select($series) | " each_p99=" + ([.series[].p99_ms // 0 | short | tostring] | join(","))),
 		(.errors // empty | " " + (to_entries | map("\(.key):\(.value)") | join(",")))
 	] | add)'
 
@@ -268,6 +273,6 @@ for row; do
 		echo "$row FAILED: $(tail -n 2 "${report%json}log" | cut -c -200)"
 		status=1
 	fi
-	jq -r --arg row "$row" "$line" "$report" || status=1
+	jq -r --arg row "$row" --argjson series $series "$line" "$report" || status=1
 done
 exit $status
