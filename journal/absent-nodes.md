@@ -27,12 +27,23 @@ have a link with a node that knows of the finish: one that has yet to hear passe
 | Have a node that cannot go back say 6 in its handshakes | A finish that is cut short would split the cluster. |
 | **The first step carries the list of the absent, and nodes store it and end their links with those** | Chosen. With nobody absent, nothing changes. The others were only argued. |
 
-That left two gaps, which one more call closes. It says that all the present have stored the first step.
-
-- An absent node of the new release may be linked with an absent one of the old, and then hear of the finish. So a node that has not had this call ends all its old links.
-- A finish that is cut short leaves the absent shut out, and the map's slot may come to need them. The call of a later finish replaces the list. Each node then still links only with nodes that have all stored some first step.
+That left a gap, which one more call closes. It says that all the present have stored the list. An absent node of the new release may be linked with an absent one of the old, and then hear of the finish.
+So a node that has not had this call ends all its old links.
 
 A node that runs, but cannot store the first step, still stops the finish. Stopping it makes it absent.
+
+### A finish that is cut short
+
+The first step did two things: it ended the way back, which can fail, and it shut the absent out, which costs a majority its slack. If the coordinator then died, [two of five nodes refused the two that they needed](check-fleet.md).
+
+| Option | Verdict |
+|---|---|
+| Let the absent in again after a while | A node cannot tell that the version has not risen elsewhere. |
+| Any node repeats the whole command | It can fail for good: a disk is full, or the map's slot needs the absent. And a coordinator that was cut off would finish long after the operator had taken nodes back. |
+| **Two steps, and a rise that goes past the map's register** | Chosen. The first shuts nobody out. After it no present node can go back, so any that gets the second may go on alone. It leaves out whoever does not confirm. The others were only argued. |
+
+The list now names the present, so a node that joins meanwhile is shut out too, and nothing need be checked in the register. The raised map keeps its number, and is newer only by its version.
+With the next number it would have tied with an edit that it had not heard of, and won by its hash half the time.
 
 ## The permit
 

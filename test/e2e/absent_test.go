@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
@@ -66,14 +67,46 @@ func TestRoutineWorkGoesOnBesideADeadNode(t *testing.T) {
 	expectPlanted(t, grid.Nodes[4])
 }
 
-func TestAnUpgradeIsFinishedWithoutNodesThatAreDown(t *testing.T) {
-	t.Parallel()
-	old := previous.Binary(t, release.V5)
-	grid := found(t, local.Options{Nodes: 5, Binary: old}).With(binary)
+// allButTheLastUpgraded returns five nodes.
+func allButTheLastUpgraded(t *testing.T) *local.Cluster {
+	t.Helper()
+	grid := found(t, local.Options{Nodes: 5, Binary: previous.Binary(t, release.V5)}).With(binary)
 	plant(t, grid.Nodes[0])
 	for _, node := range grid.Nodes[:4] {
 		restartOn(t, grid, node, binary)
 	}
+	return grid
+}
+
+// A finish does without n4 and n5, and n1 dies in it. The two that it has told are no majority.
+func TestAFinishThatIsCutShortStopsNoSlot(t *testing.T) {
+	t.Parallel()
+	grid := allButTheLastUpgraded(t)
+	var files []*identity.File
+	var finishers []engine.NodeID
+	for _, node := range grid.Nodes[:3] {
+		must(t, node.Stop())
+		file, err := identity.Load(node.Dir)
+		must(t, err)
+		files, finishers = append(files, file), append(finishers, file.NodeID())
+	}
+	for _, file := range files[1:] {
+		must(t, file.Update(func(r *identity.Record) error {
+			r.Finishing, r.Finishers = release.Current, finishers
+			return nil
+		}))
+	}
+	start(t, grid.Nodes[1:3]...)
+	for _, node := range grid.Nodes[1:4] {
+		awaitStatusFrom(t, node, "16384 of 16384 serving")
+		expectPlanted(t, node)
+	}
+	insist(t, grid.Nodes[4].Addr, "GET k", "ERR CLUSTERDOWN")
+}
+
+func TestAnUpgradeIsFinishedWithoutNodesThatAreDown(t *testing.T) {
+	t.Parallel()
+	grid := allButTheLastUpgraded(t)
 	first, down, frozen := grid.Nodes[0], grid.Nodes[3], grid.Nodes[4]
 	expectOutput(t, grid, "configure --replicas 3", false, "finish the upgrade first")
 	load := startLoad(t, func(lane int) func(string) (int64, bool) { return retryingCaller(t, grid.Addrs(), lane) })

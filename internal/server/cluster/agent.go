@@ -66,6 +66,8 @@ type Agent struct {
 	refusing chan struct{} // the meter has just found the node refusing commands
 	offers   chan offer
 	edits    chan edit
+
+	ranksClosed chan struct{} // a finish has just named its finishers
 }
 
 // New returns an Agent that does nothing until Run.
@@ -86,6 +88,8 @@ func New(config Config, file *identity.File, node Node) *Agent {
 		refusing: make(chan struct{}, 1),
 		offers:   make(chan offer, maxOffers),
 		edits:    make(chan edit, clustermap.MaxNodes),
+
+		ranksClosed: make(chan struct{}, 1),
 	}
 	a.local, a.admin = a.peerHandlers(), a.adminHandlers()
 	a.restarted = a.Founded()
@@ -112,6 +116,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error { return a.belong(ctx) })
 	for _, loop := range []func(context.Context){
 		a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.standAsideIfWeak, a.raiseIfOutdated, a.keepSeniority,
+		a.carryFinishThrough,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

@@ -44,9 +44,7 @@ func TestADiskThatHangsBetweenTheStepsOfAFinishHoldsUpNoMap(t *testing.T) {
 	must(t, err)
 	keeping, thaw := s.hangDisk()
 	defer thaw()
-	d := s.steward.currentMap().Edit()
-	d.FinishUpgrade()
-	finished, err := d.Finish()
+	finished, err := s.steward.currentMap().AtLeast(release.Current)
 	must(t, err)
 	followed := make(chan error, 1)
 	keeping.Go(func() { followed <- errors.Join(s.steward.adopt(finished), s.steward.learnLost([]engine.NodeID{7})) })
@@ -102,11 +100,19 @@ func upgrading(t *testing.T) *stage {
 	return s
 }
 
+// finishUpgradeAtOnce does so as if every slot served.
+func (s *stage) finishUpgradeAtOnce() error {
+	st, err := s.steward.Status(s.t.Context())
+	must(s.t, err)
+	st.Slots.Serving = st.Slots.Total
+	return s.steward.finish(s.t.Context(), st)
+}
+
 // A recover goes past the map's register, so it may overtake a finish that it has not heard of.
 func TestALaterMapDoesNotLowerTheVersion(t *testing.T) {
 	s := upgrading(t)
 	recovering := s.steward.currentMap().Edit()
-	must(t, s.steward.edit(t.Context(), func(d *clustermap.Editor) error { d.FinishUpgrade(); return nil }))
+	must(t, s.steward.raiseTo(release.Current))
 	must(t, recovering.Join(clustermap.Node{ID: 7, Name: "n", ClientAddr: "a:1", PeerAddr: "a:2"}, clustermap.Node{}))
 	overtaking, err := recovering.Overtake()
 	must(t, err)
@@ -116,18 +122,40 @@ func TestALaterMapDoesNotLowerTheVersion(t *testing.T) {
 	}
 }
 
+func TestAFinishHidesNoEditThatItHasNotHeardOf(t *testing.T) {
+	s := upgrading(t)
+	for id := range engine.NodeID(20) { // A hash would decide each by chance.
+		base := s.steward.currentMap()
+		d := base.Edit()
+		must(t, d.Join(clustermap.Node{ID: 7 + id, Name: "n", ClientAddr: "a:1", PeerAddr: "a:2"}, clustermap.Node{}))
+		edited, err := d.Finish()
+		must(t, err)
+		finished, err := base.AtLeast(release.Current)
+		must(t, err)
+		if !finished.Revision().After(base.Revision()) || !edited.Revision().After(finished.Revision()) {
+			t.Fatalf("%v, %v and %v are out of order", base.Revision(), finished.Revision(), edited.Revision())
+		}
+	}
+}
+
 // The register would hold a map that a node which has gone back can neither read nor replace.
 func TestFinishWritesNoMapUntilNoNodeCanGoBack(t *testing.T) {
 	s := upgrading(t)
 	other := s.start("n", "other:1", t.TempDir())
 	must(t, other.try())
+	absent := s.start("absent", "absent:1", t.TempDir())
+	must(t, absent.try())
+	s.setReachable(absent, false, s.steward)
 	must(t, other.file.Flush())
 	must(t, os.RemoveAll(other.dir))
-	if _, err := s.steward.finishUpgrade(t.Context(), None{}); err == nil || !strings.Contains(err.Error(), "n did not") {
+	if err := s.finishUpgradeAtOnce(); err == nil || !strings.Contains(err.Error(), "n did not") {
 		t.Errorf("got %v", err)
 	}
 	if version := s.stewardsMap().Version(); version != release.V5 {
 		t.Fatalf("the register has version %d", version)
+	}
+	if !s.steward.MayLink(absent.self.ID, release.V5) {
+		t.Error("a finish that has failed shuts a node out")
 	}
 	if stored, err := os.ReadFile(filepath.Join(s.steward.dir, identity.FileName)); err != nil || !strings.HasPrefix(string(stored), "regrid identity 4 ") {
 		t.Errorf("an older release would start on %.20q (%v)", stored, err)
@@ -139,8 +167,7 @@ func TestFinishWritesNoMapUntilNoNodeCanGoBack(t *testing.T) {
 	}
 
 	must(t, os.Mkdir(other.dir, 0o700))
-	_, err = s.steward.finishUpgrade(t.Context(), None{})
-	if err != nil || s.stewardsMap().Version() != release.Current {
+	if err := s.finishUpgradeAtOnce(); err != nil || s.stewardsMap().Version() != release.Current {
 		t.Errorf("a second finish: %v", err)
 	}
 }
@@ -156,13 +183,8 @@ func TestNoLinkLeadsFromAFinishedUpgradeToANodeThatMissedIt(t *testing.T) {
 			t.Errorf("%s, %s may keep a link of version %d with %s: %t", when, from.self.Name, madeAt, to.self.Name, !want)
 		}
 	}
-	_, err := s.steward.finishing(t.Context(), finishing{release.V6, []engine.NodeID{present.self.ID}})
-	must(t, err)
-	expect("after a finish without it was cut short", s.steward, present, release.V5, false)
-
 	s.setReachable(absent, false, s.steward, present)
-	_, err = s.steward.finishUpgrade(t.Context(), None{})
-	must(t, err)
+	must(t, s.finishUpgradeAtOnce())
 	expect("after the finish", s.steward, present, release.V5, true)
 	expect("after the finish", s.steward, absent, release.V5, false)
 	expect("after the finish", s.steward, absent, release.V6, true)
@@ -172,4 +194,34 @@ func TestNoLinkLeadsFromAFinishedUpgradeToANodeThatMissedIt(t *testing.T) {
 	expect("before it has heard", absent, present, release.V5, true)
 	must(t, absent.adopt(s.stewardsMap()))
 	expect("once it has heard", absent, present, release.V5, false)
+}
+
+func TestAnyNodeThatHasShutOthersOutEndsTheFinish(t *testing.T) {
+	s := upgrading(t)
+	told, untold := s.start("told", "told:1", t.TempDir()), s.start("untold", "untold:1", t.TempDir())
+	must(t, untold.try())
+	must(t, told.try())
+	st, err := s.steward.Status(t.Context())
+	must(t, err)
+	finishers, err := s.steward.endWayBack(t.Context(), st, release.Current)
+	must(t, err)
+	_, err = told.closeRanks(t.Context(), finishers)
+	must(t, err)
+	s.setReachable(s.steward, false, told)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if told.carryFinishThrough(ctx); told.Version() != release.Current {
+		t.Fatalf("it stays at version %d", told.Version())
+	}
+	must(t, untold.adopt(told.currentMap()))
+	if !told.MayLink(untold.self.ID, release.V5) || !untold.MayLink(told.self.ID, release.V5) {
+		t.Error("the two that are left end their link")
+	}
+	const newcomer = 7
+	for _, id := range []engine.NodeID{s.steward.self.ID, newcomer} {
+		if told.MayLink(id, release.V5) || untold.MayLink(id, release.V5) {
+			t.Errorf("a link lasts with %x, which may have one with the previous release", id)
+		}
+	}
 }

@@ -5,19 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/wait"
 )
 
-// finishUpgrade moves the cluster to release.Current, if every node that runs has just said that it
-// can follow. A write to the map's register may take effect even if it fails, and an older release could
-// then never change the map. So first those nodes give up their way back.
+// finishUpgrade moves the cluster to release.Current, if every node that runs has just said that it can follow.
+// First those nodes give up their way back. That may fail, and changes nothing else. The rest cannot fail, and needs no particular node.
 func (a *Agent) finishUpgrade(ctx context.Context, _ None) (None, error) {
 	if !a.Founded() {
 		return None{}, errNotFounded
@@ -26,80 +26,115 @@ func (a *Agent) finishUpgrade(ctx context.Context, _ None) (None, error) {
 	if err != nil || st.Protocol == int(release.Current) {
 		return None{}, err
 	}
-	known, err := a.endWayBack(ctx, st, release.Current)
-	if err != nil {
-		return None{}, err
-	}
-	err = a.edit(ctx, func(d *clustermap.Editor) error {
-		for _, n := range d.Nodes {
-			if !slices.Contains(known, n.ID) && a.Admits(n.ID) {
-				return fmt.Errorf("%s has just joined", n.Name)
-			}
-		}
-		d.FinishUpgrade()
-		return nil
-	})
-	if err != nil {
-		return None{}, fmt.Errorf("the upgrade may or may not be finished, and no node can go back; run the command again: %w", err)
-	}
-	return None{}, nil
+	return None{}, a.finish(ctx, st)
 }
 
-// endWayBack has the nodes store that no release before a version may start on their directories, and returns those that
-// it has allowed for. An absent one may run such a release, now or later, so the others end their links with it.
+func (a *Agent) finish(ctx context.Context, st *Status) error {
+	finishers, err := a.endWayBack(ctx, st, release.Current)
+	if err != nil {
+		return err
+	}
+	return a.finishAmong(ctx, finishers)
+}
+
+// endWayBack has the nodes that are present store that no release before a version may start on their directories, and returns them.
 func (a *Agent) endWayBack(ctx context.Context, st *Status, version release.Version) ([]engine.NodeID, error) {
 	if step, mayFinish := st.NextUpgradeStep(); !mayFinish {
 		return nil, fmt.Errorf("%s %s", step.What, step.Action)
 	}
-	r, f := a.file.Record(), finishing{Version: version, Absent: st.Absent()}
-	present := slices.DeleteFunc(everyNode(r.Map), func(id engine.NodeID) bool { return slices.Contains(f.Absent, id) })
-	known := finishingCall.multicast(ctx, a, present, storeTimeout, f)
-	for _, id := range f.Absent {
+	absent := st.Absent()
+	present := slices.DeleteFunc(everyNode(a.currentMap()), func(id engine.NodeID) bool { return slices.Contains(absent, id) })
+	known := finishingCall.multicast(ctx, a, present, storeTimeout, finishing{version})
+	bound := slices.Collect(maps.Keys(known))
+	for _, id := range absent {
 		known[id] = None{}
 	}
-	if lacking := unconfirmed(r, known); len(lacking) > 0 {
+	if lacking := unconfirmed(a.file.Record(), known); len(lacking) > 0 {
 		return nil, fmt.Errorf("the upgrade is not finished, since %s did not store its first step, and the others can no longer go back: "+
 			"check each node and its disk, or stop it, and run the command again", strings.Join(lacking, ", "))
 	}
-	if version == release.Current {
-		boundCall.multicast(ctx, a, present, callTimeout, f.Absent)
-	}
-	return slices.Collect(maps.Keys(known)), nil
+	return bound, nil
 }
 
 // finishing names the version that a cluster is about to reach. Release 5 means its own, and leaves it out.
 type finishing struct {
 	Version release.Version `json:"version"`
-	Absent  []engine.NodeID `json:"absent,omitempty"`
 }
 
-// finishing keeps older releases from starting on this directory, and from linking with this node.
+// finishing keeps older releases from starting on this directory.
 func (a *Agent) finishing(_ context.Context, f finishing) (None, error) {
 	if f.Version > release.Current {
 		return None{}, fmt.Errorf("this release does not know version %d", f.Version)
 	}
-	defer a.node.ReviewLinks()
 	return None{}, a.file.Update(func(r *identity.Record) error {
-		r.Finishing = max(r.Finishing, f.Version, release.V5)
-		r.Absent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Absent, f.Absent))))
+		if version := max(f.Version, release.V5); version > r.Finishing {
+			r.Finishing, r.Finishers = version, nil
+		}
 		return nil
 	})
 }
 
-// noteBound hears that all nodes have done so, but for some absent ones. Others that an earlier finish did without may link again.
-func (a *Agent) noteBound(_ context.Context, absent []engine.NodeID) (None, error) {
-	a.allBound.Store(true)
-	return None{}, a.remember(func(r *identity.Record) error {
-		r.Absent = absent
+// finishAmong raises the version, once some nodes that cannot go back have ended their links with all others, which may run
+// an older release. One that does not confirm that is left out too, and follows when it hears. Several nodes may do this at once.
+func (a *Agent) finishAmong(ctx context.Context, finishers []engine.NodeID) error {
+	for {
+		confirmed := closeRanksCall.multicast(ctx, a, finishers, callTimeout, finishers)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if len(confirmed) == len(finishers) {
+			break
+		}
+		finishers = slices.Collect(maps.Keys(confirmed))
+	}
+	boundCall.multicast(ctx, a, finishers, callTimeout, None{})
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return a.raiseTo(release.Current)
+}
+
+// closeRanks ends this node's links with all but the finishers, until the version has risen.
+func (a *Agent) closeRanks(_ context.Context, finishers []engine.NodeID) (None, error) {
+	err := a.remember(func(r *identity.Record) error {
+		r.Finishing, r.Finishers = release.Current, slices.DeleteFunc(slices.Clone(finishers), r.ShutsOut)
 		return nil
 	})
+	wait.Signal(a.ranksClosed)
+	return None{}, errors.Join(err, a.file.Flush())
+}
+
+// noteBound hears that all finishers have done so.
+func (a *Agent) noteBound(context.Context, None) (None, error) {
+	a.allBound.Store(true)
+	return None{}, nil
+}
+
+// carryFinishThrough takes up a finish that has stopped after this node has shut others out, since a majority may come to need those.
+func (a *Agent) carryFinishThrough(ctx context.Context) {
+	for a.Version() < release.Current {
+		var overdue <-chan time.Time
+		if r := a.file.Record(); len(r.Finishers) > 0 && r.Finishing == release.Current {
+			overdue = time.After(minRest + rand.N(lap(r.Map)))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.ranksClosed: // Some node is at work on it.
+		case <-overdue:
+			if a.Version() < release.Current {
+				err := a.finishAmong(ctx, a.file.Record().Finishers)
+				a.config.Log.Info("took up a finish of the upgrade that had stopped", "error", err)
+			}
+		}
+	}
 }
 
 // MayLink reports whether a link that was made at some version may last. It outlasts the finish of an upgrade only among
 // nodes that have all given up their way back. So nothing of the new version reaches an older release, even through others.
 func (a *Agent) MayLink(id engine.NodeID, madeAt release.Version) bool {
 	r := a.file.Record()
-	shutOut := madeAt < r.Finishing && slices.Contains(r.Absent, id)
+	shutOut := madeAt < r.Finishing && r.ShutsOut(id)
 	outdated := madeAt < r.Version() && !a.allBound.Load()
 	return a.Admits(id) && !shutOut && !outdated
 }
@@ -129,13 +164,16 @@ func (a *Agent) raiseIfOutdated(ctx context.Context) {
 	}
 }
 
-// raise goes past the map's register, which cannot be read until nodes link.
 func (a *Agent) raise(ctx context.Context) error {
-	survey := a.survey(ctx)
-	if _, err := a.endWayBack(ctx, survey.Status(), release.Oldest); err != nil {
+	if _, err := a.endWayBack(ctx, a.survey(ctx).Status(), release.Oldest); err != nil {
 		return err
 	}
-	raised, err := survey.Map.AtLeast(release.Oldest)
+	return a.raiseTo(release.Oldest)
+}
+
+// raiseTo goes past the map's register, whose majority may need nodes that link only at that version.
+func (a *Agent) raiseTo(version release.Version) error {
+	raised, err := a.currentMap().AtLeast(version)
 	if err != nil {
 		return err
 	}

@@ -34,16 +34,18 @@ const (
 	MinRetryWindow, MaxRetryWindow = time.Second, 24 * time.Hour
 )
 
-// Revision orders maps. Numbers alone do so unless the map's own slot has lost
+// Revision orders maps. Numbers and versions do so unless the map's own slot has lost
 // data; the hash then breaks the tie, so that all nodes still agree on one.
 type Revision struct {
 	Number uint64 `json:"number"`
-	Hash   uint64 `json:"hash"`
+	// Version is zero before release.V6.
+	Version release.Version `json:"version,omitempty"`
+	Hash    uint64          `json:"hash"`
 }
 
 // After reports whether r is the newer.
 func (r Revision) After(other Revision) bool {
-	return cmp.Or(cmp.Compare(r.Number, other.Number), cmp.Compare(r.Hash, other.Hash)) > 0
+	return cmp.Or(cmp.Compare(r.Number, other.Number), cmp.Compare(r.Version, other.Version), cmp.Compare(r.Hash, other.Hash)) > 0
 }
 
 // Contents is what a map says.
@@ -208,7 +210,11 @@ func (m *Map) Revision() Revision {
 	if m == nil {
 		return Revision{}
 	}
-	return Revision{m.Number, m.hash}
+	r := Revision{Number: m.Number, Hash: m.hash}
+	if version := m.Version(); version >= release.V6 {
+		r.Version = version
+	}
+	return r
 }
 
 // Node finds a node in any state.

@@ -19,19 +19,18 @@ func (c *Contents) Version() release.Version {
 	return 0
 }
 
-// AtLeast returns m, or if its version is lower, the next revision with that one. A revision
-// that has gone past the map's register may not know that an upgrade was finished.
+// AtLeast returns m, or if its version is lower, a newer revision with that one. From release.V6 on it keeps
+// m's number, so that it hides no edit of m which has gone through the map's register meanwhile.
 func (m *Map) AtLeast(version release.Version) (*Map, error) {
 	if m.Version() >= version {
 		return m, nil
 	}
 	d := m.Edit()
-	d.Format = formats[version]
-	return d.Finish()
+	if d.Format = formats[version]; version < release.V6 {
+		return d.Finish()
+	}
+	return d.seal()
 }
-
-// FinishUpgrade moves the cluster to release.Current, which shuts older releases out.
-func (d *Editor) FinishUpgrade() { d.Format = formats[release.Current] }
 
 // EntryFor returns as much of a node's description as the map can hold at its version.
 func (c *Contents) EntryFor(n Node) Node {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -54,8 +55,13 @@ type Record struct {
 	Lost []engine.NodeID `json:"lost,omitempty"`
 	// Finishing is the version to which an upgrade may have been finished, unknown to this node.
 	Finishing release.Version `json:"finishing,omitempty"`
-	// Absent lists the nodes that such a finish may have done without. They have no links here until they run at that version.
-	Absent []engine.NodeID `json:"absent,omitempty"`
+	// Finishers is set once that finish is certain. Other nodes have no links here until they run at that version.
+	Finishers []engine.NodeID `json:"finishers,omitempty"`
+}
+
+// ShutsOut reports whether a finish does without a node.
+func (r *Record) ShutsOut(id engine.NodeID) bool {
+	return len(r.Finishers) > 0 && !slices.Contains(r.Finishers, id)
 }
 
 // Version is what the node's cluster runs at. A node without one keeps to release.Oldest, since
@@ -182,7 +188,7 @@ func (f *File) Change(change func(*Record) error) error {
 func onlyNewsDiffers(before, after Record) bool {
 	hadMap := before.Map != nil
 	before.Map, after.Map, before.Lost, after.Lost = nil, nil, nil, nil
-	before.Finishing, after.Finishing, before.Absent, after.Absent = 0, 0, nil, nil
+	before.Finishing, after.Finishing, before.Finishers, after.Finishers = 0, 0, nil, nil
 	return hadMap && reflect.DeepEqual(before, after)
 }
 

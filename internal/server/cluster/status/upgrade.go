@@ -55,7 +55,11 @@ func (s *Status) NextUpgradeStep() (step Problem, mayFinish bool) {
 			bound = append(bound, n.Name)
 		}
 	}
-	// A finish shuts the silent out, so no slot may need them. But one that was cut short may have shut out those that are needed now.
+	state := "The upgrade is not finished"
+	if len(bound) > 0 {
+		state = fmt.Sprintf("A finish of the upgrade was cut short, and %s cannot go back", list(bound))
+	}
+	// A finish shuts the silent out, so no slot may need them.
 	dispensable := s.Slots.Serving == s.Slots.Total && !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.State == Slow })
 	switch {
 	case s.outdated() && len(old) > 0:
@@ -69,18 +73,18 @@ func (s *Status) NextUpgradeStep() (step Problem, mayFinish bool) {
 		return Problem{"The cluster is moving to protocol 5.", "Nothing, unless this lasts. Then see the nodes' logs."}, true
 	case len(old) > 0 && len(bound) > 0:
 		return Problem{
-			fmt.Sprintf("A finish of the upgrade was cut short, and has shut out the nodes that missed it. The previous release still runs on %s.", list(old)),
-			"Start each on the new release, even if slots are down. Then run it again: regrid upgrade finish",
+			fmt.Sprintf("%s. The previous release still runs on %s.", state, list(old)),
+			"Start each on the new release. Then run it again: regrid upgrade finish",
 		}, false
 	case len(old) > 0:
 		return Problem{fmt.Sprintf("The previous release still runs on %s.", list(old)), upgradeSteps}, false
-	case len(silent) > 0 && !dispensable && len(bound) == 0:
+	case len(silent) > 0 && !dispensable:
 		return Problem{
-			fmt.Sprintf("The upgrade is not finished, and the release of %s is not known.", list(silent)),
+			fmt.Sprintf("%s, and the release of %s is not known.", state, list(silent)),
 			"Start each on the new release. A finish does without a node only while it is down, and every slot serves.",
 		}, false
 	case len(bound) > 0:
-		return Problem{fmt.Sprintf("A finish of the upgrade was cut short, and %s cannot go back.", list(bound)), "Run it again: regrid upgrade finish"}, true
+		return Problem{state + ".", "Run it again: regrid upgrade finish"}, true
 	case len(silent) > 0:
 		return Problem{
 			fmt.Sprintf("Every node that answers runs the new release, and can still go back. After a finish, %s can return only on the new release.", list(silent)),
