@@ -19,6 +19,7 @@ type configureCmd struct {
 	Replicas       *int           `env:"-" enum:"3,5" placeholder:"3|5" help:"Copies of each slot. 'regrid status --wait' waits for the moves."`
 	NoOldSnapshots bool           `env:"-" help:"With --replicas 5: your word that no volume will ever be put back to a snapshot from before the change has ended. It is needed if a node is down, or a disk was ever removed or lost."`
 	RetryWindow    *time.Duration `env:"-" placeholder:"TIME" help:"How long the outcome of an operation with an id is kept, from 1s to 24h."`
+	Prefixes       *string        `env:"-" placeholder:"FILE" help:"Count and limit memory by key prefix. Each line is like 'promo: 512MiB', which is for each node, or 'surge: none'. It replaces the whole list."`
 	ClusterPorts   *string        `env:"-" enum:"on,off" placeholder:"on|off" help:"Send stock cluster clients to the nodes' cluster ports, so that SCAN and DBSIZE give them each key once. They must be able to reach those."`
 }
 
@@ -31,8 +32,8 @@ func (c *configureCmd) Validate() error {
 		return errors.New("--no-old-snapshots goes with --replicas 5")
 	case c.RetryWindow != nil:
 		return clustermap.ValidateWindow(*c.RetryWindow)
-	case c.Replicas == nil && c.ClusterPorts == nil:
-		return errors.New("say what to change: --replicas, --retry-window or --cluster-ports")
+	case c.Replicas == nil && c.ClusterPorts == nil && c.Prefixes == nil:
+		return errors.New("say what to change: --replicas, --retry-window, --prefixes or --cluster-ports")
 	}
 	return nil
 }
@@ -41,6 +42,11 @@ func (c *configureCmd) Run(ctx context.Context) error {
 	client, err := adminClient(&c.Flags)
 	if err != nil {
 		return err
+	}
+	if c.Prefixes != nil {
+		if err := setPrefixes(ctx, client, *c.Prefixes); err != nil {
+			return err
+		}
 	}
 	if c.ClusterPorts != nil {
 		if err := client.SetClusterPorts(ctx, *c.ClusterPorts == "on"); err != nil {
@@ -68,13 +74,17 @@ func (c *configureCmd) Run(ctx context.Context) error {
 			fmt.Printf("warning: clients repeat a call for %v by default, and get IDEXPIRED once the window has passed\n", clientsRetry)
 		}
 	}
-	if len(lacking) > 0 {
-		fmt.Printf("not stored by %s: each hears of the change when it is in touch again\n", strings.Join(lacking, ", "))
-	}
+	reportLacking(lacking)
 	if settings.Replicas == 0 {
 		return nil
 	}
 	return reportMoves(ctx, client)
+}
+
+func reportLacking(lacking []string) {
+	if len(lacking) > 0 {
+		fmt.Printf("not stored by %s: each hears of the change when it is in touch again\n", strings.Join(lacking, ", "))
+	}
 }
 
 func reportMoves(ctx context.Context, client *admin.Client) error {

@@ -118,8 +118,16 @@ func (u *User) MaySubscribe(key []byte) bool {
 
 // MayFollow reports whether the user may be sent the states of all keys with a prefix.
 func (u *User) MayFollow(prefix []byte) bool {
-	covers := func(p pattern) bool { return p.isPrefix && p.access.covers(Read) && p.matches(prefix) }
-	return (u.MayReadAll() || slices.ContainsFunc(u.keys, covers)) && (len(u.channels) == 0 || slices.ContainsFunc(u.channels, covers))
+	return coverPrefix(u.keys, prefix) && (len(u.channels) == 0 || coverPrefix(u.channels, prefix))
+}
+
+// MayMeasure reports whether the user may learn of a configured prefix, and of how much its keys take.
+func (u *User) MayMeasure(prefix string) bool {
+	return u == MetricsRole || coverPrefix(u.keys, []byte(prefix))
+}
+
+func coverPrefix(patterns []pattern, prefix []byte) bool {
+	return slices.ContainsFunc(patterns, func(p pattern) bool { return p.isPrefix && p.access.covers(Read) && p.matches(prefix) })
 }
 
 // Denial says why the user may not run a command. It begins as Valkey's does.

@@ -45,7 +45,7 @@ func loadUsers(dir string) (*acl.Users, error) {
 		}
 	}
 	file := filepath.Join(dir, UsersFile)
-	lines, err := readLines(file)
+	lines, err := ReadLines(file)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func ReadPassword(file string) (string, error) {
 
 // readPasswords returns the lines that are not blank, without the white space around them.
 func readPasswords(file string) (passwords []string, err error) {
-	lines, err := readLines(file)
+	lines, err := ReadLines(file)
 	if err != nil {
 		return nil, err
 	}
@@ -101,9 +101,9 @@ var (
 	likelyRemark = regexp.MustCompile(`(^|\s)(#|;|//|---|===|` + "```" + `)|^\s*\[.*\]\s*$|:\s*$`)
 )
 
-// readLines refuses a character that an editor would not show. As part of a password
+// ReadLines reads a file that people write. It refuses a character that an editor would not show. As part of a password
 // or a pattern, it would lock clients out with no hint of why.
-func readLines(file string) ([]string, error) {
+func ReadLines(file string) ([]string, error) {
 	text, err := trust.ReadText(file)
 	if err != nil {
 		return nil, err

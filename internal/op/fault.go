@@ -37,6 +37,7 @@ const (
 	RewritesTooMuch
 	NeedsPages
 	BeingRestored
+	PrefixFull
 	faultEnd
 )
 
@@ -58,6 +59,7 @@ var faultTexts = [faultEnd][]byte{
 	ReceiptsFull: []byte("TRYAGAIN the memory for receipts is full"),
 	DiskFull:     []byte("TRYAGAIN the disk is full"),
 	MemoryFull:   []byte("OOM a node that holds this key has reached its --max-memory; delete keys, or add memory or nodes"),
+	PrefixFull:   []byte(`OOM the keys with this prefix have reached their memory limit; delete some, or raise it with "regrid configure --prefixes"`),
 	ReplyTooLong: []byte("ERR the reply would be too long, so nothing was changed"),
 	Malformed:    []byte(`TRYAGAIN the key's owner does not know this operation, which may need "regrid upgrade finish"`),
 	Damaged:      []byte("DAMAGED the register's stored state cannot be read"),

@@ -3,10 +3,12 @@ package e2e
 import (
 	"context"
 	"html"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +19,14 @@ import (
 
 func TestMetricsCountAndMatchTheirDocumentation(t *testing.T) {
 	t.Parallel()
-	node := found(t, local.Options{Nodes: 3}).Nodes[0]
+	grid := found(t, local.Options{Nodes: 3})
+	node := grid.Nodes[0]
+	setPrefixes(t, grid, "k 1MiB")
+	eventually(t, "the node has had a hot key", func() bool {
+		heat(t, node.Addr, strconv.Itoa(rand.Int()))
+		_, metrics := get(t, node, "/metrics")
+		return strings.Contains(metrics, "regrid_hot_key")
+	})
 	expect(t, plain, node.Addr, "ONCE not-an-id SET k v", "ERR")
 	expect(t, plain, node.Addr, "SET k v", "OK")
 	_, metrics := get(t, node, "/metrics")

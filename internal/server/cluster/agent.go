@@ -13,6 +13,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
@@ -56,6 +57,9 @@ type Agent struct {
 	stewards stewards
 	topology topologyCache
 	sums     sums
+	peaks    status.Peaks
+
+	fullWords fullWords
 
 	surveys  chan struct{} // one for each survey under way
 	news     chan struct{} // there is something to tell the neighbours
@@ -116,7 +120,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error { return a.belong(ctx) })
 	for _, loop := range []func(context.Context){
 		a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.standAsideIfWeak, a.raiseIfOutdated, a.keepSeniority,
-		a.carryFinishThrough,
+		a.carryFinishThrough, a.tellOfFullPrefixes,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
@@ -221,6 +225,7 @@ func (a *Agent) advise(before *identity.Record) {
 			core.SetRetryWindow(now.Map.RetryWindow, now.Map.WindowChanges)
 			core.SetReplicas(now.Map.Assured())
 			core.SetAutomatic(now.Map.Automatic())
+			core.SetPrefixes(now.Map.Prefixes)
 			core.SetRoster(roster)
 			core.SetSuccessors(now.Map.Successors())
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/quota"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 )
@@ -33,6 +34,7 @@ const (
 	PreferZoneCall    control.Method[string, None]             = "prefer-zone"
 	ClusterPortsCall  control.Method[bool, None]               = "cluster-ports"
 	ConfigureCall     control.Method[Settings, []string]       = "configure"
+	PrefixesCall      control.Method[[]quota.Prefix, []string] = "prefixes"
 	FinishUpgradeCall control.Method[None, None]               = "finish-upgrade"
 )
 
@@ -64,6 +66,7 @@ func (a *Agent) adminHandlers() control.Handlers {
 	PreferZoneCall.Handle(h, a.preferZone)
 	ClusterPortsCall.Handle(h, a.setClusterPorts)
 	ConfigureCall.Handle(h, a.configure)
+	PrefixesCall.Handle(h, a.setPrefixes)
 	FinishUpgradeCall.Handle(h, a.finishUpgrade)
 	return h
 }
@@ -104,6 +107,9 @@ func (a *Agent) Status(ctx context.Context) (*Status, error) {
 	survey.Cases = a.dryRun(ctx, survey)
 	return survey.Status(), ctx.Err()
 }
+
+// Peaks returns the hottest keys that this node has owned in the last hour.
+func (a *Agent) Peaks() []status.Peak { return a.peaks.LastHour(time.Now()) }
 
 // CopiesMissing is how many copies each slot lacks for want of nodes.
 func (a *Agent) CopiesMissing() int {
@@ -183,6 +189,7 @@ func (a *Agent) report(context.Context, None) (*status.Report, error) {
 	a.node.Do(func(core *shard.Set) { hot, err = slices.Clone(core.HotKeys()), nil })
 	report := tally.Report(hot)
 	a.node.Describe(report)
+	report.Peaks, report.Prefixes = a.Peaks(), a.node.Prefixes().InUse()
 	report.Finishing = a.file.Record().Finishing > m.Version()
 	_, report.Joining = a.contacts.unlisted(m)
 	return report, err

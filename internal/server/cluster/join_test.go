@@ -17,6 +17,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/quota"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 )
@@ -107,6 +108,8 @@ func (p *actor) Describe(r *status.Report) {
 func (*actor) Effort() Effort { return Effort{} }
 
 func (*actor) Limits() room.Size { return room.Size{} }
+
+func (*actor) Prefixes() *quota.Accounts { return nil }
 
 func (*actor) SetVersion(release.Version) {}
 

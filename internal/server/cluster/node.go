@@ -15,6 +15,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/quota"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 )
@@ -41,6 +42,8 @@ type Node interface {
 	Effort() Effort
 	// Limits returns the sizes of data from which the node refuses growth.
 	Limits() room.Size
+	// Prefixes returns what the configured prefixes take here, or nil if there are none.
+	Prefixes() *quota.Accounts
 	// ControlListener yields the connections that peers make with DialControl.
 	ControlListener() net.Listener
 	DialControl(ctx context.Context, peerAddr string) (net.Conn, error)

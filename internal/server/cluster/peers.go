@@ -52,6 +52,7 @@ const (
 	allowCall      peerMethod[allowance, None]                     = "allow"
 	growthCall     peerMethod[uint64, growth.Answer]               = "growth"
 	windowCall     peerMethod[uint32, slotset.Set]                 = "window"
+	fullCall       peerMethod[fullWord, None]                      = "full-prefixes"
 	storeCall      peerMethod[*clustermap.Map, None]               = "store"
 )
 
@@ -82,6 +83,7 @@ func (a *Agent) peerHandlers() control.Handlers {
 	allowCall.handle(a, h, a.allow)
 	growthCall.handle(a, h, a.answerGrowth)
 	windowCall.handle(a, h, a.answerWindow)
+	fullCall.handle(a, h, a.hearOfFullPrefixes)
 	storeCall.handle(a, h, a.store)
 	return h
 }

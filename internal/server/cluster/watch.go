@@ -110,12 +110,14 @@ func (w *watcher) glance(a *Agent) (stats engine.Stats, distance *placement.Dist
 		return stats, nil
 	}
 	group := m.Layout.Group(a.self.ID)
+	var hot []engine.HotKey
 	a.node.Do(func(core *shard.Set) {
-		stats = core.Stats()
+		stats, hot = core.Stats(), core.HotKeys()
 		if measured, known := measureDistance(core, group); known {
 			distance = w.gauge.observe(time.Now(), m.Distances[a.self.ID], measured)
 		}
 	})
+	a.peaks.Note(time.Now(), a.self.Name, hot)
 	a.meter.read(time.Now(), a.node.Effort(), stats.Operations)
 	if a.meter.latest().Refused > 0 {
 		wait.Signal(a.refusing)

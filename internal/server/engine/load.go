@@ -17,5 +17,6 @@ func (n *Node) Start(lastCommit, keptFrom uint64) error {
 	}
 	n.disk.Start(lastCommit, keptFrom)
 	n.dispatch()
+	n.publishPrefixes()
 	return nil
 }

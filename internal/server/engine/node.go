@@ -167,6 +167,7 @@ func (n *Node) Flush() *Ready {
 	unfinished = n.repair.EndStep() || unfinished
 	unfinished = n.disk.Flush() || unfinished
 	n.noteHealth()
+	n.publishPrefixes()
 	n.links.End(n.disk.Needed(), n.paxos.Stats.OwnedSlots > 0)
 	if n.router.Pending() > 0 || n.executor.Busy() || n.dater.Busy() {
 		n.clock.TickBy(n.clock.Awake + timing.BusyTick)
@@ -200,6 +201,7 @@ func (n *Node) tick() {
 	n.dispatch()
 	n.router.Tick()
 	n.dater.Tick()
+	n.tickPrefixes()
 	if n.paxos.Table.Compact() { // No register is open after the executor's tick, so bytes may move.
 		n.clock.TickBy(n.clock.Awake + timing.BusyTick)
 	}

@@ -108,6 +108,9 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 		Position: disk.Notes(), InDoubt: notes != nil && disk.Doubt() != 0, Replicas: d.replicas(),
 	})
 	core.SetMemory(coreMemory(shares))
+	if m := d.identity.Record().Map; m != nil {
+		core.SetPrefixes(m.Prefixes)
+	}
 	if err := loadCore(disk, core, int(shares.Queue)); err != nil {
 		return errors.Join(err, disk.Close())
 	}

@@ -146,11 +146,13 @@ func (r *Register) runInGroup(o *op.Op, reply []byte, c claim) (_ []byte, ran bo
 	r.changed, r.undated = false, ""
 	reply = r.run(o, reply)
 	undated, room := r.undated, r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start, g.anyChanged()))
-	changed, written := 0, 0
+	changed, written, noRoom := 0, 0, r.env.NoRoom
 	for i := range g.members {
 		m, was := &g.members[i], &before.content
 		if len(m.saved) > 0 {
-			was = &m.saved[0].content
+			if was = &m.saved[0].content; room {
+				noRoom = m.env.NoRoom // The first key without room gives the reason.
+			}
 			undated, room = cmp.Or(undated, m.undated), room && m.hasRoom(o, was, noClaim, 0)
 		} else if i > 0 {
 			continue
@@ -171,7 +173,7 @@ func (r *Register) runInGroup(o *op.Op, reply []byte, c claim) (_ []byte, ran bo
 		r.finish(&before, false)
 		return reply, room
 	case !room:
-		reply = op.AppendFault(reply[:start], cmp.Or(r.env.NoRoom, op.ReceiptsFull))
+		reply = op.AppendFault(reply[:start], cmp.Or(noRoom, op.ReceiptsFull))
 	default:
 		ran, g.changed = true, g.changed || changed > 0
 	}

@@ -64,7 +64,7 @@ func (e *expiry) ageOld(s *Stored, env *Env) {
 		e.redate(env)
 	}
 	if !env.OldExpiries && !e.unsure {
-		if e.outdated = true; env.NoRoom == 0 {
+		if e.outdated = true; !env.nodeFull() {
 			e.begin(env)
 		}
 	}

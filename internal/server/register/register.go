@@ -56,8 +56,8 @@ type Env struct {
 	Random *rand.Rand
 	// ReceiptShare, unless zero, bounds the bytes of one register's receipts. See Share.
 	ReceiptShare int64
-	// Fullness is that of the slot's members. Unless it is Roomy, NoRoom is op.DiskFull or
-	// op.MemoryFull, with which operations are refused.
+	// Fullness is that of the slot's members, or of the key's prefix. Unless it is Roomy, NoRoom is op.DiskFull,
+	// op.MemoryFull or op.PrefixFull, with which operations are refused.
 	Fullness ceiling.Level
 	NoRoom   op.Fault
 	// Tight says that room is running short, so that receipts should go as soon as they may.

@@ -75,7 +75,7 @@ func (e *expiry) untilStored(env *Env) time.Duration {
 	switch {
 	case !e.outdated:
 		return Never
-	case env.NoRoom != 0:
+	case env.nodeFull():
 		return time.Second
 	}
 	return 0

@@ -7,9 +7,11 @@ package shard
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/quota"
 	"github.com/regrid/regrid/internal/spin"
 )
 
@@ -19,8 +21,9 @@ import (
 type Set struct {
 	*engine.Shared
 
-	layout engine.Layout
-	shards []*engine.Node
+	layout   engine.Layout
+	shards   []*engine.Node
+	prefixes atomic.Pointer[quota.Accounts]
 	// mono and wall are the clocks of the last Look.
 	mono time.Duration
 	wall time.Time

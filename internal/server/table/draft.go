@@ -55,8 +55,9 @@ func (s *Slot) AmendDraft(c *Change) (complete bool) {
 func (s *Slot) InstallDraft(c *Change, when When) {
 	defer s.reweigh(s.table.Bytes)
 	spot, now := s.locate(c.Key), when.Commit // store may change when
+	who := s.refund(&spot, c.Key)
 	s.freeParts(spot.Record().partsPlace())
-	s.store(spot, c, s.draft.place, &when)
+	s.bill(who, s.store(spot, c, s.draft.place, &when))
 	s.Get(c.Key).SetCommit(now, false)
 	s.setDraft(nil)
 }

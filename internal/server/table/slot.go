@@ -17,11 +17,15 @@ type Slot struct {
 	partSets int32
 	// drafting says that there is a draft.
 	drafting bool
+	// aside says that it comes from NewAside.
+	aside bool
 	// only holds the bucket until it is split, so that a lookup finds it in the next line.
 	only [1]bucket
 
 	// listedAt is one more than the slot's place in Table.slots, or zero.
 	listedAt int
+	// uncounted is how many positions, back from the end, Table.CountSome has yet to look at.
+	uncounted Position
 	// graves has the position of each tombstone, and of some that have been replaced since.
 	graves []uint32
 	draft  *Draft
@@ -156,7 +160,7 @@ func (s *Slot) Propose(c *Change, when When) { s.ProposeAt(s.locate(c.Key), c, w
 // ProposeAt is Propose for a key that has been looked up.
 func (s *Slot) ProposeAt(p Place, c *Change, when When) {
 	defer s.reweigh(s.table.Bytes)
-	parts := p.Record().partsPlace()
+	parts, who := p.Record().partsPlace(), s.refund(&p, c.Key)
 	switch {
 	case c.Removed || parts == 0 && len(c.Add) == 0:
 		c.Sum = 0
@@ -166,7 +170,7 @@ func (s *Slot) ProposeAt(p Place, c *Change, when When) {
 		parts = s.changeParts(parts, c, false)
 		c.Sum = s.partsAt(parts).sum
 	}
-	s.store(p, c, parts, &when)
+	s.bill(who, s.store(p, c, parts, &when))
 }
 
 // Put stores a state that came from a peer or the disk.
@@ -175,17 +179,17 @@ func (s *Slot) Put(c *Change, when When) { s.PutAt(s.locate(c.Key), c, when) }
 // PutAt is Put for a key that has been looked up.
 func (s *Slot) PutAt(p Place, c *Change, when When) {
 	defer s.reweigh(s.table.Bytes)
-	parts := p.Record().partsPlace()
+	parts, who := p.Record().partsPlace(), s.refund(&p, c.Key)
 	if c.Sum != 0 && !keepsParts(p.Record(), c) {
 		parts = s.changeParts(parts, c, true)
 	}
-	s.store(p, c, parts, &when)
+	s.bill(who, s.store(p, c, parts, &when))
 }
 
 // recordOverhead is about what a record takes on disk beside its key and head.
 const recordOverhead = 16
 
-func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
+func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) Record {
 	t, b, held := s.table, &s.buckets[p.link.bucket], p.Record()
 	if c.Sum == 0 && partsPlace != 0 {
 		s.freeParts(partsPlace)
@@ -214,11 +218,11 @@ func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
 	}
 	shape := shapeOf(c, when.Exact)
 	t.Timed += int64(flagIf(shape&isTimed != 0, 1))
-	if keepsCell(len(held), shape) {
-		held.fill(shape, c, partsPlace, when)
-	} else {
-		s.storeAfresh(p, shape, c, partsPlace, when)
+	if !keepsCell(len(held), shape) {
+		return s.storeAfresh(p, shape, c, partsPlace, when)
 	}
+	held.fill(shape, c, partsPlace, when)
+	return held
 }
 
 // keepsCell reports whether a record stays in its cell, which it does while it fills three quarters.
@@ -233,7 +237,7 @@ func keepsCell(cell int, record shape) bool {
 }
 
 // storeAfresh puts a state in a new cell. The change's bytes may lie in the old one.
-func (s *Slot) storeAfresh(p Place, shape shape, c *Change, partsPlace uint32, when *When) {
+func (s *Slot) storeAfresh(p Place, shape shape, c *Change, partsPlace uint32, when *When) Record {
 	t, b := s.table, &s.buckets[p.link.bucket]
 	l := linkTo(p.hash.Position(), t.arena.Alloc(shape.size()))
 	r := t.record(l)
@@ -242,7 +246,7 @@ func (s *Slot) storeAfresh(p Place, shape shape, c *Change, partsPlace uint32, w
 	if p.Record() != nil {
 		t.arena.Free(b.links()[p.link.index].ref())
 		b.links()[p.link.index] = l
-		return
+		return r
 	}
 	if !b.insert(int(p.link.index), l) {
 		t.enlist(s)
@@ -254,6 +258,7 @@ func (s *Slot) storeAfresh(p Place, shape shape, c *Change, partsPlace uint32, w
 	if int(b.count) > t.BucketRecords && b.from < b.last {
 		s.split(int(p.link.bucket))
 	}
+	return r
 }
 
 // discount takes a record out of the totals.
@@ -287,6 +292,7 @@ func (s *Slot) split(k int) {
 func (s *Slot) Clear() {
 	t := s.table
 	s.DropDraft()
+	s.refundAll()
 	for k := range s.buckets {
 		all := t.linksOf(&s.buckets[k])
 		t.fetch(all)

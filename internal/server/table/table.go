@@ -25,6 +25,10 @@ type Table struct {
 	// Totals over all slots. Bytes is roughly their size on disk.
 	Records, Timed, Bytes, Receipts, ReceiptBytes int64
 
+	counting Counting
+	// uncountedSlots is how many, from the first, CountSome has yet to look at.
+	uncountedSlots int
+
 	arena arena.Arena
 	// annexes are referred to by place, since cells hold no pointers. onHeap is about what they take.
 	annexes       []*annex

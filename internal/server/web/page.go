@@ -27,6 +27,7 @@ var (
 	pageSource   string
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 		"count": withCommas,
+		"size":  status.Size,
 		"rate":  func(perSecond float64) string { return withCommas(int(perSecond + 0.5)) },
 	}).Parse(pageSource))
 )

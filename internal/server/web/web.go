@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/server/cluster/status"
@@ -37,6 +38,8 @@ const (
 // Node is what the port reports on.
 type Node interface {
 	prometheus.Collector
+	// CollectKeys gives the metrics that name keys or their prefixes, as far as a user may see those.
+	CollectKeys(chan<- prometheus.Metric, *acl.User)
 	Name() string
 	Ready(context.Context) error
 	Serving(context.Context) error
@@ -111,8 +114,30 @@ func (c Config) checkHost(next http.Handler) http.Handler {
 func metricsHandler(node Node) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(node, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	// A compressor costs a megabyte for each scrape, to save a few kilobytes.
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes, DisableCompression: true})
+	scrapes := semaphore.NewWeighted(maxScrapes)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !scrapes.TryAcquire(1) {
+			http.Error(w, fmt.Sprintf("%d scrapes are under way; try again later", maxScrapes), http.StatusServiceUnavailable)
+			return
+		}
+		defer scrapes.Release(1)
+		keys := prometheus.NewRegistry()
+		keys.MustRegister(keysCollector{node, userOf(r)})
+		// A compressor costs a megabyte for each scrape, to save a few kilobytes.
+		promhttp.HandlerFor(prometheus.Gatherers{registry, keys}, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
+	})
+}
+
+// keysCollector is unchecked, as a Node is.
+type keysCollector struct {
+	node Node
+	user *acl.User
+}
+
+func (keysCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c keysCollector) Collect(out chan<- prometheus.Metric) {
+	c.node.CollectKeys(out, c.user)
 }
 
 // check answers 200 while it returns nil, and otherwise 503 with the reason.

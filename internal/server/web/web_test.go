@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/regrid/regrid/internal/acl"
 )
 
 // servingNode has only what probes ask for.
@@ -21,6 +23,8 @@ func (servingNode) Describe(chan<- *prometheus.Desc) {}
 func (servingNode) Collect(chan<- prometheus.Metric) {}
 func (servingNode) Ready(context.Context) error      { return errors.New("not yet") }
 func (servingNode) Serving(context.Context) error    { return nil }
+
+func (servingNode) CollectKeys(chan<- prometheus.Metric, *acl.User) {}
 
 func must(t *testing.T, err error) {
 	t.Helper()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/quota"
 )
 
 // Configure changes the replicas or the retry window, and names the nodes that have yet to hear of it. It waits for no move.
@@ -14,6 +15,15 @@ func (c *Client) Configure(ctx context.Context, settings cluster.Settings) (lack
 		return nil, err
 	}
 	return cluster.ConfigureCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, settings)
+}
+
+// SetPrefixes replaces those by which memory is counted and limited, and names the nodes that have yet to hear of it.
+func (c *Client) SetPrefixes(ctx context.Context, list []quota.Prefix) (lacking []string, err error) {
+	addr, err := c.findUpgraded(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return cluster.PrefixesCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, list)
 }
 
 func (c *Client) findUpgraded(ctx context.Context) (addr string, err error) {

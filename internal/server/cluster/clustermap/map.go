@@ -16,6 +16,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/quota"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -71,6 +72,8 @@ type Contents struct {
 	Sharded bool `json:"sharded,omitempty"`
 	// ClusterPorts says that stock cluster clients are sent to the nodes' cluster ports. It needs release.V6.
 	ClusterPorts bool `json:"clusterPorts,omitempty"`
+	// Prefixes are those by which memory is counted and limited. It needs release.V6.
+	Prefixes []quota.Prefix `json:"prefixes,omitempty"`
 	// Elders starts the Seniority. It needs release.V6.
 	Elders []engine.NodeID `json:"elders,omitempty"`
 	// Removed keeps nodes that the operator has removed from joining again.
@@ -136,7 +139,7 @@ func Decode(data []byte) (*Map, error) {
 	for i, n := range m.Nodes {
 		m.index[n.ID] = i
 	}
-	if err := errors.Join(m.validateRoster(), m.validateLayout(), m.validateHolds(), m.validateOverrides()); err != nil {
+	if err := errors.Join(m.validateRoster(), m.validateLayout(), m.validateHolds(), m.validateOverrides(), quota.Validate(m.Prefixes)); err != nil {
 		return nil, fmt.Errorf("cluster map: %w", err)
 	}
 	m.planned, m.natural = m.tables()

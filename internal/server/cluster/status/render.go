@@ -30,7 +30,9 @@ func (s *Status) Render(w io.Writer, all bool) error {
 		}
 		fmt.Fprintln(out)
 	}
+	s.renderPeaks(out)
 	s.renderUsers(out)
+	s.renderPrefixes(out, all)
 	for _, p := range s.Problems {
 		fmt.Fprintf(out, "Problem: %s\n  To do: %s\n", p.What, p.Action)
 	}

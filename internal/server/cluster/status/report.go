@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/generation"
+	"github.com/regrid/regrid/internal/server/quota"
 )
 
 // maxHotKeys bounds the busy registers of a report, and of a status.
@@ -65,6 +66,9 @@ type Report struct {
 	Joining []clustermap.Node `json:"joining,omitempty"`
 	HotKeys []HotKey          `json:"hotKeys,omitempty"`
 	Users   []User            `json:"users,omitempty"`
+	Peaks   []Peak            `json:"peaks,omitempty"`
+	// Prefixes has what the configured ones take here.
+	Prefixes map[string]quota.Use `json:"prefixes,omitempty"`
 }
 
 // Member counts the slots in which one node is a member, and those in which it

@@ -40,6 +40,9 @@ type Status struct {
 	Notes   []Problem `json:"notes"`
 	HotKeys []HotKey  `json:"hotKeys"`
 	Users   []User    `json:"users,omitempty"`
+	// Peaks are the hottest keys of the last hour.
+	Peaks    []Peak   `json:"hotKeysLastHour,omitempty"`
+	Prefixes []Prefix `json:"prefixes,omitempty"`
 }
 
 // Slots counts slots. One may be both degraded and moving.
@@ -156,22 +159,26 @@ func (s Survey) Status() *Status {
 		Slots:          s.slots(),
 		Nodes:          s.nodes(),
 		Users:          s.users(),
+		Prefixes:       s.prefixes(),
 		HotKeys:        []HotKey{},
 	}
 	for _, r := range s.Reports {
-		st.HotKeys = append(st.HotKeys, r.HotKeys...)
+		st.HotKeys, st.Peaks = append(st.HotKeys, r.HotKeys...), append(st.Peaks, r.Peaks...)
 	}
-	st.HotKeys = hottest(st.HotKeys)
+	st.HotKeys, st.Peaks = hottest(st.HotKeys), highest(st.Peaks)
 	st.Problems, st.Notes = s.problems(st), append(s.notes(st), st.upgradeNotes()...)
 	st.Notes = append(st.Notes, s.portNotes(st)...)
+	st.Notes = append(st.Notes, s.prefixNotes(st)...)
 	st.Healthy = len(st.Problems) == 0
 	return st
 }
 
-// SeenBy returns a copy without the hot keys that a user may not read. Only one who may read every key sees other users.
+// SeenBy returns a copy without the hot keys and prefixes that a user may not read. Only one who may read every key sees other users.
 func (s *Status) SeenBy(user *acl.User) *Status {
 	seen := *s
 	seen.HotKeys = slices.DeleteFunc(slices.Clone(s.HotKeys), func(h HotKey) bool { return !user.MayUse([]byte(h.Key), acl.Read) })
+	seen.Peaks = slices.DeleteFunc(slices.Clone(s.Peaks), func(p Peak) bool { return !user.MayUse([]byte(p.Key), acl.Read) })
+	seen.Prefixes = slices.DeleteFunc(slices.Clone(s.Prefixes), func(p Prefix) bool { return !user.MayMeasure(p.Text) })
 	seen.Users = slices.DeleteFunc(slices.Clone(s.Users), func(u User) bool { return u.Name != user.Name() && !user.MayReadAll() })
 	return &seen
 }

@@ -107,7 +107,7 @@ func (x *Executor) beginCut(t *tenure) (id uint64) {
 		x.cuts.tenures = append(x.cuts.tenures, t)
 	}
 	id = 1 + x.Random.Uint64N(op.MaxRestoredVersion)
-	t.cuts = append(t.cuts, &cut{id: id, usedAt: x.Clock.Now, aside: x.Node.Table.NewSlot()})
+	t.cuts = append(t.cuts, &cut{id: id, usedAt: x.Clock.Now, aside: x.Node.Table.NewAside()})
 	t.leader.Slot().Dates().Pin(true) // What is set aside may be the last to name a tenure.
 	return id
 }

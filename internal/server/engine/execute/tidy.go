@@ -179,6 +179,10 @@ func (x *Executor) untilDue(s *paxos.Slot, key []byte, r table.Record, env *regi
 	if string(key) == bundle.MarkKey {
 		return 0
 	}
+	if x.Node.Table.Ledger() != nil && r.Receipts() > 0 {
+		env = new(*env)
+		x.heedPrefix(env, s, key)
+	}
 	return min(register.Due(x.stored(s, key, r), *env), x.untilUnbound(view{slot: s}, r, env))
 }
 

@@ -1,0 +1,154 @@
+package quota
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/regrid/regrid/internal/lines"
+)
+
+// Use is what some records take.
+type Use struct {
+	Keys  int64 `json:"keys"`
+	Bytes int64 `json:"bytes"`
+	// ReceiptBytes is the part of Bytes that goes by itself: receipts, and the deleted keys that are kept for theirs.
+	ReceiptBytes int64 `json:"receiptBytes"`
+}
+
+// Add adds another, so many times.
+func (u *Use) Add(v Use, times int64) {
+	u.Keys, u.Bytes, u.ReceiptBytes = u.Keys+times*v.Keys, u.Bytes+times*v.Bytes, u.ReceiptBytes+times*v.ReceiptBytes
+}
+
+// Accounts has what each prefix of one list takes on a node. It is safe for concurrent use. Nil has no prefixes.
+type Accounts struct {
+	// sorted has each prefix after those with which it starts.
+	sorted []account
+}
+
+type account struct {
+	Prefix
+	// total outlasts changes of the list.
+	total *total
+	// outer is the longest other prefix with which this one starts.
+	outer Index
+	// added says that the records which were there before this list have to be counted for it.
+	added bool
+}
+
+// total fills a cache line.
+type total struct {
+	keys, bytes, receiptBytes atomic.Int64
+	// fullAt has the other nodes that are at the limit.
+	fullAt atomic.Pointer[[]uint64]
+	_      [32]byte
+}
+
+func (t *total) use() Use { return Use{t.keys.Load(), t.bytes.Load(), t.receiptBytes.Load()} }
+
+// Index is a prefix's place among Accounts.
+type Index int
+
+// None is that of no prefix.
+const None Index = -1
+
+// Next returns the accounts for another list, which may be a itself. A prefix that stays keeps its
+// total, and so its limit holds throughout, unless the count of its earlier records was unfinished.
+func (a *Accounts) Next(list []Prefix, unfinished bool) *Accounts {
+	if len(list) == 0 {
+		return nil
+	}
+	list = slices.SortedFunc(slices.Values(list), func(p, q Prefix) int { return strings.Compare(p.Text, q.Text) })
+	if a != nil && slices.EqualFunc(a.sorted, list, func(had account, p Prefix) bool { return had.Prefix == p }) {
+		return a
+	}
+	next := new(Accounts)
+	for _, p := range list {
+		entry := account{Prefix: p, total: new(total), outer: next.longest([]byte(p.Text)), added: true}
+		if had := a.named(p.Text); had != nil && (!had.added || !unfinished) {
+			entry.total, entry.added = had.total, false
+		}
+		next.sorted = append(next.sorted, entry)
+	}
+	return next
+}
+
+func (a *Accounts) named(text string) *account {
+	if a == nil {
+		return nil
+	}
+	if i := a.longest([]byte(text)); i != None && a.sorted[i].Text == text {
+		return &a.sorted[i]
+	}
+	return nil
+}
+
+// Find returns a key's longest prefix. A lease's line counts with the lease, since the same user may write both.
+func (a *Accounts) Find(key []byte) Index {
+	if lease, isLine := lines.LeaseOf(key); isLine {
+		key = lease
+	}
+	return a.longest(key)
+}
+
+// longest relies on the order: whatever lies between a key and one of its prefixes starts with that too.
+func (a *Accounts) longest(key []byte) Index {
+	low, high := 0, len(a.sorted)
+	for low < high {
+		if middle := int(uint(low+high) / 2); a.sorted[middle].Text <= string(key) {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	for i := Index(low - 1); i != None; i = a.sorted[i].outer {
+		if text := a.sorted[i].Text; len(key) >= len(text) && string(key[:len(text)]) == text {
+			return i
+		}
+	}
+	return None
+}
+
+// All yields the prefixes in order, with what each took as the shards ended their last steps.
+func (a *Accounts) All(yield func(Prefix, Use) bool) {
+	for i := 0; a != nil && i < len(a.sorted); i++ {
+		if !yield(a.sorted[i].Prefix, a.sorted[i].total.use()) {
+			return
+		}
+	}
+}
+
+// InUse returns what each prefix takes, unless that is nothing.
+func (a *Accounts) InUse() map[string]Use {
+	uses := map[string]Use{}
+	for p, use := range a.All {
+		if use.Bytes > 0 {
+			uses[p.Text] = use
+		}
+	}
+	return uses
+}
+
+// Full returns the prefixes that are at their limits here.
+func (a *Accounts) Full() (texts []string) {
+	for p, use := range a.All {
+		if p.ReachedBy(use.Bytes) {
+			texts = append(texts, p.Text)
+		}
+	}
+	return texts
+}
+
+// SetFullElsewhere takes what Full has returned on other nodes.
+func (a *Accounts) SetFullElsewhere(full map[uint64][]string) {
+	nodes := map[string][]uint64{}
+	for node, texts := range full {
+		for _, text := range texts {
+			nodes[text] = append(nodes[text], node)
+		}
+	}
+	for _, entry := range a.sorted {
+		entry.total.fullAt.Store(new(nodes[entry.Text]))
+	}
+}

@@ -1,0 +1,88 @@
+package quota
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/ceiling"
+)
+
+// Ledger gathers one shard's changes to the Accounts, so that the shards meet once a step and not at each write.
+type Ledger struct {
+	*Accounts
+	pending []entry
+	touched []Index
+}
+
+type entry struct {
+	Use
+	touched bool
+}
+
+// NewLedger returns nil if there are no prefixes.
+func NewLedger(a *Accounts) *Ledger {
+	if a == nil {
+		return nil
+	}
+	return &Ledger{Accounts: a, pending: make([]entry, len(a.sorted))}
+}
+
+// Scope picks prefixes by whether the latest list has added them.
+type Scope uint8
+
+// The scopes. They are bits.
+const (
+	Kept Scope = 1 << iota
+	Added
+)
+
+// AnyAdded reports whether the records that are held have to be counted.
+func (l *Ledger) AnyAdded() bool {
+	return l != nil && slices.ContainsFunc(l.sorted, func(a account) bool { return a.added })
+}
+
+// Add counts a use so many times, for a prefix and for those with which it starts.
+func (l *Ledger) Add(i Index, scope Scope, use Use, times int64) {
+	for ; i != None; i = l.sorted[i].outer {
+		if added := l.sorted[i].added; added && scope&Added == 0 || !added && scope&Kept == 0 {
+			continue
+		}
+		e := &l.pending[i]
+		if e.Add(use, times); !e.touched {
+			e.touched, l.touched = true, append(l.touched, i)
+		}
+	}
+}
+
+// Publish lets the rest of the node see what has been added.
+func (l *Ledger) Publish() {
+	for _, i := range l.touched {
+		if change, t := l.pending[i].Use, l.sorted[i].total; change != (Use{}) {
+			t.keys.Add(change.Keys)
+			t.bytes.Add(change.Bytes)
+			t.receiptBytes.Add(change.ReceiptBytes)
+		}
+		l.pending[i] = entry{}
+	}
+	l.touched = l.touched[:0]
+}
+
+// Level returns how full the fullest of a key's prefixes is, here or on a node that holds the key too. It is Scarce once receipts
+// have taken one a quarter beyond its limit, and never more, so that any key can be deleted. Tight says that they take more than is free.
+func (l *Ledger) Level(key []byte, holds func(node uint64) bool) (level ceiling.Level, tight bool) {
+	for i := l.Find(key); i != None; i = l.sorted[i].outer {
+		a := &l.sorted[i]
+		if a.Limit == 0 {
+			continue
+		}
+		use := a.total.use()
+		use.Add(l.pending[i].Use, 1)
+		tight = tight || a.ReachedBy(use.Bytes+use.ReceiptBytes)
+		switch others := a.total.fullAt.Load(); {
+		case min(use.Bytes-a.Limit, use.ReceiptBytes) >= a.Limit/4:
+			return ceiling.Scarce, true
+		case a.ReachedBy(use.Bytes), others != nil && slices.ContainsFunc(*others, holds):
+			level = ceiling.Full
+		}
+	}
+	return level, tight
+}
