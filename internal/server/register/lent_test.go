@@ -27,6 +27,7 @@ func TestALentIDCausesNoRefusalAndRunsOnce(t *testing.T) {
 		"below the horizon": func(o *owner, id *op.ID) { o.env.BaseHorizon = id.Time },
 		"far ahead":         func(_ *owner, id *op.ID) { id.Time += time.Hour.Microseconds() },
 		"with no room":      func(o *owner, _ *op.ID) { o.fill(ceiling.Full) },
+		"past its prefix":   func(o *owner, _ *op.ID) { o.env.Fullness, o.env.NoRoom = ceiling.Scarce, op.PrefixFull },
 		"with no share":     func(o *owner, _ *op.ID) { o.env.ReceiptShare = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {

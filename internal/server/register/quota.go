@@ -13,14 +13,15 @@ func (e *Env) nodeFull() bool { return e.NoRoom != 0 && e.NoRoom != op.PrefixFul
 
 // passesPrefixLimit allows more receipts than a full node can, since the memory for them is there. A team can
 // then keep its leases however low its limit is set, and clean up without knowing which of its keys are left.
-func (r *Register) passesPrefixLimit(o *op.Op, before *content, receipt int) bool {
+func (r *Register) passesPrefixLimit(o *op.Op, before *content, c claim, receipt int) bool {
 	freed := before.size() - r.size()
 	if receipt == 0 || freed < 0 || r.present && !before.present {
 		return false
 	}
 	freed += r.group.freedByOthers()
 	windsDown := o.Code == op.Delete || o.Code == op.Release || o.Code == op.Renew || o.Code == op.Joint && joint.Command(o.Number) == joint.Del
-	return (freed > 0 || windsDown && (r.changed || r.env.Fullness == ceiling.Full)) && receipt <= smallReceipt+freed && r.withinShare(receipt)
+	exempt := freed > 0 || c == lentClaim && r.recorded || windsDown && (r.changed || r.env.Fullness == ceiling.Full)
+	return exempt && receipt <= smallReceipt+freed && r.withinShare(receipt)
 }
 
 // freedByOthers is what an operation has just freed beside the leader. The group may be nil.

@@ -107,7 +107,7 @@ func (r *Register) hasRoom(o *op.Op, before *content, c claim, receipt int) bool
 	switch {
 	case !r.changed && receipt == 0:
 		return true
-	case r.env.NoRoom == op.PrefixFull && r.passesPrefixLimit(o, before, receipt):
+	case r.env.NoRoom == op.PrefixFull && r.passesPrefixLimit(o, before, c, receipt):
 		return true
 	case level == ceiling.Reached:
 		return deleted && (receipt == 0 || receipt+packCost <= freed)
