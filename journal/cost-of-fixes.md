@@ -70,3 +70,29 @@ CPU rose by 1%. One node took 60 to 100 MB more, and the others about 20; why wa
 The quietest run of a late build is 39cc1c8's above, with a p99 of 3.26 ms.
 
 The costs in availability and in round trips are in each [bug's file](bugs/README.md), and the [changelog](../CHANGELOG.md) sums them up.
+
+## What each fix of release 5 cost its users
+
+This is the state at ed15fc2.
+
+| Fix | Cost |
+|---|---|
+| Strict after a power cut | An operator's command when a member stays away or returns empty, or if a slot has two members too few. A power cut while the data file grows can leave a disk in doubt. |
+| † A `chmod` or `chown` after a clean stop costs no vote | A file `proof` in the data directory, and one more sync at a stop and when a node falls idle. |
+| Restores in place | Two more syncs for the first write after 2 s without one. Moving a directory by a copy counts as a reboot. |
+| Pipelines at a stop | A busy stock client that writes without ids holds its node's stop up for 20 s. If its password is withdrawn, it gets `NOAUTH` for as long. |
+| Expiries | A key with `EX` or `PX` lasts 1% longer, 250 ms at most. `EXAT`, a script's `TIME` and some `EXPIRETIME`s get `TRYAGAIN` while no majority of clocks agrees. An idle node that holds an expiry or a lease syncs once a second. After a power cut with a member away, an [overdue](../docs/guarantees.md#clocks) key gets `TRYAGAIN`. |
+| Memory | A node whose heap nears its share slows or refuses large commands, and stops for a collection if its garbage would not fit. At 256 MiB, writes of 64 KiB run at a quarter to a half of their earlier rate. |
+| Catch-ups and moves | They start with 256 KiB and eight slots on the way to a node, and grow from there. Two takeovers of a node fetch at a time. |
+| Narrow links | Each new try of a link that is still narrow holds requests up for 0.4 s. A node gets its slots back up to 16 s after its uplink can send the frame that barred it in 0.2 s. That frame counts as half as large after each minute. |
+| Leases' lines | A free lease may wait up to 6.4 s for a waiter that was passed before. |
+| Full disks | A disk whose data takes 75% of its room, or 40% in one hash tag, takes no more even when it is needed. Beside a full disk, growth waits for a member that was away to catch up. |
+| Btrfs | It keeps no checksums of a node's files, and does not mend them from a mirror. The node finds such damage itself, and is refilled. |
+| Imports | Versions start at 4,096 for each millisecond since 2027, or higher. A file that was exported after an import waits until that import is 17.5 minutes old. |
+| `upgrade finish` | One that fails can leave some nodes unable to go back. Status names them. |
+| The packages | A round trip for each write of one key under the caller's own id, and for a pipelined read before a write of its key. `wait` polls every 50 ms in JavaScript, and opens a connection in Python. A subscriber takes 2 s to leave each further frozen node. A write of over 64 KiB outlasts only one node's freezing. `SCRIPT EXISTS` gives 0 until the client has sent the script. |
+| `/readyz` | It stays 503 while a dead newcomer holds up moves. |
+| The log | Lines are dropped while it is not read. |
+| Checksums | 8 bytes a frame, and about 19 a line of an export |
+| The rush | About 1% of CPU, and 60 to 100 MB on the largest node |
+| The upgrade | Until it is finished, a takeover needs a round trip and a sync more. A majority that needs an upgraded node which has just restarted or been cut off waits for an upgraded one to take the slot over, and old nodes can answer `CLUSTERDOWN` for some seconds. Four of five that include such a node need `resume`, from release 3 too. From release 3, each commit takes one more block, and none is asynchronous. |

@@ -48,7 +48,7 @@ A random story with steps of any size then ended keys early in 7 seeds of 300, a
 
 ## What no fix can mend
 
-These are [stated limits](../../docs/guarantees.md#when-all-members-have-rebooted). In each pair, every disk and every clock reads the same at the boot.
+These are [stated limits](../../docs/clocks.md#when-all-members-have-rebooted). In each pair, every disk and every clock reads the same at the boot.
 
 | | The key has time left | The key has expired |
 |---|---|---|

@@ -12,4 +12,4 @@ Only trust in wall clocks tells the histories apart, and leases promise not to o
 Counting the machine's uptime before the process started would shorten the outage a little. It was left out, since containers can shift that clock.
 
 The [idle time before the outage](lease-late-by-idle-time.md) is counted. The tester's script still failed, by the outage alone, and so did it under [format 6](../expiry.md): a lease of 20 s was held after 31 s.
-This is now a [stated limit](../../docs/guarantees.md#when-all-members-have-rebooted), and the script is retired. `TestOneWrongClockEndsNoLockEarly` has a lease that is late by its outage and no more.
+This is now a [stated limit](../../docs/clocks.md#when-all-members-have-rebooted), and the script is retired. `TestOneWrongClockEndsNoLockEarly` has a lease that is late by its outage and no more.

@@ -49,7 +49,7 @@ The vote ends when any neighbour returns. A machine that was stopped, clock and 
 `TestOneWrongClockIsOutvotedBesideANodeThatHasGone` and `TestAnAbsentClockKeepsItsVoteOnlyIfItWasRight` have it, and both scripts pass. It holds in format 5 too.
 `TestOfTwoClocksThatDisagreeNeitherEndsALockEarly` and `TestOneSlowClockOfTwoHidesNoDispute` need two clocks with no third, so their nodes now restart first.
 
-**What no fix can mend** is the same after such a restart, and is a [stated limit](../../docs/guarantees.md#the-time-of-day):
+**What no fix can mend** is the same after such a restart, and is a [stated limit](../../docs/clocks.md#the-time-of-day):
 
 | | First history | Second history | So |
 |---|---|---|---|
