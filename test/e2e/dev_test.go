@@ -19,11 +19,13 @@ type dev struct {
 	lines *bufio.Scanner
 	pids  []int
 	addrs []string
+	// banner is what it printed until it was ready.
+	banner string
 }
 
-func startDev(t *testing.T, dir, markers, port string) *dev {
+func startDev(t *testing.T, nodes int, dir, markers, port string) *dev {
 	t.Helper()
-	d := &dev{Cmd: exec.CommandContext(t.Context(), binary, "dev", "--nodes", "3", "--dir", dir, "--port", port, "--", "--marker-dir", markers)}
+	d := &dev{Cmd: exec.CommandContext(t.Context(), binary, "dev", "--nodes", strconv.Itoa(nodes), "--dir", dir, "--port", port, "--", "--marker-dir", markers)}
 	d.Stderr = os.Stderr
 	out, err := d.StdoutPipe()
 	must(t, err)
@@ -31,6 +33,7 @@ func startDev(t *testing.T, dir, markers, port string) *dev {
 	t.Cleanup(func() { _ = d.Wait() })
 	defer time.AfterFunc(patience, func() { _ = d.Process.Kill() }).Stop()
 	for d.lines = bufio.NewScanner(out); d.lines.Scan(); {
+		d.banner += d.lines.Text() + "\n"
 		fields := strings.Fields(d.lines.Text())
 		if fields[0] == "ready" {
 			d.addrs = strings.Split(fields[1], ",")
@@ -42,6 +45,12 @@ func startDev(t *testing.T, dir, markers, port string) *dev {
 	}
 	t.Fatal("regrid dev ended without printing ready")
 	return nil
+}
+
+func (d *dev) interrupt(t *testing.T) {
+	t.Helper()
+	must(t, d.Process.Signal(os.Interrupt))
+	must(t, d.Wait())
 }
 
 func (d *dev) gone() bool {
@@ -61,7 +70,7 @@ func TestDevKeepsItsDataAndLeavesNoProcesses(t *testing.T) {
 	defer ports.Release()
 	port := strconv.Itoa(free)
 	dir, markers := t.TempDir(), markerDir(t)
-	first := startDev(t, dir, markers, port)
+	first := startDev(t, 3, dir, markers, port)
 	expect(t, plain, first.addrs[0], "SET k v", "OK")
 	if out, err := regrid(t, nil, "dev", "--dir", t.TempDir(), "--port", port); err == nil || !strings.Contains(out, "another --port") {
 		t.Errorf("a second cluster on the same ports: %v, %q", err, out)
@@ -73,13 +82,12 @@ func TestDevKeepsItsDataAndLeavesNoProcesses(t *testing.T) {
 	}
 	eventually(t, "the others serve", func() bool { return say(t, plain, first.addrs[1], "GET k") == "v" })
 
-	must(t, first.Process.Signal(os.Interrupt))
-	must(t, first.Wait())
+	first.interrupt(t)
 	if !first.gone() {
 		t.Error("nodes outlived Ctrl-C")
 	}
 
-	second := startDev(t, dir, markers, port)
+	second := startDev(t, 3, dir, markers, port)
 	expect(t, plain, second.addrs[0], "GET k", "v")
 	must(t, second.Process.Kill())
 	eventually(t, "the nodes die with their parent", second.gone)
