@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -18,7 +19,7 @@ import (
 var (
 	consoleBlock = regexp.MustCompile("(?s)```console(\n.*?)\n```")
 	// defaultPort matches the client and HTTP ports of a plain regrid dev, and no process id.
-	defaultPort = regexp.MustCompile(`(:|-p )[79]40[0-4]\b`)
+	defaultPort = regexp.MustCompile(`(:|-p |pid )[79]40[0-4]\b`)
 	processID   = regexp.MustCompile(`(?m)^(n\d) \d+ `)
 	padding     = regexp.MustCompile(` +`)
 	// repeatable matches the commands that may be typed again if a failover has not ended yet.
@@ -95,12 +96,19 @@ func (term terminal) follow(t *testing.T, s step) string {
 	}
 }
 
-func TestTheTutorialShowsWhatItsCommandsPrint(t *testing.T) {
+func TestTheTutorialAndGuidesShowWhatTheirCommandsPrint(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("redis-cli"); err != nil {
 		t.Skip(err)
 	}
-	page, err := os.ReadFile("../../docs/tutorial.md")
+	for _, name := range []string{"tutorial", "from-redis", "from-etcd"} {
+		t.Run(name, func(t *testing.T) { followPage(t, "../../docs/"+name+".md") })
+	}
+}
+
+// followPage types a page's commands as its reader would, with regrid dev in a terminal of its own.
+func followPage(t *testing.T, path string) {
+	page, err := os.ReadFile(path)
 	must(t, err)
 	port, ports, err := local.ReservePorts(5)
 	must(t, err)
@@ -108,6 +116,9 @@ func TestTheTutorialShowsWhatItsCommandsPrint(t *testing.T) {
 	steps := stepsOf(string(page), port)
 	if len(steps) == 0 || len(steps) != strings.Count(string(page), "\n$ ") {
 		t.Fatalf("only %d of the page's commands are in console blocks", len(steps))
+	}
+	if steps[0].command != "regrid dev" {
+		steps = slices.Insert(steps, 0, step{"regrid dev", "...\n"})
 	}
 
 	home, markers, second := t.TempDir()+"/", markerDir(t), openTerminal(t, port)
