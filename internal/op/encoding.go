@@ -138,6 +138,12 @@ func SetConfined(encoded []byte, confined bool) {
 	}
 }
 
+// RaisesFloor is a quick test of an encoded operation.
+func RaisesFloor(encoded []byte) bool {
+	b := Command(encoded)
+	return len(b) > 0 && Code(b[0]) == RaiseFloor
+}
+
 // IsDrawn reports whether an encoded operation may draw its reply at random, as any script may. No other's reply will then do for it.
 func IsDrawn(encoded []byte) bool {
 	var o Op
@@ -229,7 +235,7 @@ func (o *Op) valid() bool {
 			return false
 		}
 	case Restore, RaiseFloor:
-		if o.Version > MaxImportedVersion || o.Token > o.Version || (o.Token != 0 && o.Millis <= 0) {
+		if max(o.Version, uint64(o.Max)) > MaxImportedVersion || o.Token > o.Version || (o.Token != 0 && o.Millis <= 0) {
 			return false
 		}
 	}

@@ -45,8 +45,8 @@ const (
 	Renew           // Token, Millis
 	Release         // Token
 	Resolve         // ID
-	Restore         // Version, Value, Type, Expiry; for a lease, Token and Millis
-	RaiseFloor      // Version, Millis (the Unix time up to which to refuse ids)
+	Restore         // Version, Max (the least version if it cannot be that), Value, Type, Expiry; for a lease, Token and Millis
+	RaiseFloor      // Version, Millis (the Unix time up to which to refuse ids), Value (the prefix whose ids those are)
 	Multi           // Items, each an encoded operation; If, Guards
 	Eval            // Value (the script), Items (its arguments), Places
 	GetBit          // Number (the offset)

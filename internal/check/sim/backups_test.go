@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strconv"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -42,5 +45,60 @@ func TestACutHoldsALargeCollectionStill(t *testing.T) {
 		}
 		w.runFor(70 * time.Second)
 		w.expectStored(w.follower().core.Stats().Records, w.follower().core.Stats().LiveBytes)
+	})
+}
+
+// refuseIDsUnder does what the import of a prefix does first.
+func (w *world) refuseIDsUnder(prefix string) (applied bool) {
+	upTo := epoch.Add(w.now).UnixMilli() + 1
+	for try := 0; try < 10 && !applied; try++ {
+		w.runFor(50 * time.Millisecond) // The time must surely have come.
+		applied = w.write("floor", op.Op{Code: op.RaiseFloor, Millis: upTo, Value: []byte(prefix)}).Items[0].Int == 1
+	}
+	return applied
+}
+
+func TestTheImportOfAPrefixRefusesOnlyItsOwnOldIDs(t *testing.T) {
+	w := newWorld(1, nil)
+	w.upgrade = upgrade{from: release.V5, finished: 3 * time.Second}
+	tellIn(t, w, 5, 0, func(p *profile) { p.window = time.Minute }, func(w *world) {
+		old := op.ID{Time: epoch.Add(w.now).UnixMicro(), Form: op.Plain}
+		runs := func(name string, o op.Op) bool {
+			old.Lane++
+			o.ID = old
+			return !errors.Is(w.tryIn(0, w.owner(), name, engine.WriteOnce, o).Err(), op.IDExpired)
+		}
+		expect := func(othersRun bool) {
+			if runs("pay:1", addOne) || runs("pay:", addOne) || runs("ride:1", onEach(addOne, "ride:1", "pay:1")) {
+				w.failf("%w: an old id runs on a key of the prefix", ErrUnsafe)
+			}
+			if runs("pay", addOne) != othersRun || runs("ride:1", onEach(addOne, "ride:1", "ride:2")) != othersRun {
+				w.failf("other keys' old ids should run: %t", othersRun)
+			}
+		}
+		if w.refuseIDsUnder("pay:") {
+			w.failf("%w: a header has a prefix, which release 5 would drop", ErrUnsafe)
+		}
+		w.runFor(3 * time.Second)
+		for range 2 * quorum.MostPrefixHorizons {
+			w.refuseIDsUnder("pay:")
+		}
+		expect(true)
+		w.replaceOwner()
+		expect(true)
+		w.write("removed", addOne)
+		w.write("removed", op.Op{Code: op.Delete})
+		w.runFor(5 * time.Second)
+		for team := range quorum.MostPrefixHorizons {
+			expect(true)
+			if !w.refuseIDsUnder(fmt.Sprint("team", team)) {
+				w.failf("the import of team %d is refused", team)
+			}
+		}
+		w.replaceOwner()
+		expect(false)
+		if old.Time = epoch.Add(w.now).UnixMicro(); !runs("pay:1", addOne) {
+			w.failf("a new id is refused")
+		}
 	})
 }

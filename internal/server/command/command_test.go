@@ -41,6 +41,8 @@ var refusals = map[string]string{
 	"REG.RESTORE k 7881299347898369 v IMPORT": "ERR version",
 	"REG.RAISEFLOOR k 5 IDS":                  "ERR syntax error",
 	"REG.FLOOR k x":                           "ERR syntax error",
+	"REG.RAISEFLOOR k 5 PREFIX p":             "ERR syntax error",
+	"REG.RESTORE k 5 v ELSE 4503599627370497": "ERR version",
 	"REG.RAISEFLOOR k 5 NX":                   "ERR syntax error",
 	"REG.RAISEFLOOR k 9007199254740992":       "ERR version",
 	"LEASE.ACQUIRE k ann 0":                   "ERR invalid expire time",

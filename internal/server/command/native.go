@@ -121,7 +121,7 @@ func parseRelease(o op.Op, args [][]byte) (_ op.Op, err error) {
 	return o, err
 }
 
-// parseRestoredVersion takes a FORCE or an IMPORT from the end of the options, and returns the others.
+// parseRestoredVersion takes a FORCE or an IMPORT from the end of the options, and then a restore's ELSE. It returns the others.
 func parseRestoredVersion(o *op.Op, version []byte, options [][]byte) (_ [][]byte, err error) {
 	most := uint64(op.MaxRestoredVersion)
 	if last := len(options) - 1; last >= 0 && Is(options[last], "force") {
@@ -129,8 +129,15 @@ func parseRestoredVersion(o *op.Op, version []byte, options [][]byte) (_ [][]byt
 	} else if last >= 0 && Is(options[last], "import") {
 		most, options = op.MaxImportedVersion, options[:last]
 	}
+	var otherwise uint64
+	if at := len(options) - 2; at >= 0 && o.Code == op.Restore && Is(options[at], "else") && (at == 0 || !Is(options[at-1], "bound")) {
+		if otherwise, err = parseVersion(options[at+1]); err != nil {
+			return nil, err
+		}
+		o.Max, options = int64(otherwise), options[:at]
+	}
 	o.Version, err = parseVersion(version)
-	if o.Version > most {
+	if max(o.Version, otherwise) > most {
 		err = errVersion
 	}
 	return options, err
@@ -148,6 +155,9 @@ func parseFloor(o op.Op, args [][]byte) (op.Op, error) {
 
 func parseRaiseFloor(o op.Op, args [][]byte) (op.Op, error) {
 	args, err := parseRestoredVersion(&o, args[0], args[1:])
+	if len(args) == 4 && Is(args[2], "prefix") && len(args[3]) <= op.MaxKey {
+		o.Value, args = args[3], args[:2]
+	}
 	switch {
 	case err != nil || len(args) == 0:
 		return o, err

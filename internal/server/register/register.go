@@ -41,6 +41,8 @@ type Env struct {
 	// register runs an id as old as BaseHorizon.
 	BaseVersion uint64
 	BaseHorizon int64
+	// PrefixHorizon is as BaseHorizon, from an import of only the keys with some prefix of this one.
+	PrefixHorizon int64
 	// BaseFence covers the acknowledged receipts that were removed with their registers.
 	BaseFence int64
 	// Now is the reading of this tenure's clock, and Dates is what the owner knows of earlier tenures'.

@@ -209,6 +209,8 @@ func TestDumpAndRestore(t *testing.T) {
 	o.expect(`REG.SET k a -> [1 1002]`)
 	o.env.BaseVersion = 1 << 32 // an import raised the floor
 	o.expect(`REG.GET k -> [1002 "a"]`, `REG.SET k a -> [1 4294967297]`)
+	o.expect(`REG.RESTORE k 4294967298 a ELSE 5000000000 -> [1 4294967298]`, `REG.RESTORE k 4294967298 a ELSE 5000000000 -> [1 5000000000]`,
+		`REG.RESTORE k 1 a ELSE 5000000000 -> [1 5000000001]`)
 }
 
 func TestFullDiskRefusesOnlyGrowth(t *testing.T) {

@@ -102,7 +102,7 @@ func (r *Register) perform(o *op.Op, out *outcome) {
 	case op.Restore:
 		out.applied, out.fault = r.restore(o)
 	case op.RaiseFloor:
-		out.applied = r.raiseFloor(o.Version, o.Millis)
+		out.applied = r.raiseFloor(o)
 	default:
 		out.fault = op.Malformed
 	}

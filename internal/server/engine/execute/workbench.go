@@ -145,6 +145,9 @@ func (x *Executor) openAlone(t *tenure, key []byte, hash table.Hash) *opened {
 	} else if x.Node.Table.Ledger() != nil {
 		x.heedPrefix(&env, s, key)
 	}
+	if prefixes := s.Header().Prefixes; prefixes != "" && key[0] == forward.UserSpace {
+		env.PrefixHorizon = prefixes.Of(key[1:])
+	}
 	o.register.Open(x.stored(s, o.key, s.Registers().Find(key, hash).Record()), env)
 	return o
 }

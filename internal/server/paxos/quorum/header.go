@@ -89,6 +89,8 @@ type Bases struct {
 	Outage table.Ballot
 	// Window has nothing to do with them either. It is zero until the cluster's has changed, which needs release.V6.
 	Window Window
+	// Prefixes are later than Horizon. There are none before release.V6.
+	Prefixes PrefixHorizons
 }
 
 // Window is the retry window by which a slot's owners go.
@@ -106,7 +108,11 @@ func (b Bases) Max(other Bases) Bases {
 	if b.Window.Change < other.Window.Change {
 		b.Window = other.Window
 	}
-	return Bases{max(b.Version, other.Version), max(b.Horizon, other.Horizon), max(b.Fence, other.Fence), b.Outage.Max(other.Outage), b.Window}
+	b.Version, b.Horizon, b.Fence, b.Outage = max(b.Version, other.Version), max(b.Horizon, other.Horizon), max(b.Fence, other.Fence), b.Outage.Max(other.Outage)
+	if all := b.Prefixes + other.Prefixes; all != "" {
+		b.Prefixes, b.Horizon = all.beyond(b.Horizon)
+	}
+	return b
 }
 
 // Clone returns a header that can be edited.
@@ -211,9 +217,9 @@ func (h *Header) Append(dst []byte) []byte {
 		dst = binary.LittleEndian.AppendUint64(dst, m.Incarnation)
 		dst = append(m.Named.Append(dst), byte(m.Roles))
 	}
-	if w := h.Window; w.Change != 0 {
+	if w := h.Window; w.Change != 0 || h.Prefixes != "" {
 		dst = binary.AppendUvarint(h.Outage.Append(binary.AppendVarint(dst, h.Fence)), uint64(w.Change))
-		return binary.AppendVarint(binary.AppendVarint(dst, w.Length), w.IDsUpTo)
+		return append(binary.AppendVarint(binary.AppendVarint(dst, w.Length), w.IDsUpTo), h.Prefixes...)
 	}
 	if h.Outage.Epoch != 0 {
 		return h.Outage.Append(binary.AppendVarint(dst, h.Fence))
@@ -244,6 +250,9 @@ func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	}
 	if r.Len() > 0 {
 		h.Window = Window{r.Uint32(), r.Varint(), r.Varint()}
+	}
+	if h.Prefixes = PrefixHorizons(r.Rest()); !h.Prefixes.valid() {
+		r.Fail()
 	}
 	return h, r.Err()
 }
