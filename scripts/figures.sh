@@ -117,23 +117,50 @@ upgrade() {
 	! grep -q 'the load ended before' "$scratch/upgrade" && return $status
 }
 
+# The next functions keep five nodes of $cores cores each, for a subshell that ends with end_five.
+addresses() { seq -s, -f '127.0.0.1:%g' "$1" $(($1 + 4)); }
+start() {
+	local pinned=(taskset -c "$((cores * $1))-$((cores * $1 + cores - 1))")
+	! trying || pinned=()
+	"${pinned[@]}" "$server" serve --dir "$scratch/n$1" --name "n$1" --host "n$1" --marker-dir "$markers" --join "$(addresses $((port + 10)))" \
+		--listen "127.0.0.1:$((port + $1))" --peer-listen "127.0.0.1:$((port + 10 + $1))" --http "127.0.0.1:$((port + 20 + $1))" >&2 &
+	pids[$1]=$!
+}
+settle() { "$server" status --addr "$(addresses "$port")" --wait 30s >&2; }
+found_five() {
+	markers=$(mktemp -d -p /dev/shm)
+	for n in 0 1 2 3 4; do start $n; done
+	"$server" init --addr "$(addresses "$port")" "$@" >&2
+}
+load_five() { on $((5 * cores))-$((5 * cores + 10)) "$REGRID" bench spread --addr "$(addresses "$port")" --duration 1s --warmup 0s "$@" >&2; }
+end_five() {
+	kill -9 "${pids[@]}"
+	wait
+	rm -rf "$markers" "$scratch"/n[0-4]
+}
+
+# restore FLAG... loads five nodes of four cores, and times their export and its import into five new ones, by a command
+# on four more cores. The first cluster has a short retry window, a quarter of which must pass before the import can end.
+restore() (
+	local n cores=4 pids=() markers exported imported
+	trap end_five EXIT
+	timed() {
+		local began
+		began=$(date +%s%3N)
+		on 20-23 "$server" "$@" --addr "127.0.0.1:$port" >&2 && echo $(($(date +%s%3N) - began))
+	}
+	found_five --retry-window 8s && load_five "$@" && exported=$(timed export "$scratch/before") || exit
+	end_five
+	found_five && settle && imported=$(timed import "$scratch/before") && timed export "$scratch/after" >&2 || exit
+	jq -n '{restore: $ARGS.named}' --arg keys "$(grep -c '^{"key' "$scratch/after")" --arg export_ms "$exported" --arg import_ms "$imported" \
+		--arg wrong "$(grep -h '^{"key' "$scratch"/{before,after} | LC_ALL=C sort | uniq -u | wc -l)"
+)
+
 # restart FLAG... loads five nodes of two cores, and then three times kills one and times it until it is ready.
 restart() (
-	local n began pids=() times=() markers
-	markers=$(mktemp -d -p /dev/shm)
-	trap 'kill -9 "${pids[@]}"; wait; rm -rf "$markers" "$scratch"/n[0-4]' EXIT
-	addresses() { seq -s, -f '127.0.0.1:%g' "$1" $(($1 + 4)); }
-	start() {
-		local pinned=(taskset -c "$((2 * $1)),$((2 * $1 + 1))")
-		! trying || pinned=()
-		"${pinned[@]}" "$server" serve --dir "$scratch/n$1" --name "n$1" --host "n$1" --marker-dir "$markers" --join "$(addresses $((port + 10)))" \
-			--listen "127.0.0.1:$((port + $1))" --peer-listen "127.0.0.1:$((port + 10 + $1))" --http "127.0.0.1:$((port + 20 + $1))" >&2 &
-		pids[$1]=$!
-	}
-	settle() { "$server" status --addr "$(addresses "$port")" --wait 30s >&2; }
-	for n in 0 1 2 3 4; do start $n; done
-	"$server" init --addr "$(addresses "$port")" >&2 || exit
-	on 10-20 "$REGRID" bench spread --addr "$(addresses "$port")" --duration 1s --warmup 0s "$@" >&2 || exit
+	local n began cores=2 pids=() times=() markers
+	trap end_five EXIT
+	found_five && load_five "$@" || exit
 	for n in 1 2 3; do
 		settle || exit
 		kill -9 "${pids[n]}"
@@ -193,6 +220,7 @@ run_row() {
 	large) bench 4 $rush --registers $(sized 20000000) ;;
 	upgrade) upgrade $rush ;;
 	restart) restart $registers ;;
+	restore) restore $registers ;;
 	spread-4) bench 4 spread $registers $deep --callers $(sized 32768) ;;
 	spread-2) bench 2 spread $registers $deep --callers $(sized 16384) ;;
 	spread-1) bench 1 spread $registers $deep --callers $(sized 8192) ;;
@@ -245,6 +273,7 @@ readonly line='
 	def short: if type == "string" then . elif . >= 100 then round else . * 10 | round / 10 end;
 	def field($name; value): value // empty | " \($name)=\(short)";
 	(.ready_ms // empty | "\($row) ready_ms=\(join(","))"),
+	(.restore // empty | "\($row) " + (to_entries | map("\(.key)=\(.value)") | join(" "))),
 	(select(.attempts) | "\($row) in=\(.in) seconds=\(.seconds) attempts=\(.attempts)"),
 	(.wrong as $wrong | .steps[]? | [
 		$row, field("rate"; .rate),

@@ -13,10 +13,12 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/alecthomas/kong"
 	"github.com/google/renameio/v2"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/backup"
+	"github.com/regrid/regrid/internal/backup/source"
 	"github.com/regrid/regrid/internal/dirsync"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/remote"
@@ -28,7 +30,8 @@ const standardStream = "-"
 
 type exportCmd struct {
 	remote.Flags `embed:""`
-	File         string `arg:"" default:"-" help:"File to write; it appears only once it is complete. Default: standard output."`
+	File         string    `arg:"" default:"-" help:"File to write; it appears only once it is complete. Default: standard output."`
+	Prefix       keyPrefix `env:"-" placeholder:"TEXT" help:"Export only the keys that start so. An import of the file then leaves other keys' ids alone."`
 }
 
 func (cmd *exportCmd) Run(ctx context.Context) error {
@@ -40,7 +43,7 @@ func (cmd *exportCmd) Run(ctx context.Context) error {
 	start := time.Now()
 	var contents backup.Contents
 	err = writeWhole(cmd.File, func(w io.Writer) (err error) {
-		contents, err = backup.Export(ctx, c, w, backup.Report(os.Stderr, time.Second))
+		contents, err = backup.ExportUnder(ctx, c, cmd.Prefix.text, w, backup.Report(os.Stderr, time.Second))
 		return err
 	})
 	if err != nil {
@@ -77,12 +80,31 @@ func writeWhole(path string, write func(io.Writer) error) error {
 
 type importCmd struct {
 	remote.Flags `embed:""`
-	File         string   `arg:"" default:"-" help:"File from 'regrid export'. Default: standard input."`
-	Check        bool     `env:"-" help:"Only check the file and say what it holds. Needs no cluster."`
-	Partial      bool     `env:"-" help:"Accept a file that was filtered or cut short."`
-	Overwrite    bool     `env:"-" help:"Replace the values of keys that exist, instead of keeping them."`
-	Slots        slotList `env:"-" placeholder:"0-99,512" help:"Import only the keys of these slots, as 'regrid recover' lists them. May be repeated."`
-	After        *int64   `env:"-" placeholder:"VERSION" help:"Start later versions and tokens above this one too. A file whose versions are ahead of the clock needs it: give what the last import printed, or 0 if there has been none."`
+	File         string       `arg:"" default:"-" help:"File from 'regrid export'. Default: standard input."`
+	Source       source.Flags `embed:""`
+	Prefix       keyPrefix    `env:"-" placeholder:"TEXT" help:"Import only the keys that start so, and leave other keys' ids alone."`
+	Check        bool         `env:"-" help:"Only check the file or the Redis, and say what it holds. Needs no cluster."`
+	Partial      bool         `env:"-" help:"Accept a file that was filtered or cut short."`
+	Overwrite    bool         `env:"-" help:"Replace the values of keys that exist, instead of keeping them."`
+	Slots        slotList     `env:"-" placeholder:"0-99,512" help:"Import only the keys of these slots, as 'regrid recover' lists them. May be repeated."`
+	After        *int64       `env:"-" placeholder:"VERSION" help:"Start later versions and tokens above this one too. A file whose versions are ahead of the clock needs it: give what the last import printed, or 0 if there has been none."`
+}
+
+// keyPrefix is any bytes. A plain string flag would have its invalid UTF-8 replaced.
+type keyPrefix struct{ text string }
+
+func (p *keyPrefix) Decode(ctx *kong.DecodeContext) error {
+	const longest = client.MaxKey/2 - 1 // so that it fits in a pattern with each byte escaped
+	token, err := ctx.Scan.PopValue("prefix")
+	if err != nil {
+		return err
+	} else if p.text != "" {
+		return errors.New("give one prefix at a time")
+	}
+	if p.text = token.String(); p.text == "" || len(p.text) > longest {
+		return fmt.Errorf("a prefix must have 1 to %d bytes", longest)
+	}
+	return nil
 }
 
 // slotList gathers slots and ranges of them, in any order.
@@ -107,6 +129,15 @@ func (l *slotList) UnmarshalText(text []byte) error {
 }
 
 func (cmd *importCmd) Run(ctx context.Context) error {
+	options := backup.ImportOptions{
+		Scope:   backup.Scope{Prefix: cmd.Prefix.text, Slots: cmd.Slots.set},
+		Partial: cmd.Partial, Overwrite: cmd.Overwrite, After: cmd.After, Progress: backup.Report(os.Stderr, time.Second),
+	}
+	if cmd.Source.From != nil {
+		return cmd.copy(ctx, options)
+	} else if strings.Contains(cmd.File, "://") {
+		return errors.New("a URL goes after --from")
+	}
 	file := os.Stdin
 	if cmd.File != standardStream {
 		var err error
@@ -115,22 +146,22 @@ func (cmd *importCmd) Run(ctx context.Context) error {
 		}
 		defer file.Close()
 	}
-	progress := backup.Report(os.Stderr, time.Second)
 	if !cmd.Check {
-		return cmd.restore(ctx, file, progress)
+		return cmd.restore(ctx, file, options)
 	}
-	contents, err := backup.Check(ctx, file, cmd.Partial, progress)
+	contents, err := backup.CheckFor(ctx, file, options)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("the file holds %v\n", contents)
+	cmd.printScope(contents)
 	if contents.NeedsAfter(time.Now().UnixMilli()) {
 		fmt.Println("its versions are ahead of this machine's clock, so its import needs --after")
 	}
 	return nil
 }
 
-func (cmd *importCmd) restore(ctx context.Context, file *os.File, progress backup.Progress) error {
+func (cmd *importCmd) restore(ctx context.Context, file *os.File, options backup.ImportOptions) error {
 	c, err := dialCluster(ctx, &cmd.Flags)
 	if err != nil {
 		return err
@@ -144,23 +175,36 @@ func (cmd *importCmd) restore(ctx context.Context, file *os.File, progress backu
 		}
 		defer file.Close()
 	}
-	options := backup.ImportOptions{Partial: cmd.Partial, Overwrite: cmd.Overwrite, Slots: cmd.Slots.set, After: cmd.After, Progress: progress}
 	imported, err := backup.Import(ctx, c, file, options)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("read %v\nrestored %d and kept %d that the cluster already had, in %.1f s\n",
-		imported.Contents, imported.Registers-imported.Kept-imported.Lapsed-imported.Outside, imported.Kept, time.Since(start).Seconds())
+		imported.Contents, imported.Selected-imported.Kept-imported.Lapsed, imported.Kept, time.Since(start).Seconds())
 	if imported.Lapsed > 0 {
 		fmt.Printf("left out %d that were bound to leases which have ended\n", imported.Lapsed)
 	}
-	if !cmd.Slots.set.IsZero() {
-		fmt.Printf("left out %d that are not in the %d slots\n", imported.Outside, cmd.Slots.set.Len())
-	}
+	cmd.printScope(imported.Contents)
 	if imported.After != 0 {
 		fmt.Printf("versions are ahead of the clock: keep this number, and give the next import of any backup --after %d\n", imported.After)
 	}
 	return nil
+}
+
+func (cmd *importCmd) printScope(contents backup.Contents) {
+	if contents.Prefix != "" {
+		fmt.Printf("it is the export of the prefix %q\n", contents.Prefix)
+	}
+	var misses []string
+	if cmd.Prefix.text != "" {
+		misses = append(misses, fmt.Sprintf("do not start with %q", cmd.Prefix.text))
+	}
+	if !cmd.Slots.set.IsZero() {
+		misses = append(misses, fmt.Sprintf("are not in the %d slots", cmd.Slots.set.Len()))
+	}
+	if misses != nil {
+		fmt.Printf("left out %d that %s\n", contents.Registers-contents.Selected, strings.Join(misses, " or "))
+	}
 }
 
 // spool copies source to a file with no name, which vanishes when it is closed.

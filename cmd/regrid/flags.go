@@ -72,7 +72,7 @@ func checkValue(value *kong.Value) error {
 		return fmt.Errorf("%s must not be empty", value.ShortSummary())
 	case target.CanInt() && target.Int() < 0 && target.Type() != reflect.TypeFor[slog.Level]():
 		return fmt.Errorf("%s must not be negative", value.ShortSummary())
-	case target.Kind() == reflect.String && value.Name != "password" && shellSyntax.MatchString(target.String()):
+	case target.Kind() == reflect.String && !strings.HasSuffix(value.Name, "password") && shellSyntax.MatchString(target.String()):
 		return fmt.Errorf("%s is %s, but no shell has read that: leave out quotes, comments and ~", value.ShortSummary(), target.String())
 	}
 	return nil

@@ -17,7 +17,7 @@ type cli struct {
 	Dev       devCmd       `cmd:"" help:"Run a cluster on this machine, to try things out."`
 	Serve     serveCmd     `cmd:"" help:"Run one node."`
 	Export    exportCmd    `cmd:"" help:"Write all registers as JSON Lines."`
-	Import    importCmd    `cmd:"" help:"Restore registers from an export."`
+	Import    importCmd    `cmd:"" help:"Restore registers from an export, or copy them from Redis."`
 	Init      initCmd      `cmd:"" help:"Found a cluster from waiting nodes."`
 	Status    statusCmd    `cmd:"" help:"Show nodes, slots and moves, and what to do about any trouble."`
 	Node      nodeCmd      `cmd:"" help:"Change the membership."`

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/keyslot"
 )
 
@@ -34,10 +35,19 @@ const (
 // linearizably, but at its own moment, so the file is not one instant's picture.
 // It has all or nothing of each change to several keys.
 func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progress) (Contents, error) {
+	return ExportUnder(ctx, c, "", w, progress)
+}
+
+// ExportUnder is Export for the keys with a prefix.
+func ExportUnder(ctx context.Context, c *client.Client, prefix string, w io.Writer, progress Progress) (Contents, error) {
 	buffered := bufio.NewWriterSize(w, 256<<10)
 	e := &exporter{client: c, progress: progress, readers: semaphore.NewWeighted(readers), file: output{to: buffered}}
+	e.pattern, e.slots = glob.Escape(prefix)+"*", (&Scope{Prefix: prefix}).slots()
 	contents := &e.file.contents
 	header := &line{Format: formatName, FormatVersion: formatVersion, Started: time.Now().UTC().Format(time.RFC3339)}
+	if contents.Prefix = prefix; prefix != "" {
+		header.Prefix, header.PrefixBase64 = spell(&prefix)
+	}
 	if err := e.file.write(header, nil); err != nil {
 		return Contents{}, err
 	}
@@ -45,10 +55,10 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progres
 		return Contents{}, err
 	}
 	// The floors come last, to cover the keys that were deleted before the scan came by.
-	if err := eachSlot(ctx, readers, 1, e.noteFloor); err != nil {
+	if err := forEach(ctx, readers, e.slots, e.noteFloor); err != nil {
 		return Contents{}, err
 	}
-	contents.LatestID = latestID(e.floors[:])
+	contents.LatestID = latestID(e.floors)
 	end := &line{Registers: &contents.Registers, HighestVersion: contents.HighestVersion, LatestID: contents.LatestID}
 	if err := e.file.write(end.sealed(), nil); err != nil {
 		return Contents{}, err
@@ -59,11 +69,14 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progres
 type exporter struct {
 	client   *client.Client
 	progress Progress
-	slots    atomic.Int64 // those scanned so far
+	pattern  string
+	// slots are those that can have its keys, of which so many have been scanned.
+	slots   []int
+	scanned atomic.Int64
 
 	readers *semaphore.Weighted
 	file    output
-	floors  [keyslot.Count]floor
+	floors  []floor
 }
 
 // output takes lines from many goroutines.
@@ -91,20 +104,20 @@ func cursorAt(slot int) int64 { return int64(slot) << 32 }
 
 // scan writes the slots that come whole in one reply, and so were read at one moment. It sends the others on.
 func (e *exporter) scan(ctx context.Context, send func(slot int) error) error {
-	return eachSlot(ctx, scanners, slotsPerScan, func(ctx context.Context, first int) error {
-		for slot, end := first, first+slotsPerScan; slot < end; {
+	return forEach(ctx, scanners, slices.Collect(slices.Chunk(e.slots, slotsPerScan)), func(ctx context.Context, slots []int) error {
+		for slot, end := slots[0], slots[0]+len(slots); slot < end; {
 			page, err := e.scanPage(ctx, cursorAt(slot), end)
 			if err == nil {
 				err = e.sortOut(page, send)
 			}
 			if err != nil {
-				return fmt.Errorf("slots %d-%d: %w", first, end-1, err)
+				return fmt.Errorf("slots %d-%d: %w", slots[0], end-1, err)
 			}
 			if slot = int((page.next + cursorAt(1) - 1) >> 32); page.next == 0 {
 				break
 			}
 		}
-		e.progress("exporting slots", e.slots.Add(slotsPerScan), keyslot.Count)
+		e.progress("exporting slots", e.scanned.Add(int64(len(slots))), int64(len(e.slots)))
 		return nil
 	})
 }
@@ -136,7 +149,7 @@ func (e *exporter) sortOut(p page, send func(slot int) error) error {
 }
 
 func (e *exporter) scanPage(ctx context.Context, cursor int64, endSlot int, options ...string) (p page, err error) {
-	args := append([]string{decimal(cursor), "COUNT", scanPage, "ENDSLOT", strconv.Itoa(endSlot), "WITH", "DUMPS"}, options...)
+	args := append([]string{decimal(cursor), "MATCH", e.pattern, "COUNT", scanPage, "ENDSLOT", strconv.Itoa(endSlot), "WITH", "DUMPS"}, options...)
 	reply, err := e.client.Query(ctx, "SCAN", args...)
 	if failure, ok := errors.AsType[*client.Error](err); ok {
 		return p, failure.Cause // its key is only the cursor
@@ -162,7 +175,7 @@ func (e *exporter) noteFloor(ctx context.Context, slot int) error {
 	e.file.mu.Lock()
 	defer e.file.mu.Unlock()
 	e.file.contents.HighestVersion = max(e.file.contents.HighestVersion, floor.version)
-	e.floors[slot] = floor
+	e.floors = append(e.floors, floor)
 	return err
 }
 

@@ -5,99 +5,91 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
-
-	"github.com/regrid/regrid/internal/keyslot"
 )
 
 const (
-	floorPoll = 100 * time.Millisecond
+	// slotsAtOnce is high because each waits for a sync on several disks.
+	slotsAtOnce = 1024
+	floorPoll   = 100 * time.Millisecond
 	// floorPatience bounds the wait for one slot to take its new floor.
 	floorPatience = time.Minute
 )
 
 // now returns the cluster's time in Unix milliseconds. Ids are judged by it, whatever
 // this machine's clock says.
-func (im *importer) now(ctx context.Context) (int64, error) {
-	f, err := floorOf(ctx, im.client, im.firstSlot())
+func (w *writer) now(ctx context.Context) (int64, error) {
+	f, err := floorOf(ctx, w.client, w.slots[0])
 	return f.now, err
 }
 
-func (im *importer) firstSlot() (slot int) {
-	for !im.covers(slot) {
-		slot++
-	}
-	return slot
-}
-
 // awaitTime returns once the cluster's time is past the given Unix millisecond.
-func (im *importer) awaitTime(ctx context.Context, phase string, moment int64) error {
+func (w *writer) awaitTime(ctx context.Context, phase string, moment int64) error {
 	for {
-		now, err := im.now(ctx)
+		now, err := w.now(ctx)
 		if err != nil || now > moment {
 			return err
 		}
 		left := moment - now + 1
-		im.options.Progress(phase+", seconds to wait", left/1000+1, 0)
+		w.options.Progress(phase+", seconds to wait", left/1000+1, 0)
 		if err := sleep(ctx, time.Duration(min(left, 1000))*time.Millisecond); err != nil {
 			return err
 		}
 	}
 }
 
-// raiseFloors returns once every slot of the import has at least the wanted version and
-// refusedIDs. It first waits for the latter time to pass, or new ids would be refused too.
-func (im *importer) raiseFloors(ctx context.Context, phase string, want floor) error {
-	if want.version <= im.reached.version && want.refusedIDs <= im.reached.refusedIDs {
-		return nil
-	}
-	if err := im.awaitTime(ctx, phase, want.refusedIDs); err != nil {
+// refuseIDs shuts the ids up to a time out of the import's keys. It first waits for that time to pass, or new ids would be refused too.
+func (w *writer) refuseIDs(ctx context.Context, phase string, upTo int64) error {
+	if err := w.awaitTime(ctx, phase, upTo); err != nil {
 		return err
 	}
-	// All slots are asked before any is awaited, since each takes a while.
-	if err := im.patiently(ctx, want, im.askFloor); err != nil {
-		return err
+	want := floor{refusedIDs: upTo}
+	if w.options.Prefix == "" {
+		return w.raiseFloors(ctx, phase, func(int) floor { return want })
 	}
-	var done atomic.Int64
-	total := int64(keyslot.Count)
-	if !im.options.Slots.IsZero() {
-		total = int64(im.options.Slots.Len())
-	}
-	err := im.patiently(ctx, want, func(ctx context.Context, slot int, want floor) (bool, error) {
-		has, err := floorOf(ctx, im.client, slot)
-		raised := has.version >= want.version && has.refusedIDs >= want.refusedIDs
-		if raised {
-			im.options.Progress(phase, done.Add(1), total)
-		}
-		return raised, err
+	return w.patiently(ctx, phase, func(ctx context.Context, slot int) (bool, error) {
+		return w.askFloor(ctx, slot, want, "PREFIX", w.options.Prefix) // This holds by the time of its reply.
 	})
-	im.reached = floor{version: max(im.reached.version, want.version), refusedIDs: max(im.reached.refusedIDs, want.refusedIDs)}
-	return err
+}
+
+func (w *writer) raiseVersions(ctx context.Context, version func(slot int) int64) error {
+	return w.raiseFloors(ctx, "raising the versions of slots", func(slot int) floor { return floor{version: version(slot)} })
+}
+
+// raiseFloors returns once every slot of the import has at least the wanted version and refusedIDs.
+// All are asked before any is awaited, since an owner may take a while.
+func (w *writer) raiseFloors(ctx context.Context, phase string, want func(slot int) floor) error {
+	if err := w.patiently(ctx, phase, func(ctx context.Context, slot int) (bool, error) { return w.askFloor(ctx, slot, want(slot)) }); err != nil {
+		return err
+	}
+	return w.patiently(ctx, phase+", confirmed", func(ctx context.Context, slot int) (bool, error) {
+		has, err := floorOf(ctx, w.client, slot)
+		return has.version >= want(slot).version && has.refusedIDs >= want(slot).refusedIDs, err
+	})
 }
 
 // askFloor asks for a slot's floor to be raised, which is refused until the owner's clock has
 // reached the time. It has no id: a repeat is harmless, and a receipt would delay the raise by
 // the retry window.
-func (im *importer) askFloor(ctx context.Context, slot int, want floor) (bool, error) {
-	var reply any
-	err := im.receipts.retry(ctx, im.options.Progress, func() (err error) {
-		reply, err = im.client.Query(ctx, "REG.RAISEFLOOR", forced(want.version, slotKeys()[slot], decimal(want.version), "IDS", decimal(want.refusedIDs))...)
-		return err
+func (w *writer) askFloor(ctx context.Context, slot int, want floor, options ...string) (bool, error) {
+	args := append([]string{slotKeys()[slot], decimal(want.version), "IDS", decimal(want.refusedIDs)}, options...)
+	var v verdict
+	err := w.receipts.retry(ctx, w.options.Progress, func() (int, error) {
+		reply, err := w.client.Query(ctx, "REG.RAISEFLOOR", forced(want.version, args...)...)
+		if err == nil && !unpack(reply, &v.applied, &v.version) {
+			err = unexpected("REG.RAISEFLOOR", reply)
+		}
+		return int(v.applied), err
 	})
-	var applied, version int64
-	if err == nil && !unpack(reply, &applied, &version) {
-		err = unexpected("REG.RAISEFLOOR", reply)
-	}
-	return applied == 1, err
+	return v.applied == 1, err
 }
 
 // patiently repeats try for each slot of the import, until it succeeds.
-func (im *importer) patiently(ctx context.Context, want floor, try func(context.Context, int, floor) (bool, error)) error {
-	return eachSlot(ctx, writers, 1, func(ctx context.Context, slot int) error {
-		if !im.covers(slot) {
-			return nil
-		}
+func (w *writer) patiently(ctx context.Context, phase string, try func(ctx context.Context, slot int) (bool, error)) error {
+	var done atomic.Int64
+	return forEach(ctx, slotsAtOnce, w.slots, func(ctx context.Context, slot int) error {
 		for range floorPatience / floorPoll {
-			if ok, err := try(ctx, slot, want); ok || err != nil {
+			if ok, err := try(ctx, slot); ok || err != nil {
+				w.options.Progress(phase, done.Add(1), int64(len(w.slots)))
 				return err
 			}
 			if err := sleep(ctx, floorPoll); err != nil {

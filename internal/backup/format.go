@@ -18,7 +18,7 @@ import (
 const (
 	formatName = "regrid-export"
 	// formatVersion rises with each new field, since a reader refuses one that it does not know.
-	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32, and 4 collections and bound keys.
+	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32, and 4 collections, bound keys and prefix.
 	formatVersion = 4
 
 	// floorMargin is added to the highest exported version to get the one from
@@ -38,6 +38,9 @@ type line struct {
 	FormatVersion int    `json:"format_version,omitzero"`
 	// Started is only for people.
 	Started string `json:"started,omitzero"`
+	// The export of one prefix names it, in either of a key's two ways.
+	Prefix       *string `json:"prefix,omitzero"`
+	PrefixBase64 []byte  `json:"prefix_base64,omitzero"`
 
 	// A key or value is text if it is valid UTF-8, and base64 otherwise.
 	Key         *string `json:"key,omitzero"`
@@ -144,7 +147,9 @@ func spell(s *string) (text *string, binary []byte) {
 	return nil, []byte(*s)
 }
 
-func (l *line) isHeader() bool { return l.Format != "" || l.FormatVersion != 0 || l.Started != "" }
+func (l *line) isHeader() bool {
+	return l.Format != "" || l.FormatVersion != 0 || l.Started != "" || l.hasPrefix()
+}
 
 func (l *line) isEnd() bool { return l.Registers != nil || l.HighestVersion != 0 || l.LatestID != 0 }
 

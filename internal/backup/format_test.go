@@ -12,7 +12,7 @@ func TestANewFieldRaisesTheFormatVersion(t *testing.T) {
 			"registers highest_version latest_id_unix_ms",
 		3: "format format_version started key key_base64 version value value_base64 expires_unix_ms lease_token lease_ttl_ms " +
 			"registers highest_version latest_id_unix_ms crc32",
-		4: "format format_version started key key_base64 version value value_base64 expires_unix_ms lease_token lease_ttl_ms " +
+		4: "format format_version started prefix prefix_base64 key key_base64 version value value_base64 expires_unix_ms lease_token lease_ttl_ms " +
 			"bound_to bound_to_base64 bound_token type items items_base64 registers highest_version latest_id_unix_ms crc32",
 	}
 	var fields []string

@@ -5,32 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/regrid/regrid/client"
-	"github.com/regrid/regrid/internal/keyslot"
-	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
-	"github.com/regrid/regrid/internal/server/cluster/slotset"
 )
 
-const (
-	// writers is high because every write waits for a sync on several disks.
-	writers       = 1024
-	bytesInFlight = 16 << 20
-)
+// A batch ends at batchRegisters or batchBytes. All that have been read and not written yet hold at most bytesInFlight, or are one.
+const batchRegisters, batchBytes, bytesInFlight = 512, 1 << 20, 16 << 20
 
 // ImportOptions adjust Import.
 type ImportOptions struct {
+	Scope
 	// Partial accepts a file that is not a whole export; see Check.
 	Partial bool
 	// Overwrite replaces the values of keys that exist. Held leases are kept even so.
 	Overwrite bool
-	// Slots, unless it is empty, confines the import to those slots.
-	Slots slotset.Set
 	// After, unless nil, is a version that later ones must stay above, as they do above the file's.
 	After    *int64
 	Progress Progress
@@ -43,8 +34,6 @@ type Imported struct {
 	Kept int64
 	// Lapsed counts the bound keys whose leases were not held any more.
 	Lapsed int64
-	// Outside counts the registers of other slots than those asked for.
-	Outside int64
 	// After, unless zero, is what the next import must be given, since this one's versions are ahead of the clock.
 	After int64
 }
@@ -53,43 +42,37 @@ type Imported struct {
 // set it leaves existing keys alone, so running it again finishes an import
 // that was interrupted, and undoes no write made since.
 func Import(ctx context.Context, c *client.Client, file io.ReadSeeker, options ImportOptions) (Imported, error) {
-	contents, err := Check(ctx, file, options.Partial, options.Progress)
+	contents, err := CheckFor(ctx, file, options)
 	if err != nil {
 		return Imported{}, fmt.Errorf("%w (nothing was imported)", err)
 	}
-	im := &importer{client: c, file: file, options: options, contents: contents, room: semaphore.NewWeighted(bytesInFlight)}
+	options.Prefix = max(options.Prefix, contents.Prefix) // One starts with the other.
+	im := &importer{writer: newWriter(c, options), file: file, contents: contents, room: semaphore.NewWeighted(bytesInFlight)}
 	if err := im.run(ctx); err != nil {
-		return Imported{}, fmt.Errorf("%w (stopped after %d of %d registers; it is safe to import again)", err, im.done.Load(), contents.Registers)
+		return Imported{}, fmt.Errorf("%w (stopped after %d of %d registers; it is safe to import again)", err, im.done.Load(), contents.Selected)
 	}
-	lapsed := im.lapsed.Load()
-	return Imported{Contents: contents, Kept: im.kept.Load() - lapsed, Lapsed: lapsed, Outside: im.outside.Load(), After: im.after}, nil
+	return Imported{Contents: contents, Kept: im.kept.Load(), Lapsed: im.lapsed.Load(), After: im.after}, nil
 }
 
 type importer struct {
-	client   *client.Client
+	*writer
 	file     io.ReadSeeker
-	options  ImportOptions
 	contents Contents
-	room     *semaphore.Weighted // for the bytes of values in flight
-	receipts receiptWait
-	// fence is a version that the floors will have reached when the import ends, or zero if every write needs an id.
-	fence int64
+	room     *semaphore.Weighted
 	// after is the floor that was set, if that is ahead of the clock.
 	after int64
-	// reached is the floor that all slots of the import are known to have.
-	reached                     floor
-	done, kept, lapsed, outside atomic.Int64
 }
 
 // run shuts out old ids first, since one that ran on a restored value would count twice.
 // Versions come last, since a key cannot be restored at one below its slot's floor.
 func (im *importer) run(ctx context.Context) error {
-	first, err := floorOf(ctx, im.client, im.firstSlot())
+	now, err := im.survey(ctx)
 	if err != nil {
 		return err
 	}
-	now := first.now
-	im.receipts.window = first.window()
+	if im.options.Prefix != "" && !im.upgraded {
+		return fmt.Errorf("to import one prefix, %w", errUpgrading)
+	}
 	// No retry window explains this, and the last step would wait for all of it.
 	if im.contents.LatestID > now+clustermap.MaxRetryWindow.Milliseconds() {
 		return errors.New(`the file's "latest_id_unix_ms" is over a day ahead of the cluster's clock; correct the clock, or remove that field`)
@@ -104,42 +87,45 @@ func (im *importer) run(ctx context.Context) error {
 		}
 		now = due + 1
 	}
-	if err := im.raiseFloors(ctx, "refusing earlier ids", floor{refusedIDs: now + 1}); err != nil {
+	refused := now + 1
+	if err := im.refuseIDs(ctx, "refusing earlier ids", refused); err != nil {
 		return err
 	}
-	im.prepareFence(ctx, now)
+	fence := byClock(now) // Any later import reaches it too, in case this one is cut short.
+	if im.fence = func(int) int64 { return fence }; im.upgraded {
+		im.unusedVersion = floorAbove(highest, now)
+	}
 	if err := im.restoreAll(ctx); err != nil {
 		return err
 	}
-	if im.done.Load() != im.contents.Registers {
+	if im.done.Load() != im.contents.Selected {
 		return errors.New("the file changed after it was checked")
 	}
 	if now, err = im.now(ctx); err != nil {
 		return err
 	}
-	version := max(im.fence, floorAbove(highest, now))
-	if version > max(im.fence, byClock(now)) {
+	version := max(fence, floorAbove(highest, now))
+	if version > max(fence, byClock(now)) {
 		im.after = version
 	}
-	if err := im.raiseFloors(ctx, "raising the versions of slots", floor{version: version}); err != nil {
+	if err := im.raiseVersions(ctx, func(int) int64 { return version }); err != nil || im.contents.LatestID <= refused {
 		return err
 	}
-	return im.raiseFloors(ctx, "refusing ids from fast clocks", floor{refusedIDs: im.contents.LatestID})
+	return im.refuseIDs(ctx, "refusing ids from fast clocks", im.contents.LatestID)
 }
 
-func (im *importer) covers(slot int) bool {
-	return im.options.Slots.IsZero() || im.options.Slots.Has(uint16(slot))
+// batch is registers that are written together. Bytes is the size of their values.
+type batch struct {
+	registers []register
+	bytes     int64
 }
 
-type numbered struct {
-	register
-	line int
-}
+func (b batch) weight() int64 { return min(b.bytes, bytesInFlight) }
 
 // restoreAll leaves the bound keys for a second pass, since each needs its lease.
 func (im *importer) restoreAll(ctx context.Context) error {
 	pass := func(bound bool) error {
-		read := func(ctx context.Context, send func(numbered) error) error { return im.read(ctx, bound, send) }
+		read := func(ctx context.Context, send func(batch) error) error { return im.read(ctx, bound, send) }
 		return inParallel(ctx, writers, read, im.restore)
 	}
 	if err := pass(false); err != nil || im.contents.Bound == 0 {
@@ -148,56 +134,38 @@ func (im *importer) restoreAll(ctx context.Context) error {
 	return pass(true)
 }
 
-func (im *importer) read(ctx context.Context, bound bool, send func(numbered) error) error {
+func (im *importer) read(ctx context.Context, bound bool, send func(batch) error) error {
 	if _, err := im.file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return readLines(ctx, im.file, func(number int, l *line) error {
-		if !l.isRegister() || l.isBound() != bound {
-			return nil
-		}
-		r, err := l.register()
-		if err != nil {
+	var next batch
+	flush := func() error {
+		full := next
+		next = batch{registers: make([]register, 0, len(full.registers))}
+		if err := im.room.Acquire(ctx, full.weight()); err != nil {
 			return err
 		}
-		if !im.covers(int(keyslot.Of([]byte(r.key)))) {
-			im.outside.Add(1)
-			im.done.Add(1)
+		return send(full)
+	}
+	err := readLines(ctx, im.file, func(l *parsed) error {
+		if !l.isRegister() || l.isBound() != bound || !im.options.has(l.holds.key) {
 			return nil
 		}
-		if err := im.room.Acquire(ctx, r.weight()); err != nil {
-			return err
+		next.registers, next.bytes = append(next.registers, l.holds), next.bytes+int64(len(l.holds.value))
+		if len(next.registers) < batchRegisters && next.bytes < batchBytes {
+			return nil
 		}
-		return send(numbered{r, number})
-	})
-}
-
-func (r *register) weight() int64 { return int64(min(len(r.value), bytesInFlight)) }
-
-func (im *importer) restore(ctx context.Context, r numbered) error {
-	defer im.room.Release(r.weight())
-	var applied int64
-	err := im.receipts.retry(ctx, im.options.Progress, func() (err error) {
-		applied, err = im.write(ctx, &r.register)
-		return err
+		return flush()
 	})
 	if err != nil {
-		return atLine(r.line, err)
+		return err
 	}
-	im.kept.Add(1 - applied)
-	im.options.Progress("importing", im.done.Add(1), im.contents.Registers)
-	return nil
+	return flush()
 }
 
-// forced ends the arguments with the word that the version needs, if any.
-func forced(version int64, args ...string) []string {
-	switch {
-	case version > op.MaxForcedVersion:
-		return append(args, "IMPORT")
-	case version > op.MaxRestoredVersion:
-		return append(args, "FORCE")
-	}
-	return args
+func (im *importer) restore(ctx context.Context, b batch) error {
+	defer im.room.Release(b.weight())
+	err := im.write(ctx, b.registers)
+	im.options.Progress("importing", im.done.Load(), im.contents.Selected)
+	return err
 }
-
-func decimal(n int64) string { return strconv.FormatInt(n, 10) }

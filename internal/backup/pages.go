@@ -53,16 +53,22 @@ func dumpWhole(dump func(args ...string) (any, error)) (any, error) {
 }
 
 // writeInPages is write for such a collection. The cluster takes one that lacks pages for absent, so another import starts it afresh.
-func (im *importer) writeInPages(ctx context.Context, r *register) (applied int64, err error) {
-	left := len(r.value)
+func (w *writer) writeInPages(ctx context.Context, r *register) error {
+	left, last := len(r.value), verdict{}
 	for before, members := range collection.Pages(r.kind, []byte(r.value)) {
-		page, end := *r, "LAST"
+		page, unusedVersion, end := *r, w.unusedVersion, "LAST"
 		if page.value, left = string(members), left-len(members); left > 0 {
-			page.version, page.expires, end = 1, 0, "MORE"
+			page.version, page.expires, unusedVersion, end = 1, 0, 0, "MORE"
 		}
-		if applied, err = im.restoreWithID(ctx, r, page.arguments(im.options.Overwrite, "PAGE", decimal(int64(before)), end)); applied == 0 {
+		arguments := func(*register) []string {
+			return page.appendArguments(nil, w.options.Overwrite, unusedVersion, "PAGE", decimal(int64(before)), end)
+		}
+		if err := w.writeWithIDs(ctx, []*register{r}, arguments, func(_ *register, v verdict) { last = v }); err != nil {
+			return err
+		} else if last.applied == 0 {
 			break
 		}
 	}
-	return applied, err
+	w.count(r, last)
+	return nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Progress is told how far a phase has come. total is zero if it is not known.
-// It is called for every register, from any goroutine.
+// It may be called for every register, from any goroutine.
 type Progress func(phase string, done, total int64)
 
 // Report returns a Progress that writes a line to w at most once an interval.

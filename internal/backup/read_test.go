@@ -32,7 +32,7 @@ func TestFileMayBeSavedInOtherWays(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := Contents{Registers: 3, Leases: 1, Expiring: 1, Bytes: 21, HighestVersion: 12}
+	want := Contents{Registers: 3, Selected: 3, Leases: 1, Expiring: 1, Bytes: 21, HighestVersion: 12}
 	for name, text := range map[string]string{
 		"as written":       sample,
 		"CRLF":             strings.ReplaceAll(sample, "\n", "\r\n"),
@@ -134,9 +134,9 @@ func FuzzAnyBytesSurviveALine(f *testing.F) {
 			t.Fatal(err)
 		}
 		var got register
-		err = readLines(t.Context(), bytes.NewReader(text), func(_ int, l *line) (err error) {
-			got, err = l.register()
-			return err
+		err = readLines(t.Context(), bytes.NewReader(text), func(l *parsed) error {
+			got = l.holds
+			return nil
 		})
 		if err != nil || got != want {
 			t.Errorf("%s gave %+v, %v", text, got, err)
@@ -158,9 +158,9 @@ func meaning(t *testing.T, text []byte) (string, error) {
 		return "", err
 	}
 	all := fmt.Sprint(contents.HighestVersion, contents.LatestID)
-	return all, readLines(t.Context(), bytes.NewReader(text), func(_ int, l *line) error {
-		if r, _ := l.register(); l.isRegister() {
-			all += fmt.Sprintf("%#v", r)
+	return all, readLines(t.Context(), bytes.NewReader(text), func(l *parsed) error {
+		if l.isRegister() {
+			all += fmt.Sprintf("%#v", l.holds)
 		}
 		return nil
 	})
@@ -217,4 +217,24 @@ func TestTheChecksumIsAsDocumentedAndCanBeLeftOut(t *testing.T) {
 func TestMain(m *testing.M) {
 	maxLine = 16 << 20
 	m.Run()
+}
+
+func TestAFilesPrefixHoldsForAllOfItsKeys(t *testing.T) {
+	for keys, want := range map[[2]string]string{{"pay:", "pay:z"}: "", {"pay:1", "pay"}: `the key "pay" lacks`, {"ride", "pay:1"}: `the key "ride" lacks`} {
+		const lines = `{"key":%q,"version":1,"value":""}` + "\n" + `{"format":"regrid-export","format_version":4,"prefix":"pay:"}` + "\n" + `{"key":%q,"version":1,"value":""}`
+		contents, err := check(t, fmt.Sprintf(lines, keys[0], keys[1]), true)
+		if contents.Prefix != "pay:" || (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q gave %+v, %v", keys, contents, err)
+		}
+	}
+}
+
+func TestTheFirstFaultOfALongFileIsReported(t *testing.T) {
+	var text strings.Builder
+	for n := range 100_000 {
+		fmt.Fprintf(&text, `{"key":"%d","version":%d,"value":""}`+"\r\n\n", n, 70_000-n)
+	}
+	if _, err := check(t, text.String(), true); !strings.HasPrefix(fmt.Sprint(err), `line 140001: "version" is 0`) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -23,12 +23,11 @@ type receiptWait struct {
 	successes atomic.Int64
 }
 
-// retry repeats a write that finds no memory, until none has got through for so long that no receipt is left.
-func (w *receiptWait) retry(ctx context.Context, progress Progress, write func() error) error {
+// retry repeats writes that find no memory, until none has got through for so long that no receipt is left.
+func (w *receiptWait) retry(ctx context.Context, progress Progress, write func() (written int, _ error)) error {
 	for seen, since := w.successes.Load(), time.Now(); ; {
-		err := write()
-		if !outOfMemory(err) {
-			w.successes.Add(1)
+		written, err := write()
+		if w.successes.Add(int64(written)); !outOfMemory(err) {
 			return err
 		}
 		if now := w.successes.Load(); now != seen {

@@ -29,18 +29,6 @@ var slotKeys = sync.OnceValue(func() *[keyslot.Count]string {
 	return &keys
 })
 
-// eachSlot works on every stride-th slot.
-func eachSlot(ctx context.Context, workers, stride int, work func(ctx context.Context, slot int) error) error {
-	return inParallel(ctx, workers, func(_ context.Context, send func(int) error) error {
-		for slot := 0; slot < keyslot.Count; slot += stride {
-			if err := send(slot); err != nil {
-				return err
-			}
-		}
-		return nil
-	}, work)
-}
-
 // floor is where a slot's versions and ids start.
 type floor struct {
 	// version is that from which new keys count.

@@ -18,7 +18,7 @@ func TestALaterImportSetsAHigherFloor(t *testing.T) {
 		var printed *int64
 		for range 8 {
 			now += []int64{second, day, 400 * day}[random.IntN(3)]
-			im := importer{contents: Contents{HighestVersion: files[random.IntN(len(files))]}, options: ImportOptions{After: printed}}
+			im := importer{contents: Contents{HighestVersion: files[random.IntN(len(files))]}, writer: &writer{options: ImportOptions{After: printed}}}
 			highest, err := im.highest(now)
 			if err != nil {
 				im.options.After = new(int64)
@@ -57,7 +57,7 @@ func TestNoDateSpoilsTheFloor(t *testing.T) {
 func TestAnyAfterThatIsTakenLeavesRoomForTheNextBackup(t *testing.T) {
 	const now = 1799157600000
 	for after := int64(maxVersion); ; after -= 1 << 40 {
-		highest, err := (&importer{options: ImportOptions{After: &after}}).highest(now)
+		highest, err := (&importer{writer: &writer{options: ImportOptions{After: &after}}}).highest(now)
 		if err != nil {
 			continue
 		}

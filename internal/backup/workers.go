@@ -34,3 +34,15 @@ func inParallel[T any](ctx context.Context, workers int, produce func(context.Co
 	}
 	return group.Wait()
 }
+
+// forEach is inParallel for a list.
+func forEach[T any](ctx context.Context, workers int, items []T, work func(context.Context, T) error) error {
+	return inParallel(ctx, workers, func(_ context.Context, send func(T) error) error {
+		for _, item := range items {
+			if err := send(item); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, work)
+}

@@ -1,8 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"strconv"
+	"sync/atomic"
 
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 )
 
@@ -13,53 +19,141 @@ import (
 // belowFence restores a register unless its slot's floor has reached ARGV[1].
 const belowFence = `if redis.call('REG.FLOOR', KEYS[1]) < tonumber(ARGV[1]) then return redis.call('REG.RESTORE', KEYS[1], unpack(ARGV, 2)) end`
 
-// prepareFence sets none if the cluster demands ids, or the user may not run scripts.
-func (im *importer) prepareFence(ctx context.Context, now int64) {
-	if _, err := im.client.Query(ctx, "EVAL", belowFence, "1", slotKeys()[im.firstSlot()], "0"); err == nil {
-		im.fence = byClock(now) // Any later import reaches it too, in case this one is cut short.
-	}
+// writers is how many batches are under way at a time.
+const writers = 16
+
+var errUpgrading = errors.New(`the cluster's upgrade must be finished: run "regrid upgrade finish"`)
+
+// writer puts registers into a cluster, wherever they come from.
+type writer struct {
+	client  *client.Client
+	options ImportOptions
+	// slots are those of the options' scope.
+	slots []int
+	// upgraded says that the cluster is past release 5, and needsIDs that it demands ids or the user may not run scripts.
+	upgraded, needsIDs bool
+	// fence returns a version that a slot's floor will have reached when the import ends.
+	fence func(slot int) int64
+	// unusedVersion, unless zero, is for keys that cannot have their own. The next one may have been given out after the export.
+	unusedVersion      int64
+	receipts           receiptWait
+	done, kept, lapsed atomic.Int64
 }
 
-// write returns 1 if it has restored the register, and 0 if it has kept the cluster's.
-func (im *importer) write(ctx context.Context, r *register) (applied int64, err error) {
-	if r.kind != op.String && len(r.value) > op.MaxValue {
-		return im.writeInPages(ctx, r)
+func newWriter(c *client.Client, options ImportOptions) *writer {
+	return &writer{client: c, options: options, slots: options.slots()}
+}
+
+// survey finds what the cluster allows, and returns its time.
+func (w *writer) survey(ctx context.Context) (now int64, _ error) {
+	if len(w.slots) == 0 {
+		return 0, errors.New("the prefix's hash tag is in none of the --slots")
 	}
-	var version int64
-	if im.fence != 0 && r.boundToken == 0 {
-		// Any failure is met again below, unless it was the script's own.
-		had, _ := im.client.Query(ctx, "EXISTS", r.key)
-		reply, _ := im.client.Query(ctx, "EVAL", append([]string{belowFence, "1", r.key, decimal(im.fence)}, r.arguments(false)...)...)
-		if unpack(reply, &applied, &version) && (applied == 1 || !im.options.Overwrite) {
-			if applied == 0 && had == int64(0) && im.holds(ctx, r) { // It was sent twice, and has found its own register.
-				return 1, nil
+	first, err := floorOf(ctx, w.client, w.slots[0])
+	if err != nil {
+		return 0, err
+	}
+	key := slotKeys()[w.slots[0]]
+	_, err = w.client.Query(ctx, "EVAL", belowFence, "1", key, "0")
+	w.receipts.window, w.needsIDs = first.window(), err != nil
+	_, err = w.client.Query(ctx, "HLEN", key) // Release 5 does not know it, and so cannot deny it.
+	w.upgraded = err == nil || errors.Is(err, client.ErrDenied)
+	if refusal, _ := errors.AsType[client.ServerError](err); w.upgraded || refusal.Prefix() == "ERR" {
+		return first.now, nil
+	}
+	return 0, err
+}
+
+// write restores registers, and counts them.
+func (w *writer) write(ctx context.Context, registers []register) error {
+	var fenced, rest []*register
+	for i := range registers {
+		switch r := &registers[i]; {
+		case r.kind != op.String && len(r.value) > op.MaxValue:
+			if err := w.writeInPages(ctx, r); err != nil {
+				return err
 			}
-			return applied, nil
+		case w.needsIDs || r.boundToken != 0:
+			rest = append(rest, r)
+		default:
+			fenced = append(fenced, r)
 		}
 	}
-	return im.restoreWithID(ctx, r, r.arguments(im.options.Overwrite))
+	rest = append(rest, w.writeFenced(ctx, fenced)...)
+	return w.writeWithIDs(ctx, rest, func(r *register) []string { return r.appendArguments(nil, w.options.Overwrite, w.unusedVersion) }, w.count)
 }
 
-func (im *importer) restoreWithID(ctx context.Context, r *register, args []string) (applied int64, _ error) {
-	var version int64
-	reply, err := im.client.Exec(ctx, "REG.RESTORE", r.key, args...)
-	if err == nil && !unpack(reply, &applied, &version) {
-		err = unexpected("REG.RESTORE", reply)
+// writeFenced returns the registers that need an id after all. Any failure is met again then, unless it was the script's own.
+func (w *writer) writeFenced(ctx context.Context, registers []*register) (rest []*register) {
+	var calls client.Batch
+	for _, r := range registers {
+		calls.Query("EXISTS", r.key)
 	}
-	if err == nil && r.boundToken != 0 && version == 0 {
-		im.lapsed.Add(1)
+	existed, _ := w.client.Run(ctx, &calls)
+	var args []string
+	for _, r := range registers {
+		args = append(args[:0], belowFence, "1", r.key, decimal(w.fence(int(keyslot.Of([]byte(r.key))))))
+		args = r.appendArguments(args, false, w.unusedVersion)
+		calls.Query("EVAL", args...)
 	}
-	return applied, err
+	replies, _ := w.client.Run(ctx, &calls)
+	for i, r := range registers {
+		var v verdict
+		if !unpack(replies[i].Other, &v.applied, &v.version) || v.applied == 0 && w.options.Overwrite {
+			rest = append(rest, r)
+			continue
+		}
+		if v.applied == 0 && existed[i].Other == int64(0) && w.holds(ctx, r) { // It was sent twice, and has found its own register.
+			v.applied = 1
+		}
+		w.count(r, v)
+	}
+	return rest
 }
 
-func (im *importer) holds(ctx context.Context, r *register) bool {
-	reply, _ := im.client.Query(ctx, "REG.DUMP", r.key)
+func (w *writer) holds(ctx context.Context, r *register) bool {
+	reply, _ := w.client.Query(ctx, "REG.DUMP", r.key)
 	dump, _ := reply.([]any)
-	return len(dump) > 1 && dump[1] == r.value
+	return len(dump) > 1 && (dump[1] == r.value || r.kind != op.String && dump[0] == r.version) // Members come in another order.
 }
 
-func (r *register) arguments(overwrite bool, page ...string) []string {
-	args := append(make([]string, 0, 6), decimal(r.version), r.value)
+// verdict is the reply to REG.RESTORE.
+type verdict struct{ applied, version int64 }
+
+func (w *writer) count(r *register, v verdict) {
+	if w.done.Add(1); r.boundToken != 0 && v.version == 0 {
+		w.lapsed.Add(1)
+	} else if v.applied == 0 {
+		w.kept.Add(1)
+	}
+}
+
+func (w *writer) writeWithIDs(ctx context.Context, registers []*register, arguments func(*register) []string, note func(*register, verdict)) error {
+	return w.receipts.retry(ctx, w.options.Progress, func() (written int, full error) {
+		var calls client.Batch
+		for _, r := range registers {
+			calls.Exec("REG.RESTORE", r.key, arguments(r))
+		}
+		replies, _ := w.client.Run(ctx, &calls)
+		var refused []*register
+		for i, reply := range replies {
+			var v verdict
+			switch {
+			case outOfMemory(reply.Err):
+				refused, full = append(refused, registers[i]), reply.Err
+			case !unpack(reply.Other, &v.applied, &v.version):
+				return 0, cmp.Or(reply.Err, unexpected("REG.RESTORE", reply.Other))
+			default:
+				note(registers[i], v)
+			}
+		}
+		registers = refused
+		return len(replies) - len(refused), full
+	})
+}
+
+func (r *register) appendArguments(args []string, overwrite bool, unusedVersion int64, page ...string) []string {
+	args = append(args, decimal(r.version), r.value)
 	if r.kind != op.String {
 		args = append(append(args, "TYPE", r.kind.String()), page...)
 	}
@@ -74,5 +168,21 @@ func (r *register) arguments(overwrite bool, page ...string) []string {
 	if !overwrite {
 		args = append(args, "NX")
 	}
-	return forced(r.version, args...)
+	if unusedVersion != 0 {
+		args = append(args, "ELSE", decimal(unusedVersion))
+	}
+	return forced(max(r.version, unusedVersion), args...)
 }
+
+// forced ends the arguments with the word that the version needs, if any.
+func forced(version int64, args ...string) []string {
+	switch {
+	case version > op.MaxForcedVersion:
+		return append(args, "IMPORT")
+	case version > op.MaxRestoredVersion:
+		return append(args, "FORCE")
+	}
+	return args
+}
+
+func decimal(n int64) string { return strconv.FormatInt(n, 10) }

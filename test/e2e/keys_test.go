@@ -27,15 +27,19 @@ func talkTo(t *testing.T, network, addr string) *conversation {
 }
 
 func startValkey(t *testing.T) *conversation {
+	socket := filepath.Join(markerDir(t), "s")
+	runValkey(t, "--port", "0", "--unixsocket", socket)
+	return talkTo(t, "unix", socket)
+}
+
+func runValkey(t *testing.T, flags ...string) {
 	program, err := exec.LookPath("valkey-server")
 	if err != nil {
 		t.Skip("valkey-server (9 or later) is not on PATH")
 	}
-	socket := filepath.Join(markerDir(t), "s")
-	server := exec.CommandContext(t.Context(), program, "--port", "0", "--unixsocket", socket, "--save", "", "--dir", t.TempDir())
+	server := exec.CommandContext(t.Context(), program, append(flags, "--save", "", "--dir", t.TempDir())...)
 	must(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
-	return talkTo(t, "unix", socket)
 }
 
 // pipeline sends all the commands before it reads a reply.

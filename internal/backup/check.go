@@ -1,0 +1,145 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Contents describes a file.
+type Contents struct {
+	Registers, Leases, Expiring, Bound int64
+	// Bytes counts keys and values.
+	Bytes          int64
+	HighestVersion int64
+	// LatestID is the end line's, in Unix milliseconds or zero.
+	LatestID int64
+	// Prefix is that to which the export was confined.
+	Prefix string
+	// Selected counts the registers within the scope of a check.
+	Selected int64
+}
+
+func (c *Contents) add(r *register) {
+	c.Registers++
+	c.Bytes += int64(len(r.key) + len(r.value))
+	c.HighestVersion = max(c.HighestVersion, r.version)
+	if r.token != 0 {
+		c.Leases++
+	} else if r.expires != 0 {
+		c.Expiring++
+	}
+	if r.boundToken != 0 {
+		c.Bound++
+	}
+}
+
+func (c *Contents) addAll(more Contents) {
+	c.Registers, c.Leases, c.Expiring, c.Bound = c.Registers+more.Registers, c.Leases+more.Leases, c.Expiring+more.Expiring, c.Bound+more.Bound
+	c.Bytes, c.HighestVersion = c.Bytes+more.Bytes, max(c.HighestVersion, more.HighestVersion)
+}
+
+func (c Contents) String() string {
+	return fmt.Sprintf("%d registers (%d leases, %d with an expiry, %d bytes, highest version %d)",
+		c.Registers, c.Leases, c.Expiring, c.Bytes, c.HighestVersion)
+}
+
+// Check reads a whole file and reports its first fault. The lines may be in any
+// order. With partial set, the header and end line may be missing, and the
+// count is not compared.
+func Check(ctx context.Context, source io.Reader, partial bool, progress Progress) (Contents, error) {
+	return CheckFor(ctx, source, ImportOptions{Partial: partial, Progress: progress})
+}
+
+// CheckFor is the Check that precedes an import.
+func CheckFor(ctx context.Context, source io.Reader, options ImportOptions) (Contents, error) {
+	c := checker{lines: make(map[xxh3.Uint128]int), scope: options.Scope, progress: options.Progress}
+	if err := readLines(ctx, source, c.visit); err != nil {
+		return Contents{}, err
+	}
+	if c.header == 0 && c.end == 0 && c.contents.Registers == 0 {
+		return Contents{}, errors.New("the input is empty")
+	}
+	if err := c.complete(); err != nil && !options.Partial {
+		return c.contents, err
+	}
+	return c.contents, c.checkPrefixes()
+}
+
+type checker struct {
+	contents Contents
+	// lines says where each key stands, by its hash.
+	lines                 map[xxh3.Uint128]int
+	header, end           int // line numbers
+	promised              int64
+	leastKey, greatestKey string
+	scope                 Scope
+	progress              Progress
+}
+
+func (c *checker) visit(p *parsed) error {
+	switch number, l := p.number, &p.line; {
+	case l.isRegister():
+		return c.visitRegister(number, &p.holds)
+	case l.isHeader() && !l.isEnd():
+		return c.visitHeader(number, l)
+	case l.Registers != nil && !l.isHeader():
+		return c.visitEnd(number, l)
+	default:
+		return errors.New("neither a register, the header nor the end line")
+	}
+}
+
+func (c *checker) visitRegister(number int, r *register) error {
+	hash := xxh3.HashString128(r.key)
+	if first, ok := c.lines[hash]; ok {
+		return fmt.Errorf("the key %.100q is also on line %d", r.key, first)
+	}
+	c.lines[hash] = number
+	if c.contents.add(r); c.contents.Registers == 1 {
+		c.leastKey = r.key
+	}
+	if c.leastKey, c.greatestKey = min(c.leastKey, r.key), max(c.greatestKey, r.key); c.scope.has(r.key) {
+		c.contents.Selected++
+	}
+	c.progress("checking", c.contents.Registers, 0)
+	return nil
+}
+
+func (c *checker) visitHeader(number int, l *line) (err error) {
+	switch {
+	case c.header != 0:
+		return fmt.Errorf("a second header, after the one on line %d; import one export at a time", c.header)
+	case l.Format != formatName || l.FormatVersion < 1 || l.FormatVersion > formatVersion:
+		return fmt.Errorf("the format is %.40q version %d, but this regrid reads %q versions 1 to %d",
+			l.Format, l.FormatVersion, formatName, formatVersion)
+	}
+	c.header = number
+	c.contents.Prefix, err = l.prefix()
+	return err
+}
+
+func (c *checker) visitEnd(number int, l *line) error {
+	if c.end != 0 {
+		return fmt.Errorf("a second end line, after the one on line %d", c.end)
+	}
+	c.end, c.promised, c.contents.LatestID = number, *l.Registers, l.LatestID
+	c.contents.HighestVersion = max(c.contents.HighestVersion, l.HighestVersion)
+	return within("highest_version", l.HighestVersion, 0, maxVersion)
+}
+
+func (c *checker) complete() error {
+	const advice = "if that is intended, use --partial"
+	switch found := c.contents.Registers; {
+	case c.header == 0:
+		return fmt.Errorf("no header line, so this is not a whole export; %s", advice)
+	case c.end == 0:
+		return fmt.Errorf("no end line: the export was cut short after %d registers; %s", found, advice)
+	case c.promised != found:
+		return atLine(c.end, fmt.Errorf("the export had %d registers, but the file has %d; %s", c.promised, found, advice))
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/regrid/regrid/internal/keyslot"
+)
+
+// Each primary is scanned by itself, so a key that moves between two can be missed by both. A copy therefore
+// counts only if each has had the same slots throughout.
+
+var errResharding = errors.New("its slots are moving or have moved, so keys could be missed; copy again once that has ended")
+
+// primaries returns those of a node's cluster, or the node itself if it is in none.
+func primaries(ctx context.Context, first *node, connect func(addr string) *node) ([]*node, error) {
+	ranges, err := first.ClusterSlots(ctx).Result() //nolint:staticcheck // Its successor needs Redis 7.
+	if err != nil && (strings.Contains(err.Error(), "cluster support disabled") || isUnknown(err)) {
+		return []*node{first}, nil
+	} else if err != nil {
+		return nil, first.failed(err)
+	}
+	nodes, covered := map[string]*node{}, 0
+	for _, r := range ranges {
+		if len(r.Nodes) == 0 {
+			continue
+		}
+		host, port, _ := net.SplitHostPort(r.Nodes[0].Addr)
+		if host == "" { // It stands for the host that was asked.
+			host, _, _ = net.SplitHostPort(first.Options().Addr)
+		}
+		if addr := net.JoinHostPort(host, port); nodes[addr] == nil {
+			nodes[addr] = connect(addr)
+			if nodes[addr].slots, err = nodes[addr].ownSlots(ctx); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, n := range nodes {
+		covered += countSlots(n.slots)
+	}
+	if covered != keyslot.Count {
+		return nil, first.failed(fmt.Errorf("its cluster's primaries have %d slots, not %d", covered, keyslot.Count))
+	}
+	return slices.Collect(maps.Values(nodes)), nil
+}
+
+func isUnknown(err error) bool { return strings.HasPrefix(err.Error(), "ERR unknown command") }
+
+// ownSlots returns a node's epoch, which rises as it takes slots over, and then its slots, as CLUSTER NODES has them.
+func (n *node) ownSlots(ctx context.Context) (string, error) {
+	const atFlags, atEpoch, atSlots = 2, 6, 8
+	table, err := n.ClusterNodes(ctx).Result()
+	for row := range strings.Lines(table) {
+		if fields := strings.Fields(row); len(fields) >= atSlots && strings.Contains(fields[atFlags], "myself") {
+			slots := strings.Join(fields[atSlots:], " ")
+			if strings.Contains(slots, "[") {
+				err = errResharding
+			}
+			return fields[atEpoch] + ": " + slots, n.failed(err)
+		}
+	}
+	return "", n.failed(err)
+}
+
+func countSlots(own string) (count int) {
+	_, ranges, _ := strings.Cut(own, ":")
+	for one := range strings.FieldsSeq(ranges) {
+		var first, last int
+		_, _ = fmt.Sscanf(one, "%d-%d", &first, &last) // A single slot has no last.
+		count += max(last-first, 0) + 1
+	}
+	return count
+}
+
+// CheckUnmoved fails if a cluster's slots are not where they were when it was opened.
+func (r *Redis) CheckUnmoved(ctx context.Context) error {
+	for _, n := range r.nodes {
+		if n.slots == "" {
+			continue
+		}
+		if slots, err := n.ownSlots(ctx); err != nil {
+			return err
+		} else if slots != n.slots {
+			return n.failed(errResharding)
+		}
+	}
+	return nil
+}
