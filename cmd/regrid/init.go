@@ -14,6 +14,7 @@ type initCmd struct {
 	remote.Flags
 	Replicas    int           `help:"Copies of each slot: 1, 3 or 5. Default: 5, or 3 or 1 with fewer nodes." placeholder:"N"`
 	RetryWindow time.Duration `help:"How long the outcome of an operation with an id is kept. Default: 2m." placeholder:"TIME"`
+	Wait        time.Duration `help:"First wait so long for nodes that have not started yet." placeholder:"TIME"`
 	Timeout     time.Duration `default:"2m" help:"How long to wait for every slot to serve."`
 }
 
@@ -22,6 +23,7 @@ func (c *initCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	client.AwaitFounders(ctx, c.Wait)
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	st, err := client.Init(ctx, admin.InitOptions{Replicas: c.Replicas, RetryWindow: c.RetryWindow})

@@ -87,6 +87,17 @@ func (o InitOptions) agree(st *status.Status) error {
 	return nil
 }
 
+// AwaitFounders returns when every node has answered, one has refused, or the time is up. Init then says what is wrong.
+func (c *Client) AwaitFounders(ctx context.Context, limit time.Duration) {
+	for giveUp := time.Now().Add(limit); time.Now().Before(giveUp) && ctx.Err() == nil; {
+		_, err := c.greet(ctx)
+		if err == nil || control.Refused(err) {
+			return
+		}
+		c.say("waiting, since %v", err)
+	}
+}
+
 // greet returns the named nodes in the order of their ids.
 func (c *Client) greet(ctx context.Context) ([]*founder, error) {
 	var founders []*founder
