@@ -18,6 +18,7 @@ type cli struct {
 	Serve     serveCmd     `cmd:"" help:"Run one node."`
 	Export    exportCmd    `cmd:"" help:"Write all registers as JSON Lines."`
 	Import    importCmd    `cmd:"" help:"Restore registers from an export, or copy them from Redis."`
+	Backup    backupCmd    `cmd:"" help:"Keep exports in a directory, on a schedule."`
 	Init      initCmd      `cmd:"" help:"Found a cluster from waiting nodes."`
 	Status    statusCmd    `cmd:"" help:"Show nodes, slots and moves, and what to do about any trouble."`
 	Node      nodeCmd      `cmd:"" help:"Change the membership."`
