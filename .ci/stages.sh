@@ -11,6 +11,13 @@ stage() {
 	stages+=("${*:2}")
 }
 
+# in_turn COMMAND... lets commands of one word share a stage.
+in_turn() {
+	local step status=0
+	for step; do "$step" || { status=1 && echo "failed: $step"; }; done
+	return $status
+}
+
 usable_cpus() {
 	local range
 	for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do seq "${range%-*}" "${range#*-}"; done

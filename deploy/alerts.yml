@@ -79,6 +79,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has used over 80% of its memory for data, or will have used all in four hours."
 
+      - alert: RegridPrefixFull
+        expr: max by (prefix) (regrid_prefix_full) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The keys with the prefix {{ $labels.prefix }} are at their memory limit, so writes that add to them are refused."
+
       - alert: RegridSlotsDegraded
         expr: sum(regrid_slots_degraded) > 0
         for: 15m
@@ -147,3 +153,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot use its credential files, and would not start with them."
+
+      # These two go by `regrid backup schedule --http`. Leave them out if you back up in another way.
+      # The first looks back, or a process that keeps crashing would start both anew each time.
+      - alert: RegridBackupOld
+        expr: time() - last_over_time(regrid_backup_timestamp_seconds[20m]) > 2 * last_over_time(regrid_backup_interval_seconds[20m])
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has missed a backup. Its log says why."
+
+      - alert: RegridBackupsStopped
+        expr: absent(regrid_backup_timestamp_seconds)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus hears from no regrid backup schedule."

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Replaces the pods of kubernetes.yml that are older than its template, one at a time, and each only while all the
-# others are ready. Run it after `kubectl apply` or `kubectl rollout restart`. Stop it and run it again at any time.
+# Replaces the nodes' pods that are older than their template, one at a time, and each only while all the
+# others are ready. Run it after `helm upgrade` or `kubectl rollout restart`. Stop it and run it again at any time.
 # Its arguments go to kubectl, as in: deploy/rollout.sh --namespace NAME
 set -euo pipefail
 flags=("$@") said=

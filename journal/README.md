@@ -131,6 +131,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [upgrades.md](upgrades.md) | Upgrading one node at a time, with a way back | |
 | [dropping-protocols.md](dropping-protocols.md) | Running only beside the last release, and raising older clusters once all their nodes are back | Raising by a majority, which left a lost write |
 | [import.md](import.md) | The ids and versions that an import must shut out | |
+| [scheduled-backups.md](scheduled-backups.md) | One process for schedule, retention and age, and six ways to lose the last good backup | |
+| [chart.md](chart.md) | A Helm chart that founds once | |
 
 ## Clients
 
@@ -144,6 +146,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [weights.md](weights.md) | Spreading a hot slot's sockets over its members, and news that travels with calls | |
 | [update.md](update.md) | Compare-and-swap under contention | |
 | [stock-clients.md](stock-clients.md) | Errors, `WATCH` and the packages for Redis clients | |
+| [once-examples.md](once-examples.md) | A class to copy for Java, .NET, Ruby and PHP, and no proxy | |
 | [several-keys.md](several-keys.md) | Commands, transactions and scripts on the keys of one slot, from the parser to the clients | |
 | [many-keys-in-clients.md](many-keys-in-clients.md) | How the clients learn commands, and delete many keys once | |
 | [client-specification.md](client-specification.md) | One specification and one suite for all clients | |

@@ -66,3 +66,35 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Slots keep changing owner. Look for a bad link or a stalling disk."}
+
+  - name: an hourly backup works twice; from minute 180 its process keeps crashing, and from 200 it stays down
+    interval: 1m
+    input_series:
+      - {series: 'regrid_backup_timestamp_seconds{instance="b"}', values: 1x64 3600x115 stale _ 3600 stale _ 3600 stale _ 3600 stale _ 3600 stale _ 3600 stale _ 3600 stale}
+      - {series: 'regrid_backup_interval_seconds{instance="b"}', values: 3600x180 stale _ 3600 stale _ 3600 stale _ 3600 stale _ 3600 stale _ 3600 stale _ 3600 stale}
+    alert_rule_test:
+      - {eval_time: 180m, alertname: RegridBackupOld}
+      - eval_time: 197m
+        alertname: RegridBackupOld
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "b has missed a backup. Its log says why."}
+      - {eval_time: 197m, alertname: RegridBackupsStopped}
+      - eval_time: 216m
+        alertname: RegridBackupsStopped
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Prometheus hears from no regrid backup schedule."}
+
+  - name: a prefix is full on two nodes from minute 2
+    interval: 1m
+    input_series:
+      - {series: 'regrid_prefix_full{instance="n1", prefix="promo:"}', values: 0 0 1}
+      - {series: 'regrid_prefix_full{instance="n2", prefix="promo:"}', values: 0 0 1}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: RegridPrefixFull}
+      - eval_time: 2m
+        alertname: RegridPrefixFull
+        exp_alerts:
+          - exp_labels: {severity: warning, prefix: "promo:"}
+            exp_annotations: {summary: "The keys with the prefix promo: are at their memory limit, so writes that add to them are refused."}

@@ -15,6 +15,6 @@
 **Fix.** `deploy/rollout.sh` takes a pod only while all the others are ready. It looks for itself, since by `eviction.go` every eviction passes if there is no budget. The budget then closes the race with a drain.
 An old pod that is unready goes first, so that a bad template can be taken back.
 
-**Test.** `TestARolloutTakesAPodOnlyWhileAllOthersAreReady` has a mock of `kubectl`. `test/containers/rollout.sh` passed on a real 1.34.3 control plane, with no kubelet; CI does not run it.
+**Test.** `TestARolloutTakesAPodOnlyWhileAllOthersAreReady` has a mock of `kubectl`. `test/containers/rollout.sh` has a real 1.34.3 control plane, with no kubelet.
 
 **What is left.** `kubectl delete pod` asks nobody.

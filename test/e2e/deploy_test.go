@@ -10,15 +10,40 @@ import (
 
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/release"
 )
+
+// manifests renders the chart. test/containers has it on a real control plane.
+func manifests(t *testing.T) string {
+	need(t, "helm")
+	out, err := exec.CommandContext(t.Context(), "helm", "template", "../../deploy/helm", "--set", "image=regrid").Output()
+	must(t, err)
+	return string(out)
+}
+
+func TestTheChartIsOfThisRelease(t *testing.T) {
+	if chart := readFile(t, "../../deploy/helm", "Chart.yaml"); strings.Count(chart, "ersion: "+release.Name+"\n") != 2 {
+		t.Errorf("the release is %s, but the chart says:\n%s", release.Name, chart)
+	}
+}
+
+func TestSystemdAcceptsTheUnits(t *testing.T) {
+	need(t, "systemd-analyze")
+	dir := t.TempDir()
+	for _, unit := range []string{"regrid.service", "regrid-backup.service"} {
+		writeFile(t, dir, unit, strings.ReplaceAll(readFile(t, "../../deploy", unit), "/usr/local/bin/regrid", binary))
+		// It only warns of a setting that it does not know, and may warn of this machine's own units too.
+		if out, err := exec.CommandContext(t.Context(), "systemd-analyze", "verify", filepath.Join(dir, unit)).CombinedOutput(); err != nil || strings.Contains(string(out), unit) {
+			t.Errorf("%s: %v\n%s", unit, err, out)
+		}
+	}
+}
 
 // An empty node joins only through its --join, so that must name whichever node survives.
 func TestDeployedNodesThatLostTheirVolumesFindTheSurvivor(t *testing.T) {
 	t.Parallel()
-	for _, file := range []string{"kubernetes.yml", "regrid.env"} {
-		settings, err := os.ReadFile("../../deploy/" + file)
-		must(t, err)
-		seeds := strings.Count(string(regexp.MustCompile(`REGRID_JOIN.*`).Find(settings)), ":8400")
+	for file, settings := range map[string]string{"the chart": manifests(t), "regrid.env": readFile(t, "../../deploy", "regrid.env")} {
+		seeds := strings.Count(regexp.MustCompile(`REGRID_JOIN.*`).FindString(settings), ":8400")
 		grid := found(t, local.Options{Nodes: 5})
 		emptied := grid.Nodes[:4]
 		for _, node := range emptied {
@@ -53,7 +78,7 @@ esac`
 func TestARolloutTakesAPodOnlyWhileAllOthersAreReady(t *testing.T) {
 	t.Parallel()
 	// Any other strategy deletes pods by itself, whatever the state of those with lower numbers.
-	if !strings.Contains(readFile(t, "../../deploy", "kubernetes.yml"), "\n  updateStrategy: {type: OnDelete}\n") {
+	if !strings.Contains(readFile(t, "../../deploy/helm/templates", "nodes.yaml"), "\n  updateStrategy: {type: OnDelete}\n") {
 		t.Error("Kubernetes replaces the pods by itself")
 	}
 	for unready, want := range map[string]string{

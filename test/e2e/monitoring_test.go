@@ -38,6 +38,13 @@ func TestMetricsCountAndMatchTheirDocumentation(t *testing.T) {
 			t.Errorf("%s is missing or zero", name)
 		}
 	}
+	backups := freeAddr(t)
+	background(t, nil, binary, "backup", "schedule", "--backups", t.TempDir(), "--addr", node.Addr, "--http", backups)
+	eventually(t, "the backups have metrics", func() bool {
+		status, more := fetch(t, "http://"+backups+"/metrics", nil, "")
+		metrics += more + "\n"
+		return status == http.StatusOK
+	})
 	for _, file := range []string{"../../docs/monitoring.md", "../../deploy/alerts.yml"} {
 		text, err := os.ReadFile(file)
 		must(t, err)

@@ -1,4 +1,8 @@
-# Five nodes over three zones. docs/operations.md has the steps.
+{{- /* A smaller StatefulSet loses its pods all at once. That takes no more than an upgrade that leaves out the value. */}}
+{{- $running := lookup "apps/v1" "StatefulSet" .Release.Namespace "regrid" | dig "spec" "replicas" 0 }}
+{{- if gt (sub $running .Values.nodes) 1 }}
+{{- fail (printf "nodes is %v, but there are %v: shrink by one at a time, each after 'regrid node remove'" .Values.nodes $running) }}
+{{- end }}
 apiVersion: v1
 kind: Service
 metadata:
@@ -39,7 +43,7 @@ metadata:
   name: regrid
 spec:
   serviceName: regrid-nodes
-  replicas: 5
+  replicas: {{ .Values.nodes }}
   # No node is ready alone, before `regrid init` or after a power cut.
   podManagementPolicy: Parallel
   # A rolling update would delete a pod even while the majority needs it. Run rollout.sh after a change instead.
@@ -49,36 +53,31 @@ spec:
   template:
     metadata:
       labels: {app.kubernetes.io/name: regrid}
+      {{- with .Values.podAnnotations }}
+      annotations: {{ toJson . }}
+      {{- end }}
     spec:
-      automountServiceAccountToken: false
-      # They would be variables that start with REGRID_, which regrid reads as flags.
-      enableServiceLinks: false
+      {{- include "regrid.pod" . | nindent 6 }}
       terminationGracePeriodSeconds: 35
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 65532
-        runAsGroup: 65532
-        fsGroup: 65532
-        # The default changes every file at each mount, after which the data looks restored from a backup.
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: {type: RuntimeDefault}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app.kubernetes.io/name: regrid}
+      {{- if .Values.zones }}
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
-          minDomains: 3
+          minDomains: {{ .Values.zones }}
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {app.kubernetes.io/name: regrid}
+      {{- end }}
       containers:
         - name: regrid
-          image: registry.example.com/regrid:VERSION
-          args: [serve]
+          {{- include "regrid.container" . | nindent 10 }}
+          args: {{ prepend .Values.flags "serve" | toJson }}
           env:
             - {name: REGRID_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
@@ -88,10 +87,12 @@ spec:
             - {name: REGRID_ADVERTISE, value: "$(REGRID_NAME).regrid-nodes.$(NAMESPACE).svc:7400"}
             - {name: REGRID_PEER_ADVERTISE, value: "$(REGRID_NAME).regrid-nodes.$(NAMESPACE).svc:8400"}
             # A pod that has lost its volume finds the cluster only through these, so they are as many as the replicas.
-            - {name: REGRID_JOIN, value: "regrid-0.regrid-nodes:8400,regrid-1.regrid-nodes:8400,regrid-2.regrid-nodes:8400,regrid-3.regrid-nodes:8400,regrid-4.regrid-nodes:8400"}
+            - {name: REGRID_JOIN, value: "{{ include "regrid.addresses" (list (min 5 .Values.nodes) 8400) }}"}
             - {name: REGRID_CREDS, value: /creds}
             - {name: REGRID_MARKER_DIR, value: /markers}
+            {{- if .Values.hostPaths }}
             - {name: REGRID_GENERATION, value: /machine}
+            {{- end }}
             - {name: REGRID_LOG_FORMAT, value: json}
           ports:
             - {name: clients, containerPort: 7400}
@@ -111,32 +112,37 @@ spec:
             httpGet: {path: /readyz, port: https, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 2
-          # The node sizes its workers and its memory budget by the limits.
           resources:
-            requests: {cpu: "4", memory: 4Gi}
-            limits: {cpu: "4", memory: 4Gi}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
+            requests: &size {cpu: {{ quote .Values.cpu }}, memory: {{ .Values.memory }}}
+            limits: *size
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: creds, mountPath: /creds, readOnly: true}
             - {name: markers, mountPath: /markers}
+            {{- if .Values.hostPaths }}
             - {name: sys, mountPath: /machine/sys, readOnly: true}
+            {{- end }}
       volumes:
         - name: creds
           secret: {secretName: regrid-creds, defaultMode: 288} # 0440
+        {{- if .Values.hostPaths }}
         # The machine's tmpfs, so that the marker outlives the pod but not a reboot.
         - name: markers
           hostPath: {path: /dev/shm, type: Directory}
         # Under QEMU this tells that the machine was put back to a snapshot. A container's own /sys/firmware is empty.
         - name: sys
           hostPath: {path: /sys, type: Directory}
+        {{- else }}
+        - name: markers
+          emptyDir: {medium: Memory}
+        {{- end }}
   volumeClaimTemplates:
     - metadata:
         name: data
       spec:
         accessModes: [ReadWriteOnce]
+        {{- with .Values.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
         resources:
-          requests: {storage: 16Gi}
+          requests: {storage: {{ .Values.storage }}}
