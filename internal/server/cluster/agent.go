@@ -220,6 +220,7 @@ func (a *Agent) advise(before *identity.Record) {
 		if now.Map != before.Map {
 			core.SetPlacement(now.Map.Members)
 			core.SetTiers(now.Map.Tier)
+			core.SetReserves(now.Map.Reserve)
 		}
 		if rebased {
 			core.SetRetryWindow(now.Map.RetryWindow, now.Map.WindowChanges)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/engine/elect"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -23,6 +24,12 @@ func (n *Node) SetTiers(tier func(slot uint16, id NodeID) Tier) {
 	n.elections.Tier = tier
 	n.balancer.LookSoon()
 }
+
+// Stripe is how many slots in a row, of those with the same members in the same order, should have the same reserve.
+const Stripe = elect.Stripe
+
+// SetReserves names the member that takes a slot if its preferred owner and its heir are both gone. With zero, the rest take turns.
+func (n *Node) SetReserves(reserve func(slot uint16) NodeID) { n.elections.Reserve = reserve }
 
 // SetSuccessors names, for each disk that has been replaced, the one that has taken its name.
 func (n *Node) SetSuccessors(successors map[NodeID]NodeID) { n.links.Peers.SetSuccessors(successors) }

@@ -28,6 +28,11 @@ func (s *Set) SetTiers(tier func(slot uint16, id engine.NodeID) engine.Tier) {
 	s.each(func(e *engine.Node) { e.SetTiers(tier) })
 }
 
+// SetReserves gives its advice on who comes after an owner and its heir.
+func (s *Set) SetReserves(reserve func(slot uint16) engine.NodeID) {
+	s.each(func(e *engine.Node) { e.SetReserves(reserve) })
+}
+
 // SetSuccessors names the disks that replace others.
 func (s *Set) SetSuccessors(successors map[engine.NodeID]engine.NodeID) {
 	s.each(func(e *engine.Node) { e.SetSuccessors(successors) })

@@ -241,13 +241,19 @@ func (m *Map) Members(slot uint16) []engine.NodeID { return m.table.Members(slot
 // Tier returns how well a node is placed to own a slot.
 func (m *Map) Tier(slot uint16, id engine.NodeID) engine.Tier { return m.table.Tier(slot, id) }
 
+// Reserve returns the member that comes next if a slot's owner and heir share a zone, or zero.
+func (m *Map) Reserve(slot uint16) engine.NodeID { return m.table.Reserve(slot) }
+
 // Eligible reports whether a node is a member of the slot, and no other is better placed to own it.
 func (m *Map) Eligible(slot uint16, id engine.NodeID) bool { return m.table.Eligible(slot, id) }
 
 func (c *Contents) sites() placement.Sites {
-	sites := placement.Sites{Distances: c.Distances, Preferred: map[engine.NodeID]bool{}}
+	sites := placement.Sites{Distances: c.Distances, Preferred: map[engine.NodeID]bool{}, Zones: map[engine.NodeID]string{}}
 	for _, n := range c.Nodes {
-		if n.Zone != "" && n.Zone == c.PreferredZone {
+		if n.Zone == "" {
+			continue
+		}
+		if sites.Zones[n.ID] = n.Zone; n.Zone == c.PreferredZone {
 			sites.Preferred[n.ID] = true
 		}
 	}

@@ -48,10 +48,6 @@ func Heirs(hot []HotSlot, members func(slot uint16) []engine.NodeID, zone func(e
 		}
 		estates[h.Owner] = append(estates[h.Owner], h)
 	}
-	type bequest struct {
-		fromZone string
-		to       engine.NodeID
-	}
 	heirs, inherited := map[uint16]engine.NodeID{}, map[bequest]float64{}
 	for _, owner := range slices.Sorted(maps.Keys(estates)) {
 		// What its zone's other owners leave to a node counts half, since each may also fail alone.

@@ -18,6 +18,7 @@ type Table struct {
 type list struct {
 	members []engine.NodeID
 	tiers   map[engine.NodeID]engine.Tier
+	reserve engine.NodeID
 }
 
 // NewTable spreads out a valid layout.
@@ -40,9 +41,10 @@ func NewTable(l Layout, sites Sites) *Table {
 			orders = append(orders, rotations(order, 1, tiers)...)
 		}
 		for i, order := range orders {
-			t.set(list{order, tiers}, slots[i*len(slots)/len(orders):(i+1)*len(slots)/len(orders)]...)
+			t.set(list{members: order, tiers: tiers}, slots[i*len(slots)/len(orders):(i+1)*len(slots)/len(orders)]...)
 		}
 	}
+	t.nameReserves(sites.Zones)
 	return t
 }
 
@@ -85,7 +87,7 @@ func (t *Table) promote(chosen map[uint16]engine.NodeID, place int) {
 	for slot, id := range chosen {
 		l := t.lists[t.listOf[slot]]
 		if i := slices.Index(l.members, id); i > place && t.Eligible(slot, id) {
-			t.set(list{slices.Concat(l.members[:place], l.members[i:i+1], l.members[place:i], l.members[i+1:]), l.tiers}, slot)
+			t.set(list{slices.Concat(l.members[:place], l.members[i:i+1], l.members[place:i], l.members[i+1:]), l.tiers, l.reserve}, slot)
 		}
 	}
 }

@@ -26,6 +26,8 @@ type Sites struct {
 	Distances map[engine.NodeID]Distance
 	// Preferred holds the nodes of the zone that the operator prefers.
 	Preferred map[engine.NodeID]bool
+	// Zones lacks the nodes that have none.
+	Zones map[engine.NodeID]string
 }
 
 // tiers sorts a group's members into tiers. Since far is measured against the median,

@@ -25,7 +25,7 @@ func (r *rig) loseOwner(id quorum.NodeID, slots uint16) {
 
 func TestSlotsOfAStripeShareOneTimerUntilOneIsAwaited(t *testing.T) {
 	r := newRig(t)
-	if r.loseOwner(3, 2*stripe); len(r.vacant) != 2 {
+	if r.loseOwner(3, 2*Stripe); len(r.vacant) != 2 {
 		t.Errorf("two stripes have %d timers", len(r.vacant))
 	}
 	awaited := r.Node.Slot(0)
@@ -34,12 +34,12 @@ func TestSlotsOfAStripeShareOneTimerUntilOneIsAwaited(t *testing.T) {
 		t.Error("the rest of its stripe has not waited for the better member")
 	}
 	r.untilCampaign(r.Node.Slot(1))
-	r.untilCampaign(r.Node.Slot(2*stripe - 1))
+	r.untilCampaign(r.Node.Slot(2*Stripe - 1))
 }
 
 func TestOnePreVoteSpeaksForACrewUntilACampaignFails(t *testing.T) {
 	r := newRig(t)
-	r.loseOwner(2, 16*stripe)
+	r.loseOwner(2, 16*Stripe)
 	expect := func(when string, holds func(preVotes, prepares int) bool) {
 		t.Helper()
 		r.Pass(rankStep / 2)
@@ -57,7 +57,7 @@ func TestOnePreVoteSpeaksForACrewUntilACampaignFails(t *testing.T) {
 
 func TestAStepStartsOnlySomeOfTheIdleSlotsCampaigns(t *testing.T) {
 	r := newRig(t)
-	r.loseOwner(2, 64*stripe)
+	r.loseOwner(2, 64*Stripe)
 	most := 0
 	for range 300 {
 		r.Pass(parttest.Step)

@@ -70,8 +70,9 @@ type vacantSlot struct {
 
 // Elections are a node's timers for vacant slots.
 type Elections struct {
-	// Tier is the map's advice, beside the placement.
-	Tier func(slot uint16, id quorum.NodeID) Tier
+	// Tier and Reserve are the map's advice, beside the placement.
+	Tier    func(slot uint16, id quorum.NodeID) Tier
+	Reserve func(slot uint16) quorum.NodeID
 	// Striped says that no member ranks by a hash of each slot, as those before release.V6 do.
 	Striped bool
 
@@ -102,7 +103,8 @@ type Elections struct {
 // New returns elections with no vacancies.
 func New(links *hub.Port, clock *timing.Clock, limits *limit.Limits, random *rand.Rand, placement quorum.Placement) *Elections {
 	alike := func(uint16, quorum.NodeID) Tier { return 0 }
-	return &Elections{Tier: alike, links: links, clock: clock, limits: limits, random: random, placement: placement, canvasses: map[canvassKey]*canvass{}}
+	none := func(uint16) quorum.NodeID { return 0 }
+	return &Elections{Tier: alike, Reserve: none, links: links, clock: clock, limits: limits, random: random, placement: placement, canvasses: map[canvassKey]*canvass{}}
 }
 
 // Handle acts on an event that concerns a slot's owner.

@@ -70,13 +70,16 @@ func (e *Elections) betterClaims(s *paxos.Slot) (count int) {
 }
 
 // Claim orders the members as owners: those that are fit, those that have not restarted,
-// those of a better tier, the preferred owner, its heir, and then the rest in an order that spreads the slots over them.
+// those of a better tier, the preferred owner, its heir, their reserve, and then the rest in an order that spreads the slots over them.
 func (e *Elections) Claim(s *paxos.Slot, m *quorum.Member) uint64 {
 	wanted := e.placement(s.ID())
 	place := slices.Index(wanted, m.Peer.ID)
 	score := scatter(m.Peer.ID, s.ID())
 	if e.Striped {
-		score = inTurn(m.Peer.ID, s.ID()/stripe, place-2, len(wanted)-2)
+		score = inTurn(m.Peer.ID, s.ID()/Stripe, place-2, len(wanted)-2)
+		if m.Peer.ID == e.Reserve(s.ID()) {
+			score |= 1 << 57
+		}
 	}
 	if place == 0 || place == 1 {
 		score |= 1 << (59 - place)
@@ -91,11 +94,11 @@ func (e *Elections) Claim(s *paxos.Slot, m *quorum.Member) uint64 {
 	return score
 }
 
-// stripe is how many slots in a row go to one member when their owner and its heir are both gone.
+// Stripe is how many slots in a row go to one member when their owner and its heir are both gone.
 // Every cluster client asks for the owners just then, and each run of slots adds 100 bytes to the reply.
-const stripe = 64
+const Stripe = 64
 
-// inTurn ranks one of so many members, in 58 bits. From stripe to stripe each comes first in turn, and
+// inTurn ranks one of so many members, in 57 bits. From stripe to stripe each comes first in turn, and
 // after each round the order is reversed, so that it is even if one of three is missing too.
 // A member that has no place among them comes last.
 func inTurn(id quorum.NodeID, stripe uint16, place, members int) uint64 {

@@ -28,13 +28,25 @@ func TestTheSlotsOfAnOwnerAndItsHeirAreSharedEvenlyInFewRuns(t *testing.T) {
 		}
 		fair := len(winners) / (len(members) - len(gone))
 		for _, id := range members {
-			if !slices.Contains(gone, id) && shares[id] < fair-stripe {
+			if !slices.Contains(gone, id) && shares[id] < fair-Stripe {
 				t.Errorf("without %v, the slots are shared as %v", gone, shares)
 			}
 		}
 		if runs := len(slices.Compact(winners)); runs > 14 {
 			t.Errorf("without %v, there are %d runs", gone, runs)
 		}
+	}
+}
+
+func TestAReserveComesAfterTheOwnerAndItsHeir(t *testing.T) {
+	r := newRig(t)
+	r.Striped, r.Reserve = true, func(uint16) quorum.NodeID { return 4 }
+	if got := slices.Compact(r.winners(1, 2)); !slices.Equal(got, []quorum.NodeID{4}) {
+		t.Errorf("the slots go to %v", got)
+	}
+	s := r.Found(0, members...)
+	if heir, reserve := &s.Header().Members[1], &s.Header().Members[3]; r.Claim(s, heir) < r.Claim(s, reserve) {
+		t.Error("it comes before the heir")
 	}
 }
 

@@ -46,9 +46,9 @@ func (e *Elections) scheduleTogether(s *paxos.Slot) {
 	}
 	r, wanted := e.lastRun, e.placement(s.ID())
 	fits := r != nil && r.listed && r.turnsBegin == now && r.since == v.since && r.cause == v.cause &&
-		r.crew == s.Crew() && r.stripe == s.ID()/stripe && slices.Equal(r.wanted, wanted)
+		r.crew == s.Crew() && r.stripe == s.ID()/Stripe && slices.Equal(r.wanted, wanted)
 	if !fits {
-		r = &run{crew: s.Crew(), stripe: s.ID() / stripe, wanted: wanted}
+		r = &run{crew: s.Crew(), stripe: s.ID() / Stripe, wanted: wanted}
 		r.vacancy, e.lastRun = vacancy{open: true, since: v.since, cause: v.cause, run: r}, r
 	}
 	*v, r.slots = vacancy{run: r}, append(r.slots, s)
