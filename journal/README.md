@@ -176,3 +176,4 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [load-generator.md](load-generator.md) | Making the load, and being fair to other systems | |
 | [figures.md](figures.md) | How the published figures were taken, and the earlier ones | |
 | [figures-8df9e75.md](figures-8df9e75.md) | The figures of that release | |
+| [manual.md](manual.md) | A manual for newcomers, one meaning for each word, and pages that are tests | |

@@ -1,0 +1,45 @@
+# A manual that a newcomer can learn from
+
+## The problem
+
+A model's review of ed15fc2 found the manual exact, but written for someone who knew the system. A limit on its words had made it so: facts stayed, and their reasons and examples went.
+One cell answered "how many old disks are survived?" with "1, less those". The section on ids showed no retry. There was no tutorial, diagram or glossary.
+
+## What was chosen
+
+| Page | Words before | After | Where the rest went |
+|---|--:|--:|---|
+| README | 859 | 545 | docs/limits.md |
+| Changelog | 6,958 | 1,735 | Steps for releases 3 to 5: docs/older-releases.md. Costs of release 5: [cost-of-fixes.md](cost-of-fixes.md). Older lists of changes are at 54e25663. |
+
+The guarantees lost their rare cases to docs/clocks.md and docs/old-disks.md, which each gained a worked example.
+
+Words with several meanings kept the one that users meet first, but for "grant", which the protocol's pseudocode needs and leases can do without:
+
+| Word | Now means | Its other meanings became |
+|---|---|---|
+| run | One execution of a test | A process's *lifetime*; the merged writes of one connection lost their name |
+| line | A line of text | The *waiting line* |
+| lease | A client's lease | The store's *write deadline* |
+| grant | A member's record of trust | A lease is *acquired* |
+| lane | A series of ids | A link's *bulk channel* |
+| in doubt | A disk | A write's *unknown outcome* |
+| mark | A reading of an owner's clock | A slot's *settlement* |
+
+The code and clients/SPEC.md keep the old names, and the manual gives them where they differ. Renaming the store's would have touched code that is best left alone.
+
+## Testing the pages
+
+**The tutorial is its own test.** `test/e2e/tutorial_test.go` types each command of a page's `console` blocks into one shell, and compares the output. It changes only ports, paths and process ids.
+A separate script would have been simpler, but could pass while the page was wrong. Nothing on the page depends on pace, but for the retry window: one lease lasts ten minutes, and the other is awaited with `REG.WAIT`. With 6 s between the lease's commands, the tokens were the same.
+
+The test caught the page at once. Its output of `regrid status` had been copied from a real cluster, but within a moment of the kill, while 379 slots had no owner. Status then says "keep its disk", and a reader would have seen "an empty disk will do".
+
+**Quoted errors are matched against the source's string literals** (`test/docs/errors_test.go`). Provoking each on a cluster would prove more, but needs full disks, wrong clocks and old releases, which other tests already set up.
+So this test finds a text that was reworded or removed. It does not find a wrong remedy, or a new error that the page lacks.
+
+Diagrams are text, since the manual is also read in a terminal, from a release archive.
+
+## A wrong guess
+
+The first draft said that a lane's id in seconds or milliseconds gets `IDEXPIRED`. On a fresh cluster it runs, and its retry counts once: only a horizon refuses old ids, and a new slot has none. So that mistake shows only later, and the page says so.
