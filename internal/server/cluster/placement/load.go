@@ -45,7 +45,8 @@ func (l Load) Weak(others map[engine.NodeID]Load) bool {
 	}
 	lacksRoom := func(o Load) bool { return o.Busy+o.cost(l.PerSecond/float64(len(takers))) >= roomyBusy }
 	doesAsMuch := func(o Load) bool {
-		return o.Busy >= leastBusy && max(l.PerSecond, l.Calls) <= littleMore*max(o.PerSecond, o.Calls)
+		// Each kind of work has its own cost, and a flood of calls here is a flood of operations at their owner.
+		return o.Busy >= leastBusy && l.PerSecond <= littleMore*o.PerSecond && l.Calls <= littleMore*o.Calls
 	}
 	return !slices.ContainsFunc(takers, lacksRoom) && slices.ContainsFunc(takers, doesAsMuch)
 }

@@ -45,16 +45,17 @@ func TestANodeIsWeakOnlyIfOthersWouldDoBetter(t *testing.T) {
 		others []Load
 		weak   bool
 	}{
-		"a slow machine":           {slow, []Load{sound, sound, sound, sound}, true},
-		"beside a benched one":     {slow, []Load{sound, sound, sound, {Busy: 1}}, true},
-		"while a zone is away":     {slow, []Load{sound, sound}, true},
-		"with one other":           {slow, []Load{sound}, false},
-		"that keeps up":            {Load{Busy: 1, PerSecond: 150_000}, []Load{sound, sound, sound}, false},
-		"another refuses too":      {slow, []Load{sound, sound, sound, slow}, false},
-		"another is nearly full":   {slow, []Load{sound, sound, sound, {Busy: 0.8, PerSecond: 150_000}}, false},
-		"a flood on one key":       {Load{Busy: 1, PerSecond: 400_000, Refused: 1e6}, []Load{sound, sound, sound}, false},
-		"a flood through one node": {Load{Busy: 1, PerSecond: 150_000, Calls: 400_000, Refused: 1e6}, []Load{sound, sound, sound}, false},
-		"a costly key":             {Load{Busy: 1, PerSecond: 1100, Refused: 500}, slices.Repeat([]Load{{Busy: 0.02, PerSecond: 1000}}, 4), false},
+		"a slow machine":            {slow, []Load{sound, sound, sound, sound}, true},
+		"beside a benched one":      {slow, []Load{sound, sound, sound, {Busy: 1}}, true},
+		"while a zone is away":      {slow, []Load{sound, sound}, true},
+		"with one other":            {slow, []Load{sound}, false},
+		"that keeps up":             {Load{Busy: 1, PerSecond: 150_000}, []Load{sound, sound, sound}, false},
+		"another refuses too":       {slow, []Load{sound, sound, sound, slow}, false},
+		"another is nearly full":    {slow, []Load{sound, sound, sound, {Busy: 0.8, PerSecond: 150_000}}, false},
+		"a flood on one key":        {Load{Busy: 1, PerSecond: 400_000, Refused: 1e6}, []Load{sound, sound, sound}, false},
+		"a flood through one node":  {Load{Busy: 1, PerSecond: 150_000, Calls: 400_000, Refused: 1e6}, []Load{sound, sound, sound}, false},
+		"a flood for another's key": {Load{Busy: 1, PerSecond: 5000, Calls: 180_000, Refused: 500_000}, []Load{{Busy: 0.2, PerSecond: 5000, Calls: 5000}, {Busy: 0.3, PerSecond: 180_000, Calls: 5000}}, false},
+		"a costly key":              {Load{Busy: 1, PerSecond: 1100, Refused: 500}, slices.Repeat([]Load{{Busy: 0.02, PerSecond: 1000}}, 4), false},
 	} {
 		others := map[engine.NodeID]Load{}
 		for i, load := range test.others {
