@@ -10,7 +10,7 @@ const (
 	mappedPerSecond = 1 << 30
 	// resident is the most that the process has beside Go's runtime and the table.
 	resident = program + program/2
-	// overshoot is by how much the runtime may pass its limit, while a collection is under way.
+	// overshoot is by how much the runtime may pass Limit while a collection is under way, and Most until the workers have stopped.
 	overshoot = 12 << 20
 	// LeastSpare lets one of the largest values through at a time.
 	LeastSpare = 8 << 20
@@ -42,7 +42,7 @@ type Heap struct {
 func (b Budget) Heap(u Use) Heap {
 	s, size := Budget{Size: b.Size}.Shares(), int64(b.Size)
 	// A node can have loaded more than its budget. Its heap needs its share all the same.
-	left := size - resident - min(u.Mapped+u.Table, s.Brim+s.Brim/4) + u.Table
+	left := size - resident - overshoot - min(u.Mapped+u.Table, s.Brim+s.Brim/4) + u.Table
 	share := max(size-resident-u.Mapped-mappedPerSecond, min(s.besideTable()+u.Table+b.beyondBase(), left))
 	// Requests end within the second, so they may have most of the room that the table has yet to take.
 	room := max(share, left-size/8)

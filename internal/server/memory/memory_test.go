@@ -98,6 +98,17 @@ func TestAGrowingHeapSlowsClientsAndThenTakesTheRoomOfData(t *testing.T) {
 	}
 }
 
+func TestWorkersStopWhileTheBudgetStillHasRoomForTheirLastTurns(t *testing.T) {
+	for size := Least; size < 1<<36; size += size / 3 {
+		b := Budget{Size: size}
+		for mapped, brim := int64(0), b.Shares().Brim; mapped <= brim+brim/4; mapped += brim / 16 {
+			if most := b.Heap(Use{Mapped: mapped}).Most; resident+mapped+most+overshoot > int64(size) {
+				t.Fatalf("of %v, the runtime may hold %d beside a table of %d", size, most, mapped)
+			}
+		}
+	}
+}
+
 func TestRequestsMayUseTheRoomThatDataHasNotTaken(t *testing.T) {
 	b := Budget{Size: 256 << 20}
 	spare := func(data int64) int64 { return b.Heap(Use{Mapped: data, Live: 70 << 20}).Spare }

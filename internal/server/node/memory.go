@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/arena"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -74,7 +75,7 @@ func (w *memoryWatch) glance() {
 	w.least = min(w.least, live)
 	budget.Connections = w.connections
 	w.heap = budget.Heap(memory.Use{
-		Live: live, Lasting: min(w.least, w.leastBefore), Table: w.table.Held - w.table.Mapped, Mapped: w.table.Mapped,
+		Live: live, Lasting: min(w.least, w.leastBefore), Table: w.table.Held - w.table.Mapped, Mapped: arena.AllMapped(),
 	})
 	budget.Excess = w.heap.Excess
 	w.share(budget)

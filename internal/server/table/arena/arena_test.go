@@ -3,7 +3,9 @@ package arena
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"time"
 	"unsafe"
 )
 
@@ -127,6 +129,26 @@ func TestMemoryFollowsUse(t *testing.T) {
 			t.Errorf("cells to %d: %d bytes stay mapped for nothing", largest, n.arena.Mapped())
 		}
 	}
+}
+
+func TestTheProcessCountsWhatItsArenasHaveMapped(t *testing.T) {
+	expect := func(want int64) {
+		t.Helper()
+		for end := time.Now().Add(time.Minute); AllMapped() != want; runtime.GC() {
+			if time.Now().After(end) {
+				t.Fatalf("%d bytes are counted, and not %d", AllMapped(), want)
+			}
+		}
+	}
+	kept, dropped := newTenant(t, 1), newTenant(t, 2)
+	kept.grow(40<<20, kept.upTo(20<<10))
+	dropped.grow(40<<20, dropped.upTo(20<<10))
+	expect(kept.arena.Mapped() + dropped.arena.Mapped())
+	runtime.KeepAlive(dropped)
+	kept.shrink(10 << 20)
+	kept.compact()
+	expect(kept.arena.Mapped())
+	runtime.KeepAlive(kept)
 }
 
 func TestCellLargerThanARegion(t *testing.T) {

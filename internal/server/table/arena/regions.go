@@ -2,6 +2,7 @@ package arena
 
 import (
 	"bytes"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,14 @@ type region struct {
 	// noRun is a length of which there is no free run, or zero if none is known.
 	noRun int
 	pages [regionPages]page
+	// resident is its part of allResident, and outlasts it.
+	resident *atomic.Int64
 }
+
+var allResident atomic.Int64
+
+// AllMapped returns the sum of Mapped over the process's arenas. Any goroutine may call it.
+func AllMapped() int64 { return allResident.Load() * hugePage }
 
 type page struct {
 	units    uint8
@@ -55,8 +63,9 @@ var freeRun [regionUnits]byte
 // at returns a region, and maps it if it is the next.
 func (rs *regions) at(number int) *region {
 	if number == len(rs.list) {
-		r := new(region)
+		r := &region{resident: new(atomic.Int64)}
 		r.memory = mapRegion(r)
+		runtime.AddCleanup(r, func(pages *atomic.Int64) { allResident.Add(-pages.Load()) }, r.resident)
 		rs.list = append(rs.list, r)
 	}
 	return rs.list[number]
@@ -93,17 +102,23 @@ func (rs *regions) begin(number, page int) {
 	if small && !r.pages[page].resident {
 		r.beginSmall(page)
 	}
-	rs.touch(&r.pages[page])
+	rs.touch(r, page)
 	if !small {
 		rs.makeReady(number*regionPages + page + 1)
 	}
 }
 
-func (rs *regions) touch(p *page) {
-	if !p.resident {
+func (rs *regions) touch(r *region, page int) {
+	if p := &r.pages[page]; !p.resident {
 		p.resident = true
-		rs.resident++
+		rs.count(r, 1)
 	}
+}
+
+func (rs *regions) count(r *region, pages int) {
+	rs.resident += pages
+	r.resident.Add(int64(pages))
+	allResident.Add(int64(pages))
 }
 
 // populating keeps the work of makeReady to one thread at a time.
@@ -123,7 +138,7 @@ func (rs *regions) makeReady(from int) {
 	for number := range min(rs.resident/8, readyPages) {
 		r, i := rs.at((from+number)/regionPages), (from+number)%regionPages
 		if !r.pages[i].resident {
-			rs.touch(&r.pages[i])
+			rs.touch(r, i)
 			go func() {
 				populating.Lock()
 				defer populating.Unlock()
@@ -158,7 +173,7 @@ func (rs *regions) release(pages int) (more bool) {
 			}
 			r.discard(i)
 			r.pages[i].resident = false
-			rs.resident--
+			rs.count(r, -1)
 			pages--
 		}
 	}
