@@ -268,10 +268,29 @@ func TestNoOwnerIsUnseatedForBeingBusy(t *testing.T) {
 				}
 			}
 		},
+		"the owner's first wait outlasts the others' first two": func(w *world, n []*process) {
+			pause := func(length time.Duration, n ...*process) {
+				for _, p := range n {
+					p.paused = true
+					w.after(length, p.resume)
+				}
+			}
+			w.runFor(3 * time.Second)
+			pause(360*time.Millisecond, n[0])
+			pause(55*time.Millisecond, n[1:]...)
+			w.after(150*time.Millisecond, func() { pause(55*time.Millisecond, n[1:]...) })
+		},
 		"all are, and one for longer at times": func(w *world, n []*process) {
 			crowd(w, 150*time.Millisecond, n...)
 			n[0].paused = true
 			w.after(500*time.Millisecond, n[0].resume)
+		},
+		"all are at times, and the owner always": func(w *world, n []*process) {
+			for _, p := range n[1:] {
+				w.repairs = append(w.repairs, p.throttle(1350*time.Millisecond, 1500*time.Millisecond))
+			}
+			w.runFor(3 * time.Second)
+			crowd(w, 75*time.Millisecond, n[0])
 		},
 		"the owner is the busiest": func(w *world, n []*process) { crowd(w, 25*time.Millisecond, n[0]) },
 		"the majority needs it": func(w *world, n []*process) {

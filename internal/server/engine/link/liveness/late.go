@@ -61,7 +61,10 @@ func (d *Detector) findLate(neighbours []*quorum.Peer) {
 	majority := d.ofMajority(neighbours, func(p *quorum.Peer) (time.Duration, bool) { return d.of(p).occasional(), d.couldOwn(p) })
 	// On a link at rest the wait for a heartbeat hides most lag, so without round trips only busy nodes would seem late.
 	trips := d.ofMajority(neighbours, func(p *quorum.Peer) (time.Duration, bool) { return d.pacer.Usual(p) - d.path(p), d.couldOwn(p) })
-	excessive := func(lag time.Duration) bool { return (lag-harmlessLag)/lateFactor > max(majority, trips) }
+	// Where all wait for CPUs, the busiest waits most often, and so would any that took its slots.
+	excessive := func(lag time.Duration) bool {
+		return (lag-harmlessLag)/lateFactor > max(majority, trips) && lag > d.clock.Starved()
+	}
 	for _, p := range neighbours {
 		c, now := d.of(p), d.clock.Awake
 		c.late = excessive(c.usual()) || now < c.trialEnds && excessive(c.occasional())

@@ -138,7 +138,7 @@ func (c *contact) longestPause(now time.Duration) time.Duration {
 }
 
 // findExcuse is for each tick. A node that has been kept from running accuses no peer that is not far slower than
-// a majority, since they may all wait for the same CPUs. Until lags can show that, it takes all peers to be at rest.
+// a majority, since they may all wait for the same CPUs. Until lags can show that, it takes all peers to be at rest, and as starved.
 func (d *Detector) findExcuse(neighbours []*quorum.Peer) {
 	if asleep := d.clock.Uptime() - d.clock.Awake; asleep > d.asleep {
 		d.asleep, d.wokenAt = asleep, d.clock.Awake
@@ -149,7 +149,7 @@ func (d *Detector) findExcuse(neighbours []*quorum.Peer) {
 	}
 	worst := d.ofMajority(neighbours, func(p *quorum.Peer) (time.Duration, bool) { return d.of(p).worst(), true })
 	if d.excuse = max(lateFactor*min(worst, UnheardAfter), d.clock.Starved()); since < 2*lagWindow {
-		d.excuse = max(d.excuse, UnheardAfter)
+		d.excuse = max(d.excuse, UnheardAfter+d.clock.Starved())
 	}
 }
 
