@@ -291,6 +291,35 @@ func TestFullCoresCatchUpTheBusiestSlotFirstAndAllInTheEnd(t *testing.T) {
 	})
 }
 
+func TestSurvivorsThatAreOverTheirCapacityGiveSlotsBackAsSoonAsIdleOnes(t *testing.T) {
+	const slots = 900
+	var took [2]time.Duration
+	for busy := range took {
+		tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, []int{1} }, func(w *world) {
+			n := w.running()
+			w.placeAtOnce(slices.Repeat(placement{{n[2].id, n[0].id, n[1].id}}, slots))
+			w.runFor(5 * time.Second)
+			away := n[2].machine
+			away.powerOff()
+			for _, p := range n[:2] {
+				p.busy, p.crowded = float64(busy), busy > 0
+			}
+			w.runFor(5 * time.Second)
+			for slot := range uint16(slots) {
+				w.setSizeWithoutWaiting(n[0], slot, "missed", 8<<10)
+				w.runFor(5 * time.Millisecond)
+			}
+			away.boot()
+			began := w.now
+			w.awaitOwning(away.process, slots, 20*time.Second)
+			took[busy] = w.now - began
+		})
+	}
+	if took[1] > took[0]+took[0]/4 {
+		t.Errorf("they took %v, and idle ones %v", took[1], took[0])
+	}
+}
+
 func TestNoSlotIsHandedBackWhileAnotherMemberIsBeingCaughtUp(t *testing.T) {
 	const slots = 100
 	tellWith(t, 5, 0, func(p *profile) { p.slots, p.limits.CatchUps, p.sharding.shards = slots, 1, []int{1} }, func(w *world) {

@@ -155,7 +155,7 @@ func busyOf(seed uint64) float64 {
 
 func (p *process) noteBusy() {
 	if busy, elapsed := cmp.Or(p.busy, p.profile.busy), p.now-p.busyAt; busy > 0 && elapsed >= engine.BusyEvery {
-		p.core.NoteBusy(busy, 1, elapsed)
+		p.core.NoteBusy(busy, p.crowded, 1, elapsed)
 		p.busyAt = p.now
 	}
 }

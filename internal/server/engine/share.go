@@ -40,10 +40,10 @@ func NewShared(cfg Config) *Shared {
 // BusyEvery is how often NoteBusy should be called, unless the node is at rest.
 const BusyEvery = repair.SpareEvery
 
-// NoteBusy takes the share of the time since the last call for which the node's cores have been busy.
-// Catch-ups that nothing awaits keep to the rest. Calls must not overlap.
-func (s *Shared) NoteBusy(busy float64, cores int, elapsed time.Duration) {
-	s.windows.SpareTime.Note(busy, cores, elapsed)
+// NoteBusy takes the share of the time since the last call for which the node's cores have been busy, and whether
+// requests queue for them. Catch-ups that nothing awaits are paced by that. Calls must not overlap.
+func (s *Shared) NoteBusy(busy float64, crowded bool, cores int, elapsed time.Duration) {
+	s.windows.SpareTime.Note(busy, crowded, cores, elapsed)
 }
 
 // Use returns how much the shard holds of the things that are bounded for a whole node.

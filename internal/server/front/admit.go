@@ -86,3 +86,6 @@ func (s *Server) eachWorker(f func(*worker)) {
 		w.mu.Unlock()
 	}
 }
+
+// Crowded reports whether clients' commands have queued for a while.
+func (s *Server) Crowded() bool { return s.admission.Crowded() }

@@ -13,6 +13,8 @@ type meter struct {
 	at   atomic.Int64
 	mu   sync.Mutex
 	busy time.Duration
+	// crowded is nil for a driver without clients.
+	crowded func() bool
 }
 
 // noteBusy tells the core how busy the workers have been, if that is due.
@@ -24,7 +26,7 @@ func (d *driver) noteBusy(now time.Duration) {
 	}
 	defer m.mu.Unlock()
 	if span, busy := elapsed(), d.poller.Busy(); span >= engine.BusyEvery {
-		d.core.NoteBusy(float64(busy-m.busy)/float64(span)/float64(d.workers), d.workers, span)
+		d.core.NoteBusy(float64(busy-m.busy)/float64(span)/float64(d.workers), m.crowded != nil && m.crowded(), d.workers, span)
 		m.busy = busy
 		m.at.Store(int64(now))
 	}

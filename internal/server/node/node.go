@@ -104,6 +104,7 @@ func New(config Config, data *Data) (*Node, error) {
 	n.collector.started, driver.poller.BetweenTurns = driver.started, n.collector.await
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})
 	n.front = front.New(config.Front, backend{n.driver, n.agent}, driver.poller)
+	driver.meter.crowded = n.front.Crowded
 	n.setBudget(data.budget)
 	n.dataLimit.Store(data.budget.Shares().Full)
 	var peerTLS func() *tls.Config

@@ -12,7 +12,8 @@ func TestCatchUpsTakeWhatIsSpareWhateverTheyAreThoughtToCost(t *testing.T) {
 			var s SpareTime
 			var share float64
 			for range 2 * assuredAfter / SpareEvery {
-				s.Note(min(requests+share, 1), 1, SpareEvery)
+				s.noteQueue()
+				s.Note(min(requests+share, 1), false, 1, SpareEvery)
 				granted := time.Duration(s.left.Load())
 				s.spend(granted)
 				share = trueCost * float64(granted) / float64(SpareEvery)
@@ -27,9 +28,9 @@ func TestCatchUpsTakeWhatIsSpareWhateverTheyAreThoughtToCost(t *testing.T) {
 func TestUnusedTimeDoesNotAddUp(t *testing.T) {
 	var s SpareTime
 	for range 100 {
-		s.Note(0, 4, time.Second)
+		s.Note(0, false, 4, time.Second)
 	}
-	if s.Note(1, 4, SpareEvery); !s.usedUp() {
+	if s.Note(1, false, 4, SpareEvery); !s.usedUp() {
 		t.Errorf("full cores have %v to spare", time.Duration(s.left.Load()))
 	}
 }
@@ -37,7 +38,8 @@ func TestUnusedTimeDoesNotAddUp(t *testing.T) {
 func TestLullsDoNotCostCatchUpsTheirAssuredShare(t *testing.T) {
 	var s SpareTime
 	for i := range 2 * assuredAfter / SpareEvery {
-		if s.Note(1, 1, SpareEvery); i%5 != 0 {
+		s.noteQueue()
+		if s.Note(1, false, 1, SpareEvery); i%2 != 0 {
 			s.spend(time.Duration(s.left.Load()))
 		}
 	}

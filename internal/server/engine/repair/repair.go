@@ -278,6 +278,9 @@ func (r *Scheduler) Pump() {
 		w.listed = !w.empty()
 		return !w.listed
 	})
+	if len(r.waiting) > 0 {
+		r.shared.SpareTime.noteQueue()
+	}
 }
 
 // takeUp starts a job if it is still queued, and reports false if it has to wait.

@@ -69,6 +69,9 @@ func (g *Gate) SetLimit(bytes int64) { g.limit.Store(bytes) }
 // InFlight is the bytes of the requests that workers have reported.
 func (g *Gate) InFlight() int64 { return max(g.inFlight.Load(), 0) }
 
+// Crowded reports whether work has queued for a while.
+func (g *Gate) Crowded() bool { return g.crowded.Load() }
+
 // Users returns those who have logged in since the start.
 func (g *Gate) Users() []*User {
 	g.mu.Lock()
