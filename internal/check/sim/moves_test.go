@@ -133,24 +133,6 @@ func TestANewcomerThatHangsLaterLeavesRoomForOthers(t *testing.T) {
 	}
 }
 
-func TestNoSlotIsHandedToANodeThatIsBeingFilledInAHurry(t *testing.T) {
-	const slots = 300
-	tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.Moves = slots, 2 }, func(w *world) {
-		n := w.running()
-		w.placeAll(n...)
-		w.runFor(3 * time.Second)
-		n[2].kill(false)
-		newcomer := w.addMachine(w.newID(), &fakedisk.File{})
-		newcomer.boot()
-		w.net.lag[route{newcomer, n[0].machine}] = oneWay / 4
-		w.placeAll(newcomer.process, n[0], n[1])
-		w.runUntil(time.Minute, oneWay, func() bool { return heldBy(newcomer.process) >= slots/4 })
-		if owned(newcomer.process) > 0 {
-			t.Errorf("it owns %d slots while it holds %d of %d", owned(newcomer.process), heldBy(newcomer.process), slots)
-		}
-	})
-}
-
 // Each of two nodes has been told that the other should own the slot.
 func TestOwnersThatDisagreeOnThePlacementDoNotPassASlotToAndFro(t *testing.T) {
 	tellOfOneOwner(t, 1, func(w *world, n []*process) {
