@@ -11,8 +11,8 @@ By a model that wrote none of the code. Each cluster was real processes on two c
 | [Catch-ups never got their assured share](bugs/lulls-starve-catch-ups.md) | Mended in part |
 | Status took a node that waited to join for one of an old release | Mended |
 | A finish does without two of five nodes, one of them old, and its coordinator dies between the steps. The cut heals, and four nodes serve no slot, since two have shut the others out. Status blamed the network, and `finish` refused. | [Mended](absent-nodes.md#a-finish-that-is-cut-short). The build had a pause of 300 ms between the steps, so that the kill would land. |
-| A node whose port was flooded with 400,000 reads a second benched itself. No other client's command failed. | Left |
-| Of three saturated nodes on one core, one benched itself in two runs of nine. In those and one more, through most of a refill, one node kept about 13,000 slots, probably since hand-overs wait while a dead member is replaced. | Left |
+| A node whose port was flooded with 400,000 reads a second benched itself. No other client's command failed. | [Mended](bugs/flooded-node-benches-itself.md) |
+| Of three saturated nodes on one core, one benched itself in two runs of nine. In those and one more, through most of a refill, one node kept about 13,000 slots, probably since hand-overs wait while a dead member is replaced. | [They no longer do](thaw.md#beside-saturated-owners) |
 
 ## The cluster that was not whole
 

@@ -1,0 +1,12 @@
+# A flood at a sound node's port made it give up its slots
+
+[A tester found it](../check-fleet.md), before it was released.
+
+**How it showed.** Three nodes carried 15,000 writes a second. Eight connections to one of them pipelined reads of a key that another owned. It served 180,000 a second and refused 500,000.
+Within 2 s it had benched itself, which spared it only 5,000 operations a second.
+
+**Cause.** A node that refuses stands aside if it does little more than another member. Each node's work was taken to be the larger of its clients' calls and the operations that it runs as owner.
+The flood's calls here were as many operations at the key's owner, where they come in batches and cost far less. So that owner seemed to do as much, with time to spare.
+The unit test had a flood through one node, but left the others' loads as they were.
+
+**Fix.** Calls are compared with calls, and operations with operations. The case is in `TestANodeIsWeakOnlyIfOthersWouldDoBetter`.
