@@ -73,14 +73,37 @@ type Lease struct {
 // A grant that comes too late to use is released, and counts as not applied. If that
 // keeps happening, as when ttl is too short for the network, the cause is ErrLeaseLost.
 func (c *Client) TryAcquire(ctx context.Context, key, holder string, ttl time.Duration, options ...Option) (*Lease, error) {
-	if ttl < MinLease {
-		return nil, notApplied(key, fmt.Errorf("%w: a lease of %v is under %v", ErrInvalid, ttl, MinLease))
+	r := leaseRequest{c, key, holder, ttl}
+	return r.take(ctx, func() (grant, error) { return r.send(ctx, r.command().withIDOnly(options)) })
+}
+
+// leaseRequest is what a caller wants of a lease.
+type leaseRequest struct {
+	client      *Client
+	key, holder string
+	ttl         time.Duration
+}
+
+func (r leaseRequest) command() *call {
+	return command(once, "LEASE.ACQUIRE", r.key).word(r.holder).number(millis(r.ttl))
+}
+
+func (r leaseRequest) send(ctx context.Context, call *call) (grant, error) {
+	givenID := string(call.id)
+	g, err := do(ctx, r.client, call, decodeGrant)
+	g.givenID = givenID
+	return g, err
+}
+
+// take asks until it is refused, or has a grant with time left.
+func (r leaseRequest) take(ctx context.Context, ask func() (grant, error)) (*Lease, error) {
+	c, key := r.client, r.key
+	if r.ttl < MinLease {
+		return nil, notApplied(key, fmt.Errorf("%w: a lease of %v is under %v", ErrInvalid, r.ttl, MinLease))
 	}
 	for f := (freshening{until: time.Now().Add(c.config.RetryFor)}); ; {
-		l := &Lease{client: c, key: key, ttl: ttl, since: thisMoment()}
-		call := command(once, "LEASE.ACQUIRE", key).word(holder).number(millis(ttl)).withIDOnly(options)
-		givenID := string(call.id)
-		g, err := do(ctx, c, call, decodeGrant)
+		l := &Lease{client: c, key: key, ttl: r.ttl, since: thisMoment()}
+		g, err := ask()
 		if err != nil {
 			return nil, err
 		}
@@ -88,32 +111,41 @@ func (c *Client) TryAcquire(ctx context.Context, key, holder string, ttl time.Du
 			return nil, notApplied(key, &HeldError{Holder: g.holder, Version: g.Version})
 		}
 		l.token = g.Version
-		switch held, err := f.freshen(ctx, l, givenID != ""); {
+		switch held, err := f.freshen(ctx, l, g.givenID != ""); {
 		case held:
 			l.life, l.end = context.WithCancelCause(c.life)
 			go l.keep()
 			return l, nil
-		case err != nil && givenID != "":
-			return nil, &Error{Key: key, Outcome: ErrUnknown, ID: givenID, Cause: causeOf(err)}
+		case err != nil && g.givenID != "":
+			return nil, &Error{Key: key, Outcome: ErrUnknown, ID: g.givenID, Cause: causeOf(err)}
 		case err != nil:
 			c.errands.run(func() { _, _ = c.release(c.life, key, l.token) }) // or it expires
 			return nil, notApplied(key, causeOf(err))
-		case givenID != "":
+		case g.givenID != "":
 			return nil, notApplied(key, ErrLeaseLost)
 		}
 	}
 }
 
+// grant is the answer to a request for a lease.
 type grant struct {
 	Result
 	holder string
+	// givenID is the request's, if that was the caller's own.
+	givenID string
+	// These are for a waiter that stands in line.
+	ticket string
+	pause  time.Duration
 }
 
-func decodeGrant(v resp.Value) (grant, bool) {
-	if !shaped(v, 3, 2) {
-		return grant{}, false
+func decodeGrant(v resp.Value) (g grant, ok bool) {
+	if shaped(v, 5, 2) {
+		g.ticket, g.pause = string(v.Elems[3].Bytes), time.Duration(v.Elems[4].Int)*time.Millisecond
+	} else if !shaped(v, 3, 2) {
+		return g, false
 	}
-	return grant{Result: leadingResult(v), holder: string(v.Elems[2].Bytes)}, true
+	g.Result, g.holder = leadingResult(v), string(v.Elems[2].Bytes)
+	return g, true
 }
 
 // Key is the lease's own, for IfLease and Bound.

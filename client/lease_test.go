@@ -3,11 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/regrid/regrid/internal/lines"
 )
 
 var granted = array(integer(1), integer(9), bulk("me"))
@@ -89,18 +86,8 @@ func TestAGrantThatCannotBeRenewedIsReleased(t *testing.T) {
 	eventually(t, "it is released", func() bool { return f.count("LEASE.RELEASE") == 1 })
 }
 
-// heldByAnother is a node whose lease is held, and which answers the scripts of a line as it is told.
-func heldByAnother(scripts func(request) string) func(request) string {
-	var ticket atomic.Value
-	ticket.Store("")
-	join := func(r request) string { ticket.Store(r.args[4]); return scripts(r) }
-	read := func(r request) string {
-		if r.args[1] == lines.Of("k") {
-			return array(integer(5), bulk(".another"+ticket.Load().(string)))
-		}
-		return array(integer(5), bulk("other"))
-	}
-	return onlyFor("EVAL", join, onlyFor("REG.GET", read, onSubscribe(func(r request) string { return subscribed(r.args[1], "5 other") })))
+func refusedInLine(version int, ticket string) string {
+	return array(integer(0), integer(version), bulk("other"), bulk(ticket), integer(1))
 }
 
 func onlyFor(name string, script, rest func(request) string) func(request) string {
@@ -113,28 +100,28 @@ func onlyFor(name string, script, rest func(request) string) func(request) strin
 }
 
 func TestCloseLetsWaitersLeaveTheLine(t *testing.T) {
-	f := startFakes(t, 1, heldByAnother(inTurn("$-1")))
+	held := onSubscribe(func(r request) string { return subscribed(r.args[1], "5 other") })
+	f := startFakes(t, 1, onlyFor("LEASE.ACQUIRE", inTurn(refusedInLine(5, "a ticket")), onlyFor("LEASE.RELEASE", inTurn(integers(1, 5)), held)))
 	c, failed := f.dial(t, Config{}), make(chan error)
 	go func() { _, err := c.Acquire(t.Context(), "k", "me", time.Hour); failed <- err }()
 	eventually(t, "it waits", func() bool { return f.count("SUBSCRIBE") == 1 })
 	began := time.Now()
 	c.Close()
-	if sent := f.count("EVAL"); sent != 2 && time.Since(began) < closePatience {
-		t.Errorf("%d scripts were run", sent)
+	if f.count("LEASE.RELEASE") != 1 && time.Since(began) < closePatience {
+		t.Errorf("sent %v", f.requests())
 	}
 	if err := <-failed; !errors.Is(err, ErrClosed) || !errors.Is(err, ErrNotApplied) {
 		t.Errorf("got %v", err)
 	}
 }
 
-func TestAcquireReturnsWithoutWaitingToLeaveTheLine(t *testing.T) {
-	reads := inTurn(array(integer(5), bulk("ticket--")), array(integer(0), "$-1"))
-	f := startFakes(t, 1, onlyFor("EVAL", inTurn("$-1", freeze), onlyFor("REG.GET", reads, inTurn(granted))))
+func TestAWaiterSendsItsLatestTicketAndNothingAfterItsGrant(t *testing.T) {
+	f := startFakes(t, 1, inTurn(refusedInLine(0, "first"), refusedInLine(0, "second"), array(integer(1), integer(9), bulk("me"), bulk(""), integer(0))))
 	c := f.dial(t, Config{})
 	lease, err := c.Acquire(t.Context(), "k", "me", time.Hour)
 	must(t, err)
-	eventually(t, "it leaves", func() bool { return f.count("EVAL") == 2 })
-	if c.errands.running.Load() != 1 || lease.Token() != 9 {
-		t.Error("it waited for the line, while the lease ran out")
+	c.Close()
+	if sent := f.requests(); lease.Token() != 9 || len(sent) != 3 || sent[0].args[5] != "" || sent[1].args[5] != "first" || sent[2].args[5] != "second" {
+		t.Errorf("sent %v", sent)
 	}
 }

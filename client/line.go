@@ -1,25 +1,20 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
+	"slices"
 	"time"
-
-	"github.com/regrid/regrid/internal/lines"
 )
 
-// waiter is one call of Acquire, which stands in the lease's line.
+// withdrawalPause lies between the tries of a waiter that cleans up during an outage.
+const withdrawalPause = 100 * time.Millisecond
+
+// waiter is one call of Acquire. The lease's owner keeps the line, and says when to ask again.
 type waiter struct {
-	client      *Client
-	lease, line string
-	// ticket is set once it has tried to join, and joinID if that is in doubt.
-	ticket, joinID string
-	// placed says that the ticket has been in the line.
-	placed bool
-	// parting is the last argument of lines.Leave.
-	parting string
+	leaseRequest
+	ticket string
+	pause  time.Duration
 }
 
 // Acquire is TryAcquire, but waits for as long as the lease is held. Callers of Acquire
@@ -34,140 +29,77 @@ func (c *Client) Acquire(ctx context.Context, key, holder string, ttl time.Durat
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	defer context.AfterFunc(c.errands.closing, stop)()
-	w := &waiter{client: c, lease: key, line: lines.Of(key)}
-	lease, err := w.acquire(waiting, holder, ttl)
+	w := &waiter{leaseRequest: leaseRequest{c, key, holder, ttl}}
+	lease, err := w.acquire(waiting)
 	if failure, ok := errors.AsType[*Error](err); ok && waiting.Err() != nil && ctx.Err() == nil {
 		failure.Cause = ErrClosed
 	}
-	if id := idOf(err); id != "" {
-		c.errands.run(func() { c.disown(key, id, ttl) })
+	id := idOf(err)
+	if id != "" {
 		err = notApplied(key, causeOf(err)) // With the id, the caller could get the lease that is being released.
 	}
-	if w.ticket != "" {
-		c.errands.run(w.leave)
+	if id != "" || w.ticket != "" {
+		c.errands.run(func() { w.withdraw(id) })
 	}
 	return lease, err
 }
 
-func (w *waiter) acquire(ctx context.Context, holder string, ttl time.Duration) (*Lease, error) {
-	c := w.client
-	// A key near the limit has no room for a line, and a node of format 5 may deny it to a user with rights by prefix.
-	line, err := c.Get(ctx, w.line)
-	if err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrDenied) {
-		return nil, notApplied(w.lease, causeOf(err))
-	}
-	if !line.Exists() || ttl < MinLease {
-		if lease, err := c.TryAcquire(ctx, w.lease, holder, ttl); !errors.Is(err, ErrLeaseHeld) {
+func (w *waiter) acquire(ctx context.Context) (*Lease, error) {
+	for {
+		lease, err := w.take(ctx, func() (grant, error) { return w.ask(ctx) })
+		refusal, refused := errors.AsType[*HeldError](err)
+		if !refused {
 			return lease, err
 		}
-	}
-	w.ticket = unmarked + rand.Text()[:ticketSize-1]
-	w.enter(ctx)
-	for {
-		if err := w.awaitVacancy(ctx); err != nil {
-			return nil, err
+		if err := w.client.pause(ctx, w.pause); err != nil {
+			return nil, notApplied(w.key, err)
 		}
-		if !w.awaitTurn(ctx) {
+		if refusal.Version == 0 { // It is free, but left to another.
 			continue
 		}
-		lease, err := c.TryAcquire(ctx, w.lease, holder, ttl)
-		if err == nil {
-			w.parting = "won"
-		}
-		if !errors.Is(err, ErrLeaseHeld) {
-			return lease, err
+		if _, err := w.client.Wait(ctx, w.key, refusal.Version); err != nil {
+			return nil, err
 		}
 	}
 }
 
-func (w *waiter) awaitVacancy(ctx context.Context) error {
-	value, err := w.client.Get(ctx, w.lease)
-	for err == nil && value.Exists() {
-		w.keepPlace(ctx)
-		value, err = w.client.Wait(ctx, w.lease, value.Version)
+// ask does without a place where there is none to be had, as before "regrid upgrade finish".
+func (w *waiter) ask(ctx context.Context) (grant, error) {
+	g, err := w.send(ctx, w.command().word("TICKET").word(w.ticket))
+	if err == nil {
+		w.ticket, w.pause = g.ticket, g.pause
+	}
+	if refusal, _ := errors.AsType[ServerError](err); idOf(err) == "" && slices.Contains([]string{"ERR", "WRONGTYPE", "OOM"}, refusal.Prefix()) {
+		return w.askWithoutPlace(ctx)
+	}
+	return g, err
+}
+
+// withdraw settles any request in doubt, and gives back the grant or the ticket. It goes on through an outage for as long as a grant could last.
+func (w *waiter) withdraw(id string) {
+	for c, began := w.client, time.Now(); mayPass(w.giveBack(id)) && time.Since(began) < w.ttl; {
+		if c.pause(c.life, withdrawalPause) != nil {
+			return
+		}
+	}
+}
+
+func (w *waiter) giveBack(id string) (err error) {
+	c, has := w.client, grant{ticket: w.ticket}
+	if id != "" {
+		if g, err := w.send(c.life, newCall(resolve, w.key).with([]Option{WithID(id)})); err == nil {
+			has = g
+		} else if mayPass(err) {
+			return err
+		}
+	}
+	if has.Applied {
+		_, err = c.release(c.life, w.key, has.Version)
+	} else if has.ticket != "" {
+		_, err = do(c.life, c, command(once, "LEASE.RELEASE", w.key).word("TICKET").word(has.ticket), decodeResult)
 	}
 	return err
 }
 
-// enter joins the line, or comes back to it. It never fails: without a place, the waiter asks whenever it can.
-func (w *waiter) enter(ctx context.Context) {
-	script := lines.Join
-	if w.placed {
-		script, w.ticket = lines.Return, comeBack(w.ticket)
-	}
-	_, err := w.client.Eval(ctx, script, w.line, []string{w.ticket})
-	w.joinID, w.placed = idOf(err), w.placed || err == nil
-}
-
-// keepPlace enters the line again if a winner has removed the ticket, or it never got there.
-func (w *waiter) keepPlace(ctx context.Context) {
-	if w.joinID != "" {
-		if _, err := w.client.Resolve(ctx, w.line, w.joinID); mayPass(err) || ctx.Err() != nil {
-			return
-		}
-		w.joinID = ""
-	}
-	if line, err := w.client.Get(ctx, w.line); bytes.Contains(line.Data, []byte(w.ticket[1:])) {
-		w.placed = true
-	} else if err == nil {
-		w.enter(ctx)
-	}
-}
-
 // mayPass reports whether an error is that of an outage.
 func mayPass(err error) bool { return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) }
-
-// awaitTurn reports whether to ask for the lease. It is false if somebody has had it meanwhile.
-func (w *waiter) awaitTurn(ctx context.Context) bool {
-	began := time.Now()
-	line, _ := w.client.Get(ctx, w.line) // as if it were empty
-	t := turn{before: ticketsBefore(line.Data, w.ticket)}
-	if len(t.before) == 0 {
-		return true
-	}
-	changes := w.client.newWatcher()
-	defer changes.stop()
-	for err := changes.start(ctx, []string{w.lease, w.line}); err == nil; {
-		step, cancel := context.WithDeadline(ctx, began.Add(t.due()))
-		change, failure := changes.next(step)
-		timeUp := step.Err() != nil
-		cancel()
-		switch {
-		case ctx.Err() != nil:
-			w.parting = t.lastMissed(time.Since(began))
-			return false
-		case failure == nil:
-			if change.Key == w.lease && change.Exists() || change.Key == w.line && !t.follow(ticketsBefore(change.Data, w.ticket)) {
-				return false
-			}
-		case timeUp && t.markedAt == 0:
-			t.markedAt = time.Since(began)
-			_, _ = w.client.Eval(ctx, lines.Mark, w.line, []string{w.ticket})
-		default:
-			return true
-		}
-	}
-	return true
-}
-
-// leave may fail, and the next winner then removes the ticket.
-func (w *waiter) leave() {
-	c := w.client
-	if w.joinID != "" {
-		_, _ = c.Resolve(c.life, w.line, w.joinID) // so that the ticket cannot come after this
-	}
-	_, _ = c.Eval(c.life, lines.Leave, w.line, []string{w.ticket, w.parting})
-}
-
-// disown stops a grant that is in doubt, or releases it. It goes on through an outage for as long as that could last.
-func (c *Client) disown(key, id string, ttl time.Duration) {
-	for began := time.Now(); ; {
-		g, err := do(c.life, c, newCall(resolve, key).with([]Option{WithID(id)}), decodeGrant)
-		if g.Applied {
-			_, err = c.release(c.life, key, g.Version)
-		}
-		if !mayPass(err) || time.Since(began) > ttl || c.pause(c.life, turnTime) != nil {
-			return
-		}
-	}
-}

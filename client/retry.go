@@ -32,7 +32,8 @@ type operation struct {
 	clockSet bool
 	avoid    *node
 	pauses   int
-	// unconfirmed is set once the register is being asked whether that error is its saved reply.
+	// confirming is set once the register is being asked whether unconfirmed is its saved reply.
+	confirming  bool
 	unconfirmed ServerError
 }
 
@@ -160,7 +161,7 @@ func (op *operation) judge(ctx context.Context, n *node) (again bool, cause erro
 		return true, op.failure
 	case op.reply.Kind == resp.Error:
 		refusal := op.refusal()
-		if op.unconfirmed != "" && isClosed(refusal) {
+		if op.confirming && isClosed(refusal) {
 			refusal = op.unconfirmed // No attempt has run or will, so that is the outcome.
 		}
 		return op.judgeRefusal(ctx, n, refusal), refusal
@@ -195,17 +196,17 @@ func (op *operation) judgeRefusal(ctx context.Context, n *node, refusal ServerEr
 		return op.doubt && !op.keywise && op.confirm(refusal)
 	default:
 		// A script may fail with any words, and then has changed nothing.
-		op.doubt = op.form != plain && (refusal == "" || refusal != op.unconfirmed)
-		return op.script && refusal != "" && op.confirm(refusal)
+		op.doubt = op.form != plain && (!op.confirming || refusal != op.unconfirmed)
+		return op.script && op.confirm(refusal)
 	}
 }
 
 // confirm turns to asking the register whether an error is the write's outcome, unless it has done so.
 func (op *operation) confirm(refusal ServerError) (again bool) {
-	if op.unconfirmed != "" {
+	if op.confirming {
 		return false
 	}
-	op.unconfirmed, op.form = refusal, resolve
+	op.confirming, op.unconfirmed, op.form = true, refusal, resolve
 	return true
 }
 

@@ -4,6 +4,7 @@
 #   scripts/build-previous-release.sh /tmp/regrid-previous [1|3|4|5]     (default: 5)
 #   regrid chaos --previous-binary /tmp/regrid-previous
 #
+# A third argument names a program's folder, which is then built instead, with that release's Go client.
 # It exits with 3 if the history is not there, as in a shallow clone or a release archive.
 set -euo pipefail
 commits=([1]=7b7b6a5 [3]=8df9e75 [4]=80ced39 [5]=ed15fc2)
@@ -18,5 +19,6 @@ fi
 tree=$(mktemp -d)
 trap 'rm -rf "$tree"' EXIT
 git archive "$previous" go.mod go.sum client cmd internal | tar -x -C "$tree"
+[ $# -lt 3 ] || cp -r "$3" "$tree/cmd/"
 # Without its path in it, the build is cached from one run to the next.
-go build -C "$tree" -trimpath -o "$out" ./cmd/regrid
+go build -C "$tree" -trimpath -o "$out" "./cmd/$(basename "${3:-regrid}")"

@@ -1,13 +1,22 @@
 // Package lines defines the line in which those stand who wait for a lease: a register beside it,
-// which lists their tickets. The line only decides who asks first. The lease alone decides who
-// holds it, so a line that is lost or wrong costs order and nothing else.
+// which lists their tickets. The lease alone decides who holds it, so a line that is lost or wrong
+// costs order and nothing else.
 //
-// The packages in clients/ have the same names and scripts, and nodes know a line by them.
+// Nodes keep the line; see package turns. Clients of release 5 do so themselves, with the scripts here, and both share it.
 package lines
 
 import (
 	"bytes"
 	"strings"
+	"time"
+)
+
+// The form of a line, which the scripts have too.
+const (
+	TicketSize = 8
+	MaxWaiters = 4096
+	// Lifetime counts from its last change.
+	Lifetime = 24 * time.Hour
 )
 
 const (

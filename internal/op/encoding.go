@@ -126,6 +126,14 @@ func Command(encoded []byte) []byte {
 	return encoded
 }
 
+// CodeOf returns that of an encoded operation, or zero.
+func CodeOf(encoded []byte) Code {
+	if b := Command(encoded); len(b) > 0 {
+		return Code(b[0])
+	}
+	return 0
+}
+
 // SetConfined changes that flag of an encoded operation, if it can have scripts.
 func SetConfined(encoded []byte, confined bool) {
 	b := Command(encoded)
@@ -226,7 +234,7 @@ func (o *Op) valid() bool {
 		if o.Number < 0 {
 			return false
 		}
-	case Acquire, Renew:
+	case Acquire, Renew, Queue:
 		if o.Millis <= 0 {
 			return false
 		}

@@ -55,13 +55,18 @@ const (
 	FindBit         // Min, Max if HasMax, InBits, BitOn
 	Collect         // Type, Number (which of its commands), Items (the arguments after the key)
 	Joint           // Number (a joint.Command), Places (its keys), Items (its other arguments)
+	Queue           // as Acquire, and Match (a ticket), Places (the lease and its line)
+	Unqueue         // Match, Places
 	codeEnd
 )
+
+// InLine reports whether the operation is that of a lease's waiter. Those are sent from release.V6 on.
+func (c Code) InLine() bool { return c == Queue || c == Unqueue }
 
 // Shape says which facts the reply holds.
 type Shape uint8
 
-// GetRange, Resolve, Multi, Eval, Collect and those on bits have one reply each,
+// GetRange, Resolve, Multi, Eval, Collect and those on bits and lines have one reply each,
 // and ignore the shape.
 const (
 	Verdict       Shape = iota // [applied, version]

@@ -46,7 +46,7 @@ cases_on() { "$work/suite" -server "$work/$1" -test.run "^TestCases/.*/$2" -test
 # A package learns its commands from the nodes, which during an upgrade are of the previous release.
 cases() {
 	cases_on regrid . "$@"
-	[ ! -x "$work/previous" ] || cases_on previous '^(lost-reply|reads-in-place|given-id-script|lost-guard|line-keeps-order)$' "$@"
+	[ ! -x "$work/previous" ] || cases_on previous '^(lost-reply|reads-in-place|given-id-script|lost-guard|no-line|lease-renews)$' "$@"
 }
 
 test_tools() { PATH=$tools/bin:$PATH with_clusters ./tools.sh; }

@@ -221,7 +221,7 @@ func TestCollectionsAndSeveralKeysAreRefusedUntilTheUpgradeIsFinished(t *testing
 	for _, node := range grid.Nodes {
 		restartOn(t, grid, node, binary)
 		for key := range 20 { // of owners of either release
-			for _, command := range []string{"HSET # a 1", "MSET # 1 {#} 1", "EVAL return 2 # {#}", "REG.DEL # IFLEASE {#} 1"} {
+			for _, command := range []string{"HSET # a 1", "MSET # 1 {#} 1", "EVAL return 2 # {#}", "REG.DEL # IFLEASE {#} 1", "LEASE.ACQUIRE # me 1 TICKET newcomer"} {
 				if got := say(t, plain, node.Addr, strings.ReplaceAll(command, "#", strconv.Itoa(key))); !strings.Contains(got, "regrid upgrade finish") {
 					t.Errorf("%s through %s: %s", command, node.Name, got)
 				}

@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,8 +12,10 @@ import (
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/lines"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 func TestUsersWithFewRightsStandInLine(t *testing.T) {
@@ -25,32 +30,90 @@ func TestUsersWithFewRightsStandInLine(t *testing.T) {
 		return c
 	}
 	for _, user := range []string{"prefixed", "unscripted"} {
-		const waiters = 4
-		ctx, c, key := t.Context(), login(user), "van:"+user
-		first, err := c.Acquire(ctx, key, "first", time.Minute)
-		must(t, err)
-		var group errgroup.Group
-		served := make(chan int, waiters)
-		for i := range waiters {
-			group.Go(func() error {
-				lease, err := c.Acquire(ctx, key, "waiter", time.Minute)
-				if served <- i; err != nil {
-					return err
-				}
-				return lease.Release(ctx)
-			})
-			awaitLine(t, c, key, i+1)
-		}
-		if _, err := login("other").Eval(ctx, lines.Join, lines.Of(key), []string{".intrude"}); !errors.Is(err, client.ErrDenied) {
-			t.Errorf("another user joins the line: %v", err)
-		}
-		must(t, first.Release(ctx))
-		must(t, group.Wait())
-		for i := range waiters {
-			same(t, <-served, i)
-		}
+		key := "van:" + user
+		servedInOrder(t, login(user), key, func() {
+			if _, err := login("other").Eval(t.Context(), lines.Join, lines.Of(key), []string{".intrude"}); !errors.Is(err, client.ErrDenied) {
+				t.Errorf("another user joins the line: %v", err)
+			}
+			if _, err := login("other").Acquire(t.Context(), key, "intruder", time.Minute); !errors.Is(err, client.ErrDenied) {
+				t.Errorf("another user waits: %v", err)
+			}
+		})
 	}
+	_, err := login("unscripted").Eval(t.Context(), lines.Join, lines.Of("van:1"), []string{".earlier"}) // as clients of release 5 do
+	must(t, err)
 	if _, err := login("unscripted").Eval(t.Context(), "return 1", lines.Of("van:1"), nil); !errors.Is(err, client.ErrDenied) {
 		t.Errorf("a script of its own: %v", err)
 	}
+}
+
+// servedInOrder does something while four wait for a lease.
+func servedInOrder(t *testing.T, c *client.Client, key string, meanwhile func()) {
+	const waiters = 4
+	ctx := t.Context()
+	first, err := c.Acquire(ctx, key, "first", time.Hour)
+	must(t, err)
+	var group errgroup.Group
+	served := make(chan int, waiters)
+	for i := range waiters {
+		group.Go(func() error {
+			lease, err := c.Acquire(ctx, key, "waiter", time.Minute)
+			if served <- i; err != nil {
+				return err
+			}
+			return lease.Release(ctx)
+		})
+		awaitLine(t, c, key, i+1)
+	}
+	meanwhile()
+	must(t, first.Release(ctx))
+	must(t, group.Wait())
+	for i := range waiters {
+		same(t, <-served, i)
+	}
+}
+
+func TestALineOutlastsItsOwner(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	c := dialClient(t, grid)
+	for _, node := range grid.Nodes {
+		servedInOrder(t, c, "van", node.Kill)
+		start(t, node)
+		heal(t, grid)
+	}
+}
+
+func TestReleasedClientsShareALeaseThroughAnUpgrade(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}).With(binary)
+	c := dialClient(t, grid)
+	programs := map[string]string{"old": previous.Program(t, release.V5, "test/e2e/waiters"), "new": filepath.Join(t.TempDir(), "waiters")}
+	must(t, exec.Command("go", "build", "-o", programs["new"], "./waiters").Run())
+	for kind, program := range programs {
+		waiters := exec.CommandContext(t.Context(), program, grid.Nodes[0].Addr, kind+"1", kind+"2")
+		must(t, waiters.Start())
+		t.Cleanup(func() { _ = waiters.Wait() })
+	}
+	allAreServed := func() {
+		for _, name := range []string{"old1", "old2", "new1", "new2"} {
+			before, err := c.Number(t.Context(), name)
+			must(t, err)
+			eventually(t, fmt.Sprint(name, " is served after ", before, " grants"), func() bool {
+				grants, _ := c.Number(t.Context(), name)
+				return grants >= before+5
+			})
+		}
+	}
+	for _, node := range grid.Nodes {
+		allAreServed()
+		restartOn(t, grid, node, binary)
+	}
+	allAreServed()
+	heal(t, grid)
+	_, err := grid.Run(t.Context(), "upgrade", "finish")
+	must(t, err)
+	awaitLine(t, c, "van", 3) // so both kinds stand in it
+	allAreServed()
+	same(t, got(c.Number(t.Context(), "overlaps")), int64(0))
 }

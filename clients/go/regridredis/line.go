@@ -1,76 +1,45 @@
 package regridredis
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 )
 
-// Those who wait for a lease stand in a line, which all clients share: see clients/SPEC.md.
-// It only decides who asks first, so a line that is wrong costs order and nothing else.
-
 const (
-	joinLine = `local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
-redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)`
-	returnToLine = `local line = redis.call('GET', KEYS[1]) or ''
-if #line >= 4096 * #ARGV[1] or line:find(ARGV[1]:sub(2), 1, true) then return end
-local at = line:find('[.!]') or #line + 1
-redis.call('SET', KEYS[1], line:sub(1, at - 1) .. ARGV[1] .. line:sub(at), 'EX', 86400)`
-	markTicket = `local line = redis.call('GET', KEYS[1]) or ''
-local at = line:find(ARGV[1]:sub(2), 1, true)
-if at then redis.call('SET', KEYS[1], line:sub(1, at - 2) .. '!' .. line:sub(at), 'KEEPTTL') end`
-	leaveLine = `local line = redis.call('GET', KEYS[1]) or ''
-local from, to = line:find(ARGV[1]:sub(2), 1, true)
-if not from then return end
-local before, behind = line:sub(1, from - 2), line:sub(to + 1)
-if ARGV[2] == 'won' then
-  before, behind = '', behind:gsub('!', '.')
-elseif ARGV[2] ~= '' then
-  local _, missed = before:find(ARGV[2], 9, true)
-  before = (before:sub(1, 8) .. before:sub((missed or 8) + 1)):gsub('[#$%%&*+]', '.')
-end
-line = before .. behind
-if line == '' then redis.call('DEL', KEYS[1]) else redis.call('SET', KEYS[1], line, 'KEEPTTL') end`
-
 	// maxLateGrants bounds those that a waiter gives back, and so the time for which it keeps the lease from others.
 	maxLateGrants = 3
 	// A waiter that fails keeps its caller for up to tidyPatience while it cleans up. It goes
 	// on through an outage for the lease's time, or for leastTidying.
 	tidyPatience, leastTidying = time.Second, 30 * time.Second
+	tidyPause                  = 100 * time.Millisecond
 )
 
 // errNoGrant stands for an UNKNOWN, by whose id the caller could get the token of a lease that is being released.
 var errNoGrant = errors.New("regridredis: no node confirmed the lease")
 
-// waiter is one call's wait for a lease.
+// waiter is one call's wait for a lease. The lease's owner keeps the line, and says when to ask again.
 type waiter struct {
 	Registers
-	key, holder, line string
-	ttl               time.Duration
+	key, holder string
+	ttl         time.Duration
 	// written is closed once its last write has ended. Until then the rest belongs to that.
 	written chan struct{}
 
-	// What it has started: a ticket, a grant, and the ids of a join and of a grant in doubt.
-	ticket          string
-	lease           *Lease
-	joinID, grantID string
-	// placed says that the ticket has been in the line.
-	placed bool
-	// parting is the last argument of leaveLine.
-	parting string
+	// What it has: a ticket, a grant, or the id of a request in doubt.
+	ticket string
+	lease  *Lease
+	askID  string
+	// It asks again after that pause, once the lease's version is another or 0.
+	pause   time.Duration
+	version int64
 }
 
 func (r Registers) takeInTurn(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
-	w := &waiter{Registers: r, key: key, holder: holder, ttl: ttl, line: "regrid-line:{" + key + "}", written: make(chan struct{})}
-	if strings.ContainsAny(key, "{}") {
-		w.line = "regrid-line=" + key
-	}
+	w := &waiter{Registers: r, key: key, holder: holder, ttl: ttl, written: make(chan struct{})}
 	close(w.written)
 	err := w.take(ctx)
 	if err == nil {
@@ -129,129 +98,65 @@ func (w *waiter) take(ctx context.Context) error {
 }
 
 func (w *waiter) awaitGrant(ctx context.Context) error {
-	if line, _ := w.Get(ctx, w.line); line.Version == 0 {
+	for {
 		if err := w.shield(ctx, w.ask); err != nil || w.lease != nil {
 			return err
 		}
-	}
-	if err := w.shield(ctx, w.join); err != nil {
-		return err
-	}
-	for w.lease == nil {
-		if err := w.awaitVacancy(ctx); err != nil {
-			return err
+		select {
+		case <-time.After(w.pause):
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		if !w.awaitTurn(ctx) {
+		if w.version == 0 { // It is free, but left to another.
 			continue
 		}
-		if err := w.shield(ctx, w.ask); err != nil {
+		if _, err := w.Wait(ctx, w.key, w.version); err != nil {
 			return err
 		}
 	}
-	return w.shield(ctx, func(ctx context.Context) error {
-		_ = w.leave(ctx) // or the next winner removes the ticket
-		return nil
-	})
 }
 
-func (w *waiter) ask(ctx context.Context) (err error) {
-	w.lease, err = w.Acquire(ctx, w.key, w.holder, w.ttl)
-	if w.grantID, _ = UnknownID(err); w.lease != nil {
-		w.parting = "won"
+// ask does without a place where there is none to be had, as before "regrid upgrade finish".
+func (w *waiter) ask(ctx context.Context) error {
+	err := w.request(ctx, "TICKET", w.ticket)
+	if err == nil || !hasCode(err.Error(), "ERR", "WRONGTYPE", "OOM") {
+		return err
+	}
+	line := w.oldLineOf(w.key)
+	others := line.giveWay(ctx)
+	if err = w.request(ctx); err == nil && (others || w.lease == nil) {
+		line.moveTicket(ctx, w.lease != nil)
 	}
 	return err
 }
 
-func (w *waiter) join(ctx context.Context) error {
-	w.ticket, w.parting, w.placed = unmarked+rand.Text()[:ticketSize-1], "", false
-	w.enter(ctx)
-	return nil
+func (w *waiter) request(ctx context.Context, options ...any) error {
+	asked := thisMoment()
+	reply, err := w.do(ctx, append([]any{"LEASE.ACQUIRE", w.key, w.holder, millis(w.ttl)}, options...))
+	w.askID, _ = UnknownID(err)
+	w.note(reply, asked)
+	return err
 }
 
-// enter joins the line, or comes back to it. It never fails: without a place, the waiter asks whenever it can.
-func (w *waiter) enter(ctx context.Context) {
-	script := joinLine
-	if w.placed {
-		script, w.ticket = returnToLine, comeBack(w.ticket)
+// note takes in the reply to a request, if there is one.
+func (w *waiter) note(reply []any, asked moment) {
+	if len(reply) == 5 {
+		pause, _ := reply[4].(int64)
+		w.ticket, _ = reply[3].(string)
+		w.pause = time.Duration(pause) * time.Millisecond
 	}
-	err := w.Client.Eval(ctx, script, []string{w.line}, w.ticket).Err()
-	w.joinID, _ = UnknownID(err)
-	w.placed = w.placed || errors.Is(err, redis.Nil)
-}
-
-func (w *waiter) awaitVacancy(ctx context.Context) error {
-	var seen int64
-	var stopped error
-	_, err := w.await(ctx, w.key, func(version int64) bool {
-		if version != 0 && version != seen {
-			seen, stopped = version, w.shield(ctx, w.keepPlace)
-		}
-		return version == 0 || stopped != nil
-	})
-	return cmp.Or(stopped, err)
-}
-
-// keepPlace enters the line again if a winner has removed the ticket, or it never got there. It never fails.
-func (w *waiter) keepPlace(ctx context.Context) error {
-	if w.settleJoin(ctx) == nil {
-		if line, err := w.Get(ctx, w.line); strings.Contains(line.Value, w.ticket[1:]) {
-			w.placed = true
-		} else if err == nil {
-			w.enter(ctx)
-		}
+	if len(reply) < 2 {
+		return
 	}
-	return nil
-}
-
-// settleJoin sees to it that the ticket cannot come later.
-func (w *waiter) settleJoin(ctx context.Context) error {
-	if w.joinID != "" {
-		if _, _, err := w.Resolve(ctx, w.line, w.joinID); mayPass(err) {
-			return err
-		}
-		w.joinID = ""
-	}
-	return nil
-}
-
-// awaitTurn reports whether to ask for the lease. It is false if somebody has had it meanwhile.
-func (w *waiter) awaitTurn(ctx context.Context) bool {
-	began := time.Now()
-	line, _ := w.Get(ctx, w.line) // as if it were empty
-	t := turn{before: ticketsBefore(line.Value, w.ticket)}
-	if t.before == "" {
-		return true
-	}
-	changes := listen(w.Client, w.line)
-	defer changes.stop()
-	for {
-		changes.await(ctx, t.due()-time.Since(began))
-		timeUp := time.Since(began) >= t.due()
-		lease, _ := w.Get(ctx, w.key)
-		line, _ = w.Get(ctx, w.line)
-		switch {
-		case ctx.Err() != nil:
-			w.parting = t.lastMissed(time.Since(began))
-			return false
-		case lease.Version != 0 || !t.follow(ticketsBefore(line.Value, w.ticket)):
-			return false
-		case !timeUp || time.Since(began) < t.due():
-		case t.markedAt == 0:
-			t.markedAt = time.Since(began)
-			w.Client.Eval(ctx, markTicket, []string{w.line}, w.ticket)
-		default:
-			return true
-		}
+	if w.version, _ = reply[1].(int64); reply[0] == int64(1) {
+		w.lease = &Lease{Token: w.version, registers: w.Registers, key: w.key, asked: asked, ttl: w.ttl}
 	}
 }
 
 func (w *waiter) tidy(ctx context.Context) {
 	<-w.written
-	until := time.Now().Add(max(w.ttl, leastTidying))
-	for _, step := range []func(context.Context) error{w.giveBack, w.leave} {
-		for mayPass(step(ctx)) && time.Now().Before(until) {
-			time.Sleep(turnTime)
-		}
+	for until := time.Now().Add(max(w.ttl, leastTidying)); mayPass(w.giveBack(ctx)) && time.Now().Before(until); {
+		time.Sleep(tidyPause)
 	}
 }
 
@@ -263,37 +168,24 @@ func mayPass(err error) bool {
 	return err != nil && !errors.Is(err, redis.ErrClosed)
 }
 
-// giveBack stops a grant that is in doubt, or releases it.
-func (w *waiter) giveBack(ctx context.Context) error {
-	if w.grantID != "" {
-		reply, _, err := w.Resolve(ctx, w.key, w.grantID)
-		if err != nil {
+// giveBack settles any request in doubt, and releases the grant or the ticket.
+func (w *waiter) giveBack(ctx context.Context) (err error) {
+	if w.askID != "" {
+		reply, _, err := w.Resolve(ctx, w.key, w.askID)
+		if mayPass(err) {
 			return err
 		}
-		if grant, _ := reply.([]any); len(grant) > 1 && grant[0] == int64(1) {
-			w.lease = &Lease{registers: w.Registers, key: w.key}
-			w.lease.Token, _ = grant[1].(int64)
-		}
-		w.grantID = ""
+		answer, _ := reply.([]any)
+		w.note(answer, thisMoment())
+		w.askID = ""
 	}
 	if w.lease != nil {
-		if _, err := w.lease.Release(ctx); err != nil {
-			return err
-		}
-		w.lease = nil
+		_, err = w.lease.Release(ctx)
+	} else if w.ticket != "" {
+		_, err = w.write(ctx, "LEASE.RELEASE", w.key, "TICKET", w.ticket)
 	}
-	return nil
-}
-
-func (w *waiter) leave(ctx context.Context) error {
-	if err := w.settleJoin(ctx); err != nil {
-		return err
+	if err == nil {
+		w.lease, w.ticket = nil, ""
 	}
-	if w.ticket != "" {
-		if err := w.Client.Eval(ctx, leaveLine, []string{w.line}, w.ticket, w.parting).Err(); mayPass(err) {
-			return err
-		}
-		w.ticket = ""
-	}
-	return nil
+	return err
 }

@@ -10,7 +10,7 @@ const GLANCE_MS = 250;
 const uptime = process.platform === "linux" ? () => os.uptime() * 1000 : Date.now;
 
 /** Starts a countdown, and gives what reads it. The cluster's clocks go on through a suspend, and performance.now does not. @param {number} ttl */
-function countdown(ttl) {
+export function countdown(ttl) {
   const [monotonic, up] = [performance.now(), uptime()];
   return () => ttl - Math.max(performance.now() - monotonic, uptime() - up);
 }

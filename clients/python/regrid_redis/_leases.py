@@ -27,7 +27,7 @@ def _uptime() -> float:
     return time.time()
 
 
-def _countdown(ttl: float) -> Callable[[], float]:
+def countdown(ttl: float) -> Callable[[], float]:
     """Start one, and return what reads it. The cluster's clocks go on through a suspend, and time.monotonic does not."""
     monotonic, up = time.monotonic(), _uptime()
     return lambda: ttl - max(time.monotonic() - monotonic, _uptime() - up)
@@ -59,7 +59,7 @@ class Hold:
         return 0 if self._ended else max(self._left(), 0)
 
     async def renew(self, ttl: float) -> bool:
-        left = _countdown(ttl)
+        left = countdown(ttl)
         applied: bool = (await self._send("LEASE.RENEW", self.key, self.token, millis(ttl)))[0] == 1
         self._left, self._ended = max(self._left, left, key=lambda read: read()), self._ended or not applied
         return applied
@@ -93,6 +93,6 @@ class Hold:
 
 
 async def try_acquire(send: Send, key: Text, holder: Text, ttl: float) -> Hold | None:
-    left = _countdown(ttl)
+    left = countdown(ttl)
     applied, token, _ = await send("LEASE.ACQUIRE", key, holder, millis(ttl))
     return Hold(send, key, token, left) if applied == 1 else None

@@ -8,7 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 )
 
-// This file parses regrid's own commands: REG.* and LEASE.*.
+// This file parses regrid's own commands: REG.*.
 
 func parseRegSet(o op.Op, args [][]byte) (_ op.Op, err error) {
 	var expiry expiryOption
@@ -100,24 +100,6 @@ func parseWait(o op.Op, args [][]byte) (_ op.Op, err error) {
 
 func parseResolve(o op.Op, args [][]byte) (_ op.Op, err error) {
 	o.ID, err = op.ParseID(args[0])
-	return o, err
-}
-
-func parseAcquire(o op.Op, args [][]byte) (op.Op, error) {
-	o.Value = args[0]
-	err := inMillis.setPositive(&o, args[1])
-	return o, err
-}
-
-func parseRenew(o op.Op, args [][]byte) (op.Op, error) {
-	if err := inMillis.setPositive(&o, args[1]); err != nil {
-		return o, err
-	}
-	return parseRelease(o, args)
-}
-
-func parseRelease(o op.Op, args [][]byte) (_ op.Op, err error) {
-	o.Token, err = parseVersion(args[0])
 	return o, err
 }
 

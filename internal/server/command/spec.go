@@ -193,6 +193,10 @@ func (s *Spec) parsePlain(p *Parsed, id op.ID, args [][]byte, buf []byte) error 
 		if err := placeLease(&o, p); err != nil {
 			return err
 		}
+	} else if o.Code.InLine() {
+		if err := placeLine(&o, p); err != nil {
+			return err
+		}
 	}
 	p.Op = o.Append(buf)
 	p.Joinable = p.HasID && !p.Several && len(p.Op)-len(buf) <= maxJoinable && (o.Code == op.Add || o.Code == op.Set && o.Shape != op.OldValue)

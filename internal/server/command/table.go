@@ -18,9 +18,9 @@ var plainSpecs = []*Spec{
 	write("reg.del", -2, op.Op{Code: op.Delete}, parseConditions).tied(op.IfLease),
 	readWith("reg.wait", 4, op.Wait, parseWait),
 	write("reg.resolve", 3, op.Op{Code: op.Resolve}, parseResolve),
-	write("lease.acquire", 4, op.Op{Code: op.Acquire, Shape: op.VerdictValue}, parseAcquire),
+	write("lease.acquire", -4, op.Op{Code: op.Acquire, Shape: op.VerdictValue}, parseAcquire),
 	write("lease.renew", 4, op.Op{Code: op.Renew}, parseRenew),
-	write("lease.release", 3, op.Op{Code: op.Release}, parseRelease),
+	write("lease.release", -3, op.Op{Code: op.Release}, parseRelease),
 	{Name: "once", Arity: -4, Write: true, FirstKey: 3, LastKey: 3, KeyStep: 1, form: formOnce},
 
 	readWith("reg.dump", -2, op.Get, parseDump),

@@ -13,6 +13,7 @@ import (
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/server/table/moment"
+	"github.com/regrid/regrid/internal/server/turns"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -51,7 +52,7 @@ func newOwner(tb testing.TB) *owner {
 	t := &table.Table{BucketRecords: 32}
 	o := &owner{
 		tb: tb, table: t, key: []byte("uk"), slot: new(t.NewSlot()), follower: newSlot(),
-		env: Env{Wall: startWall, Window: window, Lanes: new(Lanes), Random: rand.New(rand.NewPCG(1, 1))}, ballot: table.Ballot{Epoch: 1},
+		env: Env{Wall: startWall, Window: window, Lanes: new(Lanes), Turns: new(turns.Keeper), Random: rand.New(rand.NewPCG(1, 1))}, ballot: table.Ballot{Epoch: 1},
 	}
 	o.setClock()
 	return o
@@ -79,7 +80,7 @@ func inBothFormats(t *testing.T, test func(t *testing.T, newOwner func(testing.T
 func (o *owner) startOver() {
 	o.slot.Clear()
 	o.follower.Clear()
-	o.env, o.mono, o.served = Env{Wall: startWall, Window: window, Lanes: new(Lanes)}, 0, 0
+	o.env, o.mono, o.served = Env{Wall: startWall, Window: window, Lanes: new(Lanes), Turns: new(turns.Keeper)}, 0, 0
 	o.dates = moment.Book{}
 	o.setClock()
 }

@@ -17,6 +17,7 @@ func (r *Register) acquire(o *op.Op) (bool, op.Fault) {
 	r.touch()
 	r.setValue(o.Value)
 	r.grant(r.version, o.Millis)
+	r.env.Turns.Granted(r.key, r.env.Now)
 	return true, 0
 }
 

@@ -19,7 +19,7 @@ func (r *Register) passesPrefixLimit(o *op.Op, before *content, c claim, receipt
 		return false
 	}
 	freed += r.group.freedByOthers()
-	windsDown := o.Code == op.Delete || o.Code == op.Release || o.Code == op.Renew || o.Code == op.Joint && joint.Command(o.Number) == joint.Del
+	windsDown := o.Code == op.Delete || o.Code == op.Release || o.Code == op.Renew || o.Code.InLine() || o.Code == op.Joint && joint.Command(o.Number) == joint.Del
 	exempt := freed > 0 || c == lentClaim && r.recorded || windsDown && (r.changed || r.env.Fullness == ceiling.Full)
 	return exempt && receipt <= smallReceipt+freed && r.withinShare(receipt)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/regrid/regrid/internal/server/script"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/server/table/moment"
+	"github.com/regrid/regrid/internal/server/turns"
 )
 
 // Never is the time until something that will not happen.
@@ -54,6 +55,8 @@ type Env struct {
 	Outage table.Ballot
 	// Lanes is what the owner has seen of acknowledgements. Its registers share one.
 	Lanes *Lanes
+	// Turns times those of leases' waiters. They share that too.
+	Turns *turns.Keeper
 	// Random draws the members of collections.
 	Random *rand.Rand
 	// ReceiptShare, unless zero, bounds the bytes of one register's receipts. See Share.

@@ -35,6 +35,8 @@ func (r *Register) run(o *op.Op, reply []byte) []byte {
 		return r.runScript(o, reply)
 	case op.Joint:
 		return r.runJoint(o, reply)
+	case op.Queue, op.Unqueue:
+		return r.runInLine(o, reply)
 	case op.Resolve:
 		return append(reply, closedReply...)
 	case op.Wait:

@@ -26,9 +26,7 @@ func leaseRenews(s *scene) {
 
 // holdsAfter has the first write with each word run at once, while its reply is withheld for so long.
 // The lease must be held when its block begins.
-func (s *scene) holdsAfter(delays map[string]time.Duration) {
-	_, err := s.direct.Set(s.Context(), "regrid-line:{"+s.key+"}", []byte("ticket--"))
-	must(s.T, err)
+func (s *scene) holdsAfter(delays map[string]time.Duration, toTickets proxy.Action) {
 	s.open(request{Timeout: enough.Milliseconds()})
 	withheldUntil := map[string]time.Time{}
 	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
@@ -42,6 +40,9 @@ func (s *scene) holdsAfter(delays map[string]time.Duration) {
 		if slices.ContainsFunc(command, func(id string) bool { return time.Now().Before(withheldUntil[id]) }) {
 			return proxy.Refuse("TRYAGAIN busy")
 		}
+		if slices.Contains(command, "TICKET") {
+			return toTickets
+		}
 		return pass
 	})
 	answers := s.start(request{Op: "lease", TTL: leaseTime.Milliseconds()})
@@ -52,7 +53,7 @@ func (s *scene) holdsAfter(delays map[string]time.Duration) {
 }
 
 func leaseComesLate(s *scene) {
-	s.holdsAfter(map[string]time.Duration{"LEASE.ACQUIRE": leaseTime / 3, "LEASE.RENEW": leaseTime * 4 / 3})
+	s.holdsAfter(map[string]time.Duration{"LEASE.ACQUIRE": leaseTime / 3, "LEASE.RENEW": leaseTime * 4 / 3}, pass)
 }
 
 func leaseTooShort(s *scene) {
@@ -66,7 +67,11 @@ func leaseTooShort(s *scene) {
 	s.want(s.next(s.start(request{Op: "lease", TTL: client.MinLease.Milliseconds()})), "refused")
 }
 
-func lineIsSlow(s *scene) { s.holdsAfter(map[string]time.Duration{"won": leaseTime * 4 / 3}) }
+func lineIsSlow(s *scene) {
+	_, err := s.direct.Set(s.Context(), lineOf(s.key), []byte(ticket))
+	must(s.T, err)
+	s.holdsAfter(map[string]time.Duration{"REG.DEL": leaseTime * 4 / 3}, noTickets)
+}
 
 func leaseLost(s *scene) {
 	s.open(request{})
@@ -81,6 +86,11 @@ func leaseLost(s *scene) {
 // disownsAfter has the reply to a grant lost, and the key out of reach until the outage is over. The lease, which
 // would last an hour, must then be released: by a block that ran after all, or by the waiter that failed.
 func (s *scene) disownsAfter(r request, outage func(answers <-chan []result)) {
+	s.losesTheAnswer(r, outage)
+	s.eventually("the lease is released", func() bool { return s.read(s.key) == "" })
+}
+
+func (s *scene) losesTheAnswer(r request, outage func(answers <-chan []result)) {
 	asked := false
 	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
 		switch {
@@ -95,7 +105,6 @@ func (s *scene) disownsAfter(r request, outage func(answers <-chan []result)) {
 	r.Op, r.TTL, r.Hold = "lease", time.Hour.Milliseconds(), 1
 	outage(s.start(r))
 	s.play(nil)
-	s.eventually("the lease is released", func() bool { return s.read(s.key) == "" })
 }
 
 func grantUnderWay(s *scene) {

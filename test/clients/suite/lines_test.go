@@ -1,11 +1,8 @@
 package suite
 
 import (
-	"os"
-	"regexp"
 	"slices"
 	"strings"
-	"testing"
 	"time"
 
 	"github.com/regrid/regrid/client"
@@ -50,21 +47,10 @@ func (s *scene) join(r request) <-chan []result {
 	return answers
 }
 
-// countMarks counts the scripts with which a waiter marks its ticket, before it passes others.
-func (s *scene) countMarks() (count func() int) {
-	marks := 0
-	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
-		if slices.ContainsFunc(command, func(word string) bool { return strings.Contains(word, ".. '!' ..") }) {
-			marks++
-		}
-		return pass
-	})
-	return func() int { return locked(s, func() int { return marks }) }
-}
-
-// passes has those tickets stand before the client, and never take their turn.
-func (s *scene) passes(before string, turns time.Duration) {
-	first := s.lineUp(before)
+// In leaseWaitsInLine seven stand before the client, and never take their turn.
+func leaseWaitsInLine(s *scene) {
+	const turns = 3
+	first := s.lineUp(strings.Repeat(ticket, 7))
 	answers := s.join(request{})
 	_, err := s.direct.Exec(s.Context(), "APPEND", lineOf(s.key), "!behind-")
 	must(s.T, err)
@@ -79,20 +65,6 @@ func (s *scene) passes(before string, turns time.Duration) {
 	s.do(request{Op: "leave"})
 	s.want(s.next(answers), "ok")
 }
-
-func leaseWaitsInLine(s *scene) { s.passes(strings.Repeat(ticket, 7), 3) }
-
-// In lineHasMarks four of the seven have marked their tickets, and are left more time.
-func lineHasMarks(s *scene) {
-	marks := s.countMarks()
-	s.passes(strings.Repeat(ticket, 3)+strings.Repeat("!present", 4), 3+3)
-	if marks() == 0 {
-		s.Error("it passed others without marking its ticket")
-	}
-}
-
-// In lineHasAReturner the first has been passed four times.
-func lineHasAReturner(s *scene) { s.passes("&far-off", 1+16) }
 
 // In passedWaiterReturns a rival wins twice, and removes the client's ticket each time.
 func passedWaiterReturns(s *scene) {
@@ -113,55 +85,87 @@ func passedWaiterReturns(s *scene) {
 
 func joinRefused(s *scene) { s.joinsAfter(proxy.Refuse("OOM the memory is full")) }
 
-func joinInDoubt(s *scene) { s.joinsAfter(cutBefore) }
+func joinInDoubt(s *scene) { s.joinsAfter(cutAfter) }
 
-// joinsAfter does that to the first attempt of each join, and ends its repeats. Later the lease changes hands.
+// joinsAfter does that to the client's first request, and to any write of the shared ticket. Later the lease changes hands.
 func (s *scene) joinsAfter(first proxy.Action) {
 	s.lineUp(ticket)
-	tried := map[string]bool{}
+	writes := 0
 	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
-		if !s.isWrite(command) || !slices.Contains(command, lineOf(s.key)) {
+		if !s.isWrite(command) {
 			return pass
 		}
-		if tried[command[1]] {
-			return proxy.Refuse("IDEXPIRED the id is too old")
+		if writes++; writes > 1 && !slices.Contains(command, "REG.SET") {
+			return pass
 		}
-		tried[command[1]] = true
 		return first
 	})
 	answers := s.start(request{Op: "lease", TTL: time.Hour.Milliseconds(), Hold: 1})
-	s.eventually("it tries to join", func() bool { return locked(s, func() bool { return len(tried) > 0 }) })
-	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
-		if s.isWrite(command) && tried[command[1]] {
-			return proxy.Refuse("IDEXPIRED the id is too old")
-		}
-		return pass
+	s.eventually("it asks with its ticket", func() bool {
+		_, err := s.direct.Eval(s.Context(), handOver, s.key, nil)
+		must(s.T, err)
+		return locked(s, func() bool { return writes > 3 })
 	})
-	_, err := s.direct.Eval(s.Context(), handOver, s.key, nil)
-	must(s.T, err)
-	s.eventually("it is last in the line", func() bool {
+	s.eventually("it is last in the line, and there once", func() bool {
 		line := s.read(lineOf(s.key))
 		return len(line) == 2*len(ticket) && strings.HasPrefix(line, ticket+".")
 	})
-	_, err = s.direct.Delete(s.Context(), s.key)
+	_, err := s.direct.Delete(s.Context(), s.key)
 	must(s.T, err)
 	s.want(s.next(answers), "ok")
 }
 
-// In lineKeepsOrder only a waiter that has marked its ticket may pass another, which a busy machine may have held up.
+func joinUnderWay(s *scene) {
+	s.lineUp(ticket)
+	s.losesTheAnswer(request{Wait: time.Second.Milliseconds()}, func(<-chan []result) {
+		s.eventually("it has a ticket", func() bool { return s.read(lineOf(s.key)) != ticket })
+		time.Sleep(3 * time.Second / 2)
+	})
+	s.eventually("it has left the line", func() bool { return s.read(lineOf(s.key)) == ticket })
+}
+
+var noTickets = proxy.Refuse("ERR wrong number of arguments for 'lease.acquire' command")
+
+func noLine(s *scene) {
+	first := s.lineUp(ticket)
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if slices.Contains(command, "TICKET") {
+			return noTickets
+		}
+		return pass
+	})
+	answers := s.join(request{Hold: 1})
+	_, err := s.direct.Exec(s.Context(), "APPEND", lineOf(s.key), ".behind-")
+	must(s.T, err)
+	released := time.Now()
+	must(s.T, first.Release(s.Context()))
+	s.want(s.next(answers), "ok")
+	if waited, line := time.Since(released), s.read(lineOf(s.key)); waited < 40*time.Millisecond || line != ".behind-" {
+		s.Errorf("it left the first %v, and the line %q", waited, line)
+	}
+}
+
+// In lineKeepsOrder a waiter may be passed only if a busy machine has held it up for a turn.
 func lineKeepsOrder(s *scene) {
-	first, marks := s.lineUp(""), s.countMarks()
+	first := s.lineUp("")
 	var waiting []<-chan []result
 	for range 5 {
 		waiting = append(waiting, s.join(request{Hold: 1}))
 	}
+	released, slowest := time.Now(), time.Duration(0)
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if slices.Contains(command, "LEASE.RELEASE") {
+			released, slowest = time.Now(), max(slowest, time.Since(released))
+		}
+		return pass
+	})
 	must(s.T, first.Release(s.Context()))
 	var tokens []int64
 	for _, answers := range waiting {
 		tokens = append(tokens, number(s.next(answers)[0].Value))
 		s.want(s.next(answers), "ok")
 	}
-	if !slices.IsSorted(tokens) && marks() == 0 {
+	if !slices.IsSorted(tokens) && locked(s, func() bool { return slowest < turn }) {
 		s.Errorf("in the order in which they came, their tokens are %v", tokens)
 	}
 	s.eventually("the line is gone", func() bool { return s.read(lineOf(s.key)) == "" })
@@ -199,23 +203,4 @@ func waiterGivesUp(s *scene) {
 	s.lineUp(ticket)
 	s.want(s.next(s.start(request{Op: "lease", TTL: time.Hour.Milliseconds(), Wait: (5 * turn).Milliseconds()})), "refused")
 	s.eventually("it has left the line", func() bool { return s.read(lineOf(s.key)) == ticket })
-}
-
-// The clients are installed apart, so each has its own copy.
-func TestEveryClientHasTheSameScriptsForTheLine(t *testing.T) {
-	script := regexp.MustCompile("(?s)(?:`|\"\"\")(local line = .*?)(?:`|\"\"\")")
-	var first []string
-	for _, path := range []string{"internal/lines/lines.go", "clients/go/regridredis/line.go", "clients/javascript/src/line.js", "clients/python/regrid_redis/_line.py"} {
-		source, err := os.ReadFile("../../../" + path)
-		must(t, err)
-		scripts := script.FindAllStringSubmatch(string(source), -1)
-		if len(scripts) != 4 {
-			t.Fatalf("%s has %d scripts", path, len(scripts))
-		}
-		for i, match := range scripts {
-			if first = append(first, match[1]); match[1] != first[i] {
-				t.Errorf("%s differs in:\n%s", path, match[1])
-			}
-		}
-	}
 }

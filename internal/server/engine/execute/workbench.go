@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/server/table/moment"
+	"github.com/regrid/regrid/internal/server/turns"
 )
 
 const (
@@ -40,6 +41,7 @@ type workbench struct {
 	spare  []*opened
 	pins   pins
 	lanes  register.Lanes
+	turns  turns.Keeper
 	change table.Change
 	// sealing is the leader for which nextID draws, so that no seal has to make a closure.
 	sealing *paxos.Leader
@@ -173,6 +175,7 @@ func (x *Executor) env(l *paxos.Leader) register.Env {
 	env.Now, env.Dates, env.OldExpiries = moment.Moment{Epoch: l.Epoch(), Reading: x.Node.Date.Stored}, l.Slot().Dates(), x.oldExpiries
 	env.Fullness, env.NoRoom = x.fullness(l)
 	env.Tight, env.Random = x.Links.Health.AnyShort(), x.Random
+	env.Turns = &x.bench.turns
 	return env
 }
 

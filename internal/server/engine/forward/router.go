@@ -51,7 +51,7 @@ type Router struct {
 	Done []*Request
 	// Forwards counts the tries that went to other nodes, and Breaks the links that have ended.
 	Forwards, Breaks uint64
-	// MayStand says that all owners know the kind Standing, and PrefixSpace.
+	// MayStand says that all owners know the kind Standing, PrefixSpace and lines.
 	MayStand bool
 
 	routes dense.Map[route]
@@ -123,7 +123,10 @@ func (r *Router) Submit(req *Request, hash table.Hash) {
 	if !r.MayStand && req.Kind == Scan {
 		req.Key = nil
 	} else if !r.MayStand && isPrefix(req.Key) {
-		r.refusePrefix(req)
+		r.refuseAsNew(req, prefix.NotYet)
+		return
+	} else if !r.MayStand && req.Joined == 0 && op.CodeOf(req.Op).InLine() { // An older owner's refusal would say to try again.
+		r.refuseAsNew(req, op.OneKeyYet.Error())
 		return
 	}
 	rt := r.route(req.Slot)
@@ -142,13 +145,13 @@ func (r *Router) Submit(req *Request, hash table.Hash) {
 	}
 }
 
-// refusePrefix is for a node that is not at release.V6. One without a map does not know its cluster's version yet.
-func (r *Router) refusePrefix(req *Request) {
+// refuseAsNew is for a node that is not at release.V6. One without a map does not know its cluster's version yet.
+func (r *Router) refuseAsNew(req *Request, text string) {
 	if len(r.Placement(req.Slot)) == 0 {
 		r.complete(req, Unavailable)
 		return
 	}
-	req.Reply = op.AppendText(req.Reply[:0], op.Error, prefix.NotYet)
+	req.Reply = op.AppendText(req.Reply[:0], op.Error, text)
 	r.complete(req, OK)
 }
 

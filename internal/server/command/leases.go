@@ -1,0 +1,56 @@
+package command
+
+import (
+	"errors"
+
+	"github.com/regrid/regrid/internal/lines"
+	"github.com/regrid/regrid/internal/op"
+)
+
+var (
+	errTicket = errors.New("ERR a ticket is empty, or one that LEASE.ACQUIRE gave")
+	errNoLine = errors.New("ERR this lease can have no line, since its key is empty, over 1,010 bytes long, or has braces but no hash tag")
+)
+
+func parseAcquire(o op.Op, args [][]byte) (op.Op, error) {
+	o.Value = args[0]
+	if err := inMillis.setPositive(&o, args[1]); err != nil || len(args) == 2 {
+		return o, err
+	}
+	o.Code = op.Queue
+	return parseTicket(o, args[2:])
+}
+
+func parseRenew(o op.Op, args [][]byte) (op.Op, error) {
+	if err := inMillis.setPositive(&o, args[1]); err != nil {
+		return o, err
+	}
+	return parseRelease(o, args[:1])
+}
+
+func parseRelease(o op.Op, args [][]byte) (_ op.Op, err error) {
+	if len(args) > 1 {
+		o.Code = op.Unqueue
+		return parseTicket(o, args)
+	}
+	o.Token, err = parseVersion(args[0])
+	return o, err
+}
+
+func parseTicket(o op.Op, args [][]byte) (op.Op, error) {
+	if len(args) != 2 || !Is(args[0], "ticket") {
+		return o, errSyntax
+	}
+	if o.Match = args[1]; len(o.Match) != 0 && len(o.Match) != lines.TicketSize {
+		return o, errTicket
+	}
+	return o, nil
+}
+
+// placeLine gives an operation the line of its lease as a second key. That needs no right of its own.
+func placeLine(o *op.Op, p *Parsed) error {
+	if list([][]byte{p.Key, []byte(lines.Of(string(p.Key)))}, 0, o, p) != nil {
+		return errNoLine
+	}
+	return nil
+}
