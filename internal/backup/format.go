@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"strconv"
 	"unicode/utf8"
 
 	"github.com/regrid/regrid/client"
@@ -74,20 +75,30 @@ type line struct {
 
 // checksum covers what a line means and not its text, which tools may spell in other ways.
 func (l *line) checksum() int64 {
-	sum, key := crc32.NewIEEE(), append([]byte(orZero(l.Key)), l.KeyBase64...)
-	if l.isEnd() {
-		fmt.Fprintf(sum, "%d,%d,%d", orZero(l.Registers), l.HighestVersion, l.LatestID)
-	} else {
-		fmt.Fprintf(sum, "%d,%d,%d,%d,%d,%s%s%s", l.Version, orZero(l.Expires), l.LeaseToken, l.LeaseTTL, len(key), key, orZero(l.Value), l.ValueBase64)
+	text := make([]byte, 0, 128)
+	numbers := func(all ...int64) {
+		for _, n := range all {
+			text = append(strconv.AppendInt(text, n, 10), ',')
+		}
 	}
-	fmt.Fprint(sum, l.Type)
+	if l.isEnd() {
+		numbers(orZero(l.Registers), l.HighestVersion, l.LatestID)
+		text = text[:len(text)-1]
+	} else {
+		numbers(l.Version, orZero(l.Expires), l.LeaseToken, l.LeaseTTL, int64(len(orZero(l.Key))+len(l.KeyBase64)))
+		text = append(append(text, orZero(l.Key)...), l.KeyBase64...)
+		text = append(append(text, orZero(l.Value)...), l.ValueBase64...)
+	}
+	text = append(text, l.Type...)
 	for _, item := range l.items() {
-		fmt.Fprintf(sum, ",%d,%s", len(item), item)
+		text = append(text, ',')
+		numbers(int64(len(item)))
+		text = append(text, item...)
 	}
 	if l.isBound() {
-		fmt.Fprintf(sum, ";%d,%s%s", l.BoundToken, orZero(l.BoundTo), l.BoundToBase64)
+		text = fmt.Appendf(text, ";%d,%s%s", l.BoundToken, orZero(l.BoundTo), l.BoundToBase64)
 	}
-	return int64(sum.Sum32())
+	return int64(crc32.ChecksumIEEE(text))
 }
 
 func (l *line) sealed() *line {
