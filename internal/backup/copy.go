@@ -30,7 +30,7 @@ func Copy(ctx context.Context, c *client.Client, from *source.Redis, options Imp
 		run = cp.copyAll
 	}
 	if err := run(ctx); err != nil {
-		return Copied{}, fmt.Errorf("%w (stopped after %d keys; the same command goes on from there)", err, cp.done.Load())
+		return Copied{}, fmt.Errorf("%w (stopped after %d keys; run the same command again to finish)", err, cp.done.Load())
 	}
 	return Copied{cp.done.Load() - cp.kept.Load(), cp.kept.Load(), cp.leftOut.Load()}, nil
 }
@@ -83,7 +83,7 @@ func (cp *copier) copyAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return cp.from.CheckUnmoved(ctx)
+	return cp.from.CheckUnmoved()
 }
 
 func (cp *copier) copyPage(ctx context.Context, page source.Page) (err error) {

@@ -10,57 +10,89 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/gomodule/redigo/redis"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/backup/source"
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/keyslot"
 )
 
-// serveValkey starts a server. In its flags, SPARE stands for a second port, which is returned.
-func serveValkey(t *testing.T, flags ...string) (_ *redis.Client, spare string) {
+// valkeyServer is a server, and a connection to it.
+type valkeyServer struct {
+	t    *testing.T
+	addr string
+	conn redis.Conn
+	// spare is a second port, and endSlot the first that it does not own in a cluster.
+	spare   string
+	endSlot int
+}
+
+// do gives replies as the Go client does.
+func (v *valkeyServer) do(words ...any) any {
+	v.t.Helper()
+	reply, err := v.conn.Do(words[0].(string), words[1:]...)
+	must(v.t, err)
+	return withStrings(reply)
+}
+
+func withStrings(reply any) any {
+	switch reply := reply.(type) {
+	case []byte:
+		return string(reply)
+	case []any:
+		for i := range reply {
+			reply[i] = withStrings(reply[i])
+		}
+	}
+	return reply
+}
+
+func ownerAmong(nodes []*valkeyServer, key string) *valkeyServer {
+	return nodes[slices.IndexFunc(nodes, func(v *valkeyServer) bool { return int(keyslot.Of([]byte(key))) < v.endSlot })]
+}
+
+// serveValkey starts a server. Among its flags, SPARE stands for that port.
+func serveValkey(t *testing.T, flags ...string) *valkeyServer {
 	first, ports, err := local.ReservePorts(2)
 	must(t, err)
 	t.Cleanup(ports.Release)
-	spare = strconv.Itoa(first + 1)
+	v := &valkeyServer{t: t, addr: fmt.Sprint("127.0.0.1:", first), spare: strconv.Itoa(first + 1), endSlot: keyslot.Count}
 	if i := slices.Index(flags, "SPARE"); i >= 0 {
-		flags[i] = spare
+		flags[i] = v.spare
 	}
 	runValkey(t, append(flags, "--bind", "127.0.0.1", "--port", strconv.Itoa(first))...)
-	addr := net.JoinHostPort("127.0.0.1", strconv.Itoa(first))
-	talkTo(t, "tcp", addr)
-	c := redis.NewClient(&redis.Options{Addr: addr, Protocol: 2, PoolSize: 1, ReadTimeout: patience})
-	t.Cleanup(func() { c.Close() })
-	return c, spare
+	v.conn = redis.NewConn(talkTo(t, "tcp", v.addr).conn, patience, patience)
+	return v
 }
 
 // serveValkeyCluster starts three primaries, and last a replica of the first.
-func serveValkeyCluster(t *testing.T) (_ *redis.ClusterClient, nodes []*redis.Client) {
-	ctx := t.Context()
-	for i, bounds := 0, []int{0, 5000, 11000, 16384}; i < len(bounds); i++ {
-		node, bus := serveValkey(t, "--cluster-enabled", "yes", "--cluster-port", "SPARE")
-		must(t, node.Do(ctx, "CLUSTER", "SET-CONFIG-EPOCH", i+1).Err())
-		if i < 3 {
-			must(t, node.Do(ctx, "CLUSTER", "ADDSLOTSRANGE", bounds[i], bounds[i+1]-1).Err())
+func serveValkeyCluster(t *testing.T) (nodes []*valkeyServer) {
+	firstSlot := 0
+	for i, endSlot := range []int{5000, 11000, keyslot.Count, 0} {
+		node := serveValkey(t, "--cluster-enabled", "yes", "--cluster-port", "SPARE")
+		if node.do("CLUSTER", "SET-CONFIG-EPOCH", i+1); endSlot > 0 {
+			node.do("CLUSTER", "ADDSLOTSRANGE", firstSlot, endSlot-1)
 		}
-		host, port, _ := net.SplitHostPort(node.Options().Addr)
+		host, port, _ := net.SplitHostPort(node.addr)
 		for _, earlier := range nodes {
-			must(t, earlier.Do(ctx, "CLUSTER", "MEET", host, port, bus).Err())
+			earlier.do("CLUSTER", "MEET", host, port, node.spare)
 		}
-		nodes = append(nodes, node)
+		nodes, node.endSlot, firstSlot = append(nodes, node), endSlot, endSlot
 	}
 	for _, node := range nodes {
-		eventually(t, "Valkey's cluster is up", func() bool { return strings.Contains(node.ClusterInfo(ctx).Val(), "cluster_state:ok") })
+		node.await("INFO", "cluster_state:ok")
 	}
-	must(t, nodes[3].ClusterReplicate(ctx, nodes[0].ClusterMyID(ctx).Val()).Err())
-	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{nodes[0].Options().Addr}, Protocol: 2, ReadTimeout: patience})
-	t.Cleanup(func() { c.Close() })
-	return c, nodes
+	nodes[3].do("CLUSTER", "REPLICATE", nodes[0].do("CLUSTER", "MYID"))
+	return nodes
+}
+
+func (v *valkeyServer) await(subcommand, text string) {
+	eventually(v.t, "Valkey says "+text, func() bool { return strings.Contains(v.do("CLUSTER", subcommand).(string), text) })
 }
 
 // fillValkey writes so many keys of each type, every other one with an expiry, and returns their names.
-func fillValkey(t *testing.T, from redis.UniversalClient, prefix string, count, members int) (keys []string) {
-	ctx, pipe := t.Context(), from.Pipeline()
+func fillValkey(prefix string, count, members int, nodes ...*valkeyServer) (keys []string) {
 	for i := range count {
 		writes := map[string][]any{"SET": {strings.Repeat("\xfe\r\n", i%100)}, "ZADD": {"-inf", ""}}
 		for m := range members {
@@ -70,27 +102,19 @@ func fillValkey(t *testing.T, from redis.UniversalClient, prefix string, count, 
 		}
 		for command, args := range writes {
 			key := fmt.Sprint(prefix, command, i)
-			if pipe.Do(ctx, append([]any{command, key}, args...)...); i%2 == 0 {
-				pipe.Do(ctx, "PEXPIRE", key, 7_000_000+i)
+			if ownerAmong(nodes, key).do(append([]any{command, key}, args...)...); i%2 == 0 {
+				ownerAmong(nodes, key).do("PEXPIRE", key, 7_000_000+i)
 			}
 			keys = append(keys, key)
 		}
 	}
-	_, err := pipe.Exec(ctx)
-	must(t, err)
 	return keys
 }
 
-func compareWithValkey(t *testing.T, from redis.UniversalClient, to *client.Client, keys []string) {
+func compareWithValkey(t *testing.T, to *client.Client, keys []string, nodes ...*valkeyServer) {
 	ctx := t.Context()
 	same(t, got(to.Query(ctx, "DBSIZE")), int64(len(keys)))
-	theirs := func(words ...string) any {
-		var args []any
-		for _, word := range words {
-			args = append(args, word)
-		}
-		return got(from.Do(ctx, args...).Result())
-	}
+	theirs := func(words ...string) any { return ownerAmong(nodes, words[1]).do(redis.Args{}.AddFlat(words)...) }
 	ours := func(words ...string) any { return got(to.Query(ctx, words[0], words[1:]...)) }
 	for _, key := range keys {
 		if want, has := contentsOf(theirs, key), contentsOf(ours, key); has != want {
@@ -136,16 +160,16 @@ func runImport(t *testing.T, env, args []string, succeeds bool, want ...string) 
 
 func TestACopyFromValkeyListsWhatItLeavesOut(t *testing.T) {
 	t.Parallel()
-	from, _ := serveValkey(t)
-	ctx, grid := t.Context(), found(t, local.Options{Nodes: 1, Flags: []string{"--require-ids"}})
-	to, args := dialClient(t, grid), []string{"--addr", grid.Nodes[0].Addr, "--from", "redis://" + from.Options().Addr}
-	keys, others := fillValkey(t, from, "[*\xff", 2, 20_000), fillValkey(t, from, "[a", 20, 3)
+	from := serveValkey(t)
+	grid := found(t, local.Options{Nodes: 1, Flags: []string{"--require-ids"}})
+	to, args := dialClient(t, grid), []string{"--addr", grid.Nodes[0].Addr, "--from", "redis://" + from.addr}
+	keys, others := fillValkey("[*\xff", 2, 20_000, from), fillValkey("[a", 20, 3, from)
 	for _, command := range [][]any{
 		{"XADD", "events", "*", "a", 1}, {"SETRANGE", "long\n", client.MaxValue, "x"}, {"SET", strings.Repeat("k", client.MaxKey+1), 1},
 		{"HSET", "session", "a", 1, "b", 2}, {"HEXPIRE", "session", 9000, "FIELDS", 1, "b"}, {"SADD", "wide", strings.Repeat("m", client.MaxValue)},
 		{"EVAL", "for i = 1, 200 do redis.call('RPUSH', KEYS[1], string.rep('m', 1e6)) end return 1", 1, "huge"},
 	} {
-		must(t, from.Do(ctx, command...).Err())
+		from.do(command...)
 	}
 	reasons := []string{
 		`"events": regrid has no type "stream"`, `"long\n": the value has 1048577 bytes`, `k": the key has 1025 bytes`,
@@ -153,11 +177,11 @@ func TestACopyFromValkeyListsWhatItLeavesOut(t *testing.T) {
 	}
 	runImport(t, nil, append(args, "--check"), false, append(reasons, "110 keys can be copied")...)
 	runImport(t, nil, append(args, "--prefix", "[*\xff"), true, "copied 10 and kept 0")
-	compareWithValkey(t, from, to, keys)
+	compareWithValkey(t, to, keys, from)
 	runImport(t, nil, args, false, append(reasons, "copied 100 and kept 10")...)
-	fillValkey(t, from, "[a", 20, 4)
+	fillValkey("[a", 20, 4, from)
 	runImport(t, nil, append(args, "--prefix", "[", "--overwrite"), true, "copied 110 and kept 0")
-	compareWithValkey(t, from, to, append(keys, others...))
+	compareWithValkey(t, to, append(keys, others...), from)
 }
 
 func TestACopyTakesTLSAPasswordAndADatabase(t *testing.T) {
@@ -167,18 +191,18 @@ func TestACopyTakesTLSAPasswordAndADatabase(t *testing.T) {
 	_, err := regrid(t, nil, "creds", "--out", dir)
 	must(t, err)
 	ca, cert, key := filepath.Join(dir, "ca.pem"), filepath.Join(dir, "node.pem"), filepath.Join(dir, "node.key")
-	from, port := serveValkey(t, "--tls-port", "SPARE", "--tls-ca-cert-file", ca, "--tls-cert-file", cert, "--tls-key-file", key)
+	from := serveValkey(t, "--tls-port", "SPARE", "--tls-ca-cert-file", ca, "--tls-cert-file", cert, "--tls-key-file", key)
 	for _, command := range [][]any{
 		{"SET", "zero", 1}, {"SELECT", 7}, {"HSET", "seven", "a", 1},
 		{"ACL", "SETUSER", "mover", "on", ">" + password, "%R~*", "+@read", "+@connection", "+@transaction", "+time", "+cluster|slots", "+cluster|nodes"},
 		{"CONFIG", "SET", "requirepass", password},
 	} {
-		must(t, from.Do(t.Context(), command...).Err())
+		from.do(command...)
 	}
-	addr, at := found(t, local.Options{Nodes: 1}).Nodes[0].Addr, "127.0.0.1:"+port
+	addr, at := found(t, local.Options{Nodes: 1}).Nodes[0].Addr, "127.0.0.1:"+from.spare
 	args := []string{"--addr", addr, "--from-ca", ca, "--from-cert", cert, "--from-key", key, "--from"}
 	for url, want := range map[string]string{
-		"rediss://" + at: "NOAUTH", "rediss://:s3cr@" + at: "WRONGPASS", "rediss://s3cr@" + at: "follows a colon",
+		"rediss://" + at: "NOAUTH", "rediss://:s3cr@" + at: "WRONGPASS", "rediss://s3cr@" + at: "WRONGPASS",
 		"rediss://:" + password + "@" + at: "percent-encoded", `"rediss://:s3cr@` + at + `"`: "--from must be", "redis://:s3cr@" + at: "rediss://",
 		"rediss://:s3cr%2Fet%20%23%40@" + at + "/99": "out of range", "": "--from must be",
 	} {
@@ -195,23 +219,23 @@ func TestACopyTakesTLSAPasswordAndADatabase(t *testing.T) {
 
 func TestACopyOfAValkeyClusterGoesOnAfterKills(t *testing.T) {
 	t.Parallel()
-	from, nodes := serveValkeyCluster(t)
+	nodes := serveValkeyCluster(t)
 	ctx, grid := t.Context(), found(t, local.Options{Nodes: 3})
-	to, keys := dialClient(t, grid), append(fillValkey(t, from, "", 400, 2), fillValkey(t, from, "large", 1, 20_000)...)
+	to, keys := dialClient(t, grid), append(fillValkey("", 400, 2, nodes...), fillValkey("large", 1, 20_000, nodes...)...)
 	_, err := to.Exec(ctx, "REG.RESTORE", "largeSADD0", "1", "\x01a", "TYPE", "set", "PAGE", "0", "MORE") // as a killed copy leaves one
 	must(t, err)
 
 	// Each run is held in mid-copy by a primary whose transactions wait.
 	gate := holdCommands(t, nodes[2], "MULTI")
 	copyUntil := func(size int64, flags ...string) (*exec.Cmd, *strings.Builder) {
-		cmd := exec.CommandContext(ctx, binary, append([]string{"import", "--addr", grid.Nodes[0].Addr, "--from", "redis://" + nodes[3].Options().Addr}, flags...)...)
+		cmd := exec.CommandContext(ctx, binary, append([]string{"import", "--addr", grid.Nodes[0].Addr, "--from", "redis://" + nodes[3].addr}, flags...)...)
 		out := new(strings.Builder)
 		cmd.Stdout, cmd.Stderr = out, out
 		must(t, cmd.Start())
 		eventually(t, "keys arrive", func() bool { return got(to.Query(ctx, "DBSIZE")).(int64) > size })
 		return cmd, out
 	}
-	eventually(t, "the replica knows of the gate", func() bool { return strings.Contains(nodes[3].ClusterNodes(ctx).Val(), gate.addr) })
+	nodes[3].await("NODES", gate.addr)
 	killed, _ := copyUntil(50, "--slots", "0-2000,16000-16383")
 	must(t, killed.Process.Kill())
 	if killed.Wait() == nil {
@@ -223,7 +247,7 @@ func TestACopyOfAValkeyClusterGoesOnAfterKills(t *testing.T) {
 	if err := resumed.Wait(); err != nil || strings.Contains(out.String(), "kept 0") {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	compareWithValkey(t, from, to, keys)
+	compareWithValkey(t, to, keys, nodes...)
 }
 
 type gate struct {
@@ -232,52 +256,52 @@ type gate struct {
 }
 
 // holdCommands has a node of Valkey's cluster go by an address at which commands with a word wait.
-func holdCommands(t *testing.T, node *redis.Client, word string) gate {
+func holdCommands(t *testing.T, node *valkeyServer, word string) gate {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { listener.Close() })
 	g := gate{listener.Addr().String(), make(chan struct{})}
 	go func() {
 		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
-			go relayNoting(caller, node.Options().Addr, word, func([]string) { <-g.open })
+			go relayNoting(caller, node.addr, word, func([]string) { <-g.open })
 		}
 	}()
-	must(t, node.Do(t.Context(), "CONFIG", "SET", "cluster-announce-port", listener.Addr().(*net.TCPAddr).Port).Err())
+	node.do("CONFIG", "SET", "cluster-announce-port", listener.Addr().(*net.TCPAddr).Port)
 	return g
 }
 
 func TestACopyFailsIfItsSourceCouldHideKeys(t *testing.T) {
 	t.Parallel()
-	cluster, nodes := serveValkeyCluster(t)
-	ctx, flags := t.Context(), &source.Flags{From: new("redis://" + nodes[0].Options().Addr)}
+	nodes := serveValkeyCluster(t)
+	ctx, flags := t.Context(), &source.Flags{From: new("redis://" + nodes[0].addr)}
 	fails := func(err error, want string) {
 		t.Helper()
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, not %q", err, want)
 		}
 	}
-	fillValkey(t, cluster, "{b}", 500, 1) // of the first node
+	fillValkey("{b}", 500, 1, nodes...) // of the first node
 	from, err := source.Open(ctx, flags)
 	must(t, err)
 	fails(from.Scan(ctx, "", func(page source.Page) error {
-		if len(page.Keys) == 0 {
-			return nil
+		if len(page.Keys) > 0 {
+			nodes[0].do("CLIENT", "KILL", "TYPE", "normal") // as a restart would
 		}
-		return nodes[0].Do(ctx, "CLIENT", "KILL", "TYPE", "normal").Err() // as a restart would
-	}), nodes[0].Options().Addr)
-	must(t, from.CheckUnmoved(ctx))
+		return nil
+	}), nodes[0].addr)
+	must(t, from.CheckUnmoved())
 
-	heir := nodes[1].ClusterMyID(ctx).Val()
-	must(t, nodes[2].Do(ctx, "CLUSTER", "SETSLOT", 16000, "MIGRATING", heir).Err())
+	heir := nodes[1].do("CLUSTER", "MYID")
+	nodes[2].do("CLUSTER", "SETSLOT", 16000, "MIGRATING", heir)
 	_, err = source.Open(ctx, flags)
 	fails(err, "keys could be missed")
 	for _, node := range nodes[1:3] {
-		must(t, node.Do(ctx, "CLUSTER", "SETSLOT", 16000, "NODE", heir).Err())
+		node.do("CLUSTER", "SETSLOT", 16000, "NODE", heir)
 	}
-	fails(from.CheckUnmoved(ctx), "keys could be missed")
+	fails(from.CheckUnmoved(), "keys could be missed")
 	_, err = source.Open(ctx, flags)
 	must(t, err)
-	must(t, nodes[0].ClusterDelSlots(ctx, 1).Err())
+	nodes[0].do("CLUSTER", "DELSLOTS", 1)
 	_, err = source.Open(ctx, flags)
 	fails(err, "16383 slots")
 }

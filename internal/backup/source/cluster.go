@@ -1,13 +1,14 @@
 package source
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/gomodule/redigo/redis"
 
 	"github.com/regrid/regrid/internal/keyslot"
 )
@@ -18,8 +19,8 @@ import (
 var errResharding = errors.New("its slots are moving or have moved, so keys could be missed; copy again once that has ended")
 
 // primaries returns those of a node's cluster, or the node itself if it is in none.
-func primaries(ctx context.Context, first *node, connect func(addr string) *node) ([]*node, error) {
-	ranges, err := first.ClusterSlots(ctx).Result() //nolint:staticcheck // Its successor needs Redis 7.
+func primaries(first *node, connect func(host, port string) *node) ([]*node, error) {
+	ranges, err := redis.Values(first.do("CLUSTER", "SLOTS"))
 	if err != nil && (strings.Contains(err.Error(), "cluster support disabled") || isUnknown(err)) {
 		return []*node{first}, nil
 	} else if err != nil {
@@ -27,21 +28,22 @@ func primaries(ctx context.Context, first *node, connect func(addr string) *node
 	}
 	nodes, covered := map[string]*node{}, 0
 	for _, r := range ranges {
-		if len(r.Nodes) == 0 {
-			continue
+		var primary any
+		var host string
+		var port int
+		if err = unpack(r, nil, nil, nil, &primary); err == nil {
+			err = unpack(primary, nil, &host, &port)
 		}
-		host, port, _ := net.SplitHostPort(r.Nodes[0].Addr)
-		if host == "" { // It stands for the host that was asked.
-			host, _, _ = net.SplitHostPort(first.Options().Addr)
+		if err != nil {
+			return nil, first.failed(err)
 		}
-		if addr := net.JoinHostPort(host, port); nodes[addr] == nil {
-			nodes[addr] = connect(addr)
-			if nodes[addr].slots, err = nodes[addr].ownSlots(ctx); err != nil {
-				return nil, err
-			}
-		}
+		n := connect(host, strconv.Itoa(port))
+		nodes[n.addr] = n
 	}
 	for _, n := range nodes {
+		if n.slots, err = n.ownSlots(); err != nil {
+			return nil, err
+		}
 		covered += countSlots(n.slots)
 	}
 	if covered != keyslot.Count {
@@ -53,9 +55,9 @@ func primaries(ctx context.Context, first *node, connect func(addr string) *node
 func isUnknown(err error) bool { return strings.HasPrefix(err.Error(), "ERR unknown command") }
 
 // ownSlots returns a node's epoch, which rises as it takes slots over, and then its slots, as CLUSTER NODES has them.
-func (n *node) ownSlots(ctx context.Context) (string, error) {
+func (n *node) ownSlots() (string, error) {
 	const atFlags, atEpoch, atSlots = 2, 6, 8
-	table, err := n.ClusterNodes(ctx).Result()
+	table, err := redis.String(n.do("CLUSTER", "NODES"))
 	for row := range strings.Lines(table) {
 		if fields := strings.Fields(row); len(fields) >= atSlots && strings.Contains(fields[atFlags], "myself") {
 			slots := strings.Join(fields[atSlots:], " ")
@@ -79,12 +81,12 @@ func countSlots(own string) (count int) {
 }
 
 // CheckUnmoved fails if a cluster's slots are not where they were when it was opened.
-func (r *Redis) CheckUnmoved(ctx context.Context) error {
+func (r *Redis) CheckUnmoved() error {
 	for _, n := range r.nodes {
 		if n.slots == "" {
 			continue
 		}
-		if slots, err := n.ownSlots(ctx); err != nil {
+		if slots, err := n.ownSlots(); err != nil {
 			return err
 		} else if slots != n.slots {
 			return n.failed(errResharding)

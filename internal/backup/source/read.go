@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
+	"strings"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/gomodule/redigo/redis"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection"
@@ -19,7 +19,7 @@ const (
 	// A member counts at least leastMemberBytes toward collection.MaxSize. In Redis it takes at most
 	// twice its bytes, and mostMemberOverhead.
 	leastMemberBytes, mostMemberOverhead = 8, 256
-	fieldsPerCommand                     = 10_000
+	fieldsPerCommand, sampledMembers     = 10_000, 10_000
 )
 
 var (
@@ -66,7 +66,7 @@ func (p Page) Read(ctx context.Context, take func([]Key) error) error {
 			keys[i].Unfit = fmt.Errorf("the key has %d bytes, over the limit of %d", len(name), op.MaxKey)
 		}
 	}
-	if err := p.node.ask(ctx, keys, askType, askSize); err != nil {
+	if err := p.node.ask(keys, itsType, itsSize); err != nil {
 		return err
 	}
 	for len(keys) > 0 {
@@ -88,149 +88,154 @@ func (p Page) readGroup(ctx context.Context, keys []Key, size int64, take func([
 	}
 	defer p.room.Release(size)
 	defer clear(keys)
-	if err := p.node.ask(ctx, keys, askState, askFieldExpiries); err != nil {
+	if err := p.node.ask(keys, itsState, itsFieldExpiries); err != nil {
 		return err
 	}
 	return take(slices.DeleteFunc(keys, func(k Key) bool { return k.gone }))
 }
 
-// A question queues commands about a key, and returns what takes their replies.
-type question func(queue func(words ...any) *redis.Cmd, k *Key) (takeReplies func() error)
+// A question sends some commands about a key, and then takes their replies. Those may be errors.
+type question struct {
+	send func(k *Key, send func(name string, args ...any))
+	take func(k *Key, replies []any) error
+}
+
+var (
+	itsType          = question{(*Key).askType, (*Key).takeType}
+	itsSize          = question{(*Key).askSize, (*Key).takeSize}
+	itsState         = question{(*Key).askState, (*Key).takeState}
+	itsFieldExpiries = question{(*Key).askFieldExpiries, (*Key).takeFieldExpiries}
+)
 
 // ask makes one pipeline of each question, about the keys that are still fit to copy.
-func (n *node) ask(ctx context.Context, keys []Key, questions ...question) error {
+func (n *node) ask(keys []Key, questions ...question) error {
+	conn := n.pool.Get()
+	defer conn.Close()
 	for _, q := range questions {
-		pipe, answers := n.Pipeline(), make([]func() error, len(keys))
-		queue := func(words ...any) *redis.Cmd { return pipe.Do(ctx, words...) }
-		for i := range keys {
-			if k := &keys[i]; !k.gone && k.Unfit == nil {
-				answers[i] = q(queue, k)
+		sent, i := make([]int, len(keys)), 0
+		send := func(name string, args ...any) {
+			sent[i]++
+			_ = conn.Send(name, args...) // A connection keeps its error.
+		}
+		for i = range keys {
+			if !keys[i].gone && keys[i].Unfit == nil {
+				q.send(&keys[i], send)
 			}
 		}
-		_, err := pipe.Exec(ctx)
-		if _, isReply := errors.AsType[redis.Error](err); err != nil && !isReply {
+		all, err := conn.Do("")
+		if err != nil {
 			return n.failed(err)
 		}
-		for i, takeReplies := range answers {
-			if takeReplies == nil {
+		replies, _ := all.([]any)
+		for i, count := range sent {
+			if count == 0 {
 				continue
 			}
-			if err := takeReplies(); redis.HasErrorPrefix(err, "WRONGTYPE") {
+			if err := q.take(&keys[i], replies[:count]); err != nil && strings.HasPrefix(err.Error(), "WRONGTYPE") {
 				keys[i].Unfit = errReplaced
 			} else if err != nil {
 				return n.failed(fmt.Errorf("%.100q: %w", keys[i].Name, err))
 			}
+			replies = replies[count:]
 		}
 	}
 	return nil
 }
 
-func askType(queue func(...any) *redis.Cmd, k *Key) func() error {
-	reply := queue("TYPE", k.Name)
-	return func() error {
-		name, err := reply.Text()
-		if k.Type, k.gone = op.TypeNamed([]byte(name)), name == "none"; !k.Type.Valid() {
-			k.Unfit = fmt.Errorf("regrid has no type %q", name)
-		}
-		return err
+func (k *Key) askType(send func(string, ...any)) { send("TYPE", k.Name) }
+
+func (k *Key) takeType(replies []any) error {
+	name, err := redis.Bytes(replies[0], nil)
+	if k.Type, k.gone = op.TypeNamed(name), string(name) == "none"; !k.Type.Valid() {
+		k.Unfit = fmt.Errorf("regrid has no type %q", name)
+	}
+	return err
+}
+
+// askSize keeps what is far too large from being read at all.
+func (k *Key) askSize(send func(string, ...any)) {
+	if send(commands[k.Type].length, k.Name); k.Type != op.String {
+		send("MEMORY", "USAGE", k.Name, "SAMPLES", sampledMembers)
 	}
 }
 
-// askSize keeps what is far too large from being read at all. A collection's memory is only an estimate, which not every user may ask for.
-func askSize(queue func(...any) *redis.Cmd, k *Key) func() error {
-	reply := queue(commands[k.Type].length, k.Name)
-	memory := reply
-	if k.Type != op.String {
-		memory = queue("MEMORY", "USAGE", k.Name, "SAMPLES", 10_000)
+func (k *Key) takeSize(replies []any) error {
+	length, err := redis.Int64(replies[0], nil)
+	switch size, _ := replies[len(replies)-1].(int64); { // Not every user may ask for the memory.
+	case k.Type == op.String && length > op.MaxValue:
+		k.Unfit = errLongValue(length)
+	case length*leastMemberBytes > collection.MaxSize || size-length*mostMemberOverhead > 2*collection.MaxSize:
+		k.Unfit = errTooLarge
+	default:
+		k.bytes = max(size, length)
 	}
-	return func() error {
-		length, err := reply.Int64()
-		switch size, _ := memory.Int64(); {
-		case k.Type == op.String && length > op.MaxValue:
-			k.Unfit = fmt.Errorf("the value has %d bytes, over the limit of %d", length, op.MaxValue)
-		case length*leastMemberBytes > collection.MaxSize || size-length*mostMemberOverhead > 2*collection.MaxSize:
-			k.Unfit = errTooLarge
-		default:
-			k.bytes = max(size, length)
-		}
-		return err
-	}
+	return err
+}
+
+func errLongValue(length int64) error {
+	return fmt.Errorf("the value has %d bytes, over the limit of %d", length, op.MaxValue)
 }
 
 // askState reads a key and its expiry in one transaction. That has no other key, which a cluster could refuse.
-func askState(queue func(...any) *redis.Cmd, k *Key) func() error {
-	read := commands[k.Type]
-	steps := []*redis.Cmd{queue("MULTI"), queue("PTTL", k.Name), queue("TIME"), queue(append([]any{read.whole, k.Name}, read.options...)...)}
-	whole := queue("EXEC")
-	return func() error {
-		for _, step := range steps {
-			if step.Err() != nil {
-				return step.Err()
-			}
+func (k *Key) askState(send func(string, ...any)) {
+	send("MULTI")
+	send("PTTL", k.Name)
+	send("TIME")
+	send(commands[k.Type].whole, append([]any{k.Name}, commands[k.Type].options...)...)
+	send("EXEC")
+}
+
+func (k *Key) takeState(replies []any) error {
+	results, _ := replies[len(replies)-1].([]any)
+	for _, reply := range slices.Concat(replies, results) {
+		if refusal, ok := reply.(error); ok {
+			return refusal
 		}
-		replies, err := whole.Slice()
-		for _, reply := range replies {
-			if refusal, ok := reply.(error); ok {
-				err = refusal
-			}
-		}
-		if err == nil && (len(replies) != 3 || !k.setExpiry(replies[0], replies[1]) || !k.gone && !k.setValue(replies[2])) {
-			err = fmt.Errorf("unexpected reply %.100q", fmt.Sprint(replies))
+	}
+	if len(results) != 3 {
+		return fmt.Errorf("unexpected reply %.100q", fmt.Sprint(replies))
+	}
+	const absent = -2
+	left, err := redis.Int64(results[0], nil)
+	now, err := unixMillis(results[1], err)
+	if k.gone = left == absent; k.gone || err != nil {
+		return err
+	} else if left >= 0 {
+		k.Expires = max(now+left, left) // The latest deadline can overflow.
+	}
+	return k.takeValue(results[2])
+}
+
+func (k *Key) takeValue(reply any) (err error) {
+	if k.Type == op.String {
+		if k.Value, err = redis.String(reply, nil); len(k.Value) > op.MaxValue {
+			k.Unfit = errLongValue(int64(len(k.Value)))
 		}
 		return err
 	}
-}
-
-// setExpiry takes the replies to PTTL and TIME, and reports whether they are such.
-func (k *Key) setExpiry(ttl, time any) bool {
-	const absent = -2
-	left, ok := ttl.(int64)
-	now, _ := time.([]any)
-	if k.gone = left == absent; !ok || left < 0 || len(now) != 2 {
-		return left < 0
-	}
-	seconds, err := strconv.ParseInt(fmt.Sprint(now[0]), 10, 64)
-	micros, _ := strconv.ParseInt(fmt.Sprint(now[1]), 10, 64)
-	k.Expires = max(seconds*1000+micros/1000+left, left) // The latest deadline can overflow.
-	return err == nil
-}
-
-// setValue is as setExpiry, for the reply that has the whole value.
-func (k *Key) setValue(reply any) (ok bool) {
-	if k.Type == op.String {
-		k.Value, ok = reply.(string)
-		if len(k.Value) > op.MaxValue {
-			k.Unfit = fmt.Errorf("the value has grown over the limit of %d bytes", op.MaxValue)
-		}
-		return ok
-	}
-	words, ok := reply.([]any)
-	items := make([][]byte, len(words))
-	for i, word := range words {
-		text, isText := word.(string)
-		if items[i], ok = []byte(text), ok && isText; k.Type == op.Hash && i%2 == 0 {
-			k.fields = append(k.fields, word)
-		}
+	items, err := redis.ByteSlices(reply, nil)
+	for i := 0; i < len(items) && k.Type == op.Hash; i += 2 {
+		k.fields = append(k.fields, items[i])
 	}
 	dump, unfit := collection.DumpOf(k.Type, items)
 	k.Value, k.Unfit = string(dump), unfit
-	return ok
+	return err
 }
 
 // askFieldExpiries keeps fields that would have vanished from staying for ever.
-func askFieldExpiries(queue func(...any) *redis.Cmd, k *Key) func() error {
-	var replies []*redis.Cmd
+func (k *Key) askFieldExpiries(send func(string, ...any)) {
 	for fields := range slices.Chunk(k.fields, fieldsPerCommand) {
-		replies = append(replies, queue(append([]any{"HPTTL", k.Name, "FIELDS", len(fields)}, fields...)...))
+		send("HPTTL", append([]any{k.Name, "FIELDS", len(fields)}, fields...)...)
 	}
-	return func() error {
-		for _, reply := range replies {
-			if left, err := reply.Int64Slice(); err != nil && !isUnknown(err) {
-				return err
-			} else if slices.ContainsFunc(left, func(ms int64) bool { return ms >= 0 }) {
-				k.Unfit = errFieldsExpire
-			}
+}
+
+func (k *Key) takeFieldExpiries(replies []any) error {
+	for _, reply := range replies {
+		if left, err := redis.Int64s(reply, nil); err != nil && !isUnknown(err) {
+			return err
+		} else if slices.ContainsFunc(left, func(ms int64) bool { return ms >= 0 }) {
+			k.Unfit = errFieldsExpire
 		}
-		return nil
 	}
+	return nil
 }
