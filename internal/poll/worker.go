@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"github.com/regrid/regrid/internal/x"
 	"runtime"
 	"time"
 )
@@ -27,7 +28,8 @@ type Worker struct {
 	inputAt      time.Duration
 	gatherer
 	// hand is empty between turns.
-	hand hand
+	hand     hand
+	Batching bool
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
 	plain [maxRecord]byte
@@ -166,7 +168,12 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 		if s == nil {
 			return
 		}
-		s.serve(w)
+		if x.On('h') && !w.hand.empty() {
+			served += w.hand.count - 1
+			w.serveHand(s)
+		} else {
+			s.serve(w)
+		}
 	}
 	w.now = time.Now()
 }
@@ -180,7 +187,7 @@ func fitting(served int, spent, left time.Duration) int {
 // them meanwhile, and this one's turn lasts until it has.
 func (w *Worker) next(from prioritySet, most int) *Socket {
 	if w.hand.empty() {
-		w.poller.queues.deal(&w.hand, from, min(max(most, 1), handful))
+		w.poller.queues.deal(&w.hand, from, min(max(most, 1), xHandful()))
 	}
 	return w.hand.pop()
 }
