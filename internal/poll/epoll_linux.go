@@ -2,14 +2,12 @@ package poll
 
 import (
 	"errors"
-	"github.com/regrid/regrid/internal/x"
 	"math"
 	"math/bits"
 	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -61,8 +59,6 @@ type epoller struct {
 	// timer while they are being closed.
 	mu           sync.RWMutex
 	waker, timer int
-	_            [64]byte
-	looking      sync.Mutex
 }
 
 func newNativeWatcher(p *Poller) (watcher, error) {
@@ -143,12 +139,7 @@ func (e *epoller) remove(s *Socket) {
 // gather has a busy worker wait in the kernel, so that an event wakes just the thread that will serve it.
 func (e *epoller) gather(w *Worker, block bool) {
 	if !block {
-		if !x.On('e') {
-			e.take(w, 0)
-		} else if e.looking.TryLock() {
-			e.take(w, 0)
-			e.looking.Unlock()
-		}
+		e.take(w, 0)
 		return
 	}
 	began := time.Now()
@@ -257,14 +248,9 @@ func send(fd int, p []byte) (int, unix.Errno)    { return transfer(unix.SYS_SEND
 
 func transfer(call uintptr, fd int, p []byte) (int, unix.Errno) {
 	const flags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
-	n, _, errno := syscall.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
 	return int(n), 0
-}
-
-func delayAcks(fd int) {
-	var off int32
-	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
 }

@@ -97,7 +97,6 @@ func (p *Poller) Add(s *Socket, h Handler) error {
 	defer s.unlock()
 	s.handler, s.poller = h, p
 	s.prefetcher, _ = h.(Prefetcher)
-	s.batcher, _ = h.(Batcher)
 	// A TLS handshake may have read some input already, which the kernel would not report.
 	s.wanted, s.ready = readable, readable|writable
 	if err := p.watcher.add(s); err != nil {

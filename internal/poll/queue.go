@@ -1,7 +1,6 @@
 package poll
 
 import (
-	"github.com/regrid/regrid/internal/x"
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/fifo"
@@ -134,14 +133,7 @@ func (q *queues) any(in prioritySet) bool {
 
 // handful is the most sockets that a worker takes at once. The lock and the queue then pass between
 // CPUs less often, and the sockets' cache misses overlap. journal/headroom.md has the measurements.
-const handful = 32
-
-func xHandful() int {
-	if x.On('l') {
-		return 32
-	}
-	return 8
-}
+const handful = 8
 
 // mostDeferred bounds the replies that new input may pass. Writing them takes a few milliseconds.
 const mostDeferred = 256
@@ -193,9 +185,6 @@ func (q *queues) deal(h *hand, from prioritySet, most int) {
 				most = 1
 			}
 			h.next, h.count = 0, min(max(line.Len()/4, 1), most)
-			if x.On('g') {
-				h.count = min(max(line.Len()/4, min(line.Len(), 8)), most)
-			}
 			for i := range h.count {
 				h.sockets[i] = line.Pop()
 			}

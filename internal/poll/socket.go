@@ -1,7 +1,6 @@
 package poll
 
 import (
-	"github.com/regrid/regrid/internal/x"
 	"io"
 	"net"
 	"os"
@@ -35,8 +34,7 @@ type Socket struct {
 	poller     *Poller
 	handler    Handler
 	prefetcher Prefetcher // or nil
-	batcher    Batcher
-	serial     int32 // of the epoller
+	serial     int32      // of the epoller
 	urgent     bool
 	file       *os.File // of the portable watcher
 
@@ -139,13 +137,6 @@ func (s *Socket) read(w *Worker) ([]byte, unix.Errno) {
 		buf = buf[:len(buf)/urgentReads]
 	}
 	w.inputAt = time.Duration(s.inputAt.Swap(0))
-	return s.readInto(w, buf, w.inputAt)
-}
-
-func (s *Socket) readInto(w *Worker, buf []byte, inputAt time.Duration) ([]byte, unix.Errno) {
-	if x.On('a') && inputAt != 0 && w.now.Sub(w.poller.started)-inputAt > 25*time.Millisecond {
-		delayAcks(s.fd)
-	}
 	n, errno := receive(s.fd, buf)
 	s.behind = n == len(buf)
 	// A short read has taken all that there is, except for the end of the stream or what follows a mark.

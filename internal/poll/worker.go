@@ -1,7 +1,6 @@
 package poll
 
 import (
-	"github.com/regrid/regrid/internal/x"
 	"runtime"
 	"time"
 )
@@ -28,8 +27,7 @@ type Worker struct {
 	inputAt      time.Duration
 	gatherer
 	// hand is empty between turns.
-	hand     hand
-	Batching bool
+	hand hand
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
 	plain [maxRecord]byte
@@ -168,12 +166,7 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 		if s == nil {
 			return
 		}
-		if x.On('h') && !w.hand.empty() {
-			served += w.hand.count - 1
-			w.serveHand(s)
-		} else {
-			s.serve(w)
-		}
+		s.serve(w)
 	}
 	w.now = time.Now()
 }
@@ -187,7 +180,7 @@ func fitting(served int, spent, left time.Duration) int {
 // them meanwhile, and this one's turn lasts until it has.
 func (w *Worker) next(from prioritySet, most int) *Socket {
 	if w.hand.empty() {
-		w.poller.queues.deal(&w.hand, from, min(max(most, 1), xHandful()))
+		w.poller.queues.deal(&w.hand, from, min(max(most, 1), handful))
 	}
 	return w.hand.pop()
 }

@@ -1,7 +1,6 @@
 package front
 
 import (
-	"github.com/regrid/regrid/internal/x"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,8 +26,6 @@ type call struct {
 	joinable     bool        // a write to which others may be joined
 	unhurried    bool        // an early refusal of a command that was not held back
 	name         acl.Command // of a command on a register
-	small        uint8
-	xspare       *[48]byte
 	started      time.Duration
 	// heldBack is how long its request had waited by then, and user whose it is.
 	heldBack time.Duration
@@ -93,16 +90,6 @@ func newCall() *call {
 }
 
 func (s *spareCalls) give(c *call) {
-	if req := &c.request; len(req.Key) > len(req.Room.Key) || len(req.Op) > len(req.Room.Op) || len(req.Reply) > len(req.Room.Reply) {
-		c.small = 0
-	} else if c.small++; c.small%8 == 0 && x.On('r') {
-		req.Key, req.Op, req.Reply = req.Room.Key[:0], req.Room.Op[:0], req.Room.Reply[:0]
-	} else if !x.On('r') && cap(req.Reply) == 56 {
-		if c.xspare == nil {
-			c.xspare = new([48]byte)
-		}
-		req.Reply = c.xspare[:0]
-	}
 	c.request.Op = giveBack(c.request.Op, keptCallBytes)
 	c.request.Reply = reuse(c.request.Reply, keptCallBytes)
 	c.session, c.nextFinished, c.partOf, c.shared = nil, nil, nil, nil

@@ -2,7 +2,6 @@ package front
 
 import (
 	"bytes"
-	"github.com/regrid/regrid/internal/x"
 	"slices"
 
 	"github.com/regrid/regrid/internal/prefetch"
@@ -149,20 +148,6 @@ func (s *session) countErrors(line []byte, n int) {
 
 // send writes p, and adds to the backlog whatever the socket does not take.
 func (s *session) send(p []byte, shared bool) {
-	w := s.worker
-	if len(p) == 0 {
-		return
-	}
-	if x.On('w') && w.pool.Batching && !shared && !s.full && !s.closed && s.outgoing == nil && len(p) <= 1024 {
-		w.outbox = append(w.outbox, p...)
-		s.outgoing = w.outbox[len(w.outbox)-len(p):]
-		return
-	}
-	s.sendOutgoing()
-	s.sendNow(p, shared)
-}
-
-func (s *session) sendNow(p []byte, shared bool) {
 	whole := p
 	if len(p) > 0 && !s.full {
 		p = p[s.write(p):]

@@ -46,7 +46,6 @@ type session struct {
 	unsent     int     // bytes of the answered calls and of the backlog
 	backlog    []chunk // encoded replies that the socket has not taken
 
-	outgoing []byte
 	// user is nil until the client has logged in.
 	user *acl.User
 	// checkedUsers is the Users by which login was last found good.
@@ -146,9 +145,7 @@ func (s *session) advance() {
 	}
 	s.drain()
 	if s.calls.length == 0 && !s.full && !s.waits && !s.opens() && s.expectsNothing() {
-		if s.sendOutgoing(); !s.full {
-			s.finish()
-		}
+		s.finish()
 	}
 	if s.server.phase() == stopped {
 		s.close()

@@ -34,7 +34,6 @@ type worker struct {
 	parser resp.Parser
 	joined []byte
 	output []byte
-	outbox []byte
 
 	// mu is held while a session is served, for the sake of Stats.
 	mu       spin.Mutex
@@ -65,7 +64,7 @@ func (s *session) Begin(pool *poll.Worker) {
 		s.completed(c)
 		c = next
 	}
-	s.reportLoad() // so that a client that has its reply finds the room that it left
+	s.submitBatch() // so that a client that has its reply finds the room that it left
 }
 
 // End sends replies and submits requests. It does that while the socket is still
@@ -74,9 +73,7 @@ func (s *session) End() {
 	w := s.worker
 	s.advance()
 	s.socket.Yield(w.admission.End(s.noteWaiting(), s.socket))
-	if s.reportLoad(); !w.pool.Batching {
-		s.submitBatch(w)
-	}
+	s.submitBatch()
 	s.worker = nil
 	w.mu.Unlock()
 }
@@ -85,21 +82,17 @@ func (s *session) End() {
 func (s *session) submit(c *call) {
 	s.worker.batch = append(s.worker.batch, &c.request)
 	if len(s.worker.batch) == maxBatch {
-		s.reportLoad()
-		s.submitBatch(s.worker)
+		s.submitBatch()
 	}
 }
 
-func (s *session) reportLoad() {
+func (s *session) submitBatch() {
 	w := s.worker
 	w.admission.MayReport()
 	if max(w.expectedBytes, -w.expectedBytes) >= largeReply {
 		s.server.expectedBytes.Add(int64(w.expectedBytes))
 		w.expectedBytes = 0
 	}
-}
-
-func (s *session) submitBatch(w *worker) {
 	if len(w.batch) > 0 {
 		s.server.backend.Submit(w.batch)
 		w.pool.WantStep()
@@ -142,38 +135,5 @@ func (s *Server) Complete(done []*engine.Request) {
 	}
 	if len(sockets) > 0 {
 		s.poller.Schedule(sockets...)
-	}
-}
-
-func (s *session) Prepare() {
-	if c := s.finished.latest.Load(); c != nil {
-		prefetch.Value(c)
-	}
-}
-
-func (s *session) Flush(pool *poll.Worker) {
-	w := s.server.workers[pool.Index()]
-	s.submitBatch(w)
-	w.outbox = w.outbox[:0]
-	p := s.outgoing
-	if len(p) == 0 {
-		return
-	}
-	s.outgoing = nil
-	n, full, err := s.socket.Write(p)
-	if full || err != nil {
-		s.Begin(pool)
-		s.full = full
-		if s.send(p[n:], false); err != nil {
-			s.close()
-		}
-		s.End()
-	}
-}
-
-func (s *session) sendOutgoing() {
-	if p := s.outgoing; p != nil {
-		s.outgoing = nil
-		s.sendNow(p, false)
 	}
 }

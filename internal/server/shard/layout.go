@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/regrid/regrid/internal/x"
 	"math/bits"
 
 	"github.com/regrid/regrid/internal/server/engine"
@@ -17,8 +16,5 @@ const stripeBits = 6
 // LayoutFor returns that of a node with so many workers. It has a shard for each, and no more than it must,
 // since each adds to the cost of a round.
 func LayoutFor(workers int) engine.Layout {
-	if n := x.Int("X_SHARDS"); n > 0 {
-		workers = n
-	}
 	return engine.Layout{Shards: min(1<<bits.Len(uint(workers-1)), Most), StripeBits: stripeBits}
 }
