@@ -25,6 +25,7 @@ type call struct {
 	bare         bool        // its errors get no resp.Mask
 	joinable     bool        // a write to which others may be joined
 	unhurried    bool        // an early refusal of a command that was not held back
+	small        uint8       // how many of its last commands in a row have fitted request.Room
 	name         acl.Command // of a command on a register
 	started      time.Duration
 	// heldBack is how long its request had waited by then, and user whose it is.
@@ -84,14 +85,32 @@ func (s *spareCalls) take() *call {
 func newCall() *call {
 	c := new(call)
 	c.request.Context = c
-	room := &c.request.Room
-	c.request.Key, c.request.Op, c.request.Reply = room.Key[:0], room.Op[:0], room.Reply[:0]
+	c.useRoom()
 	return c
 }
 
+func (c *call) useRoom() {
+	req := &c.request
+	req.Key, req.Op, req.Reply = req.Room.Key[:0], req.Room.Op[:0], req.Room.Reply[:0]
+}
+
+// roomAfter is how many small commands in a row send a call back to its request's Room. Each
+// other buffer costs two cache misses a command, but mixed sizes should not allocate.
+const roomAfter = 8
+
+func (c *call) emptyBuffers() {
+	req := &c.request
+	if c.small++; len(req.Key) > len(req.Room.Key) || len(req.Op) > len(req.Room.Op) || len(req.Reply) > len(req.Room.Reply) {
+		c.small = 0
+	}
+	req.Op, req.Reply = giveBack(req.Op, keptCallBytes), reuse(req.Reply, keptCallBytes)
+	if c.small == roomAfter {
+		c.useRoom()
+	}
+}
+
 func (s *spareCalls) give(c *call) {
-	c.request.Op = giveBack(c.request.Op, keptCallBytes)
-	c.request.Reply = reuse(c.request.Reply, keptCallBytes)
+	c.emptyBuffers()
 	c.session, c.nextFinished, c.partOf, c.shared = nil, nil, nil, nil
 	c.refusals, c.request.Joined, c.unhurried = 0, 0, false
 	if s.length == chainLength {

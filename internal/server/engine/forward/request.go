@@ -95,7 +95,7 @@ type Request struct {
 	Room struct {
 		Key   [32]byte
 		Op    [40]byte
-		Reply [24]byte
+		Reply [48]byte
 	}
 
 	transit transit

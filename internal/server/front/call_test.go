@@ -1,0 +1,23 @@
+package front
+
+import "testing"
+
+func TestACallKeepsALargerBufferOnlyWhileItIsUsed(t *testing.T) {
+	var spare spareCalls
+	text := make([]byte, keptCallBytes/2)
+	answer := func(size int) (inRoom bool) {
+		c := spare.take()
+		defer spare.give(c)
+		c.request.Reply = append(c.request.Reply, text[:size]...)
+		return &c.request.Reply[0] == &c.request.Room.Reply[0]
+	}
+	if allocs := testing.AllocsPerRun(100, func() { answer(len(text)); answer(1); answer(1) }); allocs != 0 {
+		t.Errorf("replies of mixed sizes made %v allocations", allocs)
+	}
+	for range roomAfter {
+		answer(1)
+	}
+	if !answer(1) {
+		t.Error("small replies still lie outside the request")
+	}
+}
