@@ -55,6 +55,9 @@ type epoller struct {
 	placing    sync.Mutex
 	lastSerial int32
 
+	// lookingUntil is set during a look, on the Poller's clock.
+	lookingUntil atomic.Int64
+
 	// mu lets other goroutines use waker, an eventfd, and
 	// timer while they are being closed.
 	mu           sync.RWMutex
@@ -139,7 +142,7 @@ func (e *epoller) remove(s *Socket) {
 // gather has a busy worker wait in the kernel, so that an event wakes just the thread that will serve it.
 func (e *epoller) gather(w *Worker, block bool) {
 	if !block {
-		e.take(w, 0)
+		e.look(w)
 		return
 	}
 	began := time.Now()
@@ -151,6 +154,18 @@ func (e *epoller) gather(w *Worker, block bool) {
 		w.unwatched = true
 	}
 	w.usualWait += (min(time.Since(began), 8*parkAfter) - w.usualWait) / 8
+}
+
+// longestLook is more than one takes, unless its worker has lost its CPU.
+const longestLook = 200 * time.Microsecond
+
+// look leaves the events to a worker that is taking them already. The kernel would have this one spin until that is done.
+func (e *epoller) look(w *Worker) {
+	if now := time.Since(e.poller.started); now >= time.Duration(e.lookingUntil.Load()) {
+		e.lookingUntil.Store(int64(now + longestLook))
+		e.take(w, 0)
+		e.lookingUntil.Store(0)
+	}
 }
 
 func (e *epoller) linger(w *Worker) (found bool) {
