@@ -32,6 +32,14 @@ type Handler interface {
 // of sockets little of it is in the cache, and it arrives while the kernel reads.
 type Prefetcher interface{ Prefetch() }
 
+// Batcher is a Handler that shares work with the others that a worker has in hand.
+type Batcher interface {
+	// Prepare comes before any of them begins. It may ask for the memory to which its own points.
+	Prepare()
+	// Flush comes after all have ended, while its socket is still locked.
+	Flush(w *Worker)
+}
+
 // watcher is the part that depends on the operating system. It reports edges: an event
 // is reported once, and again only after a read or a write has found it to be over.
 type watcher interface {
@@ -97,6 +105,7 @@ func (p *Poller) Add(s *Socket, h Handler) error {
 	defer s.unlock()
 	s.handler, s.poller = h, p
 	s.prefetcher, _ = h.(Prefetcher)
+	s.batcher, _ = h.(Batcher)
 	// A TLS handshake may have read some input already, which the kernel would not report.
 	s.wanted, s.ready = readable, readable|writable
 	if err := p.watcher.add(s); err != nil {

@@ -131,10 +131,6 @@ func (q *queues) any(in prioritySet) bool {
 	return false
 }
 
-// handful is the most sockets that a worker takes at once. The lock and the queue then pass between
-// CPUs less often, and the sockets' cache misses overlap. journal/headroom.md has the measurements.
-const handful = 8
-
 // mostDeferred bounds the replies that new input may pass. Writing them takes a few milliseconds.
 const mostDeferred = 256
 
@@ -143,64 +139,53 @@ const mostDeferred = 256
 // overloaded node would go on taking requests whose replies come too late.
 var passedOver = [8]prioritySet{2: replies, 4: replies, 6: replies, 7: replies | 1<<reported}
 
-// hand is the sockets that a worker has taken from a queue, and has yet to serve.
-type hand struct {
-	sockets     [handful]*Socket
-	next, count int
-}
-
-func (h *hand) empty() bool { return h.next == h.count }
-
-// pop returns the hand's next socket, or nil, and has the handler of the one after it prefetched.
-func (h *hand) pop() (s *Socket) {
-	if h.empty() {
+// deal moves sockets to hand from the first of those queues that has any, and returns them. It
+// takes as many as fit, or one if they are urgent.
+func (q *queues) deal(hand []*Socket, from prioritySet) []*Socket {
+	if q.length.Load() == 0 {
 		return nil
 	}
-	s, h.sockets[h.next] = h.sockets[h.next], nil
-	if h.next++; !h.empty() && h.sockets[h.next].prefetcher != nil {
-		h.sockets[h.next].prefetcher.Prefetch()
+	hand, queue := q.take(hand, from)
+	for _, s := range hand {
+		prefetch.Value(s)
 	}
-	return s
+	for _, s := range hand {
+		s.news.And(^queue.flag())
+	}
+	return hand
 }
 
-// deal fills an empty hand from the first of those queues that has sockets. It leaves three quarters
-// of them to other workers, and takes up to most, or one if they are urgent.
-func (q *queues) deal(h *hand, from prioritySet, most int) {
-	if q.length.Load() == 0 {
-		return
-	}
+func (q *queues) take(hand []*Socket, from prioritySet) ([]*Socket, priority) {
 	q.mu.Lock()
-	if piled := q.lines[scheduled].Len() > mostDeferred; from&inputs == inputs && (piled || q.lines[yielding].Len() > 0) {
-		if piled {
-			from = foreground
-		}
-		q.deals = (q.deals + 1) % len(passedOver)
-		if rest := from &^ passedOver[q.deals]; q.any(rest) {
-			from = rest
-		}
-	}
+	defer q.mu.Unlock()
+	from = q.inTurn(from)
 	for queue := range priorities {
 		if line := &q.lines[queue]; from&(1<<queue) != 0 && line.Len() > 0 {
-			if queue == urgent {
-				most = 1
+			if hand = hand[:min(len(hand), line.Len())]; queue == urgent {
+				hand = hand[:1]
 			}
-			h.next, h.count = 0, min(max(line.Len()/4, 1), most)
-			for i := range h.count {
-				h.sockets[i] = line.Pop()
+			for i := range hand {
+				hand[i] = line.Pop()
 			}
-			if line.Len() > 0 {
-				prefetch.Value(*line.Nth(0))
-			}
-			q.length.Add(-int32(h.count))
-			q.mu.Unlock()
-			for _, s := range h.sockets[1:h.count] {
-				prefetch.Value(s)
-			}
-			for _, s := range h.sockets[:h.count] {
-				s.news.And(^queue.flag())
-			}
-			return
+			q.length.Add(-int32(len(hand)))
+			return hand, queue
 		}
 	}
-	q.mu.Unlock()
+	return nil, 0
+}
+
+// inTurn returns the queues that take part in a deal from those; see passedOver.
+func (q *queues) inTurn(from prioritySet) prioritySet {
+	piled := q.lines[scheduled].Len() > mostDeferred
+	if from&inputs != inputs || !piled && q.lines[yielding].Len() == 0 {
+		return from
+	}
+	if piled {
+		from = foreground
+	}
+	q.deals = (q.deals + 1) % len(passedOver)
+	if rest := from &^ passedOver[q.deals]; q.any(rest) {
+		return rest
+	}
+	return from
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestAWorkerTakesSeveralSocketsOnlyIfManyQuickOnesWait(t *testing.T) {
+func TestAWorkerTakesSeveralSocketsOnlyIfQuickOnesWait(t *testing.T) {
 	for _, test := range []struct {
 		waiting, want int
 		// each is the time that the turn's sockets have taken so far.
@@ -14,8 +14,7 @@ func TestAWorkerTakesSeveralSocketsOnlyIfManyQuickOnesWait(t *testing.T) {
 		urgent     bool
 	}{
 		{waiting: 100, each: 10, left: 400, want: handful},
-		{waiting: 12, each: 10, left: 400, want: 3},
-		{waiting: 3, each: 10, left: 400, want: 1},
+		{waiting: 3, each: 10, left: 400, want: 3},
 		{waiting: 100, each: 300, left: 400, want: 1},
 		{waiting: 100, each: 10, left: 40, want: 2},
 		{waiting: 100, each: 10, left: 400, urgent: true, want: 1},
@@ -25,17 +24,21 @@ func TestAWorkerTakesSeveralSocketsOnlyIfManyQuickOnesWait(t *testing.T) {
 			sockets[i] = &Socket{urgent: test.urgent}
 		}
 		w.poller.Schedule(sockets...)
-		order := []*Socket{w.next(foreground, fitting(1, test.each, test.left))}
+		order := w.poller.queues.deal(make([]*Socket, fitting(1, test.each, test.left)), foreground)
 		if taken := test.waiting - int(w.poller.queues.length.Load()); taken != test.want {
 			t.Errorf("%+v: it took %d", test, taken)
 		}
-		for len(order) <= test.waiting {
-			order = append(order, w.next(foreground, fitting(1, test.each, test.left)))
+		for w.Behind() {
+			order = append(order, w.poller.queues.deal(make([]*Socket, handful), foreground)...)
 		}
-		if !slices.Equal(order, append(sockets, nil)) {
+		if !slices.Equal(order, sockets) {
 			t.Errorf("%+v: it did not get each socket once, in order", test)
 		}
 	}
+}
+
+func (w *Worker) next(from prioritySet) *Socket {
+	return w.poller.queues.deal(make([]*Socket, 1), from)[0]
 }
 
 func TestYieldingSocketsWaitBehindOthersAndNoneStarve(t *testing.T) {
@@ -50,7 +53,7 @@ func TestYieldingSocketsWaitBehindOthersAndNoneStarve(t *testing.T) {
 		}
 	}
 	for range each {
-		served[kinds[w.next(foreground, 1)]]++
+		served[kinds[w.next(foreground)]]++
 	}
 	if served[yielding] == 0 || served[reported] <= served[yielding] || served[scheduled] <= served[reported] {
 		t.Errorf("it served %v", served)
@@ -64,37 +67,9 @@ func TestOnceSocketsYieldNewInputPassesALongQueue(t *testing.T) {
 	}
 	heavy.Yield(true)
 	w.poller.reportAll([]*Socket{heavy, fresh}, readable)
-	for served := 0; w.next(inputs, 1) != fresh; served++ {
+	for served := 0; w.next(inputs) != fresh; served++ {
 		if served > 2*mostAhead {
 			t.Fatal("it waits behind them")
-		}
-	}
-}
-
-// dawdler counts its visits, and uses up a turn if its worker has other sockets in hand.
-type dawdler struct {
-	Handler
-	visits *int
-}
-
-func (d dawdler) Begin(w *Worker) {
-	if *d.visits++; !w.hand.empty() {
-		time.Sleep(timeSlice)
-	}
-}
-
-func (dawdler) End() {}
-
-func TestATurnDoesNotEndWithSocketsInHand(t *testing.T) {
-	const sockets = 100
-	w, visits := &Worker{poller: &Poller{bell: newBell()}}, 0
-	for range sockets {
-		w.poller.Schedule(&Socket{handler: dawdler{visits: &visits}})
-	}
-	for w.Behind() {
-		w.serve(foreground, timeSlice)
-		if waiting := int(w.poller.queues.length.Load()); visits+waiting != sockets {
-			t.Fatalf("of %d sockets, %d have been served and %d are queued", sockets, visits, waiting)
 		}
 	}
 }

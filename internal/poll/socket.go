@@ -1,12 +1,10 @@
 package poll
 
 import (
-	"io"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,6 +32,7 @@ type Socket struct {
 	poller     *Poller
 	handler    Handler
 	prefetcher Prefetcher // or nil
+	batcher    Batcher    // or nil
 	serial     int32      // of the epoller
 	urgent     bool
 	file       *os.File // of the portable watcher
@@ -50,43 +49,6 @@ type Socket struct {
 	wanted, ready events
 	closed        bool
 	behind        bool
-}
-
-// serve gives the handler one read and one chance to write. If it could use more,
-// the socket goes to the back of its queue.
-func (s *Socket) serve(w *Worker) {
-	if s.news.Load()&allEvents == 0 || !s.mu.TryLock() {
-		return
-	}
-	if s.prefetcher != nil {
-		s.prefetcher.Prefetch()
-	}
-	s.ready |= events(s.news.And(^uint32(allEvents))&allEvents) &^ (asked | nudged)
-	// No one awaits the answers to what a broken connection has sent. An urgent one is read
-	// to its end, since its input may be answers itself.
-	reading := s.ready&s.wanted&readable != 0 && !s.closed && (s.urgent || s.ready&broken == 0)
-	w.inputAt = 0
-	var data []byte
-	var errno unix.Errno
-	if reading {
-		data, errno = s.read(w)
-	}
-	s.handler.Begin(w)
-	switch {
-	case s.closed:
-	case reading:
-		s.deliver(w, data, errno)
-	case s.ready&broken != 0:
-		s.ready &^= broken | readable
-		s.handler.Ended(unix.ECONNRESET)
-	}
-	if s.ready&s.wanted&writable != 0 && !s.closed {
-		s.handler.Writable()
-	}
-	s.handler.End()
-	s.noteUnused()
-	s.mu.Unlock()
-	s.requeue()
 }
 
 // noteUnused marks the socket for another visit if it is still ready for something that it is
@@ -128,36 +90,6 @@ func (s *Socket) over(e events) {
 	if s.ready&e != 0 && !s.closed {
 		s.ready &^= e
 		s.poller.watcher.await(s, e)
-	}
-}
-
-func (s *Socket) read(w *Worker) ([]byte, unix.Errno) {
-	buf := w.input
-	if !s.urgent {
-		buf = buf[:len(buf)/urgentReads]
-	}
-	w.inputAt = time.Duration(s.inputAt.Swap(0))
-	n, errno := receive(s.fd, buf)
-	s.behind = n == len(buf)
-	// A short read has taken all that there is, except for the end of the stream or what follows a mark.
-	if n == 0 || n < len(buf) && s.ready&(hungUp|marked) == 0 {
-		s.over(readable)
-	}
-	return buf[:n], errno
-}
-
-func (s *Socket) deliver(w *Worker, data []byte, errno unix.Errno) {
-	if s.secure != nil {
-		s.secure.decrypt(data, w.plain[:], s)
-	} else if len(data) > 0 {
-		s.handler.Received(data)
-	}
-	switch {
-	case len(data) > 0 || errno == unix.EAGAIN || s.closed:
-	case errno == 0:
-		s.handler.Ended(io.EOF)
-	default:
-		s.handler.Ended(os.NewSyscallError("read", errno))
 	}
 }
 

@@ -26,8 +26,6 @@ type Worker struct {
 	now, yielded time.Time
 	inputAt      time.Duration
 	gatherer
-	// hand is empty between turns.
-	hand hand
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
 	plain [maxRecord]byte
@@ -44,7 +42,7 @@ const urgentReads = 4
 // Index tells the workers of a pool apart. It is below MaxWorkers.
 func (w *Worker) Index() int { return w.index }
 
-// Now is when the worker took up the socket that it is serving.
+// Now is when the worker took up the sockets that it has in hand.
 func (w *Worker) Now() time.Time { return w.now }
 
 // Waited is how long the input that the worker has just read had waited for one, as far as is known.
@@ -137,9 +135,7 @@ func (w *Worker) Dispatch() {
 // serveLinks gives each urgent socket that is waiting one visit.
 func (w *Worker) serveLinks() {
 	for range w.poller.queues.lengthOf(urgent) {
-		if s := w.next(links, 1); s != nil {
-			s.serve(w)
-		}
+		w.serveOne(links)
 	}
 }
 
@@ -150,39 +146,35 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 	p := w.poller
 	w.now = time.Now()
 	began, helped := w.now, false
-	for served, spent := 0, time.Duration(0); spent < timeSlice || !w.hand.empty(); served, spent = served+1, time.Since(began) {
+	for served, spent := 0, time.Duration(0); spent < timeSlice; spent = time.Since(began) {
 		w.now = began.Add(spent)
 		if spent >= slice {
 			from = links
 		}
-		s := w.next(from, fitting(served, spent, slice-spent))
-		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.length.Load() > 0 {
+		var room [handful]*Socket
+		hand := p.queues.deal(room[:fitting(served, spent, slice-spent)], from)
+		if !helped && (len(hand) == 0 && spent >= slice || spent > 2*wakeCost) && p.queues.length.Load() > 0 {
 			helped = true
 			p.rouse()
 			if from&replies != 0 || spent >= slice {
 				p.bell.ring()
 			}
 		}
-		if s == nil {
+		if len(hand) == 0 {
 			return
 		}
-		s.serve(w)
+		w.serveHand(hand)
+		served += len(hand)
 	}
 	w.now = time.Now()
 }
 
-// fitting returns how many sockets take half of the time that is left, at the pace of those that have been served.
-func fitting(served int, spent, left time.Duration) int {
-	return int(time.Duration(served) * left / max(2*spent, 1))
-}
-
-// next returns a socket to serve, or nil. It takes up to so many at once. No other worker can serve
-// them meanwhile, and this one's turn lasts until it has.
-func (w *Worker) next(from prioritySet, most int) *Socket {
-	if w.hand.empty() {
-		w.poller.queues.deal(&w.hand, from, min(max(most, 1), handful))
-	}
-	return w.hand.pop()
+// serveOne reports false if those queues are empty.
+func (w *Worker) serveOne(from prioritySet) bool {
+	var room [1]*Socket
+	hand := w.poller.queues.deal(room[:], from)
+	w.serveHand(hand)
+	return len(hand) > 0
 }
 
 // makeUp follows a step that began at the given time. If it was long, as in a catch-up or a takeover,
@@ -203,11 +195,9 @@ func (w *Worker) makeUp(began time.Time) {
 func (w *Worker) serveBackground() {
 	p := w.poller
 	for began := w.now; w.now.Sub(began) < wakeCost; w.now = time.Now() {
-		s := w.next(1<<background, 1)
-		if s == nil {
+		if !w.serveOne(1 << background) {
 			return
 		}
-		s.serve(w)
 	}
 	if p.queues.length.Load() > 0 {
 		p.rouse()

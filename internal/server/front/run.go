@@ -17,7 +17,7 @@ const maxRun = 64
 // joinRun adds a write to the request just before it, if that has not left the worker.
 func (s *session) joinRun(parsed *command.Parsed) bool {
 	w, last := s.worker, s.calls.last
-	if !parsed.Joinable || len(w.batch) == 0 || w.batch[len(w.batch)-1] != &last.request {
+	if !parsed.Joinable || last == nil || len(w.batch) == 0 || w.batch[len(w.batch)-1] != &last.request {
 		return false
 	}
 	req := &last.request

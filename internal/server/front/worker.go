@@ -19,7 +19,7 @@ import (
 type worker struct {
 	pool *poll.Worker
 	now  time.Duration // since the server's start
-	// batch is the session's new requests.
+	// batch is the new requests of the sessions that it has in hand.
 	batch     []*engine.Request
 	admission admission.Worker
 	// inFlight is the commands that it has started, less those that it has finished.
@@ -43,11 +43,15 @@ type worker struct {
 // Prefetch makes a session a poll.Prefetcher.
 func (s *session) Prefetch() { prefetch.Value((*[unsafe.Offsetof(s.timer)]byte)(unsafe.Pointer(s))) }
 
-// Begin lends the session a worker, and takes in the requests that have finished.
-func (s *session) Begin(pool *poll.Worker) {
+// Prepare makes it a poll.Batcher.
+func (s *session) Prepare() {
 	if c := s.finished.latest.Load(); c != nil {
 		prefetch.Value(c)
 	}
+}
+
+// Begin lends the session a worker, and takes in the requests that have finished.
+func (s *session) Begin(pool *poll.Worker) {
 	w := s.server.workers[pool.Index()]
 	w.mu.Lock()
 	w.pool, w.now, s.worker = pool, s.server.clock(pool.Now()), w
@@ -64,16 +68,15 @@ func (s *session) Begin(pool *poll.Worker) {
 		s.completed(c)
 		c = next
 	}
-	s.submitBatch() // so that a client that has its reply finds the room that it left
+	s.reportLoad() // so that a client that has its reply finds the room that it left
 }
 
-// End sends replies and submits requests. It does that while the socket is still
-// locked, which keeps a connection's requests in order.
+// End sends replies.
 func (s *session) End() {
 	w := s.worker
 	s.advance()
 	s.socket.Yield(w.admission.End(s.noteWaiting(), s.socket))
-	s.submitBatch()
+	s.reportLoad()
 	s.worker = nil
 	w.mu.Unlock()
 }
@@ -82,23 +85,28 @@ func (s *session) End() {
 func (s *session) submit(c *call) {
 	s.worker.batch = append(s.worker.batch, &c.request)
 	if len(s.worker.batch) == maxBatch {
-		s.submitBatch()
+		s.reportLoad()
+		s.Flush(s.worker.pool)
 	}
 }
 
-func (s *session) submitBatch() {
+func (s *session) reportLoad() {
 	w := s.worker
 	w.admission.MayReport()
 	if max(w.expectedBytes, -w.expectedBytes) >= largeReply {
 		s.server.expectedBytes.Add(int64(w.expectedBytes))
 		w.expectedBytes = 0
 	}
-	if len(w.batch) > 0 {
+}
+
+// Flush submits the worker's batch. Its sockets are all still locked, which keeps each connection's requests in order.
+func (s *session) Flush(pool *poll.Worker) {
+	if w := s.server.workers[pool.Index()]; len(w.batch) > 0 {
 		s.server.backend.Submit(w.batch)
-		w.pool.WantStep()
+		pool.WantStep()
 		clear(w.batch)
+		w.batch = w.batch[:0]
 	}
-	w.batch = w.batch[:0]
 }
 
 // prefetchAhead is about the number of cache misses that a processor can have under way.

@@ -1,0 +1,131 @@
+package poll
+
+import (
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A worker takes a hand of sockets at once, reads them all, and only then calls their handlers. Their cache
+// misses then overlap, and the kernel's code does not drive the handlers' out of the cache after each
+// request. journal/hands.md has the measurements.
+
+// handful is the most sockets in a hand. No other worker can serve them meanwhile.
+const handful = 8
+
+// fitting returns the size of a hand that takes half of the time that is left, at the pace of the sockets that have been served.
+func fitting(served int, spent, left time.Duration) int {
+	return min(max(int(time.Duration(served)*left/max(2*spent, 1)), 1), handful)
+}
+
+// visit gives a socket's handler one read and one chance to write. If it could use more, the
+// socket goes to the back of its queue.
+type visit struct {
+	*Socket
+	// The rest is set if it has been read. since is the socket's inputAt.
+	wasRead bool
+	data    []byte
+	errno   unix.Errno
+	since   time.Duration
+}
+
+func (w *Worker) serveHand(hand []*Socket) {
+	for len(hand) > 0 {
+		var room [handful]visit
+		visits, free := room[:0], w.input
+		for ; len(hand) > 0 && len(free) >= w.readSize(hand[0]); hand = hand[1:] {
+			if v := (visit{Socket: hand[0]}); v.begin() {
+				v.read(free[:w.readSize(v.Socket)])
+				visits, free = append(visits, v), free[len(v.data):]
+			}
+		}
+		for i := range visits {
+			if b := visits[i].batcher; b != nil {
+				b.Prepare()
+			}
+		}
+		for i := range visits {
+			visits[i].handle(w)
+		}
+		for i := range visits {
+			visits[i].end(w)
+		}
+	}
+}
+
+func (w *Worker) readSize(s *Socket) int {
+	if s.urgent {
+		return len(w.input)
+	}
+	return len(w.input) / urgentReads
+}
+
+// begin locks the socket and takes its news, unless it has none or another holds it.
+func (v *visit) begin() bool {
+	if v.news.Load()&allEvents == 0 || !v.mu.TryLock() {
+		return false
+	}
+	if v.prefetcher != nil {
+		v.prefetcher.Prefetch()
+	}
+	v.ready |= events(v.news.And(^uint32(allEvents))&allEvents) &^ (asked | nudged)
+	return true
+}
+
+func (v *visit) read(buf []byte) {
+	// No one awaits the answers to what a broken connection has sent. An urgent one is read
+	// to its end, since its input may be answers itself.
+	if v.ready&v.wanted&readable == 0 || v.closed || !v.urgent && v.ready&broken != 0 {
+		return
+	}
+	v.since = time.Duration(v.inputAt.Swap(0))
+	n, errno := receive(v.fd, buf)
+	v.wasRead, v.data, v.errno, v.behind = true, buf[:n:n], errno, n == len(buf)
+	// A short read has taken all that there is, except for the end of the stream or what follows a mark.
+	if n == 0 || n < len(buf) && v.ready&(hungUp|marked) == 0 {
+		v.over(readable)
+	}
+}
+
+func (v *visit) handle(w *Worker) {
+	w.inputAt = v.since
+	v.handler.Begin(w)
+	switch {
+	case v.closed:
+	case v.wasRead:
+		v.deliver(w)
+	case v.ready&broken != 0:
+		v.ready &^= broken | readable
+		v.handler.Ended(unix.ECONNRESET)
+	}
+	if v.ready&v.wanted&writable != 0 && !v.closed {
+		v.handler.Writable()
+	}
+	v.handler.End()
+}
+
+func (v *visit) deliver(w *Worker) {
+	if v.secure != nil {
+		v.secure.decrypt(v.data, w.plain[:], v.Socket)
+	} else if len(v.data) > 0 {
+		v.handler.Received(v.data)
+	}
+	switch {
+	case len(v.data) > 0 || v.errno == unix.EAGAIN || v.closed:
+	case v.errno == 0:
+		v.handler.Ended(io.EOF)
+	default:
+		v.handler.Ended(os.NewSyscallError("read", v.errno))
+	}
+}
+
+func (v *visit) end(w *Worker) {
+	if v.batcher != nil {
+		v.batcher.Flush(w)
+	}
+	v.noteUnused()
+	v.mu.Unlock()
+	v.requeue()
+}
