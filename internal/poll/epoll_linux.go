@@ -269,3 +269,9 @@ func transfer(call uintptr, fd int, p []byte) (int, unix.Errno) {
 	}
 	return int(n), 0
 }
+
+// delayAcks lets replies carry a socket's ACKs again.
+func delayAcks(fd int) {
+	var quick int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&quick)), unsafe.Sizeof(quick), 0) // it is only for speed
+}

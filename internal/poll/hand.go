@@ -32,12 +32,13 @@ type visit struct {
 }
 
 func (w *Worker) serveHand(hand []*Socket) {
+	now := w.now.Sub(w.poller.started)
 	for len(hand) > 0 {
 		var room [handful]visit
 		visits, free := room[:0], w.input
 		for ; len(hand) > 0 && len(free) >= w.readSize(hand[0]); hand = hand[1:] {
 			if v := (visit{Socket: hand[0]}); v.begin() {
-				v.read(free[:w.readSize(v.Socket)])
+				v.read(free[:w.readSize(v.Socket)], now)
 				visits, free = append(visits, v), free[len(v.data):]
 			}
 		}
@@ -74,13 +75,19 @@ func (v *visit) begin() bool {
 	return true
 }
 
-func (v *visit) read(buf []byte) {
+// ackedAloneAfter is a little less than Linux lets an ACK wait for a reply to carry it. Once one has had to go alone,
+// each read sends its own. That costs nearly as much as a reply, just when the node is behind.
+const ackedAloneAfter = 25 * time.Millisecond
+
+func (v *visit) read(buf []byte, now time.Duration) {
 	// No one awaits the answers to what a broken connection has sent. An urgent one is read
 	// to its end, since its input may be answers itself.
 	if v.ready&v.wanted&readable == 0 || v.closed || !v.urgent && v.ready&broken != 0 {
 		return
 	}
-	v.since = time.Duration(v.inputAt.Swap(0))
+	if v.since = time.Duration(v.inputAt.Swap(0)); v.since != 0 && now-v.since >= ackedAloneAfter {
+		delayAcks(v.fd)
+	}
 	n, errno := receive(v.fd, buf)
 	v.wasRead, v.data, v.errno, v.behind = true, buf[:n:n], errno, n == len(buf)
 	// A short read has taken all that there is, except for the end of the stream or what follows a mark.

@@ -19,6 +19,8 @@ func newNativeWatcher(p *Poller) (watcher, error) { return newPortableWatcher(p)
 
 func pin(_, _ int) {}
 
+func delayAcks(int) {}
+
 func sleep(d time.Duration) { time.Sleep(d) }
 
 func receive(fd int, p []byte) (int, unix.Errno) { return outcome(unix.Read(fd, p)) }
