@@ -95,6 +95,8 @@ func (im *importer) run(ctx context.Context) error {
 	if im.fence = func(int) int64 { return fence }; im.upgraded {
 		im.unusedVersion = floorAbove(highest, now)
 	}
+	size, _ := im.client.Query(ctx, "DBSIZE")
+	im.allAbsent = size == int64(0)
 	if err := im.restoreAll(ctx); err != nil {
 		return err
 	}

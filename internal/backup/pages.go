@@ -68,6 +68,7 @@ func (w *writer) writeInPages(ctx context.Context, r *register) error {
 		} else if last.applied == 0 {
 			break
 		}
+		w.options.Progress("writing the bytes of a large collection", int64(len(r.value)-left), int64(len(r.value)))
 	}
 	w.count(r, last)
 	return nil

@@ -32,6 +32,8 @@ type writer struct {
 	slots []int
 	// upgraded says that the cluster is past release 5, and needsIDs that it demands ids or the user may not run scripts.
 	upgraded, needsIDs bool
+	// allAbsent says that each key has been seen to be absent, which spares the look that tells a kept one from a repeated write.
+	allAbsent bool
 	// fence returns a version that a slot's floor will have reached when the import ends.
 	fence func(slot int) int64
 	// unusedVersion, unless zero, is for keys that cannot have their own. The next one may have been given out after the export.
@@ -86,8 +88,8 @@ func (w *writer) write(ctx context.Context, registers []register) error {
 // writeFenced returns the registers that need an id after all. Any failure is met again then, unless it was the script's own.
 func (w *writer) writeFenced(ctx context.Context, registers []*register) (rest []*register) {
 	var calls client.Batch
-	for _, r := range registers {
-		calls.Query("EXISTS", r.key)
+	for i := 0; i < len(registers) && !w.allAbsent; i++ {
+		calls.Query("EXISTS", registers[i].key)
 	}
 	existed, _ := w.client.Run(ctx, &calls)
 	var args []string
@@ -103,7 +105,7 @@ func (w *writer) writeFenced(ctx context.Context, registers []*register) (rest [
 			rest = append(rest, r)
 			continue
 		}
-		if v.applied == 0 && existed[i].Other == int64(0) && w.holds(ctx, r) { // It was sent twice, and has found its own register.
+		if v.applied == 0 && (w.allAbsent || existed[i].Other == int64(0)) && w.holds(ctx, r) { // It was sent twice, and has found its own register.
 			v.applied = 1
 		}
 		w.count(r, v)

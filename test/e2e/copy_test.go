@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os/exec"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gomodule/redigo/redis"
 
@@ -270,7 +272,7 @@ func holdCommands(t *testing.T, node *valkeyServer, word string) gate {
 	return g
 }
 
-func TestACopyFailsIfItsSourceCouldHideKeys(t *testing.T) {
+func TestACopyFailsIfItsSourceCouldHideKeysOrMoveExpiries(t *testing.T) {
 	t.Parallel()
 	nodes := serveValkeyCluster(t)
 	ctx, flags := t.Context(), &source.Flags{From: new("redis://" + nodes[0].addr)}
@@ -290,6 +292,7 @@ func TestACopyFailsIfItsSourceCouldHideKeys(t *testing.T) {
 		return nil
 	}), nodes[0].addr)
 	must(t, from.CheckUnmoved())
+	fails(from.CheckClocks(ctx, func(context.Context) (int64, error) { return time.Now().Add(time.Hour).UnixMilli(), nil }), "would move every expiry")
 
 	heir := nodes[1].do("CLUSTER", "MYID")
 	nodes[2].do("CLUSTER", "SETSLOT", 16000, "MIGRATING", heir)

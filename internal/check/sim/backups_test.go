@@ -24,13 +24,16 @@ func TestACutHoldsALargeCollectionStill(t *testing.T) {
 			w.write("list", op.Op{Code: op.Restore, Type: op.List, Value: dump})
 			return dump
 		}
+		firstPage := func() op.Op {
+			id := w.doIn(0, w.owner(), "", engine.Read, op.Op{Code: op.Get, Shape: op.Floor, Number: op.BeginCut}).Items[0].Int
+			return op.Op{Code: op.Get, Shape: op.Dump, Flags: op.HasMin, Token: uint64(id)}
+		}
 		want, cuts := rewrite(0), make([]struct {
 			op.Op
 			got []byte
 		}, 2) // The first shares the parts, and the second has to copy them.
 		for i := range cuts {
-			id := w.doIn(0, w.owner(), "", engine.Read, op.Op{Code: op.Get, Shape: op.Floor, Number: op.BeginCut}).Items[0].Int
-			cuts[i].Op = op.Op{Code: op.Get, Shape: op.Dump, Flags: op.HasMin, Token: uint64(id)}
+			cuts[i].Op = firstPage()
 		}
 		for round := 1; round == 1 || cuts[0].Min != 0; round++ {
 			for i := range cuts {
@@ -43,6 +46,14 @@ func TestACutHoldsALargeCollectionStill(t *testing.T) {
 		if !bytes.Equal(cuts[0].got, want) || !bytes.Equal(cuts[1].got, want) {
 			w.failf("%w: the pages are not those of the first state", ErrUnsafe)
 		}
+		owner := w.owner()
+		owner.memory = engine.Memory{Full: 1, Brim: 1}
+		w.runFor(time.Second)
+		if err := w.tryIn(0, owner, "list", engine.Read, cuts[0].Op).Err(); !errors.Is(err, op.CutEnded) {
+			w.failf("a cut keeps the leaves that it has inherited in a full memory: %w", err)
+		}
+		w.doIn(0, owner, "list", engine.Read, firstPage()) // A full cluster can still be backed up.
+		owner.memory = engine.Memory{}
 		w.runFor(70 * time.Second)
 		w.expectStored(w.follower().core.Stats().Records, w.follower().core.Stats().LiveBytes)
 	})

@@ -1,0 +1,28 @@
+package backup
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+func TestOnlyPagesOfOneStateAreJoined(t *testing.T) {
+	page := func(next string, version int64) any { return []any{next, []any{version, "members"}} }
+	for _, c := range []struct {
+		last any
+		want error
+	}{{page("0", 7), nil}, {page("0", 8), errChanged}, {nil, errChanged}} {
+		_, err := dumpWhole(func(args ...string) (any, error) {
+			if len(args) == 0 {
+				return nil, op.NeedsPages
+			} else if args[1] == "0" {
+				return page("99", 7), nil
+			}
+			return c.last, nil
+		})
+		if !errors.Is(err, c.want) {
+			t.Errorf("the last page %v gave %v", c.last, err)
+		}
+	}
+}
