@@ -130,7 +130,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [absent-nodes.md](absent-nodes.md) | What needs every node's answer, and how a finish and a permit do without some | |
 | [upgrades.md](upgrades.md) | Upgrading one node at a time, with a way back | |
 | [dropping-protocols.md](dropping-protocols.md) | Running only beside the last release, and raising older clusters once all their nodes are back | Raising by a majority, which left a lost write |
-| [import.md](import.md) | The ids and versions that an import must shut out | |
+| [import.md](import.md) | The ids and versions that an import must shut out, also for one prefix; its speed | |
+| [from-redis.md](from-redis.md) | Copying a running Redis: how to read, resume and miss no key | |
 | [scheduled-backups.md](scheduled-backups.md) | One process for schedule, retention and age, and six ways to lose the last good backup | |
 | [chart.md](chart.md) | A Helm chart that founds once | |
 

@@ -27,6 +27,11 @@ If there is no memory for a mirror, pages are read from the live state, so a ful
 
 Pages could add up to more than the limit, so imports took twice that. That allowance is gone.
 
+## Cost
+
+A hash of 1.3 million fields and 51 MB took 7,300 transfers a second, on three nodes that shared four cores with the load and the exports. Three exports took 4.1 to 5.0 s, and each had the sum 0.
+No slot changed owner. The transfers' p99 was 9 ms, and their longest wait 84.
+
 ## Tests
 
 `TestABackupHoldsOneStateOfALargeCollection` gave the sums above. `TestACutHoldsALargeCollectionStill` is the simulator's story, with the planted mistake "pages of different states".
