@@ -224,3 +224,8 @@ The same went for a start after a clean stop and a `chown`. A missing pulse coun
 At 46f632b, seeds 117,000,000 to 117,999,999 had no failure of any kind: 244 million attempts and 23 million faults, in 29 minutes on 31 cores. That build checks a connection's order over all links, which the earlier millions did not.
 The run before it, at 80ced39, was stopped after 882,000 seeds with the one failure above. The runs before that had found four more, so a clean million says that the rate is low, and not that it is zero.
 After e8bbf3b, 58,000 more seeds from 118,000,000 on passed too.
+
+## A leap of time after the healing
+
+**41001352 (at 54e25663): a healed cluster gave `UNKNOWN` twice.** The second came from a link to a node that had restarted, which the check allows for once. The first was the simulator's own doing.
+A scene's last leap of 2 s came 20 ms after the healing, and ended the request that it met. The check now begins when no leap is due. The seed passes with that change alone.

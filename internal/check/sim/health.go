@@ -128,7 +128,7 @@ func (w *world) awaitHealth() {
 	drained := func() bool {
 		return (w.net.frameCost > 0 || w.now >= w.net.busyUntil) && (len(w.net.byteCost) > 0 || w.now >= w.net.narrowUntil) && w.now >= w.net.closingUntil
 	}
-	if !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return drained() && w.ailment() == nil }) {
+	if !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return drained() && w.leapsDue == 0 && w.ailment() == nil }) {
 		w.stuck(w.ailment())
 	}
 }

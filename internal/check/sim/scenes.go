@@ -147,7 +147,9 @@ func (w *world) writeSomething() {
 func (w *world) age() {
 	w.logf("time leaps")
 	for i := range 3 {
+		w.leapsDue++
 		w.after(time.Duration(i)*70*time.Millisecond, func() {
+			w.leapsDue--
 			for _, p := range w.running() {
 				if !p.clock.frozen {
 					p.mono += 2 * time.Second

@@ -112,6 +112,8 @@ type world struct {
 	stormy bool
 	// repairs end the faults that are in force.
 	repairs []func()
+	// leapsDue counts the leaps of time that are yet to come. Each ends the requests that it meets.
+	leapsDue int
 	// isolations end the cuts that a raid lifts when it splits the cluster.
 	isolations []func()
 	// absentUntil is when a node was last out of touch.
