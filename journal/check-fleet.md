@@ -18,7 +18,7 @@ By a model that wrote none of the code. Each cluster was real processes on two c
 
 The failure in [replicas.md](replicas.md#checked) came again, with seed 109592348. After an emptied disk and reboots, 13,653 slots waited for `regrid resume`, as the manual says. The run gave that command eight times, and no node logged it.
 `regrid chaos` kills a command after 3 s, and `resume` first asks for a status, which inspects every waiting slot. The run's own took 3 to 6 s then. In a like state, a `resume` that was left alone took 6.8 s, and all slots served.
-So it has nothing to do with the replicas. The limit was left as it is.
+So it has nothing to do with the replicas. A `resume` that the status asks for has since been given a minute, as `TestTheOperatorLetsASlowResumeEnd` checks. Needless commands are still cut short.
 
 ## What held
 

@@ -23,6 +23,17 @@ Exports ran during the faults. Each was imported into a new cluster, and checked
 2. After 0.1 to 0.2 s kill the other member, so that the owner needs [vouches](vouching.md).
 3. After 0.1 to 0.3 s kill the owner, and start that other member.
 
+`regrid chaos` has since gained the fault `torn-transaction`, on the same idea. Members miss the filling of one long list, return, and become the owner's only majority. A transaction then adds to a short list and the long one. They vouch for the first at once, and lack the second when the owner is killed.
+
+| What keeps them behind | Keys taken back, on three nodes; on five |
+|---|---|
+| A string of 1 MB, over 2 Mbit/s | 0 in 3 faults. Probably the slot's later mail waits behind that one parcel. |
+| A list of 8 MiB, over 20 Mbit/s | 1 in 4; 0 in 4. Mostly no write went through at all. |
+| The same without a cut, by the narrow link alone | 0 in 3; 0 in 3 |
+| **A list of 16 MiB, and a round trip of 20 ms for each page** | 4 in 6; 7 in 6, some of them from the tellers' transfers |
+
+With the take-back switched off in `bundle.TakeOver`, the run reported a torn transaction within two faults on three nodes, and within three on five. With it, those twelve faults had no breach.
+
 ## What held
 
 Sixteen runs had 1.09 million answers and 163 faults, and **no answer was wrong**. Owners took 335 keys back, and began to vouch 317 times, in the runs whose build logged that.

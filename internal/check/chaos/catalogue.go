@@ -82,6 +82,7 @@ var catalogue = []*kind{
 	{"deafen", one, 0, (*fault).deafen},
 	{"partial", one, 0, (*fault).partial},
 	{"unaware-owner", one, handles | long, (*fault).unawareOwner},
+	{"torn-transaction", one, handles | long, (*fault).tearTransaction},
 	{"flap", one, 0, (*fault).flap},
 	{"reset-links", one, 0, (*fault).resetLinks},
 	{"slow-node", one, 0, (*fault).slowNode},

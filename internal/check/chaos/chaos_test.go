@@ -3,6 +3,7 @@
 package chaos
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -73,6 +74,29 @@ func TestAnOwnerThatWakesUnawareGivesNoOldValue(t *testing.T) {
 	if report := mustPass(t, config); report.Ambushed == 0 {
 		t.Error("no read was checked")
 	}
+}
+
+// The fault does not tear every time, so this goes on to the first run in which it has. Each must pass.
+func TestATornTransactionIsTakenBack(t *testing.T) {
+	config := testConfig(t)
+	config.Mode, config.Faults, config.Load.Rate, config.Nodes, config.Replicas = Alone, []string{"torn-transaction"}, 400, 3, 3
+	for ; config.Load.Seed <= 12; config.Load.Seed++ {
+		if mustPass(t, config).Episodes["torn-transaction"].TakenBack > 0 {
+			return
+		}
+	}
+	t.Error("no transaction was torn")
+}
+
+func TestTheOperatorLetsASlowResumeEnd(t *testing.T) {
+	config := testConfig(t)
+	slow := fmt.Sprintf("#!/bin/sh\n[ $1 != resume ] || sleep %v\nexec %q \"$@\"\n", commandLimit.Seconds(), config.Binary)
+	config.Binary += "-slow"
+	if err := os.WriteFile(config.Binary, []byte(slow), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	config.Mode, config.Faults, config.Load.Rate, config.Nodes, config.Replicas = Alone, []string{"reboot-bare-majority"}, 400, 3, 3
+	mustPass(t, config)
 }
 
 func TestMixedReleasesKeepEveryPromise(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 // counts are the metrics that a report shows.
 type counts struct {
-	takeovers, repairs int64
+	takeovers, repairs, takenBack int64
 	// peakMemory is the most that one process has had resident, in bytes.
 	peakMemory int64
 }
@@ -39,6 +39,7 @@ func (c *counters) advance(members []*member) (risen counts) {
 		latest[m.Pid()] = now
 		risen.takeovers += now.takeovers - before.takeovers
 		risen.repairs += now.repairs - before.repairs
+		risen.takenBack += now.takenBack - before.takenBack
 		risen.peakMemory = max(risen.peakMemory, peakMemory(m.Pid()))
 	}
 	c.byPid = latest
@@ -72,5 +73,5 @@ func scrape(target remote.Target, addr string) (counts, error) {
 		}
 		return sum
 	}
-	return counts{takeovers: total("regrid_takeovers_total"), repairs: total("regrid_repair_writes_total")}, err
+	return counts{takeovers: total("regrid_takeovers_total"), repairs: total("regrid_repair_writes_total"), takenBack: total("regrid_taken_back_total")}, err
 }

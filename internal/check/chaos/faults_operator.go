@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// commandLimit cuts an operator's command short, as Ctrl-C would.
+	// commandLimit cuts a needless command short, as Ctrl-C would.
 	commandLimit = 3 * time.Second
 	// notesStoredWithin allows a second for a node that has just rebooted to give its position
 	// again, one for its peers to store that, and one to spare.
@@ -26,8 +26,8 @@ const (
 
 // try runs a command that may well be refused. It must never give data up, since
 // no fault destroys a majority.
-func (g *grid) try(ctx context.Context, args ...string) error {
-	ctx, cancel := context.WithTimeout(ctx, commandLimit)
+func (g *grid) try(ctx context.Context, limit time.Duration, args ...string) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	out, _ := g.output(ctx, args...)
 	for _, loss := range []string{"may have lost recent writes", "start empty", "lack any write"} {
@@ -46,14 +46,14 @@ func (f *fault) needlessCommands() error {
 		found = append(found, "--addr", m.Addr)
 	}
 	for _, args := range shuffled(f.rng, [][]string{found, {"recover", "--accept-data-loss"}, {"status"}}) {
-		if err := f.grid.try(f.ctx, args...); err != nil {
+		if err := f.grid.try(f.ctx, commandLimit, args...); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (f *fault) resume() error { return f.grid.try(f.ctx, "resume") }
+func (f *fault) resume() error { return f.grid.try(f.ctx, commandLimit, "resume") }
 
 // attend runs `regrid resume` whenever the status asks for it, until stop is called. It accepts disks in
 // doubt only if the faults can have put sound ones there, and no others. So a false doubt fails the run.
@@ -68,7 +68,7 @@ func (g *grid) attend(ctx context.Context, faults ...*fault) (stop func() error)
 		for err == nil && wait.For(ctx, attendInterval) {
 			if st, _ := g.status(ctx); st != nil && slices.ContainsFunc(st.Problems, asks) {
 				g.run.logf("the status asks for regrid resume")
-				err = g.try(ctx, "resume", fmt.Sprint("--accept-data-loss=", intact && slices.ContainsFunc(st.Problems, doubts)))
+				err = g.try(ctx, healLimit, "resume", fmt.Sprint("--accept-data-loss=", intact && slices.ContainsFunc(st.Problems, doubts)))
 			}
 		}
 		done <- err

@@ -38,8 +38,8 @@ type Report struct {
 // Episodes sums up the episodes of one kind.
 type Episodes struct {
 	Count int
-	// Takeovers counts slots; Repairs, the registers that they found split.
-	Takeovers, Repairs int64
+	// Takeovers counts slots; Repairs, the registers that they found split; TakenBack, those that held part of a torn transaction.
+	Takeovers, Repairs, TakenBack int64
 	// SlowestHealing is the longest time from the end of a fault until all members
 	// of all slots were trusted and caught up.
 	SlowestHealing time.Duration
@@ -51,6 +51,7 @@ func (e *Episodes) add(healing time.Duration, risen counts) {
 	e.Count++
 	e.Takeovers += risen.takeovers
 	e.Repairs += risen.repairs
+	e.TakenBack += risen.takenBack
 	e.PeakMemory = max(e.PeakMemory, risen.peakMemory)
 	e.SlowestHealing = max(e.SlowestHealing, healing)
 }
@@ -121,14 +122,14 @@ func (r *Report) renderPhases(w io.Writer) {
 		slices.SortFunc(phases, func(a, b load.PhaseReport) int { return strings.Compare(a.Name, b.Name) })
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nphase\tcommands\tp50 ms\tp99 ms\tlongest ms\terrors\tunridden (old ids)\tat victims\tlate\tslow refusals (just started)\ttimes\ttakeovers\trepairs\twhole in ms\tpeak MiB")
+	fmt.Fprintln(table, "\nphase\tcommands\tp50 ms\tp99 ms\tlongest ms\terrors\tunridden (old ids)\tat victims\tlate\tslow refusals (just started)\ttimes\ttakeovers\trepairs\ttaken back\twhole in ms\tpeak MiB")
 	for _, p := range phases {
 		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.0f\t%d\t%d (%d)\t%d\t%d\t%d (%d)", p.Name, p.Commands,
 			millis(p.P50), millis(p.P99), millis(p.Longest), p.Errors, p.Unridden, p.OldIDs, p.VictimErrors, p.Late, p.SlowRefusals, p.JustStarted)
 		if e := r.Episodes[p.Name]; e != nil {
-			fmt.Fprintf(table, "\t%d\t%d\t%d\t%.0f\t%d\n", e.Count, e.Takeovers, e.Repairs, millis(e.SlowestHealing), e.PeakMemory>>20)
+			fmt.Fprintf(table, "\t%d\t%d\t%d\t%d\t%.0f\t%d\n", e.Count, e.Takeovers, e.Repairs, e.TakenBack, millis(e.SlowestHealing), e.PeakMemory>>20)
 		} else {
-			fmt.Fprintln(table, "\t\t\t\t\t")
+			fmt.Fprintln(table, "\t\t\t\t\t\t")
 		}
 	}
 	_ = table.Flush() // Nothing is left to do about a report that cannot be printed.

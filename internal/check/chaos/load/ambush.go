@@ -25,15 +25,13 @@ func (l *Load) Ambush(ctx context.Context, owner, other *Endpoint, pause func() 
 		return err
 	}
 	defer writer.Close()
-	routes, err := reader.exchange([]string{"CLUSTER", "ROUTES"})
+	keys, err := l.keysOf(ctx, owner, "ambush")
 	if err != nil {
 		return err
 	}
 	var reads, writes [][]string
-	for range ambushKeys {
-		if key := l.newKey(&class{name: "ambush"}); ownerOf(key, routes[0]) == owner.addr {
-			reads, writes = append(reads, []string{"GET", key}), append(writes, []string{"SET", key, "new"})
-		}
+	for _, key := range keys {
+		reads, writes = append(reads, []string{"GET", key}), append(writes, []string{"SET", key, "new"})
 	}
 	if _, err := reader.exchange(slices.Repeat(reads, 4)...); err != nil { // A connection's depth grows with its replies.
 		return err
@@ -55,6 +53,25 @@ func (l *Load) Ambush(ctx context.Context, owner, other *Endpoint, pause func() 
 		}
 	}
 	return err
+}
+
+// keysOf returns new keys that a node says that it owns.
+func (l *Load) keysOf(ctx context.Context, owner *Endpoint, name string) (keys []string, _ error) {
+	asker, err := owner.talk(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer asker.Close()
+	routes, err := asker.exchange([]string{"CLUSTER", "ROUTES"})
+	if err != nil {
+		return nil, err
+	}
+	for range ambushKeys {
+		if key := l.newKey(&class{name: name}); ownerOf(key, routes[0]) == owner.addr {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
 }
 
 // ownerOf returns the address that a reply to CLUSTER ROUTES gives for a key, if any.
