@@ -10,3 +10,12 @@ The flood's calls here were as many operations at the key's owner, where they co
 The unit test had a flood through one node, but left the others' loads as they were.
 
 **Fix.** Calls are compared with calls, and operations with operations. The case is in `TestANodeIsWeakOnlyIfOthersWouldDoBetter`.
+
+## One of three equal nodes
+
+The same tester saw one of three nodes that shared a core bench itself, in two runs of nine. With the fix above it still did, in one of the first few.
+
+**Cause**, by reading. A node that refuses reports itself as fully busy, so that it is given no hot slots, and the rule never looked at how busy it really was.
+Under a deep pipeline any of the three may be the one that refuses. A node also passes on the refusals of the owners that it forwards to.
+
+**Fix.** It stands aside only if the others, with its work added, would be less busy than its own workers are. That case is in the same test.
