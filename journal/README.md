@@ -148,6 +148,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [update.md](update.md) | Compare-and-swap under contention | |
 | [stock-clients.md](stock-clients.md) | Errors, `WATCH` and the packages for Redis clients | |
 | [once-examples.md](once-examples.md) | A class to copy for Java, .NET, Ruby and PHP, and no proxy | |
+| [line.md](line.md) | A lease's waiting line, kept by its owner and shared with earlier clients | |
 | [several-keys.md](several-keys.md) | Commands, transactions and scripts on the keys of one slot, from the parser to the clients | |
 | [many-keys-in-clients.md](many-keys-in-clients.md) | How the clients learn commands, and delete many keys once | |
 | [client-specification.md](client-specification.md) | One specification and one suite for all clients | |

@@ -2,6 +2,8 @@
 
 ## Waiters
 
+This is the line as clients kept it. It has since [moved to the owner](line.md).
+
 Waiters raced at each release, and one of eight had been seen to starve for 9 s.
 
 | Option | Why or why not |

@@ -8,6 +8,6 @@
 
 **Fix.** They come back, and are left more time. The tester's script then kept the order in four of four runs, though only five to seven waiters were served in its 20 s.
 
-**What is left.** A process that is too busy for a turn can still be passed, as the recipe says. A hand-over among 800 such waiters takes about 3 s, where it took 2.5. A queue inside the process would mend that, but it is only speed.
+**What is left.** A process that is too busy for a turn can still be passed, as the recipe says. A hand-over among 800 such waiters then took about 3 s, where it had taken 2.5. Since [the owner keeps the line](../line.md), it takes about 50 ms.
 
 **Test.** Those of the other bug.

@@ -3,9 +3,11 @@ package register
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/ceiling"
+	"github.com/regrid/regrid/internal/server/turns"
 )
 
 // A ticket that no owner has made stands for none.
@@ -29,6 +31,16 @@ func TestALeaseAndItsLineChangeTogether(t *testing.T) {
 	g.endRound(func(o *owner) { o.env.Fullness, o.env.NoRoom = ceiling.Roomy, 0 })
 	const once = `ONCE c:1799152840000000 LEASE.ACQUIRE #l c 1000 TICKET .~000001 -> [1 3 "c" "" 0]`
 	g.expect(once, "LEASE.RELEASE #l 3 -> [1 4]", once, "EXISTS #l -> 0", `GET regrid-line={t}l -> ".~000002"`, "TTL regrid-line={t}l -> 86400")
+}
+
+func TestAnyGrantEndsTheTurn(t *testing.T) {
+	const second = `LEASE.ACQUIRE #l c 1000 TICKET .~000001 -> [0 0 nil ".~000001" 1]`
+	g := newTagged(t)
+	g.expect("SET regrid-line={t}l .earlier.~000001 -> OK", second, second, `LEASE.ACQUIRE #l rival 1000 -> [1 1 "rival"]`)
+	g.endRound(func(o *owner) { o.pass(time.Minute) })
+	g.expect(second, second)
+	g.endRound(func(o *owner) { o.pass(turns.Turn) })
+	g.expect(`LEASE.ACQUIRE #l c 1000 TICKET .~000001 -> [1 3 "c" "" 0]`)
 }
 
 func TestWaitersKeepTheirPlacesAtAPrefixLimit(t *testing.T) {

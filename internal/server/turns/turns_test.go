@@ -235,6 +235,21 @@ func TestHastyWaitersGetAFreeLease(t *testing.T) {
 	}
 }
 
+func TestWaitersThatAskOnlyOncePassTheDead(t *testing.T) {
+	s := newScene(t)
+	s.line = Line(".crashed")
+	s.change(false)
+	for range 20 {
+		c := s.lineUp(1, client{delay: ms})[0]
+		c.gone = true
+		s.run(c, s.keeper.Leave)
+		s.pass(Turn)
+	}
+	if len(s.served) == 0 {
+		t.Error("none was served")
+	}
+}
+
 // Such a client asks after a turn for each bit of its place, and of the number of marks before it, and any extra time.
 func TestClientsOfRelease5AreLeftTheirTime(t *testing.T) {
 	for line, asksAfter := range map[string]time.Duration{
