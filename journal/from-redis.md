@@ -45,4 +45,5 @@ And its pools replace a broken connection unseen, which is just what a scan must
 ## What is left
 
 - Changes are not followed, so writers must stop for the length of the copy.
-- A large collection is written a page at a time. A hash of 1.3 million fields took 20 s on those four cores.
+- A large collection is written a page at a time. A hash of 1.3 million fields took 20 s on those four cores, and 830 MB to read for its 51.
+- It has run against Valkey 9.1 and, once, Redis 6.2. No hosted service was tried.

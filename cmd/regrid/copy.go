@@ -21,6 +21,9 @@ func (cmd *importCmd) copy(ctx context.Context, options backup.ImportOptions) er
 	if err != nil {
 		return err
 	}
+	for _, number := range from.OtherDatabases {
+		fmt.Printf("database %s also has keys, which are copied only by a URL that ends in /%[1]s\n", number)
+	}
 	var c *client.Client
 	if !cmd.Check {
 		if c, err = dialCluster(ctx, &cmd.Flags); err != nil {
@@ -32,6 +35,8 @@ func (cmd *importCmd) copy(ctx context.Context, options backup.ImportOptions) er
 	switch {
 	case err != nil:
 		return err
+	case keys == backup.Copied{} && options.Prefix != "":
+		return fmt.Errorf("--prefix %q selects none of the source's keys; it is plain text, and no pattern", options.Prefix)
 	case cmd.Check:
 		fmt.Printf("%d keys can be copied\n", keys.Copied)
 	default:

@@ -52,7 +52,7 @@ func TestTheImportOfOneTeamLeavesAnothersIDsAlone(t *testing.T) {
 		must(t, err)
 		lease, err := plain.Do(t.Context(), to, "LEASE.ACQUIRE", "pay*:{t}lease", "you", "60000")
 		if must(t, err); min(restored.Elems[0].Int, lease.Elems[1].Int) < 1<<32 || string(restored.Elems[1].Bytes) != "1" {
-			t.Errorf("the source may have given out the version of %s, or the token of %s", text(restored), text(lease))
+			t.Errorf("the source may have given out the version of %v, or the token of %v", restored, lease)
 		}
 		source.Kill()
 		target.Kill()

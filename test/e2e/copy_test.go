@@ -177,6 +177,7 @@ func TestACopyFromValkeyListsWhatItLeavesOut(t *testing.T) {
 		`"events": regrid has no type "stream"`, `"long\n": the value has 1048577 bytes`, `k": the key has 1025 bytes`,
 		`"session": some of the hash's fields`, `"wide": the set is over the limit`, `"huge": the collection is over`, "6 keys were left out",
 	}
+	runImport(t, nil, append(args, "--prefix", "[a*"), false, "no pattern")
 	runImport(t, nil, append(args, "--check"), false, append(reasons, "110 keys can be copied")...)
 	runImport(t, nil, append(args, "--prefix", "[*\xff"), true, "copied 10 and kept 0")
 	compareWithValkey(t, to, keys, from)
@@ -215,8 +216,19 @@ func TestACopyTakesTLSAPasswordAndADatabase(t *testing.T) {
 	runImport(t, nil, []string{"--addr", addr, "--from", "redis://" + addr}, false, "regrid export")
 	runImport(t, []string{"REGRID_FROM_PASSWORD=" + password}, append(args, "rediss://mover@"+at+"/7"), true, "copied 1 and")
 	expect(t, plain, addr, "HGET seven a", "1")
-	runImport(t, nil, append(args, "rediss://:s3cr%2Fet%20%23%40@"+at), true, "copied 1 and")
+	runImport(t, nil, append(args, "rediss://:s3cr%2Fet%20%23%40@"+at), true, "copied 1 and", "database 7 also has keys")
 	expect(t, plain, addr, "GET zero", "1")
+}
+
+func TestALateWriteOfACopyRevivesNothing(t *testing.T) {
+	t.Parallel()
+	from, writes := serveValkey(t), make(chan []string, 1000)
+	from.do("SET", "done", "restored")
+	node, addr := tapped(t, func(_ *local.Node, write []string) { writes <- write })
+	earlier := fmt.Sprintf("ONCE lane:%d INCR {done}other", time.Now().UnixMicro())
+	runImport(t, nil, []string{"--addr", addr, "--from", "redis://" + from.addr}, true, "copied 1 and")
+	expectNoRevival(t, node, writes)
+	insist(t, node.Addr, earlier, "1")
 }
 
 func TestACopyOfAValkeyClusterGoesOnAfterKills(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/gomodule/redigo/redis"
@@ -25,11 +27,15 @@ const (
 // Redis is a server, or the primaries of a cluster.
 type Redis struct {
 	// Keys is how many it had when it was opened.
-	Keys  int64
-	nodes []*node
+	Keys int64
+	// OtherDatabases are the numbers of those that have keys too, if the user may ask for INFO.
+	OtherDatabases []string
+	nodes          []*node
 	// room is for the bytes of the values that are being read or used.
 	room *semaphore.Weighted
 }
+
+var databaseLine = regexp.MustCompile(`(?m)^db(\d+):keys=[1-9]`)
 
 // Open finds a source's nodes. Its connections last until ctx ends.
 func Open(ctx context.Context, flags *Flags) (*Redis, error) {
@@ -52,6 +58,12 @@ func Open(ctx context.Context, flags *Flags) (*Redis, error) {
 		return nil, first.failed(errors.New(`it is regrid, whose versions and leases need "regrid export"`))
 	}
 	r := &Redis{room: semaphore.NewWeighted(bytesInFlight)}
+	info, _ := redis.String(first.do("INFO", "keyspace"))
+	for _, match := range databaseLine.FindAllStringSubmatch(info, -1) {
+		if match[1] != cmp.Or(strings.TrimLeft(u.Path, "/0"), "0") {
+			r.OtherDatabases = append(r.OtherDatabases, match[1])
+		}
+	}
 	r.nodes, err = primaries(first, func(host, port string) *node { // No host stands for the one that was asked.
 		return newNode(ctx, net.JoinHostPort(cmp.Or(host, u.Hostname()), port), *u, config)
 	})
