@@ -36,8 +36,8 @@ func (a *Agent) setPrefixes(ctx context.Context, list []quota.Prefix) (lacking [
 	return a.storeEverywhere(ctx, a.currentMap()), nil
 }
 
-// An owner sees for itself what a prefix takes on its own node. Where nodes hold different slots, a
-// member can be fuller than that. So one that is at a limit tells its neighbours, for as long as it is.
+// An owner sees for itself what a prefix takes on its own node. A member that holds other slots, or is
+// less behind, can be fuller than that. So one that is at a limit tells its neighbours, for as long as it is.
 const (
 	prefixesEvery = 250 * time.Millisecond
 	// fullWordLasts lets two repeats be missed.
@@ -46,21 +46,21 @@ const (
 
 // fullWord names the prefixes that are at their limits on a node.
 type fullWord struct {
-	From     engine.NodeID `json:"from"`
-	Prefixes []string      `json:"prefixes"`
+	From     engine.NodeID  `json:"from"`
+	Prefixes []quota.Prefix `json:"prefixes"`
 }
 
 func (a *Agent) tellOfFullPrefixes(ctx context.Context) {
-	var told []string
+	var told []quota.Prefix
 	var toldAt time.Time
 	for wait.Beat(ctx, prefixesEvery) {
-		m, accounts := a.currentMap(), a.node.Prefixes()
+		accounts := a.node.Prefixes()
 		if accounts == nil {
 			continue
 		}
 		a.fullWords.apply(accounts)
 		full := accounts.Full()
-		if len(m.Nodes) <= m.Assured() || slices.Equal(full, told) && (len(full) == 0 || time.Since(toldAt) < repeatFullEvery) {
+		if slices.Equal(full, told) && (len(full) == 0 || time.Since(toldAt) < repeatFullEvery) {
 			continue
 		}
 		var neighbours []engine.NodeID
@@ -71,17 +71,22 @@ func (a *Agent) tellOfFullPrefixes(ctx context.Context) {
 }
 
 func (a *Agent) hearOfFullPrefixes(_ context.Context, word fullWord) (None, error) {
-	a.fullWords.note(word)
-	if accounts := a.node.Prefixes(); accounts != nil {
-		a.fullWords.apply(accounts)
+	m, accounts := a.currentMap(), a.node.Prefixes()
+	if accounts == nil {
+		return None{}, nil
 	}
+	if own := accounts.Full(); len(m.Nodes) <= m.Assured() { // Both hold the same keys, so this node will see by itself when a delete makes room.
+		word.Prefixes = slices.DeleteFunc(word.Prefixes, func(p quota.Prefix) bool { return slices.Contains(own, p) })
+	}
+	a.fullWords.note(word)
+	a.fullWords.apply(accounts)
 	return None{}, nil
 }
 
 // fullWords has the neighbours' latest.
 type fullWords struct {
 	mu       sync.Mutex
-	prefixes map[uint64][]string
+	prefixes map[uint64][]quota.Prefix
 	heardAt  map[uint64]time.Time
 	// applied has been given all of them.
 	applied *quota.Accounts
@@ -91,7 +96,7 @@ func (w *fullWords) note(word fullWord) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.prefixes) == 0 {
-		w.prefixes, w.heardAt = map[uint64][]string{}, map[uint64]time.Time{}
+		w.prefixes, w.heardAt = map[uint64][]quota.Prefix{}, map[uint64]time.Time{}
 	}
 	w.prefixes[uint64(word.From)], w.heardAt[uint64(word.From)], w.applied = word.Prefixes, time.Now(), nil
 }
@@ -101,7 +106,7 @@ func (w *fullWords) apply(accounts *quota.Accounts) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	had := len(w.prefixes)
-	maps.DeleteFunc(w.prefixes, func(node uint64, _ []string) bool { return time.Since(w.heardAt[node]) > fullWordLasts })
+	maps.DeleteFunc(w.prefixes, func(node uint64, _ []quota.Prefix) bool { return time.Since(w.heardAt[node]) > fullWordLasts })
 	if len(w.prefixes) < had || w.applied != accounts {
 		accounts.SetFullElsewhere(w.prefixes)
 		w.applied = accounts

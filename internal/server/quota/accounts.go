@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -25,6 +26,10 @@ func (u *Use) Add(v Use, times int64) {
 type Accounts struct {
 	// sorted has each prefix after those with which it starts.
 	sorted []account
+	// starts has the start of each, which decides most comparisons.
+	starts []uint64
+	// fullAt has for each the other nodes that are at its limit. It may be nil.
+	fullAt atomic.Pointer[[][]uint64]
 }
 
 type account struct {
@@ -40,9 +45,7 @@ type account struct {
 // total fills a cache line.
 type total struct {
 	keys, bytes, receiptBytes atomic.Int64
-	// fullAt has the other nodes that are at the limit.
-	fullAt atomic.Pointer[[]uint64]
-	_      [32]byte
+	_                         [40]byte
 }
 
 func (t *total) use() Use { return Use{t.keys.Load(), t.bytes.Load(), t.receiptBytes.Load()} }
@@ -69,7 +72,7 @@ func (a *Accounts) Next(list []Prefix, unfinished bool) *Accounts {
 		if had := a.named(p.Text); had != nil && (!had.added || !unfinished) {
 			entry.total, entry.added = had.total, false
 		}
-		next.sorted = append(next.sorted, entry)
+		next.sorted, next.starts = append(next.sorted, entry), append(next.starts, startOf([]byte(p.Text)))
 	}
 	return next
 }
@@ -94,9 +97,9 @@ func (a *Accounts) Find(key []byte) Index {
 
 // longest relies on the order: whatever lies between a key and one of its prefixes starts with that too.
 func (a *Accounts) longest(key []byte) Index {
-	low, high := 0, len(a.sorted)
+	low, high, start := 0, len(a.starts), startOf(key)
 	for low < high {
-		if middle := int(uint(low+high) / 2); a.sorted[middle].Text <= string(key) {
+		if middle := int(uint(low+high) / 2); a.starts[middle] < start || a.starts[middle] == start && a.sorted[middle].Text <= string(key) {
 			low = middle + 1
 		} else {
 			high = middle
@@ -108,6 +111,16 @@ func (a *Accounts) longest(key []byte) Index {
 		}
 	}
 	return None
+}
+
+// startOf gives the first eight bytes as a number that keeps their order.
+func startOf(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
 }
 
 // All yields the prefixes in order, with what each took as the shards ended their last steps.
@@ -131,24 +144,24 @@ func (a *Accounts) InUse() map[string]Use {
 }
 
 // Full returns the prefixes that are at their limits here.
-func (a *Accounts) Full() (texts []string) {
+func (a *Accounts) Full() (full []Prefix) {
 	for p, use := range a.All {
 		if p.ReachedBy(use.Bytes) {
-			texts = append(texts, p.Text)
+			full = append(full, p)
 		}
 	}
-	return texts
+	return full
 }
 
-// SetFullElsewhere takes what Full has returned on other nodes.
-func (a *Accounts) SetFullElsewhere(full map[uint64][]string) {
-	nodes := map[string][]uint64{}
-	for node, texts := range full {
-		for _, text := range texts {
-			nodes[text] = append(nodes[text], node)
+// SetFullElsewhere takes what Full has returned on other nodes. It ignores limits that have changed since.
+func (a *Accounts) SetFullElsewhere(full map[uint64][]Prefix) {
+	nodes := make([][]uint64, len(a.sorted))
+	for node, list := range full {
+		for _, p := range list {
+			if i := a.longest([]byte(p.Text)); i != None && a.sorted[i].Prefix == p {
+				nodes[i] = append(nodes[i], node)
+			}
 		}
 	}
-	for _, entry := range a.sorted {
-		entry.total.fullAt.Store(new(nodes[entry.Text]))
-	}
+	a.fullAt.Store(&nodes)
 }

@@ -77,10 +77,10 @@ func (l *Ledger) Level(key []byte, holds func(node uint64) bool) (level ceiling.
 		use := a.total.use()
 		use.Add(l.pending[i].Use, 1)
 		tight = tight || a.ReachedBy(use.Bytes+use.ReceiptBytes)
-		switch others := a.total.fullAt.Load(); {
+		switch others := l.fullAt.Load(); {
 		case min(use.Bytes-a.Limit, use.ReceiptBytes) >= a.Limit/4:
 			return ceiling.Scarce, true
-		case a.ReachedBy(use.Bytes), others != nil && slices.ContainsFunc(*others, holds):
+		case a.ReachedBy(use.Bytes), others != nil && slices.ContainsFunc((*others)[i], holds):
 			level = ceiling.Full
 		}
 	}

@@ -48,8 +48,10 @@ func ledgerOf(list ...Prefix) *Ledger { return NewLedger((*Accounts)(nil).Next(l
 
 func TestAKeyCountsTowardEachOfItsPrefixes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	word := func(most int) string { return fmt.Sprintf("%b", 2+random.IntN(1<<most))[1:] }
-	for range 200 {
+	for round := range 1000 {
+		word := func(most int) string {
+			return strings.Repeat("x", round%10) + strings.ReplaceAll(fmt.Sprintf("%b", 2+random.IntN(1<<most))[1:], "0", "\x00")
+		}
 		var list []Prefix
 		for range 1 + random.IntN(12) {
 			if p := (Prefix{Text: word(4)}); p.mayFollow(list) == nil {
@@ -99,14 +101,14 @@ func TestALimitHoldsWhileTheListChanges(t *testing.T) {
 	l := ledgerOf(Prefix{"b", 100})
 	l.Add(0, Added, Use{Bytes: 100}, 1)
 	l.Publish()
-	if full := l.Next([]Prefix{{"b", 90}, {"a", 100}}, false).Full(); !slices.Equal(full, []string{"b"}) {
+	if full := l.Next([]Prefix{{"b", 90}, {"a", 100}}, false).Full(); !slices.Equal(full, []Prefix{{"b", 90}}) {
 		t.Errorf("full are %v", full)
 	}
 }
 
 func TestAFullNodeStopsGrowthOnlyInItsOwnSlots(t *testing.T) {
 	l := ledgerOf(Prefix{"a", 100})
-	l.SetFullElsewhere(map[uint64][]string{7: {"a", "unknown"}, 8: nil})
+	l.SetFullElsewhere(map[uint64][]Prefix{7: {{"a", 100}, {"unknown", 100}}, 8: {{"a", 50}}})
 	for member, want := range map[uint64]ceiling.Level{7: ceiling.Full, 8: ceiling.Roomy} {
 		if level, _ := l.Level([]byte("a"), func(node uint64) bool { return node == member }); level != want {
 			t.Errorf("with the member %d the level is %d", member, level)
