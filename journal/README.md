@@ -126,6 +126,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [readiness.md](readiness.md) | What `/readyz` means, and what the status blames | |
 | [credentials.md](credentials.md) | Changing passwords and certificates while a node runs | |
 | [users.md](users.md) | Users, and rights by key | |
+| [quotas.md](quotas.md) | Counting and limiting memory by key prefix, and the last hour's hot keys | |
 | [replicas.md](replicas.md) | Changing the replicas and the retry window, and when old disks need the operator's word | |
 | [absent-nodes.md](absent-nodes.md) | What needs every node's answer, and how a finish and a permit do without some | |
 | [upgrades.md](upgrades.md) | Upgrading one node at a time, with a way back | |

@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/memory"
+	"github.com/regrid/regrid/internal/server/quota"
 )
 
 // A slot of one member serves before the agent has told the core anything.
@@ -53,5 +54,33 @@ func TestALoadedCoreHasARetryWindow(t *testing.T) {
 		if got := 4 * time.Duration(reply.Items[2].Int-reply.Items[3].Int) * time.Millisecond; got.Round(time.Second) != window {
 			t.Errorf("the window is %v, want %v", got, window)
 		}
+	}
+}
+
+// Otherwise a restart would lift every limit until the keys had been counted in the background.
+func TestALoadedCoreHasItsPrefixes(t *testing.T) {
+	dir := t.TempDir()
+	file, err := identity.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, err := clustermap.Found([]clustermap.Node{{ID: file.NodeID() + 1, Name: "a", ClientAddr: "a:1", PeerAddr: "a:2"}}, 1, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	editor := first.Edit()
+	editor.Replicas, editor.Prefixes = 3, []quota.Prefix{{Text: "promo:"}}
+	err = file.Update(func(r *identity.Record) (err error) {
+		r.Cluster = first.Cluster
+		r.Map, err = editor.Finish()
+		return err
+	})
+	data, loadErr := Load(dir, t.TempDir(), nil, 2, memory.Budget{Size: 1 << 30}, slog.New(slog.DiscardHandler))
+	if err != nil || loadErr != nil {
+		t.Fatal(err, loadErr)
+	}
+	defer data.Close()
+	if data.core.Prefixes() == nil {
+		t.Error("the core counts no prefixes")
 	}
 }
