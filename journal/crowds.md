@@ -34,6 +34,7 @@ The node has one core, unless the row names more. Each figure is one run: client
 
 **With TLS, one core misses the 15 s.** By the profile, a client that gets in costs about 0.8 ms, half of it the handshake, which alone makes 14 s. Accepting and closing those who give up takes another quarter of the core.
 A later profile gave the post-quantum half of the key exchange 13%, and the other half 14%. It stays: a crowd should not be able to weaken others' encryption.
+With 8,000 clients and few retries, each still cost 1 ms on a busy host. Beside the handshake's half, the largest parts were the workers at 15%, `INFO` at 7% and the collector at 5%. None of those could make up the quarter that is missing.
 
 **A wrong start.** The first generator began all its attempts at once, and on three cores they used up their second waiting for each other. It now begins one only when those before have had the CPU.
 Even so three cores were full with TLS, since a Go client computes two key shares for each attempt.

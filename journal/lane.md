@@ -71,7 +71,17 @@ Nothing waited for that file or read it, so it is only a bound, and loses data. 
 | … with large states not written at all | 2.8, 2.6 | 5.8 (0.3%), 4.4 (0.2%) |
 
 So the cause is the size of the commit that a small write waits for, and not the disk's load. **It is not built.** The likely design writes a large part ahead, in extents of its own, and has the commit name it.
-Its member's answer then waits for both, as a parcel's does now. The store's accounts of room and its signs of an old copy would have to cover those extents.
+It was weighed again before the release, and left out. Four things rest on there being one sequence of commits, and a mistake in any of them loses data:
+
+| Today | It would need |
+|---|---|
+| One commit's number vouches for all that a shard holds, in every answer, promise and sweep | A number for each slot, with the slot's later records held back behind its large one. That is a change to consensus |
+| A turn of the carry frees every commit before it, as soon as its own is durable | To wait for the turn's large parts too |
+| Only the last commit can be torn, which tells a power cut from damage. One position shows an old copy | Both, for two streams |
+| A full disk has room to write all live data once more | That reserve for each stream |
+
+Nor is there a short cut within one sequence. The row's values have only 64 KiB, so slicing them would not make commits smaller.
+On one node under those 100 MB/s, the usual commit that crossed an extent wrote 223 KiB: 110 µs to lay it out, 540 to write, 380 to sync, and 25 to allocate. So nearly nine tenths were the disk's.
 
 The plain rush took 39.4 µs of CPU an operation with the lane and [the reservations](reserving.md), and 38.8 before. That is one pair of runs, with 5 to 7% stolen and other changes in between.
 

@@ -67,7 +67,7 @@ A worker yields to Go's scheduler every 7 ms, which also wakes two threads. Unlo
 
 In the run of 369, the four seconds after the thaw still had a p99 of 550 to 780. It had no trace.
 
-The price is a slower refill of a node whose owners are saturated: [19 to 54 s for 7 to 11](check-fleet.md).
+The price was a slower refill of a node whose owners are saturated: [19 to 54 s for 7 to 11](#beside-saturated-owners).
 
 e3b5ef71 likewise, for 8 s at 300,000 a second. ed15fc2's first runs had 1 to 9% of steal.
 
@@ -84,7 +84,20 @@ Under a backlog, a node could read its newest sockets first, and leave the oldes
 Its three runs, and the three without it, met a host on which the survivors managed only 132,000 to 140,000 each. The backlog then lies in the generator, and the p99 was 3.5 to 5.6 s against 5.1 to 6.9. That says little, so it was not kept.
 
 Those runs also left catch-ups only what keeps the cores 75% busy. Six seconds after the thaw, over half of the slots had yet to go back.
-So **survivors that are over their capacity stay so for longer than they did**: there a quick catch-up would pay for itself. Hot slots relieve them by a fifth or more.
+So survivors that were over their capacity stayed so for longer than before, though a quick catch-up would pay for itself there.
+
+## Beside saturated owners
+
+The assured share grew while grants were used up, and shrank while they were left over. A trace of a full core showed that about half are left over, since a catch-up's work comes in round trips and a grant lasts for 10 ms.
+So the share stuck near a fortieth. And survivors began from nothing, however far behind they were.
+
+**The share now grows for as long as work queues, whether catch-ups or requests** (3a805d7a). For requests that is admission's *crowded*. Holding back protects only requests that are on time.
+A survivor that keeps up is not crowded, so it begins from nothing as before. One that has been behind for 10 s has the whole eighth when the zone returns.
+
+| Other rules, argued | Why not |
+|---|---|
+| No pace at all once requests have queued for 3 s | The traced node was crowded in anything from none to all of a second's notes. It is also one more threshold |
+| A steeper growth, to a half | At the peak catch-ups take 4 s or more, by when that passes what a survivor has to spare |
 
 ## Left
 

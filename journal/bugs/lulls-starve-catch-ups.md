@@ -19,6 +19,6 @@ The unit test and the simulator both had a constant load.
 **Fix.** A grant that is left over shortens the wait by its own length. `TestLullsDoNotCostCatchUpsTheirAssuredShare` has a lull in every fifth.
 The first try let a gap of 5 s between two notes count in full, which then took as long to run down. The simulator's story of full cores caught that.
 
-**What is left.** The share stops growing once half of the grants are left over, so a refill at saturation can still take several times as long as without a pace.
+The share still stopped growing once half of the grants were left over. [A later rule](../thaw.md#beside-saturated-owners) does not count them at all.
 
 **Cost.** Not settled. At 100,000 writes a second on two cores, with a freeze of 4 s, the run's p99 was 7, 39, 148 and 477 ms before, and 88, 87, 54 and 434 ms with the first try, on a busy machine. The runs on separate machines came before this fix.
