@@ -1,5 +1,6 @@
 # Sourced by the tests of deploy/helm. It runs the test again in a network and mounts of its own, with the folder $work,
 # and starts a real control plane there. That has no scheduler and no kubelet, so its pods run nothing.
+# If needs_image is set, it first builds the binary for kubelet.sh.
 #
 # Needs root, openssl, and etcd, kube-apiserver, kube-controller-manager, kubectl and helm on PATH.
 script=$(realpath "$0")
@@ -8,7 +9,7 @@ cd "$(dirname "$script")/../.." || exit
 if [ $# = 0 ]; then
 	work=$(mktemp -d)
 	trap 'rm -rf "$work"' EXIT
-	CGO_ENABLED=0 go build -o "$work/image/regrid" ./cmd/regrid
+	[ -z "${needs_image:-}" ] || CGO_ENABLED=0 go build -o "$work/image/regrid" ./cmd/regrid
 	unshare --net --mount --pid --fork --mount-proc --kill-child "$script" "$work"
 	exit
 fi

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Takes a cluster of deploy/helm through its life, with real nodes. Needs redis-cli, and what plane.sh and kubelet.sh do.
 set -euo pipefail
+needs_image=yes
 # shellcheck source=test/containers/plane.sh
 source "$(dirname "$0")/plane.sh"
 source test/containers/kubelet.sh
