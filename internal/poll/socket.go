@@ -48,6 +48,7 @@ type Socket struct {
 	mu            sync.Mutex
 	wanted, ready events
 	closed        bool
+	reno          bool
 	behind        bool
 }
 
