@@ -49,9 +49,3 @@ func (q *Queue[T]) Take(p Place) (item T) {
 	item, *q.At(p) = *q.At(p), item
 	return item
 }
-
-// PopNewest removes the newest item, of which there must be one.
-func (q *Queue[T]) PopNewest() T {
-	q.tail--
-	return q.Take(q.tail)
-}

@@ -1,6 +1,5 @@
 package poll
 
-import "github.com/regrid/regrid/internal/x"
 import "time"
 
 // In a busy pool of three or more, the driver stands apart: it serves the links and takes steps, and
@@ -42,10 +41,6 @@ func (p *pool) driveApart(w *Worker) bool {
 func (p *pool) standsApart(w *Worker, now time.Duration) (help time.Duration, apart bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	helpShare := time.Duration(helpShare)
-	if x.On('q') {
-		helpShare = 64
-	}
 	return min(max(now-p.spareAt-helpAfter, 0)/helpShare, timeSlice), p.driver == w && p.apart()
 }
 

@@ -1,7 +1,6 @@
 package poll
 
 import (
-	"github.com/regrid/regrid/internal/x"
 	"io"
 	"os"
 	"time"
@@ -88,10 +87,6 @@ func (v *visit) read(buf []byte, now time.Duration) {
 	}
 	if v.since = time.Duration(v.inputAt.Swap(0)); v.since != 0 && now-v.since >= ackedAloneAfter {
 		delayAcks(v.fd)
-	}
-	if want := x.On('c'); want != v.reno && !v.urgent {
-		v.reno = want
-		_ = unix.SetsockoptString(v.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, map[bool]string{true: "reno", false: "bbr"}[want])
 	}
 	n, errno := receive(v.fd, buf)
 	v.wasRead, v.data, v.errno, v.behind = true, buf[:n:n], errno, n == len(buf)

@@ -2,7 +2,6 @@ package poll
 
 import (
 	"runtime"
-	_ "unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,7 +10,7 @@ import (
 // for each of them. Left to itself, the kernel often wakes one worker behind another while
 // other CPUs idle. With fewer workers than CPUs, other programs probably share them, so the
 // kernel is left to choose.
-func pin(worker, workers int) (_ pinning) {
+func pin(worker, workers int) {
 	var allowed, one unix.CPUSet
 	if unix.SchedGetaffinity(0, &allowed) != nil || allowed.Count() != workers || workers == 1 {
 		return
@@ -24,24 +23,4 @@ func pin(worker, workers int) (_ pinning) {
 	one.Set(cpu)
 	runtime.LockOSThread()
 	_ = unix.SchedSetaffinity(0, &one) // it is only for speed
-	return pinning{unix.Gettid(), allowed, one}
-}
-
-type pinning struct {
-	tid          int
-	allowed, one unix.CPUSet
-}
-
-//go:linkname goyield runtime.goyield
-func goyield()
-
-func (p *pinning) yieldPinned() {
-	runtime.UnlockOSThread()
-	goyield()
-	runtime.LockOSThread()
-	if tid := unix.Gettid(); tid != p.tid {
-		_ = unix.SchedSetaffinity(p.tid, &p.allowed)
-		_ = unix.SchedSetaffinity(0, &p.one)
-		p.tid = tid
-	}
 }

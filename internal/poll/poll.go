@@ -9,8 +9,6 @@ package poll
 
 import (
 	"errors"
-	"github.com/regrid/regrid/internal/prefetch"
-	"github.com/regrid/regrid/internal/x"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,7 +91,6 @@ func NewPortable() (*Poller, error) { return newPoller(newPortableWatcher) }
 
 func newPoller(newWatcher func(*Poller) (watcher, error)) (*Poller, error) {
 	p := &Poller{started: time.Now(), bell: newBell(), risky: riskyCall{begun: make(chan struct{}, 1)}}
-	p.queues.started = p.started
 	w, err := newWatcher(p)
 	if err != nil {
 		return nil, err
@@ -133,11 +130,6 @@ func (p *Poller) Nudge(sockets ...*Socket) { p.reportAll(sockets, nudged) }
 
 func (p *Poller) reportAll(sockets []*Socket, news events) {
 	batch := arrivals{queues: &p.queues}
-	if x.On('p') {
-		for _, s := range sockets {
-			prefetch.Value(s)
-		}
-	}
 	for _, s := range sockets {
 		batch.add(s, news)
 	}

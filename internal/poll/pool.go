@@ -2,7 +2,6 @@ package poll
 
 import (
 	"context"
-	"github.com/regrid/regrid/internal/x"
 	"math"
 	"sync"
 	"time"
@@ -85,7 +84,7 @@ func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
 		w := p.NewWorker(poolReadSize)
 		w.index = i
 		running.Go(func() {
-			w.pinning = pin(i, pool.size)
+			pin(i, pool.size)
 			pool.work(w)
 		})
 	}
@@ -126,19 +125,12 @@ func (p *pool) work(w *Worker) {
 			w.now = time.Now()
 		}
 		began := w.now.Sub(p.started)
-		if x.On('r') && !driving {
-			w.serve(foreground, slice)
-		} else {
-			w.serveInput(slice)
-		}
+		w.serveInput(slice)
 		more := p.woken.Load() && p.step(w, began)
 		if more && p.size > 1 {
 			slice = 0
 		} else if driving && p.paired() { // A backlog of replies is the helper's.
 			slice = min(slice, longestGap/2)
-			if x.On('d') && p.queues.lengthOf(scheduled) < 64 {
-				slice = min(slice, wakeCost)
-			}
 		}
 		w.serve(outputs, slice)
 		w.makeUp(p.started.Add(began))
@@ -260,8 +252,5 @@ func (p *pool) addLoad(began, ended time.Duration) {
 // gap returns the one for the present load. The caller holds mu.
 func (p *pool) gap() time.Duration {
 	busy := min(p.load/float64(p.size), 1)
-	if x.On('g') {
-		busy *= 0.5
-	}
 	return time.Duration(busy * busy * float64(longestGap))
 }

@@ -1,9 +1,7 @@
 package poll
 
 import (
-	"github.com/regrid/regrid/internal/x"
 	"sync/atomic"
-	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/prefetch"
@@ -54,8 +52,7 @@ type queues struct {
 	mu    spin.Mutex
 	lines [priorities]fifo.Queue[*Socket]
 	// deals is the place in passedOver.
-	deals   int
-	started time.Time
+	deals int
 }
 
 // arrivals gathers sockets for the queues, so that a batch of them takes the lock once.
@@ -167,13 +164,8 @@ func (q *queues) take(hand []*Socket, from prioritySet) ([]*Socket, priority) {
 			if hand = hand[:min(len(hand), line.Len())]; queue == urgent {
 				hand = hand[:1]
 			}
-			newest := x.On('f') && queue == reported && line.Len() > 256 && time.Since(q.started)-time.Duration((*line.Nth(0)).inputAt.Load()) < 150*time.Millisecond
 			for i := range hand {
-				if newest {
-					hand[i] = line.PopNewest()
-				} else {
-					hand[i] = line.Pop()
-				}
+				hand[i] = line.Pop()
 			}
 			q.length.Add(-int32(len(hand)))
 			return hand, queue

@@ -48,7 +48,6 @@ type Socket struct {
 	mu            sync.Mutex
 	wanted, ready events
 	closed        bool
-	reno          bool
 	behind        bool
 }
 

@@ -1,7 +1,6 @@
 package poll
 
 import (
-	"github.com/regrid/regrid/internal/x"
 	"runtime"
 	"time"
 )
@@ -27,7 +26,6 @@ type Worker struct {
 	now, yielded time.Time
 	inputAt      time.Duration
 	gatherer
-	pinning
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
 	plain [maxRecord]byte
@@ -82,11 +80,7 @@ func (w *Worker) yield() {
 	}
 	if w.now.Sub(w.yielded) >= yieldEvery {
 		w.yielded = w.now
-		if x.On('y') && w.tid != 0 {
-			w.yieldPinned()
-		} else {
-			runtime.Gosched()
-		}
+		runtime.Gosched()
 	}
 }
 
@@ -152,9 +146,6 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 	p := w.poller
 	w.now = time.Now()
 	began, helped := w.now, false
-	if x.On('s') {
-		slice = min(slice, timeSlice/2)
-	}
 	for served, spent := 0, time.Duration(0); spent < timeSlice; spent = time.Since(began) {
 		w.now = began.Add(spent)
 		if spent >= slice {

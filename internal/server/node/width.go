@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/regrid/regrid/internal/x"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,8 +36,7 @@ func (t *stepTimes) besideLongest() time.Duration {
 
 // width decides how many workers step shards. It is safe for concurrent use. Times are on the driver's clock.
 type width struct {
-	wide  atomic.Bool
-	xbits atomic.Uint32
+	wide atomic.Bool
 	// until is the end of the last spell.
 	until atomic.Int64
 
@@ -55,11 +53,6 @@ func (w *width) noteRound(took *stepTimes, now time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	others, trying := took.besideLongest(), w.spell > 0 && now-time.Duration(w.until.Load()) < shortestSpell
-	if x.On('n') {
-		others /= 4
-	} else if x.On('v') {
-		others *= 16
-	}
 	switch {
 	case others < longRound:
 		w.long = 0
@@ -76,13 +69,12 @@ func (w *width) noteRound(took *stepTimes, now time.Duration) {
 	}
 	w.until.Store(int64(now + w.spell))
 	w.spells += w.spell
-	w.xbits.Store(x.Bits())
 	w.wide.Store(true)
 }
 
 // noteTime ends a spell that is over.
 func (w *width) noteTime(now time.Duration) {
-	if now >= time.Duration(w.until.Load()) || w.xbits.Load() != x.Bits() {
+	if now >= time.Duration(w.until.Load()) {
 		w.wide.Store(false)
 	}
 }

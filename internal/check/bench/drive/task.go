@@ -4,7 +4,6 @@ package drive
 
 import (
 	"bytes"
-	"github.com/regrid/regrid/internal/x"
 	"strconv"
 	"time"
 
@@ -286,9 +285,6 @@ func (l *loop) attemptFailed(t *task, n *node, prefix, text string) {
 func (l *loop) succeed(t *task) {
 	wait := l.now - t.due
 	t.second.Classes[t.op.Class].Record(wait)
-	if l.phase.Stage == Load {
-		x.Record(l.worker, wait, l.now+xWall)
-	}
 	if t.turnedAway {
 		t.second.Refused[t.op.Class].Record(wait)
 	}
@@ -352,5 +348,3 @@ func (l *loop) retire(t *task) {
 	t.begun, t.retried, t.turnedAway, t.pauses, t.avoid, t.lane, t.second = false, false, false, 0, nil, lanes.Lane{}, nil
 	l.idle = append(l.idle, t)
 }
-
-var xWall = time.Duration(time.Now().UnixNano()) - Now()
