@@ -17,7 +17,10 @@ type gatherer struct{}
 
 func newNativeWatcher(p *Poller) (watcher, error) { return newPortableWatcher(p) }
 
-func pin(_, _ int) {}
+type seats struct{}
+
+func newSeats(int) seats  { return seats{} }
+func (seats) pin(*Worker) {}
 
 func delayAcks(int) {}
 

@@ -80,11 +80,12 @@ func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
 		pool.parts, _ = machine.(WideMachine)
 	}
 	var running sync.WaitGroup
+	seats := newSeats(pool.size)
 	for i := range pool.size {
 		w := p.NewWorker(poolReadSize)
 		w.index = i
 		running.Go(func() {
-			pin(i, pool.size)
+			seats.pin(w)
 			pool.work(w)
 		})
 	}

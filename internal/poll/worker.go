@@ -25,6 +25,8 @@ type Worker struct {
 	index        int
 	now, yielded time.Time
 	inputAt      time.Duration
+	// giveWay yields to Go's scheduler.
+	giveWay func()
 	gatherer
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
@@ -34,7 +36,7 @@ type Worker struct {
 // NewWorker returns a Worker that reads at most readSize bytes from a socket at a time.
 // An urgent socket gets urgentReads times as much.
 func (p *Poller) NewWorker(readSize int) *Worker {
-	return &Worker{poller: p, input: make([]byte, urgentReads*readSize)}
+	return &Worker{poller: p, giveWay: runtime.Gosched, input: make([]byte, urgentReads*readSize)}
 }
 
 const urgentReads = 4
@@ -80,7 +82,7 @@ func (w *Worker) yield() {
 	}
 	if w.now.Sub(w.yielded) >= yieldEvery {
 		w.yielded = w.now
-		runtime.Gosched()
+		w.giveWay()
 	}
 }
 
