@@ -92,6 +92,16 @@ func TestSpellingsOfOneCommandAreOneOperation(t *testing.T) {
 	}
 }
 
+func TestAPrefixMayBeSpeltAsAnOption(t *testing.T) {
+	for _, rest := range []string{"import", "force", "import IMPORT", "prefix FORCE"} {
+		var o op.Op
+		p, err := parse("REG.RAISEFLOOR k 0 IDS 5 PREFIX "+rest, nil)
+		if err != nil || !o.Decode(p.Op) || string(o.Value) != strings.Fields(rest)[0] || o.Millis != 5 {
+			t.Errorf("%s: got the prefix %q and the time %d, and %v", rest, o.Value, o.Millis, err)
+		}
+	}
+}
+
 func TestRouting(t *testing.T) {
 	for line, want := range map[string]Parsed{
 		"GET k":                    {Right: acl.Named("get"), Access: acl.Read},

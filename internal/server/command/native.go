@@ -2,6 +2,7 @@ package command
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -136,10 +137,10 @@ func parseFloor(o op.Op, args [][]byte) (op.Op, error) {
 }
 
 func parseRaiseFloor(o op.Op, args [][]byte) (op.Op, error) {
-	args, err := parseRestoredVersion(&o, args[0], args[1:])
-	if len(args) == 4 && Is(args[2], "prefix") && len(args[3]) <= op.MaxKey {
-		o.Value, args = args[3], args[:2]
+	if len(args) >= 5 && Is(args[3], "prefix") && len(args[4]) <= op.MaxKey { // first, since the prefix may be "force" or "import"
+		o.Value, args = args[4], slices.Concat(args[:3], args[5:])
 	}
+	args, err := parseRestoredVersion(&o, args[0], args[1:])
 	switch {
 	case err != nil || len(args) == 0:
 		return o, err
