@@ -146,12 +146,6 @@ func SetConfined(encoded []byte, confined bool) {
 	}
 }
 
-// RaisesFloor is a quick test of an encoded operation.
-func RaisesFloor(encoded []byte) bool {
-	b := Command(encoded)
-	return len(b) > 0 && Code(b[0]) == RaiseFloor
-}
-
 // IsDrawn reports whether an encoded operation may draw its reply at random, as any script may. No other's reply will then do for it.
 func IsDrawn(encoded []byte) bool {
 	var o Op

@@ -224,7 +224,7 @@ func (x *Executor) run(t *tenure, o *forward.Operation) {
 	case o.OnPrefix():
 		x.readPrefix(t, o)
 	case o.Kind == forward.Read && op.MayConcernCut(o.Op) && x.applyToCut(t, o):
-	case op.RaisesFloor(o.Op) && x.raiseFloor(t, o):
+	case op.CodeOf(o.Op) == op.RaiseFloor && x.raiseFloor(t, o):
 	case x.mustReserve() && x.costly(t, o):
 		x.applyReserved(t, o)
 	default:
