@@ -1,4 +1,4 @@
-# docs/operations.md has the steps. The names of the objects are fixed, so a namespace holds one cluster.
+# docs/kubernetes.md has the steps. The names of the objects are fixed, so a namespace holds one cluster.
 
 # Required: the image of deploy/Containerfile, such as registry.example.com/regrid:0.6.0.
 image: ""
