@@ -28,6 +28,28 @@ Words with several meanings kept the one that users meet first, but for "grant",
 
 The code and clients/SPEC.md keep the old names, and the manual gives them where they differ. Renaming the store's would have touched code that is best left alone.
 
+## A second reading
+
+Another model then read the manual as a newcomer, and compared it with the source's constants, each command's help and about 90 commands on `regrid dev`. Nearly every number held. What was wrong was mostly left out, or left behind:
+
+| The manual said | In fact |
+|---|---|
+| A cluster client's sum is right even with an old list of nodes, and a cluster port gives nothing | An ioredis [can get an empty scan](bugs/cluster-clients-find-no-keys.md#what-no-fix-can-mend), and that port can give an error. The guarantees and the limits named neither. |
+| Some sixty planted mistakes; a data file of version 5 | Over 200; format 6 |
+| Use "nothing" in place of `WAIT` | That read as if it were harmless. It gets an error. |
+
+Five more words had several meanings. The worst was "restarted": in the glossary such a node keeps its vote, and in the safety argument it had lost it.
+
+| Word | Now means | Its other meanings became |
+|---|---|---|
+| restarted | The process started again | A *lapsed* member |
+| window | The retry window, or a recipe's sliding one | The *kept commits*; admission's lost its name |
+| floor | Nothing by itself | The *version floor*; the *ballot floor* |
+| term | A member's time in the recipe's roster | An expiry's *countdown* |
+| cut | Only in "power cut" and "cut off" | An *export view* |
+
+Most dense passages were right, but gave a rule without the problem that it solves. They now start with a case that has numbers.
+
 ## Testing the pages
 
 **The tutorial is its own test.** `test/e2e/tutorial_test.go` types each command of a page's `console` blocks into one shell, and compares the output. It changes only ports, paths and process ids.

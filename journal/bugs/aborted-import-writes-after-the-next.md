@@ -1,6 +1,6 @@
 # Writes of an interrupted import landed after the next one
 
-Seen once by a tester, which was a model, in this round's fix of [the backup that did not fit](backup-does-not-fit-its-own-cluster.md).
+Seen once by a tester, which was a model, in the fix of [the backup that did not fit](backup-does-not-fit-its-own-cluster.md).
 
 An import of Monday's file hung on a frozen node, and was interrupted. Tuesday's was imported, and the application deleted the keys. The node thawed, and deleted keys came back.
 

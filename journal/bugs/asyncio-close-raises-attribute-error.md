@@ -1,6 +1,6 @@
 # `aclose` under way gives `AttributeError`
 
-**Found by** a tester, which was a model (a lead of the last round, with no script).
+**Found by** a tester, which was a model (a lead, with no script).
 
 It was said to hit writes that had run. I closed each of four asyncio clients 150 times under twelve tasks. The error came often, but always from a close during a connection's handshake, before the write was sent: every counter
 equalled its successes. So I changed nothing.

@@ -1,6 +1,6 @@
 # A cancelled `WATCH` stayed on the pooled connection
 
-**Found by** a tester, which was a model, in the fixes of the last round.
+**Found by** a tester, which was a model, among the newest fixes.
 
 My fix caused it. A task that is cancelled just as its `WATCH` is answered makes redis-py disconnect, and send no `UNWATCH`. Guards now outlive the socket, so the next caller's pipeline got this one, and failed.
 

@@ -1,6 +1,6 @@
 # With the documented rights, a package could not `WATCH`
 
-**Found by** a tester, which was a model (a new find of the last round).
+**Found by** a tester, which was a model.
 
 The packages send `REG.STAMP` for `WATCH`, and that was only in `@read` and `@keyspace`. It is in `@transaction` too now (`TestCommandRights`).
 

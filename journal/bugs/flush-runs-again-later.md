@@ -1,6 +1,6 @@
 # A flush ran again later, or after an error that meant never
 
-**Found by** a tester, which was a model (a new find of the last round).
+**Found by** a tester, which was a model.
 
 **Cause.** The packages took `FLUSHALL` for harmless to repeat. The attempt in a frozen node ran when that woke, and deleted writes that were confirmed since.
 

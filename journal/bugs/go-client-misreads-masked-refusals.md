@@ -1,6 +1,6 @@
 # The Go client took `ERR CLUSTERDOWN` for a write's own failure
 
-**Found by** a new case of the suite, `grant-in-doubt`, during the last round. It was in no release.
+**Found by** a new case of the suite, `grant-in-doubt`. It was in no release.
 
 **How it showed.** After a lost reply and an `ERR CLUSTERDOWN`, a write that had run ended as `ErrNotApplied`.
 

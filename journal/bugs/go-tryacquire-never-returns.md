@@ -1,6 +1,6 @@
 # A lease that was too short for the network was renewed for ever, and given to nobody
 
-**Found by** a tester, which was a model, during the last round.
+**Found by** a tester, which was a model.
 
 **How it showed.** With replies of 0.95 s and a lease of 1 s, `TryAcquire` had not returned after 15 s, though `RetryFor` was 3 s. The lease was taken all that time.
 

@@ -1,6 +1,6 @@
 # `Update` gave its value with another's version
 
-**Found by** a tester, which was a model, during the last round.
+**Found by** a tester, which was a model.
 
 **How it showed.** Two updates shared a swap. A `CompareAndSwap` from the first one's result was applied, and erased the second.
 

@@ -1,6 +1,6 @@
 # A newcomer with a hung disk held up the moves to every other node
 
-**Found by** the lead developer, a model, while restoring a test that had been loosened (row 70, ad8fb91).
+**Found by** a developer, which was a model, while restoring a test that had been loosened (row 70, ad8fb91).
 
 **How it showed.** The test had allowed 8 slots on their way to a disk that stores nothing, and then 64. Restored, it saw 36 in 0.9 s. That looked harmless, and I first meant to call the 8 a constant of an older design.
 But 64 is all the moves that an owner may have under way. In the simulator, with two newcomers of which one had a hung disk, the sound one got 63 of its 150 slots and then no more.

@@ -1,6 +1,6 @@
 # `import` could not run in the image
 
-Found by a tester, which was a model, in this round.
+Found by a tester, which was a model.
 
 The image has no shell and no `tar`, so a backup can enter only by a pipe. An import reads its input twice, and so copies a pipe to a temporary file. The image has no `/tmp`, and its root is read-only:
 "open /tmp/regrid-import-...: no such file or directory", on the day of the restore.

@@ -1,6 +1,6 @@
 # An ioredis `Cluster` never connected when replies took 0.4 s
 
-**Found by** a tester, which was a model, in the fixes of the last round.
+**Found by** a tester, which was a model, among the newest fixes.
 
 **Cause.** A `Cluster` gives a new connection 1 s to tell the slots. Stock, that takes two round trips. The package sends each set-up command alone, and also learns of the nodes, so it takes three or more.
 `slow-network` missed it, since it slows a client that has connected.

@@ -1,6 +1,6 @@
 # An ioredis `Cluster` ran `EXEC` without its `WATCH` while the old socket drained
 
-**Found by** a tester, which was a model, in the fixes of the last round.
+**Found by** a tester, which was a model, among the newest fixes.
 
 **How it showed.** A `WATCH` was under way, with a slow command behind it, as the program called `disconnect()` and `connect()`. `EXEC` on the new socket erased a confirmed `INCRBY`, and the guard then hit the next transaction.
 The tester suspected that a key's writes could swap in the same way. They did.

@@ -1,6 +1,6 @@
 # An ioredis `Cluster` that started in an outage waited up to 29 s on a frozen node
 
-**Found by** a tester, which was a model, in the fixes of the last round.
+**Found by** a tester, which was a model, among the newest fixes.
 
 **Cause.** [An earlier fix](ioredis-cluster-cannot-connect-when-slow.md) made `slotsRefreshTimeout` four times as long at each timeout. No timer can tell a frozen node from a slow network: it was too long here, and
 [too short at first](ioredis-cluster-connect-rejects-when-slow.md).

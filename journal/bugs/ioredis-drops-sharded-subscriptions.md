@@ -1,6 +1,6 @@
 # ioredis lost its sharded subscriptions for good
 
-**Found by** a tester, which was a model, in the fixes of the last round.
+**Found by** a tester, which was a model, among the newest fixes.
 
 **How it showed.** After 30 s of slow replies, a client was `ready` and heard of 4 of its 20 keys.
 

@@ -1,6 +1,6 @@
 # A `WATCH` under way as ioredis closed its socket lost all guards
 
-**Found by** a tester, which was a model, in the fixes of the last round.
+**Found by** a tester, which was a model, among the newest fixes.
 
 A socket leaves its guards to the next as it begins to end, and notes that, so as not to leave them twice. A second `WATCH` that was still queued took them back, and the note then kept them from being left again. `EXEC` erased a confirmed write. My fix had this hole.
 

@@ -1,6 +1,6 @@
 # An ioredis subscriber's writes were sent long after their deadline
 
-**Found by** a tester, which was a model, in the fixes of the last round.
+**Found by** a tester, which was a model, among the newest fixes.
 
 My first fix for [busy-js-subscriber-is-not-told.md](busy-js-subscriber-is-not-told.md) caused it. It closed the socket on commands that had not run, and ioredis sent them when it had a connection again, after the outage. Their answers were true, but far past `commandTimeout`.
 

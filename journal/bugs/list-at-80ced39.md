@@ -110,4 +110,4 @@ These were reports that nobody had reproduced.
 | 69 | 150bd6b, 9ba09ef, 3075fbe, 256253f, ec0d83c, `sim/disks.go`, `sim/verdict.go` | Failing seeds were met by changing the model or the verdict, among them 110447273. |
 | 70 | 4fd37d9, 3606e29, ad8fb91, 75e493b | Deadline tests were narrowed; 40% of reads may fail in a failover; 8 moves became 64; a starved key passes the audit. The other way round, `regrid chaos` may fail a correct server, which is a risk to CI. |
 | 71 | `test/clients/suite/suite_test.go` | Four cases are left out for some clients, though the specification says that all run all. `lease-waits-in-line` was relaxed after it failed. |
-| 72 | The manual | Sixteen places where pages contradict each other, and nine where they promise less than the brief. |
+| 72 | The manual | Sixteen places where pages contradict each other, and nine where they promise less than the project set out to. |

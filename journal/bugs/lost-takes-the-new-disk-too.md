@@ -1,6 +1,6 @@
 # `node remove NAME --lost` gave up the name's new disk too
 
-Found by a tester, which was a model, in this round.
+Found by a tester, which was a model.
 
 A disk was replaced, and during the refill the new node was down for a moment. `--lost`, meant for the dead disk, took every disk of that name that did not answer. The sound one could never start again.
 

@@ -1,6 +1,6 @@
 # node-redis ran `EXEC` without its `WATCH` on a new socket
 
-**Found by** a tester, which was a model, in the fixes of the last round.
+**Found by** a tester, which was a model, among the newest fixes.
 
 **Cause.** I had left guards to node-redis's own check. That misses a `WATCH` from `sendCommand`, and an `exec` that is called while `connect` is under way. Both erased a confirmed write. The suite's driver awaited the connection, and so hid it.
 

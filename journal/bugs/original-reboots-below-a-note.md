@@ -1,6 +1,6 @@
 # An original that rebooted just after it had replaced its copy lost its vote
 
-**Found by** the simulator (seed 110447273), and met then by a change of its model (rows 63 and 69). The lead developer, a model, took that change out again.
+**Found by** the simulator (seed 110447273), and met then by a change of its model (rows 63 and 69). A developer, which was a model, took that change out again.
 
 **How it showed.** Without the excuse, 3 of 20,000 fresh seeds ended with a slot that nobody served (901018838, 901021421 and 901029926 at ed6bd44). So it was far less rare than the one seed in 536,000 had suggested.
 In the one that I read, a copy of a disk had run, the original came back and was trusted again, and the cluster looked whole. The original rebooted 50 ms later. A peer still had the copy's higher position, so the disk was taken for an old one. Beside a disk that is really lost, that stops the slot.

@@ -1,6 +1,6 @@
 # Reads before a write were stored as receipts
 
-**Found by** a tester, which was a model (a new find of the last round).
+**Found by** a tester, which was a model.
 
 **How it showed.** 50 `GET`s of 64 KB and one small write shared a connection. Each read got an id, so that a retry would not see the write, and its whole reply was stored and replicated.
 

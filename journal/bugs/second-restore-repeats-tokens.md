@@ -24,7 +24,7 @@ The first fix added the file's *age* to the old floor, to keep versions small. A
 - The age counted from `latest_id_unix_ms`, which is a quarter of the retry window after the export, so imports within that time had the same floor. I had taken the tokens of that time for negligible. The export's time is now the earlier of that and `started`.
 
 The second fix had the line, and gave a lead to any file that needed one. I took what was left for a limit, and wrote a script to show it: import A, export B, import B, and then import A elsewhere, where tokens were lower by 2^32.
-But a wait mends that, and the rule of this round is to pay for right answers with time.
+But a wait mends that, and the project's rule is to pay for right answers with time.
 
 Two other ways were thought through:
 

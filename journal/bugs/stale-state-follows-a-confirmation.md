@@ -1,6 +1,6 @@
 # An old state followed a package's confirmation
 
-**Found by** a tester, which was a model, during the last round.
+**Found by** a tester, which was a model.
 
 **How it showed.** A redis-py subscriber with unread messages subscribed to its key again. The value was 3, and the state after the confirmation was 1.
 
