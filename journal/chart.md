@@ -31,7 +31,7 @@ The earlier test had begun from the new manifest. The manual now has a `kubectl 
 
 ## The dashboard
 
-Debian and conda-forge had no Grafana, and its linter could not be had either. So the JSON has never been opened there. The test fills in its variables, and demands a number and the legend's labels from a real Prometheus, for every query.
+Debian and conda-forge have no Grafana, and its linter was not run either. So the JSON has never been opened there. The test fills in its variables, and demands a number and the legend's labels from a real Prometheus, for every query.
 Its first version chose one node for "All", and passed by luck.
 
 ## Not tried

@@ -36,6 +36,7 @@ Another model then read the manual as a newcomer, and compared it with the sourc
 |---|---|
 | A cluster client's sum is right even with an old list of nodes, and a cluster port gives nothing | An ioredis [can get an empty scan](bugs/cluster-clients-find-no-keys.md#what-no-fix-can-mend), and that port can give an error. The guarantees and the limits named neither. |
 | Some sixty planted mistakes; a data file of version 5 | Over 200; format 6 |
+| `SLOWLOG` is for admins; a team restores its keys with `--prefix` | A reader may use it too; a team's own user gets `NOPERM` |
 | Use "nothing" in place of `WAIT` | That read as if it were harmless. It gets an error. |
 
 Five more words had several meanings. The worst was "restarted": in the glossary such a node keeps its vote, and in the safety argument it had lost it.

@@ -35,3 +35,372 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | JavaScript | Behind a balancer, node-redis's cluster client waited out a 4 s freeze of one node, before the scouts too. |
 
 `TestNothingThatAWriterDoesStopsBackups` once had a file with a forced version imported unasked. [No import can do that and never lower a token](high-versions-still-lower-tokens.md), so the test now demands the refusal, and then the whole import with `--after 0`.
+
+## All files
+
+In the order of their names.
+
+- [A copy that had only been started gave its original a sign](abandoned-copy-discredits-the-original.md)
+- [A redis-py pipeline that raised between two replies spoiled its connection for others](abandoned-pipeline-poisons-the-pool.md)
+- [Writes of an interrupted import landed after the next one](aborted-import-writes-after-the-next.md)
+- [The case `address-map` failed now and then](address-map-is-flaky.md)
+- [Two cut-off nodes without copies were slow to refuse](adrift-by-the-phase-of-ticks.md)
+- [Python's package swallowed an alarm that landed while it waited for a node](alarm-is-swallowed.md)
+- [An alarm left a transaction's guards in the pool](alarm-leaves-guards-in-the-pool.md)
+- [An alarm that raised TimeoutError made redis-py send a write again](alarm-timeout-doubles-a-write.md)
+- [Any TRYAGAIN could bench a sound node](any-refusal-benches-a-node.md)
+- [The arena panics when it gets no memory](arena-panics-without-memory.md)
+- [`aclose` under way gives `AttributeError`](asyncio-close-raises-attribute-error.md)
+- [An asyncio cluster's transaction could not watch after it had queued a command](asyncio-cluster-cannot-watch-after-queueing.md)
+- [A transaction of an asyncio `RedisCluster` stopped the event loop for good](asyncio-cluster-transaction-stops-the-loop.md)
+- [A caller that gave up within half a second never left a frozen node](asyncio-deadline-never-leaves-a-frozen-node.md)
+- [An asyncio cluster pipeline raised `CLUSTERDOWN`, and most of it ran](asyncio-pipeline-fails-but-ran.md)
+- [An asyncio subscriber that polled was a period behind](asyncio-poller-is-a-period-behind.md)
+- [With an `asyncio.run` for each call, a hasty caller never leaves a frozen node](asyncio-run-never-leaves-a-frozen-node.md)
+- [A backup did not fit into a cluster like its own](backup-does-not-fit-its-own-cluster.md)
+- [One alert fired for balancing, and none when every pod was gone](balancing-looks-like-flapping.md)
+- [A bulk load that fitted was refused on small disks](bulk-load-refused-on-small-disks.md)
+- [A bulk load of middling values stopped slots on small disks](bulk-load-wedges-full-disks.md)
+- [In a bundle, two ioredis Clusters could spend each other's guards](bundled-clusters-share-guards.md)
+- [A JavaScript subscriber that kept sending commands was not told of an outage](busy-js-subscriber-is-not-told.md)
+- [A cancelled call leaves no id to resolve](cancelled-call-leaves-no-id.md)
+- [A cancelled `WATCH` stayed on the pooled connection](cancelled-watch-fails-the-next-caller.md)
+- [A chain of links hides an owner from a sound majority](chain-of-links-hides-an-owner.md)
+- [`chmod` or `chown` took sound disks for old ones](chmod-takes-sound-disks-out.md)
+- [Each clean stop on a full disk gave 1 MiB of the reserve away](clean-stops-eat-the-reserve.md)
+- [Fast clocks ended expiries beside an absent member](clock-jump-ends-expiries-beside-an-absent-member.md)
+- [JavaScript options lost the package in a clone](cloned-options-lose-the-package.md)
+- [The original of a cloned volume counted again](cloned-volumes-original-counts-again.md)
+- [Closing a blocking client in a signal's handler applied a pipeline twice](close-in-a-handler-doubles-a-pipeline.md)
+- [A fence's refusal could leave a receipt where only deletes fit](closing-receipt-where-only-deletes-fit.md)
+- [After a restart, two stock cluster clients find no keys](cluster-clients-find-no-keys.md)
+- [A blocking cluster pipeline ran in part, and raised an error with no id](cluster-pipeline-runs-in-part.md)
+- [redis-py's cluster clients could not WATCH on nodes of 80ced39](cluster-watch-on-old-nodes.md)
+- [A client that had only connected knew no other node](connected-client-knows-no-other-node.md)
+- [A copy on the same machine ran as its original](copy-on-the-same-machine-runs-as-its-original.md)
+- [After slow clocks were put right, live keys vanished in a restore or a power cut](corrected-clock-loses-live-keys.md)
+- [A restore by `cp -a` was served with no command](cp-a-restore-serves-by-itself.md)
+- [A cluster that many nodes join on crowded cores never settles](crowded-joins-never-settle.md)
+- [A power cut after a step of the clocks ended keys early](cut-after-a-step-ends-keys.md)
+- [A flipped bit beyond the last whole extent became a sign later](damage-beyond-the-last-extent.md)
+- [A flipped bit in an export was imported](damaged-export-is-imported.md)
+- [A damaged file kept its reserve, and its successor had no room](damaged-file-keeps-the-room.md)
+- [In an upgrade from release 3, damage to the last commit's header was hidden](damaged-header-hides-in-format-3.md)
+- [Data and connections could take the same room within a second](data-and-connections-take-the-same-room.md)
+- [Behind a balancer, `DBSIZE` stays on a frozen node for a minute](dbsize-behind-a-balancer.md)
+- [`DBSIZE` kept a client on a frozen node for a minute](dbsize-holds-client-on-frozen-node.md)
+- [`CLUSTER NODES` called a dead node connected](dead-node-is-listed-as-connected.md)
+- [A package never dialled its own node again while the others were frozen](dead-socket-beside-frozen-nodes.md)
+- [After one client's crash a free lease was never granted again](dead-waiter-blocks-a-free-lease.md)
+- [A declared id ran after `NOTAPPLIED`, across an upgrade](declared-id-runs-after-notapplied.md)
+- [A deleted data file went unnoticed](deleted-data-file-goes-unnoticed.md)
+- [A narrow link was kept after its relay had been away](detour-is-not-resumed-after-its-relay-returns.md)
+- [The dispatch recipe took the token nan](dispatch-takes-nan.md)
+- [With the documented rights, a package could not `WATCH`](documented-rights-cannot-watch.md)
+- [A doubt stopped a cluster in mid-upgrade, and no command freed it](doubt-wedges-an-unfinished-upgrade.md)
+- [Pipelined random draws gave the same members](draws-repeat.md)
+- [A reader's client became the writer at a failover](duplicate-changes-user-at-failover.md)
+- [A copy of a client for another cluster wrote to the first](duplicate-writes-to-the-other-cluster.md)
+- [Three pods that lost their volumes never found the other two](emptied-seeds-never-rejoin.md)
+- [An emptied `users.acl` locked every user out](emptied-users-file-locks-everyone-out.md)
+- [A write can end as UNKNOWN while the disks fill](errors-as-disks-fill.md)
+- [Reports of errors and waits that did not show, or break no promise](errors-without-a-script.md)
+- [`EXPIRE ... GT` could shorten a key whose end was in dispute](expire-gt-shortens-a-disputed-key.md)
+- [After `resume`, expired keys were served while a member was away](expired-key-served-after-resume.md)
+- [After a power cut, expired keys were served while a member was away](expired-key-served-while-one-is-away.md)
+- [A plain expiry ended early by the drift of a clock](expiry-ends-early-by-drift.md)
+- [An export held a state of a large collection that never was](export-tears-a-large-collection.md)
+- [A failed `upgrade finish` wedged the way back](failed-finish-wedges-the-way-back.md)
+- [A waiter whose join failed never got a place in the line](failed-join-gets-no-place.md)
+- [A package could miss the one node that answers](failed-nodes-are-drawn-at-random.md)
+- [After a failed WATCH, EXEC said that the key had changed](failed-watch-gives-nil.md)
+- [After a failed write, a restore of any age was no sign](failed-write-excuses-any-restore.md)
+- [A failed write left the sign of an old copy](failed-write-leaves-a-false-sign.md)
+- [A failover over a narrow link does not end](failover-over-a-narrow-link-never-ends.md)
+- [A sound disk loses its vote after two stalls, or by a wrong clock](false-sign-after-two-stalls.md)
+- [One fast clock ended a quota's shift early](fast-clock-ends-a-shift-early.md)
+- [A moment with one fast clock stayed in every deadline that was set then](fast-clock-stays-in-the-deadline.md)
+- [An upgrade finish beside a hung disk blocked removal and repair again](finish-beside-a-hung-disk-blocks-remove.md)
+- [After `upgrade finish`, an original that had rebooted under release 3 counted again](finish-excuses-an-original.md)
+- [An id ran twice, ran after `NOTAPPLIED`, or was denied although it ran](finished-id-runs-twice.md)
+- [A flipped bit on a peer link changed a value](flipped-peer-bit-is-served.md)
+- [A flood at a sound node's port made it give up its slots](flooded-node-benches-itself.md)
+- [Floors, first versions and cursors tell a user a little about others' keys](floors-and-cursors-tell-of-other-keys.md)
+- [A flush ran again later, or after an error that meant never](flush-runs-again-later.md)
+- [A fork's wait for scouts swallows a signal](fork-swallows-a-signal.md)
+- [A forked child released its parent's lease](forked-child-releases-the-lease.md)
+- [A full Btrfs stopped its node](full-btrfs-stops-the-nodes.md)
+- [A full-disk test failed under the race detector](full-disk-test-under-the-race-detector.md)
+- [Full disks forgot what a command had promised](full-disks-forget-strict.md)
+- [A cluster whose disks were full could not grow](full-disks-never-grow.md)
+- [A full disk refused `node remove --lost`](full-disks-refuse-lost.md)
+- [No node could join disks at their brim](full-disks-refuse-new-nodes.md)
+- [Lost nodes with full disks served a second history](full-lost-nodes-serve-stale.md)
+- [A full marker directory stopped the start](full-marker-dir-stops-the-start.md)
+- [A disk that was 40% full could not stand in for a dead node](full-member-cannot-stand-in.md)
+- [At the memory limit, a replaced disk was not refilled whole](full-memory-leaves-replacement-short.md)
+- [On a full XFS a clean stop left no proof of itself](full-xfs-clean-stop-leaves-no-proof.md)
+- [A redis-py connection that began without a login never asks its provider again](gained-password-is-never-asked-for.md)
+- [Garbage took a node past --max-memory while the collector was behind](garbage-outruns-the-collector.md)
+- [Waiters that gave up left the lease granted to nobody](go-acquire-abandons-its-grant.md)
+- [Two holders of one lease, by the id of a failed `Acquire`](go-acquire-id-gives-a-released-lease.md)
+- [`Acquire` returned a lease that a rival held](go-acquire-returns-a-lost-lease.md)
+- [A call with a `RetryFor` of 1 s took 7 s](go-call-outlasts-retry-for.md)
+- [The Go client took `ERR CLUSTERDOWN` for a write's own failure](go-client-misreads-masked-refusals.md)
+- [`Eval` and `QuotaUntil` ignored options](go-eval-ignores-options.md)
+- [No write of the Go client succeeded when replies took 2 s](go-fails-on-a-slow-network.md)
+- [A lease that was too short for the network was renewed for ever, and given to nobody](go-tryacquire-never-returns.md)
+- [Some unknown outcomes of the Go client had no id](go-update-has-no-id.md)
+- [`Update` gave its value with another's version](go-update-pairs-a-value-with-anothers-version.md)
+- [A value made by `Update` had the expiry of one that was deleted](go-update-revives-an-expiry.md)
+- [A waiter that closed its client stayed in the line](go-waiter-leaves-its-ticket.md)
+- [Watches ended at a node that had no room for them](go-watch-dies-at-a-full-node.md)
+- [A Go Watch left its frozen node for the same node under another name](go-watch-meets-its-frozen-node-by-name.md)
+- [A Go `Watch` went back to a frozen node that it had just left](go-watch-returns-to-a-frozen-node.md)
+- [Short watches never left a cut-off node](go-watch-stays-on-cut-off-node.md)
+- [A quiet Go client took restarted nodes for down, so its Watch went back to a frozen one](go-watch-takes-restarted-nodes-for-down.md)
+- [A new `Watch` waited 5 s for a machine that was switched off](go-watch-waits-for-a-dead-machine.md)
+- [Going back to release 4 erased a doubt](going-back-erases-a-doubt.md)
+- [go-redis's `Channel` kept an old value in silence](goredis-channel-stale-in-silence.md)
+- [One node's death closed the caller's own ids](goredis-closes-the-callers-ids.md)
+- [A go-redis cluster pipeline put its context's error on writes that ran](goredis-cluster-deadline-hides-writes.md)
+- [A cluster client swapped two writes of one key](goredis-cluster-reorders-once.md)
+- [go-redis failed once replies took over a second](goredis-fails-on-a-slow-network.md)
+- [go-redis in full duplex repeated writes during a change of password](goredis-full-duplex-repeats-writes.md)
+- [The go-redis package replayed a retired password for good](goredis-keeps-a-retired-password.md)
+- [A refused `WATCH` aborted a later caller's transaction](goredis-refused-watch-aborts-others.md)
+- [One time-out ended a large subscription of go-redis](goredis-subscriber-drops-its-keys.md)
+- [go-redis could not wait with a short `ReadTimeout`](goredis-wait-outlasts-read-timeout.md)
+- [Waiters took the connections that holders needed to renew](goredis-waiters-starve-the-holder.md)
+- [Half-sent HTTP requests shut out the probes](half-sent-http-shuts-out-probes.md)
+- [In mid-upgrade, an old node counted disks that `cp -a` had restored](half-upgraded-cluster-counts-restored-disks.md)
+- [A removal that was held back crept on](held-removal-creeps-on.md)
+- [A herd on one large value was refused](herd-on-a-large-value-is-refused.md)
+- [With one very high version, the newer backup still lowered tokens](high-version-makes-newer-backup-lower-tokens.md)
+- [With versions above the clock's line, a later import could still lower tokens](high-versions-still-lower-tokens.md)
+- [The highest --after made a cluster whose exports could not be imported](highest-after-spoils-the-next-backup.md)
+- [A hot key's expiry slipped with every round](hot-key-expires-late.md)
+- [One busy register made the data file grow without end](hot-register-fills-the-disk.md)
+- [One hung disk blocked `node remove` and all repair](hung-disk-blocks-remove-and-repair.md)
+- [No alert named a disk that hung](hung-disk-fires-no-alert.md)
+- [A newcomer with a hung disk held up the moves to every other node](hung-newcomer-holds-up-other-moves.md)
+- [A running node wrote its identity into whatever directory had its path](identity-written-to-another-directory.md)
+- [After `upgrade finish`, an idle file's clean stop left no proof](idle-file-leaves-no-proof-after-the-finish.md)
+- [An idle node took half as much CPU again](idle-node-wakes-the-monitor.md)
+- [Many idle watches make a failover give errors on few cores](idle-watches-break-a-failover.md)
+- [`import` could not run in the image](image-cannot-import.md)
+- [An import counted its own registers as the cluster's](import-miscounts-kept.md)
+- [After a step of the clocks, a restore stops a shift's quota](import-moves-a-quotas-end.md)
+- [An installed draft could count as lately stored](installed-draft-counts-as-stored.md)
+- [After a signal's handler had raised in a call, later calls got the reply before their own](interrupted-call-shifts-replies.md)
+- [An ioredis `Cluster` never connected when replies took 0.4 s](ioredis-cluster-cannot-connect-when-slow.md)
+- [With replies of 0.4 s, an ioredis `Cluster`'s `connect()` failed](ioredis-cluster-connect-rejects-when-slow.md)
+- [An ioredis `Cluster` ran `EXEC` without its `WATCH` while the old socket drained](ioredis-cluster-exec-unguarded.md)
+- [ioredis's `Cluster` lost its `WATCH` when the owner changed](ioredis-cluster-loses-its-watch.md)
+- [ioredis's `Cluster` sent regrid's commands to any node](ioredis-cluster-reorders-reg.md)
+- [An ioredis `Cluster` that started in an outage waited up to 29 s on a frozen node](ioredis-cluster-waits-on-frozen-node.md)
+- [ioredis lost its sharded subscriptions for good](ioredis-drops-sharded-subscriptions.md)
+- [An ioredis duplicate with `socketTimeout` counted twice](ioredis-duplicate-repeats-writes.md)
+- [A `WATCH` under way as ioredis closed its socket lost all guards](ioredis-second-watch-drops-both.md)
+- [A library connected anew, and `EXEC` ran unguarded](ioredis-subscriber-loses-its-watch.md)
+- [An ioredis subscriber's writes were sent long after their deadline](ioredis-subscriber-sends-writes-past-their-deadline.md)
+- [ioredis's `commandTimeout` failed writes that then took effect](ioredis-timeout-hides-a-write.md)
+- [node-redis's options went through JSON with their old socket settings](json-copy-has-old-socket-options.md)
+- [A subscription to keyspace notifications never reported anything](keyspace-notifications-stay-silent.md)
+- [A kill during a start cost the incarnation](kill-during-start-loses-the-vote.md)
+- [A copy that was also changed passed for one that had only been moved](lacks-ignores-touched.md)
+- [A pipeline of large reads takes over a second](large-reads-outlast-the-second.md)
+- [Rewrites of 1 MiB values passed --max-memory](large-rewrites-pass-max-memory.md)
+- [A node could not start on sectors of 16 KiB](large-sectors-stop-the-start.md)
+- [A subscriber of over 1,023 keys was dead after a reconnection](large-subscriber-never-returns.md)
+- [After a power cut with all members back, expired keys of a large hash tag were counted on](large-tag-outlives-expiry-with-all-back.md)
+- [A very large slot stopped if its majority needed a member that was far behind](large-tag-stops-at-a-failover.md)
+- [A write of the largest size was "malformed" except at its owner](largest-transaction-malformed.md)
+- [A late `init` revived lost slots as empty](late-init-revives-lost-slots-as-empty.md)
+- [A late minority gave the sound majority errors](late-minority-fails-the-majority.md)
+- [Replies were late in pipelines, and refusals slow](late-replies-in-pipelines.md)
+- [A pause made leases late by its length](lease-late-after-a-pause.md)
+- [After a power cut, leases were late by the idle time before it](lease-late-by-idle-time.md)
+- [A lease is late by the outage of the members that hold it](lease-late-without-all-rebooting.md)
+- [A lease looked held after its machine was suspended](lease-outlives-a-suspend.md)
+- [The loan of room to the identity file had no test](lend-has-no-test.md)
+- [A test of the benchmark's checker depended on which rule spoke first](lie-is-caught-by-another-rule.md)
+- [Light clients are not spared while memory grows fast](light-clients-while-memory-grows.md)
+- [The known bugs at 80ced39](list-at-80ced39.md)
+- [A subscriber without the right to `EXISTS` stayed on a cut-off node](listener-stays-on-cut-off-node.md)
+- [A client without a password stayed at a stranger that wanted one](locked-stranger-gets-keys.md)
+- [A certificate of over 16 KiB cut all peer links](long-certificate-splits-the-cluster.md)
+- [A test wrote to a connection that it wanted closed](long-tls-record-test.md)
+- [After a path had grown longer, no slot was handed over it](longer-path-is-backlogged-for-good.md)
+- [Fault tests that had been loosened](loosened-tests.md)
+- [A busy connection that lost an unused right got NOAUTH for 20 s](lost-right-refuses-for-20-seconds.md)
+- [`node remove NAME --lost` gave up the name's new disk too](lost-takes-the-new-disk-too.md)
+- [Lua differs from Valkey in last digits](lua-differs-in-last-digits.md)
+- [Catch-ups never got their assured share](lulls-starve-catch-ups.md)
+- [A command with more keys than its user's rate never ended](many-keys-never-fit-a-rate.md)
+- [Tenures can take a small node past its budget](many-tenures-pass-max-memory.md)
+- [A member that ran on, but missed the `SET`, leaves written keys overdue](member-that-missed-the-set-leaves-keys-overdue.md)
+- [The budget ignored `memory.high`, and any change of the cgroup](memory-high-is-ignored.md)
+- [A node whose uplink had once been narrow never got its slots back](mended-uplink-never-gets-its-slots.md)
+- [A node that had missed a change of authority was "down", and no log said why](missed-authority-is-not-logged.md)
+- [A restart at a new address dropped fresh receipts](moved-node-drops-receipts.md)
+- [A subscriber that knew its node by a name was slow to leave it](named-home-slows-leaving-a-frozen-node.md)
+- [A node behind a narrow link never caught up](narrow-link-never-catches-up.md)
+- [A catch-up of large values over a narrow link did not end](narrow-link-stops-the-cluster.md)
+- [One reboot beside a member with a narrow link made leases late](narrow-member-makes-leases-late.md)
+- [The simulator demanded progress while a narrow route was still in force](narrow-route-outlasts-the-healing.md)
+- [A node with a narrow uplink kept some slots, and others' clients got errors](narrow-uplink-keeps-its-slots.md)
+- [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
+- [A `WATCH` that node-redis had dropped aborted the next transaction](node-redis-dropped-watch-aborts-the-next.md)
+- [node-redis ran `EXEC` without its `WATCH` on a new socket](node-redis-reconnects-without-its-guard.md)
+- [The old fence rose over ids from after the upgrade](old-fence-rises-past-the-finish.md)
+- [During an upgrade, forwarders of release 4 lost a guard of their order](old-forwarders-lose-their-guard.md)
+- [A plain `resume` through a node of release 4 counted a disk in doubt](old-node-counts-a-disk-in-doubt.md)
+- [During an upgrade, a node of release 4 counts a superseded original](old-node-counts-a-superseded-original.md)
+- [A node of release 4 named an upgraded original too soon](old-node-names-an-original-too-soon.md)
+- [Under `--automatic on`, a node of release 4 counted an upgraded original](old-node-resumes-by-itself-with-an-original.md)
+- [Nodes of an earlier release counted upgraded originals unasked](old-nodes-count-several-originals.md)
+- [Status said that a node of an older release would join by itself](old-release-waits-to-join-for-ever.md)
+- [One fast machine, with a node down, closed whole slots to ids](one-fast-machine-closes-slots.md)
+- [With one disk full, a dead node's replacement could not join](one-full-disk-blocks-replacement.md)
+- [A snapshot from when a slot had one member served alone](one-member-snapshot-forks.md)
+- [One narrow link between two nodes was kept, though a third could relay](one-narrow-link-is-not-avoided.md)
+- [One slow clock, with a node down, made `EXAT` an hour late](one-slow-clock-prolongs-exat.md)
+- [Open transactions passed --max-memory](open-transactions-pass-max-memory.md)
+- [An operator empties a disk that is needed](operator-empties-a-needed-disk.md)
+- [JavaScript options that were wrapped again lost their address map](options-wrapped-again-lose-their-map.md)
+- [An original that rebooted just after it had replaced its copy lost its vote](original-reboots-below-a-note.md)
+- [An id ran twice in its other spelling](other-spelling-runs-an-id-twice.md)
+- [A removal that clients outgrew waited without a reason](outgrown-removal-waits-in-silence.md)
+- [A replaced disk could not join a slot beside a member without room](overfull-member-beside-an-empty-disk.md)
+- [A copy from just before a crash, written over the file, showed nothing](overwritten-data-file-hides.md)
+- [Our own client could not empty a full node](own-client-cannot-delete-when-full.md)
+- [An `UNKNOWN` error named another id than the caller's](own-id-comes-back-altered.md)
+- [`ONCE id EVALSHA` went without its source](own-id-evalsha-loses-its-script.md)
+- [A library's own error hid that the caller's id may have run](own-id-gets-a-connection-error.md)
+- [An asyncio cluster pipeline called a write refused that had run under the caller's id](own-id-in-asyncio-cluster-pipeline-is-refused.md)
+- [The packages called a write refused that had run under the caller's own id](own-id-is-called-refused.md)
+- [Reads before a write were stored as receipts](package-reads-fill-the-receipts.md)
+- [A package did not leave a node at `--max-clients`](package-stays-on-a-full-node.md)
+- [The packages kept the id of a refused write](packages-keep-a-refused-id.md)
+- [The packages refused `ACL WHOAMI` and `WATCH k k`](packages-refuse-plain-commands.md)
+- [Pages that disagreed](pages-that-disagree.md)
+- [Rewriting one large hash tag on a tight disk failed writes](pass-over-a-large-tag-fails-writes.md)
+- [A lease's waiter that had been passed once could starve](passed-waiter-starves.md)
+- [Slots that need a permit wait while any node is down](permit-waits-for-every-node.md)
+- [A redis-py pipeline with a registered script got `NOSCRIPT` when its node stopped](pipelined-script-fails-at-failover.md)
+- [A subscriber that polled every 5 s or more never left a dead node](polling-subscriber-never-leaves-a-dead-node.md)
+- [A user with rights by prefix waited in no order](prefix-user-loses-the-line.md)
+- [redis-py's cluster clients stopped renewing a lease after a short outage](python-cluster-stops-renewing.md)
+- [Hundreds of Python waiters in one process were served out of order](python-crowd-loses-its-order.md)
+- [Python's wait lost a login that the program had made](python-wait-loses-its-login.md)
+- [A backup of an idle node passed for sound, if the power failed right after the next write](quiet-backup-of-any-age-is-only-a-doubt.md)
+- [`/readyz` forgot the old disk's slots](readyz-forgets-the-old-disks-slots.md)
+- [A node's return from a reboot stops a serving cluster, if another has a narrow link](reboot-beside-a-narrow-member-stops-all-slots.md)
+- [An original that had rebooted counted again after its clone had replaced it](rebooted-original-of-a-clone-counts.md)
+- [`recover` filled the nodes that were left](recover-fills-the-survivors.md)
+- [Recover went on from a disk in doubt, and said that it had recovered nothing](recover-hides-a-disk-in-doubt.md)
+- [Recover left the slots that it founded on a newcomer without an owner](recover-leaves-a-newcomers-slots-ownerless.md)
+- [`recover` could lower the map's format](recover-lowers-the-maps-format.md)
+- [`recover` started slots on a lost node](recover-refounds-slots-on-a-lost-node.md)
+- [redis-py lost its `WATCH` when another thread closed the pool](redis-py-close-drops-a-watch.md)
+- [redis-py's cluster clients could not `WATCH`](redis-py-cluster-cannot-watch.md)
+- [A refilled key took more memory than its original](refill-takes-more-memory.md)
+- [A refilled disk lost its new grants at the next start](refilled-disk-keeps-its-sign.md)
+- [A bare TRYAGAIN made stock clients repeat a pipeline](refusal-makes-stock-clients-repeat.md)
+- [A write that an earlier release refused could still run](refused-by-an-earlier-release.md)
+- [The steps of a refused MULTI ran](refused-multi-runs-its-steps.md)
+- [A refused rival made a lease late by an outage, though one member had never rebooted](refused-rival-makes-a-lease-late.md)
+- [A refused WATCH aborted the next transaction in node-redis's pool](refused-watch-stays-in-node-redis-pool.md)
+- [`registers` overtook ioredis's auto-pipeline](registers-overtake-auto-pipelining.md)
+- [With ERR before every refusal, released clients denied writes that ran](released-clients-deny-a-write-that-ran.md)
+- [With a released package, `MGET` overtook a write](released-packages-reorder-many-keys.md)
+- [`creds --renew` as root made `node.key` root's](renew-as-root-takes-the-key.md)
+- [`creds --renew` failed while `ca.pem` had two authorities](renew-fails-with-two-authorities.md)
+- [A child that is forked while a lease's thread dials can hang for good](renewer-hangs-a-forked-child.md)
+- [A repeated PXAT stored its deadline a millisecond late](repeated-pxat-moves-the-deadline.md)
+- [A repeated `recover` denied the loss](repeated-recover-denies-the-loss.md)
+- [A read that was sent again saw its connection's later write](resent-read-sees-a-later-write.md)
+- [`REG.RESOLVE` denied a write that ran](resolve-denies-a-write-that-ran.md)
+- [`REG.RESOLVE` could not settle a write on a full node](resolve-refused-when-full.md)
+- [An id ran after `REG.RESOLVE` had said `NOTAPPLIED`](resolved-id-runs.md)
+- [A remote node kept its slots once a neighbour had no direct link to it](restart-beside-a-remote-node.md)
+- [Members that were all restored by `cp -a` served the backup](restored-in-place-everywhere.md)
+- [`resume --accept-data-loss` did not list the slots that may lack writes](resume-lists-no-slots.md)
+- [Before the finish, most slots never resumed after a power cut](resume-stalls-before-finish.md)
+- [`resume` through a node of release 3 did nothing, and did not say why](resume-through-release-3-names-no-upgraded-node.md)
+- [`resume` is blocked by an emptied directory](resume-waits-for-an-emptied-directory.md)
+- [A copy that went on by `resume` left its original a vote](resumed-copy-leaves-its-original-a-vote.md)
+- [redis-py's retry settings sent a write again under a new id](retry-on-error-doubles-a-write.md)
+- [A small disk that returned under a load wedged a slot](returning-small-disk-wedges-a-slot.md)
+- [A virtual machine that was reverted with its memory lost writes](reverted-with-memory.md)
+- [A rival that is refused before a power cut makes a lease late, though one member never rebooted](rival-before-the-cut-makes-a-lease-late.md)
+- [A Kubernetes rollout took a pod that the majority needed](rollout-takes-the-third-pod.md)
+- [`SCAN` left out a key that a read then found](scan-omits-a-key-that-a-read-finds.md)
+- [A child that was forked beside a scout could hang for good](scout-hangs-a-forked-child.md)
+- [A script's own error was retried as a refusal](script-error-is-retried.md)
+- [A script's error made redis-py run a pipeline four times](script-error-passes-for-a-lost-connection.md)
+- [One numeral let a script stall the cluster](script-numeral-stalls-the-cluster.md)
+- [Some work in a script cost too few steps](script-work-is-undercharged.md)
+- [A second restore of one backup repeated fencing tokens](second-restore-repeats-tokens.md)
+- [After a power cut, keys were refused as overdue though every member had been back](settled-expiry-is-disputed-again.md)
+- [Starved nodes that rebooted beside a frozen member served keys seconds past their end](sharded-reboots-serve-expired-keys.md)
+- [Short commands that make large values take a node past --max-memory](short-commands-pass-max-memory.md)
+- [A renewal that seemed to add nothing could end early](short-renewal-ends-early.md)
+- [A stopping node cut a pipeline, and its writes ran twice](sigterm-cuts-a-long-pipeline.md)
+- [Half a TLS record passed for the end of a pipeline](sigterm-cuts-a-tls-pipeline.md)
+- [A stopping node kept back a lone write's reply, and a stock client doubled it](sigterm-holds-a-lone-reply.md)
+- [With `single_connection_client`, an interrupted call left its reply for the next](single-connection-shifts-replies.md)
+- [Slots that no node held fired no alert](slots-without-a-copy-fire-no-alert.md)
+- [An answer that was slow to come left a key to the wall clocks](slow-answer-leaves-a-key-to-the-wall-clock.md)
+- [After a power cut, one slow clock had expired keys served, and a write made that last](slow-clock-hides-a-dispute.md)
+- [`status` called members with slow disks untrusted](slow-members-are-called-untrusted.md)
+- [A node that was a second away kept its slots, or was handed them again and again](slow-owner-keeps-its-slots.md)
+- [With replies of over a second, the packages' subscribers got errors and no states](slow-replies-blind-subscribers.md)
+- [With replies of 2 s, every write failed at the default timeout](slow-replies-fail-at-default-timeout.md)
+- [A slow subscriber fell minutes behind](slow-subscriber-falls-behind.md)
+- [The packages took a slow upload for a frozen node](slow-upload-is-taken-for-silence.md)
+- [On a small budget, plain writes were refused while memory was free](small-budget-refuses-with-room.md)
+- [A small disk stayed stuck after its keys were deleted](small-disk-stuck-after-deletes.md)
+- [Spare room was given back only while writes came](spare-room-is-not-returned.md)
+- [Two stages of CI installed into one folder](stages-share-node-modules.md)
+- [An old state followed a package's confirmation](stale-state-follows-a-confirmation.md)
+- [A stall in a node's first quarter second made its disk look old](stall-before-the-first-tend.md)
+- [A disk that stalled while slots were handed to it gave errors elsewhere](stall-during-hand-back.md)
+- [An outage by stalled disks counted toward the retry window](stalled-disks-use-up-the-window.md)
+- [After a write that stalled, a commit left the pulse at rest](stalled-lease-leaves-the-pulse-at-rest.md)
+- [A log that was not read hung every node](stalled-log-hangs-the-node.md)
+- [With a majority's disks stalled, each refusal took 0.8 s](stalled-majority-refuses-slowly.md)
+- [Subscribers that stopped reading passed --max-memory](stalled-subscribers-pass-max-memory.md)
+- [Status advised a rolling upgrade from releases that need a full stop](status-advises-a-rolling-upgrade.md)
+- [Status counted a third of the slots that had no owner](status-undercounts-outage.md)
+- [A stock client that times out sends a pipeline again](stock-client-resends-a-pipeline.md)
+- [`regrid dev` and the fault run killed a node that was stopping as it should](stop-is-killed-while-it-drains.md)
+- [Stopped, empty newcomers replaced the sound disks](stopped-newcomer-replaces-a-sound-disk.md)
+- [A node outside a slot asks its late former owner](stranger-asks-a-late-former-owner.md)
+- [Nodes that were down never heard of strict](strict-unknown-to-absent-nodes.md)
+- [With one node dead, the packages went back to their frozen node](subscriber-goes-back-to-its-frozen-node.md)
+- [A subscriber whose nodes froze got its error after 7.75 s, with a timeout of 5 s](subscriber-is-told-late.md)
+- [An original counted again after its copy had replaced it](superseded-original-counts-again.md)
+- [With one cluster port taken, redis-py counted no keys](taken-port-empties-dbsize.md)
+- [Ruled out: a listener that throws would end its client's subscriptions](throwing-listener-ends-subscriptions.md)
+- [Unfinished TLS handshakes passed --max-memory](tls-strangers-pass-max-memory.md)
+- [Two disks that are filled just before a burst can stop a slot](two-disks-filled-at-once.md)
+- [Four of five went on by themselves, and lost a write to two reverted volumes](two-reverted-volumes-lose-a-write.md)
+- [An `Update` that was overwritten returns an old version](update-that-was-overwritten-gives-an-old-version.md)
+- [Sound disks that release 4 had rebooted took themselves for superseded](upgrade-erases-sound-grants.md)
+- [Before an upgrade is finished, a takeover can name a rebooted original too soon](upgrade-names-an-original-too-soon.md)
+- [Before the finish, `resume` took a superseded original for a moved disk](upgrade-takes-an-original-for-a-copy.md)
+- [An upgraded former member kept slots down](upgraded-former-member-stops-the-confirm.md)
+- [An upgraded original counted if an earlier release had started on it](upgraded-original-with-an-erased-past-counts.md)
+- [A byte of TCP urgent data stalled its connection](urgent-byte-stalls-a-connection.md)
+- [A few UUIDs kept all of a key's receipts alive](uuids-pin-lane-receipts.md)
+- [Under uvloop, a connection that was reset while idle gave RuntimeError](uvloop-reset-is-an-error.md)
+- [A caller's `wait` cost another caller its lease](wait-delays-renewals.md)
+- [REG.WAIT said "no change" before its time](wait-returns-early.md)
+- [A node that waits for an old cluster blames its disk](waiting-node-blames-its-disk.md)
+- [After a power cut, one write kept an expired key alive after every member was back](write-makes-an-expiry-late-for-good.md)
+- [What wrong clocks can still do to an expiry](wrong-clocks-that-are-left.md)
+- [On XFS, a restart on a full disk lost the reserve](xfs-restart-loses-the-reserve.md)
+- [`resume` lost a write although no volume was reverted](zeroed-sector-lost-after-resume.md)
+- [A sector of zeros made an acknowledged commit pass for a torn one](zeroed-sector-passes-for-torn.md)
