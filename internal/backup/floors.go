@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -101,10 +103,6 @@ func (w *writer) patiently(ctx context.Context, phase string, try func(ctx conte
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	wait.For(ctx, d)
+	return context.Cause(ctx)
 }
