@@ -22,6 +22,7 @@ The image has no `ls`, `cat`, `rm` or `tar`, so even `kubectl cp` fails. That is
 | A cut-short file counts as the newest | It gets its name after a sync, and after the import's own check has read it back. |
 | Files age out while new ones fail | Retention counts backups, and days that have one. It runs only after a success. |
 | All volumes are lost, a cluster is founded anew, and its empty backups push the others out | A name has the cluster's id, and a cluster deletes only its own. |
+| Two clusters share a directory. At first each schedule went by the newest file of any, so one cluster could go without backups, and its metric told of the other's. | A schedule asks for its cluster's id as it starts, and counts only those files. Until it has an answer it reports none. |
 | A clock was once a year ahead, so that file stays the newest and the schedule sleeps, with no alert | A file from the future counts for nothing, and is not deleted. |
 | Killed attempts fill the disk | All write to one name, under a lock. |
 | The process is killed for memory at each attempt. Its metric comes and goes, so that neither an age nor an absence lasts the alert's 15 minutes. | The rule takes the last value of 20 minutes. |

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/backup"
 	"github.com/regrid/regrid/internal/backup/shelf"
 	"github.com/regrid/regrid/internal/creds"
@@ -47,24 +48,40 @@ func (cmd *backupNowCmd) Run(ctx context.Context) error {
 	return err
 }
 
-// take reads the credentials and connects anew, since both they and the cluster may have been replaced.
-func (cmd *backupNowCmd) take(ctx context.Context) (none shelf.Backup, err error) {
+// dial reads the credentials anew, and asks for the cluster's id, since both may have been replaced.
+func (cmd *backupNowCmd) dial(ctx context.Context) (c *client.Client, cluster string, err error) {
 	flags := cmd.Flags
 	if flags.Creds != "" && flags.User == "" && flags.Password == "" {
 		if flags.Password, err = creds.ReadPassword(filepath.Join(flags.Creds, creds.ReaderFile)); err != nil {
-			return none, err
+			return nil, "", err
 		}
 	}
-	c, err := dialCluster(ctx, &flags)
+	if c, err = dialCluster(ctx, &flags); err != nil {
+		return nil, "", err
+	}
+	id, err := c.Query(ctx, "CLUSTER", "ID")
 	if err != nil {
-		return none, err
+		c.Close()
+		return nil, "", err
+	}
+	return c, fmt.Sprint(id), nil
+}
+
+func (cmd *backupNowCmd) cluster(ctx context.Context) (string, error) {
+	c, cluster, err := cmd.dial(ctx)
+	if err == nil {
+		c.Close()
+	}
+	return cluster, err
+}
+
+func (cmd *backupNowCmd) take(ctx context.Context) (shelf.Backup, error) {
+	c, cluster, err := cmd.dial(ctx)
+	if err != nil {
+		return shelf.Backup{}, err
 	}
 	defer c.Close()
-	cluster, err := c.Query(ctx, "CLUSTER", "ID")
-	if err != nil {
-		return none, err
-	}
-	return cmd.Backups.Add(ctx, fmt.Sprint(cluster), func(w io.Writer) error {
+	return cmd.Backups.Add(ctx, cluster, func(w io.Writer) error {
 		_, err := backup.Export(ctx, c, w, backup.Report(os.Stderr, 10*time.Second))
 		return err
 	})
@@ -87,7 +104,7 @@ func (cmd *backupScheduleCmd) Run(ctx context.Context) error {
 	}
 	schedule := &shelf.Schedule{
 		Shelf: cmd.One.Backups, Every: cmd.Every, Keep: shelf.Retention{Last: cmd.Keep, Days: cmd.KeepDays},
-		Take: cmd.One.take, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Cluster: cmd.One.cluster, Take: cmd.One.take, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	if cmd.HTTP != "" {
 		server, err := serveMetrics(cmd.HTTP, schedule)

@@ -14,15 +14,19 @@ import (
 // After a failure the pause doubles from firstRetry up to lastRetry, since each attempt may read the whole cluster.
 const firstRetry, lastRetry = 5 * time.Second, 10 * time.Minute
 
-// Schedule takes a backup whenever the newest on its shelf is Every old. So a restart neither skips one nor adds one.
+// Schedule takes a backup whenever its cluster's newest on the shelf is Every old. So a restart neither skips one nor adds one.
 type Schedule struct {
 	Shelf Shelf
 	Every time.Duration
 	Keep  Retention
-	// Take adds one to the shelf.
+	// Cluster returns the id of the one that is backed up. Others may share the shelf.
+	Cluster func(context.Context) (string, error)
+	// Take adds a backup to the shelf.
 	Take func(context.Context) (Backup, error)
 	Log  *slog.Logger
 
+	// cluster is the latest id that Cluster or Take has given.
+	cluster  atomic.Value
 	failures atomic.Int64
 }
 
@@ -42,11 +46,20 @@ func (s *Schedule) Run(ctx context.Context) {
 	}
 }
 
+// renew only asks for the cluster's id at first, since that may show that no backup is due.
 func (s *Schedule) renew(ctx context.Context) error {
+	if s.cluster.Load() == nil {
+		id, err := s.Cluster(ctx)
+		if err == nil {
+			s.cluster.Store(id)
+		}
+		return err
+	}
 	b, err := s.Take(ctx)
 	if err != nil {
 		return err
 	}
+	s.cluster.Store(b.Cluster)
 	s.Log.Info("took a backup", "name", b.Name(), "bytes", b.Bytes, "took", time.Since(b.Began).Round(time.Millisecond))
 	if err := s.Shelf.prune(s.Keep, b.Cluster); err != nil {
 		s.Log.Warn("could not delete old backups", "error", err)
@@ -54,10 +67,13 @@ func (s *Schedule) renew(ctx context.Context) error {
 	return nil
 }
 
-// newest dates from 1970 if there is none, or the shelf cannot be read.
+// newest dates from 1970 if there is none, the shelf cannot be read, or the cluster has yet to answer.
 func (s *Schedule) newest() Backup {
-	if backups, _ := s.Shelf.past(); len(backups) > 0 {
-		return backups[0]
+	backups, _ := s.Shelf.past()
+	for _, b := range backups {
+		if b.Cluster == s.cluster.Load() {
+			return b
+		}
 	}
 	return Backup{Began: time.Unix(0, 0)}
 }
@@ -71,7 +87,7 @@ func (s *Schedule) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("regrid_backup_"+name, help, nil, nil), kind, value)
 	}
 	newest := s.newest()
-	report("timestamp_seconds", prometheus.GaugeValue, float64(newest.Began.Unix()), "Unix time at which the newest backup began, or 0 if there is none.")
+	report("timestamp_seconds", prometheus.GaugeValue, float64(newest.Began.Unix()), "Unix time at which the cluster's newest backup began, or 0 if there is none.")
 	report("bytes", prometheus.GaugeValue, float64(newest.Bytes), "Size of the newest backup.")
 	report("interval_seconds", prometheus.GaugeValue, s.Every.Seconds(), "Planned time between backups.")
 	report("failures_total", prometheus.CounterValue, float64(s.failures.Load()), "Attempts that failed.")

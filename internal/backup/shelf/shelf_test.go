@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,7 +31,8 @@ func writing(text string, result error) func(io.Writer) error {
 func runFor(t *testing.T, s Shelf, d time.Duration, cluster string, export func(io.Writer) error) *Schedule {
 	schedule := &Schedule{
 		Shelf: s, Every: time.Hour, Keep: Retention{Last: 2, Days: 3}, Log: slog.New(slog.DiscardHandler),
-		Take: func(ctx context.Context) (Backup, error) { return s.Add(ctx, cluster, export) },
+		Cluster: func(context.Context) (string, error) { return cluster, nil },
+		Take:    func(ctx context.Context) (Backup, error) { return s.Add(ctx, cluster, export) },
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), d)
 	defer cancel()
@@ -114,8 +116,8 @@ func TestAFailureIsSoonMadeUpFor(t *testing.T) {
 func TestANewClusterLeavesTheBackupsOfTheOld(t *testing.T) {
 	onShelf(t, func(t *testing.T, s Shelf) {
 		runFor(t, s, 90*time.Minute, first, writing(whole, nil))
-		runFor(t, s, 5*time.Hour, second, writing(whole, nil))
-		expect(t, s, "1 06:00 2", "1 05:00 2", "1 01:00 1", "1 00:00 1")
+		runFor(t, s, 5*time.Hour+time.Minute, second, writing(whole, nil))
+		expect(t, s, "1 06:30 2", "1 05:30 2", "1 01:00 1", "1 00:00 1")
 	})
 }
 
@@ -138,5 +140,25 @@ func TestOneBackupIsWrittenAtATime(t *testing.T) {
 			return writing(whole, nil)(w)
 		})
 		expect(t, s, "1 00:00 1")
+	})
+}
+
+func TestClustersThatShareAShelfEachGetTheirBackups(t *testing.T) {
+	onShelf(t, func(t *testing.T, s Shelf) {
+		var both sync.WaitGroup
+		both.Go(func() { runFor(t, s, 90*time.Minute, first, writing(whole, nil)) })
+		time.Sleep(10 * time.Minute)
+		both.Go(func() { runFor(t, s, 80*time.Minute, second, writing(whole, nil)) })
+		both.Wait()
+		expect(t, s, "1 01:10 2", "1 01:00 1", "1 00:10 2", "1 00:00 1")
+	})
+}
+
+func TestAnotherClustersBackupHidesNoFailure(t *testing.T) {
+	onShelf(t, func(t *testing.T, s Shelf) {
+		runFor(t, s, time.Minute, first, writing(whole, nil))
+		if b := runFor(t, s, time.Minute, second, writing("", io.ErrClosedPipe)).newest(); b.Began.Unix() != 0 {
+			t.Errorf("the metrics tell of %s", b.Name())
+		}
 	})
 }
