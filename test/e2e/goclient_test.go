@@ -55,6 +55,7 @@ func TestGoClient(t *testing.T) {
 	t.Run("ids", func(t *testing.T) { clientIDs(t, c) })
 	t.Run("update", func(t *testing.T) { clientUpdate(t, c) })
 	t.Run("leases", func(t *testing.T) { clientLeases(t, c) })
+	t.Run("ties", func(t *testing.T) { clientTies(t, c) })
 	t.Run("examples", func(t *testing.T) { goExamples(t, grid.Nodes[0].Addr) })
 }
 
@@ -159,6 +160,30 @@ func clientLeases(t *testing.T, c *client.Client) {
 	if err := second.Release(ctx); !errors.Is(err, client.ErrLeaseLost) {
 		t.Errorf("releasing a broken lease: %v", err)
 	}
+}
+
+func clientTies(t *testing.T, c *client.Client) {
+	const key = "{tie}:n"
+	ctx := t.Context()
+	lease, err := c.TryAcquire(ctx, "tie", "one", time.Hour)
+	must(t, err)
+	held := client.IfLease(lease.Key(), lease.Token())
+	write := func(applied bool) {
+		var b client.Batch
+		b.Set(key, []byte("10"), held)
+		b.Delete(key, held)
+		b.Add(key, 25, held)
+		b.Patch(key, 0, []byte("3"), held)
+		replies, err := c.Run(ctx, &b)
+		must(t, err)
+		for _, reply := range replies {
+			same(t, reply.Applied, applied)
+		}
+		same(t, got(c.Query(ctx, "GET", key)), "35")
+	}
+	write(true)
+	must(t, lease.Release(ctx))
+	write(false)
 }
 
 func goExamples(t *testing.T, addr string) {
