@@ -1,4 +1,5 @@
 <?php
+
 // Counts ten rides with phpredis, each exactly once, whichever nodes fail.
 //
 //   php once.php [HOST:PORT...]
@@ -36,7 +37,7 @@ final class Once
     {
         $id = self::uuidV7();
         $deadline = hrtime(true) + self::PATIENCE;
-        for ($attempt = 1; ; $attempt++) {
+        for ($attempt = 1;; $attempt++) {
             try {
                 return $this->send('ONCE', $id, ...$command);
             } catch (ErrorReply | RedisException $e) {

@@ -1,4 +1,5 @@
 <?php
+
 // Tests Symfony's lock and semaphore, and Laravel's throttle and funnel. ../run.sh starts the clusters and runs it.
 declare(strict_types=1);
 
