@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -180,7 +181,7 @@ func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
 		if Is(args[2], "last") {
 			o.Flags |= op.AtEnd
 		}
-		err, args = setCursor(&o, args[1]), args[3:]
+		err, args = cmp.Or(err, setCursor(&o, args[1])), args[3:]
 	}
 	switch {
 	case err != nil:
