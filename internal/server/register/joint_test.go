@@ -252,6 +252,31 @@ func TestLimitsOnSeveralKeysChangeNothing(t *testing.T) {
 		"SADD #few 7 x -> 2", `SINTER #set #a #few -> ["7"]`, `SDIFF #few #set #a -> ["x"]`)
 }
 
+func TestANewOwnerChargesNoScriptForPuttingItsKeysTogether(t *testing.T) {
+	g := newTagged(t)
+	for first := 0; first < 40_000; first += 100 { // Each member fills a leaf.
+		words := []string{"SADD", "#set"}
+		for i := range 100 {
+			words = append(words, fmt.Sprintf("%-400d", first+i))
+		}
+		g.reply(false, words...)
+		g.endRound(func(*owner) {})
+	}
+	text := strings.Repeat("0123456789", 100_000)
+	for range 120 { // Each splice moves the whole value.
+		text = "+" + text
+		g.reply(false, "SET", "#text", text)
+		g.endRound(func(*owner) {})
+	}
+	g.endRound((*owner).failOver)
+	g.expect("EVAL return(redis.call('SCARD',KEYS[2])) 2 #n #set -> 40000", "INCR #n; STRLEN #text -> [1 1000120]")
+	for _, key := range []string{"{t}set", "{t}text"} {
+		if work := g.owners[key].register.TakeWork(0); work < 6*time.Millisecond {
+			t.Errorf("the owner counts only %v for %s", work, key)
+		}
+	}
+}
+
 func TestSeveralKeysAreRefusedBeforeFormat6(t *testing.T) {
 	g := newTagged(t)
 	g.prepare = func(o *owner) { o.env.OldExpiries = true }

@@ -102,11 +102,11 @@ func (r *Register) load() bool {
 func (r *Register) loadParts() {
 	if r.kind != op.String {
 		r.collected, r.loaded = int32(r.openMembers().Size()), true
-		r.work += r.members.TakeWork()
+		r.assembly += r.members.TakeWork()
 		return
 	}
 	if c := &r.chain; c.splices > 0 && r.parts != nil && r.parts.Assembled() == nil {
-		r.work += scanWork(min(c.debt*movedPerDebt, c.splices*c.size)) // the most that its edits move
+		r.assembly += scanWork(min(c.debt*movedPerDebt, c.splices*c.size)) // the most that its edits move
 	}
 	r.sealedValue = r.chain.value(r.parts)
 	r.value, r.owned, r.loaded = r.sealedValue, false, true

@@ -131,6 +131,8 @@ type Register struct {
 	// how much of a rewritten value has been counted since Open.
 	work    time.Duration
 	counted int
+	// assembly is the work of putting parts together, which an owner does once. No budget pays for it, or a failover would fail a script.
+	assembly time.Duration
 	// undated is the refusal of an operation that has needed a time which is not known. No checkpoint undoes it.
 	undated string
 	// confined is that flag of the current operation.

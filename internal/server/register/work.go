@@ -46,8 +46,8 @@ func (r *Register) Rewritten() int { return r.counted }
 
 // TakeWork returns the work of the last Apply, whose operation and reply had size bytes.
 func (r *Register) TakeWork(size int) time.Duration {
-	work := commandWork + r.work + copyWork(size)
-	r.work = 0
+	work := commandWork + r.work + r.assembly + copyWork(size)
+	r.work, r.assembly = 0, 0
 	if r.rewrote && len(r.value) > r.counted {
 		// Seal compares a new value with the old one, and may send and store all of it.
 		work, r.counted = work+2*copyWork(len(r.value)-r.counted), len(r.value)
