@@ -284,6 +284,18 @@ func holdCommands(t *testing.T, node *valkeyServer, word string) gate {
 	return g
 }
 
+// One that has yet to reach its primary answers all the same, with old keys or none.
+func TestACopyRefusesAReplica(t *testing.T) {
+	t.Parallel()
+	primary, replica := serveValkey(t), serveValkey(t)
+	host, port, _ := strings.Cut(primary.addr, ":")
+	replica.do("REPLICAOF", host, port)
+	for _, denied := range []string{"-role", "-hello"} {
+		replica.do("ACL", "SETUSER", "copier", "on", ">pw", "~*", "+@all", denied)
+		runImport(t, nil, []string{"--check", "--from", "redis://copier:pw@" + replica.addr}, false, "name its primary")
+	}
+}
+
 func TestACopyFailsIfItsSourceCouldHideKeysOrMoveExpiries(t *testing.T) {
 	t.Parallel()
 	nodes := serveValkeyCluster(t)

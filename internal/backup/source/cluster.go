@@ -22,7 +22,7 @@ var errResharding = errors.New("its slots are moving or have moved, so keys coul
 func primaries(first *node, connect func(host, port string) *node) ([]*node, error) {
 	ranges, err := redis.Values(first.do("CLUSTER", "SLOTS"))
 	if err != nil && (strings.Contains(err.Error(), "cluster support disabled") || isUnknown(err)) {
-		return []*node{first}, nil
+		return []*node{first}, first.checkPrimary()
 	} else if err != nil {
 		return nil, first.failed(err)
 	}
@@ -50,6 +50,18 @@ func primaries(first *node, connect func(host, port string) *node) ([]*node, err
 		return nil, first.failed(fmt.Errorf("its cluster's primaries have %d slots, not %d", covered, keyslot.Count))
 	}
 	return slices.Collect(maps.Values(nodes)), nil
+}
+
+// checkPrimary refuses a replica. It asks in two ways, since not every user may send ROLE, and Redis 5 has no HELLO.
+func (n *node) checkPrimary() error {
+	role, _ := redis.Values(n.do("ROLE"))
+	hello, _ := redis.Values(n.do("HELLO", 2))
+	for _, item := range slices.Concat(role, hello) {
+		if word, _ := redis.String(item, nil); word == "slave" || word == "replica" {
+			return n.failed(errors.New("it is a replica, which may lack keys or have old values; name its primary"))
+		}
+	}
+	return nil
 }
 
 func isUnknown(err error) bool { return strings.HasPrefix(err.Error(), "ERR unknown command") }
