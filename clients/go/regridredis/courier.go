@@ -16,6 +16,9 @@ const defaultTimeout = 5 * time.Second
 // largeWord is the length above which a sound link may take more time to carry one than a node is given.
 const largeWord = 64 << 10
 
+// firstCount is the hold of a first DBSIZE. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
+const firstCount = 2 * time.Second
+
 // courier gets one connection's calls answered, by whichever node can.
 type courier struct {
 	link     *link
@@ -103,7 +106,11 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 		return nil, err
 	}
 	for i, call := range sent {
-		replies, err := c.link.receive(len(attempts[i]), call.hold, p)
+		hold := call.hold
+		if call.command.lower(0) == "dbsize" && c.silences == 0 {
+			hold = min(hold, firstCount)
+		}
+		replies, err := c.link.receive(len(attempts[i]), hold, p)
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package regridredis
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,8 @@ import (
 
 // provider gives the present credentials.
 type provider = func(context.Context) (username, password string, err error)
+
+var errNoCredentials = errors.New("the credentials provider failed")
 
 // greeting remembers how the client set up its connection, so that a link to any node can be set up alike.
 type greeting struct {
@@ -29,7 +32,7 @@ func (g *greeting) note(c command) (undo func()) {
 	maps.Copy(g.settings, before.settings)
 	switch name := c.lower(0); {
 	case name == "reset":
-		g.login, g.settings = nil, nil
+		g.login, g.provided, g.settings = nil, false, nil
 	case name == "auth":
 		g.login, g.fresh = c[1:], true
 	case name == "client":
@@ -41,6 +44,9 @@ func (g *greeting) note(c command) (undo func()) {
 	}
 	return func() { *g = before }
 }
+
+// wantLogin has a connection that began without one ask the provider from now on.
+func (g *greeting) wantLogin() { g.provided = g.provider != nil }
 
 // vet finds out whether a new login is the provider's. Any other must stay as it is, or a failover would change the user.
 func (g *greeting) vet(ctx context.Context) error {
@@ -64,7 +70,9 @@ func named(login command) command {
 func (g *greeting) provide(ctx context.Context) (login command, err error) {
 	switch username, password, err := g.provider(ctx); {
 	case err != nil:
-		return nil, fmt.Errorf("the credentials provider failed: %w", err)
+		return nil, fmt.Errorf("%w: %w", errNoCredentials, err)
+	case password == "":
+		return nil, nil
 	case username == "":
 		return command{password}, nil
 	default:
@@ -74,15 +82,15 @@ func (g *greeting) provide(ctx context.Context) (login command, err error) {
 
 func (g *greeting) commands(ctx context.Context) ([]command, error) {
 	settings := slices.Collect(maps.Values(g.settings))
-	if len(g.login) == 0 {
-		return settings, nil
-	}
 	if g.provided {
 		login, err := g.provide(ctx)
 		if err != nil {
 			return nil, err
 		}
 		g.login = login
+	}
+	if len(g.login) == 0 {
+		return settings, nil
 	}
 	return append([]command{slices.Concat(command{"AUTH"}, g.login)}, settings...), nil
 }

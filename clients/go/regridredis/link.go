@@ -37,11 +37,6 @@ type refusedGreeting string
 
 func (r refusedGreeting) Error() string { return "the login was refused: " + string(r) }
 
-// refusedDial is any failure of a dial but silence.
-type refusedDial struct{ error }
-
-func (r refusedDial) Unwrap() error { return r.error }
-
 func pauseAfter(attempt int) time.Duration {
 	pause := min(5*time.Millisecond<<min(attempt, 7), 500*time.Millisecond)
 	return pause/2 + rand.N(pause)
@@ -58,7 +53,7 @@ func (l *link) reach(check bool, p patience) error {
 		return err
 	}
 	if l.nodes.isDue(l.home) {
-		l.doubt(l.home)
+		l.doubt(l.home, firstSilence)
 	}
 	l.nodes.startVisits()
 	addr := l.home
@@ -68,10 +63,11 @@ func (l *link) reach(check bool, p patience) error {
 	if addr == l.addr {
 		return l.greet(nil, check, p)
 	}
-	// A dial that is refused takes no time, so the next node gets the same turn.
+	// A node that refuses, hangs up or fails the check takes no time, so the next gets the same turn.
 	for until := p.until(0); ; {
 		err := l.open(addr, check, p)
-		if _, refused := errors.AsType[refusedDial](err); !refused || l.life.Err() != nil || !time.Now().Before(until) {
+		_, refused := errors.AsType[refusedGreeting](err)
+		if err == nil || refused || isSilence(err) || errors.Is(err, errNoCredentials) || l.life.Err() != nil || !time.Now().Before(until) {
 			return err
 		}
 		if addr = l.nodes.insteadOf(addr, l.home); addr == "" {
@@ -92,10 +88,8 @@ func (l *link) open(addr string, check bool, p patience) error {
 	if l.hedges || !l.hearUntil.IsZero() {
 		dialling.silence = max(p.silence, time.Duration(l.nodes.dialTime.Load())*3/2)
 	}
-	if l.wire, err = openWire(l.life, l.dial, addr, dialling); isSilence(err) {
+	if l.wire, err = openWire(l.life, l.dial, addr, dialling); err != nil {
 		return err
-	} else if err != nil {
-		return refusedDial{err}
 	}
 	l.nodes.dialTime.Store(int64(time.Since(began)))
 	return l.greet(commands, check, p)
@@ -149,8 +143,13 @@ func (l *link) receive(count int, hold time.Duration, p patience) (replies []str
 			return nil, err
 		}
 		l.astray = false
-		if len(l.greeting.login) > 0 && strings.HasPrefix(reply, "-NOAUTH ") {
-			return nil, errors.New("the node has withdrawn the login")
+		if strings.HasPrefix(reply, "-NOAUTH ") {
+			if len(l.greeting.login) > 0 {
+				return nil, errors.New("the node has withdrawn the login")
+			}
+			if l.nodes.needsNoLogin.Load() {
+				l.greeting.wantLogin()
+			}
 		}
 		if strings.HasPrefix(reply, "-ERR max number of clients") {
 			return nil, errors.New(errorOf(reply))
@@ -192,7 +191,7 @@ func (l *link) broke(err error) (trouble string) {
 // leave allows for go-redis having given up too soon for silence to show.
 func (l *link) leave() {
 	if l.addr != "" && l.life.Err() != nil {
-		l.doubt(l.addr)
+		l.doubt(l.addr, firstSilence)
 	} else if l.addr != "" {
 		l.nodes.failed(l.addr)
 	}

@@ -35,7 +35,7 @@ type nodes struct {
 	avoidUntil    map[string]time.Time
 	reached       map[string]bool
 	listedAs      map[string]string // what the node at an address last called itself
-	doubts        map[string]*link  // the scouts that are to come
+	doubts        map[string]func() // the scouts' visits that are to come
 	visitAfter    map[string]time.Time
 	cluster       string
 }
@@ -43,7 +43,7 @@ type nodes struct {
 func newNodes(seeds []string, discover bool) *nodes {
 	return &nodes{
 		discover: discover, seeds: slices.Clone(seeds), reached: map[string]bool{}, avoidUntil: map[string]time.Time{},
-		listedAs: map[string]string{}, doubts: map[string]*link{}, visitAfter: map[string]time.Time{},
+		listedAs: map[string]string{}, doubts: map[string]func(){}, visitAfter: map[string]time.Time{},
 	}
 }
 
@@ -85,6 +85,12 @@ func (n *nodes) another(home string) string {
 	return n.firstToFail(good)
 }
 
+func (n *nodes) hasAnother(home string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.another(home) != ""
+}
+
 // firstToFail prefers an address that has not failed at all.
 func (n *nodes) firstToFail(addrs []string) string {
 	return slices.MinFunc(addrs, func(a, b string) int { return n.avoidUntil[a].Compare(n.avoidUntil[b]) })
@@ -121,20 +127,22 @@ func (n *nodes) isDue(home string) bool {
 	return due
 }
 
-func (n *nodes) doubt(addr string, scout *link) {
+func (n *nodes) doubt(addr string, visit func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.doubts[addr] = cmp.Or(n.doubts[addr], scout)
+	if n.doubts[addr] == nil {
+		n.doubts[addr] = visit
+	}
 }
 
 func (n *nodes) startVisits() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for addr, scout := range n.doubts {
+	for addr, visit := range n.doubts {
 		if now := time.Now(); !n.visitAfter[addr].After(now) {
 			delete(n.doubts, addr)
 			n.visitAfter[addr] = now.Add(visitTime)
-			go scout.visit(addr)
+			go visit()
 		}
 	}
 }

@@ -8,6 +8,9 @@ import (
 
 // This file tells a node that is frozen from a network that is slow. The silent node is heard out until another has answered.
 
+// lastLook is the time for taking a reply that has come already. A read past its deadline would not even look.
+const lastLook = 10 * time.Millisecond
+
 // await returns the next reply.
 func (l *link) await(hold time.Duration, p patience) (string, error) {
 	if !l.hedges && l.hearUntil.IsZero() {
@@ -21,9 +24,14 @@ func (l *link) await(hold time.Duration, p patience) (string, error) {
 	other, witness := l.newSpare(), l.newSpare()
 	defer witness.drop()
 	for silences := 0; time.Now().Before(p.deadline); {
+		turnEnds := time.Now().Add(p.silence)
 		if time.Now().After(held) || !witness.vouches(l.addr, p) {
 			if silences == 0 { // It gets its turn again, since only this socket may be dead.
 				l.nodes.failed(l.addr)
+			}
+			if other.astray && l.addr == l.home && l.nodes.hasAnother(l.home) {
+				other.astray = false // Home may be frozen or a balancer, so it is tried beside the next node.
+				l.doubt(l.home, p.silence)
 			}
 			if other.ready(p) == nil {
 				l.relief = other
@@ -34,7 +42,8 @@ func (l *link) await(hold time.Duration, p patience) (string, error) {
 				p.silence *= 2
 			}
 		}
-		if reply, err := l.wire.receive(0, p); !isSilence(err) {
+		rest := patience{max(time.Until(turnEnds), lastLook), p.deadline.Add(lastLook)}
+		if reply, err := l.wire.receive(0, rest); !isSilence(err) {
 			return reply, err
 		}
 	}

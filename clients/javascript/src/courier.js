@@ -11,6 +11,8 @@ import { Silence } from "./wire.js";
 
 /** A longer word may take a sound link more time to carry than a node is given. */
 const LARGE_WORD = 64 << 10;
+/** The hold of a first DBSIZE. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer. */
+const FIRST_COUNT_MS = 2000;
 
 /** Gets one connection's calls answered, by whichever node can. */
 export class Courier {
@@ -104,7 +106,10 @@ export class Courier {
       patience = Math.max(patience, link.deadline - performance.now());
     }
     link.send(upload);
-    for (const { call, commands } of attempts) call.judge(await link.receive(commands.length, patience, call.hold));
+    for (const { call, commands } of attempts) {
+      const hold = call.name === "dbsize" && this.#silences === 0 ? Math.min(call.hold, FIRST_COUNT_MS) : call.hold;
+      call.judge(await link.receive(commands.length, patience, hold));
+    }
     return attempts.map(({ call }) => call);
   }
 

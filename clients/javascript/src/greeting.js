@@ -1,9 +1,13 @@
 import { nameOf } from "./commands.js";
+import { messageOf } from "./errors.js";
 import { wordOf } from "./resp.js";
 
 /** @import { Command } from "./resp.js" */
 /** @typedef {{ username?: string, password?: string }} Credentials */
 /** @typedef {() => Credentials | undefined | Promise<Credentials>} Provider */
+
+/** The provider has failed, which no other node would mend. */
+export class NoCredentials extends Error {}
 
 /** Remembers how the client set up its connection, so that a link to any node can be set up alike. */
 export class Greeting {
@@ -32,7 +36,7 @@ export class Greeting {
     const [login, provided, settings] = [this.login, this.#provided, new Map(this.#settings)];
     const name = nameOf(command);
     if (name === "reset") {
-      [this.login, this.#settings] = [[], new Map()];
+      [this.login, this.#provided, this.#settings] = [[], false, new Map()];
     } else if (name === "auth") {
       [this.login, this.#provided] = [command.slice(1), undefined];
     } else if (name === "client") {
@@ -48,20 +52,29 @@ export class Greeting {
     };
   }
 
+  /** Has a connection that began without one ask the provider from now on. */
+  wantLogin() {
+    this.#provided = true;
+  }
+
   /** Finds out whether a new login is the provider's. Any other must stay as it is, or a failover would change the user. */
   async vet() {
     this.#provided ??= String(named(await this.#provide())) === String(named(this.login));
   }
 
   async #provide() {
-    const { username, password } = (await this.#provider?.()) ?? {};
-    return password ? (username ? [username, password] : [password]).map((word) => wordOf(String(word))) : undefined;
+    try {
+      const { username, password } = (await this.#provider?.()) ?? {};
+      return password ? (username ? [username, password] : [password]).map((word) => wordOf(String(word))) : undefined;
+    } catch (cause) {
+      throw new NoCredentials(`the credentials provider failed: ${messageOf(cause)}`, { cause });
+    }
   }
 
   /** @returns {Promise<Command[]>} */
   async commands() {
-    if (this.login.length === 0) return [...this.#settings.values()];
     if (this.#provided) this.login = (await this.#provide()) ?? this.login;
+    if (this.login.length === 0) return [...this.#settings.values()];
     return [["AUTH", ...this.login], ...this.#settings.values()];
   }
 }

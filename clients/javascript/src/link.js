@@ -1,4 +1,5 @@
 import { codeOf, messageOf, REFUSED } from "./errors.js";
+import { NoCredentials } from "./greeting.js";
 import { errorOf } from "./resp.js";
 import { Silence, Wire } from "./wire.js";
 
@@ -79,17 +80,19 @@ export class Link {
     this.#nodes.startVisits();
     const address = this.#astray && !this.#address ? this.#home : this.#nodes.choose(this.#home, this.#address);
     if (address === this.#address && !this.wire?.broken) return this.#greet([], patience, check);
-    await this.#connectAny(address, patience);
-    await this.#greet(await this.#greeting.commands(), patience, check);
+    await this.#openAny(address, patience, check);
   }
 
-  /** A dial that is refused takes no time, so the next node gets the same turn. @param {string} address @param {number} patience */
-  async #connectAny(address, patience) {
+  /**
+   * A node that refuses, hangs up or fails the check takes no time, so the next gets the same turn.
+   * @param {string} address @param {number} patience @param {boolean} check
+   */
+  async #openAny(address, patience, check) {
     for (const until = performance.now() + patience; ; ) {
       try {
-        return await this.#connect(address, patience);
+        return await this.#open(address, patience, check);
       } catch (error) {
-        if (error instanceof Silence || this.closed || performance.now() >= until) throw error;
+        if ([Silence, RefusedGreeting, NoCredentials].some((kind) => error instanceof kind) || this.closed || performance.now() >= until) throw error;
         this.#nodes.failed(address);
         const another = this.#nodes.another(this.#home);
         if (!another) throw error;
@@ -99,9 +102,9 @@ export class Link {
   }
 
   /** @param {string} address @param {number} patience */
-  async #open(address, patience) {
+  async #open(address, patience, check = true) {
     await this.#connect(address, patience);
-    await this.#greet(await this.#greeting.commands(), patience, true);
+    await this.#greet(await this.#greeting.commands(), patience, check);
   }
 
   /** @param {string} address @param {number} patience */
@@ -144,7 +147,10 @@ export class Link {
       if (!this.wire) throw new Error("the connection was closed");
       const reply = await (this.#end ? this.#hearOut(this.wire, patience, hold) : this.wire.receive(patience));
       this.#astray = false;
-      if (this.#greeting.login.length > 0 && errorOf(reply).startsWith("NOAUTH ")) throw new Error("the node has withdrawn the login");
+      if (errorOf(reply).startsWith("NOAUTH ")) {
+        if (this.#greeting.login.length > 0) throw new Error("the node has withdrawn the login");
+        if (this.#nodes.needsNoLogin) this.#greeting.wantLogin();
+      }
       if (errorOf(reply).startsWith("ERR max number of clients")) throw new Error(errorOf(reply));
       replies.push(reply);
     }
@@ -158,15 +164,21 @@ export class Link {
     /** @type {Link | undefined} */
     let other, witness;
     try {
-      for (let silences = 0, wait = this.deadline ? within(patience + Math.min(hold, BRIEF_HOLD)) : patience; ; wait = within(patience)) {
+      for (let silences = 0, wait = this.deadline ? within(patience + Math.min(hold, BRIEF_HOLD)) : patience, turnEnds; ; wait = within(turnEnds - performance.now())) {
         try {
           return await wire.receive(wait);
         } catch (error) {
           const address = this.#address;
           if (!(error instanceof Silence) || !address || performance.now() + 1 >= this.#end) throw error;
+          turnEnds = performance.now() + patience;
           if (performance.now() < held && (await (witness ??= this.#newSpare()).#vouches(address, within(patience)))) continue;
           if (silences === 0) this.#nodes.failed(address); // it gets its turn again, since only this socket may be dead
-          if (await (other ??= this.#newSpare()).#answers(within(patience))) {
+          other ??= this.#newSpare();
+          if (other.#astray && address === this.#home && this.#nodes.another(this.#home)) {
+            other.#astray = false; // home may be frozen or a balancer, so it is tried beside the next node
+            this.#doubt(this.#home, patience);
+          }
+          if (await other.#answers(within(patience))) {
             this.#relief = other;
             throw error;
           }
@@ -207,23 +219,26 @@ export class Link {
   }
 
   /** @param {string} address */
-  #doubt(address) {
+  #doubt(address, patience = patienceFor(0)) {
     const scout = new Link(this.#home, this.#nodes, this.#greeting, (host, port) => this.#dial(host, port).unref());
     scout.key = this.key;
-    this.#nodes.doubt(address, () => scout.#visit(address));
+    this.#nodes.doubt(address, () => scout.#visit(address, patience));
   }
 
-  /** Tries a node in no caller's time. If it is out of this client's reach, home may be the only way. @param {string} address */
-  async #visit(address) {
-    if (!(await this.#serves(address)) && !this.#nodes.isReachable(address)) await this.#serves(this.#home);
+  /**
+   * Tries a node in no caller's time. If it is out of this client's reach, home may be the only way.
+   * @param {string} address @param {number} patience
+   */
+  async #visit(address, patience) {
+    if (!(await this.#serves(address, patience)) && !this.#nodes.isReachable(address)) await this.#serves(this.#home, patience);
   }
 
-  /** @param {string} address */
-  async #serves(address) {
+  /** @param {string} address @param {number} patience */
+  async #serves(address, patience) {
     try {
-      await this.#open(address, patienceFor(0));
+      await this.#open(address, patience);
       // A node that is cut off answers all else.
-      const [reply] = this.key && this.#checked ? await this.ask([["EXISTS", this.key]], patienceFor(0)) : [];
+      const [reply] = this.key && this.#checked ? await this.ask([["EXISTS", this.key]], patience) : [];
       if (reply && REFUSED.includes(codeOf(errorOf(reply)))) throw new Error(errorOf(reply));
       this.worked();
       return true;

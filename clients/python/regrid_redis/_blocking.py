@@ -7,6 +7,7 @@ import io
 import math
 import os
 import socket
+import ssl
 import sys
 import threading
 import time
@@ -23,10 +24,12 @@ from ._nodes import Address, Nodes, timeout_of
 from ._own_ids import cover_command, cover_pipeline
 from ._pipelines import drop_guards_at_reset, keep_results
 from ._retries import restrain
-from ._threads import start_thread
+from ._threads import dials, guard_forks, is_unseen, start_thread, traffic
 from ._trouble import Trouble, is_from_a_handler, is_in_a_handler, trouble_from
 
 _Client = TypeVar("_Client", bound=redis.Redis | redis.RedisCluster)
+
+_READ_BYTES = 64 << 10
 
 
 def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterable[str] = (), discover: bool = True) -> _Client:
@@ -64,6 +67,7 @@ def _change_classes() -> None:
     def cluster_settings(client: Any) -> Any:
         return client.nodes_manager.connection_kwargs if hasattr(client.nodes_manager, "is_regrids") else None
 
+    guard_forks()
     pipeline = redis.client.Pipeline
     cover_command(redis.Redis, "execute_command", pool_settings)
     cover_command(pipeline, "immediate_execute_command", pool_settings)
@@ -130,6 +134,15 @@ def _was_caught_in_redis_py(error: BaseException) -> bool:
     return error.__traceback__ is not None and error.__traceback__.tb_frame.f_globals is vars(redis.connection)
 
 
+class _GatedProvider(redis.CredentialProvider):
+    def __init__(self, own: redis.CredentialProvider) -> None:
+        self._own = own
+
+    def get_credentials(self) -> tuple[str] | tuple[str, str]:
+        with dials.passing():
+            return self._own.get_credentials()
+
+
 class _Diverted(Guarded, redis.Connection):
     _user: int | None = None  # the thread that is connecting or sending
     _close_waits = False  # whether another has asked for a disconnect meanwhile
@@ -187,7 +200,17 @@ class _Diverted(Guarded, redis.Connection):
 
     async def _credentials(self) -> Sequence[str]:
         provider: Any = self.credential_provider
-        return tuple(provider.get_credentials())
+        return tuple(_GatedProvider(provider).get_credentials())
+
+    def on_connect_check_health(self, *args: Any, **options: Any) -> None:
+        """redis-py asks the provider here by itself."""
+        own = self.credential_provider
+        try:
+            if own and is_unseen():
+                self.credential_provider = _GatedProvider(own)
+            super().on_connect_check_health(*args, **options)
+        finally:
+            self.credential_provider = own
 
     def _dial(self, address: Address, patience: float) -> socket.socket:
         """Connect as the client's own class does, TLS included."""
@@ -265,21 +288,35 @@ class _Wire:
 
     async def open(self, address: Address, patience: float) -> None:
         try:
-            self._socket = self._dial(address, patience)
+            with dials.passing():
+                self._socket = self._dial(address, patience)
         except OSError as error:
             raise trouble_from(error) from None
 
     async def write(self, data: bytes, patience: float) -> None:
         try:
+            if is_unseen():
+                with traffic.passing():
+                    return self._within(patience).sendall(data)
             self._within(patience).sendall(data)
         except OSError as error:
             raise trouble_from(error) from None
 
     async def read(self, patience: float) -> bytes:
         try:
-            return self._within(patience).recv(1 << 16)
+            connected = self._within(patience)
+            if is_unseen() and isinstance(connected, ssl.SSLSocket):
+                return self._read_unseen(patience)
+            return connected.recv(_READ_BYTES)
         except OSError as error:
             raise trouble_from(error) from None
+
+    def _read_unseen(self, patience: float) -> bytes:
+        """Wait outside OpenSSL, so that a fork need not."""
+        while True:
+            with traffic.passing(), contextlib.suppress(ssl.SSLWantReadError):
+                return self._within(0).recv(_READ_BYTES)
+            socket.socket.recv(self._within(patience), 1, socket.MSG_PEEK)
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)  # noqa: ASYNC251 - this wire blocks

@@ -13,6 +13,8 @@ from ._resp import error_of
 from ._trouble import Silence, Trouble
 
 _LARGE_WORD = 64 << 10  # a longer one may take a sound link more time to carry than a node is given
+# The hold of a first DBSIZE. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
+_FIRST_COUNT_SECONDS = 2.0
 
 
 class Courier:
@@ -96,7 +98,8 @@ class Courier:
             patience = max(patience, link.deadline - time.monotonic())
         await link.send(upload, patience)
         for call, commands in attempts:
-            call.judge([await link.receive(patience, call.hold) for _ in commands])
+            hold = min(call.hold, _FIRST_COUNT_SECONDS) if call.name == b"dbsize" and not self._silences else call.hold
+            call.judge([await link.receive(patience, hold) for _ in commands])
         return [call for call, _ in attempts]
 
     async def _correct_clock(self, calls: list[Call], patience: float) -> None:

@@ -9,6 +9,10 @@ from ._trouble import Trouble, is_from_a_handler
 Credentials = Callable[[], Awaitable[Sequence[str | bytes]]]
 
 
+class NoCredentials(Trouble):
+    """The provider has failed, which no other node would mend."""
+
+
 def _named(login: Command) -> Command:
     return [b"default", *login] if len(login) == 1 else login
 
@@ -34,7 +38,7 @@ class Greeting:
         before = self.login, self._provided, dict(self.settings)
         name = name_of(command)
         if name == b"reset":
-            self.login, self.settings = [], {}
+            self.login, self._provided, self.settings = [], False, {}
         elif name == b"auth":
             self.login, self._provided = command[1:], None
         elif name == b"client":
@@ -49,6 +53,10 @@ class Greeting:
 
         return undo
 
+    def want_login(self) -> None:
+        """Have a connection that began without one ask the provider from now on."""
+        self._provided = True
+
     async def vet(self) -> None:
         """Find out whether a new login is the provider's. Any other must stay as it is, or a failover would change the user."""
         if self._provided is None:
@@ -60,10 +68,10 @@ class Greeting:
         except Exception as error:
             if is_from_a_handler(error):
                 raise
-            raise Trouble(f"the credential provider failed: {error!r}") from error
+            raise NoCredentials(f"the credential provider failed: {error!r}") from error
 
     async def commands(self) -> list[Command]:
-        if self.login and self._provided:
+        if self._provided:
             self.login = await self._provide()
         login = [[b"AUTH", *self.login]] if self.login else []
         return login + list(self.settings.values())

@@ -12,7 +12,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, Protocol, TypeVar
 
 from ._errors import REFUSED, code_of
-from ._greeting import Greeting
+from ._greeting import Greeting, NoCredentials
 from ._nodes import Address, Nodes
 from ._resp import Command, Splitter, encode, error_of
 from ._trouble import Silence, Trouble
@@ -94,33 +94,32 @@ class Link:
         if self.closed:
             raise Trouble("the connection was closed")
         if self._nodes.is_due(self._home):
-            self._doubt(self._home)
+            self._doubt(self._home, patience_for(0))
         for visit in self._nodes.take_visits():
             self.wire.start(visit())
         address = self._home if self._astray and not self.address else self._nodes.choose(self._home, self.address)
         if address != self.address:
-            await self._connect_any(address, patience)
-            await self._greet(await self._greeting.commands(), patience, check)
+            await self._open_any(address, patience, check)
         else:
             await self._greet([], patience, check)
 
-    async def _connect_any(self, address: Address, patience: float) -> None:
-        """A dial that is refused takes no time, so the next node gets the same turn."""
+    async def _open_any(self, address: Address, patience: float, check: bool) -> None:
+        """A node that refuses, hangs up or fails the check takes no time, so the next gets the same turn."""
         until = time.monotonic() + patience
         while True:
             try:
-                return await self._connect(address, patience)
+                return await self._open(address, patience, check)
             except Trouble as error:
-                if isinstance(error, Silence) or self.closed or time.monotonic() >= until:
+                if isinstance(error, Silence | RefusedGreeting | NoCredentials) or self.closed or time.monotonic() >= until:
                     raise
                 self._nodes.failed(address)
                 if not (another := self._nodes.another(self._home)):
                     raise
                 address = another
 
-    async def _open(self, address: Address, patience: float) -> None:
+    async def _open(self, address: Address, patience: float, check: bool = True) -> None:
         await self._connect(address, patience)
-        await self._greet(await self._greeting.commands(), patience, check=True)
+        await self._greet(await self._greeting.commands(), patience, check)
 
     async def _connect(self, address: Address, patience: float) -> None:
         self.drop()
@@ -162,8 +161,11 @@ class Link:
                 raise Trouble("the node closed the connection")
             self._input.held += data
             self._astray = False
-        if self._greeting.login and reply.startswith(b"-NOAUTH "):
-            raise Trouble("the node has withdrawn the login")
+        if reply.startswith(b"-NOAUTH "):
+            if self._greeting.login:
+                raise Trouble("the node has withdrawn the login")
+            if self._nodes.needs_no_login:
+                self._greeting.want_login()
         if reply.startswith(b"-ERR max number of clients"):
             raise Trouble(error_of(reply))
         return reply
@@ -178,16 +180,20 @@ class Link:
         other, witness = self._new_spare(), self._new_spare()
         try:
             while self.address and time.monotonic() + 0.001 < self._end:
+                turn_ends = time.monotonic() + patience
                 if time.monotonic() >= held or not await witness._vouches(self.address, within(patience)):
                     if silences == 0:  # it gets its turn again, since only this socket may be dead
                         self._nodes.failed(self.address)
+                    if other._astray and self.address == self._home and self._nodes.another(self._home):
+                        other._astray = False  # home may be frozen or a balancer, so it is tried beside the next node
+                        self._doubt(self._home, patience)
                     if await other._answers(within(patience)):
                         self._relief = other
                         break
                     silences += 1
                     patience *= 1 if silences % 2 else 2
                 with contextlib.suppress(Silence):
-                    return await self.wire.read(within(patience))
+                    return await self.wire.read(within(turn_ends - time.monotonic()))
             raise Silence("the node was silent")
         finally:
             witness.drop()
@@ -219,28 +225,35 @@ class Link:
     def abandon(self) -> None:
         """Note that the caller has given up waiting, perhaps too soon for silence to show."""
         if self.address:
-            self._doubt(self.address)
+            self._doubt(self.address, patience_for(0))
 
-    def _doubt(self, address: Address) -> None:
+    def _doubt(self, address: Address, patience: float) -> None:
         scout = Link(self._home, self._nodes, copy.copy(self._greeting), self._new_wire)
         scout.key = self.key
-        self._nodes.doubt(address, functools.partial(scout._visit, address))
+        self._nodes.doubt(address, functools.partial(scout._visit, address, patience))
 
-    async def _visit(self, address: Address) -> None:
+    async def _visit(self, address: Address, patience: float) -> None:
         """Try a node in no caller's time. If it is out of this client's reach, home may be the only way."""
-        if not await self._serves(address) and not self._nodes.is_reachable(address):
-            await self._serves(self._home)
+        if not await self._serves(address, patience) and not self._nodes.is_reachable(address):
+            await self._serves(self._home, patience)
 
-    async def _serves(self, address: Address) -> bool:
+    async def _serves(self, address: Address, patience: float) -> bool:
+        began = time.monotonic()
         try:
-            await self._open(address, patience_for(0))
+            await self._open(address, patience)
             if self.key and self._checked:  # a node that is cut off answers all else
-                (reply,) = await self.ask([[b"EXISTS", self.key]], patience_for(0))
+                (reply,) = await self.ask([[b"EXISTS", self.key]], patience)
                 if code_of(error_of(reply)) in REFUSED:
                     raise Trouble(error_of(reply))
         except Trouble:
             self.leave()
             return False
+        except BaseException:  # its event loop has ended, as it may after every call
+            if self._nodes.add_silence(address, time.monotonic() - began) >= patience:
+                self.leave()
+                if not self._nodes.is_reachable(address):
+                    self._doubt(self._home, patience)
+            raise
         else:
             self.worked()
             return True

@@ -54,6 +54,7 @@ class Nodes:
         self._listed_as: dict[Address, Address] = {}  # what the node at an address last called itself
         self._doubts: dict[Address, Visit] = {}
         self._visit_after: dict[Address, float] = {}
+        self._silence: dict[Address, float] = {}
         self._cluster = b""
 
     def at(self, address: Address) -> "Nodes":
@@ -114,7 +115,14 @@ class Nodes:
                 visits.append(visit)
         return visits
 
+    def add_silence(self, address: Address, seconds: float) -> float:
+        """Count the wait of a scout that was cut short, and let the next go at once. Return the sum since the last answer."""
+        self._visit_after.pop(address, None)
+        self._silence[address] = total = self._silence.get(address, 0) + seconds
+        return total
+
     def answered(self, address: Address) -> None:
+        self._silence.pop(address, None)
         self._avoid_until.pop(address, None)
         self._reached.add(address)
 

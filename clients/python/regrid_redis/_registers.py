@@ -13,6 +13,7 @@ import redis.asyncio
 from ._errors import code_of, unknown_id
 from ._leases import Hold, LeaseLost, Send, Text, millis, try_acquire
 from ._link import run_blocking
+from ._threads import run_unseen
 from ._waiting import AsyncWait, BlockingWait
 
 
@@ -172,7 +173,7 @@ class Registers:
         async def pause(seconds: float) -> bool:
             return done.wait(seconds)
 
-        threading.Thread(target=lambda: run_blocking(hold.keep(ttl, pause)), daemon=True).start()
+        threading.Thread(target=lambda: run_unseen(hold.keep(ttl, pause)), daemon=True).start()
         try:
             yield Lease(hold)
         finally:

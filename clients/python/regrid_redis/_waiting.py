@@ -13,6 +13,7 @@ import redis.asyncio
 from ._leases import CLIENT_ERRORS, Hold, Text
 from ._line import Waiter
 from ._link import run_blocking
+from ._threads import run_unseen
 
 _TIDY_PATIENCE = 1.0  # how long a waiter that fails keeps its caller while it cleans up
 
@@ -39,7 +40,7 @@ class BlockingWait:
         try:
             return run_blocking(waiter.take())
         except BaseException:
-            tidying = threading.Thread(target=lambda: run_blocking(waiter.tidy()), daemon=True)
+            tidying = threading.Thread(target=lambda: run_unseen(waiter.tidy()), daemon=True)
             tidying.start()
             tidying.join(_TIDY_PATIENCE)
             raise

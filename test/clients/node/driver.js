@@ -46,8 +46,8 @@ function driveIORedis(client) {
   };
 }
 
-async function openNodeRedis({ kind, addr, password, timeout, hasty }, settings, nodeAddressMap) {
-  const credentialsProvider = password && { type: "async-credentials-provider", credentials: async () => ({ password }) };
+async function openNodeRedis({ kind, addr, password, provider, timeout, hasty }, settings, nodeAddressMap) {
+  const credentialsProvider = (password || provider) && { type: "async-credentials-provider", credentials: async () => ({ password }) };
   const [socket, limit] = [split(addr), { socketTimeout: timeout, ...(hasty && { reconnectStrategy: false }) }];
   const client =
     kind === "node-redis"

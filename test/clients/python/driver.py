@@ -41,10 +41,10 @@ class Driven(redis.CredentialProvider):
         result = function(*args, **options)
         return await result if inspect.isawaitable(result) else result
 
-    def get_credentials(self) -> tuple[str]:
-        return (self.secret,)
+    def get_credentials(self) -> tuple[str, ...]:
+        return (self.secret,) if self.secret else ()
 
-    async def get_credentials_async(self) -> tuple[str]:
+    async def get_credentials_async(self) -> tuple[str, ...]:
         return self.get_credentials()
 
     async def open(self, request: Request, _: Tell) -> None:
@@ -56,7 +56,7 @@ class Driven(redis.CredentialProvider):
             options["socket_timeout"] = request["timeout"] / 1000
         if request.get("hasty"):
             options["retry"] = (redis.retry if self.blocking else redis.asyncio.retry).Retry(redis.backoff.NoBackoff(), 0)
-        if self.secret:
+        if self.secret or request.get("provider"):
             options["credential_provider"] = self
         if mapping := {split(hidden): split(shown) for hidden, shown in request.get("map", {}).items()}:
             options["address_remap"] = lambda address: mapping.get(address, address)

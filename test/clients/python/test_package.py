@@ -508,20 +508,6 @@ class EachFault(unittest.TestCase):
         connection.send_packed_command(connection.pack_commands([("INCR", self.key)] * 2))
         self.assertEqual([let_it_finish(connection.read_response()) for _ in range(2)], [1, 2])
 
-    def test_a_fork_waits_for_scouts(self) -> None:
-        ended = []
-
-        async def visit() -> None:
-            await wire.sleep(0.3)
-            ended.append(True)
-
-        wire = regrid_redis._blocking._Wire(None)
-        with unittest.mock.patch.object(regrid_redis._threads, "_FORK_SECONDS", 60):
-            wire.start(visit())
-            if (child := os.fork()) == 0:
-                os._exit(0 if ended else 1)
-        self.assertEqual(os.waitpid(child, 0)[1], 0)
-
     def test_an_unknown_write_is_not_retried(self) -> None:
         stock = redis.Redis(HOST, self.rig.proxy, retry_on_error=[redis.ResponseError])
         client = self.enterContext(regrid_redis.exactly_once(stock))

@@ -15,7 +15,7 @@ type request struct {
 	Client string `json:"client"`
 	// Op is one of these, and gets one answer unless it says otherwise.
 	//
-	//	open        makes a client of Kind, with Addr, Timeout (or its default), Password, OwnLogin, Map, NoDiscovery and a Pool of so many connections
+	//	open        makes a client of Kind, with Addr, Timeout (or its default), Password, Provider, OwnLogin, Map, NoDiscovery and a Pool of so many connections
 	//	duplicate   replaces the client with a copy that has another Addr and Password, by the library's means if it has any
 	//	transact    answers once it watches Key, and after commit with whether it has set Key to 1000; Unguarded, it only does the latter
 	//	commit      lets that go on
@@ -39,6 +39,7 @@ type request struct {
 	Password    string            `json:"password,omitempty"`
 	Map         map[string]string `json:"map,omitempty"`
 	NoDiscovery bool              `json:"noDiscovery,omitempty"`
+	Provider    bool              `json:"provider,omitempty"`  // it has one though there is no Password yet
 	OwnLogin    bool              `json:"ownLogin,omitempty"`  // the program sends AUTH itself, if the library has a place for that
 	Unawaited   bool              `json:"unawaited,omitempty"` // in ioredis, separate calls take the pipeline's place
 	Hasty       bool              `json:"hasty,omitempty"`     // the library soon gives up on connecting, and go-redis keeps no connection

@@ -140,15 +140,26 @@ func namedHome(s *scene) {
 	}
 }
 
-// In deadNeighbours all the listed nodes but one refuse connections. A client that has spent its patience on them may go home.
-func deadNeighbours(s *scene) {
-	listed := []string{s.nodes[1]}
+// neighbours returns the addresses of twenty more nodes. Without a script, they refuse connections.
+func (s *scene) neighbours(script proxy.Script) (addrs []string) {
 	for range 20 {
-		dead := s.startProxy(s.nodes[2], s.act)
-		dead.Close()
-		listed = append(listed, dead.Addr)
+		p := s.startProxy(s.nodes[2], script)
+		if addrs = append(addrs, p.Addr); script == nil {
+			p.Close()
+		}
 	}
-	s.openAtHome(listed...)
+	return addrs
+}
+
+func deadNeighbours(s *scene) { s.passesTheDead(s.neighbours(nil)) }
+
+func forwardedNeighbours(s *scene) {
+	s.passesTheDead(s.neighbours(func(*proxy.Conn, proxy.Command) proxy.Action { return proxy.Action{CutBefore: true} }))
+}
+
+// passesTheDead lists one live node beside them. A client that has spent its patience on them may go home.
+func (s *scene) passesTheDead(dead []string) {
+	s.openAtHome(append(dead, s.nodes[1])...)
 	var failedAt time.Time
 	var wentBack bool
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
@@ -163,6 +174,30 @@ func deadNeighbours(s *scene) {
 	if locked(s, func() bool { return wentBack }) {
 		s.Error("it went back to its failed node before it had tried the live one")
 	}
+}
+
+// In silentNeighbours the client's node freezes, as do the first five that it then dials. Its patience doubles after every
+// second try, so it needs 6 s, and would need more than its 30 s if it also waited for its own node in between.
+func silentNeighbours(s *scene) {
+	s.openAtHome(s.neighbours(s.act)...)
+	frozen := map[*proxy.Proxy]bool{s.proxies[0]: true}
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if len(frozen) <= 5 {
+			frozen[c.Proxy] = true
+		}
+		if frozen[c.Proxy] {
+			return s.frozen(command)
+		}
+		return pass
+	})
+	s.want(s.send(s.add()), "ok")
+}
+
+// In wideBalancer a client that tried each listed node before its own address would need minutes.
+func wideBalancer(s *scene) {
+	s.openAtHome(s.neighbours(func(_ *proxy.Conn, command proxy.Command) proxy.Action { return s.frozen(command) })...)
+	s.inTurn(pass, deafen)
+	s.want(s.send(s.add()), "ok")
 }
 
 // In slowUpload each try needs four times the silence.

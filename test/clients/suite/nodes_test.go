@@ -145,6 +145,15 @@ func newPassword(s *scene) {
 	s.want(s.send(s.add()), "ok")
 }
 
+func gainedPassword(s *scene) {
+	s.open(request{Provider: true})
+	s.want(s.send(s.add()), "ok")
+	s.do(request{Op: "password", Password: "first"})
+	s.requirePassword("first")
+	s.cutAll()
+	s.want(s.send(s.add()), "ok")
+}
+
 // In fullNode the library connects anew, to a node that takes no more clients.
 func fullNode(s *scene) {
 	s.open(request{})

@@ -179,3 +179,28 @@ func frozenWalk(s *scene) {
 		s.Errorf("it stayed on the frozen node for %v", time.Since(began))
 	}
 }
+
+// countThrough has the client send DBSIZE, with an action for each try.
+func (s *scene) countThrough(action func(try int) proxy.Action) {
+	s.open(request{Timeout: 2 * patience.Milliseconds()})
+	tries := 0
+	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		if command.Is("DBSIZE") {
+			tries++
+			a = action(tries)
+			a.Answer = ":7\r\n"
+		}
+		return a
+	})
+	s.do(request{Op: "send", Commands: [][]string{{"DBSIZE"}}})
+}
+
+// In lostCount one connection goes silent while new ones to its address are answered, as when a node freezes behind a balancer.
+func lostCount(s *scene) {
+	s.countThrough(func(try int) proxy.Action { return proxy.Action{Deafen: try == 1} })
+}
+
+func longCount(s *scene) {
+	slow := proxy.Action{Edit: func(reply string) string { time.Sleep(10 * silence); return reply }}
+	s.countThrough(func(int) proxy.Action { return slow })
+}

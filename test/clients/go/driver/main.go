@@ -24,7 +24,8 @@ type request struct {
 	Timeout, TTL, Version, Wait, Hold                   int64
 	Pool                                                int
 	Map                                                 map[string]string
-	NoDiscovery, Stream, OwnLogin, Unguarded, Hasty     bool
+	NoDiscovery, Stream, Unguarded, Hasty               bool
+	Provider, OwnLogin                                  bool
 	Commands                                            [][]any
 }
 
@@ -80,7 +81,7 @@ func open(r request) *driven {
 		options.OnConnect = func(ctx context.Context, conn *redis.Conn) error {
 			return cmp.Or(conn.Auth(ctx, d.password.Load().(string)).Err(), conn.ClientSetName(ctx, "driven").Err())
 		}
-	} else if r.Password != "" {
+	} else if r.Password != "" || r.Provider {
 		options.CredentialsProvider = func() (string, string) { return "", d.password.Load().(string) }
 	}
 	if r.Map != nil {
