@@ -53,7 +53,7 @@ func (l *link) reach(check bool, p patience) error {
 		return err
 	}
 	if l.nodes.isDue(l.home) {
-		l.doubt(l.home, firstSilence)
+		l.doubt(l.home)
 	}
 	l.nodes.startVisits()
 	addr := l.home
@@ -191,7 +191,7 @@ func (l *link) broke(err error) (trouble string) {
 // leave allows for go-redis having given up too soon for silence to show.
 func (l *link) leave() {
 	if l.addr != "" && l.life.Err() != nil {
-		l.doubt(l.addr, firstSilence)
+		l.doubt(l.addr)
 	} else if l.addr != "" {
 		l.nodes.failed(l.addr)
 	}

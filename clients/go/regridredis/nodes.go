@@ -35,7 +35,7 @@ type nodes struct {
 	avoidUntil    map[string]time.Time
 	reached       map[string]bool
 	listedAs      map[string]string // what the node at an address last called itself
-	doubts        map[string]func() // the scouts' visits that are to come
+	doubts        map[string]*link  // the scouts that are to come
 	visitAfter    map[string]time.Time
 	cluster       string
 }
@@ -43,7 +43,7 @@ type nodes struct {
 func newNodes(seeds []string, discover bool) *nodes {
 	return &nodes{
 		discover: discover, seeds: slices.Clone(seeds), reached: map[string]bool{}, avoidUntil: map[string]time.Time{},
-		listedAs: map[string]string{}, doubts: map[string]func(){}, visitAfter: map[string]time.Time{},
+		listedAs: map[string]string{}, doubts: map[string]*link{}, visitAfter: map[string]time.Time{},
 	}
 }
 
@@ -127,22 +127,20 @@ func (n *nodes) isDue(home string) bool {
 	return due
 }
 
-func (n *nodes) doubt(addr string, visit func()) {
+func (n *nodes) doubt(addr string, scout *link) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.doubts[addr] == nil {
-		n.doubts[addr] = visit
-	}
+	n.doubts[addr] = cmp.Or(n.doubts[addr], scout)
 }
 
 func (n *nodes) startVisits() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for addr, visit := range n.doubts {
+	for addr, scout := range n.doubts {
 		if now := time.Now(); !n.visitAfter[addr].After(now) {
 			delete(n.doubts, addr)
 			n.visitAfter[addr] = now.Add(visitTime)
-			go visit()
+			go scout.visit(addr)
 		}
 	}
 }

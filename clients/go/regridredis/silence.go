@@ -23,15 +23,16 @@ func (l *link) await(hold time.Duration, p patience) (string, error) {
 	p.deadline = cmp.Or(p.deadline, l.hearUntil)
 	other, witness := l.newSpare(), l.newSpare()
 	defer witness.drop()
+	atHome, over := make(chan *link), make(chan struct{})
+	defer close(over)
 	for silences := 0; time.Now().Before(p.deadline); {
 		turnEnds := time.Now().Add(p.silence)
 		if time.Now().After(held) || !witness.vouches(l.addr, p) {
 			if silences == 0 { // It gets its turn again, since only this socket may be dead.
 				l.nodes.failed(l.addr)
-			}
-			if other.astray && l.addr == l.home && l.nodes.hasAnother(l.home) {
-				other.astray = false // Home may be frozen or a balancer, so it is tried beside the next node.
-				l.doubt(l.home, p.silence)
+			} else if l.nodes.hasAnother(l.home) {
+				other.astray = false
+				l.tryHomeBeside(p, atHome, over)
 			}
 			if other.ready(p) == nil {
 				l.relief = other
@@ -46,8 +47,30 @@ func (l *link) await(hold time.Duration, p patience) (string, error) {
 		if reply, err := l.wire.receive(0, rest); !isSilence(err) {
 			return reply, err
 		}
+		select {
+		case l.relief = <-atHome:
+			return "", os.ErrDeadlineExceeded
+		default:
+		}
 	}
 	return "", os.ErrDeadlineExceeded
+}
+
+// tryHomeBeside takes no other node's turn, since home may be frozen, or a balancer and the only way.
+// If it answers, the link is on offer until the search is over.
+func (l *link) tryHomeBeside(p patience, answered chan<- *link, over <-chan struct{}) {
+	spare := l.newSpare()
+	spare.greeting = new(*l.greeting)
+	go func() {
+		if spare.open(spare.home, true, p) == nil {
+			select {
+			case answered <- spare:
+				return
+			case <-over:
+			}
+		}
+		spare.drop()
+	}()
 }
 
 func (l *link) newSpare() *link {

@@ -21,12 +21,10 @@ type patience struct {
 	deadline time.Time
 }
 
-// firstSilence relies on a healthy node answering within a second, and nearly always within half of that.
-const firstSilence = 500 * time.Millisecond
-
-// patienceFor grows, since lasting silence may be a slow network.
+// patienceFor relies on a healthy node answering within a second, and nearly always
+// within half of that. Lasting silence may be a slow network.
 func patienceFor(silences int, deadline time.Time) patience {
-	return patience{firstSilence << min(silences/2, 16), deadline}
+	return patience{500 * time.Millisecond << min(silences/2, 16), deadline}
 }
 
 func isSilence(err error) bool {

@@ -162,7 +162,7 @@ export class Link {
     const held = performance.now() + hold;
     const within = (/** @type {number} */ span) => Math.max(Math.min(span, this.#end - performance.now()), 1);
     /** @type {Link | undefined} */
-    let other, witness;
+    let other, witness, beside;
     try {
       for (let silences = 0, wait = this.deadline ? within(patience + Math.min(hold, BRIEF_HOLD)) : patience, turnEnds; ; wait = within(turnEnds - performance.now())) {
         try {
@@ -170,13 +170,17 @@ export class Link {
         } catch (error) {
           const address = this.#address;
           if (!(error instanceof Silence) || !address || performance.now() + 1 >= this.#end) throw error;
+          if (beside && beside.#proven) {
+            this.#relief = beside;
+            throw error;
+          }
           turnEnds = performance.now() + patience;
           if (performance.now() < held && (await (witness ??= this.#newSpare()).#vouches(address, within(patience)))) continue;
           if (silences === 0) this.#nodes.failed(address); // it gets its turn again, since only this socket may be dead
           other ??= this.#newSpare();
-          if (other.#astray && address === this.#home && this.#nodes.another(this.#home)) {
-            other.#astray = false; // home may be frozen or a balancer, so it is tried beside the next node
-            this.#doubt(this.#home, patience);
+          if (silences > 0 && this.#nodes.another(this.#home)) {
+            beside?.close();
+            [beside, other.#astray] = [this.#tryHomeBeside(within(patience)), false];
           }
           if (await other.#answers(within(patience))) {
             this.#relief = other;
@@ -187,7 +191,18 @@ export class Link {
       }
     } finally {
       witness?.drop();
+      if (beside !== this.#relief) beside?.close();
     }
+  }
+
+  /**
+   * Home may be frozen, or a balancer and the only way, so its try takes no other's turn. The link is proven if it answers.
+   * @param {number} patience
+   */
+  #tryHomeBeside(patience) {
+    const spare = this.#newSpare();
+    spare.#open(this.#home, patience).then(() => (spare.#proven = true), () => spare.drop());
+    return spare;
   }
 
   #newSpare() {
@@ -219,26 +234,23 @@ export class Link {
   }
 
   /** @param {string} address */
-  #doubt(address, patience = patienceFor(0)) {
+  #doubt(address) {
     const scout = new Link(this.#home, this.#nodes, this.#greeting, (host, port) => this.#dial(host, port).unref());
     scout.key = this.key;
-    this.#nodes.doubt(address, () => scout.#visit(address, patience));
+    this.#nodes.doubt(address, () => scout.#visit(address));
   }
 
-  /**
-   * Tries a node in no caller's time. If it is out of this client's reach, home may be the only way.
-   * @param {string} address @param {number} patience
-   */
-  async #visit(address, patience) {
-    if (!(await this.#serves(address, patience)) && !this.#nodes.isReachable(address)) await this.#serves(this.#home, patience);
+  /** Tries a node in no caller's time. If it is out of this client's reach, home may be the only way. @param {string} address */
+  async #visit(address) {
+    if (!(await this.#serves(address)) && !this.#nodes.isReachable(address)) await this.#serves(this.#home);
   }
 
-  /** @param {string} address @param {number} patience */
-  async #serves(address, patience) {
+  /** @param {string} address */
+  async #serves(address) {
     try {
-      await this.#open(address, patience);
+      await this.#open(address, patienceFor(0));
       // A node that is cut off answers all else.
-      const [reply] = this.key && this.#checked ? await this.ask([["EXISTS", this.key]], patience) : [];
+      const [reply] = this.key && this.#checked ? await this.ask([["EXISTS", this.key]], patienceFor(0)) : [];
       if (reply && REFUSED.includes(codeOf(errorOf(reply)))) throw new Error(errorOf(reply));
       this.worked();
       return true;

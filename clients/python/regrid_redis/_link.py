@@ -94,7 +94,7 @@ class Link:
         if self.closed:
             raise Trouble("the connection was closed")
         if self._nodes.is_due(self._home):
-            self._doubt(self._home, patience_for(0))
+            self._doubt(self._home)
         for visit in self._nodes.take_visits():
             self.wire.start(visit())
         address = self._home if self._astray and not self.address else self._nodes.choose(self._home, self.address)
@@ -177,16 +177,16 @@ class Link:
         held, silences = time.monotonic() + hold, 0
         with contextlib.suppress(Silence):
             return await self.wire.read(within(patience + min(hold, _BRIEF_HOLD)) if self.deadline else patience)
-        other, witness = self._new_spare(), self._new_spare()
+        other, witness, beside = self._new_spare(), self._new_spare(), self._new_spare()
         try:
-            while self.address and time.monotonic() + 0.001 < self._end:
+            while self.address and not self._relief and time.monotonic() + 0.001 < self._end:
                 turn_ends = time.monotonic() + patience
                 if time.monotonic() >= held or not await witness._vouches(self.address, within(patience)):
                     if silences == 0:  # it gets its turn again, since only this socket may be dead
                         self._nodes.failed(self.address)
-                    if other._astray and self.address == self._home and self._nodes.another(self._home):
-                        other._astray = False  # home may be frozen or a balancer, so it is tried beside the next node
-                        self._doubt(self._home, patience)
+                    elif self._nodes.another(self._home):
+                        beside._dismiss()
+                        beside, other._astray = self._try_home_beside(within(patience)), False
                     if await other._answers(within(patience)):
                         self._relief = other
                         break
@@ -194,11 +194,36 @@ class Link:
                     patience *= 1 if silences % 2 else 2
                 with contextlib.suppress(Silence):
                     return await self.wire.read(within(turn_ends - time.monotonic()))
+                self._relief = beside if beside._proven else None
             raise Silence("the node was silent")
         finally:
             witness.drop()
             if other is not self._relief:
                 other.drop()
+            if beside is not self._relief:
+                beside._dismiss()
+
+    def _try_home_beside(self, patience: float) -> "Link":
+        """Home may be frozen, or a balancer and the only way, so its try takes no other's turn. The link is proven if it answers."""
+        spare = Link(self._home, self._nodes, copy.copy(self._greeting), self._new_wire)
+
+        async def try_home() -> None:
+            try:
+                with contextlib.suppress(Trouble):
+                    await spare._open(self._home, patience)
+                    spare._proven = True
+            finally:
+                if spare.closed or not spare._proven:
+                    spare.drop()
+
+        self.wire.start(try_home())
+        return spare
+
+    def _dismiss(self) -> None:
+        """Leave a socket that another thread is using for that to close. Each marks before it looks, so one sees the other."""
+        self.closed = True
+        if self._proven:
+            self.drop()
 
     def _new_spare(self) -> "Link":
         spare = Link(self._home, self._nodes, self._greeting, self._new_wire)
@@ -225,20 +250,20 @@ class Link:
     def abandon(self) -> None:
         """Note that the caller has given up waiting, perhaps too soon for silence to show."""
         if self.address:
-            self._doubt(self.address, patience_for(0))
+            self._doubt(self.address)
 
-    def _doubt(self, address: Address, patience: float) -> None:
+    def _doubt(self, address: Address) -> None:
         scout = Link(self._home, self._nodes, copy.copy(self._greeting), self._new_wire)
         scout.key = self.key
-        self._nodes.doubt(address, functools.partial(scout._visit, address, patience))
+        self._nodes.doubt(address, functools.partial(scout._visit, address))
 
-    async def _visit(self, address: Address, patience: float) -> None:
+    async def _visit(self, address: Address) -> None:
         """Try a node in no caller's time. If it is out of this client's reach, home may be the only way."""
-        if not await self._serves(address, patience) and not self._nodes.is_reachable(address):
-            await self._serves(self._home, patience)
+        if not await self._serves(address) and not self._nodes.is_reachable(address):
+            await self._serves(self._home)
 
-    async def _serves(self, address: Address, patience: float) -> bool:
-        began = time.monotonic()
+    async def _serves(self, address: Address) -> bool:
+        began, patience = time.monotonic(), patience_for(0)
         try:
             await self._open(address, patience)
             if self.key and self._checked:  # a node that is cut off answers all else
@@ -252,7 +277,7 @@ class Link:
             if self._nodes.add_silence(address, time.monotonic() - began) >= patience:
                 self.leave()
                 if not self._nodes.is_reachable(address):
-                    self._doubt(self._home, patience)
+                    self._doubt(self._home)
             raise
         else:
             self.worked()

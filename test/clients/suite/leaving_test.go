@@ -176,16 +176,21 @@ func (s *scene) passesTheDead(dead []string) {
 	}
 }
 
+// isAmongFirst adds x to seen if that has fewer than n.
+func isAmongFirst[T comparable](n int, seen map[T]bool, x T) bool {
+	if len(seen) < n {
+		seen[x] = true
+	}
+	return seen[x]
+}
+
 // In silentNeighbours the client's node freezes, as do the first five that it then dials. Its patience doubles after every
 // second try, so it needs 6 s, and would need more than its 30 s if it also waited for its own node in between.
 func silentNeighbours(s *scene) {
 	s.openAtHome(s.neighbours(s.act)...)
 	frozen := map[*proxy.Proxy]bool{s.proxies[0]: true}
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
-		if len(frozen) <= 5 {
-			frozen[c.Proxy] = true
-		}
-		if frozen[c.Proxy] {
+		if isAmongFirst(6, frozen, c.Proxy) {
 			return s.frozen(command)
 		}
 		return pass
@@ -193,10 +198,17 @@ func silentNeighbours(s *scene) {
 	s.want(s.send(s.add()), "ok")
 }
 
-// In wideBalancer a client that tried each listed node before its own address would need minutes.
+// In wideBalancer the client's connection leads to a frozen node, as do the next four. As in silentNeighbours,
+// it would need more than its 30 s if its own address took turns with the listed ones.
 func wideBalancer(s *scene) {
 	s.openAtHome(s.neighbours(func(_ *proxy.Conn, command proxy.Command) proxy.Action { return s.frozen(command) })...)
-	s.inTurn(pass, deafen)
+	frozen := map[*proxy.Conn]bool{}
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if isAmongFirst(5, frozen, c) {
+			return s.frozen(command)
+		}
+		return pass
+	})
 	s.want(s.send(s.add()), "ok")
 }
 
