@@ -4,4 +4,4 @@
 
 A healthy node may take that long, and nothing checked it meanwhile. Now it must answer `PING` on a second connection every half second. If it is silent there, the client tries another as in [slow-replies-fail-at-default-timeout.md](slow-replies-fail-at-default-timeout.md).
 
-The test is `frozen-walk`. Behind a balancer the second connection may reach another node, and [the minute remains](dbsize-behind-a-balancer.md).
+The test is `frozen-walk`. Behind a balancer the second connection may reach another node, which [needed another rule](dbsize-behind-a-balancer.md).

@@ -1,17 +1,20 @@
-# A fork's wait for scouts swallows a signal
+# A fork's wait for scouts swallowed a signal
 
-**Found by** a tester, which was a model. **Open**, and made by [the fix for forks beside a scout](scout-hangs-a-forked-child.md).
+**Found by** a tester, which was a model. It was made by [the fix for forks beside a scout](scout-hangs-a-forked-child.md).
 
 **How it shows.** Programs use blocking redis-py and `multiprocessing` while their node is frozen. Each gets one SIGINT, or a SIGTERM whose handler exits. 7 of 80 ran on, and printed "Exception ignored in _await_running".
 
-**Cause.** CPython only prints an error that is raised in a hook of `os.register_at_fork`, and ours waits for half a second in every five. The error also ends that wait.
+**Cause.** CPython only prints an error that is raised in a hook of `os.register_at_fork`, and ours waited for half a second in every five. The error also ended that wait.
 
-**Why the fix stays.** Without it a child can hang for good, in silence. Here the error is printed, and a second signal works.
+**Fix.** A fork [no longer waits for a reply](renewer-hangs-a-forked-child.md), so without TLS a frozen node costs it nothing. It still waits for a dial, whose TLS handshake is one call in redis-py.
+So the package wraps `os.fork`, and waits there, in ordinary code. The handler's error then reaches the program, and no child is made. The hook stays, for forks that pass the wrapper by, as from C or a name imported earlier.
+
+**What is left** is CPython's. A signal that comes during the system call itself is handled in the first hook after it, which is `logging`'s, and redis-py imports that. This took 1 of 40 signals after the fix, and had shown before it too.
 
 | Considered, and not built | Why |
 |---|---|
 | Block signals during the wait | The handler would then run in a later hook, such as `logging`'s, and be swallowed there. |
 | Send the signal again after the fork | Its handler would run twice. |
-| Wait only while the scout is not blocked on its socket | A TLS handshake waits inside one call. It would mend this for clients without TLS, and is left to try. |
+| Make the TLS handshake in steps | The package would have to copy redis-py's dial, with its checks of certificates. |
 
-**Test.** `test/known/bugs/fork-swallows-a-signal.sh`.
+**Test.** `test_a_signal_ends_the_wait` and `test_a_fork_does_not_wait_for_a_silent_node`, in `test/clients/python/test_forks.py`, failed before.

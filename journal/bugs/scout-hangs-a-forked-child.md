@@ -9,4 +9,6 @@
 **Cost.** While a node is frozen, a fork can wait for half a second or more, once in 5 s for each client. An error that a signal's handler raises in that wait is only printed, as in any hook of `os.register_at_fork`.
 The wait ends after 5 s, so a provider that hangs for longer with a lock held can still pass that on.
 
-**Test.** `test_a_fork_waits_for_scouts` fails without the hook.
+[A rule for all the package's threads](renewer-hangs-a-forked-child.md) has since replaced this wait.
+
+**Test.** `test_a_fork_waits_for_a_scout_that_dials`.

@@ -11,11 +11,4 @@
 **Test.** `dead-neighbours` failed before in all ten kinds of package client. It judges nothing if the machine is so busy that the dials outlast the patience.
 In two runs of the tester's scripts, subscribers heard within 1.8 s, and writes took 0.7 s at most.
 
-## What is left
-
-A second node that is silent, and does not refuse, still sends a client home. Its write then takes about 3 s. From the client's side this is just what a balancer with one dead socket looks like, and there home is the only way.
-Trying all the others first would have that write wait a second for each node. Tries side by side would mend both, but the blocking redis-py has one thread for them; they were not tried.
-The test is `test/known/bugs/silent-neighbour-sends-a-client-home.sh`.
-
-Another tester, a model too, found the same with a dead node behind a port forwarder, which accepts and then closes: 15 of 60 writes failed at a timeout of 2 s. The fix covers only the dial, and not an end of file in the greeting.
-That is `test/known/bugs/dead-node-behind-a-proxy-sends-a-client-home.sh`. No fix was tried.
+A second node that is silent, or dead behind a port forwarder, [needed more](silent-neighbour-sends-a-client-home.md).

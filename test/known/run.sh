@@ -9,7 +9,6 @@
 #   # A race.              It is run once, and only reported.
 #
 # CONTROL=1 leaves the trigger out of a test that is run by itself. Needs root, Python, iproute2, nftables, strace, btrfs-progs and xfsprogs.
-# Some use the redis-py that test/clients/lint.sh installs.
 set -euo pipefail
 cd "$(dirname "$0")"
 
