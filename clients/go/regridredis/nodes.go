@@ -159,6 +159,12 @@ func (n *nodes) isReachable(addr string) bool {
 	return n.reached[addr] || slices.Contains(n.seeds, addr)
 }
 
+func (n *nodes) mayBeBalancer(addr string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !slices.Contains(n.listed, addr)
+}
+
 // isOurs reports whether an id is that of the cluster that was reached first.
 func (n *nodes) isOurs(cluster string) bool {
 	n.mu.Lock()

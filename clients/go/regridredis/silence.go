@@ -30,7 +30,9 @@ func (l *link) await(hold time.Duration, p patience) (string, error) {
 		if time.Now().After(held) || !witness.vouches(l.addr, p) {
 			if silences == 0 { // It gets its turn again, since only this socket may be dead.
 				l.nodes.failed(l.addr)
-			} else if l.nodes.hasAnother(l.home) {
+			}
+			atBalancer := l.addr == l.home && l.nodes.mayBeBalancer(l.home)
+			if (silences > 0 || atBalancer) && l.nodes.hasAnother(l.home) {
 				other.astray = false
 				l.tryHomeBeside(p, atHome, over)
 			}

@@ -178,7 +178,8 @@ export class Link {
           if (performance.now() < held && (await (witness ??= this.#newSpare()).#vouches(address, within(patience)))) continue;
           if (silences === 0) this.#nodes.failed(address); // it gets its turn again, since only this socket may be dead
           other ??= this.#newSpare();
-          if (silences > 0 && this.#nodes.another(this.#home)) {
+          const atBalancer = address === this.#home && this.#nodes.mayBeBalancer(address);
+          if ((silences > 0 || atBalancer) && this.#nodes.another(this.#home)) {
             beside?.close();
             [beside, other.#astray] = [this.#tryHomeBeside(within(patience)), false];
           }

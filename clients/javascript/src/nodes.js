@@ -114,6 +114,11 @@ export class Nodes {
     return this.seeds.has(address) || this.#reached.has(address) || [...this.#siblings()].includes(address);
   }
 
+  /** @param {string} address */
+  mayBeBalancer(address) {
+    return !this.#listed.includes(address);
+  }
+
   /** Tells whether an id is that of the cluster that was reached first. @param {string} id */
   isOurs(id) {
     this.cluster ||= id;

@@ -177,6 +177,7 @@ class Link:
         held, silences = time.monotonic() + hold, 0
         with contextlib.suppress(Silence):
             return await self.wire.read(within(patience + min(hold, _BRIEF_HOLD)) if self.deadline else patience)
+        at_balancer = self.address == self._home and self._nodes.may_be_balancer(self._home)
         other, witness, beside = self._new_spare(), self._new_spare(), self._new_spare()
         try:
             while self.address and not self._relief and time.monotonic() + 0.001 < self._end:
@@ -184,7 +185,7 @@ class Link:
                 if time.monotonic() >= held or not await witness._vouches(self.address, within(patience)):
                     if silences == 0:  # it gets its turn again, since only this socket may be dead
                         self._nodes.failed(self.address)
-                    elif self._nodes.another(self._home):
+                    if (silences or at_balancer) and self._nodes.another(self._home):
                         beside._dismiss()
                         beside, other._astray = self._try_home_beside(within(patience)), False
                     if await other._answers(within(patience)):

@@ -130,6 +130,9 @@ class Nodes:
         """The cluster's own addresses may lie behind a balancer, until one has answered."""
         return address in self.seeds or address in self._reached
 
+    def may_be_balancer(self, address: Address) -> bool:
+        return address not in self._listed
+
     def is_ours(self, cluster: bytes) -> bool:
         """Tell whether an id is that of the cluster that was reached first."""
         self._cluster = self._cluster or cluster
