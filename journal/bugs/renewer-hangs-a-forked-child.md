@@ -17,4 +17,4 @@ There are two gates, and the one for dials is shut first. With one, a fork that 
 
 **Cost.** A fork waits for the dials under way: over TLS to a frozen node, half a second or more. After 5 s it goes ahead, so a provider that hangs for longer can still pass its lock on.
 
-**Tests.** `test/clients/python/test_forks.py` holds a renewer in each of the four places, and all four failed before. RENEWER
+**Tests.** `test/clients/python/test_forks.py` holds a renewer in each of the four places, and all four failed before.

@@ -198,13 +198,13 @@ func silentNeighbours(s *scene) {
 	s.want(s.send(s.add()), "ok")
 }
 
-// In wideBalancer the client's connection leads to a frozen node, as do the next four. As in silentNeighbours,
+// In wideBalancer the client's connection leads to a frozen node, as do the next six. As in silentNeighbours,
 // it would need more than its 30 s if its own address took turns with the listed ones.
 func wideBalancer(s *scene) {
 	s.openAtHome(s.neighbours(func(_ *proxy.Conn, command proxy.Command) proxy.Action { return s.frozen(command) })...)
 	frozen := map[*proxy.Conn]bool{}
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
-		if isAmongFirst(5, frozen, c) {
+		if isAmongFirst(7, frozen, c) {
 			return s.frozen(command)
 		}
 		return pass
