@@ -76,12 +76,12 @@ Forty nodes shared two cores, under three bursts of load of 4 s. Each figure is 
 Under 20 s of load, two runs of three still had over 800 takeovers. Traces showed suspicions in the load's first moments, before any lag was known. So a node that has just been paused takes its peers to be at rest.
 With 50 ms of that, two runs had 0 and 15 takeovers. With 200 ms, five had none.
 
-On a busier machine, four runs of eight still had 12 to 1,230. A line for each suspicion and complaint showed two causes:
+On a busier machine, four runs of nine still had 12 to 1,230. A line for each suspicion and complaint showed two causes:
 
 | Seen | Change (d2d4526d) |
 |---|---|
 | In the load's first second, five neighbours suspected one node after 208 to 219 ms. To take a peer to be at rest had added nothing for one that was | Four times the node's own pause comes on top of the 200 ms |
-| The busiest nodes usually lagged 80 to 240 ms, over three times what a majority did. They were benched, and five within 2 s | No complaint under four times the node's own pause. That was 190 to 600 ms at each complaint |
+| The busiest nodes usually lagged 80 to 240 ms, over three times what a majority did. They were benched, and five within 2 s | No complaint under four times the node's own pause. That was 190 to 600 ms at each of some seventy complaints |
 
 Five runs in a row then had none. The 12 takeovers of one earlier run were an owner's that had made no progress for a second, which these do not address.
 The price is that a throttled node keeps its slots while its neighbours are paused for a quarter of its lag or more.

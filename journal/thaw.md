@@ -99,6 +99,31 @@ A survivor that keeps up is not crowded, so it begins from nothing as before. On
 | No pace at all once requests have queued for 3 s | The traced node was crowded in anything from none to all of a second's notes. It is also one more threshold |
 | A steeper growth, to a half | At the peak catch-ups take 4 s or more, by when that passes what a survivor has to spare |
 
+These ran on a busy machine, with the builds in turn unless a figure is in brackets.
+
+| Seconds | No pace (664a11cf) | Before | Now |
+|---|---|---|---|
+| Three nodes share a core under a closed loop, and one is refilled with 600,000 keys: until healthy | 17, 8, 8 | 24, 22, 29, 42, 19 | 15, 33, 19, 29 (11, 15, 30, 10) |
+| Two survivors of three share a core, at or over their capacity, and the third thaws after 8 s: until its slots are back | | 12.6, 14.0, 8.1 | **6.9, 4.2, 7.4** |
+
+**The refill is still slower than with no pace.** ed15fc2 took 24, 25 and 29 s. In the runs of 42, 33 and the new 29, one owner had nearly all slots when the refill began, twice because the other had [benched itself](bugs/flooded-node-benches-itself.md#one-of-three-equal-nodes).
+The last three runs have that mended. In two of them the node that was being filled was benched, which made the 30.
+
+At full size the host took up to 5% of the CPUs, and the survivors were over their capacity in five runs of six. In two such pairs of `silent`, at 450,000 and 520,000 a second, the worst second's p99 was 4.0 and 9.2 s before, and 4.6 and 6.8 now.
+The two seconds after the thaw served fewer than before. **So the cost to a peak that only just fits has not been measured.**
+A refill of 9 million keys beside 360,000 operations a second had one second with a p99 of 34 ms, where 25 is the aim. The others had at most 21, and nothing failed. That is one run, with about 5% of steal.
+
+### The older limits
+
+| Limit | Verdict |
+|---|---|
+| No hand-overs while a dead member is replaced | **Deleted** (f4ae032d). It kept 14,629 slots on one saturated owner for 30 s. Hand-overs keep to their successors' pace anyway |
+| 32 hand-overs in a step | Stays, as the only bound for a node that stops. Its clients' p99 was 29, 40 and 57 ms without it. With it, three runs had 7 to 13 and three 66 to 185 |
+| One page in a step | Stays. Spare time bounds the sum, and this the wait of one request, which could otherwise be a whole window's |
+| 128 catch-ups of a peer at a time | Stays, with the least reason. Without it the stories of catch-ups pass, and slots were back as soon: 2.7 to 3.0 s either way. But only a catch-up that has yet to start can be put first |
+
+On three small nodes, neither of the last two made a difference that showed above the noise. They are for the peak, and a trial of each at full size met up to 45% of steal.
+
 ## Left
 
 The freeze costs about 70 ms of the survivors' time, which they make up at a twentieth of their rate. That, and the seconds in which slots go back, set the number now.

@@ -18,4 +18,4 @@ A line of output at each new peak showed the terms: 21 MiB of program, 98 to 110
 
 **Fix.** The stop lies at least 12 MiB below the budget, and each glance reads the table's size from a counter.
 In five runs each, in turn and with `GOMAXPROCS=16`, the peak was 248, 248, 237, 248 and 246 MiB before, and 234, 234, 243, 240 and 233 after. As many commands were done.
-The 264 itself did not come again, in 15 runs without the fix. The tests are `TestWorkersStopWhileTheBudgetStillHasRoomForTheirLastTurns` and `TestTheProcessCountsWhatItsArenasHaveMapped`.
+The 264 itself did not come again, in 14 runs without the fix. The tests are `TestWorkersStopWhileTheBudgetStillHasRoomForTheirLastTurns` and `TestTheProcessCountsWhatItsArenasHaveMapped`.
