@@ -27,6 +27,7 @@ func (b *bell) rest(d time.Duration, called func() bool) {
 	b.resting.Add(1)
 	defer b.resting.Add(-1)
 	if !called() {
+		setTimerSlack(fineSlack)
 		t := unix.NsecToTimespec(int64(d))
 		_, _, _ = unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&b.rings)), futexWait, uintptr(rings), uintptr(unsafe.Pointer(&t)), 0, 0)
 	}

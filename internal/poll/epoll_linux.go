@@ -254,6 +254,7 @@ func (e *epoller) setAlarm(after time.Duration) {
 }
 
 func sleep(d time.Duration) {
+	setTimerSlack(fineSlack)
 	t := unix.NsecToTimespec(int64(d))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
 }
