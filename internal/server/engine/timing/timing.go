@@ -43,8 +43,8 @@ type Clock struct {
 
 	started   bool
 	startedAt time.Duration
-	// pause is the longest of late, as of pausedAt by Now.
-	pause, pausedAt time.Duration
+	// pause is the longest of late and nextLongest the second, as of pausedAt by Now.
+	pause, nextLongest, pausedAt time.Duration
 }
 
 // Advance sets the clocks.
@@ -55,7 +55,8 @@ func (c *Clock) Advance(mono time.Duration, wall time.Time) {
 		}
 		awake := min(max(mono-c.Now, 0), max(c.NextTick-c.Awake, 0)+oversleep)
 		if c.Awake += awake; mono-c.Now > awake {
-			c.pause, c.pausedAt = max(c.recentPause(), min(mono-c.Now-awake, longestPause)), mono
+			before, last := c.faded(c.pause), min(mono-c.Now-awake, longestPause)
+			c.pause, c.nextLongest, c.pausedAt = max(before, last), max(c.faded(c.nextLongest), min(before, last)), mono
 		}
 	} else {
 		c.started, c.startedAt = true, mono
@@ -80,10 +81,13 @@ func (c *Clock) Rouse() {
 }
 
 // Starved returns what waits for a CPU may add to a round trip, if the peers are kept from running as this node has lately been.
-func (c *Clock) Starved() time.Duration { return pausesInTrip * c.recentPause() }
+func (c *Clock) Starved() time.Duration { return pausesInTrip * c.faded(c.pause) }
 
-func (c *Clock) recentPause() time.Duration {
-	return (c.pause >> (max(c.Now-c.pausedAt, 0) / pauseHalfLife)).Truncate(time.Millisecond)
+// Crowded is Starved without the longest pause. So it is zero after a single freeze, and tells of a lasting lack of CPU.
+func (c *Clock) Crowded() time.Duration { return pausesInTrip * c.faded(c.nextLongest) }
+
+func (c *Clock) faded(pause time.Duration) time.Duration {
+	return (pause >> (max(c.Now-c.pausedAt, 0) / pauseHalfLife)).Truncate(time.Millisecond)
 }
 
 // Uptime is the time since the first Advance, pauses included.

@@ -39,9 +39,13 @@ func (d *Detector) rouse(c *contact) {
 	d.clock.Rouse()
 }
 
+// Crowded reports whether a node of a large cluster keeps waiting for a CPU. Its neighbours' troubles probably
+// have the same cause, which more heartbeats and knocks would only make worse.
+func (d *Detector) Crowded() bool { return d.sparing() && d.clock.Crowded() > 0 }
+
 // mayRest reports whether this end of a link says so.
 func (d *Detector) mayRest(c *contact) bool {
-	return d.sparing() && c.neighbour && d.clock.Awake >= max(c.restsAt, d.restsAt)
+	return d.sparing() && c.neighbour && (d.clock.Awake >= max(c.restsAt, d.restsAt) || d.Crowded())
 }
 
 // Slack returns how much later than otherwise each end of a link now sends its heartbeats.

@@ -91,7 +91,8 @@ func (pc *Pacer) Credit(p *quorum.Peer, shard, shards int) int {
 		c.window = min(int((l.base+2*freeQueue).Seconds()*float64(max(firstRate, l.provenRate(now)))), mostCredit)
 		c.earned = mostCredit
 	}
-	return c.window/shards - c.owed[shard]
+	// Waits for a CPU lengthen each of a chore's round trips, and the link carries on meanwhile.
+	return max(c.window, int(pc.clock.Crowded().Seconds()*firstRate))/shards - c.owed[shard]
 }
 
 // Charge follows Credit. Work that a request awaits takes it too, but never waits for it.

@@ -160,7 +160,7 @@ func (ps *Paths) Improve(p *quorum.Peer) {
 		ps.Seek(p)
 	case l.via != nil && ps.mayDial(l):
 		ps.DialDirect(p)
-	case l.via == nil && ps.parts.Liveness.Overdue(p) && ps.parts.Pacer.Calm():
+	case l.via == nil && ps.parts.Liveness.Overdue(p) && ps.parts.Pacer.Calm() && !ps.parts.Liveness.Crowded():
 		ps.Seek(p)
 	case l.via == nil && ps.parts.Liveness.Stuck(p):
 		ps.beginRace(l)
