@@ -101,6 +101,22 @@ func TestOnlyOnACalmNetworkIsASilentLinkTakenForACutOne(t *testing.T) {
 	}
 }
 
+// The neighbour probably waits for the same CPU.
+func TestACrowdedNodeMakesNoMoreWorkForASilentNeighbour(t *testing.T) {
+	r, silent, relay := withNeighbours(t)
+	r.Limits.Mesh = 2
+	r.SetRoster(1, 2, 3)
+	for i := range 20 {
+		r.Pause(250 * time.Millisecond)
+		r.Pass(50 * time.Millisecond)
+		silent.Silent = i > 2
+	}
+	if knocks := len(relay.Take(msg.KindRelay)); knocks > 0 || !relay.Told.Has(frame.Resting) || silent.Heard() {
+		t.Errorf("it has knocked %d times; it rests: %t; it hears the silent one: %t", knocks, relay.Told.Has(frame.Resting), silent.Heard())
+	}
+	r.Until("it knocks, now that it has a CPU", func() bool { return len(relay.Take(msg.KindRelay)) > 0 && !relay.Told.Has(frame.Resting) })
+}
+
 func TestAPacedLinkPromisesNoBriskHeartbeats(t *testing.T) {
 	r, peer, other := withNeighbours(t)
 	fillQueue(r, 50*time.Millisecond, peer, other)

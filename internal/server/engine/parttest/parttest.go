@@ -143,6 +143,15 @@ func (r *Rig) Pass(period time.Duration) {
 	}
 }
 
+// Pause keeps the node from running for some time.
+func (r *Rig) Pause(period time.Duration) {
+	r.now += period
+	r.step()
+}
+
+// SetRoster names the cluster's nodes.
+func (r *Rig) SetRoster(ids ...quorum.NodeID) { r.hub.SetRoster(ids) }
+
 // Until lets time go by until something holds, and returns how long that took.
 func (r *Rig) Until(what string, holds func() bool) (took time.Duration) {
 	r.Helper()

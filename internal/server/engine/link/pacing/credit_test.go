@@ -32,3 +32,17 @@ func TestALinkStartsWithMoreCreditOnlyIfItHasJustCarriedMoreBothWays(t *testing.
 		}
 	}
 }
+
+// A node that thaws has much to catch up on, and its links may be narrow.
+func TestRepeatedWaitsForACPUGiveMoreCreditButOneFreezeDoesNot(t *testing.T) {
+	credit := func(pauses time.Duration) int {
+		clock := new(timing.Clock)
+		for i := range pauses + 1 {
+			clock.Advance(i*200*time.Millisecond, time.Time{})
+		}
+		return New(clock, new(limit.Default())).Credit(new(quorum.Peer), 0, 1)
+	}
+	if least, frozen, crowded := credit(0), credit(1), credit(2); frozen != least || crowded < 10*least {
+		t.Errorf("a link has %d bytes, after one pause %d, and after two %d", least, frozen, crowded)
+	}
+}

@@ -160,7 +160,8 @@ func (ps *Paths) Improve(p *quorum.Peer) {
 		ps.Seek(p)
 	case l.via != nil && ps.mayDial(l):
 		ps.DialDirect(p)
-	case l.via == nil && ps.parts.Liveness.Overdue(p) && ps.parts.Pacer.Calm() && !ps.parts.Liveness.Crowded():
+	case ps.parts.Liveness.Crowded(): // A link that is really cut ends after 2 s.
+	case l.via == nil && ps.parts.Liveness.Overdue(p) && ps.parts.Pacer.Calm():
 		ps.Seek(p)
 	case l.via == nil && ps.parts.Liveness.Stuck(p):
 		ps.beginRace(l)
