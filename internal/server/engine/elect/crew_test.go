@@ -57,7 +57,7 @@ func TestOnePreVoteSpeaksForACrewUntilACampaignFails(t *testing.T) {
 
 func TestAStepStartsOnlySomeOfTheIdleSlotsCampaigns(t *testing.T) {
 	r := newRig(t)
-	r.loseOwner(2, 64*Stripe)
+	r.loseOwner(2, 256*Stripe)
 	most := 0
 	for range 300 {
 		r.Pass(parttest.Step)

@@ -28,9 +28,9 @@ const (
 	maxTries      = 10
 	// ownDiskPatience is how long a campaign keeps a majority waiting for this node's disk alone.
 	ownDiskPatience = 200 * time.Millisecond
-	// startsInStep bounds the campaigns of idle slots that one step of each shard starts, in all. Every member does as much, so
-	// this adds up to 1 ms to a round of steps, and a request waits for four of those.
-	startsInStep = 64
+	// startsInStep bounds the campaigns of idle slots that one step of each shard starts, in all, to about 3 ms of work.
+	// That is a node's share of another's slots. In smaller portions, more of them would meet a request while they had no owner.
+	startsInStep = 1024
 )
 
 // vacancy is the state of a slot, or of a run of them, while this node hears no owner.
