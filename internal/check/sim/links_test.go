@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/engine/link"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/wire"
@@ -221,4 +222,21 @@ func TestTheOneNeighbourThatCanRelayIsSoonFound(t *testing.T) {
 			w.net.tap = nil
 		})
 	}
+}
+
+// The heir has just been kept from running, and so excuses a silence of 200 ms.
+func TestAPatientHeirHoldsUpNoFailover(t *testing.T) {
+	tellOfOwners(t, 5, func(w *world, n []*process) {
+		first, second := []engine.NodeID{n[0].id, n[1].id, n[2].id, n[3].id, n[4].id}, []engine.NodeID{n[0].id, n[2].id, n[1].id, n[3].id, n[4].id}
+		w.placeAtOnce(placement{first, second, second, second, second})
+		w.hum(n[0], 1)
+		w.runFor(3 * time.Second)
+		n[1].paused = true
+		w.runFor(25 * time.Millisecond)
+		n[1].resume()
+		w.runFor(5 * time.Millisecond)
+		n[0].paused = true
+		w.expectWithin(50*time.Millisecond, history.OK, w.askOfEach(n[1], w.keys, increment)...)
+		n[0].resume()
+	})
 }

@@ -295,6 +295,8 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 		if n.elections.Postpone(in.From, n.paxos.Slot(m.Slot)) {
 			return nil
 		}
+	case *msg.Prepare:
+		n.elections.NotePrepare(in.From, n.paxos.Slot(m.Slot), body.Resigned)
 	case *msg.Verdict:
 		if in.Late {
 			return nil

@@ -26,16 +26,33 @@ type PreVote struct {
 
 // Postpone reports whether it has kept a pre-vote, which DuePreVotes then returns.
 func (e *Elections) Postpone(from *quorum.Peer, s *paxos.Slot) bool {
-	if !s.Held() || !s.Header().Has(from) || len(e.postponed) >= mostPostponed {
-		return false
-	}
-	owner := s.Owner()
-	if owner == nil || owner == from || owner == e.links.Self() || !e.links.Neighbour(owner) {
+	owner := e.challenged(from, s)
+	if owner == nil || len(e.postponed) >= mostPostponed {
 		return false
 	}
 	e.links.Await(owner)
 	e.postponed = append(e.postponed, PreVote{from, s, owner, e.clock.Awake})
 	return true
+}
+
+// NotePrepare precedes a prepare, with the epoch that it says has resigned. Without one, a majority has given up on the slot's owner.
+// If this node were more patient than they, the slots that it should take would wait for it.
+func (e *Elections) NotePrepare(from *quorum.Peer, s *paxos.Slot, resigned uint32) {
+	if owner := e.challenged(from, s); owner != nil && resigned == 0 {
+		e.links.Outvote(owner)
+	}
+}
+
+// challenged returns the neighbour that this node follows in a slot for which a fellow member campaigns, or nil.
+func (e *Elections) challenged(from *quorum.Peer, s *paxos.Slot) *quorum.Peer {
+	if !s.Held() {
+		return nil
+	}
+	owner := s.Owner()
+	if owner == nil || owner == from || owner == e.links.Self() || !s.Header().Has(from) || !e.links.Neighbour(owner) {
+		return nil
+	}
+	return owner
 }
 
 // DuePreVotes returns the postponed ones whose answer is now known.

@@ -41,6 +41,14 @@ func (p *Port) Await(peer *quorum.Peer) {
 	}
 }
 
+// Outvote is liveness.Detector.Outvote.
+func (p *Port) Outvote(peer *quorum.Peer) {
+	p.hub.mu.Lock()
+	defer p.hub.mu.Unlock()
+	c, far := p.far(peer)
+	c.Liveness.Outvote(far)
+}
+
 // passAwaited is for End.
 func (p *Port) passAwaited() {
 	for _, peer := range p.awaited {

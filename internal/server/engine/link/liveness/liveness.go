@@ -84,6 +84,8 @@ type Detector struct {
 // contact is what is known of one peer. Its times are by Clock.Awake, unless stated.
 type contact struct {
 	neighbour, watched bool
+	// outvoted says that a majority has given up on the peer since its last frame.
+	outvoted bool
 	// flags are those of the peer's last frame.
 	flags frame.Flags
 

@@ -43,7 +43,7 @@ func (d *Detector) Read(from *quorum.Peer, flags frame.Flags, delay time.Duratio
 	if pause := c.overdueFor(now); from.Alive && pause > c.longestPause(now) {
 		c.pause, c.pauseAt = pause, now
 	}
-	c.flags, c.probe = flags, probe{}
+	c.flags, c.probe, c.outvoted = flags, probe{}, false
 	if flags.Has(frame.Listening) {
 		c.listensUntil = now + listeningLasts
 	}
@@ -173,6 +173,13 @@ func (d *Detector) briskPatience(c *contact) time.Duration {
 
 func (d *Detector) excused(p *quorum.Peer) bool { return d.clock.Awake-d.of(p).heardAt < d.excuse }
 
+// Outvote notes that a majority has given up on a peer. If its frames are overdue here too, neither its pauses nor this node's excuse that.
+func (d *Detector) Outvote(p *quorum.Peer) {
+	c, now := d.of(p), d.clock.Awake
+	c.outvoted = true
+	d.clock.TickBy(now + max(d.limits.Suspicion-c.overdueFor(now), 0))
+}
+
 // Judge looks at the silence of a peer that is alive, and reports whether it is now lost. Only a neighbour on a
 // direct link is given until loseAfter: to lose any other costs no catch-up, or may find a better relay.
 func (d *Detector) Judge(p *quorum.Peer, direct bool) (lost bool) {
@@ -180,20 +187,26 @@ func (d *Detector) Judge(p *quorum.Peer, direct bool) (lost bool) {
 	total, allowance := d.quiet(p), d.pacer.Allowance(p, c.neighbour)
 	silent := d.clock.Awake - c.heardAt - allowance
 	switch {
+	case !p.Suspect && c.outvoted && c.overdueFor(d.clock.Awake) >= d.limits.Suspicion:
+		d.suspect(p)
 	case silent >= d.patience(p) && d.excused(p):
 		d.clock.TickBy(d.clock.Awake + timing.BusyTick)
 	case total-allowance >= UnheardAfter+c.slack && (total >= loseAfter || !c.neighbour || !direct):
 		d.lose(p, Silenced)
 	case p.Suspect:
 	case silent >= d.patience(p) || c.hopeless || d.ignoresProbe(p):
-		p.Suspect = true
-		d.emit(Suspected, p)
+		d.suspect(p)
 	case c.flags.Has(frame.Brisk):
 		// Suspect it on time: a member that suspects later than the candidate refuses its
 		// pre-vote.
 		d.clock.TickBy(d.clock.Awake + min(timing.BusyTick, d.patience(p)-silent))
 	}
 	return !p.Alive
+}
+
+func (d *Detector) suspect(p *quorum.Peer) {
+	p.Suspect = true
+	d.emit(Suspected, p)
 }
 
 // Overdue reports whether a peer has been silent for so long that its link may be cut.
