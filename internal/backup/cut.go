@@ -119,11 +119,8 @@ func (r *reading) take(ctx context.Context, group *errgroup.Group, listed entry)
 	}
 	group.Go(func() error {
 		defer r.readers.Release(1)
-		reply, err := dumpWhole(func(options ...string) (any, error) { return r.dump(ctx, listed.key, options...) })
-		if err != nil || reply == nil { // nil: deleted since it was listed
-			return err
-		}
-		return r.lines.writeDump(listed.key, reply)
+		dump := func(options ...string) (any, error) { return r.dump(ctx, listed.key, options...) }
+		return dumpWhole(dump, func(reply any) error { return r.lines.writeDump(listed.key, reply) })
 	})
 	return nil
 }

@@ -12,20 +12,30 @@ import (
 
 // A collection of over 1 MiB is one line like any other, but is dumped and restored in pages.
 
-// paging has one such collection in memory at a time.
+// paging has one such collection in memory at a time. Its line takes far more than its pages do.
 var paging sync.Mutex
 
 // errChanged is for pages of different states. An owner prevents that if it can.
 var errChanged = errors.New("a large collection changed while it was read, and its owner lacks the memory to keep the earlier state")
 
-// dumpWhole returns the reply to REG.DUMP however large the register is, given a function that sends that with more arguments.
-func dumpWhole(dump func(args ...string) (any, error)) (any, error) {
+// dumper sends REG.DUMP for one key, with more arguments.
+type dumper func(args ...string) (any, error)
+
+// dumpWhole gives write the reply to REG.DUMP however large the register is, unless that is absent.
+func dumpWhole(dump dumper, write func(reply any) error) error {
 	reply, err := dump()
-	if err == nil || !strings.Contains(err.Error(), op.NeedsPages.Error()) && !strings.Contains(err.Error(), op.BeingRestored.Error()) {
-		return reply, err
+	if err != nil && (strings.Contains(err.Error(), op.NeedsPages.Error()) || strings.Contains(err.Error(), op.BeingRestored.Error())) {
+		paging.Lock()
+		defer paging.Unlock()
+		reply, err = joinPages(dump)
 	}
-	paging.Lock()
-	defer paging.Unlock()
+	if err != nil || reply == nil {
+		return err
+	}
+	return write(reply)
+}
+
+func joinPages(dump dumper) (reply any, err error) {
 	var whole strings.Builder
 	var version any
 	for cursor := "0"; ; {

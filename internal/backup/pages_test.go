@@ -13,16 +13,23 @@ func TestOnlyPagesOfOneStateAreJoined(t *testing.T) {
 		last any
 		want error
 	}{{page("0", 7), nil}, {page("0", 8), errChanged}, {nil, errChanged}} {
-		_, err := dumpWhole(func(args ...string) (any, error) {
+		written := false
+		err := dumpWhole(func(args ...string) (any, error) {
 			if len(args) == 0 {
 				return nil, op.NeedsPages
 			} else if args[1] == "0" {
 				return page("99", 7), nil
 			}
 			return c.last, nil
+		}, func(any) error {
+			if written = true; paging.TryLock() {
+				paging.Unlock()
+				t.Error("another large collection may be read while this one is written")
+			}
+			return nil
 		})
-		if !errors.Is(err, c.want) {
-			t.Errorf("the last page %v gave %v", c.last, err)
+		if !errors.Is(err, c.want) || written != (err == nil) {
+			t.Errorf("the last page %v gave %v; written: %v", c.last, err, written)
 		}
 	}
 }
