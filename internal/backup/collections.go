@@ -20,14 +20,15 @@ func (l *line) setItems(kind op.Type, dump string) error {
 		l.ItemsBase64 = items
 		return err
 	}
-	for _, item := range items {
-		l.Items = append(l.Items, string(item))
+	l.Items = make([]string, len(items))
+	for i, item := range items {
+		l.Items[i] = string(item)
 	}
 	return err
 }
 
 func (l *line) items() [][]byte {
-	items := slices.Clip(l.ItemsBase64)
+	items := slices.Grow(slices.Clip(l.ItemsBase64), len(l.Items))
 	for _, item := range l.Items {
 		items = append(items, []byte(item))
 	}

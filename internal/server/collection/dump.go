@@ -156,6 +156,11 @@ func Items(kind op.Type, dump []byte) (items [][]byte, _ error) {
 	if fault != 0 {
 		return nil, fault
 	}
+	count := len(elements)
+	if hasValues(kind) {
+		count *= 2
+	}
+	items = make([][]byte, 0, count)
 	for _, e := range elements {
 		if kind == op.SortedSet {
 			e.value = script.AppendDouble(nil, readScore(e.value))
