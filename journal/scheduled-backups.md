@@ -39,6 +39,17 @@ A million small keys, 71 MiB, with three nodes and the command on two cores. Thr
 
 The check keeps a hash of each key, about 50 bytes. So the chart's 2 GiB is for up to about 30 million keys.
 
+Large collections take more. They are read one at a time, but at first that lock ended before a line was made, which is the costly part. Eight lists of 57 MiB nearly filled the chart's limit.
+Each had 3 million members. One node and the command shared two cores.
+
+| `export` | Seconds | Memory, MiB |
+|---|--:|--:|
+| At first | 10.8, 13.6, 14.0 | 1,693 to 1,957 |
+| The lock covers the line | 16.0, 15.6, 16.1 | 850 to 873 |
+| And the lists of items are allotted at once | 11.9, 13.6, 13.2 | 650 to 692 |
+
+In one run `backup now` fell from 1,648 to 1,205 MiB. The rest is the check, which decodes a whole line. Decoding one item at a time would end that, and is not built.
+
 ## What is left
 
 Backups are neither compressed nor sent to an object store. After a `FLUSHALL`, the last full backup stays for `--keep-days`, and no alert fires.

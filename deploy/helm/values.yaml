@@ -38,5 +38,5 @@ backup:
   # Choose storage that does not fail together with the nodes' volumes.
   storage: 64Gi
   storageClass: ""
-  # Enough for about 30 million keys.
+  # Enough for about 30 million keys. The largest collection needs about twenty times its size besides.
   memory: 2Gi
