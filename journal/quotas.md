@@ -31,7 +31,7 @@ A full node already runs an operation, looks at what it did, and undoes it. A pr
 | What was wrong with the node's rule | Now |
 |---|---|
 | All keys of a slot were equally full, so a group gave its first key's reason. `MSET free 1 full:x 2` got `TRYAGAIN`, which clients repeat. | The first key without room gives the reason. |
-| A twentieth past the limit, renewals with ids stop. One large value or a lowered limit takes a prefix there at once. | Only receipts raise a prefix's level further. A held lease is renewed as long as the node's own share for receipts allows. |
+| A twentieth past the limit, renewals with ids stop. One large value or a lowered limit takes a prefix there at once. | Only receipts raise a prefix's level further. A held lease is renewed as long as the node's own share for receipts allows, [unless others need the room](bugs/renewals-take-anothers-room.md). |
 | A shorter string with an id, and a delete of an absent key with an id, are refused. Our packages give every write an id. | Both go on, as does a transaction that only frees other keys than its first. |
 | Forwarders stop lending ids to a full node, but know nothing of prefixes. | A lent id's small receipt passes. |
 | Collection judged a whole slot by one state of room, so keys that our clients had deleted stayed for the retry window. | It asks for each record that has receipts. |

@@ -144,6 +144,39 @@ func TestReceiptsCountTowardAPrefixUntilTheyGo(t *testing.T) {
 	eventually(t, "the deleted keys go", func() bool { return prefixGauge(t, node, "memory_bytes", "churn:") < 40<<10 })
 }
 
+func TestOneTeamsRenewalsLeaveRoomForAnothersReceipts(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 1, Flags: []string{"--max-memory", "128MiB"}}, "--retry-window", "1h")
+	setPrefixes(t, grid, "promo: 2MiB", "dispatch: 2MiB")
+	c := talkTo(t, "tcp", grid.Nodes[0].Addr)
+	defer c.conn.Close()
+	lane, now := 0, time.Now().UnixMicro()
+	// refused sends a command for each of so many numbers, each in a new lane.
+	refused := func(count int, format string) []resp.Value {
+		var commands []string
+		for i := range count {
+			lane++
+			commands = append(commands, fmt.Sprintf("ONCE %d:%d "+format, lane, now, i))
+		}
+		var replies []resp.Value
+		for some := range slices.Chunk(commands, 500) {
+			replies = append(replies, c.pipeline(some...)...)
+		}
+		return slices.DeleteFunc(replies, func(reply resp.Value) bool { return !strings.Contains(string(reply.Bytes), "memory") })
+	}
+	const leases = 5000
+	refused(leases, "LEASE.ACQUIRE promo:%d me 3600000")
+	for full := false; !full; {
+		full = len(refused(leases, "LEASE.RENEW promo:%d 1 3600000")) > leases/2
+	}
+	if used := prefixGauge(t, grid.Nodes[0], "memory_bytes", "promo:"); used < 4<<20 {
+		t.Errorf("renewals stopped at %d bytes, though the node had room", used)
+	}
+	if errs := refused(2000, "LEASE.ACQUIRE dispatch:van caller%d 1000"); len(errs) > 0 {
+		t.Errorf("%d of the other team's requests got %s", len(errs), errs[0])
+	}
+}
+
 // Each hash tag is on three nodes of five, so an owner with room can have a member without.
 func TestNoMemberIsTakenPastAPrefixsLimit(t *testing.T) {
 	t.Parallel()

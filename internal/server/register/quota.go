@@ -15,7 +15,7 @@ func (e *Env) nodeFull() bool { return e.NoRoom != 0 && e.NoRoom != op.PrefixFul
 // then keep its leases however low its limit is set, and clean up without knowing which of its keys are left.
 func (r *Register) passesPrefixLimit(o *op.Op, before *content, c claim, receipt int) bool {
 	freed := before.size() - r.size()
-	if receipt == 0 || freed < 0 || r.present && !before.present {
+	if receipt == 0 || freed < 0 || r.present && !before.present || r.env.Overdrawn && c == plainClaim && o.Code == op.Renew {
 		return false
 	}
 	freed += r.group.freedByOthers()

@@ -67,6 +67,8 @@ type Env struct {
 	NoRoom   op.Fault
 	// Tight says that room is running short, so that receipts should go as soon as they may.
 	Tight bool
+	// Overdrawn says that receipts have taken the key's prefix far past its limit, and other prefixes need the room.
+	Overdrawn bool
 }
 
 func (e *Env) short() bool { return e.Tight || e.NoRoom != 0 }

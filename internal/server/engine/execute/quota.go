@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -18,6 +19,7 @@ func (x *Executor) heedPrefix(env *register.Env, s *paxos.Slot, key []byte) {
 	level, tight := x.Node.Table.Ledger().Level(key[1:], func(node uint64) bool {
 		return slices.ContainsFunc(s.Header().Members, func(m quorum.Member) bool { return m.Peer.Alive && uint64(m.Peer.ID) == node })
 	})
+	env.Overdrawn = env.Tight && level == ceiling.Scarce
 	if env.Tight = env.Tight || tight; level > env.Fullness {
 		env.Fullness, env.NoRoom = level, op.PrefixFull
 	}
