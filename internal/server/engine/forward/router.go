@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/op"
@@ -131,6 +132,7 @@ func (r *Router) Submit(req *Request, hash table.Hash) {
 	}
 	rt := r.route(req.Slot)
 	rt.slot = req.Slot
+	trace.Note(req.Slot, trace.Submit)
 	if (!rt.usable() || r.usableInName(rt)) && r.cutOff(rt) {
 		r.askForOwner(rt)
 		r.complete(req, Unavailable)
