@@ -197,7 +197,7 @@ run_row() {
 	[[ $1 != silent* && $1 != peak* ]] || seconds=30
 	[[ $1 != *-held ]] || seconds=150
 	seconds=${length:-$seconds}
-	local beside=() registers rush deep="--conns 110 --pipeline 1024" midway=4s
+	local beside=() registers rush deep="--conns 110 --pipeline 1024" midway=$((2 + seconds / 3))s
 	registers="--registers $(sized 2000000)"
 	rush="$(at 300000) --conns $(sized 40000) $registers"
 	case $1 in

@@ -8,7 +8,7 @@ import (
 
 // Only an init is sure to run on the first thread. A process that starts anew from another loses the signal for its parent's death.
 func init() {
-	if len(os.Args) > 1 && os.Args[1] == "serve" && os.Getenv("NOSLACK") == "" && poll.Slacken() {
+	if len(os.Args) > 1 && os.Args[1] == "serve" && poll.Slacken() {
 		_ = startAnew() // It is only for speed.
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/check/bench/drive"
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/wait"
@@ -69,30 +66,6 @@ func (c *cluster) disturb(ctx context.Context, o *Options, start time.Duration, 
 		}
 		events = append(events, Event{At: at.Seconds(), Node: strings.Join(names, ","), Zone: zone, What: what})
 		return together.Wait()
-	}
-	switches := strings.Fields(os.Getenv("SWITCHES"))
-	rand.Shuffle(len(switches), func(i, j int) { switches[i], switches[j] = switches[j], switches[i] })
-	for i, text := range switches {
-		sw, _ := strconv.ParseInt(text[1:], 10, 64)
-		stop, resume = func(n *local.Node) error { n.Kill(); return nil }, (*local.Node).Start
-		if text[0] == 'f' {
-			stop, resume = func(n *local.Node) error { n.Pause(); return nil }, func(n *local.Node) error { n.Resume(); return nil }
-		}
-		for j := range victims {
-			victims[j] = (victims[j] + 1) % len(c.Nodes)
-		}
-		trace.Reset(sw)
-		if i > 0 {
-			time.Sleep(4500 * time.Millisecond)
-		}
-		trace.Begin()
-		act(down, stop)
-		time.Sleep(300 * time.Millisecond)
-		trace.Report()
-		act(up, resume)
-	}
-	if len(switches) > 0 {
-		return nil, nil
 	}
 	err = act(down, stop)
 	wait.For(ctx, start+o.faultAt()+*o.DownFor-drive.Now())

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/server/engine/elect"
 	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/link/liveness"
@@ -87,7 +86,6 @@ func (n *Node) onLinkEvent(e liveness.Event) {
 }
 
 func (n *Node) rerank(e liveness.Event) {
-	trace.Suspect()
 	if n.links.Concerns(e.Peer) {
 		n.elections.Rerank()
 	}
@@ -97,9 +95,6 @@ func (n *Node) onEvent(e *paxos.Event) {
 	s := e.Slot
 	switch e.Kind {
 	case paxos.Advanced:
-	if trace.S.At.Load() != 0 && trace.S.Slots[s.ID()][trace.Serving].Load() != 0 {
-		trace.Note(s.ID(), trace.Reply)
-	}
 		n.executor.Handle(e)
 	case paxos.Busy, paxos.Lagging, paxos.PageDue, paxos.PagesSent, paxos.CatchUpEnded:
 		n.repair.Handle(e)
@@ -123,7 +118,6 @@ func (n *Node) onEvent(e *paxos.Event) {
 		n.elections.Handle(e)
 		n.repair.Handle(e)
 	case paxos.Serving:
-		trace.Note(s.ID(), trace.Serving)
 		n.countTakeover(n.elections.Cause(s))
 		n.elections.Handle(e)
 		n.executor.Handle(e)

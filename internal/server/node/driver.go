@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/shard"
@@ -80,7 +79,7 @@ func newDriver(core *shard.Set, disk disk, workers int, log *slog.Logger, observ
 		d.runners = append(d.runners, &runner{driver: d, shard: i})
 	}
 	onLimit := func(live int64) { d.post(func(core *shard.Set) { core.SetDiskLimit(live) }) }
-	if d.committer, err = newCommitter(disk, poller, log, func(t time.Duration) { trace.Commit(t); observe(t) }, onLimit, core.File.SetCapacity); err != nil {
+	if d.committer, err = newCommitter(disk, poller, log, observe, onLimit, core.File.SetCapacity); err != nil {
 		poller.Close()
 		return nil, err
 	}
@@ -179,7 +178,6 @@ func (d *driver) Step(w *poll.Worker) (due time.Time) {
 	}
 	d.width.noteRound(&took, began.Sub(d.started)+spent)
 	d.steps.Add(1)
-	trace.Round(spent)
 	d.inRounds.Add(int64(spent))
 
 	d.noteCommit() // One that has ended meanwhile would otherwise wait for a whole turn, and so would the next.

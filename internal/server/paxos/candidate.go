@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
@@ -140,7 +139,6 @@ func (c *candidate) prepare() {
 		c.fail(NoQuorum)
 		return
 	}
-	trace.Note(s.id, trace.Prepare)
 	c.begin(preparing)
 	s.promiseTo(self, c.epoch, c.basis == bySalvage)
 	c.electors = append(c.electors, elector{peer: self})
@@ -281,7 +279,6 @@ func (c *candidate) tally() {
 			c.salvagers = c.slot.leeway.permit.Quorum
 		}
 		if c.needsSurvey() {
-			trace.Note(c.slot.id, trace.Survey)
 			c.survey()
 		} else {
 			c.win()
@@ -314,7 +311,6 @@ func (c *candidate) loseElector(p *quorum.Peer) {
 
 func (c *candidate) fail(why Reason) {
 	s := c.slot
-	trace.Note(s.id, trace.Failed)
 	c.abandon(nil)
 	if s.owner == s.node.self {
 		s.setOwner(nil)

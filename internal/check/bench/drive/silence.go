@@ -4,25 +4,19 @@ package drive
 
 import (
 	"iter"
-	"slices"
 
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/routing"
 )
 
 // watch acts on a node that has owed replies for too long, as the Go client does.
 func (l *loop) watch(n *node) {
-	least := l.cfg.Silence
-	if trace.On(8) {
-		least = least * 2 / 3
-	}
 	switch wait := l.now - n.heard; {
 	case n.owed == 0 || n.health == down && wait <= l.timeout():
 	case wait > max(l.timeout(), routing.LongestPatience):
 		for c := range l.owing(n) {
 			l.broken(c, errNoReply)
 		}
-	case wait <= n.patience.Limit(least, l.now) || !l.otherIsUp(n):
+	case wait <= n.patience.Limit(l.cfg.Silence, l.now) || !l.otherIsUp(n):
 	case wait > max(l.cfg.Silence, routing.LongestPatience):
 		n.health = silent
 		n.detour.Lost()
@@ -73,11 +67,7 @@ func (l *loop) repeatable(n *node) iter.Seq[*attempt] {
 // hedge repeats a silent node's attempts elsewhere, as far as the budget allows. A task
 // keeps its first attempt and its latest hedge.
 func (l *loop) hedge(n *node) {
-	list := slices.Collect(l.repeatable(n))
-	if trace.On(4) {
-		slices.SortFunc(list, func(a, b *attempt) int { return int(a.sent - b.sent) })
-	}
-	for _, a := range list {
+	for a := range l.repeatable(n) {
 		t := a.task
 		if t.flying > 1 && !a.hedge {
 			continue

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/check/bench/work"
 	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/prefetch"
@@ -160,7 +159,6 @@ func (l *loop) replied(c *conn, a attempt, reply resp.Value) {
 		t.flying--
 		l.refused(t, c.node, reply.Bytes)
 	default:
-		trace.Op(t.op.Slot, l.now-t.due, l.now-a.sent, t.mayHaveRun*1000+t.pauses*100+c.owed.Len())
 		outran := a.hedge && t.stuckAt.health == silent
 		stuckAt := t.stuckAt
 		t.round, t.flying = t.round+1, 0

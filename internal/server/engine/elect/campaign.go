@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
@@ -23,9 +22,6 @@ func (e *Elections) Step() (unfinished bool) {
 	}
 	e.next, e.backlog = timing.Never, false
 	t := turns{most: startsInStep / e.limits.Shards}
-	if trace.On(2) {
-		t.most = 4096
-	}
 	var passed []vacantSlot
 	listed, kept := len(e.vacant), 0
 	for i := range listed { // Slots that leave their runs lengthen the list meanwhile.
@@ -61,8 +57,6 @@ func (e *Elections) attend(entry vacantSlot, t *turns) (dealt bool) {
 		e.dueAt(v.retryAt)
 	case e.awaitsCanvass(v):
 		e.dueAt(v.canvass.awaitedUntil)
-	case trace.On(1) && e.idle(v) && e.clock.Awake < v.since+10*time.Millisecond:
-		e.dueAt(v.since + 10*time.Millisecond)
 	case e.idle(v) && t.spent():
 		e.backlog = true
 	case !s.Vacant():

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
@@ -242,7 +241,6 @@ func (e *Elections) Want(s *paxos.Slot) {
 	if !s.Held() {
 		return
 	}
-	trace.Note(s.ID(), trace.Want)
 	v, now := e.single(s), e.clock.Awake
 	if now >= v.wantedUntil && s.Owner() == nil && !s.Campaigning() && v.tries == 0 && !v.spokenFor {
 		// A slot that has been waiting for its turn is overdue at all members, who would start together.

@@ -3,7 +3,6 @@ package forward
 import (
 	"time"
 
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -110,7 +109,6 @@ func (r *Router) unlink(rt *route, req *Request, status Status) {
 }
 
 func (r *Router) complete(req *Request, status Status) {
-	trace.Note(req.Slot, trace.Done)
 	req.Status, req.transit = status, transit{}
 	if status != OK {
 		req.Reply = req.Reply[:0]

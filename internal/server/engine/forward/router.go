@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/op"
@@ -132,7 +131,6 @@ func (r *Router) Submit(req *Request, hash table.Hash) {
 	}
 	rt := r.route(req.Slot)
 	rt.slot = req.Slot
-	trace.Note(req.Slot, trace.Submit)
 	if (!rt.usable() || r.usableInName(rt)) && r.cutOff(rt) {
 		r.askForOwner(rt)
 		r.complete(req, Unavailable)

@@ -3,7 +3,6 @@ package forward
 import (
 	"time"
 
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -90,9 +89,6 @@ func (r *Router) Awaited(to Origin) bool { return r.Links.Generation(to.Peer) ==
 
 // Reply answers a try that was meant to run here.
 func (r *Router) Reply(to Origin, how msg.Outcome, reply []byte) {
-	if trace.S.At.Load() != 0 && trace.S.Slots[to.Slot][trace.Serving].Load() != 0 {
-		trace.Note(to.Slot, trace.Reply)
-	}
 	r.reply.Ticket, r.reply.Outcome, r.reply.Reply = to.Ticket, how, reply
 	if to.Peer == r.Links.Self() {
 		r.OnReply(to.Peer, &r.reply)

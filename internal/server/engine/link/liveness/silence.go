@@ -3,7 +3,6 @@ package liveness
 import (
 	"time"
 
-	"github.com/regrid/regrid/internal/trace"
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -169,9 +168,6 @@ func (d *Detector) patience(p *quorum.Peer) time.Duration {
 }
 
 func (d *Detector) briskPatience(c *contact) time.Duration {
-	if trace.On(8) {
-		return min(max(20*time.Millisecond, 2*c.longestPause(d.clock.Awake)), UnheardAfter)
-	}
 	return min(max(d.limits.Suspicion, 2*c.longestPause(d.clock.Awake)), UnheardAfter)
 }
 
