@@ -103,7 +103,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [vouching.md](vouching.md) | Serving a slot whose majority needs a member that is behind | |
 | [takeover.md](takeover.md) | Fewer round trips in a takeover | [crews.md](crews.md) |
 | [crews.md](crews.md) | Slots that share members and an owner: one pre-vote, no survey, the thaw and large joins | [fleet.md](fleet.md) |
-| [fleet.md](fleet.md) | Up to 300 nodes on one machine: resting links, probes, convoys and a cheaper first sweep | |
+| [fleet.md](fleet.md) | Up to 300 nodes on one machine: resting links, probes, convoys, Go's monitor thread, a cheaper first sweep and a lost zone's shares | |
 | [heirs.md](heirs.md) | Keeping hot slots spread through a failure and a return | [zone-loss.md](zone-loss.md) |
 | [zone-loss.md](zone-loss.md) | Sharing a zone's slots evenly, in few runs | |
 | [timing.md](timing.md) | Late replies, slow refusals and one slow disk | [mechanisms.md](mechanisms.md), [cut-off.md](cut-off.md) |

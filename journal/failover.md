@@ -104,6 +104,47 @@ The client's steps that cost a connection stayed near their old times. At twice 
 - A node that thaws after 700 ms first reads all that was sent to it, for 60 ms. Clients whose routes still name it go back at its first reply, and in one run waited 81 ms.
 - We guessed that the takeovers' own CPU was the cost. All 3,277 take about 90 ms over four nodes, a tenth of what those have in that time.
 
+## A third trace
+
+The aims were now 20 ms after a kill, 45 after a freeze, and 30 from the first suspicion until every slot serves. All processes noted each slot's steps in one shared file (2d36eac6, removed in 9b75a4e0).
+Five nodes of four cores ran the rush, and one after another failed, every 5 s, with switches in random order. Runs with over 1% of steal are left out, unless stated.
+
+| ms, with 64 idle campaigns in a round | Kill | Freeze |
+|---|--:|--:|
+| The first member suspects | 2 to 3 | 30 to 31 |
+| The last one does | 4 to 5 | **32, 32, 44, 66** |
+| From an awaited slot's prepare to its sweep: median; worst | 4 to 5; 7 to 12 | 4 to 5; 8 to 10 |
+| From then until that is chosen | 4 to 5; 8 | 4 to 5; 9 to 10 |
+| Slots that a request had to wait for, of 3,277 | 170 to 210 | 460 to 640 |
+
+So each of the two round trips takes twice what a write does. The drivers are 70% busy meanwhile, and no commit took over 3 ms. Surveys and failed campaigns hardly occur.
+
+| Switch | Longest wait after a kill | All slots serve, from the first suspicion | Longest wait after a freeze |
+|---|---|---|---|
+| 64 idle campaigns in a round | 27, 37, 26, 28, 28 | 35, 38, 26, 23, 24 | 53, 68, 62, 97 |
+| 16 | 27 | 40 | 62 |
+| **All at once.** The limit is now 1,024 | **21, 23, 24** | **11, 13, 17** | 53 |
+| All at once, but 10 ms after the awaited ones | 28 | 22 | |
+| The generator hedges its oldest calls first | | | 56, 60 |
+| That, with idle slots 10 ms later; all at once; both | | | 56, 58; 87; 71, 65 |
+| That, with 20 ms of patience for 30, in clients and peers | | | 58 |
+
+The third column is of kills. **The last is set by the most patient member**, and not by the switches: where the last suspicion came after 40 ms, the wait was 62 to 97, and with steal up to 119.
+Each member has its own memory of pauses, its own excuse, and an allowance for queues that the others' takeovers lengthen. Repeated freezes make that more likely than one would.
+A quarter of the slots waited for that member. It now takes a fellow's prepare as word that a majority has given up, and then allows only the 30 ms.
+In the simulator, a request whose heir had been paused just before the freeze is answered within 50 ms. A like story took 181 without the rule.
+
+**Neither wait's aim is met**, and the two changes were not timed together at full size. `noise` was tried only on a host that stole 36 to 44%, where both builds collapsed, and one run of the new one was stopped after 45 s.
+
+| Guess | What was found |
+|---|---|
+| Awaited slots should go first | They did already. Holding the others back gains nothing clear, since each then meets a request of its own. |
+| A message for a set of slots would help | Not built. All slots serve 5 to 11 ms before the slowest request ends, and messages are [a sixth](fleet.md#a-takeover) of that work. |
+| Retries wait behind each other on a connection | Each has its own in this load. |
+
+After a kill, the slowest call was often sent again only at 7 to 14 ms. Presumably its socket had closed late: the dead process has 8,000. After a freeze, the floor is the client's 30 ms,
+the pre-vote and the two round trips, while 1,800 hedges arrive together. That is about the 53 ms that were seen.
+
 ## Rejoining
 
 With 16 catch-ups at a time for each peer, a restarted node needed 1,468 steps of the benchmark's rig to be trusted again; with 64,

@@ -35,7 +35,40 @@ So three rules that are right for a bad link were wrong for a short CPU.
 | Each step and lap visited every slot that waited to move | *Convoys*: the first slot of a course speaks for all, and a step follows messages, not a timer | From 11 to 6% of a founder's time |
 | Under load, slots moved one at a time | Up to 16 small ones start together | Not timed |
 
-[The bug's entry](bugs/crowded-joins-never-settle.md) has where that leaves it.
+### Go's monitor thread
+
+That was still not enough. Newcomers took four fifths of the core whatever they did, with 16,000 switches of threads a second for about 4,500 frames. Go's monitor was 12% of the profile, and its scheduler as much.
+The monitor wakes every 20 µs while any goroutine is to run, also one whose thread waits for the CPU. So the longer the queue, the more it takes.
+
+Three runs side by side on a busy machine, one for each row. "Never" is not within a minute. *All off* means no knocks, benching, limits on credit or spare time, or looks at the cgroup, and links that always rest.
+
+| Switches | Healthy after, s | Longest write, s | Links ended |
+|---|--:|--:|--:|
+| None | Never | 8.0 | 992 |
+| No knocks, benching or looks at the cgroup, and links that always rest | Never | 2.8 | 18 |
+| All off, and one Go processor for three | Never | Three failed | 149 |
+| All off, under `SCHED_BATCH` | 37 | 1.2 | 7 |
+| All off, and a timer slack of 20 ms; of 4 ms | 20; 55 | 1.0; 3.0 | 3; 17 |
+| The same, but not for the workers' rests | 28; 29 | 0.9; 0.9 | 12; 6 |
+| **That slack of 4 ms alone** | Never | 5.0 | 1,960 |
+| With no knocks | Never | 2.7 | 34 |
+| With a crowded node's rest, credit and free catch-ups, but knocks | 52 | 2.6 | 707 |
+| **With its rest and credit, and no knocks from it** | 42 | 1.6 | 116 |
+
+The slack cut the switches to 9,000. By itself it settles nothing, since a second loop remains: a founder that waits for the CPU looks cut off, its neighbours knock through all theirs, the relays dial it, and sound links are hung up.
+
+| Kept | Why so |
+|---|---|
+| `regrid serve` executes itself again with the slack | The monitor starts before any of our code, and only a privileged process may set another thread's slack. Go's timers get it too, so it is 4 ms and not 20. |
+| A node is *crowded* after its second pause | An earlier attempt had dropped a wide first window, since a node that thaws would flood a narrow link. One freeze is only one pause. |
+| A crowded node rests and seeks no relay, only among over 16 | A link that is really cut then takes 2 s to be gone round, and not 0.2. Small clusters do not pay that. |
+
+No complaints from a crowded node gave 55 s and 1.2, and with free catch-ups 47 and 1.5. That is within the spread, and would keep a late owner on a noisy fleet, so it was not kept.
+
+On 32 cores the slack by itself gave `rush-2` 26.8 and 26.7 µs for each operation against 27.6 and 27.3, and a p99 of 5.8 and 5.1 ms against 5.7 and 5.5.
+Fifty idle nodes took 0.83 and 0.84% of a core each, beside 0.94 and 0.96 for 54e25663. For `many` it is unknown: the host stole 4 to 40%, and differently in each run.
+
+[The bug's entry](bugs/crowded-joins-never-settle.md) has the final runs.
 
 ## An idle node
 
@@ -108,7 +141,15 @@ No part is large: sending is a fifth to three tenths, and the engine's steps a s
 Without steal, earlier builds did 490,000 and 205,000. So the gaps that [sparing.md](sparing.md) proposed come nowhere near the aim. Neither was kept: a policy for the scheduler is the operator's to choose.
 Cells of five would halve a node's links, but not its commits or its clients' packets, and were not built.
 
+## A lost zone
+
+A group of five has two members in its owner's zone, two in the next and one in the third. A quarter of the lost slots lose their heir too, and the other three members took equal shares of those.
+So in a ring of 15 one surviving zone got two thirds of all. To give them to the member that is alone in its zone would mend that, but overload the lone node of a cluster of five.
+Heirs only from other zones would make each single failure as uneven as a zone's. Both were only worked out.
+
+The table now names a *reserve* for each 64 such slots: the member that would otherwise get least from that zone. With 5 to 99 nodes, no survivor then owns over 2% more than the mean. It was not run on separate machines.
+
 ## Left
 
-- When a zone of three is lost from a ring of 15, one surviving zone gets two thirds of its slots. It would be even if the slots whose heir is lost too all went to the member that is alone in its zone.
+- A node does not notice that it shares its cores, and keeps a worker for each.
 - After a reboot of 66 nodes there were 2,500 refused campaigns, and then 1,900 hand-overs.
