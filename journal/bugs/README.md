@@ -56,7 +56,7 @@ In the order of their names.
 - [A caller that gave up within half a second never left a frozen node](asyncio-deadline-never-leaves-a-frozen-node.md)
 - [An asyncio cluster pipeline raised `CLUSTERDOWN`, and most of it ran](asyncio-pipeline-fails-but-ran.md)
 - [An asyncio subscriber that polled was a period behind](asyncio-poller-is-a-period-behind.md)
-- [With an `asyncio.run` for each call, a hasty caller never leaves a frozen node](asyncio-run-never-leaves-a-frozen-node.md)
+- [With an `asyncio.run` for each call, a hasty caller never left a frozen node](asyncio-run-never-leaves-a-frozen-node.md)
 - [A backup did not fit into a cluster like its own](backup-does-not-fit-its-own-cluster.md)
 - [One alert fired for balancing, and none when every pod was gone](balancing-looks-like-flapping.md)
 - [A bulk load that fitted was refused on small disks](bulk-load-refused-on-small-disks.md)
@@ -77,6 +77,7 @@ In the order of their names.
 - [A blocking cluster pipeline ran in part, and raised an error with no id](cluster-pipeline-runs-in-part.md)
 - [redis-py's cluster clients could not WATCH on nodes of 80ced39](cluster-watch-on-old-nodes.md)
 - [A client that had only connected knew no other node](connected-client-knows-no-other-node.md)
+- [A copy from a replica took nothing, and succeeded](copy-from-a-replica-finds-nothing.md)
 - [A copy on the same machine ran as its original](copy-on-the-same-machine-runs-as-its-original.md)
 - [After slow clocks were put right, live keys vanished in a restore or a power cut](corrected-clock-loses-live-keys.md)
 - [A restore by `cp -a` was served with no command](cp-a-restore-serves-by-itself.md)
@@ -87,7 +88,7 @@ In the order of their names.
 - [A damaged file kept its reserve, and its successor had no room](damaged-file-keeps-the-room.md)
 - [In an upgrade from release 3, damage to the last commit's header was hidden](damaged-header-hides-in-format-3.md)
 - [Data and connections could take the same room within a second](data-and-connections-take-the-same-room.md)
-- [Behind a balancer, `DBSIZE` stays on a frozen node for a minute](dbsize-behind-a-balancer.md)
+- [Behind a balancer, `DBSIZE` stayed on a frozen node for a minute](dbsize-behind-a-balancer.md)
 - [`DBSIZE` kept a client on a frozen node for a minute](dbsize-holds-client-on-frozen-node.md)
 - [`CLUSTER NODES` called a dead node connected](dead-node-is-listed-as-connected.md)
 - [A package never dialled its own node again while the others were frozen](dead-socket-beside-frozen-nodes.md)
@@ -127,7 +128,7 @@ In the order of their names.
 - [A flood at a sound node's port made it give up its slots](flooded-node-benches-itself.md)
 - [Floors, first versions and cursors tell a user a little about others' keys](floors-and-cursors-tell-of-other-keys.md)
 - [A flush ran again later, or after an error that meant never](flush-runs-again-later.md)
-- [A fork's wait for scouts swallows a signal](fork-swallows-a-signal.md)
+- [A fork's wait for scouts swallowed a signal](fork-swallows-a-signal.md)
 - [A forked child released its parent's lease](forked-child-releases-the-lease.md)
 - [A full Btrfs stopped its node](full-btrfs-stops-the-nodes.md)
 - [A full-disk test failed under the race detector](full-disk-test-under-the-race-detector.md)
@@ -140,7 +141,7 @@ In the order of their names.
 - [A disk that was 40% full could not stand in for a dead node](full-member-cannot-stand-in.md)
 - [At the memory limit, a replaced disk was not refilled whole](full-memory-leaves-replacement-short.md)
 - [On a full XFS a clean stop left no proof of itself](full-xfs-clean-stop-leaves-no-proof.md)
-- [A redis-py connection that began without a login never asks its provider again](gained-password-is-never-asked-for.md)
+- [A connection that began without a login never asked its provider again](gained-password-is-never-asked-for.md)
 - [Garbage took a node past --max-memory while the collector was behind](garbage-outruns-the-collector.md)
 - [Waiters that gave up left the lease granted to nobody](go-acquire-abandons-its-grant.md)
 - [Two holders of one lease, by the id of a failed `Acquire`](go-acquire-id-gives-a-released-lease.md)
@@ -250,6 +251,7 @@ In the order of their names.
 - [One reboot beside a member with a narrow link made leases late](narrow-member-makes-leases-late.md)
 - [The simulator demanded progress while a narrow route was still in force](narrow-route-outlasts-the-healing.md)
 - [A node with a narrow uplink kept some slots, and others' clients got errors](narrow-uplink-keeps-its-slots.md)
+- [A new owner failed a short script for its time limit](new-owner-fails-a-short-script.md)
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
 - [A `WATCH` that node-redis had dropped aborted the next transaction](node-redis-dropped-watch-aborts-the-next.md)
 - [node-redis ran `EXEC` without its `WATCH` on a new socket](node-redis-reconnects-without-its-guard.md)
@@ -317,7 +319,8 @@ In the order of their names.
 - [With a released package, `MGET` overtook a write](released-packages-reorder-many-keys.md)
 - [`creds --renew` as root made `node.key` root's](renew-as-root-takes-the-key.md)
 - [`creds --renew` failed while `ca.pem` had two authorities](renew-fails-with-two-authorities.md)
-- [A child that is forked while a lease's thread dials can hang for good](renewer-hangs-a-forked-child.md)
+- [One team's renewals took the room for another's receipts](renewals-take-anothers-room.md)
+- [A child that was forked while a lease's thread dialled could hang for good](renewer-hangs-a-forked-child.md)
 - [A repeated PXAT stored its deadline a millisecond late](repeated-pxat-moves-the-deadline.md)
 - [A repeated `recover` denied the loss](repeated-recover-denies-the-loss.md)
 - [A read that was sent again saw its connection's later write](resent-read-sees-a-later-write.md)
@@ -350,6 +353,7 @@ In the order of their names.
 - [A stopping node cut a pipeline, and its writes ran twice](sigterm-cuts-a-long-pipeline.md)
 - [Half a TLS record passed for the end of a pipeline](sigterm-cuts-a-tls-pipeline.md)
 - [A stopping node kept back a lone write's reply, and a stock client doubled it](sigterm-holds-a-lone-reply.md)
+- [A second failed node sent a package back to its frozen one](silent-neighbour-sends-a-client-home.md)
 - [With `single_connection_client`, an interrupted call left its reply for the next](single-connection-shifts-replies.md)
 - [Slots that no node held fired no alert](slots-without-a-copy-fire-no-alert.md)
 - [An answer that was slow to come left a key to the wall clocks](slow-answer-leaves-a-key-to-the-wall-clock.md)
