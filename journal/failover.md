@@ -139,7 +139,7 @@ In the simulator, a request whose heir had been paused just before the freeze is
 | Guess | What was found |
 |---|---|
 | Awaited slots should go first | They did already. Holding the others back gains nothing clear, since each then meets a request of its own. |
-| A message for a set of slots would help | Not built. All slots serve 5 to 11 ms before the slowest request ends, and messages are [a sixth](fleet.md#a-takeover) of that work. |
+| A message for a set of slots would help | Not built. All slots serve 3 to 6 ms before the slowest request ends, and messages are [a sixth](fleet.md#a-takeover) of that work. |
 | Retries wait behind each other on a connection | Each has its own in this load. |
 
 After a kill, the slowest call was often sent again only at 7 to 14 ms. Presumably its socket had closed late: the dead process has 8,000. After a freeze, the floor is the client's 30 ms,
