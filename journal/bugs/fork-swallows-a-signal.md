@@ -9,7 +9,7 @@
 **Fix.** A fork [no longer waits for a reply](renewer-hangs-a-forked-child.md), so without TLS a frozen node costs it nothing. It still waits for a dial, whose TLS handshake is one call in redis-py.
 So the package wraps `os.fork`, and waits there, in ordinary code. The handler's error then reaches the program, and no child is made. The hook stays, for forks that pass the wrapper by, as from C or a name imported earlier.
 
-**What is left** is CPython's. A signal that comes during the system call itself is handled in the first hook after it, which is `logging`'s, and redis-py imports that. This took 1 of 40 signals after the fix, and had shown before it too.
+**What is left** is CPython's. A signal that comes during the system call itself is handled in the first hook after it, which is `logging`'s, and redis-py imports that. On crowded cores this took 3 of 80 signals after the fix. With no package, no fault and a pause of 0.05 s between forks in place of 0.4 s, it took 7 of 40.
 
 | Considered, and not built | Why |
 |---|---|

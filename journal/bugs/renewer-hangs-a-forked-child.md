@@ -18,3 +18,4 @@ There are two gates, and the one for dials is shut first. With one, a fork that 
 **Cost.** A fork waits for the dials under way: over TLS to a frozen node, half a second or more. After 5 s it goes ahead, so a provider that hangs for longer can still pass its lock on.
 
 **Tests.** `test/clients/python/test_forks.py` holds a renewer in each of the four places, and all four failed before.
+In the tester's script, on two crowded cores, 5 of 765 children hung with the old code. Beside it none of 450 did with the new, whose forks wait, and then none of 745 in a second run.

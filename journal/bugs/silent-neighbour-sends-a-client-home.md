@@ -20,7 +20,7 @@ Blocking redis-py gives it a thread, as it does a scout. The Go client has alway
 
 **Options.** A hundred blocking redis-py clients each made one write at the default timeout of 5 s, through relays that stood for nodes, on two shared cores. Home was never listed. Each cell has the range of its runs; those of the middle columns alternated with the old code's.
 
-| | Before (4 runs) | A scout tries home (2 runs) | A spare link does (3 runs) | From the first try, if unlisted (3 runs) |
+| | Before (4 runs) | A scout tries home (bccc731e, 2 runs) | A spare link does (018e6e5f, 3 runs) | From the first try, if unlisted (7216fe2c, 3 runs) |
 |---|---|---|---|---|
 | Home alone freezes: p50 | 0.66-0.75 s | 0.82-0.83 s | 0.64-0.69 s | 0.78-0.83 s |
 | Four nodes of twelve are silent: p90, failed writes | 3.1-3.2 s, 1-9 | 1.1 s, 0 | 1.1 s, 0 | 1.1-1.2 s, 0 |
