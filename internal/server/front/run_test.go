@@ -86,3 +86,25 @@ func TestRunsCountTowardThePipelinesLimit(t *testing.T) {
 		c.expect("[1]")
 	}
 }
+
+// The workers are held up while the writes gather, so that each then has several connections in hand.
+func TestWritesOfConnectionsThatAreReadTogetherStayApart(t *testing.T) {
+	r := startRig(t, Config{})
+	clients := make([]*testClient, 100)
+	for i := range clients {
+		clients[i] = r.dialWarm()
+	}
+	r.answerWith(answerWithNumbers)
+	r.locked(func() {
+		for i, c := range clients {
+			c.sendRaw(onceAdd("a", 1+i) + onceAdd("a", 1001+i))
+		}
+	})
+	for i, c := range clients {
+		for _, want := range []int{1 + i, 1001 + i} {
+			if got := c.read(); len(got.Elems) != 1 || got.Elems[0].Int != int64(want) {
+				t.Fatalf("the write of %d got %v", want, got)
+			}
+		}
+	}
+}
