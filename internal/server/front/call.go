@@ -96,12 +96,14 @@ func (c *call) useRoom() {
 
 // roomAfter is how many small commands in a row send a call back to its request's Room. Each
 // other buffer costs two cache misses a command, but mixed sizes should not allocate.
-const roomAfter = 8
+const roomAfter = 32
 
 func (c *call) emptyBuffers() {
 	req := &c.request
-	if c.small++; len(req.Key) > len(req.Room.Key) || len(req.Op) > len(req.Room.Op) || len(req.Reply) > len(req.Room.Reply) {
+	if len(req.Key) > len(req.Room.Key) || len(req.Op) > len(req.Room.Op) || len(req.Reply) > len(req.Room.Reply) {
 		c.small = 0
+	} else if c.session != nil { // One that has only parsed the writes of a run will probably hold the next.
+		c.small++
 	}
 	req.Op, req.Reply = giveBack(req.Op, keptCallBytes), reuse(req.Reply, keptCallBytes)
 	if c.small == roomAfter {
