@@ -176,6 +176,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [thaw.md](thaw.md) | A zone's return at the peak: catch-up in spare time, paced hand-overs, short routes and spinning locks | |
 | [driver-apart.md](driver-apart.md) | A core for the engine alone, when all workers step, and how many shards a small node has | |
 | [turns.md](turns.md) | Why the hub slowed the rush, stepping beside a stalled round, and the limit of spread writes | |
+| [hands.md](hands.md) | A tenth more from a full node: sockets served in phases, ACKs under a backlog, and a yield that needs no second thread | |
 | [load-generator.md](load-generator.md) | Making the load, and being fair to other systems | |
 | [figures.md](figures.md) | How the published figures were taken, and the earlier ones | |
 | [figures-8df9e75.md](figures-8df9e75.md) | The figures of that release | |

@@ -85,4 +85,4 @@ That would save at most a fifth, and a failover would have to catch them up firs
 ## Left to try
 
 - **Fill new extents ahead, in small pieces.** While a file grows, a commit writes a whole megabyte 20 times a second on each node, and all five share the disk. Leaving that out moved the p99 by -0.4, -0.4 and +0.1, though every commit then took 0.2 ms longer.
-- **One batch and one poll for a round**, not for each shard. With two shards, a round handles 32 small messages where ed15fc2 had 12.
+- **One batch and one poll for a round**, not for each shard. With two shards, a round handles 32 small messages where ed15fc2 had 12. [One shard](hands.md#what-did-not-help) has since gained nothing.
