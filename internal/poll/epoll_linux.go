@@ -169,11 +169,16 @@ func (e *epoller) look(w *Worker) {
 }
 
 func (e *epoller) linger(w *Worker) (found bool) {
-	if w.unwatched {
-		w.unwatched = false
-		runtime.Gosched() // Another thread then takes Go's poller over.
-	}
+	w.handPollerOver()
 	return e.take(w, parkAfter)
+}
+
+// handPollerOver has another thread watch Go's poller, and with it the timers of idle processors.
+func (g *gatherer) handPollerOver() {
+	if g.unwatched {
+		g.unwatched = false
+		runtime.Gosched()
+	}
 }
 
 // take queues all that the kernel has, so that no urgent socket waits there behind others.

@@ -47,6 +47,7 @@ func (s *seats) pin(w *Worker) {
 	// A goroutine that yields while it is locked has another thread hand its processor back, which
 	// takes 2% of a busy worker's time. Unlocked, it nearly always goes on at once on the same thread.
 	w.giveWay = func() {
+		w.handPollerOver()
 		runtime.UnlockOSThread()
 		goyield()
 		s.sit(w.index)

@@ -2,7 +2,10 @@ package poll
 
 import (
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -59,4 +62,33 @@ func TestAWorkerThatChangesItsThreadTakesItsCPUAlong(t *testing.T) {
 			t.Errorf("a thread may run on CPUs %x, and not %x", got[0], want[0])
 		}
 	}
+}
+
+func TestTimersFireWhileAWorkerThatWasParkedStaysBusy(t *testing.T) {
+	p, err := New()
+	must(t, err)
+	t.Cleanup(p.Close)
+	allowed := cpusAfterPin(t, 0, 1)
+	var running sync.WaitGroup
+	running.Go(func() {
+		w := p.NewWorker(0)
+		newSeats(allowed.Count()).pin(w)
+		var set, fired atomic.Bool
+		go func() {
+			time.AfterFunc(100*time.Millisecond, func() { fired.Store(true) })
+			set.Store(true)
+		}()
+		for began := time.Now(); !set.Load() || w.now.Sub(began) < parkAfter; { // so that the timer is on another processor
+			w.now = time.Now()
+		}
+		p.WakeAt(time.Now().Add(10 * parkAfter))
+		w.Wait()
+		for end := w.now.Add(patience); !fired.Load(); w.yield() {
+			if w.now = time.Now(); w.now.After(end) {
+				t.Error("the timer has not fired")
+				return
+			}
+		}
+	})
+	running.Wait()
 }
