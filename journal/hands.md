@@ -46,8 +46,9 @@ Each row includes those above it, and all are from one run with 0.7% of steal.
 | … at 420,000 a second: p50; p99 | 3.1; 6.3 | 3.0; 5.4 |
 | … `rush-2` | 2.7; 4.3 | 2.6; 4.0 |
 
-**No call had its reply in its own room.** A request has 24 bytes for it, and now 48. But one longer reply moved a call to the heap for good, and within seconds each had met one, if only the routes' news.
-My first rule went back after eight small uses. It counted a call that only parsed a write for a run, which then had to grow again for the next run. HOTFIX
+**No call had its reply in its own room.** A request had 24 bytes for it, and now 48. But one longer reply moved a call to the heap for good, and within seconds each had met one, if only the routes' news.
+My first rule went back after eight small uses. It counted a call that only parsed a write for a run, which then had to grow again for the next run. One register on a lone node of two cores then took 1.18, 1.11 and 1.02 million a second on a shared machine, at a p99 of 9.5 to 11.7.
+Now 32 answered commands in a row count, and it takes 1.19, 1.34 and 1.12, at 5.5 to 7.8. In turn with those, ed15fc2 took 1.08, 1.05 and 1.12, at 8.1 to 9.3. The other figures here are from before that, and before [a fix of the yield](bugs/timers-stop-beside-a-busy-worker.md).
 
 **A backlog made each request dearer.** Linux lets an ACK wait 40 ms for a reply to carry it. If none comes, it takes the connection for one that streams, and the next read sends an ACK by itself.
 A freeze leaves about that much backlog, so the survivors lost most of their headroom just when they needed it. A read of input that has waited for 25 ms now clears `TCP_QUICKACK` first. The generator shares that code.

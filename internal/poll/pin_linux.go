@@ -38,6 +38,9 @@ func newSeats(workers int) *seats {
 	return s
 }
 
+// One yield in loudEvery wakes a thread all the same, since the one that watched Go's poller may be in a long system call.
+const loudEvery = 16
+
 // pin is called by w's goroutine.
 func (s *seats) pin(w *Worker) {
 	if len(s.cpus) == 0 {
@@ -46,7 +49,10 @@ func (s *seats) pin(w *Worker) {
 	s.sit(w.index)
 	// A goroutine that yields while it is locked has another thread hand its processor back, which
 	// takes 2% of a busy worker's time. Unlocked, it nearly always goes on at once on the same thread.
+	yields := 0
 	w.giveWay = func() {
+		yields++
+		w.unwatched = w.unwatched || yields%loudEvery == 0
 		w.handPollerOver()
 		runtime.UnlockOSThread()
 		goyield()

@@ -388,6 +388,7 @@ In the order of their names.
 - [An original counted again after its copy had replaced it](superseded-original-counts-again.md)
 - [With one cluster port taken, redis-py counted no keys](taken-port-empties-dbsize.md)
 - [Ruled out: a listener that throws would end its client's subscriptions](throwing-listener-ends-subscriptions.md)
+- [Timers could stop beside a busy worker](timers-stop-beside-a-busy-worker.md)
 - [Unfinished TLS handshakes passed --max-memory](tls-strangers-pass-max-memory.md)
 - [Two disks that are filled just before a burst can stop a slot](two-disks-filled-at-once.md)
 - [Four of five went on by themselves, and lost a write to two reverted volumes](two-reverted-volumes-lose-a-write.md)
