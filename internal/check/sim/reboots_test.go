@@ -187,6 +187,23 @@ func TestAWrongAssumptionUsesNoEpochTwice(t *testing.T) {
 	})
 }
 
+// The member that is behind can fetch for only a few slots at a time, and leaves the rest to the other.
+func TestManySlotsResumeBesideAMemberThatIsBehind(t *testing.T) {
+	const slots = 300
+	tellWith(t, 3, 0, func(p *profile) { automatic(engine.BareMajority)(p); p.slots = slots }, func(w *world) {
+		behind, ahead := w.machines[0], w.machines[1]
+		w.addKeys(slots)
+		behind.powerOff()
+		w.runFor(time.Second)
+		w.expect(history.OK, w.askOfEach(ahead.process, w.keys, increment)...)
+		w.setRoundTrip(20 * time.Millisecond)
+		w.reboot(behind, ahead)
+		if !w.runUntil(grace+2*time.Second, 100*time.Millisecond, func() bool { return owned(behind.process)+owned(ahead.process) == slots }) {
+			w.failf("%d slots have resumed", owned(behind.process)+owned(ahead.process))
+		}
+	})
+}
+
 func TestRecoveryGoesOnFromTheOneMemberThatIsLeft(t *testing.T) {
 	tell(t, 3, 1, func(w *world) {
 		survivor := w.follower()

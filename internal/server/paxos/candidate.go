@@ -150,6 +150,13 @@ func (c *candidate) prepare() {
 	c.askMembers(&found)
 }
 
+// prepareAgain takes the promises for a pre-vote. A successor has had none, so where the quorum is weak it would fail each time that it was named.
+func (c *candidate) prepareAgain(found basis) {
+	c.slot.assert(found > max(c.basis, byAll), "a campaign prepares again only for a weaker quorum")
+	c.basis = found
+	c.prepare()
+}
+
 // askMembers asks a header's voters, and those whom a permit names.
 func (c *candidate) askMembers(h *quorum.Header) {
 	n := c.slot.node
@@ -284,6 +291,8 @@ func (c *candidate) tally() {
 			c.win()
 		}
 	case !c.allAnswered():
+	case found > afterGrace:
+		c.prepareAgain(found)
 	case !c.unopposed():
 		c.slot.leeway.accounted = false
 		c.fail(Refused)
