@@ -18,6 +18,7 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/turns"
 )
 
 // request is a register command as a fake node got it.
@@ -178,7 +179,7 @@ func (f *fake) register(key []byte) *register.Register {
 	r := f.registers[string(key)]
 	if r == nil {
 		r = new(register.Register)
-		r.Open(register.Stored{Key: key}, register.Env{Wall: time.Now().UnixMicro(), Window: time.Hour})
+		r.Open(register.Stored{Key: key}, register.Env{Wall: time.Now().UnixMicro(), Window: time.Hour, Turns: new(turns.Keeper)})
 		f.registers[string(key)] = r
 	}
 	return r

@@ -13,14 +13,18 @@ const countedPerTick = 4096
 // SetPrefixes has the shard count its keys toward the node's accounts, and heed their limits.
 func (n *Node) SetPrefixes(accounts *quota.Accounts) {
 	n.publishPrefixes()
-	n.paxos.Table.Count(table.Counting{Ledger: quota.NewLedger(accounts), Space: UserSpace, HasValue: register.HasValue})
+	counting := table.Counting{Space: UserSpace, HasValue: register.HasValue}
+	if n.executor.Ledger = quota.NewLedger(accounts); accounts != nil {
+		counting.Ledger = n.executor.Ledger
+	}
+	n.paxos.Table.Count(counting)
 }
 
 // Counting reports whether some keys have yet to be counted for a new prefix.
 func (n *Node) Counting() bool { return n.paxos.Table.CountSome(0) }
 
 func (n *Node) publishPrefixes() {
-	if ledger := n.paxos.Table.Ledger(); ledger != nil {
+	if ledger := n.executor.Ledger; ledger != nil {
 		ledger.Publish()
 	}
 }

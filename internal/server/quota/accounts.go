@@ -7,20 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/lines"
+	"github.com/regrid/regrid/internal/server/table/tally"
 )
-
-// Use is what some records take.
-type Use struct {
-	Keys  int64 `json:"keys"`
-	Bytes int64 `json:"bytes"`
-	// ReceiptBytes is the part of Bytes that goes by itself: receipts, and the deleted keys that are kept for theirs.
-	ReceiptBytes int64 `json:"receiptBytes"`
-}
-
-// Add adds another, so many times.
-func (u *Use) Add(v Use, times int64) {
-	u.Keys, u.Bytes, u.ReceiptBytes = u.Keys+times*v.Keys, u.Bytes+times*v.Bytes, u.ReceiptBytes+times*v.ReceiptBytes
-}
 
 // Accounts has what each prefix of one list takes on a node. It is safe for concurrent use. Nil has no prefixes.
 type Accounts struct {
@@ -37,7 +25,7 @@ type account struct {
 	// total outlasts changes of the list.
 	total *total
 	// outer is the longest other prefix with which this one starts.
-	outer Index
+	outer tally.Index
 	// added says that the records which were there before this list have to be counted for it.
 	added bool
 }
@@ -48,13 +36,9 @@ type total struct {
 	_                         [40]byte
 }
 
-func (t *total) use() Use { return Use{t.keys.Load(), t.bytes.Load(), t.receiptBytes.Load()} }
-
-// Index is a prefix's place among Accounts.
-type Index int
-
-// None is that of no prefix.
-const None Index = -1
+func (t *total) use() tally.Use {
+	return tally.Use{Keys: t.keys.Load(), Bytes: t.bytes.Load(), ReceiptBytes: t.receiptBytes.Load()}
+}
 
 // Next returns the accounts for another list, which may be a itself. A prefix that stays keeps its
 // total, and so its limit holds throughout, unless the count of its earlier records was unfinished.
@@ -81,14 +65,14 @@ func (a *Accounts) named(text string) *account {
 	if a == nil {
 		return nil
 	}
-	if i := a.longest([]byte(text)); i != None && a.sorted[i].Text == text {
+	if i := a.longest([]byte(text)); i != tally.None && a.sorted[i].Text == text {
 		return &a.sorted[i]
 	}
 	return nil
 }
 
 // Find returns a key's longest prefix. A lease's line counts with the lease, since the same user may write both.
-func (a *Accounts) Find(key []byte) Index {
+func (a *Accounts) Find(key []byte) tally.Index {
 	if lease, isLine := lines.LeaseOf(key); isLine {
 		key = lease
 	}
@@ -96,7 +80,7 @@ func (a *Accounts) Find(key []byte) Index {
 }
 
 // longest relies on the order: whatever lies between a key and one of its prefixes starts with that too.
-func (a *Accounts) longest(key []byte) Index {
+func (a *Accounts) longest(key []byte) tally.Index {
 	low, high, start := 0, len(a.starts), startOf(key)
 	for low < high {
 		if middle := int(uint(low+high) / 2); a.starts[middle] < start || a.starts[middle] == start && a.sorted[middle].Text <= string(key) {
@@ -105,12 +89,12 @@ func (a *Accounts) longest(key []byte) Index {
 			high = middle
 		}
 	}
-	for i := Index(low - 1); i != None; i = a.sorted[i].outer {
+	for i := tally.Index(low - 1); i != tally.None; i = a.sorted[i].outer {
 		if text := a.sorted[i].Text; len(key) >= len(text) && string(key[:len(text)]) == text {
 			return i
 		}
 	}
-	return None
+	return tally.None
 }
 
 // startOf gives the first eight bytes as a number that keeps their order.
@@ -124,7 +108,7 @@ func startOf(key []byte) uint64 {
 }
 
 // All yields the prefixes in order, with what each took as the shards ended their last steps.
-func (a *Accounts) All(yield func(Prefix, Use) bool) {
+func (a *Accounts) All(yield func(Prefix, tally.Use) bool) {
 	for i := 0; a != nil && i < len(a.sorted); i++ {
 		if !yield(a.sorted[i].Prefix, a.sorted[i].total.use()) {
 			return
@@ -133,8 +117,8 @@ func (a *Accounts) All(yield func(Prefix, Use) bool) {
 }
 
 // InUse returns what each prefix takes, unless that is nothing.
-func (a *Accounts) InUse() map[string]Use {
-	uses := map[string]Use{}
+func (a *Accounts) InUse() map[string]tally.Use {
+	uses := map[string]tally.Use{}
 	for p, use := range a.All {
 		if use.Bytes > 0 {
 			uses[p.Text] = use
@@ -158,7 +142,7 @@ func (a *Accounts) SetFullElsewhere(full map[uint64][]Prefix) {
 	nodes := make([][]uint64, len(a.sorted))
 	for node, list := range full {
 		for _, p := range list {
-			if i := a.longest([]byte(p.Text)); i != None && a.sorted[i].Prefix == p {
+			if i := a.longest([]byte(p.Text)); i != tally.None && a.sorted[i].Prefix == p {
 				nodes[i] = append(nodes[i], node)
 			}
 		}

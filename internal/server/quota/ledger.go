@@ -4,17 +4,18 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/server/ceiling"
+	"github.com/regrid/regrid/internal/server/table/tally"
 )
 
 // Ledger gathers one shard's changes to the Accounts, so that the shards meet once a step and not at each write.
 type Ledger struct {
 	*Accounts
 	pending []entry
-	touched []Index
+	touched []tally.Index
 }
 
 type entry struct {
-	Use
+	tally.Use
 	touched bool
 }
 
@@ -26,24 +27,15 @@ func NewLedger(a *Accounts) *Ledger {
 	return &Ledger{Accounts: a, pending: make([]entry, len(a.sorted))}
 }
 
-// Scope picks prefixes by whether the latest list has added them.
-type Scope uint8
-
-// The scopes. They are bits.
-const (
-	Kept Scope = 1 << iota
-	Added
-)
-
 // AnyAdded reports whether the records that are held have to be counted.
 func (l *Ledger) AnyAdded() bool {
-	return l != nil && slices.ContainsFunc(l.sorted, func(a account) bool { return a.added })
+	return slices.ContainsFunc(l.sorted, func(a account) bool { return a.added })
 }
 
 // Add counts a use so many times, for a prefix and for those with which it starts.
-func (l *Ledger) Add(i Index, scope Scope, use Use, times int64) {
-	for ; i != None; i = l.sorted[i].outer {
-		if added := l.sorted[i].added; added && scope&Added == 0 || !added && scope&Kept == 0 {
+func (l *Ledger) Add(i tally.Index, scope tally.Scope, use tally.Use, times int64) {
+	for ; i != tally.None; i = l.sorted[i].outer {
+		if added := l.sorted[i].added; added && scope&tally.Added == 0 || !added && scope&tally.Kept == 0 {
 			continue
 		}
 		e := &l.pending[i]
@@ -56,7 +48,7 @@ func (l *Ledger) Add(i Index, scope Scope, use Use, times int64) {
 // Publish lets the rest of the node see what has been added.
 func (l *Ledger) Publish() {
 	for _, i := range l.touched {
-		if change, t := l.pending[i].Use, l.sorted[i].total; change != (Use{}) {
+		if change, t := l.pending[i].Use, l.sorted[i].total; change != (tally.Use{}) {
 			t.keys.Add(change.Keys)
 			t.bytes.Add(change.Bytes)
 			t.receiptBytes.Add(change.ReceiptBytes)
@@ -69,7 +61,7 @@ func (l *Ledger) Publish() {
 // Level returns how full the fullest of a key's prefixes is, here or on a node that holds the key too. It is Scarce once receipts
 // have taken one a quarter beyond its limit, and never more, so that any key can be deleted. Tight says that they take more than is free.
 func (l *Ledger) Level(key []byte, holds func(node uint64) bool) (level ceiling.Level, tight bool) {
-	for i := l.Find(key); i != None; i = l.sorted[i].outer {
+	for i := l.Find(key); i != tally.None; i = l.sorted[i].outer {
 		a := &l.sorted[i]
 		if a.Limit == 0 {
 			continue

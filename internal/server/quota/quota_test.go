@@ -9,6 +9,7 @@ import (
 
 	"github.com/regrid/regrid/internal/lines"
 	"github.com/regrid/regrid/internal/server/ceiling"
+	"github.com/regrid/regrid/internal/server/table/tally"
 )
 
 func TestLinesAsPeopleWriteThem(t *testing.T) {
@@ -59,8 +60,8 @@ func TestAKeyCountsTowardEachOfItsPrefixes(t *testing.T) {
 			}
 		}
 		l, key := ledgerOf(list...), word(6)
-		l.Add(l.Find([]byte(key)), Added, Use{Bytes: 1}, 1)
-		l.Add(l.Find([]byte(lines.Of(key))), Added, Use{Bytes: 2}, 1)
+		l.Add(l.Find([]byte(key)), tally.Added, tally.Use{Bytes: 1}, 1)
+		l.Add(l.Find([]byte(lines.Of(key))), tally.Added, tally.Use{Bytes: 2}, 1)
 		l.Publish()
 		for p, use := range l.All {
 			if has := strings.HasPrefix(key, p.Text); has && use.Bytes != 3 || !has && use.Bytes != 0 {
@@ -72,19 +73,19 @@ func TestAKeyCountsTowardEachOfItsPrefixes(t *testing.T) {
 
 func TestLevels(t *testing.T) {
 	for _, c := range []struct {
-		use   Use
+		use   tally.Use
 		level ceiling.Level
 		tight bool
 	}{
-		{Use{Bytes: 99}, ceiling.Roomy, false},
-		{Use{Bytes: 60, ReceiptBytes: 40}, ceiling.Roomy, true},
-		{Use{Bytes: 100}, ceiling.Full, true},
-		{Use{Bytes: 900, ReceiptBytes: 24}, ceiling.Full, true},
-		{Use{Bytes: 124, ReceiptBytes: 124}, ceiling.Full, true},
-		{Use{Bytes: 125, ReceiptBytes: 25}, ceiling.Scarce, true},
+		{tally.Use{Bytes: 99}, ceiling.Roomy, false},
+		{tally.Use{Bytes: 60, ReceiptBytes: 40}, ceiling.Roomy, true},
+		{tally.Use{Bytes: 100}, ceiling.Full, true},
+		{tally.Use{Bytes: 900, ReceiptBytes: 24}, ceiling.Full, true},
+		{tally.Use{Bytes: 124, ReceiptBytes: 124}, ceiling.Full, true},
+		{tally.Use{Bytes: 125, ReceiptBytes: 25}, ceiling.Scarce, true},
 	} {
 		l := ledgerOf(Prefix{"a", 100}, Prefix{"ab", 0}, Prefix{"abc", 1000}, Prefix{"b", 100})
-		l.Add(l.Find([]byte("ax")), Added, c.use, 1)
+		l.Add(l.Find([]byte("ax")), tally.Added, c.use, 1)
 		for _, shard := range []*Ledger{l, NewLedger(l.Accounts)} {
 			if level, tight := shard.Level([]byte("abcd"), nil); level != c.level || tight != c.tight {
 				t.Errorf("%+v gives %d, %t", c, level, tight)
@@ -99,7 +100,7 @@ func TestLevels(t *testing.T) {
 
 func TestALimitHoldsWhileTheListChanges(t *testing.T) {
 	l := ledgerOf(Prefix{"b", 100})
-	l.Add(0, Added, Use{Bytes: 100}, 1)
+	l.Add(0, tally.Added, tally.Use{Bytes: 100}, 1)
 	l.Publish()
 	if full := l.Next([]Prefix{{"b", 90}, {"a", 100}}, false).Full(); !slices.Equal(full, []Prefix{{"b", 90}}) {
 		t.Errorf("full are %v", full)

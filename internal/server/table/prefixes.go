@@ -1,6 +1,6 @@
 package table
 
-import "github.com/regrid/regrid/internal/server/quota"
+import "github.com/regrid/regrid/internal/server/table/tally"
 
 // This file counts the records by their keys' prefixes. Every change passes here, whether it comes from an owner,
 // a peer or the disk, and none is refused. Without a ledger it costs one comparison.
@@ -8,7 +8,7 @@ import "github.com/regrid/regrid/internal/server/quota"
 // Counting says which records count, and where.
 type Counting struct {
 	// Ledger may be nil.
-	Ledger *quota.Ledger
+	Ledger tally.Ledger
 	// Space is the first byte of their keys, and no part of a prefix.
 	Space byte
 	// HasValue tells a key from a record that only keeps receipts.
@@ -19,7 +19,7 @@ type Counting struct {
 func (t *Table) Count(c Counting) {
 	t.counting, t.uncountedSlots = c, 0
 	var uncounted Position
-	if c.Ledger.AnyAdded() {
+	if c.Ledger != nil && c.Ledger.AnyAdded() {
 		t.uncountedSlots, uncounted = len(t.slots), End
 	}
 	for _, s := range t.slots {
@@ -27,17 +27,14 @@ func (t *Table) Count(c Counting) {
 	}
 }
 
-// Ledger returns that of Count.
-func (t *Table) Ledger() *quota.Ledger { return t.counting.Ledger }
-
 // CountSome looks at about so many records, and reports whether there are more.
 func (t *Table) CountSome(records int) (more bool) {
 	// It goes backward, since a slot that leaves the list has the last put in its place.
 	for t.uncountedSlots = min(t.uncountedSlots, len(t.slots)); t.uncountedSlots > 0 && records > 0; records-- {
 		s := t.slots[t.uncountedSlots-1]
 		s.uncounted = End - s.Walk(End-s.uncounted, End, func(r Record) bool {
-			if prefix := s.prefixOf(r.Key()); prefix != quota.None {
-				t.counting.Ledger.Add(prefix, quota.Added, s.useOf(r), 1)
+			if prefix := s.prefixOf(r.Key()); prefix != tally.None {
+				t.counting.Ledger.Add(prefix, tally.Added, s.useOf(r), 1)
 			}
 			records--
 			return records > 0
@@ -56,18 +53,18 @@ func (t *Table) NewAside() Slot {
 	return s
 }
 
-func (s *Slot) prefixOf(key []byte) quota.Index {
+func (s *Slot) prefixOf(key []byte) tally.Index {
 	c := &s.table.counting
 	if s.aside || key[0] != c.Space {
-		return quota.None
+		return tally.None
 	}
 	return c.Ledger.Find(key[1:])
 }
 
 // payer is whom a record counts for. The zero value is nobody.
 type payer struct {
-	prefix quota.Index
-	scope  quota.Scope
+	prefix tally.Index
+	scope  tally.Scope
 }
 
 // refund takes the record at a place out of the count, before it or its parts change.
@@ -79,12 +76,12 @@ func (s *Slot) refund(p *Place, key []byte) payer {
 }
 
 func (s *Slot) refundCounted(p *Place, key []byte) payer {
-	who := payer{s.prefixOf(key), quota.Kept}
-	if who.prefix == quota.None {
+	who := payer{s.prefixOf(key), tally.Kept}
+	if who.prefix == tally.None {
 		return payer{}
 	}
 	if s.table.uncountedSlots == 0 || p.hash.Position() < End-s.uncounted {
-		who.scope |= quota.Added
+		who.scope |= tally.Added
 	}
 	s.table.counting.Ledger.Add(who.prefix, who.scope, s.useOf(p.Record()), -1)
 	return who
@@ -116,9 +113,9 @@ const indexBytes = 16
 
 // useOf estimates a record's memory. It goes by the state alone, so that neither a compaction nor
 // the copy makes a difference. The arena's cells are a little larger than their contents.
-func (s *Slot) useOf(r Record) quota.Use {
+func (s *Slot) useOf(r Record) tally.Use {
 	if !r.Live() {
-		return quota.Use{}
+		return tally.Use{}
 	}
 	size := r.shape().atFirstBallot()
 	if r.hasParts() {
@@ -126,8 +123,8 @@ func (s *Slot) useOf(r Record) quota.Use {
 	}
 	bytes := int64(size + size/32 + indexBytes)
 	if !s.table.counting.HasValue(r.Head()) {
-		return quota.Use{Bytes: bytes, ReceiptBytes: bytes}
+		return tally.Use{Bytes: bytes, ReceiptBytes: bytes}
 	}
 	_, receipts := r.receipts()
-	return quota.Use{Keys: 1, Bytes: bytes, ReceiptBytes: int64(receipts)}
+	return tally.Use{Keys: 1, Bytes: bytes, ReceiptBytes: int64(receipts)}
 }

@@ -6,7 +6,13 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/quota"
+	"github.com/regrid/regrid/internal/server/table/tally"
 )
+
+func (t *Table) ledger() *quota.Ledger {
+	ledger, _ := t.counting.Ledger.(*quota.Ledger)
+	return ledger
+}
 
 // countSomePrefixes picks a new list. The model's keys are numbers, and most begin with zeros.
 func (m *modelled) countSomePrefixes() {
@@ -17,7 +23,7 @@ func (m *modelled) countSomePrefixes() {
 		}
 	}
 	var before *quota.Accounts
-	if ledger := m.table.Ledger(); ledger != nil {
+	if ledger := m.table.ledger(); ledger != nil {
 		ledger.Publish()
 		before = ledger.Accounts
 	}
@@ -27,9 +33,9 @@ func (m *modelled) countSomePrefixes() {
 }
 
 func (m *modelled) checkPrefixes() (keys int64) {
-	m.table.Ledger().Publish()
-	for p, got := range m.table.Ledger().All {
-		var want quota.Use
+	m.table.ledger().Publish()
+	for p, got := range m.table.ledger().All {
+		var want tally.Use
 		for _, s := range m.slots {
 			s.Walk(0, End, func(r Record) bool {
 				if bytes.HasPrefix(r.Key(), []byte("0"+p.Text)) {
@@ -77,7 +83,7 @@ func TestPrefixesAddUp(t *testing.T) {
 				c.Head = m.bytes(300)
 				s.Put(&c, When{})
 			case roll < 200:
-				if !m.table.CountSome(25) && m.table.Ledger() != nil {
+				if !m.table.CountSome(25) && m.table.ledger() != nil {
 					keys += m.checkPrefixes()
 				}
 			default:
@@ -103,7 +109,7 @@ func TestAPrefixCountsAboutWhatItsKeysTake(t *testing.T) {
 			}
 			s.Propose(&c, When{})
 		}
-		table.Ledger().Publish()
+		table.ledger().Publish()
 		use := accounts.InUse()["0"]
 		ratio := float64(use.Bytes) / float64(table.Used())
 		if t.Logf("%v: %.2f", size, ratio); use.Keys != registers || ratio < 0.95 || ratio > 1.05 {

@@ -11,13 +11,14 @@ import (
 
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/quota"
+	"github.com/regrid/regrid/internal/server/table/tally"
 )
 
 // Prefix is what the keys with a configured prefix take.
 type Prefix struct {
 	quota.Prefix
 	// Use is that of one copy of them all. While slots move or nodes are silent, it is an estimate.
-	quota.Use
+	tally.Use
 	// FullestBytes is the most that they take on one node, which is what the limit bounds.
 	FullestBytes int64  `json:"fullestBytes"`
 	FullestNode  string `json:"fullestNode,omitempty"`
@@ -31,7 +32,7 @@ func (s Survey) prefixes() (lines []Prefix) {
 	}
 	oneCopy := func(sum int64) int64 { return int64(float64(sum)*engine.Slots/float64(max(held, 1)) + 0.5) }
 	for _, p := range s.Map.Prefixes {
-		line, sum := Prefix{Prefix: p}, quota.Use{}
+		line, sum := Prefix{Prefix: p}, tally.Use{}
 		for _, n := range s.Map.Nodes {
 			if r := s.Reports[n.ID]; r != nil {
 				use := r.Prefixes[p.Text]
@@ -40,7 +41,7 @@ func (s Survey) prefixes() (lines []Prefix) {
 				}
 			}
 		}
-		line.Use = quota.Use{Keys: oneCopy(sum.Keys), Bytes: oneCopy(sum.Bytes), ReceiptBytes: oneCopy(sum.ReceiptBytes)}
+		line.Use = tally.Use{Keys: oneCopy(sum.Keys), Bytes: oneCopy(sum.Bytes), ReceiptBytes: oneCopy(sum.ReceiptBytes)}
 		lines = append(lines, line)
 	}
 	slices.SortStableFunc(lines, func(a, b Prefix) int {

@@ -10,7 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/generation"
-	"github.com/regrid/regrid/internal/server/quota"
+	"github.com/regrid/regrid/internal/server/table/tally"
 )
 
 // maxHotKeys bounds the busy registers of a report, and of a status.
@@ -68,7 +68,7 @@ type Report struct {
 	Users   []User            `json:"users,omitempty"`
 	Peaks   []Peak            `json:"peaks,omitempty"`
 	// Prefixes has what the configured ones take here.
-	Prefixes map[string]quota.Use `json:"prefixes,omitempty"`
+	Prefixes map[string]tally.Use `json:"prefixes,omitempty"`
 }
 
 // Member counts the slots in which one node is a member, and those in which it

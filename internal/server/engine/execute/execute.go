@@ -23,6 +23,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/quota"
 	"github.com/regrid/regrid/internal/server/register"
 )
 
@@ -47,6 +48,8 @@ type Stats struct{ Operations, Deferred, Rounds, TakenBack uint64 }
 // Executor is the owner's side of requests.
 type Executor struct {
 	Parts
+	// Ledger is nil unless prefixes are configured.
+	Ledger *quota.Ledger
 	// MemoryLimit is the table's size from which growth is refused.
 	MemoryLimit int64
 	// Window is limit.Memory.Window.

@@ -16,7 +16,7 @@ func (x *Executor) heedPrefix(env *register.Env, s *paxos.Slot, key []byte) {
 	if key[0] != forward.UserSpace {
 		return
 	}
-	level, tight := x.Node.Table.Ledger().Level(key[1:], func(node uint64) bool {
+	level, tight := x.Ledger.Level(key[1:], func(node uint64) bool {
 		return slices.ContainsFunc(s.Header().Members, func(m quorum.Member) bool { return m.Peer.Alive && uint64(m.Peer.ID) == node })
 	})
 	env.Overdrawn = env.Tight && level == ceiling.Scarce

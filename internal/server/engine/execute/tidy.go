@@ -179,7 +179,7 @@ func (x *Executor) untilDue(s *paxos.Slot, key []byte, r table.Record, env *regi
 	if string(key) == bundle.MarkKey {
 		return 0
 	}
-	if x.Node.Table.Ledger() != nil && r.Receipts() > 0 {
+	if x.Ledger != nil && r.Receipts() > 0 {
 		env = new(*env)
 		x.heedPrefix(env, s, key)
 	}

@@ -144,7 +144,7 @@ func (x *Executor) openAlone(t *tenure, key []byte, hash table.Hash) *opened {
 	env := x.env(t.leader)
 	if key[0] == forward.SystemSpace { // The cluster map must be able to grow, since that is how nodes are added.
 		env.Fullness, env.NoRoom, env.ReceiptShare = ceiling.Roomy, 0, 0
-	} else if x.Node.Table.Ledger() != nil {
+	} else if x.Ledger != nil {
 		x.heedPrefix(&env, s, key)
 	}
 	if prefixes := s.Header().Prefixes; prefixes != "" && key[0] == forward.UserSpace {
