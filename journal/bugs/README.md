@@ -385,6 +385,7 @@ In the order of their names.
 - [Nodes that were down never heard of strict](strict-unknown-to-absent-nodes.md)
 - [With one node dead, the packages went back to their frozen node](subscriber-goes-back-to-its-frozen-node.md)
 - [A subscriber whose nodes froze got its error after 7.75 s, with a timeout of 5 s](subscriber-is-told-late.md)
+- [After a power cut, a thousand slots never serve](successor-never-resumes.md)
 - [An original counted again after its copy had replaced it](superseded-original-counts-again.md)
 - [With one cluster port taken, redis-py counted no keys](taken-port-empties-dbsize.md)
 - [Ruled out: a listener that throws would end its client's subscriptions](throwing-listener-ends-subscriptions.md)
