@@ -128,7 +128,7 @@ func mustPass(t *testing.T, config Config) *Report {
 	if report.ReadBack < int64(config.Load.Cold/2) {
 		t.Fatalf("only %d registers were read back", report.ReadBack)
 	}
-	if config.PreviousBinary == "" && min(report.Transfers, report.Collected) == 0 {
+	if config.PreviousBinary == "" && min(report.Transfers, report.Collected, report.Ushered) == 0 {
 		t.Fatal("transfers or collections were not checked")
 	}
 	return report

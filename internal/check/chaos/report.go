@@ -106,7 +106,8 @@ func (r *Report) Render(w io.Writer) {
 		r.Seed, faults, r.Elapsed.Round(time.Second), r.Checked, r.Undecided, r.ReadBack, r.Unread)
 	fmt.Fprintf(w, "%d scripts, transactions and Redis spellings; %d deletes of many keys; %d commands at cut-off nodes; %d scans and %d exports checked, %d gave up\n",
 		r.Spelled, r.Sweeps, r.WhileCutOff, r.Scans, r.Exports, r.Unlisted)
-	fmt.Fprintf(w, "%d transfers between keys, %d writes to collections and %d reads at a waking owner were checked\n", r.Transfers, r.Collected, r.Ambushed)
+	fmt.Fprintf(w, "%d transfers between keys, %d writes to collections, %d commands on waiting lines and %d reads at a waking owner were checked\n",
+		r.Transfers, r.Collected, r.Ushered, r.Ambushed)
 	fmt.Fprintf(w, "late (over 1 s from a running node): %d, of which %d with no lack of CPU\nbreaches: %d\n", late, r.LateUnstarved, r.Breached)
 	for _, breach := range r.Breaches {
 		fmt.Fprintf(w, "\n%s\n", breach)

@@ -152,6 +152,9 @@ func (l *Load) Run(ctx, stop context.Context) {
 	for i := range collectors {
 		others.Go(func() { l.newCaller(ctx, "c", i).collect(stop, collectionKinds[i%len(collectionKinds)]) })
 	}
+	for i := range ushers {
+		others.Go(func() { l.newCaller(ctx, "u", i).usher(stop) })
+	}
 	l.each(ctx, "r", l.config.Callers, repeat((*caller).visit))
 	others.Wait()
 }

@@ -21,6 +21,7 @@ import (
 	regcommand "github.com/regrid/regrid/internal/server/command"
 	reg "github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/turns"
 )
 
 const testWindow = 20 * time.Second
@@ -42,6 +43,7 @@ type fake struct {
 	memory     map[string][]byte
 	scripts    regcommand.Scripts
 	surveyKeys map[string]bool
+	turns      turns.Keeper
 }
 
 func (f *fake) parse(args []string) (regcommand.Parsed, error) {
@@ -153,7 +155,7 @@ func (f *fake) open(r *reg.Register, key []byte, now time.Duration) {
 	if record.Live() {
 		stored.Parts, stored.Age = f.slot.Parts(record), now-record.When().Stored
 	}
-	r.Open(stored, reg.Env{Wall: time.Now().UnixMicro(), Window: testWindow})
+	r.Open(stored, reg.Env{Wall: time.Now().UnixMicro(), Window: testWindow, Turns: &f.turns})
 }
 
 func (f *fake) seal(r *reg.Register, key []byte, now time.Duration) {
@@ -258,7 +260,7 @@ func exercise(t *testing.T, f *fake, commands int64) Totals {
 	defer l.Close()
 	stop, cancel := context.WithCancel(t.Context())
 	go func() {
-		for (l.sent.Load() < commands || min(l.scans.Load(), l.exports.Load(), l.sweeps.Load(), l.transfers.Load(), l.collected.Load()) < 2) && l.Totals().Breached == 0 {
+		for (l.sent.Load() < commands || min(l.scans.Load(), l.exports.Load(), l.sweeps.Load(), l.transfers.Load(), l.collected.Load(), l.ushered.Load()) < 2) && l.Totals().Breached == 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
 		cancel()

@@ -28,6 +28,7 @@ func TestWrongTransfersAndCollectionsAreCaught(t *testing.T) {
 		"the sorted set alone": {alsoRun("ZINCRBY {", step), "is not atomic"},
 		"counted twice":        {alsoRun("HINCRBY {", step), "ran twice"},
 		"pushed twice":         {alsoRun("RPUSH", withoutID), "a collection has gone wrong"},
+		"joined twice":         {alsoRun("TICKET", func(args []string, _ int) []string { return args[2:] }), "a waiting line has gone wrong"},
 		"a lost member":        {alsoRun("SADD", func(args []string, at int) []string { return []string{"SREM", args[at+1], args[at+2]} }), "a collection has gone wrong"},
 	} {
 		t.Run(name, func(t *testing.T) {

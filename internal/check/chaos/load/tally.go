@@ -54,7 +54,7 @@ type Tally struct {
 
 	sent, checked, undecided, unread, registers            atomic.Int64
 	scans, exports, sweeps, unlisted, spelled, whileCutOff atomic.Int64
-	transfers, collected, ambushed                         atomic.Int64
+	transfers, collected, ushered, ambushed                atomic.Int64
 
 	mu       sync.Mutex
 	phases   []*Phase
@@ -116,11 +116,11 @@ type Totals struct {
 	Scans, Exports, Unlisted int64
 	// Sweeps counts the deletes of many keys that were checked.
 	Sweeps int64
-	// These count the checked transfers between keys, writes to collections, and reads by Ambush.
-	Transfers, Collected, Ambushed int64
-	Breached                       int
-	Breaches                       []string
-	Phases                         []PhaseReport
+	// These count the checked transfers between keys, writes to collections, commands on waiting lines, and reads by Ambush.
+	Transfers, Collected, Ushered, Ambushed int64
+	Breached                                int
+	Breaches                                []string
+	Phases                                  []PhaseReport
 }
 
 func newTally(config Config) *Tally {
@@ -265,7 +265,7 @@ func (t *Tally) Totals() Totals {
 		ReadBack: t.registers.Load(), Unread: t.unread.Load(),
 		Spelled: t.spelled.Load(), WhileCutOff: t.whileCutOff.Load(),
 		Scans: t.scans.Load(), Exports: t.exports.Load(), Unlisted: t.unlisted.Load(), Sweeps: t.sweeps.Load(),
-		Transfers: t.transfers.Load(), Collected: t.collected.Load(), Ambushed: t.ambushed.Load(),
+		Transfers: t.transfers.Load(), Collected: t.collected.Load(), Ushered: t.ushered.Load(), Ambushed: t.ambushed.Load(),
 		Breached: t.breached, Breaches: slices.Clone(t.breaches),
 	}
 	for _, p := range t.phases {
