@@ -129,7 +129,7 @@ func mustPass(t *testing.T, config Config) *Report {
 		t.Fatalf("only %d registers were read back", report.ReadBack)
 	}
 	if config.PreviousBinary == "" && min(report.Transfers, report.Collected, report.Ushered) == 0 {
-		t.Fatal("transfers or collections were not checked")
+		t.Fatal("transfers, collections or waiting lines were not checked")
 	}
 	return report
 }
