@@ -170,6 +170,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [check-transactions.md](check-transactions.md) | A check of transactions, bound keys, vouching, large collections and prefixes on real processes | |
 | [check-fleet.md](check-fleet.md) | A check of takeovers, catch-ups, `configure` and the finish on real processes | |
 | [check-api.md](check-api.md) | A check of `MOVED`, collections and rates on real processes | |
+| [check-ops.md](check-ops.md) | A check of imports, backups, waiting lines and prefixes' limits on real processes | |
 | [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source | [interpreter.md](interpreter.md) |
 | [sparing.md](sparing.md) | What clients that do not route cost; fewer turns where nodes share too few CPUs | |
 | [headroom.md](headroom.md) | What a core of a busy machine is worth, and the roofline of a lone request | |
