@@ -229,3 +229,13 @@ After e8bbf3b, 58,000 more seeds from 118,000,000 on passed too.
 
 **41001352 (at 54e25663): a healed cluster gave `UNKNOWN` twice.** The second came from a link to a node that had restarted, which the check allows for once. The first was the simulator's own doing.
 A scene's last leap of 2 s came 20 ms after the healing, and ended the request that it met. The check now begins when no leap is due. The seed passes with that change alone.
+
+## Two seeds of the release's check
+
+**42036291 (at 9701a92e): a connection's second write ran before its first.** The simulator held the first's frame back, on a channel of release 5. The upgrade was finished just then, and the second went on channel 0.
+Each channel numbers its own frames, so the first did not look late when it came. The channels share one TCP connection, which cannot do that, but no answer may depend on a link's order.
+A frame on an old channel now counts as late once its sender has said that it has folded them. The change from one channel to four has no such mark, since channel 0 stays in use.
+
+**42023357: a healed cluster kept refusing a large write.** It had to be put off, and was larger than the seed's whole queue of 1 KiB. An empty queue now takes one operation of any size.
+
+Each seed passes with its change alone.

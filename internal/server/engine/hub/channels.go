@@ -72,6 +72,8 @@ type channels struct {
 	// connected are the peers with a connection, and untold those that are due a notice.
 	connected map[quorum.NodeID]bool
 	untold    []quorum.NodeID
+	// hasFolded are those that have said so on this connection. A later frame on another channel than 0 has been overtaken.
+	hasFolded map[quorum.NodeID]bool
 	// parting are the last frames from before the notices.
 	parting []Frame
 }
@@ -90,7 +92,7 @@ func (h *Hub) openChannels(random *rand.Rand) {
 	}
 	h.all[0].shards, h.all[0].Health.TellsLate = h.cfg.Layout.All(), h.stage == folded
 	h.all[0].Liveness.Probes = h.stage == folded
-	h.connected, h.decoder = map[quorum.NodeID]bool{}, msg.NewDecoder()
+	h.connected, h.hasFolded, h.decoder = map[quorum.NodeID]bool{}, map[quorum.NodeID]bool{}, msg.NewDecoder()
 }
 
 func (h *Hub) inUse() []*channel {
@@ -110,6 +112,7 @@ func (h *Hub) SetVersion(version release.Version) {
 }
 
 func (h *Hub) greet(id quorum.NodeID) {
+	delete(h.hasFolded, id)
 	if h.connected[id] = true; h.stage == drained || h.stage == spread { // Only nodes that know of the finish link after it.
 		h.untold = append(h.untold, id)
 	}
@@ -125,12 +128,15 @@ func (h *Hub) takeNotices(frames []Frame) []Frame {
 	return frames
 }
 
-func (h *Hub) onNotice(data []byte) error {
+func (h *Hub) onNotice(from quorum.NodeID, data []byte) error {
 	if len(data) != 1 || stage(data[0]) == gathered || stage(data[0]) > folded {
 		return errNotice
 	}
 	if stage(data[0]) != folded && h.stage != folded && len(h.all) < OldChannels {
 		return errTooFewShards
+	}
+	if stage(data[0]) == folded {
+		h.hasFolded[from] = true
 	}
 	h.reach(max(stage(data[0]), drained)) // No slot moves here, so there is nothing to wait for.
 	return nil

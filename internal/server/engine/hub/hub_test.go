@@ -245,6 +245,24 @@ func TestNoMessageOvertakesAnotherAsTheChannelsChange(t *testing.T) {
 	r.expectSent("slot 10 on 3", "notice 4", "slot 14 on 0")
 }
 
+func TestAFrameOnAnOldChannelIsLateOnceItsSenderHasFolded(t *testing.T) {
+	r := newRig(t, release.V5)
+	for _, said := range []stage{spread, folded} {
+		r.theirs.Send(r.self, 0, 0, &msg.Who{})
+		data := bytes.Clone(r.theirs.Pack(r.self, frame.Prefix{}, false))
+		if err := errors.Join(r.Receive(noticeChannel, peerID, []byte{byte(said)}, nil), r.Receive(1, peerID, data, nil)); err != nil {
+			t.Fatal(err)
+		}
+		p := r.Port(1)
+		inputs, _ := p.Begin(0, time.Time{})
+		if in := inputs[slices.IndexFunc(inputs, func(in Input) bool { return in.Count > 0 })]; in.Late != (said == folded) {
+			t.Errorf("after notice %d, a frame has Late %t", said, in.Late)
+		}
+		p.LetGo()
+		p.End(0, false)
+	}
+}
+
 func TestAHubOfTwoShardsRefusesToSpread(t *testing.T) {
 	limits := limit.Default()
 	h := New(Config{ID: 1, Incarnation: 1, Run: 1, Version: release.V5, Layout: Layout{Shards: 2}, Limits: &limits})

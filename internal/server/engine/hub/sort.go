@@ -32,7 +32,7 @@ func (h *Hub) Receive(channel int, from quorum.NodeID, data []byte, hold Hold) e
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if channel == noticeChannel {
-		return h.onNotice(data)
+		return h.onNotice(from, data)
 	}
 	if channel >= len(h.all) {
 		return nil // The peer has yet to hear that the upgrade is finished.
@@ -40,6 +40,7 @@ func (h *Hub) Receive(channel int, from quorum.NodeID, data []byte, hold Hold) e
 	c := h.all[channel]
 	in, err := c.Receive(from, data)
 	if err == nil {
+		in.Late = in.Late || channel > 0 && h.hasFolded[from]
 		err = h.sort(c, in, hold)
 	}
 	for {
