@@ -126,7 +126,8 @@ func (x *Executor) jammed(t *tenure, o *forward.Operation) bool {
 
 func (x *Executor) putOff(t *tenure, o *forward.Operation) {
 	b := &x.backlog
-	if b.bytes+sizeOf(o) > x.Limits.DeferredBytes/x.shareOf(len(o.Op)) {
+	alone := b.bytes+x.Others.DeferredBytes == 0 // One that is larger than the limit would otherwise never run.
+	if !alone && b.bytes+sizeOf(o) > x.Limits.DeferredBytes/x.shareOf(len(o.Op)) {
 		x.refuse(o.From)
 		return
 	}
