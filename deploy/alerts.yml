@@ -154,7 +154,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use its credential files, and would not start with them."
 
-      # These two go by `regrid backup schedule --http`. Leave them out if you back up in another way.
+      # These two go by `regrid backup schedule --http`. They are silent if you back up in another way.
       # The first looks back, or a process that keeps crashing would start both anew each time.
       - alert: RegridBackupOld
         expr: time() - last_over_time(regrid_backup_timestamp_seconds[20m]) > 2 * last_over_time(regrid_backup_interval_seconds[20m])
@@ -164,8 +164,8 @@ groups:
           summary: "{{ $labels.instance }} has missed a backup. Its log says why."
 
       - alert: RegridBackupsStopped
-        expr: absent(regrid_backup_timestamp_seconds)
+        expr: absent(regrid_backup_timestamp_seconds) and on () last_over_time(regrid_backup_timestamp_seconds[2w])
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Prometheus hears from no regrid backup schedule."
+          summary: "Prometheus no longer hears from any regrid backup schedule."

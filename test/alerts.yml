@@ -84,7 +84,7 @@ tests:
         alertname: RegridBackupsStopped
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Prometheus hears from no regrid backup schedule."}
+            exp_annotations: {summary: "Prometheus no longer hears from any regrid backup schedule."}
 
   - name: a prefix is full on two nodes from minute 2
     interval: 1m
@@ -93,6 +93,7 @@ tests:
       - {series: 'regrid_prefix_full{instance="n2", prefix="promo:"}', values: 0 0 1}
     alert_rule_test:
       - {eval_time: 1m, alertname: RegridPrefixFull}
+      - {eval_time: 30m, alertname: RegridBackupsStopped} # This cluster has never had a schedule.
       - eval_time: 2m
         alertname: RegridPrefixFull
         exp_alerts:
