@@ -52,5 +52,5 @@ Idle nodes take a third of the core. Next, try filling five newcomers at a time 
 | As built | 47, 47, 52 | 2.3, 2.1, 1.2 |
 | As built, with 12% stolen | Not within a minute, when over nine tenths had moved | 1.7, 1.8, 2.7 |
 
-No write failed. **The aim of no wait over 2 s is met in only half of the runs.** The script without load passed three times of three. It depends on the machine's speed, so the tests are of the rules:
+No write failed. **The aim of no wait over 2 s is met in only half of the runs.** The script without load passed three times of three. It depends on the machine's speed, so it stays among the known issues as a race. The other tests are of the rules:
 `TestTheRuntimesMonitorHasAWideTimerSlack`, `TestACrowdedNodeMakesNoMoreWorkForASilentNeighbour` and `TestRepeatedWaitsForACPUGiveMoreCreditButOneFreezeDoesNot`.
