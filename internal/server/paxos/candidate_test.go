@@ -205,6 +205,21 @@ func TestRebootedMembersNeedAllOrTheGraceOrAPermit(t *testing.T) {
 	}
 }
 
+// Permits reach the members one after another, and the first to get one campaigns at once.
+func TestAPermitIsKeptThroughAnothersCampaign(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	first, second := c.reboot(1, c.nodes[1].disk), c.reboot(2, c.nodes[2].disk)
+	c.isolate(3)
+	permit := Permit{Ballot: anyHeader, Quorum: []Voter{{1, first.self.Incarnation}, {2, second.self.Incarnation}}}
+	first.Allow(permit)
+	c.hold(2, 1)
+	first.slot().Succeed(0)
+	c.run()
+	c.expect(!second.slot().Vacant(), "the second has not promised")
+	second.Allow(permit)
+	c.expect(second.slot().Permitted(), "the second could not succeed the first")
+}
+
 func TestAPermitCountsOnlyForTheIncarnationsThatItNames(t *testing.T) {
 	c := foundCluster(t, 3, 3)
 	c.reboot(2, c.nodes[2].disk)

@@ -106,7 +106,7 @@ func (s *Slot) AwaitsPermit() bool { return s.Vacant() && s.leeway.accounted }
 // Permitted reports whether a permit applies to the slot's campaigns.
 func (s *Slot) Permitted() bool { return s.leeway.permit != nil }
 
-// Allow acts on a permit, unless the slot has found an owner meanwhile.
+// Allow acts on a permit, unless the slot has found an owner meanwhile. Another's campaign is none: it may be left to this node.
 func (n *Node) Allow(p Permit) {
 	var members []quorum.NodeID
 	for _, v := range p.Quorum {
@@ -119,7 +119,7 @@ func (n *Node) Allow(p Permit) {
 		return
 	}
 	switch s := n.open(p.Slot); {
-	case p.Kind != Refound && s.Vacant():
+	case p.Kind != Refound && (s.Vacant() || s.Held() && !s.Served()):
 		s.leeway.permit = &p
 	case p.Kind == Refound && !s.Held() && s.hard.promise < p.Epoch:
 		n.found(p.Slot, p.Epoch, members)
