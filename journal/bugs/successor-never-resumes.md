@@ -10,3 +10,21 @@ The first candidate had the better rank and had not failed, so it began again at
 **Fix.** Promises that show a weaker quorum than the prepare allowed for stand as its pre-vote. The candidate prepares again, with the leap. That is what a failure and a new campaign would do, without the gap between them.
 
 **Test.** In `TestManySlotsResumeBesideAMemberThatIsBehind`, 300 slots resume in 0.4 s. They took 5.0.
+
+## The successor had no permit
+
+**Found by** the [release's check](../check-release.md), on the build with that fix. Two of five nodes missed a write to every slot, all lost power, and one disk was emptied. After `regrid resume`, about 5,000 slots came back at 70 a second.
+
+**Cause.** Permits reach the members at different times, and the first to get one campaigns at once. A member that had promised to that campaign took the slot for owned, and dropped its own permit.
+When the slot was left to it, it found no quorum. A build that logged a sample of successors' failures had 2,593 without a permit, and 17 with one.
+
+**Fix.** A member keeps a permit unless the slot is served. That is as safe as a permit that arrives late, since its ballot and incarnations void it. The same log then had no failure without a permit.
+
+**Test.** `TestAPermitIsKeptThroughAnothersCampaign`.
+
+| Seconds for the whole story, on shared cores | Before | After |
+|---|---|---|
+| One disk emptied | 101, 67 | 41, 28 |
+| Two | Slots still down after 120, twice | 34, 27, 36, 123 |
+
+The slow run shared its cores with four other clusters, and was not traced. About 10 s of each run pass between the command and its permits.
