@@ -280,7 +280,7 @@ readonly line='
 		(.all | field("p50"; .p50_ms), field("p99"; .p99_ms), field("p99.9"; .p999_ms), field("max"; .max_ms), field("failed"; .failed)),
 		field("worst_p99"; select(.events).worst.p99_ms),
 		field("wrong"; $wrong), field("cpu_us"; .server_cpu_us_per_op), field("rss_mb"; .peak_rss_mb), field("disk_b"; .disk_bytes_per_write),
-		field("steal%"; .host.steal * 100), field("lag"; .lag | select(.ops > 0).p99_ms), field("generator_us"; .generator_cpu_us_per_op),
+		field("steal%"; .host // empty | .steal * 100), field("lag"; .lag | select(.ops > 0).p99_ms), field("generator_us"; .generator_cpu_us_per_op),
 		field("idle_cores%"; select($row == "idle") | [.servers[].cores[]] | add / length * 100),
 		field("shards"; .shards | select(. > 1)), field("small_p99"; .small.p99_ms), field("refused"; .refusals.ops),
 		field("refusal_p99"; .refusals.p99_ms), (.light // empty | field("light_p99"; .p99_ms), field("light_failed"; .failed)),
