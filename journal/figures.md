@@ -1,6 +1,107 @@
 # Which figures to publish
 
-## The published build, a2f9a76
+## Release 6
+
+[figures.txt](figures.txt) has every run.
+
+## The page at 54e25663
+
+These figures left the manual, since they were either measured again or are of earlier builds. The rush's table is of a2f9a76, and the upgrade of 367fb78.
+"This release" means one of the builds between ed15fc2 and 54e25663.
+
+### A zone goes silent
+
+In `silent`, five nodes of four cores get 450,000 operations a second for 30 s, and two of them are frozen for 10 s. `peak` is the same with one register at 100,000 a second.
+These are the worst class's p99 in three runs of each release, in turn. No operation failed.
+
+| Row | This release | Release 5 |
+|---|---|---|
+| `silent` | 62, 369, 14 | 5,243; 434; 242 |
+| `peak` | 20, 17, 35 | 3,899; 987; 745 |
+
+The survivors have about a twentieth of their CPU to spare. Most long waits come in the second of the freeze, and the four after the thaw. On a host that was a tenth slower they fell behind, and the p99 was several seconds.
+
+### The rush
+
+2 million registers, 40,000 connections and 300,000 operations a second, of which 200,000 go to ten registers. Figures are the median (and worst) of three runs of 10 s, with four cores a node unless stated.
+No operation failed. The host stole 0.1% of the CPUs at most, and the generator's lag had a p99 of 0.6 ms at most.
+
+| Row | | p50 | p99 | Longest wait | CPU µs an operation |
+|---|---|--:|--:|--:|--:|
+| `rush-2` | Two cores a node | 1.8 | 3.3 (3.5) | 21 (24) | 24.8 |
+| `rush-4` | | 1.6 | 2.8 (2.9) | 10 (12) | 38.0 |
+| `fixed-4` | Each client keeps to one node | 2.0 | 3.2 (3.5) | 17 (25) | 37.7 |
+| `tls` | With TLS | 1.8 | 3.0 (3.5) | 20 (22) | 40.5 |
+| `noise` | A tenth of each core is taken, in bursts of 4 ms | 1.8 | 7.8 (8.0) | 20 (24) | 35.3 |
+| `killed` | The busiest node is killed | 1.7 | 3.5 (4.1) | 26 (27) | 36.1 |
+| `frozen` | It is frozen | 1.7 | 4.1 (4.6) | 63 (63) | 35.8 |
+| `unpipelined` | All are writes to different registers | 1.9 | 4.4 (5.2) | 13 (38) | 37.9 |
+| `bulk` | Beside 100 MB/s of 64 KB rewrites | 3.4 | 7.2 (9.5) | 22 (23) | 39.7 |
+
+The tail follows the time that the host steals. Two cores a node leave little headroom for that, so give the rush four on a shared host.
+
+### An upgrade
+
+`upgrade` restarts each node on the new release under that rush, on four cores, takes one back and forward again, and finishes. In one run of 62 s with 1.1% of steal no operation
+failed, the p99 was 9.6 and the longest wait 45.
+
+### Spread writes
+
+Adds over 2 million registers in a closed loop, on five nodes of four cores. Each row is one run of 135 to 150 s, which is past the retry window.
+
+| Row | A second | p50, p99 | Steal, % |
+|---|--:|--:|--:|
+| `spread-held`, on this release | 1,776,000 | 18, 46 | **6.7** |
+| `valkey`: [durable Valkey](../docs/testing.md#beside-valkey-and-etcd) 9.1 in 15 shards | 1,205,000 | 48, 109 | 0.3 |
+
+The two did not run in turn. A write took 392 bytes of disk on all nodes together, and the largest node 593 MB of memory.
+
+### Collections
+
+`scripts/compare.sh -c 4 -s regrid,valkey,sharded -w hash-hot,hash-spread,window-hot,window-spread` runs [these workloads](../docs/testing.md) in a closed loop. Each figure is the median of three runs of 3 s, with the worst in brackets.
+
+| Workload | A second | p99 | Durable Valkey | p99 |
+|---|--:|--:|--:|--:|
+| `HINCRBY` on one hash | 476,000 (393,000) | 3.4 | 161,000 (112,000) | 10 |
+| On 500,000 hashes | 1,234,000 (927,000) | 111 | 1,055,000 (696,000) in 15 shards | 138 |
+| A script on one sliding window | 83,000 (62,000) | 19 | 39,000 (34,000) | 36 |
+| On 100,000 windows | 550,000 (482,000) | 61 | 302,000 (280,000) in 15 shards | 557 |
+
+In `scripts/figures.sh -d 9 promo`, a script admits a million riders into one set. One run at 70,000 a second had a p99 of 6.7. With a node killed at 900,000 riders, the longest wait was 332.
+Of 100,000 a second, four runs answered 76,000 to 99,600, with a p99 of 57 to 3,080.
+
+### Many keys
+
+`zones` reads 5,000 keys in one `MGET`, 50 times a second, on five nodes of four cores. In one run of 3 s on this release the median was 9.1.
+
+### Overload
+
+Five nodes of one core are offered four times what they can carry, for 10 s, beside 200 light clients. Each row is one run of this release. All was normal a second later.
+
+| Row | Connections | Answered within 100 ms, a second | Refusals' p99 | Light clients' p99 |
+|---|--:|--:|--:|--:|
+| `flood-deep` | 120 | 358,000 | 99 | 96 |
+| `flood-many` | 10,000 | 183,000 | 256 | 111 |
+
+In `crowd`, 18,000 clients connect at once to a node of one core, and each allows a second for its greeting. All were in after 3.2 to 3.4 s. With TLS that took 7.2 s on four cores and 14.8 on two. On one, 98% were in after 20 s.
+
+### Many nodes
+
+These are single runs of this release, with up to 5% stolen unless stated. No operation failed. `scripts/fleet.sh ROW` runs the first four, whose nodes are in three zones.
+
+| Row | Load | Result |
+|---|---|---|
+| `grow`: five nodes of three cores become seven | The rush at 330,000 a second | Healthy after 33 s. The worst second had a p99 of 37. |
+| `double`: 150 nodes become 300, all sharing the cores | 2,000 writes a second | Healthy after 11 s. The longest wait was 385. |
+| `zone`: 100 of those 300 freeze | The same | The longest wait was 274. |
+| `reboot`: all 300 are killed, and lose their markers | The same | All slots served 3.9 s after the last node listened. |
+| `cores-6`, `cores-24`: one node on each core | Spread writes | 428,000 and 1.64 million a second, the latter with 10% stolen |
+| `many`, `many-fixed`: 80 nodes share the cores | Spread writes | 255,000 a second, or 115,000 if each client keeps to one node, with 20% stolen |
+
+Run one node on each machine. Nodes that share cores get smaller batches, and so do less in all. If they must share, give each only its part with `GOMAXPROCS` or a CPU quota:
+15 nodes on six cores did 180,000 writes a second with one worker each, and 83,000 with six.
+
+## Build a2f9a76
 
 It and release 8df9e75 served in turn, under the newer generator, three runs of 10 s each, on a machine that ran nothing else. No operation failed and no answer was wrong.
 Steal was 0.3% or less, but for the first three rows of 8df9e75's first round (1.3, 5.1 and 3.6%), which are marked *. Waits are in ms, in the order of the runs.
