@@ -230,7 +230,7 @@ After e8bbf3b, 58,000 more seeds from 118,000,000 on passed too.
 **41001352 (at 54e25663): a healed cluster gave `UNKNOWN` twice.** The second came from a link to a node that had restarted, which the check allows for once. The first was the simulator's own doing.
 A scene's last leap of 2 s came 20 ms after the healing, and ended the request that it met. The check now begins when no leap is due. The seed passes with that change alone.
 
-## Two seeds of the release's check
+## Seeds of the release's check
 
 **42036291 (at 9701a92e): a connection's second write ran before its first.** The simulator held the first's frame back, on a channel of release 5. The upgrade was finished just then, and the second went on channel 0.
 Each channel numbers its own frames, so the first did not look late when it came. The channels share one TCP connection, which cannot do that, but no answer may depend on a link's order.
@@ -239,3 +239,6 @@ A frame on an old channel now counts as late once its sender has said that it ha
 **42023357: a healed cluster kept refusing a large write.** It had to be put off, and was larger than the seed's whole queue of 1 KiB. An empty queue now takes one operation of any size.
 
 Each seed passes with its change alone.
+
+**42068390 (at 3531df7e) is not mended: a transaction got `TRYAGAIN` twice from a healed cluster.** The seed allows one costly operation in a round trip of 11 ms, and has two followers list 200 slots. The transaction timed out behind 167 of their reads, and then behind 53.
+So the cluster was still overloaded, and its refusals were true. The check does not wait for followers, and was left as it is.
