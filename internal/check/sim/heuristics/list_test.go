@@ -406,7 +406,7 @@ var ofRepair = []heuristic{
 	missed("few campaigns fetch at a time", sim, "TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds",
 		never("paxos/merge.go", "n.Fetchers()+n.OtherFetchers >= mostFetchers")),
 	missed("a successor prepares again for a weak quorum", sim, "TestManySlotsResumeBesideAMemberThatIsBehind",
-		instead("paxos/candidate.go", "c.prepareAgain(found)", "c.fail(NoQuorum)")),
+		then("paxos/candidate.go", "case found > afterGrace:", "c.fail(NoQuorum); return")),
 	missed("urgent pages have a window", sim, "TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds",
 		instead("engine/repair/pages.go", "limits.PageBytes + ps.widened", "1<<60")),
 	missed("shards share a window", sim, "TestShardsShareOneWindowForTheirCatchUps",
