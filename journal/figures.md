@@ -2,7 +2,14 @@
 
 ## Release 6
 
-[figures.txt](figures.txt) has every run.
+[figures.txt](figures.txt) has every run, in five series. None was repeated or left out. The first two series, on fce5761e and 2d16f65b, came before 985a036e, which ended garbage in runs of writes to one key and a stall of Go's timers, and before two fixes to recovery from a reboot.
+
+- **Worse than ed15fc2:** the rush's p99, by 0.2 to 2.2 ms on two cores and about 0.5 on four, in the two quiet pairs. So is the rush at 750,000, where the generator lagged by 126 and 250 ms, against 4 and 11. Both builds had the same generator, and the cause was not traced.
+- **`hot-2m`** has a median of 4 to 6 ms and a p99 of 78 to 204, with no steal. Not traced either.
+- **Steal decides a pair.** The held rate was 2.19, 1.74 and 1.25 times Valkey's, and only the middle pair had like steal. A first round of ed15fc2 met up to 47%.
+- **`zones` settled nothing.** Its line gave the median of all operations, of which the large reads are a twentieth. It now gives the slowest class's too.
+- The flood's share of capacity passes 100%, because the loop that finds the capacity itself had timeouts, and twice refusals.
+- Not measured on these builds: collections beside Valkey, TLS, the upgrade, start-up, the flood from many connections, and every row with more than five nodes.
 
 ## The page at 54e25663
 

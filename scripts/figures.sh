@@ -275,10 +275,12 @@ readonly line='
 	(.ready_ms // empty | "\($row) ready_ms=\(join(","))"),
 	(.restore // empty | "\($row) " + (to_entries | map("\(.key)=\(.value)") | join(" "))),
 	(select(.attempts) | "\($row) in=\(.in) seconds=\(.seconds) attempts=\(.attempts)"),
+	(select(.changes) | [$row, (.changes | field("p50"; .p50_ms), field("p99"; .p99_ms), field("max"; .max_ms)),
+		field("wrong"; .wrong), field("steal%"; .host.steal * 100)] | add),
 	(.wrong as $wrong | .steps[]? | [
 		$row, field("rate"; .rate),
 		(.all | field("p50"; .p50_ms), field("p99"; .p99_ms), field("p99.9"; .p999_ms), field("max"; .max_ms), field("failed"; .failed)),
-		field("worst_p99"; select(.events).worst.p99_ms),
+		field("worst_p99"; select(.events).worst.p99_ms), field("slowest_p50"; select($row == "zones") | [.classes[].p50_ms] | max),
 		field("wrong"; $wrong), field("cpu_us"; .server_cpu_us_per_op), field("rss_mb"; .peak_rss_mb), field("disk_b"; .disk_bytes_per_write),
 		field("steal%"; .host // empty | .steal * 100), field("lag"; .lag | select(.ops > 0).p99_ms), field("generator_us"; .generator_cpu_us_per_op),
 		field("idle_cores%"; select($row == "idle") | [.servers[].cores[]] | add / length * 100),
