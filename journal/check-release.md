@@ -70,3 +70,20 @@ Three alarms were the checker's own, and it was corrected. Two blamed a frozen n
 
 **Not checked:** upgrade steps 1, 2, 6 and 7; the packages; users' rights; waiting lines; prefixes' limits; the limits of sizes; the count of round trips; most clocks wrong, and overdue keys; outages that outlast the retry window;
 a real revert of a virtual machine; a deleted data file; changes of the replicas; more than 18 nodes. Full and failing disks, and twins, were left to the faults that `regrid chaos` draws.
+
+## The testers' scripts, and fresh seeds
+
+These were run by a model that wrote some of the code. Of the 186 scripts that have ever shown a bug, 179 passed on 9701a92e, once each, on a machine that was full. So did the Go tests among them. The other seven:
+
+| Script | Outcome |
+|---|---|
+| `balancing-looks-like-flapping` | The new alert on stopped backups fired on a cluster that never had a schedule. That is mended, and the script passes. |
+| `starved-node-keeps-its-slots` | It failed on the full machine, where the nodes were overloaded before the fault. It passed on a quiet one. |
+| `refill-slows-the-peak` | **It fails.** Here it was overloaded too. On a machine of its own, one second had a p99 of 34 ms, for 25. |
+| `lease-late-without-all-rebooting` | It fails, as [it must](bugs/lease-late-without-all-rebooting.md). |
+| `promo-recipe-oversells`, `rollout-takes-the-third-pod` | They read a recipe and a manifest that have been replaced. They pass with the old recipe, and with the chart's output. |
+| `failed-write-leaves-a-false-sign` | It cannot make the write fail, nor can it on ed15fc2. |
+
+The first 140,000 seeds from 42,000,000 had [five failures](simulator.md#seeds-of-the-releases-check). Two are mended, and three look like true refusals under overload.
+
+On 6bed15fa, an upgrade from ed15fc2 under the rush, back and finished, had no failure or wrong answer in 24 million. `regrid bench peak` in a fresh clone had no wrong answer either. Its p99 was 1,171 ms, with a generator that was short of CPU.

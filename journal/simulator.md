@@ -242,3 +242,4 @@ Each seed passes with its change alone.
 
 **42068390 (at 3531df7e) is not mended: a transaction got `TRYAGAIN` twice from a healed cluster.** The seed allows one costly operation in a round trip of 11 ms, and has two followers list 200 slots. The transaction timed out behind 167 of their reads, and then behind 53.
 So the cluster was still overloaded, and its refusals were true. The check does not wait for followers, and was left as it is.
+42094500 and 42124250 have the same window, slots and followers, and the same refusals after 0.4 s. They were not traced further.

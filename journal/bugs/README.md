@@ -28,6 +28,11 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Campaigns | Where thousands of slots keep failing, those late in the queue seldom get a turn unless a request asks for them. |
 | Scripts | Behind 600 pipelined endless scripts on shared cores, a light `INCR` got `UNKNOWN`, in one run of two. Under heavy scripts on starved cores, light clients waited up to 10 s. |
 | Reboots | Beside a narrow member and on shared cores, 659 slots had no owner at the end of one run in five. |
+| Reboots | After a power cut with two emptied disks, the last slots resumed after 123 s in one run of four, on shared cores. The others took 27 to 36. |
+| Stops | One clean stop on saturated cores gave other nodes' clients two `TRYAGAIN`s and an `UNKNOWN`. |
+| Refills | A node that was refilled beside saturated owners was taken for late, in two runs of three. |
+| Generator | In half the runs of `regrid bench zones`, one to three attempts counted as `broken`, with no fault. Their repeats succeeded. |
+| Backups | With three exports at once, under faults and on starved cores, three of nine gave up. `backup schedule --user` does not warn that it saves only that user's keys. |
 | Watches | Behind a balancer, and without `NoDiscovery`, a Go `Watch` took over 20 s to start. |
 | Python | Of 11,000 alarms, 0.6% [were lost](alarm-is-swallowed.md). All 27 that were traced were lost in redis-py's own code. |
 | Scripts | A user with `+evalsha` but not `+eval` may get `NOPERM` for a package's `ONCE id EVALSHA`. |
