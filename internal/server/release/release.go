@@ -19,6 +19,7 @@ const (
 	V4 Version = 4
 	V5 Version = 5
 	V6 Version = 6
+	V7 Version = 7
 
 	// FirstMap is the version of the first cluster map and identity file, which formats 1 and 2 had too.
 	FirstMap = V3
