@@ -32,6 +32,8 @@ type driver struct {
 	// complete takes clients' finished requests.
 	complete func([]*engine.Request)
 	started  time.Time
+	// age turns a time into one since then, for the waits of requests.
+	age func(time.Time) time.Duration
 
 	committer *committer
 
@@ -74,6 +76,7 @@ func newDriver(core *shard.Set, disk disk, workers int, log *slog.Logger, observ
 		return nil, err
 	}
 	d := &driver{core: core, poller: poller, workers: workers, started: time.Now(), stopped: make(chan struct{}), chores: make(chan func())}
+	d.age, d.links.clock = func(t time.Time) time.Duration { return t.Sub(d.started) }, kernelClock
 	d.inbox.layout, d.links.core, d.links.roomWanted = core.Layout(), core, make(chan struct{}, 1)
 	for i := range core.Len() {
 		d.runners = append(d.runners, &runner{driver: d, shard: i})
@@ -260,7 +263,7 @@ func (d *driver) runCalls(out *results) {
 		return
 	}
 	out.calls = d.inbox.takeCalls()
-	d.core.Look(kernelClock(), time.Now())
+	d.core.Look(d.links.clock(), time.Now())
 	for _, c := range out.calls {
 		c.f(d.core)
 	}
@@ -312,7 +315,7 @@ func (d *driver) Finish(w *poll.Worker) {
 
 // Submit leaves clients' requests for the next step.
 func (d *driver) Submit(requests []*engine.Request) {
-	if !d.inbox.add(requests, time.Since(d.started)) {
+	if !d.inbox.add(requests, d.age(time.Now())) {
 		d.refuse(requests)
 	}
 }

@@ -48,6 +48,12 @@ type solo struct {
 	*driver
 	disk      scriptedDisk
 	diskError chan error
+	// Once timeStopsAt is set, no request meets its deadline, however slow the machine is.
+	timeStopsAt atomic.Int64
+}
+
+func (s *solo) clock() time.Duration {
+	return cmp.Or(time.Duration(s.timeStopsAt.Load()), kernelClock())
 }
 
 func startSolo(t *testing.T) *solo { return startSoloOn(t, nil) }
@@ -75,6 +81,7 @@ func startSoloWith(t *testing.T, core *shard.Set, id engine.NodeID, other disk) 
 	}
 	ctx := t.Context()
 	s.driver = l
+	s.links.clock, s.age = s.clock, func(time.Time) time.Duration { return s.clock() }
 	s.connect(transport.New(transport.Config{Poller: l.poller}, listener), func(done []*engine.Request) {
 		for _, r := range done {
 			r.Context.(chan engine.Status) <- r.Status
@@ -122,6 +129,7 @@ func (s *solo) awaitWrite(t *testing.T) {
 // Under the race detector this shows that only one goroutine steps a shard at a time, whether the driver is wide or not.
 func TestEveryWayInReachesTheCoreOnce(t *testing.T) {
 	s := startSolo(t)
+	s.Do(func(*shard.Set) { s.timeStopsAt.Store(int64(kernelClock())) })
 	s.width.until.Store(int64(time.Hour))
 	const callers, rounds = 8, 300
 	calls := 0

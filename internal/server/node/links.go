@@ -16,6 +16,8 @@ const speakEvery = 300 * time.Microsecond
 // links passes frames between the transport and the core's hub. One worker at a time does that, for all shards.
 type links struct {
 	core *shard.Set
+	// clock is the core's monotonic one.
+	clock func() time.Duration
 	// distance is that of the last hub.Ready.
 	distance atomic.Int64
 	// roomWanted is signalled while a hub.Ready says so.
@@ -36,7 +38,7 @@ type links struct {
 // nothing seems to have arrived earlier than it did. A lease counts on that.
 func (l *links) listen() (now time.Time) {
 	l.more = l.port.Take()
-	l.now, l.mono = time.Now(), kernelClock()
+	l.now, l.mono = time.Now(), l.clock()
 	hub := l.core.Links
 	l.core.Listen(l.mono, l.now)
 	hub.SetJams(l.port.Jams())

@@ -65,7 +65,7 @@ func (r *runner) tryStep(now time.Time, out *results) (due time.Time, stepped bo
 	if stepped = !r.halted && r.needsStep(now); stepped {
 		r.take()
 		now = time.Now()
-		r.step(kernelClock(), now, out)
+		r.step(r.links.clock(), now, out)
 		took = time.Since(now)
 		if p := r.report.Load(); p != nil {
 			r.reportSome(p)
@@ -92,7 +92,7 @@ func (r *runner) take() {
 // step takes one at the given time. Work that is under way comes before new work.
 func (r *runner) step(mono time.Duration, now time.Time, out *results) {
 	r.core.Advance(r.shard, mono, now)
-	r.submit(now.Sub(r.started))
+	r.submit(r.age(now))
 	ready := r.core.Flush(r.shard)
 	out.done, r.due = append(out.done, ready.Done...), now.Add(ready.Wake)
 	if r.taken.Len() > 0 || ready.Wake <= 0 {
