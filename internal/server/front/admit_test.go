@@ -42,7 +42,7 @@ func TestFloodFillsOnlyTheWindow(t *testing.T) {
 		c.sendRaw(strings.Repeat("GET a\r\n", maxPipeline))
 	}
 	light.sendRaw("GET b\r\n")
-	r.await("all input", func(s stats.Stats) bool { return s.BytesRead == before+7*(floods*maxPipeline+1) })
+	r.awaitInput(before + 7*(floods*maxPipeline+1))
 	if n := r.heldCount(); n > calmWindow*5/4+floods*16+maxBatch {
 		t.Errorf("%d requests are in flight", n)
 	}

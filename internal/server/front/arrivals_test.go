@@ -270,7 +270,7 @@ func TestWritesWithShortRepliesNeedNoRoomForValues(t *testing.T) {
 	c := r.dial()
 	pipeline := strings.Repeat("ONCE x:1 SET a 1\r\nONCE x:2 DEL b\r\n", each) + strings.Repeat("ONCE x:3 GETSET c 1\r\n", each)
 	c.sendRaw(pipeline)
-	r.await("the input", func(s stats.Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+	r.awaitInput(uint64(len(pipeline)))
 	if n := r.heldCount(); n != 2*each+16 {
 		t.Errorf("%d requests are in flight", n)
 	}
@@ -283,7 +283,7 @@ func TestABulkLoadWithoutIDsStartsSlowly(t *testing.T) {
 	c := r.dial()
 	pipeline := strings.Repeat("SET a 1\r\n", 100)
 	c.sendRaw(pipeline)
-	r.await("the input", func(s stats.Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+	r.awaitInput(uint64(len(pipeline)))
 	r.awaitHeld(16)
 }
 

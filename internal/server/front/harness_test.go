@@ -216,6 +216,14 @@ func (r *rig) await(what string, ok func(stats.Stats) bool) {
 	}
 }
 
+// awaitInput returns once so many bytes have been read, and the requests that they started have been submitted.
+// A worker counts the bytes before that, but holds the session until after it.
+func (r *rig) awaitInput(bytes uint64) {
+	r.t.Helper()
+	r.await("the input", func(s stats.Stats) bool { return s.BytesRead == bytes })
+	r.server.eachSession(func(*session) {})
+}
+
 func (r *rig) awaitHeld(n int) {
 	r.t.Helper()
 	r.await(fmt.Sprint(n, " held requests"), func(stats.Stats) bool { return r.heldCount() == n })
