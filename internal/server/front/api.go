@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/keyspace"
 	"github.com/regrid/regrid/internal/server/front/topology"
@@ -55,8 +56,9 @@ type Config struct {
 	// Log may be nil.
 	Log *slog.Logger
 
-	// subscriberPatience is for tests.
+	// These are for tests.
 	subscriberPatience time.Duration
+	write              func(*poll.Socket, []byte) (n int, full bool, err error)
 }
 
 // DefaultMaxClients lets one node hold all of a large fleet's connections.

@@ -45,7 +45,7 @@ func (s *Server) LimitRequests(bytes int64) {
 	s.admission.SetLimit(min(bytes, s.bufferLimit.Load()/requestsPart))
 }
 
-// hold sets the session's part of the server's held bytes, or closes the session.
+// hold sets the session's part of the server's held bytes, or abandons the session.
 func (s *session) hold(bytes int) {
 	before, now := s.held.Load(), int64(bytes)
 	if before == now {
@@ -100,16 +100,17 @@ func (s *Server) evictLargest() bool {
 	largest.socket.Do(func() {
 		if s.heldQuota().spent() { // A larger one may have gone during the search.
 			largest.evict()
+			largest.close()
 		}
 	})
 	return true
 }
 
 func (s *session) evict() {
-	if !s.closed {
+	if !s.abandoned {
 		s.server.config.Log.Warn("closing a client that holds much memory, in half-sent commands or unread replies",
 			"client", s.addr, "bytes", s.weight())
 		s.server.evicted.Add(1)
-		s.close()
+		s.abandon()
 	}
 }

@@ -146,15 +146,15 @@ func (s *session) countErrors(line []byte, n int) {
 	}
 }
 
-// send writes p, and adds to the backlog whatever the socket does not take.
+// send writes p, and adds to the backlog whatever the socket does not take. It never closes the session.
 func (s *session) send(p []byte, shared bool) {
 	whole := p
 	if len(p) > 0 && !s.full {
 		p = p[s.write(p):]
 	}
 	switch last := len(s.backlog) - 1; {
-	case len(p) == 0 || s.closed:
-	case shared:
+	case len(p) == 0 || s.abandoned:
+	case shared && s.sharing.Load() == nil:
 		s.backlog = append(s.backlog, chunk{data: p})
 		s.share(whole)
 	case last >= 0 && s.backlog[last].cost > 0 && s.backlog[last].cost+len(p) <= writeSize:
@@ -167,14 +167,14 @@ func (s *session) send(p []byte, shared bool) {
 }
 
 func (s *session) write(p []byte) int {
-	if s.closed {
+	if s.abandoned {
 		return 0
 	}
-	n, full, err := s.socket.Write(p)
+	n, full, err := s.server.config.write(s.socket, p)
 	s.worker.counters.BytesSent += uint64(n)
 	s.full = full
 	if err != nil {
-		s.close()
+		s.abandon()
 	}
 	return n
 }
@@ -185,7 +185,7 @@ func (s *session) Writable() {
 	for len(s.backlog) > 0 && !s.full {
 		first := &s.backlog[0]
 		first.data = first.data[s.write(first.data):]
-		if len(first.data) == 0 && !s.closed {
+		if len(first.data) == 0 {
 			s.unsent -= first.cost
 			if first.cost == 0 {
 				s.stopSharing()

@@ -109,6 +109,9 @@ func (c Config) withDefaults() Config {
 	if c.subscriberPatience == 0 {
 		c.subscriberPatience = subscriberPatience
 	}
+	if c.write == nil {
+		c.write = (*poll.Socket).Write
+	}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}

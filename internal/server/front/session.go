@@ -72,6 +72,7 @@ type session struct {
 	leaving    bool // no more commands are run
 	inputEnded bool // the client sends no more
 	lingering  bool // all replies are out, and the client has been told so
+	abandoned  bool // nothing more is written
 	closed     bool
 
 	// While any of these is set, later commands wait.
@@ -140,30 +141,31 @@ func (s *session) advance() {
 		}
 		s.sendMessages()
 	}
-	if s.job != nil {
+	if s.job != nil && !s.abandoned {
 		s.startJob()
 	}
 	s.drain()
 	if s.calls.length == 0 && !s.full && !s.waits && !s.opens() && s.expectsNothing() {
 		s.finish()
 	}
-	if s.server.phase() == stopped {
-		s.close()
-	}
-	if !s.closed {
+	if !s.abandoned {
 		s.account()
 	}
-	if !s.closed {
+	if s.abandoned || s.server.phase() == stopped {
+		s.close()
+	} else {
 		s.updateWatch()
 	}
 }
 
 // runMore runs what has had to wait, and reports whether anything could.
 func (s *session) runMore() bool {
-	if s.many != nil {
+	switch {
+	case s.abandoned:
+		return false
+	case s.many != nil:
 		return s.continueManyKeys()
-	}
-	if !s.hasCommand() || s.stalled() {
+	case !s.hasCommand() || s.stalled():
 		return false
 	}
 	s.run(s.input)
@@ -202,7 +204,7 @@ func (s *session) Ended(err error) {
 
 // leave drops all further input, and closes once the replies so far are out.
 func (s *session) leave() {
-	s.leaving, s.input, s.transaction = true, nil, nil
+	s.leaving, s.input, s.deferred, s.transaction = true, nil, nil, nil
 	s.endSubscriptions()
 }
 
@@ -234,18 +236,23 @@ func (s *session) stopTimer() {
 	}
 }
 
-// close may be called again, and needs no worker. Requests in flight still take effect,
-// and their calls are left to the garbage collector.
+// abandon has the session closed at the end of advance. Until then it is like one whose socket
+// stays full, so whatever was writing to it finds all as it was, and may go on.
+func (s *session) abandon() { s.abandoned, s.full = true, true }
+
+// close may be called again, and needs no worker. It is not for the middle of a command or a reply: see abandon.
+// Requests in flight still take effect, and their calls are left to the garbage collector.
 func (s *session) close() {
 	if s.closed {
 		return
 	}
 	s.closed = true
+	s.abandon()
 	s.leave()
 	s.stopTimer()
 	s.cancelJob()
 	s.endWait()
-	s.deferred, s.many = nil, nil
+	s.many = nil
 	for s.calls.length > 0 {
 		s.calls.pop().next = nil // or one call in flight would keep all later ones
 	}

@@ -19,7 +19,7 @@ type sharedValues struct {
 	byStart map[*byte]*sharedValue
 }
 
-// share counts a value that has entered the backlog. That has one at most, since none is sent while the socket is full.
+// share counts a value that has entered the backlog. That has one at most: send copies any other.
 func (s *session) share(value []byte) {
 	all := &s.server.shared
 	all.mu.Lock()
