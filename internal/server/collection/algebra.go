@@ -2,7 +2,6 @@ package collection
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 	"unsafe"
@@ -130,7 +129,7 @@ func sum(soFar, next float64) float64      { return zeroIfNaN(soFar + next) }
 func least(soFar, next float64) float64    { return unlessNaN(min(soFar, next), soFar) }
 func greatest(soFar, next float64) float64 { return unlessNaN(max(soFar, next), soFar) }
 
-var errWeight = errors.New("ERR weight value is not a float")
+var errWeight = op.NewFailure("ERR weight value is not a float")
 
 // parseCombination also gives the inputs their weights.
 func parseCombination(how Combination, inputs []Input, args [][]byte) (aggregate, error) {

@@ -1,7 +1,6 @@
 package collection
 
 import (
-	"errors"
 	"math/big"
 	"strconv"
 
@@ -9,9 +8,9 @@ import (
 )
 
 var (
-	errFieldNotInteger = errors.New("ERR hash value is not an integer")
-	errFieldNotFloat   = errors.New("ERR hash value is not a float")
-	errInfiniteStep    = errors.New("ERR value is NaN or Infinity")
+	errFieldNotInteger = op.NewFailure("ERR hash value is not an integer")
+	errFieldNotFloat   = op.NewFailure("ERR hash value is not a float")
+	errInfiniteStep    = op.NewFailure("ERR value is NaN or Infinity")
 )
 
 func pairsFor(name string) func(*request) error {

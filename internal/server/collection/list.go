@@ -12,11 +12,11 @@ import (
 const firstPosition = 1 << 63
 
 var (
-	errNoKey      = errors.New("ERR no such key")
-	errIndex      = errors.New("ERR index out of range")
-	errZeroRank   = errors.New("ERR RANK can't be zero: use 1 to start from the first match, 2 from the second ... or use negative to start from the end of the list")
-	errCountSign  = errors.New("ERR COUNT can't be negative")
-	errMaxLenSign = errors.New("ERR MAXLEN can't be negative")
+	errNoKey      = op.NewFailure("ERR no such key")
+	errIndex      = op.NewFailure("ERR index out of range")
+	errZeroRank   = op.NewFailure("ERR RANK can't be zero: use 1 to start from the first match, 2 from the second ... or use negative to start from the end of the list")
+	errCountSign  = op.NewFailure("ERR COUNT can't be negative")
+	errMaxLenSign = op.NewFailure("ERR MAXLEN can't be negative")
 )
 
 func (c *Collection) positionKey(position uint64) []byte {

@@ -1,7 +1,6 @@
 package collection
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -17,7 +16,7 @@ const (
 )
 
 var (
-	errDrawRange  = errors.New("ERR value is out of range")
+	errDrawRange  = op.NewFailure("ERR value is out of range")
 	errManyRepeat = fmt.Errorf("ERR a negative count may draw at most %d members", maxRepeats)
 	errManyDraws  = fmt.Errorf("ERR at most %d members can be drawn at once from over %d", maxDraws, mostGathered)
 )

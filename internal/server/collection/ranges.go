@@ -2,7 +2,6 @@ package collection
 
 import (
 	"encoding/binary"
-	"errors"
 
 	"github.com/regrid/regrid/internal/op"
 )
@@ -10,10 +9,10 @@ import (
 // This file turns a range by rank, by score or by member into ranks.
 
 var (
-	errScoreBound  = errors.New("ERR min or max is not a float")
-	errMemberBound = errors.New("ERR min or max not valid string range item")
-	errLimit       = errors.New("ERR syntax error, LIMIT is only supported in combination with either BYSCORE or BYLEX")
-	errScoresByLex = errors.New("ERR syntax error, WITHSCORES not supported in combination with BYLEX")
+	errScoreBound  = op.NewFailure("ERR min or max is not a float")
+	errMemberBound = op.NewFailure("ERR min or max not valid string range item")
+	errLimit       = op.NewFailure("ERR syntax error, LIMIT is only supported in combination with either BYSCORE or BYLEX")
+	errScoresByLex = op.NewFailure("ERR syntax error, WITHSCORES not supported in combination with BYLEX")
 )
 
 // bound is one end of a range.

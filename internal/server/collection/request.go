@@ -1,7 +1,6 @@
 package collection
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"math/big"
@@ -64,9 +63,9 @@ func (r *request) spend(times int, work time.Duration) { r.work += time.Duration
 
 // Clients match on Valkey's texts, so the errors of this package keep them to the letter.
 var (
-	errSyntax    = errors.New("ERR syntax error")
-	errNegative  = errors.New("ERR value is out of range, must be positive")
-	errMagnitude = fmt.Errorf("ERR value is out of range, value must between %d and %d", int64(-math.MaxInt64), int64(math.MaxInt64))
+	errSyntax    = op.NewFailure("ERR syntax error")
+	errNegative  = op.NewFailure("ERR value is out of range, must be positive")
+	errMagnitude = op.NewFailure(fmt.Sprintf("ERR value is out of range, value must between %d and %d", int64(-math.MaxInt64), int64(math.MaxInt64)))
 )
 
 // parseSigned reads a number that can be negated.

@@ -1,7 +1,6 @@
 package collection
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -23,9 +22,9 @@ const (
 )
 
 var (
-	errCursor      = errors.New("ERR invalid cursor")
-	errNoValues    = errors.New("ERR NOVALUES option can only be used in HSCAN")
-	errNoScores    = errors.New("ERR NOSCORES option can only be used in ZSCAN")
+	errCursor      = op.NewFailure("ERR invalid cursor")
+	errNoValues    = op.NewFailure("ERR NOVALUES option can only be used in HSCAN")
+	errNoScores    = op.NewFailure("ERR NOSCORES option can only be used in ZSCAN")
 	errLongPattern = fmt.Errorf("ERR the pattern is longer than %d bytes", op.MaxKey)
 	errPattern     = fmt.Errorf("ERR the length of the pattern times that of a member is over %d; scan without MATCH", matchSteps)
 )

@@ -1,7 +1,6 @@
 package collection
 
 import (
-	"errors"
 	"math"
 	"math/bits"
 	"slices"
@@ -10,10 +9,10 @@ import (
 )
 
 var (
-	errXXAndNX    = errors.New("ERR XX and NX options at the same time are not compatible")
-	errConditions = errors.New("ERR GT, LT, and/or NX options at the same time are not compatible")
-	errIncrPairs  = errors.New("ERR INCR option supports a single increment-element pair")
-	errNaNScore   = errors.New("ERR resulting score is not a number (NaN)")
+	errXXAndNX    = op.NewFailure("ERR XX and NX options at the same time are not compatible")
+	errConditions = op.NewFailure("ERR GT, LT, and/or NX options at the same time are not compatible")
+	errIncrPairs  = op.NewFailure("ERR INCR option supports a single increment-element pair")
+	errNaNScore   = op.NewFailure("ERR resulting score is not a number (NaN)")
 )
 
 type scoreWord struct {

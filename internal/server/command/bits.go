@@ -1,16 +1,15 @@
 package command
 
 import (
-	"errors"
 	"math"
 
 	"github.com/regrid/regrid/internal/op"
 )
 
 var (
-	errBitOffset = errors.New("ERR bit offset is not an integer or out of range")
-	errBitValue  = errors.New("ERR bit is not an integer or out of range")
-	errBitSought = errors.New("ERR The bit argument must be 1 or 0.") //nolint:staticcheck,revive // Redis's text
+	errBitOffset = op.NewFailure("ERR bit offset is not an integer or out of range")
+	errBitValue  = op.NewFailure("ERR bit is not an integer or out of range")
+	errBitSought = op.NewFailure("ERR The bit argument must be 1 or 0.")
 )
 
 func parseBitOffset(o op.Op, args [][]byte) (op.Op, error) {

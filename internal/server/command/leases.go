@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	errTicket = errors.New("ERR a ticket is empty, or one that LEASE.ACQUIRE gave")
+	errTicket = op.NewFailure("ERR a ticket is empty, or one that LEASE.ACQUIRE gave")
 	errNoLine = errors.New("ERR this lease can have no line, since its key is empty, over 1,010 bytes long, or has braces but no hash tag")
 )
 

@@ -183,14 +183,10 @@ func scriptKeys(args [][]byte) ([][]byte, error) {
 	}
 }
 
-// Unsupported is a refusal of a script's command that Redis might have run. It ends the
-// script, which could otherwise catch it and go on to another result than in Redis.
-type Unsupported struct{ error }
-
 // CallSelect checks a script's SELECT, with which some begin.
 func CallSelect(args [][]byte) error {
 	if len(args) != 2 || string(args[1]) != "0" {
-		return Unsupported{ErrDatabase}
+		return ErrDatabase
 	}
 	return nil
 }
@@ -201,23 +197,18 @@ func ParseCall(args [][]byte, buf []byte) (Parsed, error) {
 	s := Lookup(args[0])
 	switch {
 	case s == nil:
-		return Parsed{}, Unsupported{fmt.Errorf("ERR Unknown command called from script: '%s'", printable(args[0]))}
+		return Parsed{}, fmt.Errorf("ERR Unknown command called from script: '%s'", printable(args[0]))
 	case !s.takes(len(args)):
 		return Parsed{}, errCallArity
 	case !s.right.IsCallable():
 		return Parsed{}, errCallNotAllowed
 	}
-	p, err := s.Parse(args, buf, nil)
-	if err == nil && !p.NeedsAdmin {
-		return p, nil
-	}
-	switch _, inValkeyToo := errors.AsType[BadArgument](err); {
+	switch p, err := s.Parse(args, buf, nil); {
 	case p.NeedsAdmin:
-		return Parsed{}, errCallNotAllowed
-	case inValkeyToo:
-		return Parsed{}, err
+		return Parsed{}, errCallNeedsAdmin
 	case errors.Is(err, ErrCrossSlot):
 		return Parsed{}, ErrOtherKey
+	default:
+		return p, err
 	}
-	return Parsed{}, Unsupported{err}
 }

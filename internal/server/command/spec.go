@@ -176,8 +176,10 @@ func (s *Spec) parsePlain(p *Parsed, id op.ID, args [][]byte, buf []byte) error 
 	o.ID = id
 	if s.parse != nil {
 		var err error
-		if o, err = s.parse(o, args[2:]); err != nil {
+		if o, err = s.parse(o, args[2:]); err != nil && op.IsFailure(err) {
 			return BadArgument{s.named(err)}
+		} else if err != nil {
+			return err
 		}
 	}
 	if len(o.Value) > op.MaxValue {

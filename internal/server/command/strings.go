@@ -114,7 +114,7 @@ func parseExpireFlags(args [][]byte) (flags op.Flags, _ error) {
 		case Is(arg, "lt"):
 			flags |= op.IfSooner
 		default:
-			return 0, fmt.Errorf("ERR Unsupported option %s", printable(arg))
+			return 0, BadArgument{fmt.Errorf("ERR Unsupported option %s", printable(arg))}
 		}
 	}
 	switch {

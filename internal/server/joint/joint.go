@@ -3,7 +3,6 @@
 package joint
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -84,7 +83,7 @@ var commands = [commandEnd]struct {
 	ZDiffStore:  {2, 1, storing(op.SortedSet, collection.Difference)},
 }
 
-var errSyntax = errors.New("ERR syntax error")
+var errSyntax = op.NewFailure("ERR syntax error")
 
 // Runner runs one command at a time. The zero value is ready.
 type Runner struct {

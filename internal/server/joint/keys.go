@@ -9,8 +9,8 @@ import (
 // This file has the commands on strings, and those on keys of any type.
 
 var (
-	errNoSuchKey = errors.New("ERR no such key")
-	errSameKey   = errors.New("ERR source and destination objects are the same")
+	errNoSuchKey = op.NewFailure("ERR no such key")
+	errSameKey   = op.NewFailure("ERR source and destination objects are the same")
 	errDatabase  = errors.New("ERR DB index is out of range")
 )
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
-	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/joint"
 	"github.com/regrid/regrid/internal/server/script"
@@ -16,7 +15,7 @@ import (
 )
 
 // runMulti runs a transaction. As in Redis, a step that fails does not undo the
-// others.
+// others. One that is refused does, and its error is then the whole reply.
 func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
 	if !r.guardsHold(o) {
 		return op.AppendNilArray(reply)
@@ -33,22 +32,36 @@ func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
 		}
 	}
 	r.borrowHost()
-	start, before, fits, inBudget := len(reply), r.checkpoint(), true, true
+	start, before := len(reply), r.checkpoint()
 	reply = op.AppendArray(reply, steps)
-	for items := wire.NewReader(o.Items); items.Len() > 0 && fits && inBudget; {
+	var refusal []byte
+	for items := wire.NewReader(o.Items); items.Len() > 0 && refusal == nil; {
 		step.Decode(items.Bytes())
-		var work time.Duration
-		reply, work = r.runCounted(&step, reply)
-		fits, inBudget = len(reply)-start <= op.MaxReply, r.host.engine.Spend(commandWork+work)
+		from, work := len(reply), time.Duration(0)
+		switch reply, work = r.runCounted(&step, reply); {
+		case !r.host.engine.Spend(commandWork + work):
+			refusal = op.AppendText(nil, op.Error, longTransaction)
+		case r.host.refused(&step, reply[from:]):
+			refusal = reply[from:]
+		case len(reply)-start > op.MaxReply:
+			refusal = op.AppendFault(nil, op.ReplyTooLong)
+		}
 	}
-	r.finish(&before, fits && inBudget)
-	switch {
-	case !fits:
-		return op.AppendFault(reply[:start], op.ReplyTooLong)
-	case !inBudget:
-		return op.AppendText(reply[:start], op.Error, longTransaction)
+	if r.finish(&before, refusal == nil); refusal != nil {
+		return append(reply[:start], refusal...)
 	}
 	return reply
+}
+
+// refused judges a step that has just run. Where others choose the words of a reply, those tell nothing.
+func (h *host) refused(step *op.Op, reply []byte) bool {
+	switch {
+	case step.Code == op.Eval:
+		return h.engine.Refused() || op.IsFault(reply, op.Malformed, op.OneKeyYet)
+	case step.Code == op.Joint && joint.Command(step.Number) == joint.Say:
+		return false
+	}
+	return op.IsRefusal(reply)
 }
 
 var longTransaction = fmt.Sprintf("ERR the transaction exceeded its time limit of %d steps, so nothing was changed", script.MaxSteps)
@@ -90,7 +103,7 @@ func (r *Register) returnHost() {
 
 var errConfined = errors.New("NOPERM a script can use collections, RENAME and COPY only if its user has +@hash +@set +@sortedset +@list +rename +renamenx +copy")
 
-var errReadOnly = errors.New("ERR Write commands are not allowed from read-only scripts.") //nolint:staticcheck,revive // Redis's text
+var errReadOnly = op.NewFailure("ERR Write commands are not allowed from read-only scripts.")
 
 // runScript undoes a script whose reply is an error, so that an error always
 // means that nothing changed.
@@ -127,17 +140,14 @@ func (h *host) Call(args [][]byte) (reply []byte, work time.Duration, err error)
 	var o op.Op
 	parsing := digitWork(command.ParsedDigits(args))
 	if err := h.parse(args, &o); err != nil {
-		if _, fatal := errors.AsType[command.Unsupported](err); fatal {
+		if !command.FailsAlone(err) {
 			return nil, 0, err
 		}
 		h.reply = op.AppendText(h.reply[:0], op.Error, err.Error())
 		return h.reply, parsing, nil
 	}
-	if r.refusesType(&o) {
-		return nil, 0, collection.ErrNotYet
-	}
 	h.reply, work = r.runCounted(&o, h.reply[:0])
-	if op.IsFault(h.reply, op.TooLong, op.CollectionFull, op.RewritesTooMuch, op.ReplyTooLong, op.CombinesTooMuch, op.OneKeyYet) { // Redis's limits are higher
+	if op.IsRefusal(h.reply) {
 		refusal, _ := op.ParseReply(h.reply)
 		r.work += work
 		return nil, 0, refusal.Err()

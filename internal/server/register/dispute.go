@@ -59,15 +59,26 @@ func Overdue(s Stored, env Env) bool {
 
 func (r *Register) overdue() bool { return r.expiry.disputed && r.expiry.soonest <= 0 }
 
+func (r *Register) needPresence() {
+	if r.overdue() {
+		r.undated = overdueRefusal
+	}
+}
+
 // rightEitherWay reports whether an operation may run on a key of which nobody knows if it has expired.
 func rightEitherWay(o *op.Op) bool {
 	switch o.Code {
 	case op.Resolve:
 		return true
+	case op.Joint, op.Multi: // Each of their steps is judged in its turn.
+		return o.If == op.Always
+	case op.Delete: // as FLUSHALL sends it
+		return o.If == op.Always && o.Shape == op.TypeName
 	case op.Get: // A dump has the deadline, by which an import goes.
 		return o.Shape == op.Floor || o.Shape == op.FloorAndIDs || o.Shape == op.Dump
 	case op.Set:
-		return o.If == op.Always && o.Expiry != op.KeepExpiry && o.Flags == 0 && (o.Shape == op.OKOrNil || o.Shape == op.Verdict)
+		return o.If == op.Always && o.Expiry != op.KeepExpiry && o.Flags == 0 && o.Tie == op.Untied &&
+			(o.Shape == op.OKOrNil || o.Shape == op.Verdict || o.Shape == op.Applied)
 	}
 	return false
 }

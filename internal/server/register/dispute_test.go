@@ -83,3 +83,26 @@ func TestAnExpiryIsComparedWithADisputedOneOnlyIfBothEndsAgree(t *testing.T) {
 			`EXPIRE k 10 GT -> 0`, `EXPIRE k 70 LT -> 0`, `PTTL k -> 20000`, `EXPIRE k 70 GT -> 1`)
 	})
 }
+
+func TestAnOverdueKeyCanBeReplacedAmongOthers(t *testing.T) {
+	for _, line := range []string{"MSET #a 2 #b 2 -> OK", "MSET #b 2 #a 2 -> OK", "SET #a 1; INCR #a; SET #b 2 -> [OK 2 OK]", "SET #a 1; INCR #a -> [OK 2]"} {
+		g := onOneClock(t)
+		g.expect("SET #a 1 EX 60 -> OK")
+		g.cutPower()
+		g.pass(21 * time.Second)
+		for _, needsToKnow := range []string{"MGET #a #b", "MGET #b #a", "MSETNX #a 1 #b 1", "DEL #a #b", "RENAME #a #b", "SUNION #a #b", "SUNION #a",
+			"GET #a; SET #a 1", "SET #b 1; GET #a; SET #a 1", "REG.SET #a 1 IFLEASE #b 1"} {
+			g.expect(needsToKnow+" -> -TRYAGAIN", "GET #b -> nil")
+		}
+		g.expect(line, `GET #a -> "2"`)
+	}
+}
+
+func TestAFlushDeletesAnOverdueKey(t *testing.T) {
+	o, _ := afterOutage(newOwner(t))
+	o.pass(21 * time.Second)
+	o.open()
+	o.check("the delete", o.render(o.register.Apply((&op.Op{Code: op.Delete, Shape: op.TypeName}).Append(nil), nil)), "none")
+	o.seal()
+	o.expect("GET k -> nil")
+}

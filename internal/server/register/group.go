@@ -58,8 +58,17 @@ func (r *Register) keyAt(place op.Place) (key []byte, ok bool) {
 	return r.group.members[place].key, true
 }
 
-// at makes the register at a place ready for use. It returns nil if there is none, or it is damaged.
+// at is reach for a use that must know whether the key is present.
 func (r *Register) at(place op.Place) *Register {
+	found := r.reach(place)
+	if found != nil {
+		found.needPresence()
+	}
+	return found
+}
+
+// reach makes the register at a place ready for use. It returns nil if there is none, or it is damaged.
+func (r *Register) reach(place op.Place) *Register {
 	g := r.group
 	if _, ok := r.keyAt(place); !ok {
 		return nil
@@ -76,9 +85,7 @@ func (r *Register) at(place op.Place) *Register {
 			m.changed, m.undated = false, ""
 		}
 	}
-	if m.FollowLease(); m.overdue() {
-		m.undated = overdueRefusal
-	}
+	m.FollowLease()
 	return m.Register
 }
 
@@ -86,7 +93,11 @@ func (r *Register) at(place op.Place) *Register {
 // caller to take from the budget. What is made of other commands runs in the leader.
 func (r *Register) runCounted(o *op.Op, reply []byte) (_ []byte, work time.Duration) {
 	earlier, target := r.work, r
-	if o.Code != op.Eval && o.Code != op.Joint {
+	switch {
+	case o.Code == op.Eval || o.Code == op.Joint:
+	case rightEitherWay(o):
+		target = r.reach(o.At)
+	default:
 		target = r.at(o.At)
 	}
 	if target == nil {

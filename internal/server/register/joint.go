@@ -47,6 +47,9 @@ func (h *host) Copy(from, to op.Place) error {
 	if source.expiry.token|target.expiry.token != 0 {
 		return op.HeldLease
 	}
+	if source.partial() {
+		return op.BeingRestored
+	}
 	if source.size() > op.MaxChanged {
 		return op.ChangesTooMuch
 	}
@@ -57,10 +60,7 @@ func (h *host) Copy(from, to op.Place) error {
 		target.kind, target.collected = source.kind, source.collected
 		h.Spend(source.members.TakeWork() + target.members.TakeWork())
 	}
-	var expiring op.Op
-	expiring.Expiry, expiring.Millis = source.expiryToCopy()
-	target.binding = source.binding
-	target.setExpiry(&expiring)
+	target.expiry, target.binding = source.expiry.forAnotherKey(), source.binding
 	return nil
 }
 
@@ -80,17 +80,12 @@ func (h *host) Input(key op.Place, kind op.Type) (in collection.Input, _ error) 
 	}
 }
 
-// expiryToCopy returns one that ends when the register's does, on the clock that the client used.
-func (r *Register) expiryToCopy() (op.Expiry, int64) {
-	switch e := &r.expiry; {
-	case !e.set:
-		return op.NoExpiry, 0
-	case e.disputed:
-		r.undated = disputedRefusal
-	case e.absolute && r.deadline() > r.env.Wall/1000:
-		return op.ExpireAt, e.deadline
-	}
-	return op.ExpireIn, r.expiry.millisLeft()
+// forAnotherKey returns the same expiry. A term holds throughout its slot. Without one, a member would take
+// sameEnd to mean the end of the state that the other key had.
+func (e *expiry) forAnotherKey() expiry {
+	same := *e
+	same.sameEnd = e.sameEnd && e.term.isSet()
+	return same
 }
 
 // scriptKeys are a script's KEYS. It may use no other, even of its transaction, since its user's rights were checked for these alone.

@@ -74,8 +74,10 @@ type Engine struct {
 	// Of those, newSteps were for scripts that were new to the caller.
 	inOperation            Recent
 	compileSteps, newSteps int
+	refused                bool
 
 	host      Host
+	hostErr   error
 	reply     []byte
 	replyFrom int
 	args      [][]byte
@@ -96,7 +98,12 @@ func NewEngine() *Engine {
 func (e *Engine) Refuel() {
 	e.thread.Budget = lua.Budget{Steps: MaxSteps, Bytes: MaxMemory}
 	e.calls, e.inOperation, e.compileSteps, e.newSteps = op.MaxSteps, Recent{}, 0, 0
+	e.refused, e.hostErr = false, nil
 }
+
+// Refused reports whether a script of this operation has ended with a refusal, as package op has it. That is any
+// error but one in its syntax, or one that it has raised or returned.
+func (e *Engine) Refused() bool { return e.refused }
 
 // Spend takes work that was done outside any script from the budget, and reports whether
 // the operation is still within that.
@@ -135,6 +142,8 @@ func (e *Engine) compile(source []byte, recent *Recent) (*lua.Program, error) {
 func (e *Engine) Run(job Job, host Host, recent *Recent, reply []byte) []byte {
 	program, err := e.compile(job.Source, recent)
 	if err != nil {
+		_, failed := errors.AsType[lua.SyntaxError](err)
+		e.refused = e.refused || !failed
 		return appendError(reply, err.Error())
 	}
 	t := &e.thread
@@ -145,6 +154,8 @@ func (e *Engine) Run(job Job, host Host, recent *Recent, reply []byte) []byte {
 	})
 	reply, e.reply = e.reply, nil
 	if err != nil {
+		_, failed := errors.AsType[*lua.Error](err)
+		e.refused = e.refused || !failed
 		return appendError(reply[:e.replyFrom], e.describe(err))
 	}
 	return reply
@@ -177,6 +188,8 @@ func (e *Engine) setArguments(job *Job) {
 func (e *Engine) describe(err error) string {
 	raised, isRaised := errors.AsType[*lua.Error](err)
 	switch {
+	case e.hostErr != nil:
+		return e.hostErr.Error()
 	case errors.Is(err, lua.OutOfSteps):
 		return fmt.Sprintf("ERR script exceeded its time limit of %d steps", MaxSteps)
 	case errors.Is(err, lua.OutOfBytes):

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/bits"
 	"strings"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/script/lua"
@@ -111,9 +112,10 @@ func (e *Engine) call(raises bool) int {
 	if problem := e.collectArgs(); problem != "" {
 		result = e.replyTable(keyErr, problem)
 	} else {
-		reply, work, err := e.host.Call(e.args)
-		if err != nil {
-			t.Abort("%v", err)
+		var reply []byte
+		var work time.Duration
+		if t.Outside(func() { reply, work, e.hostErr = e.host.Call(e.args) }); e.hostErr != nil {
+			t.Abort("%v", e.hostErr)
 		}
 		t.Allocate(len(reply))
 		t.Spend(int(work / stepTime))

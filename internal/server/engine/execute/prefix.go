@@ -3,6 +3,7 @@ package execute
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -91,7 +92,8 @@ func (x *Executor) findChanged(tr *tracker, c prefix.Cursor) (keys []found, next
 	return keys, table.End
 }
 
-// report reads as many of the keys as fit in a page. If one cannot be read, it returns that reply as the fault.
+// report reads as many of the keys as fit in a page. If one cannot be read, the fault names it:
+// to leave it out would tell followers that it is absent.
 func (x *Executor) report(t *tenure, tr *tracker, keys []found, end table.Position) (entries []byte, next table.Position, fault []byte) {
 	defer x.sealAll() // An end must be chosen before it is seen.
 	var news []byte
@@ -106,7 +108,7 @@ func (x *Executor) report(t *tenure, tr *tracker, keys []found, end table.Positi
 			if read := (&forward.Operation{Key: k.key}); x.awaitsAge(t, read) {
 				x.Dater.AskAbout(t.leader.Slot(), x.undated(t, read))
 			}
-			return nil, 0, news
+			return nil, 0, op.AppendText(nil, op.Error, fmt.Sprintf("%s (the key is %.200q)", first.Text, k.key[1:]))
 		}
 		x.setAlarm(t, tr, k.key, reg.Binding())
 		entries = prefix.AppendEntry(entries, k.key[1:], news)

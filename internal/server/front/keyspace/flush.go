@@ -38,7 +38,8 @@ func (k *Keyspace) deleteAll(ctx context.Context) ([]byte, error) {
 }
 
 func (k *Keyspace) deleteKeys(ctx context.Context, keys [][]byte) error {
-	del := (&op.Op{Code: op.Delete, Shape: op.Applied}).Append(nil)
+	// This shape does not tell whether the key was there, which nobody knows of one that is overdue.
+	del := (&op.Op{Code: op.Delete, Shape: op.TypeName}).Append(nil)
 	for batch := range slices.Chunk(keys, maxWave) {
 		reqs := make([]*engine.Request, len(batch))
 		for i, key := range batch {

@@ -65,7 +65,9 @@ func Compile(source string) (program *Program, steps int, err error) {
 	defer func() {
 		switch raised := recover().(type) {
 		case nil:
-		case syntaxError:
+		case SyntaxError:
+			steps, err = p.steps, raised
+		case Abort:
 			steps, err = p.steps, raised
 		default:
 			steps, err = p.steps, internalFault(raised)

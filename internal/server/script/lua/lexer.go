@@ -77,17 +77,17 @@ type lexer struct {
 	peeked bool
 }
 
-// syntaxError is raised by a panic, which Compile recovers.
-type syntaxError string
+// SyntaxError is raised by a panic, which Compile recovers.
+type SyntaxError string
 
-func (e syntaxError) Error() string { return string(e) }
+func (e SyntaxError) Error() string { return string(e) }
 
 func (l *lexer) fail(format string, args ...any) {
 	near := l.source[l.start:l.end]
 	if l.start == len(l.source) {
 		near = tokenEOF.String()
 	}
-	panic(syntaxError(fmt.Sprintf("%s:%d: %s near '%.80s'", ChunkName, l.line, fmt.Sprintf(format, args...), near)))
+	panic(SyntaxError(fmt.Sprintf("%s:%d: %s near '%.80s'", ChunkName, l.line, fmt.Sprintf(format, args...), near)))
 }
 
 // peek returns zero at the end of the source.
@@ -107,7 +107,7 @@ func isNewline(c byte) bool { return c == '\n' || c == '\r' }
 func (l *lexer) spend(steps int) {
 	l.steps += steps
 	if l.steps > MaxCompileSteps {
-		l.fail("script takes too long to compile")
+		panic(Abort("script takes too long to compile"))
 	}
 }
 

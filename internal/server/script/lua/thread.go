@@ -3,6 +3,7 @@ package lua
 import (
 	"fmt"
 	"slices"
+	"testing"
 )
 
 const (
@@ -70,6 +71,8 @@ type Thread struct {
 	tail    Value
 	// raising is set while an *Error is on its way out.
 	raising bool
+	// outside is set during Outside.
+	outside bool
 	objects uint32
 	scratch scratch
 }
@@ -113,9 +116,19 @@ func (t *Thread) Allocate(bytes int) {
 // Abort ends the run.
 func (t *Thread) Abort(format string, args ...any) { panic(Abort(fmt.Sprintf(format, args...))) }
 
-// internalFault makes a bug of the interpreter's fail one script, not every owner in turn.
+// internalFault makes a bug of the interpreter's fail one script, not every owner in turn. It fails any test that meets it.
 func internalFault(raised any) Abort {
+	if testing.Testing() {
+		panic(raised)
+	}
 	return Abort(fmt.Sprint("script failed inside the interpreter: ", raised))
+}
+
+// Outside runs code that is not the interpreter's. Run passes its panics on, since only the thread's own state can be put in order.
+func (t *Thread) Outside(body func()) {
+	t.outside = true
+	body()
+	t.outside = false
 }
 
 // Run calls body, which may use the thread as a Native does, and leaves nothing of the
@@ -125,6 +138,9 @@ func (t *Thread) Run(body func()) (err error) {
 	t.objects, t.touched, t.protected, t.paidNesting = 0, cleanStack, 0, freeNesting
 	t.scratch.renew()
 	defer func() {
+		if t.outside {
+			return
+		}
 		switch raised := recover().(type) {
 		case nil:
 		case *Error:

@@ -1,0 +1,31 @@
+package op
+
+import "errors"
+
+// An error is a failure or a refusal. A failure is one that Redis gives too, such as a bad argument or the wrong
+// type. It fails its step alone, and a script can catch it. Every other error is a refusal, and undoes the
+// whole transaction or script, whose later steps would otherwise go on as they never would in Redis.
+
+// failures has their texts. It is complete once all packages are initialized.
+var failures = func() map[string]bool {
+	texts := map[string]bool{}
+	for _, f := range []Fault{NotInteger, NotFloat, Overflow, NotFinite, WrongType, HeldLease, NotLease} {
+		texts[f.Error()] = true
+	}
+	return texts
+}()
+
+// NewFailure declares a failure. Only the initializer of a package's variable may call it.
+func NewFailure(text string) error {
+	failures[text] = true
+	return errors.New(text)
+}
+
+// IsFailure reports whether an error has been declared one.
+func IsFailure(err error) bool { return failures[err.Error()] }
+
+// IsRefusal reports whether a command's reply is an error, and no failure.
+func IsRefusal(reply []byte) bool {
+	first, _, _ := NextToken(reply)
+	return first.Kind == Error && !failures[string(first.Text)]
+}
