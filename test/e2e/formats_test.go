@@ -106,6 +106,24 @@ func expectFixture(t *testing.T, addr string, format release.Version) {
 	if format >= release.V5 {
 		expectFixtureOfFormat5(t, addr)
 	}
+	if format >= release.V6 {
+		expectFixtureOfFormat6(t, addr)
+	}
+}
+
+func expectFixtureOfFormat6(t *testing.T, addr string) {
+	t.Helper()
+	for _, step := range [][2]string{
+		{"HGET hash b", "2"}, {"SCARD set", "3"}, {"ZSCORE ranks a", "1.5"},
+		{"LLEN long", "20000"}, {"LINDEX long 12345", fmt.Sprintf("%0100d", 12345)},
+		{"ONCE pair@" + say(t, plain, addr, "GET micros") + " MSET {t}a 1 {t}b 2", "OK"}, {"GET {t}b", "2"},
+		{"GET {t}from", "nil"}, {"GET {t}bound", "x"}, {"GET {t}unbound", "nil"},
+	} {
+		expect(t, plain, addr, step[0], step[1])
+	}
+	expectCentury(t, addr, "ranks")
+	expectCentury(t, addr, "{t}to")
+	expectRenewal(t, addr, "{t}lease", "{t}token")
 }
 
 func expectFixtureOfFormat5(t *testing.T, addr string) {

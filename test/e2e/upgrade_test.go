@@ -49,8 +49,13 @@ func expectOutput(t *testing.T, grid *local.Cluster, command string, succeeds bo
 func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) {
 	t.Parallel()
 	for _, sharded := range []string{"never", "before", "meanwhile"} {
-		t.Run("sharded "+sharded, func(t *testing.T) { upgradeAndGoBack(t, sharded) })
+		t.Run("sharded "+sharded, func(t *testing.T) { upgradeAndGoBack(t, release.V5, sharded) })
 	}
+}
+
+func TestRelease6UpgradesOneNodeAtATimeAndCanGoBack(t *testing.T) {
+	t.Parallel()
+	upgradeAndGoBack(t, release.V6, "never")
 }
 
 // plantTimed stores a key and a lease that last for a century, and returns a check of both.
@@ -70,8 +75,8 @@ func plantTimed(t *testing.T, node *local.Node, name string) (check func()) {
 	}
 }
 
-func upgradeAndGoBack(t *testing.T, sharded string) {
-	old := previous.Binary(t, release.V5)
+func upgradeAndGoBack(t *testing.T, from release.Version, sharded string) {
+	old := previous.Binary(t, from)
 	grid := layOut(t, local.Options{Nodes: 3, Binary: old}).With(binary)
 	must(t, grid.Start(t.Context()))
 	t.Cleanup(grid.Kill)
@@ -126,7 +131,7 @@ func upgradeAndGoBack(t *testing.T, sharded string) {
 	expectOutput(t, grid, "upgrade finish", false, "the release of n2, n3 is not known")
 	restartOn(t, grid, last, binary)
 	for range 2 {
-		expectOutput(t, grid, "upgrade finish", true, "protocol and format 6")
+		expectOutput(t, grid, "upgrade finish", true, "protocol and format 7")
 	}
 	load.awaitProgress()
 
@@ -136,7 +141,7 @@ func upgradeAndGoBack(t *testing.T, sharded string) {
 	}
 	last.Binary = old
 	must(t, last.Start())
-	if last.Wait() == nil || !strings.Contains(last.LogTail(1), "has format 4, and this release reads") {
+	if last.Wait() == nil || !strings.Contains(last.LogTail(1), "has format 5, and this release reads") {
 		t.Errorf("the previous release should refuse the directory, but said: %s", last.LogTail(1))
 	}
 	restartOn(t, grid, last, binary)

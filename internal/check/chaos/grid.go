@@ -18,6 +18,7 @@ import (
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -87,7 +88,10 @@ func (g *grid) found(ctx context.Context) error {
 	if err := g.awaitHealth(ctx); err != nil || g.upgrade == nil || g.run.Load.Seed%2 == 0 {
 		return err
 	}
-	// With an odd seed, the previous release runs four engines on each node.
+	// With an odd seed, release 5 runs four engines on each node. Later ones have no such command.
+	if st, err := g.status(ctx); err != nil || st.Protocol != int(release.V5) {
+		return err
+	}
 	_, err = founders.Run(ctx, "shard")
 	return err
 }

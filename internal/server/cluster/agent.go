@@ -47,8 +47,8 @@ type Agent struct {
 	// unvetted is set while another process may have this node's place: the map or
 	// the directory gives its id another address, or a rival has answered.
 	unvetted atomic.Bool
-	// allBound is set once this process knows that no node with which it may link can run the previous release.
-	allBound atomic.Bool
+	// allBound is a release.Version. This process knows that no node with which it may link can run a release before that.
+	allBound atomic.Uint32
 
 	contacts contacts
 	board    board

@@ -157,7 +157,7 @@ func TestFinishWritesNoMapUntilNoNodeCanGoBack(t *testing.T) {
 	if !s.steward.MayLink(absent.self.ID, release.V5) {
 		t.Error("a finish that has failed shuts a node out")
 	}
-	if stored, err := os.ReadFile(filepath.Join(s.steward.dir, identity.FileName)); err != nil || !strings.HasPrefix(string(stored), "regrid identity 4 ") {
+	if stored, err := os.ReadFile(filepath.Join(s.steward.dir, identity.FileName)); err != nil || !strings.HasPrefix(string(stored), "regrid identity 5 ") {
 		t.Errorf("an older release would start on %.20q (%v)", stored, err)
 	}
 	st, err := s.steward.Status(t.Context())
@@ -187,13 +187,44 @@ func TestNoLinkLeadsFromAFinishedUpgradeToANodeThatMissedIt(t *testing.T) {
 	must(t, s.finishUpgradeAtOnce())
 	expect("after the finish", s.steward, present, release.V5, true)
 	expect("after the finish", s.steward, absent, release.V5, false)
-	expect("after the finish", s.steward, absent, release.V6, true)
+	expect("after the finish", s.steward, absent, release.Current, true)
 	expect("before it has heard", present, absent, release.V5, false)
 	expect("after a restart", s.launch("present", "present:1", present.copyOfDir()), absent, release.V5, false)
 
 	expect("before it has heard", absent, present, release.V5, true)
 	must(t, absent.adopt(s.stewardsMap()))
 	expect("once it has heard", absent, present, release.V5, false)
+}
+
+// A cluster of version 5 may have nodes of three releases, and release 6 may finish its own upgrade there.
+func TestAFinishByRelease6EndsAtItsVersionAndExcusesNoLaterOne(t *testing.T) {
+	s := upgrading(t)
+	other := s.start("other", "other:1", t.TempDir())
+	must(t, other.try())
+	_, err := other.finishing(t.Context(), finishing{release.V6})
+	must(t, err)
+	must(t, other.closeRanks(release.V6, []engine.NodeID{s.steward.self.ID, other.self.ID}))
+	if _, err := other.finishing(t.Context(), finishing{release.V7}); err == nil {
+		t.Error("it forgets whom the first finish has shut out")
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	go func() {
+		for other.Version() == release.V5 && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		cancel()
+	}()
+	if other.carryFinishThrough(ctx); other.Version() != release.V6 {
+		t.Fatalf("it has gone to version %d", other.Version())
+	}
+	if !other.MayLink(s.steward.self.ID, release.V5) {
+		t.Error("the finishers end their link")
+	}
+	must(t, other.raiseTo(release.V7))
+	if other.MayLink(s.steward.self.ID, release.V6) {
+		t.Error("a node that missed the second finish keeps a link on which release 6 may be")
+	}
 }
 
 func TestAnyNodeThatHasShutOthersOutEndsTheFinish(t *testing.T) {
@@ -205,8 +236,7 @@ func TestAnyNodeThatHasShutOthersOutEndsTheFinish(t *testing.T) {
 	must(t, err)
 	finishers, err := s.steward.endWayBack(t.Context(), st, release.Current)
 	must(t, err)
-	_, err = told.closeRanks(t.Context(), finishers)
-	must(t, err)
+	must(t, told.closeRanks(release.Current, finishers))
 	s.setReachable(s.steward, false, told)
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

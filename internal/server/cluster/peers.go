@@ -34,26 +34,24 @@ type None struct{}
 // Calls between nodes. Hello and gossip are for whoever has the address; the
 // others are for one node of one cluster.
 const (
-	gossipCall     control.Method[gossip, gossip]                  = "gossip"
-	joinCall       peerMethod[clustermap.Node, *clustermap.Map]    = "join"
-	reportCall     peerMethod[None, *status.Report]                = "report"
-	roomCall       peerMethod[None, *room.Account]                 = "room"
-	pulseCall      peerMethod[pulse, None]                         = "pulse"
-	loadCall       peerMethod[None, placement.Load]                = "load"
-	heatCall       peerMethod[None, *heat]                         = "heat"
-	standInsCall   peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
-	noteSumCall    peerMethod[bool, None]                          = "note-sum"
-	joinSumCall    peerMethod[engine.NodeID, bool]                 = "join-sum"
-	lostCall       peerMethod[[]engine.NodeID, None]               = "lost"
-	finishingCall  peerMethod[finishing, None]                     = "finishing"
-	closeRanksCall peerMethod[[]engine.NodeID, None]               = "close-ranks"
-	boundCall      peerMethod[None, None]                          = "bound"
-	inspectCall    peerMethod[slotset.Set, inspection]             = "inspect"
-	allowCall      peerMethod[allowance, None]                     = "allow"
-	growthCall     peerMethod[uint64, growth.Answer]               = "growth"
-	windowCall     peerMethod[uint32, slotset.Set]                 = "window"
-	fullCall       peerMethod[fullWord, None]                      = "full-prefixes"
-	storeCall      peerMethod[*clustermap.Map, None]               = "store"
+	gossipCall    control.Method[gossip, gossip]                  = "gossip"
+	joinCall      peerMethod[clustermap.Node, *clustermap.Map]    = "join"
+	reportCall    peerMethod[None, *status.Report]                = "report"
+	roomCall      peerMethod[None, *room.Account]                 = "room"
+	pulseCall     peerMethod[pulse, None]                         = "pulse"
+	loadCall      peerMethod[None, placement.Load]                = "load"
+	heatCall      peerMethod[None, *heat]                         = "heat"
+	standInsCall  peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
+	noteSumCall   peerMethod[bool, None]                          = "note-sum"
+	joinSumCall   peerMethod[engine.NodeID, bool]                 = "join-sum"
+	lostCall      peerMethod[[]engine.NodeID, None]               = "lost"
+	finishingCall peerMethod[finishing, None]                     = "finishing"
+	inspectCall   peerMethod[slotset.Set, inspection]             = "inspect"
+	allowCall     peerMethod[allowance, None]                     = "allow"
+	growthCall    peerMethod[uint64, growth.Answer]               = "growth"
+	windowCall    peerMethod[uint32, slotset.Set]                 = "window"
+	fullCall      peerMethod[fullWord, None]                      = "full-prefixes"
+	storeCall     peerMethod[*clustermap.Map, None]               = "store"
 )
 
 // errStranger answers a call that was meant for another node or cluster, which
@@ -77,8 +75,7 @@ func (a *Agent) peerHandlers() control.Handlers {
 		return None{}, errors.Join(a.learnLost(ids), a.file.Flush())
 	})
 	finishingCall.handle(a, h, a.finishing)
-	closeRanksCall.handle(a, h, a.closeRanks)
-	boundCall.handle(a, h, a.noteBound)
+	a.handleLastSteps(h)
 	inspectCall.handle(a, h, a.answerInspection)
 	allowCall.handle(a, h, a.allow)
 	growthCall.handle(a, h, a.answerGrowth)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
@@ -34,7 +35,7 @@ func (a *Agent) finish(ctx context.Context, st *Status) error {
 	if err != nil {
 		return err
 	}
-	return a.finishAmong(ctx, finishers)
+	return a.finishAmong(ctx, release.Current, finishers)
 }
 
 // endWayBack has the nodes that are present store that no release before a version may start on their directories, and returns them.
@@ -67,18 +68,43 @@ func (a *Agent) finishing(_ context.Context, f finishing) (None, error) {
 		return None{}, fmt.Errorf("this release does not know version %d", f.Version)
 	}
 	return None{}, a.file.Update(func(r *identity.Record) error {
-		if version := max(f.Version, release.V5); version > r.Finishing {
+		switch version := max(f.Version, release.V5); {
+		case version <= r.Finishing:
+		case r.AmidFinish():
+			return fmt.Errorf("the finish to version %d is still under way", r.Finishing)
+		default:
 			r.Finishing, r.Finishers = version, nil
 		}
 		return nil
 	})
 }
 
+// lastSteps has the calls that end a finish to each version. Release 6 may finish to its own beside this one, and does not say which it means.
+var lastSteps = map[release.Version]struct {
+	closeRanks peerMethod[[]engine.NodeID, None]
+	bound      peerMethod[None, None]
+}{
+	release.V6: {"close-ranks", "bound"},
+	release.V7: {"close-ranks-7", "bound-7"},
+}
+
+func (a *Agent) handleLastSteps(h control.Handlers) {
+	for version, calls := range lastSteps {
+		calls.closeRanks.handle(a, h, func(_ context.Context, finishers []engine.NodeID) (None, error) {
+			return None{}, a.closeRanks(version, finishers)
+		})
+		calls.bound.handle(a, h, func(context.Context, None) (None, error) { // All finishers have closed ranks.
+			a.allBound.Store(uint32(version))
+			return None{}, nil
+		})
+	}
+}
+
 // finishAmong raises the version, once some nodes that cannot go back have ended their links with all others, which may run
 // an older release. One that does not confirm that is left out too, and follows when it hears. Several nodes may do this at once.
-func (a *Agent) finishAmong(ctx context.Context, finishers []engine.NodeID) error {
+func (a *Agent) finishAmong(ctx context.Context, version release.Version, finishers []engine.NodeID) error {
 	for {
-		confirmed := closeRanksCall.multicast(ctx, a, finishers, callTimeout, finishers)
+		confirmed := lastSteps[version].closeRanks.multicast(ctx, a, finishers, callTimeout, finishers)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -87,34 +113,31 @@ func (a *Agent) finishAmong(ctx context.Context, finishers []engine.NodeID) erro
 		}
 		finishers = slices.Collect(maps.Keys(confirmed))
 	}
-	boundCall.multicast(ctx, a, finishers, callTimeout, None{})
+	lastSteps[version].bound.multicast(ctx, a, finishers, callTimeout, None{})
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return a.raiseTo(release.Current)
+	return a.raiseTo(version)
 }
 
 // closeRanks ends this node's links with all but the finishers, until the version has risen.
-func (a *Agent) closeRanks(_ context.Context, finishers []engine.NodeID) (None, error) {
+func (a *Agent) closeRanks(version release.Version, finishers []engine.NodeID) error {
 	err := a.remember(func(r *identity.Record) error {
-		r.Finishing, r.Finishers = release.Current, slices.DeleteFunc(slices.Clone(finishers), r.ShutsOut)
+		if r.Finishing > version {
+			return fmt.Errorf("a finish to version %d has begun", r.Finishing)
+		}
+		r.Finishing, r.Finishers = version, slices.DeleteFunc(slices.Clone(finishers), r.ShutsOut)
 		return nil
 	})
 	wait.Signal(a.ranksClosed)
-	return None{}, errors.Join(err, a.file.Flush())
-}
-
-// noteBound hears that all finishers have done so.
-func (a *Agent) noteBound(context.Context, None) (None, error) {
-	a.allBound.Store(true)
-	return None{}, nil
+	return errors.Join(err, a.file.Flush())
 }
 
 // carryFinishThrough takes up a finish that has stopped after this node has shut others out, since a majority may come to need those.
 func (a *Agent) carryFinishThrough(ctx context.Context) {
 	for a.Version() < release.Current {
 		var overdue <-chan time.Time
-		if r := a.file.Record(); len(r.Finishers) > 0 && r.Finishing == release.Current {
+		if r := a.file.Record(); r.AmidFinish() {
 			overdue = time.After(minRest + rand.N(lap(r.Map)))
 		}
 		select {
@@ -122,8 +145,8 @@ func (a *Agent) carryFinishThrough(ctx context.Context) {
 			return
 		case <-a.ranksClosed: // Some node is at work on it.
 		case <-overdue:
-			if a.Version() < release.Current {
-				err := a.finishAmong(ctx, a.file.Record().Finishers)
+			if r := a.file.Record(); r.AmidFinish() {
+				err := a.finishAmong(ctx, r.Finishing, r.Finishers)
 				a.config.Log.Info("took up a finish of the upgrade that had stopped", "error", err)
 			}
 		}
@@ -135,7 +158,7 @@ func (a *Agent) carryFinishThrough(ctx context.Context) {
 func (a *Agent) MayLink(id engine.NodeID, madeAt release.Version) bool {
 	r := a.file.Record()
 	shutOut := madeAt < r.Finishing && r.ShutsOut(id)
-	outdated := madeAt < r.Version() && !a.allBound.Load()
+	outdated := max(madeAt, release.Version(a.allBound.Load())) < r.Version()
 	return a.Admits(id) && !shutOut && !outdated
 }
 

@@ -38,7 +38,7 @@ func (n *Node) SetSuccessors(successors map[NodeID]NodeID) { n.links.Peers.SetSu
 // store what is new in it. The version never falls.
 func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
-	n.executor.SetOldExpiries(n.cfg.Version < release.V6)
+	n.executor.SetVersion(n.cfg.Version)
 	n.router.MayStand = n.cfg.Version >= release.V6
 	n.paxos.Matching = n.cfg.Version >= release.V6
 	n.elections.Striped = n.cfg.Version >= release.V6

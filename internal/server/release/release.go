@@ -8,7 +8,7 @@
 package release
 
 // Name is what users call this release. It heads its section of the changelog, and its tag is that behind a v.
-const Name = "0.6.0"
+const Name = "0.7.0"
 
 // Version is a version of the peer protocol, the stored format and the cluster map.
 type Version uint16
@@ -26,5 +26,5 @@ const (
 	// Oldest is the first version that this build runs at. A cluster of an earlier one is raised to it before it serves.
 	Oldest = V5
 	// Current is the version of new clusters, and of those whose upgrade is finished.
-	Current = V6
+	Current = V7
 )

@@ -3,9 +3,9 @@
 #
 #   make-format.sh BINARY FORMAT NODES OUT.tar.gz
 #
-# Format 1 is from commit 7b7b6a5, 2 from cc079a9, 3 from 8df9e75, 4 from 80ced39, and 5 from ed15fc2.
+# Format 1 is from commit 7b7b6a5, 2 from cc079a9, 3 from 8df9e75, 4 from 80ced39, 5 from ed15fc2, and 6 from f835d525.
 # format-N.tar.gz has one node. cluster-N.tar.gz has three, in n1 to n3, of which n3 has missed the last writes.
-# From format 5 on, those are sharded. Needs redis-cli, and the ports 7411 to 7423.
+# In format 5, those are sharded. Needs redis-cli, and the ports 7411 to 7423.
 set -euo pipefail
 binary=$1 format=$2 nodes=$3 out=$4
 dir=$(mktemp -d) markers=$(mktemp -d -p /dev/shm) pids=()
@@ -26,7 +26,7 @@ century=3153600000000 micros=$(date +%s%6N) millis=$(date +%s%3N)
 lane=lane:$micros uuid=$(printf '%012x' "$millis")
 uuid=${uuid:0:8}-${uuid:8}-7000-8000-000000000001
 for i in {1..200}; do ask SET "key:$i" "value:$i"; done >/dev/null
-((nodes == 1 || format < 5)) || "$binary" shard --addr 127.0.0.1:7411
+((nodes == 1 || format != 5)) || "$binary" shard --addr 127.0.0.1:7411
 ask SET deleted x
 ask SET expired x PX 1500
 ask SET expiring x PX $century
@@ -63,6 +63,21 @@ if ((format >= 5)); then
 	ask SET renewed:token "$token"
 	ask LEASE.RELEASE released "$(ask LEASE.ACQUIRE released holder $century | sed -n 2p)"
 	printf 'abcdefgh%.0s' {1..131072} | ask -x SET largest
+fi
+
+if ((format >= 6)); then
+	ask HSET hash a 1 b 2
+	ask SADD set a b c
+	ask ZADD ranks 1.5 a 2 b && ask PEXPIRE ranks $century
+	for n in {0..19}; do seq -f '%0100g' $((n * 1000)) $((n * 1000 + 999)) | xargs redis-cli -e -p 7411 RPUSH long; done >/dev/null
+	ask ONCE "pair@$micros" MSET '{t}a' 1 '{t}b' 2
+	ask SET '{t}from' x PX $century && ask RENAME '{t}from' '{t}to'
+	token=$(ask LEASE.ACQUIRE '{t}lease' holder $century | sed -n 2p)
+	ask REG.SET '{t}bound' x BOUND '{t}lease' "$token"
+	ask SET '{t}token' "$token"
+	token=$(ask LEASE.ACQUIRE '{t}ended' holder $century | sed -n 2p)
+	ask REG.SET '{t}unbound' x BOUND '{t}ended' "$token"
+	ask LEASE.RELEASE '{t}ended' "$token"
 fi
 
 sleep 2

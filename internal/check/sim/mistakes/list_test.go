@@ -347,7 +347,7 @@ var mistakes = []mistake{
 		{"cluster/upgrade.go", "madeAt < r.Finishing &&", "false &&"},
 	}},
 	{name: "an absent node that keeps its links after a finish", story: "TestNoLinkLeadsFrom", in: agents, symptom: "may keep a link", edits: []edit{
-		{"cluster/upgrade.go", "madeAt < r.Version() &&", "false &&"},
+		{"cluster/upgrade.go", "&& !outdated", "&& (true || outdated)"},
 	}},
 	{name: "a vacated node that excuses others", story: "TestSmallWorlds/a_permit$", in: explorer, edits: []edit{
 		{"cluster/rescue/rescue.go", "slices.Contains(s.Vacated, id)", "len(s.Vacated) > 0"},

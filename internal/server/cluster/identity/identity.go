@@ -59,6 +59,9 @@ type Record struct {
 	Finishers []engine.NodeID `json:"finishers,omitempty"`
 }
 
+// AmidFinish reports whether a finish is certain, but the version has yet to rise here.
+func (r *Record) AmidFinish() bool { return len(r.Finishers) > 0 && r.Version() < r.Finishing }
+
 // ShutsOut reports whether a finish does without a node.
 func (r *Record) ShutsOut(id engine.NodeID) bool {
 	return len(r.Finishers) > 0 && !slices.Contains(r.Finishers, id)

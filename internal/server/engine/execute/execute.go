@@ -64,7 +64,7 @@ type Executor struct {
 	retryWindow   time.Duration
 	windowChanges WindowChanges
 
-	oldExpiries bool
+	oldExpiries, beforeV7 bool
 	// wantsRoomUntil is for WantsRoom.
 	wantsRoomUntil time.Duration
 

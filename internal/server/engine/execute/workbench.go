@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/server/table/moment"
@@ -175,18 +176,19 @@ func (x *Executor) env(l *paxos.Leader) register.Env {
 	env.Now, env.Dates, env.OldExpiries = moment.Moment{Epoch: l.Epoch(), Reading: x.Node.Date.Stored}, l.Slot().Dates(), x.oldExpiries
 	env.Fullness, env.NoRoom = x.fullness(l)
 	env.Tight, env.Random = x.Links.Health.AnyShort(), x.Random
-	env.Turns = &x.bench.turns
+	env.Turns, env.BeforeV7 = &x.bench.turns, x.beforeV7
 	return env
 }
 
-// SetOldExpiries says whether some node may be unable to read an expiry of format 6. When that ends, tidying converts those that are held.
-func (x *Executor) SetOldExpiries(old bool) {
+// SetVersion says what every node can read. Once that is an expiry of format 6, tidying converts those that are held.
+func (x *Executor) SetVersion(version release.Version) {
+	old := version < release.V6
 	if x.oldExpiries && !old {
 		for _, s := range x.Node.Known() {
 			x.TidySoon(s.ID())
 		}
 	}
-	x.oldExpiries = old
+	x.oldExpiries, x.beforeV7 = old, version < release.V7
 }
 
 func (x *Executor) timeOfDay() register.Env {
