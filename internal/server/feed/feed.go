@@ -32,7 +32,7 @@ type feed struct {
 	audience
 
 	// check is answered at once, and watch when the register changes or after its hold.
-	check, watch read
+	check, watch *read
 	// idle says that the last watch brought no news, and standing that one is out which has a long hold and has not been taken back.
 	idle, standing bool
 	// wanted says that there has been a watcher since the last watch began. A feed thus
@@ -55,11 +55,15 @@ type read struct {
 
 func newFeed(h *Hub, key []byte) *feed {
 	f := &feed{hub: h, key: string(key)}
-	request := engine.Request{Slot: keyslot.Of(key), Key: append([]byte{engine.UserSpace}, key...)}
-	f.check, f.watch = read{feed: f, request: request}, read{feed: f, request: request}
-	f.check.request.Context = &f.check
-	f.watch.request.Kind, f.watch.request.Context = engine.Watch, &f.watch
+	inSpace := append([]byte{engine.UserSpace}, key...)
+	f.check, f.watch = f.newRead(engine.Read, inSpace), f.newRead(engine.Watch, inSpace)
 	return f
+}
+
+func (f *feed) newRead(kind engine.Kind, inSpace []byte) *read {
+	r := &read{feed: f}
+	r.request = engine.Request{Slot: keyslot.Of(inSpace[1:]), Kind: kind, Key: inSpace, Context: r}
+	return r
 }
 
 // advance starts the reads that are due, and ends a feed that nobody needs.
@@ -67,24 +71,34 @@ func (f *feed) advance() {
 	if f.paused {
 		return
 	}
-	if !f.check.out && len(f.joining) > 0 {
+	// A watch that stands says nothing, so after a failure only a check can show that all is well.
+	if !f.check.out && (len(f.joining) > 0 || f.standing && len(f.current) > 0 && !f.failingSince.IsZero()) {
 		f.joining.moveTo(&f.checking)
 		f.check.request.Kind = engine.Read
-		f.start(&f.check)
+		f.start(f.check)
 	}
 	if !f.check.out && f.standing && f.watchers() == 0 { // A watch with no hold ends the one that stands.
 		f.standing, f.check.request.Kind = false, engine.Watch
-		f.start(&f.check)
+		f.start(f.check)
+	}
+	if len(f.current) > 0 && f.watchIsBlind() { // The owner lets it go when the next comes.
+		f.watch = f.newRead(engine.Watch, f.check.request.Key)
 	}
 	if !f.watch.out && f.state != nil && (f.wanted || len(f.current) > 0) {
 		f.wanted, f.watch.request.Hold = len(f.current) > 0, f.nextHold()
 		f.standing = f.watch.request.Hold > engine.MaxHold
-		f.start(&f.watch)
+		f.start(f.watch)
 	}
 	if !f.check.out && !f.watch.out && f.watchers() == 0 {
 		f.setState(nil)
 		f.hub.remove(f)
 	}
+}
+
+// watchIsBlind reports whether a watch is out that might not see the copy's next change. All absences have version 0,
+// so one that began before the key was made takes its deletion for no change, if it reaches the owner after that.
+func (f *feed) watchIsBlind() bool {
+	return f.watch.out && !f.watch.after.Present && f.state.Present
 }
 
 func (f *feed) nextHold() time.Duration {
@@ -111,6 +125,9 @@ func (f *feed) start(r *read) {
 // finish takes the outcome of a read.
 func (r *read) finish() {
 	f := r.feed
+	if r != f.check && r != f.watch { // It has been replaced.
+		return
+	}
 	status, reply, overtaken := r.request.Status, r.request.Reply, r.after != f.state
 	r.out, r.after, r.request.Reply = false, nil, nil // a state may keep the buffer
 	before := f.state
@@ -122,11 +139,11 @@ func (r *read) finish() {
 	default:
 		f.failingSince = time.Time{}
 		f.learn(state, overtaken)
-		if r == &f.check {
+		if r == f.check {
 			f.admit()
 		}
 	}
-	if r == &f.watch {
+	if r == f.watch {
 		f.idle, f.standing = f.state == before, false
 	}
 	f.advance()
@@ -176,9 +193,9 @@ func (f *feed) show(w *Watcher) {
 // fail drops the watchers whose patience is at an end, and tries again later for the rest.
 func (f *feed) fail(r *read, failure *Failure) {
 	if f.failingSince.IsZero() {
-		f.failingSince = r.began.Add(r.request.Stood)
+		f.failingSince = rightUntil(&r.request, r.began)
 	}
-	if r == &f.check {
+	if r == f.check {
 		f.checking.moveTo(&f.joining)
 	}
 	f.dismiss(f.hub, failure, impatient(f.failingSince))

@@ -50,9 +50,10 @@ type prefixFeed struct {
 	parts []part
 
 	// pass counts them, and owed the parts that the last has yet to read.
-	pass      uint64
-	owed      int
-	passBegan time.Time
+	pass uint64
+	owed int
+	// following is set from the start of a pass until the last watcher has left. At other times nothing is read into the view.
+	following bool
 	// due are the parts that wait for the window.
 	due fifo.Queue[*part]
 	// checks and watches count the reads that are out.
@@ -92,7 +93,8 @@ func (h *Hub) JoinPrefix(text []byte, w *Watcher) bool {
 	defer h.unlock()
 	f := h.prefixes[string(text)]
 	if f == nil {
-		if f = h.newPrefixFeed(text); f == nil {
+		first, end := keyslot.Under(text)
+		if f = h.newPrefixFeed(text, first, end); f == nil {
 			return false
 		}
 	}
@@ -100,9 +102,8 @@ func (h *Hub) JoinPrefix(text []byte, w *Watcher) bool {
 	return true
 }
 
-// newPrefixFeed returns nil if there is no room.
-func (h *Hub) newPrefixFeed(text []byte) *prefixFeed {
-	first, end := keyslot.Under(text)
+// newPrefixFeed adds one for a range of slots. It returns nil if there is no room.
+func (h *Hub) newPrefixFeed(text []byte, first, end int) *prefixFeed {
 	cost := int64(end-first) * costOf(len(text))
 	if len(h.prefixes) >= MaxPrefixes || end-first > 1 && h.wide >= MaxWide || h.bytes+cost > h.maxBytes {
 		return nil
@@ -121,6 +122,8 @@ func (h *Hub) newPrefixFeed(text []byte) *prefixFeed {
 
 func (f *prefixFeed) wide() bool { return len(f.parts) > 1 }
 
+func (f *prefixFeed) needed() bool { return f.following && f.watchers() > 0 }
+
 // count adds the feed to the hub's sums, so many times.
 func (f *prefixFeed) count(times int) {
 	if f.hub.bytes += int64(times*len(f.parts)) * costOf(len(f.key)-1); f.wide() {
@@ -131,14 +134,14 @@ func (f *prefixFeed) count(times int) {
 // advance starts the reads that are due, and ends a feed that nobody needs.
 func (f *prefixFeed) advance() {
 	switch {
-	case f.watchers() == 0 && !f.passBegan.IsZero():
+	case f.watchers() == 0 && f.following:
 		f.empty()
 	case f.owed == 0 && len(f.checking) > 0:
 		f.admit()
 	}
 	if f.owed == 0 && len(f.joining) > 0 && !f.paused {
 		f.joining.moveTo(&f.checking)
-		f.pass, f.owed, f.passBegan = f.pass+1, len(f.parts), time.Now()
+		f.pass, f.owed, f.following = f.pass+1, len(f.parts), true
 		f.visitAll()
 	}
 	for f.due.Len() > 0 && f.checks < checkWindow {
@@ -158,7 +161,7 @@ func (f *prefixFeed) empty() {
 	f.mu.Lock()
 	f.view.End()
 	f.mu.Unlock()
-	f.view, f.told, f.owed, f.passBegan = new(prefix.View), 0, 0, time.Time{}
+	f.view, f.told, f.owed, f.following = new(prefix.View), 0, 0, false
 	for i := range f.parts {
 		f.parts[i].Part = prefix.Part{}
 	}
@@ -196,7 +199,7 @@ func (f *prefixFeed) visit(p *part) {
 	_, failing := f.failing[p]
 	switch {
 	case p.checking:
-	case f.watchers() == 0:
+	case !f.needed():
 		if p.standing { // A watch with no hold ends the one that stands.
 			p.standing = false
 			f.start(p, engine.Watch, 0)
@@ -229,7 +232,7 @@ func (r *pageRead) finish() {
 		p.checking, f.checks = false, f.checks-1
 	}
 	switch page, ok := prefix.ParsePage(r.request.Reply); {
-	case r.view != f.view || f.watchers() == 0:
+	case r.view != f.view || !f.needed():
 	case ok:
 		delete(f.failing, p)
 		f.learn(r, page)
@@ -279,7 +282,7 @@ func (f *prefixFeed) announce() {
 func (f *prefixFeed) fail(r *pageRead) {
 	p := r.part
 	if _, known := f.failing[p]; !known {
-		f.failing[p] = r.began.Add(r.request.Stood)
+		f.failing[p] = rightUntil(&r.request, r.began)
 	}
 	f.failure = &Failure{r.request.Status, r.request.Reply}
 	f.pause()

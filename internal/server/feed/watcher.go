@@ -136,6 +136,14 @@ func (a *audience) dismiss(h *Hub, failure *Failure, fails func(*Watcher) bool) 
 
 func everyone(*Watcher) bool { return true }
 
+// rightUntil returns when a copy was last known to be right, given a read of it that has failed.
+func rightUntil(failed *engine.Request, began time.Time) time.Time {
+	if failed.Status == engine.OK { // The owner has answered, and may have held it for long.
+		return time.Now()
+	}
+	return began.Add(failed.Stood)
+}
+
 // impatient picks the watchers whose patience is at an end, given when their copy was last known to be right.
 func impatient(since time.Time) func(*Watcher) bool {
 	now := time.Now()

@@ -273,6 +273,9 @@ func (s *session) sendMessages() {
 			s.leave()
 		case c.family == pattern:
 			out = s.appendPatternMessages(out, c)
+		case c.isAhead(state):
+			s.server.evicted.Add(1)
+			s.leave()
 		case c.isNews(state):
 			out = s.appendMessage(out, c, c.key, state)
 		}
@@ -283,6 +286,11 @@ func (s *session) sendMessages() {
 	}
 	s.send(out, false)
 	s.worker.output = out
+}
+
+// isAhead reports whether the client was sent a state that a recovery has lost. Its numbers may not fall, so it must subscribe again.
+func (c *subscription) isAhead(state *feed.State) bool {
+	return c.told && state.Stamp < c.sentStamp && (state.Present || c.sentPresent)
 }
 
 func (c *subscription) isNews(state *feed.State) bool {

@@ -325,3 +325,13 @@ func TestFeedFollowsARegisterThatWasRecovered(t *testing.T) {
 	second.expect(`["subscribe" "k" 1]`, `["message" "k" "3 recovered"]`)
 	w.awaitWatches(1)
 }
+
+func TestASubscriberIsClosedWhenARecoveryTakesItsKeyBack(t *testing.T) {
+	r := startRig(t, Config{subscriberPatience: patience})
+	w, c := watch(r, 7, "lost"), r.dial()
+	c.sendRaw("SUBSCRIBE k\r\n")
+	c.expect(`["subscribe" "k" 1]`, `["message" "k" "7 lost"]`)
+	w.awaitWatches(1)
+	w.set(3, "recovered")
+	c.expectEnd()
+}
