@@ -3,9 +3,11 @@ package login
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/front/builtin"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 const maxNameBytes = 256
@@ -62,14 +64,20 @@ func setInfo(c Client, args [][]byte) {
 	}
 }
 
-// noteCapabilities passes over those that it does not know, as Valkey does.
+// noteCapabilities passes over those that it does not know, as Valkey does. A client that names "release"
+// gets this node's in place of OK, and so can tell whether what it has learned from COMMAND is out of date.
 func noteCapabilities(c Client, args [][]byte) {
-	for _, name := range args {
-		if builtin.Lower(name) == "keywise" {
-			c.Profile().Keywise = true
-		}
+	has := func(name string) bool {
+		return slices.ContainsFunc(args, func(arg []byte) bool { return builtin.Lower(arg) == name })
 	}
-	builtin.OK(c)
+	if has("keywise") {
+		c.Profile().Keywise = true
+	}
+	if has("release") {
+		builtin.Int(c, int64(release.Current))
+	} else {
+		builtin.OK(c)
+	}
 }
 
 func tracking(c Client, args [][]byte) {
