@@ -80,16 +80,10 @@ func (b *Batch) EvalKeys(script string, keys, args []string, options ...Option) 
 
 // Exec adds a Client.ExecWith. For Commit, the command may also be a read.
 func (b *Batch) Exec(name, key string, args []string, options ...Option) {
-	call := execCall(name, key, args)
-	for _, word := range args { // Any of them might be a key, if it is in the right slot.
-		if call.keywise || !call.liesElsewhere(word) {
-			call.others = append(call.others, word)
-		}
-	}
-	b.push(call.withIDOnly(options), ofAny)
+	b.push(execCall(name, key, args).withIDOnly(options), ofAny)
 }
 
-// Query adds a Client.Query. It keeps its order only on its first key.
+// Query adds a Client.Query.
 func (b *Batch) Query(name string, args ...string) { b.push(queryCall(name, args), ofAny) }
 
 func (b *Batch) push(c *call, s shape) {
@@ -146,8 +140,12 @@ func (b *Batch) stages() [][]int {
 	}
 	var stages [][]int
 	latest := make(map[string]place, len(b.items))
+	earliest := 0
 	for i, it := range b.items {
-		stage := 0
+		stage := earliest
+		if it.call.extent != someKeys {
+			stage, earliest = len(stages), len(stages)+1
+		}
 		for key := range it.keys {
 			last, seen := latest[key]
 			if seen && !last.shape.goesWith(it.shape) {
@@ -170,10 +168,17 @@ func (b *Batch) stages() [][]int {
 //
 // A batch is not atomic: each call takes effect at most once, or fails, by itself. Calls on one key run in
 // order, a round trip each, but for Adds or Gets in a row, which go together in any order. A write whose
-// outcome is unknown has no place in the order. RetryFor counts anew whenever some calls have succeeded.
+// outcome is unknown has no place in the order. A call without keys, such as SCAN, keeps its place against all others.
+// RetryFor counts anew whenever some calls have succeeded.
 func (c *Client) Run(ctx context.Context, b *Batch) ([]Reply, error) {
 	replies := make([]Reply, len(b.items))
-	b.round.runAll(ctx, c, b.items, b.stages(), replies)
+	if err := c.findKeys(ctx, b.items...); err == nil {
+		b.round.runAll(ctx, c, b.items, b.stages(), replies)
+	} else {
+		for i, it := range b.items {
+			replies[i].Err = c.unsent(it.call, err)
+		}
+	}
 	b.reset()
 	for i := range replies {
 		if err := replies[i].Err; err != nil {

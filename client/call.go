@@ -42,8 +42,15 @@ const (
 // operation allocates only the value that it returns.
 type call struct {
 	key string
-	// others are its further keys, and any words that might be such. They give it its place in a batch.
+	// others are its further keys. They give it its place in a batch.
 	others []string
+	extent extent
+	// written is the index, among key and others, of the first that it may change, or -1.
+	written int
+	// spelling has the words of a command that the caller has spelled out.
+	spelling []string
+	// guards are a transaction's keys and their stamps, in turn.
+	guards []string
 	slot   uint16
 	form   form
 	id     []byte
@@ -92,7 +99,9 @@ var calls = sync.Pool{New: func() any { return &call{done: make(chan news, 2)} }
 // newCall starts a command that concerns key, with no words yet.
 func newCall(f form, key string) *call {
 	c := calls.Get().(*call)
-	c.form, c.key = f, key
+	if c.form, c.key = f, key; f == plain {
+		c.written = -1
+	}
 	c.body = append(c.body, key...) // borrowed, to hash the key without allocating
 	c.slot = keyslot.Of(c.body)
 	c.body = c.body[:0]
@@ -149,6 +158,8 @@ func (c *call) check() error {
 		return fmt.Errorf("%w: an option that this call does not take", ErrInvalid)
 	case c.keyless:
 		return fmt.Errorf("%w: no key", ErrInvalid)
+	case c.queued > 0 && c.form == once && c.extent == unknownKeys:
+		return fmt.Errorf("%w: a transaction starts with a command that the nodes do not describe", ErrInvalid)
 	case c.queued > 1+MaxSteps || len(c.preamble) > resp.MaxCommand:
 		return fmt.Errorf("%w: a transaction of %d calls and %d bytes is too large", ErrInvalid, c.queued-1, len(c.preamble))
 	case c.givenID && len(c.id) == 0:

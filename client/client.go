@@ -40,6 +40,7 @@ type Client struct {
 
 	calls, waits limit
 	ids          ids
+	catalogs     catalogs
 	folders      folders
 	channels     channels
 	errands      errands
@@ -57,6 +58,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{config: config, seed: maphash.MakeSeed(), born: time.Now(), stale: make(chan struct{}, 1)}
 	c.life, c.end = context.WithCancelCause(context.Background())
 	c.calls.most, c.waits.most = int64(config.MaxCalls), int64(config.MaxWaits)
+	c.catalogs.turn = make(chan struct{}, 1)
 	c.channels.init()
 	c.errands.init()
 	c.ids.init(time.Now())

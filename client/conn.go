@@ -210,6 +210,7 @@ func (c *conn) serve() error {
 	}
 	c.socket = socket
 	c.greeted.Store(true)
+	defer c.node.client.catalogs.partings.Add(1)
 	c.node.answered()
 	go c.write()
 	return c.read(reader)

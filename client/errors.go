@@ -37,6 +37,7 @@ var (
 
 // Error reports a failed operation.
 type Error struct {
+	// Key is where Client.Resolve finds the outcome.
 	Key string
 	// Outcome is ErrNotApplied or ErrUnknown.
 	Outcome error
@@ -53,6 +54,9 @@ func (e *Error) Error() string {
 func (e *Error) Unwrap() []error { return []error{e.Outcome, e.Cause} }
 
 func notApplied(key string, cause error) *Error {
+	if key == unknownKey {
+		key = ""
+	}
 	return &Error{Key: key, Outcome: ErrNotApplied, Cause: cause}
 }
 

@@ -144,6 +144,8 @@ func (f *fakes) answer(r request) string {
 	switch r.args[0] {
 	case "PING":
 		return "+PONG"
+	case "COMMAND":
+		return array(array(bulk("getdel"), integer(2), array("+write"), integer(1), integer(1), integer(1)))
 	case "CLIENT":
 		return "-ERR unknown subcommand 'CAPA' for 'client'"
 	case "CLUSTER":

@@ -47,7 +47,9 @@ func (c *Client) Rename(ctx context.Context, from, to string, options ...Option)
 
 // Copy is Rename, but keeps the first key, and reports false if that is absent.
 func (c *Client) Copy(ctx context.Context, from, to string, options ...Option) (bool, error) {
-	return do(ctx, c, command(once, "COPY", from).word(to).word("REPLACE").withIDOnly(options), decodeBool)
+	call := onKeys(once, "COPY", []string{from, to}).word("REPLACE")
+	call.written = 1
+	return do(ctx, c, call.withIDOnly(options), decodeBool)
 }
 
 // onKeys starts a command all of whose arguments are keys.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"strings"
 )
 
@@ -27,7 +26,7 @@ func evalCall(script string, keys, args []string) *call {
 	return call
 }
 
-// Exec runs any write command whose first argument is its key, at most once.
+// Exec runs any write command, at most once. key is its first argument; the nodes say which words are really keys.
 // The reply is as for Eval. A DEL of several keys is as DeleteMany.
 func (c *Client) Exec(ctx context.Context, name, key string, args ...string) (any, error) {
 	return c.ExecWith(ctx, name, key, args)
@@ -35,32 +34,34 @@ func (c *Client) Exec(ctx context.Context, name, key string, args ...string) (an
 
 // ExecWith is Exec, and takes WithID.
 func (c *Client) ExecWith(ctx context.Context, name, key string, args []string, options ...Option) (any, error) {
-	return do(ctx, c, execCall(name, key, args).withIDOnly(options), decodeAny)
+	return c.doSpelled(ctx, execCall(name, key, args).withIDOnly(options))
 }
 
 func execCall(name, key string, args []string) *call {
-	call := command(once, name, key).all(args)
-	call.keywise = (strings.EqualFold(name, "DEL") || strings.EqualFold(name, "UNLINK")) && slices.ContainsFunc(args, call.liesElsewhere)
+	call := spelled(once, append([]string{name, key}, args...))
+	if call.script = strings.HasPrefix(strings.ToUpper(name), "EVAL"); !call.script {
+		call.key = key // for the caller's error, if the nodes cannot be asked
+	}
 	return call
+}
+
+func (c *Client) doSpelled(ctx context.Context, call *call) (any, error) {
+	if err := c.findKeys(ctx, item{call, ofAny}); err != nil {
+		defer call.free()
+		return nil, c.unsent(call, err)
+	}
+	return do(ctx, c, call, decodeAny)
 }
 
 // Query runs any command that is harmless to repeat and does not block, such as
 // PTTL or SCAN. It has no id and may be sent several times, over a connection that
 // other calls share. The reply is as for Eval.
 func (c *Client) Query(ctx context.Context, name string, args ...string) (any, error) {
-	return do(ctx, c, queryCall(name, args), decodeAny)
+	return c.doSpelled(ctx, queryCall(name, args))
 }
 
-// queryCall guesses the key, for the route and for errors.
 func queryCall(name string, args []string) *call {
-	key, at := "", 0
-	if strings.EqualFold(name, "EVAL") {
-		at = 2
-	}
-	if len(args) > at && len(args[at]) <= MaxKey {
-		key = args[at]
-	}
-	return newCall(plain, key).word(name).all(args)
+	return spelled(plain, append([]string{name}, args...))
 }
 
 // Resolve settles a write whose outcome is unknown, without running it. If it
@@ -71,5 +72,6 @@ func queryCall(name string, args []string) *call {
 func (c *Client) Resolve(ctx context.Context, key, id string) (any, error) {
 	call := newCall(resolve, key)
 	call.script = true // as it may have been
+	call.keyless = key == unknownKey
 	return do(ctx, c, call.with([]Option{WithID(id)}), decodeAny)
 }

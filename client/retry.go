@@ -35,6 +35,7 @@ type operation struct {
 	// confirming is set once the register is being asked whether unconfirmed is its saved reply.
 	confirming  bool
 	unconfirmed ServerError
+	front       frontStep
 }
 
 // run makes attempts until the call has a reply that is not an error, and has that
@@ -85,6 +86,12 @@ func (op *operation) failed(cause error) *Error {
 		return &Error{Key: op.key, Outcome: ErrUnknown, ID: string(op.id), Cause: cause}
 	}
 	return notApplied(op.key, cause)
+}
+
+// unsent gives the error of a call that has had no attempt.
+func (c *Client) unsent(call *call, cause error) *Error {
+	op := c.newOperation(call, 0)
+	return op.failed(cause)
 }
 
 func (c *Client) admit(ctx context.Context, calls int) error {
@@ -151,7 +158,7 @@ func interrupted(reason, last error) error {
 
 // judge takes in the result of an attempt through n.
 func (op *operation) judge(ctx context.Context, n *node) (again bool, cause error) {
-	switch {
+	switch op.dropFrontStep(); {
 	case op.failure != nil:
 		op.noteUnanswered(op.call)
 		op.avoid = n
@@ -189,7 +196,7 @@ func (op *operation) judgeRefusal(ctx context.Context, n *node, refusal ServerEr
 	case routing.Misdated:
 		return !op.doubt && op.followClock(ctx, n)
 	case routing.Barred:
-		return false
+		return refusal.Prefix() == "NOPERM" && op.sidestep()
 	case routing.Failed:
 		// A node of an earlier release may refuse a command that another attempt runs.
 		op.doubt = op.doubt && op.form == once

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/regrid/regrid/internal/resp"
@@ -23,14 +22,21 @@ var (
 )
 
 // Commit makes a batch's calls in order, at one moment and at most once, and leaves it empty for more. Their keys must
-// share a slot, as those with one hash tag do. It takes WithID, and what Stamp gives. The id belongs to the first call's key.
+// share a slot, as those with one hash tag do. It takes WithID, and what Stamp gives. The id belongs to the first key that is named.
 //
 // As in Redis, a call that fails or is not applied does not undo the others. If one must depend on another, use Transact or EvalKeys.
 func (c *Client) Commit(ctx context.Context, b *Batch, options ...Option) ([]Reply, error) {
 	defer b.reset()
-	replies, err := do(ctx, c, b.asTransaction(options), b.decodeSteps)
+	err := c.findKeys(ctx, b.items...)
+	exec := b.asTransaction(options)
+	if err != nil {
+		defer exec.free()
+		return nil, c.unsent(exec, err)
+	}
+	key := exec.key
+	replies, err := do(ctx, c, exec, b.decodeSteps)
 	if err == nil && replies == nil {
-		return nil, notApplied(b.firstKey(options), ErrChanged)
+		return nil, notApplied(key, ErrChanged)
 	}
 	if i := slices.IndexFunc(replies, func(r Reply) bool { return r.Err != nil }); i >= 0 {
 		err = fmt.Errorf("regrid: %w: call %d: %w", ErrStepFailed, i, causeOf(replies[i].Err))
@@ -41,17 +47,12 @@ func (c *Client) Commit(ctx context.Context, b *Batch, options ...Option) ([]Rep
 // Stamp returns an option that lets a Commit apply only if none of the keys has changed or expired since now.
 func (c *Client) Stamp(ctx context.Context, keys ...string) (Option, error) {
 	return do(ctx, c, onKeys(plain, "REG.STAMP", keys), func(v resp.Value) (Option, bool) {
-		if v.Kind == resp.Integer {
-			v.Elems = []resp.Value{v}
-		}
-		if !shaped(v, len(keys), len(keys)) {
-			return Option{}, false
-		}
+		stamps, ok := decodeStamps(v, len(keys))
 		o := Option{name: "STAMP"}
-		for i, stamp := range v.Elems {
-			o.guards = append(o.guards, keys[i], strconv.FormatInt(stamp.Int, 10))
+		for i, stamp := range stamps {
+			o.guards = append(o.guards, keys[i], stamp)
 		}
-		return o, true
+		return o, ok
 	})
 }
 
@@ -79,19 +80,34 @@ func (c *Client) Transact(ctx context.Context, keys []string, plan func(*Batch) 
 	}
 }
 
-func (b *Batch) firstKey(options []Option) string {
-	if len(b.items) > 0 {
-		return b.items[0].call.key
+// firstKey returns the one at which the node keeps the receipt. Without any, that is the empty key.
+func (b *Batch) firstKey(options []Option) (string, extent) {
+	if i := slices.IndexFunc(b.items, func(it item) bool { return it.call.extent != noKeys && !it.call.keyless }); i >= 0 {
+		return b.items[i].call.key, b.items[i].call.extent
 	}
 	if i := slices.IndexFunc(options, func(o Option) bool { return o.guards != nil }); i >= 0 {
-		return options[i].guards[0]
+		return options[i].guards[0], someKeys
 	}
-	return ""
+	return "", noKeys
+}
+
+// noteWritten gives a transaction the first key that one of its steps may change.
+func (b *Batch) noteWritten(exec *call) {
+	i := slices.IndexFunc(b.items, func(it item) bool { return it.call.written >= 0 && !it.call.keyless || it.call.extent == unknownKeys })
+	if i < 0 {
+		exec.written = -1
+	} else if step := b.items[i]; step.call.extent == someKeys {
+		if key := slices.Collect(step.keys)[step.call.written]; key != exec.key {
+			exec.others, exec.written = []string{key}, 1
+		}
+	}
 }
 
 func (b *Batch) asTransaction(options []Option) *call {
-	exec := newCall(plain, b.firstKey(options)).word("EXEC")
-	exec.preamble, exec.queued = resp.AppendCommand(exec.preamble, "MULTI"), 1+len(b.items)
+	key, extent := b.firstKey(options)
+	exec := newCall(plain, key).word("EXEC")
+	exec.preamble, exec.queued, exec.extent, exec.written = append(exec.preamble, multi...), 1+len(b.items), extent, 0
+	b.noteWritten(exec)
 	for _, it := range b.items {
 		step := it.call
 		exec.preamble = append(resp.AppendArray(exec.preamble, step.words), step.body...)
@@ -100,6 +116,7 @@ func (b *Batch) asTransaction(options []Option) *call {
 	for _, o := range options {
 		if exec.form = once; o.guards != nil {
 			exec.all(o.guards)
+			exec.guards = append(exec.guards, o.guards...)
 		} else {
 			exec.withIDOnly([]Option{o})
 		}

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/routing"
+)
+
+// This file finds the keys of the commands that the caller spells out, as the nodes describe them.
+
+// freshCatalog is for how long a name that the nodes lack is not asked for again.
+const freshCatalog = time.Second
+
+type catalogs struct {
+	latest atomic.Pointer[catalog]
+	// partings counts the greeted connections that have ended. After each, a node may be of another release.
+	partings atomic.Uint64
+	// turn has room for the one caller that asks.
+	turn chan struct{}
+}
+
+type catalog struct {
+	routing.Catalog
+	partings uint64
+	learned  time.Time
+}
+
+// extent says what is known of a call's keys.
+type extent uint8
+
+const (
+	someKeys extent = iota
+	noKeys
+	unknownKeys
+)
+
+// unknownKey stands in an Error for a key that is not known. Resolve refuses it.
+const unknownKey = "\x00(the nodes have not told the key)"
+
+// spelled starts a call whose keys are unknown until findKeys.
+func spelled(f form, words []string) *call {
+	c := newCall(f, words[min(1, len(words)-1)]).all(words) // which only picks a node, and any node forwards
+	c.spelling, c.extent, c.key = words, unknownKeys, unknownKey
+	return c
+}
+
+// findKeys gives the spelled calls among items their keys.
+func (c *Client) findKeys(ctx context.Context, items ...item) error {
+	if !slices.ContainsFunc(items, func(it item) bool { return it.call.spelling != nil }) {
+		return nil
+	}
+	commands, err := c.catalogFor(ctx, items)
+	if err != nil {
+		return err
+	}
+	for _, it := range items {
+		if it.call.spelling != nil {
+			it.call.takeKeys(commands.KeysOf(it.call.spelling))
+		}
+	}
+	return nil
+}
+
+func (c *call) takeKeys(keys routing.Keys, known bool) {
+	switch c.written = keys.Written; {
+	case !known:
+		c.keywise = c.form == once
+	case len(keys.All) == 0:
+		c.extent, c.key = noKeys, ""
+	default:
+		c.extent, c.key, c.others, c.slot = someKeys, keys.All[0], keys.All[1:], keyslot.Of([]byte(keys.All[0]))
+		c.keywise = c.form == once && keys.Splits && slices.ContainsFunc(c.others, c.liesElsewhere)
+	}
+}
+
+func (c *Client) catalogFor(ctx context.Context, items []item) (routing.Catalog, error) {
+	all := &c.catalogs
+	if commands := all.current(items); commands != nil {
+		return commands, nil
+	}
+	select {
+	case all.turn <- struct{}{}:
+		defer func() { <-all.turn }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(max(c.config.RetryFor, c.config.Silence)):
+		return nil, fmt.Errorf("%w: no node has described its commands", ErrUnavailable)
+	}
+	if commands := all.current(items); commands != nil {
+		return commands, nil
+	}
+	partings := all.partings.Load()
+	commands, err := do(ctx, c, newCall(plain, "").word("COMMAND"), routing.ParseCatalog)
+	if err != nil {
+		return nil, causeOf(err)
+	}
+	all.latest.Store(&catalog{commands, partings, time.Now()})
+	return commands, nil
+}
+
+// current returns nil if the nodes must be asked.
+func (all *catalogs) current(items []item) routing.Catalog {
+	latest := all.latest.Load()
+	if latest == nil || latest.partings != all.partings.Load() {
+		return nil
+	}
+	lacks := func(it item) bool { return it.call.spelling != nil && !latest.Has(it.call.spelling[0]) }
+	if time.Since(latest.learned) > freshCatalog && slices.ContainsFunc(items, lacks) {
+		return nil
+	}
+	return latest.Catalog
+}
