@@ -14,7 +14,7 @@ import (
 	"github.com/regrid/regrid/examples/recipes"
 )
 
-const driver = "example:dispatch:driver-17"
+const driver = "example:dispatch:{driver-17}"
 
 func main() {
 	addr := flag.String("addr", "127.0.0.1:7400", "client address of any node")
@@ -31,7 +31,7 @@ func run(ctx context.Context, addr string) error {
 	}
 	defer c.Close()
 
-	if _, err := c.Delete(ctx, "{"+driver+"}:minutes"); err != nil { // left by an earlier run
+	if _, err := c.Delete(ctx, recipes.Beside(driver, "minutes")); err != nil { // left by an earlier run
 		return err
 	}
 	var group errgroup.Group

@@ -38,7 +38,7 @@ func run(ctx context.Context, addr string) error {
 	}
 	defer c.Close()
 
-	promo := recipes.Promo{Client: c, Key: code + rand.Text(), Supply: supply}
+	promo := recipes.Promo{Client: c, Key: code + "{" + rand.Text() + "}", Supply: supply}
 	if err := promo.Open(ctx, 10*time.Minute); err != nil {
 		return err
 	}

@@ -22,12 +22,21 @@ if redis.call('REG.SET', KEYS[1], ride, 'IFLEASE', KEYS[3], token)[1] == 0 then 
 redis.call('INCRBY', KEYS[2], minutes)
 return 'assigned'`
 
-// Assign gives a ride to the driver whose lease this is, and books its minutes within a limit.
-// The lease's key must have no braces, since it becomes the hash tag of the driver's other keys.
+// moveInAndAssign first moves a ride and minutes that the earlier recipe has left outside.
+const moveInAndAssign = `if KEYS[5] and redis.call('EXISTS', KEYS[5]) == 1 then
+  redis.call('INCRBY', KEYS[5], redis.call('GET', KEYS[2]) or 0)
+  redis.call('RENAME', KEYS[5], KEYS[2])
+end
+if KEYS[4] and redis.call('EXISTS', KEYS[4]) == 1 then redis.call('RENAME', KEYS[4], KEYS[1]) end
+` + AssignScript
+
+// Assign gives a ride to the driver whose lease this is, and books its minutes within a limit. Both lie Beside the lease.
 func Assign(ctx context.Context, c *client.Client, driver *client.Lease, ride string, minutes, limit int) (Verdict, error) {
-	tag := "{" + driver.Key() + "}"
+	lease := driver.Key()
+	keys := []string{Beside(lease, "ride"), Beside(lease, "minutes"), lease}
 	args := []string{strconv.FormatUint(driver.Token(), 10), ride, strconv.Itoa(minutes), strconv.Itoa(limit)}
-	reply, err := c.EvalKeys(ctx, AssignScript, []string{tag + ":ride", tag + ":minutes", driver.Key()}, args)
-	verdict, _ := reply.(string)
-	return Verdict(verdict), err
+	if !hasTag(lease) {
+		return evalWithOutside(ctx, c, moveInAndAssign, keys, []string{outside(lease, "ride"), outside(lease, "minutes")}, args)
+	}
+	return verdictOf(c.EvalKeys(ctx, AssignScript, keys, args))
 }

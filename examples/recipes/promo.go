@@ -26,7 +26,17 @@ if redis.call('REG.ADD', KEYS[1], -1, 'MIN', 0)[1] == 0 then return 'sold out' e
 redis.call('COPY', KEYS[1], KEYS[2])
 return 'admitted'`
 
-// Promo admits each rider once, until its supply is gone. Its Key must have no braces, since it becomes a hash tag.
+// A promo without a hash tag may have been opened by the earlier recipe, and then keeps its riders outside until it ends.
+// Open leaves a sign that it was not.
+const (
+	openWithSign = `if redis.call('SET', KEYS[1], ARGV[1], 'NX', 'PX', ARGV[2]) then redis.call('COPY', KEYS[1], KEYS[2], 'REPLACE') end`
+	redeemBySign = `if redis.call('EXISTS', KEYS[1]) > redis.call('EXISTS', KEYS[3]) then
+  KEYS[2] = assert(KEYS[4], 'this user may not see the riders of a promo that the earlier recipe has opened')
+end
+` + RedeemScript
+)
+
+// Promo admits each rider once, until its supply is gone. Its Key is best given a hash tag, as in promo:{final}.
 type Promo struct {
 	Client *client.Client
 	Key    string
@@ -35,15 +45,23 @@ type Promo struct {
 
 // Open starts the promo for a time, unless it is running.
 func (p Promo) Open(ctx context.Context, term time.Duration) error {
+	if !hasTag(p.Key) {
+		_, err := p.Client.EvalKeys(ctx, openWithSign, []string{p.Key, p.sign()}, []string{strconv.Itoa(p.Supply), strconv.FormatInt(term.Milliseconds(), 10)})
+		return err
+	}
 	_, err := p.Client.Set(ctx, p.Key, []byte(strconv.Itoa(p.Supply)), client.IfVersion(0), client.TTL(term))
 	return err
 }
 
+func (p Promo) sign() string { return p.Key + "{" + p.Key + "}" }
+
 // Redeem takes client.WithID, to repeat a call whose outcome is unknown.
 func (p Promo) Redeem(ctx context.Context, rider string, options ...client.Option) (Verdict, error) {
-	reply, err := p.Client.EvalKeys(ctx, RedeemScript, []string{p.Key, "{" + p.Key + "}:" + rider}, nil, options...)
-	verdict, _ := reply.(string)
-	return Verdict(verdict), err
+	keys := []string{p.Key, Beside(p.Key, rider)}
+	if !hasTag(p.Key) {
+		return evalWithOutside(ctx, p.Client, redeemBySign, append(keys, p.sign()), []string{outside(p.Key, rider)}, nil, options...)
+	}
+	return verdictOf(p.Client.EvalKeys(ctx, RedeemScript, keys, nil, options...))
 }
 
 // Count returns the number of riders that a running promo has admitted.

@@ -18,9 +18,12 @@ redis.call('ZADD', KEYS[1], now + ARGV[2], ARGV[1])
 if redis.call('PTTL', KEYS[1]) < tonumber(ARGV[2]) then redis.call('PEXPIRE', KEYS[1], ARGV[2]) end
 return 1`
 
-// PresentScript lists the members of a roster whose terms have not ended.
-const PresentScript = `local time = redis.call('TIME')
-return redis.call('ZRANGEBYSCORE', KEYS[1], time[1] * 1000 + time[2] / 1000, '+inf')`
+// PresentScript takes a cursor, and gives the next one and a page of the members whose terms have not ended.
+const PresentScript = `local time, page, present = redis.call('TIME'), redis.call('ZSCAN', KEYS[1], ARGV[1], 'COUNT', 1000), {}
+for i = 1, #page[2], 2 do
+  if tonumber(page[2][i + 1]) >= time[1] * 1000 + time[2] / 1000 then table.insert(present, page[2][i]) end
+end
+return {page[1], present}`
 
 // Roster has up to Limit members, each for a Term. That makes a sliding window, a semaphore or a list of who is present.
 type Roster struct {
@@ -42,12 +45,22 @@ func (r Roster) Leave(ctx context.Context, member string) error {
 	return err
 }
 
-// Present lists the members, those whose terms end soonest first.
+// Present lists the members. One that enters or leaves meanwhile may be left out.
 func (r Roster) Present(ctx context.Context) (members []string, _ error) {
-	reply, err := r.Client.Query(ctx, "EVAL_RO", PresentScript, "1", r.Key)
-	listed, _ := reply.([]any)
-	for _, member := range listed {
-		members = append(members, fmt.Sprint(member))
+	listed := map[any]bool{} // A roster that has become small is given whole again.
+	for cursor := "0"; ; {
+		reply, err := r.Client.Query(ctx, "EVAL_RO", PresentScript, "1", r.Key, cursor)
+		if err != nil {
+			return nil, err
+		}
+		page := reply.([]any)
+		for _, member := range page[1].([]any) {
+			if !listed[member] {
+				members, listed[member] = append(members, member.(string)), true
+			}
+		}
+		if cursor = page[0].(string); cursor == "0" {
+			return members, nil
+		}
 	}
-	return members, err
 }

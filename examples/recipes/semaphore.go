@@ -14,12 +14,13 @@ const PermitScript = `for _, key in ipairs(KEYS) do
   if grant[1] == 1 then return {key, grant[2]} end
 end`
 
-// Semaphore has up to Limit holders, each for a Term.
+// Semaphore has up to Limit holders, each for a Term. Its keys are PREFIX{TAG}:1 and so on.
 type Semaphore struct {
 	Client *client.Client
 	Tag    string
 	Limit  int
 	Term   time.Duration
+	Prefix string
 }
 
 // Permit is a lease on one of a semaphore's places. client.IfLease takes its Key and Token.
@@ -33,7 +34,7 @@ type Permit struct {
 func (s Semaphore) TryAcquire(ctx context.Context, holder string) (*Permit, error) {
 	places := make([]string, s.Limit)
 	for i := range places {
-		places[i] = fmt.Sprintf("{%s}:%d", s.Tag, i+1)
+		places[i] = fmt.Sprintf("%s{%s}:%d", s.Prefix, s.Tag, i+1)
 	}
 	reply, err := s.Client.EvalKeys(ctx, PermitScript, places, []string{holder, fmt.Sprint(s.Term.Milliseconds())})
 	if grant, ok := reply.([]any); ok {

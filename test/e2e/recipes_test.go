@@ -83,7 +83,7 @@ func TestRecipesThroughKills(t *testing.T) {
 
 	var batch client.Batch
 	for rider := range riders {
-		batch.Get(fmt.Sprint("{promo}:", rider))
+		batch.Get(fmt.Sprint("promo{promo}:", rider))
 	}
 	marks, err := c.Run(ctx, &batch)
 	must(t, err)
@@ -133,7 +133,7 @@ func promoEdges(t *testing.T, grid *local.Cluster) {
 	same(t, got(promo.Redeem(ctx, "")), recipes.Admitted)
 	same(t, got(promo.Redeem(ctx, "late")), recipes.SoldOut)
 	same(t, got(promo.Redeem(ctx, "")), recipes.AlreadyAdmitted)
-	if left, _ := got(promo.Client.Query(ctx, "TTL", "{promo}:ann")).(int64); left < 3000 {
+	if left, _ := got(promo.Client.Query(ctx, "TTL", "promo{promo}:ann")).(int64); left < 3000 {
 		t.Errorf("a rider's mark ends in %d s", left)
 	}
 	same(t, got(promo.Count(ctx)), 2)
@@ -322,14 +322,14 @@ func lateDispatcherIsFenced(t *testing.T, grid *local.Cluster) {
 	if _, err := recipes.Assign(ctx, c, lease, "nowhere", -40, 60); !errors.Is(err, client.ErrNotApplied) {
 		t.Errorf("negative minutes: %v", err)
 	}
-	same(t, shown(c.Query(ctx, "MGET", "{cab}:ride", "{cab}:minutes")), "[airport 40]")
+	same(t, shown(c.Query(ctx, "MGET", "cab{cab}:ride", "cab{cab}:minutes")), "[airport 40]")
 }
 
 func announcementsEndWithTheirLease(t *testing.T, grid *local.Cluster) {
 	ctx, c, phone := t.Context(), dialClient(t, grid), dialClient(t, grid)
 	online, err := phone.Acquire(ctx, "d17", "phone", 2*time.Second)
 	must(t, err)
-	facts := func() string { return shown(c.Query(ctx, "MGET", "{d17}:zone", "{d17}:car")) }
+	facts := func() string { return shown(c.Query(ctx, "MGET", "d17{d17}:zone", "d17{d17}:car")) }
 	must(t, recipes.Announce(ctx, phone, online, map[string]string{"zone": "12", "car": "van"}))
 	same(t, facts(), "[12 van]")
 	phone.Close()
@@ -339,12 +339,13 @@ func announcementsEndWithTheirLease(t *testing.T, grid *local.Cluster) {
 }
 
 func permitsHaveTokens(t *testing.T, grid *local.Cluster) {
-	ctx, semaphore := t.Context(), recipes.Semaphore{Client: dialClient(t, grid), Tag: "chargers", Limit: 2, Term: time.Hour}
+	ctx, semaphore := t.Context(), recipes.Semaphore{Client: dialClient(t, grid), Prefix: "depot:", Tag: "chargers", Limit: 2, Term: time.Hour}
 	var permits [3]*recipes.Permit
 	for i := range permits {
 		permits[i], _ = got(semaphore.TryAcquire(ctx, "holder")).(*recipes.Permit)
 		same(t, permits[i] != nil, i < 2)
 	}
+	same(t, permits[0].Key, "depot:{chargers}:1")
 	must(t, permits[0].Release(ctx))
 	next, err := semaphore.TryAcquire(ctx, "next")
 	must(t, err)

@@ -1,0 +1,42 @@
+package recipes
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/regrid/regrid/client"
+)
+
+// Beside returns a key that starts with another and shares its slot. So the same rights, limits and backups cover both.
+// It gives promo:{final}:NAME for promo:{final}, and promo:final{promo:final}:NAME for promo:final.
+// A key without a hash tag must have no braces.
+func Beside(key, name string) string {
+	if hasTag(key) {
+		return key + ":" + name
+	}
+	return key + "{" + key + "}:" + name
+}
+
+func hasTag(key string) bool {
+	_, rest, _ := strings.Cut(key, "{")
+	return strings.IndexByte(rest, '}') > 0
+}
+
+// outside returns where earlier forms of these recipes kept what now lies Beside a key without a hash tag.
+func outside(key, name string) string { return "{" + key + "}:" + name }
+
+// evalWithOutside gives a script keys from outside after its own, unless the user may not use those, and so has written none.
+func evalWithOutside(ctx context.Context, c *client.Client, script string, keys, others, args []string, options ...client.Option) (Verdict, error) {
+	reply, err := c.EvalKeys(ctx, script, slices.Concat(keys, others), args, options...)
+	if errors.Is(err, client.ErrDenied) && errors.Is(err, client.ErrNotApplied) {
+		return verdictOf(c.EvalKeys(ctx, script, keys, args, options...))
+	}
+	return verdictOf(reply, err)
+}
+
+func verdictOf(reply any, err error) (Verdict, error) {
+	verdict, _ := reply.(string)
+	return Verdict(verdict), err
+}

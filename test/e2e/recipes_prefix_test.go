@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/examples/recipes"
+	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/creds"
+)
+
+func TestRecipesStayWithinTheirTeamsPrefix(t *testing.T) {
+	t.Parallel()
+	dir, _, anonymous := makeCreds(t)
+	writeFile(t, dir, creds.UsersFile, "user team on >p ~team:* +@all\n")
+	ctx, grid := t.Context(), found(t, local.Options{Nodes: 1, Creds: dir})
+	c, err := client.Dial(ctx, client.Config{Addrs: grid.Addrs(), TLS: anonymous.TLS, Username: "team", Password: "p"})
+	must(t, err)
+	t.Cleanup(c.Close)
+	for _, key := range []string{"team:{tagged}", "team:untagged"} {
+		promo := recipes.Promo{Client: c, Key: key, Supply: 2}
+		must(t, promo.Open(ctx, time.Hour))
+		same(t, got(promo.Redeem(ctx, "ann")), recipes.Admitted)
+		must(t, promo.Open(ctx, time.Hour))
+		same(t, got(promo.Redeem(ctx, "ann")), recipes.AlreadyAdmitted)
+		lease, err := c.Acquire(ctx, key+"-driver", "north", time.Minute)
+		must(t, err)
+		same(t, got(recipes.Assign(ctx, c, lease, "airport", 40, 60)), recipes.Assigned)
+		same(t, got(recipes.Assign(ctx, c, lease, "harbour", 40, 60)), recipes.OverQuota)
+		must(t, recipes.Announce(ctx, c, lease, map[string]string{"zone": "12"}))
+	}
+}
+
+func TestRecipesHeedWhatEarlierOnesHaveStored(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))
+	same(t, shown(c.Exec(ctx, "MSET", "final", "9", "{final}:ann", "9")), "OK")
+	promo := recipes.Promo{Client: c, Key: "final", Supply: 10}
+	must(t, promo.Open(ctx, time.Hour))
+	same(t, got(promo.Redeem(ctx, "ann")), recipes.AlreadyAdmitted)
+	same(t, got(promo.Redeem(ctx, "bo")), recipes.Admitted)
+	same(t, shown(c.EvalKeys(ctx, recipes.RedeemScript, []string{"final", "{final}:bo"}, nil)), "already admitted") // by a caller that is yet to be updated
+
+	same(t, shown(c.Exec(ctx, "SET", "{cab}:minutes", "40")), "OK")
+	lease, err := c.Acquire(ctx, "cab", "north", time.Minute)
+	must(t, err)
+	same(t, got(recipes.Assign(ctx, c, lease, "airport", 21, 60)), recipes.OverQuota)
+	same(t, got(recipes.Assign(ctx, c, lease, "airport", 20, 60)), recipes.Assigned)
+	same(t, shown(c.Query(ctx, "MGET", "{cab}:minutes", "cab{cab}:minutes")), "[<nil> 60]")
+}
+
+func TestRecipesListARosterThatFitsInNoReply(t *testing.T) {
+	t.Parallel()
+	const drivers = 30_000
+	ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))
+	for first := 0; first < drivers; first += 1000 {
+		members := make([]client.Scored, 1000)
+		for i := range members {
+			members[i] = client.Scored{Member: fmt.Sprintf("%036d", first+i), Score: 9e12}
+		}
+		same(t, got(c.SortedSet("online").Add(ctx, members...)), len(members))
+	}
+	listed, err := recipes.Roster{Client: c, Key: "online"}.Present(ctx)
+	must(t, err)
+	same(t, len(listed), drivers)
+}
