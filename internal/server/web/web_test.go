@@ -109,3 +109,37 @@ func TestHalfSentRequestsMakeRoomForNewOnes(t *testing.T) {
 		}
 	}
 }
+
+// visitor is a connection from a host.
+type visitor struct {
+	net.Conn
+	host   byte
+	closed bool
+}
+
+func (v *visitor) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, v.host)} }
+
+func (v *visitor) Close() error {
+	v.closed = true
+	return nil
+}
+
+func TestAProbeInItsHandshakeOutlastsAStrangersNewcomers(t *testing.T) {
+	const stranger = 1
+	for host, newcomers := range map[byte]int{stranger: maxConnections - 1, 2: 10 * maxConnections} {
+		var port connections
+		halfSend := func(requests int) {
+			for range requests {
+				conn := &visitor{host: stranger}
+				port.note(conn, http.StateNew)
+				port.note(conn, http.StateActive)
+			}
+		}
+		probe := &visitor{host: host}
+		halfSend(maxConnections - 1)
+		port.note(probe, http.StateNew)
+		if halfSend(newcomers); probe.closed {
+			t.Errorf("%d newcomers closed a probe from host %d", newcomers, host)
+		}
+	}
+}
