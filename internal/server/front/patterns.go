@@ -84,9 +84,9 @@ func failureText(f *feed.Failure) string {
 	return "CLUSTERDOWN some slot that can have keys with this prefix cannot be read; regrid status tells why"
 }
 
-// appendPatternMessages stops after a socket's write of them, and then gives the connection's other subscriptions a turn.
+// appendPatternMessages stops after a socket's write of them or when that is full, and then gives the connection's other subscriptions a turn.
 func (s *session) appendPatternMessages(out []byte, c *subscription) []byte {
-	for size := 0; size < writeSize; {
+	for size := 0; size < writeSize && !s.full; {
 		e, ok := c.watcher.Next()
 		if !ok {
 			if c.watcher.Failure() == nil {
