@@ -60,16 +60,17 @@ func TestWhatFollowsAMovedCommandIsMovedToo(t *testing.T) {
 func TestWhatIsNeverMoved(t *testing.T) {
 	r := startRig(t, Config{})
 	r.topology.Store(twoNodes(2))
-	r.dialAs("go-redis").converse(`INCR k -> "k"`)
+	r.dialAs("node-redis").converse(`INCR k -> "k"`)
 	port := r.clusterPort()
 	port.dial().converse(`INCR k -> "k"`)
 	port.dialAs("redis-py").converse(`INCR k -> "k"`)
+	port.dialAs("go-redis(,go1.26)").converse(`INCR k -> "k"`)
 	for first, want := range map[string]string{"CLUSTER ID": `"k"`, "MULTI": "QUEUED"} {
 		c := port.dialAs("ioredis")
 		c.do(first)
 		c.converse("INCR k -> " + want)
 	}
-	c := port.dialAs("go-redis")
+	c := port.dialAs("node-redis")
 	c.sendRaw(encode("INCR a") + encode("INCR b"))
 	c.expect(`"a"`, `"b"`)
 	for _, unsettle := range []func(*topology.Topology){
@@ -80,7 +81,7 @@ func TestWhatIsNeverMoved(t *testing.T) {
 		view := twoNodes(2)
 		unsettle(view)
 		r.topology.Store(view)
-		port.dialAs("go-redis").converse(`INCR k -> "k"`)
+		port.dialAs("node-redis").converse(`INCR k -> "k"`)
 	}
 }
 
@@ -89,7 +90,7 @@ func TestANodeNoticesByItselfThatASlotHasLeft(t *testing.T) {
 	before := twoNodes(2)
 	before.Owners[7629] = 1
 	r.topology.Store(before)
-	c := r.clusterPort().dialAs("go-redis")
+	c := r.clusterPort().dialAs("node-redis")
 	c.converse(`GET k -> "k"`)
 	r.topology.Store(twoNodes(2))
 	r.await("MOVED", func(stats.Stats) bool { return c.do("GET k").Kind == resp.Error })
@@ -98,7 +99,7 @@ func TestANodeNoticesByItselfThatASlotHasLeft(t *testing.T) {
 func TestAConnectionIsMovedOnlyAFewTimes(t *testing.T) {
 	r := startRig(t, Config{})
 	r.topology.Store(twoNodes(2))
-	c := r.clusterPort().dialAs("go-redis")
+	c := r.clusterPort().dialAs("node-redis")
 	for i := range 2 * maxDetours {
 		if got := c.do(fmt.Sprint("GET key", i)); (got.Kind == resp.Error) != (i < maxDetours) {
 			t.Errorf("command %d gave %s", i, got)
@@ -110,5 +111,5 @@ func TestAClientThatMayHaveLostTheCounterIsSentToIt(t *testing.T) {
 	r := startRig(t, Config{})
 	r.topology.Store(twoNodes(1))
 	r.clusterPort().dialAs("ioredis").converse(fmt.Sprintf("GET here -> -MOVED %d h:1", keyslot.Of([]byte("here"))))
-	r.clusterPort().dialAs("go-redis").converse(`GET here -> "here"`)
+	r.clusterPort().dialAs("node-redis").converse(`GET here -> "here"`)
 }

@@ -21,8 +21,7 @@ func (l Library) DropsNodes() bool {
 // CountsAtOneNode reports whether it sends DBSIZE to a single node of its choice, unless it is told otherwise.
 func (l Library) CountsAtOneNode() bool { return l.is("redis-py") || l.is("valkey-py") }
 
-// TakesMoved reports whether it is known to send nothing again but the command that got MOVED.
+// TakesMoved reports whether it is known to send again the command that got MOVED, and no other.
 // redis-py's client for asyncio also repeats the writes on its other connections, and the blocking one has the same name.
-func (l Library) TakesMoved() bool {
-	return l.is("ioredis") || l.is("node-redis") || l.is("go-redis")
-}
+// go-redis shows the error to its caller once its retries are turned off, and reads the slots each minute anyway.
+func (l Library) TakesMoved() bool { return l.is("ioredis") || l.is("node-redis") }
