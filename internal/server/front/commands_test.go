@@ -220,3 +220,18 @@ func TestNewsOfRoutesNeverWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestClusterInfoCountsTheSlotsThatCannotBeRead(t *testing.T) {
+	for failing, state := range map[int]string{0: "ok", 100: "ok", keyslot.Count: "fail"} {
+		r, view := startRig(t, Config{}), scattered()
+		view.Members = func(slot uint16) []engine.NodeID { return []engine.NodeID{engine.NodeID(min(slot/100, 1))} }
+		r.topology.Store(view)
+		r.answerWith(func(req *engine.Request) {
+			if int(req.Slot) < failing {
+				req.Status = engine.Unavailable
+			}
+		})
+		r.dial().converse(fmt.Sprintf(`CLUSTER INFO -> "cluster_state:%s\r\ncluster_slots_assigned:16384\r\n`+
+			`cluster_slots_ok:%d\r\ncluster_slots_pfail:0\r\ncluster_slots_fail:%d\r\n...`, state, keyslot.Count-failing, failing))
+	}
+}

@@ -93,6 +93,17 @@ func (s *Server) execute(ctx context.Context, reqs []*engine.Request) (succeeded
 	if since, ok := ctx.Value(waitingSince{}).(time.Duration); ok {
 		waited = s.clock(time.Now()) - since
 	}
+	s.await(reqs, waited)
+	for i, req := range reqs {
+		if req.Status != engine.OK {
+			return i, builtin.Refusal(failure(req.Status, req.Kind))
+		}
+	}
+	return len(reqs), nil
+}
+
+// await submits requests that have waited for so long, and returns once all have come back.
+func (s *Server) await(reqs []*engine.Request, waited time.Duration) {
 	var pending sync.WaitGroup
 	pending.Add(len(reqs))
 	for _, req := range reqs {
@@ -101,10 +112,4 @@ func (s *Server) execute(ctx context.Context, reqs []*engine.Request) (succeeded
 	s.backend.Submit(reqs)
 	s.poller.Wake()
 	pending.Wait()
-	for i, req := range reqs {
-		if req.Status != engine.OK {
-			return i, builtin.Refusal(failure(req.Status, req.Kind))
-		}
-	}
-	return len(reqs), nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/feed"
 	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/builtin"
@@ -83,7 +84,7 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 	s.shared.byStart = map[*byte]*sharedValue{}
 	s.feeds = feed.New(feedHost{s})
 	s.gate = login.NewGate(config.Users, s.config.Log)
-	s.guide = topology.NewGuide(backend.Topology)
+	s.guide = topology.NewGuide(backend.Topology, func(reqs []*engine.Request) { s.await(reqs, 0) })
 	s.builtins = s.gatherBuiltins()
 	if config.Users != nil {
 		config.Users.OnReplace(s.wakeSessions)

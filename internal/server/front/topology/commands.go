@@ -97,10 +97,13 @@ func (g *Guide) clusterRoutes(c builtin.Client, args [][]byte) {
 func (g *Guide) clusterInfo(c builtin.Client, _ [][]byte) {
 	resp3 := c.RESP3()
 	c.ReplyShared(func(context.Context) ([]byte, error) {
-		var v *view
+		h, nodes, epoch := health{}, 1, uint64(0)
 		if views := g.views.of(g.current()); views != nil {
-			v = views.stock()
+			h, nodes, epoch = g.checkup.of(views.Topology), len(views.Nodes), views.Epoch
 		}
-		return resp.AppendVerbatim(nil, v.info(), resp3), nil
+		text := fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:%d\r\ncluster_slots_fail:%d\r\n"+
+			"cluster_known_nodes:%d\r\ncluster_size:%[6]d\r\ncluster_current_epoch:%d\r\ncluster_my_epoch:%[7]d\r\n",
+			h.state(), h.ok+h.doubtful+h.failed, h.ok, h.doubtful, h.failed, nodes, epoch)
+		return resp.AppendVerbatim(nil, text, resp3), nil
 	})
 }

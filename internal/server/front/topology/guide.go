@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
@@ -22,6 +23,7 @@ type Guide struct {
 	current func() *Topology
 	views   cache
 	desk    newsDesk
+	checkup checkup
 	glimpse atomic.Pointer[glimpse]
 	looking atomic.Bool
 }
@@ -32,8 +34,10 @@ type glimpse struct {
 	at time.Time
 }
 
-// NewGuide does not call current, which may block.
-func NewGuide(current func() *Topology) *Guide { return &Guide{current: current} }
+// NewGuide calls neither function, and both may block. execute returns once each request has its status.
+func NewGuide(current func() *Topology, execute func([]*engine.Request)) *Guide {
+	return &Guide{current: current, checkup: checkup{execute: execute}}
+}
 
 // look may block. It returns nil until the cluster is founded.
 func (g *Guide) look() *glimpse {

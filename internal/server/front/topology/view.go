@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
 )
@@ -155,15 +154,4 @@ func (n *nodeView) appendShardNode(b []byte, resp3 bool) []byte {
 	b = resp.AppendField(b, "role", "master")
 	b = resp.AppendIntField(b, "replication-offset", 0)
 	return resp.AppendField(b, "health", health)
-}
-
-// info returns the lines of CLUSTER INFO. They say only whether the cluster is founded, which a nil view is not,
-// because clients stop using every slot when the state is not ok. Health is for regrid status to tell.
-func (v *view) info() string {
-	state, slots, nodes, epoch := "fail", 0, 1, uint64(0)
-	if v != nil {
-		state, slots, nodes, epoch = "ok", keyslot.Count, len(v.nodes), v.topology.Epoch
-	}
-	return fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%[2]d\r\ncluster_slots_pfail:0\r\ncluster_slots_fail:0\r\n"+
-		"cluster_known_nodes:%d\r\ncluster_size:%[3]d\r\ncluster_current_epoch:%d\r\ncluster_my_epoch:%[4]d\r\n", state, slots, nodes, epoch)
 }
