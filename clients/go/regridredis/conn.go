@@ -35,7 +35,7 @@ type conn struct {
 	spent atomic.Bool
 }
 
-func (g *grid) dialConn(ctx context.Context, _, home string) (net.Conn, error) {
+func (g *grid) dialConn(ctx context.Context, home string) (net.Conn, error) {
 	life, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, func() {
 		if errors.Is(ctx.Err(), context.Canceled) {

@@ -11,11 +11,11 @@ import (
 type grid struct {
 	settings Settings
 	// own are the addresses in the options. Only they are taken to be of one cluster with each other and with Settings.Nodes.
-	own      []string
-	cluster  bool // whether a cluster client can be made from the options
-	dial     dialer
-	provider provider
-	timeout  time.Duration
+	own       []string
+	cluster   bool   // whether a cluster client can be made from the options
+	ownDialer dialer // the program's, if it has one
+	provider  provider
+	timeout   time.Duration
 
 	mu      sync.Mutex
 	nodes   map[string]*nodes // by the address that go-redis dials, or "" for the options' own

@@ -10,17 +10,12 @@
 package regridredis
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
-	"net"
 	"slices"
 	"strings"
 
 	"github.com/redis/go-redis/v9"
 )
-
-type dialer = func(ctx context.Context, network, addr string) (net.Conn, error)
 
 // Options are those of a plain, cluster or universal client.
 type Options interface {
@@ -35,41 +30,39 @@ type Settings struct {
 	NoDiscovery bool
 }
 
-// New makes a client with one of go-redis's constructors. The nodes are those of Settings. It panics where ExactlyOnce does.
+// New makes a client with one of go-redis's constructors. The nodes are those of Settings.
+// It panics at options for Sentinel or a Unix socket, with which it could not keep its promise.
+// A copy of the client's options connects only if it is passed to New again.
 func New[C redis.UniversalClient, T Options](construct func(*T) C, options *T, nodes ...string) C {
 	return NewWith(construct, options, Settings{Nodes: nodes})
 }
 
 // NewWith is New with more settings.
 func NewWith[C redis.UniversalClient, T Options](construct func(*T) C, options *T, settings Settings) C {
-	client := construct(ExactlyOnceWith(options, settings))
+	ours := *options
+	g := divert(&ours, settings)
+	client := construct(&ours)
+	g.adopt(client)
 	client.AddHook(ownIDs{})
 	return client
 }
 
-// ExactlyOnce returns a copy of options, for a library that makes its client itself. A program that sends ONCE needs
-// New, since options cannot add an id to the errors of go-redis's pool, or to those of a context or a callback.
-// It panics at options for Sentinel or a Unix socket, with which it could not keep its promise.
-func ExactlyOnce[T Options](options *T, nodes ...string) *T {
-	return ExactlyOnceWith(options, Settings{Nodes: nodes})
-}
-
-// ExactlyOnceWith is ExactlyOnce with more settings.
-func ExactlyOnceWith[T Options](options *T, settings Settings) *T {
-	ours := *options
-	switch o := any(&ours).(type) {
+// divert changes options so that their connections are those of a new grid.
+func divert(options any, settings Settings) (g *grid) {
+	switch o := options.(type) {
 	case *redis.Options:
 		if o.Network == "unix" || strings.HasPrefix(o.Addr, "/") {
 			panic("regridredis: Unix sockets are not supported")
 		}
-		o.Dialer = newGrid(o, &o.TLSConfig, settings, strings.Fields(o.Addr), false).dialConn
+		g = newGrid(o, settings, strings.Fields(o.Addr), false)
+		o.Dialer = g.dialForClient
 	case *redis.ClusterOptions:
 		settings.NoDiscovery = settings.NoDiscovery || o.ClusterSlots != nil // which is how a program maps addresses
-		g := newGrid(&redis.Options{
-			Dialer: o.Dialer, TLSConfig: o.TLSConfig, ReadTimeout: o.ReadTimeout, CredentialsProvider: o.CredentialsProvider,
+		g = newGrid(&redis.Options{
+			Dialer: o.Dialer, ReadTimeout: o.ReadTimeout, CredentialsProvider: o.CredentialsProvider,
 			CredentialsProviderContext: o.CredentialsProviderContext, StreamingCredentialsProvider: o.StreamingCredentialsProvider,
-		}, &o.TLSConfig, settings, o.Addrs, true)
-		o.Dialer, o.CommandMetadata = g.dialConn, keptWhole(o.CommandMetadata)
+		}, settings, o.Addrs, true)
+		o.Dialer, o.CommandMetadata = g.dialForClient, keptWhole(o.CommandMetadata)
 		if o.ClusterSlots != nil {
 			o.ClusterSlots = g.oneNode(o.ClusterSlots)
 		}
@@ -77,22 +70,16 @@ func ExactlyOnceWith[T Options](options *T, settings Settings) *T {
 		if o.MasterName != "" {
 			panic("regridredis: Sentinel is not supported, so leave MasterName empty")
 		}
-		o.Dialer = newGrid(o.Simple(), &o.TLSConfig, settings, o.Addrs, true).dialConn
-		o.CommandMetadata = keptWhole(o.CommandMetadata)
+		g = newGrid(o.Simple(), settings, o.Addrs, true)
+		o.Dialer, o.CommandMetadata = g.dialForClient, keptWhole(o.CommandMetadata)
 	}
-	return &ours
+	return g
 }
 
-// newGrid looks at laterTLS for each dial, since go-redis leaves TLS to a Dialer and would send its password in the clear.
-func newGrid(o *redis.Options, laterTLS **tls.Config, settings Settings, own []string, cluster bool) *grid {
+func newGrid(o *redis.Options, settings Settings, own []string, cluster bool) *grid {
 	g := &grid{
-		settings: settings, own: slices.Clone(own), cluster: cluster, dial: o.Dialer, provider: providerOf(o), timeout: defaultTimeout,
+		settings: settings, own: slices.Clone(own), cluster: cluster, ownDialer: o.Dialer, provider: providerOf(o), timeout: defaultTimeout,
 		nodes: map[string]*nodes{}, entries: map[string]string{},
-	}
-	if firstTLS := o.TLSConfig; g.dial == nil {
-		g.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			return redis.NewDialer(&redis.Options{TLSConfig: cmp.Or(firstTLS, *laterTLS)})(ctx, network, addr)
-		}
 	}
 	if o.ReadTimeout > 0 {
 		g.timeout = o.ReadTimeout

@@ -40,7 +40,7 @@ func eachClient(t *testing.T, test func(t *testing.T, c redis.UniversalClient, k
 		"alone":        redis.NewClient(&redis.Options{Addr: addr("OPEN_PORT")}),
 		"resp2":        redis.NewClient(&redis.Options{Addr: addr("OPEN_PORT"), Protocol: 2}),
 		"cluster":      redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr("OPEN_PORT")}}),
-		"exactly once": redis.NewUniversalClient(regridredis.ExactlyOnce(&redis.UniversalOptions{Addrs: []string{addr("OPEN_PORT")}})),
+		"exactly once": regridredis.New(redis.NewUniversalClient, &redis.UniversalOptions{Addrs: []string{addr("OPEN_PORT")}}),
 		"secure": redis.NewClusterClient(&redis.ClusterOptions{
 			Addrs: []string{addr("SECURE_PORT")}, TLSConfig: secureConfig(t), Password: os.Getenv("SECURE_PASSWORD"),
 		}),

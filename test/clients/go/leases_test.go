@@ -17,7 +17,7 @@ import (
 // This file tests what ../suite cannot see of the package's leases, waits and subscribers.
 
 func wrapped(t *testing.T, timeout time.Duration) *redis.Client {
-	c := redis.NewClient(regridredis.ExactlyOnce(&redis.Options{Addr: "127.0.0.1:" + os.Getenv("OPEN_PORT"), ReadTimeout: timeout}))
+	c := regridredis.New(redis.NewClient, &redis.Options{Addr: "127.0.0.1:" + os.Getenv("OPEN_PORT"), ReadTimeout: timeout})
 	t.Cleanup(func() { c.Close() })
 	return c
 }

@@ -92,9 +92,9 @@ func TestCountsAreExactThroughKillsAndFreezes(t *testing.T) {
 	for _, addr := range r.addrs[:2] {
 		for _, c := range []redis.UniversalClient{
 			regridredis.New(redis.NewClient, &redis.Options{Addr: addr, TLSConfig: secureConfig(t), Password: password}),
-			redis.NewClusterClient(regridredis.ExactlyOnce(&redis.ClusterOptions{
+			regridredis.New(redis.NewClusterClient, &redis.ClusterOptions{
 				Addrs: []string{addr}, TLSConfig: secureConfig(t), Password: password,
-			})),
+			}),
 		} {
 			defer c.Close()
 			shared := rand.Text()
@@ -146,7 +146,7 @@ func checkCounts(t *testing.T, workers []*worker) {
 }
 
 func connect(t *testing.T, options redis.Options) *redis.Client {
-	c := redis.NewClient(regridredis.ExactlyOnce(&options))
+	c := regridredis.New(redis.NewClient, &options)
 	t.Cleanup(func() { c.Close() })
 	must(t, c.Ping(t.Context()).Err())
 	return c
@@ -293,14 +293,14 @@ func spentConnection(t *testing.T, r *rig, c *redis.Client, key string) {
 }
 
 func ownSlots(t *testing.T, r *rig, _ *redis.Client, key string) {
-	c := redis.NewClusterClient(regridredis.ExactlyOnce(&redis.ClusterOptions{
+	c := regridredis.New(redis.NewClusterClient, &redis.ClusterOptions{
 		ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) {
 			return []redis.ClusterSlot{
 				{End: 8000, Nodes: []redis.ClusterNode{{Addr: r.addrs[0]}}},
 				{Start: 8001, End: 16383, Nodes: []redis.ClusterNode{{Addr: r.addrs[1]}}},
 			}, nil
 		},
-	}))
+	})
 	defer c.Close()
 	var masters atomic.Int32
 	must(t, c.ForEachMaster(t.Context(), func(ctx context.Context, node *redis.Client) error {
@@ -314,7 +314,7 @@ func ownSlots(t *testing.T, r *rig, _ *redis.Client, key string) {
 
 // pipelineAtItsDeadline has a frozen node, which owns some of the keys.
 func pipelineAtItsDeadline(t *testing.T, r *rig, direct *redis.Client, key string) {
-	c := redis.NewClusterClient(regridredis.ExactlyOnce(&redis.ClusterOptions{Addrs: r.addrs[:1], ContextTimeoutEnabled: true}))
+	c := regridredis.New(redis.NewClusterClient, &redis.ClusterOptions{Addrs: r.addrs[:1], ContextTimeoutEnabled: true})
 	defer c.Close()
 	must(t, c.Incr(t.Context(), key).Err())
 	r.cause(t, "freeze 1")
@@ -336,8 +336,8 @@ func pipelineAtItsDeadline(t *testing.T, r *rig, direct *redis.Client, key strin
 
 func TestUnsafeModesAreRefused(t *testing.T) {
 	for name, wrap := range map[string]func(){
-		"Sentinel": func() { regridredis.ExactlyOnce(&redis.UniversalOptions{MasterName: "main"}) },
-		"Unix":     func() { regridredis.ExactlyOnce(&redis.Options{Network: "unix", Addr: "regrid.sock"}) },
+		"Sentinel": func() { regridredis.New(redis.NewUniversalClient, &redis.UniversalOptions{MasterName: "main"}) },
+		"Unix":     func() { regridredis.New(redis.NewClient, &redis.Options{Network: "unix", Addr: "regrid.sock"}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer func() {
@@ -360,7 +360,7 @@ func TestAShortDialTimeoutStillReachesTheOtherNodes(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, network, addr)
 	}
 	options := &redis.Options{Addr: dead, Dialer: dial, DialTimeout: 400 * time.Millisecond}
-	c := redis.NewClient(regridredis.ExactlyOnce(options, "127.0.0.1:"+os.Getenv("OPEN_PORT")))
+	c := regridredis.New(redis.NewClient, options, "127.0.0.1:"+os.Getenv("OPEN_PORT"))
 	defer c.Close()
 	for began := time.Now(); c.Ping(t.Context()).Err() != nil; time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
@@ -369,20 +369,12 @@ func TestAShortDialTimeoutStillReachesTheOtherNodes(t *testing.T) {
 	}
 }
 
-func TestTLSMayBeSetOnTheWrappedOptions(t *testing.T) {
-	options := regridredis.ExactlyOnce(&redis.Options{Addr: "127.0.0.1:" + os.Getenv("SECURE_PORT"), Password: os.Getenv("SECURE_PASSWORD")})
-	options.TLSConfig = secureConfig(t)
-	c := redis.NewClient(options)
-	defer c.Close()
-	must(t, c.Ping(t.Context()).Err())
-}
-
 // In this test no node can be reached until the client has failed in each way. Its connections then serve.
 func TestAClientThatStartsInAnOutage(t *testing.T) {
 	for name, cluster := range map[string]bool{"plain": false, "cluster": true} {
 		t.Run(name, func(t *testing.T) {
 			var up atomic.Bool
-			c := redis.NewUniversalClient(regridredis.ExactlyOnce(&redis.UniversalOptions{
+			c := regridredis.New(redis.NewUniversalClient, &redis.UniversalOptions{
 				Addrs: []string{"127.0.0.1:" + os.Getenv("OPEN_PORT")}, IsClusterMode: cluster, ClientName: "till", ReadOnly: true,
 				ReadTimeout: time.Second, ContextTimeoutEnabled: true, MaxRetries: -1,
 				Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -391,7 +383,7 @@ func TestAClientThatStartsInAnOutage(t *testing.T) {
 					}
 					return new(net.Dialer).DialContext(ctx, network, addr)
 				},
-			}))
+			})
 			defer c.Close()
 			ctx, key, id := t.Context(), rand.Text(), fmt.Sprint("till:", time.Now().UnixMicro())
 			repeat := c.Do(ctx, "ONCE", id, "INCR", key)

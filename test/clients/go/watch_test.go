@@ -36,7 +36,7 @@ func TestSubscribe(t *testing.T) {
 func TestASubscriberThatComesSeldomGetsTheNewest(t *testing.T) {
 	r, ctx := startRig(t), t.Context()
 	dial := func(node int) *redis.Client {
-		c := redis.NewClient(regridredis.ExactlyOnce(&redis.Options{Addr: r.addrs[node], ReadTimeout: time.Minute}))
+		c := regridredis.New(redis.NewClient, &redis.Options{Addr: r.addrs[node], ReadTimeout: time.Minute})
 		t.Cleanup(func() { c.Close() })
 		return c
 	}
@@ -73,7 +73,7 @@ func TestSubscriberGoesOnThroughKills(t *testing.T) {
 	r, ctx := startRig(t), t.Context()
 	listener := redis.NewClusterClient(&redis.ClusterOptions{Addrs: r.addrs})
 	defer listener.Close()
-	writer := redis.NewUniversalClient(regridredis.ExactlyOnce(&redis.UniversalOptions{Addrs: r.addrs}))
+	writer := regridredis.New(redis.NewUniversalClient, &redis.UniversalOptions{Addrs: r.addrs})
 	defer writer.Close()
 	var names []string
 	for key := range keys {

@@ -102,7 +102,7 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 		d.Client.Close()
 		options := *d.options
 		options.Addrs, options.Password, options.CredentialsProvider = []string{r.Addr}, r.Password, nil
-		d.Client = redis.NewUniversalClient(&options)
+		d.Client = regridredis.New(redis.NewUniversalClient, &options)
 	case "transact":
 		tell(resultOf(d.transact(ctx, r, tell)))
 	case "commit":
