@@ -39,6 +39,12 @@ func (t Ticket) name() [lines.TicketSize - 1]byte { return [lines.TicketSize - 1
 
 func (t Ticket) isIssued() bool { return t[1] == issued }
 
+// age counts back from the next number to that of an issued ticket. Numbers go round, at once if an import makes them jump.
+func (t Ticket) age(next uint64) uint64 {
+	number, _ := strconv.ParseUint(string(t[2:]), 36, 64)
+	return (next + numbers - number) % numbers
+}
+
 func (t Ticket) passedOnceMore() Ticket {
 	t[0] = returned[min(strings.IndexByte(returned, t[0])+1, len(returned)-1)]
 	return t
@@ -81,9 +87,10 @@ func (l Line) without(place int) Line {
 func (l Line) unmarked() Line { return bytes.ReplaceAll(l, []byte{marked}, []byte{plain}) }
 
 // placeOnReturn is right behind those that are known to have come earlier, and any other clients that have come back.
-func (l Line) placeOnReturn(t Ticket) int {
+// A waiter is passed with all before it, so only one that has come back too can be earlier.
+func (l Line) placeOnReturn(t Ticket, next uint64) int {
 	for place := l.Len(); place > 0; place-- {
-		if other := l.at(place - 1); other.isIssued() && bytes.Compare(other[1:], t[1:]) < 0 || !other.isIssued() && other.extraTime() > 0 {
+		if other := l.at(place - 1); other.extraTime() > 0 && (!other.isIssued() || other.age(next) > t.age(next)) {
 			return place
 		}
 	}

@@ -123,7 +123,7 @@ func (a *Ask) enter() (_ Answer, place int) {
 	case place < line.Len() || line.Len() >= lines.MaxWaiters:
 		return Answer{Line: line, Ticket: ticket}, place
 	case ticket.isIssued():
-		ticket, place = ticket.passedOnceMore(), line.placeOnReturn(ticket)
+		ticket, place = ticket.passedOnceMore(), line.placeOnReturn(ticket, a.Number)
 	default:
 		ticket = issue(a.Number)
 	}

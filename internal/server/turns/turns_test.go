@@ -206,6 +206,26 @@ func TestThoseWhoWerePassedComeBackInOrder(t *testing.T) {
 	}
 }
 
+func TestOrderOutlastsAJumpOfTheNumbers(t *testing.T) {
+	for before := 1; before < 6; before++ {
+		s := newScene(t)
+		s.number = numbers - 100
+		all := s.lineUp(before, client{delay: ms, hold: time.Minute})
+		s.number = 7*numbers + 100
+		all = append(all, s.lineUp(6-before, client{name: before, delay: ms, hold: time.Minute})...)
+		all[0].gone, all[1].gone, all[2].gone = true, true, true
+		s.change(false)
+		s.pass(time.Second)
+		for _, i := range []int{1, 2, 0} {
+			all[i].gone = false
+			s.ask(all[i])
+		}
+		if s.pass(time.Hour); !slices.Equal(s.served, []int{3, 0, 1, 2, 4, 5}) {
+			t.Errorf("with a jump after %d, served %v", before, s.served)
+		}
+	}
+}
+
 func TestAFarWaiterIsLeftMoreTime(t *testing.T) {
 	s := newScene(t)
 	s.lineUp(1, client{delay: 5 * Turn})
