@@ -111,6 +111,9 @@ func (u *User) MayUse(key []byte, needed Access) bool {
 // MayReadAll reports whether no key is hidden from the user.
 func (u *User) MayReadAll() bool { return u.everywhere.covers(Read) }
 
+// MayWriteAll reports whether the user may write every key.
+func (u *User) MayWriteAll() bool { return u.everywhere.covers(Write) }
+
 // MaySubscribe reports whether the user may be sent a key's states.
 func (u *User) MaySubscribe(key []byte) bool {
 	return u.MayUse(key, Read) && (len(u.channels) == 0 || grants(u.channels, Read, key))

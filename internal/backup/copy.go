@@ -45,8 +45,6 @@ type copier struct {
 func (cp *copier) run(ctx context.Context) error {
 	if _, err := cp.survey(ctx); err != nil {
 		return err
-	} else if !cp.upgraded {
-		return fmt.Errorf("to copy from Redis, %w", errUpgrading)
 	}
 	if err := cp.from.CheckClocks(ctx, cp.now); err != nil {
 		return err

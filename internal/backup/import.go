@@ -20,7 +20,7 @@ type ImportOptions struct {
 	Scope
 	// Partial accepts a file that is not a whole export; see Check.
 	Partial bool
-	// Overwrite replaces the values of keys that exist. Held leases are kept even so.
+	// Overwrite replaces the values of keys that exist. Held leases and lines are kept even so.
 	Overwrite bool
 	// After, unless nil, is a version that later ones must stay above, as they do above the file's.
 	After    *int64
@@ -70,9 +70,6 @@ func (im *importer) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if im.options.Prefix != "" && !im.upgraded {
-		return fmt.Errorf("to import one prefix, %w", errUpgrading)
-	}
 	// No retry window explains this, and the last step would wait for all of it.
 	if im.contents.LatestID > now+clustermap.MaxRetryWindow.Milliseconds() {
 		return errors.New(`the file's "latest_id_unix_ms" is over a day ahead of the cluster's clock; correct the clock, or remove that field`)
@@ -92,9 +89,7 @@ func (im *importer) run(ctx context.Context) error {
 		return err
 	}
 	fence := byClock(now) // Any later import reaches it too, in case this one is cut short.
-	if im.fence = func(int) int64 { return fence }; im.upgraded {
-		im.unusedVersion = floorAbove(highest, now)
-	}
+	im.fence, im.unusedVersion = func(int) int64 { return fence }, floorAbove(highest, now)
 	size, _ := im.client.Query(ctx, "DBSIZE")
 	im.allAbsent = size == int64(0)
 	if err := im.restoreAll(ctx); err != nil {
@@ -124,19 +119,34 @@ type batch struct {
 
 func (b batch) weight() int64 { return min(b.bytes, bytesInFlight) }
 
-// restoreAll leaves the bound keys for a second pass, since each needs its lease.
-func (im *importer) restoreAll(ctx context.Context) error {
-	pass := func(bound bool) error {
-		read := func(ctx context.Context, send func(batch) error) error { return im.read(ctx, bound, send) }
-		return inParallel(ctx, writers, read, im.restore)
+// The file is read in passes. A lease gets a version that would lift its slot's floor over the plain registers, if it ended
+// before they were in. A bound key needs its lease.
+const plainPass, leasePass, boundPass = 0, 1, 2
+
+func (r *register) pass() int {
+	switch {
+	case r.boundToken != 0:
+		return boundPass
+	case r.token != 0:
+		return leasePass
 	}
-	if err := pass(false); err != nil || im.contents.Bound == 0 {
-		return err
-	}
-	return pass(true)
+	return plainPass
 }
 
-func (im *importer) read(ctx context.Context, bound bool, send func(batch) error) error {
+func (im *importer) restoreAll(ctx context.Context) error {
+	for pass, needed := range []bool{plainPass: true, leasePass: im.contents.Leases > 0, boundPass: im.contents.Bound > 0} {
+		if !needed {
+			continue
+		}
+		read := func(ctx context.Context, send func(batch) error) error { return im.read(ctx, pass, send) }
+		if err := inParallel(ctx, writers, read, im.restore); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (im *importer) read(ctx context.Context, pass int, send func(batch) error) error {
 	if _, err := im.file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
@@ -150,7 +160,7 @@ func (im *importer) read(ctx context.Context, bound bool, send func(batch) error
 		return send(full)
 	}
 	err := readLines(ctx, im.file, func(l *parsed) error {
-		if !l.isRegister() || l.isBound() != bound || !im.options.has(l.holds.key) {
+		if !l.isRegister() || l.holds.pass() != pass || !im.options.has(l.holds.key) {
 			return nil
 		}
 		next.registers, next.bytes = append(next.registers, l.holds), next.bytes+int64(len(l.holds.value))

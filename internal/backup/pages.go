@@ -3,9 +3,14 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
 	"strings"
 	"sync"
+	"time"
 
+	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection"
 )
@@ -62,24 +67,52 @@ func joinPages(dump dumper) (reply any, err error) {
 	}
 }
 
-// writeInPages is write for such a collection. The cluster takes one that lacks pages for absent, so another import starts it afresh.
+// A collection's pages are sent up to pageAttempts times. After a failure, cancelPatience is given to freeing their memory.
+const pageAttempts, cancelPatience = 3, 5 * time.Second
+
+// writeInPages is write for such a collection. The key keeps what it has until the last page is in.
 func (w *writer) writeInPages(ctx context.Context, r *register) error {
-	left, last := len(r.value), verdict{}
+	turn := &w.paging[keyslot.Of([]byte(r.key))]
+	turn.Lock()
+	defer turn.Unlock()
+	for attempt := 1; ; attempt++ {
+		series := decimal(1 + rand.Int64N(math.MaxInt64))
+		last, err := w.sendPages(ctx, r, series)
+		if err != nil || last.applied == 0 {
+			w.cancelPages(ctx, r, series)
+		}
+		if err == nil {
+			w.count(r, last)
+			return nil
+		}
+		if attempt == pageAttempts || !strings.Contains(err.Error(), op.PageOutOfTurn.Error()) {
+			return fmt.Errorf("the key %.100q: %w", r.key, err)
+		}
+	}
+}
+
+// sendPages returns the verdict on the last page, or on the first that does not apply.
+func (w *writer) sendPages(ctx context.Context, r *register, series string) (last verdict, _ error) {
+	left := len(r.value)
 	for before, members := range collection.Pages(r.kind, []byte(r.value)) {
-		page, unusedVersion, end := *r, w.unusedVersion, "LAST"
+		page, end := *r, "LAST"
 		if page.value, left = string(members), left-len(members); left > 0 {
-			page.version, page.expires, unusedVersion, end = 1, 0, 0, "MORE"
+			end = "MORE"
 		}
 		arguments := func(*register) []string {
-			return page.appendArguments(nil, w.options.Overwrite, unusedVersion, "PAGE", decimal(int64(before)), end)
+			return page.appendArguments(nil, w.condition(r), w.unusedVersion, "SERIES", series, "PAGE", decimal(int64(before)), end)
 		}
-		if err := w.writeWithIDs(ctx, []*register{r}, arguments, func(_ *register, v verdict) { last = v }); err != nil {
-			return err
-		} else if last.applied == 0 {
-			break
+		if err := w.writeWithIDs(ctx, []*register{r}, arguments, func(_ *register, v verdict) { last = v }); err != nil || last.applied == 0 {
+			return last, err
 		}
 		w.options.Progress("writing the bytes of a large collection", int64(len(r.value)-left), int64(len(r.value)))
 	}
-	w.count(r, last)
-	return nil
+	return last, nil
+}
+
+// cancelPages may fail, since the cluster drops them in the end by itself.
+func (w *writer) cancelPages(ctx context.Context, r *register, series string) {
+	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), cancelPatience)
+	defer stop()
+	_, _ = w.client.Query(ctx, "REG.RESTORE", r.key, "1", "", "TYPE", r.kind.String(), "SERIES", series, "CANCEL")
 }

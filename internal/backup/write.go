@@ -5,24 +5,24 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/lines"
 	"github.com/regrid/regrid/internal/op"
 )
 
 // An attempt to write that was held up must not undo what is written after the import. An id sees to
 // that, but makes a small register nearly twice as large for the retry window, and an eighth larger for good.
-// So where it can, the import goes without, and has its last step shut such attempts out.
-
-// belowFence restores a register unless its slot's floor has reached ARGV[1].
-const belowFence = `if redis.call('REG.FLOOR', KEYS[1]) < tonumber(ARGV[1]) then return redis.call('REG.RESTORE', KEYS[1], unpack(ARGV, 2)) end`
+// So where it can, the import goes without, and has its last step shut such attempts out: they apply only BELOW a floor.
 
 // writers is how many batches are under way at a time.
 const writers = 16
 
-var errUpgrading = errors.New(`the cluster's upgrade must be finished: run "regrid upgrade finish"`)
+var errUpgrading = errors.New(`to import, the cluster's upgrade must be finished: run "regrid upgrade finish"`)
 
 // writer puts registers into a cluster, wherever they come from.
 type writer struct {
@@ -30,8 +30,6 @@ type writer struct {
 	options ImportOptions
 	// slots are those of the options' scope.
 	slots []int
-	// upgraded says that the cluster is past release 5, and needsIDs that it demands ids or the user may not run scripts.
-	upgraded, needsIDs bool
 	// allAbsent says that each key has been seen to be absent, which spares the look that tells a kept one from a repeated write.
 	allAbsent bool
 	// fence returns a version that a slot's floor will have reached when the import ends.
@@ -40,13 +38,15 @@ type writer struct {
 	unusedVersion      int64
 	receipts           receiptWait
 	done, kept, lapsed atomic.Int64
+	// paging, by slot, keeps a key that a Redis lists twice from displacing its own pages.
+	paging [keyslot.Count]sync.Mutex
 }
 
 func newWriter(c *client.Client, options ImportOptions) *writer {
 	return &writer{client: c, options: options, slots: options.slots()}
 }
 
-// survey finds what the cluster allows, and returns its time.
+// survey returns the cluster's time. It fails while an owner may be of release 6, which cannot restore safely.
 func (w *writer) survey(ctx context.Context) (now int64, _ error) {
 	if len(w.slots) == 0 {
 		return 0, errors.New("the prefix's hash tag is in none of the --slots")
@@ -55,15 +55,12 @@ func (w *writer) survey(ctx context.Context) (now int64, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	key := slotKeys()[w.slots[0]]
-	_, err = w.client.Query(ctx, "EVAL", belowFence, "1", key, "0")
-	w.receipts.window, w.needsIDs = first.window(), err != nil
-	_, err = w.client.Query(ctx, "HLEN", key) // Release 5 does not know it, and so cannot deny it.
-	w.upgraded = err == nil || errors.Is(err, client.ErrDenied)
-	if refusal, _ := errors.AsType[client.ServerError](err); w.upgraded || refusal.Prefix() == "ERR" {
-		return first.now, nil
+	w.receipts.window = first.window()
+	_, err = w.client.Query(ctx, "REG.RESTORE", slotKeys()[w.slots[0]], "1", "", "NX", "BELOW", "0") // This never applies.
+	if refusal, _ := errors.AsType[client.ServerError](err); refusal == "ERR syntax error" || strings.Contains(string(refusal), "upgrade finish") {
+		err = errUpgrading
 	}
-	return 0, err
+	return first.now, err
 }
 
 // write restores registers, and counts them.
@@ -75,17 +72,25 @@ func (w *writer) write(ctx context.Context, registers []register) error {
 			if err := w.writeInPages(ctx, r); err != nil {
 				return err
 			}
-		case w.needsIDs || r.boundToken != 0:
+		case r.boundToken != 0:
 			rest = append(rest, r)
 		default:
 			fenced = append(fenced, r)
 		}
 	}
 	rest = append(rest, w.writeFenced(ctx, fenced)...)
-	return w.writeWithIDs(ctx, rest, func(r *register) []string { return r.appendArguments(nil, w.options.Overwrite, w.unusedVersion) }, w.count)
+	return w.writeWithIDs(ctx, rest, func(r *register) []string { return r.appendArguments(nil, w.condition(r), w.unusedVersion) }, w.count)
 }
 
-// writeFenced returns the registers that need an id after all. Any failure is met again then, unless it was the script's own.
+// condition never lets a lease's line be replaced, since those in it are waiting now.
+func (w *writer) condition(r *register) []string {
+	if _, isLine := lines.LeaseOf([]byte(r.key)); w.options.Overwrite && !isLine {
+		return nil
+	}
+	return []string{"NX"}
+}
+
+// writeFenced returns the registers that need an id after all. Any failure is met again then.
 func (w *writer) writeFenced(ctx context.Context, registers []*register) (rest []*register) {
 	var calls client.Batch
 	for i := 0; i < len(registers) && !w.allAbsent; i++ {
@@ -94,14 +99,14 @@ func (w *writer) writeFenced(ctx context.Context, registers []*register) (rest [
 	existed, _ := w.client.Run(ctx, &calls)
 	var args []string
 	for _, r := range registers {
-		args = append(args[:0], belowFence, "1", r.key, decimal(w.fence(int(keyslot.Of([]byte(r.key))))))
-		args = r.appendArguments(args, false, w.unusedVersion)
-		calls.Query("EVAL", args...)
+		below := []string{"NX", "BELOW", decimal(w.fence(int(keyslot.Of([]byte(r.key)))))}
+		args = r.appendArguments(append(args[:0], r.key), below, w.unusedVersion)
+		calls.Query("REG.RESTORE", args...)
 	}
 	replies, _ := w.client.Run(ctx, &calls)
 	for i, r := range registers {
 		var v verdict
-		if !unpack(replies[i].Other, &v.applied, &v.version) || v.applied == 0 && w.options.Overwrite {
+		if !unpack(replies[i].Other, &v.applied, &v.version) || v.applied == 0 && w.condition(r) == nil {
 			rest = append(rest, r)
 			continue
 		}
@@ -154,7 +159,7 @@ func (w *writer) writeWithIDs(ctx context.Context, registers []*register, argume
 	})
 }
 
-func (r *register) appendArguments(args []string, overwrite bool, unusedVersion int64, page ...string) []string {
+func (r *register) appendArguments(args, condition []string, unusedVersion int64, page ...string) []string {
 	args = append(args, decimal(r.version), r.value)
 	if r.kind != op.String {
 		args = append(append(args, "TYPE", r.kind.String()), page...)
@@ -167,9 +172,7 @@ func (r *register) appendArguments(args []string, overwrite bool, unusedVersion 
 	if r.boundToken != 0 {
 		args = append(args, "BOUND", r.boundTo, decimal(r.boundToken))
 	}
-	if !overwrite {
-		args = append(args, "NX")
-	}
+	args = append(args, condition...)
 	if unusedVersion != 0 {
 		args = append(args, "ELSE", decimal(unusedVersion))
 	}

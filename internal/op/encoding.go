@@ -34,6 +34,7 @@ const (
 	fieldTie
 	fieldPlaces
 	fieldGuards
+	fieldSeries
 )
 
 // Append encodes o.
@@ -56,6 +57,7 @@ func (o *Op) Append(dst []byte) []byte {
 	dst = appendNumber(dst, fieldVersion, int64(o.Version))
 	dst = appendNumber(dst, fieldToken, int64(o.Token))
 	dst = appendNumber(dst, fieldType, int64(o.Type))
+	dst = appendNumber(dst, fieldSeries, int64(o.Series))
 	dst = appendText(dst, fieldValue, o.Value)
 	dst = appendText(dst, fieldMatch, o.Match)
 	dst = appendText(dst, fieldFloatMin, o.FloatMin)
@@ -191,6 +193,8 @@ func (o *Op) decodeFields(b []byte) bool {
 			o.Version = uint64(r.Varint())
 		case fieldToken:
 			o.Token = uint64(r.Varint())
+		case fieldSeries:
+			o.Series = uint64(r.Varint())
 		case fieldValue:
 			o.Value = r.Bytes()
 		case fieldMatch:

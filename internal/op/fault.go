@@ -38,6 +38,7 @@ const (
 	NeedsPages
 	BeingRestored
 	PrefixFull
+	PageOutOfTurn
 	faultEnd
 )
 
@@ -71,6 +72,7 @@ var faultTexts = [faultEnd][]byte{
 
 	RewritesTooMuch: []byte("ERR the command would rewrite over 16 MiB of the collection, so nothing was changed; change at most 10,000 members at a time"),
 	NeedsPages:      []byte("ERR a collection of over 1 MiB cannot be dumped at once; use REG.DUMP key FROM cursor"),
+	PageOutOfTurn:   []byte("ERR the page is out of turn: another import of the key has begun, or the earlier pages have waited for 5 minutes"),
 	BeingRestored:   []byte("ERR the collection is being imported; if the import was cut short, run it again or delete the key"),
 
 	TooManyKeys:     []byte("ERR an atomic command, transaction or script may name at most 1024 keys"),

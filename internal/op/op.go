@@ -45,7 +45,7 @@ const (
 	Renew           // Token, Millis
 	Release         // Token
 	Resolve         // ID
-	Restore         // Version, Max (the least version if it cannot be that), Value, Type, Expiry; for a lease, Token and Millis
+	Restore         // Version, Max (the least version if it cannot be that), Value, Type, Expiry; for a lease, Token and Millis; for a page, Series and Min
 	RaiseFloor      // Version, Millis (the Unix time up to which to refuse ids), Value (the prefix whose ids those are)
 	Multi           // Items, each an encoded operation; If, Guards
 	Eval            // Value (the script), Items (its arguments), Places
@@ -106,6 +106,8 @@ const (
 	IfNotEqual // absent, or with another value than Op.Match
 	// IfUnchanged is for a Multi: there has been no change since the stamp Op.Version.
 	IfUnchanged
+	// IfAbsentBelow is for a Restore, from release.V7 on: the key is absent, and its slot's floor is below Op.Number.
+	IfAbsentBelow
 	conditionEnd
 )
 
@@ -141,6 +143,7 @@ const (
 	OfAnyType  // the Length of a collection is its size
 	Drawn      // the reply is drawn at random
 	Confined   // its scripts may use no command that release 5 lacks
+	Restrained // the Restore may not raise the versions of other keys
 )
 
 // Op is one operation. Fields that its Code does not read are left zero.
@@ -161,6 +164,8 @@ type Op struct {
 
 	Number, Min, Max, Millis int64
 	Version, Token           uint64
+	// Series, from release.V7 on, is shared by the pages of one restored collection. Without HasMin it cancels them.
+	Series uint64
 
 	Value, Match       []byte
 	FloatMin, FloatMax []byte

@@ -104,7 +104,7 @@ func TestTheLargestOperationHasRoomForAnID(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	text := []byte("text")
-	full := Op{Restore, Dump, IfEqual, ExpireAt, NoKey, Hash, ID{Lane: 1, Time: 2, Form: Acking}, 999, Bound, 2, 9, -3, -4, 5, 6, 8, 7, text, text, text, text, text, text, text, text}
+	full := Op{Restore, Dump, IfEqual, ExpireAt, NoKey, Hash, ID{Lane: 1, Time: 2, Form: Acking}, 999, Bound, 2, 9, -3, -4, 5, 6, 8, 7, 10, text, text, text, text, text, text, text, text}
 	var decoded Op
 	if !decoded.Decode(full.Append(nil)) || !reflect.DeepEqual(decoded, full) {
 		f.Fatalf("got %+v, want %+v", decoded, full)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,6 +46,7 @@ func TestTheImportOfOneTeamLeavesAnothersIDsAlone(t *testing.T) {
 		for _, command := range old {
 			insist(t, to, command, "IDEXPIRED")
 		}
+		insist(t, to, "REG.RESOLVE ride:{t}x "+strings.Fields(old[2])[1], "IDEXPIRED")
 		for _, step := range [][2]string{{answered, "1"}, {delayed, "2"}, {once("f", 0) + "INCR pay*:{t}x", "2"}, {"EXISTS pays:{t} ride:{t}x", "0"}} {
 			insist(t, to, step[0], step[1])
 		}
@@ -59,7 +61,7 @@ func TestTheImportOfOneTeamLeavesAnothersIDsAlone(t *testing.T) {
 	}
 }
 
-func TestOnlyAWholeBackupIsImportedDuringAnUpgrade(t *testing.T) {
+func TestNothingIsImportedDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	file := filepath.Join(t.TempDir(), "backup.jsonl")
 	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}, "--retry-window", "20s").With(binary)
@@ -70,6 +72,6 @@ func TestOnlyAWholeBackupIsImportedDuringAnUpgrade(t *testing.T) {
 	runBackup(t, grid, "exported 1", "export", file)
 	insist(t, addr, "SET pay:1 b", "OK")
 	runImport(t, nil, []string{"--addr", addr, "--prefix", "pay:", file}, false, "regrid upgrade finish")
-	runBackup(t, grid, "restored 1", "import", "--overwrite", file)
-	insist(t, addr, "GET pay:1", "a")
+	runImport(t, nil, []string{"--addr", addr, "--overwrite", file}, false, "regrid upgrade finish")
+	insist(t, addr, "GET pay:1", "b")
 }

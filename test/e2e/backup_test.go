@@ -56,13 +56,13 @@ func compareRegisters(t *testing.T, from, to *client.Client, keys []string) {
 	ctx := t.Context()
 	for _, key := range keys {
 		want, _ := from.Get(ctx, key)
-		if got, err := to.Get(ctx, key); !got.Exists() || got.Version != want.Version || !bytes.Equal(got.Data, want.Data) {
+		if got, err := to.Get(ctx, key); !got.Exists() || (got.Version != want.Version) != (key == "lease") || !bytes.Equal(got.Data, want.Data) {
 			t.Fatalf("%q: version %d %.20q, want %d %.20q (%v)", key, got.Version, got.Data, want.Version, want.Data, err)
 		}
 	}
 	same(t, got(to.Query(ctx, "PEXPIRETIME", "expiring")), got(from.Query(ctx, "PEXPIRETIME", "expiring")))
 	lease, _ := from.Get(ctx, "lease")
-	if renewed, err := to.Exec(ctx, "LEASE.RENEW", "lease", strconv.FormatUint(lease.Version, 10), "1000"); err != nil || renewed.([]any)[0] != int64(1) {
+	if renewed, err := to.Exec(ctx, "LEASE.RENEW", "lease", strconv.FormatUint(lease.Version, 10), "1000"); err != nil || renewed.([]any)[0] != int64(0) {
 		t.Errorf("renewing with the old token: %v, %v", renewed, err)
 	}
 }
@@ -251,8 +251,8 @@ func TestVersionsAheadOfTheClockLowerNoToken(t *testing.T) {
 }
 
 func TestABackupFitsIntoAClusterLikeItsOwn(t *testing.T) {
-	// Registers that were written without ids are smaller. With ids, receipts do not fit beside them all at once.
-	for percent, flags := range map[int64][]string{90: nil, 70: {"--require-ids"}} {
+	const percent = 90 // of registers that were written without ids, and so are smaller
+	for _, flags := range [][]string{nil, {"--require-ids"}} {
 		launch := func(flags ...string) *local.Cluster {
 			grid := layOut(t, local.Options{Nodes: 1, Flags: append(flags, "--max-memory", "128MiB")})
 			must(t, grid.Start(t.Context()))

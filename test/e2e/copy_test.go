@@ -236,7 +236,7 @@ func TestACopyOfAValkeyClusterGoesOnAfterKills(t *testing.T) {
 	nodes := serveValkeyCluster(t)
 	ctx, grid := t.Context(), found(t, local.Options{Nodes: 3})
 	to, keys := dialClient(t, grid), append(fillValkey("", 400, 2, nodes...), fillValkey("large", 1, 20_000, nodes...)...)
-	_, err := to.Exec(ctx, "REG.RESTORE", "largeSADD0", "1", "\x01a", "TYPE", "set", "PAGE", "0", "MORE") // as a killed copy leaves one
+	_, err := to.Exec(ctx, "REG.RESTORE", "largeSADD0", "1", "\x01a", "TYPE", "set", "SERIES", "1", "PAGE", "0", "MORE") // as a killed copy leaves one
 	must(t, err)
 
 	// Each run is held in mid-copy by a primary whose transactions wait.

@@ -135,7 +135,9 @@ func TestBoundKeysSurviveABackup(t *testing.T) {
 	must(t, os.WriteFile(file, kept, 0o600))
 	runBackup(t, target, "left out 2 that were bound", "import", "--partial", file)
 	same(t, got(to.Query(ctx, "EXISTS", "{a}1", "{a}5000")), got(int64(2), nil))
-	_, err = to.Exec(ctx, "LEASE.RELEASE", "{a}\xff", "1")
+	restored, err := to.Get(ctx, "{a}\xff")
+	must(t, err)
+	_, err = to.Exec(ctx, "LEASE.RELEASE", "{a}\xff", fmt.Sprint(restored.Version))
 	must(t, err)
 	same(t, got(to.Query(ctx, "EXISTS", "{a}1", "{a}5000")), got(int64(0), nil))
 }

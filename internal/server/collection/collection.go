@@ -191,7 +191,7 @@ func (c *Collection) Seal(root []byte, change *table.Change, nextID func() table
 	if root = wire.AppendBool(root, c.indexed); c.partial {
 		root[len(root)-1] |= isPartial
 	}
-	return c.entries.Seal(root, change, nextID)
+	return c.entries.Seal(root, !c.partial, change, nextID) // Pages share the head with a value.
 }
 
 // Close ends the work, sealed or not. The collection must not be used again.

@@ -73,7 +73,7 @@ func TestRefusals(t *testing.T) {
 	for line, want := range refusals {
 		check(line, want)
 	}
-	check("REG.RESTORE {k}a 1 v TYPE hash PAGE 0 LAST BOUND k x", "ERR version")
+	check("REG.RESTORE {k}a 1 v TYPE hash SERIES 1 PAGE 0 LAST BOUND k x", "ERR version")
 	check("GET "+strings.Repeat("k", op.MaxKey+1), "ERR key is longer")
 	check("SET k "+strings.Repeat("v", op.MaxValue+1), "ERR string exceeds")
 	check("DELIFEQ k "+strings.Repeat("v", op.MaxSize), "ERR command is larger")

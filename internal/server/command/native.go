@@ -1,7 +1,7 @@
 package command
 
 import (
-	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"strconv"
@@ -161,6 +161,31 @@ func setCursor(o *op.Op, arg []byte) error {
 	return nil
 }
 
+var errNoSeries = errors.New("ERR PAGE must follow SERIES and a number of the sender's own; import with this release's regrid")
+
+// takePage reads any SERIES from the start of args, and the PAGE or CANCEL after it.
+func takePage(o *op.Op, args [][]byte) (rest [][]byte, err error) {
+	switch {
+	case Is(args[0], "page"):
+		return nil, errNoSeries
+	case len(args) < 3 || !Is(args[0], "series"):
+		return args, nil
+	}
+	switch o.Series, err = strconv.ParseUint(string(args[1]), 10, 64); {
+	case err != nil || o.Series == 0:
+		return nil, op.NotInteger
+	case Is(args[2], "cancel"):
+		return args[3:], nil
+	case len(args) < 5 || !Is(args[2], "page") || o.If == op.IfAbsentBelow:
+		return nil, errSyntax
+	case Is(args[4], "last"):
+		o.Flags |= op.AtEnd
+	case !Is(args[4], "more"):
+		return nil, errSyntax
+	}
+	return args[5:], setCursor(o, args[3])
+}
+
 func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
 	o.Value = args[1]
 	args, err := parseRestoredVersion(&o, args[0], args[2:])
@@ -169,6 +194,12 @@ func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
 	}
 	if last := len(args) - 1; last >= 0 && Is(args[last], "nx") {
 		o.If, args = op.IfAbsent, args[:last]
+	} else if last >= 2 && Is(args[last-2], "nx") && Is(args[last-1], "below") {
+		floor, err := parseVersion(args[last])
+		if err != nil {
+			return o, err
+		}
+		o.If, o.Number, args = op.IfAbsentBelow, int64(floor), args[:last-2]
 	}
 	if last := max(len(args)-tieWords, 0); isTie(&o, args[last:], op.Bound) {
 		_, err = takeTie(&o, args[last:], op.Bound)
@@ -177,11 +208,8 @@ func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
 	if len(args) >= 2 && Is(args[0], "type") {
 		o.Type, args = op.TypeNamed(args[1]), args[2:]
 	}
-	if len(args) >= 3 && Is(args[0], "page") && o.Type != op.String && (Is(args[2], "more") || Is(args[2], "last")) {
-		if Is(args[2], "last") {
-			o.Flags |= op.AtEnd
-		}
-		err, args = cmp.Or(err, setCursor(&o, args[1])), args[3:]
+	if len(args) > 0 && o.Type != op.String && err == nil {
+		args, err = takePage(&o, args)
 	}
 	switch {
 	case err != nil:

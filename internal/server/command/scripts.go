@@ -208,7 +208,10 @@ func ParseCall(args [][]byte, buf []byte) (Parsed, error) {
 		return Parsed{}, errCallNeedsAdmin
 	case errors.Is(err, ErrCrossSlot):
 		return Parsed{}, ErrOtherKey
-	default:
+	case err != nil:
 		return p, err
+	default:
+		op.Restrain(p.Op[len(buf):]) // An owner does not know which keys the user may write.
+		return p, nil
 	}
 }

@@ -185,7 +185,7 @@ func (s *Spec) parsePlain(p *Parsed, id op.ID, args [][]byte, buf []byte) error 
 	if len(o.Value) > op.MaxValue {
 		return op.TooLong
 	}
-	p.Key, p.Write, p.HasID, p.Repeatable = args[1], s.Write, o.ID != op.ID{}, o.Code == op.RaiseFloor
+	p.Key, p.Write, p.HasID, p.Repeatable = args[1], s.Write, o.ID != op.ID{}, o.Repeatable()
 	p.Right, p.Access = s.right, s.accessOf(&o)
 	p.NeedsAdmin = (o.Code == op.Restore || o.Code == op.RaiseFloor) && max(o.Version, uint64(o.Max)) > op.MaxForcedVersion
 	if o.Code == op.Wait {

@@ -1,33 +1,77 @@
 package register
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/regrid/regrid/internal/op"
 )
 
-// importGap is how far the slot's base version must be above a register's for an import to be
-// taken as the cause. Such a register jumps to the base at its next change, and so skips the
-// versions that it had after it was exported.
-const importGap = 1 << 31
+// importedBase is below the floor that any import sets.
+const importedBase = 1 << 31
+
+// imported reports whether the slot may have had an import. Its registers may then have had any version up to the
+// base, in a history that was lost, so each change goes above that.
+func (e *Env) imported() bool { return e.BaseVersion >= importedBase }
+
+// These are no op.Faults, since a node of an earlier release may have to pass them on.
+var (
+	errNoRestoreYet = errors.New(`ERR an import needs the cluster's upgrade to be finished: run "regrid upgrade finish"`)
+	errRestrained   = fmt.Errorf("NOPERM a version above %d and the key's own would raise other keys' too; "+
+		"restore it outside a script, as a user who may write every key", op.MaxHarmlessVersion)
+)
+
+// refusesRestore returns why one cannot be tried, or nil.
+func (r *Register) refusesRestore(o *op.Op) error {
+	switch {
+	case r.env.BeforeV7 && (o.Series != 0 || o.Token != 0 || o.If == op.IfAbsentBelow), isPage(o) && o.Series == 0:
+		return errNoRestoreYet
+	case o.Flags&op.Restrained != 0 && max(o.Version, uint64(o.Max)) > r.highestStamp():
+		return errRestrained
+	}
+	return nil
+}
+
+// highestStamp is that of all the operation's keys.
+func (r *Register) highestStamp() uint64 {
+	highest := max(r.version, r.env.BaseVersion)
+	for i := 0; r.group != nil && i < len(r.group.members); i++ {
+		highest = max(highest, r.group.members[i].version)
+	}
+	return highest
+}
 
 // restore gives the register its exported version, or else the next that it has never had
 // and at least o.Max. It leaves a held lease alone, whose holder may be relying on it.
 func (r *Register) restore(o *op.Op) (bool, op.Fault) {
-	if r.expiry.token != 0 {
+	switch {
+	case o.CancelsPages():
+		return r.dropPagesIf(r.arrival.series == o.Series), 0
+	case r.expiry.token != 0, o.If != op.Always && r.present && !r.partial():
 		return false, 0
-	}
-	if o.Type == op.String {
+	case !o.GivesValue():
+		fault := r.takePage(o)
+		return fault == 0, fault
+	case o.Type == op.String:
 		r.set(o)
-	} else if applied, fault := r.setMembers(o); !applied {
-		return false, fault
+	default:
+		if fault := r.setMembers(o); fault != 0 {
+			return false, fault
+		}
+	}
+	if o.Token != 0 {
+		r.version = max(r.version, o.Version+1)
 	}
 	if r.version > o.Version {
 		r.version = max(r.version, uint64(o.Max))
 	}
 	r.version = max(r.version, o.Version)
 	if o.Token != 0 && r.present {
-		r.grant(o.Token, o.Millis)
+		// Nobody can tell whether the lease has ended since its export. So this is a new grant, which only keeps others out.
+		r.grant(r.version, o.Millis)
+		r.expiry.exported = o.Token
+		r.env.Turns.Granted(r.key, r.env.Now)
 	}
 	return true, 0
 }
@@ -63,9 +107,13 @@ func (r *Register) ApproveFloor(o *op.Op) (reply []byte) {
 }
 
 // precedesImport reports whether an id may have run on any key of its operation, before a prefix of that key was imported.
-func (r *Register) precedesImport(id op.ID) bool {
-	return id.Time <= r.env.PrefixHorizon ||
-		r.group != nil && slices.ContainsFunc(r.group.members, func(m member) bool { return id.Time <= m.env.PrefixHorizon })
+// REG.RESOLVE names only the first key, so any other of the slot may have been among them.
+func (r *Register) precedesImport(o *op.Op) bool {
+	if o.Code == op.Resolve {
+		return o.ID.Time <= max(r.env.PrefixHorizon, r.env.LatestPrefixHorizon)
+	}
+	return o.ID.Time <= r.env.PrefixHorizon ||
+		r.group != nil && slices.ContainsFunc(r.group.members, func(m member) bool { return o.ID.Time <= m.env.PrefixHorizon })
 }
 
 // AppendSmallDump appends the reply to REG.DUMP if the head alone gives it, and

@@ -69,16 +69,16 @@ func (r *Register) FollowLease() {
 func (r *Register) EndedLease() bool { return r.sealedToken != 0 && r.sealedToken != r.expiry.token }
 
 // tie returns the lease that a write depends on, or nil if that is not held. A Restore may also name a key
-// that is bound to it, so that a copy of that key is bound too.
+// that is bound to it, so that a copy of that key is bound too, and the token that a restored lease was exported with.
 func (r *Register) tie(o *op.Op) *Register {
 	lease := r.at(o.LeaseAt)
 	if lease != nil && lease.binding != nil && o.Code == op.Restore {
 		lease = lease.binding.held
 	}
-	if lease == nil || !lease.leasedTo(o.LeaseToken) {
-		return nil
+	if lease != nil && (lease.leasedTo(o.LeaseToken) || o.Code == op.Restore && o.LeaseToken != 0 && o.LeaseToken == lease.expiry.exported) {
+		return lease
 	}
-	return lease
+	return nil
 }
 
 // performTied is perform for an operation that depends on a lease.
@@ -94,8 +94,8 @@ func (r *Register) performTied(o *op.Op, out *outcome) {
 	case binds && len(lease.key) > op.MaxBoundLease:
 		out.fault = op.LeaseKeyTooLong
 	default:
-		if r.perform(o, out); binds && out.applied && r.present {
-			r.binding = &Binding{string(lease.key), o.LeaseToken, lease}
+		if r.perform(o, out); binds && out.applied && r.present && o.GivesValue() {
+			r.binding = &Binding{string(lease.key), lease.expiry.token, lease}
 		}
 	}
 }

@@ -9,8 +9,8 @@ import (
 // sealed state, so a working copy can be abandoned.
 type cache struct {
 	index *packIndex
-	// directory is a collection's. It knows by itself whether it is sealed.
-	directory *leaves.Directory
+	// directories are those of a collection, by side. Each knows by itself whether it is sealed.
+	directories [2]*leaves.Directory
 
 	// The lane table knows every id in the packs that is newer than unnoted.
 	lanes   *Lanes
@@ -25,7 +25,9 @@ type cache struct {
 }
 
 // weigh counts the cache toward the table's memory.
-func (c *cache) weigh(parts *table.Parts) { parts.SetCacheBytes(c.index.bytes() + c.directory.Bytes()) }
+func (c *cache) weigh(parts *table.Parts) {
+	parts.SetCacheBytes(c.index.bytes() + c.directories[0].Bytes() + c.directories[1].Bytes())
+}
 
 func cacheOf(parts *table.Parts) *cache {
 	c, ok := parts.Cache().(*cache)
@@ -38,9 +40,15 @@ func cacheOf(parts *table.Parts) *cache {
 
 // CopyDirectory spares a mirror of a collection the long work of making its own.
 func CopyDirectory(mirror, original *table.Parts) {
-	if theirs, ok := original.Cache().(*cache); ok && theirs.directory != nil {
-		ours := cacheOf(mirror)
-		ours.directory = theirs.directory.Clone()
-		ours.weigh(mirror)
+	theirs, ok := original.Cache().(*cache)
+	if !ok {
+		return
+	}
+	for side, directory := range theirs.directories {
+		if directory != nil {
+			ours := cacheOf(mirror)
+			ours.directories[side] = directory.Clone()
+			ours.weigh(mirror)
+		}
 	}
 }

@@ -16,22 +16,25 @@ const listedAnew = 16
 
 // openMembers returns the working copy of the collection that Open found, or of an empty one.
 func (r *Register) openMembers() *collection.Collection {
-	if r.members != nil {
-		return r.members
+	if r.members == nil {
+		r.members = r.openSide(r.root, r.side)
 	}
-	s := leaves.Stored{Root: r.root, Parts: r.parts, LeafBytes: r.leafBytes}
+	return r.members
+}
+
+func (r *Register) openSide(root []byte, side leaves.Side) *collection.Collection {
+	s := leaves.Stored{Root: root, Parts: r.parts, Side: side, Shared: side != r.side || len(r.pagesRoot) > 0, LeafBytes: r.leafBytes}
 	if r.parts != nil && (r.parts.Cache() != nil || r.parts.Len() > listedAnew) {
 		c := cacheOf(r.parts)
-		if c.directory == nil {
-			c.directory = new(leaves.Directory)
+		if c.directories[side] == nil {
+			c.directories[side] = new(leaves.Directory)
 		}
-		s.Directory = c.directory
+		s.Directory = c.directories[side]
 		defer c.weigh(r.parts)
 	}
-	var whole bool
-	r.members, whole = collection.Open(s, r.env.Random)
+	opened, whole := collection.Open(s, r.env.Random)
 	r.damaged = r.damaged || !whole
-	return r.members
+	return opened
 }
 
 // refusesType reports whether an operation would make a collection that some node may be unable to read.
@@ -70,30 +73,28 @@ func (r *Register) dropMembers() {
 	r.kind, r.collected, r.work = op.String, 0, r.work+m.TakeWork()
 }
 
-// setMembers is set for a restored collection, or a page of one. It refuses a page that is out of turn.
-func (r *Register) setMembers(o *op.Op) (applied bool, fault op.Fault) {
-	m := r.openMembers()
-	switch {
-	case !isPage(o):
-		fault = m.Restore(o.Type, o.Value)
-	case o.Min == 0 || r.kind == o.Type && m.Follows(o.Min):
-		fault = m.RestorePage(o.Type, o.Value, o.Min == 0, o.Flags&op.AtEnd != 0)
-	default:
-		return false, 0
+// setMembers is set for a restored collection, or for its last page.
+func (r *Register) setMembers(o *op.Op) (fault op.Fault) {
+	if o.Series == 0 {
+		fault = r.openMembers().Restore(o.Type, o.Value)
+		r.work += r.members.TakeWork()
+	} else if fault = r.takePage(o); fault == 0 {
+		r.adoptPages()
 	}
-	if r.work += m.TakeWork(); fault == 0 {
+	if fault == 0 {
 		r.touch()
 		r.hold(r.buffer[:0])
-		r.kind, r.collected = o.Type, int32(m.Size())
+		r.kind, r.collected = o.Type, int32(r.members.Size())
 		r.endSet(o)
 	}
-	return fault == 0, fault
+	return fault
 }
 
 // isPage reports whether a dump or a restore has a cursor, in Min.
 func isPage(o *op.Op) bool { return o.Flags&op.HasMin != 0 }
 
-// partial reports whether the register is a collection that awaits more pages. To a restore, and to a dump in pages, it is absent.
+// partial reports whether the value is the first pages of a collection, which release 6 restored in place.
+// To a restore, and to a dump in pages, it is absent.
 func (r *Register) partial() bool { return r.kind != op.String && r.members.Partial() }
 
 // appendDumped appends the reply to REG.DUMP. A page comes after the next cursor.
@@ -131,5 +132,8 @@ func needsString(o *op.Op) bool {
 	return false
 }
 
-// size is that of the string or of the collection.
-func (c *content) size() int { return len(c.value) + int(c.collected) }
+// valueSize is that of the string or of the collection.
+func (c *content) valueSize() int { return len(c.value) + int(c.collected) }
+
+// size counts any pages too.
+func (c *content) size() int { return c.valueSize() + int(c.arrival.size) }

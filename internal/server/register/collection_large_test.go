@@ -54,14 +54,14 @@ func TestAFullCollectionRefusesGrowth(t *testing.T) {
 }
 
 func TestALargeCollectionIsDumpedAndRestoredInPages(t *testing.T) {
-	forEachType(t, func(t *testing.T, o *owner, kind string, add func(int) []string) {
+	forEachType(t, func(t *testing.T, o *owner, kind string, _ func(int) []string) {
 		o.growBy(kind, 20_000, 60)
 		dump, other := o.dumpInPages(o.failOver), newOwner(t)
 		if items, _ := collection.Items(op.TypeNamed([]byte(kind)), dump); len(items)%20_000 != 0 {
 			t.Fatalf("the pages have %d items", len(items))
 		}
 		restore := func(before int, page []byte, end string) string {
-			return other.do("REG.RESTORE", "k", "1", string(page), "TYPE", kind, "PAGE", strconv.Itoa(before), end, "NX")[:2]
+			return other.do("REG.RESTORE", "k", "1", string(page), "TYPE", kind, "SERIES", "1", "PAGE", strconv.Itoa(before), end, "NX")[:2]
 		}
 		for _, stopAt := range []int{len(dump) / 2, 0} {
 			left := len(dump)
@@ -69,11 +69,10 @@ func TestALargeCollectionIsDumpedAndRestoredInPages(t *testing.T) {
 				if left -= len(page); left < stopAt {
 					break
 				}
-				other.check("a page out of turn", restore(before+1, page, "MORE"), "[0")
+				other.check("a page out of turn", restore(before+1, page, "MORE"), "-E")
 				if other.check("a page", restore(before, page, map[bool]string{true: "MORE", false: "LAST"}[left > 0]), "[1"); left > 0 {
 					other.failOver()
-					other.check("a write meanwhile", other.do(add(0)...), "-ERR the collection is being imported")
-					other.expect("REG.DUMP k FROM 0 -> nil")
+					other.expect("EXISTS k -> 0", "REG.DUMP k FROM 0 -> nil")
 				}
 			}
 		}

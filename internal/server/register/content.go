@@ -24,9 +24,18 @@ func (r *Register) stamp() uint64 {
 	return max(r.version, r.env.BaseVersion)
 }
 
+// unchangedSince reports whether a stamp is of the present state. One from before an import may be above the version, or
+// between it and the slot's base.
+func (r *Register) unchangedSince(stamp uint64) bool {
+	if r.env.imported() {
+		return stamp == r.stamp()
+	}
+	return r.version <= stamp && stamp <= r.stamp()
+}
+
 // touch gives the register its next version. Each change calls it once.
 func (r *Register) touch() {
-	if !r.present || r.env.BaseVersion >= r.version+importGap {
+	if !r.present || r.env.imported() {
 		r.version = max(r.version, r.env.BaseVersion)
 	}
 	r.version++
@@ -66,15 +75,18 @@ type checkpoint struct {
 	undoAt int
 	// horizon is the one part of the ledger that an operation can change.
 	horizon int64
-	// mark is that of the collection, or zero if it is yet to be opened.
-	mark int
+	// mark is that of the collection, or zero if it is yet to be opened. So is pagesMark for the pages.
+	mark, pagesMark int
 }
 
 // save and settle are checkpoint and finish for this register alone.
 func (r *Register) save() checkpoint {
-	c := checkpoint{r.content, len(r.undo), r.receipts.horizon, 0}
+	c := checkpoint{r.content, len(r.undo), r.receipts.horizon, 0, 0}
 	if r.checkpoints++; r.members != nil {
 		c.mark = r.members.Mark()
+	}
+	if r.pages != nil {
+		c.pagesMark = r.pages.Mark()
 	}
 	if r.owned {
 		r.undo = append(r.undo, r.value...)
@@ -85,7 +97,13 @@ func (r *Register) save() checkpoint {
 
 func (r *Register) settle(c *checkpoint, keep bool) {
 	if !keep {
+		if r.side != c.side {
+			r.members, r.pages = r.pages, r.members
+		}
 		r.content, r.receipts.horizon = c.content, c.horizon
+		if r.pages != nil {
+			r.pages.Undo(c.pagesMark)
+		}
 		if r.members != nil {
 			r.members.Undo(c.mark)
 		}

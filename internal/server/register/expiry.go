@@ -23,6 +23,8 @@ type expiry struct {
 	spread, shift int64
 	// token is the fencing token of a lease, and zero for a plain expiry.
 	token uint64
+	// exported is the token that a restored lease had before. It serves only to restore its bound keys.
+	exported uint64
 
 	// The rest is as of Open, and is not stored beside a term.
 

@@ -113,11 +113,11 @@ func (r *Register) runCounted(o *op.Op, reply []byte) (_ []byte, work time.Durat
 // guardsHold reports whether no key of a transaction has changed since its stamp.
 func (r *Register) guardsHold(o *op.Op) bool {
 	for guards := wire.NewReader(o.Guards); guards.Len() > 0; {
-		if guarded := r.at(op.Place(guards.Below(op.MaxKeys))); guarded == nil || guarded.version > guards.Uvarint() {
+		if guarded := r.at(op.Place(guards.Below(op.MaxKeys))); guarded == nil || !guarded.unchangedSince(guards.Uvarint()) {
 			return false
 		}
 	}
-	return o.If != op.IfUnchanged || r.version <= o.Version
+	return o.If != op.IfUnchanged || r.unchangedSince(o.Version)
 }
 
 // checkpoint covers all keys of the operation. Checkpoints nest, and each must be passed to finish.

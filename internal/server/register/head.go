@@ -2,8 +2,10 @@ package register
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/collection/leaves"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/server/table/moment"
 	"github.com/regrid/regrid/internal/wire"
@@ -22,6 +24,10 @@ type head struct {
 	// A value is inline or, if chain.size is not zero, in parts. A collection has its root inline.
 	inline []byte
 	chain  chain
+	// side is that of a collection's leaves. Any pages that have arrived are on the other.
+	side      leaves.Side
+	arrival   arrival
+	pagesRoot []byte
 
 	// The encoding ends with the ledger, of which these are what read has passed over.
 	flags      byte
@@ -61,8 +67,13 @@ const (
 	morePrior = 1 << 8
 	// moreBound says that a Binding follows the terms.
 	moreBound = 1 << 9
+	// The rest are from release.V7 on. morePages says that an arrival comes next, and moreExported that a lease's exported token does.
+	morePages    = 1 << 10
+	moreExported = 1 << 11
+	// The last bit is the side.
+	sideShift = 12
 
-	moreKnown = 1<<10 - 1
+	moreKnown = 1<<13 - 1
 )
 
 // The first byte of a part. Packages leaves and table each have one more.
@@ -127,8 +138,8 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 		flags |= e.flags()
 	}
 	switch more := value | byte(h.kind)<<typeShift; {
-	case h.binding != nil:
-		dst = h.appendBound(append(dst, flags|hasMore), moreBound|uint64(more))
+	case h.binding != nil || h.arrival.isSet() || h.side != 0 || e.exported != 0:
+		dst = h.appendRare(append(dst, flags|hasMore), uint64(more))
 	case e.term.isSet():
 		dst = e.appendTerms(binary.AppendUvarint(append(dst, flags|hasMore), e.moreFlags()|uint64(more)))
 	case h.kind != op.String:
@@ -149,11 +160,36 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 	return l.append(dst)
 }
 
-func (h *head) appendBound(dst []byte, more uint64) []byte {
-	if e := &h.expiry; e.term.isSet() {
-		return h.binding.append(e.appendTerms(binary.AppendUvarint(dst, e.moreFlags()|more)))
+// appendRare adds the further flags and all that they name, for a head that has more than terms.
+func (h *head) appendRare(dst []byte, more uint64) []byte {
+	start, e := len(dst), &h.expiry
+	if e.term.isSet() {
+		more, dst = more|e.moreFlags(), e.appendTerms(dst)
 	}
-	return h.binding.append(binary.AppendUvarint(dst, more))
+	if h.binding != nil {
+		more, dst = more|moreBound, h.binding.append(dst)
+	}
+	if h.arrival.isSet() {
+		more, dst = more|morePages, h.arrival.append(dst, h.pagesRoot)
+	}
+	if e.exported != 0 {
+		more, dst = more|moreExported, binary.AppendUvarint(dst, e.exported)
+	}
+	var flags [binary.MaxVarintLen16]byte
+	return slices.Insert(dst, start, binary.AppendUvarint(flags[:0], more|uint64(h.side)<<sideShift)...)
+}
+
+// readRare reads what follows the terms.
+func (h *head) readRare(r *wire.Reader, more uint64) {
+	if h.side = leaves.Side(more >> sideShift & 1); more&moreBound != 0 {
+		h.binding = readBinding(r)
+	}
+	if more&morePages != 0 {
+		h.arrival, h.pagesRoot = readArrival(r)
+	}
+	if more&moreExported != 0 {
+		h.expiry.exported = r.Uvarint()
+	}
 }
 
 func (e *expiry) flags() byte {
@@ -256,8 +292,8 @@ func (h *head) readStored(encoded []byte) bool {
 			r.Fail()
 		}
 		h.expiry.term, h.expiry.prior = readTerms(&r, more)
-		if value = byte(more & moreValue); more&moreBound != 0 {
-			h.binding = readBinding(&r)
+		if value = byte(more & moreValue); more >= moreBound {
+			h.readRare(&r, more)
 		}
 	}
 	h.version = r.Uvarint()

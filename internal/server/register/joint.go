@@ -50,12 +50,12 @@ func (h *host) Copy(from, to op.Place) error {
 	if source.partial() {
 		return op.BeingRestored
 	}
-	if source.size() > op.MaxChanged {
+	if source.valueSize() > op.MaxChanged {
 		return op.ChangesTooMuch
 	}
 	target.touch()
 	target.setValue(source.value)
-	if h.Spend(commandWork + copyWork(source.size())); source.kind != op.String {
+	if h.Spend(commandWork + copyWork(source.valueSize())); source.kind != op.String {
 		target.openMembers().CopyFrom(source.members)
 		target.kind, target.collected = source.kind, source.collected
 		h.Spend(source.members.TakeWork() + target.members.TakeWork())

@@ -45,7 +45,7 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 		return op.AppendFault(reply, op.IDReused)
 	case fault != 0 && fault != op.NotApplied:
 		return op.AppendFault(reply, fault)
-	case r.precedesImport(o.ID):
+	case r.precedesImport(o):
 		return op.AppendFault(reply, op.IDExpired)
 	case ahead:
 		return op.AppendFault(reply, op.IDAhead)

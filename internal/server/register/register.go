@@ -16,6 +16,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/collection"
+	"github.com/regrid/regrid/internal/server/collection/leaves"
 	"github.com/regrid/regrid/internal/server/script"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/server/table/moment"
@@ -43,7 +44,8 @@ type Env struct {
 	BaseVersion uint64
 	BaseHorizon int64
 	// PrefixHorizon is as BaseHorizon, from an import of only the keys with some prefix of this one.
-	PrefixHorizon int64
+	// LatestPrefixHorizon is the latest that any key of the slot has.
+	PrefixHorizon, LatestPrefixHorizon int64
 	// BaseFence covers the acknowledged receipts that were removed with their registers.
 	BaseFence int64
 	// Now is the reading of this tenure's clock, and Dates is what the owner knows of earlier tenures'.
@@ -114,6 +116,9 @@ type Register struct {
 	// root is that of the collection that Open found, or empty. members is nil until an operation needs it.
 	root    []byte
 	members *collection.Collection
+	// pagesRoot and pages are the same for one that is being restored; see pages.go.
+	pagesRoot []byte
+	pages     *collection.Collection
 	// leafBytes is zero but in tests.
 	leafBytes int
 	// checkpoints counts those that are open.
@@ -152,6 +157,8 @@ type content struct {
 	value     []byte
 	expiry    expiry
 	binding   *Binding
+	arrival   arrival
+	side      leaves.Side
 	// owned is false while value is the sealed one.
 	owned            bool
 	changed, rewrote bool
@@ -175,6 +182,7 @@ func (r *Register) Open(s Stored, env Env) {
 	}
 	r.buffer = append(r.buffer[:0], h.inline...)
 	r.content = content{version: h.version, present: h.present, kind: h.kind, value: r.buffer, owned: true, expiry: h.expiry, binding: h.binding}
+	r.side, r.arrival, r.pagesRoot = h.side, h.arrival, append(r.pagesRoot[:0], h.pagesRoot...)
 	if len(h.inline) > maxInline { // Seal will want to know how much of it has changed.
 		r.buffer, r.inline = r.inline[:0], r.buffer
 		r.sealedValue, r.owned = r.inline, false
@@ -225,13 +233,14 @@ func (r *Register) Fresh(encoded []byte) bool {
 	return saved == nil && fault == 0
 }
 
-// Tidy drops receipts that no write has come to drop, and stores a better deadline. It acts only once Due
+// Tidy drops abandoned pages and receipts that no write has come to drop, and stores a better deadline. It acts only once Due
 // says so, and its work is bounded, so it may be due again at once.
 func (r *Register) Tidy() {
 	if r.receipts.untilTidy(&r.env) <= 0 {
 		r.receipts.dropOld(packsPerTidy)
 		r.changed = true
 	}
+	r.dropPagesIf(r.arrival.untilAbandoned(&r.env) == 0)
 	r.changed = r.changed || r.expiry.untilStored(&r.env) == 0
 }
 
@@ -264,13 +273,19 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	if r.members != nil {
 		r.root = r.members.Seal(r.root[:0], c, nextID)
 	}
+	if r.pages != nil {
+		r.pagesRoot = r.pages.Seal(r.pagesRoot[:0], c, nextID)
+	}
 	r.receipts.seal(c, nextID)
 	if len(c.Drop) > 1 {
 		slices.SortFunc(c.Drop, table.Ballot.Compare)
 	}
 	h := head{version: r.version, present: r.present, expiry: r.expiry, binding: r.binding, inline: r.value, chain: r.chain}
 	if r.kind != op.String {
-		h.kind, h.inline = r.kind, r.root
+		h.kind, h.inline, h.side = r.kind, r.root, r.side
+	}
+	if r.arrival.isSet() {
+		h.arrival, h.pagesRoot, h.side = r.arrival, r.pagesRoot, r.side
 	}
 	r.head = h.append(r.head[:0], &r.receipts.ledger)
 	c.Head, c.Timed, c.SameEnd = r.head, r.expiry.set, r.expiry.sameEnd
@@ -283,7 +298,7 @@ func (r *Register) SoonestDue() time.Duration {
 	if !r.present && (r.receipts.empty() || r.env.short()) {
 		return 0
 	}
-	return min(r.expiry.until(), r.receipts.untilAged(&r.env, r.env.Window+windowMargin))
+	return min(r.expiry.until(), r.arrival.untilAbandoned(&r.env), r.receipts.untilAged(&r.env, r.env.Window+windowMargin))
 }
 
 // Remains are what the slot's bases must cover before a register's record may go.
@@ -296,7 +311,7 @@ type Remains struct {
 // Removable reports whether the register is absent, and has no receipt that must stay.
 func (r *Register) Removable() (_ Remains, ok bool) {
 	fence, ok := r.receipts.dispensable(&r.env)
-	return Remains{r.version, r.receipts.horizon, fence}, ok && !r.present && !r.damaged && r.receipts.fresh.count == 0
+	return Remains{r.version, r.receipts.horizon, fence}, ok && !r.present && !r.arrival.isSet() && !r.damaged && r.receipts.fresh.count == 0
 }
 
 // Due returns the time until Open and Tidy would change the register, or it is
@@ -310,7 +325,7 @@ func Due(s Stored, env Env) time.Duration {
 	if !h.read(&s, &env) || !l.read(&h, s.Served) {
 		return Never
 	}
-	if !h.present {
+	if !h.present && !h.arrival.isSet() {
 		if _, ok := l.dispensable(&env); ok {
 			return 0
 		}
@@ -318,7 +333,7 @@ func Due(s Stored, env Env) time.Duration {
 			return time.Duration(min(l.horizon-env.earliest(), env.Window.Microseconds())) * time.Microsecond
 		}
 	}
-	return min(h.expiry.until(), h.expiry.untilStored(&env), l.untilTidy(&env))
+	return min(h.expiry.until(), h.expiry.untilStored(&env), h.arrival.untilAbandoned(&env), l.untilTidy(&env))
 }
 
 // Expires returns the time until the value expires or is overdue, or Never.

@@ -198,7 +198,8 @@ func TestDumpAndRestore(t *testing.T) {
 		`REG.RESTORE k 40 ann LEASE 39 1000 -> [1 43]`,
 		`REG.RESTORE k 99 b -> [0 43]`,
 		`REG.RAISEFLOOR k 1000 -> [0 43]`,
-		`LEASE.RELEASE k 39 -> [1 44]`,
+		`LEASE.RELEASE k 39 -> [0 43]`,
+		`LEASE.RELEASE k 43 -> [1 44]`,
 		`REG.RAISEFLOOR k 1000 IDS 1799152850000 -> [0 0]`,
 		`REG.RAISEFLOOR k 1000 -> [1 1000]`,
 	)

@@ -33,7 +33,7 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 		}
 		return op.AppendNil(reply)
 	case op.Length:
-		return op.AppendInt(reply, int64(r.size()))
+		return op.AppendInt(reply, int64(r.valueSize()))
 	case op.Sum, op.SumAndStep:
 		return appendSum(reply, o, out)
 	case op.TypeName:

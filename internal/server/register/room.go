@@ -101,7 +101,7 @@ func (r *Register) receiptSize(c claim, reply int, changed bool) int {
 
 // hasRoom judges an operation that has just led from before to the present content.
 func (r *Register) hasRoom(o *op.Op, before *content, c claim, receipt int) bool {
-	level, deleted, freed := r.env.Fullness, before.present && !r.present, before.size()-r.size()
+	level, deleted, freed := r.env.Fullness, before.present && !r.present || o.CancelsPages() && r.changed, before.size()-r.size()
 	shrank := deleted || before.kind != op.String && r.kind == before.kind && freed > 0
 	grew := !r.recorded && o.Code != op.Resolve || freed < 0 || r.present && !before.present
 	switch {

@@ -44,6 +44,12 @@ func (r *Register) run(o *op.Op, reply []byte) []byte {
 			return r.appendNews(reply, o.Version)
 		}
 		return r.appendVersioned(reply)
+	case op.Restore:
+		if err := r.refusesRestore(o); err != nil {
+			return op.AppendText(reply, op.Error, err.Error())
+		} else if o.If == op.IfAbsentBelow && r.env.BaseVersion >= uint64(o.Number) {
+			return op.AppendNil(reply)
+		}
 	case op.GetRange:
 		return op.AppendText(reply, op.Bulk, substring(r.value, o.Min, o.Max))
 	case op.GetBit:
@@ -75,7 +81,7 @@ func (r *Register) perform(o *op.Op, out *outcome) {
 		out.fault = op.HeldLease
 		return
 	}
-	if !r.meets(o) {
+	if o.Code != op.Restore && !r.meets(o) {
 		return
 	}
 	switch o.Code {
@@ -119,7 +125,7 @@ func overwrites(o *op.Op) bool {
 func (r *Register) meets(o *op.Op) bool {
 	switch o.If {
 	case op.IfAbsent:
-		return !r.present || o.Code == op.Restore && r.partial()
+		return !r.present
 	case op.IfPresent:
 		return r.present
 	case op.IfVersion:

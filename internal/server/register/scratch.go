@@ -46,6 +46,10 @@ func (r *Register) Close() {
 		r.members.Close()
 		r.members = nil
 	}
+	if r.pages != nil {
+		r.pages.Close()
+		r.pages = nil
+	}
 	if r.sealedValue != nil {
 		r.sealedValue, r.value = nil, nil
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// partKind is the first byte of a leaf, and of no other part of a register. A varint
-// with the number of entries follows, and then those.
+// partKind is the first byte of a leaf, and of no other part of a register. Any mark of its Side
+// follows, then a varint with the number of entries, and then those.
 const partKind = table.LeafKind
 
 const (
@@ -33,8 +33,10 @@ const (
 // The keys and values that it hands out last until its next change.
 type Map struct {
 	*Directory
-	own   Directory
-	parts *table.Parts
+	own    Directory
+	parts  *table.Parts
+	side   Side
+	shared bool
 	// leafBytes, unless zero, overrides the size of leaves.
 	leafBytes int
 	totals
@@ -52,6 +54,9 @@ type Stored struct {
 	// Root is what Seal returned, or empty for an empty map.
 	Root  []byte
 	Parts *table.Parts
+	Side  Side
+	// Shared says that the parts may have a map on the other side too.
+	Shared bool
 	// Directory is nil if none is kept.
 	Directory *Directory
 	// LeafBytes is zero but in tests, which want many leaves.
@@ -60,7 +65,7 @@ type Stored struct {
 
 // Open starts work on a map, and reports whether it is whole.
 func (m *Map) Open(s Stored) bool {
-	m.own.sealed = false
+	m.own.sealed, m.side, m.shared = false, s.Side, s.Shared
 	m.Directory, m.parts, m.leafBytes, m.totals = cmp.Or(s.Directory, &m.own), s.Parts, s.LeafBytes, totals{}
 	r, inParts := wire.NewReader(s.Root), 0
 	if len(s.Root) > 0 {
@@ -101,26 +106,26 @@ func (m *Map) limit() int { return cmp.Or(m.leafBytes, UsualBytes) }
 func (m *Map) Len() int { return m.count }
 
 // Seal writes the leaves that have changed into c, and appends the root, which belongs in the head.
-// That holds the entries too, if they fit in one small leaf.
-func (m *Map) Seal(root []byte, c *table.Change, nextID func() table.Ballot) []byte {
+// That holds the entries too, if it may and they fit in one small leaf.
+func (m *Map) Seal(root []byte, mayHoldEntries bool, c *table.Change, nextID func() table.Ballot) []byte {
 	m.Settle()
 	if m.droppedAll {
 		retired := m.retired()
-		m.dropped = slices.DeleteFunc(m.parts.LeafIDs(), func(id table.Ballot) bool { return retired[id] })
+		m.dropped = slices.DeleteFunc(m.storedLeaves(), func(id table.Ballot) bool { return retired[id] })
 	}
 	c.Drop = append(c.Drop, m.dropped...)
 	root = binary.AppendUvarint(root, uint64(m.count))
 	switch {
 	case m.count == 0:
 		return append(root, 0)
-	case m.length == 1 && m.at(0).draft != 0 && m.size <= m.limit():
+	case mayHoldEntries && m.length == 1 && m.at(0).draft != 0 && m.size <= m.limit():
 		return append(append(root, 0), m.entries(0)...)
 	}
 	for k := 0; m.edited && k < len(m.shelves); k++ {
 		s := &m.shelves[k]
 		for i := s.firstDraft; s.drafts > 0; i, s.firstDraft = i+1, shelfLeaves {
 			if l := &s.leaves[i]; l.draft != 0 {
-				data := append(c.PartRoom(1+binary.MaxVarintLen32+int(l.size)), partKind)
+				data := m.side.beginLeaf(c.PartRoom(2 + binary.MaxVarintLen32 + int(l.size)))
 				data = append(binary.AppendUvarint(data, uint64(l.count)), m.entriesOf(l)...)
 				l.id, l.draft, s.drafts = nextID(), 0, s.drafts-1
 				c.Add = append(c.Add, table.Part{ID: l.id, Data: data})

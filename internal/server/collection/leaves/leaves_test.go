@@ -59,7 +59,7 @@ func TestAMapOfManyLeavesAgreesWithASortedList(t *testing.T) {
 			t.Fatalf("round %d: the keys differ", round)
 		}
 		change := table.Change{Key: name}
-		change.Head = m.Seal(nil, &change, func() table.Ballot { id.Seq++; return id })
+		change.Head = m.Seal(nil, true, &change, func() table.Ballot { id.Seq++; return id })
 		change.Ballot, change.FirstBallot, stored.Root = table.Ballot{Epoch: 1, Seq: id.Seq}, table.Ballot{Epoch: 1, Seq: id.Seq}, change.Head
 		registers.Propose(&change, table.When{})
 		if parts := registers.Parts(registers.Get(name)).Len(); parts > m.length {

@@ -19,7 +19,7 @@ func (m *Map) list(expected int) bool {
 	all, found, retired := slices.Grow(few[:0], min(expected, m.parts.Len())), totals{}, m.retired()
 	var copied copiedKeys
 	m.parts.Glance(func(part table.Part) {
-		if r := wire.NewReader(part.Data); r.Byte() == partKind && !retired[part.ID] {
+		if r := wire.NewReader(m.side.leafIn(part.Data)); r.Len() > 0 && !retired[part.ID] {
 			count, entries := int(r.Uint32()), r.Rest()
 			all = append(all, leaf{id: part.ID, prefix: prefixOf(firstKey(entries)), count: int32(count), size: int32(len(entries))})
 			found.count, found.size = found.count+count, found.size+len(entries)

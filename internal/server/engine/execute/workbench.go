@@ -149,7 +149,7 @@ func (x *Executor) openAlone(t *tenure, key []byte, hash table.Hash) *opened {
 		x.heedPrefix(&env, s, key)
 	}
 	if prefixes := s.Header().Prefixes; prefixes != "" && key[0] == forward.UserSpace {
-		env.PrefixHorizon = prefixes.Of(key[1:])
+		env.PrefixHorizon, env.LatestPrefixHorizon = prefixes.Of(key[1:]), prefixes.Latest()
 	}
 	o.register.Open(x.stored(s, o.key, s.Registers().Find(key, hash).Record()), env)
 	return o

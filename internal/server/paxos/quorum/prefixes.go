@@ -38,6 +38,9 @@ func (p PrefixHorizons) Of(key []byte) int64 {
 	return 0
 }
 
+// Latest returns the latest that holds for any key. There must be one.
+func (p PrefixHorizons) Latest() int64 { return int64(binary.BigEndian.Uint64([]byte(p[:lengthAt]))) }
+
 func (p PrefixHorizons) valid() bool {
 	return len(p)%prefixHorizonBytes == 0 && len(p) <= MostPrefixHorizons*prefixHorizonBytes
 }

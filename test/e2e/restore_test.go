@@ -1,0 +1,83 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/backup"
+	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/lines"
+)
+
+const queueLength = 2000
+
+// overwrite imports some lines, and tells paged how many pages of large collections it has written.
+func overwrite(ctx context.Context, c *client.Client, file string, paged func(pages int)) error {
+	pages := 0
+	_, err := backup.Import(ctx, c, strings.NewReader(file), backup.ImportOptions{Partial: true, Overwrite: true, Progress: func(phase string, _, _ int64) {
+		if strings.Contains(phase, "large collection") {
+			pages++
+			paged(pages)
+		}
+	}})
+	return err
+}
+
+func queueOf(letter string) string {
+	items := strings.Repeat(`,"`+strings.Repeat(letter, 1000)+`"`, queueLength)
+	return `{"key":"queue","version":1,"type":"list","items":[` + items[1:] + "]}\n"
+}
+
+func TestAnImportThatIsCutShortOrDisturbedSpoilsNoCollection(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	c := dialClient(t, grid)
+	expectQueue := func(letter string) {
+		t.Helper()
+		insist(t, grid.Nodes[0].Addr, "LLEN queue", strconv.Itoa(queueLength))
+		for _, end := range []string{"0", "-1"} {
+			insist(t, grid.Nodes[0].Addr, "LINDEX queue "+end, strings.Repeat(letter, 1000))
+		}
+	}
+	cutShort := func() {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		err := overwrite(ctx, c, queueOf("b"), func(pages int) {
+			if pages == 2 {
+				stop()
+			}
+		})
+		if !errors.Is(err, context.Canceled) {
+			t.Errorf("the import that was cut short gave %v", err)
+		}
+	}
+	must(t, overwrite(t.Context(), c, queueOf("a"), func(pages int) {
+		if pages == 2 {
+			cutShort()
+		}
+	}))
+	expectQueue("a")
+	cutShort()
+	grid.Kill()
+	heal(t, grid)
+	expectQueue("a")
+	must(t, overwrite(t.Context(), c, queueOf("c"), func(int) {}))
+	expectQueue("c")
+}
+
+func TestAnImportLeavesAWaitingLineAlone(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))
+	for _, holder := range []string{"north", "south"} {
+		_, err := c.Exec(ctx, "LEASE.ACQUIRE", "lease", holder, "3600000", "TICKET", "")
+		must(t, err)
+	}
+	before := got(c.Query(ctx, "GET", lines.Of("lease")))
+	must(t, overwrite(ctx, c, fmt.Sprintf(`{"key":%q,"version":1,"value":".~oldest"}`, lines.Of("lease")), nil))
+	same(t, got(c.Query(ctx, "GET", lines.Of("lease"))), before)
+}
