@@ -154,8 +154,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use its credential files, and would not start with them."
 
-      # These two go by `regrid backup schedule --http`. They are silent if you back up in another way.
-      # The first looks back, or a process that keeps crashing would start both anew each time.
+      # These go by `regrid backup schedule --http`. They are silent if you back up in another way.
+      # The first looks back, or a process that keeps crashing would start it anew each time.
       - alert: RegridBackupOld
         expr: time() - last_over_time(regrid_backup_timestamp_seconds[20m]) > 2 * last_over_time(regrid_backup_interval_seconds[20m])
         for: 15m
@@ -169,3 +169,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Prometheus no longer hears from any regrid backup schedule."
+
+      - alert: RegridBackupDown
+        expr: up{job="regrid-backup"} == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup schedule at {{ $labels.instance }} is not running, or cannot be reached."
+
+      - alert: RegridBackupShrank
+        expr: 0 < regrid_backup_bytes < max_over_time(regrid_backup_bytes[1d]) / 2
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest backup at {{ $labels.instance }} has less than half the size of an earlier one. Has the cluster lost data?"

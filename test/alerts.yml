@@ -86,6 +86,26 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Prometheus no longer hears from any regrid backup schedule."}
 
+  - name: one schedule never starts, and another's cluster is emptied in minute 20
+    interval: 1m
+    input_series:
+      - {series: 'up{job="regrid-backup", instance="a"}', values: 0x30}
+      - {series: 'up{job="regrid-backup", instance="b"}', values: 1x30}
+      - {series: 'regrid_backup_bytes{instance="b"}', values: 9000x9 0 7000x8 200x10}
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: RegridBackupDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: regrid-backup, instance: a}
+            exp_annotations: {summary: "The backup schedule at a is not running, or cannot be reached."}
+      - {eval_time: 10m, alertname: RegridBackupShrank} # It has restarted, and has yet to reach its cluster.
+      - {eval_time: 19m, alertname: RegridBackupShrank}
+      - eval_time: 21m
+        alertname: RegridBackupShrank
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "The newest backup at b has less than half the size of an earlier one. Has the cluster lost data?"}
+
   - name: a prefix is full on two nodes from minute 2
     interval: 1m
     input_series:

@@ -3,6 +3,7 @@ package shelf
 import (
 	"errors"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -17,19 +18,28 @@ type Retention struct {
 // surplus takes backups newest first. It spares those of other clusters,
 // so that one that was founded anew, and is empty, cannot push out what would restore it.
 func (r Retention) surplus(backups []Backup, cluster string) (surplus []Backup) {
-	seen, days := 0, map[string]bool{}
-	for _, b := range backups {
-		if b.Cluster != cluster {
-			continue
-		}
+	own := slices.DeleteFunc(slices.Clone(backups), func(b Backup) bool { return b.Cluster != cluster })
+	days, full := map[string]bool{}, lastFull(own)
+	for seen, b := range own {
 		day := b.Began.Format(time.DateOnly)
-		if seen >= r.Last && (days[day] || len(days) >= r.Days) {
+		if seen >= r.Last && (days[day] || len(days) >= r.Days) && b != full {
 			surplus = append(surplus, b)
 		}
-		seen++
 		days[day] = true
 	}
 	return surplus
+}
+
+// lastFull returns the newest backup that has at least half the size of the largest. It always stays,
+// so that those of a cluster that has lost its data, as by a FLUSHALL, cannot push it out.
+func lastFull(backups []Backup) (full Backup) {
+	var largest int64
+	for _, b := range slices.Backward(backups) {
+		if largest = max(largest, b.Bytes); 2*b.Bytes >= largest {
+			full = b
+		}
+	}
+	return full
 }
 
 func (s Shelf) prune(keep Retention, cluster string) error {

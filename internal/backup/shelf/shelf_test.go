@@ -121,6 +121,24 @@ func TestANewClusterLeavesTheBackupsOfTheOld(t *testing.T) {
 	})
 }
 
+func TestTheLastFullBackupOutlastsThoseOfAnEmptiedCluster(t *testing.T) {
+	onShelf(t, func(t *testing.T, s Shelf) {
+		sized := func(bytes int) func(io.Writer) error {
+			return writing(strings.Replace(whole, `"v"`, `"`+strings.Repeat("v", bytes)+`"`, 1), nil)
+		}
+		runFor(t, s, 30*time.Hour-time.Minute, first, sized(1100))
+		last := runFor(t, s, 5*time.Hour, first, sized(1000)).newest()
+		runFor(t, s, 5*24*time.Hour, first, sized(1))
+		if left, _ := s.List(); len(left) != 5 || left[4] != last {
+			t.Errorf("%v are left, and not the usual four and %v", left, last)
+		}
+		runFor(t, s, 3*time.Hour, first, sized(1000))
+		if left, _ := s.List(); len(left) != 4 {
+			t.Errorf("%v are left, though the data is back", left)
+		}
+	})
+}
+
 func TestBackupsFromTheFutureHoldUpNothing(t *testing.T) {
 	onShelf(t, func(t *testing.T, s Shelf) {
 		for day := range 3 {
