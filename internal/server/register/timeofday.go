@@ -61,10 +61,11 @@ func (e *expiry) shiftAt(wall int64) int64 {
 	return e.shift
 }
 
-// backupMillis is unixMillis, but keeps the time that is left through steps of the clocks, unless the client gave the deadline.
+// backupMillis is unixMillis, but keeps the time that is left through steps of the clocks.
+// A deadline that the client gave stays as it is, unless the key has outlived it.
 func (e *expiry) backupMillis(env *Env) int64 {
 	millis := e.unixMillis(env.Wall)
-	if e.absolute {
+	if e.absolute && millis > (env.Wall+env.MayLag)/1000 {
 		return millis
 	}
 	return max(millis, clampMillis(millis)+e.shiftAt(env.Wall)+e.stepped)

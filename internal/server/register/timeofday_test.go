@@ -95,6 +95,24 @@ func TestABackupHasTheDeadlineThatTheClientGave(t *testing.T) {
 	o.expect(`INCR k -> 2`, fmt.Sprint(`REG.DUMP k -> [2 "2" 59750 `, end, ` 0]`))
 }
 
+func TestABackupKeepsAKeyWhoseDeadlineCameFromSlowClocks(t *testing.T) {
+	o := newOwner(t)
+	o.expect(fmt.Sprint(`SET k a PXAT `, startWall/1000+60_000, ` -> OK`))
+	o.env.Wall += time.Hour.Microseconds()
+	o.expect(`GET k -> "a"`, fmt.Sprint(`REG.DUMP k -> [1 "a" 59750 `, o.env.Wall/1000+60_000, ` 0]`))
+}
+
+// So no backup can move the first key's deadline with a step of the clocks, and leave the second's alone.
+func TestFormat5StoresALengthAndADeadlineAlike(t *testing.T) {
+	length, deadline := newOldOwner(t), newOldOwner(t)
+	length.expect(`SET k a PX 60000 -> OK`)
+	deadline.env.Wall -= maxMarginMicros
+	deadline.expect(fmt.Sprint(`SET k a PXAT `, startWall/1000+60_000, ` -> OK`))
+	if a, b := length.stored().Head, deadline.stored().Head; string(a) != string(b) {
+		t.Errorf("the heads are %x and %x", a, b)
+	}
+}
+
 func TestABackupHasNoShiftThatAPowerCutHasUndone(t *testing.T) {
 	for _, end := range []int64{startWall/1000 + 60_000, math.MaxInt64} {
 		o, hour := newOldOwner(t), time.Hour.Microseconds()
