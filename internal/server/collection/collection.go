@@ -30,6 +30,9 @@ var ErrNotYet = fmt.Errorf("ERR hashes, sets, sorted sets and lists need the clu
 
 // Collection is a working copy. Its Type is the register's to keep: an empty one has none.
 type Collection struct {
+	// NarrowCursors is set until release.V7, since an earlier owner takes a cursor within a crowd for the end.
+	NarrowCursors bool
+
 	entries leaves.Map
 	tally
 	marks  []mark

@@ -16,28 +16,31 @@ const (
 )
 
 // DumpPage returns the members from a cursor on, and the next cursor. The first is zero, and so is that after the last page.
-// A cursor is a member's hash or position, so one that is there throughout is in just one page.
+// A cursor is a member's hash or position. Within a crowd it counts those passed above the hash, and so holds for one version only.
 func (c *Collection) DumpPage(kind op.Type, cursor uint64) (dump []byte, next uint64) {
 	c.kind = kind
 	numberOf := func(_ []byte, e element) uint64 { return uint64(hashOf(e.member)) }
-	first := c.hashKey(uint32(cursor), nil)
+	first, last, passed := c.hashKey(uint32(cursor), nil), cursor&math.MaxUint32, cursor>>32
 	switch {
 	case kind == op.List:
 		first, numberOf = c.positionKey(cursor), func(key []byte, _ element) uint64 { return binary.BigEndian.Uint64(key) }
-	case cursor > math.MaxUint32:
-		return nil, 0
+		last, passed = cursor, 0
 	case kind == op.SortedSet && !c.indexed: // It is not in the order of hashes, but fits in a page.
 		first = nil
 	}
-	var last uint64
-	c.entries.Ascend(c.entries.Rank(first), c.entries.Len(), func(key, value []byte) bool {
+	least, from := last, min(uint64(c.entries.Rank(first))+passed, uint64(c.entries.Len()))
+	c.entries.Ascend(int(from), c.entries.Len(), func(key, value []byte) bool {
 		e := c.decode(key, value)
-		switch number := numberOf(key, e); {
-		case number < cursor:
-		case len(dump) > 0 && len(dump)+e.size() > dumpedBytes && number != last:
-			next = number
+		number := numberOf(key, e)
+		if number != last {
+			passed = 0
+		}
+		switch {
+		case number < least:
+		case len(dump) > 0 && len(dump)+e.size() > dumpedBytes && (passed == 0 || !c.NarrowCursors):
+			next = passed<<32 | number
 		default:
-			dump, last = appendDumped(dump, kind, e), number
+			dump, last, passed = appendDumped(dump, kind, e), number, passed+1
 		}
 		return next == 0
 	})

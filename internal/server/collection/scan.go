@@ -2,7 +2,6 @@ package collection
 
 import (
 	"fmt"
-	"math"
 	"strconv"
 	"time"
 
@@ -72,13 +71,13 @@ func (c *Collection) scan() error {
 		return err
 	}
 	var page []element
-	var next uint32
+	var next uint64
 	if c.length() <= wholeScanCount && c.size <= wholeScanBytes && len(pattern)*c.size <= matchSteps {
 		for e := range c.all {
 			page = append(page, e)
 		}
-	} else if c.cursor <= math.MaxUint32 {
-		page, next = c.pageFrom(uint32(c.cursor), len(pattern))
+	} else if c.cursor>>32 < 1<<fineBits {
+		page, next = c.pageFrom(c.cursor, len(pattern))
 	}
 	matches := page[:0]
 	for _, e := range page {
@@ -90,7 +89,7 @@ func (c *Collection) scan() error {
 			matches = append(matches, e)
 		}
 	}
-	c.reply = op.AppendText(op.AppendArray(c.reply, 2), op.Bulk, strconv.FormatUint(uint64(next), 10))
+	c.reply = op.AppendText(op.AppendArray(c.reply, 2), op.Bulk, strconv.FormatUint(next, 10))
 	c.reply = op.AppendArray(c.reply, c.width()*len(matches))
 	for _, e := range matches {
 		c.addElement(e)
@@ -98,19 +97,38 @@ func (c *Collection) scan() error {
 	return nil
 }
 
-// pageFrom never parts members of the same hash.
-func (c *Collection) pageFrom(cursor uint32, patternBytes int) (page []element, next uint32) {
-	size, last := 0, uint32(0)
-	c.walk(c.entries.Rank(c.hashKey(cursor, nil)), c.entries.Len(), false, func(e element) bool {
+func overflows(size, patternBytes int) bool {
+	return size > scanBytes || size*patternBytes > matchSteps
+}
+
+// pageFrom parts members of the same hash only if they are a crowd.
+func (c *Collection) pageFrom(cursor uint64, patternBytes int) (page []element, next uint64) {
+	if cursor>>32 != 0 {
+		return c.crowdFrom(cursor, patternBytes)
+	}
+	size, last, lastFrom, crowd := 0, uint32(0), 0, false
+	c.walk(c.entries.Rank(c.hashKey(uint32(cursor), nil)), c.entries.Len(), false, func(e element) bool {
 		hash := hashOf(e.member)
 		size += e.size()
-		full := int64(len(page)) >= min(c.count, maxScanCount) || size > scanBytes || size*patternBytes > matchSteps
-		if full && len(page) > 0 && hash != last {
-			next = hash
+		switch over := overflows(size, patternBytes); {
+		case len(page) == 0:
+		case hash != last && (over || int64(len(page)) >= min(c.count, maxScanCount)):
+			next = uint64(hash)
+			return false
+		case hash != last:
+			lastFrom = len(page)
+		case over && lastFrom > 0:
+			page, next = page[:lastFrom], uint64(hash)
+			return false
+		case over && !c.NarrowCursors:
+			crowd = true
 			return false
 		}
 		page, last = append(page, e), hash
 		return true
 	})
+	if crowd {
+		return c.crowdFrom(uint64(last), patternBytes)
+	}
 	return page, next
 }

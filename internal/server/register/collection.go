@@ -33,7 +33,7 @@ func (r *Register) openSide(root []byte, side leaves.Side) *collection.Collectio
 		defer c.weigh(r.parts)
 	}
 	opened, whole := collection.Open(s, r.env.Random)
-	r.damaged = r.damaged || !whole
+	r.damaged, opened.NarrowCursors = r.damaged || !whole, r.env.BeforeV7
 	return opened
 }
 
