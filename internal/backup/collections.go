@@ -3,11 +3,10 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"unicode/utf8"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // A collection's line has a type and items, in the place of a value. Its register has the dump for a value.
@@ -15,24 +14,25 @@ import (
 func (l *line) isCollection() bool { return l.Type != "" || l.Items != nil || l.ItemsBase64 != nil }
 
 func (l *line) setItems(kind op.Type, dump string) error {
-	items, err := collection.Items(kind, []byte(dump))
-	if l.Type = kind.String(); slices.ContainsFunc(items, func(item []byte) bool { return !utf8.Valid(item) }) {
-		l.ItemsBase64 = items
-		return err
-	}
-	l.Items = make([]string, len(items))
-	for i, item := range items {
-		l.Items[i] = string(item)
+	var all spelling
+	items := make(packed, 0, len(dump))
+	err := collection.VisitItems(kind, []byte(dump), func(item []byte) {
+		items = wire.AppendBytes(items, item)
+		all.add(item)
+	})
+	if l.Type = kind.String(); all.isText() {
+		l.Items = &itemList[string]{items}
+	} else {
+		l.ItemsBase64 = &itemList[[]byte]{items}
 	}
 	return err
 }
 
-func (l *line) items() [][]byte {
-	items := slices.Grow(slices.Clip(l.ItemsBase64), len(l.Items))
-	for _, item := range l.Items {
-		items = append(items, []byte(item))
+func (l *line) items() packed {
+	if l.Items != nil {
+		return l.Items.packed
 	}
-	return items
+	return orZero(l.ItemsBase64).packed
 }
 
 func (l *line) collection() (op.Type, string, error) {
@@ -45,7 +45,7 @@ func (l *line) collection() (op.Type, string, error) {
 	case l.Value != nil || l.ValueBase64 != nil || l.LeaseToken != 0 || l.LeaseTTL != 0:
 		return 0, "", errors.New("a collection has no value, and is no lease")
 	}
-	dump, err := collection.DumpOf(kind, l.items())
+	dump, err := collection.AppendDump(make([]byte, 0, len(l.items())), kind, l.items().all)
 	return kind, string(dump), err
 }
 

@@ -43,7 +43,7 @@ type line struct {
 	Prefix       *string `json:"prefix,omitzero"`
 	PrefixBase64 []byte  `json:"prefix_base64,omitzero"`
 
-	// A key or value is text if it is valid UTF-8, and base64 otherwise.
+	// A key or value is text or base64, as its spelling says.
 	Key         *string `json:"key,omitzero"`
 	KeyBase64   []byte  `json:"key_base64,omitzero"`
 	Version     int64   `json:"version,omitzero"`
@@ -58,10 +58,10 @@ type line struct {
 	BoundToBase64 []byte  `json:"bound_to_base64,omitzero"`
 	BoundToken    int64   `json:"bound_token,omitzero"`
 
-	// A collection's items are its members, each followed by any value or score. If one is not text, all are base64.
-	Type        string   `json:"type,omitzero"`
-	Items       []string `json:"items,omitzero"`
-	ItemsBase64 [][]byte `json:"items_base64,omitzero"`
+	// A collection's items are its members, each followed by any value or score. All have one spelling.
+	Type        string            `json:"type,omitzero"`
+	Items       *itemList[string] `json:"items,omitzero"`
+	ItemsBase64 *itemList[[]byte] `json:"items_base64,omitzero"`
 
 	Registers *int64 `json:"registers,omitzero"`
 	// HighestVersion covers deleted keys too.
@@ -75,6 +75,7 @@ type line struct {
 
 // checksum covers what a line means and not its text, which tools may spell in other ways.
 func (l *line) checksum() int64 {
+	const checkedAtOnce = 16 << 10
 	text := make([]byte, 0, 128)
 	numbers := func(all ...int64) {
 		for _, n := range all {
@@ -90,7 +91,11 @@ func (l *line) checksum() int64 {
 		text = append(append(text, orZero(l.Value)...), l.ValueBase64...)
 	}
 	text = append(text, l.Type...)
-	for _, item := range l.items() {
+	var sum uint32
+	for item := range l.items().all {
+		if len(text) >= checkedAtOnce {
+			sum, text = crc32.Update(sum, crc32.IEEETable, text), text[:0]
+		}
 		text = append(text, ',')
 		numbers(int64(len(item)))
 		text = append(text, item...)
@@ -98,7 +103,7 @@ func (l *line) checksum() int64 {
 	if l.isBound() {
 		text = fmt.Appendf(text, ";%d,%s%s", l.BoundToken, orZero(l.BoundTo), l.BoundToBase64)
 	}
-	return int64(crc32.ChecksumIEEE(text))
+	return int64(crc32.Update(sum, crc32.IEEETable, text))
 }
 
 func (l *line) sealed() *line {
@@ -151,8 +156,27 @@ func (r *register) line() (_ *line, err error) {
 	return l.sealed(), err
 }
 
+// spelling finds out whether some bytes stand as text. They must be valid UTF-8. If they are many, they must
+// also have few control characters, since JSON takes six bytes for one.
+type spelling struct {
+	bytes, controls int
+	invalid         bool
+}
+
+func (s *spelling) add(text []byte) {
+	s.bytes, s.invalid = s.bytes+len(text), s.invalid || !utf8.Valid(text)
+	for _, b := range text {
+		if b < ' ' && b != '\n' && b != '\r' && b != '\t' {
+			s.controls++
+		}
+	}
+}
+
+func (s *spelling) isText() bool { return !s.invalid && (s.bytes <= 4<<10 || 5*s.controls <= s.bytes) }
+
 func spell(s *string) (text *string, binary []byte) {
-	if utf8.ValidString(*s) {
+	var all spelling
+	if all.add([]byte(*s)); all.isText() {
 		return s, nil
 	}
 	return nil, []byte(*s)

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 
 	"github.com/regrid/regrid/internal/op"
-	"github.com/regrid/regrid/internal/server/script"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -73,22 +71,30 @@ func readDump(kind op.Type, dump []byte) (elements []element, size int, _ op.Fau
 	if hasValues(kind) {
 		items /= 2
 	}
-	r := wire.NewReader(dump)
 	elements = make([]element, 0, items)
+	size, fault := walkDump(kind, dump, func(e element) { elements = append(elements, e) })
+	if fault != 0 {
+		return nil, 0, fault
+	}
+	return elements, size, 0
+}
+
+func walkDump(kind op.Type, dump []byte, visit func(element)) (size int, _ op.Fault) {
+	r := wire.NewReader(dump)
 	for r.Len() > 0 {
 		e := readElement(&r, kind)
 		if kind == op.SortedSet && !isScore(e.value) {
-			return nil, 0, op.BadDump
+			return 0, op.BadDump
 		}
 		if size += e.size(); size > MaxSize || e.size() > op.MaxValue {
-			return nil, 0, op.CollectionFull
+			return 0, op.CollectionFull
 		}
-		elements = append(elements, e)
+		visit(e)
 	}
 	if r.Err() != nil || size == 0 {
-		return nil, 0, op.BadDump
+		return 0, op.BadDump
 	}
-	return elements, size, 0
+	return size, 0
 }
 
 func isScore(stored []byte) bool {
@@ -148,53 +154,4 @@ func sortedBy(elements []element, number func(*element) uint64) []numbered {
 	}
 	slices.SortFunc(sorted, numbered.compare)
 	return sorted
-}
-
-// Items spells a dump for people: each member, and after it any value or score.
-func Items(kind op.Type, dump []byte) (items [][]byte, _ error) {
-	elements, _, fault := readDump(kind, dump)
-	if fault != 0 {
-		return nil, fault
-	}
-	count := len(elements)
-	if hasValues(kind) {
-		count *= 2
-	}
-	items = make([][]byte, 0, count)
-	for _, e := range elements {
-		if kind == op.SortedSet {
-			e.value = script.AppendDouble(nil, readScore(e.value))
-		}
-		if items = append(items, e.member); hasValues(kind) {
-			items = append(items, e.value)
-		}
-	}
-	return items, nil
-}
-
-// DumpOf is the inverse of Items. It refuses whatever Restore would.
-func DumpOf(kind op.Type, items [][]byte) (dump []byte, _ error) {
-	if len(items) == 0 || hasValues(kind) && len(items)%2 != 0 {
-		return nil, fmt.Errorf("a %v cannot have %d items", kind, len(items))
-	}
-	seen := map[string]bool{}
-	for i, item := range items {
-		switch isMember := !hasValues(kind) || i%2 == 0; {
-		case isMember && seen[string(item)]:
-			return nil, fmt.Errorf("the %v has the member %.60q twice", kind, item)
-		case isMember && kind != op.List:
-			seen[string(item)] = true
-		case kind == op.SortedSet:
-			score, err := parseScore(item)
-			if err != nil {
-				return nil, fmt.Errorf("%.60q is no score", item)
-			}
-			item = appendScore(nil, score)
-		}
-		dump = wire.AppendBytes(dump, item)
-	}
-	if _, _, fault := readDump(kind, dump); fault != 0 {
-		return nil, fmt.Errorf("the %v is over the limit of %d bytes, or a member over that of %d", kind, MaxSize, op.MaxValue)
-	}
-	return dump, nil
 }
