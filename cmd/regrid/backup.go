@@ -41,7 +41,7 @@ func (cmd *exportCmd) Run(ctx context.Context) error {
 	}
 	defer c.Close()
 	start := time.Now()
-	var contents backup.Contents
+	var contents backup.Exported
 	err = writeWhole(cmd.File, func(w io.Writer) (err error) {
 		contents, err = backup.ExportUnder(ctx, c, cmd.Prefix.text, w, backup.Report(os.Stderr, time.Second))
 		return err
@@ -50,10 +50,18 @@ func (cmd *exportCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("the export is incomplete: %w", err)
 	}
 	fmt.Fprintf(os.Stderr, "exported %v in %.1f s\n", contents, time.Since(start).Seconds())
-	if cmd.User != "" {
-		fmt.Fprintf(os.Stderr, "it holds only the keys that the user %s may read\n", cmd.User)
-	}
+	tellLimits(contents, cmd.User)
 	return nil
+}
+
+// tellLimits follows each export.
+func tellLimits(exported backup.Exported, user string) {
+	if user != "" {
+		fmt.Fprintf(os.Stderr, "the backup holds only the keys that the user %s may read\n", user)
+	}
+	if exported.Inexact > 0 {
+		fmt.Fprintf(os.Stderr, "the keys of %d slots were read at different moments, since an earlier release serves those; take another backup after the upgrade\n", exported.Inexact)
+	}
 }
 
 // writeWhole keeps an earlier backup at path until the new one is on disk.

@@ -82,7 +82,10 @@ func (cmd *backupNowCmd) take(ctx context.Context) (shelf.Backup, error) {
 	}
 	defer c.Close()
 	return cmd.Backups.Add(ctx, cluster, func(w io.Writer) error {
-		_, err := backup.Export(ctx, c, w, backup.Report(os.Stderr, 10*time.Second))
+		exported, err := backup.Export(ctx, c, w, backup.Report(os.Stderr, 10*time.Second))
+		if err == nil {
+			tellLimits(exported, cmd.User)
+		}
 		return err
 	})
 }

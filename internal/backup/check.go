@@ -72,12 +72,12 @@ func CheckFor(ctx context.Context, source io.Reader, options ImportOptions) (Con
 type checker struct {
 	contents Contents
 	// lines says where each key stands, by its hash.
-	lines                 map[xxh3.Uint128]int
-	header, end           int // line numbers
-	promised              int64
-	leastKey, greatestKey string
-	scope                 Scope
-	progress              Progress
+	lines       map[xxh3.Uint128]int
+	header, end int // line numbers
+	promised    int64
+	extremes    extremes
+	scope       Scope
+	progress    Progress
 }
 
 func (c *checker) visit(p *parsed) error {
@@ -99,10 +99,8 @@ func (c *checker) visitRegister(number int, r *register) error {
 		return fmt.Errorf("the key %.100q is also on line %d", r.key, first)
 	}
 	c.lines[hash] = number
-	if c.contents.add(r); c.contents.Registers == 1 {
-		c.leastKey = r.key
-	}
-	if c.leastKey, c.greatestKey = min(c.leastKey, r.key), max(c.greatestKey, r.key); c.scope.has(r.key) {
+	c.contents.add(r)
+	if c.extremes.add(r.key); c.scope.has(r.key) {
 		c.contents.Selected++
 	}
 	c.progress("checking", c.contents.Registers, 0)

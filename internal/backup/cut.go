@@ -5,101 +5,139 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/op"
 )
 
-// A slot that takes more than one request is read under a cut, which shows no half of a change to several keys.
+// A slot that takes more than one request is read under a cut, which shows it as of one moment.
 // A cut ends if the slot changes owner. The slot is then read again, so its lines wait in a spool until all are there.
 
 const (
-	// cutTries bounds the readings of one slot.
-	cutTries = 8
+	// cutTries bounds the readings of one slot. After sharedTries, no other is read beside it.
+	cutTries, sharedTries = 16, 4
+	// The pause between them doubles, so that they outlast a spell of failovers.
+	firstPause, longestPause = 10 * time.Millisecond, 5 * time.Second
+	// cutWait bounds the wait for the user's other exports to leave a slot.
+	cutWait = 10 * time.Minute
 	// touchEvery is well within the minute after which an idle cut ends.
 	touchEvery = 15 * time.Second
 )
+
+var errCutEnded = client.ServerError(op.CutEnded.Error())
 
 // reading is one try at a slot.
 type reading struct {
 	*exporter
 	slot int
-	// cut has the arguments that name it. A cluster that cannot change several keys at once gives none.
-	cut   []string
+	// cut is its id, or zero. A cluster that cannot change several keys at once gives none.
+	cut   int64
 	lines output
+	// skims is set while large collections' members are not wanted.
+	skims bool
 }
 
-func (e *exporter) exportSlot(ctx context.Context, slot int) (err error) {
-	for range cutTries {
-		if err = e.trySlot(ctx, slot); !errors.Is(err, errChanged) && !errors.Is(err, client.ServerError(op.CutEnded.Error())) {
-			break
+// visitor takes a key and its reply to REG.DUMP. It may be called from several goroutines.
+type visitor func(key string, dump any) error
+
+func (e *exporter) exportSlot(ctx context.Context, slot int) error {
+	for try := 1; ; try++ {
+		turn := e.cutting.RLocker()
+		if try > sharedTries {
+			turn = &e.cutting
+		}
+		turn.Lock()
+		err := e.trySlot(ctx, slot)
+		turn.Unlock()
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, errChanged) && !errors.Is(err, errCutEnded) || try == cutTries || sleep(ctx, min(firstPause<<try, longestPause)) != nil {
+			return fmt.Errorf("slot %d: %w", slot, err)
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("slot %d: %w", slot, err)
-	}
-	return nil
 }
 
-func (e *exporter) trySlot(ctx context.Context, slot int) (err error) {
+func (e *exporter) trySlot(ctx context.Context, slot int) error {
 	var waiting spool
 	defer waiting.close()
 	r := &reading{exporter: e, slot: slot, lines: output{to: &waiting}}
 	defer r.endCut(ctx)
-	if err := r.beginCut(ctx); err != nil {
+	err := r.beginCut(ctx)
+	switch {
+	case err != nil:
+	case r.cut >= op.FirstCutID:
+		err = r.read(ctx, r.cut, r.lines.writeDump)
+	case r.cut != 0:
+		err = r.readFromRelease6(ctx)
+	default:
+		err = r.readAtVersion5(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	touching, stop := context.WithCancel(ctx)
-	defer stop()
-	if r.cut != nil {
-		go r.keepCut(touching)
-	}
-	if err := r.read(ctx); err != nil {
-		return err
-	}
-	if r.cut == nil { // The upgrade may have been finished meanwhile.
-		if err := r.beginCut(ctx); err != nil || r.cut != nil {
-			return errors.Join(err, client.ServerError(op.CutEnded.Error()))
-		}
+	if r.cut < op.FirstCutID {
+		e.inexact.Add(1)
 	}
 	return e.file.addAll(&waiting, r.lines.contents)
 }
 
 func (r *reading) beginCut(ctx context.Context) error {
-	reply, err := r.client.Query(ctx, "REG.DUMP", slotKeys()[r.slot], "NEWCUT")
-	if errors.Is(err, client.ServerError(op.ErrArity("reg.dump").Error())) { // The node runs release 5.
-		return nil
+	for began := time.Now(); ; r.progress("waiting for this user's other exports to leave the slot", int64(r.slot), 0) {
+		reply, err := r.cluster.Query(ctx, "REG.DUMP", slotKeys()[r.slot], "NEWCUT")
+		if errors.Is(err, client.ServerError(op.ErrArity("reg.dump").Error())) { // The node runs release 5.
+			return nil
+		}
+		if _, none := reply.(int64); err == nil && !none && !unpack(reply, &r.cut) {
+			return unexpected("REG.DUMP", reply)
+		}
+		if !errors.Is(err, client.ServerError(op.NoRoomForCut)) || ctx.Err() != nil || time.Since(began) > cutWait {
+			return err
+		}
 	}
-	if id := int64(0); unpack(reply, &id) {
-		r.cut = []string{"CUT", decimal(id)}
-	}
-	return err
 }
 
 // keepCut is for a slot whose large values wait behind others'. Their reads will meet any error.
-func (r *reading) keepCut(ctx context.Context) {
-	for sleep(ctx, touchEvery) == nil {
-		_, _ = r.dump(ctx, slotKeys()[r.slot])
+// It scans the slot's very end, which needs the right to no key.
+func (r *reading) keepCut(ctx context.Context, cut int64) {
+	for cut != 0 && sleep(ctx, touchEvery) == nil {
+		_, _ = r.cluster.Querier.Query(ctx, "SCAN", decimal(cursorAt(r.slot+1)-1), "ENDSLOT", strconv.Itoa(r.slot+1), "CUT", decimal(cut))
 	}
 }
 
-// endCut only frees the owner's memory sooner.
+// endCut frees the owner's memory sooner, and the place for the user's next export. So it outlasts an interruption a little.
 func (r *reading) endCut(ctx context.Context) {
-	if r.cut != nil {
-		_, _ = r.client.Query(ctx, "REG.DUMP", slotKeys()[r.slot], "ENDCUT", r.cut[1])
+	if ctx.Err() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+		defer cancel()
+	}
+	if r.cut != 0 {
+		_, _ = r.cluster.Query(ctx, "REG.DUMP", slotKeys()[r.slot], "ENDCUT", decimal(r.cut))
 	}
 }
 
-func (r *reading) read(ctx context.Context) error {
+func under(cut int64, args ...string) []string {
+	if cut != 0 {
+		args = append(args, "CUT", decimal(cut))
+	}
+	return args
+}
+
+// read visits the slot's keys, under a cut unless that is zero.
+func (r *reading) read(ctx context.Context, cut int64, visit visitor) error {
 	group, ctx := errgroup.WithContext(ctx)
+	go r.keepCut(ctx, cut)
 	group.Go(func() error {
 		for at := cursorAt(r.slot); ; {
-			page, err := r.scanPage(ctx, at, r.slot+1, r.cut...)
+			page, err := r.page(ctx, cut, at)
 			for i := 0; i < len(page.entries) && err == nil; i++ {
-				err = r.take(ctx, group, page.entries[i])
+				err = r.take(ctx, group, cut, page.entries[i], visit)
 			}
 			if at = page.next; at == 0 || err != nil {
 				return err
@@ -109,22 +147,51 @@ func (r *reading) read(ctx context.Context) error {
 	return group.Wait()
 }
 
-// take writes a register that has come with its key, and starts to read any other.
-func (r *reading) take(ctx context.Context, group *errgroup.Group, listed entry) error {
+func (r *reading) page(ctx context.Context, cut, at int64) (page, error) {
+	if cut >= op.FirstCutID {
+		if p, err := r.scanPage(ctx, at, r.slot+1, under(cut, "PREFIX", r.prefix)...); !errors.Is(err, errOlderNode) {
+			return p, err
+		}
+	}
+	return r.scanPage(ctx, at, r.slot+1, under(cut, "MATCH", glob.Escape(r.prefix)+"*")...)
+}
+
+// take visits a register that has come with its key, and starts to read any other.
+func (r *reading) take(ctx context.Context, group *errgroup.Group, cut int64, listed entry, visit visitor) error {
 	if listed.dump != nil {
-		return r.lines.writeDump(listed.key, listed.dump)
+		return visit(listed.key, listed.dump)
 	}
 	if err := r.readers.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	group.Go(func() error {
 		defer r.readers.Release(1)
-		dump := func(options ...string) (any, error) { return r.dump(ctx, listed.key, options...) }
-		return dumpWhole(dump, func(reply any) error { return r.lines.writeDump(listed.key, reply) })
+		if err := r.readKey(ctx, cut, listed.key, visit); err != nil {
+			return fmt.Errorf("the key %q: %w", listed.key, err)
+		}
+		return nil
 	})
 	return nil
 }
 
-func (r *reading) dump(ctx context.Context, key string, options ...string) (any, error) {
-	return r.client.Query(ctx, "REG.DUMP", slices.Concat([]string{key}, r.cut, options)...)
+func (r *reading) readKey(ctx context.Context, cut int64, key string, visit visitor) error {
+	dump := func(options ...string) (any, error) {
+		reply, err := r.cluster.Query(ctx, "REG.DUMP", slices.Concat(under(cut, key), options)...)
+		if failure, ok := errors.AsType[*client.Error](err); ok {
+			return nil, failure.Cause
+		} else if err == nil && reply == nil && cut >= op.FirstCutID {
+			return nil, errors.New("its owner has listed it, but does not give it")
+		}
+		return reply, err
+	}
+	if r.skims {
+		dump = firstPageOf(dump)
+	}
+	return dumpWhole(dump, func(reply any) error {
+		if err := r.encoders.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer r.encoders.Release(1)
+		return visit(key, reply)
+	})
 }

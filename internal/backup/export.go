@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/regrid/regrid/client"
-	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/keyslot"
 )
 
@@ -25,56 +24,64 @@ const (
 	// Each scanner takes slotsPerScan slots at a time.
 	slotsPerScan = 128
 	scanPage     = "2000"
-	// readers bounds the large values in flight, and so memory: 256 MiB at worst.
-	readers = 256
-	// cutters bounds the slots that are read under a cut at a time.
-	cutters = 128
+	// readers bounds the large values in flight, and encoders those of them that are being spelled out, which takes many times their size.
+	readers, encoders = 32, 2
+	// cutters bounds the slots that are read under a cut at a time, and floorsAtOnce those whose floors are.
+	cutters, floorsAtOnce = 32, 256
 )
 
-// Export writes every register that exists throughout the call. Each is read
-// linearizably, but at its own moment, so the file is not one instant's picture.
-// It has all or nothing of each change to several keys.
-func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progress) (Contents, error) {
+// Exported describes an export.
+type Exported struct {
+	Contents
+	// Inexact counts the slots that an earlier release has served, and so not as of one moment.
+	Inexact int64
+}
+
+// Export writes each slot as it was at one moment during the call. Different slots have different moments.
+func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progress) (Exported, error) {
 	return ExportUnder(ctx, c, "", w, progress)
 }
 
-// ExportUnder is Export for the keys with a prefix.
-func ExportUnder(ctx context.Context, c *client.Client, prefix string, w io.Writer, progress Progress) (Contents, error) {
+// ExportUnder is Export for the keys in a prefix.
+func ExportUnder(ctx context.Context, c Querier, prefix string, w io.Writer, progress Progress) (Exported, error) {
 	buffered := bufio.NewWriterSize(w, 256<<10)
-	e := &exporter{client: c, progress: progress, readers: semaphore.NewWeighted(readers), file: output{to: buffered}}
-	e.pattern, e.slots = glob.Escape(prefix)+"*", (&Scope{Prefix: prefix}).slots()
+	e := &exporter{cluster: patient{Querier: c}, progress: progress, file: output{to: buffered}}
+	e.readers, e.encoders = semaphore.NewWeighted(readers), semaphore.NewWeighted(encoders)
+	e.prefix, e.slots = prefix, (&Scope{Prefix: prefix}).slots()
 	contents := &e.file.contents
 	header := &line{Format: formatName, FormatVersion: formatVersion, Started: time.Now().UTC().Format(time.RFC3339)}
 	if contents.Prefix = prefix; prefix != "" {
 		header.Prefix, header.PrefixBase64 = spell(&prefix)
 	}
 	if err := e.file.write(header, nil); err != nil {
-		return Contents{}, err
+		return Exported{}, err
 	}
 	if err := inParallel(ctx, cutters, e.scan, e.exportSlot); err != nil {
-		return Contents{}, err
+		return Exported{}, err
 	}
 	// The floors come last, to cover the keys that were deleted before the scan came by.
-	if err := forEach(ctx, readers, e.slots, e.noteFloor); err != nil {
-		return Contents{}, err
+	if err := forEach(ctx, floorsAtOnce, e.slots, e.noteFloor); err != nil {
+		return Exported{}, err
 	}
 	contents.LatestID = latestID(e.floors)
 	end := &line{Registers: &contents.Registers, HighestVersion: contents.HighestVersion, LatestID: contents.LatestID}
 	if err := e.file.write(end.sealed(), nil); err != nil {
-		return Contents{}, err
+		return Exported{}, err
 	}
-	return *contents, buffered.Flush()
+	return Exported{*contents, e.inexact.Load()}, buffered.Flush()
 }
 
 type exporter struct {
-	client   *client.Client
+	cluster  patient
 	progress Progress
-	pattern  string
+	prefix   string
 	// slots are those that can have its keys, of which so many have been scanned.
-	slots   []int
-	scanned atomic.Int64
+	slots            []int
+	scanned, inexact atomic.Int64
 
-	readers *semaphore.Weighted
+	readers, encoders *semaphore.Weighted
+	// cutting is shared by the slots that are being read under cuts, unless one needs all the room that owners have.
+	cutting sync.RWMutex
 	file    output
 	floors  []floor
 }
@@ -102,13 +109,17 @@ func (e entry) slot() int { return int(keyslot.Of([]byte(e.key))) }
 
 func cursorAt(slot int) int64 { return int64(slot) << 32 }
 
-// scan writes the slots that come whole in one reply, and so were read at one moment. It sends the others on.
+// scan writes the slots that come whole in one of their owners' pages, which is of one moment. It sends the others on.
 func (e *exporter) scan(ctx context.Context, send func(slot int) error) error {
 	return forEach(ctx, scanners, slices.Collect(slices.Chunk(e.slots, slotsPerScan)), func(ctx context.Context, slots []int) error {
 		for slot, end := slots[0], slots[0]+len(slots); slot < end; {
-			page, err := e.scanPage(ctx, cursorAt(slot), end)
+			page, err := e.scanPage(ctx, cursorAt(slot), end, "PREFIX", e.prefix)
 			if err == nil {
 				err = e.sortOut(page, send)
+			} else if errors.Is(err, errOlderNode) { // It would join pages without saying so.
+				for err = nil; slot < end && err == nil; slot++ {
+					err = send(slot)
+				}
 			}
 			if err != nil {
 				return fmt.Errorf("slots %d-%d: %w", slots[0], end-1, err)
@@ -149,10 +160,12 @@ func (e *exporter) sortOut(p page, send func(slot int) error) error {
 }
 
 func (e *exporter) scanPage(ctx context.Context, cursor int64, endSlot int, options ...string) (p page, err error) {
-	args := append([]string{decimal(cursor), "MATCH", e.pattern, "COUNT", scanPage, "ENDSLOT", strconv.Itoa(endSlot), "WITH", "DUMPS"}, options...)
-	reply, err := e.client.Query(ctx, "SCAN", args...)
+	args := append([]string{decimal(cursor), "COUNT", scanPage, "ENDSLOT", strconv.Itoa(endSlot), "WITH", "DUMPS"}, options...)
+	reply, err := e.cluster.Query(ctx, "SCAN", args...)
 	if failure, ok := errors.AsType[*client.Error](err); ok {
 		return p, failure.Cause // its key is only the cursor
+	} else if err != nil {
+		return p, err
 	}
 	var next string
 	var items []any
@@ -171,7 +184,7 @@ func (e *exporter) scanPage(ctx context.Context, cursor int64, endSlot int, opti
 }
 
 func (e *exporter) noteFloor(ctx context.Context, slot int) error {
-	floor, err := floorOf(ctx, e.client, slot)
+	floor, err := floorOf(ctx, &e.cluster, slot)
 	e.file.mu.Lock()
 	defer e.file.mu.Unlock()
 	e.file.contents.HighestVersion = max(e.file.contents.HighestVersion, floor.version)
@@ -179,22 +192,30 @@ func (e *exporter) noteFloor(ctx context.Context, slot int) error {
 	return err
 }
 
-func (o *output) writeDump(key string, dump any) error {
-	r := &register{key: key}
-	var ttl, deadline int64
+// parseDump takes a reply to REG.DUMP. The milliseconds that are left are -1 if there is no end.
+func parseDump(dump any) (r register, ttl int64, _ error) {
+	var deadline int64
 	if dump, r.kind = cutType(r.cutBinding(dump)); !r.kind.Valid() || !unpack(dump, &r.version, &r.value, &ttl, &deadline, &r.token) {
-		return unexpected("REG.DUMP", dump)
+		return r, 0, unexpected("REG.DUMP", dump)
 	}
 	if r.token != 0 {
 		r.ttl = max(ttl, 1)
 	} else {
 		r.expires = max(deadline, 0)
 	}
+	return r, ttl, nil
+}
+
+func (o *output) writeDump(key string, dump any) error {
+	r, _, err := parseDump(dump)
+	if r.key = key; err != nil {
+		return err
+	}
 	l, err := r.line()
 	if err != nil {
 		return err
 	}
-	return o.write(l, r)
+	return o.write(l, &r)
 }
 
 // write adds a line, and counts its register if it has one.

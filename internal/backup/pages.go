@@ -2,12 +2,10 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
@@ -15,57 +13,7 @@ import (
 	"github.com/regrid/regrid/internal/server/collection"
 )
 
-// A collection of over 1 MiB is one line like any other, but is dumped and restored in pages.
-
-// paging has one such collection in memory at a time. Its line takes far more than its pages do.
-var paging sync.Mutex
-
-// errChanged is for pages of different states. An owner prevents that if it can.
-var errChanged = errors.New("a large collection changed while it was read, and its owner lacks the memory to keep the earlier state")
-
-// dumper sends REG.DUMP for one key, with more arguments.
-type dumper func(args ...string) (any, error)
-
-// dumpWhole gives write the reply to REG.DUMP however large the register is, unless that is absent.
-func dumpWhole(dump dumper, write func(reply any) error) error {
-	reply, err := dump()
-	if err != nil && (strings.Contains(err.Error(), op.NeedsPages.Error()) || strings.Contains(err.Error(), op.BeingRestored.Error())) {
-		paging.Lock()
-		defer paging.Unlock()
-		reply, err = joinPages(dump)
-	}
-	if err != nil || reply == nil {
-		return err
-	}
-	return write(reply)
-}
-
-func joinPages(dump dumper) (reply any, err error) {
-	var whole strings.Builder
-	var version any
-	for cursor := "0"; ; {
-		if reply, err = dump("FROM", cursor); err != nil || reply == nil && cursor == "0" {
-			return nil, err
-		} else if reply == nil {
-			return nil, errChanged
-		}
-		var next, page string
-		var fields []any
-		if !unpack(reply, &next, &fields) || len(fields) < 2 || !unpack(fields[1:2], &page) {
-			return nil, unexpected("REG.DUMP", reply)
-		}
-		if cursor == "0" {
-			version = fields[0]
-		} else if fields[0] != version {
-			return nil, errChanged
-		}
-		if whole.WriteString(page); next == "0" {
-			fields[1] = whole.String()
-			return fields, nil
-		}
-		cursor = next
-	}
-}
+// A collection of over 1 MiB is one line like any other, but is restored in pages.
 
 // A collection's pages are sent up to pageAttempts times. After a failure, cancelPatience is given to freeing their memory.
 const pageAttempts, cancelPatience = 3, 5 * time.Second

@@ -7,6 +7,20 @@ import (
 	"github.com/regrid/regrid/internal/op"
 )
 
+func TestAHalfRestoredCollectionIsNotTakenForAbsent(t *testing.T) {
+	for first, want := range map[error]error{op.BeingRestored: op.BeingRestored, op.NeedsPages: errChanged} {
+		err := dumpWhole(func(args ...string) (any, error) {
+			if len(args) == 0 {
+				return nil, first
+			}
+			return nil, nil
+		}, func(any) error { return nil })
+		if !errors.Is(err, want) {
+			t.Errorf("after %v, a collection without pages gave %v", first, err)
+		}
+	}
+}
+
 func TestOnlyPagesOfOneStateAreJoined(t *testing.T) {
 	page := func(next string, version int64) any { return []any{next, []any{version, "members"}} }
 	for _, c := range []struct {

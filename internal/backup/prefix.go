@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/lines"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 )
 
@@ -17,7 +20,7 @@ type Scope struct {
 }
 
 func (s *Scope) has(key string) bool {
-	return strings.HasPrefix(key, s.Prefix) && (s.Slots.IsZero() || s.Slots.Has(keyslot.Of([]byte(key))))
+	return lines.Under([]byte(key), []byte(s.Prefix)) && (s.Slots.IsZero() || s.Slots.Has(keyslot.Of([]byte(key))))
 }
 
 // slots returns those that can have its keys.
@@ -39,11 +42,35 @@ func (l *line) prefix() (string, error) {
 	return either("prefix", l.Prefix, l.PrefixBase64, client.MaxKey)
 }
 
+// extremes has the least and the greatest of a file's other keys, and of its lines by their leases. A prefix that has those has all.
+type extremes [2][]string
+
+func (e *extremes) add(key string) {
+	pair, order := &e[0], strings.Compare
+	if _, isLine := lines.LeaseOf([]byte(key)); isLine {
+		pair, order = &e[1], byLease
+	}
+	switch {
+	case *pair == nil:
+		*pair = []string{key, key}
+	case order(key, (*pair)[0]) < 0:
+		(*pair)[0] = key
+	case order(key, (*pair)[1]) > 0:
+		(*pair)[1] = key
+	}
+}
+
+func byLease(a, b string) int {
+	first, _ := lines.LeaseOf([]byte(a))
+	second, _ := lines.LeaseOf([]byte(b))
+	return bytes.Compare(first, second)
+}
+
 // checkPrefixes refuses a file with a key that its header's prefix would leave out in silence, and a narrower prefix that selects nothing.
 func (c *checker) checkPrefixes() error {
 	own := c.contents.Prefix
-	for _, key := range []string{c.leastKey, c.greatestKey} {
-		if c.contents.Registers > 0 && !strings.HasPrefix(key, own) {
+	for _, key := range slices.Concat(c.extremes[:]...) {
+		if !lines.Under([]byte(key), []byte(own)) {
 			return atLine(c.header, fmt.Errorf(`the key %.100q lacks the export's "prefix" %.100q; if keys were renamed, change that too`, key, own))
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
 )
 
@@ -53,7 +52,7 @@ func latestID(floors []floor) (latest int64) {
 	return latest
 }
 
-func floorOf(ctx context.Context, c *client.Client, slot int) (f floor, _ error) {
+func floorOf(ctx context.Context, c Querier, slot int) (f floor, _ error) {
 	reply, err := c.Query(ctx, "REG.FLOOR", slotKeys()[slot], "IDS")
 	if err == nil && !unpack(reply, &f.version, &f.refusedIDs, &f.latestID, &f.now) {
 		err = unexpected("REG.FLOOR", reply)

@@ -17,8 +17,8 @@ type spool struct {
 }
 
 func (s *spool) Write(text []byte) (n int, err error) {
-	if n, _ = s.latest.Write(text); s.latest.Len() < spooledBytes {
-		return n, nil
+	if s.latest.Len()+len(text) <= spooledBytes {
+		return s.latest.Write(text)
 	}
 	if s.file == nil {
 		if s.file, err = os.CreateTemp("", "regrid-export-"); err == nil {
@@ -27,6 +27,9 @@ func (s *spool) Write(text []byte) (n int, err error) {
 	}
 	if err == nil {
 		_, err = s.latest.WriteTo(s.file)
+	}
+	if err == nil {
+		n, err = s.file.Write(text)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("a large slot needs room in TMPDIR: %w", err)

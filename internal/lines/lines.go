@@ -46,6 +46,12 @@ func LeaseOf(key []byte) (lease []byte, ok bool) {
 	return lease, ok && !bytes.ContainsAny(lease, "{}")
 }
 
+// Under reports whether a key is in a prefix, as a line is if its lease is.
+func Under(key, prefix []byte) bool {
+	lease, isLine := LeaseOf(key)
+	return bytes.HasPrefix(key, prefix) || isLine && bytes.HasPrefix(lease, prefix)
+}
+
 // IsScript reports whether source is one of the scripts below.
 func IsScript(source []byte) bool {
 	switch string(source) {

@@ -121,11 +121,12 @@ func TestACutKeepsTheClockOfALeaseThatItHasSetAside(t *testing.T) {
 		l := w.takeLocks()
 		w.passTenures()
 		cut := w.doIn(0, w.owner(), "", engine.Read, op.Op{Code: op.Get, Shape: op.Floor, Number: op.BeginCut}).Items[0].Int
+		began := w.now
 		w.writeEach(op.Op{Code: op.Delete}, lockNames...)
 		w.runFor(5 * time.Second)
 		w.write("other", setForAnHour)
 		dump := w.doIn(0, w.owner(), lockNames[0], engine.Read, op.Op{Code: op.Get, Shape: op.Dump, Token: uint64(cut)})
-		if off := w.now + time.Duration(dump.Items[2].Int)*time.Millisecond - l.end; off < 0 || off > time.Second {
+		if off := began + time.Duration(dump.Items[2].Int)*time.Millisecond - l.end; off < 0 || off > time.Second {
 			w.failf("%w: in a backup, the lease's end is %v off", ErrUnsafe, off)
 		}
 	})

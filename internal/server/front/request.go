@@ -70,6 +70,9 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 	if s.user.Confined(parsed.Write) {
 		op.SetConfined(parsed.Op, true)
 	}
+	if op.BeginsCut(parsed.Op) {
+		parsed.Op = op.AppendBeginCut(parsed.Op[:0], s.user.Name())
+	}
 	if s.joinRun(&parsed) {
 		c.request.Op = parsed.Op
 		s.worker.calls.give(c)

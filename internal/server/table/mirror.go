@@ -1,11 +1,11 @@
 package table
 
-// A mirror is a record that keeps another slot's state of a large collection, while the original goes on changing.
+// A mirror is a record that keeps another slot's state of a large value, while the original goes on changing.
 // The two share the parts' data, so a mirror takes little time to make, and memory only for what changes.
 
-// Mirrorable reports whether the set is a large collection's, and shares with no other yet.
+// Mirrorable reports whether the set shares with no other yet.
 func (p *Parts) Mirrorable() bool {
-	return p != nil && p.large() != nil && p.large().hasLeaves && p.large().twin == nil
+	return p != nil && (p.large() == nil || p.large().twin == nil)
 }
 
 // Mirror stores c's state with those parts, for a key of which the slot has no record.

@@ -20,7 +20,8 @@ func (x *Executor) untilUnbound(v view, r table.Record, env *register.Env) time.
 }
 
 func (x *Executor) leaseLasts(v view, b *register.Binding, env *register.Env) time.Duration {
-	return b.Lasts(x.storedIn(v, leaseKey(b)), *env)
+	lease := leaseKey(b)
+	return b.Lasts(x.storedIn(v, lease, v.record(lease)), *env)
 }
 
 // boundWatches counts a slot's watches on bound keys, by the lease's key and then their own.

@@ -91,6 +91,7 @@ func (x *Executor) tidyKey(t *tenure, key []byte) (_ quorum.Bases, done bool) {
 	endsLease := o.register.EndedLease()
 	x.bench.free(o)
 	left := quorum.Bases{Version: remains.Version, Horizon: remains.Horizon, Fence: remains.Fence}
+	x.setAsideRemoved(t, key)
 	if !t.leader.Remove(key, left) {
 		return left, false
 	}

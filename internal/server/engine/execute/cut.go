@@ -1,8 +1,10 @@
 package execute
 
 import (
+	"container/list"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/forward"
@@ -11,44 +13,33 @@ import (
 	"github.com/regrid/regrid/internal/server/table"
 )
 
-// This file keeps the cuts under which backups read; see op.BeginCut. Before an operation on several keys first
-// changes one, the owner sets all their states aside, and the cut shows those from then on. So it shows every such
-// operation from before it began, and no part of a later one. Writes to one key know nothing of it.
-// A collection that is read in pages is set aside too, so that all of them are of one state.
+// This file keeps the cuts under which backups read; see op.BeginCut. A cut keeps the time at which it began, and
+// before anything first changes a key, the owner sets its state aside. So values, expiries, leases and bindings
+// are all those of one moment. cutroom.go bounds what that takes.
 
 const (
-	// A cut ends with its tenure, or when it has not been used for cutRest.
-	cutRest = time.Minute
-	// mostCuts bounds a slot's. Another replaces the oldest.
+	// mostCuts bounds those of one user in one slot.
 	mostCuts = 4
-	// leastCutBytes is what one may set aside however full the memory is.
-	leastCutBytes = 64 << 10
-	// mirroredBytes is what a mirror takes for each part that it shares, with the directory.
-	mirroredBytes = 96
+	// A value of over mirroredFrom bytes is shared and not copied. That takes mirroredBytes for each part, with the directory.
+	mirroredFrom, mirroredBytes = 32 << 10, 96
 )
 
 type cut struct {
 	id     uint64
+	tenure *tenure
 	usedAt time.Duration
-	// aside has a tombstone for a key that had no record.
+	// env and date are the slot's as the cut began.
+	env  register.Env
+	date time.Duration
+	// aside has a tombstone for a key that was absent.
 	aside table.Slot
-	// taken is the memory that it took to set them aside. The mirrored keys take more as their originals change.
-	taken    int64
-	mirrored [][]byte
-}
 
-func (c *cut) bytes() int64 {
-	total := c.taken
-	for _, key := range c.mirrored {
-		total += c.aside.Parts(c.aside.Get(key)).Inherited()
-	}
-	return total
-}
-
-type cutKeeper struct {
-	// tenures are all that have cuts.
-	tenures []*tenure
-	reader  register.Register
+	// user is nil once the cut has ended, and place is in its list.
+	user  *cutUser
+	place *list.Element
+	// bytes is the memory that it takes. Of those, the mirrored keys have inherited so many from their originals.
+	bytes, inherited int64
+	mirrored         [][]byte
 }
 
 // view is a slot as a cut shows it, or without one as it is.
@@ -57,15 +48,33 @@ type view struct {
 	cut  *cut
 }
 
+func (c *cut) view() view { return view{c.tenure.leader.Slot(), c} }
+
 // hides reports whether the view has another state for a key than the slot.
 func (v view) hides(key []byte) bool { return v.cut != nil && v.cut.aside.Get(key) != nil }
 
-func (x *Executor) storedIn(v view, key []byte) register.Stored {
-	registers := v.slot.Registers()
+func (v view) record(key []byte) table.Record {
 	if v.hides(key) {
-		registers = &v.cut.aside
+		return v.cut.aside.Get(key)
 	}
-	return x.stored(v.slot, key, registers.Get(key))
+	return v.slot.Registers().Get(key)
+}
+
+// storedIn is stored for one of a view's records.
+func (x *Executor) storedIn(v view, key []byte, r table.Record) register.Stored {
+	stored := x.stored(v.slot, key, r)
+	if v.cut != nil {
+		stored.Age = max(stored.Age-(v.slot.When().Stored-v.cut.date), 0)
+	}
+	return stored
+}
+
+// shows reports whether one of a view's records is a key that is present, or of which nobody can tell.
+func (x *Executor) shows(v view, r table.Record, env *register.Env) bool {
+	if !r.Live() || !register.HasValue(r.Head()) {
+		return false
+	}
+	return register.Present(x.storedIn(v, r.Key(), r), *env) && x.untilUnbound(v, r, env) > 0 || register.Malformed(r.Head())
 }
 
 // useCut returns nil if the cut has ended.
@@ -88,7 +97,7 @@ func (x *Executor) applyToCut(t *tenure, o *forward.Operation) bool {
 	case asked.Shape == op.Dump && asked.Token != 0:
 		x.dumpUnderCut(t, *o, asked)
 	case asked.Shape == op.Floor && asked.Number == op.BeginCut && !x.oldExpiries:
-		x.answer(t, o, op.AppendInt(op.AppendArray(nil, 1), int64(x.beginCut(t))))
+		x.answer(t, o, x.beginCut(t, asked.Version))
 	case asked.Shape == op.Floor && asked.Number == op.EndCut:
 		x.endCuts(t, func(c *cut) bool { return c.id == asked.Token })
 		x.answer(t, o, op.AppendOK(nil))
@@ -98,106 +107,112 @@ func (x *Executor) applyToCut(t *tenure, o *forward.Operation) bool {
 	return true
 }
 
-func (x *Executor) beginCut(t *tenure) (id uint64) {
+func (x *Executor) beginCut(t *tenure, user uint64) (reply []byte) {
 	x.sealAll()
-	if len(t.cuts) == mostCuts {
-		oldest := t.cuts[0]
-		x.endCuts(t, func(c *cut) bool { return c == oldest })
-	} else if len(t.cuts) == 0 {
-		x.cuts.tenures = append(x.cuts.tenures, t)
-	}
-	id = 1 + x.Random.Uint64N(op.MaxRestoredVersion)
-	t.cuts = append(t.cuts, &cut{id: id, usedAt: x.Clock.Now, aside: x.Node.Table.NewAside()})
-	t.leader.Slot().Dates().Pin(true) // What is set aside may be the last to name a tenure.
-	return id
-}
-
-func (x *Executor) endCuts(t *tenure, ends func(*cut) bool) {
-	if len(t.cuts) == 0 {
-		return
-	}
-	t.cuts = slices.DeleteFunc(t.cuts, func(c *cut) bool {
-		ended := ends(c)
-		if ended {
-			c.aside.Clear()
+	s, held := t.leader.Slot(), 0
+	for _, c := range t.cuts {
+		if c.user.id == user {
+			held++
 		}
-		return ended
-	})
-	if len(t.cuts) == 0 {
-		t.leader.Slot().Dates().Pin(false)
-		x.cuts.tenures = slices.DeleteFunc(x.cuts.tenures, func(listed *tenure) bool { return listed == t })
 	}
+	size := int64(unsafe.Sizeof(cut{})+unsafe.Sizeof(*s.Dates())) + s.Dates().Bytes()
+	if held >= mostCuts || !x.makeRoomForCut(user, size) {
+		return op.AppendText(nil, op.Error, op.NoRoomForCut)
+	}
+	c := &cut{
+		id: op.FirstCutID + x.Random.Uint64N(op.FirstCutID-2), tenure: t, usedAt: x.Clock.Now,
+		env: x.env(t.leader), date: s.When().Stored, aside: x.Node.Table.NewAside(),
+	}
+	c.env.Dates = s.Dates().Clone() // The slot's own goes on learning and forgetting.
+	c.env.BeforeV7 = false          // No other owner gets the cursors of its pages.
+	t.cuts = append(t.cuts, c)
+	x.cuts.add(c, user, size)
+	return op.AppendInt(op.AppendArray(nil, 1), int64(c.id))
 }
 
-func (x *Executor) tickCuts() {
-	for i := len(x.cuts.tenures) - 1; i >= 0; i-- {
-		x.endCuts(x.cuts.tenures[i], func(c *cut) bool {
-			return x.Clock.Now-c.usedAt >= cutRest || len(c.mirrored) > 0 && !x.cutMayTake(c, 0)
-		})
-	}
+func (x *Executor) endCut(c *cut) {
+	c.aside.Clear()
+	c.tenure.cuts = slices.DeleteFunc(c.tenure.cuts, func(listed *cut) bool { return listed == c })
+	x.cuts.remove(c)
 }
 
-// setAside precedes a change to a key. A cut that has no room for it ends.
-func (x *Executor) setAside(t *tenure, key []byte, needs func(*cut) bool) {
-	x.endCuts(t, func(c *cut) bool { return c.aside.Get(key) == nil && needs(c) && !x.keepState(t, c, key) })
-}
-
-// cutMayTake lets no cut have more memory than it leaves free.
-func (x *Executor) cutMayTake(c *cut, more int64) bool {
-	return c.bytes()+2*more <= max(x.MemoryLimit-x.memoryUse().Total, leastCutBytes)
-}
-
-// keepState gives a cut a key's sealed state, if it has the room.
-func (x *Executor) keepState(t *tenure, c *cut, key []byte) (kept bool) {
-	registers := t.leader.Slot().Registers()
-	r, state, when := registers.Get(key), table.Change{Key: key, Removed: true}, table.When{}
-	if r.Live() {
-		state.Head, state.Removed, state.Timed, when = r.Head(), false, r.Timed(), r.When()
-		state.Ballot, state.FirstBallot = r.FirstBallot(), r.FirstBallot()
+// endCuts asks about each of a slot's cuts. The answer may end others.
+func (x *Executor) endCuts(t *tenure, ends func(*cut) bool) {
+	for _, c := range append(make([]*cut, 0, mostCuts), t.cuts...) {
+		if c.user != nil && ends(c) {
+			x.endCut(c)
+		}
 	}
-	parts, size := registers.Parts(r), int64(0)
-	if parts.Mirrorable() {
-		size = int64(parts.Len()) * mirroredBytes
-	} else {
-		parts.Ascend(table.Ballot{}, func(part table.Part) bool {
-			if !register.IsPack(part.Data) {
-				state.Add, size = append(state.Add, part), size+int64(len(part.Data))
-			}
-			return true
-		})
-	}
-	if !x.cutMayTake(c, size) {
-		return false
-	}
-	x.backlog.worked += time.Duration(size) / 2
-	if before := c.aside.Bytes(); parts.Mirrorable() {
-		c.aside.Mirror(&state, parts, when)
-		register.CopyDirectory(c.aside.Parts(c.aside.Get(key)), parts)
-		c.taken, c.mirrored = c.taken+size, append(c.mirrored, slices.Clone(key))
-	} else {
-		c.aside.Propose(&state, when)
-		c.taken += c.aside.Bytes() - before
-	}
-	return true
 }
 
 func everyCut(*cut) bool { return true }
 
+// setAside must precede each new state of a key. A cut that has no room for the old one ends.
+func (x *Executor) setAside(t *tenure, key []byte) {
+	if len(t.cuts) > 0 && key[0] == forward.UserSpace {
+		x.endCuts(t, func(c *cut) bool { return c.aside.Get(key) == nil && !x.keepState(c, key) })
+	}
+}
+
+// setAsideRemoved is setAside for the removal of a record, which changes nothing for a cut that does not show it.
+func (x *Executor) setAsideRemoved(t *tenure, key []byte) {
+	r := t.leader.Slot().Registers().Get(key)
+	if slices.ContainsFunc(t.cuts, func(c *cut) bool { return x.shows(c.view(), r, &c.env) }) {
+		x.setAside(t, key)
+	}
+}
+
+// keepState gives a cut a key's sealed state, if it has the room.
+func (x *Executor) keepState(c *cut, key []byte) (kept bool) {
+	registers := c.view().slot.Registers()
+	state, when := table.Change{Key: key, Removed: true}, table.When{}
+	var parts *table.Parts
+	if r := registers.Get(key); x.shows(c.view(), r, &c.env) {
+		state.Head, state.Removed, state.Timed, when = r.Head(), false, r.Timed(), r.When()
+		state.Ballot, state.FirstBallot, parts = r.FirstBallot(), r.FirstBallot(), registers.Parts(r)
+	}
+	size, shared := int64(0), false
+	parts.Ascend(table.Ballot{}, func(part table.Part) bool {
+		if !register.IsPack(part.Data) {
+			state.Add, size = append(state.Add, part), size+int64(len(part.Data))
+		}
+		shared = size > mirroredFrom && parts.Mirrorable()
+		return !shared
+	})
+	if shared {
+		size = int64(parts.Len()) * mirroredBytes
+	}
+	if size += int64(len(key) + len(state.Head)); !x.makeRoomForCut(c.user.id, size) {
+		return false
+	}
+	x.backlog.worked += time.Duration(size) / 2
+	before := x.Node.Table.Used()
+	if shared {
+		state.Add, c.mirrored = nil, append(c.mirrored, slices.Clone(key))
+		c.aside.Mirror(&state, parts, when)
+		register.CopyDirectory(c.aside.Parts(c.aside.Get(key)), parts)
+	} else {
+		c.aside.Propose(&state, when)
+	}
+	x.cuts.charge(c, max(size, x.Node.Table.Used()-before))
+	return true
+}
+
 func (x *Executor) dumpUnderCut(t *tenure, o forward.Operation, asked op.Op) {
-	x.open(t, o.Key, o.Hash) // This sets the key aside if its lease has ended since.
-	v := view{t.leader.Slot(), x.useCut(t, asked.Token)}
-	if asked.Token = 0; v.cut != nil && asked.Flags&op.HasMin != 0 && !v.hides(o.Key) {
-		x.sealAll()
-		x.keepState(t, v.cut, o.Key) // If there is no room, the pages' versions show any change.
-	}
-	switch o.Op = asked.Append(nil); {
-	case v.cut == nil:
+	x.open(t, o.Key, o.Hash) // An end must be chosen before it is seen.
+	x.sealAll()
+	c := x.useCut(t, asked.Token)
+	if c == nil {
 		x.answer(t, &o, op.AppendFault(nil, op.CutEnded))
-	case v.hides(o.Key):
-		x.cuts.reader.Open(x.storedIn(v, o.Key), x.env(t.leader))
-		x.applyTo(&x.cuts.reader, t, &o)
-		x.cuts.reader.Close()
-	default:
-		x.apply(t, &o)
+		return
 	}
+	r := c.view().record(o.Key)
+	if !x.shows(c.view(), r, &c.env) {
+		r = nil
+	}
+	asked.Token = 0
+	o.Op = asked.Append(nil)
+	x.cuts.reader.Open(x.storedIn(c.view(), o.Key, r), c.env)
+	x.applyTo(&x.cuts.reader, t, &o)
+	x.cuts.reader.Close()
 }

@@ -67,9 +67,7 @@ func (x *Executor) followLease(o *opened) *opened {
 	if b := o.register.Binding(); b != nil {
 		o.lease = x.pin(o.tenure, leaseKey(b))
 		o.register.Attach(&o.lease.register)
-		if o.register.FollowLease(); o.register.Binding() == nil {
-			x.setAside(o.tenure, o.key, func(c *cut) bool { return c.aside.Get(o.lease.key) != nil })
-		}
+		o.register.FollowLease()
 	}
 	return o
 }
@@ -90,9 +88,6 @@ func (x *Executor) gather(t *tenure, o *forward.Operation) (*register.Register, 
 		member := x.followLease(x.pin(t, key))
 		if member.register.Grouped() {
 			return nil, op.Malformed
-		}
-		if o.Kind.Writes() {
-			x.setAside(t, key, everyCut)
 		}
 		p.group.Add(&member.register)
 		if p.needed = append(p.needed, member); member.lease != nil {

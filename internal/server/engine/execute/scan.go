@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/glob"
+	"github.com/regrid/regrid/internal/lines"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/register"
@@ -86,6 +87,8 @@ func ParseScanReply(reply []byte, detail ScanDetail) (ScanPage, error) {
 // filter is as much of a pattern as an owner has time for. The asking node applies the whole.
 type filter struct {
 	start, rest []byte
+	// withLines lets a line go with its lease, since the pattern may stand for a prefix. Release 6 could not import that.
+	withLines bool
 	// skipped is the size of the keys that have not passed. They count toward a page, which bounds its time.
 	skipped int
 }
@@ -101,8 +104,13 @@ func filterOf(key []byte) (f filter) {
 	return f
 }
 
+func (f *filter) matches(key []byte) bool {
+	rest, starts := bytes.CutPrefix(key, f.start)
+	return starts && (len(f.rest) == 0 || glob.Match(f.rest, rest))
+}
+
 func (f *filter) passes(key []byte) bool {
-	if rest, starts := bytes.CutPrefix(key, f.start); starts && (len(f.rest) == 0 || glob.Match(f.rest, rest)) {
+	if lease, isLine := lines.LeaseOf(key); f.matches(key) || isLine && f.withLines && f.matches(lease) {
 		return true
 	}
 	f.skipped += len(key)
@@ -129,11 +137,13 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 	cursor := table.Position(request.Uint32())
 	l := listing{Executor: x, view: view{slot: t.leader.Slot()}, env: x.env(t.leader), detail: ScanDetail(request.Byte())}
 	l.filter = filterOf(o.Key)
+	l.withLines = !x.beforeV7
 	if id := request.Uvarint(); id != 0 {
 		if l.cut = x.useCut(t, id); l.cut == nil {
 			x.answer(t, o, nil)
 			return
 		}
+		l.env = l.cut.env
 	}
 	next := l.walk(cursor)
 	x.backlog.worked += time.Duration(len(l.rest) * (len(l.keys) + l.skipped))
@@ -162,7 +172,7 @@ func (l *listing) walk(from table.Position) (next table.Position) {
 	}
 	if l.cut != nil {
 		to = l.cut.aside.Walk(from, to, func(r table.Record) bool {
-			size += len(r.Key()) + len(r.Head())
+			size += len(r.Key()) + len(r.Head()) + min(l.cut.aside.Parts(r).Bytes(), listedBytes)
 			return fits(size)
 		})
 	}
@@ -184,8 +194,7 @@ func (l *listing) add(r table.Record) {
 	if key[0] != forward.UserSpace || !r.Live() || !register.HasValue(r.Head()) || !l.passes(key[1:]) {
 		return
 	}
-	stored := l.stored(l.slot, key, r)
-	if !register.Present(stored, l.env) || l.untilUnbound(l.view, r, &l.env) == 0 {
+	if !l.shows(l.view, r, &l.env) {
 		l.ended = append(l.ended, bytes.Clone(key))
 		return
 	}
@@ -196,18 +205,19 @@ func (l *listing) add(r table.Record) {
 		l.keys, l.types = wire.AppendBytes(l.keys, key[1:]), append(l.types, byte(register.TypeOf(r.Head())))
 	}
 	if l.detail == ScanDumps {
-		l.keys = wire.AppendBytes(l.keys, l.dumpOf(stored))
+		l.keys = wire.AppendBytes(l.keys, l.dumpOf(l.storedIn(l.view, key, r)))
 	}
 }
 
 // listedBytes bounds the parts of a register that is dumped in a page. Each slot with a larger one costs an export a cut.
-const listedBytes = 32 << 10
+// Keys of one position share a page however many they are, so mostListedBytes bounds all such dumps.
+const listedBytes, mostListedBytes = 32 << 10, 768 << 10
 
 var dumpOp = (&op.Op{Code: op.Get, Shape: op.Dump}).Append(nil)
 
 func (l *listing) dumpOf(stored register.Stored) []byte {
 	l.dump = register.AppendSmallDump(l.dump[:0], stored, l.env)
-	if op.Kind(l.dump[0]) != op.Nil || stored.Parts.Bytes() > listedBytes {
+	if op.Kind(l.dump[0]) != op.Nil || stored.Parts.Bytes() > listedBytes || len(l.keys) > mostListedBytes {
 		return l.dump
 	}
 	reader := &l.cuts.reader

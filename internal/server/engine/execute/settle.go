@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/register"
 )
@@ -14,7 +15,7 @@ func (x *Executor) unsettled(t *tenure, o *forward.Operation) bool {
 
 func (x *Executor) awaitsVouch(t *tenure, o *forward.Operation) bool {
 	l, registers := t.leader, t.leader.Slot().Registers()
-	if o.Kind == forward.Scan || o.OnPrefix() {
+	if o.Kind == forward.Scan || o.OnPrefix() || op.BeginsCut(o.Op) {
 		return !l.Swept()
 	}
 	r := registers.Get(o.Key)

@@ -206,6 +206,7 @@ func (x *Executor) seal(o *opened) {
 	if w.nextID == nil {
 		w.nextID = func() table.Ballot { return w.sealing.NextID() }
 	}
+	x.setAside(t, o.key)
 	c := &w.change
 	c.Key, w.sealing = o.key, l
 	o.register.Seal(c, w.nextID)

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/lines"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
@@ -37,6 +38,8 @@ type scan struct {
 	namesSlots bool
 	count      int
 	pattern    []byte
+	// prefix is nil unless PREFIX has given the pattern.
+	prefix []byte
 	// only is the type that TYPE names, or nil.
 	only   *op.Type
 	detail engine.ScanDetail
@@ -86,7 +89,9 @@ func (sc *scan) setOption(name string, value []byte) bool {
 	n, isNumber := resp.ParseInt(value)
 	switch {
 	case name == "match" && len(value) <= op.MaxKey:
-		sc.pattern = bytes.Clone(value)
+		sc.pattern, sc.prefix = bytes.Clone(value), nil
+	case name == "prefix" && len(value) < op.MaxKey/2:
+		sc.pattern, sc.prefix = []byte(glob.Escape(string(value))+"*"), append([]byte{}, value...)
 	case name == "type":
 		sc.only = new(op.TypeNamed(value))
 	case name == "with" && builtin.Lower(value) == "dumps":
@@ -139,6 +144,9 @@ func (sc *scan) run(ctx context.Context, k *Keyspace, deadline time.Time) ([]byt
 		} else if err != nil {
 			break // the next call starts at the slot that failed
 		}
+		if sc.detail == engine.ScanDumps && sc.at.offset != 0 && sc.at.cut == 0 {
+			break // Only one page is of one moment, and a backup takes a slot that ends in this reply for that.
+		}
 		// Aim at the keys and bytes still wanted, going by the density so far.
 		slots := sc.at.slot - start.slot
 		width = min(1+slots*(sc.count-sc.examined)/(sc.examined+1), 1+slots*(maxScanBytes-len(sc.keys))/(len(sc.keys)+1), 8*width, keyWave)
@@ -150,6 +158,13 @@ func (sc *scan) run(ctx context.Context, k *Keyspace, deadline time.Time) ([]byt
 	return append(resp.AppendArray(reply, sc.matched), sc.keys...), nil
 }
 
+func (sc *scan) selects(key []byte) bool {
+	if sc.prefix != nil {
+		return lines.Under(key, sc.prefix)
+	}
+	return glob.Match(sc.pattern, key)
+}
+
 // take uses pages for as long as each starts where the last one ended.
 func (sc *scan) take(pages []engine.ScanPage) {
 	for _, page := range pages {
@@ -158,7 +173,7 @@ func (sc *scan) take(pages []engine.ScanPage) {
 				continue
 			}
 			sc.examined++
-			if sc.only != nil && page.Type(i) != *sc.only || !glob.Match(sc.pattern, key) {
+			if sc.only != nil && page.Type(i) != *sc.only || !sc.selects(key) {
 				continue
 			}
 			sc.keys, sc.matched = resp.AppendBulk(sc.keys, key), sc.matched+1

@@ -30,6 +30,20 @@ func TestAScanThatIsOutOfTimeStillMovesOn(t *testing.T) {
 	}
 }
 
+func TestDumpsOfTwoPagesOfASlotNeverShareAReply(t *testing.T) {
+	const next = 77
+	asked := 0
+	k := &Keyspace{Execute: func(_ context.Context, reqs []*engine.Request) (int, error) {
+		reqs[0].Reply = append(binary.AppendUvarint(nil, []uint64{next, uint64(table.End)}[asked]), 0)
+		asked++
+		return 1, nil
+	}}
+	sc := &scan{user: acl.Anyone, pattern: []byte("*"), count: 10, endSlot: 1, detail: engine.ScanDumps}
+	if _, err := sc.run(t.Context(), k, time.Now().Add(time.Hour)); err != nil || sc.at.cursor() != next {
+		t.Errorf("a slot seems to be of one moment, but is of %d pages: %v", asked, err)
+	}
+}
+
 func TestHiddenKeysDoNotEndAPage(t *testing.T) {
 	users, err := acl.Parse([]string{"user promo on >p ~promo:* +@all"})
 	if err != nil {

@@ -18,8 +18,7 @@ type Book struct {
 	newest  tenure
 	earlier []tenure
 	// named counts the tenures that some state names.
-	named  int32
-	pinned bool
+	named int32
 }
 
 // tenureBytes is about what one takes of Go's heap, with its anchor and the slack of its list.
@@ -106,12 +105,23 @@ func (b *Book) Release(m Moment) {
 	}
 }
 
-// Pin says whether tenures are kept though nothing names them.
-func (b *Book) Pin(pinned bool) { b.pinned = pinned }
+// Clone returns a book that goes on giving the ages that this one gives now.
+func (b *Book) Clone() *Book {
+	twin := &Book{b.newest, slices.Clone(b.earlier), b.named}
+	for t := range twin.tenures {
+		if t.earlier = slices.Clone(t.earlier); t.loss != nil {
+			t.loss = new(*t.loss)
+		}
+		if t.anchor != nil {
+			t.anchor = new(*t.anchor)
+		}
+	}
+	return twin
+}
 
 // Shrink gives back the room of the earlier tenures that no state names, once they are most.
 func (b *Book) Shrink() {
-	if len(b.earlier) > 2*int(b.named)+1 && !b.pinned {
+	if len(b.earlier) > 2*int(b.named)+1 {
 		b.earlier = append([]tenure(nil), slices.DeleteFunc(b.earlier, unnamed)...)
 	}
 }
@@ -120,7 +130,7 @@ func unnamed(t tenure) bool { return t.states == 0 }
 
 // Prune forgets the earlier tenures that no state names, before the first state of a new one is held.
 func (b *Book) Prune(next Moment) {
-	if b.find(next.Epoch) == nil && !b.pinned {
+	if b.find(next.Epoch) == nil {
 		b.earlier = slices.DeleteFunc(b.earlier, unnamed)
 	}
 }

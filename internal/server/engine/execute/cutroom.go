@@ -1,0 +1,118 @@
+package execute
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/register"
+)
+
+// This file bounds the memory of all a node's cuts together. When it runs out, the user whose cuts take the most gives way.
+
+const (
+	// A cut ends with its tenure, or when it has not been used for cutRest.
+	cutRest = time.Minute
+	// However full the memory is, cuts may take one part in cutShare of its limit, and leastCutBytes at the least.
+	cutShare, leastCutBytes = 32, 64 << 10
+)
+
+type cutKeeper struct {
+	// users are all that have cuts, which take so many bytes.
+	users  []*cutUser
+	bytes  int64
+	reader register.Register
+}
+
+type cutUser struct {
+	id    uint64
+	bytes int64
+	// cuts has the oldest first.
+	cuts list.List
+}
+
+func cutAt(place *list.Element) *cut {
+	c, _ := place.Value.(*cut)
+	return c
+}
+
+func (k *cutKeeper) user(id uint64) *cutUser {
+	if i := slices.IndexFunc(k.users, func(u *cutUser) bool { return u.id == id }); i >= 0 {
+		return k.users[i]
+	}
+	return nil
+}
+
+func (k *cutKeeper) add(c *cut, user uint64, bytes int64) {
+	if c.user = k.user(user); c.user == nil {
+		c.user = &cutUser{id: user}
+		k.users = append(k.users, c.user)
+	}
+	c.place = c.user.cuts.PushBack(c)
+	k.charge(c, bytes)
+}
+
+func (k *cutKeeper) remove(c *cut) {
+	k.charge(c, -c.bytes)
+	c.user.cuts.Remove(c.place)
+	c.user, k.users = nil, slices.DeleteFunc(k.users, func(u *cutUser) bool { return u.cuts.Len() == 0 })
+}
+
+func (k *cutKeeper) charge(c *cut, bytes int64) {
+	c.bytes, c.user.bytes, k.bytes = c.bytes+bytes, c.user.bytes+bytes, k.bytes+bytes
+}
+
+func (k *cutKeeper) heaviest() *cutUser {
+	return slices.MaxFunc(k.users, func(a, b *cutUser) int { return cmp.Compare(a.bytes, b.bytes) })
+}
+
+// cutsMayTake lets cuts have their share, or as much memory as they leave free. A shard cannot end another's
+// cuts, so it may always have its own part of the share. A full node's cuts therefore take less than two shares.
+func (x *Executor) cutsMayTake(more int64) bool {
+	own, share := x.cuts.bytes+more, max(x.MemoryLimit/cutShare, leastCutBytes)
+	all := own + x.Others.CutBytes
+	return own*int64(max(x.Limits.Shards, 1)) <= share || all <= share || all+more <= x.MemoryLimit-x.memoryUse().Total
+}
+
+// makeRoomForCut ends cuts of the users who have more than this one would.
+func (x *Executor) makeRoomForCut(user uint64, more int64) (fits bool) {
+	wanted := more
+	if u := x.cuts.user(user); u != nil {
+		wanted += u.bytes
+	}
+	for !x.cutsMayTake(more) {
+		if len(x.cuts.users) == 0 || x.cuts.heaviest().bytes <= wanted {
+			return false
+		}
+		x.endCut(cutAt(x.cuts.heaviest().cuts.Front()))
+	}
+	return true
+}
+
+// tickCuts ends those that are idle, and those whose room the data has taken since.
+func (x *Executor) tickCuts() {
+	k := &x.cuts
+	for i := len(k.users) - 1; i >= 0; i-- {
+		for place := k.users[i].cuts.Front(); place != nil; {
+			c := cutAt(place)
+			place = place.Next()
+			if k.reweigh(c); x.Clock.Now-c.usedAt >= cutRest {
+				x.endCut(c)
+			}
+		}
+	}
+	for len(k.users) > 0 && !x.cutsMayTake(0) {
+		x.endCut(cutAt(k.heaviest().cuts.Front()))
+	}
+}
+
+// reweigh counts the parts that a cut's mirrors no longer share.
+func (k *cutKeeper) reweigh(c *cut) {
+	var inherited int64
+	for _, key := range c.mirrored {
+		inherited += c.aside.Parts(c.aside.Get(key)).Inherited()
+	}
+	k.charge(c, inherited-c.inherited)
+	c.inherited = inherited
+}
