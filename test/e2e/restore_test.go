@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/backup"
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/lines"
 )
 
@@ -68,6 +69,24 @@ func TestAnImportThatIsCutShortOrDisturbedSpoilsNoCollection(t *testing.T) {
 	expectQueue("a")
 	must(t, overwrite(t.Context(), c, queueOf("c"), func(int) {}))
 	expectQueue("c")
+}
+
+func TestATeamCannotRaiseOthersVersions(t *testing.T) {
+	t.Parallel()
+	dir, _, anonymous := makeCreds(t)
+	writeFile(t, dir, creds.UsersFile, "user team on >p ~a:* +@all\nuser wide on >p ~* +@all\n")
+	addr := found(t, local.Options{Nodes: 1, Creds: dir}).Nodes[0].Addr
+	team, wide := anonymous, anonymous
+	team.User, team.Password, wide.User, wide.Password = "team", "p", "wide", "p"
+	const high = "reg.restore a:k 5000000000 v"
+	for _, commands := range []string{high, "multi; " + high + "; exec", "reg.restore a:k 1 v else 5000000000"} {
+		if got := converse(t, team, addr).say(commands); !strings.Contains(got, "NOPERM") {
+			t.Errorf("%s: %s", commands, got)
+		}
+	}
+	same(t, converse(t, team, addr).say("reg.restore a:k 1000 v"), "[1 1000]\n")
+	same(t, converse(t, wide, addr).say(high), "[1 5000000000]\n")
+	same(t, converse(t, team, addr).say(high), "[1 5000000001]\n")
 }
 
 func TestAnImportLeavesAWaitingLineAlone(t *testing.T) {

@@ -30,6 +30,9 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 	if err != nil && s.transaction != nil {
 		parsed, err = spec.FailingStep(args, err)
 	}
+	if !s.user.MayWriteAll() {
+		op.Restrain(parsed.Op)
+	}
 	s.worker.counters.ByCommand[parsed.Right].Calls++
 	switch {
 	case err != nil && s.transaction == nil && spec.Splits(args, err):
