@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"context"
 	"errors"
 
+	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 )
@@ -23,6 +25,34 @@ func (l *line) readBinding(r *register) (err error) {
 	}
 	r.boundToken = l.BoundToken
 	return within("bound_token", r.boundToken, 1, maxVersion)
+}
+
+// noteEnded follows the writing of leases. A token alone does not tell a kept one from the file's, which may be another cluster's.
+func (im *importer) noteEnded(ctx context.Context, leases []register) error {
+	var calls client.Batch
+	for i := range leases {
+		calls.Query("MGET", leases[i].key) // GET would fail on a collection.
+	}
+	replies, _ := im.client.Run(ctx, &calls)
+	for i, reply := range replies {
+		if reply.Err != nil {
+			return reply.Err
+		}
+		if holder := ""; !unpack(reply.Other, &holder) || holder != leases[i].value {
+			im.endedLeases.Store(leases[i].key, nil)
+		}
+	}
+	return nil
+}
+
+func (im *importer) leaveOutIfLapsed(r register) (lapsed bool) {
+	if r.boundToken == 0 {
+		return false
+	}
+	if _, lapsed = im.endedLeases.Load(r.boundTo); lapsed {
+		im.count(&r, verdict{})
+	}
+	return lapsed
 }
 
 // cutBinding takes a bound key's lease and token from the end of a reply to REG.DUMP.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -61,6 +63,8 @@ type importer struct {
 	room     *semaphore.Weighted
 	// after is the floor that was set, if that is ahead of the clock.
 	after int64
+	// endedLeases has the key of each of the file's leases that its holder does not have in this cluster.
+	endedLeases sync.Map
 }
 
 // run shuts out old ids first, since one that ran on a restored value would count twice.
@@ -177,7 +181,11 @@ func (im *importer) read(ctx context.Context, pass int, send func(batch) error) 
 
 func (im *importer) restore(ctx context.Context, b batch) error {
 	defer im.room.Release(b.weight())
-	err := im.write(ctx, b.registers)
+	registers := slices.DeleteFunc(b.registers, im.leaveOutIfLapsed)
+	err := im.write(ctx, registers)
+	if err == nil && im.contents.Bound > 0 && len(registers) > 0 && registers[0].pass() == leasePass {
+		err = im.noteEnded(ctx, registers)
+	}
 	im.options.Progress("importing", im.done.Load(), im.contents.Selected)
 	return err
 }

@@ -89,6 +89,20 @@ func TestATeamCannotRaiseOthersVersions(t *testing.T) {
 	same(t, converse(t, team, addr).say(high), "[1 5000000001]\n")
 }
 
+func TestAnImportBindsNoKeyToAnothersLease(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 1})
+	addr, file := grid.Nodes[0].Addr, ""
+	for lease, holder := range map[string]string{"own": "north", "other": "south"} {
+		say(t, plain, addr, "LEASE.ACQUIRE "+lease+" "+holder+" 3600000")
+		file += fmt.Sprintf(`{"key":"%s","version":1,"value":"north","lease_token":1,"lease_ttl_ms":3600000}
+			{"key":"{%[1]s}","version":1,"value":"north:80","bound_to":"%[1]s","bound_token":1}`+"\n", lease)
+	}
+	must(t, overwrite(t.Context(), dialClient(t, grid), file, nil))
+	expect(t, plain, addr, "GET {own}", "north:80")
+	expect(t, plain, addr, "GET {other}", "nil")
+}
+
 func TestAnImportLeavesAWaitingLineAlone(t *testing.T) {
 	t.Parallel()
 	ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))

@@ -132,7 +132,9 @@ func TestAPageThatFindsNoRoomChangesNothing(t *testing.T) {
 func TestAStubOfRelease6IsNotCopiedAndIsMended(t *testing.T) {
 	g := newTagged(t)
 	g.expect("RPUSH #stub a -> 1", "RPUSH #sound a b -> 2")
-	g.owner([]byte("{t}stub")).register.members.RestorePage(op.List, []byte("\x01a"), true, false)
+	if fault := g.owner([]byte("{t}stub")).register.members.RestorePage(op.List, []byte("\x01a"), true, false); fault != 0 {
+		t.Fatal(fault)
+	}
 	g.endRound((*owner).failOver)
 	const refused = " -> -ERR the collection is being imported"
 	g.expect("LLEN #stub"+refused, "RENAME #stub #sound"+refused, "COPY #stub #sound REPLACE"+refused, "LLEN #sound -> 2",
