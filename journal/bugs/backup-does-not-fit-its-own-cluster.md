@@ -26,9 +26,14 @@ The report's fix, a plain `REG.RESTORE ... NX` with no id, is not safe. An attem
 - A new register does not copy its slot's horizon. Releases 3 and 4 read both too, so this is no new format.
 - An id is still used with `--require-ids`, for a user without scripts, to overwrite, and if the script fails or the floor is higher already. On `OOM` the import then waits, until nothing has got through for the retry window and 30 s.
 
+## With ids
+
+That fix left out clusters with `--require-ids`, which refuse a script without an id. Registers that filled about 90% of the memory did not fit there.
+
+Since release 7 the condition is an option, `REG.RESTORE ... NX BELOW floor`, which needs no id anywhere, and the script is gone. The test now fills 90% in both of its cases, where it had 70% with ids.
+
 ## What is left
 
-Registers that were written without ids, and fill about 90% of the memory, do not fit into a cluster of that size that demands ids. There they are larger however they are written.
 Raising the floors takes some room too: the tester's small cluster was 97% full just after the import.
 
 ## Cost
