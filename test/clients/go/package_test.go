@@ -273,12 +273,33 @@ func largePipeline(t *testing.T, r *rig, _ *redis.Client, key string) {
 	expect(t, sum, "3000")
 }
 
+// connTaker is a hook that dials one more connection, for the test's own use.
+type connTaker struct{ conn net.Conn }
+
+func (h *connTaker) DialHook(next redis.DialHook) redis.DialHook {
+	return func(ctx context.Context, network, addr string) (_ net.Conn, err error) {
+		if h.conn, err = next(ctx, network, addr); err != nil {
+			return nil, err
+		}
+		return next(ctx, network, addr)
+	}
+}
+
+func (*connTaker) ProcessHook(next redis.ProcessHook) redis.ProcessHook { return next }
+
+func (*connTaker) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return next
+}
+
 // In full duplex, go-redis would take a failed Write for a reason to send again what it has not parsed yet.
 func spentConnection(t *testing.T, r *rig, c *redis.Client, key string) {
-	conn, err := c.Options().Dialer(t.Context(), "tcp", r.proxy)
-	must(t, err)
+	other, taker := regridredis.New(redis.NewClient, &redis.Options{Addr: r.proxy}), new(connTaker)
+	defer other.Close()
+	other.AddHook(taker)
+	must(t, other.Ping(t.Context()).Err())
+	conn := taker.conn
 	defer conn.Close()
-	_, err = io.WriteString(conn, "*1\r\n$4\r\nQUIT\r\n")
+	_, err := io.WriteString(conn, "*1\r\n$4\r\nQUIT\r\n")
 	must(t, err)
 	_, err = io.ReadFull(conn, make([]byte, len("+OK\r\n")))
 	must(t, err)
