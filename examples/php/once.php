@@ -60,12 +60,16 @@ final class Once
         $redis = $this->connection ??= self::connect($this->addresses[0]);
         $redis->clearLastError();
         try {
-            return $redis->rawCommand(...$words);
-        } finally { // phpredis returns false for some error replies, and throws for others as it does for a broken connection.
-            if (($error = $redis->getLastError()) !== null) {
-                throw new ErrorReply($error);
-            }
+            $reply = $redis->rawCommand(...$words);
+        } catch (RedisException $e) { // phpredis throws for some error replies, and when its own redial fails. Only a reply has a code.
+            $error = $redis->getLastError() ?? '';
+            throw preg_match('/^[A-Z]+( |$)/', $error) ? new ErrorReply($error) : $e;
         }
+        // It returns false for the others, and also notes an error that is only an element of a reply.
+        if ($reply === false && ($error = $redis->getLastError()) !== null) {
+            throw new ErrorReply($error);
+        }
+        return $reply;
     }
 
     private static function connect(string $address): Redis

@@ -96,7 +96,12 @@ test_python() {
 
 test_ruby() { with_clusters ruby ruby/test_rails.rb; }
 
-test_php() { with_clusters php php/libraries_test.php; }
+check_php() {
+	php php/libraries_test.php
+	php php/once_test.php
+}
+
+test_php() { with_clusters check_php; }
 
 [ $# -gt 0 ] || set -- tools go node python ruby php
 [[ $* != *tools* && $* != *python* ]] || install_tools
