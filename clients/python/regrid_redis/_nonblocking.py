@@ -72,6 +72,16 @@ def _change_classes() -> None:
     cover_pipeline(
         ClusterPipeline, lambda own: own._execution_strategy._command_queue, lambda own: cluster_settings(own.cluster_client)
     )
+    connect = ClusterPipeline.initialize
+
+    async def enter(own: Any) -> Any:
+        """Leave connecting to the commands, since only their error can hold the caller's id."""
+        if cluster_settings(own.cluster_client) is None:
+            return await connect(own)
+        own._execution_strategy._command_queue = []
+        return own
+
+    ClusterPipeline.initialize = enter  # type: ignore[method-assign,assignment]
 
 
 def _require_unused(connections: object) -> None:
@@ -149,6 +159,7 @@ class _Transaction(TransactionStrategy):
         return AbstractStrategy.execute_command(self, *args, **options)
 
     async def _execute_now(self, *args: Any, **options: Any) -> Any:
+        await self._pipe.cluster_client.initialize()
         return await (await self._execute_command(*args, **options))
 
     async def execute(self, *args: Any, **options: Any) -> list[Any]:

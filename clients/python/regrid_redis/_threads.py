@@ -6,6 +6,7 @@ gate, and a fork shuts the gates and waits until nobody is inside. All of it pol
 
 import _thread
 import contextlib
+import errno
 import functools
 import os
 import time
@@ -17,7 +18,7 @@ from ._trouble import is_from_a_handler
 
 _Work = Coroutine[Any, Any, None]
 
-_FORK_SECONDS = 5.0  # longer than a dial takes, unless a credential provider or a name server hangs
+_FORK_SECONDS = 30.0  # longer than a dial takes, unless a credential provider or a name server hangs
 _POLL_SECONDS = 0.002
 
 _unseen: set[int] = set()  # the package's threads
@@ -33,7 +34,7 @@ class _Gate:
     @contextlib.contextmanager
     def passing(self) -> Iterator[None]:
         """It does nothing in the program's own threads."""
-        me, deadline = _thread.get_ident(), time.monotonic() + _FORK_SECONDS
+        me, deadline = _thread.get_ident(), time.monotonic() + 2 * _FORK_SECONDS  # which outlasts a fork
         if me not in _unseen or me in self.inside:
             yield
             return
@@ -47,11 +48,12 @@ class _Gate:
         finally:
             self.inside.discard(me)
 
-    def shut(self, deadline: float) -> None:
-        if (me := _thread.get_ident()) not in self.forking:
-            self.forking.add(me)
-            while self.inside - {me} and time.monotonic() < deadline:
-                time.sleep(_POLL_SECONDS)
+    def shut(self, deadline: float) -> bool:
+        """Tell whether all have left in time."""
+        self.forking.add(me := _thread.get_ident())
+        while (occupied := bool(self.inside - {me})) and time.monotonic() < deadline:
+            time.sleep(_POLL_SECONDS)
+        return not occupied
 
 
 # They are shut in this order, so that leases are renewed while a fork waits for a dial.
@@ -83,7 +85,10 @@ def start_thread(work: _Work) -> None:
 def _shut_gates() -> None:
     deadline = time.monotonic() + _FORK_SECONDS
     for gate in _GATES:
-        gate.shut(deadline)
+        if not gate.shut(deadline):
+            raise BlockingIOError(
+                errno.EAGAIN, "a child could hang: regrid_redis still waits for a dial or a credential provider"
+            )
 
 
 def _open_gates() -> None:

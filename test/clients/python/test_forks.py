@@ -76,6 +76,13 @@ class Forks(unittest.TestCase):
     def test_a_fork_waits_for_a_provider(self) -> None:
         self.check_fork_beside(self.provider, "get_credentials")
 
+    def test_a_fork_is_refused_while_a_provider_hangs(self) -> None:
+        self.catch_renewer_in(self.provider, "get_credentials")
+        with mock.patch.object(_threads, "_FORK_SECONDS", 0.1):
+            self.assertRaises(BlockingIOError, child_finds, bool)
+        self.leave.set()
+        self.assertTrue(child_finds(lambda: not self.lock.locked()))
+
     def test_a_fork_waits_for_encryption(self) -> None:
         self.check_fork_beside(ssl.SSLSocket, "sendall")
 
