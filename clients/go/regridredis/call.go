@@ -20,10 +20,12 @@ type call struct {
 	command command
 	// opening is nil, or MULTI and the steps. The command is then EXEC, with any guards.
 	opening []command
-	kind    kind
+	description
+	// catalog has described it, at that release.
+	catalog *catalog
+	release int64
 	// keywise is set for such a write. No one register speaks for it, so it cannot be resolved. It is only repeated.
 	keywise bool
-	keys    []string
 	hold    time.Duration
 	id      string
 	// lane counts from 1 if the call gets its id from the package.
@@ -46,38 +48,39 @@ type call struct {
 	fence    int64  // what its id had to be later than, if that is why
 	misdated bool   // whether it needs an id from the cluster's clock
 
-	doubtBefore, resolving, redated bool
+	doubtBefore, resolving, redated, moved bool
 }
 
-func (k *catalog) newCall(c command) *call {
-	made := &call{command: c.inner(), hold: c.hold(), trouble: late}
-	made.kind, made.keys = k.describe(made.command)
-	made.keywise = made.kind == keywise
-	if len(made.command) < len(c) {
-		made.id = c[1]
-	}
-	if made.keywise || c.lower(0) == "once" {
-		made.kind = write
-	}
-	return made
-}
+func (k *catalog) newCall(c command) *call { return k.newTransaction(nil, c) }
 
-func (k *catalog) newTransaction(opening []command, exec command) *call {
-	c := k.newCall(exec)
-	c.opening, c.kind = opening, read
-	for _, step := range opening[1:] {
-		kind, keys := k.describe(step)
-		if c.keys = append(c.keys, keys...); kind == write || kind == keywise {
-			c.kind = write
-		}
+func (k *catalog) newTransaction(opening []command, last command) *call {
+	c := &call{command: last.inner(), opening: opening, catalog: k, release: k.release.Load(), hold: last.hold(), trouble: late}
+	c.description = c.describe()
+	c.keywise = c.kind == keywise || c.kind == write && len(c.keys) == 0
+	if len(c.command) < len(last) {
+		c.id = last[1]
 	}
-	for guard := range slices.Chunk(c.command[1:], 2) {
-		c.keys = append(c.keys, guard[0])
-	}
-	if len(exec) > 1 {
+	if c.keywise || last.lower(0) == "once" {
 		c.kind = write
 	}
 	return c
+}
+
+func (c *call) describe() description {
+	if c.opening == nil {
+		return c.catalog.describe(c.command)
+	}
+	return c.catalog.describeTransaction(c.opening[1:], c.command[1:])
+}
+
+// outdated reports whether a newer release has been met, which may know of more keys in it. The first never changes.
+func (c *call) outdated() bool { return len(c.keys) > 0 && c.release != c.catalog.release.Load() }
+
+func (c *call) updateKeys() {
+	if c.outdated() {
+		c.release = c.catalog.release.Load()
+		c.keys = c.describe().keys
+	}
 }
 
 // key returns the one to which its id belongs.
@@ -96,7 +99,9 @@ func (k *catalog) newWait(c command) *call {
 }
 
 // answered makes a call that needs no node.
-func answered(line string) *call { return &call{kind: repeatable, reply: line + "\r\n"} }
+func answered(line string) *call {
+	return &call{description: description{kind: repeatable}, reply: line + "\r\n"}
+}
 
 func (c *call) open() bool { return c.reply == "" }
 
@@ -192,6 +197,9 @@ func (c *call) judgeFailure(reply, text string) {
 		}
 	case hasCode(text, misdated...) && c.lane != 0 && !c.redated:
 		c.id, c.trouble, c.misdated, c.redated = "", text, true, true
+	case hasCode(text, "NOPERM") && c.movable():
+		c.trouble = text
+		c.sidestep()
 	default:
 		c.giveUp(text)
 	}
@@ -224,6 +232,9 @@ func (c *call) giveUp(text string) {
 		text = unknownFlush
 	case c.doubt && c.kind == write && c.lane != 0:
 		text = unknown(strings.Replace(c.id, "@", ":", 1)) // no fence refuses an id in this spelling
+		if c.moved {
+			text += " at the first key that it writes"
+		}
 	case c.given() && (hasCode(text, barred...) && !hasCode(text, "IDREUSED") || c.unresolvable() && hasCode(text, failed...)):
 		text = unknown(c.id) + " (this try got " + text + ")"
 	case c.doubt && c.kind == write:

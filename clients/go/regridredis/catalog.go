@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,27 +37,37 @@ type catalog struct {
 	mu        sync.RWMutex
 	entries   map[string]entry
 	learnedAt time.Time
+	// release is the newest that it has been learned from.
+	release atomic.Int64
 }
 
 type entry struct {
-	write, readOnly, isParent bool
-	spans                     []span
+	write, readOnly, isStep, isParent bool
+	spans                             []span
 }
 
-// unfamiliar is the safe mistake.
-var unfamiliar = entry{write: true, spans: []span{{first: 1, last: 1, step: 1}}}
+// description is that of one command or transaction. A write without keys is one whose keys are unknown.
+type description struct {
+	kind kind
+	keys []string
+	// written has those of the keys that it may change.
+	written command
+	// isStep is set if it can surely be part of a transaction.
+	isStep bool
+}
 
 // span gives the positions of some keys. last counts from the end if it is negative. If counter is set, the word there gives their number.
 // If keyword is set, the one key follows that word, which comes no earlier than first.
 type span struct {
 	first, last, step, counter int
 	keyword                    string
+	readOnly                   bool
 }
 
 func (s span) appendKeys(keys []string, c command) []string {
 	for at := s.first; s.keyword != "" && at+1 < len(c); at++ {
 		if strings.EqualFold(c[at], s.keyword) {
-			return append(keys, c[at+1])
+			keys = append(keys, c[at+1])
 		}
 	}
 	end := s.last + 1
@@ -84,33 +95,37 @@ func (k *catalog) lacks(c command) bool {
 	return !own && time.Since(k.learnedAt) > freshTime
 }
 
-func (k *catalog) learn(reply string) {
+func (k *catalog) learn(reply string, release int64) {
 	whole, _ := decode(reply)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.entries == nil {
 		k.entries = map[string]entry{}
 	}
-	k.add(whole.elems)
+	if release >= k.release.Load() { // A newer release knows of more keys.
+		k.add(whole.elems)
+		k.release.Store(release)
+	}
 	k.learnedAt = time.Now()
 }
 
 func (k *catalog) add(descriptions []value) {
 	for _, d := range descriptions {
 		flags, subcommands := d.at(2), d.at(9).elems
-		k.entries[strings.Clone(d.at(0).text)] = entry{flags.has("write"), flags.has("readonly"), len(subcommands) > 0, spansOf(d)}
+		k.entries[strings.Clone(d.at(0).text)] = entry{flags.has("write"), flags.has("readonly"), !flags.has("noscript"), len(subcommands) > 0, spansOf(d)}
 		k.add(subcommands)
 	}
 }
 
-func spansOf(description value) (spans []span) {
-	for _, spec := range description.at(8).elems {
+func spansOf(d value) (spans []span) {
+	for _, spec := range d.at(8).elems {
 		begin, find := spec.field("begin_search").field("spec"), spec.field("find_keys").field("spec")
+		readOnly := spec.field("flags").has("RO")
 		if begin.has("keyword") {
-			spans = append(spans, span{first: begin.field("startfrom").number(), keyword: strings.Clone(begin.field("keyword").text)})
+			spans = append(spans, span{first: begin.field("startfrom").number(), keyword: strings.Clone(begin.field("keyword").text), readOnly: readOnly})
 		}
 		at := begin.field("index").number()
-		s := span{first: at + find.field("firstkey").number(), last: find.field("lastkey").number(), step: find.field("keystep").number()}
+		s := span{first: at + find.field("firstkey").number(), last: find.field("lastkey").number(), step: find.field("keystep").number(), readOnly: readOnly}
 		if find.has("keynumidx") {
 			s.counter = at + find.field("keynumidx").number()
 		} else if s.last >= 0 {
@@ -120,51 +135,70 @@ func spansOf(description value) (spans []span) {
 			spans = append(spans, s)
 		}
 	}
-	switch first := description.at(3).number(); { // Nodes of format 5 give no specifications.
-	case spans == nil && description.at(2).has("movablekeys"):
+	switch first := d.at(3).number(); { // Nodes of format 5 give no specifications.
+	case spans == nil && d.at(2).has("movablekeys"):
 		return []span{{first: 3, step: 1, counter: 2}}
 	case spans == nil && first != 0:
-		return []span{{first: first, last: description.at(4).number(), step: description.at(5).number()}}
+		return []span{{first: first, last: d.at(4).number(), step: d.at(5).number()}}
 	}
 	return spans
 }
 
-func (k *catalog) entryOf(name string, c command) entry {
+func (k *catalog) entryOf(name string, c command) (entry, bool) {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
 	e, known := k.entries[name]
-	if !known {
-		return unfamiliar
-	}
 	if e.isParent {
 		if sub, known := k.entries[name+"|"+c.lower(1)]; known {
-			return sub
+			return sub, true
 		}
 	}
-	return e
+	return e, known
 }
 
-// describe returns the kind and the keys of a command that has no id.
-func (k *catalog) describe(c command) (_ kind, keys []string) {
+// describe takes a command that has no id.
+func (k *catalog) describe(c command) description {
 	name := c.lower(0)
 	if own, ok := ownKinds[name]; ok {
-		return own, nil
+		return description{kind: own}
 	}
-	e := k.entryOf(name, c)
+	e, known := k.entryOf(name, c)
+	d := description{kind: write, isStep: e.isStep}
 	for _, s := range e.spans {
-		keys = s.appendKeys(keys, c)
+		before := len(d.keys)
+		if d.keys = s.appendKeys(d.keys, c); !e.readOnly && !s.readOnly {
+			d.written = append(d.written, d.keys[before:]...)
+		}
 	}
 	switch {
-	case !e.write && len(keys) == 0:
-		return repeatable, nil
+	case !known:
+	case !e.write && len(d.keys) == 0:
+		d.kind = repeatable
 	case e.readOnly:
-		return read, keys
+		d.kind = read
 	case len(e.spans) == 0:
-		return flush, nil
-	case len(keys) > 1 && e.spans[0] == span{first: 1, last: -1, step: 1} && !haveOneTag(keys):
-		return keywise, keys
+		d.kind = flush
+	case len(d.keys) > 1 && e.spans[0] == span{first: 1, last: -1, step: 1} && !haveOneTag(d.keys):
+		d.kind = keywise
 	}
-	return write, keys
+	return d
+}
+
+func (k *catalog) describeTransaction(steps []command, guards command) description {
+	all := description{kind: read, isStep: true}
+	for _, step := range steps {
+		d := k.describe(step)
+		if d.kind == write && len(d.keys) == 0 {
+			return d
+		}
+		if all.keys, all.written = append(all.keys, d.keys...), append(all.written, d.written...); d.kind == write || d.kind == keywise {
+			all.kind = write
+		}
+	}
+	for guard := range slices.Chunk(guards, 2) {
+		all.kind, all.keys = write, append(all.keys, guard[0])
+	}
+	return all
 }
 
 // haveOneTag reports whether keys surely share a slot, within which every command is atomic.

@@ -33,6 +33,8 @@ type conn struct {
 	replies    bytes.Buffer
 	// spent is set once the connection is over, and owes nothing. What is written after that never runs.
 	spent atomic.Bool
+	// hooked is set if the program sets each connection up itself, and so may log in where no link can ask it to.
+	hooked bool
 }
 
 func (g *grid) dialConn(ctx context.Context, home string) (net.Conn, error) {
@@ -44,7 +46,7 @@ func (g *grid) dialConn(ctx context.Context, home string) (net.Conn, error) {
 	})()
 	greeting, known := &greeting{provider: g.provider}, g.at(home)
 	newLink := func() *link { return &link{life: life, home: home, nodes: known, greeting: greeting, dial: g.dial} }
-	c := &conn{life: life, close: cancel, inbox: newInbox()}
+	c := &conn{life: life, close: cancel, inbox: newInbox(), hooked: originOf(ctx).options.OnConnect != nil}
 	c.session = &session{inbox: c.inbox, nodes: known, greeting: greeting}
 	if g.cluster {
 		c.session.entry = func() string { return g.entryOf(known, home) }
@@ -160,7 +162,7 @@ func (c *conn) learn(deadline time.Time) {
 	if text := errorOf(question.reply); text != "" {
 		c.session.failure.Store(&text)
 	} else {
-		catalog.learn(question.reply)
+		catalog.learn(question.reply, c.courier.link.release)
 	}
 }
 
@@ -181,10 +183,20 @@ func (c *conn) SetDeadline(t time.Time) error {
 
 // SyscallConn is how the pool checks a connection. One that is spent would give its next command a bare EOF.
 func (c *conn) SyscallConn() (syscall.RawConn, error) {
-	if c.spent.Load() {
+	if c.spent.Load() || c.hooked && c.hasLostItsNode() {
 		return nil, io.EOF
 	}
 	return noDescriptor{}, nil
+}
+
+// hasLostItsNode reports whether that has hung up on an idle connection, as it does when the password is retired.
+func (c *conn) hasLostItsNode() bool {
+	if !c.reading.TryLock() {
+		return false
+	}
+	defer c.reading.Unlock()
+	wire := c.courier.link.wire
+	return wire != nil && c.replies.Len() == 0 && c.inbox.peek() == nil && hasHungUp(wire.Conn)
 }
 
 type noDescriptor struct{}

@@ -13,8 +13,8 @@ import (
 // defaultTimeout is for a client that has no timeout of its own.
 const defaultTimeout = 5 * time.Second
 
-// largeWord is the length above which a sound link may take more time to carry one than a node is given.
-const largeWord = 64 << 10
+// largeUpload is the number of bytes above which a sound link may take more time to carry them than a node is given.
+const largeUpload = 64 << 10
 
 // firstCount is the hold of a first DBSIZE. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
 const firstCount = 2 * time.Second
@@ -91,6 +91,9 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 	if err := c.prepare(calls, p); err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(calls, (*call).outdated) {
+		return nil, nil // They may be due in another order.
+	}
 	resolve, run := plan(calls)
 	sent = slices.Concat(resolve, run)
 	micros, attempts := c.ids.date(c.passes), make([][]command, len(sent))
@@ -98,7 +101,7 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 		attempts[i] = call.attempt(i < len(resolve), c.ids.name, micros)
 	}
 	upload := slices.Concat(attempts...)
-	if c.silences > 0 && slices.ContainsFunc(slices.Concat(upload...), func(word string) bool { return len(word) > largeWord }) {
+	if c.silences > 0 && len(appendCommands(nil, upload...)) > largeUpload {
 		// This node has just answered, and starting again elsewhere would be as slow.
 		p.silence = max(p.silence, time.Until(p.deadline))
 	}
@@ -111,6 +114,9 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 			hold = min(hold, firstCount)
 		}
 		replies, err := c.link.receive(len(attempts[i]), hold, p)
+		if errors.Is(err, errWithdrawn) { // which is this attempt's refusal
+			call.doubt = call.doubtBefore
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -133,6 +139,11 @@ func (c *courier) prepare(calls []*call, p patience) error {
 	}
 	if err := ready(p); err != nil {
 		return err
+	}
+	if len(calls[0].keys) > 0 {
+		if err := c.link.updateCatalog(p); err != nil {
+			return err
+		}
 	}
 	if c.namedFor != c.link.openings {
 		// Copies of a process that are restored from one snapshot must connect anew, and must not share lanes.

@@ -26,6 +26,9 @@ type origin struct {
 
 type originKey struct{}
 
+// originOf takes a context that descends from one which dialForClient has accepted.
+func originOf(ctx context.Context) origin { return ctx.Value(originKey{}).(origin) }
+
 // adopt lets a client, or each node's of a cluster client, use the grid.
 func (g *grid) adopt(client redis.UniversalClient) {
 	switch c := client.(type) {
@@ -61,9 +64,9 @@ func (g *grid) dialForClient(ctx context.Context, network, addr string) (net.Con
 	return g.dialConn(ctx, addr)
 }
 
-// dial opens a real socket. Its context descends from that of dialForClient.
+// dial opens a real socket.
 func (g *grid) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	secure := ctx.Value(originKey{}).(origin).options.TLSConfig
+	secure := originOf(ctx).options.TLSConfig
 	if g.ownDialer == nil {
 		return redis.NewDialer(&redis.Options{TLSConfig: secure})(ctx, network, addr)
 	}

@@ -23,6 +23,7 @@ type link struct {
 	key          string // the last that it has carried, which a scout reads
 	wire         *wire
 	openings     int
+	release      int64 // that of the node which was checked last
 	loginRefused bool
 	checked      bool      // whether the node is known to be of the right cluster
 	proven       bool      // whether this socket has done its work before
@@ -36,6 +37,8 @@ type link struct {
 type refusedGreeting string
 
 func (r refusedGreeting) Error() string { return "the login was refused: " + string(r) }
+
+var errWithdrawn = errors.New("the node has withdrawn the login")
 
 func pauseAfter(attempt int) time.Duration {
 	pause := min(5*time.Millisecond<<min(attempt, 7), 500*time.Millisecond)
@@ -95,8 +98,33 @@ func (l *link) open(addr string, check bool, p patience) error {
 	return l.greet(commands, check, p)
 }
 
-// The second of checkQuestions lets a command have several keys. Its reply is ignored, since nodes of format 5 refuse it.
-var checkQuestions = []command{{"CLUSTER", "ID"}, {"CLIENT", "CAPA", "keywise"}}
+// The second of checkQuestions lets a command have several keys, and gives the node's release.
+var checkQuestions = []command{{"CLUSTER", "ID"}, {"CLIENT", "CAPA", "keywise", "release"}}
+
+// releaseOf takes that reply. Release 6 answers OK, and 5 an error.
+func releaseOf(reply string) int64 {
+	if errorOf(reply) != "" {
+		return 5
+	}
+	number, _ := decode(reply)
+	return int64(max(number.number(), 6))
+}
+
+// updateCatalog learns the commands again from a node of a newer release.
+func (l *link) updateCatalog(p patience) error {
+	if l.release <= l.nodes.catalog.release.Load() {
+		return nil
+	}
+	replies, err := l.ask([]command{{"COMMAND"}}, p)
+	if err != nil {
+		return err
+	}
+	if text := errorOf(replies[0]); text != "" {
+		return errors.New(text)
+	}
+	l.nodes.catalog.learn(replies[0], l.release)
+	return nil
+}
 
 // greet takes one round trip at most.
 func (l *link) greet(greeting []command, check bool, p patience) error {
@@ -119,7 +147,8 @@ func (l *link) greet(greeting []command, check bool, p patience) error {
 			return refusedGreeting(text)
 		}
 	}
-	switch replies, err := l.receive(len(questions), 0, p); {
+	replies, err := l.receive(len(questions), 0, p)
+	switch {
 	case err != nil || len(replies) == 0:
 		return err
 	case hasCode(errorOf(replies[0]), "NOAUTH") && !l.nodes.needsNoLogin.Load():
@@ -131,7 +160,7 @@ func (l *link) greet(greeting []command, check bool, p patience) error {
 	case len(replies) > len(checkQuestions):
 		l.nodes.learn(replies[len(checkQuestions)], l.addr)
 	}
-	l.checked = true
+	l.checked, l.release = true, releaseOf(replies[1])
 	l.nodes.needsNoLogin.CompareAndSwap(false, len(l.greeting.login) == 0)
 	return nil
 }
@@ -145,7 +174,7 @@ func (l *link) receive(count int, hold time.Duration, p patience) (replies []str
 		l.astray = false
 		if strings.HasPrefix(reply, "-NOAUTH ") {
 			if len(l.greeting.login) > 0 {
-				return nil, errors.New("the node has withdrawn the login")
+				return nil, errWithdrawn
 			}
 			if l.nodes.needsNoLogin.Load() {
 				l.greeting.wantLogin()
@@ -182,6 +211,7 @@ func (l *link) broke(err error) (trouble string) {
 	}
 	if next := l.relief; next != nil {
 		l.addr, l.wire, l.checked, l.astray, l.loginRefused, l.relief = next.addr, next.wire, next.checked, false, false, nil
+		l.release = next.release
 		l.openings++
 		l.nodes.answered(l.addr)
 	}

@@ -23,8 +23,11 @@ func (s keySet) add(c *call) {
 
 // due returns the open calls that need not wait for an earlier one of their key.
 //
+// A call with no known keys keeps its place against every other. Only repeatable ones in a row go together.
+//
 // A keywise write, or a call under the caller's own id, goes alone. If it were in doubt beside another, only resolving
-// could keep their order, and that would close an id for which there is no other.
+// could keep their order, and that would close an id for which there is no other. So does a movable one,
+// which would be overtaken while it changed its form.
 //
 // A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
 // takes an id instead, which makes the register keep its reply.
@@ -32,11 +35,15 @@ func due(batch []*call) (calls []*call) {
 	type lookup struct{ key, name string }
 	small, busy, reading, shut := map[lookup]bool{}, keySet{}, keySet{}, keySet{}
 	for _, c := range batch {
-		alone, like := c.keywise || c.given(), lookup{c.key(), c.command.lower(0)}
+		c.updateKeys()
+		alone, like := c.keywise || c.given() || c.movable(), lookup{c.key(), c.command.lower(0)}
 		switch {
 		case !c.open():
 			small[like] = c.served && len(c.reply) <= smallReply
-		case c.kind == repeatable || c.kind == flush:
+		case len(c.keys) == 0 || len(calls) > 0 && len(calls[0].keys) == 0:
+			if len(calls) > 0 && (c.kind != repeatable || calls[0].kind != repeatable) {
+				return calls
+			}
 			calls = append(calls, c)
 		case shut.meets(c) || alone && busy.meets(c) || c.kind == write && reading.meets(c):
 			shut.add(c)
@@ -104,11 +111,13 @@ func keepOrder(batch []*call) {
 			fixed.add(c)
 		}
 	}
+	heldUp := false
 	for _, c := range batch {
-		if c.served && !c.ordered() && unsettled.meets(c) {
+		if c.served && !c.ordered() && (unsettled.meets(c) || heldUp && len(c.keys) == 0) {
 			c.reply, c.served, c.trouble = "", false, "TRYAGAIN an earlier command on the key was held up"
 		}
 		if c.open() {
+			heldUp = true
 			unsettled.add(c)
 		}
 	}

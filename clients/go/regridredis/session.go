@@ -90,7 +90,7 @@ func (s *session) identify(batch []*call) {
 		case c.kind == write:
 			lane++
 			c.identify(lane)
-		case c.kind == read && len(c.keys) == 1 && written.meets(c):
+		case c.kind == read && c.isStep && len(c.keys) == 1 && written.meets(c):
 			lane++
 			c.spareLane = lane
 		}

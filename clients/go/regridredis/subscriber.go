@@ -23,9 +23,12 @@ const (
 	skipAfter, gap = 10 * time.Millisecond, time.Millisecond
 )
 
+// families are the prefixes of the commands that subscribe.
+var families = []string{"", "s", "p"}
+
 // subscriber keeps one connection's subscriptions on a node that can read their keys, so that
 // silence means no change. Its link speaks RESP3, where a subscriber may read. The client's
-// confirmations are made here.
+// confirmations are made here, once a node has given its own.
 type subscriber struct {
 	link    *link
 	timeout time.Duration
@@ -33,6 +36,9 @@ type subscriber struct {
 	unseen  map[string]time.Time       // the keys whose state the present node has yet to give, and since when
 	news    news
 	mirrors mirrors
+	owed    []owed
+	// verdicts are the confirmations and refusals that go before the news.
+	verdicts strings.Builder
 
 	due      time.Time // when to probe, or to connect again
 	failures int
@@ -74,7 +80,7 @@ func (s *subscriber) patience() patience {
 func (s *subscriber) run(c command) string {
 	name := c.lower(0)
 	if name == "ping" {
-		return s.pong(c)
+		return s.ping(c)
 	}
 	if family, leaving := strings.CutSuffix(name, "unsubscribe"); leaving {
 		return s.unsubscribe(c, family)
@@ -94,14 +100,18 @@ func (s *subscriber) run(c command) string {
 		return replies.String()
 	}
 	for _, key := range c[1:] {
+		isNew := !held[key]
 		held[key] = true
 		s.news.forget(channel{family, key})
 		if family == "p" {
 			s.mirrors.tellAgain(key)
 		}
-		replies.WriteString(s.confirmation(name, bulk(key), s.count(family)))
+		s.owed = append(s.owed, owed{channel{family, key}, isNew, s.confirmation(name, bulk(key), s.count(family))})
 	}
-	return replies.String() + s.takeNews()
+	if s.connected() {
+		s.confirm(func(channel) bool { return true })
+	}
+	return s.takeNews()
 }
 
 func (s *subscriber) unsubscribe(c command, family string) string {
@@ -117,17 +127,11 @@ func (s *subscriber) unsubscribe(c command, family string) string {
 		keys = slices.Sorted(maps.Keys(held))
 	}
 	for _, key := range keys {
-		delete(held, key)
-		delete(s.unseen, key)
-		s.news.forget(channel{family, key})
+		s.forget(channel{family, key})
 		replies.WriteString(s.confirmation(c.lower(0), bulk(key), s.count(family)))
 	}
 	if len(keys) == 0 {
 		replies.WriteString(s.confirmation(c.lower(0), "", s.count(family)))
-	}
-	if !s.active() {
-		s.link.drop()
-		s.failures = 0
 	}
 	return replies.String() + s.takeNews()
 }
@@ -153,6 +157,8 @@ func (s *subscriber) pong(c command) string {
 
 func (s *subscriber) takeNews() string {
 	var pushes strings.Builder
+	pushes.WriteString(s.verdicts.String())
+	s.verdicts.Reset()
 	for push := range s.news.take(s.keys) {
 		pushes.WriteString(s.inProtocol(push))
 	}
@@ -198,14 +204,19 @@ func (s *subscriber) step(span time.Duration) string {
 		err = s.connect()
 	}
 	if err != nil {
-		if trouble := s.fail(err); s.failures > 1 && s.timeLeft() <= 0 || s.link.loginRefused {
-			return s.report(trouble)
+		if report := s.failOrReport(err); report != "" {
+			return report
 		}
 	}
 	return s.takeNews()
 }
 
-func (s *subscriber) report(trouble string) string {
+// failOrReport returns the caller's error, if its time is up.
+func (s *subscriber) failOrReport(err error) string {
+	trouble := s.fail(err)
+	if (s.failures == 1 || s.timeLeft() > 0) && !s.link.loginRefused && s.link.life.Err() == nil {
+		return ""
+	}
 	s.servedAt = time.Now()
 	for family, held := range s.keys {
 		for key := range held {
@@ -320,7 +331,7 @@ func (s *subscriber) subscribe(family string, keys, added []string) (refusal str
 }
 
 func (s *subscriber) connectAndSubscribe(family string, keys, added []string) (refusal string, err error) {
-	if !s.connected() {
+	for !s.connected() { // A link is dropped with its last subscription.
 		if err := s.connect(); err != nil {
 			return "", err
 		}
@@ -358,12 +369,9 @@ func (s *subscriber) connect() error {
 	for _, held := range s.keys {
 		s.expect(slices.Collect(maps.Keys(held)))
 	}
-	for family, held := range s.keys {
-		if len(held) == 0 {
-			continue
-		}
-		if refusal, err := s.request(family+"subscribe", slices.Collect(maps.Keys(held))); err != nil || refusal != "" {
-			return cmp.Or(err, s.blame(refusal))
+	for _, family := range families {
+		if err := s.restore(family); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -390,7 +398,7 @@ func (s *subscriber) keyToProbe() string {
 	if len(s.unseen) > 0 {
 		return slices.MinFunc(slices.Collect(maps.Keys(s.unseen)), func(a, b string) int { return s.unseen[a].Compare(s.unseen[b]) })
 	}
-	for _, family := range []string{"", "s", "p"} {
+	for _, family := range families {
 		for key := range s.keys[family] {
 			return key
 		}

@@ -3,6 +3,7 @@ import { holdOf, nameOf } from "./commands.js";
 import { BARRED, codeOf, FAILED, fenceOf, masked, MISDATED, REFUSED, unknown, UNKNOWN_FLUSH } from "./errors.js";
 import { lastingId } from "./ids.js";
 import { errorOf, errorReply } from "./resp.js";
+import { ofCommand, ofGuardedReads, ofSteps } from "./sidestep.js";
 
 /** @import { Command } from "./resp.js" */
 
@@ -34,6 +35,8 @@ export class Call {
   id = "";
   /** For a read that may need an id, since a write of its key follows. @type {number | undefined} */
   spareLane;
+  /** The reply to a transaction whose guard has failed. */
+  aborted = "*-1\r\n";
 
   #command;
   #steps;
@@ -42,6 +45,10 @@ export class Call {
   #doubtBefore = false;
   #resolving = false;
   #redated = false;
+  #moved = false;
+  #catalog;
+  #release;
+  #written;
 
   /**
    * @param {Command} command
@@ -57,18 +64,31 @@ export class Call {
     /** Whether its id is the caller's own. */
     this.given = this.id !== "";
     this.hold = holdOf(command);
-    let { kind, keys } = catalog.describe(this.#command);
-    if (steps) {
-      const described = steps.map((step) => catalog.describe(step));
-      keys = [...described.flatMap((step) => step.keys), ...this.#command.filter((_, at) => at % 2 === 1)];
-      kind = command.length > 1 || described.some((step) => step.kind === "write" || step.kind === "keywise") ? "write" : "read";
-    }
+    this.#catalog = catalog;
+    this.#release = catalog.release;
+    const { kind, keys, written, isStep } = this.#describe();
+    this.#written = written;
+    this.isStep = isStep;
     /** No one register is known to speak for such a write, so it cannot be resolved. It is only repeated. */
-    this.keywise = kind === "keywise" || (this.given && keys.length === 0);
+    this.keywise = kind === "keywise" || (keys.length === 0 && (this.given || kind === "write"));
     this.kind = this.keywise || hasID ? "write" : kind;
     this.keys = keys;
     /** The one to which its id belongs. */
     this.key = keys[0] ?? "";
+  }
+
+  #describe() {
+    return this.#steps ? this.#catalog.describeTransaction(this.#steps, this.#command.slice(1)) : this.#catalog.describe(this.#command);
+  }
+
+  /** Whether a newer release has been met, which may know of more keys in it. The first never changes. */
+  get outdated() {
+    return this.#release !== this.#catalog.release;
+  }
+
+  updateKeys() {
+    if (this.outdated && this.keys.length > 0) this.keys = this.#describe().keys;
+    this.#release = this.#catalog.release;
   }
 
   /** Makes a call that needs no node. @param {string} line */
@@ -86,6 +106,27 @@ export class Call {
   /** Whether it is open though all is well. */
   get waiting() {
     return !this.reply && !this.trouble;
+  }
+
+  /** Whether it has another form to try if its user may only read the first key. */
+  get movable() {
+    if (this.kind !== "write" || this.#lane === undefined || this.keys.length === 0) return false;
+    return this.#written.length > 0 ? this.#written[0] !== this.key : this.#steps !== undefined;
+  }
+
+  /** Takes the id to the first key that it writes. If it writes none, it reads the guards' stamps instead, with no id. @param {string} error */
+  #move(error) {
+    [this.id, this.trouble, this.#moved, this.finish] = ["", error, true, ofSteps];
+    if (!this.#steps) [this.#steps, this.#command, this.finish] = [[this.#command], ["EXEC"], ofCommand];
+    if (this.#written.length > 0) {
+      this.key = this.#written[0];
+      this.#steps.unshift(["REG.FLOOR", this.key]);
+      return;
+    }
+    const [keys, stamps] = [0, 1].map((place) => this.#command.slice(1).filter((_, at) => at % 2 === place));
+    this.#steps.unshift(["REG.STAMP", ...keys]);
+    this.finish = (reply) => ofGuardedReads(stamps, this.aborted, reply);
+    [this.#command, this.kind, this.#lane] = [["EXEC"], "read", undefined];
   }
 
   /** A read takes an id by becoming a transaction. @param {number} lane */
@@ -146,6 +187,8 @@ export class Call {
       if (this.keywise) this.giveUp(error);
     } else if (MISDATED.includes(code) && this.#lane !== undefined && !this.#redated) {
       [this.id, this.trouble, this.misdated, this.#redated] = ["", error, true, true];
+    } else if (code === "NOPERM" && this.movable) {
+      this.#move(error);
     } else {
       this.giveUp(error);
     }
@@ -178,6 +221,7 @@ export class Call {
     } else if ((this.doubt || repeat) && this.kind === "write") {
       // No fence refuses an id in this spelling.
       error = unknown(this.#lane === undefined ? this.id : this.id.replace("@", ":"));
+      if (this.#moved) error += " at the first key that it writes";
     } else if (nameOf(this.#command) === "reg.resolve") {
       error = unknown(this.#command[2] ?? "");
     } else if (codeOf(error) === "UNKNOWN" && this.kind === "read") {

@@ -10,9 +10,13 @@ import { decode } from "./resp.js";
 /**
  * The positions of some keys. last counts from the end if it is negative. If counter is set, the word there gives their number.
  * If keyword is set, the one key follows that word, which comes no earlier than first.
- * @typedef {{ first: number, last: number, step: number, counter?: number, keyword?: string }} Span
+ * @typedef {{ first: number, last: number, step: number, counter?: number, keyword?: string, readOnly?: boolean }} Span
  */
 /** @typedef {{ flags: string[], spans: Span[], isParent?: boolean }} Entry */
+/**
+ * A write without keys is one whose keys are unknown. written has those that it may change. isStep is set if it can surely be part of a transaction.
+ * @typedef {{ kind: Kind, keys: string[], written: string[], isStep?: boolean }} Description
+ */
 
 /** For how long a name that the nodes lack is not asked for again. */
 const FRESH_MS = 1000;
@@ -23,8 +27,8 @@ for (const name of "hello auth quit reset ping client cluster command readonly m
   OWN.set(name, "repeatable");
 }
 
-/** It is the safe mistake. @type {Entry} */
-const UNFAMILIAR = { flags: ["write"], spans: [{ first: 1, last: 1, step: 1 }] };
+/** @type {Description} */
+const UNFAMILIAR = { kind: "write", keys: [], written: [] };
 
 /** @param {any[]} pairs */
 const fields = (pairs) => Object.fromEntries(pairs.flatMap((name, at) => (at % 2 ? [] : [[name, pairs[at + 1]]])));
@@ -34,9 +38,10 @@ function spansOf([, , flags, first, last, step, , , specs]) {
   const spans = [];
   for (const spec of specs.map(fields)) {
     const [{ index, keyword, startfrom }, { keynumidx, firstkey, lastkey, keystep }] = [spec.begin_search, spec.find_keys].map((part) => fields(fields(part).spec));
-    if (keyword) spans.push({ first: startfrom, last: 0, step: 1, keyword: keyword.toLowerCase() });
-    else if (index && keynumidx !== undefined) spans.push({ first: index + firstkey, last: 0, step: keystep, counter: index + keynumidx });
-    else if (index && lastkey !== undefined) spans.push({ first: index, last: lastkey < 0 ? lastkey : index + lastkey, step: keystep });
+    const readOnly = spec.flags.includes("RO");
+    if (keyword) spans.push({ readOnly, first: startfrom, last: 0, step: 1, keyword: keyword.toLowerCase() });
+    else if (index && keynumidx !== undefined) spans.push({ readOnly, first: index + firstkey, last: 0, step: keystep, counter: index + keynumidx });
+    else if (index && lastkey !== undefined) spans.push({ readOnly, first: index, last: lastkey < 0 ? lastkey : index + lastkey, step: keystep });
   }
   if (spans.length > 0) return spans;
   // Nodes of format 5 give no specifications.
@@ -62,6 +67,8 @@ export class Catalog {
   /** @type {Map<string, Entry>} */
   #entries = new Map();
   #learnedAt = -Infinity;
+  /** The newest that it has been learned from. */
+  release = 0;
 
   /** Tells whether to ask before the command is sent. The nodes may have been upgraded since the last time. @param {Command} command */
   lacks(command) {
@@ -69,9 +76,10 @@ export class Catalog {
     return !this.#entries.has(name) && !OWN.has(name) && performance.now() > this.#learnedAt + FRESH_MS;
   }
 
-  /** @param {Buffer} reply */
-  learn(reply) {
-    const descriptions = decode(reply);
+  /** @param {Buffer} reply @param {number} release */
+  learn(reply, release) {
+    const descriptions = release >= this.release ? decode(reply) : []; // a newer release knows of more keys
+    this.release = Math.max(this.release, release);
     for (const description of descriptions) {
       const subcommands = description[9];
       this.#entries.set(description[0], { flags: description[2], spans: spansOf(description), isParent: subcommands.length > 0 });
@@ -80,17 +88,29 @@ export class Catalog {
     this.#learnedAt = performance.now();
   }
 
-  /** Gives the kind and the keys of a command that has no id. @param {Command} command @returns {{ kind: Kind, keys: string[] }} */
+  /** Takes a command that has no id. @param {Command} command @returns {Description} */
   describe(command) {
     const name = nameOf(command);
     const own = OWN.get(name);
-    if (own) return { kind: own, keys: [] };
-    const entry = this.#entries.get(name) ?? UNFAMILIAR;
+    if (own) return { kind: own, keys: [], written: [] };
+    const entry = this.#entries.get(name);
+    if (!entry) return UNFAMILIAR;
     const { flags, spans } = (entry.isParent && this.#entries.get(`${name}|${nameOf(command, 1)}`)) || entry;
     const keys = keysOf(command, spans);
-    if (!flags.includes("write")) return { kind: keys.length === 0 ? "repeatable" : flags.includes("readonly") ? "read" : "write", keys };
-    if (spans.length === 0) return { kind: "flush", keys };
-    const [{ first, last, step }] = spans;
-    return { kind: first === 1 && last === -1 && step === 1 && new Set(keys.map(tagOf)).size > 1 ? "keywise" : "write", keys };
+    if (!flags.includes("write") && (keys.length === 0 || flags.includes("readonly"))) {
+      return { kind: keys.length === 0 ? "repeatable" : "read", keys, written: [], isStep: !flags.includes("noscript") };
+    }
+    if (spans.length === 0) return { kind: "flush", keys, written: [] };
+    const [[{ first, last, step }], written] = [spans, keysOf(command, spans.filter((span) => !span.readOnly))];
+    return { kind: first === 1 && last === -1 && step === 1 && new Set(keys.map(tagOf)).size > 1 ? "keywise" : "write", keys, written };
+  }
+
+  /** @param {Command[]} steps @param {string[]} guards @returns {Description} */
+  describeTransaction(steps, guards) {
+    const described = steps.map((step) => this.describe(step));
+    const writes = described.filter((step) => step.kind === "write" || step.kind === "keywise");
+    if (writes.some((step) => step.keys.length === 0)) return UNFAMILIAR;
+    const keys = [...described.flatMap((step) => step.keys), ...guards.filter((_, at) => at % 2 === 0)];
+    return { kind: writes.length + guards.length > 0 ? "write" : "read", keys, written: writes.flatMap((step) => step.written), isStep: true };
   }
 }

@@ -3,14 +3,14 @@ import { codeOf } from "./errors.js";
 import { Ids } from "./ids.js";
 import { patienceFor, pauseAfter, RefusedGreeting } from "./link.js";
 import { due, keepOrder, plan } from "./order.js";
-import { errorOf } from "./resp.js";
+import { encode, errorOf } from "./resp.js";
 import { Silence } from "./wire.js";
 
 /** @import { Call } from "./call.js" */
 /** @import { Link } from "./link.js" */
 
-/** A longer word may take a sound link more time to carry than a node is given. */
-const LARGE_WORD = 64 << 10;
+/** More bytes may take a sound link more time to carry than a node is given. */
+const LARGE_UPLOAD = 64 << 10;
 /** The hold of a first DBSIZE. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer. */
 const FIRST_COUNT_MS = 2000;
 
@@ -92,6 +92,8 @@ export class Courier {
     if (calls[0].kind === "read" || calls[0].kind === "write") link.key = calls[0].key;
     if (calls[0].kind === "flush") link.mistrust(); // it has one try, so the node must answer first
     await link.ready(patience, !calls[0].setsUp);
+    if (calls[0].keys.length > 0) await link.updateCatalog(patience);
+    if (calls.some((call) => call.outdated)) return []; // they may be due in another order
     if (this.#namedFor !== link.openings) {
       // Copies of a process that are restored from one snapshot must connect anew, and must not share lanes.
       this.#namedFor = link.openings;
@@ -101,7 +103,7 @@ export class Courier {
     const micros = this.#ids.date(this.#passes);
     const attempts = plan(calls).map(({ call, resolving }) => ({ call, commands: call.attempt(resolving, this.#ids.name, micros) }));
     const upload = attempts.flatMap(({ commands }) => commands);
-    if (this.#silences > 0 && upload.some((command) => command.some((word) => word.length > LARGE_WORD))) {
+    if (this.#silences > 0 && encode(upload).length > LARGE_UPLOAD) {
       // This node has just answered, and starting again elsewhere would be as slow.
       patience = Math.max(patience, link.deadline - performance.now());
     }

@@ -8,6 +8,7 @@ import { Grid } from "./grid.js";
 import { errorFor, ownIdOf } from "./own-ids.js";
 import { Registers } from "./registers.js";
 import { GridSocket } from "./socket.js";
+import { refuseStockAt, take, watchAddress } from "./unused.js";
 
 export { unknownId } from "./errors.js";
 export { LeaseLost } from "./leases.js";
@@ -32,8 +33,10 @@ export function exactlyOnce(options, settings = {}) {
   reachIntoClients();
   // The same options serve either sort of client.
   const [plain, cluster] = [new Grid(settings, false, natMap), new Grid(settings, true, natMap)];
+  const { host, port } = /** @type {RedisOptions} */ (options ?? {});
   const wrapped = Object.assign({}, options, { Connector: connectorFor(plain), regridMap: natMap, toJSON }, forCluster(redisOptions, cluster, options));
   if (Reflect.get(wrapped, "scaleReads") === /** @type {unknown} */ (LOST)) Reflect.deleteProperty(wrapped, "scaleReads");
+  watchAddress(wrapped, `${host ?? "localhost"}:${port ?? 6379}`, plain);
   return wrapped;
 }
 
@@ -52,9 +55,11 @@ function reachIntoClients() {
   wrap("Redis", "parseOptions", (client, parse, ...args) => {
     parse(...args);
     reached.add(client.options);
+    const { host, port, Connector, family } = client.options;
+    if (!Connector && !diversionOf(family)) refuseStockAt(`${host}:${port}`);
   });
   wrap("Redis", "sendCommand", (client, send, command, ...rest) => limitWaiting(client, send, keepInDoubt(client, command, command), ...rest));
-  wrap("cluster/index", "sendCommand", (cluster, send, command, ...rest) => send(keepInDoubt(cluster, command, command), ...rest));
+  wrap("cluster/index", "sendCommand", (cluster, send, command, ...rest) => limitWaiting(cluster, send, keepInDoubt(cluster, command, command), ...rest));
   wrap("Pipeline", "sendCommand", (pipeline, send, command) => {
     keepInDoubt(pipeline.redis, command, pipeline);
     return send(command);
@@ -111,8 +116,9 @@ function keepInDoubt({ options }, { name, args }, target) {
  */
 function limitWaiting(client, send, command, ...rest) {
   const reply = send(command, ...rest);
-  const [queue, { millis, fromArrival } = {}] = [client.offlineQueue, client.options.regridTimeout];
-  if (fromArrival && queue.length === 1 && queue.peekFront().command === command) {
+  const { offlineQueue, options, isCluster } = client;
+  const { millis, fromArrival } = (isCluster ? options.commandTimeoutIncludesOfflineQueue && options.redisOptions?.regridTimeout : options.regridTimeout) || {};
+  if (fromArrival && offlineQueue.length === 1 && offlineQueue.peekFront().command === command) {
     const expire = () => client.offlineQueue.peekFront()?.command === command && client.flushQueue(new Error("Command timed out"), { commandQueue: false });
     setTimeout(expire, millis).unref();
   }
@@ -168,6 +174,7 @@ function connectorFor(grid) {
       this.options = Object.assign(options, disarmed(options));
       const { reconnectOnError } = options;
       if (reconnectOnError) options.reconnectOnError = withoutRepeats(reconnectOnError);
+      take(grid);
       grid.at(`${options.host}:${options.port}`);
     }
 

@@ -20,8 +20,8 @@ export const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + 
 /** The longest hold for which a node's silence is simply waited out. */
 const BRIEF_HOLD = 750;
 
-/** The second lets a command have several keys. Its reply is ignored, since nodes of format 5 refuse it. */
-const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise"]];
+/** The second lets a command have several keys, and gives the node's release. Release 6 answers OK, and 5 an error. */
+const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise", "release"]];
 
 /** Its cause is a node's error to a command that sets a connection up. */
 export class RefusedGreeting extends Error {}
@@ -45,6 +45,8 @@ export class Link {
   #address;
   /** Whether the node is known to be of the right cluster. */
   #checked = false;
+  /** That of the node which was checked last. */
+  release = 0;
   /** Whether this socket has done its work before. */
   #proven = false;
   /** Whether the last address may be out of this client's reach. */
@@ -127,12 +129,21 @@ export class Link {
       this.loginRefused = codeOf(error) === "WRONGPASS";
       if (error) throw new RefusedGreeting(`the login was refused: ${error}`, { cause: error });
     }
-    const [id, , list] = await this.receive(questions.length, patience);
+    const [id, release, list] = await this.receive(questions.length, patience);
     if (!id || (codeOf(errorOf(id)) === "NOAUTH" && !this.#nodes.needsNoLogin)) return; // the node will tell the client so
     if (errorOf(id) || !this.#nodes.isOurs(String(id))) throw new Error(errorOf(id) || "the node is of another cluster");
     this.#checked = true;
+    this.release = errorOf(release) ? 5 : Number(String(release).slice(1)) || 6;
     this.#nodes.needsNoLogin ||= this.#greeting.login.length === 0;
     if (list && this.#address) this.#nodes.learn(String(list), this.#address);
+  }
+
+  /** Learns the commands again from a node of a newer release. @param {number} patience */
+  async updateCatalog(patience) {
+    if (this.release <= this.#nodes.catalog.release) return;
+    const [reply] = await this.ask([["COMMAND"]], patience);
+    if (errorOf(reply)) throw new Error(errorOf(reply));
+    this.#nodes.catalog.learn(reply, this.release);
   }
 
   /** @param {Command[]} commands */
@@ -293,7 +304,7 @@ export class Link {
 
   /** @param {Link} spare */
   #takeOver(spare) {
-    [this.wire, this.#address, this.#checked] = [spare.wire, spare.#address, spare.#checked];
+    [this.wire, this.#address, this.#checked, this.release] = [spare.wire, spare.#address, spare.#checked, spare.release];
     [this.#astray, this.loginRefused, this.#relief] = [false, false, undefined];
     this.openings++;
     if (this.#address) this.#nodes.answered(this.#address);

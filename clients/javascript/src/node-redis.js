@@ -2,6 +2,7 @@ import { connectFor, diversionOf, estateOf, GRID, LOST, wrapMethod } from "./div
 import { Grid } from "./grid.js";
 import { errorFor, ownIdOf } from "./own-ids.js";
 import { Registers } from "./registers.js";
+import { refuseStockAt, take, watchAddress } from "./unused.js";
 
 export { unknownId } from "./errors.js";
 export { LeaseLost } from "./leases.js";
@@ -41,8 +42,11 @@ export function exactlyOnce(options, settings = {}) {
   keepInDoubt(POOL, () => true); // whose options are private. Only regrid has commands with ids.
   const own = /** @type {ClusterOptions & Wrapped} */ (options ?? {});
   const regridMap = own.nodeAddressMap ?? own.regridMap;
+  const plain = new Grid(settings, false, regridMap);
   // The same options serve either sort of client.
-  return Object.assign({}, options, { regridMap }, forClient(own, new Grid(settings, false, regridMap)), forCluster(own, new Grid(settings, true, regridMap)));
+  const wrapped = Object.assign({}, options, { regridMap }, forClient(own, plain), forCluster(own, new Grid(settings, true, regridMap)));
+  for (const holder of [wrapped, wrapped.socket]) watchAddress(holder, addressOf(own), plain);
+  return wrapped;
 }
 
 /** A duplicate's socket or defaults would replace ours, and its writes would have no ids. */
@@ -61,7 +65,11 @@ function reachIntoDuplicates() {
 
 /** node-redis notices only some of the new sockets between WATCH and EXEC. When it does, it sends no EXEC, and the guards are spent. */
 function keepGuards() {
-  wrapMethod(CLIENT, "connect", (client, connect, ...args) => connectFor(client._self, () => connect(...args)));
+  wrapMethod(CLIENT, "connect", async (client, connect, ...args) => {
+    const { options = {} } = client;
+    if (!diversionOf(options.socket) && options.socket?.localAddress !== LOST) refuseStockAt(addressOf(options));
+    return connectFor(client._self, () => connect(...args));
+  });
   // No UNWATCH follows a WATCH that was refused, and that must not abort the next borrower's transaction.
   wrapMethod(POOL, "execute", (_pool, execute, task) =>
     execute((/** @type {{ _self: object }} */ client) => {
@@ -150,7 +158,15 @@ function socketFor(options, grid) {
   refuseUnsafe(options);
   const socket = { ...options.socket };
   if (socket.localAddress === LOST) delete socket.localAddress;
-  return { ...socket, toJSON, [GRID]: { grid, provider: () => options.credentialsProvider?.credentials?.() } };
+  const diversion = { grid, provider: () => options.credentialsProvider?.credentials?.() };
+  return {
+    ...socket,
+    toJSON,
+    get [GRID]() { // which node-redis reads as it makes a client
+      take(grid);
+      return diversion;
+    },
+  };
 }
 
 /** JSON drops the symbol. So would a structured clone, but that throws at a function. @this {object} */

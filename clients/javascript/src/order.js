@@ -16,8 +16,11 @@ const addKeys = (some, call) => call.keys.forEach((key) => some.add(key));
 /**
  * Gives the open calls that need not wait for an earlier one of their key.
  *
+ * A call with no known keys keeps its place against every other. Only repeatable ones in a row go together.
+ *
  * A keywise write, or a call under the caller's own id, goes alone. If it were in doubt beside another, only resolving
- * could keep their order, and that would close an id for which there is no other.
+ * could keep their order, and that would close an id for which there is no other. So does a movable one,
+ * which would be overtaken while it changed its form.
  *
  * A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
  * takes an id instead, which makes the register keep its reply.
@@ -25,21 +28,27 @@ const addKeys = (some, call) => call.keys.forEach((key) => some.add(key));
  */
 export function due(batch) {
   const [small, busy, reading, shut] = [new Map(), new Set(), new Set(), new Set()];
-  return batch.filter((call) => {
-    const [{ key, kind }, alone] = [call, call.given || call.keywise];
+  /** @type {Call[]} */
+  const calls = [];
+  for (const call of batch) {
+    call.updateKeys();
+    const [{ key, kind }, alone] = [call, call.given || call.keywise || call.movable];
     if (call.reply) {
       small.set(`${call.name} ${key}`, call.served && call.reply.length <= SMALL_REPLY);
-      return false;
+    } else if (call.keys.length === 0 || calls[0]?.keys.length === 0) {
+      if (calls.length > 0 && (kind !== "repeatable" || calls[0].kind !== "repeatable")) break;
+      calls.push(call);
+    } else if (meet(shut, call) || (alone && meet(busy, call)) || (kind === "write" && meet(reading, call))) {
+      addKeys(shut, call);
+    } else {
+      if (call.spareLane !== undefined && !call.ordered && !reading.has(key) && small.get(`${call.name} ${key}`)) call.identify(call.spareLane);
+      if (!call.ordered) addKeys(reading, call);
+      if (alone) addKeys(shut, call);
+      addKeys(busy, call);
+      calls.push(call);
     }
-    if (kind === "repeatable" || kind === "flush") return true;
-    const waits = meet(shut, call) || (alone && meet(busy, call)) || (kind === "write" && meet(reading, call));
-    if (waits || alone) addKeys(shut, call);
-    if (waits) return false;
-    if (call.spareLane !== undefined && !call.ordered && !reading.has(key) && small.get(`${call.name} ${key}`)) call.identify(call.spareLane);
-    if (!call.ordered) addKeys(reading, call);
-    addKeys(busy, call);
-    return true;
-  });
+  }
+  return calls;
 }
 
 /**
@@ -76,8 +85,10 @@ export function keepOrder(batch) {
     else if (!call.reply && meet(fixed, call)) call.stop(OVERTAKEN);
     else if (call.reply && call.ordered && (call.served || call.doubt)) addKeys(fixed, call);
   }
-  for (const call of keyed) {
-    if (call.served && !call.ordered && meet(unsettled, call)) call.reopen();
+  let heldUp = false;
+  for (const call of batch) {
+    if (call.served && !call.ordered && (call.keys.length > 0 ? meet(unsettled, call) : heldUp)) call.reopen();
     if (!call.reply) addKeys(unsettled, call);
+    heldUp ||= !call.reply;
   }
 }

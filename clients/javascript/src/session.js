@@ -98,7 +98,7 @@ export class Session {
       if (call.kind === "write") for (const key of call.keys) written.add(key);
       if (call.id) continue;
       if (call.kind === "write") call.identify(lane++);
-      else if (call.kind === "read" && call.keys.length === 1 && written.has(call.key)) call.spareLane = lane++;
+      else if (call.kind === "read" && call.isStep && call.keys.length === 1 && written.has(call.key)) call.spareLane = lane++;
     }
   }
 
@@ -184,7 +184,9 @@ export class Session {
     this.#endTransaction();
     if (name === "discard") return Call.answered("+OK");
     if (watchRefused) return Call.answered("-EXECABORT Transaction discarded because its WATCH was refused.");
-    return new Call([...command, ...guards], this.#nodes.catalog, steps);
+    const call = new Call([...command, ...guards], this.#nodes.catalog, steps);
+    if (this.#greeting.resp3) call.aborted = "_\r\n";
+    return call;
   }
 
   #endTransaction() {

@@ -170,7 +170,7 @@ export class GridSocket extends Duplex {
     const question = new Call(["COMMAND"]);
     await this.#courier.deliver([question], since, true);
     const reply = /** @type {Buffer} */ (question.reply);
-    if (!errorOf(reply)) this.#catalog.learn(reply);
+    if (!errorOf(reply)) this.#catalog.learn(reply, this.#link.release);
     return errorOf(reply);
   }
 

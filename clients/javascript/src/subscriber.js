@@ -1,6 +1,6 @@
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { nameOf } from "./commands.js";
-import { codeOf, masked } from "./errors.js";
+import { codeOf, masked, REFUSED } from "./errors.js";
 import { pauseAfter } from "./link.js";
 import { Mirrors } from "./mirrors.js";
 import { bulk, errorOf, errorReply, wordsOf } from "./resp.js";
@@ -21,11 +21,13 @@ const MOST_PATIENCE = 4000;
 const KEYS_PER_COMMAND = 1000;
 /** For room for more keys. */
 const NODES_ASKED = 3;
+/** The refusals that every node would give. */
+const LASTING = ["ERR", "NOPERM"];
 const PUSH = /^>3\r\n\$\d+\r\n(s?)(message|subscribe)\r\n/;
 
 /**
  * Keeps one connection's subscriptions on a node that can read their keys, so that silence means no change.
- * Its link speaks RESP3, where a subscriber may read. The client's confirmations are made here.
+ * Its link speaks RESP3, where a subscriber may read. The client's confirmations are made here, once a node has given its own.
  */
 export class Subscriber {
   /** By the prefix of their commands. @type {Record<string, Set<string>>} */
@@ -89,7 +91,7 @@ export class Subscriber {
   /** Answers a command that subscribes or unsubscribes, or a PING. @param {Command} command */
   async run(command) {
     const name = nameOf(command);
-    if (name === "ping") return this.#pong(command[1]);
+    if (name === "ping") return this.#cutIn(() => this.#ping(command[1]));
     await this.#cutIn(() => (name.endsWith("unsubscribe") ? this.#unsubscribe(name, command.slice(1)) : this.#subscribe(name, command.slice(1))));
     if (!this.#listening) this.#listen().catch(this.#audience.fail);
   }
@@ -154,15 +156,46 @@ export class Subscriber {
     this.#tellNews();
     if (keys.length + held.size === 0) this.#confirm(name, undefined, this.#count(family));
     for (const key of keys.length > 0 ? keys : [...held]) {
-      held.delete(key);
-      this.#unseen.delete(key);
-      this.#told.delete(`${family} ${key}`);
+      this.#forget(family, key);
       this.#confirm(name, key, this.#count(family));
     }
+  }
+
+  /** @param {string} family @param {string} key */
+  #forget(family, key) {
+    this.#keys[family].delete(key);
+    this.#unseen.delete(key);
+    this.#told.delete(`${family} ${key}`);
     if (!this.active) {
       this.#link.drop();
       this.#failures = 0;
     }
+  }
+
+  /** Its reply marks the end of every listing, so a node that has all the subscriptions must answer first. @param {string | undefined} echo */
+  async #ping(echo) {
+    const trouble = await this.#insist(() => (this.#connected ? this.#probe() : this.#connect()));
+    this.#tellNews();
+    if (trouble) this.#audience.tell(errorReply(masked(trouble)));
+    else this.#pong(echo);
+  }
+
+  /** Tries one node after another, and gives the last trouble if the time is up. @param {() => Promise<void>} work */
+  async #insist(work) {
+    for (const deadline = performance.now() + this.#timeout; ; await this.#pause()) {
+      const late = performance.now() > deadline;
+      try {
+        await work();
+        return "";
+      } catch (error) {
+        const trouble = this.#fail(error);
+        if (this.#report(trouble) || late || this.#link.closed) return trouble;
+      }
+    }
+  }
+
+  #pause() {
+    return sleep(this.#link.wire ? 0 : Math.min(pauseAfter(this.#failures), Math.max(this.#timeLeft, 0)));
   }
 
   /** @param {string} name @param {string | undefined} key @param {number} count */
@@ -186,7 +219,7 @@ export class Subscriber {
     this.#listening = true;
     while (this.active && !this.#link.closed) {
       await this.#inTurn(() => this.#step());
-      if (!this.#link.wire) await sleep(Math.min(pauseAfter(this.#failures), Math.max(this.#timeLeft, 0)));
+      if (!this.#link.wire) await this.#pause();
     }
     this.#listening = false;
   }
@@ -197,14 +230,18 @@ export class Subscriber {
       if (!this.#connected) await this.#connect();
       else if ((!(await this.#hear()) || performance.now() >= this.#due) && !this.#wanted) await this.#probe();
     } catch (error) {
-      const trouble = this.#fail(error);
-      if ((this.#failures > 1 && this.#timeLeft <= 0) || this.#link.loginRefused) {
-        this.#servedAt = performance.now();
-        this.#told.clear();
-        for (const pattern of this.#keys.p) this.#mirrors.tellAgain(pattern);
-        this.#audience.fail(new Error(trouble));
-      }
+      this.#report(this.#fail(error));
     }
+  }
+
+  /** Has the client emit an error if its time is up, and tells whether it is. @param {string} trouble */
+  #report(trouble) {
+    if ((this.#failures === 1 || this.#timeLeft > 0) && !this.#link.loginRefused) return false;
+    this.#servedAt = performance.now();
+    this.#told.clear();
+    for (const pattern of this.#keys.p) this.#mirrors.tellAgain(pattern);
+    this.#audience.fail(new Error(trouble));
+    return true;
   }
 
   async #hear() {
@@ -258,26 +295,20 @@ export class Subscriber {
   }
 
   /**
-   * Gives a refusal, and then has none of the keys. If no node answers, the next will be asked for them.
-   * So it will if a node has no room, unless that could crowd out other keys: then a few are asked at once.
+   * Gives a refusal, or the trouble if no node has answered in time, and then has none of the keys.
+   * If it could crowd out other keys, only a few nodes are asked for room.
    * @param {string} family @param {string[]} keys
    */
   async #try(family, keys) {
     const added = keys.filter((key) => !this.#keys[family].has(key));
-    let refusal = "";
-    for (let asked = 1; ; asked++) {
-      try {
-        if (!this.#connected) await this.#connect();
-        for (const key of added) this.#unseen.add(key);
-        refusal = await this.#request(`${family}subscribe`, keys);
-      } catch (error) {
-        this.#fail(error);
-        return refusal;
-      }
-      if (!["TRYAGAIN", "CLUSTERDOWN"].includes(codeOf(refusal)) || asked === NODES_ASKED) break;
-      this.#fail(new Silence(refusal));
-      if (!this.active) return "";
-    }
+    let [refusal, asked] = ["", 0];
+    const trouble = await this.#insist(async () => {
+      if (!this.#connected) await this.#connect();
+      for (const key of added) this.#unseen.add(key);
+      refusal = await this.#request(`${family}subscribe`, keys);
+      if (REFUSED.includes(codeOf(refusal)) && (++asked < NODES_ASKED || !this.active)) throw new Silence(refusal);
+    });
+    refusal ||= trouble;
     if (refusal) for (const key of added) this.#unseen.delete(key);
     if (refusal && keys.length > KEYS_PER_COMMAND) this.#link.drop(); // the node may have taken some
     return refusal;
@@ -288,10 +319,22 @@ export class Subscriber {
     this.#opening = this.#link.openings;
     this.#link.send([["HELLO", "3"]]); // whose reply goes with the next command's
     this.#due = performance.now() + (this.#failures > 0 ? 0 : PROBE_AFTER);
-    this.#unseen = new Set([...this.#keys[""], ...this.#keys.s]);
+    this.#unseen = new Set(Object.values(this.#keys).flatMap((held) => [...held]));
     for (const [family, held] of Object.entries(this.#keys)) {
       const refusal = held.size > 0 && (await this.#request(`${family}subscribe`, [...held]));
-      if (refusal) throw new Silence(refusal); // as with silence, the node is to blame
+      if (refusal) await this.#sift(family, refusal);
+    }
+  }
+
+  /** Ends only the subscriptions that are refused for good. @param {string} family @param {string} refusal that of them all */
+  async #sift(family, refusal) {
+    if (!LASTING.includes(codeOf(refusal))) throw new Silence(refusal); // as with silence, the node is to blame
+    for (const key of [...this.#keys[family]]) {
+      const own = await this.#ask([`${family}subscribe`, key]);
+      if (!own) continue;
+      if (!LASTING.includes(codeOf(own))) throw new Silence(own);
+      this.#forget(family, key);
+      this.#audience.fail(new Error(`${own} (not subscribed: ${Buffer.from(key, "latin1")})`));
     }
   }
 

@@ -1,9 +1,11 @@
 """One command or transaction, through all its attempts."""
 
+import functools
 import time
 from collections.abc import Callable
 
-from ._catalog import Catalog, Kind
+from . import _sidestep
+from ._catalog import Catalog, Description, Kind
 from ._commands import hold_of, name_of, word
 from ._errors import BARRED, FAILED, MISDATED, REFUSED, UNKNOWN_FLUSH, code_of, fence_of, masked, unknown
 from ._ids import lasting_id
@@ -27,14 +29,10 @@ class Call:
         self.given = bool(self.id)  # whether its id is the caller's own
         self.spare_lane: int | None = None  # for a read that may need an id, since a write of its key follows
         self.hold = hold_of(command)
-        self.kind, self.keys = catalog.describe(self._command)
-        if steps is not None:
-            described = [catalog.describe(step) for step in steps]
-            self.keys = [key for _, keys in described for key in keys] + self._command[1::2]
-            writes = len(command) > 1 or any(kind in (Kind.WRITE, Kind.KEYWISE) for kind, _ in described)
-            self.kind = Kind.WRITE if writes else Kind.READ
+        self._catalog, self._release = catalog, catalog.release
+        self.kind, self.keys, self._written, self.is_step = self._describe()
         # No one register is known to speak for such a write, so it cannot be resolved. It is only repeated.
-        self.keywise = self.kind is Kind.KEYWISE or (self.given and not self.keys)
+        self.keywise = self.kind is Kind.KEYWISE or (not self.keys and (self.given or self.kind is Kind.WRITE))
         if self.keywise or has_id:
             self.kind = Kind.WRITE
         self.key = self.keys[0] if self.keys else b""  # to which its id belongs
@@ -48,8 +46,24 @@ class Call:
         self.trouble = _LATE  # why the last attempt failed
         self.fence = 0  # what its id had to be later than, if that is why
         self.misdated = False  # whether it needs an id from the cluster's clock
+        self.aborted = b"*-1\r\n"  # the reply to a transaction whose guard has failed
         self._lane: int | None = None
-        self._doubt_before = self._resolving = self._redated = False
+        self._doubt_before = self._resolving = self._redated = self._moved = False
+
+    def _describe(self) -> Description:
+        if self._steps is None:
+            return self._catalog.describe(self._command)
+        return self._catalog.describe_transaction(self._steps, self._command[1:])
+
+    @property
+    def outdated(self) -> bool:
+        """Whether a newer release has been met, which may know of more keys in it. The first never changes."""
+        return self._release != self._catalog.release
+
+    def update_keys(self) -> None:
+        if self.outdated:
+            self._release = self._catalog.release
+            self.keys = self.keys and self._describe().keys
 
     @classmethod
     def answered(cls, line: bytes) -> "Call":
@@ -67,6 +81,26 @@ class Call:
     def waiting(self) -> bool:
         """Whether it is open though all is well."""
         return not self.reply and not self.trouble
+
+    @property
+    def movable(self) -> bool:
+        """Whether it has another form to try if its user may only read the first key."""
+        if self.kind is not Kind.WRITE or self._lane is None or not self.keys:
+            return False
+        return self._written[0] != self.key if self._written else self._steps is not None
+
+    def _move(self) -> None:
+        """Take the id to the first key that it writes. If it writes none, read the guards' stamps instead, with no id."""
+        self.id, self._moved, self.finish = b"", True, _sidestep.of_steps
+        if self._steps is None:
+            self._steps, self._command, self.finish = [self._command], [b"EXEC"], _sidestep.of_command
+        if self._written:
+            self.key = self._written[0]
+            self._steps.insert(0, [b"REG.FLOOR", self.key])
+        else:
+            self._steps.insert(0, [b"REG.STAMP", *self._command[1::2]])
+            self.finish = functools.partial(_sidestep.of_guarded_reads, self._command[2::2], self.aborted)
+            self._command, self.kind, self._lane = [b"EXEC"], Kind.READ, None
 
     def identify(self, lane: int) -> None:
         """Give the call a lane for its ids. A read takes one by becoming a transaction."""
@@ -124,6 +158,9 @@ class Call:
                 self.give_up(error)
         elif code in MISDATED and self._lane is not None and not self._redated:
             self.id, self.trouble, self.misdated, self._redated = b"", error, True, True
+        elif code == "NOPERM" and self.movable:
+            self.trouble = error
+            self._move()
         else:
             self.give_up(error)
 
@@ -151,6 +188,7 @@ class Call:
         elif (self.doubt or repeat) and self.kind is Kind.WRITE:
             # No fence refuses an id in this spelling.
             error = unknown(self.id if self._lane is None else self.id.replace(b"@", b":"))
+            error += " at the first key that it writes" if self._moved else ""
         elif name_of(self._command) == b"reg.resolve":
             error = unknown(word(self._command, 2))
         elif code_of(error) == "UNKNOWN" and self.kind is Kind.READ:

@@ -1,6 +1,7 @@
 """Learns from COMMAND where each command has its keys, and whether it writes."""
 
 import enum
+import functools
 import math
 import time
 from typing import Any, NamedTuple
@@ -37,6 +38,7 @@ class _Span(NamedTuple):
     step: int
     counter: int = 0
     keyword: bytes = b""
+    read_only: bool = False
 
     def keys_of(self, command: Command) -> Command:
         if self.keyword:
@@ -52,8 +54,16 @@ class _Entry(NamedTuple):
     spans: list[_Span]
 
 
+class Description(NamedTuple):
+    """A write without keys is one whose keys are unknown."""
+
+    kind: Kind
+    keys: Command
+    written: Command  # those of the keys that it may change
+    is_step: bool = False  # whether it can surely be part of a transaction
+
+
 _ALL_ARGUMENTS = [_Span(1, -1, 1)]
-_UNFAMILIAR = _Entry(frozenset([b"write"]), [_Span(1, 1, 1)])  # which is the safe mistake
 
 
 def _tag_of(key: bytes) -> bytes:
@@ -71,12 +81,13 @@ def _spans_of(description: list[Any]) -> list[_Span]:
     spans = []
     for spec in map(_fields, specs):
         begin, find = (_fields(_fields(spec[part])[b"spec"]) for part in (b"begin_search", b"find_keys"))
+        span = functools.partial(_Span, read_only=b"RO" in spec[b"flags"])
         if b"keyword" in begin:
-            spans.append(_Span(begin[b"startfrom"], 0, 1, keyword=begin[b"keyword"].lower()))
+            spans.append(span(begin[b"startfrom"], 0, 1, keyword=begin[b"keyword"].lower()))
         elif (at := begin.get(b"index")) and b"keynumidx" in find:
-            spans.append(_Span(at + find[b"firstkey"], 0, find[b"keystep"], at + find[b"keynumidx"]))
+            spans.append(span(at + find[b"firstkey"], 0, find[b"keystep"], at + find[b"keynumidx"]))
         elif at and b"lastkey" in find:
-            spans.append(_Span(at, find[b"lastkey"] + (at if find[b"lastkey"] >= 0 else 0), find[b"keystep"]))
+            spans.append(span(at, find[b"lastkey"] + (at if find[b"lastkey"] >= 0 else 0), find[b"keystep"]))
     if not spans and b"movablekeys" in flags:  # Nodes of format 5 give no specifications.
         return [_Span(3, 0, 1, 2)]
     return spans or ([_Span(first, last, step)] if first else [])
@@ -87,32 +98,45 @@ class Catalog:
         self._entries: dict[bytes, _Entry] = {}
         self._parents: set[bytes] = set()
         self._learned_at = -math.inf
+        self.release = 0  # the newest that it has been learned from
 
     def lacks(self, command: Command) -> bool:
         """Tell whether to ask before the command is sent. The nodes may have been upgraded since the last time."""
         name = name_of(command, 2 if name_of(command) == b"once" else 0)
         return name not in self._entries and name not in _OWN and time.monotonic() > self._learned_at + _FRESH_SECONDS
 
-    def learn(self, reply: bytes) -> None:
+    def learn(self, reply: bytes, release: int) -> None:
         entries = {}
         for description in (descriptions := decode(reply)):
             entries[description[0]] = _Entry(frozenset(description[2]), _spans_of(description))
             if subcommands := description[9]:
                 self._parents.add(description[0])
                 descriptions += subcommands
-        self._entries.update(entries)  # in one step, since threads share it
-        self._learned_at = time.monotonic()
+        # In one step, since threads share it. A newer release knows of more keys.
+        self._entries.update(entries if release >= self.release else {})
+        self._learned_at, self.release = time.monotonic(), max(self.release, release)
 
-    def describe(self, command: Command) -> tuple[Kind, Command]:
-        """Return the kind and the keys of a command that has no id."""
+    def describe(self, command: Command) -> Description:
+        """Take a command that has no id."""
         if kind := _OWN.get(name := name_of(command)):
-            return kind, []
-        entry = self._entries.get(name, _UNFAMILIAR)
+            return Description(kind, [], [])
+        if not (entry := self._entries.get(name)):
+            return Description(Kind.WRITE, [], [])
         if name in self._parents:
             entry = self._entries.get(name + b"|" + name_of(command, 1), entry)
         keys = [key for span in entry.spans for key in span.keys_of(command)]
-        if b"write" not in entry.flags:
-            return Kind.REPEATABLE if not keys else Kind.READ if b"readonly" in entry.flags else Kind.WRITE, keys
+        if b"write" not in entry.flags and (not keys or b"readonly" in entry.flags):
+            return Description(Kind.READ if keys else Kind.REPEATABLE, keys, [], b"noscript" not in entry.flags)
         if not entry.spans:
-            return Kind.FLUSH, keys
-        return Kind.KEYWISE if entry.spans == _ALL_ARGUMENTS and len(set(map(_tag_of, keys))) > 1 else Kind.WRITE, keys
+            return Description(Kind.FLUSH, [], [])
+        kind = Kind.KEYWISE if entry.spans == _ALL_ARGUMENTS and len(set(map(_tag_of, keys))) > 1 else Kind.WRITE
+        return Description(kind, keys, [key for span in entry.spans if not span.read_only for key in span.keys_of(command)])
+
+    def describe_transaction(self, steps: list[Command], guards: Command) -> Description:
+        described = [self.describe(step) for step in steps]
+        writes = [step for step in described if step.kind in (Kind.WRITE, Kind.KEYWISE)]
+        if not all(step.keys for step in writes):
+            return Description(Kind.WRITE, [], [])
+        keys = [key for step in described for key in step.keys] + guards[::2]
+        written = [key for step in writes for key in step.written]
+        return Description(Kind.WRITE if writes or guards else Kind.READ, keys, written, is_step=True)

@@ -102,7 +102,7 @@ class Channel:
         question = Call([b"COMMAND"])
         await self._courier.deliver([question], self._waiting_since)
         if not (error := error_of(question.reply)):
-            self._nodes.catalog.learn(question.reply)
+            self._nodes.catalog.learn(question.reply, self._link.release)
         return error
 
     def held_news(self) -> bytes:

@@ -9,10 +9,10 @@ from ._errors import code_of
 from ._ids import Ids
 from ._link import Link, RefusedGreeting, patience_for, pause_after
 from ._order import due, keep_order, plan
-from ._resp import error_of
+from ._resp import encode, error_of
 from ._trouble import Silence, Trouble
 
-_LARGE_WORD = 64 << 10  # a longer one may take a sound link more time to carry than a node is given
+_LARGE_UPLOAD = 64 << 10  # more bytes may take a sound link more time to carry than a node is given
 # The hold of a first DBSIZE. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
 _FIRST_COUNT_SECONDS = 2.0
 
@@ -85,6 +85,10 @@ class Courier:
         if calls[0].kind is Kind.FLUSH:
             link.mistrust()  # it has one try, so the node must answer first
         await link.ready(patience, check=not calls[0].sets_up)
+        if calls[0].keys:
+            await link.update_catalog(patience)
+        if any(call.outdated for call in calls):
+            return []  # they may be due in another order
         if self._named_for != link.openings:
             # Copies of a process that are restored from one snapshot must connect anew, and must not share lanes.
             self._named_for = link.openings
@@ -93,7 +97,7 @@ class Courier:
         micros = self._ids.date(self._passes)
         attempts = [(call, call.attempt(resolving, self._ids.name, micros)) for call, resolving in plan(calls)]
         upload = [command for _, commands in attempts for command in commands]
-        if self._silences and any(len(word) > _LARGE_WORD for command in upload for word in command):
+        if self._silences and len(encode(upload)) > _LARGE_UPLOAD:
             # This node has just answered, and starting again elsewhere would be as slow.
             patience = max(patience, link.deadline - time.monotonic())
         await link.send(upload, patience)

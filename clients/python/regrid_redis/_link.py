@@ -21,8 +21,8 @@ _T = TypeVar("_T")
 
 _BRIEF_HOLD = 0.75  # the longest hold for which a node's silence is simply waited out
 
-# The second lets a command have several keys. Its reply is ignored, since nodes of format 5 refuse it.
-_CHECK: list[Command] = [[b"CLUSTER", b"ID"], [b"CLIENT", b"CAPA", b"keywise"]]
+# The second lets a command have several keys, and gives the node's release. Release 6 answers OK, and 5 an error.
+_CHECK: list[Command] = [[b"CLUSTER", b"ID"], [b"CLIENT", b"CAPA", b"keywise", b"release"]]
 
 
 class RefusedGreeting(Trouble):
@@ -70,6 +70,7 @@ class Link:
         self.address: Address | None = None  # where the wire leads
         self.key = b""  # the last that it has carried, which a scout reads
         self.openings = 0
+        self.release = 0  # that of the node which was checked last
         self.closed = False
         self.login_refused = False
         self._home, self._nodes, self._greeting = home, nodes, greeting
@@ -140,15 +141,24 @@ class Link:
                 raise RefusedGreeting(error)
         if not questions:
             return
-        cluster, _, *listing = [await self.receive(patience) for _ in questions]
+        cluster, release, *listing = [await self.receive(patience) for _ in questions]
         if code_of(error_of(cluster)) == "NOAUTH" and not self._nodes.needs_no_login:
             return  # the node will tell the client so
         if error_of(cluster) or not self._nodes.is_ours(cluster):
             raise Trouble(error_of(cluster) or "the node is of another cluster")
         self._checked = True
+        self.release = int(release[1:]) if release.startswith(b":") else 5 if error_of(release) else 6
         self._nodes.needs_no_login |= not self._greeting.login
         if listing and self.address:
             self._nodes.learn(listing[0], self.address)
+
+    async def update_catalog(self, patience: float) -> None:
+        """Learn the commands again from a node of a newer release."""
+        if self.release > self._nodes.catalog.release:
+            (reply,) = await self.ask([[b"COMMAND"]], patience)
+            if error_of(reply):
+                raise Trouble(error_of(reply))
+            self._nodes.catalog.learn(reply, self.release)
 
     async def send(self, commands: list[Command], patience: float) -> None:
         if commands:
@@ -312,7 +322,7 @@ class Link:
 
     def _take_over(self, spare: "Link") -> None:
         self.wire, self.address, self._input, self._checked = spare.wire, spare.address, spare._input, spare._checked
-        self._astray, self.login_refused, self._relief = False, False, None
+        self._astray, self.login_refused, self._relief, self.release = False, False, None, spare.release
         self.openings += 1
         if self.address:
             self._nodes.answered(self.address)

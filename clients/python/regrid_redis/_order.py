@@ -16,21 +16,28 @@ def _meet(some: set[bytes], keys: list[bytes]) -> bool:
 def due(batch: list[Call]) -> list[Call]:
     """Return the open calls that need not wait for an earlier one of their key.
 
+    A call with no known keys keeps its place against every other. Only repeatable ones in a row go together.
+
     A keywise write, or a call under the caller's own id, goes alone. If it were in doubt beside another, only resolving
-    could keep their order, and that would close an id for which there is no other.
+    could keep their order, and that would close an id for which there is no other. So does a movable one,
+    which would be overtaken while it changed its form.
 
     A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
     takes an id instead, which makes the register keep its reply.
     """
-    calls, small = [], {}
+    calls: list[Call] = []
+    small = {}
     busy: set[bytes] = set()
     reading: set[bytes] = set()
     shut: set[bytes] = set()
     for call in batch:
-        key, keys, alone = call.key, call.keys, call.given or call.keywise
+        call.update_keys()
+        key, keys, alone = call.key, call.keys, call.given or call.keywise or call.movable
         if call.reply:
             small[key, call.name] = call.served and len(call.reply) <= _SMALL_REPLY
-        elif call.kind in (Kind.REPEATABLE, Kind.FLUSH):
+        elif not keys or (calls and not calls[0].keys):
+            if calls and not (call.kind is calls[0].kind is Kind.REPEATABLE):
+                break
             calls.append(call)
         elif _meet(shut, keys) or (alone and _meet(busy, keys)) or (call.kind is Kind.WRITE and _meet(reading, keys)):
             shut.update(keys)
@@ -78,8 +85,10 @@ def keep_order(batch: list[Call]) -> None:
             call.stop(_OVERTAKEN)
         elif call.reply and call.ordered and (call.served or call.doubt):
             fixed.update(call.keys)
-    for call in keyed:
-        if call.served and not call.ordered and _meet(unsettled, call.keys):
+    held_up = False
+    for call in batch:
+        if call.served and not call.ordered and (_meet(unsettled, call.keys) if call.keys else held_up):
             call.reopen()
         if not call.reply:
+            held_up = True
             unsettled.update(call.keys)

@@ -74,7 +74,7 @@ class Session:
                 continue
             if call.kind is Kind.WRITE:
                 call.identify(lane)
-            elif call.kind is Kind.READ and len(call.keys) == 1:
+            elif call.kind is Kind.READ and len(call.keys) == 1 and call.is_step:
                 call.spare_lane = lane
             lane += 1
 
@@ -162,7 +162,10 @@ class Session:
             return Call.answered(b"+OK")
         if refused:
             return Call.answered(b"-EXECABORT Transaction discarded because its WATCH was refused.")
-        return Call(command + guards, self._nodes.catalog, steps)
+        call = Call(command + guards, self._nodes.catalog, steps)
+        if self._greeting.resp3:
+            call.aborted = b"_\r\n"
+        return call
 
     def _end_transaction(self) -> None:
         self._transaction = None

@@ -3,9 +3,10 @@
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from typing import NamedTuple
 
 from ._commands import name_of
-from ._errors import code_of, masked
+from ._errors import REFUSED, code_of, masked
 from ._greeting import Greeting
 from ._link import Link, pause_after
 from ._mirrors import Mirrors
@@ -21,12 +22,22 @@ _KEYS_PER_COMMAND = 1000
 # Messages pile up in the socket while the caller is away. After so long away in all, they are read until there is a gap.
 _SKIP_AFTER, _GAP = 0.01, 0.001
 _NODES_ASKED = 3  # for room for more keys
+_LASTING = ("ERR", "NOPERM")  # the refusals that every node would give
 _CONFIRMATIONS = (b">3\r\n$9\r\nsubscribe\r\n", b">3\r\n$10\r\nssubscribe\r\n")
 _MESSAGES = (b">3\r\n$7\r\nmessage\r\n", b">3\r\n$8\r\nsmessage\r\n")
 
 
+class _Owed(NamedTuple):
+    """A subscription that no node has confirmed yet."""
+
+    family: bytes
+    key: bytes
+    is_new: bool
+    confirmation: bytes
+
+
 class Subscriber:
-    """Its link speaks RESP3, where a subscriber may read. The client's confirmations are made here."""
+    """Its link speaks RESP3, where a subscriber may read. The client's confirmations are made here, once a node has given its own."""
 
     def __init__(self, link: Link, greeting: Greeting, timeout: float) -> None:
         self._link, self._greeting, self._timeout = link, greeting, timeout
@@ -36,6 +47,8 @@ class Subscriber:
         self._news: dict[tuple[bytes, bytes], tuple[bytes, bytes]] = {}
         self._told: dict[tuple[bytes, bytes], bytes] = {}
         self._mirrors = Mirrors()
+        self._owed: list[_Owed] = []
+        self._verdicts: list[bytes] = []  # the confirmations and refusals that go before the news
         self._due = 0.0  # when to probe, or to connect again
         self._failures = 0
         self._running = False
@@ -72,7 +85,7 @@ class Subscriber:
     async def _run(self, command: Command) -> bytes:
         name = name_of(command)
         if name == b"ping":
-            return self._pong(command[1:])
+            return await self._ping(command[1:])
         if name.endswith(b"unsubscribe"):
             return await self._unsubscribe(name, command[1:])
         if not self.active:
@@ -81,14 +94,44 @@ class Subscriber:
         held, earlier = self._keys[family], self._take_news()
         if refusal := await self._subscribe(family, command[1:]):
             return earlier + self._take_news() + error_reply(masked(refusal))
-        confirmations = []
         for key in command[1:]:
-            held[key] = None
+            is_new, held[key] = key not in held, None
             self._told.pop((family, key), None)
             if family == b"p":
                 self._mirrors.tell_again(key)
-            confirmations.append(self._confirmation(name, key, family))
-        return earlier + b"".join(confirmations) + self._take_news()
+            self._owed.append(_Owed(family, key, is_new, self._confirmation(name, key, family)))
+        if self._connected:
+            self._confirm(family)
+        return earlier + self._take_news()
+
+    def _confirm(self, family: bytes, key: bytes | None = None) -> None:
+        """A node has taken that key, or all of the family's."""
+        owed, self._owed = self._owed, []
+        for entry in owed:
+            if entry.family == family and key in (None, entry.key):
+                self._verdicts.append(entry.confirmation)
+            else:
+                self._owed.append(entry)
+
+    def _forget(self, family: bytes, key: bytes) -> None:
+        self._keys[family].pop(key, None)
+        self._unseen.pop(key, None)
+        self._told.pop((family, key), None)
+        self._owed = [entry for entry in self._owed if entry[:2] != (family, key)]
+        if not self.active:
+            self._link.drop()
+            self._failures = 0
+
+    async def _ping(self, arguments: Command) -> bytes:
+        """Its reply marks the end of every listing, so a node that has all the subscriptions must answer first."""
+        while True:
+            try:
+                await (self._probe() if self._connected else self._connect())
+                return self._take_news() + self._pong(arguments)
+            except Trouble as error:
+                if report := self._fail_or_report(error):
+                    return self._take_news() + report
+            await self._link.wire.sleep(max(self._due - time.monotonic(), 0))
 
     async def _unsubscribe(self, name: bytes, keys: Command) -> bytes:
         family = name.removesuffix(b"unsubscribe")
@@ -100,14 +143,9 @@ class Subscriber:
                 self._fail(error)
         news, confirmations = self._take_news(), []
         for key in keys or list(held):
-            held.pop(key, None)
-            self._unseen.pop(key, None)
-            self._told.pop((family, key), None)
+            self._forget(family, key)
             confirmations.append(self._confirmation(name, key, family))
         confirmations = confirmations or [self._confirmation(name, None, family)]
-        if not self.active:
-            self._link.drop()
-            self._failures = 0
         return news + b"".join(confirmations) + self._take_news()
 
     def _confirmation(self, name: bytes, key: bytes | None, family: bytes) -> bytes:
@@ -132,7 +170,8 @@ class Subscriber:
                 self._told[family, key] = version
                 pushes.append(push)
         pushes += self._mirrors.take(self._keys[b"p"])
-        return b"".join(push if self._greeting.resp3 else b"*" + push[1:] for push in pushes)
+        verdicts, self._verdicts = b"".join(self._verdicts), []
+        return verdicts + b"".join(push if self._greeting.resp3 else b"*" + push[1:] for push in pushes)
 
     async def listen(self, seconds: float, wanted: Callable[[], bool]) -> bytes:
         """Return the messages that come in that time, or an error if no node has served for the whole timeout.
@@ -148,7 +187,7 @@ class Subscriber:
             seldom
             and self.active
             and self._failures
-            and not (error or self._news or self._mirrors.have_news or self._link.closed)
+            and not (error or self._verdicts or self._news or self._mirrors.have_news or self._link.closed)
         ):
             if self._connected and self._time_left <= 0:
                 break
@@ -166,13 +205,18 @@ class Subscriber:
             else:
                 await self._hear(seconds)
         except Trouble as error:
-            trouble = self._fail(error)
-            if self._failures > 1 and self._time_left <= 0:
-                self._served_at, self._told = time.monotonic(), {}
-                for pattern in self._keys[b"p"]:
-                    self._mirrors.tell_again(pattern)
-                return error_reply(masked(trouble))
+            return self._fail_or_report(error)
         return b""
+
+    def _fail_or_report(self, error: Trouble) -> bytes:
+        """Return the caller's error, if its time is up."""
+        trouble = self._fail(error)
+        if (self._failures == 1 or self._time_left > 0) and not self._link.closed:
+            return b""
+        self._served_at, self._told = time.monotonic(), {}
+        for pattern in self._keys[b"p"]:
+            self._mirrors.tell_again(pattern)
+        return error_reply(masked(trouble))
 
     async def _hear(self, seconds: float) -> None:
         with suppress(Silence):
@@ -225,7 +269,7 @@ class Subscriber:
         refusal, new = "", [key for key in keys if key not in self._keys[family]]
         for asked in range(1, _NODES_ASKED + 1):
             try:
-                if not self._connected:
+                while not self._connected:  # a link is dropped with its last subscription
                     await self._connect()
                 self._unseen.update(dict.fromkeys(new))
                 refusal = await self._request(family + b"subscribe", keys)
@@ -254,7 +298,27 @@ class Subscriber:
         self._unseen = {key: None for held in self._keys.values() for key in held}
         for family, held in self._keys.items():
             if held and (refusal := await self._request(family + b"subscribe", list(held))):
-                raise Silence(refusal)  # as with silence, the node is to blame
+                await self._sift(family, refusal)
+            self._confirm(family)
+
+    async def _sift(self, family: bytes, refusal: str) -> None:
+        """End only the subscriptions that are refused for good, and new ones that would crowd the others out of every node."""
+        if code_of(refusal) not in _LASTING and not (
+            code_of(refusal) in REFUSED and self._owed and self._failures >= _NODES_ASKED
+        ):
+            raise Silence(refusal)  # as with silence, the node is to blame
+        for key in list(self._keys[family]):
+            if not (refusal := await self._ask([family + b"subscribe", key])):
+                self._confirm(family, key)
+            elif code_of(refusal) in _LASTING or (code_of(refusal) in REFUSED and self._crowds(family, key)):
+                self._forget(family, key)
+                self._verdicts.append(error_reply(f"{masked(refusal)} (not subscribed: {key.decode(errors='replace')})"))
+            else:
+                raise Silence(refusal)
+
+    def _crowds(self, family: bytes, key: bytes) -> bool:
+        new = [entry[:2] for entry in self._owed if entry.is_new]
+        return (family, key) in new and len(new) < sum(map(len, self._keys.values()))
 
     async def _probe(self) -> None:
         key = next(key for held in (self._unseen, *self._keys.values()) for key in held)

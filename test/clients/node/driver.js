@@ -9,7 +9,8 @@ const split = (address) => ({ host: address.split(":")[0], port: Number(address.
 const mapOf = (request) => Object.fromEntries(Object.entries(request.map ?? {}).map(([hidden, shown]) => [hidden, split(shown)]));
 const valueOf = (message) => message.split(" ")[1];
 
-function openIORedis({ kind, addr, password, timeout, hasty }, settings, natMap) {
+function openIORedis({ kind, addr, password, timeout, hasty, unwrapped }, settings, natMap) {
+  if (unwrapped) return driveIORedis(new IORedis(split(addr)));
   const options = { password, commandTimeout: timeout };
   const limits = hasty && { clusterRetryStrategy: () => null };
   const client =
@@ -46,7 +47,8 @@ function driveIORedis(client) {
   };
 }
 
-async function openNodeRedis({ kind, addr, password, provider, timeout, hasty }, settings, nodeAddressMap) {
+async function openNodeRedis({ kind, addr, password, provider, timeout, hasty, unwrapped }, settings, nodeAddressMap) {
+  if (unwrapped) return driveNodeRedis(createClient({ socket: split(addr) }), false);
   const credentialsProvider = (password || provider) && { type: "async-credentials-provider", credentials: async () => ({ password }) };
   const [socket, limit] = [split(addr), { socketTimeout: timeout, ...(hasty && { reconnectStrategy: false }) }];
   const client =
@@ -131,6 +133,20 @@ const operations = {
     driven.onError = tell;
     await driven.follow(`${request.key}*`, (key, message) => tell(`${key}=${message.replace(/^\d+ ?/, "")}`));
     await new Promise(() => {}); // it has no last answer
+  },
+  async listen(request, driven, tell) {
+    driven.onError = tell;
+    await driven.subscribe([request.key], (key, message) => tell(`${key}=${valueOf(message)}`));
+    await new Promise(() => {});
+  },
+  async widen(request, { follow, client, onError: tell }) {
+    try {
+      await follow(`${request.key}:*`, (key, message) => tell(`${key}=${valueOf(message)}`));
+      await client.ping();
+      tell("pong");
+    } catch (error) {
+      tell(error);
+    }
   },
   lease(request, driven, tell) {
     const work = (lease) => {

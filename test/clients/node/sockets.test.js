@@ -166,6 +166,29 @@ test("sockets", async (t) => {
     assert.equal(await closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce(throughJSON(plain), patient))).incr(key), 3);
   });
 
+  await check("single fields of the options make no client without the package", async (t, _, address, key) => {
+    const plain = forIORedis.exactlyOnce(address, patient);
+    assert.throws(() => closing(t, new IORedis({ host: plain.host, port: plain.port })), /pass them whole/);
+    assert.equal(await closing(t, new IORedis(plain)).incr(key), 1);
+    const node = forNodeRedis.exactlyOnce({ url: `redis://${host}:${address.port}` }, patient);
+    await assert.rejects(closing(t, createClient({ url: node.url })).connect(), /pass them whole/);
+    createClient(node);
+    const stock = [closing(t, new IORedis(address)), await closing(t, createClient({ socket: address })).connect()];
+    for (const client of stock) assert.equal(await client.ping(), "PONG");
+  });
+
+  await check("a Cluster that has never connected keeps commandTimeoutIncludesOfflineQueue", async (t, relay, address, key) => {
+    let open;
+    const opened = new Promise((resolve) => (open = resolve));
+    relay.gate = () => opened;
+    const options = { commandTimeoutIncludesOfflineQueue: true, redisOptions: { commandTimeout: 500 } };
+    const cluster = closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce(options, { discover: false })));
+    await assert.rejects(cluster.incr(key), /timed out/);
+    open();
+    await until(() => cluster.ping().catch(() => false));
+    assert.equal(await direct.exists(key), 0);
+  });
+
   const libraries = {
     natMap: (t, address, options) => closing(t, new IORedis(forIORedis.exactlyOnce(JSON.parse(JSON.stringify(forIORedis.exactlyOnce({ ...address, ...options }))), { timeout: 60_000 }))),
     nodeAddressMap: (t, socket, options) => closing(t, createClient(forNodeRedis.exactlyOnce({ ...forNodeRedis.exactlyOnce({ socket, ...options }) }, { timeout: 60_000 }))).connect(),

@@ -65,8 +65,8 @@ class Driven(redis.CredentialProvider):
             options = {"connection_pool": library.BlockingConnectionPool(max_connections=request["pool"], **options)}
         package = regrid_redis if self.blocking else regrid_redis.asyncio
         stock = await asyncio.to_thread(KINDS[request["kind"]], **options) if self.blocking else KINDS[request["kind"]](**options)
-        self.client = package.exactly_once(stock, discover=not request.get("noDiscovery"))
-        self.registers = package.Registers(self.client)
+        self.client = stock if request.get("unwrapped") else package.exactly_once(stock, discover=not request.get("noDiscovery"))
+        self.registers = None if request.get("unwrapped") else package.Registers(self.client)
 
     async def duplicate(self, request: Request, tell: Tell) -> None:
         await self.close()
@@ -136,6 +136,20 @@ class Driven(redis.CredentialProvider):
         while not self.closed:
             if message := await self.call(subscription.get_message, timeout=0.5):
                 tell(message["channel"] + "=" + message["data"].partition(" ")[2])
+
+    async def listen(self, request: Request, tell: Tell) -> None:
+        self.listening = self.client.pubsub(ignore_subscribe_messages=True)
+        await self.call(self.listening.subscribe, request["key"])
+        while not self.closed:
+            try:
+                if message := await self.call(self.listening.get_message, timeout=0.5):
+                    tell("pong" if message["type"] == "pong" else message["channel"] + "=" + message["data"].partition(" ")[2])
+            except redis.ResponseError as error:
+                tell(error)
+
+    async def widen(self, request: Request, _: Tell) -> None:
+        await self.call(self.listening.psubscribe, request["key"] + ":*")
+        await self.call(self.listening.ping)
 
     async def lease(self, request: Request, tell: Tell) -> None:
         wait = request["wait"] / 1000 if "wait" in request else None

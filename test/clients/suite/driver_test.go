@@ -26,6 +26,8 @@ type request struct {
 	//	subscribe   answers with each value of Key, and each error. It also watches the keys in OtherKey, which has
 	//	            spaces between. With Stream, it reads as from go-redis's Channel.
 	//	follow      answers with key=value for each state under the prefix Key, with no value for a deletion
+	//	listen      subscribes to Key, and answers with key=value for each message, and with each error
+	//	widen       adds the prefix Key: to that, and a PING. listen answers with pong at its reply.
 	//	lease       answers with the token once it holds Key for TTL, and again, perhaps with an error, after leave
 	//	            or Hold. It gives up after Wait.
 	//	leave       ends that block
@@ -44,6 +46,7 @@ type request struct {
 	Unawaited   bool              `json:"unawaited,omitempty"` // in ioredis, separate calls take the pipeline's place
 	Hasty       bool              `json:"hasty,omitempty"`     // the library soon gives up on connecting, and go-redis keeps no connection
 	Unguarded   bool              `json:"unguarded,omitempty"`
+	Unwrapped   bool              `json:"unwrapped,omitempty"` // the library goes without the package
 	Commands    [][]string        `json:"commands,omitempty"`
 	Key         string            `json:"key,omitempty"`
 	OtherKey    string            `json:"otherKey,omitempty"`

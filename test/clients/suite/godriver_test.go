@@ -31,6 +31,7 @@ type driven struct {
 	password atomic.Value
 	commit   chan struct{}
 	leave    chan struct{}
+	listener func(...result)
 }
 
 func (d *goDriver) serve(r request) {
@@ -80,6 +81,13 @@ func (d *goDriver) serve(r request) {
 		}
 	case "follow":
 		tell(resultOf(nil, follow(ctx, c.Client, r.Key, tell)))
+	case "listen":
+		c.listener = tell
+		for change, err := range c.Watch(ctx, r.Key) {
+			tell(resultOf(change.Key+"="+string(change.Data), err))
+		}
+	case "widen":
+		c.widen(ctx, r.Key+":")
 	case "lease":
 		tell(resultOf(nil, c.hold(ctx, r, tell)))
 	case "leave":
@@ -124,6 +132,8 @@ func (c *driven) sendBatch(ctx context.Context, commands [][]string) (results []
 		switch command[0] {
 		case "REG.GET":
 			batch.Get(command[1])
+		case "GET", "SCAN", "MEMORY", "REG.RESOLVE":
+			batch.Query(command[0], command[1:]...)
 		case "ONCE":
 			batch.Exec(command[2], command[3], command[4:], client.WithID(command[1]))
 		default:
@@ -141,10 +151,10 @@ func (c *driven) sendBatch(ctx context.Context, commands [][]string) (results []
 }
 
 func (c *driven) send(ctx context.Context, command []string) (any, error) {
-	if command[0] == "REG.GET" || isQuery(command) {
+	if slices.Contains([]string{"REG.GET", "GET", "SCAN", "MEMORY", "REG.RESOLVE"}, command[0]) || isQuery(command) {
 		return c.Query(ctx, command[0], command[1:]...)
 	}
-	if command[0] == "ONCE" && command[2] == "DEL" {
+	if command[0] == "ONCE" && (command[2] == "DEL" || command[2] == "INCR") {
 		return c.ExecWith(ctx, command[2], command[3], command[4:], client.WithID(command[1]))
 	}
 	if command[0] == "ONCE" && command[2] == "REG.SET" {
@@ -189,6 +199,21 @@ func (c *driven) hold(ctx context.Context, r request, tell func(...result)) erro
 	case <-time.After(cmp.Or(time.Duration(r.Hold)*time.Millisecond, time.Hour)):
 	}
 	return errors.Join(lease.Err(), lease.Release(ctx))
+}
+
+// widen takes the end of the first changes for the pong.
+func (c *driven) widen(ctx context.Context, prefix string) {
+	listed := sync.OnceFunc(func() { c.listener(result{Value: "pong"}) })
+	for changes, err := range c.WatchPrefix(ctx, prefix) {
+		if err != nil {
+			c.listener(resultOf(nil, err))
+			return
+		}
+		for _, change := range changes {
+			c.listener(result{Value: change.Key + "=" + string(change.Data)})
+		}
+		listed()
+	}
 }
 
 func follow(ctx context.Context, c *client.Client, prefix string, tell func(...result)) error {

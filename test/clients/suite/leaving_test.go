@@ -213,7 +213,13 @@ func wideBalancer(s *scene) {
 }
 
 // In slowUpload each try needs four times the silence.
-func slowUpload(s *scene) {
+func slowUpload(s *scene) { s.uploadSlowly("SET", strings.Repeat("x", 100<<10)) }
+
+func slowUploadOfWords(s *scene) {
+	s.uploadSlowly("RPUSH", slices.Repeat([]string{strings.Repeat("x", 1<<10)}, 100)...)
+}
+
+func (s *scene) uploadSlowly(name string, words ...string) {
 	s.open(request{Timeout: enough.Milliseconds()})
 	tries := 0
 	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
@@ -226,7 +232,7 @@ func slowUpload(s *scene) {
 		}
 		return a
 	})
-	s.do(request{Op: "send", Commands: [][]string{{"SET", s.key, strings.Repeat("x", 100<<10)}}})
+	s.do(request{Op: "send", Commands: [][]string{append([]string{name, s.key}, words...)}})
 	// The Go client keeps its first try going beside the others.
 	if tries := locked(s, func() int { return tries }); s.kind != goClient && tries > 2 {
 		s.Errorf("it began the upload %d times", tries)

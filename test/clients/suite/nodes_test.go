@@ -135,9 +135,12 @@ func (s *scene) requirePassword(password string) {
 	})
 }
 
-func newPassword(s *scene) {
+func newPassword(s *scene) { s.changePassword(request{Password: "old"}) }
+func ownLogin(s *scene)    { s.changePassword(request{Password: "old", OwnLogin: true}) }
+
+func (s *scene) changePassword(r request) {
 	s.requirePassword("old")
-	s.open(request{Password: "old"})
+	s.open(r)
 	s.want(s.send(s.add()), "ok")
 	s.do(request{Op: "password", Password: "new"})
 	s.requirePassword("new")

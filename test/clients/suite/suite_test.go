@@ -43,6 +43,7 @@ const (
 	noWalks         = "^go$"
 	noHome          = "^go$"
 	noReconnect     = "^go"
+	noUnknownNames  = "^(redis-py|asyncio)-cluster$"
 	noBareMulti     = "^go$|cluster|^redis-py|^asyncio"
 	// noPool is for the libraries that share one connection, on which a refused WATCH lasts until EXEC or UNWATCH.
 	noPool = "^ioredis|^node-redis"
@@ -72,6 +73,18 @@ var cases = map[string]testCase{
 	"atomic-in-place":       {run: atomicInPlace},
 	"lease-in-place":        {run: leaseInPlace},
 	"new-command":           {run: newCommand, lacking: noWalks},
+	"keyless-in-place":      {run: keylessInPlace},
+	"unknown-keys":          {run: unknownKeys, lacking: noUnknownNames},
+	"new-release":           {run: newRelease},
+	"read-only-first-key":   {run: readOnlyFirstKey},
+	"read-only-first-step":  {run: readOnlyFirstStep, lacking: noBareMulti},
+	"slow-upload-of-words":  {run: slowUploadOfWords},
+	"own-login":             {run: ownLogin},
+	"listing-before-pong":   {run: listingBeforePong, lacking: noSubscriptions},
+	"prefix-out-of-reach":   {run: prefixOutOfReach, lacking: noSubscriptions},
+	"refused-pattern":       {run: refusedPattern, lacking: noSubscriptions},
+	"no-room-for-pattern":   {run: noRoomForPattern, lacking: noSubscriptions},
+	"withdrawn-pattern":     {run: withdrawnPattern, lacking: noSubscriptions},
 	"several-guards":        {run: severalGuards, lacking: noBareMulti},
 	"flush-once":            {run: flushOnce, lacking: noWalks},
 	"frozen-walk":           {run: frozenWalk, lacking: noWalks},

@@ -25,7 +25,7 @@ type request struct {
 	Pool                                                int
 	Map                                                 map[string]string
 	NoDiscovery, Stream, Unguarded, Hasty               bool
-	Provider, OwnLogin                                  bool
+	Provider, OwnLogin, Unwrapped                       bool
 	Commands                                            [][]any
 }
 
@@ -35,7 +35,7 @@ type result struct {
 }
 
 func resultOf(value any, err error) result {
-	if err == nil {
+	if err == nil || errors.Is(err, redis.Nil) {
 		return result{Value: value}
 	}
 	id, _ := regridredis.UnknownID(err)
@@ -44,10 +44,11 @@ func resultOf(value any, err error) result {
 
 type driven struct {
 	regridredis.Registers
-	password atomic.Value
-	options  *redis.UniversalOptions
-	commit   chan struct{}
-	leave    chan struct{}
+	password  atomic.Value
+	options   *redis.UniversalOptions
+	commit    chan struct{}
+	leave     chan struct{}
+	listening atomic.Pointer[redis.PubSub]
 }
 
 func main() {
@@ -89,6 +90,10 @@ func open(r request) *driven {
 			return new(net.Dialer).DialContext(ctx, network, cmp.Or(r.Map[addr], addr))
 		}
 	}
+	if r.Unwrapped {
+		d.Client = redis.NewUniversalClient(options)
+		return d
+	}
 	d.Client = regridredis.NewWith(func(wrapped *redis.UniversalOptions) redis.UniversalClient {
 		d.options = wrapped
 		return redis.NewUniversalClient(wrapped)
@@ -126,6 +131,11 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 		tell(resultOf(nil, d.subscribe(ctx, r, tell)))
 	case "follow":
 		tell(resultOf(nil, d.follow(ctx, r, tell)))
+	case "listen":
+		d.listen(ctx, r, tell)
+	case "widen":
+		subscription := d.listening.Load()
+		tell(resultOf(nil, cmp.Or(subscription.PSubscribe(ctx, r.Key+":*"), subscription.Ping(ctx))))
 	case "lease":
 		tell(resultOf(nil, d.hold(ctx, r, tell)))
 	case "leave":
@@ -206,6 +216,27 @@ func (d *driven) follow(ctx context.Context, r request, tell func(...result)) er
 		}
 		_, value, _ := strings.Cut(message.Payload, " ")
 		tell(result{Value: message.Channel + "=" + value})
+	}
+}
+
+func (d *driven) listen(ctx context.Context, r request, tell func(...result)) {
+	subscription := d.Client.Subscribe(ctx, r.Key)
+	defer subscription.Close()
+	d.listening.Store(subscription)
+	for {
+		received, err := subscription.Receive(ctx)
+		if _, isReply := errors.AsType[redis.Error](err); isReply {
+			tell(resultOf(nil, err))
+		} else if err != nil {
+			return
+		}
+		switch m := received.(type) {
+		case *redis.Pong:
+			tell(result{Value: "pong"})
+		case *redis.Message:
+			_, value, _ := strings.Cut(m.Payload, " ")
+			tell(result{Value: m.Channel + "=" + value})
+		}
 	}
 }
 
