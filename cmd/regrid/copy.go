@@ -37,6 +37,8 @@ func (cmd *importCmd) copy(ctx context.Context, options backup.ImportOptions) er
 		return err
 	case keys == backup.Copied{} && options.Prefix != "":
 		return fmt.Errorf("--prefix %q selects none of the source's keys; it is plain text, and no pattern", options.Prefix)
+	case keys == backup.Copied{}:
+		return errors.New("the source has no keys to copy; check its address and its database, and any --slots")
 	case cmd.Check:
 		fmt.Printf("%d keys can be copied\n", keys.Copied)
 	default:

@@ -69,10 +69,10 @@ func serveValkey(t *testing.T, flags ...string) *valkeyServer {
 }
 
 // serveValkeyCluster starts three primaries, and last a replica of the first.
-func serveValkeyCluster(t *testing.T) (nodes []*valkeyServer) {
+func serveValkeyCluster(t *testing.T, flags ...string) (nodes []*valkeyServer) {
 	firstSlot := 0
 	for i, endSlot := range []int{5000, 11000, keyslot.Count, 0} {
-		node := serveValkey(t, "--cluster-enabled", "yes", "--cluster-port", "SPARE")
+		node := serveValkey(t, append([]string{"--cluster-enabled", "yes", "--cluster-port", "SPARE"}, flags...)...)
 		if node.do("CLUSTER", "SET-CONFIG-EPOCH", i+1); endSlot > 0 {
 			node.do("CLUSTER", "ADDSLOTSRANGE", firstSlot, endSlot-1)
 		}
@@ -197,7 +197,7 @@ func TestACopyTakesTLSAPasswordAndADatabase(t *testing.T) {
 	from := serveValkey(t, "--tls-port", "SPARE", "--tls-ca-cert-file", ca, "--tls-cert-file", cert, "--tls-key-file", key)
 	for _, command := range [][]any{
 		{"SET", "zero", 1}, {"SELECT", 7}, {"HSET", "seven", "a", 1},
-		{"ACL", "SETUSER", "mover", "on", ">" + password, "%R~*", "+@read", "+@connection", "+@transaction", "+time", "+cluster|slots", "+cluster|nodes"},
+		{"ACL", "SETUSER", "mover", "on", ">" + password, "%R~*", "+@read", "+@connection", "+@transaction", "+time", "+info", "+cluster|slots", "+cluster|nodes"},
 		{"CONFIG", "SET", "requirepass", password},
 	} {
 		from.do(command...)

@@ -20,11 +20,12 @@ var errResharding = errors.New("its slots are moving or have moved, so keys coul
 
 // primaries returns those of a node's cluster, or the node itself if it is in none.
 func primaries(first *node, connect func(host, port string) *node) ([]*node, error) {
+	if err := first.identify(); err != nil || first.info["cluster_enabled"] == "0" {
+		return []*node{first}, err
+	}
 	ranges, err := redis.Values(first.do("CLUSTER", "SLOTS"))
-	if err != nil && (strings.Contains(err.Error(), "cluster support disabled") || isUnknown(err)) {
-		return []*node{first}, first.checkPrimary()
-	} else if err != nil {
-		return nil, first.failed(err)
+	if err != nil {
+		return nil, first.failed(fmt.Errorf("it may be one shard of a cluster, and does not name the others: %w", err))
 	}
 	nodes, covered := map[string]*node{}, 0
 	for _, r := range ranges {
@@ -41,6 +42,9 @@ func primaries(first *node, connect func(host, port string) *node) ([]*node, err
 		nodes[n.addr] = n
 	}
 	for _, n := range nodes {
+		if err := n.identify(); err != nil {
+			return nil, err
+		}
 		if n.slots, err = n.ownSlots(); err != nil {
 			return nil, err
 		}
@@ -50,18 +54,6 @@ func primaries(first *node, connect func(host, port string) *node) ([]*node, err
 		return nil, first.failed(fmt.Errorf("its cluster's primaries have %d slots, not %d", covered, keyslot.Count))
 	}
 	return slices.Collect(maps.Values(nodes)), nil
-}
-
-// checkPrimary refuses a replica. It asks in two ways, since not every user may send ROLE, and Redis 5 has no HELLO.
-func (n *node) checkPrimary() error {
-	role, _ := redis.Values(n.do("ROLE"))
-	hello, _ := redis.Values(n.do("HELLO", 2))
-	for _, item := range slices.Concat(role, hello) {
-		if word, _ := redis.String(item, nil); word == "slave" || word == "replica" {
-			return n.failed(errors.New("it is a replica, which may lack keys or have old values; name its primary"))
-		}
-	}
-	return nil
 }
 
 func isUnknown(err error) bool { return strings.HasPrefix(err.Error(), "ERR unknown command") }

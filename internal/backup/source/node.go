@@ -69,6 +69,8 @@ func (f *Flags) tlsConfig(host string) (*tls.Config, error) {
 type node struct {
 	addr string
 	pool redis.Pool
+	// info is from before the first read.
+	info info
 	// slots is what a cluster's node has said that it owns.
 	slots string
 }

@@ -19,7 +19,9 @@ const (
 	// A member counts at least leastMemberBytes toward collection.MaxSize. In Redis it takes at most
 	// twice its bytes, and mostMemberOverhead.
 	leastMemberBytes, mostMemberOverhead = 8, 256
-	fieldsPerCommand, sampledMembers     = 10_000, 10_000
+	// A reply takes at most mostFraming more for each member than Redis does, which may store numbers in binary.
+	mostFraming      = 64
+	fieldsPerCommand = 10_000
 )
 
 var (
@@ -52,11 +54,16 @@ type Key struct {
 	Expires int64
 
 	gone bool
-	// bytes is about its size.
-	bytes int64
+	// bytes bounds its reply, unless it is a compressed list, or unmeasured.
+	bytes      int64
+	unmeasured bool
+	// length is in a string's bytes, or a collection's members.
+	length int64
 	// fields are a hash's.
 	fields []any
 }
+
+func (k *Key) wanted() bool { return !k.gone && k.Unfit == nil }
 
 // Read gives take the page's keys that still exist, a few at a time.
 func (p Page) Read(ctx context.Context, take func([]Key) error) error {
@@ -66,15 +73,18 @@ func (p Page) Read(ctx context.Context, take func([]Key) error) error {
 			keys[i].Unfit = fmt.Errorf("the key has %d bytes, over the limit of %d", len(name), op.MaxKey)
 		}
 	}
-	if err := p.node.ask(keys, itsType, itsSize); err != nil {
+	if err := p.node.ask(keys, itsType, itsLength, itsSize); err != nil {
 		return err
+	}
+	for i := range keys {
+		p.node.info.spare(&keys[i])
 	}
 	for len(keys) > 0 {
 		count, size := 0, int64(0)
 		for ; count < len(keys) && size < groupBytes; count++ {
 			size += keys[count].bytes
 		}
-		if err := p.readGroup(ctx, keys[:count], min(size, bytesInFlight), take); err != nil {
+		if err := p.readGroup(ctx, keys[:count], min(size, p.of.mostInFlight), take); err != nil {
 			return err
 		}
 		keys = keys[count:]
@@ -83,10 +93,10 @@ func (p Page) Read(ctx context.Context, take func([]Key) error) error {
 }
 
 func (p Page) readGroup(ctx context.Context, keys []Key, size int64, take func([]Key) error) error {
-	if err := p.room.Acquire(ctx, size); err != nil {
+	if err := p.of.room.Acquire(ctx, size); err != nil {
 		return err
 	}
-	defer p.room.Release(size)
+	defer p.of.room.Release(size)
 	defer clear(keys)
 	if err := p.node.ask(keys, itsState, itsFieldExpiries); err != nil {
 		return err
@@ -102,6 +112,7 @@ type question struct {
 
 var (
 	itsType          = question{(*Key).askType, (*Key).takeType}
+	itsLength        = question{(*Key).askLength, (*Key).takeLength}
 	itsSize          = question{(*Key).askSize, (*Key).takeSize}
 	itsState         = question{(*Key).askState, (*Key).takeState}
 	itsFieldExpiries = question{(*Key).askFieldExpiries, (*Key).takeFieldExpiries}
@@ -118,7 +129,7 @@ func (n *node) ask(keys []Key, questions ...question) error {
 			_ = conn.Send(name, args...) // A connection keeps its error.
 		}
 		for i = range keys {
-			if !keys[i].gone && keys[i].Unfit == nil {
+			if keys[i].wanted() {
 				q.send(&keys[i], send)
 			}
 		}
@@ -139,7 +150,7 @@ func (n *node) ask(keys []Key, questions ...question) error {
 			replies = replies[count:]
 		}
 	}
-	return nil
+	return n.checkSame(conn)
 }
 
 func (k *Key) askType(send func(string, ...any)) { send("TYPE", k.Name) }
@@ -152,24 +163,37 @@ func (k *Key) takeType(replies []any) error {
 	return err
 }
 
-// askSize keeps what is far too large from being read at all.
+// askLength and askSize keep what is far too large from being read at all.
+func (k *Key) askLength(send func(string, ...any)) { send(commands[k.Type].length, k.Name) }
+
+func (k *Key) takeLength(replies []any) (err error) {
+	switch k.length, err = redis.Int64(replies[0], nil); {
+	case k.Type == op.String && k.length > op.MaxValue:
+		k.Unfit = errLongValue(k.length)
+	case k.Type == op.String:
+		k.bytes = k.length
+	case k.length*leastMemberBytes > collection.MaxSize:
+		k.Unfit = errTooLarge
+	}
+	return err
+}
+
+// askSize has every member measured, since a sample is not drawn at random.
 func (k *Key) askSize(send func(string, ...any)) {
-	if send(commands[k.Type].length, k.Name); k.Type != op.String {
-		send("MEMORY", "USAGE", k.Name, "SAMPLES", sampledMembers)
+	if k.Type != op.String {
+		send("MEMORY", "USAGE", k.Name, "SAMPLES", 0)
 	}
 }
 
 func (k *Key) takeSize(replies []any) error {
-	length, err := redis.Int64(replies[0], nil)
-	switch size, _ := replies[len(replies)-1].(int64); { // Not every user may ask for the memory.
-	case k.Type == op.String && length > op.MaxValue:
-		k.Unfit = errLongValue(length)
-	case length*leastMemberBytes > collection.MaxSize || size-length*mostMemberOverhead > 2*collection.MaxSize:
+	size, measured := replies[0].(int64) // Not every user may ask for the memory.
+	if size-k.length*mostMemberOverhead > 2*collection.MaxSize {
 		k.Unfit = errTooLarge
-	default:
-		k.bytes = max(size, length)
+	} else {
+		k.bytes, k.unmeasured = size+k.length*mostFraming, !measured
 	}
-	return err
+	k.gone = replies[0] == nil
+	return nil
 }
 
 func errLongValue(length int64) error {
@@ -188,7 +212,9 @@ func (k *Key) askState(send func(string, ...any)) {
 func (k *Key) takeState(replies []any) error {
 	results, _ := replies[len(replies)-1].([]any)
 	for _, reply := range slices.Concat(replies, results) {
-		if refusal, ok := reply.(error); ok {
+		if refusal, ok := reply.(error); ok && strings.HasPrefix(refusal.Error(), "OOM") {
+			return fmt.Errorf("raise the source's maxmemory, since beyond that it refuses even a transaction that only reads: %w", refusal)
+		} else if ok {
 			return refusal
 		}
 	}
@@ -214,6 +240,7 @@ func (k *Key) takeValue(reply any) (err error) {
 		return err
 	}
 	items, err := redis.ByteSlices(reply, nil)
+	k.gone = len(items) == 0 // Valkey keeps a hash for a while after its last field has expired.
 	for i := 0; i < len(items) && k.Type == op.Hash; i += 2 {
 		k.fields = append(k.fields, items[i])
 	}
@@ -227,13 +254,22 @@ func (k *Key) askFieldExpiries(send func(string, ...any)) {
 	for fields := range slices.Chunk(k.fields, fieldsPerCommand) {
 		send("HPTTL", append([]any{k.Name, "FIELDS", len(fields)}, fields...)...)
 	}
+	if k.Type == op.Hash {
+		send("EXISTS", k.Name)
+	}
 }
 
 func (k *Key) takeFieldExpiries(replies []any) error {
-	for _, reply := range replies {
+	const permanent = -1 // A field that has expired since it was read gives -2.
+	last := len(replies) - 1
+	exists, err := redis.Bool(replies[last], nil)
+	if k.gone = !exists; k.gone {
+		return err
+	}
+	for _, reply := range replies[:last] {
 		if left, err := redis.Int64s(reply, nil); err != nil && !isUnknown(err) {
 			return err
-		} else if slices.ContainsFunc(left, func(ms int64) bool { return ms >= 0 }) {
+		} else if slices.ContainsFunc(left, func(ms int64) bool { return ms != permanent }) {
 			k.Unfit = errFieldsExpire
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,14 +28,13 @@ const (
 type Redis struct {
 	// Keys is how many it had when it was opened.
 	Keys int64
-	// OtherDatabases are the numbers of those that have keys too, if the user may ask for INFO.
+	// OtherDatabases are the numbers of those that have keys too.
 	OtherDatabases []string
 	nodes          []*node
-	// room is for the bytes of the values that are being read or used.
-	room *semaphore.Weighted
+	// room is for the bytes of the values that are being read or used, and mostInFlight is its size.
+	room         *semaphore.Weighted
+	mostInFlight int64
 }
-
-var databaseLine = regexp.MustCompile(`(?m)^db(\d+):keys=[1-9]`)
 
 // Open finds a source's nodes. Its connections last until ctx ends.
 func Open(ctx context.Context, flags *Flags) (*Redis, error) {
@@ -57,21 +56,35 @@ func Open(ctx context.Context, flags *Flags) (*Redis, error) {
 	if _, err := first.do("REG.FLOOR", ""); err == nil {
 		return nil, first.failed(errors.New(`it is regrid, whose versions and leases need "regrid export"`))
 	}
-	r := &Redis{room: semaphore.NewWeighted(bytesInFlight)}
-	info, _ := redis.String(first.do("INFO", "keyspace"))
-	for _, match := range databaseLine.FindAllStringSubmatch(info, -1) {
-		if match[1] != cmp.Or(strings.TrimLeft(u.Path, "/0"), "0") {
-			r.OtherDatabases = append(r.OtherDatabases, match[1])
-		}
-	}
-	r.nodes, err = primaries(first, func(host, port string) *node { // No host stands for the one that was asked.
+	nodes, err := primaries(first, func(host, port string) *node { // No host stands for the one that was asked.
 		return newNode(ctx, net.JoinHostPort(cmp.Or(host, u.Hostname()), port), *u, config)
 	})
-	for _, n := range r.nodes {
-		keys, _ := redis.Int64(n.do("DBSIZE")) // This is only for progress.
-		r.Keys += keys
+	if err != nil {
+		return nil, err
 	}
-	return r, err
+	return ofNodes(nodes, cmp.Or(strings.TrimLeft(u.Path, "/0"), "0"))
+}
+
+func ofNodes(nodes []*node, database string) (*Redis, error) {
+	r := &Redis{nodes: nodes}
+	for _, n := range nodes {
+		if err := n.info.checkReadable(); err != nil {
+			return nil, n.failed(err)
+		}
+		for name, value := range n.info {
+			var keys int64
+			_, _ = fmt.Sscanf(value, "keys=%d", &keys)
+			if number, ok := strings.CutPrefix(name, "db"); number == database {
+				r.Keys += keys
+			} else if ok && keys > 0 && !slices.Contains(r.OtherDatabases, number) {
+				r.OtherDatabases = append(r.OtherDatabases, number)
+			}
+		}
+		r.mostInFlight = min(cmp.Or(r.mostInFlight, bytesInFlight), max(n.info.room(), leastRoom))
+	}
+	slices.Sort(r.OtherDatabases)
+	r.room = semaphore.NewWeighted(r.mostInFlight)
+	return r, nil
 }
 
 // CheckClocks fails if the source's deadlines would mean other moments by another clock, which gives Unix milliseconds.
@@ -113,7 +126,7 @@ func unpack(reply any, err error, fields ...any) error {
 type Page struct {
 	Keys []string
 	node *node
-	room *semaphore.Weighted
+	of   *Redis
 }
 
 // Scan sends each key with the prefix that exists throughout, at least once, from several goroutines.
@@ -124,10 +137,13 @@ func (r *Redis) Scan(ctx context.Context, prefix string, send func(Page) error) 
 			conn := n.pool.Get() // It keeps to one, since a cursor has another meaning after a restart.
 			defer conn.Close()
 			for cursor := "0"; ctx.Err() == nil; {
-				page := Page{node: n, room: r.room}
+				page := Page{node: n, of: r}
 				reply, err := conn.Do("SCAN", cursor, "MATCH", glob.Escape(prefix)+"*", "COUNT", pageKeys)
 				if err := unpack(reply, err, &cursor, &page.Keys); err != nil {
 					return n.failed(err)
+				}
+				if err := n.checkSame(conn); err != nil {
+					return err
 				}
 				if err := send(page); err != nil || cursor == "0" {
 					return err
