@@ -15,7 +15,8 @@ import (
 
 type recoverCmd struct {
 	remote.Flags
-	AcceptDataLoss bool `env:"-" help:"Confirm that saved writes may be lost, and that ids may run again."`
+	AcceptDataLoss bool   `env:"-" help:"Confirm that saved writes may be lost, and that ids may run again."`
+	Torn           string `env:"-" enum:"list,drop,keep" default:"list" help:"What to do with copies that were being caught up, and so may hold half a transaction: list their slots and leave those down, drop them, or keep them."`
 }
 
 func (c *recoverCmd) Run(ctx context.Context) error {
@@ -26,7 +27,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return failIfStuck(client.Recover(ctx, printRecovery))
+	return failIfStuck(client.Recover(ctx, cluster.Recovering{KeepTorn: c.Torn == "keep", DropTorn: c.Torn == "drop"}, printRecovery))
 }
 
 func failIfStuck(stuck *status.Status, err error) error {
@@ -37,7 +38,7 @@ func failIfStuck(stuck *status.Status, err error) error {
 }
 
 func printRecovery(r cluster.Recovery) {
-	nothing := r.Salvaged.IsZero() && r.Emptied.IsZero()
+	nothing := r.Salvaged.IsZero() && r.Emptied.IsZero() && r.Torn.IsZero()
 	if nothing {
 		fmt.Println("no slot lacks its majority, so this run has recovered nothing")
 	}
@@ -50,8 +51,18 @@ func printRecovery(r cluster.Recovery) {
 	} else {
 		fmt.Println("to restore just their keys from a backup, pass a list to: regrid import --slots")
 	}
+	printTorn(r)
 	if r.Unconfirmed > 0 {
 		fmt.Printf("%d nodes did not confirm: keep these lists, and run recover again\n", r.Unconfirmed)
+	}
+}
+
+func printTorn(r cluster.Recovery) {
+	if down := r.Torn.Without(r.Salvaged); !down.IsZero() {
+		fmt.Printf("%d slots stay down, since a copy was torn by a catch-up, and may hold half a transaction: %s\n", down.Len(), down)
+		fmt.Println("run recover again with --torn drop, to go on from their other copies or start them empty, or with --torn keep, to serve the newest state that is left of each key")
+	} else if !r.Torn.IsZero() {
+		fmt.Printf("%d slots go on from torn copies, and may hold half a transaction: %s\n", r.Torn.Len(), r.Torn)
 	}
 }
 

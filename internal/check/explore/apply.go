@@ -56,7 +56,7 @@ func (w *world) apply(e event) {
 	case resume:
 		w.rescue(rescue.Survey.Resume, machineSet(e.with))
 	case recovery:
-		w.rescue(rescue.Survey.Recover, machineSet(e.with))
+		w.rescue(recoverOrDiscard, machineSet(e.with))
 	default:
 		w.strike(e)
 	}

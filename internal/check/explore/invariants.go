@@ -182,6 +182,9 @@ func (w *world) forgive(holders map[quorum.NodeID]*local) {
 			kept++
 		}
 	}
+	if half := strings.IndexFunc(w.saved.value[:kept], w.lib.bounds.paired); half >= 0 { // A copy may end amid a pair, which is then taken back.
+		kept = half
+	}
 	for i := range w.used[writes] {
 		w.writtenIn[i] = math.MaxUint32 // A write that was beaten may be all that is left.
 	}

@@ -25,6 +25,14 @@ func (p *plan) permitFor(id quorum.NodeID) *paxos.Permit {
 	return &p.permits[id][0]
 }
 
+// recoverOrDiscard takes the next step of `recover --torn drop`.
+func recoverOrDiscard(s rescue.Survey) rescue.Plan {
+	if plan := s.Recover(); plan.Torn.IsZero() {
+		return plan
+	}
+	return s.DiscardTorn()
+}
+
 // rescue surveys some machines, all at one moment, and has the real rules decide.
 func (w *world) rescue(decide func(rescue.Survey) rescue.Plan, answering machineSet) {
 	survey := rescue.Survey{Slots: theSlot, Answers: map[quorum.NodeID]rescue.Answer{}, Vacated: w.vacated.ids(), Replicas: w.lib.bounds.replicas()}
@@ -54,7 +62,7 @@ func (w *world) rescue(decide func(rescue.Survey) rescue.Plan, answering machine
 	}
 	w.forgive(holders)
 	for m := range answering.all {
-		if permit := w.plan.permitFor(w.machines[m].id); permit != nil && permit.Kind == paxos.Refound {
+		if permit := w.plan.permitFor(w.machines[m].id); permit != nil && permit.Kind >= paxos.Refound {
 			w.tell(m, input{kind: inAllow, permit: permit})
 		}
 	}

@@ -42,8 +42,12 @@ func (m *machine) orderRecover() {
 	needless := !m.overwhelmed
 	m.process.order("recover", func(s rescue.Survey) rescue.Plan {
 		plan := s.Recover()
-		if needless && !m.overwhelmed && plan.Salvaged.Len()+plan.Emptied.Len() > 0 {
-			m.failf("%w: with a majority intact, recover salvages {%v} and empties {%v}", ErrUnsafe, plan.Salvaged, plan.Emptied)
+		if needless && !m.overwhelmed && plan.Salvaged.Len()+plan.Emptied.Len()+plan.Torn.Len() > 0 {
+			m.failf("%w: with a majority intact, recover salvages {%v}, empties {%v} and finds {%v} torn", ErrUnsafe, plan.Salvaged, plan.Emptied, plan.Torn)
+		}
+		if p := m.process; p != nil && !plan.Torn.IsZero() {
+			p.order("recover --torn drop", rescue.Survey.DiscardTorn)
+			p.after(4*m.longestCall(), m.orderRecover)
 		}
 		return plan
 	})

@@ -28,7 +28,7 @@ const (
 	StatusCall        control.Method[None, *status.Status]     = "status"
 	RemoveCall        control.Method[Removal, []engine.NodeID] = "remove"
 	CancelRemovalCall control.Method[string, None]             = "cancel-removal"
-	RecoverCall       control.Method[None, Recovery]           = "recover"
+	RecoverCall       control.Method[Recovering, Recovery]     = "recover"
 	ResumeCall        control.Method[Resumption, Recovery]     = "resume"
 	AutomaticCall     control.Method[engine.Automatic, None]   = "automatic"
 	PreferZoneCall    control.Method[string, None]             = "prefer-zone"

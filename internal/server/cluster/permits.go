@@ -36,6 +36,8 @@ type Recovery struct {
 	Salvaged slotset.Set `json:"salvaged"`
 	// Emptied slots had no copy left.
 	Emptied slotset.Set `json:"emptied"`
+	// Torn slots have a copy that was being caught up. Unless they are among the salvaged, they were left alone.
+	Torn slotset.Set `json:"torn,omitzero"`
 	// Unconfirmed counts the nodes that did not say that they had done their part.
 	Unconfirmed int `json:"unconfirmed,omitempty"`
 	// Earlier is what earlier runs of recover have given up.
@@ -206,7 +208,7 @@ func (a *Agent) carryOut(ctx context.Context, plan rescue.Plan) Recovery {
 	confirmed := allowCall.callEach(ctx, a, slices.Collect(maps.Keys(plan.Permits)), allowTimeout, func(id engine.NodeID) allowance {
 		return allowance{r.Map, r.Lost, plan.Permits[id]}
 	})
-	return Recovery{Resumed: plan.Resumed, Salvaged: plan.Salvaged, Emptied: plan.Emptied, Unconfirmed: len(plan.Permits) - len(confirmed)}
+	return Recovery{Resumed: plan.Resumed, Salvaged: plan.Salvaged, Emptied: plan.Emptied, Torn: plan.Torn, Unconfirmed: len(plan.Permits) - len(confirmed)}
 }
 
 func (a *Agent) allow(_ context.Context, in allowance) (None, error) {

@@ -93,7 +93,7 @@ func TestANodeOfAnOlderReleaseIsNeitherAwaitedNorGivenSlots(t *testing.T) {
 		t.Errorf("status says %s", said)
 	}
 	knock()
-	_, err = s.steward.recover(t.Context(), None{})
+	_, err = s.steward.recover(t.Context(), Recovering{})
 	if _, listed := s.steward.currentMap().Node(old.ID); listed || err != nil {
 		t.Errorf("after recover the node is in the map: %t (%v)", listed, err)
 	}

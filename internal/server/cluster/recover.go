@@ -13,10 +13,16 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
+// Recovering has the operator's choice for torn copies. With neither, their slots are left alone.
+type Recovering struct {
+	KeepTorn bool `json:"keepTorn,omitempty"`
+	DropTorn bool `json:"dropTorn,omitempty"`
+}
+
 // recover gives up on the members that are lost or empty, even where they were a
 // majority. It needs an answer from every other node, lest one that is merely down
 // holds a newer copy.
-func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
+func (a *Agent) recover(ctx context.Context, choice Recovering) (Recovery, error) {
 	if !a.Founded() {
 		return Recovery{}, errNotFounded
 	}
@@ -28,14 +34,21 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	}
 	waiting := slices.DeleteFunc(state.Waiting(), func(n clustermap.Node) bool { return state.TooOld[n.ID] })
 	next, err := a.reviseForRecovery(ctx, waiting)
-	if err == nil && len(waiting) > 0 { // A permit names its nodes' incarnations, and these have only just become members.
+	if err == nil && choice.DropTorn {
+		a.config.Log.Warn("dropping torn copies on the operator's word", "slots", a.carryOut(ctx, survey.DiscardTorn()).Torn.String())
+	}
+	if err == nil && (choice.DropTorn || len(waiting) > 0) { // A permit names its nodes' incarnations, and the waiting have only just become members.
 		survey, err = a.inspectEveryone(ctx, state.Unserved())
 	}
 	if err != nil {
 		return Recovery{}, err
 	}
 	survey.Placement = next.Planned
-	plan := survey.Recover()
+	decide := survey.Recover
+	if choice.KeepTorn {
+		decide = survey.RecoverTorn
+	}
+	plan := decide()
 	// Without its disks in doubt a slot has a minority, and the operator must hear of it as such.
 	plan.Salvaged.AddAll(plan.Doubted)
 	plan.Resumed = plan.Resumed.Without(plan.Doubted)
@@ -48,7 +61,7 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	}
 	recovery := a.carryOut(ctx, plan)
 	recovery.Earlier = next.Losses
-	a.config.Log.Warn("recovered slots, which may have lost data", "salvaged", recovery.Salvaged.String(), "emptied", recovery.Emptied.String())
+	a.config.Log.Warn("recovered slots, which may have lost data", "salvaged", recovery.Salvaged.String(), "emptied", recovery.Emptied.String(), "torn", recovery.Torn.String())
 	return recovery, nil
 }
 

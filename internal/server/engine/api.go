@@ -46,18 +46,18 @@ type (
 )
 
 const (
-	Slots                                 = keyslot.Count
-	LongestQueued                         = forward.LongestQueued
-	UserSpace, SystemSpace                = forward.UserSpace, forward.SystemSpace
-	PrefixSpace                           = forward.PrefixSpace
-	Read, Write, WriteOnce, Watch, Scan   = forward.Read, forward.Write, forward.WriteOnce, forward.Watch, forward.Scan
-	OK, Unavailable, Overloaded, Unknown  = forward.OK, forward.Unavailable, forward.Overloaded, forward.Unknown
-	Far, Elsewhere, LastTier              = elect.Far, elect.Elsewhere, elect.LastTier
-	MostHotKeys                           = execute.MostHotKeys
-	MaxHold                               = forward.MaxHold
-	ScanKeys, ScanCount, ScanDumps        = execute.ScanKeys, execute.ScanCount, execute.ScanDumps
-	Resume, Salvage, Refound, SalvageLeap = paxos.Resume, paxos.Salvage, paxos.Refound, paxos.SalvageLeap
-	Strict, FourOfFive, BareMajority      = paxos.Strict, paxos.FourOfFive, paxos.BareMajority
+	Slots                                          = keyslot.Count
+	LongestQueued                                  = forward.LongestQueued
+	UserSpace, SystemSpace                         = forward.UserSpace, forward.SystemSpace
+	PrefixSpace                                    = forward.PrefixSpace
+	Read, Write, WriteOnce, Watch, Scan            = forward.Read, forward.Write, forward.WriteOnce, forward.Watch, forward.Scan
+	OK, Unavailable, Overloaded, Unknown           = forward.OK, forward.Unavailable, forward.Overloaded, forward.Unknown
+	Far, Elsewhere, LastTier                       = elect.Far, elect.Elsewhere, elect.LastTier
+	MostHotKeys                                    = execute.MostHotKeys
+	MaxHold                                        = forward.MaxHold
+	ScanKeys, ScanCount, ScanDumps                 = execute.ScanKeys, execute.ScanCount, execute.ScanDumps
+	Resume, Salvage, Refound, Discard, SalvageLeap = paxos.Resume, paxos.Salvage, paxos.Refound, paxos.Discard, paxos.SalvageLeap
+	Strict, FourOfFive, BareMajority               = paxos.Strict, paxos.FourOfFive, paxos.BareMajority
 )
 
 // Small reports whether a slot's voters are too few to tell that their header is not from an old disk.

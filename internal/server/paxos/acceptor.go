@@ -101,6 +101,9 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, how arrival) bool {
 	if s.refusesGrowth(c.Key, how != copied) && s.grows(place.Record(), c) {
 		return false
 	}
+	if how != proposedNext && c.Key[0] != HeaderSpace {
+		s.tear()
+	}
 	drafted, when := s.registers.Draft().For(c.Key), s.dateOf(c, place.Record(), how)
 	if !s.registers.Applies(place.Record(), c) {
 		return drafted && s.amendDraft(state, when)
@@ -206,6 +209,7 @@ func (s *Slot) acceptSweep(epoch uint32, m *msg.Sweep) bool {
 	}
 	s.assert(!ballot.Less(s.hard.floor), "a sweep never lowers the floor")
 	s.hard.floor, s.through, s.highest, s.hard.pointer = ballot, ballot, ballot, nil
+	s.hard.torn = false
 	s.registers.DropTombstones(ballot)
 	s.dropDraft()
 	if m.Grantee == s.node.self.Incarnation && s.grant().Less(m.Grant) {

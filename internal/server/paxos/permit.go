@@ -25,6 +25,8 @@ type Holding struct {
 	// it, and OnceTrusted that it counts in a takeover.
 	Held, Whole bool
 	OnceTrusted bool `json:"Witness"`
+	// Torn says that what it has may be no state that the slot ever had.
+	Torn bool `json:",omitempty"`
 	// Trusted goes by the header held. InDoubt says that the disk may have lost something since its grant.
 	Serving, Trusted, InDoubt bool `json:",omitempty"`
 	// Namings are those of the Voters. With the Grant that the node can quote, or else the
@@ -52,6 +54,8 @@ const (
 	Salvage
 	// Refound starts the slot empty, with the quorum as its members.
 	Refound
+	// Discard allows no takeover, but has the quorum's one node drop its torn copy.
+	Discard
 )
 
 // Permit allows a takeover in which all of Quorum take part. It names incarnations,
@@ -63,10 +67,12 @@ type Permit struct {
 	// Ballot is the highest that any node had for the header. A higher one shows
 	// that the slot has had an owner since, and voids the permit.
 	Ballot table.Ballot
-	// Epoch is the first of a slot that is refounded.
+	// Epoch is the first of a slot that is refounded, or the promise of a copy that is discarded.
 	Epoch uint32 `json:",omitempty"`
 	// Wary does not vouch for a member that the header puts in doubt, which the node that gave it may not have seen.
 	Wary bool `json:",omitempty"`
+	// Untorn voids it if a late frame has torn the copy since.
+	Untorn bool `json:",omitempty"`
 }
 
 // permit returns the one that applies to the campaign, or nil. It may have been long on its way, and
@@ -86,7 +92,7 @@ func (s *Slot) Holding() Holding {
 	holding := Holding{
 		Slot: s.id, Promise: s.hard.promise, Ballot: ballot, Trusted: s.Trusted(), InDoubt: s.inDoubt(),
 		Grant: s.grant(), RanAs: s.ranAs(), LastGrant: s.lastGrant(),
-		Held: s.Held(), Whole: s.hard.floor.Epoch != 0, OnceTrusted: s.OnceTrusted(), Serving: s.leader.Serves(),
+		Held: s.Held(), Whole: s.hard.floor.Epoch != 0, OnceTrusted: s.OnceTrusted(), Serving: s.leader.Serves(), Torn: s.torn(),
 	}
 	sets := []quorum.Roles{quorum.InOld}
 	if h.Joint() {
@@ -119,9 +125,13 @@ func (n *Node) Allow(p Permit) {
 		return
 	}
 	switch s := n.open(p.Slot); {
+	case p.Untorn && s.torn():
+	case p.Kind == Discard:
+		s.discard(p)
 	case p.Kind != Refound && (s.Vacant() || s.Held() && !s.Served()):
 		s.leeway.permit = &p
 	case p.Kind == Refound && !s.Held() && s.hard.promise < p.Epoch:
+		s.dropLeftovers()
 		n.found(p.Slot, p.Epoch, members)
 		// Too few founders would pass for old disks from a smaller past.
 		s.leeway.permit = &Permit{Slot: p.Slot, Kind: Resume, Quorum: p.Quorum, Ballot: s.hard.floor}

@@ -18,7 +18,7 @@ import (
 // of anything wins. docs/storage.md has the format.
 const (
 	recordChange    = iota + 1 // change, and its date if it is timed
-	recordHardState            // promise, floor, grant, grantee, ballot of the drop, pointer
+	recordHardState            // promise, floor, grant, grantee, ballot of the drop, pointer or tornMark
 	recordClear                // nothing
 	recordCarried              // the oldest commit that the slot still needs
 	recordFork                 // key: the slot's draft starts from that register's parts
@@ -51,7 +51,10 @@ func (s *Slot) AppendHardState(dst []byte) []byte {
 	h := &s.hard
 	dst = binary.AppendUvarint(s.appendRecord(dst, recordHardState), uint64(h.promise))
 	dst = binary.LittleEndian.AppendUint64(h.grant.Append(h.floor.Append(dst)), h.grantee)
-	return wire.AppendBytes(h.droppedAt.Append(dst), h.pointer)
+	if dst = h.droppedAt.Append(dst); h.torn {
+		return wire.AppendBytes(dst, []byte(tornMark))
+	}
+	return wire.AppendBytes(dst, h.pointer)
 }
 
 // AppendChange appends a record of a register's state, with some of its parts.
@@ -118,6 +121,9 @@ func (d *Record) Read(r *wire.Reader) {
 		d.hard = hardState{
 			promise: r.Uint32(), floor: table.ReadBallot(r), grant: table.ReadBallot(r), grantee: r.Uint64(),
 			droppedAt: table.ReadBallot(r), pointer: r.Bytes(),
+		}
+		if string(d.hard.pointer) == tornMark {
+			d.hard.pointer, d.hard.torn = nil, true
 		}
 	case recordCarried:
 		d.Carried = r.Uvarint()

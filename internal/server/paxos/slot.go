@@ -88,6 +88,8 @@ type hardState struct {
 	// any other incarnation the node is untrusted, with nothing to rewrite.
 	grant   table.Ballot
 	grantee uint64
+	// torn says that the copy has been whole, and has since taken a state out of order.
+	torn bool
 }
 
 // ID returns the slot's number.

@@ -89,8 +89,8 @@ func (c *Client) CancelRemoval(ctx context.Context, name string) error {
 
 // Recover lets slots that have lost their majority go on with what is left. It
 // calls report before it waits for them to serve, and returns as Remove does.
-func (c *Client) Recover(ctx context.Context, report func(cluster.Recovery)) (stuck *status.Status, err error) {
-	return rescue(ctx, c, cluster.RecoverCall, cluster.None{}, report)
+func (c *Client) Recover(ctx context.Context, choice cluster.Recovering, report func(cluster.Recovery)) (stuck *status.Status, err error) {
+	return rescue(ctx, c, cluster.RecoverCall, choice, report)
 }
 
 // Resume is like Recover, for slots of which a majority is back after reboots.

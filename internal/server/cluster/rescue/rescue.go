@@ -60,6 +60,8 @@ type Plan struct {
 	Resumed, Salvaged, Emptied slotset.Set
 	// Doubted are the slots that Recover resumes with a disk in doubt, so that they may lose writes after all.
 	Doubted slotset.Set
+	// Torn are the slots without a majority of which some copy is torn.
+	Torn slotset.Set
 }
 
 // Confirm needs no operator. It lets a slot go on if most of its newest members were once
@@ -104,13 +106,15 @@ func (s Survey) resumeUpTo(worst Remedy) Plan {
 		case remedy == Resume || remedy == ResumeInDoubt:
 			p.resume(c, worst < ResumeInDoubt)
 		default:
-			p.salvage(c)
+			p.salvage(c, false) // A majority makes up for a torn copy.
 		}
 	})
 }
 
-// Recover goes on from whatever is left. It does nothing while a node is silent.
-func (s Survey) Recover() Plan {
+// Recover goes on from whatever is left, unless that is torn. It does nothing while a node is silent.
+func (s Survey) Recover() Plan { return s.recoverWith(false) }
+
+func (s Survey) recoverWith(torn bool) Plan {
 	return s.plan(func(p *Plan, c *copies) {
 		switch {
 		case len(s.Silent) > 0:
@@ -119,8 +123,12 @@ func (s Survey) Recover() Plan {
 			if !c.most(isSound) {
 				p.Doubted.Add(c.slot)
 			}
+		case len(c.those(isTorn)) > 0:
+			if p.Torn.Add(c.slot); torn {
+				p.salvage(c, false)
+			}
 		case len(c.those(isHeld)) > 0:
-			p.salvage(c)
+			p.salvage(c, true)
 		default:
 			p.refound(c, s.Placement(c.slot), s.Answers)
 		}
@@ -176,11 +184,15 @@ func (p *Plan) resume(c *copies, wary bool) {
 
 // salvage merges every copy, so that the newest state of each register wins. Only
 // the node with the newest header may do it, which gives the slot one owner.
-func (p *Plan) salvage(c *copies) {
+func (p *Plan) salvage(c *copies, untorn bool) {
 	quorum := c.those(isHeld)
 	quorum = quorum[:min(len(quorum), maxSalvagers)]
-	p.Salvaged.Add(c.slot)
-	p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot})
+	if len(c.those(isWhole))+len(c.those(isTorn)) > 0 {
+		p.Salvaged.Add(c.slot)
+	} else { // They have only the header.
+		p.Emptied.Add(c.slot)
+	}
+	p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot, Untorn: untorn})
 }
 
 func (p *Plan) refound(c *copies, members []engine.NodeID, answers map[engine.NodeID]Answer) {
@@ -215,7 +227,7 @@ func isServing(r replica) bool     { return r.Serving }
 
 // sameCopy ignores the promise, which campaigns raise without changing what a node holds.
 func sameCopy(a, b replica) bool {
-	return a.Voter == b.Voter && a.Ballot == b.Ballot && a.Held == b.Held && a.Whole == b.Whole && a.OnceTrusted == b.OnceTrusted
+	return a.Voter == b.Voter && a.Ballot == b.Ballot && a.Held == b.Held && a.Whole == b.Whole && a.Torn == b.Torn && a.OnceTrusted == b.OnceTrusted
 }
 
 func newestFirst(a, b replica) int {

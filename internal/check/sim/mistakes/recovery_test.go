@@ -1,0 +1,10 @@
+package mistakes
+
+var forgetTears = []edit{{"paxos/torn.go", "s.hard.torn = true", ""}}
+
+// mistakesInRecovery are those about slots that have lost their majority.
+var mistakesInRecovery = []mistake{
+	{name: "a torn copy that passes for whole", story: "TestARecoveryServesNoTornCopyUnasked", edits: forgetTears},
+	{name: "a torn copy that passes for whole, by search", story: "TestSmallWorlds/a_torn_copy", in: explorer, edits: forgetTears},
+	{name: "a copy that is torn after the survey", story: "TestSmallWorlds/a_torn_copy", in: explorer, edits: []edit{{"paxos/permit.go", "p.Untorn &&", "false &&"}}},
+}

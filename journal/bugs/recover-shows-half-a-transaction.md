@@ -1,0 +1,25 @@
+# `recover` serves half-done transactions
+
+**Found by** a tester, which was a model (row N14). The majority was lost while the last member caught up. A third of 1,500 transfers were then half done, and a sixth of the renamed keys had neither name.
+
+**Cause.** A catch-up goes key by key, long after the undos have gone. A quorum always has a member that makes up for that. A salvage has none, and nothing on the disk told such a copy from one that is merely old.
+
+**Fix.** An acceptor marks its copy as *torn* before it stores any state out of order, and a sweep clears the mark. `recover` leaves a slot with a torn copy down, names it, and exits with 1. The operator then chooses:
+
+- `--torn drop` drops those copies, so that the slot goes on from its others, or starts empty;
+- `--torn keep` serves the newest state that is left of each key, as before.
+
+The mark takes the place of the hard state's pointer, which no release reads while it holds the slot, and each erases at a sweep. So it needs no new format, and works before an upgrade is finished.
+
+**A design that fails.** One permit that founds the slot anew over its torn copy could arrive late, after a `--torn keep` elsewhere, and give the slot two histories. So a drop is a step of its own, which is void once the copy's promise has risen. After it, the rules of `recover` apply unchanged.
+
+**What the search found.** In the new world `a torn copy`, a lost owner's last frame tore a copy after the survey, and the salvage served it. A permit for an untorn copy is now void in that case.
+The search also had to learn that a recovery may take back a pair of which the survivor has half. Its invariant that nobody serves half of one is unchanged.
+
+**What is left.** A copy that an earlier release tore has no mark, unless it was a first copy. Only the candidate checks again after the survey, so another holder that has not heard of the loss could still be torn by a lost node that runs on. `resume --accept-data-loss` does not ask, since it has a majority of copies. I reproduced none of these.
+
+**Cost.** One more small record for each catch-up of a slot, and a second command for the operator.
+
+**Tests.** `TestARecoveryServesNoTornCopyUnasked` and that world both fail on the planted mistake of no mark. `TestACopyIsTornAcrossRestartsUntilItIsSwept` and `TestADiscardSparesACopyThatATakeoverMayCountOn` have the acceptor's part.
+
+**The script** exits with 2, since it demands status 0 of a `recover` that now leaves a slot down. With that demand lifted, the slot was named and refused reads. After `--torn drop` it was empty, and after `--torn keep` it had 478 half-done transfers, of which the command had warned.
