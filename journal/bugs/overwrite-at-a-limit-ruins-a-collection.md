@@ -10,7 +10,7 @@
 
 **Weighed, and not built.** A hidden key and a rename would send the whole collection again in one accept. A check for room beforehand does not help an import that is killed.
 
-**Tests.** `TestAnImportThatIsCutShortOrDisturbedSpoilsNoCollection` fails if a page removes the value, and `TestAbandonedPagesAreDropped` without the tidying. `TestARestoreInPagesReplacesAllOrNothing` mixes pages with writes, undone scripts and failovers. `TestAPageThatFindsNoRoomChangesNothing` caught the first draft, in which a prefix past its limit refused the cancellation.
+**Tests.** `TestAnImportThatIsCutShortOrDisturbedSpoilsNoCollection` fails if a page removes the value, and `TestAbandonedPagesAreDropped` without the tidying. `TestARestoreInPagesReplacesAllOrNothing` mixes pages with writes, undone scripts and failovers. `TestAPageThatFindsNoRoomChangesNothing` caught the first draft, in which a prefix past its limit refused the cancellation. The simulator caught another slip: a restore took every condition for `NX`.
 
 The script passes, and so does `export-lacks-a-collection-being-overwritten.sh`. `repeated-copy-leaves-a-stub.sh` passes, but it waits for a half-written key, and so now interrupts too late. In one run a sorted set of 63 MB replaced another while each of three nodes was killed in turn; each look showed one of the two whole.
 

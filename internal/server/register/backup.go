@@ -48,7 +48,7 @@ func (r *Register) restore(o *op.Op) (bool, op.Fault) {
 	switch {
 	case o.CancelsPages():
 		return r.dropPagesIf(r.arrival.series == o.Series), 0
-	case r.expiry.token != 0, o.If != op.Always && r.present && !r.partial():
+	case r.expiry.token != 0, !r.meets(o):
 		return false, 0
 	case !o.GivesValue():
 		fault := r.takePage(o)

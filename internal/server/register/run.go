@@ -124,8 +124,8 @@ func overwrites(o *op.Op) bool {
 
 func (r *Register) meets(o *op.Op) bool {
 	switch o.If {
-	case op.IfAbsent:
-		return !r.present
+	case op.IfAbsent, op.IfAbsentBelow:
+		return !r.present || o.Code == op.Restore && r.partial()
 	case op.IfPresent:
 		return r.present
 	case op.IfVersion:
