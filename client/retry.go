@@ -171,6 +171,10 @@ func (op *operation) judge(ctx context.Context, n *node) (again bool, cause erro
 		if op.confirming && isClosed(refusal) {
 			refusal = op.unconfirmed // No attempt has run or will, so that is the outcome.
 		}
+		if why := op.notServing(ctx, n, refusal); why != nil {
+			op.avoid = n
+			return true, why
+		}
 		return op.judgeRefusal(ctx, n, refusal), refusal
 	default:
 		op.doubt = false

@@ -59,6 +59,9 @@ func ExportUnder(ctx context.Context, c Querier, prefix string, w io.Writer, pro
 	if err := inParallel(ctx, cutters, e.scan, e.exportSlot); err != nil {
 		return Exported{}, err
 	}
+	if prefix != "" && contents.Registers == 0 {
+		return Exported{}, fmt.Errorf("--prefix %.100q selects no key; it is plain text, and no pattern", prefix)
+	}
 	// The floors come last, to cover the keys that were deleted before the scan came by.
 	if err := forEach(ctx, floorsAtOnce, e.slots, e.noteFloor); err != nil {
 		return Exported{}, err

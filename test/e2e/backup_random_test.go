@@ -189,12 +189,30 @@ func (s *busySlot) plantBrief() (keys []string, keep func()) {
 	}
 }
 
+// interruptExport stops one at a random request. What it has written must not pass for a backup.
+func (s *busySlot) interruptExport() {
+	ctx, stop := context.WithCancel(s.Context())
+	defer stop()
+	var file bytes.Buffer
+	requests := s.random.IntN(6)
+	_, failed := backup.ExportUnder(ctx, &meddler{client: s.client, meddle: func(_ []string, send func()) {
+		if requests--; requests < 0 {
+			stop()
+		}
+		send()
+	}}, s.tag, &file, noProgress)
+	if _, refused := backup.Check(s.Context(), &file, false, noProgress); (failed == nil) != (refused == nil) {
+		s.Errorf("the export gave %v, and the check of its file %v", failed, refused)
+	}
+}
+
 // export returns a file, and the record of the moment at which the owner was asked for it.
 func (s *busySlot) export() (file []byte, moment map[string]string) {
 	s.commands = slices.Concat(plainCommands, leaseCommands)
 	if s.fill(); s.hasTwins {
 		defer s.keepTwinsAlike()()
 	}
+	s.interruptExport()
 	var lasting []string
 	cutsToEnd := s.random.IntN(2)
 	meddle := func(words []string, send func()) {

@@ -153,6 +153,15 @@ func TestAnExportOfAPrefixHasTheLinesOfItsLeases(t *testing.T) {
 	}
 }
 
+func TestAPrefixThatSelectsNothingReplacesNoBackup(t *testing.T) {
+	t.Parallel()
+	grid, file := foundBriefly(t, local.Options{Nodes: 1}), filepath.Join(t.TempDir(), "backup.jsonl")
+	insist(t, grid.Nodes[0].Addr, "SET promo:a 1", "OK")
+	expectOutput(t, grid, "export --prefix promo: "+file, true, "")
+	expectOutput(t, grid, "export --prefix promo:* "+file, false, "no pattern")
+	expectKeysIn(t, []byte(readFile(t, "", file)), []string{"promo:a"})
+}
+
 func TestABackupsMemoryDependsOnNeitherZerosNorTinyMembers(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it reads /proc")
