@@ -36,8 +36,10 @@ func (r *Register) refusesRestore(o *op.Op) error {
 // highestStamp is that of all the operation's keys.
 func (r *Register) highestStamp() uint64 {
 	highest := max(r.version, r.env.BaseVersion)
-	for i := 0; r.group != nil && i < len(r.group.members); i++ {
-		highest = max(highest, r.group.members[i].version)
+	if r.group != nil {
+		for _, m := range r.group.members {
+			highest = max(highest, m.version)
+		}
 	}
 	return highest
 }
