@@ -64,7 +64,7 @@ func (cmd *backupNowCmd) dial(ctx context.Context) (c *client.Client, cluster st
 		c.Close()
 		return nil, "", err
 	}
-	return c, fmt.Sprint(id), nil
+	return c, shelf.PartOf(fmt.Sprint(id), flags.User), nil
 }
 
 func (cmd *backupNowCmd) cluster(ctx context.Context) (string, error) {

@@ -21,7 +21,7 @@
 | 1 | `PX 60000` at the time T | The clocks step an hour ahead | T + 60 s and an hour, or the key is lost |
 | 2 | `PXAT` T + 60 s, by clocks that are 250 ms slower still | They step to the same time | T + 60 s |
 
-Format 5 stores the same bytes in both, as `TestFormat5StoresALengthAndADeadlineAlike` shows, and afterwards all clocks read the same. The later end loses nothing, so it stays, and the script still fails.
+Format 5 stores the same bytes in both, as `TestFormat5StoresALengthAndADeadlineAlike` shows, and afterwards all clocks read the same. The later end loses nothing, so it stays. The script, which demands the other, was not run again.
 A file with both numbers would keep `PEXPIRETIME`, but the restored key must still end at one of them. It would also be a format that release 6 cannot import. It was not built.
 
 ## The later deadline beside one wrong clock

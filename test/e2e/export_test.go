@@ -130,8 +130,8 @@ func TestOneUsersViewsDoNotHoldUpAnothersBackup(t *testing.T) {
 	team.User, team.Password = "other", team.Password+"2"
 	expect(t, team, addr, "SETBIT other:{t} 1000000 1", "0")
 	out, err := regrid(t, []string{"REGRID_PASSWORD=" + team.Password}, "backup", "now", "--backups", t.TempDir(), "--addr", addr, "--creds", dir, "--user", "other")
-	if err != nil || !strings.Contains(out, "only the keys that the user other may read") {
-		t.Errorf("the backup should succeed, and say whose keys it has: %v: %s", err, out)
+	if err != nil || !strings.Contains(out, "only the keys that the user other may read") || !strings.Contains(out, "-other.jsonl") {
+		t.Errorf("the backup should succeed, and say whose keys it has, also in its name: %v: %s", err, out)
 	}
 }
 

@@ -17,15 +17,16 @@ type Retention struct {
 
 // surplus takes backups newest first. It spares those of other clusters,
 // so that one that was founded anew, and is empty, cannot push out what would restore it.
-func (r Retention) surplus(backups []Backup, cluster string) (surplus []Backup) {
+func (r Retention) surplus(backups []Backup, cluster string, every time.Duration) (surplus []Backup) {
 	own := slices.DeleteFunc(slices.Clone(backups), func(b Backup) bool { return b.Cluster != cluster })
-	days, full := map[string]bool{}, lastFull(own)
+	days, full, sound := map[string]bool{}, lastFull(own), beforeOutage(own, every)
 	for seen, b := range own {
 		day := b.Began.Format(time.DateOnly)
-		if seen >= r.Last && (days[day] || len(days) >= r.Days) && b != full {
+		lastOfDay := !days[day]
+		days[day] = true
+		if daily := (lastOfDay || b == sound) && len(days) <= r.Days; seen >= r.Last && !daily && b != full {
 			surplus = append(surplus, b)
 		}
-		days[day] = true
 	}
 	return surplus
 }
@@ -42,12 +43,23 @@ func lastFull(backups []Backup) (full Backup) {
 	return full
 }
 
-func (s Shelf) prune(keep Retention, cluster string) error {
+// beforeOutage returns the newest backup whose successor came late, or the zero value. If the outage has
+// ended with a recovery, the later ones lack the slots that it emptied.
+func beforeOutage(backups []Backup, every time.Duration) Backup {
+	for i := 1; i < len(backups); i++ {
+		if backups[i-1].Began.Sub(backups[i].Began) >= every+firstRetry {
+			return backups[i]
+		}
+	}
+	return Backup{}
+}
+
+func (s Shelf) prune(keep Retention, cluster string, every time.Duration) error {
 	backups, err := s.past()
 	if err != nil {
 		return err
 	}
-	for _, b := range keep.surplus(backups, cluster) {
+	for _, b := range keep.surplus(backups, cluster, every) {
 		err = errors.Join(err, os.Remove(s.join(b.Name())))
 	}
 	return err

@@ -61,7 +61,7 @@ func (s *Schedule) renew(ctx context.Context) error {
 	}
 	s.cluster.Store(b.Cluster)
 	s.Log.Info("took a backup", "name", b.Name(), "bytes", b.Bytes, "took", time.Since(b.Began).Round(time.Millisecond))
-	if err := s.Shelf.prune(s.Keep, b.Cluster); err != nil {
+	if err := s.Shelf.prune(s.Keep, b.Cluster, s.Every); err != nil {
 		s.Log.Warn("could not delete old backups", "error", err)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -26,7 +27,7 @@ const (
 	timeLayout            = "20060102T150405.000Z"
 )
 
-var backupName = regexp.MustCompile(`^regrid-(\d{8}T\d{6}\.\d{3}Z)-([0-9a-f]{16})\.jsonl$`)
+var backupName = regexp.MustCompile(`^regrid-(\d{8}T\d{6}\.\d{3}Z)-([0-9a-f]{16}(?:-[\w.~%+-]+)?)\.jsonl$`)
 
 // Shelf is the path of a directory. Files with other names than those of backups are left alone.
 type Shelf string
@@ -34,9 +35,18 @@ type Shelf string
 // Backup is one export on a shelf.
 type Backup struct {
 	// Began is when the export did. It has every write that was confirmed by then.
-	Began   time.Time
+	Began time.Time
+	// Cluster is its id, or what PartOf makes of that.
 	Cluster string
 	Bytes   int64
+}
+
+// PartOf names the keys of a cluster that a user may read. Their backups neither stand for the whole cluster's, nor push those out.
+func PartOf(cluster, user string) string {
+	if user == "" {
+		return cluster
+	}
+	return cluster + "-" + url.QueryEscape(user)
 }
 
 // Name is that of the backup's file.

@@ -139,6 +139,17 @@ func TestTheLastFullBackupOutlastsThoseOfAnEmptiedCluster(t *testing.T) {
 	})
 }
 
+func TestTheLastBackupBeforeAnOutageStaysLikeADays(t *testing.T) {
+	onShelf(t, func(t *testing.T, s Shelf) {
+		runFor(t, s, 90*time.Minute, first, writing(whole, nil))
+		runFor(t, s, 40*time.Minute, first, writing("", io.ErrClosedPipe))
+		runFor(t, s, 270*time.Minute, first, writing(whole, nil))
+		expect(t, s, "1 06:10 1", "1 05:10 1", "1 01:00 1")
+		runFor(t, s, 3*24*time.Hour, first, writing(whole, nil))
+		expect(t, s, "4 06:10 1", "4 05:10 1", "3 23:10 1", "2 23:10 1")
+	})
+}
+
 func TestBackupsFromTheFutureHoldUpNothing(t *testing.T) {
 	onShelf(t, func(t *testing.T, s Shelf) {
 		for day := range 3 {
