@@ -3,6 +3,7 @@ package op
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -13,6 +14,8 @@ import (
 const (
 	idMark    = 0xff // less its form, starts an id
 	idSize    = 17
+	userMark  = 0xf0 // starts an id's User, which follows the id unless it is zero
+	userSize  = 8
 	fixedSize = 6
 )
 
@@ -83,13 +86,39 @@ func AppendItems(dst []byte, items [][]byte) []byte {
 
 func (id ID) append(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint64(append(dst, idMark-byte(id.Form)), id.Lane)
-	return binary.LittleEndian.AppendUint64(dst, uint64(id.Time))
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(id.Time))
+	return id.User.append(dst)
+}
+
+func (u User) append(dst []byte) []byte {
+	if u == 0 {
+		return dst
+	}
+	return binary.LittleEndian.AppendUint64(dst, uint64(u)<<8|userMark)
+}
+
+// hasUser is for an operation with an id.
+func hasUser(encoded []byte) bool {
+	return len(encoded) >= idSize+userSize && encoded[idSize] == userMark
+}
+
+// WithUser gives a user to the id of an encoded operation, which has none yet. It may change the slice in place.
+func WithUser(encoded []byte, u User) []byte {
+	if !hasID(encoded) {
+		return encoded
+	}
+	var room [userSize]byte
+	return slices.Insert(encoded, idSize, u.append(room[:0])...)
 }
 
 func hasID(encoded []byte) bool { return len(encoded) >= idSize && Form(idMark-encoded[0]) < formEnd }
 
 func readID(encoded []byte) ID {
-	return ID{binary.LittleEndian.Uint64(encoded[1:]), int64(binary.LittleEndian.Uint64(encoded[9:])), Form(idMark - encoded[0])}
+	id := ID{Lane: binary.LittleEndian.Uint64(encoded[1:]), Time: int64(binary.LittleEndian.Uint64(encoded[9:])), Form: Form(idMark - encoded[0])}
+	if hasUser(encoded) {
+		id.User = User(binary.LittleEndian.Uint64(encoded[idSize:]) >> 8)
+	}
+	return id
 }
 
 // AppendWithID appends an encoded operation under the given id, in place of any that it has.
@@ -97,13 +126,12 @@ func AppendWithID(dst []byte, id ID, encoded []byte) []byte {
 	return append(id.append(dst), Command(encoded)...)
 }
 
-// AckingLane returns the lane of an encoded operation's id, if that acknowledges.
-func AckingLane(encoded []byte) (lane uint64, acks bool) {
+// IDOf returns that of an encoded operation, or the zero one.
+func IDOf(encoded []byte) ID {
 	if !hasID(encoded) {
-		return 0, false
+		return ID{}
 	}
-	id := readID(encoded)
-	return id.Lane, id.Acks()
+	return readID(encoded)
 }
 
 func appendNumber(dst []byte, field byte, n int64) []byte {
@@ -122,10 +150,13 @@ func appendText(dst []byte, field byte, text []byte) []byte {
 
 // Command returns an encoded operation without its id.
 func Command(encoded []byte) []byte {
-	if hasID(encoded) {
-		return encoded[idSize:]
+	switch {
+	case !hasID(encoded):
+		return encoded
+	case hasUser(encoded):
+		return encoded[idSize+userSize:]
 	}
-	return encoded
+	return encoded[idSize:]
 }
 
 // CodeOf returns that of an encoded operation, or zero.
@@ -145,6 +176,13 @@ func SetConfined(encoded []byte, confined bool) {
 			flags |= Confined
 		}
 		binary.LittleEndian.PutUint16(b[4:], uint16(flags))
+	}
+}
+
+// RestrainResolve sets that flag of an encoded operation, if it is a Resolve.
+func RestrainResolve(encoded []byte) {
+	if b := Command(encoded); Code(b[0]) == Resolve {
+		binary.LittleEndian.PutUint16(b[4:], binary.LittleEndian.Uint16(b[4:])|uint16(Restrained))
 	}
 }
 
@@ -236,7 +274,7 @@ func (o *Op) valid() bool {
 		if o.Millis <= 0 {
 			return false
 		}
-	case Resolve:
+	case Resolve, Recall:
 		if o.ID.Time == 0 {
 			return false
 		}

@@ -24,7 +24,16 @@ type ID struct {
 	Time int64
 	// Form says how it was written. Ids that differ only in this are the same id.
 	Form Form
+	// User is who sent it. Ids that differ only in this are the same id too, so that a retry may log in as another.
+	// But an id acknowledges or supersedes only those of its own user.
+	User User
 }
+
+// User is a 56-bit hash of a user's name, from release.V7 on. It is zero on a node without credentials.
+type User uint64
+
+// UserNamed never returns zero.
+func UserNamed(name string) User { return User(max(xxh3.HashString(name)>>8, 1)) }
 
 // Form decides whether an id's receipt may be dropped early, and so which fence refuses it.
 type Form uint8

@@ -1,6 +1,10 @@
 package op
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/regrid/regrid/internal/wire"
+)
 
 // MaxHarmlessVersion is the most that anyone may restore. A deleted key leaves its version to
 // the whole slot, so a higher one is other keys' business too.
@@ -13,6 +17,20 @@ func Restrain(encoded []byte) {
 	}
 	if o := (Op{}); o.Decode(encoded) && max(o.Version, uint64(o.Max)) > MaxHarmlessVersion {
 		binary.LittleEndian.PutUint16(Command(encoded)[4:], uint16(o.Flags|Restrained))
+	}
+}
+
+// Unrestrain clears that flag of an encoded operation, and of its steps.
+func Unrestrain(encoded []byte) {
+	var o Op
+	if !o.Decode(encoded) {
+		return
+	}
+	binary.LittleEndian.PutUint16(Command(encoded)[4:], uint16(o.Flags&^Restrained))
+	for steps := wire.NewReader(o.Items); o.Code == Multi && steps.Len() > 0; {
+		if step := steps.Bytes(); CodeOf(step) == Restore {
+			Unrestrain(step)
+		}
 	}
 }
 

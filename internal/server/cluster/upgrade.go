@@ -162,6 +162,19 @@ func (a *Agent) MayLink(id engine.NodeID, madeAt release.Version) bool {
 	return a.Admits(id) && !shutOut && !outdated
 }
 
+// OldestPeer returns the earliest release that a node may run and have a link with this one. It rises
+// here before the version does at any such node. A node without a map cannot tell, and reaches no owner.
+func (a *Agent) OldestPeer() release.Version {
+	switch r := a.file.Record(); {
+	case r.AmidFinish():
+		return r.Finishing
+	case r.Map == nil && r.Founding == nil:
+		return release.Current
+	default:
+		return r.Version()
+	}
+}
+
 var errOutdated = errors.New("the cluster is from before protocol 5, and waits for all its nodes to run this release")
 
 // Outdated reports that the cluster is at a version which this release does not speak.

@@ -18,7 +18,6 @@ var (
 	errGTAndLT      = op.NewFailure("ERR GT and LT options at the same time are not compatible")
 	errNegativeKeys = errors.New("ERR Number of keys can't be negative")
 	errTooFewArgs   = errors.New("ERR Number of keys can't be greater than number of args")
-	errNoScript     = errors.New("NOSCRIPT No matching script. Please use EVAL.") //nolint:staticcheck,revive // Redis's text
 )
 
 var (
@@ -31,6 +30,9 @@ var (
 	errBounds      = op.NewFailure("ERR the lower bound is above the upper bound")
 	errDigest      = errors.New("ERR IFDEQ and IFDNE are not supported: use IFEQ, IFNE or REG.SET with IFVER")
 )
+
+// ErrNoScript refuses an EVALSHA of a script that the node does not have.
+var ErrNoScript = errors.New("NOSCRIPT No matching script. Please use EVAL.") //nolint:staticcheck,revive // Redis's text
 
 // ErrOtherKey refuses a script's command on a key that the script did not name.
 var ErrOtherKey = errors.New("ERR a script can use only the keys that it was given in KEYS")

@@ -103,12 +103,8 @@ func (s *Scripts) source(sha []byte) ([]byte, bool) {
 	if len(sha) != len(digest) {
 		return nil, false
 	}
-	for i, c := range sha {
-		if c >= 'A' && c <= 'F' {
-			c += 'a' - 'A'
-		}
-		digest[i] = c
-	}
+	copy(digest[:], sha)
+	lower(digest[:])
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	source, ok := s.sources[digest]
@@ -129,7 +125,7 @@ func (s *Scripts) resolve(form form, arg []byte) ([]byte, error) {
 	}
 	source, ok := s.source(arg)
 	if !ok {
-		return nil, errNoScript
+		return nil, ErrNoScript
 	}
 	return source, nil
 }
@@ -158,7 +154,11 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 			return Parsed{}, err
 		}
 	}
-	if o.Value, err = scripts.resolve(s.form, args[1]); err != nil {
+	o.Value, err = scripts.resolve(s.form, args[1])
+	if errors.Is(err, ErrNoScript) && p.HasID && len(args[1]) == len(script.Digest{}) { // It may have run before the script was forgotten.
+		o.Code, o.Value = op.Recall, bytes.Clone(args[1])
+		lower(o.Value)
+	} else if err != nil {
 		return Parsed{}, err
 	}
 	var room [256]byte

@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/keyspace"
 	"github.com/regrid/regrid/internal/server/front/topology"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // Backend is the node behind a Server. Its methods are called from any goroutine.
@@ -53,6 +54,8 @@ type Config struct {
 	Workers int
 	// Version is the product's version, for INFO.
 	Version string
+	// OldestPeer, unless nil, returns the earliest release that an owner may run. It never blocks.
+	OldestPeer func() release.Version
 	// Log may be nil.
 	Log *slog.Logger
 

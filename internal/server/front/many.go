@@ -54,7 +54,7 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 		s.replyError(err.Error())
 		return
 	}
-	if _, acks := op.AckingLane(split.Each.Op); acks && s.origin == builtin.Own { // It would settle that id by asking the first key alone.
+	if op.IDOf(split.Each.Op).Acks() && s.origin == builtin.Own { // It would settle that id by asking the first key alone.
 		s.replyError(errFirstKeyOnly)
 		return
 	}
@@ -79,6 +79,7 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 	}
 	s.worker.counters.ByCommand[split.Each.Right].Calls++
 	split.Each.Key = bytes.Clone(split.Each.Key)
+	s.sign(&split.Each)
 	s.many = &manyKeys{
 		each: split.Each, total: len(split.Keys), lists: split.Lists, waiting: wire.NewReader(keys),
 		since: s.worker.now - s.arrivals.waited(s.worker.now),

@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/builtin"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 const (
@@ -30,7 +31,7 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 	if err != nil && s.transaction != nil {
 		parsed, err = spec.FailingStep(args, err)
 	}
-	if !s.user.MayWriteAll() {
+	if !s.user.MayWriteAll() && s.ownersKnow(release.V7) {
 		op.Restrain(parsed.Op)
 	}
 	s.worker.counters.ByCommand[parsed.Right].Calls++
@@ -70,9 +71,7 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 		s.replyError(refusal)
 		return
 	}
-	if s.user.Confined(parsed.Write) {
-		op.SetConfined(parsed.Op, true)
-	}
+	s.sign(&parsed)
 	if op.BeginsCut(parsed.Op) {
 		parsed.Op = op.AppendBeginCut(parsed.Op[:0], s.user.Name())
 	}
@@ -142,6 +141,8 @@ func (s *session) unfit(parsed *command.Parsed) string {
 		return errNeedsID
 	case parsed.Several && s.origin == builtin.Own && !s.profile.Keywise:
 		return errFirstKeyOnly // The clients of release 5 order their retries by each command's first key alone.
+	case parsed.HasID && op.CodeOf(parsed.Op) == op.Recall && !s.ownersKnow(release.V7):
+		return command.ErrNoScript.Error()
 	}
 	return ""
 }
@@ -211,6 +212,8 @@ func (s *session) answerRequest(c *call) {
 		s.answer(c, compactReply) // encodeRun words the failures
 	case req.Status != engine.OK && req.Joined == 0:
 		s.answerError(c, failure(req.Status, req.Kind))
+	case req.Joined == 0 && s.awaitsFinish(req.Reply):
+		s.answerError(c, errAwaitsFinish)
 	default:
 		size := len(req.Reply) / c.commands()
 		for range c.commands() {

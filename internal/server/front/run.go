@@ -40,10 +40,13 @@ func (s *session) encodeRun(out []byte, c *call) []byte {
 	req, replies := &c.request, c.request.Reply
 	for i := range c.commands() {
 		start := len(out)
-		if status := req.StatusOf(i); status == engine.OK {
-			out, replies = command.AppendNextRESP(out, replies, c.resp3)
-		} else {
+		switch status := req.StatusOf(i); {
+		case status != engine.OK:
 			out = resp.AppendError(out, failure(status, req.Kind))
+		case s.awaitsFinish(replies):
+			out, replies = resp.AppendError(out, errAwaitsFinish), replies[1:]
+		default:
+			out, replies = command.AppendNextRESP(out, replies, c.resp3)
 		}
 		out = s.finishReply(out, start, c)
 	}

@@ -103,6 +103,7 @@ func New(config Config, data *Data) (*Node, error) {
 	n.collector.stirred = make(chan struct{}, 1)
 	n.collector.started, driver.poller.BetweenTurns = driver.started, n.collector.await
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})
+	config.Front.OldestPeer = n.agent.OldestPeer
 	n.front = front.New(config.Front, backend{n.driver, n.agent}, driver.poller)
 	driver.meter.crowded = n.front.Crowded
 	n.setBudget(data.budget)

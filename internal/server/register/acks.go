@@ -37,7 +37,7 @@ func (e *Env) successor(r receipt) *laneEntry {
 	if !r.acks() || !r.declared() {
 		return nil
 	}
-	if next := e.Lanes.find(r.lane()); next != nil && next.time > r.time() {
+	if next := e.Lanes.find(r.ownLane()); next != nil && next.time > r.time() {
 		return next
 	}
 	return nil
@@ -90,7 +90,7 @@ func (b *receipts) markHome() {
 	}
 	home := b.cache().home
 	for r := range b.env.Lanes.fetching(b.fresh.list) {
-		if e := b.env.Lanes.find(r.lane()); e != nil && e.time == r.time() {
+		if e := b.env.Lanes.find(r.ownLane()); e != nil && e.time == r.time() {
 			e.home = home
 		}
 	}
@@ -130,7 +130,7 @@ func (b *receipts) dropAcknowledgedPacks(looks int) {
 	looked := b.leaving[aged:]
 	for _, part := range looked {
 		if first := firstReceipt(pack(part.Data).receipts()); first != nil {
-			b.env.Lanes.prefetch(first.lane())
+			b.env.Lanes.prefetch(first.ownLane().key())
 		}
 	}
 	stays := func(part table.Part) bool { return !b.dropIfAcknowledged(part.Data, c.home) }
@@ -180,15 +180,21 @@ func (b *receipts) adopt(older receiptList) {
 	}
 	c := b.cache()
 	c.unnoted = max(c.unnoted, b.fresh.latestLasting)
+	if b.fresh.user != c.user {
+		c.user, c.unnoted = b.fresh.user, max(c.unnoted, b.packs.latest)
+	}
+	if b.fresh.severalUsers {
+		c.unnoted = max(c.unnoted, b.fresh.latestAcks)
+	}
 	for _, r := range older.all {
-		if r.acks() {
-			b.note(r.lane(), r.time())
+		if r.acks() && r.user() == c.user {
+			b.note(r.ownLane(), r.time())
 		} else {
 			c.unnoted = max(c.unnoted, r.time())
 		}
 	}
 }
 
-func (b *receipts) note(lane uint64, idTime int64) (before int64, novel bool) {
+func (b *receipts) note(lane ownLane, idTime int64) (before int64, novel bool) {
 	return b.env.Lanes.note(lane, idTime, b.env.Wall-b.env.Window.Microseconds())
 }

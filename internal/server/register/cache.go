@@ -1,6 +1,7 @@
 package register
 
 import (
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection/leaves"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -12,9 +13,10 @@ type cache struct {
 	// directories are those of a collection, by side. Each knows by itself whether it is sealed.
 	directories [2]*leaves.Directory
 
-	// The lane table knows every id in the packs that is newer than unnoted.
+	// The lane table knows every id in the packs that is newer than unnoted, and all those are one user's.
 	lanes   *Lanes
 	unnoted int64
+	user    op.User
 	// home is the number by which the lane table names this register. A register whose packs may
 	// have been lost gets a new cache, and with it a new number.
 	home uint64

@@ -14,6 +14,9 @@ type freshReceipts struct {
 	count int
 	// These are the latest id times with and without Acks, or zero.
 	latestAcks, latestLasting int64
+	// user is that of the last, and severalUsers says that some have another.
+	user         op.User
+	severalUsers bool
 	// lasting has the offsets of those whose ids are op.Lasting.
 	lasting []uint32
 	// slots is an open-addressed table of offsets into list, plus one. It covers the
@@ -31,6 +34,7 @@ func spread(lane uint64) uint64 { return lane * 0x9e3779b97f4a7c15 }
 func (f *freshReceipts) reset() {
 	f.list, f.slots, f.lasting = f.list[:0], f.slots[:0], f.lasting[:0]
 	f.count, f.latestAcks, f.latestLasting, f.indexed = 0, 0, 0, 0
+	f.user, f.severalUsers = 0, false
 }
 
 func (f *freshReceipts) add(id op.ID, hash uint32, reply []byte) {
@@ -38,6 +42,7 @@ func (f *freshReceipts) add(id op.ID, hash uint32, reply []byte) {
 		f.lasting = append(f.lasting, uint32(len(f.list)))
 	}
 	f.list = appendReceipt(f.list, id, hash, reply)
+	f.user, f.severalUsers = id.User, f.severalUsers || f.count > 0 && id.User != f.user
 	f.count++
 	if id.Acks() {
 		f.latestAcks = max(f.latestAcks, id.Time)
@@ -64,14 +69,14 @@ func (f *freshReceipts) sortOut(older receiptList) (lasting, rest receiptList) {
 	if !some || len(f.lasting) == f.count || f.count < fewestSorted {
 		return nil, f.list
 	}
-	// A search stops at the newest pack that has the lane, so only a lane's latest receipt may change its place.
-	latest := make(map[uint64]int64, f.count)
+	// An index knows only the newest pack that has the lane, so only a lane's latest receipt may change its place.
+	latest := make(map[ownLane]int64, f.count)
 	for _, r := range f.list.all {
-		latest[r.lane()] = max(latest[r.lane()], r.time())
+		latest[r.ownLane()] = max(latest[r.ownLane()], r.time())
 	}
 	for at, r := range f.list.all {
 		switch {
-		case r.time() < latest[r.lane()]:
+		case r.time() < latest[r.ownLane()]:
 		case lasts(at, r):
 			lasting = append(lasting, r...)
 		default:
@@ -81,10 +86,15 @@ func (f *freshReceipts) sortOut(older receiptList) (lasting, rest receiptList) {
 	return lasting, rest
 }
 
-// find returns a lane's latest receipt, or nil.
-func (f *freshReceipts) find(lane uint64) receipt {
+func (f *freshReceipts) mayBearOn(id op.ID, novel bool) bool {
+	novel = novel && !f.severalUsers && id.User == f.user
+	return id.Time <= f.latestLasting || !novel && id.Time <= f.latestAcks
+}
+
+func (f *freshReceipts) search(s *search) {
 	if len(f.list) <= scannedBytes {
-		return f.list.find(lane)
+		s.seeAll(f.list)
+		return
 	}
 	if 2*f.count >= len(f.slots) {
 		size := 8 << bits.Len(uint(f.count))
@@ -92,20 +102,25 @@ func (f *freshReceipts) find(lane uint64) receipt {
 		clear(f.slots)
 	}
 	for at, r := range f.list[f.indexed:].all {
-		*f.slot(r.lane()) = uint32(f.indexed + at + 1)
+		*f.slot(r.ownLane()) = uint32(f.indexed + at + 1)
 	}
 	f.indexed = len(f.list)
-	if at := *f.slot(lane); at != 0 {
-		return firstReceipt(f.list[at-1:])
+	for i := f.home(s.id.Lane); f.slots[i] != 0; i = f.next(i) {
+		s.see(firstReceipt(f.list[f.slots[i]-1:]))
 	}
-	return nil
 }
 
+// home goes by a lane's name alone, so that one probe meets every user's.
+func (f *freshReceipts) home(name uint64) int {
+	return int(spread(name) >> bits.LeadingZeros64(uint64(len(f.slots)-1)))
+}
+
+func (f *freshReceipts) next(i int) int { return (i + 1) & (len(f.slots) - 1) }
+
 // slot returns the place where a lane is, or would go.
-func (f *freshReceipts) slot(lane uint64) *uint32 {
-	mask := uint64(len(f.slots) - 1)
-	for i := spread(lane) >> bits.LeadingZeros64(mask); ; i = (i + 1) & mask {
-		if at := f.slots[i]; at == 0 || receipt(f.list[at-1:]).lane() == lane {
+func (f *freshReceipts) slot(lane ownLane) *uint32 {
+	for i := f.home(lane.name); ; i = f.next(i) {
+		if at := f.slots[i]; at == 0 || firstReceipt(f.list[at-1:]).ownLane() == lane {
 			return &f.slots[i]
 		}
 	}

@@ -33,20 +33,21 @@ func (t tail) addFirst(age ticks, r receipt, c *content) tail {
 	if !ok || !bytes.Equal(reply, implied) {
 		return t.add(age, r)
 	}
-	t = t.add(age, r[:receiptFixed+1])
-	receipt(t[len(t)-receiptFixed-1:]).setShortLength(1)
+	kept := len(r) - len(reply) + 1
+	t = t.add(age, r[:kept])
+	receipt(t[len(t)-kept:]).setShortLength(kept - receiptFixed)
 	return t
 }
 
 // appendWhole appends a tail's first receipt as it was before addFirst.
 func (r receipt) appendWhole(dst []byte, c *content) []byte {
-	if len(r) != receiptFixed+1 {
+	if len(r.reply()) != 1 {
 		return append(dst, r...)
 	}
-	start := len(dst)
-	dst, ok := c.appendImplied(append(dst, r[:receiptFixed]...), r[receiptFixed])
+	start, last := len(dst), len(r)-1
+	dst, ok := c.appendImplied(append(dst, r[:last]...), r[last])
 	if !ok {
-		return append(dst, r[receiptFixed])
+		return append(dst, r[last])
 	}
 	receipt(dst[start:]).setShortLength(len(dst) - start - receiptFixed)
 	return dst

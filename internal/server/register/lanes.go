@@ -9,7 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/prefetch"
 )
 
-// Lanes holds the latest time that an owner has seen in each lane whose ids have
+// Lanes holds the latest time that an owner has seen in each user's lane whose ids have
 // Acks. Every earlier id of that lane is acknowledged. Nothing of it is stored or
 // sent: without an entry, receipts merely last for the retry window.
 //
@@ -25,51 +25,51 @@ type Lanes struct {
 
 const (
 	laneWays = 7
-	// maxLaneDoublings allows 12 MiB, for about 400,000 lanes.
+	// maxLaneDoublings allows 16 MiB, for about 400,000 lanes.
 	maxLaneDoublings = 16
 	// A table is cut into laneSegments once it has as many buckets.
 	laneSegments = 256
 )
 
-// laneBucket is three cache lines. A free way has the time zero.
+// laneBucket is four cache lines. A free way has the time zero.
 type laneBucket struct {
 	// tags has a byte of each way's lane, so that one comparison finds it.
 	tags uint64
 	// evicted is the latest time that the bucket has forgotten.
 	evicted int64
 	ways    [laneWays]laneEntry
-	_       uint64
+	_       [2]uint64
 }
 
 type laneEntry struct {
-	lane uint64
+	lane ownLane
 	time int64
 	// home, unless zero, is the number of the register in whose packs that id has a receipt.
 	home uint64
 }
 
-func (t *Lanes) bucket(lane uint64) *laneBucket {
-	segment, rest := t.segment(lane)
+func (t *Lanes) bucket(key uint64) *laneBucket {
+	segment, rest := t.segment(key)
 	i, _ := bits.Mul64(rest, uint64(len(*segment)))
 	return &(*segment)[i]
 }
 
 // segment also returns the bits of the lane's hash that choose its bucket there.
-func (t *Lanes) segment(lane uint64) (segment *[]laneBucket, rest uint64) {
-	i, rest := bits.Mul64(spread(lane), uint64(len(t.segments)))
+func (t *Lanes) segment(key uint64) (segment *[]laneBucket, rest uint64) {
+	i, rest := bits.Mul64(spread(key), uint64(len(t.segments)))
 	return &t.segments[i], rest
 }
 
 // Prefetch starts to load the entry for an encoded operation's lane, if it has one.
 func (t *Lanes) Prefetch(encoded []byte) {
-	if lane, acks := op.AckingLane(encoded); acks {
-		t.prefetch(lane)
+	if id := op.IDOf(encoded); id.Acks() {
+		t.prefetch(laneOf(id).key())
 	}
 }
 
-func (t *Lanes) prefetch(lane uint64) {
+func (t *Lanes) prefetch(key uint64) {
 	if t != nil && len(t.segments) > 0 {
-		prefetch.Value(t.bucket(lane))
+		prefetch.Value(t.bucket(key))
 	}
 }
 
@@ -83,7 +83,7 @@ func (t *Lanes) fetching(list receiptList) iter.Seq[receipt] {
 				if r == nil {
 					break
 				}
-				t.prefetch(r.lane())
+				t.prefetch(r.ownLane().key())
 				fetched += len(r)
 			}
 			if at == fetched {
@@ -100,9 +100,9 @@ func (t *Lanes) fetching(list receiptList) iter.Seq[receipt] {
 }
 
 // find returns nil for a lane that is not there.
-func (b *laneBucket) find(lane uint64) *laneEntry {
+func (b *laneBucket) find(lane ownLane) *laneEntry {
 	const ones, tops = 0x01_0101_0101_0101, 0x80_8080_8080_8080
-	differences := b.tags ^ uint64(byte(lane))*ones
+	differences := b.tags ^ uint64(byte(lane.name))*ones
 	// The top bit is left in each byte that is zero, and in a few others.
 	for found := (differences - ones) &^ differences & tops; found != 0; found &= found - 1 {
 		if e := &b.ways[bits.TrailingZeros64(found)/8]; e.lane == lane {
@@ -123,15 +123,15 @@ func (b *laneBucket) oldest() (way int) {
 
 func (b *laneBucket) put(way int, e laneEntry) {
 	b.evicted = max(b.evicted, b.ways[way].time)
-	b.ways[way], b.tags = e, b.tags&^(0xff<<(8*way))|uint64(byte(e.lane))<<(8*way)
+	b.ways[way], b.tags = e, b.tags&^(0xff<<(8*way))|uint64(byte(e.lane.name))<<(8*way)
 }
 
 // find returns nil for a lane that is not known.
-func (t *Lanes) find(lane uint64) *laneEntry {
+func (t *Lanes) find(lane ownLane) *laneEntry {
 	if t == nil || len(t.segments) == 0 {
 		return nil
 	}
-	return t.bucket(lane).find(lane)
+	return t.bucket(lane.key()).find(lane)
 }
 
 // newHome returns a number that no other register has had.
@@ -146,14 +146,14 @@ func (t *Lanes) newHome() uint64 {
 // note records an id. It returns the lane's previous time, if any, and whether the id is
 // surely later than any of its lane that was noted before. To make room it evicts a lane that
 // has been unused since the time idle, or else grows the table if it can.
-func (t *Lanes) note(lane uint64, time, idle int64) (before int64, novel bool) {
+func (t *Lanes) note(lane ownLane, time, idle int64) (before int64, novel bool) {
 	if t == nil {
 		return 0, false
 	}
 	if len(t.segments) == 0 {
 		t.segments = [][]laneBucket{make([]laneBucket, 1)}
 	}
-	b := t.bucket(lane)
+	b := t.bucket(lane.key())
 	e := b.find(lane)
 	if e == nil {
 		b, e = t.makeRoom(lane, idle)
@@ -165,10 +165,10 @@ func (t *Lanes) note(lane uint64, time, idle int64) (before int64, novel bool) {
 	return before, time > max(before, b.evicted)
 }
 
-func (t *Lanes) makeRoom(lane uint64, idle int64) (*laneBucket, *laneEntry) {
+func (t *Lanes) makeRoom(lane ownLane, idle int64) (*laneBucket, *laneEntry) {
 	for {
-		b := t.bucket(lane)
-		segment, _ := t.segment(lane)
+		b := t.bucket(lane.key())
+		segment, _ := t.segment(lane.key())
 		way := b.oldest()
 		if b.ways[way].time <= max(idle, 0) || len(*segment)*len(t.segments) == 1<<(maxLaneDoublings-t.fewerDoublings) {
 			b.put(way, laneEntry{lane: lane})
@@ -189,7 +189,7 @@ func (t *Lanes) double(segment *[]laneBucket) {
 		grown[2*i].evicted, grown[2*i+1].evicted = old[i].evicted, old[i].evicted
 		for _, e := range &old[i].ways {
 			if e.time != 0 {
-				to := t.bucket(e.lane)
+				to := t.bucket(e.lane.key())
 				to.put(to.oldest(), e)
 			}
 		}

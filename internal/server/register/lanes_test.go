@@ -12,7 +12,7 @@ func TestLanesErrOnlyByForgetting(t *testing.T) {
 		latest := map[uint64]int64{}
 		for now := range int64(50_000) {
 			lane, time := random.Uint64N(500)*0x100_0001_0001, now+1+random.Int64N(2000)
-			before, novel := table.note(lane, time, 0)
+			before, novel := table.note(ownLane{name: lane}, time, 0)
 			exact := before == latest[lane] && novel == (time > before)
 			if before > latest[lane] || novel && time <= latest[lane] || doublingsLeft == maxLaneDoublings && !exact {
 				t.Fatalf("%d after %d: got %d, %v", time, latest[lane], before, novel)
@@ -28,7 +28,7 @@ func TestLanesErrOnlyByForgetting(t *testing.T) {
 func TestLanesThatHaveGoneMakeRoom(t *testing.T) {
 	var table Lanes
 	for now := range int64(100_000) {
-		table.note(uint64(now), now+1, now-100)
+		table.note(ownLane{name: uint64(now)}, now+1, now-100)
 	}
 	if table.size() > 256 {
 		t.Errorf("%d buckets for 100 lanes", table.size())
@@ -47,13 +47,13 @@ func TestALargeTableOfLanesGrowsInSmallStepsAndForgetsNone(t *testing.T) {
 	var table Lanes
 	for lane := range uint64(lanes) {
 		before := table.size()
-		table.note(lane, int64(lane)+1, 0)
+		table.note(ownLane{name: lane}, int64(lane)+1, 0)
 		if grown := table.size() - before; grown > laneSegments {
 			t.Fatalf("lane %d added %d buckets", lane, grown)
 		}
 	}
 	for lane := range uint64(lanes) {
-		if e := table.find(lane); e == nil || e.time != int64(lane)+1 {
+		if e := table.find(ownLane{name: lane}); e == nil || e.time != int64(lane)+1 {
 			t.Fatalf("lane %d has %+v", lane, e)
 		}
 	}

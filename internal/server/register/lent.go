@@ -22,7 +22,7 @@ func (r *Register) ApplyLent(encoded, reply []byte, again bool) []byte {
 	case !r.load():
 		return op.AppendFault(reply, op.Damaged)
 	}
-	_, novel := r.receipts.note(o.ID.Lane, o.ID.Time)
+	_, novel := r.receipts.note(laneOf(o.ID), o.ID.Time)
 	saved, fault := r.receipts.check(o.ID, novel)
 	switch {
 	case saved != nil:

@@ -5,13 +5,14 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/regrid/regrid/internal/op"
 )
 
 // closedReply is what the receipt of an id holds once REG.RESOLVE has closed it.
 var closedReply = op.AppendFault(nil, op.NotApplied)
+
+// anothersID has the code that leaves an outcome open. The reply might show keys that REG.RESOLVE does not name.
+const anothersID = "IDEXPIRED the id's receipt is another user's; repeat the command with this id to get its reply"
 
 // Unsure reports whether a reply leaves it open if the operation's id has run before.
 func Unsure(reply []byte) bool {
@@ -22,25 +23,32 @@ func Unsure(reply []byte) bool {
 // Whatever a first run answers is saved, refusals too: otherwise a late duplicate
 // could succeed after the client was told no.
 func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
+	sender := o.ID.User
+	if r.env.BeforeV7 {
+		o.ID.User = 0
+	}
 	// The receipt of an id that is far ahead would have to be kept for as long.
 	ahead := o.ID.Time > r.env.latestID()
 	var before int64
 	var novel bool
 	if o.ID.Acks() && !ahead {
-		before, novel = r.receipts.note(o.ID.Lane, o.ID.Time)
+		before, novel = r.receipts.note(laneOf(o.ID), o.ID.Time)
 	}
 	if before > o.ID.Time {
 		return op.AppendFault(reply, op.LaneMovedOn)
 	}
-	hash := uint32(xxh3.Hash(command))
 	saved, fault := r.receipts.check(o.ID, novel)
 	switch {
 	case saved != nil && bytes.Equal(saved.reply(), closedReply) && r.receipts.mayHaveRun(o.ID, saved):
 		return op.AppendFault(reply, op.IDExpired)
 	case saved != nil && bytes.Equal(saved.reply(), closedReply):
 		return r.appendClosed(reply, o.ID)
-	case saved != nil && (saved.hash() == hash || o.Code == op.Resolve):
+	case saved != nil && o.Code == op.Resolve && o.Flags&op.Restrained != 0 && saved.user() != 0 && saved.user() != sender:
+		return op.AppendText(reply, op.Error, anothersID)
+	case saved != nil && (o.Code == op.Resolve || saved.isOf(o, command)):
 		return append(reply, saved.reply()...)
+	case saved != nil && o.Code == op.Recall: // The receipt may be of a format that goes by the script's text.
+		return appendNoScript(reply)
 	case saved != nil:
 		return op.AppendFault(reply, op.IDReused)
 	case fault != 0 && fault != op.NotApplied:
@@ -51,6 +59,8 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 		return op.AppendFault(reply, op.IDAhead)
 	case fault == op.NotApplied:
 		return r.closeFenced(o.ID, reply)
+	case o.Code == op.Recall:
+		return appendNoScript(reply)
 	}
 	start, c := len(reply), plainClaim
 	if before != 0 && before < o.ID.Time {
@@ -58,7 +68,7 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 	}
 	reply, ran := r.runIfRoom(o, reply, c)
 	if ran {
-		r.receipts.add(o.ID, hash, reply[start:])
+		r.receipts.add(o.ID, r.env.hashToStore(o, command), reply[start:])
 		r.changed = true
 	}
 	return reply

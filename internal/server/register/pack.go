@@ -3,7 +3,6 @@ package register
 import (
 	"encoding/binary"
 
-	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
@@ -86,21 +85,20 @@ func (s *packSummary) remove(p pack) {
 	}
 }
 
-// inPacks returns the latest receipt of the id's lane, unless that is earlier
-// than the id. It is not sure if this round has done all the indexing that it may.
-func (b *receipts) inPacks(id op.ID) (found receipt, sure bool) {
+// searchPacks is not sure if this round has done all the indexing that it may.
+func (b *receipts) searchPacks(s *search) (sure bool) {
 	if index := b.index(true); index != nil {
-		return index.find(b.parts, id, &b.mayIndex)
+		return index.search(b.parts, s, &b.mayIndex)
 	}
 	b.parts.DescendOthers(table.LastID, func(part table.Part) bool {
 		p := asPack(part.Data)
 		if p == nil {
 			return true
 		}
-		if p.latest() >= id.Time {
-			found = p.receipts().find(id.Lane)
+		if p.latest() >= s.id.Time {
+			s.seeAll(p.receipts())
 		}
-		return found == nil && p.reach() >= id.Time
+		return !s.settled() && p.reach() >= s.id.Time
 	})
-	return found, true
+	return true
 }

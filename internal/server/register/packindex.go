@@ -26,7 +26,8 @@ const (
 // only the newest packs, and goes further back when a search needs it to, so a
 // new owner starts at once however many receipts there are.
 type packIndex struct {
-	lanes laneTable
+	// users has an entry for each whose receipts the index has covered.
+	users []*userLanes
 	// ring holds the covered packs, which are numbered from first up to end.
 	// It holds them in blocks, so that growing it copies only pointers.
 	ring       []*refBlock
@@ -38,6 +39,22 @@ type packIndex struct {
 	reach int64
 	// superseded numbers the packs whose count of live receipts has reached zero.
 	superseded []uint32
+}
+
+type userLanes struct {
+	user  op.User
+	lanes laneTable
+}
+
+func (x *packIndex) lanesOf(user op.User) *laneTable {
+	for _, u := range x.users {
+		if u.user == user {
+			return &u.lanes
+		}
+	}
+	u := &userLanes{user: user}
+	x.users = append(x.users, u)
+	return &u.lanes
 }
 
 type packRef struct {
@@ -79,7 +96,11 @@ func (x *packIndex) bytes() int64 {
 	if x == nil {
 		return 0
 	}
-	return int64(x.lanes.slots+cap(x.lanes.scratch))*int64(unsafe.Sizeof(laneSlot{})) + int64(len(x.ring))*int64(unsafe.Sizeof(refBlock{}))
+	total := len(x.ring) * int(unsafe.Sizeof(refBlock{}))
+	for _, u := range x.users {
+		total += (u.lanes.slots + cap(u.lanes.scratch)) * int(unsafe.Sizeof(laneSlot{}))
+	}
+	return int64(total)
 }
 
 // stale reports whether the register's packs have turned over since the index was
@@ -100,25 +121,22 @@ func (x *packIndex) ref(number uint32) *packRef {
 	return &(*block)[number%refsInBlock]
 }
 
-// find is receipts.inPacks for a register with an index.
-func (x *packIndex) find(parts *table.Parts, id op.ID, allowance *int) (_ receipt, sure bool) {
-	var number uint32
-	var found bool
+// search is receipts.searchPacks for a register with an index.
+func (x *packIndex) search(parts *table.Parts, s *search, allowance *int) (sure bool) {
 	unsure := func() bool {
-		number, found = x.lanes.get(id.Lane)
-		return !found && id.Time <= x.reach
-	}
-	if unsure() {
-		x.extend(parts, allowance, unsure)
-		if unsure() {
-			return nil, false
+		for _, u := range x.users {
+			if number, found := u.lanes.get(s.id.Lane); found && x.ref(number).latest >= s.id.Time {
+				data, _ := parts.Get(x.ref(number).id)
+				s.seeAll(pack(data).receipts())
+			}
 		}
+		return !s.settled() && s.id.Time <= x.reach
 	}
-	if !found || x.ref(number).latest < id.Time {
-		return nil, true
+	if !unsure() {
+		return true
 	}
-	data, _ := parts.Get(x.ref(number).id)
-	return pack(data).receipts().find(id.Lane), true
+	x.extend(parts, allowance, unsure)
+	return !unsure()
 }
 
 // extend covers one older pack after another, while more returns true and the
@@ -147,10 +165,10 @@ func (x *packIndex) addOldest(part table.Part) {
 	x.first--
 	p := x.cover(part, x.first)
 	for _, r := range p.receipts().all {
-		if _, superseded := x.lanes.get(r.lane()); superseded {
+		if _, superseded := x.lanesOf(r.user()).get(r.lane()); superseded {
 			x.supersede(x.first)
 		} else {
-			x.lanes.swap(r.lane(), x.first)
+			x.lanesOf(r.user()).swap(r.lane(), x.first)
 		}
 	}
 	x.below, x.reach = part.ID, p.reach()
@@ -159,7 +177,7 @@ func (x *packIndex) addOldest(part table.Part) {
 func (x *packIndex) addNewest(part table.Part) {
 	x.makeRoom()
 	for _, r := range x.cover(part, x.end).receipts().all {
-		if earlier, ok := x.lanes.swap(r.lane(), x.end); ok {
+		if earlier, ok := x.lanesOf(r.user()).swap(r.lane(), x.end); ok {
 			x.supersede(earlier)
 		}
 	}
@@ -209,7 +227,7 @@ func (x *packIndex) forget(part table.Part) {
 	number := x.first + uint32(i)
 	x.ref(number).dropped = true
 	for _, r := range pack(part.Data).receipts().all {
-		x.lanes.remove(r.lane(), number)
+		x.lanesOf(r.user()).remove(r.lane(), number)
 	}
 }
 

@@ -12,10 +12,12 @@ import (
 //
 // The form's top bit is op.ID.Acks, and the rest is the reply's length. If that is
 // longReply, the length is in three bytes before the reply. The time's top bit is set for op.Acking.
+// If the id has a user, op.StartsNoReply and that user's 7 bytes precede the reply, and count in its length.
 type receipt []byte
 
 const (
 	receiptFixed = 20
+	receiptUser  = 8
 	formAcks     = 0x80
 	longReply    = 0x7f
 	declared     = 1 << 63
@@ -24,7 +26,8 @@ const (
 )
 
 func appendReceipt(dst []byte, id op.ID, hash uint32, reply []byte) []byte {
-	form := uint64(min(len(reply), longReply))
+	size := userBytes(id.User) + len(reply)
+	form := uint64(min(size, longReply))
 	if id.Acks() {
 		form |= formAcks
 	}
@@ -34,10 +37,20 @@ func appendReceipt(dst []byte, id op.ID, hash uint32, reply []byte) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, id.Lane)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(id.Time)<<8|form)
 	dst = binary.LittleEndian.AppendUint32(dst, hash)
-	if len(reply) >= longReply {
-		dst = append(dst, byte(len(reply)), byte(len(reply)>>8), byte(len(reply)>>16))
+	if size >= longReply {
+		dst = append(dst, byte(size), byte(size>>8), byte(size>>16))
+	}
+	if id.User != 0 {
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(id.User)<<8|op.StartsNoReply)
 	}
 	return append(dst, reply...)
+}
+
+func userBytes(u op.User) int {
+	if u == 0 {
+		return 0
+	}
+	return receiptUser
 }
 
 // firstReceipt returns the receipt at the start of a list, or nil at its end.
@@ -64,7 +77,19 @@ func (r receipt) declared() bool { return binary.LittleEndian.Uint64(r[8:])&decl
 
 func (r receipt) setShortLength(n int) { r[8] = r[8]&formAcks | byte(n) }
 
-func (r receipt) reply() []byte {
+func (r receipt) reply() []byte { return r.body()[userBytes(r.user()):] }
+
+func (r receipt) user() op.User {
+	if body := r.body(); len(body) > receiptUser && body[0] == op.StartsNoReply {
+		return op.User(binary.LittleEndian.Uint64(body) >> 8)
+	}
+	return 0
+}
+
+func (r receipt) ownLane() ownLane { return ownLane{r.lane(), r.user()} }
+
+// body is the user and the reply.
+func (r receipt) body() []byte {
 	if r[8]&longReply == longReply {
 		return r[receiptFixed+3:]
 	}
@@ -83,14 +108,4 @@ func (list receiptList) all(yield func(int, receipt) bool) {
 		}
 		at += len(r)
 	}
-}
-
-// find returns a lane's latest receipt, or nil.
-func (list receiptList) find(lane uint64) (found receipt) {
-	for _, r := range list.all {
-		if r.lane() == lane && (found == nil || r.time() > found.time()) {
-			found = r
-		}
-	}
-	return found
 }

@@ -19,8 +19,8 @@ const (
 )
 
 // receipts is the working copy of a register's receipts. From the newest to the
-// oldest they are fresh, in the tail, or in packs. A lane's receipt supersedes the
-// lane's earlier ones, wherever they are.
+// oldest they are fresh, in the tail, or in packs. A receipt supersedes the
+// earlier ones of its ownLane, wherever they are.
 type receipts struct {
 	ledger
 	// content is the rest of the working copy.
@@ -77,36 +77,44 @@ func (b *receipts) bytes() int { return b.packs.bytes + len(b.tail) + len(b.fres
 
 // check returns an id's receipt; or the fault for an id that must not run; or neither, if it
 // has not run and may. The fault NotApplied means that the fence refuses it. Novel says that
-// this owner has surely never been given this id with Acks, which spares a search.
+// this owner has surely never been given this id with Acks by its user, which spares a search.
 func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
-	var latest receipt
-	b.inTail = nil
-	for i := range b.held {
-		if r := &b.held[i]; r.lane() == id.Lane && !r.dropped && (latest == nil || r.time() > latest.time()) {
-			b.inTail, latest = r, r.receipt
-		}
+	s := search{id: id}
+	b.searchTail(&s)
+	if b.fresh.mayBearOn(id, novel) {
+		b.fresh.search(&s)
 	}
-	if id.Time <= b.fresh.latestLasting || !novel && id.Time <= b.fresh.latestAcks {
-		if r := b.fresh.find(id.Lane); r != nil {
-			latest = r
-		}
+	// The times under one lane's name rise, whoever sends them. So packs have only earlier ones than the tail.
+	if !s.settled() && b.inTail == nil && b.packsMayBearOn(id, novel) && !b.searchPacks(&s) {
+		return nil, op.Indexing
 	}
-	if latest == nil && id.Time <= b.packs.latest && (!novel || id.Time <= b.cache().unnoted) {
-		var sure bool
-		latest, sure = b.inPacks(id)
-		if !sure {
-			return nil, op.Indexing
-		}
-	}
-	switch {
+	switch latest := s.found; {
 	case latest != nil && latest.time() == id.Time:
 		return latest, 0
-	case latest != nil && latest.time() > id.Time:
+	case latest != nil:
 		return nil, op.LaneMovedOn
 	case id.Time <= max(b.horizon, b.env.BaseHorizon):
 		return nil, op.IDExpired
 	}
 	return nil, b.fences.refusal(id, b.env.BaseFence)
+}
+
+func (b *receipts) searchTail(s *search) {
+	b.inTail = nil
+	for i := range b.held {
+		r := &b.held[i]
+		if r.lane() != s.id.Lane || r.dropped {
+			continue
+		}
+		s.see(r.receipt)
+		if r.user() == s.id.User && (b.inTail == nil || r.time() > b.inTail.time()) {
+			b.inTail = r
+		}
+	}
+}
+
+func (b *receipts) packsMayBearOn(id op.ID, novel bool) bool {
+	return id.Time <= b.packs.latest && (!novel || id.Time <= b.cache().unnoted || id.User != b.cache().user)
 }
 
 // add saves the receipt of the id that was checked last.

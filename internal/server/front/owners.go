@@ -1,0 +1,37 @@
+package front
+
+import (
+	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+// This file fits requests and replies to the releases that owners may run.
+
+// sign puts into an operation what its owner must know of the user. An owner that does not know
+// a flag would take it for part of the command, and a repeat through another node for a different one.
+func (s *session) sign(parsed *command.Parsed) {
+	if s.user.Confined(parsed.Write) && s.ownersKnow(release.V6) {
+		op.SetConfined(parsed.Op, true)
+	}
+	if !parsed.HasID || s.user == acl.Anyone || !s.ownersKnow(release.V7) {
+		return
+	}
+	if !s.user.MayReadAll() {
+		op.RestrainResolve(parsed.Op)
+	}
+	parsed.Op = op.WithUser(parsed.Op, op.UserNamed(s.user.Name()))
+}
+
+func (s *session) ownersKnow(version release.Version) bool {
+	oldest := s.server.config.OldestPeer
+	return oldest == nil || oldest() >= version
+}
+
+const errAwaitsFinish = `ERR the key's owner does not know this command, which works only after "regrid upgrade finish"`
+
+// awaitsFinish reports whether the first reply is an earlier release's TRYAGAIN for what no try will achieve. That takes one byte.
+func (s *session) awaitsFinish(replies []byte) bool {
+	return len(replies) > 0 && op.IsFault(replies[:1], op.Malformed) && !s.ownersKnow(release.Current)
+}

@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/previous"
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+const addFive = "return(redis.call('INCRBY',KEYS[1],5))"
+
+func TestTeamsKeepTheirIDsApartAndARetryMayChangeItsUser(t *testing.T) {
+	t.Parallel()
+	dir, passwords, anonymous := makeCreds(t)
+	writeFile(t, dir, creds.UsersFile, "user pay on >pay ~pay:* ~both:* +@all\nuser promo on >promo ~promo:* ~both:* +@all\n")
+	addr := found(t, local.Options{Nodes: 3, Creds: dir}).Nodes[0].Addr
+	pay, promo := remote.Target{TLS: anonymous.TLS, User: "pay", Password: "pay"}, remote.Target{TLS: anonymous.TLS, User: "promo", Password: "promo"}
+	admin := remote.Target{TLS: anonymous.TLS, Password: passwords.admin}
+	now := time.Now().UnixMicro()
+	id := func(n int64) string { return fmt.Sprint("ack~worker@", now+n) }
+
+	expect(t, pay, addr, "ONCE "+id(1)+" INCR pay:{7}", "1")
+	expect(t, promo, addr, "ONCE "+id(100)+" INCR promo:{7}", "1")
+	expect(t, promo, addr, "ONCE "+id(101)+" DEL promo:{7} promo:{8}", "1")
+	for _, user := range []remote.Target{pay, admin} {
+		expect(t, user, addr, "ONCE "+id(1)+" INCR pay:{7}", "1")
+	}
+
+	showsOwnKey := "ONCE " + id(2) + " EVAL return(redis.call('INCR',KEYS[2])) 2 both:{7} pay:{7}"
+	expect(t, pay, addr, showsOwnKey, "2")
+	expect(t, promo, addr, showsOwnKey, "NOPERM")
+	expect(t, promo, addr, "REG.RESOLVE both:{7} "+strings.Replace(id(2), "@", ":", 1), "IDEXPIRED the id's receipt is another user's")
+	for _, user := range []remote.Target{pay, admin} {
+		expect(t, user, addr, "REG.RESOLVE both:{7} "+id(2), "2")
+	}
+	expect(t, pay, addr, "ONCE "+id(3)+" DEL pay:{7} pay:{8}", "1")
+
+	bySHA := " EVALSHA " + say(t, pay, addr, "SCRIPT LOAD "+addFive) + " 1 pay:{7}"
+	expect(t, pay, addr, "ONCE "+id(4)+bySHA, "5")
+	expect(t, admin, addr, "SCRIPT FLUSH", "OK")
+	expect(t, pay, addr, "ONCE "+id(4)+bySHA, "5")
+	expect(t, pay, addr, "ONCE "+id(5)+bySHA, "NOSCRIPT")
+}
+
+func TestOwnersOfRelease5KnowRepeatsAndRefuseNewCommandsForGood(t *testing.T) {
+	t.Parallel()
+	dir, passwords, anonymous := makeCreds(t)
+	writeFile(t, dir, creds.UsersFile, "user pay on >pay ~* +@connection +@string +@bitmap +@keyspace +@blocking +@scripting\n")
+	grid := found(t, local.Options{Nodes: 3, Creds: dir, Binary: previous.Binary(t, release.V5)}).With(binary)
+	upgraded, old := grid.Nodes[0], grid.Nodes[1]
+	must(t, upgraded.Stop())
+	startOn(t, binary, upgraded)
+	heal(t, grid)
+	pay, admin := remote.Target{TLS: anonymous.TLS, User: "pay", Password: "pay"}, remote.Target{TLS: anonymous.TLS, Password: passwords.admin}
+	for tag := range 30 { // so that each node owns some
+		write := fmt.Sprintf("ONCE a@%d EVAL %s 1 {%d}a", time.Now().UnixMicro(), addFive, tag)
+		for _, node := range []*local.Node{upgraded, old} {
+			if got := sayUntilServed(t, pay, node, write); got != "5" {
+				t.Errorf("%s at %s: %s", write, node.Name, got)
+			}
+		}
+		for _, format := range []string{"MSET {%d}a 1 {%[1]d}b 2", "HSET {%d}h f v"} {
+			if got := sayUntilServed(t, admin, upgraded, fmt.Sprintf(format, tag)); strings.Contains(got, "TRYAGAIN") || !strings.Contains(got, "upgrade finish") {
+				t.Errorf("%s: %s", format, got)
+			}
+		}
+	}
+}
+
+// sayUntilServed outlasts a change of owner.
+func sayUntilServed(t *testing.T, target remote.Target, node *local.Node, command string) (reply string) {
+	t.Helper()
+	eventually(t, "an answer to "+command, func() bool {
+		reply = say(t, target, node.Addr, command)
+		return strings.Contains(reply, "upgrade finish") || !regexp.MustCompile("UNKNOWN|CLUSTERDOWN|TRYAGAIN").MatchString(reply)
+	})
+	return reply
+}
