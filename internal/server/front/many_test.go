@@ -164,6 +164,25 @@ func TestManyKeysAreBoundedAsAPipelineIs(t *testing.T) {
 	c.expect(fmt.Sprint(3 * maxPipeline))
 }
 
+func TestACommandWhoseKeysAwaitTheWindowRunsOnce(t *testing.T) {
+	r := startNamesRig(t, Config{})
+	c, others := r.dialWarm(), []*testClient{r.dialWarm(), r.dialWarm()}
+	r.hold()
+	for i, other := range others { // They leave room for some of its keys.
+		const share = calmWindow/2 - 100
+		other.sendRaw(strings.Repeat("GET a\r\n", share))
+		r.awaitHeld((i + 1) * share)
+	}
+	c.sendRaw(encode("DEL "+strings.Join(numberedKeys(maxPipeline), " ")) + "GET b\r\n")
+	r.await("a key to wait", func(stats.Stats) (waits bool) {
+		r.server.eachSession(func(s *session) { waits = waits || s.waits && s.many != nil })
+		return waits
+	})
+	r.release()
+	c.read() // On a slow machine, some keys have waited too long.
+	c.expect(`"b"`)
+}
+
 func TestJoinedReplyIsBounded(t *testing.T) {
 	r := startNamesRig(t, Config{})
 	c := r.dial()
