@@ -116,15 +116,6 @@ func (c *serveCmd) serveOnce(ctx context.Context, guard *generation.Guard, log *
 	}
 }
 
-// startAnew replaces the process, so that a node outlasts a live migration without anything to restart it.
-func startAnew() error {
-	program, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	return os.NewSyscallError("exec", syscall.Exec(program, os.Args, os.Environ()))
-}
-
 func (c *serveCmd) serve(ctx context.Context, guard *generation.Guard, log *slog.Logger) error {
 	// A node outlives its terminal, and whatever reads its log.
 	hangUps := make(chan os.Signal, 1)

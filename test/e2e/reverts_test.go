@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -68,6 +69,19 @@ func TestANodeThatStartsOnARevertedMachineLosesNoWrite(t *testing.T) {
 	expectNoService(t, grid.Nodes[2])
 	heal(t, grid)
 	expect(t, plain, guest.Addr, "GET k", "acknowledged")
+}
+
+func TestANodeStartsAnewWithoutItsBinary(t *testing.T) {
+	t.Parallel()
+	flags, tell := generationFile(t)
+	copied := filepath.Join(t.TempDir(), "regrid")
+	must(t, exec.Command("cp", binary, copied).Run())
+	grid := found(t, local.Options{Nodes: 3, Binary: copied, Flags: flags}).With(binary)
+	must(t, os.Remove(copied))
+	tell("second")
+	awaitLog(t, grid.Nodes[0], "starting anew")
+	heal(t, grid)
+	same(t, readFile(t, "/proc", fmt.Sprint(grid.Nodes[0].Pid(), "/comm")), "regrid\n")
 }
 
 // A process cannot be put back, so this one is only told that it has been. It must then act as if it had.
