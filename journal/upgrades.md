@@ -62,3 +62,14 @@ six nodes on two shared cores. No answer was wrong. The mix was [not the cause](
 
 A pulse's `usual` and a load's `calls` are sent at any version. Release 5 reads both messages with a plain `json.Unmarshal`, which skips them, and it neither stores nor passes on either message.
 They feed only the steward's measure of heat, which no node asks for before the finish. So a gate would change nothing.
+
+## Three releases in one cluster
+
+Release 7 upgrades clusters of versions 5 and 6. So a cluster of version 5 can have nodes of three releases, and release 6 can finish its own upgrade there. Its last two calls do not say which version they mean.
+Only raising `release.Current` would have had a new node take them for a finish to 7, and carry that through beside release 6. This was seen by reading, before it ran.
+
+- Each version has its own names for those two calls.
+- A node takes up a stopped finish at the version that it stored, and begins no later one until that has ended.
+- "All finishers are bound" is remembered with its version. As a flag, it would have let links with release 6 outlast the next finish.
+
+`TestAFinishByRelease6EndsAtItsVersionAndExcusesNoLaterOne` has all three.

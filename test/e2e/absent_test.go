@@ -104,6 +104,45 @@ func TestAFinishThatIsCutShortStopsNoSlot(t *testing.T) {
 	insist(t, grid.Nodes[4].Addr, "GET k", "ERR CLUSTERDOWN")
 }
 
+// withANodeLeftBehind returns five nodes, of which the first has missed the finish, and returned on release 6.
+func withANodeLeftBehind(t *testing.T, initFlags ...string) *local.Cluster {
+	t.Helper()
+	grid := found(t, local.Options{Nodes: 5, Binary: previous.Binary(t, release.V6)}, initFlags...).With(binary)
+	plant(t, grid.Nodes[1])
+	for _, node := range grid.Nodes[1:] {
+		restartOn(t, grid, node, binary)
+	}
+	must(t, grid.Nodes[0].Stop())
+	awaitStep(t, grid, "n1 can return only on the new release")
+	expectOutput(t, grid, "upgrade finish", true, "finished without n1")
+	start(t, grid.Nodes[0])
+	awaitStatusFrom(t, grid.Nodes[1], "an older one on n1.")
+	return grid
+}
+
+func operateThrough(t *testing.T, node *local.Node, args ...string) {
+	t.Helper()
+	if out, err := regrid(t, nil, append(args, "--addr", node.Addr)...); err != nil {
+		t.Fatalf("regrid %s: %v: %s", args[0], err, out)
+	}
+}
+
+func TestANodeThatWasLeftBehindDoesNotDefeatResume(t *testing.T) {
+	t.Parallel()
+	grid := withANodeLeftBehind(t)
+	powerCut(t, grid)
+	start(t, grid.Nodes...)
+	operateThrough(t, grid.Nodes[1], "resume")
+	expectPlanted(t, grid.Nodes[1])
+}
+
+func TestANodeThatWasLeftBehindCanBeRemoved(t *testing.T) {
+	t.Parallel()
+	grid := withANodeLeftBehind(t, "--replicas", "3")
+	operateThrough(t, grid.Nodes[1], "node", "remove", "n1")
+	expectPlanted(t, grid.Nodes[1])
+}
+
 func TestAnUpgradeIsFinishedWithoutNodesThatAreDown(t *testing.T) {
 	t.Parallel()
 	grid := allButTheLastUpgraded(t)

@@ -77,6 +77,7 @@ func (p *process) allow(permits []engine.Permit) {
 func (p *process) inspect(slots []uint16, done func(rescue.Survey)) {
 	survey := rescue.Survey{Slots: slotset.Of(slots...), Answers: map[engine.NodeID]rescue.Answer{}, Replicas: p.believedReplicas(), Placement: p.placement.of}
 	listed := p.listed()
+	survey.Successors = maps.Clone(p.successors)
 	for _, id := range listed {
 		p.call(id, func(q *process) {
 			var answer rescue.Answer

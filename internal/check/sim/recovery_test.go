@@ -6,9 +6,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/cluster/rescue"
 )
+
+func TestAReplacedDiskIsNotAwaitedAfterAPowerCut(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+		w.reboot()
+		w.machines[4].giveNewDisk()
+		w.reboot(w.machines[:4]...)
+		w.expectAfter(3*grace, history.Refused)
+		w.machines[4].boot()
+		w.expectAfter(3*grace, history.OK)
+		w.replace(w.isGone)
+	})
+}
 
 const tornPairs = 40
 

@@ -89,9 +89,6 @@ func newDistances(m *clustermap.Map, pulses []posted) map[engine.NodeID]placemen
 
 // preferZone has a zone's nodes own the slots of which they are members. The empty name ends that.
 func (a *Agent) preferZone(ctx context.Context, zone string) (None, error) {
-	if !a.Founded() {
-		return None{}, errNotFounded
-	}
 	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {
 		if zone != "" && !slices.ContainsFunc(d.Nodes, func(n clustermap.Node) bool { return n.Zone == zone }) {
 			return fmt.Errorf("no node is in zone %.140q: 'regrid status' lists the zones", zone)

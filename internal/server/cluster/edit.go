@@ -44,6 +44,9 @@ type edit struct {
 
 // edit changes the map. After an error the change may still have been made.
 func (a *Agent) edit(ctx context.Context, apply func(*clustermap.Editor) error) error {
+	if !a.Founded() {
+		return errNotFounded
+	}
 	e := edit{ctx, apply, make(chan error, 1)}
 	select {
 	case a.edits <- e:

@@ -17,6 +17,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 const (
@@ -89,21 +90,29 @@ func (a *Agent) peerHandlers() control.Handlers {
 type peerMethod[In, Out any] string
 
 type addressed[In any] struct {
-	Cluster uint64        `json:"cluster"`
-	To      engine.NodeID `json:"to"`
-	Body    In            `json:"body"`
+	// Cluster is named by Cluster7 instead once it is at release.V7. A node that has returned on an
+	// earlier release can have no links. It then takes each call for a stranger's, and so counts as absent.
+	Cluster  uint64        `json:"cluster"`
+	Cluster7 uint64        `json:"cluster7,omitempty"`
+	To       engine.NodeID `json:"to"`
+	Body     In            `json:"body"`
 }
 
 func (m peerMethod[In, Out]) handle(a *Agent, h control.Handlers, f func(context.Context, In) (Out, error)) {
 	control.Method[addressed[In], Out](m).Handle(h, func(ctx context.Context, in addressed[In]) (out Out, err error) {
-		if !a.Founded() || a.unvetted.Load() || in.Cluster != a.file.Record().Cluster || in.To != a.self.ID {
+		if !a.Founded() || a.unvetted.Load() || max(in.Cluster, in.Cluster7) != a.file.Record().Cluster || in.To != a.self.ID {
 			return out, errStranger
 		}
 		return f(ctx, in.Body)
 	})
 }
 
-func (m peerMethod[In, Out]) call(ctx context.Context, a *Agent, to engine.NodeID, timeout time.Duration, in In) (out Out, err error) {
+func (m peerMethod[In, Out]) call(ctx context.Context, a *Agent, to engine.NodeID, timeout time.Duration, in In) (Out, error) {
+	return m.callAs(ctx, a, a.Version(), to, timeout, in)
+}
+
+// callAs makes the call as a node at some version would.
+func (m peerMethod[In, Out]) callAs(ctx context.Context, a *Agent, version release.Version, to engine.NodeID, timeout time.Duration, in In) (out Out, err error) {
 	addr, ok := a.PeerAddr(to)
 	var carrier control.Carrier = a.peers
 	if to == a.self.ID {
@@ -111,7 +120,11 @@ func (m peerMethod[In, Out]) call(ctx context.Context, a *Agent, to engine.NodeI
 	} else if !ok {
 		return out, errors.New("the node's address is not known")
 	}
-	return control.Method[addressed[In], Out](m).Call(ctx, carrier, addr, timeout, addressed[In]{a.file.Record().Cluster, to, in})
+	letter := addressed[In]{Cluster: a.file.Record().Cluster, To: to, Body: in}
+	if version >= release.V7 {
+		letter.Cluster, letter.Cluster7 = 0, letter.Cluster
+	}
+	return control.Method[addressed[In], Out](m).Call(ctx, carrier, addr, timeout, letter)
 }
 
 // broadcast calls every node in the map, and returns the answers that came.

@@ -167,6 +167,7 @@ func (a *Agent) dryRun(ctx context.Context, state status.Survey) []rescue.Case {
 
 func sumUp(ctx context.Context, r *identity.Record, slots slotset.Set, answers map[engine.NodeID]inspection) (rescue.Survey, error) {
 	survey := rescue.Survey{Slots: slots, Answers: map[engine.NodeID]rescue.Answer{}, Replicas: r.Map.Assured(), Placement: r.Map.Members}
+	survey.Successors = r.Map.Successors()
 	for _, n := range r.Map.Nodes {
 		if n.State == clustermap.Vacated {
 			survey.Vacated = append(survey.Vacated, n.ID)

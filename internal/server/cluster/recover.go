@@ -111,5 +111,5 @@ func (a *Agent) errSilent(ids []engine.NodeID) error {
 		n, _ := a.locate(id)
 		names = append(names, n.Name)
 	}
-	return fmt.Errorf("no answer from %s: start each, or declare its disk gone with 'regrid node remove NAME --lost'", strings.Join(names, ", "))
+	return fmt.Errorf("no answer from %s: start each on this release, or declare its disk gone with 'regrid node remove NAME --lost'", strings.Join(names, ", "))
 }

@@ -33,6 +33,12 @@ func (a *Agent) steward(ctx context.Context) {
 			continue
 		}
 		survey := a.survey(ctx)
+		if survey.LargeOutage() {
+			survey.Slow = map[engine.NodeID]bool{}
+			for id := range a.findShutOut(ctx, survey.Silent()) { // These run, and so are no sign that a zone or the network has failed.
+				survey.Slow[id] = true
+			}
+		}
 		drained, overdue := survey.Drained(), repairable(survey, dead)
 		if len(drained)+len(overdue) > 0 || !a.allAdmitted(m.Layout.Ring) {
 			a.tidy(ctx, survey.Map, drained, overdue)
@@ -87,8 +93,11 @@ func (a *Agent) isSteward(ctx context.Context, m *clustermap.Map) bool {
 	ids := candidates(m)
 	rank := slices.Index(ids, a.self.ID)
 	return rank >= 0 && !slices.ContainsFunc(ids[:rank], func(id engine.NodeID) bool {
-		addr, ok := a.PeerAddr(id)
-		return ok && !a.stewards.passedOver(id) && a.runsElsewhere(ctx, id, addr)
+		if a.stewards.passedOver(id) {
+			return false
+		}
+		_, err := pulseCall.call(ctx, a, id, callTimeout, pulse{}) // An empty one, of no node, changes nothing.
+		return err == nil
 	})
 }
 

@@ -196,9 +196,9 @@ func (c *candidate) vouchedFor(voters []Voter, wary bool) bool {
 	})
 }
 
-// accounted reports whether most members were once trusted, and the rest are empty or lost.
+// accounted reports whether most members were once trusted, and the rest are empty, replaced or lost.
 func (c *candidate) accounted() bool {
-	return c.survives(0, true) && c.header.Everyone(func(m *quorum.Member) bool { return c.elector(m.Peer) != nil })
+	return c.survives(0, true) && c.header.Everyone(func(m *quorum.Member) bool { return c.elector(m.Peer) != nil || m.Peer.Successor != nil })
 }
 
 // leap returns how many epochs a prepare on the campaign's basis skips.

@@ -6,5 +6,6 @@ var forgetTears = []edit{{"paxos/torn.go", "s.hard.torn = true", ""}}
 var mistakesInRecovery = []mistake{
 	{name: "a torn copy that passes for whole", story: "TestARecoveryServesNoTornCopyUnasked", edits: forgetTears},
 	{name: "a torn copy that passes for whole, by search", story: "TestSmallWorlds/a_torn_copy", in: explorer, edits: forgetTears},
+	{name: "a replaced disk whose successor is silent", story: "TestAReplacedDiskIsNotAwaited", symptom: "expected refused", edits: []edit{{"cluster/rescue/rescue.go", "return emptied ||", "return emptied || len(s.Successors) > 0 ||"}}},
 	{name: "a copy that is torn after the survey", story: "TestSmallWorlds/a_torn_copy", in: explorer, edits: []edit{{"paxos/permit.go", "p.Untorn &&", "false &&"}}},
 }

@@ -46,6 +46,8 @@ type Survey struct {
 	Silent []engine.NodeID
 	// Vacated are the nodes that have been seen to be members of no slot, and have been given none since.
 	Vacated []engine.NodeID
+	// Successors has, for each disk that has been replaced, the empty one that has taken its name.
+	Successors map[engine.NodeID]engine.NodeID
 	// Replicas is how many members the cluster gives a slot if it has the nodes.
 	Replicas int
 	// Placement says where a slot should be.
@@ -82,9 +84,12 @@ func (s Survey) confirms(c *copies) bool {
 }
 
 // unheard returns the silent nodes that may have a newer header. One that is vacated has none, unless
-// the newest that is known still names it, and so cannot be the latest.
+// the newest that is known still names it, and so cannot be the latest. One whose successor answers counts as an emptied member.
 func (s Survey) unheard(c *copies) []engine.NodeID {
-	return slices.DeleteFunc(slices.Clone(s.Silent), func(id engine.NodeID) bool { return slices.Contains(s.Vacated, id) && !c.votes(id) })
+	return slices.DeleteFunc(slices.Clone(s.Silent), func(id engine.NodeID) bool {
+		_, emptied := s.Answers[s.Successors[id]]
+		return emptied || slices.Contains(s.Vacated, id) && !c.votes(id)
+	})
 }
 
 func (s Survey) small(c *copies) bool {

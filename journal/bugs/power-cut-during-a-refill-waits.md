@@ -1,0 +1,11 @@
+# After a power cut during a refill, slots wait for the old disk
+
+**Found by** a tester, which was a model (row N47). All five machines were back, one with the empty disk that had replaced its own. The slots that had not moved yet stayed down, and status asked for a node that it listed as up.
+
+**Cause.** The replaced disk is a node of its own in the map, and counted as silent. A member neither asked for a permit while it was a voter, nor would it have got one.
+
+**Fix.** A disk whose successor answers counts as an emptied member, as one that is declared lost does. That is the second row of the table in `docs/old-disks.md`, which already counted empty disks as bad. `recover` still wants such a disk declared lost, since it gives data up.
+
+**Cost.** A disk that was only swapped out for a while now counts as bad at once, without `--lost`.
+
+**Test.** `TestAReplacedDiskIsNotAwaitedAfterAPowerCut` failed before. It also catches the planted mistake of not waiting for the successor. The exhaustive search has no names, and so no successors; its lost nodes lead to the same permits. The script passes.
