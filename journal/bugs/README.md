@@ -5,7 +5,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the test
 
 ## Open
 
-The [known issues](../../docs/known-issues.md) are the open bugs that have been reproduced, each with its test. Every other file here tells of a bug that is mended, unless it says otherwise.
+The [known issues](../../README.md#known-issues) are the open bugs that have been reproduced, each with its test. Every other file here tells of a bug that is mended, unless it says otherwise.
 
 Two were reproduced, and break no promise: [what floors and cursors tell](floors-and-cursors-tell-of-other-keys.md), and [Lua's last digits](lua-differs-in-last-digits.md).
 
