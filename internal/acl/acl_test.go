@@ -147,6 +147,19 @@ func TestBadFilesAreRefusedWithoutQuotingAPassword(t *testing.T) {
 	}
 }
 
+func TestAUserOfScriptsNeedsOnlyTheCommandsOfRelease5(t *testing.T) {
+	names := strings.Fields(`eval eval_ro get mget strlen reg.get getrange substr reg.wait getbit bitcount bitpos exists type ttl pttl
+		expiretime pexpiretime reg.floor reg.stamp reg.dump setnx getset append incr decr incrby decrby incrbyfloat increx getdel
+		delifeq delex getex reg.set reg.add reg.patch lease.acquire lease.renew lease.release set setex psetex mset msetnx setrange
+		setbit unlink expire pexpire expireat pexpireat persist reg.del del reg.restore`)
+	if _, err := Parse([]string{"user pay on >p ~pay:* +" + strings.Join(names, " +")}); err != nil {
+		t.Error(err)
+	}
+	if touch := Named("touch"); !touch.IsCallable() || touch.Confines() {
+		t.Error("some scripts have lost TOUCH")
+	}
+}
+
 func TestLoginLogIsBounded(t *testing.T) {
 	var l LoginLog
 	now, written := time.Now(), 0

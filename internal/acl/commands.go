@@ -24,6 +24,8 @@ const (
 	callable
 	// confining is that too, but release 5 lacked it. A users file need not allow it to a user who runs scripts.
 	confining
+	// synonym is another name for a callable one. A user who runs scripts need not have it either, and is not confined by that.
+	synonym
 	// readsAll and changesAll reach keys that they do not name, and so need rights on every key.
 	readsAll
 	changesAll
@@ -41,7 +43,8 @@ var groups = []struct {
 	{"read blocking", callable, "reg.wait"},
 	{"read bitmap fast", callable, "getbit"},
 	{"read bitmap", callable, "bitcount bitpos"},
-	{"read keyspace fast", callable, "exists touch type ttl pttl expiretime pexpiretime reg.floor"},
+	{"read keyspace fast", callable, "exists type ttl pttl expiretime pexpiretime reg.floor"},
+	{"read keyspace fast", synonym, "touch"},                  // of exists
 	{"read keyspace transaction fast", callable, "reg.stamp"}, // which the packages send for WATCH
 	{"read keyspace", callable, "reg.dump"},
 	{"read keyspace", ordinary, "scan"},
@@ -154,7 +157,9 @@ func (c Command) String() string { return commands[c].name }
 func (c Command) IsOpen() bool { return commands[c].trait == open }
 
 // IsCallable reports whether a script may call the command.
-func (c Command) IsCallable() bool { return commands[c].trait == callable || c.Confines() }
+func (c Command) IsCallable() bool {
+	return commands[c].trait == callable || commands[c].trait == synonym || c.Confines()
+}
 
 // Confines reports whether a user who lacks the command is Confined.
 func (c Command) Confines() bool { return commands[c].trait == confining }

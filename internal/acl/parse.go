@@ -241,7 +241,7 @@ func (u *User) checkScripts() error {
 	}
 	for i := range commands {
 		switch c := Command(i); {
-		case !c.IsCallable() || u.usable[c]:
+		case !c.IsCallable() || u.usable[c] || commands[c].trait == synonym:
 		case c.Confines():
 			u.confined, u.confinedInReads = true, u.confinedInReads || c.in("read")
 		case writesKeys && mayRun("eval", "evalsha"):

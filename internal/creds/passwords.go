@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -32,7 +33,7 @@ func loadUsers(dir string) (*acl.Users, error) {
 	roles := map[acl.Hash]*acl.User{}
 	for _, file := range roleFiles {
 		passwords, err := readPasswords(filepath.Join(dir, file.name))
-		if err != nil && (!file.optional || !errors.Is(err, fs.ErrNotExist)) {
+		if err != nil && (!file.optional || !isAbsent(filepath.Join(dir, file.name))) {
 			return nil, err
 		}
 		for _, password := range passwords {
@@ -46,7 +47,7 @@ func loadUsers(dir string) (*acl.Users, error) {
 	}
 	file := filepath.Join(dir, UsersFile)
 	lines, err := ReadLines(file)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !isAbsent(file) {
 		return nil, err
 	}
 	if err == nil && strings.TrimSpace(strings.Join(lines, "")) == "" { // as after a copy that failed, or on a full disk
@@ -57,6 +58,12 @@ func loadUsers(dir string) (*acl.Users, error) {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}
 	return acl.NewUsers(listed, roles)
+}
+
+// isAbsent is false for a link whose target has gone, as when a volume of secrets is not mounted.
+func isAbsent(file string) bool {
+	_, err := os.Lstat(file)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // ReadPassword returns the first password in a file, which is the one for a client to use.

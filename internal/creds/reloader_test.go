@@ -41,6 +41,40 @@ func TestReloaderTakesOnlyFilesThatAreWholeAndGood(t *testing.T) {
 	}
 }
 
+func TestALinkToNothingIsABadFileAndNoAbsentOne(t *testing.T) {
+	for _, name := range []string{UsersFile, MetricsFile} {
+		dir, _ := create(t)
+		must(t, os.RemoveAll(filepath.Join(dir, name)))
+		_, err := Load(dir)
+		must(t, err)
+		must(t, os.Symlink("unmounted", filepath.Join(dir, name)))
+		if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestADamagedAuthorityBesideASoundOneIsRefused(t *testing.T) {
+	dir, _ := create(t)
+	read, err := os.ReadFile(filepath.Join(dir, CAFile))
+	must(t, err)
+	sound := string(read)
+	load := func(text string) error {
+		must(t, os.WriteFile(filepath.Join(dir, CAFile), []byte(text), 0o600))
+		_, err := Load(dir)
+		return err
+	}
+	must(t, load("# the old\n"+sound+"# the new\n"+sound))
+	for name, damaged := range map[string]string{
+		"no end": sound[:200] + "\n", "no start": sound[200:],
+		"no base64": strings.Replace(sound, "MII", "M?I", 1), "no certificate": strings.Replace(sound, "MII", "AAA", 1),
+	} {
+		if load(sound+damaged) == nil || load(damaged+sound) == nil {
+			t.Errorf("%s: it was taken", name)
+		}
+	}
+}
+
 func TestExpiry(t *testing.T) {
 	const day = 24 * time.Hour
 	now := time.Now()

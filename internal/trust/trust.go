@@ -7,6 +7,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"unicode/utf16"
@@ -35,7 +37,27 @@ func LoadAuthority(file string) (*x509.CertPool, error) {
 	if !pool.AppendCertsFromPEM(text) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", file)
 	}
+	if err := checkWhole(text); err != nil {
+		return nil, fmt.Errorf("%s holds a damaged certificate: %w", file, err)
+	}
 	return pool, nil
+}
+
+// checkWhole finds what AppendCertsFromPEM and pem.Decode pass over in silence.
+func checkWhole(text []byte) error {
+	left := max(bytes.Count(text, []byte("-----BEGIN")), bytes.Count(text, []byte("-----END")))
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if left--; block.Type != "CERTIFICATE" {
+			continue
+		}
+		if _, err := x509.ParseCertificate(block.Bytes); err != nil {
+			return err
+		}
+	}
+	if left > 0 {
+		return errors.New("it is not valid PEM")
+	}
+	return nil
 }
 
 // ReadText returns a file as UTF-8. It heeds a byte-order mark, which would
