@@ -14,7 +14,7 @@ import (
 const (
 	idMark    = 0xff // less its form, starts an id
 	idSize    = 17
-	userMark  = 0xf0 // starts an id's User, which follows the id unless it is zero
+	userMark  = 0xf0 // less its sight, starts an id's User, which follows the id unless it is zero
 	userSize  = 8
 	fixedSize = 6
 )
@@ -87,28 +87,28 @@ func AppendItems(dst []byte, items [][]byte) []byte {
 func (id ID) append(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint64(append(dst, idMark-byte(id.Form)), id.Lane)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(id.Time))
-	return id.User.append(dst)
+	return id.User.append(dst, id.Sight)
 }
 
-func (u User) append(dst []byte) []byte {
+func (u User) append(dst []byte, s Sight) []byte {
 	if u == 0 {
 		return dst
 	}
-	return binary.LittleEndian.AppendUint64(dst, uint64(u)<<8|userMark)
+	return binary.LittleEndian.AppendUint64(dst, uint64(u)<<8|uint64(userMark-s))
 }
 
 // hasUser is for an operation with an id.
 func hasUser(encoded []byte) bool {
-	return len(encoded) >= idSize+userSize && encoded[idSize] == userMark
+	return len(encoded) >= idSize+userSize && Sight(userMark-encoded[idSize]) < sightEnd
 }
 
 // WithUser gives a user to the id of an encoded operation, which has none yet. It may change the slice in place.
-func WithUser(encoded []byte, u User) []byte {
+func WithUser(encoded []byte, u User, s Sight) []byte {
 	if !hasID(encoded) {
 		return encoded
 	}
 	var room [userSize]byte
-	return slices.Insert(encoded, idSize, u.append(room[:0])...)
+	return slices.Insert(encoded, idSize, u.append(room[:0], s)...)
 }
 
 func hasID(encoded []byte) bool { return len(encoded) >= idSize && Form(idMark-encoded[0]) < formEnd }
@@ -116,7 +116,7 @@ func hasID(encoded []byte) bool { return len(encoded) >= idSize && Form(idMark-e
 func readID(encoded []byte) ID {
 	id := ID{Lane: binary.LittleEndian.Uint64(encoded[1:]), Time: int64(binary.LittleEndian.Uint64(encoded[9:])), Form: Form(idMark - encoded[0])}
 	if hasUser(encoded) {
-		id.User = User(binary.LittleEndian.Uint64(encoded[idSize:]) >> 8)
+		id.User, id.Sight = User(binary.LittleEndian.Uint64(encoded[idSize:])>>8), Sight(userMark-encoded[idSize])
 	}
 	return id
 }
@@ -176,13 +176,6 @@ func SetConfined(encoded []byte, confined bool) {
 			flags |= Confined
 		}
 		binary.LittleEndian.PutUint16(b[4:], uint16(flags))
-	}
-}
-
-// RestrainResolve sets that flag of an encoded operation, if it is a Resolve.
-func RestrainResolve(encoded []byte) {
-	if b := Command(encoded); Code(b[0]) == Resolve {
-		binary.LittleEndian.PutUint16(b[4:], binary.LittleEndian.Uint16(b[4:])|uint16(Restrained))
 	}
 }
 
@@ -274,7 +267,7 @@ func (o *Op) valid() bool {
 		if o.Millis <= 0 {
 			return false
 		}
-	case Resolve, Recall:
+	case Resolve:
 		if o.ID.Time == 0 {
 			return false
 		}

@@ -24,10 +24,24 @@ type ID struct {
 	Time int64
 	// Form says how it was written. Ids that differ only in this are the same id.
 	Form Form
+	// Sight is sent only with a User.
+	Sight Sight
 	// User is who sent it. Ids that differ only in this are the same id too, so that a retry may log in as another.
 	// But an id acknowledges or supersedes only those of its own user.
 	User User
 }
+
+// Sight says which keys an id's sender may read, and so which replies to other users it may get.
+type Sight uint8
+
+// The sights.
+const (
+	SeesAll Sight = iota
+	// SeesNamed may read all the keys of its operation, and SeesLess may not.
+	SeesNamed
+	SeesLess
+	sightEnd
+)
 
 // User is a 56-bit hash of a user's name, from release.V7 on. It is zero on a node without credentials.
 type User uint64

@@ -57,7 +57,7 @@ const (
 	Joint           // Number (a joint.Command), Places (its keys), Items (its other arguments)
 	Queue           // as Acquire, and Match (a ticket), Places (the lease and its line)
 	Unqueue         // Match, Places
-	Recall          // ID, and the fields of an Eval, but with the script's SHA-1 as Value; it only looks for the receipt, from release.V7 on
+	Recall          // as an Eval with a SHA-1 for its Value, or without a Value as a Multi with such steps; it only looks for ID's receipt, from release.V7 on
 	codeEnd
 )
 
@@ -144,7 +144,7 @@ const (
 	OfAnyType  // the Length of a collection is its size
 	Drawn      // the reply is drawn at random
 	Confined   // its scripts may use no command that release 5 lacks
-	Restrained // the Restore may not raise the versions of other keys, or the Resolve show another user's reply
+	Restrained // the Restore may not raise the versions of other keys
 )
 
 // Op is one operation. Fields that its Code does not read are left zero.

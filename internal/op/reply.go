@@ -31,8 +31,11 @@ const (
 	tagSmallInt   = 0x80
 )
 
-// StartsNoReply is a byte with which something else can be marked where a reply might stand.
-const StartsNoReply = 0x09
+// These start no reply. In a receipt they mark what stands before it.
+const (
+	TagKeys = 0x08
+	TagUser = 0x09
+)
 
 // Grouping says how RESP3 shows an Array's items. RESP2 and scripts always get them flat.
 type Grouping uint8

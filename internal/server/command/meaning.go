@@ -23,7 +23,9 @@ func Meaning(o *op.Op, encoded []byte) uint64 {
 		digest := script.DigestOf(o.Value)
 		fields.Value = digest[:]
 	case op.Recall:
-		fields.Code = op.Eval
+		if fields.Code = op.Eval; len(o.Value) == 0 {
+			fields.Code = op.Multi
+		}
 	case op.Multi, op.Collect, op.Joint, op.Restore:
 	default:
 		return xxh3.Hash(encoded)
@@ -33,7 +35,7 @@ func Meaning(o *op.Op, encoded []byte) uint64 {
 	fields.Flags &^= op.Confined | op.Restrained
 	var room [128]byte
 	hash = xxh3.HashSeed(fields.Append(room[:0]), hash)
-	if o.Code == op.Multi {
+	if fields.Code == op.Multi {
 		return hashSteps(o.Items, hash)
 	}
 	return hashWords(o, hash)

@@ -155,7 +155,7 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 		}
 	}
 	o.Value, err = scripts.resolve(s.form, args[1])
-	if errors.Is(err, ErrNoScript) && p.HasID && len(args[1]) == len(script.Digest{}) { // It may have run before the script was forgotten.
+	if errors.Is(err, ErrNoScript) && len(args[1]) == len(script.Digest{}) { // It may have run under an id before the script was forgotten.
 		o.Code, o.Value = op.Recall, bytes.Clone(args[1])
 		lower(o.Value)
 	} else if err != nil {

@@ -64,6 +64,9 @@ func (t *Transaction) Join() (Parsed, error) {
 		if step.HasID {
 			return Parsed{}, errIDInMulti
 		}
+		if op.CodeOf(step.Op) == op.Recall {
+			o.Code = op.Recall
+		}
 		joined.Write = joined.Write || step.Write
 		joined.Several = joined.Several || step.Several || !bytes.Equal(step.Key, all.first)
 		o.Items = wire.AppendBytes(o.Items, step.within(&all))

@@ -79,7 +79,6 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 	}
 	s.worker.counters.ByCommand[split.Each.Right].Calls++
 	split.Each.Key = bytes.Clone(split.Each.Key)
-	s.sign(&split.Each)
 	s.many = &manyKeys{
 		each: split.Each, total: len(split.Keys), lists: split.Lists, waiting: wire.NewReader(keys),
 		since: s.worker.now - s.arrivals.waited(s.worker.now),
@@ -122,6 +121,7 @@ func (s *session) startKey(m *manyKeys, key []byte) {
 	parsed, waited := m.each, s.worker.now-m.since
 	c := s.worker.calls.take()
 	c.partOf, parsed.Key, parsed.Op = m, key, append(c.request.Op[:0], parsed.Op...)
+	s.sign(&parsed)
 	s.launch(c, &parsed, waited)
 }
 

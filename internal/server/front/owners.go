@@ -18,10 +18,17 @@ func (s *session) sign(parsed *command.Parsed) {
 	if !parsed.HasID || s.user == acl.Anyone || !s.ownersKnow(release.V7) {
 		return
 	}
-	if !s.user.MayReadAll() {
-		op.RestrainResolve(parsed.Op)
+	parsed.Op = op.WithUser(parsed.Op, op.UserNamed(s.user.Name()), s.sightOf(parsed))
+}
+
+func (s *session) sightOf(parsed *command.Parsed) op.Sight {
+	switch {
+	case s.user.MayReadAll():
+		return op.SeesAll
+	case s.user.MayUse(parsed.Key, acl.Read) && (!parsed.Several || s.mayUseEach(op.OtherKeys(parsed.Op), acl.Read)):
+		return op.SeesNamed
 	}
-	parsed.Op = op.WithUser(parsed.Op, op.UserNamed(s.user.Name()))
+	return op.SeesLess
 }
 
 func (s *session) ownersKnow(version release.Version) bool {

@@ -137,12 +137,12 @@ func (c *call) bytes() int { return len(c.request.Op) + c.commands()*admission.O
 // unfit says why a sound command may not run on this connection, if it may not.
 func (s *session) unfit(parsed *command.Parsed) string {
 	switch {
+	case op.CodeOf(parsed.Op) == op.Recall && (!parsed.HasID || !s.ownersKnow(release.V7)):
+		return command.ErrNoScript.Error()
 	case s.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID
 	case parsed.Several && s.origin == builtin.Own && !s.profile.Keywise:
 		return errFirstKeyOnly // The clients of release 5 order their retries by each command's first key alone.
-	case parsed.HasID && op.CodeOf(parsed.Op) == op.Recall && !s.ownersKnow(release.V7):
-		return command.ErrNoScript.Error()
 	}
 	return ""
 }

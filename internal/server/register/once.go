@@ -11,9 +11,6 @@ import (
 // closedReply is what the receipt of an id holds once REG.RESOLVE has closed it.
 var closedReply = op.AppendFault(nil, op.NotApplied)
 
-// anothersID has the code that leaves an outcome open. The reply might show keys that REG.RESOLVE does not name.
-const anothersID = "IDEXPIRED the id's receipt is another user's; repeat the command with this id to get its reply"
-
 // Unsure reports whether a reply leaves it open if the operation's id has run before.
 func Unsure(reply []byte) bool {
 	return op.IsFault(reply, op.IDExpired, op.LaneMovedOn, op.Indexing, op.Damaged, op.Malformed)
@@ -43,7 +40,7 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 		return op.AppendFault(reply, op.IDExpired)
 	case saved != nil && bytes.Equal(saved.reply(), closedReply):
 		return r.appendClosed(reply, o.ID)
-	case saved != nil && o.Code == op.Resolve && o.Flags&op.Restrained != 0 && saved.user() != 0 && saved.user() != sender:
+	case saved != nil && saved.user() != sender && !saved.mayBeShownTo(o):
 		return op.AppendText(reply, op.Error, anothersID)
 	case saved != nil && (o.Code == op.Resolve || saved.isOf(o, command)):
 		return append(reply, saved.reply()...)
@@ -68,7 +65,7 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 	}
 	reply, ran := r.runIfRoom(o, reply, c)
 	if ran {
-		r.receipts.add(o.ID, r.env.hashToStore(o, command), reply[start:])
+		r.receipts.add(o.ID, r.env.hashToStore(o, command), withKeysNote(o, reply[start:]))
 		r.changed = true
 	}
 	return reply

@@ -12,7 +12,7 @@ import (
 //
 // The form's top bit is op.ID.Acks, and the rest is the reply's length. If that is
 // longReply, the length is in three bytes before the reply. The time's top bit is set for op.Acking.
-// If the id has a user, op.StartsNoReply and that user's 7 bytes precede the reply, and count in its length.
+// If the id has a user, op.TagUser and that user's 7 bytes precede the reply, and so does any note of other keys. They count in its length.
 type receipt []byte
 
 const (
@@ -41,7 +41,7 @@ func appendReceipt(dst []byte, id op.ID, hash uint32, reply []byte) []byte {
 		dst = append(dst, byte(size), byte(size>>8), byte(size>>16))
 	}
 	if id.User != 0 {
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(id.User)<<8|op.StartsNoReply)
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(id.User)<<8|op.TagUser)
 	}
 	return append(dst, reply...)
 }
@@ -77,10 +77,17 @@ func (r receipt) declared() bool { return binary.LittleEndian.Uint64(r[8:])&decl
 
 func (r receipt) setShortLength(n int) { r[8] = r[8]&formAcks | byte(n) }
 
-func (r receipt) reply() []byte { return r.body()[userBytes(r.user()):] }
+func (r receipt) reply() []byte { return r.body()[userBytes(r.user())+len(r.keysNote()):] }
+
+func (r receipt) keysNote() []byte {
+	if rest := r.body()[userBytes(r.user()):]; len(rest) > keysNoteSize && rest[0] == op.TagKeys {
+		return rest[:keysNoteSize]
+	}
+	return nil
+}
 
 func (r receipt) user() op.User {
-	if body := r.body(); len(body) > receiptUser && body[0] == op.StartsNoReply {
+	if body := r.body(); len(body) > receiptUser && body[0] == op.TagUser {
 		return op.User(binary.LittleEndian.Uint64(body) >> 8)
 	}
 	return 0

@@ -7,14 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/regrid/regrid/internal/op"
 )
 
 // signed encodes a command of a user who may not read every key.
 func (o *owner) signed(user op.User, text string) []byte {
 	encoded := o.encode(strings.Fields(text)...)
-	op.RestrainResolve(encoded)
-	return op.WithUser(encoded, user)
+	return op.WithUser(encoded, user, op.SeesNamed)
 }
 
 func (o *owner) expectOf(user op.User, line string) {
@@ -68,7 +69,22 @@ func TestAnotherUserGetsAReplyOnlyByRepeatingItsCommand(t *testing.T) {
 	o.expectOf(promo, "REG.RESOLVE k "+id+" -> -"+anothersID)
 	o.expectOf(promo, "ONCE "+id+" REG.ADD k 7 -> [1 1 7]")
 	o.expectOf(pay, "REG.RESOLVE k "+id+" -> [1 1 7]")
-	o.check("a user who may read all", o.run(op.WithUser(o.encode("REG.RESOLVE", "k", id), promo)), "[1 1 7]")
+	o.check("a user who may read all", o.run(op.WithUser(o.encode("REG.RESOLVE", "k", id), promo, op.SeesAll)), "[1 1 7]")
+}
+
+func TestACommandWithTheSameHashGetsNoReplyAboutHiddenKeys(t *testing.T) {
+	for sight, otherKeys := range map[op.Sight]string{op.SeesNamed: "\x09{k}secret", op.SeesLess: ""} {
+		o := newOwner(t)
+		forged := op.WithUser(o.encode("ONCE", o.id("a"), "SET", "k", "v"), promo, sight)
+		first := op.Op{ID: op.IDOf(forged), Keys: []byte(otherKeys)}
+		first.ID.User = pay
+		o.open()
+		o.register.receipts.add(first.ID, uint32(xxh3.Hash(op.Command(forged))), withKeysNote(&first, op.AppendInt(nil, 4242)))
+		o.register.Renew()
+		o.seal()
+		o.check("the forged repeat", o.run(forged), "-"+anothersID)
+		o.expectOf(pay, "REG.RESOLVE k "+o.id("a")+" -> 4242")
+	}
 }
 
 // sharedNames has users whose lanes have the same names write to one counter, and to other keys.
