@@ -70,7 +70,7 @@ var faultTexts = [faultEnd][]byte{
 	CollectionFull: []byte("ERR collection exceeds maximum allowed size (64 MiB, and 1 MiB for a member, counting 8 more bytes for each), so nothing was changed"),
 	BadDump:        []byte("ERR the value is not the dump of a collection of that type"),
 
-	RewritesTooMuch: []byte("ERR the command would rewrite over 16 MiB of the collection, so nothing was changed; change at most 10,000 members at a time"),
+	RewritesTooMuch: []byte("ERR the command would rewrite too much of the collection, so nothing was changed; change at most 10,000 members at a time"),
 	NeedsPages:      []byte("ERR a collection of over 1 MiB cannot be dumped at once; use REG.DUMP key FROM cursor"),
 	PageOutOfTurn:   []byte("ERR the page is out of turn: another import of the key has begun, or the earlier pages have waited for 5 minutes"),
 	BeingRestored:   []byte("ERR the collection is being imported; if the import was cut short, run it again or delete the key"),

@@ -14,3 +14,5 @@ A panic of the register's code now passes through the interpreter, as it would w
 **Tests.** `TestARefusalUndoesTheWholeTransactionOrScript`, whose 18 cases all failed before; `TestAnOptionThatOnlyRedisHasAbortsATransaction`; `TestNoScriptHidesAPanic`. The script passes.
 
 **Cost.** `EXEC` gives one error where it gave a list with that error in it. An owner on the older release behaves as before.
+
+**Later.** Another tester's `transaction-before-the-finish-deletes-a-key` lost a key to `DEL` and a refused `HSET` during an upgrade from release 5. This fix covers it, as `TestACollectionBeforeFormat6AbortsItsTransaction` checks.

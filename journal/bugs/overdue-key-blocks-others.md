@@ -12,3 +12,5 @@
 
 **Not fixed.** The script still fails, at `PSUBSCRIBE`. A follower takes a key that is not listed for absent, and one that is listed for present. Nobody knows which is so, and messages have no third form.
 So the prefix is refused, as an `MGET` with that key is. The error now names the key, which a `SET` replaces.
+
+**Later.** Another tester's `overdue-line-blocks-a-free-lease` showed that an overdue waiting line refused all its waiters. Such a line is now used as it is, since waiters that have gone are passed. The test is `TestAnOverdueLineKeepsNobodyFromAFreeLease`.

@@ -36,6 +36,8 @@ type machine struct {
 	stalledSince time.Duration
 	memory       engine.Memory
 	quota        quota
+	// capacity, unless zero, is told to the process in place of its disk's.
+	capacity int64
 	// crowded has the process say that requests queue.
 	crowded bool
 	// busy, unless zero, is the share of its time for which the process says that it is, as it last did at busyAt.

@@ -122,7 +122,7 @@ func (p *process) step() {
 	if p.store.Full() {
 		p.store.Replenish()
 	}
-	p.core.File.SetCapacity(p.store.Capacity())
+	p.core.File.SetCapacity(cmp.Or(p.capacity, p.store.Capacity()))
 	p.listen()
 	if p.stuck == 0 && (p.clock.frozen || p.told != p.settings() || len(p.inputs) > 0) {
 		p.callWhole()

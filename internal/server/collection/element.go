@@ -9,6 +9,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection/leaves"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // This file says how elements are stored. The entries of each type are:
@@ -136,19 +137,51 @@ func (c *Collection) remove(member []byte) bool {
 }
 
 // cut removes the elements from one rank up to another.
-func (c *Collection) cut(from, to int) {
-	if to-from == c.length() {
+// It goes through those that stay, if they are fewer.
+func (c *Collection) cut(from, to int) error {
+	count := to - from
+	if count == c.length() {
 		c.Clear()
-		return
+		return nil
 	}
-	c.walk(from, to, false, func(e element) bool {
-		c.size -= e.size()
-		return true
-	})
-	if c.indexed {
+	if err := c.mayCut(count); err != nil {
+		return err
+	}
+	if count > c.length()-count {
+		return c.keepAllBut(from, to)
+	}
+	if c.size -= c.sizeOf(from, to); c.indexed {
 		c.unindex(from, to)
 	}
 	c.entries.Cut(from, to)
+	return nil
+}
+
+// keepAllBut builds a sorted set anew from what stays, since to clear it takes no time.
+func (c *Collection) keepAllBut(from, to int) error {
+	if c.size = c.sizeOf(0, from) + c.sizeOf(to, c.length()); !c.indexed {
+		c.entries.Cut(from, to)
+		return nil
+	}
+	if 2*c.size > maxRewritten {
+		return op.RewritesTooMuch
+	}
+	c.value = c.appendKeys(c.appendKeys(c.value[:0], 0, from), to, c.length())
+	c.entries.Clear()
+	c.indexed = false
+	for keys := wire.NewReader(c.value); keys.Len() > 0; {
+		c.entries.Append(keys.Bytes(), nil)
+	}
+	c.buildIndex()
+	return nil
+}
+
+func (c *Collection) sizeOf(from, to int) (size int) {
+	c.walk(from, to, false, func(e element) bool {
+		size += e.size()
+		return true
+	})
+	return size
 }
 
 // worthAPass reports whether to go through all elements is quicker than so many searches.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/regrid/regrid/internal/server/collection/leaves"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -56,12 +55,16 @@ func (c *Collection) removeScored(s *sought) {
 
 // copiedKeys returns those of some ranks, in a copy that outlasts changes.
 func (c *Collection) copiedKeys(from, to int) wire.Reader {
-	c.value = c.value[:0]
+	c.value = c.appendKeys(c.value[:0], from, to)
+	return wire.NewReader(c.value)
+}
+
+func (c *Collection) appendKeys(dst []byte, from, to int) []byte {
 	c.entries.Ascend(from, to, func(key, _ []byte) bool {
-		c.value = wire.AppendBytes(c.value, key)
+		dst = wire.AppendBytes(dst, key)
 		return true
 	})
-	return wire.NewReader(c.value)
+	return dst
 }
 
 func (c *Collection) buildIndex() {
@@ -77,12 +80,6 @@ func (c *Collection) dropIndexIfSmall() {
 		c.entries.Cut(c.length(), c.entries.Len())
 		c.indexed = false
 	}
-}
-
-// scattersTooWidely foresees that to take so many members out of the index would pass maxRewritten. Each that
-// goes changes a leaf of its own, unless few stay.
-func (c *Collection) scattersTooWidely(count int) bool {
-	return min(count, c.length()-count) > maxRewritten/leaves.UsualBytes && c.size > maxRewritten
 }
 
 // unindex takes the members of some ranks out of the index.

@@ -2,6 +2,7 @@ package collection
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -58,8 +59,7 @@ func (c *Collection) lpop() error {
 		return c.replyNil()
 	}
 	c.startIfListed(c.available())
-	c.takeEnd(c.available())
-	return nil
+	return c.takeEnd(c.available())
 }
 
 // index reads the first argument as a rank.
@@ -102,8 +102,16 @@ func (c *Collection) lset() error {
 
 func (c *Collection) ltrim() error {
 	from, to := c.ranks()
-	c.cut(to, c.length())
-	c.cut(0, from)
+	if count := c.length() - (to - from); count > to-from && from < to { // Of two cuts, the first might keep many.
+		if err := c.mayCut(count); err != nil {
+			return err
+		}
+		c.size = c.sizeOf(from, to)
+		c.entries.Cut(to, c.length())
+		c.entries.Cut(0, from)
+	} else if err := cmp.Or(c.cut(to, c.length()), c.cut(0, from)); err != nil {
+		return err
+	}
 	return c.replyOK()
 }
 
@@ -145,12 +153,17 @@ func parseSearch(r *request) (err error) {
 }
 
 // search visits the ranks of an element in the order found, while visit returns true. A count or a reach of zero is no limit.
-func (c *Collection) search(member []byte, visit func(rank int) bool) (found int) {
+func (c *Collection) search(member []byte, visit func(rank int) bool) (found int, err error) {
+	most, tooLong := c.mostWalked()
 	rank, step, seen, more := 0, 1, int64(0), true
 	if c.has(backward) {
 		rank, step = c.length()-1, -1
 	}
 	c.walk(0, c.length(), c.has(backward), func(e element) bool {
+		if seen == int64(most) {
+			err = tooLong
+			return false
+		}
 		if bytes.Equal(e.member, member) {
 			if c.offset--; c.offset < 0 {
 				found, more = found+1, visit(rank)
@@ -159,15 +172,18 @@ func (c *Collection) search(member []byte, visit func(rank int) bool) (found int
 		rank, seen = rank+step, seen+1
 		return more && seen != c.reach && (c.count == 0 || int64(found) < c.count)
 	})
-	return found
+	return found, err
 }
 
 func (c *Collection) lpos() error {
 	c.value = c.value[:0]
-	found := c.search(c.args[0], func(rank int) bool {
+	found, err := c.search(c.args[0], func(rank int) bool {
 		c.value = op.AppendInt(c.value, int64(rank))
 		return len(c.value) <= op.MaxReply
 	})
+	if err != nil {
+		return err
+	}
 	if found == 0 && !c.has(listed) {
 		return c.replyNil()
 	}
@@ -177,10 +193,16 @@ func (c *Collection) lpos() error {
 
 func (c *Collection) lrem() error {
 	from, to := c.length(), 0
-	found := c.search(c.args[1], func(rank int) bool {
+	found, err := c.search(c.args[1], func(rank int) bool {
 		from, to = min(from, rank), max(to, rank+1)
 		return true
 	})
+	if err != nil {
+		return err
+	}
+	if found > maxScattered && c.size > cutFreely {
+		return op.RewritesTooMuch
+	}
 	c.size -= found * element{member: c.args[1]}.size()
 	c.entries.DeleteFunc(from, to, c.mostRewritten(), func(_, value []byte) bool { return bytes.Equal(value, c.args[1]) })
 	return c.replyInt(found)

@@ -62,14 +62,15 @@ func (c *Collection) ranged() error {
 }
 
 // takeEnd removes elements from one end, and adds them to the reply.
-func (c *Collection) takeEnd(count int) {
+func (c *Collection) takeEnd(count int) error {
 	from, to := 0, count
 	if c.has(backward) {
 		from, to = c.length()-count, c.length()
 	}
-	if c.walk(from, to, c.has(backward), c.addElement); c.replyFits() {
-		c.cut(from, to)
+	if c.walk(from, to, c.has(backward), c.addElement); !c.replyFits() {
+		return op.ReplyTooLong
 	}
+	return c.cut(from, to)
 }
 
 // available returns how many of the members asked for there are.

@@ -97,10 +97,9 @@ func (c *Collection) zcount() error {
 
 func (c *Collection) zremrange() error {
 	from, to := c.ranks()
-	if c.scattersTooWidely(to - from) {
-		return op.RewritesTooMuch
+	if err := c.cut(from, to); err != nil {
+		return err
 	}
-	c.cut(from, to)
 	return c.replyInt(to - from)
 }
 
@@ -109,8 +108,7 @@ func (c *Collection) zpop() error {
 	if c.startIfListed(count); !c.has(listed) {
 		c.reply = op.AppendArray(c.reply, 2*count)
 	}
-	c.takeEnd(count)
-	return nil
+	return c.takeEnd(count)
 }
 
 func rankOptionFor(name string) func(*request) error {

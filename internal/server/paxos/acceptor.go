@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -130,14 +131,20 @@ func (s *Slot) refusesGrowth(key []byte, fresh bool) bool {
 
 // grows excuses what a state gains by losing its value: a few bytes, and a receipt while the disk has
 // room for it. Owners allow such a delete or expiry, so a majority that refused it would stop the slot.
+// It also excuses a record with neither value nor receipts, which soon goes: the end of a bound key can need one of its lease.
 func (s *Slot) grows(held table.Record, c *table.Change) bool {
 	n := s.node
+	if n.HasValue != nil && !n.HasValue(c.Head) && c.Receipts == 0 && !slices.ContainsFunc(c.Add, isData) {
+		return false
+	}
 	deletes := n.HasValue != nil && held.Live() && n.HasValue(held.Head()) && !n.HasValue(c.Head)
 	if deletes && (c.Receipts <= held.Receipts() || n.DiskAtBrim && n.DiskTakesReceipts && !n.outOfMemory()) {
 		return false
 	}
 	return s.registers.Grows(held, c)
 }
+
+func isData(part table.Part) bool { return !part.IsUndo() }
 
 // acceptAs stores a state that was not proposed just now, under the given ballot.
 func (s *Slot) acceptAs(c table.Change, ballot table.Ballot) bool {

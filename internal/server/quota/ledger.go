@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/regrid/regrid/internal/server/ceiling"
@@ -60,7 +61,7 @@ func (l *Ledger) Publish() {
 
 // Level returns how full the fullest of a key's prefixes is, here or on a node that holds the key too. It is Scarce once receipts
 // have taken one a quarter beyond its limit, and never more, so that any key can be deleted. Tight says that they take more than is free.
-func (l *Ledger) Level(key []byte, holds func(node uint64) bool) (level ceiling.Level, tight bool) {
+func (l *Ledger) Level(key []byte, holds func(node uint64) bool) (level ceiling.Level, longestFull string, tight bool) {
 	for i := l.Find(key); i != tally.None; i = l.sorted[i].outer {
 		a := &l.sorted[i]
 		if a.Limit == 0 {
@@ -71,10 +72,10 @@ func (l *Ledger) Level(key []byte, holds func(node uint64) bool) (level ceiling.
 		tight = tight || a.ReachedBy(use.Bytes+use.ReceiptBytes)
 		switch others := l.fullAt.Load(); {
 		case min(use.Bytes-a.Limit, use.ReceiptBytes) >= a.Limit/4:
-			return ceiling.Scarce, true
+			return ceiling.Scarce, cmp.Or(longestFull, a.Text), true
 		case a.ReachedBy(use.Bytes), others != nil && slices.ContainsFunc((*others)[i], holds):
-			level = ceiling.Full
+			level, longestFull = ceiling.Full, cmp.Or(longestFull, a.Text)
 		}
 	}
-	return level, tight
+	return level, longestFull, tight
 }

@@ -87,10 +87,10 @@ func TestLevels(t *testing.T) {
 		l := ledgerOf(Prefix{"a", 100}, Prefix{"ab", 0}, Prefix{"abc", 1000}, Prefix{"b", 100})
 		l.Add(l.Find([]byte("ax")), tally.Added, c.use, 1)
 		for _, shard := range []*Ledger{l, NewLedger(l.Accounts)} {
-			if level, tight := shard.Level([]byte("abcd"), nil); level != c.level || tight != c.tight {
+			if level, _, tight := shard.Level([]byte("abcd"), nil); level != c.level || tight != c.tight {
 				t.Errorf("%+v gives %d, %t", c, level, tight)
 			}
-			if level, tight := shard.Level([]byte("b"), nil); level != ceiling.Roomy || tight {
+			if level, _, tight := shard.Level([]byte("b"), nil); level != ceiling.Roomy || tight {
 				t.Errorf("%+v reaches another prefix", c)
 			}
 			l.Publish()
@@ -111,7 +111,7 @@ func TestAFullNodeStopsGrowthOnlyInItsOwnSlots(t *testing.T) {
 	l := ledgerOf(Prefix{"a", 100})
 	l.SetFullElsewhere(map[uint64][]Prefix{7: {{"a", 100}, {"unknown", 100}}, 8: {{"a", 50}}})
 	for member, want := range map[uint64]ceiling.Level{7: ceiling.Full, 8: ceiling.Roomy} {
-		if level, _ := l.Level([]byte("a"), func(node uint64) bool { return node == member }); level != want {
+		if level, _, _ := l.Level([]byte("a"), func(node uint64) bool { return node == member }); level != want {
 			t.Errorf("with the member %d the level is %d", member, level)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/lines"
 	"github.com/regrid/regrid/internal/op"
 )
 
@@ -105,4 +106,18 @@ func TestAFlushDeletesAnOverdueKey(t *testing.T) {
 	o.check("the delete", o.render(o.register.Apply((&op.Op{Code: op.Delete, Shape: op.TypeName}).Append(nil), nil)), "none")
 	o.seal()
 	o.expect("GET k -> nil")
+}
+
+func TestAnOverdueLineKeepsNobodyFromAFreeLease(t *testing.T) {
+	g, line := newTagged(t), lines.Of("{t}lease")
+	g.expect(`LEASE.ACQUIRE #lease north 2000 -> [1 1 "north"]`)
+	g.reply(false, "LEASE.ACQUIRE", "#lease", "south", "2000", "TICKET", "")
+	g.endRound(func(o *owner) {
+		o.restart()
+		o.env.Wall, o.memberAway = o.env.Wall+(lines.Lifetime+time.Hour).Microseconds(), true
+	})
+	g.expect("EXISTS " + line + " -> -TRYAGAIN")
+	if reply := g.reply(false, "LEASE.ACQUIRE", "#lease", "east", "2000", "TICKET", "").String(); reply[0] != '[' {
+		t.Errorf("a waiter gets %s", reply)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/script"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -103,6 +104,10 @@ func (r *Register) runCounted(o *op.Op, reply []byte) (_ []byte, work time.Durat
 	if target == nil {
 		return op.AppendFault(reply, op.Malformed), 0
 	}
+	if m := target.members; m != nil && o.Code == op.Collect {
+		m.Allow(script.MostWork)
+		defer m.Allow(0)
+	}
 	if reply = target.run(o, reply); target != r {
 		r.work, target.work = r.work+target.work, 0
 	}
@@ -156,15 +161,12 @@ func (r *Register) runInGroup(o *op.Op, reply []byte, c claim) (_ []byte, ran bo
 	g, start, before := r.group, len(reply), r.checkpoint()
 	r.changed, r.undated = false, ""
 	reply = r.run(o, reply)
-	undated, room := r.undated, r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start, g.anyChanged()))
-	changed, written, noRoom := 0, 0, r.env.NoRoom
+	undated, crowded := r.undated, g.lacksRoom(o, &before.content, c, len(reply)-start)
+	changed, written := 0, 0
 	for i := range g.members {
 		m, was := &g.members[i], &before.content
 		if len(m.saved) > 0 {
-			if was = &m.saved[0].content; room {
-				noRoom = m.env.NoRoom // The first key without room gives the reason.
-			}
-			undated, room = cmp.Or(undated, m.undated), room && m.hasRoom(o, was, noClaim, 0)
+			undated, was = cmp.Or(undated, m.undated), &m.saved[0].content
 		} else if i > 0 {
 			continue
 		}
@@ -182,17 +184,12 @@ func (r *Register) runInGroup(o *op.Op, reply []byte, c claim) (_ []byte, ran bo
 		// The receipt keeps this refusal, as it does any that is no advice to try again.
 		reply = op.AppendFault(reply[:start], op.ChangesTooMuch)
 		r.finish(&before, false)
-		return reply, room
-	case !room:
-		reply = op.AppendFault(reply[:start], cmp.Or(noRoom, op.ReceiptsFull))
+		return reply, crowded == nil
+	case crowded != nil:
+		reply = op.AppendFault(reply[:start], cmp.Or(crowded.env.NoRoom, op.ReceiptsFull))
 	default:
 		ran, g.changed = true, g.changed || changed > 0
 	}
 	r.finish(&before, ran)
 	return reply, ran
-}
-
-// anyChanged is for an operation that has just run under the outermost checkpoint.
-func (g *Group) anyChanged() bool {
-	return g.members[0].changed || slices.ContainsFunc(g.members, func(m member) bool { return len(m.saved) > 0 && m.changed })
 }

@@ -15,8 +15,8 @@ const ticketWork = 20 * time.Nanosecond
 // runInLine is an Acquire or a Release by a waiter. The lease and its line change together.
 func (r *Register) runInLine(o *op.Op, reply []byte) []byte {
 	places := wire.NewReader(o.Places)
-	places.Uvarint() // the lease's own
-	line := r.at(op.Place(places.Below(op.MaxKeys)))
+	places.Uvarint()                                    // the lease's own
+	line := r.reach(op.Place(places.Below(op.MaxKeys))) // An overdue line will do, since waiters that have gone are passed.
 	switch {
 	case line == nil || line == r:
 		return op.AppendFault(reply, op.Malformed)

@@ -117,8 +117,10 @@ func TestFullMemoryTakesNoNewReceipts(t *testing.T) {
 	o.expect(
 		`ONCE b:1 INCR k -> -OOM`,
 		`ONCE a:1 INCR k -> 1`, `ONCE a:2 INCR k -> 2`, `INCR k -> 3`,
-		`ONCE c:1 DEL k -> 1`, `ONCE d:1 DEL k -> -OOM`,
+		`ONCE c:1 DEL k -> 1`, `ONCE d:1 DEL k -> 0`,
 	)
+	o.fill(ceiling.Scarce)
+	o.expect(`ONCE e:1 DEL k -> -OOM`)
 	o.fill(ceiling.Roomy)
 	o.expect(`ONCE b:1 INCR k -> 1`)
 }

@@ -14,7 +14,7 @@ func atPrefixLimit(t *testing.T, level ceiling.Level) *tagged {
 	g.expect(`MSET #text abcdef #count 5 #free 1 -> OK`, `HSET #hash a 1 b 2 -> 2`, `RPUSH #list x y -> 2`, `LEASE.ACQUIRE #lease me 5000 -> [1 1 "me"]`)
 	g.prepare = func(o *owner) {
 		if !strings.HasSuffix(string(o.key), "free") {
-			o.env.Fullness, o.env.NoRoom = level, op.PrefixFull
+			o.env.Fullness, o.env.NoRoom, o.env.FullPrefix = level, op.PrefixFull, "{t}"
 		}
 	}
 	g.endRound(g.prepare)

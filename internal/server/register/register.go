@@ -67,6 +67,8 @@ type Env struct {
 	// op.MemoryFull or op.PrefixFull, with which operations are refused.
 	Fullness ceiling.Level
 	NoRoom   op.Fault
+	// FullPrefix is the longest of the key's prefixes that is at its limit, if any is.
+	FullPrefix string
 	// Tight says that room is running short, so that receipts should go as soon as they may.
 	Tight bool
 	// Overdrawn says that receipts have taken the key's prefix far past its limit, and other prefixes need the room.

@@ -69,7 +69,9 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	r.changed, r.undated = false, ""
 	reply = r.run(o, reply)
 	undated, deleted := r.undated, before.present && !r.present
-	ran = undated == "" && r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start, r.changed))
+	var whole cost
+	whole.count(o, r, &before.content)
+	ran = undated == "" && r.hasRoom(o, &before.content, whole, c, r.receiptSize(c, len(reply)-start, r.changed))
 	r.changed = r.changed || before.changed
 	r.finish(&before, ran)
 	switch {
@@ -99,30 +101,49 @@ func (r *Register) receiptSize(c claim, reply int, changed bool) int {
 	return receiptFixed + reply
 }
 
-// hasRoom judges an operation that has just led from before to the present content.
-func (r *Register) hasRoom(o *op.Op, before *content, c claim, receipt int) bool {
-	level, deleted, freed := r.env.Fullness, before.present && !r.present || o.CancelsPages() && r.changed, before.size()-r.size()
-	shrank := deleted || before.kind != op.String && r.kind == before.kind && freed > 0
-	grew := !r.recorded && o.Code != op.Resolve || freed < 0 || r.present && !before.present
+// hasRoom judges a key that an operation has just led from before to the present content, given what all of that operation costs.
+func (r *Register) hasRoom(o *op.Op, before *content, whole cost, c claim, receipt int) bool {
+	level := r.env.Fullness
 	switch {
 	case !r.changed && receipt == 0:
 		return true
-	case r.env.NoRoom == op.PrefixFull && r.passesPrefixLimit(o, before, c, receipt):
+	case r.env.NoRoom == op.PrefixFull && r.passesPrefixLimit(o, whole, c, receipt):
 		return true
-	case level == ceiling.Reached:
-		return deleted && (receipt == 0 || receipt+packCost <= freed)
-	case level == ceiling.DeletesOnly && !deleted:
-		return false
+	case level >= ceiling.DeletesOnly:
+		return r.passesBrim(o, before, receipt)
 	case c == closingClaim:
 		return r.receipts.bytes()+receipt <= maxReceiptBytes
-	case level >= ceiling.Full && grew, level >= ceiling.Scarce && r.expiry.set && !before.expiry.set:
+	case level >= ceiling.Full && r.grows(o, before, whole, receipt):
 		return false
 	case receipt == 0:
 		return true
-	case shrank && receipt <= smallReceipt+freed:
+	case whole.shrinks && receipt <= smallReceipt+whole.freed+whole.unindexed:
 		return r.receipts.bytes()+receipt <= maxReceiptBytes
 	}
 	return r.hasRoomForReceipt(o, c, receipt)
+}
+
+// grows reports whether an operation adds more than a receipt to what is full.
+func (r *Register) grows(o *op.Op, before *content, whole cost, receipt int) bool {
+	scarce := r.env.Fullness >= ceiling.Scarce
+	switch {
+	case scarce && r.expiry.set && !before.expiry.set:
+		return true
+	case whole.adds: // What is freed goes only a little later, so a node must have some room left.
+		return whole.freed < receipt || scarce && r.env.nodeFull()
+	case r.recorded || whole.shrinks:
+		return false
+	}
+	return o.Code != op.Resolve && !isDelete(o) // A record for the receipt alone.
+}
+
+// passesBrim allows only what members at their brim accept. They see one register at a time.
+func (r *Register) passesBrim(o *op.Op, before *content, receipt int) bool {
+	freed := before.size() - r.size()
+	if r.group != nil && r.env.NoRoom == op.DiskFull { // Its undo keeps the value.
+		freed = 0
+	}
+	return r.deletedBy(o, before) && (r.env.Fullness == ceiling.DeletesOnly || receipt == 0 || receipt+packCost <= freed)
 }
 
 func (r *Register) hasRoomForReceipt(o *op.Op, c claim, receipt int) bool {
@@ -135,7 +156,7 @@ func (r *Register) hasRoomForReceipt(o *op.Op, c claim, receipt int) bool {
 	case c == lentClaim: // Forwarders stop lending long before this.
 		return held < largestShare
 	}
-	exempt := c == followingClaim || replaced > 0 || o.Code == op.Renew && r.changed || o.Code == op.Resolve
+	exempt := c == followingClaim || replaced > 0 || o.Code == op.Renew && r.changed || o.Code == op.Resolve || isDelete(o)
 	return exempt && receipt <= smallReceipt && held < exemptShare
 }
 

@@ -75,7 +75,7 @@ func TestEachLevelAllowsLess(t *testing.T) {
 		value, command string
 		last           ceiling.Level
 	}{
-		{"", "ONCE ack~a@1 DEL k", ceiling.Roomy},
+		{"", "ONCE ack~a@1 DEL k", ceiling.Full},
 		{"", "SET k 1 PXAT 1", ceiling.Roomy},
 		{"", "REG.RAISEFLOOR k 9", ceiling.Roomy},
 		{"1", "ONCE a:1 INCR k", ceiling.Roomy},

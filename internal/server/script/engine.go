@@ -24,6 +24,8 @@ const (
 	MaxSteps = 300_000
 	// MaxMemory counts the bytes of all the strings that a script makes or gets.
 	MaxMemory = 8 << 20
+	// MostWork is MaxSteps as processor time.
+	MostWork = MaxSteps * stepTime
 )
 
 const (

@@ -21,6 +21,15 @@ var keepTornBundles = edit{takeoverFile, "count != 0 &&", "count < 0 &&"}
 // mistakesWithKeys are those about operations on several keys, and keys that are bound to leases.
 var mistakesWithKeys = []mistake{
 	inTears("each key by itself", edit{groupFile, "first.piece, o.piece = true, true", ""}),
+	{name: "a piece that is only read at the brim", story: "TestAnOwnerProposesNothingThat", symptom: "status 3", edits: []edit{
+		{"engine/execute/room.go", "o.HasKeys() && x.awaitsFirmKeys", "false && x.awaitsFirmKeys"},
+	}},
+	{name: "bound keys that end in doubt at the brim", story: "TestMembersAtTheirBrimTakeTheEnds", symptom: "status 1", edits: []edit{
+		{"engine/execute/collect.go", "x.awaitsFirmLease(t, key)", "false"},
+	}},
+	{name: "a bare record that is refused at the brim", story: "TestMembersAtTheirBrimTakeTheEnds", symptom: "status 1", edits: []edit{
+		{"paxos/acceptor.go", "c.Receipts == 0 &&", "false &&"},
+	}},
 	inTears("a torn bundle that is kept", keepTornBundles),
 	{name: "a torn bundle in the search", story: "TestSmallWorlds/two_registers", in: explorer, symptom: "half of a write", edits: []edit{keepTornBundles}},
 	inTears("no undo for a later write", edit{"bundle/bundle.go", "case b.settled.Less(ch.last()):", "case false:"}),

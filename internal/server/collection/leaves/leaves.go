@@ -41,8 +41,8 @@ type Map struct {
 	leafBytes int
 	totals
 	edits
-	// Work adds up estimates of the processor time taken.
-	Work time.Duration
+	// Work adds up estimates of the processor time taken. MostWork, unless zero, is what the caller may add with one command.
+	Work, MostWork time.Duration
 	// Rewritten adds up the bytes of the stored leaves that have been changed.
 	Rewritten int
 }

@@ -79,6 +79,9 @@ func (x *Executor) tidyKey(t *tenure, key []byte) (_ quorum.Bases, done bool) {
 		x.tidyMark(t, key)
 		return quorum.Bases{}, true
 	}
+	if x.awaitsFirmLease(t, key) {
+		return quorum.Bases{}, true
+	}
 	o := x.openKey(t, key)
 	if o.register.Tidy(); o.pinned { // Its end may rest on a lease's, so that is proposed first, and its removal in a later lap.
 		return quorum.Bases{}, true

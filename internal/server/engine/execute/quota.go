@@ -16,10 +16,10 @@ func (x *Executor) heedPrefix(env *register.Env, s *paxos.Slot, key []byte) {
 	if key[0] != forward.UserSpace {
 		return
 	}
-	level, tight := x.Ledger.Level(key[1:], func(node uint64) bool {
+	level, full, tight := x.Ledger.Level(key[1:], func(node uint64) bool {
 		return slices.ContainsFunc(s.Header().Members, func(m quorum.Member) bool { return m.Peer.Alive && uint64(m.Peer.ID) == node })
 	})
-	env.Overdrawn = env.Tight && level == ceiling.Scarce
+	env.FullPrefix, env.Overdrawn = full, env.Tight && level == ceiling.Scarce
 	if env.Tight = env.Tight || tight; level > env.Fullness {
 		env.Fullness, env.NoRoom = level, op.PrefixFull
 	}

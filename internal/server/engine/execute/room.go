@@ -62,7 +62,7 @@ func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
 	switch {
 	case !o.Kind.Writes():
 		return false
-	case own >= x.Disk.Room(), waiting+len(o.Op) >= unbackedBytes && x.awaitsBacking(t, o):
+	case own >= x.Disk.Room(), waiting+len(o.Op) >= unbackedBytes && x.awaitsBacking(t, o), o.HasKeys() && x.awaitsFirmKeys(t, o):
 		return true
 	case waiting < x.Limits.LargeChange:
 		return false
@@ -70,6 +70,36 @@ func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
 	owners := t.leader.Members()
 	tight := own*2*owners > x.Disk.Room() || !x.majorityHasRoom(t.leader, waiting*2*owners)
 	return tight && (own >= x.Limits.LargeChange || x.costly(t, o))
+}
+
+// awaitsFirmKeys holds a write of several keys back while members at their brim would refuse it. A key that is
+// not firm is proposed though it was only read, and that takes room even if it is absent.
+func (x *Executor) awaitsFirmKeys(t *tenure, o *forward.Operation) bool {
+	if !x.onlyDeletes(t) {
+		return false
+	}
+	for key := range o.Keys {
+		if !x.openKey(t, key).firm() {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitsFirmLease leaves a bound key to a later lap, for the same reason. Each end would otherwise keep the lease in doubt,
+// so that all would need undos.
+func (x *Executor) awaitsFirmLease(t *tenure, key []byte) bool {
+	r := t.leader.Slot().Registers().Get(key)
+	if !r.Live() || !x.onlyDeletes(t) {
+		return false
+	}
+	b := register.BindingOf(r.Head())
+	return b != nil && !x.openKey(t, leaseKey(b)).firm()
+}
+
+func (x *Executor) onlyDeletes(t *tenure) bool {
+	level, _ := x.fullness(t.leader)
+	return level >= ceiling.DeletesOnly
 }
 
 // awaitsBacking has the members secure their room, and holds a costly write back until a majority has. Another

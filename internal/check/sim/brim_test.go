@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// fillToTheBrim has every member refuse growth, and every owner know that. A proposal that they refuse then stops the slot.
+func (w *world) fillToTheBrim(capacity int64) {
+	for _, m := range w.machines {
+		m.capacity = capacity
+	}
+	w.runFor(time.Second)
+}
+
+func TestAnOwnerProposesNothingThatMembersAtTheirBrimRefuse(t *testing.T) {
+	steps := []op.Op{{Code: op.Delete}, {Code: op.Delete}, {Code: op.Get}, {Code: op.Set, Value: []byte("v")}, {Code: op.Expire, Expiry: op.ExpireIn, Millis: 50}}
+	for seed := range uint64(8) {
+		tellSeeded(t, seed+1, 3, 0, func(*profile) {}, func(w *world) {
+			names := manyNames(600)
+			for _, name := range names[:300] {
+				w.write(name, op.Op{Code: op.Set, Value: make([]byte, 1<<w.rng.IntN(14))})
+			}
+			w.fillToTheBrim(20_000 << (seed % 4)) // Receipts may take a hundredth of that.
+			records := w.owner().core.Stats().Records
+			for i := range 1000 {
+				first := w.rng.IntN(len(names))
+				o := onEach(steps[w.rng.IntN(len(steps))], names[first], names[(first+1+w.rng.IntN(len(names)-1))%len(names)])
+				if w.chance(0.5) {
+					o.ID, _ = op.ParseID(fmt.Append(nil, "lane", i, ":", epoch.Add(w.now).UnixMicro()))
+				}
+				w.write(names[first], o)
+				w.expectStored(records+1, 1<<30) // The slot may gain a mark, but no absent key a record.
+			}
+		})
+	}
+}
+
+// A key's end may rest on the removal of the lease, which so gets a record again.
+func TestMembersAtTheirBrimTakeTheEndsOfBoundKeys(t *testing.T) {
+	tell(t, 3, 0, func(w *world) {
+		names, ended := manyNames(1000), w.now+33*time.Second
+		w.write("ballast", op.Op{Code: op.Set, Value: make([]byte, 30_000)})
+		w.bind(30_000, names...)
+		w.fillToTheBrim(w.owner().core.Stats().LiveBytes * 3 / 2)
+		w.runFor(ended - w.now)
+		for _, name := range names[:300] {
+			w.doIn(0, w.running()[0], name, engine.Read, op.Op{Code: op.Get})
+			w.runFor(time.Duration(w.rng.Int64N(int64(4 * oneWay))))
+		}
+	})
+}
