@@ -5,6 +5,7 @@
 package feed
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,9 @@ const MaxKeys = 1 << 16
 
 // overhead is about what a feed takes besides its value and its two copies of the key.
 const overhead = 1 << 10
+
+// leaveAtOnce is how many watchers leave while others wait for the hub's lock.
+const leaveAtOnce = 64
 
 // Host is what a hub needs of its node. It is called on one goroutine at a time.
 type Host interface {
@@ -108,6 +112,29 @@ func (h *Hub) join(f source, joining *group, w *Watcher) {
 func (h *Hub) Leave(w *Watcher) {
 	h.mu.Lock()
 	defer h.unlock()
+	h.leave(w)
+}
+
+// LeaveSoon is Leave for any number of watchers. It does not wait, and keeps the slice.
+func (h *Hub) LeaveSoon(watchers []*Watcher) {
+	for some := range slices.Chunk(watchers, leaveAtOnce) {
+		h.schedule(departure{h, some})
+	}
+}
+
+// departure is a finisher that has no request.
+type departure struct {
+	hub      *Hub
+	watchers []*Watcher
+}
+
+func (d departure) finish() {
+	for _, w := range d.watchers {
+		d.hub.leave(w)
+	}
+}
+
+func (h *Hub) leave(w *Watcher) {
 	if w.group != nil {
 		h.drop(w)
 		w.feed.advance()

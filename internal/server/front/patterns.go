@@ -21,12 +21,6 @@ const errCannotFollow = "ERR this client must be upgraded to follow a prefix"
 var errTooManyPrefixes = fmt.Sprintf("TRYAGAIN this node follows as many prefixes as it can: "+
 	"%d without a hash tag and %d in all, if its memory for watches allows", feed.MaxWide, feed.MaxPrefixes)
 
-// opening is a PSUBSCRIBE that is under way.
-type opening struct {
-	patterns  []*subscription
-	confirmed bool
-}
-
 // patternRefusal returns why a pattern cannot be followed, if it cannot.
 func (s *session) patternRefusal(text []byte) string {
 	switch start, rest := glob.CutLiteral(text); {
@@ -42,36 +36,6 @@ func (s *session) patternRefusal(text []byte) string {
 		return errNoChannelRight
 	}
 	return ""
-}
-
-func (s *session) opens() bool { return s.subscriber != nil && s.subscriber.opening != nil }
-
-// continueOpening answers a PSUBSCRIBE once it can.
-func (s *session) continueOpening() {
-	o := s.subscriber.opening
-	if o.confirmed {
-		return
-	}
-	if i := slices.IndexFunc(o.patterns, func(c *subscription) bool { return c.watcher.Failure() != nil }); i >= 0 {
-		s.subscriber.opening = nil
-		s.refuseSubscriptions(o.patterns, failureText(o.patterns[i].watcher.Failure()))
-	} else if !slices.ContainsFunc(o.patterns, func(c *subscription) bool { return !c.watcher.Ready() }) {
-		o.confirmed = true
-		s.confirm(o.patterns)
-		for _, c := range o.patterns {
-			s.subscriber.inbox.PutBack(&c.watcher)
-		}
-	}
-}
-
-// endOpening reports whether later commands have just been let go on.
-func (s *session) endOpening() bool {
-	unlisted := func(c *subscription) bool { return !c.ended && !c.watcher.Listed() }
-	if !s.opens() || !s.subscriber.opening.confirmed || slices.ContainsFunc(s.subscriber.opening.patterns, unlisted) {
-		return false
-	}
-	s.subscriber.opening = nil
-	return true
 }
 
 func failureText(f *feed.Failure) string {

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/feed"
@@ -48,7 +47,7 @@ type subscriber struct {
 	inbox    feed.Inbox
 	channels map[family]map[string]*subscription
 	count    int
-	bytes    int
+	bytes    int // of those that are opening too
 	opening  *opening
 }
 
@@ -100,68 +99,6 @@ func subscribeTo(f family) func(*session, [][]byte) {
 	}
 }
 
-// subscribe takes all of the keys or none. A key that is already subscribed is
-// subscribed anew, so that every confirmation is followed by the present state.
-func (s *session) subscribe(f family, keys []string) {
-	if s.subscriber == nil {
-		s.subscriber = &subscriber{inbox: feed.Inbox{Socket: s.socket}, channels: map[family]map[string]*subscription{global: {}, sharded: {}, pattern: {}}}
-	}
-	switch joined, refusal := s.join(s.subscriber, f, keys); {
-	case refusal != "":
-		s.refuseSubscriptions(joined, refusal)
-	case f == pattern:
-		s.subscriber.opening = &opening{patterns: joined}
-	default:
-		s.confirm(joined)
-	}
-}
-
-func (s *session) refuseSubscriptions(joined []*subscription, refusal string) {
-	for _, c := range joined {
-		s.endSubscription(c)
-	}
-	if s.subscriber.count == 0 {
-		s.subscriber = nil
-	}
-	s.replyError(refusal)
-}
-
-func (s *session) confirm(joined []*subscription) {
-	sub, out := s.subscriber, s.scratch()
-	for _, c := range joined {
-		f := c.family
-		s.removeSubscription(f, c.key)
-		sub.channels[f][c.key], c.confirmed = c, true
-		sub.count++
-		sub.bytes += subscriptionBytes + len(c.key)
-		out = s.appendConfirmation(out, f, "subscribe", &c.key)
-	}
-	s.reply(out)
-}
-
-func (s *session) join(sub *subscriber, f family, keys []string) (joined []*subscription, refusal string) {
-	count := sub.count
-	for _, key := range keys {
-		if sub.channels[f][key] == nil {
-			count++
-		}
-		if count > maxSubscriptions {
-			return joined, fmt.Sprintf("ERR a connection can subscribe to at most %d keys", maxSubscriptions)
-		}
-		c := &subscription{family: f, key: key}
-		c.watcher.Inbox, c.watcher.Patience, c.watcher.Context = &sub.inbox, s.server.config.subscriberPatience, c
-		if f == pattern {
-			if start, _ := glob.CutLiteral([]byte(key)); !s.server.feeds.JoinPrefix(start, &c.watcher) {
-				return joined, errTooManyPrefixes
-			}
-		} else if !s.server.feeds.Join([]byte(key), &c.watcher) {
-			return joined, errTooManyWatched
-		}
-		joined = append(joined, c)
-	}
-	return joined, ""
-}
-
 func unsubscribeFrom(f family) func(*session, [][]byte) {
 	return func(s *session, args [][]byte) {
 		var keys []string
@@ -188,32 +125,39 @@ func unsubscribeFrom(f family) func(*session, [][]byte) {
 
 func (s *session) removeSubscription(f family, key string) {
 	if sub := s.subscriber; sub != nil && sub.channels[f][key] != nil {
-		s.endSubscription(sub.channels[f][key])
+		s.end(sub.channels[f][key])
 		delete(sub.channels[f], key)
 		sub.count--
 		sub.bytes -= subscriptionBytes + len(key)
 	}
 }
 
-func (s *session) endSubscription(c *subscription) {
-	c.ended = true
-	s.server.feeds.Leave(&c.watcher)
+// end leaves the work to the hub if it is more than a visit may do.
+func (s *session) end(subscriptions ...*subscription) {
+	var later []*feed.Watcher
+	for i, c := range subscriptions {
+		if c.ended = true; i < joinsInTurn {
+			s.server.feeds.Leave(&c.watcher)
+		} else {
+			later = append(later, &c.watcher)
+		}
+	}
+	s.server.feeds.LeaveSoon(later)
 }
 
+// endSubscriptions needs no worker.
 func (s *session) endSubscriptions() {
 	if s.subscriber == nil {
 		return
 	}
+	var all []*subscription
 	if s.opens() {
-		for _, c := range s.subscriber.opening.patterns {
-			s.endSubscription(c)
-		}
+		all = s.subscriber.opening.joined
 	}
 	for _, channels := range s.subscriber.channels {
-		for _, c := range channels {
-			s.endSubscription(c)
-		}
+		all = slices.AppendSeq(all, maps.Values(channels))
 	}
+	s.end(all...)
 	s.subscriber = nil
 }
 
@@ -265,7 +209,9 @@ func (s *session) sendMessages() {
 			break
 		}
 		switch c, state := w.Context.(*subscription), w.State(); {
-		case c.ended || !c.confirmed:
+		case c.ended:
+		case !c.confirmed: // It may have come since continueOpening looked, and have woken no one.
+			s.server.poller.Nudge(s.socket)
 		case w.Failure() != nil:
 			if s.server.evicted.Add(1); c.family == pattern && s.calls.length == 0 { // or it would pass for a reply
 				out = resp.AppendError(out, failureText(w.Failure()))

@@ -27,6 +27,8 @@ type worker struct {
 	// expectedBytes is what it has yet to add to the server's.
 	expectedBytes int
 
+	// joins counts the subscriptions that it has begun in this visit.
+	joins int
 	// nextSlow is when it may next add to the slow log.
 	nextSlow time.Duration
 
@@ -54,7 +56,7 @@ func (s *session) Prepare() {
 func (s *session) Begin(pool *poll.Worker) {
 	w := s.server.workers[pool.Index()]
 	w.mu.Lock()
-	w.pool, w.now, s.worker = pool, s.server.clock(pool.Now()), w
+	w.pool, w.now, w.joins, s.worker = pool, s.server.clock(pool.Now()), 0, w
 	w.admission.Begin(&s.standing, w.now, admission.Input{Unread: pool.Waited(), Behind: s.socket.Behind(), HungUp: s.socket.HungUp()})
 	if !s.opened {
 		s.open()

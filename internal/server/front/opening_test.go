@@ -1,0 +1,50 @@
+package front
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/front/stats"
+)
+
+func TestALargeSubscribeTakesSeveralVisits(t *testing.T) {
+	keys := numberedKeys(2000)
+	var r *rig
+	var joinedAtFirstWrite atomic.Int64
+	r = startRig(t, Config{write: func(s *poll.Socket, p []byte) (int, bool, error) {
+		joinedAtFirstWrite.CompareAndSwap(0, int64(r.server.feeds.Stats().Watchers))
+		return s.Write(p)
+	}})
+	r.serveValue("v")
+	c := r.dial()
+	c.sendRaw("PING\r\n" + encode("SUBSCRIBE "+strings.Join(keys, " ")))
+	c.expect("PONG")
+	for i, key := range keys {
+		c.expect(fmt.Sprintf(`["subscribe" %q %d]`, key, i+1))
+	}
+	for range keys {
+		c.expect(`["message" ...`)
+	}
+	if joinedAtFirstWrite.Load() == int64(len(keys)) {
+		t.Error("one visit joined all keys")
+	}
+	c.Close()
+	r.awaitNothingHeld()
+}
+
+func TestSubscriptionsCountAsHeldBeforeTheyAreConfirmed(t *testing.T) {
+	const patterns = 1000
+	r := startRig(t, Config{})
+	r.serveValue("v")
+	r.hold()
+	c := r.dial()
+	c.sendRaw(encode("PSUBSCRIBE" + strings.Repeat(" {t}*", patterns)))
+	r.await("them to join", func(s stats.Stats) bool { return s.Watched.Watchers == patterns })
+	r.await("them to count", func(s stats.Stats) bool { return s.BufferedBytes >= patterns*subscriptionBytes })
+	r.server.SetBufferLimit(patterns * subscriptionBytes)
+	c.expectEnd()
+	r.awaitNothingHeld()
+}
