@@ -182,3 +182,27 @@ func TestAResentReadDoesNotFollowALaterWriteThatWasPutOff(t *testing.T) {
 		t.Errorf("the read ended with status %d, and the write with %d", read.Status, write.Status)
 	}
 }
+
+func TestListingsTogetherGetEveryOtherTurn(t *testing.T) {
+	g := newSlotRig(t)
+	g.runFor(timing.IdleTick)
+	owner, via := g.nodes[g.owner()], (g.owner()+1)%3
+	owner.cfg.Limits.StepWork = 1
+	owner.SetJams([]NodeID{NodeID(via + 1)})
+	var listing *Request
+	for i := range 100 {
+		listing = &Request{Kind: Scan, Key: []byte{PrefixSpace, byte(i)}, Op: AppendScanOp(nil, 0, ScanKeys)}
+		g.nodes[via].Submit(listing)
+	}
+	set := g.largeWrite()
+	write := &Request{Kind: Write, Key: []byte("ularge"), Op: set.Append(nil)}
+	g.nodes[via].Submit(write)
+	g.runFor(timing.BusyTick)
+	owner.SetJams(nil)
+	if g.until("the write ends", func() bool { return g.ended(write) }); write.Status != OK || g.ended(listing) {
+		t.Errorf("the write waited for all listings, and ended with status %d", write.Status)
+	}
+	if g.until("the listings end", func() bool { return g.ended(listing) }); listing.Status != OK {
+		t.Errorf("the last listing ended with status %d", listing.Status)
+	}
+}

@@ -32,10 +32,24 @@ type backlog struct {
 	// worked is the work on operations in this batch, and overdrawn the part of it that
 	// cheap ones were allowed beyond the limit.
 	worked, overdrawn time.Duration
-	// turns has every queue, and perhaps some that have ended and are empty.
-	turns   fifo.Queue[*queue]
+	// turns has every queue, and perhaps some that have ended and are empty. Those of scans and prefixes are apart,
+	// since one client's command can make thousands. next is the side that runs one next.
+	turns   [2]fifo.Queue[*queue]
+	next    int
 	bytes   int
 	sweepAt time.Duration
+}
+
+// The sides of backlog.turns.
+const onKeys, listings = 0, 1
+
+func (b *backlog) empty() bool { return b.turns[onKeys].Len()+b.turns[listings].Len() == 0 }
+
+func sideOf(o *forward.Operation) int {
+	if o.Kind == forward.Scan || o.OnPrefix() {
+		return listings
+	}
+	return onKeys
 }
 
 // queued says in which queue a register's operations wait, and how many they are.
@@ -104,7 +118,7 @@ func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
 	if o.IsRun { // Its writes are cheap, unless the value is large.
 		return x.open(t, o.Key, o.Hash).register.Costly(nil)
 	}
-	return o.Kind == forward.Scan || o.OnPrefix() || x.open(t, o.Key, o.Hash).register.Costly(o.Op)
+	return sideOf(o) == listings || x.open(t, o.Key, o.Hash).register.Costly(o.Op)
 }
 
 // mustWait reports whether an operation could add much to a queue for the disks or the
@@ -137,7 +151,7 @@ func (x *Executor) putOff(t *tenure, o *forward.Operation) {
 			t.deferred = map[string]queued{}
 		}
 		q = &queue{tenure: t}
-		b.turns.Push(q)
+		b.turns[sideOf(o)].Push(q)
 	}
 	for key := range o.Keys { // It must come after all that waits for any of its keys, so their queues become one.
 		for other := t.deferred[string(key)].queue; other != nil && other != q && other.Len() > 0; {
@@ -194,15 +208,24 @@ func (b *backlog) drop(q *queue) forward.Origin {
 	return o.From
 }
 
-// RunDeferred takes one operation from each queue in turn, for as long as a batch may.
+// RunDeferred takes one operation from each side in turn, for as long as a batch may.
 // It reports whether more could have run.
 func (x *Executor) RunDeferred() (unfinished bool) {
 	b := &x.backlog
-	for end, passed := b.worked+x.Limits.StepWork, 0; passed < min(b.turns.Len(), mostPassed); {
+	var blocked [len(b.turns)]bool
+	for end := b.worked + x.Limits.StepWork; !b.empty() && slices.Contains(blocked[:], false); b.next = (b.next + 1) % len(b.turns) {
 		if b.worked >= end {
 			return true
 		}
-		q := b.turns.Pop()
+		blocked[b.next] = blocked[b.next] || !x.runNext(&b.turns[b.next])
+	}
+	return false
+}
+
+// runNext runs an operation of the first queue that is not blocked, and reports whether it found one.
+func (x *Executor) runNext(turns *fifo.Queue[*queue]) (ran bool) {
+	for passed := 0; !ran && passed < min(turns.Len(), mostPassed); {
+		q := turns.Pop()
 		x.refuseOverdue(q)
 		switch {
 		case q.Len() == 0:
@@ -212,14 +235,14 @@ func (x *Executor) RunDeferred() (unfinished bool) {
 			passed++
 		default:
 			x.run(q.tenure, q.Nth(0))
-			b.drop(q)
-			passed = 0
+			x.backlog.drop(q)
+			ran = true
 		}
 		if q.Len() > 0 {
-			b.turns.Push(q)
+			turns.Push(q)
 		}
 	}
-	return false
+	return ran
 }
 
 // refuseOverdue also drops what came on a link that has ended, as no one awaits it.
@@ -235,8 +258,10 @@ func (x *Executor) refuseOverdue(q *queue) {
 // tickDeferred does not wait for a queue's turn, which may be a long way off.
 func (x *Executor) tickDeferred() {
 	if b := &x.backlog; x.Clock.Awake >= b.sweepAt {
-		for i := range b.turns.Len() {
-			x.refuseOverdue(*b.turns.Nth(i))
+		for side := range b.turns {
+			for i := range b.turns[side].Len() {
+				x.refuseOverdue(*b.turns[side].Nth(i))
+			}
 		}
 		b.sweepAt = x.Clock.Awake + timing.IdleTick
 	}

@@ -381,6 +381,6 @@ func (x *Executor) Tick() {
 
 // Busy reports whether some timer needs the finer tick.
 func (x *Executor) Busy() bool {
-	return x.tidier.lapping && !x.tidier.early || len(x.watches.timed) > 0 || x.backlog.turns.Len() > 0 || x.undosDue() || len(x.undos.crowded) > 0 ||
+	return x.tidier.lapping && !x.tidier.early || len(x.watches.timed) > 0 || !x.backlog.empty() || x.undosDue() || len(x.undos.crowded) > 0 ||
 		x.alarmWithin(timing.IdleTick)
 }
