@@ -260,7 +260,7 @@ func needFounded(ctx context.Context, target remote.Target) (unfounded error) {
 		cancel()
 		switch {
 		case err != nil:
-		case bytes.Contains(reply.Bytes, []byte("cluster_state:ok")):
+		case bytes.Contains(reply.Bytes, []byte("cluster_slots_assigned:16384")):
 			return nil
 		default:
 			unfounded = fmt.Errorf("%s is not part of a cluster yet: run regrid init, or check its --join", addr)

@@ -124,6 +124,9 @@ func (u *User) MayFollow(prefix []byte) bool {
 	return coverPrefix(u.keys, prefix) && (len(u.channels) == 0 || coverPrefix(u.channels, prefix))
 }
 
+// MayReadUnder reports whether one rule lets the user read every key that starts so.
+func (u *User) MayReadUnder(prefix []byte) bool { return coverPrefix(u.keys, prefix) }
+
 // MayMeasure reports whether the user may learn of a configured prefix, and of how much its keys take.
 func (u *User) MayMeasure(prefix string) bool {
 	return u == MetricsRole || coverPrefix(u.keys, []byte(prefix))

@@ -25,9 +25,16 @@ func primaries(t *testing.T, node *local.Node) (addrs []string) {
 
 // countAt adds up what DBSIZE and SCAN give at each address, as a library that keeps its list of nodes.
 func countAt(t *testing.T, addrs []string) (counted, listed int) {
+	eventually(t, "no count is refused", func() bool {
+		counted = 0
+		return !slices.ContainsFunc(addrs, func(addr string) bool {
+			reply := talkTo(t, "tcp", addr).pipeline("CLIENT SETINFO LIB-NAME go-redis", "DBSIZE")[1]
+			counted += int(reply.Int)
+			return reply.Err() != nil
+		})
+	})
 	for _, addr := range addrs {
 		c := talkTo(t, "tcp", addr)
-		counted += int(c.pipeline("CLIENT SETINFO LIB-NAME node-redis", "DBSIZE")[1].Int)
 		for cursor := ""; cursor != "0"; {
 			page := c.pipeline("SCAN " + cmp.Or(cursor, "0") + " COUNT 100")[0]
 			must(t, page.Err())
@@ -37,9 +44,10 @@ func countAt(t *testing.T, addrs []string) (counted, listed int) {
 	return counted, listed
 }
 
+// expectEachKeyOnce expects that of the sum of the counts, and of each address's scan.
 func expectEachKeyOnce(t *testing.T, addrs ...string) {
 	t.Helper()
-	if counted, listed := countAt(t, addrs); counted != plantedKeys || listed != plantedKeys {
+	if counted, listed := countAt(t, addrs); counted != plantedKeys || listed != len(addrs)*plantedKeys {
 		t.Errorf("%s count %d keys and list %d, of %d", addrs, counted, listed, plantedKeys)
 	}
 }

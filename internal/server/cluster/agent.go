@@ -42,8 +42,6 @@ type Agent struct {
 
 	// advising orders what is written to the file and then told to the core.
 	advising sync.Mutex
-	// demotedAt is when this node last ceased to be the eldest. advising guards it.
-	demotedAt time.Time
 	// unvetted is set while another process may have this node's place: the map or
 	// the directory gives its id another address, or a rival has answered.
 	unvetted atomic.Bool
@@ -207,9 +205,6 @@ func (a *Agent) advise(before *identity.Record) {
 	if rebased {
 		roster = now.Map.Roster() // sorted here, so that the core does not wait for it
 		wait.Signal(a.rebased)
-	}
-	if a.isEldestIn(before.Map) && !a.isEldestIn(now.Map) {
-		a.demotedAt = time.Now()
 	}
 	a.node.ReviewLinks()
 	a.node.SetVersion(now.Version())

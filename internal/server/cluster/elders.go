@@ -51,17 +51,6 @@ func (a *Agent) isElder() bool {
 		!slices.ContainsFunc(m.Nodes, func(n clustermap.Node) bool { return n.ClusterAddr == "" })
 }
 
-func (a *Agent) isEldestIn(m *clustermap.Map) bool {
-	return m != nil && slices.Index(m.Seniority(), a.self.ID) == 0
-}
-
-// wasEldestSince reports whether this node has come first in any map that it held since then.
-func (a *Agent) wasEldestSince(t time.Time) bool {
-	a.advising.Lock()
-	defer a.advising.Unlock()
-	return a.isEldestIn(a.currentMap()) && a.isElder() || a.demotedAt.After(t)
-}
-
 func (a *Agent) demote(ctx context.Context, ids ...engine.NodeID) error {
 	return a.edit(ctx, func(d *clustermap.Editor) error {
 		d.Demote(ids...)

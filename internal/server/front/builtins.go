@@ -18,7 +18,7 @@ import (
 
 func (s *Server) gatherBuiltins() builtin.Table {
 	all := sessionCommands()
-	keys := &keyspace.Keyspace{Execute: s.execute, Turns: s.jobs, Counter: s.guide, Sums: s.backend, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
+	keys := &keyspace.Keyspace{Execute: s.execute, Turns: s.jobs, Sums: s.backend, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
 	operator := &admin.Node{
 		Call: s.backend.Admin, Stats: s.Stats, Turns: s.jobs, Scripts: &s.scripts, Users: s.config.Users, Log: s.config.Log,
 		Version: s.config.Version, Started: s.started, MaxClients: s.config.MaxClients, MaxMemory: s.config.MaxMemory,
@@ -90,9 +90,9 @@ func (c client) ReplyLater(w builtin.Work)  { c.s.replyLater(w) }
 func (c client) ReplySlowly(w builtin.Work) { c.s.replyLater(w).slow = true }
 func (c client) ReplyShared(w builtin.Work) { c.s.replyLater(w).shared = true }
 
-func (c client) Connected() time.Time {
-	now := time.Now()
-	return now.Add(c.s.connected - c.s.server.clock(now))
+func (c client) Meter() func(commands int) {
+	user, clock := c.s.standing.User(), c.s.server.clock
+	return func(commands int) { user.Charge(clock(time.Now()), commands) }
 }
 
 func (c client) Library() builtin.Library {

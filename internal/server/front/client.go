@@ -24,7 +24,7 @@ func (s *session) describe() string {
 
 func (s *session) listClients([][]byte) {
 	server, resp3 := s.server, s.resp3
-	s.replyLater(server.jobs.Limit(func(context.Context) ([]byte, error) {
+	s.replyLater(server.jobs.Limit(s.user, func(context.Context) ([]byte, error) {
 		var list strings.Builder
 		server.eachSession(func(other *session) { list.WriteString(other.describe()) })
 		return resp.AppendVerbatim(nil, list.String(), resp3), nil
@@ -37,7 +37,7 @@ func (s *session) killClient(args [][]byte) {
 		s.replyError("ERR syntax error: use CLIENT KILL ID id, or CLIENT KILL ADDR host:port")
 		return
 	}
-	s.replyLater(server.jobs.Limit(builtin.Logged(server.config.Log, client{s}, fmt.Sprintf("CLIENT KILL %s %s", filter, builtin.Printable(args[1])), func(context.Context) ([]byte, error) {
+	s.replyLater(server.jobs.Limit(s.user, builtin.Logged(server.config.Log, client{s}, fmt.Sprintf("CLIENT KILL %s %s", filter, builtin.Printable(args[1])), func(context.Context) ([]byte, error) {
 		var killed int64
 		server.eachSession(func(other *session) {
 			if filter == "id" && fmt.Sprint(other.id) == wanted || filter == "addr" && other.addr.String() == wanted {

@@ -85,6 +85,8 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 		refuse(s.denial(b.Right))
 	case s.transaction != nil && !b.InMulti:
 		refuse(errNotInMulti(name))
+	case b.OnKeys && !s.standing.User().Spend(s.worker.now):
+		refuse(errOverRate)
 	default:
 		s.worker.counters.ByCommand[b.Right].Calls++
 		b.Run(client{s}, rest)

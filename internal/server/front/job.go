@@ -2,7 +2,6 @@ package front
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -60,9 +59,7 @@ func (s *session) startJob() {
 			if j.then != nil && !s.leaving {
 				s.deferred = j.then
 			}
-			if errors.As(err, new(builtin.Parting)) {
-				s.leave()
-			} else if err == nil {
+			if err == nil {
 				s.arrivals.served(len(reply), s.server.clock(time.Now()))
 			}
 			if j.shared && err == nil {

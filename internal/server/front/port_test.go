@@ -3,7 +3,7 @@ package front
 import (
 	"net"
 	"regexp"
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/engine"
@@ -20,47 +20,36 @@ func (r *rig) clusterPort() *rig {
 	return &other
 }
 
-func TestClusterPortLeavesListingToTheClientPort(t *testing.T) {
+// Nothing shows that the client has asked another node too.
+func TestClusterPortListsEveryKey(t *testing.T) {
 	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
-		newKeyspace(r)
+		_, keys := newKeyspace(r)
 		r.topology.Store(twoNodes(2))
-		r.dial().converse("DBSIZE -> 220")
-		r.clusterPort().dial().converse(`
-			DBSIZE                          -> 0
-			SCAN 0 COUNT 1000               -> ["0" []]
-			SCAN 0 MATCH {*}19 COUNT 1000   -> ["0" []]
-			SCAN 0 COUNT 0                  -> -ERR syntax error
-			CLUSTER ID                      -> "0000000000000000"
-			DBSIZE                          -> 220`)
-		c := r.clusterPort().dial()
-		for _, forOneNode := range []string{"0 MATCH {tag}*", "4294967296", "0 ENDSLOT 16384"} {
-			if page := c.do("SCAN " + forOneNode + " COUNT 1"); string(page.Elems[0].Bytes) == "0" {
-				t.Errorf("SCAN %s gave %s", forOneNode, page)
+		for _, library := range []string{"", "ioredis", "go-redis", "redis-py"} {
+			if got, _ := r.clusterPort().dialAs(library).scanFrom("0", "COUNT 1000"); !slices.Equal(slices.Sorted(slices.Values(got)), keys) {
+				t.Errorf("%q got %d of %d keys", library, len(got), len(keys))
 			}
 		}
 	})
 }
 
-func TestClusterPortRefusesWhatCanBePartOfNoSum(t *testing.T) {
+func TestClusterPortCountsNothingOnlyAsPartOfASum(t *testing.T) {
+	const refused = "DBSIZE -> -ERR the sum of this client's counts could be wrong..."
 	r := startRig(t, Config{})
 	newKeyspace(r)
-	r.topology.Store(twoNodes(1))
-	for library, refused := range map[string]bool{"": true, "ioredis": true, "node-redis": false} {
-		c := r.clusterPort().dialAs(library)
-		for _, command := range []string{"SCAN 0", "DBSIZE"} {
-			if got := c.do(command).String(); strings.Contains(got, "out of date") != refused {
-				t.Errorf("%s from %q gave %s", command, library, got)
-			}
-		}
-	}
-	here, counter := r.clusterPort().dialAs("redis-py"), r.dialAs("redis-py")
+	r.topology.Store(twoNodes(2))
+	port := r.clusterPort()
+	here, counter := port.dialAs("go-redis"), r.dialAs("go-redis")
 	for range 2 {
-		if got := here.do("DBSIZE").String(); !strings.Contains(got, "target_nodes") {
-			t.Errorf("a DBSIZE by itself gave %s", got)
-		}
+		here.converse(refused)
 		counter.converse("DBSIZE -> 220")
+		for _, library := range []string{"", "ioredis", "node-redis", "redis-py"} {
+			r.dialAs(library).converse("DBSIZE -> 220")
+			port.dialAs(library).converse(refused)
+		}
 		here.converse("DBSIZE -> 0")
 	}
+	port.dial().converse(`CLUSTER ID -> "0000000000000000"` + "\nDBSIZE -> 220")
 }
 
 func TestClientPortListsItselfAsTheOnlyOne(t *testing.T) {

@@ -42,7 +42,7 @@ type Server struct {
 	clock      func(time.Time) time.Duration
 	scripts    command.Scripts
 	builtins   builtin.Table
-	jobs       builtin.Turns
+	jobs       *builtin.Turns
 	lobby      lobby
 	slowLog    stats.SlowLog
 	footprints footprints
@@ -77,7 +77,7 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 		quietTime:    quietTime,
 		pipelineTime: PipelineTime,
 		started:      time.Now(),
-		jobs:         make(builtin.Turns, maxJobs),
+		jobs:         builtin.NewTurns(maxJobs),
 	}
 	s.clock = func(t time.Time) time.Duration { return t.Sub(s.started) }
 	s.closing, s.beginClosing = context.WithCancel(context.Background())

@@ -156,6 +156,11 @@ func (s *session) startTransaction(t *command.Transaction, once [][]byte) {
 	case !s.user.MayUse(parsed.Key, parsed.Access) || slices.ContainsFunc(t.Guards, hidden):
 		s.replyError(errNoKeyRight)
 	default:
+		uncounted := len(t.Steps) - 1 // Each key counts anyway.
+		for range op.OtherKeys(parsed.Op) {
+			uncounted--
+		}
+		s.standing.User().Charge(s.worker.now, uncounted)
 		s.startRequest(s.worker.calls.take(), parsed)
 	}
 }

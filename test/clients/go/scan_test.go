@@ -10,7 +10,7 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-func TestAStockClusterClientGetsEachKeyOnce(t *testing.T) {
+func TestAStockClusterClientCountsEachKeyOnceAndListsItAtEachNode(t *testing.T) {
 	const keys = 100
 	ctx, prefix := t.Context(), rand.Text()
 	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr("OPEN_PORT")}})
@@ -32,7 +32,7 @@ func TestAStockClusterClientGetsEachKeyOnce(t *testing.T) {
 	}))
 	// Other tests' keys may expire meanwhile.
 	before, counted, after := plain.DBSize(ctx).Val(), c.DBSize(ctx).Val(), plain.DBSize(ctx).Val()
-	if listed.Load() != keys || counted > before || counted < max(after, keys) {
+	if listed.Load() != 3*keys || counted > before || counted < max(after, keys) {
 		t.Errorf("listed %d of %d keys, and counted %d of %d", listed.Load(), keys, counted, before)
 	}
 	expect(t, c.Del(ctx, names...), fmt.Sprint(keys))

@@ -10,45 +10,48 @@ import { startRig } from "./rig.js";
 const host = "127.0.0.1";
 const port = Number(process.env.OPEN_PORT);
 
-// Each node is { size(), scan(pattern) }. Other tests' keys may expire meanwhile.
-async function checkEachKeyComesOnce(t, client, nodes) {
+// Each node is { size(), scan(pattern) }.
+async function checkNoKeyIsMissed(t, client, nodes) {
   const [plain, prefix] = [new IORedis(port, host), randomUUID()];
   t.after(() => plain.disconnect());
   const keys = Array.from({ length: 100 }, (_, i) => `${prefix}:${i}`).sort();
   await Promise.all(keys.map((key) => client.set(key, "1")));
   assert.equal(nodes.length, 3);
-  const listed = [];
   for (const node of nodes) {
+    const listed = [];
     for await (const page of node.scan(`${prefix}:*`)) listed.push(...page);
+    assert.deepEqual(listed.sort(), keys);
   }
-  assert.deepEqual(listed.sort(), keys);
-  const before = await plain.dbsize();
-  const counted = (await Promise.all(nodes.map((node) => node.size()))).reduce((a, b) => a + b);
-  assert.ok(counted <= before && counted >= (await plain.dbsize()), `${counted} of ${before}`);
+  const counts = await Promise.allSettled(nodes.map((node) => node.size()));
+  assert.ok(counts.some(({ reason }) => /plain client/.test(reason?.message)));
   assert.equal(await plain.del(keys), keys.length);
 }
 
-test("ioredis gets each key once", async (t) => {
+test("ioredis gets every key from each node, and no sum", async (t) => {
   const client = new IORedis.Cluster([{ host, port }]);
   t.after(() => client.disconnect());
   await client.ping();
   const nodes = client.nodes("master").map((node) => ({ size: () => node.dbsize(), scan: (match) => node.scanStream({ match, count: 1000 }) }));
-  await checkEachKeyComesOnce(t, client, nodes);
+  await checkNoKeyIsMissed(t, client, nodes);
 });
 
-test("node-redis gets each key once", async (t) => {
+test("node-redis gets every key from each node, and no sum", async (t) => {
   const client = await createCluster({ rootNodes: [{ url: `redis://${host}:${port}` }] }).connect();
   t.after(() => client.destroy());
   const connections = await Promise.all(client.masters.map((master) => client.nodeClient(master)));
   const nodes = connections.map((node) => ({ size: () => node.dbSize(), scan: (MATCH) => node.scanIterator({ MATCH, COUNT: 1000 }) }));
-  await checkEachKeyComesOnce(t, client, nodes);
+  await checkNoKeyIsMissed(t, client, nodes);
 });
 
-test("ioredis is told that it has lost a node, and finds it again", { timeout: 120_000 }, async (t) => {
+async function countDifferentKeys(client) {
+  const pages = await Promise.all(client.nodes("master").map((node) => node.scanStream({ count: 1000 }).toArray()));
+  return new Set(pages.flat(2)).size;
+}
+
+test("an ioredis that has lost a node misses no key, and finds the node again", { timeout: 120_000 }, async (t) => {
   const rig = await startRig(t, "-stock");
   const client = new IORedis.Cluster([{ host, port: rig.ports[0] }]).on("error", () => {});
   t.after(() => client.disconnect());
-  const list = async () => (await Promise.all(client.nodes("master").map((node) => node.scanStream({ count: 1000 }).toArray()))).flat(2);
   let added = 0;
   const addToAll = async () => {
     for (let i = 0; i < 30; i++) {
@@ -58,24 +61,23 @@ test("ioredis is told that it has lost a node, and finds it again", { timeout: 1
     added += 3;
   };
   await addToAll();
-  await rig.cause(`kill ${rig.ports.findIndex((port) => client.nodes("master").some((node) => node.options.port === port))}`);
+  await rig.cause("kill 0");
   await rig.cause("mend");
-  const refused = () => list().then(() => false, (error) => /out of date/.test(error.message));
-  while (!(await refused())) await sleep(50, undefined, { signal: t.signal });
+  assert.equal(await countDifferentKeys(client), 30);
   // Until it has the node back, ioredis sends each of that node's commands to another at random, and so keeps no order.
-  for (let i = 0; client.nodes("master").length !== 3 || (await refused()); i++) {
+  for (let i = 0; client.nodes("master").length !== 3; i++) {
     assert.equal(await client.get(`key:${i % 30}`), "3");
     await sleep(50, undefined, { signal: t.signal });
   }
   await addToAll();
-  assert.equal((await list()).length, 30);
+  assert.equal(await countDifferentKeys(client), 30);
 });
 
 test("an idle ioredis misses no key after two restarts and a freeze", { timeout: 120_000 }, async (t) => {
   const rig = await startRig(t, "-stock");
   const client = new IORedis.Cluster([{ host, port: rig.ports[0] }]).on("error", () => {});
   t.after(() => client.disconnect());
-  const count = async () => (await Promise.all(client.nodes("master").map((node) => node.dbsize()))).reduce((a, b) => a + b);
+  const count = () => countDifferentKeys(client);
   const counterSeenBy = async (node) => {
     const plain = new IORedis(rig.ports[node], host);
     const slots = await plain.cluster("SLOTS").finally(() => plain.disconnect());

@@ -22,8 +22,9 @@ class Restart(unittest.TestCase):
             self.assertLess(time.monotonic(), deadline)
             client.nodes_manager.initialize()
         client.replace_default_node()  # as it does when a call finds that node dead
-        with self.assertRaisesRegex(redis.ResponseError, "target_nodes"):
-            client.dbsize()
         rig.cause("mend")
-        self.assertEqual(client.dbsize(target_nodes="primaries"), len(KEYS))
-        self.assertEqual(len(list(client.scan_iter(count=1000))), len(KEYS))
+        counter = next(node for node in client.get_primaries() if node.port in rig.ports)
+        self.assertEqual(client.dbsize(target_nodes=counter), len(KEYS))  # as another client might
+        with self.assertRaisesRegex(redis.ResponseError, "plain client"):
+            client.dbsize()
+        self.assertEqual(len(set(client.scan_iter(count=1000))), len(KEYS))

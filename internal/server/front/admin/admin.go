@@ -25,7 +25,7 @@ type Node struct {
 	Size   func() *keyspace.Size
 	Memory func() (data, all int64)
 	// Turns limits the commands that run at once.
-	Turns   builtin.Turns
+	Turns   *builtin.Turns
 	Scripts *command.Scripts
 	// Users is nil if the node has no credentials.
 	Users *acl.Directory
@@ -37,13 +37,13 @@ type Node struct {
 	MaxMemory  func() int64
 
 	// compiler lets one job compile at a time, so that they take one processor at most.
-	compiler builtin.Turns
+	compiler *builtin.Turns
 	memory   memoryReading
 }
 
 // Commands returns the commands.
 func (n *Node) Commands() builtin.Table {
-	n.compiler = make(builtin.Turns, 1)
+	n.compiler = builtin.NewTurns(1)
 	return builtin.Table{
 		"regrid":  {Arity: -2, Right: acl.Status, Run: n.regrid},
 		"info":    {Arity: -1, Run: n.info},

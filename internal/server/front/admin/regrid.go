@@ -35,9 +35,9 @@ func (n *Node) regrid(c builtin.Client, args [][]byte) {
 	case !user.MayRun(right):
 		builtin.Error(c, builtin.Denial(c.User(), right))
 	case right == acl.Status:
-		c.ReplySlowly(n.Turns.Limit(call))
+		c.ReplySlowly(n.Turns.Limit(user, call))
 	default:
-		c.ReplySlowly(n.Turns.Limit(builtin.Logged(n.Log, c, fmt.Sprintf("REGRID %s %s", verb, builtin.Printable(body)), call)))
+		c.ReplySlowly(n.Turns.Limit(user, builtin.Logged(n.Log, c, fmt.Sprintf("REGRID %s %s", verb, builtin.Printable(body)), call)))
 	}
 }
 

@@ -50,10 +50,11 @@ func (n *Node) scriptsExist(c builtin.Client, args [][]byte) {
 // replyAboutScripts leaves w to a job if it compiles. EVAL leaves that to the owner.
 func (n *Node) replyAboutScripts(c builtin.Client, compiles bool, w builtin.Work) {
 	if compiles {
+		inTurn := n.compiler.Limit(c.User(), w)
 		c.ReplyLater(func(ctx context.Context) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(ctx, builtin.TurnWait)
 			defer cancel()
-			return n.compiler.Limit(w)(ctx)
+			return inTurn(ctx)
 		})
 		return
 	}

@@ -38,6 +38,16 @@ func (a *allowance) spend(now time.Duration, onCredit bool) bool {
 	return true
 }
 
+// Spend counts a command that needs no admission, and reports false if the user is over its rate.
+func (u *User) Spend(now time.Duration) bool { return u.allowance.spend(now, false) }
+
+// Charge counts further work of a command that has begun toward the user's rate. It is safe for concurrent use.
+func (u *User) Charge(now time.Duration, commands int) {
+	for range commands {
+		u.allowance.spend(now, true)
+	}
+}
+
 // Charge counts the further keys of a command that has been admitted toward its user's rate.
 func (w *Worker) Charge(keys iter.Seq[[]byte]) {
 	if a := &w.conn.user.allowance; a.gap.Load() > 0 {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"strings"
-	"time"
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/resp"
@@ -25,6 +24,8 @@ type Command struct {
 	Subcommands Table
 	// InMulti is set if Run is called inside a transaction too.
 	InMulti bool
+	// OnKeys is set if it counts toward its user's rate.
+	OnKeys bool
 }
 
 // Table has commands by their names, in lower case.
@@ -45,7 +46,6 @@ func (t Table) NameRights(prefix string) {
 type Client interface {
 	ID() uint64
 	Addr() net.Addr
-	Connected() time.Time
 	// User is nil until the client has logged in.
 	User() *acl.User
 	RESP3() bool
@@ -55,6 +55,8 @@ type Client interface {
 	Origin() Origin
 	// SetOwn makes its Origin Own.
 	SetOwn()
+	// Meter returns a function that counts further commands toward the user's rate. Work may call that.
+	Meter() func(commands int)
 
 	// Scratch returns an empty buffer in which to build the argument of Reply.
 	Scratch() []byte

@@ -13,13 +13,12 @@ type Library struct {
 func (l Library) is(name string) bool { return strings.HasPrefix(l.Name, name) }
 
 // DropsNodes reports whether it may forget a node whose connection has ended, without asking for the slots again.
-// ioredis and iovalkey do. Their older releases give no name.
-func (l Library) DropsNodes() bool {
-	return l.is("ioredis") || l.is("iovalkey") || l.Name == "" && !l.ReadsNodes
-}
+func (l Library) DropsNodes() bool { return l.is("ioredis") }
 
-// CountsAtOneNode reports whether it sends DBSIZE to a single node of its choice, unless it is told otherwise.
-func (l Library) CountsAtOneNode() bool { return l.is("redis-py") || l.is("valkey-py") }
+// SumsCounts reports whether its own call for DBSIZE asks every node of a list, and fails if one does not answer.
+func (l Library) SumsCounts() bool {
+	return l.is("go-redis") || l.is("Lettuce") || l.Name == "" && l.ReadsNodes
+}
 
 // TakesMoved reports whether it is known to send again the command that got MOVED, and no other.
 // redis-py's client for asyncio also repeats the writes on its other connections, and the blocking one has the same name.

@@ -23,16 +23,16 @@ type census struct {
 }
 
 func (k *Keyspace) dbSize(c builtin.Client, _ [][]byte) {
-	mayBeAlone := c.Origin() != builtin.Own && c.Library().CountsAtOneNode()
 	if c.Origin() == builtin.StockOnClusterPort {
-		k.leaveToCounter(c, ":0\r\n", mayBeAlone)
+		k.leaveToCounter(c)
 		return
 	}
+	sums := c.Origin() == builtin.Stock && c.Library().SumsCounts()
 	c.ReplySlowly(func(ctx context.Context) ([]byte, error) {
-		if mayBeAlone {
+		if sums {
 			defer k.Sums.OpenSum()()
 		}
-		return k.census.share(ctx, k.Turns.Limit(k.countKeys))
+		return k.census.share(ctx, k.countKeys) // It needs no turn, since one runs at a time.
 	})
 }
 

@@ -18,7 +18,7 @@ func (k *Keyspace) flush(c builtin.Client, args [][]byte) {
 	case !k.AllowFlush:
 		builtin.Error(c, "ERR FLUSHALL and FLUSHDB delete every register in the cluster, so they are off unless the node was started with --enable-flush")
 	default:
-		c.ReplySlowly(k.Turns.Limit(builtin.Logged(k.Log, c, "FLUSHALL", k.deleteAll)))
+		c.ReplySlowly(k.Turns.Limit(c.User(), builtin.Logged(k.Log, c, "FLUSHALL", k.deleteAll)))
 	}
 }
 

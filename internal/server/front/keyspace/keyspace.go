@@ -15,8 +15,7 @@ type Keyspace struct {
 	// Execute runs requests at once, and returns how many of the first ones succeeded.
 	Execute func(ctx context.Context, reqs []*engine.Request) (succeeded int, err error)
 	// Turns limits the commands that run at once.
-	Turns      builtin.Turns
-	Counter    Counter
+	Turns      *builtin.Turns
 	Sums       Sums
 	AllowFlush bool
 	Log        *slog.Logger
@@ -28,11 +27,11 @@ type Keyspace struct {
 // Commands returns its commands.
 func (k *Keyspace) Commands() builtin.Table {
 	return builtin.Table{
-		"scan":     {Arity: -2, Run: k.scan},
-		"dbsize":   {Arity: 1, Run: k.dbSize},
-		"flushall": {Arity: -1, Run: k.flush},
-		"flushdb":  {Arity: -1, Run: k.flush},
-		"memory":   {Arity: -2, Subcommands: builtin.Table{"usage": {Arity: -3, Run: k.memoryUsage}}},
+		"scan":     {Arity: -2, Run: k.scan, OnKeys: true},
+		"dbsize":   {Arity: 1, Run: k.dbSize, OnKeys: true},
+		"flushall": {Arity: -1, Run: k.flush, OnKeys: true},
+		"flushdb":  {Arity: -1, Run: k.flush, OnKeys: true},
+		"memory":   {Arity: -2, Subcommands: builtin.Table{"usage": {Arity: -3, Run: k.memoryUsage, OnKeys: true}}},
 	}
 }
 

@@ -23,6 +23,10 @@ const (
 	maxScanCount = 10_000
 	maxScanBytes = 1 << 20
 	maxScanTime  = 200 * time.Millisecond
+	// maxMatchTime is how long the keys of one wave are matched. A pattern can take a millisecond for each.
+	maxMatchTime = 200 * time.Millisecond
+	// keysPerCommand is how many keys that a scan looks at count as one command toward a rate.
+	keysPerCommand = 100
 	// keyWave bounds a wave of pages that bring keys, where maxWave could bring too many.
 	keyWave = 256
 )
@@ -34,10 +38,8 @@ var dumpRight = acl.Named("reg.dump")
 type scan struct {
 	at      position
 	endSlot int
-	// namesSlots is set by ENDSLOT.
-	namesSlots bool
-	count      int
-	pattern    []byte
+	count   int
+	pattern []byte
 	// prefix is nil unless PREFIX has given the pattern.
 	prefix []byte
 	// only is the type that TYPE names, or nil.
@@ -61,12 +63,10 @@ func (k *Keyspace) scan(c builtin.Client, args [][]byte) {
 		builtin.Error(c, builtin.Denial(c.User(), dumpRight))
 		return
 	}
-	if c.Origin() == builtin.StockOnClusterPort && sc.isForEveryNode() {
-		k.leaveToCounter(c, "*2\r\n$1\r\n0\r\n*0\r\n", false)
-		return
-	}
 	sc.resp3, sc.user = c.RESP3(), c.User()
-	c.ReplyLater(k.Turns.Limit(func(ctx context.Context) ([]byte, error) {
+	charge := c.Meter()
+	c.ReplyLater(k.Turns.Limit(sc.user, func(ctx context.Context) ([]byte, error) {
+		defer func() { charge(sc.examined / keysPerCommand) }()
 		return sc.run(ctx, k, time.Now().Add(maxScanTime))
 	}))
 }
@@ -101,20 +101,20 @@ func (sc *scan) setOption(name string, value []byte) bool {
 	case name == "count" && isNumber && n > 0:
 		sc.count = int(min(n, maxScanCount))
 	case name == "endslot" && isNumber && n >= 0 && n <= keyslot.Count:
-		sc.endSlot, sc.namesSlots = int(n), true
+		sc.endSlot = int(n)
 	default:
 		return false
 	}
 	return true
 }
 
-// isForEveryNode reports whether a cluster client would send the command to all nodes. It would not if it goes on
-// with a scan, or names the slots. If the pattern has a hash tag, some clients ask only that slot's owner.
-func (sc *scan) isForEveryNode() bool {
-	_, rest, _ := bytes.Cut(sc.pattern, []byte("{"))
-	tag, _, closed := bytes.Cut(rest, []byte("}"))
-	tagged := closed && len(tag) > 0 && !bytes.ContainsAny(tag, "*?[")
-	return sc.at == position{} && !sc.namesSlots && !tagged
+// ownersPattern is nil if keys that the user may not read could match. Those that do
+// bear on where an owner ends a page, so the cursor would confirm a guess at their names.
+func (sc *scan) ownersPattern() []byte {
+	if literal, _ := glob.CutLiteral(sc.pattern); !sc.user.MayReadUnder(literal) {
+		return nil
+	}
+	return sc.pattern
 }
 
 // narrow skips the slots that can have no matching key.
@@ -137,8 +137,8 @@ func (sc *scan) run(ctx context.Context, k *Keyspace, deadline time.Time) ([]byt
 	sc.narrow()
 	start := sc.at
 	for width := 1; !sc.satisfied() && (sc.at == start || time.Now().Before(deadline)); {
-		pages, err := k.fetchPages(ctx, wave(sc.at, width, sc.endSlot), sc.detail, sc.pattern)
-		sc.take(pages)
+		pages, err := k.fetchPages(ctx, wave(sc.at, width, sc.endSlot), sc.detail, sc.ownersPattern())
+		sc.take(pages, time.Now().Add(maxMatchTime))
 		if err != nil && sc.at == start {
 			return nil, err
 		} else if err != nil {
@@ -165,12 +165,15 @@ func (sc *scan) selects(key []byte) bool {
 	return glob.Match(sc.pattern, key)
 }
 
-// take uses pages for as long as each starts where the last one ended.
-func (sc *scan) take(pages []engine.ScanPage) {
+// take uses pages for as long as each starts where the last one ended, and until the time is up.
+func (sc *scan) take(pages []engine.ScanPage, deadline time.Time) {
 	for _, page := range pages {
 		for i, key := range page.Keys {
 			if !sc.user.MayUse(key, acl.Read) {
 				continue
+			}
+			if i > 0 && time.Now().After(deadline) && sc.at.moveBetween(page.Keys[:i], page.Keys[i:]) {
+				return
 			}
 			sc.examined++
 			if sc.only != nil && page.Type(i) != *sc.only || !sc.selects(key) {
@@ -182,7 +185,7 @@ func (sc *scan) take(pages []engine.ScanPage) {
 			}
 		}
 		sc.at = sc.at.after(page)
-		if page.More || len(sc.keys) >= maxScanBytes {
+		if page.More || len(sc.keys) >= maxScanBytes || time.Now().After(deadline) {
 			return
 		}
 	}

@@ -1,8 +1,11 @@
 package keyspace
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,13 +47,23 @@ func TestDumpsOfTwoPagesOfASlotNeverShareAReply(t *testing.T) {
 	}
 }
 
+func TestAScanThatMatchesSlowlyEndsWithinAPage(t *testing.T) {
+	keys := bytes.Fields([]byte("a b c d"))
+	slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(table.PositionOf(a), table.PositionOf(b)) })
+	sc := &scan{user: acl.Anyone, pattern: []byte("*")}
+	sc.take([]engine.ScanPage{{Keys: keys}, {Keys: keys}}, time.Now().Add(-time.Second))
+	if want := (position{offset: uint32(table.PositionOf(keys[1]))}); sc.matched != 1 || sc.at != want {
+		t.Errorf("it took %d keys, and goes on at %+v", sc.matched, sc.at)
+	}
+}
+
 func TestHiddenKeysDoNotEndAPage(t *testing.T) {
 	users, err := acl.Parse([]string{"user promo on >p ~promo:* +@all"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	sc := &scan{user: users[0], pattern: []byte("*"), count: 1, endSlot: 2}
-	sc.take([]engine.ScanPage{{Keys: [][]byte{[]byte("lease:1")}}})
+	sc.take([]engine.ScanPage{{Keys: [][]byte{[]byte("lease:1")}}}, time.Now().Add(time.Hour))
 	if sc.satisfied() {
 		t.Error("a key that the user may not read ended the page, so the cursor shows its slot")
 	}

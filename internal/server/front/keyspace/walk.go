@@ -2,11 +2,13 @@ package keyspace
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/builtin"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 // maxWave bounds the requests that one job has in flight.
@@ -28,6 +30,17 @@ func (p position) after(page engine.ScanPage) position {
 		return position{p.slot, page.Next, p.cut}
 	}
 	return position{slot: p.slot + 1}
+}
+
+// moveBetween moves to the start of the second part of a page, and reports false if no cursor parts the two.
+func (p *position) moveBetween(taken, left [][]byte) bool {
+	next := table.PositionOf(left[0])
+	before := func(key []byte) bool { return table.PositionOf(key) < next }
+	if slices.ContainsFunc(left, before) || slices.ContainsFunc(taken, func(key []byte) bool { return !before(key) }) {
+		return false
+	}
+	p.offset = uint32(next)
+	return true
 }
 
 // wave returns from, and the starts of the following slots below end, up to width in all.

@@ -50,18 +50,6 @@ func (g *Guide) look() *glimpse {
 	return seen
 }
 
-// IsCounter reports whether this node is the Counter. If so, no new list of nodes has its cluster port. It may block.
-func (g *Guide) IsCounter() bool {
-	seen := g.look()
-	return seen != nil && seen.counter == seen.Self
-}
-
-// WasCounterSince reports whether that part may have been this node's at any moment since then. It may block.
-func (g *Guide) WasCounterSince(t time.Time) bool {
-	seen := g.look()
-	return seen != nil && seen.WasEldestSince != nil && seen.WasEldestSince(t)
-}
-
 // Visit is a command that a library has sent to this node's cluster port.
 type Visit struct {
 	Slot    uint16

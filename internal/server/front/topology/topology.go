@@ -4,7 +4,6 @@ package topology
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/routing"
@@ -27,14 +26,12 @@ type Topology struct {
 	Epoch uint64
 	// Elders are the nodes that have served for longest, in that order.
 	Elders []engine.NodeID
-	// WasEldestSince reports whether Self has been the first of them at any moment since then. It may be nil.
-	WasEldestSince func(time.Time) bool
 	// Loads returns the latest, for these Nodes. It may be nil.
 	Loads func() routing.Loads
 }
 
-// Counter returns the one owner that stock clients are to know by its client port. Such a client sends SCAN and DBSIZE
-// to every owner, and adds the replies up. A client port answers them for the whole cluster, and a cluster port
+// Counter returns the one owner that stock clients are to know by its client port. Such a client sends DBSIZE
+// to every owner, and adds the replies up. A client port answers for the whole cluster, and a cluster port
 // for nothing, so the sum is right however old the client's list is. See journal/cluster-port.md.
 //
 // It is the eldest, unless another has no cluster port.
