@@ -204,7 +204,7 @@ func (f *prefixFeed) visit(p *part) {
 			p.standing = false
 			f.start(p, engine.Watch, 0)
 		}
-	case p.passed < f.pass || !p.Cursor().Whole() || failing:
+	case p.passed < f.pass || !p.Cursor().Whole() || failing || f.view.Keys() > prefix.MaxKeys:
 		f.start(p, engine.Read, 0)
 	case !p.watching && f.wide():
 		f.start(p, engine.Watch, wideHold+rand.N(wideHold))
@@ -259,13 +259,22 @@ func (f *prefixFeed) learn(r *pageRead, page prefix.Page) {
 		p.passed, f.owed = f.pass, f.owed-1
 	}
 	switch f.hub.bytes += f.view.Bytes() - before; {
-	case f.view.Keys() > prefix.MaxKeys:
+	case f.hasTooManyKeys(r.cursor.Whole() && page.Next.Whole()):
 		f.dismiss(f.hub, tooManyKeys, everyone)
 	case f.view.Bytes() > before && f.hub.bytes > f.hub.maxBytes:
 		f.dismiss(f.hub, tooLarge, everyone)
 	case f.view.Changes() != f.told:
 		f.hub.changed = append(f.hub.changed, f)
 	}
+}
+
+// hasTooManyKeys follows a page. Only a round of one page is of one moment. In a longer one, new keys may come before
+// the deletions that made room for them, so followers are given the benefit of the doubt while the part is read again.
+func (f *prefixFeed) hasTooManyKeys(wholeRound bool) bool {
+	if wholeRound || len(f.current) == 0 {
+		return f.view.Keys() > prefix.MaxKeys
+	}
+	return f.view.Keys() > 2*prefix.MaxKeys
 }
 
 // announce wakes the watchers once for all the pages that have come together.

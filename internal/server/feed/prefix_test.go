@@ -88,6 +88,48 @@ func TestANewWatcherOfAPrefixGetsNoOldCopyAndAnIdleOneCostsNoRead(t *testing.T) 
 	})
 }
 
+// renamingOwner has as many keys as a prefix may, and so many more. It then renames one, and tells of the new name first.
+type renamingOwner struct {
+	hub    *Hub
+	excess int
+}
+
+func (o *renamingOwner) Dispatch(_ []*poll.Socket, requests []*engine.Request) {
+	present := op.AppendText(op.AppendInt(op.AppendArray(nil, 2), 1), op.Bulk, "v")
+	absent := op.AppendNil(op.AppendInt(op.AppendArray(nil, 2), 2))
+	for _, r := range requests {
+		switch c := prefix.CursorOf(r.Op); {
+		case c.Since == 0:
+			var entries []byte
+			for i := range prefix.MaxKeys + o.excess {
+				entries = prefix.AppendEntry(entries, fmt.Append(nil, i), present)
+			}
+			r.Reply = prefix.AppendPage(nil, true, prefix.Cursor{Since: 1}, entries)
+		case c.Since == 1 && c.Whole():
+			r.Reply = prefix.AppendPage(nil, false, prefix.Cursor{Since: 1, Began: 2}, prefix.AppendEntry(nil, []byte("new"), present))
+		case c.Since == 1:
+			r.Reply = prefix.AppendPage(nil, false, prefix.Cursor{Since: 2}, prefix.AppendEntry(nil, []byte("0"), absent))
+		default:
+			continue
+		}
+		o.hub.Complete(r)
+	}
+}
+
+func TestAFullPrefixMayRenameItsKeys(t *testing.T) {
+	for excess, want := range []*Failure{nil, tooManyKeys} {
+		synctest.Test(t, func(t *testing.T) {
+			o, w := &renamingOwner{excess: excess}, &Watcher{Inbox: new(Inbox)}
+			o.hub = New(o)
+			o.hub.SetLimit(1 << 30)
+			o.hub.JoinPrefix([]byte("{t}"), w)
+			if synctest.Wait(); w.Failure() != want {
+				t.Errorf("with %d keys too many, the follower's failure is %v", excess, w.Failure())
+			}
+		})
+	}
+}
+
 // deaf never answers.
 type deaf struct{}
 
