@@ -48,26 +48,43 @@ func (s *session) diverts(args [][]byte, key []byte) bool {
 	return s.origin == builtin.StockOnClusterPort && s.considerDetour(args, key)
 }
 
-// followsDetour is diverts for a command that only follows others of its slot.
-func (s *session) followsDetour(args [][]byte, key []byte) bool {
-	return s.detours != nil && slices.Contains(s.detours.slots, keyslot.Of(key)) && s.diverts(args, key)
-}
-
 func (s *session) considerDetour(args [][]byte, key []byte) bool {
 	guide, d := s.server.guide, s.detours
 	visit := topology.Visit{Slot: keyslot.Of(key), Library: client{s}.Library()}
+	watches := command.Is(args[0], "watch")
 	switch {
-	case !visit.Library.TakesMoved() || d != nil && d.cleared:
+	case !visit.Library.TakesMoved() || d != nil && d.cleared || s.guards(visit.Slot):
 		return false
 	case d != nil && slices.Contains(d.slots, visit.Slot):
-		var moved string
-		s.holdCommand(args, func() { moved = guide.Redirect(visit) }, func() string { return moved })
+		s.redirect(args, visit)
+	// Such a library may send a WATCH and its transaction to any two nodes. They meet only if all but the owner send them on.
+	case visit.Library.DropsNodes() && (watches || s.transaction != nil && len(key) > 0 && guide.MayBeAstray(visit)):
+		s.redirect(args, visit)
+	case watches:
+		return false
 	case (d == nil || d.tries < maxDetours) && s.burst == s.arrivals.size && guide.MayBeAstray(visit) && s.standsAlone(visit.Slot):
 		s.tryDetour(args, visit, bytes.Clone(keyslot.Tag(key)))
 	default:
 		return false
 	}
 	return true
+}
+
+// guards reports whether a WATCH of the slot is open here. A transaction that was sent away would run without it.
+func (s *session) guards(slot uint16) bool {
+	return s.guard != nil && len(s.guard.keys) > 0 && keyslot.Of(s.guard.keys[0].Key) == slot
+}
+
+// redirect runs a command only if this node owns its slot.
+func (s *session) redirect(args [][]byte, visit topology.Visit) {
+	guide := s.server.guide
+	var moved string
+	s.holdCommand(args, func() { moved = guide.Redirect(visit) }, func() string {
+		if d := s.detours; moved != "" && !slices.Contains(d.slots, visit.Slot) {
+			d.slots = append(d.slots, visit.Slot)
+		}
+		return moved
+	})
 }
 
 // standsAlone reports whether the current command seems to be part of no pipeline or transaction. Some libraries show their user a MOVED in those.
@@ -118,7 +135,11 @@ func (s *session) holdCommand(args [][]byte, look func(), verdict func() string)
 		d := s.detours
 		if moved := verdict(); moved != "" {
 			d.last = s.worker.now
-			s.refuserOf(builtin.Lower(args[0]))(moved)
+			if name := builtin.Lower(args[0]); name == "watch" && (client{s}).Library().DropsNodes() {
+				s.replyError(moved) // Its own transaction will be sent after it, so no other need fail.
+			} else {
+				s.refuserOf(name)(moved)
+			}
 			return
 		}
 		d.cleared = true

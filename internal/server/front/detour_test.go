@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/stats"
@@ -66,7 +67,7 @@ func TestWhatIsNeverMoved(t *testing.T) {
 	port.dialAs("redis-py").converse(`INCR k -> "k"`)
 	port.dialAs("go-redis(,go1.26)").converse(`INCR k -> "k"`)
 	for first, want := range map[string]string{"CLUSTER ID": `"k"`, "MULTI": "QUEUED"} {
-		c := port.dialAs("ioredis")
+		c := port.dialAs("node-redis")
 		c.do(first)
 		c.converse("INCR k -> " + want)
 	}
@@ -107,9 +108,32 @@ func TestAConnectionIsMovedOnlyAFewTimes(t *testing.T) {
 	}
 }
 
-func TestAClientThatMayHaveLostTheCounterIsSentToIt(t *testing.T) {
+// An ioredis that has dropped a key's owner sends each of these to a node of its own choice.
+func TestAWatchAndItsTransactionMeetAtTheOwner(t *testing.T) {
+	const moved = "-MOVED 7629 h:12"
 	r := startRig(t, Config{})
-	r.topology.Store(twoNodes(1))
-	r.clusterPort().dialAs("ioredis").converse(fmt.Sprintf("GET here -> -MOVED %d h:1", keyslot.Of([]byte("here"))))
-	r.clusterPort().dialAs("node-redis").converse(`GET here -> "here"`)
+	r.topology.Store(twoNodes(2))
+	port := r.clusterPort()
+	port.dialAs("ioredis").converse("WATCH k -> " + moved)
+	port.dialAs("ioredis").converse("MULTI -> OK\nINCR k -> " + moved + "\nINCR k -> " + moved + "\nEXEC -> -EXECABORT ...")
+	for _, run := range r.dialAs("ioredis").do("CLUSTER SLOTS").Elems {
+		if named := run.Elems[2].Elems[1].Int; named < 10 {
+			t.Errorf("it is sent to the client port %d, which cannot say MOVED", named)
+		}
+	}
+}
+
+func TestNothingIsMovedAwayFromItsWatch(t *testing.T) {
+	r := startRig(t, Config{})
+	r.topology.Store(twoNodes(2))
+	r.answerWith(func(req *engine.Request) { req.Reply = op.AppendInt(req.Reply, 7) })
+	c := r.clusterPort().dialAs("ioredis")
+	c.converse("WATCH k -> -MOVED ...")
+	c.converse("MULTI -> OK\nINCR here -> QUEUED\nEXEC -> 7")
+	back := twoNodes(2)
+	back.Owners[7629] = 1
+	r.topology.Store(back)
+	c.converse("WATCH k -> OK")
+	r.topology.Store(twoNodes(2))
+	c.converse("GET k -> 7\nMULTI -> OK\nINCR k -> QUEUED\nEXEC -> 7")
 }

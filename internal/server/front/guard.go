@@ -45,7 +45,7 @@ func (s *session) watchKeys(keys [][]byte) {
 		s.refuseWatch(err.Error())
 	case !s.mayUseEach(slices.Values(keys), acl.Read):
 		s.refuseWatch(errNoKeyRight)
-	case s.followsDetour(slices.Concat([][]byte{[]byte("watch")}, keys), keys[0]): // or its transaction would go there alone
+	case s.diverts(slices.Concat([][]byte{[]byte("watch")}, keys), keys[0]):
 	case !g.set || len(all) == len(g.keys):
 		s.replyOK()
 	default:

@@ -73,6 +73,27 @@ test("an ioredis that has lost a node misses no key, and finds the node again", 
   assert.equal(await countDifferentKeys(client), 30);
 });
 
+test("an ioredis that has lost a node keeps its WATCH", { timeout: 120_000 }, async (t) => {
+  const rig = await startRig(t, "-stock");
+  const rival = new IORedis(rig.ports[0], host);
+  const clients = Array.from({ length: 12 }, () => new IORedis.Cluster([{ host, port: rig.ports[0] }]).on("error", () => {}));
+  t.after(() => [rival, ...clients].forEach((client) => client.disconnect()));
+  await Promise.all(clients.map((client) => client.ping().then(() => Promise.all(client.nodes("master").map((node) => node.ping())))));
+  await rig.cause("kill 1");
+  await rig.cause("mend");
+  // No slot may move between a WATCH and its EXEC.
+  while ((await rival.cluster("SLOTS")).length !== 3 || new Set((await rival.cluster("SLOTS")).map((run) => run[2][2])).size !== 3) {
+    await sleep(50, undefined, { signal: t.signal });
+  }
+  for (const client of clients) {
+    for (let i = 0; i < 30; i++) {
+      await client.watch(`key:${i}`);
+      await rival.set(`key:${i}`, "the rival's");
+      assert.equal(await client.multi().set(`key:${i}`, "stale").exec(), null);
+    }
+  }
+});
+
 test("an idle ioredis misses no key after two restarts and a freeze", { timeout: 120_000 }, async (t) => {
   const rig = await startRig(t, "-stock");
   const client = new IORedis.Cluster([{ host, port: rig.ports[0] }]).on("error", () => {});

@@ -13,8 +13,8 @@ type viewSet struct {
 	*Topology
 	counter engine.NodeID
 	// own is for regrid's clients, and names every node's client port. stock is for all others.
-	// fromHere is stock with this node in the counter's place.
-	own, stock, fromHere func() *view
+	// fromHere is stock with this node in the counter's place, and uncounted names only cluster ports.
+	own, stock, fromHere, uncounted func() *view
 }
 
 // cache keeps the views of the latest Topology. The zero value is ready, and it is safe for concurrent use.
@@ -36,7 +36,7 @@ func (c *cache) of(t *Topology) *viewSet {
 			return sync.OnceValue(func() *view { return newView(t, counter) })
 		}
 		counter := t.Counter()
-		views = &viewSet{t, counter, with(0), with(counter), with(t.Self)}
+		views = &viewSet{t, counter, with(0), with(counter), with(t.Self), with(noCounter)}
 		if t.node(counter).ClusterAddr == "" || !slices.Contains(t.Owners[:], t.Self) {
 			views.fromHere = views.stock // Other clients ask just the owners, at their listed addresses.
 		}

@@ -95,14 +95,14 @@ func (g *Guide) Advise(v Visit) string {
 }
 
 func (g *glimpse) isAstray(v Visit) bool {
-	return g.Owners[v.Slot] != g.Self && g.owner(v.Slot).ID != g.Self || g.counter == g.Self && v.Library.DropsNodes()
+	return g.Owners[v.Slot] != g.Self && g.owner(v.Slot).ID != g.Self
 }
 
 // moved names the owner as a new list does.
 func (g *glimpse) moved(v Visit) string {
 	owner := g.owner(v.Slot)
 	addr := cmp.Or(owner.ClusterAddr, owner.Addr)
-	if owner.ID == g.counter {
+	if owner.ID == g.counter && !v.Library.DropsNodes() {
 		addr = owner.Addr
 	}
 	host, port, _ := net.SplitHostPort(addr)

@@ -52,6 +52,9 @@ func renderOnce(render func(resp3 bool) []byte) func(resp3 bool) []byte {
 	}
 }
 
+// noCounter is no node's id.
+const noCounter = ^engine.NodeID(0)
+
 // newView names all nodes but the counter by their cluster ports, unless that is zero.
 func newView(t *Topology, counter engine.NodeID) *view {
 	v := &view{topology: t}
