@@ -100,7 +100,7 @@ test("an idle ioredis misses no key after two restarts and a freeze", { timeout:
   t.after(() => client.disconnect());
   const count = () => countDifferentKeys(client);
   const counterSeenBy = async (node) => {
-    const plain = new IORedis(rig.ports[node], host);
+    const plain = new IORedis(rig.ports[node], host, { disableClientInfo: true }); // or it is shown no counter
     const slots = await plain.cluster("SLOTS").finally(() => plain.disconnect());
     return rig.ports.indexOf(slots[0][2][1]);
   };
