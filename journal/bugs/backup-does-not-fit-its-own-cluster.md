@@ -30,7 +30,7 @@ The report's fix, a plain `REG.RESTORE ... NX` with no id, is not safe. An attem
 
 That fix left out clusters with `--require-ids`, which refuse a script without an id. Registers that filled about 90% of the memory did not fit there.
 
-Since release 7 the condition is an option, `REG.RESTORE ... NX BELOW floor`, which needs no id anywhere, and the script is gone. The test now fills 90% in both of its cases, where it had 70% with ids.
+Since release 7 the condition is an option, `REG.RESTORE ... NX BELOW floor`, which needs no id anywhere, and the script is gone. The test now fills 96% for such a cluster, where it had 70%, and fails if the import must use ids. At 90% it passed either way.
 
 ## What is left
 

@@ -251,8 +251,8 @@ func TestVersionsAheadOfTheClockLowerNoToken(t *testing.T) {
 }
 
 func TestABackupFitsIntoAClusterLikeItsOwn(t *testing.T) {
-	const percent = 90 // of registers that were written without ids, and so are smaller
-	for _, flags := range [][]string{nil, {"--require-ids"}} {
+	// Registers that were written without ids are smaller, so the import must go without too.
+	for percent, flags := range map[int64][]string{90: nil, 96: {"--require-ids"}} {
 		launch := func(flags ...string) *local.Cluster {
 			grid := layOut(t, local.Options{Nodes: 1, Flags: append(flags, "--max-memory", "128MiB")})
 			must(t, grid.Start(t.Context()))
