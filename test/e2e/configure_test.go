@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -104,6 +106,24 @@ func TestGrowthAsksForTheOperatorsWordIfADiskCannotLearnOfIt(t *testing.T) {
 	operate(t, grid, "configure", "--replicas", "3")
 	operate(t, grid, "node", "remove", "n6")
 	expectRefusal(t, grid, "has removed or lost a disk", "configure", "--replicas", "5")
+}
+
+func TestGrowthAsksForTheOperatorsWordIfASlotMayHaveHadTwoMembers(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 5, Binary: previous.Binary(t, release.V6)}, "--replicas", "3")
+	for _, node := range grid.Nodes {
+		node.Kill()
+		node.Binary = binary
+	}
+	heal(t, grid)
+	for range 2 { // before the finish, and after it
+		expectRefusal(t, grid, "may once have had two members", "configure", "--replicas", "5")
+		_, err := regrid(t, nil, "upgrade", "finish", "--addr", grid.Nodes[0].Addr)
+		must(t, err)
+	}
+	operate(t, grid, "configure", "--replicas", "5", "--no-old-snapshots")
+	heal(t, grid)
+	expectCopies(t, grid, 5)
 }
 
 func TestGrowthThatDoesNotFitIsHeldBackAndCanBeTakenBack(t *testing.T) {

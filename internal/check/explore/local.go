@@ -36,6 +36,7 @@ type view struct {
 	incarnation uint64
 	past        past
 	holding     paxos.Holding
+	alwaysThree bool
 	// members are those of the header held. doubted are the owner that it follows, and its suspects.
 	members, doubted nodeSet
 	owner            quorum.NodeID
@@ -206,7 +207,7 @@ func (p *process) view() view {
 		return v
 	}
 	v.holding, v.campaigning, v.preVoting = s.Holding(), s.Campaigning(), p.preVoting
-	v.value = p.value()
+	v.value, v.alwaysThree = p.value(), s.Header().AlwaysThree
 	for _, m := range s.Header().Members {
 		v.members.add(m.Peer.ID)
 	}

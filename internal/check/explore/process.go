@@ -147,7 +147,7 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, ranAs past, disk []b
 		p.node.Promises = &p.promises
 		p.node.StartPolling()
 	}
-	p.node.Matching = !b.Upgrading
+	p.node.Matching, p.node.CountsVoters = !b.Upgrading, b.Resizes > 0
 	if b.NoPasts {
 		p.node.Past = []uint64{paxos.Forgotten}
 	}

@@ -63,7 +63,7 @@ func (x *lister) listResizes(m machine) {
 		return
 	}
 	for target := allNodes(x.lib.bounds); target > 0; target-- {
-		if target.size()+x.placement.size() == fewer+more && target&x.lost == 0 {
+		if target.size()+max(x.placement.size(), fewer) == fewer+more && target&x.lost == 0 {
 			x.add(resize, m, uint8(target), false)
 		}
 	}
@@ -85,7 +85,7 @@ func (w *world) growthMayEnd(answering machineSet) bool {
 		l := w.machines[m]
 		var answer growth.Answer
 		if h := l.holding; h.Held && len(h.Voters) > 0 {
-			answer.Add(0, h.Serving, min(len(h.Voters[0]), len(h.Voters[len(h.Voters)-1])), more)
+			answer.Add(0, h.Serving, l.alwaysThree, min(len(h.Voters[0]), len(h.Voters[len(h.Voters)-1])), more)
 		}
 		if !l.unsynced {
 			survey.Answers[l.id] = answer

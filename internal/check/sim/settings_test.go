@@ -71,6 +71,26 @@ func TestAGrowthDoesNotEndWithoutAWordAfterALoss(t *testing.T) {
 	})
 }
 
+func TestAGrowthNeedsAWordIfASlotHasHadTwoMembers(t *testing.T) {
+	tellWith(t, 5, 1, replicas(3), func(w *world) {
+		w.growWithout(func(*machine) {
+			first, _ := w.holders()
+			w.placeAll(first[0].process, first[1].process)
+		})
+		w.expectGrowthToNeedAWord()
+	})
+}
+
+func (w *world) expectGrowthToNeedAWord() {
+	if !w.set.Growing() {
+		w.failf("the growth has ended unasked")
+	}
+	w.setReplicas(5, true)
+	if w.runFor(5 * time.Second); w.set.Growing() {
+		w.failf("the growth does not end on the operator's word")
+	}
+}
+
 func TestTwoSnapshotsFromBeforeAGrowthLoseNothing(t *testing.T) {
 	tellWith(t, 5, 1, replicas(3), func(w *world) {
 		if w.growWithout(func(*machine) {}); w.set.Growing() {

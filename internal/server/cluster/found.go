@@ -84,6 +84,7 @@ func (a *Agent) found(ctx context.Context, cluster uint64) (None, error) {
 			return nil
 		}
 		r.Map, r.Founding = r.Founding, nil
+		a.node.SetVersion(r.Map.Version()) // All founders must write the same headers.
 		a.node.Do(func(core *shard.Set) {
 			core.SetPlacement(r.Map.Members)
 			core.Found()

@@ -188,6 +188,8 @@ type SlotReport struct {
 	Moving bool
 	// Shedding is set while former members, which Members lacks, could count again after a crash.
 	Shedding bool
+	// AlwaysThree says that the slot is known never to have had fewer voters.
+	AlwaysThree bool
 	// WindowChange is a change of the retry window that every later owner will know of.
 	WindowChange uint32
 	// Operations counts those run in this tenure.

@@ -120,7 +120,7 @@ func (n *Node) mayGiveTo(p *quorum.Peer) bool {
 func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 	h, l := s.Header(), s.Leader()
 	*report = SlotReport{
-		Slot: s.ID(), Epoch: s.Promise(), Serving: l.Serves(), Stuck: n.elections.Stuck(s),
+		Slot: s.ID(), Epoch: s.Promise(), Serving: l.Serves(), Stuck: n.elections.Stuck(s), AlwaysThree: h.AlwaysThree,
 		Trusted: s.Trusted(), OnceTrusted: s.OnceTrusted(), Members: report.Members[:0], Registers: s.Registers(),
 	}
 	if s.Served() {

@@ -63,6 +63,8 @@ type Node struct {
 	Automatic Automatic
 	// Matching says that all peers can read a prepare with a digest, msg.Match, and msg.Vouch.
 	Matching bool
+	// CountsVoters says that all peers can read quorum.Header.AlwaysThree. A slot's founders must agree on it.
+	CountsVoters bool
 	// Replicas is how many members the cluster gives a slot if it has the nodes.
 	Replicas int
 	// InDoubt says that the disk may have lost something before this incarnation, though nothing proves it.

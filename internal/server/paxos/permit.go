@@ -132,7 +132,7 @@ func (n *Node) Allow(p Permit) {
 		s.leeway.permit = &p
 	case p.Kind == Refound && !s.Held() && s.hard.promise < p.Epoch:
 		s.dropLeftovers()
-		n.found(p.Slot, p.Epoch, members)
+		n.found(p.Slot, p.Epoch, members, quorum.Header{})
 		// Too few founders would pass for old disks from a smaller past.
 		s.leeway.permit = &Permit{Slot: p.Slot, Kind: Resume, Quorum: p.Quorum, Ballot: s.hard.floor}
 	}
@@ -142,15 +142,14 @@ func (n *Node) Allow(p Permit) {
 // names no incarnation, so the slot serves only once its members have done the same.
 func (n *Node) Found(id uint16, members []quorum.NodeID) {
 	if s := n.Slot(id); s == nil || s.highest.Epoch == 0 {
-		n.found(id, 1, members)
+		n.found(id, 1, members, quorum.Header{AlwaysThree: n.CountsVoters && len(members) >= 3})
 	}
 }
 
-func (n *Node) found(id uint16, epoch uint32, members []quorum.NodeID) {
+func (n *Node) found(id uint16, epoch uint32, members []quorum.NodeID, h quorum.Header) {
 	if !slices.Contains(members, n.self.ID) {
 		return
 	}
-	var h quorum.Header
 	for _, member := range slices.Sorted(slices.Values(members)) {
 		h.Members = append(h.Members, quorum.Member{Peer: n.peers.Peer(member), Roles: quorum.InBoth})
 	}

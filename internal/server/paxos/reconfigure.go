@@ -70,6 +70,7 @@ func (l *Leader) proposeHeader(h quorum.Header) {
 			}
 		}
 	}
+	h.AlwaysThree = h.AlwaysThree && h.FewestVoters() >= 3
 	l.slot.setHeader(h)
 	l.matchFollowers()
 	l.Propose(&table.Change{Key: headerKey, Head: h.Append(nil)}, table.HashOf(headerKey))

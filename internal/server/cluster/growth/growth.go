@@ -1,8 +1,8 @@
 // Package growth decides when a rise from three replicas to five has ended. It does no I/O.
 //
 // Five replicas survive two hidden old disks. But a disk from before the rise believes in three, and two of them serve
-// a slot again if its third member of that time does not stop them: because it has missed the move, or had been given up.
-// So the rise ends only when no such third disk can exist, or on the operator's word that no old one will come back.
+// a slot again if its third member of that time does not stop them: because it has missed the move, or had been given up,
+// or there was none. So the rise ends only when all of that is ruled out, or on the operator's word that no old one will come back.
 // See journal/replicas.md.
 package growth
 
@@ -20,6 +20,8 @@ type Answer struct {
 	Grown slotset.Set `json:"grown,omitzero"`
 	// Small says that it holds a slot that has too few, as far as it knows.
 	Small bool `json:"small,omitempty"`
+	// OnceTwo says that it serves a slot that may at some time have had fewer than three voters.
+	OnceTwo bool `json:"onceTwo,omitempty"`
 }
 
 // Counter returns what adds a slot to the answer.
@@ -34,16 +36,17 @@ func (a *Answer) Counter(replicas int) func(*engine.SlotReport) {
 				after++
 			}
 		}
-		a.Add(r.Slot, r.Serving, min(before, after), replicas)
+		a.Add(r.Slot, r.Serving, r.AlwaysThree, min(before, after), replicas)
 	}
 }
 
 // Add notes a slot that the node holds, by the smaller of its sets of voters.
-func (a *Answer) Add(slot uint16, serving bool, voters, replicas int) {
+func (a *Answer) Add(slot uint16, serving, alwaysThree bool, voters, replicas int) {
 	if engine.Small(voters, replicas) {
 		a.Small = true
 	} else if serving {
 		a.Grown.Add(slot)
+		a.OnceTwo = a.OnceTwo || !alwaysThree
 	}
 }
 
@@ -64,11 +67,11 @@ func (s Survey) MayEnd() bool {
 	for _, answer := range s.Answers {
 		left = left.Without(answer.Grown)
 	}
-	mayHaveMissed := func(id engine.NodeID) bool {
+	leavesDoubt := func(id engine.NodeID) bool {
 		answer, answered := s.Answers[id]
-		return !answered || answer.Small
+		return !answered || answer.Small || answer.OnceTwo
 	}
-	return left.IsZero() && (s.Vouched || !s.GivenUp && !slices.ContainsFunc(s.Nodes, mayHaveMissed))
+	return left.IsZero() && (s.Vouched || !s.GivenUp && !slices.ContainsFunc(s.Nodes, leavesDoubt))
 }
 
 // GivenUp reports whether a cluster has ever gone on without one of its disks.

@@ -54,6 +54,8 @@ type Report struct {
 	Short slotset.Set `json:"short,omitzero"`
 	// Shedding says that a crash could make some slot count on a node again that Members lacks.
 	Shedding bool `json:"shedding,omitempty"`
+	// OnceTwo says that one of them may at some time have had fewer than three voters. Releases before 7 leave it out.
+	OnceTwo bool `json:"onceTwo,omitempty"`
 	// StandIn holds those whose preferred owner is another node, unless that one is slow.
 	StandIn slotset.Set `json:"standIn,omitzero"`
 
@@ -162,6 +164,7 @@ func (t *Tally) addServing(r *engine.SlotReport) {
 		t.report.Moving.Add(r.Slot)
 	}
 	t.report.Shedding = t.report.Shedding || r.Shedding
+	t.report.OnceTwo = t.report.OnceTwo || !r.AlwaysThree
 }
 
 // voters is one of a header's sets.

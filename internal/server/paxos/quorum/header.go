@@ -76,7 +76,13 @@ func OldDisks(voters, replicas int) int {
 type Header struct {
 	Members []Member
 	Bases
+	// AlwaysThree says that the slot has had three voters or more since the cluster was founded, and no salvage. So no two
+	// old disks can take themselves for all of its members. Releases before release.V7 kept no such account.
+	AlwaysThree bool
 }
+
+// alwaysThree is added to the stored count of members.
+const alwaysThree = 2 * MaxMembers
 
 // Bases cover every register that has been removed. Consensus only keeps them from falling.
 type Bases struct {
@@ -145,7 +151,10 @@ func (h *Header) Voters(set Roles) (ids []NodeID) {
 	return ids
 }
 
-// Namings returns the naming of each of those.
+// FewestVoters returns the size of the smaller set.
+func (h *Header) FewestVoters() int { return min(len(h.Voters(InOld)), len(h.Voters(InNew))) }
+
+// Namings returns the naming of each member of one set.
 func (h *Header) Namings(set Roles) (namings []Naming) {
 	for i := range h.Members {
 		if m := &h.Members[i]; m.Roles&set != 0 {
@@ -211,7 +220,11 @@ func (h *Header) Everyone(agrees func(*Member) bool) bool {
 // Append encodes h.
 func (h *Header) Append(dst []byte) []byte {
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, h.Version), h.Horizon)
-	dst = binary.AppendUvarint(dst, uint64(len(h.Members)))
+	count := uint64(len(h.Members))
+	if h.AlwaysThree {
+		count += alwaysThree
+	}
+	dst = binary.AppendUvarint(dst, count)
 	for _, m := range h.Members {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(m.Peer.ID))
 		dst = binary.LittleEndian.AppendUint64(dst, m.Incarnation)
@@ -234,7 +247,14 @@ func (h *Header) Append(dst []byte) []byte {
 func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	r := wire.NewReader(data)
 	h := Header{Bases: Bases{Version: r.Uvarint(), Horizon: r.Varint()}}
-	h.Members = make([]Member, r.Below(MaxMembers+1))
+	count := r.Uvarint()
+	if h.AlwaysThree = count >= alwaysThree; h.AlwaysThree {
+		count -= alwaysThree
+	}
+	if count > MaxMembers {
+		return Header{}, wire.ErrMalformed
+	}
+	h.Members = make([]Member, count)
 	for i := range h.Members {
 		id, runsAs, named, roles := NodeID(r.Uint64()), r.Uint64(), table.ReadBallot(&r), Roles(r.Byte())
 		if id == 0 || roles > InBoth || r.Err() != nil || h.Has(d.Peer(id)) { // A member that is named twice would vote twice.
