@@ -36,6 +36,8 @@ With the word, only the owners need to answer, so a large cluster can grow thoug
 
 A node answers only once its commits and its map are on disk. A member with a stalled disk has the new header in memory, and would forget it in a power cut.
 
+A slot that [once had two members](bugs/two-snapshots-serve-after-a-growth.md) had no third at all, and needs the word too.
+
 Shrinking needs none of this. A header of five allows for two old disks whatever the map says.
 
 ## The retry window
@@ -73,5 +75,4 @@ At rest it took 2.4 and 1.2 s. From 5 to 1,000 nodes in three zones, a growth ma
 
 ## What is left
 
-- A `resume` from copied disks can leave a slot with two members for a moment, and the map does not note that. Snapshots of both from that moment would serve after a growth that asked for no word.
 - `regrid chaos` has no fault of its own for this, since its storms are planned for one number of replicas.
