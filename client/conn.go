@@ -243,7 +243,7 @@ func (n *node) secure(raw net.Conn) net.Conn {
 func (c *conn) greet(socket net.Conn, reader *resp.Reader) error {
 	timer := time.AfterFunc(connectTimeout, func() { c.close(c.node.unavailable(errSilent)) })
 	defer timer.Stop()
-	return c.node.client.greet(c.life, socket, reader)
+	return c.node.greet(c.life, socket, reader)
 }
 
 // write sends what is waiting, with no timer.

@@ -12,7 +12,8 @@ import (
 // greet logs in and checks the node's cluster, in one round trip. No call is sent
 // before the answer, so calls that were queued for a node that is frozen, refuses
 // us or belongs to another cluster are known not to have run.
-func (c *Client) greet(ctx context.Context, socket io.Writer, replies *resp.Reader) error {
+func (n *node) greet(ctx context.Context, socket io.Writer, replies *resp.Reader) error {
+	c := n.client
 	c.ids.rename()
 	login, err := c.config.login(ctx)
 	if err != nil {
@@ -33,7 +34,9 @@ func (c *Client) greet(ctx context.Context, socket io.Writer, replies *resp.Read
 	if _, err := replies.Read(); err != nil { // Any reply will do: nodes of format 5 refuse CLIENT CAPA.
 		return err
 	}
-	return c.cluster.check(id)
+	err = c.cluster.check(id)
+	n.reached.Store(err == nil)
+	return err
 }
 
 func readText(replies *resp.Reader) (string, error) {

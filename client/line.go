@@ -75,9 +75,10 @@ func (w *waiter) ask(ctx context.Context) (grant, error) {
 	return g, err
 }
 
-// withdraw settles any request in doubt, and gives back the grant or the ticket. It goes on through an outage for as long as a grant could last.
+// withdraw settles any request in doubt, and gives back the grant or the ticket. Such a request may run at
+// any time, so it outlasts every outage then. Otherwise it goes on for the lease's time.
 func (w *waiter) withdraw(id string) {
-	for c, began := w.client, time.Now(); mayPass(w.giveBack(id)) && time.Since(began) < w.ttl; {
+	for c, began := w.client, time.Now(); mayPass(w.giveBack(id)) && (id != "" || time.Since(began) < w.ttl); {
 		if c.pause(c.life, withdrawalPause) != nil {
 			return
 		}

@@ -27,6 +27,8 @@ type node struct {
 	retire context.CancelCauseFunc
 	// down is set from a failure or a silence until the node next answers.
 	down atomic.Bool
+	// reached is set once it has answered a greeting. Until then it may be out of this client's reach.
+	reached atomic.Bool
 	// shared carries every call.
 	shared atomic.Pointer[conn]
 	detour routing.Detour

@@ -170,7 +170,7 @@ func (f *follower) serve(ctx context.Context, n *node) (refusal, err error) {
 	f.listing = map[string]Value{}
 	began, giveUp := time.Now(), time.AfterFunc(min(probeAfter+f.patience(), connectTimeout), end)
 	if f.socket, err = n.open(life); err == nil {
-		err = f.client.greet(life, f.socket, resp.NewReader(f.socket))
+		err = n.greet(life, f.socket, resp.NewReader(f.socket))
 	}
 	if f.trip = time.Since(began); !giveUp.Stop() {
 		return nil, errSilent

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -82,11 +83,18 @@ func (t *tour) leave(c *Client, n *node) {
 	wait.Signal(c.stale)
 }
 
-// next goes back to a node that has failed only once each other that is up has done so since.
+// next goes back to a node that has failed only once each other that is up has done so since. But after
+// an address that has never answered comes one that has, since that may be a balancer and the only way.
 func (t *tour) next(c *Client) *node {
 	best, r := c.pick(rand.N[uint16](keyslot.Count), t.last), c.routes.Load()
-	for _, i := range rand.Perm(r.regular) {
-		if n := r.nodes[i]; t.leftAt[n].Before(t.leftAt[best]) && n.usable() {
+	choice := r.nodes[:r.regular]
+	if t.last != nil && !t.last.reached.Load() {
+		if known := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return !n.reached.Load() || !n.usable() }); len(known) > 0 {
+			best, choice = known[rand.N(len(known))], known
+		}
+	}
+	for _, i := range rand.Perm(len(choice)) {
+		if n := choice[i]; t.leftAt[n].Before(t.leftAt[best]) && n.usable() {
 			best = n
 		}
 	}
@@ -129,7 +137,7 @@ func (n *node) subscribe(s *subscriber, opening time.Duration) error {
 	began := time.Now()
 	var err error
 	if s.socket, err = n.open(life); err == nil {
-		err = n.client.greet(life, s.socket, reader)
+		err = n.greet(life, s.socket, reader)
 	}
 	if !giveUp.Stop() {
 		return errSilent

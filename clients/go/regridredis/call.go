@@ -187,6 +187,11 @@ func (c *call) judgeFailure(reply, text string) {
 	switch {
 	case c.resolving && hasCode(text, barred...) || c.unresolvable() && (c.doubt || c.given()):
 		c.giveUp(text)
+	case c.given() && hasCode(text, barred...): // Resolving would close the id, or give another command's reply.
+		c.doubt = c.doubt && !hasCode(text, "IDREUSED")
+		c.giveUp(text)
+	case c.kind == read && hasCode(text, barred...): // which may be for its receipt alone
+		c.id, c.trouble, c.doubt, c.lane, c.spareLane = "", text, false, 0, 0
 	case c.resolving || hasCode(text, failed...) && !c.doubt && !c.given():
 		c.serve(reply)
 	case c.doubt || !hasCode(text, barred...):

@@ -37,6 +37,14 @@ func (c command) inner() command {
 
 func (c command) isScript() bool { return strings.HasPrefix(c.lower(0), "eval") }
 
+// nameWithSource returns what a command that names a script's digest is called once it is spelled out, and "" for any other.
+func (c command) nameWithSource() string {
+	if name := c.inner().lower(0); name == "evalsha" || name == "evalsha_ro" {
+		return strings.Replace(name, "sha", "", 1)
+	}
+	return ""
+}
+
 // hold returns how long a healthy node may hold the reply back.
 func (c command) hold() time.Duration {
 	switch c.lower(0) {

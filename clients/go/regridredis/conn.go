@@ -47,7 +47,7 @@ func (g *grid) dialConn(ctx context.Context, home string) (net.Conn, error) {
 	greeting, known := &greeting{provider: g.provider}, g.at(home)
 	newLink := func() *link { return &link{life: life, home: home, nodes: known, greeting: greeting, dial: g.dial} }
 	c := &conn{life: life, close: cancel, inbox: newInbox(), hooked: originOf(ctx).options.OnConnect != nil}
-	c.session = &session{inbox: c.inbox, nodes: known, greeting: greeting}
+	c.session = &session{inbox: c.inbox, nodes: known, greeting: greeting, denied: map[string]bool{}}
 	if g.cluster {
 		c.session.entry = func() string { return g.entryOf(known, home) }
 	}
@@ -147,6 +147,9 @@ func (c *conn) answer(head command, deadline time.Time) {
 	if c.session.lacks(head) {
 		c.learn(deadline)
 	}
+	if c.session.mustTryRight(head) {
+		c.tryRight(head.nameWithSource(), deadline)
+	}
 	batch := c.session.nextBatch()
 	c.courier.deliver(batch, deadline)
 	for _, call := range batch {
@@ -163,6 +166,17 @@ func (c *conn) learn(deadline time.Time) {
 		c.session.failure.Store(&text)
 	} else {
 		catalog.learn(question.reply, c.courier.link.release)
+	}
+}
+
+// tryRight runs an empty script.
+func (c *conn) tryRight(name string, deadline time.Time) {
+	question := c.session.nodes.catalog.newCall(command{name, "", "0"})
+	c.courier.deliver([]*call{question}, deadline)
+	if text := errorOf(question.reply); question.served {
+		c.session.denied[name] = hasCode(text, "NOPERM")
+	} else {
+		c.session.failure.Store(&text)
 	}
 }
 

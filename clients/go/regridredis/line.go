@@ -155,7 +155,8 @@ func (w *waiter) note(reply []any, asked moment) {
 
 func (w *waiter) tidy(ctx context.Context) {
 	<-w.written
-	for until := time.Now().Add(max(w.ttl, leastTidying)); mayPass(w.giveBack(ctx)) && time.Now().Before(until); {
+	inDoubt := w.askID != "" // Such a request may run at any time, and its grant counts from then.
+	for until := time.Now().Add(max(w.ttl, leastTidying)); mayPass(w.giveBack(ctx)) && (inDoubt || time.Now().Before(until)); {
 		time.Sleep(tidyPause)
 	}
 }

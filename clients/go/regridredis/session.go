@@ -25,6 +25,9 @@ type session struct {
 	// failure is that of go-redis's greeting or of the request for the catalog, while it is held for the caller's command.
 	failure atomic.Pointer[string]
 
+	// denied says whether the user lacks the right to EVAL, and to EVAL_RO, once that has been tried.
+	denied map[string]bool
+
 	transaction  []command // MULTI and the steps so far
 	guards       command   // the keys and stamps of WATCH
 	watchRefused atomic.Bool
@@ -39,11 +42,13 @@ func (s *session) nextBatch() (batch []*call) {
 			size += len(word)
 		}
 		alone := c.standsAlone()
-		if len(batch) > 0 && (size > maxBatchBytes || alone || s.lacks(c)) {
+		if len(batch) > 0 && (size > maxBatchBytes || alone || s.lacks(c) || s.mustTryRight(c)) {
 			break
 		}
 		s.greeted = s.greeted || !c.greets(len(s.greeting.settings) == 0)
-		s.nodes.scripts.spellOut(c)
+		if !s.denied[c.nameWithSource()] {
+			s.nodes.scripts.spellOut(c)
+		}
 		batch = append(batch, s.translate(s.inbox.take()))
 		if alone {
 			break
@@ -56,6 +61,12 @@ func (s *session) nextBatch() (batch []*call) {
 
 // lacks reports whether the catalog must be asked for before a command.
 func (s *session) lacks(c command) bool { return s.held() == "" && s.nodes.catalog.lacks(c) }
+
+// mustTryRight reports whether a right must be tried before a command is spelled out.
+func (s *session) mustTryRight(c command) bool {
+	_, tried := s.denied[c.nameWithSource()]
+	return !tried && c.nameWithSource() != "" && s.held() == ""
+}
 
 func (s *session) held() string {
 	if failure := s.failure.Load(); failure != nil {
@@ -134,6 +145,7 @@ func (s *session) translate(c command) *call {
 func (s *session) setUp(c command) *call {
 	setting, undo := s.nodes.catalog.newCall(c), s.greeting.note(c)
 	setting.setsUp = true
+	clear(s.denied)
 	setting.finish = func(reply string) string {
 		text := errorOf(reply)
 		if !s.greeted && (hasCode(text, refused...) || hasCode(text, "WRONGPASS")) {

@@ -179,6 +179,13 @@ export class Call {
   #judgeFailure(reply, error, code) {
     if ((this.#resolving && BARRED.includes(code)) || (this.keywise && (this.doubt || this.given))) {
       this.giveUp(error);
+    } else if (this.given && BARRED.includes(code)) {
+      // Resolving would close the id, or give another command's reply.
+      this.doubt &&= code !== "IDREUSED";
+      this.giveUp(error);
+    } else if (this.kind === "read" && BARRED.includes(code)) {
+      // That may be for its receipt alone.
+      [this.id, this.trouble, this.doubt, this.#lane, this.spareLane] = ["", error, false, undefined, undefined];
     } else if (this.#resolving || (FAILED.includes(code) && !this.doubt && !this.given)) {
       this.#serve(reply);
     } else if (this.doubt || !BARRED.includes(code)) {

@@ -20,6 +20,12 @@ export function setsUp(command) {
   return name === "auth" || name === "reset" || (name === "hello" && command.length > 1);
 }
 
+/** Gives what a command that names a script's digest is called once it is spelled out, and "" for any other. @param {Command} command */
+export function nameWithSource(command) {
+  const name = nameOf(command, nameOf(command) === "once" ? 2 : 0);
+  return name === "evalsha" || name === "evalsha_ro" ? name.replace("sha", "") : "";
+}
+
 /** @param {Command} command */
 export const isSubscription = (command) => /^[sp]?(un)?subscribe$/.test(nameOf(command));
 

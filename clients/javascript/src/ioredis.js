@@ -8,7 +8,7 @@ import { Grid } from "./grid.js";
 import { errorFor, ownIdOf } from "./own-ids.js";
 import { Registers } from "./registers.js";
 import { GridSocket } from "./socket.js";
-import { refuseStockAt, take, watchAddress } from "./unused.js";
+import { refuseRemains, refuseStockAt, take, watchAddress } from "./unused.js";
 
 export { unknownId } from "./errors.js";
 export { LeaseLost } from "./leases.js";
@@ -63,6 +63,10 @@ function reachIntoClients() {
   wrap("Pipeline", "sendCommand", (pipeline, send, command) => {
     keepInDoubt(pipeline.redis, command, pipeline);
     return send(command);
+  });
+  wrap("cluster/index", "connect", ({ options }, connect) => {
+    if (!diversionOf(options.redisOptions?.family)) refuseRemains(options);
+    return connect();
   });
   // A duplicate's options would replace ours.
   wrap("cluster/index", "duplicate", (original, duplicate, addresses, overrides) => {

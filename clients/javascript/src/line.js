@@ -121,7 +121,8 @@ class Waiter {
   }
 
   async tidy() {
-    const until = performance.now() + Math.max(this.#ttl, LEAST_TIDYING_MS);
+    // A request in doubt may run at any time, and its grant counts from then.
+    const until = this.#askId ? Infinity : performance.now() + Math.max(this.#ttl, LEAST_TIDYING_MS);
     while ((await this.#giveBack().then(() => false, mayPass)) && performance.now() < until) await sleep(TIDY_PAUSE_MS, undefined, { ref: false });
   }
 

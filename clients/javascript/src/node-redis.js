@@ -2,7 +2,7 @@ import { connectFor, diversionOf, estateOf, GRID, LOST, wrapMethod } from "./div
 import { Grid } from "./grid.js";
 import { errorFor, ownIdOf } from "./own-ids.js";
 import { Registers } from "./registers.js";
-import { refuseStockAt, take, watchAddress } from "./unused.js";
+import { refuseRemains, refuseStockAt, take, watchAddress } from "./unused.js";
 
 export { unknownId } from "./errors.js";
 export { LeaseLost } from "./leases.js";
@@ -37,6 +37,7 @@ export function exactlyOnce(options, settings = {}) {
   reachIntoDuplicates();
   keepGuards();
   keepCommandsWhole();
+  refuseUnsafeUse();
   keepInDoubt(CLIENT, (client) => diversionOf(client.options?.socket));
   keepInDoubt(CLUSTER, isOurCluster);
   keepInDoubt(POOL, () => true); // whose options are private. Only regrid has commands with ids.
@@ -67,7 +68,10 @@ function reachIntoDuplicates() {
 function keepGuards() {
   wrapMethod(CLIENT, "connect", async (client, connect, ...args) => {
     const { options = {} } = client;
-    if (!diversionOf(options.socket) && options.socket?.localAddress !== LOST) refuseStockAt(addressOf(options));
+    if (!diversionOf(options.socket) && options.socket?.localAddress !== LOST) {
+      refuseRemains(options);
+      refuseStockAt(addressOf(options));
+    }
     return connectFor(client._self, () => connect(...args));
   });
   // No UNWATCH follows a WATCH that was refused, and that must not abort the next borrower's transaction.
@@ -78,6 +82,7 @@ function keepGuards() {
     }),
   );
   wrapMethod(CLIENT, "_executeMulti", async (client, execute, ...args) => {
+    refuseUnsafeCall(client);
     try {
       return await execute(...args);
     } catch (error) {
@@ -86,6 +91,23 @@ function keepGuards() {
       throw error;
     }
   });
+}
+
+/** Refuses what exactlyOnce does not get to see: clients from a part of its options, and the options of single calls. */
+function refuseUnsafeUse() {
+  wrapMethod(CLUSTER, "connect", async (cluster, connect) => {
+    if (!isOurCluster(cluster)) refuseRemains(cluster._self._options);
+    return connect();
+  });
+  wrapMethod(CLIENT, "_executePipeline", async (client, execute, ...args) => {
+    refuseUnsafeCall(client);
+    return execute(...args);
+  });
+}
+
+/** @param {any} client @param {any} [options] */
+function refuseUnsafeCall(client, options) {
+  if ((options?.rejectInFlight ?? client._commandOptions?.rejectInFlight) && diversionOf(client.options?.socket)) refuseUnsafe({ commandOptions: { rejectInFlight: true } });
 }
 
 /** @param {any} cluster */
@@ -105,7 +127,8 @@ function keepInDoubt(path, isOurs) {
   const idAmong = (/** @type {unknown[]} */ args) => ownIdOf(args.find(Array.isArray) ?? []);
   /** @param {string | undefined} id @param {Promise<unknown>} reply */
   const doubting = (id, reply) => (id ? reply.catch((error) => Promise.reject(errorFor(id, error, isReply(error)))) : reply);
-  wrapMethod(path, "sendCommand", (client, send, ...args) => {
+  wrapMethod(path, "sendCommand", async (client, send, ...args) => {
+    refuseUnsafeCall(client, args[1]);
     const id = idAmong(args);
     return doubting(id && isOurs(client) ? id : undefined, send(...args));
   });

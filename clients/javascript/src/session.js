@@ -1,5 +1,5 @@
 import { Call, Wait } from "./call.js";
-import { nameOf, setsUp, standsAlone } from "./commands.js";
+import { nameOf, nameWithSource, setsUp, standsAlone } from "./commands.js";
 import { codeOf, REFUSED } from "./errors.js";
 import { bulk, errorOf, Splitter, wordOf, wordsOf } from "./resp.js";
 
@@ -20,6 +20,8 @@ export class Session {
   over = false;
   /** Whether it has closed, so that no reply reaches the client. */
   closed = false;
+  /** Whether the user has the right to EVAL, and to EVAL_RO. @type {Map<string, boolean>} */
+  mayRun = new Map();
 
   #nodes;
   #greeting;
@@ -79,15 +81,21 @@ export class Session {
     for (let command = this.peek(); command && batch.length < MAX_BATCH; command = this.peek()) {
       size += command.reduce((sum, word) => sum + word.length, 0);
       const alone = standsAlone(command);
-      const apart = size > MAX_BATCH_BYTES || alone || this.arrived > since + TOGETHER * timeout || (!failure && this.#nodes.catalog.lacks(command));
+      const apart = size > MAX_BATCH_BYTES || alone || this.arrived > since + TOGETHER * timeout || (!failure && (this.#nodes.catalog.lacks(command) || this.unknownRight(command)));
       if (batch.length > 0 && apart) break;
-      batch.push(this.#translate(this.#nodes.scripts.spellOut(command)));
+      batch.push(this.#translate(this.mayRun.get(nameWithSource(command)) === false ? command : this.#nodes.scripts.spellOut(command)));
       this.skip();
       if (alone) break;
     }
     this.#identify(batch);
     if (failure) for (const call of batch) if (!call.reply) call.giveUp(failure);
     return batch;
+  }
+
+  /** Gives the command to try before this one is spelled out, if any. @param {Command} command */
+  unknownRight(command) {
+    const name = nameWithSource(command);
+    return this.mayRun.has(name) ? "" : name;
   }
 
   /** Gives out the lanes. @param {Call[]} batch */
@@ -131,6 +139,7 @@ export class Session {
   /** @param {Command} command */
   #setUp(command) {
     const undo = this.#greeting.note(command);
+    this.mayRun.clear();
     const call = new Call(command);
     call.setsUp = true;
     call.finish = (reply) => {

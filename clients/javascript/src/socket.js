@@ -2,6 +2,7 @@ import { Duplex } from "node:stream";
 import { Call } from "./call.js";
 import { isSubscription, nameOf } from "./commands.js";
 import { Courier } from "./courier.js";
+import { codeOf } from "./errors.js";
 import { Estate } from "./estate.js";
 import { Greeting } from "./greeting.js";
 import { Link, patienceFor } from "./link.js";
@@ -159,7 +160,10 @@ export class GridSocket extends Duplex {
   /** @param {string[]} head */
   async #deliver(head) {
     const since = Math.max(this.#session.arrived, this.#fromArrival ? 0 : this.#servedAt);
-    const batch = this.#session.nextBatch(since, this.#timeout, this.#catalog.lacks(head) ? await this.#learn(since) : "");
+    let failure = this.#catalog.lacks(head) ? await this.#learn(since) : "";
+    const right = this.#session.unknownRight(head);
+    if (right) failure ||= await this.#tryRight(right, since);
+    const batch = this.#session.nextBatch(since, this.#timeout, failure);
     const needsNode = batch.some((call) => !call.reply);
     if ((await this.#courier.deliver(batch, since, this.#fromArrival)) && needsNode) this.#servedAt = performance.now();
     this.#tell(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
@@ -172,6 +176,15 @@ export class GridSocket extends Duplex {
     const reply = /** @type {Buffer} */ (question.reply);
     if (!errorOf(reply)) this.#catalog.learn(reply, this.#link.release);
     return errorOf(reply);
+  }
+
+  /** Runs an empty script, and gives the error if no node has answered. @param {string} name @param {number} since */
+  async #tryRight(name, since) {
+    const question = new Call([name, "", "0"], this.#catalog);
+    await this.#courier.deliver([question], since, true);
+    const error = errorOf(/** @type {Buffer} */ (question.reply));
+    if (question.served) this.#session.mayRun.set(name, codeOf(error) !== "NOPERM");
+    return question.served ? "" : error;
   }
 
   ref() {

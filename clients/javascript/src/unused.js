@@ -1,4 +1,4 @@
-// Notices a stock client that is made from single fields of the package's options. Its writes would have no ids.
+// Notices a stock client that is made from only a part of the package's options. Its writes would have no ids.
 
 /** @import { Grid } from "./grid.js" */
 
@@ -18,12 +18,20 @@ export function watchAddress(holder, address, grid) {
       picked.set(address, grid);
       return value;
     };
-    Object.defineProperty(holder, name, { get, set: (next) => (value = next) });
+    const set = (/** @type {unknown} */ next) => {
+      value = next;
+    };
+    Object.defineProperty(holder, name, { get, set });
   }
 }
 
 /** @param {Grid} grid */
 export const take = (grid) => void taken.add(grid);
+
+/** @param {object | undefined} options those of a client without the package */
+export function refuseRemains(options) {
+  if (options && "regridMap" in options) throw new Error("regrid-redis: a part of the options that exactlyOnce made has been replaced: pass them whole");
+}
 
 /** @param {string} address that of a client without the package */
 export function refuseStockAt(address) {

@@ -148,6 +148,11 @@ class Call:
     def _judge_failure(self, reply: bytes, error: str, code: str) -> None:
         if (self._resolving and code in BARRED) or (self.keywise and (self.doubt or self.given)):
             self.give_up(error)
+        elif self.given and code in BARRED:  # Resolving would close the id, or give another command's reply.
+            self.doubt = self.doubt and code != "IDREUSED"
+            self.give_up(error)
+        elif self.kind is Kind.READ and code in BARRED:  # which may be for its receipt alone
+            self.id, self.trouble, self.doubt, self._lane, self.spare_lane = b"", error, False, None, None
         elif self._resolving or (code in FAILED and not self.doubt and not self.given):
             self._serve(reply)
         elif self.doubt or code not in BARRED:

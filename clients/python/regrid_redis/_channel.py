@@ -10,6 +10,7 @@ import redis
 
 from ._call import Call
 from ._courier import Courier
+from ._errors import code_of
 from ._greeting import Credentials, Greeting
 from ._link import Link, Wire, patience_for
 from ._nodes import Address, Nodes
@@ -92,7 +93,10 @@ class Channel:
             replies = await self._subscriber.run(command)
             self._session.commands.popleft()  # only now, since a subscriber goes on after a signal's handler has raised
             return replies
-        batch = self._session.next_batch(await self._learn() if self._nodes.catalog.lacks(self._session.commands[0]) else "")
+        failure = await self._learn() if self._nodes.catalog.lacks(head := self._session.commands[0]) else ""
+        if not failure and (name := self._session.unknown_right(head)):
+            failure = await self._try_right(name)
+        batch = self._session.next_batch(failure)
         if await self._courier.deliver(batch, self._waiting_since):
             self._waiting_since = time.monotonic()
         return b"".join(call.reply for call in batch)
@@ -104,6 +108,15 @@ class Channel:
         if not (error := error_of(question.reply)):
             self._nodes.catalog.learn(question.reply, self._link.release)
         return error
+
+    async def _try_right(self, name: bytes) -> str:
+        """Run an empty script, and return the error if no node has answered."""
+        question = Call([name, b"", b"0"], self._nodes.catalog)
+        await self._courier.deliver([question], self._waiting_since)
+        if not question.served:
+            return error_of(question.reply)
+        self._session.may_run[name] = code_of(error_of(question.reply)) != "NOPERM"
+        return ""
 
     def held_news(self) -> bytes:
         return self._subscriber.held_news()

@@ -29,6 +29,12 @@ def sets_up(command: Command) -> bool:
     return name in (b"auth", b"reset") or (name == b"hello" and len(command) > 1)
 
 
+def name_with_source(command: Command) -> bytes:
+    """Return what a command that names a script's digest is called once it is spelled out, and b"" for any other."""
+    name = name_of(command, 2 if name_of(command) == b"once" else 0)
+    return name.replace(b"sha", b"") if name in (b"evalsha", b"evalsha_ro") else b""
+
+
 def is_subscription(command: Command) -> bool:
     return name_of(command) in (b"subscribe", b"ssubscribe", b"psubscribe", b"unsubscribe", b"sunsubscribe", b"punsubscribe")
 

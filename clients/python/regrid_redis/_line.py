@@ -114,7 +114,9 @@ class Waiter:
 
     async def tidy(self) -> None:
         until = time.monotonic() + max(self._ttl, _LEAST_TIDYING)
-        while await _fails_for_now(self._give_back) and time.monotonic() < until:
+        # A request in doubt may run at any time, and its grant counts from then.
+        in_doubt = bool(self._ask_id)
+        while await _fails_for_now(self._give_back) and (in_doubt or time.monotonic() < until):
             await self._means.sleep(_TIDY_PAUSE)
 
     async def _give_back(self) -> None:

@@ -5,7 +5,7 @@ from collections import deque
 
 from ._call import Call, Wait
 from ._catalog import Kind
-from ._commands import is_subscription, name_of, sets_up, stands_alone
+from ._commands import is_subscription, name_of, name_with_source, sets_up, stands_alone
 from ._errors import REFUSED, code_of
 from ._greeting import Greeting
 from ._nodes import Address, Nodes
@@ -23,6 +23,7 @@ class Session:
         self.over = False  # whether the connection should close once it owes no reply
         self.commands: deque[Command] = deque()
         self._home, self._nodes, self._greeting, self._watch = home, nodes, greeting, watch
+        self.may_run: dict[bytes, bool] = {}  # whether the user has the right to EVAL, and to EVAL_RO
         self._input = Splitter()
         self._transaction: list[Command] | None = None
 
@@ -52,9 +53,11 @@ class Session:
         while self.commands and len(batch) < _MAX_BATCH:
             size += sum(map(len, self.commands[0]))
             alone = stands_alone(self.commands[0])
-            if batch and (size > _MAX_BATCH_BYTES or alone or (not failure and self._nodes.catalog.lacks(self.commands[0]))):
+            if batch and (size > _MAX_BATCH_BYTES or alone or (not failure and self._lacks(self.commands[0]))):
                 break
-            batch.append(self._translate(self._nodes.scripts.spell_out(self.commands.popleft())))
+            if self.may_run.get(name_with_source(command := self.commands.popleft()), True):
+                command = self._nodes.scripts.spell_out(command)
+            batch.append(self._translate(command))
             if alone:
                 break
         self._identify(batch)
@@ -62,6 +65,13 @@ class Session:
             if not call.reply:
                 call.give_up(failure)
         return batch
+
+    def unknown_right(self, command: Command) -> bytes:
+        """Return the command to try before this one is spelled out, if any."""
+        return b"" if (name := name_with_source(command)) in self.may_run else name
+
+    def _lacks(self, command: Command) -> bool:
+        return self._nodes.catalog.lacks(command) or bool(self.unknown_right(command))
 
     def _identify(self, batch: list[Call]) -> None:
         """Give out the lanes."""
@@ -107,6 +117,7 @@ class Session:
 
     def _set_up(self, command: Command) -> Call:
         undo = self._greeting.note(command)
+        self.may_run.clear()
 
         def finish(reply: bytes) -> bytes:
             if error_of(reply):

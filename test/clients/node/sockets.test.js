@@ -177,6 +177,26 @@ test("sockets", async (t) => {
     for (const client of stock) assert.equal(await client.ping(), "PONG");
   });
 
+  await check("options whose socket has been replaced make no client", async (t, _, address) => {
+    const [io, node] = [forIORedis.exactlyOnce({}), forNodeRedis.exactlyOnce({ rootNodes: [{ socket: address }] })];
+    await assert.rejects(closing(t, createClient({ ...node, socket: address })).connect(), /pass them whole/);
+    await assert.rejects(closing(t, createCluster({ ...node, defaults: {} })).connect(), /pass them whole/);
+    assert.throws(() => closing(t, new IORedis.Cluster([address], { ...io, redisOptions: {} })), /pass them whole/);
+  });
+
+  await check("rejectInFlight is refused for a single call too", async (t, _, socket, key) => {
+    const client = await closing(t, createClient(forNodeRedis.exactlyOnce({ socket }, patient))).connect();
+    const cluster = await closing(t, createCluster(forNodeRedis.exactlyOnce({ rootNodes: [{ socket }] }, patient))).connect();
+    const options = { rejectInFlight: true };
+    await assert.rejects(client.sendCommand(["INCR", key], options), /rejectInFlight/);
+    for (const hasty of [client.withCommandOptions(options), cluster.withCommandOptions(options)]) {
+      await assert.rejects(hasty.incr(key), /rejectInFlight/);
+      await assert.rejects(hasty.multi().incr(key).exec(), /rejectInFlight/);
+      await assert.rejects(hasty.multi().incr(key).execAsPipeline(), /rejectInFlight/);
+    }
+    assert.equal(await direct.exists(key), 0);
+  });
+
   await check("a Cluster that has never connected keeps commandTimeoutIncludesOfflineQueue", async (t, relay, address, key) => {
     let open;
     const opened = new Promise((resolve) => (open = resolve));

@@ -1,6 +1,10 @@
 package suite
 
-import "github.com/regrid/regrid/test/clients/proxy"
+import (
+	"time"
+
+	"github.com/regrid/regrid/test/clients/proxy"
+)
 
 // This file has the cases on a key and a prefix that share a connection.
 
@@ -42,6 +46,10 @@ func prefixOutOfReach(s *scene) {
 	s.start(request{Op: "widen"})
 	s.awaitValue(answers, "pong")
 	refusal := proxy.Refuse("ERR " + down)
+	refusal.Edit = func(reply string) string { // As at a real node, the key's state comes first.
+		time.Sleep(100 * time.Millisecond)
+		return reply
+	}
 	s.atPatterns(refusal, refusal)
 	s.cutAll()
 	s.awaitError(answers)
