@@ -12,12 +12,15 @@ import (
 
 func TestALargeSubscribeTakesSeveralVisits(t *testing.T) {
 	keys := numberedKeys(2000)
-	var r *rig
+	var untilFirstWrite atomic.Pointer[Server]
 	var joinedAtFirstWrite atomic.Int64
-	r = startRig(t, Config{write: func(s *poll.Socket, p []byte) (int, bool, error) {
-		joinedAtFirstWrite.CompareAndSwap(0, int64(r.server.feeds.Stats().Watchers))
+	r := startRig(t, Config{write: func(s *poll.Socket, p []byte) (int, bool, error) {
+		if server := untilFirstWrite.Swap(nil); server != nil {
+			joinedAtFirstWrite.Store(int64(server.feeds.Stats().Watchers))
+		}
 		return s.Write(p)
 	}})
+	untilFirstWrite.Store(r.server)
 	r.serveValue("v")
 	c := r.dial()
 	c.sendRaw("PING\r\n" + encode("SUBSCRIBE "+strings.Join(keys, " ")))
