@@ -15,12 +15,15 @@ type allowance struct {
 	gap, spentUntil atomic.Int64
 }
 
-func (a *allowance) setRate(perSecond int) {
+func (a *allowance) setRate(now time.Duration, perSecond int) {
 	var gap time.Duration
 	if perSecond > 0 {
 		gap = time.Second / time.Duration(perSecond)
 	}
-	a.gap.Store(int64(gap))
+	if old := a.gap.Swap(int64(gap)); old > 0 && old != int64(gap) { // The commands that are owed are paid for at the new rate.
+		owed := max(a.spentUntil.Load()-int64(now), 0) / old
+		a.spentUntil.Add(owed * (int64(gap) - old))
+	}
 }
 
 // spend never fails on credit. Otherwise a command with more keys than can be saved up would fail at each try.

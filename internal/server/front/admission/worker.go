@@ -89,7 +89,7 @@ func (w *Worker) Begin(c *Conn, now time.Duration, input Input) {
 func (w *Worker) Become(name string, rate int) {
 	w.setDemand(demand{})
 	w.conn.user = w.gate.user(name)
-	w.conn.user.allowance.setRate(rate)
+	w.conn.user.allowance.setRate(w.now, rate)
 }
 
 // Pass notes a command that needs no admission.

@@ -1,0 +1,16 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+func TestADebtIsPaidAtTheNewRate(t *testing.T) {
+	var u User
+	u.allowance.setRate(time.Hour, 100)
+	u.Charge(time.Hour, 16_000)
+	u.allowance.setRate(time.Hour, 4000)
+	if u.Spend(time.Hour+2900*time.Millisecond) || !u.Spend(time.Hour+3100*time.Millisecond) {
+		t.Error("16,000 keys at 4,000 a second should leave a second's worth after three")
+	}
+}
