@@ -60,7 +60,7 @@ func (p *pattern) matches(key []byte) bool {
 	if p.isPrefix {
 		return bytes.HasPrefix(key, p.text[:len(p.text)-1])
 	}
-	return glob.Match(p.text, key)
+	return glob.MatchRight(p.text, key)
 }
 
 // grants extends the right to a lease to its line.

@@ -3,6 +3,7 @@ package collection
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/glob"
@@ -29,7 +30,7 @@ var (
 )
 
 func parseCursor(r *request) (err error) {
-	if r.cursor, err = strconv.ParseUint(string(r.args[0]), 10, 64); err != nil {
+	if r.cursor, err = strconv.ParseUint(strings.TrimPrefix(string(r.args[0]), "+"), 10, 64); err != nil {
 		return errCursor
 	}
 	return nil

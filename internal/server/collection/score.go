@@ -35,7 +35,8 @@ func parseDouble(text []byte) (f float64, ok, inRange bool) {
 	if n, isWhole := op.ParseInt(text); isWhole {
 		return float64(n), true, true
 	}
-	if len(text) >= op.MaxFloatText || bytes.ContainsAny(text, "xX_") {
+	// ParseFloat drops digits of a long text that an exponent could make count.
+	if len(text) >= op.MaxFloatText && bytes.ContainsAny(text, "eE") || bytes.ContainsAny(text, "xX_") {
 		return 0, false, false
 	}
 	f, err := strconv.ParseFloat(string(text), 64)

@@ -72,7 +72,7 @@ func (k *Keyspace) scan(c builtin.Client, args [][]byte) {
 }
 
 func parseScan(args [][]byte) (*scan, error) {
-	cursor, ok := resp.ParseInt(args[0])
+	cursor, ok := resp.ParseInt(bytes.TrimPrefix(args[0], []byte("+")))
 	if !ok || cursor < 0 || cursor>>32 >= keyslot.Count {
 		return nil, builtin.Refusal("ERR invalid cursor")
 	}
