@@ -68,7 +68,7 @@ func (g *Group) cost(o *op.Op, before *content, prefix string) (whole cost) {
 // lacksRoom returns the first key of such an operation for whose change or receipt there is no room, or nil.
 func (g *Group) lacksRoom(o *op.Op, before *content, c claim, reply int) *Register {
 	prefix, whole := "", g.cost(o, before, "")
-	receipt, was := g.members[0].receiptSize(c, reply, whole.changes), before
+	receipt, was := g.members[0].receiptSize(o, c, reply, whole.changes), before
 	for i := range g.members {
 		m := &g.members[i]
 		if i > 0 {

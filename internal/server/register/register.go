@@ -261,7 +261,7 @@ func (r *Register) PrefetchSeal() {
 		return
 	}
 	for i := range r.receipts.held {
-		r.env.Lanes.prefetch(r.receipts.held[i].lane())
+		r.env.Lanes.prefetch(r.receipts.held[i].ownLane().key())
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 	// anyReceipt is room for the longest reply, and smallReceipt for a verdict, a version
 	// and a number or a short name.
 	anyReceipt   = 2 * op.MaxReply
-	smallReceipt = receiptFixed + 96
+	smallReceipt = receiptFixed + receiptUser + keysNoteSize + 96
 	// packCost is the most that a table takes for a register's first pack, beside the receipts.
 	packCost = 256
 
@@ -71,7 +71,7 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	undated, deleted := r.undated, before.present && !r.present
 	var whole cost
 	whole.count(o, r, &before.content)
-	ran = undated == "" && r.hasRoom(o, &before.content, whole, c, r.receiptSize(c, len(reply)-start, r.changed))
+	ran = undated == "" && r.hasRoom(o, &before.content, whole, c, r.receiptSize(o, c, len(reply)-start, r.changed))
 	r.changed = r.changed || before.changed
 	r.finish(&before, ran)
 	switch {
@@ -91,14 +91,14 @@ func (r *Register) withinShare(receipt int) bool {
 }
 
 // receiptSize returns zero for an operation that has just run and leaves no receipt.
-func (r *Register) receiptSize(c claim, reply int, changed bool) int {
+func (r *Register) receiptSize(o *op.Op, c claim, reply int, changed bool) int {
 	switch {
 	case c == noClaim || c == lentClaim && !changed:
 		return 0
 	case c == lentClaim && reply > keptReply:
 		return receiptFixed + len(lostReply)
 	}
-	return receiptFixed + reply
+	return receiptFixed + signatureBytes(o) + reply
 }
 
 // hasRoom judges a key that an operation has just led from before to the present content, given what all of that operation costs.

@@ -30,6 +30,14 @@ func withKeysNote(o *op.Op, reply []byte) []byte {
 	return append(keysNote(o), reply...)
 }
 
+// signatureBytes is what an operation's receipt holds for the sake of its user.
+func signatureBytes(o *op.Op) int {
+	if o.ID.User == 0 || len(o.Keys) == 0 {
+		return userBytes(o.ID.User)
+	}
+	return receiptUser + keysNoteSize
+}
+
 // mayBeShownTo takes an operation of another user than the receipt's.
 func (r receipt) mayBeShownTo(o *op.Op) bool {
 	if r.user() == 0 || o.ID.Sight == op.SeesAll {

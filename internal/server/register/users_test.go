@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/ceiling"
 )
 
 // signed encodes a command of a user who may not read every key.
@@ -85,6 +86,16 @@ func TestACommandWithTheSameHashGetsNoReplyAboutHiddenKeys(t *testing.T) {
 		o.check("the forged repeat", o.run(forged), "-"+anothersID)
 		o.expectOf(pay, "REG.RESOLVE k "+o.id("a")+" -> 4242")
 	}
+}
+
+func TestAReceiptsUserNeedsRoomToo(t *testing.T) {
+	o := newOwner(t)
+	o.expect("ONCE " + o.id("a") + " INCR k -> 1")
+	o.expectOf(pay, "ONCE "+o.id("b")+" INCR k -> 2")
+	o.pass(time.Millisecond)
+	o.env.Fullness, o.env.NoRoom = ceiling.Scarce, op.MemoryFull
+	o.expectOf(pay, "ONCE "+o.id("b")+" REG.ADD k 1 -> -OOM") // Its reply is three bytes longer.
+	o.expectOf(pay, "ONCE "+o.id("b")+" INCR k -> 3")
 }
 
 // sharedNames has users whose lanes have the same names write to one counter, and to other keys.
