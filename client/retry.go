@@ -176,6 +176,8 @@ func (op *operation) judge(ctx context.Context, n *node) (again bool, cause erro
 			return true, why
 		}
 		return op.judgeRefusal(ctx, n, refusal), refusal
+	case op.confirming && op.givenID && routing.RefusalOf(string(op.unconfirmed)) == routing.Failed:
+		return false, op.unconfirmed // The reply may be to another command, so the doubt stays.
 	default:
 		op.doubt = false
 		return false, nil

@@ -164,6 +164,8 @@ func (c *call) judge(replies []string) {
 		}
 	case c.unchanged != "" && strings.HasPrefix(reply, c.unchanged) && time.Now().Before(c.waitUntil):
 		c.trouble = ""
+	case text == "" && c.given() && hasCode(c.stopped, failed...): // which may be the reply to another command
+		c.giveUp(c.stopped)
 	case text == "" || c.id == "":
 		c.serve(reply)
 	case hasCode(text, "NOTAPPLIED"):

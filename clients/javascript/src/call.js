@@ -157,6 +157,7 @@ export class Call {
     const code = codeOf(error);
     if (code !== "UNKNOWN" && !(this.kind === "flush" && REFUSED.includes(code))) this.doubt = this.#doubtBefore;
     if (code === "UNKNOWN" || REFUSED.includes(code)) this.#postpone(error);
+    else if (!error && this.given && FAILED.includes(codeOf(this.stopped))) this.giveUp(this.stopped); // it may be the reply to another command
     else if (!error || !this.id) this.#serve(reply);
     else if (code === "NOTAPPLIED") this.#renew(error);
     else this.#judgeFailure(reply, error, code);

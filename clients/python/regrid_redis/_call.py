@@ -130,6 +130,8 @@ class Call:
             self.trouble = error
             if not self.doubt and self._lane is not None:
                 self.id = b""  # which would age, until a fence refused it
+        elif not error and self.given and code_of(self.stopped) in FAILED:  # which may be the reply to another command
+            self.give_up(self.stopped)
         elif not error or not self.id:
             self._serve(reply)
         elif code == "NOTAPPLIED":

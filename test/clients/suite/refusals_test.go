@@ -18,6 +18,13 @@ func givenIDReused(s *scene) {
 	s.do(request{Op: "send", Commands: [][]string{first}})
 	s.inTurn(pass, cutBefore)
 	s.want(s.next(s.start(request{Op: "send", Commands: [][]string{slices.Concat(first[:2], s.set(2))}})), "refused|unknown")
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) {
+			return proxy.Refuse("ERR syntax error")
+		}
+		return pass
+	})
+	s.want(s.next(s.start(request{Op: "send", Commands: [][]string{slices.Concat(first[:2], s.set(3))}})), "refused|unknown")
 	s.wantValue("1")
 }
 
