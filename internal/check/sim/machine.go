@@ -97,13 +97,17 @@ func (m *machine) open() (*process, error) {
 	if err != nil {
 		return nil, err
 	}
+	last, err := s.LastPayload()
+	if err != nil {
+		return nil, err
+	}
 	if m.bootID == 0 {
 		m.boots++
-		m.bootID, m.mono, m.stepped = m.boots<<1, time.Duration(m.boots%3)*time.Hour, m.now
+		m.bootID, m.mono, m.stepped = m.boots<<32|m.boots<<1, time.Duration(m.boots%3)*time.Hour, m.now
 	}
 	core := shard.New(engine.Config{
 		Layout: m.nextLayout(m.upgrade.versionAt(m.now, m.id)),
-		ID:     m.id, Incarnation: s.Incarnation(), Past: s.Past(), Position: s.Notes(), Run: s.Run(), Boot: m.bootID, Version: m.upgrade.versionAt(m.now, m.id),
+		ID:     m.id, Incarnation: s.Incarnation(), Past: s.Past(), Position: s.Notes(), Run: s.Run(), Boot: persist.Stay(m.bootID, last, s.Run()), Version: m.upgrade.versionAt(m.now, m.id),
 		Old: s.Notes().Old(), InDoubt: s.Doubt() != 0, Replicas: m.believedReplicas(), Notes: m.notesOf(s), RetryWindow: m.retryWindow(), Limits: m.profile.limits,
 	})
 	if err := m.load(s, core); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/memory"
@@ -94,6 +95,10 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	if disk.DamagedEnd() && d.onlyReplica() {
 		return errors.Join(fmt.Errorf("%w: its last commit is unreadable", store.ErrDamaged), disk.Close())
 	}
+	last, err := disk.LastPayload()
+	if err != nil {
+		return errors.Join(err, disk.Close())
+	}
 	var notes engine.Notes // An only copy has nobody to catch up from, so nothing is to take its vote.
 	if !d.onlyReplica() {
 		notes = disk.Notes()
@@ -103,7 +108,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	core := shard.New(engine.Config{
 		Layout: d.layout(),
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
-		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Past: disk.Past(), Run: disk.Run(), Boot: kernelClockID(disk.Era),
+		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Past: disk.Past(), Run: disk.Run(), Boot: persist.Stay(kernelClockID(disk.Era), last, disk.Run()),
 		RetryWindow: d.retryWindow(), Version: version, Notes: notes, Old: notes != nil && notes.Old(),
 		Position: disk.Notes(), InDoubt: notes != nil && disk.Doubt() != 0, Replicas: d.replicas(),
 	})

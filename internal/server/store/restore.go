@@ -188,10 +188,25 @@ func (c *cursor) advance(f *fragment) bool {
 	return true
 }
 
-func (s *Store) loadKept(load func([]byte) error) error {
-	next := cursor{number: s.keptFrom}
+// LastPayload returns that of the newest commit, or nil if there is none. Call it before Load.
+func (s *Store) LastPayload() (last []byte, _ error) {
+	err := s.readFrom(max(s.last, s.keptFrom), func(*fragment) {}, func(payload []byte) error {
+		last = slices.Clone(payload)
+		return nil
+	})
+	if err != nil {
+		return nil, s.distrust(err)
+	}
+	return last, nil
+}
+
+func (s *Store) loadKept(load func([]byte) error) error { return s.readFrom(s.keptFrom, s.keep, load) }
+
+// readFrom visits each fragment and each payload, from one commit to the last.
+func (s *Store) readFrom(first uint64, visit func(*fragment), load func([]byte) error) error {
+	next := cursor{number: first}
 	var joined []byte
-	for f, err := range s.scan(s.span(s.keptFrom, s.last), s.label.extentSize) {
+	for f, err := range s.scan(s.span(first, s.last), s.label.extentSize) {
 		if err != nil {
 			return err
 		}
@@ -201,7 +216,7 @@ func (s *Store) loadKept(load func([]byte) error) error {
 		if f.number == s.last && int(f.extents) > len(s.space.states) {
 			return damaged("it was cut from %d extents to %d", f.extents, len(s.space.states))
 		}
-		s.keep(f)
+		visit(f)
 		payload := f.body
 		if uint64(f.size) < f.total {
 			joined = append(joined[:f.start], f.body...)
@@ -214,7 +229,7 @@ func (s *Store) loadKept(load func([]byte) error) error {
 		}
 	}
 	if next.number != s.last+1 {
-		return damaged("commit %d is missing or fails its checksum; %d to %d are needed", next.number, s.keptFrom, s.last)
+		return damaged("commit %d is missing or fails its checksum; %d to %d are needed", next.number, first, s.last)
 	}
 	return nil
 }

@@ -20,6 +20,22 @@ type lifetime struct {
 	running bool
 }
 
+const readingBytes = 24
+
+// Stay returns the boot that a process should go by, given its kernel clock's id, the file's last commit and a random number.
+// A disk can come back to a clock that it has left, as a volume does to a machine. Its lifetime has then lost time, and the dates of its
+// earlier stay are no longer exact. So only the upper half of the result names the clock, and the lower is new with each stay.
+func Stay(clock uint64, lastCommit []byte, random uint64) uint64 {
+	var last lifetime
+	switch {
+	case clock == 0 || last.read(lastCommit[max(len(lastCommit)-readingBytes, 0):]) != nil:
+		return clock
+	case last.boot>>32 == clock>>32:
+		return last.boot
+	}
+	return clock ^ uint64(uint32(random))
+}
+
 // dateAt takes a reading. One engine's may be a little behind the latest, which is another's.
 func (l *lifetime) dateAt(boot uint64, mono time.Duration) time.Duration {
 	if l.running && mono < l.mono {
@@ -33,7 +49,7 @@ func (l *lifetime) dateAt(boot uint64, mono time.Duration) time.Duration {
 }
 
 func (l *lifetime) appendRecord(dst []byte) []byte {
-	note := make([]byte, 0, 24)
+	note := make([]byte, 0, readingBytes)
 	for _, word := range [...]uint64{l.boot, uint64(l.now), uint64(l.mono)} {
 		note = binary.LittleEndian.AppendUint64(note, word)
 	}
