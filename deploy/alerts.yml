@@ -9,13 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Run regrid status."
 
-      # Discovery drops the target of a pod that is gone, and then there is no "up" that could be 0.
+      # Discovery drops the target of a pod that is gone, and then there is no "up" at all.
       - alert: RegridNoNodes
-        expr: absent({job="regrid", __name__=~"up|regrid_.+"})
+        expr: absent(up{job="regrid"}) or max by (job) (up{job="regrid"}) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Prometheus finds no node to scrape. Check that the pods exist and can be scheduled."
+          summary: "No node answers Prometheus. Check that they run, or that their pods exist and can be scheduled."
 
       - alert: RegridSlotsWithoutOwner
         expr: regrid_slots_ownerless > 0
@@ -31,8 +31,17 @@ groups:
         annotations:
           summary: "Every node answers, but none owns {{ $value }} of the slots. Run regrid status."
 
+      # A node on an empty disk knows of no slot that could lack an owner.
+      - alert: RegridNothingServed
+        expr: sum(regrid_slots_owned) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node that answers owns a slot. Run regrid status."
+
+      # irate goes by the last two scrapes, whatever their interval.
       - alert: RegridRequestsFailing
-        expr: sum(rate(regrid_errors_total{prefix=~"CLUSTERDOWN|UNKNOWN"}[1m])) > 1
+        expr: sum(irate(regrid_errors_total{prefix=~"CLUSTERDOWN|UNKNOWN"}[5m])) > 1
         for: 1m
         labels: {severity: critical}
         annotations:

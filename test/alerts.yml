@@ -40,7 +40,36 @@ tests:
         alertname: RegridNoNodes
         exp_alerts:
           - exp_labels: {severity: critical, job: regrid}
-            exp_annotations: {summary: "Prometheus finds no node to scrape. Check that the pods exist and can be scheduled."}
+            exp_annotations: {summary: "No node answers Prometheus. Check that they run, or that their pods exist and can be scheduled."}
+
+  - name: every node is dead from minute 3, and one is back on an empty disk from minute 6
+    interval: 1m
+    input_series:
+      - {series: 'up{job="regrid", instance="n1"}', values: 1x2 0x2 1x3}
+      - {series: 'up{job="regrid", instance="n2"}', values: 1x2 0x6}
+      - {series: 'regrid_slots_owned{instance="n1"}', values: 16384x2 stale _ _ 0x3}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: RegridNoNodes
+        exp_alerts:
+          - exp_labels: {severity: critical, job: regrid}
+            exp_annotations: {summary: "No node answers Prometheus. Check that they run, or that their pods exist and can be scheduled."}
+      - eval_time: 8m
+        alertname: RegridNothingServed
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No node that answers owns a slot. Run regrid status."}
+
+  - name: requests fail, and are scraped once a minute
+    interval: 61s
+    input_series:
+      - {series: 'regrid_errors_total{prefix="CLUSTERDOWN"}', values: 0+610x5}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: RegridRequestsFailing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Clients get 10 errors a second for want of a majority."}
 
   - name: one node answers late for a moment, and another whenever it gets its slots back
     interval: 1m

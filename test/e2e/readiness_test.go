@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -49,6 +50,24 @@ func TestANodeOfABareMajorityServesButIsNotReady(t *testing.T) {
 	})
 	start(t, grid.Nodes[1])
 	awaitOK(t, grid.Nodes[0], "/readyz")
+}
+
+func TestANodeWhoseDiskAloneIsFullIsNotReady(t *testing.T) {
+	t.Parallel()
+	grid := layOut(t, local.Options{Nodes: 3})
+	small := grid.Nodes[0]
+	withMounts(t, small, fmt.Sprintf("mkdir -p %[1]s; mount -t tmpfs -o size=48m,mode=700 none %[1]s", small.Dir))
+	must(t, grid.Start(t.Context()))
+	must(t, grid.Init(t.Context()))
+	awaitOK(t, small, "/readyz")
+	written := 0
+	eventually(t, "it says that its disk is full", func() bool {
+		written++
+		say(t, plain, grid.Nodes[1].Addr, fmt.Sprint("SET k", written, " ", strings.Repeat("v", 500_000)))
+		status, body := get(t, small, "/readyz")
+		return status != http.StatusOK && strings.Contains(body, "the disk is full")
+	})
+	awaitOK(t, small, "/servingz")
 }
 
 func TestAVanishedFileIsReportedUntilItIsRefilled(t *testing.T) {

@@ -35,4 +35,23 @@ spec:
             - {name: creds, mountPath: /creds, readOnly: true}
       volumes:
         {{- include "regrid.login" "admin.password" | nindent 8 }}
+{{- else if lookup "batch/v1" "Job" .Release.Namespace "regrid-found" }}
+---
+# An uninstall deletes no hook, so an interrupted install's would found these nodes. This one takes its place, and runs nothing.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: regrid-found
+  annotations:
+    helm.sh/hook: pre-install,pre-upgrade
+    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
+spec:
+  completions: 0
+  template:
+    spec:
+      {{- include "regrid.pod" . | nindent 6 }}
+      restartPolicy: Never
+      containers:
+        - name: idle
+          {{- include "regrid.container" . | nindent 10 }}
 {{- end }}

@@ -437,6 +437,25 @@ func TestOfTwoClocksThatDisagreeNeitherEndsALockEarly(t *testing.T) {
 	}
 }
 
+func TestEveryNodeShowsThatTheClocksAreSplit(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		w.machines[0].clock.skew, w.machines[1].clock.skew = time.Hour, -time.Hour
+		w.machines[2].powerOff()
+		for _, m := range w.machines[:2] { // They forget the time that the third had kept.
+			kill(m)
+			m.boot()
+		}
+		w.runFor(5 * time.Second)
+		for _, p := range w.running() {
+			if s := p.core.Stats(); !s.ClocksSplit || s.Skew.Abs() < time.Hour {
+				w.failf("%v shows a skew of %v, and a split: %t", p, s.Skew, s.ClocksSplit)
+			}
+		}
+		w.setClocks(0)
+		w.machines[2].boot()
+	})
+}
+
 func TestAnOwnerWithAWrongClockJudgesIDsByTheOthers(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		tell(t, 3, 1, func(w *world) {

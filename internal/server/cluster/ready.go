@@ -48,6 +48,21 @@ func (a *Agent) Settled(ctx context.Context, lacked bool) error {
 	return survey.NextMayGo(a.self.ID)
 }
 
+// MayStandIn returns nil unless this node's disk is full, while most of its neighbours go on without it.
+// Where most are full none falls behind, and clients need them all to make room.
+func (a *Agent) MayStandIn(ctx context.Context) error {
+	var own status.Report
+	if a.node.Describe(&own); !own.Disk.Full {
+		return nil
+	}
+	ids := slices.DeleteFunc(a.neighbourIDs(), func(id engine.NodeID) bool { return id == a.self.ID })
+	survey, err := a.surveySome(ctx, ids, probeTimeout)
+	if err == nil && survey.OthersTakeWrites(len(ids)+1) {
+		return errors.New("the disk is full, so this node cannot stand in for another")
+	}
+	return nil
+}
+
 func (a *Agent) surveyNeighbours(ctx context.Context, timeout time.Duration) (status.Survey, error) {
 	return a.surveySome(ctx, a.neighbourIDs(), timeout)
 }

@@ -145,8 +145,9 @@ type Stats struct {
 
 	Records, Receipts, ReceiptBytes, LiveBytes int64
 	Memory                                     table.Memory
-	// Skew is how far the wall clock is ahead of the time that most neighbours keep.
+	// Skew is how far the wall clock is ahead of the time that most neighbours keep. ClocksSplit says that they keep none.
 	Skew                           time.Duration
+	ClocksSplit                    bool
 	HeldSlots, OwnedSlots, Pending int
 	Shards                         int
 	// Benched says that the node gives up its slots, because it has answered late.
@@ -163,7 +164,7 @@ func (s *Stats) Add(t Stats) {
 	s.Receipts, s.ReceiptBytes = s.Receipts+t.Receipts, s.ReceiptBytes+t.ReceiptBytes
 	s.Memory.Used, s.Memory.Held, s.Memory.Mapped = s.Memory.Used+t.Memory.Used, s.Memory.Held+t.Memory.Held, s.Memory.Mapped+t.Memory.Mapped
 	s.HeldSlots, s.OwnedSlots, s.Pending = s.HeldSlots+t.HeldSlots, s.OwnedSlots+t.OwnedSlots, s.Pending+t.Pending
-	s.Benched = s.Benched || t.Benched
+	s.Benched, s.ClocksSplit = s.Benched || t.Benched, s.ClocksSplit || t.ClocksSplit
 	if t.Skew.Abs() > s.Skew.Abs() { // A shard learns of it with its next step.
 		s.Skew = t.Skew
 	}

@@ -8,19 +8,33 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/register"
 )
 
 // Stats returns the node's counters and gauges.
 func (n *Node) Stats() Stats {
 	p, x, t := &n.paxos.Stats, &n.executor.Stats, n.paxos.Table.Usage()
+	skew, split := n.skew()
 	return Stats{
 		Accepts: p.Accepts, RepairWrites: p.RepairWrites, Takeovers: p.Takeovers, Handovers: p.Handovers, CatchUps: p.CatchUps,
 		HeldSlots: p.HeldSlots, OwnedSlots: p.OwnedSlots,
 		Rounds: x.Rounds, Operations: x.Operations, Deferred: x.Deferred, TakenBack: x.TakenBack,
 		Forwards: n.router.Forwards, Pending: n.router.Pending(), Shards: 1,
 		Records: t.Records, Receipts: t.Receipts, ReceiptBytes: t.ReceiptBytes, LiveBytes: t.Bytes, Memory: n.paxos.Table.Memory(),
-		Skew: time.Duration(n.clock.OwnWall-n.clock.Wall) * time.Microsecond, Benched: n.benched,
+		Skew: skew, ClocksSplit: split, Benched: n.benched,
 	}
+}
+
+// skew compares this node's clock with the agreed time, or if there is none, with the furthest that may be right.
+func (n *Node) skew() (_ time.Duration, split bool) {
+	c := n.clock
+	env, right := register.Env{MayLead: c.Wall - c.Earliest, MayLag: c.Latest - c.Wall}, c.Wall
+	if split = env.ClocksDisagree(); split && env.MayLead > env.MayLag {
+		right = c.Earliest
+	} else if split {
+		right = c.Latest
+	}
+	return time.Duration(c.OwnWall-right) * time.Microsecond, split
 }
 
 // HotKeys returns the busiest registers of the last second, the busiest first.

@@ -18,7 +18,10 @@ const readyProbes = 3
 // the next node may be stopped or replaced. Later moves and other nodes' failures do
 // not undo that, or they would take every node out of a load balancer at once.
 func (n *Node) Ready(ctx context.Context) error {
-	if err := n.Serving(ctx); err != nil || n.settled.Load() {
+	if err := n.Serving(ctx); err != nil {
+		return err
+	}
+	if err := n.agent.MayStandIn(ctx); err != nil || n.settled.Load() {
 		return err
 	}
 	if err := n.agent.Settled(ctx, n.data.lacked); err != nil {

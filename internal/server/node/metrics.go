@@ -80,7 +80,7 @@ func (n *Node) collectCore(out metrics) {
 	gauge(out, "slots_held", s.HeldSlots, "Slots that this node holds.")
 	gauge(out, "slots_owned", s.OwnedSlots, "Slots that this node owns.")
 	gauge(out, "benched", oneIf(s.Benched), "1 while the node gives up its slots, because it has answered late.")
-	gauge(out, "clock_skew_seconds", s.Skew.Seconds(), "How far the wall clock is ahead of the time that most neighbours keep.")
+	gauge(out, "clock_skew_seconds", s.Skew.Seconds(), "How far the wall clock is ahead of the time that most neighbours keep, or if they are split, of the furthest that may be right.")
 	gauge(out, "requests_pending", s.Pending, "Requests inside the core.")
 	gauge(out, "requests_queued", n.driver.queued(), "Requests that wait for the core.")
 }

@@ -139,7 +139,7 @@ func (h agentHost) Describe(r *status.Report) {
 	r.Users = h.node.usersReport()
 	stats := h.node.coreStats()
 	r.Memory, r.Shards, r.SkewSeconds = h.node.memoryReport(stats), stats.Shards, stats.Skew.Seconds()
-	r.Benched = stats.Benched
+	r.Benched, r.ClocksSplit = stats.Benched, stats.ClocksSplit
 }
 
 func (h agentHost) Effort() cluster.Effort {

@@ -86,7 +86,7 @@ func (s Survey) slowTogether() map[engine.NodeID]bool {
 	return members
 }
 
-func (n Node) skewed() bool { return math.Abs(n.SkewSeconds) >= wrongClock }
+func (n Node) skewed() bool { return math.Abs(n.SkewSeconds) >= wrongClock && !n.ClocksSplit }
 
 // protocols lists the versions of the peer protocol that the nodes speak, oldest first.
 func (s Survey) protocols() []int {

@@ -34,6 +34,13 @@ func TestTheNetworkIsBlamedOnlyWhenNothingElseExplains(t *testing.T) {
 	}
 }
 
+func TestSplitClocksAreAProblem(t *testing.T) {
+	m := founded(t, 5)
+	s := surveyOf(m, m)
+	s.Reports[2].ClocksSplit = true
+	expect(t, s, false, "No majority of the clocks agrees, as seen from n2.")
+}
+
 func TestDisksThatAreAllSlowAreBlamed(t *testing.T) {
 	m := founded(t, 5)
 	withCommits := func(seconds ...float64) Survey {

@@ -94,6 +94,8 @@ func (s Survey) problems(st *Status) []Problem {
 		p.add(st.Slots.Ownerless.Len(), noOwner(st.Slots.Ownerless)+" just now.", unexplained)
 	}
 	p = append(p, oldDisks(st)...)
+	p.about(st.Nodes, func(n Node) bool { return n.ClocksSplit }, "No majority of the clocks agrees, as seen from %s. Commands that need the time of day are refused.",
+		"Check NTP on every machine.")
 	mixed := len(s.protocols()) > 1
 	otherwiseWell := func(n Node) bool { return n.Answers && !mixed && !n.Disk.Full && !n.Memory.Full() && !n.slowDisk() }
 	// Under one name there may be a disk that runs and is needed, and a successor that is down.

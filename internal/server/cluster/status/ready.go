@@ -54,6 +54,17 @@ func (s Survey) NextMayGo(id engine.NodeID) error {
 	return s.canSpareOne(others.Without(s.Reports[id].Held).Complement())
 }
 
+// OthersTakeWrites reports whether most of so many nodes have said that their disks have room.
+func (s Survey) OthersTakeWrites(asked int) bool {
+	roomy := 0
+	for _, r := range s.Reports {
+		if !r.Disk.Full {
+			roomy++
+		}
+	}
+	return 2*roomy > asked
+}
+
 // Predecessors returns the other disks that have had a node's name, and that slots may still need.
 func Predecessors(m *clustermap.Map, self clustermap.Node) (ids []engine.NodeID) {
 	for _, n := range m.Nodes {

@@ -38,6 +38,8 @@ type Report struct {
 	Benched bool `json:"benched,omitempty"`
 	// SkewSeconds is how far its wall clock is ahead of the time that most of its neighbours keep.
 	SkewSeconds float64 `json:"skewSeconds,omitempty"`
+	// ClocksSplit says that there is no such time.
+	ClocksSplit bool `json:"clocksSplit,omitempty"`
 
 	Held slotset.Set `json:"held,omitzero"`
 	// Untrusted counts the slots that the node should hold but has no vote in.

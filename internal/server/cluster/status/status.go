@@ -92,7 +92,7 @@ type Node struct {
 	Holds int `json:"holds"`
 	// Stuck counts those that cannot leave it for want of room elsewhere.
 	Stuck int `json:"stuck,omitempty"`
-	// The fields from Protocol to SkewSeconds are its own word.
+	// The fields from Protocol to ClocksSplit are its own word.
 	Protocol       int               `json:"protocol,omitempty"`
 	NewestProtocol int               `json:"newestProtocol,omitempty"`
 	Finishing      bool              `json:"finishing,omitempty"`
@@ -104,6 +104,7 @@ type Node struct {
 	Shards         int               `json:"shards,omitempty"`
 	Benched        bool              `json:"benched,omitempty"`
 	SkewSeconds    float64           `json:"skewSeconds,omitempty"`
+	ClocksSplit    bool              `json:"clocksSplit,omitempty"`
 	// DistanceMillis is the round trip to its majority, as the map has it. Far says
 	// that nearer members are therefore given its slots.
 	DistanceMillis int  `json:"distanceMillis,omitempty"`
@@ -231,7 +232,7 @@ func (s Survey) nodes() []Node {
 			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
 			line.NewestProtocol, line.Finishing = r.NewestProtocol, r.Finishing
 			line.Memory, line.Credentials, line.Shards, line.SkewSeconds = r.Memory, r.Credentials, r.Shards, r.SkewSeconds
-			line.Benched = r.Benched
+			line.Benched, line.ClocksSplit = r.Benched, r.ClocksSplit
 			line.Generation = r.Generation
 			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)
 			line.Untrusted = max(line.Untrusted, r.Untrusted)
