@@ -8,7 +8,7 @@
 #   # Expected to fail.    This run fails unless the bug shows in one of three tries. Then delete the test's entry from the README.
 #   # A race.              It is run once, and only reported.
 #
-# CONTROL=1 leaves the trigger out of a test that is run by itself. Needs root, Python, iproute2, nftables, strace, btrfs-progs and xfsprogs.
+# CONTROL=1 leaves the trigger out of a test that is run by itself. Needs root, npm, and the tools that .ci/run installs and puts on PATH.
 set -euo pipefail
 cd "$(dirname "$0")"
 

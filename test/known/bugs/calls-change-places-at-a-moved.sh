@@ -3,7 +3,7 @@
 # Stock ioredis cluster clients push rising numbers on lists, without waiting for replies, while nodes join. Each list must be in order, and no call may fail.
 # Needs npm. CONTROL=1 has no node join.
 . "$(dirname "$0")/../lib.sh"
-tools node npm; cp "$KNOWN"/../clients/node/package{,-lock}.json "$W"; (cd "$W" && npm ci --silent --prefer-offline) || broken "npm ci"
+node_modules
 cat >"$W/push.mjs" <<'JS'
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "ioredis";
