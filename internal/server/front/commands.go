@@ -12,10 +12,10 @@ import (
 
 const errNoAuth = "NOAUTH Authentication required."
 
-// execute runs or refuses a command, unless it sets s.waits.
-func (s *session) execute(args [][]byte) {
+// execute begins or refuses a command. Only if it reports that it has done neither may the command be given again.
+func (s *session) execute(args [][]byte) (taken bool) {
 	if len(args) == 0 {
-		return
+		return true
 	}
 	spec := command.Lookup(args[0])
 	if s.native = spec != nil && spec.Native(); s.native {
@@ -25,7 +25,7 @@ func (s *session) execute(args [][]byte) {
 	if !s.startsRequest(spec, args) {
 		s.worker.admission.Pass()
 	} else if refusal = s.admit(admission.Command{Size: s.arrivals.size, HeldBack: s.arrivals.waited(s.worker.now), Retried: s.native}); s.waits {
-		return
+		return false
 	}
 	switch s.worker.counters.Commands++; {
 	case refusal == "":
@@ -35,6 +35,7 @@ func (s *session) execute(args [][]byte) {
 	default:
 		s.turnAway(refusal) // unparsed, since this may be most of the node's work
 	}
+	return true
 }
 
 // dispatch runs a command that has been admitted.

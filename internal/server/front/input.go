@@ -68,7 +68,7 @@ func (s *session) run(input []byte) {
 			return
 		default:
 			s.arrivals.size, s.arrivals.rest = size, len(input)-size
-			if s.execute(args); !s.waits || s.many != nil { // One of its keys may wait, though it has begun.
+			if s.execute(args) {
 				input = input[size:]
 			}
 		}
