@@ -55,7 +55,33 @@ func (l locks) expectExpiriesRefused() {
 // expectExpiriesOnTime leaves out the lease, which has missed the outage.
 func (l locks) expectExpiriesOnTime() {
 	l.expectHeld()
-	l.expectAt(time.Second, true, false, false)
+	l.expectExpiriesOverAt(time.Second)
+}
+
+// keepsBothEnds reports whether expiries are in format 5, which cannot tell an outage from a step of the clocks.
+func (w *world) keepsBothEnds() bool { return w.upgrade.from == release.V5 }
+
+// expectExpiriesOverAt is for a time between their deadline and the end of their countdown.
+func (l locks) expectExpiriesOverAt(offset time.Duration) {
+	if !l.keepsBothEnds() {
+		l.expectAt(offset, true, false, false)
+		return
+	}
+	l.runFor(l.end + offset - l.now)
+	if l.expectExpiriesRefused(); !l.holds(lockNames[0]) {
+		l.failf("%w: the lease has ended early", ErrUnsafe)
+	}
+}
+
+// expectQuotaOver is the same for one key.
+func (w *world) expectQuotaOver(slot uint16, at *process) {
+	if w.keepsBothEnds() {
+		if reply := w.tryIn(slot, at, "quota", engine.Read, versionedGet); !isOverdue(reply) {
+			w.failf("%w: nobody knows if the key has ended, and the reply is %v", ErrUnsafe, reply)
+		}
+	} else if w.doIn(slot, at, "quota", engine.Read, versionedGet).Items[0].Int != 0 {
+		w.failf("%w: the key has outlasted its deadline", ErrUnsafe)
+	}
 }
 
 func TestWritesBeforeTheLastMemberIsBackMakeNoKeyOverdue(t *testing.T) {
@@ -117,7 +143,7 @@ func TestOneSlowClockOfTwoHidesNoDispute(t *testing.T) {
 			l.expectExpiriesRefused()
 			away.boot()
 			w.awaitHealth()
-			l.expectAt(w.now-l.end, true, false, false)
+			l.expectExpiriesOverAt(w.now - l.end)
 		})
 	}
 }
@@ -134,9 +160,7 @@ func TestTheFirstReadAfterAPowerCutIsNotRefused(t *testing.T) {
 		w.runFor(outage)
 		w.reboot(w.machines...)
 		w.runWhile(recoveryTime, func() bool { return len(w.owners(last)) == 0 })
-		if reply := w.doIn(last, w.owners(last)[0], "quota", engine.Read, versionedGet); reply.Items[0].Int != 0 {
-			w.failf("%w: the key has outlasted its deadline", ErrUnsafe)
-		}
+		w.expectQuotaOver(last, w.owners(last)[0])
 	})
 }
 
@@ -198,8 +222,14 @@ func TestStepsOfAllClocksBeforeAPowerCutMoveNoExpiry(t *testing.T) {
 			}
 			w.reboot()
 			w.setClocks(skews[len(skews)-1])
-			w.cutPower()
-			l.expectExpiriesOnTime()
+			if w.cutPower(); !slices.Equal(skews, []time.Duration{0, h, 0}) {
+				l.expectExpiriesOnTime()
+				return
+			}
+			l.expectHeld()
+			w.runFor(l.end + time.Second - w.now)
+			l.expectExpiriesRefused() // The outage may be what the reboot has left of the step.
+			l.expectAt(outage+3*time.Second, false, false, false)
 		})
 	}
 }

@@ -169,6 +169,25 @@ func TestAStepThatIsPartlyTakenBackBeforeAPowerCutEndsNoKey(t *testing.T) {
 	}
 }
 
+// Either the first outage was long and the step back is wrong, or the clocks were fast at the boot.
+func TestAStepBackBetweenTwoPowerCutsIsRemembered(t *testing.T) {
+	tell(t, 3, 0, func(w *world) {
+		end := w.now + 4*term
+		w.doIn(0, w.owner(), "k", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: 4 * term.Milliseconds()})
+		w.reboot()
+		w.setClocks(term)
+		w.cutPower()
+		w.runFor(time.Second)
+		w.setClocks(0)
+		w.runFor(500 * time.Millisecond)
+		w.cutPower()
+		w.runFor(end - term/2 - w.now)
+		if reply := w.tryIn(0, w.owner(), "k", engine.Read, versionedGet); !isOverdue(reply) {
+			w.failf("%w: nobody knows if the key has ended, and the reply is %v", ErrUnsafe, reply)
+		}
+	})
+}
+
 func TestAStepOfTheClocksThatIsTakenBackLeavesNoKeyOverdue(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		tell(t, 3, 0, func(w *world) {

@@ -264,7 +264,7 @@ func TestNoExpiredKeyIsServedWhileAMemberIsAway(t *testing.T) {
 			away.boot()
 			w.awaitHealth()
 			w.runFor(time.Second)
-			expectNoneServed(false)
+			expectNoneServed(w.keepsBothEnds())
 		})
 	}
 }
@@ -364,9 +364,7 @@ func TestTheFirstWriteAfterAPowerCutLengthensNoExpiry(t *testing.T) {
 		w.runWhile(recoveryTime, func() bool { return len(w.owners(last)) == 0 })
 		w.doIn(last, w.owners(last)[0], "quota", engine.Write, op.Op{Code: op.Add, Number: 1})
 		w.runFor(end + time.Second - w.now)
-		if reply := w.doIn(last, w.running()[0], "quota", engine.Read, versionedGet); reply.Items[0].Int != 0 {
-			w.failf("%w: the key has outlasted its deadline", ErrUnsafe)
-		}
+		w.expectQuotaOver(last, w.running()[0])
 	})
 }
 
@@ -404,8 +402,7 @@ func TestOneWrongClockEndsNoLockEarly(t *testing.T) {
 				if w.owner().machine != wrong {
 					w.failf("the wrong clock is not the owner's")
 				}
-				l.expectHeld()
-				l.expectAt(time.Second, true, false, false)
+				l.expectExpiriesOnTime()
 				l.expectAt(5*time.Second, false, false, false)
 			})
 		}

@@ -11,7 +11,8 @@ import (
 // missed the outage, or the wall clocks are wrong. While a member is away that might tell which, the expiry is disputed.
 // Between its two ends the key is then overdue: it is neither served nor ended, and commands that must know are refused.
 //
-// Once no member can tell, it goes by the time of day. But if the wall clocks have stepped since then, it again has two ends.
+// Once no member can tell, it goes by the time of day. But if the wall clocks have stepped since then, or the reboot has undone
+// a step, it again has two ends.
 
 // overdueRefusal is no Fault, since a node of an earlier release may have to pass it on.
 const overdueRefusal = "TRYAGAIN the key has expired by the time of day, but not by its countdown, which may have missed an outage"
@@ -25,8 +26,13 @@ func (e *expiry) mayEndEitherSide(millis int64) bool {
 
 // byTimeOfDay returns the microseconds until a plain expiry's deadline may have passed, and until it surely has.
 func (e *expiry) byTimeOfDay(env *Env) (soonest, latest int64) {
-	left := (clampMillis(e.deadline)+e.shiftAt(env.Wall)+deadlineSlackMillis)*1000 - env.Wall
-	return left - env.MayLag - e.spread*1000, left + env.MayLead
+	left := (clampMillis(e.deadline)+e.shift+deadlineSlackMillis)*1000 - env.Wall
+	return left - env.MayLag - e.doubtAt(env.Wall), left + env.MayLead
+}
+
+// doubtAt returns by how many microseconds the shifted deadline may be too late, at some time of day.
+func (e *expiry) doubtAt(wall int64) int64 {
+	return (e.spread + e.shift - e.shiftAt(wall)) * 1000
 }
 
 // weigh takes a plain expiry's countdown that may have missed an outage, and compares it with the time of day.
@@ -36,10 +42,9 @@ func (e *expiry) weigh(age moment.Age, env *Env) {
 	if age.FirstWall == 0 || max(step, -step) <= deadlineSlackMillis*1000 {
 		step = 0
 	}
-	step += (e.shiftAt(env.Wall-step) - e.shiftAt(env.Wall)) * 1000 // Each time of day is judged with its own shift.
 	if e.stepped = max(step, 0) / 1000; age.Lost {
-		soonest, e.left = min(soonest, latest+step-e.spread*1000), min(e.left, latest+max(step, 0))
-		if step == 0 && !env.ClocksDisagree() && e.spread == 0 {
+		soonest, e.left = min(soonest, latest+step-e.doubtAt(env.Wall-step)), min(e.left, latest+max(step, 0))
+		if step == 0 && !env.ClocksDisagree() && e.doubtAt(env.Wall) == 0 {
 			return
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // that was left when it was sealed, and each node subtracts the head's age. See journal/expiry.md for when this can go.
 //
 // A change takes the place of the state that an absent member could have dated, so its head says that the countdown
-// is unsure, whatever the wall clocks say just then. Until the finish, that is settled if all members turn out to have been down together.
+// is unsure, whatever the wall clocks say just then. For a lease, that is settled if all members turn out to have been down together.
 // The head, also a lease's, names that state, so that a member who holds it can date the new one.
 
 // oldDoubt says that the time left may have missed an outage, at the state whose first ballot is since.
@@ -75,21 +75,13 @@ func (e *expiry) weighOld(s *Stored, env *Env) {
 	if !e.unsure {
 		e.unsure, e.since = true, s.FirstBallot
 	}
-	lost := s.AgeLost || !env.Outage.Less(e.since)
 	if e.token != 0 {
-		e.unsure = !lost
+		e.unsure = !s.AgeLost && env.Outage.Less(e.since)
 		return
 	}
-	soonest, latest := e.byTimeOfDay(env)
-	// No member can tell if such a head has missed a step of the clocks. So from the finish on, it keeps both ends.
-	if lost && env.OldExpiries {
-		behind := latest-e.left > toleranceMillis*1000 // By such clocks the outage was shorter than none.
-		e.left, e.unsure = min(e.left, latest), behind || env.ClocksDisagree() || e.spread > 0
-		if !e.unsure {
-			e.shift = e.shiftAt(env.Wall)
-		}
-	}
-	e.disputed, e.soonest = e.unsure && e.left > soonest, soonest
+	// No member can tell if such a head has missed a step of the clocks. So it keeps both ends.
+	soonest, _ := e.byTimeOfDay(env)
+	e.disputed, e.soonest = e.left > soonest, soonest
 }
 
 // readOldTimed reports whether a head has such an expiry, and reads it if so.

@@ -19,6 +19,8 @@ func TestAWriteKeepsTheOutageOpenWhileTheClocksDenyIt(t *testing.T) {
 	o.pass(13 * time.Second)
 	o.expect(`GET k -> "ab"`)
 	o.pass(time.Second)
+	o.expect(`GET k -> -TRYAGAIN`)
+	o.pass(12 * time.Second)
 	o.expect(`GET k -> nil`)
 }
 

@@ -127,7 +127,7 @@ func TestExpiryClocks(t *testing.T) {
 		o.env.Wall -= time.Hour.Microseconds()
 		o.passUnserved(30 * time.Second)
 		o.restart()
-		o.expect(`PTTL k -> 60250`, `REG.SET k 3 KEEPTTL -> [1 3]`, `PTTL k -> 60250`, `REG.SET k 3 -> [1 4]`, `TTL k -> -1`)
+		o.expect(`PTTL k -> 60000`, `REG.SET k 3 KEEPTTL -> [1 3]`, `PTTL k -> 60000`, `REG.SET k 3 -> [1 4]`, `TTL k -> -1`)
 	})
 }
 

@@ -54,6 +54,7 @@ func (e *expiry) followStep(setAt int64, env *Env) {
 }
 
 // shiftAt leaves the shift out if the countdown is nearer to the deadline without it, as when a reboot has undone the step.
+// That gives only the sooner of two ends: a part of the step may remain, which would pass for a part of the outage.
 func (e *expiry) shiftAt(wall int64) int64 {
 	if (wall+e.left)/1000-clampMillis(e.deadline) < e.shift/2 {
 		return 0
@@ -68,7 +69,11 @@ func (e *expiry) backupMillis(env *Env) int64 {
 	if e.absolute && millis > (env.Wall+env.MayLag)/1000 {
 		return millis
 	}
-	return max(millis, clampMillis(millis)+e.shiftAt(env.Wall)+e.stepped)
+	end := clampMillis(millis) + e.shiftAt(env.Wall)
+	if latest := min(clampMillis(millis)+e.shift+e.stepped, (env.Wall+env.MayLag+e.left)/1000); latest > end+deadlineSlackMillis {
+		end = latest
+	}
+	return max(millis, end)
 }
 
 // untilStored returns when to seal the state for the sake of its expiry alone, or to see again if that can be done.

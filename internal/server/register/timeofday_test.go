@@ -46,7 +46,10 @@ func TestADeadlineLosesTheErrorOfAWrongClock(t *testing.T) {
 			o.restart()
 			o.env.Wall += 8e6 // an outage
 			o.expect(`GET k -> "a"`, fmt.Sprint(`EXPIRETIME k -> `, end/1000))
-			o.pass(2 * time.Second)
+			if o.pass(2 * time.Second); o.env.OldExpiries {
+				o.expect(`GET k -> -TRYAGAIN`)
+				o.pass(8 * time.Second)
+			}
 			o.expect(`GET k -> nil`)
 		}
 	})
@@ -177,5 +180,41 @@ func TestAShiftThatCannotBeStoredYetIsLookedAtAgain(t *testing.T) {
 	o.env.Wall, o.env.NoRoom = o.env.Wall+2*time.Hour.Microseconds(), op.DiskFull
 	if wait := Due(o.stored(), o.env); wait <= 0 || wait > time.Second {
 		t.Errorf("the key is due in %v", wait)
+	}
+}
+
+// The clocks were half an hour slow, and the outage was short. Or they were right, and it took half an hour.
+func TestAStepThatARebootMostlyUndoesEndsNoKey(t *testing.T) {
+	inBothFormats(t, func(t *testing.T, newOwner func(testing.TB) *owner) {
+		o := newOwner(t)
+		o.expect(`SET k a EX 60 -> OK`)
+		o.env.Wall += 2 * time.Hour.Microseconds()
+		o.tidy()
+		o.env.Wall -= 90 * time.Minute.Microseconds()
+		o.restart()
+		o.tidy()
+		o.expect(`GET k -> -TRYAGAIN`, fmt.Sprint(`REG.DUMP k -> [1 "a" 1 `, o.env.Wall/1000+60_250, ` 0]`))
+		o.pass(59 * time.Second)
+		o.expect(`GET k -> -TRYAGAIN`)
+		o.pass(2 * time.Second)
+		o.expect(`GET k -> nil`)
+	})
+}
+
+func TestAStepAndAPowerCutEndNoKeyOfFormat5(t *testing.T) {
+	for _, stepFirst := range []bool{true, false} {
+		o := newOldOwner(t)
+		if o.expect(`SET k 1 EX 60 -> OK`); stepFirst {
+			o.env.Wall += time.Hour.Microseconds()
+		}
+		if o.restart(); !stepFirst {
+			o.expect(`GET k -> "1"`)
+			o.env.Wall += time.Hour.Microseconds()
+		}
+		o.tidy()
+		o.pass(59 * time.Second)
+		o.expect(`GET k -> -TRYAGAIN`)
+		o.pass(2 * time.Second)
+		o.expect(`GET k -> nil`)
 	}
 }

@@ -460,10 +460,10 @@ var mistakes = []mistake{
 		{"engine/events.go", "n.dater.Doubt(s)", ""},
 	}},
 	{name: "an overdue key that is served", story: "TestNoExpiredKeyIsServed", edits: []edit{
-		{"register/oldexpiry.go", "e.unsure && e.left > soonest", "false"},
+		{"register/oldexpiry.go", "e.left > soonest", "false"},
 	}},
 	{name: "an unconverted expiry that goes by the time of day", story: "TestAKeyThatWasNotConverted", edits: []edit{
-		{"register/oldexpiry.go", "lost && env.OldExpiries", "lost"},
+		{"register/oldexpiry.go", "soonest, _ := e.byTimeOfDay(env)", "soonest, latest := e.byTimeOfDay(env)\n\te.left = min(e.left, latest)"},
 	}},
 	{name: "a write that settles a disputed expiry", story: "TestNoExpiredKeyIsServed", edits: []edit{
 		{"register/oldexpiry.go", "return e.unsure || ", "return "},
@@ -471,19 +471,16 @@ var mistakes = []mistake{
 	{name: "a dispute by the slower of two clocks", story: "TestOneSlowClockOfTwo", edits: []edit{
 		{"register/dispute.go", "left - env.MayLag - ", "left - "},
 	}},
-	{name: "a write that settles an expiry while clocks disagree", story: "TestOneSlowClockOfTwo", edits: []edit{
-		{"register/oldexpiry.go", "env.ClocksDisagree() || e.spread > 0", "e.spread > 0"},
-	}},
-	{name: "an outage that is not stored", story: "TestAnOutageThatAllHaveConfirmed", symptom: "TRYAGAIN", edits: []edit{
+	{name: "an outage that is not stored", story: "TestAHeaderKeepsItsOutage", in: "../../../server/paxos/quorum", symptom: "the outage is", edits: []edit{
 		{"paxos/quorum/header.go", "if h.Outage.Epoch != 0 {", "if false {"},
 	}},
-	{name: "an outage beside a member that ran on", story: "TestAMemberThatRanOn", edits: []edit{
+	{name: "an outage beside a member that ran on", story: "TestAnOutageLiesAbove", in: "../../../server/engine/dating", symptom: "an outage: true", edits: []edit{
 		{"engine/dating/outage.go", "s.Recall().Date(m.Recall.Dated)", ""},
 	}},
 	{name: "an outage that is put before a member's restart", story: "TestAnOutageLiesAbove", in: "../../../server/engine/dating", symptom: "an outage: true", edits: []edit{
 		{"engine/dating/outage.go", "l.loaded = l.loaded.Max(m.Recall.Loaded)", "_ = l"},
 	}},
-	{name: "an outage that a member has not confirmed", story: "TestNoLockGoesByTheWallClock", edits: []edit{
+	{name: "an outage that a member has not confirmed", story: "TestAMemberThatRanOnDates", edits: []edit{
 		{"engine/dating/outage.go", "!st.doubtful && ", ""},
 		{"engine/dating/dating.go", "; !st.doubtful {", "; true {"},
 	}},
@@ -499,7 +496,7 @@ var mistakes = []mistake{
 	{name: "a deadline that waits for the next tidying", story: "TestOfTwoClocksThatDisagree", symptom: "TRYAGAIN", edits: []edit{
 		{"engine/execute/tidy.go", "x.tidyBy(t, x.Clock.Now)\n", ""},
 	}},
-	{name: "a deadline that stays behind a step of the clocks", story: "TestStepsOfAllClocks", edits: []edit{
+	{name: "a deadline that stays behind a step of the clocks", story: "TestStepsOfAllClocks", symptom: "TRYAGAIN", edits: []edit{
 		{"register/timeofday.go", "e.shift, e.outdated = clampMillis(shift), true", ""},
 	}},
 	{name: "a shift that outlasts its step", story: "TestStepsOfAllClocks", edits: []edit{
@@ -511,13 +508,13 @@ var mistakes = []mistake{
 	{name: "a renewal that is dated as the grant", story: "TestAMemberThatRanOnShortensNoRenewal", edits: []edit{
 		{"register/expiry.go", "false, oldDoubt{}", "false, e.oldDoubt"},
 	}},
-	{name: "a slow answer that counts as none", story: "TestAnAnswerThatIsSlowToCome", edits: []edit{
+	{name: "a slow answer that counts as none", story: "TestAnAnswerThatIsSlowToCome", symptom: "TRYAGAIN", edits: []edit{
 		{"engine/dating/old.go", "theirs.Age.Exact && !held.When().Exact", "false"},
 	}},
 	{name: "a long first round trip that passes for usual", story: "TestAnAgeThatComesLateOnANewLink", edits: []edit{
 		{"engine/receive.go", " && in.Delay+in.Usual < 2*promptWithin", ""},
 	}},
-	{name: "a wall clock in place of a member's answer", story: "TestNoLockGoesByTheWallClock", edits: []edit{
+	{name: "an age that is given up before a member's answer", story: "TestAMemberThatRanOnDates", edits: []edit{
 		{"engine/execute/workbench.go", " && !x.Dater.Doubtful(s)", ""},
 	}},
 	{name: "a takeover that leaves its questions for later", story: "TestTheFirstReadAfterAPowerCut", symptom: "quota: TRYAGAIN", edits: []edit{
@@ -571,7 +568,7 @@ var mistakes = []mistake{
 	{name: "an anchor behind a shift that is not in force", story: "TestAStepThatIsPartlyTakenBack", edits: []edit{
 		{"register/timeofday.go", "shift-e.shiftAt(env.Wall) >", "shift-e.shift >"},
 	}},
-	{name: "a step back that another outage hides", story: "TestAStepThatIsPartlyTakenBack", edits: []edit{
+	{name: "a step back that another outage hides", story: "TestAStepBackBetweenTwoPowerCuts", edits: []edit{
 		{"table/moment/loss.go", "max(micros, -longestSpan.Microseconds())", "max(micros, 0)"},
 	}},
 	{name: "a step that another outage hides", story: "TestAStepOfTheClocksAfterAPowerCut", edits: []edit{

@@ -132,3 +132,11 @@ func TestAMalformedHeaderIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeaderKeepsItsOutage(t *testing.T) {
+	want := table.Ballot{Epoch: 3, Seq: 7}
+	got, err := new(Directory).ParseHeader((&Header{Bases: Bases{Outage: want}}).Append(nil))
+	if err != nil || got.Outage != want {
+		t.Errorf("the outage is %v: %v", got.Outage, err)
+	}
+}
