@@ -105,7 +105,7 @@ Such a key is overdue for the length of the outage, even if no clock has stepped
 
 `TestAKeyThatWasNotConvertedNeitherEndsEarlyNorIsServedLate` has a cut after the finish. `TestAKeyThatOutlivedAPowerCutBeforeTheFinishDoesNotEndEarlyAfterIt` has one before it, on full nodes. The key ended early in all three of its cases with a step.
 
-Until the finish, format 5's rule holds, as an owner of release 5 would apply it anyway. A write by that rule replaces the countdown with the time of day, and nothing is left from which a later owner could tell.
+Release 6 kept format 5's rule until the finish, which [ended keys early](bugs/step-and-reboot-before-the-finish-end-keys.md). Now only owners of those two releases apply it. A write by that rule replaces the countdown with the time of day, and nothing is left from which a later owner could tell.
 
 ## What can go after this release
 

@@ -48,11 +48,11 @@ A random story with steps of any size then ended keys early in 7 seeds of 300, a
 
 ## What no fix can mend
 
-These are [stated limits](../../docs/clocks.md#when-all-members-have-rebooted). In each pair, every disk and every clock reads the same at the boot.
+The first is a [stated limit](../../docs/clocks.md#when-all-members-have-rebooted). In each pair, every disk and every clock reads the same at the boot.
 
 | | The key has time left | The key has expired |
 |---|---|---|
 | A step that no member has stored | The clocks are two hours slow. They are put right in the last moment before a cut of a second, or during it. | The clocks are right, and the cut lasts for two hours. |
 | A step of which a reboot leaves less than half | The clocks are half an hour slow, and step two hours forward. They are right after a cut of a second. | The clocks are right, and step two hours forward. They are right after a cut of half an hour. |
 
-To refuse such keys would be to refuse every key that expires in any power cut. That could be done for the second pair alone, but the usual case there is a wrong step that the reboot has undone, and its keys would be refused for nothing.
+To refuse the first pair's keys would be to refuse every key that expires in any power cut. The second pair's [are refused](reboot-undoes-most-of-a-step.md).

@@ -15,7 +15,7 @@
 
 **Cost.** After a reboot of all members at version 5, a key that outlived it is refused from its deadline for the length of the outage, even under right clocks. `SET` still replaces it.
 
-**What is left.** An owner that still runs release 5 applies its own rule. No later release can stop it.
+**What is left.** An owner that still runs release 5 or 6 applies its own rule. No later release can stop it.
 
 **Tests.** `TestAStepAndAPowerCutEndNoKeyOfFormat5`, which fails without the fix. Nine stories and two unit tests demanded an end on time in format 5, and now demand the refusal; in format 6 they are as before.
 The header's outage now serves only leases and owners of release 5, so four planted mistakes about it are caught by other tests. One went with its code.
