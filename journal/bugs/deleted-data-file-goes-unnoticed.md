@@ -21,4 +21,4 @@ The fix's tester pointed out that `rm DIR/*` takes the identity too, so that the
 
 **Test.** `TestANodeWhoseFilesAreDeletedPutsThemBackAndStops` failed before. The script then passed.
 
-**Cost.** One `fstat` each quarter second. The copy needs room for the file once more; without it, the node says so and counts as a lost disk.
+**Cost.** One `fstat` each quarter second. The copy [needed room for the file once more](deleted-data-file-is-not-put-back.md).

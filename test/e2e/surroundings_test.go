@@ -28,6 +28,19 @@ func TestANodeWhoseFilesAreDeletedPutsThemBackAndStops(t *testing.T) {
 	expect(t, plain, node.Addr, "GET k", "acknowledged")
 }
 
+func TestANodeWhoseDirectoryIsDeletedPutsItBackAndStops(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 1})
+	node := grid.Nodes[0]
+	expect(t, plain, node.Addr, "SET k acknowledged", "OK")
+	node.Pause() // Or it would race with the deletion.
+	must(t, os.RemoveAll(node.Dir))
+	node.Resume()
+	eventually(t, "the node stops", func() bool { return !node.Running() })
+	heal(t, grid)
+	expect(t, plain, node.Addr, "GET k", "acknowledged")
+}
+
 func TestALogThatIsNotReadHoldsNothingUp(t *testing.T) {
 	t.Parallel()
 	dir, passwords, anonymous := makeCreds(t)

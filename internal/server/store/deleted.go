@@ -26,6 +26,9 @@ func (d *Disk) CheckPresent() error {
 }
 
 func (d *Disk) putBack(size int64) error {
+	if err := dirsync.MakeForData(d.path); err != nil {
+		return err
+	}
 	out, err := os.OpenFile(filepath.Join(d.path, DataFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
@@ -35,11 +38,24 @@ func (d *Disk) putBack(size int64) error {
 	for at := int64(0); at < size; at += int64(len(buf)) {
 		n, err := d.data.ReadAt(buf[:min(int64(len(buf)), size-at)], at)
 		if err == nil && slices.ContainsFunc(buf[:n], func(b byte) bool { return b != 0 }) { // Holes stay holes.
-			_, err = out.WriteAt(buf[:n], at)
+			err = d.writeBack(out, buf[:n], at)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return errors.Join(out.Truncate(size), out.Sync(), dirsync.Sync(d.path))
+	if err := errors.Join(out.Truncate(size), out.Sync(), dirsync.Sync(d.path)); err != nil {
+		return err
+	}
+	_ = d.data.Release(0, size) // The identity file may need the room.
+	return nil
+}
+
+// writeBack writes a piece of the copy. If the disk is full, the deleted file gives up the room of all that has been read.
+func (d *Disk) writeBack(out *os.File, piece []byte, at int64) error {
+	_, err := out.WriteAt(piece, at)
+	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && d.data.Release(0, at+int64(len(piece))) == nil {
+		_, err = out.WriteAt(piece, at)
+	}
+	return err
 }
