@@ -19,3 +19,4 @@
 
 **Tests.** `TestAStepAndAPowerCutEndNoKeyOfFormat5`, which fails without the fix. Nine stories and two unit tests demanded an end on time in format 5, and now demand the refusal; in format 6 they are as before.
 The header's outage now serves only leases and owners of release 5, so four planted mistakes about it are caught by other tests. One went with its code.
+I had run too few tests, and the full CI showed three more: the fixtures of old formats have a key that is now refused for its last second and a half, and two more planted mistakes went uncaught. Those got a new story and a stricter check.

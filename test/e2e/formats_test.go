@@ -94,13 +94,20 @@ func expectFixture(t *testing.T, addr string, format release.Version) {
 	lane, uuid, _ := strings.Cut(say(t, plain, addr, "GET ids"), " ")
 	large := strings.Repeat("0123456789", 30000)
 	for _, step := range [][2]string{
-		{"GET deleted", "nil"}, {"GET expired", "nil"}, {"GET expiring", "x"},
+		{"GET deleted", "nil"}, {"GET expiring", "x"},
 		{"ONCE " + lane + " INCRBY counter 5", "5"}, {"ONCE " + uuid + " INCRBY counter 7", "12"}, {"GET counter", "12"},
 		{"GET large", large[:150000] + "patched" + large[150007:]},
 		{"SET lease x", "WRONGTYPE"},
 	} {
 		expect(t, plain, addr, step[0], step[1])
 	}
+	eventually(t, "the expired key's countdown has ended", func() bool {
+		got := say(t, plain, addr, "GET expired")
+		if overdue := strings.Contains(got, "TRYAGAIN the key has expired"); got != "nil" && (!overdue || format >= release.V6) {
+			t.Fatalf("GET expired: got %q", got)
+		}
+		return got == "nil"
+	})
 	expectCentury(t, addr, "expiring")
 	expectRenewal(t, addr, "lease", "token")
 	if format >= release.V5 {

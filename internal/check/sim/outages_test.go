@@ -164,6 +164,30 @@ func TestTheFirstReadAfterAPowerCutIsNotRefused(t *testing.T) {
 	})
 }
 
+// One member has lost its marker but not its clock, and can tell the others that the clocks have stepped.
+func TestTheFirstReadBesideAMemberThatKnowsIsNotRefused(t *testing.T) {
+	const slots = 3 * manySlots
+	tellInBothFormats(t, 3, 0, func(p *profile) { p.slots, p.limits.PageRecords = slots, 2 }, func(w *world) {
+		const last = slots - 1
+		for slot := range uint16(slots) {
+			w.doIn(slot, w.running()[0], "quota", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: time.Hour.Milliseconds() / 2})
+		}
+		witness := w.find(func(p *process) bool { return p.id == w.placement[last][2] }).machine
+		boot := witness.bootID
+		w.reboot()
+		witness.bootID = boot
+		w.setClocks(time.Hour)
+		w.runFor(outage)
+		for _, m := range w.machines {
+			m.boot()
+		}
+		w.runWhile(recoveryTime, func() bool { return len(w.owners(last)) == 0 })
+		if w.doIn(last, w.owners(last)[0], "quota", engine.Read, versionedGet).Items[0].Int == 0 {
+			w.failf("%w: the key has ended early", ErrUnsafe)
+		}
+	})
+}
+
 // Four have rebooted, and their keys were written before the fifth could tell their age. Whatever then
 // becomes of that member, they were never all down together, so fast clocks must not end those keys.
 func TestAMemberThatRanOnKeepsWrittenKeysFromTheWallClock(t *testing.T) {

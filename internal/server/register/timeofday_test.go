@@ -64,7 +64,7 @@ func TestADeadlineThatAPowerCutLeavesWideNeitherServesNorEndsAKey(t *testing.T) 
 			mend()
 			o.restart()
 			o.env.Wall += 8e6
-			if o.pass(time.Second); !Present(o.stored(), o.env) {
+			if o.pass(time.Second); o.do("GET", "k") == "nil" || !Present(o.stored(), o.env) {
 				t.Error("the key has ended early")
 			}
 			o.pass(2 * time.Second)

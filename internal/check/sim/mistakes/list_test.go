@@ -517,7 +517,7 @@ var mistakes = []mistake{
 	{name: "an age that is given up before a member's answer", story: "TestAMemberThatRanOnDates", edits: []edit{
 		{"engine/execute/workbench.go", " && !x.Dater.Doubtful(s)", ""},
 	}},
-	{name: "a takeover that leaves its questions for later", story: "TestTheFirstReadAfterAPowerCut", symptom: "quota: TRYAGAIN", edits: []edit{
+	{name: "a takeover that leaves its questions for later", story: "TestTheFirstReadBesideAMemberThatKnows/format_5", symptom: "quota: TRYAGAIN", edits: []edit{
 		{"engine/events.go", "n.dater.Elected(s)", ""},
 	}},
 	{name: "a mark that dates later readings", story: "TestAClockThatHasStoodStill", edits: []edit{
