@@ -68,3 +68,8 @@ def tag_of(i: int) -> str:
 
 def micros() -> int:
     return time.time_ns() // 1000
+
+
+def regrid(*words: str) -> list[str]:
+    """A command line that talks to the first node."""
+    return [os.environ["REGRID_BIN"], *words, "--addr", f"127.0.0.1:{int(os.environ['P']) + 1}"]
