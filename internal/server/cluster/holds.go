@@ -48,7 +48,7 @@ func (a *Agent) release(ctx context.Context, m *clustermap.Map, accounts map[eng
 		if d.Base() != m.Base() {
 			return errMapChanged
 		}
-		d.Release(verdict.Fit)
+		verdict.Apply(d)
 		return nil
 	})
 	a.config.Log.Info("letting slots move", "slots", verdict.Fit.Len(), "without_room", verdict.NoRoom.Len(), "error", err)

@@ -22,6 +22,12 @@ type Hold struct {
 	Slots  slotset.Set      `json:"slots"`
 }
 
+// isOf reports whether the hold's layout has just these nodes.
+func (h Hold) isOf(nodes []placement.Node) bool {
+	stranger := func(n placement.Node) bool { return !slices.Contains(h.Layout.Ring, n.ID) }
+	return len(h.Layout.Ring) == len(nodes) && !slices.ContainsFunc(nodes, stranger)
+}
+
 // Held returns the slots whose Members are not yet their Planned ones.
 func (c *Contents) Held() (slots slotset.Set) {
 	for _, h := range c.Holds {
@@ -60,8 +66,7 @@ func (c *Contents) tables() (planned, held *placement.Table) {
 func (c *Contents) plan() placement.Layout {
 	from, active := c.Layout, c.active()
 	for _, h := range c.Holds {
-		stranger := func(n placement.Node) bool { return !slices.Contains(h.Layout.Ring, n.ID) }
-		if len(h.Layout.Ring) == len(active) && !slices.ContainsFunc(active, stranger) {
+		if h.isOf(active) {
 			from = h.Layout
 		}
 	}
@@ -83,9 +88,10 @@ func (c *Contents) holdFor(next placement.Layout) []Hold {
 			holds[slices.IndexFunc(tables, keeps)].Slots.Add(slot)
 		}
 	}
-	holds = slices.DeleteFunc(holds, func(h Hold) bool { return h.Slots.IsZero() })
-	return holds[max(len(holds)-maxHolds, 0):]
+	return newestHolds(slices.DeleteFunc(holds, func(h Hold) bool { return h.Slots.IsZero() }))
 }
+
+func newestHolds(holds []Hold) []Hold { return holds[max(len(holds)-maxHolds, 0):] }
 
 func sameNodes(a, b []engine.NodeID) bool {
 	return len(a) == len(b) && !slices.ContainsFunc(a, func(id engine.NodeID) bool { return !slices.Contains(b, id) })

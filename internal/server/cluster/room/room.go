@@ -30,10 +30,18 @@ const maxSkips = 4
 type Verdict struct {
 	// Fit has those that may move now, all together.
 	Fit slotset.Set
+	// Interim has those of them that move only to the members of the interim layout, and so stay held.
+	Interim slotset.Set
 	// NoRoom has those that a node of Short cannot take. The rest wait for other moves, or for an answer.
 	NoRoom slotset.Set
 	// Short has the nodes whose planned share does not fit, the tightest first.
 	Short []Shortage
+}
+
+// Apply lets the slots move that fit.
+func (v Verdict) Apply(d *clustermap.Editor) {
+	d.Release(v.Fit.Without(v.Interim))
+	d.ReleaseToInterim(v.Interim)
 }
 
 // Shortage is the share of one of its limits that a node would use with all its planned slots.
@@ -56,22 +64,46 @@ type reckoning struct {
 	ledgers map[engine.NodeID]*ledger
 	sizes   map[uint16]Size
 	gone    map[engine.NodeID]bool
+	// goal gives each slot the members that it is to have.
+	goal func(uint16) []engine.NodeID
 }
 
 // Reckon goes by the accounts of the nodes that have answered, and by the disks that are declared lost.
 // No owner misses those in a slot that a recovery has left without them.
-func Reckon(m *clustermap.Map, accounts map[engine.NodeID]*Account, lost []engine.NodeID) (v Verdict) {
-	r := newReckoning(m, accounts)
-	for _, id := range lost {
-		r.gone[id] = true
+func Reckon(m *clustermap.Map, accounts map[engine.NodeID]*Account, lost []engine.NodeID) Verdict {
+	r := newReckoning(m, m.Planned, accounts, lost)
+	v := r.verdict()
+	if !m.Growing() || len(v.Short) == 0 || r.lacks(r.neediestFirst()[0]) == 0 {
+		return v
 	}
+	// A growth that does not fit must not take the room of a repair.
+	small, interim := m.Interim()
+	goal := func(slot uint16) []engine.NodeID {
+		if small.Has(slot) {
+			return interim.Members(slot)
+		}
+		return m.Planned(slot)
+	}
+	repairs := Verdict{Short: v.Short}
+	for slot := range newReckoning(m, goal, accounts, lost).verdict().Fit.All() {
+		isNew := func(id engine.NodeID) bool { return !slices.Contains(m.Members(slot), id) }
+		if !small.Has(slot) || slices.ContainsFunc(goal(slot), isNew) {
+			repairs.Fit.Add(slot)
+		}
+	}
+	v.NoRoom.AddAll(v.Fit)
+	repairs.Interim, repairs.NoRoom = repairs.Fit.Without(small.Complement()), v.NoRoom.Without(repairs.Fit)
+	return repairs
+}
+
+func (r *reckoning) verdict() (v Verdict) {
 	short, skips := map[engine.NodeID]Shortage{}, map[[2]engine.NodeID]int{}
 	for _, slot := range r.neediestFirst() {
 		size, sized := r.sizes[slot]
-		receivers := slices.DeleteFunc(slices.Clone(m.Planned(slot)), func(id engine.NodeID) bool { return r.has(id, slot) })
+		receivers := slices.DeleteFunc(slices.Clone(r.goal(slot)), func(id engine.NodeID) bool { return r.has(id, slot) })
 		fits := sized || len(receivers) == 0
 		for _, id := range receivers {
-			l, way := r.ledgers[id], [2]engine.NodeID{m.Members(slot)[0], id}
+			l, way := r.ledgers[id], [2]engine.NodeID{r.m.Members(slot)[0], id}
 			if l != nil && skips[way] <= maxSkips && r.takes(l, slot, size) {
 				continue
 			}
@@ -95,8 +127,8 @@ func Reckon(m *clustermap.Map, accounts map[engine.NodeID]*Account, lost []engin
 	return v
 }
 
-func newReckoning(m *clustermap.Map, accounts map[engine.NodeID]*Account) *reckoning {
-	r := &reckoning{m, map[engine.NodeID]*ledger{}, map[uint16]Size{}, map[engine.NodeID]bool{}}
+func newReckoning(m *clustermap.Map, goal func(uint16) []engine.NodeID, accounts map[engine.NodeID]*Account, lost []engine.NodeID) *reckoning {
+	r := &reckoning{m, map[engine.NodeID]*ledger{}, map[uint16]Size{}, map[engine.NodeID]bool{}, goal}
 	for id, a := range accounts {
 		if a == nil {
 			continue
@@ -108,6 +140,9 @@ func newReckoning(m *clustermap.Map, accounts map[engine.NodeID]*Account) *recko
 			r.gone[member] = n.State != clustermap.Active
 		}
 	}
+	for _, id := range lost {
+		r.gone[id] = true
+	}
 	size := r.sizeOrMean()
 	for slot := range uint16(engine.Slots) {
 		for _, id := range m.Members(slot) {
@@ -115,7 +150,7 @@ func newReckoning(m *clustermap.Map, accounts map[engine.NodeID]*Account) *recko
 				l.promised.add(size(slot), 1)
 			}
 		}
-		for _, id := range m.Planned(slot) {
+		for _, id := range goal(slot) {
 			if l := r.ledgers[id]; l != nil {
 				l.planned.add(size(slot), 1)
 			}

@@ -91,7 +91,7 @@ func (w *world) accounts() map[engine.NodeID]*Account {
 
 func (w *world) look() Verdict {
 	v := Reckon(w.m, w.accounts(), nil)
-	w.edit(func(d *clustermap.Editor) error { d.Release(v.Fit); return nil })
+	w.edit(func(d *clustermap.Editor) error { v.Apply(d); return nil })
 	return v
 }
 
@@ -222,6 +222,24 @@ func TestARepairGoesAsFarAsItFitsAndFirstWhereMostIsLacking(t *testing.T) {
 	if fit := w.look().Fit; fit.Without(lastCopies).Len() > fit.Len()/2 {
 		t.Errorf("of %d slots that move, %d have two copies", fit.Len(), fit.Without(lastCopies).Len())
 	}
+}
+
+func TestAGrowthThatIsHeldBackLeavesTheRoomToARepair(t *testing.T) {
+	w := newWorld(t, "aaaaaa", Memory, 0.68)
+	w.edit(func(d *clustermap.Editor) error { return d.SetReplicas(5, false) })
+	w.expect(true, 0)
+	w.down = []engine.NodeID{6}
+	w.remove(6)
+	w.expect(true, Mark)
+	for slot := range uint16(engine.Slots) {
+		if members := w.m.Members(slot); len(members) != 3 || slices.Contains(members, 6) {
+			t.Fatalf("slot %d has the members %v", slot, members)
+		}
+	}
+	for id := range engine.NodeID(5) {
+		w.limits[id+1] = Size{2 * limit, limit}
+	}
+	w.expect(false, Mark)
 }
 
 func TestALostDiskThatNoOwnerMissesStillCountsAsALackingCopy(t *testing.T) {
