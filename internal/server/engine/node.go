@@ -202,6 +202,9 @@ func (n *Node) tick() {
 	n.router.Tick()
 	n.dater.Tick()
 	n.tickPrefixes()
+	if n.paxos.ForgetTombstones() {
+		n.clock.TickBy(n.clock.Awake + timing.BusyTick)
+	}
 	if n.paxos.Table.Compact() { // No register is open after the executor's tick, so bytes may move.
 		n.clock.TickBy(n.clock.Awake + timing.BusyTick)
 	}

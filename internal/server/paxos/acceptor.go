@@ -100,6 +100,7 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, how arrival) bool {
 		return false
 	}
 	if s.refusesGrowth(c.Key, how != copied) && s.grows(place.Record(), c) {
+		s.noteCrowded(place.Record())
 		return false
 	}
 	if how != proposedNext && c.Key[0] != HeaderSpace {
@@ -202,8 +203,9 @@ func (s *Slot) onSweep(from *quorum.Peer, epoch uint32, m *msg.Sweep) {
 	if s.acceptSweep(epoch, m) {
 		s.oweAck()
 	} else {
-		s.send(from, epoch, &msg.Differs{Marks: delta.Compare(&s.registers, m.Ranges), Since: s.through.Max(s.wasThrough)})
+		s.send(from, epoch, &msg.Differs{Marks: delta.Compare(&s.registers, m.Ranges), Since: s.through.Max(s.wasThrough), Room: s.roomAfresh})
 	}
+	s.roomAfresh = 0
 }
 
 // acceptSweep raises the floor if the slot here is the one that the sweep describes.
@@ -217,7 +219,7 @@ func (s *Slot) acceptSweep(epoch uint32, m *msg.Sweep) bool {
 	s.assert(!ballot.Less(s.hard.floor), "a sweep never lowers the floor")
 	s.hard.floor, s.through, s.highest, s.hard.pointer = ballot, ballot, ballot, nil
 	s.hard.torn = false
-	s.registers.DropTombstones(ballot)
+	s.forgetTombstones()
 	s.dropDraft()
 	if m.Grantee == s.node.self.Incarnation && s.grant().Less(m.Grant) {
 		if s.grant().Epoch != 0 && s.node.Regranted != nil {

@@ -159,12 +159,12 @@ func (l *Leader) onDiffers(f *follower, m *msg.Differs) {
 	if f.state == Current {
 		l.leaveBehind(f, Interrupted)
 	}
-	if c == nil || c.sweptAt == 0 {
+	if c == nil || c.sweptAt == 0 || l.planRefill(f, m.Room) {
 		return
 	}
 	marks := make(delta.Marks, len(c.ranges))
 	marks.Add(m.Marks)
-	noRoom, guess := c.listedAll && f.peer.Full(), c.mayGuess && !f.peer.Full()
+	noRoom, guess := c.listedAll && (f.peer.Full() || m.Room > 0), c.mayGuess && !f.peer.Full()
 	*c = catchUp{todo: marks.Spans(c.ranges), guessing: guess, listedAll: !guess, since: m.Since}
 	if len(c.todo) == 0 || noRoom {
 		l.leaveBehind(f, Refused)

@@ -24,6 +24,8 @@ type copying struct {
 	epoch uint32
 	// gaveWay says that a takeover has been given up for lack of this register.
 	gaveWay bool
+	// added is the bytes of the parts that the draft has been given.
+	added int
 }
 
 // heldSince returns the ballot under which a state is kept: the earliest of its epoch at which the owner had it.
@@ -38,17 +40,22 @@ func heldSince(c *table.Change) table.Ballot {
 
 // onOffer compares a page of the owner's listing with what is held here. Keys that a
 // complete one does not list are absent at its ballot, and are accepted as such.
+// The answer says how far the comparison has come, and the next page starts there.
 func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
 	ballot := table.Ballot{Epoch: epoch, Seq: m.Seq}
 	if !s.admit(from, epoch) || !s.through.Less(ballot) {
 		return
 	}
 	s.fallBehind()
+	if m.Complete {
+		m.Page.Narrow(&s.registers, s.node.limits.Page)
+	}
 	answer := msg.Wants{Span: m.Page.Span}
 	for theirs := range m.Page.All {
 		held := s.registers.Get(theirs.Key)
 		hasRoom := held.Live() || !s.refusesGrowth(theirs.Key, false)
-		if theirs.FirstBallot.Epoch != 0 && theirs.FirstBallot != held.FirstBallot() && hasRoom {
+		declined := s.roomAfresh > 0 && s.lacksDiskToFork(held)
+		if theirs.FirstBallot.Epoch != 0 && theirs.FirstBallot != held.FirstBallot() && !declined && hasRoom {
 			answer.Wants = append(answer.Wants, s.want(theirs.Key, epoch))
 		}
 	}
@@ -61,7 +68,7 @@ func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
 }
 
 func (s *Slot) onRepair(from *quorum.Peer, m *msg.Repair) {
-	if s.admit(from, m.State.Ballot.Epoch) {
+	if s.admit(from, m.State.Ballot.Epoch) && !s.declinesDraft(&m.Page) {
 		s.takePage(&m.Page)
 	}
 }
@@ -124,6 +131,9 @@ func (s *Slot) notePage(page *msg.Page, epoch uint32) {
 // reports whether the draft has thereby become its state.
 func (s *Slot) amendDraft(state *msg.State, when table.When) bool {
 	s.node.Output.Records = append(s.beginRecord(recordDraft), state.Encoded...)
+	for _, part := range state.Add {
+		s.copying.added += len(part.Data)
+	}
 	if !s.registers.AmendDraft(&state.Change) {
 		return false
 	}

@@ -50,6 +50,8 @@ type Node struct {
 	// DiskAtBrim says that it takes no growth but that of deletes, and DiskTakesReceipts that
 	// those may then add a receipt.
 	DiskAtBrim, DiskTakesReceipts bool
+	// DiskToBrim is by how many bytes the table can grow before that.
+	DiskToBrim int
 	// SystemSlotRoom is the size up to which that slot grows all the same.
 	SystemSlotRoom int64
 	// HasValue, if it is set, tells from a register's head whether the state has a value.
@@ -65,6 +67,8 @@ type Node struct {
 	Matching bool
 	// CountsVoters says that all peers can read quorum.Header.AlwaysThree. A slot's founders must agree on it.
 	CountsVoters bool
+	// Refills says that all peers can read msg.Differs.Room.
+	Refills bool
 	// Replicas is how many members the cluster gives a slot if it has the nodes.
 	Replicas int
 	// InDoubt says that the disk may have lost something before this incarnation, though nothing proves it.
@@ -96,6 +100,8 @@ type Node struct {
 	unacked []*Slot
 	// fetchers are the campaigns that await a register, and some that have done so.
 	fetchers []*candidate
+	// swept are the slots with tombstones to forget.
+	swept []swept
 	// started says that the loading has ended.
 	started bool
 }
@@ -104,7 +110,7 @@ type Node struct {
 func NewNode(self *quorum.Peer, peers *quorum.Directory, limits Limits, random *rand.Rand) *Node {
 	crews := Crews{byKey: map[crewKey]*Crew{}}
 	n := &Node{self: self, peers: peers, limits: limits, random: random, crews: crews, RecordLimit: math.MaxInt, MemoryLimit: math.MaxInt64}
-	n.sent.era = 1
+	n.sent.era, n.DiskToBrim = 1, math.MaxInt
 	return n
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/regrid/regrid/internal/wire"
@@ -146,6 +147,21 @@ func FuzzChange(f *testing.F) {
 			t.Errorf("%+v came back as %+v (%v)", first, second, r.Err())
 		}
 	})
+}
+
+func TestBucketsThatAreJoinedStillShowTheirLatestChanges(t *testing.T) {
+	const keys = 64
+	for kept := range byte(keys) {
+		s, floor, later := new((&Table{BucketRecords: 8}).NewSlot()), Ballot{1, 1}, Ballot{1, 2}
+		for i := range byte(keys) {
+			s.Put(&Change{Key: []byte{i}, Removed: true, Ballot: floor}, When{})
+		}
+		s.Put(&Change{Key: []byte{kept}, Ballot: later, FirstBallot: later}, When{})
+		s.DropTombstones(floor)
+		if found := slices.Collect(s.Above(floor)); len(found) != 1 {
+			t.Fatalf("with key %d, %d records are found", kept, len(found))
+		}
+	}
 }
 
 // The parts of a draft may be in any commit, however its register was stored before.

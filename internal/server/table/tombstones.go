@@ -15,13 +15,22 @@ func (s *Slot) setGraves(graves []uint32) {
 }
 
 // DropTombstones forgets the tombstones at or below floor.
-func (s *Slot) DropTombstones(floor Ballot) {
-	if len(s.graves) == 0 {
+func (s *Slot) DropTombstones(floor Ballot) { s.DropSomeTombstones(floor, len(s.graves)) }
+
+// Graves counts the places that may have a tombstone.
+func (s *Slot) Graves() int { return len(s.graves) }
+
+// DropSomeTombstones is DropTombstones for so many of those places. Further calls take the others in turn.
+func (s *Slot) DropSomeTombstones(floor Ballot, count int) {
+	if count = min(count, len(s.graves)); count == 0 {
 		return
 	}
 	defer s.reweigh(s.table.Bytes)
 	var left []uint32
-	for graves := range slices.Chunk(s.graves, warmGroup) {
+	if count < len(s.graves) {
+		left = s.graves[count:]
+	}
+	for graves := range slices.Chunk(s.graves[:count], warmGroup) {
 		s.fetchAt(graves)
 		for _, at := range graves {
 			if s.dropAt(Position(at), floor) {
@@ -93,7 +102,7 @@ func (t *Table) join(b, next *bucket) bool {
 	}
 	all := t.linksOf(b, next)
 	next.free(&t.arena)
-	b.last, b.digest = next.last, b.digest.plus(next.digest)
+	b.last, b.digest, b.newest = next.last, b.digest.plus(next.digest), max(b.newest, next.newest)
 	b.rebuild(&t.arena, all)
 	return true
 }

@@ -44,6 +44,8 @@ type job struct {
 	// noRoom says that the member has refused it for lack of room. Its pages are then no sign of
 	// progress, or a takeover could wait for good where another would find a member with room.
 	noRoom bool
+	// pages counts those that have been signs of progress.
+	pages int
 	// charged is what its last page takes of the peer's window, since offeredAt.
 	charged   int
 	offeredAt time.Duration
@@ -144,6 +146,8 @@ func (r *Scheduler) lagging(l *paxos.Leader, p *quorum.Peer, why paxos.Reason) {
 	}
 	switch {
 	case !p.Alive:
+	case why == paxos.Crowded:
+		r.rest(r.jobFor(l, p), spared, retryFullAfter)
 	case why != paxos.Refused:
 		r.queue(r.jobFor(l, p))
 	case p.MemoryFull && l.Swept():
@@ -255,6 +259,7 @@ func (r *Scheduler) pageDue(j *job) {
 		return
 	}
 	if !j.noRoom {
+		j.pages++
 		r.noteProgress(j.leader)
 	}
 	r.pageAnswered(j)

@@ -9,12 +9,17 @@ import (
 
 // This file decides when a tenure stops waiting for a catch-up, and has the member vouch for single registers meanwhile.
 
+// fewPages is what the catch-up of a small slot takes: a guess, and a listing.
+const fewPages = 2
+
 func (r *Scheduler) shouldVouch(l *paxos.Leader) bool {
 	if l.Vouching() || !r.needsLaggard(l) {
 		return false
 	}
 	registers := l.Slot().Registers()
 	takesPages := registers.Bytes() > int64(r.limits.PageBytes) || registers.Records() > int64(r.limits.PageRecords)
+	// A slot that is small here may be of any size at the member.
+	takesPages = takesPages || slices.ContainsFunc(*r.jobsOf(l), func(j *job) bool { return j.pages > fewPages })
 	return takesPages && (l.Serves() || r.Wanted(l.Slot())) || r.awaitsMove(l)
 }
 

@@ -169,7 +169,11 @@ func (l *Listing) count(r table.Record, parts *table.Parts) {
 }
 
 func (l *Listing) add(r table.Record) {
-	l.Entries = r.FirstBallot().Append(r.Ballot().Max(l.Floor).Append(wire.AppendBytes(l.Entries, r.Key())))
+	l.addEntry(Entry{r.Key(), r.Ballot().Max(l.Floor), r.FirstBallot()})
+}
+
+func (l *Listing) addEntry(e Entry) {
+	l.Entries = e.FirstBallot.Append(e.Ballot.Append(wire.AppendBytes(l.Entries, e.Key)))
 }
 
 // Append encodes l.
@@ -210,6 +214,22 @@ func ReadKey(r *wire.Reader) []byte {
 		r.Fail()
 	}
 	return key
+}
+
+// Narrow ends the listing where another copy of the slot has two pages of records. That copy may have
+// any number in a span in which the listed one has few. Two, so that like copies lose nothing of a page.
+func (l *Listing) Narrow(registers *table.Slot, limits Limits) {
+	own := Listing{Span: l.Span, Floor: l.Floor}
+	own.walk(registers, Limits{Records: 2 * limits.Records, Bytes: 2 * limits.Bytes}, func(r table.Record) { own.count(r, registers.Parts(r)) })
+	if own.To == l.To {
+		return
+	}
+	for e := range l.All {
+		if table.PositionOf(e.Key) < own.To {
+			own.addEntry(e)
+		}
+	}
+	*l = own
 }
 
 // Unlisted returns the registers of the listing's span that are live in a slot, and not in the listing.

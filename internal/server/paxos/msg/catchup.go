@@ -40,11 +40,25 @@ type Differs struct {
 	Marks delta.Marks
 	// Since is a guess at the last ballot through which the member had missed nothing.
 	Since table.Ballot
+	// Room, unless zero, says that a draft did not fit beside the member's copy, and how large a slot would
+	// fit in place of both. It needs release.V7.
+	Room int64
 }
 
-func (*Differs) Kind() Kind                 { return KindDiffers }
-func (m *Differs) Append(dst []byte) []byte { return m.Since.Append(wire.AppendBytes(dst, m.Marks)) }
-func (m *Differs) Read(r *wire.Reader)      { *m = Differs{r.Bytes(), table.ReadBallot(r)} }
+func (*Differs) Kind() Kind { return KindDiffers }
+
+func (m *Differs) Append(dst []byte) []byte {
+	if dst = m.Since.Append(wire.AppendBytes(dst, m.Marks)); m.Room != 0 {
+		dst = binary.AppendUvarint(dst, uint64(m.Room))
+	}
+	return dst
+}
+
+func (m *Differs) Read(r *wire.Reader) {
+	if *m = (Differs{Marks: r.Bytes(), Since: table.ReadBallot(r)}); r.Len() > 0 {
+		m.Room = int64(r.Uvarint())
+	}
+}
 
 // Offer is a page of the owner's listing at Seq.
 type Offer struct {

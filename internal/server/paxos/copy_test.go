@@ -1,0 +1,97 @@
+package paxos
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+)
+
+func TestAMemberRemovesWhatTheOwnerHasForgottenAPageAtATime(t *testing.T) {
+	const keys, keptEvery = 2000, 100
+	c := newCluster(t, 3, 3)
+	owner, member := c.nodes[1], c.nodes[3]
+	for i := range keys {
+		owner.propose(fmt.Sprint(i), "old")
+	}
+	c.run()
+	c.isolate(3)
+	for i := range keys {
+		if i%keptEvery == 0 {
+			owner.mustWrite(fmt.Sprint(i), "new")
+		} else {
+			owner.remove(fmt.Sprint(i))
+		}
+	}
+	owner.leader().SweepTombstones()
+	c.run()
+
+	before := member.Stats.Accepts
+	c.onMail = func(route, msg.Envelope, msg.Body) {
+		stored := int(member.Stats.Accepts - before)
+		c.expect(stored <= 2*member.limits.Page.Records, "one message has changed %d registers", stored)
+		before = member.Stats.Accepts
+	}
+	c.rejoin(3)
+	c.expect(owner.leader().Follower(owner.peers.Peer(3)).State == Current, "the member is not caught up")
+	c.expect(member.slot().Registers().Records() > keys/4, "one sweep has forgotten all tombstones")
+	for member.ForgetTombstones() {
+	}
+	c.expect(member.slot().Registers().Records() == 1+keys/keptEvery, "the member keeps removed registers")
+}
+
+// withCrowdedMember returns three members. The last has yet to return, and has missed a change of all parts of a register.
+// It has room for so many bytes more.
+func withCrowdedMember(t *testing.T, room int64) *cluster {
+	c := newCluster(t, 3, 3)
+	owner, member := c.nodes[1], c.nodes[3]
+	owner.proposeParts("a", 40, 10_000)
+	c.run()
+	member.Refills, member.MemoryLimit = true, member.Table.Used()+room
+	c.isolate(3)
+	owner.remove("a")
+	owner.proposeParts("a", 40, 10_000)
+	c.run()
+	return c
+}
+
+func TestAMemberWithNoRoomForADraftIsRefilled(t *testing.T) {
+	c := withCrowdedMember(t, 150_000)
+	c.rejoin(3)
+	owner := c.nodes[1]
+	f := owner.leader().Follower(owner.peers.Peer(3))
+	c.expect(f.State == Current && f.Trusted, "the member is %+v", f)
+	c.isolate(2)
+	owner.mustWrite("k", "v")
+}
+
+func TestAMemberKeepsItsCopyIfNoNewOneWouldFit(t *testing.T) {
+	c := withCrowdedMember(t, -150_000)
+	c.rejoin(3)
+	c.expect(c.nodes[3].slot().Trusted(), "it has given up its vote for nothing")
+}
+
+func TestAMemberKeepsItsCopyUntilAMajorityOfOthersHasTheSlot(t *testing.T) {
+	c := withCrowdedMember(t, 150_000)
+	c.hold(1, 2)
+	c.onMail = func(_ route, e msg.Envelope, _ msg.Body) {
+		c.expect(e.Kind != msg.KindDrop, "unsafe: the copy is dropped")
+	}
+	c.rejoin(3)
+	c.onMail = nil
+	c.deliver(c.release(1, 2)...)
+	c.expect(c.nodes[3].slot().Registers().Digest() == c.nodes[1].slot().Registers().Digest(), "the member is not refilled")
+}
+
+func TestAMemberBeginsNoDraftThatWouldTakeItsDiskPastTheBrim(t *testing.T) {
+	c := withCrowdedMember(t, 1<<30)
+	member := c.nodes[3]
+	registers := member.slot().Registers()
+	member.DiskToBrim = 150_000
+	brim := registers.Bytes() + int64(member.DiskToBrim)
+	c.onMail = func(route, msg.Envelope, msg.Body) {
+		c.expect(registers.Bytes() <= brim, "the slot takes %d bytes", registers.Bytes())
+	}
+	c.rejoin(3)
+	c.expect(registers.Digest() == c.nodes[1].slot().Registers().Digest(), "the member is not caught up")
+}
