@@ -158,7 +158,7 @@ var mistakes = []mistake{
 	}},
 	{name: "a listing without tombstones", story: "TestADeletionOutlastsItsOwner", edits: []edit{
 		{"paxos/patch.go", "if records++; ", "if !r.Live() { continue }; if records++; "},
-		{"paxos/delta/listing.go", "l.Entries = r.FirstBallot()", "if !r.Live() { return }; l.Entries = r.FirstBallot()"},
+		{"paxos/delta/listing.go", "l.addEntry(Entry", "if !r.Live() { return }; l.addEntry(Entry"},
 	}},
 	{name: "a listing from a restarted acceptor", aim: "--scenes --faults=old-disk", edits: []edit{
 		keepLostElectors,
