@@ -120,6 +120,8 @@ func (f *fake) answer(node int, args []string) []byte {
 	switch args[0] {
 	case "PING", "AUTH", "CLIENT":
 		return resp.AppendSimple(nil, "OK")
+	case "COMMAND": // The Go client learns from this where a command's keys are.
+		return []byte("*1\r\n*6\r\n$4\r\nmget\r\n:-2\r\n*1\r\n+readonly\r\n:1\r\n:-1\r\n:1\r\n")
 	case "CLUSTER":
 		if args[1] == "ID" {
 			return resp.AppendBulk(nil, "fake")
