@@ -96,3 +96,15 @@ This is the state at ed15fc2.
 | Checksums | 8 bytes a frame, and about 19 a line of an export |
 | The rush | About 1% of CPU, and 60 to 100 MB on the largest node |
 | The upgrade | Until it is finished, a takeover needs a round trip and a sync more. A majority that needs an upgraded node which has just restarted or been cut off waits for an upgraded one to take the slot over, and old nodes can answer `CLUSTERDOWN` for some seconds. Four of five that include such a node need `resume`, from release 3 too. From release 3, each commit takes one more block, and none is asynchronous. |
+
+## The fixes of release 7
+
+`regrid bench rush --duration 20s` ran on f835d525 and 4d17e9e7 in turn, on 32 cores and without credentials. Each run checked nine million answers, and none was wrong.
+
+| | f835d525 | 4d17e9e7 |
+|---|---|---|
+| Servers' CPU for an operation, µs | 38.8, 39.7, 38.6 | 39.4, 38.6, 38.7 |
+| p99, ms | 8.3, 15.3, 9.6 | 29.1, 8.9, 5.9 |
+| Time that the host stole | 3.7%, 15.3%, 12.6% | 18.6%, 1.8%, 5.0% |
+
+The CPU shows no cost. The host was too busy for the waits to show one either way. With credentials a receipt is larger, and that was not timed.

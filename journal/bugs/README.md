@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug: who found it, how it showed, its cause, the fix, the test and the cost. A file has the name of the script that showed it, and cites its row in
-[the list at 80ced39](list-at-80ced39.md), if it has one. Every tester was a model that had written none of the code that it tested.
+[the list at 80ced39](list-at-80ced39.md) or [the current list](list-at-f835d525.md), if it has one. Every tester was a model that had written none of the code that it tested.
 
 ## Open
 
@@ -53,8 +53,10 @@ In the order of their names.
 - [Python's package swallowed an alarm that landed while it waited for a node](alarm-is-swallowed.md)
 - [An alarm left a transaction's guards in the pool](alarm-leaves-guards-in-the-pool.md)
 - [An alarm that raised TimeoutError made redis-py send a write again](alarm-timeout-doubles-a-write.md)
+- [Another user's lane of the same name made a write run twice](anothers-lane-makes-a-write-run-twice.md)
 - [Any TRYAGAIN could bench a sound node](any-refusal-benches-a-node.md)
 - [The arena panics when it gets no memory](arena-panics-without-memory.md)
+- [`async with` on a cluster's pipeline raised an error without the id](async-with-hides-a-callers-id.md)
 - [`aclose` under way gives `AttributeError`](asyncio-close-raises-attribute-error.md)
 - [An asyncio cluster's transaction could not watch after it had queued a command](asyncio-cluster-cannot-watch-after-queueing.md)
 - [A transaction of an asyncio `RedisCluster` stopped the event loop for good](asyncio-cluster-transaction-stops-the-loop.md)
@@ -63,7 +65,10 @@ In the order of their names.
 - [An asyncio subscriber that polled was a period behind](asyncio-poller-is-a-period-behind.md)
 - [With an `asyncio.run` for each call, a hasty caller never left a frozen node](asyncio-run-never-leaves-a-frozen-node.md)
 - [A backup did not fit into a cluster like its own](backup-does-not-fit-its-own-cluster.md)
+- [Deadlines in a backup after a step of the clocks](backup-moves-an-old-deadline.md)
+- [A backup of 400 MB took 3.5 GiB](backup-outgrows-the-charts-memory.md)
 - [One alert fired for balancing, and none when every pod was gone](balancing-looks-like-flapping.md)
+- [A broken link dropped all users](broken-link-drops-all-users.md)
 - [A bulk load that fitted was refused on small disks](bulk-load-refused-on-small-disks.md)
 - [A bulk load of middling values stopped slots on small disks](bulk-load-wedges-full-disks.md)
 - [In a bundle, two ioredis Clusters could spend each other's guards](bundled-clusters-share-guards.md)
@@ -71,6 +76,7 @@ In the order of their names.
 - [A cancelled call leaves no id to resolve](cancelled-call-leaves-no-id.md)
 - [A cancelled `WATCH` stayed on the pooled connection](cancelled-watch-fails-the-next-caller.md)
 - [A chain of links hides an owner from a sound majority](chain-of-links-hides-an-owner.md)
+- [The changelog's rights stopped a node from going back](changelogs-rights-stop-a-node-going-back.md)
 - [`chmod` or `chown` took sound disks for old ones](chmod-takes-sound-disks-out.md)
 - [Each clean stop on a full disk gave 1 MiB of the reserve away](clean-stops-eat-the-reserve.md)
 - [Fast clocks ended expiries beside an absent member](clock-jump-ends-expiries-beside-an-absent-member.md)
@@ -79,11 +85,20 @@ In the order of their names.
 - [Closing a blocking client in a signal's handler applied a pipeline twice](close-in-a-handler-doubles-a-pipeline.md)
 - [A fence's refusal could leave a receipt where only deletes fit](closing-receipt-where-only-deletes-fit.md)
 - [After a restart, two stock cluster clients find no keys](cluster-clients-find-no-keys.md)
+- [Stock cluster clients got no keys, with no error](cluster-clients-miscount-keys.md)
+- [`CLUSTER INFO` said `ok` in an outage](cluster-info-is-ok-in-an-outage.md)
 - [A blocking cluster pipeline ran in part, and raised an error with no id](cluster-pipeline-runs-in-part.md)
 - [redis-py's cluster clients could not WATCH on nodes of 80ced39](cluster-watch-on-old-nodes.md)
+- [`configure` crashes a node that has no cluster](configure-crashes-an-empty-node.md)
 - [A client that had only connected knew no other node](connected-client-knows-no-other-node.md)
 - [A copy from a replica took nothing, and succeeded](copy-from-a-replica-finds-nothing.md)
+- [A copy makes expiring fields permanent](copy-keeps-expiring-fields-for-ever.md)
+- [A copy leaves out a sorted set that fits](copy-leaves-out-a-sorted-set-that-fits.md)
+- [A copy makes its source evict keys](copy-makes-redis-evict-its-keys.md)
+- [A copy takes an empty replica for its source](copy-misses-a-failover-of-its-source.md)
+- [A copy of the wrong database succeeds](copy-of-an-empty-database-succeeds.md)
 - [A copy on the same machine ran as its original](copy-on-the-same-machine-runs-as-its-original.md)
+- [A copy takes one shard for the whole cluster](copy-takes-one-shard-for-all.md)
 - [After slow clocks were put right, live keys vanished in a restore or a power cut](corrected-clock-loses-live-keys.md)
 - [A restore by `cp -a` was served with no command](cp-a-restore-serves-by-itself.md)
 - [A cluster that many nodes join on crowded cores never settles](crowded-joins-never-settle.md)
@@ -95,11 +110,14 @@ In the order of their names.
 - [Data and connections could take the same room within a second](data-and-connections-take-the-same-room.md)
 - [Behind a balancer, `DBSIZE` stayed on a frozen node for a minute](dbsize-behind-a-balancer.md)
 - [`DBSIZE` kept a client on a frozen node for a minute](dbsize-holds-client-on-frozen-node.md)
+- [A dead cluster raises only warnings](dead-cluster-raises-no-critical-alert.md)
 - [`CLUSTER NODES` called a dead node connected](dead-node-is-listed-as-connected.md)
 - [A package never dialled its own node again while the others were frozen](dead-socket-beside-frozen-nodes.md)
 - [After one client's crash a free lease was never granted again](dead-waiter-blocks-a-free-lease.md)
 - [A declared id ran after `NOTAPPLIED`, across an upgrade](declared-id-runs-after-notapplied.md)
+- [On full disks, a delete could stop its slot](delete-of-an-absent-key-stops-a-full-slot.md)
 - [A deleted data file went unnoticed](deleted-data-file-goes-unnoticed.md)
+- [A deleted data file was not put back](deleted-data-file-is-not-put-back.md)
 - [A narrow link was kept after its relay had been away](detour-is-not-resumed-after-its-relay-returns.md)
 - [The dispatch recipe took the token nan](dispatch-takes-nan.md)
 - [With the documented rights, a package could not `WATCH`](documented-rights-cannot-watch.md)
@@ -108,6 +126,7 @@ In the order of their names.
 - [A reader's client became the writer at a failover](duplicate-changes-user-at-failover.md)
 - [A copy of a client for another cluster wrote to the first](duplicate-writes-to-the-other-cluster.md)
 - [Three pods that lost their volumes never found the other two](emptied-seeds-never-rejoin.md)
+- [A node that returned to an emptied hash tag stalled](emptied-tag-stalls-a-returning-node.md)
 - [An emptied `users.acl` locked every user out](emptied-users-file-locks-everyone-out.md)
 - [A write can end as UNKNOWN while the disks fill](errors-as-disks-fill.md)
 - [Reports of errors and waits that did not show, or break no promise](errors-without-a-script.md)
@@ -115,6 +134,13 @@ In the order of their names.
 - [After `resume`, expired keys were served while a member was away](expired-key-served-after-resume.md)
 - [After a power cut, expired keys were served while a member was away](expired-key-served-while-one-is-away.md)
 - [A plain expiry ended early by the drift of a clock](expiry-ends-early-by-drift.md)
+- [A slow export lacked a refreshed session](export-drops-keys-that-are-kept-alive.md)
+- [An export held a lease without its bound keys](export-holds-a-lease-without-its-keys.md)
+- [An export held half a transaction](export-holds-half-a-transaction.md)
+- [An export left out a half-restored collection](export-lacks-a-collection-being-overwritten.md)
+- [An export lacked leases that were held throughout](export-lacks-a-held-lease.md)
+- [An export lacked renamed keys, or had them twice](export-loses-a-renamed-key.md)
+- [An export of a pattern replaced a good backup with an empty one](export-of-a-pattern-is-empty.md)
 - [An export held a state of a large collection that never was](export-tears-a-large-collection.md)
 - [A failed `upgrade finish` wedged the way back](failed-finish-wedges-the-way-back.md)
 - [A waiter whose join failed never got a place in the line](failed-join-gets-no-place.md)
@@ -122,17 +148,23 @@ In the order of their names.
 - [After a failed WATCH, EXEC said that the key had changed](failed-watch-gives-nil.md)
 - [After a failed write, a restore of any age was no sign](failed-write-excuses-any-restore.md)
 - [A failed write left the sign of an old copy](failed-write-leaves-a-false-sign.md)
+- [The alert on failing requests cannot fire at the default interval](failing-requests-alert-cannot-fire.md)
 - [A failover over a narrow link does not end](failover-over-a-narrow-link-never-ends.md)
 - [A sound disk loses its vote after two stalls, or by a wrong clock](false-sign-after-two-stalls.md)
 - [One fast clock ended a quota's shift early](fast-clock-ends-a-shift-early.md)
 - [A moment with one fast clock stayed in every deadline that was set then](fast-clock-stays-in-the-deadline.md)
+- [Fields that were chosen to collide stopped all backups](fields-of-one-hash-stop-backups.md)
+- [A fifth export made another fail](fifth-export-fails-another.md)
 - [An upgrade finish beside a hung disk blocked removal and repair again](finish-beside-a-hung-disk-blocks-remove.md)
 - [After `upgrade finish`, an original that had rebooted under release 3 counted again](finish-excuses-an-original.md)
 - [An id ran twice, ran after `NOTAPPLIED`, or was denied although it ran](finished-id-runs-twice.md)
 - [A flipped bit on a peer link changed a value](flipped-peer-bit-is-served.md)
 - [A flood at a sound node's port made it give up its slots](flooded-node-benches-itself.md)
 - [Floors, first versions and cursors tell a user a little about others' keys](floors-and-cursors-tell-of-other-keys.md)
+- [An emptied cluster's backups pushed out the last full one](flush-pushes-out-the-last-full-backup.md)
 - [A flush ran again later, or after an error that meant never](flush-runs-again-later.md)
+- [A follower that hung up killed its node](follower-that-hangs-up-crashes-the-node.md)
+- [A fork went ahead beside a hung credential provider](fork-passes-a-hung-provider.md)
 - [A fork's wait for scouts swallowed a signal](fork-swallows-a-signal.md)
 - [A forked child released its parent's lease](forked-child-releases-the-lease.md)
 - [A full Btrfs stopped its node](full-btrfs-stops-the-nodes.md)
@@ -145,14 +177,19 @@ In the order of their names.
 - [A full marker directory stopped the start](full-marker-dir-stops-the-start.md)
 - [A disk that was 40% full could not stand in for a dead node](full-member-cannot-stand-in.md)
 - [At the memory limit, a replaced disk was not refilled whole](full-memory-leaves-replacement-short.md)
+- [Room was judged key by key, and by several measures](full-node-refuses-a-delete-of-several.md)
+- [Renames closed the followers of a full prefix](full-prefix-ends-its-followers.md)
 - [On a full XFS a clean stop left no proof of itself](full-xfs-clean-stop-leaves-no-proof.md)
 - [A connection that began without a login never asked its provider again](gained-password-is-never-asked-for.md)
 - [Garbage took a node past --max-memory while the collector was behind](garbage-outruns-the-collector.md)
 - [Waiters that gave up left the lease granted to nobody](go-acquire-abandons-its-grant.md)
 - [Two holders of one lease, by the id of a failed `Acquire`](go-acquire-id-gives-a-released-lease.md)
+- [A failed `Acquire` still took its lease](go-acquire-not-applied-takes-the-lease.md)
 - [`Acquire` returned a lease that a rival held](go-acquire-returns-a-lost-lease.md)
+- [A script or a scan overtook a Go batch's writes](go-batch-runs-a-read-only-script-too-early.md)
 - [A call with a `RetryFor` of 1 s took 7 s](go-call-outlasts-retry-for.md)
 - [The Go client took `ERR CLUSTERDOWN` for a write's own failure](go-client-misreads-masked-refusals.md)
+- [A Go `Commit` ran twice](go-commit-resolves-at-the-wrong-key.md)
 - [`Eval` and `QuotaUntil` ignored options](go-eval-ignores-options.md)
 - [No write of the Go client succeeded when replies took 2 s](go-fails-on-a-slow-network.md)
 - [A lease that was too short for the network was renewed for ever, and given to nobody](go-tryacquire-never-returns.md)
@@ -160,6 +197,7 @@ In the order of their names.
 - [`Update` gave its value with another's version](go-update-pairs-a-value-with-anothers-version.md)
 - [A value made by `Update` had the expiry of one that was deleted](go-update-revives-an-expiry.md)
 - [A waiter that closed its client stayed in the line](go-waiter-leaves-its-ticket.md)
+- [A Go watch tried every hidden address before the balancer](go-watch-behind-a-balancer-is-blind.md)
 - [Watches ended at a node that had no room for them](go-watch-dies-at-a-full-node.md)
 - [A Go Watch left its frozen node for the same node under another name](go-watch-meets-its-frozen-node-by-name.md)
 - [A Go `Watch` went back to a frozen node that it had just left](go-watch-returns-to-a-frozen-node.md)
@@ -171,19 +209,26 @@ In the order of their names.
 - [One node's death closed the caller's own ids](goredis-closes-the-callers-ids.md)
 - [A go-redis cluster pipeline put its context's error on writes that ran](goredis-cluster-deadline-hides-writes.md)
 - [A cluster client swapped two writes of one key](goredis-cluster-reorders-once.md)
+- [A copy of go-redis's options lost its TLS](goredis-copy-sends-the-password-in-the-clear.md)
 - [go-redis failed once replies took over a second](goredis-fails-on-a-slow-network.md)
 - [go-redis in full duplex repeated writes during a change of password](goredis-full-duplex-repeats-writes.md)
 - [The go-redis package replayed a retired password for good](goredis-keeps-a-retired-password.md)
+- [go-redis from options alone hid that an id may have run](goredis-options-hide-a-callers-id.md)
+- [One refused pattern ended all of a package's subscriptions](goredis-refused-pattern-ends-all-subscriptions.md)
 - [A refused `WATCH` aborted a later caller's transaction](goredis-refused-watch-aborts-others.md)
 - [One time-out ended a large subscription of go-redis](goredis-subscriber-drops-its-keys.md)
 - [go-redis could not wait with a short `ReadTimeout`](goredis-wait-outlasts-read-timeout.md)
 - [Waiters took the connections that holders needed to renew](goredis-waiters-starve-the-holder.md)
+- [A stock go-redis got `MOVED` as an error](goredis-without-redirects-gets-moved.md)
 - [Half-sent HTTP requests shut out the probes](half-sent-http-shuts-out-probes.md)
 - [In mid-upgrade, an old node counted disks that `cp -a` had restored](half-upgraded-cluster-counts-restored-disks.md)
+- [A healed cluster refused a command, in four seeds](healed-seeds-are-refused.md)
+- [A growth that was held back spoiled a repair](held-growth-spoils-a-repair.md)
 - [A removal that was held back crept on](held-removal-creeps-on.md)
 - [A herd on one large value was refused](herd-on-a-large-value-is-refused.md)
 - [With one very high version, the newer backup still lowered tokens](high-version-makes-newer-backup-lower-tokens.md)
 - [With versions above the clock's line, a later import could still lower tokens](high-versions-still-lower-tokens.md)
+- [A higher rate did not shorten a user's debt](higher-rate-keeps-a-debt.md)
 - [The highest --after made a cluster whose exports could not be imported](highest-after-spoils-the-next-backup.md)
 - [A hot key's expiry slipped with every round](hot-key-expires-late.md)
 - [One busy register made the data file grow without end](hot-register-fills-the-disk.md)
@@ -195,13 +240,18 @@ In the order of their names.
 - [An idle node took half as much CPU again](idle-node-wakes-the-monitor.md)
 - [Many idle watches make a failover give errors on few cores](idle-watches-break-a-failover.md)
 - [`import` could not run in the image](image-cannot-import.md)
+- [An import bound one holder's keys to another's lease](import-binds-keys-to-anothers-lease.md)
 - [An import counted its own registers as the cluster's](import-miscounts-kept.md)
 - [After a step of the clocks, a restore stops a shift's quota](import-moves-a-quotas-end.md)
+- [An import made an ended lease's token valid again](import-revives-a-superseded-token.md)
+- [An import upset the order of a waiting line](import-upsets-a-waiting-line.md)
 - [An installed draft could count as lately stored](installed-draft-counts-as-stored.md)
 - [After a signal's handler had raised in a call, later calls got the reply before their own](interrupted-call-shifts-replies.md)
 - [An ioredis `Cluster` never connected when replies took 0.4 s](ioredis-cluster-cannot-connect-when-slow.md)
 - [With replies of 0.4 s, an ioredis `Cluster`'s `connect()` failed](ioredis-cluster-connect-rejects-when-slow.md)
+- [An ioredis's transaction ran without its `WATCH`](ioredis-cluster-exec-loses-its-watch.md)
 - [An ioredis `Cluster` ran `EXEC` without its `WATCH` while the old socket drained](ioredis-cluster-exec-unguarded.md)
+- [An ioredis `Cluster` ignored `commandTimeoutIncludesOfflineQueue`](ioredis-cluster-ignores-its-queue-timeout.md)
 - [ioredis's `Cluster` lost its `WATCH` when the owner changed](ioredis-cluster-loses-its-watch.md)
 - [ioredis's `Cluster` sent regrid's commands to any node](ioredis-cluster-reorders-reg.md)
 - [An ioredis `Cluster` that started in an outage waited up to 29 s on a frozen node](ioredis-cluster-waits-on-frozen-node.md)
@@ -211,6 +261,7 @@ In the order of their names.
 - [A library connected anew, and `EXEC` ran unguarded](ioredis-subscriber-loses-its-watch.md)
 - [An ioredis subscriber's writes were sent long after their deadline](ioredis-subscriber-sends-writes-past-their-deadline.md)
 - [ioredis's `commandTimeout` failed writes that then took effect](ioredis-timeout-hides-a-write.md)
+- [A JavaScript follower of a key and a prefix was never told](js-follower-with-a-key-is-never-told.md)
 - [node-redis's options went through JSON with their old socket settings](json-copy-has-old-socket-options.md)
 - [A subscription to keyspace notifications never reported anything](keyspace-notifications-stay-silent.md)
 - [A kill during a start cost the incarnation](kill-during-start-loses-the-vote.md)
@@ -221,6 +272,8 @@ In the order of their names.
 - [A subscriber of over 1,023 keys was dead after a reconnection](large-subscriber-never-returns.md)
 - [After a power cut with all members back, expired keys of a large hash tag were counted on](large-tag-outlives-expiry-with-all-back.md)
 - [A very large slot stopped if its majority needed a member that was far behind](large-tag-stops-at-a-failover.md)
+- [A large trim deposed one owner after another](large-trim-deposes-every-owner.md)
+- [A large write of small words never arrived](large-write-of-small-words-never-arrives.md)
 - [A write of the largest size was "malformed" except at its owner](largest-transaction-malformed.md)
 - [A late `init` revived lost slots as empty](late-init-revives-lost-slots-as-empty.md)
 - [A late minority gave the sound majority errors](late-minority-fails-the-majority.md)
@@ -229,10 +282,11 @@ In the order of their names.
 - [After a power cut, leases were late by the idle time before it](lease-late-by-idle-time.md)
 - [A lease is late by the outage of the members that hold it](lease-late-without-all-rebooting.md)
 - [A lease looked held after its machine was suspended](lease-outlives-a-suspend.md)
+- [An interrupted install's job founds the next one's nodes](leftover-job-founds-unasked.md)
 - [The loan of room to the identity file had no test](lend-has-no-test.md)
 - [A test of the benchmark's checker depended on which rule spoke first](lie-is-caught-by-another-rule.md)
 - [Light clients are not spared while memory grows fast](light-clients-while-memory-grows.md)
-- [The known bugs at 80ced39](list-at-80ced39.md)
+- [A step that met a limit failed alone](limit-leaves-half-a-transaction.md)
 - [A subscriber without the right to `EXISTS` stayed on a cut-off node](listener-stays-on-cut-off-node.md)
 - [A client without a password stayed at a stranger that wanted one](locked-stranger-gets-keys.md)
 - [A certificate of over 16 KiB cut all peer links](long-certificate-splits-the-cluster.md)
@@ -243,12 +297,15 @@ In the order of their names.
 - [`node remove NAME --lost` gave up the name's new disk too](lost-takes-the-new-disk-too.md)
 - [Lua differs from Valkey in last digits](lua-differs-in-last-digits.md)
 - [Catch-ups never got their assured share](lulls-starve-catch-ups.md)
+- [A command on keys of several slots runs twice](many-keys-command-runs-twice.md)
 - [A command with more keys than its user's rate never ended](many-keys-never-fit-a-rate.md)
+- [Many new subscribers stalled a node](many-subscribers-at-once-stall-a-node.md)
 - [Tenures can take a small node past its budget](many-tenures-pass-max-memory.md)
 - [A member that ran on, but missed the `SET`, leaves written keys overdue](member-that-missed-the-set-leaves-keys-overdue.md)
 - [The budget ignored `memory.high`, and any change of the cgroup](memory-high-is-ignored.md)
 - [A node whose uplink had once been narrow never got its slots back](mended-uplink-never-gets-its-slots.md)
 - [A node that had missed a change of authority was "down", and no log said why](missed-authority-is-not-logged.md)
+- [More hidden old disks than promised lose writes](more-old-disks-than-promised.md)
 - [A restart at a new address dropped fresh receipts](moved-node-drops-receipts.md)
 - [A subscriber that knew its node by a name was slow to leave it](named-home-slows-leaving-a-frozen-node.md)
 - [A node behind a narrow link never caught up](narrow-link-never-catches-up.md)
@@ -256,30 +313,44 @@ In the order of their names.
 - [One reboot beside a member with a narrow link made leases late](narrow-member-makes-leases-late.md)
 - [The simulator demanded progress while a narrow route was still in force](narrow-route-outlasts-the-healing.md)
 - [A node with a narrow uplink kept some slots, and others' clients got errors](narrow-uplink-keeps-its-slots.md)
+- [New followers failed others' scripts](new-followers-fail-others-scripts.md)
 - [A new owner failed a short script for its time limit](new-owner-fails-a-short-script.md)
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
+- [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
 - [A `WATCH` that node-redis had dropped aborted the next transaction](node-redis-dropped-watch-aborts-the-next.md)
 - [node-redis ran `EXEC` without its `WATCH` on a new socket](node-redis-reconnects-without-its-guard.md)
+- [`rejectInFlight` passed for single calls](node-redis-rejects-in-flight-per-call.md)
+- [A node whose binary was deleted cannot start anew](node-without-its-binary-cannot-start-anew.md)
+- [After an upgrade, a release overtook the write that it guards](old-catalog-lets-a-release-overtake.md)
 - [The old fence rose over ids from after the upgrade](old-fence-rises-past-the-finish.md)
 - [During an upgrade, forwarders of release 4 lost a guard of their order](old-forwarders-lose-their-guard.md)
 - [A plain `resume` through a node of release 4 counted a disk in doubt](old-node-counts-a-disk-in-doubt.md)
 - [During an upgrade, a node of release 4 counts a superseded original](old-node-counts-a-superseded-original.md)
+- [A node that returns on the previous release defeats `resume`, repairs and removals](old-node-defeats-resume.md)
 - [A node of release 4 named an upgraded original too soon](old-node-names-an-original-too-soon.md)
 - [Under `--automatic on`, a node of release 4 counted an upgraded original](old-node-resumes-by-itself-with-an-original.md)
+- [A node that returned on release 5 spoiled exports](old-node-spoils-exports.md)
 - [Nodes of an earlier release counted upgraded originals unasked](old-nodes-count-several-originals.md)
+- [An old owner said `TRYAGAIN` to what needs the upgrade's finish](old-owner-says-tryagain.md)
 - [Status said that a node of an older release would join by itself](old-release-waits-to-join-for-ever.md)
+- [A login by `OnConnect` cost a write at each change of password](onconnect-login-gets-unknown.md)
 - [One fast machine, with a node down, closed whole slots to ids](one-fast-machine-closes-slots.md)
 - [With one disk full, a dead node's replacement could not join](one-full-disk-blocks-replacement.md)
 - [A snapshot from when a slot had one member served alone](one-member-snapshot-forks.md)
 - [One narrow link between two nodes was kept, though a third could relay](one-narrow-link-is-not-avoided.md)
+- [One `SCAN` ran for half a minute](one-scan-runs-for-half-a-minute.md)
 - [One slow clock, with a node down, made `EXAT` an hour late](one-slow-clock-prolongs-exat.md)
 - [Open transactions passed --max-memory](open-transactions-pass-max-memory.md)
 - [An operator empties a disk that is needed](operator-empties-a-needed-disk.md)
 - [JavaScript options that were wrapped again lost their address map](options-wrapped-again-lose-their-map.md)
 - [An original that rebooted just after it had replaced its copy lost its vote](original-reboots-below-a-note.md)
 - [An id ran twice in its other spelling](other-spelling-runs-an-id-twice.md)
+- [An outage shortened the retry window beside a fast client](outage-shortens-the-window-beside-a-fast-client.md)
 - [A removal that clients outgrew waited without a reason](outgrown-removal-waits-in-silence.md)
+- [One overdue key failed MSET, FLUSHALL and its prefix's followers](overdue-key-blocks-others.md)
 - [A replaced disk could not join a slot beside a member without room](overfull-member-beside-an-empty-disk.md)
+- [A refused or interrupted import ruined a large collection](overwrite-at-a-limit-ruins-a-collection.md)
+- [An import during an upgrade repeated a version](overwrite-before-the-finish-repeats-a-version.md)
 - [A copy from just before a crash, written over the file, showed nothing](overwritten-data-file-hides.md)
 - [Our own client could not empty a full node](own-client-cannot-delete-when-full.md)
 - [An `UNKNOWN` error named another id than the caller's](own-id-comes-back-altered.md)
@@ -287,29 +358,44 @@ In the order of their names.
 - [A library's own error hid that the caller's id may have run](own-id-gets-a-connection-error.md)
 - [An asyncio cluster pipeline called a write refused that had run under the caller's id](own-id-in-asyncio-cluster-pipeline-is-refused.md)
 - [The packages called a write refused that had run under the caller's own id](own-id-is-called-refused.md)
+- [A reused id got the other command's reply](package-confirms-a-reused-id.md)
+- [A pipelined read got `OOM` through the packages](package-read-gets-oom.md)
 - [Reads before a write were stored as receipts](package-reads-fill-the-receipts.md)
 - [A package did not leave a node at `--max-clients`](package-stays-on-a-full-node.md)
+- [The packages needed the right to `EVAL` for `EVALSHA`](package-turns-evalsha-into-noperm.md)
+- [Upgrading a package left the old code](package-upgrade-leaves-the-old-code.md)
 - [The packages kept the id of a refused write](packages-keep-a-refused-id.md)
 - [The packages refused `ACL WHOAMI` and `WATCH k k`](packages-refuse-plain-commands.md)
 - [Pages that disagreed](pages-that-disagree.md)
 - [Rewriting one large hash tag on a tight disk failed writes](pass-over-a-large-tag-fails-writes.md)
 - [A lease's waiter that had been passed once could starve](passed-waiter-starves.md)
 - [Slots that need a permit wait while any node is down](permit-waits-for-every-node.md)
+- [The PHP example took a failed redial for a node's answer](php-example-fails-at-a-kill.md)
+- [A part of the JavaScript options made a stock client in silence](picked-options-lose-the-package.md)
+- [A package's `PING` ended a listing that never began](ping-ends-a-listing-that-never-began.md)
 - [A redis-py pipeline with a registered script got `NOSCRIPT` when its node stopped](pipelined-script-fails-at-failover.md)
 - [A subscriber that polled every 5 s or more never left a dead node](polling-subscriber-never-leaves-a-dead-node.md)
+- [After a power cut during a refill, slots wait for the old disk](power-cut-during-a-refill-waits.md)
+- [A prefix meant less to a backup than to rights and limits](prefix-export-lacks-its-lines.md)
 - [A user with rights by prefix waited in no order](prefix-user-loses-the-line.md)
 - [redis-py's cluster clients stopped renewing a lease after a short outage](python-cluster-stops-renewing.md)
 - [Hundreds of Python waiters in one process were served out of order](python-crowd-loses-its-order.md)
 - [Python's wait lost a login that the program had made](python-wait-loses-its-login.md)
 - [A backup of an idle node passed for sound, if the power failed right after the next write](quiet-backup-of-any-age-is-only-a-doubt.md)
+- [A shift's quota started again after the clocks stepped back](quota-starts-again-within-its-shift.md)
+- [A rate missed transactions' steps, and scans](rate-misses-transactions-and-scans.md)
+- [A first key that the user may only read gave `NOPERM`](read-only-first-key-fails-a-transaction.md)
 - [`/readyz` forgot the old disk's slots](readyz-forgets-the-old-disks-slots.md)
 - [A node's return from a reboot stops a serving cluster, if another has a narrow link](reboot-beside-a-narrow-member-stops-all-slots.md)
+- [A reboot that undid most of a step ended keys early](reboot-undoes-most-of-a-step.md)
 - [An original that had rebooted counted again after its clone had replaced it](rebooted-original-of-a-clone-counts.md)
 - [`recover` filled the nodes that were left](recover-fills-the-survivors.md)
 - [Recover went on from a disk in doubt, and said that it had recovered nothing](recover-hides-a-disk-in-doubt.md)
 - [Recover left the slots that it founded on a newcomer without an owner](recover-leaves-a-newcomers-slots-ownerless.md)
+- [`recover` leaves keys in a slot that "starts empty"](recover-leaves-keys-in-an-empty-slot.md)
 - [`recover` could lower the map's format](recover-lowers-the-maps-format.md)
 - [`recover` started slots on a lost node](recover-refounds-slots-on-a-lost-node.md)
+- [`recover` serves half-done transactions](recover-shows-half-a-transaction.md)
 - [redis-py lost its `WATCH` when another thread closed the pool](redis-py-close-drops-a-watch.md)
 - [redis-py's cluster clients could not `WATCH`](redis-py-cluster-cannot-watch.md)
 - [A refilled key took more memory than its original](refill-takes-more-memory.md)
@@ -321,35 +407,52 @@ In the order of their names.
 - [A refused WATCH aborted the next transaction in node-redis's pool](refused-watch-stays-in-node-redis-pool.md)
 - [`registers` overtook ioredis's auto-pipeline](registers-overtake-auto-pipelining.md)
 - [With ERR before every refusal, released clients denied writes that ran](released-clients-deny-a-write-that-ran.md)
+- [Release 5's packages followed a prefix, and got nothing](released-package-follows-a-prefix-in-silence.md)
 - [With a released package, `MGET` overtook a write](released-packages-reorder-many-keys.md)
+- [A half-restored collection ruined the key that it was copied to](rename-of-a-half-restored-collection.md)
+- [RENAME and COPY worked the expiry out anew](rename-under-stepped-clocks-ends-a-key.md)
 - [`creds --renew` as root made `node.key` root's](renew-as-root-takes-the-key.md)
 - [`creds --renew` failed while `ca.pem` had two authorities](renew-fails-with-two-authorities.md)
 - [One team's renewals took the room for another's receipts](renewals-take-anothers-room.md)
 - [A child that was forked while a lease's thread dialled could hang for good](renewer-hangs-a-forked-child.md)
+- [The repeat of an `EVALSHA` got `NOSCRIPT`](repeat-of-evalsha-gets-noscript.md)
 - [A repeated PXAT stored its deadline a millisecond late](repeated-pxat-moves-the-deadline.md)
 - [A repeated `recover` denied the loss](repeated-recover-denies-the-loss.md)
 - [A read that was sent again saw its connection's later write](resent-read-sees-a-later-write.md)
 - [`REG.RESOLVE` denied a write that ran](resolve-denies-a-write-that-ran.md)
+- [REG.RESOLVE denied a write that an import held](resolve-denies-an-imported-write.md)
 - [`REG.RESOLVE` could not settle a write on a full node](resolve-refused-when-full.md)
+- [`REG.RESOLVE` showed another team's reply](resolve-shows-another-teams-reply.md)
 - [An id ran after `REG.RESOLVE` had said `NOTAPPLIED`](resolved-id-runs.md)
+- [A repeat with an option in another case got `IDREUSED`](respelt-option-gets-idreused.md)
 - [A remote node kept its slots once a neighbour had no direct link to it](restart-beside-a-remote-node.md)
+- [A restored lease brought back keys that had ended with it](restore-revives-a-bound-key.md)
 - [Members that were all restored by `cp -a` served the backup](restored-in-place-everywhere.md)
+- [Subscribing again wedged a prefix](resubscribing-wedges-a-prefix.md)
 - [`resume --accept-data-loss` did not list the slots that may lack writes](resume-lists-no-slots.md)
 - [Before the finish, most slots never resumed after a power cut](resume-stalls-before-finish.md)
 - [`resume` through a node of release 3 did nothing, and did not say why](resume-through-release-3-names-no-upgraded-node.md)
 - [`resume` is blocked by an emptied directory](resume-waits-for-an-emptied-directory.md)
 - [A copy that went on by `resume` left its original a vote](resumed-copy-leaves-its-original-a-vote.md)
 - [redis-py's retry settings sent a write again under a new id](retry-on-error-doubles-a-write.md)
+- [A returning node never had room for a rewritten collection](returning-node-never-fits-a-collection.md)
 - [A small disk that returned under a load wedged a slot](returning-small-disk-wedges-a-slot.md)
 - [A virtual machine that was reverted with its memory lost writes](reverted-with-memory.md)
 - [A rival that is refused before a power cut makes a lease late, though one member never rebooted](rival-before-the-cut-makes-a-lease-late.md)
+- [The rollout takes a pod that the majority needs, beside a full disk](rollout-takes-the-pod-beside-a-full-disk.md)
 - [A Kubernetes rollout took a pod that the majority needed](rollout-takes-the-third-pod.md)
+- [The roster recipe could not list 30,000 members](roster-cannot-list-a-citys-drivers.md)
+- [A scan could not pass members of one hash](scan-cannot-pass-members-of-one-hash.md)
+- [A scan's cursor confirmed guesses of hidden names](scan-cursor-confirms-hidden-names.md)
 - [`SCAN` left out a key that a read then found](scan-omits-a-key-that-a-read-finds.md)
+- [In the packages, a command without keys overtook a write](scan-overtakes-a-write.md)
+- [The schedule took backups of a part for whole ones](schedule-counts-a-part-for-the-whole.md)
 - [A child that was forked beside a scout could hang for good](scout-hangs-a-forked-child.md)
 - [A script's own error was retried as a refusal](script-error-is-retried.md)
 - [A script's error made redis-py run a pipeline four times](script-error-passes-for-a-lost-connection.md)
 - [One numeral let a script stall the cluster](script-numeral-stalls-the-cluster.md)
 - [Some work in a script cost too few steps](script-work-is-undercharged.md)
+- [Versions repeated after a second import](second-import-lets-versions-repeat.md)
 - [A second restore of one backup repeated fencing tokens](second-restore-repeats-tokens.md)
 - [After a power cut, keys were refused as overdue though every member had been back](settled-expiry-is-disputed-again.md)
 - [Starved nodes that rebooted beside a frozen member served keys seconds past their end](sharded-reboots-serve-expired-keys.md)
@@ -363,6 +466,7 @@ In the order of their names.
 - [Slots that no node held fired no alert](slots-without-a-copy-fire-no-alert.md)
 - [An answer that was slow to come left a key to the wall clocks](slow-answer-leaves-a-key-to-the-wall-clock.md)
 - [After a power cut, one slow clock had expired keys served, and a write made that last](slow-clock-hides-a-dispute.md)
+- [A slow follower leaked the clients' buffers](slow-follower-makes-a-node-close-its-clients.md)
 - [`status` called members with slow disks untrusted](slow-members-are-called-untrusted.md)
 - [A node that was a second away kept its slots, or was handed them again and again](slow-owner-keeps-its-slots.md)
 - [With replies of over a second, the packages' subscribers got errors and no states](slow-replies-blind-subscribers.md)
@@ -370,8 +474,11 @@ In the order of their names.
 - [A slow subscriber fell minutes behind](slow-subscriber-falls-behind.md)
 - [The packages took a slow upload for a frozen node](slow-upload-is-taken-for-silence.md)
 - [On a small budget, plain writes were refused while memory was free](small-budget-refuses-with-room.md)
+- [Small differences from Valkey](small-differences-from-valkey.md)
 - [A small disk stayed stuck after its keys were deleted](small-disk-stuck-after-deletes.md)
+- [A full node closed a client that was reading large replies](small-node-closes-a-reading-client.md)
 - [Spare room was given back only while writes came](spare-room-is-not-returned.md)
+- [Split clocks fire no alert, and status is healthy](split-clocks-fire-no-alert.md)
 - [Two stages of CI installed into one folder](stages-share-node-modules.md)
 - [An old state followed a package's confirmation](stale-state-follows-a-confirmation.md)
 - [A stall in a node's first quarter second made its disk look old](stall-before-the-first-tend.md)
@@ -381,36 +488,52 @@ In the order of their names.
 - [A log that was not read hung every node](stalled-log-hangs-the-node.md)
 - [With a majority's disks stalled, each refusal took 0.8 s](stalled-majority-refuses-slowly.md)
 - [Subscribers that stopped reading passed --max-memory](stalled-subscribers-pass-max-memory.md)
+- [A stamp from before a restore let a transaction run](stamp-passes-after-a-restore.md)
 - [Status advised a rolling upgrade from releases that need a full stop](status-advises-a-rolling-upgrade.md)
+- [One team took all turns for scans and admin commands](status-of-one-team-shuts-out-scans.md)
 - [Status counted a third of the slots that had no owner](status-undercounts-outage.md)
+- [Before the finish, a step and a reboot ended keys early](step-and-reboot-before-the-finish-end-keys.md)
 - [A stock client that times out sends a pipeline again](stock-client-resends-a-pipeline.md)
 - [`regrid dev` and the fault run killed a node that was stopping as it should](stop-is-killed-while-it-drains.md)
 - [Stopped, empty newcomers replaced the sound disks](stopped-newcomer-replaces-a-sound-disk.md)
 - [A node outside a slot asks its late former owner](stranger-asks-a-late-former-owner.md)
+- [A client with no password failed the probes](stranger-fails-the-probes.md)
 - [Nodes that were down never heard of strict](strict-unknown-to-absent-nodes.md)
 - [With one node dead, the packages went back to their frozen node](subscriber-goes-back-to-its-frozen-node.md)
 - [A subscriber whose nodes froze got its error after 7.75 s, with a timeout of 5 s](subscriber-is-told-late.md)
+- [Subscribers heard of a deletion a minute late](subscriber-misses-a-deletion.md)
 - [After a power cut, a thousand slots never serve](successor-never-resumes.md)
 - [An original counted again after its copy had replaced it](superseded-original-counts-again.md)
 - [With one cluster port taken, redis-py counted no keys](taken-port-empties-dbsize.md)
+- [The recipes put keys outside their team's prefix](team-backup-lacks-the-recipes-keys.md)
+- [A team raised other teams' versions for good](team-raises-other-teams-versions.md)
+- [A user with a rate could not export](team-with-a-rate-cannot-export.md)
 - [Ruled out: a listener that throws would end its client's subscriptions](throwing-listener-ends-subscriptions.md)
 - [Timers could stop beside a busy worker](timers-stop-beside-a-busy-worker.md)
 - [Unfinished TLS handshakes passed --max-memory](tls-strangers-pass-max-memory.md)
 - [Two disks that are filled just before a burst can stop a slot](two-disks-filled-at-once.md)
+- [Two tests failed now and then](two-flaky-tests-of-node-and-front.md)
+- [Two imports spoiled a collection, and exited with 0](two-imports-spoil-a-collection.md)
 - [Four of five went on by themselves, and lost a write to two reverted volumes](two-reverted-volumes-lose-a-write.md)
+- [Two snapshots from a time of two members served after a growth](two-snapshots-serve-after-a-growth.md)
 - [An `Update` that was overwritten returns an old version](update-that-was-overwritten-gives-an-old-version.md)
 - [Sound disks that release 4 had rebooted took themselves for superseded](upgrade-erases-sound-grants.md)
 - [Before an upgrade is finished, a takeover can name a rebooted original too soon](upgrade-names-an-original-too-soon.md)
+- [A retry during an upgrade got `IDREUSED`](upgrade-retry-gets-idreused.md)
 - [Before the finish, `resume` took a superseded original for a moved disk](upgrade-takes-an-original-for-a-copy.md)
 - [An upgraded former member kept slots down](upgraded-former-member-stops-the-confirm.md)
 - [An upgraded original counted if an earlier release had started on it](upgraded-original-with-an-erased-past-counts.md)
 - [A byte of TCP urgent data stalled its connection](urgent-byte-stalls-a-connection.md)
+- [A users file of release 5 was refused](users-file-of-release-5-is-refused.md)
 - [A few UUIDs kept all of a key's receipts alive](uuids-pin-lane-receipts.md)
 - [Under uvloop, a connection that was reset while idle gave RuntimeError](uvloop-reset-is-an-error.md)
+- [Views took a node past its memory limit](views-pass-the-memory-limit.md)
+- [A volume that returned to its machine made leases late](volume-that-returns-makes-leases-late.md)
 - [A caller's `wait` cost another caller its lease](wait-delays-renewals.md)
 - [REG.WAIT said "no change" before its time](wait-returns-early.md)
 - [A node that waits for an old cluster blames its disk](waiting-node-blames-its-disk.md)
 - [After a power cut, one write kept an expired key alive after every member was back](write-makes-an-expiry-late-for-good.md)
+- [A key stayed overdue though it was written after the finish](written-key-stays-overdue-after-the-finish.md)
 - [What wrong clocks can still do to an expiry](wrong-clocks-that-are-left.md)
 - [On XFS, a restart on a full disk lost the reserve](xfs-restart-loses-the-reserve.md)
 - [`resume` lost a write although no volume was reverted](zeroed-sector-lost-after-resume.md)

@@ -1,0 +1,224 @@
+# The bugs of f835d525, and what became of them
+
+Rows N were new at that release, and rows K were those that the project's own records admitted. Testers, which were models, made the list.
+An open bug's test is in `test/known/bugs`, and [the README](../../README.md#known-issues) describes it. No fix of an open row has been tried since the release, unless its file says so. Other names in lower case are cases of `clients/SPEC.md`.
+
+| Row | State | Test | Files |
+|---|---|---|---|
+| N1 | fixed | the two tests themselves | [1](two-flaky-tests-of-node-and-front.md) |
+| N2 | fixed | TestARefusalUndoesTheWholeTransactionOrScript, TestNoScriptHidesAPanic | [1](limit-leaves-half-a-transaction.md) |
+| N3 | fixed | TestACopyMakesItsSourceEvictNothing | [1](copy-makes-redis-evict-its-keys.md) |
+| N4 | fixed | TestAnImportThatIsCutShortOrDisturbedSpoilsNoCollection, TestAbandonedPagesAreDropped, TestAPageThatFindsNoRoomChangesNothing | [1](overwrite-at-a-limit-ruins-a-collection.md) |
+| N5 | fixed | TestAStubOfRelease6IsNotCopiedAndIsMended | [1](rename-of-a-half-restored-collection.md) |
+| N6 | fixed | TestARestoreInPagesReplacesAllOrNothing | [1](two-imports-spoil-a-collection.md) |
+| N7 | fixed | TestAKeyThatIsRenamedUnderSteppedClocksKeepsItsEnd | [1](rename-under-stepped-clocks-ends-a-key.md) |
+| N8 | fixed | TestDumpsOfTwoPagesOfASlotNeverShareAReply, TestARestoredSlotIsOneMomentOfTheOriginal | [1](export-holds-half-a-transaction.md), [2](export-loses-a-renamed-key.md) |
+| N9 | fixed | TestACutShowsTheMomentAtWhichItBegan, TestAnExportFromRelease6LacksNothingThatLasted | [1](export-lacks-a-held-lease.md), [2](export-drops-keys-that-are-kept-alive.md) |
+| N10 | fixed | TestACutShowsTheMomentAtWhichItBegan, TestAnExportFromRelease6LacksNothingThatLasted | [1](export-holds-a-lease-without-its-keys.md) |
+| N11 | fixed | TestAHalfRestoredCollectionIsNotTakenForAbsent | [1](export-lacks-a-collection-being-overwritten.md) |
+| N11 (restore's half) | fixed | TestAnImportThatIsCutShortOrDisturbedSpoilsNoCollection, TestAbandonedPagesAreDropped, TestAPageThatFindsNoRoomChangesNothing |  |
+| N12 | fixed | TestRecipesStayWithinTheirTeamsPrefix, TestRecipesHeedWhatEarlierOnesHaveStored | [1](team-backup-lacks-the-recipes-keys.md) |
+| N13 | fixed | TestACopyFailsIfItsSourceChanges, TestACopyRefusesASourceThatItCannotTell | [1](copy-misses-a-failover-of-its-source.md), [2](copy-takes-one-shard-for-all.md) |
+| N14 | fixed | TestARecoveryServesNoTornCopyUnasked, TestASlotThatIsFoundedAnewIsEmpty | [1](recover-shows-half-a-transaction.md), [2](recover-leaves-keys-in-an-empty-slot.md) |
+| N15 | fixed | TestAGoErrorNamesTheKeyThatHasTheReceipt, TestAGoBatchKeepsTheOrderOfSpelledCommands | [1](go-commit-resolves-at-the-wrong-key.md), [2](go-batch-runs-a-read-only-script-too-early.md) |
+| N16 | fixed | TestAKeyMayComeAndGoWhileItsWatchIsOnItsWay, TestAFollowerIsCurrentOrIsToldThatItIsNot | [1](subscriber-misses-a-deletion.md) |
+| N17 | fixed | TestACopyEndsAtTheSameMomentAsItsSource, TestRenamesDoNotKeepAKeyAlive |  |
+| N18 | fixed | TestAStampFromALostHistoryGuardsNothing | [1](stamp-passes-after-a-restore.md) |
+| N19 | fixed | TestTheImportOfOneTeamLeavesAnothersIDsAlone | [1](resolve-denies-an-imported-write.md) |
+| N20 | fixed | TestARestoredLeaseHasANewToken | [1](restore-revives-a-bound-key.md) |
+| N21 | fixed | TestVersionsPassTheFloorOfASecondImport; TestNothingIsImportedDuringAnUpgrade (not run without the fix; it inverts a test that passed) | [1](second-import-lets-versions-repeat.md), [2](overwrite-before-the-finish-repeats-a-version.md) |
+| N22 | fixed | TestACopyNamesAHashWhoseFieldExpiresAsItIsRead, TestACopyOfNothingFailsAndNamesEveryPrimarysDatabases | [1](copy-keeps-expiring-fields-for-ever.md) |
+| N23 and twin | fixed | TestAVolumeThatReturnsToItsMachineMakesNoLockLate, TestEachStayOnAClockHasABootOfItsOwn | [1](volume-that-returns-makes-leases-late.md) |
+| N24 | fixed | prefix-out-of-reach | [1](js-follower-with-a-key-is-never-told.md) |
+| N25 | fixed | listing-before-pong | [1](ping-ends-a-listing-that-never-began.md) |
+| N26 | fixed | keyless-in-place, unknown-keys | [1](scan-overtakes-a-write.md) |
+| N27 | fixed | new-release | [1](old-catalog-lets-a-release-overtake.md) |
+| N28 | fixed | TestClientsOfRelease5CannotFollowAPrefix | [1](released-package-follows-a-prefix-in-silence.md) |
+| N29 | open | pipeline-passes-a-leases-end |  |
+| N30 | fixed (a score of 5,120 bytes or more WITH an exponent is still refused) | TestOddArgumentsMeanWhatTheyDoInValkey | [1](small-differences-from-valkey.md) |
+| N31 | fixed | TestAnyWriteMayFailOrFallShort, TestAFollowerMayBeEvictedInTheMiddleOfAMessage | [1](follower-that-hangs-up-crashes-the-node.md) |
+| N32 | fixed | TestATeamCannotRaiseOthersVersions, TestAScriptCannotRaiseOtherKeysVersions | [1](team-raises-other-teams-versions.md) |
+| N33 | fixed | TestOwnersGetNoPatternThatHiddenKeysCouldMatch | [1](scan-cursor-confirms-hidden-names.md) |
+| N34 | backups fixed; scans fixed but for one case, which is open | TestMembersOfOneHashAreDumpedInPagesThatFit, TestAScanListsEachMemberOfOneHashOnce | [1](fields-of-one-hash-stop-backups.md), [2](scan-cannot-pass-members-of-one-hash.md) |
+| N35 | fixed | TestARateCountsStepsAndSurveys, TestOneUserCannotTakeAllTurns, TestAScanThatMatchesSlowlyEndsWithinAPage |  |
+| N36 (views) | fixed | TestCutsShareOneBoundAndTheLargestUserGivesWay, TestOneUsersViewsDoNotHoldUpAnothersBackup | [1](views-pass-the-memory-limit.md) |
+| N36 | receipts and bindings fixed | TestRoomGoesByTheWholeOperation |  |
+| N37 | fixed (from the finish on) | TestTeamsKeepTheirIDsApartAndARetryMayChangeItsUser, TestUsersThatShareLaneNames, TestACommandWithTheSameHashGetsNoReplyAboutHiddenKeys | [1](anothers-lane-makes-a-write-run-twice.md), [2](resolve-shows-another-teams-reply.md) |
+| N38 | fixed | TestAProbeInItsHandshakeOutlastsAStrangersNewcomers | [1](stranger-fails-the-probes.md) |
+| N39 | fixed | TestEveryCallOfTheOperatorsSurvivesANodeWithoutACluster | [1](configure-crashes-an-empty-node.md) |
+| N40 | fixed | TestAnyWriteMayFailOrFallShort | [1](slow-follower-makes-a-node-close-its-clients.md) |
+| N41 | fixed | TestAFollowerIsCurrentOrIsToldThatItIsNot | [1](resubscribing-wedges-a-prefix.md) |
+| N42 (returning node) | fixed at V7, while a majority of others is up | TestAMemberWithNoRoomForADraftIsRefilled, TestAMemberBeginsNoDraftThatWouldTakeItsDiskPastTheBrim, TestAMemberReturnsToACollectionThatItCannotHoldTwice | [1](returning-node-never-fits-a-collection.md) |
+| N42 | the trim only: now refused up front. | TestATrimOfALargeSortedSetRemovesFewOrKeepsFew, TestNoCommandGoesThroughAllOfTheLongestList, TestAStepThatCannotFitItsBudgetIsRefusedBeforeItBegins |  |
+| N43 | fixed, and two more stops with bound keys | TestAnOwnerProposesNothingThatMembersAtTheirBrimRefuse, TestMembersAtTheirBrimTakeTheEndsOfBoundKeys | [1](delete-of-an-absent-key-stops-a-full-slot.md) |
+| N44 | fixed | TestATrimOfALargeSortedSetRemovesFewOrKeepsFew, TestNoCommandGoesThroughAllOfTheLongestList, TestAStepThatCannotFitItsBudgetIsRefusedBeforeItBegins | [1](large-trim-deposes-every-owner.md) |
+| N45 | fixed | TestALargeSubscribeTakesSeveralVisits, TestSubscriptionsCountAsHeldBeforeTheyAreConfirmed, TestListingsTogetherGetEveryOtherTurn | [1](many-subscribers-at-once-stall-a-node.md), [2](new-followers-fail-others-scripts.md) |
+| N46 | fixed | TestAMemberRemovesWhatTheOwnerHasForgottenAPageAtATime, TestAnEmptiedSlotServesWhileItsMajorityNeedsAMemberWithTheOldKeys | [1](emptied-tag-stalls-a-returning-node.md) |
+| N47 | fixed | TestAReplacedDiskIsNotAwaitedAfterAPowerCut | [1](power-cut-during-a-refill-waits.md) |
+| N48 | fixed | TestANodeThatWasLeftBehindDoesNotDefeatResume | [1](old-node-defeats-resume.md) |
+| N49 | fixed | TestABackupsMemoryDependsOnNeitherZerosNorTinyMembers | [1](backup-outgrows-the-charts-memory.md) |
+| N50 | fixed | TestANodeWhoseDiskAloneIsFullIsNotReady | [1](rollout-takes-the-pod-beside-a-full-disk.md) |
+| N51 | fixed | TestANodeStartsAnewWithoutItsBinary | [1](node-without-its-binary-cannot-start-anew.md) |
+| N52 | fixed | TestRoomGoesByTheWholeOperation | [1](full-node-refuses-a-delete-of-several.md) |
+| N53 | fixed | TestAGrowthThatIsHeldBackLeavesTheRoomToARepair | [1](held-growth-spoils-a-repair.md) |
+| N54 | fixed (needs a file system that punches holes) | TestADeletedDirectoryIsPutBack, TestADeletedFileIsPutBackOnAFullDisk | [1](deleted-data-file-is-not-put-back.md) |
+| N55 (followers) | open | overdue-key-ends-its-prefixs-followers |  |
+| N55 | MSET and FLUSHALL fixed; followers open | TestAnOverdueKeyCanBeReplacedAmongOthers, TestAFlushDeletesAnOverdueKey | [1](overdue-key-blocks-others.md) |
+| N56 | fixed | TestARenamedKeyKeepsBothEndsOfADisputedExpiry |  |
+| N57 (sorted set) | fixed | TestACopyTakesASortedSetWhoseLowestMembersAreLong | [1](copy-leaves-out-a-sorted-set-that-fits.md) |
+| N57 (rate, fifth export) | fixed | TestAnExportGoesAtItsUsersRate, TestAFifthCutWaitsAndHoldsUpNoOtherUser | [1](team-with-a-rate-cannot-export.md), [2](fifth-export-fails-another.md) |
+| N58 | fixed | test/alerts.yml | [1](no-alert-when-backups-never-start.md) |
+| N59 | fixed | slow-upload-of-words | [1](large-write-of-small-words-never-arrives.md) |
+| N60 | fixed | read-only-first-key, read-only-first-step, TestAGoClientNeedsNoRightToWriteWhatItReads | [1](read-only-first-key-fails-a-transaction.md) |
+| N61 | fixed | refused-pattern, no-room-for-pattern, withdrawn-pattern | [1](goredis-refused-pattern-ends-all-subscriptions.md) |
+| N62, t2/5 | fixed | php/once_test.php | [1](php-example-fails-at-a-kill.md) |
+| N63 | fixed | TestAChangedPackageHasANewVersion | [1](package-upgrade-leaves-the-old-code.md) |
+| N64 | fixed, in the changelog | none of the project's own | [1](changelogs-rights-stop-a-node-going-back.md) |
+| N65 | fixed | TestRecipesListARosterThatFitsInNoReply | [1](roster-cannot-list-a-citys-drivers.md) |
+| N66 | fixed | test/alerts.yml, TestEveryNodeShowsThatTheClocksAreSplit | [1](dead-cluster-raises-no-critical-alert.md), [2](split-clocks-fire-no-alert.md), [3](failing-requests-alert-cannot-fire.md) |
+| N67 | fixed | test/containers/leftover.sh | [1](leftover-job-founds-unasked.md) |
+| N68 | fixed | TestOrderOutlastsAJumpOfTheNumbers, TestAnImportLeavesAWaitingLineAlone | [1](import-upsets-a-waiting-line.md) |
+| N69, t2/goredis-cluster-watch-gets-moved | fixed | TestWhatIsNeverMoved | [1](goredis-without-redirects-gets-moved.md) |
+| K1 | impossible if the hypervisor tells nothing; the proof holds |  | [1](reverted-with-memory.md) |
+| K2 | impossible; the cited files had only part of the proof, so I wrote it |  | [1](more-old-disks-than-promised.md) |
+| K3 | impossible; the proof holds | TestEmptyingANeededDiskIsNeverAdvisedAndNeverSilent | [1](operator-empties-a-needed-disk.md) |
+| K4, K100 | fixed | sim.TestAGrowthNeedsAWordIfASlotHasHadTwoMembers, explore "two members, then five", e2e TestGrowthAsksForTheOperatorsWordIfASlotMayHaveHadTwoMembers | [1](two-snapshots-serve-after-a-growth.md) |
+| K5 | impossible to tell; the proof holds. Refusing would refuse every key that expires in any power cut, so I did not extend K6's decision to it |  | [1](cut-after-a-step-ends-keys.md) |
+| K6 | fixed (refused) | TestAStepThatARebootMostlyUndoesEndsNoKey | [1](reboot-undoes-most-of-a-step.md) |
+| K7 | fixed (refused) at owners of this release; an owner of release 5 or 6 keeps its rule | TestAStepAndAPowerCutEndNoKeyOfFormat5 | [1](step-and-reboot-before-the-finish-end-keys.md) |
+| K8 | fixed for a deadline that has passed at the export; one still to come is restored as given | TestABackupKeepsAKeyWhoseDeadlineCameFromSlowClocks | [1](backup-moves-an-old-deadline.md) |
+| K9 | fixed | TestTheLastFullBackupOutlastsThoseOfAnEmptiedCluster, test/alerts.yml | [1](flush-pushes-out-the-last-full-backup.md) |
+| K10 | fixed | TestARestoredLeaseHasANewToken | [1](import-revives-a-superseded-token.md) |
+| K11, K12 | fixed | TestClusterPortListsEveryKey, TestClusterPortCountsNothingOnlyAsPartOfASum | [1](cluster-clients-miscount-keys.md) |
+| K13 | impossible with ports off; scans' repeats are allowed | test/known/bugs/sums-repeat-keys-without-cluster-ports.sh (README has its line) | [1](cluster-clients-miscount-keys.md) |
+| K14 | picked or replaced JavaScript options: fixed where they can be seen; a stock client's resend: impossible | sockets.test.js | [1](picked-options-lose-the-package.md) |
+| K15 | fixed | TestCopiedOptionsKeepTheirTLSOrDoNotConnect, TestADialerCannotDropTLS | [1](goredis-options-hide-a-callers-id.md) |
+| K16 | impossible; the proof holds for leases. For expiries it is K5's pair mirrored, but clocks that are slow by MORE than the outage can be noticed; only refusing every timed key for life would help. Not done |  | [1](lease-late-without-all-rebooting.md) |
+| K17 | impossible in format 5; the proof holds |  | [1](rival-before-the-cut-makes-a-lease-late.md) |
+| K18 | impossible | TestFormat5StoresALengthAndADeadlineAlike (the proof's premise) | [1](backup-moves-an-old-deadline.md) |
+| K19 | impossible; argument checked |  | [1](backup-moves-an-old-deadline.md) |
+| K20 | fixed | TestACopyOfNothingFailsAndNamesEveryPrimarysDatabases | [1](copy-of-an-empty-database-succeeds.md) |
+| K21 | open | calls-change-places-at-a-moved |  |
+| K22 | fixed | TestClusterInfoCountsTheSlotsThatCannotBeRead | [1](cluster-info-is-ok-in-an-outage.md) |
+| K23, K27, K28 | break no promise |  |  |
+| K24 | fixed | TestCopiedOptionsKeepTheirTLSOrDoNotConnect, TestADialerCannotDropTLS | [1](goredis-copy-sends-the-password-in-the-clear.md) |
+| K25 | breaks no promise: it is X5's stated limit |  | [1](floors-and-cursors-tell-of-other-keys.md) |
+| K26 | open | one-user-takes-what-is-shared |  |
+| K29 | open | full-snapshotted-disk-stops-the-nodes |  |
+| K30 | open | damaged-file-keeps-the-room |  |
+| K31 | open | crowded-joins-never-settle |  |
+| K32 | open, but its test no longer shows it: the four seeds now pass, with no fix aimed at them; 3,300 more seeds passed |  | [1](healed-seeds-are-refused.md) |
+| K33 | open | lossy-link-fails-requests |  |
+| K34 | impossible: a stated limit |  |  |
+| K35 | open | transaction-waits-for-a-whole-catch-up |  |
+| K36 | impossible beside a DEAD member (a write needs two copies) |  | [1](full-member-cannot-stand-in.md) |
+| K37 | open | large-value-holds-up-its-slot |  |
+| K38 | XFS: open | full-xfs-costs-a-vote | [1](false-sign-after-two-stalls.md) |
+| K39 | open | full-uplink-benches-a-sound-node |  |
+| K40 | open | herd-on-a-large-value-is-refused |  |
+| K41 | open | hasty-senders-get-nothing-in-time |  |
+| K42 | fixed | TestABackupFitsIntoAClusterLikeItsOwn (shows at 96%, not at 90%) | [1](backup-does-not-fit-its-own-cluster.md) |
+| K43 | open | restart-releases-a-held-removal |  |
+| K44 | open | stalled-disk-stops-the-finish |  |
+| K45 | open | kubernetes-takes-needed-pods |  |
+| K46 | fixed for os.fork; a fork that bypasses it cannot be refused, and goes on after 30 s | test_a_fork_is_refused_while_a_provider_hangs | [1](fork-passes-a-hung-provider.md) |
+| K47 | open | admin-command-stays-on-a-dead-socket | [1](dbsize-behind-a-balancer.md) |
+| K48 | fixed | sockets.test.js | [1](ioredis-cluster-ignores-its-queue-timeout.md) |
+| K49 | hang: open | long-pipeline-hangs-its-writer | [1](small-node-closes-a-reading-client.md) |
+| K50 | fixed: a higher rate shortens the debt. At an unchanged rate the wait is what the rate means. | TestADebtIsPaidAtTheNewRate | [1](higher-rate-keeps-a-debt.md) |
+| K51 | open | errors-as-disks-fill |  |
+| K52 | open | light-clients-while-memory-grows |  |
+| K53 | impossible (an error cannot overtake replies under way) |  | [1](large-reads-outlast-the-second.md) |
+| K54 | open | answers-outlast-the-second-on-full-cores |  |
+| K55 | open | narrow-link-uses-up-the-window |  |
+| K56 | open | fast-clocks-shut-out-right-ids |  |
+| K57 | open | some-leases-have-no-line |  |
+| K58 | open | far-waiter-is-passed |  |
+| K59 | fixed up to 105% of the limit (beyond, it would be growth) | TestRoomGoesByTheWholeOperation |  |
+| K60 | fixed | TestOwnersOfRelease5KnowRepeatsAndRefuseNewCommandsForGood | [1](old-owner-says-tryagain.md) |
+| K61 | open | lowered-cgroup-limit-is-passed, flood-passes-a-prefix-limit |  |
+| K62 | open | python-loses-an-alarm |  |
+| K63 | fixed | own-login | [1](onconnect-login-gets-unknown.md) |
+| K64 | open | slow-subscriber-falls-behind |  |
+| K65 | open | small-budget-refuses-light-clients |  |
+| K66 | fixed | test_unconnected.py | [1](async-with-hides-a-callers-id.md) |
+| K77 | --user fixed; for the exports that gave up, the causes found by reading are fixed, and a new run gave 104 of 104 right exports under 15 faults (not tried on f835d525) | TestAnExportOutlastsFailoversAndOtherExports | [1](team-with-a-rate-cannot-export.md) |
+| K78 | Go's part is fixed; the others are not tried | TestAWatchComesBackFromEachAddressThatHasNeverAnswered | [1](go-watch-behind-a-balancer-is-blind.md) |
+| K79 | fixed | digests-only | [1](package-turns-evalsha-into-noperm.md) |
+| K81 | not reproduced: an ended cluster's pipeline returned. One that never connected hangs without the package too |  |  |
+| K95 | checked in recorded runs, with no violation |  |  |
+| K97 | Python's part checked, in 776 forks; the rest is not tried |  |  |
+| K99 | checked in part: upgrades, lines, changes of the replicas, and 24 and 72 nodes |  |  |
+| K101 | checked in part: a TLS source, and interrupted imports |  |  |
+| K102 | checked: transactions under wrong clocks held, and a full prefix gave a find |  |  |
+| K103 | Java and .NET could not be run |  |  |
+
+Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K82, K83, K84, K85, K86, K87, K88, K89, K90, K91, K92, K93, K94, K96, K98, K104, K105, K106.
+
+## Found since
+
+Each file names the test.
+
+| Find | By a tester of | State |
+|---|---|---|
+| [full-prefix-ends-its-followers](full-prefix-ends-its-followers.md) | the release | fixed in part; the rest is open |
+| [many-keys-command-runs-twice](many-keys-command-runs-twice.md) | the release | fixed |
+| [outage-shortens-the-window-beside-a-fast-client](outage-shortens-the-window-beside-a-fast-client.md) | the release | fixed |
+| [overdue-line-blocks-a-free-lease](overdue-key-blocks-others.md) | the release | fixed |
+| [prefix-limit-refuses-a-pop](full-node-refuses-a-delete-of-several.md) | the release | fixed |
+| [repeat-of-evalsha-gets-noscript](repeat-of-evalsha-gets-noscript.md) | the release | fixed |
+| [repeated-delete-loses-a-later-write](many-keys-command-runs-twice.md) | the release | fixed |
+| [respelt-option-gets-idreused](respelt-option-gets-idreused.md) | the release | fixed in part; the rest is open |
+| [written-key-stays-overdue-after-the-finish](written-key-stays-overdue-after-the-finish.md) | the release | impossible; the manual was wrong |
+| [go-acquire-not-applied-takes-the-lease](go-acquire-not-applied-takes-the-lease.md) | the release | fixed |
+| [go-watch-behind-a-balancer-is-blind](go-watch-behind-a-balancer-is-blind.md) | the release | fixed |
+| [goredis-cluster-watch-gets-moved](goredis-without-redirects-gets-moved.md) | the release | fixed |
+| [ioredis-cluster-exec-loses-its-watch](ioredis-cluster-exec-loses-its-watch.md) | the release | fixed in part; the rest is open |
+| [node-redis-rejects-in-flight-per-call](node-redis-rejects-in-flight-per-call.md) | the release | fixed |
+| [package-confirms-a-reused-id](package-confirms-a-reused-id.md) | the release | fixed |
+| [package-read-gets-oom](package-read-gets-oom.md) | the release | fixed |
+| [package-turns-evalsha-into-noperm](package-turns-evalsha-into-noperm.md) | the release | fixed |
+| [php-example-refuses-a-write-that-ran](php-example-fails-at-a-kill.md) | the release | fixed |
+| [quota-starts-again-within-its-shift](quota-starts-again-within-its-shift.md) | the release | fixed |
+| [broken-link-drops-all-users](broken-link-drops-all-users.md) | the release | fixed |
+| [export-of-a-pattern-is-empty](export-of-a-pattern-is-empty.md) | the release | fixed |
+| [import-binds-keys-to-anothers-lease](import-binds-keys-to-anothers-lease.md) | the release | fixed |
+| [import-takes-an-upgrade-for-finished](overwrite-before-the-finish-repeats-a-version.md) | the release | fixed |
+| [old-node-spoils-exports](old-node-spoils-exports.md) | the release | fixed |
+| [old-node-stalls-a-removal](old-node-defeats-resume.md) | the release | fixed |
+| [repeated-copy-leaves-a-stub](overwrite-at-a-limit-ruins-a-collection.md) | the release | fixed |
+| [transaction-before-the-finish-deletes-a-key](limit-leaves-half-a-transaction.md) | the release | fixed |
+| [two-snapshots-serve-after-a-growth](two-snapshots-serve-after-a-growth.md) | the release | fixed |
+| [upgrade-retry-gets-idreused](upgrade-retry-gets-idreused.md) | the release | fixed |
+| [users-file-of-release-5-is-refused](users-file-of-release-5-is-refused.md) | the release | fixed |
+| busy-slot-on-a-full-node-is-never-exported | its fixes | open |
+| export-of-release-6-crawls | its fixes | open |
+| export-of-release-6-drops-a-lease | its fixes | open |
+| killed-import-holds-a-teams-room | its fixes | open |
+| no-import-in-mid-upgrade | its fixes | open |
+| overwrites-fill-each-others-room | its fixes | open |
+| go-exec-outlasts-retryfor | its fixes | open |
+| goredis-dials-before-its-hook | its fixes | open |
+| package-read-is-overtaken-at-a-limit | its fixes | open |
+| package-read-sees-a-later-write | its fixes | open |
+| read-only-first-key-fails-after-a-restart | its fixes | open |
+| recipes-old-and-new-admit-twice | its fixes | open |
+| redeem-with-an-id-fails-for-a-teams-user | its fixes | open |
+| bursts-of-errors-fire-no-alert | its fixes | open |
+| lower-rate-shuts-a-user-out | its fixes | open |
+| node-behind-for-memory-is-ready | its fixes | open |
+| recover-at-an-old-node-ignores-torn | its fixes | open |
+| resume-asks-the-old-node | its fixes | open |
+| expiries-pass-a-prefix-limit | its fixes | open |
+| extended-quota-starts-again | its fixes | open |
+| odd-arguments-undo-a-transaction | its fixes | open |
+| quota-denies-a-booking-after-a-deploy | its fixes | open |
+| quota-overwrites-its-neighbour | its fixes | open |
+| quota-with-an-id-never-books-on-release-5 | its fixes | open |
+| trim-of-long-members-is-refused | its fixes | open |
+| yesterdays-shift-blocks-a-quota | its fixes | open |
+| goredis-lone-dbsize-is-zero | its fixes | open |
+| ioredis-transactions-fail-at-a-join | its fixes | open |
+| nameless-ioredis-loses-its-watch | its fixes | open |
+| repeated-psubscribe-hides-a-deletion | its fixes | open |
+| scan-of-one-node-is-empty-in-an-upgrade | its fixes | open |
