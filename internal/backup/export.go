@@ -81,6 +81,9 @@ type exporter struct {
 	// slots are those that can have its keys, of which so many have been scanned.
 	slots            []int
 	scanned, inexact atomic.Int64
+	// seesAll says that the user may read every key. It matters only at a node of an earlier release.
+	seesAll   bool
+	askRights sync.Once
 
 	readers, encoders *semaphore.Weighted
 	// cutting is shared by the slots that are being read under cuts, unless one needs all the room that owners have.
@@ -102,6 +105,9 @@ type page struct {
 	next    int64
 }
 
+// nextSlot is the first that the scan has not entered.
+func (p page) nextSlot() int { return int((p.next + cursorAt(1) - 1) >> 32) }
+
 // entry has no dump if its value is large.
 type entry struct {
 	key  string
@@ -119,15 +125,13 @@ func (e *exporter) scan(ctx context.Context, send func(slot int) error) error {
 			page, err := e.scanPage(ctx, cursorAt(slot), end, "PREFIX", e.prefix)
 			if err == nil {
 				err = e.sortOut(page, send)
-			} else if errors.Is(err, errOlderNode) { // It would join pages without saying so.
-				for err = nil; slot < end && err == nil; slot++ {
-					err = send(slot)
-				}
+			} else if errors.Is(err, errOlderNode) {
+				err = e.sendOccupied(ctx, slot, end, send)
 			}
 			if err != nil {
 				return fmt.Errorf("slots %d-%d: %w", slots[0], end-1, err)
 			}
-			if slot = int((page.next + cursorAt(1) - 1) >> 32); page.next == 0 {
+			if slot = page.nextSlot(); page.next == 0 {
 				break
 			}
 		}

@@ -3,20 +3,65 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/op"
 )
 
 // This file reads the slots that earlier releases serve, before and during an upgrade. They cannot show a slot as of
-// one moment. The export still has every key that existed throughout, and no lease without the keys that were bound to it.
+// one moment. The export still has every key that existed throughout, and no lease without the keys that were bound to it,
+// unless it both runs out and changes hands during the reading. Nothing tells then whether it was ever free, so it is kept.
 
 // errOlderNode is such a node's answer to SCAN with PREFIX.
 var errOlderNode = client.ServerError("ERR syntax error")
+
+// sendOccupied sends on the slots of a range that have any key. It asks for those of all prefixes, since such a node joins
+// pages without saying so, and a large slot would pass for empty if the prefix's only key were renamed between two.
+// So a user from whom keys are hidden can skip no slot.
+func (e *exporter) sendOccupied(ctx context.Context, slot, end int, send func(slot int) error) error {
+	e.askRights.Do(func() { // Only the pattern of all keys covers the empty one.
+		_, err := e.cluster.Query(ctx, "REG.DUMP", "")
+		e.seesAll = err == nil
+	})
+	for ; slot < end && !e.seesAll; slot++ {
+		if err := send(slot); err != nil {
+			return err
+		}
+	}
+	for slot < end {
+		reply, err := e.cluster.Query(ctx, "SCAN", decimal(cursorAt(slot)), "COUNT", scanPage, "ENDSLOT", strconv.Itoa(end))
+		if err != nil {
+			return err
+		}
+		var cursor string
+		var keys []any
+		if !unpack(reply, &cursor, &keys) {
+			return unexpected("SCAN", reply)
+		}
+		var p page
+		for _, listed := range keys {
+			key, ok := listed.(string)
+			if !ok {
+				return unexpected("SCAN", reply)
+			}
+			p.entries = append(p.entries, entry{key: key})
+		}
+		if p.next, err = strconv.ParseInt(cursor, 10, 64); err != nil {
+			return err
+		}
+		if err := e.sortOut(p, send); err != nil || p.next == 0 {
+			return err
+		}
+		slot = p.nextSlot()
+	}
+	return nil
+}
 
 // readAtVersion5 needs no cut, since no change concerns several keys unless the upgrade is finished meanwhile.
 func (r *reading) readAtVersion5(ctx context.Context) error {
@@ -29,7 +74,7 @@ func (r *reading) readAtVersion5(ctx context.Context) error {
 	return nil
 }
 
-// mortal is a key that time or a lease can end, as it was before the cut began.
+// mortal is a key that time or a lease can end, as it was last seen.
 type mortal struct {
 	version, token, boundToken int64
 	// ends is no later than its own expiry, and zero if it has none.
@@ -45,13 +90,12 @@ func mortalOf(dump any, since time.Time) (m mortal, _ error) {
 	return m, err
 }
 
+func (m mortal) sameLease(later mortal) bool { return m.token != 0 && m.token == later.token }
+
 // livesOnAs reports whether a key that the cut has not shown may have lasted until it had a later state.
 func (m mortal) livesOnAs(later mortal, now time.Time) bool {
 	ranOut := func(ends time.Time) bool { return !ends.IsZero() && ends.Before(now) }
-	if m.token != 0 || later.token != 0 {
-		return m.token == later.token
-	}
-	return m.version == later.version || m.boundToken != 0 && m.boundToken == later.boundToken || ranOut(m.ends) || ranOut(later.ends)
+	return m.sameLease(later) || m.version == later.version || m.boundToken != 0 && m.boundToken == later.boundToken || ranOut(m.ends) || ranOut(later.ends)
 }
 
 // readFromRelease6 makes up for two faults of that release's cuts. What they have set aside goes on ageing, though
@@ -84,6 +128,7 @@ func (r *reading) readFromRelease6(ctx context.Context) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil || m.token != 0 {
+			unseen[key] = m
 			return err
 		}
 		delete(unseen, key)
@@ -107,20 +152,45 @@ func firstPageOf(dump dumper) dumper {
 }
 
 func (r *reading) readSurvivors(ctx context.Context, unseen map[string]mortal, began time.Time) error {
-	write := func(key string, dump any) error {
-		if later, err := mortalOf(dump, began); err != nil || !unseen[key].livesOnAs(later, time.Now()) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go r.keepCut(ctx, r.cut)
+	return forEach(ctx, min(readers, len(unseen)), slices.Collect(maps.Keys(unseen)), func(ctx context.Context, key string) error {
+		if err := r.readers.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		return r.lines.writeDump(key, dump)
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		for key := range unseen {
-			if err := r.take(ctx, group, 0, entry{key: key}, write); err != nil {
-				return err
-			}
+		defer r.readers.Release(1)
+		if err := r.readSurvivor(ctx, key, unseen[key], began); err != nil {
+			return fmt.Errorf("the key %q: %w", key, err)
 		}
 		return nil
 	})
-	return group.Wait()
+}
+
+// readSurvivor gives a lease to the holder that the cut shows after all other keys, since it has shown that one's bound keys.
+// If that holder still has it, its present state is better, since the cut's may lack renewals.
+func (r *reading) readSurvivor(ctx context.Context, key string, m mortal, began time.Time) error {
+	var shown any
+	if m.token != 0 {
+		err := r.readKey(ctx, r.cut, key, func(_ string, dump any) (err error) {
+			shown = dump
+			m, err = mortalOf(dump, began)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	err := r.readKey(ctx, 0, key, func(_ string, dump any) error {
+		later, err := mortalOf(dump, began)
+		if err != nil || !m.livesOnAs(later, time.Now()) || shown != nil && !m.sameLease(later) {
+			return err
+		}
+		shown = nil
+		return r.lines.writeDump(key, dump)
+	})
+	if err != nil || shown == nil {
+		return err
+	}
+	return r.lines.writeDump(key, shown)
 }

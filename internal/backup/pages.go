@@ -23,9 +23,24 @@ func (w *writer) writeInPages(ctx context.Context, r *register) error {
 	turn := &w.paging[keyslot.Of([]byte(r.key))]
 	turn.Lock()
 	defer turn.Unlock()
-	for attempt := 1; ; attempt++ {
+	if !w.cramped.Load() {
+		w.gathering.RLock()
+		err := w.gather(ctx, r, false)
+		if w.gathering.RUnlock(); !outOfMemory(err) {
+			return err
+		}
+		w.cramped.Store(true)
+	}
+	w.gathering.Lock()
+	defer w.gathering.Unlock()
+	return w.gather(ctx, r, true)
+}
+
+// gather waits for room only if it is alone. Otherwise its own pages may be what the others wait for.
+func (w *writer) gather(ctx context.Context, r *register, alone bool) error {
+	for attempt := 1; ctx.Err() == nil; attempt++ {
 		series := decimal(1 + rand.Int64N(math.MaxInt64))
-		last, err := w.sendPages(ctx, r, series)
+		last, err := w.sendPages(ctx, r, series, alone)
 		if err != nil || last.applied == 0 {
 			w.cancelPages(ctx, r, series)
 		}
@@ -37,10 +52,11 @@ func (w *writer) writeInPages(ctx context.Context, r *register) error {
 			return fmt.Errorf("the key %.100q: %w", r.key, err)
 		}
 	}
+	return ctx.Err()
 }
 
 // sendPages returns the verdict on the last page, or on the first that does not apply.
-func (w *writer) sendPages(ctx context.Context, r *register, series string) (last verdict, _ error) {
+func (w *writer) sendPages(ctx context.Context, r *register, series string, alone bool) (last verdict, err error) {
 	left := len(r.value)
 	for before, members := range collection.Pages(r.kind, []byte(r.value)) {
 		page, end := *r, "LAST"
@@ -50,7 +66,15 @@ func (w *writer) sendPages(ctx context.Context, r *register, series string) (las
 		arguments := func(*register) []string {
 			return page.appendArguments(nil, w.condition(r), w.unusedVersion, "SERIES", series, "PAGE", decimal(int64(before)), end)
 		}
-		if err := w.writeWithIDs(ctx, []*register{r}, arguments, func(_ *register, v verdict) { last = v }); err != nil || last.applied == 0 {
+		write := w.withIDs(ctx, []*register{r}, arguments, func(_ *register, v verdict) { last = v })
+		if alone {
+			err = w.receipts.retry(ctx, w.options.Progress, write)
+		} else {
+			var written int
+			written, err = write()
+			w.receipts.successes.Add(int64(written))
+		}
+		if err != nil || last.applied == 0 {
 			return last, err
 		}
 		w.options.Progress("writing the bytes of a large collection", int64(len(r.value)-left), int64(len(r.value)))

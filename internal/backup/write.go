@@ -40,6 +40,9 @@ type writer struct {
 	done, kept, lapsed atomic.Int64
 	// paging, by slot, keeps a key that a Redis lists twice from displacing its own pages.
 	paging [keyslot.Count]sync.Mutex
+	// gathering is shared by the collections whose pages the cluster holds. Once one has found no room, it is cramped, and they take turns.
+	gathering sync.RWMutex
+	cramped   atomic.Bool
 }
 
 func newWriter(c *client.Client, options ImportOptions) *writer {
@@ -79,7 +82,8 @@ func (w *writer) write(ctx context.Context, registers []register) error {
 		}
 	}
 	rest = append(rest, w.writeFenced(ctx, fenced)...)
-	return w.writeWithIDs(ctx, rest, func(r *register) []string { return r.appendArguments(nil, w.condition(r), w.unusedVersion) }, w.count)
+	arguments := func(r *register) []string { return r.appendArguments(nil, w.condition(r), w.unusedVersion) }
+	return w.receipts.retry(ctx, w.options.Progress, w.withIDs(ctx, rest, arguments, w.count))
 }
 
 // condition never lets a lease's line be replaced, since those in it are waiting now.
@@ -135,8 +139,9 @@ func (w *writer) count(r *register, v verdict) {
 	}
 }
 
-func (w *writer) writeWithIDs(ctx context.Context, registers []*register, arguments func(*register) []string, note func(*register, verdict)) error {
-	return w.receipts.retry(ctx, w.options.Progress, func() (written int, full error) {
+// withIDs returns a function that writes those of the registers that have found no room yet.
+func (w *writer) withIDs(ctx context.Context, registers []*register, arguments func(*register) []string, note func(*register, verdict)) func() (int, error) {
+	return func() (written int, full error) {
 		var calls client.Batch
 		for _, r := range registers {
 			calls.Exec("REG.RESTORE", r.key, arguments(r))
@@ -156,7 +161,7 @@ func (w *writer) writeWithIDs(ctx context.Context, registers []*register, argume
 		}
 		registers = refused
 		return len(replies) - len(refused), full
-	})
+	}
 }
 
 func (r *register) appendArguments(args, condition []string, unusedVersion int64, page ...string) []string {

@@ -117,6 +117,47 @@ func TestAnExportFromRelease6LacksNothingThatLasted(t *testing.T) {
 	expectOutput(t, grid, "export "+name, false, `"stub"`)
 }
 
+func TestAnExportFromRelease6HasALeaseThatChangesHands(t *testing.T) {
+	t.Parallel()
+	s := newBusySlot(t, dialClient(t, found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)})), 0, 0)
+	const handOver = `redis.call('lease.release', KEYS[1], ARGV[1])
+		local token = redis.call('lease.acquire', KEYS[1], ARGV[1], 3600000)[2]
+		if KEYS[2] then redis.call('reg.set', KEYS[2], ARGV[1], 'bound', KEYS[1], token) end
+		return token`
+	lease, bound, token := s.tag+"lease", s.tag+"bound", "1"
+	s.ask("LEASE.ACQUIRE", lease, "first", "3600000")
+	for _, keys := range [][]string{{lease}, {lease, bound}} {
+		file := exportBeside(t, s.client, s.tag, func(_ []string, send func()) {
+			token = fmt.Sprint(s.ask(slices.Concat([]string{"EVAL", handOver, fmt.Sprint(len(keys))}, keys, []string{token})...))
+			send()
+		})
+		expectKeysIn(t, file, keys)
+		if values := valuesIn(t, file); len(keys) > 1 && values[lease] != values[bound] {
+			t.Errorf("the lease and its key are of different holders: %v", values)
+		}
+	}
+}
+
+func TestAnExportFromRelease6TakesNoViewOfAnEmptySlot(t *testing.T) {
+	t.Parallel()
+	s := newBusySlot(t, dialClient(t, found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)})), 0, 0)
+	keys := append(s.names("k", 5000), "a", "b")
+	for some := range slices.Chunk(keys[:5000], 100) {
+		s.ask(strings.Fields("MSET " + strings.Join(some, " v ") + " v")...)
+	}
+	s.ask("SET", "a", "v")
+	s.ask("SET", "b", "v")
+	viewed := map[string]bool{}
+	expectKeysIn(t, exportBeside(t, s.client, "", func(words []string, send func()) {
+		if send(); slices.Contains(words, "NEWCUT") {
+			viewed[words[1]] = true
+		}
+	}), keys)
+	if len(viewed) != 3 {
+		t.Errorf("three slots have keys, and %d were read under views", len(viewed))
+	}
+}
+
 func TestOneUsersViewsDoNotHoldUpAnothersBackup(t *testing.T) {
 	t.Parallel()
 	dir, _, team := makeCreds(t)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/regrid/regrid/client"
@@ -19,11 +20,10 @@ const queueLength = 2000
 
 // overwrite imports some lines, and tells paged how many pages of large collections it has written.
 func overwrite(ctx context.Context, c *client.Client, file string, paged func(pages int)) error {
-	pages := 0
+	var pages atomic.Int64
 	_, err := backup.Import(ctx, c, strings.NewReader(file), backup.ImportOptions{Partial: true, Overwrite: true, Progress: func(phase string, _, _ int64) {
 		if strings.Contains(phase, "large collection") {
-			pages++
-			paged(pages)
+			paged(int(pages.Add(1)))
 		}
 	}})
 	return err
@@ -69,6 +69,30 @@ func TestAnImportThatIsCutShortOrDisturbedSpoilsNoCollection(t *testing.T) {
 	expectQueue("a")
 	must(t, overwrite(t.Context(), c, queueOf("c"), func(int) {}))
 	expectQueue("c")
+}
+
+func TestOverwritesTakeTurnsWhereTheyDoNotFitTogether(t *testing.T) {
+	t.Parallel()
+	grid := foundBriefly(t, local.Options{Nodes: 1})
+	c := dialClient(t, grid)
+	const queues = 12
+	fileOf := func(letter string) string {
+		var file strings.Builder
+		for i := range queues {
+			file.WriteString(strings.Replace(queueOf(letter), "queue", fmt.Sprint("promo:", i), 1))
+		}
+		return file.String()
+	}
+	must(t, overwrite(t.Context(), c, fileOf("a"), func(int) {}))
+	setPrefixes(t, grid, "promo: 30MiB")
+	eventually(t, "the prefix is counted", func() bool {
+		prefixes := statusOf(t, grid).Prefixes
+		return len(prefixes) == 1 && prefixes[0].Bytes >= queues*queueLength*1000
+	})
+	must(t, overwrite(t.Context(), c, fileOf("b"), func(int) {}))
+	for i := range queues {
+		insist(t, grid.Nodes[0].Addr, fmt.Sprintf("LINDEX promo:%d -1", i), strings.Repeat("b", 1000))
+	}
 }
 
 func TestATeamCannotRaiseOthersVersions(t *testing.T) {
