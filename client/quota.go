@@ -2,12 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strings"
 	"time"
 
-	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -40,15 +37,11 @@ func (c *Client) Quota(key string, limit int64, period time.Duration) Quota {
 // then on, by the cluster's clock, its calls change nothing, so that a late one cannot
 // touch the next shift. Until then, a call with another end fails: to book a later shift ahead,
 // give it a key of its own.
-//
-// A second key, KEY{KEY}:end, or KEY:end if KEY has a hash tag, stays for a day after the end.
-// With it the quota does not start again if the clocks step back.
 func (c *Client) QuotaUntil(key string, limit int64, end time.Time) Quota {
 	return Quota{client: c, key: key, limit: limit, end: end, ends: true}
 }
 
-// changeUntil deletes a count that has outlasted its end, as an expiry may by a moment. If the clocks have
-// stepped back, the count expires before TIME reaches its end. The second key counts down with it, and shows that.
+// changeUntil deletes a count that has outlasted its end, as an expiry may by a moment.
 const changeUntil = `local ends, units, time = tonumber(ARGV[1]), tonumber(ARGV[2]), redis.call('TIME')
 local now, counted = time[1] * 1000 + time[2] / 1000, redis.call('PEXPIRETIME', KEYS[1])
 if not (units >= 0 and ARGV[3] == 'UBOUND' or units < 0 and ARGV[3] == 'LBOUND' and ARGV[4] == '0') then
@@ -56,11 +49,6 @@ if not (units >= 0 and ARGV[3] == 'UBOUND' or units < 0 and ARGV[3] == 'LBOUND' 
 end
 if now >= ends then return {0, 0, 1} end
 if counted > now and counted ~= ends then return redis.error_reply('ERR the key counts a shift with another end') end
-if KEYS[2] then
-  local day = 86400000
-  if redis.call('PEXPIRETIME', KEYS[2]) ~= ends + day then redis.call('SET', KEYS[2], '', 'PXAT', string.format('%d', ends + day))
-  elseif counted == -2 and redis.call('PTTL', KEYS[2]) <= day then return {0, 0, 1} end
-end
 if counted >= 0 and counted <= now then redis.call('DEL', KEYS[1]) end
 return redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], 'PXAT', ARGV[1], 'ENX')`
 
@@ -82,38 +70,14 @@ func (q Quota) change(ctx context.Context, n, delta int64, bound Option, options
 		return Usage{}, notApplied(q.key, fmt.Errorf("%w: %d units", ErrInvalid, n))
 	}
 	if q.ends {
-		return q.changeUntilEnd(ctx, delta, bound, options)
+		call := newCall(once, q.key).word("EVAL").word(changeUntil).number(1).word(q.key).number(q.end.UnixMilli())
+		return do(ctx, q.client, call.number(delta).with([]Option{bound}).withIDOnly(options), q.decode)
 	}
 	call := command(once, "INCREX", q.key).word("BYINT").number(delta).with([]Option{bound})
 	if q.period > 0 {
 		call.word("PX").number(millis(q.period)).word("ENX")
 	}
 	return do(ctx, q.client, call.withIDOnly(options), q.decode)
-}
-
-// changeUntilEnd does without the second key only where none can be named or used.
-func (q Quota) changeUntilEnd(ctx context.Context, delta int64, bound Option, options []Option) (Usage, error) {
-	run := func(keys ...string) (Usage, error) {
-		call := evalCall(changeUntil, keys, nil).number(q.end.UnixMilli())
-		return do(ctx, q.client, call.number(delta).with([]Option{bound}).withIDOnly(options), q.decode)
-	}
-	second := q.key + ":end"
-	if string(keyslot.Tag([]byte(q.key))) == q.key {
-		second = q.key + "{" + q.key + "}:end"
-	}
-	if len(second) <= MaxKey && keyslot.Of([]byte(second)) == keyslot.Of([]byte(q.key)) {
-		if usage, err := run(q.key, second); !refusesSecondKey(err) {
-			return usage, err
-		}
-	}
-	return run(q.key)
-}
-
-// refusesSecondKey holds for a user without the right to it, and for a cluster that is still at release 5.
-func refusesSecondKey(err error) bool {
-	reply, _ := errors.AsType[ServerError](err)
-	return errors.Is(err, ErrNotApplied) &&
-		(reply.Prefix() == "NOPERM" || strings.Contains(string(reply), "upgrade finish") || strings.Contains(string(reply), "for one key only"))
 }
 
 func (q Quota) decode(v resp.Value) (Usage, bool) {
