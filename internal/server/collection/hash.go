@@ -14,9 +14,10 @@ var (
 )
 
 func pairsFor(name string) func(*request) error {
+	errArity := op.NewFailure(op.ErrArity(name).Error())
 	return func(r *request) error {
 		if len(r.args)%2 != 0 {
-			return op.ErrArity(name)
+			return errArity
 		}
 		return nil
 	}

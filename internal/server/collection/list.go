@@ -46,9 +46,10 @@ func (c *Collection) push() error {
 }
 
 func popCountFor(name string) func(*request) error {
+	errArity := op.NewFailure(op.ErrArity(name).Error())
 	return func(r *request) error {
 		if len(r.args) > 1 {
-			return op.ErrArity(name)
+			return errArity
 		}
 		return parsePop(r)
 	}

@@ -112,12 +112,13 @@ func (c *Collection) zpop() error {
 }
 
 func rankOptionFor(name string) func(*request) error {
+	errArity := op.NewFailure(op.ErrArity(name).Error())
 	return func(r *request) error {
 		switch {
 		case len(r.args) == 1:
 			return nil
 		case len(r.args) > 2:
-			return op.ErrArity(name)
+			return errArity
 		case !op.Is(r.args[1], "withscore"):
 			return errSyntax
 		}

@@ -107,7 +107,7 @@ return show{pcall(function()
 // refused reports whether a script was ended for something that only Valkey can do.
 func refused(reply string) bool {
 	return strings.HasPrefix(reply, "-ERR script ") && !strings.Contains(reply, "inside the interpreter") || strings.HasPrefix(reply, "-ERR string exceeds") ||
-		strings.HasPrefix(reply, "-ERR a script can use only") || strings.HasPrefix(reply, "-ERR wrong number of arguments")
+		strings.HasPrefix(reply, "-ERR a script can use only")
 }
 
 func isCompileError(reply string) bool { return strings.HasPrefix(reply, "-ERR Error compiling") }

@@ -69,6 +69,8 @@ func TestAFailureThatRedisGivesTooLeavesTheOtherSteps(t *testing.T) {
 	g.expect("SET #text x -> OK", "RPUSH #list x -> 1", "HSET #hash f x -> 1", `LEASE.ACQUIRE #lease me 9000 -> [1 1 "me"]`)
 	for _, text := range []string{
 		"INCR #text", "SADD #text 1", "SET #lease 1", "LSET #list 5 x", "HINCRBY #hash f 1", "RENAME #none #copy", "ZADD #copy NX XX 1 a",
+		"HSET #hash a 1 b", "HMSET #hash a 1 b", "LPOP #list 1 2", "RPOP #list 1 2", "ZRANK #none a WITHSCORE b", "ZREVRANK #none a WITHSCORE b",
+		"COPY #text #text", "LMOVE #list #copy UP DOWN", "EVAL redis.sha1hex() 0",
 		"EVAL error('mine') 0", "EVAL return(redis.error_reply('mine')) 0", "EVAL return(( 0", "EVAL redis.call('INCR',KEYS[1]) 1 #text",
 	} {
 		g.reply(false, "MSET", "#count", "0", "#kept", "1")

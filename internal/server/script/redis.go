@@ -27,7 +27,7 @@ func (e *Engine) redisLibrary() stdlib.Fields {
 		"pcall":        func(*lua.Thread) int { return e.call(false) },
 		"status_reply": e.replyMaker(func(text string) lua.Value { return e.replyTable(keyOK, text) }),
 		"error_reply":  e.replyMaker(e.errorTable),
-		"sha1hex":      sha1Hex,
+		"sha1hex":      e.sha1Hex,
 		// Only a script's effects are ever replicated.
 		"replicate_commands": func(t *lua.Thread) int { return t.Return(lua.Bool(true)) },
 		"log":                e.log,
@@ -89,9 +89,9 @@ func (e *Engine) errorTable(text string) lua.Value {
 	return e.replyTable(keyErr, code+" "+strings.Trim(message, "\r\n"))
 }
 
-func sha1Hex(t *lua.Thread) int {
+func (e *Engine) sha1Hex(t *lua.Thread) int {
 	if len(t.Args()) != 1 {
-		t.Abort("wrong number of arguments")
+		t.Raise(e.replyTable(keyErr, "ERR wrong number of arguments"))
 	}
 	text, _ := t.ToText(t.Arg(1))
 	t.Spend(16 + len(text)/16)
