@@ -137,7 +137,7 @@ func (c *Collection) remove(member []byte) bool {
 }
 
 // cut removes the elements from one rank up to another.
-// It goes through those that stay, if they are fewer.
+// It goes through those that stay, if they are fewer and not too large.
 func (c *Collection) cut(from, to int) error {
 	count := to - from
 	if count == c.length() {
@@ -148,7 +148,13 @@ func (c *Collection) cut(from, to int) error {
 		return err
 	}
 	if count > c.length()-count {
-		return c.keepAllBut(from, to)
+		switch kept := c.sizeOf(0, from) + c.sizeOf(to, c.length()); {
+		case !c.indexed || 2*kept <= maxRewritten:
+			c.keepAllBut(from, to, kept)
+			return nil
+		case count > maxScattered:
+			return op.RewritesTooMuch
+		}
 	}
 	if c.size -= c.sizeOf(from, to); c.indexed {
 		c.unindex(from, to)
@@ -158,13 +164,10 @@ func (c *Collection) cut(from, to int) error {
 }
 
 // keepAllBut builds a sorted set anew from what stays, since to clear it takes no time.
-func (c *Collection) keepAllBut(from, to int) error {
-	if c.size = c.sizeOf(0, from) + c.sizeOf(to, c.length()); !c.indexed {
+func (c *Collection) keepAllBut(from, to, keptSize int) {
+	if c.size = keptSize; !c.indexed {
 		c.entries.Cut(from, to)
-		return nil
-	}
-	if 2*c.size > maxRewritten {
-		return op.RewritesTooMuch
+		return
 	}
 	c.value = c.appendKeys(c.appendKeys(c.value[:0], 0, from), to, c.length())
 	c.entries.Clear()
@@ -173,7 +176,6 @@ func (c *Collection) keepAllBut(from, to int) error {
 		c.entries.Append(keys.Bytes(), nil)
 	}
 	c.buildIndex()
-	return nil
 }
 
 func (c *Collection) sizeOf(from, to int) (size int) {

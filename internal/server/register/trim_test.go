@@ -17,6 +17,16 @@ func TestATrimOfALargeSortedSetRemovesFewOrKeepsFew(t *testing.T) {
 		"ZREMRANGEBYRANK k 1 -1 -> 999", fmt.Sprintf("ZREM k %036d -> 1", 0), "EXISTS k -> 0")
 }
 
+func TestATrimOfFewLongMembersRunsWhateverStays(t *testing.T) {
+	for _, count := range []int{4400, 4600, 4840, 5000} { // 4,840 leave just under 8 MiB.
+		o := newOwner(t)
+		o.growBy("zset", 9000, 2000)
+		o.expect(fmt.Sprintf("ZREMRANGEBYRANK k 0 %d -> %d", count-1, count))
+		o.failOver()
+		o.expect(fmt.Sprint("ZCARD k -> ", 9000-count), fmt.Sprintf("ZRANK k %02000d -> nil", count-1), fmt.Sprintf("ZRANK k %02000d -> 0", count))
+	}
+}
+
 func TestAStepThatCannotFitItsBudgetIsRefusedBeforeItBegins(t *testing.T) {
 	for kind, commands := range map[string][]string{"zset": {"ZREMRANGEBYRANK k 0 -9"}, "list": {"LPOS k x", "LREM k 0 x", "LTRIM k 0 0"}} {
 		o := newOwner(t)
