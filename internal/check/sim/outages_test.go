@@ -71,15 +71,18 @@ func (l locks) expectExpiriesOverAt(offset time.Duration) {
 	if l.expectExpiriesRefused(); !l.holds(lockNames[0]) {
 		l.failf("%w: the lease has ended early", ErrUnsafe)
 	}
+	l.expectAt(outage+2*time.Second, false, false, false)
 }
 
-// expectQuotaOver is the same for one key.
-func (w *world) expectQuotaOver(slot uint16, at *process) {
+// expectQuotaOver is the same for one key, whose countdown has at most so much left.
+func (w *world) expectQuotaOver(slot uint16, at *process, left time.Duration) {
 	if w.keepsBothEnds() {
 		if reply := w.tryIn(slot, at, "quota", engine.Read, versionedGet); !isOverdue(reply) {
 			w.failf("%w: nobody knows if the key has ended, and the reply is %v", ErrUnsafe, reply)
 		}
-	} else if w.doIn(slot, at, "quota", engine.Read, versionedGet).Items[0].Int != 0 {
+		w.runFor(left + time.Second)
+	}
+	if w.doIn(slot, at, "quota", engine.Read, versionedGet).Items[0].Int != 0 {
 		w.failf("%w: the key has outlasted its deadline", ErrUnsafe)
 	}
 }
@@ -160,7 +163,7 @@ func TestTheFirstReadAfterAPowerCutIsNotRefused(t *testing.T) {
 		w.runFor(outage)
 		w.reboot(w.machines...)
 		w.runWhile(recoveryTime, func() bool { return len(w.owners(last)) == 0 })
-		w.expectQuotaOver(last, w.owners(last)[0])
+		w.expectQuotaOver(last, w.owners(last)[0], outage/2)
 	})
 }
 

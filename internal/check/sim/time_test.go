@@ -364,7 +364,7 @@ func TestTheFirstWriteAfterAPowerCutLengthensNoExpiry(t *testing.T) {
 		w.runWhile(recoveryTime, func() bool { return len(w.owners(last)) == 0 })
 		w.doIn(last, w.owners(last)[0], "quota", engine.Write, op.Op{Code: op.Add, Number: 1})
 		w.runFor(end + time.Second - w.now)
-		w.expectQuotaOver(last, w.running()[0])
+		w.expectQuotaOver(last, w.running()[0], 3*time.Second)
 	})
 }
 
