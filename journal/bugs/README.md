@@ -133,6 +133,7 @@ In the order of their names.
 - [`EXPIRE ... GT` could shorten a key whose end was in dispute](expire-gt-shortens-a-disputed-key.md)
 - [After `resume`, expired keys were served while a member was away](expired-key-served-after-resume.md)
 - [After a power cut, expired keys were served while a member was away](expired-key-served-while-one-is-away.md)
+- [Expiries and indexes pass a prefix's limit](expiries-pass-a-prefix-limit.md)
 - [A plain expiry ended early by the drift of a clock](expiry-ends-early-by-drift.md)
 - [A slow export lacked a refreshed session](export-drops-keys-that-are-kept-alive.md)
 - [An export held a lease without its bound keys](export-holds-a-lease-without-its-keys.md)
@@ -142,6 +143,7 @@ In the order of their names.
 - [An export lacked renamed keys, or had them twice](export-loses-a-renamed-key.md)
 - [An export of a pattern replaced a good backup with an empty one](export-of-a-pattern-is-empty.md)
 - [An export held a state of a large collection that never was](export-tears-a-large-collection.md)
+- [An extended shift's quota starts again after the clocks step back](extended-quota-starts-again.md)
 - [A failed `upgrade finish` wedged the way back](failed-finish-wedges-the-way-back.md)
 - [A waiter whose join failed never got a place in the line](failed-join-gets-no-place.md)
 - [A package could miss the one node that answers](failed-nodes-are-drawn-at-random.md)
@@ -321,6 +323,7 @@ In the order of their names.
 - [node-redis ran `EXEC` without its `WATCH` on a new socket](node-redis-reconnects-without-its-guard.md)
 - [`rejectInFlight` passed for single calls](node-redis-rejects-in-flight-per-call.md)
 - [A node whose binary was deleted cannot start anew](node-without-its-binary-cannot-start-anew.md)
+- [An odd argument undid a whole transaction](odd-arguments-undo-a-transaction.md)
 - [After an upgrade, a release overtook the write that it guards](old-catalog-lets-a-release-overtake.md)
 - [The old fence rose over ids from after the upgrade](old-fence-rises-past-the-finish.md)
 - [During an upgrade, forwarders of release 4 lost a guard of their order](old-forwarders-lose-their-guard.md)
@@ -382,7 +385,10 @@ In the order of their names.
 - [Hundreds of Python waiters in one process were served out of order](python-crowd-loses-its-order.md)
 - [Python's wait lost a login that the program had made](python-wait-loses-its-login.md)
 - [A backup of an idle node passed for sound, if the power failed right after the next write](quiet-backup-of-any-age-is-only-a-doubt.md)
-- [A shift's quota started again after the clocks stepped back](quota-starts-again-within-its-shift.md)
+- [A newer client's repeat of a booking got `IDREUSED`](quota-denies-a-booking-after-a-deploy.md)
+- [A quota overwrote a key beside it](quota-overwrites-its-neighbour.md)
+- [A shift's quota starts again after the clocks step back](quota-starts-again-within-its-shift.md)
+- [On release 5, a quota never booked under the caller's id](quota-with-an-id-never-books-on-release-5.md)
 - [A rate missed transactions' steps, and scans](rate-misses-transactions-and-scans.md)
 - [A first key that the user may only read gave `NOPERM`](read-only-first-key-fails-a-transaction.md)
 - [`/readyz` forgot the old disk's slots](readyz-forgets-the-old-disks-slots.md)
@@ -511,6 +517,7 @@ In the order of their names.
 - [Ruled out: a listener that throws would end its client's subscriptions](throwing-listener-ends-subscriptions.md)
 - [Timers could stop beside a busy worker](timers-stop-beside-a-busy-worker.md)
 - [Unfinished TLS handshakes passed --max-memory](tls-strangers-pass-max-memory.md)
+- [A trim of long members was refused](trim-of-long-members-is-refused.md)
 - [Two disks that are filled just before a burst can stop a slot](two-disks-filled-at-once.md)
 - [Two tests failed now and then](two-flaky-tests-of-node-and-front.md)
 - [Two imports spoiled a collection, and exited with 0](two-imports-spoil-a-collection.md)
@@ -536,5 +543,6 @@ In the order of their names.
 - [A key stayed overdue though it was written after the finish](written-key-stays-overdue-after-the-finish.md)
 - [What wrong clocks can still do to an expiry](wrong-clocks-that-are-left.md)
 - [On XFS, a restart on a full disk lost the reserve](xfs-restart-loses-the-reserve.md)
+- [After a power cut, an earlier shift blocked a quota](yesterdays-shift-blocks-a-quota.md)
 - [`resume` lost a write although no volume was reverted](zeroed-sector-lost-after-resume.md)
 - [A sector of zeros made an acknowledged commit pass for a torn one](zeroed-sector-passes-for-torn.md)

@@ -8,6 +8,6 @@
 
 **Fix.** They are declared. A reading of the other errors found `redis.sha1hex` with a wrong number of arguments, which ended its script as a limit does. It now raises an error, as in Valkey.
 
-**Test.** `TestAFailureThatRedisGivesTooLeavesTheOtherSteps`, in which the seven cases failed before. `TestProbesAgainstValkey` no longer excuses that error.
+**Test.** `TestAFailureThatRedisGivesTooLeavesTheOtherSteps`, in which the seven cases failed before. `TestProbesAgainstValkey` no longer excuses that error. The tester's script passes.
 
 **Left as it was.** An `EVAL` with a bad number of keys, and an `EVALSHA` of an unknown script, abort their transaction. So do `pcall` without a function, and an error in the handler of `xpcall`.

@@ -8,6 +8,6 @@
 
 **Fix.** The second key, which was meant to mend [the quota that starts again](quota-starts-again-within-its-shift.md), is gone. No release had it. The call is release 6's again.
 
-**Test.** `TestAShiftsQuotaWritesNoKeyButItsOwn` shows that there is no second key. Nothing compares the script with the released one.
+**Test.** `TestAShiftsQuotaWritesNoKeyButItsOwn` shows that there is no second key. Nothing compares the script with the released one. The tester's script passes.
 
 **Cost.** That bug is open again.

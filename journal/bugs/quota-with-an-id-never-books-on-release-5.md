@@ -8,6 +8,6 @@
 
 **Fix.** The second key, which was meant to mend [the quota that starts again](quota-starts-again-within-its-shift.md), is gone. No release had it.
 
-**Test.** `TestAShiftsQuotaWritesNoKeyButItsOwn` shows that there is no second key. It does not run release 5.
+**Test.** `TestAShiftsQuotaWritesNoKeyButItsOwn` shows that there is no second key. It does not run release 5. The tester's script passes.
 
 **Cost.** That bug is open again.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a trim takes its members out, as a trim of the smaller part does, if they are at most 10,000.
 
-**Test.** `TestATrimOfFewLongMembersRunsWhateverStays`.
+**Test.** `TestATrimOfFewLongMembersRunsWhateverStays`. The tester's script passes.
 
 **Cost.** A trim of over 10,000 that keeps over 8 MiB is still refused, since neither way is bounded for it. The manual now gives that limit.
