@@ -172,8 +172,8 @@ func (b *Batch) stages() [][]int {
 // RetryFor counts anew whenever some calls have succeeded.
 func (c *Client) Run(ctx context.Context, b *Batch) ([]Reply, error) {
 	replies := make([]Reply, len(b.items))
-	if err := c.findKeys(ctx, b.items...); err == nil {
-		b.round.runAll(ctx, c, b.items, b.stages(), replies)
+	if waited, err := c.findKeys(ctx, b.items...); err == nil {
+		b.round.runAll(ctx, c, b.items, b.stages(), replies, waited)
 	} else {
 		for i, it := range b.items {
 			replies[i].Err = c.unsent(it.call, err)

@@ -49,21 +49,22 @@ func spelled(f form, words []string) *call {
 	return c
 }
 
-// findKeys gives the spelled calls among items their keys.
-func (c *Client) findKeys(ctx context.Context, items ...item) error {
+// findKeys gives the spelled calls among items their keys. The time that it takes counts toward RetryFor.
+func (c *Client) findKeys(ctx context.Context, items ...item) (waited time.Duration, err error) {
 	if !slices.ContainsFunc(items, func(it item) bool { return it.call.spelling != nil }) {
-		return nil
+		return 0, nil
 	}
-	commands, err := c.catalogFor(ctx, items)
+	began := time.Now()
+	commands, err := c.catalogFor(ctx, items, began)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for _, it := range items {
 		if it.call.spelling != nil {
 			it.call.takeKeys(commands.KeysOf(it.call.spelling))
 		}
 	}
-	return nil
+	return time.Since(began), nil
 }
 
 func (c *call) takeKeys(keys routing.Keys, known bool) {
@@ -78,11 +79,15 @@ func (c *call) takeKeys(keys routing.Keys, known bool) {
 	}
 }
 
-func (c *Client) catalogFor(ctx context.Context, items []item) (routing.Catalog, error) {
+func (c *Client) catalogFor(ctx context.Context, items []item, began time.Time) (routing.Catalog, error) {
 	all := &c.catalogs
 	if commands := all.current(items); commands != nil {
 		return commands, nil
 	}
+	if err := c.admit(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.calls.leave(1)
 	select {
 	case all.turn <- struct{}{}:
 		defer func() { <-all.turn }()
@@ -95,12 +100,25 @@ func (c *Client) catalogFor(ctx context.Context, items []item) (routing.Catalog,
 		return commands, nil
 	}
 	partings := all.partings.Load()
-	commands, err := do(ctx, c, newCall(plain, "").word("COMMAND"), routing.ParseCatalog)
+	commands, err := c.askCatalog(ctx, time.Since(began))
 	if err != nil {
-		return nil, causeOf(err)
+		return nil, err
 	}
 	all.latest.Store(&catalog{commands, partings, time.Now()})
 	return commands, nil
+}
+
+// askCatalog is for a caller that has been admitted.
+func (c *Client) askCatalog(ctx context.Context, waited time.Duration) (commands routing.Catalog, err error) {
+	ask := newCall(plain, "").word("COMMAND")
+	defer ask.free()
+	ask.waited = waited
+	op := c.newOperation(ask, time.Since(c.born))
+	err = op.complete(ctx, func() (ok bool) {
+		commands, ok = routing.ParseCatalog(ask.reply)
+		return ok
+	})
+	return commands, causeOf(err)
 }
 
 // current returns nil if the nodes must be asked.

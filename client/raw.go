@@ -46,7 +46,8 @@ func execCall(name, key string, args []string) *call {
 }
 
 func (c *Client) doSpelled(ctx context.Context, call *call) (any, error) {
-	if err := c.findKeys(ctx, item{call, ofAny}); err != nil {
+	var err error
+	if call.waited, err = c.findKeys(ctx, item{call, ofAny}); err != nil {
 		defer call.free()
 		return nil, c.unsent(call, err)
 	}

@@ -56,7 +56,7 @@ func (c *Client) run(ctx context.Context, call *call, decode func() bool) error 
 }
 
 func (c *Client) newOperation(call *call, began time.Duration) operation {
-	retryUntil := began + min(c.config.RetryFor, math.MaxInt64/2)
+	retryUntil := began + min(c.config.RetryFor, math.MaxInt64/2) - call.waited
 	call.deadline = max(retryUntil, began+c.config.Silence)
 	return operation{call: call, client: c, retryUntil: retryUntil, doubt: call.givenID, ownID: call.form == once && !call.givenID}
 }

@@ -37,7 +37,7 @@ type group struct {
 	calls []*call
 }
 
-func (r *round) runAll(ctx context.Context, c *Client, items []item, stages [][]int, replies []Reply) {
+func (r *round) runAll(ctx context.Context, c *Client, items []item, stages [][]int, replies []Reply, waited time.Duration) {
 	if r.alarm == nil {
 		r.alarm = make(chan struct{}, 1)
 	}
@@ -45,6 +45,7 @@ func (r *round) runAll(ctx context.Context, c *Client, items []item, stages [][]
 	for _, stage := range stages {
 		for indexes := range slices.Chunk(stage, min(maxRound, c.config.MaxCalls)) {
 			for _, i := range indexes {
+				items[i].call.waited = waited
 				op := c.newOperation(items[i].call, began)
 				if err := op.check(); err != nil {
 					replies[i].Err = op.failed(err)
@@ -54,7 +55,7 @@ func (r *round) runAll(ctx context.Context, c *Client, items []item, stages [][]
 			}
 			r.run(ctx, c)
 			if slices.ContainsFunc(r.ops, func(p member) bool { return p.outcome.Err == nil }) {
-				began = time.Since(c.born)
+				began, waited = time.Since(c.born), 0
 			}
 			clear(r.ops)
 			r.ops = r.ops[:0]

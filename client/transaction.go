@@ -27,12 +27,13 @@ var (
 // As in Redis, a call that fails or is not applied does not undo the others. If one must depend on another, use Transact or EvalKeys.
 func (c *Client) Commit(ctx context.Context, b *Batch, options ...Option) ([]Reply, error) {
 	defer b.reset()
-	err := c.findKeys(ctx, b.items...)
+	waited, err := c.findKeys(ctx, b.items...)
 	exec := b.asTransaction(options)
 	if err != nil {
 		defer exec.free()
 		return nil, c.unsent(exec, err)
 	}
+	exec.waited = waited
 	key := exec.key
 	replies, err := do(ctx, c, exec, b.decodeSteps)
 	if err == nil && replies == nil {

@@ -30,7 +30,10 @@ func outside(key, name string) string { return "{" + key + "}:" + name }
 // evalWithOutside gives a script keys from outside after its own, unless the user may not use those, and so has written none.
 func evalWithOutside(ctx context.Context, c *client.Client, script string, keys, others, args []string, options ...client.Option) (Verdict, error) {
 	reply, err := c.EvalKeys(ctx, script, slices.Concat(keys, others), args, options...)
-	if errors.Is(err, client.ErrDenied) && errors.Is(err, client.ErrNotApplied) {
+	if failure, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrDenied) {
+		if errors.Is(err, client.ErrUnknown) { // Under one id, at most one of the two forms runs.
+			options = []client.Option{client.WithID(failure.ID)}
+		}
 		return verdictOf(c.EvalKeys(ctx, script, keys, args, options...))
 	}
 	return verdictOf(reply, err)

@@ -26,14 +26,20 @@ if redis.call('REG.ADD', KEYS[1], -1, 'MIN', 0)[1] == 0 then return 'sold out' e
 redis.call('COPY', KEYS[1], KEYS[2])
 return 'admitted'`
 
-// A promo without a hash tag may have been opened by the earlier recipe, and then keeps its riders outside until it ends.
-// Open leaves a sign that it was not.
+// A promo without a hash tag may be shared with callers of the earlier recipe, which mark riders outside. So a user
+// that may use those keys heeds and leaves both marks. Any other needs Open's sign that the earlier recipe did not open it.
 const (
 	openWithSign = `if redis.call('SET', KEYS[1], ARGV[1], 'NX', 'PX', ARGV[2]) then redis.call('COPY', KEYS[1], KEYS[2], 'REPLACE') end`
 	redeemBySign = `if redis.call('EXISTS', KEYS[1]) > redis.call('EXISTS', KEYS[3]) then
-  KEYS[2] = assert(KEYS[4], 'this user may not see the riders of a promo that the earlier recipe has opened')
+  assert(KEYS[4], 'this user may not see the riders of a promo that the earlier recipe has opened')
 end
-` + RedeemScript
+if KEYS[4] and redis.call('EXISTS', KEYS[4]) == 1 then return 'already admitted' end
+local function redeem()
+` + RedeemScript + `
+end
+local verdict = redeem()
+if KEYS[4] and verdict == 'admitted' then redis.call('COPY', KEYS[1], KEYS[4]) end
+return verdict`
 )
 
 // Promo admits each rider once, until its supply is gone. Its Key is best given a hash tag, as in promo:{final}.

@@ -6,7 +6,7 @@
 
 **Cause.** It took an id, and so needed room for a receipt.
 
-**Fix.** It is asked again without one. If a later write of its key has succeeded meanwhile, it gets `TRYAGAIN`, as any overtaken command does.
+**Fix.** It is asked again without one. If a later write of its key has succeeded meanwhile, or [is in doubt](package-read-sees-a-later-write.md), it gets `TRYAGAIN`, as any overtaken command does. So [reads between deletes](package-read-is-overtaken-at-a-limit.md) still fail.
 
 **Not chosen.** With no ids for reads, each pair of a read and a write would take a round trip, and go-redis's long pipelines would pass their deadline.
 

@@ -7,7 +7,7 @@
 **Cause.** To share the slot of `promo:final`, the recipes wrote `{promo:final}:NAME`, which starts with a brace.
 
 **Fix.** Each such key starts with the key that it belongs to (`recipes.Beside`), and the manual puts the tag after the prefix. No right is wider.
-A promo without a tag that the old recipe opened keeps its riders where they were until it ends, so old and new callers agree. `Assign` moves a driver's old keys in. A semaphore takes a `Prefix`.
+A promo without a tag marks its riders in both places, if the user may. `Assign` moves a driver's old keys in, which [misleads old callers](recipes-old-and-new-admit-twice.md). A semaphore takes a `Prefix`.
 
 **Not chosen.** To look in both places and write only the new one. A caller that is yet to be updated would then admit a rider again.
 

@@ -25,6 +25,10 @@ func TestRecipesStayWithinTheirTeamsPrefix(t *testing.T) {
 		same(t, got(promo.Redeem(ctx, "ann")), recipes.Admitted)
 		must(t, promo.Open(ctx, time.Hour))
 		same(t, got(promo.Redeem(ctx, "ann")), recipes.AlreadyAdmitted)
+		id := client.WithID(fmt.Sprint("bo:", time.Now().UnixMicro()))
+		for range 2 {
+			same(t, got(promo.Redeem(ctx, "bo", id)), recipes.Admitted)
+		}
 		lease, err := c.Acquire(ctx, key+"-driver", "north", time.Minute)
 		must(t, err)
 		same(t, got(recipes.Assign(ctx, c, lease, "airport", 40, 60)), recipes.Assigned)
@@ -49,6 +53,24 @@ func TestRecipesHeedWhatEarlierOnesHaveStored(t *testing.T) {
 	same(t, got(recipes.Assign(ctx, c, lease, "airport", 21, 60)), recipes.OverQuota)
 	same(t, got(recipes.Assign(ctx, c, lease, "airport", 20, 60)), recipes.Assigned)
 	same(t, shown(c.Query(ctx, "MGET", "{cab}:minutes", "cab{cab}:minutes")), "[<nil> 60]")
+}
+
+func TestRecipesShareANewPromoWithEarlierOnes(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))
+	earlier := func(rider string) string {
+		return shown(c.EvalKeys(ctx, recipes.RedeemScript, []string{"final", "{final}:" + rider}, nil))
+	}
+	promo := recipes.Promo{Client: c, Key: "final", Supply: 2}
+	must(t, promo.Open(ctx, time.Hour))
+	same(t, got(promo.Redeem(ctx, "ann")), recipes.Admitted)
+	same(t, earlier("ann"), "already admitted")
+	same(t, earlier("bo"), "admitted")
+	same(t, got(promo.Redeem(ctx, "bo")), recipes.AlreadyAdmitted)
+	same(t, got(promo.Redeem(ctx, "cy")), recipes.SoldOut)
+	same(t, earlier("cy"), "sold out")
+	same(t, shown(c.Exec(ctx, "DEL", "{final}:ann")), "1") // which a backup of the prefix lacks
+	same(t, got(promo.Redeem(ctx, "ann")), recipes.AlreadyAdmitted)
 }
 
 func TestRecipesListARosterThatFitsInNoReply(t *testing.T) {

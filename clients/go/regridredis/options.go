@@ -48,6 +48,9 @@ func NewWith[C redis.UniversalClient, T Options](construct func(*T) C, options *
 }
 
 // divert changes options so that their connections are those of a new grid.
+//
+// It restores go-redis's default retries of a dial. A constructor starts to dial its idle connections before adopt can
+// add the hook, so those need another try. No dial through the hook fails, so the settings have no other use.
 func divert(options any, settings Settings) (g *grid) {
 	switch o := options.(type) {
 	case *redis.Options:
@@ -56,6 +59,7 @@ func divert(options any, settings Settings) (g *grid) {
 		}
 		g = newGrid(o, settings, strings.Fields(o.Addr), false)
 		o.Dialer = g.dialForClient
+		o.DialerRetries, o.DialerRetryTimeout, o.DialerRetryBackoff = 0, 0, nil
 	case *redis.ClusterOptions:
 		settings.NoDiscovery = settings.NoDiscovery || o.ClusterSlots != nil // which is how a program maps addresses
 		g = newGrid(&redis.Options{
@@ -63,6 +67,7 @@ func divert(options any, settings Settings) (g *grid) {
 			CredentialsProviderContext: o.CredentialsProviderContext, StreamingCredentialsProvider: o.StreamingCredentialsProvider,
 		}, settings, o.Addrs, true)
 		o.Dialer, o.CommandMetadata = g.dialForClient, keptWhole(o.CommandMetadata)
+		o.DialerRetries, o.DialerRetryTimeout, o.DialerRetryBackoff = 0, 0, nil
 		if o.ClusterSlots != nil {
 			o.ClusterSlots = g.oneNode(o.ClusterSlots)
 		}
@@ -72,6 +77,7 @@ func divert(options any, settings Settings) (g *grid) {
 		}
 		g = newGrid(o.Simple(), settings, o.Addrs, true)
 		o.Dialer, o.CommandMetadata = g.dialForClient, keptWhole(o.CommandMetadata)
+		o.DialerRetries, o.DialerRetryTimeout = 0, 0
 	}
 	return g
 }

@@ -98,17 +98,21 @@ func plan(calls []*call) (resolve, run []*call) {
 
 // keepOrder stops a call that must be sent again from running after a later one of
 // its key, and has a later read asked again.
+//
+// A read that has lost its id has no saved reply, so even a later write that is still in doubt stops it.
 func keepOrder(batch []*call) {
-	fixed, unsettled := keySet{}, keySet{}
+	fixed, doubted, unsettled := keySet{}, keySet{}, keySet{}
 	for _, c := range slices.Backward(batch) {
 		switch {
 		case c.kind == repeatable:
 		case c.kind == flush && c.open() && c.doubt:
 			c.giveUp(c.trouble)
-		case c.open() && fixed.meets(c):
+		case c.open() && (fixed.meets(c) || !c.ordered() && doubted.meets(c)):
 			c.stop(overtaken)
 		case !c.open() && c.ordered() && (c.served || c.doubt):
 			fixed.add(c)
+		case c.doubt && c.kind == write:
+			doubted.add(c)
 		}
 	}
 	heldUp := false

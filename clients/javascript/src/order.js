@@ -75,15 +75,18 @@ export function plan(calls) {
 
 /**
  * Stops a call that must be sent again from running after a later one of its key, and asks a later read again.
+ *
+ * A read that has lost its id has no saved reply, so even a later write that is still in doubt stops it.
  * @param {Call[]} batch
  */
 export function keepOrder(batch) {
   const keyed = batch.filter((call) => call.kind !== "repeatable");
-  const [fixed, unsettled] = [new Set(), new Set()];
+  const [fixed, doubted, unsettled] = [new Set(), new Set(), new Set()];
   for (const call of keyed.toReversed()) {
     if (!call.reply && call.kind === "flush" && call.doubt) call.giveUp(call.trouble);
-    else if (!call.reply && meet(fixed, call)) call.stop(OVERTAKEN);
+    else if (!call.reply && (meet(fixed, call) || (!call.ordered && meet(doubted, call)))) call.stop(OVERTAKEN);
     else if (call.reply && call.ordered && (call.served || call.doubt)) addKeys(fixed, call);
+    else if (call.doubt && call.kind === "write") addKeys(doubted, call);
   }
   let heldUp = false;
   for (const call of batch) {

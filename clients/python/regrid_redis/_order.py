@@ -74,17 +74,23 @@ def plan(calls: list[Call]) -> list[tuple[Call, bool]]:
 
 
 def keep_order(batch: list[Call]) -> None:
-    """Stop a call that must be sent again from running after a later one of its key, and ask a later read again."""
+    """Stop a call that must be sent again from running after a later one of its key, and ask a later read again.
+
+    A read that has lost its id has no saved reply, so even a later write that is still in doubt stops it.
+    """
     keyed = [call for call in batch if call.kind is not Kind.REPEATABLE]
     fixed: set[bytes] = set()
+    doubted: set[bytes] = set()
     unsettled: set[bytes] = set()
     for call in reversed(keyed):
         if not call.reply and call.kind is Kind.FLUSH and call.doubt:
             call.give_up(call.trouble)
-        elif not call.reply and _meet(fixed, call.keys):
+        elif not call.reply and (_meet(fixed, call.keys) or (not call.ordered and _meet(doubted, call.keys))):
             call.stop(_OVERTAKEN)
         elif call.reply and call.ordered and (call.served or call.doubt):
             fixed.update(call.keys)
+        elif call.doubt and call.kind is Kind.WRITE:
+            doubted.update(call.keys)
     held_up = False
     for call in batch:
         if call.served and not call.ordered and (_meet(unsettled, call.keys) if call.keys else held_up):

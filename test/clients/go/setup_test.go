@@ -1,8 +1,10 @@
 package clients
 
 import (
+	"context"
 	"net"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,6 +35,23 @@ func TestCopiedOptionsKeepTheirTLSOrDoNotConnect(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADialThatBeginsInTheConstructorFailsNoCommand(t *testing.T) {
+	dialling, made := make(chan struct{}), make(chan struct{})
+	hold := sync.OnceFunc(func() { close(dialling); <-made })
+	c := regridredis.New(func(o *redis.Options) *redis.Client {
+		dial := o.Dialer
+		o.Dialer = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			hold()
+			return dial(ctx, network, addr)
+		}
+		defer func() { <-dialling }()
+		return redis.NewClient(o)
+	}, &redis.Options{Addr: addr("OPEN_PORT"), PoolSize: 1, MinIdleConns: 1, DialerRetries: 1, MaxRetries: -1})
+	defer c.Close()
+	close(made)
+	expect(t, c.Ping(t.Context()), "PONG")
 }
 
 func TestADialerCannotDropTLS(t *testing.T) {

@@ -41,6 +41,22 @@ func readsAtALimit(s *scene) {
 	s.wantValues("[5 refused 5 refused 5 refused]", get, add, get, add, get, add)
 }
 
+func readBeforeADoubt(s *scene) {
+	s.open(request{})
+	writes := 0
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if !s.isWrite(command) {
+			return pass
+		}
+		if command[2:].Is("EXEC") {
+			return proxy.Refuse("OOM no room")
+		}
+		writes++
+		return proxy.Action{Deafen: writes == 2}
+	})
+	s.want(s.send(s.get(), s.add(), s.get(), s.add()), "ok", "ok", "ok|refused", "ok")
+}
+
 func digestsOnly(s *scene) {
 	const script = "return redis.call('INCR', KEYS[1])"
 	s.open(request{})

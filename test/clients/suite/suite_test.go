@@ -87,6 +87,7 @@ var cases = map[string]testCase{
 	"withdrawn-pattern":     {run: withdrawnPattern, lacking: noSubscriptions},
 	"given-id-reused":       {run: givenIDReused},
 	"reads-at-a-limit":      {run: readsAtALimit},
+	"read-before-a-doubt":   {run: readBeforeADoubt},
 	"digests-only":          {run: digestsOnly},
 	"grant-after-a-pause":   {run: grantAfterAPause},
 	"several-guards":        {run: severalGuards, lacking: noBareMulti},
