@@ -6,6 +6,8 @@
 
 **Fix.** `RegridNoNodes` fires when no target is up. The new `RegridNothingServed` fires when those that answer own no slot. The panel counts no answer as no slot.
 
+**What failed.** My first rule looked only at `up`, and so fired where the metrics come without it. The earlier script `balancing-looks-like-flapping` showed that.
+
 **Not done.** Dropping `min(up)` from `RegridSlotsMissing` would page someone whenever Prometheus cannot reach one sound node.
 
 **Cost.** Nodes that wait over a minute for `init` raise the new alert.
