@@ -1,4 +1,6 @@
-# An outage shortened the retry window beside a fast client
+# An outage shortens the retry window beside a fast client
+
+**This is open.** Its fix was undone.
 
 **Found by** a tester, which was a model.
 
@@ -6,10 +8,10 @@
 
 **Cause.** Dropping the fast id's receipt lifts the horizon over ids that were made up to 4.8 s later. So it was kept until its date was a window ago by the time of day. But that runs on in an outage, and windows stand still.
 
-**Fix.** The receipt of an id that is ahead goes into a pack at once, and that pack's age begins later by the lead. The lead has to be stored: afterwards, a lead and an outage of the same length look like neither.
+**The fix that was tried** (5b2a126d). The receipt of an id that is ahead goes into a pack at once, and that pack's age begins later by the lead. The lead has to be stored: afterwards, a lead and an outage of the same length look like neither.
 Keeping every receipt a quarter of a window longer would be simpler, but would take a quarter more memory under right clocks too.
 
-**Cost.** A write whose id is 0.1 s ahead or more makes a pack, of 22 bytes beside its receipts. The time that this takes was not measured. A smaller lead is rounded away, so a window can still lose up to 0.1 s.
-It holds from `upgrade finish`, since an earlier release would take such a pack for very old.
+**Why it was undone.** It was thought to cost 22 bytes a write. A second tester's `fast-clock-fills-the-memory` measured about 110, since a pack gives a plain key parts. With a client's clock 0.3 s fast, a cluster was full at 444,000 keys, where 500,000 had taken 52%.
+That takes no fault, while this bug takes an outage and gives only an error. The lead must be stored in the head, which needs a change of the format.
 
-**Test.** `TestAnOutageBesideAFastClockShortensNoOtherWindow`, which fails without the fix. The script passes.
+**Test.** `test/known/bugs/outage-shortens-the-window-beside-a-fast-client.sh`.

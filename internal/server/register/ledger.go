@@ -63,8 +63,7 @@ func (t tail) add(age ticks, r receipt) tail {
 
 func (l *ledger) empty() bool { return l.packs.count == 0 && len(l.tail) == 0 }
 
-// age is negative for a pack that is dated ahead; see lead.
-func (l *ledger) age(madeAt ticks) time.Duration { return time.Duration(int32(l.clock-madeAt)) * tick }
+func (l *ledger) age(madeAt ticks) time.Duration { return (l.clock - madeAt).duration() }
 
 // untilTidy returns the served time until dropping receipts is worth a round of
 // its own. That is a quarter of a window after a write could have dropped them,

@@ -119,12 +119,3 @@ func (e *Env) earliest() int64 { return e.Wall - e.MayLead }
 func (l *ledger) untilWindowEnds(env *Env, idTime int64) time.Duration {
 	return env.Window + time.Duration(min(idTime-l.now(env), env.Window.Microseconds()/4))*time.Microsecond
 }
-
-// lead returns by how much an id's time is ahead. Its receipt's age begins that much later, since the time of day that untilWindowEnds
-// waits for runs on in an outage, while other ids' windows stand still. Only a pack can be dated ahead, and earlier releases would take it for old.
-func (l *ledger) lead(env *Env, idTime int64) ticks {
-	if env.BeforeV7 {
-		return 0
-	}
-	return ticks(min(max(idTime-l.now(env), 0), env.Window.Microseconds()/4) / tick.Microseconds())
-}

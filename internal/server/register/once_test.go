@@ -103,22 +103,6 @@ func TestAnIDFromAFastClockShortensNoOtherWindow(t *testing.T) {
 	}
 }
 
-func TestAnOutageBesideAFastClockShortensNoOtherWindow(t *testing.T) {
-	for _, others := range []int{0, 10} {
-		o, ahead := newOwner(t), window/4
-		fast := fmt.Sprintf("ONCE fast:%d SET k 1 -> ", o.env.Wall+ahead.Microseconds())
-		o.expect(fast + "OK")
-		o.hammer(others, 1, counting(others))
-		o.pass(ahead - time.Second)
-		lost := o.id("lost")
-		o.passUnserved(window)
-		o.pass(window - time.Second)
-		o.expect(`SET k y -> OK`, fast+"OK", `REG.RESOLVE k `+lost+` -> -NOTAPPLIED`)
-		o.pass(3 * time.Second)
-		o.expect(`SET k z -> OK`, fast+"-IDEXPIRED")
-	}
-}
-
 func TestSlotHorizonRefusesIDsWithNoReceipt(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`ONCE a:5 INCR k -> 1`)

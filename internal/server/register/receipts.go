@@ -207,7 +207,7 @@ func (b *receipts) seal(c *table.Change, nextID func() table.Ballot) {
 // sealTail joins the fresh receipts and the tail, or packs both if they are too many.
 // It returns the number that stay in the tail.
 func (b *receipts) sealTail(c *table.Change, index *packIndex, nextID func() table.Ballot) (count int) {
-	if len(b.fresh.list) > maxTail || b.lead(b.env, max(b.fresh.latestAcks, b.fresh.latestLasting)) > 0 {
+	if len(b.fresh.list) > maxTail {
 		b.pack(c, index, nextID)
 		return 0
 	}
@@ -253,7 +253,6 @@ func (b *receipts) pack(c *table.Change, index *packIndex, nextID func() table.B
 func (b *receipts) packList(c *table.Change, index *packIndex, nextID func() table.Ballot, list receiptList) {
 	for rest := list; len(rest) > 0; {
 		p := newPack(c, rest, b.clock, b.packs.latest)
-		p.postdate(b.lead(b.env, p.latest()))
 		part := table.Part{ID: nextID(), Data: p}
 		c.Add = append(c.Add, part)
 		b.packs.add(p)
