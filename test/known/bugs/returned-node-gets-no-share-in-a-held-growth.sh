@@ -5,7 +5,7 @@
 FLAGS="--repair-after 5s --max-memory 128MiB"
 for i in 1 2 3 4 5 6; do start n$i $i; done
 ALL=$(list $P 1 2 3 4 5 6); found $ALL --replicas 3; healthy $ALL || broken "$(tail -1 "$W/status")"
-value=$(printf '%4000s' | tr ' ' x)
+value=$(printf '%4000s' '' | tr ' ' x)
 for ((round = 0; round < 100 && $(fullest) < 68; round++)); do
 	for ((k = 0; k < 200; k++)); do echo "SET k$round:$k $value"; done | pipe 1 >/dev/null
 done
