@@ -73,6 +73,7 @@ In the order of their names.
 - [A bulk load of middling values stopped slots on small disks](bulk-load-wedges-full-disks.md)
 - [In a bundle, two ioredis Clusters could spend each other's guards](bundled-clusters-share-guards.md)
 - [A JavaScript subscriber that kept sending commands was not told of an outage](busy-js-subscriber-is-not-told.md)
+- [A busy slot on a full node is never exported (open)](busy-slot-on-a-full-node-is-never-exported.md)
 - [A cancelled call leaves no id to resolve](cancelled-call-leaves-no-id.md)
 - [A cancelled `WATCH` stayed on the pooled connection](cancelled-watch-fails-the-next-caller.md)
 - [A chain of links hides an owner from a sound majority](chain-of-links-hides-an-owner.md)
@@ -142,6 +143,8 @@ In the order of their names.
 - [An export lacked leases that were held throughout](export-lacks-a-held-lease.md)
 - [An export lacked renamed keys, or had them twice](export-loses-a-renamed-key.md)
 - [An export of a pattern replaced a good backup with an empty one](export-of-a-pattern-is-empty.md)
+- [An export from release 6 took over a minute for one key](export-of-release-6-crawls.md)
+- [An export from release 6 lacked a lease that changed hands](export-of-release-6-drops-a-lease.md)
 - [An export held a state of a large collection that never was](export-tears-a-large-collection.md)
 - [An extended shift's quota starts again after the clocks step back](extended-quota-starts-again.md)
 - [A failed `upgrade finish` wedged the way back](failed-finish-wedges-the-way-back.md)
@@ -193,6 +196,7 @@ In the order of their names.
 - [The Go client took `ERR CLUSTERDOWN` for a write's own failure](go-client-misreads-masked-refusals.md)
 - [A Go `Commit` ran twice](go-commit-resolves-at-the-wrong-key.md)
 - [`Eval` and `QuotaUntil` ignored options](go-eval-ignores-options.md)
+- [The Go client's `Exec` outlasted `RetryFor`](go-exec-outlasts-retryfor.md)
 - [No write of the Go client succeeded when replies took 2 s](go-fails-on-a-slow-network.md)
 - [A lease that was too short for the network was renewed for ever, and given to nobody](go-tryacquire-never-returns.md)
 - [Some unknown outcomes of the Go client had no id](go-update-has-no-id.md)
@@ -212,6 +216,7 @@ In the order of their names.
 - [A go-redis cluster pipeline put its context's error on writes that ran](goredis-cluster-deadline-hides-writes.md)
 - [A cluster client swapped two writes of one key](goredis-cluster-reorders-once.md)
 - [A copy of go-redis's options lost its TLS](goredis-copy-sends-the-password-in-the-clear.md)
+- [A new go-redis client could fail its first command](goredis-dials-before-its-hook.md)
 - [go-redis failed once replies took over a second](goredis-fails-on-a-slow-network.md)
 - [go-redis in full duplex repeated writes during a change of password](goredis-full-duplex-repeats-writes.md)
 - [The go-redis package replayed a retired password for good](goredis-keeps-a-retired-password.md)
@@ -267,6 +272,7 @@ In the order of their names.
 - [node-redis's options went through JSON with their old socket settings](json-copy-has-old-socket-options.md)
 - [A subscription to keyspace notifications never reported anything](keyspace-notifications-stay-silent.md)
 - [A kill during a start cost the incarnation](kill-during-start-loses-the-vote.md)
+- [A killed import holds a team's room (open)](killed-import-holds-a-teams-room.md)
 - [A copy that was also changed passed for one that had only been moved](lacks-ignores-touched.md)
 - [A pipeline of large reads takes over a second](large-reads-outlast-the-second.md)
 - [Rewrites of 1 MiB values passed --max-memory](large-rewrites-pass-max-memory.md)
@@ -319,6 +325,7 @@ In the order of their names.
 - [A new owner failed a short script for its time limit](new-owner-fails-a-short-script.md)
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
+- [No import works in mid-upgrade (open)](no-import-in-mid-upgrade.md)
 - [A `WATCH` that node-redis had dropped aborted the next transaction](node-redis-dropped-watch-aborts-the-next.md)
 - [node-redis ran `EXEC` without its `WATCH` on a new socket](node-redis-reconnects-without-its-guard.md)
 - [`rejectInFlight` passed for single calls](node-redis-rejects-in-flight-per-call.md)
@@ -348,12 +355,13 @@ In the order of their names.
 - [JavaScript options that were wrapped again lost their address map](options-wrapped-again-lose-their-map.md)
 - [An original that rebooted just after it had replaced its copy lost its vote](original-reboots-below-a-note.md)
 - [An id ran twice in its other spelling](other-spelling-runs-an-id-twice.md)
-- [An outage shortened the retry window beside a fast client](outage-shortens-the-window-beside-a-fast-client.md)
+- [An outage shortens the retry window beside a fast client](outage-shortens-the-window-beside-a-fast-client.md)
 - [A removal that clients outgrew waited without a reason](outgrown-removal-waits-in-silence.md)
 - [One overdue key failed MSET, FLUSHALL and its prefix's followers](overdue-key-blocks-others.md)
 - [A replaced disk could not join a slot beside a member without room](overfull-member-beside-an-empty-disk.md)
 - [A refused or interrupted import ruined a large collection](overwrite-at-a-limit-ruins-a-collection.md)
 - [An import during an upgrade repeated a version](overwrite-before-the-finish-repeats-a-version.md)
+- [An import's collections filled each other's room](overwrites-fill-each-others-room.md)
 - [A copy from just before a crash, written over the file, showed nothing](overwritten-data-file-hides.md)
 - [Our own client could not empty a full node](own-client-cannot-delete-when-full.md)
 - [An `UNKNOWN` error named another id than the caller's](own-id-comes-back-altered.md)
@@ -363,6 +371,8 @@ In the order of their names.
 - [The packages called a write refused that had run under the caller's own id](own-id-is-called-refused.md)
 - [A reused id got the other command's reply](package-confirms-a-reused-id.md)
 - [A pipelined read got `OOM` through the packages](package-read-gets-oom.md)
+- [Reads between deletes fail at a limit (open)](package-read-is-overtaken-at-a-limit.md)
+- [A pipelined read saw the write behind it](package-read-sees-a-later-write.md)
 - [Reads before a write were stored as receipts](package-reads-fill-the-receipts.md)
 - [A package did not leave a node at `--max-clients`](package-stays-on-a-full-node.md)
 - [The packages needed the right to `EVAL` for `EVALSHA`](package-turns-evalsha-into-noperm.md)
@@ -391,10 +401,12 @@ In the order of their names.
 - [On release 5, a quota never booked under the caller's id](quota-with-an-id-never-books-on-release-5.md)
 - [A rate missed transactions' steps, and scans](rate-misses-transactions-and-scans.md)
 - [A first key that the user may only read gave `NOPERM`](read-only-first-key-fails-a-transaction.md)
+- [A transaction with a read-only first key gets `UNKNOWN` after a restart (open)](read-only-first-key-fails-after-a-restart.md)
 - [`/readyz` forgot the old disk's slots](readyz-forgets-the-old-disks-slots.md)
 - [A node's return from a reboot stops a serving cluster, if another has a narrow link](reboot-beside-a-narrow-member-stops-all-slots.md)
 - [A reboot that undid most of a step ended keys early](reboot-undoes-most-of-a-step.md)
 - [An original that had rebooted counted again after its clone had replaced it](rebooted-original-of-a-clone-counts.md)
+- [Old and new recipes side by side counted twice (partly open)](recipes-old-and-new-admit-twice.md)
 - [`recover` filled the nodes that were left](recover-fills-the-survivors.md)
 - [Recover went on from a disk in doubt, and said that it had recovered nothing](recover-hides-a-disk-in-doubt.md)
 - [Recover left the slots that it founded on a newcomer without an owner](recover-leaves-a-newcomers-slots-ownerless.md)
@@ -402,8 +414,10 @@ In the order of their names.
 - [`recover` could lower the map's format](recover-lowers-the-maps-format.md)
 - [`recover` started slots on a lost node](recover-refounds-slots-on-a-lost-node.md)
 - [`recover` serves half-done transactions](recover-shows-half-a-transaction.md)
+- [`Redeem` failed under the caller's id for a team's user](redeem-with-an-id-fails-for-a-teams-user.md)
 - [redis-py lost its `WATCH` when another thread closed the pool](redis-py-close-drops-a-watch.md)
 - [redis-py's cluster clients could not `WATCH`](redis-py-cluster-cannot-watch.md)
+- [A refill stops a slot with one node down](refill-stops-a-slot-with-one-node-down.md)
 - [A refilled key took more memory than its original](refill-takes-more-memory.md)
 - [A refilled disk lost its new grants at the next start](refilled-disk-keeps-its-sign.md)
 - [A bare TRYAGAIN made stock clients repeat a pipeline](refusal-makes-stock-clients-repeat.md)
@@ -441,6 +455,7 @@ In the order of their names.
 - [`resume` is blocked by an emptied directory](resume-waits-for-an-emptied-directory.md)
 - [A copy that went on by `resume` left its original a vote](resumed-copy-leaves-its-original-a-vote.md)
 - [redis-py's retry settings sent a write again under a new id](retry-on-error-doubles-a-write.md)
+- [A returned node gets no share while a growth is held](returned-node-gets-no-share-in-a-held-growth.md)
 - [A returning node never had room for a rewritten collection](returning-node-never-fits-a-collection.md)
 - [A small disk that returned under a load wedged a slot](returning-small-disk-wedges-a-slot.md)
 - [A virtual machine that was reverted with its memory lost writes](reverted-with-memory.md)

@@ -163,7 +163,7 @@ Each file names the test.
 |---|---|---|
 | [full-prefix-ends-its-followers](full-prefix-ends-its-followers.md) | the release | fixed in part; the rest is open |
 | [many-keys-command-runs-twice](many-keys-command-runs-twice.md) | the release | fixed |
-| [outage-shortens-the-window-beside-a-fast-client](outage-shortens-the-window-beside-a-fast-client.md) | the release | fixed |
+| [outage-shortens-the-window-beside-a-fast-client](outage-shortens-the-window-beside-a-fast-client.md) | the release | open |
 | [overdue-line-blocks-a-free-lease](overdue-key-blocks-others.md) | the release | fixed |
 | [prefix-limit-refuses-a-pop](full-node-refuses-a-delete-of-several.md) | the release | fixed |
 | [repeat-of-evalsha-gets-noscript](repeat-of-evalsha-gets-noscript.md) | the release | fixed |
@@ -179,7 +179,7 @@ Each file names the test.
 | [package-read-gets-oom](package-read-gets-oom.md) | the release | fixed |
 | [package-turns-evalsha-into-noperm](package-turns-evalsha-into-noperm.md) | the release | fixed |
 | [php-example-refuses-a-write-that-ran](php-example-fails-at-a-kill.md) | the release | fixed |
-| [quota-starts-again-within-its-shift](quota-starts-again-within-its-shift.md) | the release | fixed |
+| [quota-starts-again-within-its-shift](quota-starts-again-within-its-shift.md) | the release | open |
 | [broken-link-drops-all-users](broken-link-drops-all-users.md) | the release | fixed |
 | [export-of-a-pattern-is-empty](export-of-a-pattern-is-empty.md) | the release | fixed |
 | [import-binds-keys-to-anothers-lease](import-binds-keys-to-anothers-lease.md) | the release | fixed |
@@ -191,34 +191,38 @@ Each file names the test.
 | [two-snapshots-serve-after-a-growth](two-snapshots-serve-after-a-growth.md) | the release | fixed |
 | [upgrade-retry-gets-idreused](upgrade-retry-gets-idreused.md) | the release | fixed |
 | [users-file-of-release-5-is-refused](users-file-of-release-5-is-refused.md) | the release | fixed |
-| busy-slot-on-a-full-node-is-never-exported | its fixes | open |
-| export-of-release-6-crawls | its fixes | open |
-| export-of-release-6-drops-a-lease | its fixes | open |
-| killed-import-holds-a-teams-room | its fixes | open |
-| no-import-in-mid-upgrade | its fixes | open |
-| overwrites-fill-each-others-room | its fixes | open |
-| go-exec-outlasts-retryfor | its fixes | open |
-| goredis-dials-before-its-hook | its fixes | open |
-| package-read-is-overtaken-at-a-limit | its fixes | open |
-| package-read-sees-a-later-write | its fixes | open |
-| read-only-first-key-fails-after-a-restart | its fixes | open |
-| recipes-old-and-new-admit-twice | its fixes | open |
-| redeem-with-an-id-fails-for-a-teams-user | its fixes | open |
+| [busy-slot-on-a-full-node-is-never-exported](busy-slot-on-a-full-node-is-never-exported.md) | its fixes | open |
+| [export-of-release-6-crawls](export-of-release-6-crawls.md) | its fixes | fixed |
+| [export-of-release-6-drops-a-lease](export-of-release-6-drops-a-lease.md) | its fixes | fixed |
+| [killed-import-holds-a-teams-room](killed-import-holds-a-teams-room.md) | its fixes | open |
+| [no-import-in-mid-upgrade](no-import-in-mid-upgrade.md) | its fixes | open |
+| [overwrites-fill-each-others-room](overwrites-fill-each-others-room.md) | its fixes | fixed |
+| [go-exec-outlasts-retryfor](go-exec-outlasts-retryfor.md) | its fixes | fixed |
+| [goredis-dials-before-its-hook](goredis-dials-before-its-hook.md) | its fixes | fixed |
+| [package-read-is-overtaken-at-a-limit](package-read-is-overtaken-at-a-limit.md) | its fixes | open |
+| [package-read-sees-a-later-write](package-read-sees-a-later-write.md) | its fixes | fixed |
+| [read-only-first-key-fails-after-a-restart](read-only-first-key-fails-after-a-restart.md) | its fixes | open |
+| [recipes-old-and-new-admit-twice](recipes-old-and-new-admit-twice.md) | its fixes | open |
+| [redeem-with-an-id-fails-for-a-teams-user](redeem-with-an-id-fails-for-a-teams-user.md) | its fixes | fixed |
 | bursts-of-errors-fire-no-alert | its fixes | open |
 | lower-rate-shuts-a-user-out | its fixes | open |
 | node-behind-for-memory-is-ready | its fixes | open |
 | recover-at-an-old-node-ignores-torn | its fixes | open |
 | resume-asks-the-old-node | its fixes | open |
-| expiries-pass-a-prefix-limit | its fixes | open |
-| extended-quota-starts-again | its fixes | open |
-| odd-arguments-undo-a-transaction | its fixes | open |
-| quota-denies-a-booking-after-a-deploy | its fixes | open |
-| quota-overwrites-its-neighbour | its fixes | open |
-| quota-with-an-id-never-books-on-release-5 | its fixes | open |
-| trim-of-long-members-is-refused | its fixes | open |
-| yesterdays-shift-blocks-a-quota | its fixes | open |
+| [expiries-pass-a-prefix-limit](expiries-pass-a-prefix-limit.md) | its fixes | open |
+| [extended-quota-starts-again](extended-quota-starts-again.md) | its fixes | open |
+| [odd-arguments-undo-a-transaction](odd-arguments-undo-a-transaction.md) | its fixes | fixed |
+| [quota-denies-a-booking-after-a-deploy](quota-denies-a-booking-after-a-deploy.md) | its fixes | fixed |
+| [quota-overwrites-its-neighbour](quota-overwrites-its-neighbour.md) | its fixes | fixed |
+| [quota-with-an-id-never-books-on-release-5](quota-with-an-id-never-books-on-release-5.md) | its fixes | fixed |
+| [trim-of-long-members-is-refused](trim-of-long-members-is-refused.md) | its fixes | fixed |
+| [yesterdays-shift-blocks-a-quota](yesterdays-shift-blocks-a-quota.md) | its fixes | fixed |
 | goredis-lone-dbsize-is-zero | its fixes | open |
 | ioredis-transactions-fail-at-a-join | its fixes | open |
 | nameless-ioredis-loses-its-watch | its fixes | open |
 | repeated-psubscribe-hides-a-deletion | its fixes | open |
 | scan-of-one-node-is-empty-in-an-upgrade | its fixes | open |
+| [fast-clock-fills-the-memory](outage-shortens-the-window-beside-a-fast-client.md) | its fixes | fixed |
+| [refill-stops-a-slot-with-one-node-down](refill-stops-a-slot-with-one-node-down.md) | its fixes | open |
+| [returned-node-gets-no-share-in-a-held-growth](returned-node-gets-no-share-in-a-held-growth.md) | its fixes | open |
+| two-collections-wedge-a-returning-disk | its fixes | fixed |
