@@ -11,7 +11,7 @@ groups:
 
       # Discovery drops the target of a pod that is gone, and then there is no "up" at all.
       - alert: RegridNoNodes
-        expr: absent(up{job="regrid"}) or max by (job) (up{job="regrid"}) == 0
+        expr: absent({job="regrid", __name__=~"up|regrid_.+"}) or max by (job) (up{job="regrid"}) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -39,9 +39,9 @@ groups:
         annotations:
           summary: "No node that answers owns a slot. Run regrid status."
 
-      # irate goes by the last two scrapes, whatever their interval.
+      # rate bridges the pauses between bursts. Where a minute lacks two scrapes, irate goes by the last two.
       - alert: RegridRequestsFailing
-        expr: sum(irate(regrid_errors_total{prefix=~"CLUSTERDOWN|UNKNOWN"}[5m])) > 1
+        expr: sum(rate(regrid_errors_total{prefix=~"CLUSTERDOWN|UNKNOWN"}[1m]) or irate(regrid_errors_total{prefix=~"CLUSTERDOWN|UNKNOWN"}[5m])) > 1
         for: 1m
         labels: {severity: critical}
         annotations:

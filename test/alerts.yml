@@ -71,6 +71,15 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Clients get 10 errors a second for want of a majority."}
 
+  - name: requests fail in bursts, with quiet scrapes between
+    interval: 10s
+    input_series:
+      - {series: 'regrid_errors_total{prefix="CLUSTERDOWN"}', values: 0 600x2 1200x2 1800x2 2400x2 3000x2 3600x2}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="RegridRequestsFailing", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: "{}", value: 1}]
+
   - name: one node answers late for a moment, and another whenever it gets its slots back
     interval: 1m
     input_series:

@@ -29,6 +29,7 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Scripts | Behind 600 pipelined endless scripts on shared cores, a light `INCR` got `UNKNOWN`, in one run of two. Under heavy scripts on starved cores, light clients waited up to 10 s. |
 | Reboots | Beside a narrow member and on shared cores, 659 slots had no owner at the end of one run in five. |
 | Reboots | After a power cut with two emptied disks, the last slots resumed after 123 s in one run of four, on shared cores. The others took 27 to 36. |
+| Crowds | With 40 busy nodes on two cores and other load beside them, slots changed owner in three of five runs of f835d525, and four of six since. |
 | Stops | One clean stop on saturated cores gave other nodes' clients two `TRYAGAIN`s and an `UNKNOWN`. |
 | Refills | A node that was refilled beside saturated owners was taken for late, in two runs of three. |
 | Generator | In half the runs of `regrid bench zones`, one to three attempts counted as `broken`, with no fault. Their repeats succeeded. |
@@ -72,6 +73,7 @@ In the order of their names.
 - [A bulk load that fitted was refused on small disks](bulk-load-refused-on-small-disks.md)
 - [A bulk load of middling values stopped slots on small disks](bulk-load-wedges-full-disks.md)
 - [In a bundle, two ioredis Clusters could spend each other's guards](bundled-clusters-share-guards.md)
+- [Bursts of errors fire no alert](bursts-of-errors-fire-no-alert.md)
 - [A JavaScript subscriber that kept sending commands was not told of an outage](busy-js-subscriber-is-not-told.md)
 - [A busy slot on a full node is never exported (open)](busy-slot-on-a-full-node-is-never-exported.md)
 - [A cancelled call leaves no id to resolve](cancelled-call-leaves-no-id.md)
@@ -220,6 +222,7 @@ In the order of their names.
 - [go-redis failed once replies took over a second](goredis-fails-on-a-slow-network.md)
 - [go-redis in full duplex repeated writes during a change of password](goredis-full-duplex-repeats-writes.md)
 - [The go-redis package replayed a retired password for good](goredis-keeps-a-retired-password.md)
+- [A lone `DBSIZE` of go-redis is zero](goredis-lone-dbsize-is-zero.md)
 - [go-redis from options alone hid that an id may have run](goredis-options-hide-a-callers-id.md)
 - [One refused pattern ended all of a package's subscriptions](goredis-refused-pattern-ends-all-subscriptions.md)
 - [A refused `WATCH` aborted a later caller's transaction](goredis-refused-watch-aborts-others.md)
@@ -268,6 +271,7 @@ In the order of their names.
 - [A library connected anew, and `EXEC` ran unguarded](ioredis-subscriber-loses-its-watch.md)
 - [An ioredis subscriber's writes were sent long after their deadline](ioredis-subscriber-sends-writes-past-their-deadline.md)
 - [ioredis's `commandTimeout` failed writes that then took effect](ioredis-timeout-hides-a-write.md)
+- [ioredis's transactions fail at a join](ioredis-transactions-fail-at-a-join.md)
 - [A JavaScript follower of a key and a prefix was never told](js-follower-with-a-key-is-never-told.md)
 - [node-redis's options went through JSON with their old socket settings](json-copy-has-old-socket-options.md)
 - [A subscription to keyspace notifications never reported anything](keyspace-notifications-stay-silent.md)
@@ -303,6 +307,7 @@ In the order of their names.
 - [Fault tests that had been loosened](loosened-tests.md)
 - [A busy connection that lost an unused right got NOAUTH for 20 s](lost-right-refuses-for-20-seconds.md)
 - [`node remove NAME --lost` gave up the name's new disk too](lost-takes-the-new-disk-too.md)
+- [A lower rate shuts a user out](lower-rate-shuts-a-user-out.md)
 - [Lua differs from Valkey in last digits](lua-differs-in-last-digits.md)
 - [Catch-ups never got their assured share](lulls-starve-catch-ups.md)
 - [A command on keys of several slots runs twice](many-keys-command-runs-twice.md)
@@ -316,6 +321,7 @@ In the order of their names.
 - [More hidden old disks than promised lose writes](more-old-disks-than-promised.md)
 - [A restart at a new address dropped fresh receipts](moved-node-drops-receipts.md)
 - [A subscriber that knew its node by a name was slow to leave it](named-home-slows-leaving-a-frozen-node.md)
+- [An ioredis that gives no name loses its `WATCH`](nameless-ioredis-loses-its-watch.md)
 - [A node behind a narrow link never caught up](narrow-link-never-catches-up.md)
 - [A catch-up of large values over a narrow link did not end](narrow-link-stops-the-cluster.md)
 - [One reboot beside a member with a narrow link made leases late](narrow-member-makes-leases-late.md)
@@ -326,6 +332,7 @@ In the order of their names.
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
 - [No import works in mid-upgrade (open)](no-import-in-mid-upgrade.md)
+- [A node that is behind for lack of memory is ready](node-behind-for-memory-is-ready.md)
 - [A `WATCH` that node-redis had dropped aborted the next transaction](node-redis-dropped-watch-aborts-the-next.md)
 - [node-redis ran `EXEC` without its `WATCH` on a new socket](node-redis-reconnects-without-its-guard.md)
 - [`rejectInFlight` passed for single calls](node-redis-rejects-in-flight-per-call.md)
@@ -407,6 +414,7 @@ In the order of their names.
 - [A reboot that undid most of a step ended keys early](reboot-undoes-most-of-a-step.md)
 - [An original that had rebooted counted again after its clone had replaced it](rebooted-original-of-a-clone-counts.md)
 - [Old and new recipes side by side counted twice (partly open)](recipes-old-and-new-admit-twice.md)
+- [`recover` at an old node ignores torn copies](recover-at-an-old-node-ignores-torn.md)
 - [`recover` filled the nodes that were left](recover-fills-the-survivors.md)
 - [Recover went on from a disk in doubt, and said that it had recovered nothing](recover-hides-a-disk-in-doubt.md)
 - [Recover left the slots that it founded on a newcomer without an owner](recover-leaves-a-newcomers-slots-ownerless.md)
@@ -436,6 +444,7 @@ In the order of their names.
 - [One team's renewals took the room for another's receipts](renewals-take-anothers-room.md)
 - [A child that was forked while a lease's thread dialled could hang for good](renewer-hangs-a-forked-child.md)
 - [The repeat of an `EVALSHA` got `NOSCRIPT`](repeat-of-evalsha-gets-noscript.md)
+- [A repeated `PSUBSCRIBE` hides a deletion](repeated-psubscribe-hides-a-deletion.md)
 - [A repeated PXAT stored its deadline a millisecond late](repeated-pxat-moves-the-deadline.md)
 - [A repeated `recover` denied the loss](repeated-recover-denies-the-loss.md)
 - [A read that was sent again saw its connection's later write](resent-read-sees-a-later-write.md)
@@ -449,6 +458,7 @@ In the order of their names.
 - [A restored lease brought back keys that had ended with it](restore-revives-a-bound-key.md)
 - [Members that were all restored by `cp -a` served the backup](restored-in-place-everywhere.md)
 - [Subscribing again wedged a prefix](resubscribing-wedges-a-prefix.md)
+- [`resume` asks the node that was left behind](resume-asks-the-old-node.md)
 - [`resume --accept-data-loss` did not list the slots that may lack writes](resume-lists-no-slots.md)
 - [Before the finish, most slots never resumed after a power cut](resume-stalls-before-finish.md)
 - [`resume` through a node of release 3 did nothing, and did not say why](resume-through-release-3-names-no-upgraded-node.md)
@@ -465,6 +475,7 @@ In the order of their names.
 - [The roster recipe could not list 30,000 members](roster-cannot-list-a-citys-drivers.md)
 - [A scan could not pass members of one hash](scan-cannot-pass-members-of-one-hash.md)
 - [A scan's cursor confirmed guesses of hidden names](scan-cursor-confirms-hidden-names.md)
+- [A scan of one old node is empty](scan-of-one-node-is-empty-in-an-upgrade.md)
 - [`SCAN` left out a key that a read then found](scan-omits-a-key-that-a-read-finds.md)
 - [In the packages, a command without keys overtook a write](scan-overtakes-a-write.md)
 - [The schedule took backups of a part for whole ones](schedule-counts-a-part-for-the-whole.md)
@@ -533,6 +544,7 @@ In the order of their names.
 - [Timers could stop beside a busy worker](timers-stop-beside-a-busy-worker.md)
 - [Unfinished TLS handshakes passed --max-memory](tls-strangers-pass-max-memory.md)
 - [A trim of long members was refused](trim-of-long-members-is-refused.md)
+- [Two collections wedge a returning disk](two-collections-wedge-a-returning-disk.md)
 - [Two disks that are filled just before a burst can stop a slot](two-disks-filled-at-once.md)
 - [Two tests failed now and then](two-flaky-tests-of-node-and-front.md)
 - [Two imports spoiled a collection, and exited with 0](two-imports-spoil-a-collection.md)

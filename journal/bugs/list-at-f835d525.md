@@ -48,7 +48,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | N39 | fixed | TestEveryCallOfTheOperatorsSurvivesANodeWithoutACluster | [1](configure-crashes-an-empty-node.md) |
 | N40 | fixed | TestAnyWriteMayFailOrFallShort | [1](slow-follower-makes-a-node-close-its-clients.md) |
 | N41 | fixed | TestAFollowerIsCurrentOrIsToldThatItIsNot | [1](resubscribing-wedges-a-prefix.md) |
-| N42 (returning node) | fixed at V7, while a majority of others is up | TestAMemberWithNoRoomForADraftIsRefilled, TestAMemberBeginsNoDraftThatWouldTakeItsDiskPastTheBrim, TestAMemberReturnsToACollectionThatItCannotHoldTwice | [1](returning-node-never-fits-a-collection.md) |
+| N42 (returning node) | fixed at V7, while a majority of others is up; on disks only in part | TestAMemberWithNoRoomForADraftIsRefilled, TestAMemberBeginsNoDraftThatWouldTakeItsDiskPastTheBrim, TestAMemberReturnsToACollectionThatItCannotHoldTwice | [1](returning-node-never-fits-a-collection.md) |
 | N42 | the trim only: now refused up front. | TestATrimOfALargeSortedSetRemovesFewOrKeepsFew, TestNoCommandGoesThroughAllOfTheLongestList, TestAStepThatCannotFitItsBudgetIsRefusedBeforeItBegins |  |
 | N43 | fixed, and two more stops with bound keys | TestAnOwnerProposesNothingThatMembersAtTheirBrimRefuse, TestMembersAtTheirBrimTakeTheEndsOfBoundKeys | [1](delete-of-an-absent-key-stops-a-full-slot.md) |
 | N44 | fixed | TestATrimOfALargeSortedSetRemovesFewOrKeepsFew, TestNoCommandGoesThroughAllOfTheLongestList, TestAStepThatCannotFitItsBudgetIsRefusedBeforeItBegins | [1](large-trim-deposes-every-owner.md) |
@@ -204,11 +204,11 @@ Each file names the test.
 | [read-only-first-key-fails-after-a-restart](read-only-first-key-fails-after-a-restart.md) | its fixes | open |
 | [recipes-old-and-new-admit-twice](recipes-old-and-new-admit-twice.md) | its fixes | open |
 | [redeem-with-an-id-fails-for-a-teams-user](redeem-with-an-id-fails-for-a-teams-user.md) | its fixes | fixed |
-| bursts-of-errors-fire-no-alert | its fixes | open |
-| lower-rate-shuts-a-user-out | its fixes | open |
-| node-behind-for-memory-is-ready | its fixes | open |
-| recover-at-an-old-node-ignores-torn | its fixes | open |
-| resume-asks-the-old-node | its fixes | open |
+| [bursts-of-errors-fire-no-alert](bursts-of-errors-fire-no-alert.md) | its fixes | fixed |
+| [lower-rate-shuts-a-user-out](lower-rate-shuts-a-user-out.md) | its fixes | fixed |
+| [node-behind-for-memory-is-ready](node-behind-for-memory-is-ready.md) | its fixes | open |
+| [recover-at-an-old-node-ignores-torn](recover-at-an-old-node-ignores-torn.md) | its fixes | fixed |
+| [resume-asks-the-old-node](resume-asks-the-old-node.md) | its fixes | fixed |
 | [expiries-pass-a-prefix-limit](expiries-pass-a-prefix-limit.md) | its fixes | open |
 | [extended-quota-starts-again](extended-quota-starts-again.md) | its fixes | open |
 | [odd-arguments-undo-a-transaction](odd-arguments-undo-a-transaction.md) | its fixes | fixed |
@@ -217,12 +217,12 @@ Each file names the test.
 | [quota-with-an-id-never-books-on-release-5](quota-with-an-id-never-books-on-release-5.md) | its fixes | fixed |
 | [trim-of-long-members-is-refused](trim-of-long-members-is-refused.md) | its fixes | fixed |
 | [yesterdays-shift-blocks-a-quota](yesterdays-shift-blocks-a-quota.md) | its fixes | fixed |
-| goredis-lone-dbsize-is-zero | its fixes | open |
-| ioredis-transactions-fail-at-a-join | its fixes | open |
-| nameless-ioredis-loses-its-watch | its fixes | open |
-| repeated-psubscribe-hides-a-deletion | its fixes | open |
-| scan-of-one-node-is-empty-in-an-upgrade | its fixes | open |
-| [fast-clock-fills-the-memory](outage-shortens-the-window-beside-a-fast-client.md) | its fixes | fixed |
+| [goredis-lone-dbsize-is-zero](goredis-lone-dbsize-is-zero.md) | its fixes | open |
+| [ioredis-transactions-fail-at-a-join](ioredis-transactions-fail-at-a-join.md) | its fixes | open |
+| [nameless-ioredis-loses-its-watch](nameless-ioredis-loses-its-watch.md) | its fixes | open |
+| [repeated-psubscribe-hides-a-deletion](repeated-psubscribe-hides-a-deletion.md) | its fixes | fixed |
+| [scan-of-one-node-is-empty-in-an-upgrade](scan-of-one-node-is-empty-in-an-upgrade.md) | its fixes | open |
+| [fast-clock-fills-the-memory](outage-shortens-the-window-beside-a-fast-client.md) | its fixes | fixed, by undoing its cause |
 | [refill-stops-a-slot-with-one-node-down](refill-stops-a-slot-with-one-node-down.md) | its fixes | open |
 | [returned-node-gets-no-share-in-a-held-growth](returned-node-gets-no-share-in-a-held-growth.md) | its fixes | open |
-| two-collections-wedge-a-returning-disk | its fixes | fixed |
+| [two-collections-wedge-a-returning-disk](two-collections-wedge-a-returning-disk.md) | its fixes | open |

@@ -70,6 +70,19 @@ func (w *Watcher) Next() (prefix.Entry, bool) {
 	return p.Next()
 }
 
+// Inherit takes over what an earlier watcher of the prefix has yet to tell: its deletions, or its failure.
+// Both must be ready. It comes before the first Next, and before the earlier one leaves.
+func (w *Watcher) Inherit(earlier *Watcher) {
+	if failure := earlier.Failure(); failure != nil {
+		w.failure.CompareAndSwap(nil, failure)
+		return
+	}
+	p := w.place.Load()
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	p.Inherit(earlier.place.Load().Reader)
+}
+
 // Listed reports whether Next has been through all the keys once.
 func (w *Watcher) Listed() bool { return w.place.Load().Listed() }
 

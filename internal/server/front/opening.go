@@ -114,6 +114,9 @@ func (s *session) refuseOpening(refusal string) {
 func (s *session) confirm(o *opening) {
 	sub, out := s.subscriber, s.scratch()
 	for _, c := range o.joined {
+		if earlier := sub.channels[o.family][c.key]; earlier != nil && o.family == pattern {
+			c.watcher.Inherit(&earlier.watcher)
+		}
 		s.removeSubscription(o.family, c.key)
 		sub.channels[o.family][c.key], c.confirmed = c, true
 		sub.count++

@@ -6,8 +6,8 @@ package prefix
 // since in that order a key that keeps changing would always be last.
 type Reader struct {
 	view *View
-	// It has had every change up to since, and needs no deletion up to opened.
-	since, opened uint64
+	// It has had every change up to since, and needs no deletion up to spared. Its listing ends at opened.
+	since, spared, opened uint64
 	// A sweep is at the place next, and will bring since to upTo.
 	sweeping bool
 	next     int
@@ -18,7 +18,7 @@ type Reader struct {
 
 // Open returns a reader that starts with every key that is present.
 func (v *View) Open() *Reader {
-	r := &Reader{view: v, opened: v.changes, sweeping: true, upTo: v.changes}
+	r := &Reader{view: v, spared: v.changes, opened: v.changes, sweeping: true, upTo: v.changes}
 	if v.readers == nil {
 		v.readers = map[*Reader]bool{}
 	}
@@ -26,10 +26,13 @@ func (v *View) Open() *Reader {
 	return r
 }
 
+// Inherit adds to a new reader's listing the deletions that an earlier reader of its view has yet to see.
+func (r *Reader) Inherit(earlier *Reader) { r.spared = min(r.spared, earlier.needsAfter()) }
+
 // Close lets the view forget the deletions that the reader has not seen.
 func (r *Reader) Close() { delete(r.view.readers, r) }
 
-func (r *Reader) needsAfter() uint64 { return max(r.since, r.opened) }
+func (r *Reader) needsAfter() uint64 { return max(r.since, r.spared) }
 
 // Lost reports whether the reader may have missed a deletion. It then gets nothing more.
 func (r *Reader) Lost() bool { return r.needsAfter() < r.view.forgotten }
@@ -72,7 +75,7 @@ func (r *Reader) Next() (Entry, bool) {
 // takes reports whether a place that has changed is news to the reader.
 func (r *Reader) takes(i int32) bool {
 	held := &r.view.places[i]
-	if !held.Present && held.change <= r.opened || r.early[i] == held.change {
+	if !held.Present && held.change <= r.spared || r.early[i] == held.change {
 		return false
 	}
 	if r.sweeping && held.change > r.upTo {

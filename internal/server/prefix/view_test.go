@@ -123,3 +123,18 @@ func TestAnOvertakenPageIsIgnoredAndAKeyThatGoesBackIsNotShown(t *testing.T) {
 		t.Errorf("after a recovery, the reader got %+v", e)
 	}
 }
+
+func TestAReaderInheritsTheDeletionsThatAnotherHasNotSeen(t *testing.T) {
+	var s source
+	s.send(true, s.change("a", true))
+	m := mirror{s.Open(), map[string]State{}}
+	m.take(t, 9)
+	s.send(false, s.change("a", false))
+	earlier := m.Reader
+	m.Reader = s.Open()
+	m.Inherit(earlier)
+	earlier.Close()
+	if m.take(t, 9); m.shown["a"].Present || m.shown["a"].Stamp == 0 {
+		t.Errorf("it shows %+v", m.shown)
+	}
+}

@@ -42,9 +42,18 @@ func (c *Client) Status(ctx context.Context) (*status.Status, error) {
 	return st, err
 }
 
-// findNode moves the address that served to the front, so that a dead one costs
-// its timeout only once.
 func (c *Client) findNode(ctx context.Context) (addr string, st *status.Status, err error) {
+	return c.findPreferred(ctx, func(*status.Status) bool { return true })
+}
+
+// findNewest settles for a node of an older release only if no other is among the addresses.
+func (c *Client) findNewest(ctx context.Context) (addr string, st *status.Status, err error) {
+	return c.findPreferred(ctx, func(st *status.Status) bool { return !st.FromOlderRelease() })
+}
+
+// findPreferred returns the first member of a cluster that suits, or else the first member, or else any node.
+// It moves a member's address to the front, so that a dead one costs its timeout only once.
+func (c *Client) findPreferred(ctx context.Context, suits func(*status.Status) bool) (addr string, st *status.Status, err error) {
 	addrs := c.Target.Addrs
 	var failures []error
 	for i, candidate := range addrs {
@@ -53,9 +62,14 @@ func (c *Client) findNode(ctx context.Context) (addr string, st *status.Status, 
 			failures = append(failures, err)
 			continue
 		}
-		addr, st = candidate, answer
-		if st.Cluster != "" {
+		found := answer.Cluster != "" && suits(answer)
+		if !found && st != nil && st.Cluster != "" {
+			continue
+		}
+		if addr, st = candidate, answer; st.Cluster != "" {
 			c.Target.Addrs = slices.Concat(addrs[i:], addrs[:i])
+		}
+		if found {
 			break
 		}
 	}

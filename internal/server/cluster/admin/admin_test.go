@@ -1,13 +1,16 @@
 package admin
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"testing"
 
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // answering is a client of a node that gives each connection the next of the replies.
@@ -40,5 +43,28 @@ func TestAWaitOutlastsABusyNodeButNotARefusal(t *testing.T) {
 	_, err := answering(t, resp.AppendError(nil, "NOAUTH who?"), healthy).Await(t.Context(), isHealthy)
 	if err == nil || !strings.HasPrefix(err.Error(), "NOAUTH") {
 		t.Errorf("after NOAUTH: %v", err)
+	}
+}
+
+func TestARescueGoesToAnUpgradedNode(t *testing.T) {
+	pong, called := []byte("+PONG\r\n"), func(name string) []byte { return resp.AppendError(nil, "ERR called "+name) }
+	statusOf := func(v release.Version) []byte {
+		const text = `{"cluster":"1","newestProtocol":%d,"nodes":[{"name":"n2","answers":true,"newestProtocol":%d}]}`
+		return resp.AppendBulk(nil, fmt.Sprintf(text, v, release.Current))
+	}
+	mixed := func() *Client {
+		c := answering(t, pong, statusOf(release.V6), called("n1"))
+		c.Target.Addrs = append(c.Target.Addrs, answering(t, pong, statusOf(release.Current), called("n2")).Target.Addrs...)
+		return c
+	}
+	if _, err := mixed().Resume(t.Context(), cluster.Resumption{}, nil); !strings.Contains(fmt.Sprint(err), "called n2") {
+		t.Errorf("resume: %v", err)
+	}
+	if _, err := mixed().Recover(t.Context(), cluster.Recovering{}, nil); !strings.Contains(fmt.Sprint(err), "called n2") {
+		t.Errorf("recover: %v", err)
+	}
+	onlyOld := answering(t, statusOf(release.V6), called("n1"))
+	if _, err := onlyOld.Recover(t.Context(), cluster.Recovering{}, nil); !strings.Contains(fmt.Sprint(err), "torn") {
+		t.Errorf("recover with only the old node's address: %v", err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // stuckAfter is how long slots may be without an owner, or without room, before
@@ -90,12 +91,24 @@ func (c *Client) CancelRemoval(ctx context.Context, name string) error {
 // Recover lets slots that have lost their majority go on with what is left. It
 // calls report before it waits for them to serve, and returns as Remove does.
 func (c *Client) Recover(ctx context.Context, choice cluster.Recovering, report func(cluster.Recovery)) (stuck *status.Status, err error) {
-	return rescue(ctx, c, cluster.RecoverCall, choice, report)
+	addr, st, err := c.findNewest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	knowsTorn := func(n status.Node) bool { return n.NewestProtocol >= int(release.V7) }
+	if st.NewestProtocol < int(release.V7) && (choice.DropTorn || slices.ContainsFunc(st.Nodes, knowsTorn)) {
+		return nil, fmt.Errorf("%s runs an older release, which would serve torn copies: give --addr an upgraded node", addr)
+	}
+	return rescue(ctx, c, addr, cluster.RecoverCall, choice, report)
 }
 
 // Resume is like Recover, for slots of which a majority is back after reboots.
 func (c *Client) Resume(ctx context.Context, word cluster.Resumption, report func(cluster.Recovery)) (stuck *status.Status, err error) {
-	return rescue(ctx, c, cluster.ResumeCall, word, report)
+	addr, _, err := c.findNewest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return rescue(ctx, c, addr, cluster.ResumeCall, word, report)
 }
 
 // SetAutomatic says who serves unasked after reboots.
@@ -122,12 +135,8 @@ func set[T any](ctx context.Context, c *Client, setting control.Method[T, cluste
 }
 
 func rescue[T any](
-	ctx context.Context, c *Client, call control.Method[T, cluster.Recovery], word T, report func(cluster.Recovery),
+	ctx context.Context, c *Client, addr string, call control.Method[T, cluster.Recovery], word T, report func(cluster.Recovery),
 ) (stuck *status.Status, err error) {
-	addr, _, err := c.findNode(ctx)
-	if err != nil {
-		return nil, err
-	}
 	recovery, err := call.Call(ctx, c.Target, addr, cluster.AdminTimeout, word)
 	if err != nil {
 		return nil, err

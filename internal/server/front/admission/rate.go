@@ -20,7 +20,7 @@ func (a *allowance) setRate(now time.Duration, perSecond int) {
 	if perSecond > 0 {
 		gap = time.Second / time.Duration(perSecond)
 	}
-	if old := a.gap.Swap(int64(gap)); old > 0 && old != int64(gap) { // The commands that are owed are paid for at the new rate.
+	if old := a.gap.Swap(int64(gap)); old > int64(gap) { // The commands that are owed are paid for at the higher of the two rates.
 		owed := max(a.spentUntil.Load()-int64(now), 0) / old
 		a.spentUntil.Add(owed * (int64(gap) - old))
 	}
