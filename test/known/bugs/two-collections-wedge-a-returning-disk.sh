@@ -3,7 +3,7 @@
 # Two large hashes of one slot are overwritten while n3 is stopped for 3 s, on disks of 4.3 times the data. It must catch up. CONTROL=1 has large disks.
 . "$(dirname "$0")/../lib.sh"
 inside --mount
-for n in n1 n2 n3; do mkdir "$W/$n"; mount -t tmpfs -o mode=700,size=$([ "${CONTROL:-}" = 1 ] && echo 700 || echo "${MB:-256}")m tmpfs "$W/$n" || broken mount; done
+for n in n1 n2 n3; do mkdir "$W/$n"; mount -t tmpfs -o "mode=700,size=$([ "${CONTROL:-}" = 1 ] && echo 700 || echo "${MB:-256}")m" tmpfs "$W/$n" || broken mount; done
 trap 'umount -l "$W"/n[123]; cleanup' EXIT
 FLAGS="--max-memory 1GiB"; cluster 3
 py <<'PY' || broken "the hash was not written"
