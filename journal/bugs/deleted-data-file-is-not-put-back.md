@@ -9,6 +9,9 @@
 **Fix.** The directory is made anew, and the identity follows it there. When the disk is full, the deleted file gives up the room of what has been read, and the write is tried again.
 That loses nothing, since a deleted file ends with the process anyway.
 
+**What failed.** With that alone, the test on ext4 failed in CI, and then 30 times of 30, though it had passed when it was written. Probably a piece can need a few blocks more than it frees; that was not traced.
+So the deleted file now gives up its unused room before the copy begins, which costs a second reading. The test then passed 30 of 30.
+
 **What is left.** A file system that cannot punch holes, or a snapshot that keeps the blocks, still needs the room twice. Another program may take the freed room first. The node then says that it has no copy.
 
 **Tests.** `TestADeletedDirectoryIsPutBack`, and `TestADeletedFileIsPutBackOnAFullDisk` on tmpfs and ext4, fail without the fix. `TestANodeWhoseDirectoryIsDeletedPutsItBackAndStops` has a real node. The script passes.

@@ -35,13 +35,19 @@ func (d *Disk) putBack(size int64) error {
 	}
 	defer out.Close()
 	buf := alignedBuffer(DefaultExtentSize)
-	for at := int64(0); at < size; at += int64(len(buf)) {
-		n, err := d.data.ReadAt(buf[:min(int64(len(buf)), size-at)], at)
-		if err == nil && slices.ContainsFunc(buf[:n], func(b byte) bool { return b != 0 }) { // Holes stay holes.
-			err = d.writeBack(out, buf[:n], at)
-		}
-		if err != nil {
-			return err
+	for _, copying := range []bool{false, true} { // Unused room goes first, since the copy may need a few blocks more than what it replaces.
+		for at := int64(0); at < size; at += int64(len(buf)) {
+			n, err := d.data.ReadAt(buf[:min(int64(len(buf)), size-at)], at)
+			switch used := slices.ContainsFunc(buf[:n], func(b byte) bool { return b != 0 }); {
+			case err != nil:
+			case used && copying: // Holes stay holes.
+				err = d.writeBack(out, buf[:n], at)
+			case !used && !copying:
+				_ = d.data.Release(at, int64(n)) // The disk may have room anyway.
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	if err := errors.Join(out.Truncate(size), out.Sync(), dirsync.Sync(d.path)); err != nil {
