@@ -103,6 +103,7 @@ In the order of their names.
 - [A copy on the same machine ran as its original](copy-on-the-same-machine-runs-as-its-original.md)
 - [A copy takes one shard for the whole cluster](copy-takes-one-shard-for-all.md)
 - [After slow clocks were put right, live keys vanished in a restore or a power cut](corrected-clock-loses-live-keys.md)
+- [A test of counts depended on its ports](count-test-depends-on-its-ports.md)
 - [A restore by `cp -a` was served with no command](cp-a-restore-serves-by-itself.md)
 - [A cluster that many nodes join on crowded cores never settles](crowded-joins-never-settle.md)
 - [A power cut after a step of the clocks ended keys early](cut-after-a-step-ends-keys.md)

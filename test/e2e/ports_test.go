@@ -6,10 +6,12 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/check/previous"
+	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -26,9 +28,15 @@ func primaries(t *testing.T, node *local.Node) (addrs []string) {
 // countAt adds up what DBSIZE and SCAN give at each address, as a library that keeps its list of nodes.
 func countAt(t *testing.T, addrs []string) (counted, listed int) {
 	eventually(t, "no count is refused", func() bool {
+		replies := make([]resp.Value, len(addrs))
+		var asking sync.WaitGroup // at once, as go-redis does: a cluster port refuses a count that comes alone
+		for i, addr := range addrs {
+			c := talkTo(t, "tcp", addr)
+			asking.Go(func() { replies[i] = c.pipeline("CLIENT SETINFO LIB-NAME go-redis", "DBSIZE")[1] })
+		}
+		asking.Wait()
 		counted = 0
-		return !slices.ContainsFunc(addrs, func(addr string) bool {
-			reply := talkTo(t, "tcp", addr).pipeline("CLIENT SETINFO LIB-NAME go-redis", "DBSIZE")[1]
+		return !slices.ContainsFunc(replies, func(reply resp.Value) bool {
 			counted += int(reply.Int)
 			return reply.Err() != nil
 		})
