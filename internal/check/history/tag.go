@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/anishathalye/porcupine"
 )
 
 // Keys that change together are checked as one object, a Tag. Each of its operations has steps, on one key each.
@@ -73,28 +71,13 @@ func (t *Tag) Describe(op *Op) string {
 }
 
 // tagState is what the keys hold at one point of a linearization.
-type tagState struct {
-	keys [MaxTagKeys]boundState
-	// ran has a bit for each operation that has run, and whose connection's order matters.
-	ran string
-}
+type tagState struct{ keys [MaxTagKeys]boundState }
 
 type boundState struct {
 	State
 	lease int
 	token uint64
 }
-
-// tagMove is an operation with its place in its connection's order.
-type tagMove struct {
-	*Op
-	// bit is -1 if no other operation asks for it.
-	bit int
-	// It cannot run before those in after. An open write has no effect once one in before has run.
-	after, before []int
-}
-
-func (s *tagState) hasRun(bit int) bool { return s.ran[bit/8]>>(bit%8)&1 != 0 }
 
 func (s *tagState) holds(lease int, token uint64) bool { return s.keys[lease].Token == token }
 
@@ -140,20 +123,9 @@ func (s *tagState) take(step *Step, op *Op) (fits bool) {
 	return true
 }
 
-// play returns the states that an operation can lead to.
-func (t *Tag) play(s tagState, m *tagMove) (next []any) {
-	if slices.ContainsFunc(m.after, func(bit int) bool { return !s.hasRun(bit) }) {
-		return nil
-	} else if slices.ContainsFunc(m.before, s.hasRun) {
-		return []any{s}
-	}
-	if m.bit >= 0 {
-		ran := []byte(s.ran)
-		ran[m.bit/8] |= 1 << (m.bit % 8)
-		s.ran = string(ran)
-	}
-	for _, aged := range s.aged(m.Op) {
-		if t.run(&aged, *m.Op) {
+func (t *Tag) play(s tagState, op *Op) (next []tagState) {
+	for _, aged := range s.aged(op) {
+		if t.run(&aged, *op) {
 			next = append(next, aged)
 		}
 	}
@@ -175,7 +147,6 @@ func (t *Tag) run(s *tagState, whole Op) (fits bool) {
 	return true
 }
 
-// named returns a bit for each key that an operation names.
 func (t *Tag) named(op *Op) (keys uint) {
 	for _, step := range t.steps[op.Value] {
 		if keys |= 1 << step.Key; step.Token != 0 {
@@ -185,63 +156,7 @@ func (t *Tag) named(op *Op) (keys uint) {
 	return keys
 }
 
-// moves links each operation to those of its connection that share a key with it.
-func (t *Tag) moves(e *effects) (moves []*tagMove, bits int) {
-	for _, op := range slices.Concat(e.known, e.open) {
-		moves = append(moves, &tagMove{Op: op, bit: -1})
-	}
-	for _, m := range moves {
-		for _, other := range moves[:len(e.known)] {
-			follows := other.Seq < m.Seq
-			if m.Conn == 0 || other.Conn != m.Conn || t.named(m.Op)&t.named(other.Op) == 0 || !follows && m.Outcome == OK || other.Return < m.Call {
-				continue
-			}
-			if other.bit < 0 {
-				other.bit, bits = bits, bits+1
-			}
-			if follows {
-				m.after = append(m.after, other.bit)
-			} else {
-				m.before = append(m.before, other.bit)
-			}
-		}
-	}
-	return moves, bits
-}
-
 // Check tests the tag's whole history. The error is a *Breach or ErrUndecided.
 func (t *Tag) Check(ops []Op) error {
-	e, err := effectsOf(&Segment{Ops: ops})
-	if err != nil {
-		return err
-	}
-	for _, op := range e.open {
-		op.Return = never // Only a command on one of its keys ends its chances.
-	}
-	moves, bits := t.moves(e)
-	var calls []porcupine.Operation
-	for _, m := range moves {
-		calls = append(calls, porcupine.Operation{Input: m, Call: int64(m.Call), Return: int64(m.Return)})
-	}
-	furthest, steps := &Op{}, 0
-	model := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{tagState{ran: strings.Repeat("\x00", bits/8+1)}} },
-		Step: func(state, input, _ any) (next []any) {
-			m := input.(*tagMove)
-			if steps++; steps <= searchSteps {
-				next = t.play(state.(tagState), m)
-			}
-			if len(next) == 0 && m.Outcome == OK && m.Return > furthest.Return {
-				furthest = m.Op
-			}
-			return next
-		},
-	}
-	switch {
-	case porcupine.CheckOperations(model.ToModel(), calls):
-		return nil
-	case steps > searchSteps:
-		return ErrUndecided
-	}
-	return breach(Atomic, "no order of whole operations fits; the search ended near"+t.Describe(furthest), furthest)
+	return Object[tagState]{Named: t.named, Play: t.play, Describe: t.Describe}.Check(ops)
 }
