@@ -15,8 +15,7 @@ import (
 )
 
 // This file reads the slots that earlier releases serve, before and during an upgrade. They cannot show a slot as of
-// one moment. The export still has every key that existed throughout, and no lease without the keys that were bound to it,
-// unless it both runs out and changes hands during the reading. Nothing tells then whether it was ever free, so it is kept.
+// one moment. The export still has every key that existed throughout, and no lease without the keys that were bound to it.
 
 // errOlderNode is such a node's answer to SCAN with PREFIX.
 var errOlderNode = client.ServerError("ERR syntax error")
@@ -79,6 +78,8 @@ type mortal struct {
 	version, token, boundToken int64
 	// ends is no later than its own expiry, and zero if it has none.
 	ends time.Time
+	// recent is set for a lease whose holder came too late for its bound keys to be noted.
+	recent bool
 }
 
 // mortalOf takes a reply to REG.DUMP that was asked for since the given time.
@@ -103,19 +104,10 @@ func (m mortal) livesOnAs(later mortal, now time.Time) bool {
 // noted first, and those that the cut has not shown are read again at the end, as all leases are.
 func (r *reading) readFromRelease6(ctx context.Context) error {
 	var mu sync.Mutex
-	unseen, began := map[string]mortal{}, time.Now()
+	began := time.Now()
 	r.endCut(ctx)
-	r.skims = true
-	err := r.read(ctx, 0, func(key string, dump any) error {
-		m, err := mortalOf(dump, began)
-		mu.Lock()
-		defer mu.Unlock()
-		if m.token != 0 || m.boundToken != 0 || !m.ends.IsZero() {
-			unseen[key] = m
-		}
-		return err
-	})
-	if r.skims = false; err == nil {
+	unseen, err := r.noteMortals(ctx, began)
+	if err == nil {
 		err = r.beginCut(ctx)
 	}
 	if err != nil {
@@ -128,6 +120,7 @@ func (r *reading) readFromRelease6(ctx context.Context) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil || m.token != 0 {
+			m.recent = !unseen[key].sameLease(m)
 			unseen[key] = m
 			return err
 		}
@@ -138,6 +131,29 @@ func (r *reading) readFromRelease6(ctx context.Context) error {
 		return err
 	}
 	return r.readSurvivors(ctx, unseen, began)
+}
+
+// noteMortals reads a slot with leases twice, since it may pass a key just before that is bound to one which it finds later.
+func (r *reading) noteMortals(ctx context.Context, began time.Time) (map[string]mortal, error) {
+	var mu sync.Mutex
+	noted, hasLeases := map[string]mortal{}, false
+	r.skims = true
+	defer func() { r.skims = false }()
+	note := func(wanted func(mortal) bool) error {
+		return r.read(ctx, 0, func(key string, dump any) error {
+			m, err := mortalOf(dump, began)
+			mu.Lock()
+			defer mu.Unlock()
+			if wanted(m) {
+				noted[key], hasLeases = m, hasLeases || m.token != 0
+			}
+			return err
+		})
+	}
+	if err := note(func(m mortal) bool { return m.token != 0 || m.boundToken != 0 || !m.ends.IsZero() }); err != nil || !hasLeases {
+		return noted, err
+	}
+	return noted, note(func(m mortal) bool { return m.boundToken != 0 })
 }
 
 // firstPageOf has a large collection end with its first page.
@@ -181,16 +197,34 @@ func (r *reading) readSurvivor(ctx context.Context, key string, m mortal, began 
 			return err
 		}
 	}
+	keysUnknown := false
 	err := r.readKey(ctx, 0, key, func(_ string, dump any) error {
 		later, err := mortalOf(dump, began)
 		if err != nil || !m.livesOnAs(later, time.Now()) || shown != nil && !m.sameLease(later) {
 			return err
 		}
-		shown = nil
+		if shown, keysUnknown = nil, later.token != 0 && (m.recent || !m.sameLease(later)); keysUnknown {
+			return nil
+		}
 		return r.lines.writeDump(key, dump)
 	})
-	if err != nil || shown == nil {
+	switch {
+	case keysUnknown:
+		return r.seeFree(ctx, key)
+	case err != nil || shown == nil:
 		return err
 	}
 	return r.lines.writeDump(key, shown)
+}
+
+// seeFree is for a lease that has run out in the cut, and has a holder whose keys have not been read.
+// It can be left out only if it has not lasted throughout, which it might have by a renewal that the cut hides.
+func (r *reading) seeFree(ctx context.Context, key string) error {
+	const patience, pause = time.Second, time.Millisecond
+	for began := time.Now(); time.Since(began) < patience && sleep(ctx, pause) == nil; {
+		if exists, err := r.cluster.Query(ctx, "EXISTS", key); err != nil || exists == int64(0) {
+			return err
+		}
+	}
+	return errChanged
 }

@@ -61,6 +61,25 @@ func TestTheImportOfOneTeamLeavesAnothersIDsAlone(t *testing.T) {
 	}
 }
 
+func TestRelease6sImportIsRefusedBeforeItWritesDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "backup.jsonl")
+	old := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V6)})
+	addr := old.Nodes[0].Addr
+	for i := range 30 {
+		insist(t, addr, fmt.Sprint("SET k", i, " a"), "OK")
+		say(t, plain, addr, fmt.Sprint("LEASE.ACQUIRE lease", i, " me 3600000"))
+	}
+	expectOutput(t, old, "export "+file, true, "")
+	for i := range 30 {
+		insist(t, addr, fmt.Sprint("DEL k", i), "1")
+	}
+	restartOn(t, old.With(binary), old.Nodes[1], binary)
+	heal(t, old.With(binary))
+	expectOutput(t, old, "import "+file, false, `"regrid upgrade finish" (stopped after 0 of 60`)
+	insist(t, addr, "DBSIZE", "30")
+}
+
 func TestNothingIsImportedDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	file := filepath.Join(t.TempDir(), "backup.jsonl")

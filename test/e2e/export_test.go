@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/prometheus/procfs"
@@ -135,6 +136,29 @@ func TestAnExportFromRelease6HasALeaseThatChangesHands(t *testing.T) {
 		if values := valuesIn(t, file); len(keys) > 1 && values[lease] != values[bound] {
 			t.Errorf("the lease and its key are of different holders: %v", values)
 		}
+	}
+}
+
+func TestAnExportFromRelease6HasNoShortLeaseWithoutItsKey(t *testing.T) {
+	t.Parallel()
+	s := newBusySlot(t, dialClient(t, found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)})), 0, 0)
+	const acquire = `redis.call('reg.set', KEYS[2], ARGV[1], 'bound', KEYS[1], redis.call('lease.acquire', KEYS[1], ARGV[1], ARGV[2])[2]) return 0`
+	lease, bound := s.tag+"lease", s.tag+"bound"
+	s.ask("SET", s.tag+"plain", "v")
+	var first, second sync.Once
+	file := exportBeside(t, s.client, s.tag, func(words []string, send func()) {
+		if slices.Contains(words, "ENDCUT") {
+			first.Do(func() { s.ask("EVAL", acquire, "2", lease, bound, "first", "1000") })
+		} else if slices.Contains(words, "CUT") {
+			second.Do(func() {
+				time.Sleep(1100 * time.Millisecond)
+				s.ask("EVAL", acquire, "2", lease, bound, "second", "3600000")
+			})
+		}
+		send()
+	})
+	if values := valuesIn(t, file); values[lease] != values[bound] {
+		t.Errorf("the lease and its key are of different holders: %v", values)
 	}
 }
 

@@ -33,6 +33,9 @@ func (r *Register) refusesRestore(o *op.Op) error {
 	return nil
 }
 
+// beginsImportTooSoon is true of the first step of every release's import, while a later one could be refused.
+func (r *Register) beginsImportTooSoon(o *op.Op) bool { return r.env.BeforeV7 && o.Millis > 0 }
+
 // highestStamp is that of all the operation's keys.
 func (r *Register) highestStamp() uint64 {
 	highest := max(r.version, r.env.BaseVersion)
@@ -102,7 +105,7 @@ func (r *Register) mayRaiseFloor(o *op.Op) bool {
 
 // ApproveFloor returns the reply to an op.RaiseFloor that the caller carries out in the slot's header, or nil if it must not.
 func (r *Register) ApproveFloor(o *op.Op) (reply []byte) {
-	if !r.mayRaiseFloor(o) || len(o.Value) > 0 && r.env.OldExpiries {
+	if !r.mayRaiseFloor(o) || r.beginsImportTooSoon(o) || len(o.Value) > 0 && r.env.OldExpiries {
 		return nil
 	}
 	return op.AppendInt(op.AppendBool(op.AppendArray(nil, 2), true), int64(max(r.stamp(), o.Version)))

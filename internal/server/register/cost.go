@@ -33,7 +33,7 @@ func (c *content) footprint() int {
 }
 
 func (r *Register) deletedBy(o *op.Op, before *content) bool {
-	return before.present && !r.present || o.CancelsPages() && r.changed
+	return before.present && !r.present || (o.CancelsPages() || isDelete(o)) && before.arrival.isSet() && !r.arrival.isSet()
 }
 
 // count adds a key that the operation has led from before to its present content.

@@ -12,8 +12,9 @@ import (
 // A large collection is restored in pages. They make up a second collection beside the register's value, which
 // no other command sees. The two have their leaves on different sides, so the last page only has to say which side counts.
 
-// pagesLast is how long pages wait for the next one.
-const pagesLast = 5 * time.Minute
+// pagesLast is how long pages wait for the next one. Once they have waited for pagesStalled, a delete of the key drops them too.
+// So a user can free their room, and yet does not fail an import that is under way.
+const pagesLast, pagesStalled = 5 * time.Minute, 5 * time.Second
 
 // arrival describes the pages that a register has taken. The zero value is for none.
 type arrival struct {
@@ -45,6 +46,8 @@ func (a *arrival) untilAbandoned(env *Env) time.Duration {
 	age := env.Wall - a.at
 	return time.Duration(max(pagesLast.Microseconds()-max(age, -age), 0)) * time.Microsecond
 }
+
+func (a *arrival) stalled(env *Env) bool { return a.untilAbandoned(env) <= pagesLast-pagesStalled }
 
 func (r *Register) openPages() *collection.Collection {
 	if r.pages == nil {

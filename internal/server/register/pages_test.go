@@ -118,6 +118,20 @@ func TestAbandonedPagesAreDropped(t *testing.T) {
 	o.expectPage(outOfTurn, 1, 2, "LAST", "a")
 }
 
+func TestADeleteDropsPagesThatHaveStoppedComing(t *testing.T) {
+	o := newOwner(t)
+	o.expectPage("[1", 1, 0, "MORE", "a")
+	o.pass(pagesStalled - tick)
+	o.expect("DEL k -> 0")
+	o.expectPage("[1", 1, 1, "MORE", "a")
+	o.pass(pagesStalled)
+	o.env.Fullness, o.env.NoRoom = ceiling.Reached, op.PrefixFull
+	o.expect("DEL k -> 0")
+	if o.tidy(); o.stored().Head != nil {
+		t.Error("the key still has a record")
+	}
+}
+
 func TestAPageThatFindsNoRoomChangesNothing(t *testing.T) {
 	for _, level := range []ceiling.Level{ceiling.Full, ceiling.Reached} {
 		o := newOwner(t)

@@ -50,6 +50,10 @@ func (r *Register) run(o *op.Op, reply []byte) []byte {
 		} else if o.If == op.IfAbsentBelow && r.env.BaseVersion >= uint64(o.Number) {
 			return op.AppendNil(reply)
 		}
+	case op.RaiseFloor:
+		if r.beginsImportTooSoon(o) {
+			return op.AppendText(reply, op.Error, errNoRestoreYet.Error())
+		}
 	case op.GetRange:
 		return op.AppendText(reply, op.Bulk, substring(r.value, o.Min, o.Max))
 	case op.GetBit:
@@ -98,6 +102,7 @@ func (r *Register) perform(o *op.Op, out *outcome) {
 		r.addFloat(o, out)
 		r.work += floatWork(texts + len(out.floatSum) + len(out.floatStep))
 	case op.Delete:
+		r.dropPagesIf(r.arrival.stalled(&r.env))
 		out.applied = r.deleteIf(r.present)
 	case op.Expire:
 		out.applied = r.expire(o)
