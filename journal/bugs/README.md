@@ -277,7 +277,7 @@ In the order of their names.
 - [node-redis's options went through JSON with their old socket settings](json-copy-has-old-socket-options.md)
 - [A subscription to keyspace notifications never reported anything](keyspace-notifications-stay-silent.md)
 - [A kill during a start cost the incarnation](kill-during-start-loses-the-vote.md)
-- [A killed import holds a team's room (open)](killed-import-holds-a-teams-room.md)
+- [A killed import held a team's room](killed-import-holds-a-teams-room.md)
 - [A copy that was also changed passed for one that had only been moved](lacks-ignores-touched.md)
 - [A pipeline of large reads takes over a second](large-reads-outlast-the-second.md)
 - [Rewrites of 1 MiB values passed --max-memory](large-rewrites-pass-max-memory.md)
@@ -332,7 +332,8 @@ In the order of their names.
 - [A new owner failed a short script for its time limit](new-owner-fails-a-short-script.md)
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
-- [No import works in mid-upgrade (open)](no-import-in-mid-upgrade.md)
+- [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
+- [Release 6's import stopped half-way in mid-upgrade](no-import-in-mid-upgrade.md)
 - [A node that is behind for lack of memory is ready](node-behind-for-memory-is-ready.md)
 - [A `WATCH` that node-redis had dropped aborted the next transaction](node-redis-dropped-watch-aborts-the-next.md)
 - [node-redis ran `EXEC` without its `WATCH` on a new socket](node-redis-reconnects-without-its-guard.md)

@@ -11,5 +11,5 @@
 **Test.** `TestAnExportFromRelease6HasALeaseThatChangesHands` fails without the fix. The script passes, with 0 of 30, and so does its control.
 
 **Cost, and what is left.** One more read for each lease. A lease that both runs out and changes hands during the reading can now come without its new holder's bound keys. Release 6 does not tell whether it was free in between, and to lack it seemed worse.
-Under the tester's load, with leases of 20 to 400 ms, 19 of 95 exports had such a lease, and 0 of 50 before the fix. With leases of ten minutes, 0 of 58 had. `test/known/bugs/short-lease-of-release-6-lacks-its-keys.sh` shows it.
+Under the tester's load, with leases of 20 to 400 ms, 19 of 95 exports had such a lease, and 0 of 50 before the fix. With leases of ten minutes, 0 of 58 had. [A later fix](short-lease-of-release-6-lacks-its-keys.md) ended that.
 That load also deletes leases, and exports still hold keys of leases that ended meanwhile. An import leaves those out.

@@ -194,8 +194,9 @@ Each file names the test.
 | [busy-slot-on-a-full-node-is-never-exported](busy-slot-on-a-full-node-is-never-exported.md) | its fixes | open |
 | [export-of-release-6-crawls](export-of-release-6-crawls.md) | its fixes | fixed |
 | [export-of-release-6-drops-a-lease](export-of-release-6-drops-a-lease.md) | its fixes | fixed |
-| [killed-import-holds-a-teams-room](killed-import-holds-a-teams-room.md) | its fixes | open |
-| [no-import-in-mid-upgrade](no-import-in-mid-upgrade.md) | its fixes | open |
+| [killed-import-holds-a-teams-room](killed-import-holds-a-teams-room.md) | its fixes | fixed |
+| [no-import-in-mid-upgrade](no-import-in-mid-upgrade.md) | its fixes | fixed |
+| [short-lease-of-release-6-lacks-its-keys](short-lease-of-release-6-lacks-its-keys.md) | its fixes | fixed |
 | [overwrites-fill-each-others-room](overwrites-fill-each-others-room.md) | its fixes | fixed |
 | [go-exec-outlasts-retryfor](go-exec-outlasts-retryfor.md) | its fixes | fixed |
 | [goredis-dials-before-its-hook](goredis-dials-before-its-hook.md) | its fixes | fixed |
