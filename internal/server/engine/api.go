@@ -110,6 +110,8 @@ type Config struct {
 	RetryWindow time.Duration
 	// Limits may be left zero, which means DefaultLimits.
 	Limits Limits
+	// OnDoomed, which is for checkers, is told if the node proposes what it knows that no majority has room for. It may be nil.
+	OnDoomed func(key []byte)
 
 	// Layout says how many shards the node has, and which slots. It may be left zero, which means one.
 	Layout Layout

@@ -92,7 +92,7 @@ func New(cfg Config, shared *Shared, shard int) *Node {
 	})
 	n.executor = execute.New(execute.Parts{
 		Node: n.paxos, Links: links, Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
-		Clock: clock, Limits: limits, Random: random, Reservations: &shared.reservations,
+		Clock: clock, Limits: limits, Random: random, Reservations: &shared.reservations, OnDoomed: cfg.OnDoomed,
 	})
 	n.balancer.Operations = n.executor.Operations
 	n.executor.SetRetryWindow(cfg.RetryWindow, WindowChanges{})

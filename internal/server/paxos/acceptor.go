@@ -99,7 +99,7 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, how arrival) bool {
 	if len(n.Output.Records) > n.RecordLimit {
 		return false
 	}
-	if s.refusesGrowth(c.Key, how != copied) && s.grows(place.Record(), c) {
+	if s.refusesGrowth(c.Key, how != copied) && s.Grows(c, n.DiskAtBrim && n.DiskTakesReceipts && !n.outOfMemory()) {
 		s.noteCrowded(place.Record())
 		return false
 	}
@@ -130,16 +130,17 @@ func (s *Slot) refusesGrowth(key []byte, fresh bool) bool {
 	return full && key[0] != HeaderSpace && key[0] != SystemSpace
 }
 
-// grows excuses what a state gains by losing its value: a few bytes, and a receipt while the disk has
+// Grows reports whether a full member refuses a state.
+// It excuses what a state gains by losing its value: a few bytes, and a receipt while the disk has
 // room for it. Owners allow such a delete or expiry, so a majority that refused it would stop the slot.
 // It also excuses a record with neither value nor receipts, which soon goes: the end of a bound key can need one of its lease.
-func (s *Slot) grows(held table.Record, c *table.Change) bool {
-	n := s.node
+func (s *Slot) Grows(c *table.Change, takesReceipts bool) bool {
+	n, held := s.node, s.registers.Get(c.Key)
 	if n.HasValue != nil && !n.HasValue(c.Head) && c.Receipts == 0 && !slices.ContainsFunc(c.Add, isData) {
 		return false
 	}
 	deletes := n.HasValue != nil && held.Live() && n.HasValue(held.Head()) && !n.HasValue(c.Head)
-	if deletes && (c.Receipts <= held.Receipts() || n.DiskAtBrim && n.DiskTakesReceipts && !n.outOfMemory()) {
+	if deletes && (c.Receipts <= held.Receipts() || takesReceipts) {
 		return false
 	}
 	return s.registers.Grows(held, c)

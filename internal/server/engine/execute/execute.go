@@ -39,6 +39,8 @@ type Parts struct {
 	Limits       *limit.Limits
 	Random       *rand.Rand
 	Reservations *Reservations
+	// OnDoomed is that of engine.Config.
+	OnDoomed func(key []byte)
 }
 
 // Stats count the operations run, those that a batch had no time for, the rounds of replies, and the keys

@@ -222,7 +222,9 @@ func (x *Executor) seal(o *opened) {
 	for _, part := range c.Add {
 		size += len(part.Data)
 	}
-	x.Repair.BeforeProposal(l, c, size)
+	if x.Repair.BeforeProposal(l, c, size); x.OnDoomed != nil {
+		x.audit(l, c)
+	}
 	before := l.Slot().Registers().Bytes()
 	l.Propose(c, o.hash)
 	x.tidier.pay(l.Slot().Registers().Bytes() - before)

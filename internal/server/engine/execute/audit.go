@@ -1,0 +1,21 @@
+package execute
+
+import (
+	"github.com/regrid/regrid/internal/server/ceiling"
+	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// audit holds a state that is about to be proposed against the members' own rule, and their last word on their disks.
+// One that no majority takes stops the slot, since nothing behind it is chosen either.
+func (x *Executor) audit(l *paxos.Leader, c *table.Change) {
+	takes := func(p *quorum.Peer) bool {
+		level := x.Links.Health.DiskLevel(p)
+		return level < ceiling.DeletesOnly || !l.Slot().Grows(c, level == ceiling.DeletesOnly)
+	}
+	if c.Key[0] == forward.UserSpace && !l.Majority(takes) {
+		x.OnDoomed(c.Key[1:])
+	}
+}
