@@ -332,6 +332,8 @@ In the order of their names.
 - [A new owner failed a short script for its time limit](new-owner-fails-a-short-script.md)
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
+- [A test whose tool was missing passed in CI](missing-tool-skips-in-ci.md)
+- [Pages of the manual disagreed](pages-that-disagree.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [Release 6's import stopped half-way in mid-upgrade](no-import-in-mid-upgrade.md)
 - [A node that is behind for lack of memory is ready](node-behind-for-memory-is-ready.md)

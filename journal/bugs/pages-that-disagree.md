@@ -1,33 +1,32 @@
-# Pages that disagreed
+# Pages of the manual disagreed
 
-**Found by** a tester, which was a model, as it listed the promises (row 72). It found sixteen contradictions, and nine places where the manual promised less than the project's brief.
+**Found by** the models that listed the promises of f835d525. They named 24 places.
 
-In eight the system had to keep the stronger statement:
+| The pages said | Now |
+|---|---|
+| Any two disks may be lost; fewer after `resume` | Both hold. `resume` lowers only the number of *old* disks, as the guarantees say. |
+| Deletes go on at full memory; some stop at 110% | Those without an id always go on. One whose receipt is larger than the value would be growth. The guarantees link to that. |
+| Three exceptions to the second; crowded joins wait longer | The promise stands, and the rest is a known issue. |
+| A lease is late only if all members reboot; in an upgrade, if some do | Format 5 [cannot do better](rival-before-the-cut-makes-a-lease-late.md). The guarantees name that exception at their top. |
+| No step of a clock moves an expiry; a backup moves an old `EXAT` | [The same](backup-moves-an-old-deadline.md). |
+| One wrong clock changes nothing; the owner's shifts a window | The recipes were wrong. `TIME` is held within the majority's bounds, in `Vote.SetClock`. |
+| A replaced original never counts; a clone's may | A clone that shows no sign [cannot be told](more-old-disks-than-promised.md). Old disks says so. |
+| No node dials outside its row and column; a prefix links it to all | Commands was wrong. It needs every owner in reach, and no direct link. |
+| Large values and floods hold nobody up; they do | Known issues, and the changelog's line on release 6 is history. |
+| Five members are awaited; not those declared lost | Point 5 names both ways out. |
+| Each command is atomic; five are not across slots | The first sentence names them. |
+| `NOTAPPLIED` means never; a passed `ack~` id can get it | Only a caller that breaks its lane's rules sees that. The table says so. |
+| Another error means not applied; `IDEXPIRED` tells nothing | Both hold, since the clients turn it into `UNKNOWN` if an attempt may have run. |
+| A binding goes as an expiry would; `PERSIST` leaves it | Reworded. |
+| A roster holds more than a reply | [Mended](roster-cannot-list-a-citys-drivers.md). |
+| Storage had text twice | Deleted. |
+| Packages need `+command`; they do not | `+@connection` includes it. |
+| Any other error changed nothing; an unlisted code may have run | Both hold. The specification allows for a later server's codes. |
+| A Go failure has two outcomes; `ErrStepFailed` | It is no `*client.Error`, and the page says so. |
+| Commands keep their order; calls swap at `MOVED` | K21. |
+| Only one team need stop for its import; all versions jump | Both hold, and stand in one section. |
+| Nothing listens without credentials; the backups' port does | That rule is for nodes. Security names the other port. |
+| 30 s to stop; 35 s | 30 s. |
+| Releases 3 and 4 upgrade as operations says; that covers 5 | The steps are the same, with release 5's binary. |
 
-| No. | The two statements | Outcome |
-|--:|---|---|
-| 1, 11 | Two old disks of five are survived; after a power cut only one was | The default is [strict](two-reverted-volumes-lose-a-write.md). Fewer are survived only on the operator's word. |
-| 3 | Deletes go on when memory or a disk is full; not with ids, and not on Btrfs or ZFS | [Deletes with ids](own-client-cannot-delete-when-full.md) and [Btrfs](full-btrfs-stops-the-nodes.md) are mended. ZFS and snapshots are a known issue. |
-| 4 | A lease ends within a second; it lasts 1% longer than asked | **The 1% stays**, so a lease of 1,000 s ends 10 s after its time. See below. |
-| 7 | `NOTAPPLIED` means that it never ran; it may have | [Mended](resolve-denies-a-write-that-ran.md). |
-| 8 | Every unknown write has an id to resolve; `Update` has none | `Update` has one, and `Acquire` settles its own grant. |
-| 9 | Waiters are served in order; in about the order | Both pages say the first. |
-| 16 | Outages do not count toward the retry window; `Resolve` gives up by the id's age | Both pages say the first. |
-
-The 1% is what keeps two leases from overlapping when the owner's clock runs faster than the holder's. A cap of 750 ms would meet the second, but cover only 0.02% for a lease of an hour, and the kernel lets
-`adjtime` alone change the rate by 0.05%. So the two promises cannot both hold for a long lease, and the one that is safety wins. The page on guarantees says from which moment the second counts.
-
-In the other eight the behaviour was as designed, and one page left it out or misstated it:
-
-| No. | Now says |
-|--:|---|
-| 2, 14 | The changelog of release 4: lane ids work at the ceiling for a twentieth more, and only bulk loads of plain commands are never refused. |
-| 5, 6 | Guarantees: any delete breaks a lease, and a transaction's failed step does not undo the others. |
-| 10 | Operations: the change into shards takes a moment, and the seconds are the backlog from before it. |
-| 12 | README: members that are declared lost are not waited for. |
-| 13 | Operations: only nodes that start beside a bare majority stay unready. |
-| 15 | Storage: formats 1 to 4 open, and a file keeps its cluster's version. |
-
-The nine are limits of the design, or bugs with files of their own. The README's "Limits" names each limit.
-
-**Test.** None; only text changed, but for item 3.
+No test compares prose.

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"image"
 	"net/url"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/need"
 )
 
 type dashboard struct {
@@ -94,7 +94,7 @@ func startPrometheus(t *testing.T, credsDir string, targets ...[]string) (addr s
 
 func TestEveryQueryOfTheDashboardHasData(t *testing.T) {
 	t.Parallel()
-	need(t, "prometheus")
+	need.Program(t, "prometheus")
 	credsDir, passwords, writer := makeCreds(t)
 	writer.Password = passwords.writer
 	grid, backups := found(t, local.Options{Nodes: 3, Creds: credsDir}), freeAddr(t)
@@ -126,12 +126,5 @@ func TestEveryQueryOfTheDashboardHasData(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-// need skips a test whose program is missing. .ci/run installs them all.
-func need(t *testing.T, program string) {
-	if _, err := exec.LookPath(program); err != nil {
-		t.Skip(program, "is not on PATH")
 	}
 }

@@ -9,13 +9,14 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/need"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
 // manifests renders the chart. test/containers has it on a real control plane.
 func manifests(t *testing.T) string {
-	need(t, "helm")
+	need.Program(t, "helm")
 	out, err := exec.CommandContext(t.Context(), "helm", "template", "../../deploy/helm", "--set", "image=regrid").Output()
 	must(t, err)
 	return string(out)
@@ -28,7 +29,7 @@ func TestTheChartIsOfThisRelease(t *testing.T) {
 }
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
-	need(t, "systemd-analyze")
+	need.Program(t, "systemd-analyze")
 	dir := t.TempDir()
 	for _, unit := range []string{"regrid.service", "regrid-backup.service"} {
 		writeFile(t, dir, unit, strings.ReplaceAll(readFile(t, "../../deploy", unit), "/usr/local/bin/regrid", binary))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/need"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -33,10 +34,7 @@ func startValkey(t *testing.T) *conversation {
 }
 
 func runValkey(t *testing.T, flags ...string) {
-	program, err := exec.LookPath("valkey-server")
-	if err != nil {
-		t.Skip("valkey-server (9 or later) is not on PATH")
-	}
+	program := need.Program(t, "valkey-server")
 	server := exec.CommandContext(t.Context(), program, append(flags, "--save", "", "--dir", t.TempDir())...)
 	must(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/need"
 	"github.com/regrid/regrid/internal/keyslot"
 )
 
@@ -91,10 +92,7 @@ func render(t *testing.T, chromium, url string) string {
 
 func TestStatusPageInABrowser(t *testing.T) {
 	t.Parallel()
-	chromium, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
+	chromium := need.Program(t, "chromium")
 	const hostileKey = `</td><img/src=x/onerror=alert(1)><script>document.title='owned'</script>`
 	grid := found(t, local.Options{Nodes: 3, Flags: []string{"--zone", "east"}})
 	grid.Nodes[2].Kill()

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/need"
 	"github.com/regrid/regrid/test/clients/proxy"
 )
 
@@ -56,7 +57,7 @@ func TestOnceExamplesCountEachRideOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if exec.Command(example.probe[0], example.probe[1:]...).Run() != nil {
-				t.Skip("its Redis client is not installed")
+				need.Missing(t, "a Redis client for "+name)
 			}
 			grid := found(t, local.Options{Nodes: 5})
 			tellsRefusalsFromDoubts(t, grid, example.run)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/need"
 )
 
 var (
@@ -98,9 +99,7 @@ func (term terminal) follow(t *testing.T, s step) string {
 
 func TestTheTutorialAndGuidesShowWhatTheirCommandsPrint(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("redis-cli"); err != nil {
-		t.Skip(err)
-	}
+	need.Program(t, "redis-cli")
 	for _, name := range []string{"tutorial", "from-redis", "from-etcd"} {
 		t.Run(name, func(t *testing.T) { followPage(t, "../../docs/"+name+".md") })
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/check/need"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -23,10 +24,7 @@ type valkey struct {
 }
 
 func startValkey(t *testing.T) *valkey {
-	program, err := exec.LookPath("valkey-server")
-	if err != nil {
-		t.Skip("valkey-server (9 or later) is not on PATH")
-	}
+	program := need.Program(t, "valkey-server")
 	socket := filepath.Join(t.TempDir(), "s")
 	server := exec.Command(program, "--port", "0", "--unixsocket", socket, "--save", "", "--dir", t.TempDir())
 	if err := server.Start(); err != nil {
@@ -41,7 +39,7 @@ func startValkey(t *testing.T) *valkey {
 			t.Cleanup(func() { conn.Close() })
 			v := &valkey{t, conn, resp.NewReader(conn)}
 			if v.do("DELIFEQ", "k", "x") != "0" {
-				t.Skip("valkey-server is older than 9")
+				need.Missing(t, "valkey-server 9 or later")
 			}
 			return v
 		}

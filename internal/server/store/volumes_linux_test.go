@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/regrid/regrid/internal/check/need"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -79,9 +80,9 @@ func TestARestoreInPlaceOnAFullXFSShows(t *testing.T) {
 func mount(t *testing.T, kind string, size int64) string {
 	image, volume := filepath.Join(t.TempDir(), "image"), t.TempDir()
 	must(t, errors.Join(os.WriteFile(image, nil, 0o600), os.Truncate(image, size)))
-	for _, command := range [][]string{{"mkfs." + kind, image}, {"mount", "-o", "loop", image, volume}} {
+	for _, command := range [][]string{{need.Program(t, "mkfs."+kind), image}, {"mount", "-o", "loop", image, volume}} {
 		if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
-			t.Skipf("this needs root, and the tools and a kernel for %s: %v: %s", kind, err, out)
+			t.Skipf("this needs root, and a kernel for %s: %v: %s", kind, err, out)
 		}
 	}
 	t.Cleanup(func() { must(t, unix.Unmount(volume, unix.MNT_DETACH)) })
