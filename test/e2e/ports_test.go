@@ -6,12 +6,10 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/check/previous"
-	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -25,24 +23,15 @@ func primaries(t *testing.T, node *local.Node) (addrs []string) {
 	return slices.Compact(slices.Sorted(slices.Values(addrs)))
 }
 
-// countAt adds up what DBSIZE and SCAN give at each address, as a library that keeps its list of nodes.
+// countAt adds up what DBSIZE and SCAN give at each address, as a library that keeps its list of nodes. A cluster port gives no count.
 func countAt(t *testing.T, addrs []string) (counted, listed int) {
-	eventually(t, "no count is refused", func() bool {
-		replies := make([]resp.Value, len(addrs))
-		var asking sync.WaitGroup // at once, as go-redis does: a cluster port refuses a count that comes alone
-		for i, addr := range addrs {
-			c := talkTo(t, "tcp", addr)
-			asking.Go(func() { replies[i] = c.pipeline("CLIENT SETINFO LIB-NAME go-redis", "DBSIZE")[1] })
-		}
-		asking.Wait()
-		counted = 0
-		return !slices.ContainsFunc(replies, func(reply resp.Value) bool {
-			counted += int(reply.Int)
-			return reply.Err() != nil
-		})
-	})
 	for _, addr := range addrs {
 		c := talkTo(t, "tcp", addr)
+		eventually(t, "a count, or the advice to use a plain client", func() bool {
+			reply := c.pipeline("DBSIZE")[0]
+			counted += int(reply.Int)
+			return reply.Err() == nil || strings.Contains(reply.Err().Error(), "with a plain client")
+		})
 		for cursor := ""; cursor != "0"; {
 			page := c.pipeline("SCAN " + cmp.Or(cursor, "0") + " COUNT 100")[0]
 			must(t, page.Err())
@@ -95,11 +84,10 @@ func TestAnUpgradedClusterNamesItsClusterPortsOnlyWhenTold(t *testing.T) {
 	if named := primaries(t, grid.Nodes[1]); slices.ContainsFunc(named, func(addr string) bool { return !slices.Contains(grid.Addrs(), addr) }) {
 		t.Errorf("clients are sent to %s", named)
 	}
+	expectEachKeyOnce(t, primaries(t, grid.Nodes[1])...)
 	expectOutput(t, grid, "configure --cluster-ports on", true, "are on")
-	eventually(t, "a cluster client counts each key once", func() bool {
-		counted, _ := countAt(t, primaries(t, grid.Nodes[1]))
-		return counted == plantedKeys
-	})
+	eventually(t, "a cluster client is sent to every node", func() bool { return len(primaries(t, grid.Nodes[1])) == 3 })
+	expectEachKeyOnce(t, primaries(t, grid.Nodes[1])...)
 	if out, _ := grid.Run(t.Context(), "status"); strings.Contains(string(out), step) {
 		t.Errorf("status still asks:\n%s", out)
 	}

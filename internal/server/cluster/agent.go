@@ -54,7 +54,6 @@ type Agent struct {
 	heat     heatLog
 	stewards stewards
 	topology topologyCache
-	sums     sums
 	peaks    status.Peaks
 
 	fullWords fullWords

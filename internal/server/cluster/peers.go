@@ -43,8 +43,6 @@ const (
 	loadCall      peerMethod[None, placement.Load]                = "load"
 	heatCall      peerMethod[None, *heat]                         = "heat"
 	standInsCall  peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
-	noteSumCall   peerMethod[bool, None]                          = "note-sum"
-	joinSumCall   peerMethod[engine.NodeID, bool]                 = "join-sum"
 	lostCall      peerMethod[[]engine.NodeID, None]               = "lost"
 	finishingCall peerMethod[finishing, None]                     = "finishing"
 	inspectCall   peerMethod[slotset.Set, inspection]             = "inspect"
@@ -70,8 +68,6 @@ func (a *Agent) peerHandlers() control.Handlers {
 	loadCall.handle(a, h, a.meter.answer)
 	heatCall.handle(a, h, a.heat.answer)
 	standInsCall.handle(a, h, a.board.standIns)
-	noteSumCall.handle(a, h, a.sums.note)
-	joinSumCall.handle(a, h, a.sums.join)
 	lostCall.handle(a, h, func(_ context.Context, ids []engine.NodeID) (None, error) {
 		return None{}, errors.Join(a.learnLost(ids), a.file.Flush())
 	})

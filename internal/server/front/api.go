@@ -12,14 +12,12 @@ import (
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/front/keyspace"
 	"github.com/regrid/regrid/internal/server/front/topology"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
 // Backend is the node behind a Server. Its methods are called from any goroutine.
 type Backend interface {
-	keyspace.Sums
 	// Submit takes requests in order. It never blocks and does not keep the slice.
 	// Each request comes back through Server.Complete, if need be with the status
 	// Overloaded or Unavailable, and possibly before Submit returns. A step of the

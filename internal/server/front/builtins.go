@@ -18,7 +18,7 @@ import (
 
 func (s *Server) gatherBuiltins() builtin.Table {
 	all := sessionCommands()
-	keys := &keyspace.Keyspace{Execute: s.execute, Turns: s.jobs, Sums: s.backend, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
+	keys := &keyspace.Keyspace{Execute: s.execute, Turns: s.jobs, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
 	operator := &admin.Node{
 		Call: s.backend.Admin, Stats: s.Stats, Turns: s.jobs, Scripts: &s.scripts, Users: s.config.Users, Log: s.config.Log,
 		Version: s.config.Version, Started: s.started, MaxClients: s.config.MaxClients, MaxMemory: s.config.MaxMemory,
@@ -79,7 +79,7 @@ func (c client) User() *acl.User            { return c.s.user }
 func (c client) RESP3() bool                { return c.s.resp3 }
 func (c client) SetRESP3(on bool)           { c.s.resp3 = on }
 func (c client) Origin() builtin.Origin     { return c.s.origin }
-func (c client) SetReadsNodes()             { c.s.readsNodes = true }
+func (c client) RoutesEachCommand() bool    { return c.s.routesEach }
 func (c client) SetOwn()                    { c.s.origin = builtin.Own }
 func (c client) Profile() *login.Profile    { return &c.s.profile }
 func (c client) Subscribed() bool           { return c.s.subscriber != nil }
@@ -93,10 +93,6 @@ func (c client) ReplyShared(w builtin.Work) { c.s.replyLater(w).shared = true }
 func (c client) Meter() func(commands int) {
 	user, clock := c.s.standing.User(), c.s.server.clock
 	return func(commands int) { user.Charge(clock(time.Now()), commands) }
-}
-
-func (c client) Library() builtin.Library {
-	return builtin.Library{Name: c.s.profile.Library, ReadsNodes: c.s.readsNodes}
 }
 
 func (c client) Become(user *acl.User, users *acl.Users) {

@@ -76,6 +76,7 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 		}
 		name, rest = name+"|"+sub, rest[1:]
 	}
+	s.noteLibrary(name, rest)
 	refuse := s.refuserOf(name)
 	switch {
 	case len(args) != b.Arity && (b.Arity > 0 || len(args) < -b.Arity):

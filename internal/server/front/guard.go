@@ -45,7 +45,8 @@ func (s *session) watchKeys(keys [][]byte) {
 		s.refuseWatch(err.Error())
 	case !s.mayUseEach(slices.Values(keys), acl.Read):
 		s.refuseWatch(errNoKeyRight)
-	case s.diverts(slices.Concat([][]byte{[]byte("watch")}, keys), keys[0]):
+	case s.hasOldList():
+		s.refuseOldList(s.refuseWatch)
 	case !g.set || len(all) == len(g.keys):
 		s.replyOK()
 	default:

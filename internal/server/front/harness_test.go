@@ -34,7 +34,6 @@ const patience = 30 * time.Second
 type fakeBackend struct {
 	server   *Server
 	topology atomic.Pointer[topology.Topology]
-	sums     atomic.Int64
 
 	mu     sync.Mutex
 	answer func(*engine.Request)
@@ -71,10 +70,6 @@ func (b *fakeBackend) complete(reqs []*engine.Request) {
 }
 
 func (b *fakeBackend) Topology() *topology.Topology { return b.topology.Load() }
-
-func (b *fakeBackend) OpenSum() func() { return func() { b.sums.Add(1) } }
-
-func (b *fakeBackend) JoinSum(context.Context) bool { return b.sums.CompareAndSwap(1, 0) }
 
 func (*fakeBackend) Distance() time.Duration { return 0 }
 

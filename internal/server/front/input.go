@@ -17,7 +17,6 @@ func (s *session) Received(data []byte) {
 	s.arrivals.received += uint64(len(data))
 	switch total := len(s.input) + len(data); {
 	case len(s.input) == 0:
-		s.noteBurst(data)
 		s.run(data)
 	case total >= s.need && total <= 2*readSize && !s.stalled():
 		w := s.worker

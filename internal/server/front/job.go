@@ -24,8 +24,6 @@ type job struct {
 	slow bool
 	// command is the date of its command, and its end in the input.
 	command arrival
-	// then, if set, is the rest of the command, which a worker runs.
-	then func()
 }
 
 // waitingSince is the key under which the context of a job that is not slow has the time from which its deadline counts.
@@ -56,9 +54,6 @@ func (s *session) startJob() {
 		}
 		s.socket.Do(func() {
 			s.cancelJob()
-			if j.then != nil && !s.leaving {
-				s.deferred = j.then
-			}
 			if err == nil {
 				s.arrivals.served(len(reply), s.server.clock(time.Now()))
 			}

@@ -1,14 +1,38 @@
 package front
 
 import (
+	"fmt"
 	"net"
 	"regexp"
 	"slices"
 	"testing"
 
+	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/topology"
 )
+
+// twoNodes is the view of node 1, which owns only the key "here".
+func twoNodes(eldest engine.NodeID) *topology.Topology {
+	t := &topology.Topology{
+		Self: 1, Elders: []engine.NodeID{eldest},
+		Nodes: []topology.Node{{ID: 1, Addr: "h:1", ClusterAddr: "h:11"}, {ID: 2, Addr: "h:2", ClusterAddr: "h:12"}},
+	}
+	for slot := range t.Owners {
+		t.Owners[slot] = 2
+	}
+	t.Owners[keyslot.Of([]byte("here"))] = 1
+	t.Members = func(slot uint16) []engine.NodeID { return t.Owners[slot : slot+1] }
+	return t
+}
+
+func (r *rig) dialAs(library string) *testClient {
+	c := r.dial()
+	if library != "" {
+		c.converse("CLIENT SETINFO LIB-NAME " + library + " -> OK")
+	}
+	return c
+}
 
 // clusterPort returns the rig as it is seen through a second listener.
 func (r *rig) clusterPort() *rig {
@@ -33,23 +57,74 @@ func TestClusterPortListsEveryKey(t *testing.T) {
 	})
 }
 
-func TestClusterPortCountsNothingOnlyAsPartOfASum(t *testing.T) {
-	const refused = "DBSIZE -> -ERR the sum of this client's counts could be wrong..."
+func TestClusterPortRefusesEveryStockCount(t *testing.T) {
 	r := startRig(t, Config{})
 	newKeyspace(r)
 	r.topology.Store(twoNodes(2))
 	port := r.clusterPort()
-	here, counter := port.dialAs("go-redis"), r.dialAs("go-redis")
-	for range 2 {
-		here.converse(refused)
-		counter.converse("DBSIZE -> 220")
-		for _, library := range []string{"", "ioredis", "node-redis", "redis-py"} {
-			r.dialAs(library).converse("DBSIZE -> 220")
-			port.dialAs(library).converse(refused)
-		}
-		here.converse("DBSIZE -> 0")
+	for _, library := range []string{"", "go-redis", "Lettuce", "ioredis", "node-redis", "redis-py"} {
+		r.dialAs(library).converse("DBSIZE -> 220")
+		port.dialAs(library).converse("DBSIZE -> -ERR the sum of this client's counts could be wrong...")
 	}
 	port.dial().converse(`CLUSTER ID -> "0000000000000000"` + "\nDBSIZE -> 220")
+}
+
+// A command that is sent away can be overtaken.
+func TestClusterPortServesAnyKey(t *testing.T) {
+	r := startRig(t, Config{})
+	r.topology.Store(twoNodes(2))
+	for _, library := range []string{"", "node-redis", "redis-py", "go-redis(,go1.26)"} {
+		r.clusterPort().dialAs(library).converse(`INCR k -> "k"`)
+	}
+}
+
+func TestIoredisIsShownOnlyTheNodeThatItAsks(t *testing.T) {
+	r := startRig(t, Config{})
+	r.topology.Store(twoNodes(2))
+	for _, port := range []*rig{r, r.clusterPort()} {
+		for _, name := range []string{"ioredis-cluster(refresher)", "ioredisClusterRefresher", "ioredis-cluster(refresher):refusé"} {
+			c := port.dial()
+			c.do("CLIENT SETNAME " + name)
+			c.converse(fmt.Sprintf(`CLUSTER SLOTS -> [[0 16383 ["h" 1 %q]]]`, topology.RedisID(1)))
+		}
+	}
+}
+
+func TestIoredisWithAnOldListIsMadeToReadItAgain(t *testing.T) {
+	r := startRig(t, Config{})
+	r.topology.Store(twoNodes(2))
+	r.clusterPort().dialAs("ioredis").converse(`INCR here -> -CLUSTERDOWN ...
+		WATCH here -> -CLUSTERDOWN ...
+		MULTI      -> OK
+		INCR here  -> -CLUSTERDOWN ...
+		EXEC       -> -EXECABORT ...`)
+}
+
+func TestWithoutClusterPortsAStockClientIsShownOnePrimary(t *testing.T) {
+	r := startRig(t, Config{})
+	var primaries []int64
+	for _, self := range []engine.NodeID{1, 2} {
+		view := twoNodes(2)
+		view.Self, view.Nodes[0].ClusterAddr, view.Nodes[1].ClusterAddr = self, "", ""
+		r.topology.Store(view)
+		slots, shards, nodes := r.dial().do("CLUSTER SLOTS"), r.dial().do("CLUSTER SHARDS"), r.dial().do("CLUSTER NODES")
+		if len(slots.Elems) != 1 || len(slots.Elems[0].Elems) != 4 || len(shards.Elems) != 1 || len(shards.Elems[0].Elems[3].Elems) != 2 {
+			t.Fatalf("want one primary with one replica: %s, %s", slots, shards)
+		}
+		if role := shards.Elems[0].Elems[3].Elems[1].Elems[9].Bytes; string(role) != "replica" {
+			t.Errorf("the second node is a %s", role)
+		}
+		primary := slots.Elems[0].Elems[2].Elems[1].Int
+		for _, want := range []string{fmt.Sprintf(`h:%d@0 \S*master - .* 0-16383\n`, primary), "slave " + topology.RedisID(engine.NodeID(primary))} {
+			if !regexp.MustCompile(want).Match(nodes.Bytes) {
+				t.Errorf("got %s, want %s", nodes.Bytes, want)
+			}
+		}
+		primaries = append(primaries, primary)
+	}
+	if primaries[0] != primaries[1] {
+		t.Errorf("the nodes name different primaries: %d", primaries)
+	}
 }
 
 func TestClientPortListsItselfAsTheOnlyOne(t *testing.T) {
@@ -78,7 +153,6 @@ func TestStockClientsKnowOneOwnerByItsClientPort(t *testing.T) {
 		{[4]string{"h:11", "h:12", "h:13", "h:14"}, [3]int64{2, 13, 14}},
 		{[4]string{"", "h:12", "h:13", "h:14"}, [3]int64{2, 13, 14}}, // The first node owns nothing.
 		{[4]string{"h:11", "h:12", "h:13", ""}, [3]int64{4, 12, 13}}, // redis-py sends DBSIZE to the first alone.
-		{[4]string{}, [3]int64{2, 3, 4}},
 	} {
 		view := &topology.Topology{Self: 4}
 		for i, addr := range []string{"h:1", "h:2", "h:3", "h:4"} {

@@ -48,8 +48,8 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 		s.refuse(errNoKeyRight)
 	case parsed.NeedsAdmin && !s.user.MayRun(acl.Admin):
 		s.refuse("NOPERM only an admin can restore so high a version")
-	case s.diverts(args, parsed.Key):
-		s.worker.counters.ByCommand[parsed.Right].Calls-- // until it runs
+	case s.hasOldList():
+		s.refuseOldList(s.refuse)
 	case s.transaction != nil:
 		s.queue(parsed)
 	case parsed.Wait:

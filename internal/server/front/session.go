@@ -30,7 +30,6 @@ type session struct {
 
 	input   []byte // received but not yet run
 	need    int    // the length of input at which its first command may be whole
-	burst   int    // the size of the last input that found none waiting
 	skipper resp.Skipper
 	// tlsBytes is what counts for long records; see footprint.go.
 	tlsBytes int32
@@ -54,7 +53,7 @@ type session struct {
 	// native is set while one of regrid's own commands runs.
 	native     bool
 	origin     builtin.Origin
-	readsNodes bool
+	routesEach bool
 	opened     bool
 	// unrepeatable is set by the first write without an id.
 	unrepeatable bool
@@ -86,7 +85,6 @@ type session struct {
 	subscriber  *subscriber
 	transaction *transaction
 	guard       *guard
-	detours     *detours
 
 	// An ordinary request needs nothing from here on, so that is not prefetched.
 	timer     *time.Timer

@@ -4,13 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 )
 
-func TestAStockClusterClientCountsEachKeyOnceAndListsItAtEachNode(t *testing.T) {
+func TestAStockClusterClientGetsNoWrongCountAndListsEachKeyAtEachNode(t *testing.T) {
 	const keys = 100
 	ctx, prefix := t.Context(), rand.Text()
 	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr("OPEN_PORT")}})
@@ -30,10 +31,19 @@ func TestAStockClusterClientCountsEachKeyOnceAndListsItAtEachNode(t *testing.T) 
 		}
 		return pages.Err()
 	}))
-	// Other tests' keys may expire meanwhile.
-	before, counted, after := plain.DBSize(ctx).Val(), c.DBSize(ctx).Val(), plain.DBSize(ctx).Val()
-	if listed.Load() != 3*keys || counted > before || counted < max(after, keys) {
-		t.Errorf("listed %d of %d keys, and counted %d of %d", listed.Load(), keys, counted, before)
+	if listed.Load() != 3*keys {
+		t.Errorf("listed %d of %d keys", listed.Load(), keys)
+	}
+	refused := func(err error) bool { return err != nil && strings.Contains(err.Error(), "plain client") }
+	if sum, err := c.DBSize(ctx).Result(); !refused(err) {
+		t.Errorf("the sum is %d, with %v", sum, err)
+	}
+	for range 6 { // Each goes to one node. Other tests' keys may expire meanwhile.
+		before := plain.DBSize(ctx).Val()
+		counted, err := c.Do(ctx, "dbsize").Int64()
+		if !refused(err) && (counted > before || counted < max(plain.DBSize(ctx).Val(), keys)) {
+			t.Errorf("counted %d of %d, with %v", counted, before, err)
+		}
 	}
 	expect(t, c.Del(ctx, names...), fmt.Sprint(keys))
 }

@@ -49,9 +49,8 @@ type Client interface {
 	// User is nil until the client has logged in.
 	User() *acl.User
 	RESP3() bool
-	Library() Library
-	// SetReadsNodes sets that in its Library.
-	SetReadsNodes()
+	// RoutesEachCommand reports whether it reads the slots for a library that would part a transaction from its WATCH.
+	RoutesEachCommand() bool
 	Origin() Origin
 	// SetOwn makes its Origin Own.
 	SetOwn()

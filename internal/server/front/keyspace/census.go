@@ -22,16 +22,15 @@ type census struct {
 	err   error
 }
 
+const errPartOfASum = "ERR the sum of this client's counts could be wrong: call DBSIZE with a plain client, at any node's client port, which counts the whole cluster"
+
 func (k *Keyspace) dbSize(c builtin.Client, _ [][]byte) {
+	// Nothing shows whether the client adds another node's count to this one.
 	if c.Origin() == builtin.StockOnClusterPort {
-		k.leaveToCounter(c)
+		builtin.Error(c, errPartOfASum)
 		return
 	}
-	sums := c.Origin() == builtin.Stock && c.Library().SumsCounts()
 	c.ReplySlowly(func(ctx context.Context) ([]byte, error) {
-		if sums {
-			defer k.Sums.OpenSum()()
-		}
 		return k.census.share(ctx, k.countKeys) // It needs no turn, since one runs at a time.
 	})
 }

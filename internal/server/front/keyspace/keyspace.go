@@ -16,7 +16,6 @@ type Keyspace struct {
 	Execute func(ctx context.Context, reqs []*engine.Request) (succeeded int, err error)
 	// Turns limits the commands that run at once.
 	Turns      *builtin.Turns
-	Sums       Sums
 	AllowFlush bool
 	Log        *slog.Logger
 

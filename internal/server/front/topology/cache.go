@@ -11,10 +11,9 @@ import (
 // viewSet is the ways in which one Topology is shown.
 type viewSet struct {
 	*Topology
-	counter engine.NodeID
 	// own is for regrid's clients, and names every node's client port. stock is for all others.
-	// fromHere is stock with this node in the counter's place, and uncounted names only cluster ports.
-	own, stock, fromHere, uncounted func() *view
+	// fromHere is stock with this node in the counter's place, and alone has only this node, by its client port.
+	own, stock, fromHere, alone func() *view
 }
 
 // cache keeps the views of the latest Topology. The zero value is ready, and it is safe for concurrent use.
@@ -36,7 +35,10 @@ func (c *cache) of(t *Topology) *viewSet {
 			return sync.OnceValue(func() *view { return newView(t, counter) })
 		}
 		counter := t.Counter()
-		views = &viewSet{t, counter, with(0), with(counter), with(t.Self), with(noCounter)}
+		alone := sync.OnceValue(func() *view {
+			return newView(&Topology{Self: t.Self, Nodes: []Node{t.node(t.Self)}, Epoch: t.Epoch}, 0)
+		})
+		views = &viewSet{t, with(0), with(counter), with(t.Self), alone}
 		if t.node(counter).ClusterAddr == "" || !slices.Contains(t.Owners[:], t.Self) {
 			views.fromHere = views.stock // Other clients ask just the owners, at their listed addresses.
 		}

@@ -48,16 +48,15 @@ func (g *Guide) replyFromViews(c builtin.Client, render func(*viewSet) []byte) {
 // for this node, so a client port must then be the only one in the list.
 func (g *Guide) fromView(marksSelf bool, render func(v *view, resp3 bool) []byte) builtin.Command {
 	return builtin.Command{Arity: 2, Run: func(c builtin.Client, _ [][]byte) {
-		origin, resp3, drops := c.Origin(), c.RESP3(), c.Library().DropsNodes()
-		if marksSelf {
-			c.SetReadsNodes()
-		}
+		origin, resp3, routesEach, addr := c.Origin(), c.RESP3(), c.RoutesEachCommand(), c.Addr()
 		g.replyFromViews(c, func(views *viewSet) []byte {
 			switch {
 			case origin == builtin.Own:
 				return render(views.own(), resp3)
-			case drops && len(views.Nodes) > 1: // It needs MOVED, which no client port says.
-				return render(views.uncounted(), resp3)
+			case routesEach:
+				return render(views.alone(), resp3)
+			case views.lacksPorts():
+				return render(newShardView(views.Topology, views.primaryFor(addr)), resp3)
 			case origin == builtin.Stock && marksSelf:
 				return render(views.fromHere(), resp3)
 			}

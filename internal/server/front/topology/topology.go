@@ -32,16 +32,10 @@ type Topology struct {
 
 // Counter returns the one owner that stock clients are to know by its client port. Such a client sends DBSIZE
 // to every owner, and adds the replies up. A client port answers for the whole cluster, and a cluster port
-// for nothing, so the sum is right however old the client's list is. See journal/cluster-port.md.
+// refuses, so no sum is wrong however old the client's list is. See journal/cluster-port.md.
 //
 // It is the eldest, unless another has no cluster port.
 func (t *Topology) Counter() engine.NodeID {
-	owns := map[engine.NodeID]bool{}
-	for slot, id := range &t.Owners {
-		if slot == 0 || id != t.Owners[slot-1] {
-			owns[id] = true
-		}
-	}
 	rank := func(n Node) int {
 		if n.ClusterAddr == "" {
 			return -1
@@ -50,14 +44,22 @@ func (t *Topology) Counter() engine.NodeID {
 		}
 		return len(t.Elders)
 	}
+	return slices.MinFunc(t.owningNodes(), func(a, b Node) int { return cmp.Compare(rank(a), rank(b)) }).ID
+}
+
+// owningNodes returns those that own a slot, of which there is at least one.
+func (t *Topology) owningNodes() []Node {
+	owns := map[engine.NodeID]bool{}
+	for slot, id := range &t.Owners {
+		if slot == 0 || id != t.Owners[slot-1] {
+			owns[id] = true
+		}
+	}
 	for id := range owns {
 		owns[t.node(id).ID] = true
 	}
-	owners := slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return !owns[n.ID] })
-	return slices.MinFunc(owners, func(a, b Node) int { return cmp.Compare(rank(a), rank(b)) }).ID
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return !owns[n.ID] })
 }
-
-func (t *Topology) owner(slot uint16) Node { return t.node(t.Owners[slot]) }
 
 // node returns Self in place of one that is not known.
 func (t *Topology) node(id engine.NodeID) Node {
