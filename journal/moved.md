@@ -1,5 +1,7 @@
 # Bringing stock cluster clients back
 
+This was [taken out again](bugs/calls-change-places-at-a-moved.md).
+
 ## The problem
 
 Any node serves any key, so no node said `MOVED`. But most libraries read the slots again only then. After a restart or a join they never used that node, and its share of the commands took a hop for good.

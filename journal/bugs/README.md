@@ -76,6 +76,7 @@ In the order of their names.
 - [Bursts of errors fire no alert](bursts-of-errors-fire-no-alert.md)
 - [A JavaScript subscriber that kept sending commands was not told of an outage](busy-js-subscriber-is-not-told.md)
 - [A busy slot on a full node is never exported (open)](busy-slot-on-a-full-node-is-never-exported.md)
+- [Calls changed places at a `MOVED`](calls-change-places-at-a-moved.md)
 - [A cancelled call leaves no id to resolve](cancelled-call-leaves-no-id.md)
 - [A cancelled `WATCH` stayed on the pooled connection](cancelled-watch-fails-the-next-caller.md)
 - [A chain of links hides an owner from a sound majority](chain-of-links-hides-an-owner.md)
@@ -539,6 +540,7 @@ In the order of their names.
 - [A subscriber whose nodes froze got its error after 7.75 s, with a timeout of 5 s](subscriber-is-told-late.md)
 - [Subscribers heard of a deletion a minute late](subscriber-misses-a-deletion.md)
 - [After a power cut, a thousand slots never serve](successor-never-resumes.md)
+- [Without cluster ports, a sum had each key once for each node](sums-repeat-keys-without-cluster-ports.md)
 - [An original counted again after its copy had replaced it](superseded-original-counts-again.md)
 - [With one cluster port taken, redis-py counted no keys](taken-port-empties-dbsize.md)
 - [The recipes put keys outside their team's prefix](team-backup-lacks-the-recipes-keys.md)

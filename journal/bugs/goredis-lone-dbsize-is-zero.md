@@ -1,7 +1,11 @@
 # A lone `DBSIZE` of go-redis is zero
 
-**This is open**, and there was no time to try a fix. **Found by** a tester, which was a model. A stock `ClusterClient.Do("dbsize")` gave 300, 0 and 0, as on f835d525.
+**Found by** a tester, which was a model. A stock `ClusterClient.Do("dbsize")` gave 300, 0 and 0, as on f835d525.
 
-**Cause.** `leaveToCounter` takes the same client's earlier count for part of a sum.
+**Cause.** A cluster port took the same client's earlier count for part of a sum.
 
-**Test.** `test/known/bugs/goredis-lone-dbsize-is-zero.sh`.
+**Fix.** It refuses every stock client's count, and says what to call. Three lone counts at once look just like one sum, so no shorter wait would do. The steward's note of counts is gone.
+
+**Test.** `TestClusterPortRefusesEveryStockCount` failed before. The script passes.
+
+**Cost.** The sums of go-redis, Lettuce and `redis-cli --cluster` get that error, where they were right.

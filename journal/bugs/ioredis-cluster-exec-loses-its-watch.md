@@ -12,3 +12,5 @@ It [needs no client port](cluster-clients-miscount-keys.md) any more. For any li
 **What is left.** If the slot moves or the connection ends between `WATCH` and `EXEC`, the library sends the transaction on a connection that looks like any other without a guard. Nor does this help with the cluster ports off.
 
 **Cost.** Each `WATCH` of ioredis looks at the owners first. A pipeline that has other writes beside a transaction shows the `MOVED` to its caller, until the client has read the slots again.
+
+[Showing it one node](nameless-ioredis-loses-its-watch.md) has since replaced this fix.

@@ -89,8 +89,8 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K8 | fixed for a deadline that has passed at the export; one still to come is restored as given | TestABackupKeepsAKeyWhoseDeadlineCameFromSlowClocks | [1](backup-moves-an-old-deadline.md) |
 | K9 | fixed | TestTheLastFullBackupOutlastsThoseOfAnEmptiedCluster, test/alerts.yml | [1](flush-pushes-out-the-last-full-backup.md) |
 | K10 | fixed | TestARestoredLeaseHasANewToken | [1](import-revives-a-superseded-token.md) |
-| K11, K12 | fixed | TestClusterPortListsEveryKey, TestClusterPortCountsNothingOnlyAsPartOfASum | [1](cluster-clients-miscount-keys.md) |
-| K13 | impossible with ports off; scans' repeats are allowed | test/known/bugs/sums-repeat-keys-without-cluster-ports.sh (README has its line) | [1](cluster-clients-miscount-keys.md) |
+| K11, K12 | fixed | TestClusterPortListsEveryKey, TestClusterPortRefusesEveryStockCount | [1](cluster-clients-miscount-keys.md) |
+| K13 | fixed; scans' repeats are allowed | TestWithoutClusterPortsAStockClientIsShownOnePrimary | [1](sums-repeat-keys-without-cluster-ports.md) |
 | K14 | picked or replaced JavaScript options: fixed where they can be seen; a stock client's resend: impossible | sockets.test.js | [1](picked-options-lose-the-package.md) |
 | K15 | fixed | TestCopiedOptionsKeepTheirTLSOrDoNotConnect, TestADialerCannotDropTLS | [1](goredis-options-hide-a-callers-id.md) |
 | K16 | impossible; the proof holds for leases. For expiries it is K5's pair mirrored, but clocks that are slow by MORE than the outage can be noticed; only refusing every timed key for life would help. Not done |  | [1](lease-late-without-all-rebooting.md) |
@@ -98,7 +98,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K18 | impossible | TestFormat5StoresALengthAndADeadlineAlike (the proof's premise) | [1](backup-moves-an-old-deadline.md) |
 | K19 | impossible; argument checked |  | [1](backup-moves-an-old-deadline.md) |
 | K20 | fixed | TestACopyOfNothingFailsAndNamesEveryPrimarysDatabases | [1](copy-of-an-empty-database-succeeds.md) |
-| K21 | open | calls-change-places-at-a-moved |  |
+| K21 | fixed | TestClusterPortServesAnyKey | [1](calls-change-places-at-a-moved.md) |
 | K22 | fixed | TestClusterInfoCountsTheSlotsThatCannotBeRead | [1](cluster-info-is-ok-in-an-outage.md) |
 | K23, K27, K28 | break no promise |  |  |
 | K24 | fixed | TestCopiedOptionsKeepTheirTLSOrDoNotConnect, TestADialerCannotDropTLS | [1](goredis-copy-sends-the-password-in-the-clear.md) |
@@ -174,7 +174,7 @@ Each file names the test.
 | [go-acquire-not-applied-takes-the-lease](go-acquire-not-applied-takes-the-lease.md) | the release | fixed |
 | [go-watch-behind-a-balancer-is-blind](go-watch-behind-a-balancer-is-blind.md) | the release | fixed |
 | [goredis-cluster-watch-gets-moved](goredis-without-redirects-gets-moved.md) | the release | fixed |
-| [ioredis-cluster-exec-loses-its-watch](ioredis-cluster-exec-loses-its-watch.md) | the release | fixed in part; the rest is open |
+| [ioredis-cluster-exec-loses-its-watch](ioredis-cluster-exec-loses-its-watch.md) | the release | fixed; impossible if the connection ends |
 | [node-redis-rejects-in-flight-per-call](node-redis-rejects-in-flight-per-call.md) | the release | fixed |
 | [package-confirms-a-reused-id](package-confirms-a-reused-id.md) | the release | fixed |
 | [package-read-gets-oom](package-read-gets-oom.md) | the release | fixed |
@@ -219,11 +219,11 @@ Each file names the test.
 | [quota-with-an-id-never-books-on-release-5](quota-with-an-id-never-books-on-release-5.md) | its fixes | fixed |
 | [trim-of-long-members-is-refused](trim-of-long-members-is-refused.md) | its fixes | fixed |
 | [yesterdays-shift-blocks-a-quota](yesterdays-shift-blocks-a-quota.md) | its fixes | fixed |
-| [goredis-lone-dbsize-is-zero](goredis-lone-dbsize-is-zero.md) | its fixes | open |
-| [ioredis-transactions-fail-at-a-join](ioredis-transactions-fail-at-a-join.md) | its fixes | open |
-| [nameless-ioredis-loses-its-watch](nameless-ioredis-loses-its-watch.md) | its fixes | open |
+| [goredis-lone-dbsize-is-zero](goredis-lone-dbsize-is-zero.md) | its fixes | fixed |
+| [ioredis-transactions-fail-at-a-join](ioredis-transactions-fail-at-a-join.md) | its fixes | fixed |
+| [nameless-ioredis-loses-its-watch](nameless-ioredis-loses-its-watch.md) | its fixes | fixed |
 | [repeated-psubscribe-hides-a-deletion](repeated-psubscribe-hides-a-deletion.md) | its fixes | fixed |
-| [scan-of-one-node-is-empty-in-an-upgrade](scan-of-one-node-is-empty-in-an-upgrade.md) | its fixes | open |
+| [scan-of-one-node-is-empty-in-an-upgrade](scan-of-one-node-is-empty-in-an-upgrade.md) | its fixes | fixed |
 | [fast-clock-fills-the-memory](outage-shortens-the-window-beside-a-fast-client.md) | its fixes | fixed, by undoing its cause |
 | [refill-stops-a-slot-with-one-node-down](refill-stops-a-slot-with-one-node-down.md) | its fixes | open |
 | [returned-node-gets-no-share-in-a-held-growth](returned-node-gets-no-share-in-a-held-growth.md) | its fixes | open |

@@ -1,7 +1,9 @@
 # A scan of one old node is empty
 
-**This is open**, and there was no time to try a fix. **Found by** a tester, which was a model. The changelog's advice to scan one node gave 0 of 300 keys at the cluster port of a node of release 6.
+**Found by** a tester, which was a model. The changelog's advice to scan one node gave 0 of 300 keys at the cluster port of a node of release 6.
 
-**Cause.** That release [leaves the list to another node](cluster-clients-find-no-keys.md). The advice now waits until all nodes are upgraded.
+**Cause.** That release [leaves the list to another node](cluster-clients-find-no-keys.md).
 
-**Test.** `test/known/bugs/scan-of-one-node-is-empty-in-an-upgrade.sh`.
+**Fix.** An upgraded node [shows ioredis only itself](nameless-ioredis-loses-its-watch.md), and the script passes. The test is `TestIoredisIsShownOnlyTheNodeThatItAsks`.
+
+**What is left.** Other libraries, and an ioredis that has asked an old node, still reach release 6's cluster ports, which answer as that release's manual says. So the changelog says to ask all primaries until every node is upgraded.
