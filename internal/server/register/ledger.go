@@ -18,7 +18,17 @@ const (
 	windowMargin = 2 * tick
 )
 
-func (t ticks) duration() time.Duration { return time.Duration(t) * tick }
+// duration takes an age, which is negative while the receipt's lead lasts.
+func (t ticks) duration() time.Duration { return time.Duration(int32(t)) * tick }
+
+// lead returns by how much an id's time is surely ahead. Its receipt's age begins that much later, since the time of day that
+// untilWindowEnds waits for runs on in an outage, while other ids' windows stand still. Earlier releases would take such an age for a great one.
+func (e *Env) lead(idTime int64) ticks {
+	if e.BeforeV7 {
+		return 0
+	}
+	return ticks(min(max(idTime-e.Wall-e.MayLag, 0), e.Window.Microseconds()/4) / tick.Microseconds())
+}
 
 // ledger is what a head says of the register's receipts. Two rules hold:
 //
@@ -44,7 +54,7 @@ type ledger struct {
 }
 
 // tail is the newest receipts, which are part of the head. Each follows a varint
-// with its age in ticks, and the youngest is first.
+// with its age in ticks, and the newest is first.
 type tail []byte
 
 // first returns no receipt at the tail's end.
@@ -84,10 +94,11 @@ func (l *ledger) untilAged(env *Env, keep time.Duration) time.Duration {
 	if l.packs.count > 0 {
 		return keep - l.age(l.packs.oldest)
 	}
-	age, _, _ := l.tail.first()
-	wait := keep - (age + l.waited).duration()
-	for _, r, rest := l.tail.first(); r != nil && wait <= 0; _, r, rest = rest.first() {
-		wait = l.untilWindowEnds(env, r.time())
+	var wait time.Duration
+	for age, r, rest := l.tail.first(); r != nil && wait <= 0; age, r, rest = rest.first() {
+		if wait = keep - (age + l.waited).duration(); wait <= 0 {
+			wait = l.untilWindowEnds(env, r.time())
+		}
 	}
 	return wait
 }

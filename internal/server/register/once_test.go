@@ -103,6 +103,34 @@ func TestAnIDFromAFastClockShortensNoOtherWindow(t *testing.T) {
 	}
 }
 
+func TestAnOutageBesideAFastClockShortensNoOtherWindow(t *testing.T) {
+	for _, others := range []int{0, 10} {
+		o, ahead := newOwner(t), window/4
+		fast := fmt.Sprintf("ONCE fast:%d SET k 1 -> ", o.env.Wall+ahead.Microseconds())
+		o.expect(fast + "OK")
+		o.hammer(others, 1, counting(others))
+		o.pass(ahead - time.Second)
+		lost := o.id("lost")
+		o.passUnserved(window)
+		o.pass(window - time.Second)
+		o.expect(`SET k y -> OK`, fast+"OK", `REG.RESOLVE k `+lost+` -> -NOTAPPLIED`)
+		o.pass(3 * time.Second)
+		o.expect(`SET k z -> OK`, fast+"-IDEXPIRED")
+	}
+}
+
+func TestTheLeadOfAFastIDTakesFourBytesAndWaitsForFormat7(t *testing.T) {
+	size := func(ahead time.Duration, beforeV7 bool) int {
+		o := newOwner(t)
+		o.env.BeforeV7 = beforeV7
+		o.expect(fmt.Sprintf("ONCE fast:%d SET k 1 -> OK", o.env.Wall+ahead.Microseconds()))
+		return len(o.stored().Head) + o.stored().Parts.Bytes()
+	}
+	if right, fast, old := size(0, false), size(window/4, false), size(window/4, true); fast != right+4 || old != right {
+		t.Errorf("the key takes %d bytes after a right id, %d after a fast one, and %d then in format 6", right, fast, old)
+	}
+}
+
 func TestSlotHorizonRefusesIDsWithNoReceipt(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`ONCE a:5 INCR k -> 1`)

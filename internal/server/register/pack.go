@@ -53,6 +53,8 @@ func (p pack) madeAt() ticks { return ticks(binary.LittleEndian.Uint32(p[2:])) }
 func (p pack) latest() int64 { return int64(binary.LittleEndian.Uint64(p[6:])) }
 func (p pack) reach() int64  { return int64(binary.LittleEndian.Uint64(p[14:])) }
 
+func (p pack) postdate(by ticks) { binary.LittleEndian.PutUint32(p[2:], uint32(p.madeAt()+by)) }
+
 func (p pack) receipts() receiptList {
 	if p[0] == partOldPack {
 		return convertOldPack(p[packFixed:])

@@ -221,7 +221,7 @@ func (b *receipts) sealTail(c *table.Change, index *packIndex, nextID func() tab
 		count++
 	}
 	for _, r := range b.fresh.list.all {
-		add(0, r)
+		add(-b.env.lead(r.time()), r)
 	}
 	for i := range b.held {
 		if r := &b.held[i]; !r.dropped {
@@ -253,6 +253,7 @@ func (b *receipts) pack(c *table.Change, index *packIndex, nextID func() table.B
 func (b *receipts) packList(c *table.Change, index *packIndex, nextID func() table.Ballot, list receiptList) {
 	for rest := list; len(rest) > 0; {
 		p := newPack(c, rest, b.clock, b.packs.latest)
+		p.postdate(b.env.lead(p.latest()))
 		part := table.Part{ID: nextID(), Data: p}
 		c.Add = append(c.Add, part)
 		b.packs.add(p)
