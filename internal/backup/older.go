@@ -76,6 +76,7 @@ func (r *reading) readAtVersion5(ctx context.Context) error {
 // mortal is a key that time or a lease can end, as it was last seen.
 type mortal struct {
 	version, token, boundToken int64
+	boundTo                    string
 	// ends is no later than its own expiry, and zero if it has none.
 	ends time.Time
 	// recent is set for a lease whose holder came too late for its bound keys to be noted.
@@ -85,7 +86,7 @@ type mortal struct {
 // mortalOf takes a reply to REG.DUMP that was asked for since the given time.
 func mortalOf(dump any, since time.Time) (m mortal, _ error) {
 	r, ttl, err := parseDump(dump)
-	if m = (mortal{version: r.version, token: r.token, boundToken: r.boundToken}); ttl >= 0 && ttl < time.Duration(1<<62).Milliseconds() {
+	if m = (mortal{version: r.version, token: r.token, boundToken: r.boundToken, boundTo: r.boundTo}); ttl >= 0 && ttl < time.Duration(1<<62).Milliseconds() {
 		m.ends = since.Add(time.Duration(ttl) * time.Millisecond)
 	}
 	return m, err
@@ -186,6 +187,15 @@ func (r *reading) readSurvivors(ctx context.Context, unseen map[string]mortal, b
 // readSurvivor gives a lease to the holder that the cut shows after all other keys, since it has shown that one's bound keys.
 // If that holder still has it, its present state is better, since the cut's may lack renewals.
 func (r *reading) readSurvivor(ctx context.Context, key string, m mortal, began time.Time) error {
+	if m.boundToken != 0 {
+		dump, err := r.cluster.Query(ctx, "REG.DUMP", under(r.cut, m.boundTo)...)
+		if err != nil && !errors.Is(err, client.ErrDenied) {
+			return err
+		}
+		if lease, _ := mortalOf(dump, began); lease.token == m.boundToken { // So its binding has not hidden it.
+			m.boundToken = 0
+		}
+	}
 	var shown any
 	if m.token != 0 {
 		err := r.readKey(ctx, r.cut, key, func(_ string, dump any) (err error) {

@@ -33,6 +33,7 @@ const (
 	LeaseKeyTooLong
 	OneKeyYet
 	CombinesTooMuch
+	// CutEnded must keep its text, by which the exports of all releases know it.
 	CutEnded
 	RewritesTooMuch
 	NeedsPages
@@ -79,7 +80,7 @@ var faultTexts = [faultEnd][]byte{
 	ChangesTooMuch:  []byte("ERR an atomic change to several keys may write at most 2 MiB, so nothing was changed"),
 	LeaseKeyTooLong: []byte("ERR a key can be bound only to a lease whose key has at most 256 bytes"),
 	CombinesTooMuch: []byte("ERR a union, intersection or difference may read at most 32768 members and 4 MiB, so nothing was changed"),
-	CutEnded:        []byte("ERR the cut has ended: the slot has changed owner, or that has too little memory for what has changed meanwhile"),
+	CutEnded:        []byte("ERR the cut has ended: the slot has changed owner, or that has too little memory for what transactions changed meanwhile"),
 	OneKeyYet:       []byte(`ERR several keys in one operation, TICKET, IFLEASE and BOUND work only after "regrid upgrade finish"`),
 }
 

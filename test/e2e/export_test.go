@@ -21,6 +21,7 @@ import (
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/lines"
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -160,6 +161,31 @@ func TestAnExportFromRelease6HasNoShortLeaseWithoutItsKey(t *testing.T) {
 	if values := valuesIn(t, file); values[lease] != values[bound] {
 		t.Errorf("the lease and its key are of different holders: %v", values)
 	}
+}
+
+func TestAnExportFromRelease6HasOneNameOfABoundKey(t *testing.T) {
+	t.Parallel()
+	s := newBusySlot(t, dialClient(t, found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)})), 0, 0)
+	lease, free, busy := s.tag+"lease", s.tag+"free", s.tag+"busy"
+	s.ask("LEASE.ACQUIRE", lease, "me", "3600000")
+	s.ask("REG.SET", free, "v", "BOUND", lease, "1")
+	values := valuesIn(t, exportBeside(t, s.client, s.tag, func(words []string, send func()) {
+		if slices.Contains(words, "NEWCUT") {
+			s.ask("RENAME", free, busy)
+			defer s.ask("RENAME", busy, free)
+		}
+		send()
+	}))
+	if values[free]+values[busy] != "v" {
+		t.Errorf("the export has %v", values)
+	}
+}
+
+// Each release's export knows this error by its whole text.
+func TestAViewEndsWithTheSameErrorAsInRelease6(t *testing.T) {
+	t.Parallel()
+	old := found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)})
+	expect(t, plain, old.Nodes[0].Addr, "REG.DUMP k CUT 1", op.CutEnded.Error())
 }
 
 func TestAnExportFromRelease6TakesNoViewOfAnEmptySlot(t *testing.T) {

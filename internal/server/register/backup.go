@@ -112,13 +112,14 @@ func (r *Register) ApproveFloor(o *op.Op) (reply []byte) {
 }
 
 // precedesImport reports whether an id may have run on any key of its operation, before a prefix of that key was imported.
-// REG.RESOLVE names only the first key, so any other of the slot may have been among them.
 func (r *Register) precedesImport(o *op.Op) bool {
-	if o.Code == op.Resolve {
-		return o.ID.Time <= max(r.env.PrefixHorizon, r.env.LatestPrefixHorizon)
-	}
 	return o.ID.Time <= r.env.PrefixHorizon ||
 		r.group != nil && slices.ContainsFunc(r.group.members, func(m member) bool { return o.ID.Time <= m.env.PrefixHorizon })
+}
+
+// mayPrecedeImport is for REG.RESOLVE. That names only the first key, so any other of the slot may have been among them.
+func (r *Register) mayPrecedeImport(o *op.Op) bool {
+	return o.Code == op.Resolve && o.ID.Time <= r.env.LatestPrefixHorizon
 }
 
 // AppendSmallDump appends the reply to REG.DUMP if the head alone gives it, and

@@ -28,6 +28,20 @@ func TestAStampFromALostHistoryGuardsNothing(t *testing.T) {
 	}
 }
 
+func TestAResolveThatAnImportLeavesInDoubtStillClosesItsID(t *testing.T) {
+	o := newOwner(t)
+	earlier, held := o.id("earlier"), o.id("held")
+	o.expect("REG.RESOLVE k " + earlier + " -> -NOTAPPLIED")
+	o.pass(tick)
+	o.env.LatestPrefixHorizon = o.env.Wall
+	for range 2 {
+		o.expect("REG.RESOLVE k "+held+" -> -IDEXPIRED", "REG.RESOLVE k "+earlier+" -> -NOTAPPLIED")
+	}
+	o.expect("ONCE "+held+" INCR k -> -NOTAPPLIED", "GET k -> nil")
+	o.env.PrefixHorizon = o.env.LatestPrefixHorizon
+	o.expect("ONCE " + held + " INCR k -> -IDEXPIRED")
+}
+
 func TestVersionsPassTheFloorOfASecondImport(t *testing.T) {
 	o := newOwner(t)
 	o.env.BaseVersion = 5e12

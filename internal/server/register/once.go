@@ -11,6 +11,9 @@ import (
 // closedReply is what the receipt of an id holds once REG.RESOLVE has closed it.
 var closedReply = op.AppendFault(nil, op.NotApplied)
 
+// closedInDoubt is such a receipt's hash if the id may have run on another key, before that was imported.
+const closedInDoubt = 1
+
 // Unsure reports whether a reply leaves it open if the operation's id has run before.
 func Unsure(reply []byte) bool {
 	return op.IsFault(reply, op.IDExpired, op.LaneMovedOn, op.Indexing, op.Damaged, op.Malformed)
@@ -36,7 +39,8 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 	}
 	saved, fault := r.receipts.check(o.ID, novel)
 	switch {
-	case saved != nil && bytes.Equal(saved.reply(), closedReply) && r.receipts.mayHaveRun(o.ID, saved):
+	case saved != nil && bytes.Equal(saved.reply(), closedReply) &&
+		(r.receipts.mayHaveRun(o.ID, saved) || saved.hash() == closedInDoubt && (o.Code == op.Resolve || r.precedesImport(o))):
 		return op.AppendFault(reply, op.IDExpired)
 	case saved != nil && bytes.Equal(saved.reply(), closedReply):
 		return r.appendClosed(reply, o.ID)
@@ -54,7 +58,7 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 		return op.AppendFault(reply, op.IDExpired)
 	case ahead:
 		return op.AppendFault(reply, op.IDAhead)
-	case fault == op.NotApplied:
+	case fault == op.NotApplied && !r.mayPrecedeImport(o):
 		return r.closeFenced(o.ID, reply)
 	case o.Code == op.Recall:
 		return appendNoScript(reply)
@@ -64,10 +68,14 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 		c = followingClaim
 	}
 	reply, ran := r.runIfRoom(o, reply, c)
-	if ran {
-		r.receipts.add(o.ID, r.env.hashToStore(o, command), withKeysNote(o, reply[start:]))
-		r.changed = true
+	if !ran {
+		return reply
 	}
+	if r.changed = true; r.mayPrecedeImport(o) {
+		r.receipts.add(o.ID, closedInDoubt, closedReply)
+		return op.AppendFault(reply[:start], op.IDExpired)
+	}
+	r.receipts.add(o.ID, r.env.hashToStore(o, command), withKeysNote(o, reply[start:]))
 	return reply
 }
 
