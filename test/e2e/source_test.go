@@ -5,6 +5,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/previous"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // This file has what `import --from` must notice of its source. Checks read as copies do, and need no cluster.
@@ -114,6 +118,20 @@ func TestACopyOfNothingFailsAndNamesEveryPrimarysDatabases(t *testing.T) {
 	nodes[2].do("SELECT", 2)
 	nodes[2].do("SET", "{t}", 1)
 	checkSource(t, nodes[0].addr, false, "database 2 also has keys", "no keys to copy")
+}
+
+func TestACopyMendsAStubOfRelease6(t *testing.T) {
+	t.Parallel()
+	from := serveValkey(t)
+	from.do("RPUSH", "stub", "a", "b", "c")
+	grid := found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)}).With(binary)
+	node := grid.Nodes[0]
+	say(t, plain, node.Addr, "REG.RESTORE stub 1 \x01a TYPE list PAGE 0 MORE")
+	restartOn(t, grid, node, binary)
+	expectOutput(t, grid, "upgrade finish", true, "")
+	insist(t, node.Addr, "TYPE stub", "list")
+	runImport(t, nil, []string{"--addr", node.Addr, "--from", "redis://" + from.addr}, true, "copied 1")
+	insist(t, node.Addr, "LLEN stub", "3")
 }
 
 func TestACopyNamesAHashWhoseFieldExpiresAsItIsRead(t *testing.T) {
