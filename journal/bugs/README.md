@@ -335,6 +335,9 @@ In the order of their names.
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
 - [A test whose tool was missing passed in CI](missing-tool-skips-in-ci.md)
 - [Pages of the manual disagreed](pages-that-disagree.md)
+- [An export from release 6 had both names of a renamed key](export-from-release-6-halves-a-transaction.md)
+- [An export across releases failed at a failover](export-from-release-6-fails-at-a-failover.md)
+- [A write ran after its id had been resolved](write-runs-after-its-resolve.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [Release 6's import stopped half-way in mid-upgrade](no-import-in-mid-upgrade.md)
 - [A node that is behind for lack of memory is ready](node-behind-for-memory-is-ready.md)

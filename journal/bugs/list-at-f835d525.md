@@ -146,6 +146,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K78 | Go's part is fixed; the others are not tried | TestAWatchComesBackFromEachAddressThatHasNeverAnswered | [1](go-watch-behind-a-balancer-is-blind.md) |
 | K79 | fixed | digests-only | [1](package-turns-evalsha-into-noperm.md) |
 | K81 | not reproduced: an ended cluster's pipeline returned. One that never connected hangs without the package too |  |  |
+| K93 | the project's own checks can fail: three tests of `cluster` do if `MayLink` allows all, and "an undo that keeps no clock" is a planted mistake. The script that cannot fail its write is a tester's | TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded |  |
 | K94 | fixed for tools; tests still skip without root, a kernel's feature or the history |  | [1](missing-tool-skips-in-ci.md) |
 | K95 | checked in recorded runs, with no violation |  |  |
 | K97 | Python's part checked, in 776 forks; the rest is not tried |  |  |
@@ -154,7 +155,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K102 | checked: transactions under wrong clocks held, and a full prefix gave a find |  |  |
 | K103 | Java and .NET could not be run |  |  |
 
-Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K82, K83, K84, K85, K86, K87, K88, K89, K90, K91, K92, K93, K96, K98, K104, K105, K106.
+Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K82, K83, K84, K85, K86, K87, K88, K89, K90, K91, K92, K96, K98, K104, K105, K106.
 
 ## Found since
 
@@ -164,7 +165,7 @@ Each file names the test.
 |---|---|---|
 | [full-prefix-ends-its-followers](full-prefix-ends-its-followers.md) | the release | fixed in part; the rest is open |
 | [many-keys-command-runs-twice](many-keys-command-runs-twice.md) | the release | fixed |
-| [outage-shortens-the-window-beside-a-fast-client](outage-shortens-the-window-beside-a-fast-client.md) | the release | open |
+| [outage-shortens-the-window-beside-a-fast-client](outage-shortens-the-window-beside-a-fast-client.md) | the release | fixed |
 | [overdue-line-blocks-a-free-lease](overdue-key-blocks-others.md) | the release | fixed |
 | [prefix-limit-refuses-a-pop](full-node-refuses-a-delete-of-several.md) | the release | fixed |
 | [repeat-of-evalsha-gets-noscript](repeat-of-evalsha-gets-noscript.md) | the release | fixed |
@@ -197,6 +198,9 @@ Each file names the test.
 | [export-of-release-6-drops-a-lease](export-of-release-6-drops-a-lease.md) | its fixes | fixed |
 | [killed-import-holds-a-teams-room](killed-import-holds-a-teams-room.md) | its fixes | fixed |
 | [no-import-in-mid-upgrade](no-import-in-mid-upgrade.md) | its fixes | fixed |
+| [export-from-release-6-halves-a-transaction](export-from-release-6-halves-a-transaction.md) | its fixes | fixed |
+| [export-from-release-6-fails-at-a-failover](export-from-release-6-fails-at-a-failover.md) | its fixes | fixed |
+| [write-runs-after-its-resolve](write-runs-after-its-resolve.md) | its fixes | fixed |
 | [short-lease-of-release-6-lacks-its-keys](short-lease-of-release-6-lacks-its-keys.md) | its fixes | fixed |
 | [overwrites-fill-each-others-room](overwrites-fill-each-others-room.md) | its fixes | fixed |
 | [go-exec-outlasts-retryfor](go-exec-outlasts-retryfor.md) | its fixes | fixed |
