@@ -35,6 +35,8 @@ type conn struct {
 	spent atomic.Bool
 	// hooked is set if the program sets each connection up itself, and so may log in where no link can ask it to.
 	hooked bool
+	// follows is set from the first PSUBSCRIBE on, and resumes while one is owed that restores an earlier connection's.
+	follows, resumes atomic.Bool
 }
 
 func (g *grid) dialConn(ctx context.Context, home string) (net.Conn, error) {
@@ -86,6 +88,9 @@ func (c *conn) Write(p []byte) (int, error) {
 	if c.life.Err() != nil {
 		return 0, io.EOF
 	}
+	if _, words, _ := bytes.Cut(p, []byte("\r\n")); bytes.HasPrefix(words, []byte("$10\r\npsubscribe\r\n")) && !c.follows.Swap(true) {
+		c.resumes.Store(withinPubSub("resubscribe"))
+	}
 	c.inbox.add(p)
 	return len(p), nil
 }
@@ -97,6 +102,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	for c.replies.Len() == 0 {
+		c.subscriber.mirrors.delivered()
 		if err := c.work(*c.deadline.Load()); err != nil {
 			return 0, err
 		}
@@ -141,6 +147,9 @@ func (c *conn) work(deadline time.Time) error {
 func (c *conn) answer(head command, deadline time.Time) {
 	if c.session.transaction == nil && (head.isSubscription() || head.lower(0) == "ping" && c.subscriber.active()) {
 		c.courier.link.drop()
+		if head.lower(0) == "psubscribe" && c.resumes.Swap(false) {
+			c.replies.WriteString(c.subscriber.resume(&c.session.nodes.estate, head[1:]))
+		}
 		c.replies.WriteString(c.subscriber.run(c.inbox.take()))
 		return
 	}
@@ -225,5 +234,13 @@ func (c *conn) RemoteAddr() net.Addr             { return c.remote }
 
 func (c *conn) Close() error {
 	c.close()
+	if c.follows.Swap(false) && !withinPubSub("Close") {
+		c.reading.Lock()
+		defer c.reading.Unlock()
+		c.spent.Store(true)
+		for pattern, m := range c.subscriber.mirrors {
+			c.session.nodes.estate.leave(pattern, m.believed())
+		}
+	}
 	return nil
 }

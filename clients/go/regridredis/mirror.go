@@ -12,6 +12,18 @@ type mirror struct {
 	told   map[string]keyState // those that the caller takes to exist, without their messages
 	news   map[string]keyState // the newest
 	listed map[string]bool     // nil unless a listing is under way
+	gone   map[string]uint64   // the last stamps of those whose deletion the caller may not have read yet
+}
+
+func newMirror() *mirror { return &mirror{told: map[string]keyState{}, gone: map[string]uint64{}} }
+
+// believed returns the stamps of the keys that the caller may take to exist.
+func (m *mirror) believed() map[string]uint64 {
+	stamps := maps.Clone(m.gone)
+	for key, last := range m.told {
+		stamps[key] = last.stamp
+	}
+	return stamps
 }
 
 type keyState struct {
@@ -33,7 +45,7 @@ func (all mirrors) note(push string) bool {
 	if strings.HasPrefix(push, ">3\r\n$10\r\npsubscribe\r\n") {
 		pattern := wordsOf(push[:strings.LastIndexByte(push, ':')])[1]
 		if all[pattern] == nil {
-			all[pattern] = &mirror{told: map[string]keyState{}}
+			all[pattern] = newMirror()
 		}
 		all[pattern].news, all[pattern].listed = map[string]keyState{}, map[string]bool{}
 	}
@@ -67,12 +79,19 @@ func (all mirrors) endListings() (patterns []string) {
 		}
 		for key, last := range m.told {
 			if !m.listed[key] {
-				m.news[key] = keyState{push: patternPush(pattern, key, strconv.FormatUint(last.stamp+1, 10))}
+				m.news[key] = keyState{stamp: last.stamp + 1, push: patternPush(pattern, key, strconv.FormatUint(last.stamp+1, 10))}
 			}
 		}
 		m.listed, patterns = nil, append(patterns, pattern)
 	}
 	return patterns
+}
+
+// delivered is for a caller that has read all that was taken.
+func (all mirrors) delivered() {
+	for _, m := range all {
+		clear(m.gone)
+	}
 }
 
 // lose is for a connection that has failed.
@@ -102,6 +121,7 @@ func (all mirrors) take(subscribed map[string]bool) (pushes []string) {
 			}
 			if m.told[key] = state; !s.present {
 				delete(m.told, key)
+				m.gone[key] = max(s.stamp, 1) - 1
 			}
 		}
 		m.news = map[string]keyState{}

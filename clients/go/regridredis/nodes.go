@@ -22,6 +22,7 @@ const (
 
 // nodes is what all the connections of one client know about the cluster.
 type nodes struct {
+	estate   estate
 	scripts  scripts
 	catalog  catalog
 	discover bool

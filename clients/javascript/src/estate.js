@@ -8,6 +8,8 @@ export class Estate {
   watchRefused = false;
   /** The session that made the last WATCH. @type {{ closed: boolean } | undefined} */
   watcher;
+  /** By pattern, the keys that a closed socket had told of, until another follows it. @type {Map<string, Map<string, number>>} */
+  followed = new Map();
   /** @type {Map<Duplex, Promise<unknown>>} */
   #closings = new Map();
 

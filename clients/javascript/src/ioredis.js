@@ -94,7 +94,10 @@ function reachIntoClients() {
     const { host, port, family } = subscriber?.options ?? {};
     if (!diversionOf(family)) return;
     const report = (/** @type {Error} */ error) => owner.emitter.emit("node error", error, `${host}:${port}`);
-    subscriber.on("error", report).on("connect", () => (subscriber.stream.report = report));
+    subscriber.on("error", report).on("connect", () => {
+      subscriber.stream.report = report;
+      subscriber.stream.followFor(estateOf(owner)); // since each socket has a new client
+    });
   });
 }
 

@@ -17,13 +17,27 @@ const MESSAGE = ">4\r\n$8\r\npmessage\r\n";
 export class Mirrors {
   /** @type {Map<string, Mirror>} */
   #byPattern = new Map();
+  /** What the client's sockets have told it. */
+  inherited;
+
+  /** @param {Map<string, Mirror["told"]>} inherited */
+  constructor(inherited) {
+    this.inherited = inherited;
+  }
+
+  /** Leaves what the caller has to the client's next socket. Nothing that is taken later reaches the caller. */
+  bequeath() {
+    for (const [pattern, { told }] of this.#byPattern) this.inherited.set(pattern, new Map(told));
+    this.inherited = new Map();
+  }
 
   /** Tells whether the push is a message for a pattern. @param {Buffer} push */
   note(push) {
     const start = push.toString("latin1", 0, CONFIRMATION.length);
     if (start === CONFIRMATION) {
       const [, pattern] = wordsOf(push.subarray(0, push.lastIndexOf(":")));
-      this.#byPattern.set(pattern, { told: this.#byPattern.get(pattern)?.told ?? new Map(), news: new Map(), listed: new Set() });
+      const told = this.#byPattern.get(pattern)?.told ?? new Map(this.inherited.get(pattern));
+      this.#byPattern.set(pattern, { told, news: new Map(), listed: new Set() });
     }
     if (!start.startsWith(MESSAGE)) return false;
     const [, pattern, key, state] = wordsOf(push);
@@ -63,8 +77,12 @@ export class Mirrors {
 
   /** Leaves out what the caller has already, and forgets the patterns that it has not subscribed to. @param {Set<string>} subscribed */
   *take(subscribed) {
-    for (const pattern of this.#byPattern.keys()) if (!subscribed.has(pattern)) this.#byPattern.delete(pattern);
-    for (const { told, news } of this.#byPattern.values()) {
+    for (const [pattern, { told, news }] of this.#byPattern) {
+      if (!subscribed.has(pattern)) {
+        for (const all of [this.#byPattern, this.inherited]) all.delete(pattern);
+        continue;
+      }
+      this.inherited.set(pattern, told); // The next socket may open before this one has closed.
       for (const [key, { version, push }] of news) {
         const isNews = told.get(key) !== version;
         news.delete(key);

@@ -6,6 +6,7 @@ import { codeOf } from "./errors.js";
 import { Estate } from "./estate.js";
 import { Greeting } from "./greeting.js";
 import { Link, patienceFor } from "./link.js";
+import { Mirrors } from "./mirrors.js";
 import { errorOf } from "./resp.js";
 import { Session } from "./session.js";
 import { Subscriber } from "./subscriber.js";
@@ -37,6 +38,7 @@ export class GridSocket extends Duplex {
   #link;
   #listeningLink;
   #courier;
+  #mirrors;
   #subscriber;
   #busy = true;
   #referenced = true;
@@ -65,7 +67,8 @@ export class GridSocket extends Duplex {
     this.#link = new Link(home, nodes, greeting, dialLikeThis);
     this.#listeningLink = new Link(home, nodes, greeting, dialLikeThis);
     this.#courier = new Courier(this.#link, this.#timeout);
-    this.#subscriber = new Subscriber(this.#listeningLink, greeting, this.#timeout, {
+    this.#mirrors = new Mirrors(estate.followed);
+    this.#subscriber = new Subscriber(this.#listeningLink, greeting, this.#timeout, this.#mirrors, {
       tell: (replies) => this.#tell(replies),
       fail: (error) => {
         process.nextTick(() => this.destroyed || this.report?.(error));
@@ -120,8 +123,18 @@ export class GridSocket extends Duplex {
   _destroy(error, done) {
     this.#session.closed = true;
     this.#link.close();
-    this.#listeningLink.close();
+    this.#stopListening();
     done(error);
+  }
+
+  /** For a socket whose client is known only once it has connected. @param {Estate} estate */
+  followFor(estate) {
+    this.#mirrors.inherited = estate.followed;
+  }
+
+  #stopListening() {
+    this.#listeningLink.close();
+    this.#mirrors.bequeath();
   }
 
   /** @param {Buffer} replies */
@@ -150,7 +163,7 @@ export class GridSocket extends Duplex {
     if (this.#session.inTransaction && !this.#session.over) {
       this.#busy = false; // on a new connection, the remaining steps would run one by one
     } else if (this.#session.over || this.#link.loginRefused || this.#listeningLink.loginRefused) {
-      this.#listeningLink.close();
+      this.#stopListening();
       this.push(null); // on a new connection the client may have a newer password
     } else {
       this.#busy = false;

@@ -2,12 +2,12 @@ import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { nameOf } from "./commands.js";
 import { codeOf, masked, REFUSED } from "./errors.js";
 import { pauseAfter } from "./link.js";
-import { Mirrors } from "./mirrors.js";
 import { bulk, errorOf, errorReply, wordsOf } from "./resp.js";
 import { Silence } from "./wire.js";
 
 /** @import { Greeting } from "./greeting.js" */
 /** @import { Link } from "./link.js" */
+/** @import { Mirrors } from "./mirrors.js" */
 /** @import { Command } from "./resp.js" */
 /** @typedef {{ tell: (replies: Buffer) => void, fail: (error: Error) => void }} Audience */
 
@@ -38,7 +38,7 @@ export class Subscriber {
   #news = new Map();
   /** The version that the caller has, by family and key. @type {Map<string, number>} */
   #told = new Map();
-  #mirrors = new Mirrors();
+  #mirrors;
   /** When to probe. */
   #due = 0;
   #failures = 0;
@@ -59,8 +59,9 @@ export class Subscriber {
   #timeout;
   #audience;
 
-  /** @param {Link} link @param {Greeting} greeting @param {number} timeout @param {Audience} audience */
-  constructor(link, greeting, timeout, audience) {
+  /** @param {Link} link @param {Greeting} greeting @param {number} timeout @param {Mirrors} mirrors @param {Audience} audience */
+  constructor(link, greeting, timeout, mirrors, audience) {
+    this.#mirrors = mirrors;
     this.#link = link;
     this.#greeting = greeting;
     this.#timeout = timeout;

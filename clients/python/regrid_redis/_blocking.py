@@ -192,7 +192,9 @@ class _Diverted(Guarded, redis.Connection):
     def _connect(self) -> "_GridSocket":
         self.socket_timeout = None  # at which redis-py would drop the socket, and send the command again
         provider = self._credentials if self.credential_provider else None
-        channel = Channel((self.host, self.port), self.nodes, self._watch, provider, lambda: _Wire(self._dial))
+        channel = Channel(
+            (self.host, self.port), self.nodes, self._watch, self._next_mirrors(), provider, lambda: _Wire(self._dial)
+        )
         with _hiding_interruptions():
             run_blocking(channel.connect(self.socket_connect_timeout))
         self._channel, self._cut_off = channel, False
@@ -349,6 +351,7 @@ class _GridSocket:
         channel.reader = threading.get_ident()
         deadline = time.monotonic() + (math.inf if self._timeout is None else self._timeout)
         while not (data := self._replies.read(size)):
+            channel.mirrors.delivered()
             if not channel.has_commands and channel.over:
                 break
             if not channel.has_commands and not channel.listens:

@@ -13,6 +13,7 @@ from ._courier import Courier
 from ._errors import code_of
 from ._greeting import Credentials, Greeting
 from ._link import Link, Wire, patience_for
+from ._mirrors import Mirrors
 from ._nodes import Address, Nodes
 from ._resp import error_of
 from ._session import Session
@@ -27,14 +28,21 @@ _CONNECT_SECONDS = 5.0
 
 class Channel:
     def __init__(
-        self, home: Address, nodes: Nodes, watch: Watch, provider: Credentials | None, new_wire: Callable[[], Wire]
+        self,
+        home: Address,
+        nodes: Nodes,
+        watch: Watch,
+        mirrors: Mirrors,
+        provider: Credentials | None,
+        new_wire: Callable[[], Wire],
     ) -> None:
         self.greeting = greeting = Greeting(provider)
+        self.mirrors = mirrors
         self._nodes = nodes = nodes.at(home)
         self._session = Session(home, nodes, greeting, watch)
         self._link, self._listening_link = (Link(home, nodes, greeting, new_wire) for _ in range(2))
         self._courier = Courier(self._link, nodes.timeout)
-        self._subscriber = Subscriber(self._listening_link, greeting, nodes.timeout)
+        self._subscriber = Subscriber(self._listening_link, greeting, nodes.timeout, mirrors)
         self.listens = False  # whether it has ever subscribed, after which replies come unasked
         self._waiting_since = 0.0  # since when commands have waited with no batch being answered in time
 

@@ -9,6 +9,7 @@ from typing import Any
 import redis
 
 from ._channel import Channel
+from ._mirrors import Mirrors
 from ._nodes import Nodes
 from ._retries import SafeRetry
 from ._watch import Watch
@@ -33,12 +34,23 @@ class Guarded:
     nodes: Nodes
     retry: Any = SafeRetry()
     _channel: Channel | None = None
+    _mirrors: Mirrors | None = None
     _cut_off = False  # whether the last channel was closed while it owed replies
     _guards_before: list[bytes] | None = None  # set while the caller has yet to read the reply to a WATCH
 
     @functools.cached_property
     def _watch(self) -> Watch:
         return Watch()
+
+    def _next_mirrors(self) -> Mirrors:
+        """A PubSub keeps its connection when that connects anew, and must hear of the keys that were deleted meanwhile."""
+        self._mirrors = self._mirrors.successor() if self._mirrors else Mirrors()
+        return self._mirrors
+
+    def deregister_connect_callback(self, callback: Any) -> None:
+        """A PubSub calls this as it gives the connection up."""
+        self._mirrors = None
+        super().deregister_connect_callback(callback)  # type: ignore[misc]
 
     def hand_out(self) -> None:
         """redis-py sends no UNWATCH after a WATCH that was refused, and that must not abort the next caller's transaction."""

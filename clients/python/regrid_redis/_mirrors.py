@@ -18,11 +18,25 @@ class _Mirror:
     told: dict[bytes, int] = field(default_factory=dict)
     news: dict[bytes, tuple[int, bytes]] = field(default_factory=dict)  # the newest message with its version, or 0
     listed: set[bytes] | None = None  # while a listing is under way
+    gone: dict[bytes, int] = field(default_factory=dict)  # the last versions of those whose deletion may be unread
 
 
 class Mirrors:
     def __init__(self) -> None:
         self._by_pattern: dict[bytes, _Mirror] = {}
+        self._inherited: dict[bytes, _Mirror] = {}  # until the library has subscribed again
+
+    def successor(self) -> "Mirrors":
+        """Return those for the socket with which the library replaces this one's."""
+        heir = Mirrors()
+        for pattern, mirror in (self._inherited | self._by_pattern).items():
+            heir._inherited[pattern] = _Mirror({key: -abs(version) for key, version in (mirror.gone | mirror.told).items()})
+        return heir
+
+    def delivered(self) -> None:
+        """The caller has read all that was taken."""
+        for mirror in self._by_pattern.values():
+            mirror.gone.clear()
 
     @property
     def have_news(self) -> bool:
@@ -31,7 +45,8 @@ class Mirrors:
     def note(self, push: bytes) -> bool:
         """Return whether the push is a message for a pattern."""
         if push.startswith(_CONFIRMATION):
-            begun = self._by_pattern.setdefault(words_of(push[: push.rindex(b":")])[1], _Mirror())
+            pattern = words_of(push[: push.rindex(b":")])[1]
+            begun = self._by_pattern.setdefault(pattern, self._inherited.get(pattern) or _Mirror())
             begun.news, begun.listed = {}, set()
         if not push.startswith(_MESSAGE):
             return False
@@ -71,8 +86,11 @@ class Mirrors:
         """Leave out what the caller has already, and forget the patterns that it has not subscribed to."""
         self._by_pattern = {pattern: mirror for pattern, mirror in self._by_pattern.items() if pattern in subscribed}
         pushes = []
-        for mirror in self._by_pattern.values():
+        for pattern, mirror in self._by_pattern.items():
+            self._inherited.pop(pattern, None)
             for key, (version, push) in mirror.news.items():
+                if not version:
+                    mirror.gone[key] = max(int(words_of(push)[3]) - 1, 1)
                 if mirror.told.pop(key, 0) != version:
                     pushes.append(push)
                 if version:

@@ -39,14 +39,14 @@ class _Owed(NamedTuple):
 class Subscriber:
     """Its link speaks RESP3, where a subscriber may read. The client's confirmations are made here, once a node has given its own."""
 
-    def __init__(self, link: Link, greeting: Greeting, timeout: float) -> None:
+    def __init__(self, link: Link, greeting: Greeting, timeout: float, mirrors: Mirrors) -> None:
         self._link, self._greeting, self._timeout = link, greeting, timeout
         self._keys: dict[bytes, dict[bytes, None]] = {b"": {}, b"s": {}, b"p": {}}  # by the prefix of their commands
         self._unseen: dict[bytes, None] = {}  # the keys whose state the present node has yet to give, oldest first
         # By family and key: the newest message with its version, and the version that the caller has.
         self._news: dict[tuple[bytes, bytes], tuple[bytes, bytes]] = {}
         self._told: dict[tuple[bytes, bytes], bytes] = {}
-        self._mirrors = Mirrors()
+        self._mirrors = mirrors
         self._owed: list[_Owed] = []
         self._verdicts: list[bytes] = []  # the confirmations and refusals that go before the news
         self._due = 0.0  # when to probe, or to connect again

@@ -43,6 +43,7 @@ function driveIORedis(client) {
       await client.subscribe(...keys);
     },
     follow: (pattern, tell) => client.on("pmessage", (_, key, message) => tell(key, message)).psubscribe(pattern),
+    reconnect: () => (client.isCluster ? client.subscriber.getInstance().disconnect() : client.disconnect(true)),
     close: () => client.disconnect(),
   };
 }
@@ -88,6 +89,7 @@ async function driveNodeRedis(client, isCluster) {
     },
     subscribe: (keys, tell) => client.subscribe(keys, (message, key) => tell(key, message)),
     follow: (pattern, tell) => client.pSubscribe(pattern, (message, key) => tell(key, message)),
+    reconnect: async () => void (await (isCluster ? client.pubSubNode.client : client).sendCommand(["QUIT"])),
     close: () => client.destroy(),
   };
 }
@@ -133,6 +135,10 @@ const operations = {
     driven.onError = tell;
     await driven.follow(`${request.key}*`, (key, message) => tell(`${key}=${message.replace(/^\d+ ?/, "")}`));
     await new Promise(() => {}); // it has no last answer
+  },
+  reconnect(_, driven) {
+    driven.onError = undefined; // node-redis emits the close
+    return driven.reconnect();
   },
   async listen(request, driven, tell) {
     driven.onError = tell;

@@ -133,9 +133,17 @@ class Driven(redis.CredentialProvider):
     async def follow(self, request: Request, tell: Tell) -> None:
         subscription = self.client.pubsub(ignore_subscribe_messages=True)
         await self.call(subscription.psubscribe, request["key"] + "*")
+        self.reconnects = False
         while not self.closed:
+            if self.reconnects:
+                self.reconnects = False
+                await self.call(subscription.connection.disconnect)
+                await self.call(subscription.connection.connect)
             if message := await self.call(subscription.get_message, timeout=0.5):
                 tell(message["channel"] + "=" + message["data"].partition(" ")[2])
+
+    async def reconnect(self, *_: object) -> None:
+        self.reconnects = True
 
     async def listen(self, request: Request, tell: Tell) -> None:
         self.listening = self.client.pubsub(ignore_subscribe_messages=True)

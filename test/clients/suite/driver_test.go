@@ -26,6 +26,7 @@ type request struct {
 	//	subscribe   answers with each value of Key, and each error. It also watches the keys in OtherKey, which has
 	//	            spaces between. With Stream, it reads as from go-redis's Channel.
 	//	follow      answers with key=value for each state under the prefix Key, with no value for a deletion
+	//	reconnect   has the library replace the connection of that
 	//	listen      subscribes to Key, and answers with key=value for each message, and with each error
 	//	widen       adds the prefix Key: to that, and a PING. listen answers with pong at its reply.
 	//	lease       answers with the token once it holds Key for TTL, and again, perhaps with an error, after leave

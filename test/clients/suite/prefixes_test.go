@@ -59,3 +59,27 @@ func cutOffFollower(s *scene) { s.followsPrefixAfter(cutOff) }
 func killedFollower(s *scene) {
 	s.followsPrefixAfter(func(proxy.Command) proxy.Action { return proxy.Action{CutBefore: true} })
 }
+
+// reconnectedFollower loses a deletion's message, and has the library replace its connection.
+func reconnectedFollower(s *scene) {
+	mute := func(pattern string) {
+		for _, p := range s.proxies {
+			p.Mute(pattern)
+		}
+	}
+	s.writeTo("old", s.key+"deleted")
+	s.open(request{Timeout: enough.Milliseconds()})
+	answers := s.start(request{Op: "follow"})
+	s.awaitValue(answers, s.key+"deleted=old")
+	mute(s.key + "*")
+	_, err := s.direct.Delete(s.Context(), s.key+"deleted")
+	must(s.T, err)
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if command.Is("PSUBSCRIBE") {
+			mute("")
+		}
+		return pass
+	})
+	s.do(request{Op: "reconnect"})
+	s.awaitValue(answers, s.key+"deleted=")
+}

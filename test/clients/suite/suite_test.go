@@ -138,6 +138,7 @@ var cases = map[string]testCase{
 	"frozen-follower":       {run: frozenFollower, lacking: noSubscriptions},
 	"cut-off-follower":      {run: cutOffFollower, lacking: noSubscriptions},
 	"killed-follower":       {run: killedFollower, lacking: noSubscriptions},
+	"reconnected-follower":  {run: reconnectedFollower, lacking: "^go$|" + noSubscriptions},
 	"slow-states":           {run: slowStates, lacking: noSubscriptions},
 	"blind-subscriber":      {run: blindSubscriber, lacking: noSubscriptions},
 	"key-out-of-reach":      {run: keyOutOfReach, lacking: noSubscriptions},

@@ -49,6 +49,7 @@ type driven struct {
 	commit    chan struct{}
 	leave     chan struct{}
 	listening atomic.Pointer[redis.PubSub]
+	reconnect atomic.Bool
 }
 
 func main() {
@@ -131,6 +132,8 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 		tell(resultOf(nil, d.subscribe(ctx, r, tell)))
 	case "follow":
 		tell(resultOf(nil, d.follow(ctx, r, tell)))
+	case "reconnect":
+		d.reconnect.Store(true)
 	case "listen":
 		d.listen(ctx, r, tell)
 	case "widen":
@@ -210,12 +213,21 @@ func (d *driven) follow(ctx context.Context, r request, tell func(...result)) er
 	subscription := d.Client.PSubscribe(ctx, r.Key+"*")
 	defer subscription.Close()
 	for {
-		message, err := receive(ctx, subscription, r.Stream)
-		if err != nil {
+		if d.reconnect.Load() { // go-redis does so when a Receive outlasts its context.
+			over, cancel := context.WithTimeout(ctx, 0)
+			_, err := subscription.Receive(over)
+			cancel()
+			d.reconnect.Store(err == nil)
+			continue
+		}
+		received, err := subscription.ReceiveTimeout(ctx, 500*time.Millisecond)
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
-		_, value, _ := strings.Cut(message.Payload, " ")
-		tell(result{Value: message.Channel + "=" + value})
+		if message, ok := received.(*redis.Message); ok {
+			_, value, _ := strings.Cut(message.Payload, " ")
+			tell(result{Value: message.Channel + "=" + value})
+		}
 	}
 }
 
