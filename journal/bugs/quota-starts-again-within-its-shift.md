@@ -1,4 +1,4 @@
-# A shift's quota starts again after the clocks step back
+# A shift's quota started again after the clocks stepped back
 
 **Found by** a tester, which was a model.
 
@@ -6,7 +6,8 @@
 
 **Cause.** The count expires by its countdown, which no step moves. The script judges the shift's end by `TIME`.
 
-**Open.** The test is `test/known/bugs/quota-starts-again-within-its-shift.sh`.
+**Fix.** When an integer with an `EXAT` expires, its register keeps that deadline. An `INCREX` that would make the key anew with the very same deadline gets `TRYAGAIN`, since the two clocks disagree on whether the shift is over.
+The script is unchanged, so released clients are covered. The record goes once the clocks are a retry window past the deadline, or just past it if room is short.
 
 **What failed.** In 5a034b4c a second key counted down to a day after the end, and so showed that the shift had ended. The tester's script passed, but the change was undone, since it:
 
@@ -16,7 +17,10 @@
 - [blocked the next shift after a power cut](yesterdays-shift-blocks-a-quota.md),
 - and did not cover [an extended shift](extended-quota-starts-again.md).
 
-**What a fix must get past.** A receipt's hash covers the script and its keys, so any change to them denies the repeat of an earlier client's call.
-The count cannot be kept longer, since released programs read its expiry as the shift's end.
+**Not chosen.** A script's `TIME` that never lies before that deadline would give `Ended`. But after clocks that were a year fast it would stand still for a year.
 
-**Not tried.** To send the released script again when a new one gets `IDREUSED`.
+**Test.** `TestACountDoesNotStartAgainWithinItsPeriod` failed before in all four cases. The tester's script books nothing more. It exits with 2, since it expects `Ended` and gets the refusal.
+
+**What is left.** The deadline is stored only from `upgrade finish` on. Clocks that have been over a retry window past the end, and are then set back before it, begin the shift anew. To refuse that would take a record of every count for good.
+
+**Cost.** Such a key's record stays for a retry window after it has expired, and for the length of any step back. Its expiry is one more write.

@@ -21,6 +21,7 @@ func (r *Register) add(o *op.Op, out *outcome) {
 		out.fault = op.NotInteger
 		return
 	}
+	r.refuseRecount(o)
 	current := r.number
 	out.sum = current
 	sum, crossed := boundedSum(o, current)

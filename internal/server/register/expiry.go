@@ -25,6 +25,8 @@ type expiry struct {
 	token uint64
 	// exported is the token that a restored lease had before. It serves only to restore its bound keys.
 	exported uint64
+	// ended is the deadline of the count that an absent register last had. See period.go.
+	ended int64
 
 	// The rest is as of Open, and is not stored beside a term.
 

@@ -70,10 +70,11 @@ const (
 	// The rest are from release.V7 on. morePages says that an arrival comes next, and moreExported that a lease's exported token does.
 	morePages    = 1 << 10
 	moreExported = 1 << 11
-	// The last bit is the side.
+	// The next bit is the side. moreEnded says that the deadline of an expired count comes last.
 	sideShift = 12
+	moreEnded = 1 << 13
 
-	moreKnown = 1<<13 - 1
+	moreKnown = 1<<14 - 1
 )
 
 // The first byte of a part. Packages leaves and table each have one more.
@@ -138,7 +139,7 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 		flags |= e.flags()
 	}
 	switch more := value | byte(h.kind)<<typeShift; {
-	case h.binding != nil || h.arrival.isSet() || h.side != 0 || e.exported != 0:
+	case h.binding != nil || h.arrival.isSet() || h.side != 0 || e.exported != 0 || e.ended != 0 && !h.present:
 		dst = h.appendRare(append(dst, flags|hasMore), uint64(more))
 	case e.term.isSet():
 		dst = e.appendTerms(binary.AppendUvarint(append(dst, flags|hasMore), e.moreFlags()|uint64(more)))
@@ -175,6 +176,9 @@ func (h *head) appendRare(dst []byte, more uint64) []byte {
 	if e.exported != 0 {
 		more, dst = more|moreExported, binary.AppendUvarint(dst, e.exported)
 	}
+	if e.ended != 0 && !h.present {
+		more, dst = more|moreEnded, appendUvarints(dst, e.ended)
+	}
 	var flags [binary.MaxVarintLen16]byte
 	return slices.Insert(dst, start, binary.AppendUvarint(flags[:0], more|uint64(h.side)<<sideShift)...)
 }
@@ -189,6 +193,9 @@ func (h *head) readRare(r *wire.Reader, more uint64) {
 	}
 	if more&moreExported != 0 {
 		h.expiry.exported = r.Uvarint()
+	}
+	if more&moreEnded != 0 {
+		h.expiry.ended = int64(r.Uvarint())
 	}
 }
 

@@ -193,7 +193,7 @@ func (r *Register) Open(s Stored, env Env) {
 	r.sealedToken = h.expiry.token
 	r.receipts.open(&r.content, s.Parts, &r.env)
 	if h.expired() {
-		r.remove()
+		r.lapse()
 	}
 }
 
@@ -313,6 +313,7 @@ type Remains struct {
 // Removable reports whether the register is absent, and has no receipt that must stay.
 func (r *Register) Removable() (_ Remains, ok bool) {
 	fence, ok := r.receipts.dispensable(&r.env)
+	ok = ok && r.expiry.untilForgotten(&r.env) == 0
 	return Remains{r.version, r.receipts.horizon, fence}, ok && !r.present && !r.arrival.isSet() && !r.damaged && r.receipts.fresh.count == 0
 }
 
@@ -329,7 +330,7 @@ func Due(s Stored, env Env) time.Duration {
 	}
 	if !h.present && !h.arrival.isSet() {
 		if _, ok := l.dispensable(&env); ok {
-			return 0
+			return h.expiry.untilForgotten(&env)
 		}
 		if l.empty() { // It waits for its horizon's time, which a mended clock may bring sooner.
 			return time.Duration(min(l.horizon-env.earliest(), env.Window.Microseconds())) * time.Microsecond

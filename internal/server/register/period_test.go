@@ -1,0 +1,73 @@
+package register
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+const shiftEnd = startWall/1000 + 6000
+
+func book(end int64) string { return fmt.Sprint("INCREX k BYINT 600 UBOUND 600 PXAT ", end, " ENX") }
+
+func TestACountDoesNotStartAgainWithinItsPeriod(t *testing.T) {
+	for name, expire := range map[string]func(*owner){
+		"a step before the end": func(o *owner) {
+			o.expect(book(shiftEnd) + ` -> [600 600]`)
+			o.env.Wall -= 20e6
+			o.pass(8 * time.Second)
+		},
+		"a step after it": func(o *owner) {
+			o.expect(book(shiftEnd) + ` -> [600 600]`)
+			o.pass(8 * time.Second)
+			o.tidy()
+			o.env.Wall -= 20e6
+		},
+		"an extension": func(o *owner) {
+			o.expect(book(shiftEnd-3000)+` -> [600 600]`, fmt.Sprint(`PEXPIREAT k `, shiftEnd, ` -> 1`))
+			o.env.Wall -= 20e6
+			o.pass(8 * time.Second)
+		},
+		"a long step with little room": func(o *owner) {
+			o.expect(book(shiftEnd) + ` -> [600 600]`)
+			o.env.Wall, o.env.Tight = o.env.Wall-3612e6, true
+			o.pass(time.Hour)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOwner(t)
+			expire(o)
+			o.tidy()
+			o.failOver()
+			script := fmt.Sprint(`EVAL redis.pcall('INCREX',KEYS[1],'PXAT',ARGV[1]) 1 k `, shiftEnd)
+			o.expect(`GET k -> nil`, book(shiftEnd)+` -> -TRYAGAIN`, script+` -> -TRYAGAIN`, `GET k -> nil`)
+			if Due(o.stored(), o.env) <= 0 {
+				t.Error("the record is due, though it must stay")
+			}
+			o.pass(20*time.Second + o.env.Window)
+			if o.tidy(); o.stored().Head != nil {
+				t.Error("the record has stayed")
+			}
+		})
+	}
+}
+
+func TestAnEndedCountHoldsUpNoOtherWrite(t *testing.T) {
+	for _, write := range []string{book(shiftEnd+1) + ` -> [600 600]`, `INCR k -> 1`, fmt.Sprint(`SET k 0 PXAT `, shiftEnd, ` -> OK`)} {
+		o := newOwner(t)
+		o.expect(book(shiftEnd) + ` -> [600 600]`)
+		o.env.Wall -= 20e6
+		o.pass(8 * time.Second)
+		o.expect(write)
+	}
+}
+
+func TestNoEndIsKeptWhileRelease6MayReadIt(t *testing.T) {
+	o := newOwner(t)
+	o.env.BeforeV7 = true
+	o.expect(book(shiftEnd) + ` -> [600 600]`)
+	o.pass(8 * time.Second)
+	if o.tidy(); o.stored().Head != nil {
+		t.Error("the record has stayed")
+	}
+}
