@@ -22,13 +22,37 @@ if redis.call('REG.SET', KEYS[1], ride, 'IFLEASE', KEYS[3], token)[1] == 0 then 
 redis.call('INCRBY', KEYS[2], minutes)
 return 'assigned'`
 
-// moveInAndAssign first moves a ride and minutes that the earlier recipe has left outside.
-const moveInAndAssign = `if KEYS[5] and redis.call('EXISTS', KEYS[5]) == 1 then
-  redis.call('INCRBY', KEYS[5], redis.call('GET', KEYS[2]) or 0)
-  redis.call('RENAME', KEYS[5], KEYS[2])
+// shareAndAssign keeps the ride and the minutes outside too, where callers of the earlier recipe have them, if the user may.
+// A note has both places' versions from when they were last made equal. So whichever has changed since is the true one, also
+// after a reset. If both have, it adds up what each has gained, or all of both if one has shrunk.
+const shareAndAssign = `local function assign()
+` + AssignScript + `
 end
-if KEYS[4] and redis.call('EXISTS', KEYS[4]) == 1 then redis.call('RENAME', KEYS[4], KEYS[1]) end
-` + AssignScript
+if not KEYS[4] then return assign() end
+local function version(i) return redis.call('REG.GET', KEYS[i])[1] end
+local function count(i) return tonumber(redis.call('GET', KEYS[i]) or 0) end
+local function noted(field) return tonumber(redis.call('HGET', KEYS[6], field) or 0) end
+local function changed(i) return version(i) ~= noted(i) end
+local function copy(from, to)
+  if redis.call('COPY', KEYS[from], KEYS[to], 'REPLACE') == 0 then redis.call('DEL', KEYS[to]) end
+end
+local function endWith(from, to)
+  local left = redis.call('PTTL', KEYS[from])
+  if left > 0 then redis.call('PEXPIRE', KEYS[to], left, 'NX') end
+end
+if changed(4) and (not changed(1) or version(4) > 0) then copy(4, 1) end
+if changed(5) and changed(2) then
+  local shared = math.min(count(2), count(5)) >= noted('count') and noted('count') or 0
+  redis.call('INCRBY', KEYS[2], count(5) - shared)
+  endWith(5, 2)
+elseif changed(5) then copy(5, 2) end
+local verdict = assign()
+copy(1, 4)
+copy(2, 5)
+redis.call('DEL', KEYS[6])
+redis.call('HSET', KEYS[6], 1, version(1), 2, version(2), 4, version(4), 5, version(5), 'count', count(2))
+endWith(2, 6)
+return verdict`
 
 // Assign gives a ride to the driver whose lease this is, and books its minutes within a limit. Both lie Beside the lease.
 func Assign(ctx context.Context, c *client.Client, driver *client.Lease, ride string, minutes, limit int) (Verdict, error) {
@@ -36,7 +60,8 @@ func Assign(ctx context.Context, c *client.Client, driver *client.Lease, ride st
 	keys := []string{Beside(lease, "ride"), Beside(lease, "minutes"), lease}
 	args := []string{strconv.FormatUint(driver.Token(), 10), ride, strconv.Itoa(minutes), strconv.Itoa(limit)}
 	if !hasTag(lease) {
-		return evalWithOutside(ctx, c, moveInAndAssign, keys, []string{outside(lease, "ride"), outside(lease, "minutes")}, args)
+		others := []string{outside(lease, "ride"), outside(lease, "minutes"), Beside(lease, "minutes") + ":shared"}
+		return evalWithOutside(ctx, c, shareAndAssign, keys, others, args)
 	}
 	return verdictOf(c.EvalKeys(ctx, AssignScript, keys, args))
 }

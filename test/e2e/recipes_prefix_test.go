@@ -52,7 +52,46 @@ func TestRecipesHeedWhatEarlierOnesHaveStored(t *testing.T) {
 	must(t, err)
 	same(t, got(recipes.Assign(ctx, c, lease, "airport", 21, 60)), recipes.OverQuota)
 	same(t, got(recipes.Assign(ctx, c, lease, "airport", 20, 60)), recipes.Assigned)
-	same(t, shown(c.Query(ctx, "MGET", "{cab}:minutes", "cab{cab}:minutes")), "[<nil> 60]")
+	same(t, shown(c.Query(ctx, "MGET", "{cab}:minutes", "cab{cab}:minutes")), "[60 60]")
+}
+
+func TestRecipesShareADriverWithEarlierOnes(t *testing.T) {
+	t.Parallel()
+	const inside, outside = "cab{cab}:minutes", "{cab}:minutes"
+	ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))
+	lease, err := c.Acquire(ctx, "cab", "north", time.Minute)
+	must(t, err)
+	earlier := func(minutes int) string {
+		return shown(c.EvalKeys(ctx, recipes.AssignScript, []string{"{cab}:ride", outside, "cab"}, []string{fmt.Sprint(lease.Token()), "old", fmt.Sprint(minutes), "60"}))
+	}
+	later := func(minutes int) string {
+		verdict, err := recipes.Assign(ctx, c, lease, "new", minutes, 60)
+		must(t, err)
+		return string(verdict)
+	}
+	for _, reset := range [][]string{{inside, outside}, {inside}, {outside}, {inside, outside}} {
+		got(c.Exec(ctx, "DEL", reset[0], reset[1:]...))
+		for _, assign := range []func(int) string{later, earlier, later} {
+			same(t, assign(20), "assigned")
+		}
+		same(t, earlier(1), "over quota")
+		same(t, later(1), "over quota")
+	}
+	same(t, shown(c.Query(ctx, "MGET", "{cab}:ride", "cab{cab}:ride")), "[new new]")
+
+	same(t, shown(c.Exec(ctx, "DEL", inside, outside)), "2")
+	same(t, earlier(60), "assigned") // as many as before the reset
+	same(t, later(1), "over quota")
+	same(t, shown(c.Query(ctx, "GET", "cab{cab}:ride")), "old")
+
+	same(t, shown(c.Exec(ctx, "DEL", outside)), "1")
+	same(t, later(20), "assigned")
+	same(t, shown(c.Exec(ctx, "INCRBY", inside, "15")), "35") // by a caller that is confined to its prefix
+	same(t, earlier(15), "assigned")
+	same(t, shown(c.Exec(ctx, "EXPIREAT", outside, "9000000000")), "1")
+	same(t, later(11), "over quota")
+	same(t, later(10), "assigned")
+	same(t, shown(c.Query(ctx, "EXPIRETIME", inside)), "9000000000")
 }
 
 func TestRecipesShareANewPromoWithEarlierOnes(t *testing.T) {
