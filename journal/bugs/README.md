@@ -150,7 +150,7 @@ In the order of their names.
 - [An export from release 6 took over a minute for one key](export-of-release-6-crawls.md)
 - [An export from release 6 lacked a lease that changed hands](export-of-release-6-drops-a-lease.md)
 - [An export held a state of a large collection that never was](export-tears-a-large-collection.md)
-- [An extended shift's quota starts again after the clocks step back](extended-quota-starts-again.md)
+- [An extended shift's quota started again after the clocks stepped back](extended-quota-starts-again.md)
 - [A failed `upgrade finish` wedged the way back](failed-finish-wedges-the-way-back.md)
 - [A waiter whose join failed never got a place in the line](failed-join-gets-no-place.md)
 - [A package could miss the one node that answers](failed-nodes-are-drawn-at-random.md)
@@ -222,6 +222,7 @@ In the order of their names.
 - [A copy of go-redis's options lost its TLS](goredis-copy-sends-the-password-in-the-clear.md)
 - [A new go-redis client could fail its first command](goredis-dials-before-its-hook.md)
 - [go-redis failed once replies took over a second](goredis-fails-on-a-slow-network.md)
+- [A follower missed a deletion while its library connected anew](goredis-follower-misses-a-deletion.md)
 - [go-redis in full duplex repeated writes during a change of password](goredis-full-duplex-repeats-writes.md)
 - [The go-redis package replayed a retired password for good](goredis-keeps-a-retired-password.md)
 - [A lone `DBSIZE` of go-redis is zero](goredis-lone-dbsize-is-zero.md)
@@ -337,6 +338,8 @@ In the order of their names.
 - [Pages of the manual disagreed](pages-that-disagree.md)
 - [An export from release 6 had both names of a renamed key](export-from-release-6-halves-a-transaction.md)
 - [An export across releases failed at a failover](export-from-release-6-fails-at-a-failover.md)
+- [A shift's quota started again after the clocks stepped back](quota-starts-again-within-its-shift.md)
+- [Old and new recipes side by side counted twice](recipes-old-and-new-admit-twice.md)
 - [A write ran after its id had been resolved](write-runs-after-its-resolve.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [Release 6's import stopped half-way in mid-upgrade](no-import-in-mid-upgrade.md)
@@ -412,7 +415,6 @@ In the order of their names.
 - [A backup of an idle node passed for sound, if the power failed right after the next write](quiet-backup-of-any-age-is-only-a-doubt.md)
 - [A newer client's repeat of a booking got `IDREUSED`](quota-denies-a-booking-after-a-deploy.md)
 - [A quota overwrote a key beside it](quota-overwrites-its-neighbour.md)
-- [A shift's quota starts again after the clocks step back](quota-starts-again-within-its-shift.md)
 - [On release 5, a quota never booked under the caller's id](quota-with-an-id-never-books-on-release-5.md)
 - [A rate missed transactions' steps, and scans](rate-misses-transactions-and-scans.md)
 - [A first key that the user may only read gave `NOPERM`](read-only-first-key-fails-a-transaction.md)
@@ -421,7 +423,6 @@ In the order of their names.
 - [A node's return from a reboot stops a serving cluster, if another has a narrow link](reboot-beside-a-narrow-member-stops-all-slots.md)
 - [A reboot that undid most of a step ended keys early](reboot-undoes-most-of-a-step.md)
 - [An original that had rebooted counted again after its clone had replaced it](rebooted-original-of-a-clone-counts.md)
-- [Old and new recipes side by side counted twice (partly open)](recipes-old-and-new-admit-twice.md)
 - [`recover` at an old node ignores torn copies](recover-at-an-old-node-ignores-torn.md)
 - [`recover` filled the nodes that were left](recover-fills-the-survivors.md)
 - [Recover went on from a disk in doubt, and said that it had recovered nothing](recover-hides-a-disk-in-doubt.md)

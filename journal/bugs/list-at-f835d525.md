@@ -181,7 +181,7 @@ Each file names the test.
 | [package-read-gets-oom](package-read-gets-oom.md) | the release | fixed |
 | [package-turns-evalsha-into-noperm](package-turns-evalsha-into-noperm.md) | the release | fixed |
 | [php-example-refuses-a-write-that-ran](php-example-fails-at-a-kill.md) | the release | fixed |
-| [quota-starts-again-within-its-shift](quota-starts-again-within-its-shift.md) | the release | open |
+| [quota-starts-again-within-its-shift](quota-starts-again-within-its-shift.md) | the release | fixed |
 | [broken-link-drops-all-users](broken-link-drops-all-users.md) | the release | fixed |
 | [export-of-a-pattern-is-empty](export-of-a-pattern-is-empty.md) | the release | fixed |
 | [import-binds-keys-to-anothers-lease](import-binds-keys-to-anothers-lease.md) | the release | fixed |
@@ -208,7 +208,7 @@ Each file names the test.
 | [package-read-is-overtaken-at-a-limit](package-read-is-overtaken-at-a-limit.md) | its fixes | open |
 | [package-read-sees-a-later-write](package-read-sees-a-later-write.md) | its fixes | fixed |
 | [read-only-first-key-fails-after-a-restart](read-only-first-key-fails-after-a-restart.md) | its fixes | open |
-| [recipes-old-and-new-admit-twice](recipes-old-and-new-admit-twice.md) | its fixes | open |
+| [recipes-old-and-new-admit-twice](recipes-old-and-new-admit-twice.md) | its fixes | fixed |
 | [redeem-with-an-id-fails-for-a-teams-user](redeem-with-an-id-fails-for-a-teams-user.md) | its fixes | fixed |
 | [bursts-of-errors-fire-no-alert](bursts-of-errors-fire-no-alert.md) | its fixes | fixed |
 | [lower-rate-shuts-a-user-out](lower-rate-shuts-a-user-out.md) | its fixes | fixed |
@@ -216,7 +216,7 @@ Each file names the test.
 | [recover-at-an-old-node-ignores-torn](recover-at-an-old-node-ignores-torn.md) | its fixes | fixed |
 | [resume-asks-the-old-node](resume-asks-the-old-node.md) | its fixes | fixed |
 | [expiries-pass-a-prefix-limit](expiries-pass-a-prefix-limit.md) | its fixes | open |
-| [extended-quota-starts-again](extended-quota-starts-again.md) | its fixes | open |
+| [extended-quota-starts-again](extended-quota-starts-again.md) | its fixes | fixed |
 | [odd-arguments-undo-a-transaction](odd-arguments-undo-a-transaction.md) | its fixes | fixed |
 | [quota-denies-a-booking-after-a-deploy](quota-denies-a-booking-after-a-deploy.md) | its fixes | fixed |
 | [quota-overwrites-its-neighbour](quota-overwrites-its-neighbour.md) | its fixes | fixed |
@@ -232,3 +232,4 @@ Each file names the test.
 | [refill-stops-a-slot-with-one-node-down](refill-stops-a-slot-with-one-node-down.md) | its fixes | open |
 | [returned-node-gets-no-share-in-a-held-growth](returned-node-gets-no-share-in-a-held-growth.md) | its fixes | open |
 | [two-collections-wedge-a-returning-disk](two-collections-wedge-a-returning-disk.md) | its fixes | open |
+| [goredis-follower-misses-a-deletion](goredis-follower-misses-a-deletion.md) | the release | fixed |
