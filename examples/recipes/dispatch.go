@@ -23,34 +23,38 @@ redis.call('INCRBY', KEYS[2], minutes)
 return 'assigned'`
 
 // shareAndAssign keeps the ride and the minutes outside too, where callers of the earlier recipe have them, if the user may.
-// A note has both places' versions from when they were last made equal. So whichever has changed since is the true one, also
+// A note has both places' versions, and the count, from when they were last made equal. So whichever has changed since is the true one, also
 // after a reset. If both have, it adds up what each has gained, or all of both if one has shrunk.
+// It uses no COPY and no hash, which need more rights than the earlier recipe did.
 const shareAndAssign = `local function assign()
 ` + AssignScript + `
 end
 if not KEYS[4] then return assign() end
 local function version(i) return redis.call('REG.GET', KEYS[i])[1] end
 local function count(i) return tonumber(redis.call('GET', KEYS[i]) or 0) end
-local function noted(field) return tonumber(redis.call('HGET', KEYS[6], field) or 0) end
+local note = {}
+for number in (redis.call('GET', KEYS[6]) or ''):gmatch('%S+') do note[#note + 1] = tonumber(number) end
+local function noted(i) return note[i] or 0 end
 local function changed(i) return version(i) ~= noted(i) end
-local function copy(from, to)
-  if redis.call('COPY', KEYS[from], KEYS[to], 'REPLACE') == 0 then redis.call('DEL', KEYS[to]) end
-end
 local function endWith(from, to)
   local left = redis.call('PTTL', KEYS[from])
   if left > 0 then redis.call('PEXPIRE', KEYS[to], left, 'NX') end
 end
+local function copy(from, to)
+  local value = redis.call('GET', KEYS[from])
+  if value then redis.call('SET', KEYS[to], value) else redis.call('DEL', KEYS[to]) end
+  endWith(from, to)
+end
 if changed(4) and (not changed(1) or version(4) > 0) then copy(4, 1) end
 if changed(5) and changed(2) then
-  local shared = math.min(count(2), count(5)) >= noted('count') and noted('count') or 0
+  local shared = math.min(count(2), count(5)) >= noted(3) and noted(3) or 0
   redis.call('INCRBY', KEYS[2], count(5) - shared)
   endWith(5, 2)
 elseif changed(5) then copy(5, 2) end
 local verdict = assign()
 copy(1, 4)
 copy(2, 5)
-redis.call('DEL', KEYS[6])
-redis.call('HSET', KEYS[6], 1, version(1), 2, version(2), 4, version(4), 5, version(5), 'count', count(2))
+redis.call('SET', KEYS[6], string.format('%d %d %d %d %d', version(1), version(2), count(2), version(4), version(5)))
 endWith(2, 6)
 return verdict`
 

@@ -3,6 +3,7 @@ package recipes
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"time"
 
@@ -65,7 +66,11 @@ func (p Promo) sign() string { return p.Key + "{" + p.Key + "}" }
 func (p Promo) Redeem(ctx context.Context, rider string, options ...client.Option) (Verdict, error) {
 	keys := []string{p.Key, Beside(p.Key, rider)}
 	if !hasTag(p.Key) {
-		return evalWithOutside(ctx, p.Client, redeemBySign, append(keys, p.sign()), []string{outside(p.Key, rider)}, nil, options...)
+		verdict, err := evalWithOutside(ctx, p.Client, redeemBySign, append(keys, p.sign()), []string{outside(p.Key, rider)}, nil, options...)
+		if refusal, _ := errors.AsType[client.ServerError](err); refusal.Prefix() != "IDREUSED" {
+			return verdict, err
+		}
+		keys[1] = outside(p.Key, rider) // The id may have run with the earlier recipe.
 	}
 	return verdictOf(p.Client.EvalKeys(ctx, RedeemScript, keys, nil, options...))
 }

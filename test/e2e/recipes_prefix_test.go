@@ -88,10 +88,36 @@ func TestRecipesShareADriverWithEarlierOnes(t *testing.T) {
 	same(t, later(20), "assigned")
 	same(t, shown(c.Exec(ctx, "INCRBY", inside, "15")), "35") // by a caller that is confined to its prefix
 	same(t, earlier(15), "assigned")
-	same(t, shown(c.Exec(ctx, "EXPIREAT", outside, "9000000000")), "1")
+	same(t, shown(c.Exec(ctx, "EXPIREAT", outside, "9000000005")), "1")
 	same(t, later(11), "over quota")
 	same(t, later(10), "assigned")
-	same(t, shown(c.Query(ctx, "EXPIRETIME", inside)), "9000000000")
+	same(t, got(c.Query(ctx, "EXPIRETIME", inside)).(int64)/10, int64(900_000_000))
+}
+
+func TestRecipesNeedNoMoreRightsAndKeepTheirIDs(t *testing.T) {
+	t.Parallel()
+	dir, _, anonymous := makeCreds(t)
+	writeFile(t, dir, creds.UsersFile, "user all on >p ~* +@all\nuser plain on >p ~* +@all -rename -@list\n")
+	ctx, grid := t.Context(), found(t, local.Options{Nodes: 1, Creds: dir})
+	dial := func(user string) *client.Client {
+		c, err := client.Dial(ctx, client.Config{Addrs: grid.Addrs(), TLS: anonymous.TLS, Username: user, Password: "p", RetryFor: patience})
+		must(t, err)
+		t.Cleanup(c.Close)
+		return c
+	}
+	t.Run("Assign", func(t *testing.T) {
+		c := dial("plain")
+		same(t, shown(c.Exec(ctx, "SET", "{cab}:minutes", "40")), "OK")
+		lease, err := c.Acquire(ctx, "cab", "north", time.Minute)
+		must(t, err)
+		same(t, got(recipes.Assign(ctx, c, lease, "airport", 21, 60)), recipes.OverQuota)
+	})
+	t.Run("Redeem", func(t *testing.T) {
+		c, id := dial("all"), client.WithID(fmt.Sprint("ann:", time.Now().UnixMicro()))
+		same(t, shown(c.Exec(ctx, "SET", "final", "10")), "OK")
+		same(t, shown(c.EvalKeys(ctx, recipes.RedeemScript, []string{"final", "{final}:ann"}, nil, id)), "admitted")
+		same(t, got(recipes.Promo{Client: c, Key: "final", Supply: 10}.Redeem(ctx, "ann", id)), recipes.Admitted)
+	})
 }
 
 func TestRecipesShareANewPromoWithEarlierOnes(t *testing.T) {
