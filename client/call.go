@@ -154,7 +154,6 @@ func (c *call) all(words []string) *call {
 
 // check refuses a command that is beyond the cluster's limits, before it is sent.
 func (c *call) check() error {
-	const envelopeWords, envelopeBytes = 2, 64
 	switch {
 	case c.unfitting:
 		return fmt.Errorf("%w: an option that this call does not take", ErrInvalid)
@@ -166,7 +165,7 @@ func (c *call) check() error {
 		return fmt.Errorf("%w: a transaction of %d calls and %d bytes is too large", ErrInvalid, c.queued-1, len(c.preamble))
 	case c.givenID && len(c.id) == 0:
 		return fmt.Errorf("%w: an empty operation id", ErrInvalid)
-	case c.words+envelopeWords > resp.MaxArgs || len(c.body)+len(c.id)+envelopeBytes > resp.MaxCommand:
+	case c.words > resp.MaxArgs || len("*16400\r\n")+len(c.body) > resp.MaxCommand:
 		return fmt.Errorf("%w: a command of %d words and %d bytes is too large", ErrInvalid, c.words, len(c.body))
 	}
 	return checkKey(c.key)

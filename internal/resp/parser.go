@@ -1,6 +1,9 @@
 package resp
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+)
 
 // Limits of one command.
 const (
@@ -11,6 +14,8 @@ const (
 	MaxCommand = 4 << 20
 	// MaxInline bounds a command that is typed as a line of words.
 	MaxInline = 64 << 10
+	// ONCE and its id do not count, since a package adds them to whatever it is given.
+	onceArgs, onceBytes = 2, 128
 )
 
 // promptArgs is the length up to which a mistake in a partial command is reported as soon as it arrives.
@@ -40,27 +45,30 @@ func (p *Parser) Parse(buf []byte) (args [][]byte, size int, err error) {
 		return nil, 0, ProtocolError("invalid multibulk length")
 	case size == 0:
 		return nil, len(buf) + 1, nil
-	case count > MaxArgs:
+	case count > MaxArgs+onceArgs || count > MaxArgs && !MayBeNamed(buf[size:], "once"):
 		return nil, 0, ProtocolError(fmt.Sprintf("invalid multibulk length (at most %d arguments)", MaxArgs))
 	}
 	args = p.args[:0]
+	limit := MaxCommand
 	for left := int(count); left > 0; left-- {
 		var arg []byte
-		if arg, size, err = parseArgument(buf, size); err != nil {
+		if arg, size, err = parseArgument(buf, size, limit); err != nil {
 			return nil, 0, err
 		}
 		if size > len(buf) {
 			// Each call starts anew, so a long command must not ask for one with every argument.
 			return nil, size + max(left-promptArgs, 0)*len("$0\r\n\r\n"), nil
 		}
-		args = append(args, arg)
+		if args = append(args, arg); len(args) == 1 && len(arg) == len("once") && bytes.EqualFold(arg, []byte("once")) {
+			limit += onceBytes
+		}
 	}
 	p.args = args
 	return args, size, nil
 }
 
 // parseArgument reads the bulk string at buf[at:] and returns where it ends.
-func parseArgument(buf []byte, at int) (arg []byte, end int, err error) {
+func parseArgument(buf []byte, at, limit int) (arg []byte, end int, err error) {
 	if at == len(buf) {
 		return nil, at + 1, nil
 	}
@@ -73,7 +81,7 @@ func parseArgument(buf []byte, at int) (arg []byte, end int, err error) {
 		return nil, 0, ProtocolError("invalid bulk length")
 	case size == 0:
 		return nil, len(buf) + 1, nil
-	case length > int64(MaxCommand-at-size-2):
+	case length > int64(limit-at-size-2):
 		return nil, 0, ProtocolError(fmt.Sprintf("invalid bulk length (a command holds at most %d bytes)", MaxCommand))
 	}
 	start := at + size

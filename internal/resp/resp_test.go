@@ -25,7 +25,8 @@ var commands = map[string]string{
 	"'a'b\r\n":                             "unbalanced quotes in request",
 	"*x\r\n":                               "invalid multibulk length",
 	"*1\n":                                 "invalid multibulk length",
-	"*16401\r\n":                           "invalid multibulk length (at most 16400 arguments)",
+	"*16401\r\n$3\r\nDEL\r\n":              "invalid multibulk length (at most 16400 arguments)",
+	"*16403\r\n":                           "invalid multibulk length (at most 16400 arguments)",
 	"*1\r\n+":                              "expected '$', got '+'",
 	"*1\r\n$-1\r\n":                        "invalid bulk length",
 	"*1\r\n$" + strings.Repeat("9", 30):    "invalid bulk length",
@@ -44,6 +45,19 @@ func TestParse(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("Parse(%q) = %s, want %s", input, got, want)
+		}
+	}
+}
+
+func TestAnIDTakesNoRoomFromItsCommand(t *testing.T) {
+	for _, longest := range [][]string{make([]string, MaxArgs), {strings.Repeat("x", MaxCommand-len("*1\r\n$4194304\r\n\r\n"))}} {
+		for _, words := range [][]string{longest, append([]string{"ONCE", strings.Repeat("l", 64) + "@1799152846000000"}, longest...)} {
+			if args, _, err := new(Parser).Parse(AppendCommand(nil, words...)); len(args) != len(words) {
+				t.Errorf("%d words: %v", len(words), err)
+			}
+			if _, _, err := new(Parser).Parse(AppendCommand(nil, append(words, strings.Repeat("x", 128))...)); err == nil {
+				t.Errorf("%d words and one more were taken", len(words))
+			}
 		}
 	}
 }

@@ -57,6 +57,6 @@ func (s *Skipper) Skip(buf []byte) (used int, err error) {
 // MayBeNamed reports whether the arguments at the start of buf can belong to the command
 // of that name. They can if the first has not come whole.
 func MayBeNamed(buf []byte, name string) bool {
-	first, end, err := parseArgument(buf, 0)
+	first, end, err := parseArgument(buf, 0, MaxCommand)
 	return err == nil && (end > len(buf) || bytes.EqualFold(first, []byte(name)))
 }
