@@ -62,6 +62,14 @@ func ParseFloat(text []byte) (*big.Float, bool) {
 	return f, exp >= minFloatExp && exp <= maxFloatExp
 }
 
+// RespellFloat gives all notations of a number the same text, and leaves any other text as it is.
+func RespellFloat(text []byte) []byte {
+	if f, ok := ParseFloat(text); ok {
+		return f.Append(nil, 'p', 0)
+	}
+	return text
+}
+
 // Finite reports whether f is within the range of a stored float.
 func Finite(f *big.Float) bool {
 	return !f.IsInf() && f.MantExp(nil) <= maxFloatExp

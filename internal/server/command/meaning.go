@@ -1,8 +1,8 @@
 package command
 
 import (
+	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -15,7 +15,8 @@ import (
 )
 
 // Meaning hashes a write, given also its encoding without the id. It leaves out what may differ in a repeat: the user's
-// rights, the case of options, and whether a script comes as text or as SHA-1. Receipts store it, so it must not change.
+// rights, the case and order of options, the notation of numbers, and whether a script comes as text or as SHA-1.
+// Receipts store it, so it must not change.
 func Meaning(o *op.Op, encoded []byte) uint64 {
 	fields := *o
 	switch o.Code {
@@ -26,6 +27,8 @@ func Meaning(o *op.Op, encoded []byte) uint64 {
 		if fields.Code = op.Eval; len(o.Value) == 0 {
 			fields.Code = op.Multi
 		}
+	case op.AddFloat:
+		fields.Value, fields.FloatMin, fields.FloatMax = op.RespellFloat(o.Value), op.RespellFloat(o.FloatMin), op.RespellFloat(o.FloatMax)
 	case op.Multi, op.Collect, op.Joint, op.Restore:
 	default:
 		return xxh3.Hash(encoded)
@@ -53,28 +56,53 @@ func hashSteps(items []byte, hash uint64) uint64 {
 }
 
 func hashWords(o *op.Op, hash uint64) uint64 {
-	words := wire.NewReader(o.Items)
-	for n := caselessWords(o); n > 0 && words.Len() > 0; n-- {
-		var room [32]byte
-		word := append(room[:0], words.Bytes()...)
-		lower(word)
+	if o.Code != op.Collect && o.Code != op.Joint {
+		return xxh3.HashSeed(o.Items, hash)
+	}
+	words := make([][]byte, 0, 8)
+	for items := wire.NewReader(o.Items); items.Len() > 0; {
+		words = append(words, items.Bytes())
+	}
+	for _, word := range respell(o, words) {
 		hash = xxh3.HashSeed(word, hash)
 	}
-	return xxh3.HashSeed(words.Rest(), hash)
+	return hash
 }
 
-// caselessWords says how many of a write's first items mean the same in any case.
-func caselessWords(o *op.Op) int {
-	if o.Code == op.Collect {
-		return collection.LeadingOptions(o)
+// respell gives the arguments that the owner parses one spelling for each meaning.
+func respell(o *op.Op, words [][]byte) [][]byte {
+	switch c := joint.Command(o.Number); {
+	case o.Code == op.Collect:
+		return collection.Respell(o, words)
+	case (c == joint.ZUnionStore || c == joint.ZInterStore) && len(words) > 0:
+		if keys, ok := op.ParseInt(words[0]); ok && keys > 0 && keys <= int64(len(o.Places)) {
+			return slices.Concat(words[:1], collection.RespellCombination(int(keys), words[1:]))
+		}
+	case c == joint.Copy:
+		return respellCopy(words)
+	case c == joint.LMove:
+		for i := range words {
+			words[i] = bytes.Clone(words[i])
+			lower(words[i])
+		}
 	}
-	if o.Code == op.Joint && slices.Contains(takeOnlyOptions, joint.Command(o.Number)) {
-		return math.MaxInt
-	}
-	return 0
+	return words
 }
 
-var takeOnlyOptions = []joint.Command{joint.Copy, joint.LMove, joint.ZUnionStore, joint.ZInterStore, joint.ZDiffStore}
+// respellCopy leaves out the one database.
+func respellCopy(words [][]byte) (spelled [][]byte) {
+	for rest := words; len(rest) > 0; rest = rest[1:] {
+		switch {
+		case op.Is(rest[0], "replace"):
+			spelled = [][]byte{[]byte("replace")}
+		case op.Is(rest[0], "db") && len(rest) > 1 && string(rest[1]) == "0":
+			rest = rest[1:]
+		default:
+			return words
+		}
+	}
+	return spelled
+}
 
 // lower changes ASCII letters in place.
 func lower(word []byte) {
