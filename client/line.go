@@ -46,6 +46,7 @@ func (c *Client) Acquire(ctx context.Context, key, holder string, ttl time.Durat
 
 func (w *waiter) acquire(ctx context.Context) (*Lease, error) {
 	for {
+		ticket := w.ticket
 		lease, err := w.take(ctx, func() (grant, error) { return w.ask(ctx) })
 		refusal, refused := errors.AsType[*HeldError](err)
 		if !refused {
@@ -54,7 +55,7 @@ func (w *waiter) acquire(ctx context.Context) (*Lease, error) {
 		if err := w.client.pause(ctx, w.pause); err != nil {
 			return nil, notApplied(w.key, err)
 		}
-		if refusal.Version == 0 { // It is free, but left to another.
+		if refusal.Version == 0 || w.ticket != ticket { // It is left to another, or the owner is to time the way.
 			continue
 		}
 		if _, err := w.client.Wait(ctx, w.key, refusal.Version); err != nil {

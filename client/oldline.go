@@ -18,7 +18,7 @@ const (
 
 // askWithoutPlace ignores the line's errors, which cost only fairness.
 func (w *waiter) askWithoutPlace(ctx context.Context) (grant, error) {
-	line, _ := w.client.Get(ctx, lines.Of(w.key))
+	line, _ := w.client.Get(ctx, lines.PlainOf(w.key))
 	if line.Exists() {
 		pause := rand.N(courtesy)
 		if !bytes.HasPrefix(line.Data, []byte(sharedTicket)) {
@@ -34,7 +34,7 @@ func (w *waiter) askWithoutPlace(ctx context.Context) (grant, error) {
 }
 
 func (w *waiter) moveSharedTicket(ctx context.Context, won bool) {
-	c, key := w.client, lines.Of(w.key)
+	c, key := w.client, lines.PlainOf(w.key)
 	line, err := c.Get(ctx, key)
 	place := bytes.Index(line.Data, []byte(sharedTicket))
 	switch served := max(place, 0) + lines.TicketSize; {

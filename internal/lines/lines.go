@@ -7,8 +7,13 @@ package lines
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"strings"
+	"sync"
 	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
 )
 
 // The form of a line, which the scripts have too.
@@ -24,18 +29,55 @@ const (
 	tagged = "regrid-line:{"
 	// braced comes before a key that has braces of its own.
 	braced = "regrid-line="
+	// slotted comes before a tag of the lease's slot, for a key with which the other two would be too long, or in another slot.
+	slotted, tagSize = "regrid-line#{", 5
+	// keptOfLease is how much of a longer key follows that tag, and then a digest. A prefix of the cluster's is shorter.
+	keptOfLease = 960
+	// maxKey is op.MaxKey, whose package the client does not link.
+	maxKey = 1024
 )
 
 // Of names a lease's line.
 func Of(lease string) string {
+	slot := keyslot.Of([]byte(lease))
+	if name := PlainOf(lease); len(name) <= maxKey && keyslot.Of([]byte(name)) == slot {
+		return name
+	}
+	if len(lease) > keptOfLease {
+		lease = fmt.Sprintf("%s%.16x", lease[:keptOfLease], sha256.Sum256([]byte(lease)))
+	}
+	return slotted + tags()[slot] + "}" + lease
+}
+
+// tags has one for each slot.
+var tags = sync.OnceValue(func() *[keyslot.Count]string {
+	var all [keyslot.Count]string
+	for n, missing := 0, len(all); missing > 0; n++ {
+		tag := fmt.Sprintf("%0*x", tagSize, n)
+		if slot := keyslot.Of([]byte(tag)); all[slot] == "" {
+			all[slot] = tag
+			missing--
+		}
+	}
+	return &all
+})
+
+// IsSlotted reports whether a line has the name that releases before 7 do not know.
+func IsSlotted(line []byte) bool { return bytes.HasPrefix(line, []byte(slotted)) }
+
+// PlainOf names the line as clients of release 5 do, which may be too long, or in another slot.
+func PlainOf(lease string) string {
 	if strings.ContainsAny(lease, "{}") {
 		return braced + lease
 	}
 	return tagged + lease + "}"
 }
 
-// LeaseOf undoes Of. It reports false for any key that Of does not give.
+// LeaseOf undoes Of, but for the end of a key that has been cut. It reports false for a key of any other form.
 func LeaseOf(key []byte) (lease []byte, ok bool) {
+	if start := len(slotted) + tagSize + len("}"); len(key) >= start && IsSlotted(key) {
+		return key[start:], len(key)-start > keptOfLease || Of(string(key[start:])) == string(key)
+	}
 	if lease, ok = bytes.CutPrefix(key, []byte(braced)); ok {
 		return lease, bytes.ContainsAny(lease, "{}")
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,4 +117,18 @@ func TestReleasedClientsShareALeaseThroughAnUpgrade(t *testing.T) {
 	awaitLine(t, c, "van", 3) // so both kinds stand in it
 	allAreServed()
 	same(t, got(c.Number(t.Context(), "overlaps")), int64(0))
+}
+
+func TestEveryLeaseHasALine(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))
+	long := "{t}" + strings.Repeat("k", client.MaxKey-4)
+	for _, key := range []string{"a{}b", "a{b", "a}b", strings.Repeat("k", 1011), long + "1", long + "2"} {
+		for _, holder := range []string{"holder", "waiter"} {
+			_, err := c.Exec(ctx, "LEASE.ACQUIRE", key, holder, "3600000", "TICKET", "")
+			must(t, err)
+		}
+		same(t, got(c.Query(ctx, "STRLEN", lines.Of(key))), int64(lines.TicketSize))
+		same(t, lines.Under([]byte(lines.Of(key)), []byte(key[:3])), true)
+	}
 }

@@ -99,6 +99,7 @@ func (w *waiter) take(ctx context.Context) error {
 
 func (w *waiter) awaitGrant(ctx context.Context) error {
 	for {
+		ticket := w.ticket
 		if err := w.shield(ctx, w.ask); err != nil || w.lease != nil {
 			return err
 		}
@@ -107,7 +108,7 @@ func (w *waiter) awaitGrant(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if w.version == 0 { // It is free, but left to another.
+		if w.version == 0 || w.ticket != ticket { // It is left to another, or the owner is to time the way.
 			continue
 		}
 		if _, err := w.Wait(ctx, w.key, w.version); err != nil {

@@ -70,10 +70,12 @@ class Waiter {
 
   async #awaitGrant() {
     for (;;) {
+      const ticket = this.#ticket;
       const [, version, , , pause = 0] = await this.#ask();
       if (this.#lease) return this.#lease;
       await this.#pause(Number(pause));
-      if (Number(version) !== 0) await this.#awaitChange(Number(version)); // or else it is free, but left to another
+      // Otherwise it is left to another, or the owner is to time the way.
+      if (Number(version) !== 0 && this.#ticket === ticket) await this.#awaitChange(Number(version));
     }
   }
 

@@ -65,11 +65,14 @@ class Waiter:
 
     async def _await_grant(self) -> Hold:
         while True:
+            ticket = self._ticket
             await self._means.shield(self._ask())
             if self._hold:
                 return self._hold
             if self._version == 0:  # it is free, but left to another
                 await self._means.sleep(self._pause)
+            elif self._ticket and self._ticket != ticket:  # the owner is to time the way
+                await self._means.sleep(min(self._pause, self._time_left()))
             else:
                 await self._await_change()
 

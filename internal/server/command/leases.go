@@ -1,16 +1,11 @@
 package command
 
 import (
-	"errors"
-
 	"github.com/regrid/regrid/internal/lines"
 	"github.com/regrid/regrid/internal/op"
 )
 
-var (
-	errTicket = op.NewFailure("ERR a ticket is empty, or one that LEASE.ACQUIRE gave")
-	errNoLine = errors.New("ERR this lease can have no line, since its key is empty, over 1,010 bytes long, or has braces but no hash tag")
-)
+var errTicket = op.NewFailure("ERR a ticket is empty, or one that LEASE.ACQUIRE gave")
 
 func parseAcquire(o op.Op, args [][]byte) (op.Op, error) {
 	o.Value = args[0]
@@ -49,8 +44,5 @@ func parseTicket(o op.Op, args [][]byte) (op.Op, error) {
 
 // placeLine gives an operation the line of its lease as a second key. That needs no right of its own.
 func placeLine(o *op.Op, p *Parsed) error {
-	if list([][]byte{p.Key, []byte(lines.Of(string(p.Key)))}, 0, o, p) != nil {
-		return errNoLine
-	}
-	return nil
+	return list([][]byte{p.Key, []byte(lines.Of(string(p.Key)))}, 0, o, p)
 }

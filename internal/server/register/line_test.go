@@ -1,7 +1,6 @@
 package register
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -59,8 +58,6 @@ func TestLinesThatCannotBe(t *testing.T) {
 		"LEASE.ACQUIRE #l a 1000 TICKET -> -ERR syntax",
 		"LEASE.ACQUIRE #l a 1000 TICKET short -> -ERR a ticket",
 		"LEASE.RELEASE #l 1 2 -> -ERR syntax",
-		"LEASE.ACQUIRE a{b a"+joins+" -> -ERR this lease can have no line",
-		"LEASE.ACQUIRE "+strings.Repeat("k", 1011)+" a"+joins+" -> -ERR this lease can have no line",
 		"SET #plain v -> OK",
 		"LEASE.ACQUIRE #plain a"+joins+" -> -WRONGTYPE",
 		"SADD regrid-line={t}l m -> 1",

@@ -4,6 +4,7 @@
 package turns
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	longestPause, slowestPace = time.Second, 20 * time.Millisecond
 	// grace is for the waiters in a line that is new to the owner. They may be pausing, or looking for another node.
 	grace = 2 * time.Second
+	// farthest bounds a waiter's round trip. One that takes longer to ask again has been waiting for a change.
+	farthest = time.Second
 )
 
 // Keeper is what an owner remembers of lines and waiters, in at most 3 MiB. Forgetting can only
@@ -52,8 +55,16 @@ const (
 	running
 )
 
-// waiter is when one last asked, and when its pause ends.
-type waiter struct{ asked, back time.Duration }
+// waiter is when one last asked, and when its pause ends. Its way is the least that it has taken to ask again after a pause, or zero.
+type waiter struct{ asked, back, way time.Duration }
+
+// timed returns the way of a waiter that asks now.
+func (w waiter) timed(now time.Duration) time.Duration {
+	if took := max(now-w.back, 1); w != (waiter{}) && took < cmp.Or(w.way, farthest) {
+		return took
+	}
+	return w.way
+}
 
 // Ask is a waiter's request for a lease.
 type Ask struct {
@@ -100,7 +111,8 @@ func (k *Keeper) Decide(a *Ask) Answer {
 		}
 		answer.Pause = max(min(t.pauseWhileFree(owed, now), left), time.Millisecond)
 	}
-	k.waiters.put(t.idOf(answer.Ticket), waiter{now, now + answer.Pause})
+	last, _ := k.waiters.get(t.idOf(answer.Ticket))
+	k.waiters.put(t.idOf(answer.Ticket), waiter{now, now + answer.Pause, last.timed(now)})
 	return answer
 }
 
@@ -171,7 +183,7 @@ func (k *Keeper) owedATurn(t *timer, before Line, now time.Duration) (owed int, 
 			if !known {
 				w.back = t.graceEnds
 			}
-			ends = max(start, w.back) + Turn + ticket.extraTime()
+			ends = max(start, w.back) + Turn + ticket.extraTime() + 2*w.way // to hear of the release, and to ask
 		}
 		if ends > now {
 			owed, left = owed+1, max(left, ends-now)

@@ -99,6 +99,7 @@ func (s *scene) ask(c *client) {
 		return
 	}
 	s.asks++
+	ticket := c.ticket
 	answer, seen := s.run(c, s.keeper.Decide), s.version
 	if answer.Grant {
 		if seen != 0 {
@@ -111,7 +112,7 @@ func (s *scene) ask(c *client) {
 	}
 	again := func() { s.after(2*s.way(c), func() { s.ask(c) }) }
 	s.after(answer.Pause, func() {
-		if seen == 0 || seen != s.version {
+		if seen == 0 || seen != s.version || answer.Ticket != ticket {
 			again()
 		} else {
 			s.watchers = append(s.watchers, again)
@@ -232,6 +233,17 @@ func TestAFarWaiterIsLeftMoreTime(t *testing.T) {
 	s.lineUp(20, client{name: 1, delay: ms, hold: 3 * time.Second})
 	if s.release(); !slices.Contains(s.served[1:5], 0) {
 		t.Errorf("served %v", s.served)
+	}
+}
+
+func TestAFarWaiterKeepsItsTurn(t *testing.T) {
+	for _, delay := range []time.Duration{Turn, 2 * Turn, 4 * Turn} {
+		s := newScene(t)
+		s.lineUp(3, client{delay: delay, hold: 3 * time.Second})
+		s.lineUp(3, client{name: 3, delay: ms})
+		s.pass(5 * time.Second)
+		s.release()
+		s.want(6, 2*delay)
 	}
 }
 
