@@ -274,7 +274,8 @@ class _Diverted(Guarded, redis.Connection):
             if self._user not in (None, threading.get_ident()):
                 self._close_waits = True
             elif self._lets_go(closer):
-                super().disconnect(*args, **options)  # type: ignore[no-untyped-call]
+                with _showing_interruptions():
+                    super().disconnect(*args, **options)  # type: ignore[no-untyped-call]
 
 
 class _Wire:
@@ -377,4 +378,5 @@ class _GridSocket:
         """Do nothing, since close follows."""
 
     def close(self) -> None:
-        self._channel.close()
+        with _hiding_interruptions():
+            self._channel.close()

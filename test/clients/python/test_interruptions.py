@@ -216,6 +216,13 @@ class Interruptions(unittest.TestCase):
         except TimeoutError:
             self.assertEqual(client.incr(self.key), 1)
 
+    def test_so_does_one_in_a_close(self) -> None:
+        client = self.connect()
+        client.ping()
+        with alarm_in(regrid_redis._channel.Channel, "close", too_slow), self.assertRaisesRegex(TimeoutError, "too slow"):
+            client.connection_pool.disconnect()
+        self.assertEqual(client.incr(self.key), 1)
+
     def test_a_handler_that_closes_the_client_lets_its_call_finish(self) -> None:
         for kind, close in (redis.Redis, redis.Redis.close), (redis.RedisCluster, redis.RedisCluster.disconnect_connection_pools):
             client, key = self.connect(kind), uuid.uuid4().hex
