@@ -63,7 +63,10 @@ func (c *Client) newOperation(call *call, began time.Duration) operation {
 
 // complete takes an operation that has its id to its outcome.
 func (op *operation) complete(ctx context.Context, decode func() bool) error {
-	cause := op.persist(ctx)
+	cause := op.placeID(ctx)
+	if cause == nil {
+		cause = op.persist(ctx)
+	}
 	if cause == nil && !decode() {
 		op.doubt, cause = op.form != plain, fmt.Errorf("unexpected reply %.100s", op.reply)
 	}

@@ -96,6 +96,9 @@ func (r *round) identify(c *Client) {
 func (r *round) send(c *Client) {
 	for i := range r.ops {
 		op := &r.ops[i]
+		if op.mayMove() { // It goes as a single call from the start.
+			continue
+		}
 		op.opened, op.mayHedge, op.alarm = c.pick(op.slot, nil).connect(), true, r.alarm
 		g := r.groupOf(op.opened)
 		g.calls = append(g.calls, op.call)
@@ -122,6 +125,9 @@ func (r *round) groupOf(c *conn) *group {
 func (r *round) await(ctx context.Context) {
 	for i := len(r.ops) - 1; i >= 0; i-- {
 		op := &r.ops[i]
+		if op.opened == nil {
+			continue
+		}
 		select {
 		case op.news = <-op.done: // which is far cheaper than the choice below
 		default:

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strconv"
 
@@ -22,9 +24,34 @@ const (
 
 const multi = "*1\r\n$5\r\nMULTI\r\n"
 
+// farID is too far ahead for any register to keep a receipt of it.
+const farID = "right:9000000000000000"
+
+// mayMove reports whether the call's id may have to go to another key.
+func (op *operation) mayMove() bool { return op.ownID && op.written > 0 }
+
+// placeID asks for the right before the call is first sent, since an id that is in doubt cannot move.
+func (op *operation) placeID(ctx context.Context) error {
+	if !op.mayMove() {
+		return nil
+	}
+	ask := operation{call: command(plain, "REG.RESOLVE", op.key).word(farID), client: op.client, retryUntil: op.retryUntil}
+	defer ask.free()
+	ask.deadline = op.deadline
+	err := ask.persist(ctx)
+	refusal, answered := errors.AsType[ServerError](err)
+	if !answered || mayPass(err) || ctx.Err() != nil {
+		return err
+	}
+	if refusal.Prefix() == "NOPERM" {
+		op.sidestep()
+	}
+	return nil
+}
+
 // sidestep follows a NOPERM, and reports whether the call has another form to try.
 func (op *operation) sidestep() bool {
-	if !op.ownID || op.doubt || op.front != noFrontStep {
+	if !op.ownID || op.doubt && op.written >= 0 || op.front != noFrontStep {
 		return false
 	}
 	var step []string
@@ -35,7 +62,7 @@ func (op *operation) sidestep() bool {
 		op.useID(op.client.ids.next(op.lane))
 	case op.written < 0 && op.queued > 0:
 		op.client.ids.give(op.lane)
-		if op.form, op.ownID = plain, false; op.guards == nil {
+		if op.form, op.ownID, op.doubt = plain, false, false; op.guards == nil {
 			return true
 		}
 		step = []string{"REG.STAMP"}

@@ -1,11 +1,15 @@
-# Reads between deletes fail at a limit (open)
+# Reads between deletes failed at a limit
 
 **Found by** a tester, which was a model.
 
-**How it shows.** At a prefix's limit, a package pipelines pairs of `HGET` and `HDEL`. Every read but the first gets `TRYAGAIN`, and the deletes run, so the items are never seen. Release 6 gives `OOM` there.
+**How it showed.** At a prefix's limit, a package pipelined pairs of `HGET` and `HDEL`. Every read but the first got `TRYAGAIN`, and the deletes ran, so the items were never seen. Release 6 gives `OOM` there.
 
-**Cause.** The read takes an id, and is refused for want of room for its receipt. The delete that was sent with it is not refused, and overtakes it. [The earlier fix](package-read-gets-oom.md) helps only if the write is refused too.
+**Cause.** The read took an id, and was refused for want of room for its receipt. The delete that was sent with it was not refused, and overtook it. [The earlier fix](package-read-gets-oom.md) helped only if the write was refused too.
 
-**Fix.** None has been tried. The tester suggests that a node let a small transaction of reads through at the limit. Its receipts would then need a bound of their own.
+**Fix.** No read takes an id. A write always waits for the reads of its key before it. So that long pipelines still end, the Go package no longer counts answered round trips against `ReadTimeout`, as the others did already.
 
-**Test.** `test/known/bugs/package-read-is-overtaken-at-a-limit.sh`, which is expected to fail.
+**Not chosen.** To try one read with an id first would still fail when the limit is reached in mid-pipeline.
+
+**Tests.** `reads-between-deletes` failed before in the packages of all three languages. `long-alternation` guards the deadline. The script passes.
+
+**Cost.** Each pair of a read and a write of one key takes a round trip. Under `commandTimeout` or `ContextTimeoutEnabled`, the end of a long pipeline of them may be refused as late.

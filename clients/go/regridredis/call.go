@@ -30,8 +30,6 @@ type call struct {
 	id      string
 	// lane counts from 1 if the call gets its id from the package.
 	lane int
-	// spareLane is for a read that may need an id, since a write of its key follows.
-	spareLane int
 	// setsUp is set if it may come before the login.
 	setsUp bool
 	// finish, if set, sees the reply before the client does.
@@ -48,7 +46,7 @@ type call struct {
 	fence    int64  // what its id had to be later than, if that is why
 	misdated bool   // whether it needs an id from the cluster's clock
 
-	doubtBefore, resolving, redated, moved bool
+	doubtBefore, resolving, redated, rightTried, moved bool
 }
 
 func (k *catalog) newCall(c command) *call { return k.newTransaction(nil, c) }
@@ -117,15 +115,6 @@ func (c *call) ordered() bool { return c.id != "" || c.lane != 0 }
 // waiting reports whether it is open though all is well.
 func (c *call) waiting() bool { return c.open() && c.trouble == "" }
 
-// identify gives the call a lane for its ids. A read takes one by becoming a transaction.
-func (c *call) identify(lane int) {
-	c.lane = lane
-	if c.kind == read && c.opening == nil {
-		c.opening, c.command = []command{{"MULTI"}, c.command}, command{"EXEC"}
-		c.finish = func(reply string) string { return strings.TrimPrefix(reply, "*1\r\n") }
-	}
-}
-
 // attempt returns the commands of one more attempt. A new id has that name and time.
 func (c *call) attempt(resolving bool, name string, micros int64) []command {
 	if c.lane != 0 && c.id == "" && c.keywise {
@@ -187,13 +176,14 @@ func (c *call) renew(text string) {
 
 func (c *call) judgeFailure(reply, text string) {
 	switch {
+	case hasCode(text, "NOPERM") && c.movable() && (!c.doubt || len(c.written) == 0):
+		c.trouble = text
+		c.sidestep()
 	case c.resolving && hasCode(text, barred...) || c.unresolvable() && (c.doubt || c.given()):
 		c.giveUp(text)
 	case c.given() && hasCode(text, barred...): // Resolving would close the id, or give another command's reply.
 		c.doubt = c.doubt && !hasCode(text, "IDREUSED")
 		c.giveUp(text)
-	case c.kind == read && hasCode(text, barred...): // which may be for its receipt alone
-		c.id, c.trouble, c.doubt, c.lane, c.spareLane = "", text, false, 0, 0
 	case c.resolving || hasCode(text, failed...) && !c.doubt && !c.given():
 		c.serve(reply)
 	case c.doubt || !hasCode(text, barred...):
@@ -204,9 +194,6 @@ func (c *call) judgeFailure(reply, text string) {
 		}
 	case hasCode(text, misdated...) && c.lane != 0 && !c.redated:
 		c.id, c.trouble, c.misdated, c.redated = "", text, true, true
-	case hasCode(text, "NOPERM") && c.movable():
-		c.trouble = text
-		c.sidestep()
 	default:
 		c.giveUp(text)
 	}

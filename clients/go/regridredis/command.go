@@ -54,6 +54,11 @@ func (c command) hold() time.Duration {
 	return 0
 }
 
+// isSurvey reports whether a command may take long, and changes nothing.
+func (c command) isSurvey() bool {
+	return c.lower(0) == "dbsize" || c.lower(0) == "regrid" && slices.Contains([]string{"status", "hello", "claimed"}, c.lower(1))
+}
+
 // asksForRoutes reports whether a cluster client learns from the reply where to send each key.
 func (c command) asksForRoutes() bool {
 	return len(c) == 2 && c.lower(0) == "cluster" && (c.lower(1) == "slots" || c.lower(1) == "shards")

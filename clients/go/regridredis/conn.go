@@ -54,7 +54,7 @@ func (g *grid) dialConn(ctx context.Context, home string) (net.Conn, error) {
 		c.session.entry = func() string { return g.entryOf(known, home) }
 	}
 	c.courier, c.subscriber = &courier{link: newLink(), ids: newIDs()}, newSubscriber(newLink(), g.timeout)
-	c.courier.link.hedges = true
+	c.courier.link.hedges, c.courier.lenient = true, !originOf(ctx).options.ContextTimeoutEnabled
 	c.deadline.Store(new(time.Time))
 	c.local, c.remote = new(net.TCPAddr), new(net.TCPAddr)
 	deadline := time.Now().Add(defaultTimeout)
@@ -160,7 +160,9 @@ func (c *conn) answer(head command, deadline time.Time) {
 		c.tryRight(head.nameWithSource(), deadline)
 	}
 	batch := c.session.nextBatch()
-	c.courier.deliver(batch, deadline)
+	if set, later := c.deadline.Load(), c.courier.deliver(batch, deadline); set.Equal(deadline) {
+		c.deadline.CompareAndSwap(set, &later)
+	}
 	for _, call := range batch {
 		c.replies.WriteString(call.reply)
 	}

@@ -16,7 +16,7 @@ const defaultTimeout = 5 * time.Second
 // largeUpload is the number of bytes above which a sound link may take more time to carry them than a node is given.
 const largeUpload = 64 << 10
 
-// firstCount is the hold of a first DBSIZE. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
+// firstCount is the hold of a survey's first try. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
 const firstCount = 2 * time.Second
 
 // courier gets one connection's calls answered, by whichever node can.
@@ -24,20 +24,25 @@ type courier struct {
 	link     *link
 	ids      *ids
 	namedFor int // the opening of the link for which the lanes were named
+	// lenient is set if no deadline is a context's. Round trips that are answered then do not count, since a pipeline may take many.
+	lenient bool
 	// These count how often the present batch has met a fence, and silence.
 	passes, silences int
 }
 
-// deliver settles every call by the client's deadline, which may be zero.
-func (c *courier) deliver(batch []*call, given time.Time) {
+// deliver settles every call by the client's deadline, which may be zero. It returns that, put off by any time that does not count.
+func (c *courier) deliver(batch []*call, given time.Time) time.Time {
 	longest := slices.MaxFunc(batch, func(a, b *call) int { return cmp.Compare(a.hold, b.hold) })
 	deadlineFromNow := func() time.Time { return cmp.Or(given, time.Now().Add(defaultTimeout+longest.hold)) }
 	calls, deadline := stillOpen(batch), deadlineFromNow()
 	c.passes, c.silences = 0, 0
 	for attempt := 0; len(calls) > 0 && c.link.life.Err() == nil && time.Now().Before(deadline); attempt++ {
-		sent := due(batch)
+		sent, began := due(batch), time.Now()
 		c.attempt(sent, patienceFor(c.silences, deadline))
 		keepOrder(batch)
+		if c.lenient && !given.IsZero() && len(stillOpen(sent)) == 0 {
+			given = given.Add(time.Since(began))
+		}
 		switch calls = stillOpen(batch); {
 		case len(calls) == 0:
 		case calls[0].waiting() || len(stillOpen(sent)) == 0:
@@ -60,6 +65,7 @@ func (c *courier) deliver(batch []*call, given time.Time) {
 			c.link.worked()
 		}
 	}
+	return given
 }
 
 func stillOpen(batch []*call) []*call {
@@ -110,7 +116,7 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 	}
 	for i, call := range sent {
 		hold := call.hold
-		if call.command.lower(0) == "dbsize" && c.silences == 0 {
+		if call.command.isSurvey() && c.silences == 0 {
 			hold = min(hold, firstCount)
 		}
 		replies, err := c.link.receive(len(attempts[i]), hold, p)
@@ -152,6 +158,11 @@ func (c *courier) prepare(calls []*call, p patience) error {
 	}
 	if i := slices.IndexFunc(calls, func(c *call) bool { return c.misdated }); i >= 0 {
 		if err := c.followClock(calls[i].key(), p); err != nil {
+			return err
+		}
+	}
+	for _, call := range calls {
+		if err := c.placeID(call, p); err != nil {
 			return err
 		}
 	}

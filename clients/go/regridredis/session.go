@@ -91,19 +91,11 @@ func (s *session) passOnFailure(batch []*call) {
 
 // identify gives out the lanes.
 func (s *session) identify(batch []*call) {
-	written, lane := keySet{}, 0
+	lane := 0
 	for _, c := range slices.Backward(batch) {
-		if c.kind == write {
-			written.add(c)
-		}
-		switch {
-		case c.id != "":
-		case c.kind == write:
+		if c.kind == write && c.id == "" {
 			lane++
-			c.identify(lane)
-		case c.kind == read && c.isStep && len(c.keys) == 1 && written.meets(c):
-			lane++
-			c.spareLane = lane
+			c.lane = lane
 		}
 	}
 }

@@ -8,12 +8,27 @@ import (
 
 // This file serves a user who may only read a call's first key, where its id would leave a receipt.
 
+// farID is too far ahead for any register to keep a receipt of it.
+const farID = "right:9000000000000000"
+
 // movable reports whether the call has another form to try after a NOPERM.
 func (c *call) movable() bool {
 	if c.kind != write || c.lane == 0 || len(c.keys) == 0 || c.moved {
 		return false
 	}
 	return len(c.written) == 0 && c.opening != nil || len(c.written) > 0 && c.written[0] != c.keys[0]
+}
+
+// placeID asks for the right before the call is first sent, since an id that is in doubt cannot move.
+func (c *courier) placeID(call *call, p patience) error {
+	if call.rightTried || !call.movable() || len(call.written) == 0 {
+		return nil
+	}
+	replies, err := c.link.ask([]command{{"REG.RESOLVE", call.key(), farID}}, p)
+	if call.rightTried = err == nil; err == nil && hasCode(errorOf(replies[0]), "NOPERM") {
+		call.sidestep()
+	}
+	return err
 }
 
 // sidestep makes it a transaction with one more step in front. That names the first key that it writes, and so takes
@@ -41,7 +56,7 @@ func (c *call) sidestep() {
 		}
 	}
 	c.opening, c.keys = slices.Insert(c.opening, 1, front), slices.Insert(c.keys, 0, front.word(1))
-	c.id, c.moved = "", true
+	c.id, c.doubt, c.moved = "", false, true
 }
 
 func withoutFirst(reply string) string {

@@ -1,5 +1,5 @@
 import { Catalog } from "./catalog.js";
-import { holdOf, nameOf } from "./commands.js";
+import { holdOf, isSurvey, nameOf } from "./commands.js";
 import { BARRED, codeOf, FAILED, fenceOf, masked, MISDATED, REFUSED, unknown, UNKNOWN_FLUSH } from "./errors.js";
 import { lastingId } from "./ids.js";
 import { errorOf, errorReply } from "./resp.js";
@@ -33,8 +33,6 @@ export class Call {
   /** Whether it needs an id from the cluster's clock. */
   misdated = false;
   id = "";
-  /** For a read that may need an id, since a write of its key follows. @type {number | undefined} */
-  spareLane;
   /** The reply to a transaction whose guard has failed. */
   aborted = "*-1\r\n";
 
@@ -45,6 +43,7 @@ export class Call {
   #doubtBefore = false;
   #resolving = false;
   #redated = false;
+  #rightTried = false;
   #moved = false;
   #catalog;
   #release;
@@ -60,15 +59,14 @@ export class Call {
     this.id = hasID ? (command[1] ?? "") : "";
     this.#command = hasID ? command.slice(2) : command;
     this.#steps = steps;
-    this.name = nameOf(this.#command);
+    this.isSurvey = isSurvey(this.#command);
     /** Whether its id is the caller's own. */
     this.given = this.id !== "";
     this.hold = holdOf(command);
     this.#catalog = catalog;
     this.#release = catalog.release;
-    const { kind, keys, written, isStep } = this.#describe();
+    const { kind, keys, written } = this.#describe();
     this.#written = written;
-    this.isStep = isStep;
     /** No one register is known to speak for such a write, so it cannot be resolved. It is only repeated. */
     this.keywise = kind === "keywise" || (keys.length === 0 && (this.given || kind === "write"));
     this.kind = this.keywise || hasID ? "write" : kind;
@@ -114,9 +112,20 @@ export class Call {
     return this.#written.length > 0 ? this.#written[0] !== this.key : this.#steps !== undefined;
   }
 
+  /** Whether to ask if the user may write the first key. An id that is in doubt could not move. */
+  get mustTryRight() {
+    return !this.#rightTried && this.movable && this.#written.length > 0;
+  }
+
+  /** @param {Buffer[]} replies */
+  noteRight([reply]) {
+    this.#rightTried = true;
+    if (codeOf(errorOf(reply)) === "NOPERM") this.#move(LATE);
+  }
+
   /** Takes the id to the first key that it writes. If it writes none, it reads the guards' stamps instead, with no id. @param {string} error */
   #move(error) {
-    [this.id, this.trouble, this.#moved, this.finish] = ["", error, true, ofSteps];
+    [this.id, this.trouble, this.doubt, this.#moved, this.finish] = ["", error, false, true, ofSteps];
     if (!this.#steps) [this.#steps, this.#command, this.finish] = [[this.#command], ["EXEC"], ofCommand];
     if (this.#written.length > 0) {
       this.key = this.#written[0];
@@ -129,13 +138,9 @@ export class Call {
     [this.#command, this.kind, this.#lane] = [["EXEC"], "read", undefined];
   }
 
-  /** A read takes an id by becoming a transaction. @param {number} lane */
+  /** Gives it a lane for its ids. @param {number} lane */
   identify(lane) {
     this.#lane = lane;
-    if (this.kind === "read" && this.#steps === undefined) {
-      [this.#steps, this.#command] = [[this.#command], ["EXEC"]];
-      this.finish = (reply) => (errorOf(reply) ? reply : reply.subarray("*1\r\n".length));
-    }
   }
 
   /**
@@ -178,15 +183,14 @@ export class Call {
 
   /** @param {Buffer} reply @param {string} error @param {string} code */
   #judgeFailure(reply, error, code) {
-    if ((this.#resolving && BARRED.includes(code)) || (this.keywise && (this.doubt || this.given))) {
+    if (code === "NOPERM" && this.movable && (!this.doubt || this.#written.length === 0)) {
+      this.#move(error);
+    } else if ((this.#resolving && BARRED.includes(code)) || (this.keywise && (this.doubt || this.given))) {
       this.giveUp(error);
     } else if (this.given && BARRED.includes(code)) {
       // Resolving would close the id, or give another command's reply.
       this.doubt &&= code !== "IDREUSED";
       this.giveUp(error);
-    } else if (this.kind === "read" && BARRED.includes(code)) {
-      // That may be for its receipt alone.
-      [this.id, this.trouble, this.doubt, this.#lane, this.spareLane] = ["", error, false, undefined, undefined];
     } else if (this.#resolving || (FAILED.includes(code) && !this.doubt && !this.given)) {
       this.#serve(reply);
     } else if (this.doubt || !BARRED.includes(code)) {
@@ -195,8 +199,6 @@ export class Call {
       if (this.keywise) this.giveUp(error);
     } else if (MISDATED.includes(code) && this.#lane !== undefined && !this.#redated) {
       [this.id, this.trouble, this.misdated, this.#redated] = ["", error, true, true];
-    } else if (code === "NOPERM" && this.movable) {
-      this.#move(error);
     } else {
       this.giveUp(error);
     }

@@ -13,6 +13,9 @@ export const nameOf = (command, position = 0) => (command[position] ?? "").toLow
 /** Gives the milliseconds for which a healthy node may hold the reply back. @param {Command} command */
 export const holdOf = (command) => (["dbsize", "flushall", "flushdb", "regrid"].includes(nameOf(command)) ? WALK_MS : 0);
 
+/** Tells whether it may take long, and changes nothing. @param {Command} command */
+export const isSurvey = (command) => nameOf(command) === "dbsize" || (nameOf(command) === "regrid" && /^(status|hello|claimed)$/i.test(command[1]));
+
 /** Tells whether a command changes the state of its connection. @param {Command} command */
 export function setsUp(command) {
   const name = nameOf(command);

@@ -11,8 +11,10 @@ import { Silence } from "./wire.js";
 
 /** More bytes may take a sound link more time to carry than a node is given. */
 const LARGE_UPLOAD = 64 << 10;
-/** The hold of a first DBSIZE. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer. */
+/** The hold of a survey's first try. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer. */
 const FIRST_COUNT_MS = 2000;
+/** It is too far ahead for any register to keep a receipt of it. */
+const FAR_ID = "right:9000000000000000";
 
 /** Gets one connection's calls answered, by whichever node can. */
 export class Courier {
@@ -99,6 +101,7 @@ export class Courier {
       this.#namedFor = link.openings;
       this.#ids.rename();
     }
+    for (const call of calls) if (call.mustTryRight) call.noteRight(await link.ask([["REG.RESOLVE", call.key, FAR_ID]], patience));
     await this.#correctClock(calls, patience);
     const micros = this.#ids.date(this.#passes);
     const attempts = plan(calls).map(({ call, resolving }) => ({ call, commands: call.attempt(resolving, this.#ids.name, micros) }));
@@ -109,7 +112,7 @@ export class Courier {
     }
     link.send(upload);
     for (const { call, commands } of attempts) {
-      const hold = call.name === "dbsize" && this.#silences === 0 ? Math.min(call.hold, FIRST_COUNT_MS) : call.hold;
+      const hold = call.isSurvey && this.#silences === 0 ? Math.min(call.hold, FIRST_COUNT_MS) : call.hold;
       call.judge(await link.receive(commands.length, patience, hold));
     }
     return attempts.map(({ call }) => call);

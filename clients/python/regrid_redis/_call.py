@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from . import _sidestep
 from ._catalog import Catalog, Description, Kind
-from ._commands import hold_of, name_of, word
+from ._commands import hold_of, is_survey, name_of, word
 from ._errors import BARRED, FAILED, MISDATED, REFUSED, UNKNOWN_FLUSH, code_of, fence_of, masked, unknown
 from ._ids import lasting_id
 from ._resp import Command, error_of, error_reply
@@ -25,12 +25,11 @@ class Call:
         self.id = word(command, 1) if has_id else b""
         self._command = command[2:] if has_id else command
         self._steps = steps
-        self.name = name_of(self._command)
+        self.is_survey = is_survey(self._command)
         self.given = bool(self.id)  # whether its id is the caller's own
-        self.spare_lane: int | None = None  # for a read that may need an id, since a write of its key follows
         self.hold = hold_of(command)
         self._catalog, self._release = catalog, catalog.release
-        self.kind, self.keys, self._written, self.is_step = self._describe()
+        self.kind, self.keys, self._written = self._describe()
         # No one register is known to speak for such a write, so it cannot be resolved. It is only repeated.
         self.keywise = self.kind is Kind.KEYWISE or (not self.keys and (self.given or self.kind is Kind.WRITE))
         if self.keywise or has_id:
@@ -48,7 +47,7 @@ class Call:
         self.misdated = False  # whether it needs an id from the cluster's clock
         self.aborted = b"*-1\r\n"  # the reply to a transaction whose guard has failed
         self._lane: int | None = None
-        self._doubt_before = self._resolving = self._redated = self._moved = False
+        self._doubt_before = self._resolving = self._redated = self._right_tried = self._moved = False
 
     def _describe(self) -> Description:
         if self._steps is None:
@@ -89,9 +88,19 @@ class Call:
             return False
         return self._written[0] != self.key if self._written else self._steps is not None
 
+    @property
+    def must_try_right(self) -> bool:
+        """Whether to ask if the user may write the first key. An id that is in doubt could not move."""
+        return not self._right_tried and self.movable and bool(self._written)
+
+    def note_right(self, reply: bytes) -> None:
+        self._right_tried = True
+        if code_of(error_of(reply)) == "NOPERM":
+            self._move()
+
     def _move(self) -> None:
         """Take the id to the first key that it writes. If it writes none, read the guards' stamps instead, with no id."""
-        self.id, self._moved, self.finish = b"", True, _sidestep.of_steps
+        self.id, self.doubt, self._moved, self.finish = b"", False, True, _sidestep.of_steps
         if self._steps is None:
             self._steps, self._command, self.finish = [self._command], [b"EXEC"], _sidestep.of_command
         if self._written:
@@ -103,11 +112,8 @@ class Call:
             self._command, self.kind, self._lane = [b"EXEC"], Kind.READ, None
 
     def identify(self, lane: int) -> None:
-        """Give the call a lane for its ids. A read takes one by becoming a transaction."""
+        """Give the call a lane for its ids."""
         self._lane = lane
-        if self.kind is Kind.READ and self._steps is None:
-            self._steps, self._command = [self._command], [b"EXEC"]
-            self.finish = lambda reply: reply.removeprefix(b"*1\r\n")
 
     def attempt(self, resolving: bool, name: bytes, micros: int) -> list[Command]:
         """Return the commands of one more attempt. A new id has that name and time."""
@@ -148,13 +154,14 @@ class Call:
             self.id, self.trouble, self.fence = b"", _LATE, fence_of(error)
 
     def _judge_failure(self, reply: bytes, error: str, code: str) -> None:
-        if (self._resolving and code in BARRED) or (self.keywise and (self.doubt or self.given)):
+        if code == "NOPERM" and self.movable and not (self.doubt and self._written):
+            self.trouble = error
+            self._move()
+        elif (self._resolving and code in BARRED) or (self.keywise and (self.doubt or self.given)):
             self.give_up(error)
         elif self.given and code in BARRED:  # Resolving would close the id, or give another command's reply.
             self.doubt = self.doubt and code != "IDREUSED"
             self.give_up(error)
-        elif self.kind is Kind.READ and code in BARRED:  # which may be for its receipt alone
-            self.id, self.trouble, self.doubt, self._lane, self.spare_lane = b"", error, False, None, None
         elif self._resolving or (code in FAILED and not self.doubt and not self.given):
             self._serve(reply)
         elif self.doubt or code not in BARRED:
@@ -165,9 +172,6 @@ class Call:
                 self.give_up(error)
         elif code in MISDATED and self._lane is not None and not self._redated:
             self.id, self.trouble, self.misdated, self._redated = b"", error, True, True
-        elif code == "NOPERM" and self.movable:
-            self.trouble = error
-            self._move()
         else:
             self.give_up(error)
 

@@ -16,6 +16,12 @@ def name_of(command: Command, position: int = 0) -> bytes:
     return word(command, position).lower()
 
 
+def is_survey(command: Command) -> bool:
+    """Tell whether it may take long, and changes nothing."""
+    name = name_of(command)
+    return name == b"dbsize" or (name == b"regrid" and name_of(command, 1) in (b"status", b"hello", b"claimed"))
+
+
 def hold_of(command: Command) -> float:
     """Return the seconds for which a healthy node may hold the reply back."""
     return _WALK_SECONDS if name_of(command) in (b"dbsize", b"flushall", b"flushdb", b"regrid") else 0

@@ -13,8 +13,9 @@ from ._resp import encode, error_of
 from ._trouble import Silence, Trouble
 
 _LARGE_UPLOAD = 64 << 10  # more bytes may take a sound link more time to carry than a node is given
-# The hold of a first DBSIZE. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
+# The hold of a survey's first try. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
 _FIRST_COUNT_SECONDS = 2.0
+_FAR_ID = b"right:9000000000000000"  # too far ahead for any register to keep a receipt of it
 
 
 class Courier:
@@ -93,6 +94,9 @@ class Courier:
             # Copies of a process that are restored from one snapshot must connect anew, and must not share lanes.
             self._named_for = link.openings
             self._ids.rename()
+        for call in calls:
+            if call.must_try_right:
+                call.note_right(*await link.ask([[b"REG.RESOLVE", call.key, _FAR_ID]], patience))
         await self._correct_clock(calls, patience)
         micros = self._ids.date(self._passes)
         attempts = [(call, call.attempt(resolving, self._ids.name, micros)) for call, resolving in plan(calls)]
@@ -102,7 +106,7 @@ class Courier:
             patience = max(patience, link.deadline - time.monotonic())
         await link.send(upload, patience)
         for call, commands in attempts:
-            hold = min(call.hold, _FIRST_COUNT_SECONDS) if call.name == b"dbsize" and not self._silences else call.hold
+            hold = min(call.hold, _FIRST_COUNT_SECONDS) if call.is_survey and not self._silences else call.hold
             call.judge([await link.receive(patience, hold) for _ in commands])
         return [call for call, _ in attempts]
 

@@ -6,7 +6,6 @@ from ._call import Call
 from ._catalog import Kind
 
 _OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect"
-_SMALL_REPLY = 1 << 10  # the most that a register is asked to keep of a read
 
 
 def _meet(some: set[bytes], keys: list[bytes]) -> bool:
@@ -22,28 +21,24 @@ def due(batch: list[Call]) -> list[Call]:
     could keep their order, and that would close an id for which there is no other. So does a movable one,
     which would be overtaken while it changed its form.
 
-    A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
-    takes an id instead, which makes the register keep its reply.
+    A write waits for the reads before it, which would see it if they were sent again.
     """
     calls: list[Call] = []
-    small = {}
     busy: set[bytes] = set()
     reading: set[bytes] = set()
     shut: set[bytes] = set()
     for call in batch:
         call.update_keys()
-        key, keys, alone = call.key, call.keys, call.given or call.keywise or call.movable
+        keys, alone = call.keys, call.given or call.keywise or call.movable
         if call.reply:
-            small[key, call.name] = call.served and len(call.reply) <= _SMALL_REPLY
-        elif not keys or (calls and not calls[0].keys):
+            continue
+        if not keys or (calls and not calls[0].keys):
             if calls and not (call.kind is calls[0].kind is Kind.REPEATABLE):
                 break
             calls.append(call)
         elif _meet(shut, keys) or (alone and _meet(busy, keys)) or (call.kind is Kind.WRITE and _meet(reading, keys)):
             shut.update(keys)
         else:
-            if call.spare_lane is not None and not call.ordered and key not in reading and small.get((key, call.name)):
-                call.identify(call.spare_lane)
             calls.append(call)
             busy.update(keys)
             if alone:
@@ -74,23 +69,17 @@ def plan(calls: list[Call]) -> list[tuple[Call, bool]]:
 
 
 def keep_order(batch: list[Call]) -> None:
-    """Stop a call that must be sent again from running after a later one of its key, and ask a later read again.
-
-    A read that has lost its id has no saved reply, so even a later write that is still in doubt stops it.
-    """
+    """Stop a call that must be sent again from running after a later one of its key, and ask a later read again."""
     keyed = [call for call in batch if call.kind is not Kind.REPEATABLE]
     fixed: set[bytes] = set()
-    doubted: set[bytes] = set()
     unsettled: set[bytes] = set()
     for call in reversed(keyed):
         if not call.reply and call.kind is Kind.FLUSH and call.doubt:
             call.give_up(call.trouble)
-        elif not call.reply and (_meet(fixed, call.keys) or (not call.ordered and _meet(doubted, call.keys))):
+        elif not call.reply and _meet(fixed, call.keys):
             call.stop(_OVERTAKEN)
         elif call.reply and call.ordered and (call.served or call.doubt):
             fixed.update(call.keys)
-        elif call.doubt and call.kind is Kind.WRITE:
-            doubted.update(call.keys)
     held_up = False
     for call in batch:
         if call.served and not call.ordered and (_meet(unsettled, call.keys) if call.keys else held_up):

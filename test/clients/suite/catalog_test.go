@@ -100,6 +100,8 @@ func (s *scene) readOnly() {
 			firstKeys[c] = ""
 		case command.Is("EXEC"):
 			delete(firstKeys, c)
+		case command.Is("REG.RESOLVE", s.key):
+			return proxy.Refuse("NOPERM No permissions to access a key")
 		case s.isWrite(command):
 			if delete(firstKeys, c); first == s.key || first == "" && slices.Index(command, s.key) == 3 {
 				return proxy.Refuse("NOPERM No permissions to access a key")
@@ -110,6 +112,23 @@ func (s *scene) readOnly() {
 		}
 		return a
 	})
+}
+
+func readOnlyFirstKeyCut(s *scene) {
+	s.open(request{})
+	s.writeTo("5", s.key)
+	s.readOnly()
+	rights, cut := locked(s, func() proxy.Script { return s.script }), false
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) && !cut {
+			cut = true
+			return cutBefore
+		}
+		return rights(c, command)
+	})
+	if got := s.values([]string{"COPY", s.key, "{" + s.key + "}+"}); got != "[1]" && got != "[true]" {
+		s.Errorf("it got %s", got)
+	}
 }
 
 func readOnlyFirstKey(s *scene) {

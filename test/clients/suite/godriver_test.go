@@ -132,7 +132,7 @@ func (c *driven) sendBatch(ctx context.Context, commands [][]string) (results []
 		switch command[0] {
 		case "REG.GET":
 			batch.Get(command[1])
-		case "GET", "SCAN", "MEMORY", "REG.RESOLVE":
+		case "GET", "HGET", "SCAN", "MEMORY", "REG.RESOLVE":
 			batch.Query(command[0], command[1:]...)
 		case "ONCE":
 			batch.Exec(command[2], command[3], command[4:], client.WithID(command[1]))
@@ -151,7 +151,7 @@ func (c *driven) sendBatch(ctx context.Context, commands [][]string) (results []
 }
 
 func (c *driven) send(ctx context.Context, command []string) (any, error) {
-	if slices.Contains([]string{"REG.GET", "GET", "SCAN", "MEMORY", "REG.RESOLVE"}, command[0]) || isQuery(command) {
+	if slices.Contains([]string{"REG.GET", "GET", "HGET", "SCAN", "MEMORY", "REG.RESOLVE"}, command[0]) || isQuery(command) {
 		return c.Query(ctx, command[0], command[1:]...)
 	}
 	if command[0] == "ONCE" && (command[2] == "DEL" || command[2] == "INCR") {

@@ -204,3 +204,19 @@ func waiterGivesUp(s *scene) {
 	s.want(s.next(s.start(request{Op: "lease", TTL: time.Hour.Milliseconds(), Wait: (5 * turn).Milliseconds()})), "refused")
 	s.eventually("it has left the line", func() bool { return s.read(lineOf(s.key)) == ticket })
 }
+
+func waiterIsTimed(s *scene) {
+	s.open(request{})
+	_, err := s.direct.Exec(s.Context(), "LEASE.ACQUIRE", s.key, "other", "3600000")
+	must(s.T, err)
+	again := false
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		again = again || s.isWrite(command) && command[2:].Is("LEASE.ACQUIRE") && command[len(command)-1] != ""
+		return pass
+	})
+	answers := s.start(request{Op: "lease", TTL: enough.Milliseconds(), Hold: 1})
+	s.eventually("the waiter asks with its ticket", func() bool { return locked(s, func() bool { return again }) })
+	_, err = s.direct.Delete(s.Context(), s.key)
+	must(s.T, err)
+	s.want(s.next(answers), "ok")
+}

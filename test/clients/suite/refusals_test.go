@@ -54,7 +54,35 @@ func readBeforeADoubt(s *scene) {
 		writes++
 		return proxy.Action{Deafen: writes == 2}
 	})
-	s.want(s.send(s.get(), s.add(), s.get(), s.add()), "ok", "ok", "ok|refused", "ok")
+	s.want(s.send(s.get(), s.add(), s.get(), s.add()), "ok", "ok", "ok", "ok")
+}
+
+func readsBetweenDeletes(s *scene) {
+	s.open(request{})
+	s.wantValues("[3]", []string{"HSET", s.key, "a", "1", "b", "2", "c", "3"})
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) && !command[2:].Is("HDEL") {
+			return proxy.Refuse("OOM no room")
+		}
+		return pass
+	})
+	var commands [][]string
+	for _, field := range []string{"a", "b", "c"} {
+		commands = append(commands, []string{"HGET", s.key, field}, []string{"HDEL", s.key, field})
+	}
+	s.wantValues("[1 1 2 1 3 1]", commands...)
+}
+
+func longAlternation(s *scene) {
+	s.open(request{})
+	for _, p := range s.proxies {
+		p.Delay(100 * time.Millisecond)
+	}
+	var want []int
+	for i := range 60 {
+		want = append(want, i+1, i+1)
+	}
+	s.wantValues(fmt.Sprint(want), slices.Repeat([][]string{{"INCR", s.key}, {"GET", s.key}}, 60)...)
 }
 
 func digestsOnly(s *scene) {

@@ -204,3 +204,18 @@ func longCount(s *scene) {
 	slow := proxy.Action{Edit: func(reply string) string { time.Sleep(10 * silence); return reply }}
 	s.countThrough(func(int) proxy.Action { return slow })
 }
+
+func lostStatus(s *scene) {
+	s.open(request{Timeout: 2 * patience.Milliseconds()})
+	lost := false
+	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		if command.Is("REGRID") {
+			a.Answer, a.Deafen, lost = "$2\r\n{}\r\n", !lost, true
+		}
+		return a
+	})
+	began := time.Now()
+	if s.do(request{Op: "send", Commands: [][]string{{"REGRID", "STATUS"}}}); time.Since(began) > enough {
+		s.Errorf("it stayed on the dead socket for %v", time.Since(began))
+	}
+}

@@ -1,0 +1,11 @@
+# A pipelined `LPOS` met the limit of a transaction
+
+**Found by** a tester, which was a model.
+
+**How it showed.** Through a package, an `LPOS` between two writes of a list of 300,000 got "the transaction exceeded its time limit".
+
+**Cause.** The read took an id by becoming a transaction.
+
+**Fix and cost.** [No read takes an id](package-read-is-overtaken-at-a-limit.md).
+
+**Test.** `reads-between-deletes` fails if one does. The tester's script passes.
