@@ -50,6 +50,7 @@ In the order of their names.
 - [A redis-py pipeline that raised between two replies spoiled its connection for others](abandoned-pipeline-poisons-the-pool.md)
 - [Writes of an interrupted import landed after the next one](aborted-import-writes-after-the-next.md)
 - [The case `address-map` failed now and then](address-map-is-flaky.md)
+- [`REGRID STATUS` stayed a minute on a dead socket](admin-command-stays-on-a-dead-socket.md)
 - [Two cut-off nodes without copies were slow to refuse](adrift-by-the-phase-of-ticks.md)
 - [Python's package swallowed an alarm that landed while it waited for a node](alarm-is-swallowed.md)
 - [An alarm left a transaction's guards in the pool](alarm-leaves-guards-in-the-pool.md)
@@ -57,6 +58,7 @@ In the order of their names.
 - [Another user's lane of the same name made a write run twice](anothers-lane-makes-a-write-run-twice.md)
 - [Any TRYAGAIN could bench a sound node](any-refusal-benches-a-node.md)
 - [The arena panics when it gets no memory](arena-panics-without-memory.md)
+- [`Assign` forgot a driver's minutes if its user lacked `RENAME`](assign-forgets-minutes-without-rename.md)
 - [`async with` on a cluster's pipeline raised an error without the id](async-with-hides-a-callers-id.md)
 - [`aclose` under way gives `AttributeError`](asyncio-close-raises-attribute-error.md)
 - [An asyncio cluster's transaction could not watch after it had queued a command](asyncio-cluster-cannot-watch-after-queueing.md)
@@ -160,6 +162,7 @@ In the order of their names.
 - [The alert on failing requests cannot fire at the default interval](failing-requests-alert-cannot-fire.md)
 - [A failover over a narrow link does not end](failover-over-a-narrow-link-never-ends.md)
 - [A sound disk loses its vote after two stalls, or by a wrong clock](false-sign-after-two-stalls.md)
+- [A far waiter lost its turn](far-waiter-is-passed.md)
 - [One fast clock ended a quota's shift early](fast-clock-ends-a-shift-early.md)
 - [A moment with one fast clock stayed in every deadline that was set then](fast-clock-stays-in-the-deadline.md)
 - [Fields that were chosen to collide stopped all backups](fields-of-one-hash-stop-backups.md)
@@ -335,11 +338,19 @@ In the order of their names.
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
 - [A test whose tool was missing passed in CI](missing-tool-skips-in-ci.md)
+- [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)
+- [A pipelined `LPOS` met the limit of a transaction](package-read-takes-too-many-steps.md)
+- [The longest command was refused through a package](package-refuses-the-longest-command.md)
 - [Pages of the manual disagreed](pages-that-disagree.md)
 - [An export from release 6 had both names of a renamed key](export-from-release-6-halves-a-transaction.md)
 - [An export across releases failed at a failover](export-from-release-6-fails-at-a-failover.md)
+- [Python loses an alarm's error in a finalizer (open)](python-loses-an-alarm.md)
 - [A shift's quota started again after the clocks stepped back](quota-starts-again-within-its-shift.md)
+- [A transaction with a read-only first key got `UNKNOWN` after a restart](read-only-first-key-fails-after-a-restart.md)
 - [Old and new recipes side by side counted twice](recipes-old-and-new-admit-twice.md)
+- [The new `Redeem` got `IDREUSED` for the old one's id](redeem-denies-its-id-after-a-deploy.md)
+- [A repeat with its options in another order got `IDREUSED`](reordered-options-get-idreused.md)
+- [Some leases had no line](some-leases-have-no-line.md)
 - [A write ran after its id had been resolved](write-runs-after-its-resolve.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [Release 6's import stopped half-way in mid-upgrade](no-import-in-mid-upgrade.md)
@@ -389,7 +400,6 @@ In the order of their names.
 - [The packages called a write refused that had run under the caller's own id](own-id-is-called-refused.md)
 - [A reused id got the other command's reply](package-confirms-a-reused-id.md)
 - [A pipelined read got `OOM` through the packages](package-read-gets-oom.md)
-- [Reads between deletes fail at a limit (open)](package-read-is-overtaken-at-a-limit.md)
 - [A pipelined read saw the write behind it](package-read-sees-a-later-write.md)
 - [Reads before a write were stored as receipts](package-reads-fill-the-receipts.md)
 - [A package did not leave a node at `--max-clients`](package-stays-on-a-full-node.md)
@@ -418,7 +428,6 @@ In the order of their names.
 - [On release 5, a quota never booked under the caller's id](quota-with-an-id-never-books-on-release-5.md)
 - [A rate missed transactions' steps, and scans](rate-misses-transactions-and-scans.md)
 - [A first key that the user may only read gave `NOPERM`](read-only-first-key-fails-a-transaction.md)
-- [A transaction with a read-only first key gets `UNKNOWN` after a restart (open)](read-only-first-key-fails-after-a-restart.md)
 - [`/readyz` forgot the old disk's slots](readyz-forgets-the-old-disks-slots.md)
 - [A node's return from a reboot stops a serving cluster, if another has a narrow link](reboot-beside-a-narrow-member-stops-all-slots.md)
 - [A reboot that undid most of a step ended keys early](reboot-undoes-most-of-a-step.md)

@@ -122,7 +122,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K44 | open | stalled-disk-stops-the-finish |  |
 | K45 | open | kubernetes-takes-needed-pods |  |
 | K46 | fixed for os.fork; a fork that bypasses it cannot be refused, and goes on after 30 s | test_a_fork_is_refused_while_a_provider_hangs | [1](fork-passes-a-hung-provider.md) |
-| K47 | open | admin-command-stays-on-a-dead-socket | [1](dbsize-behind-a-balancer.md) |
+| K47 | fixed for what can be repeated | lost-status | [1](admin-command-stays-on-a-dead-socket.md) |
 | K48 | fixed | sockets.test.js | [1](ioredis-cluster-ignores-its-queue-timeout.md) |
 | K49 | hang: open | long-pipeline-hangs-its-writer | [1](small-node-closes-a-reading-client.md) |
 | K50 | fixed: a higher rate shortens the debt. At an unchanged rate the wait is what the rate means. | TestADebtIsPaidAtTheNewRate | [1](higher-rate-keeps-a-debt.md) |
@@ -132,12 +132,12 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K54 | open | answers-outlast-the-second-on-full-cores |  |
 | K55 | open | narrow-link-uses-up-the-window |  |
 | K56 | open | fast-clocks-shut-out-right-ids |  |
-| K57 | open | some-leases-have-no-line |  |
-| K58 | open | far-waiter-is-passed |  |
+| K57 | fixed | TestEveryLeaseHasALine | [1](some-leases-have-no-line.md) |
+| K58 | fixed | TestAFarWaiterKeepsItsTurn, waiter-is-timed | [1](far-waiter-is-passed.md) |
 | K59 | fixed up to 105% of the limit (beyond, it would be growth) | TestRoomGoesByTheWholeOperation |  |
 | K60 | fixed | TestOwnersOfRelease5KnowRepeatsAndRefuseNewCommandsForGood | [1](old-owner-says-tryagain.md) |
 | K61 | open | lowered-cgroup-limit-is-passed, flood-passes-a-prefix-limit |  |
-| K62 | open | python-loses-an-alarm |  |
+| K62 | open | python-loses-an-alarm | [1](python-loses-an-alarm.md) |
 | K63 | fixed | own-login | [1](onconnect-login-gets-unknown.md) |
 | K64 | open | slow-subscriber-falls-behind |  |
 | K65 | open | small-budget-refuses-light-clients |  |
@@ -205,9 +205,9 @@ Each file names the test.
 | [overwrites-fill-each-others-room](overwrites-fill-each-others-room.md) | its fixes | fixed |
 | [go-exec-outlasts-retryfor](go-exec-outlasts-retryfor.md) | its fixes | fixed |
 | [goredis-dials-before-its-hook](goredis-dials-before-its-hook.md) | its fixes | fixed |
-| [package-read-is-overtaken-at-a-limit](package-read-is-overtaken-at-a-limit.md) | its fixes | open |
+| [package-read-is-overtaken-at-a-limit](package-read-is-overtaken-at-a-limit.md) | its fixes | fixed |
 | [package-read-sees-a-later-write](package-read-sees-a-later-write.md) | its fixes | fixed |
-| [read-only-first-key-fails-after-a-restart](read-only-first-key-fails-after-a-restart.md) | its fixes | open |
+| [read-only-first-key-fails-after-a-restart](read-only-first-key-fails-after-a-restart.md) | its fixes | fixed |
 | [recipes-old-and-new-admit-twice](recipes-old-and-new-admit-twice.md) | its fixes | fixed |
 | [redeem-with-an-id-fails-for-a-teams-user](redeem-with-an-id-fails-for-a-teams-user.md) | its fixes | fixed |
 | [bursts-of-errors-fire-no-alert](bursts-of-errors-fire-no-alert.md) | its fixes | fixed |
@@ -233,3 +233,8 @@ Each file names the test.
 | [returned-node-gets-no-share-in-a-held-growth](returned-node-gets-no-share-in-a-held-growth.md) | its fixes | open |
 | [two-collections-wedge-a-returning-disk](two-collections-wedge-a-returning-disk.md) | its fixes | open |
 | [goredis-follower-misses-a-deletion](goredis-follower-misses-a-deletion.md) | the release | fixed |
+| [package-refuses-the-longest-command](package-refuses-the-longest-command.md) | the release | fixed |
+| [reordered-options-get-idreused](reordered-options-get-idreused.md) | the release | fixed |
+| [package-read-takes-too-many-steps](package-read-takes-too-many-steps.md) | the release | fixed |
+| [assign-forgets-minutes-without-rename](assign-forgets-minutes-without-rename.md) | its fixes | fixed |
+| [redeem-denies-its-id-after-a-deploy](redeem-denies-its-id-after-a-deploy.md) | its fixes | fixed |
