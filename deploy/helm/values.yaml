@@ -29,6 +29,10 @@ flags: []
 # and no node notices that its virtual machine was put back to a snapshot.
 hostPaths: true
 
+# Has Kubernetes refuse to delete a ready pod while another is not, or to drop several nodes at once.
+# Set this to false if you may not create admission policies, which belong to no namespace.
+guard: true
+
 backup:
   enabled: true
   every: 1h

@@ -47,4 +47,15 @@ for n in 1 4 3 2 0; do
 done
 wait $rollout
 cat "$work/rollout.log"
+
+# refused WHY COMMAND...
+refused() { ! "${@:2}" >"$work/refusal.log" 2>&1 && grep -q "$1" "$work/refusal.log"; }
+await kubectl delete pod regrid-4 --dry-run=server
+report False 0 1
+await refused "may need this one" kubectl delete pod regrid-4 --dry-run=server
+kubectl delete pod regrid-0 regrid-1 --dry-run=server
+chart upgrade --set nodes=9 --force-conflicts >/dev/null
+refused "one at a time" helm rollback regrid
+refused "one at a time" kubectl scale statefulset regrid --replicas 7
+for nodes in 8 0 8; do kubectl scale statefulset regrid --replicas $nodes; done
 echo ok
