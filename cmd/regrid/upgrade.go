@@ -28,7 +28,7 @@ func (c *upgradeFinishCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("the cluster runs at protocol and format %d, and the previous release cannot join it\n", release.Current)
 	if len(absent) > 0 {
-		fmt.Printf("finished without %s: start each on the new release, and it follows by itself\n", strings.Join(absent, ", "))
+		fmt.Printf("finished without %s: each follows by itself, once it runs the new release and its disk takes writes\n", strings.Join(absent, ", "))
 	}
 	return nil
 }

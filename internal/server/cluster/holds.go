@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
@@ -25,8 +26,8 @@ func (a *Agent) releaseHolds(ctx context.Context) {
 			silentSince = nil
 		} else if again = time.After(rest); a.isSteward(ctx, m) {
 			accounts := a.accounts(ctx, everyNode(m))
-			a.release(ctx, m, accounts)
 			silentSince = a.reportSilent(m, accounts, silentSince)
+			a.release(ctx, m, accounts, silentSince)
 			wait.For(ctx, lap(m))
 		}
 		select {
@@ -39,8 +40,14 @@ func (a *Agent) releaseHolds(ctx context.Context) {
 	}
 }
 
-func (a *Agent) release(ctx context.Context, m *clustermap.Map, accounts map[engine.NodeID]*room.Account) {
-	verdict := room.Reckon(m, accounts, a.file.Record().Lost)
+func (a *Agent) release(ctx context.Context, m *clustermap.Map, accounts map[engine.NodeID]*room.Account, silentSince map[engine.NodeID]time.Time) {
+	givenUp := slices.Clone(a.file.Record().Lost)
+	for id, since := range silentSince {
+		if n, _ := m.Node(id); n.State == clustermap.Leaving && a.repairIsDue(time.Since(since)) { // The map cannot say that it is out as well.
+			givenUp = append(givenUp, id)
+		}
+	}
+	verdict := room.Reckon(m, accounts, givenUp)
 	if verdict.Fit.IsZero() {
 		return
 	}
@@ -54,18 +61,22 @@ func (a *Agent) release(ctx context.Context, m *clustermap.Map, accounts map[eng
 	a.config.Log.Info("letting slots move", "slots", verdict.Fit.Len(), "without_room", verdict.NoRoom.Len(), "error", err)
 }
 
-// reportSilent tells the board of planned members that stay silent. One that
-// died as it joined is given no slot, so no owner would ever miss it.
+func (a *Agent) repairIsDue(silence time.Duration) bool {
+	return a.config.RepairAfter > 0 && silence >= a.config.RepairAfter
+}
+
+// reportSilent tells the board of planned members that stay silent. One that died as it joined
+// is given no slot, so no owner would ever miss it. It returns since when each node has been silent.
 func (a *Agent) reportSilent(
 	m *clustermap.Map, accounts map[engine.NodeID]*room.Account, since map[engine.NodeID]time.Time,
 ) map[engine.NodeID]time.Time {
 	now, silent := time.Now(), map[engine.NodeID]time.Time{}
 	var dead []engine.NodeID
-	for _, id := range m.Layout.Ring {
+	for _, id := range everyNode(m) {
 		if accounts[id] != nil {
 			continue
 		}
-		if silent[id] = cmp.Or(since[id], now); a.config.RepairAfter > 0 && now.Sub(silent[id]) >= a.config.RepairAfter {
+		if silent[id] = cmp.Or(since[id], now); a.repairIsDue(now.Sub(silent[id])) && slices.Contains(m.Layout.Ring, id) {
 			dead = append(dead, id)
 		}
 	}

@@ -48,17 +48,15 @@ func (a *Agent) Settled(ctx context.Context, lacked bool) error {
 	return survey.NextMayGo(a.self.ID)
 }
 
-// MayStandIn returns nil unless this node's disk is full, while most of its neighbours go on without it.
-// Where most are full none falls behind, and clients need them all to make room.
+// MayStandIn returns nil unless this node misses writes for lack of room, while most of its neighbours go on without it.
 func (a *Agent) MayStandIn(ctx context.Context) error {
 	var own status.Report
-	if a.node.Describe(&own); !own.Disk.Full {
+	if a.node.Describe(&own); !own.Disk.Full && !own.Memory.Full() {
 		return nil
 	}
 	ids := slices.DeleteFunc(a.neighbourIDs(), func(id engine.NodeID) bool { return id == a.self.ID })
-	survey, err := a.surveySome(ctx, ids, probeTimeout)
-	if err == nil && survey.OthersTakeWrites(len(ids)+1) {
-		return errors.New("the disk is full, so this node cannot stand in for another")
+	if survey, err := a.surveySome(ctx, ids, probeTimeout); err == nil {
+		return survey.MayStandIn(a.self.ID, len(ids)+1)
 	}
 	return nil
 }

@@ -39,6 +39,7 @@ func (a *Agent) finish(ctx context.Context, st *Status) error {
 }
 
 // endWayBack has the nodes that are present store that no release before a version may start on their directories, and returns them.
+// One that cannot store that counts as absent, if no slot needs it.
 func (a *Agent) endWayBack(ctx context.Context, st *Status, version release.Version) ([]engine.NodeID, error) {
 	if step, mayFinish := st.NextUpgradeStep(); !mayFinish {
 		return nil, fmt.Errorf("%s %s", step.What, step.Action)
@@ -50,7 +51,7 @@ func (a *Agent) endWayBack(ctx context.Context, st *Status, version release.Vers
 	for _, id := range absent {
 		known[id] = None{}
 	}
-	if lacking := unconfirmed(a.file.Record(), known); len(lacking) > 0 {
+	if lacking := unconfirmed(a.file.Record(), known); len(lacking) > 0 && (!slices.Contains(bound, a.self.ID) || !st.Suffice(a.currentMap(), bound)) {
 		return nil, fmt.Errorf("the upgrade is not finished, since %s did not store its first step, and the others can no longer go back: "+
 			"check each node and its disk, or stop it, and run the command again", strings.Join(lacking, ", "))
 	}

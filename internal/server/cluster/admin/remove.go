@@ -127,7 +127,7 @@ func (c *Client) PreferZone(ctx context.Context, zone string) error {
 }
 
 func set[T any](ctx context.Context, c *Client, setting control.Method[T, cluster.None], value T) error {
-	addr, _, err := c.findNode(ctx)
+	addr, _, err := c.findNewest(ctx)
 	if err == nil {
 		_, err = setting.Call(ctx, c.Target, addr, cluster.AdminTimeout, value)
 	}

@@ -68,15 +68,14 @@ type reckoning struct {
 	goal func(uint16) []engine.NodeID
 }
 
-// Reckon goes by the accounts of the nodes that have answered, and by the disks that are declared lost.
+// Reckon goes by the accounts of the nodes that have answered, and by the disks that are lost or given up.
 // No owner misses those in a slot that a recovery has left without them.
 func Reckon(m *clustermap.Map, accounts map[engine.NodeID]*Account, lost []engine.NodeID) Verdict {
-	r := newReckoning(m, m.Planned, accounts, lost)
-	v := r.verdict()
-	if !m.Growing() || len(v.Short) == 0 || r.lacks(r.neediestFirst()[0]) == 0 {
+	v := newReckoning(m, m.Planned, accounts, lost).verdict()
+	if !m.Growing() || len(v.Short) == 0 {
 		return v
 	}
-	// A growth that does not fit must not take the room of a repair.
+	// A growth that does not fit must not take the room of a repair, or hold up any other move.
 	small, interim := m.Interim()
 	goal := func(slot uint16) []engine.NodeID {
 		if small.Has(slot) {
@@ -137,7 +136,7 @@ func newReckoning(m *clustermap.Map, goal func(uint16) []engine.NodeID, accounts
 		maps.Copy(r.sizes, a.Sizes)
 		for _, member := range a.Unreachable {
 			n, _ := m.Node(member)
-			r.gone[member] = n.State != clustermap.Active
+			r.gone[member] = n.State != clustermap.Active && n.State != clustermap.Leaving
 		}
 	}
 	for _, id := range lost {

@@ -90,7 +90,8 @@ func (w *world) accounts() map[engine.NodeID]*Account {
 }
 
 func (w *world) look() Verdict {
-	v := Reckon(w.m, w.accounts(), nil)
+	isKept := func(id engine.NodeID) bool { n, _ := w.m.Node(id); return n.State != clustermap.Leaving }
+	v := Reckon(w.m, w.accounts(), slices.DeleteFunc(slices.Clone(w.down), isKept)) // as the steward gives them up in time
 	w.edit(func(d *clustermap.Editor) error { v.Apply(d); return nil })
 	return v
 }
@@ -240,6 +241,26 @@ func TestAGrowthThatIsHeldBackLeavesTheRoomToARepair(t *testing.T) {
 		w.limits[id+1] = Size{2 * limit, limit}
 	}
 	w.expect(false, Mark)
+}
+
+func TestANodeGetsAShareWhileAGrowthIsHeldBack(t *testing.T) {
+	w := newWorld(t, "aaaaa", Memory, 0.82)
+	w.edit(func(d *clustermap.Editor) error { return d.SetReplicas(5, false) })
+	w.expect(true, 0)
+	w.join(6, 'a')
+	w.expect(true, Mark)
+	if share := w.accounts()[6].Has.Len(); share < engine.Slots*2/5 {
+		t.Errorf("it has %d slots", share)
+	}
+}
+
+func TestALeavingNodeThatIsAwayIsExpectedBack(t *testing.T) {
+	w := newWorld(t, "aaaa", Memory, 0.78)
+	w.remove(4)
+	w.down = []engine.NodeID{4}
+	if fit := Reckon(w.m, w.accounts(), nil).Fit.Len(); fit > 0 {
+		t.Errorf("%d slots are released", fit)
+	}
 }
 
 func TestALostDiskThatNoOwnerMissesStillCountsAsALackingCopy(t *testing.T) {

@@ -54,15 +54,21 @@ func (s Survey) NextMayGo(id engine.NodeID) error {
 	return s.canSpareOne(others.Without(s.Reports[id].Held).Complement())
 }
 
-// OthersTakeWrites reports whether most of so many nodes have said that their disks have room.
-func (s Survey) OthersTakeWrites(asked int) bool {
-	roomy := 0
-	for _, r := range s.Reports {
-		if !r.Disk.Full {
-			roomy++
+// MayStandIn returns nil unless a node misses writes for lack of room, and most of so many nodes do not.
+// Where most do, clients need them all to make room.
+func (s Survey) MayStandIn(self engine.NodeID, asked int) error {
+	members, full := s.members(), map[engine.NodeID]string{}
+	for id, r := range s.Reports {
+		if r.Disk.Full {
+			full[id] = "disk"
+		} else if r.Memory.Full() && members[id].Behind > 0 {
+			full[id] = "memory"
 		}
 	}
-	return 2*roomy > asked
+	if full[self] != "" && 2*(len(s.Reports)-len(full)) > asked {
+		return fmt.Errorf("the %s is full, so this node cannot stand in for another", full[self])
+	}
+	return nil
 }
 
 // Predecessors returns the other disks that have had a node's name, and that slots may still need.

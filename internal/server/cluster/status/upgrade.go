@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
 )
@@ -30,6 +31,24 @@ func (s *Status) Absent() (ids []engine.NodeID) {
 		}
 	}
 	return ids
+}
+
+// Suffice reports whether an upgrade may be finished among these nodes alone, since they are a sound majority of every slot.
+func (s *Status) Suffice(m *clustermap.Map, ids []engine.NodeID) bool {
+	sound := map[engine.NodeID]bool{}
+	for _, n := range s.Nodes {
+		sound[n.id] = slices.Contains(ids, n.id) && n.Unreachable+n.Untrusted == 0
+	}
+	for slot := range uint16(engine.Slots) {
+		var v voters
+		for _, id := range m.Members(slot) {
+			v.count(true, sound[id])
+		}
+		if v.spare() < 0 {
+			return false
+		}
+	}
+	return !s.outdated() && s.Slots.Moving == 0 // or the map does not say who votes
 }
 
 // NotUpgraded names the nodes that run the previous release, and those that cannot be asked.
