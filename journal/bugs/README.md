@@ -283,6 +283,7 @@ In the order of their names.
 - [A subscription to keyspace notifications never reported anything](keyspace-notifications-stay-silent.md)
 - [A kill during a start cost the incarnation](kill-during-start-loses-the-vote.md)
 - [A killed import held a team's room](killed-import-holds-a-teams-room.md)
+- [Kubernetes took pods that a majority needed](kubernetes-takes-needed-pods.md)
 - [A copy that was also changed passed for one that had only been moved](lacks-ignores-touched.md)
 - [A pipeline of large reads takes over a second](large-reads-outlast-the-second.md)
 - [Rewrites of 1 MiB values passed --max-memory](large-rewrites-pass-max-memory.md)
@@ -350,7 +351,9 @@ In the order of their names.
 - [Old and new recipes side by side counted twice](recipes-old-and-new-admit-twice.md)
 - [The new `Redeem` got `IDREUSED` for the old one's id](redeem-denies-its-id-after-a-deploy.md)
 - [A repeat with its options in another order got `IDREUSED`](reordered-options-get-idreused.md)
+- [A leaving node's restart filled the others](restart-releases-a-held-removal.md)
 - [Some leases had no line](some-leases-have-no-line.md)
+- [A stalled disk stopped the finish](stalled-disk-stops-the-finish.md)
 - [A write ran after its id had been resolved](write-runs-after-its-resolve.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [Release 6's import stopped half-way in mid-upgrade](no-import-in-mid-upgrade.md)

@@ -118,9 +118,9 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K40 | open | herd-on-a-large-value-is-refused |  |
 | K41 | open | hasty-senders-get-nothing-in-time |  |
 | K42 | fixed | TestABackupFitsIntoAClusterLikeItsOwn (shows at 96%, not at 90%) | [1](backup-does-not-fit-its-own-cluster.md) |
-| K43 | open | restart-releases-a-held-removal |  |
-| K44 | open | stalled-disk-stops-the-finish |  |
-| K45 | open | kubernetes-takes-needed-pods |  |
+| K43 | fixed for a restart; the rest is open | TestALeavingNodeThatIsAwayIsExpectedBack; moves-outlive-their-room | [1](restart-releases-a-held-removal.md) |
+| K44 | fixed | TestAFinishDoesWithoutStalledDisksUnlessAMajorityNeedsThem | [1](stalled-disk-stops-the-finish.md) |
+| K45 | fixed, but for zones before Kubernetes 1.35 | test/containers/rollout.sh | [1](kubernetes-takes-needed-pods.md) |
 | K46 | fixed for os.fork; a fork that bypasses it cannot be refused, and goes on after 30 s | test_a_fork_is_refused_while_a_provider_hangs | [1](fork-passes-a-hung-provider.md) |
 | K47 | fixed for what can be repeated | lost-status | [1](admin-command-stays-on-a-dead-socket.md) |
 | K48 | fixed | sockets.test.js | [1](ioredis-cluster-ignores-its-queue-timeout.md) |
@@ -212,7 +212,7 @@ Each file names the test.
 | [redeem-with-an-id-fails-for-a-teams-user](redeem-with-an-id-fails-for-a-teams-user.md) | its fixes | fixed |
 | [bursts-of-errors-fire-no-alert](bursts-of-errors-fire-no-alert.md) | its fixes | fixed |
 | [lower-rate-shuts-a-user-out](lower-rate-shuts-a-user-out.md) | its fixes | fixed |
-| [node-behind-for-memory-is-ready](node-behind-for-memory-is-ready.md) | its fixes | open |
+| [node-behind-for-memory-is-ready](node-behind-for-memory-is-ready.md) | its fixes | fixed |
 | [recover-at-an-old-node-ignores-torn](recover-at-an-old-node-ignores-torn.md) | its fixes | fixed |
 | [resume-asks-the-old-node](resume-asks-the-old-node.md) | its fixes | fixed |
 | [expiries-pass-a-prefix-limit](expiries-pass-a-prefix-limit.md) | its fixes | open |
@@ -230,7 +230,7 @@ Each file names the test.
 | [scan-of-one-node-is-empty-in-an-upgrade](scan-of-one-node-is-empty-in-an-upgrade.md) | its fixes | fixed |
 | [fast-clock-fills-the-memory](outage-shortens-the-window-beside-a-fast-client.md) | its fixes | fixed, by undoing its cause |
 | [refill-stops-a-slot-with-one-node-down](refill-stops-a-slot-with-one-node-down.md) | its fixes | open |
-| [returned-node-gets-no-share-in-a-held-growth](returned-node-gets-no-share-in-a-held-growth.md) | its fixes | open |
+| [returned-node-gets-no-share-in-a-held-growth](returned-node-gets-no-share-in-a-held-growth.md) | its fixes | fixed |
 | [two-collections-wedge-a-returning-disk](two-collections-wedge-a-returning-disk.md) | its fixes | open |
 | [goredis-follower-misses-a-deletion](goredis-follower-misses-a-deletion.md) | the release | fixed |
 | [package-refuses-the-longest-command](package-refuses-the-longest-command.md) | the release | fixed |

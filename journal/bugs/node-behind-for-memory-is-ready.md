@@ -1,7 +1,11 @@
 # A node that is behind for lack of memory is ready
 
-**This is open**, and there was no time to try a fix. **Found by** a tester, which was a model. After the next node stopped, 184 of 200 reads failed.
+**Found by** a tester, which was a model. After the next node stopped, 184 of 200 reads failed.
 
-**Cause.** `MayStandIn` [looks only at the disk](rollout-takes-the-pod-beside-a-full-disk.md).
+**Cause.** `MayStandIn` [looked only at the disk](rollout-takes-the-pod-beside-a-full-disk.md).
 
-**Test.** `test/known/bugs/node-behind-for-memory-is-ready.sh`.
+**Fix.** Full memory counts like a full disk, if the owners say that the node is behind. A full node that has every write stays ready.
+
+**Test.** `TestANodeThatLacksTheMemoryToCatchUpIsNotReady` failed before. The script passes. One run, on crowded cores, could not load its keys.
+
+**Cost.** Each probe of a full node asks its neighbours. Under load it may be briefly behind, and so unready.

@@ -1,7 +1,11 @@
 # A returned node gets no share while a growth is held
 
-**This is open.** **Found by** a tester, which was a model, behind [the fix of repairs](held-growth-spoils-a-repair.md). After the repair the dead node returned, and held no slot, while the others stayed at 82%.
+**Found by** a tester, which was a model, behind [the fix of repairs](held-growth-spoils-a-repair.md). After the repair the dead node returned, and held no slot, while the others stayed at 82%.
 
-**Cause.** `room.Reckon` turns to the interim layout only while some slot lacks a copy. There was no time to try a fix.
+**Cause.** `room.Reckon` turned to the interim layout only while some slot lacked a copy.
 
-**Test.** `test/known/bugs/returned-node-gets-no-share-in-a-held-growth.sh`.
+**Fix.** It does so whenever the growth does not fit. The script ends with all six nodes at 68 or 69%.
+
+**Test.** `TestANodeGetsAShareWhileAGrowthIsHeldBack` failed before.
+
+**Cost.** A slot may move once more when the growth goes on.

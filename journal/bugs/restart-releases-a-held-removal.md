@@ -1,0 +1,20 @@
+# A leaving node's restart filled the others
+
+**Found by** [a check of room](../check-room.md), by a model. The others went from 75 to 90%.
+
+**Cause.** Any unreachable node that was not active counted as gone, so its slots lacked a copy.
+
+**Fix.** A leaving node is expected back for `--repair-after`, like any other. The script stays at 76%.
+
+**Tests.** `TestALeavingNodeThatIsAwayIsExpectedBack` failed before. `TestALeavingNodeThatStaysAwayIsGivenUp` holds the other side.
+
+**Cost.** The removal of a dead node that does not fit waits that long for its partial repair, unless it is `--lost`. A new steward counts anew.
+
+**Two related faults are open.** These ways were argued, and none was built.
+
+| Fault | Idea | Trouble |
+|---|---|---|
+| A release is never taken back, which `test/known/bugs/moves-outlive-their-room.sh` shows in the model. `--cancel` ends such a removal. | Hold the slots again | The map has by then forgotten their layout. |
+| | Release a tenth of a node's limit at a time | Every large move becomes a partial one, so that ordinary joins would meet the next row. |
+| The oldest of nine holds ends. It has no test. | Refuse the ninth change | That may be the repair, or the join that brings the room. |
+| | Merge two holds | A layout has one group for each node, so that needs a new format. |
