@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -17,7 +18,7 @@ func (req *Request) repeatable() bool { return req.Kind != Write || req.lent() }
 // lend gives a write an id, unless the owner is short of room for receipts. It also needs
 // a second clock's word: an id from the future would make the register refuse everyone else's.
 func (r *Router) lend(req *Request, owner *quorum.Peer) {
-	if req.repeatable() || req.Key[0] != UserSpace || r.Links.Health.ShortOfRoom(owner) {
+	if req.repeatable() || req.transit.bare || req.Key[0] != UserSpace || r.Links.Health.ShortOfRoom(owner) {
 		return
 	}
 	if past, known := r.Links.Past(owner); known {
@@ -30,6 +31,18 @@ func (r *Router) reclaim(req *Request, status Status) {
 	if req.lent() && status != Unknown {
 		r.lanes.Give(req.transit.lane)
 	}
+}
+
+// takeBack reports whether a write must go again without its lent id, for whose receipt it may have been refused. That happens
+// before the owner's word on its room has come, as on a new link. The refusal also shows that no earlier try has run.
+func (r *Router) takeBack(req *Request, reply []byte) bool {
+	if !req.lent() || !op.IsFault(reply, op.MemoryFull, op.DiskFull, op.ReceiptsFull) {
+		return false
+	}
+	t := &req.transit
+	r.lanes.Give(t.lane)
+	t.lane, t.bare, t.doubtful = lanes.Lane{}, true, false
+	return true
 }
 
 // outgoing returns a request as its owner gets it. The operation lasts until the next call.

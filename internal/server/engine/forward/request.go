@@ -136,6 +136,8 @@ type transit struct {
 	doubtful bool
 	// passed says that a later request of its slot has ended and may have run, and overtaken that one of its stream has.
 	passed, overtaken bool
+	// bare says that its owner had no room for the receipt of a lent id.
+	bare bool
 	// lane is that of the id which a Write has been lent, if any.
 	lane lanes.Lane
 }

@@ -137,6 +137,8 @@ func (r *Router) answer(rt *route, req *Request, m *msg.Reply) {
 	case m.Outcome == msg.Answered && req.transit.doubtful && register.Unsure(m.Reply):
 		// That reply says that the attempt did not run, but an earlier try may have.
 		r.fail(rt, req, Unknown)
+	case m.Outcome == msg.Answered && r.takeBack(req, m.Reply):
+		rt.unsent, rt.rewound = rt.first, true
 	case m.Outcome == msg.Answered:
 		req.Reply = append(req.Reply[:0], m.Reply...)
 		r.finish(rt, req, OK)
