@@ -83,13 +83,13 @@ func (d *Disk) Room() int { return d.view.room - d.unjoined() }
 // ToBrim returns by how many bytes live data can surely grow before the brim.
 func (d *Disk) ToBrim() int { return int(d.view.brim.distance) }
 
-// AtBrim reports whether the disk could not write more live data anew, as it must to free any.
-func (d *Disk) AtBrim() bool { return d.view.brim.reached }
+// AtBrim reports whether the disk could hardly write more live data anew, as it must to free any.
+func (d *Disk) AtBrim() bool { return d.view.brim.near }
 
-// BrimLevel returns what the brim lets owners propose, which is everything until it is reached.
+// BrimLevel returns what the brim lets owners propose, which is everything until it is near.
 func (d *Disk) BrimLevel() ceiling.Level {
 	switch {
-	case !d.view.brim.reached:
+	case !d.view.brim.near:
 		return ceiling.Roomy
 	case d.view.brim.invitesReceipts:
 		return ceiling.DeletesOnly
