@@ -22,6 +22,8 @@ type objectPoint[S comparable] struct {
 	state S
 	// ran has a bit for each operation that has run, and whose connection's order matters.
 	ran string
+	// results counts those with one.
+	results int
 }
 
 func (p *objectPoint[S]) hasRun(bit int) bool { return p.ran[bit/8]>>(bit%8)&1 != 0 }
@@ -46,8 +48,11 @@ func (o Object[S]) play(p objectPoint[S], m *objectMove) (next []any) {
 		ran[m.bit/8] |= 1 << (m.bit % 8)
 		p.ran = string(ran)
 	}
+	if m.Outcome == OK {
+		p.results++
+	}
 	for _, state := range o.Play(p.state, m.Op) {
-		next = append(next, objectPoint[S]{state, p.ran})
+		next = append(next, objectPoint[S]{state, p.ran, p.results})
 	}
 	return next
 }
@@ -90,16 +95,16 @@ func (o Object[S]) Check(ops []Op) error {
 	for _, m := range moves {
 		calls = append(calls, porcupine.Operation{Input: m, Call: int64(m.Call), Return: int64(m.Return)})
 	}
-	furthest, steps := &Op{}, 0
+	furthest, deepest, steps := &Op{}, -1, 0
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{objectPoint[S]{ran: strings.Repeat("\x00", bits/8+1)}} },
 		Step: func(point, input, _ any) (next []any) {
-			m := input.(*objectMove)
+			p, m := point.(objectPoint[S]), input.(*objectMove)
 			if steps++; steps <= searchSteps {
-				next = o.play(point.(objectPoint[S]), m)
+				next = o.play(p, m)
 			}
-			if len(next) == 0 && m.Outcome == OK && m.Return > furthest.Return {
-				furthest = m.Op
+			if len(next) == 0 && m.Outcome == OK && (p.results > deepest || p.results == deepest && m.Return < furthest.Return) {
+				furthest, deepest = m.Op, p.results
 			}
 			return next
 		},

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -53,4 +55,36 @@ func TestMembersAtTheirBrimTakeTheEndsOfBoundKeys(t *testing.T) {
 			w.runFor(time.Duration(w.rng.Int64N(int64(4 * oneWay))))
 		}
 	})
+}
+
+// Full disks still take pops with ids, though a receipt is longer than a short item. Several are under way when the members reach their brim.
+func TestSmallWritesThatMeetTheBrimStopNoSlot(t *testing.T) {
+	parse := func(line string) (o op.Op) {
+		args := words(line)
+		parsed, _ := command.Lookup(args[0]).Parse(args, nil, nil)
+		o.Decode(parsed.Op)
+		return o
+	}
+	for _, way := range []int64{1000, 3000, 5000, 7000} {
+		tell(t, 3, 0, func(w *world) {
+			w.write("ballast", op.Op{Code: op.Set, Value: make([]byte, 100_000)})
+			w.write("jobs", parse("rpush jobs"+strings.Repeat(" j", 400)))
+			live := w.owner().core.Stats().LiveBytes
+			for _, m := range w.machines {
+				if m.process != w.owner() {
+					m.capacity, m.liveLimit = (live+way)*5/2, live*3/4
+				}
+			}
+			w.runFor(time.Second)
+			for i := range 400 {
+				pop := parse("lpop jobs")
+				pop.ID = op.ID{Lane: w.rng.Uint64(), Time: epoch.Add(w.now).UnixMicro()}
+				w.owner().submit(&engine.Request{Kind: engine.WriteOnce, Key: append([]byte{engine.UserSpace}, "jobs"...), Op: pop.Append(nil), Context: func() {}})
+				if w.runFor(oneWay / 4); i%8 == 7 {
+					w.doIn(0, w.owner(), "jobs", engine.Read, parse("llen jobs"))
+				}
+			}
+			w.doIn(0, w.owner(), "ballast", engine.Write, op.Op{Code: op.Delete})
+		})
+	}
 }

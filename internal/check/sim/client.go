@@ -32,6 +32,8 @@ type operation struct {
 	settled bool
 	// doubtful is set once an attempt has ended without telling.
 	doubtful bool
+	// assured marks a delete for whose receipt there must be room.
+	assured bool
 	// pending counts the attempts in flight.
 	pending int
 }
@@ -145,7 +147,7 @@ func (c *client) newOperation(k *key, command history.Command) *operation {
 		return o
 	}
 	k.doubts++
-	if k.doubts < maxDoubts-1 && c.chance(c.profile.withoutID) {
+	if k.doubts < maxDoubts-1 && c.chance(c.profile.withoutID) || k.use == shop && raisesFloor(k.stocked.Operation(command).Commands[0]) {
 		return o
 	}
 	c.operations++
@@ -251,8 +253,11 @@ func (a *attempt) end(answer history.Answer) {
 	}
 	if w.trace != nil {
 		w.logf("client hears of %s: %v; status %d, reply %.16x", a.key.name, a.record, a.request.Status, a.request.Reply)
-		if a.key.use == tag {
+		switch a.key.use {
+		case tag:
 			w.logf("its steps:%s", a.key.tagged.Describe(&a.record))
+		case shop:
+			w.logf("its words:%s", a.key.stocked.Describe(&a.record))
 		}
 	}
 }

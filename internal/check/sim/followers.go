@@ -173,18 +173,14 @@ func (w *world) checkFollowers() {
 func (w *world) readVersions() (names []string, versions map[string]uint64) {
 	ask, versions := op.Op{Code: op.Wait, Shape: op.News, Version: math.MaxUint64}, map[string]uint64{}
 	for _, k := range w.keys {
-		registers := []*key{k}
-		if k.use == tag {
-			registers = k.tagged.members
-		}
-		for _, m := range registers {
-			r := &engine.Request{Slot: k.slot, Key: append([]byte{engine.UserSpace}, m.name...), Op: ask.Append(nil)}
+		for _, name := range k.registers() {
+			r := &engine.Request{Slot: k.slot, Key: append([]byte{engine.UserSpace}, name...), Op: ask.Append(nil)}
 			w.runRequest(r)
 			state, _ := prefix.ParseNews(r.Reply)
 			if state == nil {
 				return nil, nil
 			}
-			names, versions[m.name] = append(names, m.name), state.Version()
+			names, versions[name] = append(names, name), state.Version()
 		}
 	}
 	return names, versions

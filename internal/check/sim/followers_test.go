@@ -107,3 +107,16 @@ func TestAnOwnerFiltersAScan(t *testing.T) {
 		}
 	})
 }
+
+// The owners have room for one costly operation in a round trip, and each page of a listing is one.
+func TestNewFollowersOfManySlotsFailNoTransaction(t *testing.T) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.CostlyWindow, p.sharding.shards = manySlots, 1, []int{1} }, func(w *world) {
+		w.followed = true
+		w.startFollowers()
+		w.runFor(2 * oneWay)
+		for range 10 {
+			w.writeEach(addOne, "a", "b")
+		}
+		w.stopFollowers()
+	})
+}

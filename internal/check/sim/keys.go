@@ -26,6 +26,7 @@ const (
 	rush
 	roster
 	tag
+	shop
 )
 
 const (
@@ -54,6 +55,7 @@ type key struct {
 	// doubts counts the writes that may yet turn out to have run.
 	inFlight, doubts int
 	tagged           *tagged
+	stocked          *stocked
 }
 
 func (k *key) note(record *history.Op) {
@@ -78,10 +80,27 @@ func (w *world) newKey(name string) *key {
 		name: name, slot: uint16(w.rng.IntN(w.profile.slots)), use: pick(w.rng, w.profile.uses...),
 		token: noToken, limit: pick[int64](w.rng, 0, 0, 10),
 	}
-	if k.use == tag {
+	switch k.use {
+	case tag:
 		k.tagged = w.newTag(k)
+	case shop:
+		k.stocked = w.newShop(k)
 	}
 	return k
+}
+
+// registers returns the names of those that the key stands for.
+func (k *key) registers() (names []string) {
+	switch k.use {
+	case shop:
+		return k.stocked.names[:]
+	case tag:
+		for _, m := range k.tagged.members {
+			names = append(names, m.name)
+		}
+		return names
+	}
+	return []string{k.name}
 }
 
 // pickKey makes a few keys hot and leaves others nearly alone. A lost write
@@ -95,7 +114,9 @@ func (k *key) draw(w *world, reads float64) history.Command {
 	switch {
 	case k.use == rush && !w.chance(reads/4):
 		return k.drawWrite(w)
-	case k.use == rush || k.doubts >= maxDoubts || w.chance(reads):
+	case k.use == shop && k.doubts < maxDoubts && !w.chance(reads/2):
+		return k.drawWrite(w)
+	case k.use == rush || k.use == shop || k.doubts >= maxDoubts || w.chance(reads):
 		return history.Command{Kind: history.Get}
 	case k.use == tag:
 		return k.tagged.draw(w, 0.25)
@@ -117,6 +138,8 @@ func (k *key) drawWrite(w *world) history.Command {
 		return history.Command{Kind: history.Set, Value: w.values, HasIf: w.chance(0.4), If: k.version, TTL: pick(w.rng, 0, 0, 0, ttl)}
 	case tag:
 		return k.tagged.draw(w, 0)
+	case shop:
+		return k.stocked.draw(w)
 	case document, roster:
 		return k.drawEdit(w)
 	}
@@ -174,13 +197,13 @@ func (k *key) decode(text []byte) (int64, error) {
 }
 
 func (o *operation) request(w *world, resolve bool) engine.Request {
-	r := engine.Request{Slot: o.key.slot, Key: append([]byte{engine.UserSpace}, o.firstKey().name...), Kind: engine.WriteOnce}
-	encoded := o.op()
+	name, encoded := o.encode()
+	r := engine.Request{Slot: o.key.slot, Key: append([]byte{engine.UserSpace}, name...), Kind: engine.WriteOnce, Op: encoded}
 	switch {
 	case resolve:
-		encoded = op.Op{Code: op.Resolve, ID: o.id}
+		r.Op = (&op.Op{Code: op.Resolve, ID: o.id}).Append(nil)
 	case o.Kind == history.Get && o.key.use < roster && w.stormy && w.chance(0.05):
-		encoded = op.Op{Code: op.Wait, Version: o.key.version}
+		r.Op = (&op.Op{Code: op.Wait, Version: o.key.version}).Append(nil)
 		r.Kind, r.Hold = engine.Watch, w.between(time.Millisecond, engine.MaxHold)
 		if r.Hold%2 == 1 { // These stand.
 			r.Hold += engine.MaxHold
@@ -190,8 +213,14 @@ func (o *operation) request(w *world, resolve bool) engine.Request {
 	case o.number == 0:
 		r.Kind = engine.Write
 	}
-	r.Op = encoded.Append(nil)
 	return r
+}
+
+func (o *operation) encode() (firstKey, encoded []byte) {
+	if s := o.key.stocked; s != nil {
+		return s.encode(s.Operation(o.Command), o.id)
+	}
+	return []byte(o.firstKey().name), new(o.op()).Append(nil)
 }
 
 func (o *operation) op() op.Op {
@@ -248,6 +277,7 @@ var faultOutcomes = map[error]history.Outcome{
 	op.MemoryFull:   history.Refused,
 	op.OneKeyYet:    history.Refused,
 	op.DiskFull:     history.Refused,
+	op.PrefixFull:   history.Refused,
 }
 
 // answer reads a finished request. sentSettled says that the outcome was known before it was sent.
@@ -273,9 +303,9 @@ func (o *operation) answer(w *world, r *engine.Request, sent time.Duration, sent
 		return history.Answer{}, err
 	}
 	if outcome, ok := faultOutcomes[reply.Err()]; ok {
-		return history.Answer{Outcome: outcome}, nil
+		return history.Answer{Outcome: outcome}, o.judgeRefusal(w, reply.Err(), sent)
 	}
-	if (o.key.use == setting || o.key.use == tag) && isOverdue(reply) {
+	if (o.key.use == setting || o.key.use >= tag) && isOverdue(reply) {
 		if !w.anyAbsence(sent) {
 			return history.Answer{}, errOverdueBesideAll
 		}
@@ -285,6 +315,9 @@ func (o *operation) answer(w *world, r *engine.Request, sent time.Duration, sent
 		return history.Answer{}, fmt.Errorf("%w: %w", ErrUnsafe, op.Damaged)
 	} else if o.key.use == tag {
 		return o.key.tagged.answer(o, reply)
+	} else if s := o.key.stocked; s != nil {
+		s.Operation(o.Command).Full = o.Kind != history.Get && w.fullSince(o.key, o.made)
+		return s.answer(o.Command, reply), nil
 	}
 	return o.read(reply)
 }

@@ -36,8 +36,8 @@ type machine struct {
 	stalledSince time.Duration
 	memory       engine.Memory
 	quota        quota
-	// capacity, unless zero, is told to the process in place of its disk's.
-	capacity int64
+	// capacity and liveLimit, unless zero, are told to the process in place of its disk's.
+	capacity, liveLimit int64
 	// crowded has the process say that requests queue.
 	crowded bool
 	// busy, unless zero, is the share of its time for which the process says that it is, as it last did at busyAt.
@@ -109,7 +109,9 @@ func (m *machine) open() (*process, error) {
 		Layout: m.nextLayout(m.upgrade.versionAt(m.now, m.id)),
 		ID:     m.id, Incarnation: s.Incarnation(), Past: s.Past(), Position: s.Notes(), Run: s.Run(), Boot: persist.Stay(m.bootID, last, s.Run()), Version: m.upgrade.versionAt(m.now, m.id),
 		Old: s.Notes().Old(), InDoubt: s.Doubt() != 0, Replicas: m.believedReplicas(), Notes: m.notesOf(s), RetryWindow: m.retryWindow(), Limits: m.profile.limits,
+		OnDoomed: m.reportDoomed,
 	})
+	core.SetPrefixes(m.listedPrefixes())
 	if err := m.load(s, core); err != nil {
 		return nil, err
 	}

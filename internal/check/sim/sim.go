@@ -27,7 +27,9 @@ type Totals struct {
 	Faults            int
 	Steps             int
 	Frames, Commits   int
-	Time              time.Duration
+	// Exports counts those that got to their end.
+	Exports int
+	Time    time.Duration
 }
 
 // Add adds other to t.
@@ -38,11 +40,12 @@ func (t *Totals) Add(other Totals) {
 	t.Steps += other.Steps
 	t.Frames += other.Frames
 	t.Commits += other.Commits
+	t.Exports += other.Exports
 	t.Time += other.Time
 }
 
-// ErrUnsafe marks a run in which clients got a wrong answer, or two owners served
-// one epoch. Other failures are a lack of progress, or a panic.
+// ErrUnsafe marks a run in which clients got a wrong answer, two owners served one epoch,
+// or one proposed what would stop its slot. Other failures are a lack of progress, or a panic.
 var ErrUnsafe = errors.New("unsafe")
 
 // Options adjust a run.
@@ -59,6 +62,8 @@ type Options struct {
 	Followers bool
 	// Settings has the replicas and the retry window change in every storm, and in all scenes.
 	Settings bool
+	// Shops has clients use every feature of a hash tag's keys, and Squeeze has the run end with too little room, whatever the seed.
+	Shops, Squeeze bool
 }
 
 // Run plays one seed.
@@ -74,6 +79,12 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	w.profile.addRosters(seed)
 	if opts.Tags || opts.Tears || seed >= firstTagSeed && seed%tagEvery == 0 {
 		w.profile.addTags(&w.timeline)
+	}
+	if opts.Shops || seed >= firstShopSeed && w.chance(0.5) {
+		w.addShops()
+	}
+	if opts.Squeeze || seed >= firstShopSeed && w.chance(0.5) {
+		w.addSqueeze()
 	}
 	if opts.Settings || seed%configureEvery == configureEvery-1 {
 		w.profile.allowSettings(seed)
@@ -104,6 +115,7 @@ type world struct {
 	harms
 	profile profile
 	upgrade upgrade
+	ration  ration
 	faults  []fault
 	net     network
 	// machines are those at hand, and away those that a saga keeps off for long.
@@ -120,6 +132,8 @@ type world struct {
 	absentUntil time.Duration
 	// overwhelmed is set from the loss of a majority until it has been recovered from.
 	overwhelmed bool
+	// doomed tells of the first proposal that its owner knew to be so.
+	doomed error
 	// tenures says which run served under each epoch of each slot.
 	tenures map[tenure]*process
 
@@ -165,6 +179,7 @@ func (w *world) guard(play func()) (err error) {
 		default:
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
+		err = errors.Join(w.doomed, err)
 	}()
 	play()
 	return nil
@@ -178,6 +193,9 @@ func (w *world) play() {
 	if w.profile.configures {
 		w.beginSettings()
 		w.after(time.Microsecond, w.changeSettings)
+	}
+	if w.profile.uses[0] == shop {
+		w.after(time.Microsecond, w.exportShops)
 	}
 	switch {
 	case w.profile.scenes > 0:
@@ -194,6 +212,9 @@ func (w *world) play() {
 	w.heal()
 	w.awaitHealth()
 	w.settle()
+	if w.profile.squeezed {
+		w.squeeze()
+	}
 	w.readAll()
 	if w.chance(0.3) {
 		w.logf("last power cut")

@@ -41,9 +41,10 @@ type stepper struct {
 }
 
 type settings struct {
-	version   release.Version
-	diskLimit int64
-	memory    engine.Memory
+	version     release.Version
+	diskLimit   int64
+	memory      engine.Memory
+	prefixLimit int64
 }
 
 // input queues a call of the whole core for the next step.
@@ -161,7 +162,7 @@ func (p *process) noteBusy() {
 }
 
 func (p *process) settings() settings {
-	return settings{p.upgrade.versionAt(p.now, p.id), p.store.LiveLimit(), p.memory}
+	return settings{p.upgrade.versionAt(p.now, p.id), cmp.Or(p.liveLimit, p.store.LiveLimit()), p.memory, p.ration.limit}
 }
 
 func (p *process) needsStep(shard int) bool {
@@ -201,6 +202,7 @@ func (p *process) callWhole() {
 		p.core.SetVersion(now.version)
 		p.core.SetDiskLimit(now.diskLimit)
 		p.core.SetMemory(now.memory)
+		p.core.SetPrefixes(p.listedPrefixes())
 	}
 	p.runInputs(true)
 	clear(p.due[:])

@@ -58,6 +58,10 @@ func (t *tagged) draw(w *world, reads float64) history.Command {
 	if reads < 1 && w.chance(0.1) {
 		steps = t.addStep(w, steps, tagLease, 0)
 	}
+	return t.add(w, steps)
+}
+
+func (t *tagged) add(w *world, steps []history.Step) history.Command {
 	t.steps = append(t.steps, steps)
 	promised := slices.Clone(steps)
 	for i, step := range promised {

@@ -80,9 +80,13 @@ func (w *world) checkHistories() {
 
 func (w *world) check(k *key, ops []history.Op) {
 	var err error
-	if k.use == tag {
+	switch k.use {
+	case tag:
 		err = k.tagged.Check(ops)
-	} else {
+	case shop:
+		k.stocked.EarlyLeases, k.stocked.EarlyExpiries = !w.profile.timely(), w.promisedTerm(k, longestTerm) < longestTerm
+		err = k.stocked.Check(ops)
+	default:
 		_, err = history.Check(&history.Segment{Key: k.name, Hot: k.use == rush, Ops: ops})
 	}
 	if _, ok := errors.AsType[*history.Breach](err); ok {
@@ -129,7 +133,9 @@ func (w *world) checkScans() {
 	for slot := range uint16(w.profile.slots) {
 		listed, ok := w.scan(slot)
 		for _, k := range w.keys {
-			if k.use == tag && k.slot == slot && ok {
+			if k.use == shop { // Its exports are scans.
+				continue
+			} else if k.use == tag && k.slot == slot && ok {
 				w.checkListed(k, listed)
 			}
 			last := k.history[len(k.history)-1]

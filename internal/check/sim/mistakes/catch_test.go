@@ -31,7 +31,7 @@ func TestMistakesAreCaught(t *testing.T) {
 		t.Skip("builds the core once for each mistake")
 	}
 	sound := (&mistake{}).build(t)
-	for _, m := range slices.Concat(mistakes, mistakesWithKeys, mistakesWithPrefixes, mistakesWithBackups, mistakesInRecovery, mistakesWithThePast) {
+	for _, m := range slices.Concat(mistakes, mistakesWithKeys, mistakesWithPrefixes, mistakesWithBackups, mistakesInRecovery, mistakesWithThePast, mistakesInShops, mistakesWithRoom) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			if m.story != "" {

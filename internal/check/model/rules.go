@@ -1,0 +1,63 @@
+package model
+
+// rules has the commands that the model knows. Each function names the arguments that it takes.
+var rules = map[string]rule{
+	"get":      {do: (*run).get, needs: text, reads: true},
+	"mget":     {do: (*run).mget, reads: true},
+	"exists":   {do: (*run).exists, reads: true},
+	"set":      {do: (*run).set},
+	"mset":     {do: (*run).mset},
+	"msetnx":   {do: (*run).msetnx},
+	"incrby":   {do: (*run).incrby, needs: text},
+	"getdel":   {do: (*run).getdel, needs: text},
+	"setrange": {do: (*run).passLimit, needs: text},
+	"del":      {do: (*run).del},
+	"rename":   {do: (*run).rename},
+	"copy":     {do: (*run).copy},
+	"pexpire":  {do: (*run).pexpire},
+	"persist":  {do: (*run).persist},
+
+	"hget":    {do: (*run).lookUp, needs: hash, reads: true},
+	"hlen":    {do: (*run).count, needs: hash, reads: true},
+	"hset":    {do: (*run).hset, needs: hash},
+	"hincrby": {do: (*run).hincrby, needs: hash},
+	"hdel":    {do: (*run).dropMembers, needs: hash},
+
+	"sismember":   {do: (*run).sismember, needs: set, reads: true},
+	"scard":       {do: (*run).count, needs: set, reads: true},
+	"sadd":        {do: (*run).sadd, needs: set},
+	"srem":        {do: (*run).dropMembers, needs: set},
+	"spop":        {do: (*run).spop, needs: set},
+	"smove":       {do: (*run).smove, needs: set, moves: true},
+	"sunionstore": {do: combine(func(_, _ bool) bool { return true }), needs: set, replaces: true},
+	"sinterstore": {do: combine(func(first, second bool) bool { return first && second }), needs: set, replaces: true},
+	"sdiffstore":  {do: combine(func(_, second bool) bool { return !second }), needs: set, replaces: true},
+
+	"zscore":          {do: (*run).lookUp, needs: sortedSet, reads: true},
+	"zrange":          {do: (*run).zrange, needs: sortedSet, reads: true},
+	"zadd":            {do: (*run).zadd, needs: sortedSet},
+	"zincrby":         {do: (*run).zincrby, needs: sortedSet},
+	"zrem":            {do: (*run).dropMembers, needs: sortedSet},
+	"zpopmin":         {do: (*run).zpopmin, needs: sortedSet},
+	"zremrangebyrank": {do: (*run).zremrangebyrank, needs: sortedSet},
+	"zunionstore":     {do: (*run).zunionstore, needs: sortedSet, replaces: true},
+
+	"lrange": {do: (*run).lrange, needs: list, reads: true},
+	"lpush":  {do: (*run).lpush, needs: list},
+	"rpush":  {do: (*run).rpush, needs: list},
+	"lpop":   {do: (*run).lpop, needs: list},
+	"lrem":   {do: (*run).lrem, needs: list},
+	"ltrim":  {do: (*run).ltrim, needs: list},
+	"lmove":  {do: (*run).lmove, needs: list, moves: true},
+
+	"lease.acquire": {do: (*run).acquire},
+	"lease.renew":   {do: (*run).renew},
+	"lease.release": {do: (*run).release},
+	"reg.set":       {do: (*run).bind},
+
+	"reg.stamp":      {do: (*run).stamp, reads: true},
+	"reg.dump":       {do: (*run).dump, reads: true},
+	"reg.floor":      {do: (*run).readFloor, reads: true},
+	"reg.raisefloor": {do: (*run).raiseFloor},
+	"reg.restore":    {do: (*run).restore},
+}

@@ -1,0 +1,44 @@
+package mistakes
+
+func inShops(name string, edits ...edit) mistake {
+	return mistake{name: name, aim: "--shops", edits: edits}
+}
+
+func inSqueezes(name string, edits ...edit) mistake {
+	return mistake{name: name, aim: "--shops --squeeze", edits: edits}
+}
+
+// mistakesInShops are those of scripts, collections, waiting lines, stamps, floors and exports.
+var mistakesInShops = []mistake{
+	inShops("a failed script that keeps its writes", edit{"register/compound.go", "r.finish(&before, first.Kind != op.Error)", "r.finish(&before, first.Kind < 99)"}),
+	inShops("a step at a limit that fails alone", edit{"register/compound.go", "r.finish(&before, refusal == nil)", "r.finish(&before, true)"}),
+	inShops("an undo of the first key alone", edit{"register/group.go", "m.settle(&m.saved[g.depth], keep)", "m.settle(&m.saved[g.depth], true)"}),
+	inShops("a copy that is not bound", edit{"register/joint.go", "forAnotherKey(), source.binding", "forAnotherKey(), nil"}),
+	inShops("an undo that leaves a collection changed", edit{"register/content.go", "r.members.Undo(c.mark)", ""}),
+	inShops("a score that the index misses", edit{"collection/index.go", "c.entries.Put(s.place, c.key, score)", ""}),
+	inShops("a waiter who passes others at once", edit{"turns/turns.go", "if owed == 0 {", "if owed >= 0 {"}),
+	inShops("a waiter who returns to the end", edit{"turns/turns.go", "line.placeOnReturn(ticket, a.Number)", "line.Len()"}),
+	inShops("a watch of the first key alone", edit{"register/group.go", "guards := wire.NewReader(o.Guards)", "guards := wire.NewReader(nil)"}),
+	inShops("a watch that misses a key which came and went", edit{"register/content.go", "return r.version <= stamp &&", "return (!r.present || r.version <= stamp) &&"}),
+	inShops("a floor that is not raised", edit{"engine/execute/floor.go", "bases.Version = asked.Version", ""}),
+	inShops("an export that shows later writes", edit{"engine/execute/workbench.go", "x.setAside(t, o.key)", ""}),
+	inShops("an export that lacks a renewed lease", edit{"engine/execute/scan.go", "l.env = l.cut.env", ""}),
+}
+
+// mistakesWithRoom are those at a full memory, disk or prefix.
+var mistakesWithRoom = []mistake{
+	inSqueezes("a limit for the first key alone", edit{"register/cost.go", "len(m.saved) == 0 || !m.changed", "true"}),
+	inSqueezes("room that is judged key by key", edit{"register/room.go", "case whole.shrinks &&", "case r.changed && whole.shrinks &&"}),
+	inSqueezes("a delete that needs room", edit{"register/room.go", " || receipt == 0 || ", " || "}),
+	inSqueezes("an overwrite that is proposed at the brim", edit{"register/room.go", "case level >= ceiling.DeletesOnly:", "case level > ceiling.DeletesOnly:"}),
+	inSqueezes("a limit of a prefix that is not heeded", edit{"engine/execute/quota.go", "level > env.Fullness", "false"}),
+	{name: "a delete that is refused for its lent id", story: "TestADeleteIsNotRefusedForItsLentID", symptom: "TRYAGAIN", edits: []edit{
+		{"engine/forward/lend.go", "if !req.lent() ||", "if true ||"},
+	}},
+	{name: "a brim without a warning", story: "TestSmallWritesThatMeetTheBrim", symptom: "status 1", edits: []edit{
+		{"engine/persist/room.go", "f.capacity/warningShare", "0"},
+	}},
+	{name: "listings that each take a turn", story: "TestNewFollowersOfManySlots", symptom: "status 2", edits: []edit{
+		{"engine/execute/backlog.go", "b.turns[sideOf(o)].Push(q)", "b.turns[onKeys].Push(q)"},
+	}},
+}
