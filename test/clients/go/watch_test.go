@@ -110,3 +110,35 @@ func TestSubscriberGoesOnThroughKills(t *testing.T) {
 		r.cause(t, "mend")
 	}
 }
+
+// One that is new, or closed, must not take what the others have left.
+func TestFollowersOfOnePatternEachHearOfADeletion(t *testing.T) {
+	r := startRig(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c := regridredis.New(redis.NewClient, &redis.Options{Addr: r.addrs[0], ReadTimeout: time.Minute})
+	defer c.Close()
+	hear := func(sub *redis.PubSub, present bool) *redis.PubSub {
+		t.Helper()
+		message, err := sub.ReceiveMessage(ctx)
+		must(t, err)
+		if message.Channel != "p:k" || strings.Contains(message.Payload, " ") != present {
+			t.Fatalf("got %v", message)
+		}
+		return sub
+	}
+	must(t, c.Set(ctx, "p:k", "v", 0).Err())
+	over, stop := context.WithTimeout(ctx, 0)
+	defer stop()
+	away := []*redis.PubSub{hear(c.PSubscribe(ctx, "p:*"), true), hear(c.PSubscribe(ctx, "p:*"), true)}
+	for _, sub := range away {
+		if _, err := sub.Receive(over); err == nil {
+			t.Fatal("a message came")
+		}
+	}
+	must(t, hear(c.PSubscribe(ctx, "p:*"), true).Close())
+	must(t, c.Del(ctx, "p:k").Err())
+	for _, sub := range away {
+		must(t, hear(sub, false).Close())
+	}
+}
