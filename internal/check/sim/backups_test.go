@@ -64,7 +64,8 @@ func (w *world) refuseIDsUnder(prefix string) (applied bool) {
 	upTo := epoch.Add(w.now).UnixMilli() + 1
 	for try := 0; try < 10 && !applied; try++ {
 		w.runFor(50 * time.Millisecond) // The time must surely have come.
-		applied = w.write("floor", op.Op{Code: op.RaiseFloor, Millis: upTo, Value: []byte(prefix)}).Items[0].Int == 1
+		reply := w.write("floor", op.Op{Code: op.RaiseFloor, Millis: upTo, Value: []byte(prefix)})
+		applied = !bytes.Contains(reply.Text, []byte("upgrade finish")) && reply.Items[0].Int == 1
 	}
 	return applied
 }
