@@ -18,9 +18,9 @@ const (
 )
 
 // now returns the cluster's time in Unix milliseconds. Ids are judged by it, whatever
-// this machine's clock says.
+// this machine's clock says. It fails while no majority agrees, since versions go by it too.
 func (w *writer) now(ctx context.Context) (int64, error) {
-	f, err := floorOf(ctx, w.client, w.slots[0])
+	f, err := floorOf(ctx, w.client, w.slots[0], "AGREED")
 	return f.now, err
 }
 

@@ -52,8 +52,8 @@ func latestID(floors []floor) (latest int64) {
 	return latest
 }
 
-func floorOf(ctx context.Context, c Querier, slot int) (f floor, _ error) {
-	reply, err := c.Query(ctx, "REG.FLOOR", slotKeys()[slot], "IDS")
+func floorOf(ctx context.Context, c Querier, slot int, options ...string) (f floor, _ error) {
+	reply, err := c.Query(ctx, "REG.FLOOR", append([]string{slotKeys()[slot], "IDS"}, options...)...)
 	if err == nil && !unpack(reply, &f.version, &f.refusedIDs, &f.latestID, &f.now) {
 		err = unexpected("REG.FLOOR", reply)
 	}

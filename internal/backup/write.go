@@ -61,9 +61,11 @@ func (w *writer) survey(ctx context.Context) (now int64, _ error) {
 	w.receipts.window = first.window()
 	_, err = w.client.Query(ctx, "REG.RESTORE", slotKeys()[w.slots[0]], "1", "", "NX", "BELOW", "0") // This never applies.
 	if refusal, _ := errors.AsType[client.ServerError](err); refusal == "ERR syntax error" || strings.Contains(string(refusal), "upgrade finish") {
-		err = errUpgrading
+		return 0, errUpgrading
+	} else if err != nil {
+		return 0, err
 	}
-	return first.now, err
+	return w.now(ctx)
 }
 
 // write restores registers, and counts them.

@@ -42,5 +42,8 @@ func (o *Op) Repeatable() bool {
 	return o.Code == RaiseFloor || o.If == IfAbsentBelow || o.CancelsPages()
 }
 
+// AgreedTime is the Number of a FloorAndIDs that is to be refused while no majority of the clocks agrees.
+const AgreedTime = 1
+
 // GivesValue is false for a Restore of a page that is not the last, and for one that cancels pages.
 func (o *Op) GivesValue() bool { return o.Series == 0 || o.Flags&AtEnd != 0 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -132,6 +133,23 @@ func TestImportGoesByTheClustersClock(t *testing.T) {
 		t.Errorf("with ids a year ahead: %v\n%s", err, out)
 	}
 	expect(t, plain, addr, "EXISTS 0", "0")
+}
+
+func TestNothingIsImportedWhileTheClocksDisagree(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	writeFile(t, dir, "clock", "-3600")
+	writeFile(t, dir, "backup", `{"format":"regrid-export","format_version":1}
+		{"key":"k","version":1,"value":"5"}
+		{"registers":1}`)
+	grid := found(t, local.Options{Nodes: 3, Binary: buildWithClockFaults(t)})
+	must(t, grid.Stop())
+	grid.Nodes[0].Env = append(grid.Nodes[0].Env, "CHAOS_CLOCK_FILE="+filepath.Join(dir, "clock"))
+	must(t, errors.Join(grid.Nodes[0].Start(), grid.Nodes[1].Start()))
+	addr := grid.Nodes[1].Addr
+	insist(t, addr, "DBSIZE", "0")
+	runImport(t, nil, []string{"--addr", addr, "--after", "0", filepath.Join(dir, "backup")}, false, "no majority of the nodes' clocks agrees")
+	insist(t, addr, "DBSIZE", "0")
 }
 
 func TestLocksOutlastRebootsAndAWrongClock(t *testing.T) {

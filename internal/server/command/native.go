@@ -129,6 +129,9 @@ func parseRestoredVersion(o *op.Op, version []byte, options [][]byte) (_ [][]byt
 
 func parseFloor(o op.Op, args [][]byte) (op.Op, error) {
 	o.Shape = op.Floor
+	if len(args) == 2 && Is(args[1], "agreed") {
+		o.Number, args = op.AgreedTime, args[:1]
+	}
 	if len(args) == 1 && Is(args[0], "ids") {
 		o.Shape = op.FloorAndIDs
 	} else if len(args) > 0 {

@@ -53,6 +53,9 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 	case op.Stamp:
 		return op.AppendInt(reply, int64(r.stamp()))
 	case op.FloorAndIDs:
+		if o.Number == op.AgreedTime {
+			r.needTimeOfDay()
+		}
 		reply = op.AppendInt(op.AppendArray(reply, 4), int64(r.env.BaseVersion))
 		reply = op.AppendInt(op.AppendInt(reply, r.env.BaseHorizon/1000), r.env.LatestEverRun()/1000+1)
 		return op.AppendInt(reply, r.env.Wall/1000)
