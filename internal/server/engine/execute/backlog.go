@@ -18,7 +18,7 @@ import (
 // This file keeps an owner's steps short when operations come faster than it can run them. A
 // long step would silence it, and its successor would meet the same load. So what a batch has
 // no time for is put off, in order for each register. Cheap operations on other registers go
-// ahead, so only the clients that cause the overload wait.
+// ahead, so only the clients that cause the overload wait. A bound key keeps its order with its lease too.
 
 const (
 	// mostPassed is how many blocked queues a batch passes over before it stops looking for one
@@ -62,17 +62,33 @@ type queued struct {
 type queue struct {
 	tenure *tenure
 	links  []forward.Origin // without tickets
-	fifo.Queue[forward.Operation]
+	fifo.Queue[deferral]
+}
+
+// deferral is an operation that has been put off, and the leases to which its keys are bound.
+type deferral struct {
+	forward.Operation
+	leases [][]byte
+}
+
+// registers yields the keys on which it must keep its place.
+func (d *deferral) registers(yield func([]byte) bool) {
+	for _, lease := range d.leases {
+		if !yield(lease) {
+			return
+		}
+	}
+	d.Keys(yield)
 }
 
 // fedBy reports whether the queue, if there is one, has had anything from a link.
 func (q *queue) fedBy(link forward.Origin) bool { return q != nil && slices.Contains(q.links, link) }
 
-func sizeOf(o *forward.Operation) int {
+func sizeOf(o *deferral) int {
 	const overhead = 512 // of a queue, or of a place in one that doubles
 	const perKey = 64    // of an entry in tenure.deferred
 	size := overhead + len(o.Op) - perKey
-	for key := range o.Keys {
+	for key := range o.registers {
 		size += perKey + len(key)
 	}
 	return size
@@ -82,7 +98,7 @@ func sizeOf(o *forward.Operation) int {
 func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 	b, limit := &x.backlog, x.Limits.StepWork
 	switch {
-	case len(t.deferred) > 0 && t.longestQueue(o) != nil, x.unsettled(t, o), x.awaitsRoom(t, o):
+	case len(t.deferred) > 0 && t.longestQueue(&deferral{*o, x.leasesOf(t, o)}) != nil, x.unsettled(t, o), x.awaitsRoom(t, o):
 		x.putOff(t, o)
 	case x.awaitsAge(t, o):
 		x.Dater.AskAbout(t.leader.Slot(), x.undated(t, o))
@@ -138,8 +154,8 @@ func (x *Executor) jammed(t *tenure, o *forward.Operation) bool {
 	return x.Links.Jammed(o.From.Peer) || o.Kind.Writes() && !t.leader.Slot().Header().Majority(free)
 }
 
-func (x *Executor) putOff(t *tenure, o *forward.Operation) {
-	b := &x.backlog
+func (x *Executor) putOff(t *tenure, operation *forward.Operation) {
+	b, o := &x.backlog, &deferral{*operation, x.leasesOf(t, operation)}
 	alone := b.bytes+x.Others.DeferredBytes == 0 // One that is larger than the limit would otherwise never run.
 	if !alone && b.bytes+sizeOf(o) > x.Limits.DeferredBytes/x.shareOf(len(o.Op)) {
 		x.refuse(o.From)
@@ -151,9 +167,9 @@ func (x *Executor) putOff(t *tenure, o *forward.Operation) {
 			t.deferred = map[string]queued{}
 		}
 		q = &queue{tenure: t}
-		b.turns[sideOf(o)].Push(q)
+		b.turns[sideOf(operation)].Push(q)
 	}
-	for key := range o.Keys { // It must come after all that waits for any of its keys, so their queues become one.
+	for key := range o.registers { // It must come after all that waits for any of its keys, so their queues become one.
 		for other := t.deferred[string(key)].queue; other != nil && other != q && other.Len() > 0; {
 			q.add(other.take())
 		}
@@ -166,8 +182,8 @@ func (x *Executor) putOff(t *tenure, o *forward.Operation) {
 }
 
 // longestQueue returns nil if nothing has been put off for any of an operation's keys.
-func (t *tenure) longestQueue(o *forward.Operation) (longest *queue) {
-	for key := range o.Keys {
+func (t *tenure) longestQueue(o *deferral) (longest *queue) {
+	for key := range o.registers {
 		if q := t.deferred[string(key)].queue; q != nil && (longest == nil || q.Len() > longest.Len()) {
 			longest = q
 		}
@@ -175,7 +191,7 @@ func (t *tenure) longestQueue(o *forward.Operation) (longest *queue) {
 	return longest
 }
 
-func (q *queue) add(o forward.Operation) {
+func (q *queue) add(o deferral) {
 	if link := (forward.Origin{Peer: o.From.Peer, Generation: o.From.Generation}); !q.fedBy(link) {
 		q.links = slices.DeleteFunc(q.links, func(old forward.Origin) bool { return old.Peer == link.Peer })
 		q.links = append(q.links, link)
@@ -184,19 +200,37 @@ func (q *queue) add(o forward.Operation) {
 	q.tally(&o, 1)
 }
 
-func (q *queue) take() forward.Operation {
+func (q *queue) take() deferral {
 	o := q.Pop()
 	q.tally(&o, -1)
 	return o
 }
 
-func (q *queue) tally(o *forward.Operation, sign int) {
+func (q *queue) tally(o *deferral, sign int) {
 	deferred := q.tenure.deferred
-	for key := range o.Keys {
+	for key := range o.registers {
 		if count := deferred[string(key)].count + sign; count > 0 {
 			deferred[string(key)] = queued{q, count}
 		} else {
 			delete(deferred, string(key))
+		}
+	}
+}
+
+func (q *queue) first() *forward.Operation { return &q.Nth(0).Operation }
+
+// keepNewLeases follows the run of a queue's first operation. If that has bound a key for which others
+// wait, they know nothing of the lease. So the last in the queue holds its place for them.
+func (x *Executor) keepNewLeases(q *queue) {
+	if !q.first().HasKeys() {
+		return
+	}
+	t, last := q.tenure, q.Nth(q.Len()-1)
+	for _, lease := range x.leasesOf(t, q.first()) {
+		if held := t.deferred[string(lease)]; held.queue == q && !hasKey(last.leases, lease) {
+			x.backlog.bytes -= sizeOf(last)
+			last.leases, t.deferred[string(lease)] = append(last.leases, lease), queued{q, held.count + 1}
+			x.backlog.bytes += sizeOf(last)
 		}
 	}
 }
@@ -229,12 +263,13 @@ func (x *Executor) runNext(turns *fifo.Queue[*queue]) (ran bool) {
 		x.refuseOverdue(q)
 		switch {
 		case q.Len() == 0:
-		case q.tenure.leader.Serves() && x.unsettled(q.tenure, q.Nth(0)):
+		case q.tenure.leader.Serves() && x.unsettled(q.tenure, q.first()):
 			passed++
-		case !q.tenure.leader.Serves() || x.awaitsRoom(q.tenure, q.Nth(0)) || x.awaitsAge(q.tenure, q.Nth(0)) || x.mustWait(q.tenure, q.Nth(0)):
+		case !q.tenure.leader.Serves() || x.awaitsRoom(q.tenure, q.first()) || x.awaitsAge(q.tenure, q.first()) || x.mustWait(q.tenure, q.first()):
 			passed++
 		default:
-			x.run(q.tenure, q.Nth(0))
+			x.run(q.tenure, q.first())
+			x.keepNewLeases(q)
 			x.backlog.drop(q)
 			ran = true
 		}

@@ -1,15 +1,17 @@
 package execute
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
-// This file has scans, tidying and watches heed the leases to which keys are bound.
+// This file has the backlog, scans, tidying and watches heed the leases to which keys are bound.
 
 // untilUnbound returns the time until a record's lease ends. That is zero if it has, and Never if there is none.
 func (x *Executor) untilUnbound(v view, r table.Record, env *register.Env) time.Duration {
@@ -22,6 +24,38 @@ func (x *Executor) untilUnbound(v view, r table.Record, env *register.Env) time.
 func (x *Executor) leaseLasts(v view, b *register.Binding, env *register.Env) time.Duration {
 	lease := leaseKey(b)
 	return b.Lasts(x.storedIn(v, lease, v.record(lease)), *env)
+}
+
+// leasesOf returns those to which an operation's keys are bound. It opens no register.
+func (x *Executor) leasesOf(t *tenure, o *forward.Operation) (leases [][]byte) {
+	if sideOf(o) == listings {
+		return nil
+	}
+	for key := range o.Keys {
+		if b := x.bindingOf(t, key); b != nil && !hasKey(leases, leaseKey(b)) {
+			leases = append(leases, leaseKey(b))
+		}
+	}
+	return leases
+}
+
+// bindingOf goes by the working copy, if there is one.
+func (x *Executor) bindingOf(t *tenure, key []byte) *register.Binding {
+	hash := table.HashOf(key)
+	if o := x.bench.pins.find(t, key, hash); o != nil {
+		return o.register.Binding()
+	}
+	if o := x.bench.places[hash%workbenchSize]; o != nil && o.is(t, key, hash) {
+		return o.register.Binding()
+	}
+	if r := t.leader.Slot().Registers().Get(key); r.Live() {
+		return register.BindingOf(r.Head())
+	}
+	return nil
+}
+
+func hasKey(keys [][]byte, key []byte) bool {
+	return slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(other, key) })
 }
 
 // boundWatches counts a slot's watches on bound keys, by the lease's key and then their own.
