@@ -184,3 +184,22 @@ func TestANodeWithoutAClusterDoesNotBlameAnUpgrade(t *testing.T) {
 	must(t, node.WaitListening(t.Context()))
 	listen(t, node).expect("PSUBSCRIBE zone:*", "CLUSTERDOWN")
 }
+
+func TestARepeatedPsubscribeHidesNoDeletion(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	l, writer := listen(t, grid.Nodes[0]), listen(t, grid.Nodes[1])
+	l.expect("PSUBSCRIBE {p}*", "psubscribe")
+	for i := range 1000 {
+		key := fmt.Sprint("{p}", i)
+		writer.expect("SET "+key+" v", "OK")
+		l.await(map[string]string{key: "v"})
+		_, err := fmt.Fprintf(writer.conn, "DEL %s\r\n", key)
+		must(t, err)
+		time.Sleep(time.Duration(i%50) * 40 * time.Microsecond) // so that the two meet at different steps
+		l.expect("PSUBSCRIBE {p}*", "psubscribe")
+		clear(l.stamps) // A listing repeats states.
+		same(t, writer.hear(), "1")
+	}
+	l.await(map[string]string{})
+}

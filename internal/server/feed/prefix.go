@@ -52,6 +52,8 @@ type prefixFeed struct {
 	// pass counts them, and owed the parts that the last has yet to read.
 	pass uint64
 	owed int
+	// recounts says that the view had too many keys as the pass began. The pass shows if the prefix had too.
+	recounts bool
 	// following is set from the start of a pass until the last watcher has left. At other times nothing is read into the view.
 	following bool
 	// due are the parts that wait for the window.
@@ -133,15 +135,18 @@ func (f *prefixFeed) count(times int) {
 
 // advance starts the reads that are due, and ends a feed that nobody needs.
 func (f *prefixFeed) advance() {
-	switch {
-	case f.watchers() == 0 && f.following:
-		f.empty()
-	case f.owed == 0 && len(f.checking) > 0:
-		f.admit()
+	if f.owed == 0 && (f.recounts || len(f.checking) > 0 && !f.seemsOverfull()) {
+		f.endPass()
 	}
-	if f.owed == 0 && len(f.joining) > 0 && !f.paused {
+	if f.watchers() == 0 && f.following {
+		f.empty()
+	}
+	if f.owed == 0 && (len(f.joining) > 0 || f.seemsOverfull()) && !f.paused {
 		f.joining.moveTo(&f.checking)
-		f.pass, f.owed, f.following = f.pass+1, len(f.parts), true
+		f.pass, f.owed, f.following, f.recounts = f.pass+1, len(f.parts), true, f.seemsOverfull()
+		f.mu.Lock()
+		f.view.Mark()
+		f.mu.Unlock()
 		f.visitAll()
 	}
 	for f.due.Len() > 0 && f.checks < checkWindow {
@@ -161,12 +166,22 @@ func (f *prefixFeed) empty() {
 	f.mu.Lock()
 	f.view.End()
 	f.mu.Unlock()
-	f.view, f.told, f.owed, f.following = new(prefix.View), 0, 0, false
+	f.view, f.told, f.owed, f.following, f.recounts = new(prefix.View), 0, 0, false, false
 	for i := range f.parts {
 		f.parts[i].Part = prefix.Part{}
 	}
 	clear(f.failing)
 	f.visitAll()
+}
+
+func (f *prefixFeed) seemsOverfull() bool { return f.view.Keys() > prefix.MaxKeys }
+
+func (f *prefixFeed) endPass() {
+	if f.recounts = false; f.view.Lasting() > prefix.MaxKeys {
+		f.dismiss(f.hub, tooManyKeys, everyone)
+	} else {
+		f.admit()
+	}
 }
 
 func (f *prefixFeed) admit() {
@@ -204,7 +219,7 @@ func (f *prefixFeed) visit(p *part) {
 			p.standing = false
 			f.start(p, engine.Watch, 0)
 		}
-	case p.passed < f.pass || !p.Cursor().Whole() || failing || f.view.Keys() > prefix.MaxKeys:
+	case p.passed < f.pass || !p.Cursor().Whole() || failing:
 		f.start(p, engine.Read, 0)
 	case !p.watching && f.wide():
 		f.start(p, engine.Watch, wideHold+rand.N(wideHold))
@@ -259,22 +274,13 @@ func (f *prefixFeed) learn(r *pageRead, page prefix.Page) {
 		p.passed, f.owed = f.pass, f.owed-1
 	}
 	switch f.hub.bytes += f.view.Bytes() - before; {
-	case f.hasTooManyKeys(r.cursor.Whole() && page.Next.Whole()):
+	case f.view.Keys() > 2*prefix.MaxKeys: // That is more than each key under two names.
 		f.dismiss(f.hub, tooManyKeys, everyone)
 	case f.view.Bytes() > before && f.hub.bytes > f.hub.maxBytes:
 		f.dismiss(f.hub, tooLarge, everyone)
 	case f.view.Changes() != f.told:
 		f.hub.changed = append(f.hub.changed, f)
 	}
-}
-
-// hasTooManyKeys follows a page. Only a round of one page is of one moment. In a longer one, new keys may come before
-// the deletions that made room for them, so followers are given the benefit of the doubt while the part is read again.
-func (f *prefixFeed) hasTooManyKeys(wholeRound bool) bool {
-	if wholeRound || len(f.current) == 0 {
-		return f.view.Keys() > prefix.MaxKeys
-	}
-	return f.view.Keys() > 2*prefix.MaxKeys
 }
 
 // announce wakes the watchers once for all the pages that have come together.

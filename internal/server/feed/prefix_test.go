@@ -109,6 +109,8 @@ func (o *renamingOwner) Dispatch(_ []*poll.Socket, requests []*engine.Request) {
 			r.Reply = prefix.AppendPage(nil, false, prefix.Cursor{Since: 1, Began: 2}, prefix.AppendEntry(nil, []byte("new"), present))
 		case c.Since == 1:
 			r.Reply = prefix.AppendPage(nil, false, prefix.Cursor{Since: 2}, prefix.AppendEntry(nil, []byte("0"), absent))
+		case r.Hold == 0:
+			r.Reply = prefix.AppendPage(nil, false, c, nil)
 		default:
 			continue
 		}
@@ -128,6 +130,44 @@ func TestAFullPrefixMayRenameItsKeys(t *testing.T) {
 			}
 		})
 	}
+}
+
+// movingOwners have as many keys as a prefix may, in slot 0. One has gone and another has been made in slot 1, but only a read tells of the first.
+type movingOwners struct{ hub *Hub }
+
+func (o *movingOwners) Dispatch(_ []*poll.Socket, requests []*engine.Request) {
+	present := op.AppendText(op.AppendInt(op.AppendArray(nil, 2), 1), op.Bulk, "v")
+	for _, r := range requests {
+		var entries []byte
+		lists := prefix.CursorOf(r.Op).Since == 0
+		switch {
+		case r.Hold > 0:
+			continue
+		case r.Slot == 0 && lists:
+			for i := range prefix.MaxKeys {
+				entries = prefix.AppendEntry(entries, fmt.Append(nil, i), present)
+			}
+		case r.Slot == 0:
+			entries = prefix.AppendEntry(nil, []byte("0"), op.AppendNil(op.AppendInt(op.AppendArray(nil, 2), 2)))
+		case r.Slot == 1:
+			entries = prefix.AppendEntry(nil, []byte("new"), present)
+		}
+		r.Reply = prefix.AppendPage(nil, lists, prefix.Cursor{Since: 1}, entries)
+		o.hub.Complete(r)
+	}
+}
+
+func TestSlotsOfDifferentMomentsDoNotMakeAPrefixTooFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, w := new(movingOwners), &Watcher{Inbox: new(Inbox)}
+		o.hub = New(o)
+		o.hub.SetLimit(1 << 30)
+		o.hub.JoinPrefix([]byte("k"), w)
+		time.Sleep(time.Second)
+		if synctest.Wait(); w.Failure() != nil || !w.Ready() {
+			t.Errorf("the follower is not ready, and its failure is %v", w.Failure())
+		}
+	})
 }
 
 // deaf never answers.

@@ -33,6 +33,9 @@ type View struct {
 	keys, deletions int
 	bytes           int64
 	readers         map[*Reader]bool
+	// lasting counts the keys that have been present ever since the change marked.
+	lasting int
+	marked  uint64
 }
 
 type place struct {
@@ -41,6 +44,8 @@ type place struct {
 	part *Part
 	// change is the view's count as of this state, and listing the part's as of the key's last page.
 	change, listing uint64
+	// made is the change that last made the key present.
+	made uint64
 }
 
 // Part is one slot's share of a view. The zero value has yet to be read.
@@ -55,6 +60,13 @@ func (p *Part) Cursor() Cursor { return p.cursor }
 
 // Keys counts those that are present.
 func (v *View) Keys() int { return v.keys }
+
+// Mark starts a count of the keys that last.
+func (v *View) Mark() { v.lasting, v.marked = v.keys, v.changes }
+
+// Lasting counts the keys that have been present ever since Mark. Pages are of different moments, so Keys may count a
+// key under two names. But those that last until every part has had a new round were all there at once.
+func (v *View) Lasting() int { return v.lasting }
 
 // Bytes returns about how much memory the keys take.
 func (v *View) Bytes() int64 { return v.bytes + int64(len(v.places))*entryBytes }
@@ -120,8 +132,11 @@ func (v *View) set(i int32, s State) {
 	held := &v.places[i]
 	if !s.Present {
 		v.keys, v.deletions = v.keys-1, v.deletions+1
+		if held.made <= v.marked {
+			v.lasting--
+		}
 	} else if !held.Present {
-		v.keys++
+		v.keys, held.made = v.keys+1, v.changes+1
 	}
 	if len(v.recent) < recentChanges {
 		v.recent = append(v.recent, i)
