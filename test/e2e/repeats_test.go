@@ -72,9 +72,9 @@ func TestARepeatedTransactionGetsItsReplyThoughItsScriptIsForgotten(t *testing.T
 	expect(t, plain, s.addr, "SCRIPT FLUSH", "OK")
 	transact(fmt.Sprintf(once, "a"), "[1 5]")
 	transact(fmt.Sprintf(once, "b"), "-NOSCRIPT")
-	transact("EXEC", "-NOSCRIPT")
+	transact("EXEC", "[2 -NOSCRIPT")
 	say(t, plain, s.addr, "SCRIPT LOAD "+addFive)
-	transact(fmt.Sprintf(once, "b"), "[2 10]")
+	transact(fmt.Sprintf(once, "b"), "[3 10]")
 }
 
 func TestOwnersOfRelease5KnowRepeatsAndRefuseNewCommandsForGood(t *testing.T) {

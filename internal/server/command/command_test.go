@@ -61,7 +61,6 @@ var refusals = map[string]string{
 	"EVAL return 2 a b":                       "CROSSSLOT",
 	"RENAME {a}1 {b}1":                        "CROSSSLOT",
 	"EVAL return 1":                           "ERR Number of keys",
-	"EVALSHA ffff 0":                          "NOSCRIPT",
 }
 
 func TestRefusals(t *testing.T) {

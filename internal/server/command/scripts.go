@@ -98,13 +98,17 @@ func (s *Scripts) Flush() {
 	}
 }
 
-func (s *Scripts) source(sha []byte) ([]byte, bool) {
-	var digest script.Digest
-	if len(sha) != len(digest) {
-		return nil, false
+// digestNamed returns one that no script has, if sha is of another length.
+func digestNamed(sha []byte) (digest script.Digest) {
+	if len(sha) == len(digest) {
+		copy(digest[:], sha)
+		lower(digest[:])
 	}
-	copy(digest[:], sha)
-	lower(digest[:])
+	return digest
+}
+
+func (s *Scripts) source(sha []byte) ([]byte, bool) {
+	digest := digestNamed(sha)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	source, ok := s.sources[digest]
@@ -137,7 +141,7 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 	keys, err := scriptKeys(args)
 	switch {
 	case err != nil:
-		return Parsed{}, err
+		return Parsed{}, BadArgument{err}
 	case len(keys) > 0:
 		p.Key = keys[0]
 	default:
@@ -155,9 +159,9 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 		}
 	}
 	o.Value, err = scripts.resolve(s.form, args[1])
-	if errors.Is(err, ErrNoScript) && len(args[1]) == len(script.Digest{}) { // It may have run under an id before the script was forgotten.
-		o.Code, o.Value = op.Recall, bytes.Clone(args[1])
-		lower(o.Value)
+	if errors.Is(err, ErrNoScript) { // It may have run under an id before the script was forgotten.
+		digest := digestNamed(args[1])
+		o.Code, o.Value = op.Recall, digest[:]
 	} else if err != nil {
 		return Parsed{}, err
 	}

@@ -64,8 +64,11 @@ func (t *Transaction) Join() (Parsed, error) {
 		if step.HasID {
 			return Parsed{}, errIDInMulti
 		}
-		if op.CodeOf(step.Op) == op.Recall {
+		if op.CodeOf(step.Op) == op.Recall && joined.HasID { // Another try may reach a node that has the script.
 			o.Code = op.Recall
+		} else if op.CodeOf(step.Op) == op.Recall {
+			failing := Saying(op.AppendText(nil, op.Error, ErrNoScript.Error()))
+			step = &failing
 		}
 		joined.Write = joined.Write || step.Write
 		joined.Several = joined.Several || step.Several || !bytes.Equal(step.Key, all.first)
@@ -124,10 +127,15 @@ func Saying(reply []byte) Parsed {
 // FailingStep takes an error of Parse within a transaction. A BadArgument becomes a step that gives it.
 // That keeps its first key, since clients may take that for the one to which the transaction's id belongs.
 func (s *Spec) FailingStep(args [][]byte, err error) (Parsed, error) {
-	if _, late := errors.AsType[BadArgument](err); !late || !s.right.IsCallable() || s.base.Code == op.Wait {
+	isScript := s.base.Code == op.Eval
+	if _, late := errors.AsType[BadArgument](err); !late || !s.right.IsCallable() && !isScript || s.base.Code == op.Wait {
 		return Parsed{}, err
 	}
 	p := Saying(op.AppendText(nil, op.Error, err.Error()))
-	p.Key, p.Keyless, p.Right = args[1], false, s.right
+	if p.Right = s.right; !isScript {
+		p.Key, p.Keyless = args[1], false
+	} else if errors.Is(err, errTooFewArgs) && len(args) > 3 {
+		p.Key, p.Keyless = args[3], false
+	}
 	return p, nil
 }

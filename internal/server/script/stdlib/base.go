@@ -70,7 +70,7 @@ func protect(t *lua.Thread, function lua.Value, args ...lua.Value) (results int,
 
 func pcall(t *lua.Thread) int {
 	if len(t.Args()) == 0 {
-		t.Abort("script calls pcall without a function")
+		return t.Return(lua.Bool(false), lua.String("attempt to call a boolean value")) // as Valkey does
 	}
 	results, raised := protect(t, t.Arg(1), t.Args()[1:]...)
 	if raised == nil {
@@ -87,21 +87,26 @@ func pcall(t *lua.Thread) int {
 	return t.Return(lua.Bool(false), raised.Value)
 }
 
+// handlerTries is about how often Lua gives a handler its own error, before the stack is full.
+const handlerTries = 200
+
 func xpcall(t *lua.Thread) int {
 	handler := t.AnyArg(2)
 	results, raised := protect(t, t.Arg(1))
 	if raised == nil {
 		return results
 	}
-	base := t.Top()
-	results, raised = protect(t, handler, raised.Value)
-	if raised != nil || handler.Kind() != lua.KindFunction {
-		t.Abort("script failed in the error handler of xpcall")
+	for try := 0; try < handlerTries && handler.Kind() == lua.KindFunction; try++ {
+		base := t.Top()
+		switch results, raised = protect(t, handler, raised.Value); {
+		case raised != nil:
+		case results == 1:
+			return t.Return(lua.Bool(false), lua.Nil)
+		default:
+			return t.Return(lua.Bool(false), t.At(base+1))
+		}
 	}
-	if results == 1 {
-		return t.Return(lua.Bool(false), lua.Nil)
-	}
-	return t.Return(lua.Bool(false), t.At(base+1))
+	return t.Return(lua.Bool(false), lua.String("error in error handling"))
 }
 
 func rawGet(t *lua.Thread) int {
