@@ -2,8 +2,10 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,23 +17,53 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// Limits of a Scripts. Beyond them it forgets the oldest script, and a client
+// Limits of a node's scripts. Beyond them it forgets the oldest of the user who has most, and a client
 // that gets NOSCRIPT sends it again.
 const (
 	maxScripts     = 4096
 	maxScriptBytes = 16 << 20
 )
 
-// Scripts is one node's memory of scripts by SHA-1. An operation carries its
-// script's source, so no other node needs to know it. The zero value is ready,
+// Scripts is one user's part in a node's memory of scripts by SHA-1. Any user may run what another has loaded.
+// An operation carries its script's source, so no other node needs to know it. The zero value is ready,
 // and it is safe for concurrent use.
 type Scripts struct {
-	mu      sync.RWMutex
-	sources map[script.Digest][]byte
-	oldest  []script.Digest
-	bytes   int
+	// shared is nil in the first of a node's, which has the store.
+	shared *scriptStore
+	first  scriptStore
+
+	// The store's lock guards these.
+	kept   map[script.Digest]bool
+	oldest []script.Digest
+	bytes  int
 	// recent has remembered sources by a quick hash, so that an EVAL of one needs no SHA-1 or lock.
 	recent [64]atomic.Pointer[[]byte]
+}
+
+// scriptStore has the scripts that any user keeps.
+type scriptStore struct {
+	mu      sync.RWMutex
+	sources map[script.Digest][]byte
+	bytes   int
+	byUser  map[string]*Scripts
+	// keepers are those who have ever kept one.
+	keepers []*Scripts
+}
+
+func (s *Scripts) store() *scriptStore { return cmp.Or(s.shared, &s.first) }
+
+// Of returns another user's part in the same memory.
+func (s *Scripts) Of(user string) *Scripts {
+	all := s.store()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byUser == nil {
+		all.byUser = map[string]*Scripts{}
+	}
+	if all.byUser[user] == nil {
+		all.byUser[user] = &Scripts{shared: all}
+	}
+	return all.byUser[user]
 }
 
 // Load remembers a script that compiles, and returns its SHA-1 in hex. It may have to
@@ -55,23 +87,41 @@ func (s *Scripts) recentPlace(source []byte) *atomic.Pointer[[]byte] {
 }
 
 func (s *Scripts) add(digest script.Digest, source []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if known, ok := s.sources[digest]; ok {
+	all := s.store()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	known, ok := all.sources[digest]
+	if s.kept[digest] {
 		s.recentPlace(known).Store(&known)
 		return
 	}
-	if s.sources == nil {
-		s.sources = map[script.Digest][]byte{}
+	if all.sources == nil {
+		all.sources = map[script.Digest][]byte{}
 	}
-	s.sources[digest], s.oldest = bytes.Clone(source), append(s.oldest, digest)
-	s.bytes += len(source)
-	for len(s.oldest) > maxScripts || s.bytes > maxScriptBytes {
-		forgotten := s.sources[s.oldest[0]]
-		s.recentPlace(forgotten).Store(nil)
-		s.bytes -= len(forgotten)
-		delete(s.sources, s.oldest[0])
-		s.oldest = s.oldest[1:]
+	if !ok {
+		all.sources[digest], all.bytes = bytes.Clone(source), all.bytes+len(source)
+	}
+	if s.kept == nil {
+		s.kept, all.keepers = map[script.Digest]bool{}, append(all.keepers, s)
+	}
+	s.kept[digest], s.oldest, s.bytes = true, append(s.oldest, digest), s.bytes+len(source)
+	for len(all.sources) > maxScripts || all.bytes > maxScriptBytes {
+		slices.MaxFunc(all.keepers, func(a, b *Scripts) int { return a.weight() - b.weight() }).forgetOldest()
+	}
+}
+
+// weight goes by the limit of which the user takes more.
+func (s *Scripts) weight() int { return max(s.bytes, len(s.oldest)*(maxScriptBytes/maxScripts)) }
+
+// forgetOldest leaves the script to any other user who keeps it.
+func (s *Scripts) forgetOldest() {
+	all, digest := s.store(), s.oldest[0]
+	source := all.sources[digest]
+	s.recentPlace(source).Store(nil)
+	s.oldest, s.bytes = s.oldest[1:], s.bytes-len(source)
+	if delete(s.kept, digest); !slices.ContainsFunc(all.keepers, func(other *Scripts) bool { return other.kept[digest] }) {
+		delete(all.sources, digest)
+		all.bytes -= len(source)
 	}
 }
 
@@ -88,13 +138,20 @@ func (s *Scripts) MustCompile(sha []byte) bool {
 	return ok && !script.Cached(source)
 }
 
-// Flush forgets all scripts.
-func (s *Scripts) Flush() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.sources, s.oldest, s.bytes = nil, nil, 0
-	for i := range s.recent {
-		s.recent[i].Store(nil)
+// Flush forgets the scripts of all users.
+func (s *Scripts) Flush() { s.flush(func(*Scripts) bool { return true }) }
+
+// FlushOwn forgets those that only this user keeps.
+func (s *Scripts) FlushOwn() { s.flush(func(keeper *Scripts) bool { return keeper == s }) }
+
+func (s *Scripts) flush(of func(*Scripts) bool) {
+	all := s.store()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, keeper := range all.keepers {
+		for of(keeper) && len(keeper.oldest) > 0 {
+			keeper.forgetOldest()
+		}
 	}
 }
 
@@ -108,10 +165,10 @@ func digestNamed(sha []byte) (digest script.Digest) {
 }
 
 func (s *Scripts) source(sha []byte) ([]byte, bool) {
-	digest := digestNamed(sha)
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	source, ok := s.sources[digest]
+	all := s.store()
+	all.mu.RLock()
+	defer all.mu.RUnlock()
+	source, ok := all.sources[digestNamed(sha)]
 	return source, ok
 }
 

@@ -134,7 +134,7 @@ func (r *read) finish() {
 	switch state, ok := prefix.ParseNews(reply); {
 	case status != engine.OK || !ok:
 		f.fail(r, &Failure{status, reply})
-	case !f.hasRoomFor(state):
+	case !f.hub.mayGrow(&f.audience, sizeOf(state)-sizeOf(f.state)):
 		f.fail(r, &Failure{Status: engine.Overloaded})
 	default:
 		f.failingSince = time.Time{}
@@ -156,13 +156,8 @@ func sizeOf(s *State) int64 {
 	return int64(len(s.Value))
 }
 
-func (f *feed) hasRoomFor(state *State) bool {
-	growth := sizeOf(state) - sizeOf(f.state)
-	return growth <= 0 || f.hub.bytes+growth <= f.hub.maxBytes
-}
-
 func (f *feed) setState(state *State) {
-	f.hub.bytes += sizeOf(state) - sizeOf(f.state)
+	f.hub.charge(&f.audience, cost{ofBytes: sizeOf(state) - sizeOf(f.state)}, 1)
 	f.state = state
 }
 

@@ -11,13 +11,11 @@ import (
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/share"
 )
 
 // MaxKeys bounds the keys that one node's clients watch.
 const MaxKeys = 1 << 16
-
-// overhead is about what a feed takes besides its value and its two copies of the key.
-const overhead = 1 << 10
 
 // leaveAtOnce is how many watchers leave while others wait for the hub's lock.
 const leaveAtOnce = 64
@@ -39,11 +37,12 @@ type Stats struct {
 type Hub struct {
 	host Host
 
-	mu              sync.Mutex
-	feeds           map[string]*feed
-	prefixes        map[string]*prefixFeed
-	watchers, wide  int
-	bytes, maxBytes int64
+	mu       sync.Mutex
+	feeds    map[string]*feed
+	prefixes map[string]*prefixFeed
+	watchers int
+	pools    [kindsOfCost]share.Pool
+	maxBytes int64
 	// These wait to be dispatched.
 	sockets  []*poll.Socket
 	requests []*engine.Request
@@ -57,7 +56,10 @@ type Hub struct {
 }
 
 // A source is the feed of a key or of a prefix.
-type source interface{ advance() }
+type source interface {
+	advance()
+	listeners() *audience
+}
 
 // A finisher is the Context of a source's request. It takes the outcome.
 type finisher interface{ finish() }
@@ -78,23 +80,21 @@ func (h *Hub) SetLimit(bytes int64) {
 func (h *Hub) Stats() Stats {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return Stats{Keys: len(h.feeds), Prefixes: len(h.prefixes), Watchers: h.watchers, Bytes: h.bytes}
+	return Stats{Keys: len(h.feeds), Prefixes: len(h.prefixes), Watchers: h.watchers, Bytes: h.pools[ofBytes].Total()}
 }
 
-func costOf(keyLength int) int64 { return int64(overhead + 2*keyLength) }
-
-// Join starts to keep w up to date. It reports false if there is no room for another key.
+// Join starts to keep w up to date. It reports false if its user has no room for another key.
 func (h *Hub) Join(key []byte, w *Watcher) bool {
 	h.mu.Lock()
 	defer h.unlock()
 	f := h.feeds[string(key)]
 	if f == nil {
-		if len(h.feeds) >= MaxKeys || h.bytes+costOf(len(key)) > h.maxBytes {
+		if !h.allows(w.User, costOfKey(key)) {
 			return false
 		}
 		f = newFeed(h, key)
 		h.feeds[f.key] = f
-		h.bytes += costOf(len(key))
+		h.charge(&f.audience, costOfKey(key), 1)
 	}
 	f.wanted = true
 	h.join(f, &f.joining, w)
@@ -102,6 +102,9 @@ func (h *Hub) Join(key []byte, w *Watcher) bool {
 }
 
 func (h *Hub) join(f source, joining *group, w *Watcher) {
+	if a := f.listeners(); a.watchers() == 0 {
+		h.setPayer(a, w.User)
+	}
 	w.feed, w.joined = f, time.Now()
 	joining.add(w)
 	h.watchers++
@@ -148,6 +151,9 @@ func (h *Hub) leave(w *Watcher) {
 func (h *Hub) drop(w *Watcher) {
 	w.group.remove(w)
 	h.watchers--
+	if a := w.feed.listeners(); a.payer == w.User {
+		h.findPayer(a, func(string) bool { return true })
+	}
 	if p := w.place.Load(); p != nil {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -157,7 +163,7 @@ func (h *Hub) drop(w *Watcher) {
 
 func (h *Hub) remove(f *feed) {
 	delete(h.feeds, f.key)
-	h.bytes -= costOf(len(f.key))
+	h.charge(&f.audience, f.cost, -1)
 }
 
 func (h *Hub) tell(w *Watcher) {

@@ -67,7 +67,7 @@ func (m *model) run() {
 	for len(m.followers) > 0 {
 		m.leave()
 	}
-	if m.rest(); m.hub.Stats() != (Stats{}) || m.hub.wide != 0 || len(m.held) > 0 {
+	if m.rest(); m.hub.Stats() != (Stats{}) || m.hub.pools[ofWide].Total() != 0 || len(m.held) > 0 {
 		m.t.Errorf("%+v and %d watches are left", m.hub.Stats(), len(m.held))
 	}
 }

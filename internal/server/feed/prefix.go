@@ -96,20 +96,17 @@ func (h *Hub) JoinPrefix(text []byte, w *Watcher) bool {
 	f := h.prefixes[string(text)]
 	if f == nil {
 		first, end := keyslot.Under(text)
-		if f = h.newPrefixFeed(text, first, end); f == nil {
+		if !h.allows(w.User, costOfPrefix(text, end-first)) {
 			return false
 		}
+		f = h.newPrefixFeed(text, first, end)
 	}
 	h.join(f, &f.joining, w)
 	return true
 }
 
-// newPrefixFeed adds one for a range of slots. It returns nil if there is no room.
+// newPrefixFeed adds one for a range of slots.
 func (h *Hub) newPrefixFeed(text []byte, first, end int) *prefixFeed {
-	cost := int64(end-first) * costOf(len(text))
-	if len(h.prefixes) >= MaxPrefixes || end-first > 1 && h.wide >= MaxWide || h.bytes+cost > h.maxBytes {
-		return nil
-	}
 	f := &prefixFeed{
 		hub: h, key: append([]byte{engine.PrefixSpace}, text...), mu: new(sync.RWMutex), view: new(prefix.View),
 		parts: make([]part, end-first), failing: map[*part]time.Time{},
@@ -118,20 +115,13 @@ func (h *Hub) newPrefixFeed(text []byte, first, end int) *prefixFeed {
 		f.parts[i].slot = uint16(first + i)
 	}
 	h.prefixes[string(text)] = f
-	f.count(1)
+	h.charge(&f.audience, costOfPrefix(text, end-first), 1)
 	return f
 }
 
 func (f *prefixFeed) wide() bool { return len(f.parts) > 1 }
 
 func (f *prefixFeed) needed() bool { return f.following && f.watchers() > 0 }
-
-// count adds the feed to the hub's sums, so many times.
-func (f *prefixFeed) count(times int) {
-	if f.hub.bytes += int64(times*len(f.parts)) * costOf(len(f.key)-1); f.wide() {
-		f.hub.wide += times
-	}
-}
 
 // advance starts the reads that are due, and ends a feed that nobody needs.
 func (f *prefixFeed) advance() {
@@ -156,13 +146,13 @@ func (f *prefixFeed) advance() {
 	}
 	if text := f.key[1:]; f.checks+f.watches+f.watchers() == 0 && f.hub.prefixes[string(text)] == f {
 		delete(f.hub.prefixes, string(text))
-		f.count(-1)
+		f.hub.charge(&f.audience, f.cost, -1)
 	}
 }
 
 // empty lets the keys go, and has the watches taken back.
 func (f *prefixFeed) empty() {
-	f.hub.bytes -= f.view.Bytes()
+	f.hub.charge(&f.audience, cost{ofBytes: f.view.Bytes()}, -1)
 	f.mu.Lock()
 	f.view.End()
 	f.mu.Unlock()
@@ -273,10 +263,12 @@ func (f *prefixFeed) learn(r *pageRead, page prefix.Page) {
 	if applied && page.Next.Whole() && p.round == f.pass && p.passed < f.pass {
 		p.passed, f.owed = f.pass, f.owed-1
 	}
-	switch f.hub.bytes += f.view.Bytes() - before; {
+	growth := f.view.Bytes() - before
+	fits := f.hub.mayGrow(&f.audience, growth)
+	switch f.hub.charge(&f.audience, cost{ofBytes: growth}, 1); {
 	case f.view.Keys() > 2*prefix.MaxKeys: // That is more than each key under two names.
 		f.dismiss(f.hub, tooManyKeys, everyone)
-	case f.view.Bytes() > before && f.hub.bytes > f.hub.maxBytes:
+	case !fits:
 		f.dismiss(f.hub, tooLarge, everyone)
 	case f.view.Changes() != f.told:
 		f.hub.changed = append(f.hub.changed, f)

@@ -188,3 +188,19 @@ func TestPrefixesWithoutATagHaveALimitOfTheirOwn(t *testing.T) {
 		t.Error("it also holds for a prefix that is followed already, or has a tag")
 	}
 }
+
+func TestOneUserCannotFollowAllPrefixes(t *testing.T) {
+	h := New(deaf{})
+	h.SetLimit(1 << 30)
+	joins := func(user string, n int) bool {
+		return h.JoinPrefix(fmt.Append(nil, user, n), &Watcher{Inbox: new(Inbox), User: user})
+	}
+	for i := range MaxWide {
+		if joins("a", i) != (i < MaxWide/8*7) {
+			t.Fatalf("prefix %d", i)
+		}
+	}
+	if !joins("b", 0) || joins("b", 1) || !joins("c", 0) || joins("d", 0) {
+		t.Error("the last two do not go to users who have none")
+	}
+}

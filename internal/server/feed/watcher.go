@@ -23,6 +23,8 @@ type Failure struct {
 // Watcher is one client's interest in one key or prefix, from Hub.Join to Hub.Leave. It is used once.
 type Watcher struct {
 	Inbox *Inbox
+	// User is whose it is, as package share names users.
+	User string
 	// Patience is for how long the key may be unreadable before the watcher fails.
 	Patience time.Duration
 	// Context is the caller's own.
@@ -130,7 +132,14 @@ func (in *Inbox) Next() *Watcher {
 }
 
 // audience is a feed's watchers, each of which passes through these groups in turn.
-type audience struct{ joining, checking, current group }
+type audience struct {
+	joining, checking, current group
+	// payer is the user who is charged with the feed's cost.
+	payer string
+	cost  cost
+}
+
+func (a *audience) listeners() *audience { return a }
 
 func (a *audience) watchers() int { return len(a.joining) + len(a.checking) + len(a.current) }
 

@@ -31,7 +31,7 @@ var waitSpec = command.Lookup([]byte("reg.wait"))
 // admit judges the current command, or one of its keys, and returns the error with which to refuse it, if any.
 // If it sets s.waits, the command must be tried again.
 func (s *session) admit(cmd admission.Command) (refusal string) {
-	cmd.Newest = s.arrivals.rest == 0
+	cmd.Newest, cmd.Cramped = s.arrivals.rest == 0, cmd.IsLarge() && s.server.heldQuota().halfSpent()
 	switch s.worker.admission.Admit(cmd) {
 	case admission.Run:
 	case admission.Wait:
@@ -50,6 +50,7 @@ func (s *session) admit(cmd admission.Command) (refusal string) {
 func (s *session) become(user *acl.User) {
 	if s.user = user; user != nil {
 		s.worker.admission.Become(user.Name(), user.Rate())
+		s.scripts = s.server.scripts.Of(user.Name())
 	}
 }
 

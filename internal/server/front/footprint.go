@@ -23,11 +23,22 @@ type footprints struct {
 
 // ConnectionBytes is the memory that connections take beside BufferedBytes.
 func (s *Server) ConnectionBytes() int64 {
-	each := int64(plainFootprint)
+	return s.clients.Load()*s.footprint() + s.footprints.ofTLS.Load()
+}
+
+func (s *Server) footprint() int64 {
 	if s.config.TLS != nil {
-		each = tlsFootprint
+		return tlsFootprint
 	}
-	return s.clients.Load()*each + s.footprints.ofTLS.Load()
+	return plainFootprint
+}
+
+// mostConnections is how many both limits allow.
+func (s *Server) mostConnections() int64 {
+	if limit := s.footprints.limit.Load(); limit != 0 {
+		return min(limit/s.footprint(), int64(s.config.MaxClients))
+	}
+	return int64(s.config.MaxClients)
 }
 
 // SetConnectionLimit bounds ConnectionBytes. From there on, new connections are refused, and one that

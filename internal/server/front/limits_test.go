@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -144,6 +145,48 @@ func TestLargeWritesDoNotCrowdOutSmallOnes(t *testing.T) {
 	r.release()
 	first.expect(`"a"`)
 	second.expect("-ERR "+errOverloaded, `"c"`)
+}
+
+func TestALargeWriteWaitsForRoomIfItCanBeHeld(t *testing.T) {
+	r := startRig(t, Config{})
+	first, second := r.dial(), r.dial()
+	r.server.SetBufferLimit(2 << 20 * requestsPart)
+	r.hold()
+	filling, large := encode("SET a "+megabyte), encode("SET b "+megabyte[:64<<10])
+	first.sendRaw(filling)
+	r.awaitHeld(1)
+	second.sendRaw(large)
+	r.awaitInput(uint64(len(filling) + len(large)))
+	if n := r.heldCount(); n != 1 {
+		t.Errorf("%d requests are in flight", n)
+	}
+	r.dial().sendRaw("SET c 1\r\n")
+	r.awaitHeld(2)
+	r.release()
+	second.expect(`"b"`)
+}
+
+func TestAClientThatWritesOnWithoutReadingHasTheRestRefused(t *testing.T) {
+	const commands = 4000
+	key := strings.Repeat("k", 16<<10)
+	eachVariant(t, Config{jamTime: time.Millisecond}, func(t *testing.T, r *rig) {
+		r.server.SetBufferLimit(8 << 20 * heldPart)
+		c, ran, refused := r.dial(), 0, 0
+		c.sendRaw(strings.Repeat(encode("ECHO "+key), commands))
+		for range commands {
+			switch got := string(c.read().Bytes); {
+			case got == key && refused == 0:
+				ran++
+			case got == errJammed:
+				refused++
+			default:
+				t.Fatalf("after %d replies and %d refusals came %.50q", ran, refused, got)
+			}
+		}
+		if c.expectEnd(); refused == 0 || r.server.Stats().Commands != uint64(ran) {
+			t.Errorf("%d were answered and %d refused, but %d ran", ran, refused, r.server.Stats().Commands)
+		}
+	})
 }
 
 func TestLargestHolderOfMemoryIsEvicted(t *testing.T) {

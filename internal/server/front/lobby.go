@@ -36,6 +36,7 @@ type newcomer struct {
 	id       uint64
 	port     Port
 	accepted time.Time
+	place    place
 }
 
 func (n *newcomer) peek() (input, hungUp bool) {
@@ -99,6 +100,7 @@ func (s *Server) drop(n *newcomer) {
 	if s.config.TLS != nil {
 		s.returnFootprint(awaitingFootprint)
 	}
+	s.places.leave(&n.place)
 	n.Close()
 	s.rejected.Add(1)
 	s.leave()

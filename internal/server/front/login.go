@@ -13,7 +13,14 @@ func (s *session) logOut() {
 		return
 	}
 	s.user, s.checkedUsers = nil, nil
+	s.server.places.giveToStranger(&s.place, func() { s.socket.Do(s.closeIfStranger) })
 	s.closeAfter(loginTimeout)
+}
+
+func (s *session) closeIfStranger() {
+	if s.isStranger() {
+		s.close()
+	}
 }
 
 // checkLoginAgain is called once the users have been replaced. New rights apply at once.

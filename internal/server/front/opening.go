@@ -74,7 +74,7 @@ func (s *session) joinSome(o *opening) (refusal string) {
 		}
 		c := &subscription{family: o.family, key: key}
 		c.watcher.Inbox, c.watcher.Patience, c.watcher.Context = &sub.inbox, s.server.config.subscriberPatience, c
-		if o.family == pattern {
+		if c.watcher.User = s.sharer(); o.family == pattern {
 			if start, _ := glob.CutLiteral([]byte(key)); !feeds.JoinPrefix(start, &c.watcher) {
 				return errTooManyPrefixes
 			}

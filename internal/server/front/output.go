@@ -172,7 +172,9 @@ func (s *session) write(p []byte) int {
 	}
 	n, full, err := s.server.config.write(s.socket, p)
 	s.worker.counters.BytesSent += uint64(n)
-	s.full = full
+	if s.full = full; n > 0 {
+		s.jam.since = 0
+	}
 	if err != nil {
 		s.abandon()
 	}

@@ -27,7 +27,7 @@ const (
 func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 	c := s.worker.calls.take()
 	c.request.Op = borrow(c.request.Op, s.arrivals.size)
-	parsed, err := spec.Parse(args, c.request.Op, &s.server.scripts)
+	parsed, err := spec.Parse(args, c.request.Op, s.scripts)
 	if err != nil && s.transaction != nil {
 		parsed, err = spec.FailingStep(args, err)
 	}

@@ -44,6 +44,7 @@ type Server struct {
 	builtins   builtin.Table
 	jobs       *builtin.Turns
 	lobby      lobby
+	places     places
 	slowLog    stats.SlowLog
 	footprints footprints
 	feeds      *feed.Hub
@@ -110,6 +111,9 @@ func (c Config) withDefaults() Config {
 	if c.subscriberPatience == 0 {
 		c.subscriberPatience = subscriberPatience
 	}
+	if c.jamTime == 0 {
+		c.jamTime = jamTime
+	}
 	if c.write == nil {
 		c.write = (*poll.Socket).Write
 	}
@@ -171,7 +175,10 @@ func (s *Server) start() error {
 }
 
 func (s *Server) accept(conn *net.TCPConn, port Port) {
-	if s.clients.Load() >= int64(s.config.MaxClients) {
+	for s.connectionsFull() && s.places.oustStranger() {
+	}
+	// A stranger in its handshake takes a moment to leave, so there can be one too many.
+	if excess := s.clients.Load() - int64(s.config.MaxClients); excess >= 0 && !s.places.oustStranger() || excess > 0 {
 		s.rejected.Add(1)
 		refuseConn(conn, "ERR max number of clients reached")
 		return
@@ -182,10 +189,15 @@ func (s *Server) accept(conn *net.TCPConn, port Port) {
 		return
 	}
 	raw, _ := conn.SyscallConn() // fails only for a nil connection
-	s.arrive(&newcomer{TCPConn: conn, raw: raw, id: s.count(), port: port, accepted: time.Now()})
+	n := &newcomer{TCPConn: conn, raw: raw, id: s.count(), port: port, accepted: time.Now()}
+	if s.config.Users != nil {
+		s.places.giveToStranger(&n.place, func() { conn.Close() })
+	}
+	s.arrive(n)
 }
 
 func (s *Server) attach(n *newcomer, c poll.Conn) (attached bool) {
+	s.places.leave(&n.place)
 	addr := c.RemoteAddr()
 	socket, err := c.Detach(0)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 	"github.com/regrid/regrid/internal/server/front/login"
@@ -44,9 +45,11 @@ type session struct {
 	replyGuess int     // the likely size of the next reply from the backend
 	unsent     int     // bytes of the answered calls and of the backlog
 	backlog    []chunk // encoded replies that the socket has not taken
+	jam        jam
 
 	// user is nil until the client has logged in.
-	user *acl.User
+	user    *acl.User
+	scripts *command.Scripts
 	// checkedUsers is the Users by which login was last found good.
 	checkedUsers *acl.Users
 	resp3        bool
@@ -91,6 +94,7 @@ type session struct {
 	addr      net.Addr
 	connected time.Duration
 	profile   login.Profile
+	place     place
 }
 
 // open is called by the first worker that serves the session.
@@ -104,7 +108,7 @@ func (s *session) open() {
 }
 
 // stalled reports whether the next command must wait. Each reason ends with a visit to this session.
-func (s *session) stalled() bool { return s.many != nil || s.lacksRoom() }
+func (s *session) stalled() bool { return s.many != nil || s.jam.refuses || s.lacksRoom() }
 
 // lacksRoom reports whether the next request must wait, even if its command has begun.
 func (s *session) lacksRoom() bool {
@@ -125,6 +129,7 @@ func (s *session) waitsForItself() bool {
 // room, and decides what to wait for.
 func (s *session) advance() {
 	s.countTLSBuffers() // They grow for half a record too.
+	s.probeJam()
 	s.runDeferred()
 	if s.wait != nil {
 		s.continueWait()
@@ -143,6 +148,9 @@ func (s *session) advance() {
 		s.startJob()
 	}
 	s.drain()
+	if s.watchForJam(); s.jam.refuses {
+		s.clearJam()
+	}
 	if s.calls.length == 0 && !s.full && !s.waits && !s.opens() && s.expectsNothing() {
 		s.finish()
 	}
@@ -187,8 +195,12 @@ func (s *session) account() {
 	s.hold(held)
 }
 
+func (s *session) wantsInput() bool {
+	return len(s.input) < maxReadAhead || !s.stalled() || s.jam.refuses
+}
+
 func (s *session) updateWatch() {
-	s.reading = !s.inputEnded && (len(s.input) < maxReadAhead || !s.stalled())
+	s.reading = !s.inputEnded && s.wantsInput()
 	s.socket.Watch(s.reading, s.full)
 }
 
@@ -260,5 +272,6 @@ func (s *session) close() {
 	s.hold(0)
 	s.server.returnFootprint(int(s.tlsBytes))
 	s.server.sessions.remove(s)
+	s.server.places.leave(&s.place)
 	s.server.leave()
 }

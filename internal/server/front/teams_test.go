@@ -1,9 +1,11 @@
 package front
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/stats"
@@ -55,4 +57,61 @@ func TestOwnersGetNoPatternThatHiddenKeysCouldMatch(t *testing.T) {
 		})
 		c.converse("SCAN 0 ENDSLOT 1 MATCH " + pattern + ` -> ["0" []]`)
 	}
+}
+
+func TestOneUserCannotTakeAllConnections(t *testing.T) {
+	config := withUsers(t, promo)
+	config.MaxClients = 16
+	r := startRig(t, config)
+	first := r.dialAsPromo()
+	for range 13 {
+		r.dialAsPromo()
+	}
+	r.dial().converse("AUTH promo p -> -ERR max number of clients...")
+	r.dial().converse("AUTH a -> OK")
+	first.converse("AUTH promo p -> OK")
+}
+
+func TestAStrangerGivesWayAtAFullNode(t *testing.T) {
+	config := withUsers(t, promo)
+	config.MaxClients = 2
+	eachVariant(t, config, func(t *testing.T, r *rig) {
+		user := r.dialAsPromo()
+		r.dial()
+		r.await("the stranger to have had its time", func(stats.Stats) bool {
+			all := &r.server.places
+			all.mu.Lock()
+			defer all.mu.Unlock()
+			return all.strangers.Len() == 1 && time.Since(all.strangers.Front().Value.(stranger).since) > strangersTime
+		})
+		r.dial().converse("AUTH a -> OK")
+		user.converse("PING -> PONG")
+		r.await("the stranger to go", func(s stats.Stats) bool { return s.Clients == 2 })
+	})
+}
+
+func TestOneUserCannotTakeAllWatches(t *testing.T) {
+	r := startRig(t, withUsers(t, promo))
+	r.server.feeds.SetLimit(64 << 10)
+	r.hold()
+	c := r.dialAsPromo()
+	for i := 0; strings.Contains(c.do(fmt.Sprint("SUBSCRIBE promo:", i)).String(), `"subscribe"`); {
+		i++
+	}
+	c.converse("SUBSCRIBE promo:more -> -ERR " + errTooManyWatched)
+	r.dial().converse("AUTH a -> OK\n" + `SUBSCRIBE a-longer-name -> ["subscribe"...`)
+}
+
+func TestOneUserCannotPushOutAnothersScripts(t *testing.T) {
+	r := startRig(t, withUsers(t, promo+" +@all"))
+	other, c := r.dial(), r.dialAsPromo()
+	other.converse("AUTH a -> OK")
+	c.do("SCRIPT LOAD return")
+	exists := "SCRIPT EXISTS " + string(other.do("SCRIPT LOAD return").Bytes)
+	for i := range 5000 {
+		c.do(fmt.Sprintf("EVAL return(%d) 1 promo:k", i))
+	}
+	other.converse(exists + " -> [1]")
+	c.converse("SCRIPT FLUSH -> OK")
+	other.converse(exists + " -> [1]\nSCRIPT FLUSH -> OK\n" + exists + " -> [0]")
 }

@@ -54,7 +54,7 @@ func (s *session) startWait(parsed command.Parsed) {
 	asked.Decode(parsed.Op)
 	key := bytes.Clone(parsed.Key)
 	w := &wait{version: asked.Version, timeUp: parsed.Timeout == 0}
-	w.inbox.Socket, w.watcher.Inbox = s.socket, &w.inbox
+	w.inbox.Socket, w.watcher.Inbox, w.watcher.User = s.socket, &w.inbox, s.sharer()
 	s.afterEarlier(func() {
 		if !s.server.feeds.Join(key, &w.watcher) {
 			s.replyError(errTooManyWatched)

@@ -19,9 +19,9 @@ func (n *Node) scriptCommands() builtin.Table {
 }
 
 func (n *Node) loadScript(c builtin.Client, args [][]byte) {
-	source := bytes.Clone(args[0])
+	source, own := bytes.Clone(args[0]), n.Scripts.Of(c.User().Name())
 	n.replyAboutScripts(c, !script.Cached(source), func(context.Context) ([]byte, error) {
-		sha, err := n.Scripts.Load(source)
+		sha, err := own.Load(source)
 		return resp.AppendBulk(nil, sha), err
 	})
 }
@@ -67,6 +67,10 @@ func (n *Node) replyAboutScripts(c builtin.Client, compiles bool, w builtin.Work
 }
 
 func (n *Node) flushScripts(c builtin.Client, _ [][]byte) {
-	n.Scripts.Flush()
+	if user := c.User(); user.MayWriteAll() {
+		n.Scripts.Flush()
+	} else {
+		n.Scripts.Of(user.Name()).FlushOwn()
+	}
 	builtin.OK(c)
 }

@@ -37,7 +37,12 @@ type Command struct {
 	Newest bool
 	// Part says that it is one key of a command that has been admitted.
 	Part bool
+	// Cramped says that there is no memory in which to hold it back.
+	Cramped bool
 }
+
+// IsLarge reports whether the command may use only half of the memory.
+func (c Command) IsLarge() bool { return c.Size > largeCommand }
 
 // Verdict is what becomes of a Command.
 type Verdict uint8
@@ -87,9 +92,9 @@ func (w *Worker) judge(cmd Command) Verdict {
 	switch {
 	case late:
 		return Refuse
-	case !room:
+	case !room, used >= limit/2 && cmd.IsLarge() && !cmd.Cramped:
 		return Wait
-	case used >= limit || used >= limit/2 && cmd.Size > largeCommand:
+	case used >= limit || used >= limit/2 && cmd.IsLarge():
 		return Refuse
 	case !c.user.allowance.spend(w.now, cmd.Part):
 		return OverRate

@@ -31,6 +31,8 @@ type Client interface {
 	builtin.Client
 	Profile() *Profile
 	Subscribed() bool
+	// TakePlace counts the connection as the user's, unless that has its share of them.
+	TakePlace(*acl.User) bool
 	// Become makes it one of these users.
 	Become(*acl.User, *acl.Users)
 	SetRESP3(bool)
@@ -82,6 +84,10 @@ func (g *Gate) logIn(c Client, name, password string) bool {
 		return false
 	case c.Subscribed() && !user.Keeps(c.User()):
 		builtin.Error(c, "ERR unsubscribe before logging in as a user with fewer rights")
+		return false
+	case !c.TakePlace(user):
+		builtin.Error(c, "ERR max number of clients reached: the rest are kept for other users")
+		c.Leave()
 		return false
 	default:
 		p.user, p.password = name[:min(len(name), maxNameBytes)], hash // longer than any user's, so it is a role's
