@@ -175,6 +175,7 @@ In the order of their names.
 - [Floors, first versions and cursors tell a user a little about others' keys](floors-and-cursors-tell-of-other-keys.md)
 - [An emptied cluster's backups pushed out the last full one](flush-pushes-out-the-last-full-backup.md)
 - [A flush ran again later, or after an error that meant never](flush-runs-again-later.md)
+- [The error that ended a stock follower had no `ERR` before `CLUSTERDOWN`](follower-gets-a-bare-clusterdown.md)
 - [A follower that hung up killed its node](follower-that-hangs-up-crashes-the-node.md)
 - [A fork went ahead beside a hung credential provider](fork-passes-a-hung-provider.md)
 - [A fork's wait for scouts swallowed a signal](fork-swallows-a-signal.md)
@@ -309,6 +310,7 @@ In the order of their names.
 - [A subscriber without the right to `EXISTS` stayed on a cut-off node](listener-stays-on-cut-off-node.md)
 - [A client without a password stayed at a stranger that wanted one](locked-stranger-gets-keys.md)
 - [A certificate of over 16 KiB cut all peer links](long-certificate-splits-the-cluster.md)
+- [A long pipeline hung its writer](long-pipeline-hangs-its-writer.md)
 - [A test wrote to a connection that it wanted closed](long-tls-record-test.md)
 - [After a path had grown longer, no slot was handed over it](longer-path-is-backlogged-for-good.md)
 - [Fault tests that had been loosened](loosened-tests.md)
@@ -339,19 +341,24 @@ In the order of their names.
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
 - [A test whose tool was missing passed in CI](missing-tool-skips-in-ci.md)
+- [One user could take all connections, watches, prefixes and scripts](one-user-takes-what-is-shared.md)
 - [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)
 - [A pipelined `LPOS` met the limit of a transaction](package-read-takes-too-many-steps.md)
 - [The longest command was refused through a package](package-refuses-the-longest-command.md)
 - [Pages of the manual disagreed](pages-that-disagree.md)
 - [An export from release 6 had both names of a renamed key](export-from-release-6-halves-a-transaction.md)
 - [An export across releases failed at a failover](export-from-release-6-fails-at-a-failover.md)
+- [A read of a bound key passed its lease's release](pipeline-passes-a-leases-end.md)
 - [Python loses an alarm's error in a finalizer (open)](python-loses-an-alarm.md)
 - [A shift's quota started again after the clocks stepped back](quota-starts-again-within-its-shift.md)
 - [A transaction with a read-only first key got `UNKNOWN` after a restart](read-only-first-key-fails-after-a-restart.md)
 - [Old and new recipes side by side counted twice](recipes-old-and-new-admit-twice.md)
 - [The new `Redeem` got `IDREUSED` for the old one's id](redeem-denies-its-id-after-a-deploy.md)
+- [Renames ended the followers of a full prefix](renames-end-a-full-prefixs-followers.md)
 - [A repeat with its options in another order got `IDREUSED`](reordered-options-get-idreused.md)
 - [A leaving node's restart filled the others](restart-releases-a-held-removal.md)
+- [Four errors of scripts undid a transaction, which they do not in Redis](script-errors-undo-a-transaction.md)
+- [On a small budget, short pipelines of large writes were refused at once](small-budget-refuses-light-clients.md)
 - [Some leases had no line](some-leases-have-no-line.md)
 - [A stalled disk stopped the finish](stalled-disk-stops-the-finish.md)
 - [A write ran after its id had been resolved](write-runs-after-its-resolve.md)

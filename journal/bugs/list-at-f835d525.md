@@ -34,7 +34,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | N26 | fixed | keyless-in-place, unknown-keys | [1](scan-overtakes-a-write.md) |
 | N27 | fixed | new-release | [1](old-catalog-lets-a-release-overtake.md) |
 | N28 | fixed | TestClientsOfRelease5CannotFollowAPrefix | [1](released-package-follows-a-prefix-in-silence.md) |
-| N29 | open | pipeline-passes-a-leases-end |  |
+| N29 | fixed | TestABoundKeyAndItsLeaseKeepTheirOrderBehindSlowScripts | [1](pipeline-passes-a-leases-end.md) |
 | N30 | fixed (a score of 5,120 bytes or more WITH an exponent is still refused) | TestOddArgumentsMeanWhatTheyDoInValkey | [1](small-differences-from-valkey.md) |
 | N31 | fixed | TestAnyWriteMayFailOrFallShort, TestAFollowerMayBeEvictedInTheMiddleOfAMessage | [1](follower-that-hangs-up-crashes-the-node.md) |
 | N32 | fixed | TestATeamCannotRaiseOthersVersions, TestAScriptCannotRaiseOtherKeysVersions | [1](team-raises-other-teams-versions.md) |
@@ -103,7 +103,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K23, K27, K28 | break no promise |  |  |
 | K24 | fixed | TestCopiedOptionsKeepTheirTLSOrDoNotConnect, TestADialerCannotDropTLS | [1](goredis-copy-sends-the-password-in-the-clear.md) |
 | K25 | breaks no promise: it is X5's stated limit |  | [1](floors-and-cursors-tell-of-other-keys.md) |
-| K26 | open | one-user-takes-what-is-shared |  |
+| K26 | fixed | TestOneUserCannotTakeAllConnections and its neighbours, TestOneUserCannotFollowAllPrefixes | [1](one-user-takes-what-is-shared.md) |
 | K29 | open | full-snapshotted-disk-stops-the-nodes |  |
 | K30 | open | damaged-file-keeps-the-room |  |
 | K31 | open | crowded-joins-never-settle |  |
@@ -124,7 +124,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K46 | fixed for os.fork; a fork that bypasses it cannot be refused, and goes on after 30 s | test_a_fork_is_refused_while_a_provider_hangs | [1](fork-passes-a-hung-provider.md) |
 | K47 | fixed for what can be repeated | lost-status | [1](admin-command-stays-on-a-dead-socket.md) |
 | K48 | fixed | sockets.test.js | [1](ioredis-cluster-ignores-its-queue-timeout.md) |
-| K49 | hang: open | long-pipeline-hangs-its-writer | [1](small-node-closes-a-reading-client.md) |
+| K49 | fixed | TestAClientThatWritesOnWithoutReadingHasTheRestRefused | [1](small-node-closes-a-reading-client.md), [2](long-pipeline-hangs-its-writer.md) |
 | K50 | fixed: a higher rate shortens the debt. At an unchanged rate the wait is what the rate means. | TestADebtIsPaidAtTheNewRate | [1](higher-rate-keeps-a-debt.md) |
 | K51 | open | errors-as-disks-fill |  |
 | K52 | open | light-clients-while-memory-grows |  |
@@ -140,7 +140,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K62 | open | python-loses-an-alarm | [1](python-loses-an-alarm.md) |
 | K63 | fixed | own-login | [1](onconnect-login-gets-unknown.md) |
 | K64 | open | slow-subscriber-falls-behind |  |
-| K65 | open | small-budget-refuses-light-clients |  |
+| K65 | fixed | TestALargeWriteWaitsForRoomIfItCanBeHeld | [1](small-budget-refuses-light-clients.md) |
 | K66 | fixed | test_unconnected.py | [1](async-with-hides-a-callers-id.md) |
 | K77 | --user fixed; for the exports that gave up, the causes found by reading are fixed, and a new run gave 104 of 104 right exports under 15 faults (not tried on f835d525) | TestAnExportOutlastsFailoversAndOtherExports | [1](team-with-a-rate-cannot-export.md) |
 | K78 | Go's part is fixed; the others are not tried | TestAWatchComesBackFromEachAddressThatHasNeverAnswered | [1](go-watch-behind-a-balancer-is-blind.md) |

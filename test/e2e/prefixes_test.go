@@ -106,7 +106,7 @@ func TestAPrefixIsFollowedThroughAKillUntilTheMajorityIsLost(t *testing.T) {
 	write(40, 150, "after")
 	l.await(want)
 	grid.Nodes[2].Kill()
-	l.expect("", "CLUSTERDOWN")
+	l.expect("", "ERR CLUSTERDOWN")
 	listen(t, grid.Nodes[0]).expect("PSUBSCRIBE {city}:*", "CLUSTERDOWN")
 }
 

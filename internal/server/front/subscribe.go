@@ -214,7 +214,7 @@ func (s *session) sendMessages() {
 			s.server.poller.Nudge(s.socket)
 		case w.Failure() != nil:
 			if s.server.evicted.Add(1); c.family == pattern && s.calls.length == 0 { // or it would pass for a reply
-				out = resp.AppendError(out, failureText(w.Failure()))
+				out = s.finishReply(resp.AppendError(out, failureText(w.Failure())), len(out), &call{bare: s.origin == builtin.Own})
 			}
 			s.leave()
 		case c.family == pattern:
