@@ -11,6 +11,8 @@ type Bounds struct {
 	Members int `default:"3" help:"The slot's members."`
 	Spares  int `help:"Further nodes, to which it can move."`
 	Full    int `help:"Nodes, from the first on, that say that their disks are full."`
+	AtBrim  int `help:"Nodes, from the last back, whose disks take no growth."`
+	Crowded int `help:"Nodes, from the last back, that cannot hold the register twice. Each state then takes two pages."`
 
 	AnyOrder    bool   `help:"Try every order of events."`
 	Preemptions int    `default:"1" help:"Otherwise, how many events may come out of turn."`
@@ -61,6 +63,12 @@ func (b *Bounds) Validate() error {
 	}
 	if b.Doubts && b.Crashes+b.Reboots+b.Copies > 0 {
 		return errors.New("doubts do not last through crashes, reboots or copies here")
+	}
+	if b.AtBrim < 0 || b.AtBrim > b.nodes() {
+		return errors.New("only nodes that exist can be at their brim")
+	}
+	if b.Crowded > 0 && b.Pairs != "" {
+		return errors.New("states of two pages have no undos here")
 	}
 	for _, limit := range b.limits() {
 		if limit < 0 || limit > maxBound {

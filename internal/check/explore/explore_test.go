@@ -36,6 +36,11 @@ var smallWorlds = map[string]Bounds{
 	"polls in any order":  {AnyOrder: true, Reads: 2, Campaigns: 1},
 	"polls and a move":    {Spares: 1, Moves: 1, Reads: 2, Campaigns: 1, Reboots: 1, Reconnections: 1, Cuts: 1},
 
+	"shedding":              {Crowded: 3, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 2, Reconnections: 1},
+	"shedding and faults":   {Crowded: 1, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1, Crashes: 1, EmptyDisks: 1, Faults: 2},
+	"shedding and vouching": {Crowded: 1, Preemptions: 1, Vouchings: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1},
+	"a disk at its brim":    {AtBrim: 1, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 1},
+
 	"vouching":              {LongCopies: true, Vouchings: 2, Writes: 2, Tidyings: 1, Campaigns: 2, Cuts: 2},
 	"vouching out of turn":  {Preemptions: 2, Vouchings: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1},
 	"vouching and a move":   {LongCopies: true, Vouchings: 1, Spares: 1, Moves: 1, Writes: 1, Campaigns: 2, Cuts: 1},

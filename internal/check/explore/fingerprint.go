@@ -41,8 +41,15 @@ func (p *process) fingerprint(disk []byte) fingerprint {
 			return true
 		})
 	}
-	sum := sha256.Sum256(w.data)
+	sum := sha256.Sum256(p.appendDraft(w.data))
 	return fingerprint(sum[:])
+}
+
+func (p *process) appendDraft(dst []byte) []byte {
+	if s := p.slot(); s != nil && s.Registers().Draft() != nil {
+		return binary.AppendUvarint(dst, s.Registers().DraftParts().Sum())
+	}
+	return dst
 }
 
 // walker encodes values, and each pointer by the order in which it was first met.

@@ -131,7 +131,8 @@ func (c *catalogue[K, V]) get(key K, create func() *V) *V {
 
 func (lib *library) diskOf(records []byte) *disk {
 	return lib.files.get(string(records), func() *disk {
-		loaded := start(lib.bounds, 1, 0, "", records, false).fingerprint(nil)
+		p := start(lib.bounds, 1, 0, "", records, false)
+		loaded := p.fingerprint(p.loadedDraft)
 		return lib.disks.get(loaded, func() *disk { return &disk{lib.numbers.Add(1), records, loaded} })
 	})
 }

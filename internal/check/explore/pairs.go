@@ -21,6 +21,9 @@ func (p *process) bundleSlot(l *paxos.Leader) bundle.Slot {
 
 func (p *process) propose(l *paxos.Leader, key []byte, value string, piece bool) {
 	c := table.Change{Key: key, Head: []byte(value)}
+	if p.bounds.Crowded > 0 {
+		p.replaceParts(l, &c)
+	}
 	if p.book != nil {
 		p.book.Amend(&c, table.HashOf(key), piece)
 	}

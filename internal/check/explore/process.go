@@ -65,6 +65,8 @@ type process struct {
 	promises atomic.Uint64
 	// disk has the records that are synced.
 	disk []byte
+	// loadedDraft names the draft that the start has dropped. Without a start, later records could build on it.
+	loadedDraft []byte
 	// own are the frames that it has sent itself. sent and observed gather for the caller.
 	own      [][]byte
 	sent     []letter
@@ -140,6 +142,9 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, ranAs past, disk []b
 	if b.LongCopies {
 		limits.Page.Records = 0 // Nor do any patches fit.
 	}
+	if b.Crowded > 0 {
+		limits.Page.Bytes = 1
+	}
 	p.node = paxos.NewNode(p.self, directory, limits, rand.New(sameJump{}))
 	p.node.Table.BucketRecords, p.node.Automatic = 16, paxos.BareMajority-paxos.Automatic(min(b.Assume, 2))
 	p.node.Replicas, p.node.InDoubt, p.node.Past = b.replicas(), old && b.Doubts, ranAs.incarnations()
@@ -148,6 +153,7 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, ranAs past, disk []b
 		p.node.StartPolling()
 	}
 	p.node.Matching, p.node.CountsVoters = !b.Upgrading, b.Resizes > 0
+	p.limitRoom()
 	if b.NoPasts {
 		p.node.Past = []uint64{paxos.Forgotten}
 	}
@@ -158,6 +164,7 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, ranAs past, disk []b
 		must(r.Err())
 		must(p.node.Restore(&record))
 	}
+	p.loadedDraft = p.appendDraft(nil)
 	must(p.node.Start(old && !b.Doubts))
 	p.flush()
 	p.sync()

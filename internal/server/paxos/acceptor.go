@@ -100,7 +100,6 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, how arrival) bool {
 		return false
 	}
 	if s.refusesGrowth(c.Key, how != copied) && s.Grows(c, n.DiskAtBrim && n.DiskTakesReceipts && !n.outOfMemory()) {
-		s.noteCrowded(place.Record())
 		return false
 	}
 	if how != proposedNext && c.Key[0] != HeaderSpace {
@@ -204,9 +203,9 @@ func (s *Slot) onSweep(from *quorum.Peer, epoch uint32, m *msg.Sweep) {
 	if s.acceptSweep(epoch, m) {
 		s.oweAck()
 	} else {
-		s.send(from, epoch, &msg.Differs{Marks: delta.Compare(&s.registers, m.Ranges), Since: s.through.Max(s.wasThrough), Room: s.roomAfresh})
+		s.send(from, epoch, &msg.Differs{Marks: delta.Compare(&s.registers, m.Ranges), Since: s.through.Max(s.wasThrough), Declined: s.crowding.declined})
 	}
-	s.roomAfresh = 0
+	s.crowding.declined = false
 }
 
 // acceptSweep raises the floor if the slot here is the one that the sweep describes.
@@ -219,7 +218,7 @@ func (s *Slot) acceptSweep(epoch uint32, m *msg.Sweep) bool {
 	}
 	s.assert(!ballot.Less(s.hard.floor), "a sweep never lowers the floor")
 	s.hard.floor, s.through, s.highest, s.hard.pointer = ballot, ballot, ballot, nil
-	s.hard.torn = false
+	s.hard.torn, s.crowding = false, crowding{}
 	s.forgetTombstones()
 	s.dropDraft()
 	if m.Grantee == s.node.self.Incarnation && s.grant().Less(m.Grant) {
@@ -264,7 +263,7 @@ func (s *Slot) clear() {
 	s.dropDraft()
 	s.registers.Clear()
 	s.node.Table.Charge(-s.dates.Bytes())
-	s.dates = moment.Book{}
+	s.dates, s.crowding = moment.Book{}, crowding{}
 	s.setHeader(quorum.Header{})
 }
 

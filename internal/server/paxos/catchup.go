@@ -159,12 +159,12 @@ func (l *Leader) onDiffers(f *follower, m *msg.Differs) {
 	if f.state == Current {
 		l.leaveBehind(f, Interrupted)
 	}
-	if c == nil || c.sweptAt == 0 || l.planRefill(f, m.Room) {
+	if c == nil || c.sweptAt == 0 {
 		return
 	}
 	marks := make(delta.Marks, len(c.ranges))
 	marks.Add(m.Marks)
-	noRoom, guess := c.listedAll && (f.peer.Full() || m.Room > 0), c.mayGuess && !f.peer.Full()
+	noRoom, guess := c.listedAll && (f.peer.Full() || m.Declined), c.mayGuess && !f.peer.Full()
 	*c = catchUp{todo: marks.Spans(c.ranges), guessing: guess, listedAll: !guess, since: m.Since}
 	if len(c.todo) == 0 || noRoom {
 		l.leaveBehind(f, Refused)
@@ -228,6 +228,7 @@ func (l *Leader) repair(f *follower, w delta.Want, m *msg.Repair) bool {
 		return false
 	}
 	m.State.Ballot = l.ballot()
+	m.Chosen = l.chosenForAll()
 	l.slot.send(f.peer, l.epoch, m)
 	if m.Left.Empty() {
 		l.slot.node.Stats.CatchUps++

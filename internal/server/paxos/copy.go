@@ -24,8 +24,6 @@ type copying struct {
 	epoch uint32
 	// gaveWay says that a takeover has been given up for lack of this register.
 	gaveWay bool
-	// added is the bytes of the parts that the draft has been given.
-	added int
 }
 
 // heldSince returns the ballot under which a state is kept: the earliest of its epoch at which the owner had it.
@@ -54,7 +52,7 @@ func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
 	for theirs := range m.Page.All {
 		held := s.registers.Get(theirs.Key)
 		hasRoom := held.Live() || !s.refusesGrowth(theirs.Key, false)
-		declined := s.roomAfresh > 0 && s.lacksDiskToFork(held)
+		declined := s.crowding.declined && s.lacksDiskToFork(held)
 		if theirs.FirstBallot.Epoch != 0 && theirs.FirstBallot != held.FirstBallot() && !declined && hasRoom {
 			answer.Wants = append(answer.Wants, s.want(theirs.Key, epoch))
 		}
@@ -68,7 +66,7 @@ func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
 }
 
 func (s *Slot) onRepair(from *quorum.Peer, m *msg.Repair) {
-	if s.admit(from, m.State.Ballot.Epoch) && !s.declinesDraft(&m.Page) {
+	if s.admit(from, m.State.Ballot.Epoch) && s.makesRoomFor(m) {
 		s.takePage(&m.Page)
 	}
 }
@@ -131,9 +129,6 @@ func (s *Slot) notePage(page *msg.Page, epoch uint32) {
 // reports whether the draft has thereby become its state.
 func (s *Slot) amendDraft(state *msg.State, when table.When) bool {
 	s.node.Output.Records = append(s.beginRecord(recordDraft), state.Encoded...)
-	for _, part := range state.Add {
-		s.copying.added += len(part.Data)
-	}
 	if !s.registers.AmendDraft(&state.Change) {
 		return false
 	}

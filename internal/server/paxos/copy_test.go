@@ -47,7 +47,7 @@ func withCrowdedMember(t *testing.T, room int64) *cluster {
 	owner, member := c.nodes[1], c.nodes[3]
 	owner.proposeParts("a", 40, 10_000)
 	c.run()
-	member.Refills, member.MemoryLimit = true, member.Table.Used()+room
+	owner.Sheds, member.Sheds, member.MemoryLimit = true, true, member.Table.Used()+room
 	c.isolate(3)
 	owner.remove("a")
 	owner.proposeParts("a", 40, 10_000)
@@ -71,16 +71,46 @@ func TestAMemberKeepsItsCopyIfNoNewOneWouldFit(t *testing.T) {
 	c.expect(c.nodes[3].slot().Trusted(), "it has given up its vote for nothing")
 }
 
-func TestAMemberKeepsItsCopyUntilAMajorityOfOthersHasTheSlot(t *testing.T) {
-	c := withCrowdedMember(t, 150_000)
+func TestAMemberKeepsItsStateUntilALaterOneIsChosen(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	owner, member := c.nodes[1], c.nodes[3]
+	owner.proposeParts("a", 40, 10_000)
+	c.run()
+	owner.Sheds, member.Sheds, member.DiskToBrim = true, true, 150_000
+	c.isolate(3)
 	c.hold(1, 2)
-	c.onMail = func(_ route, e msg.Envelope, _ msg.Body) {
-		c.expect(e.Kind != msg.KindDrop, "unsafe: the copy is dropped")
+	owner.proposeParts("a", 40, 10_000)
+	c.run()
+	registers := member.slot().Registers()
+	before := registers.Digest()
+	c.rejoin(3)
+	c.expect(registers.Digest() == before, "unsafe: the state is shed")
+	c.deliver(c.release(1, 2)...)
+	owner.leader().CatchUp(owner.peers.Peer(3), false)
+	c.run()
+	c.expect(registers.Digest() == owner.slot().Registers().Digest(), "the member is not caught up")
+}
+
+func TestAMemberKeepsItsVoteWhileItMakesRoom(t *testing.T) {
+	c := withCrowdedMember(t, 150_000)
+	c.onMail = func(route, msg.Envelope, msg.Body) {
+		c.expect(c.nodes[3].slot().Trusted(), "the slot bears one failure fewer")
 	}
 	c.rejoin(3)
-	c.onMail = nil
-	c.deliver(c.release(1, 2)...)
-	c.expect(c.nodes[3].slot().Registers().Digest() == c.nodes[1].slot().Registers().Digest(), "the member is not refilled")
+	c.expect(c.nodes[3].slot().Registers().Digest() == c.nodes[1].slot().Registers().Digest(), "the member is not caught up")
+}
+
+func TestAMemberForksNoMoreThanItsDiskCanTakeAtOnce(t *testing.T) {
+	c := withCrowdedMember(t, 1<<30)
+	member := c.nodes[3]
+	registers := member.slot().Registers()
+	member.DiskRoom = 150_000
+	most := registers.Bytes() + int64(member.DiskRoom)
+	c.onMail = func(route, msg.Envelope, msg.Body) {
+		c.expect(registers.Bytes() <= most, "the slot takes %d bytes", registers.Bytes())
+	}
+	c.rejoin(3)
+	c.expect(registers.Digest() == c.nodes[1].slot().Registers().Digest(), "the member is not caught up")
 }
 
 func TestAMemberBeginsNoDraftThatWouldTakeItsDiskPastTheBrim(t *testing.T) {

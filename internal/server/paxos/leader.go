@@ -68,9 +68,7 @@ type follower struct {
 	// outranks says that it holds a grant above its naming, from a header that was never
 	// chosen. It would refuse the lower one, so it must be named again.
 	outranks bool
-	// crowded says that it is to drop its copy. See afresh.go.
-	crowded bool
-	catchUp *catchUp
+	catchUp  *catchUp
 	// arrears is what the takeover has found it to lack, until its first catch-up.
 	arrears *arrears
 	voucher *voucher

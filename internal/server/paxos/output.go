@@ -137,6 +137,4 @@ const (
 	// OwnerLost means that the owner's link has ended, and OwnerSilent that it is suspect.
 	OwnerLost
 	OwnerSilent
-	// Crowded means that a member is about to be refilled, and needs no catch-up until then.
-	Crowded
 )

@@ -22,8 +22,6 @@ type membership struct {
 	target []quorum.NodeID
 	// departed are former members, to be told so once the header is chosen.
 	departed []*quorum.Peer
-	// dropsAt is the seq as of which a crowded member is to drop its copy.
-	dropsAt uint64
 }
 
 // HeaderChosen reports whether the header that the slot holds is chosen.
@@ -90,7 +88,6 @@ func (l *Leader) reconfigure() {
 		l.dismiss(p)
 	}
 	l.departed = nil
-	l.beginRefills()
 	l.grantTrust()
 	if !l.nameIncarnations() {
 		l.stepMove()

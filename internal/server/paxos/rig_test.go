@@ -254,7 +254,7 @@ func (n *node) handleEvents() {
 					l.CatchUp(m.Peer, false)
 				}
 			}
-		case e.Kind == Lagging && e.Reason != Refused && e.Reason != Crowded && e.Peer.Alive && !e.Peer.Stalled:
+		case e.Kind == Lagging && e.Reason != Refused && e.Peer.Alive && !e.Peer.Stalled:
 			l.CatchUp(e.Peer, false)
 		case e.Kind == PageDue && n.cluster.longCopies && e.Slot.Header().Votes(e.Peer):
 		case e.Kind == PageDue && n.count(PageDue) < mostPages:

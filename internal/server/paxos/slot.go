@@ -44,8 +44,7 @@ type Slot struct {
 	recall   msg.Recall
 	// wasThrough is the last value of through, or a guess of it. It only speeds up a catch-up.
 	wasThrough table.Ballot
-	// roomAfresh is for the next msg.Differs.
-	roomAfresh int64
+	crowding   crowding
 }
 
 // roles says what this node is in a slot, beside an acceptor.

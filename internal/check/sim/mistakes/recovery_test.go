@@ -7,8 +7,14 @@ var mistakesInRecovery = []mistake{
 	{name: "a torn copy that passes for whole", story: "TestARecoveryServesNoTornCopyUnasked", edits: forgetTears},
 	{name: "a torn copy that passes for whole, by search", story: "TestSmallWorlds/a_torn_copy", in: explorer, edits: forgetTears},
 	{name: "a replaced disk whose successor is silent", story: "TestAReplacedDiskIsNotAwaited", symptom: "expected refused", edits: []edit{{"cluster/rescue/rescue.go", "return emptied ||", "return emptied || len(s.Successors) > 0 ||"}}},
-	{name: "a refill before the others have the slot", story: "TestAMemberKeepsItsCopyUntil", in: "../../../server/paxos", edits: []edit{
-		{"paxos/afresh.go", "l.proposeHeader(l.slot.header.Clone())", "l.proposeHeader(l.slot.header.Clone()); l.beginRefills()"},
+	{name: "shedding before a later state is chosen", story: "SmallWorlds/^shedding$", in: explorer, symptom: "is chosen in epoch", edits: []edit{
+		{"paxos/shed.go", "return l.chosen", "return l.seq"},
+	}},
+	{name: "shedding under a later ballot", story: "SmallWorlds/^shedding$", in: explorer, symptom: "is chosen in epoch", edits: []edit{
+		{"paxos/shed.go", "c.Ballot = s.effective(held)", "c.Ballot = s.crowding.later[string(key)]; c.Ballot.Seq++"},
+	}},
+	{name: "a yes for a state that had no room", story: "SmallWorlds/a_disk_at_its_brim", in: explorer, symptom: "is chosen in epoch", edits: []edit{
+		{"paxos/acceptor.go", "s.grows(place.Record(), c) {\n\t\treturn false", "s.grows(place.Record(), c) {\n\t\treturn true"},
 	}},
 	{name: "a copy that is torn after the survey", story: "TestSmallWorlds/a_torn_copy", in: explorer, edits: []edit{{"paxos/permit.go", "p.Untorn &&", "false &&"}}},
 }

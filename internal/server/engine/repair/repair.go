@@ -146,8 +146,6 @@ func (r *Scheduler) lagging(l *paxos.Leader, p *quorum.Peer, why paxos.Reason) {
 	}
 	switch {
 	case !p.Alive:
-	case why == paxos.Crowded:
-		r.rest(r.jobFor(l, p), spared, retryFullAfter)
 	case why != paxos.Refused:
 		r.queue(r.jobFor(l, p))
 	case p.MemoryFull && l.Swept():

@@ -40,23 +40,22 @@ type Differs struct {
 	Marks delta.Marks
 	// Since is a guess at the last ballot through which the member had missed nothing.
 	Since table.Ballot
-	// Room, unless zero, says that a draft did not fit beside the member's copy, and how large a slot would
-	// fit in place of both. It needs release.V7.
-	Room int64
+	// Declined says that the member had no room for a draft. It needs release.V7.
+	Declined bool
 }
 
 func (*Differs) Kind() Kind { return KindDiffers }
 
 func (m *Differs) Append(dst []byte) []byte {
-	if dst = m.Since.Append(wire.AppendBytes(dst, m.Marks)); m.Room != 0 {
-		dst = binary.AppendUvarint(dst, uint64(m.Room))
+	if dst = m.Since.Append(wire.AppendBytes(dst, m.Marks)); m.Declined {
+		dst = wire.AppendBool(dst, true)
 	}
 	return dst
 }
 
 func (m *Differs) Read(r *wire.Reader) {
 	if *m = (Differs{Marks: r.Bytes(), Since: table.ReadBallot(r)}); r.Len() > 0 {
-		m.Room = int64(r.Uvarint())
+		m.Declined = r.Bool()
 	}
 }
 
@@ -123,9 +122,27 @@ func (m *Page) Read(r *wire.Reader) {
 }
 
 // Repair is an accept of a state that a member has missed.
-type Repair struct{ Page }
+type Repair struct {
+	Page
+	// Chosen, unless zero, is a seq as of which every register is chosen. It needs release.V7.
+	Chosen uint64
+}
 
 func (*Repair) Kind() Kind { return KindRepair }
+
+func (m *Repair) Append(dst []byte) []byte {
+	if dst = m.Page.Append(dst); m.Chosen != 0 {
+		dst = binary.AppendUvarint(dst, m.Chosen)
+	}
+	return dst
+}
+
+func (m *Repair) Read(r *wire.Reader) {
+	m.Page.Read(r)
+	if m.Chosen = 0; r.Len() > 0 {
+		m.Chosen = r.Uvarint()
+	}
+}
 
 func appendDigest(dst []byte, d table.Digest) []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, d.Hi), d.Lo)

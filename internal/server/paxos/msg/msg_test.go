@@ -36,8 +36,8 @@ func samples() []Body {
 	return []Body{
 		&Accept{Previous: 198, State: state}, &Confirm{}, &EndBatch{1, 2, 3}, &BatchStored{answer}, &BatchConfirmed{answer},
 		&Accepted{math.MaxUint64, ballot(2, 3)}, &Reject{7, 6, true},
-		&Sweep{300, digest, ballot(2, 3), 1 << 63, ranges, nil}, &Differs{delta.Marks{0, 1}, ballot(4, 5), 0}, &Offer{300, true, listing},
-		&Differs{delta.Marks{1}, ballot(4, 5), 1 << 26}, &Wants{span, []delta.Want{want, want}}, &Repair{Page{state, ids}},
+		&Sweep{300, digest, ballot(2, 3), 1 << 63, ranges, nil}, &Differs{delta.Marks{0, 1}, ballot(4, 5), false}, &Offer{300, true, listing},
+		&Differs{delta.Marks{1}, ballot(4, 5), true}, &Wants{span, []delta.Want{want, want}}, &Repair{Page{state, ids}, 0}, &Repair{Page{state, ids}, 7},
 		&PreVote{}, &Verdict{standing}, &Prepare{Resigned: 6, Salvage: true}, &Promise{standing}, &Survey{Ranges: ranges}, &Surveyed{Marks: delta.Marks{1, 0}},
 		&Survey{ranges, ballot(4, 5)}, &Surveyed{delta.Marks{1}, Copy{ballot(4, 6), ballot(5, 1), digest, table.Ballot{}, patches}}, &Sweep{Ranges: ranges, Patches: patches},
 		&Prepare{6, true, digest}, &Match{ballot(5, 6), ballot(7, 8)}, &Adopt{digest},
