@@ -1,11 +1,17 @@
 # A refill stops a slot with one node down
 
-**This is open.** **Found by** a tester, which was a model. It came with [the fix](returning-node-never-fits-a-collection.md) for a member that cannot hold a large collection twice.
+**Found by** a tester, which was a model. It came with [the fix](returning-node-never-fits-a-collection.md) for a member that cannot hold a large collection twice.
 
 **How it showed.** Of three nodes, one returned to a rewritten hash of 55 MB. Another was killed during the refill, and every key of that slot got `CLUSTERDOWN` until it was back. If that one's disk was lost, the slot needed `recover`. No write was lost, and the refilling node was not ready meanwhile.
 
-**Cause.** The member drops the whole slot with its grant, though one register did not fit.
+**Cause.** The member dropped the whole slot with its grant, though one register did not fit.
 
-**Why the fix stays.** The old bug needed no second failure, and refused all growth for good. This one needs a second failure within one slot's refill. There was no time to try dropping just that register.
+**Fix.** The member sheds that one register, and keeps its vote (`paxos/shed.go`). Each repair says how far the owner's proposals are chosen. Once a later state than the member's is among them, no takeover can adopt the member's, so it becomes a tombstone under the same ballot. The header's rewriting, the drop and the estimate of the room are deleted.
 
-**Test.** `test/known/bugs/refill-stops-a-slot-with-one-node-down.sh`.
+**Tests.** `TestAMemberKeepsItsVoteWhileItMakesRoom` and `TestAMemberKeepsItsStateUntilALaterOneIsChosen`. The exhaustive search has three worlds with shedding and one with a disk at its brim, with planted mistakes. The script passed three runs of three.
+
+**A false alarm.** The search first reported "a register lacks parts of its state". It took two disks for the same if they started alike, and a start drops the draft.
+
+**Cost.** The whole collection is copied, and not just what has changed. Until then a `recover` from that copy alone lacks it; the copy counts as torn.
+
+**Left.** [A majority that needs the member before it has shed](crowded-majority-never-serves-again.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The new state is put together in a draft beside the old one, and the two did not fit.
 
-**Fix.** The member tells the owner how large a slot would fit in place of its copy. If the owner's would, it writes the header again without that member. Once that is chosen, a trusted majority of others has all that the member has. The member then drops the slot, with its grant, and is refilled (`paxos/afresh.go`). This needs protocol 7.
+**Fix,** since [replaced](refill-stops-a-slot-with-one-node-down.md). The member tells the owner how large a slot would fit in place of its copy. If the owner's would, it writes the header again without that member. Once that is chosen, a trusted majority of others has all that the member has. The member then drops the slot, with its grant, and is refilled. This needs protocol 7.
 
 **Wrong guess.** That a disk would refuse pages at its brim, as memory does. It never showed the brim: the draft counted as a second copy from its first moment, and the disk then took no records at all. A catch-up now begins no draft that would pass the brim.
 

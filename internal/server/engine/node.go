@@ -128,7 +128,6 @@ func (n *Node) endBatch() {
 // beginBatch follows each change of the clock.
 func (n *Node) beginBatch() {
 	n.paxos.Date.Stored, n.paxos.AwakeMillis = n.disk.Advance(n.cfg.Boot), n.clock.Awake.Milliseconds()
-	n.paxos.DiskRoom = n.disk.Room()
 	if n.links.Health.Own.Stalled && !n.disk.Stalled() {
 		n.tickDisk()
 	}

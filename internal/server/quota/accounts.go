@@ -32,8 +32,8 @@ type account struct {
 
 // total fills a cache line.
 type total struct {
-	keys, bytes, receiptBytes atomic.Int64
-	_                         [40]byte
+	keys, bytes, receiptBytes, underWay atomic.Int64
+	_                                   [32]byte
 }
 
 func (t *total) use() tally.Use {

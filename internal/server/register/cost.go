@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/ceiling"
 )
 
 // This file says what an operation that has just run costs in room, for a node, a disk and a prefix alike.
@@ -12,24 +13,47 @@ const (
 	// recordCost is about what a key takes beside its name and its value, and bindingCost what a binding takes beside its lease's name.
 	recordCost  = 64
 	bindingCost = 12
+	// expiryCost is about what an expiry takes, with its date.
+	expiryCost = 32
 )
 
 // cost is that of an operation on the keys that share a limit, without its receipt.
 type cost struct {
 	// freed is negative if they have grown. A deleted key's record stays for a while, and so is not freed.
 	freed int
-	// unindexed is what sorted sets have freed beyond that, since they hold each member twice.
-	unindexed int
+	// added counts only the keys that have grown, and times is how many have got their first expiry.
+	added, times int
 	// Each of these holds for some key. It adds if it is new or larger, and shrinks if it is deleted or has lost members.
 	changes, adds, shrinks bool
 }
 
-// footprint is what the content takes beside its record.
+// footprint is what the content takes beside its record. A sorted set holds each member twice.
 func (c *content) footprint() int {
-	if c.binding != nil {
-		return c.size() + bindingCost + len(c.binding.Lease)
+	size := c.size()
+	if c.kind == op.SortedSet {
+		size += c.valueSize()
 	}
-	return c.size()
+	if c.arrival.kind == op.SortedSet {
+		size += int(c.arrival.size)
+	}
+	if c.binding != nil {
+		size += bindingCost + len(c.binding.Lease)
+	}
+	return size
+}
+
+// growthSince is negative if the key has shrunk.
+func (r *Register) growthSince(footprint int, present bool) int {
+	if r.present && !present {
+		footprint -= recordCost + len(r.key)
+	}
+	return r.footprint() - footprint
+}
+
+// TakeGrowth returns what operations have added to keys since the last call, or since Open. A group's leader has that of all its keys.
+func (r *Register) TakeGrowth() (bytes int) {
+	bytes, r.grown = r.grown, 0
+	return bytes
 }
 
 func (r *Register) deletedBy(o *op.Op, before *content) bool {
@@ -38,16 +62,25 @@ func (r *Register) deletedBy(o *op.Op, before *content) bool {
 
 // count adds a key that the operation has led from before to its present content.
 func (c *cost) count(o *op.Op, r *Register, before *content) {
-	freed, created := before.footprint()-r.footprint(), r.present && !before.present
-	if created {
-		freed -= recordCost + len(r.key)
-	}
-	if c.freed += freed; before.kind == op.SortedSet {
-		c.unindexed += max(freed, 0)
+	freed := -r.growthSince(before.footprint(), before.present)
+	c.freed, c.added = c.freed+freed, c.added+max(-freed, 0)
+	if r.expiry.set && !before.expiry.set {
+		c.times++
 	}
 	c.changes = c.changes || r.changed
-	c.adds = c.adds || freed < 0 || created
+	c.adds = c.adds || freed < 0 || r.present && !before.present
 	c.shrinks = c.shrinks || r.deletedBy(o, before) || before.kind != op.String && r.kind == before.kind && freed > 0
+}
+
+// exceeds reports whether the cost, with a receipt, is more than a full node, disk or prefix allows. First expiries have a twentieth
+// beyond any limit, so that a key which has just been made can still get its own.
+func (c *cost) exceeds(env *Env, receipt int) bool {
+	scarce := env.Fullness >= ceiling.Scarce
+	urgent := scarce && env.nodeFull() // What is freed goes only a little later, so a node must have some room left.
+	if c.times > 0 && (scarce || env.Overfull) {
+		return urgent || c.freed < receipt+c.times*expiryCost
+	}
+	return c.adds && (urgent || c.freed < receipt)
 }
 
 // cost is for an operation that has just run under the outermost checkpoint, which the leader entered as before.
@@ -68,6 +101,7 @@ func (g *Group) cost(o *op.Op, before *content, prefix string) (whole cost) {
 // lacksRoom returns the first key of such an operation for whose change or receipt there is no room, or nil.
 func (g *Group) lacksRoom(o *op.Op, before *content, c claim, reply int) *Register {
 	prefix, whole := "", g.cost(o, before, "")
+	added := whole.added
 	receipt, was := g.members[0].receiptSize(o, c, reply, whole.changes), before
 	for i := range g.members {
 		m := &g.members[i]
@@ -84,5 +118,6 @@ func (g *Group) lacksRoom(o *op.Op, before *content, c claim, reply int) *Regist
 			return m.Register
 		}
 	}
+	g.members[0].grown += added
 	return nil
 }

@@ -60,3 +60,19 @@ func TestDeletesOfAbsentKeysLeaveReceiptsOnlyUpToABound(t *testing.T) {
 	atPrefixLimit(t, ceiling.Full).expect(`ONCE a:1 DEL #x -> 0`, `ONCE b:1 DEL #y #z -> 0`, `ONCE c:1 LEASE.RENEW #lease 7 5000 -> [0 1]`)
 	atPrefixLimit(t, ceiling.Scarce).expect(`ONCE a:1 DEL #x -> -OOM`, `ONCE b:1 DEL #y #z -> -OOM`, `ONCE c:1 LEASE.RENEW #lease 7 5000 -> -OOM`)
 }
+
+func TestASortedSetsIndexCountsAtAPrefixsLimit(t *testing.T) {
+	g := newTagged(t)
+	g.expect("SET #text " + strings.Repeat("x", 300) + " -> OK")
+	g.prepare = func(o *owner) { o.env.Fullness, o.env.NoRoom, o.env.FullPrefix = ceiling.Full, op.PrefixFull, "{t}" }
+	g.endRound(g.prepare)
+	g.expect(
+		"DEL #text; ZADD #text 1 "+strings.Repeat("m", 200)+" -> -OOM",
+		"DEL #text; ZADD #text 1 "+strings.Repeat("m", 100)+" -> [1 1]",
+	)
+}
+
+func TestRemovalsFromAbsentCollectionsAreAnsweredLikeDeletes(t *testing.T) {
+	atPrefixLimit(t, ceiling.Full).expect(`ONCE a:1 HDEL #x f -> 0`, `ONCE b:1 LPOP #y -> nil`, `ONCE c:1 HSET #z f 1 -> -OOM`)
+	atPrefixLimit(t, ceiling.Scarce).expect(`ONCE a:1 HDEL #x f -> -OOM`)
+}

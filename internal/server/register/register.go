@@ -69,6 +69,8 @@ type Env struct {
 	NoRoom   op.Fault
 	// FullPrefix is the longest of the key's prefixes that is at its limit, if any is.
 	FullPrefix string
+	// Overfull says that one of those is a twentieth past its limit.
+	Overfull bool
 	// Tight says that room is running short, so that receipts should go as soon as they may.
 	Tight bool
 	// Overdrawn says that receipts have taken the key's prefix far past its limit, and other prefixes need the room.
@@ -140,6 +142,8 @@ type Register struct {
 	// how much of a rewritten value has been counted since Open.
 	work    time.Duration
 	counted int
+	// grown is for TakeGrowth.
+	grown int
 	// assembly is the work of putting parts together, which an owner does once. No budget pays for it, or a failover would fail a script.
 	assembly time.Duration
 	// undated is the refusal of an operation that has needed a time which is not known. No checkpoint undoes it.
@@ -178,6 +182,7 @@ func (r *Register) Open(s Stored, env Env) {
 	if r.damaged {
 		h, r.receipts.ledger = head{}, ledger{}
 	}
+	r.grown = 0
 	r.env, r.key, r.parts, r.counted, r.recorded = env, s.Key, s.Parts, 0, len(s.Head) > 0
 	if r.root = r.root[:0]; h.kind != op.String {
 		r.root, h.inline = append(r.root, h.inline...), nil

@@ -59,9 +59,11 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 		return r.runInGroup(o, reply, c)
 	}
 	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.ClocksDisagree() && !r.expiry.disputed && r.expiry.spread|r.expiry.ended == 0 {
+		footprint, present := r.footprint(), r.present
 		if reply = r.run(o, reply); r.host != nil {
 			r.returnHost()
 		}
+		r.grown += max(r.growthSince(footprint, present), 0)
 		return reply, true
 	}
 	defer r.returnHost()
@@ -76,6 +78,7 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	r.finish(&before, ran)
 	switch {
 	case ran:
+		r.grown += whole.added
 	case undated != "":
 		reply = op.AppendText(reply[:start], op.Error, undated)
 	case (deleted || c == closingClaim) && o.ID.Form == op.Acking && r.env.NoRoom == op.MemoryFull: // Earlier deletes are about to make room.
@@ -113,28 +116,19 @@ func (r *Register) hasRoom(o *op.Op, before *content, whole cost, c claim, recei
 		return r.passesBrim(o, before, receipt)
 	case c == closingClaim:
 		return r.receipts.bytes()+receipt <= maxReceiptBytes
-	case level >= ceiling.Full && r.grows(o, before, whole, receipt):
+	case level >= ceiling.Full && (whole.exceeds(&r.env, receipt) || r.recordsReceiptAlone(o, whole)):
 		return false
 	case receipt == 0:
 		return true
-	case whole.shrinks && receipt <= smallReceipt+whole.freed+whole.unindexed:
+	case whole.shrinks && receipt <= smallReceipt+whole.freed:
 		return r.receipts.bytes()+receipt <= maxReceiptBytes
 	}
 	return r.hasRoomForReceipt(o, c, receipt)
 }
 
-// grows reports whether an operation adds more than a receipt to what is full.
-func (r *Register) grows(o *op.Op, before *content, whole cost, receipt int) bool {
-	scarce := r.env.Fullness >= ceiling.Scarce
-	switch {
-	case scarce && r.expiry.set && !before.expiry.set:
-		return true
-	case whole.adds: // What is freed goes only a little later, so a node must have some room left.
-		return whole.freed < receipt || scarce && r.env.nodeFull()
-	case r.recorded || whole.shrinks:
-		return false
-	}
-	return o.Code != op.Resolve && !isDelete(o) // A record for the receipt alone.
+// recordsReceiptAlone reports whether an operation would leave a record that only keeps its receipt, and could do without.
+func (r *Register) recordsReceiptAlone(o *op.Op, whole cost) bool {
+	return !whole.adds && !whole.shrinks && !r.recorded && o.Code != op.Resolve && !isDelete(o)
 }
 
 // passesBrim allows only what members at their brim accept. They see one register at a time.

@@ -265,6 +265,10 @@ func (x *Executor) applyTo(reg *register.Register, t *tenure, o *forward.Operati
 	r := x.openRound(t)
 	before := len(r.replies)
 	operations := 1
+	var holds []quota.Hold
+	if x.Ledger != nil && o.Kind.Writes() {
+		holds = x.holdPrefixes(r, o)
+	}
 	switch {
 	case o.IsRun:
 		r.replies, operations = x.applyRun(reg, o.Op, r.replies)
@@ -272,6 +276,10 @@ func (x *Executor) applyTo(reg *register.Register, t *tenure, o *forward.Operati
 		r.replies = reg.Apply(o.Op, r.replies)
 	default:
 		r.replies = reg.ApplyLent(o.Op, r.replies, o.Kind == forward.LentAgain)
+	}
+	growth := reg.TakeGrowth()
+	for i := range holds {
+		holds[i].Resize(growth)
 	}
 	replied := len(r.replies) - before
 	x.backlog.worked += reg.TakeWork(len(o.Op) + replied)

@@ -62,7 +62,8 @@ func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
 	switch {
 	case !o.Kind.Writes():
 		return false
-	case own >= x.Disk.Room(), waiting+len(o.Op) >= unbackedBytes && x.awaitsBacking(t, o), o.HasKeys() && x.awaitsFirmKeys(t, o):
+	case own >= x.Disk.Room(), waiting+len(o.Op) >= unbackedBytes && x.awaitsBacking(t, o), o.HasKeys() && x.awaitsFirmKeys(t, o),
+		x.Ledger != nil && x.awaitsPrefix(t, o):
 		return true
 	case waiting < x.Limits.LargeChange:
 		return false

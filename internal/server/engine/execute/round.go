@@ -7,6 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/quota"
 )
 
 // round is the replies that one batch has made in one slot. They leave in order, once its
@@ -18,6 +19,7 @@ type round struct {
 	replies []byte
 	// bytes is what the round counts toward Limits.WaitingBytes.
 	bytes int
+	holds []quota.Hold
 	// Most rounds have one short reply, which then lies beside the rest.
 	firstWaiter [1]waiter
 	firstReply  [16]byte
@@ -40,9 +42,11 @@ type rounds struct {
 // A free round keeps its lists only within these bounds, for one and for all.
 const largestSpare, mostSpareBytes = 256 << 10, 16 << 20
 
-func (r *round) capacity() int { return cap(r.replies) + cap(r.waiters)*int(unsafe.Sizeof(waiter{})) }
+func (r *round) capacity() int {
+	return cap(r.replies) + cap(r.waiters)*int(unsafe.Sizeof(waiter{})) + cap(r.holds)*int(unsafe.Sizeof(quota.Hold{}))
+}
 
-func (r *round) shrink() { r.waiters, r.replies = r.firstWaiter[:0], r.firstReply[:0] }
+func (r *round) shrink() { r.waiters, r.replies, r.holds = r.firstWaiter[:0], r.firstReply[:0], nil }
 
 func (rs *rounds) take() *round {
 	r := rs.free
@@ -74,6 +78,11 @@ func (rs *rounds) grow(r *round, size int) {
 }
 
 func (rs *rounds) give(r *round) {
+	for i := range r.holds {
+		r.holds[i].Resize(0)
+	}
+	clear(r.holds)
+	r.holds = r.holds[:0]
 	rs.waiting -= len(r.waiters)
 	rs.waitingBytes -= r.bytes
 	if cap(r.replies) > largestSpare || rs.spareBytes+r.capacity() > mostSpareBytes {

@@ -119,6 +119,7 @@ func (d *Disk) Advance(boot uint64) (date time.Duration) {
 	d.node.DiskAtBrim, d.node.DiskTakesReceipts = d.view.brim.reached, d.view.brim.takesReceipts
 	d.node.SystemSlotRoom = d.view.brim.systemSlotRoom
 	d.node.DiskToBrim = d.ToBrim()
+	d.node.DiskRoom = d.view.room
 	d.limitRecords()
 	// Heads count in microseconds, and would lose any fraction at each write.
 	return date.Truncate(time.Microsecond)

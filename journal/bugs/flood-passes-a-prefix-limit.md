@@ -1,0 +1,14 @@
+# A flood of large writes passes a prefix's limit
+
+Part of row K61. **Mended in part.** **Found by** a tester, which was a model: a flood went 13 MiB past a limit.
+
+**Cause.** A write counted only once its register was sealed, for other shards only after the step, and for other owners only once it had reached them.
+
+**Fix.** A node counts each write's growth for its prefixes from when it runs until it is answered (`quota/underway.go`). A costly write waits while that, at every owner, would take half of what is left. The growth is what `register/cost.go` says.
+
+**Test.** `TestLargeWritesThatArriveTogetherStopAtAPrefixsLimit`.
+
+**Cost.** Near a prefix's limit, a node has one large write to it under way at a time.
+
+**Left.** A write is answered once a majority has it, so the other members may not have seen it yet. `test/known/bugs/flood-passes-a-prefix-limit.sh` allows seven values of 1 MB in 4 MiB, and a run still stored eight.
+To wait for all members would close that. But an owner drops the answers that come after a majority's, and one slow member would set the pace.
