@@ -10,5 +10,5 @@ Part of row K61. **Mended in part.** **Found by** a tester, which was a model: a
 
 **Cost.** Near a prefix's limit, a node has one large write to it under way at a time.
 
-**Left.** A write is answered once a majority has it, so the other members may not have seen it yet. `test/known/bugs/flood-passes-a-prefix-limit.sh` allows seven values of 1 MB in 4 MiB, and a run still stored eight.
+**Left.** A write is answered once a majority has it, so the other members may not have seen it yet. `test/known/bugs/flood-passes-a-prefix-limit.sh` allows seven values of 1 MB in 4 MiB, and one run of six still stored eight.
 To wait for all members would close that. But an owner drops the answers that come after a majority's, and one slow member would set the pace.

@@ -8,7 +8,7 @@
 
 **Fix.** The member sheds that one register, and keeps its vote (`paxos/shed.go`). Each repair says how far the owner's proposals are chosen. Once a later state than the member's is among them, no takeover can adopt the member's, so it becomes a tombstone under the same ballot. The header's rewriting, the drop and the estimate of the room are deleted.
 
-**Tests.** `TestAMemberKeepsItsVoteWhileItMakesRoom` and `TestAMemberKeepsItsStateUntilALaterOneIsChosen`. The exhaustive search has three worlds with shedding and one with a disk at its brim, with planted mistakes. The script passed three runs of three.
+**Tests.** `TestAMemberKeepsItsVoteWhileItMakesRoom` and `TestAMemberKeepsItsStateUntilALaterOneIsChosen`. The exhaustive search has four worlds with shedding and one with a disk at its brim, and catches a planted mistake in each rule. Two more mistakes kept the search from ending, probably by a catch-up that loops; `TestALatePageShedsNothing` catches one of them. The script passed three runs of three.
 
 **A false alarm.** The search first reported "a register lacks parts of its state". It took two disks for the same if they started alike, and a start drops the draft.
 

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 func TestAMemberRemovesWhatTheOwnerHasForgottenAPageAtATime(t *testing.T) {
@@ -124,4 +126,23 @@ func TestAMemberBeginsNoDraftThatWouldTakeItsDiskPastTheBrim(t *testing.T) {
 	}
 	c.rejoin(3)
 	c.expect(registers.Digest() == c.nodes[1].slot().Registers().Digest(), "the member is not caught up")
+}
+
+func TestALatePageShedsNothing(t *testing.T) {
+	c := withCrowdedMember(t, 1<<30)
+	owner, member := c.nodes[1], c.nodes[3]
+	late := msg.Repair{Chosen: owner.leader().chosenForAll()}
+	owner.slot().supply(delta.Want{Key: key("a"), Within: delta.AllIDs}, &late.Page)
+	late.State.Ballot = owner.leader().ballot()
+	encoded := wire.NewReader(late.Append(nil))
+	late.Read(&encoded)
+	c.rejoin(3)
+	owner.proposeParts("a", 1, 10_000)
+	c.run()
+	member.DiskToBrim = 0
+	c.onMail = func(route, msg.Envelope, msg.Body) {
+		c.expect(member.slot().Registers().Get(key("a")).Live(), "unsafe: the latest state is shed")
+	}
+	c.tell(1, 3, owner.leader().Epoch(), &late)
+	owner.mustWrite("k", "v")
 }

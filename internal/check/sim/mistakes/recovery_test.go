@@ -10,11 +10,11 @@ var mistakesInRecovery = []mistake{
 	{name: "shedding before a later state is chosen", story: "SmallWorlds/^shedding$", in: explorer, symptom: "is chosen in epoch", edits: []edit{
 		{"paxos/shed.go", "return l.chosen", "return l.seq"},
 	}},
-	{name: "shedding under a later ballot", story: "SmallWorlds/^shedding$", in: explorer, symptom: "is chosen in epoch", edits: []edit{
-		{"paxos/shed.go", "c.Ballot = s.effective(held)", "c.Ballot = s.crowding.later[string(key)]; c.Ballot.Seq++"},
+	{name: "shedding for a late page", story: "TestALatePageShedsNothing", in: "../../../server/paxos", edits: []edit{
+		{"paxos/shed.go", "return own.Less(later) &&", "return"},
 	}},
 	{name: "a yes for a state that had no room", story: "SmallWorlds/a_disk_at_its_brim", in: explorer, symptom: "is chosen in epoch", edits: []edit{
-		{"paxos/acceptor.go", "s.grows(place.Record(), c) {\n\t\treturn false", "s.grows(place.Record(), c) {\n\t\treturn true"},
+		{"paxos/acceptor.go", "s.refusesGrowth(c.Key, how != copied) && s.Grows(c, n.DiskAtBrim && n.DiskTakesReceipts && !n.outOfMemory()) {\n\t\treturn false", "s.refusesGrowth(c.Key, how != copied) && s.Grows(c, n.DiskAtBrim && n.DiskTakesReceipts && !n.outOfMemory()) {\n\t\treturn true"},
 	}},
 	{name: "a copy that is torn after the survey", story: "TestSmallWorlds/a_torn_copy", in: explorer, edits: []edit{{"paxos/permit.go", "p.Untorn &&", "false &&"}}},
 }
