@@ -63,5 +63,5 @@ func (n *Node) shareMemory() {
 	m := n.memory
 	n.executor.MemoryLimit, n.paxos.MemoryLimit = m.Full, m.Brim-n.executor.Others.Memory
 	n.executor.Window = int(cmp.Or(m.Window, math.MaxInt))
-	n.paxos.Table.CacheBytes = m.Cache / int64(n.cfg.Layout.Shards)
+	n.paxos.Table.LimitCache(m.Cache / int64(n.cfg.Layout.Shards))
 }

@@ -42,7 +42,17 @@ func (p *Parts) SetAssembled(value []byte) {
 	c.bytes += int64(cap(value) - cap(kept.value))
 	kept.value = value
 	c.used.MoveToBack(a.assembled)
-	for c.bytes > p.table.CacheBytes && c.used.Len() > 1 {
+	c.trim(p.table.CacheBytes)
+}
+
+// LimitCache changes CacheBytes, and drops the values that no longer fit.
+func (t *Table) LimitCache(bytes int64) {
+	t.CacheBytes = bytes
+	t.cache.trim(bytes)
+}
+
+func (c *cache) trim(limit int64) {
+	for c.bytes > limit && c.used.Len() > 1 {
 		c.drop(c.used.Front().Value.(*assembled).annex)
 	}
 }
