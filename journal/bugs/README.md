@@ -109,6 +109,7 @@ In the order of their names.
 - [A test of counts depended on its ports](count-test-depends-on-its-ports.md)
 - [A restore by `cp -a` was served with no command](cp-a-restore-serves-by-itself.md)
 - [A cluster that many nodes join on crowded cores never settles](crowded-joins-never-settle.md)
+- [A majority that needs a crowded member never serves](crowded-majority-never-serves-again.md)
 - [A power cut after a step of the clocks ended keys early](cut-after-a-step-ends-keys.md)
 - [A flipped bit beyond the last whole extent became a sign later](damage-beyond-the-last-extent.md)
 - [A flipped bit in an export was imported](damaged-export-is-imported.md)
@@ -135,6 +136,7 @@ In the order of their names.
 - [Three pods that lost their volumes never found the other two](emptied-seeds-never-rejoin.md)
 - [A node that returned to an emptied hash tag stalled](emptied-tag-stalls-a-returning-node.md)
 - [An emptied `users.acl` locked every user out](emptied-users-file-locks-everyone-out.md)
+- [A removal from an absent collection got OOM at a prefix's limit](empty-removal-gets-oom.md)
 - [A write can end as UNKNOWN while the disks fill](errors-as-disks-fill.md)
 - [Reports of errors and waits that did not show, or break no promise](errors-without-a-script.md)
 - [`EXPIRE ... GT` could shorten a key whose end was in dispute](expire-gt-shortens-a-disputed-key.md)
@@ -171,6 +173,7 @@ In the order of their names.
 - [After `upgrade finish`, an original that had rebooted under release 3 counted again](finish-excuses-an-original.md)
 - [An id ran twice, ran after `NOTAPPLIED`, or was denied although it ran](finished-id-runs-twice.md)
 - [A flipped bit on a peer link changed a value](flipped-peer-bit-is-served.md)
+- [A flood of large writes passes a prefix's limit](flood-passes-a-prefix-limit.md)
 - [A flood at a sound node's port made it give up its slots](flooded-node-benches-itself.md)
 - [Floors, first versions and cursors tell a user a little about others' keys](floors-and-cursors-tell-of-other-keys.md)
 - [An emptied cluster's backups pushed out the last full one](flush-pushes-out-the-last-full-backup.md)
@@ -317,6 +320,7 @@ In the order of their names.
 - [A busy connection that lost an unused right got NOAUTH for 20 s](lost-right-refuses-for-20-seconds.md)
 - [`node remove NAME --lost` gave up the name's new disk too](lost-takes-the-new-disk-too.md)
 - [A lower rate shuts a user out](lower-rate-shuts-a-user-out.md)
+- [A node stayed over its budget after its cgroup's limit fell](lowered-cgroup-limit-is-passed.md)
 - [Lua differs from Valkey in last digits](lua-differs-in-last-digits.md)
 - [Catch-ups never got their assured share](lulls-starve-catch-ups.md)
 - [A command on keys of several slots runs twice](many-keys-command-runs-twice.md)

@@ -48,7 +48,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | N39 | fixed | TestEveryCallOfTheOperatorsSurvivesANodeWithoutACluster | [1](configure-crashes-an-empty-node.md) |
 | N40 | fixed | TestAnyWriteMayFailOrFallShort | [1](slow-follower-makes-a-node-close-its-clients.md) |
 | N41 | fixed | TestAFollowerIsCurrentOrIsToldThatItIsNot | [1](resubscribing-wedges-a-prefix.md) |
-| N42 (returning node) | fixed at V7, while a majority of others is up; on disks only in part | TestAMemberWithNoRoomForADraftIsRefilled, TestAMemberBeginsNoDraftThatWouldTakeItsDiskPastTheBrim, TestAMemberReturnsToACollectionThatItCannotHoldTwice | [1](returning-node-never-fits-a-collection.md) |
+| N42 (returning node) | fixed at V7, while a majority of others is up | TestAMemberWithNoRoomForADraftIsRefilled, TestAMemberBeginsNoDraftThatWouldTakeItsDiskPastTheBrim, TestAMemberReturnsToACollectionThatItCannotHoldTwice | [1](returning-node-never-fits-a-collection.md) |
 | N42 | the trim only: now refused up front. | TestATrimOfALargeSortedSetRemovesFewOrKeepsFew, TestNoCommandGoesThroughAllOfTheLongestList, TestAStepThatCannotFitItsBudgetIsRefusedBeforeItBegins |  |
 | N43 | fixed, and two more stops with bound keys | TestAnOwnerProposesNothingThatMembersAtTheirBrimRefuse, TestMembersAtTheirBrimTakeTheEndsOfBoundKeys | [1](delete-of-an-absent-key-stops-a-full-slot.md) |
 | N44 | fixed | TestATrimOfALargeSortedSetRemovesFewOrKeepsFew, TestNoCommandGoesThroughAllOfTheLongestList, TestAStepThatCannotFitItsBudgetIsRefusedBeforeItBegins | [1](large-trim-deposes-every-owner.md) |
@@ -136,7 +136,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K58 | fixed | TestAFarWaiterKeepsItsTurn, waiter-is-timed | [1](far-waiter-is-passed.md) |
 | K59 | fixed up to 105% of the limit (beyond, it would be growth) | TestRoomGoesByTheWholeOperation |  |
 | K60 | fixed | TestOwnersOfRelease5KnowRepeatsAndRefuseNewCommandsForGood | [1](old-owner-says-tryagain.md) |
-| K61 | open | lowered-cgroup-limit-is-passed, flood-passes-a-prefix-limit |  |
+| K61 | the cgroup fixed; the flood in part | TestALowerLimitDropsAssembledValuesAtOnce, flood-passes-a-prefix-limit | [1](flood-passes-a-prefix-limit.md), [2](lowered-cgroup-limit-is-passed.md) |
 | K62 | open | python-loses-an-alarm | [1](python-loses-an-alarm.md) |
 | K63 | fixed | own-login | [1](onconnect-login-gets-unknown.md) |
 | K64 | open | slow-subscriber-falls-behind |  |
@@ -215,7 +215,9 @@ Each file names the test.
 | [node-behind-for-memory-is-ready](node-behind-for-memory-is-ready.md) | its fixes | fixed |
 | [recover-at-an-old-node-ignores-torn](recover-at-an-old-node-ignores-torn.md) | its fixes | fixed |
 | [resume-asks-the-old-node](resume-asks-the-old-node.md) | its fixes | fixed |
-| [expiries-pass-a-prefix-limit](expiries-pass-a-prefix-limit.md) | its fixes | open |
+| [crowded-majority-never-serves-again](crowded-majority-never-serves-again.md) | f835d525 | open |
+| [empty-removal-gets-oom](empty-removal-gets-oom.md) | f835d525 | fixed |
+| [expiries-pass-a-prefix-limit](expiries-pass-a-prefix-limit.md) | its fixes | fixed |
 | [extended-quota-starts-again](extended-quota-starts-again.md) | its fixes | fixed |
 | [odd-arguments-undo-a-transaction](odd-arguments-undo-a-transaction.md) | its fixes | fixed |
 | [quota-denies-a-booking-after-a-deploy](quota-denies-a-booking-after-a-deploy.md) | its fixes | fixed |
@@ -229,9 +231,9 @@ Each file names the test.
 | [repeated-psubscribe-hides-a-deletion](repeated-psubscribe-hides-a-deletion.md) | its fixes | fixed |
 | [scan-of-one-node-is-empty-in-an-upgrade](scan-of-one-node-is-empty-in-an-upgrade.md) | its fixes | fixed |
 | [fast-clock-fills-the-memory](outage-shortens-the-window-beside-a-fast-client.md) | its fixes | fixed, by undoing its cause |
-| [refill-stops-a-slot-with-one-node-down](refill-stops-a-slot-with-one-node-down.md) | its fixes | open |
+| [refill-stops-a-slot-with-one-node-down](refill-stops-a-slot-with-one-node-down.md) | its fixes | fixed |
 | [returned-node-gets-no-share-in-a-held-growth](returned-node-gets-no-share-in-a-held-growth.md) | its fixes | fixed |
-| [two-collections-wedge-a-returning-disk](two-collections-wedge-a-returning-disk.md) | its fixes | open |
+| [two-collections-wedge-a-returning-disk](two-collections-wedge-a-returning-disk.md) | its fixes | fixed |
 | [goredis-follower-misses-a-deletion](goredis-follower-misses-a-deletion.md) | the release | fixed |
 | [package-refuses-the-longest-command](package-refuses-the-longest-command.md) | the release | fixed |
 | [reordered-options-get-idreused](reordered-options-get-idreused.md) | the release | fixed |
