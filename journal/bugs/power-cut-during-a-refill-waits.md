@@ -8,4 +8,8 @@
 
 **Cost.** A disk that was only swapped out for a while now counts as bad at once, without `--lost`.
 
-**Test.** `TestAReplacedDiskIsNotAwaitedAfterAPowerCut` failed before. It also catches the planted mistake of not waiting for the successor. The exhaustive search has no names, and so no successors; its lost nodes lead to the same permits. The script passes.
+**Test.** `TestAReplacedDiskIsNotAwaitedAfterAPowerCut` failed before. It also catches the planted mistake of not waiting for the successor. The script passes.
+
+**The exhaustive search** has the rule too (`--replacements`). A spare takes a node's name, and that node may go on voting, as a lost one may not. Its disk counts as bad only once a permit has rested on the successor's answer.
+With three members it found no fault: `TestReplacedDisks` has four worlds of 116,000 states in all, and two worlds with a second campaign had 1.3 million each.
+It finds a lost write if the successor need not answer, and if a member that has accounted for the replaced disk goes on without a permit. Two searches of five members were stopped unfinished after 80 s.

@@ -84,7 +84,7 @@ func (w *world) campaign(m machine, heard machineSet, permitted bool) {
 		w.tell(m, input{kind: inAllow, permit: w.plan.permitFor(id)})
 	}
 	if w.machines[m].holding.Held { // An owner that has moved the slot away drops it as it resigns.
-		w.tell(m, input{kind: inCampaign, number: uint64(w.lost)})
+		w.tell(m, input{kind: inCampaign, number: uint64(w.lost), successors: w.successors})
 	}
 }
 
@@ -122,6 +122,8 @@ func (w *world) strike(e event) {
 		w.harm(m, false)
 		w.stop(m)
 		w.lost.add(l.id)
+	case replacement:
+		w.successors[l.id-1] = e.with
 	case oldDisk:
 		w.harm(m, !e.variant)
 		w.reboot(m, w.snapshot.disk, w.snapshot.ranAs, e.variant)

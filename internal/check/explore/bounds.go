@@ -37,16 +37,17 @@ type Bounds struct {
 	Vacatings     int `help:"Times at which the map notes which nodes are no members."`
 	Rescues       int `help:"Permits, from a member's own survey, from resume or from recover."`
 
-	Cuts       int `help:"Links that break."`
-	Strays     int `help:"Frames that are lost, repeated or overtaken on a link that goes on."`
-	Crashes    int `help:"Processes that restart and keep their incarnation."`
-	Reboots    int `help:"Machines that restart."`
-	EmptyDisks int `help:"Nodes that restart with no data."`
-	LostNodes  int `help:"Nodes that are gone for good, and declared lost."`
-	OldDisks   int `help:"Nodes that restart on a snapshot, revealed or not."`
-	OldVolumes int `help:"Nodes that restart on a hidden snapshot from the first change of the replicas."`
-	Copies     int `help:"Copies of a disk that start beside the original, revealed or not."`
-	Faults     int `help:"A bound on the sum of those faults, unless zero."`
+	Cuts         int `help:"Links that break."`
+	Strays       int `help:"Frames that are lost, repeated or overtaken on a link that goes on."`
+	Crashes      int `help:"Processes that restart and keep their incarnation."`
+	Reboots      int `help:"Machines that restart."`
+	EmptyDisks   int `help:"Nodes that restart with no data."`
+	LostNodes    int `help:"Nodes that are gone for good, and declared lost."`
+	Replacements int `help:"Nodes whose names a spare takes. They may go on running."`
+	OldDisks     int `help:"Nodes that restart on a snapshot, revealed or not."`
+	OldVolumes   int `help:"Nodes that restart on a hidden snapshot from the first change of the replicas."`
+	Copies       int `help:"Copies of a disk that start beside the original, revealed or not."`
+	Faults       int `help:"A bound on the sum of those faults, unless zero."`
 }
 
 const (
@@ -106,6 +107,7 @@ const (
 	reboots
 	emptyDisks
 	lostNodes
+	replacements
 	oldDisks
 	oldVolumes
 	copies
@@ -118,6 +120,6 @@ func (b *Bounds) limits() [budgets]int {
 		writes: b.Writes, reads: b.Reads, campaigns: b.Campaigns, handOvers: b.HandOvers, moves: b.Moves,
 		rescues: b.Rescues, snapshots: b.OldDisks, cuts: b.Cuts, crashes: b.Crashes, reboots: b.Reboots,
 		emptyDisks: b.EmptyDisks, lostNodes: b.LostNodes, oldDisks: b.OldDisks, copies: b.Copies,
-		resizes: b.Resizes, vacatings: b.Vacatings, oldVolumes: b.OldVolumes,
+		resizes: b.Resizes, vacatings: b.Vacatings, oldVolumes: b.OldVolumes, replacements: b.Replacements,
 	}
 }

@@ -40,7 +40,7 @@ func (w *world) describe(e event) string {
 		return fmt.Sprintf("    %d>%s%s", e.with, w.name(e.at), strings.ReplaceAll(describeFrame(data), "*msg.", ""))
 	case confirm, resume, recovery, growthEnd:
 		return fmt.Sprintf("%s, with answers from %v", phrases[e.kind], w.names(machineSet(e.with)))
-	case notice, cut, handOver, straying, strayDelivery:
+	case notice, cut, handOver, straying, strayDelivery, replacement:
 		return fmt.Sprintf("%s %s %d%s", w.name(e.at), phrases[e.kind], e.with, variant)
 	case reconnection:
 		return fmt.Sprintf("%s %s %s", w.name(e.at), phrases[e.kind], w.name(machine(e.with)))
@@ -60,7 +60,7 @@ var phrases = [...]string{
 	vouching: "has members vouch", tidying: "tidies", straying: "will be late to get the next frame from", strayDelivery: "gets the late frame from",
 	emptyDisk: "restarts empty", lostNode: "is lost", oldDisk: "restarts on the snapshot", diskCopy: "gets a copy",
 	resize: "changes the replicas, and moves the slot to", growthEnd: "the growth ends", vacating: "has the map vacate",
-	oldVolume: "restarts on its snapshot from the first change",
+	oldVolume: "restarts on its snapshot from the first change", replacement: "has its name taken by",
 }
 
 func describeFrame(data []byte) (text string) {

@@ -47,6 +47,7 @@ const (
 	reboot
 	emptyDisk
 	lostNode
+	replacement
 	oldDisk
 	oldVolume
 	diskCopy
@@ -56,7 +57,7 @@ var costs = [...]budget{
 	reconnection: reconnections, write: writes, read: reads, campaign: campaigns, handOver: handOvers, move: moves, confirm: rescues, resume: rescues, recovery: rescues,
 	diskSnapshot: snapshots, cut: cuts, crash: crashes, reboot: reboots, emptyDisk: emptyDisks, lostNode: lostNodes,
 	tidying: tidyings, vouching: vouchings, straying: strays, oldDisk: oldDisks, diskCopy: copies,
-	resize: resizes, vacating: vacatings, oldVolume: oldVolumes,
+	resize: resizes, vacating: vacatings, oldVolume: oldVolumes, replacement: replacements,
 }
 
 // machineSet has bit i for machine i.
@@ -252,6 +253,7 @@ func (x *lister) listFaults(m machine) {
 	if x.used[copies] == 0 {
 		x.add(lostNode, m, 0, false)
 	}
+	x.listReplacements(m)
 	if x.snapshot.id == 0 {
 		x.add(diskSnapshot, m, 0, false)
 	}

@@ -23,8 +23,9 @@ var (
 
 // input is one thing that is done to a process.
 type input struct {
-	kind inputKind
-	peer quorum.NodeID
+	kind       inputKind
+	successors successors
+	peer       quorum.NodeID
 	// number is an incarnation, a set of nodes or a write's letter.
 	number uint64
 	frame  *frame
@@ -237,7 +238,7 @@ func (p *process) take(in input) {
 	case inWelcome:
 		p.welcome(p.peer(in.peer))
 	case inCampaign:
-		p.campaign(nodeSet(in.number))
+		p.campaign(nodeSet(in.number), in.successors)
 	case inAllow:
 		p.node.Allow(*in.permit)
 	case inAskOwner:
@@ -286,7 +287,10 @@ func (p *process) welcome(candidate *quorum.Peer) {
 	}
 }
 
-func (p *process) campaign(lost nodeSet) {
+func (p *process) campaign(lost nodeSet, replaced successors) {
+	for id, successor := range replaced.byID() {
+		p.peer(id).Successor = p.peer(successor)
+	}
 	for _, id := range lost.ids() {
 		p.node.Decommission(p.peer(id))
 	}

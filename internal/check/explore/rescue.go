@@ -47,12 +47,13 @@ func (w *world) rescue(decide func(rescue.Survey) rescue.Plan, answering machine
 		survey.Answers[l.id], holders[l.id] = answer, l
 		silent &^= 1 << (l.id - 1)
 	}
-	survey.Silent = silent.ids()
+	survey.Silent, survey.Successors = silent.ids(), w.successors.byID()
 	decided := decide(survey)
 	if len(decided.Permits) == 0 {
 		w.futile = true
 		return
 	}
+	w.giveUpReplaced(survey)
 	w.plan = w.lib.plans.get(fmt.Sprint(decided.Permits), func() *plan { return &plan{w.lib.numbers.Add(1), decided.Permits} })
 	if decided.Resumed.Len() > 0 {
 		return

@@ -63,8 +63,9 @@ type world struct {
 	// placement is where the slot should be, and involved the nodes that it has ever named.
 	placement, involved, lost nodeSet
 	// vacated are the nodes that the map knows to be no members.
-	vacated  nodeSet
-	snapshot snapshot
+	vacated    nodeSet
+	successors successors
+	snapshot   snapshot
 	// plan has the permits that were last given out.
 	plan *plan
 	resizing
@@ -115,6 +116,7 @@ func (w *world) encode(dst []byte) []byte {
 		dst = number(append(dst, byte(w.stray.to), byte(w.stray.sender)), w.stray.frame.number)
 	}
 	dst = w.resizing.encode(append(dst, w.used[:]...))
+	dst = append(dst, w.successors[:]...)
 	dst = append(dst, byte(w.placement), byte(w.involved), byte(w.lost), byte(w.vacated), byte(w.hidden), byte(w.evident), byte(w.snapshot.id))
 	if w.snapshot.id != 0 {
 		dst = wire.AppendBytes(number(dst, w.snapshot.disk.number), []byte(w.snapshot.ranAs))

@@ -1,12 +1,19 @@
 package mistakes
 
-var forgetTears = []edit{{"paxos/torn.go", "s.hard.torn = true", ""}}
+var (
+	forgetTears      = []edit{{"paxos/torn.go", "s.hard.torn = true", ""}}
+	awaitNoSuccessor = []edit{{"cluster/rescue/rescue.go", "return emptied ||", "return emptied || len(s.Successors) > 0 ||"}}
+)
 
 // mistakesInRecovery are those about slots that have lost their majority.
 var mistakesInRecovery = []mistake{
 	{name: "a torn copy that passes for whole", story: "TestARecoveryServesNoTornCopyUnasked", edits: forgetTears},
 	{name: "a torn copy that passes for whole, by search", story: "TestSmallWorlds/a_torn_copy", in: explorer, edits: forgetTears},
-	{name: "a replaced disk whose successor is silent", story: "TestAReplacedDiskIsNotAwaited", symptom: "expected refused", edits: []edit{{"cluster/rescue/rescue.go", "return emptied ||", "return emptied || len(s.Successors) > 0 ||"}}},
+	{name: "a replaced disk whose successor is silent", story: "TestAReplacedDiskIsNotAwaited", symptom: "expected refused", edits: awaitNoSuccessor},
+	{name: "a replaced disk whose successor is silent, by search", story: "TestReplacedDisks/an_old_disk", in: explorer, edits: awaitNoSuccessor},
+	{name: "a replaced disk that makes a permit needless", story: "TestReplacedDisks/an_old_disk", in: explorer, edits: []edit{
+		{"paxos/basis.go", "case c.survives(quorum.MaxMembers, true):", "case c.survives(quorum.MaxMembers, true), c.accounted():"},
+	}},
 	{name: "shedding before a later state is chosen", story: "SmallWorlds/^shedding$", in: explorer, symptom: "is chosen in epoch", edits: []edit{
 		{"paxos/shed.go", "return l.chosen", "return l.seq"},
 	}},
