@@ -7,3 +7,5 @@ One pipeline of 60,000 values of 2 KB had 76 refusals as overloaded, where it ha
 
 The cause has not been traced. A hand-over waits for its writes, so it should give no `UNKNOWN` by itself. But the first disk to fill hands thousands of slots over, and a starved node may then be suspected.
 No run without the filling was made on the same crowded cores, so it may be starvation alone. No fix has been tried.
+
+Fourteen later runs on four cores, beside test suites, had no error but "the disk is full". So there was still nothing to trace.
