@@ -164,13 +164,13 @@ func (a *Agent) MayLink(id engine.NodeID, madeAt release.Version) bool {
 }
 
 // OldestPeer returns the earliest release that a node may run and have a link with this one. It rises
-// here before the version does at any such node. A node without a map cannot tell, and reaches no owner.
+// here before the version does at any such node. A node without a map cannot tell, and returns zero.
 func (a *Agent) OldestPeer() release.Version {
 	switch r := a.file.Record(); {
 	case r.AmidFinish():
 		return r.Finishing
 	case r.Map == nil && r.Founding == nil:
-		return release.Current
+		return 0
 	default:
 		return r.Version()
 	}

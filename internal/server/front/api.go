@@ -52,7 +52,7 @@ type Config struct {
 	Workers int
 	// Version is the product's version, for INFO.
 	Version string
-	// OldestPeer, unless nil, returns the earliest release that an owner may run. It never blocks.
+	// OldestPeer, unless nil, returns the earliest release that an owner may run, or zero before the node has a map. It never blocks.
 	OldestPeer func() release.Version
 	// Log may be nil.
 	Log *slog.Logger

@@ -1,6 +1,8 @@
 package front
 
 import (
+	"cmp"
+
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/command"
@@ -31,9 +33,16 @@ func (s *session) sightOf(parsed *command.Parsed) op.Sight {
 	return op.SeesLess
 }
 
+func (s *session) oldestOwner() release.Version {
+	if oldest := s.server.config.OldestPeer; oldest != nil {
+		return oldest()
+	}
+	return release.Current
+}
+
+// ownersKnow is true while nobody can tell, so that a step which is queued then keeps its restraints.
 func (s *session) ownersKnow(version release.Version) bool {
-	oldest := s.server.config.OldestPeer
-	return oldest == nil || oldest() >= version
+	return cmp.Or(s.oldestOwner(), version) >= version
 }
 
 const errAwaitsFinish = `ERR the key's owner does not know this command, which works only after "regrid upgrade finish"`

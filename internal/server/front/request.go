@@ -137,6 +137,8 @@ func (c *call) bytes() int { return len(c.request.Op) + c.commands()*admission.O
 // unfit says why a sound command may not run on this connection, if it may not.
 func (s *session) unfit(parsed *command.Parsed) string {
 	switch {
+	case s.oldestOwner() == 0: // It could wait for the map, and then reach an owner for which it is not signed.
+		return errClusterDown
 	case op.CodeOf(parsed.Op) == op.Recall && (!parsed.HasID || !s.ownersKnow(release.V7)):
 		return command.ErrNoScript.Error()
 	case s.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
