@@ -366,6 +366,9 @@ In the order of their names.
 - [Some leases had no line](some-leases-have-no-line.md)
 - [A stalled disk stopped the finish](stalled-disk-stops-the-finish.md)
 - [A write ran after its id had been resolved](write-runs-after-its-resolve.md)
+- [A joining node refused ids in an upgrade](joiner-refuses-ids-in-an-upgrade.md)
+- [An import beside a slow clock lowered tokens](import-beside-a-slow-clock-lowers-tokens.md)
+- [A removal asked a node that had missed the finish](removal-asks-the-old-node.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [Release 6's import stopped half-way in mid-upgrade](no-import-in-mid-upgrade.md)
 - [A node that is behind for lack of memory is ready](node-behind-for-memory-is-ready.md)

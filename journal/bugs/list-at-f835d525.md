@@ -90,7 +90,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K9 | fixed | TestTheLastFullBackupOutlastsThoseOfAnEmptiedCluster, test/alerts.yml | [1](flush-pushes-out-the-last-full-backup.md) |
 | K10 | fixed | TestARestoredLeaseHasANewToken | [1](import-revives-a-superseded-token.md) |
 | K11, K12 | fixed | TestClusterPortListsEveryKey, TestClusterPortRefusesEveryStockCount | [1](cluster-clients-miscount-keys.md) |
-| K13 | fixed; scans' repeats are allowed | TestWithoutClusterPortsAStockClientIsShownOnePrimary | [1](sums-repeat-keys-without-cluster-ports.md) |
+| K13 | fixed for clients that name their library; scans' repeats are allowed | TestWithoutClusterPortsAStockClientIsShownOnePrimary | [1](sums-repeat-keys-without-cluster-ports.md) |
 | K14 | picked or replaced JavaScript options: fixed where they can be seen; a stock client's resend: impossible | sockets.test.js | [1](picked-options-lose-the-package.md) |
 | K15 | fixed | TestCopiedOptionsKeepTheirTLSOrDoNotConnect, TestADialerCannotDropTLS | [1](goredis-options-hide-a-callers-id.md) |
 | K16 | impossible; the proof holds for leases. For expiries it is K5's pair mirrored, but clocks that are slow by MORE than the outage can be noticed; only refusing every timed key for life would help. Not done |  | [1](lease-late-without-all-rebooting.md) |
@@ -201,6 +201,9 @@ Each file names the test.
 | [export-from-release-6-halves-a-transaction](export-from-release-6-halves-a-transaction.md) | its fixes | fixed |
 | [export-from-release-6-fails-at-a-failover](export-from-release-6-fails-at-a-failover.md) | its fixes | fixed |
 | [write-runs-after-its-resolve](write-runs-after-its-resolve.md) | its fixes | fixed |
+| [joiner-refuses-ids-in-an-upgrade](joiner-refuses-ids-in-an-upgrade.md) | its fixes | fixed |
+| [import-beside-a-slow-clock-lowers-tokens](import-beside-a-slow-clock-lowers-tokens.md) | the release | fixed |
+| [removal-asks-the-old-node](removal-asks-the-old-node.md) | its fixes | fixed |
 | [short-lease-of-release-6-lacks-its-keys](short-lease-of-release-6-lacks-its-keys.md) | its fixes | fixed |
 | [overwrites-fill-each-others-room](overwrites-fill-each-others-room.md) | its fixes | fixed |
 | [go-exec-outlasts-retryfor](go-exec-outlasts-retryfor.md) | its fixes | fixed |

@@ -6,8 +6,11 @@
 
 **Fix.** If two nodes lack a cluster port, a stock client is shown one primary, with the others as its replicas. Every node picks the same one for an IP address, so hosts are spread, and a client stays put.
 
+At first that held for every connection. But the interface fixes that `CLUSTER SLOTS` names the owners, and any cluster with mapped ports lacks cluster ports. Testers' checkers find owners so, and `redis-benchmark --cluster` needs two primaries.
+So it holds only for a connection that has named its library. **One that has not still sums wrongly**, which `test/known/bugs/nameless-sum-repeats-keys.sh` shows.
+
 **Not built.** A list without the replicas would leave a client no other address. Refusing `DBSIZE` would break plain clients.
 
 **Test.** `TestWithoutClusterPortsAStockClientIsShownOnePrimary` failed before. The script passes. redis-py and node-redis went on through a stop of each node in turn, with pauses of 0.3 and 6 s.
 
-**Cost.** In that state `CLUSTER SLOTS` names no owners to stock clients, and most of their commands take a hop. Clients behind one NAT share a node. A list of an older release sums wrongly until it is read again.
+**Cost.** In that state `CLUSTER SLOTS` names no owners to stock libraries, and most of their commands take a hop. Clients behind one NAT share a node. A list of an older release sums wrongly until it is read again.

@@ -15,8 +15,8 @@ import (
 
 // primaries returns the addresses to which a stock cluster client would send SCAN and DBSIZE.
 func primaries(t *testing.T, node *local.Node) (addrs []string) {
-	reply, err := plain.Do(t.Context(), node.Addr, "CLUSTER", "SLOTS")
-	must(t, err)
+	reply := talkTo(t, "tcp", node.Addr).pipeline("CLIENT SETINFO LIB-NAME go-redis", "CLUSTER SLOTS")[1]
+	must(t, reply.Err())
 	for _, run := range reply.Elems {
 		addrs = append(addrs, fmt.Sprintf("%s:%d", run.Elems[2].Elems[0].Bytes, run.Elems[2].Elems[1].Int))
 	}

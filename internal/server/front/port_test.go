@@ -107,7 +107,12 @@ func TestWithoutClusterPortsAStockClientIsShownOnePrimary(t *testing.T) {
 		view := twoNodes(2)
 		view.Self, view.Nodes[0].ClusterAddr, view.Nodes[1].ClusterAddr = self, "", ""
 		r.topology.Store(view)
-		slots, shards, nodes := r.dial().do("CLUSTER SLOTS"), r.dial().do("CLUSTER SHARDS"), r.dial().do("CLUSTER NODES")
+		c := r.dial()
+		if owners := c.do("CLUSTER SLOTS"); len(owners.Elems) < 2 {
+			t.Errorf("a client that names no library is not told the owners: %s", owners)
+		}
+		c.do("CLIENT SETINFO LIB-NAME go-redis")
+		slots, shards, nodes := c.do("CLUSTER SLOTS"), c.do("CLUSTER SHARDS"), c.do("CLUSTER NODES")
 		if len(slots.Elems) != 1 || len(slots.Elems[0].Elems) != 4 || len(shards.Elems) != 1 || len(shards.Elems[0].Elems[3].Elems) != 2 {
 			t.Fatalf("want one primary with one replica: %s, %s", slots, shards)
 		}

@@ -11,7 +11,8 @@ import (
 )
 
 // A client port counts the whole cluster, so no list may have two of them as primaries. Where that would take
-// more cluster ports than there are, a stock client is shown one primary, and fails over to its replicas.
+// more cluster ports than there are, a stock library is shown one primary, and fails over to its replicas.
+// Tools and programs that name none are promised the owners.
 
 func (t *Topology) lacksPorts() bool {
 	lacks := func(n Node) bool { return n.ClusterAddr == "" }
