@@ -107,12 +107,15 @@ func TestWithoutClusterPortsAStockClientIsShownOnePrimary(t *testing.T) {
 		view := twoNodes(2)
 		view.Self, view.Nodes[0].ClusterAddr, view.Nodes[1].ClusterAddr = self, "", ""
 		r.topology.Store(view)
-		c := r.dial()
-		if owners := c.do("CLUSTER SLOTS"); len(owners.Elems) < 2 {
+		if owners := r.dial().do("CLUSTER SLOTS"); len(owners.Elems) < 2 {
 			t.Errorf("a client that names no library is not told the owners: %s", owners)
 		}
-		c.do("CLIENT SETINFO LIB-NAME go-redis")
-		slots, shards, nodes := c.do("CLUSTER SLOTS"), c.do("CLUSTER SHARDS"), c.do("CLUSTER NODES")
+		named := func() *testClient {
+			c := r.dial()
+			c.do("CLIENT SETINFO LIB-NAME go-redis")
+			return c
+		}
+		slots, shards, nodes := named().do("CLUSTER SLOTS"), named().do("CLUSTER SHARDS"), named().do("CLUSTER NODES")
 		if len(slots.Elems) != 1 || len(slots.Elems[0].Elems) != 4 || len(shards.Elems) != 1 || len(shards.Elems[0].Elems[3].Elems) != 2 {
 			t.Fatalf("want one primary with one replica: %s, %s", slots, shards)
 		}
