@@ -441,6 +441,19 @@ func TestOneWrongClockIsOutvotedBesideANodeThatHasGone(t *testing.T) {
 	}
 }
 
+func TestAnOwnersClockThatIsWrongAlreadyStaysOutvotedWhenANodeGoes(t *testing.T) {
+	for seed := range uint64(8) {
+		tellSeeded(t, seed, 3, 0, usual, func(w *world) {
+			w.runFor(5 * time.Second) // By then the slot is where it belongs.
+			w.owner().clock.skew = -time.Hour
+			w.runFor(time.Second)
+			w.follower().powerOff()
+			w.runFor(time.Second)
+			w.doIn(0, w.owner(), "shift", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireAt, Millis: epoch.Add(w.now + term).UnixMilli()})
+		})
+	}
+}
+
 func TestEachTenureThatAKeyNamesCountsAsUsedMemory(t *testing.T) {
 	const tenures = 12
 	var grown [2]int64

@@ -12,4 +12,7 @@ var mistakesWithThePast = []mistake{
 	{name: "dates that are exact again on their first machine", story: "TestAVolumeThatReturns", edits: []edit{
 		{"engine/persist/clock.go", "clock ^ uint64(uint32(random))", "clock"},
 	}},
+	{name: "an agreed time that is the node's own", story: "TestAnOwnersClockThatIsWrongAlready", symptom: "TRYAGAIN", edits: []edit{
+		{"engine/link/timeofday/vote.go", "latest := v.ownWallWithin(v.earliest), v.ownWallWithin(v.latest)", "latest := c.OwnWall, c.OwnWall"},
+	}},
 }

@@ -114,9 +114,11 @@ func (v *Vote) Count(neighbours []*quorum.Peer) {
 	v.held = true
 }
 
+// noteAgreement goes by the last count. The clock's own bounds are those only just after SetClock.
 func (v *Vote) noteAgreement(r *reading) {
 	c, mono := v.clock, v.clock.Now.Microseconds()
-	if r.agreedAt = 0; v.held && max(c.Latest, mono+r.high)-min(c.Earliest, mono+r.low) <= closeMicros {
+	earliest, latest := v.ownWallWithin(v.earliest), v.ownWallWithin(v.latest)
+	if r.agreedAt = 0; v.held && max(latest, mono+r.high)-min(earliest, mono+r.low) <= closeMicros {
 		r.agreedAt = c.Now
 	}
 }
