@@ -106,10 +106,10 @@ func (w *world) expectBenchedUntil(mend func(), n []*process) {
 	w.awaitOwning(n[0], 1, 10*time.Second)
 }
 
-// It is stalled for just under half of the time, so how soon a spell of more comes is a matter of luck.
+// It is stalled for just under half of the time.
 func TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
-		mean := expectWaits(t, 12, 2*time.Second, 10*time.Second, func(seed uint64) (took time.Duration) {
+		expectWaits(t, 12, 2*time.Second, 2*time.Second, func(seed uint64) (took time.Duration) {
 			tellOfOwnersSeeded(t, seed, nodes, func(w *world, n []*process) {
 				w.hum(n[1], 0, 1, 2)
 				w.runFor(time.Second)
@@ -126,9 +126,6 @@ func TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots(t *testing.T) {
 			})
 			return took
 		})
-		if mean > 3*time.Second {
-			t.Errorf("among %d nodes it took %v on average", nodes, mean)
-		}
 	}
 }
 

@@ -49,6 +49,16 @@ func (l *lags) usual() time.Duration      { return l.sorted[lagWindows/2] }
 func (l *lags) occasional() time.Duration { return l.sorted[lagWindows*3/4] }
 func (l *lags) worst() time.Duration      { return l.sorted[lagWindows-1] }
 
+// stalls counts the times that the lag has risen above a height, given the oldest window.
+func (l *lags) stalls(oldest int, height time.Duration) (count int) {
+	for i := oldest; i < oldest+lagWindows-1; i++ {
+		if l.windows[i%lagWindows] <= height && l.windows[(i+1)%lagWindows] > height {
+			count++
+		}
+	}
+	return count
+}
+
 // ask is for each frame that leaves.
 func (d *Detector) ask(c *contact) {
 	q, now := &c.unechoed, d.clock.Uptime()

@@ -20,6 +20,9 @@ const (
 	// An owner whose core is merely full must stay well under that.
 	harmlessLag = 25 * time.Millisecond
 	lateFactor  = 3
+	// It is late too if it has stalled twice, by resendLag beyond lateFactor times the majority's worst lag. A lost packet
+	// takes longer than that, and losses at random can leave half of the windows alone for many seconds.
+	resendLag = 150 * time.Millisecond
 	// For one that is benched the occasional lag counts, and so it does for a trial while its slots return.
 	trial = 10 * time.Second
 	// A complaint is repeated seldom, since the link may be full.
@@ -65,9 +68,13 @@ func (d *Detector) findLate(neighbours []*quorum.Peer) {
 	excessive := func(lag time.Duration) bool {
 		return (lag-harmlessLag)/lateFactor > max(majority, trips) && lag > d.clock.Starved()
 	}
+	worst := d.ofMajority(neighbours, func(p *quorum.Peer) (time.Duration, bool) { return d.of(p).worst(), d.couldOwn(p) })
+	stutters := func(p *quorum.Peer) bool {
+		return worst != timing.Never && d.of(p).stalls(d.window, d.path(p)+d.clock.Starved()+resendLag+lateFactor*max(worst, trips)) > 1
+	}
 	for _, p := range neighbours {
 		c, now := d.of(p), d.clock.Awake
-		c.late = excessive(c.usual()) || now < c.trialEnds && excessive(c.occasional())
+		c.late = excessive(c.usual()) || stutters(p) || now < c.trialEnds && excessive(c.occasional())
 		if c.flags.Has(frame.Unfit) && (c.late || now < c.trialEnds) {
 			// Without an owner's work, it has no reason to lag at all.
 			c.late, c.trialEnds = c.late || c.usual()/lateFactor > majority, now+trial
