@@ -307,6 +307,7 @@ In the order of their names.
 - [A lease looked held after its machine was suspended](lease-outlives-a-suspend.md)
 - [An interrupted install's job founds the next one's nodes](leftover-job-founds-unasked.md)
 - [The loan of room to the identity file had no test](lend-has-no-test.md)
+- [A delete without an id was refused for want of room](lent-id-refuses-a-delete.md)
 - [A test of the benchmark's checker depended on which rule spoke first](lie-is-caught-by-another-rule.md)
 - [Light clients are not spared while memory grows fast](light-clients-while-memory-grows.md)
 - [A step that met a limit failed alone](limit-leaves-half-a-transaction.md)
@@ -317,6 +318,7 @@ In the order of their names.
 - [A test wrote to a connection that it wanted closed](long-tls-record-test.md)
 - [After a path had grown longer, no slot was handed over it](longer-path-is-backlogged-for-good.md)
 - [Fault tests that had been loosened](loosened-tests.md)
+- [An owner that lost packets at random kept its slots for over 2 s](lossy-owner-keeps-its-slots.md)
 - [A busy connection that lost an unused right got NOAUTH for 20 s](lost-right-refuses-for-20-seconds.md)
 - [`node remove NAME --lost` gave up the name's new disk too](lost-takes-the-new-disk-too.md)
 - [A lower rate shuts a user out](lower-rate-shuts-a-user-out.md)
@@ -346,6 +348,7 @@ In the order of their names.
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
 - [A test whose tool was missing passed in CI](missing-tool-skips-in-ci.md)
 - [One user could take all connections, watches, prefixes and scripts](one-user-takes-what-is-shared.md)
+- [One wrong clock was not outvoted once another node had gone](own-wrong-clock-forgets-an-absent-vote.md)
 - [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)
 - [A pipelined `LPOS` met the limit of a transaction](package-read-takes-too-many-steps.md)
 - [The longest command was refused through a package](package-refuses-the-longest-command.md)
@@ -363,6 +366,7 @@ In the order of their names.
 - [A leaving node's restart filled the others](restart-releases-a-held-removal.md)
 - [Four errors of scripts undid a transaction, which they do not in Redis](script-errors-undo-a-transaction.md)
 - [On a small budget, short pipelines of large writes were refused at once](small-budget-refuses-light-clients.md)
+- [Small writes that met the disks' brim stopped their slot](small-writes-at-the-brim-stop-a-slot.md)
 - [Some leases had no line](some-leases-have-no-line.md)
 - [A stalled disk stopped the finish](stalled-disk-stops-the-finish.md)
 - [A write ran after its id had been resolved](write-runs-after-its-resolve.md)

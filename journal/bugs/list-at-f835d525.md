@@ -107,7 +107,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K29 | open | full-snapshotted-disk-stops-the-nodes |  |
 | K30 | open | damaged-file-keeps-the-room |  |
 | K31 | open | crowded-joins-never-settle |  |
-| K32 | open, but its test no longer shows it: the four seeds now pass, with no fix aimed at them; 3,300 more seeds passed |  | [1](healed-seeds-are-refused.md) |
+| K32 | fixed, by the fix of N45: all four seeds were traced to that cause | TestNewFollowersOfManySlotsFailNoTransaction | [1](healed-seeds-are-refused.md) |
 | K33 | open | lossy-link-fails-requests |  |
 | K34 | impossible: a stated limit |  |  |
 | K35 | open | transaction-waits-for-a-whole-catch-up |  |
@@ -146,6 +146,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K78 | Go's part is fixed; the others are not tried | TestAWatchComesBackFromEachAddressThatHasNeverAnswered | [1](go-watch-behind-a-balancer-is-blind.md) |
 | K79 | fixed | digests-only | [1](package-turns-evalsha-into-noperm.md) |
 | K81 | not reproduced: an ended cluster's pipeline returned. One that never connected hangs without the package too |  |  |
+| K85 | fixed: the limit is 2 s again. Of 240 other runs, 6 took up to 2.3 s | TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots | [1](lossy-owner-keeps-its-slots.md) |
 | K93 | the project's own checks can fail: three tests of `cluster` do if `MayLink` allows all, and "an undo that keeps no clock" is a planted mistake. The script that cannot fail its write is a tester's | TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded |  |
 | K94 | fixed for tools; tests still skip without root, a kernel's feature or the history |  | [1](missing-tool-skips-in-ci.md) |
 | K95 | checked in recorded runs, with no violation |  |  |
@@ -155,7 +156,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K102 | checked: transactions under wrong clocks held, and a full prefix gave a find |  |  |
 | K103 | Java and .NET could not be run |  |  |
 
-Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K82, K83, K84, K85, K86, K87, K88, K89, K90, K91, K92, K96, K98, K104, K105, K106.
+Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K82, K83, K84, K86, K87, K88, K89, K90, K91, K92, K96, K98, K104, K105, K106.
 
 ## Found since
 
@@ -163,6 +164,9 @@ Each file names the test.
 
 | Find | By a tester of | State |
 |---|---|---|
+| [lent-id-refuses-a-delete](lent-id-refuses-a-delete.md) | none: the simulator found it | fixed |
+| [small-writes-at-the-brim-stop-a-slot](small-writes-at-the-brim-stop-a-slot.md) | none: the simulator found it | fixed |
+| [own-wrong-clock-forgets-an-absent-vote](own-wrong-clock-forgets-an-absent-vote.md) | none: the simulator found it | fixed |
 | [full-prefix-ends-its-followers](full-prefix-ends-its-followers.md) | the release | fixed in part; the rest is open |
 | [many-keys-command-runs-twice](many-keys-command-runs-twice.md) | the release | fixed |
 | [outage-shortens-the-window-beside-a-fast-client](outage-shortens-the-window-beside-a-fast-client.md) | the release | fixed |

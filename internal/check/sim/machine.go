@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -92,7 +93,7 @@ func (m *machine) open() (*process, error) {
 	m.file.Clock = func() int64 { return m.clock.wall(m.now).UnixNano() }
 	m.pulse.Clock, m.stalledSince = m.file.Clock, m.now
 	s, err := store.Open(m.file, store.Options{
-		Node: uint64(m.id), Marker: m.marker, Pulse: &m.pulse, ExtentSize: extentSize, Random: m.rng.Uint64,
+		Node: uint64(m.id), Marker: m.marker, Pulse: &m.pulse, ExtentSize: cmp.Or(m.profile.extentSize, extentSize), Random: m.rng.Uint64,
 	})
 	if err != nil {
 		return nil, err

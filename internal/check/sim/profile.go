@@ -69,8 +69,8 @@ type profile struct {
 	raids, tears int
 	// configures has the operator change the replicas and the window. The first then follows what is assured, and the second is the shortest.
 	configures bool
-	// squeezed has the run end with too little room.
-	squeezed bool
+	// extentSize, unless zero, takes the place of the small one.
+	extentSize int
 
 	// hiddenHarms is how many old disks that nothing reveals the cluster should survive
 	// at a time. It follows from the setting.

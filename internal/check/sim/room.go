@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
 	prefixes "github.com/regrid/regrid/internal/server/quota"
+	"github.com/regrid/regrid/internal/server/store"
 )
 
 // This file has what is promised when room runs out: growth is refused, and reads and deletes go on.
@@ -34,12 +35,15 @@ type ration struct {
 
 // addSqueeze also has the prefix's limit come and go among the other faults.
 func (w *world) addSqueeze() {
-	w.profile.squeezed = true
+	if w.shortage = pick(w.rng, w.limitPrefix, w.limitMemory, w.limitMemory, w.reachBrim, w.reachBrim); w.chance(0.06) {
+		// A file's margin is a few extents, and must hold the writes that owners allow themselves.
+		w.shortage, w.profile.extentSize = w.limitDisks, store.DefaultExtentSize
+	}
 	w.faults = append(w.faults, fault{"full-prefix", func(m *machine) { m.later(m.limitPrefix()) }})
 }
 
 func (w *world) listedPrefixes() []prefixes.Prefix {
-	if !w.profile.squeezed {
+	if w.shortage == nil {
 		return nil
 	}
 	return []prefixes.Prefix{{Text: limitedPrefix, Limit: w.ration.limit}}
@@ -99,7 +103,7 @@ func (w *world) setAll(set, unset func(*machine)) (undo func()) {
 func (w *world) squeeze() {
 	w.logf("SQUEEZE")
 	w.runFor(max(w.upgrade.knownToAll()-w.now, 0))
-	lift := pick(w.rng, w.limitPrefix, w.limitMemory, w.limitMemory, w.limitDisks, w.reachBrim, w.reachBrim)()
+	lift := w.shortage()
 	w.faults, w.totals.Faults = []fault{{"crash", (*machine).crash}, {"drain", (*machine).drain}}, min(w.totals.Faults, maxFaults-pick(w.rng, 1, 4))
 	w.profile.length = w.between(200*time.Millisecond, 2*time.Second)
 	for _, k := range w.keys {

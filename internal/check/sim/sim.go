@@ -132,6 +132,8 @@ type world struct {
 	absentUntil time.Duration
 	// overwhelmed is set from the loss of a majority until it has been recovered from.
 	overwhelmed bool
+	// shortage, unless nil, begins the squeeze with which the run ends.
+	shortage func() (lift func())
 	// doomed tells of the first proposal that its owner knew to be so.
 	doomed error
 	// tenures says which run served under each epoch of each slot.
@@ -212,7 +214,7 @@ func (w *world) play() {
 	w.heal()
 	w.awaitHealth()
 	w.settle()
-	if w.profile.squeezed {
+	if w.shortage != nil {
 		w.squeeze()
 	}
 	w.readAll()
