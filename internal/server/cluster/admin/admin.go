@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 const (
@@ -49,6 +50,25 @@ func (c *Client) findNode(ctx context.Context) (addr string, st *status.Status, 
 // findNewest settles for a node of an older release only if no other is among the addresses.
 func (c *Client) findNewest(ctx context.Context) (addr string, st *status.Status, err error) {
 	return c.findPreferred(ctx, func(st *status.Status) bool { return !st.FromOlderRelease() })
+}
+
+// greetNewest is findNewest, but asks for no status if it need not. While slots are down, that takes seconds.
+func (c *Client) greetNewest(ctx context.Context) (addr string, err error) {
+	addrs := c.Target.Addrs
+	for i, candidate := range addrs {
+		hello, err := cluster.HelloCall.Call(ctx, c.Target, candidate, helloTimeout, cluster.None{})
+		if err != nil || !hello.Founded {
+			continue
+		}
+		addr, c.Target.Addrs = candidate, slices.Concat(addrs[i:], addrs[:i])
+		if hello.NewestProtocol >= release.Current {
+			break
+		}
+	}
+	if addr == "" {
+		addr, _, err = c.findNewest(ctx)
+	}
+	return addr, err
 }
 
 // findPreferred returns the first member of a cluster that suits, or else the first member, or else any node.

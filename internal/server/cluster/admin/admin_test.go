@@ -57,7 +57,13 @@ func TestARescueGoesToAnUpgradedNode(t *testing.T) {
 		c.Target.Addrs = append(c.Target.Addrs, answering(t, pong, statusOf(release.Current), called("n2")).Target.Addrs...)
 		return c
 	}
-	if _, err := mixed().Resume(t.Context(), cluster.Resumption{}, nil); !strings.Contains(fmt.Sprint(err), "called n2") {
+	// These answer no call for a status, which a resume must not wait for.
+	helloOf := func(v release.Version) []byte {
+		return resp.AppendBulk(nil, fmt.Sprintf(`{"founded":true,"newestProtocol":%d}`, v))
+	}
+	greeting := answering(t, helloOf(release.V6), called("n1"))
+	greeting.Target.Addrs = append(greeting.Target.Addrs, answering(t, helloOf(release.Current), called("n2")).Target.Addrs...)
+	if _, err := greeting.Resume(t.Context(), cluster.Resumption{}, nil); !strings.Contains(fmt.Sprint(err), "called n2") {
 		t.Errorf("resume: %v", err)
 	}
 	if _, err := mixed().Recover(t.Context(), cluster.Recovering{}, nil); !strings.Contains(fmt.Sprint(err), "called n2") {

@@ -104,7 +104,7 @@ func (c *Client) Recover(ctx context.Context, choice cluster.Recovering, report 
 
 // Resume is like Recover, for slots of which a majority is back after reboots.
 func (c *Client) Resume(ctx context.Context, word cluster.Resumption, report func(cluster.Recovery)) (stuck *status.Status, err error) {
-	addr, _, err := c.findNewest(ctx)
+	addr, err := c.greetNewest(ctx)
 	if err != nil {
 		return nil, err
 	}
