@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/check/previous"
+	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -56,6 +59,33 @@ func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) 
 func TestRelease6UpgradesOneNodeAtATimeAndCanGoBack(t *testing.T) {
 	t.Parallel()
 	upgradeAndGoBack(t, release.V6, "never")
+}
+
+func TestAFinishIsRefusedIfSomeSlotsAreDownThoughTheMapCanChange(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 5, Binary: previous.Binary(t, release.V6)}, "--replicas", "3").With(binary)
+	plant(t, grid.Nodes[0])
+	must(t, grid.Stop())
+	var absent []string
+	for _, node := range grid.Nodes {
+		file, err := identity.Load(node.Dir)
+		must(t, err)
+		if slices.Contains(file.Record().Map.Members(paxos.SystemSlot), file.NodeID()) {
+			node.Binary = binary
+			start(t, node)
+		} else {
+			absent = append(absent, node.Name)
+		}
+	}
+	eventually(t, "the map has changed", func() bool {
+		_, _ = grid.Run(t.Context(), "resume", "--automatic", "on") // The status tells.
+		return statusOf(t, grid).AutoResume
+	})
+	refusal := "the release of " + strings.Join(absent, ", ") + " is not known"
+	awaitStep(t, grid, refusal)
+	expectOutput(t, grid, "upgrade finish", false, "is not known")
+	heal(t, grid) // with those two on release 6
+	expectPlanted(t, grid.Nodes[0])
 }
 
 // plantTimed stores a key and a lease that last for a century, and returns a check of both.
