@@ -162,6 +162,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [exhaustive-search.md](exhaustive-search.md) | Searching the takeover rules exhaustively | |
 | [guards.md](guards.md) | Tests that notice a deleted safety rule, and faults found by reading | |
 | [fault-checking.md](fault-checking.md) | Checking the promises from outside | |
+| [chaos-features.md](chaos-features.md) | Fault runs with full memory, bound keys, followers, rights, `configure` and restores | |
 | [check-links.md](check-links.md) | A tester's check of the hub, the shards and the upgrade from ed15fc2 | |
 | [check-clients.md](check-clients.md) | A tester's check of many keys, the cluster port and the clients | |
 | [check-time.md](check-time.md) | A check of expiries, reverts and the retry window on real processes | |

@@ -146,17 +146,20 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K78 | Go's part is fixed; the others are not tried | TestAWatchComesBackFromEachAddressThatHasNeverAnswered | [1](go-watch-behind-a-balancer-is-blind.md) |
 | K79 | fixed | digests-only | [1](package-turns-evalsha-into-noperm.md) |
 | K81 | not reproduced: an ended cluster's pipeline returned. One that never connected hangs without the package too |  |  |
+| K84 | fixed: the limit is 3 s again | TestARescueGoesToAnUpgradedNode, TestABareMajorityServesOnTheOperatorsWord | [1](../chaos-features.md#two-loosened-tests) |
 | K85 | fixed: the limit is 2 s again. Of 240 other runs, 6 took up to 2.3 s | TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots | [1](lossy-owner-keeps-its-slots.md) |
+| K91 | fixed for the finish. Crowded joins have a test with 20 nodes; 50 are K31 | TestAFinishIsRefusedIfSomeSlotsAreDownThoughTheMapCanChange, TestNodesThatJoinAtOnceOnOneCoreSettle | [1](../chaos-features.md#two-loosened-tests) |
 | K93 | the project's own checks can fail: three tests of `cluster` do if `MayLink` allows all, and "an undo that keeps no clock" is a planted mistake. The script that cannot fail its write is a tester's | TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded |  |
 | K94 | fixed for tools; tests still skip without root, a kernel's feature or the history |  | [1](missing-tool-skips-in-ci.md) |
 | K95 | checked in recorded runs, with no violation |  |  |
 | K97 | Python's part checked, in 776 forks; the rest is not tried |  |  |
+| K98 | fixed for fault runs, which change the replicas | TestAChangeOfTheReplicasKeepsEveryPromise | [1](../chaos-features.md) |
 | K99 | checked in part: upgrades, lines, changes of the replicas, and 24 and 72 nodes |  |  |
 | K101 | checked in part: a TLS source, and interrupted imports |  |  |
 | K102 | checked: transactions under wrong clocks held, and a full prefix gave a find |  |  |
 | K103 | Java and .NET could not be run |  |  |
 
-Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K82, K83, K84, K86, K87, K88, K89, K90, K91, K92, K96, K98, K104, K105, K106.
+Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K82, K83, K86, K87, K88, K89, K90, K92, K96, K104, K105, K106.
 
 ## Found since
 

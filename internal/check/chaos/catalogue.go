@@ -54,6 +54,11 @@ const (
 	needsFive
 	needsDisks
 	needsClocks
+	needsFiveNodes
+	// needsOneRelease: it uses what waits for the end of an upgrade.
+	needsOneRelease
+	// needsRightClocks: it waits until every id that has run is in the past.
+	needsRightClocks
 )
 
 func (k *kind) has(t trait) bool { return k.traits&t != 0 }
@@ -115,6 +120,11 @@ var catalogue = []*kind{
 	{"disk-stall", one, handles | long | needsDisks, (*fault).diskStall},
 	{"disk-full", one, handles | long | needsDisks, (*fault).diskFull},
 	{"clock-jump", minority, needsClocks, (*fault).clockJump},
+
+	{"full-memory", majority, handles | long | needsOneRelease, (*fault).fullMemory},
+	{"full-prefix", everyone, handles | long | needsOneRelease, (*fault).fullPrefix},
+	{"configure", everyone, handles | long | needsOneRelease | needsFiveNodes, (*fault).configure},
+	{"restore", everyone, handles | long | needsOneRelease | needsRightClocks, (*fault).restore},
 }
 
 // NoFaults is the name that selects a run without faults.
@@ -133,6 +143,12 @@ func (c *Config) allows(k *kind) error {
 	switch {
 	case k.has(needsFive) && c.Replicas != 5:
 		return fmt.Errorf("the fault %s needs --replicas 5", k.name)
+	case k.has(needsFiveNodes) && c.Nodes < 5:
+		return fmt.Errorf("the fault %s needs five nodes", k.name)
+	case k.has(needsOneRelease) && c.PreviousBinary != "":
+		return fmt.Errorf("the fault %s does not go with --previous-binary", k.name)
+	case k.has(needsRightClocks) && c.Load.WrongClocks:
+		return fmt.Errorf("the fault %s does not go with --wrong-clocks", k.name)
 	case k.has(needsDisks) && !c.OwnDisks:
 		return fmt.Errorf("the fault %s needs --own-disks", k.name)
 	case k.has(needsClocks) && !c.Load.WrongClocks:

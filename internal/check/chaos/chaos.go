@@ -10,6 +10,7 @@ package chaos
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -58,7 +59,7 @@ type Config struct {
 	// OwnDisks gives each node a file system of its own on a loop device, which
 	// needs root and allows the disk faults.
 	OwnDisks bool
-	// TLS gives the nodes credentials, and the clients the writer's password.
+	// TLS gives the nodes credentials, and the clients the writer's password. One more client has limited rights.
 	TLS bool
 	// FourOfFive lets four members of five go on by themselves after a power cut.
 	FourOfFive bool
@@ -103,8 +104,10 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	defer troubles.Close()
 	r.Load.EvidenceDir, r.Load.Troubles, r.Load.Export = r.Dir, troubles, export
+	r.Load.OneRelease = r.PreviousBinary == ""
 	if r.TLS {
-		if r.Load.Target, err = makeCreds(r.credsDir()); err != nil {
+		r.Load.TeamPassword = rand.Text()
+		if r.Load.Target, err = makeCreds(r.credsDir(), load.TeamUser(r.Load.TeamPassword)); err != nil {
 			return nil, err
 		}
 	}
@@ -209,8 +212,11 @@ func (c *Config) credsDir() string {
 	return filepath.Join(c.Dir, "creds")
 }
 
-func makeCreds(dir string) (remote.Target, error) {
+func makeCreds(dir, users string) (remote.Target, error) {
 	if err := creds.Create(dir, nil); err != nil {
+		return remote.Target{}, err
+	}
+	if err := os.WriteFile(filepath.Join(dir, creds.UsersFile), []byte(users), 0o600); err != nil {
 		return remote.Target{}, err
 	}
 	password, err := creds.ReadPassword(filepath.Join(dir, creds.WriterFile))

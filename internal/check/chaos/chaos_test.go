@@ -36,15 +36,25 @@ func testConfig(t *testing.T) Config {
 	}
 }
 
+// withoutDrills leaves out kinds that no storm has, but that would change which storm a seed draws.
+func withoutDrills(config Config) (names []string) {
+	for _, k := range catalogue {
+		if config.allows(k) == nil && !k.has(needsOneRelease) {
+			names = append(names, k.name)
+		}
+	}
+	return names
+}
+
 func TestAShortRunKeepsEveryPromise(t *testing.T) {
 	config := testConfig(t)
-	config.FaultCount = stormSize / 2
+	config.FaultCount, config.Faults = stormSize/2, withoutDrills(config)
 	mustPass(t, config)
 }
 
 func TestAStormUnderFourOfFiveKeepsEveryPromise(t *testing.T) {
 	config := testConfig(t)
-	config.FaultCount, config.FourOfFive = stormSize/2, true
+	config.FaultCount, config.FourOfFive, config.Faults = stormSize/2, true, withoutDrills(config)
 	mustPass(t, config)
 }
 
@@ -88,15 +98,49 @@ func TestATornTransactionIsTakenBack(t *testing.T) {
 	t.Error("no transaction was torn")
 }
 
-func TestTheOperatorLetsASlowResumeEnd(t *testing.T) {
+func TestABareMajorityServesOnTheOperatorsWord(t *testing.T) {
 	config := testConfig(t)
-	slow := fmt.Sprintf("#!/bin/sh\n[ $1 != resume ] || sleep %v\nexec %q \"$@\"\n", commandLimit.Seconds(), config.Binary)
-	config.Binary += "-slow"
-	if err := os.WriteFile(config.Binary, []byte(slow), 0o700); err != nil {
-		t.Fatal(err)
-	}
 	config.Mode, config.Faults, config.Load.Rate, config.Nodes, config.Replicas = Alone, []string{"reboot-bare-majority"}, 400, 3, 3
 	mustPass(t, config)
+}
+
+func TestReadsAndDeletesGoOnAtALimitOnMemory(t *testing.T) {
+	config := testConfig(t)
+	config.Mode, config.Load.Rate, config.Nodes, config.Replicas = Alone, 400, 3, 3
+	config.Faults, config.FaultCount = []string{"full-memory", "full-prefix"}, 2
+	if report := mustPass(t, config); report.WhileFull == 0 {
+		t.Error("nothing was checked at a limit")
+	}
+}
+
+func TestAChangeOfTheReplicasKeepsEveryPromise(t *testing.T) {
+	config := testConfig(t)
+	config.Mode, config.Faults, config.Load.Rate = Alone, []string{"configure"}, 400
+	if report := mustPass(t, config); report.Guarded == 0 || report.Followed == 0 {
+		t.Error("bound keys or subscribers were not checked")
+	}
+}
+
+func TestAChangeThatIsOnlyConfirmedIsCaught(t *testing.T) {
+	config := testConfig(t)
+	idle := fmt.Sprintf("#!/bin/sh\n[ $1 = configure ] || exec %q \"$@\"\n", config.Binary)
+	config.Binary += "-idle"
+	if err := os.WriteFile(config.Binary, []byte(idle), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	config.Mode, config.Faults, config.Load.Rate = Alone, []string{"configure"}, 400
+	if report, err := Run(t.Context(), config); err != nil || !strings.Contains(report.Failure, "healthy with 5 replicas") {
+		t.Errorf("got %+v, %v", report, err)
+	}
+}
+
+func TestABackupUnderLoadRestoresWhatClientsSaw(t *testing.T) {
+	config := testConfig(t)
+	config.Mode, config.Faults, config.Load.Rate, config.Nodes, config.Replicas = Alone, []string{"restore"}, 400, 3, 3
+	config.TLS = true // An import waits for a quarter of the retry window, which gives the limited user time.
+	if report := mustPass(t, config); report.Compared == 0 || report.Policed == 0 {
+		t.Error("restored keys or rights were not checked")
+	}
 }
 
 func TestMixedReleasesKeepEveryPromise(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// commandLimit cuts a needless command short, as Ctrl-C would.
+	// commandLimit cuts a command short, as Ctrl-C would.
 	commandLimit = 3 * time.Second
 	// notesStoredWithin allows a second for a node that has just rebooted to give its position
 	// again, one for its peers to store that, and one to spare.
@@ -36,6 +36,11 @@ func (g *grid) try(ctx context.Context, limit time.Duration, args ...string) err
 		}
 	}
 	return nil
+}
+
+// operate repeats a command until it succeeds.
+func (f *fault) operate(args ...string) error {
+	return f.insist(func(ctx context.Context) error { return f.grid.command(ctx, args...) })
 }
 
 // needlessCommands runs what a worried operator might, though nothing calls for it.
@@ -68,7 +73,7 @@ func (g *grid) attend(ctx context.Context, faults ...*fault) (stop func() error)
 		for err == nil && wait.For(ctx, attendInterval) {
 			if st, _ := g.status(ctx); st != nil && slices.ContainsFunc(st.Problems, asks) {
 				g.run.logf("the status asks for regrid resume")
-				err = g.try(ctx, healLimit, "resume", fmt.Sprint("--accept-data-loss=", intact && slices.ContainsFunc(st.Problems, doubts)))
+				err = g.try(ctx, commandLimit, "resume", fmt.Sprint("--accept-data-loss=", intact && slices.ContainsFunc(st.Problems, doubts)))
 			}
 		}
 		done <- err
@@ -86,9 +91,7 @@ func withFourOfFive(inject func(*fault) error) func(*fault) error {
 
 // under runs a fault with a setting of `resume --automatic`, and then goes back to the run's own.
 func (f *fault) under(setting string, inject func(*fault) error) error {
-	choose := func(setting string) error {
-		return f.insist(func(ctx context.Context) error { return f.grid.command(ctx, "resume", "--automatic", setting) })
-	}
+	choose := func(setting string) error { return f.operate("resume", "--automatic", setting) }
 	if err := choose(setting); err != nil {
 		return err
 	}

@@ -28,6 +28,19 @@ func (f *fault) crash(meanwhile func(*member) error) error {
 
 func (f *fault) kill() error { return f.crash(func(*member) error { return nil }) }
 
+// killOne kills one of the victims in the middle of a longer fault, and starts it again.
+func (f *fault) killOne() error {
+	m := f.victims[f.rng.IntN(len(f.victims))]
+	f.sleep(f.length / 2)
+	if err := m.checkAlive(); err != nil {
+		return err
+	}
+	defer f.load.During(&m.endpoint.Faulty)()
+	m.Kill()
+	f.sleep(f.length)
+	return m.start(f.ctx)
+}
+
 func (f *fault) reboot() error { return f.crash((*member).dropMarker) }
 
 func (f *fault) pause() error {

@@ -35,6 +35,8 @@ type member struct {
 	hasOldCopy bool
 	// tampered is set from when a fault touches its files until its next start.
 	tampered bool
+	// limits are flags for its next starts.
+	limits []string
 }
 
 func (m *member) checkAlive() error {
@@ -49,7 +51,7 @@ func (m *member) start(ctx context.Context) error {
 	for _, peer := range m.grid.current() {
 		m.Join = append(m.Join, peer.PeerAdvertise)
 	}
-	m.Flags = []string{"--marker-dir", m.markers}
+	m.Flags = append([]string{"--marker-dir", m.markers}, m.limits...)
 	if m.grid.run.TLS {
 		m.Flags = append(m.Flags, "--creds", m.grid.run.credsDir())
 	}

@@ -108,6 +108,8 @@ func (r *Report) Render(w io.Writer) {
 		r.Spelled, r.Sweeps, r.WhileCutOff, r.Scans, r.Exports, r.Unlisted)
 	fmt.Fprintf(w, "%d transfers between keys, %d writes to collections, %d commands on waiting lines and %d reads at a waking owner were checked\n",
 		r.Transfers, r.Collected, r.Ushered, r.Ambushed)
+	fmt.Fprintf(w, "%d writes beside leases, %d messages to subscribers, %d commands of a limited user, %d at a limit on memory and %d reads of restored keys were checked\n",
+		r.Guarded, r.Followed, r.Policed, r.WhileFull, r.Compared)
 	fmt.Fprintf(w, "late (over 1 s from a running node): %d, of which %d with no lack of CPU\nbreaches: %d\n", late, r.LateUnstarved, r.Breached)
 	for _, breach := range r.Breaches {
 		fmt.Fprintf(w, "\n%s\n", breach)

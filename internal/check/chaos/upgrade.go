@@ -3,7 +3,6 @@
 package chaos
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -58,7 +57,7 @@ func (f *fault) finishUpgrade() error {
 	if err := f.roll(); err != nil {
 		return err
 	}
-	return f.insist(func(ctx context.Context) error { return f.grid.command(ctx, "upgrade", "finish") })
+	return f.operate("upgrade", "finish")
 }
 
 // upgradeDue reports whether an upgrade is unfinished, and half of the run is over.

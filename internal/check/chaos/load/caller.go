@@ -70,10 +70,9 @@ func (l *Load) newCaller(ctx context.Context, stage string, number int) *caller 
 
 func (c *caller) oneIn(n int) bool { return c.rng.IntN(n) == 0 }
 
-func (c *caller) anyNode() *Endpoint {
-	all := *c.endpoints.Load()
-	return all[c.rng.IntN(len(all))]
-}
+func pick[T any](c *caller, from []T) T { return from[c.rng.IntN(len(from))] }
+
+func (c *caller) anyNode() *Endpoint { return pick(c, *c.endpoints.Load()) }
 
 // pace holds the caller to its share of the rate, until stop ends. Time lost to a fault is not
 // made up.

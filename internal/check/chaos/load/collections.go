@@ -87,10 +87,14 @@ func (c *caller) collect(stop context.Context, kind collectionKind) {
 }
 
 func (c *collector) round() error {
-	switch size := len(c.numbers) + len(c.list); {
-	case c.oneIn(8):
+	if c.oneIn(8) {
 		return c.inspect()
-	case c.oneIn(32) && size > 0:
+	}
+	return c.change()
+}
+
+func (c *collector) change() error {
+	if c.oneIn(32) && len(c.numbers)+len(c.list) > 0 {
 		c.key, c.spare = c.spare, c.key
 		return c.expect(c.once("collect", "RENAMENX", c.spare, c.key), []string{"1"})
 	}
@@ -118,18 +122,24 @@ func (c *collector) inspect() error {
 	if err != nil {
 		return err
 	}
+	list, numbers := c.kind.parse(reply)
+	if !slices.Equal(list, c.list) || !maps.Equal(numbers, c.numbers) {
+		return fmt.Errorf("a collection has gone wrong: %s should have %d members, and is %.400s", c.key, len(c.numbers)+len(c.list), reply)
+	}
+	return nil
+}
+
+// parse takes the reply to read.
+func (k collectionKind) parse(reply resp.Value) ([]string, map[string]int) {
 	list, numbers := wordsOf(reply), map[string]int{}
-	for width := c.kind.width; width > 0 && len(list) >= width; list = list[width:] {
+	for width := k.width; width > 0 && len(list) >= width; list = list[width:] {
 		number := 1
 		if width == 2 {
 			number, _ = strconv.Atoi(list[1])
 		}
 		numbers[list[0]] += number
 	}
-	if !slices.Equal(list, c.list) || !maps.Equal(numbers, c.numbers) {
-		return fmt.Errorf("a collection has gone wrong: %s should have %d members, and is %.400s", c.key, len(c.numbers)+len(c.list), reply)
-	}
-	return nil
+	return list, numbers
 }
 
 func wordsOf(reply resp.Value) (words []string) {

@@ -164,6 +164,9 @@ func (c *conn) deliver(reply resp.Value) bool {
 	c.mu.Unlock()
 
 	answer, err := call.parse(reply, l.config.WrongClocks)
+	if codeOf(reply) == "OOM" && call.Kind != history.Get && l.Full.touches(call.Call) {
+		answer, err = history.Answer{Outcome: history.Refused}, nil
+	}
 	call.garbled = err != nil
 	if call.garbled {
 		l.Breach(c.endpoint.addr + ": " + err.Error())

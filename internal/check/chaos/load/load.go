@@ -34,6 +34,10 @@ type Config struct {
 	// WrongClocks says that nodes' wall clocks may be wrong, which permits
 	// refusals of good ids.
 	WrongClocks bool
+	// OneRelease says that no node runs an earlier release, with its bugs. It adds the callers that bind keys, follow them, or have limited rights.
+	OneRelease bool
+	// TeamPassword is set if the cluster has the TeamUser.
+	TeamPassword string
 	// Export writes a backup of the cluster.
 	Export func(context.Context, remote.Target, io.Writer) error
 	// EvidenceDir receives the history of each register that breaks a promise.
@@ -50,6 +54,8 @@ const dialectShare = 16
 // Load is a set of clients and the record of what they saw.
 type Load struct {
 	*Tally
+	// Full covers the times at which a write may get OOM.
+	Full Spell
 
 	config Config
 	start  time.Time
@@ -57,6 +63,8 @@ type Load struct {
 	prefix  string
 	classes []*class
 	archive archive
+	// missedPause is that constant, but for tests of a node that is known to miss a state.
+	missedPause time.Duration
 
 	endpoints             atomic.Pointer[[]*Endpoint]
 	nextID, nextKey       atomic.Uint64
@@ -65,7 +73,7 @@ type Load struct {
 
 // New returns a load on the target's addresses that sends nothing yet.
 func New(config Config) *Load {
-	l := &Load{config: config, start: time.Now(), Tally: newTally(config)}
+	l := &Load{config: config, start: time.Now(), Tally: newTally(config), missedPause: missedPause}
 	l.prefix = fmt.Sprintf("chaos-%x", l.start.UnixMicro())
 	l.endpoints.Store(new([]*Endpoint))
 	for _, addr := range config.Target.Addrs {
@@ -77,6 +85,9 @@ func New(config Config) *Load {
 
 // Now is the time on the clock of the record.
 func (l *Load) Now() time.Duration { return time.Since(l.start) }
+
+// Prefix starts most of the keys.
+func (l *Load) Prefix() string { return l.prefix }
 
 // Add makes the clients use one more node. Nodes are numbered from 1, in the
 // order in which they are added.
@@ -154,6 +165,17 @@ func (l *Load) Run(ctx, stop context.Context) {
 	}
 	for i := range ushers {
 		others.Go(func() { l.newCaller(ctx, "u", i).usher(stop) })
+	}
+	if l.config.OneRelease {
+		for i := range tenants {
+			others.Go(func() { l.newCaller(ctx, "l", i).rent(stop) })
+		}
+		for i := range followers {
+			others.Go(func() { l.newCaller(ctx, "o", i).follow(stop, i) })
+		}
+		if l.config.TeamPassword != "" {
+			others.Go(func() { l.newCaller(ctx, "a", 0).trespass(stop) })
+		}
 	}
 	l.each(ctx, "r", l.config.Callers, repeat((*caller).visit))
 	others.Wait()

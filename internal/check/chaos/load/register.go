@@ -79,6 +79,11 @@ func (l *Load) newKey(class *class) string {
 	return fmt.Sprintf("%s%d", l.keyPrefix(class), n)
 }
 
+// newTag returns the start of keys that share a slot.
+func (l *Load) newTag(name string) string {
+	return fmt.Sprintf("%s:%s:{%d}:", l.prefix, name, l.nextKey.Add(1))
+}
+
 // murky reports whether the register has all the writes of unknown fate that the
 // checker can bear.
 func (r *register) murky() bool {

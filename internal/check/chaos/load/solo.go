@@ -24,6 +24,9 @@ type solo struct {
 	talk *talk
 }
 
+// expectation is a command, and the words of the reply that it must get.
+type expectation struct{ command, want []string }
+
 // talk is a connection on which one caller sends commands and awaits their replies.
 type talk struct {
 	net.Conn
@@ -118,13 +121,22 @@ func (s *solo) attempt(commands ...[]string) resp.Value {
 	return last
 }
 
+// codeOf is empty for a reply that is no error.
+func codeOf(reply resp.Value) string {
+	if reply.Kind != resp.Error {
+		return ""
+	}
+	code, _, _ := strings.Cut(string(reply.Bytes), " ")
+	return code
+}
+
 func (s *solo) insist(commands ...[]string) (resp.Value, error) {
 	for tries := 0; tries < soloTries && s.ctx.Err() == nil; tries++ {
 		reply := s.attempt(commands...)
-		switch code, _, _ := strings.Cut(string(reply.Bytes), " "); {
+		switch {
 		case reply.Kind != resp.Error:
 			return reply, nil
-		case slices.Contains([]string{"WRONGTYPE", "IDREUSED", "NOTAPPLIED", "DAMAGED"}, code):
+		case slices.Contains([]string{"WRONGTYPE", "IDREUSED", "NOTAPPLIED", "DAMAGED"}, codeOf(reply)):
 			return reply, fmt.Errorf("%.80q got %s", commands, reply)
 		case strings.Contains(string(reply.Bytes), "upgrade finish"):
 			return reply, errGaveUp

@@ -55,6 +55,7 @@ type Tally struct {
 	sent, checked, undecided, unread, registers            atomic.Int64
 	scans, exports, sweeps, unlisted, spelled, whileCutOff atomic.Int64
 	transfers, collected, ushered, ambushed                atomic.Int64
+	guarded, followed, policed, whileFull, compared        atomic.Int64
 
 	mu       sync.Mutex
 	phases   []*Phase
@@ -118,9 +119,11 @@ type Totals struct {
 	Sweeps int64
 	// These count the checked transfers between keys, writes to collections, commands on waiting lines, and reads by Ambush.
 	Transfers, Collected, Ushered, Ambushed int64
-	Breached                                int
-	Breaches                                []string
-	Phases                                  []PhaseReport
+	// These count the checked writes beside leases, messages to subscribers, commands of the limited user, commands by Fill, and reads by Restore.
+	Guarded, Followed, Policed, WhileFull, Compared int64
+	Breached                                        int
+	Breaches                                        []string
+	Phases                                          []PhaseReport
 }
 
 func newTally(config Config) *Tally {
@@ -266,6 +269,7 @@ func (t *Tally) Totals() Totals {
 		Spelled: t.spelled.Load(), WhileCutOff: t.whileCutOff.Load(),
 		Scans: t.scans.Load(), Exports: t.exports.Load(), Unlisted: t.unlisted.Load(), Sweeps: t.sweeps.Load(),
 		Transfers: t.transfers.Load(), Collected: t.collected.Load(), Ushered: t.ushered.Load(), Ambushed: t.ambushed.Load(),
+		Guarded: t.guarded.Load(), Followed: t.followed.Load(), Policed: t.policed.Load(), WhileFull: t.whileFull.Load(), Compared: t.compared.Load(),
 		Breached: t.breached, Breaches: slices.Clone(t.breaches),
 	}
 	for _, p := range t.phases {
