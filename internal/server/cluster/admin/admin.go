@@ -39,12 +39,8 @@ type Client struct {
 
 // Status asks the first node that answers and is part of a cluster.
 func (c *Client) Status(ctx context.Context) (*status.Status, error) {
-	_, st, err := c.findNode(ctx)
+	_, st, err := c.findPreferred(ctx, func(*status.Status) bool { return true })
 	return st, err
-}
-
-func (c *Client) findNode(ctx context.Context) (addr string, st *status.Status, err error) {
-	return c.findPreferred(ctx, func(*status.Status) bool { return true })
 }
 
 // findNewest settles for a node of an older release only if no other is among the addresses.

@@ -69,6 +69,12 @@ func TestARescueGoesToAnUpgradedNode(t *testing.T) {
 	if _, err := mixed().Recover(t.Context(), cluster.Recovering{}, nil); !strings.Contains(fmt.Sprint(err), "called n2") {
 		t.Errorf("recover: %v", err)
 	}
+	if _, err := mixed().Remove(t.Context(), cluster.Removal{}); !strings.Contains(fmt.Sprint(err), "called n2") {
+		t.Errorf("remove: %v", err)
+	}
+	if _, err := mixed().findUpgraded(t.Context()); err != nil {
+		t.Errorf("a setting: %v", err)
+	}
 	onlyOld := answering(t, statusOf(release.V6), called("n1"))
 	if _, err := onlyOld.Recover(t.Context(), cluster.Recovering{}, nil); !strings.Contains(fmt.Sprint(err), "torn") {
 		t.Errorf("recover with only the old node's address: %v", err)

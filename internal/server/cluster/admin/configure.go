@@ -27,7 +27,7 @@ func (c *Client) SetPrefixes(ctx context.Context, list []quota.Prefix) (lacking 
 }
 
 func (c *Client) findUpgraded(ctx context.Context) (addr string, err error) {
-	addr, st, err := c.findNode(ctx)
+	addr, st, err := c.findNewest(ctx)
 	if err == nil && st.FromOlderRelease() {
 		err = fmt.Errorf("%s still runs the previous release: upgrade every node first", addr)
 	}

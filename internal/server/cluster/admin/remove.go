@@ -23,7 +23,7 @@ const stuckAfter = 5 * time.Second
 // some slots stay without an owner, or have no room to go to, it returns the status
 // that says why; the removal then ends by itself once that is mended.
 func (c *Client) Remove(ctx context.Context, removal cluster.Removal) (stuck *status.Status, err error) {
-	addr, _, err := c.findNode(ctx)
+	addr, _, err := c.findNewest(ctx)
 	if err != nil {
 		return nil, err
 	}
