@@ -348,6 +348,7 @@ In the order of their names.
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
 - [A test whose tool was missing passed in CI](missing-tool-skips-in-ci.md)
 - [One user could take all connections, watches, prefixes and scripts](one-user-takes-what-is-shared.md)
+- [An overdue key ends its prefix's followers](overdue-key-ends-its-prefixs-followers.md)
 - [One wrong clock was not outvoted once another node had gone](own-wrong-clock-forgets-an-absent-vote.md)
 - [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)
 - [A pipelined `LPOS` met the limit of a transaction](package-read-takes-too-many-steps.md)
@@ -361,6 +362,7 @@ In the order of their names.
 - [A transaction with a read-only first key got `UNKNOWN` after a restart](read-only-first-key-fails-after-a-restart.md)
 - [Old and new recipes side by side counted twice](recipes-old-and-new-admit-twice.md)
 - [The new `Redeem` got `IDREUSED` for the old one's id](redeem-denies-its-id-after-a-deploy.md)
+- [A refused `WATCH` aborts the next transaction on a pooled connection](refused-watch-aborts-the-next-caller.md)
 - [Renames ended the followers of a full prefix](renames-end-a-full-prefixs-followers.md)
 - [A repeat with its options in another order got `IDREUSED`](reordered-options-get-idreused.md)
 - [A leaving node's restart filled the others](restart-releases-a-held-removal.md)

@@ -18,6 +18,9 @@ Found by a tester (a model). **Mostly mended: on starved cores some are still re
 Small values do not share because their owner counts reads to find hot slots. The bound is the room for requests over the owner's window, so 2 on the smallest nodes. Without it, one reply of 1 MiB could become gigabytes of copies in one step.
 We did not find out whether the bound or the host's load caused the four bad runs.
 
+**A trace.** In one run of the script, with a build that printed each refusal, 2,409 of 30,000 reads were refused. The only source was the owner's backlog, where 548 tries had waited out their time. Admission and the limits on memory refused none.
+So the refused tries stood for four reads each on average, and not 32. The owner's own clients may be those that share too little. That has not been checked, and no fix was tried.
+
 **What is left.** Each client still gets a copy of its own in Go's heap, which is a fifth of the node's time in the herd. Replies could share one buffer, as those of watches do.
 
 **Tests.** `TestACrowdSharesOneTryThroughAFailover`, `TestAReadSharesNoTryThatCouldMissAWrite` with its planted mistake, and the rest of `share_test.go`.

@@ -62,7 +62,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | N52 | fixed | TestRoomGoesByTheWholeOperation | [1](full-node-refuses-a-delete-of-several.md) |
 | N53 | fixed | TestAGrowthThatIsHeldBackLeavesTheRoomToARepair | [1](held-growth-spoils-a-repair.md) |
 | N54 | fixed (needs a file system that punches holes) | TestADeletedDirectoryIsPutBack, TestADeletedFileIsPutBackOnAFullDisk | [1](deleted-data-file-is-not-put-back.md) |
-| N55 (followers) | open | overdue-key-ends-its-prefixs-followers |  |
+| N55 (followers) | open | overdue-key-ends-its-prefixs-followers | [1](overdue-key-ends-its-prefixs-followers.md) |
 | N55 | MSET and FLUSHALL fixed; followers open | TestAnOverdueKeyCanBeReplacedAmongOthers, TestAFlushDeletesAnOverdueKey | [1](overdue-key-blocks-others.md) |
 | N56 | fixed | TestARenamedKeyKeepsBothEndsOfADisputedExpiry |  |
 | N57 (sorted set) | fixed | TestACopyTakesASortedSetWhoseLowestMembersAreLong | [1](copy-leaves-out-a-sorted-set-that-fits.md) |
@@ -250,3 +250,6 @@ Each file names the test.
 | [package-read-takes-too-many-steps](package-read-takes-too-many-steps.md) | the release | fixed |
 | [assign-forgets-minutes-without-rename](assign-forgets-minutes-without-rename.md) | its fixes | fixed |
 | [redeem-denies-its-id-after-a-deploy](redeem-denies-its-id-after-a-deploy.md) | its fixes | fixed |
+| [renames-end-a-full-prefixs-followers](renames-end-a-full-prefixs-followers.md) | the release | fixed |
+| [follower-gets-a-bare-clusterdown](follower-gets-a-bare-clusterdown.md) | the release | fixed |
+| [refused-watch-aborts-the-next-caller](refused-watch-aborts-the-next-caller.md) | the release | open |

@@ -9,6 +9,9 @@ JavaScript lets the event loop turn once, and takes all that has come. asyncio p
 
 **Left.** A node cannot know what a stock client has read, so for those the manual says when skipping starts. The tester's script still fails for its stock client. go-redis's `Channel` has a queue of its own.
 
+**Why no node can mend the rest.** Take two clients that both empty their sockets at once, as ioredis does. One handles each message there, and the other queues them for a slow handler. Their packets are the same.
+To keep the second within 3 s, the node would have to send both about 20 messages a second, and for any such rate there is a slower handler. A smaller send buffer would only shorten the backlog: the script's 50 KB fit in the client's own.
+
 **Cost.** A message in Python or Go can be 1 ms later.
 
 **Tests.** `test_a_slow_subscriber_skips_to_the_newest`, `TestASubscriberThatComesSeldomGetsTheNewest`, and "a subscriber skips the states that have piled up". The suite has no case, since its drivers read at once.

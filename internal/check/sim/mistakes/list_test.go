@@ -317,7 +317,7 @@ var mistakes = []mistake{
 		{"register/once.go", "r.receipts.add(id, 0, closedReply)", ""},
 	}},
 	{name: "a receipt that denies what an old fence hides", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{
-		{"register/once.go", "&& r.receipts.mayHaveRun(o.ID, saved)", "&& false"},
+		{"register/once.go", "r.receipts.mayHaveRun(o.ID, saved)", "false"},
 	}},
 	{name: "an old fence that hides a receipt", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{
 		{"register/receipts.go", "case latest != nil && latest.time() == id.Time:", "case latest != nil && latest.time() == id.Time && b.fences.refusal(id, 0) != op.IDExpired:"},
