@@ -175,7 +175,8 @@ func (s *Server) start() error {
 }
 
 func (s *Server) accept(conn *net.TCPConn, port Port) {
-	for s.connectionsFull() && s.places.oustStranger() {
+	if s.connectionsFull() {
+		s.places.oustStranger() // Its memory may come free only for the next.
 	}
 	// A stranger in its handshake takes a moment to leave, so there can be one too many.
 	if excess := s.clients.Load() - int64(s.config.MaxClients); excess >= 0 && !s.places.oustStranger() || excess > 0 {
