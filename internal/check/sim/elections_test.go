@@ -30,20 +30,22 @@ func (w *world) fallsVacant() (keys []*key) {
 }
 
 func TestIdleSlotsAreTakenOverAFewAtATime(t *testing.T) {
-	const slots = 1200
-	tellWith(t, 3, 0, func(p *profile) { p.slots = slots }, func(w *world) {
-		w.addKeys(slots)
-		w.keys = w.keys[slots-30:]
-		keys := w.fallsVacant()
-		vacant, before := slots-owned(w.running()[0])-owned(w.running()[1]), w.sum(takeovers)
-		w.expectWithin(17*oneWay, history.OK, w.ask(w.running()[0], keys[len(keys)-1], increment))
-		if early := int(w.sum(takeovers) - before); early > vacant/2 {
-			t.Errorf("%d of %d takeovers have shared the processor with the one that a request awaits", early, vacant)
-		}
-		w.runFor(2 * time.Second)
-		if all := int(w.sum(takeovers) - before); all != vacant {
-			t.Errorf("%d of %d slots have been taken over", all, vacant)
-		}
+	withAnyShards(t, func(t *testing.T, shards int) {
+		const slots = 1200
+		tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, []int{shards} }, func(w *world) {
+			w.addKeys(slots)
+			w.keys = w.keys[slots-30:]
+			keys := w.fallsVacant()
+			vacant, before := slots-owned(w.running()[0])-owned(w.running()[1]), w.sum(takeovers)
+			w.expectWithin(17*oneWay, history.OK, w.ask(w.running()[0], keys[len(keys)-1], increment))
+			if early := int(w.sum(takeovers) - before); early > vacant/2 {
+				t.Errorf("%d of %d takeovers have shared the processor with the one that a request awaits", early, vacant)
+			}
+			w.runFor(2 * time.Second)
+			if all := int(w.sum(takeovers) - before); all != vacant {
+				t.Errorf("%d of %d slots have been taken over", all, vacant)
+			}
+		})
 	})
 }
 

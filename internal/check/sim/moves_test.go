@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -68,17 +69,26 @@ func (w *world) keepBusy(through *process, length time.Duration, look func()) {
 
 func heldBy(p *process) int { return p.core.Stats().HeldSlots }
 
+// withAnyShards plays a story with few shards and with many, whose bounds must add up to those of a node.
+func withAnyShards(t *testing.T, play func(t *testing.T, shards int)) {
+	for _, shards := range []int{1, 4, 16} {
+		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) { play(t, shards) })
+	}
+}
+
 func TestHandOversGoInSmallBatchesAndEndSoon(t *testing.T) {
-	const slots = 600
-	tellOfOneOwner(t, slots, func(w *world, n []*process) {
-		w.keys = w.keys[:1]
-		w.keepBusy(n[0], time.Second, func() {})
-		w.placeAll(n[1], n[0], n[2])
-		most, last := 0, 0
-		w.keepBusy(n[0], time.Second/2, func() { most, last = max(most, owned(n[1])-last), owned(n[1]) })
-		if last != slots || most > 100 {
-			t.Errorf("%d slots were handed over, up to %d in 10 ms", last, most)
-		}
+	withAnyShards(t, func(t *testing.T, shards int) {
+		const slots = 600
+		tellOfOneOwner(t, slots, func(w *world, n []*process) {
+			w.keys = w.keys[:1]
+			w.keepBusy(n[0], time.Second, func() {})
+			w.placeAll(n[1], n[0], n[2])
+			most, last := 0, 0
+			w.keepBusy(n[0], time.Second/2, func() { most, last = max(most, owned(n[1])-last), owned(n[1]) })
+			if last != slots || most > 100 {
+				t.Errorf("%d slots were handed over, up to %d in 10 ms", last, most)
+			}
+		}, shards)
 	})
 }
 
@@ -221,20 +231,22 @@ func TestAFormerMemberThatMissedItsDropLetsTheSlotGo(t *testing.T) {
 }
 
 func TestAReturningMemberIsCaughtUpFirstWhereItShouldBeTheOwner(t *testing.T) {
-	const slots, its = 300, 20
-	tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.CatchUps, p.sharding.shards = slots, 4, []int{1} }, func(w *world) {
-		n := w.running()
-		w.placeAtOnce(slices.Concat(
-			slices.Repeat(placement{{n[0].id, n[1].id, n[2].id}}, slots-its), slices.Repeat(placement{{n[2].id, n[0].id, n[1].id}}, its)))
-		w.runFor(3 * time.Second)
-		away := n[2].machine
-		away.powerOff()
-		w.runFor(3 * time.Second)
-		away.boot()
-		w.runUntil(10*time.Second, oneWay, func() bool { return away.process.seen[slots-1].trusted })
-		if away.process.seen[slots/2].trusted {
-			t.Error("its own slots have waited behind the others")
-		}
+	withAnyShards(t, func(t *testing.T, shards int) {
+		const slots, its = 300, 20
+		tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.CatchUps, p.sharding.shards = slots, 4, []int{shards} }, func(w *world) {
+			n := w.running()
+			w.placeAtOnce(slices.Concat(
+				slices.Repeat(placement{{n[0].id, n[1].id, n[2].id}}, slots-its), slices.Repeat(placement{{n[2].id, n[0].id, n[1].id}}, its)))
+			w.runFor(3 * time.Second)
+			away := n[2].machine
+			away.powerOff()
+			w.runFor(3 * time.Second)
+			away.boot()
+			w.runUntil(10*time.Second, oneWay, func() bool { return away.process.seen[slots-1].trusted })
+			if away.process.seen[slots/2].trusted {
+				t.Error("its own slots have waited behind the others")
+			}
+		})
 	})
 }
 

@@ -105,7 +105,7 @@ func (w *world) squeeze() {
 	w.runFor(max(w.upgrade.knownToAll()-w.now, 0))
 	lift := w.shortage()
 	w.faults, w.totals.Faults = []fault{{"crash", (*machine).crash}, {"drain", (*machine).drain}}, min(w.totals.Faults, maxFaults-pick(w.rng, 1, 4))
-	w.profile.length = w.between(200*time.Millisecond, 2*time.Second)
+	w.profile.length, w.profile.configures = w.between(200*time.Millisecond, 2*time.Second), false // More replicas would wait for room.
 	for _, k := range w.keys {
 		if s := k.stocked; s != nil {
 			s.trades = append(s.trades, []string{"del A", "del A B", "del L A", "exists A B"})

@@ -41,7 +41,7 @@ func (w *world) beginSettings() {
 }
 
 func (w *world) changeSettings() {
-	if !w.stormy {
+	if !w.stormy || !w.profile.configures {
 		return
 	}
 	w.after(w.between(20*time.Millisecond, 3*time.Second), w.changeSettings)
