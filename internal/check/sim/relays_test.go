@@ -103,3 +103,22 @@ func TestABridgeCarriesRequestsWithoutAnError(t *testing.T) {
 		}
 	})
 }
+
+// In a grid of seven, the first node is the last one's only corner toward the second and the third. The way to
+// one of those owners is then nested. It is the slowest to name the other, and cannot relay to it.
+func TestAForwarderWithoutACornerReachesASecondOwner(t *testing.T) {
+	tellWith(t, 7, 0, func(p *profile) { p.replicas, p.slots, p.limits.Mesh = 5, 2, 1 }, func(w *world) {
+		w.addKeys(2)
+		w.setRoundTrip(100 * time.Microsecond)
+		n := w.running()
+		w.placeAtOnce(placement{{n[1].id, n[2].id, n[3].id, n[4].id, n[5].id}, {n[2].id, n[1].id, n[3].id, n[4].id, n[5].id}})
+		w.runFor(5 * time.Second)
+		n[0].kill(false)
+		n[6].kill(false) // It forgets all owners and ways.
+		n[6].boot()
+		w.runFor(2 * time.Second)
+		for _, k := range w.keys {
+			w.expect(history.OK, w.ask(n[6].process, k, increment))
+		}
+	})
+}

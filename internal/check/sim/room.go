@@ -18,7 +18,7 @@ import (
 // This file has what is promised when room runs out: growth is refused, and reads and deletes go on.
 //
 // In a squeeze, a healed cluster's memory, disks or prefix are given about as much room as they use. Clients run into
-// that limit while nodes restart. Then, with the limit still in force, each key must be read and deleted.
+// that limit while nodes restart. Then, with the limit in force and perhaps a node down, each key must be read and deleted.
 
 const (
 	// limitedPrefix is that of the busiest key.
@@ -115,6 +115,16 @@ func (w *world) squeeze() {
 	w.heal()
 	w.awaitService()
 	w.awaitAnswers()
+	w.readAndDelete()
+	w.logf("the squeeze ends")
+	lift()
+	w.heal()
+	w.runFor(answerTime)
+	w.awaitHealth()
+	w.settle()
+}
+
+func (w *world) readAndDelete() {
 	w.readAll()
 	for _, k := range w.keys {
 		if w.runFor(answerTime); k.use == shop && w.takesReceiptsOfDeletes() {
@@ -125,18 +135,19 @@ func (w *world) squeeze() {
 		}
 	}
 	w.readAll()
-	w.logf("the squeeze ends")
-	lift()
-	w.runFor(answerTime)
-	w.settle()
 }
 
-// awaitService is awaitHealth, but for members at their brim, which may stay behind if their disks hold more than the others'.
+// awaitService demands health, and then perhaps takes a node away. But members at their brim
+// may stay behind if their disks hold more than the others', and then none can be spared.
 func (w *world) awaitService() {
 	unserved := func(slot uint16) bool { return len(w.owners(slot)) == 0 }
 	if w.machines[0].capacity == 0 || len(w.machines) == len(w.placement[0]) {
-		w.awaitHealth()
-	} else if w.runFor(answerTime); !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return !slices.ContainsFunc(w.allSlots(), unserved) }) {
+		if w.awaitHealth(); len(w.placement[0]) >= 3 && w.chance(0.5) {
+			w.logf("the squeeze goes on without a node")
+			w.pickTarget().kill(w.chance(0.5))
+		}
+	}
+	if w.runFor(answerTime); !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return !slices.ContainsFunc(w.allSlots(), unserved) }) {
 		w.stuck(errUnserved)
 	}
 }

@@ -31,7 +31,7 @@ type knocking struct {
 	knockAt time.Duration
 	// rotation picks the relay, so that each try takes another.
 	rotation int
-	// guide is the last node to have said that it hears the peer.
+	// guide is the last node to have said that it hears the peer, of those that could relay to it.
 	guide *path
 }
 
@@ -70,7 +70,7 @@ func (ps *Paths) newTunnelID() uint64 { return ps.parts.Random.Uint64() | 1 }
 
 // Introduce notes that one node has said that it hears another, and so could relay to it.
 func (ps *Paths) Introduce(p, by *quorum.Peer) {
-	if p != by {
+	if p != by && ps.canCarry(ps.of(by)) {
 		ps.of(p).guide = ps.of(by)
 	}
 }
