@@ -20,7 +20,7 @@ type configureCmd struct {
 	NoOldSnapshots bool           `env:"-" help:"With --replicas 5: your word that no volume will ever be put back to a snapshot from before the change has ended. The command asks for it unless the cluster can rule out harm from such volumes."`
 	RetryWindow    *time.Duration `env:"-" placeholder:"TIME" help:"How long the outcome of an operation with an id is kept, from 1s to 24h."`
 	Prefixes       *string        `env:"-" placeholder:"FILE" help:"Count and limit memory by key prefix. Each line is like 'promo: 512MiB', which is for each node, or 'surge: none'. It replaces the whole list."`
-	ClusterPorts   *string        `env:"-" enum:"on,off" placeholder:"on|off" help:"Send stock cluster clients to the nodes' cluster ports, so that they go straight to each key's owner. They must be able to reach those."`
+	ClusterPorts   *string        `env:"-" enum:"on,off" placeholder:"on|off" help:"Send stock cluster clients to the nodes' cluster ports, so that their DBSIZE counts no key twice. They must be able to reach those."`
 }
 
 // clientsRetry is for how long the Go client and the packages repeat a call by default.

@@ -576,7 +576,7 @@ In the order of their names.
 - [A subscriber whose nodes froze got its error after 7.75 s, with a timeout of 5 s](subscriber-is-told-late.md)
 - [Subscribers heard of a deletion a minute late](subscriber-misses-a-deletion.md)
 - [After a power cut, a thousand slots never serve](successor-never-resumes.md)
-- [Without cluster ports, a sum had each key once for each node](sums-repeat-keys-without-cluster-ports.md)
+- [Without cluster ports, a sum has each key once for each node (open)](sums-repeat-keys-without-cluster-ports.md)
 - [An original counted again after its copy had replaced it](superseded-original-counts-again.md)
 - [With one cluster port taken, redis-py counted no keys](taken-port-empties-dbsize.md)
 - [The recipes put keys outside their team's prefix](team-backup-lacks-the-recipes-keys.md)

@@ -27,4 +27,4 @@ A wrong guess loses every key, while `SCAN` allows repeats. A count has no safe 
 
 **Cost.** A stock cluster client's scan does the work once for each node, and gives as many repeats. Sums of `DBSIZE` in ioredis, node-redis and redis-py get an error, also where they were right.
 
-Since then [the 0 has gone](goredis-lone-dbsize-is-zero.md), and [sums without cluster ports](sums-repeat-keys-without-cluster-ports.md) are right.
+Since then [the 0 has gone](goredis-lone-dbsize-is-zero.md), and a fix for [sums without cluster ports](sums-repeat-keys-without-cluster-ports.md) has been tried.

@@ -90,7 +90,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K9 | fixed | TestTheLastFullBackupOutlastsThoseOfAnEmptiedCluster, test/alerts.yml | [1](flush-pushes-out-the-last-full-backup.md) |
 | K10 | fixed | TestARestoredLeaseHasANewToken | [1](import-revives-a-superseded-token.md) |
 | K11, K12 | fixed | TestClusterPortListsEveryKey, TestClusterPortRefusesEveryStockCount | [1](cluster-clients-miscount-keys.md) |
-| K13 | fixed for clients that name their library; scans' repeats are allowed | TestWithoutClusterPortsAStockClientIsShownOnePrimary | [1](sums-repeat-keys-without-cluster-ports.md) |
+| K13 | fixed for ioredis; open for other sums with the ports off, whose fix was undone | sums-repeat-keys-without-cluster-ports | [1](sums-repeat-keys-without-cluster-ports.md) |
 | K14 | picked or replaced JavaScript options: fixed where they can be seen; a stock client's resend: impossible | sockets.test.js | [1](picked-options-lose-the-package.md) |
 | K15 | fixed | TestCopiedOptionsKeepTheirTLSOrDoNotConnect, TestADialerCannotDropTLS | [1](goredis-options-hide-a-callers-id.md) |
 | K16 | impossible; the proof holds for leases. For expiries it is K5's pair mirrored, but clocks that are slow by MORE than the outage can be noticed; only refusing every timed key for life would help. Not done |  | [1](lease-late-without-all-rebooting.md) |

@@ -1,16 +1,20 @@
-# Without cluster ports, a sum had each key once for each node
+# Without cluster ports, a sum has each key once for each node
+
+**This is open**, but [for ioredis](nameless-ioredis-loses-its-watch.md). Its fix was undone.
 
 **Found by** a tester, which was a model. It was [held to be impossible](cluster-clients-miscount-keys.md), since no node can tell a cluster client from a plain one.
 
-**Cause.** That is so, but a node does choose the list, and that named several client ports as primaries.
+**Cause.** That is so, but a node does choose the list, and that names several client ports as primaries.
 
-**Fix.** If two nodes lack a cluster port, a stock client is shown one primary, with the others as its replicas. Every node picks the same one for an IP address, so hosts are spread, and a client stays put.
+**The fix that was tried** (85d1c5ad). If two nodes lacked a cluster port, a stock client was shown one primary, chosen by its IP address, with the others as its replicas. The script passed.
+But `CLUSTER SLOTS` is promised to name the owners, and any cluster with mapped ports lacks cluster ports. So it was narrowed to connections that had named their library.
 
-At first that held for every connection. But the interface fixes that `CLUSTER SLOTS` names the owners, and any cluster with mapped ports lacks cluster ports. Testers' checkers find owners so, and `redis-benchmark --cluster` needs two primaries.
-So it holds only for a connection that has named its library. **One that has not still sums wrongly**, which `test/known/bugs/nameless-sum-repeats-keys.sh` shows.
+**Why it was undone.** A second tester found three faults in it:
 
-**Not built.** A list without the replicas would leave a client no other address. Refusing `DBSIZE` would break plain clients.
+- After one clean restart of that primary, redis-py's asyncio client raised `IndexError` at every call. It never changes the role of a node that it knows.
+- For the same reason it came to have two primaries after a join, and counted 300 keys as 600.
+- A dead node that still owned slots without a majority was named for all slots.
 
-**Test.** `TestWithoutClusterPortsAStockClientIsShownOnePrimary` failed before. The script passes. redis-py and node-redis went on through a stop of each node in turn, with pauses of 0.3 and 6 s.
+**Not built.** A list without replicas would leave a client no other address. To refuse `DBSIZE` to every named library while ports are lacking would break their plain clients.
 
-**Cost.** In that state `CLUSTER SLOTS` names no owners to stock libraries, and most of their commands take a hop. Clients behind one NAT share a node. A list of an older release sums wrongly until it is read again.
+**Test.** `test/known/bugs/sums-repeat-keys-without-cluster-ports.sh`.

@@ -84,10 +84,11 @@ func TestAnUpgradedClusterNamesItsClusterPortsOnlyWhenTold(t *testing.T) {
 	if named := primaries(t, grid.Nodes[1]); slices.ContainsFunc(named, func(addr string) bool { return !slices.Contains(grid.Addrs(), addr) }) {
 		t.Errorf("clients are sent to %s", named)
 	}
-	expectEachKeyOnce(t, primaries(t, grid.Nodes[1])...)
 	expectOutput(t, grid, "configure --cluster-ports on", true, "are on")
-	eventually(t, "a cluster client is sent to every node", func() bool { return len(primaries(t, grid.Nodes[1])) == 3 })
-	expectEachKeyOnce(t, primaries(t, grid.Nodes[1])...)
+	eventually(t, "a cluster client counts each key once", func() bool {
+		counted, _ := countAt(t, primaries(t, grid.Nodes[1]))
+		return counted == plantedKeys
+	})
 	if out, _ := grid.Run(t.Context(), "status"); strings.Contains(string(out), step) {
 		t.Errorf("status still asks:\n%s", out)
 	}

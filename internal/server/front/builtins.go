@@ -80,7 +80,6 @@ func (c client) RESP3() bool                { return c.s.resp3 }
 func (c client) SetRESP3(on bool)           { c.s.resp3 = on }
 func (c client) Origin() builtin.Origin     { return c.s.origin }
 func (c client) RoutesEachCommand() bool    { return c.s.routesEach }
-func (c client) NamesLibrary() bool         { return c.s.profile.Library != "" }
 func (c client) SetOwn()                    { c.s.origin = builtin.Own }
 func (c client) Profile() *login.Profile    { return &c.s.profile }
 func (c client) Subscribed() bool           { return c.s.subscriber != nil }

@@ -147,7 +147,7 @@ func TestTransactions(t *testing.T) {
 
 // scattered gives slots 0 and 1 to node 1, and deals the rest to nodes 1 and 2 and to no one.
 func scattered() *topology.Topology {
-	t := &topology.Topology{Self: 1, Nodes: []topology.Node{{ID: 1, Addr: "127.0.0.1:7001"}, {ID: 2, Addr: "[::1]:7002", ClusterAddr: "[::1]:7002", Down: true}}}
+	t := &topology.Topology{Self: 1, Nodes: []topology.Node{{ID: 1, Addr: "127.0.0.1:7001"}, {ID: 2, Addr: "[::1]:7002", Down: true}}}
 	for slot := range t.Owners {
 		t.Owners[slot] = engine.NodeID(slot % 3)
 	}

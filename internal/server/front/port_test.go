@@ -100,41 +100,6 @@ func TestIoredisWithAnOldListIsMadeToReadItAgain(t *testing.T) {
 		EXEC       -> -EXECABORT ...`)
 }
 
-func TestWithoutClusterPortsAStockClientIsShownOnePrimary(t *testing.T) {
-	r := startRig(t, Config{})
-	var primaries []int64
-	for _, self := range []engine.NodeID{1, 2} {
-		view := twoNodes(2)
-		view.Self, view.Nodes[0].ClusterAddr, view.Nodes[1].ClusterAddr = self, "", ""
-		r.topology.Store(view)
-		if owners := r.dial().do("CLUSTER SLOTS"); len(owners.Elems) < 2 {
-			t.Errorf("a client that names no library is not told the owners: %s", owners)
-		}
-		named := func() *testClient {
-			c := r.dial()
-			c.do("CLIENT SETINFO LIB-NAME go-redis")
-			return c
-		}
-		slots, shards, nodes := named().do("CLUSTER SLOTS"), named().do("CLUSTER SHARDS"), named().do("CLUSTER NODES")
-		if len(slots.Elems) != 1 || len(slots.Elems[0].Elems) != 4 || len(shards.Elems) != 1 || len(shards.Elems[0].Elems[3].Elems) != 2 {
-			t.Fatalf("want one primary with one replica: %s, %s", slots, shards)
-		}
-		if role := shards.Elems[0].Elems[3].Elems[1].Elems[9].Bytes; string(role) != "replica" {
-			t.Errorf("the second node is a %s", role)
-		}
-		primary := slots.Elems[0].Elems[2].Elems[1].Int
-		for _, want := range []string{fmt.Sprintf(`h:%d@0 \S*master - .* 0-16383\n`, primary), "slave " + topology.RedisID(engine.NodeID(primary))} {
-			if !regexp.MustCompile(want).Match(nodes.Bytes) {
-				t.Errorf("got %s, want %s", nodes.Bytes, want)
-			}
-		}
-		primaries = append(primaries, primary)
-	}
-	if primaries[0] != primaries[1] {
-		t.Errorf("the nodes name different primaries: %d", primaries)
-	}
-}
-
 func TestClientPortListsItselfAsTheOnlyOne(t *testing.T) {
 	r := startRig(t, Config{})
 	r.topology.Store(twoNodes(2))
@@ -161,6 +126,7 @@ func TestStockClientsKnowOneOwnerByItsClientPort(t *testing.T) {
 		{[4]string{"h:11", "h:12", "h:13", "h:14"}, [3]int64{2, 13, 14}},
 		{[4]string{"", "h:12", "h:13", "h:14"}, [3]int64{2, 13, 14}}, // The first node owns nothing.
 		{[4]string{"h:11", "h:12", "h:13", ""}, [3]int64{4, 12, 13}}, // redis-py sends DBSIZE to the first alone.
+		{[4]string{}, [3]int64{2, 3, 4}},
 	} {
 		view := &topology.Topology{Self: 4}
 		for i, addr := range []string{"h:1", "h:2", "h:3", "h:4"} {

@@ -6,9 +6,9 @@ import (
 	"github.com/regrid/regrid/internal/server/release"
 )
 
-// portNotes says what keeps stock cluster clients from reaching the owners.
+// portNotes says what keeps stock cluster clients from counting each key once.
 func (s Survey) portNotes(st *Status) []Problem {
-	const harm = "Stock cluster clients each send all commands through one node"
+	const harm = "Stock cluster clients count each key several times in DBSIZE"
 	var lacking []string
 	for _, n := range st.Nodes {
 		if n.State == Up && n.ClusterAddr == "" {

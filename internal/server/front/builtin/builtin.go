@@ -51,8 +51,6 @@ type Client interface {
 	RESP3() bool
 	// RoutesEachCommand reports whether it reads the slots for a library that would part a transaction from its WATCH.
 	RoutesEachCommand() bool
-	// NamesLibrary reports whether it has given one to CLIENT SETINFO.
-	NamesLibrary() bool
 	Origin() Origin
 	// SetOwn makes its Origin Own.
 	SetOwn()

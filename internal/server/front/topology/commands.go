@@ -48,15 +48,13 @@ func (g *Guide) replyFromViews(c builtin.Client, render func(*viewSet) []byte) {
 // for this node, so a client port must then be the only one in the list.
 func (g *Guide) fromView(marksSelf bool, render func(v *view, resp3 bool) []byte) builtin.Command {
 	return builtin.Command{Arity: 2, Run: func(c builtin.Client, _ [][]byte) {
-		origin, resp3, routesEach, library, addr := c.Origin(), c.RESP3(), c.RoutesEachCommand(), c.NamesLibrary(), c.Addr()
+		origin, resp3, routesEach := c.Origin(), c.RESP3(), c.RoutesEachCommand()
 		g.replyFromViews(c, func(views *viewSet) []byte {
 			switch {
 			case origin == builtin.Own:
 				return render(views.own(), resp3)
 			case routesEach:
 				return render(views.alone(), resp3)
-			case library && views.lacksPorts():
-				return render(newShardView(views.Topology, views.primaryFor(addr)), resp3)
 			case origin == builtin.Stock && marksSelf:
 				return render(views.fromHere(), resp3)
 			}

@@ -12,15 +12,13 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
-// view presents a Topology as a Redis Cluster in which every node is a primary, or just one.
-// Where ownership is scattered a reply can take over a megabyte,
-// so each is rendered once, when first asked for, and shared by all clients.
+// view presents a Topology as a Redis Cluster in which every node is a
+// primary without replicas. Where ownership is scattered a reply can take over a
+// megabyte, so each is rendered once, when first asked for, and shared by all clients.
 type view struct {
 	topology *Topology
 	nodes    []*nodeView
 	runs     []slotRun
-	// primary is set if that node has every slot, and all others are its replicas.
-	primary *nodeView
 
 	// These give the replies to the subcommands of CLUSTER.
 	slots             func() []byte
@@ -104,13 +102,9 @@ func RedisID(id engine.NodeID) string { return fmt.Sprintf("%016x%024d", uint64(
 func (v *view) renderSlots() []byte {
 	const rangeSize = len("*3\r\n:16383\r\n:16383\r\n")
 	b := resp.AppendArray(make([]byte, 0, (len(v.runs)+1)*(rangeSize+len(v.nodes[0].encoded))), len(v.runs))
-	replicas := slices.DeleteFunc(v.replicas(), func(n *nodeView) bool { return n.Down })
 	for _, run := range v.runs {
-		b = resp.AppendInt(resp.AppendInt(resp.AppendArray(b, 3+len(replicas)), run.first), run.last)
+		b = resp.AppendInt(resp.AppendInt(resp.AppendArray(b, 3), run.first), run.last)
 		b = append(b, run.owner.encoded...)
-		for _, n := range replicas {
-			b = append(b, n.encoded...)
-		}
 	}
 	return b
 }
@@ -118,16 +112,13 @@ func (v *view) renderSlots() []byte {
 func (v *view) renderNodes(resp3 bool) []byte {
 	var text []byte
 	for _, n := range v.nodes {
-		flags, primary, link := "master", "-", "connected"
-		if v.isReplica(n) {
-			flags, primary = "slave", v.primary.id
-		}
+		flags, link := "master", "connected"
 		if n.ID == v.topology.Self {
-			flags = "myself," + flags
+			flags = "myself,master"
 		} else if n.Down {
-			flags, link = flags+",fail", "disconnected"
+			flags, link = "master,fail", "disconnected"
 		}
-		text = fmt.Appendf(text, "%s %s:%d@0 %s %s 0 0 %d %s", n.id, n.host, n.port, flags, primary, v.topology.Epoch, link)
+		text = fmt.Appendf(text, "%s %s:%d@0 %s - 0 0 %d %s", n.id, n.host, n.port, flags, v.topology.Epoch, link)
 		for _, run := range n.runs {
 			text = strconv.AppendInt(append(text, ' '), run.first, 10)
 			if run.last > run.first {
@@ -140,22 +131,18 @@ func (v *view) renderNodes(resp3 bool) []byte {
 }
 
 func (v *view) renderShards(resp3 bool) []byte {
-	primaries, replicas := slices.DeleteFunc(slices.Clone(v.nodes), v.isReplica), v.replicas()
-	b := resp.AppendArray(nil, len(primaries))
-	for _, n := range primaries {
+	b := resp.AppendArray(nil, len(v.nodes))
+	for _, n := range v.nodes {
 		b = resp.AppendArray(resp.AppendBulk(resp.AppendMap(b, 2, resp3), "slots"), 2*len(n.runs))
 		for _, run := range n.runs {
 			b = resp.AppendInt(resp.AppendInt(b, run.first), run.last)
 		}
-		b = n.appendShardNode(resp.AppendArray(resp.AppendBulk(b, "nodes"), 1+len(replicas)), "master", resp3)
-		for _, replica := range replicas {
-			b = replica.appendShardNode(b, "replica", resp3)
-		}
+		b = n.appendShardNode(resp.AppendArray(resp.AppendBulk(b, "nodes"), 1), resp3)
 	}
 	return b
 }
 
-func (n *nodeView) appendShardNode(b []byte, role string, resp3 bool) []byte {
+func (n *nodeView) appendShardNode(b []byte, resp3 bool) []byte {
 	health := "online"
 	if n.Down {
 		health = "failed"
@@ -164,7 +151,7 @@ func (n *nodeView) appendShardNode(b []byte, role string, resp3 bool) []byte {
 	b = resp.AppendIntField(b, "port", n.port)
 	b = resp.AppendField(b, "ip", n.host)
 	b = resp.AppendField(b, "endpoint", n.host)
-	b = resp.AppendField(b, "role", role)
+	b = resp.AppendField(b, "role", "master")
 	b = resp.AppendIntField(b, "replication-offset", 0)
 	return resp.AppendField(b, "health", health)
 }
