@@ -375,6 +375,8 @@ In the order of their names.
 - [A joining node refused ids in an upgrade](joiner-refuses-ids-in-an-upgrade.md)
 - [An import beside a slow clock lowered tokens](import-beside-a-slow-clock-lowers-tokens.md)
 - [A removal asked a node that had missed the finish](removal-asks-the-old-node.md)
+- [A refusal parted ioredis from its `WATCH`](refusal-parts-ioredis-from-its-watch.md)
+- [ioredis lists nothing while it reconnects (open)](ioredis-lists-nothing-while-it-reconnects.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [Release 6's import stopped half-way in mid-upgrade](no-import-in-mid-upgrade.md)
 - [A node that is behind for lack of memory is ready](node-behind-for-memory-is-ready.md)

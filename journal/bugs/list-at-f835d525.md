@@ -211,6 +211,9 @@ Each file names the test.
 | [joiner-refuses-ids-in-an-upgrade](joiner-refuses-ids-in-an-upgrade.md) | its fixes | fixed |
 | [import-beside-a-slow-clock-lowers-tokens](import-beside-a-slow-clock-lowers-tokens.md) | the release | fixed |
 | [removal-asks-the-old-node](removal-asks-the-old-node.md) | its fixes | fixed |
+| [refusal-parts-ioredis-from-its-watch](refusal-parts-ioredis-from-its-watch.md) | its fixes | fixed |
+| [ioredis-lists-nothing-while-it-reconnects](ioredis-lists-nothing-while-it-reconnects.md) | its fixes | open |
+| [async-redis-py-dies-with-its-primary, async-redis-py-counts-twice, dead-primary-takes-every-slot](sums-repeat-keys-without-cluster-ports.md) | its fixes | that fix was undone |
 | [short-lease-of-release-6-lacks-its-keys](short-lease-of-release-6-lacks-its-keys.md) | its fixes | fixed |
 | [overwrites-fill-each-others-room](overwrites-fill-each-others-room.md) | its fixes | fixed |
 | [go-exec-outlasts-retryfor](go-exec-outlasts-retryfor.md) | its fixes | fixed |

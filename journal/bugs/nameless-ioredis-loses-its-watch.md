@@ -5,7 +5,7 @@
 **Cause.** ioredis picks a node for each command anew, by a table that changes, and at random once it has dropped a node. [The first fix](ioredis-cluster-exec-loses-its-watch.md) said `MOVED`, which took a cluster port and `CLIENT SETINFO`.
 
 **Fix.** It is shown one node, the one that it has asked, by its client port. It asks only nodes that it knows, so it stays there until the connection ends, and then starts again from its first addresses.
-At a cluster port it must have an older release's list, and gets `CLUSTERDOWN`, at which it reads the slots and repeats the command.
+At a cluster port it must have an older release's list, and [from the finish on](refusal-parts-ioredis-from-its-watch.md) gets `CLUSTERDOWN`, at which it reads the slots and repeats the command.
 
 | Does ioredis 6.2 keep its `WATCH`? | Valkey Cluster 9.1 | One Valkey | f835d525 | Now |
 |---|---|---|---|---|

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/regrid/regrid/internal/server/front/builtin"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // ioredis's cluster client picks a node for each command anew, and at random once it has lost one. With several nodes
@@ -22,8 +23,9 @@ func (s *session) noteLibrary(command string, args [][]byte) {
 	}
 }
 
+// hasOldList waits for the finish of an upgrade. An older node would give that list again, and ioredis would then repeat each command at random.
 func (s *session) hasOldList() bool {
-	return s.origin == builtin.StockOnClusterPort && strings.HasPrefix(s.profile.Library, ioredis)
+	return s.origin == builtin.StockOnClusterPort && strings.HasPrefix(s.profile.Library, ioredis) && s.ownersKnow(release.V7)
 }
 
 // refuseOldList leaves the code unmasked. A repeat is safe, since ioredis repeats no pipeline in which a write has run.

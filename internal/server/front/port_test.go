@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/topology"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // twoNodes is the view of node 1, which owns only the key "here".
@@ -98,6 +99,12 @@ func TestIoredisWithAnOldListIsMadeToReadItAgain(t *testing.T) {
 		MULTI      -> OK
 		INCR here  -> -CLUSTERDOWN ...
 		EXEC       -> -EXECABORT ...`)
+}
+
+func TestIoredisKeepsAnOldListUntilTheFinish(t *testing.T) {
+	r := startRig(t, Config{OldestPeer: func() release.Version { return release.V6 }})
+	r.topology.Store(twoNodes(2))
+	r.clusterPort().dialAs("ioredis").converse(`INCR here -> "here"`)
 }
 
 func TestClientPortListsItselfAsTheOnlyOne(t *testing.T) {

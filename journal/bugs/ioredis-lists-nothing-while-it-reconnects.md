@@ -1,0 +1,9 @@
+# ioredis lists nothing while it reconnects
+
+**This is open**, and no fix was tried. **Found by** a tester, which was a model.
+
+**How it showed.** Through clean restarts, sums of `DBSIZE` over `nodes("master")` gave 0 for 300 keys, and once 600, with no error. f835d525 gives zeros too.
+
+**Cause.** The library drops a node whose connection ends, and it is [shown only one](nameless-ioredis-loses-its-watch.md). Its list is then empty, so no node is asked anything. Next it holds all the first addresses, until the slots have been read.
+
+**Test.** `test/known/bugs/ioredis-lists-nothing-while-it-reconnects.sh`. `scan.test.js` waits for the client to connect, and so does not show it.
