@@ -25,6 +25,7 @@ return 'assigned'`
 // shareAndAssign keeps the ride and the minutes outside too, where callers of the earlier recipe have them, if the user may.
 // A note has both places' versions, and the count, from when they were last made equal. So whichever has changed since is the true one, also
 // after a reset. If both have, it adds up what each has gained, or all of both if one has shrunk.
+// The note lies outside and never expires, so that it is there whenever the copies are, and a backup of the prefix has neither.
 // It uses no COPY and no hash, which need more rights than the earlier recipe did.
 const shareAndAssign = `local function assign()
 ` + AssignScript + `
@@ -46,16 +47,16 @@ local function copy(from, to)
   endWith(from, to)
 end
 if changed(4) and (not changed(1) or version(4) > 0) then copy(4, 1) end
-if changed(5) and changed(2) then
+if changed(5) and not changed(2) then copy(5, 2)
+elseif changed(5) and version(5) > 0 then
   local shared = math.min(count(2), count(5)) >= noted(3) and noted(3) or 0
   redis.call('INCRBY', KEYS[2], count(5) - shared)
   endWith(5, 2)
-elseif changed(5) then copy(5, 2) end
+end
 local verdict = assign()
 copy(1, 4)
 copy(2, 5)
 redis.call('SET', KEYS[6], string.format('%d %d %d %d %d', version(1), version(2), count(2), version(4), version(5)))
-endWith(2, 6)
 return verdict`
 
 // Assign gives a ride to the driver whose lease this is, and books its minutes within a limit. Both lie Beside the lease.
@@ -64,7 +65,7 @@ func Assign(ctx context.Context, c *client.Client, driver *client.Lease, ride st
 	keys := []string{Beside(lease, "ride"), Beside(lease, "minutes"), lease}
 	args := []string{strconv.FormatUint(driver.Token(), 10), ride, strconv.Itoa(minutes), strconv.Itoa(limit)}
 	if !hasTag(lease) {
-		others := []string{outside(lease, "ride"), outside(lease, "minutes"), Beside(lease, "minutes") + ":shared"}
+		others := []string{outside(lease, "ride"), outside(lease, "minutes"), outside(lease, "minutes:shared")}
 		return evalWithOutside(ctx, c, shareAndAssign, keys, others, args)
 	}
 	return verdictOf(c.EvalKeys(ctx, AssignScript, keys, args))

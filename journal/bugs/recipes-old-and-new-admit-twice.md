@@ -8,7 +8,7 @@
 
 **Fix, for the promo.** `Redeem` heeds and leaves both marks, if its user may use the keys outside. `TestRecipesShareANewPromoWithEarlierOnes` failed without that.
 
-**Fix, for the minutes.** For such a user, `Assign` leaves the ride and the minutes in both places, and notes the four versions in a hash. At the next call, the place that has changed is the true one, so a program may reset either.
+**Fix, for the minutes.** For such a user, `Assign` leaves the ride and the minutes in both places, and notes the four versions in a fifth key. At the next call, the place that has changed is the true one, so a program may reset either.
 If both have changed, it adds what each has gained, or all of both if one has shrunk. A note of the count alone would miss a reset that is followed by as many minutes again.
 `TestRecipesShareADriverWithEarlierOnes` failed without that. The script passes.
 

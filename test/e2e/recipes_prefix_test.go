@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,6 +93,51 @@ func TestRecipesShareADriverWithEarlierOnes(t *testing.T) {
 	same(t, later(11), "over quota")
 	same(t, later(10), "assigned")
 	same(t, got(c.Query(ctx, "EXPIRETIME", inside)).(int64)/10, int64(900_000_000))
+}
+
+func TestAssignGoesByItsOwnKeysWhereNoEarlierCallerWrites(t *testing.T) {
+	t.Parallel()
+	const ride, minutes = "cab{cab}:ride", "cab{cab}:minutes"
+	ctx := t.Context()
+	start := func() (*client.Client, func(int) recipes.Verdict) {
+		c := dialClient(t, found(t, local.Options{Nodes: 1}))
+		lease, err := c.Acquire(ctx, "cab", "north", time.Hour)
+		must(t, err)
+		return c, func(count int) recipes.Verdict {
+			verdict, err := recipes.Assign(ctx, c, lease, "airport", count, 60)
+			must(t, err)
+			return verdict
+		}
+	}
+	c, assign := start()
+	same(t, shown(c.Exec(ctx, "SET", minutes, "0", "EX", "3600")), "OK")
+	same(t, assign(60), recipes.Assigned)
+
+	restored, assignThere := start()
+	var expiring []string
+	for _, listed := range keysOfType(t, c, "string") {
+		key := fmt.Sprint(listed)
+		if strings.HasPrefix(key, "cab{") {
+			same(t, shown(restored.Exec(ctx, "SET", key, shown(c.Query(ctx, "GET", key)))), "OK")
+		}
+		if key != "cab" && shown(c.Query(ctx, "TTL", key)) != "-1" {
+			expiring = append(expiring, key)
+		}
+	}
+	t.Run("after a restore of the prefix", func(t *testing.T) { same(t, assignThere(1), recipes.OverQuota) })
+
+	t.Run("after the shift", func(t *testing.T) {
+		got(c.Exec(ctx, "DEL", ride, expiring...))
+		same(t, assign(61), recipes.OverQuota)
+		same(t, shown(c.Query(ctx, "MGET", ride, minutes)), "[<nil> <nil>]")
+	})
+
+	t.Run("after an extension that the copy lacks", func(t *testing.T) {
+		same(t, assign(60), recipes.Assigned)
+		same(t, shown(c.Exec(ctx, "EXPIRE", minutes, "7200")), "1")
+		same(t, shown(c.Exec(ctx, "DEL", "{cab}:minutes")), "1")
+		same(t, assign(1), recipes.OverQuota)
+	})
 }
 
 func TestRecipesNeedNoMoreRightsAndKeepTheirIDs(t *testing.T) {
