@@ -28,7 +28,7 @@ func (r *Register) runInLine(o *op.Op, reply []byte) []byte {
 		return op.AppendFault(reply, op.NotLease)
 	}
 	r.work += ticketWork * time.Duration(len(line.value)/lines.TicketSize)
-	ask := turns.Ask{Lease: r.key, Free: !r.present, Line: line.value, Number: line.stamp(), Now: r.env.Now}
+	ask := turns.Ask{Lease: r.key, Free: !r.present, Version: r.visibleVersion(), Line: line.value, Number: line.stamp(), Now: r.env.Now}
 	copy(ask.Ticket[:], o.Match)
 	if o.Code == op.Unqueue {
 		answer := r.env.Turns.Leave(&ask)

@@ -56,11 +56,18 @@ const (
 )
 
 // waiter is when one last asked, and when its pause ends. Its way is the least that it has taken to ask again after a pause, or zero.
-type waiter struct{ asked, back, way time.Duration }
+type waiter struct {
+	asked, back, way time.Duration
+	// saw is the lease's version when it asked.
+	saw uint64
+}
 
-// timed returns the way of a waiter that asks now.
-func (w waiter) timed(now time.Duration) time.Duration {
-	if took := max(now-w.back, 1); w != (waiter{}) && took < cmp.Or(w.way, farthest) {
+// timed returns the way of a waiter that asks now. If a held lease has changed, it may have been waiting for that.
+func (w waiter) timed(now time.Duration, version uint64) time.Duration {
+	if w == (waiter{}) || w.saw != 0 && w.saw != version {
+		return w.way
+	}
+	if took := max(now-w.back, 1); took < cmp.Or(w.way, farthest) {
 		return took
 	}
 	return w.way
@@ -72,6 +79,8 @@ type Ask struct {
 	Free   bool
 	Line   Line
 	Ticket Ticket
+	// Version is the lease's, and zero if that is free.
+	Version uint64
 	// Number is for a new ticket, and higher than any earlier one's.
 	Number uint64
 	Now    moment.Moment
@@ -112,7 +121,7 @@ func (k *Keeper) Decide(a *Ask) Answer {
 		answer.Pause = max(min(t.pauseWhileFree(owed, now), left), time.Millisecond)
 	}
 	last, _ := k.waiters.get(t.idOf(answer.Ticket))
-	k.waiters.put(t.idOf(answer.Ticket), waiter{now, now + answer.Pause, last.timed(now)})
+	k.waiters.put(t.idOf(answer.Ticket), waiter{now, now + answer.Pause, last.timed(now, a.Version), a.Version})
 	return answer
 }
 

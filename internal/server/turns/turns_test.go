@@ -87,7 +87,7 @@ func (s *scene) way(c *client) time.Duration {
 }
 
 func (s *scene) run(c *client, decide func(*Ask) Answer) Answer {
-	answer := decide(&Ask{Lease: []byte("k"), Free: s.version == 0, Line: s.line, Ticket: c.ticket, Number: s.number, Now: s.now})
+	answer := decide(&Ask{Lease: []byte("k"), Free: s.version == 0, Version: s.version, Line: s.line, Ticket: c.ticket, Number: s.number, Now: s.now})
 	if c.ticket = answer.Ticket; answer.Changed {
 		s.line, s.number = answer.Line, s.number+1
 	}
@@ -245,6 +245,18 @@ func TestAFarWaiterKeepsItsTurn(t *testing.T) {
 		s.release()
 		s.want(6, 2*delay)
 	}
+}
+
+func TestAWaitForAChangeIsNoRoundTrip(t *testing.T) {
+	s, dead := newScene(t), &client{}
+	s.run(dead, s.keeper.Decide)
+	s.pass(800 * ms)
+	s.change(true)
+	s.run(dead, s.keeper.Decide)
+	s.lineUp(1, client{delay: ms})
+	s.pass(longestPause)
+	s.release()
+	s.want(1, 2*Turn+10*ms)
 }
 
 func TestHastyWaitersGetAFreeLease(t *testing.T) {
