@@ -37,6 +37,8 @@ type conn struct {
 	hooked bool
 	// follows is set from the first PSUBSCRIBE on, and resumes while one is owed that restores an earlier connection's.
 	follows, resumes atomic.Bool
+	// patterns has those that go-redis would restore, whether or not a node has confirmed them.
+	patterns map[string]bool
 }
 
 func (g *grid) dialConn(ctx context.Context, home string) (net.Conn, error) {
@@ -48,7 +50,7 @@ func (g *grid) dialConn(ctx context.Context, home string) (net.Conn, error) {
 	})()
 	greeting, known := &greeting{provider: g.provider}, g.at(home)
 	newLink := func() *link { return &link{life: life, home: home, nodes: known, greeting: greeting, dial: g.dial} }
-	c := &conn{life: life, close: cancel, inbox: newInbox(), hooked: originOf(ctx).options.OnConnect != nil}
+	c := &conn{life: life, close: cancel, inbox: newInbox(), patterns: map[string]bool{}, hooked: originOf(ctx).options.OnConnect != nil}
 	c.session = &session{inbox: c.inbox, nodes: known, greeting: greeting, denied: map[string]bool{}}
 	if g.cluster {
 		c.session.entry = func() string { return g.entryOf(known, home) }
@@ -150,6 +152,7 @@ func (c *conn) answer(head command, deadline time.Time) {
 		if head.lower(0) == "psubscribe" && c.resumes.Swap(false) {
 			c.replies.WriteString(c.subscriber.resume(&c.session.nodes.estate, head[1:]))
 		}
+		c.notePatterns(head)
 		c.replies.WriteString(c.subscriber.run(c.inbox.take()))
 		return
 	}
@@ -240,9 +243,7 @@ func (c *conn) Close() error {
 		c.reading.Lock()
 		defer c.reading.Unlock()
 		c.spent.Store(true)
-		for pattern, m := range c.subscriber.mirrors {
-			c.session.nodes.estate.leave(pattern, m.believed())
-		}
+		c.bequeath()
 	}
 	return nil
 }

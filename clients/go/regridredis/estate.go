@@ -1,6 +1,7 @@
 package regridredis
 
 import (
+	"cmp"
 	"runtime"
 	"strings"
 	"sync"
@@ -54,8 +55,8 @@ func (e *estate) leave(pattern string, stamps map[string]uint64) {
 func (e *estate) inherit(pattern string) (_ *mirror, whole bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	m := newMirror()
-	if b := e.byPattern[pattern]; b != nil {
+	m, b := newMirror(), e.byPattern[pattern]
+	if b != nil {
 		for key, stamp := range b.stamps {
 			m.told[key] = keyState{stamp: stamp}
 		}
@@ -64,7 +65,35 @@ func (e *estate) inherit(pattern string) (_ *mirror, whole bool) {
 			e.size -= 1 + len(b.stamps)
 		}
 	}
-	return m, !e.overflowed
+	return m, b != nil && !e.overflowed // A PubSub whose PSUBSCRIBE reached no connection may have taken it.
+}
+
+func (c *conn) notePatterns(sent command) {
+	switch sent.lower(0) {
+	case "psubscribe":
+		for _, pattern := range sent[1:] {
+			c.patterns[pattern] = true
+		}
+	case "punsubscribe":
+		if len(sent) == 1 {
+			clear(c.patterns)
+		}
+		for _, pattern := range sent[1:] {
+			delete(c.patterns, pattern)
+		}
+	}
+}
+
+// bequeath leaves something for every pattern, or the next connection would take what another follower has left.
+func (c *conn) bequeath() {
+	for c.inbox.peek() != nil {
+		if sent := c.inbox.take(); sent.lower(0) != "psubscribe" || !c.resumes.Swap(false) { // or else the last bequest still stands
+			c.notePatterns(sent)
+		}
+	}
+	for pattern := range c.patterns {
+		c.session.nodes.estate.leave(pattern, cmp.Or(c.subscriber.mirrors[pattern], newMirror()).believed())
+	}
 }
 
 // resume comes before the PSUBSCRIBE with which go-redis restores a PubSub. It returns what the caller must hear first.

@@ -137,6 +137,11 @@ func TestFollowersOfOnePatternEachHearOfADeletion(t *testing.T) {
 		}
 	}
 	must(t, hear(c.PSubscribe(ctx, "p:*"), true).Close())
+	unconfirmed := c.PSubscribe(ctx, "p:*")
+	for err := error(nil); err == nil; {
+		_, err = unconfirmed.Receive(over)
+	}
+	must(t, hear(unconfirmed, true).Close())
 	must(t, c.Del(ctx, "p:k").Err())
 	for _, sub := range away {
 		must(t, hear(sub, false).Close())
