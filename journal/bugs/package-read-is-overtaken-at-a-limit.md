@@ -6,10 +6,12 @@
 
 **Cause.** The read took an id, and was refused for want of room for its receipt. The delete that was sent with it was not refused, and overtook it. [The earlier fix](package-read-gets-oom.md) helped only if the write was refused too.
 
-**Fix.** No read takes an id. A write always waits for the reads of its key before it. So that long pipelines still end, the Go package no longer counts answered round trips against `ReadTimeout`, as the others did already.
+**Fix.** Such a read is sent twice, first as it is. If its transaction is refused, that first reply counts. The Go package also no longer counts answered round trips against `ReadTimeout`, like the others.
+
+**What failed.** In e0ce76c4 no read took an id, which [stalled busy keys](hot-key-stalls-a-js-client.md).
 
 **Not chosen.** To try one read with an id first would still fail when the limit is reached in mid-pipeline.
 
 **Tests.** `reads-between-deletes` failed before in the packages of all three languages. `long-alternation` guards the deadline. The script passes.
 
-**Cost.** Each pair of a read and a write of one key takes a round trip. Under `commandTimeout` or `ContextTimeoutEnabled`, the end of a long pipeline of them may be refused as late.
+**Cost.** One more read for each that takes an id. If the connection is lost at a limit, the read has no saved reply, and gets `TRYAGAIN` as any overtaken command does.

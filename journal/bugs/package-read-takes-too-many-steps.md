@@ -6,6 +6,6 @@
 
 **Cause.** The read took an id by becoming a transaction.
 
-**Fix and cost.** [No read takes an id](package-read-is-overtaken-at-a-limit.md).
+**Fix and cost.** [It is also sent as it is](package-read-is-overtaken-at-a-limit.md), and that reply counts if the transaction fails.
 
-**Test.** `reads-between-deletes` fails if one does. The tester's script passes.
+**Test.** `reads-between-deletes` failed before with that error. The tester's script passes.

@@ -30,6 +30,8 @@ type call struct {
 	id      string
 	// lane counts from 1 if the call gets its id from the package.
 	lane int
+	// spareLane is for a read that may need an id, since a write of its key follows.
+	spareLane int
 	// setsUp is set if it may come before the login.
 	setsUp bool
 	// finish, if set, sees the reply before the client does.
@@ -115,6 +117,9 @@ func (c *call) ordered() bool { return c.id != "" || c.lane != 0 }
 // waiting reports whether it is open though all is well.
 func (c *call) waiting() bool { return c.open() && c.trouble == "" }
 
+// savesRead reports whether it is a read that has taken an id. That goes twice: as it is, and as a transaction whose reply is saved.
+func (c *call) savesRead() bool { return c.kind == read && c.lane != 0 }
+
 // attempt returns the commands of one more attempt. A new id has that name and time.
 func (c *call) attempt(resolving bool, name string, micros int64) []command {
 	if c.lane != 0 && c.id == "" && c.keywise {
@@ -127,6 +132,10 @@ func (c *call) attempt(resolving bool, name string, micros int64) []command {
 	switch {
 	case resolving:
 		return []command{{"REG.RESOLVE", c.key(), c.id}}
+	case c.savesRead() && c.opening == nil:
+		return []command{last, {"MULTI"}, last, {"ONCE", c.id, "EXEC"}}
+	case c.savesRead():
+		return slices.Concat(c.opening, []command{last}, c.opening, []command{{"ONCE", c.id, "EXEC"}})
 	case c.id != "":
 		last = slices.Concat(command{"ONCE", c.id}, last)
 	case c.unchanged != "":
@@ -135,11 +144,38 @@ func (c *call) attempt(resolving bool, name string, micros int64) []command {
 	return append(slices.Clip(c.opening), last)
 }
 
-// judge takes the replies to those commands.
-func (c *call) judge(replies []string) {
-	reply := replies[len(replies)-1]
+// outcomeOf returns the first error, or else the last reply.
+func outcomeOf(replies []string) string {
 	if first := slices.IndexFunc(replies, func(reply string) bool { return errorOf(reply) != "" }); first >= 0 {
-		reply = replies[first]
+		return replies[first]
+	}
+	return replies[len(replies)-1]
+}
+
+// chooseRead returns the reply that counts, if any. A refusal of the transaction may be for its form or its receipt alone.
+func (c *call) chooseRead(replies []string) string {
+	var plain string
+	if count := len(c.opening) + 1; !c.resolving {
+		plain, replies = outcomeOf(replies[:count]), replies[count:]
+	}
+	saved := outcomeOf(replies)
+	switch text := errorOf(saved); {
+	case hasCode(text, barred...) || hasCode(text, failed...) && !c.resolving:
+		c.id, c.trouble, c.doubt, c.doubtBefore, c.lane, c.spareLane = "", text, false, false, 0, 0
+		return plain
+	case c.opening == nil:
+		return strings.TrimPrefix(saved, "*1\r\n")
+	}
+	return saved
+}
+
+// judge takes the replies to an attempt's commands.
+func (c *call) judge(replies []string) {
+	reply := outcomeOf(replies)
+	if c.savesRead() {
+		if reply = c.chooseRead(replies); reply == "" {
+			return
+		}
 	}
 	text := errorOf(reply)
 	if !hasCode(text, "UNKNOWN") && (c.kind != flush || !hasCode(text, refused...)) {

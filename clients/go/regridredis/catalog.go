@@ -42,8 +42,8 @@ type catalog struct {
 }
 
 type entry struct {
-	write, readOnly, isParent bool
-	spans                     []span
+	write, readOnly, isStep, isParent bool
+	spans                             []span
 }
 
 // description is that of one command or transaction. A write without keys is one whose keys are unknown.
@@ -52,6 +52,8 @@ type description struct {
 	keys []string
 	// written has those of the keys that it may change.
 	written command
+	// isStep is set if it can surely be part of a transaction.
+	isStep bool
 }
 
 // span gives the positions of some keys. last counts from the end if it is negative. If counter is set, the word there gives their number.
@@ -110,7 +112,7 @@ func (k *catalog) learn(reply string, release int64) {
 func (k *catalog) add(descriptions []value) {
 	for _, d := range descriptions {
 		flags, subcommands := d.at(2), d.at(9).elems
-		k.entries[strings.Clone(d.at(0).text)] = entry{flags.has("write"), flags.has("readonly"), len(subcommands) > 0, spansOf(d)}
+		k.entries[strings.Clone(d.at(0).text)] = entry{flags.has("write"), flags.has("readonly"), !flags.has("noscript"), len(subcommands) > 0, spansOf(d)}
 		k.add(subcommands)
 	}
 }
@@ -161,7 +163,7 @@ func (k *catalog) describe(c command) description {
 		return description{kind: own}
 	}
 	e, known := k.entryOf(name, c)
-	d := description{kind: write}
+	d := description{kind: write, isStep: e.isStep}
 	for _, s := range e.spans {
 		before := len(d.keys)
 		if d.keys = s.appendKeys(d.keys, c); !e.readOnly && !s.readOnly {
@@ -183,7 +185,7 @@ func (k *catalog) describe(c command) description {
 }
 
 func (k *catalog) describeTransaction(steps []command, guards command) description {
-	all := description{kind: read}
+	all := description{kind: read, isStep: true}
 	for _, step := range steps {
 		d := k.describe(step)
 		if d.kind == write && len(d.keys) == 0 {

@@ -6,6 +6,9 @@ import "slices"
 
 const overtaken = "TRYAGAIN a later command on the key went first, so this one did not take effect"
 
+// smallReply is the most that a register is asked to keep of a read.
+const smallReply = 1 << 10
+
 type keySet map[string]bool
 
 func (s keySet) meets(c *call) bool {
@@ -26,14 +29,17 @@ func (s keySet) add(c *call) {
 // could keep their order, and that would close an id for which there is no other. So does a movable one,
 // which would be overtaken while it changed its form.
 //
-// A write waits for the reads before it, which would see it if they were sent again.
+// A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
+// takes an id instead, which makes the register keep its reply.
 func due(batch []*call) (calls []*call) {
-	busy, reading, shut := keySet{}, keySet{}, keySet{}
+	type lookup struct{ key, name string }
+	small, busy, reading, shut := map[lookup]bool{}, keySet{}, keySet{}, keySet{}
 	for _, c := range batch {
 		c.updateKeys()
-		alone := c.keywise || c.given() || c.movable()
+		alone, like := c.keywise || c.given() || c.movable(), lookup{c.key(), c.command.lower(0)}
 		switch {
 		case !c.open():
+			small[like] = c.served && len(c.reply) <= smallReply
 		case len(c.keys) == 0 || len(calls) > 0 && len(calls[0].keys) == 0:
 			if len(calls) > 0 && (c.kind != repeatable || calls[0].kind != repeatable) {
 				return calls
@@ -42,6 +48,9 @@ func due(batch []*call) (calls []*call) {
 		case shut.meets(c) || alone && busy.meets(c) || c.kind == write && reading.meets(c):
 			shut.add(c)
 		default:
+			if c.spareLane != 0 && !c.ordered() && small[like] && !reading.meets(c) {
+				c.lane = c.spareLane
+			}
 			calls = append(calls, c)
 			if busy.add(c); alone {
 				shut.add(c)
@@ -87,21 +96,12 @@ func plan(calls []*call) (resolve, run []*call) {
 	return resolve, run
 }
 
-// keepOrder stops a call that must be sent again from running after a later one of
-// its key, and has a later read asked again.
+// keepOrder has a read asked again if an earlier call of its key is open, and stops a call that must be sent
+// again from running after a later one.
+//
+// A read that has lost its id has no saved reply, so even a later write that is still in doubt stops it.
 func keepOrder(batch []*call) {
-	fixed, unsettled := keySet{}, keySet{}
-	for _, c := range slices.Backward(batch) {
-		switch {
-		case c.kind == repeatable:
-		case c.kind == flush && c.open() && c.doubt:
-			c.giveUp(c.trouble)
-		case c.open() && fixed.meets(c):
-			c.stop(overtaken)
-		case !c.open() && c.ordered() && (c.served || c.doubt):
-			fixed.add(c)
-		}
-	}
+	fixed, doubted, unsettled := keySet{}, keySet{}, keySet{}
 	heldUp := false
 	for _, c := range batch {
 		if c.served && !c.ordered() && (unsettled.meets(c) || heldUp && len(c.keys) == 0) {
@@ -110,6 +110,20 @@ func keepOrder(batch []*call) {
 		if c.open() {
 			heldUp = true
 			unsettled.add(c)
+		}
+	}
+	for _, c := range slices.Backward(batch) {
+		switch {
+		case c.kind == repeatable:
+		case c.kind == flush && c.open() && c.doubt:
+			c.giveUp(c.trouble)
+		case c.open() && (fixed.meets(c) || !c.ordered() && doubted.meets(c)):
+			c.stop(overtaken)
+		case !c.open() && c.ordered() && (c.served || c.doubt):
+			fixed.add(c)
+		}
+		if c.doubt && c.kind == write {
+			doubted.add(c)
 		}
 	}
 }

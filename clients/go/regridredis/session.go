@@ -91,11 +91,19 @@ func (s *session) passOnFailure(batch []*call) {
 
 // identify gives out the lanes.
 func (s *session) identify(batch []*call) {
-	lane := 0
+	written, lane := keySet{}, 0
 	for _, c := range slices.Backward(batch) {
-		if c.kind == write && c.id == "" {
+		if c.kind == write {
+			written.add(c)
+		}
+		switch {
+		case c.id != "":
+		case c.kind == write:
 			lane++
 			c.lane = lane
+		case c.kind == read && c.isStep && len(c.keys) == 1 && written.meets(c):
+			lane++
+			c.spareLane = lane
 		}
 	}
 }

@@ -12,6 +12,9 @@ const NO_ANSWER = BARRED.filter((code) => code !== "IDREUSED");
 const NO_ANSWER_FOR_ALL = [...NO_ANSWER, ...FAILED]; // as a node of format 5 gives
 const NO_CATALOG = new Catalog();
 
+/** Gives the first error, or else the last reply. @param {Buffer[]} replies */
+const outcomeOf = (replies) => replies.find(errorOf) ?? replies[replies.length - 1];
+
 /** One command or transaction, through all its attempts. */
 export class Call {
   /** What the client gets, once that is settled. @type {Buffer | undefined} */
@@ -33,6 +36,8 @@ export class Call {
   /** Whether it needs an id from the cluster's clock. */
   misdated = false;
   id = "";
+  /** For a read that may need an id, since a write of its key follows. @type {number | undefined} */
+  spareLane;
   /** The reply to a transaction whose guard has failed. */
   aborted = "*-1\r\n";
 
@@ -59,13 +64,15 @@ export class Call {
     this.id = hasID ? (command[1] ?? "") : "";
     this.#command = hasID ? command.slice(2) : command;
     this.#steps = steps;
+    this.name = nameOf(this.#command);
     this.isSurvey = isSurvey(this.#command);
     /** Whether its id is the caller's own. */
     this.given = this.id !== "";
     this.hold = holdOf(command);
     this.#catalog = catalog;
     this.#release = catalog.release;
-    const { kind, keys, written } = this.#describe();
+    const { kind, keys, written, isStep } = this.#describe();
+    this.isStep = isStep;
     this.#written = written;
     /** No one register is known to speak for such a write, so it cannot be resolved. It is only repeated. */
     this.keywise = kind === "keywise" || (keys.length === 0 && (this.given || kind === "write"));
@@ -143,6 +150,11 @@ export class Call {
     this.#lane = lane;
   }
 
+  /** Whether it is a read that has taken an id. That goes twice: as it is, and as a transaction whose reply is saved. */
+  get #savesRead() {
+    return this.kind === "read" && this.#lane !== undefined;
+  }
+
   /**
    * Gives the commands of one more attempt. A new id has that name and time.
    * @param {boolean} resolving @param {string} name @param {number} micros @returns {Command[]}
@@ -151,13 +163,27 @@ export class Call {
     if (this.#lane !== undefined) this.id ||= this.keywise ? lastingId(name, this.#lane, micros) : `${name}.${this.#lane}@${micros}`;
     [this.#resolving, this.#doubtBefore, this.doubt] = [resolving, this.doubt, this.id !== "" || this.kind === "flush"];
     if (resolving) return [["REG.RESOLVE", this.key, this.id]];
-    const last = this.id ? ["ONCE", this.id, ...this.#command] : this.#command;
-    return this.#steps ? [["MULTI"], ...this.#steps, last] : [last];
+    const opening = this.#steps ? [["MULTI"], ...this.#steps] : [];
+    if (this.#savesRead) return [...opening, this.#command, ["MULTI"], ...(this.#steps ?? [this.#command]), ["ONCE", this.id, "EXEC"]];
+    return [...opening, this.id ? ["ONCE", this.id, ...this.#command] : this.#command];
   }
 
-  /** Takes the replies to those commands. @param {Buffer[]} replies */
+  /** Gives the reply that counts, if any. A refusal of the transaction may be for its form or its receipt alone. @param {Buffer[]} replies */
+  #chooseRead(replies) {
+    const count = this.#steps ? this.#steps.length + 2 : 1;
+    const [plain, saved] = this.#resolving ? [undefined, replies[0]] : [outcomeOf(replies.slice(0, count)), outcomeOf(replies.slice(count))];
+    const error = errorOf(saved);
+    if (BARRED.includes(codeOf(error)) || (plain && FAILED.includes(codeOf(error)))) {
+      [this.id, this.trouble, this.doubt, this.#doubtBefore, this.#lane, this.spareLane] = ["", error, false, false, undefined, undefined];
+      return plain;
+    }
+    return error || this.#steps ? saved : saved.subarray("*1\r\n".length);
+  }
+
+  /** Takes the replies to an attempt's commands. @param {Buffer[]} replies */
   judge(replies) {
-    const reply = replies.find(errorOf) ?? replies[replies.length - 1];
+    const reply = this.#savesRead ? this.#chooseRead(replies) : outcomeOf(replies);
+    if (!reply) return;
     const error = errorOf(reply);
     const code = codeOf(error);
     if (code !== "UNKNOWN" && !(this.kind === "flush" && REFUSED.includes(code))) this.doubt = this.#doubtBefore;

@@ -14,8 +14,8 @@ import { decode } from "./resp.js";
  */
 /** @typedef {{ flags: string[], spans: Span[], isParent?: boolean }} Entry */
 /**
- * A write without keys is one whose keys are unknown. written has those that it may change.
- * @typedef {{ kind: Kind, keys: string[], written: string[] }} Description
+ * A write without keys is one whose keys are unknown. written has those that it may change. isStep is set if it can surely be part of a transaction.
+ * @typedef {{ kind: Kind, keys: string[], written: string[], isStep?: boolean }} Description
  */
 
 /** For how long a name that the nodes lack is not asked for again. */
@@ -98,7 +98,7 @@ export class Catalog {
     const { flags, spans } = (entry.isParent && this.#entries.get(`${name}|${nameOf(command, 1)}`)) || entry;
     const keys = keysOf(command, spans);
     if (!flags.includes("write") && (keys.length === 0 || flags.includes("readonly"))) {
-      return { kind: keys.length === 0 ? "repeatable" : "read", keys, written: [] };
+      return { kind: keys.length === 0 ? "repeatable" : "read", keys, written: [], isStep: !flags.includes("noscript") };
     }
     if (spans.length === 0) return { kind: "flush", keys, written: [] };
     const [[{ first, last, step }], written] = [spans, keysOf(command, spans.filter((span) => !span.readOnly))];
@@ -111,6 +111,6 @@ export class Catalog {
     const writes = described.filter((step) => step.kind === "write" || step.kind === "keywise");
     if (writes.some((step) => step.keys.length === 0)) return UNFAMILIAR;
     const keys = [...described.flatMap((step) => step.keys), ...guards.filter((_, at) => at % 2 === 0)];
-    return { kind: writes.length + guards.length > 0 ? "write" : "read", keys, written: writes.flatMap((step) => step.written) };
+    return { kind: writes.length + guards.length > 0 ? "write" : "read", keys, written: writes.flatMap((step) => step.written), isStep: true };
   }
 }

@@ -100,8 +100,14 @@ export class Session {
 
   /** Gives out the lanes. @param {Call[]} batch */
   #identify(batch) {
+    const written = new Set();
     let lane = 0;
-    for (const call of batch.toReversed()) if (call.kind === "write" && !call.id) call.identify(lane++);
+    for (const call of batch.toReversed()) {
+      if (call.kind === "write") for (const key of call.keys) written.add(key);
+      if (call.id) continue;
+      if (call.kind === "write") call.identify(lane++);
+      else if (call.kind === "read" && call.isStep && call.keys.length === 1 && written.has(call.key)) call.spareLane = lane++;
+    }
   }
 
   /** @param {Command} command */

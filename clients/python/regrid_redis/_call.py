@@ -18,6 +18,11 @@ _NO_ANSWER_FOR_ALL = (*_NO_ANSWER, *FAILED)  # as a node of format 5 gives
 _NO_CATALOG = Catalog()
 
 
+def _outcome_of(replies: list[bytes]) -> bytes:
+    """Return the first error, or else the last reply."""
+    return next(filter(error_of, replies), replies[-1])
+
+
 class Call:
     def __init__(self, command: Command, catalog: Catalog = _NO_CATALOG, steps: list[Command] | None = None) -> None:
         """With steps it is a transaction, and the command is EXEC with any guards."""
@@ -25,11 +30,13 @@ class Call:
         self.id = word(command, 1) if has_id else b""
         self._command = command[2:] if has_id else command
         self._steps = steps
+        self.name = name_of(self._command)
         self.is_survey = is_survey(self._command)
         self.given = bool(self.id)  # whether its id is the caller's own
+        self.spare_lane: int | None = None  # for a read that may need an id, since a write of its key follows
         self.hold = hold_of(command)
         self._catalog, self._release = catalog, catalog.release
-        self.kind, self.keys, self._written = self._describe()
+        self.kind, self.keys, self._written, self.is_step = self._describe()
         # No one register is known to speak for such a write, so it cannot be resolved. It is only repeated.
         self.keywise = self.kind is Kind.KEYWISE or (not self.keys and (self.given or self.kind is Kind.WRITE))
         if self.keywise or has_id:
@@ -115,6 +122,11 @@ class Call:
         """Give the call a lane for its ids."""
         self._lane = lane
 
+    @property
+    def _saves_read(self) -> bool:
+        """Whether it is a read that has taken an id. That goes twice: as it is, and as a transaction whose reply is saved."""
+        return self.kind is Kind.READ and self._lane is not None
+
     def attempt(self, resolving: bool, name: bytes, micros: int) -> list[Command]:
         """Return the commands of one more attempt. A new id has that name and time."""
         if self._lane is not None and not self.id:
@@ -122,12 +134,27 @@ class Call:
         self._resolving, self._doubt_before, self.doubt = resolving, self.doubt, bool(self.id) or self.kind is Kind.FLUSH
         if resolving:
             return [[b"REG.RESOLVE", self.key, self.id]]
-        last = [b"ONCE", self.id, *self._command] if self.id else self._command
-        return [last] if self._steps is None else [[b"MULTI"], *self._steps, last]
+        opening = [] if self._steps is None else [[b"MULTI"], *self._steps]
+        if self._saves_read:
+            return [*opening, self._command, *(opening or [[b"MULTI"], self._command]), [b"ONCE", self.id, b"EXEC"]]
+        return [*opening, [b"ONCE", self.id, *self._command] if self.id else self._command]
+
+    def _choose_read(self, replies: list[bytes]) -> bytes:
+        """Return the reply that counts, if any. A refusal of the transaction may be for its form or its receipt alone."""
+        count = 1 if self._steps is None else len(self._steps) + 2
+        plain, saved = (b"", replies[0]) if self._resolving else (_outcome_of(replies[:count]), _outcome_of(replies[count:]))
+        error = error_of(saved)
+        if code_of(error) in BARRED or (plain and code_of(error) in FAILED):
+            self.id, self.trouble, self._lane, self.spare_lane = b"", error, None, None
+            self.doubt = self._doubt_before = False
+            return plain
+        return saved.removeprefix(b"*1\r\n") if self._steps is None else saved
 
     def judge(self, replies: list[bytes]) -> None:
-        """Take the replies to those commands."""
-        reply = next(filter(error_of, replies), replies[-1])
+        """Take the replies to an attempt's commands."""
+        reply = self._choose_read(replies) if self._saves_read else _outcome_of(replies)
+        if not reply:
+            return
         error = error_of(reply)
         code = code_of(error)
         if code != "UNKNOWN" and not (self.kind is Kind.FLUSH and code in REFUSED):

@@ -60,6 +60,7 @@ class Description(NamedTuple):
     kind: Kind
     keys: Command
     written: Command  # those of the keys that it may change
+    is_step: bool = False  # whether it can surely be part of a transaction
 
 
 _ALL_ARGUMENTS = [_Span(1, -1, 1)]
@@ -125,7 +126,7 @@ class Catalog:
             entry = self._entries.get(name + b"|" + name_of(command, 1), entry)
         keys = [key for span in entry.spans for key in span.keys_of(command)]
         if b"write" not in entry.flags and (not keys or b"readonly" in entry.flags):
-            return Description(Kind.READ if keys else Kind.REPEATABLE, keys, [])
+            return Description(Kind.READ if keys else Kind.REPEATABLE, keys, [], b"noscript" not in entry.flags)
         if not entry.spans:
             return Description(Kind.FLUSH, [], [])
         kind = Kind.KEYWISE if entry.spans == _ALL_ARGUMENTS and len(set(map(_tag_of, keys))) > 1 else Kind.WRITE
@@ -138,4 +139,4 @@ class Catalog:
             return Description(Kind.WRITE, [], [])
         keys = [key for step in described for key in step.keys] + guards[::2]
         written = [key for step in writes for key in step.written]
-        return Description(Kind.WRITE if writes or guards else Kind.READ, keys, written)
+        return Description(Kind.WRITE if writes or guards else Kind.READ, keys, written, is_step=True)

@@ -6,6 +6,7 @@ from ._call import Call
 from ._catalog import Kind
 
 _OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect"
+_SMALL_REPLY = 1 << 10  # the most that a register is asked to keep of a read
 
 
 def _meet(some: set[bytes], keys: list[bytes]) -> bool:
@@ -21,24 +22,28 @@ def due(batch: list[Call]) -> list[Call]:
     could keep their order, and that would close an id for which there is no other. So does a movable one,
     which would be overtaken while it changed its form.
 
-    A write waits for the reads before it, which would see it if they were sent again.
+    A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
+    takes an id instead, which makes the register keep its reply.
     """
     calls: list[Call] = []
+    small = {}
     busy: set[bytes] = set()
     reading: set[bytes] = set()
     shut: set[bytes] = set()
     for call in batch:
         call.update_keys()
-        keys, alone = call.keys, call.given or call.keywise or call.movable
+        key, keys, alone = call.key, call.keys, call.given or call.keywise or call.movable
         if call.reply:
-            continue
-        if not keys or (calls and not calls[0].keys):
+            small[key, call.name] = call.served and len(call.reply) <= _SMALL_REPLY
+        elif not keys or (calls and not calls[0].keys):
             if calls and not (call.kind is calls[0].kind is Kind.REPEATABLE):
                 break
             calls.append(call)
         elif _meet(shut, keys) or (alone and _meet(busy, keys)) or (call.kind is Kind.WRITE and _meet(reading, keys)):
             shut.update(keys)
         else:
+            if call.spare_lane is not None and not call.ordered and key not in reading and small.get((key, call.name)):
+                call.identify(call.spare_lane)
             calls.append(call)
             busy.update(keys)
             if alone:
@@ -69,17 +74,13 @@ def plan(calls: list[Call]) -> list[tuple[Call, bool]]:
 
 
 def keep_order(batch: list[Call]) -> None:
-    """Stop a call that must be sent again from running after a later one of its key, and ask a later read again."""
-    keyed = [call for call in batch if call.kind is not Kind.REPEATABLE]
+    """Ask a read again behind an open call of its key, and stop a call that must be sent again from running after a later one.
+
+    A read that has lost its id has no saved reply, so even a later write that is still in doubt stops it.
+    """
     fixed: set[bytes] = set()
+    doubted: set[bytes] = set()
     unsettled: set[bytes] = set()
-    for call in reversed(keyed):
-        if not call.reply and call.kind is Kind.FLUSH and call.doubt:
-            call.give_up(call.trouble)
-        elif not call.reply and _meet(fixed, call.keys):
-            call.stop(_OVERTAKEN)
-        elif call.reply and call.ordered and (call.served or call.doubt):
-            fixed.update(call.keys)
     held_up = False
     for call in batch:
         if call.served and not call.ordered and (_meet(unsettled, call.keys) if call.keys else held_up):
@@ -87,3 +88,12 @@ def keep_order(batch: list[Call]) -> None:
         if not call.reply:
             held_up = True
             unsettled.update(call.keys)
+    for call in reversed([call for call in batch if call.kind is not Kind.REPEATABLE]):
+        if not call.reply and call.kind is Kind.FLUSH and call.doubt:
+            call.give_up(call.trouble)
+        elif not call.reply and (_meet(fixed, call.keys) or (not call.ordered and _meet(doubted, call.keys))):
+            call.stop(_OVERTAKEN)
+        elif call.reply and call.ordered and (call.served or call.doubt):
+            fixed.update(call.keys)
+        if call.doubt and call.kind is Kind.WRITE:
+            doubted.update(call.keys)

@@ -75,8 +75,18 @@ class Session:
 
     def _identify(self, batch: list[Call]) -> None:
         """Give out the lanes."""
-        for lane, call in enumerate(call for call in reversed(batch) if call.kind is Kind.WRITE and not call.id):
-            call.identify(lane)
+        written: set[bytes] = set()
+        lane = 0
+        for call in reversed(batch):
+            if call.kind is Kind.WRITE:
+                written.update(call.keys)
+            if call.id or (call.kind is not Kind.WRITE and call.key not in written):
+                continue
+            if call.kind is Kind.WRITE:
+                call.identify(lane)
+            elif call.kind is Kind.READ and len(call.keys) == 1 and call.is_step:
+                call.spare_lane = lane
+            lane += 1
 
     def _translate(self, command: Command) -> Call:
         name = name_of(command)

@@ -57,20 +57,69 @@ func readBeforeADoubt(s *scene) {
 	s.want(s.send(s.get(), s.add(), s.get(), s.add()), "ok", "ok", "ok", "ok")
 }
 
-func readsBetweenDeletes(s *scene) {
+// In readBeforeAStop the second read must be asked again, and the MSET is both in doubt and overtaken.
+func readBeforeAStop(s *scene) {
 	s.open(request{})
-	s.wantValues("[3]", []string{"HSET", s.key, "a", "1", "b", "2", "c", "3"})
+	for _, trouble := range []string{"GET", "INCR"} {
+		s.writeTo("5", s.key)
+		reads, seen := 0, map[string]bool{}
+		s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+			if command.Is("GET") {
+				if reads++; reads == 2 && trouble == "GET" {
+					return proxy.Refuse("TRYAGAIN busy")
+				}
+			}
+			switch {
+			case !s.isWrite(command):
+			case command[2:].Is("EXEC"):
+				return proxy.Refuse("OOM no room")
+			case (command[2:].Is("MSET") || command[2:].Is(trouble)) && !seen[command[2]]:
+				seen[command[2]] = true
+				return proxy.Action{Edit: func(string) string { return "-UNKNOWN no answer\r\n" }}
+			}
+			return pass
+		})
+		get, other := []string{"GET", s.key}, "{"+s.key+"}+"
+		got := s.values(get, []string{"INCR", s.key}, get, []string{"MSET", s.key, "9", other, "9"}, []string{"DECR", other})
+		if !strings.HasPrefix(got, "[5 6 6 ") && !strings.HasPrefix(got, "[5 6 refused ") {
+			s.Errorf("with trouble for %s it got %s", trouble, got)
+		}
+	}
+}
+
+// In pairsGoTogether the ids of one round trip have one date.
+func pairsGoTogether(s *scene) {
+	s.open(request{})
+	dates := map[string]bool{}
 	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
-		if s.isWrite(command) && !command[2:].Is("HDEL") {
-			return proxy.Refuse("OOM no room")
+		if s.isWrite(command) {
+			_, date, _ := strings.Cut(command[1], "@")
+			dates[date] = true
 		}
 		return pass
 	})
+	s.want(s.send(slices.Repeat([][]string{s.get(), s.add()}, 20)...), slices.Repeat([]string{"ok"}, 40)...)
+	if trips := locked(s, func() int { return len(dates) }); trips > 10 {
+		s.Errorf("20 pairs took %d round trips", trips)
+	}
+}
+
+func readsBetweenDeletes(s *scene) {
+	s.open(request{})
 	var commands [][]string
 	for _, field := range []string{"a", "b", "c"} {
 		commands = append(commands, []string{"HGET", s.key, field}, []string{"HDEL", s.key, field})
 	}
-	s.wantValues("[1 1 2 1 3 1]", commands...)
+	for _, refusal := range []string{"OOM no room", "ERR the transaction exceeded its time limit"} {
+		s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+			if s.isWrite(command) && !command[2:].Is("HDEL") && !command[2:].Is("HSET") {
+				return proxy.Refuse(refusal)
+			}
+			return pass
+		})
+		s.wantValues("[3]", []string{"HSET", s.key, "a", "1", "b", "2", "c", "3"})
+		s.wantValues("[1 1 2 1 3 1]", commands...)
+	}
 }
 
 func longAlternation(s *scene) {

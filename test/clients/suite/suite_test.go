@@ -41,6 +41,7 @@ const (
 	noSubscriptions = "^asyncio-cluster$"
 	noMap           = "^(go|redis-py|asyncio)$"
 	noWalks         = "^go$"
+	noSavedReads    = "^go$"
 	noHome          = "^go$"
 	noReconnect     = "^go"
 	noUnknownNames  = "^(redis-py|asyncio)-cluster$"
@@ -89,6 +90,8 @@ var cases = map[string]testCase{
 	"reads-at-a-limit":      {run: readsAtALimit},
 	"read-before-a-doubt":   {run: readBeforeADoubt},
 	"reads-between-deletes": {run: readsBetweenDeletes},
+	"read-before-a-stop":    {run: readBeforeAStop},
+	"pairs-go-together":     {run: pairsGoTogether, lacking: noSavedReads},
 	"long-alternation":      {run: longAlternation},
 	"read-only-and-cut":     {run: readOnlyFirstKeyCut},
 	"lost-status":           {run: lostStatus, lacking: noWalks + "|" + noUnknownNames},
