@@ -59,6 +59,7 @@ In the order of their names.
 - [Any TRYAGAIN could bench a sound node](any-refusal-benches-a-node.md)
 - [The arena panics when it gets no memory](arena-panics-without-memory.md)
 - [`Assign` forgot a driver's minutes if its user lacked `RENAME`](assign-forgets-minutes-without-rename.md)
+- [`Assign` deleted restored minutes](assign-undoes-a-restore.md)
 - [`async with` on a cluster's pipeline raised an error without the id](async-with-hides-a-callers-id.md)
 - [`aclose` under way gives `AttributeError`](asyncio-close-raises-attribute-error.md)
 - [An asyncio cluster's transaction could not watch after it had queued a command](asyncio-cluster-cannot-watch-after-queueing.md)
@@ -230,6 +231,7 @@ In the order of their names.
 - [A new go-redis client could fail its first command](goredis-dials-before-its-hook.md)
 - [go-redis failed once replies took over a second](goredis-fails-on-a-slow-network.md)
 - [A follower missed a deletion while its library connected anew](goredis-follower-misses-a-deletion.md)
+- [One go-redis follower took another's keys](goredis-follower-takes-anothers-keys.md)
 - [go-redis in full duplex repeated writes during a change of password](goredis-full-duplex-repeats-writes.md)
 - [The go-redis package replayed a retired password for good](goredis-keeps-a-retired-password.md)
 - [A lone `DBSIZE` of go-redis is zero](goredis-lone-dbsize-is-zero.md)
@@ -251,6 +253,7 @@ In the order of their names.
 - [A higher rate did not shorten a user's debt](higher-rate-keeps-a-debt.md)
 - [The highest --after made a cluster whose exports could not be imported](highest-after-spoils-the-next-backup.md)
 - [A hot key's expiry slipped with every round](hot-key-expires-late.md)
+- [A busy key stalled a JavaScript client](hot-key-stalls-a-js-client.md)
 - [One busy register made the data file grow without end](hot-register-fills-the-disk.md)
 - [One hung disk blocked `node remove` and all repair](hung-disk-blocks-remove-and-repair.md)
 - [No alert named a disk that hung](hung-disk-fires-no-alert.md)
@@ -342,15 +345,18 @@ In the order of their names.
 - [One reboot beside a member with a narrow link made leases late](narrow-member-makes-leases-late.md)
 - [The simulator demanded progress while a narrow route was still in force](narrow-route-outlasts-the-healing.md)
 - [A node with a narrow uplink kept some slots, and others' clients got errors](narrow-uplink-keeps-its-slots.md)
+- [A near waiter that died held its line for 1.7 s](near-dead-waiter-holds-the-line.md)
 - [New followers failed others' scripts](new-followers-fail-others-scripts.md)
 - [A new owner failed a short script for its time limit](new-owner-fails-a-short-script.md)
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
 - [A test whose tool was missing passed in CI](missing-tool-skips-in-ci.md)
 - [One user could take all connections, watches, prefixes and scripts](one-user-takes-what-is-shared.md)
+- [Some counts still start again after the clocks step back (open)](other-counts-start-again.md)
 - [An overdue key ends its prefix's followers](overdue-key-ends-its-prefixs-followers.md)
 - [One wrong clock was not outvoted once another node had gone](own-wrong-clock-forgets-an-absent-vote.md)
 - [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)
+- [A pipelined read saw a later write of two keys](package-read-sees-a-stopped-write.md)
 - [A pipelined `LPOS` met the limit of a transaction](package-read-takes-too-many-steps.md)
 - [The longest command was refused through a package](package-refuses-the-longest-command.md)
 - [Pages of the manual disagreed](pages-that-disagree.md)
@@ -362,6 +368,7 @@ In the order of their names.
 - [A transaction with a read-only first key got `UNKNOWN` after a restart](read-only-first-key-fails-after-a-restart.md)
 - [Old and new recipes side by side counted twice](recipes-old-and-new-admit-twice.md)
 - [The new `Redeem` got `IDREUSED` for the old one's id](redeem-denies-its-id-after-a-deploy.md)
+- [A refused `Assign` brought a deleted ride back](refused-assign-revives-a-ride.md)
 - [A refused `WATCH` aborts the next transaction on a pooled connection](refused-watch-aborts-the-next-caller.md)
 - [Renames ended the followers of a full prefix](renames-end-a-full-prefixs-followers.md)
 - [A repeat with its options in another order got `IDREUSED`](reordered-options-get-idreused.md)

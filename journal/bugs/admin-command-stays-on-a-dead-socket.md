@@ -10,7 +10,7 @@
 
 **What no client can mend.** `FLUSHALL` and the verbs that change the cluster keep their minute, by [the earlier argument](dbsize-behind-a-balancer.md). A dead socket looks like a node at work, and they have no id under which a second could run beside the first.
 
-**Left as it was.** A repeat whose socket dies too still has the minute.
+**Left as it was.** A repeat whose socket dies too still has the minute, which `test/known/bugs/repeat-stays-on-a-second-dead-socket.sh` shows.
 
 **Test.** `lost-status` failed before in the packages of all three languages. The script passes.
 

@@ -10,6 +10,6 @@
 
 **Tests.** `TestAFarWaiterKeepsItsTurn` and `waiter-is-timed` failed before. The script passes.
 
-**What is left.** A waiter that is suddenly slower than it was looks like a dead one, so it is passed, and comes back to the front. So can one that the present owner has not timed yet.
+**What is left.** A waiter that is suddenly slower than it was looks like a dead one, so it is passed, and comes back to the front. So can one that the present owner has not timed yet, which `test/known/bugs/untimed-far-waiter-is-passed.sh` shows.
 
-**Cost.** One more write for each wait. A lease lies free for up to 2 s longer behind a dead waiter that was far, or that was an earlier release's client and had waited for a change.
+**Cost.** One more write for each wait. A lease lies free for up to 2 s longer behind a dead waiter that was far.

@@ -122,7 +122,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K44 | fixed | TestAFinishDoesWithoutStalledDisksUnlessAMajorityNeedsThem | [1](stalled-disk-stops-the-finish.md) |
 | K45 | fixed, but for zones before Kubernetes 1.35 | test/containers/rollout.sh | [1](kubernetes-takes-needed-pods.md) |
 | K46 | fixed for os.fork; a fork that bypasses it cannot be refused, and goes on after 30 s | test_a_fork_is_refused_while_a_provider_hangs | [1](fork-passes-a-hung-provider.md) |
-| K47 | fixed for what can be repeated | lost-status | [1](admin-command-stays-on-a-dead-socket.md) |
+| K47 | fixed for a first try of what can be repeated; the rest is open | lost-status | [1](admin-command-stays-on-a-dead-socket.md) |
 | K48 | fixed | sockets.test.js | [1](ioredis-cluster-ignores-its-queue-timeout.md) |
 | K49 | fixed | TestAClientThatWritesOnWithoutReadingHasTheRestRefused | [1](small-node-closes-a-reading-client.md), [2](long-pipeline-hangs-its-writer.md) |
 | K50 | fixed: a higher rate shortens the debt. At an unchanged rate the wait is what the rate means. | TestADebtIsPaidAtTheNewRate | [1](higher-rate-keeps-a-debt.md) |
@@ -133,7 +133,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K55 | open | narrow-link-uses-up-the-window |  |
 | K56 | open | fast-clocks-shut-out-right-ids |  |
 | K57 | fixed | TestEveryLeaseHasALine | [1](some-leases-have-no-line.md) |
-| K58 | fixed | TestAFarWaiterKeepsItsTurn, waiter-is-timed | [1](far-waiter-is-passed.md) |
+| K58 | fixed for waiters that have been timed; the rest is open | TestAFarWaiterKeepsItsTurn, waiter-is-timed | [1](far-waiter-is-passed.md) |
 | K59 | fixed up to 105% of the limit (beyond, it would be growth) | TestRoomGoesByTheWholeOperation |  |
 | K60 | fixed | TestOwnersOfRelease5KnowRepeatsAndRefuseNewCommandsForGood | [1](old-owner-says-tryagain.md) |
 | K61 | the cgroup fixed; the flood in part | TestALowerLimitDropsAssembledValuesAtOnce, flood-passes-a-prefix-limit | [1](flood-passes-a-prefix-limit.md), [2](lowered-cgroup-limit-is-passed.md) |
@@ -256,3 +256,10 @@ Each file names the test.
 | [renames-end-a-full-prefixs-followers](renames-end-a-full-prefixs-followers.md) | the release | fixed |
 | [follower-gets-a-bare-clusterdown](follower-gets-a-bare-clusterdown.md) | the release | fixed |
 | [refused-watch-aborts-the-next-caller](refused-watch-aborts-the-next-caller.md) | the release | open |
+| [hot-key-stalls-a-js-client](hot-key-stalls-a-js-client.md) | its fixes | fixed |
+| [package-read-sees-a-stopped-write](package-read-sees-a-stopped-write.md) | its fixes | fixed |
+| [refused-assign-revives-a-ride](refused-assign-revives-a-ride.md) | its fixes | fixed |
+| [assign-undoes-a-restore](assign-undoes-a-restore.md) | its fixes | fixed |
+| [near-dead-waiter-holds-the-line](near-dead-waiter-holds-the-line.md) | its fixes | fixed |
+| [goredis-follower-takes-anothers-keys](goredis-follower-takes-anothers-keys.md) | the release | fixed |
+| [other-counts-start-again](other-counts-start-again.md) | the release | open |
