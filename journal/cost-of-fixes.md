@@ -108,3 +108,11 @@ This is the state at ed15fc2.
 | Time that the host stole | 3.7%, 15.3%, 12.6% | 18.6%, 1.8%, 5.0% |
 
 The CPU shows no cost. The host was too busy for the waits to show one either way. With credentials a receipt is larger, and that was not timed.
+
+The same ran again on 004c81c5, with no wrong answer. On both builds the waits rise with the stolen time.
+
+| | f835d525 | 004c81c5 |
+|---|---|---|
+| Servers' CPU for an operation, µs | 39.2, 38.7, 39.0 | 39.1, 39.0, 39.2 |
+| p99, ms | 4.9, 6.0, 4.2 | 7.2, 3.9, 5.1 |
+| Time that the host stole | 3.2%, 5.0%, 1.5% | 6.0%, 0.9%, 2.8% |
