@@ -42,6 +42,19 @@ func TestABoundKeyAndItsLeaseKeepTheirOrderBehindSlowScripts(t *testing.T) {
 	}
 }
 
+func TestARenewalDoesNotWaitForTheReadersOfABoundKey(t *testing.T) {
+	t.Parallel()
+	l := listen(t, found(t, local.Options{Nodes: 1}).Nodes[0])
+	l.pipeline("LEASE.ACQUIRE {t}lease north 600000\nREG.SET {t}key here BOUND {t}lease 1\n")
+	const now = `EVAL_RO "local t = redis.call('TIME') return t[1] * 1000000 + t[2]" 1 `
+	slow := strings.Repeat(`EVAL_RO "for i = 1, 100000 do end return 0" 1 {t}key`+"\n", 5)
+	l.pipeline(slow + now + "{t}key\n") // Compiling a script would hold the later commands back.
+	replies := l.pipeline(slow + now + "{t}key\nLEASE.RENEW {t}lease 1 600000\n" + now + "{t}lease\n")
+	if read, renewed := replies[5], replies[7]; renewed >= read {
+		t.Errorf("the lease was renewed by %s, and the key was read at %s", renewed, read)
+	}
+}
+
 func TestAScriptThatFailsAsInRedisLeavesTheOtherSteps(t *testing.T) {
 	t.Parallel()
 	l := listen(t, found(t, local.Options{Nodes: 1}).Nodes[0])

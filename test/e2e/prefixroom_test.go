@@ -32,20 +32,12 @@ func TestLargeWritesThatArriveTogetherStopAtAPrefixsLimit(t *testing.T) {
 	}
 }
 
-func TestExpiriesTakeAPrefixOnlyALittlePastItsLimit(t *testing.T) {
+func TestAWriteThatPassesAPrefixsLimitCanStillGetItsExpiry(t *testing.T) {
 	t.Parallel()
-	const limit = 64 << 10
 	grid := found(t, local.Options{Nodes: 1})
-	setPrefixes(t, grid, "team: 64KiB")
+	setPrefixes(t, grid, "team: 100KiB")
 	addr := grid.Addrs()[0]
-	s := session{addr: addr}
-	defer s.close()
-	for i := range fillPrefix(t, addr, "SET team:%d 1") {
-		if _, err := s.do("EXPIRE", fmt.Sprint("team:", i), "86400"); err != nil && (i == 0 || !strings.HasPrefix(err.Error(), prefixFull)) {
-			t.Fatalf("expiry %d: %v", i, err)
-		}
-	}
-	if used := prefixGauge(t, grid.Nodes[0], "memory_bytes", "team:"); used < limit || used > limit*106/100 {
-		t.Errorf("the prefix takes %d bytes", used)
-	}
+	insist(t, addr, "SETRANGE team:k 109999 x", "110000")
+	eventually(t, "the prefix is full", func() bool { return strings.Contains(say(t, plain, addr, "APPEND team:k x"), prefixFull) })
+	expect(t, plain, addr, "EXPIRE team:k 3600", "1")
 }

@@ -79,14 +79,3 @@ func (l *Ledger) Level(key []byte, holds func(node uint64) bool) (level ceiling.
 	}
 	return level, longestFull, tight
 }
-
-// Overfull reports whether one of a key's prefixes is as far past its limit as a node that is ceiling.Scarce.
-func (l *Ledger) Overfull(key []byte) bool {
-	for i := l.Find(key); i != tally.None; i = l.sorted[i].outer {
-		a := &l.sorted[i]
-		if use := (ceiling.Use{Total: a.total.bytes.Load() + l.pending[i].Bytes}); a.Limit != 0 && use.Level(a.Limit) >= ceiling.Scarce {
-			return true
-		}
-	}
-	return false
-}

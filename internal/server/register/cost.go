@@ -72,12 +72,12 @@ func (c *cost) count(o *op.Op, r *Register, before *content) {
 	c.shrinks = c.shrinks || r.deletedBy(o, before) || before.kind != op.String && r.kind == before.kind && freed > 0
 }
 
-// exceeds reports whether the cost, with a receipt, is more than a full node, disk or prefix allows. First expiries have a twentieth
-// beyond any limit, so that a key which has just been made can still get its own.
+// exceeds reports whether the cost, with a receipt, is more than a full node, disk or prefix allows. First expiries count only once room
+// is scarce, so that a key which has just been made can still get its own.
 func (c *cost) exceeds(env *Env, receipt int) bool {
 	scarce := env.Fullness >= ceiling.Scarce
 	urgent := scarce && env.nodeFull() // What is freed goes only a little later, so a node must have some room left.
-	if c.times > 0 && (scarce || env.Overfull) {
+	if c.times > 0 && scarce {
 		return urgent || c.freed < receipt+c.times*expiryCost
 	}
 	return c.adds && (urgent || c.freed < receipt)

@@ -69,8 +69,6 @@ type Env struct {
 	NoRoom   op.Fault
 	// FullPrefix is the longest of the key's prefixes that is at its limit, if any is.
 	FullPrefix string
-	// Overfull says that one of those is a twentieth past its limit.
-	Overfull bool
 	// Tight says that room is running short, so that receipts should go as soon as they may.
 	Tight bool
 	// Overdrawn says that receipts have taken the key's prefix far past its limit, and other prefixes need the room.

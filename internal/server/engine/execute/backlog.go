@@ -18,7 +18,7 @@ import (
 // This file keeps an owner's steps short when operations come faster than it can run them. A
 // long step would silence it, and its successor would meet the same load. So what a batch has
 // no time for is put off, in order for each register. Cheap operations on other registers go
-// ahead, so only the clients that cause the overload wait. A bound key keeps its order with its lease too.
+// ahead, so only the clients that cause the overload wait. A bound key keeps its order with its lease's end too.
 
 const (
 	// mostPassed is how many blocked queues a batch passes over before it stops looking for one
@@ -65,7 +65,7 @@ type queue struct {
 	fifo.Queue[deferral]
 }
 
-// deferral is an operation that has been put off, and the leases to which its keys are bound.
+// deferral is an operation that has been put off, and the ends of leases on which it keeps its place.
 type deferral struct {
 	forward.Operation
 	leases [][]byte
@@ -226,7 +226,7 @@ func (x *Executor) keepNewLeases(q *queue) {
 		return
 	}
 	t, last := q.tenure, q.Nth(q.Len()-1)
-	for _, lease := range x.leasesOf(t, q.first()) {
+	for _, lease := range x.boundTo(t, q.first()) {
 		if held := t.deferred[string(lease)]; held.queue == q && !hasKey(last.leases, lease) {
 			x.backlog.bytes -= sizeOf(last)
 			last.leases, t.deferred[string(lease)] = append(last.leases, lease), queued{q, held.count + 1}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
@@ -26,14 +27,38 @@ func (x *Executor) leaseLasts(v view, b *register.Binding, env *register.Env) ti
 	return b.Lasts(x.storedIn(v, lease, v.record(lease)), *env)
 }
 
-// leasesOf returns those to which an operation's keys are bound. It opens no register.
-func (x *Executor) leasesOf(t *tenure, o *forward.Operation) (leases [][]byte) {
+// endOf returns a name for the end of a lease, which is no key's. The backlog keeps the order on that and not on the
+// lease itself, or the readers of a bound key could hold its renewals up.
+func endOf(lease []byte) []byte { return append([]byte{'e'}, lease...) }
+
+// mayEndOrBind reports whether an operation could end a lease among its keys, or bind another key to one.
+func mayEndOrBind(o *forward.Operation) bool {
+	var asked op.Op
+	if !o.Kind.Writes() || o.IsRun || !asked.Decode(o.Op) {
+		return false
+	}
+	return asked.Tie == op.Bound || slices.Contains([]op.Code{op.Delete, op.Release, op.Multi, op.Eval, op.Joint}, asked.Code)
+}
+
+// leasesOf returns the ends on which an operation keeps its place.
+func (x *Executor) leasesOf(t *tenure, o *forward.Operation) [][]byte {
+	ends := x.boundTo(t, o)
+	if mayEndOrBind(o) {
+		for key := range o.Keys {
+			ends = append(ends, endOf(key))
+		}
+	}
+	return ends
+}
+
+// boundTo returns the ends of the leases to which an operation's keys are bound. It opens no register.
+func (x *Executor) boundTo(t *tenure, o *forward.Operation) (leases [][]byte) {
 	if sideOf(o) == listings {
 		return nil
 	}
 	for key := range o.Keys {
-		if b := x.bindingOf(t, key); b != nil && !hasKey(leases, leaseKey(b)) {
-			leases = append(leases, leaseKey(b))
+		if b := x.bindingOf(t, key); b != nil && !hasKey(leases, endOf(leaseKey(b))) {
+			leases = append(leases, endOf(leaseKey(b)))
 		}
 	}
 	return leases

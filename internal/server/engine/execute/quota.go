@@ -22,7 +22,6 @@ func (x *Executor) heedPrefix(env *register.Env, s *paxos.Slot, key []byte) {
 		return slices.ContainsFunc(s.Header().Members, func(m quorum.Member) bool { return m.Peer.Alive && uint64(m.Peer.ID) == node })
 	})
 	env.FullPrefix, env.Overdrawn = full, env.Tight && level == ceiling.Scarce
-	env.Overfull = level > ceiling.Roomy && x.Ledger.Overfull(key[1:])
 	if env.Tight = env.Tight || tight; level > env.Fullness {
 		env.Fullness, env.NoRoom = level, op.PrefixFull
 	}
