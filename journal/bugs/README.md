@@ -143,7 +143,7 @@ In the order of their names.
 - [`EXPIRE ... GT` could shorten a key whose end was in dispute](expire-gt-shortens-a-disputed-key.md)
 - [After `resume`, expired keys were served while a member was away](expired-key-served-after-resume.md)
 - [After a power cut, expired keys were served while a member was away](expired-key-served-while-one-is-away.md)
-- [Expiries and indexes pass a prefix's limit](expiries-pass-a-prefix-limit.md)
+- [Expiries and indexes pass a prefix's limit (open)](expiries-pass-a-prefix-limit.md)
 - [A plain expiry ended early by the drift of a clock](expiry-ends-early-by-drift.md)
 - [A slow export lacked a refreshed session](export-drops-keys-that-are-kept-alive.md)
 - [An export held a lease without its bound keys](export-holds-a-lease-without-its-keys.md)
@@ -384,6 +384,9 @@ In the order of their names.
 - [A removal asked a node that had missed the finish](removal-asks-the-old-node.md)
 - [A refusal parted ioredis from its `WATCH`](refusal-parts-ioredis-from-its-watch.md)
 - [ioredis lists nothing while it reconnects (open)](ioredis-lists-nothing-while-it-reconnects.md)
+- [The readers of a bound key ended its lease](readers-of-a-bound-key-end-its-lease.md)
+- [An `EXPIRE` after a saved write was refused](expire-after-a-write-is-refused.md)
+- [`upgrade finish` asks the node whose disk has stalled (open)](finish-asks-the-stalled-node.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [Release 6's import stopped half-way in mid-upgrade](no-import-in-mid-upgrade.md)
 - [A node that is behind for lack of memory is ready](node-behind-for-memory-is-ready.md)

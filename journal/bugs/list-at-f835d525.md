@@ -214,6 +214,9 @@ Each file names the test.
 | [refusal-parts-ioredis-from-its-watch](refusal-parts-ioredis-from-its-watch.md) | its fixes | fixed |
 | [ioredis-lists-nothing-while-it-reconnects](ioredis-lists-nothing-while-it-reconnects.md) | its fixes | open |
 | [async-redis-py-dies-with-its-primary, async-redis-py-counts-twice, dead-primary-takes-every-slot](sums-repeat-keys-without-cluster-ports.md) | its fixes | that fix was undone |
+| [readers-of-a-bound-key-end-its-lease](readers-of-a-bound-key-end-its-lease.md) | its fixes | fixed |
+| [expire-after-a-write-is-refused](expire-after-a-write-is-refused.md) | its fixes | that fix was undone |
+| [finish-asks-the-stalled-node](finish-asks-the-stalled-node.md) | its fixes | open |
 | [short-lease-of-release-6-lacks-its-keys](short-lease-of-release-6-lacks-its-keys.md) | its fixes | fixed |
 | [overwrites-fill-each-others-room](overwrites-fill-each-others-room.md) | its fixes | fixed |
 | [go-exec-outlasts-retryfor](go-exec-outlasts-retryfor.md) | its fixes | fixed |
@@ -230,7 +233,7 @@ Each file names the test.
 | [resume-asks-the-old-node](resume-asks-the-old-node.md) | its fixes | fixed |
 | [crowded-majority-never-serves-again](crowded-majority-never-serves-again.md) | f835d525 | open |
 | [empty-removal-gets-oom](empty-removal-gets-oom.md) | f835d525 | fixed |
-| [expiries-pass-a-prefix-limit](expiries-pass-a-prefix-limit.md) | its fixes | fixed |
+| [expiries-pass-a-prefix-limit](expiries-pass-a-prefix-limit.md) | its fixes | fixed for indexes; open for expiries |
 | [extended-quota-starts-again](extended-quota-starts-again.md) | its fixes | fixed |
 | [odd-arguments-undo-a-transaction](odd-arguments-undo-a-transaction.md) | its fixes | fixed |
 | [quota-denies-a-booking-after-a-deploy](quota-denies-a-booking-after-a-deploy.md) | its fixes | fixed |

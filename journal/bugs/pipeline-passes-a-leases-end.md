@@ -6,7 +6,7 @@
 
 **Fix.** An operation also keeps its place on the leases to which its keys are bound. If a waiting operation binds a key, the last in its queue holds the lease's place.
 
-**Cost.** While commands on a bound key are put off, those on its lease and the lease's other keys wait behind them, renewals too. An owner with a backlog in a slot looks each key up once more.
+**Cost.** While commands on a bound key are put off, those on its lease and the lease's other keys wait behind them. Renewals did too, until [a later fix](readers-of-a-bound-key-end-its-lease.md). An owner with a backlog in a slot looks each key up once more.
 
 **Left.** Requests that are sent again, as in a failover, keep their order only for the keys that they name. That is what the manual promises.
 
