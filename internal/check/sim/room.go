@@ -39,6 +39,7 @@ func (w *world) addSqueeze() {
 		// A file's margin is a few extents, and must hold the writes that owners allow themselves.
 		w.shortage, w.profile.extentSize = w.limitDisks, store.DefaultExtentSize
 	}
+	w.profile.limits.UnstoredBytes = engine.DefaultLimits().UnstoredBytes // What a full disk's commits carry would alone pass a small one.
 	w.faults = append(w.faults, fault{"full-prefix", func(m *machine) { m.later(m.limitPrefix()) }})
 }
 
