@@ -278,5 +278,5 @@ func (o *operation) conclude(answer history.Answer) {
 func (a *attempt) mayExpire() bool {
 	w := a.client.world
 	return a.lane != nil && a.lane.latest != a.operation || w.profile.skewedClients || w.profile.outvoted() || !w.profile.timely() ||
-		float64(w.now-a.made) >= float64(w.windowOf(a.made))*(1-maxDrift)
+		a.number != 0 && a.id.Time <= w.idsClosedUpTo || float64(w.now-a.made) >= float64(w.windowOf(a.made))*(1-maxDrift)
 }

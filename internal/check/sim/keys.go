@@ -315,7 +315,9 @@ func (o *operation) answer(w *world, r *engine.Request, sent time.Duration, sent
 		return history.Answer{}, fmt.Errorf("%w: %w", ErrUnsafe, op.Damaged)
 	} else if o.key.use == tag {
 		return o.key.tagged.answer(o, reply)
-	} else if s := o.key.stocked; s != nil {
+	} else if s := o.key.stocked; s != nil && s.closed.forbids(o) {
+		return history.Answer{}, fmt.Errorf("%w: an id runs that an import has closed", ErrUnsafe)
+	} else if s != nil {
 		s.Operation(o.Command).Full = o.Kind != history.Get && w.fullSince(o.key, o.made)
 		return s.answer(o.Command, reply), nil
 	}

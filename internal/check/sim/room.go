@@ -162,9 +162,9 @@ func (w *world) takesReceiptsOfDeletes() bool {
 func (w *world) deleteUnderAnID(k *key) {
 	if s := k.stocked; len(s.lasting) > 0 {
 		del := model.Command{"del", model.Key(w.rng.IntN(int(model.Lease))).String(), pick(w.rng, s.lasting...).String()}
-		w.operations++
-		id := op.ID{Lane: w.rng.Uint64(), Time: epoch.Add(w.now).UnixMicro()}
-		w.insist(&operation{Command: s.Command(&model.Operation{Commands: []model.Command{del}}), key: k, made: w.now, number: w.operations, id: id, assured: true}, false)
+		o := w.underNewID(k, del, epoch.Add(w.now).UnixMicro())
+		o.assured = true
+		w.insist(o, false)
 	}
 }
 

@@ -28,6 +28,7 @@ type stocked struct {
 	trades [][]string
 	// padding is by how much each member is longer than the one before.
 	padding int
+	closed  closure
 	// Clients build on what anyone saw last.
 	stamps [model.Keys]int64
 	// Of the keys that were present in the last dump, the lasting ones could not vanish.

@@ -134,6 +134,8 @@ type world struct {
 	overwhelmed bool
 	// shortage, unless nil, begins the squeeze with which the run ends.
 	shortage func() (lift func())
+	// idsClosedUpTo is the latest closure that has been asked for.
+	idsClosedUpTo int64
 	// doomed tells of the first proposal that its owner knew to be so.
 	doomed error
 	// tenures says which run served under each epoch of each slot.
@@ -198,6 +200,9 @@ func (w *world) play() {
 	}
 	if w.profile.uses[0] == shop {
 		w.after(time.Microsecond, w.exportShops)
+		if w.chance(0.25) {
+			w.after(time.Microsecond, w.closeIDs)
+		}
 	}
 	switch {
 	case w.profile.scenes > 0:
