@@ -240,6 +240,70 @@ A frame on an old channel now counts as late once its sender has said that it ha
 
 Each seed passes with its change alone.
 
-**42068390 (at 3531df7e) is not mended: a transaction got `TRYAGAIN` twice from a healed cluster.** The seed allows one costly operation in a round trip of 11 ms, and has two followers list 200 slots. The transaction timed out behind 167 of their reads, and then behind 53.
-So the cluster was still overloaded, and its refusals were true. The check does not wait for followers, and was left as it is.
-42094500 and 42124250 have the same window, slots and followers, and the same refusals after 0.4 s. They were not traced further.
+**42068390, 42094500, 42124250 and 42190015: a healed cluster refused a transaction.** It had [waited behind two followers' listings](bugs/healed-seeds-are-refused.md).
+
+## Shops and squeezes
+
+Nearly all of release 6's late bugs lay where two features meet, and no random run put those together. Nor did any demand an answer before its faults had ended.
+
+A *shop* is one hash tag's keys, under about 50 commands that the server's own parser reads. Package `model` says what they do, from the manual, and the tags' search looks for an order.
+Where the manual allows several outcomes, as for `SPOP`, an expiry or a missed turn, the model runs the operation once for each. Versions and tickets are taken from the reply, within bounds.
+An export is read slowly, through any nodes, and must then fit the history as one read at the time of its cut. Ids are closed in mid-run, as an import does.
+
+A *squeeze* ends a run with a full memory, disk or prefix. Clients work and nodes restart, and then each key must be read and deleted, in half of the runs with a node down.
+In every run, also the old ones, the executor holds each proposal against the members' own rule and their last word on their disks. That draws no random number, so seeds below 200,000,000 play as before.
+
+Mistakes were planted for each kind. These are the first seeds from 0 that caught them, when they were planted:
+
+| Kind | Mistakes, with their seeds |
+|---|---|
+| Scripts | a failed one keeps its writes: 0 |
+| Several keys | a step at a limit fails alone: 4; only the first key is undone: 0; a copy is not bound: 166 |
+| Collections | an undo leaves one changed: 0; the index misses a score: 182 |
+| Waiting lines | a waiter passes others at once: 5; one returns to the end: 58 |
+| `WATCH` | only the first key counts: 0; a key that came and went is missed: 0 |
+| Floors | one is not raised: 6; the next header forgets closed ids: CLOSEDSEED |
+| Exports | later writes show: 0; expiries go on under the cut: 15 |
+| Room | a prefix's limit is not heeded: 4; only the first key is limited: 57; each key is judged alone: 18; a delete needs room: 24; an overwrite is proposed at the brim: 9 |
+
+Two were not caught, in 1,000 and 1,200 seeds, and are left to their own tests: a binding that takes no room, and a key that is only read being proposed at the brim.
+
+They found no wrong answer, and three refusals that should not have been: [for a lent id](bugs/lent-id-refuses-a-delete.md), [at the brim](bugs/small-writes-at-the-brim-stop-a-slot.md)
+and [behind a nested tunnel](bugs/nested-guide-hides-an-owner.md).
+
+**These failures were put down to the new checks, which were changed.** Nobody else has reviewed that.
+
+| Seeds | What happened | Change |
+|---|---|---|
+| Many, at first | The model took a rise of an absent key's stamp for a change, and knew no change of a line by a waiter who returns and is served at once. | The model |
+| Many, at first | A disk was told of its brim with writes under way, and the slot stopped. | Owners hear of it first. A real file has taken its room ahead |
+| Several | A member at its brim stayed behind, beside others with less data. The manual says so. | Health is demanded there only if all hold the same slots |
+| 201001022, 201001085, 201002099 at 21e8275e | Commits waited for good on a full disk. In the two that were traced, a margin of four 16 KiB extents was gone after 25 commits. | Such runs have extents of 1 MiB, as real files do |
+| 201003761 at 21e8275e | The replicas grew during a squeeze, and the move waited for room. | No settings change then |
+| 205001252 with `--squeeze`, and 206002441, at 7b222523 | A full member was not caught up in 15 s. In the first, its commits alone passed a limit of 6,000 unstored bytes, so it refused pages. The second has that limit too. | Squeezes have the real limit |
+
+The last leaves a lead: a full member that refuses one page for a moment's lack of room is tried again only after 5 s.
+
+Not covered: memory's brim in a squeeze, collections of more than a few KiB, restores in pages, users and their rights, and how late a turn or an expiry may end.
+CI plays 320 of the new seeds.
+
+### Stories with other seeds and shards
+
+A story has one seed and four shards. The 253 quick ones were played with ten other seeds, half of them with sixteen shards, and all once with sixteen.
+The three stories of pace that remain of [the four that once failed](check-links.md) pass with 1, 4 and 16 shards, and now run with each. The fourth went with its rule.
+
+| Story | With other seeds or shards | Verdict |
+|---|---|---|
+| `OneWrongClockIsOutvotedBesideANodeThatHasGone` | 5 seeds of 12 | [A bug](bugs/own-wrong-clock-forgets-an-absent-vote.md), mended |
+| `MembersAtTheirBrimTakeTheEndsOfBoundKeys` | Always with sixteen | Members refuse its proposals on a disk of 90 KB. It passes on one of 1.9 MB |
+| `SmallWritesGoOnBesideACatchUpThatTheMajorityNeeds` | Always with sixteen: a write gets `UNKNOWN` | **Not mended.** It has no lanes, as before an upgrade from release 5 is finished, and a link of 1 MB/s. The write waits behind pages of 250 ms. With four shards it takes 778 ms of its 800 |
+| `APathThatHasGrownLongerIsNoBacklog` | Often | Its last reads are forwarded over paths on which they take 770 to 800 ms |
+| Ten others | Now and then | Not traced. None gave a wrong answer. They met a change of owner, a full disk that the story leaves, or a bound on bytes, frames or time |
+
+### Fresh seeds
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 21e8275e | 3,000 from 201,000,000, and most of another thousand | The four above |
+| 761fcf53 | 2,000 from 203,000,000 | None |
+| 7b222523 | 1,500 with `--squeeze` from 205,000,000; 2,500 from 206,000,000 | The two above |
