@@ -311,6 +311,11 @@ func (l locks) refuseRival() {
 
 // A member gets the locks late, and then also the answers to its question about them. No machine has rebooted.
 func TestAnAnswerThatIsSlowToComeLeavesNoKeyToTheWallClock(t *testing.T) {
+	tellOfASlowAnswer(t, time.Second)
+	tellOfASlowAnswer(t, 9*time.Second) // Its two pauses bench the member. Only after that does it get the slot as soon as the clocks step.
+}
+
+func tellOfASlowAnswer(t *testing.T, untilStep time.Duration) {
 	for between := time.Duration(0); between <= 3*oneWay; between += oneWay / 2 {
 		tellInBothFormats(t, 3, 0, usual, func(w *world) {
 			slow := w.follower()
@@ -323,7 +328,7 @@ func TestAnAnswerThatIsSlowToComeLeavesNoKeyToTheWallClock(t *testing.T) {
 			slow.paused = true
 			w.runFor(300 * time.Millisecond)
 			slow.resume()
-			w.runFor(time.Second)
+			w.runFor(untilStep)
 			w.setClocks(time.Hour)
 			w.placeAll(slow, others[0], others[1])
 			if w.runFor(term / 4); w.owner() != slow {
