@@ -262,7 +262,7 @@ Mistakes were planted for each kind. These are the first seeds from 0 that caugh
 | Collections | an undo leaves one changed: 0; the index misses a score: 182 |
 | Waiting lines | a waiter passes others at once: 5; one returns to the end: 58 |
 | `WATCH` | only the first key counts: 0; a key that came and went is missed: 0 |
-| Floors | one is not raised: 6; the next header forgets closed ids: CLOSEDSEED |
+| Floors | one is not raised: 6; the next header forgets closed ids: 5 |
 | Exports | later writes show: 0; expiries go on under the cut: 15 |
 | Room | a prefix's limit is not heeded: 4; only the first key is limited: 57; each key is judged alone: 18; a delete needs room: 24; an overwrite is proposed at the brim: 9 |
 

@@ -346,6 +346,7 @@ In the order of their names.
 - [The simulator demanded progress while a narrow route was still in force](narrow-route-outlasts-the-healing.md)
 - [A node with a narrow uplink kept some slots, and others' clients got errors](narrow-uplink-keeps-its-slots.md)
 - [A near waiter that died held its line for 1.7 s](near-dead-waiter-holds-the-line.md)
+- [With one node down, a forwarder never reached an owner](nested-guide-hides-an-owner.md)
 - [New followers failed others' scripts](new-followers-fail-others-scripts.md)
 - [A new owner failed a short script for its time limit](new-owner-fails-a-short-script.md)
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)

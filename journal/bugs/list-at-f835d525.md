@@ -149,6 +149,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K84 | fixed: the limit is 3 s again | TestARescueGoesToAnUpgradedNode, TestABareMajorityServesOnTheOperatorsWord | [1](../chaos-features.md#two-loosened-tests) |
 | K85 | fixed: the limit is 2 s again. Of 240 other runs, 6 took up to 2.3 s | TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots | [1](lossy-owner-keeps-its-slots.md) |
 | K91 | fixed for the finish. Crowded joins have a test with 20 nodes; 50 are K31 | TestAFinishIsRefusedIfSomeSlotsAreDownThoughTheMapCanChange, TestNodesThatJoinAtOnceOnOneCoreSettle | [1](../chaos-features.md#two-loosened-tests) |
+| K92 | the stories of pace pass with 1, 4 and 16 shards. With 16, one of a narrow link without lanes still fails, and one on a disk of 90 KB | TestIdleSlotsAreTakenOverAFewAtATime, TestHandOversGoInSmallBatchesAndEndSoon | [1](../simulator.md#stories-with-other-seeds-and-shards) |
 | K93 | the project's own checks can fail: three tests of `cluster` do if `MayLink` allows all, and "an undo that keeps no clock" is a planted mistake. The script that cannot fail its write is a tester's | TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded |  |
 | K94 | fixed for tools; tests still skip without root, a kernel's feature or the history |  | [1](missing-tool-skips-in-ci.md) |
 | K95 | checked in recorded runs, with no violation |  |  |
@@ -159,7 +160,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K102 | checked: transactions under wrong clocks held, and a full prefix gave a find |  |  |
 | K103 | Java and .NET could not be run |  |  |
 
-Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K82, K83, K86, K87, K88, K89, K90, K92, K96, K104, K105, K106.
+Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K82, K83, K86, K87, K88, K89, K90, K96, K104, K105, K106.
 
 ## Found since
 
@@ -167,6 +168,7 @@ Each file names the test.
 
 | Find | By a tester of | State |
 |---|---|---|
+| [nested-guide-hides-an-owner](nested-guide-hides-an-owner.md) | none: the simulator found it | fixed |
 | [lent-id-refuses-a-delete](lent-id-refuses-a-delete.md) | none: the simulator found it | fixed |
 | [small-writes-at-the-brim-stop-a-slot](small-writes-at-the-brim-stop-a-slot.md) | none: the simulator found it | fixed |
 | [own-wrong-clock-forgets-an-absent-vote](own-wrong-clock-forgets-an-absent-vote.md) | none: the simulator found it | fixed |

@@ -17,3 +17,4 @@ The last would by reading bench an owner whose core is merely full. No rule can 
 **Test.** `TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots` demands 2 s again, of each of its 24 runs, with the seeds that it had. It fails with the rule switched off.
 
 **Cost.** A node that alone pauses twice for 150 ms within 1.6 s is benched for 5 s. This was not measured on real nodes.
+One story pauses a member so, and then missed its planted mistake. It now also plays with a wait that outlasts the term.
