@@ -114,7 +114,7 @@ func (c *call) emptyBuffers() {
 func (s *spareCalls) give(c *call) {
 	c.emptyBuffers()
 	c.session, c.nextFinished, c.partOf, c.shared = nil, nil, nil, nil
-	c.refusals, c.request.Joined, c.unhurried = 0, 0, false
+	c.refusals, c.request.Joined, c.request.RefusedElsewhere, c.unhurried = 0, 0, false, false
 	if s.length == chainLength {
 		spareChains.Put(s.first)
 		*s = spareCalls{}

@@ -21,6 +21,8 @@ func startGuardRig(t *testing.T, config Config) *rig {
 			req.Status = engine.Unavailable
 		case string(req.Key) == "ubusy":
 			req.Status = engine.Overloaded
+		case string(req.Key) == "ufar":
+			req.Status, req.RefusedElsewhere = engine.Overloaded, true
 		case string(req.Key) == "ufull":
 			req.Reply = op.AppendFault(req.Reply, op.DiskFull)
 		case o.Shape == op.Stamp:
@@ -98,6 +100,18 @@ func TestOnlyRefusalsForLoadCountAsOverload(t *testing.T) {
 		if got := r.server.Stats().Overloaded; got != want {
 			t.Errorf("%s counts %d times", key, got)
 		}
+	}
+}
+
+func TestAnotherNodesRefusalsDoNotCountAsOverload(t *testing.T) {
+	r := startGuardRig(t, Config{})
+	r.dial().converse(`
+		INCR far       -> -ERR TRYAGAIN ...
+		MGET far down  -> -ERR TRYAGAIN ...
+		INCR busy      -> -ERR TRYAGAIN ...
+		MGET busy down -> -ERR TRYAGAIN ...`)
+	if got := r.server.Stats().Overloaded; got != 2 {
+		t.Errorf("%d refusals count as this node's", got)
 	}
 }
 

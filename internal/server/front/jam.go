@@ -66,7 +66,7 @@ func (s *session) clearJam() {
 		for range count {
 			out = resp.AppendError(out, errJammed)
 		}
-		s.countErrors([]byte(errJammed), count)
+		s.countErrors([]byte(errJammed), count, true)
 		s.send(out, false)
 		j.owed, s.worker.output = j.owed-count, out
 	}

@@ -44,6 +44,8 @@ type manyKeys struct {
 	// failed counts the keys that got an error, and failure is the one to report.
 	failed  int
 	failure string
+	// refusedElsewhere says that another node has had no room for some key.
+	refusedElsewhere bool
 	// mayHaveRun is set once a key has a result, or its outcome is unknown.
 	mayHaveRun bool
 }
@@ -137,6 +139,7 @@ func (s *session) gather(out []byte, c *call) []byte {
 	s.timed(m.each.Right, m.each.Key, s.worker.now-m.since, 1)
 	switch start := len(out); {
 	case m.failed > 0:
+		c.request.RefusedElsewhere = m.refusedElsewhere
 		return s.finishReply(resp.AppendError(out, m.errorText()), start, c)
 	case !m.lists:
 		return resp.AppendInt(out, m.sum)
@@ -152,6 +155,7 @@ func (s *session) gather(out []byte, c *call) []byte {
 
 func (m *manyKeys) add(c *call) {
 	if c.state == encodedReply {
+		m.refusedElsewhere = m.refusedElsewhere || c.request.RefusedElsewhere
 		m.fail(string(bytes.TrimSpace(c.request.Reply[1:])))
 		return
 	}

@@ -96,7 +96,7 @@ func (s *session) sendReplies() {
 // sendRefusals adds the early refusals that follow c's reply to out, and sends it whenever it is full.
 func (s *session) sendRefusals(out []byte, c *call) []byte {
 	s.unsent -= c.refusals * len(earlyRefusal)
-	s.countErrors([]byte(errRefusedEarly), c.refusals)
+	s.countErrors([]byte(errRefusedEarly), c.refusals, true)
 	refusal := earlyRefusal
 	if s.origin == builtin.Own {
 		refusal = bareRefusal
@@ -130,7 +130,7 @@ func (s *session) encode(out []byte, c *call) []byte {
 // finishReply counts and masks the reply at out[start:], if it is an error.
 func (s *session) finishReply(out []byte, start int, c *call) []byte {
 	if len(out) > start && resp.Kind(out[start]) == resp.Error {
-		s.countErrors(out[start+1:], 1)
+		s.countErrors(out[start+1:], 1, !c.request.RefusedElsewhere)
 		if !c.bare && resp.InvitesRetry(out[start+1:]) {
 			out = slices.Insert(out, start+1, []byte(resp.Mask)...)
 		}
@@ -138,10 +138,10 @@ func (s *session) finishReply(out []byte, start int, c *call) []byte {
 	return out
 }
 
-// countErrors counts n replies that are this error.
-func (s *session) countErrors(line []byte, n int) {
+// countErrors counts n replies that are this error. Own is false if it tells of another node's load.
+func (s *session) countErrors(line []byte, n int, own bool) {
 	s.worker.counters.CountErrors(s.standing.User().Index, line, n)
-	if bytes.HasPrefix(line, []byte(errRefusedEarly)) || bytes.HasPrefix(line, []byte(errOverloaded)) {
+	if own && (bytes.HasPrefix(line, []byte(errRefusedEarly)) || bytes.HasPrefix(line, []byte(errOverloaded))) {
 		s.worker.counters.Overloaded += uint64(n)
 	}
 }

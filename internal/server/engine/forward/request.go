@@ -86,6 +86,8 @@ type Request struct {
 	Context any
 
 	Status Status
+	// RefusedElsewhere says that the limit for which it is Overloaded, or some write of its run, was another node's.
+	RefusedElsewhere bool
 	// Reply is overwritten, reusing its capacity.
 	Reply []byte
 	// Stood is for how long after Submit a watch that has failed was still known to be up to date.

@@ -114,6 +114,27 @@ func TestAWriteThatMayHaveRunIsNeverReportedAsRefused(t *testing.T) {
 	}
 }
 
+func TestARefusalSaysWhetherItWasAnotherNodes(t *testing.T) {
+	run := newRequest(WriteOnce)
+	run.Join(newRequest(WriteOnce).Op)
+	for _, req := range []*Request{newRequest(Write), run} {
+		r := newRig(t)
+		owner := r.elect(0, 1)
+		r.submit(req)
+		tries, _ := r.forwards(owner)
+		for _, try := range tries {
+			r.router.OnReply(owner.Peer, &msg.Reply{Ticket: try.Ticket, Outcome: msg.Refused})
+		}
+		if r.expectDone(req, Overloaded); !req.RefusedElsewhere {
+			t.Errorf("the owner's refusal of %d writes passes for this node's", len(tries))
+		}
+		req.Queued = time.Minute
+		if r.expectDone(r.submit(req), Overloaded); req.RefusedElsewhere {
+			t.Error("this node's refusal passes for the owner's")
+		}
+	}
+}
+
 func TestAnOwnerThatDoesNotKnowAWriteSaysNothingOfEarlierTries(t *testing.T) {
 	r := newRig(t)
 	former := r.elect(0, 1)

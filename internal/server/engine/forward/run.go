@@ -118,11 +118,12 @@ func (r *Router) endPart(s *splitRun) {
 	run.Reply, run.statuses = run.Reply[:0], run.statuses[:0]
 	for _, part := range s.parts {
 		run.Reply, run.statuses = append(run.Reply, part.Reply...), append(run.statuses, part.Status)
+		run.RefusedElsewhere = run.RefusedElsewhere || part.RefusedElsewhere
 		if part.Status != status {
 			status = Mixed
 		}
 		if len(r.spareParts) < maxSpareParts {
-			part.Key, part.Op, part.partOf = nil, nil, nil
+			part.Key, part.Op, part.partOf, part.RefusedElsewhere = nil, nil, nil, false
 			r.spareParts = append(r.spareParts, part)
 		}
 	}

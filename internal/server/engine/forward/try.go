@@ -146,6 +146,7 @@ func (r *Router) answer(rt *route, req *Request, m *msg.Reply) {
 		r.unlink(rt, req, Overloaded)
 		r.readInstead(rt, req, 0)
 	case m.Outcome == msg.Refused:
+		req.RefusedElsewhere = rt.sentTo != r.Links.Self()
 		r.fail(rt, req, Overloaded)
 	default:
 		req.transit.doubtful = req.transit.doubtful || m.Outcome == msg.Interrupted

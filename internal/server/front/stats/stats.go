@@ -47,7 +47,7 @@ type Stats struct {
 	// Errors counts error replies by prefix, such as TRYAGAIN. The set of keys is
 	// fixed: any other prefix counts as ERR.
 	Errors map[string]uint64
-	// Overloaded is the part of TRYAGAIN that came of load, and not of a user's rate, a key's state or the like.
+	// Overloaded is the part of TRYAGAIN that came of this node's load, and not of a user's rate, a key's state or the like.
 	Overloaded uint64
 	// Reads and Writes leave out REG.WAIT.
 	Reads, Writes Histogram
