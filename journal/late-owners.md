@@ -100,6 +100,4 @@ A wrong suspicion by a majority now takes all of a node's slots at once, and hea
 
 ## Left
 
-- One lossy link is not gone round. A complaint that leaves its peer unbenched would be the sign.
-- A key that fills any owner's uplink looks like a narrow uplink, and benches up to a minority in turn.
 - A steady delay of up to 300 ms counts as distance after 5 to 10 s, and is left to the map's rule for far nodes.

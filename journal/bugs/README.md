@@ -196,6 +196,7 @@ In the order of their names.
 - [At the memory limit, a replaced disk was not refilled whole](full-memory-leaves-replacement-short.md)
 - [Room was judged key by key, and by several measures](full-node-refuses-a-delete-of-several.md)
 - [Renames closed the followers of a full prefix](full-prefix-ends-its-followers.md)
+- [Values that would fill any uplink benched a sound node](full-uplink-benches-a-sound-node.md)
 - [On a full XFS a clean stop left no proof of itself](full-xfs-clean-stop-leaves-no-proof.md)
 - [A connection that began without a login never asked its provider again](gained-password-is-never-asked-for.md)
 - [Garbage took a node past --max-memory while the collector was behind](garbage-outruns-the-collector.md)
@@ -321,6 +322,7 @@ In the order of their names.
 - [A test wrote to a connection that it wanted closed](long-tls-record-test.md)
 - [After a path had grown longer, no slot was handed over it](longer-path-is-backlogged-for-good.md)
 - [Fault tests that had been loosened](loosened-tests.md)
+- [A link that lost packets was kept, though others could relay](lossy-link-fails-requests.md)
 - [An owner that lost packets at random kept its slots for over 2 s](lossy-owner-keeps-its-slots.md)
 - [A busy connection that lost an unused right got NOAUTH for 20 s](lost-right-refuses-for-20-seconds.md)
 - [`node remove NAME --lost` gave up the name's new disk too](lost-takes-the-new-disk-too.md)

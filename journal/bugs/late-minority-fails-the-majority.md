@@ -28,7 +28,7 @@ The third fix seemed to make the cap on a path's length needless, and no story m
 
 ## What is left
 
-In each of the four, only some of a node's links are harmed, by a loss of 30% or a round trip of 400 ms, and it keeps its slots. From 2 to 14 requests of 300 or more fail. That is a [stated limit](../../docs/guarantees.md#waits).
+In each of the four, only some of a node's links are harmed, by a loss of 30% or a round trip of 400 ms, and it keeps its slots. From 2 to 14 requests of 300 or more fail. Such links have since [got detours](lossy-link-fails-requests.md); those four seeds were not run again.
 Three real nodes, with 30% of one link's packets dropped, gave no error in one run.
 
 Links that are replaced in a loop are still replaced. A tunnel could be kept for a while, as a detour is. That was not tried: a relay counts as lag, so nodes that are only short of CPU might then be benched.

@@ -108,13 +108,13 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K30 | open | damaged-file-keeps-the-room |  |
 | K31 | open | crowded-joins-never-settle |  |
 | K32 | fixed, by the fix of N45: all four seeds were traced to that cause | TestNewFollowersOfManySlotsFailNoTransaction | [1](healed-seeds-are-refused.md) |
-| K33 | open | lossy-link-fails-requests |  |
+| K33 | fixed | TestLinksThatLosePacketsAreGoneRound | [1](lossy-link-fails-requests.md) |
 | K34 | impossible: a stated limit |  |  |
 | K35 | open | transaction-waits-for-a-whole-catch-up |  |
 | K36 | impossible beside a DEAD member (a write needs two copies) |  | [1](full-member-cannot-stand-in.md) |
 | K37 | open | large-value-holds-up-its-slot |  |
 | K38 | XFS: open | full-xfs-costs-a-vote | [1](false-sign-after-two-stalls.md) |
-| K39 | open | full-uplink-benches-a-sound-node |  |
+| K39 | fixed for uplinks; saturated cores are not tried | TestNoOwnerIsBenchedForValuesThatWouldFillAnyUplink | [1](full-uplink-benches-a-sound-node.md) |
 | K40 | open | herd-on-a-large-value-is-refused |  |
 | K41 | open | hasty-senders-get-nothing-in-time |  |
 | K42 | fixed | TestABackupFitsIntoAClusterLikeItsOwn (shows at 96%, not at 90%) | [1](backup-does-not-fit-its-own-cluster.md) |
@@ -146,6 +146,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K78 | Go's part is fixed; the others are not tried | TestAWatchComesBackFromEachAddressThatHasNeverAnswered | [1](go-watch-behind-a-balancer-is-blind.md) |
 | K79 | fixed | digests-only | [1](package-turns-evalsha-into-noperm.md) |
 | K81 | not reproduced: an ended cluster's pipeline returned. One that never connected hangs without the package too |  |  |
+| K82 | fixed | TestARefusalSaysWhetherItWasAnotherNodes, TestAnotherNodesRefusalsDoNotCountAsOverload | [1](any-refusal-benches-a-node.md) |
 | K84 | fixed: the limit is 3 s again | TestARescueGoesToAnUpgradedNode, TestABareMajorityServesOnTheOperatorsWord | [1](../chaos-features.md#two-loosened-tests) |
 | K85 | fixed: the limit is 2 s again. Of 240 other runs, 6 took up to 2.3 s | TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots | [1](lossy-owner-keeps-its-slots.md) |
 | K91 | fixed for the finish. Crowded joins have a test with 20 nodes; 50 are K31 | TestAFinishIsRefusedIfSomeSlotsAreDownThoughTheMapCanChange, TestNodesThatJoinAtOnceOnOneCoreSettle | [1](../chaos-features.md#two-loosened-tests) |
@@ -160,7 +161,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K102 | checked: transactions under wrong clocks held, and a full prefix gave a find |  |  |
 | K103 | Java and .NET could not be run |  |  |
 
-Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K82, K83, K86, K87, K88, K89, K90, K96, K104, K105, K106.
+Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K83, K86, K87, K88, K89, K90, K96, K104, K105, K106.
 
 ## Found since
 

@@ -16,8 +16,3 @@ narrow() { # Mbit/s i...: each of these nodes sends no faster to its peers
 		for port in sport dport; do nft add rule inet harm out meta skgid 700$i tcp $port $((P + 21))-$((P + 29)) meta priority set 1:1$i || exit 3; done
 	done 2>/dev/null
 }
-lossy() { # percent i j. Packets are dropped as they arrive, so that TCP is not told.
-	nft "add rule inet harm out meta skgid 700$2 tcp dport $((P + 20 + $3)) ct mark set $2$3
-		add rule inet harm out meta skgid 700$3 tcp dport $((P + 20 + $2)) ct mark set $2$3
-		add rule inet harm in ct mark $2$3 numgen random mod 100 < $1 drop" || exit 3
-}

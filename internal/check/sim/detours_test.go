@@ -53,6 +53,46 @@ func TestALinkThatNoRequestCanWaitForIsGoneRound(t *testing.T) {
 	})
 }
 
+// Too few neighbours complain for the owner to be benched. The direct links are tried again several times.
+func TestLinksThatLosePacketsAreGoneRound(t *testing.T) {
+	for seed := range uint64(6) {
+		tellOfOwnersSeeded(t, seed, 5, func(w *world, n []*process) {
+			w.expectDetoursRoundLoss([]float64{0.1, 0.3, 0.5}[seed%3], n[0], n[1:3]...)
+		})
+	}
+}
+
+// After a pause, all links seem stuck for a moment.
+func TestFalseAlarmsDoNotPutADetourOff(t *testing.T) {
+	tellOfOwners(t, 3, func(w *world, n []*process) {
+		for i := range 60 {
+			n[i%2].paused = true
+			w.runFor(300 * time.Millisecond)
+			n[i%2].resume()
+			w.runFor(710 * time.Millisecond)
+		}
+		w.awaitOwning(n[0], 1, 20*time.Second)
+		w.expectDetoursRoundLoss(0.3, n[0], n[1])
+	})
+}
+
+func (w *world) expectDetoursRoundLoss(share float64, owner *process, others ...*process) {
+	for _, p := range others {
+		for _, r := range w.routesWhere(between(owner, p)) {
+			w.net.loss[r] = share
+		}
+	}
+	var writes []*attempt
+	for i := range 200 {
+		writes = append(writes, w.ask(others[i%len(others)], w.keys[0], increment))
+		w.runFor(100 * time.Millisecond)
+	}
+	w.expect(history.OK, writes...)
+	clear(w.net.loss)
+	w.runFor(time.Minute)
+	w.expectNoRelay()
+}
+
 func TestADetourEndsWithItsRelay(t *testing.T) {
 	tellOfThreeOwners(t, func(w *world, n []*process) {
 		w.narrow(2*time.Second, between(n[0], n[1]))

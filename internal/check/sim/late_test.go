@@ -201,6 +201,23 @@ func TestAnOwnerWhoseUplinkIsTooNarrowForItsValuesLosesItsSlots(t *testing.T) {
 	})
 }
 
+func TestNoOwnerIsBenchedForValuesThatWouldFillAnyUplink(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		tellOfOwners(t, nodes, func(w *world, n []*process) {
+			w.narrow(500*time.Millisecond, func(route) bool { return true })
+			for i := range 100 {
+				if i%7 == 0 {
+					w.setSizeWithoutWaiting(n[0], 0, fmt.Sprint(i), 4*largeValue)
+				}
+				w.runFor(300 * time.Millisecond)
+				if slices.ContainsFunc(n, func(p *process) bool { return reportsAsSlow(n[1], p) || reportsAsSlow(n[2], p) }) {
+					w.failf("a node is benched")
+				}
+			}
+		})
+	}
+}
+
 func TestANodeThatIsLateOnlyAsAnOwnerIsSeldomTriedAgain(t *testing.T) {
 	tellOfOwners(t, 3, func(w *world, n []*process) {
 		w.hum(n[1], 0)
@@ -386,7 +403,7 @@ func TestAMemberThatWasSilentIsCaughtUpOnlyWhereItMissedSomething(t *testing.T) 
 
 // At rest, the wait for a heartbeat could pass for a part of the round trip.
 func TestAnIdleOwnerThatIsTooFarForAForwardedRequestLosesItsSlots(t *testing.T) {
-	for trip := 360 * time.Millisecond; trip <= 440*time.Millisecond; trip += 20 * time.Millisecond {
+	for trip := 360 * time.Millisecond; trip <= 440*time.Millisecond; trip += 5 * time.Millisecond {
 		tellOfOwners(t, 3, func(w *world, n []*process) {
 			for _, r := range w.routesWhere(func(r route) bool { return r.to == n[0].machine }) {
 				w.net.lag[r] = trip
@@ -466,13 +483,18 @@ func TestANewLinkDoesNotEndATermOnTheBench(t *testing.T) {
 
 // Those links keep being replaced, and what is on its way is lost with them.
 func TestComplaintsReachALateOwnerThatMostOfItsLinksDoNot(t *testing.T) {
-	tellOfOwners(t, 5, func(w *world, n []*process) {
-		for _, p := range n[2:] {
-			w.net.lag[route{p.machine, n[0].machine}] = 400 * time.Millisecond
-		}
-		w.runFor(10 * time.Second)
-		w.awaitOwning(n[0], 0, 0)
-		w.expectWithin(10*time.Millisecond, history.OK, w.askOfEach(n[2], w.keys, increment)...)
-		w.setRoundTrip(time.Millisecond)
-	})
+	for _, perValue := range []time.Duration{0, 200 * time.Millisecond} { // If the one prompt link is narrow, there is no detour.
+		tellOfOwners(t, 5, func(w *world, n []*process) {
+			if perValue > 0 {
+				w.narrow(perValue, between(n[0], n[1]))
+			}
+			for _, p := range n[2:] {
+				w.net.lag[route{p.machine, n[0].machine}] = 400 * time.Millisecond
+			}
+			w.runFor(10 * time.Second)
+			w.awaitOwning(n[0], 0, 0)
+			w.expectWithin(10*time.Millisecond, history.OK, w.askOfEach(n[2], w.keys, increment)...)
+			w.setRoundTrip(time.Millisecond)
+		})
+	}
 }

@@ -195,7 +195,7 @@ func (s *Set) Tick() {
 	s.Liveness.JudgeLags(neighbours)
 	s.Paths.Tick()
 	for _, p := range s.Liveness.Watched() {
-		s.tickPeer(p)
+		s.tickPeer(p, neighbours)
 	}
 	s.Pacer.JudgeDistance(neighbours)
 	s.Health.Own.Benched = s.Liveness.Benched()
@@ -204,7 +204,7 @@ func (s *Set) Tick() {
 	s.Liveness.EndTick()
 }
 
-func (s *Set) tickPeer(p *quorum.Peer) {
+func (s *Set) tickPeer(p *quorum.Peer, neighbours []*quorum.Peer) {
 	lost := p.Alive && s.Liveness.Judge(p, s.Paths.Direct(p))
 	if s.Liveness.Needs(p) {
 		if lost {
@@ -217,8 +217,8 @@ func (s *Set) tickPeer(p *quorum.Peer) {
 	}
 	if !s.Paths.Direct(p) {
 		s.Liveness.NoteLag(p, relayLag)
-	} else if lane := s.Lanes.Answered(p); lane < s.Pacer.Answered(p) {
-		// Large values take their time at any owner, so only what no request can wait for counts.
+	} else if lane := s.Lanes.Answered(p); lane < s.Pacer.Answered(p) && s.Lanes.Narrower(p, neighbours) {
+		// Large values take their time at any owner, so only what no request can wait for counts, and only if another would do better.
 		s.Liveness.NoteLag(p, s.clock.Awake-lane-timing.AnswerWithin)
 	}
 	if s.Health.Fit(s.self) && s.Liveness.Complain(p) {

@@ -101,6 +101,20 @@ func TestOnlyOnACalmNetworkIsASilentLinkTakenForACutOne(t *testing.T) {
 	}
 }
 
+func TestAHopelessLinkIsRacedEvenBehindAQueue(t *testing.T) {
+	r, late, relay := withNeighbours(t)
+	fillQueue(r, 50*time.Millisecond, late, relay)
+	fill := r.OnStep
+	r.OnStep = func() {
+		fill()
+		late.RoundTrip *= 30
+	}
+	r.Pass(3 * time.Second)
+	if len(relay.Take(msg.KindRelay)) == 0 {
+		t.Error("no relay was tried")
+	}
+}
+
 // The neighbour probably waits for the same CPU.
 func TestACrowdedNodeMakesNoMoreWorkForASilentNeighbour(t *testing.T) {
 	r, silent, relay := withNeighbours(t)

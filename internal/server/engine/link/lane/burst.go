@@ -155,6 +155,7 @@ func (s *Set) OnBurstSeen(from *quorum.Peer, m *msg.BurstSeen) {
 	l := s.of(from)
 	l.seen = min(max(l.seen, m.Through), l.announced)
 	if m.Bytes > 0 && l.burst > 0 {
+		l.out.add(int(m.Bytes), duration(m.Micros))
 		allowed := s.allowed(from)
 		fits := int(min(int64(m.Bytes)*allowed.Microseconds()/max(int64(m.Micros), 1), int64(s.limits.BurstBytes)))
 		if duration(m.Micros) > allowed {

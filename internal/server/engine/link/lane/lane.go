@@ -51,7 +51,9 @@ type lane struct {
 	sending
 	window
 	receiving
-	jammed bool
+	// in and out are those of the bursts from the peer, and to it.
+	in, out width
+	jammed  bool
 }
 
 // NewSet returns a set of empty lanes.

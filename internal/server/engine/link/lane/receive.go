@@ -68,6 +68,7 @@ func (s *Set) OnBurst(in *frame.Inbound, m *msg.Burst) {
 func (s *Set) Arrived(from *quorum.Peer, size int) {
 	if l := s.of(from); l.missing > 0 {
 		if l.missing -= size; l.missing <= 0 {
+			l.in.add(l.size, s.clock.Now-l.beganAt)
 			l.answer.Bytes, l.answer.Micros, l.owed = uint32(l.size), micros(s.clock.Now-l.beganAt), true
 		}
 	}

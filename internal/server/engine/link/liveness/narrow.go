@@ -32,7 +32,10 @@ func (d *Detector) HeldUp(p *quorum.Peer) bool {
 // Stuck reports whether a peer's link is about to fail requests, though it works.
 func (d *Detector) Stuck(p *quorum.Peer) bool {
 	c := d.of(p)
-	return c.hopeless || d.HeldUp(p) && d.clock.Awake-c.arrivedAt >= UnheardAfter
+	due := min(d.pacer.RoundTrip(p), longestPath) + UnheardAfter + c.slack + d.clock.Starved()
+	// A link that loses packets may be prompt most of the time, and so never hopeless. A full queue loses them on any link.
+	overdue := d.pacer.Calm() && d.unanswered(p) >= due
+	return c.hopeless || overdue || d.HeldUp(p) && d.clock.Awake-c.arrivedAt >= UnheardAfter
 }
 
 // Carried is for a peer behind a relay, when either hop is held up. The peer's frame may be the one that takes so long.

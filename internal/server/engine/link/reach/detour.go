@@ -9,7 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// This file goes round a direct link that works, but so slowly that requests fail. If the fault is at either node, every
+// This file goes round a direct link that works, but is so slow or lossy that requests fail. If the fault is at either node, every
 // relay is as slow, and a change of link would only cut frames off and have them sent again. So a relay must first
 // win a *race*: it must carry padding to the peer and back promptly, while the direct link is still stuck.
 //
@@ -80,8 +80,10 @@ func (ps *Paths) onPadding(l, via *path) {
 	if l.padded == firstPadding {
 		l.firstTrip = min(took, promptWithin)
 	}
-	switch {
-	case took > 2*l.firstTrip+promptWithin || !ps.direct(l) || !ps.parts.Liveness.Stuck(l.Peer):
+	switch stuck := ps.direct(l) && ps.parts.Liveness.Stuck(l.Peer); {
+	case !stuck && l.padded == firstPadding: // It was a false alarm, as after a pause, and has cost next to nothing.
+		l.race, l.rest = 0, spell{}
+	case !stuck || took > 2*l.firstTrip+promptWithin:
 		l.race = 0
 	case l.padded < lastPadding:
 		ps.probe(l, via, 4*l.padded)
