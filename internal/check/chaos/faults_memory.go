@@ -41,13 +41,7 @@ func (f *fault) fullMemory() error {
 	if err := restartWith("--max-memory", fmt.Sprint(memory>>20, "MiB")); err != nil {
 		return err
 	}
-	return errors.Join(f.fill(memory, f.farOverMemory), restartWith())
-}
-
-// farOverMemory reports whether a node may be at 105% of its limit, from where it refuses some receipts.
-func (f *fault) farOverMemory() bool {
-	st, err := f.grid.status(f.ctx)
-	return err != nil || slices.ContainsFunc(st.Nodes, func(n status.Node) bool { return n.Memory.UsedBytes*100 >= n.Memory.LimitBytes*105 })
+	return errors.Join(f.fill(memory), restartWith())
 }
 
 // fullPrefix gives the load's keys a limit, fills that, and lifts it.
@@ -67,7 +61,7 @@ func (f *fault) fullPrefix() error {
 	if err := limitTo(fmt.Sprint((used+prefixRoom)>>10, "KiB")); err != nil {
 		return err
 	}
-	return errors.Join(f.fill(used+smallMemory, func() bool { return false }), limitTo("none"))
+	return errors.Join(f.fill(used+smallMemory), limitTo("none"))
 }
 
 // mostUsed returns the bytes of data on the fullest node.
@@ -88,8 +82,17 @@ func (f *fault) allowOOM() (end func()) {
 }
 
 // fill meets a limit that is under so many bytes on each node. One node is killed there, and must start again.
-func (f *fault) fill(bytes int, farOver func() bool) error {
+func (f *fault) fill(bytes int) error {
 	ctx, cancel := context.WithTimeout(f.ctx, drillLimit)
 	defer cancel()
-	return f.load.Fill(ctx, load.Brim{Within: bytes * len(f.members) / f.Replicas, FarOver: farOver, Hold: f.killOne})
+	return f.load.Fill(ctx, load.Brim{Within: bytes * len(f.members) / f.Replicas, FarOver: f.farOver, Hold: f.killOne})
+}
+
+// farOver reports whether a node or a prefix may be at 105% of its limit, and so close to refusing all receipts.
+func (f *fault) farOver() bool {
+	over := func(used, limit int64) bool { return used*100 >= limit*105 }
+	st, err := f.grid.status(f.ctx)
+	return err != nil ||
+		slices.ContainsFunc(st.Nodes, func(n status.Node) bool { return over(n.Memory.UsedBytes, n.Memory.LimitBytes) }) ||
+		slices.ContainsFunc(st.Prefixes, func(p status.Prefix) bool { return p.Limit > 0 && over(p.FullestBytes, p.Limit) })
 }

@@ -60,7 +60,7 @@ func TestWrongBindingsMessagesAndRightsAreCaught(t *testing.T) {
 	node := securedNode(t, password)
 	followKeys := func(c *caller, stop context.Context) { c.follow(stop, 1) }
 	followPrefix := func(c *caller, stop context.Context) {
-		c.missedPause = time.Microsecond
+		c.missedAfter = 10
 		c.follow(stop, 2)
 	}
 	without := func([]string) []string { return nil }
@@ -132,11 +132,11 @@ func TestWrongAnswersAtALimitAreCaught(t *testing.T) {
 		bug   liar
 		want  string
 	}{
-		"an honest node":            {"1MiB", liar{}, ""},
+		"an honest node":            {"8MiB", liar{}, ""},
 		"no limit":                  {"none", liar{}, "does not hold"},
-		"a pop counts as growth":    {"1MiB", replacing("ZPOPMIN", growing), `"ZPOPMIN"`},
-		"a delete counts as growth": {"1MiB", replacing("DEL", growing), `"DEL"`},
-		"a key is evicted": {"1MiB", replacing("GET", func(rest []string) []string {
+		"a pop counts as growth":    {"8MiB", replacing("ZPOPMIN", growing), `"ZPOPMIN"`},
+		"a delete counts as growth": {"8MiB", replacing("DEL", growing), `"DEL"`},
+		"a key is evicted": {"8MiB", replacing("GET", func(rest []string) []string {
 			return slices.Replace(rest, 1, 2, "absent")
 		}), `"GET"`},
 	} {

@@ -127,9 +127,9 @@ func (f *follower) catchUp() error {
 		err := f.drain()
 		i := slices.IndexFunc(f.keys, f.awaits)
 		switch {
-		case err != nil || f.feed == nil || i < 0 || !wait.For(f.ctx, f.missedPause):
+		case err != nil || f.feed == nil || i < 0 || !wait.For(f.ctx, missedPause):
 			return err
-		case reads == missedAfter:
+		case reads == f.missedAfter:
 			return fmt.Errorf("a subscriber at node %d was never told that %s went through %.30q", f.node.number, f.keys[i], f.trails[f.keys[i]].states)
 		case reads > 0 && !f.serves(f.keys[i]):
 			reads = 0

@@ -1,16 +1,18 @@
 package load
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/regrid/regrid/internal/resp"
 )
 
 const (
+	// ballastSize takes few round trips to fill a node, and passes its limit by little.
+	ballastSize = 4 * largeSize
 	// stockpiles is the number of slots in which a filler frees room.
 	stockpiles = 8
 	// A delete is wrongly refused if it gets so many OOMs in a row. One may come from a moment in which the limit was lower.
@@ -92,9 +94,13 @@ func (f *filler) decide(command ...string) (reply resp.Value, _ error) {
 	return reply, fmt.Errorf("at a limit on memory, %.60q got only errors such as %s", command, reply)
 }
 
+func ballastValue(number int) string {
+	return strings.Repeat(string(render(int64(number))), ballastSize/largeSize)
+}
+
 func (f *filler) topUp() error {
-	for ; f.stored*largeSize < f.Within; f.stored++ {
-		reply, err := f.decide("SET", fmt.Sprint(f.ballast, f.stored), string(render(int64(f.stored))))
+	for ; f.stored*ballastSize < f.Within; f.stored++ {
+		reply, err := f.decide("SET", fmt.Sprint(f.ballast, f.stored), ballastValue(f.stored))
 		if err != nil || reply.Kind == resp.Error {
 			return err
 		}
@@ -135,7 +141,7 @@ func (f *filler) empty() error {
 			if err != nil {
 				return err
 			}
-			if reply.Kind == resp.Error || name == "GET" && !bytes.Equal(reply.Bytes, render(int64(i))) {
+			if reply.Kind == resp.Error || name == "GET" && string(reply.Bytes) != ballastValue(i) {
 				return fmt.Errorf("at a limit on memory, %q of %s%d got %.100s", name, f.ballast, i, reply)
 			}
 		}

@@ -63,8 +63,8 @@ type Load struct {
 	prefix  string
 	classes []*class
 	archive archive
-	// missedPause is that constant, but for tests of a node that is known to miss a state.
-	missedPause time.Duration
+	// missedAfter is that constant, but for tests of a node that is known to miss a state.
+	missedAfter int
 
 	endpoints             atomic.Pointer[[]*Endpoint]
 	nextID, nextKey       atomic.Uint64
@@ -73,7 +73,7 @@ type Load struct {
 
 // New returns a load on the target's addresses that sends nothing yet.
 func New(config Config) *Load {
-	l := &Load{config: config, start: time.Now(), Tally: newTally(config), missedPause: missedPause}
+	l := &Load{config: config, start: time.Now(), Tally: newTally(config), missedAfter: missedAfter}
 	l.prefix = fmt.Sprintf("chaos-%x", l.start.UnixMicro())
 	l.endpoints.Store(new([]*Endpoint))
 	for _, addr := range config.Target.Addrs {
