@@ -37,6 +37,13 @@ In the tests, the load's fake server has none of these features. So a proxy befo
 - `OOM` stays lawful for a minute after a limit has been lifted.
 - A delete with an id must get `OOM` three times in a row, with every node below 105% of its limit, to count as refused. With ten, the `DEL` of f835d525 got through once, and only its `ZPOPMIN` was caught.
 
+## Runs on the new code, and their cost
+
+None found a bug: 128 faults in storms with the limited user, and 8.8 million commands at full rate through a restore and a full memory. The tests of the four faults passed twice each on one core.
+At full rate the filling took five minutes, one value at a time, so its values are now four times as large. That run was not repeated.
+
+One after another, the new tests took CI's stage from about 450 s to 679. Five of them now run side by side, which takes 78 to 101 s on three cores.
+
 ## Two loosened tests
 
 **A needed `resume` has 3 s again, and not 60.** The command began by asking for a status, only to choose a node. A status inspects every waiting slot, and half of the asked node's CPU went into decoding such inspections. So a `resume` that was cut short had often not been sent yet.

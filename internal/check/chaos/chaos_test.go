@@ -105,6 +105,7 @@ func TestABareMajorityServesOnTheOperatorsWord(t *testing.T) {
 }
 
 func TestReadsAndDeletesGoOnAtALimitOnMemory(t *testing.T) {
+	t.Parallel()
 	config := testConfig(t)
 	config.Mode, config.Load.Rate, config.Nodes, config.Replicas = Alone, 400, 3, 3
 	config.Faults, config.FaultCount = []string{"full-memory", "full-prefix"}, 2
@@ -114,6 +115,7 @@ func TestReadsAndDeletesGoOnAtALimitOnMemory(t *testing.T) {
 }
 
 func TestAChangeOfTheReplicasKeepsEveryPromise(t *testing.T) {
+	t.Parallel()
 	config := testConfig(t)
 	config.Mode, config.Faults, config.Load.Rate = Alone, []string{"configure"}, 400
 	if report := mustPass(t, config); report.Guarded == 0 || report.Followed == 0 {
@@ -122,6 +124,7 @@ func TestAChangeOfTheReplicasKeepsEveryPromise(t *testing.T) {
 }
 
 func TestAChangeThatIsOnlyConfirmedIsCaught(t *testing.T) {
+	t.Parallel()
 	config := testConfig(t)
 	idle := fmt.Sprintf("#!/bin/sh\n[ $1 = configure ] || exec %q \"$@\"\n", config.Binary)
 	config.Binary += "-idle"
@@ -135,6 +138,7 @@ func TestAChangeThatIsOnlyConfirmedIsCaught(t *testing.T) {
 }
 
 func TestABackupUnderLoadRestoresWhatClientsSaw(t *testing.T) {
+	t.Parallel()
 	config := testConfig(t)
 	config.Mode, config.Faults, config.Load.Rate, config.Nodes, config.Replicas = Alone, []string{"restore"}, 400, 3, 3
 	config.TLS = true // An import waits for a quarter of the retry window, which gives the limited user time.

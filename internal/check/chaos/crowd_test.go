@@ -15,6 +15,7 @@ import (
 
 // How soon they settle depends on the machine, so this asks only that they do, with every answer right.
 func TestNodesThatJoinAtOnceOnOneCoreSettle(t *testing.T) {
+	t.Parallel()
 	r := &run{Config: testConfig(t), injected: map[string]int{}}
 	self, err := procfs.Self()
 	if err != nil {
