@@ -318,7 +318,10 @@ In the order of their names.
 - [A subscriber without the right to `EXISTS` stayed on a cut-off node](listener-stays-on-cut-off-node.md)
 - [A client without a password stayed at a stranger that wanted one](locked-stranger-gets-keys.md)
 - [A certificate of over 16 KiB cut all peer links](long-certificate-splits-the-cluster.md)
-- [A long pipeline hung its writer](long-pipeline-hangs-its-writer.md)
+- [A returning disk can still fill for good (open)](returning-disk-still-wedges.md)
+- [One user's TLS buffers take all the memory for connections (open)](one-user-still-takes-all-connections.md)
+- [A failing handler runs less often than in Valkey (open)](failing-handler-runs-less-often.md)
+- [A long pipeline hangs its writer (open)](long-pipeline-hangs-its-writer.md)
 - [A test wrote to a connection that it wanted closed](long-tls-record-test.md)
 - [After a path had grown longer, no slot was handed over it](longer-path-is-backlogged-for-good.md)
 - [Fault tests that had been loosened](loosened-tests.md)

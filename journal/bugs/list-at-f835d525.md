@@ -103,7 +103,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K23, K27, K28 | break no promise |  |  |
 | K24 | fixed | TestCopiedOptionsKeepTheirTLSOrDoNotConnect, TestADialerCannotDropTLS | [1](goredis-copy-sends-the-password-in-the-clear.md) |
 | K25 | breaks no promise: it is X5's stated limit |  | [1](floors-and-cursors-tell-of-other-keys.md) |
-| K26 | fixed | TestOneUserCannotTakeAllConnections and its neighbours, TestOneUserCannotFollowAllPrefixes | [1](one-user-takes-what-is-shared.md) |
+| K26 | fixed, but for [TLS buffers](one-user-still-takes-all-connections.md) | TestOneUserCannotTakeAllConnections and its neighbours, TestOneUserCannotFollowAllPrefixes | [1](one-user-takes-what-is-shared.md) |
 | K29 | open | full-snapshotted-disk-stops-the-nodes |  |
 | K30 | open | damaged-file-keeps-the-room |  |
 | K31 | open | crowded-joins-never-settle |  |
@@ -124,7 +124,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K46 | fixed for os.fork; a fork that bypasses it cannot be refused, and goes on after 30 s | test_a_fork_is_refused_while_a_provider_hangs | [1](fork-passes-a-hung-provider.md) |
 | K47 | fixed for a first try of what can be repeated; the rest is open | lost-status | [1](admin-command-stays-on-a-dead-socket.md) |
 | K48 | fixed | sockets.test.js | [1](ioredis-cluster-ignores-its-queue-timeout.md) |
-| K49 | fixed | TestAClientThatWritesOnWithoutReadingHasTheRestRefused | [1](small-node-closes-a-reading-client.md), [2](long-pipeline-hangs-its-writer.md) |
+| K49 | hang: open, and its fix was undone | long-pipeline-hangs-its-writer | [1](small-node-closes-a-reading-client.md), [2](long-pipeline-hangs-its-writer.md) |
 | K50 | fixed: a higher rate shortens the debt. At an unchanged rate the wait is what the rate means. | TestADebtIsPaidAtTheNewRate | [1](higher-rate-keeps-a-debt.md) |
 | K51 | open | errors-as-disks-fill |  |
 | K52 | open | light-clients-while-memory-grows |  |
@@ -252,7 +252,8 @@ Each file names the test.
 | [fast-clock-fills-the-memory](outage-shortens-the-window-beside-a-fast-client.md) | its fixes | fixed, by undoing its cause |
 | [refill-stops-a-slot-with-one-node-down](refill-stops-a-slot-with-one-node-down.md) | its fixes | fixed |
 | [returned-node-gets-no-share-in-a-held-growth](returned-node-gets-no-share-in-a-held-growth.md) | its fixes | fixed |
-| [two-collections-wedge-a-returning-disk](two-collections-wedge-a-returning-disk.md) | its fixes | fixed |
+| [two-collections-wedge-a-returning-disk](two-collections-wedge-a-returning-disk.md) | its fixes | fixed in part; [the rest](returning-disk-still-wedges.md) is open |
+| [failing-handler-runs-less-often](failing-handler-runs-less-often.md) | its fixes | open |
 | [goredis-follower-misses-a-deletion](goredis-follower-misses-a-deletion.md) | the release | fixed |
 | [package-refuses-the-longest-command](package-refuses-the-longest-command.md) | the release | fixed |
 | [reordered-options-get-idreused](reordered-options-get-idreused.md) | the release | fixed |

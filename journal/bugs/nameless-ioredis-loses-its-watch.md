@@ -5,7 +5,7 @@
 **Cause.** ioredis picks a node for each command anew, by a table that changes, and at random once it has dropped a node. [The first fix](ioredis-cluster-exec-loses-its-watch.md) said `MOVED`, which took a cluster port and `CLIENT SETINFO`.
 
 **Fix.** It is shown one node, the one that it has asked, by its client port. It asks only nodes that it knows, so it stays there until the connection ends, and then starts again from its first addresses.
-At a cluster port it must have an older release's list, and [from the finish on](refusal-parts-ioredis-from-its-watch.md) gets `CLUSTERDOWN`, at which it reads the slots and repeats the command.
+A refusal at cluster ports, to end older lists, [did harm](refusal-parts-ioredis-from-its-watch.md).
 
 | Does ioredis 6.2 keep its `WATCH`? | Valkey Cluster 9.1 | One Valkey | f835d525 | Now |
 |---|---|---|---|---|
@@ -19,6 +19,6 @@ The only rule without any name is to show every client one node, so that none wo
 **No fix is possible for the last row.** In one run, a client sends `WATCH`, loses its connection, and sends `MULTI` on a new one. In another, the first client ends for good, and a second on that host sends a transaction that needs no guard.
 Every node gets the same bytes, and the second must run.
 
-**Tests.** `TestIoredisIsShownOnlyTheNodeThatItAsks` and `TestIoredisWithAnOldListIsMadeToReadItAgain` failed before. `scan.test.js` runs the library. Both scripts pass.
+**Tests.** `TestIoredisIsShownOnlyTheNodeThatItAsks` failed before. `scan.test.js` runs the library. Both scripts pass.
 
 **Cost.** Most of its commands take a hop. With one address it waits for that node to return, and it stays with a node that is cut off. While it has a list of release 6, it has that release's fault.

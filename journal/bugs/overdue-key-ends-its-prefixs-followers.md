@@ -9,3 +9,5 @@ A follower can be sent a value, which is wrong in the first run. It can be sent 
 A third kind of message is no way out for existing programs: the released Python package takes any text without a space for a deletion, and any with one for a value.
 
 **What would mend it.** Followers could ask for such a message, which would be a new feature. Until then, `SET` on the key that the error names lets them go on.
+
+A tester found that this holds for a complete listing. It leaves out one way, which nobody has tried: to send the other keys, and withhold the `PING`'s reply.

@@ -6,8 +6,10 @@
 
 **Cause.** [An upgraded cluster port](nameless-ioredis-loses-its-watch.md) said `CLUSTERDOWN` to make ioredis read the slots again. An old node gave it the same list, and after that error it repeats each command at a random node.
 
-**Fix.** The refusal waits for `upgrade finish`, after which every node gives the list of one.
+**A first fix** had the refusal wait for `upgrade finish`. That only moved the fault: for a second tester, 26 of 26 transactions that spanned the finish lost their `WATCH`.
 
-**Test.** `TestIoredisKeepsAnOldListUntilTheFinish` fails without the fix. The script passes.
+**Fix.** The refusal is gone.
 
-**What is left.** Until the finish, a client with release 6's list can lose its `WATCH` after a node's restart, as on that release.
+**Test.** `TestIoredisWithAnOldListIsServed`, which inverts a test that passed before. Both testers' scripts failed before, and pass.
+
+**What is left.** A client with release 6's list can lose its `WATCH` after a node's restart, as on that release. The changelog says to restart it.

@@ -59,7 +59,6 @@ type Config struct {
 
 	// These are for tests.
 	subscriberPatience time.Duration
-	jamTime            time.Duration
 	write              func(*poll.Socket, []byte) (n int, full bool, err error)
 }
 

@@ -45,8 +45,6 @@ func (s *session) watchKeys(keys [][]byte) {
 		s.refuseWatch(err.Error())
 	case !s.mayUseEach(slices.Values(keys), acl.Read):
 		s.refuseWatch(errNoKeyRight)
-	case s.hasOldList():
-		s.refuseOldList(s.refuseWatch)
 	case !g.set || len(all) == len(g.keys):
 		s.replyOK()
 	default:

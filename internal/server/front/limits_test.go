@@ -5,7 +5,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -164,29 +163,6 @@ func TestALargeWriteWaitsForRoomIfItCanBeHeld(t *testing.T) {
 	r.awaitHeld(2)
 	r.release()
 	second.expect(`"b"`)
-}
-
-func TestAClientThatWritesOnWithoutReadingHasTheRestRefused(t *testing.T) {
-	const commands = 4000
-	key := strings.Repeat("k", 16<<10)
-	eachVariant(t, Config{jamTime: time.Millisecond}, func(t *testing.T, r *rig) {
-		r.server.SetBufferLimit(8 << 20 * heldPart)
-		c, ran, refused := r.dial(), 0, 0
-		c.sendRaw(strings.Repeat(encode("ECHO "+key), commands))
-		for range commands {
-			switch got := string(c.read().Bytes); {
-			case got == key && refused == 0:
-				ran++
-			case got == errJammed:
-				refused++
-			default:
-				t.Fatalf("after %d replies and %d refusals came %.50q", ran, refused, got)
-			}
-		}
-		if c.expectEnd(); refused == 0 || r.server.Stats().Commands != uint64(ran) {
-			t.Errorf("%d were answered and %d refused, but %d ran", ran, refused, r.server.Stats().Commands)
-		}
-	})
 }
 
 func TestLargestHolderOfMemoryIsEvicted(t *testing.T) {

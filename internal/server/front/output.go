@@ -172,9 +172,7 @@ func (s *session) write(p []byte) int {
 	}
 	n, full, err := s.server.config.write(s.socket, p)
 	s.worker.counters.BytesSent += uint64(n)
-	if s.full = full; n > 0 {
-		s.jam.since = 0
-	}
+	s.full = full
 	if err != nil {
 		s.abandon()
 	}

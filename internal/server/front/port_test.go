@@ -10,7 +10,6 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/topology"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // twoNodes is the view of node 1, which owns only the key "here".
@@ -91,18 +90,9 @@ func TestIoredisIsShownOnlyTheNodeThatItAsks(t *testing.T) {
 	}
 }
 
-func TestIoredisWithAnOldListIsMadeToReadItAgain(t *testing.T) {
+// After a refusal, it would repeat a transaction at another node, without its WATCH.
+func TestIoredisWithAnOldListIsServed(t *testing.T) {
 	r := startRig(t, Config{})
-	r.topology.Store(twoNodes(2))
-	r.clusterPort().dialAs("ioredis").converse(`INCR here -> -CLUSTERDOWN ...
-		WATCH here -> -CLUSTERDOWN ...
-		MULTI      -> OK
-		INCR here  -> -CLUSTERDOWN ...
-		EXEC       -> -EXECABORT ...`)
-}
-
-func TestIoredisKeepsAnOldListUntilTheFinish(t *testing.T) {
-	r := startRig(t, Config{OldestPeer: func() release.Version { return release.V6 }})
 	r.topology.Store(twoNodes(2))
 	r.clusterPort().dialAs("ioredis").converse(`INCR here -> "here"`)
 }

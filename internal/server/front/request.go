@@ -48,8 +48,6 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 		s.refuse(errNoKeyRight)
 	case parsed.NeedsAdmin && !s.user.MayRun(acl.Admin):
 		s.refuse("NOPERM only an admin can restore so high a version")
-	case s.hasOldList():
-		s.refuseOldList(s.refuse)
 	case s.transaction != nil:
 		s.queue(parsed)
 	case parsed.Wait:

@@ -45,7 +45,6 @@ type session struct {
 	replyGuess int     // the likely size of the next reply from the backend
 	unsent     int     // bytes of the answered calls and of the backlog
 	backlog    []chunk // encoded replies that the socket has not taken
-	jam        jam
 
 	// user is nil until the client has logged in.
 	user    *acl.User
@@ -108,7 +107,7 @@ func (s *session) open() {
 }
 
 // stalled reports whether the next command must wait. Each reason ends with a visit to this session.
-func (s *session) stalled() bool { return s.many != nil || s.jam.refuses || s.lacksRoom() }
+func (s *session) stalled() bool { return s.many != nil || s.lacksRoom() }
 
 // lacksRoom reports whether the next request must wait, even if its command has begun.
 func (s *session) lacksRoom() bool {
@@ -129,7 +128,6 @@ func (s *session) waitsForItself() bool {
 // room, and decides what to wait for.
 func (s *session) advance() {
 	s.countTLSBuffers() // They grow for half a record too.
-	s.probeJam()
 	s.runDeferred()
 	if s.wait != nil {
 		s.continueWait()
@@ -148,9 +146,6 @@ func (s *session) advance() {
 		s.startJob()
 	}
 	s.drain()
-	if s.watchForJam(); s.jam.refuses {
-		s.clearJam()
-	}
 	if s.calls.length == 0 && !s.full && !s.waits && !s.opens() && s.expectsNothing() {
 		s.finish()
 	}
@@ -195,12 +190,8 @@ func (s *session) account() {
 	s.hold(held)
 }
 
-func (s *session) wantsInput() bool {
-	return len(s.input) < maxReadAhead || !s.stalled() || s.jam.refuses
-}
-
 func (s *session) updateWatch() {
-	s.reading = !s.inputEnded && s.wantsInput()
+	s.reading = !s.inputEnded && (len(s.input) < maxReadAhead || !s.stalled())
 	s.socket.Watch(s.reading, s.full)
 }
 
