@@ -67,10 +67,18 @@ func TestAMemberWithNoRoomForADraftIsRefilled(t *testing.T) {
 	owner.mustWrite("k", "v")
 }
 
-func TestAMemberKeepsItsCopyIfNoNewOneWouldFit(t *testing.T) {
+func TestAMemberThatFitsNoNewStateKeepsItsVoteAndCatchesUpLater(t *testing.T) {
 	c := withCrowdedMember(t, -150_000)
 	c.rejoin(3)
 	c.expect(c.nodes[3].slot().Trusted(), "it has given up its vote for nothing")
+	owner := c.nodes[1]
+	current := func() bool { return owner.leader().Follower(owner.peers.Peer(3)).State == Current }
+	c.expect(!current(), "it counts as current without the state")
+	c.nodes[3].MemoryLimit += 1 << 20
+	owner.events = nil // The rig has no word for a full peer, and has used up its pages.
+	c.isolate(3)
+	c.rejoin(3)
+	c.expect(current(), "with room, it is %+v", owner.leader().Follower(owner.peers.Peer(3)))
 }
 
 func TestAMemberKeepsItsStateUntilALaterOneIsChosen(t *testing.T) {
