@@ -307,3 +307,8 @@ The three stories of pace that remain of [the four that once failed](check-links
 | 21e8275e | 3,000 from 201,000,000, and most of another thousand | The four above |
 | 761fcf53 | 2,000 from 203,000,000 | None |
 | 7b222523 | 1,500 with `--squeeze` from 205,000,000; 2,500 from 206,000,000 | The two above |
+| Just before a424aa76 | 700 with `--shops` from 207,000,000 | None |
+| 6caec36e | 10,000 from 208,000,000 | Three, which are **open** |
+
+Those three gave no wrong answer, and are not traced. Each is a squeeze at the disks' brim in which nodes restart. In 208001742, under a flood of ids, a slot then has no owner for 15 s.
+In 208002903 and 208008754 a member is not caught up in that time, though its disk is as large as the others'.
