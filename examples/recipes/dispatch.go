@@ -26,6 +26,7 @@ return 'assigned'`
 // A note has both places' versions, and the count, from when they were last made equal. So whichever has changed since is the true one, also
 // after a reset. If both have, it adds up what each has gained, or all of both if one has shrunk.
 // The note lies outside and never expires, so that it is there whenever the copies are, and a backup of the prefix has neither.
+// It has its own version too. If an import has given it another, only the count tells whether the copies have changed.
 // It uses no COPY and no hash, which need more rights than the earlier recipe did.
 const shareAndAssign = `local function assign()
 ` + AssignScript + `
@@ -46,6 +47,7 @@ local function copy(from, to)
   if value then redis.call('SET', KEYS[to], value) else redis.call('DEL', KEYS[to]) end
   endWith(from, to)
 end
+if version(6) > noted(6) + 1 and count(5) == noted(3) then note[4], note[5] = version(4), version(5) end
 if changed(4) and (not changed(1) or version(4) > 0) then copy(4, 1) end
 if changed(5) and not changed(2) then copy(5, 2)
 elseif changed(5) and version(5) > 0 then
@@ -56,7 +58,8 @@ end
 local verdict = assign()
 copy(1, 4)
 copy(2, 5)
-redis.call('SET', KEYS[6], string.format('%d %d %d %d %d', version(1), version(2), count(2), version(4), version(5)))
+redis.call('SET', KEYS[6], '')
+redis.call('SET', KEYS[6], string.format('%d %d %d %d %d %d', version(1), version(2), count(2), version(4), version(5), version(6)))
 return verdict`
 
 // Assign gives a ride to the driver whose lease this is, and books its minutes within a limit. Both lie Beside the lease.

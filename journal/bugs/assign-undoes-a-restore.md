@@ -10,4 +10,6 @@
 
 **Test.** `TestAssignGoesByItsOwnKeysWhereNoEarlierCallerWrites/after_a_restore_of_the_prefix` failed before. The tester's script passes.
 
-**Cost.** None was seen.
+**The same mistake elsewhere.** `import --overwrite` gives the copies new versions, so a stale one looked like an earlier caller's write. The note now has its own version too. If that has changed, it goes by the count. The test's case is `after_a_restore_in_place`.
+
+**Cost.** The script writes the note twice.

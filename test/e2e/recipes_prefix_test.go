@@ -118,7 +118,10 @@ func TestAssignGoesByItsOwnKeysWhereNoEarlierCallerWrites(t *testing.T) {
 	for _, listed := range keysOfType(t, c, "string") {
 		key := fmt.Sprint(listed)
 		if strings.HasPrefix(key, "cab{") {
-			same(t, shown(restored.Exec(ctx, "SET", key, shown(c.Query(ctx, "GET", key)))), "OK")
+			value, err := c.Get(ctx, key)
+			must(t, err)
+			_, err = restored.Exec(ctx, "REG.RESTORE", key, fmt.Sprint(value.Version), string(value.Data))
+			must(t, err)
 		}
 		if key != "cab" && shown(c.Query(ctx, "TTL", key)) != "-1" {
 			expiring = append(expiring, key)
@@ -137,6 +140,18 @@ func TestAssignGoesByItsOwnKeysWhereNoEarlierCallerWrites(t *testing.T) {
 		same(t, shown(c.Exec(ctx, "EXPIRE", minutes, "7200")), "1")
 		same(t, shown(c.Exec(ctx, "DEL", "{cab}:minutes")), "1")
 		same(t, assign(1), recipes.OverQuota)
+	})
+
+	t.Run("after a restore in place", func(t *testing.T) {
+		got(c.Exec(ctx, "DEL", ride, minutes))
+		for _, listed := range keysOfType(t, c, "string") {
+			if key := fmt.Sprint(listed); key != "cab" {
+				_, err := c.Exec(ctx, "REG.RESTORE", key, "1", shown(c.Query(ctx, "GET", key)), "ELSE", "1000000000")
+				must(t, err)
+			}
+		}
+		same(t, assign(61), recipes.OverQuota)
+		same(t, shown(c.Query(ctx, "MGET", ride, minutes)), "[<nil> <nil>]")
 	})
 }
 
