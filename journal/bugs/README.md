@@ -380,6 +380,7 @@ In the order of their names.
 - [A repeat with its options in another order got `IDREUSED`](reordered-options-get-idreused.md)
 - [A leaving node's restart filled the others](restart-releases-a-held-removal.md)
 - [Four errors of scripts undid a transaction, which they do not in Redis](script-errors-undo-a-transaction.md)
+- [A second listener of node-redis gets no listing (open)](second-listener-gets-no-listing.md)
 - [On a small budget, short pipelines of large writes were refused at once](small-budget-refuses-light-clients.md)
 - [Small writes that met the disks' brim stopped their slot](small-writes-at-the-brim-stop-a-slot.md)
 - [Some leases had no line](some-leases-have-no-line.md)

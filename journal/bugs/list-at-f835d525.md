@@ -270,3 +270,4 @@ Each file names the test.
 | [near-dead-waiter-holds-the-line](near-dead-waiter-holds-the-line.md) | its fixes | fixed |
 | [goredis-follower-takes-anothers-keys](goredis-follower-takes-anothers-keys.md) | the release | fixed |
 | [other-counts-start-again](other-counts-start-again.md) | the release | open |
+| [second-listener-gets-no-listing](second-listener-gets-no-listing.md) | the release | open |
