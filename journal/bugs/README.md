@@ -140,12 +140,15 @@ In the order of their names.
 - [A removal from an absent collection got OOM at a prefix's limit](empty-removal-gets-oom.md)
 - [A write can end as UNKNOWN while the disks fill](errors-as-disks-fill.md)
 - [Reports of errors and waits that did not show, or break no promise](errors-without-a-script.md)
+- [An `EXPIRE` after a saved write was refused](expire-after-a-write-is-refused.md)
 - [`EXPIRE ... GT` could shorten a key whose end was in dispute](expire-gt-shortens-a-disputed-key.md)
 - [After `resume`, expired keys were served while a member was away](expired-key-served-after-resume.md)
 - [After a power cut, expired keys were served while a member was away](expired-key-served-while-one-is-away.md)
 - [Expiries and indexes pass a prefix's limit (open)](expiries-pass-a-prefix-limit.md)
 - [A plain expiry ended early by the drift of a clock](expiry-ends-early-by-drift.md)
 - [A slow export lacked a refreshed session](export-drops-keys-that-are-kept-alive.md)
+- [An export across releases failed at a failover](export-from-release-6-fails-at-a-failover.md)
+- [An export from release 6 had both names of a renamed key](export-from-release-6-halves-a-transaction.md)
 - [An export held a lease without its bound keys](export-holds-a-lease-without-its-keys.md)
 - [An export held half a transaction](export-holds-half-a-transaction.md)
 - [An export left out a half-restored collection](export-lacks-a-collection-being-overwritten.md)
@@ -162,6 +165,7 @@ In the order of their names.
 - [After a failed WATCH, EXEC said that the key had changed](failed-watch-gives-nil.md)
 - [After a failed write, a restore of any age was no sign](failed-write-excuses-any-restore.md)
 - [A failed write left the sign of an old copy](failed-write-leaves-a-false-sign.md)
+- [A failing handler runs less often than in Valkey (open)](failing-handler-runs-less-often.md)
 - [The alert on failing requests cannot fire at the default interval](failing-requests-alert-cannot-fire.md)
 - [A failover over a narrow link does not end](failover-over-a-narrow-link-never-ends.md)
 - [A sound disk loses its vote after two stalls, or by a wrong clock](false-sign-after-two-stalls.md)
@@ -170,6 +174,7 @@ In the order of their names.
 - [A moment with one fast clock stayed in every deadline that was set then](fast-clock-stays-in-the-deadline.md)
 - [Fields that were chosen to collide stopped all backups](fields-of-one-hash-stop-backups.md)
 - [A fifth export made another fail](fifth-export-fails-another.md)
+- [`upgrade finish` asks the node whose disk has stalled (open)](finish-asks-the-stalled-node.md)
 - [An upgrade finish beside a hung disk blocked removal and repair again](finish-beside-a-hung-disk-blocks-remove.md)
 - [After `upgrade finish`, an original that had rebooted under release 3 counted again](finish-excuses-an-original.md)
 - [An id ran twice, ran after `NOTAPPLIED`, or was denied although it ran](finished-id-runs-twice.md)
@@ -196,6 +201,7 @@ In the order of their names.
 - [At the memory limit, a replaced disk was not refilled whole](full-memory-leaves-replacement-short.md)
 - [Room was judged key by key, and by several measures](full-node-refuses-a-delete-of-several.md)
 - [Renames closed the followers of a full prefix](full-prefix-ends-its-followers.md)
+- [A full restore revived a ride](full-restore-revives-a-ride.md)
 - [Values that would fill any uplink benched a sound node](full-uplink-benches-a-sound-node.md)
 - [On a full XFS a clean stop left no proof of itself](full-xfs-clean-stop-leaves-no-proof.md)
 - [A connection that began without a login never asked its provider again](gained-password-is-never-asked-for.md)
@@ -253,6 +259,7 @@ In the order of their names.
 - [With versions above the clock's line, a later import could still lower tokens](high-versions-still-lower-tokens.md)
 - [A higher rate did not shorten a user's debt](higher-rate-keeps-a-debt.md)
 - [The highest --after made a cluster whose exports could not be imported](highest-after-spoils-the-next-backup.md)
+- [A hot document stalls a JavaScript client (open)](hot-document-stalls-a-js-client.md)
 - [A hot key's expiry slipped with every round](hot-key-expires-late.md)
 - [A busy key stalled a JavaScript client](hot-key-stalls-a-js-client.md)
 - [One busy register made the data file grow without end](hot-register-fills-the-disk.md)
@@ -264,6 +271,7 @@ In the order of their names.
 - [An idle node took half as much CPU again](idle-node-wakes-the-monitor.md)
 - [Many idle watches make a failover give errors on few cores](idle-watches-break-a-failover.md)
 - [`import` could not run in the image](image-cannot-import.md)
+- [An import beside a slow clock lowered tokens](import-beside-a-slow-clock-lowers-tokens.md)
 - [An import bound one holder's keys to another's lease](import-binds-keys-to-anothers-lease.md)
 - [An import counted its own registers as the cluster's](import-miscounts-kept.md)
 - [After a step of the clocks, a restore stops a shift's quota](import-moves-a-quotas-end.md)
@@ -281,11 +289,13 @@ In the order of their names.
 - [An ioredis `Cluster` that started in an outage waited up to 29 s on a frozen node](ioredis-cluster-waits-on-frozen-node.md)
 - [ioredis lost its sharded subscriptions for good](ioredis-drops-sharded-subscriptions.md)
 - [An ioredis duplicate with `socketTimeout` counted twice](ioredis-duplicate-repeats-writes.md)
+- [ioredis lists nothing while it reconnects (open)](ioredis-lists-nothing-while-it-reconnects.md)
 - [A `WATCH` under way as ioredis closed its socket lost all guards](ioredis-second-watch-drops-both.md)
 - [A library connected anew, and `EXEC` ran unguarded](ioredis-subscriber-loses-its-watch.md)
 - [An ioredis subscriber's writes were sent long after their deadline](ioredis-subscriber-sends-writes-past-their-deadline.md)
 - [ioredis's `commandTimeout` failed writes that then took effect](ioredis-timeout-hides-a-write.md)
 - [ioredis's transactions fail at a join](ioredis-transactions-fail-at-a-join.md)
+- [A joining node refused ids in an upgrade](joiner-refuses-ids-in-an-upgrade.md)
 - [A JavaScript follower of a key and a prefix was never told](js-follower-with-a-key-is-never-told.md)
 - [node-redis's options went through JSON with their old socket settings](json-copy-has-old-socket-options.md)
 - [A subscription to keyspace notifications never reported anything](keyspace-notifications-stay-silent.md)
@@ -318,9 +328,6 @@ In the order of their names.
 - [A subscriber without the right to `EXISTS` stayed on a cut-off node](listener-stays-on-cut-off-node.md)
 - [A client without a password stayed at a stranger that wanted one](locked-stranger-gets-keys.md)
 - [A certificate of over 16 KiB cut all peer links](long-certificate-splits-the-cluster.md)
-- [A returning disk can still fill for good (open)](returning-disk-still-wedges.md)
-- [One user's TLS buffers take all the memory for connections (open)](one-user-still-takes-all-connections.md)
-- [A failing handler runs less often than in Valkey (open)](failing-handler-runs-less-often.md)
 - [A long pipeline hangs its writer (open)](long-pipeline-hangs-its-writer.md)
 - [A test wrote to a connection that it wanted closed](long-tls-record-test.md)
 - [After a path had grown longer, no slot was handed over it](longer-path-is-backlogged-for-good.md)
@@ -341,6 +348,7 @@ In the order of their names.
 - [The budget ignored `memory.high`, and any change of the cgroup](memory-high-is-ignored.md)
 - [A node whose uplink had once been narrow never got its slots back](mended-uplink-never-gets-its-slots.md)
 - [A node that had missed a change of authority was "down", and no log said why](missed-authority-is-not-logged.md)
+- [A test whose tool was missing passed in CI](missing-tool-skips-in-ci.md)
 - [More hidden old disks than promised lose writes](more-old-disks-than-promised.md)
 - [A restart at a new address dropped fresh receipts](moved-node-drops-receipts.md)
 - [A subscriber that knew its node by a name was slow to leave it](named-home-slows-leaving-a-frozen-node.md)
@@ -356,45 +364,6 @@ In the order of their names.
 - [A new owner failed a short script for its time limit](new-owner-fails-a-short-script.md)
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)
-- [A test whose tool was missing passed in CI](missing-tool-skips-in-ci.md)
-- [One user could take all connections, watches, prefixes and scripts](one-user-takes-what-is-shared.md)
-- [Some counts still start again after the clocks step back (open)](other-counts-start-again.md)
-- [An overdue key ends its prefix's followers](overdue-key-ends-its-prefixs-followers.md)
-- [One wrong clock was not outvoted once another node had gone](own-wrong-clock-forgets-an-absent-vote.md)
-- [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)
-- [A pipelined read saw a later write of two keys](package-read-sees-a-stopped-write.md)
-- [A pipelined `LPOS` met the limit of a transaction](package-read-takes-too-many-steps.md)
-- [The longest command was refused through a package](package-refuses-the-longest-command.md)
-- [Pages of the manual disagreed](pages-that-disagree.md)
-- [An export from release 6 had both names of a renamed key](export-from-release-6-halves-a-transaction.md)
-- [An export across releases failed at a failover](export-from-release-6-fails-at-a-failover.md)
-- [A read of a bound key passed its lease's release](pipeline-passes-a-leases-end.md)
-- [Python loses an alarm's error in a finalizer (open)](python-loses-an-alarm.md)
-- [A shift's quota started again after the clocks stepped back](quota-starts-again-within-its-shift.md)
-- [A transaction with a read-only first key got `UNKNOWN` after a restart](read-only-first-key-fails-after-a-restart.md)
-- [Old and new recipes side by side counted twice](recipes-old-and-new-admit-twice.md)
-- [The new `Redeem` got `IDREUSED` for the old one's id](redeem-denies-its-id-after-a-deploy.md)
-- [A refused `Assign` brought a deleted ride back](refused-assign-revives-a-ride.md)
-- [A refused `WATCH` aborts the next transaction on a pooled connection](refused-watch-aborts-the-next-caller.md)
-- [Renames ended the followers of a full prefix](renames-end-a-full-prefixs-followers.md)
-- [A repeat with its options in another order got `IDREUSED`](reordered-options-get-idreused.md)
-- [A leaving node's restart filled the others](restart-releases-a-held-removal.md)
-- [Four errors of scripts undid a transaction, which they do not in Redis](script-errors-undo-a-transaction.md)
-- [A second listener of node-redis gets no listing (open)](second-listener-gets-no-listing.md)
-- [On a small budget, short pipelines of large writes were refused at once](small-budget-refuses-light-clients.md)
-- [Small writes that met the disks' brim stopped their slot](small-writes-at-the-brim-stop-a-slot.md)
-- [Some leases had no line](some-leases-have-no-line.md)
-- [A stalled disk stopped the finish](stalled-disk-stops-the-finish.md)
-- [A write ran after its id had been resolved](write-runs-after-its-resolve.md)
-- [A joining node refused ids in an upgrade](joiner-refuses-ids-in-an-upgrade.md)
-- [An import beside a slow clock lowered tokens](import-beside-a-slow-clock-lowers-tokens.md)
-- [A removal asked a node that had missed the finish](removal-asks-the-old-node.md)
-- [A refusal parted ioredis from its `WATCH`](refusal-parts-ioredis-from-its-watch.md)
-- [ioredis lists nothing while it reconnects (open)](ioredis-lists-nothing-while-it-reconnects.md)
-- [The readers of a bound key ended its lease](readers-of-a-bound-key-end-its-lease.md)
-- [An `EXPIRE` after a saved write was refused](expire-after-a-write-is-refused.md)
-- [`upgrade finish` asks the node whose disk has stalled (open)](finish-asks-the-stalled-node.md)
-- [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [Release 6's import stopped half-way in mid-upgrade](no-import-in-mid-upgrade.md)
 - [A node that is behind for lack of memory is ready](node-behind-for-memory-is-ready.md)
 - [A `WATCH` that node-redis had dropped aborted the next transaction](node-redis-dropped-watch-aborts-the-next.md)
@@ -421,14 +390,18 @@ In the order of their names.
 - [One narrow link between two nodes was kept, though a third could relay](one-narrow-link-is-not-avoided.md)
 - [One `SCAN` ran for half a minute](one-scan-runs-for-half-a-minute.md)
 - [One slow clock, with a node down, made `EXAT` an hour late](one-slow-clock-prolongs-exat.md)
+- [One user's TLS buffers take all the memory for connections (open)](one-user-still-takes-all-connections.md)
+- [One user could take all connections, watches, prefixes and scripts](one-user-takes-what-is-shared.md)
 - [Open transactions passed --max-memory](open-transactions-pass-max-memory.md)
 - [An operator empties a disk that is needed](operator-empties-a-needed-disk.md)
 - [JavaScript options that were wrapped again lost their address map](options-wrapped-again-lose-their-map.md)
 - [An original that rebooted just after it had replaced its copy lost its vote](original-reboots-below-a-note.md)
+- [Some counts still start again after the clocks step back (open)](other-counts-start-again.md)
 - [An id ran twice in its other spelling](other-spelling-runs-an-id-twice.md)
 - [An outage shortens the retry window beside a fast client](outage-shortens-the-window-beside-a-fast-client.md)
 - [A removal that clients outgrew waited without a reason](outgrown-removal-waits-in-silence.md)
 - [One overdue key failed MSET, FLUSHALL and its prefix's followers](overdue-key-blocks-others.md)
+- [An overdue key ends its prefix's followers](overdue-key-ends-its-prefixs-followers.md)
 - [A replaced disk could not join a slot beside a member without room](overfull-member-beside-an-empty-disk.md)
 - [A refused or interrupted import ruined a large collection](overwrite-at-a-limit-ruins-a-collection.md)
 - [An import during an upgrade repeated a version](overwrite-before-the-finish-repeats-a-version.md)
@@ -440,15 +413,21 @@ In the order of their names.
 - [A library's own error hid that the caller's id may have run](own-id-gets-a-connection-error.md)
 - [An asyncio cluster pipeline called a write refused that had run under the caller's id](own-id-in-asyncio-cluster-pipeline-is-refused.md)
 - [The packages called a write refused that had run under the caller's own id](own-id-is-called-refused.md)
+- [One wrong clock was not outvoted once another node had gone](own-wrong-clock-forgets-an-absent-vote.md)
 - [A reused id got the other command's reply](package-confirms-a-reused-id.md)
 - [A pipelined read got `OOM` through the packages](package-read-gets-oom.md)
+- [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)
 - [A pipelined read saw the write behind it](package-read-sees-a-later-write.md)
+- [A pipelined read saw a later write of two keys](package-read-sees-a-stopped-write.md)
+- [A pipelined `LPOS` met the limit of a transaction](package-read-takes-too-many-steps.md)
 - [Reads before a write were stored as receipts](package-reads-fill-the-receipts.md)
+- [The longest command was refused through a package](package-refuses-the-longest-command.md)
 - [A package did not leave a node at `--max-clients`](package-stays-on-a-full-node.md)
 - [The packages needed the right to `EVAL` for `EVALSHA`](package-turns-evalsha-into-noperm.md)
 - [Upgrading a package left the old code](package-upgrade-leaves-the-old-code.md)
 - [The packages kept the id of a refused write](packages-keep-a-refused-id.md)
 - [The packages refused `ACL WHOAMI` and `WATCH k k`](packages-refuse-plain-commands.md)
+- [Pages of the manual disagreed](pages-that-disagree.md)
 - [Pages that disagreed](pages-that-disagree.md)
 - [Rewriting one large hash tag on a tight disk failed writes](pass-over-a-large-tag-fails-writes.md)
 - [A lease's waiter that had been passed once could starve](passed-waiter-starves.md)
@@ -456,6 +435,7 @@ In the order of their names.
 - [The PHP example took a failed redial for a node's answer](php-example-fails-at-a-kill.md)
 - [A part of the JavaScript options made a stock client in silence](picked-options-lose-the-package.md)
 - [A package's `PING` ended a listing that never began](ping-ends-a-listing-that-never-began.md)
+- [A read of a bound key passed its lease's release](pipeline-passes-a-leases-end.md)
 - [A redis-py pipeline with a registered script got `NOSCRIPT` when its node stopped](pipelined-script-fails-at-failover.md)
 - [A subscriber that polled every 5 s or more never left a dead node](polling-subscriber-never-leaves-a-dead-node.md)
 - [After a power cut during a refill, slots wait for the old disk](power-cut-during-a-refill-waits.md)
@@ -463,17 +443,23 @@ In the order of their names.
 - [A user with rights by prefix waited in no order](prefix-user-loses-the-line.md)
 - [redis-py's cluster clients stopped renewing a lease after a short outage](python-cluster-stops-renewing.md)
 - [Hundreds of Python waiters in one process were served out of order](python-crowd-loses-its-order.md)
+- [Python loses an alarm's error in a finalizer (open)](python-loses-an-alarm.md)
 - [Python's wait lost a login that the program had made](python-wait-loses-its-login.md)
 - [A backup of an idle node passed for sound, if the power failed right after the next write](quiet-backup-of-any-age-is-only-a-doubt.md)
 - [A newer client's repeat of a booking got `IDREUSED`](quota-denies-a-booking-after-a-deploy.md)
 - [A quota overwrote a key beside it](quota-overwrites-its-neighbour.md)
+- [A shift's quota started again after the clocks stepped back](quota-starts-again-within-its-shift.md)
 - [On release 5, a quota never booked under the caller's id](quota-with-an-id-never-books-on-release-5.md)
 - [A rate missed transactions' steps, and scans](rate-misses-transactions-and-scans.md)
 - [A first key that the user may only read gave `NOPERM`](read-only-first-key-fails-a-transaction.md)
+- [A transaction with a read-only first key got `UNKNOWN` after a restart](read-only-first-key-fails-after-a-restart.md)
+- [The readers of a bound key end a working holder's lease (open)](readers-end-a-working-holders-lease.md)
+- [The readers of a bound key ended its lease](readers-of-a-bound-key-end-its-lease.md)
 - [`/readyz` forgot the old disk's slots](readyz-forgets-the-old-disks-slots.md)
 - [A node's return from a reboot stops a serving cluster, if another has a narrow link](reboot-beside-a-narrow-member-stops-all-slots.md)
 - [A reboot that undid most of a step ended keys early](reboot-undoes-most-of-a-step.md)
 - [An original that had rebooted counted again after its clone had replaced it](rebooted-original-of-a-clone-counts.md)
+- [Old and new recipes side by side counted twice](recipes-old-and-new-admit-twice.md)
 - [`recover` at an old node ignores torn copies](recover-at-an-old-node-ignores-torn.md)
 - [`recover` filled the nodes that were left](recover-fills-the-survivors.md)
 - [Recover went on from a disk in doubt, and said that it had recovered nothing](recover-hides-a-disk-in-doubt.md)
@@ -482,6 +468,7 @@ In the order of their names.
 - [`recover` could lower the map's format](recover-lowers-the-maps-format.md)
 - [`recover` started slots on a lost node](recover-refounds-slots-on-a-lost-node.md)
 - [`recover` serves half-done transactions](recover-shows-half-a-transaction.md)
+- [The new `Redeem` got `IDREUSED` for the old one's id](redeem-denies-its-id-after-a-deploy.md)
 - [`Redeem` failed under the caller's id for a team's user](redeem-with-an-id-fails-for-a-teams-user.md)
 - [redis-py lost its `WATCH` when another thread closed the pool](redis-py-close-drops-a-watch.md)
 - [redis-py's cluster clients could not `WATCH`](redis-py-cluster-cannot-watch.md)
@@ -489,20 +476,26 @@ In the order of their names.
 - [A refilled key took more memory than its original](refill-takes-more-memory.md)
 - [A refilled disk lost its new grants at the next start](refilled-disk-keeps-its-sign.md)
 - [A bare TRYAGAIN made stock clients repeat a pipeline](refusal-makes-stock-clients-repeat.md)
+- [A refusal parted ioredis from its `WATCH`](refusal-parts-ioredis-from-its-watch.md)
+- [A refused `Assign` brought a deleted ride back](refused-assign-revives-a-ride.md)
 - [A write that an earlier release refused could still run](refused-by-an-earlier-release.md)
 - [The steps of a refused MULTI ran](refused-multi-runs-its-steps.md)
 - [A refused rival made a lease late by an outage, though one member had never rebooted](refused-rival-makes-a-lease-late.md)
+- [A refused `WATCH` aborts the next transaction on a pooled connection](refused-watch-aborts-the-next-caller.md)
 - [A refused WATCH aborted the next transaction in node-redis's pool](refused-watch-stays-in-node-redis-pool.md)
 - [`registers` overtook ioredis's auto-pipeline](registers-overtake-auto-pipelining.md)
 - [With ERR before every refusal, released clients denied writes that ran](released-clients-deny-a-write-that-ran.md)
 - [Release 5's packages followed a prefix, and got nothing](released-package-follows-a-prefix-in-silence.md)
 - [With a released package, `MGET` overtook a write](released-packages-reorder-many-keys.md)
+- [A removal asked a node that had missed the finish](removal-asks-the-old-node.md)
 - [A half-restored collection ruined the key that it was copied to](rename-of-a-half-restored-collection.md)
 - [RENAME and COPY worked the expiry out anew](rename-under-stepped-clocks-ends-a-key.md)
+- [Renames ended the followers of a full prefix](renames-end-a-full-prefixs-followers.md)
 - [`creds --renew` as root made `node.key` root's](renew-as-root-takes-the-key.md)
 - [`creds --renew` failed while `ca.pem` had two authorities](renew-fails-with-two-authorities.md)
 - [One team's renewals took the room for another's receipts](renewals-take-anothers-room.md)
 - [A child that was forked while a lease's thread dialled could hang for good](renewer-hangs-a-forked-child.md)
+- [A repeat with its options in another order got `IDREUSED`](reordered-options-get-idreused.md)
 - [The repeat of an `EVALSHA` got `NOSCRIPT`](repeat-of-evalsha-gets-noscript.md)
 - [A repeated `PSUBSCRIBE` hides a deletion](repeated-psubscribe-hides-a-deletion.md)
 - [A repeated PXAT stored its deadline a millisecond late](repeated-pxat-moves-the-deadline.md)
@@ -515,6 +508,8 @@ In the order of their names.
 - [An id ran after `REG.RESOLVE` had said `NOTAPPLIED`](resolved-id-runs.md)
 - [A repeat with an option in another case got `IDREUSED`](respelt-option-gets-idreused.md)
 - [A remote node kept its slots once a neighbour had no direct link to it](restart-beside-a-remote-node.md)
+- [A leaving node's restart filled the others](restart-releases-a-held-removal.md)
+- [Restarts at the disks' brim stall a slot (open)](restarts-at-the-brim-stall.md)
 - [A restored lease brought back keys that had ended with it](restore-revives-a-bound-key.md)
 - [Members that were all restored by `cp -a` served the backup](restored-in-place-everywhere.md)
 - [Subscribing again wedged a prefix](resubscribing-wedges-a-prefix.md)
@@ -526,6 +521,7 @@ In the order of their names.
 - [A copy that went on by `resume` left its original a vote](resumed-copy-leaves-its-original-a-vote.md)
 - [redis-py's retry settings sent a write again under a new id](retry-on-error-doubles-a-write.md)
 - [A returned node gets no share while a growth is held](returned-node-gets-no-share-in-a-held-growth.md)
+- [A returning disk can still fill for good (open)](returning-disk-still-wedges.md)
 - [A returning node never had room for a rewritten collection](returning-node-never-fits-a-collection.md)
 - [A small disk that returned under a load wedged a slot](returning-small-disk-wedges-a-slot.md)
 - [A virtual machine that was reverted with its memory lost writes](reverted-with-memory.md)
@@ -542,13 +538,16 @@ In the order of their names.
 - [A child that was forked beside a scout could hang for good](scout-hangs-a-forked-child.md)
 - [A script's own error was retried as a refusal](script-error-is-retried.md)
 - [A script's error made redis-py run a pipeline four times](script-error-passes-for-a-lost-connection.md)
+- [Four errors of scripts undid a transaction, which they do not in Redis](script-errors-undo-a-transaction.md)
 - [One numeral let a script stall the cluster](script-numeral-stalls-the-cluster.md)
 - [Some work in a script cost too few steps](script-work-is-undercharged.md)
 - [Versions repeated after a second import](second-import-lets-versions-repeat.md)
+- [A second listener of node-redis gets no listing (open)](second-listener-gets-no-listing.md)
 - [A second restore of one backup repeated fencing tokens](second-restore-repeats-tokens.md)
 - [After a power cut, keys were refused as overdue though every member had been back](settled-expiry-is-disputed-again.md)
 - [Starved nodes that rebooted beside a frozen member served keys seconds past their end](sharded-reboots-serve-expired-keys.md)
 - [Short commands that make large values take a node past --max-memory](short-commands-pass-max-memory.md)
+- [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [A renewal that seemed to add nothing could end early](short-renewal-ends-early.md)
 - [A stopping node cut a pipeline, and its writes ran twice](sigterm-cuts-a-long-pipeline.md)
 - [Half a TLS record passed for the end of a pipeline](sigterm-cuts-a-tls-pipeline.md)
@@ -565,16 +564,20 @@ In the order of their names.
 - [With replies of 2 s, every write failed at the default timeout](slow-replies-fail-at-default-timeout.md)
 - [A slow subscriber fell minutes behind](slow-subscriber-falls-behind.md)
 - [The packages took a slow upload for a frozen node](slow-upload-is-taken-for-silence.md)
+- [On a small budget, short pipelines of large writes were refused at once](small-budget-refuses-light-clients.md)
 - [On a small budget, plain writes were refused while memory was free](small-budget-refuses-with-room.md)
 - [Small differences from Valkey](small-differences-from-valkey.md)
 - [A small disk stayed stuck after its keys were deleted](small-disk-stuck-after-deletes.md)
 - [A full node closed a client that was reading large replies](small-node-closes-a-reading-client.md)
+- [Small writes that met the disks' brim stopped their slot](small-writes-at-the-brim-stop-a-slot.md)
+- [Some leases had no line](some-leases-have-no-line.md)
 - [Spare room was given back only while writes came](spare-room-is-not-returned.md)
 - [Split clocks fire no alert, and status is healthy](split-clocks-fire-no-alert.md)
 - [Two stages of CI installed into one folder](stages-share-node-modules.md)
 - [An old state followed a package's confirmation](stale-state-follows-a-confirmation.md)
 - [A stall in a node's first quarter second made its disk look old](stall-before-the-first-tend.md)
 - [A disk that stalled while slots were handed to it gave errors elsewhere](stall-during-hand-back.md)
+- [A stalled disk stopped the finish](stalled-disk-stops-the-finish.md)
 - [An outage by stalled disks counted toward the retry window](stalled-disks-use-up-the-window.md)
 - [After a write that stalled, a commit left the pulse at rest](stalled-lease-leaves-the-pulse-at-rest.md)
 - [A log that was not read hung every node](stalled-log-hangs-the-node.md)
@@ -628,6 +631,7 @@ In the order of their names.
 - [REG.WAIT said "no change" before its time](wait-returns-early.md)
 - [A node that waits for an old cluster blames its disk](waiting-node-blames-its-disk.md)
 - [After a power cut, one write kept an expired key alive after every member was back](write-makes-an-expiry-late-for-good.md)
+- [A write ran after its id had been resolved](write-runs-after-its-resolve.md)
 - [A key stayed overdue though it was written after the finish](written-key-stays-overdue-after-the-finish.md)
 - [What wrong clocks can still do to an expiry](wrong-clocks-that-are-left.md)
 - [On XFS, a restart on a full disk lost the reserve](xfs-restart-loses-the-reserve.md)

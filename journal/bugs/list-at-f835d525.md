@@ -220,6 +220,10 @@ Each file names the test.
 | [readers-of-a-bound-key-end-its-lease](readers-of-a-bound-key-end-its-lease.md) | its fixes | fixed |
 | [expire-after-a-write-is-refused](expire-after-a-write-is-refused.md) | its fixes | that fix was undone |
 | [finish-asks-the-stalled-node](finish-asks-the-stalled-node.md) | its fixes | open |
+| [full-restore-revives-a-ride](full-restore-revives-a-ride.md) | its fixes | fixed |
+| [readers-end-a-working-holders-lease](readers-end-a-working-holders-lease.md) | its fixes | open |
+| [hot-document-stalls-a-js-client](hot-document-stalls-a-js-client.md) | its fixes | open |
+| [restarts-at-the-brim-stall](restarts-at-the-brim-stall.md) | its fixes | open |
 | [short-lease-of-release-6-lacks-its-keys](short-lease-of-release-6-lacks-its-keys.md) | its fixes | fixed |
 | [overwrites-fill-each-others-room](overwrites-fill-each-others-room.md) | its fixes | fixed |
 | [go-exec-outlasts-retryfor](go-exec-outlasts-retryfor.md) | its fixes | fixed |
