@@ -23,6 +23,7 @@ The row also names slow links. Two with round trips of 400 to 1,200 ms gave no e
 - When all paths had grown to 300 ms, all nodes kept racing, and `TestAPathThatHasGrownLongerIsNoBacklog` failed. An echo is now due only after the present round trip.
 - Probes joined a full queue, which `TestOnlyOnACalmNetworkIsASilentLinkTakenForACutOne` forbids. To wait longer by twice the queue was not enough.
 - Races among nodes that were short of CPU changed what `TestWaitsForACPUAreNotTakenForDistance` shows. A node's own pauses now excuse an echo, as they do a lag.
+- That excuse was at most 0.6 s. After a longer jump of its own clock, a node raced round a sound link, and `TestALargeRegisterIsCaughtUpInPagesWhileItIsWritten` saw the padding. The wait now counts only time awake.
 - Two stories of late owners passed without their own rules. One now also plays with a link too narrow for a detour, and the other with more round trips.
 
 **Tests.** `TestLinksThatLosePacketsAreGoneRound` and `TestFalseAlarmsDoNotPutADetourOff` both fail without the fix.

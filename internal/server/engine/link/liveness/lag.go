@@ -40,7 +40,9 @@ type lags struct {
 // departure stands for the frames that left within a millisecond from a time. Eager says that the peer was then prompt,
 // and resting that they let it rest.
 type departure struct {
-	at             time.Duration
+	at time.Duration
+	// awakeAt leaves out this node's pauses, during which the frame may not have left.
+	awakeAt        time.Duration
 	eager, resting bool
 }
 
@@ -63,7 +65,7 @@ func (l *lags) stalls(oldest int, height time.Duration) (count int) {
 func (d *Detector) ask(c *contact) {
 	q, now := &c.unechoed, d.clock.Uptime()
 	if c.neighbour && q.Len() < mostUnechoed && (q.Len() == 0 || now-q.Nth(q.Len()-1).at >= time.Millisecond) {
-		q.Push(departure{now, d.prompt(c), d.mayRest(c)})
+		q.Push(departure{now, d.clock.Awake, d.prompt(c), d.mayRest(c)})
 	}
 }
 

@@ -34,7 +34,7 @@ func (d *Detector) Stuck(p *quorum.Peer) bool {
 	c := d.of(p)
 	due := min(d.pacer.RoundTrip(p), longestPath) + UnheardAfter + c.slack + d.clock.Starved()
 	// A link that loses packets may be prompt most of the time, and so never hopeless. A full queue loses them on any link.
-	overdue := d.pacer.Calm() && d.unanswered(p) >= due
+	overdue := d.pacer.Calm() && d.unanswered(p) > 0 && d.clock.Awake-c.unechoed.Nth(0).awakeAt >= due
 	return c.hopeless || overdue || d.HeldUp(p) && d.clock.Awake-c.arrivedAt >= UnheardAfter
 }
 
