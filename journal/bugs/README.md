@@ -175,6 +175,7 @@ In the order of their names.
 - [Fields that were chosen to collide stopped all backups](fields-of-one-hash-stop-backups.md)
 - [A fifth export made another fail](fifth-export-fails-another.md)
 - [`upgrade finish` asks the node whose disk has stalled (open)](finish-asks-the-stalled-node.md)
+- [`upgrade finish` refused what status had just advised](finish-goes-by-one-look.md)
 - [An upgrade finish beside a hung disk blocked removal and repair again](finish-beside-a-hung-disk-blocks-remove.md)
 - [After `upgrade finish`, an original that had rebooted under release 3 counted again](finish-excuses-an-original.md)
 - [An id ran twice, ran after `NOTAPPLIED`, or was denied although it ran](finished-id-runs-twice.md)

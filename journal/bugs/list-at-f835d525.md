@@ -224,6 +224,7 @@ Each file names the test.
 | [readers-end-a-working-holders-lease](readers-end-a-working-holders-lease.md) | its fixes | open |
 | [hot-document-stalls-a-js-client](hot-document-stalls-a-js-client.md) | its fixes | open |
 | [restarts-at-the-brim-stall](restarts-at-the-brim-stall.md) | its fixes | open |
+| [finish-goes-by-one-look](finish-goes-by-one-look.md) | its fixes | fixed |
 | [short-lease-of-release-6-lacks-its-keys](short-lease-of-release-6-lacks-its-keys.md) | its fixes | fixed |
 | [overwrites-fill-each-others-room](overwrites-fill-each-others-room.md) | its fixes | fixed |
 | [go-exec-outlasts-retryfor](go-exec-outlasts-retryfor.md) | its fixes | fixed |

@@ -23,11 +23,26 @@ func (a *Agent) finishUpgrade(ctx context.Context, _ None) (None, error) {
 	if !a.Founded() {
 		return None{}, errNotFounded
 	}
-	st, err := a.Status(ctx)
+	st, err := lookBeforeFinish(ctx, a.Status)
 	if err != nil || st.Protocol == int(release.Current) {
 		return None{}, err
 	}
 	return None{}, a.finish(ctx, st)
+}
+
+// lookBeforeFinish looks again while only silent nodes stand in the way. In the moment when a slot changes owner, it seems to need them.
+func lookBeforeFinish(ctx context.Context, look func(context.Context) (*Status, error)) (*Status, error) {
+	const patience, pause = 5 * time.Second, 200 * time.Millisecond
+	for began := time.Now(); ; wait.For(ctx, pause) {
+		st, err := look(ctx)
+		if err != nil {
+			return nil, err
+		}
+		old, _ := st.NotUpgraded()
+		if _, mayFinish := st.NextUpgradeStep(); mayFinish || len(old) > 0 || time.Since(began) > patience || ctx.Err() != nil {
+			return st, nil
+		}
+	}
 }
 
 func (a *Agent) finish(ctx context.Context, st *Status) error {
