@@ -151,7 +151,7 @@ var ofLateness = []heuristic{
 	missed("no echo is overdue behind a queue", link, "TestOnlyOnACalmNetworkIsASilentLinkTakenForACutOne",
 		always("engine/link/liveness/narrow.go", "d.pacer.Calm()")),
 	missed("a link whose echo is overdue is stuck", sim, "TestLinksThatLosePacketsAreGoneRound",
-		never("engine/link/liveness/narrow.go", "d.unanswered(p) >= due")),
+		never("engine/link/liveness/narrow.go", "d.clock.Awake-c.unechoed.Nth(0).awakeAt >= due")),
 	missed("a false alarm puts no race off", sim, "TestFalseAlarmsDoNotPutADetourOff",
 		never("engine/link/reach/detour.go", "!stuck && l.padded == firstPadding")),
 	missed("a stranger doubts a late owner", sim, "TestANodeOutsideASlotDoesNotWaitForItsLateFormerOwner",
