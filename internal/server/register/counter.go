@@ -96,6 +96,7 @@ func (r *Register) addFloat(o *op.Op, out *outcome) {
 		out.fault = op.NotFinite
 		return
 	}
+	r.refuseRecount(o)
 	sum := new(big.Float).Add(current, step)
 	bounded := sum
 	if sum.Cmp(low) < 0 {

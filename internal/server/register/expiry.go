@@ -25,8 +25,9 @@ type expiry struct {
 	token uint64
 	// exported is the token that a restored lease had before. It serves only to restore its bound keys.
 	exported uint64
-	// ended is the deadline of the count that an absent register last had. See period.go.
-	ended int64
+	// ended is the deadline of the count that an absent register last had. Span is how many milliseconds before that,
+	// or before a present count's deadline, the key's former ends begin. See period.go.
+	ended, span int64
 
 	// The rest is as of Open, and is not stored beside a term.
 
@@ -214,6 +215,7 @@ func (r *Register) setExpiry(o *op.Op) {
 	if !r.takesExpiry(o) {
 		return
 	}
+	was := r.expiry
 	r.expiry = requestedExpiry(o, &r.env)
 	switch e := &r.expiry; {
 	case !e.set:
@@ -221,6 +223,7 @@ func (r *Register) setExpiry(o *op.Op) {
 		r.clear()
 	case o.Expiry == op.ExpireAt:
 		r.needTimeOfDay()
+		r.keepFormerEnds(&was)
 		fallthrough
 	default:
 		e.begin(&r.env)

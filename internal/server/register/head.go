@@ -70,11 +70,12 @@ const (
 	// The rest are from release.V7 on. morePages says that an arrival comes next, and moreExported that a lease's exported token does.
 	morePages    = 1 << 10
 	moreExported = 1 << 11
-	// The next bit is the side. moreEnded says that the deadline of an expired count comes last.
+	// The next bit is the side. moreEnded says that the deadline of an expired count comes next, and moreSpan that a count's span does.
 	sideShift = 12
 	moreEnded = 1 << 13
+	moreSpan  = 1 << 14
 
-	moreKnown = 1<<14 - 1
+	moreKnown = 1<<15 - 1
 )
 
 // The first byte of a part. Packages leaves and table each have one more.
@@ -139,7 +140,7 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 		flags |= e.flags()
 	}
 	switch more := value | byte(h.kind)<<typeShift; {
-	case h.binding != nil || h.arrival.isSet() || h.side != 0 || e.exported != 0 || e.ended != 0 && !h.present:
+	case h.binding != nil || h.arrival.isSet() || h.side != 0 || e.exported != 0 || e.ended != 0 && !h.present || h.hasSpan():
 		dst = h.appendRare(append(dst, flags|hasMore), uint64(more))
 	case e.term.isSet():
 		dst = e.appendTerms(binary.AppendUvarint(append(dst, flags|hasMore), e.moreFlags()|uint64(more)))
@@ -179,6 +180,9 @@ func (h *head) appendRare(dst []byte, more uint64) []byte {
 	if e.ended != 0 && !h.present {
 		more, dst = more|moreEnded, appendUvarints(dst, e.ended)
 	}
+	if h.hasSpan() {
+		more, dst = more|moreSpan, appendUvarints(dst, e.span)
+	}
 	var flags [binary.MaxVarintLen16]byte
 	return slices.Insert(dst, start, binary.AppendUvarint(flags[:0], more|uint64(h.side)<<sideShift)...)
 }
@@ -197,7 +201,13 @@ func (h *head) readRare(r *wire.Reader, more uint64) {
 	if more&moreEnded != 0 {
 		h.expiry.ended = int64(r.Uvarint())
 	}
+	if more&moreSpan != 0 {
+		h.expiry.span = int64(r.Uvarint())
+	}
 }
+
+// hasSpan is false once a value without an expiry has taken an ended count's place.
+func (h *head) hasSpan() bool { return h.expiry.span != 0 && h.expiry.set == h.present }
 
 func (e *expiry) flags() byte {
 	switch {

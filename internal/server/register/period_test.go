@@ -2,6 +2,7 @@ package register
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -69,5 +70,45 @@ func TestNoEndIsKeptWhileRelease6MayReadIt(t *testing.T) {
 	o.pass(8 * time.Second)
 	if o.tidy(); o.stored().Head != nil {
 		t.Error("the record has stayed")
+	}
+}
+
+func TestNoOtherCountStartsAgain(t *testing.T) {
+	hours := func(n string) string { return fmt.Sprint("INCREX k BYFLOAT ", n, " PXAT ", shiftEnd, " ENX") }
+	extend := func(end int64) string { return fmt.Sprint("PEXPIREAT k ", end) }
+	for name, writes := range map[string][]string{
+		"a fraction":         {hours("9.5")},
+		"a whole float":      {hours("9")},
+		"a long float":       {hours("1e4000")},
+		"a former end":       {book(shiftEnd - 2000), extend(shiftEnd - 1000), extend(shiftEnd)},
+		"an earlier period":  {book(shiftEnd - 5500), book(shiftEnd - 4500), book(shiftEnd)},
+		"an end that slides": {book(shiftEnd - 2000), fmt.Sprint("INCREX k PXAT ", shiftEnd)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOwner(t)
+			for _, write := range writes {
+				o.do(strings.Fields(write)...)
+				o.pass(time.Second)
+			}
+			o.env.Wall -= 20e6
+			o.pass(8 * time.Second)
+			o.tidy()
+			o.failOver()
+			o.expect(writes[0]+` -> -TRYAGAIN`, `GET k -> nil`)
+		})
+	}
+}
+
+func TestAMomentOfFastClocksShutsNoCount(t *testing.T) {
+	const year = 365 * 86400e3
+	for _, before := range []time.Duration{time.Second, 8 * time.Second} {
+		o := newOwner(t)
+		o.expect(book(shiftEnd) + ` -> [600 600]`)
+		o.pass(before)
+		o.env.Wall += year * 1000
+		o.do(strings.Fields(fmt.Sprint("INCREX k PXAT ", int64(shiftEnd+year+6000)))...)
+		o.env.Wall -= year * 1000
+		o.pass(15 * time.Second)
+		o.expect(book(shiftEnd+60000) + ` -> [600 600]`)
 	}
 }
