@@ -30,6 +30,9 @@ func (r *Register) runInLine(o *op.Op, reply []byte) []byte {
 	r.work += ticketWork * time.Duration(len(line.value)/lines.TicketSize)
 	ask := turns.Ask{Lease: r.key, Free: !r.present, Version: r.visibleVersion(), Line: line.value, Number: line.stamp(), Now: r.env.Now}
 	copy(ask.Ticket[:], o.Match)
+	if from := r.expiry.term.from; from.Epoch == ask.Now.Epoch { // Each grant and renewal begins a term.
+		ask.Age = ask.Now.Reading - from.Reading
+	}
 	if o.Code == op.Unqueue {
 		answer := r.env.Turns.Leave(&ask)
 		line.follow(&answer)

@@ -5,6 +5,7 @@ package turns
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 	farthest = time.Second
 )
 
-// Keeper is what an owner remembers of lines and waiters, in at most 3 MiB. Forgetting can only
+// Keeper is what an owner remembers of lines and waiters, in at most 4 MiB. Forgetting can only
 // make a lease lie free for longer, or have a waiter passed that then comes back. The zero value is ready.
 type Keeper struct {
 	timers  recent[*timer]
@@ -41,6 +42,7 @@ type timer struct {
 	phase        phase
 	// since is when the phase began.
 	since time.Duration
+	seen  *sighting
 }
 
 type phase uint8
@@ -55,22 +57,38 @@ const (
 	running
 )
 
-// waiter is when one last asked, and when its pause ends. Its way is the least that it has taken to ask again after a pause, or zero.
-type waiter struct {
-	asked, back, way time.Duration
-	// saw is the lease's version when it asked.
-	saw uint64
+// sighting is a version of a held lease, and once that is known a time by which it had changed.
+type sighting struct {
+	version uint64
+	endedBy time.Duration
 }
 
-// timed returns the way of a waiter that asks now. If a held lease has changed, it may have been waiting for that.
-func (w waiter) timed(now time.Duration, version uint64) time.Duration {
-	if w == (waiter{}) || w.saw != 0 && w.saw != version {
-		return w.way
+// see returns nil if the lease is free.
+func (t *timer) see(a *Ask) *sighting {
+	if t.seen != nil && t.seen.version != a.Version {
+		t.seen.endedBy, t.seen = a.Now.Reading-a.Age, nil
 	}
-	if took := max(now-w.back, 1); took < cmp.Or(w.way, farthest) {
-		return took
+	if t.seen == nil && a.Version != 0 {
+		t.seen = &sighting{a.Version, math.MaxInt64}
 	}
-	return w.way
+	return t.seen
+}
+
+// waiter is when one last asked, and when its pause ends. Its way is the least that it has taken to ask again after a pause, or zero.
+// If a held lease has changed, it may have been waiting for that. So only the time since then counts, and only toward leastWay.
+type waiter struct {
+	asked, back, way, leastWay time.Duration
+	saw                        *sighting
+}
+
+func (w *waiter) time(now time.Duration, version uint64) {
+	if w.saw != nil && w.saw.version != version {
+		if took := now - max(w.back, w.saw.endedBy); took < farthest {
+			w.leastWay = max(w.leastWay, took)
+		}
+	} else if took := max(now-w.back, 1); took < cmp.Or(w.way, farthest) {
+		w.way = took
+	}
 }
 
 // Ask is a waiter's request for a lease.
@@ -79,8 +97,9 @@ type Ask struct {
 	Free   bool
 	Line   Line
 	Ticket Ticket
-	// Version is the lease's, and zero if that is free.
+	// Version is the lease's, and zero if that is free. It has been so for Age at least.
 	Version uint64
+	Age     time.Duration
 	// Number is for a new ticket, and higher than any earlier one's.
 	Number uint64
 	Now    moment.Moment
@@ -107,6 +126,7 @@ func (k *Keeper) Decide(a *Ask) Answer {
 		return Answer{Grant: true}
 	}
 	t, now := k.timerOf(a), a.Now.Reading
+	seen := t.see(a)
 	answer, place := a.enter()
 	answer.Pause = t.pauseBehind(place)
 	if a.Free {
@@ -120,8 +140,12 @@ func (k *Keeper) Decide(a *Ask) Answer {
 		}
 		answer.Pause = max(min(t.pauseWhileFree(owed, now), left), time.Millisecond)
 	}
-	last, _ := k.waiters.get(t.idOf(answer.Ticket))
-	k.waiters.put(t.idOf(answer.Ticket), waiter{now, now + answer.Pause, last.timed(now, a.Version), a.Version})
+	w, known := k.waiters.get(t.idOf(answer.Ticket))
+	if known {
+		w.time(now, a.Version)
+	}
+	w.asked, w.back, w.saw = now, now+answer.Pause, seen
+	k.waiters.put(t.idOf(answer.Ticket), w)
 	return answer
 }
 
@@ -192,7 +216,7 @@ func (k *Keeper) owedATurn(t *timer, before Line, now time.Duration) (owed int, 
 			if !known {
 				w.back = t.graceEnds
 			}
-			ends = max(start, w.back) + Turn + ticket.extraTime() + 2*w.way // to hear of the release, and to ask
+			ends = max(start, w.back) + Turn + ticket.extraTime() + 2*cmp.Or(w.way, w.leastWay) // to hear of the release, and to ask
 		}
 		if ends > now {
 			owed, left = owed+1, max(left, ends-now)

@@ -27,7 +27,7 @@ type scene struct {
 	number uint64
 	// version is zero while the lease is free, as it has been since freed.
 	version, versions uint64
-	freed             time.Duration
+	freed, changed    time.Duration
 	watchers          []func()
 
 	served      []int
@@ -70,6 +70,7 @@ func (s *scene) pass(d time.Duration) {
 }
 
 func (s *scene) change(held bool) {
+	s.changed = s.now.Reading
 	if s.versions++; held {
 		s.version = s.versions
 		s.keeper.Granted([]byte("k"), s.now)
@@ -87,7 +88,7 @@ func (s *scene) way(c *client) time.Duration {
 }
 
 func (s *scene) run(c *client, decide func(*Ask) Answer) Answer {
-	answer := decide(&Ask{Lease: []byte("k"), Free: s.version == 0, Version: s.version, Line: s.line, Ticket: c.ticket, Number: s.number, Now: s.now})
+	answer := decide(&Ask{Lease: []byte("k"), Free: s.version == 0, Version: s.version, Age: s.now.Reading - s.changed, Line: s.line, Ticket: c.ticket, Number: s.number, Now: s.now})
 	if c.ticket = answer.Ticket; answer.Changed {
 		s.line, s.number = answer.Line, s.number+1
 	}
@@ -244,6 +245,26 @@ func TestAFarWaiterKeepsItsTurn(t *testing.T) {
 		s.pass(5 * time.Second)
 		s.release()
 		s.want(6, 2*delay)
+	}
+}
+
+func TestAFarWaiterIsTimedThoughTheLeaseChanges(t *testing.T) {
+	for _, changes := range []time.Duration{1, 8} {
+		s, far, near := newScene(t), &client{}, &client{}
+		s.run(far, s.keeper.Decide)
+		for range changes {
+			s.pass(10 * ms)
+			s.change(true)
+			s.pass(800*ms/changes - 10*ms)
+			s.run(near, s.keeper.Decide)
+		}
+		s.run(far, s.keeper.Decide)
+		s.change(false)
+		for range 80 {
+			if s.pass(10 * ms); s.run(near, s.keeper.Decide).Grant {
+				t.Fatalf("after %d changes, the far waiter was passed", changes)
+			}
+		}
 	}
 }
 
