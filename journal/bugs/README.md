@@ -144,7 +144,7 @@ In the order of their names.
 - [`EXPIRE ... GT` could shorten a key whose end was in dispute](expire-gt-shortens-a-disputed-key.md)
 - [After `resume`, expired keys were served while a member was away](expired-key-served-after-resume.md)
 - [After a power cut, expired keys were served while a member was away](expired-key-served-while-one-is-away.md)
-- [Expiries and indexes pass a prefix's limit (open)](expiries-pass-a-prefix-limit.md)
+- [Expiries and indexes pass a prefix's limit](expiries-pass-a-prefix-limit.md)
 - [A plain expiry ended early by the drift of a clock](expiry-ends-early-by-drift.md)
 - [A slow export lacked a refreshed session](export-drops-keys-that-are-kept-alive.md)
 - [An export across releases failed at a failover](export-from-release-6-fails-at-a-failover.md)

@@ -133,7 +133,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K55 | open | narrow-link-uses-up-the-window |  |
 | K56 | open | fast-clocks-shut-out-right-ids |  |
 | K57 | fixed | TestEveryLeaseHasALine | [1](some-leases-have-no-line.md) |
-| K58 | fixed for waiters that have been timed; the rest is open | TestAFarWaiterKeepsItsTurn, waiter-is-timed | [1](far-waiter-is-passed.md) |
+| K58 | fixed for waiters that can be timed; the rest is impossible | TestAFarWaiterKeepsItsTurn, TestAFarWaiterIsTimedThoughTheLeaseChanges, waiter-is-timed | [1](far-waiter-is-passed.md) |
 | K59 | fixed up to 105% of the limit (beyond, it would be growth) | TestRoomGoesByTheWholeOperation |  |
 | K60 | fixed | TestOwnersOfRelease5KnowRepeatsAndRefuseNewCommandsForGood | [1](old-owner-says-tryagain.md) |
 | K61 | the cgroup fixed; the flood in part | TestALowerLimitDropsAssembledValuesAtOnce, flood-passes-a-prefix-limit | [1](flood-passes-a-prefix-limit.md), [2](lowered-cgroup-limit-is-passed.md) |
@@ -241,7 +241,7 @@ Each file names the test.
 | [resume-asks-the-old-node](resume-asks-the-old-node.md) | its fixes | fixed |
 | [crowded-majority-never-serves-again](crowded-majority-never-serves-again.md) | f835d525 | open |
 | [empty-removal-gets-oom](empty-removal-gets-oom.md) | f835d525 | fixed |
-| [expiries-pass-a-prefix-limit](expiries-pass-a-prefix-limit.md) | its fixes | fixed for indexes; open for expiries |
+| [expiries-pass-a-prefix-limit](expiries-pass-a-prefix-limit.md) | its fixes | fixed |
 | [extended-quota-starts-again](extended-quota-starts-again.md) | its fixes | fixed |
 | [odd-arguments-undo-a-transaction](odd-arguments-undo-a-transaction.md) | its fixes | fixed |
 | [quota-denies-a-booking-after-a-deploy](quota-denies-a-booking-after-a-deploy.md) | its fixes | fixed |

@@ -41,3 +41,24 @@ func TestAWriteThatPassesAPrefixsLimitCanStillGetItsExpiry(t *testing.T) {
 	eventually(t, "the prefix is full", func() bool { return strings.Contains(say(t, plain, addr, "APPEND team:k x"), prefixFull) })
 	expect(t, plain, addr, "EXPIRE team:k 3600", "1")
 }
+
+func TestExpiriesDoNotTakeAPrefixPastItsLimit(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 1})
+	setPrefixes(t, grid, "{team}: 128KiB")
+	insist(t, grid.Addrs()[0], "SET {team}:0 1", "OK")
+	c := talkTo(t, "tcp", grid.Addrs()[0])
+	toAll := func(format string) string {
+		var commands []string
+		for i := range 3000 {
+			commands = append(commands, fmt.Sprintf(format, i))
+		}
+		return fmt.Sprint(c.pipeline(commands...))
+	}
+	if !strings.Contains(toAll("SET {team}:%d 1"), prefixFull) || strings.Contains(toAll("EXPIRE {team}:%d 86400"), prefixFull) {
+		t.Error("the limit must stop the keys, and not their expiries")
+	}
+	if percent := 100 * prefixGauge(t, grid.Nodes[0], "memory_bytes", "{team}:") / (128 << 10); percent < 95 || percent > 115 {
+		t.Errorf("the prefix takes %d%% of its limit", percent)
+	}
+}

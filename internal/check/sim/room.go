@@ -51,7 +51,7 @@ func (w *world) listedPrefixes() []prefixes.Prefix {
 }
 
 func (w *world) limitPrefix() (lift func()) {
-	used := w.most(func(p *process) int64 { return p.core.Prefixes().InUse()[limitedPrefix].Bytes })
+	used := w.most(func(p *process) int64 { return p.core.Prefixes().InUse()[limitedPrefix].Charged() })
 	w.ration = ration{max(pick(w.rng, 0, used, used+200, used+2000), leastLimit), w.now}
 	w.logf("the prefix may take %d bytes, and takes %d", w.ration.limit, used)
 	return func() { w.ration = ration{0, w.now} }

@@ -25,6 +25,7 @@ func (n *Node) CollectKeys(out chan<- prometheus.Metric, user *acl.User) {
 	keys := labelled("prefix_keys", "prefix", "Keys with a prefix that this node holds.")
 	memory := labelled("prefix_memory_bytes", "prefix", "What they take, with their receipts.")
 	receipts := labelled("prefix_receipt_bytes", "prefix", "The part of that which is receipts, or deleted keys that are kept for theirs.")
+	charged := labelled("prefix_charged_bytes", "prefix", "What counts toward their limit: their memory, and room for the expiries that they lack.")
 	limit := labelled("prefix_limit_bytes", "prefix", "What they may take here before their growth is refused.")
 	full := labelled("prefix_full", "prefix", "1 while they take that much.")
 	for p, use := range n.data.core.Prefixes().All {
@@ -34,9 +35,10 @@ func (n *Node) CollectKeys(out chan<- prometheus.Metric, user *acl.User) {
 		keys(p.Text, float64(use.Keys))
 		memory(p.Text, float64(use.Bytes))
 		receipts(p.Text, float64(use.ReceiptBytes))
+		charged(p.Text, float64(use.Charged()))
 		if p.Limit != 0 {
 			limit(p.Text, float64(p.Limit))
-			full(p.Text, float64(oneIf(p.ReachedBy(use.Bytes))))
+			full(p.Text, float64(oneIf(p.ReachedBy(use.Charged()))))
 		}
 	}
 	peak := labelled("hot_key_peak_per_second", "key", "Operations in a key's busiest second here, for the hottest of the last hour.")

@@ -32,12 +32,12 @@ type account struct {
 
 // total fills a cache line.
 type total struct {
-	keys, bytes, receiptBytes, underWay atomic.Int64
-	_                                   [32]byte
+	keys, bytes, receiptBytes, reservedBytes, underWay atomic.Int64
+	_                                                  [24]byte
 }
 
 func (t *total) use() tally.Use {
-	return tally.Use{Keys: t.keys.Load(), Bytes: t.bytes.Load(), ReceiptBytes: t.receiptBytes.Load()}
+	return tally.Use{Keys: t.keys.Load(), Bytes: t.bytes.Load(), ReceiptBytes: t.receiptBytes.Load(), ReservedBytes: t.reservedBytes.Load()}
 }
 
 // Next returns the accounts for another list, which may be a itself. A prefix that stays keeps its
@@ -130,7 +130,7 @@ func (a *Accounts) InUse() map[string]tally.Use {
 // Full returns the prefixes that are at their limits here.
 func (a *Accounts) Full() (full []Prefix) {
 	for p, use := range a.All {
-		if p.ReachedBy(use.Bytes) {
+		if p.ReachedBy(use.Charged()) {
 			full = append(full, p)
 		}
 	}

@@ -53,6 +53,7 @@ func (l *Ledger) Publish() {
 			t.keys.Add(change.Keys)
 			t.bytes.Add(change.Bytes)
 			t.receiptBytes.Add(change.ReceiptBytes)
+			t.reservedBytes.Add(change.ReservedBytes)
 		}
 		l.pending[i] = entry{}
 	}
@@ -69,11 +70,11 @@ func (l *Ledger) Level(key []byte, holds func(node uint64) bool) (level ceiling.
 		}
 		use := a.total.use()
 		use.Add(l.pending[i].Use, 1)
-		tight = tight || a.ReachedBy(use.Bytes+use.ReceiptBytes)
+		tight = tight || a.ReachedBy(use.Charged()+use.ReceiptBytes)
 		switch others := l.fullAt.Load(); {
-		case min(use.Bytes-a.Limit, use.ReceiptBytes) >= a.Limit/4:
+		case min(use.Charged()-a.Limit, use.ReceiptBytes) >= a.Limit/4:
 			return ceiling.Scarce, cmp.Or(longestFull, a.Text), true
-		case a.ReachedBy(use.Bytes), others != nil && slices.ContainsFunc((*others)[i], holds):
+		case a.ReachedBy(use.Charged()), others != nil && slices.ContainsFunc((*others)[i], holds):
 			level, longestFull = ceiling.Full, cmp.Or(longestFull, a.Text)
 		}
 	}

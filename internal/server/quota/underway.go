@@ -32,7 +32,7 @@ func (l *Ledger) Booked(key []byte, least, owners int) bool {
 	for i := l.Find(key); i != tally.None; i = l.sorted[i].outer {
 		a := &l.sorted[i]
 		held := a.total.underWay.Load()
-		if held >= int64(least) && a.ReachedBy(a.total.bytes.Load()+l.pending[i].Bytes+held*int64(owners)) {
+		if held >= int64(least) && a.ReachedBy(a.total.use().Charged()+l.pending[i].Charged()+held*int64(owners)) {
 			return true
 		}
 	}

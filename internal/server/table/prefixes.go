@@ -108,8 +108,8 @@ func (s *Slot) billCounted(who payer, r Record) {
 	s.table.counting.Ledger.Add(who.prefix, who.scope, s.useOf(r), 1)
 }
 
-// indexBytes is about a record's part of its slot's index.
-const indexBytes = 16
+// indexBytes is about a record's part of its slot's index, and expiryBytes what an expiry adds to a head.
+const indexBytes, expiryBytes = 16, 20
 
 // useOf estimates a record's memory. It goes by the state alone, so that neither a compaction nor
 // the copy makes a difference. The arena's cells are a little larger than their contents.
@@ -126,5 +126,9 @@ func (s *Slot) useOf(r Record) tally.Use {
 		return tally.Use{Bytes: bytes, ReceiptBytes: bytes}
 	}
 	_, receipts := r.receipts()
-	return tally.Use{Keys: 1, Bytes: bytes, ReceiptBytes: int64(receipts)}
+	use := tally.Use{Keys: 1, Bytes: bytes, ReceiptBytes: int64(receipts)}
+	if !r.Timed() {
+		use.ReservedBytes = expiryBytes
+	}
+	return use
 }

@@ -19,7 +19,7 @@ type Prefix struct {
 	quota.Prefix
 	// Use is that of one copy of them all. While slots move or nodes are silent, it is an estimate.
 	tally.Use
-	// FullestBytes is the most that they take on one node, which is what the limit bounds.
+	// FullestBytes is the most that they take and reserve on one node, which is what the limit bounds.
 	FullestBytes int64  `json:"fullestBytes"`
 	FullestNode  string `json:"fullestNode,omitempty"`
 }
@@ -36,12 +36,12 @@ func (s Survey) prefixes() (lines []Prefix) {
 		for _, n := range s.Map.Nodes {
 			if r := s.Reports[n.ID]; r != nil {
 				use := r.Prefixes[p.Text]
-				if sum.Add(use, 1); use.Bytes > line.FullestBytes {
-					line.FullestBytes, line.FullestNode = use.Bytes, n.Name
+				if sum.Add(use, 1); use.Charged() > line.FullestBytes {
+					line.FullestBytes, line.FullestNode = use.Charged(), n.Name
 				}
 			}
 		}
-		line.Use = tally.Use{Keys: oneCopy(sum.Keys), Bytes: oneCopy(sum.Bytes), ReceiptBytes: oneCopy(sum.ReceiptBytes)}
+		line.Use = tally.Use{Keys: oneCopy(sum.Keys), Bytes: oneCopy(sum.Bytes), ReceiptBytes: oneCopy(sum.ReceiptBytes), ReservedBytes: oneCopy(sum.ReservedBytes)}
 		lines = append(lines, line)
 	}
 	slices.SortStableFunc(lines, func(a, b Prefix) int {

@@ -7,11 +7,17 @@ type Use struct {
 	Bytes int64 `json:"bytes"`
 	// ReceiptBytes is the part of Bytes that goes by itself: receipts, and the deleted keys that are kept for theirs.
 	ReceiptBytes int64 `json:"receiptBytes"`
+	// ReservedBytes is no part of Bytes. It is for the expiries that keys may yet get, since a limit must not refuse those.
+	ReservedBytes int64 `json:"reservedBytes,omitempty"`
 }
+
+// Charged returns what counts toward a limit.
+func (u Use) Charged() int64 { return u.Bytes + u.ReservedBytes }
 
 // Add adds another, so many times.
 func (u *Use) Add(v Use, times int64) {
 	u.Keys, u.Bytes, u.ReceiptBytes = u.Keys+times*v.Keys, u.Bytes+times*v.Bytes, u.ReceiptBytes+times*v.ReceiptBytes
+	u.ReservedBytes += times * v.ReservedBytes
 }
 
 // Index is a prefix's place in a list.
