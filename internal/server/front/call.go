@@ -37,7 +37,7 @@ type call struct {
 	refusals int
 	// partOf is set if the call is one of those of a command with several keys.
 	partOf *manyKeys
-	// shared is the reply of a call in the state sharedReply.
+	// shared is the reply of a call in the state sharedReply, or that which shareEncoding has found.
 	shared []byte
 }
 
@@ -105,6 +105,10 @@ func (c *call) emptyBuffers() {
 	} else if c.session != nil { // One that has only parsed the writes of a run will probably hold the next.
 		c.small++
 	}
+	if req.Shared != nil {
+		req.Reply = nil
+	}
+	req.TakesShared, req.Shared = false, nil
 	req.Op, req.Reply = giveBack(req.Op, keptCallBytes), reuse(req.Reply, keptCallBytes)
 	if c.small == roomAfter {
 		c.useRoom()

@@ -79,7 +79,7 @@ func (s *session) sendReplies() {
 		prefetch.Value(c.next)
 		s.unsent -= len(c.request.Reply)
 		out = s.encode(out, c)
-		if len(out) >= writeSize || c.state == sharedReply {
+		if len(out) >= writeSize || c.shared != nil {
 			s.send(out, false)
 			s.send(c.shared, true)
 			out = out[:0]
@@ -117,6 +117,9 @@ func (s *session) encode(out []byte, c *call) []byte {
 	}
 	if c.partOf != nil {
 		return s.gather(out, c)
+	}
+	if c.request.Shared != nil && c.shareEncoding() {
+		return out
 	}
 	start := len(out)
 	if c.state == compactReply {

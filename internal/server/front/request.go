@@ -99,6 +99,7 @@ func (s *session) mayStart(parsed *command.Parsed) bool {
 func (s *session) launch(c *call, parsed *command.Parsed, waited time.Duration) {
 	fill(&c.request, *parsed)
 	c.request.Session, c.request.Queued, c.joinable, c.name = s.id, waited, parsed.Joinable, parsed.Right
+	c.request.TakesShared = c.name != watchRight // takeStamps writes over the reply.
 	s.enqueue(c, submitted)
 	c.expected, c.heldBack, c.user = 0, waited, s.standing.User()
 	if !leavesAtOnce(parsed) {

@@ -3,6 +3,9 @@ package front
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
 )
 
 // This file counts the large values and replies that wait in backlogs without being copied. A
@@ -61,4 +64,17 @@ func (s *session) weight() int64 {
 		weight += v.size / max(v.users.Load(), 1)
 	}
 	return weight
+}
+
+// shareEncoding sets c.shared to the RESP of a reply that other calls have too, unless it is an error, which each counts and words for itself.
+func (c *call) shareEncoding() bool {
+	forms := &c.request.Shared.Forms
+	form, made := forms.Load(c.resp3)
+	if !made {
+		form, _ = forms.LoadOrStore(c.resp3, command.AppendRESP(nil, c.request.Reply, c.resp3))
+	}
+	if encoded := form.([]byte); resp.Kind(encoded[0]) != resp.Error {
+		c.shared = encoded
+	}
+	return c.shared != nil
 }

@@ -103,6 +103,7 @@ func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 	case x.awaitsAge(t, o):
 		x.Dater.AskAbout(t.leader.Slot(), x.undated(t, o))
 		x.putOff(t, o)
+	case x.echo(t, o):
 	case b.worked < limit && !x.mustWait(t, o):
 		x.run(t, o)
 	case b.overdrawn < limit && !x.costly(t, o):
@@ -271,6 +272,9 @@ func (x *Executor) runNext(turns *fifo.Queue[*queue]) (ran bool) {
 			x.run(q.tenure, q.first())
 			x.keepNewLeases(q)
 			x.backlog.drop(q)
+			for q.Len() > 0 && x.echo(q.tenure, q.first()) {
+				x.backlog.drop(q)
+			}
 			ran = true
 		}
 		if q.Len() > 0 {

@@ -81,6 +81,7 @@ type Executor struct {
 	bench    workbench
 	rounds   rounds
 	backlog  backlog
+	lastRead lastRead
 	watches  watches
 	trackers trackers
 	tidier   tidier
@@ -289,6 +290,11 @@ func (x *Executor) applyTo(reg *register.Register, t *tenure, o *forward.Operati
 		return
 	}
 	x.rounds.await(r, o.From, len(o.Op)+replied)
+	x.noteRead(r, o, replied)
+	x.count(t, o, operations)
+}
+
+func (x *Executor) count(t *tenure, o *forward.Operation, operations int) {
 	t.operations += uint64(operations)
 	x.Stats.Operations += uint64(operations)
 	for range operations {
@@ -355,6 +361,7 @@ func (x *Executor) precedesWarning(o *forward.Operation) bool {
 // BeginBatch must precede each change of the clock, since time stands still for an open register.
 func (x *Executor) BeginBatch() {
 	x.sealAll()
+	x.lastRead.round = nil
 	x.backlog.worked, x.backlog.overdrawn, x.knownRoom = 0, 0, knownRoom{}
 }
 

@@ -27,7 +27,9 @@ type round struct {
 
 type waiter struct {
 	forward.Origin
-	replyEnd int
+	replyEnd int32
+	// echoes is how many of the next waiters get its reply; see echo.go.
+	echoes int32
 }
 
 // rounds is what all rounds share.
@@ -63,7 +65,7 @@ func (rs *rounds) take() *round {
 
 // await holds back the reply that has just been appended to the round.
 func (rs *rounds) await(r *round, to forward.Origin, cost int) {
-	r.waiters = append(r.waiters, waiter{to, len(r.replies)})
+	r.waiters = append(r.waiters, waiter{Origin: to, replyEnd: int32(len(r.replies))})
 	r.bytes += cost
 	rs.waiting++
 	rs.waitingBytes += cost
@@ -97,6 +99,9 @@ func (rs *rounds) give(r *round) {
 func (x *Executor) openRound(t *tenure) *round {
 	if t.open == nil {
 		t.open, x.touched = x.rounds.take(), append(x.touched, t)
+		if t.open == x.lastRead.round { // Rounds are used again.
+			x.lastRead.round = nil
+		}
 	}
 	t.repliedAt = t.leader.Seq() // Only an accept that is sent from now on vouches for this reply.
 	return t.open
@@ -126,14 +131,19 @@ const replyGroup = 8
 func (x *Executor) release(t *tenure) {
 	for r := t.first; r != nil && t.leader.Passed(r.barrier); r = t.first {
 		t.first = r.next
-		start := 0
-		for i, w := range r.waiters {
+		var start int32
+		for i := 0; i < len(r.waiters); i += 1 + int(r.waiters[i].echoes) {
+			w := r.waiters[i]
 			if i%replyGroup == 0 { // The first has been fetched already.
 				for _, next := range r.waiters[i+1 : min(i+1+replyGroup, len(r.waiters))] {
 					x.Router.PrefetchRequest(next.Origin)
 				}
 			}
-			x.Router.Reply(w.Origin, msg.Answered, r.replies[start:w.replyEnd])
+			if w.echoes > 0 {
+				x.answerEchoes(r.waiters[i:][:1+w.echoes], r.replies[start:w.replyEnd])
+			} else {
+				x.Router.Reply(w.Origin, msg.Answered, r.replies[start:w.replyEnd])
+			}
 			start = w.replyEnd
 		}
 		x.rounds.give(r)

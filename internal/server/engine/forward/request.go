@@ -82,6 +82,8 @@ type Request struct {
 	// Queued is how long the request had waited before Submit. It counts toward
 	// the deadline.
 	Queued time.Duration
+	// TakesShared allows a reply that is Shared.
+	TakesShared bool
 	// Context is the caller's own.
 	Context any
 
@@ -90,6 +92,8 @@ type Request struct {
 	RefusedElsewhere bool
 	// Reply is overwritten, reusing its capacity.
 	Reply []byte
+	// Shared is set if other requests have the very same Reply. The caller must not write to that, and must drop both before the next Submit.
+	Shared *SharedReply
 	// Stood is for how long after Submit a watch that has failed was still known to be up to date.
 	Stood time.Duration
 

@@ -2,8 +2,14 @@ package forward
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
+	"sync"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // This file lets a crowd that reads one large value share a try, so that the value is copied and sent once.
@@ -14,6 +20,8 @@ import (
 // every rule for failures and resending holds for it as for any other.
 //
 // Reads of a value that is known to be small do not share. They cost little, and their owner must count them to know what is hot.
+//
+// Reads of different batches have tries of their own, which the owner may still answer together; see execute's echo.go.
 
 // share reports whether a request that is being sent need not be, and then has it await the try ahead of it.
 func (r *Router) share(rt *route, req *Request) bool {
@@ -33,4 +41,48 @@ func (r *Router) share(rt *route, req *Request) bool {
 // awaits reports whether the answer to a try is also that of the request, which may be nil.
 func (req *Request) awaits(ticket uint64) bool {
 	return req != nil && req.transit.ticket != 0 && req.transit.answeredBy == ticket
+}
+
+// SharedReply is the one copy of a large reply that a crowd has been given.
+type SharedReply struct {
+	reply []byte
+	// Forms is for the callers to share what they make of it.
+	Forms sync.Map
+}
+
+func (req *Request) setReply(reply []byte, shared *SharedReply) {
+	if shared == nil || !req.TakesShared {
+		req.Reply = append(req.Reply[:0], reply...)
+		return
+	}
+	if shared.reply == nil {
+		shared.reply = bytes.Clone(reply)
+	}
+	req.Reply, req.Shared = shared.reply, shared
+}
+
+// ReplyToAll gives several tries of one slot the same reply, which each of their nodes is sent once. It spoils the list.
+func (r *Router) ReplyToAll(crowd []Origin, reply []byte) {
+	for len(crowd) > 0 {
+		to := crowd[0]
+		m := msg.Reply{Ticket: to.Ticket, Outcome: msg.Answered, Reply: reply}
+		crowd = slices.DeleteFunc(crowd[1:], func(other Origin) bool {
+			sameLink := other.Peer == to.Peer && other.Generation == to.Generation
+			if sameLink {
+				m.Outcome, m.Others = msg.AnsweredAll, binary.LittleEndian.AppendUint64(m.Others, other.Ticket)
+			}
+			return sameLink
+		})
+		r.deliver(to, &m)
+	}
+}
+
+// takeAnswers is OnReply for msg.AnsweredAll.
+func (r *Router) takeAnswers(from *quorum.Peer, m *msg.Reply) {
+	one, shared := msg.Reply{Ticket: m.Ticket, Outcome: msg.Answered, Reply: m.Reply}, new(SharedReply)
+	r.takeAnswer(from, &one, shared)
+	for others := wire.NewReader(m.Others); others.Len() > 0; {
+		one.Ticket = others.Uint64()
+		r.takeAnswer(from, &one, shared)
+	}
 }

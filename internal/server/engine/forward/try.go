@@ -90,15 +90,28 @@ func (r *Router) Awaited(to Origin) bool { return r.Links.Generation(to.Peer) ==
 // Reply answers a try that was meant to run here.
 func (r *Router) Reply(to Origin, how msg.Outcome, reply []byte) {
 	r.reply.Ticket, r.reply.Outcome, r.reply.Reply = to.Ticket, how, reply
+	r.deliver(to, &r.reply)
+}
+
+func (r *Router) deliver(to Origin, m *msg.Reply) {
 	if to.Peer == r.Links.Self() {
-		r.OnReply(to.Peer, &r.reply)
+		r.OnReply(to.Peer, m)
 	} else if r.Awaited(to) {
-		r.Links.Send(to.Peer, to.Slot, 0, &r.reply)
+		r.Links.Send(to.Peer, to.Slot, 0, m)
 	}
 }
 
-// OnReply takes an owner's answer to a try.
+// OnReply takes an owner's answer to a try, or to several.
 func (r *Router) OnReply(from *quorum.Peer, m *msg.Reply) {
+	if m.Outcome == msg.AnsweredAll {
+		r.takeAnswers(from, m)
+	} else {
+		r.takeAnswer(from, m, nil)
+	}
+}
+
+// takeAnswer is for one try. Shared is nil unless others have the same answer.
+func (r *Router) takeAnswer(from *quorum.Peer, m *msg.Reply, shared *SharedReply) {
 	place := placeOf(m.Ticket)
 	if place >= len(r.sent) || r.sent[place] == nil || r.sent[place].transit.ticket != m.Ticket {
 		return
@@ -122,16 +135,18 @@ func (r *Router) OnReply(from *quorum.Peer, m *msg.Reply) {
 	if req.Kind == Read && m.Outcome == msg.Answered {
 		if rt.small = 0; len(m.Reply) < r.Limits.LargeChange {
 			rt.small = req.transit.hash
+		} else if shared == nil && req.transit.next.awaits(m.Ticket) {
+			shared = new(SharedReply)
 		}
 	}
 	for req.awaits(m.Ticket) {
 		next := req.transit.next
-		r.answer(rt, req, m)
+		r.answer(rt, req, m, shared)
 		req = next
 	}
 }
 
-func (r *Router) answer(rt *route, req *Request, m *msg.Reply) {
+func (r *Router) answer(rt *route, req *Request, m *msg.Reply, shared *SharedReply) {
 	r.endTry(rt, req)
 	switch {
 	case m.Outcome == msg.Answered && req.transit.doubtful && register.Unsure(m.Reply):
@@ -140,7 +155,7 @@ func (r *Router) answer(rt *route, req *Request, m *msg.Reply) {
 	case m.Outcome == msg.Answered && r.takeBack(req, m.Reply):
 		rt.unsent, rt.rewound = rt.first, true
 	case m.Outcome == msg.Answered:
-		req.Reply = append(req.Reply[:0], m.Reply...)
+		req.setReply(m.Reply, shared)
 		r.finish(rt, req, OK)
 	case m.Outcome == msg.Refused && req.stands():
 		r.unlink(rt, req, Overloaded)

@@ -50,6 +50,8 @@ const (
 	Misdirected
 	// Interrupted means that it ran, but the tenure ended before it was known to be chosen.
 	Interrupted
+	// AnsweredAll is Answered for further tickets too. It is sent from release.V7 on.
+	AnsweredAll
 )
 
 // PlaceBits are the low bits of a ticket, which mean something only to the forwarder. The rest is the number of its try, which wraps around.
@@ -60,17 +62,26 @@ type Reply struct {
 	Ticket  uint64
 	Outcome Outcome
 	Reply   []byte
+	// Others has the further tickets of AnsweredAll, in eight bytes each. All are of one slot.
+	Others []byte
 }
 
 func (*Reply) Kind() Kind { return KindReply }
 
 func (m *Reply) Append(dst []byte) []byte {
-	dst = pool.Grow(dst, len(m.Reply)+numbersSize)
-	return wire.AppendBytes(append(binary.LittleEndian.AppendUint64(dst, m.Ticket), byte(m.Outcome)), m.Reply)
+	dst = pool.Grow(dst, len(m.Reply)+len(m.Others)+numbersSize)
+	dst = wire.AppendBytes(append(binary.LittleEndian.AppendUint64(dst, m.Ticket), byte(m.Outcome)), m.Reply)
+	if m.Outcome == AnsweredAll {
+		dst = wire.AppendBytes(dst, m.Others)
+	}
+	return dst
 }
 
 func (m *Reply) Read(r *wire.Reader) {
-	*m = Reply{r.Uint64(), Outcome(r.Below(uint64(Interrupted) + 1)), r.Bytes()}
+	*m = Reply{r.Uint64(), Outcome(r.Below(uint64(AnsweredAll) + 1)), r.Bytes(), nil}
+	if m.Outcome == AnsweredAll {
+		m.Others = r.Bytes()
+	}
 }
 
 // Warning names a write that is about to be sent again, behind an earlier request of

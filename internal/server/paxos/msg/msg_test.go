@@ -46,7 +46,8 @@ func samples() []Body {
 		&List{span}, &Listed{listing}, &Fetch{want}, &Fetched{Page{State{timed, timed.Append(nil)}, ids}},
 		&Verdict{Standing{OnceTrusted: true, Header: []byte("header"), InDoubt: true, LastGrant: table.Ballot{Epoch: 3, Seq: 2}, RanAs: []uint64{1 << 63, 7}}}, &Owns{1 << 63}, &Resign{1 << 62}, &Drop{300, []byte("header")},
 		&Forward{Key: key, Op: []byte("op"), Ticket: 1 << 50, RequestKind: 2, ResentBy: 77, Micros: 800_000},
-		&Reply{1 << 50, Interrupted, []byte("reply")}, &Warning{5, 6, key, []byte("op")}, &Who{}, &CutOff{},
+		&Reply{1 << 50, Interrupted, []byte("reply"), nil}, &Reply{7, AnsweredAll, []byte("reply"), []byte("a ticket")},
+		&Warning{5, 6, key, []byte("op")}, &Who{}, &CutOff{},
 		&Note{true, 1 << 41}, &AskAgain{}, &Poll{1 << 40}, &Polled{1 << 40, 1 << 33},
 		&Relay{packet}, &Relayed{packet}, &Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil)},
 		&Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil), Recall: Recall{ballot(7, 1), ballot(8, 200)}},
@@ -103,7 +104,7 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		"an empty span":        Append(nil, 0, 1, &List{delta.Span{From: 3, To: 3}}),
 		"half an entry":        Append(nil, 0, 1, &Listed{delta.Listing{Span: delta.Span{To: 1}, Entries: []byte{1, 'u'}}}),
 		"half a patch":         Append(nil, 0, 1, &Sweep{Patches: Patches{0, 1, 'u'}}),
-		"an unknown outcome":   Append(nil, 0, 0, &Reply{Outcome: Interrupted + 1}),
+		"an unknown outcome":   Append(nil, 0, 0, &Reply{Outcome: AnsweredAll + 1}),
 	} {
 		if _, body, _, err := decode(NewDecoder(), data); err == nil {
 			t.Errorf("a message with %s is read as %+v", name, body)
