@@ -115,7 +115,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K37 | open | large-value-holds-up-its-slot |  |
 | K38 | XFS: open | full-xfs-costs-a-vote | [1](false-sign-after-two-stalls.md) |
 | K39 | fixed for uplinks; saturated cores are not tried | TestNoOwnerIsBenchedForValuesThatWouldFillAnyUplink | [1](full-uplink-benches-a-sound-node.md) |
-| K40 | open | herd-on-a-large-value-is-refused |  |
+| K40 | fixed | TestAHerdThatTricklesInIsServed | [1](herd-on-a-large-value-is-refused.md) |
 | K41 | open | hasty-senders-get-nothing-in-time |  |
 | K42 | fixed | TestABackupFitsIntoAClusterLikeItsOwn (shows at 96%, not at 90%) | [1](backup-does-not-fit-its-own-cluster.md) |
 | K43 | fixed for a restart; the rest is open | TestALeavingNodeThatIsAwayIsExpectedBack; moves-outlive-their-room | [1](restart-releases-a-held-removal.md) |
