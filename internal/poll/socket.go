@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"math"
 	"net"
 	"os"
 	"sync"
@@ -49,6 +50,7 @@ type Socket struct {
 	wanted, ready events
 	closed        bool
 	behind        bool
+	fillsEarly    bool
 }
 
 // noteUnused marks the socket for another visit if it is still ready for something that it is
@@ -113,10 +115,32 @@ func (s *Socket) writePlain(p []byte) (n int, full bool, err error) {
 	if errno != 0 && errno != unix.EAGAIN {
 		return 0, false, os.NewSyscallError("write", errno)
 	}
-	if n < len(p) {
-		s.over(writable)
+	if n == len(p) {
+		return n, false, nil
 	}
-	return n, n < len(p), nil
+	if s.fillsEarly { // The rest would otherwise take the caller's memory.
+		s.limitUnsent(math.MaxInt32)
+		more, _ := send(s.fd, p[n:]) // An error comes again.
+		n += more
+		s.limitUnsent(littleUnsent)
+	}
+	s.over(writable)
+	return n, true, nil
+}
+
+// littleUnsent is FillEarly's limit. Bytes that are on their way do not count, so it does not slow a far client.
+const littleUnsent = 16 << 10
+
+// FillEarly has Write report full as soon as a little waits in the kernel, which would otherwise take megabytes. It still takes as much of each p.
+func (s *Socket) FillEarly() {
+	if !s.fillsEarly && !s.closed {
+		s.fillsEarly = true
+		s.limitUnsent(littleUnsent)
+	}
+}
+
+func (s *Socket) limitUnsent(bytes int) {
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // else it fills late
 }
 
 // Yield says whether the socket's input is to wait behind that of sockets that do not yield.

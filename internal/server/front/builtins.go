@@ -18,7 +18,7 @@ import (
 
 func (s *Server) gatherBuiltins() builtin.Table {
 	all := sessionCommands()
-	keys := &keyspace.Keyspace{Execute: s.execute, Turns: s.jobs, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
+	keys := &keyspace.Keyspace{Execute: s.execute, CountsElsewhere: s.guide.CountsElsewhere, Turns: s.jobs, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
 	operator := &admin.Node{
 		Call: s.backend.Admin, Stats: s.Stats, Turns: s.jobs, Scripts: &s.scripts, Users: s.config.Users, Log: s.config.Log,
 		Version: s.config.Version, Started: s.started, MaxClients: s.config.MaxClients, MaxMemory: s.config.MaxMemory,

@@ -1,6 +1,10 @@
 package front
 
-import "sync/atomic"
+import (
+	"cmp"
+	"math"
+	"sync/atomic"
+)
 
 // This file counts the memory that connections take merely by being open. The sizes were measured;
 // see journal/memory.md.
@@ -33,22 +37,13 @@ func (s *Server) footprint() int64 {
 	return plainFootprint
 }
 
-// mostConnections is how many both limits allow.
-func (s *Server) mostConnections() int64 {
-	if limit := s.footprints.limit.Load(); limit != 0 {
-		return min(limit/s.footprint(), int64(s.config.MaxClients))
-	}
-	return int64(s.config.MaxClients)
-}
+func (s *Server) connectionLimit() int64 { return cmp.Or(s.footprints.limit.Load(), math.MaxInt64) }
 
 // SetConnectionLimit bounds ConnectionBytes. From there on, new connections are refused, and one that
 // would take more is closed. It may be called at any time.
 func (s *Server) SetConnectionLimit(bytes int64) { s.footprints.limit.Store(bytes) }
 
-func (s *Server) connectionsFull() bool {
-	limit := s.footprints.limit.Load()
-	return limit != 0 && s.ConnectionBytes() >= limit
-}
+func (s *Server) connectionsFull() bool { return s.ConnectionBytes() >= s.connectionLimit() }
 
 // takeFootprint counts so much more for a connection, unless connections have taken all that they may.
 func (s *Server) takeFootprint(bytes int) bool {
@@ -65,10 +60,10 @@ func (s *Server) returnFootprint(bytes int) { s.footprints.ofTLS.Add(-int64(byte
 func (s *session) countTLSBuffers() {
 	switch more := roomFactor*(s.socket.InputRoom()-handshakeRoom) - int(s.tlsBytes); {
 	case more <= 0 || s.closed:
-	case s.server.takeFootprint(more):
+	case s.server.places.grow(&s.place, int64(more), s.server.connectionLimit()) && s.server.takeFootprint(more):
 		s.tlsBytes += int32(more)
 	default:
-		s.server.config.Log.Warn("closing a client, as connections have taken all the memory that is left for them", "client", s.addr)
+		s.server.config.Log.Warn("closing a client, as connections have taken all the memory that is left for them, or for its user", "client", s.addr)
 		s.server.evicted.Add(1)
 		s.close()
 	}

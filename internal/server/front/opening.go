@@ -36,6 +36,7 @@ func (s *session) opens() bool { return s.subscriber != nil && s.subscriber.open
 // subscribed anew, so that every confirmation is followed by the present state.
 func (s *session) subscribe(f family, keys []string) {
 	if s.subscriber == nil {
+		s.socket.FillEarly() // A state that the kernel has taken can no longer be skipped.
 		s.subscriber = &subscriber{inbox: feed.Inbox{Socket: s.socket}, channels: map[family]map[string]*subscription{global: {}, sharded: {}, pattern: {}}}
 	}
 	s.subscriber.opening = &opening{family: f, keys: keys}

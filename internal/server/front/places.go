@@ -16,8 +16,9 @@ import (
 const strangersTime = time.Second
 
 type places struct {
-	mu    sync.Mutex
-	users share.Pool
+	mu sync.Mutex
+	// users counts their connections, and memory the footprints of those.
+	users, memory share.Pool
 	// strangers has a stranger for each connection that has not logged in, the oldest first.
 	strangers list.List
 }
@@ -30,6 +31,7 @@ type stranger struct {
 // place is one connection's entry in places, whose lock guards it. The zero value is none.
 type place struct {
 	user     string
+	bytes    int64
 	stranger *list.Element
 }
 
@@ -39,6 +41,7 @@ func (all *places) vacate(p *place) {
 	}
 	if p.user != "" {
 		all.users.Add(p.user, -1)
+		all.memory.Add(p.user, -p.bytes)
 	}
 	*p = place{}
 }
@@ -56,16 +59,32 @@ func (all *places) giveToStranger(p *place, end func()) {
 	p.stranger = all.strangers.PushBack(stranger{time.Now(), end})
 }
 
-// giveToUser reports false if the user has its share of so many connections.
-func (all *places) giveToUser(p *place, user string, limit int64) bool {
+// giveToUser reports false if the user has its share of so many connections, or of the memory for them.
+func (all *places) giveToUser(p *place, user string, bytes, mostConnections, mostBytes int64) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if p.user != user && !all.users.Allows(user, 1, limit) {
+	if p.user != user && (!all.users.Allows(user, 1, mostConnections) || !all.memory.Allows(user, bytes, mostBytes)) {
 		return false
 	}
 	all.vacate(p)
-	p.user = user
+	p.user, p.bytes = user, bytes
 	all.users.Add(user, 1)
+	all.memory.Add(user, bytes)
+	return true
+}
+
+// grow reports false if the connection's user has its share of the memory.
+func (all *places) grow(p *place, bytes, mostBytes int64) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if p.user == "" {
+		return true
+	}
+	if !all.memory.Allows(p.user, bytes, mostBytes) {
+		return false
+	}
+	p.bytes += bytes
+	all.memory.Add(p.user, bytes)
 	return true
 }
 
@@ -85,7 +104,7 @@ func (all *places) oustStranger() bool {
 
 func (c client) TakePlace(user *acl.User) bool {
 	server := c.s.server
-	taken := server.places.giveToUser(&c.s.place, user.Name(), server.mostConnections())
+	taken := server.places.giveToUser(&c.s.place, user.Name(), server.footprint()+int64(c.s.tlsBytes), int64(server.config.MaxClients), server.connectionLimit())
 	if !taken {
 		server.rejected.Add(1)
 	}

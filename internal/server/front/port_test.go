@@ -137,3 +137,23 @@ func TestStockClientsKnowOneOwnerByItsClientPort(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyOneOfTheNodesWithoutAClusterPortCounts(t *testing.T) {
+	r := startRig(t, Config{})
+	newKeyspace(r)
+	const refusal = "-ERR the sum of this client's counts could be wrong, since nodes lack cluster ports: call DBSIZE with a plain client at "
+	for clusterAddrs, replies := range map[[3]string][3]string{
+		{}:                   {"220", refusal + "h:1,...", refusal + "h:1,..."},
+		{"h:11"}:             {"220", "220", refusal + "h:2,..."},
+		{"h:11", "h:12", ""}: {"220", "220", "220"},
+	} {
+		for self, want := range replies {
+			view := &topology.Topology{Self: engine.NodeID(self + 1)}
+			for i, addr := range clusterAddrs {
+				view.Nodes = append(view.Nodes, topology.Node{ID: engine.NodeID(i + 1), Addr: fmt.Sprint("h:", i+1), ClusterAddr: addr})
+			}
+			r.topology.Store(view)
+			r.dial().converse("DBSIZE -> " + want + "\nCLUSTER ID -> ...\nDBSIZE -> 220")
+		}
+	}
+}

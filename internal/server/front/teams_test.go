@@ -115,3 +115,25 @@ func TestOneUserCannotPushOutAnothersScripts(t *testing.T) {
 	c.converse("SCRIPT FLUSH -> OK")
 	other.converse(exists + " -> [1]\nSCRIPT FLUSH -> OK\n" + exists + " -> [0]")
 }
+
+func TestOneUsersTLSBuffersLeaveRoomForOthers(t *testing.T) {
+	r := variants[1].start(t, withUsers(t, promo+" +echo"))
+	r.clientTLS.DynamicRecordSizingDisabled = true
+	r.server.SetConnectionLimit(2 << 20)
+	long := "ECHO " + strings.Repeat("x", 16_000)
+	served := func(c *testClient, line string) bool {
+		_, _ = c.Write([]byte(encode(line))) // The read fails too.
+		reply, err := c.reader.Read()
+		return err == nil && reply.Err() == nil
+	}
+	for _, line := range []string{long, "ECHO short"} {
+		c := r.dial()
+		for served(c, "AUTH promo p") && served(c, line) {
+			c = r.dial()
+		}
+	}
+	r.dial().converse("AUTH a -> OK")
+	other := r.dial()
+	other.converse("AUTH w -> OK")
+	other.converse(long + ` -> "xxx...`)
+}

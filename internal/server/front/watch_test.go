@@ -1,7 +1,9 @@
 package front
 
 import (
+	"crypto/tls"
 	"fmt"
+	"net"
 	"strconv"
 	"strings"
 	"testing"
@@ -334,4 +336,30 @@ func TestASubscriberIsClosedWhenARecoveryTakesItsKeyBack(t *testing.T) {
 	w.awaitWatches(1)
 	w.set(3, "recovered")
 	c.expectEnd()
+}
+
+// What the client's own kernel has taken cannot be helped, so that is kept small here.
+func TestOldStatesDoNotFillTheNodesSendBuffer(t *testing.T) {
+	const changes = 2000
+	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
+		value := strings.Repeat("v", 1000)
+		w, c := watch(r, 1, value), r.dial()
+		conn := c.Conn
+		if secure, ok := conn.(*tls.Conn); ok {
+			conn = secure.NetConn()
+		}
+		must(t, conn.(*net.TCPConn).SetReadBuffer(64<<10))
+		c.converse(`SUBSCRIBE k -> ["subscribe" "k" 1]`)
+		for stamp := uint64(2); stamp <= changes; stamp++ {
+			w.awaitWatches(1)
+			w.set(stamp, value)
+		}
+		old := 0
+		for !strings.HasPrefix(string(c.read().Elems[2].Bytes), fmt.Sprint(changes, " ")) {
+			old++
+		}
+		if old > 300 {
+			t.Errorf("%d old states came first", old)
+		}
+	})
 }

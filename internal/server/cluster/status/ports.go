@@ -6,9 +6,9 @@ import (
 	"github.com/regrid/regrid/internal/server/release"
 )
 
-// portNotes says what keeps stock cluster clients from counting each key once.
+// portNotes says what keeps stock clients from counting keys at any node.
 func (s Survey) portNotes(st *Status) []Problem {
-	const harm = "Stock cluster clients count each key several times in DBSIZE"
+	const harm = "Some nodes refuse the DBSIZE of stock clients"
 	var lacking []string
 	for _, n := range st.Nodes {
 		if n.State == Up && n.ClusterAddr == "" {
@@ -19,7 +19,7 @@ func (s Survey) portNotes(st *Status) []Problem {
 	case s.Map.Version() < release.V6 || len(s.Map.Layout.Ring) < 2:
 	case !s.Map.ClusterPorts:
 		return []Problem{{
-			harm + ", since they are not sent to the cluster ports.",
+			harm + ", since cluster clients are not sent to the cluster ports.",
 			"Let clients reach each node's cluster port, by default 3000 above its client port. Then: regrid configure --cluster-ports on",
 		}}
 	case len(lacking) > 1: // One node is known by its client port anyway.

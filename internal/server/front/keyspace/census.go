@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -24,13 +25,20 @@ type census struct {
 
 const errPartOfASum = "ERR the sum of this client's counts could be wrong: call DBSIZE with a plain client, at any node's client port, which counts the whole cluster"
 
+const errCountsElsewhere = "ERR the sum of this client's counts could be wrong, since nodes lack cluster ports: " +
+	"call DBSIZE with a plain client at %s, or INFO keyspace at any node; both count the whole cluster"
+
 func (k *Keyspace) dbSize(c builtin.Client, _ [][]byte) {
 	// Nothing shows whether the client adds another node's count to this one.
 	if c.Origin() == builtin.StockOnClusterPort {
 		builtin.Error(c, errPartOfASum)
 		return
 	}
+	stock := c.Origin() == builtin.Stock
 	c.ReplySlowly(func(ctx context.Context) ([]byte, error) {
+		if addr, elsewhere := k.CountsElsewhere(); stock && elsewhere {
+			return nil, builtin.Refusal(fmt.Sprintf(errCountsElsewhere, addr))
+		}
 		return k.census.share(ctx, k.countKeys) // It needs no turn, since one runs at a time.
 	})
 }

@@ -14,6 +14,8 @@ import (
 type Keyspace struct {
 	// Execute runs requests at once, and returns how many of the first ones succeeded.
 	Execute func(ctx context.Context, reqs []*engine.Request) (succeeded int, err error)
+	// CountsElsewhere is topology.Guide's.
+	CountsElsewhere func() (addr string, elsewhere bool)
 	// Turns limits the commands that run at once.
 	Turns      *builtin.Turns
 	AllowFlush bool

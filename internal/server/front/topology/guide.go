@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
@@ -20,4 +21,17 @@ type Guide struct {
 // NewGuide calls neither function, and both may block. execute returns once each request has its status.
 func NewGuide(current func() *Topology, execute func([]*engine.Request)) *Guide {
 	return &Guide{current: current, checkup: checkup{execute: execute}}
+}
+
+// CountsElsewhere reports whether this node must leave stock clients' DBSIZE to another, and gives its address. It may block.
+//
+// All nodes without a cluster port are listed by their client ports, so only the first of them may count. That does not
+// go by who is up or owns slots, since two nodes can disagree on that. See journal/bugs/sums-repeat-keys-without-cluster-ports.md.
+func (g *Guide) CountsElsewhere() (addr string, elsewhere bool) {
+	t := g.current()
+	if t == nil || len(t.Nodes) == 0 || t.node(t.Self).ClusterAddr != "" {
+		return "", false
+	}
+	first := t.Nodes[slices.IndexFunc(t.Nodes, func(n Node) bool { return n.ClusterAddr == "" })]
+	return first.Addr, first.ID != t.Self
 }
