@@ -391,7 +391,7 @@ In the order of their names.
 - [One narrow link between two nodes was kept, though a third could relay](one-narrow-link-is-not-avoided.md)
 - [One `SCAN` ran for half a minute](one-scan-runs-for-half-a-minute.md)
 - [One slow clock, with a node down, made `EXAT` an hour late](one-slow-clock-prolongs-exat.md)
-- [One user's TLS buffers take all the memory for connections (open)](one-user-still-takes-all-connections.md)
+- [One user's TLS buffers take all the memory for connections](one-user-still-takes-all-connections.md)
 - [One user could take all connections, watches, prefixes and scripts](one-user-takes-what-is-shared.md)
 - [Open transactions passed --max-memory](open-transactions-pass-max-memory.md)
 - [An operator empties a disk that is needed](operator-empties-a-needed-disk.md)
@@ -599,7 +599,7 @@ In the order of their names.
 - [A subscriber whose nodes froze got its error after 7.75 s, with a timeout of 5 s](subscriber-is-told-late.md)
 - [Subscribers heard of a deletion a minute late](subscriber-misses-a-deletion.md)
 - [After a power cut, a thousand slots never serve](successor-never-resumes.md)
-- [Without cluster ports, a sum has each key once for each node (open)](sums-repeat-keys-without-cluster-ports.md)
+- [Without cluster ports, a sum has each key once for each node](sums-repeat-keys-without-cluster-ports.md)
 - [An original counted again after its copy had replaced it](superseded-original-counts-again.md)
 - [With one cluster port taken, redis-py counted no keys](taken-port-empties-dbsize.md)
 - [The recipes put keys outside their team's prefix](team-backup-lacks-the-recipes-keys.md)

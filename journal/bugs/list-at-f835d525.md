@@ -90,7 +90,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K9 | fixed | TestTheLastFullBackupOutlastsThoseOfAnEmptiedCluster, test/alerts.yml | [1](flush-pushes-out-the-last-full-backup.md) |
 | K10 | fixed | TestARestoredLeaseHasANewToken | [1](import-revives-a-superseded-token.md) |
 | K11, K12 | fixed | TestClusterPortListsEveryKey, TestClusterPortRefusesEveryStockCount | [1](cluster-clients-miscount-keys.md) |
-| K13 | fixed for ioredis; open for other sums with the ports off, whose fix was undone | sums-repeat-keys-without-cluster-ports | [1](sums-repeat-keys-without-cluster-ports.md) |
+| K13 | fixed, but for a list that was read before the ports were turned on, which no node can tell | TestOnlyOneOfTheNodesWithoutAClusterPortCounts | [1](sums-repeat-keys-without-cluster-ports.md) |
 | K14 | picked or replaced JavaScript options: fixed where they can be seen; a stock client's resend: impossible | sockets.test.js | [1](picked-options-lose-the-package.md) |
 | K15 | fixed | TestCopiedOptionsKeepTheirTLSOrDoNotConnect, TestADialerCannotDropTLS | [1](goredis-options-hide-a-callers-id.md) |
 | K16 | impossible; the proof holds for leases. For expiries it is K5's pair mirrored, but clocks that are slow by MORE than the outage can be noticed; only refusing every timed key for life would help. Not done |  | [1](lease-late-without-all-rebooting.md) |
@@ -103,7 +103,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K23, K27, K28 | break no promise |  |  |
 | K24 | fixed | TestCopiedOptionsKeepTheirTLSOrDoNotConnect, TestADialerCannotDropTLS | [1](goredis-copy-sends-the-password-in-the-clear.md) |
 | K25 | breaks no promise: it is X5's stated limit |  | [1](floors-and-cursors-tell-of-other-keys.md) |
-| K26 | fixed, but for [TLS buffers](one-user-still-takes-all-connections.md) | TestOneUserCannotTakeAllConnections and its neighbours, TestOneUserCannotFollowAllPrefixes | [1](one-user-takes-what-is-shared.md) |
+| K26 | fixed, also for [TLS buffers](one-user-still-takes-all-connections.md) | TestOneUserCannotTakeAllConnections and its neighbours, TestOneUserCannotFollowAllPrefixes | [1](one-user-takes-what-is-shared.md) |
 | K29 | open | full-snapshotted-disk-stops-the-nodes |  |
 | K30 | open | damaged-file-keeps-the-room |  |
 | K31 | open | crowded-joins-never-settle |  |
@@ -139,7 +139,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K61 | the cgroup fixed; the flood in part | TestALowerLimitDropsAssembledValuesAtOnce, flood-passes-a-prefix-limit | [1](flood-passes-a-prefix-limit.md), [2](lowered-cgroup-limit-is-passed.md) |
 | K62 | open | python-loses-an-alarm | [1](python-loses-an-alarm.md) |
 | K63 | fixed | own-login | [1](onconnect-login-gets-unknown.md) |
-| K64 | open | slow-subscriber-falls-behind |  |
+| K64 | fixed for the node's buffer; impossible for the client's own | TestOldStatesDoNotFillTheNodesSendBuffer, slow-subscriber-falls-behind | [1](slow-subscriber-falls-behind.md) |
 | K65 | fixed | TestALargeWriteWaitsForRoomIfItCanBeHeld | [1](small-budget-refuses-light-clients.md) |
 | K66 | fixed | test_unconnected.py | [1](async-with-hides-a-callers-id.md) |
 | K77 | --user fixed; for the exports that gave up, the causes found by reading are fixed, and a new run gave 104 of 104 right exports under 15 faults (not tried on f835d525) | TestAnExportOutlastsFailoversAndOtherExports | [1](team-with-a-rate-cannot-export.md) |

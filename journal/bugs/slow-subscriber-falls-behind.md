@@ -15,3 +15,7 @@ To keep the second within 3 s, the node would have to send both about 20 message
 **Cost.** A message in Python or Go can be 1 ms later.
 
 **Tests.** `test_a_slow_subscriber_skips_to_the_newest`, `TestASubscriberThatComesSeldomGetsTheNewest`, and "a subscriber skips the states that have piled up". The suite has no case, since its drivers read at once.
+
+**The node's own part** of the backlog has since been cut. A subscriber's socket has `TCP_NOTSENT_LOWAT` at 16 KiB, so skipping starts once the client's window has closed.
+The rest of a write that meets that limit is still handed to the kernel. Kept in the node, it would count toward the memory at which clients are closed.
+In `TestOldStatesDoNotFillTheNodesSendBuffer`, over 1,980 of 2,000 states of 1 KB came before the last, and now at most 300. It costs three system calls whenever such a socket fills. The script still fails, for the reason above.
