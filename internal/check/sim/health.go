@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -125,11 +126,14 @@ func (w *world) ownerAilment(owner *process, running []*process) (err error) {
 
 // awaitHealth does not count a congestion or a narrow route as mended while frames still wait in its queue.
 func (w *world) awaitHealth() {
-	drained := func() bool {
-		return (w.net.frameCost > 0 || w.now >= w.net.busyUntil) && (len(w.net.byteCost) > 0 || w.now >= w.net.narrowUntil) && w.now >= w.net.closingUntil
+	obstacle := func() error {
+		if w.leapsDue > 0 {
+			return errors.New("a leap of time is due")
+		}
+		return cmp.Or(w.net.undrained(), w.ailment())
 	}
-	if !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return drained() && w.leapsDue == 0 && w.ailment() == nil }) {
-		w.stuck(w.ailment())
+	if !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return obstacle() == nil }) {
+		w.stuck(obstacle())
 	}
 }
 

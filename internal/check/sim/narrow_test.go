@@ -270,3 +270,19 @@ func TestNoNodeIsPassedOverIfAllLinksAreNarrow(t *testing.T) {
 		}
 	}, withoutLanes)
 }
+
+func TestTheLastCheckWaitsForASlowFrameOnlyWhileItCanArrive(t *testing.T) {
+	tellWith(t, 3, 0, withoutLanes, func(w *world) {
+		n := w.running()
+		e := n[0].links[n[1].id]
+		w.net.byteCost[route{n[0].machine, n[1].machine}] = time.Minute
+		w.net.trickle(e, 1)
+		clear(w.net.byteCost)
+		if w.net.undrained() == nil {
+			w.failf("the route counts as mended with a frame under way")
+		}
+		w.net.close(e)
+		w.net.close(e.other)
+		w.awaitHealth()
+	})
+}

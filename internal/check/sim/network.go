@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -61,10 +62,10 @@ type network struct {
 	loss map[route]float64
 	// lossDue, unless nil, spreads those losses evenly. It adds up each route's chances since its last.
 	lossDue map[route]float64
-	// narrowUntil is when the last frame that was sent on such a route arrives.
-	narrowUntil time.Duration
-	// closingUntil is when the last end of a link arrives that a fault has held up. Until then a node may have no way to its peer.
-	closingUntil time.Duration
+	// narrowUntil is when the last frame arrives that each end has sent on such a route.
+	narrowUntil arrivals
+	// closingUntil is when the close of each end arrives, if a fault has held it up. Until then a node may have no way to its peer.
+	closingUntil arrivals
 	// frameCost, unless zero, is the time that each frame takes at a bottleneck which
 	// all routes share, and which is taken until busyUntil.
 	frameCost, busyUntil time.Duration
@@ -211,7 +212,7 @@ func (n *network) transmit(e *end, data packet) {
 	if e.lastArrival-n.now > slowFrame {
 		n.noteAbsence(e.lastArrival)
 		if data.frame == nil {
-			n.closingUntil = max(n.closingUntil, e.lastArrival)
+			n.closingUntil[e] = e.lastArrival
 		}
 	}
 	n.after(e.lastArrival-n.now, func() { n.arrive(e, data) })
@@ -222,7 +223,7 @@ func (n *network) trickle(e *end, size int) {
 	from, to, began := e.owner, e.other.owner, e.lastArrival
 	e.lastArrival += time.Duration(size) * n.byteCost[route{from.machine, to.machine}]
 	if e.lastArrival > began {
-		n.narrowUntil = max(n.narrowUntil, e.lastArrival)
+		n.narrowUntil[e] = e.lastArrival
 	}
 	for at := began + trickleEvery; at < e.lastArrival; at += trickleEvery {
 		n.after(at-n.now, func() {
@@ -231,6 +232,32 @@ func (n *network) trickle(e *end, size int) {
 			}
 		})
 	}
+}
+
+// arrivals has the times at which things from some ends arrive.
+type arrivals map[*end]time.Duration
+
+// pending leaves out the links that their receivers have closed.
+func (a arrivals) pending(now time.Duration) bool {
+	for e, at := range a {
+		if now < at && !e.other.closed {
+			return true
+		}
+	}
+	return false
+}
+
+// undrained says what a mended fault still holds up.
+func (n *network) undrained() error {
+	switch {
+	case n.frameCost == 0 && n.now < n.busyUntil:
+		return errors.New("the bottleneck still holds a frame")
+	case len(n.byteCost) == 0 && n.narrowUntil.pending(n.now):
+		return errors.New("a narrow route still holds a frame")
+	case n.closingUntil.pending(n.now):
+		return errors.New("the close of a link is still held up")
+	}
+	return nil
 }
 
 func (n *network) arrive(e *end, data packet) {

@@ -165,6 +165,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		tenures:  map[tenure]*process{},
 	}
 	w.net = network{world: w, cuts: map[route]int{}, lag: map[route]time.Duration{}, byteCost: map[route]time.Duration{}, loss: map[route]float64{}}
+	w.net.narrowUntil, w.net.closingUntil = arrivals{}, arrivals{}
 	return w
 }
 
