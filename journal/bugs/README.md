@@ -78,7 +78,7 @@ In the order of their names.
 - [In a bundle, two ioredis Clusters could spend each other's guards](bundled-clusters-share-guards.md)
 - [Bursts of errors fire no alert](bursts-of-errors-fire-no-alert.md)
 - [A JavaScript subscriber that kept sending commands was not told of an outage](busy-js-subscriber-is-not-told.md)
-- [A busy slot on a full node is never exported (open)](busy-slot-on-a-full-node-is-never-exported.md)
+- [A busy slot on a full node is never exported](busy-slot-on-a-full-node-is-never-exported.md)
 - [Calls changed places at a `MOVED`](calls-change-places-at-a-moved.md)
 - [A cancelled call leaves no id to resolve](cancelled-call-leaves-no-id.md)
 - [A cancelled `WATCH` stayed on the pooled connection](cancelled-watch-fails-the-next-caller.md)
@@ -559,6 +559,7 @@ In the order of their names.
 - [An answer that was slow to come left a key to the wall clocks](slow-answer-leaves-a-key-to-the-wall-clock.md)
 - [After a power cut, one slow clock had expired keys served, and a write made that last](slow-clock-hides-a-dispute.md)
 - [A slow follower leaked the clients' buffers](slow-follower-makes-a-node-close-its-clients.md)
+- [A scan that was out of time skipped keys](slow-match-skips-keys.md)
 - [`status` called members with slow disks untrusted](slow-members-are-called-untrusted.md)
 - [A node that was a second away kept its slots, or was handed them again and again](slow-owner-keeps-its-slots.md)
 - [With replies of over a second, the packages' subscribers got errors and no states](slow-replies-blind-subscribers.md)

@@ -1,4 +1,4 @@
-# A busy slot on a full node is never exported (open)
+# A busy slot on a full node is never exported
 
 **Found by** a tester, which was a model.
 
@@ -6,6 +6,14 @@
 
 **Cause.** [A view now copies single writes too](export-lacks-a-held-lease.md), and ends when the copies pass their share of the memory.
 
-**Not fixed, and nothing was tried,** for lack of time. The tester proposed to keep nothing for keys that have been read. But a page may be asked for again, a large value is read after its page, and a bound key needs its lease's state. So the exporter would have to tell the owner what it is done with. The error no longer blames transactions.
+**Fix.** A view that is short of room forgets what its reader has got (`execute/cutpages.go`). A request for the next page says that the last has arrived. Pages then begin with the copies of keys further on, so that those can go too.
+A page may be asked for again, and has the same keys. Leases, and values that were listed without their dumps, are kept. Any request that could need something forgotten is told that the view has ended.
 
-**Test.** `test/known/bugs/busy-slot-on-a-full-node-is-never-exported.sh`.
+**Rejected, by arithmetic.** Only to keep nothing behind the cursor. The copies ahead of it would still pass the room.
+
+**Test.** `TestAViewOnAFullNodeOutlastsTheOverwritingOfItsSlot`. The script's export takes 3 to 5 s.
+The test first failed with the fix, since `SCAN 0` with a hash tag's prefix dropped its `CUT`, and so the view forgot nothing. That is mended too.
+
+**Cost.** Such a view cannot be read twice, so a lost reply of several pages has the slot read again. A slot that is larger than the room for copies gives values of up to 512 KiB in its pages, and so one at a time.
+
+**The limit that stays.** Memory is bounded, so an export still fails aloud if new keys are overwritten faster than it reads, or if larger values fill the room.

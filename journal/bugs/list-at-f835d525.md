@@ -203,7 +203,8 @@ Each file names the test.
 | [two-snapshots-serve-after-a-growth](two-snapshots-serve-after-a-growth.md) | the release | fixed |
 | [upgrade-retry-gets-idreused](upgrade-retry-gets-idreused.md) | the release | fixed |
 | [users-file-of-release-5-is-refused](users-file-of-release-5-is-refused.md) | the release | fixed |
-| [busy-slot-on-a-full-node-is-never-exported](busy-slot-on-a-full-node-is-never-exported.md) | its fixes | open |
+| [busy-slot-on-a-full-node-is-never-exported](busy-slot-on-a-full-node-is-never-exported.md) | its fixes | fixed |
+| [slow-match-skips-keys](slow-match-skips-keys.md) | its fixes | fixed |
 | [export-of-release-6-crawls](export-of-release-6-crawls.md) | its fixes | fixed |
 | [export-of-release-6-drops-a-lease](export-of-release-6-drops-a-lease.md) | its fixes | fixed |
 | [killed-import-holds-a-teams-room](killed-import-holds-a-teams-room.md) | its fixes | fixed |

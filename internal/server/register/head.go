@@ -115,6 +115,9 @@ func TypeOf(head []byte) op.Type {
 // Timed reports whether an encoded head has a lease or an expiry.
 func Timed(head []byte) bool { return len(head) > 0 && head[0]&(hasDeadline|hasLease) != 0 }
 
+// MayBeLease is false if an encoded head surely has none.
+func MayBeLease(head []byte) bool { return len(head) > 0 && head[0]&hasLease != 0 }
+
 // Moments is a moment.Finder.
 func Moments(head []byte) (latest, prior moment.Moment) {
 	if len(head) == 0 || head[0]&hasMore != hasMore {

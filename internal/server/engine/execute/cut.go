@@ -33,13 +33,14 @@ type cut struct {
 	date time.Duration
 	// aside has a tombstone for a key that was absent.
 	aside table.Slot
+	reading
 
 	// user is nil once the cut has ended, and place is in its list.
 	user  *cutUser
 	place *list.Element
 	// bytes is the memory that it takes. Of those, the mirrored keys have inherited so many from their originals.
 	bytes, inherited int64
-	mirrored         [][]byte
+	mirrored         map[string]bool
 }
 
 // view is a slot as a cut shows it, or without one as it is.
@@ -122,6 +123,7 @@ func (x *Executor) beginCut(t *tenure, user uint64) (reply []byte) {
 	c := &cut{
 		id: op.FirstCutID + x.Random.Uint64N(op.FirstCutID-2), tenure: t, usedAt: x.Clock.Now,
 		env: x.env(t.leader), date: s.When().Stored, aside: x.Node.Table.NewAside(),
+		reading: reading{owed: map[string]bool{}}, mirrored: map[string]bool{},
 	}
 	c.env.Dates = s.Dates().Clone() // The slot's own goes on learning and forgetting.
 	c.env.BeforeV7 = false          // No other owner gets the cursors of its pages.
@@ -150,7 +152,8 @@ func everyCut(*cut) bool { return true }
 // setAside must precede each new state of a key. A cut that has no room for the old one ends.
 func (x *Executor) setAside(t *tenure, key []byte) {
 	if len(t.cuts) > 0 && key[0] == forward.UserSpace {
-		x.endCuts(t, func(c *cut) bool { return c.aside.Get(key) == nil && !x.keepState(c, key) })
+		r := t.leader.Slot().Registers().Get(key)
+		x.endCuts(t, func(c *cut) bool { return c.aside.Get(key) == nil && !c.needsNoMore(key, r) && !x.keepState(c, key) })
 	}
 }
 
@@ -188,7 +191,7 @@ func (x *Executor) keepState(c *cut, key []byte) (kept bool) {
 	x.backlog.worked += time.Duration(size) / 2
 	before := x.Node.Table.Used()
 	if shared {
-		state.Add, c.mirrored = nil, append(c.mirrored, slices.Clone(key))
+		state.Add, c.mirrored[string(key)] = nil, true
 		c.aside.Mirror(&state, parts, when)
 		register.CopyDirectory(c.aside.Parts(c.aside.Get(key)), parts)
 	} else {
@@ -202,7 +205,7 @@ func (x *Executor) dumpUnderCut(t *tenure, o forward.Operation, asked op.Op) {
 	x.open(t, o.Key, o.Hash) // An end must be chosen before it is seen.
 	x.sealAll()
 	c := x.useCut(t, asked.Token)
-	if c == nil {
+	if c == nil || c.mayHaveForgotten(o.Key) {
 		x.answer(t, &o, op.AppendFault(nil, op.CutEnded))
 		return
 	}

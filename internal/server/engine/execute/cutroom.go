@@ -110,8 +110,8 @@ func (x *Executor) tickCuts() {
 // reweigh counts the parts that a cut's mirrors no longer share.
 func (k *cutKeeper) reweigh(c *cut) {
 	var inherited int64
-	for _, key := range c.mirrored {
-		inherited += c.aside.Parts(c.aside.Get(key)).Inherited()
+	for key := range c.mirrored {
+		inherited += c.aside.Parts(c.aside.Get([]byte(key))).Inherited()
 	}
 	k.charge(c, inherited-c.inherited)
 	c.inherited = inherited

@@ -18,7 +18,7 @@ import (
 // ScanPage is some of a slot's keys. A key that is present from the first page
 // to the last appears exactly once, whatever happens in between.
 type ScanPage struct {
-	// Keys are clients' keys, without their space.
+	// Keys are clients' keys, without their space. Under a cut the first may be from beyond Next, and no later page has those.
 	Keys [][]byte
 	// Dumps has each key's compact reply to REG.DUMP, or a nil reply if its value is large.
 	Dumps [][]byte
@@ -124,6 +124,7 @@ type listing struct {
 	env    register.Env
 	detail ScanDetail
 	filter
+	repeats bool
 
 	keys, types, dump []byte
 	count, timed      uint64
@@ -138,14 +139,17 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 	l := listing{Executor: x, view: view{slot: t.leader.Slot()}, env: x.env(t.leader), detail: ScanDetail(request.Byte())}
 	l.filter = filterOf(o.Key)
 	l.withLines = !x.beforeV7
-	if id := request.Uvarint(); id != 0 {
-		if l.cut = x.useCut(t, id); l.cut == nil {
-			x.answer(t, o, nil)
-			return
-		}
+	next, ok := table.End, false
+	if id := request.Uvarint(); id == 0 {
+		next, ok = l.walk(cursor, table.End), true
+	} else if l.cut = x.useCut(t, id); l.cut != nil {
 		l.env = l.cut.env
+		next, ok = l.walkCut(cursor, table.HashOf(o.Key))
 	}
-	next := l.walk(cursor)
+	if !ok {
+		x.answer(t, o, nil)
+		return
+	}
 	x.backlog.worked += time.Duration(len(l.rest) * (len(l.keys) + l.skipped))
 	if l.detail == ScanCount && l.timed > 0 && !l.env.OldExpiries {
 		l.keys = binary.AppendUvarint(l.keys, l.timed)
@@ -164,10 +168,13 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 }
 
 // walk lists up to a page of the slot's records, and as much again of what a cut has set aside.
-func (l *listing) walk(from table.Position) (next table.Position) {
-	to, seen, size := table.End, 0, 0
+func (l *listing) walk(from, to table.Position) (next table.Position) {
+	seen, size := 0, 0
 	fits := func(bytes int) bool {
 		seen++
+		if l.repeats { // It must reach the first try's end, though keys have come since.
+			return seen < 2*l.Limits.PageRecords
+		}
 		return seen < l.Limits.PageRecords && bytes < l.Limits.PageBytes
 	}
 	if l.cut != nil {
@@ -206,6 +213,9 @@ func (l *listing) add(r table.Record) {
 	}
 	if l.detail == ScanDumps {
 		l.keys = wire.AppendBytes(l.keys, l.dumpOf(l.storedIn(l.view, key, r)))
+		if l.cut != nil && op.Kind(l.dump[0]) == op.Nil {
+			l.owe(l.cut, key)
+		}
 	}
 }
 
@@ -217,7 +227,11 @@ var dumpOp = (&op.Op{Code: op.Get, Shape: op.Dump}).Append(nil)
 
 func (l *listing) dumpOf(stored register.Stored) []byte {
 	l.dump = register.AppendSmallDump(l.dump[:0], stored, l.env)
-	if op.Kind(l.dump[0]) != op.Nil || stored.Parts.Bytes() > listedBytes || len(l.keys) > mostListedBytes {
+	largest := listedBytes
+	if l.cut != nil && l.cut.listsLarge {
+		largest = pressedListedBytes
+	}
+	if op.Kind(l.dump[0]) != op.Nil || stored.Parts.Bytes() > largest || len(l.keys)+stored.Parts.Bytes() > mostListedBytes+listedBytes {
 		return l.dump
 	}
 	reader := &l.cuts.reader

@@ -122,7 +122,7 @@ func (sc *scan) narrow() {
 	literal, _ := glob.CutLiteral(sc.pattern)
 	first, end := keyslot.Under(literal)
 	if sc.endSlot = min(sc.endSlot, end); sc.at.slot < first {
-		sc.at = position{slot: first}
+		sc.at = position{slot: first, cut: sc.at.cut}
 	}
 }
 
@@ -172,7 +172,7 @@ func (sc *scan) take(pages []engine.ScanPage, deadline time.Time) {
 			if !sc.user.MayUse(key, acl.Read) {
 				continue
 			}
-			if i > 0 && time.Now().After(deadline) && sc.at.moveBetween(page.Keys[:i], page.Keys[i:]) {
+			if i > 0 && time.Now().After(deadline) && !runsAhead(page) && sc.at.moveBetween(page.Keys[:i], page.Keys[i:]) {
 				return
 			}
 			sc.examined++

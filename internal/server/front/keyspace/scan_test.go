@@ -49,10 +49,21 @@ func TestDumpsOfTwoPagesOfASlotNeverShareAReply(t *testing.T) {
 
 func TestAScanThatMatchesSlowlyEndsWithinAPage(t *testing.T) {
 	keys := bytes.Fields([]byte("a b c d"))
-	slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(table.PositionOf(a), table.PositionOf(b)) })
+	stored := func(key []byte) table.Position { return table.PositionOf(append([]byte{engine.UserSpace}, key...)) }
+	slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(stored(a), stored(b)) })
 	sc := &scan{user: acl.Anyone, pattern: []byte("*")}
 	sc.take([]engine.ScanPage{{Keys: keys}, {Keys: keys}}, time.Now().Add(-time.Second))
-	if want := (position{offset: uint32(table.PositionOf(keys[1]))}); sc.matched != 1 || sc.at != want {
+	if want := (position{offset: uint32(stored(keys[1]))}); sc.matched != 1 || sc.at != want {
+		t.Errorf("it took %d keys, and goes on at %+v", sc.matched, sc.at)
+	}
+}
+
+func TestAPageWithKeysFromBeyondItsEndIsNotParted(t *testing.T) {
+	keys := bytes.Fields([]byte("a b"))
+	slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(offsetOf(a), offsetOf(b)) })
+	sc := &scan{user: acl.Anyone, pattern: []byte("*")}
+	sc.take([]engine.ScanPage{{Keys: keys, More: true, Next: 1}}, time.Now().Add(-time.Second))
+	if sc.matched != 2 || sc.at.offset != 1 {
 		t.Errorf("it took %d keys, and goes on at %+v", sc.matched, sc.at)
 	}
 }

@@ -32,10 +32,19 @@ func (p position) after(page engine.ScanPage) position {
 	return position{slot: p.slot + 1}
 }
 
+func offsetOf(key []byte) table.Position {
+	return table.PositionOf(append([]byte{engine.UserSpace}, key...))
+}
+
+// runsAhead reports whether a page has keys from beyond its end, so that it cannot be parted.
+func runsAhead(page engine.ScanPage) bool {
+	return page.More && offsetOf(page.Keys[0]) >= table.Position(page.Next)
+}
+
 // moveBetween moves to the start of the second part of a page, and reports false if no cursor parts the two.
 func (p *position) moveBetween(taken, left [][]byte) bool {
-	next := table.PositionOf(left[0])
-	before := func(key []byte) bool { return table.PositionOf(key) < next }
+	next := offsetOf(left[0])
+	before := func(key []byte) bool { return offsetOf(key) < next }
 	if slices.ContainsFunc(left, before) || slices.ContainsFunc(taken, func(key []byte) bool { return !before(key) }) {
 		return false
 	}
