@@ -8,11 +8,13 @@ import (
 // Bounds say how large the world is, and how often each thing may happen on one path through it.
 // The search starts with the slot founded, and served by node 1.
 type Bounds struct {
-	Members int `default:"3" help:"The slot's members."`
-	Spares  int `help:"Further nodes, to which it can move."`
-	Full    int `help:"Nodes, from the first on, that say that their disks are full."`
-	AtBrim  int `help:"Nodes, from the last back, whose disks take no growth."`
-	Crowded int `help:"Nodes, from the last back, that cannot hold the register twice. Each state then takes two pages."`
+	Members    int  `default:"3" help:"The slot's members."`
+	Spares     int  `help:"Further nodes, to which it can move."`
+	Full       int  `help:"Nodes, from the first on, that say that their disks are full."`
+	AtBrim     int  `help:"Nodes, from the last back, whose disks take no growth."`
+	Crowded    int  `help:"Nodes, from the last back, that cannot hold the register twice. Each state then takes two pages."`
+	AtOnce     bool `help:"Crowded nodes can store a whole state in one record, and so need not shed."`
+	Milestones bool `help:"Owners note in the header how far all is chosen, for crowded nodes."`
 
 	AnyOrder    bool   `help:"Try every order of events."`
 	Preemptions int    `default:"1" help:"Otherwise, how many events may come out of turn."`

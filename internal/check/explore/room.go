@@ -1,6 +1,8 @@
 package explore
 
 import (
+	"bytes"
+
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -11,12 +13,15 @@ import (
 func (p *process) limitRoom() {
 	b, n := p.bounds, p.node
 	after := b.nodes() - int(p.self.ID)
-	n.Sheds, n.DiskAtBrim = b.Crowded > 0, after < b.AtBrim
+	n.NotesChosen, n.DiskAtBrim = b.Milestones, after < b.AtBrim
 	for _, peer := range p.peers[b.nodes()-b.AtBrim:] {
 		peer.DiskFull = true
 	}
 	if after < b.Crowded {
-		n.DiskToBrim = 0
+		n.DiskToFork = 0
+		if !b.AtOnce {
+			n.DiskAtOnce = 0
+		}
 	}
 }
 
@@ -27,6 +32,6 @@ func (p *process) replaceParts(l *paxos.Leader, c *table.Change) {
 		return true
 	})
 	for range 2 {
-		c.Add = append(c.Add, table.Part{ID: l.NextID(), Data: c.Head})
+		c.Add = append(c.Add, table.Part{ID: l.NextID(), Data: bytes.Repeat(c.Head, 8)})
 	}
 }

@@ -42,7 +42,7 @@ func (n *Node) SetVersion(version release.Version) {
 	n.router.MayStand = n.cfg.Version >= release.V6
 	n.paxos.Matching = n.cfg.Version >= release.V6
 	n.paxos.CountsVoters = n.cfg.Version >= release.V7
-	n.paxos.Sheds = n.cfg.Version >= release.V7
+	n.paxos.NotesChosen = n.cfg.Version >= release.V7
 	n.elections.Striped = n.cfg.Version >= release.V6
 	if n.cfg.Version >= release.V6 {
 		n.paxos.StartPolling()

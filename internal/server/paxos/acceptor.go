@@ -97,9 +97,13 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, how arrival) bool {
 		return false
 	}
 	if len(n.Output.Records) > n.RecordLimit {
+		s.crowding.busy = true
 		return false
 	}
-	if s.refusesGrowth(c.Key, how != copied) && s.Grows(c, n.DiskAtBrim && n.DiskTakesReceipts && !n.outOfMemory()) {
+	if draft := s.registers.Draft(); draft.For(c.Key) && draft.InMemory && !s.registers.Applies(place.Record(), c) {
+		return s.amendInMemory(c, hash, how)
+	}
+	if s.lacksRoomFor(c, how) {
 		return false
 	}
 	if how != proposedNext && c.Key[0] != HeaderSpace {
@@ -118,6 +122,12 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, how arrival) bool {
 	}
 	s.storeChange(state.Encoded, c, when)
 	return true
+}
+
+// lacksRoomFor reports whether a change, or a page of one, is refused for its size.
+func (s *Slot) lacksRoomFor(c *table.Change, how arrival) bool {
+	n := s.node
+	return s.refusesGrowth(c.Key, how != copied) && s.Grows(c, n.DiskAtBrim && n.DiskTakesReceipts && !n.outOfMemory())
 }
 
 // refusesGrowth reports whether a state that takes more room must be left to other members. Room is made
@@ -203,9 +213,11 @@ func (s *Slot) onSweep(from *quorum.Peer, epoch uint32, m *msg.Sweep) {
 	if s.acceptSweep(epoch, m) {
 		s.oweAck()
 	} else {
-		s.send(from, epoch, &msg.Differs{Marks: delta.Compare(&s.registers, m.Ranges), Since: s.through.Max(s.wasThrough), Declined: s.crowding.declined})
+		s.send(from, epoch, &msg.Differs{
+			Marks: delta.Compare(&s.registers, m.Ranges), Since: s.through.Max(s.wasThrough), Declined: len(s.crowding.declined) > 0, Busy: s.crowding.busy,
+		})
 	}
-	s.crowding.declined = false
+	s.crowding.declined, s.crowding.busy = nil, false
 }
 
 // acceptSweep raises the floor if the slot here is the one that the sweep describes.

@@ -166,11 +166,14 @@ func (l *Leader) onDiffers(f *follower, m *msg.Differs) {
 	marks.Add(m.Marks)
 	noRoom, guess := c.listedAll && (f.peer.Full() || m.Declined), c.mayGuess && !f.peer.Full()
 	*c = catchUp{todo: marks.Spans(c.ranges), guessing: guess, listedAll: !guess, since: m.Since}
-	if len(c.todo) == 0 || noRoom {
+	switch {
+	case noRoom && m.Busy:
+		l.leaveBehind(f, DiskBusy)
+	case noRoom || len(c.todo) == 0:
 		l.leaveBehind(f, Refused)
-		return
+	default:
+		l.emit(PageDue, f.peer, 0)
 	}
-	l.emit(PageDue, f.peer, 0)
 }
 
 // Offer answers the event PageDue, and returns about how many bytes that sets on their way.

@@ -10,7 +10,7 @@ import (
 
 // This file is how an acceptor gets states that it has missed.
 //
-// A state that comes in pages is put together in the slot's draft, in memory and on
+// A state that comes in pages is put together in the slot's draft, in memory and mostly on
 // disk, while the register keeps the state that it had. The differences of accepts
 // that arrive meanwhile go to the draft too. The first page or accept that brings
 // the draft to its own hash is accepted like any other, with the draft's parts. So
@@ -52,7 +52,7 @@ func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
 	for theirs := range m.Page.All {
 		held := s.registers.Get(theirs.Key)
 		hasRoom := held.Live() || !s.refusesGrowth(theirs.Key, false)
-		declined := s.crowding.declined && s.lacksDiskToFork(held)
+		declined := s.crowding.declined[string(theirs.Key)]
 		if theirs.FirstBallot.Epoch != 0 && theirs.FirstBallot != held.FirstBallot() && !declined && hasRoom {
 			answer.Wants = append(answer.Wants, s.want(theirs.Key, epoch))
 		}
@@ -66,14 +66,15 @@ func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
 }
 
 func (s *Slot) onRepair(from *quorum.Peer, m *msg.Repair) {
-	if s.admit(from, m.State.Ballot.Epoch) && s.makesRoomFor(m) {
-		s.takePage(&m.Page)
+	if s.admit(from, m.State.Ballot.Epoch) {
+		s.takePage(m)
 	}
 }
 
 // takePage accepts one from the owner, unless all is here as of its ballot.
-func (s *Slot) takePage(page *msg.Page) {
-	if ballot := page.State.Ballot; s.through.Less(ballot) {
+func (s *Slot) takePage(m *msg.Repair) {
+	page, ballot := &m.Page, m.State.Ballot
+	if s.makesRoomFor(page, s.knownChosen(ballot.Epoch, m.Chosen)) && s.through.Less(ballot) {
 		s.fallBehind()
 		s.notePage(page, ballot.Epoch)
 		s.accept(&page.State, table.HashOf(page.State.Key), copied)
@@ -119,8 +120,12 @@ func (s *Slot) notePage(page *msg.Page, epoch uint32) {
 			return
 		}
 		s.dropDraft()
-		s.registers.ForkDraft(c.Key)
-		s.node.Output.Records = wire.AppendBytes(s.beginRecord(recordFork), c.Key)
+		if s.hasDiskToFork(s.registers.Get(c.Key)) {
+			s.registers.ForkDraft(c.Key)
+			s.node.Output.Records = wire.AppendBytes(s.beginRecord(recordFork), c.Key)
+		} else {
+			s.registers.ForkDraftInMemory(c.Key)
+		}
 	}
 	s.copying.left, s.copying.epoch = page.Left, epoch
 }
@@ -137,6 +142,25 @@ func (s *Slot) amendDraft(state *msg.State, when table.When) bool {
 	head.Add, head.Drop = nil, nil
 	s.node.Output.Records = s.node.appendDateOf(head.Append(s.beginRecord(recordInstall)), &head, when)
 	s.node.Stats.Accepts++
+	return true
+}
+
+// amendInMemory is amendDraft for a draft of which the disk knows nothing. Once that is complete, all
+// that it has gained and lost is accepted as one change.
+func (s *Slot) amendInMemory(c *table.Change, hash table.Hash, how arrival) bool {
+	if !s.registers.AmendDraft(c) || s.registers.Draft().Gained > s.node.DiskAtOnce {
+		return false
+	}
+	whole := *c
+	whole.Add, whole.Drop = s.registers.DraftDifference()
+	state := msg.State{Encoded: whole.Append(nil)}
+	s.dropDraft()
+	r := wire.NewReader(state.Encoded)
+	state.Change.Read(&r)
+	if state.Age = c.Age; !s.accept(&state, hash, how) {
+		s.decline(c.Key)
+		return false
+	}
 	return true
 }
 

@@ -49,7 +49,7 @@ func withCrowdedMember(t *testing.T, room int64) *cluster {
 	owner, member := c.nodes[1], c.nodes[3]
 	owner.proposeParts("a", 40, 10_000)
 	c.run()
-	owner.Sheds, member.Sheds, member.MemoryLimit = true, true, member.Table.Used()+room
+	member.MemoryLimit = member.Table.Used() + room
 	c.isolate(3)
 	owner.remove("a")
 	owner.proposeParts("a", 40, 10_000)
@@ -86,7 +86,7 @@ func TestAMemberKeepsItsStateUntilALaterOneIsChosen(t *testing.T) {
 	owner, member := c.nodes[1], c.nodes[3]
 	owner.proposeParts("a", 40, 10_000)
 	c.run()
-	owner.Sheds, member.Sheds, member.DiskToBrim = true, true, 150_000
+	member.limitDisk(150_000)
 	c.isolate(3)
 	c.hold(1, 2)
 	owner.proposeParts("a", 40, 10_000)
@@ -114,23 +114,10 @@ func TestAMemberForksNoMoreThanItsDiskCanTakeAtOnce(t *testing.T) {
 	c := withCrowdedMember(t, 1<<30)
 	member := c.nodes[3]
 	registers := member.slot().Registers()
-	member.DiskRoom = 150_000
-	most := registers.Bytes() + int64(member.DiskRoom)
+	member.limitDisk(150_000)
+	most := registers.Bytes() + 150_000
 	c.onMail = func(route, msg.Envelope, msg.Body) {
 		c.expect(registers.Bytes() <= most, "the slot takes %d bytes", registers.Bytes())
-	}
-	c.rejoin(3)
-	c.expect(registers.Digest() == c.nodes[1].slot().Registers().Digest(), "the member is not caught up")
-}
-
-func TestAMemberBeginsNoDraftThatWouldTakeItsDiskPastTheBrim(t *testing.T) {
-	c := withCrowdedMember(t, 1<<30)
-	member := c.nodes[3]
-	registers := member.slot().Registers()
-	member.DiskToBrim = 150_000
-	brim := registers.Bytes() + int64(member.DiskToBrim)
-	c.onMail = func(route, msg.Envelope, msg.Body) {
-		c.expect(registers.Bytes() <= brim, "the slot takes %d bytes", registers.Bytes())
 	}
 	c.rejoin(3)
 	c.expect(registers.Digest() == c.nodes[1].slot().Registers().Digest(), "the member is not caught up")
@@ -147,7 +134,7 @@ func TestALatePageShedsNothing(t *testing.T) {
 	c.rejoin(3)
 	owner.proposeParts("a", 1, 10_000)
 	c.run()
-	member.DiskToBrim = 0
+	member.limitDisk(0)
 	c.onMail = func(route, msg.Envelope, msg.Body) {
 		c.expect(member.slot().Registers().Get(key("a")).Live(), "unsafe: the latest state is shed")
 	}

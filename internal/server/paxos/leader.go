@@ -18,6 +18,7 @@ type Leader struct {
 	room      [5]follower
 	successor *quorum.Peer
 	membership
+	milestone milestone
 }
 
 // replication is the part of a Leader that every write needs.
@@ -159,6 +160,9 @@ func (l *Leader) Propose(c *table.Change, hash table.Hash) {
 	out.data = c.Append(out.data)
 	s.storeChange(out.data[state:], c, when)
 	l.proposed = l.seq
+	if len(c.Add) > 0 {
+		l.countParts(c)
+	}
 
 	p := l.seated()
 	for i := range (p.following &^ p.own).each {
@@ -406,5 +410,8 @@ func (l *Leader) proceed() {
 		l.resignIfIdle()
 	} else if l.reconfiguring {
 		l.reconfigure()
+	}
+	if l.milestone.due != 0 {
+		l.noteChosen()
 	}
 }

@@ -254,13 +254,14 @@ func (c *candidate) onFetched(from *quorum.Peer, m *msg.Fetched) {
 		return
 	}
 	hasTurn := len(c.paged) == 0 || c.paged[0] == key
-	if hasTurn {
+	taken := !hasTurn || c.slot.makesRoomFor(&m.Page, c.knownChosen())
+	if hasTurn && taken {
 		c.slot.notePage(&m.Page, c.epoch)
 	}
 	switch {
-	case c.adopt(m.State.Change):
+	case taken && c.adopt(m.State.Change):
 		c.endFetch(key)
-	case m.Left.Empty():
+	case m.Left.Empty() || hasTurn && c.slot.refuses(&m.State.Change): // A member with room, or with that state, must take over.
 		c.fail(Interrupted)
 	default:
 		if !slices.Contains(c.paged, key) {
@@ -270,6 +271,14 @@ func (c *candidate) onFetched(from *quorum.Peer, m *msg.Fetched) {
 			c.fetch(key)
 		}
 	}
+}
+
+// knownChosen returns a ballot as of which the slot's quorums have every register. A salvage may have lost them all.
+func (c *candidate) knownChosen() table.Ballot {
+	if c.basis == bySalvage {
+		return table.Ballot{}
+	}
+	return c.header.Chosen
 }
 
 func (c *candidate) endFetch(key string) {

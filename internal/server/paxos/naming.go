@@ -60,7 +60,7 @@ func (c *candidate) nameElectors() {
 func (c *candidate) namingHeader() quorum.Header {
 	h := c.slot.header.Clone()
 	if c.basis == bySalvage {
-		h.Members, h.AlwaysThree = nil, false
+		h.Members, h.AlwaysThree, h.Chosen = nil, false, table.Ballot{}
 		for _, v := range c.salvagers {
 			h.Members = append(h.Members, quorum.Member{Peer: c.slot.node.peers.Peer(v.ID), Roles: quorum.InBoth})
 		}

@@ -50,8 +50,8 @@ type Node struct {
 	// DiskAtBrim says that it takes no growth but that of deletes, and DiskTakesReceipts that
 	// those may then add a receipt.
 	DiskAtBrim, DiskTakesReceipts bool
-	// DiskToBrim is by how many bytes the table can grow before that, and DiskRoom how many the disk can take at once.
-	DiskToBrim, DiskRoom int
+	// DiskToFork is how many bytes of parts the disk can keep a second time, and DiskAtOnce how many it can take in one record.
+	DiskToFork, DiskAtOnce int
 	// SystemSlotRoom is the size up to which that slot grows all the same.
 	SystemSlotRoom int64
 	// HasValue, if it is set, tells from a register's head whether the state has a value.
@@ -67,8 +67,8 @@ type Node struct {
 	Matching bool
 	// CountsVoters says that all peers can read quorum.Header.AlwaysThree. A slot's founders must agree on it.
 	CountsVoters bool
-	// Sheds says that all peers can read msg.Repair.Chosen and msg.Differs.Declined.
-	Sheds bool
+	// NotesChosen says that all peers can read quorum.Header.Chosen.
+	NotesChosen bool
 	// Replicas is how many members the cluster gives a slot if it has the nodes.
 	Replicas int
 	// InDoubt says that the disk may have lost something before this incarnation, though nothing proves it.
@@ -110,7 +110,7 @@ type Node struct {
 func NewNode(self *quorum.Peer, peers *quorum.Directory, limits Limits, random *rand.Rand) *Node {
 	crews := Crews{byKey: map[crewKey]*Crew{}}
 	n := &Node{self: self, peers: peers, limits: limits, random: random, crews: crews, RecordLimit: math.MaxInt, MemoryLimit: math.MaxInt64}
-	n.sent.era, n.DiskToBrim, n.DiskRoom = 1, math.MaxInt, math.MaxInt
+	n.sent.era, n.DiskToFork, n.DiskAtOnce = 1, math.MaxInt, math.MaxInt
 	return n
 }
 

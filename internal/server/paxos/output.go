@@ -108,7 +108,7 @@ const (
 	Deposed
 
 	// Lagging says that Peer is sent no accepts until Leader.CatchUp. With the reason
-	// Refused, trying again at once would not help.
+	// Refused or DiskBusy, trying again at once would not help.
 	Lagging
 	// PageDue says that Peer's catch-up goes on with Leader.Offer.
 	PageDue
@@ -137,4 +137,6 @@ const (
 	// OwnerLost means that the owner's link has ended, and OwnerSilent that it is suspect.
 	OwnerLost
 	OwnerSilent
+	// DiskBusy means that a full member has refused states for which it may soon have room.
+	DiskBusy
 )

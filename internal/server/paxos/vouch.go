@@ -153,12 +153,12 @@ func (s *Slot) onVouch(from *quorum.Peer, m *msg.Vouch) {
 		return !s.effective(r).Less(ballot) || same && s.effective(r).Epoch == ballot.Epoch
 	}
 	if !holds() {
-		s.takePage(&m.Page)
+		s.takePage(&m.Repair)
 	}
 	answer := msg.Vouched{Seq: ballot.Seq, Grant: s.grant(), Want: delta.Want{Key: c.Key}}
 	switch {
 	case holds() || !s.through.Less(ballot):
-	case s.refusesGrowth(c.Key, false):
+	case s.refuses(c):
 		answer.Outcome = msg.HasNoRoom
 	default:
 		answer.Outcome, answer.Want = msg.Lacks, s.want(c.Key, ballot.Epoch)

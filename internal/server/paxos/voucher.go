@@ -63,7 +63,7 @@ func (l *Leader) askToVouch(f *follower, p proposal) {
 }
 
 func (l *Leader) sendVouch(f *follower, e *vouch, m *msg.Vouch) {
-	m.State.Ballot, e.open, e.asked = l.ballot(), true, true
+	m.State.Ballot, m.Chosen, e.open, e.asked = l.ballot(), l.chosenForAll(), true, true
 	for _, part := range m.State.Add {
 		e.charged += len(part.Data)
 	}

@@ -6,8 +6,11 @@ import "bytes"
 // messages and commits. It is no state: records, digests and listings know nothing
 // of it, and the register keeps its own parts until the draft is installed.
 type Draft struct {
-	Key   []byte
-	place uint32
+	Key []byte
+	// InMemory says that it is not for the disk, and so counts in no Bytes. Gained is then the size of the parts that the register lacks.
+	InMemory bool
+	Gained   int
+	place    uint32
 }
 
 // Draft returns the slot's draft, or nil. A slot has at most one.
@@ -16,6 +19,22 @@ func (s *Slot) Draft() *Draft {
 		return nil
 	}
 	return s.draft
+}
+
+// StoredDraft is Draft, but nil for one that is InMemory.
+func (s *Slot) StoredDraft() *Draft {
+	if !s.drafting || s.draft.InMemory {
+		return nil
+	}
+	return s.draft
+}
+
+// reweighDraft is reweigh after a change of a draft.
+func (s *Slot) reweighDraft(d *Draft, before int64) {
+	if d.InMemory {
+		s.table.Bytes = before
+	}
+	s.reweigh(before)
 }
 
 func (s *Slot) setDraft(d *Draft) { s.draft, s.drafting = d, d != nil }
@@ -29,14 +48,20 @@ func (s *Slot) DraftParts() *Parts { return s.partsAt(s.draft.place) }
 // BeginDraft replaces the slot's draft with an empty one.
 func (s *Slot) BeginDraft(key []byte) {
 	s.DropDraft()
-	s.setDraft(&Draft{bytes.Clone(key), s.allotParts(0)})
+	s.setDraft(&Draft{Key: bytes.Clone(key), place: s.allotParts(0)})
 }
 
 // ForkDraft replaces the slot's draft with one that has the register's parts. The two
 // share the parts' data.
-func (s *Slot) ForkDraft(key []byte) {
+func (s *Slot) ForkDraft(key []byte) { s.forkDraft(key, false) }
+
+// ForkDraftInMemory is ForkDraft for one that is InMemory, and cannot be installed.
+func (s *Slot) ForkDraftInMemory(key []byte) { s.forkDraft(key, true) }
+
+func (s *Slot) forkDraft(key []byte, inMemory bool) {
 	s.BeginDraft(key)
-	defer s.reweigh(s.table.Bytes)
+	s.draft.InMemory = inMemory
+	defer s.reweighDraft(s.draft, s.table.Bytes)
 	if held := s.Parts(s.Get(key)); held != nil {
 		s.DraftParts().fork(held)
 		s.countUndos(held, 1)
@@ -46,9 +71,50 @@ func (s *Slot) ForkDraft(key []byte) {
 // AmendDraft applies c's difference to the draft, and reports whether that now has
 // just the parts of c's state.
 func (s *Slot) AmendDraft(c *Change) (complete bool) {
-	defer s.reweigh(s.table.Bytes)
+	defer s.reweighDraft(s.draft, s.table.Bytes)
+	if s.draft.InMemory {
+		s.draft.Gained -= s.gainedAmong(c)
+		defer func() { s.draft.Gained += s.gainedAmong(c) }()
+	}
 	s.draft.place = s.changeParts(s.draft.place, c, true)
 	return s.DraftParts().sum == c.Sum
+}
+
+// gainedAmong returns the size of the parts that c names, the draft has, and its register lacks.
+func (s *Slot) gainedAmong(c *Change) (size int) {
+	held, draft := s.Parts(s.Get(c.Key)), s.DraftParts()
+	count := func(id Ballot) {
+		if _, shared := held.find(id); !shared {
+			e, _ := draft.find(id)
+			size += e.bytes()
+		}
+	}
+	for _, id := range c.Drop {
+		count(id)
+	}
+	for _, part := range c.Add {
+		count(part.ID)
+	}
+	return size
+}
+
+// DraftDifference returns what leads from the register's parts to the draft's.
+func (s *Slot) DraftDifference() (add []Part, drop []Ballot) {
+	held, draft := s.Parts(s.Get(s.draft.Key)), s.DraftParts()
+	draft.beyond(held, func(e entry) { add = append(add, draft.part(e)) })
+	held.beyond(draft, func(e entry) { drop = append(drop, e.id) })
+	return add, drop
+}
+
+// beyond visits the entries that another set lacks.
+func (p *Parts) beyond(other *Parts, visit func(entry)) {
+	for _, l := range p.leaves(new([1]leaf)) {
+		for _, e := range l {
+			if _, shared := other.find(e.id); !shared {
+				visit(e)
+			}
+		}
+	}
 }
 
 // InstallDraft stores c's state with the draft's parts, and ends the draft.
@@ -65,7 +131,7 @@ func (s *Slot) InstallDraft(c *Change, when When) {
 // DropDraft forgets the slot's draft, if it has one.
 func (s *Slot) DropDraft() {
 	if s.draft != nil {
-		defer s.reweigh(s.table.Bytes)
+		defer s.reweighDraft(s.draft, s.table.Bytes)
 		s.freeParts(s.draft.place)
 		s.setDraft(nil)
 	}

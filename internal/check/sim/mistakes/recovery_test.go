@@ -15,13 +15,16 @@ var mistakesInRecovery = []mistake{
 		{"paxos/basis.go", "case c.survives(quorum.MaxMembers, true):", "case c.survives(quorum.MaxMembers, true), c.accounted():"},
 	}},
 	{name: "shedding before a later state is chosen", story: "SmallWorlds/^shedding$", in: explorer, symptom: "is chosen in epoch", edits: []edit{
-		{"paxos/shed.go", "return l.chosen", "return l.seq"},
+		{"paxos/milestone.go", "return l.chosen", "return l.seq"},
+	}},
+	{name: "a header that calls too much chosen", story: "TestAHeaderCallsOnlyChosenStatesChosen", in: "../../../server/paxos", edits: []edit{
+		{"paxos/milestone.go", "Epoch: l.epoch, Seq: seq}", "Epoch: l.epoch, Seq: l.seq}"},
 	}},
 	{name: "shedding for a late page", story: "TestALatePageShedsNothing", in: "../../../server/paxos", edits: []edit{
 		{"paxos/shed.go", "return own.Less(later) &&", "return"},
 	}},
 	{name: "a yes for a state that had no room", story: "SmallWorlds/a_disk_at_its_brim", in: explorer, symptom: "is chosen in epoch", edits: []edit{
-		{"paxos/acceptor.go", "s.refusesGrowth(c.Key, how != copied) && s.Grows(c, n.DiskAtBrim && n.DiskTakesReceipts && !n.outOfMemory()) {\n\t\treturn false", "s.refusesGrowth(c.Key, how != copied) && s.Grows(c, n.DiskAtBrim && n.DiskTakesReceipts && !n.outOfMemory()) {\n\t\treturn true"},
+		{"paxos/acceptor.go", "s.lacksRoomFor(c, how) {\n\t\treturn false", "s.lacksRoomFor(c, how) {\n\t\treturn true"},
 	}},
 	{name: "a copy that is torn after the survey", story: "TestSmallWorlds/a_torn_copy", in: explorer, edits: []edit{{"paxos/permit.go", "p.Untorn &&", "false &&"}}},
 }

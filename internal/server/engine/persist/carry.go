@@ -272,7 +272,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 	switch {
 	case c.underWay.commit == 0:
 		c.underWay, c.cursor, c.saving = c.file.watermark, cursor{draftsEnded: s.DraftsEnded()}, 0
-		if draft := registers.Draft(); draft != nil {
+		if draft := registers.StoredDraft(); draft != nil {
 			c.cursor.key, c.cursor.draft = draft.Key, true
 		}
 		return s.AppendDates(s.AppendHardState(payload))
@@ -290,7 +290,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 		return payload
 	case at.position < table.End:
 		position := registers.Walk(at.position, table.End, func(r table.Record) bool {
-			if c.writtenSinceWatermark(r) && !registers.Draft().For(r.Key()) {
+			if c.writtenSinceWatermark(r) && !registers.StoredDraft().For(r.Key()) {
 				c.credit, end = c.credit-skipCost, end-skipCost
 				c.saving += max(2*registers.BytesOf(r)-skipCost, 0) // as many new bytes would have gone with it
 			} else {
@@ -323,7 +323,7 @@ func (c *carrier) carryRecord(payload []byte, s *paxos.Slot, r table.Record, fro
 	cut := c.takeParts(s, s.Registers().Parts(r), from, last, end-len(payload))
 	r.SetCommit(c.ordinal(c.file.open), !cut && from == table.Ballot{})
 	payload = s.AppendChange(payload, &c.change, r.When())
-	if !cut && s.Registers().Draft().For(r.Key()) {
+	if !cut && s.Registers().StoredDraft().For(r.Key()) {
 		payload = c.carryDraft(payload, s, table.Ballot{}, end)
 	}
 	return payload
@@ -332,7 +332,7 @@ func (c *carrier) carryRecord(payload []byte, s *paxos.Slot, r table.Record, fro
 func (c *carrier) carryDraft(payload []byte, s *paxos.Slot, from table.Ballot, end int) []byte {
 	parts := s.Registers().DraftParts()
 	c.change.Reset()
-	c.change.Key, c.change.Sum = s.Registers().Draft().Key, parts.Sum()
+	c.change.Key, c.change.Sum = s.Registers().StoredDraft().Key, parts.Sum()
 	if c.takeParts(s, parts, from, table.LastID, end-len(payload)) {
 		c.cursor.draft = true
 	}

@@ -124,6 +124,7 @@ type view struct {
 	order     order
 	// wasteable is how much of a turn each engine may commit, and leave room for a restart to begin it again.
 	wasteable int64
+	toFork    int
 
 	// window is the size of the commits that are kept.
 	written, window, earned, capacity int64
@@ -177,7 +178,7 @@ func (f *File) look(engine int, boot uint64, mono time.Duration) (view, time.Dur
 	f.foresee(total)
 	f.planPass(total)
 	v := view{
-		open: f.number, stored: f.durable(), full: f.full, brim: f.brim(total),
+		open: f.number, stored: f.durable(), full: f.full, brim: f.brim(total), toFork: f.toFork(total),
 		room: f.grant(engine, total), passUntil: f.pass.until, order: f.order(total), wasteable: f.slackInPass(total) / int64(len(f.parts)),
 		written: f.written, window: f.written - f.keeping.offset, earned: f.earned, capacity: f.capacity, watermark: f.watermark, total: total,
 	}

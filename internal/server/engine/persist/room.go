@@ -18,6 +18,8 @@ const (
 	// One part in cushionShare of the capacity is for what is not refused or not counted:
 	// promises, the record that passes a limit, and the error in the size of live data.
 	cushionShare = 16
+	// A record that stands for a whole draft may take half of that.
+	atOnceShare = 2 * cushionShare
 	// One part in leastShare is allowed in any case, so that deletes reach a file which has lost
 	// the room that it counted on.
 	leastShare = 256
@@ -120,6 +122,15 @@ func (f *File) allowance(total holdings) int64 {
 	// A pass frees old commits as it goes, but what comes meanwhile stays until the next.
 	freed := min(f.slackInPass(total)/recordCost, f.slack(f.leastUse(p.total))/recordCost-p.spent)
 	return max(p.allowed-p.spent, freed)
+}
+
+// toFork returns the size of the largest register that may get a draft on disk. Each byte of it costs as much as a new one,
+// with no record that a grant would count. So it leaves half of the allowance to those.
+func (f *File) toFork(total holdings) int {
+	if f.capacity == 0 {
+		return math.MaxInt
+	}
+	return int(max(f.allowance(total)/2, 0))
 }
 
 // passAbove is the use beyond which a pass begins. If it can, it leaves room for two, since a restart

@@ -141,11 +141,13 @@ func (r *Scheduler) Handle(e *paxos.Event) {
 }
 
 func (r *Scheduler) lagging(l *paxos.Leader, p *quorum.Peer, why paxos.Reason) {
-	if p.Alive && why == paxos.Refused && p.Full() {
+	if p.Alive && (why == paxos.Refused || why == paxos.DiskBusy) && p.Full() {
 		r.jobFor(l, p).noRoom = true
 	}
 	switch {
 	case !p.Alive:
+	case why == paxos.DiskBusy:
+		r.rest(r.jobFor(l, p), resting, retryAfter)
 	case why != paxos.Refused:
 		r.queue(r.jobFor(l, p))
 	case p.MemoryFull && l.Swept():

@@ -40,22 +40,23 @@ type Differs struct {
 	Marks delta.Marks
 	// Since is a guess at the last ballot through which the member had missed nothing.
 	Since table.Ballot
-	// Declined says that the member had no room for a draft. It needs release.V7.
-	Declined bool
+	// Declined says that the member had no room for a draft. Busy says that it has
+	// refused a state only because its disk could take no more just then. Releases before release.V7 ignore both.
+	Declined, Busy bool
 }
 
 func (*Differs) Kind() Kind { return KindDiffers }
 
 func (m *Differs) Append(dst []byte) []byte {
-	if dst = m.Since.Append(wire.AppendBytes(dst, m.Marks)); m.Declined {
-		dst = wire.AppendBool(dst, true)
+	if dst = m.Since.Append(wire.AppendBytes(dst, m.Marks)); m.Declined || m.Busy {
+		dst = wire.AppendBool(wire.AppendBool(dst, m.Declined), m.Busy)
 	}
 	return dst
 }
 
 func (m *Differs) Read(r *wire.Reader) {
 	if *m = (Differs{Marks: r.Bytes(), Since: table.ReadBallot(r)}); r.Len() > 0 {
-		m.Declined = r.Bool()
+		m.Declined, m.Busy = r.Bool(), r.Bool()
 	}
 }
 
@@ -124,7 +125,7 @@ func (m *Page) Read(r *wire.Reader) {
 // Repair is an accept of a state that a member has missed.
 type Repair struct {
 	Page
-	// Chosen, unless zero, is a seq as of which every register is chosen. It needs release.V7.
+	// Chosen, unless zero, is a seq as of which every register is chosen. Releases before release.V7 ignore it.
 	Chosen uint64
 }
 

@@ -11,7 +11,7 @@ import (
 // This file has the messages by which a member that is behind counts for single registers. They are sent from release.V6 on.
 
 // Vouch is an accept of one register that is answered by itself. It may leave out parts, which the member then asks for.
-type Vouch struct{ Page }
+type Vouch struct{ Repair }
 
 func (*Vouch) Kind() Kind { return KindVouch }
 

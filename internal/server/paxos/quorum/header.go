@@ -79,10 +79,12 @@ type Header struct {
 	// AlwaysThree says that the slot has had three voters or more since the cluster was founded, and no salvage. So no two
 	// old disks can take themselves for all of its members. Releases before release.V7 kept no such account.
 	AlwaysThree bool
+	// Chosen, unless zero, is a ballot as of which every register was chosen before this header was proposed. It needs release.V7.
+	Chosen table.Ballot
 }
 
-// alwaysThree is added to the stored count of members.
-const alwaysThree = 2 * MaxMembers
+// These are added to the stored count of members.
+const alwaysThree, hasChosen = 2 * MaxMembers, 4 * MaxMembers
 
 // Bases cover every register that has been removed. Consensus only keeps them from falling.
 type Bases struct {
@@ -224,7 +226,11 @@ func (h *Header) Append(dst []byte) []byte {
 	if h.AlwaysThree {
 		count += alwaysThree
 	}
-	dst = binary.AppendUvarint(dst, count)
+	if h.Chosen.Epoch != 0 {
+		dst = h.Chosen.Append(binary.AppendUvarint(dst, count+hasChosen))
+	} else {
+		dst = binary.AppendUvarint(dst, count)
+	}
 	for _, m := range h.Members {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(m.Peer.ID))
 		dst = binary.LittleEndian.AppendUint64(dst, m.Incarnation)
@@ -248,6 +254,9 @@ func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	r := wire.NewReader(data)
 	h := Header{Bases: Bases{Version: r.Uvarint(), Horizon: r.Varint()}}
 	count := r.Uvarint()
+	if count >= hasChosen {
+		count, h.Chosen = count-hasChosen, table.ReadBallot(&r)
+	}
 	if h.AlwaysThree = count >= alwaysThree; h.AlwaysThree {
 		count -= alwaysThree
 	}
