@@ -217,8 +217,14 @@ func (s *copySource) sendPage(key []byte, limits delta.Limits) {
 
 // A node may crash after any commit. Its disk must then give just the states that it
 // held, wherever the window of commits and the carry stand in a draft's life.
-func TestEveryCommitOfACopyLoadsAsWhatWasHeld(t *testing.T) {
-	g := &slotRig{nodes: make(mesh, 3), T: t, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
+func TestEveryCommitOfACopyLoadsAsWhatWasHeld(t *testing.T) { loadEveryCommitOfACopy(t, 1, false) }
+
+func TestEveryCommitLoadsAsWhatWasHeldWithSomeDraftsInMemory(t *testing.T) {
+	loadEveryCommitOfACopy(t, 2, true)
+}
+
+func loadEveryCommitOfACopy(t *testing.T, seed uint64, tight bool) {
+	g := &slotRig{nodes: make(mesh, 3), T: t, limits: DefaultLimits(), random: rand.New(rand.NewPCG(seed, 0))}
 	g.limits.PageBytes, g.limits.PageParts, g.limits.KeptBytes, g.limits.BlockBytes = 150, 6, 0, 1
 	source := &copySource{slotRig: g, registers: g.load(1).paxos.Table.NewSlot(), ballot: table.Ballot{Epoch: 1}}
 	g.nodes[0] = g.load(0)
@@ -242,6 +248,9 @@ func TestEveryCommitOfACopyLoadsAsWhatWasHeld(t *testing.T) {
 			c.Ballot = source.next()
 			source.tell(&msg.Accept{State: msg.State{Change: c}})
 		case draw < 65:
+			if tight {
+				n.paxos.DiskToFork, n.paxos.DiskAtOnce = g.random.IntN(2)<<30, 1<<30
+			}
 			drafted := registers.Draft().For(key)
 			source.sendPage(key, delta.Limits{Records: 1, Bytes: g.limits.PageBytes, Parts: g.limits.PageParts})
 			if drafted && registers.Draft() == nil {

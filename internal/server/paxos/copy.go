@@ -169,7 +169,7 @@ func (s *Slot) installDraft(c *table.Change, when table.When) {
 	s.noteDate(c, s.registers.Get(c.Key), when)
 	s.registers.InstallDraft(c, when)
 	s.copying = copying{}
-	s.draftsEnded++
+	s.installs++
 }
 
 // dropDraft needs no record: a draft that is never installed is dropped by Start.
@@ -177,9 +177,8 @@ func (s *Slot) dropDraft() {
 	if s.registers.Draft() != nil {
 		s.registers.DropDraft()
 		s.copying = copying{}
-		s.draftsEnded++
 	}
 }
 
-// DraftsEnded counts the drafts that have been installed or dropped.
-func (s *Slot) DraftsEnded() uint32 { return s.draftsEnded }
+// DraftsInstalled counts the drafts that have become a register's parts.
+func (s *Slot) DraftsInstalled() uint32 { return s.installs }

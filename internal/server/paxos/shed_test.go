@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -135,4 +136,15 @@ func TestAMemberWhoseDiskHoldsAStateOnceTakesAnUnchosenChangeOfSomePages(t *test
 	c.onMail = nil
 	c.isolate(3)
 	c.expectSameCopies(owner, c.start(3, 1000, member.disk, false))
+}
+
+func TestAFullMemberWhoseDiskWasOnlyBusySaysSo(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	owner, member := c.nodes[1], c.nodes[3]
+	c.isolate(3)
+	owner.mustWrite("k", "v")
+	owner.peers.Peer(3).DiskFull, member.RecordLimit = true, -1
+	c.rejoin(3)
+	busy := func(e Event) bool { return e.Kind == Lagging && e.Reason == DiskBusy }
+	c.expect(slices.ContainsFunc(owner.events, busy), "the owner takes it that the member has no room")
 }

@@ -35,7 +35,7 @@ type Slot struct {
 	highestPromise uint32
 	leeway         leeway
 	copying        copying
-	draftsEnded    uint32
+	installs       uint32
 	// undated says that the event Undated has come.
 	undated bool
 	// oldTimed says that a timed state of a format before 6 has been held since the start.

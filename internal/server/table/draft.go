@@ -10,7 +10,9 @@ type Draft struct {
 	// InMemory says that it is not for the disk, and so counts in no Bytes. Gained is then the size of the parts that the register lacks.
 	InMemory bool
 	Gained   int
-	place    uint32
+	// Forked says that it began with parts of its register, and Installed that it has ended as all of them.
+	Forked, Installed bool
+	place             uint32
 }
 
 // Draft returns the slot's draft, or nil. A slot has at most one.
@@ -63,6 +65,7 @@ func (s *Slot) forkDraft(key []byte, inMemory bool) {
 	s.draft.InMemory = inMemory
 	defer s.reweighDraft(s.draft, s.table.Bytes)
 	if held := s.Parts(s.Get(key)); held != nil {
+		s.draft.Forked = true
 		s.DraftParts().fork(held)
 		s.countUndos(held, 1)
 	}
@@ -125,6 +128,7 @@ func (s *Slot) InstallDraft(c *Change, when When) {
 	s.freeParts(spot.Record().partsPlace())
 	s.bill(who, s.store(spot, c, s.draft.place, &when))
 	s.Get(c.Key).SetCommit(now, false)
+	s.draft.Installed = true
 	s.setDraft(nil)
 }
 

@@ -36,6 +36,9 @@ type carrier struct {
 	// underWay is the watermark of the first slot's turn, once that has begun.
 	underWay mark
 	cursor   cursor
+	// draft is the last that the turn has begun to carry. The commits since the watermark lack none of its parts below draftLacks.
+	draft      *table.Draft
+	draftLacks table.Ballot
 	// saved is holdings.saved, and saving that of the turn under way.
 	saved, saving int64
 
@@ -70,8 +73,8 @@ type cursor struct {
 	// last is the newest of the register's parts when its turn came. Later ones are in later commits, and a turn
 	// that went on to them might never end.
 	last table.Ballot
-	// draftsEnded is the slot's count as of then.
-	draftsEnded uint32
+	// installs is the slot's count as of then.
+	installs uint32
 }
 
 const (
@@ -264,25 +267,28 @@ func (c *carrier) needsBefore(commit uint64) bool {
 
 // goOn takes the next step of a slot's turn.
 //
-// A draft is carried first, and again after its register: one that was forked in this
-// turn may rest on parts that the turn had not reached.
+// A draft is carried first. One that was forked in this turn is carried after its register, since it may rest on
+// parts that the turn had not reached. What has been carried of a draft is not carried again once that is installed:
+// a pass has room for each part only once.
 func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 	registers, at := s.Registers(), c.cursor
 	end := len(payload) + c.credit
 	switch {
 	case c.underWay.commit == 0:
-		c.underWay, c.cursor, c.saving = c.file.watermark, cursor{draftsEnded: s.DraftsEnded()}, 0
-		if draft := registers.StoredDraft(); draft != nil {
-			c.cursor.key, c.cursor.draft = draft.Key, true
+		c.underWay, c.cursor, c.saving = c.file.watermark, cursor{}, 0
+		if c.draft, c.draftLacks = registers.StoredDraft(), (table.Ballot{}); c.draft != nil {
+			c.cursor.key, c.cursor.draft = c.draft.Key, true
 		}
 		return s.AppendDates(s.AppendHardState(payload))
 	case at.key != nil:
 		c.cursor = cursor{position: at.position}
-		if at.draftsEnded != s.DraftsEnded() { // The register's parts may now be the draft's.
-			at.part, at.last, at.draft = table.Ballot{}, table.LastID, false
-		}
-		if at.draft {
-			return c.carryDraft(payload, s, at.part, end)
+		switch {
+		case at.draft && c.draft == registers.StoredDraft():
+			return c.carryDraft(payload, s, end)
+		case at.draft && (!c.draft.Installed || at.position <= table.PositionOf(at.key)): // It is gone, or its register is yet to come.
+			return payload
+		case at.draft || at.installs != s.DraftsInstalled(): // The register's parts may now be a draft's.
+			at.part, at.last = c.firstLacking(at.key), table.LastID
 		}
 		if r := registers.Get(at.key); r != nil {
 			return c.carryRecord(payload, s, r, at.part, at.last, end)
@@ -294,7 +300,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 				c.credit, end = c.credit-skipCost, end-skipCost
 				c.saving += max(2*registers.BytesOf(r)-skipCost, 0) // as many new bytes would have gone with it
 			} else {
-				payload = c.carryRecord(payload, s, r, table.Ballot{}, table.LastID, end)
+				payload = c.carryRecord(payload, s, r, c.firstLacking(r.Key()), table.LastID, end)
 			}
 			return len(payload) < end && c.cursor.key == nil
 		})
@@ -311,6 +317,14 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 	return payload
 }
 
+// firstLacking returns the ID from which a register's parts are to be carried.
+func (c *carrier) firstLacking(key []byte) table.Ballot {
+	if c.draft.For(key) && c.draft.Installed {
+		return c.draftLacks
+	}
+	return table.Ballot{}
+}
+
 // writtenSinceWatermark reports whether all of a record is in commits that will be kept. It compares
 // distances from the present commit, which stay right when the 32-bit ordinals wrap around.
 func (c *carrier) writtenSinceWatermark(r table.Record) bool {
@@ -323,18 +337,19 @@ func (c *carrier) carryRecord(payload []byte, s *paxos.Slot, r table.Record, fro
 	cut := c.takeParts(s, s.Registers().Parts(r), from, last, end-len(payload))
 	r.SetCommit(c.ordinal(c.file.open), !cut && from == table.Ballot{})
 	payload = s.AppendChange(payload, &c.change, r.When())
-	if !cut && s.Registers().StoredDraft().For(r.Key()) {
-		payload = c.carryDraft(payload, s, table.Ballot{}, end)
+	if draft := s.Registers().StoredDraft(); !cut && draft.For(r.Key()) && draft.Forked && draft != c.draft {
+		c.draft, c.draftLacks = draft, table.Ballot{}
+		payload = c.carryDraft(payload, s, end)
 	}
 	return payload
 }
 
-func (c *carrier) carryDraft(payload []byte, s *paxos.Slot, from table.Ballot, end int) []byte {
-	parts := s.Registers().DraftParts()
+func (c *carrier) carryDraft(payload []byte, s *paxos.Slot, end int) []byte {
+	parts, from := s.Registers().DraftParts(), c.draftLacks
 	c.change.Reset()
 	c.change.Key, c.change.Sum = s.Registers().StoredDraft().Key, parts.Sum()
-	if c.takeParts(s, parts, from, table.LastID, end-len(payload)) {
-		c.cursor.draft = true
+	if c.draftLacks = table.LastID; c.takeParts(s, parts, from, table.LastID, end-len(payload)) {
+		c.cursor.draft, c.draftLacks = true, c.cursor.part
 	}
 	return s.AppendDraft(payload, &c.change)
 }
@@ -351,7 +366,7 @@ func (c *carrier) takeParts(s *paxos.Slot, parts *table.Parts, from, last table.
 		}
 		cut = room <= 0 && len(c.change.Add) > 0 && c.cursor.key == nil
 		if cut {
-			c.cursor.key, c.cursor.part, c.cursor.draftsEnded = bytes.Clone(c.change.Key), part.ID, s.DraftsEnded()
+			c.cursor.key, c.cursor.part, c.cursor.installs = bytes.Clone(c.change.Key), part.ID, s.DraftsInstalled()
 		} else {
 			c.change.Add, room = append(c.change.Add, part), room-len(part.Data)
 		}
