@@ -156,7 +156,7 @@ func (s *Slot) amendInMemory(c *table.Change, hash table.Hash, how arrival) bool
 	state := msg.State{Encoded: whole.Append(nil)}
 	s.dropDraft()
 	r := wire.NewReader(state.Encoded)
-	state.Change.Read(&r)
+	state.Read(&r)
 	if state.Age = c.Age; !s.accept(&state, hash, how) {
 		s.decline(c.Key)
 		return false
