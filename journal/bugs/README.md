@@ -110,7 +110,7 @@ In the order of their names.
 - [A test of counts depended on its ports](count-test-depends-on-its-ports.md)
 - [A restore by `cp -a` was served with no command](cp-a-restore-serves-by-itself.md)
 - [A cluster that many nodes join on crowded cores never settles](crowded-joins-never-settle.md)
-- [A majority that needs a crowded member never serves](crowded-majority-never-serves-again.md)
+- [A majority that needed a crowded member never served](crowded-majority-never-serves-again.md)
 - [A power cut after a step of the clocks ended keys early](cut-after-a-step-ends-keys.md)
 - [A flipped bit beyond the last whole extent became a sign later](damage-beyond-the-last-extent.md)
 - [A flipped bit in an export was imported](damaged-export-is-imported.md)
@@ -510,7 +510,7 @@ In the order of their names.
 - [A repeat with an option in another case got `IDREUSED`](respelt-option-gets-idreused.md)
 - [A remote node kept its slots once a neighbour had no direct link to it](restart-beside-a-remote-node.md)
 - [A leaving node's restart filled the others](restart-releases-a-held-removal.md)
-- [Restarts at the disks' brim stall a slot (open)](restarts-at-the-brim-stall.md)
+- [Restarts at the disks' brim stalled a slot](restarts-at-the-brim-stall.md)
 - [A restored lease brought back keys that had ended with it](restore-revives-a-bound-key.md)
 - [Members that were all restored by `cp -a` served the backup](restored-in-place-everywhere.md)
 - [Subscribing again wedged a prefix](resubscribing-wedges-a-prefix.md)
@@ -522,7 +522,7 @@ In the order of their names.
 - [A copy that went on by `resume` left its original a vote](resumed-copy-leaves-its-original-a-vote.md)
 - [redis-py's retry settings sent a write again under a new id](retry-on-error-doubles-a-write.md)
 - [A returned node gets no share while a growth is held](returned-node-gets-no-share-in-a-held-growth.md)
-- [A returning disk can still fill for good (open)](returning-disk-still-wedges.md)
+- [A returning disk could still fill for good](returning-disk-still-wedges.md)
 - [A returning node never had room for a rewritten collection](returning-node-never-fits-a-collection.md)
 - [A small disk that returned under a load wedged a slot](returning-small-disk-wedges-a-slot.md)
 - [A virtual machine that was reverted with its memory lost writes](reverted-with-memory.md)

@@ -224,7 +224,7 @@ Each file names the test.
 | [full-restore-revives-a-ride](full-restore-revives-a-ride.md) | its fixes | fixed |
 | [readers-end-a-working-holders-lease](readers-end-a-working-holders-lease.md) | its fixes | open |
 | [hot-document-stalls-a-js-client](hot-document-stalls-a-js-client.md) | its fixes | open |
-| [restarts-at-the-brim-stall](restarts-at-the-brim-stall.md) | its fixes | open |
+| [restarts-at-the-brim-stall](restarts-at-the-brim-stall.md) | its fixes | fixed |
 | [finish-goes-by-one-look](finish-goes-by-one-look.md) | its fixes | fixed |
 | [short-lease-of-release-6-lacks-its-keys](short-lease-of-release-6-lacks-its-keys.md) | its fixes | fixed |
 | [overwrites-fill-each-others-room](overwrites-fill-each-others-room.md) | its fixes | fixed |
@@ -240,7 +240,7 @@ Each file names the test.
 | [node-behind-for-memory-is-ready](node-behind-for-memory-is-ready.md) | its fixes | fixed |
 | [recover-at-an-old-node-ignores-torn](recover-at-an-old-node-ignores-torn.md) | its fixes | fixed |
 | [resume-asks-the-old-node](resume-asks-the-old-node.md) | its fixes | fixed |
-| [crowded-majority-never-serves-again](crowded-majority-never-serves-again.md) | f835d525 | open |
+| [crowded-majority-never-serves-again](crowded-majority-never-serves-again.md) | f835d525 | fixed from the finish on; crowded-majority-before-the-finish is open |
 | [empty-removal-gets-oom](empty-removal-gets-oom.md) | f835d525 | fixed |
 | [expiries-pass-a-prefix-limit](expiries-pass-a-prefix-limit.md) | its fixes | fixed |
 | [extended-quota-starts-again](extended-quota-starts-again.md) | its fixes | fixed |
@@ -258,7 +258,7 @@ Each file names the test.
 | [fast-clock-fills-the-memory](outage-shortens-the-window-beside-a-fast-client.md) | its fixes | fixed, by undoing its cause |
 | [refill-stops-a-slot-with-one-node-down](refill-stops-a-slot-with-one-node-down.md) | its fixes | fixed |
 | [returned-node-gets-no-share-in-a-held-growth](returned-node-gets-no-share-in-a-held-growth.md) | its fixes | fixed |
-| [two-collections-wedge-a-returning-disk](two-collections-wedge-a-returning-disk.md) | its fixes | fixed in part; [the rest](returning-disk-still-wedges.md) is open |
+| [two-collections-wedge-a-returning-disk](two-collections-wedge-a-returning-disk.md) | its fixes | fixed, with [the rest](returning-disk-still-wedges.md) |
 | [failing-handler-runs-less-often](failing-handler-runs-less-often.md) | its fixes | open |
 | [goredis-follower-misses-a-deletion](goredis-follower-misses-a-deletion.md) | the release | fixed |
 | [package-refuses-the-longest-command](package-refuses-the-longest-command.md) | the release | fixed |

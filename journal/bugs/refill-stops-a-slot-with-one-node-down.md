@@ -14,4 +14,4 @@
 
 **Cost.** The whole collection is copied, and not just what has changed. Until then a `recover` from that copy alone lacks it; the copy counts as torn.
 
-**Left.** [A majority that needs the member before it has shed](crowded-majority-never-serves-again.md).
+**Mended later.** [A majority that needs the member before it has shed](crowded-majority-never-serves-again.md).
