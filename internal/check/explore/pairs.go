@@ -32,9 +32,15 @@ func (p *process) propose(l *paxos.Leader, key []byte, value string, piece bool)
 
 func (p *process) head(key []byte) string { return string(p.slot().Registers().Get(key).Head()) }
 
+// settled reports whether all that an operation needs is vouched for, and otherwise asks for that.
+func (p *process) settled(l *paxos.Leader, paired bool) bool {
+	whole, twin := !paired && !p.book.Has(registerKey) || p.book.Settle(), !paired || l.Settle(twinKey)
+	return l.Settle(registerKey) && whole && twin
+}
+
 func (p *process) write(l *paxos.Leader, letter rune) {
 	value, paired := p.value()+string(letter), p.bounds.paired(letter)
-	if l.Vouching() && !l.Swept() && (paired || p.book.Has(registerKey)) {
+	if l.Vouching() && !l.Swept() && (paired || p.book.Has(registerKey)) && !p.settled(l, paired) {
 		return
 	}
 	if paired {

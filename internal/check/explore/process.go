@@ -410,7 +410,7 @@ func (p *process) observeTenure(e paxos.Event) {
 
 // settle observes the register's value as soon as an operation could show it.
 func (p *process) settle() {
-	if l := p.slot().Leader(); p.settling && l.Serves() && (l.Swept() || !p.book.Has(registerKey) && l.Settle(registerKey)) && l.Idle() {
+	if l := p.slot().Leader(); p.settling && l.Serves() && (l.Swept() || p.settled(l, false)) && l.Idle() {
 		p.settling, p.observed.chosen = false, append(p.observed.chosen, choice{l.Epoch(), p.values[0].value})
 	}
 }

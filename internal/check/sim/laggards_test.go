@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -61,6 +62,73 @@ func TestAReadOfALargeSlotBeatsAnUnfinishedWrite(t *testing.T) {
 			}
 		}
 	})
+}
+
+// failOver kills the owner. An idle slot would not vouch, so it also asks for a key.
+func (w *world) failOver() {
+	w.owner().kill(false)
+	w.net.sieve = nil
+	w.expect(history.OK, w.ask(w.running()[0], w.keys[0], read))
+}
+
+// expectNoSweep makes sure that the story has played before the laggard had caught up.
+func (w *world) expectNoSweep(laggard *machine) {
+	if laggard.process.core.Stats().Records >= int64(len(w.keys)) {
+		w.failf("the catch-up has ended too soon")
+	}
+}
+
+func TestTransactionsAndBoundKeysGoOnWhileTheMajorityNeedsALaggard(t *testing.T) {
+	tellOfALaggard(t, 2, func(w *world, m []*machine) {
+		token := w.bind(60_000, "bound")
+		w.writeEach(addOne, "first", "second") // The next owner inherits its undos.
+		w.failOver()
+		for range 20 {
+			w.writeEach(addOne, "second", "third")
+		}
+		w.expectValues(`["1" "21" "20" "v"]`, "first", "second", "third", "bound")
+		w.write("lease", op.Op{Code: op.Release, Token: token})
+		w.expectValues(`[""]`, "bound")
+		w.expectNoSweep(m[2])
+	})
+}
+
+// Of the first owner's transaction, one piece reaches one disk. The second owner knows nothing of it, and the third finds it.
+func TestATornTransactionThatTurnsUpLaterTakesNoConfirmedOneWithIt(t *testing.T) {
+	for _, rest := range []time.Duration{0, 500 * time.Millisecond} { // After a rest, the mark calls the confirmed one settled.
+		tellWith(t, 5, 400, func(p *profile) { p.limits.PageRecords, p.limits.PageBytes = 2, 1000 }, func(w *world) {
+			m := slices.Clone(w.machines)
+			w.placeAll(w.running()...)
+			w.runFor(3 * time.Second)
+			first, second, witness, laggard := m[0], m[1], m[2], m[4]
+			laggard.kill(false)
+			w.expect(history.OK, w.askOfEach(first.process, w.keys, increment)...)
+			heal := w.block(first, second, m[3])
+			w.loseAccepts("ulost")
+			first.stalls++
+			w.begin("kept", engine.Write, onEach(addOne, "kept", "lost"))
+			witness.kill(false)
+			laggard.boot()
+			w.failOver()
+			heal()
+			first.stalls--
+			w.writeEach(addOne, "one", "two")
+			w.runFor(rest)
+			w.expectNoSweep(laggard)
+			second.kill(false)
+			m[3].kill(false)
+			first.boot()
+			witness.boot()
+			w.runFor(30 * time.Second)
+			w.expectValues(`["" "" "1" "1"]`, "kept", "lost", "one", "two")
+			w.expectTakenBack(1)
+			for _, dead := range m {
+				if dead.process == nil {
+					dead.boot()
+				}
+			}
+		})
+	}
 }
 
 // The owner and the full member are the only majority, and cannot both store the slot.

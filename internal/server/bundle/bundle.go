@@ -19,7 +19,9 @@ import (
 type Leader interface {
 	Seq() uint64
 	NextID() table.Ballot
-	ChosenThrough(seq uint64) bool
+	Progress() (chosen, confirmed uint64)
+	Swept() bool
+	Settle(key []byte) bool
 	Propose(c *table.Change, hash table.Hash)
 }
 
@@ -43,11 +45,13 @@ type Book struct {
 	// open is the bundle whose pieces are being proposed, of which missing are still to come.
 	open            table.Ballot
 	pieces, missing int
-	// Bundles are chosen up to settled. Up to released, a state that is there to stay says so.
-	settled, released table.Ballot
-	awaited           fifo.Queue[milestone]
+	// The book's bundles are chosen up to chosen, and all that a takeover could find up to settled.
+	// Up to released, a state that is there to stay says so.
+	chosen, settled, released table.Ballot
+	awaited                   fifo.Queue[milestone]
 	// lively says that a bundle has followed another since the last call of Mark.
 	lively bool
+	early  early
 
 	// These are scratch space.
 	undo         undo
@@ -95,9 +99,16 @@ func (b *Book) await(settles, releases table.Ballot) {
 
 // advance takes note of what has been chosen.
 func (b *Book) advance() {
-	for b.awaited.Len() > 0 && b.Leader.ChosenThrough(b.awaited.Nth(0).seq) {
+	seq, _ := b.Leader.Progress()
+	for b.awaited.Len() > 0 && b.awaited.Nth(0).seq <= seq {
 		m := b.awaited.Pop()
-		b.settled, b.released = b.settled.Max(m.settles), b.released.Max(m.releases)
+		b.chosen, b.released = b.chosen.Max(m.settles), b.released.Max(m.releases)
+	}
+	if b.early.markSeq <= seq {
+		b.early.released = b.early.marked
+	}
+	if b.Leader.Swept() {
+		b.settled, b.early.inherited = b.chosen, nil
 	}
 }
 
@@ -110,7 +121,11 @@ func (b *Book) InDoubt(key []byte) bool {
 		return false
 	}
 	b.advance()
-	return b.settled.Less(b.chains[string(key)].last())
+	return b.inDoubt(b.chains[string(key)])
+}
+
+func (b *Book) inDoubt(ch *chain) bool {
+	return b.chosen.Less(ch.last()) || len(b.early.inherited) > 0
 }
 
 func (c *chain) last() table.Ballot { return c.links[len(c.links)-1].bundle }
@@ -135,7 +150,7 @@ func (b *Book) Amend(c *table.Change, hash table.Hash, piece bool) {
 	case piece:
 		ch = b.chainOf(c.Key)
 		ch.links = append(ch.links, b.addUndo(c, held, b.open, b.pieces))
-	case b.settled.Less(ch.last()):
+	case b.inDoubt(ch):
 		ch.links = append(ch.links, b.addUndo(c, held, ch.last(), 0))
 	}
 	b.dropReleased(c, b.Registers.Parts(held), ch)
@@ -189,7 +204,7 @@ func (b *Book) addUndo(c *table.Change, held table.Record, bundle table.Ballot, 
 // dropReleased has a change drop the undos that no takeover will need.
 func (b *Book) dropReleased(c *table.Change, parts *table.Parts, ch *chain) {
 	ch.links = slices.DeleteFunc(ch.links, func(l link) bool {
-		if b.released.Less(l.bundle) {
+		if !b.isReleased(l.bundle) {
 			return false
 		}
 		data, _ := parts.Get(l.part)

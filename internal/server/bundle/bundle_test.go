@@ -33,11 +33,20 @@ type slot struct {
 	confirmed []byte
 	// firm has the last head of each key that was chosen and not in doubt.
 	firm map[string][]byte
+	// vouched is nil unless the tenure goes by single registers. It has those that were asked for, and says which a majority holds.
+	vouched map[string]bool
 }
 
-func (s *slot) Seq() uint64                   { return s.at.Seq }
-func (s *slot) NextID() table.Ballot          { s.at.Seq++; return s.at }
-func (s *slot) ChosenThrough(seq uint64) bool { return seq <= s.chosen }
+func (s *slot) Seq() uint64             { return s.at.Seq }
+func (s *slot) NextID() table.Ballot    { s.at.Seq++; return s.at }
+func (s *slot) Progress() (_, _ uint64) { return s.chosen, 0 }
+func (s *slot) Swept() bool             { return s.chosen > 0 && s.vouched == nil }
+
+func (s *slot) Settle(key []byte) bool {
+	held := s.vouched[string(key)]
+	s.vouched[string(key)] = held
+	return held
+}
 
 func (s *slot) Propose(c *table.Change, _ table.Hash) {
 	c.Ballot = s.NextID()
@@ -108,6 +117,9 @@ func (s *slot) choose(seq uint64) {
 		for len(states) > 1 && !(table.Ballot{Epoch: s.at.Epoch, Seq: seq}).Less(states[1].Ballot) {
 			states = states[1:]
 		}
+		if s.vouched != nil && !s.vouched[key] && states[0].Ballot.Seq == table.AdoptionSeq {
+			continue
+		}
 		if s.findable[key] = states; len(states) == 1 && !s.book.InDoubt([]byte(key)) {
 			s.firm[key] = s.head(key)
 		}
@@ -147,6 +159,36 @@ func (s *slot) step() {
 	}
 }
 
+// stepEarly is step where most tenures end before their sweeps.
+func (s *slot) stepEarly() {
+	switch n := s.IntN(40); {
+	case n < 14:
+		written, ready := [][]string{{"a"}, {"b"}, {"a", "b"}, {"c", "a"}, {"b", "c"}}[s.IntN(5)], true
+		for _, key := range written {
+			ready = (s.vouched == nil || s.Settle([]byte(key)) && (len(written) == 1 && !s.book.Has([]byte(key)) || s.book.Settle())) && ready
+		}
+		if ready {
+			s.write(written)
+		}
+	case n < 17:
+		s.vouched = map[string]bool{}
+		s.takeOver()
+	case n < 18:
+		s.vouched = nil
+		s.choose(max(s.chosen, table.AdoptionSeq))
+	case n < 30:
+		for _, key := range slices.Sorted(maps.Keys(s.vouched)) {
+			s.vouched[key] = s.vouched[key] || s.IntN(3) > 0
+		}
+		s.choose(max(s.Seq()-s.Uint64N(2)*s.Uint64N(s.Seq()), s.chosen))
+	case s.book == nil:
+	case n < 36:
+		s.book.Mark()
+	default:
+		s.tidy(1)
+	}
+}
+
 func (s *slot) check() error {
 	for i, written := range s.writes {
 		letter := byte('A' + i)
@@ -170,19 +212,24 @@ func (s *slot) check() error {
 	return nil
 }
 
-func TestAnyTakeoverLeavesWholeBundlesAndInTheEndNoUndo(t *testing.T) {
+func TestAnyTakeoverLeavesWholeBundlesAndInTheEndNoUndo(t *testing.T) { play(t, 40, (*slot).step) }
+
+func TestAnyTakeoverBeforeASweepLeavesWholeBundles(t *testing.T) { play(t, 80, (*slot).stepEarly) }
+
+func play(t *testing.T, steps int, step func(*slot)) {
 	s := &slot{table: table.Table{BucketRecords: 8}}
 	s.registers = s.table.NewSlot()
 	for seed := range uint64(4000) {
 		s.Rand, s.findable, s.writes, s.confirmed = rand.New(rand.NewPCG(seed, 0)), map[string][]table.Change{}, nil, nil
 		s.firm = map[string][]byte{}
 		s.takeOver()
-		for range 40 {
-			s.step()
+		for range steps {
+			step(s)
 			if err := s.check(); err != nil {
 				t.Fatalf("seed %d: unsafe: %v", seed, err)
 			}
 		}
+		s.vouched = nil
 		if s.choose(s.Seq()); s.book != nil {
 			s.book.Mark()
 			s.book.Mark()
@@ -206,6 +253,25 @@ func TestAKeyThatIsInEveryBundleKeepsNoOtherFromItsTurn(t *testing.T) {
 		s.write([]string{"hot", fmt.Sprint(i)})
 		if s.tidy(6); s.book.Backlog() > 4 {
 			t.Fatalf("after %d bundles, %d keys have undos", i+1, s.book.Backlog())
+		}
+	}
+}
+
+func TestUndosDoNotPileUpBeforeASweep(t *testing.T) {
+	s := &slot{Rand: rand.New(rand.NewPCG(0, 0)), table: table.Table{BucketRecords: 8}, findable: map[string][]table.Change{}, firm: map[string][]byte{}}
+	s.registers = s.table.NewSlot()
+	s.takeOver()
+	s.write([]string{"a", "b"})
+	s.choose(s.Seq())
+	s.vouched = map[string]bool{"a": true, "b": true}
+	s.takeOver()
+	s.book.Settle()
+	for i := range 100 {
+		s.choose(s.Seq())
+		s.book.Mark()
+		s.write([]string{"a", fmt.Sprint(i)})
+		if s.tidy(6); s.book.Backlog() > 6 || len(s.parts("a")) > 10 {
+			t.Fatalf("after %d bundles, %d keys have undos, and one %d parts", i+1, s.book.Backlog(), len(s.parts("a")))
 		}
 	}
 }

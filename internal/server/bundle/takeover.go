@@ -7,18 +7,18 @@ import (
 	"github.com/regrid/regrid/internal/server/table"
 )
 
-// TakeOver must precede all else that a new owner proposes or shows. It takes back the first bundle that is not
-// settled and lacks a piece, and all later ones. It returns nil if the slot has no undos.
+// TakeOver must precede all else that a new owner proposes or shows. It takes back each bundle that is not
+// settled and lacks a piece, and all that has built on one. It returns nil if the slot has no undos.
 func TakeOver(s Slot) *Book {
 	var b *Book
-	var settled table.Ballot
+	var settled settlement
 	var missing map[table.Ballot]int
 	for key, part := range s.Registers.Undos {
 		if b == nil {
 			b, settled, missing = New(s), markOf(s.Registers), map[table.Ballot]int{}
 		}
 		u, ch := readUndo(part.Data), b.chainOf(key)
-		ch.links, settled = append(ch.links, link{part.ID, u.bundle}), settled.Max(u.settled)
+		ch.links, settled.all = append(ch.links, link{part.ID, u.bundle}), settled.all.Max(u.settled)
 		if _, met := missing[u.bundle]; !met {
 			missing[u.bundle] = u.pieces // A key's piece precedes its other undos of that bundle.
 		}
@@ -29,26 +29,66 @@ func TakeOver(s Slot) *Book {
 	if b == nil {
 		return nil
 	}
-	var torn, latest table.Ballot
+	var latest table.Ballot
+	var torn []table.Ballot
 	for id, count := range missing {
-		if count != 0 && settled.Less(id) && (torn == table.Ballot{} || id.Less(torn)) {
-			torn = id
+		if count != 0 && !settled.covers(id) {
+			torn = append(torn, id)
 		}
 		latest = latest.Max(id)
 	}
-	for i := 0; i < b.turns.Len() && torn != (table.Ballot{}); i++ {
-		b.takeBack(*b.turns.Nth(i), torn)
+	kept := b.spared(torn)
+	for i := 0; i < b.turns.Len(); i++ {
+		ch := *b.turns.Nth(i)
+		if count, loses := kept[ch]; loses {
+			b.takeBack(ch, count)
+		}
+		if len(ch.links) > 0 {
+			b.early.inherited = append(b.early.inherited, ch.key)
+		}
 	}
+	b.early.recorded = settled.all
 	// Until the sweep and the take-backs are chosen, the next takeover may find other pieces than this one has.
 	b.await(latest, table.Ballot{})
 	return b
 }
 
-// takeBack proposes the state that a key had before the given bundle and all later ones.
-func (b *Book) takeBack(ch *chain, from table.Ballot) {
+// spared returns how many of their undos are left to the keys that lose any. A bundle takes with it all that follow it in some key.
+func (b *Book) spared(falling []table.Ballot) map[*chain]int {
+	if len(falling) == 0 {
+		return nil
+	}
+	type place struct {
+		*chain
+		index int
+	}
+	places, kept := map[table.Ballot][]place{}, map[*chain]int{}
+	for _, ch := range b.chains {
+		for i, l := range ch.links {
+			places[l.bundle] = append(places[l.bundle], place{ch, i})
+		}
+	}
+	for i := 0; i < len(falling); i++ {
+		for _, p := range places[falling[i]] {
+			count, met := kept[p.chain]
+			if !met {
+				count = len(p.links)
+			}
+			for ; count > p.index; count-- {
+				falling = append(falling, p.links[count-1].bundle)
+			}
+			kept[p.chain] = count
+		}
+		delete(places, falling[i])
+	}
+	return kept
+}
+
+// takeBack proposes the state in which a key had only its first so many undos.
+func (b *Book) takeBack(ch *chain, kept int) {
 	c := table.Change{Key: []byte(ch.key)}
 	parts := b.Registers.Parts(b.Registers.Get(c.Key))
-	for len(ch.links) > 0 && !ch.last().Less(from) {
+	for len(ch.links) > kept {
 		last := len(ch.links) - 1
 		data, _ := parts.Get(ch.links[last].part)
 		u := readUndo(bytes.Clone(data))

@@ -1,6 +1,8 @@
 package bundle
 
 import (
+	"slices"
+
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -13,16 +15,40 @@ const MarkKey = "ssettled"
 
 var markKey = []byte(MarkKey)
 
-func markOf(registers *table.Slot) table.Ballot {
+// settlement says which bundles are settled.
+type settlement struct {
+	// all is the latest of a run that leaves none out.
+	all table.Ballot
+	// early has the latest of single tenures; see early.go. It is stored from release.V7 on.
+	early []table.Ballot
+}
+
+func (s settlement) covers(id table.Ballot) bool {
+	return !s.all.Less(id) || slices.ContainsFunc(s.early, func(last table.Ballot) bool { return reaches(last, id) })
+}
+
+func markOf(registers *table.Slot) (s settlement) {
 	r := wire.NewReader(registers.Get(markKey).Head())
-	return table.ReadBallot(&r)
+	for s.all = table.ReadBallot(&r); r.Len() > 0; {
+		s.early = append(s.early, table.ReadBallot(&r))
+	}
+	return s
+}
+
+func (b *Book) propose(s settlement) {
+	b.mark = table.Change{Key: markKey, Head: s.all.Append(b.mark.Head[:0])}
+	for _, last := range s.early {
+		b.mark.Head = last.Append(b.mark.Head)
+	}
+	b.Leader.Propose(&b.mark, table.HashOf(markKey))
 }
 
 // Mark proposes the mark, if undos are waiting for nothing else and no more bundles seem to come.
 func (b *Book) Mark() {
-	if b.advance(); !b.lively && b.awaited.Len() == 0 && b.released.Less(b.settled) && !b.Empty() {
-		b.mark = table.Change{Key: markKey, Head: b.settled.Append(b.mark.Head[:0])}
-		b.Leader.Propose(&b.mark, table.HashOf(markKey))
+	if b.advance(); !b.Leader.Swept() {
+		b.markEarly()
+	} else if !b.lively && b.awaited.Len() == 0 && b.released.Less(b.settled) && !b.Empty() {
+		b.propose(settlement{all: b.settled})
 		b.await(b.settled, b.settled)
 	}
 	b.lively = false
@@ -37,10 +63,10 @@ func (b *Book) Tidy(most int, rewrite func(key []byte)) (looks int) {
 	b.advance()
 	for most = min(most, b.turns.Len()); looks < most; looks++ {
 		ch := *b.turns.Nth(0)
-		if len(ch.links) > 0 && b.released.Less(ch.queuedAt) {
+		if len(ch.links) > 0 && b.released.Max(b.early.released).Less(ch.queuedAt) {
 			break
 		}
-		if b.turns.Pop(); len(ch.links) > 0 && !b.released.Less(ch.last()) {
+		if b.turns.Pop(); len(ch.links) > 0 && b.isReleased(ch.last()) {
 			b.key = append(b.key[:0], ch.key...)
 			rewrite(b.key)
 		}

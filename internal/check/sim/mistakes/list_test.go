@@ -151,7 +151,7 @@ var mistakes = []mistake{
 		{"paxos/vouch.go", "case l.serving && l.chosen == 0:", "case l.chosen == 0:\ncase false:"},
 	}},
 	{name: "an operation on a register that is not settled", story: "TestAReadOfALargeSlotBeatsAnUnfinishedWrite", edits: []edit{
-		{"engine/execute/settle.go", "dependsOnOthers || !l.Settle(o.Key)", "dependsOnOthers"},
+		{"engine/execute/settle.go", " || !x.settleAll(t, o)", ""},
 	}},
 	{name: "absence with no ballot", aim: "--scenes --faults=link-reset", edits: []edit{
 		{"paxos/merge.go", "view[j].Ballot = electors[j].listing.Floor", "view[j].Ballot = table.Ballot{}"},
@@ -409,7 +409,7 @@ var mistakes = []mistake{
 		{"engine/forward/lend.go", "if req.repeatable() ||", "if req.Kind != Write ||"},
 	}},
 	{name: "a lent write that runs behind a later one", aim: "--faults=crash,link-reset", edits: []edit{
-		{"engine/execute/execute.go", "return !x.open(t, o.Key, o.Hash).register.RanLent(o.Op)", "return false"},
+		{"engine/execute/execute.go", "return !x.openAlone(t, o.Key, o.Hash).register.RanLent(o.Op)", "return false"},
 	}},
 	{name: "a resending behind a later request that was answered", aim: "--faults=link-reset", edits: []edit{
 		{"engine/forward/order.go", "status == OK || status == Unknown", "status == Unknown"},
@@ -486,6 +486,9 @@ var mistakes = []mistake{
 	}},
 	{name: "a register that counts as stored anew with only its newest part", story: "TestAPartIsCarriedThough", in: "../../../server/engine/persist", symptom: "lacks parts", edits: []edit{
 		{"table/slot.go", "when.Commit = held.When().Commit", "_ = held"},
+	}},
+	{name: "an echo of a read from before a write", story: "TestOnlyTheSameReadOfTheSameState", edits: []edit{
+		{"engine/execute/echo.go", "follows := ", "follows := true || "},
 	}},
 	{name: "a read that shares a try from before it began", story: "TestAReadSharesNoTry", in: "../../../server/engine/forward", symptom: "the end of a batch", edits: []edit{
 		{"engine/forward/share.go", " && ahead.transit.batch == r.batch", ""},

@@ -25,6 +25,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/quota"
 	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 // Parts are what an Executor works with.
@@ -323,7 +324,7 @@ func (x *Executor) Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.War
 		return
 	}
 	fromLink := forward.Origin{Peer: from, Generation: x.Links.Generation(from)}
-	if !t.deferred[string(m.Key)].fedBy(fromLink) && x.openKey(t, m.Key).register.Fresh(m.Op) {
+	if !t.deferred[string(m.Key)].fedBy(fromLink) && x.openAlone(t, m.Key, table.HashOf(m.Key)).register.Fresh(m.Op) {
 		return
 	}
 	if x.ranAhead == nil {
@@ -336,6 +337,7 @@ func (x *Executor) Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.War
 
 // overtaken reports whether a request would take effect behind a later write of
 // its stream. One that has run already is merely answered from its receipt.
+// Like Heed it lets no key follow its lease, since the two may be unsettled.
 func (x *Executor) overtaken(t *tenure, o *forward.Operation) bool {
 	if o.ResentBy == 0 {
 		return false
@@ -344,9 +346,9 @@ func (x *Executor) overtaken(t *tenure, o *forward.Operation) bool {
 	case !x.precedesWarning(o):
 		return false
 	case o.Kind == forward.LentAgain:
-		return !x.open(t, o.Key, o.Hash).register.RanLent(o.Op)
+		return !x.openAlone(t, o.Key, o.Hash).register.RanLent(o.Op)
 	}
-	return !o.Kind.Writes() || x.open(t, o.Key, o.Hash).register.Fresh(o.Op)
+	return !o.Kind.Writes() || x.openAlone(t, o.Key, o.Hash).register.Fresh(o.Op)
 }
 
 func (x *Executor) precedesWarning(o *forward.Operation) bool {

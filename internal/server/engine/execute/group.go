@@ -138,7 +138,7 @@ func (o *opened) firm() bool {
 	if first := o.leader.Slot().Registers().Find(o.key, o.hash).Record().FirstBallot(); first.Epoch == o.leader.Epoch() {
 		proposedAt = max(proposedAt, first.Seq)
 	}
-	return o.leader.ChosenThrough(proposedAt)
+	return o.leader.ChosenThrough(proposedAt) || vouchedThrough(o.leader, o.key, proposedAt)
 }
 
 // sealPinned proposes one bundle in each slot that has pieces.

@@ -2,8 +2,10 @@ package execute
 
 import (
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/engine/forward"
-	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 // This file is for a slot whose majority needs a member that is behind, and so goes by single registers.
@@ -22,6 +24,32 @@ func (x *Executor) awaitsVouch(t *tenure, o *forward.Operation) bool {
 	if l.Swept() { // Replies keep their order, so all would wait for the copy of a large register that had changed.
 		return o.Kind.Writes() && registers.Parts(r).Bytes() > x.Limits.PageBytes && !l.Settle(o.Key)
 	}
-	dependsOnOthers := o.HasKeys() || t.book.Has(o.Key) || r.Live() && register.BindingOf(r.Head()) != nil
-	return dependsOnOthers || !l.Settle(o.Key)
+	dependsOnOthers := o.HasKeys() || t.book.Has(o.Key) || x.bindingOf(t, o.Key) != nil
+	return dependsOnOthers && !x.mayBundleEarly(t) || !x.settleAll(t, o)
+}
+
+// mayBundleEarly is false until all nodes are at release.V7, since an earlier one takes a bundle back with any torn one that came before it.
+func (x *Executor) mayBundleEarly(t *tenure) bool {
+	return !x.beforeV7 && bundle.MayBeginEarly(t.leader.Slot().Registers()) && t.book.Settle()
+}
+
+// settleAll reports whether an operation's keys and their leases are vouched for, and otherwise asks for that.
+func (x *Executor) settleAll(t *tenure, o *forward.Operation) bool {
+	all, count := true, 0
+	for key := range o.Keys {
+		if count++; count > op.MaxKeys || len(key) > table.MaxKey { // That is where gather refuses it.
+			break
+		}
+		all = t.leader.Settle(key) && all
+		if b := x.bindingOf(t, key); b != nil {
+			all = t.leader.Settle(leaseKey(b)) && all
+		}
+	}
+	return all
+}
+
+// vouchedThrough is Leader.ChosenThrough for one register.
+func vouchedThrough(l *paxos.Leader, key []byte, seq uint64) bool {
+	chosen, _ := l.Progress()
+	return l.Vouching() && seq <= chosen && l.Settle(key)
 }
