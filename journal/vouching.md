@@ -46,6 +46,6 @@ The second row was a mistake: a takeover counts each page of its catch-up as pro
 
 ## What is left
 
-- After a takeover, scans, transactions on several keys, keys that one has just changed, and bound keys still wait for the whole catch-up. Expired keys are not collected until then.
+- After a takeover, scans still wait for the whole catch-up. Transactions and bound keys [did too](bugs/transaction-waits-for-a-whole-catch-up.md). Expired keys are not collected until then.
 - A member that has rebooted is not trusted until it has the slot, and so cannot vouch.
 - If no elector's copy is exact, as when all have restarted, the takeover lists.
