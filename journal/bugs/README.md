@@ -609,6 +609,7 @@ In the order of their names.
 - [Ruled out: a listener that throws would end its client's subscriptions](throwing-listener-ends-subscriptions.md)
 - [Timers could stop beside a busy worker](timers-stop-beside-a-busy-worker.md)
 - [Unfinished TLS handshakes passed --max-memory](tls-strangers-pass-max-memory.md)
+- [A transaction waited for a whole catch-up](transaction-waits-for-a-whole-catch-up.md)
 - [A trim of long members was refused](trim-of-long-members-is-refused.md)
 - [Two collections wedge a returning disk](two-collections-wedge-a-returning-disk.md)
 - [Two disks that are filled just before a burst can stop a slot](two-disks-filled-at-once.md)

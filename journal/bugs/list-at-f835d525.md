@@ -110,7 +110,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K32 | fixed, by the fix of N45: all four seeds were traced to that cause | TestNewFollowersOfManySlotsFailNoTransaction | [1](healed-seeds-are-refused.md) |
 | K33 | fixed | TestLinksThatLosePacketsAreGoneRound | [1](lossy-link-fails-requests.md) |
 | K34 | impossible: a stated limit |  |  |
-| K35 | open | transaction-waits-for-a-whole-catch-up |  |
+| K35 | fixed for transactions and bound keys; open for scans | TestTransactionsAndBoundKeysGoOnWhileTheMajorityNeedsALaggard, scan-waits-for-a-whole-catch-up | [1](transaction-waits-for-a-whole-catch-up.md) |
 | K36 | impossible beside a DEAD member (a write needs two copies) |  | [1](full-member-cannot-stand-in.md) |
 | K37 | open | large-value-holds-up-its-slot |  |
 | K38 | XFS: open | full-xfs-costs-a-vote | [1](false-sign-after-two-stalls.md) |
