@@ -73,8 +73,15 @@ func TestExamples(t *testing.T) {
 	}
 }
 
+const failingHandler = `local n, m = 0 local function g() xpcall(error, function(e) n, m = n + 1, e or m error() end) end `
+
 // Corners of the language, with Valkey's answers.
 var corners = map[string]string{
+	failingHandler + `g() return {n, m}`:                                                                "[221 C stack overflow]",
+	failingHandler + `pcall(string.gsub, "a", ".", g) return n`:                                         "219",
+	failingHandler + `for _ in function() return setmetatable({}, {__index = g}).x end do end return n`: "219",
+	`local m = {} xpcall(error, function(e) m[#m + 1] = tostring(e) return nil + 1 end) return m[198]`:  "user_script:1: C stack overflow",
+
 	`local a, b = 1, 2 a, b = b, a return {a, b}`:                                                                             "[2 1]",
 	`local t, a = {}, 1 t.x, a = a, 2 return t.x`:                                                                             "1",
 	`local x = 0 local function up() x = x + 1 end pcall(error) up() return x`:                                                "1",

@@ -23,7 +23,7 @@ func (t *Thread) Raise(v Value) {
 	t.Spend(50)
 	t.Unwind(t.frames[t.depth].nesting - t.frames[t.protected].nesting)
 	t.raising = true
-	panic(&Error{v})
+	panic(&Error{v, t.frames[t.depth].site, t.indirect})
 }
 
 // Unwind pays for the levels of nesting that an error leaves. A Native that calls itself must
@@ -38,10 +38,17 @@ func (t *Thread) Where(level int) string {
 		level -= 1 + t.frames[depth].tails
 	}
 	t.Spend((t.depth - depth) / 8)
-	if at := t.frames[depth].site; level == 0 && at != nil {
-		return ChunkName + ":" + strconv.Itoa(at.line) + ": "
+	if level != 0 {
+		return ""
 	}
-	return ""
+	return t.frames[depth].site.prefix()
+}
+
+func (s *site) prefix() string {
+	if s == nil {
+		return ""
+	}
+	return ChunkName + ":" + strconv.Itoa(s.line) + ": "
 }
 
 func (t *Thread) raiseAt(level int, format string, args ...any) {

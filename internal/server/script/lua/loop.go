@@ -112,7 +112,9 @@ func (p *parser) genericFor(names []string, line int) statement {
 			t.Spend(1 + len(names)/4)
 			t.at(at)
 			t.Return(state, control)
+			t.indirect++
 			t.call(generator, base)
+			t.indirect--
 			t.popInto(first, len(names), base)
 			control = t.stack[t.base+first]
 			if control.IsNil() {

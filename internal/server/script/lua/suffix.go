@@ -96,7 +96,7 @@ func (p *parser) called(target expression, method Value) expression {
 	}
 	var depth int
 	c.args, depth = p.arguments()
-	e := p.derived(max(target.depth, depth), 0, func(t *Thread) Value { return t.CallFrom(c.prepare(t)) })
+	e := p.derived(max(target.depth, depth), 0, func(t *Thread) Value { return t.callForOne(c.prepare(t)) })
 	e.call, e.all = c, func(t *Thread) { t.call(c.prepare(t)) }
 	return e
 }

@@ -33,7 +33,12 @@ type Budget struct {
 }
 
 // Error is a value that a script raised, and that it can catch.
-type Error struct{ Value Value }
+type Error struct {
+	Value Value
+	// at and indirect say where it was raised.
+	at       *site
+	indirect int
+}
 
 func (e *Error) Error() string { return e.Value.Text() }
 
@@ -64,6 +69,8 @@ type Thread struct {
 	depth              int
 	// protected is the depth of the innermost Protect, and paidNesting the most that this run has reached.
 	protected, paidNesting int
+	// indirect counts the calls in progress that a Native, a metamethod's event or a for has made.
+	indirect int
 	// open has the captured variables that are still on the stack, by rising index.
 	open []*upvalue
 	// results is where a return statement has put its values, or the arguments for tail.
@@ -135,7 +142,7 @@ func (t *Thread) Outside(body func()) {
 // run behind. The error is an Abort, or an *Error whose value lasts until another
 // run makes a table or a string.
 func (t *Thread) Run(body func()) (err error) {
-	t.objects, t.touched, t.protected, t.paidNesting = 0, cleanStack, 0, freeNesting
+	t.objects, t.touched, t.protected, t.indirect, t.paidNesting = 0, cleanStack, 0, 0, freeNesting
 	t.scratch.renew()
 	defer func() {
 		if t.outside {
@@ -222,6 +229,13 @@ func (t *Thread) Call(function Value, args ...Value) Value {
 
 // CallFrom is Call with the arguments that were pushed since the stack had that height.
 func (t *Thread) CallFrom(function Value, base int) Value {
+	t.indirect++
+	result := t.callForOne(function, base)
+	t.indirect--
+	return result
+}
+
+func (t *Thread) callForOne(function Value, base int) Value {
 	t.call(function, base)
 	if t.top == base {
 		return Nil
@@ -233,11 +247,30 @@ func (t *Thread) CallFrom(function Value, base int) Value {
 // Protect replaces the arguments from base on by the function's results. If it raises
 // an error, they are removed.
 func (t *Thread) Protect(function Value, base int) (raised *Error) {
+	return t.protectAt(t.indirect+1, function, base)
+}
+
+// Handle is Protect for an error's handler, which is given its own errors too. It returns the last, once
+// the reference interpreter would give up. That runs each try on top of the one before.
+func (t *Thread) Handle(handler Value, raised *Error) *Error {
+	const overflow, hopeless = 200, 225
+	for raised != nil && raised.indirect+1 < hopeless {
+		if raised.indirect+1 == overflow {
+			raised = &Error{Value: String(raised.at.prefix() + "C stack overflow"), indirect: overflow}
+		}
+		t.Push(raised.Value)
+		raised = t.protectAt(raised.indirect+1, handler, t.top-1)
+	}
+	return raised
+}
+
+func (t *Thread) protectAt(indirect int, function Value, base int) (raised *Error) {
 	depth, callerBase, outer := t.depth, t.base, t.protected
 	t.Spend(2)
 	t.protected = depth
+	t.indirect, indirect = indirect, t.indirect
 	defer func() {
-		t.protected = outer
+		t.protected, t.indirect = outer, indirect
 		// An Abort is left to go on: to recover and raise it again would take quadratic time.
 		if t.raising {
 			raised, t.raising = recover().(*Error), false

@@ -87,26 +87,18 @@ func pcall(t *lua.Thread) int {
 	return t.Return(lua.Bool(false), raised.Value)
 }
 
-// handlerTries is about how often Lua gives a handler its own error, before the stack is full.
-const handlerTries = 200
-
 func xpcall(t *lua.Thread) int {
 	handler := t.AnyArg(2)
 	results, raised := protect(t, t.Arg(1))
 	if raised == nil {
 		return results
 	}
-	for try := 0; try < handlerTries && handler.Kind() == lua.KindFunction; try++ {
-		base := t.Top()
-		switch results, raised = protect(t, handler, raised.Value); {
-		case raised != nil:
-		case results == 1:
-			return t.Return(lua.Bool(false), lua.Nil)
-		default:
-			return t.Return(lua.Bool(false), t.At(base+1))
-		}
+	base := t.Top()
+	if handler.Kind() != lua.KindFunction || t.Handle(handler, raised) != nil {
+		return t.Return(lua.Bool(false), lua.String("error in error handling"))
 	}
-	return t.Return(lua.Bool(false), lua.String("error in error handling"))
+	t.Push(lua.Nil) // in case it returned nothing
+	return t.Return(lua.Bool(false), t.At(base))
 }
 
 func rawGet(t *lua.Thread) int {
