@@ -38,13 +38,15 @@ local note = {}
 for number in (redis.call('GET', KEYS[6]) or ''):gmatch('%S+') do note[#note + 1] = tonumber(number) end
 local function noted(i) return note[i] or 0 end
 local function changed(i) return version(i) ~= noted(i) end
+local function ending(i) return redis.call('PEXPIRETIME', KEYS[i]) end
 local function endWith(from, to)
-  local left = redis.call('PTTL', KEYS[from])
-  if left > 0 then redis.call('PEXPIRE', KEYS[to], left, 'NX') end
+  if ending(from) > 0 then redis.call('PEXPIREAT', KEYS[to], ending(from), 'NX') end
 end
 local function copy(from, to)
   local value = redis.call('GET', KEYS[from])
-  if value then redis.call('SET', KEYS[to], value) else redis.call('DEL', KEYS[to]) end
+  if not value then return redis.call('DEL', KEYS[to]) end
+  if ending(from) == ending(to) then return redis.call('SET', KEYS[to], value, 'KEEPTTL') end
+  redis.call('SET', KEYS[to], value)
   endWith(from, to)
 end
 if version(6) > noted(6) + 1 and count(5) == noted(3) then note[4], note[5] = version(4), version(5) end

@@ -92,7 +92,7 @@ func TestRecipesShareADriverWithEarlierOnes(t *testing.T) {
 	same(t, shown(c.Exec(ctx, "EXPIREAT", outside, "9000000005")), "1")
 	same(t, later(11), "over quota")
 	same(t, later(10), "assigned")
-	same(t, got(c.Query(ctx, "EXPIRETIME", inside)).(int64)/10, int64(900_000_000))
+	same(t, shown(c.Query(ctx, "PEXPIRETIME", inside)), "9000000005000")
 }
 
 func TestAssignGoesByItsOwnKeysWhereNoEarlierCallerWrites(t *testing.T) {
@@ -213,4 +213,21 @@ func TestRecipesListARosterThatFitsInNoReply(t *testing.T) {
 	listed, err := recipes.Roster{Client: c, Key: "online"}.Present(ctx)
 	must(t, err)
 	same(t, len(listed), drivers)
+}
+
+func TestAssignKeepsTheEndOfAShift(t *testing.T) {
+	t.Parallel()
+	const end = "9000000005000"
+	for _, own := range []string{"{cab}:minutes", "cab{cab}:minutes"} {
+		ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))
+		lease, err := c.Acquire(ctx, "cab", "north", time.Hour)
+		must(t, err)
+		same(t, shown(c.Exec(ctx, "SET", own, "0", "PXAT", end)), "OK")
+		for range 200 {
+			same(t, got(recipes.Assign(ctx, c, lease, "airport", 1, 600)), recipes.Assigned)
+		}
+		for _, key := range []string{"{cab}:minutes", "cab{cab}:minutes"} {
+			same(t, shown(c.Query(ctx, "PEXPIRETIME", key)), end)
+		}
+	}
 }
