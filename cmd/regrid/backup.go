@@ -190,7 +190,7 @@ func (cmd *importCmd) restore(ctx context.Context, file *os.File, options backup
 	fmt.Printf("read %v\nrestored %d and kept %d that the cluster already had, in %.1f s\n",
 		imported.Contents, imported.Selected-imported.Kept-imported.Lapsed, imported.Kept, time.Since(start).Seconds())
 	if imported.Lapsed > 0 {
-		fmt.Printf("left out %d that were bound to leases which have ended\n", imported.Lapsed)
+		fmt.Printf("left out %d that were bound to leases which have ended, or are not in the file\n", imported.Lapsed)
 	}
 	cmd.printScope(imported.Contents)
 	if imported.After != 0 {

@@ -27,19 +27,20 @@ func (l *line) readBinding(r *register) (err error) {
 	return within("bound_token", r.boundToken, 1, maxVersion)
 }
 
-// noteEnded follows the writing of leases. A token alone does not tell a kept one from the file's, which may be another cluster's.
-func (im *importer) noteEnded(ctx context.Context, leases []register) error {
+// noteHeld follows the writing of leases. A token alone does not tell a kept one from the file's, which may be another cluster's.
+func (im *importer) noteHeld(ctx context.Context, leases []register) error {
 	var calls client.Batch
 	for i := range leases {
 		calls.Query("MGET", leases[i].key) // GET would fail on a collection.
 	}
 	replies, _ := im.client.Run(ctx, &calls)
 	for i, reply := range replies {
-		if reply.Err != nil {
+		anothers := errors.Is(reply.Err, client.ErrDenied) && !im.options.has(leases[i].key)
+		if reply.Err != nil && !anothers {
 			return reply.Err
 		}
-		if holder := ""; !unpack(reply.Other, &holder) || holder != leases[i].value {
-			im.endedLeases.Store(leases[i].key, nil)
+		if holder := ""; unpack(reply.Other, &holder) && holder == leases[i].value {
+			im.heldLeases.Store(leases[i].key, nil)
 		}
 	}
 	return nil
@@ -49,10 +50,11 @@ func (im *importer) leaveOutIfLapsed(r register) (lapsed bool) {
 	if r.boundToken == 0 {
 		return false
 	}
-	if _, lapsed = im.endedLeases.Load(r.boundTo); lapsed {
+	_, held := im.heldLeases.Load(r.boundTo)
+	if !held {
 		im.count(&r, verdict{})
 	}
-	return lapsed
+	return !held
 }
 
 // cutBinding takes a bound key's lease and token from the end of a reply to REG.DUMP.

@@ -34,7 +34,7 @@ type Imported struct {
 	Contents
 	// Kept counts the registers that were left as the cluster had them.
 	Kept int64
-	// Lapsed counts the bound keys whose leases were not held any more.
+	// Lapsed counts the bound keys whose leases were not held any more, or are not in the file.
 	Lapsed int64
 	// After, unless zero, is what the next import must be given, since this one's versions are ahead of the clock.
 	After int64
@@ -63,8 +63,8 @@ type importer struct {
 	room     *semaphore.Weighted
 	// after is the floor that was set, if that is ahead of the clock.
 	after int64
-	// endedLeases has the key of each of the file's leases that its holder does not have in this cluster.
-	endedLeases sync.Map
+	// heldLeases has the key of each of the file's leases that its holder has in this cluster, in the scope or not.
+	heldLeases sync.Map
 }
 
 // run shuts out old ids first, since one that ran on a restored value would count twice.
@@ -137,6 +137,8 @@ func (r *register) pass() int {
 	return plainPass
 }
 
+func (im *importer) asksForHolders(pass int) bool { return pass == leasePass && im.contents.Bound > 0 }
+
 func (im *importer) restoreAll(ctx context.Context) error {
 	for pass, needed := range []bool{plainPass: true, leasePass: im.contents.Leases > 0, boundPass: im.contents.Bound > 0} {
 		if !needed {
@@ -155,6 +157,7 @@ func (im *importer) read(ctx context.Context, pass int, send func(batch) error) 
 		return err
 	}
 	var next batch
+	all := im.asksForHolders(pass)
 	flush := func() error {
 		full := next
 		next = batch{registers: make([]register, 0, len(full.registers))}
@@ -164,7 +167,7 @@ func (im *importer) read(ctx context.Context, pass int, send func(batch) error) 
 		return send(full)
 	}
 	err := readLines(ctx, im.file, func(l *parsed) error {
-		if !l.isRegister() || l.holds.pass() != pass || !im.options.has(l.holds.key) {
+		if !l.isRegister() || l.holds.pass() != pass || !all && !im.options.has(l.holds.key) {
 			return nil
 		}
 		next.registers, next.bytes = append(next.registers, l.holds), next.bytes+int64(len(l.holds.value))
@@ -181,10 +184,10 @@ func (im *importer) read(ctx context.Context, pass int, send func(batch) error) 
 
 func (im *importer) restore(ctx context.Context, b batch) error {
 	defer im.room.Release(b.weight())
-	registers := slices.DeleteFunc(b.registers, im.leaveOutIfLapsed)
-	err := im.write(ctx, registers)
-	if err == nil && im.contents.Bound > 0 && len(registers) > 0 && registers[0].pass() == leasePass {
-		err = im.noteEnded(ctx, registers)
+	leaveOut := func(r register) bool { return !im.options.has(r.key) || im.leaveOutIfLapsed(r) }
+	err := im.write(ctx, slices.DeleteFunc(slices.Clone(b.registers), leaveOut))
+	if err == nil && len(b.registers) > 0 && im.asksForHolders(b.registers[0].pass()) {
+		err = im.noteHeld(ctx, b.registers)
 	}
 	im.options.Progress("importing", im.done.Load(), im.contents.Selected)
 	return err

@@ -59,7 +59,7 @@ func (w *writer) survey(ctx context.Context) (now int64, _ error) {
 		return 0, err
 	}
 	w.receipts.window = first.window()
-	_, err = w.client.Query(ctx, "REG.RESTORE", slotKeys()[w.slots[0]], "1", "", "NX", "BELOW", "0") // This never applies.
+	_, err = w.client.Query(ctx, "REG.RESTORE", neverApplied(slotKeys()[w.slots[0]])...)
 	if refusal, _ := errors.AsType[client.ServerError](err); refusal == "ERR syntax error" || strings.Contains(string(refusal), "upgrade finish") {
 		return 0, errUpgrading
 	} else if err != nil {
@@ -67,6 +67,9 @@ func (w *writer) survey(ctx context.Context) (now int64, _ error) {
 	}
 	return w.now(ctx)
 }
+
+// neverApplied returns the arguments of a restore that only tells the key's version.
+func neverApplied(key string) []string { return []string{key, "1", "", "NX", "BELOW", "0"} }
 
 // write restores registers, and counts them.
 func (w *writer) write(ctx context.Context, registers []register) error {
@@ -100,7 +103,7 @@ func (w *writer) condition(r *register) []string {
 func (w *writer) writeFenced(ctx context.Context, registers []*register) (rest []*register) {
 	var calls client.Batch
 	for i := 0; i < len(registers) && !w.allAbsent; i++ {
-		calls.Query("EXISTS", registers[i].key)
+		calls.Query("REG.RESTORE", neverApplied(registers[i].key)...) // EXISTS would fail on an overdue key.
 	}
 	existed, _ := w.client.Run(ctx, &calls)
 	var args []string
@@ -111,12 +114,13 @@ func (w *writer) writeFenced(ctx context.Context, registers []*register) (rest [
 	}
 	replies, _ := w.client.Run(ctx, &calls)
 	for i, r := range registers {
-		var v verdict
+		var v, before verdict
 		if !unpack(replies[i].Other, &v.applied, &v.version) || v.applied == 0 && w.condition(r) == nil {
 			rest = append(rest, r)
 			continue
 		}
-		if v.applied == 0 && (w.allAbsent || existed[i].Other == int64(0)) && w.holds(ctx, r) { // It was sent twice, and has found its own register.
+		wasAbsent := w.allAbsent || unpack(existed[i].Other, &before.applied, &before.version) && before.version == 0
+		if v.applied == 0 && wasAbsent && w.holds(ctx, r) { // It was sent twice, and has found its own register.
 			v.applied = 1
 		}
 		w.count(r, v)

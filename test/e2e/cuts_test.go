@@ -141,3 +141,23 @@ func TestBoundKeysSurviveABackup(t *testing.T) {
 	must(t, err)
 	same(t, got(to.Query(ctx, "EXISTS", "{a}1", "{a}5000")), got(int64(0), nil))
 }
+
+func TestAKeyIsNotBoundToAnothersLeaseOutsideItsPrefix(t *testing.T) {
+	t.Parallel()
+	ctx, whole, part := t.Context(), filepath.Join(t.TempDir(), "whole"), filepath.Join(t.TempDir(), "part")
+	north, south := foundBriefly(t, local.Options{Nodes: 1}), foundBriefly(t, local.Options{Nodes: 1})
+	same(t, shown(dialClient(t, south).Exec(ctx, "LEASE.ACQUIRE", "lease:{a}", "south", "3600000")), "[1 1 south]")
+	c := dialClient(t, north)
+	same(t, shown(c.Exec(ctx, "LEASE.ACQUIRE", "lease:{a}", "north", "3600000")), "[1 1 north]")
+	_, err := c.Exec(ctx, "REG.SET", "here:{a}", "north", "BOUND", "lease:{a}", "1")
+	must(t, err)
+	runBackup(t, north, "2 registers", "export", whole)
+	runBackup(t, north, "1 register", "export", "--prefix", "here:", part)
+	for _, file := range []string{whole, part} {
+		runBackup(t, south, "left out 1 that were bound", "import", "--prefix", "here:", file)
+		same(t, shown(dialClient(t, south).Query(ctx, "EXISTS", "here:{a}")), "0")
+	}
+	same(t, shown(c.Exec(ctx, "DEL", "here:{a}")), "1")
+	runBackup(t, north, "restored 1", "import", "--prefix", "here:", whole)
+	same(t, shown(c.Query(ctx, "GET", "here:{a}")), "north")
+}

@@ -75,6 +75,8 @@ func rightEitherWay(o *op.Op) bool {
 	switch o.Code {
 	case op.Resolve:
 		return true
+	case op.Restore: // It replaces the key, or with NX leaves it, as one that an export includes.
+		return true
 	case op.Joint, op.Multi: // Each of their steps is judged in its turn.
 		return o.If == op.Always
 	case op.Delete: // as FLUSHALL sends it

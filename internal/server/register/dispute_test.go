@@ -121,3 +121,9 @@ func TestAnOverdueLineKeepsNobodyFromAFreeLease(t *testing.T) {
 		t.Errorf("a waiter gets %s", reply)
 	}
 }
+
+func TestARestoreKeepsOrReplacesAnOverdueKey(t *testing.T) {
+	o, _ := afterOutage(newOwner(t))
+	o.pass(21 * time.Second)
+	o.expect(`REG.RESTORE k 7 new NX -> [0 1]`, `REG.RESTORE k 7 new -> [1 7]`, `GET k -> "new"`, `PTTL k -> -1`)
+}
