@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -170,4 +171,12 @@ func TestAnUpgradeIsFinishedWithoutNodesThatAreDown(t *testing.T) {
 	load.verify(frozen.Addr)
 	expectPlanted(t, frozen)
 	check()
+}
+
+func TestANodeThatWasLeftBehindIsShownAsDown(t *testing.T) {
+	t.Parallel()
+	grid := withANodeLeftBehind(t)
+	if out, _ := regrid(t, nil, "status", "--addr", grid.Nodes[0].Addr+","+grid.Nodes[1].Addr); !regexp.MustCompile(`(?m)^n1 +down`).MatchString(out) {
+		t.Errorf("the status is:\n%s", out)
+	}
 }

@@ -105,10 +105,11 @@ func (a *Agent) Status(ctx context.Context) (*Status, error) {
 	}
 	survey.Slow, survey.TooOld = a.findSlow(ctx, survey), a.findTooOld(ctx, survey)
 	survey.Cases = a.dryRun(ctx, survey)
-	for id, report := range a.findShutOut(ctx, survey.Slow) { // Their reports let the status say why.
-		survey.Reports[id], survey.Slow[id] = report, false
-	}
-	return survey.Status(), ctx.Err()
+	survey.ShutOut = a.findShutOut(ctx, survey.Slow)
+	maps.DeleteFunc(survey.Slow, func(id engine.NodeID, _ bool) bool { return survey.ShutOut[id] })
+	st, own := survey.Status(), survey.Reports[a.self.ID]
+	st.FromStalledDisk = own != nil && own.Disk.Stalled()
+	return st, ctx.Err()
 }
 
 // Peaks returns the hottest keys that this node has owned in the last hour.
@@ -132,20 +133,12 @@ func (a *Agent) findSlow(ctx context.Context, survey status.Survey) map[engine.N
 	})
 }
 
-// findShutOut returns the reports of those among some nodes that gave none because their release is older than the cluster's.
-func (a *Agent) findShutOut(ctx context.Context, among map[engine.NodeID]bool) map[engine.NodeID]*status.Report {
-	var mu sync.Mutex
-	reports := map[engine.NodeID]*status.Report{}
-	askEach(ctx, among, func(ctx context.Context, id engine.NodeID, _ bool) bool {
+// findShutOut returns those among some nodes that gave no report because their release is older than the cluster's.
+func (a *Agent) findShutOut(ctx context.Context, among map[engine.NodeID]bool) map[engine.NodeID]bool {
+	return askEach(ctx, among, func(ctx context.Context, id engine.NodeID, _ bool) bool {
 		r, err := reportCall.callAs(ctx, a, release.Oldest, id, reportTimeout, None{})
-		mu.Lock()
-		defer mu.Unlock()
-		if err == nil && r != nil && r.NewestProtocol < int(a.Version()) {
-			reports[id] = r
-		}
-		return reports[id] != nil
+		return err == nil && r != nil && r.NewestProtocol < int(a.Version())
 	})
-	return reports
 }
 
 // findTooOld returns the nodes that wait to join, and whose release cannot read the map.

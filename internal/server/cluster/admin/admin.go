@@ -37,15 +37,17 @@ type Client struct {
 	lastAt   time.Time
 }
 
-// Status asks the first node that answers and is part of a cluster.
+// Status asks the first node that answers and is part of a cluster. One that a finish has left behind comes last, since its map is out of date.
 func (c *Client) Status(ctx context.Context) (*status.Status, error) {
-	_, st, err := c.findPreferred(ctx, func(*status.Status) bool { return true })
+	_, st, err := c.findPreferred(ctx, func(st *status.Status) bool {
+		return !st.FromOlderRelease() || !slices.ContainsFunc(st.Nodes, func(n status.Node) bool { return n.Protocol > st.Protocol })
+	})
 	return st, err
 }
 
-// findNewest settles for a node of an older release only if no other is among the addresses.
+// findNewest settles for a node of an older release, or with a stalled disk, only if no other is among the addresses.
 func (c *Client) findNewest(ctx context.Context) (addr string, st *status.Status, err error) {
-	return c.findPreferred(ctx, func(st *status.Status) bool { return !st.FromOlderRelease() })
+	return c.findPreferred(ctx, func(st *status.Status) bool { return !st.FromOlderRelease() && !st.FromStalledDisk })
 }
 
 // greetNewest is findNewest, but asks for no status if it need not. While slots are down, that takes seconds.

@@ -80,3 +80,14 @@ func TestARescueGoesToAnUpgradedNode(t *testing.T) {
 		t.Errorf("recover with only the old node's address: %v", err)
 	}
 }
+
+func TestAChangeGoesToANodeWhoseDiskWorks(t *testing.T) {
+	node := func(name string, stalled bool) []string {
+		st := fmt.Sprintf(`{"cluster":"1","newestProtocol":%d,"fromStalledDisk":%t}`, release.Current, stalled)
+		return answering(t, []byte("+PONG\r\n"), resp.AppendBulk(nil, st), resp.AppendError(nil, "ERR called "+name)).Target.Addrs
+	}
+	c := &Client{Target: remote.Target{Addrs: append(node("n1", true), node("n2", false)...)}}
+	if _, err := c.FinishUpgrade(t.Context()); !strings.Contains(fmt.Sprint(err), "called n2") {
+		t.Error(err)
+	}
+}

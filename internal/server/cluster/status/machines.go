@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
 )
@@ -39,6 +40,9 @@ type Disk struct {
 	SetAside int `json:"setAside,omitempty"`
 }
 
+// Stalled reports whether a commit outlasts any request.
+func (d Disk) Stalled() bool { return d.CommitSeconds >= stalledCommit }
+
 func (d Disk) filling() bool {
 	return !d.Full && float64(d.Bytes) > fillingShare*float64(d.Bytes+d.FreeBytes)
 }
@@ -46,7 +50,7 @@ func (d Disk) filling() bool {
 // slowDisk reports whether a node's disk is slow enough to be what holds it back.
 func (n Node) slowDisk() bool {
 	lags := n.Unreachable+n.Untrusted+n.Behind > 0 || n.holdsUpSlots
-	return !n.Disk.Full && (n.Disk.CommitSeconds >= stalledCommit || n.Disk.CommitSeconds >= slowCommit && lags)
+	return !n.Disk.Full && (n.Disk.Stalled() || n.Disk.CommitSeconds >= slowCommit && lags)
 }
 
 // slowMajority reports whether the commits of most of a slot's members take that long.
@@ -113,6 +117,9 @@ func (s Survey) causes(st *Status) problems {
 			fmt.Sprintf("Mismatch of versions: peer protocol %d on %s, and an older one on %%s. They cannot link.", newest, list(newer)),
 			"If this lasts, run the newer release on every node.")
 	}
+	p.about(st.Nodes, func(n Node) bool { return s.ShutOut[n.id] && n.State != string(clustermap.Out) },
+		fmt.Sprintf("Mismatch of versions: peer protocol %d in the cluster, and an older one on %%s. They cannot link.", st.Protocol),
+		"Run the newer release on every node.")
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.Full }, "The disk is full on %s.",
 		"Make room, delete keys or add nodes. Writes that add data are refused where no majority has room.")
 	p.aboutMemory(st.Nodes, Memory.Full, "The memory is full on %s. Writes that add data to their slots are refused.")

@@ -102,7 +102,7 @@ func (s Survey) problems(st *Status) []Problem {
 	outlived := func(n Node) bool {
 		return slices.ContainsFunc(st.Nodes, func(other Node) bool { return other.Name == n.Name && other.Answers && other.Slots > 0 })
 	}
-	p.about(st.Nodes, func(n Node) bool { return n.State == Down && !outlived(n) }, "No answer from %s.", restart)
+	p.about(st.Nodes, func(n Node) bool { return n.State == Down && !outlived(n) && !s.ShutOut[n.id] }, "No answer from %s.", restart)
 	p.about(st.Nodes, func(n Node) bool { return n.State == Down && outlived(n) }, "No answer from the disk that replaced %s, whose earlier disk runs.",
 		"Keep the disk that runs: it takes its place back by itself.")
 	p.about(st.Nodes, func(n Node) bool { return s.Slow[n.id] }, "Running, but no report in time: %s.",

@@ -25,6 +25,8 @@ type Status struct {
 	// NewestProtocol is the newest that the node which gave this status could run at. Releases 3 and 4 leave it out.
 	NewestProtocol int `json:"newestProtocol,omitempty"`
 	Replicas       int `json:"replicas"`
+	// FromStalledDisk says that the node which gave this status can store nothing just now.
+	FromStalledDisk bool `json:"fromStalledDisk,omitempty"`
 	// GrowingFrom is the number of replicas whose guarantees apply, until a rise to Replicas has ended.
 	GrowingFrom int `json:"growingFrom,omitempty"`
 	// Copies is below Replicas if there are too few nodes.

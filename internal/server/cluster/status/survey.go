@@ -19,6 +19,8 @@ type Survey struct {
 	Reports map[engine.NodeID]*Report
 	// Slow holds the nodes that gave no report in time, but are known to run.
 	Slow map[engine.NodeID]bool
+	// ShutOut holds the members that run a release which is older than the cluster's.
+	ShutOut map[engine.NodeID]bool
 	// TooOld holds the nodes that wait to join, and whose release cannot read the map.
 	TooOld map[engine.NodeID]bool
 	// Cases is a dry run of a rescue for the slots that are Stuck.
@@ -65,7 +67,7 @@ func (s Survey) outOfStep() int {
 func (s Survey) Settled() bool {
 	unable := func(id engine.NodeID) bool {
 		r := s.Reports[id]
-		return r == nil || r.Disk.CommitSeconds >= stalledCommit
+		return r == nil || r.Disk.Stalled()
 	}
 	for slot := range s.moving().All() {
 		if !slices.ContainsFunc(s.Map.Members(slot), unable) {
