@@ -54,6 +54,13 @@ await kubectl delete pod regrid-4 --dry-run=server
 report False 0 1
 await refused "may need this one" kubectl delete pod regrid-4 --dry-run=server
 kubectl delete pod regrid-0 regrid-1 --dry-run=server
+# The guard still follows the budget after it has been taken away and put back.
+chart upgrade --set guard=false >/dev/null
+await kubectl delete pod regrid-4 --dry-run=server
+chart upgrade --set guard=true >/dev/null
+await refused "may need this one" kubectl delete pod regrid-4 --dry-run=server
+report True 0 1
+await kubectl delete pod regrid-4 --dry-run=server
 chart upgrade --set nodes=9 --force-conflicts >/dev/null
 refused "one at a time" helm rollback regrid
 refused "one at a time" kubectl scale statefulset regrid --replicas 7

@@ -50,4 +50,31 @@ spec:
     namespaceSelector:
       matchLabels: {kubernetes.io/metadata.name: {{ quote $.Release.Namespace }}}
 {{- end }}
+---
+# Once no binding names a budget, an API server stops following budgets until it restarts (kubernetes/kubernetes#130887).
+# So this pair outlasts an uninstall. It refuses nothing.
+{{- $anchor := printf "regrid-anchor.%s.%s" .Release.Name .Release.Namespace }}
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata:
+  name: {{ $anchor }}
+  annotations: {helm.sh/resource-policy: keep}
+spec:
+  failurePolicy: Ignore
+  paramKind: {apiVersion: policy/v1, kind: PodDisruptionBudget}
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods], resourceNames: [{{ $anchor }}], operations: [DELETE]}
+  validations:
+    - expression: "true"
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata:
+  name: {{ $anchor }}
+  annotations: {helm.sh/resource-policy: keep}
+spec:
+  policyName: {{ $anchor }}
+  validationActions: [Audit]
+  paramRef: {name: regrid, namespace: {{ quote .Release.Namespace }}, parameterNotFoundAction: Allow}
 {{- end }}
