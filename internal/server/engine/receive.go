@@ -248,7 +248,7 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 	}
 	if m.Kind == msg.KindAccept {
 		if m.accept.Hash = hash; in.Parcel {
-			n.paxos.AnswerAlone(m.Slot)
+			n.paxos.AnswerAlone(in.From, m.Slot)
 		}
 		return n.paxos.Step(in.From, m.Envelope, &m.accept)
 	}
@@ -281,7 +281,7 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 		n.router.OnOwns(in.From, m.Slot, m.Epoch, n.links.Peer(body.Owner))
 	case *msg.Adopt:
 		if in.Parcel {
-			n.paxos.AnswerAlone(m.Slot)
+			n.paxos.AnswerAlone(in.From, m.Slot)
 		}
 		if !in.Late {
 			n.router.OnOwns(in.From, m.Slot, m.Epoch, in.From)

@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/regrid/regrid/internal/server/paxos/delta"
@@ -83,7 +84,7 @@ func (s *Slot) onAccept(from *quorum.Peer, m *msg.Accept) (inOrder bool) {
 		return true
 	}
 	s.fallBehind()
-	s.oweAck()
+	s.oweAck(from)
 	return false
 }
 
@@ -181,25 +182,29 @@ func (s *Slot) put(place table.Place, c *table.Change, when table.When) error {
 	return nil
 }
 
-func (s *Slot) oweAck() {
+// owedAck is an Accepted that a peer's message has asked for.
+type owedAck struct {
+	slot  *Slot
+	asker *quorum.Peer
+}
+
+func (s *Slot) oweAck(asker *quorum.Peer) {
 	if !s.unacked {
 		s.unacked = true
-		s.node.unacked = append(s.node.unacked, s)
+		s.node.unacked = append(s.node.unacked, owedAck{s, asker})
 	}
 }
 
 // acknowledge tells the owner how far the slot here is complete, once that is on disk.
-func (s *Slot) acknowledge() {
+// An asker that counts as lost here is told too: it may not know that, and would not ask again.
+func (s *Slot) acknowledge(asker *quorum.Peer) {
 	s.unacked = false
-	if s.owner == nil {
-		return
-	}
 	answer := &s.node.Output.accepted
 	*answer = msg.Accepted{Grant: s.grant()}
 	if s.through.Epoch == s.hard.promise {
 		answer.Through = s.through.Seq
 	}
-	s.sendAfterSync(s.owner, s.hard.promise, answer)
+	s.sendAfterSync(cmp.Or(s.owner, asker), s.hard.promise, answer)
 }
 
 func (s *Slot) onSweep(from *quorum.Peer, epoch uint32, m *msg.Sweep) {
@@ -211,7 +216,7 @@ func (s *Slot) onSweep(from *quorum.Peer, epoch uint32, m *msg.Sweep) {
 		s.acceptPatches(m.Patches, ballot)
 	}
 	if s.acceptSweep(epoch, m) {
-		s.oweAck()
+		s.oweAck(from)
 	} else {
 		s.send(from, epoch, &msg.Differs{
 			Marks: delta.Compare(&s.registers, m.Ranges), Since: s.through.Max(s.wasThrough), Declined: len(s.crowding.declined) > 0, Busy: s.crowding.busy,

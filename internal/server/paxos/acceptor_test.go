@@ -315,3 +315,16 @@ func TestAMemberNeverOverstatesHowLongAStateWasServed(t *testing.T) {
 	then, now := member.slot().Registers().Get(key("k")).When(), member.slot().When()
 	c.expect(now.Served <= then.Served, "2 ms count as %d steps", now.Served-then.Served)
 }
+
+func TestAGrantIsAcknowledgedToAnOwnerThatSeemsLost(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	l, member := c.nodes[1].leader(), c.nodes[3]
+	c.onMail = func(_ route, _ msg.Envelope, body msg.Body) {
+		if body.Kind() == msg.KindPoll {
+			member.PeerSilenced(member.peers.Peer(1))
+		}
+	}
+	answers := c.tell(1, 3, l.Epoch(), &msg.Sweep{Seq: l.Seq(), Digest: member.slot().Registers().Digest()}, &msg.Poll{})
+	c.expect(member.slot().Owner() == nil && len(answers) == 2, "the sweep and the poll get %d answers", len(answers))
+	c.expect(*answers[1].(*msg.Accepted) == msg.Accepted{Through: l.Seq(), Grant: member.slot().grant()}, "the answer is %+v", answers[1])
+}

@@ -123,7 +123,7 @@ func (l *Leader) sweepAfter(f *follower, patches msg.Patches) {
 	}
 	if f.peer == s.node.self {
 		if s.acceptSweep(l.epoch, m) {
-			s.oweAck()
+			s.oweAck(f.peer)
 		}
 		return
 	}

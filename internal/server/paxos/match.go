@@ -70,6 +70,6 @@ func (s *Slot) onAdopt(from *quorum.Peer, epoch uint32, m *msg.Adopt) bool {
 	if s.acceptSweep(epoch, &msg.Sweep{Seq: adoptionSeq, Digest: m.Digest}) {
 		return true
 	}
-	s.oweAck()
+	s.oweAck(from)
 	return false
 }

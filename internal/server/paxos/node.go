@@ -97,7 +97,7 @@ type Node struct {
 
 	sent sentBatches
 	// unacked are the slots whose owners are owed an Accepted.
-	unacked []*Slot
+	unacked []owedAck
 	// fetchers are the campaigns that await a register, and some that have done so.
 	fetchers []*candidate
 	// swept are the slots with tombstones to forget.
@@ -202,7 +202,7 @@ func (n *Node) Step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
 }
 
 // AnswerAlone is for an accept that is in no batch. Its slot answers for itself.
-func (n *Node) AnswerAlone(slot uint16) { n.open(slot).oweAck() }
+func (n *Node) AnswerAlone(from *quorum.Peer, slot uint16) { n.open(slot).oweAck(from) }
 
 // step handles the messages that mean nothing to a node which has never seen the slot.
 func (s *Slot) step(from *quorum.Peer, epoch uint32, body msg.Body) error {
@@ -230,8 +230,8 @@ func (n *Node) SetSeries(series int) { n.sent.open = uint64(series) }
 
 // EndBatch must follow any calls before their mail leaves, in one frame for each peer.
 func (n *Node) EndBatch() {
-	for _, s := range n.unacked {
-		s.acknowledge()
+	for _, d := range n.unacked {
+		d.slot.acknowledge(d.asker)
 	}
 	n.unacked = n.unacked[:0]
 	n.sent.end(n.self, &n.Output)
