@@ -59,6 +59,7 @@ In the order of their names.
 - [Any TRYAGAIN could bench a sound node](any-refusal-benches-a-node.md)
 - [The arena panics when it gets no memory](arena-panics-without-memory.md)
 - [`Assign` forgot a driver's minutes if its user lacked `RENAME`](assign-forgets-minutes-without-rename.md)
+- [`Assign` moves the end of a driver's shift](assign-moves-a-shifts-end.md)
 - [`Assign` deleted restored minutes](assign-undoes-a-restore.md)
 - [`async with` on a cluster's pipeline raised an error without the id](async-with-hides-a-callers-id.md)
 - [`aclose` under way gives `AttributeError`](asyncio-close-raises-attribute-error.md)
@@ -165,7 +166,7 @@ In the order of their names.
 - [After a failed WATCH, EXEC said that the key had changed](failed-watch-gives-nil.md)
 - [After a failed write, a restore of any age was no sign](failed-write-excuses-any-restore.md)
 - [A failed write left the sign of an old copy](failed-write-leaves-a-false-sign.md)
-- [A failing handler runs less often than in Valkey (open)](failing-handler-runs-less-often.md)
+- [A failing handler runs less often than in Valkey](failing-handler-runs-less-often.md)
 - [The alert on failing requests cannot fire at the default interval](failing-requests-alert-cannot-fire.md)
 - [A failover over a narrow link does not end](failover-over-a-narrow-link-never-ends.md)
 - [A sound disk loses its vote after two stalls, or by a wrong clock](false-sign-after-two-stalls.md)
@@ -174,7 +175,7 @@ In the order of their names.
 - [A moment with one fast clock stayed in every deadline that was set then](fast-clock-stays-in-the-deadline.md)
 - [Fields that were chosen to collide stopped all backups](fields-of-one-hash-stop-backups.md)
 - [A fifth export made another fail](fifth-export-fails-another.md)
-- [`upgrade finish` asks the node whose disk has stalled (open)](finish-asks-the-stalled-node.md)
+- [`upgrade finish` asks the node whose disk has stalled](finish-asks-the-stalled-node.md)
 - [`upgrade finish` refused what status had just advised](finish-goes-by-one-look.md)
 - [An upgrade finish beside a hung disk blocked removal and repair again](finish-beside-a-hung-disk-blocks-remove.md)
 - [After `upgrade finish`, an original that had rebooted under release 3 counted again](finish-excuses-an-original.md)
@@ -250,6 +251,8 @@ In the order of their names.
 - [go-redis could not wait with a short `ReadTimeout`](goredis-wait-outlasts-read-timeout.md)
 - [Waiters took the connections that holders needed to renew](goredis-waiters-starve-the-holder.md)
 - [A stock go-redis got `MOVED` as an error](goredis-without-redirects-gets-moved.md)
+- [An owner never learns that a member has its trust back](grant-is-never-acknowledged.md)
+- [The chart's guard on pods goes stale after a reinstall](guard-goes-stale-after-a-reinstall.md)
 - [Half-sent HTTP requests shut out the probes](half-sent-http-shuts-out-probes.md)
 - [In mid-upgrade, an old node counted disks that `cp -a` had restored](half-upgraded-cluster-counts-restored-disks.md)
 - [A healed cluster refused a command, in four seeds](healed-seeds-are-refused.md)
@@ -274,6 +277,7 @@ In the order of their names.
 - [`import` could not run in the image](image-cannot-import.md)
 - [An import beside a slow clock lowered tokens](import-beside-a-slow-clock-lowers-tokens.md)
 - [An import bound one holder's keys to another's lease](import-binds-keys-to-anothers-lease.md)
+- [An import of a prefix binds a key to another holder's lease](import-binds-to-a-lease-outside-its-prefix.md)
 - [An import counted its own registers as the cluster's](import-miscounts-kept.md)
 - [After a step of the clocks, a restore stops a shift's quota](import-moves-a-quotas-end.md)
 - [An import made an ended lease's token valid again](import-revives-a-superseded-token.md)
@@ -403,6 +407,7 @@ In the order of their names.
 - [A removal that clients outgrew waited without a reason](outgrown-removal-waits-in-silence.md)
 - [One overdue key failed MSET, FLUSHALL and its prefix's followers](overdue-key-blocks-others.md)
 - [An overdue key ends its prefix's followers](overdue-key-ends-its-prefixs-followers.md)
+- [One overdue key stops an import](overdue-key-stops-an-import.md)
 - [A replaced disk could not join a slot beside a member without room](overfull-member-beside-an-empty-disk.md)
 - [A refused or interrupted import ruined a large collection](overwrite-at-a-limit-ruins-a-collection.md)
 - [An import during an upgrade repeated a version](overwrite-before-the-finish-repeats-a-version.md)
@@ -550,10 +555,12 @@ In the order of their names.
 - [Short commands that make large values take a node past --max-memory](short-commands-pass-max-memory.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [A renewal that seemed to add nothing could end early](short-renewal-ends-early.md)
+- [Status counts a node that the finish has shut out as up](shut-out-node-counts-as-up.md)
 - [A stopping node cut a pipeline, and its writes ran twice](sigterm-cuts-a-long-pipeline.md)
 - [Half a TLS record passed for the end of a pipeline](sigterm-cuts-a-tls-pipeline.md)
 - [A stopping node kept back a lone write's reply, and a stock client doubled it](sigterm-holds-a-lone-reply.md)
 - [A second failed node sent a package back to its frozen one](silent-neighbour-sends-a-client-home.md)
+- [The simulator waited for a frame on a closed link](simulator-awaits-a-closed-link.md)
 - [With `single_connection_client`, an interrupted call left its reply for the next](single-connection-shifts-replies.md)
 - [Slots that no node held fired no alert](slots-without-a-copy-fire-no-alert.md)
 - [An answer that was slow to come left a key to the wall clocks](slow-answer-leaves-a-key-to-the-wall-clock.md)

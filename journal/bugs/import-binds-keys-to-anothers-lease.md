@@ -12,4 +12,4 @@
 
 **Cost.** One read for each lease of such a file, for which the user needs the right.
 
-**What is left.** If the import has a bound key but not its lease, it still goes by name and token.
+**What is left.** If the import has a bound key but not its lease, it still went by name and token. That was [mended later](import-binds-to-a-lease-outside-its-prefix.md).

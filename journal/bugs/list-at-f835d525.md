@@ -220,7 +220,7 @@ Each file names the test.
 | [async-redis-py-dies-with-its-primary, async-redis-py-counts-twice, dead-primary-takes-every-slot](sums-repeat-keys-without-cluster-ports.md) | its fixes | that fix was undone |
 | [readers-of-a-bound-key-end-its-lease](readers-of-a-bound-key-end-its-lease.md) | its fixes | fixed |
 | [expire-after-a-write-is-refused](expire-after-a-write-is-refused.md) | its fixes | that fix was undone |
-| [finish-asks-the-stalled-node](finish-asks-the-stalled-node.md) | its fixes | open |
+| [finish-asks-the-stalled-node](finish-asks-the-stalled-node.md) | its fixes | fixed |
 | [full-restore-revives-a-ride](full-restore-revives-a-ride.md) | its fixes | fixed |
 | [readers-end-a-working-holders-lease](readers-end-a-working-holders-lease.md) | its fixes | open |
 | [hot-document-stalls-a-js-client](hot-document-stalls-a-js-client.md) | its fixes | open |
@@ -259,7 +259,7 @@ Each file names the test.
 | [refill-stops-a-slot-with-one-node-down](refill-stops-a-slot-with-one-node-down.md) | its fixes | fixed |
 | [returned-node-gets-no-share-in-a-held-growth](returned-node-gets-no-share-in-a-held-growth.md) | its fixes | fixed |
 | [two-collections-wedge-a-returning-disk](two-collections-wedge-a-returning-disk.md) | its fixes | fixed, with [the rest](returning-disk-still-wedges.md) |
-| [failing-handler-runs-less-often](failing-handler-runs-less-often.md) | its fixes | open |
+| [failing-handler-runs-less-often](failing-handler-runs-less-often.md) | its fixes | fixed |
 | [goredis-follower-misses-a-deletion](goredis-follower-misses-a-deletion.md) | the release | fixed |
 | [package-refuses-the-longest-command](package-refuses-the-longest-command.md) | the release | fixed |
 | [reordered-options-get-idreused](reordered-options-get-idreused.md) | the release | fixed |
@@ -277,3 +277,10 @@ Each file names the test.
 | [goredis-follower-takes-anothers-keys](goredis-follower-takes-anothers-keys.md) | the release | fixed |
 | [other-counts-start-again](other-counts-start-again.md) | the release | open |
 | [second-listener-gets-no-listing](second-listener-gets-no-listing.md) | the release | open |
+| [grant-is-never-acknowledged](grant-is-never-acknowledged.md) | the simulator | fixed |
+| [simulator-awaits-a-closed-link](simulator-awaits-a-closed-link.md) | the simulator | fixed |
+| [assign-moves-a-shifts-end](assign-moves-a-shifts-end.md) | its fixes | fixed |
+| [import-binds-to-a-lease-outside-its-prefix](import-binds-to-a-lease-outside-its-prefix.md) | the release | fixed |
+| [overdue-key-stops-an-import](overdue-key-stops-an-import.md) | the release | fixed |
+| [shut-out-node-counts-as-up](shut-out-node-counts-as-up.md) | its fixes | fixed |
+| [guard-goes-stale-after-a-reinstall](guard-goes-stale-after-a-reinstall.md) | its fixes | fixed |
