@@ -160,7 +160,8 @@ func (c *call) chooseRead(replies []string) string {
 	}
 	saved := outcomeOf(replies)
 	switch text := errorOf(saved); {
-	case hasCode(text, barred...) || hasCode(text, failed...) && !c.resolving:
+	case hasCode(text, barred...) || hasCode(text, failed...) && !c.resolving,
+		hasCode(text, refused...) && !c.resolving && errorOf(plain) == "" && !c.doubtBefore:
 		c.id, c.trouble, c.doubt, c.doubtBefore, c.lane, c.spareLane = "", text, false, false, 0, 0
 		return plain
 	case c.opening == nil:

@@ -30,7 +30,10 @@ type conn struct {
 	session    *session
 	courier    *courier
 	subscriber *subscriber
-	replies    bytes.Buffer
+	replies    splitter
+	handout    handout
+	// midReply is set if replies may start within one.
+	midReply bool
 	// spent is set once the connection is over, and owes nothing. What is written after that never runs.
 	spent atomic.Bool
 	// hooked is set if the program sets each connection up itself, and so may log in where no link can ask it to.
@@ -103,13 +106,21 @@ func (c *conn) Read(p []byte) (int, error) {
 	if c.spent.Load() {
 		return 0, io.EOF
 	}
+	if c.handout.remains() {
+		return c.handout.read(p), nil
+	}
 	for c.replies.Len() == 0 {
 		c.subscriber.mirrors.delivered()
 		if err := c.work(*c.deadline.Load()); err != nil {
 			return 0, err
 		}
 	}
+	if c.subscriber.active() && !c.over() && !c.midReply {
+		c.handout = handout{reply: c.replies.next()}
+		return c.handout.read(p), nil
+	}
 	n, err := c.replies.Read(p)
+	c.midReply = c.replies.Len() > 0
 	c.spent.Store(c.over() && c.replies.Len() == 0 && c.inbox.peek() == nil)
 	return n, err
 }

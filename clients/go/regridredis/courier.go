@@ -16,7 +16,8 @@ const defaultTimeout = 5 * time.Second
 // largeUpload is the number of bytes above which a sound link may take more time to carry them than a node is given.
 const largeUpload = 64 << 10
 
-// firstCount is the hold of a survey's first try. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
+// firstCount is the hold of a survey's first try, which each silence doubles.
+// Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
 const firstCount = 2 * time.Second
 
 // courier gets one connection's calls answered, by whichever node can.
@@ -116,8 +117,8 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 	}
 	for i, call := range sent {
 		hold := call.hold
-		if call.command.isSurvey() && c.silences == 0 {
-			hold = min(hold, firstCount)
+		if call.command.isSurvey() {
+			hold = min(hold, firstCount<<min(c.silences, 10))
 		}
 		replies, err := c.link.receive(len(attempts[i]), hold, p)
 		if errors.Is(err, errWithdrawn) { // which is this attempt's refusal

@@ -110,11 +110,22 @@ func (s *subscriber) resume(e *estate, patterns []string) string {
 
 // withinPubSub reports whether that method of a PubSub has led here. go-redis has no hook for them.
 func withinPubSub(method string) bool {
+	return calledBy(func(name string) bool { return strings.HasSuffix(name, ".(*PubSub)."+method) })
+}
+
+// withinChannel reports whether this is the goroutine of a PubSub's Channel.
+func withinChannel() bool {
+	return calledBy(func(name string) bool {
+		return strings.Contains(name, "go-redis/") && strings.Contains(name, "(*channel).init")
+	})
+}
+
+func calledBy(matches func(function string) bool) bool {
 	var callers [32]uintptr
 	frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])])
 	for {
 		frame, more := frames.Next()
-		if found := strings.HasSuffix(frame.Function, ".(*PubSub)."+method); found || !more {
+		if found := matches(frame.Function); found || !more {
 			return found
 		}
 	}

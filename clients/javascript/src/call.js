@@ -173,7 +173,8 @@ export class Call {
     const count = this.#steps ? this.#steps.length + 2 : 1;
     const [plain, saved] = this.#resolving ? [undefined, replies[0]] : [outcomeOf(replies.slice(0, count)), outcomeOf(replies.slice(count))];
     const error = errorOf(saved);
-    if (BARRED.includes(codeOf(error)) || (plain && FAILED.includes(codeOf(error)))) {
+    const refusedAlone = plain && !errorOf(plain) && REFUSED.includes(codeOf(error)) && !this.#doubtBefore;
+    if (refusedAlone || BARRED.includes(codeOf(error)) || (plain && FAILED.includes(codeOf(error)))) {
       [this.id, this.trouble, this.doubt, this.#doubtBefore, this.#lane, this.spareLane] = ["", error, false, false, undefined, undefined];
       return plain;
     }

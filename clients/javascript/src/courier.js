@@ -11,7 +11,7 @@ import { Silence } from "./wire.js";
 
 /** More bytes may take a sound link more time to carry than a node is given. */
 const LARGE_UPLOAD = 64 << 10;
-/** The hold of a survey's first try. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer. */
+/** The hold of a survey's first try, which each silence doubles. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer. */
 const FIRST_COUNT_MS = 2000;
 /** It is too far ahead for any register to keep a receipt of it. */
 const FAR_ID = "right:9000000000000000";
@@ -36,22 +36,24 @@ export class Courier {
   /**
    * Settles every call, and tells whether that was within the timeout since that moment.
    * @param {Call[]} batch @param {number} since @param {boolean} [strict] if set, replies to some calls give the others no more time
+   * @param {() => boolean} [fallsBehind] tells whether later commands pile up
    */
-  async deliver(batch, since, strict) {
+  async deliver(batch, since, strict = false, fallsBehind = () => false) {
     const allowed = this.#timeout + Math.max(...batch.map((call) => call.hold));
     let deadline = since + allowed;
     let open = batch.filter((call) => !call.reply);
     this.#passes = this.#silences = 0;
-    for (let attempt = 0; open.length > 0; attempt++) {
+    for (let attempt = 0, served = false; open.length > 0; attempt++) {
       if (open.every((call) => call.waiting)) [attempt, this.#silences, deadline] = [0, 0, performance.now() + allowed];
       if (attempt > 0) await sleep(Math.max(Math.min(pauseAfter(attempt - 1), deadline - performance.now()), 0));
       const left = deadline - performance.now();
       if (left <= 0 || this.#link.closed) break;
       this.#link.deadline = deadline;
-      const sent = due(batch);
+      const sent = due(batch, served && (fallsBehind() || (strict && left < allowed / 2)));
       await this.#attempt(sent, Math.min(patienceFor(this.#silences), left));
       keepOrder(batch);
       open = batch.filter((call) => !call.reply);
+      served = sent.every((call) => call.served);
       if (sent.every((call) => call.reply)) [attempt, deadline] = [-1, strict ? deadline : performance.now() + allowed];
     }
     for (const call of open) call.giveUp(call.trouble);
@@ -112,7 +114,7 @@ export class Courier {
     }
     link.send(upload);
     for (const { call, commands } of attempts) {
-      const hold = call.isSurvey && this.#silences === 0 ? Math.min(call.hold, FIRST_COUNT_MS) : call.hold;
+      const hold = call.isSurvey ? Math.min(call.hold, FIRST_COUNT_MS * 2 ** this.#silences) : call.hold;
       call.judge(await link.receive(commands.length, patience, hold));
     }
     return attempts.map(({ call }) => call);

@@ -81,7 +81,7 @@ export function wrapMethod(path, name, around, more = {}) {
   const cached = Object.entries(createRequire(process.execPath).cache).map(([file, module]) => [file, module?.exports]);
   const modules = [...cached, ...Object.entries(more)].filter(([file]) => path.test(file.replaceAll("\\", "/")));
   for (const [, exports] of modules) {
-    const prototype = (exports.default ?? exports.RedisClientPool).prototype;
+    const prototype = (exports.default ?? exports.RedisClientPool ?? exports.PubSub).prototype;
     if (!prototype[name] || wrappers.has(prototype[name])) continue; // another library may have brought an older copy
     prototype[name] = new Proxy(prototype[name], { apply: (method, self, args) => around(self, method.bind(self), ...args) });
     wrappers.add(prototype[name]);

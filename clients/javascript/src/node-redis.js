@@ -1,5 +1,6 @@
 import { connectFor, diversionOf, estateOf, GRID, LOST, wrapMethod } from "./divert.js";
 import { Grid } from "./grid.js";
+import { subscribeForEachListener } from "./listeners.js";
 import { errorFor, ownIdOf } from "./own-ids.js";
 import { Registers } from "./registers.js";
 import { refuseRemains, refuseStockAt, take, watchAddress } from "./unused.js";
@@ -38,6 +39,7 @@ export function exactlyOnce(options, settings = {}) {
   keepGuards();
   keepCommandsWhole();
   refuseUnsafeUse();
+  subscribeForEachListener(CLIENT);
   keepInDoubt(CLIENT, (client) => diversionOf(client.options?.socket));
   keepInDoubt(CLUSTER, isOurCluster);
   keepInDoubt(POOL, () => true); // whose options are private. Only regrid has commands with ids.

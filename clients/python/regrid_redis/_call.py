@@ -144,7 +144,8 @@ class Call:
         count = 1 if self._steps is None else len(self._steps) + 2
         plain, saved = (b"", replies[0]) if self._resolving else (_outcome_of(replies[:count]), _outcome_of(replies[count:]))
         error = error_of(saved)
-        if code_of(error) in BARRED or (plain and code_of(error) in FAILED):
+        refused_alone = plain and not error_of(plain) and code_of(error) in REFUSED and not self._doubt_before
+        if refused_alone or code_of(error) in BARRED or (plain and code_of(error) in FAILED):
             self.id, self.trouble, self._lane, self.spare_lane = b"", error, None, None
             self.doubt = self._doubt_before = False
             return plain

@@ -13,7 +13,8 @@ from ._resp import encode, error_of
 from ._trouble import Silence, Trouble
 
 _LARGE_UPLOAD = 64 << 10  # more bytes may take a sound link more time to carry than a node is given
-# The hold of a survey's first try. Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
+# The hold of a survey's first try, which each silence doubles.
+# Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
 _FIRST_COUNT_SECONDS = 2.0
 _FAR_ID = b"right:9000000000000000"  # too far ahead for any register to keep a receipt of it
 
@@ -106,7 +107,7 @@ class Courier:
             patience = max(patience, link.deadline - time.monotonic())
         await link.send(upload, patience)
         for call, commands in attempts:
-            hold = min(call.hold, _FIRST_COUNT_SECONDS) if call.is_survey and not self._silences else call.hold
+            hold = min(call.hold, _FIRST_COUNT_SECONDS * 2**self._silences) if call.is_survey else call.hold
             call.judge([await link.receive(patience, hold) for _ in commands])
         return [call for call, _ in attempts]
 

@@ -81,14 +81,14 @@ def cover_command(owner: type, name: str, settings_of: SettingsOf) -> None:
 def cover_pipeline(owner: type, queue_of: Callable[[Any], list[Any]], settings_of: SettingsOf) -> None:
     """One that fails as a whole raises for its first id, or gives each command its error."""
 
-    def prepare(pipeline: Any, /, raiseon_error: bool = True, *_: Any, **__: Any) -> Callable[[Exception], Any]:
+    def prepare(pipeline: Any, /, raise_on_error: bool = True, *_: Any, **__: Any) -> Callable[[Exception], Any]:
         queue = queue_of(pipeline)  # which the pipeline lets go of as it fails
 
         def handle(error: Exception) -> list[Exception]:
             commands = [entry[0] if isinstance(entry, tuple) else entry.args for entry in queue]
             errors = [error_for(args, error, settings_of(pipeline)) for args in commands]
             first = next((own for own in errors if own is not error), error)
-            if raiseon_error or first is error:
+            if raise_on_error or first is error:
                 raise first
             return errors
 

@@ -15,8 +15,8 @@ import (
 )
 
 // Meaning hashes a write, given also its encoding without the id. It leaves out what may differ in a repeat: the user's
-// rights, the case and order of options, the notation of numbers, and whether a script comes as text or as SHA-1.
-// Receipts store it, so it must not change.
+// rights, the case and order of options, the notation of numbers, the stamps that WATCH has read, and whether
+// a script comes as text or as SHA-1. Receipts store it, so it must not change.
 func Meaning(o *op.Op, encoded []byte) uint64 {
 	fields := *o
 	switch o.Code {
@@ -35,6 +35,9 @@ func Meaning(o *op.Op, encoded []byte) uint64 {
 	}
 	hash := xxh3.HashSeed(fields.Value, xxh3.Hash(o.Keys))
 	fields.ID, fields.Value, fields.Keys, fields.Items = op.ID{}, nil, nil, nil
+	if fields.Code == op.Multi {
+		fields.Version, fields.Guards = 0, withoutStamps(o.Guards)
+	}
 	fields.Flags &^= op.Confined | op.Restrained
 	var room [128]byte
 	hash = xxh3.HashSeed(fields.Append(room[:0]), hash)
@@ -42,6 +45,13 @@ func Meaning(o *op.Op, encoded []byte) uint64 {
 		return hashSteps(o.Items, hash)
 	}
 	return hashWords(o, hash)
+}
+
+func withoutStamps(guards []byte) (bare []byte) {
+	for r := wire.NewReader(guards); r.Len() > 0; r.Uvarint() {
+		bare = op.AppendGuard(bare, op.Place(r.Below(op.MaxKeys)), 0)
+	}
+	return bare
 }
 
 func hashSteps(items []byte, hash uint64) uint64 {

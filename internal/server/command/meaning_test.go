@@ -50,3 +50,29 @@ func TestSpellingsHaveOneMeaningForGood(t *testing.T) {
 		}
 	}
 }
+
+// A repeat of WATCH reads the stamps that the transaction itself has changed.
+func TestAGuardsStampIsNoPartOfTheMeaning(t *testing.T) {
+	meaning := func(stamp uint64, watched ...string) uint64 {
+		args := bytes.Fields([]byte("INCR {k}a"))
+		step, err := Lookup(args[0]).Parse(args, nil, new(Scripts))
+		whole := Transaction{Steps: []Parsed{step}}
+		for _, key := range watched {
+			whole.Guards = append(whole.Guards, Guard{Key: []byte(key), Stamp: stamp})
+		}
+		p, joinErr := whole.Join()
+		var o op.Op
+		if err != nil || joinErr != nil || !o.Decode(p.Op) {
+			t.Fatal(err, joinErr)
+		}
+		return Meaning(&o, op.Command(p.Op))
+	}
+	seen := map[uint64]bool{}
+	for _, watched := range [][]string{nil, {"{k}a"}, {"{k}b"}, {"{k}a", "{k}b"}} {
+		first := meaning(1, watched...)
+		if seen[first] || first != meaning(1<<40, watched...) {
+			t.Errorf("watching %q means the same as another, or depends on the stamps", watched)
+		}
+		seen[first] = true
+	}
+}

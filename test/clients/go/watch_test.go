@@ -3,8 +3,11 @@ package clients
 import (
 	"context"
 	"fmt"
+	"net"
+	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -145,5 +148,79 @@ func TestFollowersOfOnePatternEachHearOfADeletion(t *testing.T) {
 	must(t, c.Del(ctx, "p:k").Err())
 	for _, sub := range away {
 		must(t, hear(sub, false).Close())
+	}
+}
+
+func TestAFollowerThatNoNodeConfirmedTakesNoOthersKeys(t *testing.T) {
+	r := startRig(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var down atomic.Bool
+	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if down.Load() {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}
+	c := regridredis.New(redis.NewClient, &redis.Options{Addr: r.addrs[0], Dialer: dial, ReadTimeout: 5 * time.Second})
+	defer c.Close()
+	// listing returns whether each key exists, as far as the follower is told before a pong.
+	listing := func(sub *redis.PubSub) string {
+		t.Helper()
+		must(t, sub.Ping(ctx))
+		for told := map[string]bool{}; ; {
+			reply, err := sub.Receive(ctx)
+			must(t, err)
+			switch reply := reply.(type) {
+			case *redis.Message:
+				told[reply.Channel] = strings.Contains(reply.Payload, " ")
+			case *redis.Pong:
+				return fmt.Sprint(told)
+			}
+		}
+	}
+	must(t, c.Set(ctx, "{p}k", "v", 0).Err())
+	first, second := c.PSubscribe(ctx, "{p}*"), c.PSubscribe(ctx, "{p}*")
+	defer first.Close()
+	defer second.Close()
+	listing(first)
+	down.Store(true)
+	if reply, err := second.Receive(ctx); err == nil {
+		t.Fatalf("with no node in reach, got %v", reply)
+	}
+	down.Store(false)
+	over, stop := context.WithTimeout(ctx, 0)
+	defer stop()
+	for _, sub := range []*redis.PubSub{first, second} { // go-redis replaces their connections.
+		for err := error(nil); !os.IsTimeout(err) && ctx.Err() == nil; {
+			_, err = sub.Receive(over)
+		}
+	}
+	listing(second)
+	must(t, c.Del(ctx, "{p}k").Err())
+	if got := listing(first); got != "map[{p}k:false]" {
+		t.Errorf("after the deletion, the first is told %s", got)
+	}
+}
+
+func TestAStateThatChannelDropsComesAgain(t *testing.T) {
+	t.Parallel()
+	c := regridredis.New(redis.NewClient, &redis.Options{Addr: startRig(t).addrs[0], ReadTimeout: time.Minute})
+	defer c.Close()
+	must(t, c.MSet(t.Context(), "{p}a", 1, "{p}b", 1, "{p}c", 1, "{p}d", 1).Err())
+	sub := c.PSubscribe(t.Context(), "{p}*")
+	defer sub.Close()
+	messages := sub.Channel(redis.WithChannelSize(1))
+	heard := map[string]bool{(<-messages).Channel: true}
+	time.Sleep(63 * time.Second) // go-redis drops a message that has waited for a minute.
+	for range 3 {
+		select {
+		case message := <-messages:
+			heard[message.Channel] = true
+		case <-time.After(10 * time.Second):
+		}
+	}
+	if len(heard) != 4 {
+		t.Errorf("heard of %v", heard)
 	}
 }

@@ -255,6 +255,41 @@ test("sockets", async (t) => {
     assert.ok(heard.length < 20, `${heard.length} states came`);
   });
 
+  for (const [kind, make] of Object.entries({
+    client: (socket) => createClient(forNodeRedis.exactlyOnce({ socket }, patient)),
+    cluster: (socket) => createCluster(forNodeRedis.exactlyOnce({ rootNodes: [{ socket }] }, patient)),
+  })) {
+    await check(`each listener of a node-redis ${kind} gets the present state`, async (t, _relay, address, key) => {
+      const client = await closing(t, make(address)).connect();
+      for (const [verb, name] of [["subscribe", `{${key}}`], ["sSubscribe", `{${key}}`], ["pSubscribe", `{${key}}*`]]) {
+        await direct.set(`{${key}}`, "old");
+        const heard = [];
+        for (const turn of [0, 1, 2]) {
+          if (turn === 2 && kind === "client") await client.close().then(() => client.connect());
+          await client[verb](name, (state) => (heard[turn] = state));
+          await until(() => heard[turn]?.endsWith(" old"));
+        }
+        await direct.set(`{${key}}`, "new");
+        await until(() => heard.every((state) => state.endsWith(" new")));
+      }
+    });
+  }
+
+  await check("large reads and writes stop taking turns when other callers queue behind them", async (t, relay, address, key) => {
+    const client = closing(t, new IORedis(forIORedis.exactlyOnce(address, { ...patient, timeout: 8000 })));
+    const [value, dates] = ["x".repeat(2000), new Set()];
+    await client.set(key, value);
+    relay.gate = (sent) => {
+      for (const [date] of String(sent).matchAll(/@\d+/g)) dates.add(date);
+      return sleep(30);
+    };
+    const pairs = Array.from({ length: 300 }, () => Promise.all([client.get(key), client.append(key, "y")]));
+    await sleep(2100);
+    await client.get(`${key}:other`);
+    for (const [at, [read]] of (await Promise.all(pairs)).entries()) assert.equal(read.length, value.length + at);
+    assert.ok(dates.size < 150, `${dates.size} round trips`);
+  });
+
   await check("a wait ends with its time, and with its key's", async (_t, _relay, _address, key) => {
     const registers = forIORedis.registers(direct);
     const { version } = await registers.set(key, "1");

@@ -110,7 +110,7 @@ func readsBetweenDeletes(s *scene) {
 	for _, field := range []string{"a", "b", "c"} {
 		commands = append(commands, []string{"HGET", s.key, field}, []string{"HDEL", s.key, field})
 	}
-	for _, refusal := range []string{"OOM no room", "ERR the transaction exceeded its time limit"} {
+	for _, refusal := range []string{"OOM no room", "ERR the transaction exceeded its time limit", "TRYAGAIN the disk is full"} {
 		s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
 			if s.isWrite(command) && !command[2:].Is("HDEL") && !command[2:].Is("HSET") {
 				return proxy.Refuse(refusal)

@@ -200,6 +200,10 @@ func lostCount(s *scene) {
 	s.countThrough(func(try int) proxy.Action { return proxy.Action{Deafen: try == 1} })
 }
 
+func countLostTwice(s *scene) {
+	s.countThrough(func(try int) proxy.Action { return proxy.Action{Deafen: try <= 2} })
+}
+
 func longCount(s *scene) {
 	slow := proxy.Action{Edit: func(reply string) string { time.Sleep(10 * silence); return reply }}
 	s.countThrough(func(int) proxy.Action { return slow })

@@ -102,6 +102,7 @@ var cases = map[string]testCase{
 	"flush-once":            {run: flushOnce, lacking: noWalks},
 	"frozen-walk":           {run: frozenWalk, lacking: noWalks},
 	"lost-count":            {run: lostCount, lacking: noWalks},
+	"count-lost-twice":      {run: countLostTwice, lacking: noWalks},
 	"long-count":            {run: longCount, lacking: noWalks},
 	"large-reads":           {run: largeReads},
 	"full-node":             {run: fullNode},
