@@ -17,6 +17,10 @@ func (s *session) execute(args [][]byte) (taken bool) {
 	if len(args) == 0 {
 		return true
 	}
+	if s.jam.refusing {
+		s.refuseJammed(args)
+		return true
+	}
 	spec := command.Lookup(args[0])
 	if s.native = spec != nil && spec.Native(); s.native {
 		s.arrivals.noteNative(s.arrivals.position())

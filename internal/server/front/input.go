@@ -10,6 +10,14 @@ import (
 func (s *session) Received(data []byte) {
 	s.worker.counters.BytesRead += uint64(len(data))
 	s.countTLSBuffers()
+	if (s.jam.setsAside || len(s.jam.aside) > 0) && s.takesInput() {
+		s.jam.setAside(data)
+	} else {
+		s.take(data)
+	}
+}
+
+func (s *session) take(data []byte) {
 	if !s.takesInput() || len(data) == 0 {
 		return
 	}

@@ -63,7 +63,14 @@ func (s *session) turnAway(refusal string) {
 // scratch returns an empty buffer in which to build the argument of reply.
 func (s *session) scratch() []byte { return s.worker.output[:0] }
 
-func (s *session) replyError(text string)  { s.reply(resp.AppendError(s.scratch(), text)) }
+func (s *session) replyError(text string) {
+	if s.jam.refusing {
+		s.jam.owed++
+	} else {
+		s.reply(resp.AppendError(s.scratch(), text))
+	}
+}
+
 func (s *session) replySimple(text string) { s.reply(resp.AppendSimple(s.scratch(), text)) }
 func (s *session) replyOK()                { s.replySimple("OK") }
 
@@ -175,7 +182,9 @@ func (s *session) write(p []byte) int {
 	}
 	n, full, err := s.server.config.write(s.socket, p)
 	s.worker.counters.BytesSent += uint64(n)
-	s.full = full
+	if s.full = full; n > 0 {
+		s.jam.since = 0
+	}
 	if err != nil {
 		s.abandon()
 	}

@@ -111,6 +111,9 @@ func (c Config) withDefaults() Config {
 	if c.subscriberPatience == 0 {
 		c.subscriberPatience = subscriberPatience
 	}
+	if c.jamTime == 0 {
+		c.jamTime = jamTime
+	}
 	if c.write == nil {
 		c.write = (*poll.Socket).Write
 	}

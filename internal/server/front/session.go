@@ -45,6 +45,7 @@ type session struct {
 	replyGuess int     // the likely size of the next reply from the backend
 	unsent     int     // bytes of the answered calls and of the backlog
 	backlog    []chunk // encoded replies that the socket has not taken
+	jam        jam
 
 	// user is nil until the client has logged in.
 	user    *acl.User
@@ -107,7 +108,7 @@ func (s *session) open() {
 }
 
 // stalled reports whether the next command must wait. Each reason ends with a visit to this session.
-func (s *session) stalled() bool { return s.many != nil || s.lacksRoom() }
+func (s *session) stalled() bool { return (s.many != nil || s.lacksRoom()) && !s.jam.refusing }
 
 // lacksRoom reports whether the next request must wait, even if its command has begun.
 func (s *session) lacksRoom() bool {
@@ -120,7 +121,7 @@ func (s *session) lacksRoom() bool {
 // doing: by a slow command ahead of it, or by replies that it has not read. Such a
 // wait counts toward no deadline.
 func (s *session) waitsForItself() bool {
-	return s.deferred != nil || s.wait != nil || s.opens() || s.job != nil && s.job.slow || s.unsent >= maxUnsentBytes ||
+	return s.deferred != nil || s.wait != nil || s.opens() || s.job != nil && s.job.slow || s.unsent >= maxUnsentBytes || s.jam.owed > 0 && s.many == nil ||
 		s.full && (s.server.heldQuota().halfSpent() || s.calls.length >= maxPipeline)
 }
 
@@ -128,6 +129,7 @@ func (s *session) waitsForItself() bool {
 // room, and decides what to wait for.
 func (s *session) advance() {
 	s.countTLSBuffers() // They grow for half a record too.
+	s.easeJam()
 	s.runDeferred()
 	if s.wait != nil {
 		s.continueWait()
@@ -146,7 +148,7 @@ func (s *session) advance() {
 		s.startJob()
 	}
 	s.drain()
-	if s.calls.length == 0 && !s.full && !s.waits && !s.opens() && s.expectsNothing() {
+	if s.calls.length == 0 && !s.full && !s.waits && !s.opens() && !s.jam.pending() && s.expectsNothing() {
 		s.finish()
 	}
 	if !s.abandoned {
@@ -174,7 +176,7 @@ func (s *session) runMore() bool {
 }
 
 func (s *session) account() {
-	held := cap(s.input) + s.unsent + s.socket.Held()
+	held := cap(s.input) + s.jam.held() + s.unsent + s.socket.Held()
 	if s.transaction != nil {
 		held += s.transaction.held()
 	}
@@ -191,8 +193,8 @@ func (s *session) account() {
 }
 
 func (s *session) updateWatch() {
-	s.reading = !s.inputEnded && (len(s.input) < maxReadAhead || !s.stalled())
-	s.socket.Watch(s.reading, s.full)
+	s.reading = !s.inputEnded && s.wantsInput()
+	s.socket.Watch(s.watchJam(), s.full)
 }
 
 // Ended is called at the end of the input. The client may still await replies.
@@ -205,7 +207,7 @@ func (s *session) Ended(err error) {
 
 // leave drops all further input, and closes once the replies so far are out.
 func (s *session) leave() {
-	s.leaving, s.input, s.deferred, s.transaction = true, nil, nil, nil
+	s.leaving, s.input, s.jam.aside, s.deferred, s.transaction = true, nil, nil, nil, nil
 	s.endSubscriptions()
 }
 
