@@ -232,6 +232,7 @@ In the order of their names.
 - [A quiet Go client took restarted nodes for down, so its Watch went back to a frozen one](go-watch-takes-restarted-nodes-for-down.md)
 - [A new `Watch` waited 5 s for a machine that was switched off](go-watch-waits-for-a-dead-machine.md)
 - [Going back to release 4 erased a doubt](going-back-erases-a-doubt.md)
+- [go-redis's `Channel` dropped a key's last state](goredis-channel-drops-a-last-state.md)
 - [go-redis's `Channel` kept an old value in silence](goredis-channel-stale-in-silence.md)
 - [One node's death closed the caller's own ids](goredis-closes-the-callers-ids.md)
 - [A go-redis cluster pipeline put its context's error on writes that ran](goredis-cluster-deadline-hides-writes.md)
@@ -333,7 +334,7 @@ In the order of their names.
 - [A subscriber without the right to `EXISTS` stayed on a cut-off node](listener-stays-on-cut-off-node.md)
 - [A client without a password stayed at a stranger that wanted one](locked-stranger-gets-keys.md)
 - [A certificate of over 16 KiB cut all peer links](long-certificate-splits-the-cluster.md)
-- [A long pipeline hangs its writer (open)](long-pipeline-hangs-its-writer.md)
+- [A long pipeline hangs its writer](long-pipeline-hangs-its-writer.md)
 - [A test wrote to a connection that it wanted closed](long-tls-record-test.md)
 - [After a path had grown longer, no slot was handed over it](longer-path-is-backlogged-for-good.md)
 - [Fault tests that had been loosened](loosened-tests.md)
@@ -423,6 +424,7 @@ In the order of their names.
 - [A reused id got the other command's reply](package-confirms-a-reused-id.md)
 - [A pipelined read got `OOM` through the packages](package-read-gets-oom.md)
 - [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)
+- [On full disks, a pipeline deleted items that it failed to read](package-read-is-overtaken-on-a-full-disk.md)
 - [A pipelined read saw the write behind it](package-read-sees-a-later-write.md)
 - [A pipelined read saw a later write of two keys](package-read-sees-a-stopped-write.md)
 - [A pipelined `LPOS` met the limit of a transaction](package-read-takes-too-many-steps.md)
@@ -450,6 +452,7 @@ In the order of their names.
 - [redis-py's cluster clients stopped renewing a lease after a short outage](python-cluster-stops-renewing.md)
 - [Hundreds of Python waiters in one process were served out of order](python-crowd-loses-its-order.md)
 - [Python loses an alarm's error in a finalizer (open)](python-loses-an-alarm.md)
+- [A Python pipeline that could not connect ignored `raise_on_error`](python-pipeline-ignores-raise-on-error.md)
 - [Python's wait lost a login that the program had made](python-wait-loses-its-login.md)
 - [A backup of an idle node passed for sound, if the power failed right after the next write](quiet-backup-of-any-age-is-only-a-doubt.md)
 - [A newer client's repeat of a booking got `IDREUSED`](quota-denies-a-booking-after-a-deploy.md)
@@ -506,6 +509,7 @@ In the order of their names.
 - [A repeated `PSUBSCRIBE` hides a deletion](repeated-psubscribe-hides-a-deletion.md)
 - [A repeated PXAT stored its deadline a millisecond late](repeated-pxat-moves-the-deadline.md)
 - [A repeated `recover` denied the loss](repeated-recover-denies-the-loss.md)
+- [A repeat of a watched transaction got `IDREUSED`](repeated-watched-transaction-gets-idreused.md)
 - [A read that was sent again saw its connection's later write](resent-read-sees-a-later-write.md)
 - [`REG.RESOLVE` denied a write that ran](resolve-denies-a-write-that-ran.md)
 - [REG.RESOLVE denied a write that an import held](resolve-denies-an-imported-write.md)

@@ -10,7 +10,7 @@
 
 **What no client can mend.** `FLUSHALL` and the verbs that change the cluster keep their minute, by [the earlier argument](dbsize-behind-a-balancer.md). A dead socket looks like a node at work, and they have no id under which a second could run beside the first.
 
-**Left as it was.** A repeat whose socket dies too still has the minute, which `test/known/bugs/repeat-stays-on-a-second-dead-socket.sh` shows.
+**A repeat whose socket died too** still had the minute. Now each silence doubles the 2 s, and `count-lost-twice` failed before in all three languages. A long count can be made five times, and one of over half a minute fails.
 
 **Test.** `lost-status` failed before in the packages of all three languages. The script passes.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It leaves a share for each pattern that it was sent. A follower that finds none all the same gets an error and a `?`. Python and JavaScript share nothing between followers.
 
-**Test.** The tester's script passes. The project has no test yet that fails without the fix: in `TestFollowersOfOnePatternEachHearOfADeletion` the node confirms at once. With frozen nodes that test outlasted its minute, and a refused pattern did not show it either.
+**Test.** `TestAFollowerThatNoNodeConfirmedTakesNoOthersKeys` fails with the fix taken out. The tester's script passes.
 
 **Cost.** A `PubSub` whose first `PSUBSCRIBE` reached no connection gets that error too.

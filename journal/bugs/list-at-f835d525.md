@@ -122,9 +122,9 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K44 | fixed | TestAFinishDoesWithoutStalledDisksUnlessAMajorityNeedsThem | [1](stalled-disk-stops-the-finish.md) |
 | K45 | fixed, but for zones before Kubernetes 1.35 | test/containers/rollout.sh | [1](kubernetes-takes-needed-pods.md) |
 | K46 | fixed for os.fork; a fork that bypasses it cannot be refused, and goes on after 30 s | test_a_fork_is_refused_while_a_provider_hangs | [1](fork-passes-a-hung-provider.md) |
-| K47 | fixed for a first try of what can be repeated; the rest is open | lost-status | [1](admin-command-stays-on-a-dead-socket.md) |
+| K47 | fixed for what can be repeated; impossible for the rest | lost-status, count-lost-twice | [1](admin-command-stays-on-a-dead-socket.md) |
 | K48 | fixed | sockets.test.js | [1](ioredis-cluster-ignores-its-queue-timeout.md) |
-| K49 | hang: open, and its fix was undone | long-pipeline-hangs-its-writer | [1](small-node-closes-a-reading-client.md), [2](long-pipeline-hangs-its-writer.md) |
+| K49 | fixed | TestAPipelineWithoutRoomIsRefusedInPart | [1](small-node-closes-a-reading-client.md), [2](long-pipeline-hangs-its-writer.md) |
 | K50 | fixed: a higher rate shortens the debt. At an unchanged rate the wait is what the rate means. | TestADebtIsPaidAtTheNewRate | [1](higher-rate-keeps-a-debt.md) |
 | K51 | open | errors-as-disks-fill |  |
 | K52 | open | light-clients-while-memory-grows |  |
@@ -216,14 +216,14 @@ Each file names the test.
 | [import-beside-a-slow-clock-lowers-tokens](import-beside-a-slow-clock-lowers-tokens.md) | the release | fixed |
 | [removal-asks-the-old-node](removal-asks-the-old-node.md) | its fixes | fixed |
 | [refusal-parts-ioredis-from-its-watch](refusal-parts-ioredis-from-its-watch.md) | its fixes | fixed |
-| [ioredis-lists-nothing-while-it-reconnects](ioredis-lists-nothing-while-it-reconnects.md) | its fixes | open |
+| [ioredis-lists-nothing-while-it-reconnects](ioredis-lists-nothing-while-it-reconnects.md) | its fixes | impossible |
 | [async-redis-py-dies-with-its-primary, async-redis-py-counts-twice, dead-primary-takes-every-slot](sums-repeat-keys-without-cluster-ports.md) | its fixes | that fix was undone |
 | [readers-of-a-bound-key-end-its-lease](readers-of-a-bound-key-end-its-lease.md) | its fixes | fixed |
 | [expire-after-a-write-is-refused](expire-after-a-write-is-refused.md) | its fixes | that fix was undone |
 | [finish-asks-the-stalled-node](finish-asks-the-stalled-node.md) | its fixes | fixed |
 | [full-restore-revives-a-ride](full-restore-revives-a-ride.md) | its fixes | fixed |
 | [readers-end-a-working-holders-lease](readers-end-a-working-holders-lease.md) | its fixes | open |
-| [hot-document-stalls-a-js-client](hot-document-stalls-a-js-client.md) | its fixes | open |
+| [hot-document-stalls-a-js-client](hot-document-stalls-a-js-client.md) | its fixes | fixed for the turns; open where 64 KiB a batch is too little |
 | [restarts-at-the-brim-stall](restarts-at-the-brim-stall.md) | its fixes | fixed |
 | [finish-goes-by-one-look](finish-goes-by-one-look.md) | its fixes | fixed |
 | [short-lease-of-release-6-lacks-its-keys](short-lease-of-release-6-lacks-its-keys.md) | its fixes | fixed |
@@ -268,7 +268,7 @@ Each file names the test.
 | [redeem-denies-its-id-after-a-deploy](redeem-denies-its-id-after-a-deploy.md) | its fixes | fixed |
 | [renames-end-a-full-prefixs-followers](renames-end-a-full-prefixs-followers.md) | the release | fixed |
 | [follower-gets-a-bare-clusterdown](follower-gets-a-bare-clusterdown.md) | the release | fixed |
-| [refused-watch-aborts-the-next-caller](refused-watch-aborts-the-next-caller.md) | the release | open |
+| [refused-watch-aborts-the-next-caller](refused-watch-aborts-the-next-caller.md) | the release | impossible |
 | [hot-key-stalls-a-js-client](hot-key-stalls-a-js-client.md) | its fixes | fixed |
 | [package-read-sees-a-stopped-write](package-read-sees-a-stopped-write.md) | its fixes | fixed |
 | [refused-assign-revives-a-ride](refused-assign-revives-a-ride.md) | its fixes | fixed |
@@ -276,7 +276,11 @@ Each file names the test.
 | [near-dead-waiter-holds-the-line](near-dead-waiter-holds-the-line.md) | its fixes | fixed |
 | [goredis-follower-takes-anothers-keys](goredis-follower-takes-anothers-keys.md) | the release | fixed |
 | [other-counts-start-again](other-counts-start-again.md) | the release | open |
-| [second-listener-gets-no-listing](second-listener-gets-no-listing.md) | the release | open |
+| [second-listener-gets-no-listing](second-listener-gets-no-listing.md) | the release | fixed in the package; impossible for a stock client |
+| [goredis-channel-drops-a-last-state](goredis-channel-drops-a-last-state.md) | the release | fixed |
+| [repeated-watched-transaction-gets-idreused](repeated-watched-transaction-gets-idreused.md) | the release | fixed |
+| [python-pipeline-ignores-raise-on-error](python-pipeline-ignores-raise-on-error.md) | the release | fixed |
+| [package-read-is-overtaken-on-a-full-disk](package-read-is-overtaken-on-a-full-disk.md) | the release | fixed |
 | [grant-is-never-acknowledged](grant-is-never-acknowledged.md) | the simulator | fixed |
 | [simulator-awaits-a-closed-link](simulator-awaits-a-closed-link.md) | the simulator | fixed |
 | [assign-moves-a-shifts-end](assign-moves-a-shifts-end.md) | its fixes | fixed |

@@ -10,4 +10,5 @@ A third kind of message is no way out for existing programs: the released Python
 
 **What would mend it.** Followers could ask for such a message, which would be a new feature. Until then, `SET` on the key that the error names lets them go on.
 
-A tester found that this holds for a complete listing. It leaves out one way, which nobody has tried: to send the other keys, and withhold the `PING`'s reply.
+**To send the other keys, and withhold the `PING`'s reply,** was considered and not built. A stock follower need send no `PING`. One that has the key's value, and subscribes again after the outage, would hear of all other keys, and keep that value in silence.
+regrid's own clients pass no listing on before the reply, so they would gain nothing.

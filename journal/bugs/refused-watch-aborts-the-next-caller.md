@@ -5,3 +5,7 @@
 **Cause.** A refused `WATCH` fails the next `EXEC`, since some clients never look at its reply. redis-py sends neither `EXEC` nor `UNWATCH` after the error, and returns the connection to its pool.
 
 **Considered, and not built.** To forget the refusal once it has been sent would let a client that ignores it run its transaction unguarded. Both send `WATCH`, a read, `MULTI` and `EXEC`, so only the library's name could tell them apart.
+
+**No fix is possible, even by the name,** while no `EXEC` may run without the `WATCH` that its caller asked for. redis-py notes that it is watching only after a success, so after the error it sends no `UNWATCH`.
+In one run the caller gives up, and another sends `MULTI`, `INCR` and `EXEC`. In a second the caller catches the error, and sends those itself. The node gets the same bytes, and must refuse the second. To close the connection would let both run on a new one.
+`EXECABORT` changes nothing and comes once. The package sees the return to the pool, and is not affected.
