@@ -68,6 +68,21 @@ func (r *Register) FollowLease() {
 // EndedLease reports whether the stored state has a lease that the working copy has not.
 func (r *Register) EndedLease() bool { return r.sealedToken != 0 && r.sealedToken != r.expiry.token }
 
+// An EndGuard is asked about each lease that an operation has ended. If it objects, the operation is undone and leaves no receipt.
+type EndGuard interface{ MayEnd(lease []byte) bool }
+
+const endsTooSoon = "TRYAGAIN earlier commands on the lease's bound keys have yet to run"
+
+// GuardEnds holds for the operations that the register leads, until it is called with nil.
+func (r *Register) GuardEnds(guard EndGuard) { r.endGuard = guard }
+
+// askGuard is for a key that an operation has just led from before to its present content.
+func (r *Register) askGuard(key *Register, before *content) {
+	if token := before.expiry.token; r.endGuard != nil && token != 0 && token != key.expiry.token && !r.endGuard.MayEnd(key.key) {
+		r.undated = endsTooSoon
+	}
+}
+
 // tie returns the lease that a write depends on, or nil if that is not held. A Restore may also name a key
 // that is bound to it, so that a copy of that key is bound too, and the token that a restored lease was exported with.
 func (r *Register) tie(o *op.Op) *Register {

@@ -170,12 +170,12 @@ func (r *Register) runInGroup(o *op.Op, reply []byte, c claim) (_ []byte, ran bo
 		} else if i > 0 {
 			continue
 		}
-		if m.changed {
+		if r.askGuard(m.Register, was); m.changed {
 			changed, written = changed+1, written+len(m.value)+int(max(m.collected-was.collected, 0))
 		}
 		m.changed = m.changed || was.changed
 	}
-	switch {
+	switch undated = cmp.Or(undated, r.undated); {
 	case g.damaged:
 		reply = op.AppendFault(reply[:start], op.Damaged)
 	case undated != "":

@@ -127,6 +127,8 @@ type Register struct {
 	checkpoints int
 	// group is set during an operation on several keys.
 	group *Group
+	// endGuard is nil unless the operation may have to wait with the end of a lease.
+	endGuard EndGuard
 
 	buffer   []byte // holds the value when content.owned
 	inline   []byte // holds sealedValue if that was in the head

@@ -64,7 +64,7 @@ var mistakesWithKeys = []mistake{
 		{"engine/forward/keys.go", "req.Joined > 0 ||", "true ||"},
 	}},
 	{name: "a queue for only the first key", aim: "--tags", edits: []edit{
-		{"engine/execute/backlog.go", "len(t.deferred) > 0 && t.longestQueue(&deferral{*o, x.leasesOf(t, o)}) != nil", "t.deferred[string(o.Key)].queue != nil"},
+		{"engine/execute/backlog.go", "len(t.deferred) > 0 && x.hasEarlier(t, o)", "t.deferred[string(o.Key)] != nil"},
 	}},
 	{name: "a binding to any token", aim: "--tags", edits: []edit{{"register/bound.go", "!b.held.leasedTo(b.Token)", "b.held.expiry.token == 0"}}},
 	{name: "a bound key that goes outside the bundle", story: "TestABoundKeyComesBack", edits: []edit{{groupFile, "join(o, o.lease)", ""}}},

@@ -40,6 +40,6 @@ var mistakesWithRoom = []mistake{
 		{"engine/persist/room.go", "f.capacity/warningShare", "0"},
 	}},
 	{name: "listings that each take a turn", story: "TestNewFollowersOfManySlots", symptom: "status 2", edits: []edit{
-		{"engine/execute/backlog.go", "b.turns[sideOf(operation)].Push(q)", "b.turns[onKeys].Push(q)"},
+		{"engine/execute/backlog.go", "b.turns[sideOf(&d.Operation)].Push(d)", "b.turns[onKeys].Push(d)"},
 	}},
 }

@@ -2,7 +2,7 @@ package execute
 
 import (
 	"bytes"
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +18,7 @@ import (
 // This file keeps an owner's steps short when operations come faster than it can run them. A
 // long step would silence it, and its successor would meet the same load. So what a batch has
 // no time for is put off, in order for each register. Cheap operations on other registers go
-// ahead, so only the clients that cause the overload wait. A bound key keeps its order with its lease's end too.
+// ahead, so only the clients that cause the overload wait. order.go has the order.
 
 const (
 	// mostPassed is how many blocked queues a batch passes over before it stops looking for one
@@ -32,12 +32,15 @@ type backlog struct {
 	// worked is the work on operations in this batch, and overdrawn the part of it that
 	// cheap ones were allowed beyond the limit.
 	worked, overdrawn time.Duration
-	// turns has every queue, and perhaps some that have ended and are empty. Those of scans and prefixes are apart,
+	// turns has every operation that waits for no other, and perhaps some that are gone. Scans and reads of prefixes are apart,
 	// since one client's command can make thousands. next is the side that runs one next.
-	turns   [2]fifo.Queue[*queue]
+	turns   [2]fifo.Queue[*deferral]
 	next    int
 	bytes   int
 	sweepAt time.Duration
+	// arrivals counts the operations that have been put off.
+	arrivals uint64
+	guard    *endGuard
 }
 
 // The sides of backlog.turns.
@@ -52,43 +55,11 @@ func sideOf(o *forward.Operation) int {
 	return onKeys
 }
 
-// queued says in which queue a register's operations wait, and how many they are.
-type queued struct {
-	*queue
-	count int
-}
-
-// queue is the operations that have been put off for one register, or for several that some of them share.
-type queue struct {
-	tenure *tenure
-	links  []forward.Origin // without tickets
-	fifo.Queue[deferral]
-}
-
-// deferral is an operation that has been put off, and the ends of leases on which it keeps its place.
-type deferral struct {
-	forward.Operation
-	leases [][]byte
-}
-
-// registers yields the keys on which it must keep its place.
-func (d *deferral) registers(yield func([]byte) bool) {
-	for _, lease := range d.leases {
-		if !yield(lease) {
-			return
-		}
-	}
-	d.Keys(yield)
-}
-
-// fedBy reports whether the queue, if there is one, has had anything from a link.
-func (q *queue) fedBy(link forward.Origin) bool { return q != nil && slices.Contains(q.links, link) }
-
-func sizeOf(o *deferral) int {
-	const overhead = 512 // of a queue, or of a place in one that doubles
-	const perKey = 64    // of an entry in tenure.deferred
-	size := overhead + len(o.Op) - perKey
-	for key := range o.registers {
+func sizeOf(o *forward.Operation) int {
+	const overhead = 256 // of a deferral
+	const perKey = 256   // of a queue, or of a place in one that doubles
+	size := overhead + len(o.Op)
+	for key := range o.Keys {
 		size += perKey + len(key)
 	}
 	return size
@@ -98,20 +69,26 @@ func sizeOf(o *deferral) int {
 func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 	b, limit := &x.backlog, x.Limits.StepWork
 	switch {
-	case len(t.deferred) > 0 && t.longestQueue(&deferral{*o, x.leasesOf(t, o)}) != nil, x.unsettled(t, o), x.awaitsRoom(t, o):
+	case len(t.deferred) > 0 && x.hasEarlier(t, o), x.unsettled(t, o), x.awaitsRoom(t, o):
 		x.putOff(t, o)
 	case x.awaitsAge(t, o):
 		x.Dater.AskAbout(t.leader.Slot(), x.undated(t, o))
 		x.putOff(t, o)
 	case x.echo(t, o):
 	case b.worked < limit && !x.mustWait(t, o):
-		x.run(t, o)
+		x.runArrival(t, o)
 	case b.overdrawn < limit && !x.costly(t, o):
 		before := b.worked
-		x.run(t, o)
+		x.runArrival(t, o)
 		b.overdrawn += b.worked - before
 	default:
 		x.putOff(t, o)
+	}
+}
+
+func (x *Executor) runArrival(t *tenure, o *forward.Operation) {
+	if passed := x.runGuarded(t, o, justArrived); passed != nil {
+		x.putOff(t, o, passed...)
 	}
 }
 
@@ -155,92 +132,39 @@ func (x *Executor) jammed(t *tenure, o *forward.Operation) bool {
 	return x.Links.Jammed(o.From.Peer) || o.Kind.Writes() && !t.leader.Slot().Header().Majority(free)
 }
 
-func (x *Executor) putOff(t *tenure, operation *forward.Operation) {
-	b, o := &x.backlog, &deferral{*operation, x.leasesOf(t, operation)}
+func (x *Executor) putOff(t *tenure, o *forward.Operation, earlier ...*deferral) {
+	b := &x.backlog
 	alone := b.bytes+x.Others.DeferredBytes == 0 // One that is larger than the limit would otherwise never run.
 	if !alone && b.bytes+sizeOf(o) > x.Limits.DeferredBytes/x.shareOf(len(o.Op)) {
 		x.refuse(o.From)
 		return
 	}
-	q := t.longestQueue(o)
-	if q == nil {
-		if t.deferred == nil {
-			t.deferred = map[string]queued{}
-		}
-		q = &queue{tenure: t}
-		b.turns[sideOf(operation)].Push(q)
+	b.arrivals++
+	d := &deferral{Operation: *o, tenure: t, arrival: b.arrivals}
+	d.Key, d.Op = bytes.Clone(o.Key), bytes.Clone(o.Op)
+	for _, other := range earlier {
+		d.follow(other)
 	}
-	for key := range o.registers { // It must come after all that waits for any of its keys, so their queues become one.
-		for other := t.deferred[string(key)].queue; other != nil && other != q && other.Len() > 0; {
-			q.add(other.take())
-		}
+	if x.enqueue(d); d.waits == 0 {
+		b.giveTurn(d)
 	}
-	kept := *o
-	kept.Key, kept.Op = bytes.Clone(o.Key), bytes.Clone(o.Op)
-	q.add(kept)
 	b.bytes += sizeOf(o)
 	x.Stats.Deferred++
 }
 
-// longestQueue returns nil if nothing has been put off for any of an operation's keys.
-func (t *tenure) longestQueue(o *deferral) (longest *queue) {
-	for key := range o.registers {
-		if q := t.deferred[string(key)].queue; q != nil && (longest == nil || q.Len() > longest.Len()) {
-			longest = q
-		}
-	}
-	return longest
-}
+func (b *backlog) giveTurn(d *deferral) { b.turns[sideOf(&d.Operation)].Push(d) }
 
-func (q *queue) add(o deferral) {
-	if link := (forward.Origin{Peer: o.From.Peer, Generation: o.From.Generation}); !q.fedBy(link) {
-		q.links = slices.DeleteFunc(q.links, func(old forward.Origin) bool { return old.Peer == link.Peer })
-		q.links = append(q.links, link)
-	}
-	q.Push(o)
-	q.tally(&o, 1)
-}
-
-func (q *queue) take() deferral {
-	o := q.Pop()
-	q.tally(&o, -1)
-	return o
-}
-
-func (q *queue) tally(o *deferral, sign int) {
-	deferred := q.tenure.deferred
-	for key := range o.registers {
-		if count := deferred[string(key)].count + sign; count > 0 {
-			deferred[string(key)] = queued{q, count}
+// drop removes an operation that waits for no other, and returns the one that takes over its turn, if any.
+func (b *backlog) drop(d *deferral) (heir *deferral) {
+	b.bytes -= sizeOf(&d.Operation)
+	for _, freed := range d.dequeue(make([]*deferral, 0, 1)) {
+		if heir == nil {
+			heir = freed
 		} else {
-			delete(deferred, string(key))
+			b.giveTurn(freed)
 		}
 	}
-}
-
-func (q *queue) first() *forward.Operation { return &q.Nth(0).Operation }
-
-// keepNewLeases follows the run of a queue's first operation. If that has bound a key for which others
-// wait, they know nothing of the lease. So the last in the queue holds its place for them.
-func (x *Executor) keepNewLeases(q *queue) {
-	if !q.first().HasKeys() {
-		return
-	}
-	t, last := q.tenure, q.Nth(q.Len()-1)
-	for _, lease := range x.boundTo(t, q.first()) {
-		if held := t.deferred[string(lease)]; held.queue == q && !hasKey(last.leases, lease) {
-			x.backlog.bytes -= sizeOf(last)
-			last.leases, t.deferred[string(lease)] = append(last.leases, lease), queued{q, held.count + 1}
-			x.backlog.bytes += sizeOf(last)
-		}
-	}
-}
-
-// drop removes a queue's first operation, and returns where it came from.
-func (b *backlog) drop(q *queue) forward.Origin {
-	o := q.take()
-	b.bytes -= sizeOf(&o)
-	return o.From
+	return heir
 }
 
 // RunDeferred takes one operation from each side in turn, for as long as a batch may.
@@ -257,49 +181,59 @@ func (x *Executor) RunDeferred() (unfinished bool) {
 	return false
 }
 
-// runNext runs an operation of the first queue that is not blocked, and reports whether it found one.
-func (x *Executor) runNext(turns *fifo.Queue[*queue]) (ran bool) {
+// runNext runs the first operation that is not blocked, and reports whether it found one.
+func (x *Executor) runNext(turns *fifo.Queue[*deferral]) (ran bool) {
 	for passed := 0; !ran && passed < min(turns.Len(), mostPassed); {
-		q := turns.Pop()
-		x.refuseOverdue(q)
-		switch {
-		case q.Len() == 0:
-		case q.tenure.leader.Serves() && x.unsettled(q.tenure, q.first()):
-			passed++
-		case !q.tenure.leader.Serves() || x.awaitsRoom(q.tenure, q.first()) || x.awaitsAge(q.tenure, q.first()) || x.mustWait(q.tenure, q.first()):
-			passed++
-		default:
-			x.run(q.tenure, q.first())
-			x.keepNewLeases(q)
-			x.backlog.drop(q)
-			for q.Len() > 0 && x.echo(q.tenure, q.first()) {
-				x.backlog.drop(q)
-			}
-			ran = true
+		d := x.refuseOverdue(turns.Pop())
+		if d == nil || d.followEnders() {
+			continue
 		}
-		if q.Len() > 0 {
-			turns.Push(q)
+		t, o := d.tenure, &d.Operation
+		if !t.leader.Serves() || x.unsettled(t, o) || x.awaitsRoom(t, o) || x.awaitsAge(t, o) || x.mustWait(t, o) {
+			passed++
+		} else {
+			d, ran = x.runInTurn(d), true
+		}
+		if d != nil {
+			turns.Push(d)
 		}
 	}
 	return ran
 }
 
-// refuseOverdue also drops what came on a link that has ended, as no one awaits it.
-func (x *Executor) refuseOverdue(q *queue) {
-	for q.Len() > 0 {
-		if o := q.Nth(0); o.Deadline-x.Clock.Now > forward.LeastTimeLeft && x.Router.Awaited(o.From) {
-			return
-		}
-		x.refuse(x.backlog.drop(q))
+// runInTurn returns the operation that takes over the turn, if any.
+func (x *Executor) runInTurn(d *deferral) *deferral {
+	for _, passed := range x.runGuarded(d.tenure, &d.Operation, d.arrival) {
+		d.follow(passed)
 	}
+	for x.rebind(d); d.waits == 0; {
+		if d = x.backlog.drop(d); d == nil || !d.followEnders() && !x.echo(d.tenure, &d.Operation) {
+			return d
+		}
+	}
+	return nil
 }
 
-// tickDeferred does not wait for a queue's turn, which may be a long way off.
+// refuseOverdue also drops what came on a link that has ended, as no one awaits it. It returns the operation that has the turn then.
+func (x *Executor) refuseOverdue(d *deferral) *deferral {
+	for d != nil && d.tenure != nil {
+		if d.Deadline-x.Clock.Now > forward.LeastTimeLeft && x.Router.Awaited(d.From) {
+			return d
+		}
+		from := d.From
+		d = x.backlog.drop(d)
+		x.refuse(from)
+	}
+	return nil
+}
+
+// tickDeferred does not wait for an operation's turn, which may be a long way off.
 func (x *Executor) tickDeferred() {
 	if b := &x.backlog; x.Clock.Awake >= b.sweepAt {
 		for side := range b.turns {
-			for i := range b.turns[side].Len() {
-				x.refuseOverdue(*b.turns[side].Nth(i))
+			for i := 0; i < b.turns[side].Len(); i++ { // A refusal can add turns, and so move them.
+				heir := x.refuseOverdue(*b.turns[side].Nth(i))
+				*b.turns[side].Nth(i) = heir
 			}
 		}
 		b.sweepAt = x.Clock.Awake + timing.IdleTick
@@ -307,9 +241,18 @@ func (x *Executor) tickDeferred() {
 }
 
 func (x *Executor) releaseDeferred(t *tenure) {
-	for _, key := range slices.Sorted(maps.Keys(t.deferred)) { // in an order that can be replayed
-		for q := t.deferred[key].queue; q != nil && q.Len() > 0; {
-			x.Router.Reply(x.backlog.drop(q), msg.Misdirected, nil)
+	var all []*deferral
+	for _, q := range t.deferred {
+		for q.Len() > 0 {
+			if d := q.Pop(); d.queues[0] == q {
+				all = append(all, d)
+			}
 		}
+	}
+	t.deferred, t.boundQueues = nil, nil
+	slices.SortFunc(all, func(a, b *deferral) int { return cmp.Compare(a.arrival, b.arrival) })
+	for _, d := range all {
+		d.tenure, x.backlog.bytes = nil, x.backlog.bytes-sizeOf(&d.Operation)
+		x.Router.Reply(d.From, msg.Misdirected, nil)
 	}
 }

@@ -1,12 +1,10 @@
 package execute
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
@@ -27,41 +25,14 @@ func (x *Executor) leaseLasts(v view, b *register.Binding, env *register.Env) ti
 	return b.Lasts(x.storedIn(v, lease, v.record(lease)), *env)
 }
 
-// endOf returns a name for the end of a lease, which is no key's. The backlog keeps the order on that and not on the
-// lease itself, or the readers of a bound key could hold its renewals up.
-func endOf(lease []byte) []byte { return append([]byte{'e'}, lease...) }
-
-// mayEndOrBind reports whether an operation could end a lease among its keys, or bind another key to one.
-func mayEndOrBind(o *forward.Operation) bool {
-	var asked op.Op
-	if !o.Kind.Writes() || o.IsRun || !asked.Decode(o.Op) {
-		return false
-	}
-	return asked.Tie == op.Bound || slices.Contains([]op.Code{op.Delete, op.Release, op.Multi, op.Eval, op.Joint}, asked.Code)
-}
-
-// leasesOf returns the ends on which an operation keeps its place.
-func (x *Executor) leasesOf(t *tenure, o *forward.Operation) [][]byte {
-	ends := x.boundTo(t, o)
-	if mayEndOrBind(o) {
-		for key := range o.Keys {
-			ends = append(ends, endOf(key))
+// leaseOf returns the key of the lease to which one of an operation's keys is bound, or "". It opens no register.
+func (x *Executor) leaseOf(t *tenure, o *forward.Operation, key []byte) string {
+	if sideOf(o) == onKeys {
+		if b := x.bindingOf(t, key); b != nil {
+			return string(leaseKey(b))
 		}
 	}
-	return ends
-}
-
-// boundTo returns the ends of the leases to which an operation's keys are bound. It opens no register.
-func (x *Executor) boundTo(t *tenure, o *forward.Operation) (leases [][]byte) {
-	if sideOf(o) == listings {
-		return nil
-	}
-	for key := range o.Keys {
-		if b := x.bindingOf(t, key); b != nil && !hasKey(leases, endOf(leaseKey(b))) {
-			leases = append(leases, endOf(leaseKey(b)))
-		}
-	}
-	return leases
+	return ""
 }
 
 // bindingOf goes by the working copy, if there is one.
@@ -77,10 +48,6 @@ func (x *Executor) bindingOf(t *tenure, key []byte) *register.Binding {
 		return register.BindingOf(r.Head())
 	}
 	return nil
-}
-
-func hasKey(keys [][]byte, key []byte) bool {
-	return slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(other, key) })
 }
 
 // boundWatches counts a slot's watches on bound keys, by the lease's key and then their own.

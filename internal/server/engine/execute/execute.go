@@ -104,7 +104,7 @@ type tenure struct {
 	tidyAt     time.Duration
 	// book is nil while no key has undos.
 	book     *bundle.Book
-	deferred map[string]queued
+	deferred map[string]*queue
 	watches  map[string][]*watch
 	// tracking is nil unless a prefix is followed.
 	tracking *tracking
@@ -119,6 +119,7 @@ type tenure struct {
 	// firmFrom is the seq of the last proposal that no state is dated by: the takeover's, or a removal.
 	firmFrom     uint64
 	boundWatches boundWatches
+	boundQueues  boundQueues
 	cuts         []*cut
 }
 
@@ -271,6 +272,11 @@ func (x *Executor) applyTo(reg *register.Register, t *tenure, o *forward.Operati
 	if x.Ledger != nil && o.Kind.Writes() {
 		holds = x.holdPrefixes(r, o)
 	}
+	guard := x.backlog.guard
+	if guard != nil {
+		reg.GuardEnds(guard)
+		defer reg.GuardEnds(nil)
+	}
 	switch {
 	case o.IsRun:
 		r.replies, operations = x.applyRun(reg, o.Op, r.replies)
@@ -285,6 +291,10 @@ func (x *Executor) applyTo(reg *register.Register, t *tenure, o *forward.Operati
 	}
 	replied := len(r.replies) - before
 	x.backlog.worked += reg.TakeWork(len(o.Op) + replied)
+	if guard != nil && guard.passed != nil {
+		r.replies = r.replies[:before]
+		return
+	}
 	if !o.Kind.Writes() && x.crowded(replied) {
 		r.replies = r.replies[:before]
 		x.refuse(o.From)
