@@ -207,7 +207,7 @@ func (o *owner) tidy() {
 		o.register.Tidy()
 		if left, ok := o.register.Removable(); ok {
 			o.env.BaseVersion, o.env.BaseHorizon = max(o.env.BaseVersion, left.Version), max(o.env.BaseHorizon, left.Horizon)
-			o.env.BaseFence = max(o.env.BaseFence, left.Fence)
+			o.env.BaseFence, o.env.BaseEnded = max(o.env.BaseFence, left.Fence), o.env.BaseEnded.Union(left.Ended)
 			o.change.Reset()
 			o.change.Removed = true
 			o.propose()

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/spans"
 )
 
 // A count that lasts until a time of day expires by its countdown, like any key. If the clocks step back, that time comes
 // again, and the count would start from nothing within its period. So from release.V7 on the absent register keeps the
-// ends that it has had, until the clocks are a retry window past them.
+// ends that it has had, until the clocks have passed them. Its slot's header then covers them.
 
 // recountRefusal is no Fault, like the other refusals for want of a time.
 const recountRefusal = "TRYAGAIN a count with this end may have expired already, but the clocks have stepped back and are yet to reach that end"
@@ -37,7 +38,7 @@ func (r *Register) keepFormerEnds(was *expiry) {
 	switch {
 	case was.absolute:
 		last = clampMillis(was.deadline) + was.shift
-	case was.untilForgotten(&r.env) > 0:
+	case was.ended > (r.env.earliest()-r.env.Window.Microseconds())/1000:
 		last = clampMillis(was.ended)
 	}
 	if last != 0 && r.holdsCount() {
@@ -50,19 +51,29 @@ func (r *Register) refuseRecount(o *op.Op) {
 	if r.present || o.Expiry != op.ExpireAt || requestedExpiry(o, &r.env).left <= 0 {
 		return
 	}
-	if e := &r.expiry; e.ended-e.span <= o.Millis && o.Millis <= e.ended {
+	if e := &r.expiry; e.ended-e.span <= o.Millis && o.Millis <= e.ended || r.env.BaseEnded.Has(o.Millis) {
 		r.undated = recountRefusal
 	}
 }
 
-// untilForgotten returns for how long an absent register must stay for the sake of its last count. That is at most a window, since the clocks may be mended.
+// mayRecount is false if refuseRecount would refuse nothing.
+func (r *Register) mayRecount() bool {
+	return r.expiry.ended != 0 || r.env.BaseEnded.Last() > r.env.earliest()/1000
+}
+
+// ends returns those of an absent register's last count.
+func (e *expiry) ends() spans.Set {
+	if e.ended <= 0 {
+		return ""
+	}
+	return spans.Of(max(e.ended-e.span, 0), e.ended)
+}
+
+// untilForgotten returns for how long an absent register must stay for the sake of its last count. Until the clocks reach
+// its end, the slot would refuse other keys' counts with it. That is at most a window, since the clocks may be mended.
 func (e *expiry) untilForgotten(env *Env) time.Duration {
 	if e.ended == 0 {
 		return 0
 	}
-	left := clampMillis(e.ended)*1000 - env.earliest()
-	if !env.short() {
-		left += env.Window.Microseconds()
-	}
-	return time.Duration(min(max(left, 0), env.Window.Microseconds())) * time.Microsecond
+	return time.Duration(min(max(clampMillis(e.ended)*1000-env.earliest(), 0), env.Window.Microseconds())) * time.Microsecond
 }

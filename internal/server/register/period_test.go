@@ -42,7 +42,7 @@ func TestACountDoesNotStartAgainWithinItsPeriod(t *testing.T) {
 			o.failOver()
 			script := fmt.Sprint(`EVAL redis.pcall('INCREX',KEYS[1],'PXAT',ARGV[1]) 1 k `, shiftEnd)
 			o.expect(`GET k -> nil`, book(shiftEnd)+` -> -TRYAGAIN`, script+` -> -TRYAGAIN`, `GET k -> nil`)
-			if Due(o.stored(), o.env) <= 0 {
+			if !o.env.BaseEnded.Has(shiftEnd) && Due(o.stored(), o.env) <= 0 {
 				t.Error("the record is due, though it must stay")
 			}
 			o.pass(20*time.Second + o.env.Window)
@@ -111,4 +111,17 @@ func TestAMomentOfFastClocksShutsNoCount(t *testing.T) {
 		o.pass(15 * time.Second)
 		o.expect(book(shiftEnd+60000) + ` -> [600 600]`)
 	}
+}
+
+func TestAnEndedCountTakesNoRoomAndYetDoesNotStartAgain(t *testing.T) {
+	o := newOwner(t)
+	o.expect(book(shiftEnd) + ` -> [600 600]`)
+	o.pass(6001 * time.Millisecond)
+	if o.tidy(); o.stored().Head != nil {
+		t.Error("the record has stayed")
+	}
+	o.pass(time.Hour)
+	o.tidy()
+	o.env.Wall -= 7200e6
+	o.expect(book(shiftEnd)+` -> -TRYAGAIN`, `GET k -> nil`, book(shiftEnd-1)+` -> [600 600]`)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/server/collection/leaves"
 	"github.com/regrid/regrid/internal/server/script"
+	"github.com/regrid/regrid/internal/server/spans"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/server/table/moment"
 	"github.com/regrid/regrid/internal/server/turns"
@@ -48,6 +49,8 @@ type Env struct {
 	PrefixHorizon, LatestPrefixHorizon int64
 	// BaseFence covers the acknowledged receipts that were removed with their registers.
 	BaseFence int64
+	// BaseEnded covers the ends of the counts that were removed.
+	BaseEnded spans.Set
 	// Now is the reading of this tenure's clock, and Dates is what the owner knows of earlier tenures'.
 	Now   moment.Moment
 	Dates *moment.Book
@@ -313,13 +316,14 @@ type Remains struct {
 	Version uint64
 	Horizon int64
 	Fence   int64
+	Ended   spans.Set
 }
 
 // Removable reports whether the register is absent, and has no receipt that must stay.
 func (r *Register) Removable() (_ Remains, ok bool) {
 	fence, ok := r.receipts.dispensable(&r.env)
 	ok = ok && r.expiry.untilForgotten(&r.env) == 0
-	return Remains{r.version, r.receipts.horizon, fence}, ok && !r.present && !r.arrival.isSet() && !r.damaged && r.receipts.fresh.count == 0
+	return Remains{r.version, r.receipts.horizon, fence, r.expiry.ends()}, ok && !r.present && !r.arrival.isSet() && !r.damaged && r.receipts.fresh.count == 0
 }
 
 // Due returns the time until Open and Tidy would change the register, or it is

@@ -58,7 +58,7 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	if o.Keys != nil {
 		return r.runInGroup(o, reply, c)
 	}
-	if r.endGuard == nil && r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.ClocksDisagree() && !r.expiry.disputed && r.expiry.spread|r.expiry.ended == 0 {
+	if r.endGuard == nil && r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.ClocksDisagree() && !r.expiry.disputed && r.expiry.spread == 0 && !r.mayRecount() {
 		footprint, present := r.footprint(), r.present
 		if reply = r.run(o, reply); r.host != nil {
 			r.returnHost()

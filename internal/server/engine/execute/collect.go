@@ -93,7 +93,7 @@ func (x *Executor) tidyKey(t *tenure, key []byte) (_ quorum.Bases, done bool) {
 	}
 	endsLease := o.register.EndedLease()
 	x.bench.free(o)
-	left := quorum.Bases{Version: remains.Version, Horizon: remains.Horizon, Fence: remains.Fence}
+	left := quorum.Bases{Version: remains.Version, Horizon: remains.Horizon, Fence: remains.Fence, Ended: remains.Ended}
 	x.setAsideRemoved(t, key)
 	if !t.leader.Remove(key, left) {
 		return left, false

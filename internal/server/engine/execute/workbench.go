@@ -176,7 +176,7 @@ func (x *Executor) env(l *paxos.Leader) register.Env {
 	env.Now, env.Dates, env.OldExpiries = moment.Moment{Epoch: l.Epoch(), Reading: x.Node.Date.Stored}, l.Slot().Dates(), x.oldExpiries
 	env.Fullness, env.NoRoom = x.fullness(l)
 	env.Tight, env.Random = x.Links.Health.AnyShort(), x.Random
-	env.Turns, env.BeforeV7 = &x.bench.turns, x.beforeV7
+	env.Turns, env.BeforeV7, env.BaseEnded = &x.bench.turns, x.beforeV7, h.Ended
 	return env
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/regrid/regrid/internal/server/spans"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -84,7 +85,7 @@ type Header struct {
 }
 
 // These are added to the stored count of members.
-const alwaysThree, hasChosen = 2 * MaxMembers, 4 * MaxMembers
+const alwaysThree, hasChosen, hasEnded = 2 * MaxMembers, 4 * MaxMembers, 8 * MaxMembers
 
 // Bases cover every register that has been removed. Consensus only keeps them from falling.
 type Bases struct {
@@ -99,6 +100,8 @@ type Bases struct {
 	Window Window
 	// Prefixes are later than Horizon. There are none before release.V6.
 	Prefixes PrefixHorizons
+	// Ended has the deadlines of counts that have expired, in Unix milliseconds. There are none before release.V7.
+	Ended spans.Set
 }
 
 // Window is the retry window by which a slot's owners go.
@@ -117,6 +120,7 @@ func (b Bases) Max(other Bases) Bases {
 		b.Window = other.Window
 	}
 	b.Version, b.Horizon, b.Fence, b.Outage = max(b.Version, other.Version), max(b.Horizon, other.Horizon), max(b.Fence, other.Fence), b.Outage.Max(other.Outage)
+	b.Ended = b.Ended.Union(other.Ended)
 	if all := b.Prefixes + other.Prefixes; all != "" {
 		b.Prefixes, b.Horizon = all.beyond(b.Horizon)
 	}
@@ -226,10 +230,16 @@ func (h *Header) Append(dst []byte) []byte {
 	if h.AlwaysThree {
 		count += alwaysThree
 	}
+	if h.Ended != "" {
+		count += hasEnded
+	}
 	if h.Chosen.Epoch != 0 {
 		dst = h.Chosen.Append(binary.AppendUvarint(dst, count+hasChosen))
 	} else {
 		dst = binary.AppendUvarint(dst, count)
+	}
+	if h.Ended != "" {
+		dst = wire.AppendBytes(dst, []byte(h.Ended))
 	}
 	for _, m := range h.Members {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(m.Peer.ID))
@@ -254,8 +264,15 @@ func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	r := wire.NewReader(data)
 	h := Header{Bases: Bases{Version: r.Uvarint(), Horizon: r.Varint()}}
 	count := r.Uvarint()
+	ended := count >= hasEnded
+	if ended {
+		count -= hasEnded
+	}
 	if count >= hasChosen {
 		count, h.Chosen = count-hasChosen, table.ReadBallot(&r)
+	}
+	if ended {
+		h.Ended = spans.Set(r.Bytes())
 	}
 	if h.AlwaysThree = count >= alwaysThree; h.AlwaysThree {
 		count -= alwaysThree
@@ -280,7 +297,7 @@ func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	if r.Len() > 0 {
 		h.Window = Window{r.Uint32(), r.Varint(), r.Varint()}
 	}
-	if h.Prefixes = PrefixHorizons(r.Rest()); !h.Prefixes.valid() {
+	if h.Prefixes = PrefixHorizons(r.Rest()); !h.Prefixes.valid() || !h.Ended.Valid() {
 		r.Fail()
 	}
 	return h, r.Err()
