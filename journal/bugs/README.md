@@ -143,6 +143,7 @@ In the order of their names.
 - [Reports of errors and waits that did not show, or break no promise](errors-without-a-script.md)
 - [An `EXPIRE` after a saved write was refused](expire-after-a-write-is-refused.md)
 - [`EXPIRE ... GT` could shorten a key whose end was in dispute](expire-gt-shortens-a-disputed-key.md)
+- [Expired counts filled the memory](expired-counts-fill-the-memory.md)
 - [After `resume`, expired keys were served while a member was away](expired-key-served-after-resume.md)
 - [After a power cut, expired keys were served while a member was away](expired-key-served-while-one-is-away.md)
 - [Expiries and indexes pass a prefix's limit](expiries-pass-a-prefix-limit.md)
@@ -173,6 +174,7 @@ In the order of their names.
 - [A far waiter lost its turn](far-waiter-is-passed.md)
 - [One fast clock ended a quota's shift early](fast-clock-ends-a-shift-early.md)
 - [A moment with one fast clock stayed in every deadline that was set then](fast-clock-stays-in-the-deadline.md)
+- [Clocks that were fast shut out right ids (open)](fast-clocks-shut-out-right-ids.md)
 - [Fields that were chosen to collide stopped all backups](fields-of-one-hash-stop-backups.md)
 - [A fifth export made another fail](fifth-export-fails-another.md)
 - [`upgrade finish` asks the node whose disk has stalled](finish-asks-the-stalled-node.md)
@@ -402,7 +404,7 @@ In the order of their names.
 - [An operator empties a disk that is needed](operator-empties-a-needed-disk.md)
 - [JavaScript options that were wrapped again lost their address map](options-wrapped-again-lose-their-map.md)
 - [An original that rebooted just after it had replaced its copy lost its vote](original-reboots-below-a-note.md)
-- [Some counts still start again after the clocks step back (open)](other-counts-start-again.md)
+- [Some counts still start again after the clocks step back](other-counts-start-again.md)
 - [An id ran twice in its other spelling](other-spelling-runs-an-id-twice.md)
 - [An outage shortens the retry window beside a fast client](outage-shortens-the-window-beside-a-fast-client.md)
 - [A removal that clients outgrew waited without a reason](outgrown-removal-waits-in-silence.md)
@@ -462,7 +464,7 @@ In the order of their names.
 - [A rate missed transactions' steps, and scans](rate-misses-transactions-and-scans.md)
 - [A first key that the user may only read gave `NOPERM`](read-only-first-key-fails-a-transaction.md)
 - [A transaction with a read-only first key got `UNKNOWN` after a restart](read-only-first-key-fails-after-a-restart.md)
-- [The readers of a bound key end a working holder's lease (open)](readers-end-a-working-holders-lease.md)
+- [The readers of a bound key end a working holder's lease](readers-end-a-working-holders-lease.md)
 - [The readers of a bound key ended its lease](readers-of-a-bound-key-end-its-lease.md)
 - [`/readyz` forgot the old disk's slots](readyz-forgets-the-old-disks-slots.md)
 - [A node's return from a reboot stops a serving cluster, if another has a narrow link](reboot-beside-a-narrow-member-stops-all-slots.md)

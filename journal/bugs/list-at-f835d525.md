@@ -131,7 +131,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K53 | impossible (an error cannot overtake replies under way) |  | [1](large-reads-outlast-the-second.md) |
 | K54 | open | answers-outlast-the-second-on-full-cores |  |
 | K55 | open | narrow-link-uses-up-the-window |  |
-| K56 | open | fast-clocks-shut-out-right-ids |  |
+| K56 | open; impossible to end, though it could be shortened | fast-clocks-shut-out-right-ids | [1](fast-clocks-shut-out-right-ids.md) |
 | K57 | fixed | TestEveryLeaseHasALine | [1](some-leases-have-no-line.md) |
 | K58 | fixed for waiters that can be timed; the rest is impossible | TestAFarWaiterKeepsItsTurn, TestAFarWaiterIsTimedThoughTheLeaseChanges, waiter-is-timed | [1](far-waiter-is-passed.md) |
 | K59 | fixed up to 105% of the limit (beyond, it would be growth) | TestRoomGoesByTheWholeOperation |  |
@@ -222,7 +222,7 @@ Each file names the test.
 | [expire-after-a-write-is-refused](expire-after-a-write-is-refused.md) | its fixes | that fix was undone |
 | [finish-asks-the-stalled-node](finish-asks-the-stalled-node.md) | its fixes | fixed |
 | [full-restore-revives-a-ride](full-restore-revives-a-ride.md) | its fixes | fixed |
-| [readers-end-a-working-holders-lease](readers-end-a-working-holders-lease.md) | its fixes | open |
+| [readers-end-a-working-holders-lease](readers-end-a-working-holders-lease.md) | its fixes | fixed |
 | [hot-document-stalls-a-js-client](hot-document-stalls-a-js-client.md) | its fixes | fixed for the turns; open where 64 KiB a batch is too little |
 | [restarts-at-the-brim-stall](restarts-at-the-brim-stall.md) | its fixes | fixed |
 | [finish-goes-by-one-look](finish-goes-by-one-look.md) | its fixes | fixed |
@@ -275,7 +275,8 @@ Each file names the test.
 | [assign-undoes-a-restore](assign-undoes-a-restore.md) | its fixes | fixed |
 | [near-dead-waiter-holds-the-line](near-dead-waiter-holds-the-line.md) | its fixes | fixed |
 | [goredis-follower-takes-anothers-keys](goredis-follower-takes-anothers-keys.md) | the release | fixed |
-| [other-counts-start-again](other-counts-start-again.md) | the release | open |
+| [other-counts-start-again](other-counts-start-again.md) | the release | fixed |
+| [expired-counts-fill-the-memory](expired-counts-fill-the-memory.md) | its fixes | fixed |
 | [second-listener-gets-no-listing](second-listener-gets-no-listing.md) | the release | fixed in the package; impossible for a stock client |
 | [goredis-channel-drops-a-last-state](goredis-channel-drops-a-last-state.md) | the release | fixed |
 | [repeated-watched-transaction-gets-idreused](repeated-watched-transaction-gets-idreused.md) | the release | fixed |

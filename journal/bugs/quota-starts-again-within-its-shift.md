@@ -21,6 +21,6 @@ The script is unchanged, so released clients are covered. The record goes once t
 
 **Test.** `TestACountDoesNotStartAgainWithinItsPeriod` failed before in all four cases. The tester's script books nothing more. It exits with 2, since it expects `Ended` and gets the refusal.
 
-**What is left.** The deadline is stored only from `upgrade finish` on. Clocks that have been over a retry window past the end, and are then set back before it, begin the shift anew. To refuse that would take a record of every count for good.
+**What is left.** The deadline is stored only from `upgrade finish` on. [A later fix](other-counts-start-again.md) covers counts whose records have gone, and no longer keeps those for a window.
 
 **Cost.** Such a key's record stays for a retry window after it has expired, and for the length of any step back. Its expiry is one more write.

@@ -10,4 +10,4 @@
 
 **Test.** `TestARenewalDoesNotWaitForTheReadersOfABoundKey` fails without the fix. The script passes.
 
-**Cost.** A script, a transaction or a `BOUND` write that names the lease still waits with its bound keys, and a later renewal behind it.
+**Cost.** A script, a transaction or a `BOUND` write that names the lease still waited with its bound keys, and a later renewal behind it, until [another fix](readers-end-a-working-holders-lease.md).
