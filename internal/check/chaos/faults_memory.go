@@ -88,11 +88,8 @@ func (f *fault) fill(bytes int) error {
 	return f.load.Fill(ctx, load.Brim{Within: bytes * len(f.members) / f.Replicas, FarOver: f.farOver, Hold: f.killOne})
 }
 
-// farOver reports whether a node or a prefix may be at 105% of its limit, and so close to refusing all receipts.
+// farOver reports whether a node may be at 105% of its limit, and so close to refusing all receipts.
 func (f *fault) farOver() bool {
-	over := func(used, limit int64) bool { return used*100 >= limit*105 }
 	st, err := f.grid.status(f.ctx)
-	return err != nil ||
-		slices.ContainsFunc(st.Nodes, func(n status.Node) bool { return over(n.Memory.UsedBytes, n.Memory.LimitBytes) }) ||
-		slices.ContainsFunc(st.Prefixes, func(p status.Prefix) bool { return p.Limit > 0 && over(p.FullestBytes, p.Limit) })
+	return err != nil || slices.ContainsFunc(st.Nodes, func(n status.Node) bool { return n.Memory.UsedBytes*100 >= n.Memory.LimitBytes*105 })
 }

@@ -123,11 +123,17 @@ func (x *run) zrange(args []string) Reply { return replies(x.ranked(args[0], arg
 
 // zadd: key score member ...
 func (x *run) zadd(args []string) Reply {
-	given := map[string]string{}
+	v := x.at(args[0])
+	members, changed := v.members(), false
+	had := len(members)
 	for pair := range slices.Chunk(args[1:], 2) {
-		given[pair[1]] = pair[0]
+		changed = changed || members[pair[1]] != pair[0]
+		members[pair[1]] = pair[0]
 	}
-	return x.assign(args[0], sortedSet, given)
+	if changed {
+		x.edit(v, sortedSet, pairs(members))
+	}
+	return int64(len(members) - had)
 }
 
 // zincrby: key delta member

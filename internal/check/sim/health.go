@@ -124,8 +124,14 @@ func (w *world) ownerAilment(owner *process, running []*process) (err error) {
 	return err
 }
 
-// awaitHealth does not count a congestion or a narrow route as mended while frames still wait in its queue.
 func (w *world) awaitHealth() {
+	if obstacle := w.runUntilWhole(); obstacle != nil {
+		w.stuck(obstacle)
+	}
+}
+
+// runUntilWhole does not count a congestion or a narrow route as mended while frames still wait in its queue.
+func (w *world) runUntilWhole() error {
 	obstacle := func() error {
 		if w.leapsDue > 0 {
 			return errors.New("a leap of time is due")
@@ -133,8 +139,9 @@ func (w *world) awaitHealth() {
 		return cmp.Or(w.net.undrained(), w.ailment())
 	}
 	if !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return obstacle() == nil }) {
-		w.stuck(obstacle())
+		return obstacle()
 	}
+	return nil
 }
 
 func (w *world) stuck(reason error) {

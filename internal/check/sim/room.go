@@ -35,11 +35,16 @@ type ration struct {
 
 // addSqueeze also has the prefix's limit come and go among the other faults.
 func (w *world) addSqueeze() {
-	if w.shortage = pick(w.rng, w.limitPrefix, w.limitMemory, w.limitMemory, w.reachBrim, w.reachBrim); w.chance(0.06) {
+	kind := w.rng.IntN(5)
+	w.shortage = []func() func(){w.limitPrefix, w.limitMemory, w.limitMemory, w.reachBrim, w.reachBrim}[kind]
+	ofDisks := kind >= 3
+	if w.chance(0.06) {
 		// A file's margin is a few extents, and must hold the writes that owners allow themselves.
-		w.shortage, w.profile.extentSize = w.limitDisks, store.DefaultExtentSize
+		w.shortage, w.profile.extentSize, ofDisks = w.limitDisks, store.DefaultExtentSize, true
 	}
-	w.profile.limits.UnstoredBytes = engine.DefaultLimits().UnstoredBytes // What a full disk's commits carry would alone pass a small one.
+	if ofDisks {
+		w.profile.limits.UnstoredBytes = engine.DefaultLimits().UnstoredBytes // What a full disk's commits carry would alone pass a small one.
+	}
 	w.faults = append(w.faults, fault{"full-prefix", func(m *machine) { m.later(m.limitPrefix()) }})
 }
 
@@ -104,9 +109,9 @@ func (w *world) setAll(set, unset func(*machine)) (undo func()) {
 func (w *world) squeeze() {
 	w.logf("SQUEEZE")
 	w.runFor(max(w.upgrade.knownToAll()-w.now, 0))
-	lift := w.shortage()
+	lift, replicas := w.shortage(), len(w.placement[0])
 	w.faults, w.totals.Faults = []fault{{"crash", (*machine).crash}, {"drain", (*machine).drain}}, min(w.totals.Faults, maxFaults-pick(w.rng, 1, 4))
-	w.profile.length, w.profile.configures = w.between(200*time.Millisecond, 2*time.Second), false // More replicas would wait for room.
+	w.profile.length = w.between(200*time.Millisecond, 2*time.Second)
 	for _, k := range w.keys {
 		if s := k.stocked; s != nil {
 			s.trades = append(s.trades, []string{"del A", "del A B", "del L A", "exists A B"})
@@ -114,7 +119,7 @@ func (w *world) squeeze() {
 	}
 	w.storm()
 	w.heal()
-	w.awaitService()
+	w.awaitService(len(w.placement[0]) != replicas)
 	w.awaitAnswers()
 	w.readAndDelete()
 	w.logf("the squeeze ends")
@@ -138,15 +143,17 @@ func (w *world) readAndDelete() {
 	w.readAll()
 }
 
-// awaitService demands health, and then perhaps takes a node away. But members at their brim
-// may stay behind if their disks hold more than the others', and then none can be spared.
-func (w *world) awaitService() {
+// awaitService demands health, and then perhaps takes a node away. But a move may wait for room, and members
+// at their brim may stay behind if their disks hold more than the others'. Then none can be spared.
+func (w *world) awaitService(moves bool) {
 	unserved := func(slot uint16) bool { return len(w.owners(slot)) == 0 }
-	if w.machines[0].capacity == 0 || len(w.machines) == len(w.placement[0]) {
-		if w.awaitHealth(); len(w.placement[0]) >= 3 && w.chance(0.5) {
-			w.logf("the squeeze goes on without a node")
-			w.pickTarget().kill(w.chance(0.5))
-		}
+	uneven := w.machines[0].capacity != 0 && len(w.machines) != len(w.placement[0])
+	switch obstacle := w.runUntilWhole(); {
+	case obstacle != nil && !moves && !uneven:
+		w.stuck(obstacle)
+	case obstacle == nil && len(w.placement[0]) >= 3 && w.chance(0.5):
+		w.logf("the squeeze goes on without a node")
+		w.pickTarget().kill(w.chance(0.5))
 	}
 	if w.runFor(answerTime); !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return !slices.ContainsFunc(w.allSlots(), unserved) }) {
 		w.stuck(errUnserved)

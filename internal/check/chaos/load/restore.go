@@ -17,7 +17,7 @@ const (
 	// prologue is the number of writes that a witness makes before the export.
 	prologue = 20
 	// coldSample is the most archived registers that are drawn for a comparison.
-	coldSample = 200
+	coldSample = 1000
 )
 
 // Restore has export called while witnesses write, and then restore, which must import that backup into another cluster.
