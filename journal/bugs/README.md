@@ -299,6 +299,7 @@ In the order of their names.
 - [An ioredis duplicate with `socketTimeout` counted twice](ioredis-duplicate-repeats-writes.md)
 - [ioredis lists nothing while it reconnects (open)](ioredis-lists-nothing-while-it-reconnects.md)
 - [A `WATCH` under way as ioredis closed its socket lost all guards](ioredis-second-watch-drops-both.md)
+- [A stock ioredis stays with one node (open)](ioredis-stays-with-one-node.md)
 - [A library connected anew, and `EXEC` ran unguarded](ioredis-subscriber-loses-its-watch.md)
 - [An ioredis subscriber's writes were sent long after their deadline](ioredis-subscriber-sends-writes-past-their-deadline.md)
 - [ioredis's `commandTimeout` failed writes that then took effect](ioredis-timeout-hides-a-write.md)

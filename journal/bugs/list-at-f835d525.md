@@ -289,3 +289,4 @@ Each file names the test.
 | [overdue-key-stops-an-import](overdue-key-stops-an-import.md) | the release | fixed |
 | [shut-out-node-counts-as-up](shut-out-node-counts-as-up.md) | its fixes | fixed |
 | [guard-goes-stale-after-a-reinstall](guard-goes-stale-after-a-reinstall.md) | its fixes | fixed |
+| [ioredis-stays-with-one-node](ioredis-stays-with-one-node.md) | its fixes | open |
