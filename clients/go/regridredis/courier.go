@@ -27,6 +27,8 @@ type courier struct {
 	namedFor int // the opening of the link for which the lanes were named
 	// lenient is set if no deadline is a context's. Round trips that are answered then do not count, since a pipeline may take many.
 	lenient bool
+	// excused is how long the present attempt's first replies have taken, as far as that does not count.
+	excused time.Duration
 	// These count how often the present batch has met a fence, and silence.
 	passes, silences int
 }
@@ -39,10 +41,13 @@ func (c *courier) deliver(batch []*call, given time.Time) time.Time {
 	c.passes, c.silences = 0, 0
 	for attempt := 0; len(calls) > 0 && c.link.life.Err() == nil && time.Now().Before(deadline); attempt++ {
 		sent, began := due(batch), time.Now()
+		c.excused = 0
 		c.attempt(sent, patienceFor(c.silences, deadline))
 		keepOrder(batch)
 		if c.lenient && !given.IsZero() && len(stillOpen(sent)) == 0 {
 			given = given.Add(time.Since(began))
+		} else if deadline = deadline.Add(c.excused); !given.IsZero() {
+			given = given.Add(c.excused)
 		}
 		switch calls = stillOpen(batch); {
 		case len(calls) == 0:
@@ -115,6 +120,7 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 	if err := c.link.wire.send(upload, p); err != nil {
 		return nil, err
 	}
+	began, deadline, steady := time.Now(), p.deadline, c.lenient
 	for i, call := range sent {
 		hold := call.hold
 		if call.command.isSurvey() {
@@ -128,6 +134,10 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 			return nil, err
 		}
 		call.judge(replies)
+		if steady = steady && call.served; steady {
+			c.excused = time.Since(began)
+			p.deadline = deadline.Add(c.excused)
+		}
 	}
 	return sent, nil
 }

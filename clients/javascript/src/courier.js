@@ -50,7 +50,8 @@ export class Courier {
       if (left <= 0 || this.#link.closed) break;
       this.#link.deadline = deadline;
       const sent = due(batch, served && (fallsBehind() || (strict && left < allowed / 2)));
-      await this.#attempt(sent, Math.min(patienceFor(this.#silences), left));
+      await this.#attempt(sent, Math.min(patienceFor(this.#silences), left), strict ? 0 : allowed);
+      deadline = this.#link.deadline;
       keepOrder(batch);
       open = batch.filter((call) => !call.reply);
       served = sent.every((call) => call.served);
@@ -73,10 +74,10 @@ export class Courier {
     }
   }
 
-  /** @param {Call[]} calls @param {number} patience */
-  async #attempt(calls, patience) {
+  /** @param {Call[]} calls @param {number} patience @param {number} renewal the time that each reply leaves the calls behind it */
+  async #attempt(calls, patience, renewal) {
     try {
-      const sent = await this.#exchange(calls, patience);
+      const sent = await this.#exchange(calls, patience, renewal);
       if (sent.some((call) => !call.reply && ["CLUSTERDOWN", "UNKNOWN"].includes(codeOf(call.trouble)))) this.#link.leave();
       else this.#link.worked();
     } catch (error) {
@@ -90,8 +91,8 @@ export class Courier {
     }
   }
 
-  /** @param {Call[]} calls @param {number} patience */
-  async #exchange(calls, patience) {
+  /** @param {Call[]} calls @param {number} patience @param {number} renewal */
+  async #exchange(calls, patience, renewal) {
     const link = this.#link;
     if (calls[0].kind === "read" || calls[0].kind === "write") link.key = calls[0].key;
     if (calls[0].kind === "flush") link.mistrust(); // it has one try, so the node must answer first
@@ -116,6 +117,8 @@ export class Courier {
     for (const { call, commands } of attempts) {
       const hold = call.isSurvey ? Math.min(call.hold, FIRST_COUNT_MS * 2 ** this.#silences) : call.hold;
       call.judge(await link.receive(commands.length, patience, hold));
+      if (!call.served) renewal = 0;
+      if (renewal) link.deadline = performance.now() + renewal;
     }
     return attempts.map(({ call }) => call);
   }

@@ -140,7 +140,13 @@ export class Subscriber {
     const family = name.replace("subscribe", "");
     if (!this.active) this.#servedAt = performance.now();
     const refusal = await this.#try(family, keys);
-    if (refusal) return this.#audience.tell(errorReply(masked(refusal)));
+    // Nobody awaits the command with which a library restores its patterns, and it forgets them at an error.
+    const restores = family === "p" && keys.every((key) => this.#mirrors.inherited.has(key) && !this.#keys.p.has(key));
+    if (refusal && !(restores && REFUSED.includes(codeOf(refusal)))) return this.#audience.tell(errorReply(masked(refusal)));
+    if (refusal) {
+      this.#link.drop(); // so that the next node is asked for them
+      this.#audience.fail(new Error(refusal));
+    }
     for (const key of keys) {
       this.#told.delete(`${family} ${key}`);
       if (family === "p") this.#mirrors.tellAgain(key);

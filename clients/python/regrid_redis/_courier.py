@@ -41,7 +41,8 @@ class Courier:
                 break
             self._link.deadline = deadline
             sent = due(batch)
-            await self._attempt(sent, min(patience_for(self._silences), left))
+            await self._attempt(sent, min(patience_for(self._silences), left), allowed)
+            deadline = self._link.deadline
             attempt += 1
             keep_order(batch)
             if all(call.reply for call in sent):
@@ -62,9 +63,9 @@ class Courier:
         except Trouble as error:
             self._link.broke(error)
 
-    async def _attempt(self, calls: list[Call], patience: float) -> None:
+    async def _attempt(self, calls: list[Call], patience: float, renewal: float) -> None:
         try:
-            sent = await self._exchange(calls, patience)
+            sent = await self._exchange(calls, patience, renewal)
         except Trouble as error:
             if isinstance(error, RefusedGreeting) and calls[0].sets_up:  # which is part of the greeting already
                 self._link.drop()
@@ -80,7 +81,7 @@ class Courier:
         else:
             self._link.worked()
 
-    async def _exchange(self, calls: list[Call], patience: float) -> list[Call]:
+    async def _exchange(self, calls: list[Call], patience: float, renewal: float) -> list[Call]:
         link = self._link
         if calls[0].kind in (Kind.READ, Kind.WRITE):
             link.key = calls[0].key
@@ -109,6 +110,8 @@ class Courier:
         for call, commands in attempts:
             hold = min(call.hold, _FIRST_COUNT_SECONDS * 2**self._silences) if call.is_survey else call.hold
             call.judge([await link.receive(patience, hold) for _ in commands])
+            if renewal := renewal if call.served else 0:  # the time starts anew with each reply to a call ahead
+                link.deadline = time.monotonic() + renewal
         return [call for call, _ in attempts]
 
     async def _correct_clock(self, calls: list[Call], patience: float) -> None:

@@ -290,6 +290,19 @@ test("sockets", async (t) => {
     assert.ok(dates.size < 150, `${dates.size} round trips`);
   });
 
+  await check("a follower outlasts an outage in which ioredis connects anew", async (t, relay, address, key) => {
+    const [client, heard] = [closing(t, new IORedis(forIORedis.exactlyOnce(address, { ...patient, timeout: 3000 }))), []];
+    await direct.set(`{${key}}`, "v");
+    await client.on("pmessage", (_pattern, _key, state) => heard.push(state)).psubscribe(`{${key}}*`);
+    await until(() => heard.length > 0);
+    relay.gate = (sent) => sent.includes("psubscribe") && never;
+    client.disconnect(true);
+    await next(client, "error");
+    relay.gate = () => {};
+    await direct.del(`{${key}}`);
+    await until(() => !heard.at(-1).includes(" "));
+  });
+
   await check("a wait ends with its time, and with its key's", async (_t, _relay, _address, key) => {
     const registers = forIORedis.registers(direct);
     const { version } = await registers.set(key, "1");

@@ -134,6 +134,17 @@ func longAlternation(s *scene) {
 	s.wantValues(fmt.Sprint(want), slices.Repeat([][]string{{"INCR", s.key}, {"GET", s.key}}, 60)...)
 }
 
+func steadyReplies(s *scene) {
+	s.open(request{})
+	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		if command.Is("REG.GET") {
+			a.Edit = func(reply string) string { time.Sleep(50 * time.Millisecond); return reply }
+		}
+		return a
+	})
+	s.want(s.next(s.start(request{Op: "send", Commands: slices.Repeat([][]string{s.get()}, 160)})), slices.Repeat([]string{"ok"}, 160)...)
+}
+
 func digestsOnly(s *scene) {
 	const script = "return redis.call('INCR', KEYS[1])"
 	s.open(request{})

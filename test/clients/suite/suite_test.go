@@ -93,6 +93,7 @@ var cases = map[string]testCase{
 	"read-before-a-stop":    {run: readBeforeAStop},
 	"pairs-go-together":     {run: pairsGoTogether, lacking: noSavedReads},
 	"long-alternation":      {run: longAlternation},
+	"steady-replies":        {run: steadyReplies},
 	"read-only-and-cut":     {run: readOnlyFirstKeyCut},
 	"lost-status":           {run: lostStatus, lacking: noWalks + "|" + noUnknownNames},
 	"waiter-is-timed":       {run: waiterIsTimed},
