@@ -19,7 +19,7 @@ func (n *node) greet(ctx context.Context, socket io.Writer, replies *resp.Reader
 	if err != nil {
 		return err
 	}
-	if _, err := socket.Write(resp.AppendCommand(resp.AppendCommand(login, "CLUSTER", "ID"), "CLIENT", "CAPA", "keywise")); err != nil {
+	if _, err := socket.Write(resp.AppendCommand(resp.AppendCommand(login, "CLUSTER", "ID"), "CLIENT", "CAPA", "keywise", "listing")); err != nil {
 		return err
 	}
 	if login != nil {

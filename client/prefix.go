@@ -17,6 +17,7 @@ import (
 )
 
 // listingPatience is for how long a node may be silent while it reads a prefix. It gives up on a slot after 3 s.
+// From release 7 on, it says each second that it is still listing.
 const listingPatience = 4 * time.Second
 
 // WatchPrefix yields all the registers whose keys start with the prefix, even if there are none, and then those that

@@ -99,7 +99,7 @@ func (l *link) open(addr string, check bool, p patience) error {
 }
 
 // The second of checkQuestions lets a command have several keys, and gives the node's release.
-var checkQuestions = []command{{"CLUSTER", "ID"}, {"CLIENT", "CAPA", "keywise", "release"}}
+var checkQuestions = []command{{"CLUSTER", "ID"}, {"CLIENT", "CAPA", "keywise", "release", "listing"}}
 
 // releaseOf takes that reply. Release 6 answers OK, and 5 an error.
 func releaseOf(reply string) int64 {

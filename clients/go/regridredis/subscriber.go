@@ -23,6 +23,9 @@ const (
 	skipAfter, gap = 10 * time.Millisecond, time.Millisecond
 )
 
+// listingSign comes each second from a node that is reading a prefix.
+const listingSign = ">1\r\n$7\r\nlisting\r\n"
+
 // families are the prefixes of the commands that subscribe.
 var families = []string{"", "s", "p"}
 
@@ -44,6 +47,7 @@ type subscriber struct {
 	failures int
 	opening  int       // that of the link which has the subscriptions
 	servedAt time.Time // when silence last meant no change, or the caller was told otherwise
+	warned   bool      // whether it was the latter
 
 	leftAt time.Time     // when the caller last listened
 	behind time.Duration // for how long it has been away since the socket was last emptied
@@ -217,7 +221,7 @@ func (s *subscriber) failOrReport(err error) string {
 	if (s.failures == 1 || s.timeLeft() > 0) && !s.link.loginRefused && s.link.life.Err() == nil {
 		return ""
 	}
-	s.servedAt = time.Now()
+	s.servedAt, s.warned = time.Now(), true
 	for family, held := range s.keys {
 		for key := range held {
 			s.news.add(unreadable(channel{family, key}))
@@ -285,7 +289,7 @@ func (s *subscriber) succeed() {
 	s.due = time.Now().Add(probeAfter)
 	if len(s.unseen) == 0 {
 		s.link.worked()
-		s.failures, s.servedAt = 0, time.Now()
+		s.failures, s.servedAt, s.warned = 0, time.Now(), false
 	}
 }
 
@@ -448,10 +452,13 @@ func (s *subscriber) ask(c command) (refusal string, err error) {
 	if err := s.link.wire.send([]command{c, {"PING"}}, s.patience()); err != nil {
 		return "", err
 	}
-	for {
+	for began := time.Now(); ; {
 		replies, err := s.receive(c.lower(0) == "psubscribe")
 		if err != nil {
 			return "", err
+		}
+		if replies[0] == listingSign && time.Since(began) >= mostPatience && s.active() && s.timeLeft() <= 0 && !s.warned {
+			return "", errors.New("the prefix is still being read") // The next try is heard out, once the caller knows.
 		}
 		refusal = cmp.Or(refusal, errorOf(replies[0]))
 		if hasCode(refusal, "NOAUTH") { // which the PING gets too

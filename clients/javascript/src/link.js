@@ -21,7 +21,7 @@ export const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + 
 const BRIEF_HOLD = 750;
 
 /** The second lets a command have several keys, and gives the node's release. Release 6 answers OK, and 5 an error. */
-const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise", "release"]];
+const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise", "release", "listing"]];
 
 /** Its cause is a node's error to a command that sets a connection up. */
 export class RefusedGreeting extends Error {}

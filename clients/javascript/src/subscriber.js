@@ -23,6 +23,8 @@ const KEYS_PER_COMMAND = 1000;
 const NODES_ASKED = 3;
 /** The refusals that every node would give. */
 const LASTING = ["ERR", "NOPERM"];
+/** It comes each second from a node that is reading a prefix. */
+const LISTING = Buffer.from(">1\r\n$7\r\nlisting\r\n");
 const PUSH = /^>3\r\n\$\d+\r\n(s?)(message|subscribe)\r\n/;
 
 /**
@@ -46,6 +48,8 @@ export class Subscriber {
   #opening = 0;
   /** When silence last meant no change, or the caller was told otherwise. */
   #servedAt = 0;
+  /** Whether it was the latter. */
+  #warned = false;
   /** For how long the last silence was put up with. */
   #heardOut = 0;
   /** Commands and listening take turns on the link. */
@@ -244,7 +248,7 @@ export class Subscriber {
   /** Has the client emit an error if its time is up, and tells whether it is. @param {string} trouble */
   #report(trouble) {
     if ((this.#failures === 1 || this.#timeLeft > 0) && !this.#link.loginRefused) return false;
-    this.#servedAt = performance.now();
+    [this.#servedAt, this.#warned] = [performance.now(), true];
     this.#told.clear();
     for (const pattern of this.#keys.p) this.#mirrors.tellAgain(pattern);
     this.#audience.fail(new Error(trouble));
@@ -289,7 +293,7 @@ export class Subscriber {
     this.#due = performance.now() + PROBE_AFTER;
     if (this.#unseen.size > 0) return;
     this.#link.worked();
-    [this.#failures, this.#servedAt] = [0, performance.now()];
+    [this.#failures, this.#servedAt, this.#warned] = [0, performance.now(), false];
   }
 
   /** @param {unknown} error */
@@ -380,9 +384,11 @@ export class Subscriber {
   /** Gives the command's error, if any. The PING marks the end of its replies. @param {Command} command */
   async #ask(command) {
     this.#link.send([command, ["PING"]]);
+    const began = performance.now();
     for (let refusal = ""; ; ) {
       // A node is silent while it reads a whole prefix.
       const reply = await this.#receive(command[0] === "psubscribe" ? MOST_PATIENCE : this.#patience);
+      if (reply.equals(LISTING)) this.#bearListing(began);
       refusal ||= errorOf(reply);
       if (codeOf(refusal) === "NOAUTH") this.#link.drop(); // which the PING gets too
       if (!this.#link.wire || reply.toString("latin1", 0, 5) === "+PONG") {
@@ -391,6 +397,15 @@ export class Subscriber {
       }
       this.#note(reply);
     }
+  }
+
+  /** Keeps the caller current while a node reads a prefix, or has it told that it is not. The next try is then heard out. @param {number} began */
+  #bearListing(began) {
+    // With more patterns than one command takes, telling would forget those of the earlier ones.
+    const onlyAdds = this.#unseen.size <= KEYS_PER_COMMAND && ![...this.#keys.p].some((pattern) => this.#unseen.has(pattern));
+    if (onlyAdds) return this.#tellNews();
+    if (performance.now() < began + MOST_PATIENCE) return;
+    if (this.active && this.#timeLeft <= 0 && !this.#warned) throw new Silence("the prefix is still being read");
   }
 
   async #receive(patience = this.#patience) {

@@ -22,7 +22,7 @@ _T = TypeVar("_T")
 _BRIEF_HOLD = 0.75  # the longest hold for which a node's silence is simply waited out
 
 # The second lets a command have several keys, and gives the node's release. Release 6 answers OK, and 5 an error.
-_CHECK: list[Command] = [[b"CLUSTER", b"ID"], [b"CLIENT", b"CAPA", b"keywise", b"release"]]
+_CHECK: list[Command] = [[b"CLUSTER", b"ID"], [b"CLIENT", b"CAPA", b"keywise", b"release", b"listing"]]
 
 
 class RefusedGreeting(Trouble):

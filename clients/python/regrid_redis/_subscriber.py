@@ -24,6 +24,7 @@ _SKIP_AFTER, _GAP = 0.01, 0.001
 _NODES_ASKED = 3  # for room for more keys
 _LASTING = ("ERR", "NOPERM")  # the refusals that every node would give
 _CONFIRMATIONS = (b">3\r\n$9\r\nsubscribe\r\n", b">3\r\n$10\r\nssubscribe\r\n")
+_LISTING = b">1\r\n$7\r\nlisting\r\n"  # comes each second from a node that is reading a prefix
 _MESSAGES = (b">3\r\n$7\r\nmessage\r\n", b">3\r\n$8\r\nsmessage\r\n")
 
 
@@ -54,6 +55,7 @@ class Subscriber:
         self._running = False
         self._opening = 0  # that of the link which has the subscriptions
         self._served_at = 0.0  # when silence last meant no change, or the caller was told otherwise
+        self._warned = False  # whether it was the latter
         self._heard_out = 0.0  # for how long the last silence was put up with
         self._left_at = time.monotonic()  # when the caller last listened
         self._behind = 0.0  # for how long it has been away since the socket was last emptied
@@ -213,7 +215,7 @@ class Subscriber:
         trouble = self._fail(error)
         if (self._failures == 1 or self._time_left > 0) and not self._link.closed:
             return b""
-        self._served_at, self._told = time.monotonic(), {}
+        self._served_at, self._told, self._warned = time.monotonic(), {}, True
         for pattern in self._keys[b"p"]:
             self._mirrors.tell_again(pattern)
         return error_reply(masked(trouble))
@@ -250,7 +252,7 @@ class Subscriber:
         self._due = time.monotonic() + _PROBE_AFTER
         if not self._unseen:
             self._link.worked()
-            self._failures, self._served_at = 0, time.monotonic()
+            self._failures, self._served_at, self._warned = 0, time.monotonic(), False
 
     def _fail(self, error: Trouble) -> str:
         if self._failures == 0:  # a caller that has not listened for a while has lost no time
@@ -357,7 +359,10 @@ class Subscriber:
         await self._link.send([command, [b"PING"]], self._patience)
         # A node is silent while it reads a whole prefix.
         refusal, patience = "", _MOST_PATIENCE if command[0] == b"psubscribe" else 0
+        due = time.monotonic() + patience
         while (reply := await self._receive(patience)) != b"+PONG\r\n":
+            if reply == _LISTING and time.monotonic() >= due and self.active and self._time_left <= 0 and not self._warned:
+                raise Silence("the prefix is still being read")  # the next try is heard out, once the caller knows
             refusal = refusal or error_of(reply)
             if code_of(refusal) == "NOAUTH":  # which the PING gets too
                 self._link.drop()

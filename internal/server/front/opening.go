@@ -21,6 +21,9 @@ type opening struct {
 	joined       []*subscription
 	added, ready int
 	confirmed    bool
+	// signs counts the timers of signalListing, and signDue says that the last has ended.
+	signs   int
+	signDue bool
 }
 
 func (o *opening) bytes() (sum int) {
@@ -93,6 +96,7 @@ func (s *session) awaitPrefixes(o *opening) {
 		if w := &o.joined[o.ready].watcher; w.Failure() != nil {
 			break
 		} else if !w.Ready() {
+			s.signalListing(o)
 			return
 		}
 	}

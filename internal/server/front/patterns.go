@@ -3,6 +3,7 @@ package front
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/op"
@@ -36,6 +37,22 @@ func (s *session) patternRefusal(text []byte) string {
 		return errNoChannelRight
 	}
 	return ""
+}
+
+// A client that has asked for it gets listingSign after each second in which its prefixes are read, up to mostSigns times.
+const listingSign, mostSigns = ">1\r\n$7\r\nlisting\r\n", 60
+
+// signalListing keeps such a client from taking the node for frozen.
+func (s *session) signalListing(o *opening) {
+	if !s.resp3 || !s.profile.HearsOfListings || o.signs > 0 && !o.signDue {
+		return
+	}
+	if o.signDue {
+		s.reply([]byte(listingSign))
+	}
+	if o.signs, o.signDue = o.signs+1, false; o.signs <= mostSigns {
+		time.AfterFunc(time.Second, func() { s.socket.Do(func() { o.signDue = true }) })
+	}
 }
 
 func failureText(f *feed.Failure) string {

@@ -283,3 +283,6 @@ func copyValue(to *strings.Builder, from *bufio.Reader) error {
 	}
 	return err
 }
+
+// Push sends the client an encoded push.
+func (c *Conn) Push(push string) { c.tell(push) }

@@ -3,6 +3,7 @@ package suite
 import (
 	"maps"
 	"strings"
+	"time"
 
 	"github.com/regrid/regrid/test/clients/proxy"
 )
@@ -82,4 +83,31 @@ func reconnectedFollower(s *scene) {
 	})
 	s.do(request{Op: "reconnect"})
 	s.awaitValue(answers, s.key+"deleted=")
+}
+
+func endlessListing(s *scene) {
+	s.open(request{Timeout: brief.Milliseconds()})
+	answers := s.listen()
+	s.start(request{Op: "widen"})
+	s.awaitValue(answers, "pong")
+	told := make(chan struct{})
+	defer close(told)
+	s.play(func(c *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		if command.Is("PSUBSCRIBE") {
+			a.Send = proxy.Command{"PING"}
+			a.Edit = func(string) string {
+				for {
+					select {
+					case <-told:
+						return ""
+					case <-time.After(silence):
+						c.Push(">1\r\n$7\r\nlisting\r\n")
+					}
+				}
+			}
+		}
+		return a
+	})
+	s.cutAll()
+	s.awaitError(answers)
 }

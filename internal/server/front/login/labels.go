@@ -73,6 +73,9 @@ func noteCapabilities(c Client, args [][]byte) {
 	if has("keywise") {
 		c.Profile().Keywise = true
 	}
+	if has("listing") {
+		c.Profile().HearsOfListings = true
+	}
 	if has("release") {
 		builtin.Int(c, int64(release.Current))
 	} else {

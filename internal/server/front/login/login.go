@@ -19,6 +19,8 @@ type Profile struct {
 	Name, Library, LibraryVersion string
 	// Keywise is set if it keeps each of a command's keys in order through its retries, and not just the first.
 	Keywise bool
+	// HearsOfListings is set if it wants to be told that a prefix is still being read.
+	HearsOfListings bool
 
 	// user and password are what it logged in with.
 	user     string
