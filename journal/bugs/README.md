@@ -305,6 +305,7 @@ In the order of their names.
 - [ioredis's `commandTimeout` failed writes that then took effect](ioredis-timeout-hides-a-write.md)
 - [ioredis's transactions fail at a join](ioredis-transactions-fail-at-a-join.md)
 - [A joining node refused ids in an upgrade](joiner-refuses-ids-in-an-upgrade.md)
+- [A JavaScript follower was lost by a reconnect in an outage](js-follower-is-lost-by-a-reconnect-in-an-outage.md)
 - [A JavaScript follower of a key and a prefix was never told](js-follower-with-a-key-is-never-told.md)
 - [node-redis's options went through JSON with their old socket settings](json-copy-has-old-socket-options.md)
 - [A subscription to keyspace notifications never reported anything](keyspace-notifications-stay-silent.md)
@@ -312,6 +313,7 @@ In the order of their names.
 - [A killed import held a team's room](killed-import-holds-a-teams-room.md)
 - [Kubernetes took pods that a majority needed](kubernetes-takes-needed-pods.md)
 - [A copy that was also changed passed for one that had only been moved](lacks-ignores-touched.md)
+- [Our clients never followed a prefix that takes over 4 s to read](large-prefix-is-never-followed.md)
 - [A pipeline of large reads takes over a second](large-reads-outlast-the-second.md)
 - [Rewrites of 1 MiB values passed --max-memory](large-rewrites-pass-max-memory.md)
 - [A node could not start on sectors of 16 KiB](large-sectors-stop-the-start.md)
@@ -425,6 +427,7 @@ In the order of their names.
 - [The packages called a write refused that had run under the caller's own id](own-id-is-called-refused.md)
 - [One wrong clock was not outvoted once another node had gone](own-wrong-clock-forgets-an-absent-vote.md)
 - [A reused id got the other command's reply](package-confirms-a-reused-id.md)
+- [A package gave up on a pipeline whose replies kept coming](package-gives-up-on-a-pipeline-that-progresses.md)
 - [A pipelined read got `OOM` through the packages](package-read-gets-oom.md)
 - [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)
 - [On full disks, a pipeline deleted items that it failed to read](package-read-is-overtaken-on-a-full-disk.md)

@@ -278,6 +278,9 @@ Each file names the test.
 | [other-counts-start-again](other-counts-start-again.md) | the release | fixed |
 | [expired-counts-fill-the-memory](expired-counts-fill-the-memory.md) | its fixes | fixed |
 | [second-listener-gets-no-listing](second-listener-gets-no-listing.md) | the release | fixed in the package; impossible for a stock client |
+| [large-prefix-is-never-followed](large-prefix-is-never-followed.md) | the release | fixed |
+| [package-gives-up-on-a-pipeline-that-progresses](package-gives-up-on-a-pipeline-that-progresses.md) | the release | fixed |
+| [js-follower-is-lost-by-a-reconnect-in-an-outage](js-follower-is-lost-by-a-reconnect-in-an-outage.md) | its fixes | fixed |
 | [goredis-channel-drops-a-last-state](goredis-channel-drops-a-last-state.md) | the release | fixed |
 | [repeated-watched-transaction-gets-idreused](repeated-watched-transaction-gets-idreused.md) | the release | fixed |
 | [python-pipeline-ignores-raise-on-error](python-pipeline-ignores-raise-on-error.md) | the release | fixed |
