@@ -12,3 +12,6 @@ Part of row K61. **Mended in part.** **Found by** a tester, which was a model: a
 
 **Left.** A write is answered once a majority has it, so the other members may not have seen it yet. `test/known/bugs/flood-passes-a-prefix-limit.sh` allows seven values of 1 MB in 4 MiB, and one run of six still stored eight.
 To wait for all members would close that. But an owner drops the answers that come after a majority's, and one slow member would set the pace.
+On busy cores, three runs of six stored eight.
+
+**Rejected, by arithmetic.** To count a write as under way for a quarter of a second after its answer. A small prefix would then take four large writes a second at each node, though it deleted as much.
