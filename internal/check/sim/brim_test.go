@@ -44,7 +44,11 @@ func TestAnOwnerProposesNothingThatMembersAtTheirBrimRefuse(t *testing.T) {
 
 // A key's end may rest on the removal of the lease, which so gets a record again.
 func TestMembersAtTheirBrimTakeTheEndsOfBoundKeys(t *testing.T) {
-	tell(t, 3, 0, func(w *world) {
+	withAnyShards(t, endBoundKeysAtTheBrim)
+}
+
+func endBoundKeysAtTheBrim(t *testing.T, shards int) {
+	tellWith(t, 3, 0, func(p *profile) { p.sharding.shards = []int{shards} }, func(w *world) {
 		names, ended := manyNames(1000), w.now+33*time.Second
 		w.write("ballast", op.Op{Code: op.Set, Value: make([]byte, 30_000)})
 		w.bind(30_000, names...)

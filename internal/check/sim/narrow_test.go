@@ -127,6 +127,10 @@ func TestATakeoverOverANarrowLinkSendsEachValueOnce(t *testing.T) {
 
 // Whichever of the others dies, the majority needs the narrow link, and catch-ups that are far back in the queue.
 func TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds(t *testing.T) {
+	withAnyShards(t, writeBesideANeededCatchUp)
+}
+
+func writeBesideANeededCatchUp(t *testing.T, shards int) {
 	for dead := range 2 {
 		// An heir behind the narrow link also waits for what it fetches.
 		for heir, perValue := range map[int]time.Duration{1: 250 * time.Millisecond, 2: 150 * time.Millisecond} {
@@ -139,7 +143,7 @@ func TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds(t *testing.T) {
 						w.expect(history.OK, w.ask(n[1-dead], w.keys[i], increment))
 						w.runFor(50 * time.Millisecond)
 					}
-				}, withoutLanes)
+				}, withoutLanes, func(p *profile) { p.sharding.shards = []int{shards} })
 			})
 		}
 	}

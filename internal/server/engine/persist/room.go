@@ -161,17 +161,20 @@ func (f *File) planPass(total holdings) {
 
 // grant returns how many new bytes an engine may add in the step that it begins. Steps can
 // overlap, so the grant counts against the others until its piece has been added.
+// Half of the allowance is kept for the engines in equal parts, and the rest goes to the first to ask. With only its
+// own part, a busy one among many would refuse what its owner may propose, and catch up more slowly than that.
 func (f *File) grant(engine int, total holdings) int {
 	if f.capacity == 0 {
 		return math.MaxInt
 	}
 	all := f.allowance(total)
-	left, sharing := all, int64(len(f.parts))
+	left, common, sharing := all, all/2, 2*int64(len(f.parts))
+	own := (all + sharing - 1) / sharing
 	for i, p := range f.parts {
 		if i != engine && p.slots > 0 {
-			left -= f.granted[i]
+			left, common = left-f.granted[i], common-max(f.granted[i]-own, 0)
 		}
 	}
-	f.granted[engine] = max(min((all+sharing-1)/sharing, left), 0)
+	f.granted[engine] = max(min(own+max(common, 0), left), 0)
 	return int(f.granted[engine])
 }

@@ -102,6 +102,10 @@ func (ps *pages) abandon(p priority, size int, now time.Duration) {
 	l.wakeNext()
 }
 
+// promptPages is how many prompt answers earn room for one more page. One shows little of the link, since it
+// may come before the page's registers have been sent, and the member may lack none of them.
+const promptPages = 8
+
 // answer widens the window while it is full and its pages are prompt.
 func (ps *pages) answer(p priority, size int, prompt bool, now time.Duration) {
 	ps.mu.Lock()
@@ -110,7 +114,7 @@ func (ps *pages) answer(p priority, size int, prompt bool, now time.Duration) {
 	if !prompt {
 		ps.widened /= 2
 	} else if p != ordinary && len(l.turns) > 0 {
-		ps.widened = min(ps.widened+size, frame.Large)
+		ps.widened = min(ps.widened+size/promptPages, frame.Large)
 	}
 	ps.answeredAt, l.charged = max(ps.answeredAt, now), l.charged-size
 	l.wakeNext()
