@@ -1,9 +1,12 @@
 package forward
 
 import (
+	"slices"
+
 	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/pool"
+	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
@@ -42,7 +45,22 @@ func (r *Router) takeBack(req *Request, reply []byte) bool {
 	t := &req.transit
 	r.lanes.Give(t.lane)
 	t.lane, t.bare, t.doubtful = lanes.Lane{}, true, false
+	req.Reply = append(req.Reply[:0], reply...) // for refusalStands
 	return true
+}
+
+// refusalStands reports whether a write that was taken back, and has been overtaken since, should end with that refusal.
+// That is so for growth. Any other is told to try again, since only the receipt may have lacked room.
+func (req *Request) refusalStands() bool {
+	var o op.Op
+	if t := &req.transit; !t.bare || t.doubtful || !o.Decode(req.Op) || op.IsFault(req.Reply, op.ReceiptsFull) {
+		return false
+	}
+	if o.Code == op.Collect {
+		c := collection.CommandOf(&o)
+		return c != nil && c.Traits&collection.Grows != 0
+	}
+	return slices.Contains([]op.Code{op.Set, op.Add, op.Patch, op.SetBit}, o.Code)
 }
 
 // outgoing returns a request as its owner gets it. The operation lasts until the next call.

@@ -20,6 +20,8 @@ func (r *Router) sortOut(rt *route) {
 		next = t.previous
 		t.doubtful = t.doubtful || !t.overtaken && writesBehind.meets(req)
 		switch {
+		case t.overtaken && req.refusalStands():
+			r.finish(rt, req, OK)
 		case t.overtaken || t.doubtful && !req.repeatable():
 			r.fail(rt, req, Overloaded)
 		case t.doubtful && req.Kind.Writes() && req.Session != 0:

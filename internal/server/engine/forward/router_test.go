@@ -167,6 +167,26 @@ func TestAWriteIsLentAnIDUnlessTheOwnerIsShortOfRoom(t *testing.T) {
 	}
 }
 
+func TestGrowthThatIsOvertakenAfterItsRefusalEndsWithThat(t *testing.T) {
+	for code, status := range map[op.Code]Status{op.Set: OK, op.Delete: Overloaded} {
+		r := newRig(t)
+		owner := r.elect(0, 1)
+		r.Pass(parttest.Step)
+		first, full := newRequest(Write), op.AppendFault(nil, op.MemoryFull)
+		first.Op = (&op.Op{Code: code}).Append(nil)
+		r.submit(first)
+		second := r.submit(newRequest(Write))
+		tries, _ := r.forwards(owner)
+		r.router.OnReply(owner.Peer, &msg.Reply{Ticket: tries[0].Ticket, Reply: full})
+		r.router.OnReply(owner.Peer, &msg.Reply{Ticket: tries[1].Ticket, Reply: op.AppendOK(nil)})
+		r.expectDone(second, OK)
+		r.Pass(parttest.Step)
+		if r.expectDone(first, status); status == OK && !op.IsFault(first.Reply, op.MemoryFull) {
+			t.Errorf("the reply is %q", first.Reply)
+		}
+	}
+}
+
 func TestARequestWithLittleTimeLeftIsRefusedAndNotSent(t *testing.T) {
 	r := newRig(t)
 	r.elect(0, 1)
