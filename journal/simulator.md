@@ -299,8 +299,8 @@ The three stories of pace that remain of [the four that once failed](check-links
 | Story | With other seeds or shards | Verdict |
 |---|---|---|
 | `OneWrongClockIsOutvotedBesideANodeThatHasGone` | 5 seeds of 12 | [A bug](bugs/own-wrong-clock-forgets-an-absent-vote.md), mended |
-| `MembersAtTheirBrimTakeTheEndsOfBoundKeys` | Always with sixteen | Members refuse its proposals on a disk of 90 KB. It passes on one of 1.9 MB |
-| `SmallWritesGoOnBesideACatchUpThatTheMajorityNeeds` | Always with sixteen: a write gets `UNKNOWN` | **Not mended.** It has no lanes, as before an upgrade from release 5 is finished, and a link of 1 MB/s. The write waits behind pages of 250 ms. With four shards it takes 778 ms of its 800 |
+| `MembersAtTheirBrimTakeTheEndsOfBoundKeys` | Always with sixteen | Members refuse its proposals on a disk of 90 KB. [Mended](bugs/stories-fail-with-sixteen-shards.md) |
+| `SmallWritesGoOnBesideACatchUpThatTheMajorityNeeds` | Always with sixteen: a write gets `UNKNOWN` | [Mended](bugs/stories-fail-with-sixteen-shards.md). It has no lanes, as before an upgrade from release 5 is finished, and a link of 1 MB/s. The write waited behind pages of 250 ms. With four shards it took 778 ms of its 800 |
 | `APathThatHasGrownLongerIsNoBacklog` | Often | Its last reads are forwarded over paths on which they take 770 to 800 ms |
 | Ten others | Now and then | Not traced. None gave a wrong answer. They met a change of owner, a full disk that the story leaves, or a bound on bytes, frames or time |
 

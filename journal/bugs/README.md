@@ -474,6 +474,7 @@ In the order of their names.
 - [A node's return from a reboot stops a serving cluster, if another has a narrow link](reboot-beside-a-narrow-member-stops-all-slots.md)
 - [A reboot that undid most of a step ended keys early](reboot-undoes-most-of-a-step.md)
 - [An original that had rebooted counted again after its clone had replaced it](rebooted-original-of-a-clone-counts.md)
+- [Under a light load, a failover beside a narrow member never ends](reboots-beside-a-narrow-member-never-end.md)
 - [Old and new recipes side by side counted twice](recipes-old-and-new-admit-twice.md)
 - [`recover` at an old node ignores torn copies](recover-at-an-old-node-ignores-torn.md)
 - [`recover` filled the nodes that were left](recover-fills-the-survivors.md)
@@ -610,6 +611,7 @@ In the order of their names.
 - [A stock client that times out sends a pipeline again](stock-client-resends-a-pipeline.md)
 - [`regrid dev` and the fault run killed a node that was stopping as it should](stop-is-killed-while-it-drains.md)
 - [Stopped, empty newcomers replaced the sound disks](stopped-newcomer-replaces-a-sound-disk.md)
+- [Two stories failed with sixteen shards](stories-fail-with-sixteen-shards.md)
 - [A node outside a slot asks its late former owner](stranger-asks-a-late-former-owner.md)
 - [A client with no password failed the probes](stranger-fails-the-probes.md)
 - [Nodes that were down never heard of strict](strict-unknown-to-absent-nodes.md)
@@ -628,6 +630,7 @@ In the order of their names.
 - [Unfinished TLS handshakes passed --max-memory](tls-strangers-pass-max-memory.md)
 - [A transaction waited for a whole catch-up](transaction-waits-for-a-whole-catch-up.md)
 - [A trim of long members was refused](trim-of-long-members-is-refused.md)
+- [A pipelined write got `TRYAGAIN` in place of `OOM`](tryagain-in-place-of-oom.md)
 - [Two collections wedge a returning disk](two-collections-wedge-a-returning-disk.md)
 - [Two disks that are filled just before a burst can stop a slot](two-disks-filled-at-once.md)
 - [Two tests failed now and then](two-flaky-tests-of-node-and-front.md)

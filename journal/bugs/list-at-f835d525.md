@@ -150,7 +150,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K84 | fixed: the limit is 3 s again | TestARescueGoesToAnUpgradedNode, TestABareMajorityServesOnTheOperatorsWord | [1](../chaos-features.md#two-loosened-tests) |
 | K85 | fixed: the limit is 2 s again. Of 240 other runs, 6 took up to 2.3 s | TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots | [1](lossy-owner-keeps-its-slots.md) |
 | K91 | fixed for the finish. Crowded joins have a test with 20 nodes; 50 are K31 | TestAFinishIsRefusedIfSomeSlotsAreDownThoughTheMapCanChange, TestNodesThatJoinAtOnceOnOneCoreSettle | [1](../chaos-features.md#two-loosened-tests) |
-| K92 | the stories of pace pass with 1, 4 and 16 shards. With 16, one of a narrow link without lanes still fails, and one on a disk of 90 KB | TestIdleSlotsAreTakenOverAFewAtATime, TestHandOversGoInSmallBatchesAndEndSoon | [1](../simulator.md#stories-with-other-seeds-and-shards) |
+| K92 | fixed | TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds, TestMembersAtTheirBrimTakeTheEndsOfBoundKeys, TestIdleSlotsAreTakenOverAFewAtATime, TestHandOversGoInSmallBatchesAndEndSoon | [1](../simulator.md#stories-with-other-seeds-and-shards), [2](stories-fail-with-sixteen-shards.md) |
 | K93 | the project's own checks can fail: three tests of `cluster` do if `MayLink` allows all, and "an undo that keeps no clock" is a planted mistake. The script that cannot fail its write is a tester's | TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded |  |
 | K94 | fixed for tools; tests still skip without root, a kernel's feature or the history |  | [1](missing-tool-skips-in-ci.md) |
 | K95 | checked in recorded runs, with no violation |  |  |
