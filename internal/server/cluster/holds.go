@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"slices"
 	"time"
 
@@ -16,18 +17,34 @@ import (
 // lastHoldRest is the longest pause between two looks for room, in a small cluster.
 const lastHoldRest = 5 * time.Second
 
-// releaseHolds has the steward let held slots move as soon as they fit.
+// releaseHolds has the steward let held slots move as soon as they fit, and hold them again if they no longer do.
 func (a *Agent) releaseHolds(ctx context.Context) {
 	var silentSince map[engine.NodeID]time.Time
+	// earlier is the last map with another layout, while slots may be moving from there. Each node keeps it, since any may become the steward.
+	var last, earlier *clustermap.Map
 	for rest := firstRetry; ; rest = min(2*rest, lastHoldRest) {
 		var again <-chan time.Time
 		m := a.currentMap()
-		if m == nil || len(m.Holds) == 0 {
+		if m != nil && last != nil && !reflect.DeepEqual(m.Layout, last.Layout) {
+			earlier = last
+		}
+		last = m
+		holds := m != nil && len(m.Holds) > 0
+		if !holds {
 			silentSince = nil
-		} else if again = time.After(rest); a.isSteward(ctx, m) {
+		}
+		if holds || m != nil && earlier != nil {
+			again = time.After(rest)
+		}
+		if again != nil && a.isSteward(ctx, m) {
 			accounts := a.accounts(ctx, everyNode(m))
-			silentSince = a.reportSilent(m, accounts, silentSince)
-			a.release(ctx, m, accounts, silentSince)
+			if holds {
+				silentSince = a.reportSilent(m, accounts, silentSince)
+				a.release(ctx, m, accounts, silentSince)
+			}
+			if !a.holdOutgrown(ctx, m, earlier, accounts) {
+				earlier = nil
+			}
 			wait.For(ctx, lap(m))
 		}
 		select {
@@ -59,6 +76,23 @@ func (a *Agent) release(ctx context.Context, m *clustermap.Map, accounts map[eng
 		return nil
 	})
 	a.config.Log.Info("letting slots move", "slots", verdict.Fit.Len(), "without_room", verdict.NoRoom.Len(), "error", err)
+}
+
+// holdOutgrown reports whether slots may still be moving from their members in the earlier map.
+func (a *Agent) holdOutgrown(ctx context.Context, m, earlier *clustermap.Map, accounts map[engine.NodeID]*room.Account) bool {
+	slots, moving := room.Outgrown(m, earlier, accounts)
+	if slots.IsZero() {
+		return moving
+	}
+	err := a.edit(ctx, func(d *clustermap.Editor) error {
+		if d.Base() != m.Base() {
+			return errMapChanged
+		}
+		d.HoldAsIn(earlier, slots)
+		return nil
+	})
+	a.config.Log.Info("holding slots back, as their moves no longer fit", "slots", slots.Len(), "error", err)
+	return true
 }
 
 func (a *Agent) repairIsDue(silence time.Duration) bool {

@@ -2,11 +2,13 @@ package clustermap
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 
 	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // A new layout knows nothing of sizes, so it moves no slot by itself. Each slot that it gives other
@@ -48,6 +50,27 @@ func (d *Editor) Release(slots slotset.Set) {
 		}
 	}
 	d.Holds = left
+}
+
+// MayHoldAsIn reports whether HoldAsIn can go by an earlier map.
+func (c *Contents) MayHoldAsIn(earlier *Map) bool {
+	return earlier != nil && c.Version() >= release.V6 && c.Replicas == earlier.Replicas && !c.Growing() && !earlier.Growing()
+}
+
+// HoldAsIn gives slots that are not held the members which they have in an earlier map, as far as maxHolds allows.
+func (d *Editor) HoldAsIn(earlier *Map, slots slotset.Set) {
+	d.Holds = slices.Clone(d.Holds)
+	for _, h := range append(slices.Clone(earlier.Holds), Hold{earlier.Layout, earlier.Held().Complement()}) {
+		h.Slots = slots.Without(h.Slots.Complement())
+		switch i := slices.IndexFunc(d.Holds, func(held Hold) bool { return reflect.DeepEqual(held.Layout, h.Layout) }); {
+		case h.Slots.IsZero():
+		case i >= 0:
+			h.Slots.AddAll(d.Holds[i].Slots)
+			d.Holds[i] = h
+		case len(d.Holds) < maxHolds:
+			d.Holds = append(d.Holds, h)
+		}
+	}
 }
 
 // tables returns the layout's table, and that with the holds.

@@ -91,6 +91,9 @@ func (w *world) accounts() map[engine.NodeID]*Account {
 
 func (w *world) look() Verdict {
 	isKept := func(id engine.NodeID) bool { n, _ := w.m.Node(id); return n.State != clustermap.Leaving }
+	if slots, _ := Outgrown(w.m, w.moved, w.accounts()); !slots.IsZero() {
+		w.edit(func(d *clustermap.Editor) error { d.HoldAsIn(w.moved, slots); return nil })
+	}
 	v := Reckon(w.m, w.accounts(), slices.DeleteFunc(slices.Clone(w.down), isKept)) // as the steward gives them up in time
 	w.edit(func(d *clustermap.Editor) error { v.Apply(d); return nil })
 	return v
@@ -141,6 +144,29 @@ func TestARemovalThatDoesNotFitFillsNobodyAndGoesOnOnceItDoes(t *testing.T) {
 		}
 		w.join(5, 'a')
 		w.expect(false, Mark)
+	}
+}
+
+func TestARemovalThatClientsOutgrowIsHeldAgain(t *testing.T) {
+	for resource := range resources {
+		w := newWorld(t, "aaaa", resource, 0.6)
+		w.remove(4)
+		w.look()
+		w.sizes = newWorld(t, "aaaa", resource, 0.78).sizes
+		w.expect(true, 0.79)
+		w.join(5, 'a')
+		w.expect(false, Mark)
+	}
+}
+
+func TestSlotsThatHaveNearlyArrivedAreNotHeldAgain(t *testing.T) {
+	w := newWorld(t, "aaa", Memory, 0.8)
+	w.join(4, 'a')
+	w.look()
+	accounts := w.accounts()
+	accounts[4].Used[Memory] = limit / 2
+	if slots, moving := Outgrown(w.m, w.moved, accounts); !slots.IsZero() || !moving {
+		t.Errorf("%d slots are held again, and moving is %t", slots.Len(), moving)
 	}
 }
 
