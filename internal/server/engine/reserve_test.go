@@ -464,3 +464,13 @@ func TestALargeWriteAwaitsRoomThatAMajorityHasSecured(t *testing.T) {
 		t.Error("room is still wanted")
 	}
 }
+
+// A write counts for what it adds, which can be far more than its own size.
+func TestAnOwnerPacesShortWritesThatMakeLargeValues(t *testing.T) {
+	g, owner, member, other := newSmallRig(t)
+	g.shrinkDisk(member)
+	g.shrinkDisk(other)
+	g.runFor(time.Second)
+	g.burst(owner, 0, grownKeys, op.Op{Code: op.Patch, Number: grownValue, Value: []byte{1}})
+	g.expectComeback()
+}

@@ -300,7 +300,7 @@ func (x *Executor) applyTo(reg *register.Register, t *tenure, o *forward.Operati
 		x.refuse(o.From)
 		return
 	}
-	x.rounds.await(r, o.From, len(o.Op)+replied)
+	x.rounds.await(r, o.From, max(len(o.Op), growth)+replied)
 	x.noteRead(r, o, replied)
 	x.count(t, o, operations)
 }

@@ -31,9 +31,9 @@ func (x *Executor) applyReserved(t *tenure, o *forward.Operation) {
 	made := max(x.reserved.made, x.rounds.waitingBytes)
 	x.settle(made + op.MaxValue)
 	reg := &x.open(t, o.Key, o.Hash).register
-	before := reg.Rewritten()
+	rewritten, waiting := reg.Rewritten(), x.rounds.waitingBytes
 	x.apply(t, o)
-	x.settle(made + max(reg.Rewritten()-before, 0))
+	x.settle(made + max(x.rounds.waitingBytes-waiting, reg.Rewritten()-rewritten, 0)) // A working copy takes memory even if nothing grows.
 }
 
 // settle tells the other shards what this one has under way.
