@@ -371,6 +371,7 @@ In the order of their names.
 - [A node with a narrow uplink kept some slots, and others' clients got errors](narrow-uplink-keeps-its-slots.md)
 - [A near waiter that died held its line for 1.7 s](near-dead-waiter-holds-the-line.md)
 - [With one node down, a forwarder never reached an owner](nested-guide-hides-an-owner.md)
+- [Moves outlived the room that was found for them](moves-outlive-their-room.md)
 - [New followers failed others' scripts](new-followers-fail-others-scripts.md)
 - [A new owner failed a short script for its time limit](new-owner-fails-a-short-script.md)
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
@@ -566,6 +567,7 @@ In the order of their names.
 - [Short commands that make large values take a node past --max-memory](short-commands-pass-max-memory.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [A renewal that seemed to add nothing could end early](short-renewal-ends-early.md)
+- [Short writes that make large values overran small disks](short-writes-overrun-small-disks.md)
 - [Status counts a node that the finish has shut out as up](shut-out-node-counts-as-up.md)
 - [A stopping node cut a pipeline, and its writes ran twice](sigterm-cuts-a-long-pipeline.md)
 - [Half a TLS record passed for the end of a pipeline](sigterm-cuts-a-tls-pipeline.md)

@@ -118,7 +118,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K40 | fixed | TestAHerdThatTricklesInIsServed | [1](herd-on-a-large-value-is-refused.md) |
 | K41 | open | hasty-senders-get-nothing-in-time |  |
 | K42 | fixed | TestABackupFitsIntoAClusterLikeItsOwn (shows at 96%, not at 90%) | [1](backup-does-not-fit-its-own-cluster.md) |
-| K43 | fixed for a restart; the rest is open | TestALeavingNodeThatIsAwayIsExpectedBack; moves-outlive-their-room | [1](restart-releases-a-held-removal.md) |
+| K43 | fixed for a restart and for outgrown moves; the rest is open | TestALeavingNodeThatIsAwayIsExpectedBack, TestARemovalThatClientsOutgrowIsHeldAgain; ninth-hold-ends-the-first | [1](restart-releases-a-held-removal.md), [2](moves-outlive-their-room.md) |
 | K44 | fixed | TestAFinishDoesWithoutStalledDisksUnlessAMajorityNeedsThem | [1](stalled-disk-stops-the-finish.md) |
 | K45 | fixed, but for zones before Kubernetes 1.35 | test/containers/rollout.sh | [1](kubernetes-takes-needed-pods.md) |
 | K46 | fixed for os.fork; a fork that bypasses it cannot be refused, and goes on after 30 s | test_a_fork_is_refused_while_a_provider_hangs | [1](fork-passes-a-hung-provider.md) |

@@ -10,11 +10,11 @@
 
 **Cost.** The removal of a dead node that does not fit waits that long for its partial repair, unless it is `--lost`. A new steward counts anew.
 
-**Two related faults are open.** These ways were argued, and none was built.
+**Two related faults were left open.** These ways were argued, and none was built.
 
 | Fault | Idea | Trouble |
 |---|---|---|
-| A release is never taken back, which `test/known/bugs/moves-outlive-their-room.sh` shows in the model. `--cancel` ends such a removal. | Hold the slots again | The map has by then forgotten their layout. |
+| A release is never taken back. That has [since been mended](moves-outlive-their-room.md). | Hold the slots again | The map has by then forgotten their layout. |
 | | Release a tenth of a node's limit at a time | Every large move becomes a partial one, so that ordinary joins would meet the next row. |
-| The oldest of nine holds ends. It has no test. | Refuse the ninth change | That may be the repair, or the join that brings the room. |
+| The oldest of nine holds ends. `test/known/bugs/ninth-hold-ends-the-first.sh` shows it. | Refuse the ninth change | That may be the repair, or the join that brings the room. |
 | | Merge two holds | A layout has one group for each node, so that needs a new format. |
