@@ -56,6 +56,7 @@ In the order of their names.
 - [An alarm left a transaction's guards in the pool](alarm-leaves-guards-in-the-pool.md)
 - [An alarm that raised TimeoutError made redis-py send a write again](alarm-timeout-doubles-a-write.md)
 - [Another user's lane of the same name made a write run twice](anothers-lane-makes-a-write-run-twice.md)
+- [Answers outlast the second on full cores](answers-outlast-the-second-on-full-cores.md)
 - [Any TRYAGAIN could bench a sound node](any-refusal-benches-a-node.md)
 - [The arena panics when it gets no memory](arena-panics-without-memory.md)
 - [`Assign` forgot a driver's minutes if its user lacked `RENAME`](assign-forgets-minutes-without-rename.md)
@@ -258,6 +259,7 @@ In the order of their names.
 - [The chart's guard on pods goes stale after a reinstall](guard-goes-stale-after-a-reinstall.md)
 - [Half-sent HTTP requests shut out the probes](half-sent-http-shuts-out-probes.md)
 - [In mid-upgrade, an old node counted disks that `cp -a` had restored](half-upgraded-cluster-counts-restored-disks.md)
+- [Hasty senders get nothing in time](hasty-senders-get-nothing-in-time.md)
 - [A healed cluster refused a command, in four seeds](healed-seeds-are-refused.md)
 - [A growth that was held back spoiled a repair](held-growth-spoils-a-repair.md)
 - [A removal that was held back crept on](held-removal-creeps-on.md)
@@ -321,6 +323,7 @@ In the order of their names.
 - [After a power cut with all members back, expired keys of a large hash tag were counted on](large-tag-outlives-expiry-with-all-back.md)
 - [A very large slot stopped if its majority needed a member that was far behind](large-tag-stops-at-a-failover.md)
 - [A large trim deposed one owner after another](large-trim-deposes-every-owner.md)
+- [A large value holds up its slot](large-value-holds-up-its-slot.md)
 - [A large write of small words never arrived](large-write-of-small-words-never-arrives.md)
 - [A write of the largest size was "malformed" except at its owner](largest-transaction-malformed.md)
 - [A late `init` revived lost slots as empty](late-init-revives-lost-slots-as-empty.md)
@@ -366,6 +369,7 @@ In the order of their names.
 - [An ioredis that gives no name loses its `WATCH`](nameless-ioredis-loses-its-watch.md)
 - [A node behind a narrow link never caught up](narrow-link-never-catches-up.md)
 - [A catch-up of large values over a narrow link did not end](narrow-link-stops-the-cluster.md)
+- [A narrow link uses up the retry window](narrow-link-uses-up-the-window.md)
 - [One reboot beside a member with a narrow link made leases late](narrow-member-makes-leases-late.md)
 - [The simulator demanded progress while a narrow route was still in force](narrow-route-outlasts-the-healing.md)
 - [A node with a narrow uplink kept some slots, and others' clients got errors](narrow-uplink-keeps-its-slots.md)

@@ -54,3 +54,5 @@ Idle nodes take a third of the core. Next, try filling five newcomers at a time 
 
 No write failed. **The aim of no wait over 2 s is met in only half of the runs.** The script without load passed three times of three. It depends on the machine's speed, so it stays among the known issues as a race. The other tests are of the rules:
 `TestTheRuntimesMonitorHasAWideTimerSlack`, `TestACrowdedNodeMakesNoMoreWorkForASilentNeighbour` and `TestRepeatedWaitsForACPUGiveMoreCreditButOneFreezeDoesNot`.
+
+One more run, after f835d525, was healthy 41 s after the script began. No further fix was tried. The minute is a matter of speed, but the writes of up to 3 s are later than the promised second.

@@ -11,3 +11,6 @@ On four cores the longest wait was 0.13 to 0.22 s in five runs, and 0.51 in a si
 A window of 512 KiB for costly operations, in place of 4 MiB, gave 0.10 and 0.14 s against 0.27 and 0.12. But it made a sixth fewer large writes, and would cost a long link far more, so it was not kept.
 
 **Left to try.** Have the driver tell the engine how long its steps really take, and narrow the window for costly operations by that. It has not been tried: consensus has no clock, and the simulator would need a model of it.
+
+**A later try** counted each byte as four times the work. The longest wait was 0.31 s, against 0.44, in one run each on two busy cores. That is within the spread above, and still over the script's 0.3 s, so it was not kept.
+Neither run gave the light client an error or took a second. So this mostly misses a speed; only the run beside a compiler passed the promised second.

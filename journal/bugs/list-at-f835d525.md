@@ -112,11 +112,11 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K34 | impossible: a stated limit |  |  |
 | K35 | fixed for transactions and bound keys; open for scans | TestTransactionsAndBoundKeysGoOnWhileTheMajorityNeedsALaggard, scan-waits-for-a-whole-catch-up | [1](transaction-waits-for-a-whole-catch-up.md) |
 | K36 | impossible beside a DEAD member (a write needs two copies) |  | [1](full-member-cannot-stand-in.md) |
-| K37 | open | large-value-holds-up-its-slot |  |
+| K37 | open; no fix was built | large-value-holds-up-its-slot | [1](large-value-holds-up-its-slot.md) |
 | K38 | XFS: open | full-xfs-costs-a-vote | [1](false-sign-after-two-stalls.md) |
 | K39 | fixed for uplinks; saturated cores are not tried | TestNoOwnerIsBenchedForValuesThatWouldFillAnyUplink | [1](full-uplink-benches-a-sound-node.md) |
 | K40 | fixed | TestAHerdThatTricklesInIsServed | [1](herd-on-a-large-value-is-refused.md) |
-| K41 | open | hasty-senders-get-nothing-in-time |  |
+| K41 | open; a matter of speed | hasty-senders-get-nothing-in-time | [1](hasty-senders-get-nothing-in-time.md) |
 | K42 | fixed | TestABackupFitsIntoAClusterLikeItsOwn (shows at 96%, not at 90%) | [1](backup-does-not-fit-its-own-cluster.md) |
 | K43 | fixed for a restart and for outgrown moves; the rest is open | TestALeavingNodeThatIsAwayIsExpectedBack, TestARemovalThatClientsOutgrowIsHeldAgain; ninth-hold-ends-the-first | [1](restart-releases-a-held-removal.md), [2](moves-outlive-their-room.md) |
 | K44 | fixed | TestAFinishDoesWithoutStalledDisksUnlessAMajorityNeedsThem | [1](stalled-disk-stops-the-finish.md) |
@@ -127,10 +127,10 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K49 | fixed | TestAPipelineWithoutRoomIsRefusedInPart | [1](small-node-closes-a-reading-client.md), [2](long-pipeline-hangs-its-writer.md) |
 | K50 | fixed: a higher rate shortens the debt. At an unchanged rate the wait is what the rate means. | TestADebtIsPaidAtTheNewRate | [1](higher-rate-keeps-a-debt.md) |
 | K51 | open | errors-as-disks-fill |  |
-| K52 | open | light-clients-while-memory-grows |  |
+| K52 | open; mostly a matter of speed | light-clients-while-memory-grows | [1](light-clients-while-memory-grows.md) |
 | K53 | impossible (an error cannot overtake replies under way) |  | [1](large-reads-outlast-the-second.md) |
-| K54 | open | answers-outlast-the-second-on-full-cores |  |
-| K55 | open | narrow-link-uses-up-the-window |  |
+| K54 | open; one fix tried | answers-outlast-the-second-on-full-cores | [1](answers-outlast-the-second-on-full-cores.md) |
+| K55 | open; one fix tried | narrow-link-uses-up-the-window | [1](narrow-link-uses-up-the-window.md) |
 | K56 | open; impossible to end, though it could be shortened | fast-clocks-shut-out-right-ids | [1](fast-clocks-shut-out-right-ids.md) |
 | K57 | fixed | TestEveryLeaseHasALine | [1](some-leases-have-no-line.md) |
 | K58 | fixed for waiters that can be timed; the rest is impossible | TestAFarWaiterKeepsItsTurn, TestAFarWaiterIsTimedThoughTheLeaseChanges, waiter-is-timed | [1](far-waiter-is-passed.md) |
