@@ -223,7 +223,8 @@ Each file names the test.
 | [finish-asks-the-stalled-node](finish-asks-the-stalled-node.md) | its fixes | fixed |
 | [full-restore-revives-a-ride](full-restore-revives-a-ride.md) | its fixes | fixed |
 | [readers-end-a-working-holders-lease](readers-end-a-working-holders-lease.md) | its fixes | fixed |
-| [hot-document-stalls-a-js-client](hot-document-stalls-a-js-client.md) | its fixes | fixed for the turns; open where 64 KiB a batch is too little |
+| [hot-document-stalls-a-js-client](hot-document-stalls-a-js-client.md) | its fixes | open |
+| [hurried-js-pipeline-deletes-what-it-has-not-read](hot-document-stalls-a-js-client.md) | its fixes | that fix was undone |
 | [restarts-at-the-brim-stall](restarts-at-the-brim-stall.md) | its fixes | fixed |
 | [finish-goes-by-one-look](finish-goes-by-one-look.md) | its fixes | fixed |
 | [short-lease-of-release-6-lacks-its-keys](short-lease-of-release-6-lacks-its-keys.md) | its fixes | fixed |

@@ -36,25 +36,23 @@ export class Courier {
   /**
    * Settles every call, and tells whether that was within the timeout since that moment.
    * @param {Call[]} batch @param {number} since @param {boolean} [strict] if set, replies to some calls give the others no more time
-   * @param {() => boolean} [fallsBehind] tells whether later commands pile up
    */
-  async deliver(batch, since, strict = false, fallsBehind = () => false) {
+  async deliver(batch, since, strict) {
     const allowed = this.#timeout + Math.max(...batch.map((call) => call.hold));
     let deadline = since + allowed;
     let open = batch.filter((call) => !call.reply);
     this.#passes = this.#silences = 0;
-    for (let attempt = 0, served = false; open.length > 0; attempt++) {
+    for (let attempt = 0; open.length > 0; attempt++) {
       if (open.every((call) => call.waiting)) [attempt, this.#silences, deadline] = [0, 0, performance.now() + allowed];
       if (attempt > 0) await sleep(Math.max(Math.min(pauseAfter(attempt - 1), deadline - performance.now()), 0));
       const left = deadline - performance.now();
       if (left <= 0 || this.#link.closed) break;
       this.#link.deadline = deadline;
-      const sent = due(batch, served && (fallsBehind() || (strict && left < allowed / 2)));
+      const sent = due(batch);
       await this.#attempt(sent, Math.min(patienceFor(this.#silences), left), strict ? 0 : allowed);
       deadline = this.#link.deadline;
       keepOrder(batch);
       open = batch.filter((call) => !call.reply);
-      served = sent.every((call) => call.served);
       if (sent.every((call) => call.reply)) [attempt, deadline] = [-1, strict ? deadline : performance.now() + allowed];
     }
     for (const call of open) call.giveUp(call.trouble);

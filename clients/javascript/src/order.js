@@ -24,10 +24,9 @@ const addKeys = (some, call) => call.keys.forEach((key) => some.add(key));
  *
  * A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
  * takes an id instead, which makes the register keep its reply.
- * In a hurry no write waits for a read. One without an id then fails if its reply is lost: see keepOrder.
- * @param {Call[]} batch @param {boolean} hurry
+ * @param {Call[]} batch
  */
-export function due(batch, hurry) {
+export function due(batch) {
   const [small, busy, reading, shut] = [new Map(), new Set(), new Set(), new Set()];
   /** @type {Call[]} */
   const calls = [];
@@ -39,7 +38,7 @@ export function due(batch, hurry) {
     } else if (call.keys.length === 0 || calls[0]?.keys.length === 0) {
       if (calls.length > 0 && (kind !== "repeatable" || calls[0].kind !== "repeatable")) break;
       calls.push(call);
-    } else if (meet(shut, call) || (alone && meet(busy, call)) || (kind === "write" && !hurry && meet(reading, call))) {
+    } else if (meet(shut, call) || (alone && meet(busy, call)) || (kind === "write" && meet(reading, call))) {
       addKeys(shut, call);
     } else {
       if (call.spareLane !== undefined && !call.ordered && !reading.has(key) && small.get(`${call.name} ${key}`)) call.identify(call.spareLane);

@@ -61,11 +61,6 @@ export class Session {
     return this.#commands[this.#first].arrived;
   }
 
-  /** Tells whether commands keep coming while one that came at that moment is open. A lone pipeline never does. @param {number} arrived @param {number} timeout */
-  fallsBehind(arrived, timeout) {
-    return (this.#commands.at(-1)?.arrived ?? 0) > arrived + TOGETHER * timeout;
-  }
-
   /** Gives the next command, until skip. @returns {Command | undefined} */
   peek() {
     return this.#commands[this.#first]?.command;

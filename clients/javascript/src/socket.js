@@ -172,15 +172,13 @@ export class GridSocket extends Duplex {
 
   /** @param {string[]} head */
   async #deliver(head) {
-    const { arrived } = this.#session;
-    const since = Math.max(arrived, this.#fromArrival ? 0 : this.#servedAt);
+    const since = Math.max(this.#session.arrived, this.#fromArrival ? 0 : this.#servedAt);
     let failure = this.#catalog.lacks(head) ? await this.#learn(since) : "";
     const right = this.#session.unknownRight(head);
     if (right) failure ||= await this.#tryRight(right, since);
     const batch = this.#session.nextBatch(since, this.#timeout, failure);
     const needsNode = batch.some((call) => !call.reply);
-    const fallsBehind = () => this.#session.fallsBehind(arrived, this.#timeout);
-    if ((await this.#courier.deliver(batch, since, this.#fromArrival, fallsBehind)) && needsNode) this.#servedAt = performance.now();
+    if ((await this.#courier.deliver(batch, since, this.#fromArrival)) && needsNode) this.#servedAt = performance.now();
     this.#tell(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
   }
 

@@ -275,21 +275,6 @@ test("sockets", async (t) => {
     });
   }
 
-  await check("large reads and writes stop taking turns when other callers queue behind them", async (t, relay, address, key) => {
-    const client = closing(t, new IORedis(forIORedis.exactlyOnce(address, { ...patient, timeout: 8000 })));
-    const [value, dates] = ["x".repeat(2000), new Set()];
-    await client.set(key, value);
-    relay.gate = (sent) => {
-      for (const [date] of String(sent).matchAll(/@\d+/g)) dates.add(date);
-      return sleep(30);
-    };
-    const pairs = Array.from({ length: 300 }, () => Promise.all([client.get(key), client.append(key, "y")]));
-    await sleep(2100);
-    await client.get(`${key}:other`);
-    for (const [at, [read]] of (await Promise.all(pairs)).entries()) assert.equal(read.length, value.length + at);
-    assert.ok(dates.size < 150, `${dates.size} round trips`);
-  });
-
   await check("a follower outlasts an outage in which ioredis connects anew", async (t, relay, address, key) => {
     const [client, heard] = [closing(t, new IORedis(forIORedis.exactlyOnce(address, { ...patient, timeout: 3000 }))), []];
     await direct.set(`{${key}}`, "v");
