@@ -3,13 +3,17 @@ package backup
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 )
 
-func (l *line) isBound() bool { return l.BoundTo != nil || l.BoundToBase64 != nil || l.BoundToken != 0 }
+func (l *line) isBound() bool {
+	return l.BoundTo != nil || l.BoundToBase64 != nil || l.BoundToken != 0 || l.BoundHolder != nil
+}
 
 func (l *line) readBinding(r *register) (err error) {
 	if !l.isBound() {
@@ -23,8 +27,46 @@ func (l *line) readBinding(r *register) (err error) {
 	case keyslot.Of([]byte(r.boundTo)) != keyslot.Of([]byte(r.key)):
 		return errors.New(`"bound_to" must name a lease in the key's slot`)
 	}
-	r.boundToken = l.BoundToken
+	if r.boundToken = l.BoundToken; l.BoundHolder != nil {
+		r.boundHolder = new(string(l.BoundHolder))
+	}
 	return within("bound_token", r.boundToken, 1, maxVersion)
+}
+
+// holders returns a function that gives a bound key the holder of its lease, if the export will lack that. It asks once for each.
+func (e *exporter) holders(ctx context.Context) func(*register) error {
+	var dumps sync.Map
+	return func(r *register) error {
+		if r.boundToken == 0 || (&Scope{Prefix: e.prefix}).has(r.boundTo) {
+			return nil
+		}
+		dump, known := dumps.Load(r.boundTo)
+		if !known {
+			var err error
+			if dump, err = e.cluster.Query(ctx, "REG.DUMP", r.boundTo); err != nil && !errors.Is(err, client.ErrDenied) {
+				return err
+			}
+			dumps.Store(r.boundTo, dump)
+		}
+		if lease, _, err := parseDump(dump); err == nil && lease.token == r.boundToken { // or it has ended since
+			r.boundHolder = &lease.value
+		}
+		return nil
+	}
+}
+
+func leasesNamedBy(registers []register) (leases []register) {
+	for i := range registers {
+		if r := &registers[i]; r.boundHolder != nil {
+			leases = append(leases, register{key: r.boundTo, value: *r.boundHolder})
+		}
+	}
+	return leases
+}
+
+func (im *importer) inSlots(key string) bool {
+	_, found := slices.BinarySearch(im.slots, int(keyslot.Of([]byte(key))))
+	return found
 }
 
 // noteHeld follows the writing of leases. A token alone does not tell a kept one from the file's, which may be another cluster's.

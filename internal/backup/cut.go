@@ -37,7 +37,7 @@ type reading struct {
 	slot int
 	// cut is its id, or zero. A cluster that cannot change several keys at once gives none.
 	cut   int64
-	lines output
+	lines dumpWriter
 	// skims is set while large collections' members are not wanted.
 	skims bool
 }
@@ -66,7 +66,7 @@ func (e *exporter) exportSlot(ctx context.Context, slot int) error {
 func (e *exporter) trySlot(ctx context.Context, slot int) error {
 	var waiting spool
 	defer waiting.close()
-	r := &reading{exporter: e, slot: slot, lines: output{to: &waiting}}
+	r := &reading{exporter: e, slot: slot, lines: dumpWriter{&output{to: &waiting}, e.holders(ctx)}}
 	defer r.endCut(ctx)
 	err := r.beginCut(ctx)
 	switch {

@@ -49,8 +49,9 @@ func ExportUnder(ctx context.Context, c Querier, prefix string, w io.Writer, pro
 	e.readers, e.encoders = semaphore.NewWeighted(readers), semaphore.NewWeighted(encoders)
 	e.prefix, e.slots = prefix, (&Scope{Prefix: prefix}).slots()
 	contents := &e.file.contents
-	header := &line{Format: formatName, FormatVersion: formatVersion, Started: time.Now().UTC().Format(time.RFC3339)}
+	header := &line{Format: formatName, FormatVersion: versionOfWhole, Started: time.Now().UTC().Format(time.RFC3339)}
 	if contents.Prefix = prefix; prefix != "" {
+		header.FormatVersion = formatVersion
 		header.Prefix, header.PrefixBase64 = spell(&prefix)
 	}
 	if err := e.file.write(header, nil); err != nil {
@@ -124,7 +125,7 @@ func (e *exporter) scan(ctx context.Context, send func(slot int) error) error {
 		for slot, end := slots[0], slots[0]+len(slots); slot < end; {
 			page, err := e.scanPage(ctx, cursorAt(slot), end, "PREFIX", e.prefix)
 			if err == nil {
-				err = e.sortOut(page, send)
+				err = e.sortOut(ctx, page, send)
 			} else if errors.Is(err, errOlderNode) {
 				err = e.sendOccupied(ctx, slot, end, send)
 			}
@@ -140,7 +141,8 @@ func (e *exporter) scan(ctx context.Context, send func(slot int) error) error {
 	})
 }
 
-func (e *exporter) sortOut(p page, send func(slot int) error) error {
+func (e *exporter) sortOut(ctx context.Context, p page, send func(slot int) error) error {
+	file := dumpWriter{&e.file, e.holders(ctx)}
 	unfinished := map[int]bool{}
 	if last := int(p.next >> 32); p.next != cursorAt(last) {
 		unfinished[last] = true
@@ -154,7 +156,7 @@ func (e *exporter) sortOut(p page, send func(slot int) error) error {
 		if unfinished[listed.slot()] {
 			continue
 		}
-		if err := e.file.writeDump(listed.key, listed.dump); err != nil {
+		if err := file.writeDump(listed.key, listed.dump); err != nil {
 			return err
 		}
 	}
@@ -213,9 +215,17 @@ func parseDump(dump any) (r register, ttl int64, _ error) {
 	return r, ttl, nil
 }
 
-func (o *output) writeDump(key string, dump any) error {
+type dumpWriter struct {
+	*output
+	addHolder func(*register) error
+}
+
+func (o dumpWriter) writeDump(key string, dump any) error {
 	r, _, err := parseDump(dump)
 	if r.key = key; err != nil {
+		return err
+	}
+	if err := o.addHolder(&r); err != nil {
 		return err
 	}
 	l, err := r.line()

@@ -20,7 +20,8 @@ const (
 	formatName = "regrid-export"
 	// formatVersion rises with each new field, since a reader refuses one that it does not know.
 	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32, and 4 collections, bound keys and prefix.
-	formatVersion = 4
+	// Version 5 added bound_holder_base64. Only the export of a prefix needs that, so a whole one stays at the version that release 6 reads.
+	formatVersion, versionOfWhole = 5, 4
 
 	// floorMargin is added to the highest exported version to get the one from
 	// which new keys count after an import. It covers the versions that the
@@ -57,6 +58,8 @@ type line struct {
 	BoundTo       *string `json:"bound_to,omitzero"`
 	BoundToBase64 []byte  `json:"bound_to_base64,omitzero"`
 	BoundToken    int64   `json:"bound_token,omitzero"`
+	// BoundHolder is there only if the lease lies outside the export's prefix.
+	BoundHolder []byte `json:"bound_holder_base64,omitzero"`
 
 	// A collection's items are its members, each followed by any value or score. All have one spelling.
 	Type        string            `json:"type,omitzero"`
@@ -101,7 +104,7 @@ func (l *line) checksum() int64 {
 		text = append(text, item...)
 	}
 	if l.isBound() {
-		text = fmt.Appendf(text, ";%d,%s%s", l.BoundToken, orZero(l.BoundTo), l.BoundToBase64)
+		text = fmt.Appendf(text, ";%d,%s%s%s", l.BoundToken, orZero(l.BoundTo), l.BoundToBase64, l.BoundHolder)
 	}
 	return int64(crc32.Update(sum, crc32.IEEETable, text))
 }
@@ -137,6 +140,8 @@ type register struct {
 	// boundToken is zero unless the key is bound to the lease boundTo.
 	boundTo    string
 	boundToken int64
+	// boundHolder, unless nil, has that lease.
+	boundHolder *string
 }
 
 func (r *register) line() (_ *line, err error) {
@@ -152,6 +157,9 @@ func (r *register) line() (_ *line, err error) {
 	}
 	if l.BoundToken = r.boundToken; r.boundToken != 0 {
 		l.BoundTo, l.BoundToBase64 = spell(&r.boundTo)
+	}
+	if r.boundHolder != nil {
+		l.BoundHolder = []byte(*r.boundHolder)
 	}
 	return l.sealed(), err
 }

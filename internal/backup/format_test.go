@@ -15,6 +15,7 @@ func TestANewFieldRaisesTheFormatVersion(t *testing.T) {
 		4: "format format_version started prefix prefix_base64 key key_base64 version value value_base64 expires_unix_ms lease_token lease_ttl_ms " +
 			"bound_to bound_to_base64 bound_token type items items_base64 registers highest_version latest_id_unix_ms crc32",
 	}
+	fieldsOf[5] = strings.Replace(fieldsOf[4], "bound_token", "bound_token bound_holder_base64", 1)
 	var fields []string
 	for field := range reflect.TypeFor[line]().Fields() {
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")

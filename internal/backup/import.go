@@ -94,7 +94,9 @@ func (im *importer) run(ctx context.Context) error {
 	}
 	fence := byClock(now) // Any later import reaches it too, in case this one is cut short.
 	im.fence, im.unusedVersion = func(int) int64 { return fence }, floorAbove(highest, now)
-	size, _ := im.client.Query(ctx, "DBSIZE")
+	look, cancel := context.WithTimeout(ctx, lookPatience)
+	defer cancel()
+	size, _ := im.client.Query(look, "DBSIZE")
 	im.allAbsent = size == int64(0)
 	if err := im.restoreAll(ctx); err != nil {
 		return err
@@ -157,7 +159,10 @@ func (im *importer) read(ctx context.Context, pass int, send func(batch) error) 
 		return err
 	}
 	var next batch
-	all := im.asksForHolders(pass)
+	wanted := im.options.has
+	if im.asksForHolders(pass) {
+		wanted = im.inSlots
+	}
 	flush := func() error {
 		full := next
 		next = batch{registers: make([]register, 0, len(full.registers))}
@@ -167,7 +172,7 @@ func (im *importer) read(ctx context.Context, pass int, send func(batch) error) 
 		return send(full)
 	}
 	err := readLines(ctx, im.file, func(l *parsed) error {
-		if !l.isRegister() || l.holds.pass() != pass || !all && !im.options.has(l.holds.key) {
+		if !l.isRegister() || l.holds.pass() != pass || !wanted(l.holds.key) {
 			return nil
 		}
 		next.registers, next.bytes = append(next.registers, l.holds), next.bytes+int64(len(l.holds.value))
@@ -184,6 +189,9 @@ func (im *importer) read(ctx context.Context, pass int, send func(batch) error) 
 
 func (im *importer) restore(ctx context.Context, b batch) error {
 	defer im.room.Release(b.weight())
+	if err := im.noteHeld(ctx, leasesNamedBy(b.registers)); err != nil {
+		return err
+	}
 	leaveOut := func(r register) bool { return !im.options.has(r.key) || im.leaveOutIfLapsed(r) }
 	err := im.write(ctx, slices.DeleteFunc(slices.Clone(b.registers), leaveOut))
 	if err == nil && len(b.registers) > 0 && im.asksForHolders(b.registers[0].pass()) {

@@ -54,7 +54,7 @@ func (e *exporter) sendOccupied(ctx context.Context, slot, end int, send func(sl
 		if p.next, err = strconv.ParseInt(cursor, 10, 64); err != nil {
 			return err
 		}
-		if err := e.sortOut(p, send); err != nil || p.next == 0 {
+		if err := e.sortOut(ctx, p, send); err != nil || p.next == 0 {
 			return err
 		}
 		slot = p.nextSlot()

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
@@ -21,6 +22,9 @@ import (
 
 // writers is how many batches are under way at a time.
 const writers = 16
+
+// lookPatience bounds the look at which keys exist. That serves only the counts, and gets no answer for an overdue key.
+const lookPatience = 5 * time.Second
 
 var errUpgrading = errors.New(`to import, the cluster's upgrade must be finished: run "regrid upgrade finish"`)
 
@@ -59,7 +63,7 @@ func (w *writer) survey(ctx context.Context) (now int64, _ error) {
 		return 0, err
 	}
 	w.receipts.window = first.window()
-	_, err = w.client.Query(ctx, "REG.RESTORE", neverApplied(slotKeys()[w.slots[0]])...)
+	_, err = w.client.Query(ctx, "REG.RESTORE", slotKeys()[w.slots[0]], "1", "", "NX", "BELOW", "0") // This never applies.
 	if refusal, _ := errors.AsType[client.ServerError](err); refusal == "ERR syntax error" || strings.Contains(string(refusal), "upgrade finish") {
 		return 0, errUpgrading
 	} else if err != nil {
@@ -67,9 +71,6 @@ func (w *writer) survey(ctx context.Context) (now int64, _ error) {
 	}
 	return w.now(ctx)
 }
-
-// neverApplied returns the arguments of a restore that only tells the key's version.
-func neverApplied(key string) []string { return []string{key, "1", "", "NX", "BELOW", "0"} }
 
 // write restores registers, and counts them.
 func (w *writer) write(ctx context.Context, registers []register) error {
@@ -103,9 +104,11 @@ func (w *writer) condition(r *register) []string {
 func (w *writer) writeFenced(ctx context.Context, registers []*register) (rest []*register) {
 	var calls client.Batch
 	for i := 0; i < len(registers) && !w.allAbsent; i++ {
-		calls.Query("REG.RESTORE", neverApplied(registers[i].key)...) // EXISTS would fail on an overdue key.
+		calls.Query("EXISTS", registers[i].key)
 	}
-	existed, _ := w.client.Run(ctx, &calls)
+	look, cancel := context.WithTimeout(ctx, lookPatience)
+	defer cancel()
+	existed, _ := w.client.Run(look, &calls)
 	var args []string
 	for _, r := range registers {
 		below := []string{"NX", "BELOW", decimal(w.fence(int(keyslot.Of([]byte(r.key)))))}
@@ -114,13 +117,12 @@ func (w *writer) writeFenced(ctx context.Context, registers []*register) (rest [
 	}
 	replies, _ := w.client.Run(ctx, &calls)
 	for i, r := range registers {
-		var v, before verdict
+		var v verdict
 		if !unpack(replies[i].Other, &v.applied, &v.version) || v.applied == 0 && w.condition(r) == nil {
 			rest = append(rest, r)
 			continue
 		}
-		wasAbsent := w.allAbsent || unpack(existed[i].Other, &before.applied, &before.version) && before.version == 0
-		if v.applied == 0 && wasAbsent && w.holds(ctx, r) { // It was sent twice, and has found its own register.
+		if v.applied == 0 && (w.allAbsent || existed[i].Other == int64(0)) && w.holds(ctx, r) { // It was sent twice, and has found its own register.
 			v.applied = 1
 		}
 		w.count(r, v)

@@ -156,8 +156,8 @@ func TestAKeyIsNotBoundToAnothersLeaseOutsideItsPrefix(t *testing.T) {
 	for _, file := range []string{whole, part} {
 		runBackup(t, south, "left out 1 that were bound", "import", "--prefix", "here:", file)
 		same(t, shown(dialClient(t, south).Query(ctx, "EXISTS", "here:{a}")), "0")
+		same(t, shown(c.Exec(ctx, "DEL", "here:{a}")), "1")
+		runBackup(t, north, "restored 1", "import", "--prefix", "here:", file)
+		same(t, shown(c.Query(ctx, "GET", "here:{a}")), "north")
 	}
-	same(t, shown(c.Exec(ctx, "DEL", "here:{a}")), "1")
-	runBackup(t, north, "restored 1", "import", "--prefix", "here:", whole)
-	same(t, shown(c.Query(ctx, "GET", "here:{a}")), "north")
 }
