@@ -285,6 +285,7 @@ In the order of their names.
 - [An import of a prefix binds a key to another holder's lease](import-binds-to-a-lease-outside-its-prefix.md)
 - [An import counted its own registers as the cluster's](import-miscounts-kept.md)
 - [After a step of the clocks, a restore stops a shift's quota](import-moves-a-quotas-end.md)
+- [An import of some slots needs the others](import-of-slots-needs-other-slots.md)
 - [An import made an ended lease's token valid again](import-revives-a-superseded-token.md)
 - [An import upset the order of a waiting line](import-upsets-a-waiting-line.md)
 - [An installed draft could count as lately stored](installed-draft-counts-as-stored.md)
@@ -458,6 +459,7 @@ In the order of their names.
 - [A redis-py pipeline with a registered script got `NOSCRIPT` when its node stopped](pipelined-script-fails-at-failover.md)
 - [A subscriber that polled every 5 s or more never left a dead node](polling-subscriber-never-leaves-a-dead-node.md)
 - [After a power cut during a refill, slots wait for the old disk](power-cut-during-a-refill-waits.md)
+- [A prefix's backup loses its bound keys](prefix-backup-loses-its-bound-keys.md)
 - [A prefix meant less to a backup than to rights and limits](prefix-export-lacks-its-lines.md)
 - [A user with rights by prefix waited in no order](prefix-user-loses-the-line.md)
 - [redis-py's cluster clients stopped renewing a lease after a short outage](python-cluster-stops-renewing.md)

@@ -8,6 +8,6 @@
 
 **Fix.** The import lists the leases that are known to be held: those of the file, in its scope or not, that have the same holder here. Every other bound key is left out, and counted.
 
-**Cost.** An export of one prefix lacks leases from outside it. Keys that are bound to those are left out even in their own cluster. Their holder in the file would have needed a format that release 6 cannot read.
+**Cost.** An export of one prefix lacks leases from outside it. Keys that are bound to those are left out even in their own cluster. Their holder in the file would have needed a format that release 6 cannot read. A tester rightly [called that a bug](prefix-backup-loses-its-bound-keys.md).
 
 **Test.** `TestAKeyIsNotBoundToAnothersLeaseOutsideItsPrefix` failed before. The script passes.

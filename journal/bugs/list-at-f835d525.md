@@ -294,3 +294,5 @@ Each file names the test.
 | [shut-out-node-counts-as-up](shut-out-node-counts-as-up.md) | its fixes | fixed |
 | [guard-goes-stale-after-a-reinstall](guard-goes-stale-after-a-reinstall.md) | its fixes | fixed |
 | [ioredis-stays-with-one-node](ioredis-stays-with-one-node.md) | its fixes | open |
+| [prefix-backup-loses-its-bound-keys](prefix-backup-loses-its-bound-keys.md) | its fixes | fixed |
+| [import-of-slots-needs-other-slots](import-of-slots-needs-other-slots.md) | its fixes | fixed |
