@@ -21,7 +21,7 @@ var keepTornBundles = edit{takeoverFile, "count != 0 &&", "count < 0 &&"}
 // mistakesWithKeys are those about operations on several keys, and keys that are bound to leases.
 var mistakesWithKeys = []mistake{
 	inTears("each key by itself", edit{groupFile, "first.piece, o.piece = true, true", ""}),
-	{name: "a piece that is only read at the brim", story: "TestAnOwnerProposesNothingThat", symptom: "status 3", edits: []edit{
+	{name: "a piece that is only read at the brim", story: "TestAnOwnerProposesNothingThat", symptom: "records of", edits: []edit{
 		{"engine/execute/room.go", "o.HasKeys() && x.awaitsFirmKeys", "false && x.awaitsFirmKeys"},
 	}},
 	{name: "bound keys that end in doubt at the brim", story: "TestMembersAtTheirBrimTakeTheEnds", symptom: "status 1", edits: []edit{
