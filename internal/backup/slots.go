@@ -16,16 +16,8 @@ import (
 // slotKeys has a key in each slot, through which to reach the slot's floor. The names are
 // random, since a value under one of them would keep that floor from rising.
 var slotKeys = sync.OnceValue(func() *[keyslot.Count]string {
-	var keys [keyslot.Count]string
 	prefix := "regrid-import-floor:" + rand.Text() + ":"
-	for n, missing := 0, len(keys); missing > 0; n++ {
-		key := prefix + strconv.Itoa(n)
-		if slot := keyslot.Of([]byte(key)); keys[slot] == "" {
-			keys[slot] = key
-			missing--
-		}
-	}
-	return &keys
+	return keyslot.NameEach(func(n int) string { return prefix + strconv.Itoa(n) })
 })
 
 // floor is where a slot's versions and ids start.

@@ -60,3 +60,16 @@ func Under(prefix []byte) (first, end int) {
 	}
 	return int(Of(prefix)), int(Of(prefix)) + 1
 }
+
+// NameEach returns, for each slot, the first name in it of an endless series.
+func NameEach(nth func(n int) string) *[Count]string {
+	var names [Count]string
+	for n, missing := 0, Count; missing > 0; n++ {
+		name := nth(n)
+		if slot := Of([]byte(name)); names[slot] == "" {
+			names[slot] = name
+			missing--
+		}
+	}
+	return &names
+}

@@ -51,15 +51,7 @@ func Of(lease string) string {
 
 // tags has one for each slot.
 var tags = sync.OnceValue(func() *[keyslot.Count]string {
-	var all [keyslot.Count]string
-	for n, missing := 0, len(all); missing > 0; n++ {
-		tag := fmt.Sprintf("%0*x", tagSize, n)
-		if slot := keyslot.Of([]byte(tag)); all[slot] == "" {
-			all[slot] = tag
-			missing--
-		}
-	}
-	return &all
+	return keyslot.NameEach(func(n int) string { return fmt.Sprintf("%0*x", tagSize, n) })
 })
 
 // IsSlotted reports whether a line has the name that releases before 7 do not know.
