@@ -11,5 +11,6 @@
 **Rejected.** To refuse every earlier deadline would shut a key or a slot for a year, after clocks that were a year fast. Spans leave out the time that was skipped.
 
 **Tests.** `TestNoOtherCountStartsAgain` and `TestAnEndedCountTakesNoRoomAndYetDoesNotStartAgain` fail without the fix. `TestAMomentOfFastClocksShutsNoCount` has the other side. The script passes, also with a step long after the end.
+In the simulator, `TestAnEndedCountStaysEnded` takes the header through a takeover, restarts and a move, and catches four planted mistakes.
 
 **Cost.** A slot cannot know which keys had which ends. So after a step back, new counts can get `TRYAGAIN` while their ends lie in time that the clocks have shown before. A header takes up to 130 more bytes, and a number whose `EXAT` has moved up to 10.
