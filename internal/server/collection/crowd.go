@@ -1,54 +1,47 @@
 package collection
 
 import (
-	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/regrid/regrid/internal/op"
 )
 
 // A crowd is the members of one hash, if they do not fit in a page. The hash has no secret, so anyone can make one.
-// A scan goes through it in the order of a second hash, which its cursor has above the first. That order is not
-// stored, so each page looks at the whole crowd.
+// A scan goes through it in the order of their digests. That order is not stored, so each page looks at the whole crowd.
 
-// fineBits is the second hash's size. It keeps cursors below 2^53, which any client holds exactly.
-const fineBits = 21
-
-func fineHashOf(member []byte) uint64 {
-	sum := sha256.Sum256(member)
-	return binary.BigEndian.Uint64(sum[:]) >> (64 - fineBits)
-}
+const (
+	// mostUnparted leaves room in a reply for its cursor.
+	mostUnparted = op.MaxReply - 256
+	// A score takes at most scoreText more in a reply than it does stored.
+	scoreText = 24
+)
 
 type crowded struct {
 	element
-	fine uint64
+	digest digest
 }
 
 // crowdFrom is pageFrom within a crowd.
-func (c *Collection) crowdFrom(cursor uint64, patternBytes int) (page []element, next uint64) {
-	hash, from, end := uint32(cursor), cursor>>32, uint64(1<<fineBits)
+func (c *Collection) crowdFrom(at scanCursor, patternBytes int) (page []element, next scanCursor) {
+	next.hash = at.hash + 1
 	var lowest []crowded
-	size := 0
+	added := 0
 	trim := func() {
-		slices.SortFunc(lowest, func(a, b crowded) int { return cmp.Compare(a.fine, b.fine) })
-		size = 0
-		for i, m := range lowest {
-			if size += m.size(); overflows(size, patternBytes) && m.fine != lowest[0].fine {
-				end = m.fine
-				lowest = slices.DeleteFunc(lowest[:i], func(m crowded) bool { return m.fine == end })
-				break
-			}
+		slices.SortFunc(lowest, func(a, b crowded) int { return a.digest.compare(b.digest) })
+		if count, end := c.endOfPage(lowest, patternBytes); count < len(lowest) {
+			lowest, next = lowest[:count], scanCursor{hash: at.hash, from: end}
 		}
-		size = 0
+		added = 0
 	}
-	c.walk(c.entries.Rank(c.hashKey(hash, nil)), c.entries.Len(), false, func(e element) bool {
-		if hashOf(e.member) != hash {
+	c.walk(c.entries.Rank(c.hashKey(at.hash, nil)), c.entries.Len(), false, func(e element) bool {
+		if hashOf(e.member) != at.hash {
 			return false
 		}
 		c.spend(len(e.member)+sha256.BlockSize, time.Nanosecond)
-		if fine := fineHashOf(e.member); from <= fine && fine < end {
-			if lowest, size = append(lowest, crowded{e, fine}), size+e.size(); size > scanBytes {
+		if d := digest(sha256.Sum256(e.member)); d.compare(at.from) >= 0 && (next.hash != at.hash || d.compare(next.from) < 0) {
+			if lowest, added = append(lowest, crowded{e, d}), added+e.size(); added > scanBytes {
 				trim()
 			}
 		}
@@ -58,8 +51,32 @@ func (c *Collection) crowdFrom(cursor uint64, patternBytes int) (page []element,
 	for _, m := range lowest {
 		page = append(page, m.element)
 	}
-	if end == 1<<fineBits {
-		return page, uint64(hash + 1)
+	return page, next
+}
+
+// endOfPage returns how many of some sorted members a page takes, and where the next starts. Not every client
+// can hold a long cursor, so it parts those of the same fine bits only if no reply would hold them.
+func (c *Collection) endOfPage(sorted []crowded, patternBytes int) (count int, end digest) {
+	size, replied := 0, 0
+	for i, m := range sorted {
+		size, replied = size+m.size(), replied+c.repliedSize(m.element)
+		switch fine := m.digest.fine(); {
+		case fine != sorted[0].digest.fine() && overflows(size, patternBytes):
+			return slices.IndexFunc(sorted, func(m crowded) bool { return m.digest.fine() == fine }), leastWith(fine)
+		case replied > mostUnparted:
+			return i, m.digest
+		}
 	}
-	return page, end<<32 | uint64(hash)
+	return len(sorted), end
+}
+
+// repliedSize bounds what an element takes in a reply.
+func (c *Collection) repliedSize(e element) int {
+	switch {
+	case c.width() == 1:
+		return e.size() - len(e.value)
+	case c.kind == op.SortedSet:
+		return e.size() + scoreText
+	}
+	return e.size()
 }

@@ -17,7 +17,7 @@ type request struct {
 	low, high bound
 	// offset is how many members or matches to pass over, count how many to take, and reach how many to look at.
 	offset, count, reach int64
-	cursor               uint64
+	cursor               scanCursor
 	step                 int64
 	floatStep            *big.Float
 	// work is an estimate of the processor time taken beside the entries' own.

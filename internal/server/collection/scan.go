@@ -2,8 +2,6 @@ package collection
 
 import (
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/glob"
@@ -28,13 +26,6 @@ var (
 	errLongPattern = fmt.Errorf("ERR the pattern is longer than %d bytes", op.MaxKey)
 	errPattern     = fmt.Errorf("ERR the length of the pattern times that of a member is over %d; scan without MATCH", matchSteps)
 )
-
-func parseCursor(r *request) (err error) {
-	if r.cursor, err = strconv.ParseUint(strings.TrimPrefix(string(r.args[0]), "+"), 10, 64); err != nil {
-		return errCursor
-	}
-	return nil
-}
 
 // parseScanOptions returns a nil pattern if every member matches.
 func parseScanOptions(r *request) (pattern []byte, err error) {
@@ -72,12 +63,14 @@ func (c *Collection) scan() error {
 		return err
 	}
 	var page []element
-	var next uint64
+	var next scanCursor
 	if c.length() <= wholeScanCount && c.size <= wholeScanBytes && len(pattern)*c.size <= matchSteps {
 		for e := range c.all {
 			page = append(page, e)
 		}
-	} else if c.cursor>>32 < 1<<fineBits {
+	} else if c.cursor.alien {
+		return errCursor
+	} else {
 		page, next = c.pageFrom(c.cursor, len(pattern))
 	}
 	matches := page[:0]
@@ -90,7 +83,7 @@ func (c *Collection) scan() error {
 			matches = append(matches, e)
 		}
 	}
-	c.reply = op.AppendText(op.AppendArray(c.reply, 2), op.Bulk, strconv.FormatUint(next, 10))
+	c.reply = op.AppendText(op.AppendArray(c.reply, 2), op.Bulk, next.String())
 	c.reply = op.AppendArray(c.reply, c.width()*len(matches))
 	for _, e := range matches {
 		c.addElement(e)
@@ -103,23 +96,23 @@ func overflows(size, patternBytes int) bool {
 }
 
 // pageFrom parts members of the same hash only if they are a crowd.
-func (c *Collection) pageFrom(cursor uint64, patternBytes int) (page []element, next uint64) {
-	if cursor>>32 != 0 {
+func (c *Collection) pageFrom(cursor scanCursor, patternBytes int) (page []element, next scanCursor) {
+	if cursor.from != (digest{}) {
 		return c.crowdFrom(cursor, patternBytes)
 	}
 	size, last, lastFrom, crowd := 0, uint32(0), 0, false
-	c.walk(c.entries.Rank(c.hashKey(uint32(cursor), nil)), c.entries.Len(), false, func(e element) bool {
+	c.walk(c.entries.Rank(c.hashKey(cursor.hash, nil)), c.entries.Len(), false, func(e element) bool {
 		hash := hashOf(e.member)
 		size += e.size()
 		switch over := overflows(size, patternBytes); {
 		case len(page) == 0:
 		case hash != last && (over || int64(len(page)) >= min(c.count, maxScanCount)):
-			next = uint64(hash)
+			next.hash = hash
 			return false
 		case hash != last:
 			lastFrom = len(page)
 		case over && lastFrom > 0:
-			page, next = page[:lastFrom], uint64(hash)
+			page, next.hash = page[:lastFrom], hash
 			return false
 		case over && !c.NarrowCursors:
 			crowd = true
@@ -129,7 +122,7 @@ func (c *Collection) pageFrom(cursor uint64, patternBytes int) (page []element, 
 		return true
 	})
 	if crowd {
-		return c.crowdFrom(uint64(last), patternBytes)
+		return c.crowdFrom(scanCursor{hash: last}, patternBytes)
 	}
 	return page, next
 }

@@ -1,7 +1,12 @@
 package register
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"math"
+	"math/big"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -72,5 +77,67 @@ func TestAScanListsEachMemberOfOneHashOnce(t *testing.T) {
 				t.Fatalf("%s listed %q %d times", commands[0], member, listed[member])
 			}
 		}
+	}
+}
+
+// knottedMembers returns three of a crowd that also agree in the first 21 bits of their SHA-256.
+func knottedMembers() []string {
+	seen := map[uint32][]string{}
+	for n := 0; ; n++ {
+		sum := sha256.Sum256([]byte(crowdMember(n)))
+		fine := binary.BigEndian.Uint32(sum[:]) >> 11
+		if seen[fine] = append(seen[fine], crowdMember(n)); len(seen[fine]) == 3 {
+			return seen[fine]
+		}
+	}
+}
+
+func TestAScanPassesFieldsThatAgreeInBothHashes(t *testing.T) {
+	knot := knottedMembers()
+	for name, c := range map[string]struct {
+		size          int
+		options       []string
+		deletes, long bool
+	}{
+		"large":          {size: 600_000, long: true},
+		"deleted":        {size: 600_000, deletes: true, long: true},
+		"without values": {size: 600_000, options: []string{"NOVALUES"}},
+		"in one reply":   {size: 360_000},
+	} {
+		o, members := crowdOf(t, "hash")
+		for _, field := range knot {
+			o.ask("HSET", "k", field, strings.Repeat("v", c.size))
+		}
+		listed, long := map[string]int{}, false
+		for cursor := "0"; len(listed) == 0 || cursor != "0"; {
+			reply := o.ask(append([]string{"HSCAN", "k", cursor, "COUNT", "50"}, c.options...)...)
+			if len(reply.Elems) < 2 {
+				t.Fatalf("%s, at %s: %s", name, cursor, reply.Bytes)
+			}
+			for _, item := range reply.Elems[1].Elems {
+				if listed[string(item.Bytes)]++; c.deletes {
+					o.ask("HDEL", "k", string(item.Bytes))
+				}
+			}
+			cursor = string(reply.Elems[0].Bytes)
+			if number, _ := new(big.Int).SetString(cursor, 10); number.BitLen() > 53 {
+				long = true
+				expectNoCutCursor(o, number)
+			}
+		}
+		for _, member := range append(members, knot...) {
+			if listed[member] != 1 || long != c.long {
+				t.Fatalf("%s: listed %q %d times; a long cursor: %t", name, member, listed[member], long)
+			}
+		}
+	}
+}
+
+// expectNoCutCursor has clients round a cursor, clamp it, or keep its low bits. None may pass for another place, or for the end.
+func expectNoCutCursor(o *owner, cursor *big.Int) {
+	rounded, _ := cursor.Float64()
+	low := new(big.Int).And(cursor, new(big.Int).SetUint64(math.MaxUint64))
+	for _, cut := range []any{rounded, fmt.Sprintf("%.0f", rounded), strconv.FormatFloat(rounded, 'f', -1, 64), math.MaxInt64, uint64(math.MaxUint64), low} {
+		o.expect(fmt.Sprintf("HSCAN k %v -> -ERR invalid cursor", cut))
 	}
 }
