@@ -60,7 +60,7 @@ func AppendDump(dump []byte, kind op.Type, items iter.Seq[[]byte]) ([]byte, erro
 	}
 	members := 0
 	if _, fault := walkDump(kind, dump, func(element) { members++ }); fault != 0 {
-		return nil, fmt.Errorf("the %v is over the limit of %d bytes, or a member over that of %d", kind, MaxSize, op.MaxValue)
+		return nil, fmt.Errorf("the %v is over the limit of %d bytes, or a member with its value and %d more over that of %d", kind, MaxSize, elementBytes, op.MaxValue)
 	}
 	if member, twice := repeatedMember(kind, dump, members); twice {
 		return nil, fmt.Errorf("the %v has the member %.60q twice", kind, member)

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"math"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
@@ -82,7 +83,7 @@ func (e *expiry) begin(env *Env) {
 }
 
 const (
-	// maxMillis, 140,000 years, keeps arithmetic in microseconds from overflowing.
+	// maxMillis, 140,000 years, keeps arithmetic in microseconds from overflowing. No countdown goes beyond it, though a deadline may.
 	maxMillis = 1 << 52
 	// A lease lasts 1% and 1 ms longer than asked, since the holder's stopwatch
 	// may run slower than a node's. NTP slews a clock by at most 0.05%.
@@ -101,7 +102,9 @@ func clampMillis(millis int64) int64 { return max(-maxMillis, min(millis, maxMil
 func requestedExpiry(o *op.Op, env *Env) expiry {
 	switch o.Expiry {
 	case op.ExpireIn:
-		e := expiry{set: true, left: clampMillis(o.Millis) * 1000, deadline: (env.Wall+env.MayLag)/1000 + clampMillis(o.Millis)}
+		now := (env.Wall + env.MayLag) / 1000
+		deadline := now + min(o.Millis, math.MaxInt64-max(now, 0))
+		e := expiry{set: true, left: (clampMillis(deadline) - now) * 1000, deadline: deadline}
 		if env.ClocksDisagree() {
 			e.spread = (env.MayLead + env.MayLag) / 1000
 		}
@@ -167,7 +170,8 @@ func (e *expiry) millisLeft() int64 {
 	if !e.set {
 		return -1
 	}
-	return (max(e.left-e.margin, 1) + 999) / 1000
+	uncounted := max(e.deadline-clampMillis(e.deadline)-e.shift, 0)
+	return (max(e.left-e.margin, 1)+999)/1000 + uncounted
 }
 
 // unixMillis returns -1 if there is no expiry.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -173,5 +174,20 @@ func TestAHeadWithATypeOrAFlagOfALaterFormatIsRefused(t *testing.T) {
 		o.change.Head = append(binary.AppendUvarint([]byte{isFormat3 | hasMore}, more|hasInline), 1, 1, '1')
 		o.propose()
 		o.expect(`GET k -> ` + want)
+	}
+}
+
+func TestAnExpiryBeyondAnyCountdownIsShownWhole(t *testing.T) {
+	const far = 9e18
+	for _, start := range []string{"SET k v PX %[1]d", "SET k v PXAT %[2]d", "REG.RESTORE k 7 v PXAT %[2]d"} {
+		o := newOwner(t)
+		o.env.Wall -= o.env.Wall % 1000
+		end := o.env.Wall/1000 + far
+		o.ask(strings.Fields(fmt.Sprintf(start, int64(far), end))...)
+		for _, left := range []int64{far, far - 5000} {
+			o.expect(fmt.Sprint("PTTL k -> ", left), fmt.Sprint("PEXPIRETIME k -> ", end), fmt.Sprint("PEXPIRE k ", left-1000, " GT -> 0"))
+			o.pass(5 * time.Second)
+			o.failOver()
+		}
 	}
 }
