@@ -144,7 +144,8 @@ func (b *Batch) decodeSteps(v resp.Value) ([]Reply, bool) {
 // noteRefusedStep takes an error that has no call in its place. If it is the reply to a transaction's
 // MULTI or step, it says more than EXEC will. The caller holds mu.
 func (c *conn) noteRefusedStep(reply resp.Value) {
-	for behind := range min(c.sent.Len(), 1+MaxSteps) {
+	const mostQueued = 2 + MaxSteps // with MULTI and a frontStep
+	for behind := range min(c.sent.Len(), mostQueued) {
 		if call := *c.sent.Nth(behind); call != nil {
 			if behind < call.queued && call.refusedStep == nil {
 				call.refusedStep = slices.Clone(reply.Bytes)

@@ -17,6 +17,8 @@ const (
 	MaxReply = MaxValue + 1<<16
 	// MaxSteps bounds the commands of a transaction or a script.
 	MaxSteps = 1000
+	// FrontSteps is how many more a transaction may have from release 7 on, since clients put them in front of a caller's.
+	FrontSteps = 1
 	// MaxRestoredVersion is the most that may be asked for without FORCE, and
 	// MaxForcedVersion the most that a writer may ask for.
 	MaxRestoredVersion = 1 << 52

@@ -104,6 +104,13 @@ func TestAGoClientNeedsNoRightToWriteWhatItReads(t *testing.T) {
 	replies, err = c.Commit(ctx, &b)
 	must(t, err)
 	same(t, shown(string(replies[0].Data), replies[1].Number), "2 6")
+	b.Get("surge:{a}")
+	for range client.MaxSteps - 1 {
+		b.Add("promo:{a}", 1)
+	}
+	replies, err = c.Commit(ctx, &b)
+	must(t, err)
+	same(t, shown(len(replies), replies[client.MaxSteps-1].Number), "1000 1005")
 	if _, err := c.Copy(ctx, "promo:{a}", "surge:{a}"); !errors.Is(err, client.ErrDenied) || !errors.Is(err, client.ErrNotApplied) {
 		t.Errorf("writing the other team's key gave %v", err)
 	}

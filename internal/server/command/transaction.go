@@ -51,7 +51,7 @@ var execRight = acl.Named("exec")
 // Join makes one operation of a transaction that is not empty. Its Access is what the
 // id needs. The caller must check that of each step, and that each guard's key may be read.
 func (t *Transaction) Join() (Parsed, error) {
-	if t.Empty() || len(t.Steps) > op.MaxSteps {
+	if t.Empty() || len(t.Steps) > op.MaxSteps+op.FrontSteps {
 		return Parsed{}, errMultiLength
 	}
 	o, all := op.Op{Code: op.Multi, ID: t.ID}, places{first: t.key()}

@@ -1,9 +1,11 @@
 package front
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -14,4 +16,18 @@ func TestNothingIsSentBeforeTheOwnersReleaseIsKnown(t *testing.T) {
 		ONCE a:1799152840123456 DEL a b -> -ERR CLUSTERDOWN ...`)
 	oldest.Store(int64(release.V6))
 	c.converse(`ONCE a:1799152840123456 INCR k -> "k"`)
+}
+
+func TestTheStepThatAClientPutsInFrontIsNotCountedAfterTheFinish(t *testing.T) {
+	var oldest atomic.Int64
+	c := startRig(t, Config{OldestPeer: func() release.Version { return release.Version(oldest.Load()) }}).dial()
+	const step, refused = "\nGET {k}a -> QUEUED", "\nGET k -> -ERR a transaction holds at most 1000...\nEXEC -> -EXECABORT..."
+	for _, front := range []string{"REG.FLOOR k", "REG.STAMP k", "REG.STAMP k {k}b"} {
+		full := "MULTI -> OK\n" + front + " -> QUEUED" + strings.Repeat(step, op.MaxSteps-1)
+		oldest.Store(int64(release.V6))
+		c.converse(full + refused)
+		oldest.Store(int64(release.V7))
+		c.converse(full + step + refused)
+		c.converse(full + step + "\nEXEC -> \"k\"")
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // transaction gathers the commands between MULTI and EXEC. They reach the owner as
@@ -82,6 +83,17 @@ func (s *session) multi([][]byte) {
 	s.replyOK()
 }
 
+var floorRight, stampRight = acl.Named("reg.floor"), acl.Named("reg.stamp")
+
+// countedSteps leaves out the one that clients put in front for a user who may only read the first key. See clients/SPEC.md.
+func (s *session) countedSteps() int {
+	steps := s.transaction.steps
+	if len(steps) > 0 && (steps[0].Right == floorRight || steps[0].Right == stampRight) && s.oldestOwner() >= release.V7 {
+		return len(steps) - op.FrontSteps
+	}
+	return len(steps)
+}
+
 func (s *session) queue(step command.Parsed) {
 	t, size := s.transaction, len(step.Key)+len(step.Op)
 	switch {
@@ -89,7 +101,7 @@ func (s *session) queue(step command.Parsed) {
 		s.refuse(errUnopened)
 	case step.Wait:
 		s.refuse(errNotInMulti("reg.wait"))
-	case len(t.steps) == op.MaxSteps || t.bytes+size > op.MaxSize:
+	case s.countedSteps() >= op.MaxSteps || t.bytes+size > op.MaxSize:
 		s.refuse(fmt.Sprintf("ERR a transaction holds at most %d commands and %d bytes", op.MaxSteps, op.MaxSize))
 	default:
 		step.Key, step.Op = bytes.Clone(step.Key), bytes.Clone(step.Op)

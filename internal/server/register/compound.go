@@ -23,7 +23,7 @@ func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
 	var step op.Op
 	steps := 0
 	for items := wire.NewReader(o.Items); items.Len() > 0; steps++ {
-		if steps == op.MaxSteps || !step.Decode(items.Bytes()) || step.Code == op.Multi || step.ID.Time != 0 {
+		if steps == op.MaxSteps+op.FrontSteps || !step.Decode(items.Bytes()) || step.Code == op.Multi || step.ID.Time != 0 {
 			return op.AppendFault(reply, op.Malformed)
 		}
 		// A retry through a node of release 5 would be told that such a transaction cannot have run.
