@@ -155,4 +155,7 @@ func readOnlyFirstStep(s *scene) {
 	s.wantValues("[OK 5]", watch, get)
 	s.writeTo("6", s.key)
 	s.wantValues("[OK QUEUED <nil>]", multi, get, exec)
+	const others = 999 // The transaction is as long as may be.
+	sets := slices.Repeat([][]string{{"SET", "{" + s.key + "}+", "v"}}, others)
+	s.wantValues("[OK"+strings.Repeat(" QUEUED", 1+others)+" [6"+strings.Repeat(" OK", others)+"]]", slices.Concat([][]string{multi, get}, sets, [][]string{exec})...)
 }
