@@ -93,7 +93,7 @@ func (r *Register) raiseFloor(o *op.Op) bool {
 		r.version, r.changed = o.Version, true
 	}
 	if horizon := max(o.Millis, 0) * 1000; horizon > max(r.receipts.horizon, r.env.BaseHorizon) {
-		r.receipts.horizon, r.receipts.gap, r.changed = horizon, unused{}, true
+		r.receipts.horizon, r.changed = horizon, true
 	}
 	return true
 }

@@ -32,7 +32,6 @@ type head struct {
 	// The encoding ends with the ledger, of which these are what read has passed over.
 	flags      byte
 	oldHorizon int64
-	gap        unused
 	rest       []byte
 }
 
@@ -75,9 +74,8 @@ const (
 	sideShift = 12
 	moreEnded = 1 << 13
 	moreSpan  = 1 << 14
-	moreGap   = 1 << 15
 
-	moreKnown = 1<<16 - 1
+	moreKnown = 1<<15 - 1
 )
 
 // The first byte of a part. Packages leaves and table each have one more.
@@ -145,8 +143,7 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 		flags |= e.flags()
 	}
 	switch more := value | byte(h.kind)<<typeShift; {
-	case h.binding != nil || h.arrival.isSet() || h.side != 0 || e.exported != 0 || e.ended != 0 && !h.present || h.hasSpan() || l.gap != unused{}:
-		h.gap = l.gap
+	case h.binding != nil || h.arrival.isSet() || h.side != 0 || e.exported != 0 || e.ended != 0 && !h.present || h.hasSpan():
 		dst = h.appendRare(append(dst, flags|hasMore), uint64(more))
 	case e.term.isSet():
 		dst = e.appendTerms(binary.AppendUvarint(append(dst, flags|hasMore), e.moreFlags()|uint64(more)))
@@ -189,9 +186,6 @@ func (h *head) appendRare(dst []byte, more uint64) []byte {
 	if h.hasSpan() {
 		more, dst = more|moreSpan, appendUvarints(dst, e.span)
 	}
-	if h.gap != (unused{}) {
-		more, dst = more|moreGap, appendUvarints(dst, h.gap.after, h.gap.before-h.gap.after)
-	}
 	var flags [binary.MaxVarintLen16]byte
 	return slices.Insert(dst, start, binary.AppendUvarint(flags[:0], more|uint64(h.side)<<sideShift)...)
 }
@@ -212,10 +206,6 @@ func (h *head) readRare(r *wire.Reader, more uint64) {
 	}
 	if more&moreSpan != 0 {
 		h.expiry.span = int64(r.Uvarint())
-	}
-	if more&moreGap != 0 {
-		h.gap.after = int64(r.Uvarint())
-		h.gap.before = h.gap.after + int64(r.Uvarint())
 	}
 }
 

@@ -42,7 +42,6 @@ type ledger struct {
 	// that were dropped for being acknowledged. There are fences only beside receipts.
 	horizon int64
 	fences  fences
-	gap     unused
 	// clock is what packs are dated by. It starts again when there are none.
 	clock ticks
 	packs packSummary
@@ -135,7 +134,7 @@ func (l *ledger) append(dst []byte) []byte {
 // read decodes the end of a head that has been served for some time. It overwrites
 // l, and reports whether the bytes were sound.
 func (l *ledger) read(h *head, served time.Duration) bool {
-	*l = ledger{horizon: h.oldHorizon, gap: h.gap, waited: ticks(served / tick)}
+	*l = ledger{horizon: h.oldHorizon, waited: ticks(served / tick)}
 	r := wire.NewReader(h.rest)
 	if h.flags&isFormat3 == 0 {
 		l.readOld(&r, h.flags)

@@ -93,7 +93,7 @@ func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
 		return latest, 0
 	case latest != nil:
 		return nil, op.LaneMovedOn
-	case id.Time <= b.env.BaseHorizon, id.Time <= b.horizon && !b.gap.has(id.Time):
+	case id.Time <= max(b.horizon, b.env.BaseHorizon):
 		return nil, op.IDExpired
 	}
 	return nil, b.fences.refusal(id, b.env.BaseFence)
@@ -139,8 +139,7 @@ func (b *receipts) dropOld(maxPacks int) {
 		if last.age.duration() < keep || b.untilWindowEnds(b.env, last.time()) > 0 {
 			break
 		}
-		b.cover(last.time(), last.time())
-		b.held = b.held[:len(b.held)-1]
+		b.horizon, b.held = max(b.horizon, last.time()), b.held[:len(b.held)-1]
 	}
 	if len(b.held) == 0 {
 		b.tail = nil
@@ -152,8 +151,7 @@ func (b *receipts) dropOld(maxPacks int) {
 // only in a change that adds a receipt, so by then it too is a window old.
 func (b *receipts) foldFence() {
 	if b.empty() {
-		b.cover(0, b.fences.latest())
-		b.fences = fences{}
+		b.horizon, b.fences = max(b.horizon, b.fences.latest()), fences{}
 	}
 }
 
@@ -171,9 +169,7 @@ func (b *receipts) dropOldPacks(limit int) {
 			b.packs.oldest = b.clock - ticks(max(b.env.Window+windowMargin-wait, 0)/tick)
 			return false
 		}
-		for _, r := range p.receipts().all {
-			b.cover(r.time(), r.time())
-		}
+		b.horizon = max(b.horizon, p.latest())
 		b.packs.remove(p)
 		b.leaving = append(b.leaving, part)
 		return b.packs.count > 0
