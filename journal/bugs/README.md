@@ -172,6 +172,7 @@ In the order of their names.
 - [The alert on failing requests cannot fire at the default interval](failing-requests-alert-cannot-fire.md)
 - [A failover over a narrow link does not end](failover-over-a-narrow-link-never-ends.md)
 - [A sound disk loses its vote after two stalls, or by a wrong clock](false-sign-after-two-stalls.md)
+- [An expiry beyond 2^52 ms was cut down](far-expiry-is-cut-down.md)
 - [A far waiter lost its turn](far-waiter-is-passed.md)
 - [One fast clock ended a quota's shift early](fast-clock-ends-a-shift-early.md)
 - [A moment with one fast clock stayed in every deadline that was set then](fast-clock-stays-in-the-deadline.md)
@@ -346,6 +347,7 @@ In the order of their names.
 - [A long pipeline hangs its writer](long-pipeline-hangs-its-writer.md)
 - [A test wrote to a connection that it wanted closed](long-tls-record-test.md)
 - [After a path had grown longer, no slot was handed over it](longer-path-is-backlogged-for-good.md)
+- [A transaction of 1,000 steps failed if its first key was read-only](longest-transaction-fails-with-a-read-only-key.md)
 - [Fault tests that had been loosened](loosened-tests.md)
 - [A link that lost packets was kept, though others could relay](lossy-link-fails-requests.md)
 - [An owner that lost packets at random kept its slots for over 2 s](lossy-owner-keeps-its-slots.md)

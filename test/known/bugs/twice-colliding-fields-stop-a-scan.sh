@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Expected to fail.
-# Two fields of 600 KB are chosen to collide in both hashes of a scan's cursor. HSCAN gets an error there. CONTROL=1 has them collide in one.
+# Two fields of 600 KB are chosen to collide in both hashes of a scan's cursor. HSCAN gives one there that does not fit in go-redis's 64 bits. CONTROL=1 has them collide in one.
 source "$(dirname "$0")/../lib.sh"
 tools python3; cluster 1
 py "${CONTROL:-0}" <<'END'
@@ -15,8 +15,13 @@ for n in itertools.count():
         break
 for name in seen[fine], field:
     assert ask("HSET", "h", name, "x" * 600000) == b":1"
-reply = ask("HSCAN", "h", 0)
-print(str(reply)[:80])
-sys.exit(10 if b"too long" in reply else 0)
+cursors, listed = [0], []
+while cursors[-1] or not listed:
+    cursor, page = ask("HSCAN", "h", cursors[-1])
+    cursors.append(int(cursor))
+    listed += page[::2]
+print(cursors)
+assert sorted(listed) == [seen[fine], field]
+sys.exit(10 if max(cursors) >= 2**64 else 0)
 END
 verdict $?

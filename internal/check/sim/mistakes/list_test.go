@@ -424,7 +424,7 @@ var mistakes = []mistake{
 		{"engine/link/timeofday/vote.go", "c.OwnWall\n\tif v.held {", "c.OwnWall\n\tif false {"},
 	}},
 	{name: "a deadline by the slower of two clocks", story: "TestADeadlineThatAPowerCutLeavesWide", in: registers, symptom: "ended early", edits: []edit{
-		{"register/expiry.go", "(env.Wall+env.MayLag)/1000", "env.Wall/1000"},
+		{"register/expiry.go", "(env.Wall + env.MayLag) / 1000", "env.Wall / 1000"},
 	}},
 	{name: "a time of day by the faster of two clocks", story: "TestAnExpiryAtATimeOfDayGoesByTheSlower", in: registers, symptom: "GET k: got nil", edits: []edit{
 		{"register/expiry.go", "*1000 - (env.Wall - env.MayLead), deadline", "*1000 - env.Wall, deadline"},
