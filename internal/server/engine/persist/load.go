@@ -1,6 +1,7 @@
 package persist
 
 import (
+	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
@@ -57,7 +58,9 @@ func (d *Disk) restore(record *paxos.Record) error {
 	if record.Note != nil {
 		return d.file.lifetime.read(record.Note)
 	}
-	record.MarkTimed(register.Timed)
+	if string(record.Key()) != bundle.MarkKey { // Its head is no register's.
+		record.MarkTimed(register.Timed)
+	}
 	return d.node.Restore(record)
 }
 
