@@ -14,6 +14,7 @@ func TestConsensusImportsNoClockLinkOrCommand(t *testing.T) {
 	allowed := []string{
 		"bytes", "cmp", "encoding/binary", "errors", "fmt", "iter", "maps", "math", "math/bits", "math/rand/v2", "slices", "unsafe",
 		module + "fifo", module + "keyslot", module + "pool", module + "prefetch", module + "wire", module + "server/table", module + "server/table/moment",
+		module + "server/table/spans",
 	}
 	direct := listPackages(t, "-f", `{{join .Imports "\n"}}`)
 	for _, path := range direct {

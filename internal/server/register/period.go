@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
-	"github.com/regrid/regrid/internal/server/spans"
+	"github.com/regrid/regrid/internal/server/table/spans"
 )
 
 // A count that lasts until a time of day expires by its countdown, like any key. If the clocks step back, that time comes

@@ -18,9 +18,9 @@ import (
 	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/server/collection/leaves"
 	"github.com/regrid/regrid/internal/server/script"
-	"github.com/regrid/regrid/internal/server/spans"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/server/table/moment"
+	"github.com/regrid/regrid/internal/server/table/spans"
 	"github.com/regrid/regrid/internal/server/turns"
 )
 

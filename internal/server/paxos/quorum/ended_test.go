@@ -3,8 +3,8 @@ package quorum
 import (
 	"testing"
 
-	"github.com/regrid/regrid/internal/server/spans"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/spans"
 )
 
 func TestAHeaderKeepsTheEndsOfCounts(t *testing.T) {

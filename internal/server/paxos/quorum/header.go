@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/regrid/regrid/internal/server/spans"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/spans"
 	"github.com/regrid/regrid/internal/wire"
 )
 
