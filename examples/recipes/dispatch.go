@@ -27,6 +27,7 @@ return 'assigned'`
 // after a reset. If both have, it adds up what each has gained, or all of both if one has shrunk.
 // The note lies outside and never expires, so that it is there whenever the copies are, and a backup of the prefix has neither.
 // It has its own version too. If an import has given it another, only the count tells whether the copies have changed.
+// A copy gets the time that is left, and the very same end unless the clocks have stepped.
 // It uses no COPY and no hash, which need more rights than the earlier recipe did.
 const shareAndAssign = `local function assign()
 ` + AssignScript + `
@@ -40,7 +41,9 @@ local function noted(i) return note[i] or 0 end
 local function changed(i) return version(i) ~= noted(i) end
 local function ending(i) return redis.call('PEXPIRETIME', KEYS[i]) end
 local function endWith(from, to)
-  if ending(from) > 0 then redis.call('PEXPIREAT', KEYS[to], ending(from), 'NX') end
+  local left = redis.call('PTTL', KEYS[from])
+  if left <= 0 or redis.call('PEXPIRE', KEYS[to], left, 'NX') == 0 then return end
+  if math.abs(ending(to) - ending(from)) < 1000 then redis.call('PEXPIREAT', KEYS[to], ending(from)) end
 end
 local function copy(from, to)
   local value = redis.call('GET', KEYS[from])
