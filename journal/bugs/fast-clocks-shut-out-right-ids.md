@@ -11,10 +11,20 @@ Take an id that is in only one of them. It arrives when true time has reached it
 
 **They could be shortened.** That proof covers only the dates that the fast clocks showed. Ids from the hour that they skipped could run, and those are what the test sends. The refusals would then come an hour later, and last as long as the fault did. Nothing is gained if the fault lasted as long as the clocks were ahead.
 
-That was designed, and not built:
+**That was built, and taken out again** (bae7896c, 953ab6b3). Each register kept the widest gap under its horizon in which it had dropped no receipt, and ran ids from there.
+In the register's test harness, with a window of 10 s, the clocks were an hour fast for 40 s, and then right for 200 s:
 
-- Each register's horizon and fences, and the slot's, would become spans, as [the ends of counts](other-counts-start-again.md) are. No node knows that it is fast, so every register that was written under an id would always store them.
-- Receipts leave in the order in which they came. Those that are dated ahead would hold all later ones for the hour, so a busy key would be refused for want of room instead.
-- A lane's dates only rise, so a client's lanes from that time stay refused anyway.
+| Key | Right ids refused | Bytes of receipts, at the start and end of those 200 s |
+|---|---|---|
+| One write a second, in an `ack~` lane | None | No packs |
+| One a second, each in a new lane | None | 381; 5,767 |
+| 100 a second, likewise | None | 30,140; 597,949 |
+| Deleted while the clocks were fast | All | |
+
+- **Every cluster would pay.** No node knows that it is fast, so each register that was ever written under an id stores a gap. An idle head went from 16 bytes to 28, which `TestIdleHeadIsSmall` forbids.
+- **Receipts pile up.** They leave in the order in which they came, so those that are dated ahead hold all later ones for the hour.
+- **A removed key still shuts its whole slot**, whose header has one horizon. That would need spans, as [the ends of counts](other-counts-start-again.md) have.
+
+The last two could be mended. The first cannot, and the refusals would still come an hour later.
 
 **Test.** `test/known/bugs/fast-clocks-shut-out-right-ids.sh`.
