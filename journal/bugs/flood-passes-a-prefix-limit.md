@@ -15,3 +15,11 @@ To wait for all members would close that. But an owner drops the answers that co
 On busy cores, three runs of six stored eight.
 
 **Rejected, by arithmetic.** To count a write as under way for a quarter of a second after its answer. A small prefix would then take four large writes a second at each node, though it deleted as much.
+
+**Tried, and not kept.** A large write stayed under way until every peer that is heard had answered its batch of accepts, or for a quarter of a second. One run of ten still stored eight.
+
+- A member whose link is backlogged is left out of large changes, growth too, and so owes no answer. In the simulator, two owners whose link had just gone from 10 ms to 90 stored ten values where five reach the limit, with the change as without.
+- By reading: a large accept waits in a lane, where later batches pass it, and their answers settle its debt.
+- By reading: two shards can both find room before either has counted its write.
+
+`Links.Answered` allows for lanes. But it trails by two heartbeats even on a free link, which would set the pace near a limit.

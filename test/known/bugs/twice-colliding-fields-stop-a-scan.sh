@@ -17,9 +17,9 @@ for name in seen[fine], field:
     assert ask("HSET", "h", name, "x" * 600000) == b":1"
 cursors, listed = [0], []
 while cursors[-1] or not listed:
-    cursor, page = ask("HSCAN", "h", cursors[-1])
-    cursors.append(int(cursor))
-    listed += page[::2]
+    _, cursor, page = ask("HSCAN", "h", cursors[-1])
+    cursors.append(int(cursor[1:]))
+    listed += [bulk[1:] for bulk in page[1::2]]
 print(cursors)
 assert sorted(listed) == [seen[fine], field]
 sys.exit(10 if max(cursors) >= 2**64 else 0)
