@@ -147,11 +147,12 @@ func (w *world) readAndDelete() {
 // at their brim may stay behind if their disks hold more than the others'. Then none can be spared.
 func (w *world) awaitService(moves bool) {
 	unserved := func(slot uint16) bool { return len(w.owners(slot)) == 0 }
+	sparesNone := func(members []engine.NodeID) bool { return len(members) < 3 }
 	uneven := w.machines[0].capacity != 0 && len(w.machines) != len(w.placement[0])
 	switch obstacle := w.runUntilWhole(); {
 	case obstacle != nil && !moves && !uneven:
 		w.stuck(obstacle)
-	case obstacle == nil && len(w.placement[0]) >= 3 && w.chance(0.5):
+	case obstacle == nil && !slices.ContainsFunc(w.placement, sparesNone) && w.chance(0.5):
 		w.logf("the squeeze goes on without a node")
 		w.pickTarget().kill(w.chance(0.5))
 	}
