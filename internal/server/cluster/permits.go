@@ -119,6 +119,7 @@ func (a *Agent) resume(ctx context.Context, word Resumption) (Recovery, error) {
 	if err != nil {
 		return Recovery{}, err
 	}
+	survey = withoutHung(survey, state)
 	decide := survey.Resume
 	if word.AcceptDataLoss {
 		decide = survey.ResumeAtRisk
@@ -163,6 +164,17 @@ func (a *Agent) dryRun(ctx context.Context, state status.Survey) []rescue.Case {
 		return nil
 	}
 	return survey.Cases()
+}
+
+// withoutHung counts a node as silent if its disk has been so for as long as an answer may take. A permit that named it would wait for its promise.
+func withoutHung(survey rescue.Survey, state status.Survey) rescue.Survey {
+	for _, id := range slices.Sorted(maps.Keys(survey.Answers)) {
+		if r := state.Reports[id]; r != nil && !r.Disk.Full && r.Disk.CommitSeconds >= inspectTimeout.Seconds() {
+			delete(survey.Answers, id)
+			survey.Silent = append(survey.Silent, id)
+		}
+	}
+	return survey
 }
 
 func sumUp(ctx context.Context, r *identity.Record, slots slotset.Set, answers map[engine.NodeID]inspection) (rescue.Survey, error) {

@@ -11,6 +11,9 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/control"
+	"github.com/regrid/regrid/internal/server/cluster/rescue"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
@@ -96,5 +99,20 @@ func TestANodeOfAnOlderReleaseIsNeitherAwaitedNorGivenSlots(t *testing.T) {
 	_, err = s.steward.recover(t.Context(), Recovering{})
 	if _, listed := s.steward.currentMap().Node(old.ID); listed || err != nil {
 		t.Errorf("after recover the node is in the map: %t (%v)", listed, err)
+	}
+}
+
+func TestAResumeAwaitsASlowDiskButNotAHungOne(t *testing.T) {
+	members := []engine.NodeID{1, 2, 3}
+	for seconds, want := range map[float64]int{2: 3, 20: 2} {
+		survey := rescue.Survey{Slots: slotset.Of(0), Answers: map[engine.NodeID]rescue.Answer{}}
+		for _, id := range members {
+			held := engine.Holding{Held: true, Whole: true, OnceTrusted: true, Voters: [][]engine.NodeID{members}}
+			survey.Answers[id] = rescue.Answer{Holdings: []engine.Holding{held}}
+		}
+		state := status.Survey{Reports: map[engine.NodeID]*status.Report{1: {Disk: status.Disk{CommitSeconds: seconds}}}}
+		if quorum := withoutHung(survey, state).Resume().Permits[2][0].Quorum; len(quorum) != want {
+			t.Errorf("with a commit of %v s, the permit names %v", seconds, quorum)
+		}
 	}
 }
