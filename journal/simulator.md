@@ -283,6 +283,7 @@ and [behind a nested tunnel](bugs/nested-guide-hides-an-owner.md).
 | 205001252 with `--squeeze`, and 206002441, at 7b222523 | A full member was not caught up in 15 s. In the first, its commits alone passed a limit of 6,000 unstored bytes, so it refused pages. The second has that limit too. | Squeezes of disks have the real limit |
 
 A tester, a model that wrote none of these, reviewed them. It found each reason sound, but three excuses too wide. So settings change during squeezes again, a node is taken away whenever the cluster is whole, and only squeezes of disks lose the small limit.
+Seed 240001361 then failed by my mistake: the node that was taken away was a slot's only member. Now every slot must have three.
 The excuse at an uneven brim still does not ask whether the member that is behind is the full one. It also found a false alarm in the model, for a `ZADD` that changes a score and changes it back.
 In `regrid chaos` it found that 8923a670 had excused refused deletes in a full prefix, and cut a sample from 1,000 to 200. Both are as before again.
 

@@ -60,6 +60,7 @@ In the order of their names.
 - [Any TRYAGAIN could bench a sound node](any-refusal-benches-a-node.md)
 - [The arena panics when it gets no memory](arena-panics-without-memory.md)
 - [`Assign` forgot a driver's minutes if its user lacked `RENAME`](assign-forgets-minutes-without-rename.md)
+- [`Assign` wipes a driver's minutes after the clocks step forward](assign-loses-minutes-after-a-step.md)
 - [`Assign` moves the end of a driver's shift](assign-moves-a-shifts-end.md)
 - [`Assign` deleted restored minutes](assign-undoes-a-restore.md)
 - [`async with` on a cluster's pipeline raised an error without the id](async-with-hides-a-callers-id.md)
@@ -136,6 +137,7 @@ In the order of their names.
 - [Pipelined random draws gave the same members](draws-repeat.md)
 - [A reader's client became the writer at a failover](duplicate-changes-user-at-failover.md)
 - [A copy of a client for another cluster wrote to the first](duplicate-writes-to-the-other-cluster.md)
+- [A node panics at every start, after transactions before a sweep](early-mark-stops-a-node-from-starting.md)
 - [Three pods that lost their volumes never found the other two](emptied-seeds-never-rejoin.md)
 - [A node that returned to an emptied hash tag stalled](emptied-tag-stalls-a-returning-node.md)
 - [An emptied `users.acl` locked every user out](emptied-users-file-locks-everyone-out.md)
@@ -607,6 +609,7 @@ In the order of their names.
 - [An old state followed a package's confirmation](stale-state-follows-a-confirmation.md)
 - [A stall in a node's first quarter second made its disk look old](stall-before-the-first-tend.md)
 - [A disk that stalled while slots were handed to it gave errors elsewhere](stall-during-hand-back.md)
+- [A member whose disk hangs defeats `resume`](stalled-disk-defeats-resume.md)
 - [A stalled disk stopped the finish](stalled-disk-stops-the-finish.md)
 - [An outage by stalled disks counted toward the retry window](stalled-disks-use-up-the-window.md)
 - [After a write that stalled, a commit left the pulse at rest](stalled-lease-leaves-the-pulse-at-rest.md)

@@ -296,3 +296,6 @@ Each file names the test.
 | [ioredis-stays-with-one-node](ioredis-stays-with-one-node.md) | its fixes | open |
 | [prefix-backup-loses-its-bound-keys](prefix-backup-loses-its-bound-keys.md) | its fixes | fixed |
 | [import-of-slots-needs-other-slots](import-of-slots-needs-other-slots.md) | its fixes | fixed |
+| [early-mark-stops-a-node-from-starting](early-mark-stops-a-node-from-starting.md) | its fixes | fixed |
+| [assign-loses-minutes-after-a-step](assign-loses-minutes-after-a-step.md) | its fixes | fixed |
+| [stalled-disk-defeats-resume](stalled-disk-defeats-resume.md) | the release | fixed |
