@@ -6,6 +6,6 @@
 
 **Fix.** From `upgrade finish` on, a first step `REG.FLOOR` or `REG.STAMP` does not count.
 
-**Tests.** `TestTheStepThatAClientPutsInFrontIsNotCountedAfterTheFinish` failed without the fix. `read-only-first-step` and `TestAGoClientNeedsNoRightToWriteWhatItReads` send such a transaction through each client.
+**Tests.** `TestTheStepThatAClientPutsInFrontIsNotCountedAfterTheFinish` failed without the fix. `read-only-first-step` and `TestAGoClientNeedsNoRightToWriteWhatItReads` send such a transaction through go-redis, ioredis, node-redis and the Go client.
 
 **Cost.** None. That step's few bytes still count toward a transaction's 2 MiB.
