@@ -148,3 +148,12 @@ func TestAFullMemberWhoseDiskWasOnlyBusySaysSo(t *testing.T) {
 	busy := func(e Event) bool { return e.Kind == Lagging && e.Reason == DiskBusy }
 	c.expect(slices.ContainsFunc(owner.events, busy), "the owner takes it that the member has no room")
 }
+
+func TestAMemberThatIsNotToldWhatIsChosenForksUpToItsBrim(t *testing.T) {
+	c := withCrowdedMajority(t, false)
+	member := c.nodes[3]
+	member.limitDisk(member.limits.Page.Bytes)
+	member.MemoryLimit, member.DiskToBrim = 1<<40, 1<<30
+	c.elect(2).mustWrite("k", "v")
+	c.expectSameCopies(c.nodes[2], member)
+}
