@@ -656,6 +656,7 @@ In the order of their names.
 - [A retry during an upgrade got `IDREUSED`](upgrade-retry-gets-idreused.md)
 - [Before the finish, `resume` took a superseded original for a moved disk](upgrade-takes-an-original-for-a-copy.md)
 - [An upgraded former member kept slots down](upgraded-former-member-stops-the-confirm.md)
+- [An upgraded node never catches up under an owner of release 6](upgraded-node-never-catches-up.md)
 - [An upgraded original counted if an earlier release had started on it](upgraded-original-with-an-erased-past-counts.md)
 - [A byte of TCP urgent data stalled its connection](urgent-byte-stalls-a-connection.md)
 - [A users file of release 5 was refused](users-file-of-release-5-is-refused.md)

@@ -299,3 +299,4 @@ Each file names the test.
 | [early-mark-stops-a-node-from-starting](early-mark-stops-a-node-from-starting.md) | its fixes | fixed |
 | [assign-loses-minutes-after-a-step](assign-loses-minutes-after-a-step.md) | its fixes | fixed |
 | [stalled-disk-defeats-resume](stalled-disk-defeats-resume.md) | the release | fixed |
+| [upgraded-node-never-catches-up](upgraded-node-never-catches-up.md) | its fixes | fixed, but for a disk that release 6 fills |
