@@ -68,3 +68,47 @@ func TestAViewOnAFullNodeOutlastsTheOverwritingOfItsSlot(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewOnAFullNodeListsLargeKeysOfOnePositionOnce(t *testing.T) {
+	t.Parallel()
+	c := dialClient(t, found(t, local.Options{Nodes: 1, Flags: []string{"--max-memory", "256MiB"}}))
+	set := func(name any, size int) error {
+		_, err := c.Exec(t.Context(), "SET", fmt.Sprint("{z}", name), strings.Repeat("x", size))
+		return err
+	}
+	setTwins := func(size int) { // One page cannot have both dumps.
+		must(t, set("doc129580", size))
+		must(t, set("doc185229", size))
+	}
+	setTwins(450_000)
+	count := 0
+	for set(count, 16_000) == nil {
+		count++
+	}
+	reply, err := c.Query(t.Context(), "REG.DUMP", "{z}", "NEWCUT")
+	must(t, err)
+	cut, listed := strings.Trim(fmt.Sprint(reply), "[]"), map[string]bool{}
+	setTwins(1)
+	for i := range 40 {
+		must(t, set(i, 1))
+	}
+	for cursor := "0"; cursor != "0" || len(listed) == 0; {
+		reply, err = c.Query(t.Context(), "SCAN", cursor, "PREFIX", "{z}", "COUNT", "1", "WITH", "DUMPS", "CUT", cut)
+		must(t, err)
+		page, _ := reply.([]any)
+		entries, _ := page[1].([]any)
+		for cursor = fmt.Sprint(page[0]); len(entries) > 0; entries = entries[2:] {
+			key := fmt.Sprint(entries[0])
+			if listed[key] {
+				t.Fatalf("%s is listed twice", key)
+			}
+			if listed[key] = true; entries[1] == nil {
+				_, err = c.Query(t.Context(), "REG.DUMP", key, "CUT", cut)
+				must(t, err)
+			}
+		}
+	}
+	if len(listed) != count+2 {
+		t.Errorf("%d keys of %d are listed", len(listed), count+2)
+	}
+}

@@ -123,7 +123,7 @@ func (x *Executor) beginCut(t *tenure, user uint64) (reply []byte) {
 	c := &cut{
 		id: op.FirstCutID + x.Random.Uint64N(op.FirstCutID-2), tenure: t, usedAt: x.Clock.Now,
 		env: x.env(t.leader), date: s.When().Stored, aside: x.Node.Table.NewAside(),
-		reading: reading{owed: map[string]bool{}}, mirrored: map[string]bool{},
+		reading: reading{owed: map[string]bool{}, owedEarly: map[string]bool{}}, mirrored: map[string]bool{},
 	}
 	c.env.Dates = s.Dates().Clone() // The slot's own goes on learning and forgetting.
 	c.env.BeforeV7 = false          // No other owner gets the cursors of its pages.

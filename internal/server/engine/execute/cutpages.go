@@ -32,6 +32,8 @@ type reading struct {
 	// so listsLarge is set if there is no room to keep the whole slot.
 	owed       map[string]bool
 	listsLarge bool
+	// owedEarly has those of them that an earlier page gave ahead of their places. No later page may list them.
+	owedEarly map[string]bool
 	// The states before swept have been forgotten, and the search for early keys goes on at hand.
 	swept, hand table.Position
 }
@@ -94,7 +96,7 @@ func (x *Executor) chooseEarly(c *cut) {
 	}
 	seen, size := 0, 0
 	c.hand = c.aside.Walk(c.hand, table.End, func(r table.Record) bool {
-		if parts := c.aside.Parts(r).Bytes(); r.Live() && !isLease(r) && parts <= pressedListedBytes {
+		if parts := c.aside.Parts(r).Bytes(); r.Live() && !isLease(r) && parts <= pressedListedBytes && !c.owedEarly[string(r.Key())] {
 			c.early, c.next = append(c.early, bytes.Clone(r.Key())), min(c.next, table.PositionOf(r.Key()))
 			size += len(r.Key()) + len(r.Head()) + parts
 			x.cuts.charge(c, int64(len(r.Key())+nameBytes))
@@ -108,6 +110,9 @@ func (x *Executor) forgetRead(c *cut) {
 	done, seen := c.early, 0
 	for _, key := range done {
 		x.cuts.charge(c, -int64(len(key)+nameBytes))
+		if c.owed[string(key)] {
+			x.keepName(c, c.owedEarly, key)
+		}
 	}
 	c.early, c.swept = nil, c.aside.Walk(c.swept, c.at, func(r table.Record) bool {
 		if r.Live() && !isLease(r) {
@@ -137,10 +142,10 @@ func (x *Executor) forgetState(c *cut, key []byte, r table.Record) {
 	x.cuts.charge(c, -int64(size))
 }
 
-// owe follows the listing of a key without its dump.
-func (x *Executor) owe(c *cut, key []byte) {
-	if !c.owed[string(key)] {
-		c.owed[string(key)] = true
+// keepName puts a key into one of a cut's sets.
+func (x *Executor) keepName(c *cut, set map[string]bool, key []byte) {
+	if !set[string(key)] {
+		set[string(key)] = true
 		x.cuts.charge(c, int64(len(key)+nameBytes))
 	}
 }

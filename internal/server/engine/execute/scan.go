@@ -191,7 +191,12 @@ func (l *listing) walk(from, to table.Position) (next table.Position) {
 		return fits(len(l.keys) + l.skipped)
 	})
 	if l.cut != nil {
-		l.cut.aside.Walk(from, next, func(r table.Record) bool { l.add(r); return true })
+		l.cut.aside.Walk(from, next, func(r table.Record) bool {
+			if !l.cut.owedEarly[string(r.Key())] {
+				l.add(r)
+			}
+			return true
+		})
 	}
 	return next
 }
@@ -214,7 +219,7 @@ func (l *listing) add(r table.Record) {
 	if l.detail == ScanDumps {
 		l.keys = wire.AppendBytes(l.keys, l.dumpOf(l.storedIn(l.view, key, r)))
 		if l.cut != nil && op.Kind(l.dump[0]) == op.Nil {
-			l.owe(l.cut, key)
+			l.keepName(l.cut, l.cut.owed, key)
 		}
 	}
 }
