@@ -26,9 +26,8 @@ type expiry struct {
 	token uint64
 	// exported is the token that a restored lease had before. It serves only to restore its bound keys.
 	exported uint64
-	// ended is the deadline of the count that an absent register last had. Span is how many milliseconds before that,
-	// or before a present count's deadline, the key's former ends begin. See period.go.
-	ended, span int64
+	// span is how many milliseconds before a count's deadline its former ends begin. See period.go.
+	span int64
 
 	// The rest is as of Open, and is not stored beside a term.
 

@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/server/collection/leaves"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/server/table/moment"
+	"github.com/regrid/regrid/internal/server/table/spans"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -20,6 +21,7 @@ type head struct {
 	present bool
 	kind    op.Type
 	expiry  expiry
+	ended   spans.Set
 	binding *Binding
 	// A value is inline or, if chain.size is not zero, in parts. A collection has its root inline.
 	inline []byte
@@ -70,7 +72,7 @@ const (
 	// The rest are from release.V7 on. morePages says that an arrival comes next, and moreExported that a lease's exported token does.
 	morePages    = 1 << 10
 	moreExported = 1 << 11
-	// The next bit is the side. moreEnded says that the deadline of an expired count comes next, and moreSpan that a count's span does.
+	// The next bit is the side. moreEnded says that the ends of expired counts come next, and moreSpan that a count's span does.
 	sideShift = 12
 	moreEnded = 1 << 13
 	moreSpan  = 1 << 14
@@ -143,7 +145,7 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 		flags |= e.flags()
 	}
 	switch more := value | byte(h.kind)<<typeShift; {
-	case h.binding != nil || h.arrival.isSet() || h.side != 0 || e.exported != 0 || e.ended != 0 && !h.present || h.hasSpan():
+	case h.binding != nil || h.arrival.isSet() || h.side != 0 || e.exported != 0 || h.ended != "" || e.span != 0:
 		dst = h.appendRare(append(dst, flags|hasMore), uint64(more))
 	case e.term.isSet():
 		dst = e.appendTerms(binary.AppendUvarint(append(dst, flags|hasMore), e.moreFlags()|uint64(more)))
@@ -180,10 +182,10 @@ func (h *head) appendRare(dst []byte, more uint64) []byte {
 	if e.exported != 0 {
 		more, dst = more|moreExported, binary.AppendUvarint(dst, e.exported)
 	}
-	if e.ended != 0 && !h.present {
-		more, dst = more|moreEnded, appendUvarints(dst, e.ended)
+	if h.ended != "" {
+		more, dst = more|moreEnded, h.ended.Append(dst)
 	}
-	if h.hasSpan() {
+	if e.span != 0 {
 		more, dst = more|moreSpan, appendUvarints(dst, e.span)
 	}
 	var flags [binary.MaxVarintLen16]byte
@@ -202,15 +204,12 @@ func (h *head) readRare(r *wire.Reader, more uint64) {
 		h.expiry.exported = r.Uvarint()
 	}
 	if more&moreEnded != 0 {
-		h.expiry.ended = int64(r.Uvarint())
+		h.ended = spans.Read(r)
 	}
 	if more&moreSpan != 0 {
 		h.expiry.span = int64(r.Uvarint())
 	}
 }
-
-// hasSpan is false once a value without an expiry has taken an ended count's place.
-func (h *head) hasSpan() bool { return h.expiry.span != 0 && h.expiry.set == h.present }
 
 func (e *expiry) flags() byte {
 	switch {

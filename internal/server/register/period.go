@@ -9,8 +9,8 @@ import (
 )
 
 // A count that lasts until a time of day expires by its countdown, like any key. If the clocks step back, that time comes
-// again, and the count would start from nothing within its period. So from release.V7 on the absent register keeps the
-// ends that it has had, until the clocks have passed them. Its slot's header then covers them.
+// again, and the count would start from nothing within its period. So from release.V7 on the register keeps the ends
+// that are over, whatever is written to it. Once it is absent and the clocks have passed them, its slot's header covers them.
 
 // recountRefusal is no Fault, like the other refusals for want of a time.
 const recountRefusal = "TRYAGAIN a count with this end may have expired already, but the clocks have stepped back and are yet to reach that end"
@@ -23,57 +23,47 @@ func (r *Register) holdsCount() bool {
 
 // lapse removes a value that has expired.
 func (r *Register) lapse() {
-	var kept expiry
 	if r.holdsCount() {
-		kept = expiry{ended: r.expiry.deadline, span: r.expiry.span}
+		r.ended = r.ended.Union(r.expiry.ends())
 	}
 	r.remove()
-	r.expiry = kept
 }
 
-// keepFormerEnds follows the setting of an expiry. A forward step of the clocks is left out of the span, or
+// keepFormerEnds follows the setting of an expiry. A forward step of the clocks past the last end begins a new span, or
 // a moment in which they were a year fast would shut the key for a year.
 func (r *Register) keepFormerEnds(was *expiry) {
-	var last int64
 	switch {
-	case was.absolute:
-		last = clampMillis(was.deadline) + was.shift
-	case was.ended > (r.env.earliest()-r.env.Window.Microseconds())/1000:
-		last = clampMillis(was.ended)
-	}
-	if last != 0 && r.holdsCount() {
-		r.expiry.span = max(clampMillis(r.expiry.deadline)-(last-was.span), 0)
+	case !was.absolute || !r.holdsCount():
+	case was.deadline < r.env.Wall/1000:
+		r.ended = r.ended.Union(was.ends())
+	default:
+		r.expiry.span = max(clampMillis(r.expiry.deadline)-(clampMillis(was.deadline)-was.span), 0)
 	}
 }
 
-// refuseRecount is for an addition.
+// ends returns those that a present count has had.
+func (e *expiry) ends() spans.Set { return spans.Of(max(e.deadline-e.span, 0), max(e.deadline, 0)) }
+
+// refuseRecount is for an addition. The count of an earlier period is no more the ended one than a new count is.
 func (r *Register) refuseRecount(o *op.Op) {
-	if r.present || o.Expiry != op.ExpireAt || requestedExpiry(o, &r.env).left <= 0 {
+	if o.Expiry != op.ExpireAt || requestedExpiry(o, &r.env).left <= 0 || r.present && (!r.expiry.absolute || o.Millis <= r.expiry.deadline) {
 		return
 	}
-	if e := &r.expiry; e.ended-e.span <= o.Millis && o.Millis <= e.ended || r.env.BaseEnded.Has(o.Millis) {
+	if r.ended.Has(o.Millis) || !r.present && r.env.BaseEnded.Has(o.Millis) {
 		r.undated = recountRefusal
 	}
 }
 
 // mayRecount is false if refuseRecount would refuse nothing.
 func (r *Register) mayRecount() bool {
-	return r.expiry.ended != 0 || r.env.BaseEnded.Last() > r.env.earliest()/1000
+	return max(r.ended.Last(), r.env.BaseEnded.Last()) > r.env.earliest()/1000
 }
 
-// ends returns those of an absent register's last count.
-func (e *expiry) ends() spans.Set {
-	if e.ended <= 0 {
-		return ""
-	}
-	return spans.Of(max(e.ended-e.span, 0), e.ended)
-}
-
-// untilForgotten returns for how long an absent register must stay for the sake of its last count. Until the clocks reach
-// its end, the slot would refuse other keys' counts with it. That is at most a window, since the clocks may be mended.
-func (e *expiry) untilForgotten(env *Env) time.Duration {
-	if e.ended == 0 {
+// untilForgotten returns for how long an absent register must stay for the sake of its counts. Until the clocks reach
+// the last end, the slot would refuse other keys' counts with it. That is at most a window, since the clocks may be mended.
+func untilForgotten(ended spans.Set, env *Env) time.Duration {
+	if ended == "" {
 		return 0
 	}
-	return time.Duration(min(max(clampMillis(e.ended)*1000-env.earliest(), 0), env.Window.Microseconds())) * time.Microsecond
+	return time.Duration(min(max(clampMillis(ended.Last())*1000-env.earliest(), 0), env.Window.Microseconds())) * time.Microsecond
 }

@@ -125,3 +125,42 @@ func TestAnEndedCountTakesNoRoomAndYetDoesNotStartAgain(t *testing.T) {
 	o.env.Wall -= 7200e6
 	o.expect(book(shiftEnd)+` -> -TRYAGAIN`, `GET k -> nil`, book(shiftEnd-1)+` -> [600 600]`)
 }
+
+func TestNoOtherWriteMakesAKeyForgetItsEnds(t *testing.T) {
+	for _, write := range []string{book(shiftEnd - 3600e3), book(shiftEnd - 17000), `SET k text PX 1`, `EVAL redis.call('INCR',KEYS[1])redis.call('DEL',KEYS[1]) 1 k`} {
+		o := newOwner(t)
+		o.expect(book(shiftEnd) + ` -> [600 600]`)
+		o.env.Wall -= 20e6
+		o.pass(8 * time.Second)
+		o.do(strings.Fields(write)...)
+		o.pass(10 * time.Millisecond)
+		o.failOver()
+		o.expect(book(shiftEnd) + ` -> -TRYAGAIN`)
+		o.pass(3 * time.Second)
+		o.tidy()
+		o.expect(book(shiftEnd)+` -> -TRYAGAIN`, `GET k -> nil`)
+	}
+}
+
+func TestTimeThatFastClocksSkippedStaysOpenToAnOldCount(t *testing.T) {
+	for _, stayFast := range []time.Duration{0, 7 * time.Second} {
+		o := newOwner(t)
+		slide := func(seconds int) {
+			for range seconds {
+				o.do("INCREX", "k", "PXAT", fmt.Sprint(o.env.Wall/1000+2000))
+				o.pass(time.Second)
+			}
+		}
+		slide(60)
+		o.env.Wall += 30e6
+		slide(3)
+		o.pass(stayFast)
+		o.tidy()
+		o.env.Wall -= 30e6
+		o.pass(3 * time.Second)
+		o.expect(book(o.env.Wall/1000+2000) + ` -> [600 600]`)
+		o.pass(3 * time.Second)
+		o.env.Wall = startWall
+		o.expect(book(shiftEnd) + ` -> -TRYAGAIN`)
+	}
+}

@@ -174,6 +174,8 @@ type content struct {
 	// number is what value spells, if isNumber. It spares a round of additions the parsing.
 	isNumber bool
 	number   int64
+	// ended has the ends of the key's counts that are over. See period.go.
+	ended spans.Set
 }
 
 // Open starts work on a register, and lets its value expire if that is due.
@@ -191,7 +193,7 @@ func (r *Register) Open(s Stored, env Env) {
 		r.root, h.inline = append(r.root, h.inline...), nil
 	}
 	r.buffer = append(r.buffer[:0], h.inline...)
-	r.content = content{version: h.version, present: h.present, kind: h.kind, value: r.buffer, owned: true, expiry: h.expiry, binding: h.binding}
+	r.content = content{version: h.version, present: h.present, kind: h.kind, value: r.buffer, owned: true, expiry: h.expiry, ended: h.ended, binding: h.binding}
 	r.side, r.arrival, r.pagesRoot = h.side, h.arrival, append(r.pagesRoot[:0], h.pagesRoot...)
 	if len(h.inline) > maxInline { // Seal will want to know how much of it has changed.
 		r.buffer, r.inline = r.inline[:0], r.buffer
@@ -290,7 +292,7 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	if len(c.Drop) > 1 {
 		slices.SortFunc(c.Drop, table.Ballot.Compare)
 	}
-	h := head{version: r.version, present: r.present, expiry: r.expiry, binding: r.binding, inline: r.value, chain: r.chain}
+	h := head{version: r.version, present: r.present, expiry: r.expiry, ended: r.ended, binding: r.binding, inline: r.value, chain: r.chain}
 	if r.kind != op.String {
 		h.kind, h.inline, h.side = r.kind, r.root, r.side
 	}
@@ -322,8 +324,8 @@ type Remains struct {
 // Removable reports whether the register is absent, and has no receipt that must stay.
 func (r *Register) Removable() (_ Remains, ok bool) {
 	fence, ok := r.receipts.dispensable(&r.env)
-	ok = ok && r.expiry.untilForgotten(&r.env) == 0
-	return Remains{r.version, r.receipts.horizon, fence, r.expiry.ends()}, ok && !r.present && !r.arrival.isSet() && !r.damaged && r.receipts.fresh.count == 0
+	ok = ok && untilForgotten(r.ended, &r.env) == 0
+	return Remains{r.version, r.receipts.horizon, fence, r.ended}, ok && !r.present && !r.arrival.isSet() && !r.damaged && r.receipts.fresh.count == 0
 }
 
 // Due returns the time until Open and Tidy would change the register, or it is
@@ -339,7 +341,7 @@ func Due(s Stored, env Env) time.Duration {
 	}
 	if !h.present && !h.arrival.isSet() {
 		if _, ok := l.dispensable(&env); ok {
-			return h.expiry.untilForgotten(&env)
+			return untilForgotten(h.ended, &env)
 		}
 		if l.empty() { // It waits for its horizon's time, which a mended clock may bring sooner.
 			return time.Duration(min(l.horizon-env.earliest(), env.Window.Microseconds())) * time.Microsecond

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // most bounds the spans of a set. Each takes size bytes.
@@ -84,6 +86,27 @@ func leastGap(list []span) (least int) {
 		}
 	}
 	return least
+}
+
+// Append encodes a set in few bytes, for Read.
+func (s Set) Append(dst []byte) []byte {
+	dst, before := append(dst, byte(len(s)/size)), int64(0)
+	for one := range s.all {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(one.first-before)), uint64(one.last-one.first))
+		before = one.last
+	}
+	return dst
+}
+
+// Read decodes what Append has written.
+func Read(r *wire.Reader) Set {
+	encoded, one := make([]byte, 0, most*size), span{}
+	for range r.Below(most + 1) {
+		one.first = one.last + int64(r.Uvarint())
+		one.last = one.first + int64(r.Uvarint())
+		encoded = one.append(encoded)
+	}
+	return Set(encoded)
 }
 
 // Valid reports whether stored bytes have the size of a set.
