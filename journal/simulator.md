@@ -279,7 +279,7 @@ and [behind a nested tunnel](bugs/nested-guide-hides-an-owner.md).
 | Many, at first | A disk was told of its brim with writes under way, and the slot stopped. | Owners hear of it first. A real file has taken its room ahead |
 | Several | A member at its brim stayed behind, beside others with less data. The manual says so. | Health is demanded there only if all hold the same slots |
 | 201001022, 201001085, 201002099 at 21e8275e | Commits waited for good on a full disk. In the two that were traced, a margin of four 16 KiB extents was gone after 25 commits. | Such runs have extents of 1 MiB, as real files do |
-| 201003761 at 21e8275e | The replicas grew during a squeeze, and the move waited for room. | Health is not demanded if the replicas have changed |
+| 201003761 at 21e8275e | The replicas grew during a squeeze, and the move waited for room. | Health is not demanded if the replicas have grown |
 | 205001252 with `--squeeze`, and 206002441, at 7b222523 | A full member was not caught up in 15 s. In the first, its commits alone passed a limit of 6,000 unstored bytes, so it refused pages. The second has that limit too. | Squeezes of disks have the real limit |
 
 A tester, a model that wrote none of these, reviewed them. It found each reason sound, but three excuses too wide. So settings change during squeezes again, a node is taken away whenever the cluster is whole, and only squeezes of disks lose the small limit.

@@ -7,7 +7,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the test
 
 The [known issues](../../README.md#known-issues) are the open bugs that have been reproduced, each with its test. Every other file here tells of a bug that is mended, unless it says otherwise.
 
-Two were reproduced, and break no promise: [what floors and cursors tell](floors-and-cursors-tell-of-other-keys.md), and [Lua's last digits](lua-differs-in-last-digits.md).
+Three were reproduced, and break no promise: [a resent read behind a release](resent-read-falls-behind-a-release.md), [what floors and cursors tell](floors-and-cursors-tell-of-other-keys.md), and [Lua's last digits](lua-differs-in-last-digits.md).
 
 These reports have been neither reproduced nor ruled out, so they have no test:
 
@@ -528,6 +528,7 @@ In the order of their names.
 - [A repeated PXAT stored its deadline a millisecond late](repeated-pxat-moves-the-deadline.md)
 - [A repeated `recover` denied the loss](repeated-recover-denies-the-loss.md)
 - [A repeat of a watched transaction got `IDREUSED`](repeated-watched-transaction-gets-idreused.md)
+- [A resent read falls behind its pipeline's release](resent-read-falls-behind-a-release.md)
 - [A read that was sent again saw its connection's later write](resent-read-sees-a-later-write.md)
 - [`REG.RESOLVE` denied a write that ran](resolve-denies-a-write-that-ran.md)
 - [REG.RESOLVE denied a write that an import held](resolve-denies-an-imported-write.md)

@@ -300,3 +300,4 @@ Each file names the test.
 | [assign-loses-minutes-after-a-step](assign-loses-minutes-after-a-step.md) | its fixes | fixed |
 | [stalled-disk-defeats-resume](stalled-disk-defeats-resume.md) | the release | fixed |
 | [upgraded-node-never-catches-up](upgraded-node-never-catches-up.md) | its fixes | fixed, but for a disk that release 6 fills |
+| [resent-read-falls-behind-a-release](resent-read-falls-behind-a-release.md) | the release | breaks no promise |

@@ -119,7 +119,7 @@ func (w *world) squeeze() {
 	}
 	w.storm()
 	w.heal()
-	w.awaitService(len(w.placement[0]) != replicas)
+	w.awaitService(len(w.placement[0]) > replicas)
 	w.awaitAnswers()
 	w.readAndDelete()
 	w.logf("the squeeze ends")
@@ -146,16 +146,23 @@ func (w *world) readAndDelete() {
 // awaitService demands health, and then perhaps takes a node away. But a move may wait for room, and members
 // at their brim may stay behind if their disks hold more than the others'. Then none can be spared.
 func (w *world) awaitService(moves bool) {
-	unserved := func(slot uint16) bool { return len(w.owners(slot)) == 0 }
 	sparesNone := func(members []engine.NodeID) bool { return len(members) < 3 }
 	uneven := w.machines[0].capacity != 0 && len(w.machines) != len(w.placement[0])
+	if moves || uneven {
+		w.awaitOwners()
+	}
 	switch obstacle := w.runUntilWhole(); {
 	case obstacle != nil && !moves && !uneven:
 		w.stuck(obstacle)
 	case obstacle == nil && !slices.ContainsFunc(w.placement, sparesNone) && w.chance(0.5):
 		w.logf("the squeeze goes on without a node")
 		w.pickTarget().kill(w.chance(0.5))
+		w.awaitOwners()
 	}
+}
+
+func (w *world) awaitOwners() {
+	unserved := func(slot uint16) bool { return len(w.owners(slot)) == 0 }
 	if w.runFor(answerTime); !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return !slices.ContainsFunc(w.allSlots(), unserved) }) {
 		w.stuck(errUnserved)
 	}
