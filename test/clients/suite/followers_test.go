@@ -8,6 +8,12 @@ import (
 
 // This file has the cases on a key and a prefix that share a connection.
 
+// openWithTag gives the key a hash tag. The cases run side by side, and a node follows only 16 prefixes without one.
+func (s *scene) openWithTag(r request) {
+	s.key = "{" + s.key + "}"
+	s.open(r)
+}
+
 // listen returns once the key's state has come.
 func (s *scene) listen() <-chan []result {
 	s.write("old")
@@ -27,7 +33,7 @@ func (s *scene) atPatterns(first, later proxy.Action) {
 }
 
 func listingBeforePong(s *scene) {
-	s.open(request{Timeout: enough.Milliseconds()})
+	s.openWithTag(request{Timeout: enough.Milliseconds()})
 	answers := s.listen()
 	s.writeTo("1", s.key+":a")
 	s.atPatterns(cutBefore, pass)
@@ -40,7 +46,7 @@ func listingBeforePong(s *scene) {
 }
 
 func prefixOutOfReach(s *scene) {
-	s.open(request{Timeout: brief.Milliseconds()})
+	s.openWithTag(request{Timeout: brief.Milliseconds()})
 	answers := s.listen()
 	s.writeTo("1", s.key+":a")
 	s.start(request{Op: "widen"})
@@ -61,7 +67,7 @@ func noRoomForPattern(s *scene) {
 }
 
 func (s *scene) outlivesPattern(refusal string) {
-	s.open(request{})
+	s.openWithTag(request{})
 	answers := s.listen()
 	s.atPatterns(cutBefore, proxy.Refuse(refusal))
 	s.start(request{Op: "widen"})
@@ -71,7 +77,7 @@ func (s *scene) outlivesPattern(refusal string) {
 }
 
 func withdrawnPattern(s *scene) {
-	s.open(request{})
+	s.openWithTag(request{})
 	answers := s.listen()
 	s.start(request{Op: "widen"})
 	s.awaitValue(answers, "pong")

@@ -86,7 +86,7 @@ func reconnectedFollower(s *scene) {
 }
 
 func endlessListing(s *scene) {
-	s.open(request{Timeout: brief.Milliseconds()})
+	s.openWithTag(request{Timeout: brief.Milliseconds()})
 	answers := s.listen()
 	s.start(request{Op: "widen"})
 	s.awaitValue(answers, "pong")
