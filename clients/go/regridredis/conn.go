@@ -110,15 +110,21 @@ func (c *conn) Read(p []byte) (int, error) {
 		return c.handout.read(p), nil
 	}
 	for c.replies.Len() == 0 {
-		c.subscriber.mirrors.delivered()
+		if c.handout.startRepeat(c.subscriber.keys) {
+			return c.handout.read(p), nil
+		}
+		if len(c.handout.doubted) == 0 {
+			c.subscriber.mirrors.delivered()
+		}
 		if err := c.work(*c.deadline.Load()); err != nil {
 			return 0, err
 		}
 	}
 	if c.subscriber.active() && !c.over() && !c.midReply {
-		c.handout = handout{reply: c.replies.next()}
+		c.handout.start(c.replies.next())
 		return c.handout.read(p), nil
 	}
+	c.handout.doubted = nil // These replies may hold newer states.
 	n, err := c.replies.Read(p)
 	c.midReply = c.replies.Len() > 0
 	c.spent.Store(c.over() && c.replies.Len() == 0 && c.inbox.peek() == nil)

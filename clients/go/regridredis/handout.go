@@ -1,23 +1,79 @@
 package regridredis
 
-import "time"
+import (
+	"slices"
+	"strings"
+	"time"
+)
 
-// channelPatience is for how long go-redis's Channel waits by default for room, before it drops a message.
-const channelPatience = time.Minute
+const (
+	// channelPatience is for how long go-redis's Channel waits by default for room, before it drops a message.
+	channelPatience = time.Minute
+	// A wait that ends over channelSlack later had a longer timeout, or the process was paused.
+	channelSlack = time.Second
+)
 
 // handout is the one reply that a subscriber is being given. If Channel asks for the next only after
-// channelPatience, it has dropped this one, which may be a key's last state. So it gets it again.
+// channelPatience, it may have dropped a key's last state. So it gets that again, unless a newer one comes first.
+// Repeats take turns with news, since with a longer timeout nothing was dropped.
 type handout struct {
-	reply   string
-	given   int
-	givenAt time.Time
+	reply    string
+	isRepeat bool
+	given    int
+	givenAt  time.Time
+	// doubted has at most one message for each topic, and grows by at most one a minute.
+	doubted []doubtedMessage
+}
+
+// topic is a subscription and, for a pattern, one of its keys.
+type topic struct {
+	channel
+	member string
+}
+
+type doubtedMessage struct {
+	topic
+	reply string
+}
+
+func topicOf(reply string) (_ topic, isMessage bool) {
+	_, rest, _ := strings.Cut(reply, "\r\n")
+	for _, family := range families {
+		if strings.Contains(">*", reply[:1]) && strings.HasPrefix(rest, bulk(family+"message")) {
+			words := wordsOf(reply)
+			return topic{channel{family, words[1]}, words[len(words)-2]}, true
+		}
+	}
+	return topic{}, false
+}
+
+func (h *handout) start(reply string) {
+	h.reply, h.isRepeat = reply, false
+	if len(h.doubted) > 0 {
+		newer, _ := topicOf(reply)
+		h.doubted = slices.DeleteFunc(h.doubted, func(m doubtedMessage) bool { return m.topic == newer })
+	}
+}
+
+// startRepeat reports whether one has its turn.
+func (h *handout) startRepeat(subscribed map[string]map[string]bool) bool {
+	h.doubted = slices.DeleteFunc(h.doubted, func(m doubtedMessage) bool { return !subscribed[m.family][m.key] })
+	if h.isRepeat = !h.isRepeat && len(h.doubted) > 0; h.isRepeat {
+		h.reply = h.doubted[0].reply
+		h.doubted = slices.Delete(h.doubted, 0, 1)
+	}
+	return h.isRepeat
 }
 
 func (h *handout) remains() bool {
 	if h.reply != "" && h.given == len(h.reply) {
-		if h.given = 0; time.Since(h.givenAt) < channelPatience || !withinChannel() {
-			h.reply = ""
+		waited := time.Since(h.givenAt)
+		if waited >= channelPatience && (!h.isRepeat || waited < channelPatience+channelSlack) && withinChannel() {
+			if t, isMessage := topicOf(h.reply); isMessage {
+				h.doubted = append(h.doubted, doubtedMessage{t, h.reply})
+			}
 		}
+		h.reply, h.given = "", 0
 	}
 	return h.reply != ""
 }

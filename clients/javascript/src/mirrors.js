@@ -31,13 +31,24 @@ export class Mirrors {
     this.inherited = new Map();
   }
 
+  /** Starts a new one from what earlier sockets have told. @param {string} pattern */
+  #mirrorOf(pattern) {
+    const mirror = this.#byPattern.get(pattern) ?? { told: new Map(this.inherited.get(pattern)), news: new Map() };
+    this.#byPattern.set(pattern, mirror);
+    return mirror;
+  }
+
+  /** Is for a pattern whose subscription has ended. @param {string} pattern */
+  forget(pattern) {
+    for (const all of [this.#byPattern, this.inherited]) all.delete(pattern);
+  }
+
   /** Tells whether the push is a message for a pattern. @param {Buffer} push */
   note(push) {
     const start = push.toString("latin1", 0, CONFIRMATION.length);
     if (start === CONFIRMATION) {
       const [, pattern] = wordsOf(push.subarray(0, push.lastIndexOf(":")));
-      const told = this.#byPattern.get(pattern)?.told ?? new Map(this.inherited.get(pattern));
-      this.#byPattern.set(pattern, { told, news: new Map(), listed: new Set() });
+      this.#byPattern.set(pattern, { told: this.#mirrorOf(pattern).told, news: new Map(), listed: new Set() });
     }
     if (!start.startsWith(MESSAGE)) return false;
     const [, pattern, key, state] = wordsOf(push);
@@ -71,15 +82,15 @@ export class Mirrors {
 
   /** Has the next state of each key passed on, even if the caller has it. @param {string} pattern */
   tellAgain(pattern) {
-    const told = this.#byPattern.get(pattern)?.told;
-    told?.forEach((version, key) => told.set(key, -Math.abs(version)));
+    const { told } = this.#mirrorOf(pattern);
+    told.forEach((version, key) => told.set(key, -Math.abs(version)));
   }
 
   /** Leaves out what the caller has already, and forgets the patterns that it has not subscribed to. @param {Set<string>} subscribed */
   *take(subscribed) {
     for (const [pattern, { told, news }] of this.#byPattern) {
       if (!subscribed.has(pattern)) {
-        for (const all of [this.#byPattern, this.inherited]) all.delete(pattern);
+        this.#byPattern.delete(pattern); // What it has inherited stays, since it may still be being restored.
         continue;
       }
       this.inherited.set(pattern, told); // The next socket may open before this one has closed.

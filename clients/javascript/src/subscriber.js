@@ -104,6 +104,7 @@ export class Subscriber {
   /** Ends every subscription without a word. */
   reset() {
     return this.#cutIn(async () => {
+      for (const pattern of this.#keys.p) this.#mirrors.forget(pattern);
       this.#keys = { "": new Set(), s: new Set(), p: new Set() };
       this.#told.clear();
       this.#link.drop();
@@ -175,6 +176,7 @@ export class Subscriber {
   /** @param {string} family @param {string} key */
   #forget(family, key) {
     this.#keys[family].delete(key);
+    if (family === "p") this.#mirrors.forget(key);
     this.#unseen.delete(key);
     this.#told.delete(`${family} ${key}`);
     if (!this.active) {

@@ -224,3 +224,21 @@ func TestAStateThatChannelDropsComesAgain(t *testing.T) {
 		t.Errorf("heard of %v", heard)
 	}
 }
+
+func TestARepeatHoldsUpNoStateThatChannelHasYetToGive(t *testing.T) {
+	t.Parallel()
+	c := regridredis.New(redis.NewClient, &redis.Options{Addr: startRig(t).addrs[0], ReadTimeout: time.Minute})
+	defer c.Close()
+	must(t, c.MSet(t.Context(), "{p}a", 1, "{p}b", 1, "{p}c", 1, "{p}d", 1).Err())
+	sub := c.PSubscribe(t.Context(), "{p}*")
+	defer sub.Close()
+	messages := sub.Channel(redis.WithChannelSize(1), redis.WithChannelSendTimeout(time.Hour))
+	heard := map[string]bool{(<-messages).Channel: true}
+	time.Sleep(63 * time.Second)
+	for range 3 {
+		heard[(<-messages).Channel] = true
+	}
+	if len(heard) != 4 {
+		t.Errorf("heard of %v", heard)
+	}
+}

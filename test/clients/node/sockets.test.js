@@ -12,6 +12,7 @@ import IORedis from "ioredis";
 import { createClient, createClientPool, createCluster, WatchError } from "redis";
 import * as forIORedis from "regrid-redis/ioredis";
 import * as forNodeRedis from "regrid-redis/node-redis";
+import { Mirrors } from "../../../clients/javascript/src/mirrors.js";
 import { startRelay, startRig } from "./rig.js";
 
 const host = "127.0.0.1";
@@ -288,6 +289,21 @@ test("sockets", async (t) => {
     await until(() => !heard.at(-1).includes(" "));
   });
 
+  await check("a pattern that is restored in an outage is listed anew", async (t, relay, address, key) => {
+    const [client, heard] = [closing(t, new IORedis(forIORedis.exactlyOnce(address, { ...patient, timeout: 3000 }))), []];
+    await direct.set(`{${key}}`, "v");
+    await client.on("pmessage", (_pattern, name) => heard.push(name)).psubscribe(`{${key}}*`);
+    await until(() => heard.length > 0);
+    relay.gate = (sent) => sent.includes("psubscribe") && never;
+    client.disconnect(true);
+    await next(client, "error");
+    relay.gate = () => {};
+    await direct.set(`{${key}}new`, "v");
+    await until(() => heard.includes(`{${key}}new`));
+    await client.ping();
+    assert.deepEqual(heard.slice(1).sort(), [`{${key}}`, `{${key}}new`]);
+  });
+
   await check("a wait ends with its time, and with its key's", async (_t, _relay, _address, key) => {
     const registers = forIORedis.registers(direct);
     const { version } = await registers.set(key, "1");
@@ -396,4 +412,15 @@ test("sockets", async (t) => {
     relay.gate = (sent) => /exists|subscribe/i.test(sent) && never;
     assert.match(String(await next(client, "error")), /CLUSTERDOWN/);
   });
+});
+
+test("a listing that is cut off keeps what earlier sockets have told", () => {
+  const mirrors = new Mirrors(new Map([["p*", new Map([["pk", 1]])]]));
+  const confirmation = Buffer.from(">3\r\n$10\r\npsubscribe\r\n$2\r\np*\r\n:1\r\n");
+  mirrors.note(confirmation);
+  mirrors.lose();
+  assert.deepEqual([...mirrors.take(new Set())], []);
+  mirrors.note(confirmation);
+  assert.deepEqual([...mirrors.endListings()], ["p*"]);
+  assert.match([...mirrors.take(new Set(["p*"]))].join(), /pk\r\n\$1\r\n2\r\n$/);
 });
