@@ -239,6 +239,7 @@ In the order of their names.
 - [A new `Watch` waited 5 s for a machine that was switched off](go-watch-waits-for-a-dead-machine.md)
 - [Going back to release 4 erased a doubt](going-back-erases-a-doubt.md)
 - [go-redis's `Channel` dropped a key's last state](goredis-channel-drops-a-last-state.md)
+- [go-redis's `Channel` repeated one message for good](goredis-channel-repeats-one-message-for-good.md)
 - [go-redis's `Channel` kept an old value in silence](goredis-channel-stale-in-silence.md)
 - [One node's death closed the caller's own ids](goredis-closes-the-callers-ids.md)
 - [A go-redis cluster pipeline put its context's error on writes that ran](goredis-cluster-deadline-hides-writes.md)
@@ -313,6 +314,7 @@ In the order of their names.
 - [A joining node refused ids in an upgrade](joiner-refuses-ids-in-an-upgrade.md)
 - [A JavaScript follower was lost by a reconnect in an outage](js-follower-is-lost-by-a-reconnect-in-an-outage.md)
 - [A JavaScript follower of a key and a prefix was never told](js-follower-with-a-key-is-never-told.md)
+- [A JavaScript follower that connected anew missed keys or deletions](js-restored-follower-gets-no-listing.md)
 - [node-redis's options went through JSON with their old socket settings](json-copy-has-old-socket-options.md)
 - [A subscription to keyspace notifications never reported anything](keyspace-notifications-stay-silent.md)
 - [A kill during a start cost the incarnation](kill-during-start-loses-the-vote.md)
