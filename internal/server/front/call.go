@@ -28,6 +28,7 @@ type call struct {
 	small        uint8       // how many of its last commands in a row have fitted request.Room
 	name         acl.Command // of a command on a register
 	started      time.Duration
+	ordinal      uint64
 	// heldBack is how long its request had waited by then, and user whose it is.
 	heldBack time.Duration
 	user     *admission.User

@@ -215,3 +215,24 @@ func TestMaxClients(t *testing.T) {
 	r.await("a free place", func(s stats.Stats) bool { return s.Clients == 0 })
 	r.dial().converse("PING -> PONG")
 }
+
+func TestLateRepliesToWritesDoNotHideTheLargeReadsBetweenThem(t *testing.T) {
+	const writes = 200
+	r := startRig(t, Config{})
+	r.answerWith(answerBig)
+	c := r.dialWarm()
+	r.hold()
+	c.sendRaw(strings.Repeat("SET a 1\r\n", writes) + "GET big\r\n")
+	r.awaitHeld(writes + 1)
+	r.release()
+	c.hear(writes + 1)
+	r.hold()
+	reads, before := strings.Repeat("GET big\r\n", 30), r.server.Stats().BytesRead
+	c.sendRaw(reads)
+	r.awaitInput(before + uint64(len(reads)))
+	if started := r.heldCount(); started > maxExpectedBytes/len(megabyte) {
+		t.Errorf("%d large reads started at once", started)
+	}
+	r.release()
+	c.hear(30)
+}

@@ -20,6 +20,8 @@ type chunk struct {
 // enqueue gives c the next place in the line of replies.
 func (s *session) enqueue(c *call, state callState) {
 	c.session, c.state, c.resp3, c.started = s, state, s.resp3, s.worker.now
+	s.enqueued++
+	c.ordinal = s.enqueued
 	c.bare = s.native && s.origin == builtin.Own
 	s.calls.push(c)
 }

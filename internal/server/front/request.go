@@ -216,12 +216,23 @@ func (s *session) answerRequest(c *call) {
 	case req.Joined == 0 && s.awaitsFinish(req.Reply):
 		s.answerError(c, errAwaitsFinish)
 	default:
-		size := len(req.Reply) / c.commands()
-		for range c.commands() {
-			s.replyGuess = max(size, s.replyGuess-s.replyGuess/8)
-		}
+		s.guessAfter(c)
 		s.answer(c, compactReply)
 		s.arrivals.served(len(req.Reply), s.worker.now)
+	}
+}
+
+// guessAfter lets only commands that started after a large reply's lower the guess. Writes are answered later
+// than the reads between them, and all together, which would look like an end of the large replies.
+func (s *session) guessAfter(c *call) {
+	size := len(c.request.Reply) / c.commands()
+	for range c.commands() {
+		switch lower := s.replyGuess - s.replyGuess/8; {
+		case size >= lower:
+			s.replyGuess, s.guessedAt = size, max(s.guessedAt, c.ordinal)
+		case c.ordinal > s.guessedAt:
+			s.replyGuess = lower
+		}
 	}
 }
 

@@ -46,6 +46,8 @@ type session struct {
 	unsent     int     // bytes of the answered calls and of the backlog
 	backlog    []chunk // encoded replies that the socket has not taken
 	jam        jam
+	// enqueued counts the calls, and guessedAt is the ordinal of the last whose reply was as large as the guess.
+	enqueued, guessedAt uint64
 
 	// user is nil until the client has logged in.
 	user    *acl.User
