@@ -370,6 +370,7 @@ In the order of their names.
 - [A node whose uplink had once been narrow never got its slots back](mended-uplink-never-gets-its-slots.md)
 - [A node that had missed a change of authority was "down", and no log said why](missed-authority-is-not-logged.md)
 - [A test whose tool was missing passed in CI](missing-tool-skips-in-ci.md)
+- [Long pipelines of writes and large reads get their readers closed](mixed-pipelines-get-readers-closed.md)
 - [More hidden old disks than promised lose writes](more-old-disks-than-promised.md)
 - [A restart at a new address dropped fresh receipts](moved-node-drops-receipts.md)
 - [A subscriber that knew its node by a name was slow to leave it](named-home-slows-leaving-a-frozen-node.md)
@@ -438,6 +439,7 @@ In the order of their names.
 - [An asyncio cluster pipeline called a write refused that had run under the caller's id](own-id-in-asyncio-cluster-pipeline-is-refused.md)
 - [The packages called a write refused that had run under the caller's own id](own-id-is-called-refused.md)
 - [One wrong clock was not outvoted once another node had gone](own-wrong-clock-forgets-an-absent-vote.md)
+- [At a user's rate, a pipeline deletes items that it failed to read](package-deletes-unread-at-a-rate.md)
 - [A reused id got the other command's reply](package-confirms-a-reused-id.md)
 - [A package gave up on a pipeline whose replies kept coming](package-gives-up-on-a-pipeline-that-progresses.md)
 - [A pipelined read got `OOM` through the packages](package-read-gets-oom.md)
