@@ -110,6 +110,7 @@ In the order of their names.
 - [A copy on the same machine ran as its original](copy-on-the-same-machine-runs-as-its-original.md)
 - [A copy takes one shard for the whole cluster](copy-takes-one-shard-for-all.md)
 - [After slow clocks were put right, live keys vanished in a restore or a power cut](corrected-clock-loses-live-keys.md)
+- [One other booking let an expired count start again](count-forgets-its-end.md)
 - [A test of counts depended on its ports](count-test-depends-on-its-ports.md)
 - [A restore by `cp -a` was served with no command](cp-a-restore-serves-by-itself.md)
 - [A cluster that many nodes join on crowded cores never settles](crowded-joins-never-settle.md)
@@ -159,6 +160,7 @@ In the order of their names.
 - [An export left out a half-restored collection](export-lacks-a-collection-being-overwritten.md)
 - [An export lacked leases that were held throughout](export-lacks-a-held-lease.md)
 - [An export lacked renamed keys, or had them twice](export-loses-a-renamed-key.md)
+- [An export of a full node repeated a key](export-of-a-full-node-repeats-a-key.md)
 - [An export of a pattern replaced a good backup with an empty one](export-of-a-pattern-is-empty.md)
 - [An export from release 6 took over a minute for one key](export-of-release-6-crawls.md)
 - [An export from release 6 lacked a lease that changed hands](export-of-release-6-drops-a-lease.md)
@@ -179,6 +181,7 @@ In the order of their names.
 - [One fast clock ended a quota's shift early](fast-clock-ends-a-shift-early.md)
 - [A moment with one fast clock stayed in every deadline that was set then](fast-clock-stays-in-the-deadline.md)
 - [Clocks that were fast shut out right ids (open)](fast-clocks-shut-out-right-ids.md)
+- [A moment of fast clocks shut a count that had run for long](fast-moment-shuts-an-old-count.md)
 - [Fields that were chosen to collide stopped all backups](fields-of-one-hash-stop-backups.md)
 - [A fifth export made another fail](fifth-export-fails-another.md)
 - [`upgrade finish` asks the node whose disk has stalled](finish-asks-the-stalled-node.md)

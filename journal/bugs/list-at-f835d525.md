@@ -301,3 +301,6 @@ Each file names the test.
 | [stalled-disk-defeats-resume](stalled-disk-defeats-resume.md) | the release | fixed |
 | [upgraded-node-never-catches-up](upgraded-node-never-catches-up.md) | its fixes | fixed, but for a disk that release 6 fills |
 | [resent-read-falls-behind-a-release](resent-read-falls-behind-a-release.md) | the release | breaks no promise |
+| [export-of-a-full-node-repeats-a-key](export-of-a-full-node-repeats-a-key.md) | its fixes | fixed |
+| [count-forgets-its-end](count-forgets-its-end.md) | its fixes | fixed |
+| [fast-moment-shuts-an-old-count](fast-moment-shuts-an-old-count.md) | its fixes | fixed |
