@@ -161,7 +161,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K102 | checked: transactions under wrong clocks held, and a full prefix gave a find |  |  |
 | K103 | Java and .NET could not be run |  |  |
 
-Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K83, K86, K87, K88, K89, K90, K96, K104, K105, K106.
+Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K71, K72, K73, K74, K75, K76, K80, K83, K86, K87, K88, K89, K90, K96, K104, K105, K106.
 
 ## Found since
 
