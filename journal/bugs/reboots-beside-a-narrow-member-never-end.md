@@ -1,6 +1,6 @@
 # Under a light load, a failover beside a narrow member never ends
 
-Found by a tester, a model, from the lead K70. f835d525 has it too. **Mended.** It broke the promises that a failover at 1 Mbit/s ends, and that a minority's power loss leaves service going. Nothing is lost.
+Found by a tester, a model, from the lead K70. f835d525 has it too. **Open.** It breaks the promises that a failover at 1 Mbit/s ends, and that a minority's power loss leaves service going. Nothing is lost.
 
 **How it shows.** One node of five sends 1 Mbit/s. Two others reboot, so every slot needs it, while clients read 1,500 random keys a second. After 43 s, 368 of 16,384 slots had an owner, down from 3,180.
 For the tester, all had one after 17 and 53 s without clients, and within 20 s of widening the link.
@@ -18,18 +18,4 @@ Its links are hung up as "silent, though the peer answers through another node",
 
 So the tester's guess, that wanted campaigns need no credit, is not the whole cause. A member seldom counted as swamped, probably because a new link counts as answered.
 
-**Fix.** A link is *congested* for 10 s once its chores have met a standing queue of 150 ms, and that outlasts the link. Meanwhile:
-
-1. Awaited campaigns that need the member wait for credit too, but for one in each idle tick.
-2. A new link to it starts with little credit, and does not take the queue for its path.
-3. Its silence starts no search for a relay. A relay can still win a race.
-4. Campaigns and tenures that need it wait for answers that are on their way.
-5. It is sent no `Who` for a slot that is vacant here.
-
-In one run each of a draft, 14,726 slots had an owner after 34 s with all five, 10,559 without the fourth, 7,573 without the second and third, and 2,376 without the second and fifth.
-A fixed window, with more patience and no awaited slots, did worse. The first rule for congestion took a path that had grown by 150 ms for a queue, and slowed moves in two stories. Now the delay must also vary.
-
-**Tests.** `TestAwaitedCampaignsArePacedOnlyIfTheyNeedACongestedMember` and `TestCongestionOutlastsItsLinkButALongerPathIsNone`. The last three rules have none of their own.
-In the script every slot had an owner after 85 and 95 s, on cores shared with other tests. Higher rates and a power cut of all were not tried.
-
-**Cost.** Behind a congested member, a slot that requests await may have to take its turn among idle ones. A link that is cut while congested may be gone round later.
+**Left to try.** Keep a link whose peer is as slow through every relay. Let a link's debts outlast it. Have retries share one pre-vote for a crew, as first campaigns do.

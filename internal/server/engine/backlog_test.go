@@ -8,7 +8,6 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/timing"
-	"github.com/regrid/regrid/internal/wire"
 )
 
 // flood gives the owner's step room for one operation, and submits count additions.
@@ -205,34 +204,5 @@ func TestListingsTogetherGetEveryOtherTurn(t *testing.T) {
 	}
 	if g.until("the listings end", func() bool { return g.ended(listing) }); listing.Status != OK {
 		t.Errorf("the last listing ended with status %d", listing.Status)
-	}
-}
-
-func TestShortTransactionsPassAJamUntilOneTurnsOutLarge(t *testing.T) {
-	g := newSlotRig(t)
-	g.runFor(timing.IdleTick)
-	owner, via, keys := g.nodes[g.owner()], (g.owner()+1)%3, byte(0)
-	submit := func(step op.Op) *Request {
-		keys++
-		whole := op.Op{Code: op.Multi, Items: wire.AppendBytes(nil, step.Append(nil))}
-		r := &Request{Kind: Write, Key: []byte{forward.UserSpace, keys}, Op: whole.Append(nil)}
-		g.nodes[via].Submit(r)
-		g.runFor(timing.IdleTick)
-		return r
-	}
-	small, growing := op.Op{Code: op.Set, Value: []byte("v")}, op.Op{Code: op.Patch, Number: 20 << 10, Value: []byte("v")}
-	for jam := range 2 {
-		owner.SetJams([]NodeID{NodeID(via + 1)})
-		for i, step := range []op.Op{small, small, growing} {
-			if r := submit(step); !g.ended(r) || r.Status != OK {
-				t.Fatalf("transaction %d did not pass jam %d", i, jam)
-			}
-		}
-		next := submit(growing)
-		if g.ended(next) {
-			t.Fatalf("a second large transaction passed jam %d", jam)
-		}
-		owner.SetJams(nil)
-		g.until("it ends", func() bool { return g.ended(next) })
 	}
 }

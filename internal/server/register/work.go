@@ -13,8 +13,8 @@ import (
 
 const (
 	commandWork = 250 * time.Nanosecond
-	// CostlyBytes is the size from which an operation or a value takes some microseconds.
-	CostlyBytes = 8 << 10
+	// costlyBytes is the size from which an operation or a value takes some microseconds.
+	costlyBytes = 8 << 10
 )
 
 func copyWork(bytes int) time.Duration { return time.Duration(bytes / 2) }
@@ -30,23 +30,15 @@ func digitWork(digits int) time.Duration { return time.Duration(32 * digits) }
 // Costly reports whether the operation may take many times as long as most do.
 func (r *Register) Costly(encoded []byte) bool {
 	var o op.Op
-	return !r.Small(encoded) ||
-		o.Decode(encoded) && (OpenEnded(o.Code) ||
-			o.Code == op.Patch && o.Number >= CostlyBytes || o.Code == op.SetBit && o.Number/8 >= CostlyBytes || r.kind != op.String && r.mayRange(&o))
+	return max(len(encoded), len(r.value), r.chain.size) >= costlyBytes ||
+		o.Decode(encoded) && (o.Code == op.Eval || o.Code == op.Multi || o.Code == op.Joint ||
+			o.Code == op.Patch && o.Number >= costlyBytes || o.Code == op.SetBit && o.Number/8 >= costlyBytes || r.kind != op.String && r.mayRange(&o))
 }
-
-// Small reports whether both the operation and the value are so.
-func (r *Register) Small(encoded []byte) bool {
-	return max(len(encoded), len(r.value), r.chain.size) < CostlyBytes
-}
-
-// OpenEnded reports whether only running such an operation shows how much it does.
-func OpenEnded(code op.Code) bool { return code == op.Eval || code == op.Multi || code == op.Joint }
 
 // mayRange reports whether an operation may go through much of a large collection.
 func (r *Register) mayRange(o *op.Op) bool {
 	c := collection.CommandOf(o)
-	return max(int(r.collected), collection.SizeOf(r.root)) >= CostlyBytes && (c == nil || c.Traits&collection.Ranges != 0)
+	return max(int(r.collected), collection.SizeOf(r.root)) >= costlyBytes && (c == nil || c.Traits&collection.Ranges != 0)
 }
 
 // Rewritten returns the largest size that the value has been given since the register was opened, as of TakeWork.

@@ -68,25 +68,11 @@ func (e *Elections) attend(entry vacantSlot, t *turns) (dealt bool) {
 		e.campaign(s)
 	case e.othersAreAtWork(s):
 		e.campaignAt(s, e.filledAt+e.headStart(s, idleRankStep))
-	case e.lacksCredit(s, v):
+	case e.idle(v) && !e.links.HasCredit(s.Header()):
 		t.refused, e.backlog = t.refused+1, true
 	default:
 		return e.start(s, t)
 	}
-	return false
-}
-
-// lacksCredit reports whether a campaign must wait for that. One that is awaited does so only behind
-// a congested link, where requests for many slots would otherwise start more than can ever end.
-// Even there a node starts one in each idle tick, so that a few busy slots need not wait for all the rest.
-func (e *Elections) lacksCredit(s *paxos.Slot, v *vacancy) bool {
-	if !e.idle(v) && !e.links.NeedsCongested(s.Header()) || e.links.HasCredit(s.Header()) {
-		return false
-	}
-	if e.idle(v) || e.clock.Awake < e.overdrawAt {
-		return true
-	}
-	e.overdrawAt = e.clock.Awake + time.Duration(e.limits.Shards)*timing.IdleTick
 	return false
 }
 
@@ -189,7 +175,7 @@ func (e *Elections) review(s *paxos.Slot) {
 		s.LeaveTo(slices.MaxFunc(rivals, func(a, b *quorum.Member) int { return cmp.Compare(e.Claim(s, a), e.Claim(s, b)) }).Peer)
 	case now < giveUpAt:
 		e.campaignAt(s, min(giveUpAt, now+timing.IdleTick))
-	case s.Fetches(onItsWay), e.links.AwaitsCongested(s.Header(), v.advancedAt+timing.GiveUpAfter):
+	case s.Fetches(onItsWay):
 		e.campaignAt(s, now+timing.IdleTick)
 	default:
 		s.GiveUp()

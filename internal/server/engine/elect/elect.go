@@ -98,8 +98,6 @@ type Elections struct {
 	peersChangedAt time.Duration
 	// reviewAt is when long waits are next worked out again.
 	reviewAt time.Duration
-	// overdrawAt is when lacksCredit next lets a campaign start without any.
-	overdrawAt time.Duration
 }
 
 // New returns elections with no vacancies.

@@ -41,8 +41,6 @@ type backlog struct {
 	// arrivals counts the operations that have been put off.
 	arrivals uint64
 	guard    *endGuard
-	// turnedLarge is for passing.go.
-	turnedLarge bool
 }
 
 // The sides of backlog.turns.
@@ -120,7 +118,7 @@ func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
 // mustWait reports whether an operation could add much to a queue for the disks or the
 // network, which would hold up every other.
 func (x *Executor) mustWait(t *tenure, o *forward.Operation) bool {
-	return (x.windowFull() || x.Links.AnyJammed() && x.jammed(t, o)) && x.costly(t, o) && !x.mayPass(t, o)
+	return (x.windowFull() || x.Links.AnyJammed() && x.jammed(t, o)) && x.costly(t, o)
 }
 
 func (x *Executor) windowFull() bool {

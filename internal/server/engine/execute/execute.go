@@ -257,9 +257,7 @@ func (x *Executor) apply(t *tenure, o *forward.Operation) {
 	if o.HasKeys() {
 		x.applyToGroup(t, o)
 	} else {
-		working := x.open(t, o.Key, o.Hash)
-		working.openEnded = working.openEnded || openEnded(o)
-		x.applyTo(&working.register, t, o)
+		x.applyTo(&x.open(t, o.Key, o.Hash).register, t, o)
 	}
 }
 
@@ -303,9 +301,6 @@ func (x *Executor) applyTo(reg *register.Register, t *tenure, o *forward.Operati
 		return
 	}
 	x.rounds.await(r, o.From, max(len(o.Op), growth)+replied)
-	if size := max(growth, reg.Rewritten()) + replied; openEnded(o) {
-		x.backlog.noteMade(size)
-	}
 	x.noteRead(r, o, replied)
 	x.count(t, o, operations)
 }
@@ -378,7 +373,6 @@ func (x *Executor) precedesWarning(o *forward.Operation) bool {
 // BeginBatch must precede each change of the clock, since time stands still for an open register.
 func (x *Executor) BeginBatch() {
 	x.sealAll()
-	x.reviewPassing()
 	x.lastRead.round = nil
 	x.backlog.worked, x.backlog.overdrawn, x.knownRoom = 0, 0, knownRoom{}
 }

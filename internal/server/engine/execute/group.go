@@ -108,14 +108,9 @@ func (x *Executor) applyToGroup(t *tenure, o *forward.Operation) {
 	if p.group.Disband() {
 		join(p.needed...)
 	}
-	rewritten := 0
 	for _, member := range p.needed {
 		x.backlog.worked += member.register.TakeWork(0)
-		if openEnded(o) {
-			member.openEnded, rewritten = true, rewritten+member.register.Rewritten()
-		}
 	}
-	x.backlog.noteMade(rewritten)
 	p.needed = p.needed[:0]
 }
 

@@ -160,8 +160,6 @@ func (r *Router) askMembers(rt *route) {
 	if s.failed && r.Links.GridSize() == 0 {
 		interest = link.InterestLasts // Requests for the members' other slots then fail at once too.
 	}
-	slot := r.Node.Slot(rt.slot)
-	vacant := slot.Held() && slot.Vacant()
 	all := rt.epoch != 0 || s.failed || searched >= askEvery
 	for p := range r.candidates(rt.slot) {
 		if p == r.Links.Self() {
@@ -169,9 +167,7 @@ func (r *Router) askMembers(rt *route) {
 		}
 		r.Links.NeedFor(p, interest)
 		if p.Alive {
-			if !vacant || !r.Links.Congested(p) { // A member hears of the next owner unasked.
-				r.Links.Send(p, rt.slot, 0, &msg.Who{})
-			}
+			r.Links.Send(p, rt.slot, 0, &msg.Who{})
 			s.askAt = r.Clock.Awake + wait
 		}
 		if !all && r.Links.InReach(p) {

@@ -18,7 +18,6 @@ const (
 type chores struct {
 	peer            *quorum.Peer
 	credit, charged int
-	congested       bool
 }
 
 func (p *Port) choresWith(peer *quorum.Peer) *chores {
@@ -30,7 +29,7 @@ func (p *Port) choresWith(peer *quorum.Peer) *chores {
 	p.hub.mu.Lock()
 	defer p.hub.mu.Unlock()
 	c, far := p.far(peer)
-	p.chores = append(p.chores, chores{peer: peer, credit: c.Pacer.Credit(far, p.shard, c.shards.Len()), congested: c.Pacer.Congested(far)})
+	p.chores = append(p.chores, chores{peer: peer, credit: c.Pacer.Credit(far, p.shard, c.shards.Len())})
 	return &p.chores[len(p.chores)-1]
 }
 

@@ -69,7 +69,7 @@ func (r *Scheduler) tickTenure(t *busyTenure) {
 		l.BeginVouching()
 	}
 	switch waited := r.clock.Awake - t.progressAt; {
-	case waited >= r.links.Slowed(timing.GiveUpAfter) && !r.links.AwaitsCongested(l.Slot().Header(), t.progressAt+timing.GiveUpAfter):
+	case waited >= r.links.Slowed(timing.GiveUpAfter):
 		l.StepDown()
 	case waited >= recallAfter && len(r.timed)+len(r.waiting) > 0:
 		r.recallSpared(l, waited-recallAfter)

@@ -90,9 +90,6 @@ func (pc *Pacer) Credit(p *quorum.Peer, shard, shards int) int {
 	if c.window == 0 || c.charges.Len() == 0 && now-c.chargedAt > timing.GiveUpAfter { // The link may have changed since.
 		c.window = min(int((l.base+2*freeQueue).Seconds()*float64(max(firstRate, l.provenRate(now)))), mostCredit)
 		c.earned = mostCredit
-		if pc.Congested(p) {
-			c.window, c.earned = 2*leastCredit, 0
-		}
 	}
 	// Waits for a CPU lengthen each of a chore's round trips, and the link carries on meanwhile.
 	return max(c.window, int(pc.clock.Crowded().Seconds()*firstRate))/shards - c.owed[shard]
@@ -115,9 +112,6 @@ func (pc *Pacer) Charge(p *quorum.Peer, shard, shards, bytes int) {
 // short of CPU pay for each waking whatever it does, and so need larger batches and not smaller ones.
 func (l *link) settle(trip, now, starved time.Duration) {
 	c, base := &l.credit, l.base+starved
-	if now < l.congestion.until {
-		base = l.congestion.drained() + starved
-	}
 	if trip-base >= freeQueue {
 		c.earned = 0
 	}

@@ -55,9 +55,8 @@ type Pacer struct {
 
 type link struct {
 	path
-	receipts   receipts
-	credit     credit
-	congestion congestion
+	receipts receipts
+	credit   credit
 	// length is for Length.
 	length time.Duration
 	// crowded says that the peer has asked for fewer frames.
@@ -79,10 +78,10 @@ func New(clock *timing.Clock, limits *limit.Limits) *Pacer {
 
 func (pc *Pacer) of(p *quorum.Peer) *link { return pc.links.At(p.Index) }
 
-// Reset is for a new link to the peer. Only the path's length and its congestion outlast a link.
+// Reset is for a new link to the peer. Only the path's length outlasts a link.
 func (pc *Pacer) Reset(p *quorum.Peer) {
 	l := pc.of(p)
-	*l = link{path: path{base: l.base}, length: l.length, congestion: l.congestion, arrivedAt: pc.clock.Awake, sentAt: l.sentAt}
+	*l = link{path: path{base: l.base}, length: l.length, arrivedAt: pc.clock.Awake, sentAt: l.sentAt}
 	l.receipts.answered = pc.clock.Awake
 }
 
@@ -105,7 +104,6 @@ func (pc *Pacer) Read(from *quorum.Peer, prefix *frame.Prefix) (trip, delay time
 		return 0, 0
 	}
 	l.length = min(cmp.Or(l.length, trip), trip)
-	l.judgeCongestion(trip, pc.clock.Awake, pc.clock.Starved())
 	l.settle(trip, pc.clock.Awake, pc.clock.Starved())
 	return trip, l.lateness
 }

@@ -161,7 +161,7 @@ func (ps *Paths) Improve(p *quorum.Peer) {
 	case l.via != nil && ps.mayDial(l):
 		ps.DialDirect(p)
 	case ps.parts.Liveness.Crowded(): // A link that is really cut ends after 2 s.
-	case l.via == nil && ps.parts.Liveness.Overdue(p) && ps.parts.Pacer.Calm() && !ps.parts.Pacer.Congested(p):
+	case l.via == nil && ps.parts.Liveness.Overdue(p) && ps.parts.Pacer.Calm():
 		ps.Seek(p)
 	case l.via == nil && ps.parts.Liveness.Stuck(p):
 		ps.beginRace(l)
