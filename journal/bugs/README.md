@@ -388,6 +388,7 @@ In the order of their names.
 - [With one node down, a forwarder never reached an owner](nested-guide-hides-an-owner.md)
 - [Moves outlived the room that was found for them](moves-outlive-their-room.md)
 - [New followers failed others' scripts](new-followers-fail-others-scripts.md)
+- [New followers still fail scripts](new-followers-still-fail-scripts.md)
 - [A new owner failed a short script for its time limit](new-owner-fails-a-short-script.md)
 - [The newer of two backups lowered tokens, and so did a quick second restore](newer-backup-lowers-tokens.md)
 - [No alert fired if scheduled backups never started](no-alert-when-backups-never-start.md)

@@ -52,7 +52,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | N42 | the trim only: now refused up front. | TestATrimOfALargeSortedSetRemovesFewOrKeepsFew, TestNoCommandGoesThroughAllOfTheLongestList, TestAStepThatCannotFitItsBudgetIsRefusedBeforeItBegins |  |
 | N43 | fixed, and two more stops with bound keys | TestAnOwnerProposesNothingThatMembersAtTheirBrimRefuse, TestMembersAtTheirBrimTakeTheEndsOfBoundKeys | [1](delete-of-an-absent-key-stops-a-full-slot.md) |
 | N44 | fixed | TestATrimOfALargeSortedSetRemovesFewOrKeepsFew, TestNoCommandGoesThroughAllOfTheLongestList, TestAStepThatCannotFitItsBudgetIsRefusedBeforeItBegins | [1](large-trim-deposes-every-owner.md) |
-| N45 | fixed | TestALargeSubscribeTakesSeveralVisits, TestSubscriptionsCountAsHeldBeforeTheyAreConfirmed, TestListingsTogetherGetEveryOtherTurn | [1](many-subscribers-at-once-stall-a-node.md), [2](new-followers-fail-others-scripts.md) |
+| N45 | partly fixed | TestALargeSubscribeTakesSeveralVisits, TestSubscriptionsCountAsHeldBeforeTheyAreConfirmed, TestListingsTogetherGetEveryOtherTurn | [1](many-subscribers-at-once-stall-a-node.md), [2](new-followers-fail-others-scripts.md) |
 | N46 | fixed | TestAMemberRemovesWhatTheOwnerHasForgottenAPageAtATime, TestAnEmptiedSlotServesWhileItsMajorityNeedsAMemberWithTheOldKeys | [1](emptied-tag-stalls-a-returning-node.md) |
 | N47 | fixed | TestAReplacedDiskIsNotAwaitedAfterAPowerCut | [1](power-cut-during-a-refill-waits.md) |
 | N48 | fixed | TestANodeThatWasLeftBehindDoesNotDefeatResume | [1](old-node-defeats-resume.md) |

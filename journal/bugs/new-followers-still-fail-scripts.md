@@ -1,0 +1,7 @@
+# New followers still fail scripts
+
+**Found by** a tester, which was a model, after [the first fix](new-followers-fail-others-scripts.md). **Open.** On nodes 80 ms apart, three followers listed 60 MB each beside 200 light clients. Up to 12 of 1,833 one-line scripts got `TRYAGAIN`, and no `INCR` did.
+
+**Cause.** Every script and transaction waits while its link is jammed or the window is full, and the listings keep filling them again.
+
+**What was tried.** A short one on a small value passed, until one in its shard had made a reply or a change of 8 KiB. The script then had no error in three runs. The change came too late to be checked.
