@@ -40,15 +40,16 @@ for number in (redis.call('GET', KEYS[6]) or ''):gmatch('%S+') do note[#note + 1
 local function noted(i) return note[i] or 0 end
 local function changed(i) return version(i) ~= noted(i) end
 local function ending(i) return redis.call('PEXPIRETIME', KEYS[i]) end
+local function left(i) return redis.call('PTTL', KEYS[i]) end
+local function endAlike(i, j) return (left(i) > 0) == (left(j) > 0) and math.abs(left(i) - left(j)) < 1000 end
 local function endWith(from, to)
-  local left = redis.call('PTTL', KEYS[from])
-  if left <= 0 or redis.call('PEXPIRE', KEYS[to], left, 'NX') == 0 then return end
+  if left(from) <= 0 or redis.call('PEXPIRE', KEYS[to], left(from), 'NX') == 0 then return end
   if math.abs(ending(to) - ending(from)) < 1000 then redis.call('PEXPIREAT', KEYS[to], ending(from)) end
 end
 local function copy(from, to)
   local value = redis.call('GET', KEYS[from])
   if not value then return redis.call('DEL', KEYS[to]) end
-  if ending(from) == ending(to) then return redis.call('SET', KEYS[to], value, 'KEEPTTL') end
+  if endAlike(from, to) then return redis.call('SET', KEYS[to], value, 'KEEPTTL') end
   redis.call('SET', KEYS[to], value)
   endWith(from, to)
 end

@@ -252,5 +252,7 @@ func TestAssignKeepsTheMinutesWhenTheClocksStepForward(t *testing.T) {
 	c = dialClient(t, grid)
 	lease, err := c.Acquire(ctx, "cab", "north", time.Hour)
 	must(t, err)
+	end := shown(c.Query(ctx, "PEXPIRETIME", "{cab}:minutes"))
 	same(t, got(recipes.Assign(ctx, c, lease, "airport", 20, 600)), recipes.OverQuota)
+	same(t, shown(c.Query(ctx, "PEXPIRETIME", "{cab}:minutes")), end)
 }
