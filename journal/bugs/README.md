@@ -62,6 +62,7 @@ In the order of their names.
 - [`Assign` forgot a driver's minutes if its user lacked `RENAME`](assign-forgets-minutes-without-rename.md)
 - [`Assign` wipes a driver's minutes after the clocks step forward](assign-loses-minutes-after-a-step.md)
 - [`Assign` moves the end of a driver's shift](assign-moves-a-shifts-end.md)
+- [`Assign` moves a shift's end after the clocks step](assign-moves-the-end-after-a-step.md)
 - [`Assign` deleted restored minutes](assign-undoes-a-restore.md)
 - [`async with` on a cluster's pipeline raised an error without the id](async-with-hides-a-callers-id.md)
 - [`aclose` under way gives `AttributeError`](asyncio-close-raises-attribute-error.md)
@@ -139,6 +140,7 @@ In the order of their names.
 - [A reader's client became the writer at a failover](duplicate-changes-user-at-failover.md)
 - [A copy of a client for another cluster wrote to the first](duplicate-writes-to-the-other-cluster.md)
 - [A node panics at every start, after transactions before a sweep](early-mark-stops-a-node-from-starting.md)
+- [Status calls an emptied node silent (open)](emptied-node-is-called-silent.md)
 - [Three pods that lost their volumes never found the other two](emptied-seeds-never-rejoin.md)
 - [A node that returned to an emptied hash tag stalled](emptied-tag-stalls-a-returning-node.md)
 - [An emptied `users.acl` locked every user out](emptied-users-file-locks-everyone-out.md)
@@ -338,6 +340,7 @@ In the order of their names.
 - [A late `init` revived lost slots as empty](late-init-revives-lost-slots-as-empty.md)
 - [A late minority gave the sound majority errors](late-minority-fails-the-majority.md)
 - [Replies were late in pipelines, and refusals slow](late-replies-in-pipelines.md)
+- [Leads from the testers of the fixes to takeovers, room and clients](leads-from-testers-of-fixes.md)
 - [A pause made leases late by its length](lease-late-after-a-pause.md)
 - [After a power cut, leases were late by the idle time before it](lease-late-by-idle-time.md)
 - [A lease is late by the outage of the members that hold it](lease-late-without-all-rebooting.md)

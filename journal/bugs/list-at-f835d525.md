@@ -142,6 +142,8 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K64 | fixed for the node's buffer; impossible for the client's own | TestOldStatesDoNotFillTheNodesSendBuffer, slow-subscriber-falls-behind | [1](slow-subscriber-falls-behind.md) |
 | K65 | fixed | TestALargeWriteWaitsForRoomIfItCanBeHeld | [1](small-budget-refuses-light-clients.md) |
 | K66 | fixed | test_unconnected.py | [1](async-with-hides-a-callers-id.md) |
+| K69 | not reproduced: four runs took 7 to 11 s |  |  |
+| K74 | not reproduced in 12 clean stops on two cores |  |  |
 | K77 | --user fixed; for the exports that gave up, the causes found by reading are fixed, and a new run gave 104 of 104 right exports under 15 faults (not tried on f835d525) | TestAnExportOutlastsFailoversAndOtherExports | [1](team-with-a-rate-cannot-export.md) |
 | K78 | Go's part is fixed; the others are not tried | TestAWatchComesBackFromEachAddressThatHasNeverAnswered | [1](go-watch-behind-a-balancer-is-blind.md) |
 | K79 | fixed | digests-only | [1](package-turns-evalsha-into-noperm.md) |
@@ -161,7 +163,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K102 | checked: transactions under wrong clocks held, and a full prefix gave a find |  |  |
 | K103 | Java and .NET could not be run |  |  |
 
-Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K69, K70, K71, K72, K73, K74, K75, K76, K80, K83, K86, K87, K88, K89, K90, K96, K104, K105, K106.
+Nobody has yet taken up these leads, loosened tests and unchecked parts: K67, K68, K71, K72, K73, K75, K76, K80, K83, K86, K87, K88, K89, K90, K96, K104, K105, K106.
 
 ## Found since
 
@@ -304,3 +306,6 @@ Each file names the test.
 | [export-of-a-full-node-repeats-a-key](export-of-a-full-node-repeats-a-key.md) | its fixes | fixed |
 | [count-forgets-its-end](count-forgets-its-end.md) | its fixes | fixed |
 | [fast-moment-shuts-an-old-count](fast-moment-shuts-an-old-count.md) | its fixes | fixed |
+| [emptied-node-is-called-silent](emptied-node-is-called-silent.md) | the release | open |
+| [assign-moves-the-end-after-a-step](assign-moves-the-end-after-a-step.md) | its fixes | fixed |
+| [leads-from-testers-of-fixes](leads-from-testers-of-fixes.md) | its fixes | leads |

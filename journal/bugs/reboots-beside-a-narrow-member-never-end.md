@@ -19,3 +19,23 @@ Its links are hung up as "silent, though the peer answers through another node",
 So the tester's guess, that wanted campaigns need no credit, is not the whole cause. A member seldom counted as swamped, probably because a new link counts as answered.
 
 **Left to try.** Keep a link whose peer is as slow through every relay. Let a link's debts outlast it. Have retries share one pre-vote for a crew, as first campaigns do.
+
+## A fix that awaits a tester
+
+a0164829 has it. 2e628656 took it out again, since no tester had tried it, and no search of seeds had ended.
+
+**Fix.** A link is *congested* for 10 s once its chores have met a standing queue of 150 ms, and that outlasts the link. Meanwhile:
+
+1. Awaited campaigns that need the member wait for credit too, but for one in each idle tick.
+2. A new link to it starts with little credit, and does not take the queue for its path.
+3. Its silence starts no search for a relay. A relay can still win a race.
+4. Campaigns and tenures that need it wait for answers that are on their way.
+5. It is sent no `Who` for a slot that is vacant here.
+
+In one run each of a draft, 14,726 slots had an owner after 34 s with all five, 10,559 without the fourth, 7,573 without the second and third, and 2,376 without the second and fifth.
+A fixed window, with more patience and no awaited slots, did worse. The first rule for congestion took a path that had grown by 150 ms for a queue, and slowed moves in two stories. Now the delay must also vary.
+
+**Tests.** `TestAwaitedCampaignsArePacedOnlyIfTheyNeedACongestedMember` and `TestCongestionOutlastsItsLinkButALongerPathIsNone`. The last three rules have none of their own.
+In the script every slot had an owner after 85 and 95 s, on cores shared with other tests. Higher rates and a power cut of all were not tried.
+
+**Cost.** Behind a congested member, a slot that requests await may have to take its turn among idle ones. A link that is cut while congested may be gone round later.
