@@ -143,6 +143,7 @@ An open bug's test is in `test/known/bugs`, and [the README](../../README.md#kno
 | K65 | fixed | TestALargeWriteWaitsForRoomIfItCanBeHeld | [1](small-budget-refuses-light-clients.md) |
 | K66 | fixed | test_unconnected.py | [1](async-with-hides-a-callers-id.md) |
 | K69 | not reproduced: four runs took 7 to 11 s |  |  |
+| K70 | reproduced, and open | reboots-beside-a-narrow-member-never-end | [1](reboots-beside-a-narrow-member-never-end.md) |
 | K74 | not reproduced in 12 clean stops on two cores |  |  |
 | K77 | --user fixed; for the exports that gave up, the causes found by reading are fixed, and a new run gave 104 of 104 right exports under 15 faults (not tried on f835d525) | TestAnExportOutlastsFailoversAndOtherExports | [1](team-with-a-rate-cannot-export.md) |
 | K78 | Go's part is fixed; the others are not tried | TestAWatchComesBackFromEachAddressThatHasNeverAnswered | [1](go-watch-behind-a-balancer-is-blind.md) |
