@@ -116,3 +116,11 @@ The same ran again on 004c81c5, with no wrong answer. On both builds the waits r
 | Servers' CPU for an operation, µs | 39.2, 38.7, 39.0 | 39.1, 39.0, 39.2 |
 | p99, ms | 4.9, 6.0, 4.2 | 7.2, 3.9, 5.1 |
 | Time that the host stole | 3.2%, 5.0%, 1.5% | 6.0%, 0.9%, 2.8% |
+
+And on 8a0cacb9, which has the queue for each key and the shared replies. No answer was wrong.
+
+| | f835d525 | 8a0cacb9 |
+|---|---|---|
+| Servers' CPU for an operation, µs | 42.2, 38.6, 38.2 | 39.0, 38.6, 38.9 |
+| p99, ms | 8.3, 3.5, 4.5 | 4.0, 3.4, 3.9 |
+| Time that the host stole | 3.2%, 0.4%, 0.1% | 0.6%, 0.1%, 0.6% |

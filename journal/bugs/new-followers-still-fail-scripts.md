@@ -17,3 +17,5 @@
 **Cost.** A jam can grow by one batch of each shard. Beside scripts that are large themselves, short ones still wait.
 
 **Not built.** Holding listings back for a waiting script would need agreement among the shards, which share the link.
+
+A tester, a model, saw by reading that `mayPass` looks only at a transaction's first key.

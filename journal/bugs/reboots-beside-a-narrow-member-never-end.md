@@ -39,3 +39,6 @@ A fixed window, with more patience and no awaited slots, did worse. The first ru
 In the script every slot had an owner after 85 and 95 s, on cores shared with other tests. Higher rates and a power cut of all were not tried.
 
 **Cost.** Behind a congested member, a slot that requests await may have to take its turn among idle ones. A link that is cut while congested may be gone round later.
+
+A tester, a model, then had 15 minutes with it. Beside a standing queue of 300 ms, a failover served 489 of 1,000 keys in 15 s, against 18 without it and 71 on f835d525. But that run alone had 226 errors before the kill. Each ran once.
+Its record of 2.5 million commands had 25 late leases, and nothing else. The four that were shown lay across a power cut, where that is allowed.
