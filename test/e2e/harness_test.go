@@ -36,12 +36,19 @@ const coresPerTest, maxParallel = 4, 4
 
 var binary string
 
+// markerRoot is removed after all tests. A test's own cleanup may run before its nodes are killed, and they put their markers back.
+var markerRoot string
+
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "regrid-e2e")
 	if err != nil {
 		log.Fatal(err)
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
+	if markerRoot, err = os.MkdirTemp(store.DefaultMarkerDir, "regrid-e2e-"); err != nil {
+		log.Panic(err)
+	}
+	defer func() { _ = os.RemoveAll(markerRoot) }()
 	binary = filepath.Join(dir, "regrid")
 	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/regrid").CombinedOutput(); err != nil {
 		log.Panicf("go build: %v\n%s", err, out)
@@ -76,9 +83,8 @@ func awaitLog(t *testing.T, node *local.Node, words string) {
 // markerDir is on a tmpfs, since a marker counts nowhere else.
 func markerDir(t *testing.T) string {
 	t.Helper()
-	dir, err := os.MkdirTemp(store.DefaultMarkerDir, "regrid-e2e-")
+	dir, err := os.MkdirTemp(markerRoot, "")
 	must(t, err)
-	t.Cleanup(func() { must(t, os.RemoveAll(dir)) })
 	return dir
 }
 
