@@ -102,7 +102,14 @@ func (s Survey) problems(st *Status) []Problem {
 	outlived := func(n Node) bool {
 		return slices.ContainsFunc(st.Nodes, func(other Node) bool { return other.Name == n.Name && other.Answers && other.Slots > 0 })
 	}
-	p.about(st.Nodes, func(n Node) bool { return n.State == Down && !outlived(n) && !s.ShutOut[n.id] }, "No answer from %s.", restart)
+	silent := func(n Node) bool { return n.State == Down && !outlived(n) && !s.ShutOut[n.id] }
+	// A new disk takes the earlier one's place by a change of the map, which may have to wait for the stalled slots.
+	hasNewDisk := func(n Node) bool {
+		return len(stalls) > 0 && slices.ContainsFunc(st.Nodes, func(other Node) bool { return other.Name == n.Name && other.State == Joining })
+	}
+	p.about(st.Nodes, func(n Node) bool { return silent(n) && !hasNewDisk(n) }, "No answer from %s.", restart)
+	p.about(st.Nodes, func(n Node) bool { return silent(n) && hasNewDisk(n) }, "Running on an empty directory, so the earlier disk counts as down: %s.",
+		"If a volume is not mounted, start the node on it. If that disk is gone for good: regrid node remove NAME --lost")
 	p.about(st.Nodes, func(n Node) bool { return n.State == Down && outlived(n) }, "No answer from the disk that replaced %s, whose earlier disk runs.",
 		"Keep the disk that runs: it takes its place back by itself.")
 	p.about(st.Nodes, func(n Node) bool { return s.Slow[n.id] }, "Running, but no report in time: %s.",

@@ -251,3 +251,12 @@ func TestANodeThatAnswersLateIsNamed(t *testing.T) {
 	s.Reports[2].Benched = true
 	expect(t, s, false, "Given no slots after late answers or refusals: n2.", "processor time")
 }
+
+func TestANodeOnAnEmptyDirectoryIsNotCalledSilent(t *testing.T) {
+	m := founded(t, 5)
+	s := surveyOf(m, m, 1, 2, 3)
+	emptied := node(3)
+	emptied.ID = 33
+	s.Reports[4].Joining = []clustermap.Node{emptied}
+	expect(t, s, false, "No answer from n1, n2.", "the earlier disk counts as down: n3.", "regrid node remove n3 --lost")
+}
