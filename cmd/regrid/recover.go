@@ -16,7 +16,7 @@ import (
 type recoverCmd struct {
 	remote.Flags
 	AcceptDataLoss bool   `env:"-" help:"Confirm that saved writes may be lost, and that ids may run again."`
-	Torn           string `env:"-" enum:"list,drop,keep" default:"list" help:"What to do with copies that were being caught up, and so may hold half a transaction: list their slots and leave those down, drop them, or keep them."`
+	Torn           string `env:"-" enum:"list,drop,keep" default:"list" help:"What to do with copies that were being caught up, and so may lack keys of any age or hold half a transaction: list their slots and leave those down, drop them, or keep them."`
 }
 
 func (c *recoverCmd) Run(ctx context.Context) error {
@@ -59,10 +59,10 @@ func printRecovery(r cluster.Recovery) {
 
 func printTorn(r cluster.Recovery) {
 	if down := r.Torn.Without(r.Salvaged); !down.IsZero() {
-		fmt.Printf("%d slots stay down, since a copy was torn by a catch-up, and may hold half a transaction: %s\n", down.Len(), down)
-		fmt.Println("run recover again with --torn drop, to go on from their other copies or start them empty, or with --torn keep, to serve the newest state that is left of each key")
+		fmt.Printf("%d slots stay down, since a copy was torn by a catch-up, and may lack keys of any age or hold half a transaction: %s\n", down.Len(), down)
+		fmt.Println("run recover again with --torn drop, to go on from their other copies or start them empty, or with --torn keep, to serve what is left")
 	} else if !r.Torn.IsZero() {
-		fmt.Printf("%d slots go on from torn copies, and may hold half a transaction: %s\n", r.Torn.Len(), r.Torn)
+		fmt.Printf("%d slots go on from torn copies, and may lack keys of any age or hold half a transaction: %s\n", r.Torn.Len(), r.Torn)
 	}
 }
 

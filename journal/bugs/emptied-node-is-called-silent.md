@@ -1,13 +1,12 @@
-# Status calls an emptied node silent
+# Status called an emptied node silent
 
-**This is open.** **Found by** a tester, which was a model.
+**Found by** a tester, which was a model. After a power cut with two of five directories emptied, status said "No answer" of nodes that it also listed as joining. The manual read as if no operator were needed.
 
-**How it shows.** After a power cut with two of five directories emptied, status says "No answer" of nodes that it also lists as joining. The manual reads as if no operator were needed. Both `resume` and `node remove --lost` end the outage.
+**Cause.** An emptied node has a new id, and replaces its earlier disk by a change of the map, whose slot was among those that waited. The wait is right, since the volume may only be unmounted.
 
-**Cause.** An emptied node has a new id, and replaces its earlier disk by a change of the map, whose slot is among those that wait. The wait is right, since the volume may only be unmounted.
+**Fix.** Status says that the node runs on an empty directory, and what to do. So does the manual. Both `resume` and `node remove --lost` ended the outage.
 
-**A fix** is in dd758575. 2e628656 took it out again, since no tester had tried it.
+**Test.** `TestANodeOnAnEmptyDirectoryIsNotCalledSilent`.
 
-**Test.** `test/known/bugs/emptied-node-is-called-silent.sh`.
-
-**Also seen.** Slots served 12 s after `resume` with two nodes frozen. By reading, each of two inspections waits 4 s for a silent node. A shorter wait would sooner leave out one that is only busy.
+**Left as it is.** The tester also saw slots serve only 7 to 13 s after `resume`. It took 2.5 s with two nodes dead, and 12 s with two frozen, on shared cores.
+By reading, each of two inspections waits 4 s for a silent node. A shorter wait would sooner leave out one that is only busy.
