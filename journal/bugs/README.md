@@ -7,40 +7,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the test
 
 The [known issues](../../README.md#known-issues) are the open bugs that have been reproduced, each with its test. Every other file here tells of a bug that is mended, unless it says otherwise.
 
-Three were reproduced, and break no promise: [a resent read behind a release](resent-read-falls-behind-a-release.md), [what floors and cursors tell](floors-and-cursors-tell-of-other-keys.md), and [Lua's last digits](lua-differs-in-last-digits.md).
-
-These reports have been neither reproduced nor ruled out, so they have no test:
-
-| Row | Report |
-|--:|---|
-| 64 | `status` costs a node of a fleet its slots; joins fail reads. [Neither showed](errors-without-a-script.md) with 30 nodes. |
-| 65 | Errors while sharding, on starved cores, with wrong clocks, behind large values, or when a site is lost. [Those that were run](errors-without-a-script.md) did not show under a light load. |
-
-Testers and developers left these leads, by reading or seen once. None has been shown to break a promise, and most have not been tried:
-
-| Part | Lead |
-|---|---|
-| Links | A narrow uplink with a deep buffer, with shards, or after its node's restart gave other nodes' clients errors for 12 to 20 s, in one run each. So did a round trip that jumped to 100 ms under writes of 1 MiB, at 9c7d837 too. |
-| Links | A mended uplink with a round trip of 80 ms still had no slots after 40 s, in one run. A narrow one with a shallow buffer left 1,666 slots without an owner for 10 s, in one run of four. |
-| Links | With all nodes 500 ms apart, one gave up its slots for 10 s, in one run of two. |
-| Waits | In a record of 6 million commands under faults, 25 answers took 1.0 to 1.26 s. Two or three clusters shared five cores. |
-| Starved cores | Three sharded nodes on one core, under writes of 1 MiB, gave a tester a median of 27 errors in 20 s where 9c7d837 gave 2. Four more runs of each gave 0 to 10, and 0 to 7. |
-| Campaigns | Where thousands of slots keep failing, those late in the queue seldom get a turn unless a request asks for them. |
-| Scripts | Behind 600 pipelined endless scripts on shared cores, a light `INCR` got `UNKNOWN`, in one run of two. Under heavy scripts on starved cores, light clients waited up to 10 s. |
-| Reboots | Beside a narrow member and on shared cores, 659 slots had no owner at the end of one run in five. |
-| Reboots | After a power cut with two emptied disks, the last slots resumed after 123 s in one run of four, on shared cores. The others took 27 to 36. |
-| Crowds | With 40 busy nodes on two cores and other load beside them, slots changed owner in three of five runs of f835d525, and four of six since. |
-| Stops | One clean stop on saturated cores gave other nodes' clients two `TRYAGAIN`s and an `UNKNOWN`. |
-| Refills | A node that was refilled beside saturated owners was taken for late, in two runs of three. |
-| Generator | In half the runs of `regrid bench zones`, one to three attempts counted as `broken`, with no fault. Their repeats succeeded. |
-| Backups | With three exports at once, under faults and on starved cores, three of nine gave up. `backup schedule --user` does not warn that it saves only that user's keys. |
-| Watches | Behind a balancer, and without `NoDiscovery`, a Go `Watch` took over 20 s to start. |
-| Python | Of 11,000 alarms, 0.6% [were lost](alarm-is-swallowed.md). All 27 that were traced were lost in redis-py's own code. |
-| Scripts | A user with `+evalsha` but not `+eval` may get `NOPERM` for a package's `ONCE id EVALSHA`. |
-| Scouts | One that a new connection sends has no key to read, so it takes a cut-off node for sound. |
-| JavaScript | Behind a balancer, node-redis's cluster client waited out a 4 s freeze of one node, before the scouts too. |
-
-`TestNothingThatAWriterDoesStopsBackups` once had a file with a forced version imported unasked. [No import can do that and never lower a token](high-versions-still-lower-tokens.md), so the test now demands the refusal, and then the whole import with `--after 0`.
+[The current list](list-at-f835d525.md) has the state of each bug and lead since f835d525. Testers left [further leads](leads-from-testers-of-fixes.md), and this one: with 40 busy nodes on two cores and other load beside them, slots changed owner in three of five runs of f835d525, and four of six since.
 
 ## All files
 
@@ -309,7 +276,7 @@ In the order of their names.
 - [An ioredis `Cluster` that started in an outage waited up to 29 s on a frozen node](ioredis-cluster-waits-on-frozen-node.md)
 - [ioredis lost its sharded subscriptions for good](ioredis-drops-sharded-subscriptions.md)
 - [An ioredis duplicate with `socketTimeout` counted twice](ioredis-duplicate-repeats-writes.md)
-- [ioredis lists nothing while it reconnects (open)](ioredis-lists-nothing-while-it-reconnects.md)
+- [ioredis lists nothing while it reconnects](ioredis-lists-nothing-while-it-reconnects.md)
 - [A `WATCH` under way as ioredis closed its socket lost all guards](ioredis-second-watch-drops-both.md)
 - [A stock ioredis stays with one node (open)](ioredis-stays-with-one-node.md)
 - [A library connected anew, and `EXEC` ran unguarded](ioredis-subscriber-loses-its-watch.md)
@@ -463,7 +430,6 @@ In the order of their names.
 - [The packages kept the id of a refused write](packages-keep-a-refused-id.md)
 - [The packages refused `ACL WHOAMI` and `WATCH k k`](packages-refuse-plain-commands.md)
 - [Pages of the manual disagreed](pages-that-disagree.md)
-- [Pages that disagreed](pages-that-disagree.md)
 - [Rewriting one large hash tag on a tight disk failed writes](pass-over-a-large-tag-fails-writes.md)
 - [A lease's waiter that had been passed once could starve](passed-waiter-starves.md)
 - [Slots that need a permit wait while any node is down](permit-waits-for-every-node.md)
@@ -582,7 +548,7 @@ In the order of their names.
 - [One numeral let a script stall the cluster](script-numeral-stalls-the-cluster.md)
 - [Some work in a script cost too few steps](script-work-is-undercharged.md)
 - [Versions repeated after a second import](second-import-lets-versions-repeat.md)
-- [A second listener of node-redis gets no listing (open)](second-listener-gets-no-listing.md)
+- [A second listener of node-redis gets no listing](second-listener-gets-no-listing.md)
 - [A second restore of one backup repeated fencing tokens](second-restore-repeats-tokens.md)
 - [After a power cut, keys were refused as overdue though every member had been back](settled-expiry-is-disputed-again.md)
 - [Starved nodes that rebooted beside a frozen member served keys seconds past their end](sharded-reboots-serve-expired-keys.md)

@@ -14,6 +14,8 @@ So waiters for a busy lease are timed too. `TestAFarWaiterIsTimedThoughTheLeaseC
 **Tests.** `TestAFarWaiterKeepsItsTurn` and `waiter-is-timed` failed before. The script passes.
 
 **What is left.** A waiter that is suddenly slower than it was looks like a dead one, so it is passed, and comes back to the front. So is one whose lease changes just before its second request arrives, as in `test/known/bugs/untimed-far-waiter-is-passed.sh`, or ends before that.
-No owner can mend this. It gets the very same requests at the same times from a near waiter that waits for the change and then dies, or that dies at once. That one must be passed after 0.1 s.
+With today's requests no owner can mend this. It gets the very same requests at the same times from a near waiter that waits for the change and then dies, or that dies at once. That one must be passed after 0.1 s.
+
+**That is no proof, so this part is open.** A second tester, a model, noted that a client could say that it did not wait. That was not built. It also saw a waiter 0.8 s away passed when the lease was renewed after 0.5 s, since the time counts from that change.
 
 **Cost.** One more write for each wait. A lease lies free for up to 2 s longer behind a dead waiter that was far.

@@ -6,6 +6,6 @@
 
 **Fix.** It gets none. Its source shows that it reads the slots again by itself, by default each minute.
 
-**Test.** `TestWhatIsNeverMoved`. Both scripts pass.
+**Test.** `TestClusterPortServesAnyKey`, since [no client gets it now](calls-change-places-at-a-moved.md). Both scripts pass.
 
 **Cost.** After a join or restart, its commands for that node take a hop for up to that minute.

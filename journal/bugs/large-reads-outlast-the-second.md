@@ -1,6 +1,6 @@
 # A pipeline of large reads takes over a second
 
-The rest of row 54, found by reading. **Open; no fix keeps both promises.**
+The rest of row 54, found by reading. **It is a stated limit: no fix keeps both promises.**
 
 **How it shows.** 2,000 reads of 1 MiB in one pipeline took 4.2 s as `GET` and 4.4 s as `REG.GET`, with three nodes on three cores. No two replies were over 0.05 s apart.
 

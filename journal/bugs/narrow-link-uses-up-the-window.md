@@ -1,6 +1,6 @@
 # A narrow link uses up the retry window
 
-Row K55 of the list that testers, models, made. **Open.** It is an error. The manual excepts overload and slow links, but the brief promises without exception that a retry reveals the outcome.
+Row K55 of the list that testers, models, made. **Open.** It is an error. The manual excepts overload and slow links, but the aim is that a retry always reveals the outcome.
 
 **Tried:** a node says that it is late while any of its links is jammed, so that [served time](stalled-disks-use-up-the-window.md) stands still. One run each, on one shared core:
 

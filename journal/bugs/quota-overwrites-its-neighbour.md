@@ -10,4 +10,4 @@
 
 **Test.** `TestAShiftsQuotaWritesNoKeyButItsOwn`. The tester's script passes.
 
-**Cost.** That bug is open again.
+**Cost.** That bug was open again, until the server was mended for it.

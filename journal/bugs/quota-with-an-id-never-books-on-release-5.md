@@ -10,4 +10,4 @@
 
 **Test.** `TestAShiftsQuotaWritesNoKeyButItsOwn` shows that there is no second key. It does not run release 5. The tester's script passes.
 
-**Cost.** That bug is open again.
+**Cost.** That bug was open again, until the server was mended for it.

@@ -1,4 +1,4 @@
-# A second listener of node-redis gets no listing (open)
+# A second listener of node-redis gets no listing
 
 **Found by** a tester, which was a model.
 
