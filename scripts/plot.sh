@@ -3,7 +3,7 @@
 #
 #   scripts/plot.sh journal/figures.txt
 #
-# Each line of the file is one from `scripts/figures.sh -s`, after "new" for this release or "old" for the one before.
+# Each line of the file is one from `scripts/figures.sh -s`, after "new" for release 6 or "old" for release 5.
 set -euo pipefail
 results=$(realpath "${1:?name the file of results}")
 cd "$(dirname "$0")/../docs"
@@ -27,7 +27,7 @@ draw() {
 		set output "$1"
 		set logscale y; set yrange [1:20000]; set ylabel "p99, ms"; set grid; set key top left reverse Left
 		$2
-		plot "$3" with linespoints pt 7 ps 0.3 lc "#b0b0b0" title "Release 5", "$4" with linespoints pt 7 ps 0.3 lc "#0057b8" title "This release"
+		plot "$3" with linespoints pt 7 ps 0.3 lc "#b0b0b0" title "Release 5", "$4" with linespoints pt 7 ps 0.3 lc "#0057b8" title "Release 6"
 	EOF
 }
 
