@@ -27,7 +27,7 @@ return 'assigned'`
 // after a reset. If both have, it adds up what each has gained, or all of both if one has shrunk.
 // The note lies outside and never expires, so that it is there whenever the copies are, and a backup of the prefix has neither.
 // It has its own version too. If an import has given it another, only the count tells whether the copies have changed.
-// A copy gets the time that is left, and the very same end unless the clocks have stepped.
+// A copy gets the time that is left, and the very same end unless the clocks have stepped. So the note has the ends too, and one is copied only if it has changed.
 // It uses no COPY and no hash, which need more rights than the earlier recipe did.
 const shareAndAssign = `local function assign()
 ` + AssignScript + `
@@ -40,11 +40,13 @@ for number in (redis.call('GET', KEYS[6]) or ''):gmatch('%S+') do note[#note + 1
 local function noted(i) return note[i] or 0 end
 local function changed(i) return version(i) ~= noted(i) end
 local function ending(i) return redis.call('PEXPIRETIME', KEYS[i]) end
-local function left(i) return redis.call('PTTL', KEYS[i]) end
-local function endAlike(i, j) return (left(i) > 0) == (left(j) > 0) and math.abs(left(i) - left(j)) < 1000 end
+local ends = {note[7], note[8], false, note[9], note[10]}
+local function endAlike(i, j) return ending(i) == ending(j) or ending(i) == ends[i] and ending(j) == ends[j] end
 local function endWith(from, to)
-  if left(from) <= 0 or redis.call('PEXPIRE', KEYS[to], left(from), 'NX') == 0 then return end
+  local left = redis.call('PTTL', KEYS[from])
+  if left <= 0 or redis.call('PEXPIRE', KEYS[to], left, 'NX') == 0 then return end
   if math.abs(ending(to) - ending(from)) < 1000 then redis.call('PEXPIREAT', KEYS[to], ending(from)) end
+  ends[from], ends[to] = ending(from), ending(to)
 end
 local function copy(from, to)
   local value = redis.call('GET', KEYS[from])
@@ -65,7 +67,8 @@ local verdict = assign()
 copy(1, 4)
 copy(2, 5)
 redis.call('SET', KEYS[6], '')
-redis.call('SET', KEYS[6], string.format('%d %d %d %d %d %d', version(1), version(2), count(2), version(4), version(5), version(6)))
+redis.call('SET', KEYS[6], string.format('%d %d %d %d %d %d %d %d %d %d',
+  version(1), version(2), count(2), version(4), version(5), version(6), ending(1), ending(2), ending(4), ending(5)))
 return verdict`
 
 // Assign gives a ride to the driver whose lease this is, and books its minutes within a limit. Both lie Beside the lease.

@@ -218,7 +218,7 @@ func TestRecipesListARosterThatFitsInNoReply(t *testing.T) {
 
 func TestAssignKeepsTheEndOfAShift(t *testing.T) {
 	t.Parallel()
-	const end = "9000000005000"
+	const end, moved = "9000000005000", "9000000005001"
 	for _, own := range []string{"{cab}:minutes", "cab{cab}:minutes"} {
 		ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))
 		lease, err := c.Acquire(ctx, "cab", "north", time.Hour)
@@ -229,6 +229,11 @@ func TestAssignKeepsTheEndOfAShift(t *testing.T) {
 		}
 		for _, key := range []string{"{cab}:minutes", "cab{cab}:minutes"} {
 			same(t, shown(c.Query(ctx, "PEXPIRETIME", key)), end)
+		}
+		same(t, shown(c.Exec(ctx, "PEXPIREAT", own, moved)), "1")
+		same(t, got(recipes.Assign(ctx, c, lease, "airport", 1, 600)), recipes.Assigned)
+		for _, key := range []string{"{cab}:minutes", "cab{cab}:minutes"} {
+			same(t, shown(c.Query(ctx, "PEXPIRETIME", key)), moved)
 		}
 	}
 }
