@@ -56,7 +56,7 @@ test_go() {
 	retry go mod download
 	go vet ./...
 	go build -o "$work/driver" ./driver
-	with_clusters go test -count=1 .
+	with_clusters go test -count=1 . github.com/regrid/regrid/clients/go/regridredis
 	cases
 	cases_on regrid . -batches
 	cases -driver "$work/driver" -clients go-redis,go-redis-cluster

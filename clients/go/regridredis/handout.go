@@ -34,6 +34,13 @@ type topic struct {
 type doubtedMessage struct {
 	topic
 	reply string
+	// waits says that the subscription's last message is Unreadable, which a repeat would seem to take back.
+	waits bool
+}
+
+func warns(reply string) bool {
+	words := wordsOf(reply)
+	return words[len(words)-1] == Unreadable
 }
 
 func topicOf(reply string) (_ topic, isMessage bool) {
@@ -49,18 +56,27 @@ func topicOf(reply string) (_ topic, isMessage bool) {
 
 func (h *handout) start(reply string) {
 	h.reply, h.isRepeat = reply, false
-	if len(h.doubted) > 0 {
-		newer, _ := topicOf(reply)
-		h.doubted = slices.DeleteFunc(h.doubted, func(m doubtedMessage) bool { return m.topic == newer })
+	if len(h.doubted) == 0 {
+		return
+	}
+	newer, _ := topicOf(reply)
+	h.doubted = slices.DeleteFunc(h.doubted, func(m doubtedMessage) bool {
+		return m.topic == newer || m.channel == newer.channel && warns(m.reply)
+	})
+	for i, m := range h.doubted {
+		if m.channel == newer.channel {
+			h.doubted[i].waits = warns(reply)
+		}
 	}
 }
 
 // startRepeat reports whether one has its turn.
 func (h *handout) startRepeat(subscribed map[string]map[string]bool) bool {
 	h.doubted = slices.DeleteFunc(h.doubted, func(m doubtedMessage) bool { return !subscribed[m.family][m.key] })
-	if h.isRepeat = !h.isRepeat && len(h.doubted) > 0; h.isRepeat {
-		h.reply = h.doubted[0].reply
-		h.doubted = slices.Delete(h.doubted, 0, 1)
+	next := slices.IndexFunc(h.doubted, func(m doubtedMessage) bool { return !m.waits })
+	if h.isRepeat = !h.isRepeat && next >= 0; h.isRepeat {
+		h.reply = h.doubted[next].reply
+		h.doubted = slices.Delete(h.doubted, next, next+1)
 	}
 	return h.isRepeat
 }
@@ -69,13 +85,17 @@ func (h *handout) remains() bool {
 	if h.reply != "" && h.given == len(h.reply) {
 		waited := time.Since(h.givenAt)
 		if waited >= channelPatience && (!h.isRepeat || waited < channelPatience+channelSlack) && withinChannel() {
-			if t, isMessage := topicOf(h.reply); isMessage {
-				h.doubted = append(h.doubted, doubtedMessage{t, h.reply})
-			}
+			h.doubt(h.reply)
 		}
 		h.reply, h.given = "", 0
 	}
 	return h.reply != ""
+}
+
+func (h *handout) doubt(reply string) {
+	if t, isMessage := topicOf(reply); isMessage {
+		h.doubted = append(h.doubted, doubtedMessage{topic: t, reply: reply})
+	}
 }
 
 func (h *handout) read(p []byte) int {
