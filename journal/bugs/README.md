@@ -27,6 +27,7 @@ In the order of their names.
 - [Any TRYAGAIN could bench a sound node](any-refusal-benches-a-node.md)
 - [The arena panics when it gets no memory](arena-panics-without-memory.md)
 - [`Assign` forgot a driver's minutes if its user lacked `RENAME`](assign-forgets-minutes-without-rename.md)
+- [`Assign` ignored a small move of a shift's end](assign-ignores-a-small-move-of-the-end.md)
 - [`Assign` wipes a driver's minutes after the clocks step forward](assign-loses-minutes-after-a-step.md)
 - [`Assign` moves the end of a driver's shift](assign-moves-a-shifts-end.md)
 - [`Assign` moves a shift's end after the clocks step](assign-moves-the-end-after-a-step.md)
@@ -107,7 +108,7 @@ In the order of their names.
 - [A reader's client became the writer at a failover](duplicate-changes-user-at-failover.md)
 - [A copy of a client for another cluster wrote to the first](duplicate-writes-to-the-other-cluster.md)
 - [A node panics at every start, after transactions before a sweep](early-mark-stops-a-node-from-starting.md)
-- [Status calls an emptied node silent (open)](emptied-node-is-called-silent.md)
+- [Status called an emptied node silent](emptied-node-is-called-silent.md)
 - [Three pods that lost their volumes never found the other two](emptied-seeds-never-rejoin.md)
 - [A node that returned to an emptied hash tag stalled](emptied-tag-stalls-a-returning-node.md)
 - [An emptied `users.acl` locked every user out](emptied-users-file-locks-everyone-out.md)
@@ -158,6 +159,7 @@ In the order of their names.
 - [An upgrade finish beside a hung disk blocked removal and repair again](finish-beside-a-hung-disk-blocks-remove.md)
 - [After `upgrade finish`, an original that had rebooted under release 3 counted again](finish-excuses-an-original.md)
 - [An id ran twice, ran after `NOTAPPLIED`, or was denied although it ran](finished-id-runs-twice.md)
+- [A test removed its markers while a node put them back](flaky-cleanup-of-markers.md)
 - [A flipped bit on a peer link changed a value](flipped-peer-bit-is-served.md)
 - [A flood of large writes passes a prefix's limit](flood-passes-a-prefix-limit.md)
 - [A flood at a sound node's port made it give up its slots](flooded-node-benches-itself.md)
@@ -211,6 +213,7 @@ In the order of their names.
 - [A new `Watch` waited 5 s for a machine that was switched off](go-watch-waits-for-a-dead-machine.md)
 - [Going back to release 4 erased a doubt](going-back-erases-a-doubt.md)
 - [go-redis's `Channel` dropped a key's last state](goredis-channel-drops-a-last-state.md)
+- [go-redis's `Channel` got an outdated warning](goredis-channel-repeats-a-stale-warning.md)
 - [go-redis's `Channel` repeated one message for good](goredis-channel-repeats-one-message-for-good.md)
 - [go-redis's `Channel` kept an old value in silence](goredis-channel-stale-in-silence.md)
 - [One node's death closed the caller's own ids](goredis-closes-the-callers-ids.md)
@@ -619,6 +622,7 @@ In the order of their names.
 - [Ruled out: a listener that throws would end its client's subscriptions](throwing-listener-ends-subscriptions.md)
 - [Timers could stop beside a busy worker](timers-stop-beside-a-busy-worker.md)
 - [Unfinished TLS handshakes passed --max-memory](tls-strangers-pass-max-memory.md)
+- [`recover` did not say that a torn copy may lack old keys](torn-copy-lacks-old-keys.md)
 - [A transaction waited for a whole catch-up](transaction-waits-for-a-whole-catch-up.md)
 - [A trim of long members was refused](trim-of-long-members-is-refused.md)
 - [A pipelined write got `TRYAGAIN` in place of `OOM`](tryagain-in-place-of-oom.md)

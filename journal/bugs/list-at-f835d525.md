@@ -5,8 +5,8 @@ A bug whose parts ended differently has a line for each.
 
 | State | Lines | Means |
 |---|--:|---|
-| fixed | 260 | Mended. The test guards the fix. |
-| open | 27 | It is one of the README's [known issues](../../README.md#known-issues), and its script shows it. |
+| fixed | 265 | Mended. The test guards the fix. |
+| open | 26 | It is one of the README's [known issues](../../README.md#known-issues), and its script shows it. |
 | impossible | 21 | No fix is possible, so the manual states it as a [limit](../../README.md#limits-that-no-fix-can-lift). A test shows the limit, or what holds up to it. |
 | not reproduced | 10 | It was tried as the line says, and no fault showed. |
 | not tried | 15 | Nobody has taken it up. |
@@ -384,7 +384,7 @@ Many were caused by the fixes above, and were in no release. [Further leads](lea
 | new | fixed | [An export of a full node repeated a key](export-of-a-full-node-repeats-a-key.md) | `TestAViewOnAFullNodeListsLargeKeysOfOnePositionOnce` | |
 | new | fixed | [One other booking let an expired count start again](count-forgets-its-end.md) | `TestNoOtherWriteMakesAKeyForgetItsEnds` | |
 | new | fixed | [A moment of fast clocks shut a count that had run for long](fast-moment-shuts-an-old-count.md) | `TestTimeThatFastClocksSkippedStaysOpenToAnOldCount` | |
-| new | open | [Status calls an emptied node silent](emptied-node-is-called-silent.md) | `emptied-node-is-called-silent.sh` | A fix was built, and taken out again untried. |
+| new | fixed | [Status called an emptied node silent](emptied-node-is-called-silent.md) | `TestANodeOnAnEmptyDirectoryIsNotCalledSilent` | |
 | new | fixed | [`Assign` moves a shift's end after the clocks step](assign-moves-the-end-after-a-step.md) | `TestAssignKeepsTheMinutesWhenTheClocksStepForward` | |
 | new | fixed | [A test of counts depended on its ports](count-test-depends-on-its-ports.md) | `TestAnUpgradedClusterNamesItsClusterPortsOnlyWhenTold` | |
 | new | fixed | [go-redis's `Channel` repeated one message for good](goredis-channel-repeats-one-message-for-good.md) | `TestARepeatHoldsUpNoStateThatChannelHasYetToGive` | |
@@ -399,3 +399,7 @@ Many were caused by the fixes above, and were in no release. [Further leads](lea
 | new | open | [At a user's rate, a pipeline deletes items that it failed to read](package-deletes-unread-at-a-rate.md) | `package-deletes-unread-at-a-rate.sh` | No fix was tried. |
 | new | fixed | [A prefix meant less to a backup than to rights and limits](prefix-export-lacks-its-lines.md) | `TestAnExportOfAPrefixHasTheLinesOfItsLeases` | |
 | new | fixed | [Short writes that make large values overran small disks](short-writes-overrun-small-disks.md) | `TestAnOwnerPacesShortWritesThatMakeLargeValues` | |
+| new | fixed | [A test removed its markers while a node put them back](flaky-cleanup-of-markers.md) | `TestARefilledDiskKeepsItsVoteThroughAPowerCut` | |
+| new | fixed | [`recover` did not say that a torn copy may lack old keys](torn-copy-lacks-old-keys.md) | `Example_tornCopiesMayLackOldKeys` | |
+| new | fixed | [`Assign` ignored a small move of a shift's end](assign-ignores-a-small-move-of-the-end.md) | `TestAssignKeepsTheEndOfAShift` | |
+| new | fixed | [go-redis's `Channel` got an outdated warning](goredis-channel-repeats-a-stale-warning.md) | `TestARepeatSaysNothingThatNewerMessagesHaveOutdated` | |
