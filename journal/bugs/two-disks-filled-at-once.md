@@ -12,4 +12,4 @@ A majority then refuses those states, and every takeover must finish them. By ar
 |---|---|
 | Tell owners only of the room that is secured | Every small cluster would have 16 KiB in flight, and one large write from each owner still overruns it. |
 | Let a takeover leave out a tail that no majority can hold | It needs every member's promise to know that the tail was never chosen, and a new rule of consensus. |
-| Secure 64 MiB from the start where the disk has it, without counting as full where it has not | The thing to try. There was no time left to test it. |
+| Secure 64 MiB from the start where the disk has it, without counting as full where it has not | The thing to try. It was not tested. |
