@@ -35,12 +35,15 @@ type Client struct {
 
 	lastLine string
 	lastAt   time.Time
+	// since is the newest revision of the map that a removal has seen. An older one may lack the node only because that had yet to join.
+	since uint64
 }
 
-// Status asks the first node that answers and is part of a cluster. One that a finish has left behind comes last, since its map is out of date.
+// Status asks the first node that answers and is part of a cluster. One whose map is out of date comes last, as when a finish has left it behind.
 func (c *Client) Status(ctx context.Context) (*status.Status, error) {
 	_, st, err := c.findPreferred(ctx, func(st *status.Status) bool {
-		return !st.FromOlderRelease() || !slices.ContainsFunc(st.Nodes, func(n status.Node) bool { return n.Protocol > st.Protocol })
+		leftBehind := st.FromOlderRelease() && slices.ContainsFunc(st.Nodes, func(n status.Node) bool { return n.Protocol > st.Protocol })
+		return !leftBehind && st.MapRevision >= c.since
 	})
 	return st, err
 }

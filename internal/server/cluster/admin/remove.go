@@ -23,16 +23,18 @@ const stuckAfter = 5 * time.Second
 // some slots stay without an owner, or have no room to go to, it returns the status
 // that says why; the removal then ends by itself once that is mended.
 func (c *Client) Remove(ctx context.Context, removal cluster.Removal) (stuck *status.Status, err error) {
-	addr, _, err := c.findNewest(ctx)
+	addr, before, err := c.findNewest(ctx)
 	if err != nil {
 		return nil, err
 	}
+	c.since = before.MapRevision
 	ids, err := cluster.RemoveCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, removal)
 	if err != nil {
 		return nil, err
 	}
 	w := departure{ids: ids, roomAt: time.Now()}
 	stuck, err = c.awaitUnlessStuck(ctx, func(st *status.Status) bool {
+		c.since = st.MapRevision
 		slots, over := w.observe(st, time.Now())
 		if slots > 0 {
 			c.say("%s is still a member of %d slots", removal.Name, slots)
@@ -148,7 +150,7 @@ func rescue[T any](
 func (c *Client) awaitUnlessStuck(ctx context.Context, done func(*status.Status) bool) (stuck *status.Status, err error) {
 	serving, since := engine.Slots, time.Now()
 	_, err = c.Await(ctx, func(st *status.Status) bool {
-		if st.Cluster == "" {
+		if st.Cluster == "" || st.MapRevision < c.since {
 			return false
 		}
 		if done(st) {

@@ -1,0 +1,32 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+func TestARemovalIsNotEndedByAMapFromBeforeTheNodeJoined(t *testing.T) {
+	without := func(revision int) []byte {
+		return resp.AppendBulk(nil, fmt.Sprintf(`{"cluster":"1","newestProtocol":%d,"mapRevision":%d}`, release.Current, revision))
+	}
+	pong, ids, askedAgain := []byte("+PONG\r\n"), resp.AppendBulk(nil, "[4]"), resp.AppendError(nil, "NOAUTH asked again")
+	remove := func(c *Client) error {
+		c.Progress = io.Discard
+		_, err := c.Remove(t.Context(), cluster.Removal{Name: "n4"})
+		return err
+	}
+	if err := remove(answering(t, without(2), ids, without(1), askedAgain)); !strings.Contains(fmt.Sprint(err), "asked again") {
+		t.Errorf("after an old map it gives %v, and does not wait", err)
+	}
+	c := answering(t, pong, without(2), ids, pong, without(1), askedAgain)
+	c.Target.Addrs = append(c.Target.Addrs, answering(t, pong, without(4)).Target.Addrs...)
+	if err := remove(c); err != nil {
+		t.Errorf("with a newer map at the next address it gives %v", err)
+	}
+}
