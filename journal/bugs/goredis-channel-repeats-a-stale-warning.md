@@ -6,6 +6,8 @@
 
 **Cause.** The package repeats a message that `Channel` may have dropped, unless its key has a newer one. A prefix's `?` is about all its keys, but counted as a key of its own.
 
-**Fix.** Any newer message of the prefix ends the repeat of its `?`. The same mistake went the other way too: a repeated state could follow a `?` and seem to take it back. It now waits until the prefix is served.
+**Fix.** A `?` is repeated at once, so no news passes it. The same mistake went the other way too: a repeated state could follow a `?` and seem to take it back. It now waits until the prefix is served.
 
-**Test.** `TestARepeatSaysNothingThatNewerMessagesHaveOutdated` failed before, in both directions.
+**Test.** `TestARepeatSaysNothingThatNewerMessagesHaveOutdated` failed before, in both directions. The script passes.
+
+**A wrong guess.** I first let any newer message cancel the repeat of a `?`. The tester had seen that one must arrive: it also tells a follower to drop keys whose deletions the package can no longer name.

@@ -60,9 +60,7 @@ func (h *handout) start(reply string) {
 		return
 	}
 	newer, _ := topicOf(reply)
-	h.doubted = slices.DeleteFunc(h.doubted, func(m doubtedMessage) bool {
-		return m.topic == newer || m.channel == newer.channel && warns(m.reply)
-	})
+	h.doubted = slices.DeleteFunc(h.doubted, func(m doubtedMessage) bool { return m.topic == newer })
 	for i, m := range h.doubted {
 		if m.channel == newer.channel {
 			h.doubted[i].waits = warns(reply)
@@ -83,17 +81,22 @@ func (h *handout) startRepeat(subscribed map[string]map[string]bool) bool {
 
 func (h *handout) remains() bool {
 	if h.reply != "" && h.given == len(h.reply) {
-		waited := time.Since(h.givenAt)
-		if waited >= channelPatience && (!h.isRepeat || waited < channelPatience+channelSlack) && withinChannel() {
-			h.doubt(h.reply)
-		}
+		last, waited := h.reply, time.Since(h.givenAt)
 		h.reply, h.given = "", 0
+		if waited >= channelPatience && (!h.isRepeat || waited < channelPatience+channelSlack) && withinChannel() {
+			h.doubt(last)
+		}
 	}
 	return h.reply != ""
 }
 
+// doubt repeats an Unreadable at once. It is about all that came before it, so nothing may pass it.
 func (h *handout) doubt(reply string) {
-	if t, isMessage := topicOf(reply); isMessage {
+	switch t, isMessage := topicOf(reply); {
+	case !isMessage:
+	case warns(reply):
+		h.reply, h.isRepeat = reply, true
+	default:
 		h.doubted = append(h.doubted, doubtedMessage{topic: t, reply: reply})
 	}
 }
