@@ -93,6 +93,11 @@ function reachIntoClients() {
     const { subscriber } = owner;
     const { host, port, family } = subscriber?.options ?? {};
     if (!diversionOf(family)) return;
+    // These restore the subscriptions. A Cluster would credit a late confirmation to its next subscriber, and forget them.
+    for (const { command } of subscriber.offlineQueue.toArray()) {
+      const { resolve } = command;
+      command.resolve = (/** @type {unknown} */ reply) => (owner.subscriber === subscriber ? resolve(reply) : command.reject(new Error("replaced")));
+    }
     const report = (/** @type {Error} */ error) => owner.emitter.emit("node error", error, `${host}:${port}`);
     subscriber.on("error", report).on("connect", () => {
       subscriber.stream.report = report;

@@ -13,6 +13,8 @@ import (
 // joinsInTurn bounds the subscriptions that one visit begins. The rest wait behind other connections' commands.
 const joinsInTurn = 256
 
+const errHungUp = "ERR the client hung up before the prefix was read"
+
 // opening is such a command.
 type opening struct {
 	family family
@@ -58,6 +60,8 @@ func (s *session) continueOpening() {
 		s.refuseOpening(refusal)
 	case len(o.joined) < len(o.keys):
 		s.server.poller.Nudge(s.socket)
+	case o.family == pattern && s.inputEnded && !s.hasCommand():
+		s.refuseOpening(errHungUp) // An ioredis Cluster would credit a late confirmation to its next connection, and forget the pattern.
 	case o.family == pattern:
 		s.awaitPrefixes(o)
 	default:

@@ -137,3 +137,14 @@ func TestASubscriberThatIsBeingClosedConfirmsNothingMore(t *testing.T) {
 	c.expect(`["v"]`)
 	c.expectEnd()
 }
+
+func TestAPrefixIsNotConfirmedToAClientThatHasHungUp(t *testing.T) {
+	r := startRig(t, Config{})
+	r.serveValue("v")
+	c := r.dial()
+	r.hold()
+	c.sendRaw("PSUBSCRIBE {t}*\r\n")
+	must(t, c.Conn.(interface{ CloseWrite() error }).CloseWrite())
+	c.expect("-" + errHungUp)
+	c.expectEnd()
+}
