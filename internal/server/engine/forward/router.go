@@ -69,6 +69,8 @@ type Router struct {
 	local local
 	// questions await the owners of slots that are held here.
 	questions map[uint16][]question
+	// placedAt is when the placement last changed.
+	placedAt time.Duration
 	// troubled says that some route has more to do than to await a neighbour's answers.
 	troubled   bool
 	tickedAt   time.Duration

@@ -56,6 +56,7 @@ func (r *Router) SearchAfresh() {
 		rt.search = nil
 	}
 	r.Searching.end()
+	r.placedAt = r.Clock.Awake
 }
 
 // Spell is a run of searches, in any slots of a node's shards, with no gap as long as link.InterestLasts. It is safe for concurrent use.
@@ -198,7 +199,7 @@ func (r *Router) cutOff(rt *route) bool {
 	if s := r.Node.Slot(rt.slot); s.Held() {
 		return r.Elections.Hopeless(s) || !r.majority(rt, r.Links.InReach)
 	}
-	if !r.searchFails(rt) {
+	if r.awaitsSignpost(rt) || !r.searchFails(rt) {
 		return false
 	}
 	if !rt.search.running(r.Clock.Awake) {
@@ -206,6 +207,13 @@ func (r *Router) cutOff(rt *route) bool {
 	}
 	rt.search.failed = true
 	return true
+}
+
+// awaitsSignpost reports whether a new placement wants a slot on this node alone. Then there is
+// nobody to ask, but the owner is about to announce itself.
+func (r *Router) awaitsSignpost(rt *route) bool {
+	wanted := r.Placement(rt.slot)
+	return r.Clock.Awake-r.placedAt < timing.AnswerWithin && len(wanted) == 1 && wanted[0] == r.Links.Self().ID
 }
 
 // searchFails judges a slot that is not held here. A member that is in touch with the owner names
