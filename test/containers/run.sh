@@ -88,8 +88,8 @@ rm -r "$work"/volume-[0-4]
 founds_nothing 'regrid-backups is left' install
 for n in "${all[@]}" backup; do start "$n"; done
 probe 503 /servingz "${all[@]}"
+name=$(contain backup backup list | cut -d' ' -f1) # before the new cluster has a backup too
 (contain 0 "$(helm get notes regrid | grep -o 'init --addr.*')" --wait 1m)
-name=$(contain backup backup list | cut -d' ' -f1)
 contain backup backup cat "$name" | contain 0 import
 ask GET ride | grep -x airport
 
