@@ -273,6 +273,7 @@ In the order of their names.
 - [With replies of 0.4 s, an ioredis `Cluster`'s `connect()` failed](ioredis-cluster-connect-rejects-when-slow.md)
 - [An ioredis's transaction ran without its `WATCH`](ioredis-cluster-exec-loses-its-watch.md)
 - [An ioredis `Cluster` ran `EXEC` without its `WATCH` while the old socket drained](ioredis-cluster-exec-unguarded.md)
+- [An ioredis `Cluster` forgot its patterns](ioredis-cluster-forgets-its-subscriptions.md)
 - [An ioredis `Cluster` ignored `commandTimeoutIncludesOfflineQueue`](ioredis-cluster-ignores-its-queue-timeout.md)
 - [ioredis's `Cluster` lost its `WATCH` when the owner changed](ioredis-cluster-loses-its-watch.md)
 - [ioredis's `Cluster` sent regrid's commands to any node](ioredis-cluster-reorders-reg.md)
@@ -495,6 +496,7 @@ In the order of their names.
 - [Release 5's packages followed a prefix, and got nothing](released-package-follows-a-prefix-in-silence.md)
 - [With a released package, `MGET` overtook a write](released-packages-reorder-many-keys.md)
 - [A removal asked a node that had missed the finish](removal-asks-the-old-node.md)
+- [`node remove` took an old map for the end of a removal](remove-trusts-an-old-map.md)
 - [A half-restored collection ruined the key that it was copied to](rename-of-a-half-restored-collection.md)
 - [RENAME and COPY worked the expiry out anew](rename-under-stepped-clocks-ends-a-key.md)
 - [Renames ended the followers of a full prefix](renames-end-a-full-prefixs-followers.md)

@@ -5,7 +5,7 @@ A bug whose parts ended differently has a line for each.
 
 | State | Lines | Means |
 |---|--:|---|
-| fixed | 265 | Mended. The test guards the fix. |
+| fixed | 267 | Mended. The test guards the fix. |
 | open | 26 | It is one of the README's [known issues](../../README.md#known-issues), and its script shows it. |
 | impossible | 21 | No fix is possible, so the manual states it as a [limit](../../README.md#limits-that-no-fix-can-lift). A test shows the limit, or what holds up to it. |
 | not reproduced | 10 | It was tried as the line says, and no fault showed. |
@@ -403,3 +403,5 @@ Many were caused by the fixes above, and were in no release. [Further leads](lea
 | new | fixed | [`recover` did not say that a torn copy may lack old keys](torn-copy-lacks-old-keys.md) | `Example_tornCopiesMayLackOldKeys` | |
 | new | fixed | [`Assign` ignored a small move of a shift's end](assign-ignores-a-small-move-of-the-end.md) | `TestAssignKeepsTheEndOfAShift` | |
 | new | fixed | [go-redis's `Channel` got an outdated warning](goredis-channel-repeats-a-stale-warning.md) | `TestARepeatSaysNothingThatNewerMessagesHaveOutdated` | |
+| new | fixed | [`node remove` took an old map for the end of a removal](remove-trusts-an-old-map.md) | `TestARemovalIsNotEndedByAMapFromBeforeTheNodeJoined` | |
+| new | fixed | [An ioredis `Cluster` forgot its patterns](ioredis-cluster-forgets-its-subscriptions.md) | `TestAPrefixIsNotConfirmedToAClientThatHasHungUp` | |

@@ -304,6 +304,23 @@ test("sockets", async (t) => {
     assert.deepEqual(heard.slice(1).sort(), [`{${key}}`, `{${key}}new`]);
   });
 
+  await check("a Cluster keeps a pattern that is confirmed after it has closed", async (t, relay, address, key) => {
+    const [client, heard] = [closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce({}, patient))), []];
+    await client.on("pmessage", (_pattern, name) => heard.push(name)).psubscribe(`{${key}}*`);
+    let release;
+    const released = new Promise((resolve) => (release = resolve));
+    [relay.gate, relay.heard] = [(sent) => sent.includes("psubscribe") && released, ""];
+    client.disconnect(true);
+    await until(() => relay.heard.includes("psubscribe\r\n") && client.status === "ready");
+    const ended = Promise.all([next(client.subscriber.getInstance(), "end"), next(client, "end")]);
+    client.disconnect();
+    release();
+    await ended;
+    await client.connect();
+    await direct.set(`{${key}}`, "v");
+    await until(() => heard.length > 0);
+  });
+
   await check("a wait ends with its time, and with its key's", async (_t, _relay, _address, key) => {
     const registers = forIORedis.registers(direct);
     const { version } = await registers.set(key, "1");

@@ -1,0 +1,16 @@
+# An ioredis `Cluster` forgot its patterns
+
+**Found by** a tester, which was a model. f835d525 passes the script with a stock client.
+
+**How it showed.** A `Cluster` connected anew while the majority was paused. It then heard no more of its prefix, and no error, with the package or without.
+
+**Cause.** Since N16, a prefix is confirmed only once it has been read. In an outage a `Cluster` gives one subscriber after another up, by closing its sending side. When such a connection got its confirmation after all, ioredis took the present one to have the pattern, and restored from that next time.
+
+**Fix.** A node refuses a `PSUBSCRIBE` whose client has hung up with no command behind it. The package, whose sockets answer all that they were given, lets only the present subscriber's restoring succeed.
+**Cost:** a program that subscribes and hangs up at once gets an error in place of the confirmation.
+
+**Tests.** `TestAPrefixIsNotConfirmedToAClientThatHasHungUp`, and "a Cluster keeps a pattern that is confirmed after it has closed". Both failed before. The script passed 4 of 4 times in each mode.
+
+**A wrong guess.** I first blamed the error that a `PSUBSCRIBE` gets in an outage. ioredis's debug log showed three confirmations at once.
+
+**Left.** By reading, a confirmation that crosses the client's close on the wire does the same to a stock client, as with Valkey.

@@ -1,0 +1,11 @@
+# `node remove` took an old map for the end of a removal
+
+**Found by** a tester, which was a model.
+
+**How it showed.** n1 was cut off from its peers, and n4 joined meanwhile. During `node remove n4`, the node that the command asked stalled for 2 s. The command turned to n1, and reported success while thousands of slots needed n4.
+
+**Cause.** A removal counted as over once a status did not list the node. n1's map was from before the join.
+
+**Fix.** The command heeds no map that is older than one it has seen, and prefers an address with a newer one. The other commands that wait look for something that is there, such as serving slots, and not for an absence.
+
+**Test.** `TestARemovalIsNotEndedByAMapFromBeforeTheNodeJoined` failed before. The script passes: the command goes on waiting.
