@@ -12,6 +12,7 @@ In one run of 10 s each, f835d525 closed 42 connections, and a build that [sets 
 **Test.** `TestLateRepliesToWritesDoNotHideTheLargeReadsBetweenThem` failed before. Four whole runs of the script closed 0, 1, 0 and 1 connections.
 
 **What failed.** To count the input that is set aside apart from the quota did not help, nor did a limit on the replies that wait behind a slower one.
+To hold a connection to 256 KiB of expected and unsent replies once half the quota is used was no cure either: on busy cores, 4 of 12 runs closed connections, against 5 of 6 without it.
 
 **Left.** The guess is still a guess, and the node closes a connection whose replies do not fit. Why the last few do not was not traced. With several clients, input that is set aside may still add to it.
 
