@@ -67,6 +67,7 @@ func (s *session) run(input []byte) {
 		switch {
 		case err != nil:
 			input = s.refuseInput(input, "ERR "+err.Error())
+			s.chain.pass()
 		case s.isStranger() && size > maxGuestBytes:
 			s.fail("ERR Protocol error: unauthenticated command is too long")
 		case size > len(input):
@@ -77,6 +78,7 @@ func (s *session) run(input []byte) {
 			s.arrivals.size, s.arrivals.rest = size, len(input)-size
 			if s.execute(args) {
 				input = input[size:]
+				s.chain.pass()
 			}
 		}
 	}

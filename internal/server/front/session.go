@@ -38,6 +38,7 @@ type session struct {
 	heardAt  time.Duration
 	arrivals arrivals
 	standing admission.Conn
+	chain    chain
 
 	calls      callQueue
 	inFlight   int
