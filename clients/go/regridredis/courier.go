@@ -117,12 +117,6 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 		// This node has just answered, and starting again elsewhere would be as slow.
 		p.silence = max(p.silence, time.Until(p.deadline))
 	}
-	unasked := 0 // the replies that come before the first call's
-	if slices.ContainsFunc(sent, (*call).savesRead) {
-		// The write behind such a read must not be admitted if the read is not.
-		unasked = 1
-		upload = slices.Insert(upload, 0, command{"CLIENT", "CAPA", "chain", strconv.Itoa(len(upload))})
-	}
 	if err := c.link.wire.send(upload, p); err != nil {
 		return nil, err
 	}
@@ -132,15 +126,14 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 		if call.command.isSurvey() {
 			hold = min(hold, firstCount<<min(c.silences, 10))
 		}
-		replies, err := c.link.receive(unasked+len(attempts[i]), hold, p)
+		replies, err := c.link.receive(len(attempts[i]), hold, p)
 		if errors.Is(err, errWithdrawn) { // which is this attempt's refusal
 			call.doubt = call.doubtBefore
 		}
 		if err != nil {
 			return nil, err
 		}
-		call.judge(replies[unasked:])
-		unasked = 0
+		call.judge(replies)
 		if steady = steady && call.served; steady {
 			c.excused = time.Since(began)
 			p.deadline = deadline.Add(c.excused)

@@ -151,7 +151,7 @@ export class Call {
   }
 
   /** Whether it is a read that has taken an id. That goes twice: as it is, and as a transaction whose reply is saved. */
-  get savesRead() {
+  get #savesRead() {
     return this.kind === "read" && this.#lane !== undefined;
   }
 
@@ -164,7 +164,7 @@ export class Call {
     [this.#resolving, this.#doubtBefore, this.doubt] = [resolving, this.doubt, this.id !== "" || this.kind === "flush"];
     if (resolving) return [["REG.RESOLVE", this.key, this.id]];
     const opening = this.#steps ? [["MULTI"], ...this.#steps] : [];
-    if (this.savesRead) return [...opening, this.#command, ["MULTI"], ...(this.#steps ?? [this.#command]), ["ONCE", this.id, "EXEC"]];
+    if (this.#savesRead) return [...opening, this.#command, ["MULTI"], ...(this.#steps ?? [this.#command]), ["ONCE", this.id, "EXEC"]];
     return [...opening, this.id ? ["ONCE", this.id, ...this.#command] : this.#command];
   }
 
@@ -183,7 +183,7 @@ export class Call {
 
   /** Takes the replies to an attempt's commands. @param {Buffer[]} replies */
   judge(replies) {
-    const reply = this.savesRead ? this.#chooseRead(replies) : outcomeOf(replies);
+    const reply = this.#savesRead ? this.#chooseRead(replies) : outcomeOf(replies);
     if (!reply) return;
     const error = errorOf(reply);
     const code = codeOf(error);

@@ -111,10 +111,7 @@ export class Courier {
       // This node has just answered, and starting again elsewhere would be as slow.
       patience = Math.max(patience, link.deadline - performance.now());
     }
-    // The write behind such a read must not be admitted if the read is not.
-    const chained = attempts.some(({ call }) => call.savesRead);
-    link.send(chained ? [["CLIENT", "CAPA", "chain", String(upload.length)], ...upload] : upload);
-    if (chained) await link.receive(1, patience, 0);
+    link.send(upload);
     for (const { call, commands } of attempts) {
       const hold = call.isSurvey ? Math.min(call.hold, FIRST_COUNT_MS * 2 ** this.#silences) : call.hold;
       call.judge(await link.receive(commands.length, patience, hold));

@@ -123,7 +123,7 @@ class Call:
         self._lane = lane
 
     @property
-    def saves_read(self) -> bool:
+    def _saves_read(self) -> bool:
         """Whether it is a read that has taken an id. That goes twice: as it is, and as a transaction whose reply is saved."""
         return self.kind is Kind.READ and self._lane is not None
 
@@ -135,7 +135,7 @@ class Call:
         if resolving:
             return [[b"REG.RESOLVE", self.key, self.id]]
         opening = [] if self._steps is None else [[b"MULTI"], *self._steps]
-        if self.saves_read:
+        if self._saves_read:
             return [*opening, self._command, *(opening or [[b"MULTI"], self._command]), [b"ONCE", self.id, b"EXEC"]]
         return [*opening, [b"ONCE", self.id, *self._command] if self.id else self._command]
 
@@ -153,7 +153,7 @@ class Call:
 
     def judge(self, replies: list[bytes]) -> None:
         """Take the replies to an attempt's commands."""
-        reply = self._choose_read(replies) if self.saves_read else _outcome_of(replies)
+        reply = self._choose_read(replies) if self._saves_read else _outcome_of(replies)
         if not reply:
             return
         error = error_of(reply)

@@ -106,11 +106,7 @@ class Courier:
         if self._silences and len(encode(upload)) > _LARGE_UPLOAD:
             # This node has just answered, and starting again elsewhere would be as slow.
             patience = max(patience, link.deadline - time.monotonic())
-        if any(call.saves_read for call, _ in attempts):  # The write behind it must not be admitted if it is not.
-            await link.send([[b"CLIENT", b"CAPA", b"chain", b"%d" % len(upload)], *upload], patience)
-            await link.receive(patience, 0)
-        else:
-            await link.send(upload, patience)
+        await link.send(upload, patience)
         for call, commands in attempts:
             hold = min(call.hold, _FIRST_COUNT_SECONDS * 2**self._silences) if call.is_survey else call.hold
             call.judge([await link.receive(patience, hold) for _ in commands])

@@ -31,24 +31,19 @@ var waitSpec = command.Lookup([]byte("reg.wait"))
 // admit judges the current command, or one of its keys, and returns the error with which to refuse it, if any.
 // If it sets s.waits, the command must be tried again.
 func (s *session) admit(cmd admission.Command) (refusal string) {
-	if s.chain.refusal != "" && !cmd.Part {
-		s.worker.admission.Pass()
-		return s.chain.refusal
-	}
 	cmd.Newest, cmd.Cramped = s.arrivals.rest == 0, cmd.IsLarge() && s.server.heldQuota().halfSpent()
 	switch s.worker.admission.Admit(cmd) {
 	case admission.Run:
 	case admission.Wait:
 		s.waits = true
 	case admission.Shed:
-		refusal = errRefusedEarly
+		return errRefusedEarly
 	case admission.Refuse:
-		refusal = errOverloaded
+		return errOverloaded
 	case admission.OverRate:
-		refusal = errOverRate
+		return errOverRate
 	}
-	s.chain.note(refusal)
-	return refusal
+	return ""
 }
 
 // become makes the session's further commands those of a user.

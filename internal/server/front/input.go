@@ -67,7 +67,6 @@ func (s *session) run(input []byte) {
 		switch {
 		case err != nil:
 			input = s.refuseInput(input, "ERR "+err.Error())
-			s.chain.pass()
 		case s.isStranger() && size > maxGuestBytes:
 			s.fail("ERR Protocol error: unauthenticated command is too long")
 		case size > len(input):
@@ -78,7 +77,6 @@ func (s *session) run(input []byte) {
 			s.arrivals.size, s.arrivals.rest = size, len(input)-size
 			if s.execute(args) {
 				input = input[size:]
-				s.chain.pass()
 			}
 		}
 	}

@@ -38,7 +38,6 @@ type session struct {
 	heardAt  time.Duration
 	arrivals arrivals
 	standing admission.Conn
-	chain    chain
 
 	calls      callQueue
 	inFlight   int

@@ -4,7 +4,6 @@ import (
 	"crypto/sha1"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -121,42 +120,6 @@ func readsBetweenDeletes(s *scene) {
 		s.wantValues("[3]", []string{"HSET", s.key, "a", "1", "b", "2", "c", "3"})
 		s.wantValues("[1 1 2 1 3 1]", commands...)
 	}
-}
-
-// The proxy stands in for a node at a user's rate.
-func readsAtARate(s *scene) {
-	s.open(request{})
-	s.wantValues("[3]", []string{"HSET", s.key, "a", "1", "b", "2", "c", "3"})
-	const refusal = "TRYAGAIN this user is over its rate"
-	var last proxy.Command
-	var chained int
-	var broken bool
-	refusals := 2
-	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
-		before := last
-		last, broken, chained = command, broken && chained > 0, chained-1
-		ends := s.isWrite(command) && command[2:].Is("EXEC")
-		switch {
-		case command.Is("CLIENT", "CAPA", "chain"):
-			chained, _ = strconv.Atoi(command[3])
-			return pass
-		case before.Is("MULTI") || !s.concernsKey(command):
-			return pass
-		case refusals > 0 && (command.Is("HGET", s.key, "b") || ends && before.Is("HGET", s.key, "b")):
-			refusals, broken = refusals-1, true
-		case !broken:
-			return pass
-		}
-		if ends {
-			return proxy.Action{Send: proxy.Command{"DISCARD"}, Edit: func(string) string { return "-" + refusal + "\r\n" }}
-		}
-		return proxy.Refuse(refusal)
-	})
-	var commands [][]string
-	for _, field := range []string{"a", "b", "c"} {
-		commands = append(commands, []string{"HGET", s.key, field}, []string{"HDEL", s.key, field})
-	}
-	s.wantValues("[1 1 2 1 3 1]", commands...)
 }
 
 func longAlternation(s *scene) {

@@ -91,7 +91,6 @@ var cases = map[string]testCase{
 	"reads-at-a-limit":      {run: readsAtALimit},
 	"read-before-a-doubt":   {run: readBeforeADoubt},
 	"reads-between-deletes": {run: readsBetweenDeletes},
-	"reads-at-a-rate":       {run: readsAtARate},
 	"read-before-a-stop":    {run: readBeforeAStop},
 	"pairs-go-together":     {run: pairsGoTogether, lacking: noSavedReads},
 	"long-alternation":      {run: longAlternation},

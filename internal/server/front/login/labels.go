@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/front/builtin"
@@ -76,11 +75,6 @@ func noteCapabilities(c Client, args [][]byte) {
 	}
 	if has("listing") {
 		c.Profile().HearsOfListings = true
-	}
-	if len(args) == 2 && builtin.Lower(args[0]) == "chain" {
-		if commands, err := strconv.ParseUint(string(args[1]), 10, 30); err == nil {
-			c.Chain(int(commands))
-		}
 	}
 	if has("release") {
 		builtin.Int(c, int64(release.Current))

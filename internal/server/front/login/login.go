@@ -38,8 +38,6 @@ type Client interface {
 	// Become makes it one of these users.
 	Become(*acl.User, *acl.Users)
 	SetRESP3(bool)
-	// Chain has none of so many further commands admitted behind one that was not.
-	Chain(commands int)
 	// Leave ends the connection once its replies are out.
 	Leave()
 }
