@@ -171,6 +171,7 @@ In the order of their names.
 - [A fork went ahead beside a hung credential provider](fork-passes-a-hung-provider.md)
 - [A fork's wait for scouts swallowed a signal](fork-swallows-a-signal.md)
 - [A forked child released its parent's lease](forked-child-releases-the-lease.md)
+- [Eleven fresh seeds of the simulator fail (open)](fresh-seeds-fail.md)
 - [A full Btrfs stopped its node](full-btrfs-stops-the-nodes.md)
 - [A full-disk test failed under the race detector](full-disk-test-under-the-race-detector.md)
 - [Full disks forgot what a command had promised](full-disks-forget-strict.md)
@@ -417,8 +418,8 @@ In the order of their names.
 - [An asyncio cluster pipeline called a write refused that had run under the caller's id](own-id-in-asyncio-cluster-pipeline-is-refused.md)
 - [The packages called a write refused that had run under the caller's own id](own-id-is-called-refused.md)
 - [One wrong clock was not outvoted once another node had gone](own-wrong-clock-forgets-an-absent-vote.md)
-- [At a user's rate, a pipeline deletes items that it failed to read](package-deletes-unread-at-a-rate.md)
 - [A reused id got the other command's reply](package-confirms-a-reused-id.md)
+- [At a user's rate, a pipeline deletes items that it failed to read (open)](package-deletes-unread-at-a-rate.md)
 - [A package gave up on a pipeline whose replies kept coming](package-gives-up-on-a-pipeline-that-progresses.md)
 - [A pipelined read got `OOM` through the packages](package-read-gets-oom.md)
 - [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)
@@ -605,6 +606,7 @@ In the order of their names.
 - [Status counted a third of the slots that had no owner](status-undercounts-outage.md)
 - [Before the finish, a step and a reboot ended keys early](step-and-reboot-before-the-finish-end-keys.md)
 - [A stock client that times out sends a pipeline again](stock-client-resends-a-pipeline.md)
+- [A stock ioredis `Cluster` with a sharded subscription forgets its patterns (open)](stock-cluster-with-ssubscribe-forgets.md)
 - [`regrid dev` and the fault run killed a node that was stopping as it should](stop-is-killed-while-it-drains.md)
 - [Stopped, empty newcomers replaced the sound disks](stopped-newcomer-replaces-a-sound-disk.md)
 - [Two stories failed with sixteen shards](stories-fail-with-sixteen-shards.md)

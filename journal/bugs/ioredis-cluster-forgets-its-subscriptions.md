@@ -9,7 +9,7 @@
 **Fix.** A node refuses a `PSUBSCRIBE` whose client has hung up with no command behind it. The package, whose sockets answer all that they were given, lets only the present subscriber's restoring succeed.
 **Cost:** a program that subscribes and hangs up at once gets an error in place of the confirmation.
 
-**Tests.** `TestAPrefixIsNotConfirmedToAClientThatHasHungUp`, and "a Cluster keeps a pattern that is confirmed after it has closed". Both failed before. The script passed 4 of 4 times in each mode.
+**Tests.** `TestAPrefixIsNotConfirmedToAClientThatHasHungUp`, and "a Cluster keeps a pattern that is confirmed after it has closed". Before the fix, each waited until its run was stopped. The script passed 4 of 4 times in each mode.
 
 **A wrong guess.** I first blamed the error that a `PSUBSCRIBE` gets in an outage. ioredis's debug log showed three confirmations at once.
 

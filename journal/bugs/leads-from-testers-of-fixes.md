@@ -14,3 +14,9 @@ Testers, which were models, saw each of these once or by reading. None has a scr
 | Scaling to 0 first gets past the chart's guard against shrinking | By reading |
 | With 3% loss on all links, 4 of 73,800 writes got `UNKNOWN`, and 1 of 75,700 on f835d525 | One run each |
 | The simulator's slots start at low epochs and seqs, which hid [a panic](early-mark-stops-a-node-from-starting.md) | By reading |
+| A disk of 48 MB with 24 MB of hashes stayed behind in 12 slots, 90 s after the load | Seen once, and not in five more runs |
+| With three exports of a busy tag at once, at 85% of the memory, some gave up aloud | 2 of 10 |
+| An import waits 5 s for each batch that has an overdue key | By reading |
+| Only `resume` passes over a hung disk; `recover` does not | By reading |
+| Each shard is given all the room to fork, so many together might overrun a disk's cushion | By reading |
+| `Assign` may undo a move of one copy's end if the other copy has changed too | By reading |

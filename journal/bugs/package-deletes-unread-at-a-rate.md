@@ -7,3 +7,5 @@
 **Cause,** from reading the code. The pair goes in one round trip, and the rate is judged for each command. It can refuse the read and admit the delete, and [the read's second form](package-read-is-overtaken-at-a-limit.md) does not help if both are refused.
 
 **No fix was tried.** A write that always waits for the reads before it [stalled busy keys](hot-key-stalls-a-js-client.md). A transaction keeps the pair together.
+
+**A later attempt** is in 7c999900. A package marks the commands that it sends together, and once a node has refused one it refuses the rest. The script then lost no item in 12 runs. 2eae7c7b took it out again: no tester had finished with it, and repeats of its new case on one busy core did not end.

@@ -9,3 +9,7 @@
 **Fix.** The command heeds no map that is older than one it has seen, and prefers an address with a newer one. The other commands that wait look for something that is there, such as serving slots, and not for an absence.
 
 **Test.** `TestARemovalIsNotEndedByAMapFromBeforeTheNodeJoined` failed before. The script passes: the command goes on waiting.
+
+**Its weight.** With one replica, emptying the node on the command's word left 2,025 slots without a copy. f835d525 has it too.
+
+**Left, by reading.** If the first node that is asked also has a map from before the join, a second such node could still end the wait.

@@ -61,6 +61,7 @@ func TestOpenHTTPPortAnswersOnlyToLoopbackNames(t *testing.T) {
 	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 1})
 	must(t, grid.Start(t.Context()))
+	eventually(t, "the HTTP port is open", func() bool { code, _ := get(t, grid.Nodes[0], "/healthz"); return code != 0 })
 	for host, want := range map[string]int{"localhost:9400": http.StatusOK, "[::1]": http.StatusOK, "example.com": http.StatusForbidden} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+grid.Nodes[0].HTTPAddr+"/", nil)
 		must(t, err)

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Expected to fail.
+# A race.
 # Three nodes are 80 ms apart, and a subscriber at each lists 60 MB. One-line scripts on other keys must be served, as INCR is. CONTROL=1: nobody subscribes.
 . "$(dirname "$0")/../lib.sh"
 tools node python3
