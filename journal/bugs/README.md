@@ -56,6 +56,7 @@ In the order of their names.
 - [A cancelled `WATCH` stayed on the pooled connection](cancelled-watch-fails-the-next-caller.md)
 - [A chain of links hides an owner from a sound majority](chain-of-links-hides-an-owner.md)
 - [The changelog's rights stopped a node from going back](changelogs-rights-stop-a-node-going-back.md)
+- [The chart's test could restore the wrong backup](chart-test-restores-the-wrong-backup.md)
 - [`chmod` or `chown` took sound disks for old ones](chmod-takes-sound-disks-out.md)
 - [Each clean stop on a full disk gave 1 MiB of the reserve away](clean-stops-eat-the-reserve.md)
 - [Fast clocks ended expiries beside an absent member](clock-jump-ends-expiries-beside-an-absent-member.md)
@@ -395,6 +396,7 @@ In the order of their names.
 - [One slow clock, with a node down, made `EXAT` an hour late](one-slow-clock-prolongs-exat.md)
 - [One user's TLS buffers take all the memory for connections](one-user-still-takes-all-connections.md)
 - [One user could take all connections, watches, prefixes and scripts](one-user-takes-what-is-shared.md)
+- [A newcomer refused the slots that were to be its alone](only-future-member-refuses.md)
 - [Open transactions passed --max-memory](open-transactions-pass-max-memory.md)
 - [An operator empties a disk that is needed](operator-empties-a-needed-disk.md)
 - [JavaScript options that were wrapped again lost their address map](options-wrapped-again-lose-their-map.md)
@@ -526,6 +528,7 @@ In the order of their names.
 - [Members that were all restored by `cp -a` served the backup](restored-in-place-everywhere.md)
 - [Subscribing again wedged a prefix](resubscribing-wedges-a-prefix.md)
 - [`resume` asks the node that was left behind](resume-asks-the-old-node.md)
+- [`resume` left a few slots down (open)](resume-leaves-slots-down.md)
 - [`resume --accept-data-loss` did not list the slots that may lack writes](resume-lists-no-slots.md)
 - [Before the finish, most slots never resumed after a power cut](resume-stalls-before-finish.md)
 - [`resume` through a node of release 3 did nothing, and did not say why](resume-through-release-3-names-no-upgraded-node.md)
@@ -607,6 +610,7 @@ In the order of their names.
 - [Before the finish, a step and a reboot ended keys early](step-and-reboot-before-the-finish-end-keys.md)
 - [A stock client that times out sends a pipeline again](stock-client-resends-a-pipeline.md)
 - [A stock ioredis `Cluster` with a sharded subscription forgets its patterns (open)](stock-cluster-with-ssubscribe-forgets.md)
+- [A stock ioredis loses its prefix in an outage (open)](stock-ioredis-loses-its-prefix-in-an-outage.md)
 - [`regrid dev` and the fault run killed a node that was stopping as it should](stop-is-killed-while-it-drains.md)
 - [Stopped, empty newcomers replaced the sound disks](stopped-newcomer-replaces-a-sound-disk.md)
 - [Two stories failed with sixteen shards](stories-fail-with-sixteen-shards.md)
@@ -661,3 +665,5 @@ In the order of their names.
 - [After a power cut, an earlier shift blocked a quota](yesterdays-shift-blocks-a-quota.md)
 - [`resume` lost a write although no volume was reverted](zeroed-sector-lost-after-resume.md)
 - [A sector of zeros made an acknowledged commit pass for a torn one](zeroed-sector-passes-for-torn.md)
+
+[The hunt for flaky tests](hunt-for-flaky-tests.md) names those that can still fail on busy cores.

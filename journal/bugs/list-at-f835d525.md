@@ -5,8 +5,8 @@ A bug whose parts ended differently has a line for each.
 
 | State | Lines | Means |
 |---|--:|---|
-| fixed | 267 | Mended. The test guards the fix. |
-| open | 28 | It is one of the README's [known issues](../../README.md#known-issues), and its script shows it. |
+| fixed | 269 | Mended. The test guards the fix. |
+| open | 30 | It is one of the README's [known issues](../../README.md#known-issues), and its script shows it. |
 | impossible | 21 | No fix is possible, so the manual states it as a [limit](../../README.md#limits-that-no-fix-can-lift). A test shows the limit, or what holds up to it. |
 | not reproduced | 19 | It was tried as the line says, and no fault showed. |
 | not tried | 6 | Nobody has taken it up. |
@@ -407,3 +407,7 @@ Many were caused by the fixes above, and were in no release. [Further leads](lea
 | new | fixed | [An ioredis `Cluster` forgot its patterns](ioredis-cluster-forgets-its-subscriptions.md) | `TestAPrefixIsNotConfirmedToAClientThatHasHungUp` | |
 | new | open | [A stock ioredis `Cluster` with a sharded subscription forgets its patterns](stock-cluster-with-ssubscribe-forgets.md) | `stock-cluster-with-ssubscribe-forgets.sh` | The rest of a fixed bug. No fix was tried for it. |
 | new | open | [Eleven fresh seeds of the simulator fail](fresh-seeds-fail.md) | `fresh-seeds-fail.sh` | Some were traced in part. No fix was tried. |
+| new | open | [`resume` left a few slots down](resume-leaves-slots-down.md) | `resume-leaves-slots-down.sh` | A fix passed the script twice, and was left out with its safety unchecked. |
+| new | open | [A stock ioredis loses its prefix in an outage](stock-ioredis-loses-its-prefix-in-an-outage.md) | `stock-ioredis-loses-its-prefix-in-an-outage.sh` | No fix was tried. |
+| new | fixed | [A newcomer refused the slots that were to be its alone](only-future-member-refuses.md) | `TestASlotIsFoundWhileItWaitsToMove` | |
+| new | fixed | [The chart's test could restore the wrong backup](chart-test-restores-the-wrong-backup.md) | `test/containers/run.sh` | |
