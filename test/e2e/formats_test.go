@@ -116,6 +116,23 @@ func expectFixture(t *testing.T, addr string, format release.Version) {
 	if format >= release.V6 {
 		expectFixtureOfFormat6(t, addr)
 	}
+	if format >= release.V7 {
+		expectFixtureOfFormat7(t, addr)
+	}
+}
+
+func expectFixtureOfFormat7(t *testing.T, addr string) {
+	t.Helper()
+	for _, step := range [][2]string{{"GET period", "3"}, {"GET period:over", "1"}, {"GET {s}a", "x"}} {
+		expect(t, plain, addr, step[0], step[1])
+	}
+	const script = "redis.call('SET', KEYS[1], 'x') return redis.call('INCR', KEYS[2])"
+	repeat, err := plain.Do(t.Context(), addr, "ONCE", "script@"+say(t, plain, addr, "GET micros"), "EVAL", script, "2", "{s}a", "{s}b")
+	must(t, err)
+	if repeat.Int != 1 {
+		t.Errorf("the repeat of a script gave %v", repeat)
+	}
+	expect(t, plain, addr, "GET {s}b", "1")
 }
 
 func expectFixtureOfFormat6(t *testing.T, addr string) {

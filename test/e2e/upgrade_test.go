@@ -61,6 +61,11 @@ func TestRelease6UpgradesOneNodeAtATimeAndCanGoBack(t *testing.T) {
 	upgradeAndGoBack(t, release.V6, "never")
 }
 
+func TestRelease7UpgradesOneNodeAtATimeAndCanGoBack(t *testing.T) {
+	t.Parallel()
+	upgradeAndGoBack(t, release.V7, "never")
+}
+
 func TestAFinishIsRefusedIfSomeSlotsAreDownThoughTheMapCanChange(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 5, Binary: previous.Binary(t, release.V6)}, "--replicas", "3").With(binary)
@@ -161,7 +166,7 @@ func upgradeAndGoBack(t *testing.T, from release.Version, sharded string) {
 	expectOutput(t, grid, "upgrade finish", false, "the release of n2, n3 is not known")
 	restartOn(t, grid, last, binary)
 	for range 2 {
-		expectOutput(t, grid, "upgrade finish", true, "protocol and format 7")
+		expectOutput(t, grid, "upgrade finish", true, "protocol and format 8")
 	}
 	load.awaitProgress()
 
@@ -171,7 +176,7 @@ func upgradeAndGoBack(t *testing.T, from release.Version, sharded string) {
 	}
 	last.Binary = old
 	must(t, last.Start())
-	if last.Wait() == nil || !strings.Contains(last.LogTail(1), "has format 5, and this release reads") {
+	if last.Wait() == nil || !strings.Contains(last.LogTail(1), "has format 6, and this release reads") {
 		t.Errorf("the previous release should refuse the directory, but said: %s", last.LogTail(1))
 	}
 	restartOn(t, grid, last, binary)

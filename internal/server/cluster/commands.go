@@ -136,7 +136,7 @@ func (a *Agent) findSlow(ctx context.Context, survey status.Survey) map[engine.N
 // findShutOut returns those among some nodes that gave no report because their release is older than the cluster's.
 func (a *Agent) findShutOut(ctx context.Context, among map[engine.NodeID]bool) map[engine.NodeID]bool {
 	return askEach(ctx, among, func(ctx context.Context, id engine.NodeID, _ bool) bool {
-		r, err := reportCall.callAs(ctx, a, release.Oldest, id, reportTimeout, None{})
+		r, err := reportCall.callAs(ctx, a, release.FirstMap, id, reportTimeout, None{})
 		return err == nil && r != nil && r.NewestProtocol < int(a.Version())
 	})
 }

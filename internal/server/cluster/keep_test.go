@@ -157,7 +157,7 @@ func TestFinishWritesNoMapUntilNoNodeCanGoBack(t *testing.T) {
 	if !s.steward.MayLink(absent.self.ID, release.V5) {
 		t.Error("a finish that has failed shuts a node out")
 	}
-	if stored, err := os.ReadFile(filepath.Join(s.steward.dir, identity.FileName)); err != nil || !strings.HasPrefix(string(stored), "regrid identity 5 ") {
+	if stored, err := os.ReadFile(filepath.Join(s.steward.dir, identity.FileName)); err != nil || !strings.HasPrefix(string(stored), "regrid identity 6 ") {
 		t.Errorf("an older release would start on %.20q (%v)", stored, err)
 	}
 	st, err := s.steward.Status(t.Context())

@@ -86,17 +86,18 @@ func (a *Agent) peerHandlers() control.Handlers {
 type peerMethod[In, Out any] string
 
 type addressed[In any] struct {
-	// Cluster is named by Cluster7 instead once it is at release.V7. A node that has returned on an
-	// earlier release can have no links. It then takes each call for a stranger's, and so counts as absent.
+	// One of these three names the cluster, by the version that it is at. A node that has returned on an earlier
+	// release can have no links. It does not know the field, takes each call for a stranger's, and so counts as absent.
 	Cluster  uint64        `json:"cluster"`
 	Cluster7 uint64        `json:"cluster7,omitempty"`
+	Cluster8 uint64        `json:"cluster8,omitempty"`
 	To       engine.NodeID `json:"to"`
 	Body     In            `json:"body"`
 }
 
 func (m peerMethod[In, Out]) handle(a *Agent, h control.Handlers, f func(context.Context, In) (Out, error)) {
 	control.Method[addressed[In], Out](m).Handle(h, func(ctx context.Context, in addressed[In]) (out Out, err error) {
-		if !a.Founded() || a.unvetted.Load() || max(in.Cluster, in.Cluster7) != a.file.Record().Cluster || in.To != a.self.ID {
+		if !a.Founded() || a.unvetted.Load() || max(in.Cluster, in.Cluster7, in.Cluster8) != a.file.Record().Cluster || in.To != a.self.ID {
 			return out, errStranger
 		}
 		return f(ctx, in.Body)
@@ -116,9 +117,14 @@ func (m peerMethod[In, Out]) callAs(ctx context.Context, a *Agent, version relea
 	} else if !ok {
 		return out, errors.New("the node's address is not known")
 	}
-	letter := addressed[In]{Cluster: a.file.Record().Cluster, To: to, Body: in}
-	if version >= release.V7 {
-		letter.Cluster, letter.Cluster7 = 0, letter.Cluster
+	letter := addressed[In]{To: to, Body: in}
+	switch cluster := a.file.Record().Cluster; {
+	case version >= release.V8:
+		letter.Cluster8 = cluster
+	case version == release.V7:
+		letter.Cluster7 = cluster
+	default:
+		letter.Cluster = cluster
 	}
 	return control.Method[addressed[In], Out](m).Call(ctx, carrier, addr, timeout, letter)
 }

@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Has a released build write the data directories that formats_test.go opens.
 #
-#   make-format.sh BINARY FORMAT NODES OUT.tar.gz
+#   make-format.sh BINARY FORMAT NODES OUT.tar.gz [BACKUP.jsonl.gz]
 #
-# Format 1 is from commit 7b7b6a5, 2 from cc079a9, 3 from 8df9e75, 4 from 80ced39, 5 from ed15fc2, and 6 from f835d525.
+# Format 1 is from commit 7b7b6a5, 2 from cc079a9, 3 from 8df9e75, 4 from 80ced39, 5 from ed15fc2, 6 from f835d525, and 7 from 8cf0c54d.
 # format-N.tar.gz has one node. cluster-N.tar.gz has three, in n1 to n3, of which n3 has missed the last writes.
-# In format 5, those are sharded. Needs redis-cli, and the ports 7411 to 7423.
+# In format 5, those are sharded. backup-N.jsonl.gz is that release's export of one node. Needs redis-cli, and the ports 7411 to 7423.
 set -euo pipefail
-binary=$1 format=$2 nodes=$3 out=$4
+binary=$1 format=$2 nodes=$3 out=$4 backup=${5:-}
 dir=$(mktemp -d) markers=$(mktemp -d -p /dev/shm) pids=()
 trap 'kill -9 "${pids[@]}" 2>/dev/null || true; rm -rf "$dir" "$markers"' EXIT
 
@@ -80,7 +80,16 @@ if ((format >= 6)); then
 	ask LEASE.RELEASE '{t}ended' "$token"
 fi
 
+if ((format >= 7)); then
+	ask INCREX period BYINT 3 PXAT 4102444800000
+	ask INCREX period:over BYINT 3 PXAT $(($(date +%s%3N) + 500))
+	ask ONCE "script@$micros" EVAL "redis.call('SET', KEYS[1], 'x') return redis.call('INCR', KEYS[2])" 2 '{s}a' '{s}b'
+	sleep 1
+	ask INCR period:over # It keeps the end that is over.
+fi
+
 sleep 2
+[ -z "$backup" ] || "$binary" export --addr 127.0.0.1:7411 | gzip -9n >"$backup"
 kill -9 "${pids[@]}" 2>/dev/null || true
 wait
 root=$dir files=(n{1..3}/{data,identity})

@@ -3,7 +3,7 @@ package clustermap
 import "github.com/regrid/regrid/internal/server/release"
 
 // formats has the map's format for each version that a cluster can run at.
-var formats = map[release.Version]int{release.V3: 1, release.V4: 2, release.V5: 3, release.V6: 4, release.V7: 5}
+var formats = map[release.Version]int{release.V3: 1, release.V4: 2, release.V5: 3, release.V6: 4, release.V7: 5, release.V8: 6}
 
 // FormatOf returns the format that a map has at a version.
 func FormatOf(version release.Version) int { return formats[version] }

@@ -90,7 +90,7 @@ func TestDamageIsSurvivedOrReported(t *testing.T) {
 
 func TestLaterFormatIsRefused(t *testing.T) {
 	_, err := decode(frame(clustermap.FormatOf(release.Current)+1, []byte(`{"node":1}`)))
-	if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 6") {
+	if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 7") {
 		t.Errorf("got %v", err)
 	}
 }

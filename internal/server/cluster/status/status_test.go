@@ -183,9 +183,9 @@ func TestAWaitingNodeIsPending(t *testing.T) {
 }
 
 func TestAnOldNodeHidesNoFinishThatWasCutShort(t *testing.T) {
-	st := Status{Cluster: "c", Protocol: 5, Nodes: []Node{
-		{Name: "n1", Answers: true, NewestProtocol: 5},
-		{Name: "n2", Answers: true, NewestProtocol: 7, Finishing: true},
+	st := Status{Cluster: "c", Protocol: 7, Nodes: []Node{
+		{Name: "n1", Answers: true, NewestProtocol: 7},
+		{Name: "n2", Answers: true, NewestProtocol: 8, Finishing: true},
 	}}
 	if step, mayFinish := st.NextUpgradeStep(); mayFinish || !strings.Contains(step.What, "cut short") || !strings.Contains(step.What, "runs on n1.") {
 		t.Errorf("%v, and it may be finished: %t", step, mayFinish)
