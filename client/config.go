@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/routing"
@@ -81,6 +82,9 @@ func (c Config) check() error {
 		return fmt.Errorf("MaxNodes is %d, not between 1 and %d", c.MaxNodes, maxNodes)
 	}
 	for _, addr := range c.Addrs {
+		if strings.Contains(addr, "@") { // Neither an error nor a name server may learn of a password.
+			return errors.New("an address is a host and a port, with no login: that goes in Username and Password")
+		}
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return err
 		}

@@ -22,8 +22,17 @@ type LoginLog struct {
 // NewLoginLog writes to log.
 func NewLoginLog(log *slog.Logger) *LoginLog { return &LoginLog{log: log} }
 
-// Refused notes a wrong name or password.
-func (l *LoginLog) Refused(name, client string) { l.write("refused a login", name, client) }
+// unknownName stands for a name that is no user's. No name can have its brackets.
+const unknownName = "(unknown)"
+
+// Refused notes a wrong name or password. It tells the name only if one of the users has it,
+// since any other word may be a password that was put in the wrong place.
+func (l *LoginLog) Refused(users *Users, name, client string) {
+	if users.byName[name] == nil {
+		name = unknownName
+	}
+	l.write("refused a login", name, client)
+}
 
 // Withdrawn notes a connection that ends because its user has changed.
 func (l *LoginLog) Withdrawn(name, client string) {
@@ -35,7 +44,7 @@ func (l *LoginLog) write(message, name, client string) {
 	if !ok {
 		return
 	}
-	log := l.log.With("user", name[:min(len(name), maxNameBytes)], "client", client)
+	log := l.log.With("user", name, "client", client)
 	if omitted > 0 {
 		log = log.With("earlier_lines_omitted", omitted)
 	}

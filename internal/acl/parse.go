@@ -205,7 +205,7 @@ func (d *draft) applyCommands(sign byte, word string) error {
 	case word == "once":
 		return errors.New("ONCE needs no rule: it has the rights of the command that it wraps")
 	case !known:
-		return fmt.Errorf("regrid has no command or category %.40q", word)
+		return errors.New("regrid has no such command or category; a password needs a > before it")
 	}
 	for _, c := range found {
 		d.granted[c] = sign == '+'

@@ -57,6 +57,9 @@ func (t Target) Login() []string {
 func (f *Flags) Target() (Target, error) {
 	target, ca := Target{Addrs: f.Addr, User: f.User, Password: f.Password}, f.CA
 	for _, addr := range f.Addr {
+		if strings.Contains(addr, "@") { // Neither an error nor a name server may learn of a password.
+			return Target{}, errors.New("--addr takes a host and a port, with no login: that goes in --user and REGRID_PASSWORD")
+		}
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return Target{}, fmt.Errorf("--addr %s: give a host and a port, such as 10.0.0.1:7400", addr)
 		}

@@ -439,6 +439,7 @@ In the order of their names.
 - [Pages of the manual disagreed](pages-that-disagree.md)
 - [Rewriting one large hash tag on a tight disk failed writes](pass-over-a-large-tag-fails-writes.md)
 - [A lease's waiter that had been passed once could starve](passed-waiter-starves.md)
+- [A valid password was logged as a user's name](password-as-user-name-is-logged.md)
 - [Slots that need a permit wait while any node is down](permit-waits-for-every-node.md)
 - [The PHP example took a failed redial for a node's answer](php-example-fails-at-a-kill.md)
 - [A part of the JavaScript options made a stock client in silence](picked-options-lose-the-package.md)

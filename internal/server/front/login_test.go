@@ -265,6 +265,8 @@ func TestRefusedLoginsAndAdminsActsAreLogged(t *testing.T) {
 	config.Log = slog.New(slog.NewTextHandler(&log, nil))
 	startRig(t, config).dial().converse(`
 		AUTH promo hunter2  -> -WRONGPASS ...
+		AUTH hunter2 promo  -> -WRONGPASS ...
+		HELLO 3 AUTH hunter2 x -> -WRONGPASS ...
 		AUTH ops o          -> OK
 		REGRID status       -> "status "
 		REGRID remove n3    -> "remove n3"
@@ -274,7 +276,7 @@ func TestRefusedLoginsAndAdminsActsAreLogged(t *testing.T) {
 	text := log.text.String()
 	for line, want := range map[string]bool{
 		`"refused a login" user=promo client=127.0.0.1:`: true, `act="REGRID remove n3" user=ops client=127.0.0.1:`: true,
-		`act="CLIENT KILL id 99"`: true, "hunter2": false, "status": false,
+		`"refused a login" user=(unknown) client=127.0.0.1:`: true, `act="CLIENT KILL id 99"`: true, "hunter2": false, "status": false,
 	} {
 		if strings.Contains(text, line) != want {
 			t.Errorf("the log should have %s: %v\n%s", line, want, text)

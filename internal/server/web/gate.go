@@ -46,9 +46,10 @@ func (g gate) authenticate(r *http.Request) *acl.User {
 	if !given {
 		return nil // a browser asks without, first
 	}
-	user := g.users.Users().Authenticate(name, acl.HashOf(password))
+	users := g.users.Users()
+	user := users.Authenticate(name, acl.HashOf(password))
 	if user == nil {
-		g.logins.Refused(name, r.RemoteAddr)
+		g.logins.Refused(users, name, r.RemoteAddr)
 	}
 	return user
 }

@@ -35,8 +35,8 @@ func (g *greeting) parse(args [][]byte) (err error) {
 		case option == "setname" && len(args) >= 2:
 			g.name, err = parseName(args[1])
 			args = args[2:]
-		default:
-			return builtin.Refusal("ERR Syntax error in HELLO option '" + string(builtin.Printable(args[0])) + "'")
+		default: // The word is not quoted, since it may be a password.
+			return builtin.Refusal("ERR Syntax error in HELLO option: it takes AUTH user password, and SETNAME name")
 		}
 	}
 	return err

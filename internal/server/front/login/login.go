@@ -82,7 +82,8 @@ func (g *Gate) logIn(c Client, name, password string) bool {
 	users, hash, p := g.users.Users(), acl.HashOf(password), c.Profile()
 	switch user := users.Authenticate(name, hash); {
 	case user == nil:
-		g.refuse(c, name)
+		g.log.Refused(users, name, c.Addr().String())
+		refuse(c)
 		return false
 	case c.Subscribed() && !user.Keeps(c.User()):
 		builtin.Error(c, "ERR unsubscribe before logging in as a user with fewer rights")
@@ -98,8 +99,7 @@ func (g *Gate) logIn(c Client, name, password string) bool {
 	}
 }
 
-func (g *Gate) refuse(c Client, name string) {
-	g.log.Refused(name, c.Addr().String())
+func refuse(c Client) {
 	builtin.Error(c, "WRONGPASS invalid username-password pair or user is disabled.")
 	p := c.Profile()
 	p.failures++
