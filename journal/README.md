@@ -46,7 +46,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [interpreter.md](interpreter.md) | A Lua interpreter of our own | |
 | [watches.md](watches.md) | Watching many keys on one connection | [standing-watches.md](standing-watches.md) |
 | [standing-watches.md](standing-watches.md) | A watch on an idle key costs nothing by itself | |
-| [prefixes.md](prefixes.md) | Following all keys with a prefix, without a log | |
+| [prefixes.md](prefixes.md) | Following all keys with a prefix, without a log | [subscribing-in-an-outage.md](subscribing-in-an-outage.md) |
+| [subscribing-in-an-outage.md](subscribing-in-an-outage.md) | Ending a new subscription as a standing one ends, so that libraries come back | |
 | [collections.md](collections.md) | Hashes, sets, sorted sets and lists as one sorted map, cut into leaves | [large-collections.md](large-collections.md) |
 | [large-collections.md](large-collections.md) | Collections of 64 MiB, and a promo with a million riders | |
 | [many-keys.md](many-keys.md) | `MGET` and `DEL` across slots, as a pipeline inside one command | |

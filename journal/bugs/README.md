@@ -610,8 +610,9 @@ In the order of their names.
 - [Status counted a third of the slots that had no owner](status-undercounts-outage.md)
 - [Before the finish, a step and a reboot ended keys early](step-and-reboot-before-the-finish-end-keys.md)
 - [A stock client that times out sends a pipeline again](stock-client-resends-a-pipeline.md)
-- [A stock ioredis `Cluster` with a sharded subscription forgets its patterns (open)](stock-cluster-with-ssubscribe-forgets.md)
-- [A stock ioredis loses its prefix in an outage (open)](stock-ioredis-loses-its-prefix-in-an-outage.md)
+- [A stock ioredis `Cluster` with a sharded subscription forgets its patterns](stock-cluster-with-ssubscribe-forgets.md)
+- [A stock ioredis loses its prefix in an outage](stock-ioredis-loses-its-prefix-in-an-outage.md)
+- [The packages ended a subscription that began in an outage](packages-end-subscriptions-in-an-outage.md)
 - [`regrid dev` and the fault run killed a node that was stopping as it should](stop-is-killed-while-it-drains.md)
 - [Stopped, empty newcomers replaced the sound disks](stopped-newcomer-replaces-a-sound-disk.md)
 - [Two stories failed with sixteen shards](stories-fail-with-sixteen-shards.md)

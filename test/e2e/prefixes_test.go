@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"maps"
 	"strconv"
@@ -107,7 +108,19 @@ func TestAPrefixIsFollowedThroughAKillUntilTheMajorityIsLost(t *testing.T) {
 	l.await(want)
 	grid.Nodes[2].Kill()
 	l.expect("", "ERR CLUSTERDOWN")
-	listen(t, grid.Nodes[0]).expect("PSUBSCRIBE {city}:*", "CLUSTERDOWN")
+	listen(t, grid.Nodes[0]).expectOutage("{city}:*")
+}
+
+// expectOutage wants what makes a library subscribe again: a confirmation, and after the error a close.
+func (l *listener) expectOutage(pattern string) {
+	l.t.Helper()
+	l.expect("PSUBSCRIBE "+pattern, "psubscribe")
+	if reply := l.hear(); !strings.Contains(reply, "ERR CLUSTERDOWN") {
+		l.t.Fatal(reply)
+	}
+	if reply, err := l.replies.Read(); !errors.Is(err, io.EOF) {
+		l.t.Fatal(reply, err)
+	}
 }
 
 func TestAPrefixWithTooManyKeysIsRefusedAndLetGo(t *testing.T) {
@@ -182,7 +195,7 @@ func TestANodeWithoutAClusterDoesNotBlameAnUpgrade(t *testing.T) {
 	node := layOut(t, local.Options{Nodes: 1}).Nodes[0]
 	must(t, node.Start())
 	must(t, node.WaitListening(t.Context()))
-	listen(t, node).expect("PSUBSCRIBE zone:*", "CLUSTERDOWN")
+	listen(t, node).expectOutage("zone:*")
 }
 
 func TestARepeatedPsubscribeHidesNoDeletion(t *testing.T) {

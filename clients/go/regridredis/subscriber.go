@@ -305,16 +305,16 @@ func (s *subscriber) fail(err error) (trouble string) {
 	return s.link.broke(err)
 }
 
-// subscribe returns a refusal, and then has none of the added keys. If no node answers, the next will be asked for them.
+// subscribe returns a refusal, and then has none of the added keys. If no node serves them, the next will be asked.
 // So it will if a node has no room, unless that could crowd out other keys: then a few are asked at once.
 func (s *subscriber) subscribe(family string, keys, added []string) (refusal string) {
 	for asked := 1; ; asked++ {
-		answer, err := s.connectAndSubscribe(family, keys, added)
-		if err != nil {
+		var err error
+		if refusal, err = s.connectAndSubscribe(family, keys, added); err != nil {
 			s.fail(err)
-			return refusal
+			return ""
 		}
-		if refusal = answer; !hasCode(refusal, refused...) || asked == nodesAsked {
+		if !hasCode(refusal, noRoom) || asked == nodesAsked {
 			break
 		}
 		if s.fail(s.blame(refusal)); !s.active() {
@@ -448,19 +448,25 @@ func (s *subscriber) request(name string, keys []string) (refusal string, err er
 }
 
 // ask returns the command's error, if any. The PING marks the end of its replies.
+// An outage is no refusal but the node's failure: it says CLUSTERDOWN, or closes the connection after its error.
 func (s *subscriber) ask(c command) (refusal string, err error) {
 	if err := s.link.wire.send([]command{c, {"PING"}}, s.patience()); err != nil {
 		return "", err
 	}
 	for began := time.Now(); ; {
 		replies, err := s.receive(c.lower(0) == "psubscribe")
-		if err != nil {
+		if err != nil && refusal != "" {
+			return "", s.blame(refusal)
+		} else if err != nil {
 			return "", err
 		}
 		if replies[0] == listingSign && time.Since(began) >= mostPatience && s.active() && s.timeLeft() <= 0 && !s.warned {
 			return "", errors.New("the prefix is still being read") // The next try is heard out, once the caller knows.
 		}
 		refusal = cmp.Or(refusal, errorOf(replies[0]))
+		if hasCode(refusal, "CLUSTERDOWN") {
+			return "", s.blame(refusal)
+		}
 		if hasCode(refusal, "NOAUTH") { // which the PING gets too
 			s.link.drop()
 		}

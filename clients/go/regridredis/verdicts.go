@@ -12,6 +12,9 @@ import (
 // lasting are the refusals of a subscription that every node would give.
 var lasting = []string{"ERR", "NOPERM"}
 
+// noRoom is the refusal of one for which another node may have room.
+const noRoom = "TRYAGAIN"
+
 // owed is a subscription that no node has confirmed yet.
 type owed struct {
 	channel
@@ -72,7 +75,7 @@ func (s *subscriber) restore(family string) error {
 	case refusal == "":
 		s.confirm(func(c channel) bool { return c.family == family })
 		return nil
-	case hasCode(refusal, lasting...) || hasCode(refusal, refused...) && len(s.owed) > 0 && s.failures >= nodesAsked:
+	case hasCode(refusal, lasting...) || hasCode(refusal, noRoom) && len(s.owed) > 0 && s.failures >= nodesAsked:
 		return s.sift(family, keys)
 	default:
 		return s.blame(refusal)
@@ -88,7 +91,7 @@ func (s *subscriber) sift(family string, keys []string) error {
 			return err
 		case refusal == "":
 			s.confirm(func(other channel) bool { return other == c })
-		case hasCode(refusal, lasting...) || hasCode(refusal, refused...) && s.crowds(c):
+		case hasCode(refusal, lasting...) || hasCode(refusal, noRoom) && s.crowds(c):
 			s.forget(c)
 			s.verdicts.WriteString(errorReply(fmt.Sprintf("%s (not subscribed: %s)", masked(refusal), key)) + s.inProtocol(unreadable(c).push))
 		default:

@@ -1,6 +1,6 @@
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { nameOf } from "./commands.js";
-import { codeOf, masked, REFUSED } from "./errors.js";
+import { codeOf, masked } from "./errors.js";
 import { pauseAfter } from "./link.js";
 import { bulk, errorOf, errorReply, wordsOf } from "./resp.js";
 import { Silence } from "./wire.js";
@@ -23,13 +23,15 @@ const KEYS_PER_COMMAND = 1000;
 const NODES_ASKED = 3;
 /** The refusals that every node would give. */
 const LASTING = ["ERR", "NOPERM"];
+/** The refusal that another node may not give. */
+const NO_ROOM = "TRYAGAIN";
 /** It comes each second from a node that is reading a prefix. */
 const LISTING = Buffer.from(">1\r\n$7\r\nlisting\r\n");
 const PUSH = /^>3\r\n\$\d+\r\n(s?)(message|subscribe)\r\n/;
 
 /**
  * Keeps one connection's subscriptions on a node that can read their keys, so that silence means no change.
- * Its link speaks RESP3, where a subscriber may read. The client's confirmations are made here, once a node has given its own.
+ * Its link speaks RESP3, where a subscriber may read. The client's confirmations are made here, once a node has given its own or an outage has been reported.
  */
 export class Subscriber {
   /** By the prefix of their commands. @type {Record<string, Set<string>>} */
@@ -144,13 +146,12 @@ export class Subscriber {
   async #subscribe(name, keys) {
     const family = name.replace("subscribe", "");
     if (!this.active) this.#servedAt = performance.now();
-    const refusal = await this.#try(family, keys);
-    // Nobody awaits the command with which a library restores its patterns, and it forgets them at an error.
-    const restores = family === "p" && keys.every((key) => this.#mirrors.inherited.has(key) && !this.#keys.p.has(key));
-    if (refusal && !(restores && REFUSED.includes(codeOf(refusal)))) return this.#audience.tell(errorReply(masked(refusal)));
-    if (refusal) {
+    const { refusal, outage } = await this.#try(family, keys);
+    if (refusal) return this.#audience.tell(errorReply(masked(refusal)));
+    // A library forgets a subscription that gets an error, and nobody awaits one that it restores. So an outage's error is emitted instead.
+    if (outage) {
       this.#link.drop(); // so that the next node is asked for them
-      this.#audience.fail(new Error(refusal));
+      if (!this.#warned) this.#audience.fail(new Error(outage));
     }
     for (const key of keys) {
       this.#told.delete(`${family} ${key}`);
@@ -308,7 +309,7 @@ export class Subscriber {
   }
 
   /**
-   * Gives a refusal, or the trouble if no node has answered in time, and then has none of the keys.
+   * Gives a refusal, and then has none of the keys. Or it gives the outage for which no node has taken them in time.
    * If it could crowd out other keys, only a few nodes are asked for room.
    * @param {string} family @param {string[]} keys
    */
@@ -319,12 +320,13 @@ export class Subscriber {
       if (!this.#connected) await this.#connect();
       for (const key of added) this.#unseen.add(key);
       refusal = await this.#request(`${family}subscribe`, keys);
-      if (REFUSED.includes(codeOf(refusal)) && (++asked < NODES_ASKED || !this.active)) throw new Silence(refusal);
+      if (codeOf(refusal) === NO_ROOM && (++asked < NODES_ASKED || !this.active)) throw new Silence(refusal);
     });
-    refusal ||= trouble;
+    if (trouble && !this.#link.loginRefused && !this.#link.closed) return { outage: trouble };
+    refusal = trouble || refusal;
     if (refusal) for (const key of added) this.#unseen.delete(key);
     if (refusal && keys.length > KEYS_PER_COMMAND) this.#link.drop(); // the node may have taken some
-    return refusal;
+    return { refusal };
   }
 
   async #connect() {
@@ -383,15 +385,22 @@ export class Subscriber {
     return "";
   }
 
-  /** Gives the command's error, if any. The PING marks the end of its replies. @param {Command} command */
+  /**
+   * Gives the command's error, if any. The PING marks the end of its replies.
+   * An outage is no refusal but the node's failure: it says CLUSTERDOWN, or closes the connection after its error.
+   * @param {Command} command
+   */
   async #ask(command) {
     this.#link.send([command, ["PING"]]);
     const began = performance.now();
     for (let refusal = ""; ; ) {
       // A node is silent while it reads a whole prefix.
-      const reply = await this.#receive(command[0] === "psubscribe" ? MOST_PATIENCE : this.#patience);
+      const reply = await this.#receive(command[0] === "psubscribe" ? MOST_PATIENCE : this.#patience).catch((error) => {
+        throw refusal ? new Silence(refusal) : error;
+      });
       if (reply.equals(LISTING)) this.#bearListing(began);
       refusal ||= errorOf(reply);
+      if (codeOf(refusal) === "CLUSTERDOWN") throw new Silence(refusal);
       if (codeOf(refusal) === "NOAUTH") this.#link.drop(); // which the PING gets too
       if (!this.#link.wire || reply.toString("latin1", 0, 5) === "+PONG") {
         if (!refusal) for (const pattern of this.#mirrors.endListings()) this.#see(pattern);

@@ -6,7 +6,7 @@ from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from ._commands import name_of
-from ._errors import REFUSED, code_of, masked
+from ._errors import code_of, masked
 from ._greeting import Greeting
 from ._link import Link, pause_after
 from ._mirrors import Mirrors
@@ -23,6 +23,7 @@ _KEYS_PER_COMMAND = 1000
 _SKIP_AFTER, _GAP = 0.01, 0.001
 _NODES_ASKED = 3  # for room for more keys
 _LASTING = ("ERR", "NOPERM")  # the refusals that every node would give
+_NO_ROOM = "TRYAGAIN"  # the refusal that another node may not give
 _CONFIRMATIONS = (b">3\r\n$9\r\nsubscribe\r\n", b">3\r\n$10\r\nssubscribe\r\n")
 _LISTING = b">1\r\n$7\r\nlisting\r\n"  # comes each second from a node that is reading a prefix
 _MESSAGES = (b">3\r\n$7\r\nmessage\r\n", b">3\r\n$8\r\nsmessage\r\n")
@@ -264,7 +265,7 @@ class Subscriber:
         return self._link.broke(error)
 
     async def _subscribe(self, family: bytes, keys: Command) -> str:
-        """Return a refusal, and then have none of the keys. If no node answers, the next will be asked for them.
+        """Return a refusal, and then have none of the keys. If no node serves them, the next will be asked.
 
         So it will if a node has no room, unless that could crowd out other keys: then a few are asked at once.
         """
@@ -277,8 +278,8 @@ class Subscriber:
                 refusal = await self._request(family + b"subscribe", keys)
             except Trouble as error:
                 self._fail(error)
-                return refusal
-            if code_of(refusal) not in ("TRYAGAIN", "CLUSTERDOWN") or asked == _NODES_ASKED:
+                return ""
+            if code_of(refusal) != _NO_ROOM or asked == _NODES_ASKED:
                 break
             self._fail(Silence(refusal))
             if not self.active:
@@ -306,13 +307,13 @@ class Subscriber:
     async def _sift(self, family: bytes, refusal: str) -> None:
         """End only the subscriptions that are refused for good, and new ones that would crowd the others out of every node."""
         if code_of(refusal) not in _LASTING and not (
-            code_of(refusal) in REFUSED and self._owed and self._failures >= _NODES_ASKED
+            code_of(refusal) == _NO_ROOM and self._owed and self._failures >= _NODES_ASKED
         ):
             raise Silence(refusal)  # as with silence, the node is to blame
         for key in list(self._keys[family]):
             if not (refusal := await self._ask([family + b"subscribe", key])):
                 self._confirm(family, key)
-            elif code_of(refusal) in _LASTING or (code_of(refusal) in REFUSED and self._crowds(family, key)):
+            elif code_of(refusal) in _LASTING or (code_of(refusal) == _NO_ROOM and self._crowds(family, key)):
                 self._forget(family, key)
                 self._verdicts.append(error_reply(f"{masked(refusal)} (not subscribed: {key.decode(errors='replace')})"))
             else:
@@ -355,15 +356,28 @@ class Subscriber:
         return ""
 
     async def _ask(self, command: Command) -> str:
-        """Return the command's error, if any. The PING marks the end of its replies."""
+        """Return the command's error, if any. The PING marks the end of its replies.
+
+        An outage is no refusal but the node's failure: it says CLUSTERDOWN, or closes the connection after its error.
+        """
         await self._link.send([command, [b"PING"]], self._patience)
         # A node is silent while it reads a whole prefix.
         refusal, patience = "", _MOST_PATIENCE if command[0] == b"psubscribe" else 0
         due = time.monotonic() + patience
-        while (reply := await self._receive(patience)) != b"+PONG\r\n":
+        while True:
+            try:
+                reply = await self._receive(patience)
+            except Trouble as error:
+                if refusal:
+                    raise Silence(refusal) from error
+                raise
+            if reply == b"+PONG\r\n":
+                break
             if reply == _LISTING and time.monotonic() >= due and self.active and self._time_left <= 0 and not self._warned:
                 raise Silence("the prefix is still being read")  # the next try is heard out, once the caller knows
             refusal = refusal or error_of(reply)
+            if code_of(refusal) == "CLUSTERDOWN":
+                raise Silence(refusal)
             if code_of(refusal) == "NOAUTH":  # which the PING gets too
                 self._link.drop()
                 break

@@ -133,7 +133,7 @@ func (r *read) finish() {
 	before := f.state
 	switch state, ok := prefix.ParseNews(reply); {
 	case status != engine.OK || !ok:
-		f.fail(r, &Failure{status, reply})
+		f.fail(r, &Failure{Status: status, Reply: reply})
 	case !f.hub.mayGrow(&f.audience, sizeOf(state)-sizeOf(f.state)):
 		f.fail(r, &Failure{Status: engine.Overloaded})
 	default:

@@ -30,7 +30,9 @@ var (
 	notYet      = refusal(prefix.NotYet)
 )
 
-func refusal(text string) *Failure { return &Failure{Reply: op.AppendText(nil, op.Error, text)} }
+func refusal(text string) *Failure {
+	return &Failure{Reply: op.AppendText(nil, op.Error, text), Limit: true}
+}
 
 // prefixFeed is a node's copy of the keys with a prefix, and those who follow it. It keeps a watch in each slot
 // that can have such keys. The hub's lock guards it.
@@ -291,7 +293,7 @@ func (f *prefixFeed) fail(r *pageRead) {
 	if _, known := f.failing[p]; !known {
 		f.failing[p] = rightUntil(&r.request, r.began)
 	}
-	f.failure = &Failure{r.request.Status, r.request.Reply}
+	f.failure = &Failure{Status: r.request.Status, Reply: r.request.Reply}
 	f.pause()
 }
 

@@ -18,6 +18,8 @@ type Failure struct {
 	Status engine.Status
 	// Reply is the register's own error, if Status is OK.
 	Reply []byte
+	// Limit says that the watcher asked too much of the node. Otherwise its keys could not be read for all its patience.
+	Limit bool
 }
 
 // Watcher is one client's interest in one key or prefix, from Hub.Join to Hub.Leave. It is used once.

@@ -13,7 +13,7 @@ import (
 // joinsInTurn bounds the subscriptions that one visit begins. The rest wait behind other connections' commands.
 const joinsInTurn = 256
 
-const errHungUp = "ERR the client hung up before the prefix was read"
+const errHungUp = "ERR the client hung up before its subscription began"
 
 // opening is such a command.
 type opening struct {
@@ -60,14 +60,19 @@ func (s *session) continueOpening() {
 		s.refuseOpening(refusal)
 	case len(o.joined) < len(o.keys):
 		s.server.poller.Nudge(s.socket)
-	case o.family == pattern && s.inputEnded && !s.hasCommand():
-		s.refuseOpening(errHungUp) // An ioredis Cluster would credit a late confirmation to its next connection, and forget the pattern.
+	case s.wouldHearNothing(o):
+		s.refuseOpening(errHungUp) // An ioredis Cluster would credit a late confirmation to its next connection, and forget its subscriptions.
 	case o.family == pattern:
 		s.awaitPrefixes(o)
 	default:
 		s.confirm(o)
 		s.subscriber.opening = nil
 	}
+}
+
+// wouldHearNothing reports whether the client has hung up. It can still get a prefix's listing, if a later command waits for that.
+func (s *session) wouldHearNothing(o *opening) bool {
+	return s.inputEnded && (o.family != pattern || !s.hasCommand())
 }
 
 func (s *session) joinSome(o *opening) (refusal string) {
@@ -104,11 +109,27 @@ func (s *session) awaitPrefixes(o *opening) {
 			return
 		}
 	}
-	if i := slices.IndexFunc(o.joined, func(c *subscription) bool { return c.watcher.Failure() != nil }); i >= 0 {
-		s.refuseOpening(failureText(o.joined[i].watcher.Failure()))
-	} else {
+	switch failure := o.failure(); {
+	case failure == nil:
 		s.confirm(o)
+	case failure.Limit:
+		s.refuseOpening(failureText(failure))
+	default: // Libraries subscribe again only after a close, and some only to what was confirmed.
+		s.confirm(o)
+		if s.server.evicted.Add(1); s.mayHearOfFailure() {
+			s.replyError(failureText(failure))
+		}
+		s.leave()
 	}
+}
+
+func (o *opening) failure() *feed.Failure {
+	for _, c := range o.joined {
+		if failure := c.watcher.Failure(); failure != nil {
+			return failure
+		}
+	}
+	return nil
 }
 
 func (s *session) refuseOpening(refusal string) {
@@ -123,7 +144,7 @@ func (s *session) refuseOpening(refusal string) {
 func (s *session) confirm(o *opening) {
 	sub, out := s.subscriber, s.scratch()
 	for _, c := range o.joined {
-		if earlier := sub.channels[o.family][c.key]; earlier != nil && o.family == pattern {
+		if earlier := sub.channels[o.family][c.key]; earlier != nil && c.watcher.Ready() {
 			c.watcher.Inherit(&earlier.watcher)
 		}
 		s.removeSubscription(o.family, c.key)

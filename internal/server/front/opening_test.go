@@ -5,8 +5,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
@@ -50,4 +52,18 @@ func TestSubscriptionsCountAsHeldBeforeTheyAreConfirmed(t *testing.T) {
 	r.server.SetBufferLimit(patterns * subscriptionBytes)
 	c.expectEnd()
 	r.awaitNothingHeld()
+}
+
+func TestAPrefixThatCannotBeReadIsConfirmedAndItsConnectionClosed(t *testing.T) {
+	r := startRig(t, Config{subscriberPatience: time.Millisecond})
+	r.answerWith(func(req *engine.Request) { req.Status = engine.Unavailable })
+	c := r.dial()
+	c.sendRaw("PSUBSCRIBE {t}* {u}*\r\n")
+	c.expect(`["psubscribe" "{t}*" 1]`, `["psubscribe" "{u}*" 2]`, "-ERR CLUSTERDOWN...")
+	c.expectEnd()
+
+	c = r.dial() // Here the error would pass for a refusal of the key.
+	c.sendRaw("PSUBSCRIBE {t}*\r\nSSUBSCRIBE k\r\n")
+	c.expect(`["psubscribe" "{t}*" 1]`)
+	c.expectEnd()
 }

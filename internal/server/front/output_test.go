@@ -148,3 +148,21 @@ func TestAPrefixIsNotConfirmedToAClientThatHasHungUp(t *testing.T) {
 	c.expect("-" + errHungUp)
 	c.expectEnd()
 }
+
+func TestAKeyThatWaitedBehindAPrefixIsNotConfirmedToAClientThatHasHungUp(t *testing.T) {
+	r := startRig(t, Config{})
+	r.serveValue("v")
+	c := r.dial()
+	r.hold()
+	c.sendRaw("PSUBSCRIBE {t}*\r\nSSUBSCRIBE k\r\n")
+	must(t, c.Conn.(interface{ CloseWrite() error }).CloseWrite())
+	r.await("the end of the input", func(stats.Stats) bool {
+		var ended atomic.Bool
+		r.server.eachSession(func(s *session) { ended.Store(s.inputEnded) })
+		return ended.Load()
+	})
+	r.release()
+	if heard := c.hear(10); !strings.Contains(heard, errHungUp) || strings.Contains(heard, "ssubscribe") {
+		t.Error(heard)
+	}
+}

@@ -13,7 +13,7 @@ import (
 )
 
 // This file holds what PSUBSCRIBE does differently. It is confirmed only when its prefixes have been read, so that a
-// failure is its reply. Later commands then wait until the keys have been sent, so that a PING marks their end.
+// limit is its reply. Later commands then wait until the keys have been sent, so that a PING marks their end.
 
 const errOnlyPrefixes = `ERR a pattern must be a prefix and then one star, as in zone:*; put \ before any *, ? or [ in the prefix`
 
@@ -54,6 +54,9 @@ func (s *session) signalListing(o *opening) {
 		time.AfterFunc(time.Second, func() { s.socket.Do(func() { o.signDue = true }) })
 	}
 }
+
+// mayHearOfFailure is false if a stock library would take the error for the reply to its next command, and give that up.
+func (s *session) mayHearOfFailure() bool { return s.origin == builtin.Own || !s.hasCommand() }
 
 func failureText(f *feed.Failure) string {
 	switch reply, _, _ := op.NextToken(f.Reply); {

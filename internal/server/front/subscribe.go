@@ -213,7 +213,7 @@ func (s *session) sendMessages() {
 		case !c.confirmed: // It may have come since continueOpening looked, and have woken no one.
 			s.server.poller.Nudge(s.socket)
 		case w.Failure() != nil:
-			if s.server.evicted.Add(1); c.family == pattern && s.calls.length == 0 { // or it would pass for a reply
+			if s.server.evicted.Add(1); c.family == pattern && s.calls.length == 0 && s.mayHearOfFailure() {
 				out = s.finishReply(resp.AppendError(out, failureText(w.Failure())), len(out), &call{bare: s.origin == builtin.Own})
 			}
 			s.leave()

@@ -88,3 +88,31 @@ func withdrawnPattern(s *scene) {
 	s.write("new")
 	s.awaitValue(answers, s.key+"=new")
 }
+
+func prefixInAnOutage(s *scene) {
+	s.addsPrefixWhile(func(*proxy.Conn) proxy.Action { return proxy.Refuse("ERR " + down) })
+}
+
+func prefixWithAnOverdueKey(s *scene) {
+	s.addsPrefixWhile(func(c *proxy.Conn) proxy.Action {
+		c.Push("-ERR TRYAGAIN a key is overdue\r\n")
+		return cutBefore
+	})
+}
+
+// addsPrefixWhile has each node fail at the pattern twice, which is more than a client would ask for room.
+func (s *scene) addsPrefixWhile(fault func(*proxy.Conn) proxy.Action) {
+	s.openWithTag(request{Timeout: enough.Milliseconds()})
+	answers := s.listen()
+	s.writeTo("1", s.key+":a")
+	left := 2 * len(s.proxies)
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if !command.Is("PSUBSCRIBE") || left == 0 {
+			return pass
+		}
+		left--
+		return fault(c)
+	})
+	s.start(request{Op: "widen"})
+	s.awaitValue(answers, s.key+":a=1")
+}

@@ -83,6 +83,8 @@ var cases = map[string]testCase{
 	"own-login":             {run: ownLogin},
 	"listing-before-pong":   {run: listingBeforePong, lacking: noSubscriptions},
 	"prefix-out-of-reach":   {run: prefixOutOfReach, lacking: noSubscriptions},
+	"prefix-in-an-outage":   {run: prefixInAnOutage, lacking: noSubscriptions},
+	"overdue-in-prefix":     {run: prefixWithAnOverdueKey, lacking: noSubscriptions},
 	"endless-listing":       {run: endlessListing, lacking: noSubscriptions},
 	"refused-pattern":       {run: refusedPattern, lacking: noSubscriptions},
 	"no-room-for-pattern":   {run: noRoomForPattern, lacking: noSubscriptions},

@@ -13,7 +13,9 @@ must 1 1 GET surge:sound
 py <<'PY'
 import os, sys
 from wire import Wire
-reply = Wire(int(os.environ["P"]) + 1)("PSUBSCRIBE", "surge:*")
+wire = Wire(int(os.environ["P"]) + 1)
+wire("PSUBSCRIBE", "surge:*")
+reply = wire.read()
 print(reply)
 sys.exit(0 if isinstance(reply, list) else 10 if b"surge:overdue" in reply else 2)
 PY

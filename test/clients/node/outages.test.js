@@ -1,0 +1,45 @@
+// Tests that followers outlast an outage, with stock libraries too. ../run.sh runs it.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import IORedis from "ioredis";
+import { createClient } from "redis";
+import { exactlyOnce } from "regrid-redis/ioredis";
+import { startRig } from "./rig.js";
+
+async function until(holds) {
+  for (const deadline = Date.now() + 60_000; !holds(); await sleep(10)) assert.ok(Date.now() < deadline, `never ${holds}`);
+}
+
+test("followers of a prefix and a key are current again after their libraries have subscribed anew in an outage", async (t) => {
+  const rig = await startRig(t, "-stock");
+  const address = { host: "127.0.0.1", port: rig.ports[0] };
+  const writer = new IORedis(exactlyOnce(address, { timeout: 60_000 }));
+  const ioredis = { plain: new IORedis(address), cluster: new IORedis.Cluster([address]), package: new IORedis(exactlyOnce(address, { timeout: 2000 })) };
+  const nodeRedis = await createClient({ socket: address }).on("error", () => {}).connect();
+  t.after(() => nodeRedis.destroy());
+  const heard = {};
+  const note = (name) => (key, state) => (heard[`${name} ${key}`] = state.split(" ")[1]);
+  for (const [name, client] of Object.entries(ioredis)) {
+    t.after(() => client.disconnect());
+    client.on("error", () => {}).on("message", note(name)).on("pmessage", (_, key, state) => note(name)(key, state));
+    await client.subscribe("key");
+    await client.psubscribe("{p}*");
+  }
+  t.after(() => writer.disconnect());
+  await nodeRedis.subscribe("key", (state, key) => note("node-redis")(key, state));
+  await nodeRedis.pSubscribe("{p}*", (state, key) => note("node-redis")(key, state));
+  const spread = async (value) => {
+    for (const key of ["key", "{p}a"]) await writer.set(key, value);
+    await until(() => Object.values(heard).filter((last) => last === value).length === 8);
+  };
+  await spread("old");
+
+  let [closes, errors] = [0, 0];
+  ioredis.plain.on("close", () => closes++);
+  for (const node of [1, 2]) await rig.cause(`kill ${node}`);
+  ioredis.package.on("error", () => errors++).disconnect(true);
+  await until(() => closes >= 3 && errors >= 3);
+  await rig.cause("mend");
+  await spread("new");
+});
