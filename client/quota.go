@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/resp"
@@ -20,7 +21,7 @@ type Quota struct {
 
 // Usage is the outcome of taking from a Quota, or giving back.
 type Usage struct {
-	// Applied is false if nothing changed, because not all of the units were there.
+	// Applied is false if nothing changed, because not all of the units were there, or booked.
 	Applied    bool
 	Used, Left int64
 	// Ended is set if nothing changed because the end given to QuotaUntil has passed.
@@ -41,8 +42,10 @@ func (c *Client) QuotaUntil(key string, limit int64, end time.Time) Quota {
 	return Quota{client: c, key: key, limit: limit, end: end, ends: true}
 }
 
-// changeUntil deletes a count that has outlasted its end, as an expiry may by a moment.
-const changeUntil = `local ends, units, time = tonumber(ARGV[1]), tonumber(ARGV[2]), redis.call('TIME')
+// The scripts get the end or the period, the units, and a bound. Their keys are the count and any booking.
+const (
+	// checkShift deletes a count that has outlasted its end, as an expiry may by a moment.
+	checkShift = `local ends, units, time = tonumber(ARGV[1]), tonumber(ARGV[2]), redis.call('TIME')
 local now, counted = time[1] * 1000 + time[2] / 1000, redis.call('PEXPIRETIME', KEYS[1])
 if not (units >= 0 and ARGV[3] == 'UBOUND' or units < 0 and ARGV[3] == 'LBOUND' and ARGV[4] == '0') then
   return redis.error_reply('ERR take units with UBOUND, and give them back with LBOUND 0')
@@ -50,32 +53,76 @@ end
 if now >= ends then return {0, 0, 1} end
 if counted > now and counted ~= ends then return redis.error_reply('ERR the key counts a shift with another end') end
 if counted >= 0 and counted <= now then redis.call('DEL', KEYS[1]) end
-return redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], 'PXAT', ARGV[1], 'ENX')`
+`
+	takeUntil = checkShift + `return redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], 'PXAT', ARGV[1], 'ENX')`
 
-// Take takes n units, or none if fewer are left. It takes WithID.
+	// A shift may have been extended, so its booking is current until the end that it was made with.
+	bookUntil = checkShift + `local expiry = {'PXAT', ARGV[1], 'ENX'}
+local current = units < 0 and redis.call('PEXPIRETIME', KEYS[2]) > now
+` + changeBooking
+	bookInPeriod = `local units = tonumber(ARGV[2])
+local expiry = ARGV[1] == '0' and {} or {'PX', ARGV[1], 'ENX'}
+local current = units < 0 and redis.call('PEXPIRETIME', KEYS[2]) == redis.call('PEXPIRETIME', KEYS[1])
+` + changeBooking
+
+	// changeBooking makes a booking as a copy of the count, so that the two end at the same moment.
+	changeBooking = `local booked = current and tonumber(redis.call('GET', KEYS[2])) or 0
+if booked < -units then return {tonumber(redis.call('GET', KEYS[1])) or 0, 0} end
+local usage = redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], unpack(expiry))
+if usage[2] < 0 then redis.call('DEL', KEYS[2]) end
+if usage[2] > 0 and KEYS[2] then
+  redis.call('COPY', KEYS[1], KEYS[2], 'REPLACE')
+  redis.call('SET', KEYS[2], ARGV[2], 'KEEPTTL')
+end
+return usage`
+)
+
+// Take takes n units for good, or none if fewer are left. It takes WithID.
 func (q Quota) Take(ctx context.Context, n int64, options ...Option) (Usage, error) {
-	return q.change(ctx, n, n, Option{name: "UBOUND", number: q.limit}, options)
+	if q.ends {
+		return q.send(ctx, n, evalCall(takeUntil, []string{q.key}, nil).number(q.end.UnixMilli()).number(n).with(q.upToLimit()), options)
+	}
+	call := command(once, "INCREX", q.key).word("BYINT").number(n).with(q.upToLimit())
+	if q.period > 0 {
+		call.word("PX").number(millis(q.period)).word("ENX")
+	}
+	return q.send(ctx, n, call, options)
 }
 
-// GiveBack returns n units, or none if fewer are in use. It takes WithID.
-func (q Quota) GiveBack(ctx context.Context, n int64, options ...Option) (Usage, error) {
-	return q.change(ctx, n, -n, Option{name: "LBOUND"}, options)
+// Book is Take for units that may be given back. Each booking needs a name of its own, such as its ride's.
+// It is a key that starts with the quota's, and lasts until it is given back or its period ends.
+// The quota's key must have a hash tag, or no braces.
+func (q Quota) Book(ctx context.Context, booking string, n int64, options ...Option) (Usage, error) {
+	return q.send(ctx, n, q.onBooking(booking).number(n).with(q.upToLimit()), options)
+}
+
+// GiveBack returns n units of a booking, and ends it. It changes nothing if the booking has fewer, has been
+// given back already, or was made in another period. It takes WithID.
+func (q Quota) GiveBack(ctx context.Context, booking string, n int64, options ...Option) (Usage, error) {
+	return q.send(ctx, n, q.onBooking(booking).number(-n).word("LBOUND").number(0), options)
 }
 
 // Used returns the number of units in use.
 func (q Quota) Used(ctx context.Context) (int64, error) { return q.client.Number(ctx, q.key) }
 
-func (q Quota) change(ctx context.Context, n, delta int64, bound Option, options []Option) (Usage, error) {
-	if n <= 0 {
-		return Usage{}, notApplied(q.key, fmt.Errorf("%w: %d units", ErrInvalid, n))
+func (q Quota) upToLimit() []Option { return []Option{{name: "UBOUND", number: q.limit}} }
+
+// onBooking starts a call, which still lacks its units and their bound.
+func (q Quota) onBooking(booking string) *call {
+	stem := q.key
+	if _, rest, _ := strings.Cut(q.key, "{"); strings.IndexByte(rest, '}') <= 0 {
+		stem += "{" + q.key + "}" // a hash tag for the count's slot
 	}
+	keys := []string{q.key, stem + ":booking:" + booking}
 	if q.ends {
-		call := newCall(once, q.key).word("EVAL").word(changeUntil).number(1).word(q.key).number(q.end.UnixMilli())
-		return do(ctx, q.client, call.number(delta).with([]Option{bound}).withIDOnly(options), q.decode)
+		return evalCall(bookUntil, keys, nil).number(q.end.UnixMilli())
 	}
-	call := command(once, "INCREX", q.key).word("BYINT").number(delta).with([]Option{bound})
-	if q.period > 0 {
-		call.word("PX").number(millis(q.period)).word("ENX")
+	return evalCall(bookInPeriod, keys, nil).number(max(0, millis(q.period)))
+}
+
+func (q Quota) send(ctx context.Context, units int64, call *call, options []Option) (Usage, error) {
+	if units <= 0 {
+		return Usage{}, notApplied(q.key, fmt.Errorf("%w: %d units", ErrInvalid, units))
 	}
 	return do(ctx, q.client, call.withIDOnly(options), q.decode)
 }

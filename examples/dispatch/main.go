@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -41,12 +42,13 @@ func run(ctx context.Context, addr string) error {
 	return group.Wait()
 }
 
-func dispatch(ctx context.Context, c *client.Client, name string) error {
+func dispatch(ctx context.Context, c *client.Client, name string) (err error) {
 	// The lease renews itself. Were this process to die, it would end in 3 s.
 	lease, err := c.Acquire(ctx, driver, name, 3*time.Second)
 	if err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, lease.Release(context.WithoutCancel(ctx))) }()
 	if err := offerRide(lease.Context(), name, lease.Token()); err != nil {
 		return err
 	}
@@ -55,7 +57,7 @@ func dispatch(ctx context.Context, c *client.Client, name string) error {
 		return err
 	}
 	fmt.Println("250 of the shift's 600 minutes:", verdict)
-	return lease.Release(ctx)
+	return nil
 }
 
 // offerRide stands for a call to the driver's phone.

@@ -57,10 +57,11 @@ func run(ctx context.Context, addr string) error {
 		return err
 	}
 	counted, err := promo.Count(ctx)
-	if err == nil {
-		fmt.Printf("%d of %d riders got the discount, and the counter says %d\n", winners.Load(), riders, counted)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("%d of %d riders got the discount, and the counter says %d\n", winners.Load(), riders, counted)
+	return promo.Delete(ctx)
 }
 
 func redeem(ctx context.Context, promo recipes.Promo, rider string) (recipes.Verdict, error) {

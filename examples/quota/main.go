@@ -36,8 +36,8 @@ func run(ctx context.Context, addr string) error {
 	}
 	// The count starts again when the shift ends, whenever its first ride was.
 	shift := c.QuotaUntil(driver, shiftMinutes, time.Now().Add(12*time.Hour))
-	for _, minutes := range []int64{240, 300, 90, 45} {
-		usage, err := shift.Take(ctx, minutes)
+	for i, minutes := range []int64{240, 300, 90, 45} {
+		usage, err := shift.Book(ctx, fmt.Sprint("ride-", i+1), minutes)
 		if err != nil {
 			return err
 		}
@@ -47,7 +47,7 @@ func run(ctx context.Context, addr string) error {
 		}
 		fmt.Printf("%s %d minutes, %d left\n", verdict, minutes, usage.Left)
 	}
-	usage, err := shift.GiveBack(ctx, 45)
+	usage, err := shift.GiveBack(ctx, "ride-4", 45)
 	if err == nil {
 		fmt.Printf("a ride was cancelled, %d left\n", usage.Left)
 	}

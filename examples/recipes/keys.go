@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/regrid/regrid/client"
 )
 
@@ -37,6 +39,31 @@ func evalWithOutside(ctx context.Context, c *client.Client, script string, keys,
 		return verdictOf(c.EvalKeys(ctx, script, keys, args, options...))
 	}
 	return verdictOf(reply, err)
+}
+
+var escapeGlob = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
+
+// onKeysUnder sends a command for each key that starts with a prefix, and that the user may see.
+func onKeysUnder(ctx context.Context, c *client.Client, prefix, command string) error {
+	for cursor, more := "0", true; more; more = cursor != "0" {
+		reply, err := c.Query(ctx, "SCAN", cursor, "MATCH", escapeGlob.Replace(prefix)+"*", "COUNT", "1000")
+		if err != nil {
+			return err
+		}
+		page := reply.([]any)
+		cursor = page[0].(string)
+		var group errgroup.Group
+		for _, key := range page[1].([]any) {
+			group.Go(func() error {
+				_, err := c.Exec(ctx, command, key.(string))
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func verdictOf(reply any, err error) (Verdict, error) {

@@ -3,7 +3,7 @@ package recipes
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -21,29 +21,25 @@ const (
 )
 
 // RedeemScript takes one from a promo's supply, which is its first key, and marks the rider in its second.
-// The mark is a copy of the supply, and so ends with it.
-const RedeemScript = `if redis.call('EXISTS', KEYS[2]) == 1 then return 'already admitted' end
+// The mark has no expiry, since the promo's end may move. GETEX takes it from one that an earlier recipe has left.
+const RedeemScript = `if redis.call('EXISTS', KEYS[1]) == 0 then return 'sold out' end
+if redis.call('GETEX', KEYS[2], 'PERSIST') then return 'already admitted' end
 if redis.call('REG.ADD', KEYS[1], -1, 'MIN', 0)[1] == 0 then return 'sold out' end
-redis.call('COPY', KEYS[1], KEYS[2])
+redis.call('SET', KEYS[2], 1)
 return 'admitted'`
 
-// A promo without a hash tag may be shared with callers of the earlier recipe, which mark riders outside. So a user
-// that may use those keys heeds and leaves both marks. Any other needs Open's sign that the earlier recipe did not open it.
+// A promo without a hash tag may have been opened by an earlier recipe, which marked riders outside. So a user
+// that may use those keys heeds both marks. Any other needs Open's sign that the earlier recipe did not open it.
 const (
-	openWithSign = `if redis.call('SET', KEYS[1], ARGV[1], 'NX', 'PX', ARGV[2]) then redis.call('COPY', KEYS[1], KEYS[2], 'REPLACE') end`
-	redeemBySign = `if redis.call('EXISTS', KEYS[1]) > redis.call('EXISTS', KEYS[3]) then
-  assert(KEYS[4], 'this user may not see the riders of a promo that the earlier recipe has opened')
-end
-if KEYS[4] and redis.call('EXISTS', KEYS[4]) == 1 then return 'already admitted' end
-local function redeem()
-` + RedeemScript + `
-end
-local verdict = redeem()
-if KEYS[4] and verdict == 'admitted' then redis.call('COPY', KEYS[1], KEYS[4]) end
-return verdict`
+	openWithSign = `if redis.call('SET', KEYS[1], ARGV[1], 'NX', 'PX', ARGV[2]) then redis.call('SET', KEYS[2], 1) end`
+	redeemBySign = `if redis.call('EXISTS', KEYS[1]) == 0 then return 'sold out' end
+assert(redis.call('GETEX', KEYS[3], 'PERSIST') or KEYS[4], 'this user may not see the riders of a promo that the earlier recipe has opened')
+if KEYS[4] and redis.call('GETEX', KEYS[4], 'PERSIST') then return 'already admitted' end
+` + RedeemScript
 )
 
 // Promo admits each rider once, until its supply is gone. Its Key is best given a hash tag, as in promo:{final}.
+// All keys Beside that one are its riders, and stay until Delete.
 type Promo struct {
 	Client *client.Client
 	Key    string
@@ -66,13 +62,41 @@ func (p Promo) sign() string { return p.Key + "{" + p.Key + "}" }
 func (p Promo) Redeem(ctx context.Context, rider string, options ...client.Option) (Verdict, error) {
 	keys := []string{p.Key, Beside(p.Key, rider)}
 	if !hasTag(p.Key) {
-		verdict, err := evalWithOutside(ctx, p.Client, redeemBySign, append(keys, p.sign()), []string{outside(p.Key, rider)}, nil, options...)
-		if refusal, _ := errors.AsType[client.ServerError](err); refusal.Prefix() != "IDREUSED" {
-			return verdict, err
-		}
-		keys[1] = outside(p.Key, rider) // The id may have run with the earlier recipe.
+		return evalWithOutside(ctx, p.Client, redeemBySign, append(keys, p.sign()), []string{outside(p.Key, rider)}, nil, options...)
 	}
 	return verdictOf(p.Client.EvalKeys(ctx, RedeemScript, keys, nil, options...))
+}
+
+// Extend has a running promo end after that time from now. It first takes the expiry from any marks of an earlier recipe.
+func (p Promo) Extend(ctx context.Context, term time.Duration) error {
+	if err := p.onAllMarks(ctx, "PERSIST"); err != nil {
+		return err
+	}
+	moved, err := p.Client.Exec(ctx, "PEXPIRE", p.Key, strconv.FormatInt(term.Milliseconds(), 10))
+	if err == nil && moved == int64(0) {
+		return fmt.Errorf("the promo %s is not running", p.Key)
+	}
+	return err
+}
+
+// Delete ends the promo, and forgets its riders. After an error, call it again.
+func (p Promo) Delete(ctx context.Context) error {
+	if _, err := p.Client.Delete(ctx, p.Key); err != nil {
+		return err
+	}
+	return p.onAllMarks(ctx, "DEL")
+}
+
+// onAllMarks sends a command for each rider's mark, and for the sign.
+func (p Promo) onAllMarks(ctx context.Context, command string) error {
+	if err := onKeysUnder(ctx, p.Client, Beside(p.Key, ""), command); err != nil || hasTag(p.Key) {
+		return err
+	}
+	if err := onKeysUnder(ctx, p.Client, outside(p.Key, ""), command); err != nil {
+		return err
+	}
+	_, err := p.Client.Exec(ctx, command, p.sign())
+	return err
 }
 
 // Count returns the number of riders that a running promo has admitted.

@@ -31,6 +31,7 @@ In the order of their names.
 - [`Assign` wipes a driver's minutes after the clocks step forward](assign-loses-minutes-after-a-step.md)
 - [`Assign` moves the end of a driver's shift](assign-moves-a-shifts-end.md)
 - [`Assign` moves a shift's end after the clocks step](assign-moves-the-end-after-a-step.md)
+- [`Assign` undid a move of an end](assign-undoes-a-move-of-an-end.md)
 - [`Assign` deleted restored minutes](assign-undoes-a-restore.md)
 - [`async with` on a cluster's pipeline raised an error without the id](async-with-hides-a-callers-id.md)
 - [`aclose` under way gives `AttributeError`](asyncio-close-raises-attribute-error.md)
@@ -136,6 +137,7 @@ In the order of their names.
 - [An export from release 6 took over a minute for one key](export-of-release-6-crawls.md)
 - [An export from release 6 lacked a lease that changed hands](export-of-release-6-drops-a-lease.md)
 - [An export held a state of a large collection that never was](export-tears-a-large-collection.md)
+- [An extended promo admitted its riders again](extended-promo-admits-riders-again.md)
 - [An extended shift's quota started again after the clocks stepped back](extended-quota-starts-again.md)
 - [A failed `upgrade finish` wedged the way back](failed-finish-wedges-the-way-back.md)
 - [A waiter whose join failed never got a place in the line](failed-join-gets-no-place.md)
@@ -310,6 +312,7 @@ In the order of their names.
 - [A large value holds up its slot](large-value-holds-up-its-slot.md)
 - [A large write of small words never arrived](large-write-of-small-words-never-arrives.md)
 - [A write of the largest size was "malformed" except at its owner](largest-transaction-malformed.md)
+- [A late or repeated `GiveBack` let a period pass its limit](late-give-back-refills-the-next-period.md)
 - [A late `init` revived lost slots as empty](late-init-revives-lost-slots-as-empty.md)
 - [A late minority gave the sound majority errors](late-minority-fails-the-majority.md)
 - [Replies were late in pipelines, and refusals slow](late-replies-in-pipelines.md)

@@ -19,4 +19,3 @@ Testers, which were models, saw each of these once or by reading. None has a scr
 | An import waits 5 s for each batch that has an overdue key | By reading |
 | Only `resume` passes over a hung disk; `recover` does not | By reading |
 | Each shard is given all the room to fork, so many together might overrun a disk's cushion | By reading |
-| `Assign` may undo a move of one copy's end if the other copy has changed too | By reading |

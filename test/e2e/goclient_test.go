@@ -88,10 +88,10 @@ func clientRegisters(t *testing.T, c *client.Client) {
 func clientCounters(t *testing.T, c *client.Client) {
 	ctx := t.Context()
 	quota := c.Quota("q", 10, time.Hour)
-	same(t, got(quota.Take(ctx, 7)), client.Usage{Applied: true, Used: 7, Left: 3})
+	same(t, got(quota.Book(ctx, "ride", 7)), client.Usage{Applied: true, Used: 7, Left: 3})
 	same(t, got(quota.Take(ctx, 4)), client.Usage{Used: 7, Left: 3})
-	same(t, got(quota.GiveBack(ctx, 8)), client.Usage{Used: 7, Left: 3})
-	same(t, got(quota.GiveBack(ctx, 2)), client.Usage{Applied: true, Used: 5, Left: 5})
+	same(t, got(quota.GiveBack(ctx, "ride", 8)), client.Usage{Used: 7, Left: 3})
+	same(t, got(quota.GiveBack(ctx, "ride", 2)), client.Usage{Applied: true, Used: 5, Left: 5})
 	if count, err := c.Add(ctx, "q", -6, client.Min(0)); err != nil || count.Applied || count.Number != 5 {
 		t.Errorf("below the bound: %v, %v", count, err)
 	}

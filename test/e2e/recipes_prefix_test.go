@@ -31,6 +31,8 @@ func TestRecipesStayWithinTheirTeamsPrefix(t *testing.T) {
 		for range 2 {
 			same(t, got(promo.Redeem(ctx, "bo", id)), recipes.Admitted)
 		}
+		must(t, promo.Extend(ctx, 2*time.Hour))
+		must(t, promo.Delete(ctx))
 		lease, err := c.Acquire(ctx, key+"-driver", "north", time.Minute)
 		must(t, err)
 		same(t, got(recipes.Assign(ctx, c, lease, "airport", 40, 60)), recipes.Assigned)
@@ -47,53 +49,44 @@ func TestRecipesHeedWhatEarlierOnesHaveStored(t *testing.T) {
 	must(t, promo.Open(ctx, time.Hour))
 	same(t, got(promo.Redeem(ctx, "ann")), recipes.AlreadyAdmitted)
 	same(t, got(promo.Redeem(ctx, "bo")), recipes.Admitted)
-	same(t, shown(c.EvalKeys(ctx, recipes.RedeemScript, []string{"final", "{final}:bo"}, nil)), "already admitted") // by a caller that is yet to be updated
+	same(t, got(promo.Redeem(ctx, "bo")), recipes.AlreadyAdmitted)
 
 	same(t, shown(c.Exec(ctx, "SET", "{cab}:minutes", "40")), "OK")
 	lease, err := c.Acquire(ctx, "cab", "north", time.Minute)
 	must(t, err)
 	same(t, got(recipes.Assign(ctx, c, lease, "airport", 21, 60)), recipes.OverQuota)
 	same(t, got(recipes.Assign(ctx, c, lease, "airport", 20, 60)), recipes.Assigned)
-	same(t, shown(c.Query(ctx, "MGET", "{cab}:minutes", "cab{cab}:minutes")), "[60 60]")
+	same(t, shown(c.Query(ctx, "MGET", "{cab}:minutes", "cab{cab}:minutes")), "[<nil> 60]")
 }
 
-func TestRecipesShareADriverWithEarlierOnes(t *testing.T) {
+// Release 7's Assign left copies outside the prefix, and a note of their versions and their count.
+func TestAssignUndoesNoMoveOfAnEnd(t *testing.T) {
 	t.Parallel()
-	const inside, outside = "cab{cab}:minutes", "{cab}:minutes"
+	const inside, outside, end, moved = "cab{cab}:minutes", "{cab}:minutes", "9000000005000", "9000000009000"
 	ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))
-	lease, err := c.Acquire(ctx, "cab", "north", time.Minute)
+	lease, err := c.Acquire(ctx, "cab", "north", time.Hour)
 	must(t, err)
-	earlier := func(minutes int) string {
-		return shown(c.EvalKeys(ctx, recipes.AssignScript, []string{"{cab}:ride", outside, "cab"}, []string{fmt.Sprint(lease.Token()), "old", fmt.Sprint(minutes), "60"}))
-	}
-	later := func(minutes int) string {
-		verdict, err := recipes.Assign(ctx, c, lease, "new", minutes, 60)
-		must(t, err)
-		return string(verdict)
-	}
-	for _, reset := range [][]string{{inside, outside}, {inside}, {outside}, {inside, outside}} {
-		got(c.Exec(ctx, "DEL", reset[0], reset[1:]...))
-		for _, assign := range []func(int) string{later, earlier, later} {
-			same(t, assign(20), "assigned")
+	for booked, left := range map[string]int{"0": 40, "15": 25} { // by a caller that knows only the copy
+		for _, move := range [][]string{{"PEXPIREAT", moved}, {"PERSIST"}} {
+			got(c.Exec(ctx, "DEL", "cab{cab}:ride", "{cab}:ride"))
+			versions := make([]uint64, 2)
+			for i, key := range []string{inside, outside} {
+				same(t, shown(c.Exec(ctx, "SET", key, "20", "PXAT", end)), "OK")
+				value, err := c.Get(ctx, key)
+				must(t, err)
+				versions[i] = value.Version
+			}
+			note := fmt.Sprintf("0 %d 20 0 %d 1000000 -2 %s -2 %s", versions[0], versions[1], end, end)
+			same(t, shown(c.Exec(ctx, "SET", outside+":shared", note)), "OK")
+			got(c.Exec(ctx, "INCRBY", outside, booked))
+			same(t, shown(c.Exec(ctx, move[0], inside, move[1:]...)), "1")
+			want := shown(c.Query(ctx, "PEXPIRETIME", inside))
+			same(t, got(recipes.Assign(ctx, c, lease, "airport", left+1, 60)), recipes.OverQuota)
+			same(t, got(recipes.Assign(ctx, c, lease, "airport", left, 60)), recipes.Assigned)
+			same(t, shown(c.Query(ctx, "PEXPIRETIME", inside)), want)
+			same(t, shown(c.Query(ctx, "EXISTS", outside, outside+":shared", "{cab}:ride")), "0")
 		}
-		same(t, earlier(1), "over quota")
-		same(t, later(1), "over quota")
 	}
-	same(t, shown(c.Query(ctx, "MGET", "{cab}:ride", "cab{cab}:ride")), "[new new]")
-
-	same(t, shown(c.Exec(ctx, "DEL", inside, outside)), "2")
-	same(t, earlier(60), "assigned") // as many as before the reset
-	same(t, later(1), "over quota")
-	same(t, shown(c.Query(ctx, "GET", "cab{cab}:ride")), "old")
-
-	same(t, shown(c.Exec(ctx, "DEL", outside)), "1")
-	same(t, later(20), "assigned")
-	same(t, shown(c.Exec(ctx, "INCRBY", inside, "15")), "35") // by a caller that is confined to its prefix
-	same(t, earlier(15), "assigned")
-	same(t, shown(c.Exec(ctx, "EXPIREAT", outside, "9000000005")), "1")
-	same(t, later(11), "over quota")
-	same(t, later(10), "assigned")
-	same(t, shown(c.Query(ctx, "PEXPIRETIME", inside)), "9000000005000")
 }
 
 func TestAssignGoesByItsOwnKeysWhereNoEarlierCallerWrites(t *testing.T) {
@@ -136,13 +129,6 @@ func TestAssignGoesByItsOwnKeysWhereNoEarlierCallerWrites(t *testing.T) {
 		same(t, shown(c.Query(ctx, "MGET", ride, minutes)), "[<nil> <nil>]")
 	})
 
-	t.Run("after an extension that the copy lacks", func(t *testing.T) {
-		same(t, assign(60), recipes.Assigned)
-		same(t, shown(c.Exec(ctx, "EXPIRE", minutes, "7200")), "1")
-		same(t, shown(c.Exec(ctx, "DEL", "{cab}:minutes")), "1")
-		same(t, assign(1), recipes.OverQuota)
-	})
-
 	t.Run("after a restore in place", func(t *testing.T) {
 		got(c.Exec(ctx, "DEL", ride, minutes))
 		for _, listed := range keysOfType(t, c, "string") {
@@ -156,48 +142,18 @@ func TestAssignGoesByItsOwnKeysWhereNoEarlierCallerWrites(t *testing.T) {
 	})
 }
 
-func TestRecipesNeedNoMoreRightsAndKeepTheirIDs(t *testing.T) {
+func TestRecipesNeedNoMoreRights(t *testing.T) {
 	t.Parallel()
 	dir, _, anonymous := makeCreds(t)
-	writeFile(t, dir, creds.UsersFile, "user all on >p ~* +@all\nuser plain on >p ~* +@all -rename -@list\n")
+	writeFile(t, dir, creds.UsersFile, "user plain on >p ~* +@all -rename -@list\n")
 	ctx, grid := t.Context(), found(t, local.Options{Nodes: 1, Creds: dir})
-	dial := func(user string) *client.Client {
-		c, err := client.Dial(ctx, client.Config{Addrs: grid.Addrs(), TLS: anonymous.TLS, Username: user, Password: "p", RetryFor: patience})
-		must(t, err)
-		t.Cleanup(c.Close)
-		return c
-	}
-	t.Run("Assign", func(t *testing.T) {
-		c := dial("plain")
-		same(t, shown(c.Exec(ctx, "SET", "{cab}:minutes", "40")), "OK")
-		lease, err := c.Acquire(ctx, "cab", "north", time.Minute)
-		must(t, err)
-		same(t, got(recipes.Assign(ctx, c, lease, "airport", 21, 60)), recipes.OverQuota)
-	})
-	t.Run("Redeem", func(t *testing.T) {
-		c, id := dial("all"), client.WithID(fmt.Sprint("ann:", time.Now().UnixMicro()))
-		same(t, shown(c.Exec(ctx, "SET", "final", "10")), "OK")
-		same(t, shown(c.EvalKeys(ctx, recipes.RedeemScript, []string{"final", "{final}:ann"}, nil, id)), "admitted")
-		same(t, got(recipes.Promo{Client: c, Key: "final", Supply: 10}.Redeem(ctx, "ann", id)), recipes.Admitted)
-	})
-}
-
-func TestRecipesShareANewPromoWithEarlierOnes(t *testing.T) {
-	t.Parallel()
-	ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))
-	earlier := func(rider string) string {
-		return shown(c.EvalKeys(ctx, recipes.RedeemScript, []string{"final", "{final}:" + rider}, nil))
-	}
-	promo := recipes.Promo{Client: c, Key: "final", Supply: 2}
-	must(t, promo.Open(ctx, time.Hour))
-	same(t, got(promo.Redeem(ctx, "ann")), recipes.Admitted)
-	same(t, earlier("ann"), "already admitted")
-	same(t, earlier("bo"), "admitted")
-	same(t, got(promo.Redeem(ctx, "bo")), recipes.AlreadyAdmitted)
-	same(t, got(promo.Redeem(ctx, "cy")), recipes.SoldOut)
-	same(t, earlier("cy"), "sold out")
-	same(t, shown(c.Exec(ctx, "DEL", "{final}:ann")), "1") // which a backup of the prefix lacks
-	same(t, got(promo.Redeem(ctx, "ann")), recipes.AlreadyAdmitted)
+	c, err := client.Dial(ctx, client.Config{Addrs: grid.Addrs(), TLS: anonymous.TLS, Username: "plain", Password: "p", RetryFor: patience})
+	must(t, err)
+	t.Cleanup(c.Close)
+	same(t, shown(c.Exec(ctx, "SET", "{cab}:minutes", "40")), "OK")
+	lease, err := c.Acquire(ctx, "cab", "north", time.Minute)
+	must(t, err)
+	same(t, got(recipes.Assign(ctx, c, lease, "airport", 21, 60)), recipes.OverQuota)
 }
 
 func TestRecipesListARosterThatFitsInNoReply(t *testing.T) {
@@ -218,8 +174,8 @@ func TestRecipesListARosterThatFitsInNoReply(t *testing.T) {
 
 func TestAssignKeepsTheEndOfAShift(t *testing.T) {
 	t.Parallel()
-	const end, moved = "9000000005000", "9000000005001"
-	for _, own := range []string{"{cab}:minutes", "cab{cab}:minutes"} {
+	const minutes, end, moved = "cab{cab}:minutes", "9000000005000", "9000000005001"
+	for _, own := range []string{"{cab}:minutes", minutes} {
 		ctx, c := t.Context(), dialClient(t, found(t, local.Options{Nodes: 1}))
 		lease, err := c.Acquire(ctx, "cab", "north", time.Hour)
 		must(t, err)
@@ -227,14 +183,10 @@ func TestAssignKeepsTheEndOfAShift(t *testing.T) {
 		for range 200 {
 			same(t, got(recipes.Assign(ctx, c, lease, "airport", 1, 600)), recipes.Assigned)
 		}
-		for _, key := range []string{"{cab}:minutes", "cab{cab}:minutes"} {
-			same(t, shown(c.Query(ctx, "PEXPIRETIME", key)), end)
-		}
-		same(t, shown(c.Exec(ctx, "PEXPIREAT", own, moved)), "1")
+		same(t, shown(c.Query(ctx, "PEXPIRETIME", minutes)), end)
+		same(t, shown(c.Exec(ctx, "PEXPIREAT", minutes, moved)), "1")
 		same(t, got(recipes.Assign(ctx, c, lease, "airport", 1, 600)), recipes.Assigned)
-		for _, key := range []string{"{cab}:minutes", "cab{cab}:minutes"} {
-			same(t, shown(c.Query(ctx, "PEXPIRETIME", key)), moved)
-		}
+		same(t, shown(c.Query(ctx, "PEXPIRETIME", minutes)), moved)
 	}
 }
 
@@ -257,7 +209,8 @@ func TestAssignKeepsTheMinutesWhenTheClocksStepForward(t *testing.T) {
 	c = dialClient(t, grid)
 	lease, err := c.Acquire(ctx, "cab", "north", time.Hour)
 	must(t, err)
-	end := shown(c.Query(ctx, "PEXPIRETIME", "{cab}:minutes"))
 	same(t, got(recipes.Assign(ctx, c, lease, "airport", 20, 600)), recipes.OverQuota)
-	same(t, shown(c.Query(ctx, "PEXPIRETIME", "{cab}:minutes")), end)
+	if left, _ := got(c.Query(ctx, "TTL", "cab{cab}:minutes")).(int64); left < 300 || left > 600 {
+		t.Errorf("the minutes end in %d s", left)
+	}
 }

@@ -116,6 +116,7 @@ func TestRecipes(t *testing.T) {
 		"promo": promoEdges, "surge": surgeEdges, "shift": shiftEnds, "quota script": quotaScriptKeepsItsLimit, "order": waitersKeepTheirOrder,
 		"dead waiters": deadWaitersArePassed, "fence": lateDispatcherIsFenced, "named promo": namedPromoEdges, "roster": rosterEdges,
 		"presence": announcementsEndWithTheirLease, "semaphore": permitsHaveTokens, "windows": allWindowsOrNone,
+		"promo's riders": promoKeepsItsRiders, "bookings": bookingsAreGivenBackOnceAndInTime,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, grid) })
 	}
@@ -133,10 +134,36 @@ func promoEdges(t *testing.T, grid *local.Cluster) {
 	same(t, got(promo.Redeem(ctx, "")), recipes.Admitted)
 	same(t, got(promo.Redeem(ctx, "late")), recipes.SoldOut)
 	same(t, got(promo.Redeem(ctx, "")), recipes.AlreadyAdmitted)
-	if left, _ := got(promo.Client.Query(ctx, "TTL", "promo{promo}:ann")).(int64); left < 3000 {
-		t.Errorf("a rider's mark ends in %d s", left)
-	}
 	same(t, got(promo.Count(ctx)), 2)
+}
+
+func promoKeepsItsRiders(t *testing.T, grid *local.Cluster) {
+	ctx, c := t.Context(), dialClient(t, grid)
+	for key, marks := range map[string]string{"kept:{[x]}": "kept:{[x]}:", "kept": "kept{kept}:", "older": "{older}:"} {
+		promo := recipes.Promo{Client: c, Key: key, Supply: 5}
+		must(t, promo.Open(ctx, time.Hour))
+		same(t, got(promo.Redeem(ctx, "ann")), recipes.Admitted)
+		same(t, shown(c.Query(ctx, "TTL", recipes.Beside(key, "ann"))), "-1")
+		for _, rider := range []string{"bo", "cy"} { // as earlier releases marked them
+			same(t, shown(c.Exec(ctx, "COPY", key, marks+rider)), "1")
+		}
+		same(t, got(promo.Redeem(ctx, "bo")), recipes.AlreadyAdmitted)
+		same(t, shown(c.Query(ctx, "TTL", marks+"bo")), "-1")
+		must(t, promo.Extend(ctx, time.Millisecond))
+		same(t, shown(c.Query(ctx, "TTL", marks+"cy")), "-1")
+		eventually(t, "the promo ends", func() bool { return shown(c.Query(ctx, "EXISTS", key)) == "0" })
+		same(t, got(promo.Redeem(ctx, "ann")), recipes.SoldOut)
+		if promo.Extend(ctx, time.Hour) == nil {
+			t.Error("a promo was extended after its end")
+		}
+
+		must(t, promo.Open(ctx, time.Hour))
+		for _, rider := range []string{"ann", "bo", "cy"} {
+			same(t, got(promo.Redeem(ctx, rider)), recipes.AlreadyAdmitted)
+		}
+		must(t, promo.Delete(ctx))
+		same(t, shown(c.Query(ctx, "EXISTS", key, key+"{"+key+"}", recipes.Beside(key, "ann"), marks+"bo", marks+"cy")), "0")
+	}
 }
 
 func namedPromoEdges(t *testing.T, grid *local.Cluster) {
@@ -197,9 +224,10 @@ func shiftEnds(t *testing.T, grid *local.Cluster) {
 	ctx, c := t.Context(), dialClient(t, grid)
 	end := time.Now().Add(3 * time.Second)
 	early, late := c.QuotaUntil("shift", 10, end), c.QuotaUntil("shift", 10, end.Add(time.Hour))
-	same(t, got(early.Take(ctx, 8)), client.Usage{Applied: true, Used: 8, Left: 2})
+	same(t, got(early.Book(ctx, "late", 7)), client.Usage{Applied: true, Used: 7, Left: 3})
+	same(t, got(early.Book(ctx, "brief", 1)), client.Usage{Applied: true, Used: 8, Left: 2})
 	same(t, got(early.Take(ctx, 3)), client.Usage{Used: 8, Left: 2})
-	same(t, got(early.GiveBack(ctx, 1)), client.Usage{Applied: true, Used: 7, Left: 3})
+	same(t, got(early.GiveBack(ctx, "brief", 1)), client.Usage{Applied: true, Used: 7, Left: 3})
 	if usage, err := late.Take(ctx, 3); !errors.Is(err, client.ErrNotApplied) {
 		t.Errorf("the next shift was booked in this one's count: %v, %v", usage, err)
 	}
@@ -209,7 +237,8 @@ func shiftEnds(t *testing.T, grid *local.Cluster) {
 	}
 	same(t, got(early.Take(ctx, 1)), client.Usage{Ended: true})
 	same(t, got(late.Take(ctx, 10)), client.Usage{Applied: true, Used: 10})
-	same(t, got(early.GiveBack(ctx, 7)), client.Usage{Ended: true})
+	same(t, got(early.GiveBack(ctx, "late", 7)), client.Usage{Ended: true})
+	same(t, got(late.GiveBack(ctx, "late", 7)), client.Usage{Used: 10})
 	same(t, got(late.Used(ctx)), int64(10))
 }
 
@@ -221,10 +250,38 @@ func quotaScriptKeepsItsLimit(t *testing.T, grid *local.Cluster) {
 	_, script, _ := strings.Cut(section, "```lua\n")
 	script, _, _ = strings.Cut(script, "```")
 	c, end := dialClient(t, grid), fmt.Sprint(time.Now().Add(time.Hour).UnixMilli())
-	for _, args := range []string{"8 UBOUND 10", "-50 UBOUND 10", "50 LBOUND 0", "-50 LBOUND -99", "3 UBOUND 10", "-1 LBOUND 0"} {
-		_, _ = c.Eval(t.Context(), script, "script", strings.Fields(end+" "+args)) // the count shows which were applied
+	for _, args := range []string{"8 UBOUND 10", "-50 UBOUND 10", "50 LBOUND 0", "-50 LBOUND -99", "3 UBOUND 10", "-1 LBOUND 0", "-1 LBOUND 0"} {
+		_, _ = c.EvalKeys(t.Context(), script, []string{"{script}", "{script}:ride"}, strings.Fields(end+" "+args)) // the count shows which were applied
 	}
-	same(t, got(c.Number(t.Context(), "script")), int64(7))
+	_, _ = c.Eval(t.Context(), script, "{script}", strings.Fields(end+" -1 LBOUND 0"))
+	same(t, got(c.Number(t.Context(), "{script}")), int64(7))
+}
+
+func bookingsAreGivenBackOnceAndInTime(t *testing.T, grid *local.Cluster) {
+	ctx, c, end := t.Context(), dialClient(t, grid), time.Now().Add(time.Hour)
+	for _, quota := range []client.Quota{c.Quota("hourly", 10, time.Hour), c.Quota("{endless}", 10, 0), c.QuotaUntil("until", 10, end)} {
+		same(t, got(quota.Book(ctx, "a", 4)), client.Usage{Applied: true, Used: 4, Left: 6})
+		same(t, got(quota.Book(ctx, "b", 6)), client.Usage{Applied: true, Used: 10})
+		same(t, got(quota.Book(ctx, "refused", 1)), client.Usage{Used: 10})
+		same(t, got(quota.GiveBack(ctx, "refused", 1)), client.Usage{Used: 10})
+		same(t, got(quota.GiveBack(ctx, "a", 5)), client.Usage{Used: 10})
+		same(t, got(quota.GiveBack(ctx, "a", 2)), client.Usage{Applied: true, Used: 8, Left: 2})
+		same(t, got(quota.GiveBack(ctx, "a", 2)), client.Usage{Used: 8, Left: 2})
+	}
+
+	end = end.Add(time.Hour)
+	same(t, shown(c.Exec(ctx, "PEXPIREAT", "until", fmt.Sprint(end.UnixMilli()))), "1")
+	same(t, got(c.QuotaUntil("until", 10, end).GiveBack(ctx, "b", 6)), client.Usage{Applied: true, Used: 2, Left: 8})
+
+	// One period is ended by a delete, and one by its time.
+	same(t, shown(c.Exec(ctx, "DEL", "hourly")), "1")
+	same(t, got(c.Quota("brief", 10, 50*time.Millisecond).Book(ctx, "b", 6)), client.Usage{Applied: true, Used: 6, Left: 4})
+	for _, key := range []string{"hourly", "brief"} {
+		next := c.Quota(key, 10, 2*time.Hour)
+		eventually(t, "the period ends", func() bool { return got(next.Used(ctx)) == int64(0) })
+		same(t, got(next.Take(ctx, 10)), client.Usage{Applied: true, Used: 10})
+		same(t, got(next.GiveBack(ctx, "b", 6)), client.Usage{Used: 10})
+	}
 }
 
 func awaitLine(t *testing.T, c *client.Client, key string, waiters int) {

@@ -1,0 +1,22 @@
+# An extended promo admitted its riders again
+
+**Found by** two testers, which were models.
+
+**How it showed.** A promo of the first recipe got more time with `EXPIRE`. Once its first end had passed, each earlier rider was admitted again.
+
+**Cause.** A rider's mark was a `COPY` of the supply, with the expiry of that moment.
+
+**Fix.** Marks have no expiry, and `Promo.Delete` removes them. The script takes the expiry from an older mark that it meets, and `Promo.Extend` from all of them before it moves the end.
+`Redeem` still heeds the marks that release 6's recipe left outside the prefix, but no longer writes them. The test of callers with that recipe beside new ones went with that.
+
+| Also thought of | Why not |
+|---|---|
+| One hash for the supply and the riders | It holds only so many riders, and a `SET` that refills it would drop them all. |
+| Marks that are bound to a lease | The promo would be opened and extended by other commands, and a running one could not change over. |
+| Marks that outlast the promo by some time | A longer extension brings the bug back. |
+
+Each also forgets the riders of a promo that lapses and is opened again.
+
+**Cost.** An ended promo takes memory until it is deleted, as that of the second recipe does. Since the script has changed, an id that ran with the old one gets `IDREUSED`; a new call then gets `already admitted`.
+
+**Test.** The case `promo's riders` of `TestRecipes` fails with marks that are copies.
