@@ -70,9 +70,10 @@ func BeforeZero(text string) string {
 	return text
 }
 
-// FormatNumber writes a number as Lua does, to 14 digits.
+// FormatNumber writes a number as Lua does, to 14 digits, but a whole one in full as long as it is exact.
+// Versions and tokens have up to 16 digits, and one that is rounded no longer fences.
 func FormatNumber(f float64) string {
-	if n := Truncate(f); float64(n) == f && n != 0 && math.Abs(f) < 1e14 {
+	if n := Truncate(f); float64(n) == f && n != 0 && math.Abs(f) < 1<<53 {
 		return strconv.FormatInt(n, 10)
 	}
 	switch {
