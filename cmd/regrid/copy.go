@@ -43,6 +43,9 @@ func (cmd *importCmd) copy(ctx context.Context, options backup.ImportOptions) er
 		fmt.Printf("%d keys can be copied\n", keys.Copied)
 	default:
 		fmt.Printf("copied %d and kept %d that the cluster already had, in %.1f s\n", keys.Copied, keys.Kept, time.Since(start).Seconds())
+		if cmd.Replace {
+			fmt.Printf("deleted %d that the source lacks\n", keys.Deleted)
+		}
 	}
 	if keys.LeftOut > 0 {
 		return fmt.Errorf("%d keys were left out; standard output lists them", keys.LeftOut)

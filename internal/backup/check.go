@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -56,23 +57,48 @@ func Check(ctx context.Context, source io.Reader, partial bool, progress Progres
 
 // CheckFor is the Check that precedes an import.
 func CheckFor(ctx context.Context, source io.Reader, options ImportOptions) (Contents, error) {
-	c := checker{lines: make(map[xxh3.Uint128]int), scope: options.Scope, progress: options.Progress}
+	contents, _, err := checkKeys(ctx, source, options)
+	return contents, err
+}
+
+func checkKeys(ctx context.Context, source io.Reader, options ImportOptions) (Contents, keySet, error) {
+	if err := options.Validate(); err != nil {
+		return Contents{}, nil, err
+	}
+	c := checker{keys: keySet{}, scope: options.Scope, progress: options.Progress}
 	if err := readLines(ctx, source, c.visit); err != nil {
-		return Contents{}, err
+		return Contents{}, nil, err
 	}
 	if c.header == 0 && c.end == 0 && c.contents.Registers == 0 {
-		return Contents{}, errors.New("the input is empty")
+		return Contents{}, nil, errors.New("the input is empty")
 	}
 	if err := c.complete(); err != nil && !options.Partial {
-		return c.contents, err
+		return c.contents, nil, err
 	}
-	return c.contents, c.checkPrefixes()
+	err := c.checkPrefixes()
+	if err == nil && options.Replace {
+		err = c.checkReplaces()
+	}
+	return c.contents, c.keys, err
+}
+
+// checkReplaces refuses a file that cannot say which keys the scope had.
+func (c *checker) checkReplaces() error {
+	switch own, asked := c.contents.Prefix, c.scope.Prefix; {
+	case own == "" && asked == "":
+		return errReplacesAll
+	case !strings.HasPrefix(own, asked) && !strings.HasPrefix(asked, own):
+		return fmt.Errorf("the export of the prefix %.100q cannot replace the keys of %.100q", own, asked)
+	case c.filtered:
+		return errors.New("the file lacks any keys that its user was not allowed to read, so it cannot replace a prefix; export just the prefix, as a user who may read all of it")
+	}
+	return nil
 }
 
 type checker struct {
-	contents Contents
-	// lines says where each key stands, by its hash.
-	lines       map[xxh3.Uint128]int
+	contents    Contents
+	keys        keySet
+	filtered    bool
 	header, end int // line numbers
 	promised    int64
 	extremes    extremes
@@ -95,10 +121,10 @@ func (c *checker) visit(p *parsed) error {
 
 func (c *checker) visitRegister(number int, r *register) error {
 	hash := xxh3.HashString128(r.key)
-	if first, ok := c.lines[hash]; ok {
-		return fmt.Errorf("the key %.100q is also on line %d", r.key, first)
+	if first, ok := c.keys[hash]; ok {
+		return fmt.Errorf("the key %.100q is also on line %d", r.key, first.line)
 	}
-	c.lines[hash] = number
+	c.keys[hash] = listing{number, r.boundToken != 0}
 	c.contents.add(r)
 	if c.extremes.add(r.key); c.scope.has(r.key) {
 		c.contents.Selected++
@@ -115,7 +141,7 @@ func (c *checker) visitHeader(number int, l *line) (err error) {
 		return fmt.Errorf("the format is %.40q version %d, but this regrid reads %q versions 1 to %d",
 			l.Format, l.FormatVersion, formatName, formatVersion)
 	}
-	c.header = number
+	c.header, c.filtered = number, l.Filtered
 	c.contents.Prefix, err = l.prefix()
 	return err
 }

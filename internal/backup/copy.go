@@ -1,12 +1,17 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/backup/source"
@@ -18,21 +23,28 @@ import (
 const copyMargin = 1 << 10
 
 // Copied says what became of a source's keys. Kept are those that the cluster already had.
-type Copied struct{ Copied, Kept, LeftOut int64 }
+type Copied struct{ Copied, Kept, LeftOut, Deleted int64 }
 
 // Copy takes the keys of a running Redis, and tells leaveOut of each that a cluster cannot hold, from any goroutine.
-// Unless Overwrite is set it does not even read those that the cluster has, so running it again resumes it.
+// Unless it overwrites, it does not even read those that the cluster has, so running it again resumes it.
 // Without a client it only reads.
 func Copy(ctx context.Context, c *client.Client, from *source.Redis, options ImportOptions, leaveOut func(key string, why error)) (Copied, error) {
+	if err := options.Validate(); err != nil {
+		return Copied{}, err
+	} else if options.Replace && options.Prefix == "" {
+		return Copied{}, errReplacesAll
+	}
 	cp := &copier{writer: newWriter(c, options), from: from, leaveOut: leaveOut}
 	run := cp.run
 	if c == nil {
 		run = cp.copyAll
+	} else if err := cp.admit(ctx); err != nil {
+		return Copied{}, fmt.Errorf("%w (nothing was imported)", err)
 	}
 	if err := run(ctx); err != nil {
 		return Copied{}, fmt.Errorf("%w (stopped after %d keys; run the same command again to finish)", err, cp.done.Load())
 	}
-	return Copied{cp.done.Load() - cp.kept.Load(), cp.kept.Load(), cp.leftOut.Load()}, nil
+	return Copied{cp.done.Load() - cp.kept.Load(), cp.kept.Load(), cp.leftOut.Load(), cp.deleted.Load()}, nil
 }
 
 type copier struct {
@@ -40,6 +52,33 @@ type copier struct {
 	from            *source.Redis
 	leaveOut        func(key string, why error)
 	listed, leftOut atomic.Int64
+	// keys are the source's, if the copy minds the others.
+	keys keySet
+}
+
+// admit lists the source's keys to their end, before anything is decided by them.
+func (cp *copier) admit(ctx context.Context) error {
+	if !cp.options.mindsOthers() {
+		return nil
+	}
+	var mu sync.Mutex
+	cp.keys = keySet{}
+	err := cp.from.Scan(ctx, cp.options.Prefix, func(page source.Page) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, key := range page.Keys {
+			cp.keys[xxh3.HashString128(key)] = listing{}
+		}
+		cp.options.Progress("listing keys", int64(len(cp.keys)), 0)
+		return nil
+	})
+	if err = cmp.Or(err, cp.from.CheckUnmoved()); err != nil {
+		return err
+	}
+	if len(cp.keys) == 0 {
+		return errors.New("the source has no keys to copy; check its address, its database and any --prefix, which is plain text and no pattern")
+	}
+	return cp.admitOthers(ctx, cp.keys)
 }
 
 func (cp *copier) run(ctx context.Context) error {
@@ -47,6 +86,9 @@ func (cp *copier) run(ctx context.Context) error {
 		return err
 	}
 	if err := cp.from.CheckClocks(ctx, cp.now); err != nil {
+		return err
+	}
+	if err := cp.deleteOthers(ctx, cp.keys); err != nil {
 		return err
 	}
 	var fences [keyslot.Count]int64
@@ -58,7 +100,7 @@ func (cp *copier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cp.fence, cp.allAbsent = func(slot int) int64 { return fences[slot] }, !cp.options.Overwrite
+	cp.fence, cp.allAbsent = func(slot int) int64 { return fences[slot] }, !cp.options.overwrites()
 	if err := cp.copyAll(ctx); err != nil {
 		return err
 	}

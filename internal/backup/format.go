@@ -21,7 +21,8 @@ const (
 	// formatVersion rises with each new field, since a reader refuses one that it does not know.
 	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32, and 4 collections, bound keys and prefix.
 	// Version 5 added bound_holder_base64. Only the export of a prefix needs that, so a whole one stays at the version that release 6 reads.
-	formatVersion, versionOfWhole = 5, 4
+	// Version 6 added filtered, and is written only with it.
+	formatVersion, versionOfPrefix, versionOfWhole = 6, 5, 4
 
 	// floorMargin is added to the highest exported version to get the one from
 	// which new keys count after an import. It covers the versions that the
@@ -43,6 +44,8 @@ type line struct {
 	// The export of one prefix names it, in either of a key's two ways.
 	Prefix       *string `json:"prefix,omitzero"`
 	PrefixBase64 []byte  `json:"prefix_base64,omitzero"`
+	// Filtered says that the user was not allowed to read every key that belongs in the file.
+	Filtered bool `json:"filtered,omitzero"`
 
 	// A key or value is text or base64, as its spelling says.
 	Key         *string `json:"key,omitzero"`
@@ -191,7 +194,7 @@ func spell(s *string) (text *string, binary []byte) {
 }
 
 func (l *line) isHeader() bool {
-	return l.Format != "" || l.FormatVersion != 0 || l.Started != "" || l.hasPrefix()
+	return l.Format != "" || l.FormatVersion != 0 || l.Started != "" || l.hasPrefix() || l.Filtered
 }
 
 func (l *line) isEnd() bool { return l.Registers != nil || l.HighestVersion != 0 || l.LatestID != 0 }

@@ -23,7 +23,10 @@ type ImportOptions struct {
 	// Partial accepts a file that is not a whole export; see Check.
 	Partial bool
 	// Overwrite replaces the values of keys that exist. Held leases and lines are kept even so.
-	Overwrite bool
+	// It fails if the scope has keys that the source lacks, unless KeepOthers is set.
+	Overwrite, KeepOthers bool
+	// Replace overwrites, and deletes those keys.
+	Replace bool
 	// After, unless nil, is a version that later ones must stay above, as they do above the file's.
 	After    *int64
 	Progress Progress
@@ -34,26 +37,31 @@ type Imported struct {
 	Contents
 	// Kept counts the registers that were left as the cluster had them.
 	Kept int64
+	// Deleted counts the keys that went because the file lacks them.
+	Deleted int64
 	// Lapsed counts the bound keys whose leases were not held any more, or are not in the file.
 	Lapsed int64
 	// After, unless zero, is what the next import must be given, since this one's versions are ahead of the clock.
 	After int64
 }
 
-// Import checks the whole file, and only then restores it. Unless Overwrite is
-// set it leaves existing keys alone, so running it again finishes an import
+// Import checks the whole file, and only then restores it. Unless it
+// overwrites, it leaves existing keys alone, so running it again finishes an import
 // that was interrupted, and undoes no write made since.
 func Import(ctx context.Context, c *client.Client, file io.ReadSeeker, options ImportOptions) (Imported, error) {
-	contents, err := CheckFor(ctx, file, options)
+	contents, keys, err := checkKeys(ctx, file, options)
 	if err != nil {
 		return Imported{}, fmt.Errorf("%w (nothing was imported)", err)
 	}
 	options.Prefix = max(options.Prefix, contents.Prefix) // One starts with the other.
 	im := &importer{writer: newWriter(c, options), file: file, contents: contents, room: semaphore.NewWeighted(bytesInFlight)}
-	if err := im.run(ctx); err != nil {
+	if err := im.admitOthers(ctx, keys); err != nil {
+		return Imported{}, fmt.Errorf("%w (nothing was imported)", err)
+	}
+	if err := im.run(ctx, keys); err != nil {
 		return Imported{}, fmt.Errorf("%w (stopped after %d of %d registers; it is safe to import again)", err, im.done.Load(), contents.Selected)
 	}
-	return Imported{Contents: contents, Kept: im.kept.Load(), Lapsed: im.lapsed.Load(), After: im.after}, nil
+	return Imported{Contents: contents, Kept: im.kept.Load(), Deleted: im.deleted.Load(), Lapsed: im.lapsed.Load(), After: im.after}, nil
 }
 
 type importer struct {
@@ -69,7 +77,7 @@ type importer struct {
 
 // run shuts out old ids first, since one that ran on a restored value would count twice.
 // Versions come last, since a key cannot be restored at one below its slot's floor.
-func (im *importer) run(ctx context.Context) error {
+func (im *importer) run(ctx context.Context, keys keySet) error {
 	now, err := im.survey(ctx)
 	if err != nil {
 		return err
@@ -90,6 +98,9 @@ func (im *importer) run(ctx context.Context) error {
 	}
 	refused := now + 1
 	if err := im.refuseIDs(ctx, "refusing earlier ids", refused); err != nil {
+		return err
+	}
+	if err := im.deleteOthers(ctx, keys); err != nil {
 		return err
 	}
 	fence := byClock(now) // Any later import reaches it too, in case this one is cut short.

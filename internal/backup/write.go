@@ -39,9 +39,9 @@ type writer struct {
 	// fence returns a version that a slot's floor will have reached when the import ends.
 	fence func(slot int) int64
 	// unusedVersion, unless zero, is for keys that cannot have their own. The next one may have been given out after the export.
-	unusedVersion      int64
-	receipts           receiptWait
-	done, kept, lapsed atomic.Int64
+	unusedVersion               int64
+	receipts                    receiptWait
+	done, kept, lapsed, deleted atomic.Int64
 	// paging, by slot, keeps a key that a Redis lists twice from displacing its own pages.
 	paging [keyslot.Count]sync.Mutex
 	// gathering is shared by the collections whose pages the cluster holds. Once one has found no room, it is cramped, and they take turns.
@@ -94,7 +94,7 @@ func (w *writer) write(ctx context.Context, registers []register) error {
 
 // condition never lets a lease's line be replaced, since those in it are waiting now.
 func (w *writer) condition(r *register) []string {
-	if _, isLine := lines.LeaseOf([]byte(r.key)); w.options.Overwrite && !isLine {
+	if _, isLine := lines.LeaseOf([]byte(r.key)); w.options.overwrites() && !isLine {
 		return nil
 	}
 	return []string{"NX"}

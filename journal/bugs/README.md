@@ -530,6 +530,7 @@ In the order of their names.
 - [Restarts at the disks' brim stalled a slot](restarts-at-the-brim-stall.md)
 - [A restored lease brought back keys that had ended with it](restore-revives-a-bound-key.md)
 - [Members that were all restored by `cp -a` served the backup](restored-in-place-everywhere.md)
+- [Restoring one team let a promo for 100 admit 150](restored-team-oversells.md)
 - [Subscribing again wedged a prefix](resubscribing-wedges-a-prefix.md)
 - [`resume` asks the node that was left behind](resume-asks-the-old-node.md)
 - [`resume` left a few slots down (open)](resume-leaves-slots-down.md)
@@ -560,6 +561,7 @@ In the order of their names.
 - [Four errors of scripts undid a transaction, which they do not in Redis](script-errors-undo-a-transaction.md)
 - [One numeral let a script stall the cluster](script-numeral-stalls-the-cluster.md)
 - [Some work in a script cost too few steps](script-work-is-undercharged.md)
+- [Scripts rounded the tokens that an import gives from October 2027](scripts-round-imported-tokens.md)
 - [Versions repeated after a second import](second-import-lets-versions-repeat.md)
 - [A second listener of node-redis gets no listing](second-listener-gets-no-listing.md)
 - [A second restore of one backup repeated fencing tokens](second-restore-repeats-tokens.md)

@@ -249,7 +249,7 @@ func (s *busySlot) importUntil(file []byte, steps int, between func()) error {
 	ctx, stop := context.WithCancel(s.Context())
 	defer stop()
 	var mu sync.Mutex
-	_, err := backup.Import(ctx, s.client, bytes.NewReader(file), backup.ImportOptions{Overwrite: true, Progress: func(phase string, _, _ int64) {
+	_, err := backup.Import(ctx, s.client, bytes.NewReader(file), backup.ImportOptions{Overwrite: true, KeepOthers: true, Progress: func(phase string, _, _ int64) {
 		mu.Lock()
 		defer mu.Unlock()
 		if strings.HasPrefix(phase, "writing the bytes") || phase == "importing" {

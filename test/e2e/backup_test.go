@@ -197,7 +197,8 @@ func TestExportAndImport(t *testing.T) {
 	}
 	runBackup(t, target, "restored 0 and kept 1208", "import", file)
 	same(t, got(to.Number(ctx, "{tag}5")), int64(105))
-	runBackup(t, target, "restored 1207 and kept 1", "import", "--overwrite", file)
+	runBackup(t, target, "nothing was imported", "import", "--overwrite", file)
+	runBackup(t, target, "restored 1207 and kept 1", "import", "--overwrite", "--keep-others", file)
 	same(t, got(to.Number(ctx, "{tag}5")), int64(5))
 }
 

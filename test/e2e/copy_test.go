@@ -185,6 +185,13 @@ func TestACopyFromValkeyListsWhatItLeavesOut(t *testing.T) {
 	fillValkey("[a", 20, 4, from)
 	runImport(t, nil, append(args, "--prefix", "[", "--overwrite"), true, "copied 110 and kept 0")
 	compareWithValkey(t, to, append(keys, others...), from)
+
+	from.do("DEL", others[0])
+	runImport(t, nil, append(args, "--prefix", "[", "--overwrite"), false, "1 keys in the cluster are not in the backup", "nothing was imported")
+	runImport(t, nil, append(args, "--replace"), false, "needs a --prefix")
+	runImport(t, nil, append(args, "--prefix", "[b", "--replace"), false, "no keys to copy")
+	runImport(t, nil, append(args, "--prefix", "[a", "--replace"), true, "copied 99 and kept 0", "deleted 1 ")
+	same(t, got(to.Query(t.Context(), "DBSIZE")), int64(109))
 }
 
 func TestACopyTakesTLSAPasswordAndADatabase(t *testing.T) {

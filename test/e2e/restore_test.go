@@ -21,7 +21,7 @@ const queueLength = 2000
 // overwrite imports some lines, and tells paged how many pages of large collections it has written.
 func overwrite(ctx context.Context, c *client.Client, file string, paged func(pages int)) error {
 	var pages atomic.Int64
-	_, err := backup.Import(ctx, c, strings.NewReader(file), backup.ImportOptions{Partial: true, Overwrite: true, Progress: func(phase string, _, _ int64) {
+	_, err := backup.Import(ctx, c, strings.NewReader(file), backup.ImportOptions{Partial: true, Overwrite: true, KeepOthers: true, Progress: func(phase string, _, _ int64) {
 		if strings.Contains(phase, "large collection") {
 			paged(int(pages.Add(1)))
 		}

@@ -1,0 +1,178 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/lines"
+)
+
+// The others are the keys in an import's scope that its source lacks. To put values back beside them would leave a state that
+// never existed, such as a promo's old supply with its newer riders. So an overwrite refuses them, or deletes them, unless told to keep them.
+//
+// Held leases and their lines are never others. Their holders and waiters rely on them now, and they end by themselves.
+
+// looksAtOnce bounds the large values that each scanner has in flight.
+const looksAtOnce = 8
+
+// keySet has a source's keys by their hashes, so that it takes about 50 bytes for each.
+type keySet map[xxh3.Uint128]listing
+
+// listing says where a key stands in a file, and whether it is bound to a lease there.
+type listing struct {
+	line  int
+	bound bool
+}
+
+// Validate refuses options that contradict each other.
+func (o *ImportOptions) Validate() error {
+	switch {
+	case o.Replace && o.Partial:
+		return errors.New("--replace deletes the keys that the file lacks, so it takes no --partial")
+	case o.KeepOthers && (o.Replace || !o.Overwrite):
+		return errors.New("--keep-others goes only with --overwrite")
+	}
+	return nil
+}
+
+func (o *ImportOptions) overwrites() bool  { return o.Overwrite || o.Replace }
+func (o *ImportOptions) mindsOthers() bool { return o.overwrites() && !o.KeepOthers }
+
+var errReplacesAll = errors.New("--replace needs a --prefix; to put a whole cluster back, import into an empty one")
+
+// readsAll reports whether the user may read every key with a prefix, since a scan leaves the rest out in silence.
+// Rights are patterns, and one that has this key has any other.
+func readsAll(ctx context.Context, c Querier, prefix string) (bool, error) {
+	_, err := c.Query(ctx, "EXISTS", prefix+"\x00"+rand.Text()+"\xff")
+	if errors.Is(err, client.ErrDenied) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// admitOthers changes nothing. It fails if the import cannot see the others, or must not go on beside them.
+func (w *writer) admitOthers(ctx context.Context, source keySet) error {
+	if !w.options.mindsOthers() {
+		return nil
+	}
+	if sees, err := readsAll(ctx, w.client, w.options.Prefix); !sees {
+		return cmp.Or(err, fmt.Errorf("to find the keys that the backup lacks, the user must be allowed to read all that start with %q", w.options.Prefix))
+	}
+	if w.options.Replace {
+		return nil
+	}
+	var mu sync.Mutex
+	var count int
+	var example string
+	lacked := func(key string) bool { _, has := source[xxh3.HashString128(key)]; return !has }
+	err := w.find(ctx, "looking for keys that the backup lacks, slots", lacked, func(_ context.Context, keys []string) error {
+		mu.Lock()
+		defer mu.Unlock()
+		count, example = count+len(keys), cmp.Or(example, keys[0])
+		return nil
+	})
+	if err != nil || count == 0 {
+		return err
+	}
+	advice := "--replace to delete them"
+	if w.options.Prefix == "" {
+		advice = "--prefix with " + advice
+	}
+	return fmt.Errorf("%d keys in the cluster are not in the backup, such as %.100q, and may not fit its older values: "+
+		"give %s, or add --keep-others", count, example, advice)
+}
+
+// deleteOthers comes before the writes, which may need the room. A key that the file binds to a lease goes too, since
+// it is restored only if that lease still stands, and a newer value must not stay in its place.
+func (w *writer) deleteOthers(ctx context.Context, source keySet) error {
+	if !w.options.Replace {
+		return nil
+	}
+	goes := func(key string) bool { l, has := source[xxh3.HashString128(key)]; return !has || l.bound }
+	return w.find(ctx, "deleting keys that the backup lacks, slots", goes, func(ctx context.Context, keys []string) error {
+		return w.receipts.retry(ctx, w.options.Progress, func() (int, error) { return w.delete(ctx, keys, source) })
+	})
+}
+
+// delete gives each call an id, so that one which was held up cannot run after the import.
+func (w *writer) delete(ctx context.Context, keys []string, source keySet) (deleted int, _ error) {
+	var calls client.Batch
+	for _, key := range keys {
+		calls.Exec("DEL", key, nil)
+	}
+	replies, err := w.client.Run(ctx, &calls)
+	for i, reply := range replies {
+		if reply.Other != int64(1) {
+			continue
+		}
+		deleted++
+		if _, has := source[xxh3.HashString128(keys[i])]; !has {
+			w.deleted.Add(1)
+		}
+	}
+	return deleted, err
+}
+
+// find visits the cluster's wanted keys in the scope, a page at a time and from several goroutines. It passes over leases and lines.
+func (w *writer) find(ctx context.Context, phase string, wanted func(key string) bool, visit func(context.Context, []string) error) error {
+	cluster := &patient{Querier: w.client}
+	unwanted := func(e entry) bool {
+		_, isLine := lines.LeaseOf([]byte(e.key))
+		return isLine || !w.options.has(e.key) || !wanted(e.key)
+	}
+	runs := slices.Collect(slices.Chunk(w.slots, slotsPerScan))
+	return forEach(ctx, scanners, runs, func(ctx context.Context, slots []int) error {
+		last := slots[len(slots)-1]
+		for cursor := cursorAt(slots[0]); ; {
+			p, err := readPage(ctx, cluster, cursor, last+1, "PREFIX", w.options.Prefix)
+			if err != nil {
+				return err
+			}
+			keys, err := withoutLeases(ctx, cluster, slices.DeleteFunc(p.entries, unwanted))
+			if err == nil && len(keys) > 0 {
+				err = visit(ctx, keys)
+			}
+			w.options.Progress(phase, int64(last), 0)
+			if cursor = p.next; cursor == 0 || err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// withoutLeases returns the keys that exist and are no held leases.
+func withoutLeases(ctx context.Context, c Querier, entries []entry) (keys []string, _ error) {
+	var mu sync.Mutex
+	err := forEach(ctx, looksAtOnce, entries, func(ctx context.Context, e entry) error {
+		spared, err := isLeaseOrGone(ctx, c, e)
+		mu.Lock()
+		defer mu.Unlock()
+		if !spared {
+			keys = append(keys, e.key)
+		}
+		return err
+	})
+	return keys, err
+}
+
+func isLeaseOrGone(ctx context.Context, c Querier, e entry) (bool, error) {
+	if e.dump == nil { // It is a collection or has a large value, as a lease may.
+		kind, err := c.Query(ctx, "TYPE", e.key)
+		if err != nil || kind != "string" {
+			return kind == "none", err
+		}
+		if e.dump, err = c.Query(ctx, "REG.DUMP", e.key); e.dump == nil {
+			return true, err
+		}
+	}
+	r, _, err := parseDump(e.dump)
+	return r.token != 0, err
+}
