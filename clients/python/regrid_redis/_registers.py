@@ -14,7 +14,7 @@ from ._errors import code_of, unknown_id
 from ._leases import Hold, LeaseLost, Send, Text, millis, try_acquire
 from ._link import run_blocking
 from ._threads import run_unseen
-from ._waiting import AsyncWait, BlockingWait
+from ._waiting import AsyncWait, BlockingWait, despite_cancellation
 
 
 class Register(NamedTuple):
@@ -173,8 +173,8 @@ class Registers:
         async def pause(seconds: float) -> bool:
             return done.wait(seconds)
 
-        threading.Thread(target=lambda: run_unseen(hold.keep(ttl, pause)), daemon=True).start()
         try:
+            threading.Thread(target=lambda: run_unseen(hold.keep(ttl, pause)), daemon=True).start()
             yield Lease(hold)
         finally:
             if not hold.inherited:  # a child has no such thread, and may have its lock held
@@ -238,6 +238,6 @@ class AsyncRegisters:
             yield AsyncLease(hold)
         finally:
             keeper.cancel()
-            held = await hold.end()
+            held = await despite_cancellation(hold.end())
         if not held:
             raise LeaseLost(f"the lease {key!r} ended before its block")

@@ -5,7 +5,7 @@ import contextlib
 import threading
 import time
 from collections.abc import Coroutine
-from typing import Any
+from typing import Any, TypeVar
 
 import redis
 import redis.asyncio
@@ -15,10 +15,12 @@ from ._line import Waiter
 from ._link import run_blocking
 from ._threads import run_unseen
 
-_TIDY_PATIENCE = 1.0  # how long a waiter that fails keeps its caller while it cleans up
+_TIDY_PATIENCE = 1.0  # how long a waiter that fails, or a block that is cancelled, keeps its caller while it cleans up
 
 # The event loop keeps only weak references.
-_tasks: set[asyncio.Task[None]] = set()
+_tasks: set[asyncio.Task[Any]] = set()
+
+_Result = TypeVar("_Result")
 
 
 def _connection_like(source: Any, client: Any) -> Any:
@@ -88,7 +90,7 @@ class AsyncWait:
             hold = await waiter.take()
             await self._hang_up()
         except BaseException:
-            await asyncio.wait([start_task(self._tidy(waiter))], timeout=_TIDY_PATIENCE)
+            await _linger(start_task(self._tidy(waiter)))
             raise
         return hold
 
@@ -129,7 +131,29 @@ class AsyncWait:
         await asyncio.sleep(seconds)
 
 
-def start_task(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+async def despite_cancellation(work: Coroutine[Any, Any, _Result]) -> _Result:
+    """Do the work in a task of its own, which no cancellation of the caller stops."""
+    task = start_task(work)
+    try:
+        return await asyncio.shield(task)
+    except asyncio.CancelledError:
+        await _linger(task)
+        raise
+
+
+async def _linger(task: asyncio.Task[Any]) -> None:
+    """Give a task time to end, since the caller may close its client or its loop next. anyio cancels at every wait."""
+    until, cancelled = time.monotonic() + _TIDY_PATIENCE, None
+    while not task.done() and (left := until - time.monotonic()) > 0:
+        try:
+            await asyncio.wait([task], timeout=left)
+        except asyncio.CancelledError as error:
+            cancelled = error
+    if cancelled:
+        raise cancelled
+
+
+def start_task(work: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
     task = asyncio.create_task(work)
     _tasks.add(task)
     task.add_done_callback(_tasks.discard)

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import threading
 import time
 import unittest
 import unittest.mock
@@ -65,6 +66,34 @@ class LeasesAndSubscribers(unittest.TestCase):
         finally:
             if child == 0:
                 os._exit(0)
+
+    def test_a_block_releases_its_lease_however_often_it_is_cancelled(self) -> None:
+        async def work(inside: asyncio.Event) -> None:
+            stock = redis.asyncio.Redis(host="127.0.0.1", port=int(os.environ["OPEN_PORT"]))
+            client = regrid_redis.asyncio.exactly_once(stock, timeout=60)
+            async with client, regrid_redis.asyncio.Registers(client).lease(self.key, "me", 600):
+                await client.connection_pool.disconnect()  # as a cancelled command does, so the release must wait to connect
+                inside.set()
+                await asyncio.Event().wait()
+
+        async def run() -> bool:
+            task = asyncio.create_task(work(inside := asyncio.Event()))
+            await inside.wait()
+            while task.cancel():  # at each of its waits, as in a cancelled scope of anyio
+                await asyncio.sleep(0)
+            return task.cancelled()
+
+        with unittest.mock.patch("regrid_redis._waiting._TIDY_PATIENCE", 60):
+            self.assertTrue(asyncio.run(run()))
+        self.assertEqual(self.client.exists(self.key), 0)
+
+    def test_a_block_that_gets_no_thread_releases_its_lease(self) -> None:
+        registers = regrid_redis.Registers(self.client)
+        with unittest.mock.patch("regrid_redis._registers.threading", wraps=threading) as threads:
+            threads.Thread.side_effect = RuntimeError("no more threads")
+            with self.assertRaises(RuntimeError), registers.lease(self.key, "me", 600):
+                pass
+        self.assertEqual(self.client.exists(self.key), 0)
 
     def test_a_slow_subscriber_skips_to_the_newest(self) -> None:
         def write() -> None:
