@@ -48,9 +48,8 @@ func (s *session) admit(cmd admission.Command) (refusal string) {
 
 // become makes the session's further commands those of a user.
 func (s *session) become(user *acl.User) {
-	if s.user = user; user != nil {
+	if s.setUser(user); user != nil {
 		s.worker.admission.Become(user.Name(), user.Rate())
-		s.scripts = s.server.scripts.Of(user.Name())
 	}
 }
 

@@ -4,20 +4,37 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // slowGap is the least time between a worker's entries in the slow log. Under overload every command is slow.
 const slowGap = time.Millisecond
 
-// timed notes how long so many commands on a key have waited for their replies.
-func (s *session) timed(name acl.Command, key []byte, took time.Duration, commands int) {
-	w := s.worker
+// observe counts the wait of a request that the backend has handed back.
+func (w *worker) observe(c *call) {
+	took := w.now - c.started
+	w.counters.Observe(c.request.Kind, took, c.commands())
+	if c.request.Status != engine.Overloaded {
+		w.counters.ByUser.Of(c.user.Index).Waits.Observe(c.heldBack+took, c.commands())
+	}
+}
+
+// timed notes how long so many commands on a key have waited for their replies, and reports whether the slow log should get them.
+func (w *worker) timed(name acl.Command, took time.Duration, commands int) (slow bool) {
 	w.counters.ByCommand[name].Time += took * time.Duration(commands)
-	if took >= stats.SlowAfter && w.now >= w.nextSlow {
+	if slow = took >= stats.SlowAfter && w.now >= w.nextSlow; slow {
 		w.nextSlow = w.now + slowGap
-		s.server.slowLog.Add(stats.Slow{
-			At: time.Now(), Took: took, Words: []string{name.String(), string(key)}, Client: s.addr.String(), ClientName: s.profile.Name,
-		})
+	}
+	return slow
+}
+
+func (s *Server) logSlow(name acl.Command, key []byte, took time.Duration, client, clientName string) {
+	s.slowLog.Add(stats.Slow{At: time.Now(), Took: took, Words: []string{name.String(), string(key)}, Client: client, ClientName: clientName})
+}
+
+func (s *session) timed(name acl.Command, key []byte, took time.Duration, commands int) {
+	if s.worker.timed(name, took, commands) {
+		s.server.logSlow(name, key, took, s.addr.String(), s.profile.Name)
 	}
 }
