@@ -14,12 +14,11 @@ import (
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
-	// connectTimeout covers TCP, TLS and the greeting.
-	connectTimeout = 5 * time.Second
 	// batchBytes ends a batch, so that a pile of large values is not copied at once.
 	batchBytes = 64 << 10
 	// directBytes fits in the smallest send buffer, so writing it to an idle socket cannot block.
@@ -218,7 +217,7 @@ func (c *conn) serve() error {
 
 // open returns a connection that closes when life ends.
 func (n *node) open(life context.Context) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout}
+	dialer := net.Dialer{Timeout: routing.ConnectTimeout}
 	raw, err := dialer.DialContext(life, "tcp", n.addr)
 	if err != nil {
 		return nil, err
@@ -241,7 +240,7 @@ func (n *node) secure(raw net.Conn) net.Conn {
 }
 
 func (c *conn) greet(socket net.Conn, reader *resp.Reader) error {
-	timer := time.AfterFunc(connectTimeout, func() { c.close(c.node.unavailable(errSilent)) })
+	timer := time.AfterFunc(routing.ConnectTimeout, func() { c.close(c.node.unavailable(errSilent)) })
 	defer timer.Stop()
 	return c.node.greet(c.life, socket, reader)
 }

@@ -1,16 +1,12 @@
 package client
 
 import (
-	"crypto/rand"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/lanes"
 )
-
-// nameLength gives a client's name 65 random bits.
-const nameLength = 13
 
 // ids makes operation ids of the form ack~client.lane@micros.
 type ids struct {
@@ -30,7 +26,7 @@ func (s *ids) init(now time.Time) {
 
 // rename makes every lane a new one from its next id on. It goes with each new connection, since
 // copies of a process that are restored from one snapshot must connect anew, and must not share lanes.
-func (s *ids) rename() { s.name.Store(new(rand.Text()[:nameLength] + ".")) }
+func (s *ids) rename() { s.name.Store(new(lanes.NewName())) }
 
 // lock returns the time.
 func (s *ids) lock() int64 {

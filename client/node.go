@@ -11,11 +11,6 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 )
 
-const (
-	firstRedial = 20 * time.Millisecond
-	lastRedial  = time.Second
-)
-
 // errRetired closes a connection through no fault of its node.
 var errRetired = fmt.Errorf("%w: the connection is no longer in use", ErrUnavailable)
 
@@ -34,8 +29,7 @@ type node struct {
 	detour routing.Detour
 
 	mu       sync.Mutex
-	redials  int
-	nextDial time.Time
+	redial   routing.Redial
 	patience routing.Patience
 }
 
@@ -92,8 +86,8 @@ func (n *node) connect() *conn {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	c, now := n.shared.Load(), time.Now()
-	if c != nil && (c.life.Err() == nil || now.Before(n.nextDial)) {
+	c, now := n.shared.Load(), time.Since(n.client.born)
+	if c != nil && (c.life.Err() == nil || !n.redial.Due(now)) {
 		return c
 	}
 	return n.dial(now, false)
@@ -103,8 +97,8 @@ func (n *node) connect() *conn {
 func (n *node) replace(silent *conn) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	now := time.Now()
-	if n.shared.Load() != silent || now.Before(n.nextDial) {
+	now := time.Since(n.client.born)
+	if n.shared.Load() != silent || !n.redial.Due(now) {
 		return false
 	}
 	n.dial(now, true)
@@ -112,12 +106,8 @@ func (n *node) replace(silent *conn) bool {
 }
 
 // dial opens a new shared connection. The caller holds mu.
-func (n *node) dial(now time.Time, replacement bool) *conn {
-	if now.Sub(n.nextDial) > connectTimeout+lastRedial {
-		n.redials = 0 // a new outage
-	}
-	n.nextDial = now.Add(routing.Jitter(routing.Doubled(firstRedial, n.redials, lastRedial)))
-	n.redials++
+func (n *node) dial(now time.Duration, replacement bool) *conn {
+	n.redial.Dialed(now)
 	c := newConn(n, replacement)
 	n.shared.Store(c)
 	return c

@@ -157,7 +157,7 @@ func (f *follower) run(ctx context.Context) error {
 			failures = 0
 		}
 		tried.leave(c, n)
-		if err := c.pause(ctx, routing.Jitter(routing.Doubled(firstRedial, failures, lastRedial))); err != nil {
+		if err := c.pause(ctx, routing.Jitter(routing.Doubled(routing.FirstRedial, failures, routing.LastRedial))); err != nil {
 			return err
 		}
 	}
@@ -169,7 +169,7 @@ func (f *follower) serve(ctx context.Context, n *node) (refusal, err error) {
 	defer end()
 	defer context.AfterFunc(ctx, end)()
 	f.listing = map[string]Value{}
-	began, giveUp := time.Now(), time.AfterFunc(min(probeAfter+f.patience(), connectTimeout), end)
+	began, giveUp := time.Now(), time.AfterFunc(min(probeAfter+f.patience(), routing.ConnectTimeout), end)
 	if f.socket, err = n.open(life); err == nil {
 		err = n.greet(life, f.socket, resp.NewReader(f.socket))
 	}

@@ -16,10 +16,6 @@ import (
 
 // Routes mostly come as news, which travels with calls. Any node forwards, so a stale route costs only a
 // hop. Refreshes that take a packet of their own are therefore rare, and rarer the longer the reply.
-const (
-	// troubleRefresh and quietRefresh are the gaps between news that such a refresh waits: after trouble, and while nothing fails.
-	troubleRefresh, quietRefresh = 2, 60
-)
 
 // keepRoutes follows the news. Where that does not come, it refreshes the routes soon
 // after trouble, and now and then while the client is in use.
@@ -33,18 +29,18 @@ func (c *Client) keepRoutes() {
 		question *call
 		answered chan news
 	)
-	ask, refresh, stale := after(1), after(quietRefresh), c.stale
+	ask, refresh, stale := after(1), after(routing.QuietRefresh), c.stale
 	for {
 		select {
 		case <-c.life.Done():
 			return
 		case <-stale:
-			refresh, stale = after(troubleRefresh), nil
+			refresh, stale = after(routing.TroubleRefresh), nil
 		case <-refresh:
 			if c.used.Swap(false) {
 				failed = c.refreshBeside(failed)
 			}
-			refresh, stale = after(quietRefresh), c.stale
+			refresh, stale = after(routing.QuietRefresh), c.stale
 		case <-ask:
 			quoted = c.routes.Load().table
 			question = newCall(plain, "").word("CLUSTER").word("ROUTES").word(quoted.Tag).word("NEWS")
@@ -55,10 +51,10 @@ func (c *Client) keepRoutes() {
 			case question.failure != nil || question.reply.Kind == resp.Null:
 				ask = time.After(routing.NewsAgain)
 			case err != nil: // from a node of release 5
-				ask = after(quietRefresh)
+				ask = after(routing.QuietRefresh)
 			default:
 				if ask = after(1); c.takeNews(table, loads) {
-					refresh, stale = after(quietRefresh), c.stale
+					refresh, stale = after(routing.QuietRefresh), c.stale
 				}
 			}
 			question.free()

@@ -285,7 +285,7 @@ func TestAFailureEndsNoDoubtUntilTheRegisterConfirmsIt(t *testing.T) {
 	}
 }
 
-// A connection to a frozen node is closed after deadAfter, which must not be what ends the call.
+// A connection to a frozen node is closed after routing.DeadAfter, which must not be what ends the call.
 func TestRetryForEndsAnAttemptAtAFrozenNode(t *testing.T) {
 	f := startFakes(t, 1, inTurn(freeze))
 	c := f.dial(t, Config{RetryFor: 100 * time.Millisecond, Silence: 30 * time.Millisecond})

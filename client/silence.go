@@ -9,15 +9,9 @@ import (
 )
 
 const (
-	// silenceChecks is the number of checks within Config.Silence. Counting
-	// checks, not time, keeps a pause of this process from being blamed on a node.
-	silenceChecks = 8
 	// Replacing a connection and withdrawing its calls wait for these multiples of the silence
 	// that starts hedges. That spares a node which is only waiting for another's failover.
 	replaceAfter, withdrawAfter = 4, 7
-	// deadAfter is the further silence after which a connection is closed. A
-	// working node answers every command within a second.
-	deadAfter = 3 * time.Second
 )
 
 var (
@@ -36,7 +30,9 @@ type watchdog struct {
 	replaced bool
 }
 
-func (c *conn) checkInterval() time.Duration { return c.node.client.config.Silence / silenceChecks }
+func (c *conn) checkInterval() time.Duration {
+	return c.node.client.config.Silence / routing.SilenceChecks
+}
 
 // startWatchdog needs mu held. So does each method below that does not lock it.
 func (c *conn) startWatchdog() {
@@ -93,10 +89,10 @@ func (c *conn) check() {
 // reply then puts it back in use, with no storm of new connections.
 func (c *conn) actOnSilence() {
 	client, quiet := c.node.client, c.watchdog.quiet
-	least := silenceChecks * c.checkInterval()
+	least := routing.SilenceChecks * c.checkInterval()
 	limit := c.node.silenceLimit(least)
 	switch {
-	case quiet >= least+deadAfter:
+	case quiet >= least+routing.DeadAfter:
 		c.close(c.node.unavailable(errSilent))
 		return
 	case quiet < limit:
@@ -123,7 +119,7 @@ func (c *conn) actOnSilence() {
 func (c *call) patience(least time.Duration) time.Duration {
 	switch usual := max(least, routing.LongestPatience); {
 	case c.silences > 0:
-		return least + deadAfter
+		return least + routing.DeadAfter
 	case c.mayHedge:
 		return usual
 	default:
@@ -164,7 +160,7 @@ func (c *conn) allowHedge(call *call) {
 func (c *conn) outrun() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.endSilence() || c.watchdog.quiet < silenceChecks*c.checkInterval() {
+	if c.endSilence() || c.watchdog.quiet < routing.SilenceChecks*c.checkInterval() {
 		return
 	}
 	c.evict(c.node.unavailable(errSilent))

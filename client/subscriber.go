@@ -47,7 +47,7 @@ func (c *Client) keepSubscribed() {
 		s.patience, s.provedAt = probePatience+c.config.Silence, began
 		opening := probeAfter + s.patience
 		if slow { // It may be the network, or a queue of handshakes.
-			opening = connectTimeout
+			opening = routing.ConnectTimeout
 		}
 		err := n.unavailable(n.subscribe(s, opening))
 		slow = s.openedAt.IsZero() && time.Since(began) >= opening
@@ -58,10 +58,10 @@ func (c *Client) keepSubscribed() {
 		lost := min(time.Since(s.provedAt), probeAfter+s.patience) // Any more is a pause of this process.
 		c.channels.reset(err, lost, patience)
 		tried.leave(c, n)
-		if time.Since(began) > lastRedial {
+		if time.Since(began) > routing.LastRedial {
 			failures = 0
 		}
-		if c.pause(c.life, routing.Jitter(routing.Doubled(firstRedial, failures, lastRedial))) != nil {
+		if c.pause(c.life, routing.Jitter(routing.Doubled(routing.FirstRedial, failures, routing.LastRedial))) != nil {
 			return
 		}
 	}
@@ -103,7 +103,7 @@ func (t *tour) next(c *Client) *node {
 
 // probeDownNodes has the watches know where they could go. Otherwise only calls find out that a node is back.
 func (c *Client) probeDownNodes(ctx context.Context) {
-	for wait.For(ctx, lastRedial) {
+	for wait.For(ctx, routing.LastRedial) {
 		for _, n := range c.routes.Load().nodes {
 			n.usable()
 		}

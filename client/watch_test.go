@@ -290,7 +290,7 @@ func TestWatchOnASlowNetwork(t *testing.T) {
 	}
 }
 
-// The greeting of a shared connection has connectTimeout, which is too long for a watch.
+// The greeting of a shared connection has routing.ConnectTimeout, which is too long for a watch.
 func TestOpeningAWatchHasItsOwnLimit(t *testing.T) {
 	f := startFakes(t, 1, onSubscribe(inTurn(freeze)))
 	c := f.dial(t, Config{})

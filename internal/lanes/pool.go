@@ -5,6 +5,7 @@ package lanes
 
 import (
 	"bytes"
+	"crypto/rand"
 	"strconv"
 	"time"
 )
@@ -29,6 +30,12 @@ type Lane struct {
 	Time   int64
 	// Passes counts the operation's ids that a fence has refused.
 	Passes int
+}
+
+// NewName returns a name for a pool, with 65 random bits.
+func NewName() string {
+	const length = 13
+	return rand.Text()[:length] + "."
 }
 
 // Append appends the id. The name must differ between all pools that use a cluster.
