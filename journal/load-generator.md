@@ -21,9 +21,6 @@ the counters rush and 3.6 µs spread evenly at a low rate. The tests run it agai
 One of them first failed because the ten quoted examples were all consequences of the first wrong answer; the report
 now quotes one example for each broken rule.
 
-The routing table is in the same memory. The coordinator alone refreshes it, twice a second, so a failover causes no
-burst of topology requests.
-
 ## The cost of an unpipelined operation
 
 One worker at 30,000/s over 4,000 connections. A profile put 78% of its time in the kernel, which on loopback includes
@@ -158,3 +155,42 @@ Huge pages for the ledger and the heap (14.2 and 14.5 µs against 13.8 and 14.4)
 Lag counted only how late an operation was started. Two workers of seven once fell 48 ms behind in reading replies while it showed 1.3. It now adds the time for which the reply may have lain unread, which is an upper
 bound: 0.4 ms at p99 in a quiet rush. Workers also take their arrivals from one Poisson process in shared memory, so a slow one takes fewer. The price is that a seed no longer fixes which worker sends what.
 The coordinator keeps to the generator's CPUs, and `--binary` lets one generator time two builds.
+
+## Each client knows only its own
+
+Until release 7 a worker stood for thousands of clients, and had one opinion of each node. The first call that found a node silent moved all of them, and the first reply brought all back.
+It also paced their new connections, at 4,000 a second for each node, and kept a silent connection for 10 s where the Go client closes it after 3. No real crowd is so well behaved.
+
+| Now each client's own | What sharing hid |
+|---|---|
+| Which nodes are down, and its patience with each | Every client pays for a silent node with at least one late call, and pings it by itself |
+| Its table, the news and the weights | Clients hear of a new owner one by one, and each fetches the table after trouble, in a packet of its own |
+| Its median wait and its detours | With 11 replies a second from a node, and not 8,000, it learns of a late owner slowly and goes round it for long |
+| The budgets for retries and hedges | One budget of 1,024 held back a whole worker. Each client has that many, so an overload is repeated far more |
+| When it closes and opens connections | 3 s into a freeze all close theirs, and the node thaws to a handshake from each |
+| Its name, its lanes, and the correction of its clock | One fence corrected every client's ids. Names were also 6 bytes shorter than the Go client's |
+
+What they still share cannot tell them anything: the memory of a table or an answer that each has been sent itself, and the weights that follow from it.
+The rules' constants and the pause between connections have moved to `internal/routing`, which both use.
+
+**Lanes.** A register keeps a receipt for each lane that has written to it lately. The Go client reuses its last lane, so 8,000 clients would bring about 8,000 lanes to the top register, where there were 40,000.
+That would be easier than before, and than the target. So a client that sends lone calls by TCP uses one lane for each of its connections, in turn.
+
+**A call that meets its client's last one.** 8,000 clients make 56 calls a second each, not 7.5, so they meet more often than real ones. There were three choices, of which the last was built:
+
+| | Why not |
+|---|---|
+| Give it to another client | That steers calls away from just those clients that are stuck on a silent node |
+| Hold it until the connection is free | No client does. At waits of 20 ms a hot owner's connections would be busy 38% of the time, and the p99 would be the generator's own queue |
+| **Send it behind, as the Go client does** | It has its own packet, but a node that is behind may read two at once |
+
+By TCP the target's 200,000 clients would have three million connections, so these runs still flatter that transport: 8,000 clients make 16,000 late calls at a freeze, and 60,000 would make 120,000.
+
+Release 7's nodes under both generators, in turn: three nodes of one core, 30,000 a second on 3,000 connections, no credentials, and one node frozen for 4 of 12 s. The machine was busy with other work.
+
+| | Shared knowledge | Each its own |
+|---|---|---|
+| Worst class's p99, ms | 7.8, 8.6 | 56, 32 |
+| Hedges | 321, 271 | 4,348, 3,385 |
+| The generator's µs an operation | 30.0, 29.2 | 30.6, 30.5 |
+| Its lag at p99, ms | 1.5, 2.4 | 7.0, 14.8 |

@@ -202,7 +202,8 @@ run_row() {
 	rush="$(at 300000) --conns $(sized 40000) $registers"
 	case $1 in
 	peak) silence peak ;;
-	peak-fixed) silence peak --route fixed ;;
+	peak-plain) silence peak --no-creds ;;
+	peak-fixed) silence peak --no-creds --route fixed ;;
 	silent) silence rush --hot-share 0.3333 --victims 2 ;;
 	silent-fixed) silence rush --hot-share 0.3333 --victims 2 --route fixed ;;
 	rush-2) bench 2 $rush ;;

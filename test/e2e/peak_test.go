@@ -18,15 +18,20 @@ func TestPeakSilencesAZoneAndBringsItBack(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	var result struct {
+		TLS   bool
 		Steps []struct {
-			Events []struct{ Node, Zone, What string }
-			Worst  struct{ Classes []struct{ Class string } }
+			Counters map[string]float64
+			Events   []struct{ Node, Zone, What string }
+			Worst    struct{ Classes []struct{ Class string } }
 		}
 	}
 	must(t, json.Unmarshal([]byte(out[strings.Index(out, "{"):]), &result))
 	events, nodesOf := result.Steps[0].Events, map[string]string{"z1": "n1,n4", "z2": "n2,n5"}
 	if len(events) != 2 || events[0].What != "frozen" || events[1].What != "thawed" || events[0].Node != nodesOf[events[0].Zone] {
 		t.Errorf("the events were %+v", events)
+	}
+	if !result.TLS || result.Steps[0].Counters["register_accepts"] == 0 {
+		t.Errorf("it had credentials: %t, and read the counters %v", result.TLS, result.Steps[0].Counters)
 	}
 	if classes := result.Steps[0].Worst.Classes; len(classes) != 8 {
 		t.Errorf("a peak with no hot registers has the classes %+v", classes)

@@ -14,8 +14,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/check/bench/work"
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/trust"
 )
 
 const (
@@ -31,14 +34,21 @@ var reportedCounters = []string{"takeovers", "repair_writes", "register_accepts"
 type cluster struct {
 	*local.Cluster
 	dir, markers string
-	// scrapable is false if /metrics needs credentials.
-	scrapable bool
+	// creds is the directory of its credentials, if it has any.
+	creds string
 }
 
+// startCluster sets o.Creds if it makes credentials.
 func startCluster(ctx context.Context, o *Options, m machine) (*cluster, error) {
 	dir, err := os.MkdirTemp(o.Dir, "regrid-bench-")
 	if err != nil {
 		return nil, err
+	}
+	if o.Workload == work.Peak && o.Creds == "" && !o.NoCreds {
+		o.Creds = filepath.Join(dir, "creds")
+		if err := creds.Create(o.Creds, nil); err != nil {
+			return nil, errors.Join(err, os.RemoveAll(dir))
+		}
 	}
 	// The markers stay in memory, as they normally are, but go when the run ends.
 	markers := filepath.Join(store.DefaultMarkerDir, filepath.Base(dir)+"-markers")
@@ -58,7 +68,7 @@ func startCluster(ctx context.Context, o *Options, m machine) (*cluster, error) 
 			node.Zone = zoneName(i % o.Zones)
 		}
 	}
-	c := &cluster{Cluster: nodes, dir: dir, markers: markers, scrapable: o.Creds == ""}
+	c := &cluster{Cluster: nodes, dir: dir, markers: markers, creds: o.Creds}
 	if err := c.found(ctx, o.Replicas); err != nil {
 		c.remove()
 		return nil, err
@@ -105,12 +115,12 @@ type scrape struct {
 
 // counters reads each node's metrics. A nil cluster has none.
 func (c *cluster) counters(ctx context.Context) (scrapes []scrape) {
-	if c == nil || !c.scrapable {
+	if c == nil {
 		return nil
 	}
 	for _, node := range c.Nodes {
 		// A node that does not answer, being just restarted, has counted nothing.
-		page, _ := fetch(ctx, "http://"+node.HTTPAddr+"/metrics")
+		page, _ := c.fetchMetrics(ctx, node.HTTPAddr)
 		s := scrape{pid: node.Pid(), values: map[string]float64{}}
 		for _, name := range reportedCounters {
 			if value, found := metric(page, name+"_total"); found {
@@ -131,14 +141,26 @@ func metric(page, name string) (value float64, found bool) {
 	return value, err == nil
 }
 
-func fetch(ctx context.Context, url string) (string, error) {
+func (c *cluster) fetchMetrics(ctx context.Context, addr string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+"/metrics", nil)
 	if err != nil {
 		return "", err
 	}
-	response, err := http.DefaultClient.Do(request)
+	transport := &http.Transport{DisableKeepAlives: true}
+	if c.creds != "" {
+		password, err := creds.ReadPassword(filepath.Join(c.creds, creds.MetricsFile))
+		if err != nil {
+			return "", err
+		}
+		if transport.TLSClientConfig, err = trust.ClientTLS(filepath.Join(c.creds, creds.CAFile)); err != nil {
+			return "", err
+		}
+		request.URL.Scheme = "https"
+		request.SetBasicAuth("bench", password)
+	}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return "", err
 	}

@@ -60,9 +60,9 @@ type Options struct {
 	remote.Access `group:"Connections"`
 
 	System    string         `group:"Connections" default:"regrid" enum:"regrid,valkey,etcd" help:"What answers at --addr: ${enum}."`
-	Conns     int            `group:"Connections" help:"Connections in all, divided evenly among the nodes."`
+	Conns     int            `group:"Connections" help:"Connections in all. A simulated client has one to each node."`
 	Pipeline  int            `group:"Connections" help:"Most operations in flight on a connection."`
-	Route     string         `group:"Connections" default:"owner" enum:"owner,direct,fixed" help:"owner: to each key's owner, or round one that is behind or hot, as the Go client does. direct: never round it. fixed: each client keeps to one node."`
+	Route     string         `group:"Connections" default:"owner" enum:"owner,direct,fixed" help:"owner: to each key's owner, or round one that is behind or hot, as the Go client does. direct: never round it. fixed: to the nodes in turn, whatever the key."`
 	IDs       string         `group:"Connections" name:"ids" default:"acks" enum:"acks,lane,uuid,none" help:"Ids of writes: ${enum}."`
 	Gather    *time.Duration `group:"Connections" help:"Least time between a worker's turns in an open loop. Default: 100us, or 250us if pipelined." placeholder:"TIME"`
 	QuickAcks *bool          `group:"Connections" negatable:"" help:"Acknowledge replies as they arrive. On loopback that moves work from the generator to the nodes. Default: only if the workers need it."`
@@ -87,6 +87,7 @@ type Options struct {
 	FreezeAt     time.Duration  `group:"Local cluster" help:"Freeze it instead. The peak does so unasked, after a quarter of the measured time." placeholder:"TIME"`
 	DownFor      *time.Duration `group:"Local cluster" help:"Bring it back after this long. Default: 3s, or a third of the peak's measured time." placeholder:"TIME"`
 	Victims      int            `group:"Local cluster" help:"Kill or freeze this many nodes, whatever their zones."`
+	NoCreds      bool           `group:"Local cluster" help:"Run the peak without TLS and passwords. Unless --creds is given, it makes throw-away ones."`
 	NoFault      bool           `group:"Local cluster" help:"Run the peak with every node up."`
 
 	JSON  bool     `name:"json" help:"Print the result as JSON."`
@@ -179,6 +180,8 @@ func (o *Options) checkCluster() error {
 		return errors.New("--apart needs --route owner or direct, and regrid")
 	case o.local() && o.System != "regrid":
 		return errors.New("--system " + o.System + " needs --addr")
+	case o.NoCreds && (o.Creds != "" || !o.local()):
+		return errors.New("--no-creds is for a local cluster without --creds")
 	case o.NoPin && o.CoresPerNode > 0:
 		return errors.New("choose one of --no-pin and --cores-per-node")
 	case o.KillAt > 0 && o.FreezeAt > 0:

@@ -89,6 +89,7 @@ func Merge(paths []string) (*Result, error) {
 // add takes in another part. What the first has seen of its machine stands for all.
 func (r *record) add(other record) {
 	sum, part := r.Result, other.Result
+	sum.Simulated += part.Simulated
 	sum.Conns += part.Conns
 	sum.Workers += part.Workers
 	sum.Clients += part.Clients

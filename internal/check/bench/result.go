@@ -22,6 +22,7 @@ type Result struct {
 	Workload     work.Options `json:"workload"`
 	Nodes        int          `json:"nodes"`
 	CoresPerNode int          `json:"cores_per_node,omitempty"`
+	Simulated    int          `json:"clients"`
 	Conns        int          `json:"conns"`
 	Pipeline     int          `json:"pipeline"`
 	Route        string       `json:"route"`

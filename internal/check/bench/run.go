@@ -51,7 +51,7 @@ func Run(ctx context.Context, o Options, worker []string, progress io.Writer) (*
 			return nil, err
 		}
 		defer r.cluster.remove()
-		r.config.Remote.Addr = r.cluster.Addrs()
+		r.config.Remote = remote.Flags{Addr: r.cluster.Addrs(), Access: r.Access}
 	}
 	if len(m.workerCPUs) > 0 {
 		// The coordinator would otherwise interrupt the nodes.
@@ -175,7 +175,7 @@ func (r *runner) connect(ctx context.Context) error {
 		fmt.Fprintf(r.progress, "warning: only %d connections are open: %s\n", out.conns, out.dialError)
 	}
 	r.result = &Result{
-		System: r.System, Workload: c.Work, Nodes: len(c.Remote.Addr), CoresPerNode: r.CoresPerNode, Conns: out.conns,
+		System: r.System, Workload: c.Work, Nodes: len(c.Remote.Addr), CoresPerNode: r.CoresPerNode, Conns: out.conns, Simulated: max(c.Simulated(), c.Workers),
 		Pipeline: c.Pipeline, Route: r.Route, IDs: c.IDs, TLS: r.Creds != "" || r.CA != "", Workers: c.Workers, Clients: c.Clients, Batch: c.Batch, QuickAcks: c.QuickAcks,
 	}
 	if c.Sharded && len(c.Remote.Addr) > 1 {

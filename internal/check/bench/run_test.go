@@ -314,6 +314,29 @@ func TestFrozenNodeIsLeftAndReturnedTo(t *testing.T) {
 	}
 }
 
+func TestEachClientFindsASilentNodeForItself(t *testing.T) {
+	const clients = 60
+	// A client's ids tell it from the others.
+	var mu sync.Mutex
+	met := map[string]bool{}
+	f := &fake{behave: honest, hold: func(node int, args []string) {
+		if node == 0 && args[0] == "ONCE" {
+			name, _, _ := strings.Cut(args[1], ".")
+			mu.Lock()
+			met[name] = true
+			mu.Unlock()
+			<-t.Context().Done()
+		}
+	}}
+	// Each has about twenty calls for that node.
+	step := pass(t, f.start(t, nil), fmt.Sprint("spread --no-preload --registers 300 --rate 1200 --duration 3s --pipeline 1 --conns ", clients*fakeNodes))
+	mu.Lock()
+	defer mu.Unlock()
+	if len(met) < clients*9/10 || len(met) > clients {
+		t.Errorf("%d of %d clients sent a call to the silent node; the failed attempts were %v", len(met), clients, step.Errors)
+	}
+}
+
 func TestClosedLoopAndVanishingClients(t *testing.T) {
 	f := (&fake{behave: honest}).start(t, nil)
 	step := pass(t, f, "vanish --registers 10 --callers 4")
@@ -373,6 +396,7 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"--hang-up":              "needs --impatient",
 		"--clients 1 --ids uuid": "--clients needs",
 		"peak --zones 3":         "local cluster",
+		"peak --no-creds":        "local cluster",
 		"--victims 6":            "no fewer than",
 		"hot --search 10ms":      "--search needs",
 	} {

@@ -59,9 +59,7 @@ func (o *Options) settle(m machine) (drive.Config, error) {
 		Silence: cmp.Or(o.Silence, routing.Silence), Impatience: o.Impatient, HangUp: o.HangUp,
 		Timeout: cmp.Or(o.Timeout, overloadAttempts*o.Impatient, defaultTimeout), BulkTimeout: cmp.Or(o.Timeout, defaultTimeout),
 	}
-	if c.Pipeline == 1 {
-		c.Lanes = c.Conns
-	} else if o.Clients == 0 {
+	if c.Pipeline > 1 && o.Clients == 0 {
 		c.Gather = pipelinedGather
 	}
 	c.Gather = *cmp.Or(o.Gather, &c.Gather)

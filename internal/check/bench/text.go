@@ -57,12 +57,15 @@ func (s *Step) title() string {
 
 // WriteText prints the result for people.
 func (r *Result) WriteText(w io.Writer) {
-	through := fmt.Sprintf("%d connections (pipeline %d, route %s), ids %s", r.Conns, r.Pipeline, r.Route, r.IDs)
+	through := fmt.Sprintf("%d clients on %d connections (pipeline %d, route %s), ids %s", r.Simulated, r.Conns, r.Pipeline, r.Route, r.IDs)
 	if r.QuickAcks {
 		through += ", quick ACKs"
 	}
 	if r.Clients > 0 {
 		through = fmt.Sprintf("%d Go clients (route %s)", r.Clients, r.Route)
+	}
+	if r.TLS {
+		through += ", with credentials"
 	}
 	if r.Batch > 0 {
 		through += fmt.Sprintf(", batches of %d", r.Batch)

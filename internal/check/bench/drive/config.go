@@ -37,12 +37,10 @@ type Config struct {
 	NoDetours bool
 	// Routes are those at the start, for ToOwner and Sharded.
 	Routes routing.Table
-	// Conns are divided evenly among the nodes. Each carries up to Pipeline
+	// Conns belong to clients, which have one to each node. Each carries up to Pipeline
 	// operations at once, and is closed after ConnUses commands unless that is 0.
 	Conns, Pipeline, ConnUses int
 	IDs                       string
-	// Lanes is the number of lanes used in turn. More are made if all are busy.
-	Lanes int
 	// Gather is the least time between two turns of an open loop, in which operations
 	// and replies collect.
 	Gather time.Duration
@@ -70,6 +68,21 @@ type Config struct {
 	Barrier int
 	// Apart marks the slots whose waits are also tallied apart from the rest, or is nil.
 	Apart []bool
+}
+
+// Simulated is the number of clients that have Conns between them.
+func (c *Config) Simulated() int {
+	nodes := len(c.Remote.Addr)
+	return (c.Conns + nodes - 1) / nodes
+}
+
+// turnsOfLanes is the number of lanes that a client uses in turn. A register keeps a receipt for each lane, and
+// the workloads count a real client for each connection. So one that sends lone calls has a lane for each.
+func (c *Config) turnsOfLanes() int {
+	if c.Pipeline == 1 {
+		return len(c.Remote.Addr)
+	}
+	return 0
 }
 
 // share returns one worker's part of total.

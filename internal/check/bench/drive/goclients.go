@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/regrid/regrid/client"
+	regrid "github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/check/bench/work"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/remote"
@@ -20,7 +20,7 @@ import (
 // goClients carries the load through the Go client, which then does the routing, the
 // ids and the retries. The loop still schedules and checks.
 type goClients struct {
-	clients []*client.Client
+	clients []*regrid.Client
 	source  *work.Source
 	turn    int
 	// gathered are the tasks of the next batch, which has batchSize at most.
@@ -36,7 +36,7 @@ type goClients struct {
 // caller makes the calls of one task. Unless they go in batches, it is a goroutine of an application.
 type caller struct {
 	work.Caller
-	next chan *client.Client
+	next chan *regrid.Client
 
 	reply resp.Value
 	err   error
@@ -44,9 +44,9 @@ type caller struct {
 }
 
 func dialGoClients(cfg *Config, target remote.Target, count int, source *work.Source) (*goClients, error) {
-	g := &goClients{clients: make([]*client.Client, count), source: source, batchSize: cfg.Batch}
-	g.batches.New = func() any { return new(client.Batch) }
-	config := client.Config{
+	g := &goClients{clients: make([]*regrid.Client, count), source: source, batchSize: cfg.Batch}
+	g.batches.New = func() any { return new(regrid.Batch) }
+	config := regrid.Config{
 		Addrs: target.Addrs, NoDiscovery: !cfg.ToOwner, NoDetours: cfg.NoDetours, TLS: target.TLS, Username: target.User, Password: target.Password,
 		RetryFor: cfg.Timeout, Silence: cfg.Silence,
 	}
@@ -54,14 +54,14 @@ func dialGoClients(cfg *Config, target remote.Target, count int, source *work.So
 	dials.SetLimit(maxDials)
 	for i := range g.clients {
 		dials.Go(func() (err error) {
-			g.clients[i], err = client.Dial(ctx, config)
+			g.clients[i], err = regrid.Dial(ctx, config)
 			return err
 		})
 	}
 	return g, dials.Wait()
 }
 
-func (g *goClients) nextClient() *client.Client {
+func (g *goClients) nextClient() *regrid.Client {
 	g.turn = (g.turn + 1) % len(g.clients)
 	return g.clients[g.turn]
 }
@@ -78,7 +78,7 @@ func (g *goClients) call(t *task) {
 		return
 	}
 	if t.caller.next == nil {
-		t.caller.next = make(chan *client.Client, 1)
+		t.caller.next = make(chan *regrid.Client, 1)
 		go g.serve(t)
 	}
 	t.caller.next <- g.nextClient()
@@ -92,8 +92,8 @@ func (g *goClients) flush() {
 	}
 }
 
-func (g *goClients) runBatch(c *client.Client, tasks []*task) {
-	b := g.batches.Get().(*client.Batch)
+func (g *goClients) runBatch(c *regrid.Client, tasks []*task) {
+	b := g.batches.Get().(*regrid.Batch)
 	defer g.batches.Put(b)
 	for _, t := range tasks {
 		t.caller.Enlist(b, g.source, &t.op)
@@ -156,7 +156,7 @@ func (l *loop) collectCalls() {
 		switch err := t.caller.err; {
 		case err == nil:
 			l.answered(nil, t, t.caller.reply)
-		case errors.Is(err, client.ErrWrongType):
+		case errors.Is(err, regrid.ErrWrongType):
 			l.wrong(t, ruleNoCause, err.Error())
 		default:
 			t.second.countError(failClient, err.Error(), 1)

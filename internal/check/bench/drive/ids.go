@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
-	"strconv"
 	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
@@ -16,12 +15,10 @@ import (
 // maxID holds a UUID, or a lane's name with its time.
 const maxID = 40
 
-// ids makes operation ids. They never follow from the seed, or a repeated run
+// ids makes one client's operation ids. They never follow from the seed, or a repeated run
 // would be taken for a retry of the first.
 type ids struct {
 	form, name string
-	// wall is the Unix time at which Now was zero.
-	wall time.Duration
 	// The first lanes take turns, as that many separate clients would. The pool's
 	// others cover bursts.
 	pool    lanes.Pool
@@ -29,27 +26,29 @@ type ids struct {
 	turns   uint64
 }
 
-func newIDs(form string, turns int) *ids {
-	g := &ids{form: form, turns: uint64(turns), name: strconv.FormatUint(rand.Uint64()>>28, 36) + "-"}
-	g.wall = time.Duration(time.Now().UnixNano()) - Now()
+// wallZero is the Unix time at which Now was zero.
+var wallZero = time.Duration(time.Now().UnixNano()) - Now()
+
+func newIDs(form string, turns int) ids {
+	g := ids{form: form, turns: uint64(turns), name: lanes.NewName()}
 	for range turns {
-		g.regular.Push(g.pool.Take(g.micros(Now())))
+		g.regular.Push(g.pool.Take(micros(Now())))
 	}
 	return g
 }
 
-func (g *ids) micros(now time.Duration) int64 { return (g.wall + now).Microseconds() }
+func micros(now time.Duration) int64 { return (wallZero + now).Microseconds() }
 
 // next appends a new id. A lane that it returns is busy until it is freed.
 func (g *ids) next(dst []byte, now time.Duration) ([]byte, lanes.Lane) {
 	var l lanes.Lane
 	switch {
 	case g.form == IDsUUID:
-		return appendUUID(dst, (g.wall + now).Milliseconds()), l
+		return appendUUID(dst, (wallZero + now).Milliseconds()), l
 	case g.regular.Len() > 0:
-		l = g.pool.Next(g.regular.Pop(), g.micros(now))
+		l = g.pool.Next(g.regular.Pop(), micros(now))
 	default:
-		l = g.pool.Take(g.micros(now))
+		l = g.pool.Take(micros(now))
 	}
 	dst = l.Append(dst, g.name)
 	if g.form == IDsLane {
@@ -60,7 +59,7 @@ func (g *ids) next(dst []byte, now time.Duration) ([]byte, lanes.Lane) {
 
 // pass appends the id that follows one that a fence has refused.
 func (g *ids) pass(dst []byte, l lanes.Lane, fence int64, now time.Duration) ([]byte, lanes.Lane) {
-	l = g.pool.Pass(l, fence, g.micros(now))
+	l = g.pool.Pass(l, fence, micros(now))
 	return l.Append(dst, g.name), l
 }
 

@@ -19,7 +19,7 @@ type paused struct {
 func (p *paused) at(number int64) *[]*task { return &p.ticks[number%int64(len(p.ticks))] }
 
 // retry sends a task to another node than from, which may be nil: the first time at once, and later after a pause.
-func (l *loop) retry(t *task, from *node) {
+func (l *loop) retry(t *task, from *link) {
 	first := !t.retried && t.pauses == 0
 	t.avoid, t.retried = from, true
 	switch {
@@ -38,14 +38,14 @@ func (l *loop) pause(t *task) {
 
 // resume sends the tasks whose pause is over, as far as the budget allows.
 func (l *loop) resume() {
-	for l.paused.next <= int64((l.now-l.born)/tick) {
+	for l.paused.next <= int64(l.age()/tick) {
 		list := l.paused.at(l.paused.next)
 		l.paused.next++
 		for i, t := range *list {
 			prefetch.Value((*list)[min(i+lookAhead/2, len(*list)-1)])
 			switch {
 			case l.gaveUp(t):
-			case l.choose(t) != nil && l.budget.Spend(l.now-l.born):
+			case l.choose(t.client, t.op.Slot, t.avoid) != nil && t.client.budget.Spend(l.age()):
 				l.route(t)
 			default:
 				l.pause(t)
