@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/server/front/catalog"
 	"github.com/regrid/regrid/internal/server/front/keyspace"
 	"github.com/regrid/regrid/internal/server/front/login"
+	"github.com/regrid/regrid/internal/server/front/subscription"
 )
 
 // This file gathers the commands that name no register. Those that change how a connection
@@ -50,12 +51,12 @@ func sessionCommands() builtin.Table {
 		"discard":      inMulti(own(1, (*session).discard)),
 		"watch":        own(-2, (*session).watchKeys),
 		"unwatch":      inMulti(own(1, (*session).unwatch)),
-		"subscribe":    own(-2, subscribeTo(global)),
-		"ssubscribe":   own(-2, subscribeTo(sharded)),
-		"psubscribe":   own(-2, subscribeTo(pattern)),
-		"unsubscribe":  own(-1, unsubscribeFrom(global)),
-		"sunsubscribe": own(-1, unsubscribeFrom(sharded)),
-		"punsubscribe": own(-1, unsubscribeFrom(pattern)),
+		"subscribe":    own(-2, subscribeTo(subscription.Global)),
+		"ssubscribe":   own(-2, subscribeTo(subscription.Sharded)),
+		"psubscribe":   own(-2, subscribeTo(subscription.Pattern)),
+		"unsubscribe":  own(-1, unsubscribeFrom(subscription.Global)),
+		"sunsubscribe": own(-1, unsubscribeFrom(subscription.Sharded)),
+		"punsubscribe": own(-1, unsubscribeFrom(subscription.Pattern)),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/stats"
+	"github.com/regrid/regrid/internal/server/front/subscription"
 )
 
 func TestALargeSubscribeTakesSeveralVisits(t *testing.T) {
@@ -48,8 +49,8 @@ func TestSubscriptionsCountAsHeldBeforeTheyAreConfirmed(t *testing.T) {
 	c := r.dial()
 	c.sendRaw(encode("PSUBSCRIBE" + strings.Repeat(" {t}*", patterns)))
 	r.await("them to join", func(s stats.Stats) bool { return s.Watched.Watchers == patterns })
-	r.await("them to count", func(s stats.Stats) bool { return s.BufferedBytes >= patterns*subscriptionBytes })
-	r.server.SetBufferLimit(patterns * subscriptionBytes)
+	r.await("them to count", func(s stats.Stats) bool { return s.BufferedBytes >= patterns*subscription.BytesEach })
+	r.server.SetBufferLimit(patterns * subscription.BytesEach)
 	c.expectEnd()
 	r.awaitNothingHeld()
 }

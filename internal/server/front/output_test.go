@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/stats"
+	"github.com/regrid/regrid/internal/server/front/subscription"
 	"github.com/regrid/regrid/internal/server/prefix"
 )
 
@@ -145,7 +146,7 @@ func TestAPrefixIsNotConfirmedToAClientThatHasHungUp(t *testing.T) {
 	r.hold()
 	c.sendRaw("PSUBSCRIBE {t}*\r\n")
 	must(t, c.Conn.(interface{ CloseWrite() error }).CloseWrite())
-	c.expect("-" + errHungUp)
+	c.expect("-" + subscription.ErrHungUp)
 	c.expectEnd()
 }
 
@@ -162,7 +163,7 @@ func TestAKeyThatWaitedBehindAPrefixIsNotConfirmedToAClientThatHasHungUp(t *test
 		return ended.Load()
 	})
 	r.release()
-	if heard := c.hear(10); !strings.Contains(heard, errHungUp) || strings.Contains(heard, "ssubscribe") {
+	if heard := c.hear(10); !strings.Contains(heard, subscription.ErrHungUp) || strings.Contains(heard, "ssubscribe") {
 		t.Error(heard)
 	}
 }

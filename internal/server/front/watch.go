@@ -9,10 +9,11 @@ import (
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/feed"
+	"github.com/regrid/regrid/internal/server/front/subscription"
 )
 
 const (
-	errTooManyWatched = "TRYAGAIN this node watches as many keys as it can"
+	errTooManyWatched = subscription.ErrTooManyWatched
 	errWaitCutShort   = "TRYAGAIN the connection is closing, so the wait has ended before its time"
 )
 
