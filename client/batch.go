@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/regrid/regrid/internal/resp"
@@ -164,11 +166,40 @@ func (b *Batch) stages() [][]int {
 	return stages
 }
 
+// unreadKeys has the keys that a batch has tried in vain to read, with the reasons.
+type unreadKeys map[string]error
+
+func (u *unreadKeys) note(it item, err error) {
+	if err == nil || it.call.form != plain || it.call.extent != someKeys || !errors.Is(err, ErrOverloaded) && !errors.Is(err, ErrUnavailable) {
+		return
+	}
+	if *u == nil {
+		*u = unreadKeys{}
+	}
+	for key := range it.keys {
+		(*u)[key] = causeOf(err)
+	}
+}
+
+// stops gives the error of a write that would destroy what its caller has yet to see.
+func (u unreadKeys) stops(it item) error {
+	if len(u) == 0 || it.call.form == plain {
+		return nil
+	}
+	for key := range it.keys {
+		if cause := u[key]; cause != nil {
+			return fmt.Errorf("an earlier read of the key failed: %w", cause)
+		}
+	}
+	return nil
+}
+
 // Run makes a batch's calls, and leaves it empty for more. It returns a Reply for each, and the first of their errors.
 //
 // A batch is not atomic: each call takes effect at most once, or fails, by itself. Calls on one key run in
 // order, a round trip each, but for Adds or Gets in a row, which go together in any order. A write whose
 // outcome is unknown has no place in the order. A call without keys, such as SCAN, keeps its place against all others.
+// A write is not sent if an earlier read of its key has failed with ErrOverloaded or ErrUnavailable.
 // RetryFor counts anew whenever some calls have succeeded.
 func (c *Client) Run(ctx context.Context, b *Batch) ([]Reply, error) {
 	replies := make([]Reply, len(b.items))

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 // echoDelta answers an add with its delta for the sum.
@@ -59,6 +60,24 @@ func TestEachCallOfABatchHasItsOwnOutcome(t *testing.T) {
 	}
 	if replies, err := c.Run(t.Context(), b); len(replies) > 0 || err != nil || len(f.requests()) != 6 {
 		t.Errorf("the batch was not left empty: %v, %v", replies, err)
+	}
+}
+
+func TestABatchDeletesNothingThatItFailedToRead(t *testing.T) {
+	f := startFakes(t, 1, func(r request) string {
+		if r.args[0] == "REG.GET" {
+			return "-TRYAGAIN this user is over its rate"
+		}
+		return integers(1, 5)
+	})
+	c, b := f.dial(t, Config{RetryFor: time.Second}), new(Batch)
+	b.Get("item")
+	b.Delete("item")
+	b.Set("other", nil)
+	b.Delete("other")
+	replies, _ := c.Run(t.Context(), b)
+	if err := replies[1].Err; !errors.Is(err, ErrNotApplied) || !errors.Is(err, ErrOverloaded) || replies[3].Err != nil {
+		t.Errorf("got %+v", replies)
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -42,18 +43,22 @@ func (r *round) runAll(ctx context.Context, c *Client, items []item, stages [][]
 		r.alarm = make(chan struct{}, 1)
 	}
 	began := time.Since(c.born)
+	var unread unreadKeys
 	for _, stage := range stages {
 		for indexes := range slices.Chunk(stage, min(maxRound, c.config.MaxCalls)) {
 			for _, i := range indexes {
 				items[i].call.waited = waited
 				op := c.newOperation(items[i].call, began)
-				if err := op.check(); err != nil {
+				if err := cmp.Or(op.check(), unread.stops(items[i])); err != nil {
 					replies[i].Err = op.failed(err)
 				} else {
 					r.ops = append(r.ops, member{op, items[i].shape, &replies[i]})
 				}
 			}
 			r.run(ctx, c)
+			for _, i := range indexes {
+				unread.note(items[i], replies[i].Err)
+			}
 			if slices.ContainsFunc(r.ops, func(p member) bool { return p.outcome.Err == nil }) {
 				began, waited = time.Since(c.born), 0
 			}

@@ -37,6 +37,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [acknowledgements.md](acknowledgements.md) | Receipts that do not grow with the rate | |
 | [lent-ids.md](lent-ids.md) | Ids for forwarded writes that have none | |
 | [order.md](order.md) | A connection's order, whatever owners and links do | |
+| [chained-ids.md](chained-ids.md) | No pipelined write behind a read that failed | |
 | [lane.md](lane.md) | Keeping large messages from holding up small ones | |
 | [large-values.md](large-values.md) | Sending an edit and not the whole value | |
 | [runs.md](runs.md) | A connection's run of writes to one key as one request | |

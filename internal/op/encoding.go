@@ -16,6 +16,8 @@ const (
 	idSize    = 17
 	userMark  = 0xf0 // less its sight, starts an id's User, which follows the id unless it is zero
 	userSize  = 8
+	afterMark = 0xe0 // starts an id's After, which comes last unless it is zero
+	afterSize = 9
 	fixedSize = 6
 )
 
@@ -87,7 +89,11 @@ func AppendItems(dst []byte, items [][]byte) []byte {
 func (id ID) append(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint64(append(dst, idMark-byte(id.Form)), id.Lane)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(id.Time))
-	return id.User.append(dst, id.Sight)
+	dst = id.User.append(dst, id.Sight)
+	if id.After == 0 {
+		return dst
+	}
+	return binary.LittleEndian.AppendUint64(append(dst, afterMark), id.After)
 }
 
 func (u User) append(dst []byte, s Sight) []byte {
@@ -101,6 +107,19 @@ func (u User) append(dst []byte, s Sight) []byte {
 func hasUser(encoded []byte) bool {
 	return len(encoded) >= idSize+userSize && Sight(userMark-encoded[idSize]) < sightEnd
 }
+
+// pastUser is for an operation with an id.
+func pastUser(encoded []byte) []byte {
+	if hasUser(encoded) {
+		return encoded[idSize+userSize:]
+	}
+	return encoded[idSize:]
+}
+
+func startsWithAfter(rest []byte) bool { return len(rest) >= afterSize && rest[0] == afterMark }
+
+// IsChained reports whether an encoded operation has an id with an After.
+func IsChained(encoded []byte) bool { return hasID(encoded) && startsWithAfter(pastUser(encoded)) }
 
 // WithUser gives a user to the id of an encoded operation, which has none yet. It may change the slice in place.
 func WithUser(encoded []byte, u User, s Sight) []byte {
@@ -117,6 +136,9 @@ func readID(encoded []byte) ID {
 	id := ID{Lane: binary.LittleEndian.Uint64(encoded[1:]), Time: int64(binary.LittleEndian.Uint64(encoded[9:])), Form: Form(idMark - encoded[0])}
 	if hasUser(encoded) {
 		id.User, id.Sight = User(binary.LittleEndian.Uint64(encoded[idSize:])>>8), Sight(userMark-encoded[idSize])
+	}
+	if rest := pastUser(encoded); startsWithAfter(rest) {
+		id.After = binary.LittleEndian.Uint64(rest[1:])
 	}
 	return id
 }
@@ -150,13 +172,14 @@ func appendText(dst []byte, field byte, text []byte) []byte {
 
 // Command returns an encoded operation without its id.
 func Command(encoded []byte) []byte {
-	switch {
-	case !hasID(encoded):
+	if !hasID(encoded) {
 		return encoded
-	case hasUser(encoded):
-		return encoded[idSize+userSize:]
 	}
-	return encoded[idSize:]
+	rest := pastUser(encoded)
+	if startsWithAfter(rest) {
+		return rest[afterSize:]
+	}
+	return rest
 }
 
 // CodeOf returns that of an encoded operation, or zero.

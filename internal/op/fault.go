@@ -40,6 +40,7 @@ const (
 	BeingRestored
 	PrefixFull
 	PageOutOfTurn
+	ChainBroken
 	faultEnd
 )
 
@@ -65,6 +66,7 @@ var faultTexts = [faultEnd][]byte{
 	ReplyTooLong: []byte("ERR the reply would be too long, so nothing was changed"),
 	Malformed:    []byte(`TRYAGAIN the key's owner does not know this operation, which may need "regrid upgrade finish"`),
 	Damaged:      []byte("DAMAGED the register's stored state cannot be read"),
+	ChainBroken:  []byte("TRYAGAIN the operation that this one follows has not succeeded, so this one did not take effect"),
 	Indexing:     []byte("TRYAGAIN the register's new owner is still indexing receipts as old as this id"),
 
 	WrongType:      []byte("WRONGTYPE Operation against a key holding the wrong kind of value"),

@@ -29,6 +29,9 @@ type ID struct {
 	// User is who sent it. Ids that differ only in this are the same id too, so that a retry may log in as another.
 	// But an id acknowledges or supersedes only those of its own user.
 	User User
+	// After, from release.V8 on, makes this a chained id. It is the Lane of another id with the same Time, which
+	// must have succeeded on the register first. Ids that differ only in this are the same id.
+	After uint64
 }
 
 // Sight says which keys an id's sender may read, and so which replies to other users it may get.
@@ -85,7 +88,7 @@ func formOf(lane []byte, mark byte) Form {
 // ErrBadID is the reply to an id of no known form.
 var ErrBadID = errors.New("ERR invalid operation id: use a UUIDv7, a ULID, or lane@micros or lane:micros with a lane of 1 to 64 bytes and positive Unix microseconds")
 
-// ParseID reads a UUIDv7, a ULID, lane@micros or lane:micros.
+// ParseID reads a UUIDv7, a ULID, lane@micros or lane:micros. The last two may end in >lane, which gives After.
 func ParseID(text []byte) (ID, error) {
 	var id ID
 	mark := len(text) - 1
@@ -94,8 +97,8 @@ func ParseID(text []byte) (ID, error) {
 	}
 	switch {
 	case mark > 0 && mark <= MaxLane:
-		if micros, ok := ParseInt(text[mark+1:]); ok {
-			id = ID{Lane: xxh3.Hash(text[:mark]), Time: micros, Form: formOf(text[:mark], text[mark])}
+		if micros, after, ok := parseTail(text[mark+1:]); ok {
+			id = ID{Lane: xxh3.Hash(text[:mark]), Time: micros, Form: formOf(text[:mark], text[mark]), After: after}
 		}
 	case len(text) == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-':
 		var digits [32]byte
@@ -113,6 +116,16 @@ func ParseID(text []byte) (ID, error) {
 		return ID{}, ErrBadID
 	}
 	return id, nil
+}
+
+// parseTail reads micros or micros>lane.
+func parseTail(text []byte) (micros int64, after uint64, ok bool) {
+	if micros, ok = ParseInt(text); ok {
+		return micros, 0, true
+	}
+	digits, lane, _ := bytes.Cut(text, []byte(">"))
+	micros, ok = ParseInt(digits)
+	return micros, xxh3.Hash(lane), ok && len(lane) > 0 && len(lane) <= MaxLane
 }
 
 func parseUUID(digits []byte) ID {

@@ -425,7 +425,7 @@ In the order of their names.
 - [The packages called a write refused that had run under the caller's own id](own-id-is-called-refused.md)
 - [One wrong clock was not outvoted once another node had gone](own-wrong-clock-forgets-an-absent-vote.md)
 - [A reused id got the other command's reply](package-confirms-a-reused-id.md)
-- [At a user's rate, a pipeline deletes items that it failed to read (open)](package-deletes-unread-at-a-rate.md)
+- [At a user's rate, a pipeline deletes items that it failed to read](package-deletes-unread-at-a-rate.md)
 - [A package gave up on a pipeline whose replies kept coming](package-gives-up-on-a-pipeline-that-progresses.md)
 - [A pipelined read got `OOM` through the packages](package-read-gets-oom.md)
 - [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)

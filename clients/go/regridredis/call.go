@@ -32,6 +32,8 @@ type call struct {
 	lane int
 	// spareLane is for a read that may need an id, since a write of its key follows.
 	spareLane int
+	// follows is the saved read of its round trip without which it must not run.
+	follows *call
 	// setsUp is set if it may come before the login.
 	setsUp bool
 	// finish, if set, sees the reply before the client does.
@@ -117,8 +119,30 @@ func (c *call) ordered() bool { return c.id != "" || c.lane != 0 }
 // waiting reports whether it is open though all is well.
 func (c *call) waiting() bool { return c.open() && c.trouble == "" }
 
-// savesRead reports whether it is a read that has taken an id. That goes twice: as it is, and as a transaction whose reply is saved.
+// savesRead reports whether it is a read that has taken an id. That goes as a transaction, whose reply is saved.
 func (c *call) savesRead() bool { return c.kind == read && c.lane != 0 }
+
+// saveReply gives a read its spare lane, or takes that away. One that is in doubt keeps its id.
+func (c *call) saveReply(wanted bool) {
+	if c.spareLane == 0 || c.doubt {
+		return
+	}
+	c.id, c.lane = "", 0
+	if wanted {
+		c.lane = c.spareLane
+	}
+}
+
+// refused reports whether an attempt to run it has just been turned away.
+func (c *call) refused() bool { return c.open() && !c.doubt && !c.resolving }
+
+func (c *call) chainedID() string {
+	if c.follows == nil {
+		return c.id
+	}
+	lane, _, _ := strings.Cut(c.follows.id, "@")
+	return c.id + ">" + lane
+}
 
 // attempt returns the commands of one more attempt. A new id has that name and time.
 func (c *call) attempt(resolving bool, name string, micros int64) []command {
@@ -133,11 +157,9 @@ func (c *call) attempt(resolving bool, name string, micros int64) []command {
 	case resolving:
 		return []command{{"REG.RESOLVE", c.key(), c.id}}
 	case c.savesRead() && c.opening == nil:
-		return []command{last, {"MULTI"}, last, {"ONCE", c.id, "EXEC"}}
-	case c.savesRead():
-		return slices.Concat(c.opening, []command{last}, c.opening, []command{{"ONCE", c.id, "EXEC"}})
+		return []command{{"MULTI"}, last, {"ONCE", c.chainedID(), "EXEC"}}
 	case c.id != "":
-		last = slices.Concat(command{"ONCE", c.id}, last)
+		last = slices.Concat(command{"ONCE", c.chainedID()}, last)
 	case c.unchanged != "":
 		last[3] = strconv.FormatInt(millis(min(max(time.Until(c.waitUntil), 0), waitStep)), 10)
 	}
@@ -152,32 +174,25 @@ func outcomeOf(replies []string) string {
 	return replies[len(replies)-1]
 }
 
-// chooseRead returns the reply that counts, if any. A refusal of the transaction may be for its form or its receipt alone.
-func (c *call) chooseRead(replies []string) string {
-	var plain string
-	if count := len(c.opening) + 1; !c.resolving {
-		plain, replies = outcomeOf(replies[:count]), replies[count:]
+// judgeSavedRead has the read go as it is after an error of the transaction, which may be for its form or its receipt alone.
+func (c *call) judgeSavedRead(reply string) {
+	switch text := errorOf(reply); {
+	case text == "" && c.opening == nil:
+		c.serve(strings.TrimPrefix(reply, "*1\r\n"))
+	case text == "":
+		c.serve(reply)
+	case c.doubtBefore && (!c.resolving || !hasCode(text, failed...)):
+		c.giveUp(text) // It may have run, and so may the write behind it.
+	default:
+		c.doubt = false
+		c.saveReply(false)
+		c.spareLane, c.trouble = 0, late
 	}
-	saved := outcomeOf(replies)
-	switch text := errorOf(saved); {
-	case hasCode(text, barred...) || hasCode(text, failed...) && !c.resolving,
-		hasCode(text, refused...) && !c.resolving && errorOf(plain) == "" && !c.doubtBefore:
-		c.id, c.trouble, c.doubt, c.doubtBefore, c.lane, c.spareLane = "", text, false, false, 0, 0
-		return plain
-	case c.opening == nil:
-		return strings.TrimPrefix(saved, "*1\r\n")
-	}
-	return saved
 }
 
 // judge takes the replies to an attempt's commands.
 func (c *call) judge(replies []string) {
 	reply := outcomeOf(replies)
-	if c.savesRead() {
-		if reply = c.chooseRead(replies); reply == "" {
-			return
-		}
-	}
 	text := errorOf(reply)
 	if !hasCode(text, "UNKNOWN") && (c.kind != flush || !hasCode(text, refused...)) {
 		c.doubt = c.doubtBefore
@@ -190,6 +205,8 @@ func (c *call) judge(replies []string) {
 		}
 	case c.unchanged != "" && strings.HasPrefix(reply, c.unchanged) && time.Now().Before(c.waitUntil):
 		c.trouble = ""
+	case c.savesRead() && (text == "" || hasCode(text, barred...) || hasCode(text, failed...)):
+		c.judgeSavedRead(reply)
 	case text == "" && c.given() && hasCode(c.stopped, failed...): // which may be the reply to another command
 		c.giveUp(c.stopped)
 	case text == "" || c.id == "":

@@ -34,6 +34,9 @@ type conn struct {
 	handout    handout
 	// midReply is set if replies may start within one.
 	midReply bool
+	// overdue is set if the next commands came with a batch that ran out of time. They get no time of their own, or a
+	// long pipeline could go on to delete what it had failed to read.
+	overdue bool
 	// spent is set once the connection is over, and owes nothing. What is written after that never runs.
 	spent atomic.Bool
 	// hooked is set if the program sets each connection up itself, and so may log in where no link can ask it to.
@@ -179,10 +182,14 @@ func (c *conn) answer(head command, deadline time.Time) {
 	if c.session.mustTryRight(head) {
 		c.tryRight(head.nameWithSource(), deadline)
 	}
+	if deadline.IsZero() && c.overdue {
+		deadline = time.Now()
+	}
 	batch := c.session.nextBatch()
 	if set, later := c.deadline.Load(), c.courier.deliver(batch, deadline); set.Equal(deadline) {
 		c.deadline.CompareAndSwap(set, &later)
 	}
+	c.overdue = c.courier.lapsed && c.inbox.peek() != nil
 	for _, call := range batch {
 		c.replies.WriteString(call.reply)
 	}

@@ -20,6 +20,9 @@ const largeUpload = 64 << 10
 // Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
 const firstCount = 2 * time.Second
 
+// chainsRelease is the first that knows chained ids.
+const chainsRelease = 8
+
 // courier gets one connection's calls answered, by whichever node can.
 type courier struct {
 	link     *link
@@ -31,6 +34,10 @@ type courier struct {
 	excused time.Duration
 	// These count how often the present batch has met a fence, and silence.
 	passes, silences int
+	// chaining is set until a chain of the present batch breaks, as each further one might.
+	chaining bool
+	// lapsed is set if the last batch ran out of time.
+	lapsed bool
 }
 
 // deliver settles every call by the client's deadline, which may be zero. It returns that, put off by any time that does not count.
@@ -39,8 +46,9 @@ func (c *courier) deliver(batch []*call, given time.Time) time.Time {
 	deadlineFromNow := func() time.Time { return cmp.Or(given, time.Now().Add(defaultTimeout+longest.hold)) }
 	calls, deadline := stillOpen(batch), deadlineFromNow()
 	c.passes, c.silences = 0, 0
+	c.chaining = c.link.release == 0 || c.link.release >= chainsRelease
 	for attempt := 0; len(calls) > 0 && c.link.life.Err() == nil && time.Now().Before(deadline); attempt++ {
-		sent, began := due(batch), time.Now()
+		sent, began := due(batch, c.chaining), time.Now()
 		c.excused = 0
 		c.attempt(sent, patienceFor(c.silences, deadline))
 		keepOrder(batch)
@@ -57,6 +65,7 @@ func (c *courier) deliver(batch []*call, given time.Time) time.Time {
 			time.Sleep(min(pauseAfter(attempt), time.Until(deadline)))
 		}
 	}
+	c.lapsed = len(calls) > 0
 	for _, call := range calls {
 		call.giveUp(call.trouble)
 	}
@@ -106,6 +115,10 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 	if slices.ContainsFunc(calls, (*call).outdated) {
 		return nil, nil // They may be due in another order.
 	}
+	if c.chaining && c.link.release < chainsRelease && slices.ContainsFunc(calls, func(c *call) bool { return c.follows != nil }) {
+		c.chaining = false
+		return nil, nil
+	}
 	resolve, run := plan(calls)
 	sent = slices.Concat(resolve, run)
 	micros, attempts := c.ids.date(c.passes), make([][]command, len(sent))
@@ -134,6 +147,9 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 			return nil, err
 		}
 		call.judge(replies)
+		if call.follows != nil && call.refused() {
+			c.chaining = false
+		}
 		if steady = steady && call.served; steady {
 			c.excused = time.Since(began)
 			p.deadline = deadline.Add(c.excused)

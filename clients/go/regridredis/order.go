@@ -4,7 +4,10 @@ import "slices"
 
 // This file keeps a batch's calls on each key in order, through retries.
 
-const overtaken = "TRYAGAIN a later command on the key went first, so this one did not take effect"
+const (
+	overtaken    = "TRYAGAIN a later command on the key went first, so this one did not take effect"
+	behindUnread = "TRYAGAIN an earlier read of the key failed, so this command did not take effect"
+)
 
 // smallReply is the most that a register is asked to keep of a read.
 const smallReply = 1 << 10
@@ -21,6 +24,11 @@ func (s keySet) add(c *call) {
 	}
 }
 
+// wouldPassARead takes the last saved read of each key. A write can join only the chain of its first key, which has its id.
+func wouldPassARead(c *call, reading keySet, chains map[string]*call) bool {
+	return c.kind == write && slices.ContainsFunc(c.keys, func(key string) bool { return reading[key] || chains[key] != nil && key != c.key() })
+}
+
 // due returns the open calls that need not wait for an earlier one of their key.
 //
 // A call with no known keys keeps its place against every other. Only repeatable ones in a row go together.
@@ -29,9 +37,11 @@ func (s keySet) add(c *call) {
 // could keep their order, and that would close an id for which there is no other. So does a movable one,
 // which would be overtaken while it changed its form.
 //
-// A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
-// takes an id instead, which makes the register keep its reply.
-func due(batch []*call) (calls []*call) {
+// A write waits for the reads before it, which would see it if they were sent again. With chaining, a read that is known
+// to be small takes an id instead, which makes the register keep its reply. The calls behind it then have chained ids,
+// so that the register runs none of them unless it has that reply.
+func due(batch []*call, chaining bool) (calls []*call) {
+	chains := map[string]*call{}
 	type lookup struct{ key, name string }
 	small, busy, reading, shut := map[lookup]bool{}, keySet{}, keySet{}, keySet{}
 	for _, c := range batch {
@@ -45,11 +55,15 @@ func due(batch []*call) (calls []*call) {
 				return calls
 			}
 			calls = append(calls, c)
-		case shut.meets(c) || alone && busy.meets(c) || c.kind == write && reading.meets(c):
+		case shut.meets(c) || alone && busy.meets(c) || wouldPassARead(c, reading, chains):
 			shut.add(c)
 		default:
-			if c.spareLane != 0 && !c.ordered() && small[like] && !reading.meets(c) {
-				c.lane = c.spareLane
+			c.saveReply(chaining && small[like] && !reading.meets(c))
+			if c.follows = nil; c.ordered() {
+				c.follows = chains[c.key()]
+			}
+			if c.savesRead() {
+				chains[c.key()] = c
 			}
 			calls = append(calls, c)
 			if busy.add(c); alone {
@@ -99,9 +113,9 @@ func plan(calls []*call) (resolve, run []*call) {
 // keepOrder has a read asked again if an earlier call of its key is open, and stops a call that must be sent
 // again from running after a later one.
 //
-// A read that has lost its id has no saved reply, so even a later write that is still in doubt stops it.
+// It stops the writes behind a read that has been given up, which could destroy what their caller has not seen.
 func keepOrder(batch []*call) {
-	fixed, doubted, unsettled := keySet{}, keySet{}, keySet{}
+	fixed, unread, unsettled := keySet{}, keySet{}, keySet{}
 	heldUp := false
 	for _, c := range batch {
 		if c.served && !c.ordered() && (unsettled.meets(c) || heldUp && len(c.keys) == 0) {
@@ -117,13 +131,17 @@ func keepOrder(batch []*call) {
 		case c.kind == repeatable:
 		case c.kind == flush && c.open() && c.doubt:
 			c.giveUp(c.trouble)
-		case c.open() && (fixed.meets(c) || !c.ordered() && doubted.meets(c)):
+		case c.open() && fixed.meets(c):
 			c.stop(overtaken)
 		case !c.open() && c.ordered() && (c.served || c.doubt):
 			fixed.add(c)
 		}
-		if c.doubt && c.kind == write {
-			doubted.add(c)
+	}
+	for _, c := range batch {
+		if c.kind == read && !c.open() && !c.served {
+			unread.add(c)
+		} else if c.kind == write && c.open() && unread.meets(c) {
+			c.stop(behindUnread)
 		}
 	}
 }

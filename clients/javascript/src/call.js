@@ -38,6 +38,8 @@ export class Call {
   id = "";
   /** For a read that may need an id, since a write of its key follows. @type {number | undefined} */
   spareLane;
+  /** The saved read of its round trip without which it must not run. @type {Call | undefined} */
+  follows;
   /** The reply to a transaction whose guard has failed. */
   aborted = "*-1\r\n";
 
@@ -150,9 +152,21 @@ export class Call {
     this.#lane = lane;
   }
 
-  /** Whether it is a read that has taken an id. That goes twice: as it is, and as a transaction whose reply is saved. */
-  get #savesRead() {
+  /** Whether it is a read that has taken an id. That goes as a transaction, whose reply is saved. */
+  get savesRead() {
     return this.kind === "read" && this.#lane !== undefined;
+  }
+
+  /** Gives a read its spare lane, or takes that away. One that is in doubt keeps its id. @param {boolean} wanted */
+  saveReply(wanted) {
+    if (this.spareLane === undefined || this.doubt) return;
+    this.id = "";
+    this.#lane = wanted ? this.spareLane : undefined;
+  }
+
+  /** Whether an attempt to run it has just been turned away. */
+  get refused() {
+    return !this.reply && !this.doubt && !this.#resolving;
   }
 
   /**
@@ -164,31 +178,34 @@ export class Call {
     [this.#resolving, this.#doubtBefore, this.doubt] = [resolving, this.doubt, this.id !== "" || this.kind === "flush"];
     if (resolving) return [["REG.RESOLVE", this.key, this.id]];
     const opening = this.#steps ? [["MULTI"], ...this.#steps] : [];
-    if (this.#savesRead) return [...opening, this.#command, ["MULTI"], ...(this.#steps ?? [this.#command]), ["ONCE", this.id, "EXEC"]];
-    return [...opening, this.id ? ["ONCE", this.id, ...this.#command] : this.#command];
+    const id = this.follows ? `${this.id}>${this.follows.id.split("@")[0]}` : this.id;
+    if (this.savesRead && !this.#steps) return [["MULTI"], this.#command, ["ONCE", id, "EXEC"]];
+    return [...opening, id ? ["ONCE", id, ...this.#command] : this.#command];
   }
 
-  /** Gives the reply that counts, if any. A refusal of the transaction may be for its form or its receipt alone. @param {Buffer[]} replies */
-  #chooseRead(replies) {
-    const count = this.#steps ? this.#steps.length + 2 : 1;
-    const [plain, saved] = this.#resolving ? [undefined, replies[0]] : [outcomeOf(replies.slice(0, count)), outcomeOf(replies.slice(count))];
-    const error = errorOf(saved);
-    const refusedAlone = plain && !errorOf(plain) && REFUSED.includes(codeOf(error)) && !this.#doubtBefore;
-    if (refusedAlone || BARRED.includes(codeOf(error)) || (plain && FAILED.includes(codeOf(error)))) {
-      [this.id, this.trouble, this.doubt, this.#doubtBefore, this.#lane, this.spareLane] = ["", error, false, false, undefined, undefined];
-      return plain;
+  /** An error of the transaction may be for its form or its receipt alone, so the read then goes as it is. @param {Buffer} reply */
+  #judgeSavedRead(reply) {
+    const error = errorOf(reply);
+    if (!error) {
+      this.#serve(this.#steps ? reply : reply.subarray("*1\r\n".length));
+    } else if (this.#doubtBefore && !(this.#resolving && FAILED.includes(codeOf(error)))) {
+      this.giveUp(error); // It may have run, and so may the write behind it.
+    } else {
+      this.doubt = false;
+      this.saveReply(false);
+      this.spareLane = undefined;
+      this.trouble = LATE;
     }
-    return error || this.#steps ? saved : saved.subarray("*1\r\n".length);
   }
 
   /** Takes the replies to an attempt's commands. @param {Buffer[]} replies */
   judge(replies) {
-    const reply = this.#savesRead ? this.#chooseRead(replies) : outcomeOf(replies);
-    if (!reply) return;
+    const reply = outcomeOf(replies);
     const error = errorOf(reply);
     const code = codeOf(error);
     if (code !== "UNKNOWN" && !(this.kind === "flush" && REFUSED.includes(code))) this.doubt = this.#doubtBefore;
     if (code === "UNKNOWN" || REFUSED.includes(code)) this.#postpone(error);
+    else if (this.savesRead && (!error || BARRED.includes(code) || FAILED.includes(code))) this.#judgeSavedRead(reply);
     else if (!error && this.given && FAILED.includes(codeOf(this.stopped))) this.giveUp(this.stopped); // it may be the reply to another command
     else if (!error || !this.id) this.#serve(reply);
     else if (code === "NOTAPPLIED") this.#renew(error);

@@ -16,6 +16,9 @@ const FIRST_COUNT_MS = 2000;
 /** It is too far ahead for any register to keep a receipt of it. */
 const FAR_ID = "right:9000000000000000";
 
+/** The first that knows chained ids. */
+const CHAINS_RELEASE = 8;
+
 /** Gets one connection's calls answered, by whichever node can. */
 export class Courier {
   #ids = new Ids();
@@ -24,6 +27,8 @@ export class Courier {
   /** How often the present batch has met a fence, and silence. */
   #passes = 0;
   #silences = 0;
+  /** Set until a chain of the present batch breaks, as each further one might. */
+  #chaining = true;
   #link;
   #timeout;
 
@@ -42,13 +47,14 @@ export class Courier {
     let deadline = since + allowed;
     let open = batch.filter((call) => !call.reply);
     this.#passes = this.#silences = 0;
+    this.#chaining = this.#link.release === 0 || this.#link.release >= CHAINS_RELEASE;
     for (let attempt = 0; open.length > 0; attempt++) {
       if (open.every((call) => call.waiting)) [attempt, this.#silences, deadline] = [0, 0, performance.now() + allowed];
       if (attempt > 0) await sleep(Math.max(Math.min(pauseAfter(attempt - 1), deadline - performance.now()), 0));
       const left = deadline - performance.now();
       if (left <= 0 || this.#link.closed) break;
       this.#link.deadline = deadline;
-      const sent = due(batch);
+      const sent = due(batch, this.#chaining);
       await this.#attempt(sent, Math.min(patienceFor(this.#silences), left), strict ? 0 : allowed);
       deadline = this.#link.deadline;
       keepOrder(batch);
@@ -97,6 +103,10 @@ export class Courier {
     await link.ready(patience, !calls[0].setsUp);
     if (calls[0].keys.length > 0) await link.updateCatalog(patience);
     if (calls.some((call) => call.outdated)) return []; // they may be due in another order
+    if (this.#chaining && link.release < CHAINS_RELEASE && calls.some((call) => call.follows)) {
+      this.#chaining = false;
+      return [];
+    }
     if (this.#namedFor !== link.openings) {
       // Copies of a process that are restored from one snapshot must connect anew, and must not share lanes.
       this.#namedFor = link.openings;
@@ -115,6 +125,7 @@ export class Courier {
     for (const { call, commands } of attempts) {
       const hold = call.isSurvey ? Math.min(call.hold, FIRST_COUNT_MS * 2 ** this.#silences) : call.hold;
       call.judge(await link.receive(commands.length, patience, hold));
+      if (call.follows && call.refused) this.#chaining = false;
       if (!call.served) renewal = 0;
       if (renewal) link.deadline = performance.now() + renewal;
     }

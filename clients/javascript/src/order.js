@@ -3,6 +3,7 @@
 /** @import { Call } from "./call.js" */
 
 const OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect";
+export const UNREAD = "TRYAGAIN an earlier read of the key failed, so this command did not take effect";
 
 /** The most that a register is asked to keep of a read. */
 const SMALL_REPLY = 1 << 10;
@@ -14,6 +15,12 @@ const meet = (some, call) => some.size > 0 && call.keys.some((key) => some.has(k
 const addKeys = (some, call) => call.keys.forEach((key) => some.add(key));
 
 /**
+ * A write can join only the chain of its first key, which has its id.
+ * @param {Call} call @param {Set<string>} reading @param {Map<string, Call>} chains
+ */
+const wouldPassARead = (call, reading, chains) => call.kind === "write" && call.keys.some((key) => reading.has(key) || (chains.has(key) && key !== call.key));
+
+/**
  * Gives the open calls that need not wait for an earlier one of their key.
  *
  * A call with no known keys keeps its place against every other. Only repeatable ones in a row go together.
@@ -22,11 +29,14 @@ const addKeys = (some, call) => call.keys.forEach((key) => some.add(key));
  * could keep their order, and that would close an id for which there is no other. So does a movable one,
  * which would be overtaken while it changed its form.
  *
- * A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
- * takes an id instead, which makes the register keep its reply.
- * @param {Call[]} batch
+ * A write waits for the reads before it, which would see it if they were sent again. With chaining, a read that is known
+ * to be small takes an id instead, which makes the register keep its reply. The calls behind it then have chained ids,
+ * so that the register runs none of them unless it has that reply.
+ * @param {Call[]} batch @param {boolean} chaining
  */
-export function due(batch) {
+export function due(batch, chaining) {
+  /** The last saved read of each key. @type {Map<string, Call>} */
+  const chains = new Map();
   const [small, busy, reading, shut] = [new Map(), new Set(), new Set(), new Set()];
   /** @type {Call[]} */
   const calls = [];
@@ -38,10 +48,12 @@ export function due(batch) {
     } else if (call.keys.length === 0 || calls[0]?.keys.length === 0) {
       if (calls.length > 0 && (kind !== "repeatable" || calls[0].kind !== "repeatable")) break;
       calls.push(call);
-    } else if (meet(shut, call) || (alone && meet(busy, call)) || (kind === "write" && meet(reading, call))) {
+    } else if (meet(shut, call) || (alone && meet(busy, call)) || wouldPassARead(call, reading, chains)) {
       addKeys(shut, call);
     } else {
-      if (call.spareLane !== undefined && !call.ordered && !reading.has(key) && small.get(`${call.name} ${key}`)) call.identify(call.spareLane);
+      call.saveReply(chaining && !reading.has(key) && small.get(`${call.name} ${key}`));
+      call.follows = call.ordered ? chains.get(key) : undefined;
+      if (call.savesRead) chains.set(key, call);
       if (!call.ordered) addKeys(reading, call);
       if (alone) addKeys(shut, call);
       addKeys(busy, call);
@@ -76,11 +88,11 @@ export function plan(calls) {
 /**
  * Asks a read again if an earlier call of its key is open, and stops a call that must be sent again from running after a later one.
  *
- * A read that has lost its id has no saved reply, so even a later write that is still in doubt stops it.
+ * Stops the writes behind a read that has been given up, which could destroy what their caller has not seen.
  * @param {Call[]} batch
  */
 export function keepOrder(batch) {
-  const [fixed, doubted, unsettled] = [new Set(), new Set(), new Set()];
+  const [fixed, unread, unsettled] = [new Set(), new Set(), new Set()];
   let heldUp = false;
   for (const call of batch) {
     if (call.served && !call.ordered && (call.keys.length > 0 ? meet(unsettled, call) : heldUp)) call.reopen();
@@ -89,8 +101,11 @@ export function keepOrder(batch) {
   }
   for (const call of batch.filter(({ kind }) => kind !== "repeatable").reverse()) {
     if (!call.reply && call.kind === "flush" && call.doubt) call.giveUp(call.trouble);
-    else if (!call.reply && (meet(fixed, call) || (!call.ordered && meet(doubted, call)))) call.stop(OVERTAKEN);
+    else if (!call.reply && meet(fixed, call)) call.stop(OVERTAKEN);
     else if (call.reply && call.ordered && (call.served || call.doubt)) addKeys(fixed, call);
-    if (call.doubt && call.kind === "write") addKeys(doubted, call);
+  }
+  for (const call of batch) {
+    if (call.kind === "read" && call.reply && !call.served) addKeys(unread, call);
+    else if (call.kind === "write" && !call.reply && meet(unread, call)) call.stop(UNREAD);
   }
 }

@@ -179,6 +179,7 @@ export class GridSocket extends Duplex {
     const batch = this.#session.nextBatch(since, this.#timeout, failure);
     const needsNode = batch.some((call) => !call.reply);
     if ((await this.#courier.deliver(batch, since, this.#fromArrival)) && needsNode) this.#servedAt = performance.now();
+    this.#session.noteUnread(batch);
     this.#tell(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
   }
 

@@ -34,6 +34,7 @@ class Call:
         self.is_survey = is_survey(self._command)
         self.given = bool(self.id)  # whether its id is the caller's own
         self.spare_lane: int | None = None  # for a read that may need an id, since a write of its key follows
+        self.follows: Call | None = None  # the saved read of its round trip without which it must not run
         self.hold = hold_of(command)
         self._catalog, self._release = catalog, catalog.release
         self.kind, self.keys, self._written, self.is_step = self._describe()
@@ -89,6 +90,11 @@ class Call:
         return not self.reply and not self.trouble
 
     @property
+    def refused(self) -> bool:
+        """Whether an attempt to run it has just been turned away."""
+        return not self.reply and not self.doubt and not self._resolving
+
+    @property
     def movable(self) -> bool:
         """Whether it has another form to try if its user may only read the first key."""
         if self.kind is not Kind.WRITE or self._lane is None or not self.keys:
@@ -123,9 +129,14 @@ class Call:
         self._lane = lane
 
     @property
-    def _saves_read(self) -> bool:
-        """Whether it is a read that has taken an id. That goes twice: as it is, and as a transaction whose reply is saved."""
+    def saves_read(self) -> bool:
+        """Whether it is a read that has taken an id. That goes as a transaction, whose reply is saved."""
         return self.kind is Kind.READ and self._lane is not None
+
+    def save_reply(self, wanted: bool) -> None:
+        """Give a read its spare lane, or take that away. One that is in doubt keeps its id."""
+        if self.spare_lane is not None and not self.doubt:
+            self.id, self._lane = b"", self.spare_lane if wanted else None
 
     def attempt(self, resolving: bool, name: bytes, micros: int) -> list[Command]:
         """Return the commands of one more attempt. A new id has that name and time."""
@@ -135,27 +146,26 @@ class Call:
         if resolving:
             return [[b"REG.RESOLVE", self.key, self.id]]
         opening = [] if self._steps is None else [[b"MULTI"], *self._steps]
-        if self._saves_read:
-            return [*opening, self._command, *(opening or [[b"MULTI"], self._command]), [b"ONCE", self.id, b"EXEC"]]
-        return [*opening, [b"ONCE", self.id, *self._command] if self.id else self._command]
+        if self.saves_read and not opening:
+            return [[b"MULTI"], self._command, [b"ONCE", self._chained_id(), b"EXEC"]]
+        return [*opening, [b"ONCE", self._chained_id(), *self._command] if self.id else self._command]
 
-    def _choose_read(self, replies: list[bytes]) -> bytes:
-        """Return the reply that counts, if any. A refusal of the transaction may be for its form or its receipt alone."""
-        count = 1 if self._steps is None else len(self._steps) + 2
-        plain, saved = (b"", replies[0]) if self._resolving else (_outcome_of(replies[:count]), _outcome_of(replies[count:]))
-        error = error_of(saved)
-        refused_alone = plain and not error_of(plain) and code_of(error) in REFUSED and not self._doubt_before
-        if refused_alone or code_of(error) in BARRED or (plain and code_of(error) in FAILED):
-            self.id, self.trouble, self._lane, self.spare_lane = b"", error, None, None
-            self.doubt = self._doubt_before = False
-            return plain
-        return saved.removeprefix(b"*1\r\n") if self._steps is None else saved
+    def _chained_id(self) -> bytes:
+        return b"%b>%b" % (self.id, self.follows.id.partition(b"@")[0]) if self.follows else self.id
+
+    def _judge_saved_read(self, reply: bytes) -> None:
+        """An error of the transaction may be for its form or its receipt alone, so the read then goes as it is."""
+        error = error_of(reply)
+        if not error:
+            self._serve(reply.removeprefix(b"*1\r\n") if self._steps is None else reply)
+        elif self._doubt_before and not (self._resolving and code_of(error) in FAILED):
+            self.give_up(error)  # It may have run, and so may the write behind it.
+        else:
+            self.id, self.trouble, self.doubt, self._lane, self.spare_lane = b"", _LATE, False, None, None
 
     def judge(self, replies: list[bytes]) -> None:
         """Take the replies to an attempt's commands."""
-        reply = self._choose_read(replies) if self._saves_read else _outcome_of(replies)
-        if not reply:
-            return
+        reply = _outcome_of(replies)
         error = error_of(reply)
         code = code_of(error)
         if code != "UNKNOWN" and not (self.kind is Kind.FLUSH and code in REFUSED):
@@ -164,6 +174,8 @@ class Call:
             self.trouble = error
             if not self.doubt and self._lane is not None:
                 self.id = b""  # which would age, until a fence refused it
+        elif self.saves_read and (not error or code in BARRED or code in FAILED):
+            self._judge_saved_read(reply)
         elif not error and self.given and code_of(self.stopped) in FAILED:  # which may be the reply to another command
             self.give_up(self.stopped)
         elif not error or not self.id:

@@ -16,6 +16,7 @@ _LARGE_UPLOAD = 64 << 10  # more bytes may take a sound link more time to carry 
 # The hold of a survey's first try, which each silence doubles.
 # Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
 _FIRST_COUNT_SECONDS = 2.0
+_CHAINS_RELEASE = 8  # the first that knows chained ids
 _FAR_ID = b"right:9000000000000000"  # too far ahead for any register to keep a receipt of it
 
 
@@ -25,12 +26,14 @@ class Courier:
         self._ids = Ids()
         self._named_for = 0  # the opening of the link for which the lanes were named
         self._passes = self._silences = 0  # how often the present batch has met a fence, and silence
+        self._chaining = True  # until a chain of the present batch breaks, as each further one might
 
     async def deliver(self, batch: list[Call], since: float) -> bool:
         """Settle every call, and tell whether that was within the timeout since that moment."""
         allowed = self._timeout + max((call.hold for call in batch), default=0)
         deadline = since + allowed
         attempt = self._passes = self._silences = 0
+        self._chaining = not 0 < self._link.release < _CHAINS_RELEASE
         while calls := [call for call in batch if not call.reply]:
             if all(call.waiting for call in calls):
                 attempt, self._silences, deadline = 0, 0, time.monotonic() + allowed
@@ -40,7 +43,7 @@ class Courier:
             if left <= 0 or self._link.closed:
                 break
             self._link.deadline = deadline
-            sent = due(batch)
+            sent = due(batch, self._chaining)
             await self._attempt(sent, min(patience_for(self._silences), left), allowed)
             deadline = self._link.deadline
             attempt += 1
@@ -92,6 +95,9 @@ class Courier:
             await link.update_catalog(patience)
         if any(call.outdated for call in calls):
             return []  # they may be due in another order
+        if self._chaining and link.release < _CHAINS_RELEASE and any(call.follows for call in calls):
+            self._chaining = False
+            return []
         if self._named_for != link.openings:
             # Copies of a process that are restored from one snapshot must connect anew, and must not share lanes.
             self._named_for = link.openings
@@ -110,6 +116,8 @@ class Courier:
         for call, commands in attempts:
             hold = min(call.hold, _FIRST_COUNT_SECONDS * 2**self._silences) if call.is_survey else call.hold
             call.judge([await link.receive(patience, hold) for _ in commands])
+            if call.follows and call.refused:
+                self._chaining = False
             if renewal := renewal if call.served else 0:  # the time starts anew with each reply to a call ahead
                 link.deadline = time.monotonic() + renewal
         return [call for call, _ in attempts]

@@ -6,6 +6,7 @@ from ._call import Call
 from ._catalog import Kind
 
 _OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect"
+_UNREAD = "TRYAGAIN an earlier read of the key failed, so this command did not take effect"
 _SMALL_REPLY = 1 << 10  # the most that a register is asked to keep of a read
 
 
@@ -13,7 +14,12 @@ def _meet(some: set[bytes], keys: list[bytes]) -> bool:
     return not some.isdisjoint(keys)
 
 
-def due(batch: list[Call]) -> list[Call]:
+def _would_pass_a_read(call: Call, reading: set[bytes], chains: dict[bytes, Call]) -> bool:
+    """A write can join only the chain of its first key, which has its id."""
+    return call.kind is Kind.WRITE and any(key in reading or (key in chains and key != call.key) for key in call.keys)
+
+
+def due(batch: list[Call], chaining: bool) -> list[Call]:
     """Return the open calls that need not wait for an earlier one of their key.
 
     A call with no known keys keeps its place against every other. Only repeatable ones in a row go together.
@@ -22,14 +28,16 @@ def due(batch: list[Call]) -> list[Call]:
     could keep their order, and that would close an id for which there is no other. So does a movable one,
     which would be overtaken while it changed its form.
 
-    A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
-    takes an id instead, which makes the register keep its reply.
+    A write waits for the reads before it, which would see it if they were sent again. With chaining, a read that is known
+    to be small takes an id instead, which makes the register keep its reply. The calls behind it then have chained ids,
+    so that the register runs none of them unless it has that reply.
     """
     calls: list[Call] = []
-    small = {}
+    small: dict[tuple[bytes, bytes], bool] = {}
     busy: set[bytes] = set()
     reading: set[bytes] = set()
     shut: set[bytes] = set()
+    chains: dict[bytes, Call] = {}  # the last saved read of each key
     for call in batch:
         call.update_keys()
         key, keys, alone = call.key, call.keys, call.given or call.keywise or call.movable
@@ -39,11 +47,13 @@ def due(batch: list[Call]) -> list[Call]:
             if calls and not (call.kind is calls[0].kind is Kind.REPEATABLE):
                 break
             calls.append(call)
-        elif _meet(shut, keys) or (alone and _meet(busy, keys)) or (call.kind is Kind.WRITE and _meet(reading, keys)):
+        elif _meet(shut, keys) or (alone and _meet(busy, keys)) or _would_pass_a_read(call, reading, chains):
             shut.update(keys)
         else:
-            if call.spare_lane is not None and not call.ordered and key not in reading and small.get((key, call.name)):
-                call.identify(call.spare_lane)
+            call.save_reply(chaining and key not in reading and small.get((key, call.name), False))
+            call.follows = chains.get(key) if call.ordered else None
+            if call.saves_read:
+                chains[key] = call
             calls.append(call)
             busy.update(keys)
             if alone:
@@ -76,10 +86,10 @@ def plan(calls: list[Call]) -> list[tuple[Call, bool]]:
 def keep_order(batch: list[Call]) -> None:
     """Ask a read again behind an open call of its key, and stop a call that must be sent again from running after a later one.
 
-    A read that has lost its id has no saved reply, so even a later write that is still in doubt stops it.
+    Stop the writes behind a read that has been given up, which could destroy what their caller has not seen.
     """
     fixed: set[bytes] = set()
-    doubted: set[bytes] = set()
+    unread: set[bytes] = set()
     unsettled: set[bytes] = set()
     held_up = False
     for call in batch:
@@ -91,9 +101,12 @@ def keep_order(batch: list[Call]) -> None:
     for call in reversed([call for call in batch if call.kind is not Kind.REPEATABLE]):
         if not call.reply and call.kind is Kind.FLUSH and call.doubt:
             call.give_up(call.trouble)
-        elif not call.reply and (_meet(fixed, call.keys) or (not call.ordered and _meet(doubted, call.keys))):
+        elif not call.reply and _meet(fixed, call.keys):
             call.stop(_OVERTAKEN)
         elif call.reply and call.ordered and (call.served or call.doubt):
             fixed.update(call.keys)
-        if call.doubt and call.kind is Kind.WRITE:
-            doubted.update(call.keys)
+    for call in batch:
+        if call.kind is Kind.READ and call.reply and not call.served:
+            unread.update(call.keys)
+        elif call.kind is Kind.WRITE and not call.reply and _meet(unread, call.keys):
+            call.stop(_UNREAD)

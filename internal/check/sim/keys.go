@@ -275,6 +275,7 @@ var faultOutcomes = map[error]history.Outcome{
 	op.IDAhead:      history.Refused,
 	op.ReceiptsFull: history.Refused,
 	op.MemoryFull:   history.Refused,
+	op.ChainBroken:  history.Refused,
 	op.OneKeyYet:    history.Refused,
 	op.DiskFull:     history.Refused,
 	op.PrefixFull:   history.Refused,

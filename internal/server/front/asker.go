@@ -71,6 +71,8 @@ func (a *asker) unfit(parsed *command.Parsed) (refusal string) {
 		return errClusterDown
 	case op.CodeOf(parsed.Op) == op.Recall && (!parsed.HasID || !a.ownersKnow(release.V7)):
 		return command.ErrNoScript.Error()
+	case op.IsChained(parsed.Op) && !a.ownersKnow(release.V8):
+		return errNoChainsYet
 	case a.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID
 	}

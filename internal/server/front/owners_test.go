@@ -31,3 +31,15 @@ func TestTheStepThatAClientPutsInFrontIsNotCountedAfterTheFinish(t *testing.T) {
 		c.converse(full + step + "\nEXEC -> \"k\"")
 	}
 }
+
+func TestNoChainedIDIsSentBeforeTheFinish(t *testing.T) {
+	var oldest atomic.Int64
+	c := startRig(t, Config{OldestPeer: func() release.Version { return release.Version(oldest.Load()) }}).dial()
+	oldest.Store(int64(release.V7))
+	c.converse(`ONCE b:1799152840123456>a INCR k -> -ERR TRYAGAIN chained ids...
+		MULTI -> OK
+		GET k -> QUEUED
+		ONCE b:1799152840123456>a EXEC -> -ERR TRYAGAIN chained ids...`)
+	oldest.Store(int64(release.V8))
+	c.converse(`ONCE b:1799152840123456>a INCR k -> "k"`)
+}

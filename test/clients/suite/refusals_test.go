@@ -90,11 +90,10 @@ func readBeforeAStop(s *scene) {
 // In pairsGoTogether the ids of one round trip have one date.
 func pairsGoTogether(s *scene) {
 	s.open(request{})
-	dates := map[string]bool{}
+	dates := map[int64]bool{}
 	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
 		if s.isWrite(command) {
-			_, date, _ := strings.Cut(command[1], "@")
-			dates[date] = true
+			dates[timeOf(command[1])] = true
 		}
 		return pass
 	})

@@ -60,7 +60,10 @@ func fence(s *scene) {
 	}
 }
 
-func timeOf(id string) int64 { return number(id[strings.LastIndexAny(id, "@:")+1:]) }
+func timeOf(id string) int64 {
+	micros, _, _ := strings.Cut(id[strings.LastIndexAny(id, "@:")+1:], ">")
+	return number(micros)
+}
 
 func laneOf(id string) string { return id[:strings.LastIndexAny(id, "@:")] }
 

@@ -313,6 +313,9 @@ var mistakes = []mistake{
 	{name: "a plain lane that acknowledges", story: "TestAPlainLaneThatGoesOn", edits: []edit{everyLaneAcknowledges}},
 	{name: "a plain lane that acknowledges, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane_", in: registers, edits: []edit{everyLaneAcknowledges}},
 	{name: "an old fence that lets plain lanes pass, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{ignoreOldFence}},
+	{name: "a chained id that runs alone", story: "TestAChainedWriteNeverRunsAlone", edits: []edit{
+		{"register/once.go", "case !follows:", "case !follows && false:"},
+	}},
 	{name: "a fence's refusal without a receipt", story: "TestEveryOrderOfAttempts/a_declared_lane_that_ends", in: registers, edits: []edit{
 		{"register/once.go", "r.receipts.add(id, 0, closedReply)", ""},
 	}},

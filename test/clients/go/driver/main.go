@@ -73,7 +73,7 @@ func open(r request) *driven {
 	d := &driven{commit: make(chan struct{}), leave: make(chan struct{})}
 	d.password.Store(r.Password)
 	options := &redis.UniversalOptions{
-		Addrs: []string{r.Addr}, IsClusterMode: strings.HasSuffix(r.Kind, "cluster"), ReadTimeout: time.Duration(r.Timeout) * time.Millisecond,
+		Addrs: []string{r.Addr}, IsClusterMode: strings.HasSuffix(r.Kind, "cluster"), ReadTimeout: max(time.Duration(r.Timeout)*time.Millisecond, -1),
 		PoolSize: r.Pool,
 	}
 	if r.Hasty {

@@ -1,0 +1,37 @@
+# Chained ids
+
+## The problem
+
+A package sends a small read and the write behind it in one round trip, or [a busy key stalls](bugs/hot-key-stalls-a-js-client.md). If the read fails and the write runs, the read cannot be asked again, and [a delete loses its item](bugs/package-deletes-unread-at-a-rate.md).
+Earlier fixes each closed one way for that read to fail. But it can be refused at admission, in the router or at the owner, or its reply can be lost, and more ways will come.
+
+## The rule
+
+Only the register knows what has run, so the register judges. The read takes an id, as before. Each call behind it on that key has the id `lane@micros>other`, where `other` is the read's lane. The register runs it only if `other@micros` has a receipt with no error. So if the write has run, the read's reply is saved, whatever else happened. Nothing new is stored, and no node keeps state for a connection.
+
+The read no longer goes twice. Its plain form was there for the case that the write passed the saved one.
+
+Once a chained id is refused, the rest of that batch has none, and its writes wait. Otherwise a pipeline at a limit would be sent whole once for each pair. That one rule also covers an upgrade that is not finished.
+
+A node of release 7 takes the id for a malformed one, so it can never run the write unguarded. That is why the link is in the id, and not in a command before it.
+
+## What was not chosen
+
+Only the first two were built.
+
+| Option | Why not |
+|---|---|
+| Every write waits (e0ce76c4) | A round trip for each pair. At 2,000 pairs a second on one key, 95% of the calls timed out. It is now the fallback. |
+| A chain at admission (7c999900, removed in 2eae7c7b) | It lost no item in 12 runs at a rate. But the router and the owner can refuse a read too, and an older node ignores the mark. |
+| The node holds the write until the read has ended | It still takes a commit for each pair, and the read's reply can be lost. |
+| Each pair in one transaction | In `HGET a`, `HGET b`, `HDEL a`, `HDEL b` the second delete still passes both reads. |
+| A key's whole run in one transaction | Callers who share a connection would share an id. After `UNKNOWN`, one could repeat its write under that id, and another would take that for its own. |
+| Each call names the one just before it, also a write | This was the first version. A write that fails, as a script that says "sold out" does, then breaks the chain, and a busy key falls back to a round trip for each pair. |
+
+## What it costs
+
+Until `upgrade finish`, and for the rest of a batch after a refusal, a key whose reads and writes alternate takes a round trip for each pair. A chained id has 9 more bytes between nodes, and takes one more search of the receipts.
+
+## What it leaves
+
+`GETEX`, `EVAL` and a transaction with a write are writes, though they return data. A later write can overtake one that is refused, as it can any other.

@@ -1,0 +1,147 @@
+package suite
+
+import (
+	"strings"
+
+	"github.com/regrid/regrid/test/clients/proxy"
+)
+
+// This file has the cases in which a pipeline could delete what it has failed to read.
+// The first pair of each shows a package that the reads are small, so the trouble is for the second.
+
+const allTaken = "[1 1 2 1 3 1]"
+
+// takeItems fills a hash, and reads and deletes each field while a script plays.
+func (s *scene) takeItems(script proxy.Script) string {
+	s.play(nil)
+	s.wantValues("[3]", []string{"HSET", s.key, "a", "1", "b", "2", "c", "3"})
+	s.play(script)
+	var commands [][]string
+	for _, field := range []string{"a", "b", "c"} {
+		commands = append(commands, []string{"HGET", s.key, field}, []string{"HDEL", s.key, field})
+	}
+	return s.values(commands...)
+}
+
+func (s *scene) wantAllTaken(script proxy.Script) {
+	if got := s.takeItems(script); got != allTaken {
+		s.Errorf("got %s, want %s", got, allTaken)
+	}
+}
+
+// secondRead finds the command that makes a node run the read of field b: that read, or the EXEC behind it.
+// It goes by connection, since a client may have several.
+type secondRead struct {
+	inMulti, queued map[*proxy.Conn]bool
+}
+
+func newSecondRead() *secondRead {
+	return &secondRead{inMulti: map[*proxy.Conn]bool{}, queued: map[*proxy.Conn]bool{}}
+}
+
+func (r *secondRead) runsAt(c *proxy.Conn, command proxy.Command) (runs bool) {
+	switch {
+	case command.Is("MULTI"):
+		r.inMulti[c] = true
+	case command.Is("HGET") && command[2] == "b":
+		r.queued[c] = r.inMulti[c]
+		runs = !r.inMulti[c]
+	case command.Is("ONCE") && command[2:].Is("EXEC"):
+		runs = r.queued[c]
+		r.inMulti[c], r.queued[c] = false, false
+	}
+	return runs
+}
+
+func readsAtARate(s *scene) {
+	s.open(request{})
+	for _, refusal := range []string{"TRYAGAIN this user is over its rate", down} {
+		read, refusals := newSecondRead(), 2
+		s.wantAllTaken(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+			if !read.runsAt(c, command) || refusals == 0 {
+				return pass
+			}
+			refusals--
+			return proxy.Refuse(refusal)
+		})
+	}
+}
+
+func readLostAtALimit(s *scene) {
+	s.open(request{})
+	read, lost := newSecondRead(), false
+	s.wantAllTaken(func(c *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		if !read.runsAt(c, command) {
+			return pass
+		}
+		if s.isWrite(command) {
+			a = proxy.Refuse("OOM no room")
+		}
+		a.Deafen, lost = !lost, true
+		return a
+	})
+}
+
+func readGivenUp(s *scene) {
+	s.open(request{})
+	read, id := newSecondRead(), ""
+	got := s.takeItems(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		switch {
+		case read.runsAt(c, command) && s.isWrite(command) && id == "":
+			id, _, _ = strings.Cut(command[1], ">")
+			return cutBefore
+		case command.Is("REG.RESOLVE", s.key, id):
+			return proxy.Refuse("OOM no room")
+		}
+		return pass
+	})
+	if !strings.HasPrefix(got, "[1 1 refused refused ") {
+		s.Errorf("got %s", got)
+	}
+	s.wantValues("[2]", []string{"HGET", s.key, "b"})
+}
+
+func readInAnotherBatch(s *scene) {
+	if s.kind == goClient && !*inBatches {
+		s.Skip("these would be calls of their own")
+	}
+	opening := request{Timeout: brief.Milliseconds()}
+	if strings.HasPrefix(s.kind, "go-redis") {
+		opening.Timeout = -1 // none, so that each batch has the package's own
+	}
+	s.open(opening)
+	s.writeTo("5", s.key)
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if command.Is("GET", s.key) {
+			return proxy.Refuse("TRYAGAIN busy")
+		}
+		return pass
+	})
+	filler := []string{"SET", "{" + s.key + "}+", strings.Repeat("x", 128<<10)}
+	s.values([]string{"GET", s.key}, filler, []string{"DEL", s.key})
+	s.wantValue("5")
+}
+
+func readsWithoutChains(s *scene) {
+	withoutChains := func(release, refusal string) proxy.Script {
+		return func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+			if command.Is("CLIENT", "CAPA", "keywise", "release") {
+				a.Edit = func(string) string { return ":" + release + "\r\n" }
+			} else if s.isWrite(command) && strings.Contains(command[1], ">") {
+				a = proxy.Refuse(refusal)
+			}
+			return a
+		}
+	}
+	s.open(request{})
+	s.wantAllTaken(withoutChains("8", "TRYAGAIN chained ids do not work yet"))
+
+	old, cut := withoutChains("7", "ERR invalid operation id"), false
+	s.wantAllTaken(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if !cut && s.concernsKey(command) { // The client must connect anew to meet the old node.
+			cut = true
+			return cutBefore
+		}
+		return old(c, command)
+	})
+}
