@@ -427,6 +427,7 @@ In the order of their names.
 - [A reused id got the other command's reply](package-confirms-a-reused-id.md)
 - [At a user's rate, a pipeline deletes items that it failed to read](package-deletes-unread-at-a-rate.md)
 - [A package gave up on a pipeline whose replies kept coming](package-gives-up-on-a-pipeline-that-progresses.md)
+- [The package took node-redis 4, and added no ids](package-ignores-node-redis-4.md)
 - [A pipelined read got `OOM` through the packages](package-read-gets-oom.md)
 - [Reads between deletes failed at a limit](package-read-is-overtaken-at-a-limit.md)
 - [On full disks, a pipeline deleted items that it failed to read](package-read-is-overtaken-on-a-full-disk.md)

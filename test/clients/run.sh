@@ -74,7 +74,7 @@ test_node() {
 	tar -c -C ../../clients --exclude node_modules javascript | tar -x -C "$work"
 	(cd "$work/javascript" && retry npm ci --silent && npm pack --silent --pack-destination "$work")
 	cd node
-	retry npm ci --silent
+	for folder in . versions/*; do (cd "$folder" && retry npm ci --silent); done
 	npm install --silent --no-save --offline "$work"/regrid-redis-*.tgz
 	with_clusters check_node
 	cases -driver "node driver.js" -clients ioredis,ioredis-cluster,node-redis,node-redis-cluster

@@ -5,6 +5,7 @@ exports.bundled = {};
 try {
   exports.bundled = {
     "/ioredis/built/index.js": require("ioredis"), // first, since its modules import each other
+    "/ioredis/package.json": require("ioredis/package.json"),
     "/ioredis/built/Redis.js": require("ioredis/built/Redis.js"),
     "/ioredis/built/Pipeline.js": require("ioredis/built/Pipeline.js"),
     "/ioredis/built/cluster/index.js": require("ioredis/built/cluster/index.js"),

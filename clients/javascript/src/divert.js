@@ -46,6 +46,7 @@ export function connectFor(client, connect) {
 
 // Calls whose options lack the key go through untouched.
 net.createConnection = divert(net.createConnection);
+net.connect = divert(net.connect);
 tls.connect = divert(tls.connect);
 
 /** @template {Function} Connect @param {Connect} connect @returns {Connect} */
@@ -69,6 +70,12 @@ function divert(connect) {
 /** @type {WeakSet<Function>} */
 const wrappers = new WeakSet();
 
+/** The versions of the libraries, by the prototypes of their classes. @type {WeakMap<object, string>} */
+const versions = new WeakMap();
+
+/** Gives the version of the library of an object whose method is wrapped. @param {object} self @returns {string} */
+export const versionOf = (self) => versions.get(self) ?? versionOf(Object.getPrototypeOf(self));
+
 /**
  * Has a function stand around a method of a library's class, once. The class is taken from the copy of the library
  * that the program has loaded, which this package may not be able to import. Tells whether there is such a copy.
@@ -78,11 +85,14 @@ const wrappers = new WeakSet();
  * @param {Record<string, any>} [more] the exports of modules that are not in the cache, by their paths
  */
 export function wrapMethod(path, name, around, more = {}) {
-  const cached = Object.entries(createRequire(process.execPath).cache).map(([file, module]) => [file, module?.exports]);
+  const require = createRequire(process.execPath);
+  const cached = Object.entries(require.cache).map(([file, module]) => [file, module?.exports]);
   const modules = [...cached, ...Object.entries(more)].filter(([file]) => path.test(file.replaceAll("\\", "/")));
-  for (const [, exports] of modules) {
+  for (const [file, exports] of modules) {
     const prototype = (exports.default ?? exports.RedisClientPool ?? exports.PubSub).prototype;
     if (!prototype[name] || wrappers.has(prototype[name])) continue; // another library may have brought an older copy
+    const manifest = file.replace(/^(.*[\\/])(built|dist)[\\/].*$/, "$1package.json");
+    versions.set(prototype, (more[manifest] ?? require(manifest)).version);
     prototype[name] = new Proxy(prototype[name], { apply: (method, self, args) => around(self, method.bind(self), ...args) });
     wrappers.add(prototype[name]);
   }

@@ -1,7 +1,7 @@
 import net from "node:net";
 import tls from "node:tls";
 import { bundled } from "./bundled.cjs";
-import { diversionOf, estateOf, GRID, LOST, wrapMethod } from "./divert.js";
+import { diversionOf, estateOf, GRID, LOST, versionOf, wrapMethod } from "./divert.js";
 import { codeOf } from "./errors.js";
 import { Estate } from "./estate.js";
 import { Grid } from "./grid.js";
@@ -9,6 +9,7 @@ import { errorFor, ownIdOf } from "./own-ids.js";
 import { Registers } from "./registers.js";
 import { GridSocket } from "./socket.js";
 import { refuseRemains, refuseStockAt, take, watchAddress } from "./unused.js";
+import { needed, refuseUnsupported } from "./versions.js";
 
 export { unknownId } from "./errors.js";
 export { LeaseLost } from "./leases.js";
@@ -19,7 +20,7 @@ export { LeaseLost } from "./leases.js";
 
 /** The longest time that a timer takes. */
 const NEVER = 2 ** 31 - 1;
-const UNREACHED = "regrid-redis cannot find this copy of ioredis: for a bundle, install regrid-redis with --install-links, or mark ioredis as external";
+const UNREACHED = `${needed("ioredis")}, and this client is of no such copy that it can find. For a bundle, install regrid-redis with --install-links, or mark ioredis as external`;
 
 /**
  * Gives options for `new Redis` or `new Cluster` with which every write runs once, through any node's failure.
@@ -51,11 +52,16 @@ const wrap = (module, name, around) => wrapMethod(new RegExp(`/ioredis/built/${m
 /** The options of the clients whose classes the package has reached. @type {WeakSet<object>} */
 const reached = new WeakSet();
 
+/** The family for the subscriber that a Cluster of ours is making. Older versions of ioredis do not pass it on. @type {unknown} */
+let subscribersFamily;
+
 function reachIntoClients() {
   wrap("Redis", "parseOptions", (client, parse, ...args) => {
     parse(...args);
     reached.add(client.options);
+    if (subscribersFamily) client.options.family = subscribersFamily;
     const { host, port, Connector, family } = client.options;
+    if (Connector?.toJSON?.() === LOST) refuseUnsupported("ioredis", versionOf(client));
     if (!Connector && !diversionOf(family)) refuseStockAt(`${host}:${port}`);
   });
   wrap("Redis", "sendCommand", (client, send, command, ...rest) => limitWaiting(client, send, keepInDoubt(client, command, command), ...rest));
@@ -64,8 +70,10 @@ function reachIntoClients() {
     keepInDoubt(pipeline.redis, command, pipeline);
     return send(command);
   });
-  wrap("cluster/index", "connect", ({ options }, connect) => {
-    if (!diversionOf(options.redisOptions?.family)) refuseRemains(options);
+  wrap("cluster/index", "connect", (cluster, connect) => {
+    const { options } = cluster;
+    if (diversionOf(options.redisOptions?.family)) refuseUnsupported("ioredis", versionOf(cluster));
+    else refuseRemains(options);
     return connect();
   });
   // A duplicate's options would replace ours.
@@ -89,7 +97,13 @@ function reachIntoClients() {
   });
   // A Cluster ignores its subscriber's errors, and the caller would take the silence to mean no change.
   wrap("cluster/ClusterSubscriber", "selectSubscriber", (owner, select, ...args) => {
-    select(...args);
+    const given = owner.connectionPool.redisOptions?.family;
+    subscribersFamily = diversionOf(given) && given;
+    try {
+      select(...args);
+    } finally {
+      subscribersFamily = undefined;
+    }
     const { subscriber } = owner;
     const { host, port, family } = subscriber?.options ?? {};
     if (!diversionOf(family)) return;

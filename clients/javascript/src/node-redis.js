@@ -1,9 +1,10 @@
-import { connectFor, diversionOf, estateOf, GRID, LOST, wrapMethod } from "./divert.js";
+import { connectFor, diversionOf, estateOf, GRID, LOST, versionOf, wrapMethod } from "./divert.js";
 import { Grid } from "./grid.js";
 import { subscribeForEachListener } from "./listeners.js";
 import { errorFor, ownIdOf } from "./own-ids.js";
 import { Registers } from "./registers.js";
 import { refuseRemains, refuseStockAt, take, watchAddress } from "./unused.js";
+import { needed, refuseUnsupported } from "./versions.js";
 
 export { unknownId } from "./errors.js";
 export { LeaseLost } from "./leases.js";
@@ -58,7 +59,7 @@ function reachIntoDuplicates() {
     const grid = diversionOf(original.options?.socket)?.grid;
     return duplicate(grid ? { ...overrides, ...forClient({ ...original.options, ...overrides }, grid) } : overrides);
   });
-  if (!found) throw new Error("regrid-redis cannot find node-redis: import it before calling exactlyOnce, and keep it out of bundles");
+  if (!found) throw new Error(`${needed("node-redis")}, and cannot find it: import it before calling exactlyOnce, and keep it out of bundles`);
   wrapMethod(CLUSTER, "duplicate", (original, duplicate, overrides) => {
     let grid = diversionOf(original._options?.defaults?.socket)?.grid;
     if (overrides?.rootNodes || overrides?.nodeAddressMap) grid = grid?.elsewhere(overrides.nodeAddressMap);
@@ -70,6 +71,7 @@ function reachIntoDuplicates() {
 function keepGuards() {
   wrapMethod(CLIENT, "connect", async (client, connect, ...args) => {
     const { options = {} } = client;
+    if (diversionOf(options.socket)) refuseUnsupported("node-redis", versionOf(client));
     if (!diversionOf(options.socket) && options.socket?.localAddress !== LOST) {
       refuseRemains(options);
       refuseStockAt(addressOf(options));
@@ -98,7 +100,8 @@ function keepGuards() {
 /** Refuses what exactlyOnce does not get to see: clients from a part of its options, and the options of single calls. */
 function refuseUnsafeUse() {
   wrapMethod(CLUSTER, "connect", async (cluster, connect) => {
-    if (!isOurCluster(cluster)) refuseRemains(cluster._self._options);
+    if (isOurCluster(cluster)) refuseUnsupported("node-redis", versionOf(cluster));
+    else refuseRemains(optionsOf(cluster));
     return connect();
   });
   wrapMethod(CLIENT, "_executePipeline", async (client, execute, ...args) => {
@@ -113,7 +116,10 @@ function refuseUnsafeCall(client, options) {
 }
 
 /** @param {any} cluster */
-const isOurCluster = (cluster) => diversionOf(cluster._self._options?.defaults?.socket);
+const isOurCluster = (cluster) => diversionOf(optionsOf(cluster).defaults?.socket);
+
+/** An older copy keeps them private. The client of its first node is refused then. @param {any} cluster */
+const optionsOf = (cluster) => cluster._self?._options ?? {};
 
 /** A cluster would split a command by slot, an MSET too, and give one part's error for all. The one node takes any keys together. */
 function keepCommandsWhole() {
@@ -139,7 +145,7 @@ function keepInDoubt(path, isOurs) {
     if (!isOurs(client)) return multi;
     /** @type {string | undefined} */
     let first;
-    for (const name of ["addCommand", "sendCommand"]) {
+    for (const name of ["addCommand", "sendCommand"].filter((name) => multi[name])) {
       const queue = multi[name].bind(multi);
       multi[name] = (/** @type {unknown[]} */ ...args) => {
         first ??= idAmong(args);

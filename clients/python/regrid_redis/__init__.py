@@ -1,5 +1,6 @@
 """Exactly-once writes and fast failover on regrid, for redis-py. For asyncio, see regrid_redis.asyncio."""
 
+from . import _version  # noqa: F401 - first, since the other modules import parts that another version may lack
 from ._blocking import exactly_once
 from ._errors import unknown_id
 from ._leases import LeaseLost
