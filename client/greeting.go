@@ -31,7 +31,7 @@ func (n *node) greet(ctx context.Context, socket io.Writer, replies *resp.Reader
 	if err != nil {
 		return err
 	}
-	if _, err := replies.Read(); err != nil { // Any reply will do: nodes of format 5 refuse CLIENT CAPA.
+	if _, err := replies.Read(); err != nil {
 		return err
 	}
 	err = c.cluster.check(id)

@@ -50,7 +50,7 @@ func (c *Client) keepRoutes() {
 			switch table, loads, err := quoted.ParseNews(question.reply); {
 			case question.failure != nil || question.reply.Kind == resp.Null:
 				ask = time.After(routing.NewsAgain)
-			case err != nil: // from a node of release 5
+			case err != nil: // The reply is malformed.
 				ask = after(routing.QuietRefresh)
 			default:
 				if ask = after(1); c.takeNews(table, loads) {

@@ -67,7 +67,6 @@ func TestOutcomeOfAWrite(t *testing.T) {
 		"ahead in doubt":               {[]string{hangUp, ahead}, "A A", ErrUnknown},
 		"clock ahead":                  {[]string{ahead, clock, added}, "A t B", nil},
 		"clock ahead, in other words":  {[]string{"-ERR x (IDAHEAD)", clock, added}, "A t B", nil},
-		"clock ahead, without a code":  {[]string{"-ERR the operation id is dated x", clock, added}, "A t B", nil},
 		"clock behind":                 {[]string{"-IDEXPIRED x", clock, added}, "A t B", nil},
 		"fenced":                       {[]string{fenced, fenced, added}, "A B C", nil},
 		"fenced in doubt":              {[]string{hangUp, fenced, added}, "A A B", nil},

@@ -82,9 +82,9 @@ func (cmd *backupNowCmd) take(ctx context.Context) (shelf.Backup, error) {
 	}
 	defer c.Close()
 	return cmd.Backups.Add(ctx, cluster, func(w io.Writer) error {
-		exported, err := backup.Export(ctx, c, w, backup.Report(os.Stderr, 10*time.Second))
+		_, err := backup.Export(ctx, c, w, backup.Report(os.Stderr, 10*time.Second))
 		if err == nil {
-			tellLimits(exported, cmd.User)
+			tellLimits(cmd.User)
 		}
 		return err
 	})

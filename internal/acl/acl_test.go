@@ -98,16 +98,9 @@ func TestTheRightToALeaseCoversItsLine(t *testing.T) {
 			}
 		}
 	}
-	line, join := []byte(lines.Of("van:1")), []byte(lines.Join)
+	line := []byte(lines.Of("van:1"))
 	if !u.MaySubscribe(line) || u.MaySubscribe([]byte(lines.Of("bus:1"))) {
 		t.Error("a channel's pattern should cover just its own lines")
-	}
-	if !u.MayWaitWith(eval, join, line) {
-		t.Error("it may not join the line")
-	}
-	if u.MayWaitWith(eval, []byte("return 1"), line) || u.MayWaitWith(eval, join, []byte("van:1")) ||
-		u.MayWaitWith(Named("set"), join, line) || parseOne(t, "~* +get").MayWaitWith(eval, join, line) {
-		t.Error("it may do more than wait")
 	}
 }
 

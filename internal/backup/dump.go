@@ -13,8 +13,8 @@ import (
 // paging has one such collection in memory at a time. Its line takes far more than its pages do.
 var paging sync.Mutex
 
-// errChanged is for pages of different states, or a lease's new holder whose keys a cut hides. Only an owner of release 6 gives those.
-var errChanged = errors.New("it changed while it was read, and release 6 has not kept its earlier state; export from upgraded nodes, which can still go back")
+// errChanged is for pages of different states, which no cut gives.
+var errChanged = errors.New("it changed while it was read")
 
 // dumper sends REG.DUMP for one key, with more arguments.
 type dumper func(args ...string) (any, error)

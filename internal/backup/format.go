@@ -20,7 +20,7 @@ const (
 	formatName = "regrid-export"
 	// formatVersion rises with each new field, since a reader refuses one that it does not know.
 	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32, and 4 collections, bound keys and prefix.
-	// Version 5 added bound_holder_base64. Only the export of a prefix needs that, so a whole one stays at the version that release 6 reads.
+	// Version 5 added bound_holder_base64. Only the export of a prefix needs that, so a whole one stays at version 4.
 	// Version 6 added filtered, and is written only with it.
 	formatVersion, versionOfPrefix, versionOfWhole = 6, 5, 4
 

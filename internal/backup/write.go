@@ -26,8 +26,6 @@ const writers = 16
 // lookPatience bounds the look at which keys exist. That serves only the counts, and gets no answer for an overdue key.
 const lookPatience = 5 * time.Second
 
-var errUpgrading = errors.New(`to import, the cluster's upgrade must be finished: run "regrid upgrade finish"`)
-
 // writer puts registers into a cluster, wherever they come from.
 type writer struct {
 	client  *client.Client
@@ -53,7 +51,7 @@ func newWriter(c *client.Client, options ImportOptions) *writer {
 	return &writer{client: c, options: options, slots: options.slots()}
 }
 
-// survey returns the cluster's time. It fails while an owner may be of release 6, which cannot restore safely.
+// survey returns the cluster's time. It fails for a cluster from before protocol 7, which cannot restore safely.
 func (w *writer) survey(ctx context.Context) (now int64, _ error) {
 	if len(w.slots) == 0 {
 		return 0, errors.New("the prefix's hash tag is in none of the --slots")
@@ -64,8 +62,8 @@ func (w *writer) survey(ctx context.Context) (now int64, _ error) {
 	}
 	w.receipts.window = first.window()
 	_, err = w.client.Query(ctx, "REG.RESTORE", slotKeys()[w.slots[0]], "1", "", "NX", "BELOW", "0") // This never applies.
-	if refusal, _ := errors.AsType[client.ServerError](err); refusal == "ERR syntax error" || strings.Contains(string(refusal), "upgrade finish") {
-		return 0, errUpgrading
+	if refusal, _ := errors.AsType[client.ServerError](err); refusal == errSyntax || strings.Contains(string(refusal), "upgrade finish") {
+		return 0, errOldCluster
 	} else if err != nil {
 		return 0, err
 	}

@@ -5,17 +5,16 @@ import "github.com/zeebo/xxh3"
 // A cut shows a slot as it was at one moment, so that a backup can read it over many requests. A Get of the shape
 // Floor begins or ends one, as its Number says. One of the shape Dump reads under the cut that its Token names.
 //
-// BeginCut is answered by an array of the cut's id. Before release.V6 it is answered by the floor, and there is no cut.
+// BeginCut is answered by an array of the cut's id.
 const (
 	BeginCut = 1
 	EndCut   = -1
 )
 
-// FirstCutID is the least of a cut. Release 6 gives lower ones, and its cuts hide only changes to several keys.
-// All are below twice as much, so that any client keeps them exact.
+// FirstCutID is the least of a cut. All are below twice as much, so that any client keeps them exact.
 const FirstCutID = 1<<52 + 1
 
-// NoRoomForCut refuses a BeginCut. It is no Fault, since a node of an earlier release may have to pass it on.
+// NoRoomForCut refuses a BeginCut.
 const NoRoomForCut = "TRYAGAIN this user has all the export views that the slot's owner allows, until one ends"
 
 // MayConcernCut is a quick test of an encoded operation.

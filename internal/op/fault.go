@@ -31,6 +31,7 @@ const (
 	TooManyKeys
 	ChangesTooMuch
 	LeaseKeyTooLong
+	// OneKeyYet is only in receipts from before format 6.
 	OneKeyYet
 	CombinesTooMuch
 	// CutEnded must keep its text, by which the exports of all releases know it.
@@ -44,8 +45,7 @@ const (
 	faultEnd
 )
 
-// Clients act on an error's code, as clients/SPEC.md says. Those before release 5
-// know IDAhead by its first six words, so its code comes last.
+// Clients act on an error's code, as clients/SPEC.md says. That of IDAhead comes last.
 var faultTexts = [faultEnd][]byte{
 	NotInteger:   []byte("ERR value is not an integer or out of range"),
 	NotFloat:     []byte("ERR value is not a valid float"),

@@ -63,12 +63,6 @@ func spansOf(entry resp.Value) (spans []span) {
 		}
 		spans = append(spans, s)
 	}
-	switch first := int(elem(entry, 3).Int); { // Nodes of format 5 give no specifications.
-	case spans == nil && hasWord(elem(entry, 2), "movablekeys"):
-		return []span{{first: 3, step: 1, counter: 2}}
-	case spans == nil && first != 0:
-		return []span{{first: first, last: int(elem(entry, 4).Int), step: int(elem(entry, 5).Int)}}
-	}
 	return spans
 }
 

@@ -34,8 +34,7 @@ func Prefix(line string) string {
 // codeOf returns an error's first word, with one exception: an ERR that is not the command's own.
 // A repeat that meets an owner with a slower clock can get that after an attempt that may yet run.
 func codeOf(line string) string {
-	// Nodes before release 5 give only the sentence.
-	if strings.HasSuffix(line, " (IDAHEAD)") || strings.HasPrefix(line, "ERR the operation id is dated ") {
+	if strings.HasSuffix(line, " (IDAHEAD)") {
 		return "IDAHEAD"
 	}
 	return Prefix(line)

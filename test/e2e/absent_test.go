@@ -71,7 +71,7 @@ func TestRoutineWorkGoesOnBesideADeadNode(t *testing.T) {
 // allButTheLastUpgraded returns five nodes.
 func allButTheLastUpgraded(t *testing.T) *local.Cluster {
 	t.Helper()
-	grid := found(t, local.Options{Nodes: 5, Binary: previous.Binary(t, release.V5)}).With(binary)
+	grid := found(t, local.Options{Nodes: 5, Binary: previous.Binary(t, release.V7)}).With(binary)
 	plant(t, grid.Nodes[0])
 	for _, node := range grid.Nodes[:4] {
 		restartOn(t, grid, node, binary)
@@ -105,10 +105,10 @@ func TestAFinishThatIsCutShortStopsNoSlot(t *testing.T) {
 	insist(t, grid.Nodes[4].Addr, "GET k", "ERR CLUSTERDOWN")
 }
 
-// withANodeLeftBehind returns five nodes, of which the first has missed the finish, and returned on release 6.
+// withANodeLeftBehind returns five nodes, of which the first has missed the finish, and returned on release 7.
 func withANodeLeftBehind(t *testing.T, initFlags ...string) *local.Cluster {
 	t.Helper()
-	grid := found(t, local.Options{Nodes: 5, Binary: previous.Binary(t, release.V6)}, initFlags...).With(binary)
+	grid := found(t, local.Options{Nodes: 5, Binary: previous.Binary(t, release.V7)}, initFlags...).With(binary)
 	plant(t, grid.Nodes[1])
 	for _, node := range grid.Nodes[1:] {
 		restartOn(t, grid, node, binary)
@@ -148,7 +148,6 @@ func TestAnUpgradeIsFinishedWithoutNodesThatAreDown(t *testing.T) {
 	t.Parallel()
 	grid := allButTheLastUpgraded(t)
 	first, down, frozen := grid.Nodes[0], grid.Nodes[3], grid.Nodes[4]
-	expectOutput(t, grid, "configure --replicas 3", false, "finish the upgrade first")
 	load := startLoad(t, func(lane int) func(string) (int64, bool) { return retryingCaller(t, grid.Addrs(), lane) })
 	down.Kill()
 	frozen.Pause()

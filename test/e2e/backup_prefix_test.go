@@ -61,36 +61,30 @@ func TestTheImportOfOneTeamLeavesAnothersIDsAlone(t *testing.T) {
 	}
 }
 
-func TestRelease6sImportIsRefusedBeforeItWritesDuringAnUpgrade(t *testing.T) {
+func TestBackupsWorkDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	file := filepath.Join(t.TempDir(), "backup.jsonl")
-	old := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V6)})
-	addr := old.Nodes[0].Addr
-	for i := range 30 {
-		insist(t, addr, fmt.Sprint("SET k", i, " a"), "OK")
-		say(t, plain, addr, fmt.Sprint("LEASE.ACQUIRE lease", i, " me 3600000"))
-	}
-	expectOutput(t, old, "export "+file, true, "")
-	for i := range 30 {
-		insist(t, addr, fmt.Sprint("DEL k", i), "1")
-	}
-	restartOn(t, old.With(binary), old.Nodes[1], binary)
-	heal(t, old.With(binary))
-	expectOutput(t, old, "import "+file, false, `"regrid upgrade finish" (stopped after 0 of 60`)
-	insist(t, addr, "DBSIZE", "30")
-}
-
-func TestNothingIsImportedDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	file := filepath.Join(t.TempDir(), "backup.jsonl")
-	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}, "--retry-window", "20s").With(binary)
+	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V7)}, "--retry-window", "20s").With(binary)
 	restartOn(t, grid, grid.Nodes[1], binary)
 	heal(t, grid)
 	addr := grid.Nodes[0].Addr
 	insist(t, addr, "SET pay:1 a", "OK")
 	runBackup(t, grid, "exported 1", "export", file)
 	insist(t, addr, "SET pay:1 b", "OK")
-	runImport(t, nil, []string{"--addr", addr, "--prefix", "pay:", file}, false, "regrid upgrade finish")
-	runImport(t, nil, []string{"--addr", addr, "--overwrite", file}, false, "regrid upgrade finish")
+	runImport(t, nil, []string{"--addr", addr, "--overwrite", file}, true, "")
+	insist(t, addr, "GET pay:1", "a")
+}
+
+func TestAClusterBeforeProtocol7IsNeitherExportedNorImportedInto(t *testing.T) {
+	t.Parallel()
+	const refusal = "the cluster is from before protocol 7"
+	file := filepath.Join(t.TempDir(), "backup.jsonl")
+	old := found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)}, "--retry-window", "20s")
+	addr := old.Nodes[0].Addr
+	insist(t, addr, "SET pay:1 a", "OK")
+	expectOutput(t, old.With(binary), "export "+file, false, refusal)
+	expectOutput(t, old, "export "+file, true, "")
+	insist(t, addr, "SET pay:1 b", "OK")
+	runImport(t, nil, []string{"--addr", addr, "--overwrite", file}, false, refusal)
 	insist(t, addr, "GET pay:1", "b")
 }

@@ -14,9 +14,7 @@ import (
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/check/local"
-	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/resp"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // shown renders a call's results, without an error that is nil.
@@ -213,23 +211,4 @@ func TestALargeSetSurvivesKillsExportAndImport(t *testing.T) {
 		sum += n + 1
 	}
 	same(t, sum, commands*each*(commands*each+1)/2)
-}
-
-func TestCollectionsAndSeveralKeysAreRefusedUntilTheUpgradeIsFinished(t *testing.T) {
-	t.Parallel()
-	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}).With(binary)
-	for _, node := range grid.Nodes {
-		restartOn(t, grid, node, binary)
-		for key := range 20 { // of owners of either release
-			for _, command := range []string{"HSET # a 1", "MSET # 1 {#} 1", "EVAL return 2 # {#}", "REG.DEL # IFLEASE {#} 1", "LEASE.ACQUIRE # me 1 TICKET newcomer"} {
-				if got := say(t, plain, node.Addr, strings.ReplaceAll(command, "#", strconv.Itoa(key))); !strings.Contains(got, "regrid upgrade finish") {
-					t.Errorf("%s through %s: %s", command, node.Name, got)
-				}
-			}
-		}
-	}
-	heal(t, grid)
-	_, err := grid.Run(t.Context(), "upgrade", "finish")
-	must(t, err)
-	expect(t, plain, grid.Nodes[0].Addr, "HSET 0 a 1", "1")
 }

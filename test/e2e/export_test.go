@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/prometheus/procfs"
@@ -78,134 +77,11 @@ func expectKeysIn(t *testing.T, file []byte, keys []string) {
 	}
 }
 
-func TestAnExportFromRelease6LacksNothingThatLasted(t *testing.T) {
-	t.Parallel()
-	grid := found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)}).With(binary)
-	s := newBusySlot(t, dialClient(t, grid), 0, 0)
-	stop := s.keepTwinsAlike()
-	s.expectTwinsAlike(exportBeside(t, s.client, s.tag, func(_ []string, send func()) { send() }))
-	stop()
-
-	lease, bound := s.tag+"lease", s.names("bound", 40)
-	s.ask("LEASE.ACQUIRE", lease, "me", "3600000")
-	for _, key := range bound {
-		s.ask("REG.SET", key, "v", "BOUND", lease, "1")
-	}
-	brief, keep := s.plantBrief()
-	pages := 0
-	file := exportBeside(t, s.client, s.tag, func(words []string, send func()) {
-		if slices.Contains(words, "CUT") {
-			if pages++; pages == 1 {
-				keep()
-			} else {
-				s.ask("LEASE.RELEASE", lease, "1")
-			}
-		}
-		send()
-	})
-	if s.ask(append([]string{"EXISTS"}, brief...)...) == int64(len(brief)) { // A slow machine may have let them end.
-		expectKeysIn(t, file, brief)
-	}
-	if _, has := valuesIn(t, file)[lease]; has {
-		expectKeysIn(t, file, bound)
-	}
-	name := filepath.Join(t.TempDir(), "backup.jsonl")
-	expectOutput(t, grid, "export "+name, true, "")
-	runBackup(t, grid, "were read at different moments", "export", "--prefix", s.tag, name)
-
-	s.ask("REG.RESTORE", "stub", "1", "\x01a", "TYPE", "list", "PAGE", "0", "MORE")
-	expectOutput(t, grid, "export --prefix stub "+name, false, `"stub"`)
-	restartOn(t, grid, grid.Nodes[0], binary)
-	expectOutput(t, grid, "export "+name, false, `"stub"`)
-}
-
-func TestAnExportFromRelease6HasALeaseThatChangesHands(t *testing.T) {
-	t.Parallel()
-	s := newBusySlot(t, dialClient(t, found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)})), 0, 0)
-	const handOver = `redis.call('lease.release', KEYS[1], ARGV[1])
-		local token = redis.call('lease.acquire', KEYS[1], ARGV[1], 3600000)[2]
-		if KEYS[2] then redis.call('reg.set', KEYS[2], ARGV[1], 'bound', KEYS[1], token) end
-		return token`
-	lease, bound, token := s.tag+"lease", s.tag+"bound", "1"
-	s.ask("LEASE.ACQUIRE", lease, "first", "3600000")
-	for _, keys := range [][]string{{lease}, {lease, bound}} {
-		file := exportBeside(t, s.client, s.tag, func(_ []string, send func()) {
-			token = fmt.Sprint(s.ask(slices.Concat([]string{"EVAL", handOver, fmt.Sprint(len(keys))}, keys, []string{token})...))
-			send()
-		})
-		expectKeysIn(t, file, keys)
-		if values := valuesIn(t, file); len(keys) > 1 && values[lease] != values[bound] {
-			t.Errorf("the lease and its key are of different holders: %v", values)
-		}
-	}
-}
-
-func TestAnExportFromRelease6HasNoShortLeaseWithoutItsKey(t *testing.T) {
-	t.Parallel()
-	s := newBusySlot(t, dialClient(t, found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)})), 0, 0)
-	const acquire = `redis.call('reg.set', KEYS[2], ARGV[1], 'bound', KEYS[1], redis.call('lease.acquire', KEYS[1], ARGV[1], ARGV[2])[2]) return 0`
-	lease, bound := s.tag+"lease", s.tag+"bound"
-	s.ask("SET", s.tag+"plain", "v")
-	var first, second sync.Once
-	file := exportBeside(t, s.client, s.tag, func(words []string, send func()) {
-		if slices.Contains(words, "ENDCUT") {
-			first.Do(func() { s.ask("EVAL", acquire, "2", lease, bound, "first", "1000") })
-		} else if slices.Contains(words, "CUT") {
-			second.Do(func() {
-				time.Sleep(1100 * time.Millisecond)
-				s.ask("EVAL", acquire, "2", lease, bound, "second", "3600000")
-			})
-		}
-		send()
-	})
-	if values := valuesIn(t, file); values[lease] != values[bound] {
-		t.Errorf("the lease and its key are of different holders: %v", values)
-	}
-}
-
-func TestAnExportFromRelease6HasOneNameOfABoundKey(t *testing.T) {
-	t.Parallel()
-	s := newBusySlot(t, dialClient(t, found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)})), 0, 0)
-	lease, free, busy := s.tag+"lease", s.tag+"free", s.tag+"busy"
-	s.ask("LEASE.ACQUIRE", lease, "me", "3600000")
-	s.ask("REG.SET", free, "v", "BOUND", lease, "1")
-	values := valuesIn(t, exportBeside(t, s.client, s.tag, func(words []string, send func()) {
-		if slices.Contains(words, "NEWCUT") {
-			s.ask("RENAME", free, busy)
-			defer s.ask("RENAME", busy, free)
-		}
-		send()
-	}))
-	if values[free]+values[busy] != "v" {
-		t.Errorf("the export has %v", values)
-	}
-}
-
 // Each release's export knows this error by its whole text.
-func TestAViewEndsWithTheSameErrorAsInRelease6(t *testing.T) {
+func TestAViewEndsWithTheSameErrorAsInRelease7(t *testing.T) {
 	t.Parallel()
-	old := found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)})
-	expect(t, plain, old.Nodes[0].Addr, "REG.DUMP k CUT 1", op.CutEnded.Error())
-}
-
-func TestAnExportFromRelease6TakesNoViewOfAnEmptySlot(t *testing.T) {
-	t.Parallel()
-	s := newBusySlot(t, dialClient(t, found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V6)})), 0, 0)
-	keys := append(s.names("k", 5000), "a", "b")
-	for some := range slices.Chunk(keys[:5000], 100) {
-		s.ask(strings.Fields("MSET " + strings.Join(some, " v ") + " v")...)
-	}
-	s.ask("SET", "a", "v")
-	s.ask("SET", "b", "v")
-	viewed := map[string]bool{}
-	expectKeysIn(t, exportBeside(t, s.client, "", func(words []string, send func()) {
-		if send(); slices.Contains(words, "NEWCUT") {
-			viewed[words[1]] = true
-		}
-	}), keys)
-	if len(viewed) != 3 {
-		t.Errorf("three slots have keys, and %d were read under views", len(viewed))
-	}
+	old := found(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V7)})
+	expect(t, plain, old.Nodes[0].Addr, fmt.Sprint("REG.DUMP k CUT ", op.FirstCutID), op.CutEnded.Error())
 }
 
 func TestOneUsersViewsDoNotHoldUpAnothersBackup(t *testing.T) {

@@ -33,7 +33,7 @@ func TestUsersWithFewRightsStandInLine(t *testing.T) {
 	for _, user := range []string{"prefixed", "unscripted"} {
 		key := "van:" + user
 		servedInOrder(t, login(user), key, func() {
-			if _, err := login("other").Eval(t.Context(), lines.Join, lines.Of(key), []string{".intrude"}); !errors.Is(err, client.ErrDenied) {
+			if _, err := login("other").Set(t.Context(), lines.Of(key), []byte(".intrude")); !errors.Is(err, client.ErrDenied) {
 				t.Errorf("another user joins the line: %v", err)
 			}
 			if _, err := login("other").Acquire(t.Context(), key, "intruder", time.Minute); !errors.Is(err, client.ErrDenied) {
@@ -41,8 +41,6 @@ func TestUsersWithFewRightsStandInLine(t *testing.T) {
 			}
 		})
 	}
-	_, err := login("unscripted").Eval(t.Context(), lines.Join, lines.Of("van:1"), []string{".earlier"}) // as clients of release 5 do
-	must(t, err)
 	if _, err := login("unscripted").Eval(t.Context(), "return 1", lines.Of("van:1"), nil); !errors.Is(err, client.ErrDenied) {
 		t.Errorf("a script of its own: %v", err)
 	}
@@ -87,9 +85,9 @@ func TestALineOutlastsItsOwner(t *testing.T) {
 
 func TestReleasedClientsShareALeaseThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
-	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}).With(binary)
+	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V7)}).With(binary)
 	c := dialClient(t, grid)
-	programs := map[string]string{"old": previous.Program(t, release.V5, "test/e2e/waiters"), "new": filepath.Join(t.TempDir(), "waiters")}
+	programs := map[string]string{"old": previous.Program(t, release.V7, "test/e2e/waiters"), "new": filepath.Join(t.TempDir(), "waiters")}
 	must(t, exec.Command("go", "build", "-o", programs["new"], "./waiters").Run())
 	for kind, program := range programs {
 		waiters := exec.CommandContext(t.Context(), program, grid.Nodes[0].Addr, kind+"1", kind+"2")

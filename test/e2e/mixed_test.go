@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -36,10 +38,9 @@ func awaitStatusFrom(t *testing.T, node *local.Node, words string) {
 	})
 }
 
-// Release 5 says that it serves each slot in which it may count.
 func TestResumeWorksThroughEitherRelease(t *testing.T) {
 	t.Parallel()
-	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}).With(binary)
+	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V7)}).With(binary)
 	plant(t, grid.Nodes[0])
 	restartOn(t, grid, grid.Nodes[0], binary)
 	for _, through := range grid.Nodes[:2] {
@@ -54,20 +55,20 @@ func TestResumeWorksThroughEitherRelease(t *testing.T) {
 	}
 }
 
-func TestANodeThatIsUpgradedBesideProtocol3Or4SaysSoAndCanGoBack(t *testing.T) {
+func TestANodeThatIsUpgradedBesideAnOldProtocolSaysSoAndCanGoBack(t *testing.T) {
 	t.Parallel()
-	for name, from := range map[string]release.Version{"release 3": release.V3, "release 4": release.V4} {
+	for name, from := range map[string]release.Version{"release 3": release.V3, "release 4": release.V4, "release 5": release.V5, "release 6": release.V6} {
 		t.Run(name, func(t *testing.T) {
 			old := previous.Binary(t, from)
 			grid := found(t, local.Options{Nodes: 3, Binary: old})
 			early, other := grid.Nodes[0], grid.Nodes[1]
 			plant(t, early)
-			plantTimed(t, early, "timed") // so that it has something to commit
+			check := plantTimed(t, early, "timed") // It then has something to commit.
 			must(t, early.Stop())
 			startOn(t, binary, early)
 			awaitLog(t, early, "an older release still runs on n2, n3")
 			for _, node := range []*local.Node{early, other} {
-				awaitStatusFrom(t, node, "stop every node, and start all on this release")
+				awaitStatusFrom(t, node, "stop every node, and start all on this release, or take the upgraded ones back, and go through release 7")
 			}
 			expect(t, plain, early.Addr, "SET k v", "ERR CLUSTERDOWN")
 			eventually(t, "the others serve", func() bool { return say(t, plain, other.Addr, "SET k v") == "OK" })
@@ -84,30 +85,31 @@ func TestANodeThatIsUpgradedBesideProtocol3Or4SaysSoAndCanGoBack(t *testing.T) {
 			heal(t, grid.With(binary))
 			expectPlanted(t, early)
 			expect(t, plain, early.Addr, "GET k", "v")
+			check()
 		})
 	}
 }
 
-// unfinished returns three nodes of release 5, whose cluster still runs at protocol 4.
-func unfinished(t *testing.T) (grid *local.Cluster, five string) {
+// unfinished returns three nodes of release 7, whose cluster still runs at protocol 6.
+func unfinished(t *testing.T) (grid *local.Cluster, seven string) {
 	t.Helper()
-	five = previous.Binary(t, release.V5)
-	grid = found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V4)}).With(five)
+	seven = previous.Binary(t, release.V7)
+	grid = found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V6)}).With(seven)
 	for _, node := range grid.Nodes {
-		restartOn(t, grid, node, five)
+		restartOn(t, grid, node, seven)
 	}
 	plant(t, grid.Nodes[0])
-	return grid, five
+	return grid, seven
 }
 
-func TestANodeThatIsUpgradedTooSoonJoinsOnceRelease5HasFinished(t *testing.T) {
+func TestANodeThatIsUpgradedTooSoonJoinsOnceRelease7HasFinished(t *testing.T) {
 	t.Parallel()
 	grid, _ := unfinished(t)
 	early := grid.Nodes[2]
 	must(t, early.Stop())
 	startOn(t, binary, early)
 	awaitStatusFrom(t, early, "an older release still runs on n1, n2")
-	eventually(t, "release 5 finishes", func() bool {
+	eventually(t, "release 7 finishes", func() bool {
 		_, err := grid.Run(t.Context(), "upgrade", "finish")
 		return err == nil
 	})
@@ -115,9 +117,9 @@ func TestANodeThatIsUpgradedTooSoonJoinsOnceRelease5HasFinished(t *testing.T) {
 	expectPlanted(t, early)
 }
 
-func TestAnUnfinishedClusterOpensWithoutALostNodeAndCanGoBackToRelease5(t *testing.T) {
+func TestAnUnfinishedClusterOpensWithoutALostNodeAndCanGoBackToRelease7(t *testing.T) {
 	t.Parallel()
-	grid, five := unfinished(t)
+	grid, seven := unfinished(t)
 	grid.Kill()
 	left := grid.Nodes[:2]
 	startOn(t, binary, left...)
@@ -125,10 +127,10 @@ func TestAnUnfinishedClusterOpensWithoutALostNodeAndCanGoBackToRelease5(t *testi
 	expect(t, plain, left[0].Addr, "GET k", "ERR CLUSTERDOWN")
 	_, err := cluster.RemoveCall.Call(t.Context(), plain, left[0].Addr, patience, cluster.Removal{Name: "n3", Lost: true})
 	must(t, err)
-	for _, binary := range []string{binary, five} {
-		if binary == five {
+	for _, binary := range []string{binary, seven} {
+		if binary == seven {
 			must(t, grid.Stop())
-			startOn(t, five, left...)
+			startOn(t, seven, left...)
 		}
 		awaitStatusFrom(t, left[0], "16384 of 16384 serving")
 		expectPlanted(t, left[0])
@@ -173,7 +175,7 @@ func TestAnOriginalOfRelease4NeverCountsAgain(t *testing.T) {
 			awaitStatusFrom(t, behind, "an older one on n1. They cannot link")
 		} else {
 			eventually(t, "the original has the raised map", func() bool {
-				return strings.Contains(readFile(t, "", filepath.Join(dir, identity.FileName)), `"format":3`)
+				return strings.Contains(readFile(t, "", filepath.Join(dir, identity.FileName)), `"format":5`)
 			})
 		}
 		for _, node := range []*local.Node{moved, behind} {
@@ -193,24 +195,68 @@ func operateInVain(t *testing.T, node *local.Node, args ...string) {
 	}
 }
 
-func TestANewNodeOfOneCoreJoinsAShardedClusterOfRelease5(t *testing.T) {
+// A new node of release 7 starts out as a peer of release 5 would need it, and may say so on its first links.
+func TestNewNodesOfEitherReleaseJoinDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	grid := layOut(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)})
-	must(t, grid.Start(t.Context()))
-	t.Cleanup(grid.Kill)
-	must(t, grid.Init(t.Context()))
-	operate(t, grid, "shard")
+	old := previous.Binary(t, release.V7)
+	grid := found(t, local.Options{Nodes: 3, Binary: old}).With(binary)
 	plant(t, grid.Nodes[0])
-	node, err := grid.Add()
+	restartOn(t, grid, grid.Nodes[0], binary)
+	for _, program := range []string{old, binary} {
+		node, err := grid.Add()
+		must(t, err)
+		node.Binary, node.Env = program, []string{"GOMAXPROCS=1"}
+		must(t, grid.Start(t.Context()))
+		eventually(t, "the new node owns slots", func() bool {
+			routes, err := plain.Do(t.Context(), grid.Nodes[0].Addr, "CLUSTER", "NODES")
+			return err == nil && regexp.MustCompile(regexp.QuoteMeta(node.Addr)+`.* connected \d`).Match(routes.Bytes)
+		})
+		expectPlanted(t, node)
+	}
+}
+
+// Release 6 has begun a finish to its own version, which the nodes' upgrade overtakes.
+func TestAStoppedClusterOpensAmidAnOlderFinish(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}).With(binary)
+	plant(t, grid.Nodes[0])
+	must(t, grid.Stop())
+	file, err := identity.Load(grid.Nodes[0].Dir)
 	must(t, err)
-	node.Binary, node.Env = binary, []string{"GOMAXPROCS=1"}
-	must(t, grid.Start(t.Context()))
-	eventually(t, "the new node owns slots", func() bool {
-		routes, err := plain.Do(t.Context(), grid.Nodes[0].Addr, "CLUSTER", "NODES")
-		return err == nil && regexp.MustCompile(regexp.QuoteMeta(node.Addr)+`.* connected \d`).Match(routes.Bytes)
-	})
-	expectPlanted(t, node)
-	if starts := strings.Count(node.LogTail(1000), "starting anew"); starts != 1 {
-		t.Errorf("it started anew %d times", starts)
+	must(t, file.Update(func(r *identity.Record) error {
+		r.Finishing, r.Finishers = release.V6, []engine.NodeID{file.NodeID()}
+		return nil
+	}))
+	startOn(t, binary, grid.Nodes...)
+	heal(t, grid)
+	expectPlanted(t, grid.Nodes[0])
+}
+
+// A finished release 7 still holds an expiry of format 5 whose age is lost, and asks the members about it. Until all have
+// answered, no expiry of that slot may go by the time of day, so each has two ends after a power cut.
+func TestRelease7GetsItsAnswersAboutOldHeads(t *testing.T) {
+	t.Parallel()
+	const tags, outage = 30, 5 * time.Second
+	seven := previous.Binary(t, release.V7)
+	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}).With(seven)
+	addr, end := grid.Nodes[0].Addr, time.Now().Add(time.Hour)
+	plantEach := func(name string) {
+		for tag := range tags { // so that each node owns some
+			insist(t, addr, fmt.Sprintf("SET {%d}%s v PXAT %d", tag, name, end.UnixMilli()), "OK")
+		}
+	}
+	plantEach("old")
+	powerCut(t, grid)
+	startOn(t, seven, grid.Nodes...)
+	heal(t, grid)
+	operate(t, grid, "upgrade", "finish")
+	plantEach("new")
+
+	powerCut(t, grid)
+	time.Sleep(outage)
+	grid.Nodes[2].Binary = binary
+	heal(t, grid)
+	for tag := range tags {
+		insist(t, addr, fmt.Sprintf("PEXPIREAT {%d}new %d LT", tag, end.Add(outage/2).UnixMilli()), "0")
 	}
 }

@@ -53,7 +53,7 @@ func TestAFinishDoesWithoutStalledDisksUnlessAMajorityNeedsThem(t *testing.T) {
 	for stalled, want := range map[int]string{1: "", 2: "did not store its first step"} {
 		t.Run(fmt.Sprint(stalled), func(t *testing.T) {
 			t.Parallel()
-			grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V6)}).With(binary)
+			grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V7)}).With(binary)
 			defer grid.Kill()
 			plant(t, grid.Nodes[0])
 			for _, node := range grid.Nodes {

@@ -74,11 +74,8 @@ func TestAnUpgradedClusterNamesItsClusterPortsOnlyWhenTold(t *testing.T) {
 	const step = "regrid configure --cluster-ports on"
 	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}).With(binary)
 	plant(t, grid.Nodes[0])
-	for _, node := range grid.Nodes {
-		restartOn(t, grid, node, binary)
-	}
-	expectOutput(t, grid, "configure --cluster-ports on", false, "finish the upgrade first")
-	expectOutput(t, grid, "upgrade finish", true, "")
+	must(t, grid.Stop())
+	startOn(t, binary, grid.Nodes...)
 	heal(t, grid)
 	awaitStep(t, grid, step)
 	if named := primaries(t, grid.Nodes[1]); slices.ContainsFunc(named, func(addr string) bool { return !slices.Contains(grid.Addrs(), addr) }) {

@@ -8,10 +8,8 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
-	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/remote"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 const addFive = "return(redis.call('INCRBY',KEYS[1],5))"
@@ -75,31 +73,6 @@ func TestARepeatedTransactionGetsItsReplyThoughItsScriptIsForgotten(t *testing.T
 	transact("EXEC", "[2 -NOSCRIPT")
 	say(t, plain, s.addr, "SCRIPT LOAD "+addFive)
 	transact(fmt.Sprintf(once, "b"), "[3 10]")
-}
-
-func TestOwnersOfRelease5KnowRepeatsAndRefuseNewCommandsForGood(t *testing.T) {
-	t.Parallel()
-	dir, passwords, anonymous := makeCreds(t)
-	writeFile(t, dir, creds.UsersFile, "user pay on >pay ~* +@connection +@string +@bitmap +@keyspace +@blocking +@scripting\n")
-	grid := found(t, local.Options{Nodes: 3, Creds: dir, Binary: previous.Binary(t, release.V5)}).With(binary)
-	upgraded, old := grid.Nodes[0], grid.Nodes[1]
-	must(t, upgraded.Stop())
-	startOn(t, binary, upgraded)
-	heal(t, grid)
-	pay, admin := remote.Target{TLS: anonymous.TLS, User: "pay", Password: "pay"}, remote.Target{TLS: anonymous.TLS, Password: passwords.admin}
-	for tag := range 30 { // so that each node owns some
-		write := fmt.Sprintf("ONCE a@%d EVAL %s 1 {%d}a", time.Now().UnixMicro(), addFive, tag)
-		for _, node := range []*local.Node{upgraded, old} {
-			if got := sayUntilServed(t, pay, node, write); got != "5" {
-				t.Errorf("%s at %s: %s", write, node.Name, got)
-			}
-		}
-		for _, format := range []string{"MSET {%d}a 1 {%[1]d}b 2", "HSET {%d}h f v"} {
-			if got := sayUntilServed(t, admin, upgraded, fmt.Sprintf(format, tag)); strings.Contains(got, "TRYAGAIN") || !strings.Contains(got, "upgrade finish") {
-				t.Errorf("%s: %s", format, got)
-			}
-		}
-	}
 }
 
 // sayUntilServed outlasts a change of owner.

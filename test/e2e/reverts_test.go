@@ -110,7 +110,7 @@ func TestANodeThatWakesOnARevertedMachineStartsAnewWithoutItsVote(t *testing.T) 
 // With a third node down, each restart would stop the cluster if it cost a vote.
 func TestAFirstGenerationCostsNoVoteInAnUpgradeOrOnTheWayBack(t *testing.T) {
 	t.Parallel()
-	old := previous.Binary(t, release.V5)
+	old := previous.Binary(t, release.V7)
 	grid := found(t, local.Options{Nodes: 3, Binary: old})
 	flags, _ := generationFile(t)
 	grid.Nodes[2].Kill()

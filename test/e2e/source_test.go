@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -128,8 +129,8 @@ func TestACopyMendsAStubOfRelease6(t *testing.T) {
 	node := grid.Nodes[0]
 	say(t, plain, node.Addr, "REG.RESTORE stub 1 \x01a TYPE list PAGE 0 MORE")
 	restartOn(t, grid, node, binary)
-	expectOutput(t, grid, "upgrade finish", true, "")
 	insist(t, node.Addr, "TYPE stub", "list")
+	expectOutput(t, grid, "export "+filepath.Join(t.TempDir(), "backup.jsonl"), false, `"stub"`)
 	runImport(t, nil, []string{"--addr", node.Addr, "--from", "redis://" + from.addr}, true, "copied 1")
 	insist(t, node.Addr, "LLEN stub", "3")
 }

@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"net/http"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -49,26 +48,9 @@ func expectOutput(t *testing.T, grid *local.Cluster, command string, succeeds bo
 	}
 }
 
-func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) {
-	t.Parallel()
-	for _, sharded := range []string{"never", "before", "meanwhile"} {
-		t.Run("sharded "+sharded, func(t *testing.T) { upgradeAndGoBack(t, release.V5, sharded) })
-	}
-}
-
-func TestRelease6UpgradesOneNodeAtATimeAndCanGoBack(t *testing.T) {
-	t.Parallel()
-	upgradeAndGoBack(t, release.V6, "never")
-}
-
-func TestRelease7UpgradesOneNodeAtATimeAndCanGoBack(t *testing.T) {
-	t.Parallel()
-	upgradeAndGoBack(t, release.V7, "never")
-}
-
 func TestAFinishIsRefusedIfSomeSlotsAreDownThoughTheMapCanChange(t *testing.T) {
 	t.Parallel()
-	grid := found(t, local.Options{Nodes: 5, Binary: previous.Binary(t, release.V6)}, "--replicas", "3").With(binary)
+	grid := found(t, local.Options{Nodes: 5, Binary: previous.Binary(t, release.V7)}, "--replicas", "3").With(binary)
 	plant(t, grid.Nodes[0])
 	must(t, grid.Stop())
 	var absent []string
@@ -89,7 +71,7 @@ func TestAFinishIsRefusedIfSomeSlotsAreDownThoughTheMapCanChange(t *testing.T) {
 	refusal := "the release of " + strings.Join(absent, ", ") + " is not known"
 	awaitStep(t, grid, refusal)
 	expectOutput(t, grid, "upgrade finish", false, "is not known")
-	heal(t, grid) // with those two on release 6
+	heal(t, grid) // with those two on release 7
 	expectPlanted(t, grid.Nodes[0])
 }
 
@@ -110,16 +92,14 @@ func plantTimed(t *testing.T, node *local.Node, name string) (check func()) {
 	}
 }
 
-func upgradeAndGoBack(t *testing.T, from release.Version, sharded string) {
-	old := previous.Binary(t, from)
+func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) {
+	t.Parallel()
+	old := previous.Binary(t, release.V7)
 	grid := layOut(t, local.Options{Nodes: 3, Binary: old}).With(binary)
 	must(t, grid.Start(t.Context()))
 	t.Cleanup(grid.Kill)
 	expectOutput(t, grid, "init", false, "runs an older release")
 	must(t, grid.With(old).Init(t.Context()))
-	if sharded == "before" {
-		operate(t, grid.With(old), "shard")
-	}
 	plant(t, grid.Nodes[0])
 	checkEarlier := plantTimed(t, grid.Nodes[0], "earlier")
 	load := startLoad(t, func(lane int) func(string) (int64, bool) { return retryingCaller(t, grid.Addrs(), lane) })
@@ -130,13 +110,6 @@ func upgradeAndGoBack(t *testing.T, from release.Version, sharded string) {
 	awaitStep(t, grid, "The previous release still runs on n2, n3.")
 	expectOutput(t, grid, "upgrade finish", false, "still runs on n2, n3.")
 	expectOutput(t, grid.With(old), "status --wait 1m", true, "Healthy")
-	if sharded == "meanwhile" { // as an old node does by itself under load
-		if out, err := exec.CommandContext(t.Context(), old, "shard", "--addr", grid.Nodes[1].Addr).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
-		load.awaitProgress()
-		heal(t, grid)
-	}
 	for _, node := range grid.Nodes[1:] {
 		restartOn(t, grid, node, binary)
 	}

@@ -148,16 +148,8 @@ func TestABackupUnderLoadRestoresWhatClientsSaw(t *testing.T) {
 }
 
 func TestMixedReleasesKeepEveryPromise(t *testing.T) {
-	t.Run("unsharded", func(t *testing.T) { runMixedReleases(t, release.V5, 0) })
-	t.Run("sharded", func(t *testing.T) { runMixedReleases(t, release.V5, 1) })
-	t.Run("release 6", func(t *testing.T) { runMixedReleases(t, release.V6, 1) })
-}
-
-// runMixedReleases has release 5 shard its cluster if the seed's parity is 1.
-func runMixedReleases(t *testing.T, from release.Version, parity uint64) {
 	config := testConfig(t)
-	config.Load.Seed += (config.Load.Seed ^ parity) & 1
-	config.PreviousBinary, config.FaultCount = previous.Binary(t, from), stormSize/2
+	config.PreviousBinary, config.FaultCount = previous.Binary(t, release.Oldest), stormSize/2
 	config.Faults = []string{"kill", "kill-minority", "reboot", "reboot-all", "pause", "isolate", "partial", "old-disk", "replace"}
 	if report := mustPass(t, config); report.Episodes[finishUpgrade.name] == nil {
 		t.Error("the upgrade was not finished")

@@ -18,7 +18,6 @@ import (
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/status"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -85,15 +84,7 @@ func (g *grid) found(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := g.awaitHealth(ctx); err != nil || g.upgrade == nil || g.run.Load.Seed%2 == 0 {
-		return err
-	}
-	// With an odd seed, release 5 runs four engines on each node. Later ones have no such command.
-	if st, err := g.status(ctx); err != nil || st.Protocol != int(release.V5) {
-		return err
-	}
-	_, err = founders.Run(ctx, "shard")
-	return err
+	return g.awaitHealth(ctx)
 }
 
 // adopt gives a node its ports, its proxy, its disk and its clients.

@@ -8,13 +8,12 @@ import (
 // Bounds say how large the world is, and how often each thing may happen on one path through it.
 // The search starts with the slot founded, and served by node 1.
 type Bounds struct {
-	Members    int  `default:"3" help:"The slot's members."`
-	Spares     int  `help:"Further nodes, to which it can move."`
-	Full       int  `help:"Nodes, from the first on, that say that their disks are full."`
-	AtBrim     int  `help:"Nodes, from the last back, whose disks take no growth."`
-	Crowded    int  `help:"Nodes, from the last back, that cannot hold the register twice. Each state then takes two pages."`
-	AtOnce     bool `help:"Crowded nodes can store a whole state in one record, and so need not shed."`
-	Milestones bool `help:"Owners note in the header how far all is chosen, for crowded nodes."`
+	Members int  `default:"3" help:"The slot's members."`
+	Spares  int  `help:"Further nodes, to which it can move."`
+	Full    int  `help:"Nodes, from the first on, that say that their disks are full."`
+	AtBrim  int  `help:"Nodes, from the last back, whose disks take no growth."`
+	Crowded int  `help:"Nodes, from the last back, that cannot hold the register twice. Each state then takes two pages."`
+	AtOnce  bool `help:"Crowded nodes can store a whole state in one record, and so need not shed."`
 
 	AnyOrder    bool   `help:"Try every order of events."`
 	Preemptions int    `default:"1" help:"Otherwise, how many events may come out of turn."`
@@ -22,7 +21,6 @@ type Bounds struct {
 	Assume      int    `default:"2" help:"The hidden old disks that a takeover allows for: 2 as by default, 1 as with four of five, 0 as with automatic resuming."`
 	AnySize     bool   `help:"Let a move change the number of members, down to one."`
 	Doubts      bool   `help:"Have an old disk that is revealed be only in doubt."`
-	Upgrading   bool   `help:"Send no digest with a prepare, so that every takeover has a survey."`
 	NoPasts     bool   `help:"Have each disk's earlier incarnations erased, as an earlier release does."`
 	Pairs       string `help:"The writes that change a second register too, as letters from a on. Pages then hold one register."`
 	LongCopies  bool   `help:"Let no voter's catch-up send a page, as if the slot were huge."`

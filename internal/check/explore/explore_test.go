@@ -11,7 +11,6 @@ import (
 var smallWorlds = map[string]Bounds{
 	"any order":           {AnyOrder: true, SlowDisks: true, Writes: 1, Campaigns: 1, Crashes: 1},
 	"a duel":              {Preemptions: 2, Writes: 1, Campaigns: 2, Cuts: 1},
-	"an upgrade":          {Upgrading: true, Preemptions: 2, Writes: 1, Campaigns: 2, Cuts: 1},
 	"a forgotten match":   {Preemptions: 2, Campaigns: 2, OldDisks: 1},
 	"a copy":              {Preemptions: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
 	"a former member":     {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, LostNodes: 1, OldDisks: 1},
@@ -40,7 +39,7 @@ var smallWorlds = map[string]Bounds{
 	"shedding and faults":   {Crowded: 1, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1, Crashes: 1, EmptyDisks: 1, Faults: 2},
 	"shedding and strays":   {Crowded: 1, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 2, Reconnections: 1, Strays: 1},
 	"shedding and vouching": {Crowded: 1, Preemptions: 1, Vouchings: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1},
-	"shedding by a header":  {Crowded: 3, Milestones: true, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 2, Reconnections: 1},
+	"shedding by a header":  {Crowded: 3, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 2, Reconnections: 1},
 	"drafts in memory":      {Crowded: 3, AtOnce: true, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1, Crashes: 1},
 	"a disk at its brim":    {AtBrim: 1, Reconnections: 1, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 1},
 

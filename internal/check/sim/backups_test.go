@@ -11,7 +11,6 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -65,15 +64,13 @@ func (w *world) refuseIDsUnder(prefix string) (applied bool) {
 	for try := 0; try < 10 && !applied; try++ {
 		w.runFor(50 * time.Millisecond) // The time must surely have come.
 		reply := w.write("floor", op.Op{Code: op.RaiseFloor, Millis: upTo, Value: []byte(prefix)})
-		applied = !bytes.Contains(reply.Text, []byte("upgrade finish")) && reply.Items[0].Int == 1
+		applied = reply.Items[0].Int == 1
 	}
 	return applied
 }
 
 func TestTheImportOfAPrefixRefusesOnlyItsOwnOldIDs(t *testing.T) {
-	w := newWorld(1, nil)
-	w.upgrade = upgrade{from: release.V5, finished: 3 * time.Second}
-	tellIn(t, w, 5, 0, func(p *profile) { p.window = time.Minute }, func(w *world) {
+	tellWith(t, 5, 0, func(p *profile) { p.window = time.Minute }, func(w *world) {
 		old := op.ID{Time: epoch.Add(w.now).UnixMicro(), Form: op.Plain}
 		runs := func(name string, o op.Op) bool {
 			old.Lane++
@@ -88,10 +85,6 @@ func TestTheImportOfAPrefixRefusesOnlyItsOwnOldIDs(t *testing.T) {
 				w.failf("other keys' old ids should run: %t", othersRun)
 			}
 		}
-		if w.refuseIDsUnder("pay:") {
-			w.failf("%w: a header has a prefix, which release 5 would drop", ErrUnsafe)
-		}
-		w.runFor(3 * time.Second)
 		for range 2 * quorum.MostPrefixHorizons {
 			w.refuseIDsUnder("pay:")
 		}

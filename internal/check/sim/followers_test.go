@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
-	"github.com/regrid/regrid/internal/server/prefix"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -78,17 +75,6 @@ func TestAFollowerSeesAKeyEndWithItsLease(t *testing.T) {
 			} else {
 				f.expect(280*time.Millisecond, "z2", false)
 			}
-		}
-	})
-}
-
-func TestNoPrefixIsReadBeforeTheUpgradeIsFinished(t *testing.T) {
-	w := newWorld(1, nil)
-	w.upgrade = upgrade{from: release.V5, finished: 24 * time.Hour}
-	tellIn(t, w, 3, 0, func(*profile) {}, func(w *world) {
-		r := &engine.Request{Key: []byte{engine.PrefixSpace}, Op: prefix.Cursor{}.AppendOp(nil)}
-		if sent := w.messagesIn(msg.KindForward, func() { w.runRequest(r) }); sent > 0 || !strings.HasSuffix(string(r.Reply), prefix.NotYet) {
-			w.failf("%d forwards, and the reply %q", sent, r.Reply)
 		}
 	})
 }

@@ -7,8 +7,6 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/paxos/msg"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // These stories are of many clients that read one large value.
@@ -75,21 +73,6 @@ func TestOnlyTheSameReadOfTheSameStateSharesAReply(t *testing.T) {
 			if bytes.Equal(versioned.Reply, other.Reply) {
 				w.failf("%w: two kinds of read have one reply", ErrUnsafe)
 			}
-		}
-	})
-}
-
-func TestEachTryHasItsOwnReplyUntilAnUpgradeIsFinished(t *testing.T) {
-	w := newWorld(1, nil)
-	w.upgrade = upgrade{from: release.V6, finished: 5 * time.Second}
-	tellIn(t, w, 3, 0, func(p *profile) { withoutSharedTries(p); withoutLanes(p) }, func(w *world) {
-		w.write("k", herdWrite('a'))
-		for _, want := range []int{2, 1} {
-			ask := func() *engine.Request { return w.joinHerd(w.follower(), "k", engine.Read, herdRead) }
-			if sent := w.messagesIn(msg.KindReply, func() { w.expectHerd(herdWrite('a').Value, ask(), ask()) }); sent != want {
-				w.failf("two reads took %d replies, and not %d", sent, want)
-			}
-			w.runFor(10 * time.Second)
 		}
 	})
 }

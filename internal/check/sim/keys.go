@@ -276,7 +276,6 @@ var faultOutcomes = map[error]history.Outcome{
 	op.ReceiptsFull: history.Refused,
 	op.MemoryFull:   history.Refused,
 	op.ChainBroken:  history.Refused,
-	op.OneKeyYet:    history.Refused,
 	op.DiskFull:     history.Refused,
 	op.PrefixFull:   history.Refused,
 }

@@ -107,7 +107,7 @@ func (m *machine) open() (*process, error) {
 		m.bootID, m.mono, m.stepped = m.boots<<32|m.boots<<1, time.Duration(m.boots%3)*time.Hour, m.now
 	}
 	core := shard.New(engine.Config{
-		Layout: m.nextLayout(m.upgrade.versionAt(m.now, m.id)),
+		Layout: m.nextLayout(),
 		ID:     m.id, Incarnation: s.Incarnation(), Past: s.Past(), Position: s.Notes(), Run: s.Run(), Boot: persist.Stay(m.bootID, last, s.Run()), Version: m.upgrade.versionAt(m.now, m.id),
 		Old: s.Notes().Old(), InDoubt: s.Doubt() != 0, Replicas: m.believedReplicas(), Notes: m.notesOf(s), RetryWindow: m.retryWindow(), Limits: m.profile.limits,
 		OnDoomed: m.reportDoomed,

@@ -29,7 +29,7 @@ func (w *world) narrow(perValue time.Duration, matches func(route) bool) {
 	w.repairs = append(w.repairs, func() { clear(w.net.byteCost) })
 }
 
-// withoutLanes has each large value go in one frame, as it does until an upgrade is finished.
+// withoutLanes has each large value go in one frame.
 func withoutLanes(p *profile) { p.limits.ParcelBytes = 1 << 30 }
 
 func withSlots(slots int, more []func(*profile)) func(*profile) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // These stories are about expiries whose countdown has missed a power cut.
@@ -58,30 +57,11 @@ func (l locks) expectExpiriesOnTime() {
 	l.expectExpiriesOverAt(time.Second)
 }
 
-// keepsBothEnds reports whether expiries are in format 5, which cannot tell an outage from a step of the clocks.
-func (w *world) keepsBothEnds() bool { return w.upgrade.from == release.V5 }
-
 // expectExpiriesOverAt is for a time between their deadline and the end of their countdown.
-func (l locks) expectExpiriesOverAt(offset time.Duration) {
-	if !l.keepsBothEnds() {
-		l.expectAt(offset, true, false, false)
-		return
-	}
-	l.runFor(l.end + offset - l.now)
-	if l.expectExpiriesRefused(); !l.holds(lockNames[0]) {
-		l.failf("%w: the lease has ended early", ErrUnsafe)
-	}
-	l.expectAt(outage+2*time.Second, false, false, false)
-}
+func (l locks) expectExpiriesOverAt(offset time.Duration) { l.expectAt(offset, true, false, false) }
 
-// expectQuotaOver is the same for one key, whose countdown has at most so much left.
-func (w *world) expectQuotaOver(slot uint16, at *process, left time.Duration) {
-	if w.keepsBothEnds() {
-		if reply := w.tryIn(slot, at, "quota", engine.Read, versionedGet); !isOverdue(reply) {
-			w.failf("%w: nobody knows if the key has ended, and the reply is %v", ErrUnsafe, reply)
-		}
-		w.runFor(left + time.Second)
-	}
+// expectQuotaOver is the same for one key.
+func (w *world) expectQuotaOver(slot uint16, at *process) {
 	if w.doIn(slot, at, "quota", engine.Read, versionedGet).Items[0].Int != 0 {
 		w.failf("%w: the key has outlasted its deadline", ErrUnsafe)
 	}
@@ -89,7 +69,7 @@ func (w *world) expectQuotaOver(slot uint16, at *process, left time.Duration) {
 
 func TestWritesBeforeTheLastMemberIsBackMakeNoKeyOverdue(t *testing.T) {
 	for _, skew := range []time.Duration{0, -time.Hour} {
-		tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 			l, last := w.takeLocks(), w.follower().machine
 			w.cutPower(last)
 			w.setClocks(skew) // as before a time service has been reached
@@ -105,7 +85,7 @@ func TestWritesBeforeTheLastMemberIsBackMakeNoKeyOverdue(t *testing.T) {
 
 func TestAnOutageThatAllHaveConfirmedStaysSettled(t *testing.T) {
 	for _, written := range []bool{false, true} {
-		tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 			l := w.takeLocks()
 			w.cutPower()
 			w.awaitHealth()
@@ -130,7 +110,7 @@ func TestOneSlowClockOfTwoHidesNoDispute(t *testing.T) {
 		{(*world).owner, time.Hour, false}, {(*world).owner, time.Hour, true}, {(*world).owner, outage / 2, true},
 		{(*world).follower, time.Hour, false}, {(*world).follower, time.Hour, true},
 	} {
-		tellInBothFormats(t, 3, 0, usual, func(w *world) {
+		tellWith(t, 3, 0, usual, func(w *world) {
 			l := w.takeLocks()
 			w.cutPower()
 			w.awaitHealth()
@@ -155,7 +135,7 @@ func TestOneSlowClockOfTwoHidesNoDispute(t *testing.T) {
 func TestTheFirstReadAfterAPowerCutIsNotRefused(t *testing.T) {
 	const slots = 3 * manySlots // To ask about so many takes longer than to take them over.
 	const last = slots - 1
-	tellInBothFormats(t, 3, 0, func(p *profile) { p.slots, p.limits.PageRecords = slots, 2 }, func(w *world) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.PageRecords = slots, 2 }, func(w *world) {
 		for slot := range uint16(slots) {
 			w.doIn(slot, w.running()[0], "quota", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: outage.Milliseconds() / 2})
 		}
@@ -163,14 +143,14 @@ func TestTheFirstReadAfterAPowerCutIsNotRefused(t *testing.T) {
 		w.runFor(outage)
 		w.reboot(w.machines...)
 		w.runWhile(recoveryTime, func() bool { return len(w.owners(last)) == 0 })
-		w.expectQuotaOver(last, w.owners(last)[0], outage/2)
+		w.expectQuotaOver(last, w.owners(last)[0])
 	})
 }
 
 // One member has lost its marker but not its clock, and can tell the others that the clocks have stepped.
 func TestTheFirstReadBesideAMemberThatKnowsIsNotRefused(t *testing.T) {
 	const slots = 3 * manySlots
-	tellInBothFormats(t, 3, 0, func(p *profile) { p.slots, p.limits.PageRecords = slots, 2 }, func(w *world) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.PageRecords = slots, 2 }, func(w *world) {
 		const last = slots - 1
 		for slot := range uint16(slots) {
 			w.doIn(slot, w.running()[0], "quota", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: time.Hour.Milliseconds() / 2})
@@ -210,7 +190,7 @@ func TestAMemberThatRanOnKeepsWrittenKeysFromTheWallClock(t *testing.T) {
 	}
 	for name, story := range afterwards {
 		t.Run(name, func(t *testing.T) {
-			tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+			tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 				l, witness := w.takeLocks(), w.follower()
 				w.doIn(0, w.owner(), lockNames[0], engine.Write, op.Op{Code: op.Delete}) // All would learn its age.
 				w.runFor(time.Second)
@@ -221,12 +201,8 @@ func TestAMemberThatRanOnKeepsWrittenKeysFromTheWallClock(t *testing.T) {
 				w.awaitHealth()
 				story(w, witness.machine)
 				w.runFor(time.Second)
-				if w.upgrade.from == release.V5 { // A head does not say that the witness has dated it.
-					l.expectExpiriesRefused()
-				} else {
-					w.awaitHealth()
-					l.expectAt(w.now-l.end, false, true, true)
-				}
+				w.awaitHealth()
+				l.expectAt(w.now-l.end, false, true, true)
 				w.setClocks(0)
 				l.expectAt(-500*time.Millisecond, false, true, true)
 			})
@@ -238,7 +214,7 @@ func TestAMemberThatRanOnKeepsWrittenKeysFromTheWallClock(t *testing.T) {
 func TestStepsOfAllClocksBeforeAPowerCutMoveNoExpiry(t *testing.T) {
 	const h = time.Hour
 	for _, skews := range [][]time.Duration{{-h, 0, 0}, {0, h, h}, {0, h, 0, 0}, {0, h, 0}, {0, -h, 0}} {
-		tellInBothFormats(t, 3, 0, usual, func(w *world) {
+		tellWith(t, 3, 0, usual, func(w *world) {
 			w.setClocks(skews[0])
 			w.runFor(time.Second)
 			l := w.takeTimedLocks(0)
@@ -262,7 +238,7 @@ func TestStepsOfAllClocksBeforeAPowerCutMoveNoExpiry(t *testing.T) {
 }
 
 func TestAMemberThatRanOnDatesWhatWasWrittenWithoutIt(t *testing.T) {
-	tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 		l, witness := w.takeLocks(), w.follower()
 		w.runFor(time.Second)
 		w.rebootBeside(witness, outage)
@@ -278,7 +254,7 @@ func TestAMemberThatRanOnDatesWhatWasWrittenWithoutIt(t *testing.T) {
 }
 
 func TestAMemberThatRanOnShortensNoRenewal(t *testing.T) {
-	tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 		l, witness := w.takeLocks(), w.follower()
 		w.runFor(time.Second)
 		w.rebootBeside(witness, outage)
@@ -317,7 +293,7 @@ func TestAnAnswerThatIsSlowToComeLeavesNoKeyToTheWallClock(t *testing.T) {
 
 func tellOfASlowAnswer(t *testing.T, untilStep time.Duration) {
 	for between := time.Duration(0); between <= 3*oneWay; between += oneWay / 2 {
-		tellInBothFormats(t, 3, 0, usual, func(w *world) {
+		tellWith(t, 3, 0, usual, func(w *world) {
 			slow := w.follower()
 			others := slices.DeleteFunc(w.running(), func(p *process) bool { return p == slow })
 			slow.paused = true
@@ -342,7 +318,7 @@ func tellOfASlowAnswer(t *testing.T, untilStep time.Duration) {
 // A rebooted member has measured no round trip yet, so it cannot tell that the first ones are unusually long.
 func TestAnAgeThatComesLateOnANewLinkMakesNoLockLate(t *testing.T) {
 	for at := time.Duration(0); at <= 6*oneWay; at += oneWay / 2 {
-		tellInBothFormats(t, 3, 0, usual, func(w *world) {
+		tellWith(t, 3, 0, usual, func(w *world) {
 			l, rebooted := w.takeLocks(), w.owner().machine
 			rebooted.powerOff()
 			w.runFor(5 * time.Second)

@@ -25,7 +25,7 @@ func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 		} {
 			w := newWorld(1, nil)
 			if how.upgrading {
-				w.upgrade = upgrade{from: release.V5, finished: 40 * time.Second}
+				w.upgrade = upgrade{from: release.Oldest, finished: 40 * time.Second}
 			}
 			tellIn(t, w, 3, 1, automatic(setting), func(w *world) {
 				x, z := w.machines[0], w.machines[2]

@@ -19,7 +19,7 @@ import (
 
 const membersInField = 5
 
-// addRosters gives them to one seed in three, none of which starts before the upgrade's finish.
+// addRosters gives them to one seed in three.
 func (p *profile) addRosters(seed uint64) {
 	if seed%3 == 2 && p.uses[0] != rush {
 		p.uses = append(p.uses, roster)

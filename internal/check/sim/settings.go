@@ -46,7 +46,6 @@ func (w *world) changeSettings() {
 	}
 	w.after(w.between(20*time.Millisecond, 3*time.Second), w.changeSettings)
 	switch w.forgive(); {
-	case w.upgrade.versionAt(w.now, 7) == release.V5:
 	case w.chance(0.4):
 		w.setWindow(pick(w.rng, w.profile.window, longWindow))
 	case w.set.Replicas == 3 || w.chance(0.5):

@@ -9,8 +9,6 @@ import (
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/engine/hub"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // sharded gives a story two slots in each of four shards.
@@ -149,34 +147,6 @@ func TestABatchIsAnsweredOnlyOnceItsLastShardHasStoredIt(t *testing.T) {
 		member.stepSoon()
 		w.expect(history.OK, first, second)
 		away.boot()
-	})
-}
-
-// The nodes follow a peer of release 5 onto four channels, and leave those again at the finish.
-func TestChangesOfChannelsFailNoRequestAndKeepTheOwners(t *testing.T) {
-	const spreadAt, finished = 3 * time.Second, 4 * time.Second
-	w := newWorld(1, nil)
-	w.upgrade = upgrade{from: release.V5, finished: finished, gossipHop: 100 * time.Millisecond}
-	tellIn(t, w, 3, 8, func(p *profile) { sharded(p); p.sharding.channelsFrom = spreadAt }, func(w *world) {
-		w.spreadKeys()
-		if w.now >= spreadAt-time.Second/2 {
-			w.failf("the story starts too late")
-		}
-		w.runFor(spreadAt - time.Second/2 - w.now)
-		before, lastOnOthers := w.takeoversSoFar(), time.Duration(0)
-		w.net.onSend = func(frame engine.Frame) {
-			if frame.Channel > 0 && frame.Channel < hub.OldChannels {
-				lastOnOthers = w.now
-			}
-		}
-		var attempts []*attempt
-		for ; w.now < finished+time.Second; w.runFor(4*oneWay + time.Millisecond) {
-			attempts = slices.Concat(attempts, w.askAll(increment), w.askAll(read))
-		}
-		w.expectWithin(8*oneWay, history.OK, attempts...)
-		if takeovers := w.takeoversSoFar() - before; takeovers > 0 || lastOnOthers < finished-time.Second/10 || lastOnOthers > finished+time.Second/2 {
-			t.Errorf("%d takeovers, and the other channels were last used at %v", takeovers, lastOnOthers)
-		}
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/check/model"
 	"github.com/regrid/regrid/internal/lines"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // A shop is the keys of one hash tag, with every feature that they can have: all types, expiries, a lease with its
@@ -55,13 +54,10 @@ var (
 	}
 )
 
-// addShops leaves no other keys. Format 5 has none of their features.
+// addShops leaves no other keys.
 func (w *world) addShops() {
 	p := &w.profile
 	p.uses, p.keys = []use{shop}, min(p.keys, 1+p.slots)
-	if w.upgrade.from == release.V5 {
-		w.upgrade.from = release.V6
-	}
 }
 
 func (w *world) newShop(k *key) *stocked {

@@ -7,7 +7,7 @@ import (
 
 // The owner's volume runs on another machine, and comes back to the first, which has not rebooted.
 func TestAVolumeThatReturnsToItsMachineMakesNoLockLate(t *testing.T) {
-	tellInBothFormats(t, 3, 0, usual, func(w *world) {
+	tellWith(t, 3, 0, usual, func(w *world) {
 		l, m := w.takeLocks(), w.owner().machine
 		home, mono, stepped := m.bootID, m.mono, m.stepped
 		w.interrupt((*machine).powerOff, m)

@@ -35,9 +35,8 @@ type stepper struct {
 	linksDue time.Duration
 	// stuck are the shards whose steps a story keeps from ending, and begun those with one under way.
 	stuck, begun hub.Mask
-	// told is what the core was last told, and heardOfChannels whether it has had a notice as from release 5.
-	told            settings
-	heardOfChannels bool
+	// told is what the core was last told.
+	told settings
 }
 
 type settings struct {
@@ -75,16 +74,14 @@ func (p *process) submit(request *engine.Request) {
 	p.stepSoon()
 }
 
-// receive queues a frame of the first channel, which is all that a cluster has once its upgrade is finished.
-func (p *process) receive(e *end, frame []byte) { p.receiveOn(e, packet{0, frame}) }
-
-func (p *process) receiveOn(e *end, k packet) {
+// receive queues a frame.
+func (p *process) receive(e *end, frame []byte) {
 	p.linkInput(func(links *hub.Hub) {
 		if p.trace != nil {
-			p.logf("%v <- %v on %d: %s", p, e.other.owner, k.channel, k.describe())
+			p.logf("%v <- %v: %s", p, e.other.owner, describeFrame(frame))
 		}
-		held := &hold{frame: k.frame, count: 1}
-		if err := links.Receive(k.channel, e.peer(), k.frame, held); err != nil {
+		held := &hold{frame: frame, count: 1}
+		if err := links.Receive(e.peer(), frame, held); err != nil {
 			p.failf("%v refuses a frame from %v: %v", p, e.other.owner, err)
 		}
 		held.Release()
@@ -176,7 +173,6 @@ func (p *process) needsStep(shard int) bool {
 func (p *process) listen() {
 	p.core.Listen(p.mono, p.clock.wall(p.now))
 	p.core.Links.SetJams(p.drawJams())
-	p.hearOfChannels()
 	p.runInputs(false)
 	p.core.Links.Tick()
 }

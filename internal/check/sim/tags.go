@@ -40,10 +40,8 @@ func (p *profile) addTags(t *timeline) {
 func (w *world) newTag(k *key) *tagged {
 	t := &tagged{steps: make([][]history.Step, 1)}
 	for i, u := range memberUses {
-		if u != roster || w.upgrade == (upgrade{}) {
-			t.members = append(t.members, &key{name: fmt.Sprint(k.name, ".", i, ".", w.rng.IntN(2)), use: u, token: k.token})
-			t.steps[0] = append(t.steps[0], history.Step{Command: history.Command{Kind: history.Get}, Key: i})
-		}
+		t.members = append(t.members, &key{name: fmt.Sprint(k.name, ".", i, ".", w.rng.IntN(2)), use: u, token: k.token})
+		t.steps[0] = append(t.steps[0], history.Step{Command: history.Command{Kind: history.Get}, Key: i})
 	}
 	t.Tag, t.favoured = history.NewTag(len(t.members)), w.rng.Perm(len(t.members))[:2+w.rng.IntN(len(t.members)-1)]
 	return t

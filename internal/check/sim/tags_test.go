@@ -14,7 +14,6 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/joint"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -182,9 +181,7 @@ func TestTransactionsLeaveNothingBehind(t *testing.T) {
 }
 
 func TestATransactionBeyondALimitChangesNothing(t *testing.T) {
-	w := newWorld(1, nil)
-	w.upgrade = upgrade{from: release.V5, finished: 3 * time.Second}
-	tellIn(t, w, 3, 0, func(*profile) {}, func(w *world) {
+	tellWith(t, 3, 0, func(*profile) {}, func(w *world) {
 		refused := func(want op.Fault, step op.Op, names ...string) {
 			if err := w.writeEach(step, names...).Err(); !errors.Is(err, want) {
 				w.failf("got %v, not %w", err, want)
@@ -192,8 +189,6 @@ func TestATransactionBeyondALimitChangesNothing(t *testing.T) {
 			w.expectValues(`["1" ""]`, "n0", "n1")
 		}
 		w.write("n0", addOne)
-		refused(op.OneKeyYet, addOne, "n0", "n1")
-		w.runFor(3 * time.Second)
 		refused(op.TooManyKeys, addOne, manyNames(op.MaxKeys+1)...)
 		refused(op.Malformed, addOne, "n0", "n1", "n0")
 		refused(op.ChangesTooMuch, op.Op{Code: op.Patch, Number: op.MaxValue * 3 / 4, Value: []byte("x")}, manyNames(3)...)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // These stories hold only for expiries of format 6, whose terms never change.
@@ -302,102 +301,6 @@ func TestAClockThatHasStoodStillMovesNoLock(t *testing.T) {
 	})
 }
 
-func TestLocksEndOnTimeThroughTheFinishOfAnUpgrade(t *testing.T) {
-	w := newWorld(1, nil)
-	w.upgrade = upgrade{from: release.V5, finished: term / 2, gossipHop: 100 * time.Millisecond}
-	tellIn(t, w, 5, 0, func(p *profile) { automatic(engine.FourOfFive)(p); p.limits.TidyRecords = 100 }, func(w *world) {
-		l := w.takeLocks()
-		w.runFor(w.upgrade.finished + 5*time.Second - w.now)
-		witness := w.follower()
-		witness.paused = true
-		w.runFor(2 * time.Second)
-		l.refuseRival()
-		w.rebootBeside(witness, 3*time.Second) // Only a converted lease can then be dated.
-		witness.resume()
-		l.expectOnTime()
-	})
-}
-
-// The owner has had no time to convert the keys, or to store the step in them. On full nodes it would have no room.
-func TestAKeyThatWasNotConvertedNeitherEndsEarlyNorIsServedLate(t *testing.T) {
-	const keys = 500
-	for _, step := range []time.Duration{0, time.Hour} {
-		w := newWorld(1, nil)
-		w.upgrade = upgrade{from: release.V5, finished: term / 2, gossipHop: 100 * time.Millisecond}
-		tellIn(t, w, 3, 0, func(p *profile) { p.limits.TidyRecords = 1 }, func(w *world) {
-			for i := range keys {
-				w.doIn(0, w.owner(), fmt.Sprint("k", i), engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: 3 * term.Milliseconds()})
-			}
-			end := w.now + 3*term
-			w.runFor(w.upgrade.finished + 500*time.Millisecond - w.now)
-			w.setClocks(step)
-			w.runFor(200 * time.Millisecond)
-			w.cutPower()
-			expect := func(complaint string, ok func(present, overdue bool) bool) {
-				for i := 0; i < keys; i += keys / 20 {
-					key := fmt.Sprint("k", i)
-					overdue := isOverdue(w.tryIn(0, w.owner(), key, engine.Read, versionedGet))
-					if !ok(!overdue && w.holds(key), overdue) {
-						w.failf("%w: key %d %s", ErrUnsafe, i, complaint)
-					}
-				}
-			}
-			expect("has ended early", func(present, overdue bool) bool { return present || overdue && step > 0 })
-			w.runFor(end + time.Second - w.now)
-			expect("is served past its end", func(present, _ bool) bool { return !present })
-			w.runFor(outage + 5*time.Second)
-			expect("has outlasted its countdown", func(present, overdue bool) bool { return !present && !overdue })
-		})
-	}
-}
-
-// The nodes are full, and run on from the power cut through the finish. So they have stored neither a step nor a term.
-func TestAKeyThatOutlivedAPowerCutBeforeTheFinishDoesNotEndEarlyAfterIt(t *testing.T) {
-	for name, steps := range map[string]struct{ beforeCut, beforeFinish, afterFinish time.Duration }{
-		"no step":                  {},
-		"a step before the cut":    {term, term, term},
-		"a step before the finish": {0, term, term},
-		"a step after the finish":  {0, 0, term},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(1, nil)
-			w.upgrade = upgrade{from: release.V5, finished: term, gossipHop: 100 * time.Millisecond}
-			tellIn(t, w, 3, 0, usual, func(w *world) {
-				end := w.now + 3*term
-				w.doIn(0, w.owner(), "k", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: 3 * term.Milliseconds()})
-				for _, m := range w.machines {
-					m.memory = engine.Memory{Full: 1, Brim: 1}
-				}
-				w.restartRunning()
-				w.setClocks(steps.beforeCut)
-				w.cutPower()
-				w.setClocks(steps.beforeFinish)
-				w.runFor(w.upgrade.finished + time.Second - w.now)
-				w.setClocks(steps.afterFinish)
-				expect := func(at time.Duration, want string) {
-					w.runFor(at - w.now)
-					got := "ended"
-					if isOverdue(w.tryIn(0, w.owner(), "k", engine.Read, versionedGet)) {
-						got = "overdue"
-					} else if w.holds("k") {
-						got = "served"
-					}
-					if got != want {
-						w.failf("%w: %v from its end, the key is %s", ErrUnsafe, w.now-end, got)
-					}
-				}
-				if steps.afterFinish == 0 {
-					expect(end-500*time.Millisecond, "served")
-				} else {
-					expect(end-500*time.Millisecond, "overdue")
-				}
-				expect(end+time.Second, "overdue")
-				expect(end+outage+5*time.Second, "ended")
-			})
-		})
-	}
-}
-
 // Asking for one key's age at each tick would take a quarter of a minute.
 func TestARebootTakesNoQuestionForEachKey(t *testing.T) {
 	const keys = 3000
@@ -422,7 +325,7 @@ func TestARebootTakesNoQuestionForEachKey(t *testing.T) {
 func TestOneWrongClockIsOutvotedBesideANodeThatHasGone(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		for _, wrong := range []func(*world) *process{(*world).owner, (*world).follower} {
-			tellInBothFormats(t, 3, 0, usual, func(w *world) {
+			tellWith(t, 3, 0, usual, func(w *world) {
 				w.follower().powerOff()
 				wrong(w).clock.skew = skew
 				w.runFor(3 * time.Second)

@@ -9,7 +9,6 @@ import (
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 const term = 40 * time.Second
@@ -24,16 +23,6 @@ type locks struct {
 var lockNames = []string{"lease", "expiry", "deadline"}
 
 func usual(*profile) {}
-
-// tellInBothFormats plays a story in a cluster that is still at release.V5, too. That dates its expiries in another way.
-func tellInBothFormats(t *testing.T, nodes, keys int, adjust func(*profile), story func(w *world)) {
-	t.Run("format 5", func(t *testing.T) {
-		w := newWorld(1, nil)
-		w.upgrade = upgrade{from: release.V5, finished: 24 * time.Hour}
-		tellIn(t, w, nodes, keys, adjust, story)
-	})
-	t.Run("format 6", func(t *testing.T) { tellWith(t, nodes, keys, adjust, story) })
-}
 
 // restartRunning makes the nodes forget all that they have not stored, such as the clocks of those that are away.
 func (w *world) restartRunning() {
@@ -122,7 +111,7 @@ func kill(m *machine) { m.kill(false) }
 // tellOfLocks has all wall clocks jump once the locks are taken, so that only monotonic ones can be right.
 func tellOfLocks(t *testing.T, nodes int, story func(w *world)) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
-		tellInBothFormats(t, nodes, 0, replicas(3), func(w *world) {
+		tellWith(t, nodes, 0, replicas(3), func(w *world) {
 			l := w.takeLocks()
 			for _, m := range w.machines {
 				m.clock.skew = skew
@@ -167,7 +156,7 @@ func TestLocksEndOnTimeAfterTheirSlotHasMoved(t *testing.T) {
 }
 
 func TestLocksEndOnTimeThoughTheyWereTakenDuringAPause(t *testing.T) {
-	tellInBothFormats(t, 3, 0, usual, func(w *world) {
+	tellWith(t, 3, 0, usual, func(w *world) {
 		paused := w.follower()
 		paused.paused = true
 		l := w.takeLocks()
@@ -182,7 +171,7 @@ func TestLocksEndOnTimeThoughTheyWereTakenDuringAPause(t *testing.T) {
 // The owner is back from a reboot long before it has asked about all of its keys, and every wall clock says that they have ended.
 func TestNoLockGoesByTheWallClockBeforeTheOwnerHasAsked(t *testing.T) {
 	const keys = 1500
-	tellInBothFormats(t, 3, 0, func(p *profile) { p.limits.PageRecords = 1 }, func(w *world) {
+	tellWith(t, 3, 0, func(p *profile) { p.limits.PageRecords = 1 }, func(w *world) {
 		owner := w.owner().machine
 		for i := range keys {
 			w.doIn(0, w.owner(), fmt.Sprint("lock", i), engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: time.Hour.Milliseconds() / 2})
@@ -210,7 +199,7 @@ var versionedGet = op.Op{Code: op.Get, Shape: op.Versioned}
 
 // The four that serve have no age for the locks, and their wall clocks say that all have ended.
 func TestNoLockGoesByTheWallClockWhileAMemberMayKnowItsAge(t *testing.T) {
-	tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 		l, away := w.takeLocks(), w.follower()
 		w.runFor(time.Second)
 		away.paused = true
@@ -235,7 +224,7 @@ func TestNoLockGoesByTheWallClockWhileAMemberMayKnowItsAge(t *testing.T) {
 // The same as above, to the four that serve. But the clocks are right, and the outage was long.
 func TestNoExpiredKeyIsServedWhileAMemberIsAway(t *testing.T) {
 	for _, written := range []bool{false, true} {
-		tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 			l, away := w.takeLocks(), w.follower().machine
 			for _, m := range w.machines {
 				m.powerOff()
@@ -264,14 +253,14 @@ func TestNoExpiredKeyIsServedWhileAMemberIsAway(t *testing.T) {
 			away.boot()
 			w.awaitHealth()
 			w.runFor(time.Second)
-			expectNoneServed(w.keepsBothEnds())
+			expectNoneServed(false)
 		})
 	}
 }
 
 // Waiters keep writing. Their last writes wait in paused members, which outlive the owner.
 func TestAPauseMakesNoLockLate(t *testing.T) {
-	tellInBothFormats(t, 3, 0, usual, func(w *world) {
+	tellWith(t, 3, 0, usual, func(w *world) {
 		l, owner := w.takeLocks(), w.owner()
 		others := slices.DeleteFunc(slices.Clone(w.running()), func(p *process) bool { return p == owner })
 		for _, p := range others {
@@ -291,7 +280,7 @@ func TestAPauseMakesNoLockLate(t *testing.T) {
 }
 
 func TestALeaseCountsTheIdleTimeBeforeAPowerCut(t *testing.T) {
-	tellInBothFormats(t, 3, 0, usual, func(w *world) {
+	tellWith(t, 3, 0, usual, func(w *world) {
 		l := w.takeLocks()
 		w.runFor(term / 2)
 		w.interrupt((*machine).powerOff, w.machines...)
@@ -301,7 +290,7 @@ func TestALeaseCountsTheIdleTimeBeforeAPowerCut(t *testing.T) {
 }
 
 func TestWritesDoNotLengthenAnExpiry(t *testing.T) {
-	tellInBothFormats(t, 1, 0, usual, func(w *world) {
+	tellWith(t, 1, 0, usual, func(w *world) {
 		w.doIn(0, w.owner(), "hot", engine.Write, op.Op{Code: op.Set, Value: []byte("0"), Expiry: op.ExpireAt, Millis: epoch.Add(w.now + time.Hour).UnixMilli()})
 		end := w.now + time.Hour
 		for range 20_000 {
@@ -315,7 +304,7 @@ func TestWritesDoNotLengthenAnExpiry(t *testing.T) {
 }
 
 func TestAFastMonotonicClockEndsNoExpiryEarly(t *testing.T) {
-	tellInBothFormats(t, 3, 0, usual, func(w *world) {
+	tellWith(t, 3, 0, usual, func(w *world) {
 		w.owner().clock.drift = maxDrift
 		l := w.takeLocks()
 		w.runFor(l.end - 3*oneWay - w.now)
@@ -327,7 +316,7 @@ func TestAFastMonotonicClockEndsNoExpiryEarly(t *testing.T) {
 
 // The owner's monotonic clock is fast, so the next owner would still give the key a little time.
 func TestAKeyThatAScanHasLeftOutStaysGone(t *testing.T) {
-	tellInBothFormats(t, 3, 0, usual, func(w *world) {
+	tellWith(t, 3, 0, usual, func(w *world) {
 		owner := w.owner()
 		owner.clock.drift = maxDrift
 		// The owner tidies when the first key ends, and then rests.
@@ -352,7 +341,7 @@ func TestAKeyThatAScanHasLeftOutStaysGone(t *testing.T) {
 func TestTheFirstWriteAfterAPowerCutLengthensNoExpiry(t *testing.T) {
 	const last = manySlots - 1
 	slowly := func(p *profile) { p.slots, p.limits.PageRecords = manySlots, 2 }
-	tellInBothFormats(t, 3, 0, slowly, func(w *world) {
+	tellWith(t, 3, 0, slowly, func(w *world) {
 		end := w.now + 15*time.Second
 		for slot := range uint16(manySlots) {
 			w.doIn(slot, w.running()[0], "quota", engine.Write, op.Op{Code: op.Set, Value: []byte("1"), Expiry: op.ExpireAt, Millis: epoch.Add(end).UnixMilli()})
@@ -364,7 +353,7 @@ func TestTheFirstWriteAfterAPowerCutLengthensNoExpiry(t *testing.T) {
 		w.runWhile(recoveryTime, func() bool { return len(w.owners(last)) == 0 })
 		w.doIn(last, w.owners(last)[0], "quota", engine.Write, op.Op{Code: op.Add, Number: 1})
 		w.runFor(end + time.Second - w.now)
-		w.expectQuotaOver(last, w.running()[0], 3*time.Second)
+		w.expectQuotaOver(last, w.running()[0])
 	})
 }
 
@@ -387,7 +376,7 @@ func (w *world) promote(m *machine) {
 func TestOneWrongClockEndsNoLockEarly(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		for _, atFirst := range []bool{true, false} {
-			tellInBothFormats(t, 3, 0, usual, func(w *world) {
+			tellWith(t, 3, 0, usual, func(w *world) {
 				wrong := w.owner().machine
 				if atFirst {
 					wrong.clock.skew = skew
@@ -412,7 +401,7 @@ func TestOneWrongClockEndsNoLockEarly(t *testing.T) {
 // An expiry at a time of day is refused meanwhile, and the lock is taken once the third clock is back.
 func TestOfTwoClocksThatDisagreeNeitherEndsALockEarly(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
-		tellInBothFormats(t, 3, 0, usual, func(w *world) {
+		tellWith(t, 3, 0, usual, func(w *world) {
 			away := w.follower().machine
 			away.powerOff()
 			w.restartRunning()

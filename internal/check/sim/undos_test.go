@@ -1,27 +1,25 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/wire"
 )
 
 // These stories are about the expiries that a takeover restores.
 
 // tearLocks has all members store the pieces of a transaction on the locks, but for one on another key.
-func (w *world) tearLocks(step op.Op) {
+func (w *world) tearLocks(step op.Op, thenATerm bool) {
 	w.loseAccepts("utorn")
 	whole := onEach(step, append([]string{"torn"}, lockNames...)...)
 	for _, last := range []op.Op{{Code: op.Set}, {Code: op.Delete, At: 1}} { // The first is absent, and a lease takes no SET.
 		whole.Items = wire.AppendBytes(whole.Items, last.Append(nil))
 	}
 	w.begin("torn", engine.Write, whole)
-	if w.upgrade.from == release.V6 { // A tenure's first term has members forget those that nothing names.
+	if thenATerm { // A tenure's first term has members forget those that nothing names.
 		w.begin("next", engine.Write, setForAnHour)
 	}
 	w.owner().kill(false)
@@ -58,63 +56,24 @@ var beforeTheTakeover = map[string]func(w *world){
 // The wall clocks jump, so that only monotonic ones can be right.
 func TestLocksThatAreTakenBackEndOnTime(t *testing.T) {
 	for name, story := range beforeTheTakeover {
-		for _, format := range []release.Version{release.V5, release.V6} {
-			t.Run(fmt.Sprintf("%s, format %d", name, format), func(t *testing.T) {
-				for _, step := range []op.Op{setForAnHour, {Code: op.Delete}} {
-					w := newWorld(1, nil)
-					w.upgrade = upgrade{from: format, finished: term / 2}
-					tellIn(t, w, 3, 0, untidy, func(w *world) {
-						l := w.takeLocks()
-						if format == release.V6 { // In format 5, converting the later key would give members a mark.
-							w.passTenures()
-						}
-						w.runFor(w.upgrade.finished + 500*time.Millisecond - w.now)
-						w.tearLocks(step)
-						story(w)
-						w.expectTakenBack(len(lockNames))
-						w.setClocks(time.Hour)
-						l.expectOnTime()
-					})
-				}
-			})
-		}
-	}
-}
-
-func untidy(p *profile) { p.limits.TidyRecords = 0 }
-
-// Such locks stay in format 5, so that the member that has run on can date them when it is back.
-func TestLocksOfUnknownAgeThatAreTakenBackEndNoLater(t *testing.T) {
-	for _, witnessReboots := range []bool{false, true} {
-		w := newWorld(1, nil)
-		w.upgrade = upgrade{from: release.V5, finished: term / 4}
-		tellIn(t, w, 5, 0, func(p *profile) { automatic(engine.FourOfFive)(p); untidy(p) }, func(w *world) {
-			const down = 4 * time.Second
-			l, witness := w.takeLocks(), w.follower()
-			w.runFor(time.Second)
-			w.rebootBeside(witness, down)
-			w.runFor(term/2 - w.now)
-			owner := w.owner().machine
-			w.tearLocks(op.Op{Code: op.Delete})
-			for _, p := range w.running() {
-				if p != witness {
-					p.kill(false)
-					w.after(3*time.Second, p.boot)
-				}
-			}
-			w.runFor(3 * time.Second)
-			w.expectTakenBack(len(lockNames))
-			if owner.boot(); witnessReboots {
-				w.interrupt((*machine).powerOff, witness.machine)
-				l.expectHeld()
-				l.expectAt(down+2*time.Second, false, false, false)
-			} else {
-				witness.resume()
-				l.expectOnTime()
+		t.Run(name, func(t *testing.T) {
+			for _, step := range []op.Op{setForAnHour, {Code: op.Delete}} {
+				tellWith(t, 3, 0, untidy, func(w *world) {
+					l := w.takeLocks()
+					w.passTenures()
+					w.runFor(term/2 + 500*time.Millisecond - w.now)
+					w.tearLocks(step, true)
+					story(w)
+					w.expectTakenBack(len(lockNames))
+					w.setClocks(time.Hour)
+					l.expectOnTime()
+				})
 			}
 		})
 	}
 }
+
+func untidy(p *profile) { p.limits.TidyRecords = 0 }
 
 func TestACutKeepsTheClockOfALeaseThatItHasSetAside(t *testing.T) {
 	tell(t, 3, 0, func(w *world) {

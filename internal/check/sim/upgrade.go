@@ -14,16 +14,13 @@ type upgrade struct {
 	finished, gossipHop time.Duration
 }
 
-// upgradeOf starts one seed in three at version 5, and one in six at version 6. Its upgrade is finished within the
+// upgradeOf starts half of the seeds at the version before. Its upgrade is finished within the
 // first seconds, which some runs do not reach. It draws no random number, so it changes no other run.
 func upgradeOf(seed uint64) upgrade {
-	from := release.V5
-	if seed%6 == 1 {
-		from = release.V6
-	} else if seed%3 != 0 {
+	if seed%6 != 1 && seed%3 != 0 {
 		return upgrade{}
 	}
-	return upgrade{from: from, finished: time.Duration(1+seed%61) * 100 * time.Millisecond, gossipHop: time.Duration(seed%7) * 20 * time.Millisecond}
+	return upgrade{from: release.Oldest, finished: time.Duration(1+seed%61) * 100 * time.Millisecond, gossipHop: time.Duration(seed%7) * 20 * time.Millisecond}
 }
 
 func (u upgrade) knownToAll() time.Duration { return u.finished + 8*u.gossipHop }

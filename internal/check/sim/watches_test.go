@@ -7,7 +7,6 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // watching is a watch on a key of slot 0.
@@ -129,14 +128,6 @@ func TestAStandingWatchFailsOnANodeThatIsCutOff(t *testing.T) {
 	tellOfWatch(t, func(w *world, through *process, s *watching) {
 		w.isolate(through.machine)
 		w.expectEnd(s, 2*time.Second, engine.Unavailable)
-	})
-}
-
-func TestNoWatchStandsBeforeTheUpgradeIsFinished(t *testing.T) {
-	w := newWorld(1, nil)
-	w.upgrade = upgrade{from: release.V5, finished: 24 * time.Hour}
-	tellIn(t, w, 3, 0, func(*profile) {}, func(w *world) {
-		w.expectEnd(w.watchKey(w.follower(), "w", 0, time.Minute), engine.MaxHold+6*oneWay, engine.OK)
 	})
 }
 

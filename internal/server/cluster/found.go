@@ -21,7 +21,7 @@ type Hello struct {
 	// Uptime tells which of two processes was started first.
 	Uptime  time.Duration `json:"uptime"`
 	Cluster uint64        `json:"cluster,omitempty"`
-	// NewestProtocol is the newest version that the node can run at. Release 3 leaves it out.
+	// NewestProtocol is the newest version that the node can run at.
 	NewestProtocol release.Version `json:"newestProtocol,omitempty"`
 	// Claimed is set between the two steps of init.
 	Claimed bool `json:"claimed,omitempty"`

@@ -115,7 +115,7 @@ func (a *Agent) enrol(ctx context.Context) error {
 		return errRemoved
 	}
 	entry, _ := m.Node(a.self.ID)
-	if entry == m.EntryFor(a.self) || entry.State.Departing() && listed(m, a.self) && !a.outlivesSuccessor(ctx, m) {
+	if entry == a.self || entry.State.Departing() && listed(m, a.self) && !a.outlivesSuccessor(ctx, m) {
 		a.unvetted.Store(false)
 		return nil
 	}

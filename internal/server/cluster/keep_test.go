@@ -88,16 +88,20 @@ func TestAStewardWhoseDiskHangsStillFollowsAndChangesTheMap(t *testing.T) {
 	}
 }
 
-// upgrading is a stage whose cluster runs at release 5.
+// upgrading is a stage whose cluster runs at release 7.
 func upgrading(t *testing.T) *stage {
 	s := newStage(t)
 	s.idle = shard.New(engine.Config{ID: 2, Incarnation: 1, Run: 1})
-	d := s.steward.currentMap().Edit()
-	d.Format = clustermap.FormatOf(release.V5)
-	m, err := d.Finish()
-	must(t, err)
-	must(t, s.steward.file.Update(func(r *identity.Record) error { r.Map = m; return nil }))
+	s.steward.putBackTo(release.Oldest)
 	return s
+}
+
+func (p *actor) putBackTo(version release.Version) {
+	d := p.currentMap().Edit()
+	d.Format = clustermap.FormatOf(version)
+	m, err := d.Finish()
+	must(p.t, err)
+	must(p.t, p.file.Update(func(r *identity.Record) error { r.Map = m; return nil }))
 }
 
 // finishUpgradeAtOnce does so as if every slot served.
@@ -145,16 +149,17 @@ func TestFinishWritesNoMapUntilNoNodeCanGoBack(t *testing.T) {
 	must(t, other.try())
 	absent := s.start("absent", "absent:1", t.TempDir())
 	must(t, absent.try())
+	must(t, s.steward.edit(t.Context(), func(d *clustermap.Editor) error { d.Holds = nil; return nil })) // Some slots now need each node.
 	s.setReachable(absent, false, s.steward)
 	must(t, other.file.Flush())
 	must(t, os.RemoveAll(other.dir))
 	if err := s.finishUpgradeAtOnce(); err == nil || !strings.Contains(err.Error(), "n did not") {
 		t.Errorf("got %v", err)
 	}
-	if version := s.stewardsMap().Version(); version != release.V5 {
+	if version := s.stewardsMap().Version(); version != release.V7 {
 		t.Fatalf("the register has version %d", version)
 	}
-	if !s.steward.MayLink(absent.self.ID, release.V5) {
+	if !s.steward.MayLink(absent.self.ID, release.V7) {
 		t.Error("a finish that has failed shuts a node out")
 	}
 	if stored, err := os.ReadFile(filepath.Join(s.steward.dir, identity.FileName)); err != nil || !strings.HasPrefix(string(stored), "regrid identity 6 ") {
@@ -185,45 +190,47 @@ func TestNoLinkLeadsFromAFinishedUpgradeToANodeThatMissedIt(t *testing.T) {
 	}
 	s.setReachable(absent, false, s.steward, present)
 	must(t, s.finishUpgradeAtOnce())
-	expect("after the finish", s.steward, present, release.V5, true)
-	expect("after the finish", s.steward, absent, release.V5, false)
+	expect("after the finish", s.steward, present, release.V7, true)
+	expect("after the finish", s.steward, absent, release.V7, false)
 	expect("after the finish", s.steward, absent, release.Current, true)
-	expect("before it has heard", present, absent, release.V5, false)
-	expect("after a restart", s.launch("present", "present:1", present.copyOfDir()), absent, release.V5, false)
+	expect("before it has heard", present, absent, release.V7, false)
+	expect("after a restart", s.launch("present", "present:1", present.copyOfDir()), absent, release.V7, false)
 
-	expect("before it has heard", absent, present, release.V5, true)
+	expect("before it has heard", absent, present, release.V7, true)
 	must(t, absent.adopt(s.stewardsMap()))
-	expect("once it has heard", absent, present, release.V5, false)
+	expect("once it has heard", absent, present, release.V7, false)
 }
 
-// A cluster of version 5 may have nodes of three releases, and release 6 may finish its own upgrade there.
-func TestAFinishByRelease6EndsAtItsVersionAndExcusesNoLaterOne(t *testing.T) {
+// A cluster of version 6 may have nodes of release 7, which may finish its own upgrade there.
+func TestAFinishByRelease7EndsAtItsVersionAndExcusesNoLaterOne(t *testing.T) {
 	s := upgrading(t)
 	other := s.start("other", "other:1", t.TempDir())
 	must(t, other.try())
-	_, err := other.finishing(t.Context(), finishing{release.V6})
+	s.steward.putBackTo(release.V6)
+	other.putBackTo(release.V6)
+	_, err := other.finishing(t.Context(), finishing{release.V7})
 	must(t, err)
-	must(t, other.closeRanks(release.V6, []engine.NodeID{s.steward.self.ID, other.self.ID}))
-	if _, err := other.finishing(t.Context(), finishing{release.V7}); err == nil {
+	must(t, other.closeRanks(release.V7, []engine.NodeID{s.steward.self.ID, other.self.ID}))
+	if _, err := other.finishing(t.Context(), finishing{release.V8}); err == nil {
 		t.Error("it forgets whom the first finish has shut out")
 	}
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	go func() {
-		for other.Version() == release.V5 && ctx.Err() == nil {
+		for other.Version() == release.V6 && ctx.Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
 		cancel()
 	}()
-	if other.carryFinishThrough(ctx); other.Version() != release.V6 {
+	if other.carryFinishThrough(ctx); other.Version() != release.V7 {
 		t.Fatalf("it has gone to version %d", other.Version())
 	}
-	if !other.MayLink(s.steward.self.ID, release.V5) {
+	if !other.MayLink(s.steward.self.ID, release.V6) {
 		t.Error("the finishers end their link")
 	}
-	must(t, other.raiseTo(release.V7))
-	if other.MayLink(s.steward.self.ID, release.V6) {
-		t.Error("a node that missed the second finish keeps a link on which release 6 may be")
+	must(t, other.raiseTo(release.V8))
+	if other.MayLink(s.steward.self.ID, release.V7) {
+		t.Error("a node that missed the second finish keeps a link on which release 7 may be")
 	}
 }
 
@@ -245,12 +252,12 @@ func TestAnyNodeThatHasShutOthersOutEndsTheFinish(t *testing.T) {
 		t.Fatalf("it stays at version %d", told.Version())
 	}
 	must(t, untold.adopt(told.currentMap()))
-	if !told.MayLink(untold.self.ID, release.V5) || !untold.MayLink(told.self.ID, release.V5) {
+	if !told.MayLink(untold.self.ID, release.V7) || !untold.MayLink(told.self.ID, release.V7) {
 		t.Error("the two that are left end their link")
 	}
 	const newcomer = 7
 	for _, id := range []engine.NodeID{s.steward.self.ID, newcomer} {
-		if told.MayLink(id, release.V5) || untold.MayLink(id, release.V5) {
+		if told.MayLink(id, release.V7) || untold.MayLink(id, release.V7) {
 			t.Errorf("a link lasts with %x, which may have one with the previous release", id)
 		}
 	}

@@ -14,7 +14,7 @@ func TestAFinishOutwaitsAHandOverButNotAnOutage(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			looks := 0
 			st, _ := lookBeforeFinish(t.Context(), func(context.Context) (*Status, error) {
-				st := &Status{Cluster: "1", Protocol: int(release.V6), Nodes: []status.Node{{Name: "n1", State: status.Down}}}
+				st := &Status{Cluster: "1", Protocol: int(release.Oldest), Nodes: []status.Node{{Name: "n1", State: status.Down}}}
 				if looks, st.Slots.Total = looks+1, 1; looks > ownerless {
 					st.Slots.Serving = 1
 				}

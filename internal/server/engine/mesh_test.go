@@ -56,7 +56,7 @@ func (n *host) Flush() *output {
 
 func (n *host) Receive(from NodeID, frame []byte) error {
 	defer n.catchUp()
-	return n.Links.Receive(0, from, bytes.Clone(frame), nil)
+	return n.Links.Receive(from, bytes.Clone(frame), nil)
 }
 
 func (n *host) PeerUp(id NodeID, incarnation, run uint64) {

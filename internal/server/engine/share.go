@@ -32,7 +32,7 @@ type Shared struct {
 func NewShared(cfg Config) *Shared {
 	cfg = cfg.withDefaults()
 	links := hub.New(hub.Config{
-		ID: cfg.ID, Incarnation: cfg.Incarnation, Run: cfg.Run, Version: cfg.Version, Layout: cfg.Layout, Limits: &cfg.Limits, Notes: cfg.Notes,
+		ID: cfg.ID, Incarnation: cfg.Incarnation, Run: cfg.Run, Layout: cfg.Layout, Limits: &cfg.Limits, Notes: cfg.Notes,
 	})
 	return &Shared{Links: links, File: persist.NewFile(cfg.Limits)}
 }

@@ -27,7 +27,6 @@ var (
 	tooManyKeys = refusal(fmt.Sprintf("ERR more than %d keys have this prefix: follow longer ones", prefix.MaxKeys))
 	tooLarge    = refusal("TRYAGAIN the keys with this prefix do not fit in this node's memory for watches")
 	tooSlow     = refusal(fmt.Sprintf("TRYAGAIN this subscriber is over %d changes behind, or a recovery has lost writes: subscribe again", prefix.MaxKeys))
-	notYet      = refusal(prefix.NotYet)
 )
 
 func refusal(text string) *Failure {
@@ -243,8 +242,6 @@ func (r *pageRead) finish() {
 	case ok:
 		delete(f.failing, p)
 		f.learn(r, page)
-	case string(r.request.Reply) == string(notYet.Reply):
-		f.dismiss(f.hub, notYet, everyone)
 	default:
 		f.fail(r)
 	}

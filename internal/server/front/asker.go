@@ -44,15 +44,15 @@ func (a *asker) userName() string {
 
 // restrain keeps an operation that has just been parsed to the keys that it names, unless the user may write all.
 func (a *asker) restrain(parsed *command.Parsed) {
-	if !a.user.MayWriteAll() && a.ownersKnow(release.V7) {
+	if !a.user.MayWriteAll() {
 		op.Restrain(parsed.Op)
 	}
 }
 
 // lacksRight says which right to a command or to its keys the user lacks, if any.
-func (a *asker) lacksRight(parsed *command.Parsed, args [][]byte) (refusal string) {
+func (a *asker) lacksRight(parsed *command.Parsed) (refusal string) {
 	switch {
-	case !a.user.MayRun(parsed.Right) && !a.waitsInLine(parsed, args):
+	case !a.user.MayRun(parsed.Right):
 		return a.denial(parsed.Right)
 	case !a.user.MayUse(parsed.Key, parsed.Access):
 		return errNoKeyRight
@@ -69,7 +69,7 @@ func (a *asker) unfit(parsed *command.Parsed) (refusal string) {
 	switch {
 	case a.oldestOwner() == 0: // It could wait for the map, and then reach an owner for which it is not signed.
 		return errClusterDown
-	case op.CodeOf(parsed.Op) == op.Recall && (!parsed.HasID || !a.ownersKnow(release.V7)):
+	case op.CodeOf(parsed.Op) == op.Recall && !parsed.HasID:
 		return command.ErrNoScript.Error()
 	case op.IsChained(parsed.Op) && !a.ownersKnow(release.V8):
 		return errNoChainsYet
@@ -88,10 +88,4 @@ func (a *asker) mayUseEach(keys iter.Seq[[]byte], access acl.Access) bool {
 		}
 	}
 	return true
-}
-
-// waitsInLine reports whether a command is the user's step in a lease's line, which clients take under an id.
-func (a *asker) waitsInLine(parsed *command.Parsed, args [][]byte) bool {
-	const source = 3 // after ONCE, the id and EVAL
-	return parsed.HasID && !parsed.Several && len(args) > source && a.user.MayWaitWith(parsed.Right, args[source], parsed.Key)
 }

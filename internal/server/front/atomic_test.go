@@ -69,15 +69,3 @@ func TestEachKeyNeedsItsOwnRight(t *testing.T) {
 		ONCE x:1 EXEC {t}write 1            -> -NOPERM ...
 		WATCH {t}own {t}write               -> -NOPERM ...`)
 }
-
-func TestClientsOfRelease5GetOneKeyAtATime(t *testing.T) {
-	startKeysRig(t, Config{}).dial().converse(`
-		CLUSTER ID               -> -CLUSTERDOWN ...
-		ONCE x:1 RENAME {t}a t   -> -ERR this client must name one key...
-		MULTI                    -> OK
-		PING                     -> QUEUED
-		INCR t                   -> QUEUED
-		ONCE x:2 EXEC            -> -ERR this client must name one key...
-		CLIENT CAPA keywise      -> OK
-		ONCE ack~x@3 DEL {t}a t  -> [a t]`)
-}

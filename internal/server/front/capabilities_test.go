@@ -10,7 +10,6 @@ import (
 func TestClientsOfRelease5CannotFollowAPrefix(t *testing.T) {
 	startKeysRig(t, Config{}).dial().converse(`
 		CLUSTER ID          -> -CLUSTERDOWN ...
-		PSUBSCRIBE a*b      -> -ERR this client must be upgraded...
 		CLIENT CAPA keywise -> OK
 		PSUBSCRIBE a*b      -> -ERR a pattern must be a prefix...`)
 }

@@ -23,7 +23,7 @@ const maxJoinedReply = 16 << 20
 
 var errJoinedReply = fmt.Sprintf("ERR the reply would be longer than %d bytes: ask for fewer keys at a time", maxJoinedReply)
 
-const errFirstKeyOnly = "ERR this client must name one key at a time, or be upgraded"
+const errFirstKeyOnly = "ERR an id of this form can name only one key: use the form lane:micros"
 
 // manyKeys is one such command.
 type manyKeys struct {

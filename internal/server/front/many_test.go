@@ -103,22 +103,6 @@ func TestOwnClientsGiveEachKeyALane(t *testing.T) {
 		ONCE x:1 DEL a b     -> 2`)
 }
 
-// The packages of release 5 would let such a read overtake a retried write of b.
-func TestOwnClientsMustSayThatTheyKnowSeveralKeys(t *testing.T) {
-	r := startNamesRig(t, Config{})
-	r.topology.Store(scattered())
-	r.dial().converse(`
-		CLUSTER ID                   -> "0000000000000000"
-		CLIENT CAPA redirect         -> OK
-		MGET a b                     -> -ERR this client must name one key...
-		EXISTS a b                   -> -ERR this client must name one key...
-		ONCE x:1 DEL a b             -> -ERR this client must name one key...
-		CLIENT CAPA redirect KEYWISE -> OK
-		EXISTS a b                   -> 2
-		RESET                        -> RESET
-		EXISTS a b                   -> 2`)
-}
-
 func TestEachKeyKeepsItsPlaceInThePipeline(t *testing.T) {
 	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
 		var seen []string

@@ -14,21 +14,17 @@ func TestNothingIsSentBeforeTheOwnersReleaseIsKnown(t *testing.T) {
 	c := startRig(t, Config{OldestPeer: func() release.Version { return release.Version(oldest.Load()) }}).dial()
 	c.converse(`ONCE a:1799152840123456 INCR k -> -ERR CLUSTERDOWN ...
 		ONCE a:1799152840123456 DEL a b -> -ERR CLUSTERDOWN ...`)
-	oldest.Store(int64(release.V6))
+	oldest.Store(int64(release.Oldest))
 	c.converse(`ONCE a:1799152840123456 INCR k -> "k"`)
 }
 
-func TestTheStepThatAClientPutsInFrontIsNotCountedAfterTheFinish(t *testing.T) {
-	var oldest atomic.Int64
-	c := startRig(t, Config{OldestPeer: func() release.Version { return release.Version(oldest.Load()) }}).dial()
+func TestTheStepThatAClientPutsInFrontIsNotCounted(t *testing.T) {
+	c := startRig(t, Config{}).dial()
 	const step, refused = "\nGET {k}a -> QUEUED", "\nGET k -> -ERR a transaction holds at most 1000...\nEXEC -> -EXECABORT..."
 	for _, front := range []string{"REG.FLOOR k", "REG.STAMP k", "REG.STAMP k {k}b"} {
-		full := "MULTI -> OK\n" + front + " -> QUEUED" + strings.Repeat(step, op.MaxSteps-1)
-		oldest.Store(int64(release.V6))
+		full := "MULTI -> OK\n" + front + " -> QUEUED" + strings.Repeat(step, op.MaxSteps)
 		c.converse(full + refused)
-		oldest.Store(int64(release.V7))
-		c.converse(full + step + refused)
-		c.converse(full + step + "\nEXEC -> \"k\"")
+		c.converse(full + "\nEXEC -> \"k\"")
 	}
 }
 

@@ -12,15 +12,11 @@ import (
 
 const errOnlyPrefixes = `ERR a pattern must be a prefix and then one star, as in zone:*; put \ before any *, ? or [ in the prefix`
 
-const errCannotFollow = "ERR this client must be upgraded to follow a prefix"
-
 // patternRefusal returns why a pattern cannot be followed, if it cannot.
 func (s *session) patternRefusal(text []byte) string {
 	switch start, rest := glob.CutLiteral(text); {
 	case isNotification(start) || slices.Contains([]string{"__key", "__keyspace", "__keyevent"}, string(start)):
 		return builtin.ErrNoNotifications
-	case s.origin == builtin.Own && !s.profile.Keywise: // The packages of release 5 would take each message for a reply.
-		return errCannotFollow
 	case string(rest) != "*":
 		return errOnlyPrefixes
 	case len(start) > op.MaxKey:

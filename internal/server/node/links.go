@@ -57,7 +57,7 @@ func (l *links) speak(out *results) (due time.Time) {
 	l.core.Listen(l.mono, l.now) // for the answers that await a commit which has ended since
 	ready := l.core.Links.Flush()
 	for _, frame := range ready.Frames {
-		l.port.Send(frame.To, frame.Channel, frame.Data)
+		l.port.Send(frame.To, frame.Data)
 	}
 	l.port.Post()
 	for _, refusal := range ready.Refused {

@@ -266,6 +266,8 @@ func TestAPermitWhoseQuorumCouldBeNoHeaderIsIgnored(t *testing.T) {
 
 func TestACandidateGoesNoFurtherIfAPromiseIsForgotten(t *testing.T) {
 	c := newCluster(t, 3, 3)
+	c.hold(1, 3)
+	c.nodes[1].mustWrite("k", "v") // The copies differ, so the takeover has a survey.
 	c.isolate(1)
 	member := c.nodes[3].slot()
 	before := member.hard

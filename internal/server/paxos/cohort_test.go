@@ -68,7 +68,6 @@ func TestQuestionsToASilentMemberAreBounded(t *testing.T) {
 // swornOwner returns node 1, whose next read will poll.
 func (c *cluster) swornOwner() *node {
 	owner := c.nodes[1]
-	owner.StartPolling()
 	for range 2 { // The first learns the counts.
 		c.expect(owner.read()(), "a read is not answered")
 	}
@@ -105,14 +104,6 @@ func TestPollsRestWhileMembersRaisePromises(t *testing.T) {
 	c.expect(c.confirmsOf(owner) == 0, "an owner does not go back to polls")
 }
 
-func TestNoPollIsSentUntilEveryNodeCanAnswer(t *testing.T) {
-	c := newCluster(t, 3, 3)
-	c.onMail = func(_ route, e msg.Envelope, _ msg.Body) { c.expect(e.Kind != msg.KindPoll, "a poll is sent") }
-	for range 3 {
-		c.expect(c.nodes[1].read()(), "a read is not answered")
-	}
-}
-
 func TestAPollNeedsOnlyAMajority(t *testing.T) {
 	c := newCluster(t, 5, 5)
 	owner := c.swornOwner()
@@ -139,7 +130,6 @@ func TestAPollSpeaksOnlyForMembersThatHaveConfirmed(t *testing.T) {
 func TestAYesFromBeforeAPromiseSwearsNoOwnerIn(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	owner := c.nodes[1]
-	owner.StartPolling()
 	c.hold(2, 1)
 	c.hold(3, 1)
 	batch := owner.sent.open

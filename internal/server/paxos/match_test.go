@@ -16,7 +16,6 @@ func TestAMatchingTakeoverStillFindsAWriteThatOneElectorAloneHas(t *testing.T) {
 		c.nodes[1].mustWrite("k", "new")
 		c.isolate(1)
 		c.isolate(2)
-		c.nodes[candidate].Matching = true
 		c.elect(candidate).expectValue("k", "new")
 	}
 }
@@ -27,7 +26,7 @@ func TestAMatchDoesNotCountOnceItsMemberHasBeenNamedAgain(t *testing.T) {
 	candidate, old := c.nodes[2], bytes.Clone(c.nodes[3].disk)
 	c.hold(1, 2)
 	c.hold(2, 1, 4, 5)
-	c.nodes[3].peers.Peer(1).Suspect, candidate.Matching = true, true
+	c.nodes[3].peers.Peer(1).Suspect = true
 	candidate.slot().Succeed(0)
 	c.run()
 	c.expect(candidate.slot().candidate.elector(candidate.peers.Peer(3)).matches, "node 3 has not promised")

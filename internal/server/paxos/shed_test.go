@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 
@@ -39,7 +40,9 @@ func (n *node) rewrite(name string) {
 func withCrowdedMajority(t *testing.T, notesChosen bool) *cluster {
 	c := newCluster(t, 3, 3)
 	owner, member := c.nodes[1], c.nodes[3]
-	owner.NotesChosen = notesChosen
+	if !notesChosen { // as before format 7
+		owner.leader().milestone.left = math.MaxInt
+	}
 	page := owner.limits.Page.Bytes
 	owner.proposeParts("a", 4*milestonePages, page)
 	c.run()
@@ -88,7 +91,6 @@ func TestACandidateWithNoRoomGivesUp(t *testing.T) {
 func TestAHeaderCallsOnlyChosenStatesChosen(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	owner := c.nodes[1]
-	owner.NotesChosen = true
 	c.isolate(3)
 	c.hold(2, 1)
 	owner.proposeParts("a", 2*milestonePages, owner.limits.Page.Bytes)
@@ -103,7 +105,6 @@ func TestAHeaderCallsOnlyChosenStatesChosen(t *testing.T) {
 func TestAVouchForksNoMoreThanTheDiskCanTake(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	owner, member := c.nodes[1], c.nodes[3]
-	owner.Matching = true
 	owner.proposeParts("a", 40, 10_000)
 	c.run()
 	c.isolate(3)
@@ -147,13 +148,4 @@ func TestAFullMemberWhoseDiskWasOnlyBusySaysSo(t *testing.T) {
 	c.rejoin(3)
 	busy := func(e Event) bool { return e.Kind == Lagging && e.Reason == DiskBusy }
 	c.expect(slices.ContainsFunc(owner.events, busy), "the owner takes it that the member has no room")
-}
-
-func TestAMemberThatIsNotToldWhatIsChosenForksUpToItsBrim(t *testing.T) {
-	c := withCrowdedMajority(t, false)
-	member := c.nodes[3]
-	member.limitDisk(member.limits.Page.Bytes)
-	member.MemoryLimit, member.DiskToBrim = 1<<40, 1<<30
-	c.elect(2).mustWrite("k", "v")
-	c.expectSameCopies(c.nodes[2], member)
 }

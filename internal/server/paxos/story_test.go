@@ -43,7 +43,6 @@ var stories = []story{
 	{"matching-takeover", func(c *cluster) {
 		served(c)
 		c.isolate(1)
-		c.nodes[2].Matching = true
 	}, func(c *cluster) {
 		c.nodes[2].slot().Succeed(0)
 		c.run()

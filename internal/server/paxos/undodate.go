@@ -54,3 +54,9 @@ func (s *Slot) dateTakeBack(c *table.Change, when table.When) table.When {
 	}
 	return when
 }
+
+// OldTimed reports whether a state counts its time from its own proposal, as in the formats before 6.
+func (s *Slot) OldTimed(r table.Record) bool {
+	latest, _ := s.momentsOf(r.Timed(), r.Head())
+	return r.Timed() && latest.IsZero()
+}

@@ -11,7 +11,6 @@ func countingCluster(t *testing.T) *cluster {
 	c := &cluster{TB: t, nodes: make([]*node, 5), held: map[route][]frame{}}
 	for id := quorum.NodeID(1); id <= 4; id++ {
 		n := c.start(id, uint64(id), nil, false)
-		n.CountsVoters = true
 		n.Found(0, []quorum.NodeID{1, 2, 3})
 	}
 	c.run()

@@ -13,9 +13,6 @@ import (
 // withLaggard returns three members, of which the last has missed 1000 registers. No voter's catch-up sends a page.
 func withLaggard(t *testing.T, nodes int, meanwhile func(owner *node)) *cluster {
 	c := newCluster(t, nodes, 3)
-	for _, n := range c.nodes[1:] {
-		n.Matching = true
-	}
 	c.nodes[1].mustWrite("shared", "old")
 	c.isolate(3)
 	for i := range 1000 {
@@ -128,7 +125,6 @@ func TestATakeoverPatchesACollectionOfMorePartsThanItCouldList(t *testing.T) {
 	owner.leader().Propose(&change, table.HashOf(change.Key))
 	c.run()
 	c.isolate(1)
-	c.nodes[3].Matching = true
 	c.onMail = func(_ route, e msg.Envelope, _ msg.Body) { c.expect(e.Kind != msg.KindList, "the slot is listed") }
 	c.elect(2).expectValue("set", "last")
 }

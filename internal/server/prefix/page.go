@@ -13,9 +13,6 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// NotYet refuses a read before release.V6.
-const NotYet = `ERR PSUBSCRIBE needs the cluster's upgrade to be finished: run "regrid upgrade finish"`
-
 // Cursor says how far a slot has been read. The zero value asks for a listing.
 type Cursor struct {
 	// Tracker names the owner's count of changes, which starts at 1.

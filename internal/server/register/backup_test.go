@@ -56,13 +56,9 @@ func TestAScriptCannotRaiseOtherKeysVersions(t *testing.T) {
 		"REG.RESTORE #high 5000000000 v -> [1 5000000000]", restore+"5000000001 v -> -NOPERM", restore+"5000000000 v -> [1 5000000000]")
 }
 
-func TestWhatOnlyFormat7CanHoldIsNotRestoredBeforeIt(t *testing.T) {
+func TestARestoreNeedsASeriesForPagesAndHeedsTheFloor(t *testing.T) {
 	o := newOwner(t)
-	o.env.BeforeV7 = true
-	for _, options := range []string{"LEASE 1 9000", "TYPE set SERIES 1 PAGE 0 MORE", "NX BELOW 5"} {
-		o.expect("REG.RESTORE k 1 \x01a " + options + " -> -ERR an import needs the cluster's upgrade")
-	}
-	o.env.BeforeV7, o.env.BaseVersion = false, 5
+	o.env.BaseVersion = 5
 	o.expect("REG.RESTORE k 1 \x01a TYPE set PAGE 0 MORE -> -ERR PAGE must follow SERIES",
 		"REG.RESTORE k 1 a NX BELOW 5 -> nil", "REG.RESTORE k 1 a NX BELOW 6 -> [1 6]", "REG.RESTORE k 1 b NX BELOW 6 -> [0 6]")
 }

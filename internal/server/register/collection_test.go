@@ -172,18 +172,6 @@ func TestACollectionIsOneRegister(t *testing.T) {
 	o.expect("DEL k -> 1", `LEASE.ACQUIRE k me 10 -> [1 10 "me"]`, "SADD k x -> -WRONGTYPE Operation against a key holding a lease")
 }
 
-func TestCollectionsWaitForTheUpgrade(t *testing.T) {
-	const refusal = "-ERR hashes, sets, sorted sets and lists need"
-	o := newOldOwner(t)
-	o.check("a script", o.do("EVAL", "redis.call('set', 'k', 1) redis.pcall('sadd', 'k', 1)", "1", "k"), refusal)
-	o.expect("HSET k a 1 -> "+refusal, "REG.RESTORE k 1 \x01a TYPE set -> "+refusal, "REG.STAMP k -> 0")
-	// The finish reaches nodes at different times, so one that has yet to hear of it may take over a collection.
-	o.env.OldExpiries = false
-	o.expect("HSET k a 1 -> 1")
-	o.env.OldExpiries = true
-	o.expect("PEXPIRE k 900 -> 1", "HINCRBY k a 1 -> 2", "PTTL k -> 900")
-}
-
 func TestAFullNodeLetsACollectionShrink(t *testing.T) {
 	o := newOwner(t)
 	o.grow(500, addToSet)

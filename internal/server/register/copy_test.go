@@ -19,7 +19,7 @@ func (g *tagged) pass(d time.Duration) { g.endRound(func(o *owner) { o.pass(d) }
 func (g *tagged) cutPower() {
 	g.endRound(func(o *owner) {
 		o.restart()
-		o.env.Wall, o.memberAway, o.env.OldExpiries = o.env.Wall+40e6, true, false
+		o.env.Wall, o.memberAway, o.sealsOld = o.env.Wall+40e6, true, false
 	})
 	g.owners["{t}b"].dates = g.owners["{t}a"].dates
 }
@@ -64,7 +64,7 @@ func TestAKeyThatIsRenamedUnderSteppedClocksKeepsItsEnd(t *testing.T) {
 func TestARenamedKeyKeepsBothEndsOfADisputedExpiry(t *testing.T) {
 	for _, old := range []bool{false, true} {
 		g := onOneClock(t)
-		g.endRound(func(o *owner) { o.env.OldExpiries = old })
+		g.endRound(func(o *owner) { o.sealsOld = old })
 		g.expect("SET #a 1 EX 60 -> OK")
 		g.cutPower()
 		g.expect("RENAME #a #b -> OK")

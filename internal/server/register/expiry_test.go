@@ -87,11 +87,7 @@ func TestOnlyAnExpiryThatWasLeftAloneCountsAsTheSame(t *testing.T) {
 			o.expect(c.second)
 			return before, o.stored().Head, o.change.SameEnd
 		}
-		before, after, same := play(newOldOwner(t))
-		if elapsed, ok := Elapsed(before, after); same != c.same || same && (!ok || elapsed != time.Second) {
-			t.Errorf("%+v: %v have elapsed, and it is the same: %t", c, elapsed, same)
-		}
-		before, after, same = play(newOwner(t))
+		before, after, same := play(newOwner(t))
 		if was, is := termOf(t, before), termOf(t, after); same != c.same || same != (was == is) {
 			t.Errorf("%+v: the term %v has become %v, and it is the same: %t", c, was, is, same)
 		}

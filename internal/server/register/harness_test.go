@@ -26,6 +26,8 @@ const (
 // owner drives the register "k" as a slot's owner does, on clocks of its own.
 // Every change also goes, encoded, to a follower that can take over.
 type owner struct {
+	// sealsOld has each expiry stored without a term, as the formats before 6 did.
+	sealsOld bool
 	// format4 gives ids the forms that they had up to that format.
 	format4        bool
 	tb             testing.TB
@@ -63,14 +65,14 @@ func (o *owner) setClock() {
 	o.env.Now, o.env.Dates = moment.Moment{Epoch: o.ballot.Epoch, Reading: o.mono}, &o.dates
 }
 
-// newOldOwner is in a cluster that is not yet at release.V6.
+// newOldOwner stores its expiries as the formats before 6 did.
 func newOldOwner(tb testing.TB) *owner {
 	o := newOwner(tb)
-	o.env.OldExpiries = true
+	o.sealsOld = true
 	return o
 }
 
-// inBothFormats runs a test before and after the finish of an upgrade to release.V6.
+// inBothFormats runs a test on heads of formats before 6, and on today's.
 func inBothFormats(t *testing.T, test func(t *testing.T, newOwner func(testing.TB) *owner)) {
 	t.Run("format 5", func(t *testing.T) { test(t, newOldOwner) })
 	t.Run("format 6", func(t *testing.T) { test(t, newOwner) })
@@ -132,10 +134,13 @@ func (o *owner) seal() {
 		return
 	}
 	o.change.Reset()
+	if e := &o.register.expiry; o.sealsOld {
+		e.term, e.prior = term{}, term{}
+	}
 	o.register.Seal(&o.change, o.nextID)
 	soonest := o.register.SoonestDue()
 	o.propose()
-	if !o.alone {
+	if !o.alone && !o.sealsOld {
 		o.checkSoonestDue(soonest)
 	}
 }
@@ -216,7 +221,9 @@ func (o *owner) tidy() {
 		if !o.register.Changed() {
 			o.tb.Fatal("the register is due, but tidying changes nothing")
 		}
-		o.seal()
+		if o.seal(); o.sealsOld && o.register.expiry.set { // Such a head stays due for its conversion.
+			return
+		}
 	}
 }
 

@@ -39,20 +39,15 @@ func TestARepeatMatchesWhateverItsUsersRightsAndItsFirstOwnersRelease(t *testing
 			first := o.withRights(text, false)
 			op.SetConfined(first, release == 5)
 			hash := uint32(xxh3.Hash(op.Command(first)))
-			o.env.BeforeV7 = release < 7
 			o.open()
 			want := "77"
-			if release == 5 {
+			if release < 7 {
 				o.register.receipts.add(op.IDOf(first), hash, op.AppendInt(nil, 77))
 				o.register.Renew()
 			} else {
 				want = o.render(o.register.Apply(first, nil))
 			}
-			if stored := firstReceipt(o.register.receipts.fresh.list).hash(); release == 6 && stored != hash {
-				t.Errorf("release 6 would not know the receipt of %s", text)
-			}
 			o.seal()
-			o.env.BeforeV7 = false
 			o.check(fmt.Sprint(text, " after release ", release), o.run(free)+o.run(limited), want+want)
 		}
 	}

@@ -276,11 +276,3 @@ func TestANewOwnerChargesNoScriptForPuttingItsKeysTogether(t *testing.T) {
 		}
 	}
 }
-
-func TestSeveralKeysAreRefusedBeforeFormat6(t *testing.T) {
-	g := newTagged(t)
-	g.prepare = func(o *owner) { o.env.OldExpiries = true }
-	for _, text := range []string{"MSET #a 1 #b 1", "MSET #a 1 #a 2", "INCR #a; INCR #b", "INCR #a; RENAME #a #a", "INCR #a; EVAL return 0", "EVAL return 2 #a #a"} {
-		g.expect(text+" -> -"+op.OneKeyYet.Error(), "GET #a -> nil")
-	}
-}

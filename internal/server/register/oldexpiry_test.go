@@ -13,7 +13,7 @@ func TestAWriteKeepsTheOutageOpenWhileTheClocksDenyIt(t *testing.T) {
 	o, hour := newOldOwner(t), time.Hour.Microseconds()
 	o.expect(`SET k a EX 25 -> OK`)
 	o.restart()
-	o.env.Wall, o.env.Outage = o.env.Wall+12e6-hour, o.ballot
+	o.env.Wall += 12e6 - hour
 	o.expect(`APPEND k b -> 2`)
 	o.env.Wall += hour
 	o.pass(13 * time.Second)
@@ -36,7 +36,7 @@ func TestAnOldExpiryGetsATermOnceItsAgeIsKnownAndThereIsRoom(t *testing.T) {
 		o.expect(set)
 		expectTerm(false)
 		o.restart()
-		o.env.OldExpiries, o.memberAway = false, true
+		o.sealsOld, o.memberAway = false, true
 		expectTerm(false)
 		o.memberAway = false
 		if strings.HasPrefix(set, "SET") { // A lease has only its countdown, but an expiry whose age is lost has two ends.

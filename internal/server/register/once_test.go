@@ -119,15 +119,14 @@ func TestAnOutageBesideAFastClockShortensNoOtherWindow(t *testing.T) {
 	}
 }
 
-func TestTheLeadOfAFastIDTakesFourBytesAndWaitsForFormat7(t *testing.T) {
-	size := func(ahead time.Duration, beforeV7 bool) int {
+func TestTheLeadOfAFastIDTakesFourBytes(t *testing.T) {
+	size := func(ahead time.Duration) int {
 		o := newOwner(t)
-		o.env.BeforeV7 = beforeV7
 		o.expect(fmt.Sprintf("ONCE fast:%d SET k 1 -> OK", o.env.Wall+ahead.Microseconds()))
 		return len(o.stored().Head) + o.stored().Parts.Bytes()
 	}
-	if right, fast, old := size(0, false), size(window/4, false), size(window/4, true); fast != right+4 || old != right {
-		t.Errorf("the key takes %d bytes after a right id, %d after a fast one, and %d then in format 6", right, fast, old)
+	if right, fast := size(0), size(window/4); fast != right+4 {
+		t.Errorf("the key takes %d bytes after a right id, and %d after a fast one", right, fast)
 	}
 }
 

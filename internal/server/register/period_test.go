@@ -63,16 +63,6 @@ func TestAnEndedCountHoldsUpNoOtherWrite(t *testing.T) {
 	}
 }
 
-func TestNoEndIsKeptWhileRelease6MayReadIt(t *testing.T) {
-	o := newOwner(t)
-	o.env.BeforeV7 = true
-	o.expect(book(shiftEnd) + ` -> [600 600]`)
-	o.pass(8 * time.Second)
-	if o.tidy(); o.stored().Head != nil {
-		t.Error("the record has stayed")
-	}
-}
-
 func TestNoOtherCountStartsAgain(t *testing.T) {
 	hours := func(n string) string { return fmt.Sprint("INCREX k BYFLOAT ", n, " PXAT ", shiftEnd, " ENX") }
 	extend := func(end int64) string { return fmt.Sprint("PEXPIREAT k ", end) }

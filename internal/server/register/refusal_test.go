@@ -91,10 +91,3 @@ func TestAnOptionThatOnlyRedisHasAbortsATransaction(t *testing.T) {
 		t.Error("it is queued, to fail alone")
 	}
 }
-
-func TestACollectionBeforeFormat6AbortsItsTransaction(t *testing.T) {
-	o := newOldOwner(t)
-	o.expect("SET k 40 -> OK")
-	o.check("EXEC", o.multi([]string{"DEL", "k"}, []string{"HSET", "k", "minutes", "40"}), "-"+collection.ErrNotYet.Error())
-	o.expect(`GET k -> "40"`)
-}

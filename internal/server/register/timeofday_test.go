@@ -46,7 +46,7 @@ func TestADeadlineLosesTheErrorOfAWrongClock(t *testing.T) {
 			o.restart()
 			o.env.Wall += 8e6 // an outage
 			o.expect(`GET k -> "a"`, fmt.Sprint(`EXPIRETIME k -> `, end/1000))
-			if o.pass(2 * time.Second); o.env.OldExpiries {
+			if o.pass(2 * time.Second); o.sealsOld {
 				o.expect(`GET k -> -TRYAGAIN`)
 				o.pass(8 * time.Second)
 			}

@@ -40,7 +40,7 @@ func (s *Store) markerVouches() bool {
 func (s *Store) chooseRun(keepIncarnation bool, random func() uint64) {
 	if !keepIncarnation {
 		switch past := &s.runRecord.past; {
-		case s.Outdated(): // Its release may have named it in a copy's place, and none of its incarnations can show that.
+		case s.predatesPast(): // Its release may have named it in a copy's place, and none of its incarnations can show that.
 			*past = [maxPast]uint64{maxPast - 1: forgotten}
 		case s.last != s.runRecord.drawnAt:
 			full := past[0] != 0

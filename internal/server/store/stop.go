@@ -28,7 +28,7 @@ func (d *Disk) stopFileID() FileID {
 	return id
 }
 
-// noteStop makes the proof, unless release 4 may yet run on the file, which would not delete it.
+// noteStop makes the proof, unless the file is to be left as its earlier release knows it.
 func (d *Disk) noteStop() error {
 	if d.Outdated() {
 		return nil

@@ -10,6 +10,9 @@ func (s *Store) SetFormat(version release.Version) { s.format.Store(uint32(versi
 // that the build that wrote it can open it. The next commit ends that.
 func (s *Store) Outdated() bool { return s.label.version < s.leastFormat }
 
+// predatesPast reports that the file's release kept no account of its earlier incarnations.
+func (s *Store) predatesPast() bool { return s.Outdated() && s.label.version < uint32(release.V5) }
+
 func (s *Store) wantedFormat() uint32 { return max(s.format.Load(), s.leastFormat) }
 
 func (s *Store) labelIsCurrent() bool { return s.label.version >= s.wantedFormat() }

@@ -26,13 +26,6 @@ func ReadAge(r *wire.Reader) Age {
 	return Age{time.Duration(r.Below(centuryMicros)) * time.Microsecond, r.Bool()}
 }
 
-// Elapsed tells from the heads of a timed state and of a successor with the same end how much less that has left.
-type Elapsed func(earlier, later []byte) (_ time.Duration, ok bool)
-
-// Origin tells from a timed state's head if its countdown was taken over from a state of unknown age, with the same end.
-// It returns that state's first ballot, or zero.
-type Origin func(head []byte) Ballot
-
 // Timed reports whether the state's meaning depends on its age.
 func (r Record) Timed() bool { return r.Live() && r.shape()&isTimed != 0 }
 

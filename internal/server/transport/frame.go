@@ -5,11 +5,11 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/scratch"
 )
 
-// A frame follows a header of 32 bits, big-endian: its channel in the top three, and its length.
+// A frame follows a header of 32 bits, big-endian: its channel in the top three, and its length. Only channel 0 is
+// in use. Release 7 may send a notice on another when it has just joined a cluster, and that means nothing here.
 //
 // A seal comes before the header: the same length under the channel sealed, and the
 // CRC-32C of header and frame. TCP's own checksum is weak, and relays and network cards make it anew.
@@ -19,6 +19,7 @@ const (
 	// MaxFrame bounds one frame. Most are tiny; a batch of large values can be huge.
 	MaxFrame = 1<<lengthBits - 1
 
+	channels = 5
 	sealSize = 8
 	sealed   = 7
 )
@@ -45,7 +46,7 @@ func cutFrames(data []byte, use func(f framed) error) (rest []byte, err error) {
 		switch {
 		case first != sealed<<lengthBits|header&MaxFrame:
 			return data, errDamaged
-		case channel >= hub.Channels:
+		case channel >= channels:
 			return data, errChannel
 		case end > len(data):
 			return data, nil
@@ -72,10 +73,10 @@ func (l *link) wholeFrames() (size int, err error) {
 }
 
 // appendFrame returns how many bytes it has added.
-func appendFrame(b *scratch.Buffer, channel int, frame []byte) int {
+func appendFrame(b *scratch.Buffer, frame []byte) int {
 	var front [sealSize + headerSize]byte
 	binary.BigEndian.PutUint32(front[:], sealed<<lengthBits|uint32(len(frame)))
-	binary.BigEndian.PutUint32(front[sealSize:], uint32(channel<<lengthBits|len(frame)))
+	binary.BigEndian.PutUint32(front[sealSize:], uint32(len(frame)))
 	start := len(b.Bytes)
 	b.Append(front[:], frame)
 	binary.BigEndian.PutUint32(b.Bytes[start+headerSize:], crc32.Checksum(b.Bytes[start+sealSize:], castagnoli))

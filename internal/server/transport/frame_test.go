@@ -8,8 +8,8 @@ import (
 
 func sealedStream() []byte {
 	var b scratch.Buffer
-	for channel, frame := range []string{"credit=100", "", "next"} {
-		appendFrame(&b, channel, []byte(frame))
+	for _, frame := range []string{"credit=100", "", "next"} {
+		appendFrame(&b, []byte(frame))
 	}
 	return b.Bytes
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/scratch"
 )
@@ -20,7 +19,7 @@ func FuzzFraming(f *testing.F) {
 	f.Add(slices.Concat(spell(0, []byte("hi")), spell(3, nil), spell(0, []byte("the first part"))[:20]), true)
 	f.Add([]byte("\x00\x00\x00\x09no seal!!"), false)
 	f.Add(binary.BigEndian.AppendUint32([]byte("\xff\xff\xff\xffseal"), MaxFrame), false)
-	f.Add(spell(hub.Channels, nil), false)
+	f.Add(spell(channels, nil), false)
 	f.Add(sealedStream(), true)
 	f.Fuzz(func(t *testing.T, stream []byte, trickle bool) {
 		l, size := &link{transport: &Transport{}}, max(len(stream), 1)
@@ -70,7 +69,7 @@ func startsWithFrame(data []byte) bool {
 		return false
 	}
 	header := binary.BigEndian.Uint32(data)
-	return header>>lengthBits < hub.Channels && int(header&MaxFrame) <= len(data)-headerSize
+	return header>>lengthBits < channels && int(header&MaxFrame) <= len(data)-headerSize
 }
 
 // FuzzHandshake checks that only a valid hello gets a link, whatever follows it.

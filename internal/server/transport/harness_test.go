@@ -81,7 +81,7 @@ func newEnd(t testing.TB, config Config) *end {
 }
 
 func (e *end) Send(to engine.NodeID, frame []byte) {
-	e.Port.Send(to, 0, frame)
+	e.Port.Send(to, frame)
 	e.Post()
 }
 
@@ -102,7 +102,7 @@ func (e *end) Down(id engine.NodeID) {
 	e.downs++
 }
 
-func (e *end) Receive(_ int, from engine.NodeID, frame []byte, hold hub.Hold) error {
+func (e *end) Receive(from engine.NodeID, frame []byte, hold hub.Hold) error {
 	if e.runs[from] == 0 {
 		e.t.Errorf("a frame from %d outside a session", from)
 	}

@@ -67,7 +67,7 @@ func (t *Transport) newLink(c poll.Conn, peer hello, dialled bool) (l *link, err
 }
 
 // send leaves a copy of frame for a worker to write.
-func (l *link) send(channel int, frame []byte) error {
+func (l *link) send(frame []byte) error {
 	if len(frame) > MaxFrame {
 		return errFrameSize
 	}
@@ -85,7 +85,7 @@ func (l *link) send(channel int, frame []byte) error {
 		l.silence.spoke.Store(true)
 	}
 	l.made = l.transport.config.Guard.Now()
-	size := appendFrame(&l.queued, channel, frame)
+	size := appendFrame(&l.queued, frame)
 	l.backlog.Add(int64(size))
 	l.transport.sentBytes.Add(uint64(size))
 	return nil

@@ -24,7 +24,7 @@ type Handler interface {
 	Up(id engine.NodeID, incarnation, run uint64)
 	Down(id engine.NodeID)
 	// Receive must keep no reference to frame, but through hold. An error ends the link.
-	Receive(channel int, from engine.NodeID, frame []byte, hold hub.Hold) error
+	Receive(from engine.NodeID, frame []byte, hold hub.Hold) error
 }
 
 // Port is the core's use of the links. Its methods belong to one goroutine at a time, but for Pending.
@@ -141,7 +141,12 @@ func (p *Port) deliver(l *link, r *read, h Handler) {
 	if l.refused {
 		return
 	}
-	_, err := cutFrames(r.frames.Bytes, func(f framed) error { return h.Receive(f.channel, l.peer.id, f.frame(), r) })
+	_, err := cutFrames(r.frames.Bytes, func(f framed) error {
+		if f.channel != 0 {
+			return nil
+		}
+		return h.Receive(l.peer.id, f.frame(), r)
+	})
 	if err != nil {
 		p.Refuse(l.peer.id, fmt.Errorf("bad frame: %w", err))
 	}
@@ -169,12 +174,12 @@ func (p *Port) Arriving(yield func(id engine.NodeID) bool) {
 
 // Send queues a frame on the link that the Handler knows, or drops it if there is
 // none. It keeps no reference to frame. Post must follow.
-func (p *Port) Send(to engine.NodeID, channel int, frame []byte) {
+func (p *Port) Send(to engine.NodeID, frame []byte) {
 	t, l := p.transport, p.announced[to]
 	if l == nil {
 		return
 	}
-	if err := l.send(channel, frame); err != nil {
+	if err := l.send(frame); err != nil {
 		t.end(l, err)
 		return
 	}

@@ -280,7 +280,7 @@ func TestFramesThatAreHeldStayIntactAndStopTheReading(t *testing.T) {
 func TestAPortKnowsOfAFrameThatHasOnlyBegun(t *testing.T) {
 	const size = 1 << 20
 	var whole scratch.Buffer
-	appendFrame(&whole, 0, make([]byte, size))
+	appendFrame(&whole, make([]byte, size))
 	l := &link{transport: &Transport{}}
 	p := Port{announced: map[engine.NodeID]*link{1: l}}
 	l.Received(whole.Bytes[:100])

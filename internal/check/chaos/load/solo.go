@@ -138,8 +138,6 @@ func (s *solo) insist(commands ...[]string) (resp.Value, error) {
 			return reply, nil
 		case slices.Contains([]string{"WRONGTYPE", "IDREUSED", "NOTAPPLIED", "DAMAGED"}, codeOf(reply)):
 			return reply, fmt.Errorf("%.80q got %s", commands, reply)
-		case strings.Contains(string(reply.Bytes), "upgrade finish"):
-			return reply, errGaveUp
 		}
 	}
 	return resp.Value{}, errGaveUp

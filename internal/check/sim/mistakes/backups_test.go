@@ -13,5 +13,4 @@ var mistakesWithBackups = []mistake{
 	inImport("an imported prefix that the next header lacks", edit{"paxos/quorum/header.go", "all.beyond(", "other.Prefixes.beyond("}),
 	inImport("an imported prefix that is crowded out", edit{"paxos/quorum/prefixes.go", "return p.beyond(time)", ""}),
 	inImport("an imported prefix that counts for the first key alone", edit{"register/backup.go", "r.group != nil &&", "false &&"}),
-	inImport("an imported prefix during an upgrade", edit{"register/backup.go", " || r.beginsImportTooSoon(o) || len(o.Value) > 0 && r.env.OldExpiries", ""}),
 }

@@ -39,7 +39,7 @@ var mistakesWithKeys = []mistake{
 	{name: "a piece in doubt that is read as firm", story: "TestACopyOfAChosenPiece", edits: []edit{{groupFile, " || t.book.InDoubt(o.key)", ""}}},
 	{name: "an undo that keeps no clock", story: "TestLocksThatAreTakenBack", symptom: "TRYAGAIN", edits: []edit{{"paxos/node.go", "s.registers.WatchUndos(s.countUndo)", ""}}},
 	{name: "a restated expiry without a mark", story: "TestLocksThatAreTakenBack", symptom: "TRYAGAIN", edits: []edit{{"paxos/undodate.go", "!last.IsUndo() ||", "true ||"}}},
-	{name: "an old expiry that is taken back as it was", story: "TestLocksThatAreTakenBack", edits: []edit{{"engine/execute/undos.go", "!s.OldTimed(held)", "s != nil"}}},
+	{name: "an old expiry that is taken back as it was", story: "TestOldLocksThatAreTakenBack", edits: []edit{{"engine/execute/undos.go", "!s.OldTimed(held)", "s != nil"}}},
 	{name: "a countdown that rests in an undo", story: "TestLocksOfUnknownAgeThatAreTakenBack", edits: []edit{{"paxos/undodate.go", "bytes.Equal(head, c.Head)", "bytes.Equal(head, c.Key)"}}},
 	inTears("an undo that goes once it is chosen", edit{"bundle/bundle.go", "b.released.Max(m.releases)", "b.released.Max(m.settles)"}),
 	inBundles("an undo that goes by an unchosen mark", edit{"bundle/tidy.go", "b.await(b.settled, b.settled)", "b.released = b.settled"}),

@@ -26,12 +26,23 @@ func (m *mistake) seedFile() string {
 	return filepath.Join("testdata", strings.ReplaceAll(m.name, " ", "-")+".seed")
 }
 
+func allMistakes() []mistake {
+	return slices.Concat(mistakes, mistakesWithKeys, mistakesWithPrefixes, mistakesWithBackups, mistakesInRecovery, mistakesWithThePast, mistakesInShops, mistakesWithRoom)
+}
+
+// This builds nothing, so it is the quick check after code has moved.
+func TestEachMistakeFitsTheSource(t *testing.T) {
+	for _, m := range allMistakes() {
+		t.Run(m.name, func(t *testing.T) { m.overlay(t) })
+	}
+}
+
 func TestMistakesAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds the core once for each mistake")
 	}
 	sound := (&mistake{}).build(t)
-	for _, m := range slices.Concat(mistakes, mistakesWithKeys, mistakesWithPrefixes, mistakesWithBackups, mistakesInRecovery, mistakesWithThePast, mistakesInShops, mistakesWithRoom) {
+	for _, m := range allMistakes() {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			if m.story != "" {

@@ -236,7 +236,7 @@ var mistakes = []mistake{
 		{"paxos/poll.go", "for d != nil && d.owes[polls].Len() > 0 {", "for false {"},
 	}},
 	{name: "an oath from an earlier era", story: "TestAYesFromBeforeAPromise", in: consensus, edits: []edit{
-		{"paxos/poll.go", " || c.era != b.era", ""},
+		{"paxos/poll.go", "if c.era != b.era || c.panel.decides(c.panel.own)", "if c.panel.decides(c.panel.own)"},
 	}},
 	{name: "an oath that not every member has given", story: "TestAPollSpeaksOnlyForMembers", in: consensus, edits: []edit{
 		{"paxos/cohort.go", "c.agreed == c.panel.others()", "c.panel.decides(c.agreed|c.panel.own)"},
@@ -441,9 +441,6 @@ var mistakes = []mistake{
 	{name: "a date with fractions of a microsecond", story: "TestWritesDoNotLengthenAnExpiry", edits: []edit{
 		{"engine/persist/disk.go", "date.Truncate(time.Microsecond)", "date"},
 	}},
-	{name: "a late proposal that dates an expiry anew", story: "TestAPauseMakesNoLockLate", edits: []edit{
-		{"paxos/olddate.go", "how == proposedNext &&", "false &&"},
-	}},
 	{name: "an idle disk that does not learn the time", story: "TestALeaseCountsTheIdleTime", edits: []edit{
 		{"engine/persist/disk.go", "Usage().Timed > 0", "Usage().Timed < 0"},
 	}},
@@ -477,16 +474,6 @@ var mistakes = []mistake{
 	{name: "an outage that is not stored", story: "TestAHeaderKeepsItsOutage", in: "../../../server/paxos/quorum", symptom: "the outage is", edits: []edit{
 		{"paxos/quorum/header.go", "if h.Outage.Epoch != 0 {", "if false {"},
 	}},
-	{name: "an outage beside a member that ran on", story: "TestAnOutageLiesAbove", in: "../../../server/engine/dating", symptom: "an outage: true", edits: []edit{
-		{"engine/dating/outage.go", "s.Recall().Date(m.Recall.Dated)", ""},
-	}},
-	{name: "an outage that is put before a member's restart", story: "TestAnOutageLiesAbove", in: "../../../server/engine/dating", symptom: "an outage: true", edits: []edit{
-		{"engine/dating/outage.go", "l.loaded = l.loaded.Max(m.Recall.Loaded)", "_ = l"},
-	}},
-	{name: "an outage that a member has not confirmed", story: "TestAMemberThatRanOnDates", edits: []edit{
-		{"engine/dating/outage.go", "!st.doubtful && ", ""},
-		{"engine/dating/dating.go", "; !st.doubtful {", "; true {"},
-	}},
 	{name: "a register that counts as stored anew with only its newest part", story: "TestAPartIsCarriedThough", in: "../../../server/engine/persist", symptom: "lacks parts", edits: []edit{
 		{"table/slot.go", "when.Commit = held.When().Commit", "_ = held"},
 	}},
@@ -508,14 +495,8 @@ var mistakes = []mistake{
 	{name: "a shift that outlasts its step", story: "TestStepsOfAllClocks", edits: []edit{
 		{"register/timeofday.go", "< e.shift/2 {", "< -maxMillis {"},
 	}},
-	{name: "a member that keeps a better date to itself", story: "TestAMemberThatRanOnDates", edits: []edit{
-		{"engine/dating/old.go", "m.Answer || theirs.Age.Exact", "m.Answer"}, {"paxos/olddate.go", " || s.originOf(r.Head()).Epoch != 0", ""},
-	}},
 	{name: "a renewal that is dated as the grant", story: "TestAMemberThatRanOnShortensNoRenewal", edits: []edit{
 		{"register/expiry.go", "false, oldDoubt{}", "false, e.oldDoubt"},
-	}},
-	{name: "a slow answer that counts as none", story: "TestAnAnswerThatIsSlowToCome", symptom: "TRYAGAIN", edits: []edit{
-		{"engine/dating/old.go", "theirs.Age.Exact && !held.When().Exact", "false"},
 	}},
 	{name: "a long first round trip that passes for usual", story: "TestAnAgeThatComesLateOnANewLink", edits: []edit{
 		{"engine/receive.go", " && in.Delay+in.Usual < 2*promptWithin", ""},
@@ -542,7 +523,7 @@ var mistakes = []mistake{
 		{"paxos/date.go", "latest.IsZero() || !c.SameEnd;", "true;"},
 	}},
 	{name: "a loss that a member has not confirmed", story: "TestNoLockGoesByTheWallClock", edits: []edit{
-		{"engine/dating/dating.go", "left) {\n\t\t\tst.look.unanswered += others", "left) {\n\t\t\tst.look.unanswered += len(peers)"},
+		{"engine/dating/dating.go", "st.look.unanswered = others", "st.look.unanswered = min(others, len(peers))"},
 	}},
 	{name: "a slow book that counts as none", story: "TestAnAgeThatComesLateOnANewLink", edits: []edit{
 		{"engine/dating/dating.go", "if lesson.Missed {", "if false {"},
@@ -585,9 +566,6 @@ var mistakes = []mistake{
 	}},
 	{name: "a short renewal that keeps an outage", story: "TestAShortRenewalDuringAnOutage", edits: []edit{
 		{"register/lease.go", "!age.Exact &&", "age.Lost &&"},
-	}},
-	{name: "a finish that converts no expiry", story: "TestLocksEndOnTimeThroughTheFinish", edits: []edit{
-		{"engine/execute/workbench.go", "x.oldExpiries && !old", "false"},
 	}},
 	{name: "an absent clock without a vote", story: "TestOneWrongClockIsOutvoted", edits: []edit{
 		{"engine/link/timeofday/vote.go", "v.addAbsent(neighbours)\n", ""},
@@ -654,9 +632,6 @@ var mistakes = []mistake{
 	{name: "a sign that is heeded while grants are left", story: "TestADoubtLastsWhile", symptom: "has ended", edits: []edit{
 		{"shard/report.go", " && !slices.ContainsFunc(s.shards, (*engine.Node).HasEarlierGrants)", ""},
 	}},
-	{name: "a learned age that is not stored", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
-		{"paxos/record.go", "s.mergeDate(held, n.restoreDate(d.date))", ""},
-	}},
 	{name: "an answer before its last shard has been asked", story: "TestABatchIsAnsweredOnlyOnce", edits: []edit{
 		{"engine/hub/answers.go", "b.awaited.With(shard, false)", "0"},
 		{"paxos/batch.go", " && r.count >= asked", ""},
@@ -679,7 +654,7 @@ var mistakes = []mistake{
 		{"engine/link/lane/receive.go", "a.number != m.Parcel || ", ""},
 	}},
 	{name: "an answer on a later link", story: "TestMailForALinkThatEnds", in: hub, edits: []edit{
-		{"engine/hub/answers.go", "c.of(p).serial == to.serial", "true"},
+		{"engine/hub/answers.go", "h.of(to.peer).serial == to.serial", "true"},
 	}},
 	{name: "a commit that keeps only what its own shards need", aim: "--faults=wide-crash", edits: []edit{
 		{"engine/persist/file.go", "f.parts[engine] = p.part", "if len(p.records) > 0 { f.parts[engine] = p.part }"},

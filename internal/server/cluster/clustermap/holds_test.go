@@ -3,12 +3,10 @@ package clustermap
 import (
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 func firstSlots(count int) (slots slotset.Set) {
@@ -72,13 +70,5 @@ func TestAnEmptyDiskTakesTheHeldPlacesToo(t *testing.T) {
 	next := holding(t, m, func(d *Editor) error { return d.Join(heir, old) })
 	if next.HoldsAt(old.ID) || !next.HoldsAt(heir.ID) || !m.HoldsAt(old.ID) || next.Held().Len() != m.Held().Len() {
 		t.Errorf("%d slots are held, and %d were", next.Held().Len(), m.Held().Len())
-	}
-}
-
-// A node of the previous release would drop the holds, and move the slots.
-func TestNothingIsHeldUntilTheUpgradeIsFinished(t *testing.T) {
-	m := holding(t, founded(t, 6), func(d *Editor) error { d.Format = FormatOf(release.V5); return d.Remove(node(2).ID, false) })
-	if len(m.Holds) > 0 || slices.Contains(m.Members(6000), node(2).ID) {
-		t.Errorf("slots %v are held", m.Held())
 	}
 }

@@ -58,9 +58,9 @@ type Contents struct {
 	Replicas    int           `json:"replicas"`
 	RetryWindow time.Duration `json:"retryWindow"`
 	Nodes       []Node        `json:"nodes"`
-	// Growth is set until every slot has as many members as Replicas has risen to. It needs release.V6.
+	// Growth is set until every slot has as many members as Replicas has risen to.
 	Growth Growth `json:"growth,omitzero"`
-	// WindowChanges is zero until RetryWindow has changed. It needs release.V6.
+	// WindowChanges is zero until RetryWindow has changed.
 	WindowChanges engine.WindowChanges `json:"windowChanges,omitzero"`
 	// These say who serves unasked after reboots; see Automatic. Only release 4 read Strict, but maps still have it.
 	AutoResume bool `json:"autoResume,omitempty"`
@@ -68,18 +68,18 @@ type Contents struct {
 	FourOfFive bool `json:"fourOfFive,omitempty"`
 	// OnUntil is the last revision that had AutoResume, until every node has stored a later one.
 	OnUntil uint64 `json:"onUntil,omitempty"`
-	// Sharded tells nodes of release 5 to run four engines. It is only passed on.
+	// Sharded meant something to release 5. It is only passed on, since a map's hash covers it.
 	Sharded bool `json:"sharded,omitempty"`
-	// ClusterPorts says that stock cluster clients are sent to the nodes' cluster ports. It needs release.V6.
+	// ClusterPorts says that stock cluster clients are sent to the nodes' cluster ports.
 	ClusterPorts bool `json:"clusterPorts,omitempty"`
-	// Prefixes are those by which memory is counted and limited. It needs release.V6.
+	// Prefixes are those by which memory is counted and limited.
 	Prefixes []quota.Prefix `json:"prefixes,omitempty"`
-	// Elders starts the Seniority. It needs release.V6.
+	// Elders starts the Seniority.
 	Elders []engine.NodeID `json:"elders,omitempty"`
 	// Removed keeps nodes that the operator has removed from joining again.
 	Removed []engine.NodeID  `json:"removed,omitempty"`
 	Layout  placement.Layout `json:"layout"`
-	// Holds keeps slots from their places in Layout until there is room. It needs release.V6.
+	// Holds keeps slots from their places in Layout until there is room.
 	Holds []Hold `json:"holds,omitempty"`
 	// Losses is what the latest recoveries have given up, oldest first.
 	Losses []Loss `json:"losses,omitempty"`

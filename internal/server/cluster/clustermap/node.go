@@ -23,7 +23,7 @@ const (
 	Replaced State = "replaced"
 	// Out is a node that stayed dead for too long. It becomes Active if it returns.
 	Out State = "out"
-	// Vacated is one that is Out, and that has since been seen to be a member of no slot. It needs release.V6.
+	// Vacated is one that is Out, and that has since been seen to be a member of no slot.
 	Vacated State = "vacated"
 )
 
@@ -41,7 +41,7 @@ type Node struct {
 	Zone       string        `json:"zone,omitempty"`
 	ClientAddr string        `json:"client"`
 	PeerAddr   string        `json:"peer"`
-	// ClusterAddr is that of the node's cluster port, if it has one. It needs release.V6.
+	// ClusterAddr is that of the node's cluster port, if it has one.
 	ClusterAddr string `json:"clusterAddr,omitempty"`
 	State       State  `json:"state,omitempty"`
 }

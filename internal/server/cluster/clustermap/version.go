@@ -19,23 +19,13 @@ func (c *Contents) Version() release.Version {
 	return 0
 }
 
-// AtLeast returns m, or if its version is lower, a newer revision with that one. From release.V6 on it keeps
+// AtLeast returns m, or if its version is lower, a newer revision with that one. It keeps
 // m's number, so that it hides no edit of m which has gone through the map's register meanwhile.
 func (m *Map) AtLeast(version release.Version) (*Map, error) {
 	if m.Version() >= version {
 		return m, nil
 	}
 	d := m.Edit()
-	if d.Format = formats[version]; version < release.V6 {
-		return d.Finish()
-	}
+	d.Format = formats[version]
 	return d.seal()
-}
-
-// EntryFor returns as much of a node's description as the map can hold at its version.
-func (c *Contents) EntryFor(n Node) Node {
-	if c.Version() < release.V6 {
-		n.ClusterAddr = ""
-	}
-	return n
 }

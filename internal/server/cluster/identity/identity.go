@@ -60,7 +60,10 @@ type Record struct {
 }
 
 // AmidFinish reports whether a finish is certain, but the version has yet to rise here.
-func (r *Record) AmidFinish() bool { return len(r.Finishers) > 0 && r.Version() < r.Finishing }
+// One to a version before release.Oldest is overtaken, since the cluster must be raised beyond that anyway.
+func (r *Record) AmidFinish() bool {
+	return len(r.Finishers) > 0 && r.Version() < r.Finishing && r.Finishing >= release.Oldest
+}
 
 // ShutsOut reports whether a finish does without a node.
 func (r *Record) ShutsOut(id engine.NodeID) bool {

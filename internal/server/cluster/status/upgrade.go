@@ -13,8 +13,8 @@ import (
 const (
 	upgradeSteps = "Upgrade one node at a time, and wait in between: regrid status --wait 1m"
 	finishStep   = "To move to the new protocol and format, for good: regrid upgrade finish"
-	fullStop     = "This release runs only beside release 5, and after its upgrade finish. " +
-		"Either stop every node, and start all on this release, or take the upgraded ones back, and go through release 5."
+	fullStop     = "This release runs only beside release 7, and after its upgrade finish. " +
+		"Either stop every node, and start all on this release, or take the upgraded ones back, and go through release 7."
 )
 
 // outdated reports whether the cluster is at a version that this release does not speak.
@@ -82,14 +82,14 @@ func (s *Status) NextUpgradeStep() (step Problem, mayFinish bool) {
 	dispensable := s.Slots.Serving == s.Slots.Total && !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.State == Slow })
 	switch {
 	case s.outdated() && len(old) > 0:
-		return Problem{fmt.Sprintf("Upgraded nodes serve nothing, since the cluster is from before protocol 5, and an older release still runs on %s.", list(old)), fullStop}, false
+		return Problem{fmt.Sprintf("Upgraded nodes serve nothing, since the cluster is from before protocol 7, and an older release still runs on %s.", list(old)), fullStop}, false
 	case s.outdated() && len(silent) > 0:
 		return Problem{
-			fmt.Sprintf("The cluster is from before protocol 5, and serves once every node runs this release. No answer from %s.", list(silent)),
+			fmt.Sprintf("The cluster is from before protocol 7, and serves once every node runs this release. No answer from %s.", list(silent)),
 			"Start each on this release. If its disk is gone for good: regrid node remove NAME --lost",
 		}, false
 	case s.outdated():
-		return Problem{"The cluster is moving to protocol 5.", "Nothing, unless this lasts. Then see the nodes' logs."}, true
+		return Problem{"The cluster is moving to protocol 7.", "Nothing, unless this lasts. Then see the nodes' logs."}, true
 	case len(old) > 0 && len(bound) > 0:
 		return Problem{
 			fmt.Sprintf("%s. The previous release still runs on %s.", state, list(old)),

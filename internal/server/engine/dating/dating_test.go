@@ -2,6 +2,7 @@ package dating
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -12,8 +13,10 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
-	"github.com/regrid/regrid/internal/wire"
+	"github.com/regrid/regrid/internal/server/table/moment"
 )
+
+var granted = moment.Moment{Epoch: 2, Reading: time.Minute}
 
 // rig is a member of one slot, and the other two.
 type rig struct {
@@ -37,6 +40,7 @@ func newRig(t *testing.T, leases int) *rig {
 	r.others = [2]*parttest.Peer{r.Connect(2), r.Connect(3)}
 	r.slot = r.Found(0, 1, 2, 3)
 	r.Node.Date.Stored = time.Hour
+	r.Node.Moments = func([]byte) (latest, prior moment.Moment) { return granted, prior }
 	r.take(leases)
 	return r
 }
@@ -57,32 +61,69 @@ func (r *rig) questions(p *parttest.Peer) []parttest.Message {
 	return p.Take(msg.KindAges)
 }
 
-// answer has a peer give one age for all the states of a question.
+// answer has a peer give its book.
 func (r *rig) answer(p *parttest.Peer, question parttest.Message, age table.Age) {
-	answer := &msg.Ages{Answer: true}
-	for states := wire.NewReader(question.Body.(*msg.Ages).States); states.Len() > 0; {
-		state := msg.ReadStateAge(&states)
-		state.Age = age
-		answer.States = state.Append(answer.States)
-	}
-	if err := r.OnAges(&frame.Inbound{From: p.Peer}, question.Envelope, answer); err != nil {
+	var book moment.Book
+	book.Hold(granted, table.When{Exact: age.Exact})
+	if err := r.OnAges(&frame.Inbound{From: p.Peer}, question.Envelope, &msg.Ages{Answer: true, Dates: book.Append(nil, age.Duration)}); err != nil {
 		r.Fatal(err)
 	}
 }
 
-func (r *rig) age() table.Age { return r.slot.Registers().Get([]byte("u0")).Age(r.Node.Date.Stored) }
+// settle has a peer answer, and lets the slot get the time of day if that was the last.
+func (r *rig) settle(p *parttest.Peer, question parttest.Message, age time.Duration) {
+	r.answer(p, question, table.Age{Duration: age})
+	r.Node.Date.Stored += time.Microsecond
+	r.Pass(time.Second)
+}
 
-func TestASlotIsDoubtfulUntilAllHaveAnsweredAndTheOldestAgeCounts(t *testing.T) {
-	r := newRig(t, 1)
-	for i, age := range []time.Duration{5 * time.Second, 2 * time.Second} {
-		questions := r.questions(r.others[i])
-		if len(questions) != 1 || !r.Doubtful(r.slot) {
-			t.Fatalf("member %d has %d questions, and the slot is doubtful: %t", i, len(questions), r.Doubtful(r.slot))
+func TestASlotTakesOneQuestionAndIsLostOnlyWhenAllHaveAnswered(t *testing.T) {
+	r := newRig(t, 100)
+	r.Limits.PageRecords = 20
+	for i, p := range r.others {
+		questions := r.questions(p)
+		if age := r.slot.Dates().Age(granted, r.Node.Date.Stored); len(questions) != 1 || age.Lost || !r.Doubtful(r.slot) {
+			t.Fatalf("member %d has %d questions, and the age is %+v", i, len(questions), age)
 		}
-		r.answer(r.others[i], questions[0], table.Age{Duration: age})
+		r.settle(p, questions[0], time.Duration(5-i)*time.Second)
 	}
-	if age := r.age(); r.Doubtful(r.slot) || age.Round(time.Second) != 5*time.Second {
+	if age := r.slot.Dates().Age(granted, r.Node.Date.Stored); !age.Lost || age.Round(time.Second) != 5*time.Second || r.Doubtful(r.slot) {
 		t.Errorf("the age is %+v, and the slot is doubtful: %t", age, r.Doubtful(r.slot))
+	}
+}
+
+func TestAJammedMemberHoldsUpNoQuestionForABook(t *testing.T) {
+	r := newRig(t, 1)
+	free, jammed := r.others[0], r.others[1]
+	r.SetJams([]quorum.NodeID{jammed.ID})
+	for _, question := range r.questions(free) {
+		r.settle(free, question, time.Minute)
+	}
+	age := r.slot.Dates().Age(granted, r.Node.Date.Stored)
+	if intoJam := len(r.questions(jammed)); age.Lost || age.Round(time.Second) != time.Minute || intoJam > 0 {
+		t.Errorf("the age is %+v, and %d questions go into the jam", age, intoJam)
+	}
+	if again := len(r.questions(free)); again > 0 {
+		t.Errorf("%d questions are repeated", again)
+	}
+	r.Disconnect(free)
+	free = r.Connect(2)
+	if r.PeerRegained(free.Peer); len(r.questions(free)) == 0 {
+		t.Error("a member that returns is not asked")
+	}
+}
+
+func TestRelease7GetsAnAnswerAboutOldHeads(t *testing.T) {
+	r := newRig(t, 0)
+	asker := r.others[0]
+	for _, m := range []*msg.Ages{{OfOldHeads: true}, {OfOldHeads: true, Answer: true}} {
+		if err := r.OnAges(&frame.Inbound{From: asker.Peer}, msg.Envelope{Epoch: 7}, m); err != nil {
+			t.Fatal(err)
+		}
+	}
+	answers := r.questions(asker)
+	if len(answers) != 1 || answers[0].Epoch != 7 || !reflect.DeepEqual(answers[0].Body, &msg.Ages{OfOldHeads: true, Answer: true}) {
+		t.Errorf("it gets %+v", answers)
 	}
 }
 
@@ -99,50 +140,8 @@ func TestAMemberThatWasAwayIsAskedWhenItReturns(t *testing.T) {
 	if r.answer(r.others[0], early, table.Age{}); !r.Doubtful(r.slot) {
 		t.Fatal("an answer to an earlier question is taken for that member's")
 	}
-	if r.answer(r.others[1], r.questions(r.others[1])[0], table.Age{}); r.Doubtful(r.slot) {
+	if r.settle(r.others[1], r.questions(r.others[1])[0], 0); r.Doubtful(r.slot) {
 		t.Error("the slot stays doubtful")
-	}
-}
-
-func TestALargeSlotIsAskedAboutInPages(t *testing.T) {
-	r := newRig(t, 100)
-	r.Limits.PageRecords = 20
-	if pages := len(r.questions(r.others[0])); pages < 5 || r.Busy() {
-		t.Errorf("%d pages were sent, and more are due: %t", pages, r.Busy())
-	}
-}
-
-func TestOnlyAnAgeThatIsBetterKnownHereIsGivenInAnswer(t *testing.T) {
-	r := newRig(t, 1)
-	asker := r.others[0]
-	r.answer(asker, r.questions(asker)[0], table.Age{Duration: 5 * time.Second})
-	for theirs, told := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
-		state := r.ageOf(r.slot.Registers().Get([]byte("u0")))
-		state.Age = table.Age{Duration: theirs}
-		if err := r.OnAges(&frame.Inbound{From: asker.Peer}, msg.Envelope{Epoch: 7}, &msg.Ages{States: state.Append(nil)}); err != nil {
-			t.Fatal(err)
-		}
-		answers := r.questions(asker)
-		if len(answers) != 1 || answers[0].Epoch != 7 || len(answers[0].Body.(*msg.Ages).States) > 0 != told {
-			t.Errorf("a member that knows of %v gets %+v", theirs, answers)
-		}
-	}
-}
-
-// One member has dated a write. The other may have restarted since it took that, and forgotten what it knew before.
-func TestAnOutageLiesAboveAllThatAnyMemberHasLoaded(t *testing.T) {
-	before, write := table.Ballot{Epoch: 2, Seq: 1}, table.Ballot{Epoch: 3, Seq: 1}
-	for loaded, outage := range map[table.Ballot]bool{before: true, write: false} {
-		r := newRig(t, 1)
-		for i, recall := range []msg.Recall{{Loaded: before, Dated: write}, {Loaded: loaded}} {
-			answer := &msg.Ages{Answer: true, Recall: recall}
-			if err := r.OnAges(&frame.Inbound{From: r.others[i].Peer}, r.questions(r.others[i])[0].Envelope, answer); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if shown := r.mayShowOutage(r.slot); shown != outage {
-			t.Errorf("a member has loaded %v, and there was an outage: %t", loaded, shown)
-		}
 	}
 }
 
@@ -156,29 +155,6 @@ func TestAMemberWhoseAnswersAreSlowIsAskedAgainAfterARest(t *testing.T) {
 	}
 	if r.Node.Date.Stored += askAgainAfter; len(r.questions(r.others[0])) != 1 {
 		t.Error("the member is not asked again")
-	}
-}
-
-func TestAJammedMemberHoldsUpNoQuestionToTheOthers(t *testing.T) {
-	r := newRig(t, 100)
-	free, jammed := r.others[0], r.others[1]
-	r.Limits.PageRecords = 20
-	r.SetJams([]quorum.NodeID{jammed.ID})
-	for _, question := range r.questions(free) {
-		r.answer(free, question, table.Age{Duration: time.Minute})
-	}
-	for i := range 100 {
-		if age := r.ageOf(r.slot.Registers().Get(fmt.Append(nil, "u", i))).Age; age.Round(time.Second) != time.Minute {
-			t.Fatalf("lease %d has the age %+v", i, age)
-		}
-	}
-	if again, intoJam := len(r.questions(free)), len(r.questions(jammed)); again > 0 || intoJam > 0 {
-		t.Errorf("%d questions are repeated, and %d go into the jam", again, intoJam)
-	}
-	r.Disconnect(free)
-	free = r.Connect(2)
-	if r.PeerRegained(free.Peer); len(r.questions(free)) == 0 {
-		t.Error("a member that returns is not asked")
 	}
 }
 
@@ -197,7 +173,7 @@ func TestAnAnswerToAQuestionAheadEndsNoDoubt(t *testing.T) {
 			t.Fatal("the member that was jammed is taken to know nothing")
 		}
 	}
-	if r.answer(jammed, r.questions(jammed)[0], table.Age{}); r.Doubtful(r.slot) {
+	if r.settle(jammed, r.questions(jammed)[0], 0); r.Doubtful(r.slot) {
 		t.Error("the slot stays doubtful")
 	}
 }

@@ -12,7 +12,6 @@ import (
 
 // loseOwner gives a peer so many slots, and ends its link.
 func (r *rig) loseOwner(id quorum.NodeID, slots uint16) {
-	r.Striped = true
 	for slot := range slots {
 		r.Found(slot, members...)
 		if err := r.Node.Step(r.peers[id].Peer, msg.Envelope{Slot: slot, Epoch: 2}, &msg.Owns{Owner: id}); err != nil {

@@ -12,7 +12,6 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/register"
-	"github.com/regrid/regrid/internal/server/table"
 )
 
 // This file keeps an owner's steps short when operations come faster than it can run them. A
@@ -72,7 +71,7 @@ func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 	case len(t.deferred) > 0 && x.hasEarlier(t, o), x.unsettled(t, o), x.awaitsRoom(t, o):
 		x.putOff(t, o)
 	case x.awaitsAge(t, o):
-		x.Dater.AskAbout(t.leader.Slot(), x.undated(t, o))
+		x.Dater.AskAbout(t.leader.Slot())
 		x.putOff(t, o)
 	case x.echo(t, o):
 	case b.worked < limit && !x.mustWait(t, o):
@@ -94,18 +93,18 @@ func (x *Executor) runArrival(t *tenure, o *forward.Operation) {
 
 // awaitsAge reports whether an operation would be refused as overdue, though one question may settle that.
 func (x *Executor) awaitsAge(t *tenure, o *forward.Operation) bool {
-	return x.Dater.Doubtful(t.leader.Slot()) && o.Kind != forward.Scan && x.undated(t, o) != nil
+	return x.Dater.Doubtful(t.leader.Slot()) && o.Kind != forward.Scan && x.undated(t, o)
 }
 
-// undated returns the record to ask about, or nil.
-func (x *Executor) undated(t *tenure, o *forward.Operation) table.Record {
+// undated reports whether one of its keys is overdue, and a member may tell its age.
+func (x *Executor) undated(t *tenure, o *forward.Operation) bool {
 	s := t.leader.Slot()
 	for key := range o.Keys {
 		if r := s.Registers().Get(key); x.Dater.MayLearn(s, r) && register.Overdue(x.stored(s, key, r), x.env(t.leader)) {
-			return r
+			return true
 		}
 	}
-	return nil
+	return false
 }
 
 func (x *Executor) costly(t *tenure, o *forward.Operation) bool {

@@ -106,7 +106,7 @@ func (x *Executor) report(t *tenure, tr *tracker, keys []found, end table.Positi
 		x.backlog.worked += reg.TakeWork(len(news))
 		if first, _, _ := op.NextToken(news); first.Kind == op.Error {
 			if read := (&forward.Operation{Key: k.key}); x.awaitsAge(t, read) {
-				x.Dater.AskAbout(t.leader.Slot(), x.undated(t, read))
+				x.Dater.AskAbout(t.leader.Slot())
 			}
 			return nil, 0, op.AppendText(nil, op.Error, fmt.Sprintf("%s (the key is %.200q)", first.Text, k.key[1:]))
 		}

@@ -25,22 +25,22 @@ type glance struct {
 
 // look needs Hub.mu.
 func (p *Port) look(mono time.Duration, wall time.Time) {
-	c := p.shared.channel
+	links := p.hub.links
 	p.hub.setClock(mono, wall)
-	c.AgreeOnTime()
+	links.AgreeOnTime()
 	p.Clock.Follow(&p.hub.clock)
-	p.glance = glance{slowing: c.Pacer.Slowed(0), gridSize: c.Paths.GridSize(), someStale: c.Liveness.SomeStale(), jammed: c.AnyJammed()}
+	p.glance = glance{slowing: links.Pacer.Slowed(0), gridSize: links.Paths.GridSize(), someStale: links.Liveness.SomeStale(), jammed: links.AnyJammed()}
 	p.glance.othersLate = p.hub.late.With(p.shard, false) != 0
-	p.glance.past, p.glance.hasPast = c.Time.Counted()
-	p.Health.Own.Benched = c.Health.Own.Benched
+	p.glance.past, p.glance.hasPast = links.Time.Counted()
+	p.Health.Own.Benched = links.Health.Own.Benched
 }
 
-// ask puts a question on a peer to the shard's channel.
+// ask puts a question on a peer to the links.
 func ask[T any](p *Port, peer *quorum.Peer, question func(*link.Set, *quorum.Peer) T) T {
 	p.hub.mu.Lock()
 	defer p.hub.mu.Unlock()
-	c, far := p.far(peer)
-	return question(c.Set, far)
+	far := p.far(peer)
+	return question(p.hub.links, far)
 }
 
 // Slowed is pacing.Pacer.Slowed.
@@ -76,8 +76,8 @@ func (p *Port) Past(peer *quorum.Peer) (micros int64, known bool) {
 	}
 	p.hub.mu.Lock()
 	defer p.hub.mu.Unlock()
-	c, far := p.far(peer)
-	return c.Time.Past(far)
+	far := p.far(peer)
+	return p.hub.links.Time.Past(far)
 }
 
 // RoundTrip is pacing.Pacer.RoundTrip.

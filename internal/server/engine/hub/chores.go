@@ -28,8 +28,8 @@ func (p *Port) choresWith(peer *quorum.Peer) *chores {
 	}
 	p.hub.mu.Lock()
 	defer p.hub.mu.Unlock()
-	c, far := p.far(peer)
-	p.chores = append(p.chores, chores{peer: peer, credit: c.Pacer.Credit(far, p.shard, c.shards.Len())})
+	far := p.far(peer)
+	p.chores = append(p.chores, chores{peer: peer, credit: p.hub.links.Pacer.Credit(far, p.shard, p.hub.cfg.Layout.Shards)})
 	return &p.chores[len(p.chores)-1]
 }
 
@@ -41,7 +41,7 @@ func (p *Port) HasCredit(h *quorum.Header) bool {
 		if m.Peer == p.self || !m.Peer.Alive || m.Peer.Suspect && prompt {
 			continue
 		}
-		if c := p.choresWith(m.Peer); c.charged >= c.credit {
+		if account := p.choresWith(m.Peer); account.charged >= account.credit {
 			p.Listen()
 			return false
 		}
@@ -61,8 +61,8 @@ func (p *Port) Charge(h *quorum.Header, size Chore) {
 // passCharges is for End.
 func (p *Port) passCharges() {
 	for _, account := range p.chores {
-		if c, far := p.far(account.peer); account.charged > 0 {
-			c.Pacer.Charge(far, p.shard, c.shards.Len(), account.charged)
+		if far := p.far(account.peer); account.charged > 0 {
+			p.hub.links.Pacer.Charge(far, p.shard, p.hub.cfg.Layout.Shards, account.charged)
 		}
 	}
 	p.chores = p.chores[:0]

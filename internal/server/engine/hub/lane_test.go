@@ -13,7 +13,6 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/link/lane"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // pair is two linked hubs of one shard each. The first sends.
@@ -28,11 +27,11 @@ type pair struct {
 	delay time.Duration
 }
 
-func newPair(t *testing.T, version release.Version) *pair {
+func newPair(t *testing.T) *pair {
 	p, limits := &pair{T: t}, limit.Default()
 	limits.BurstBytes = 8 << 10
 	for i := range p.hubs {
-		p.hubs[i] = New(Config{ID: quorum.NodeID(i + 1), Incarnation: 1, Run: 1, Version: version, Layout: Layout{Shards: 1}, Limits: &limits})
+		p.hubs[i] = New(Config{ID: quorum.NodeID(i + 1), Incarnation: 1, Run: 1, Layout: Layout{Shards: 1}, Limits: &limits})
 		p.hubs[i].Up(quorum.NodeID(2-i), 1, 1)
 	}
 	return p
@@ -70,7 +69,7 @@ func (p *pair) exchange(trips int) {
 				if i == 0 && p.lost != nil && p.lost(f.Data) {
 					continue
 				}
-				if err := p.hubs[1-i].Receive(f.Channel, h.cfg.ID, bytes.Clone(f.Data), nil); err != nil {
+				if err := p.hubs[1-i].Receive(h.cfg.ID, bytes.Clone(f.Data), nil); err != nil {
 					p.Fatal(err)
 				}
 			}
@@ -94,7 +93,7 @@ func bySlot(inputs [][][]byte) map[uint16][][]byte {
 
 func TestALaneKeepsEachSlotsOrder(t *testing.T) {
 	for seed := range uint64(20) {
-		p, rng := newPair(t, release.V6), rand.New(rand.NewPCG(seed, 0))
+		p, rng := newPair(t), rand.New(rand.NewPCG(seed, 0))
 		var sent [][][]byte
 		for step := range 50 {
 			mail := make([][]byte, rng.IntN(5))
@@ -116,7 +115,7 @@ func TestALaneKeepsEachSlotsOrder(t *testing.T) {
 }
 
 func TestSmallerMessagesPassAParcelWhichArrivesInOne(t *testing.T) {
-	p := newPair(t, release.V6)
+	p := newPair(t)
 	warning := msg.Append(nil, 1, 1, &msg.Warning{Key: []byte("k")})
 	large, middling, small := forwardOf(1, 1, 1<<20), forwardOf(2, 2, 20<<10), forwardOf(3, 3, 10)
 	p.step(0, warning, large)
@@ -132,18 +131,10 @@ func TestSmallerMessagesPassAParcelWhichArrivesInOne(t *testing.T) {
 	}
 }
 
-func TestThereIsNoLaneBeforeTheUpgradeIsFinished(t *testing.T) {
-	p := newPair(t, release.V5)
-	p.step(0, forwardOf(1, 1, 1<<20))
-	if frames := p.hubs[0].Flush().Frames; len(frames) != 1 || len(frames[0].Data) < 1<<20 {
-		t.Errorf("it leaves in %d frames", len(frames))
-	}
-}
-
 // The parcels are of one size, and as many bytes are lost, so the next piece has the offset that the first parcel awaits.
 func TestAParcelThatLacksAPieceIsLost(t *testing.T) {
 	const pieces, burst = 8, 4 << 10
-	p, count := newPair(t, release.V6), 0
+	p, count := newPair(t), 0
 	p.hubs[0].cfg.Limits.BurstBytes = burst
 	p.lost = func(frame []byte) bool {
 		if len(frame) > burst {
@@ -163,7 +154,7 @@ func TestAParcelThatLacksAPieceIsLost(t *testing.T) {
 }
 
 func TestALaneThatIsNotReadJamsAndThenEndsItsLink(t *testing.T) {
-	p := newPair(t, release.V6)
+	p := newPair(t)
 	h, port := p.hubs[0], p.hubs[0].Port(0)
 	h.LimitBacklogs(3 << 20)
 	for i := range 5 {
@@ -183,7 +174,7 @@ func TestALaneThatIsNotReadJamsAndThenEndsItsLink(t *testing.T) {
 
 // The sender has fewer shards, so its batch spans two here.
 func TestABatchIsAnsweredThoughAShardHasOnlyAStubOfIt(t *testing.T) {
-	r := newRig(t, release.V6)
+	r := newRig(t)
 	r.theirs.Send(r.self, 1, 0, &msg.Withheld{})
 	r.theirs.Send(r.self, 0, 0, &msg.Withheld{})
 	r.theirs.Send(r.self, 0, 0, &msg.EndBatch{Accepts: 2})

@@ -17,7 +17,7 @@ type Layout struct {
 	StripeBits uint8
 }
 
-// Of returns a slot's shard. Among four, that is the channel on which release 5 expects the slot.
+// Of returns a slot's shard.
 func (l Layout) Of(slot uint16) int { return (int(slot)>>l.StripeBits + 1) & (l.Shards - 1) }
 
 // ofSeries returns the shard that drew a number which has come back in an answer.

@@ -27,11 +27,11 @@ func (p *Port) NeedFor(peer *quorum.Peer, period time.Duration) {
 func (p *Port) want(peer *quorum.Peer, need func(*link.Set, *quorum.Peer)) {
 	p.hub.mu.Lock()
 	defer p.hub.mu.Unlock()
-	c, far := p.far(peer)
-	need(c.Set, far)
-	p.hub.passNews(c, 0)
+	far := p.far(peer)
+	need(p.hub.links, far)
+	p.hub.passNews()
 	// An idle link counts as alive once it is needed, and the caller need not wait for that news.
-	peer.Alive = peer.Alive || far.Alive && c.of(far).serial == p.of(peer).serial
+	peer.Alive = peer.Alive || far.Alive && p.hub.of(far).serial == p.of(peer).serial
 }
 
 // Await is liveness.Detector.Await, as of the step's end.
@@ -45,15 +45,15 @@ func (p *Port) Await(peer *quorum.Peer) {
 func (p *Port) Outvote(peer *quorum.Peer) {
 	p.hub.mu.Lock()
 	defer p.hub.mu.Unlock()
-	c, far := p.far(peer)
-	c.Liveness.Outvote(far)
+	far := p.far(peer)
+	p.hub.links.Liveness.Outvote(far)
 }
 
 // passAwaited is for End.
 func (p *Port) passAwaited() {
 	for _, peer := range p.awaited {
-		c, far := p.far(peer)
-		c.Liveness.Await(far)
+		far := p.far(peer)
+		p.hub.links.Liveness.Await(far)
 		p.of(peer).awaited = false
 	}
 	p.awaited = p.awaited[:0]
@@ -66,16 +66,16 @@ func (p *Port) Introduce(peer, by *quorum.Peer) {
 	}
 	p.hub.mu.Lock()
 	defer p.hub.mu.Unlock()
-	c, far := p.far(peer)
-	_, guide := p.far(by)
-	c.Paths.Introduce(far, guide)
+	far := p.far(peer)
+	guide := p.far(by)
+	p.hub.links.Paths.Introduce(far, guide)
 }
 
 // ResetAdrift is liveness.Detector.ResetAdrift.
 func (p *Port) ResetAdrift() {
 	p.hub.mu.Lock()
 	defer p.hub.mu.Unlock()
-	p.shared.channel.Liveness.ResetAdrift()
+	p.hub.links.Liveness.ResetAdrift()
 }
 
 // Neighbour reports whether the shard shares slots with a peer.
@@ -102,8 +102,8 @@ func (p *Port) KeepNeighbours(fellows iter.Seq2[*quorum.Peer, int]) {
 	}
 	p.hub.mu.Lock()
 	for _, m := range append(p.members, p.self) {
-		c, far := p.far(m)
-		c.Liveness.Share(far, p.shard, shared[m])
+		far := p.far(m)
+		p.hub.links.Liveness.Share(far, p.shard, shared[m])
 	}
 	p.hub.mu.Unlock()
 	p.members = slices.DeleteFunc(p.members, func(m *quorum.Peer) bool {
@@ -118,16 +118,16 @@ func (p *Port) share(peer *quorum.Peer, shares bool) {
 	p.of(peer).member = shares
 	p.hub.mu.Lock()
 	defer p.hub.mu.Unlock()
-	c, far := p.far(peer)
-	c.share(far, p.shard, shares)
+	far := p.far(peer)
+	p.hub.share(far, p.shard, shares)
 }
 
-// share notes whether a shard shares slots with a peer, which is the channel's neighbour while any does.
-func (c *channel) share(p *quorum.Peer, shard int, shares bool) {
-	far := c.of(p)
+// share notes whether a shard shares slots with a peer, which is the node's neighbour while any does.
+func (h *Hub) share(p *quorum.Peer, shard int, shares bool) {
+	far := h.of(p)
 	if far.sharing = far.sharing.With(shard, shares); far.sharing != 0 {
-		c.Befriend(p)
+		h.links.Befriend(p)
 	} else {
-		c.Liveness.DropNeighbour(p)
+		h.links.Liveness.DropNeighbour(p)
 	}
 }

@@ -76,29 +76,22 @@ func (p *Port) push(in *Input) {
 	p.Wake()
 }
 
-// passNews must follow each call that can change what a channel knows of its peers. Direct is the
-// serial number for a link that has begun, or zero if that is a tunnel.
-func (h *Hub) passNews(c *channel, direct uint64) {
-	for _, p := range c.Changed {
-		h.tell(c.shards, Input{Kind: flagsOnly, from: p.ID, flags: c.Health.Said(p)})
+// passNews must follow each call that can change what the links know of their peers.
+func (h *Hub) passNews() {
+	for _, p := range h.links.Changed {
+		h.tell(h.cfg.Layout.All(), Input{Kind: flagsOnly, from: p.ID, flags: h.links.Health.Said(p)})
 	}
-	for _, e := range c.Liveness.Events {
-		far := c.of(e.Peer)
+	for _, e := range h.links.Liveness.Events {
+		far := h.of(e.Peer)
 		switch e.Kind {
 		case liveness.Connected:
-			if far.serial, far.incarnation = direct, e.Incarnation; direct == 0 {
-				h.links++
-				far.serial = h.links
-			}
+			h.serials++
+			far.serial, far.incarnation = h.serials, e.Incarnation
 		case liveness.Broken:
 			far.serial = 0
-			c.Lanes.Close(e.Peer)
+			h.links.Lanes.Close(e.Peer)
 		}
-		h.tellLink(c.shards, e.Peer.ID, e.Kind, far)
+		h.tell(h.cfg.Layout.All(), Input{Kind: Link, from: e.Peer.ID, Event: e.Kind, Incarnation: far.incarnation, serial: far.serial})
 	}
-	c.Changed, c.Liveness.Events = c.Changed[:0], c.Liveness.Events[:0]
-}
-
-func (h *Hub) tellLink(shards Mask, id quorum.NodeID, event liveness.EventKind, far *farEnd) {
-	h.tell(shards, Input{Kind: Link, from: id, Event: event, Incarnation: far.incarnation, serial: far.serial})
+	h.links.Changed, h.links.Liveness.Events = h.links.Changed[:0], h.links.Liveness.Events[:0]
 }

@@ -77,8 +77,8 @@ func (p *Port) TakeOwn() (messages [][]byte) {
 func (p *Port) post(needed uint64) {
 	for _, to := range p.due {
 		e := p.of(to)
-		if c, far := p.far(to); len(e.out) > 0 && c.of(far).serial == e.serial {
-			e.out = c.Outbox.SendAll(far, p.divide(c, far, e))
+		if far := p.far(to); len(e.out) > 0 && p.hub.of(far).serial == e.serial {
+			e.out = p.hub.links.Outbox.SendAll(far, p.divide(far, e))
 		}
 		e.out = scratch.Return(e.out)
 	}
@@ -86,7 +86,7 @@ func (p *Port) post(needed uint64) {
 	for _, v := range p.vouching {
 		to := address{serial: v.serial}
 		if v.to != p.self {
-			to.channel, to.peer = p.far(v.to)
+			to.peer = p.far(v.to)
 		}
 		p.hub.hold(to, data[:v.size], needed)
 		data = data[v.size:]

@@ -17,7 +17,6 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -75,7 +74,7 @@ var startOfTime = time.Unix(1_800_000_000, 0)
 // New returns a node with the default limits, and no slots or links.
 func New(t testing.TB) *Rig {
 	r := &Rig{TB: t, Limits: limit.Default(), Random: rand.New(rand.NewPCG(1, 2))}
-	r.hub = hub.New(hub.Config{ID: 1, Incarnation: 1, Run: 1, Version: release.Current, Layout: hub.Layout{Shards: 1}, Limits: &r.Limits})
+	r.hub = hub.New(hub.Config{ID: 1, Incarnation: 1, Run: 1, Layout: hub.Layout{Shards: 1}, Limits: &r.Limits})
 	r.Links = r.hub.Port(0)
 	r.Clock = &r.Links.Clock
 	page := delta.Limits{Records: r.Limits.PageRecords, Bytes: r.Limits.PageBytes, Parts: r.Limits.PageParts}
@@ -200,7 +199,7 @@ func (r *Rig) Hear(p *Peer, messages ...msg.Body) {
 	}
 	now := uint32((time.Hour + r.now).Microseconds())
 	prefix := frame.Prefix{Flags: p.Flags, Timestamp: now, Echo: now - uint32(p.RoundTrip.Microseconds()) - p.parity, Wall: startOfTime.Add(r.now).UnixMicro()}
-	if err := r.hub.Receive(0, p.ID, p.outbox.Pack(r.Links.Self(), prefix, false), nil); err != nil {
+	if err := r.hub.Receive(p.ID, p.outbox.Pack(r.Links.Self(), prefix, false), nil); err != nil {
 		r.Fatal(err)
 	}
 }

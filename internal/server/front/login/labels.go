@@ -70,9 +70,6 @@ func noteCapabilities(c Client, args [][]byte) {
 	has := func(name string) bool {
 		return slices.ContainsFunc(args, func(arg []byte) bool { return builtin.Lower(arg) == name })
 	}
-	if has("keywise") {
-		c.Profile().Keywise = true
-	}
 	if has("listing") {
 		c.Profile().HearsOfListings = true
 	}

@@ -17,8 +17,6 @@ const defaultUser = "default"
 // Profile is what a client has said of itself.
 type Profile struct {
 	Name, Library, LibraryVersion string
-	// Keywise is set if it keeps each of a command's keys in order through its retries, and not just the first.
-	Keywise bool
 	// HearsOfListings is set if it wants to be told that a prefix is still being read.
 	HearsOfListings bool
 

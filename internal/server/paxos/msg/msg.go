@@ -54,7 +54,7 @@ const (
 
 	KindAges
 	KindNote
-	KindAskAgain
+	kindRetired // No release since 6 sends it.
 
 	KindPoll
 	KindPolled
@@ -127,7 +127,7 @@ func NewDecoder() *Decoder {
 		new(Survey), new(Surveyed), new(List), new(Listed), new(Fetch), new(Fetched),
 		new(Owns), new(Resign), new(Drop),
 		new(Forward), new(Reply), new(Warning), new(Who), new(CutOff),
-		new(Relay), new(Relayed), new(Ages), new(Note), new(AskAgain),
+		new(Relay), new(Relayed), new(Ages), new(Note),
 		new(Poll), new(Polled),
 		new(Burst), new(BurstSeen), new(Piece), new(Withheld),
 	} {
@@ -138,6 +138,9 @@ func NewDecoder() *Decoder {
 
 // Body decodes what follows an envelope. It lasts until the next of that kind.
 func (d *Decoder) Body(kind Kind, r *wire.Reader) (Body, error) {
+	if kind == kindRetired {
+		return nil, wire.ErrMalformed
+	}
 	d.bodies[kind].Read(r)
 	return d.bodies[kind], r.Err()
 }

@@ -48,11 +48,10 @@ func samples() []Body {
 		&Forward{Key: key, Op: []byte("op"), Ticket: 1 << 50, RequestKind: 2, ResentBy: 77, Micros: 800_000},
 		&Reply{1 << 50, Interrupted, []byte("reply"), nil}, &Reply{7, AnsweredAll, []byte("reply"), []byte("a ticket")},
 		&Warning{5, 6, key, []byte("op")}, &Who{}, &CutOff{},
-		&Note{true, 1 << 41}, &AskAgain{}, &Poll{1 << 40}, &Polled{1 << 40, 1 << 33},
-		&Relay{packet}, &Relayed{packet}, &Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil)},
-		&Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil), Recall: Recall{ballot(7, 1), ballot(8, 200)}},
+		&Note{true, 1 << 41}, &Poll{1 << 40}, &Polled{1 << 40, 1 << 33},
+		&Relay{packet}, &Relayed{packet}, &Ages{OfOldHeads: true}, &Ages{Answer: true, OfOldHeads: true},
 		&Burst{1 << 40, 9000, 70, true, true}, &BurstSeen{1 << 40, 9000, 800}, &Piece{7, 1 << 20, 4096, 900, true, []byte("piece")}, &Withheld{},
-		&Ages{Dated: true, Dates: []byte{}}, &Ages{Answer: true, Dated: true, Dates: []byte{8, 0, 0}},
+		&Ages{Dates: []byte{}}, &Ages{Answer: true, Dates: []byte{8, 0, 0}},
 	}
 }
 
@@ -72,7 +71,7 @@ func TestEachKindIsReadAsItWasWritten(t *testing.T) {
 			t.Errorf("%T%+v is read as %+v %+v, leaving %d bytes: %v", sample, sample, e, body, left, err)
 		}
 	}
-	if len(kinds) != int(kindCount) {
+	if kinds[kindRetired] = true; len(kinds) != int(kindCount) {
 		t.Errorf("there are samples of %d kinds out of %d", len(kinds), kindCount)
 	}
 }
