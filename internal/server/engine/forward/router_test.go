@@ -280,3 +280,21 @@ func TestATryThatWasTurnedAwayHeedsALaterWriteThatMayHaveRun(t *testing.T) {
 		t.Errorf("the owner would run the read behind the write: %d are sent again, the first by %d", len(tries), tries[0].ResentBy)
 	}
 }
+
+func TestAWatchThatIsParkedLateEndsWithinASecondOfItsHold(t *testing.T) {
+	const hold = MaxHold + time.Millisecond
+	r := newRig(t)
+	r.router.MayStand = true
+	owner, req := r.elect(0, 1), newRequest(Watch)
+	req.Hold = hold
+	began := r.Clock.Now
+	r.submit(req)
+	tries, _ := r.forwards(owner)
+	r.Pass(began + timing.AnswerWithin - 2*timing.BusyTick - r.Clock.Now)
+	r.router.OnReply(owner.Peer, &msg.Reply{Ticket: tries[0].Ticket, Outcome: msg.Answered})
+	r.forwards(owner) // The read that takes its place is never answered.
+	r.Until("the watch ends", func() bool { return len(r.router.Done) > 0 })
+	if took := r.Clock.Now - began; took > hold+time.Second {
+		t.Errorf("it took %v", took)
+	}
+}
