@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -140,4 +141,63 @@ func TestALatePageShedsNothing(t *testing.T) {
 	}
 	c.tell(1, 3, owner.leader().Epoch(), &late)
 	owner.mustWrite("k", "v")
+}
+
+// withLostWrite has node 1 alone store a write of "k" at its brim, and node 2 take the slot over without that.
+// A head that begins with a dash has no value.
+func withLostWrite(t *testing.T, toUndo int, write func(former *node)) (c *cluster, former *node) {
+	c = newCluster(t, 3, 3)
+	former = c.nodes[1]
+	former.mustWrite("k", "a long value")
+	former.HasValue = func(head []byte) bool { return !bytes.HasPrefix(head, []byte("-")) }
+	former.DiskAtBrim, former.DiskToUndo = true, toUndo
+	c.hold(1, 2, 3)
+	write(former)
+	c.run()
+	c.isolate(1)
+	c.release(1, 2)
+	c.release(1, 3)
+	c.elect(2)
+	return c, former
+}
+
+func TestAMemberAtItsBrimUndoesALostWrite(t *testing.T) {
+	lost := map[string]func(*node){
+		"delete":    func(n *node) { n.propose("k", "-") },
+		"removal":   func(n *node) { n.remove("k") },
+		"overwrite": func(n *node) { n.propose("k", "short") },
+	}
+	for name, write := range lost {
+		t.Run(name, func(t *testing.T) {
+			c, former := withLostWrite(t, 100, write)
+			c.rejoin(1)
+			former.expectValue("k", "a long value")
+			c.isolate(3)
+			c.nodes[2].mustWrite("k", "-")
+		})
+	}
+}
+
+func TestAMemberAtItsBrimTakesWhatHasFollowedTheStateBeforeALostDelete(t *testing.T) {
+	for _, next := range []string{"-with a receipt", "tidied"} {
+		c, former := withLostWrite(t, 100, func(n *node) { n.propose("k", "-") })
+		c.nodes[2].mustWrite("k", next)
+		c.rejoin(1)
+		former.expectValue("k", next)
+	}
+}
+
+func TestUndoingALostWriteHasItsOwnLimit(t *testing.T) {
+	c, former := withLostWrite(t, 5, func(n *node) { n.propose("k", "-") })
+	c.rejoin(1)
+	former.expectValue("k", "-")
+}
+
+func TestTheRoomForLostWritesIsNotForGrowth(t *testing.T) {
+	c, former := withLostWrite(t, 100, func(*node) {})
+	c.nodes[2].mustWrite("k", "a much longer value")
+	c.nodes[2].mustWrite("new", "v")
+	c.rejoin(1)
+	former.expectValue("k", "a long value")
+	former.expectValue("new", "")
 }

@@ -78,6 +78,8 @@ type brim struct {
 	systemSlotRoom                 int64
 	// distance is by how much live data can surely grow before it is reached.
 	distance int64
+	// toUndo is the same for nine tenths of the capacity, up to which lost writes are undone. A pass still fits there.
+	toUndo int64
 }
 
 func (f *File) brim(total holdings) brim {
@@ -89,6 +91,7 @@ func (f *File) brim(total holdings) brim {
 		near:            left <= f.capacity/warningShare,
 		reached:         left <= 0,
 		distance:        max(left, 0) / 2,
+		toUndo:          max(f.capacity*9/10-f.leastUse(total), 0) / 2,
 		invitesReceipts: total.receiptBytes <= share,
 		takesReceipts:   total.receiptBytes <= 2*share,
 		systemSlotRoom:  f.capacity / systemShare,
