@@ -11,6 +11,7 @@ import (
 // audit holds a state that is about to be proposed against the members' own rule, and their last word on their disks.
 // One that no majority takes stops the slot, since nothing behind it is chosen either.
 func (x *Executor) audit(l *paxos.Leader, c *table.Change) {
+	c.Sum = l.Slot().Registers().SumAfter(c) // Only the proposal would set it, and without it a state counts as one with no parts.
 	takes := func(p *quorum.Peer) bool {
 		level := x.Links.Health.DiskLevel(p)
 		return level < ceiling.DeletesOnly || !l.Slot().Grows(c, level == ceiling.DeletesOnly)
