@@ -316,6 +316,7 @@ In the order of their names.
 - [A late or repeated `GiveBack` let a period pass its limit](late-give-back-refills-the-next-period.md)
 - [A late `init` revived lost slots as empty](late-init-revives-lost-slots-as-empty.md)
 - [A late minority gave the sound majority errors](late-minority-fails-the-majority.md)
+- [A watch that was parked late ended late](late-parked-watch-ends-late.md)
 - [Replies were late in pipelines, and refusals slow](late-replies-in-pipelines.md)
 - [Leads from the testers of the fixes to takeovers, room and clients](leads-from-testers-of-fixes.md)
 - [A pause made leases late by its length](lease-late-after-a-pause.md)
@@ -338,6 +339,7 @@ In the order of their names.
 - [Fault tests that had been loosened](loosened-tests.md)
 - [A link that lost packets was kept, though others could relay](lossy-link-fails-requests.md)
 - [An owner that lost packets at random kept its slots for over 2 s](lossy-owner-keeps-its-slots.md)
+- [A member at its brim could not undo a lost delete](lost-delete-stays-at-the-brim.md)
 - [A busy connection that lost an unused right got NOAUTH for 20 s](lost-right-refuses-for-20-seconds.md)
 - [`node remove NAME --lost` gave up the name's new disk too](lost-takes-the-new-disk-too.md)
 - [A lower rate shuts a user out](lower-rate-shuts-a-user-out.md)
@@ -528,6 +530,7 @@ In the order of their names.
 - [An id ran after `REG.RESOLVE` had said `NOTAPPLIED`](resolved-id-runs.md)
 - [A repeat with an option in another case got `IDREUSED`](respelt-option-gets-idreused.md)
 - [A remote node kept its slots once a neighbour had no direct link to it](restart-beside-a-remote-node.md)
+- [A restart beside full disks stopped slots](restart-beside-full-disks-stops-slots.md)
 - [A leaving node's restart filled the others](restart-releases-a-held-removal.md)
 - [Restarts at the disks' brim stalled a slot](restarts-at-the-brim-stall.md)
 - [A restored lease brought back keys that had ended with it](restore-revives-a-bound-key.md)

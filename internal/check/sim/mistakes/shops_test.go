@@ -39,6 +39,24 @@ var mistakesWithRoom = []mistake{
 	{name: "a brim without a warning", story: "TestSmallWritesThatMeetTheBrim", symptom: "status 1", edits: []edit{
 		{"engine/persist/room.go", "f.capacity/warningShare", "0"},
 	}},
+	{name: "a new link that shows room", story: "TestARestartBesideTheBrim", symptom: "status 1", edits: []edit{
+		{"engine/link/link.go", "s.hear(p, frame.Untold,", "s.hear(p, 0,"},
+	}},
+	{name: "growth while no member has told of its room", story: "TestBrokenLinksBesideTheBrim", symptom: "status 1", edits: []edit{
+		{"engine/execute/room.go", "return x.Links.Health.AnyUntold() &&", "return false &&"},
+	}},
+	{name: "a lost write that stays at the brim", story: "TestAMemberAtItsBrimUndoes", in: consensus, symptom: "node 1 holds", edits: []edit{
+		{"paxos/acceptor.go", " && !s.undoesLostWrite(c)", ""},
+	}},
+	{name: "lost writes that are undone without limit", story: "TestUndoingALostWrite", in: consensus, symptom: "node 1 holds", edits: []edit{
+		{"paxos/acceptor.go", "size <= s.node.DiskToUndo", "size > 0"},
+	}},
+	{name: "a collection that grows at the brim", story: "TestFullMembersAreOfferedNoLongerCollection", edits: []edit{
+		{"engine/execute/room.go", "if x.Links.Health.AnyFull() ||", "if false &&"},
+	}},
+	{name: "a late watch with a whole new deadline", story: "TestAWatchThatIsParkedLate", in: router, symptom: "it took", edits: []edit{
+		{"engine/forward/park.go", "timing.AnswerWithin - overdue", "timing.AnswerWithin + 0*overdue"},
+	}},
 	{name: "listings that each take a turn", story: "TestNewFollowersOfManySlots", symptom: "status 2", edits: []edit{
 		{"engine/execute/backlog.go", "b.turns[sideOf(&d.Operation)].Push(d)", "b.turns[onKeys].Push(d)"},
 	}},
