@@ -284,7 +284,6 @@ func TestATryThatWasTurnedAwayHeedsALaterWriteThatMayHaveRun(t *testing.T) {
 func TestAWatchThatIsParkedLateEndsWithinASecondOfItsHold(t *testing.T) {
 	const hold = MaxHold + time.Millisecond
 	r := newRig(t)
-	r.router.MayStand = true
 	owner, req := r.elect(0, 1), newRequest(Watch)
 	req.Hold = hold
 	began := r.Clock.Now
