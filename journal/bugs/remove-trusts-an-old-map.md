@@ -12,4 +12,11 @@
 
 **Its weight.** With one replica, emptying the node on the command's word left 2,025 slots without a copy. f835d525 has it too.
 
-**Left, by reading.** If the first node that is asked also has a map from before the join, a second such node could still end the wait.
+## Two old maps
+
+That fix took its first revision from the status before the call. If that map was from before the join too, a second such node still ended the wait.
+
+An absence now counts only in a map that is no older than one which had the disks, and not as joining. If the first status lacks them, the command looks for one that has them, and otherwise fails aloud.
+The call could have returned its revision instead, but then neither release's command could read the other's nodes.
+
+The test has that case, in which the command reported success before. Its first statuses now list the node, as real ones do.

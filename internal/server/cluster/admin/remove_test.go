@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -15,16 +16,28 @@ func TestARemovalIsNotEndedByAMapFromBeforeTheNodeJoined(t *testing.T) {
 	without := func(revision int) []byte {
 		return resp.AppendBulk(nil, fmt.Sprintf(`{"cluster":"1","newestProtocol":%d,"mapRevision":%d}`, release.Current, revision))
 	}
+	with := func(revision int, state string) []byte {
+		const text = `{"cluster":"1","newestProtocol":%d,"mapRevision":%d,"nodes":[{"id":%q,"state":%q}]}`
+		return resp.AppendBulk(nil, fmt.Sprintf(text, release.Current, revision, clustermap.FormatID(uint64(4)), state))
+	}
 	pong, ids, askedAgain := []byte("+PONG\r\n"), resp.AppendBulk(nil, "[4]"), resp.AppendError(nil, "NOAUTH asked again")
 	remove := func(c *Client) error {
 		c.Progress = io.Discard
 		_, err := c.Remove(t.Context(), cluster.Removal{Name: "n4"})
 		return err
 	}
-	if err := remove(answering(t, without(2), ids, without(1), askedAgain)); !strings.Contains(fmt.Sprint(err), "asked again") {
+	if err := remove(answering(t, with(2, "up"), ids, without(1), askedAgain)); !strings.Contains(fmt.Sprint(err), "asked again") {
 		t.Errorf("after an old map it gives %v, and does not wait", err)
 	}
-	c := answering(t, pong, without(2), ids, pong, without(1), askedAgain)
+	for _, old := range [][]byte{without(1), with(1, "joining")} {
+		if err := remove(answering(t, old, ids, without(1))); !strings.Contains(fmt.Sprint(err), "keep its disk") {
+			t.Errorf("with only old maps it gives %v", err)
+		}
+		if err := remove(answering(t, old, ids, with(3, "leaving"), without(1), askedAgain)); !strings.Contains(fmt.Sprint(err), "asked again") {
+			t.Errorf("with an old map before and after the call it gives %v, and does not wait", err)
+		}
+	}
+	c := answering(t, pong, with(2, "up"), ids, pong, without(1), askedAgain)
 	c.Target.Addrs = append(c.Target.Addrs, answering(t, pong, without(4)).Target.Addrs...)
 	if err := remove(c); err != nil {
 		t.Errorf("with a newer map at the next address it gives %v", err)
