@@ -51,16 +51,16 @@ func printRecovery(r cluster.Recovery) {
 	} else {
 		fmt.Println("to restore just their keys from a backup, pass a list to: regrid import --slots")
 	}
-	printTorn(r)
+	printTorn(r, "run recover again with --torn drop, to go on from their other copies or start them empty, or with --torn keep, to serve what is left")
 	if r.Unconfirmed > 0 {
 		fmt.Printf("%d nodes did not confirm: keep these lists, and run recover again\n", r.Unconfirmed)
 	}
 }
 
-func printTorn(r cluster.Recovery) {
-	if down := r.Torn.Without(r.Salvaged); !down.IsZero() {
+func printTorn(r cluster.Recovery, advice string) {
+	if down := r.Torn.Without(r.Salvaged).Without(r.Resumed); !down.IsZero() {
 		fmt.Printf("%d slots stay down, since a copy was torn by a catch-up, and may lack keys of any age or hold half a transaction: %s\n", down.Len(), down)
-		fmt.Println("run recover again with --torn drop, to go on from their other copies or start them empty, or with --torn keep, to serve what is left")
+		fmt.Println(advice)
 	} else if !r.Torn.IsZero() {
 		fmt.Printf("%d slots go on from torn copies, and may lack keys of any age or hold half a transaction: %s\n", r.Torn.Len(), r.Torn)
 	}

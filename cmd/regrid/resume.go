@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 type resumeCmd struct {
 	remote.Flags
 	AcceptDataLoss bool    `env:"-" xor:"word" help:"Also go on with disks that are in doubt, which may lack saved writes."`
+	Torn           string  `env:"-" enum:"list,keep" default:"list" help:"With --accept-data-loss, what to do if a slot also needs a copy that was being caught up, and so may lack keys of any age or hold half a transaction: list it and leave it down, or keep that copy."`
 	Automatic      *string `env:"-" xor:"word" enum:"off,strict,four-of-five,on" placeholder:"off|strict|four-of-five|on" help:"Only change who serves unasked after reboots: only all members (off or strict, the default), four of five, or a bare majority (on). The last two can lose writes if volumes are reverted."`
 }
 
@@ -25,12 +27,15 @@ var automatics = map[string]engine.Automatic{
 }
 
 func (c *resumeCmd) Run(ctx context.Context) error {
+	if c.Torn == "keep" && !c.AcceptDataLoss {
+		return errors.New("--torn keep goes only with --accept-data-loss")
+	}
 	client, err := adminClient(&c.Flags)
 	if err != nil {
 		return err
 	}
 	if c.Automatic == nil {
-		return failIfStuck(client.Resume(ctx, cluster.Resumption{AcceptDataLoss: c.AcceptDataLoss}, c.print))
+		return failIfStuck(client.Resume(ctx, cluster.Resumption{AcceptDataLoss: c.AcceptDataLoss, KeepTorn: c.Torn == "keep"}, c.print))
 	}
 	if err := client.SetAutomatic(ctx, automatics[*c.Automatic]); err != nil {
 		return err
@@ -44,7 +49,7 @@ const maxCases = 20
 
 func (c *resumeCmd) print(r cluster.Recovery) {
 	cases := slices.DeleteFunc(r.Cases, func(k rescue.Case) bool { return k.Remedy > rescue.ResumeDamaged })
-	if r.Resumed.IsZero() && r.Salvaged.IsZero() && len(cases) == 0 {
+	if r.Resumed.IsZero() && r.Salvaged.IsZero() && r.Torn.IsZero() && len(cases) == 0 {
 		fmt.Println("no slot has a majority that waits to resume")
 	}
 	if !r.Resumed.IsZero() {
@@ -69,6 +74,7 @@ func (c *resumeCmd) print(r cluster.Recovery) {
 			fmt.Printf("to restore just the slots that may lack writes from a backup: regrid import --slots %s\n", atRisk)
 		}
 	}
+	printTorn(r, "run resume again with --torn keep, to serve what is left, or see regrid recover --torn drop")
 	if r.Unconfirmed > 0 {
 		fmt.Printf("%d nodes did not confirm: run resume again\n", r.Unconfirmed)
 	}

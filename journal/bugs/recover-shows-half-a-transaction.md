@@ -16,10 +16,18 @@ The mark takes the place of the hard state's pointer, which no release reads whi
 **What the search found.** In the new world `a torn copy`, a lost owner's last frame tore a copy after the survey, and the salvage served it. A permit for an untorn copy is now void in that case.
 The search also had to learn that a recovery may take back a pair of which the survivor has half. Its invariant that nobody serves half of one is unchanged.
 
-**What is left.** A copy that an earlier release tore has no mark, unless it was a first copy. Only the candidate checks again after the survey, so another holder that has not heard of the loss could still be torn by a lost node that runs on. `resume --accept-data-loss` does not ask, since it has a majority of copies. I reproduced none of these.
+**What is left.** A copy that an earlier release tore has no mark, unless it was a first copy. Only the candidate checks again after the survey, so another holder that has not heard of the loss could still be torn by a lost node that runs on. I reproduced neither.
 
 **Cost.** One more small record for each catch-up of a slot, and a second command for the operator.
 
 **Tests.** `TestARecoveryServesNoTornCopyUnasked` and that world both fail on the planted mistake of no mark. `TestACopyIsTornAcrossRestartsUntilItIsSwept` and `TestADiscardSparesACopyThatATakeoverMayCountOn` have the acceptor's part.
 
 **The script** exits with 2, since it demands status 0 of a `recover` that now leaves a slot down. With that demand lifted, the slot was named and refused reads. After `--torn drop` it was empty, and after `--torn keep` it had 478 half-done transfers, of which the command had warned.
+
+## A majority with a disk in doubt
+
+`resume --accept-data-loss` did not ask, since it has a majority of copies. But only a sound majority makes up for a torn copy: a disk that is in doubt, or shows a loss, may lack the same half.
+`recover` had that hole too, where it resumes with a disk in doubt.
+
+Both now leave such a slot down and name it, by one rule, `UnlessTorn`. `resume --torn keep` goes on. It has no `drop`, since that would end the majority while a silent node may still return; `recover` has one.
+`TestATornCopyIsNotServedUnaskedBesideDisksThatMayLackWrites` fails without the rule. It works on surveys: the case was not staged on real nodes.

@@ -44,11 +44,10 @@ func (a *Agent) recover(ctx context.Context, choice Recovering) (Recovery, error
 		return Recovery{}, err
 	}
 	survey.Placement = next.Planned
-	decide := survey.Recover
+	plan := survey.UnlessTorn(rescue.Survey.Recover)
 	if choice.KeepTorn {
-		decide = survey.RecoverTorn
+		plan = survey.EvenIfTorn(rescue.Survey.RecoverTorn)
 	}
-	plan := decide()
 	// Without its disks in doubt a slot has a minority, and the operator must hear of it as such.
 	plan.Salvaged.AddAll(plan.Doubted)
 	plan.Resumed = plan.Resumed.Without(plan.Doubted)

@@ -62,7 +62,7 @@ type Plan struct {
 	Resumed, Salvaged, Emptied slotset.Set
 	// Doubted are the slots that Recover resumes with a disk in doubt, so that they may lose writes after all.
 	Doubted slotset.Set
-	// Torn are the slots without a majority of which some copy is torn.
+	// Torn are the slots without a sound majority of which some copy is torn.
 	Torn slotset.Set
 }
 
