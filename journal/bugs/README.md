@@ -297,6 +297,7 @@ In the order of their names.
 - [A JavaScript follower of a key and a prefix was never told](js-follower-with-a-key-is-never-told.md)
 - [A JavaScript follower that connected anew missed keys or deletions](js-restored-follower-gets-no-listing.md)
 - [node-redis's options went through JSON with their old socket settings](json-copy-has-old-socket-options.md)
+- [`recover --torn keep` applied an old undo](kept-torn-copy-applies-an-old-undo.md)
 - [A subscription to keyspace notifications never reported anything](keyspace-notifications-stay-silent.md)
 - [A kill during a start cost the incarnation](kill-during-start-loses-the-vote.md)
 - [A killed import held a team's room](killed-import-holds-a-teams-room.md)

@@ -4,7 +4,6 @@ Testers, which were models, saw each of these once or by reading. None has a scr
 
 | Lead | Evidence |
 |---|---|
-| `recover --torn keep` may apply an inherited undo after later ones were dropped | By reading |
 | An export of a full node failed, aloud, under heavy writes of 700 KB | Seen once |
 | An outgrown removal left a node at 100% of its memory, while clients also filled the cluster | Seen once, with no control |
 | In 30 of 80 failovers beside a slow catch-up, no transaction was confirmed within 2.5 s | One run |

@@ -21,6 +21,7 @@ type Leader interface {
 	NextID() table.Ballot
 	Progress() (chosen, confirmed uint64)
 	Swept() bool
+	KeptTorn() bool
 	Settle(key []byte) bool
 	Propose(c *table.Change, hash table.Hash)
 }

@@ -34,13 +34,15 @@ type slot struct {
 	// firm has the last head of each key that was chosen and not in doubt.
 	firm map[string][]byte
 	// vouched is nil unless the tenure goes by single registers. It has those that were asked for, and says which a majority holds.
-	vouched map[string]bool
+	vouched  map[string]bool
+	keptTorn bool
 }
 
 func (s *slot) Seq() uint64             { return s.at.Seq }
 func (s *slot) NextID() table.Ballot    { s.at.Seq++; return s.at }
 func (s *slot) Progress() (_, _ uint64) { return s.chosen, 0 }
 func (s *slot) Swept() bool             { return s.chosen > 0 && s.vouched == nil }
+func (s *slot) KeptTorn() bool          { return s.keptTorn }
 
 func (s *slot) Settle(key []byte) bool {
 	held := s.vouched[string(key)]
@@ -273,5 +275,23 @@ func TestUndosDoNotPileUpBeforeASweep(t *testing.T) {
 		if s.tidy(6); s.book.Backlog() > 6 || len(s.parts("a")) > 10 {
 			t.Fatalf("after %d bundles, %d keys have undos, and one %d parts", i+1, s.book.Backlog(), len(s.parts("a")))
 		}
+	}
+}
+
+func TestATornCopyThatIsKeptLosesNoWriteToAnOldUndo(t *testing.T) {
+	s := &slot{Rand: rand.New(rand.NewPCG(1, 0)), table: table.Table{BucketRecords: 8}, findable: map[string][]table.Change{}, firm: map[string][]byte{}}
+	s.registers = s.table.NewSlot()
+	s.takeOver()
+	s.write([]string{"a", "b"})
+	s.choose(s.Seq())
+	s.write([]string{"a"}) // It gets no undo, and leaves the bundle's.
+	s.choose(s.Seq())
+	delete(s.findable, "b") // The catch-up had yet to bring it.
+	for _, s.keptTorn = range []bool{true, false} {
+		s.takeOver()
+		if parts := s.live("a"); string(s.head("a")) != "AB" || len(parts) != 2 {
+			t.Fatalf("the head is %q, with the parts %v", s.head("a"), parts)
+		}
+		s.choose(s.Seq())
 	}
 }

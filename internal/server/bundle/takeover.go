@@ -37,6 +37,12 @@ func TakeOver(s Slot) *Book {
 		}
 		latest = latest.Max(id)
 	}
+	if s.Leader.KeptTorn() {
+		// A piece may be missing though its bundle was chosen. Other keys may then have changed since, with no undo of
+		// that, and to apply an older one would lose those changes and mix up their parts. So all stay as they are.
+		torn, settled = nil, settlement{all: settled.all.Max(latest)}
+		b.propose(settled)
+	}
 	kept := b.spared(torn)
 	for i := 0; i < b.turns.Len(); i++ {
 		ch := *b.turns.Nth(i)

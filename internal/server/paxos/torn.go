@@ -22,6 +22,9 @@ func (s *Slot) torn() bool {
 	return s.hard.torn || s.Held() && s.hard.floor.Epoch == 0 && s.registers.Records() > 1
 }
 
+// KeptTorn reports whether the tenure began with a salvage of torn copies, whose registers may be of any ages.
+func (l *Leader) KeptTorn() bool { return l.keptTorn }
+
 // discard drops a torn copy, unless a takeover has begun to count on it since the permit was worked out.
 func (s *Slot) discard(p Permit) {
 	ballot, header := s.newestHeader()

@@ -61,7 +61,7 @@ var (
 	}
 	growPastLoss = edit{"cluster/growth/growth.go", "!s.GivenUp && ", ""}
 	nameAlone    = edit{"paxos/naming.go", "el.answered = !h.Has(el.peer)", "el.answered = el.peer != s.node.self"}
-	recoverAlone = edit{"cluster/rescue/rescue.go", "p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot, Untorn: untorn})", `
+	recoverAlone = edit{"cluster/rescue/rescue.go", "p.give(quorum[:1], permit)", `
 			for i := range quorum {
 				p.give(quorum[i:i+1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum[i:i+1], Ballot: c.newest.Ballot})
 			}`}

@@ -110,8 +110,10 @@ func (s Survey) resumeUpTo(worst Remedy) Plan {
 		case remedy > worst:
 		case remedy == Resume || remedy == ResumeInDoubt:
 			p.resume(c, worst < ResumeInDoubt)
+		case remedy == ResumeCopies:
+			p.salvage(c, engine.Permit{}) // A majority makes up for a torn copy.
 		default:
-			p.salvage(c, false) // A majority makes up for a torn copy.
+			p.salvage(c, engine.Permit{KeepsTorn: len(c.those(isTorn)) > 0})
 		}
 	})
 }
@@ -130,10 +132,10 @@ func (s Survey) recoverWith(torn bool) Plan {
 			}
 		case len(c.those(isTorn)) > 0:
 			if p.Torn.Add(c.slot); torn {
-				p.salvage(c, false)
+				p.salvage(c, engine.Permit{KeepsTorn: true})
 			}
 		case len(c.those(isHeld)) > 0:
-			p.salvage(c, true)
+			p.salvage(c, engine.Permit{Untorn: true})
 		default:
 			p.refound(c, s.Placement(c.slot), s.Answers)
 		}
@@ -189,7 +191,7 @@ func (p *Plan) resume(c *copies, wary bool) {
 
 // salvage merges every copy, so that the newest state of each register wins. Only
 // the node with the newest header may do it, which gives the slot one owner.
-func (p *Plan) salvage(c *copies, untorn bool) {
+func (p *Plan) salvage(c *copies, permit engine.Permit) {
 	quorum := c.those(isHeld)
 	quorum = quorum[:min(len(quorum), maxSalvagers)]
 	if len(c.those(isWhole))+len(c.those(isTorn)) > 0 {
@@ -197,7 +199,9 @@ func (p *Plan) salvage(c *copies, untorn bool) {
 	} else { // They have only the header.
 		p.Emptied.Add(c.slot)
 	}
-	p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot, Untorn: untorn})
+	permit.Slot, permit.Kind = c.slot, engine.Salvage
+	permit.Quorum, permit.Ballot = quorum, c.newest.Ballot
+	p.give(quorum[:1], permit)
 }
 
 func (p *Plan) refound(c *copies, members []engine.NodeID, answers map[engine.NodeID]Answer) {

@@ -35,6 +35,9 @@ func TestATornCopyIsNotServedUnaskedBesideDisksThatMayLackWrites(t *testing.T) {
 			t.Errorf("%s: it is dropped: %v", name, dropped)
 		}
 	}
+	if permit := surveyOf(holdings{1: torn}).RecoverTorn().Permits[1][0]; !permit.KeepsTorn {
+		t.Error("the new owner is not told that its copy is torn")
+	}
 	if permit := surveyOf(holdings{1: sound, 2: doubted}).UnlessTorn(Survey.ResumeAtRisk).Permits[1][0]; !permit.Untorn {
 		t.Error("a permit at a risk holds for a copy that is torn after the survey")
 	}
