@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -28,7 +29,9 @@ type ImportOptions struct {
 	// Replace overwrites, and deletes those keys.
 	Replace bool
 	// After, unless nil, is a version that later ones must stay above, as they do above the file's.
-	After    *int64
+	After *int64
+	// Clock is this machine's, against which the cluster's is checked. Nil stands for time.Now.
+	Clock    func() time.Time
 	Progress Progress
 }
 
@@ -78,8 +81,12 @@ type importer struct {
 // run shuts out old ids first, since one that ran on a restored value would count twice.
 // Versions come last, since a key cannot be restored at one below its slot's floor.
 func (im *importer) run(ctx context.Context, keys keySet) error {
+	local := im.localTime()
 	now, err := im.survey(ctx)
 	if err != nil {
+		return err
+	}
+	if now, err = im.catchUp(ctx, now, local); err != nil {
 		return err
 	}
 	// No retry window explains this, and the last step would wait for all of it.
@@ -119,8 +126,11 @@ func (im *importer) run(ctx context.Context, keys keySet) error {
 		return err
 	}
 	version := max(fence, floorAbove(highest, now))
-	if version > max(fence, byClock(now)) {
+	lead := time.Duration(now-im.localTime()) * time.Millisecond
+	if version > max(fence, byClock(now)) || lead.Abs() > maxSkew {
 		im.after = version
+	} else if err := sleep(ctx, lead); err != nil { // If the cluster's clock is the wrong one, the line has reached the floor by then.
+		return err
 	}
 	if err := im.raiseVersions(ctx, func(int) int64 { return version }); err != nil || im.contents.LatestID <= refused {
 		return err

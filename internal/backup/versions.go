@@ -1,6 +1,10 @@
 package backup
 
-import "fmt"
+import (
+	"context"
+	"fmt"
+	"time"
+)
 
 // No file knows of the imports that followed it. So versions after an import follow a line that
 // rises with the clock, faster than any register can: floorRate for each millisecond since the start of 2027.
@@ -34,4 +38,29 @@ func (im *importer) highest(now int64) (int64, error) {
 			"check that clock, or give --after the number that the last import printed, or 0 if there has been none", highest, byClock(now))
 	}
 	return highest, nil
+}
+
+// The line orders imports only if their clocks are right, so the importing machine's is a second witness. An import
+// waits out a difference of up to maxSkew. Beyond that nobody knows which is wrong, and the operator must carry the floor over.
+const maxSkew = time.Minute
+
+func (im *importer) localTime() int64 {
+	if im.options.Clock == nil {
+		return time.Now().UnixMilli()
+	}
+	return im.options.Clock().UnixMilli()
+}
+
+// catchUp returns the cluster's time once that has reached this machine's, since an earlier import may have gone by the right one.
+func (im *importer) catchUp(ctx context.Context, now, local int64) (int64, error) {
+	switch lag := time.Duration(local-now) * time.Millisecond; {
+	case lag <= 0:
+		return now, nil
+	case lag <= maxSkew:
+		return local, im.awaitTime(ctx, "the cluster's clock is behind this machine's", local)
+	case im.options.After == nil:
+		return 0, fmt.Errorf("the cluster's clock is %v behind this machine's, so fencing tokens could fall; "+
+			"correct the wrong one, or give --after the highest token that was seen", lag.Round(time.Second))
+	}
+	return now, nil
 }

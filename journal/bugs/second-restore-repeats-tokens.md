@@ -33,14 +33,22 @@ Two other ways were thought through:
 | The greater of the old floor and the line, as the first tester suggested | An export that follows a restore is at the line already. Its floor is then flat until the line has risen by 2^32, and two imports in that time repeat again. |
 | The line alone | It would be right in every order. But a restored register jumps to its slot's floor only if that is 2^31 above it, which is how a node tells an import from ordinary deletes. |
 
+## A cluster whose clock is wrong
+
+The line went by the cluster's clock alone, so a later cluster that was behind repeated tokens in silence. The importing machine's clock is now a second witness.
+An import waits out up to a minute between them, before it writes if the cluster is behind, and before it sets the floor if it is ahead.
+Beyond that, a cluster that is behind is refused without `--after`, and one that is ahead prints the number for the next import.
+
+Taking the later of the two clocks would need no refusal, but one wrong laptop would then put the floor off the line unasked. `TestAClusterWithAWrongClockRepeatsNoToken` failed in all three cases before.
+
 ## What is left
 
-- One register would have to average over 4 million changes a second, from one import to the next, or the later cluster's clock be behind by the time between them.
+- One register would have to average over 4 million changes a second, from one import to the next, or the clocks be wrong: those of the later cluster and of its importing machine both behind, or both ahead at the earlier one.
 - Versions that a writer has forced above the line are covered only by files that hold them. No other file can know of them.
 
 ## Cost
 
-Versions after an import are large: 1.3 × 10^14 for each year since the start of 2027. From 10^14 a script's `tostring` and `..` round a number, as in Redis, so scripts should pass tokens on as the text that they came as.
+Versions after an import are large: 1.3 × 10^14 for each year since the start of 2027. Scripts [used to round them](scripts-round-imported-tokens.md) from 10^14.
 
 A restore of a file that was exported after another restore starts no sooner than 17.5 minutes after that one, and says so. A drill that moves data through several clusters meets this.
 
