@@ -22,3 +22,5 @@ The tester also judged two tests looser since the earlier fix. The mistake of a 
 By reading, and not tried: an old owner names an original that has not rebooted, and it has still not caught up when that owner has been upgraded and the upgrade finished. Its doubt then ends too early.
 
 A cluster that comes straight from release 3 or 4 to 0.6.0 [keeps that doubt until the grant](../dropping-protocols.md#a-fifth-trap). One that goes through release 5 should be healthy before it finishes there, which the manual asks for.
+
+The lead needs running nodes of releases 4 and 5, and a finish by release 5. Since 0.8.0 no node runs beside those, so none of this release's code takes part in it.
