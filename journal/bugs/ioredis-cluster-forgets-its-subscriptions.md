@@ -13,4 +13,5 @@
 
 **A wrong guess.** I first blamed the error that a `PSUBSCRIBE` gets in an outage. ioredis's debug log showed three confirmations at once.
 
-**Left.** By reading, a confirmation that crosses the client's close on the wire does the same to a stock client, as with Valkey.
+**Left.** A confirmation that crosses the client's close on the wire does the same to a stock client, if its next connection also ends before it is confirmed. `confirmation-crosses-a-clusters-close.sh` shows that with a plain key and a sound node.
+No node can mend it: the confirmation has left before the close arrives, and the next connection can be lost without any node's doing.

@@ -9,7 +9,7 @@ Testers, which were models, saw each of these once or by reading. None has a scr
 | In 30 of 80 failovers beside a slow catch-up, no transaction was confirmed within 2.5 s | One run |
 | A script that names several leases may hold up their renewals behind a release that waits with a flood | By reading |
 | A new prefix of 40,000 keys silenced a subscriber's other key for 20 s, and its error came after 9 s | Once each in Python and go-redis |
-| Subscribes and unsubscribes that node-redis did not await lost or kept a listener | 5 of 400 rounds |
+| Subscribes and unsubscribes that node-redis did not await lost or kept a listener | 5 of 400 rounds. [Since mended](node-redis-loses-a-listener.md). |
 | Scaling to 0 first gets past the chart's guard against shrinking | By reading |
 | With 3% loss on all links, 4 of 73,800 writes got `UNKNOWN`, and 1 of 75,700 on f835d525 | One run each |
 | The simulator's slots start at low epochs and seqs, which hid [a panic](early-mark-stops-a-node-from-starting.md) | By reading |

@@ -1,45 +1,67 @@
-// node-redis sends nothing for a channel that has a listener already, so a further one would miss the present state.
-import { diversionOf, wrapMethod } from "./divert.js";
+// Mends how node-redis keeps its listeners. It sends nothing for a channel that has one already, so a further one would miss
+// the present state. And it decides what to send by the listeners of calls that have been answered, so calls must take turns.
+import { wrapMethod } from "./divert.js";
 
 const PUB_SUB = /\/@redis\/client\/dist\/lib\/client\/pub-sub\.js$/;
+const FAMILIES = ["", "S", "P"];
+/** Stands for all of a family's channels. */
+const ALL = Symbol("all");
 
 /** Whether the client that is subscribing is one of ours. Its PubSub is private. */
 let ours = false;
 
-/** Has such a channel subscribed to again. @param {RegExp} clientPath */
-export function subscribeForEachListener(clientPath) {
-  for (const name of ["SUBSCRIBE", "SSUBSCRIBE", "PSUBSCRIBE"]) {
-    wrapMethod(clientPath, name, (client, subscribe, ...args) => {
-      ours = diversionOf(client.options?.socket) !== undefined;
-      try {
-        return subscribe(...args);
-      } finally {
-        ours = false;
-      }
-    });
+/** By client and family, the end of each channel's last call that is under way. @type {WeakMap<object, Map<string | symbol, Promise<unknown>>[]>} */
+const turnsByClient = new WeakMap();
+
+/**
+ * A cluster's calls take turns too, since the one that opens its client for subscriptions would reach that last.
+ * @param {RegExp} path that of clients, or of clusters @param {(client: any) => unknown} isOurs
+ */
+export function keepListeners(path, isOurs) {
+  for (const [family, prefix] of FAMILIES.entries()) {
+    for (const verb of ["SUBSCRIBE", "UNSUBSCRIBE"]) {
+      wrapMethod(path, prefix + verb, (client, call, channels, ...rest) => {
+        if (!isOurs(client)) return call(channels, ...rest);
+        return inTurn(client._self, family, channels, () => asOurs(() => call(channels, ...rest)));
+      });
+    }
   }
   wrapMethod(PUB_SUB, "subscribe", (pubSub, subscribe, type, channels, listener, wantsBuffers) => {
-    /** @param {any} entry @returns {Set<unknown>} */
-    const setOf = (entry) => (wantsBuffers ? entry.buffers : entry.strings);
     const entries = ours ? [channels].flat().map((channel) => pubSub.listeners[type].get(channel)) : [];
-    const joined = entries.filter((entry) => entry && !entry.unsubscribing && !setOf(entry).has(listener));
+    const joined = entries.filter((entry) => entry && !entry.unsubscribing && !(wantsBuffers ? entry.buffers : entry.strings).has(listener));
     for (const entry of joined) entry.unsubscribing = true; // which puts it into the command
     const command = subscribe(type, channels, listener, wantsBuffers);
     for (const entry of joined) entry.unsubscribing = false;
-    if (joined.length === 0) return command;
-    // It is added at once, or the channel would end if the earlier listener left meanwhile.
-    const sets = joined.map((entry) => setOf(entry).add(listener));
-    return {
-      ...command,
-      resolve() {
-        const left = sets.filter((set) => !set.has(listener));
-        command.resolve();
-        for (const set of left) set.delete(listener);
-      },
-      reject(/** @type {unknown} */ error) {
-        for (const set of sets) set.delete(listener);
-        command.reject(error);
-      },
-    };
+    return command;
   });
+}
+
+/** @param {() => Promise<unknown>} call */
+function asOurs(call) {
+  ours = true;
+  try {
+    return call();
+  } finally {
+    ours = false;
+  }
+}
+
+/**
+ * Makes a call once the earlier ones on its channels have ended. One that names no channel is on them all.
+ * @param {any} client @param {number} family @param {string | string[] | undefined} channels @param {() => Promise<unknown>} call
+ */
+function inTurn(client, family, channels, call) {
+  const families = turnsByClient.get(client) ?? FAMILIES.map(() => new Map());
+  turnsByClient.set(client, families);
+  const turns = families[family];
+  const names = channels ? [channels].flat().map(String) : [ALL];
+  const earlier = channels ? [ALL, ...names].flatMap((name) => turns.get(name) ?? []) : [...turns.values()];
+  const callIfOpen = () => (client.isOpen ? call() : Promise.reject(new Error("The client is closed")));
+  const outcome = (earlier.length === 0 ? call() : Promise.all(earlier).then(callIfOpen)).finally(() => {
+    for (const name of names) if (turns.get(name) === ended) turns.delete(name);
+  });
+  /** @type {Promise<unknown>} */
+  const ended = outcome.catch(() => {});
+  for (const name of names) turns.set(name, ended);
+  return outcome.then(); // which rejects aloud if the caller ignores it
 }

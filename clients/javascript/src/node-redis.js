@@ -1,6 +1,6 @@
 import { connectFor, diversionOf, estateOf, GRID, LOST, versionOf, wrapMethod } from "./divert.js";
 import { Grid } from "./grid.js";
-import { subscribeForEachListener } from "./listeners.js";
+import { keepListeners } from "./listeners.js";
 import { errorFor, ownIdOf } from "./own-ids.js";
 import { Registers } from "./registers.js";
 import { refuseRemains, refuseStockAt, take, watchAddress } from "./unused.js";
@@ -40,7 +40,8 @@ export function exactlyOnce(options, settings = {}) {
   keepGuards();
   keepCommandsWhole();
   refuseUnsafeUse();
-  subscribeForEachListener(CLIENT);
+  keepListeners(CLIENT, (client) => diversionOf(client.options?.socket));
+  keepListeners(CLUSTER, isOurCluster);
   keepInDoubt(CLIENT, (client) => diversionOf(client.options?.socket));
   keepInDoubt(CLUSTER, isOurCluster);
   keepInDoubt(POOL, () => true); // whose options are private. Only regrid has commands with ids.

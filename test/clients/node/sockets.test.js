@@ -274,6 +274,28 @@ test("sockets", async (t) => {
         await until(() => heard.every((state) => state.endsWith(" new")));
       }
     });
+
+    await check(`subscribes and unsubscribes of a node-redis ${kind} that nobody awaits take effect in order`, async (t, _relay, address, key) => {
+      const client = await closing(t, make(address)).connect();
+      // Each number is three calls, in base 5: add the first or second listener, remove either, or remove both.
+      for (let number = 0; number < 5 ** 3; number++) {
+        const [name, wanted, heard] = [`${key}:${number}`, new Set(), new Set()];
+        const listeners = [0, 1].map((i) => (state) => state.endsWith(" new") && heard.add(i));
+        const steps = [...number.toString(5).padStart(3, "0")].map(Number);
+        await Promise.all(
+          steps.map((step) => {
+            if (step < 2) wanted.add(step);
+            else for (const i of step === 4 ? [0, 1] : [step - 2]) wanted.delete(i);
+            return step < 2 ? client.subscribe(name, listeners[step]) : client.unsubscribe(name, listeners[step - 2]);
+          }),
+        );
+        await direct.set(name, "new");
+        await until(() => heard.size >= wanted.size);
+        await new Promise((resolve) => client.subscribe(name, resolve)); // A listener that was kept hears this too.
+        assert.deepEqual([...heard].sort(), [...wanted].sort(), `after ${steps}`);
+        await client.unsubscribe();
+      }
+    });
   }
 
   await check("a follower outlasts an outage in which ioredis connects anew", async (t, relay, address, key) => {
