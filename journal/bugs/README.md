@@ -356,7 +356,7 @@ In the order of their names.
 - [A node whose uplink had once been narrow never got its slots back](mended-uplink-never-gets-its-slots.md)
 - [A node that had missed a change of authority was "down", and no log said why](missed-authority-is-not-logged.md)
 - [A test whose tool was missing passed in CI](missing-tool-skips-in-ci.md)
-- [Long pipelines of writes and large reads get their readers closed](mixed-pipelines-get-readers-closed.md)
+- [Long pipelines of writes and large reads got their readers closed](mixed-pipelines-get-readers-closed.md)
 - [More hidden old disks than promised lose writes](more-old-disks-than-promised.md)
 - [A restart at a new address dropped fresh receipts](moved-node-drops-receipts.md)
 - [A subscriber that knew its node by a name was slow to leave it](named-home-slows-leaving-a-frozen-node.md)

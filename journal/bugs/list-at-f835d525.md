@@ -391,7 +391,7 @@ Many were caused by the fixes above, and were in no release. [Further leads](lea
 | new | fixed | [A JavaScript follower that connected anew missed keys or deletions](js-restored-follower-gets-no-listing.md) | "a listing that is cut off keeps what earlier sockets have told" | |
 | new | fixed | [A transaction of 1,000 steps failed if its first key was read-only](longest-transaction-fails-with-a-read-only-key.md) | `TestTheStepThatAClientPutsInFrontIsNotCountedAfterTheFinish`, `read-only-first-step` | |
 | new | fixed | [Long pipelines of writes and large reads get their readers closed](mixed-pipelines-get-readers-closed.md) | `TestLateRepliesToWritesDoNotHideTheLargeReadsBetweenThem` | For most cases. |
-| new | open | [The rest: a few steady readers are still closed](mixed-pipelines-get-readers-closed.md) | `mixed-pipelines-get-readers-closed.sh` | Two more changes did not help, and the cause was not traced. |
+| new | fixed | [The rest: a few steady readers are still closed](mixed-pipelines-get-readers-closed.md) | `TestASmallNodeKeepsSteadyReadersOfLongPipelines` | |
 | new | fixed | [Four errors of scripts undid a transaction, which they do not in Redis](script-errors-undo-a-transaction.md) | `TestAScriptThatFailsAsInRedisLeavesTheOtherSteps` | |
 | new | fixed | [A pipelined write got `TRYAGAIN` in place of `OOM`](tryagain-in-place-of-oom.md) | `TestGrowthThatIsOvertakenAfterItsRefusalEndsWithThat` | |
 | new | fixed | [A returning disk could still fill for good](returning-disk-still-wedges.md) | `TestAVouchForksNoMoreThanTheDiskCanTake`, `TestAMemberWhoseDiskHoldsAStateOnceTakesAnUnchosenChangeOfSomePages` | |

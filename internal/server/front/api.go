@@ -59,7 +59,7 @@ type Config struct {
 
 	// These are for tests.
 	subscriberPatience time.Duration
-	jamTime            time.Duration
+	jamTime, stallTime time.Duration
 	write              func(*poll.Socket, []byte) (n int, full bool, err error)
 }
 

@@ -3,6 +3,7 @@ package front
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/front/stats"
@@ -12,7 +13,7 @@ const beyondTheKernel = 16 * op.MaxValue
 
 func TestValuesThatStalledSubscribersKeepCountOnceEach(t *testing.T) {
 	const subscribers = 4
-	r := startRig(t, Config{})
+	r := startRig(t, Config{stallTime: time.Millisecond})
 	w := watch(r, 1, strings.Repeat("x", beyondTheKernel))
 	stall := func() {
 		sent := r.server.Stats().Messages

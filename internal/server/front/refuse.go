@@ -1,0 +1,63 @@
+package front
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// This file frees memory by putting errors in place of replies that wait in a connection's line. That is better than
+// to close the connection, after which a stock client sends its writes again. budget.go says when.
+
+const (
+	errNoRoomForRead  = "TRYAGAIN the node has no room for the reply to this read: send shorter pipelines"
+	errNoRoomForReply = "UNKNOWN the command may have taken effect, but the node has no room for its reply: send shorter pipelines"
+)
+
+// worthReplacing is the length from which a reply is clearly longer than its error.
+const worthReplacing = 256
+
+// refuseReads frees so many bytes if it can, and returns how many it did. It leaves a read
+// alone if a later write of its slot has started, since that may have removed what it read.
+func (s *session) refuseReads(bytes int64) (freed int64) {
+	written := map[uint16]bool{}
+	for _, c := range slices.Backward(s.calls.list()) {
+		if freed >= bytes {
+			break
+		}
+		switch req := &c.request; {
+		case req.Kind != engine.Read:
+			written[req.Slot] = true
+		case written[req.Slot]:
+		case c.partOf != nil && len(written) > 0: // The error would stand for its command's other slots too.
+		case c.isReplaceable():
+			freed += s.replaceReply(c, errNoRoomForRead)
+		}
+	}
+	return freed
+}
+
+// dropReplies is refuseReads for any command. It loses what the end of the connection would lose too.
+func (s *session) dropReplies(bytes int64) (freed int64) {
+	for _, c := range slices.Backward(s.calls.list()) {
+		if freed >= bytes {
+			break
+		}
+		if c.isReplaceable() {
+			freed += s.replaceReply(c, errNoRoomForReply)
+		}
+	}
+	return freed
+}
+
+func (c *call) isReplaceable() bool {
+	return c.state == compactReply && c.request.Joined == 0 && len(c.request.Reply) >= worthReplacing
+}
+
+func (s *session) replaceReply(c *call, text string) (freed int64) {
+	before := s.unsent
+	s.unsent -= len(c.request.Reply)
+	c.request.Reply, c.request.Shared = nil, nil
+	s.answerError(c, text)
+	return int64(before - s.unsent)
+}

@@ -1,0 +1,188 @@
+package front
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/stats"
+)
+
+// crampedRig has room for 8 unsent replies of a megabyte. Its sockets take nothing while blocked is set.
+type crampedRig struct {
+	*rig
+	blocked atomic.Bool
+}
+
+func startCramped(t *testing.T, stallTime time.Duration) *crampedRig {
+	r := new(crampedRig)
+	r.rig = startRig(t, Config{stallTime: stallTime, write: func(s *poll.Socket, p []byte) (int, bool, error) {
+		if r.blocked.Load() {
+			return 0, true, nil
+		}
+		return s.Write(p)
+	}})
+	r.server.SetBufferLimit(8 << 20 * heldPart)
+	r.answerWith(answerBig)
+	return r
+}
+
+// surprise sends requests whose replies the node expects to be small, and has them all arrive while the socket is blocked.
+func (r *crampedRig) surprise(c *testClient, lines string) {
+	r.surpriseWith(c, lines, strings.Count(lines, "\n"))
+}
+
+func (r *crampedRig) surpriseWith(c *testClient, lines string, requests int) {
+	r.hold()
+	c.sendRaw(lines)
+	r.awaitHeld(requests)
+	r.blocked.Store(true)
+	var held []*engine.Request
+	r.locked(func() { held, r.held, r.holding = r.held, nil, false })
+	held[0].Context.(*call).session.socket.Do(func() { // so that one visit finds them all
+		r.locked(func() { r.complete(held) })
+	})
+	r.await("the replies", func(s stats.Stats) bool { return s.InFlight == 0 })
+}
+
+// count reads so many replies, and counts the megabytes and each error.
+func (c *testClient) count(replies int) map[string]int {
+	counts := map[string]int{}
+	for range replies {
+		if got := c.read(); string(got.Bytes) == megabyte {
+			counts["value"]++
+		} else {
+			counts[strings.TrimPrefix(string(got.Bytes), "ERR ")]++
+		}
+	}
+	return counts
+}
+
+func TestReadsAreRefusedBeforeTheirReaderIsClosed(t *testing.T) {
+	for _, gets := range []int{10, 40} { // over the limit, and over the ceiling
+		r := startCramped(t, time.Hour)
+		c := r.dialWarm()
+		r.surprise(c, strings.Repeat("GET big\r\n", gets)+"INCR n\r\n")
+		r.await("the limit", func(s stats.Stats) bool { return s.BufferedBytes < 8<<20 })
+		r.blocked.Store(false)
+		if got := c.count(gets); got["value"] < 6 || got["value"] > 7 || got["value"]+got[errNoRoomForRead] != gets {
+			t.Errorf("%d reads got %v", gets, got)
+		}
+		c.expect(`"n"`)
+	}
+}
+
+func TestAReadIsNotRefusedOnceAWriteBehindItHasStarted(t *testing.T) {
+	r := startCramped(t, time.Hour)
+	c := r.dialWarm()
+	r.surprise(c, strings.Repeat("GET big\r\n", 10)+"GETDEL big\r\n"+strings.Repeat("GET big\r\n", 10))
+	r.blocked.Store(false)
+	if before, after := c.count(11), c.count(10); before["value"] != 11 || after[errNoRoomForRead] != 10 {
+		t.Errorf("got %v up to the write, and then %v", before, after)
+	}
+}
+
+func TestNoKeyOfAReadIsRefusedOnceAWriteOfAnotherOfItsKeysHasStarted(t *testing.T) {
+	r := startCramped(t, time.Hour)
+	c := r.dialWarm()
+	r.answerWith(func(req *engine.Request) {
+		if req.Kind == engine.Read {
+			req.Reply = op.AppendArray(req.Reply, 1)
+		}
+		answerBig(req)
+	})
+	r.surpriseWith(c, strings.Repeat("MGET big a\r\n", 10)+"INCR a\r\n"+strings.Repeat("MGET big b\r\n", 10), 41)
+	r.blocked.Store(false)
+	for range 10 {
+		if got := c.read(); len(got.Elems) != 2 {
+			t.Fatalf("got %.100s", got)
+		}
+	}
+	c.expect(`"a"`)
+	if got := c.count(10); got[errNoRoomForRead] != 10 {
+		t.Errorf("behind the write, got %v", got)
+	}
+}
+
+func TestAtTheCeilingAStockClientLosesRepliesAndKeepsItsConnection(t *testing.T) {
+	r := startCramped(t, time.Hour)
+	c := r.dialWarm()
+	r.surprise(c, strings.Repeat("LPOP big\r\n", 40))
+	r.await("the ceiling", func(s stats.Stats) bool { return s.BufferedBytes < 12<<20 })
+	r.blocked.Store(false)
+	if got := c.count(40); got["value"] < 9 || got["value"] > 11 || got["value"]+got[errNoRoomForReply] != 40 {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestNearTheCeilingNoLongReplyOfAReadIsBegun(t *testing.T) {
+	r := startCramped(t, time.Hour)
+	slow, other := r.dialWarm(), r.dialWarm()
+	r.surprise(slow, strings.Repeat("LPOP big\r\n", 11))
+	r.surprise(other, strings.Repeat("GET big\r\n", 5))
+	r.blocked.Store(false)
+	if got := other.count(5); got[errNoRoomForRead] != 5 {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestAClientThatTakesNothingIsClosed(t *testing.T) {
+	r := startCramped(t, time.Millisecond)
+	r.surprise(r.dialWarm(), strings.Repeat("LPOP big\r\n", 10))
+	r.await("the eviction", func(s stats.Stats) bool { return s.Evicted == 1 })
+}
+
+func TestRepliesBehindASlowOneHoldUpTheirPipelineWhenRoomIsShort(t *testing.T) {
+	r := startCramped(t, time.Hour)
+	c, value := r.dialWarm(), megabyte[:64<<10]
+	var slow []*engine.Request
+	r.locked(func() {
+		r.withhold = func(req *engine.Request) bool {
+			if req.Kind == engine.Write {
+				slow = append(slow, req)
+			}
+			return req.Kind == engine.Write
+		}
+	})
+	r.answerWith(func(req *engine.Request) { req.Reply = op.AppendText(req.Reply, op.Bulk, value) })
+	c.do("GET a")
+	c.sendRaw("LPOP slow\r\n" + strings.Repeat("GET a\r\n", 400))
+	r.await("half of the room to be taken", func(s stats.Stats) bool { return s.BufferedBytes > 4<<20 && s.InFlight == 1 })
+	r.locked(func() {
+		r.withhold = nil
+		r.complete(slow)
+	})
+	if got := c.count(401); got[value] != 401 {
+		t.Errorf("%d reads were refused", got[errNoRoomForRead])
+	}
+}
+
+func TestEarlyRepliesToWritesDoNotHideTheLargeReadsBetweenThem(t *testing.T) {
+	r := startRig(t, Config{})
+	r.answerWith(answerBig)
+	c := r.dialWarm()
+	c.do("GET big")
+	r.locked(func() {
+		r.withhold = func(req *engine.Request) bool {
+			if req.Kind == engine.Read {
+				r.held = append(r.held, req)
+			}
+			return req.Kind == engine.Read
+		}
+	})
+	rounds := strings.Repeat("GET big\r\n"+strings.Repeat("INCR a\r\nINCR b\r\n", 5), 60)
+	c.sendRaw(rounds)
+	const most = maxExpectedBytes / (1 << 20)
+	r.await("the writes to be answered", func(s stats.Stats) bool { return r.heldCount() >= most && s.InFlight == r.heldCount() })
+	r.locked(func() {
+		if r.withhold = nil; len(r.held) > most {
+			t.Errorf("%d large reads started at once", len(r.held))
+		}
+	})
+	r.release()
+	c.hear(strings.Count(rounds, "\n"))
+}
