@@ -30,8 +30,23 @@ Only the first two were built.
 
 ## What it costs
 
-Until `upgrade finish`, and for the rest of a batch after a refusal, a key whose reads and writes alternate takes a round trip for each pair. A chained id has 9 more bytes between nodes, and takes one more search of the receipts.
+Until `upgrade finish`, and for the rest of a batch after a refusal, a key whose reads and writes alternate takes a round trip for each pair. An ioredis made 2,000 reads and 2,000 adds a second of one key for 5 s, with a timeout of 1 s, on one core with its three nodes:
+
+| Nodes | Errors in 20,000 calls, three runs | Slowest call |
+|---|---|---|
+| Release 8 | 0, 0, 0 | 117, 145, 203 ms |
+| Release 7 | 8,480, 8,256, 8,056 | The timeout |
+
+Those errors are refusals, and the only other way at such a node can lose items. So the changelog says to finish the upgrade first.
+
+A chained id has 9 more bytes between nodes, and takes one more search of the receipts.
+
+## The earlier attempt's test
+
+Repeats of the case in 7c999900 were reported not to end on one busy core. That did not show again. At that commit, beside a busy loop, 39 repeats passed. One more series of five met a limit of 30 s, 3 s into a repeat.
+Each repeat starts a cluster, and takes 4 to 7 s there, so a long series may just have looked stuck. That is a guess.
 
 ## What it leaves
 
 `GETEX`, `EVAL` and a transaction with a write are writes, though they return data. A later write can overtake one that is refused, as it can any other.
+To make a delete wait for those would stall a semaphore that is taken by a script and given back by `ZREM`. To chain all writes needs a second kind of link, which an error satisfies, and a limit on a chain's length after a refusal.

@@ -54,7 +54,7 @@ func (r *secondRead) runsAt(c *proxy.Conn, command proxy.Command) (runs bool) {
 }
 
 func readsAtARate(s *scene) {
-	s.open(request{})
+	s.open(request{Timeout: enough.Milliseconds()})
 	for _, refusal := range []string{"TRYAGAIN this user is over its rate", down} {
 		read, refusals := newSecondRead(), 2
 		s.wantAllTaken(func(c *proxy.Conn, command proxy.Command) proxy.Action {
@@ -68,7 +68,7 @@ func readsAtARate(s *scene) {
 }
 
 func readLostAtALimit(s *scene) {
-	s.open(request{})
+	s.open(request{Timeout: enough.Milliseconds()})
 	read, lost := newSecondRead(), false
 	s.wantAllTaken(func(c *proxy.Conn, command proxy.Command) (a proxy.Action) {
 		if !read.runsAt(c, command) {
@@ -83,7 +83,7 @@ func readLostAtALimit(s *scene) {
 }
 
 func readGivenUp(s *scene) {
-	s.open(request{})
+	s.open(request{Timeout: enough.Milliseconds()})
 	read, id := newSecondRead(), ""
 	got := s.takeItems(func(c *proxy.Conn, command proxy.Command) proxy.Action {
 		switch {
@@ -133,7 +133,7 @@ func readsWithoutChains(s *scene) {
 			return a
 		}
 	}
-	s.open(request{})
+	s.open(request{Timeout: enough.Milliseconds()})
 	s.wantAllTaken(withoutChains("8", "TRYAGAIN chained ids do not work yet"))
 
 	old, cut := withoutChains("7", "ERR invalid operation id"), false
