@@ -20,7 +20,7 @@ func (s *session) startsRequest(spec *command.Spec, args [][]byte) bool {
 	switch {
 	case s.user == nil:
 		return false
-	case s.transaction != nil:
+	case s.transaction.IsOpen():
 		return command.Is(args[0], "exec") || command.IsOnceExec(args)
 	}
 	return spec != nil && spec != waitSpec || command.Is(args[0], "watch")

@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/builtin"
+	"github.com/regrid/regrid/internal/server/front/transaction"
 )
 
 const errNoAuth = "NOAUTH Authentication required."
@@ -34,7 +35,7 @@ func (s *session) execute(args [][]byte) (taken bool) {
 	switch s.worker.counters.Commands++; {
 	case refusal == "":
 		s.dispatch(spec, args)
-	case spec == nil && s.transaction == nil:
+	case spec == nil && !s.transaction.IsOpen():
 		s.refuseWatch(refusal)
 	default:
 		s.turnAway(refusal) // unparsed, since this may be most of the node's work
@@ -89,8 +90,8 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 		refuse(errNoAuth)
 	case s.user != nil && !s.user.MayRun(b.Right):
 		refuse(s.denial(b.Right))
-	case s.transaction != nil && !b.InMulti:
-		refuse(errNotInMulti(name))
+	case s.transaction.IsOpen() && !b.InMulti:
+		refuse(transaction.ErrNotAStep(name))
 	case b.OnKeys && !s.standing.User().Spend(s.worker.now):
 		refuse(errOverRate)
 	default:

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/server/front/transaction"
 )
 
 func TestAPipelineMayBeWrittenFarPastItsUnreadReplies(t *testing.T) {
@@ -29,7 +31,7 @@ func TestAPipelineWithoutRoomIsRefusedInPart(t *testing.T) {
 			for _, want := range []string{long, "OK", "QUEUED", "OK"} {
 				if got := string(c.read().Bytes); got == errJammed {
 					refused++
-				} else if got != want && got != errUnopened {
+				} else if got != want && got != transaction.ErrUnopened {
 					t.Fatalf("got %.100q, want %.100q", got, want)
 				}
 			}

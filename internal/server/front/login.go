@@ -46,9 +46,7 @@ func (s *session) withdraw() {
 	// Cut in the middle of a pipeline, this client would send writes again that took
 	// effect. So it goes on, with what rights it has left, until it falls quiet.
 	s.withdrawn = true
-	if s.transaction != nil {
-		s.transaction.doom()
-	}
+	s.transaction.Doom()
 	time.AfterFunc(s.server.pipelineTime, func() {
 		s.socket.Do(func() {
 			if s.withdrawn {
@@ -64,7 +62,8 @@ func (s *session) quit([][]byte) {
 }
 
 func (s *session) reset([][]byte) {
-	s.resp3, s.transaction, s.guard, s.profile.Name = false, nil, nil, ""
+	s.resp3, s.profile.Name = false, ""
+	s.transaction.Reset()
 	s.endSubscriptions()
 	if s.user != nil { // or RESET would extend the time to log in
 		s.logOut()

@@ -40,7 +40,7 @@ var timeStep = command.Parsed{
 }
 
 func (s *session) time([][]byte) {
-	if s.transaction != nil {
+	if s.transaction.IsOpen() {
 		s.queue(timeStep)
 		return
 	}

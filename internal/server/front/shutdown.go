@@ -69,7 +69,7 @@ func (s *session) takesInput() bool {
 // mayEndPipeline reports whether the connection is to close, and would be between pipelines of
 // writes without ids if the client stayed silent from now on.
 func (s *session) mayEndPipeline() bool {
-	return s.unrepeatable && (s.withdrawn || s.server.phase() != serving) && s.takesInput() && len(s.input) == 0 && !s.jam.pending() && s.transaction == nil
+	return s.unrepeatable && (s.withdrawn || s.server.phase() != serving) && s.takesInput() && len(s.input) == 0 && !s.jam.pending() && !s.transaction.IsOpen()
 }
 
 // drain takes no more input once such a connection has fallen quiet. Nothing less shows the end
