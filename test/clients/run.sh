@@ -106,7 +106,7 @@ test_php() { with_clusters check_php; }
 [ $# -gt 0 ] || set -- tools go node python ruby php
 [[ $* != *tools* && $* != *python* ]] || install_tools
 (cd ../.. && go build -o "$work/" ./cmd/regrid ./test/clients/rig && go test -c -o "$work/suite" ./test/clients/suite)
-../../scripts/build-previous-release.sh "$work/previous" 5 || [ $? = 3 ] # which says that the history is missing
+../../scripts/build-previous-release.sh "$work/previous" || [ $? = 3 ] # which says that the history is missing
 "$work/regrid" creds --out "$work/creds" >/dev/null
 SECURE_PASSWORD=$(cat "$work/creds/writer.password")
 export RIG=$work/rig RIG_MARKERS=$markers SECURE_CREDS=$work/creds SECURE_CA=$work/creds/ca.pem SECURE_PASSWORD

@@ -135,12 +135,6 @@ func spansOf(d value) (spans []span) {
 			spans = append(spans, s)
 		}
 	}
-	switch first := d.at(3).number(); { // Nodes of format 5 give no specifications.
-	case spans == nil && d.at(2).has("movablekeys"):
-		return []span{{first: 3, step: 1, counter: 2}}
-	case spans == nil && first != 0:
-		return []span{{first: first, last: d.at(4).number(), step: d.at(5).number()}}
-	}
 	return spans
 }
 

@@ -30,8 +30,7 @@ const unknownWrite = "UNKNOWN the write may or may not have taken effect; resolv
 const unknownFlush = "UNKNOWN the flush may have deleted keys, or may yet"
 
 func codeOf(text string) string {
-	// Nodes before release 5 give only the sentence.
-	if strings.HasSuffix(text, " (IDAHEAD)") || strings.HasPrefix(text, "ERR the operation id is dated ") {
+	if strings.HasSuffix(text, " (IDAHEAD)") {
 		return "IDAHEAD"
 	}
 	first, rest, _ := strings.Cut(text, " ")

@@ -117,18 +117,13 @@ func (w *waiter) awaitGrant(ctx context.Context) error {
 	}
 }
 
-// ask does without a place where there is none to be had, as before "regrid upgrade finish".
+// ask does without a place where there is none to be had, as when the line's key holds something else.
 func (w *waiter) ask(ctx context.Context) error {
 	err := w.request(ctx, "TICKET", w.ticket)
 	if err == nil || !hasCode(err.Error(), "ERR", "WRONGTYPE", "OOM") {
 		return err
 	}
-	line := w.oldLineOf(w.key)
-	others := line.giveWay(ctx)
-	if err = w.request(ctx); err == nil && (others || w.lease == nil) {
-		line.moveTicket(ctx, w.lease != nil)
-	}
-	return err
+	return w.request(ctx)
 }
 
 func (w *waiter) request(ctx context.Context, options ...any) error {

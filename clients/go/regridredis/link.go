@@ -98,16 +98,13 @@ func (l *link) open(addr string, check bool, p patience) error {
 	return l.greet(commands, check, p)
 }
 
-// The second of checkQuestions lets a command have several keys, and gives the node's release.
+// The second of checkQuestions is needed by release 7 for commands of several keys, and gives the node's release.
 var checkQuestions = []command{{"CLUSTER", "ID"}, {"CLIENT", "CAPA", "keywise", "release", "listing"}}
 
-// releaseOf takes that reply. Release 6 answers OK, and 5 an error.
+// releaseOf takes that reply.
 func releaseOf(reply string) int64 {
-	if errorOf(reply) != "" {
-		return 5
-	}
 	number, _ := decode(reply)
-	return int64(max(number.number(), 6))
+	return int64(number.number())
 }
 
 // updateCatalog learns the commands again from a node of a newer release.

@@ -9,7 +9,7 @@ import { ofCommand, ofGuardedReads, ofSteps } from "./sidestep.js";
 
 const LATE = "TRYAGAIN the command did not reach its register in time, and did not take effect";
 const NO_ANSWER = BARRED.filter((code) => code !== "IDREUSED");
-const NO_ANSWER_FOR_ALL = [...NO_ANSWER, ...FAILED]; // as a node of format 5 gives
+const NO_ANSWER_FOR_ALL = [...NO_ANSWER, ...FAILED]; // Another node may have run it for some keys.
 const NO_CATALOG = new Catalog();
 
 /** Gives the first error, or else the last reply. @param {Buffer[]} replies */

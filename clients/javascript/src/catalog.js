@@ -34,19 +34,16 @@ const UNFAMILIAR = { kind: "write", keys: [], written: [] };
 const fields = (pairs) => Object.fromEntries(pairs.flatMap((name, at) => (at % 2 ? [] : [[name, pairs[at + 1]]])));
 
 /** @param {any[]} description @returns {Span[]} */
-function spansOf([, , flags, first, last, step, , , specs]) {
+function spansOf(description) {
   const spans = [];
-  for (const spec of specs.map(fields)) {
+  for (const spec of description[8].map(fields)) {
     const [{ index, keyword, startfrom }, { keynumidx, firstkey, lastkey, keystep }] = [spec.begin_search, spec.find_keys].map((part) => fields(fields(part).spec));
     const readOnly = spec.flags.includes("RO");
     if (keyword) spans.push({ readOnly, first: startfrom, last: 0, step: 1, keyword: keyword.toLowerCase() });
     else if (index && keynumidx !== undefined) spans.push({ readOnly, first: index + firstkey, last: 0, step: keystep, counter: index + keynumidx });
     else if (index && lastkey !== undefined) spans.push({ readOnly, first: index, last: lastkey < 0 ? lastkey : index + lastkey, step: keystep });
   }
-  if (spans.length > 0) return spans;
-  // Nodes of format 5 give no specifications.
-  if (flags.includes("movablekeys")) return [{ first: 3, last: 0, step: 1, counter: 2 }];
-  return first ? [{ first, last, step }] : [];
+  return spans;
 }
 
 /** @param {Command} command @param {Span[]} spans */

@@ -17,8 +17,7 @@ export const UNKNOWN_FLUSH = "UNKNOWN the flush may have deleted keys, or may ye
 
 /** @param {string} error */
 export function codeOf(error) {
-  // Nodes before release 5 give only the sentence.
-  if (error.endsWith(" (IDAHEAD)") || error.startsWith("ERR the operation id is dated ")) return "IDAHEAD";
+  if (error.endsWith(" (IDAHEAD)")) return "IDAHEAD";
   const [first, second] = error.split(" ", 2);
   return first === "ERR" && REFUSED.includes(second) ? second : first;
 }

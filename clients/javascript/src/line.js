@@ -1,7 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { codeOf, messageOf, REFUSED, unknownId } from "./errors.js";
 import { countdown, Lease, LeaseLost } from "./leases.js";
-import { giveWay, moveTicket } from "./old-line.js";
 
 /** @import { Send } from "./registers.js" */
 
@@ -79,18 +78,14 @@ class Waiter {
     }
   }
 
-  /** Does without a place where there is none to be had, as before "regrid upgrade finish". */
+  /** Does without a place where there is none to be had, as when the line's key holds something else. */
   async #ask() {
     try {
       return await this.#request("TICKET", this.#ticket);
     } catch (error) {
       if (!["ERR", "WRONGTYPE", "OOM"].includes(causeOf(error))) throw error;
     }
-    // That line's errors cost only fairness.
-    const others = await giveWay(this.#send, this.#key).catch(() => false);
-    const reply = await this.#request();
-    if (others || !this.#lease) await moveTicket(this.#send, this.#key, this.#lease !== null).catch(() => {});
-    return reply;
+    return this.#request();
   }
 
   /** @param {string[]} options */

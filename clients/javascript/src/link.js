@@ -20,7 +20,7 @@ export const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + 
 /** The longest hold for which a node's silence is simply waited out. */
 const BRIEF_HOLD = 750;
 
-/** The second lets a command have several keys, and gives the node's release. Release 6 answers OK, and 5 an error. */
+/** The second is needed by release 7 for commands of several keys, and gives the node's release. */
 const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise", "release", "listing"]];
 
 /** Its cause is a node's error to a command that sets a connection up. */
@@ -133,7 +133,7 @@ export class Link {
     if (!id || (codeOf(errorOf(id)) === "NOAUTH" && !this.#nodes.needsNoLogin)) return; // the node will tell the client so
     if (errorOf(id) || !this.#nodes.isOurs(String(id))) throw new Error(errorOf(id) || "the node is of another cluster");
     this.#checked = true;
-    this.release = errorOf(release) ? 5 : Number(String(release).slice(1)) || 6;
+    this.release = Number(String(release).slice(1)) || 0;
     this.#nodes.needsNoLogin ||= this.#greeting.login.length === 0;
     if (list && this.#address) this.#nodes.learn(String(list), this.#address);
   }

@@ -14,7 +14,7 @@ from ._resp import Command, error_of, error_reply
 _LATE = "TRYAGAIN the command did not reach its register in time, and did not take effect"
 
 _NO_ANSWER = tuple(code for code in BARRED if code != "IDREUSED")
-_NO_ANSWER_FOR_ALL = (*_NO_ANSWER, *FAILED)  # as a node of format 5 gives
+_NO_ANSWER_FOR_ALL = (*_NO_ANSWER, *FAILED)  # Another node may have run it for some keys.
 _NO_CATALOG = Catalog()
 
 

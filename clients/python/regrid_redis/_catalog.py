@@ -77,9 +77,8 @@ def _fields(pairs: list[Any]) -> dict[bytes, Any]:
 
 
 def _spans_of(description: list[Any]) -> list[_Span]:
-    _, _, flags, first, last, step, _, _, specs, *_ = description
     spans = []
-    for spec in map(_fields, specs):
+    for spec in map(_fields, description[8]):
         begin, find = (_fields(_fields(spec[part])[b"spec"]) for part in (b"begin_search", b"find_keys"))
         span = functools.partial(_Span, read_only=b"RO" in spec[b"flags"])
         if b"keyword" in begin:
@@ -88,9 +87,7 @@ def _spans_of(description: list[Any]) -> list[_Span]:
             spans.append(span(at + find[b"firstkey"], 0, find[b"keystep"], at + find[b"keynumidx"]))
         elif at and b"lastkey" in find:
             spans.append(span(at, find[b"lastkey"] + (at if find[b"lastkey"] >= 0 else 0), find[b"keystep"]))
-    if not spans and b"movablekeys" in flags:  # Nodes of format 5 give no specifications.
-        return [_Span(3, 0, 1, 2)]
-    return spans or ([_Span(first, last, step)] if first else [])
+    return spans
 
 
 class Catalog:

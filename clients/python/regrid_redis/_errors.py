@@ -18,8 +18,7 @@ UNKNOWN_FLUSH = "UNKNOWN the flush may have deleted keys, or may yet"
 
 
 def code_of(error: str) -> str:
-    # Nodes before release 5 give only the sentence.
-    if error.endswith(" (IDAHEAD)") or error.startswith("ERR the operation id is dated "):
+    if error.endswith(" (IDAHEAD)"):
         return "IDAHEAD"
     first, second, *_ = *error.split(" ", 2), ""
     return second if first == "ERR" and second in REFUSED else first

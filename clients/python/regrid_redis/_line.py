@@ -9,7 +9,6 @@ import redis
 
 from ._errors import REFUSED, code_of, unknown_id
 from ._leases import CLIENT_ERRORS, Hold, Text, countdown, millis
-from ._old_line import OldLine
 
 _MAX_LATE_GRANTS = 3  # that a waiter gives back, during which it keeps the lease from others
 _LEAST_TIDYING = 30  # a waiter that fails cleans up through an outage for the lease's time, or for so long
@@ -88,17 +87,13 @@ class Waiter:
         return left
 
     async def _ask(self) -> None:
-        """Do without a place where there is none to be had, as before "regrid upgrade finish"."""
+        """Do without a place where there is none to be had, as when the line's key holds something else."""
         try:
             return await self._request("TICKET", self._ticket)
         except redis.ResponseError as error:
             if _may_pass(error):
                 raise
-        line = OldLine(self._means.send, self._key)
-        await self._means.sleep(courtesy := await line.courtesy())
         await self._request()
-        if courtesy or not self._hold:
-            await line.move_ticket(won=self._hold is not None)
 
     async def _request(self, *options: Text) -> None:
         left = countdown(self._ttl)

@@ -21,7 +21,7 @@ _T = TypeVar("_T")
 
 _BRIEF_HOLD = 0.75  # the longest hold for which a node's silence is simply waited out
 
-# The second lets a command have several keys, and gives the node's release. Release 6 answers OK, and 5 an error.
+# The second is needed by release 7 for commands of several keys, and gives the node's release.
 _CHECK: list[Command] = [[b"CLUSTER", b"ID"], [b"CLIENT", b"CAPA", b"keywise", b"release", b"listing"]]
 
 
@@ -147,7 +147,7 @@ class Link:
         if error_of(cluster) or not self._nodes.is_ours(cluster):
             raise Trouble(error_of(cluster) or "the node is of another cluster")
         self._checked = True
-        self.release = int(release[1:]) if release.startswith(b":") else 5 if error_of(release) else 6
+        self.release = int(release[1:]) if release.startswith(b":") else 0
         self._nodes.needs_no_login |= not self._greeting.login
         if listing and self.address:
             self._nodes.learn(listing[0], self.address)

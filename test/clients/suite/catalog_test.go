@@ -67,11 +67,11 @@ func unknownKeys(s *scene) {
 	s.wantValues("[1 2]", add, add)
 }
 
-// In newRelease the nodes first play release 5, which does not know that a key follows IFLEASE.
+// In newRelease the nodes first play an earlier release, which does not know that a key follows IFLEASE.
 func newRelease(s *scene) {
 	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
 		if command.Is("CLIENT", "CAPA") {
-			a.Edit = func(string) string { return "-ERR unknown subcommand\r\n" }
+			a.Edit = func(string) string { return ":6\r\n" }
 		} else if command.Is("COMMAND") {
 			a.Edit = strings.NewReplacer("IFLEASE", "NOTHING").Replace
 		}

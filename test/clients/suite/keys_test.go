@@ -93,7 +93,7 @@ func deleteInPart(s *scene) {
 	s.wantValues("[[new <nil>]]", []string{"MGET", s.key, s.otherKey()})
 }
 
-// In deleteMeetsAnOldNode the repeat is refused as a node of format 5 does.
+// In deleteMeetsAnOldNode the repeat is refused by a node that does not know its form.
 func deleteMeetsAnOldNode(s *scene) {
 	s.open(request{})
 	const oneKeyOnly = "ERR regrid is atomic for one key only"

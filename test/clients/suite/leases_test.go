@@ -26,7 +26,7 @@ func leaseRenews(s *scene) {
 
 // holdsAfter has the first write with each word run at once, while its reply is withheld for so long.
 // The lease must be held when its block begins.
-func (s *scene) holdsAfter(delays map[string]time.Duration, toTickets proxy.Action) {
+func (s *scene) holdsAfter(delays map[string]time.Duration) {
 	s.open(request{Timeout: enough.Milliseconds()})
 	withheldUntil := map[string]time.Time{}
 	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
@@ -40,9 +40,6 @@ func (s *scene) holdsAfter(delays map[string]time.Duration, toTickets proxy.Acti
 		if slices.ContainsFunc(command, func(id string) bool { return time.Now().Before(withheldUntil[id]) }) {
 			return proxy.Refuse("TRYAGAIN busy")
 		}
-		if slices.Contains(command, "TICKET") {
-			return toTickets
-		}
 		return pass
 	})
 	answers := s.start(request{Op: "lease", TTL: leaseTime.Milliseconds()})
@@ -53,7 +50,7 @@ func (s *scene) holdsAfter(delays map[string]time.Duration, toTickets proxy.Acti
 }
 
 func leaseComesLate(s *scene) {
-	s.holdsAfter(map[string]time.Duration{"LEASE.ACQUIRE": leaseTime / 3, "LEASE.RENEW": leaseTime * 4 / 3}, pass)
+	s.holdsAfter(map[string]time.Duration{"LEASE.ACQUIRE": leaseTime / 3, "LEASE.RENEW": leaseTime * 4 / 3})
 }
 
 func leaseTooShort(s *scene) {
@@ -65,12 +62,6 @@ func leaseTooShort(s *scene) {
 		return a
 	})
 	s.want(s.next(s.start(request{Op: "lease", TTL: client.MinLease.Milliseconds()})), "refused")
-}
-
-func lineIsSlow(s *scene) {
-	_, err := s.direct.Set(s.Context(), lineOf(s.key), []byte(ticket))
-	must(s.T, err)
-	s.holdsAfter(map[string]time.Duration{"REG.DEL": leaseTime * 4 / 3}, noTickets)
 }
 
 func leaseLost(s *scene) {

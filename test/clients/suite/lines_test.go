@@ -3,6 +3,7 @@ package suite
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/client"
@@ -124,25 +125,21 @@ func joinUnderWay(s *scene) {
 	s.eventually("it has left the line", func() bool { return s.read(lineOf(s.key)) == ticket })
 }
 
-var noTickets = proxy.Refuse("ERR wrong number of arguments for 'lease.acquire' command")
-
 func noLine(s *scene) {
-	first := s.lineUp(ticket)
+	first := s.lineUp("")
+	_, err := s.direct.Exec(s.Context(), "HSET", lineOf(s.key), "field", "value")
+	must(s.T, err)
+	var askedPlainly atomic.Bool
 	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
-		if slices.Contains(command, "TICKET") {
-			return noTickets
+		if slices.Contains(command, "LEASE.ACQUIRE") && !slices.Contains(command, "TICKET") {
+			askedPlainly.Store(true)
 		}
 		return pass
 	})
-	answers := s.join(request{Hold: 1})
-	_, err := s.direct.Exec(s.Context(), "APPEND", lineOf(s.key), ".behind-")
-	must(s.T, err)
-	released := time.Now()
+	answers := s.start(request{Op: "lease", TTL: time.Hour.Milliseconds(), Hold: 1})
+	s.eventually("it asks without a ticket", askedPlainly.Load)
 	must(s.T, first.Release(s.Context()))
 	s.want(s.next(answers), "ok")
-	if waited, line := time.Since(released), s.read(lineOf(s.key)); waited < 40*time.Millisecond || line != ".behind-" {
-		s.Errorf("it left the first %v, and the line %q", waited, line)
-	}
 }
 
 // In lineKeepsOrder a waiter may be passed only if a busy machine has held it up for a turn.

@@ -189,7 +189,6 @@ var cases = map[string]testCase{
 	"crowd-of-waiters":      {run: crowdOfWaiters},
 	"lease-comes-late":      {run: leaseComesLate},
 	"lease-too-short":       {run: leaseTooShort},
-	"line-is-slow":          {run: lineIsSlow},
 	"lease-lost":            {run: leaseLost},
 }
 

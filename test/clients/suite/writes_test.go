@@ -82,7 +82,7 @@ func ownError(s *scene) {
 
 func barredInDoubt(s *scene) {
 	s.open(request{})
-	for i, refusal := range []string{"NOSCRIPT no", "OOM no", "ERR in other words (IDAHEAD)", "ERR the operation id is dated ahead"} {
+	for i, refusal := range []string{"NOSCRIPT no", "OOM no", "ERR in other words (IDAHEAD)"} {
 		s.inTurn(proxy.Refuse(refusal), cutAfter)
 		results := s.send(s.add())
 		// A hedge may have got the refusal while the first attempt was still on its way.
