@@ -22,7 +22,7 @@ const (
 	open
 	// callable is one that a script can call.
 	callable
-	// confining is that too, but release 5 lacked it. A users file need not allow it to a user who runs scripts.
+	// confining is that too, but a users file need not allow it to a user who runs scripts.
 	confining
 	// synonym is another name for a callable one. A user who runs scripts need not have it either, and is not confined by that.
 	synonym

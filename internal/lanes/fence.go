@@ -8,7 +8,7 @@ import (
 
 const (
 	// Fenced, followed by Unix microseconds, refuses an id of the form ack~lane@micros that
-	// has been overtaken by later ones. Clients before release 5 match it whole.
+	// has been overtaken by later ones.
 	Fenced = "NOTAPPLIED the id came too late and is closed; use one later than "
 	// LeastGrace is how far a register's fence stays behind its owner's clock, at least.
 	LeastGrace = 100 * time.Millisecond

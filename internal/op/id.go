@@ -46,7 +46,7 @@ const (
 	sightEnd
 )
 
-// User is a 56-bit hash of a user's name, from release.V7 on. It is zero on a node without credentials.
+// User is a 56-bit hash of a user's name. It is zero on a node without credentials.
 type User uint64
 
 // UserNamed never returns zero.

@@ -7,7 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// An operation may name several keys of one slot, from release.V6 on. Each has a Place. The request's own
+// An operation may name several keys of one slot. Each has a Place. The request's own
 // key has place 0, and keeps the receipt. The others follow in Op.Keys, each once.
 
 const (

@@ -17,7 +17,7 @@ const (
 	MaxReply = MaxValue + 1<<16
 	// MaxSteps bounds the commands of a transaction or a script.
 	MaxSteps = 1000
-	// FrontSteps is how many more a transaction may have from release 7 on, since clients put them in front of a caller's.
+	// FrontSteps is how many more a transaction may have, since clients put them in front of a caller's.
 	FrontSteps = 1
 	// MaxRestoredVersion is the most that may be asked for without FORCE, and
 	// MaxForcedVersion the most that a writer may ask for.
@@ -59,11 +59,11 @@ const (
 	Joint           // Number (a joint.Command), Places (its keys), Items (its other arguments)
 	Queue           // as Acquire, and Match (a ticket), Places (the lease and its line)
 	Unqueue         // Match, Places
-	Recall          // as an Eval with a SHA-1 for its Value, or without a Value as a Multi with such steps; it only looks for ID's receipt, from release.V7 on
+	Recall          // as an Eval with a SHA-1 for its Value, or without a Value as a Multi with such steps; it only looks for ID's receipt
 	codeEnd
 )
 
-// InLine reports whether the operation is that of a lease's waiter. Those are sent from release.V6 on.
+// InLine reports whether the operation is that of a lease's waiter.
 func (c Code) InLine() bool { return c == Queue || c == Unqueue }
 
 // Shape says which facts the reply holds.
@@ -109,7 +109,7 @@ const (
 	IfNotEqual // absent, or with another value than Op.Match
 	// IfUnchanged is for a Multi: there has been no change since the stamp Op.Version.
 	IfUnchanged
-	// IfAbsentBelow is for a Restore, from release.V7 on: the key is absent, and its slot's floor is below Op.Number.
+	// IfAbsentBelow is for a Restore: the key is absent, and its slot's floor is below Op.Number.
 	IfAbsentBelow
 	conditionEnd
 )
@@ -145,7 +145,7 @@ const (
 	InBits     // a range counts bits, not bytes
 	OfAnyType  // the Length of a collection is its size
 	Drawn      // the reply is drawn at random
-	Confined   // its scripts may use no command that release 5 lacks
+	Confined   // its scripts may use no collections, RENAME or COPY
 	Restrained // the Restore may not raise the versions of other keys
 )
 
@@ -167,7 +167,7 @@ type Op struct {
 
 	Number, Min, Max, Millis int64
 	Version, Token           uint64
-	// Series, from release.V7 on, is shared by the pages of one restored collection. Without HasMin it cancels them.
+	// Series is shared by the pages of one restored collection. Without HasMin it cancels them.
 	Series uint64
 
 	Value, Match       []byte

@@ -84,6 +84,49 @@ func TestReleasedClustersOpenWhole(t *testing.T) {
 	}
 }
 
+func TestReleasedBackupsImportWhole(t *testing.T) {
+	t.Parallel()
+	for format := release.V3; format < release.Current; format++ {
+		t.Run(fmt.Sprint("format-", format), func(t *testing.T) {
+			backup, err := exec.Command("gzip", "-dc", fmt.Sprintf("testdata/backup-%d.jsonl.gz", format)).Output()
+			must(t, err)
+			if label := fmt.Sprintf(`"format_version":%d,`, release.Formats[format].Backup); !strings.Contains(string(backup), label) {
+				t.Errorf("the backup should have %s", label)
+			}
+			dir := t.TempDir()
+			writeFile(t, dir, "backup", string(backup))
+			grid := found(t, local.Options{Nodes: 1})
+			operate(t, grid, "import", filepath.Join(dir, "backup"))
+			expectBackup(t, grid.Nodes[0].Addr, format)
+		})
+	}
+}
+
+// expectBackup is expectFixture without the receipts and tokens, which no import keeps.
+func expectBackup(t *testing.T, addr string, format release.Version) {
+	t.Helper()
+	for i := 1; i <= 200; i++ {
+		expect(t, plain, addr, fmt.Sprint("GET key:", i), fmt.Sprint("value:", i))
+	}
+	large := strings.Repeat("0123456789", 30000)
+	for _, step := range []struct {
+		since         release.Version
+		command, want string
+	}{
+		{release.V3, "GET deleted", "nil"}, {release.V3, "GET counter", "12"}, {release.V3, "SET lease x", "WRONGTYPE"},
+		{release.V3, "GET large", large[:150000] + "patched" + large[150007:]},
+		{release.V5, "GET largest", strings.Repeat("abcdefgh", 1<<17)}, {release.V5, "EXPIRETIME deadline", "4102444800"},
+		{release.V6, "HGET hash b", "2"}, {release.V6, "SCARD set", "3"}, {release.V6, "ZSCORE ranks a", "1.5"},
+		{release.V6, "LINDEX long 19999", fmt.Sprintf("%0100d", 19999)}, {release.V6, "GET {t}bound", "x"}, {release.V6, "GET {t}unbound", "nil"},
+		{release.V7, "GET period", "3"}, {release.V7, "GET {s}b", "1"},
+	} {
+		if format >= step.since {
+			expect(t, plain, addr, step.command, step.want)
+		}
+	}
+	expectCentury(t, addr, "expiring")
+}
+
 const year = 365 * 24 * 3600
 
 func expectFixture(t *testing.T, addr string, format release.Version) {

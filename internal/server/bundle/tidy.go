@@ -19,7 +19,7 @@ var markKey = []byte(MarkKey)
 type settlement struct {
 	// all is the latest of a run that leaves none out.
 	all table.Ballot
-	// early has the latest of single tenures; see early.go. It is stored from release.V7 on.
+	// early has the latest of single tenures; see early.go.
 	early []table.Ballot
 }
 

@@ -70,7 +70,7 @@ type Parsed struct {
 	// Right is the command that a user must be allowed, Access what it needs of Key, and OthersAccess of op.OtherKeys.
 	Right                acl.Command
 	Access, OthersAccess acl.Access
-	// Several marks what release 5 would refuse, since it took one key for everything.
+	// Several says that it names several keys.
 	Several bool
 	// Keyless marks a command that names no key.
 	Keyless bool

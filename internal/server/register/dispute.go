@@ -14,7 +14,6 @@ import (
 // Once no member can tell, it goes by the time of day. But if the wall clocks have stepped since then, or the reboot has undone
 // a step, it again has two ends.
 
-// overdueRefusal is no Fault, since a node of an earlier release may have to pass it on.
 const overdueRefusal = "TRYAGAIN the key has expired by the time of day, but not by its countdown, which may have missed an outage"
 
 const disputedRefusal = "TRYAGAIN the key ends before that by the time of day, but after it by its countdown, which may have missed an outage"

@@ -49,7 +49,7 @@ const (
 	isFormat3
 )
 
-// hasMore, since release.V6, says that a varint of further flags follows, and then the terms that those name.
+// hasMore says that a varint of further flags follows, and then the terms that those name.
 // A string without an expiry needs none.
 const hasMore = hasInline | hasChain
 
@@ -69,7 +69,7 @@ const (
 	morePrior = 1 << 8
 	// moreBound says that a Binding follows the terms.
 	moreBound = 1 << 9
-	// The rest are from release.V7 on. morePages says that an arrival comes next, and moreExported that a lease's exported token does.
+	// morePages says that an arrival comes next, and moreExported that a lease's exported token does.
 	morePages    = 1 << 10
 	moreExported = 1 << 11
 	// The next bit is the side. moreEnded says that the ends of expired counts come next, and moreSpan that a count's span does.

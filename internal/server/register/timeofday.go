@@ -8,7 +8,6 @@ import "time"
 // If the clocks then step forward, a deadline would cut its countdown short after a power cut or in a backup. So it gets a shift,
 // which clients are not shown. That goes again if they step back, but is never negative, since they may be wrong this time.
 
-// undatedRefusal is no Fault, since a node of an earlier release may have to pass it on.
 const undatedRefusal = "TRYAGAIN no majority of the nodes' clocks agrees on the time of day that this command needs"
 
 // toleranceMillis is by how much a countdown and a deadline may differ under right clocks.

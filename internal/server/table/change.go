@@ -28,7 +28,6 @@ type Change struct {
 	Timed bool
 	Age   Age
 	// SameEnd says that a proposal has the expiry of the state from which it was derived.
-	// Nodes before release.V5 neither set it nor look at it.
 	SameEnd bool
 
 	Head []byte

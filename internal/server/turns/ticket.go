@@ -10,7 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/lines"
 )
 
-// A ticket starts with a sign, and the rest is its name. Clients of release 5 write the same signs, and heed them.
+// A ticket starts with a sign, and the rest is its name.
 const (
 	plain = '.'
 	// marked is how such a client says that it is about to pass others.

@@ -460,13 +460,13 @@ var mistakes = []mistake{
 		{"engine/events.go", "n.dater.Doubt(s)", ""},
 	}},
 	{name: "an overdue key that is served", story: "TestNoExpiredKeyIsServed", edits: []edit{
-		{"register/oldexpiry.go", "e.left > soonest", "false"},
+		{"register/oldformat.go", "e.left > soonest", "false"},
 	}},
 	{name: "an unconverted expiry that goes by the time of day", story: "TestAKeyThatWasNotConverted", edits: []edit{
-		{"register/oldexpiry.go", "soonest, _ := e.byTimeOfDay(env)", "soonest, latest := e.byTimeOfDay(env)\n\te.left = min(e.left, latest)"},
+		{"register/oldformat.go", "soonest, _ := e.byTimeOfDay(env)", "soonest, latest := e.byTimeOfDay(env)\n\te.left = min(e.left, latest)"},
 	}},
 	{name: "a write that settles a disputed expiry", story: "TestNoExpiredKeyIsServed", edits: []edit{
-		{"register/oldexpiry.go", "return e.unsure || ", "return "},
+		{"register/oldformat.go", "return e.unsure || ", "return "},
 	}},
 	{name: "a dispute by the slower of two clocks", story: "TestOneSlowClockOfTwo", edits: []edit{
 		{"register/dispute.go", "left - env.MayLag - ", "left - "},
@@ -596,7 +596,7 @@ var mistakes = []mistake{
 	{name: "an original that an erased past excuses", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{noRenaming}},
 	{name: "an original that an erased past excuses, by search", story: "TestSmallWorlds/an_erased_past", in: explorer, edits: []edit{noRenaming}},
 	{name: "a takeover that ends a doubt", story: "TestATakeoverLeaves", in: "../../../server/paxos", symptom: "is not in doubt", edits: []edit{
-		{"paxos/upgrade.go", " && !c.doubtedByHeader(el)", ""},
+		{"paxos/oldformat.go", " && !c.doubtedByHeader(el)", ""},
 	}},
 	{name: "a superseded original that is named too soon", story: "TestASupersededOriginalIsNamedOnly", in: "../../../server/paxos", symptom: "is named before", edits: []edit{
 		{"paxos/reconfigure.go", " && f.stored > 0", ""},

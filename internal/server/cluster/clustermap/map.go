@@ -110,7 +110,7 @@ func Found(nodes []Node, replicas int, retryWindow time.Duration) (*Map, error) 
 	if len(nodes) < max(replicas, 1) {
 		return nil, fmt.Errorf("%d replicas need at least %[1]d nodes, not %d", replicas, len(nodes))
 	}
-	c := Contents{Format: formats[release.Current], Number: 1, Replicas: replicas, RetryWindow: retryWindow, Nodes: slices.Clone(nodes), ClusterPorts: true}
+	c := Contents{Format: FormatOf(release.Current), Number: 1, Replicas: replicas, RetryWindow: retryWindow, Nodes: slices.Clone(nodes), ClusterPorts: true}
 	slices.SortFunc(c.Nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
 	seed := fmt.Append(nil, replicas, retryWindow)
 	for i, n := range c.Nodes {

@@ -2,17 +2,14 @@ package clustermap
 
 import "github.com/regrid/regrid/internal/server/release"
 
-// formats has the map's format for each version that a cluster can run at.
-var formats = map[release.Version]int{release.V3: 1, release.V4: 2, release.V5: 3, release.V6: 4, release.V7: 5, release.V8: 6}
-
 // FormatOf returns the format that a map has at a version.
-func FormatOf(version release.Version) int { return formats[version] }
+func FormatOf(version release.Version) int { return release.Formats[version].Map }
 
 // Version is what the cluster runs at, or zero if this release does not know its format.
 // Any field that is newer than that version is lost when an old node edits the map.
 func (c *Contents) Version() release.Version {
-	for version, format := range formats {
-		if format == c.Format {
+	for version := release.FirstMap; version <= release.Current; version++ {
+		if FormatOf(version) == c.Format {
 			return version
 		}
 	}
@@ -26,6 +23,6 @@ func (m *Map) AtLeast(version release.Version) (*Map, error) {
 		return m, nil
 	}
 	d := m.Edit()
-	d.Format = formats[version]
+	d.Format = FormatOf(version)
 	return d.seal()
 }

@@ -57,7 +57,7 @@ func (s *Status) Verdict() string {
 	return "Healthy: every slot has an owner and all its members, and nothing is moving."
 }
 
-// ShortOfCopies reports whether there are fewer nodes than replicas. An older release does not say.
+// ShortOfCopies reports whether there are fewer nodes than replicas.
 func (s *Status) ShortOfCopies() bool { return 0 < s.Copies && s.Copies < s.Replicas }
 
 func (s Slots) String() string {

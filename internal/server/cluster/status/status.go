@@ -20,9 +20,9 @@ type Status struct {
 	// Cluster is empty if the node that was asked has none yet.
 	Cluster     string `json:"cluster"`
 	MapRevision uint64 `json:"mapRevision"`
-	// Protocol is the version that the cluster runs at. Release 3 leaves it out.
+	// Protocol is the version that the cluster runs at.
 	Protocol int `json:"protocol,omitempty"`
-	// NewestProtocol is the newest that the node which gave this status could run at. Releases 3 and 4 leave it out.
+	// NewestProtocol is the newest that the node which gave this status could run at.
 	NewestProtocol int `json:"newestProtocol,omitempty"`
 	Replicas       int `json:"replicas"`
 	// FromStalledDisk says that the node which gave this status can store nothing just now.

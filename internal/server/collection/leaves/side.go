@@ -2,7 +2,7 @@ package leaves
 
 import "github.com/regrid/regrid/internal/server/table"
 
-// Side, 0 or 1, tells apart the leaves of two maps in one register. Those of side 1, since release.V7,
+// Side, 0 or 1, tells apart the leaves of two maps in one register. Those of side 1
 // have a zero before their number of entries, which is never zero itself.
 type Side uint8
 

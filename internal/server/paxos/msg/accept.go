@@ -109,7 +109,7 @@ type BatchConfirmed struct{ BatchAnswer }
 
 func (*BatchConfirmed) Kind() Kind { return KindBatchConfirmed }
 
-// Poll asks a node how many promises it has raised. It is sent from release.V6 on.
+// Poll asks a node how many promises it has raised.
 type Poll struct {
 	// Number is that of the sender's batch.
 	Number uint64

@@ -41,7 +41,7 @@ type Differs struct {
 	// Since is a guess at the last ballot through which the member had missed nothing.
 	Since table.Ballot
 	// Declined says that the member had no room for a draft. Busy says that it has
-	// refused a state only because its disk could take no more just then. Releases before release.V7 ignore both.
+	// refused a state only because its disk could take no more just then.
 	Declined, Busy bool
 }
 
@@ -125,7 +125,7 @@ func (m *Page) Read(r *wire.Reader) {
 // Repair is an accept of a state that a member has missed.
 type Repair struct {
 	Page
-	// Chosen, unless zero, is a seq as of which every register is chosen. Releases before release.V7 ignore it.
+	// Chosen, unless zero, is a seq as of which every register is chosen.
 	Chosen uint64
 }
 

@@ -50,7 +50,7 @@ const (
 	Misdirected
 	// Interrupted means that it ran, but the tenure ended before it was known to be chosen.
 	Interrupted
-	// AnsweredAll is Answered for further tickets too. It is sent from release.V7 on.
+	// AnsweredAll is Answered for further tickets too.
 	AnsweredAll
 )
 

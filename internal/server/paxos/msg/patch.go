@@ -7,7 +7,7 @@ import (
 
 // Patch is a register's state for a receiver whose parts the sender has not seen. The state adds
 // the newer parts, and Kept names all the others. The receiver drops any that are not among them.
-// From release.V6 on, a large collection's names its latest drops instead.
+// A large collection's names its latest drops instead.
 type Patch struct {
 	table.Change
 	Kept []table.Ballot

@@ -22,7 +22,7 @@ type Prepare struct {
 	Resigned uint32
 	// Salvage says that the takeover will replace the members outright.
 	Salvage bool
-	// Digest, unless zero, is that of the candidate's copy, and allows a Match. It is sent since release.V6.
+	// Digest, unless zero, is that of the candidate's copy, and allows a Match.
 	Digest table.Digest
 }
 
@@ -152,8 +152,8 @@ type Surveyed struct {
 	Copy Copy
 }
 
-// Copy describes a slot that is exactly what an owner held at the ballot Through. From release.V6
-// on that may be zero, for one that is behind.
+// Copy describes a slot that is exactly what an owner held at the ballot Through. That may be zero,
+// for one that is behind.
 type Copy struct {
 	// Highest is the highest ballot that has been accepted in it.
 	Through, Highest table.Ballot

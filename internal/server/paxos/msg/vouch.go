@@ -8,7 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// This file has the messages by which a member that is behind counts for single registers. They are sent from release.V6 on.
+// This file has the messages by which a member that is behind counts for single registers.
 
 // Vouch is an accept of one register that is answered by itself. It may leave out parts, which the member then asks for.
 type Vouch struct{ Repair }

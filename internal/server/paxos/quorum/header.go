@@ -78,9 +78,9 @@ type Header struct {
 	Members []Member
 	Bases
 	// AlwaysThree says that the slot has had three voters or more since the cluster was founded, and no salvage. So no two
-	// old disks can take themselves for all of its members. Releases before release.V7 kept no such account.
+	// old disks can take themselves for all of its members. Formats before 7 kept no such account.
 	AlwaysThree bool
-	// Chosen, unless zero, is a ballot as of which every register was chosen before this header was proposed. It needs release.V7.
+	// Chosen, unless zero, is a ballot as of which every register was chosen before this header was proposed.
 	Chosen table.Ballot
 }
 
@@ -91,16 +91,16 @@ const alwaysThree, hasChosen, hasEnded = 2 * MaxMembers, 4 * MaxMembers, 8 * Max
 type Bases struct {
 	Version uint64
 	Horizon int64
-	// Fence is zero before release.V5.
+	// Fence is zero before format 5.
 	Fence int64
 	// Outage is the last ballot before all members were down together, so that none can date a state up to it.
-	// It has nothing to do with removals, and is also zero before release.V5.
+	// Only release 7 reads or raises it. This one passes it on.
 	Outage table.Ballot
-	// Window has nothing to do with them either. It is zero until the cluster's has changed, which needs release.V6.
+	// Window has nothing to do with them either. It is zero until the cluster's has changed.
 	Window Window
-	// Prefixes are later than Horizon. There are none before release.V6.
+	// Prefixes are later than Horizon.
 	Prefixes PrefixHorizons
-	// Ended has the deadlines of counts that have expired, in Unix milliseconds. There are none before release.V7.
+	// Ended has the deadlines of counts that have expired, in Unix milliseconds.
 	Ended spans.Set
 }
 

@@ -13,7 +13,7 @@ import (
 // relay is as slow, and a change of link would only cut frames off and have them sent again. So a relay must first
 // win a *race*: it must carry padding to the peer and back promptly, while the direct link is still stuck.
 //
-// The direct connection is left open meanwhile. The engines of a node of release 5 share it, and would dial at once if it ended.
+// The direct connection is left open meanwhile.
 
 const (
 	// The padding grows fourfold between these, so that it clogs no narrow link itself.
