@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options with their numbers, the choice and the wrong guesses. Figures and paths are from
 the commit and the day of each decision, and figures mostly from a shared machine; [docs/](../docs) describes the present.
 
-The baselines for comparisons are the releases: `v0.1.0` (7b7b6a5), cc079a9, which was the last before the engine was rebuilt, 8df9e75, 80ced39, ed15fc2 and f835d525.
+The baselines for comparisons are the releases: `v0.1.0` (7b7b6a5), cc079a9, which was the last before the engine was rebuilt, 8df9e75, 80ced39, ed15fc2, f835d525 and 8cf0c54d.
 For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [workers.md](workers.md). For what came after 8df9e75, start with [copies.md](copies.md), [rush.md](rush.md) and [shards.md](shards.md). For what came after ed15fc2, start with [links.md](links.md), [collections.md](collections.md) and [transactions.md](transactions.md).
 
 [bugs/](bugs/README.md) has one file for each bug that was found after 80ced39, and lists them all. [One table](bugs/list-at-f835d525.md) has the state of each since f835d525. [cost-of-fixes.md](cost-of-fixes.md) times the fixes.
@@ -133,6 +133,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [absent-nodes.md](absent-nodes.md) | What needs every node's answer, and how a finish and a permit do without some | |
 | [upgrades.md](upgrades.md) | Upgrading one node at a time, with a way back | |
 | [dropping-protocols.md](dropping-protocols.md) | Running only beside the last release, and raising older clusters once all their nodes are back | Raising by a majority, which left a lost write |
+| [speaking-only-to-7.md](speaking-only-to-7.md) | Running only beside release 7, and one format 8 for all that is new | |
 | [import.md](import.md) | The ids and versions that an import must shut out, also for one prefix; its speed | |
 | [from-redis.md](from-redis.md) | Copying a running Redis: how to read, resume and miss no key | |
 | [scheduled-backups.md](scheduled-backups.md) | One process for schedule, retention and age, and six ways to lose the last good backup | |
@@ -185,4 +186,5 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [load-generator.md](load-generator.md) | Making the load, and being fair to other systems | |
 | [figures.md](figures.md) | How the published figures were taken, and the earlier ones | |
 | [figures-8df9e75.md](figures-8df9e75.md) | The figures of that release | |
+| [beside-release-5.md](beside-release-5.md) | Release 6 timed beside release 5, and 7 beside 6 | |
 | [manual.md](manual.md) | A manual for newcomers, one meaning for each word, and pages that are tests | |

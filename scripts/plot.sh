@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# Draws the plots of docs/performance.md, with gnuplot:
+# Draws the plots of journal/beside-release-5.md, with gnuplot:
 #
 #   scripts/plot.sh journal/figures.txt
 #
 # Each line of the file is one from `scripts/figures.sh -s`, after "new" for release 6 or "old" for release 5.
 set -euo pipefail
 results=$(realpath "${1:?name the file of results}")
-cd "$(dirname "$0")/../docs"
+cd "$(dirname "$0")/../journal"
 
 # by_rate BUILD prints the rate and p99 of each step of rush-750. A blank line parts the runs.
 by_rate() {

@@ -26,3 +26,5 @@ The rule for shedding is the same as before, so no state goes that a takeover co
 
 **Left.** Release 6 cannot read such a header. So a collection that was rewritten before `upgrade finish` still waits for the missing node: `test/known/bugs/crowded-majority-before-the-finish.sh`.
 By reading, so does one whose last 2 MiB, with the writes that were under way, exceed what the member has left below its brim.
+
+**Since then.** The rest needed a cluster that ran below version 7, and its script went [with those](../speaking-only-to-7.md).

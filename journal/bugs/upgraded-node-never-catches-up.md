@@ -11,3 +11,5 @@
 **Test.** `TestAMemberThatIsNotToldWhatIsChosenForksUpToItsBrim` failed before. The script passes with 220, 170 and 145 MiB, and the earlier fix's script still does in its upgrade mode, twice.
 
 **What is left.** With 120 MiB the member stays behind. Release 6 fills its disk there. `test/known/bugs/tight-disk-stays-behind-under-release-6.sh` shows that.
+
+**Since then.** The rest needed a cluster that ran below version 7, and its script went [with those](../speaking-only-to-7.md).

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -73,14 +72,4 @@ func TestARepeatedTransactionGetsItsReplyThoughItsScriptIsForgotten(t *testing.T
 	transact("EXEC", "[2 -NOSCRIPT")
 	say(t, plain, s.addr, "SCRIPT LOAD "+addFive)
 	transact(fmt.Sprintf(once, "b"), "[3 10]")
-}
-
-// sayUntilServed outlasts a change of owner.
-func sayUntilServed(t *testing.T, target remote.Target, node *local.Node, command string) (reply string) {
-	t.Helper()
-	eventually(t, "an answer to "+command, func() bool {
-		reply = say(t, target, node.Addr, command)
-		return strings.Contains(reply, "upgrade finish") || !regexp.MustCompile("UNKNOWN|CLUSTERDOWN|TRYAGAIN").MatchString(reply)
-	})
-	return reply
 }

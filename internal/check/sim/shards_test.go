@@ -72,13 +72,6 @@ func TestOneShardMayUseAllOfTheMemoryAndNoShardMore(t *testing.T) {
 	})
 }
 
-func (w *world) takeoversSoFar() (count uint64) {
-	for _, p := range w.running() {
-		count += p.core.Stats().Takeovers
-	}
-	return count
-}
-
 // spreadKeys puts each key into a slot of its own.
 func (w *world) spreadKeys() {
 	for i, k := range w.keys {
