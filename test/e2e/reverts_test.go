@@ -111,15 +111,15 @@ func TestANodeThatWakesOnARevertedMachineStartsAnewWithoutItsVote(t *testing.T) 
 func TestAFirstGenerationCostsNoVoteInAnUpgradeOrOnTheWayBack(t *testing.T) {
 	t.Parallel()
 	old := previous.Binary(t, release.V7)
-	grid := found(t, local.Options{Nodes: 3, Binary: old})
+	grid := found(t, local.Options{Nodes: 3, Binary: old, Flags: []string{"--generation", "none"}})
 	flags, _ := generationFile(t)
 	grid.Nodes[2].Kill()
-	node, oldFlags := grid.Nodes[0], grid.Nodes[0].Flags
+	node := grid.Nodes[0]
+	node.Flags = slices.Clone(node.Flags)
+	copy(node.Flags[slices.Index(node.Flags, "--generation"):], flags)
 	for _, program := range []string{binary, old, binary} {
 		node.Kill()
-		if node.Binary, node.Flags = program, oldFlags; program == binary {
-			node.Flags = slices.Concat(oldFlags, flags)
-		}
+		node.Binary = program
 		start(t, node)
 		mustSet(t, node, "k", "v")
 	}

@@ -156,7 +156,13 @@ func leaseInPlace(s *scene) {
 
 // describe gives an entry in the reply to COMMAND, for a command whose second argument is its key.
 func describe(name, flag string) string {
-	return fmt.Sprintf("*10\r\n%s:3\r\n*1\r\n+%s\r\n:2\r\n:2\r\n:1\r\n*0\r\n*0\r\n*0\r\n*0\r\n", resp.AppendBulk(nil, name), flag)
+	list := func(items ...string) string { return fmt.Sprint("*", len(items), "\r\n", strings.Join(items, "")) }
+	word := func(text string) string { return string(resp.AppendBulk(nil, text)) }
+	const zero, one, two, three = ":0\r\n", ":1\r\n", ":2\r\n", ":3\r\n"
+	begin := list(word("type"), word("index"), word("spec"), list(word("index"), two))
+	find := list(word("type"), word("range"), word("spec"), list(word("lastkey"), zero, word("keystep"), one, word("limit"), zero))
+	spec := list(word("flags"), list(), word("begin_search"), begin, word("find_keys"), find)
+	return list(word(name), three, list("+"+flag+"\r\n"), two, two, one, list(), list(), list(spec), list())
 }
 
 // In newCommand the nodes gain two commands, as in an upgrade. The write's reply is lost, and it is resolved before the next.
