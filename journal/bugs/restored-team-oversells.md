@@ -25,3 +25,4 @@ The check of a file already kept a hash of each key, so the scan needs only its 
 
 **Tests.** `TestAReplaceMakesAPrefixEqualToItsBackup`, `TestNothingIsDeletedOnTheWordOfAnIncompleteFile` and the end of `TestACopyFromValkeyListsWhatItLeavesOut`.
 Two tests that overwrite beside other keys now pass `KeepOthers`. The script passes by the refusal, and a form of it with `--replace` admits 100.
+The older script `overwrite-at-a-limit-ruins-a-collection` now meets the refusal first, so it needs `--keep-others` to reach its case.
