@@ -7,6 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine/elect"
 	"github.com/regrid/regrid/internal/server/engine/execute"
+	"github.com/regrid/regrid/internal/server/engine/execute/scan"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/limit"
@@ -32,8 +33,8 @@ type (
 	File       = persist.File
 	Use        = execute.Use
 	HotKey     = execute.HotKey
-	ScanPage   = execute.ScanPage
-	ScanDetail = execute.ScanDetail
+	ScanPage   = scan.Page
+	ScanDetail = scan.Detail
 	Holding    = paxos.Holding
 	Permit     = paxos.Permit
 	PermitKind = paxos.PermitKind
@@ -55,7 +56,7 @@ const (
 	Far, Elsewhere, LastTier                       = elect.Far, elect.Elsewhere, elect.LastTier
 	MostHotKeys                                    = execute.MostHotKeys
 	MaxHold                                        = forward.MaxHold
-	ScanKeys, ScanCount, ScanDumps                 = execute.ScanKeys, execute.ScanCount, execute.ScanDumps
+	ScanKeys, ScanCount, ScanDumps                 = scan.Keys, scan.Count, scan.Dumps
 	Resume, Salvage, Refound, Discard, SalvageLeap = paxos.Resume, paxos.Salvage, paxos.Refound, paxos.Discard, paxos.SalvageLeap
 	Strict, FourOfFive, BareMajority               = paxos.Strict, paxos.FourOfFive, paxos.BareMajority
 )
@@ -68,15 +69,15 @@ func DefaultLimits() Limits { return limit.Default() }
 
 // AppendScanOp encodes the operation of a Scan. A slot starts at cursor 0.
 func AppendScanOp(dst []byte, cursor uint32, detail ScanDetail) []byte {
-	return execute.AppendScanOp(dst, cursor, detail)
+	return scan.AppendOp(dst, cursor, detail)
 }
 
 // AppendScanCut has an encoded Scan read under a cut, unless the id is zero.
-func AppendScanCut(scan []byte, id uint64) []byte { return execute.AppendScanCut(scan, id) }
+func AppendScanCut(encoded []byte, id uint64) []byte { return scan.AppendCut(encoded, id) }
 
 // ParseScanReply decodes the reply to a Scan. The keys share its memory.
 func ParseScanReply(reply []byte, detail ScanDetail) (ScanPage, error) {
-	return execute.ParseScanReply(reply, detail)
+	return scan.ParseReply(reply, detail)
 }
 
 // Config is what a Node needs to know of itself.

@@ -25,6 +25,8 @@ const (
 	mostPassed = 64
 	// scanWork is about what a page of a scan takes.
 	scanWork = 10 * time.Microsecond
+	// lookWork is about what it takes to pass over a queue.
+	lookWork = 20 * time.Nanosecond
 )
 
 type backlog struct {
@@ -100,7 +102,7 @@ func (x *Executor) awaitsAge(t *tenure, o *forward.Operation) bool {
 func (x *Executor) undated(t *tenure, o *forward.Operation) bool {
 	s := t.leader.Slot()
 	for key := range o.Keys {
-		if r := s.Registers().Get(key); x.Dater.MayLearn(s, r) && register.Overdue(x.stored(s, key, r), x.env(t.leader)) {
+		if r := s.Registers().Get(key); x.Dater.MayLearn(s, r) && register.Overdue(x.view(s).Stored(key, r), x.env(t.leader)) {
 			return true
 		}
 	}

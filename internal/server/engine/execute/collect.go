@@ -1,82 +1,42 @@
 package execute
 
 import (
-	"slices"
+	"time"
 
 	"github.com/regrid/regrid/internal/server/bundle"
+	"github.com/regrid/regrid/internal/server/engine/execute/tidy"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
-// This file collects the registers that the hand has found. Each is a change like any other. One that is left
-// empty is removed as soon as a chosen header covers it, and a sweep then lets the members forget it.
+// This file collects the registers that package tidy finds. Each is a change like any other.
 
-// mostUnswept tombstones are swept before the hand is through their slot, so that a large one makes no long step.
-const mostUnswept = 2048
+// collector is the Executor as a tidy.Owner.
+type collector struct{ *Executor }
 
-// haul is the keys that one look has found due.
-type haul struct {
-	leader *paxos.Leader
-	keys   [][]byte
-	// covered says that the header has been raised for them, and last that the look reached the slot's end.
-	covered, last bool
-}
+func (x collector) Slot(id uint16) *tidy.Slot        { return &x.tenure(id).tidy }
+func (x collector) Env(l *paxos.Leader) register.Env { return x.env(l) }
+func (x collector) Seal()                            { x.sealAll() }
+func (x collector) Memory() (used, limit int64)      { return x.memoryUse().Total, x.MemoryLimit }
 
-// hauls are those that await a header, oldest first.
-type hauls struct {
-	list []haul
-	// keys counts theirs. The hand stops at Limits.Waiting.
-	keys int
-}
-
-// collect finishes a haul now if it can, and otherwise in a later batch.
-func (x *Executor) collect(h haul) {
-	if !x.finish(&h) {
-		x.hauls.list, x.hauls.keys = append(x.hauls.list, h), x.hauls.keys+len(h.keys)
-	}
-}
-
-// collectWaiting goes on with the hauls that earlier batches have left.
-func (x *Executor) collectWaiting() {
-	waiting := x.hauls.list
-	x.hauls = hauls{list: waiting[:0]}
-	for _, h := range waiting {
-		x.collect(h)
-	}
-	clear(waiting[len(x.hauls.list):])
-}
-
-// finish reports false if the haul awaits a header. A key that is written while it waits is left to the next lap.
-func (x *Executor) finish(h *haul) bool {
-	l := h.leader
-	if !l.Serves() || !l.HeaderChosen() {
-		return !l.Serves()
-	}
-	t := x.tenure(l.Slot().ID())
-	var needed quorum.Bases
-	h.keys = slices.DeleteFunc(h.keys, func(key []byte) bool {
-		left, done := x.tidyKey(t, key)
-		needed = needed.Max(left)
-		return done
-	})
-	x.sealAll()
-	if len(h.keys) > 0 && !h.covered {
-		h.covered = true
-		l.Cover(needed)
-		return false
-	}
-	if h.last && t.unswept > 0 || t.unswept >= mostUnswept {
-		t.unswept = 0
-		l.SweepTombstones()
-	}
-	return true
-}
-
-// tidyKey tidies a register, or removes it if that leaves it empty. If the header does not cover
-// it yet, it changes nothing, and returns what must be covered.
-func (x *Executor) tidyKey(t *tenure, key []byte) (_ quorum.Bases, done bool) {
+func (x collector) UntilDue(s *paxos.Slot, r table.Record, env *register.Env) time.Duration {
+	key, v := r.Key(), x.view(s)
 	if string(key) == bundle.MarkKey {
-		x.tidyMark(t, key)
+		return 0
+	}
+	if x.Ledger != nil && r.Receipts() > 0 {
+		env = new(*env)
+		x.heedPrefix(env, s, key)
+	}
+	return min(register.Due(v.Stored(key, r), *env), v.UntilUnbound(r, env))
+}
+
+func (x collector) Collect(l *paxos.Leader, key []byte) (needed quorum.Bases, done bool) {
+	t := x.tenure(l.Slot().ID())
+	if string(key) == bundle.MarkKey {
+		x.removeMark(t, key)
 		return quorum.Bases{}, true
 	}
 	if x.awaitsFirmLease(t, key) {
@@ -94,14 +54,22 @@ func (x *Executor) tidyKey(t *tenure, key []byte) (_ quorum.Bases, done bool) {
 	endsLease := o.register.EndedLease()
 	x.bench.free(o)
 	left := quorum.Bases{Version: remains.Version, Horizon: remains.Horizon, Fence: remains.Fence, Ended: remains.Ended}
-	x.setAsideRemoved(t, key)
+	x.scans.SetAsideRemoved(&t.cuts, key)
 	if !t.leader.Remove(key, left) {
 		return left, false
 	}
-	t.unswept, t.firmFrom = t.unswept+1, t.leader.Seq()
+	t.tidy.Removed()
+	t.firmFrom = t.leader.Seq()
 	if endsLease {
 		x.afterLease(t, key)
 	}
-	x.wakeWatches(t, key)
+	x.watches.Changed(&t.watches, key)
 	return quorum.Bases{}, true
+}
+
+// removeMark removes the slot's mark, once no takeover can find an undo that needs it.
+func (x collector) removeMark(t *tenure, key []byte) {
+	if t.book == nil && t.leader.ChosenThrough(t.firmFrom) && t.leader.Remove(key, quorum.Bases{}) {
+		t.tidy.Removed()
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/paxos"
-	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/server/table/moment"
@@ -43,7 +42,7 @@ func (x *Executor) bundleSlot(l *paxos.Leader) bundle.Slot {
 			return held.Head(), moment.Moment{}
 		}
 		env := x.env(l)
-		return register.Restate(x.stored(s, held.Key(), held), env), env.Now
+		return register.Restate(x.view(s).Stored(held.Key(), held), env), env.Now
 	}
 	return bundle.Slot{Leader: l, Registers: l.Slot().Registers(), MustGo: register.IsPack, Restate: restate}
 }
@@ -109,7 +108,7 @@ func (x *Executor) visit(t *tenure) {
 	}
 	t.book.Close()
 	t.book, t.firmFrom = nil, t.leader.Seq()
-	x.tidyAfter(t, tidyLap) // for the mark
+	x.tidier.Soon(&t.tidy) // for the mark
 }
 
 func (x *Executor) dropUndos(t *tenure, keys int) {
@@ -118,11 +117,4 @@ func (x *Executor) dropUndos(t *tenure, keys int) {
 		o.register.Renew()
 		x.sealAll()
 	})
-}
-
-// tidyMark removes the slot's mark, once no takeover can find an undo that needs it.
-func (x *Executor) tidyMark(t *tenure, key []byte) {
-	if t.book == nil && t.leader.ChosenThrough(t.firmFrom) && t.leader.Remove(key, quorum.Bases{}) {
-		t.unswept++
-	}
 }

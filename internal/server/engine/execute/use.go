@@ -29,9 +29,9 @@ func (u *Use) Add(v *Use, times int) {
 func (x *Executor) Use() Use {
 	t := x.Node.Table.Usage()
 	return Use{
-		Memory: t.Used, LiveBytes: t.Bytes, ReceiptBytes: t.ReceiptBytes, CutBytes: x.cuts.bytes,
+		Memory: t.Used, LiveBytes: t.Bytes, ReceiptBytes: t.ReceiptBytes, CutBytes: x.scans.CutBytes(),
 		Pending: x.Router.Pending(), PendingBytes: x.Router.PendingBytes(),
-		Waiting: x.rounds.waiting, WaitingBytes: x.rounds.waitingBytes, DeferredBytes: x.backlog.bytes, Watches: x.watches.count,
+		Waiting: x.rounds.waiting, WaitingBytes: x.rounds.waitingBytes, DeferredBytes: x.backlog.bytes, Watches: x.watches.Count(),
 		Fetchers: x.Node.Fetchers(), Operations: x.Stats.Operations, OwnedSlots: x.Node.Stats.OwnedSlots,
 	}
 }

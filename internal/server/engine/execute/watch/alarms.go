@@ -1,4 +1,4 @@
-package execute
+package watch
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 
 // alarm is for a key that a tracker has reported, and that can end so.
 type alarm struct {
-	tracker *tracker
+	tracker *Tracker
 	key     string
 	due     time.Duration
 	// index is its place in the heap.
@@ -48,31 +48,31 @@ func (h *alarms) Pop() any {
 }
 
 // untilEnd returns the time until a stored key expires, may have expired, or loses its lease.
-func (x *Executor) untilEnd(tr *tracker, key []byte) time.Duration {
-	s, env := tr.leader.Slot(), x.env(tr.leader)
-	r := s.Registers().Get(key)
+func (k *Keeper) untilEnd(tr *Tracker, key []byte) time.Duration {
+	v, env := k.view(tr.leader), k.Env(tr.leader)
+	r := v.Record(key)
 	if !r.Live() {
 		return register.Never
 	}
-	return min(register.Expires(x.stored(s, key, r), env), x.untilUnbound(view{slot: s}, r, &env))
+	return min(register.Expires(v.Stored(key, r), env), v.UntilUnbound(r, &env))
 }
 
-// setAlarm replaces a key's alarm, if it has one. The binding may be nil.
-func (x *Executor) setAlarm(t *tenure, tr *tracker, key []byte, b *register.Binding) {
+// SetAlarm must follow the report of a key, and replaces its alarm. The binding may be nil.
+func (k *Keeper) SetAlarm(tr *Tracker, key []byte, b *register.Binding) {
 	if old := tr.alarms[string(key)]; old != nil {
-		x.dropAlarm(old)
+		k.dropAlarm(old)
 	}
-	wait := x.untilEnd(tr, key)
+	wait := k.untilEnd(tr, key)
 	if wait == register.Never {
 		return
 	}
 	if tr.alarms == nil {
 		tr.alarms = map[string]*alarm{}
 	}
-	a := &alarm{tracker: tr, key: string(key), due: x.Clock.Now + min(wait, timing.Never/2)}
+	a := &alarm{tracker: tr, key: string(key), due: k.Clock.Now + min(wait, timing.Never/2)}
 	tr.alarms[a.key] = a
-	if heap.Push(&x.trackers.alarms, a); b != nil {
-		t.tracking.bind(a, b.Lease)
+	if heap.Push(&k.trackers.alarms, a); b != nil {
+		tr.slot.tracking.bind(a, b.Lease)
 	}
 }
 
@@ -91,40 +91,40 @@ func (all *tracking) bind(a *alarm, lease string) {
 	}
 }
 
-func (x *Executor) dropAlarm(a *alarm) {
+func (k *Keeper) dropAlarm(a *alarm) {
 	delete(a.tracker.alarms, a.key)
-	if heap.Remove(&x.trackers.alarms, a.index); a.unbind != nil {
+	if heap.Remove(&k.trackers.alarms, a.index); a.unbind != nil {
 		a.unbind()
 	}
 }
 
 // ring counts the key as changed. The read that follows stores its end, or else sets a new alarm.
-func (x *Executor) ring(t *tenure, a *alarm) {
-	x.dropAlarm(a)
-	x.noteChange(t, a.tracker, []byte(a.key))
+func (k *Keeper) ring(s *Slot, a *alarm) {
+	k.dropAlarm(a)
+	k.noteChange(s, a.tracker, []byte(a.key))
 }
 
 // ringBound follows the end of a lease.
-func (x *Executor) ringBound(t *tenure, lease []byte) {
-	for keys := t.tracking.bound[string(lease[1:])]; keys != nil && keys.Len() > 0; {
-		x.ring(t, keys.Front().Value.(*alarm))
+func (k *Keeper) ringBound(s *Slot, lease []byte) {
+	for keys := s.tracking.bound[string(lease[1:])]; keys != nil && keys.Len() > 0; {
+		k.ring(s, keys.Front().Value.(*alarm))
 	}
 }
 
-func (x *Executor) alarmWithin(wait time.Duration) bool {
-	return len(x.trackers.alarms) > 0 && x.trackers.alarms[0].due <= x.Clock.Now+wait
+func (k *Keeper) alarmWithin(wait time.Duration) bool {
+	return len(k.trackers.alarms) > 0 && k.trackers.alarms[0].due <= k.Clock.Now+wait
 }
 
-func (x *Executor) ringAlarms() {
-	for left := x.Limits.PageRecords; left > 0 && x.alarmWithin(0); left-- {
-		a := x.trackers.alarms[0]
-		if t := x.tenure(a.tracker.leader.Slot().ID()); t.leader != a.tracker.leader || t.leader.Ended() {
-			x.dropAlarm(a)
-		} else if wait := x.untilEnd(a.tracker, []byte(a.key)); wait <= 0 || wait == register.Never {
-			x.ring(t, a)
+func (k *Keeper) ringAlarms() {
+	for left := k.Limits.PageRecords; left > 0 && k.alarmWithin(0); left-- {
+		a := k.trackers.alarms[0]
+		if s := a.tracker.slot; s.Leader != a.tracker.leader || s.Leader.Ended() {
+			k.dropAlarm(a)
+		} else if wait := k.untilEnd(a.tracker, []byte(a.key)); wait <= 0 || wait == register.Never {
+			k.ring(s, a)
 		} else { // Its lease has been renewed.
-			a.due = x.Clock.Now + min(wait, timing.Never/2)
-			heap.Fix(&x.trackers.alarms, 0)
+			a.due = k.Clock.Now + min(wait, timing.Never/2)
+			heap.Fix(&k.trackers.alarms, 0)
 		}
 	}
 }

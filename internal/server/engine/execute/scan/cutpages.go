@@ -1,4 +1,4 @@
-package execute
+package scan
 
 import (
 	"bytes"
@@ -58,7 +58,7 @@ func isLease(r table.Record) bool { return r.Live() && register.MayBeLease(r.Hea
 
 // mayHaveForgotten is also true of an early key, which then looks like one that was absent.
 func (c *cut) mayHaveForgotten(key []byte) bool {
-	return c.passed(key) || c.forgets && c.view().hides(key) && !c.aside.Get(key).Live()
+	return c.passed(key) || c.forgets && c.view.Hides(key) && !c.past.Aside.Get(key).Live()
 }
 
 // walkCut is walk under a cut. It reports false if that cannot give the page.
@@ -66,7 +66,7 @@ func (l *listing) walkCut(from table.Position, pattern table.Hash) (next table.P
 	c := l.cut
 	fresh, again := from == c.next, from == c.at
 	switch {
-	case l.detail != ScanDumps:
+	case l.detail != Dumps:
 		return l.walk(from, table.End), !c.forgets
 	case c.roams || !fresh && !again || c.next != 0 && pattern != c.pattern:
 		return l.walk(from, table.End), c.stray()
@@ -76,11 +76,11 @@ func (l *listing) walkCut(from table.Position, pattern table.Hash) (next table.P
 			l.forgetRead(c)
 			l.chooseEarly(c)
 		}
-		c.listsLarge = c.forgets || !l.cutsMayTake(l.slot.Registers().Bytes())
+		c.listsLarge = c.forgets || !l.cutsMayTake(l.view.Slot.Registers().Bytes())
 	}
 	l.repeats = !fresh
 	for _, key := range c.early {
-		l.add(c.aside.Get(key))
+		l.add(c.past.Aside.Get(key))
 	}
 	if next = l.walk(from, c.next); fresh {
 		c.next = next
@@ -90,62 +90,62 @@ func (l *listing) walkCut(from table.Position, pattern table.Hash) (next table.P
 }
 
 // chooseEarly also has the page end before the first of them.
-func (x *Executor) chooseEarly(c *cut) {
+func (s *Scanner) chooseEarly(c *cut) {
 	if c.hand <= c.at || c.hand >= table.End {
 		c.hand = c.at + 1
 	}
 	seen, size := 0, 0
-	c.hand = c.aside.Walk(c.hand, table.End, func(r table.Record) bool {
-		if parts := c.aside.Parts(r).Bytes(); r.Live() && !isLease(r) && parts <= pressedListedBytes && !c.owedEarly[string(r.Key())] {
+	c.hand = c.past.Aside.Walk(c.hand, table.End, func(r table.Record) bool {
+		if parts := c.past.Aside.Parts(r).Bytes(); r.Live() && !isLease(r) && parts <= pressedListedBytes && !c.owedEarly[string(r.Key())] {
 			c.early, c.next = append(c.early, bytes.Clone(r.Key())), min(c.next, table.PositionOf(r.Key()))
 			size += len(r.Key()) + len(r.Head()) + parts
-			x.cuts.charge(c, int64(len(r.Key())+nameBytes))
+			s.cuts.charge(c, int64(len(r.Key())+nameBytes))
 		}
 		seen++
-		return seen < x.Limits.PageRecords && size < x.Limits.PageBytes
+		return seen < s.Limits.PageRecords && size < s.Limits.PageBytes
 	})
 }
 
-func (x *Executor) forgetRead(c *cut) {
+func (s *Scanner) forgetRead(c *cut) {
 	done, seen := c.early, 0
 	for _, key := range done {
-		x.cuts.charge(c, -int64(len(key)+nameBytes))
+		s.cuts.charge(c, -int64(len(key)+nameBytes))
 		if c.owed[string(key)] {
-			x.keepName(c, c.owedEarly, key)
+			s.keepName(c, c.owedEarly, key)
 		}
 	}
-	c.early, c.swept = nil, c.aside.Walk(c.swept, c.at, func(r table.Record) bool {
+	c.early, c.swept = nil, c.past.Aside.Walk(c.swept, c.at, func(r table.Record) bool {
 		if r.Live() && !isLease(r) {
 			done = append(done, bytes.Clone(r.Key()))
 		}
 		seen++
-		return seen < x.Limits.PageRecords
+		return seen < s.Limits.PageRecords
 	})
 	for _, key := range done {
-		if r := c.aside.Get(key); r.Live() && !c.owed[string(key)] {
-			x.forgetState(c, key, r)
+		if r := c.past.Aside.Get(key); r.Live() && !c.owed[string(key)] {
+			s.forgetState(c, key, r)
 		}
 	}
-	x.cuts.reweigh(c)
+	s.cuts.reweigh(c)
 }
 
 // forgetState undoes keepState, but for a tombstone.
-func (x *Executor) forgetState(c *cut, key []byte, r table.Record) {
-	parts, size := c.aside.Parts(r), len(r.Head())
+func (s *Scanner) forgetState(c *cut, key []byte, r table.Record) {
+	parts, size := c.past.Aside.Parts(r), len(r.Head())
 	if c.mirrored[string(key)] {
 		size += parts.Len() * mirroredBytes
 	} else {
 		parts.Ascend(table.Ballot{}, func(part table.Part) bool { size += len(part.Data); return true })
 	}
 	delete(c.mirrored, string(key))
-	c.aside.Propose(&table.Change{Key: key, Removed: true}, table.When{})
-	x.cuts.charge(c, -int64(size))
+	c.past.Aside.Propose(&table.Change{Key: key, Removed: true}, table.When{})
+	s.cuts.charge(c, -int64(size))
 }
 
 // keepName puts a key into one of a cut's sets.
-func (x *Executor) keepName(c *cut, set map[string]bool, key []byte) {
+func (s *Scanner) keepName(c *cut, set map[string]bool, key []byte) {
 	if !set[string(key)] {
 		set[string(key)] = true
-		x.cuts.charge(c, int64(len(key)+nameBytes))
+		s.cuts.charge(c, int64(len(key)+nameBytes))
 	}
 }

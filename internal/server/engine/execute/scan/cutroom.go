@@ -1,12 +1,11 @@
-package execute
+package scan
 
 import (
 	"cmp"
 	"container/list"
+	"fmt"
 	"slices"
 	"time"
-
-	"github.com/regrid/regrid/internal/server/register"
 )
 
 // This file bounds the memory of all a node's cuts together. When it runs out, the user whose cuts take the most gives way.
@@ -20,9 +19,8 @@ const (
 
 type cutKeeper struct {
 	// users are all that have cuts, which take so many bytes.
-	users  []*cutUser
-	bytes  int64
-	reader register.Register
+	users []*cutUser
+	bytes int64
 }
 
 type cutUser struct {
@@ -57,6 +55,9 @@ func (k *cutKeeper) remove(c *cut) {
 	k.charge(c, -c.bytes)
 	c.user.cuts.Remove(c.place)
 	c.user, k.users = nil, slices.DeleteFunc(k.users, func(u *cutUser) bool { return u.cuts.Len() == 0 })
+	if len(k.users) == 0 && k.bytes != 0 {
+		panic(fmt.Sprintf("scan: %d bytes are charged to no cut", k.bytes))
+	}
 }
 
 func (k *cutKeeper) charge(c *cut, bytes int64) {
@@ -69,41 +70,42 @@ func (k *cutKeeper) heaviest() *cutUser {
 
 // cutsMayTake lets cuts have their share, or as much memory as they leave free. A shard cannot end another's
 // cuts, so it may always have its own part of the share. A full node's cuts therefore take less than two shares.
-func (x *Executor) cutsMayTake(more int64) bool {
-	own, share := x.cuts.bytes+more, max(x.MemoryLimit/cutShare, leastCutBytes)
-	all := own + x.Others.CutBytes
-	return own*int64(max(x.Limits.Shards, 1)) <= share || all <= share || all+more <= x.MemoryLimit-x.memoryUse().Total
+func (s *Scanner) cutsMayTake(more int64) bool {
+	memory := s.Memory()
+	own, share := s.cuts.bytes+more, max(memory.Limit/cutShare, leastCutBytes)
+	all := own + memory.OthersCuts
+	return own*int64(max(s.Limits.Shards, 1)) <= share || all <= share || all+more <= memory.Limit-memory.Used
 }
 
 // makeRoomForCut ends cuts of the users who have more than this one would.
-func (x *Executor) makeRoomForCut(user uint64, more int64) (fits bool) {
+func (s *Scanner) makeRoomForCut(user uint64, more int64) (fits bool) {
 	wanted := more
-	if u := x.cuts.user(user); u != nil {
+	if u := s.cuts.user(user); u != nil {
 		wanted += u.bytes
 	}
-	for !x.cutsMayTake(more) {
-		if len(x.cuts.users) == 0 || x.cuts.heaviest().bytes <= wanted {
+	for !s.cutsMayTake(more) {
+		if len(s.cuts.users) == 0 || s.cuts.heaviest().bytes <= wanted {
 			return false
 		}
-		x.endCut(cutAt(x.cuts.heaviest().cuts.Front()))
+		s.endCut(cutAt(s.cuts.heaviest().cuts.Front()))
 	}
 	return true
 }
 
-// tickCuts ends those that are idle, and those whose room the data has taken since.
-func (x *Executor) tickCuts() {
-	k := &x.cuts
+// Tick ends those that are idle, and those whose room the data has taken since.
+func (s *Scanner) Tick() {
+	k := &s.cuts
 	for i := len(k.users) - 1; i >= 0; i-- {
 		for place := k.users[i].cuts.Front(); place != nil; {
 			c := cutAt(place)
 			place = place.Next()
-			if k.reweigh(c); x.Clock.Now-c.usedAt >= cutRest {
-				x.endCut(c)
+			if k.reweigh(c); s.Clock.Now-c.usedAt >= cutRest {
+				s.endCut(c)
 			}
 		}
 	}
-	for len(k.users) > 0 && !x.cutsMayTake(0) {
-		x.endCut(cutAt(k.heaviest().cuts.Front()))
+	for len(k.users) > 0 && !s.cutsMayTake(0) {
+		s.endCut(cutAt(k.heaviest().cuts.Front()))
 	}
 }
 
@@ -111,7 +113,7 @@ func (x *Executor) tickCuts() {
 func (k *cutKeeper) reweigh(c *cut) {
 	var inherited int64
 	for key := range c.mirrored {
-		inherited += c.aside.Parts(c.aside.Get([]byte(key))).Inherited()
+		inherited += c.past.Aside.Parts(c.past.Aside.Get([]byte(key))).Inherited()
 	}
 	k.charge(c, inherited-c.inherited)
 	c.inherited = inherited

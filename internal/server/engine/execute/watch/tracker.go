@@ -1,4 +1,4 @@
-package execute
+package watch
 
 import (
 	"container/list"
@@ -19,8 +19,9 @@ const (
 	trackerRest = 5 * time.Second
 )
 
-// tracker is one prefix in one tenure.
-type tracker struct {
+// Tracker is one prefix in one tenure.
+type Tracker struct {
+	slot   *Slot
 	leader *paxos.Leader
 	// key is the prefix in forward.PrefixSpace.
 	key string
@@ -44,51 +45,52 @@ type change struct {
 
 // tracking is a tenure's trackers.
 type tracking struct {
-	byPrefix map[string]*tracker
+	byPrefix map[string]*Tracker
 	// lengths has that of each prefix, in order.
 	lengths []int
 	// bound has the alarms of bound keys, by their lease.
 	bound map[string]*list.List
 }
 
-// trackers is what all of an executor's share.
+// trackers is what all of a shard's share.
 type trackers struct {
-	visits fifo.Queue[*tracker]
+	visits fifo.Queue[*Tracker]
 	// changes counts those that are remembered. Limits.Watches bounds it.
 	changes int
 	alarms  alarms
 }
 
-// tracker returns nil if there is no room for another.
-func (x *Executor) tracker(t *tenure, key []byte) *tracker {
-	if t.tracking != nil && t.tracking.byPrefix[string(key[1:])] != nil {
-		return t.tracking.byPrefix[string(key[1:])]
+// Tracker returns that of a prefix, or nil if there is no room for another.
+func (k *Keeper) Tracker(s *Slot, key []byte) *Tracker {
+	if s.tracking != nil && s.tracking.byPrefix[string(key[1:])] != nil {
+		return s.tracking.byPrefix[string(key[1:])]
 	}
-	if int64(x.trackers.visits.Len()*x.Limits.Shards) >= min(max(x.MemoryLimit/memoryPerTracker, leastTrackers), mostTrackers) {
+	if int64(k.trackers.visits.Len()*k.Limits.Shards) >= min(max(*k.MemoryLimit/memoryPerTracker, leastTrackers), mostTrackers) {
 		return nil
 	}
-	if t.tracking == nil {
-		t.tracking = &tracking{byPrefix: map[string]*tracker{}}
+	if s.tracking == nil {
+		s.tracking = &tracking{byPrefix: map[string]*Tracker{}}
 	}
-	all, tr := t.tracking, &tracker{leader: t.leader, key: string(key), id: x.Random.Uint64() | 1, count: 1, visitAt: x.Clock.Now + trackerRest}
+	all := s.tracking
+	tr := &Tracker{slot: s, leader: s.Leader, key: string(key), id: k.Random.Uint64() | 1, count: 1, visitAt: k.Clock.Now + trackerRest}
 	at, _ := slices.BinarySearch(all.lengths, len(key)-1)
 	all.byPrefix[tr.key[1:]], all.lengths = tr, slices.Insert(all.lengths, at, len(key)-1)
-	x.trackers.visits.Push(tr)
+	k.trackers.visits.Push(tr)
 	return tr
 }
 
 // track follows the proposal of a key's state, in a tenure that has trackers.
-func (x *Executor) track(t *tenure, key []byte) {
-	for lengths := t.tracking.lengths; len(lengths) > 0 && lengths[0] < len(key) && key[0] == forward.UserSpace; {
-		if tr := t.tracking.byPrefix[string(key[1:1+lengths[0]])]; tr != nil {
-			x.noteChange(t, tr, key)
+func (k *Keeper) track(s *Slot, key []byte) {
+	for lengths := s.tracking.lengths; len(lengths) > 0 && lengths[0] < len(key) && key[0] == forward.UserSpace; {
+		if tr := s.tracking.byPrefix[string(key[1:1+lengths[0]])]; tr != nil {
+			k.noteChange(s, tr, key)
 		}
 		longer, _ := slices.BinarySearch(lengths, lengths[0]+1)
 		lengths = lengths[longer:]
 	}
 }
 
-func (x *Executor) noteChange(t *tenure, tr *tracker, key []byte) {
+func (k *Keeper) noteChange(s *Slot, tr *Tracker, key []byte) {
 	tr.count++
 	if e := tr.byKey[string(key)]; e != nil {
 		e.Value.(*change).count = tr.count
@@ -99,54 +101,54 @@ func (x *Executor) noteChange(t *tenure, tr *tracker, key []byte) {
 		}
 		c := &change{string(key), tr.count}
 		tr.byKey[c.key] = tr.recent.PushBack(c)
-		if x.trackers.changes++; x.trackers.changes > x.Limits.Watches {
-			x.forgetChanges(tr, tr.recent.Front().Value.(*change).count)
+		if k.trackers.changes++; k.trackers.changes > k.Limits.Watches {
+			k.forgetChanges(tr, tr.recent.Front().Value.(*change).count)
 		}
 	}
-	if t.watches[tr.key] != nil {
-		x.wakeWhere(t, tr.key, timeToHold, always)
+	if s.watches[tr.key] != nil {
+		k.wakeWhere(s, tr.key, timeToHold, always)
 	}
 }
 
-func (x *Executor) forgetChanges(tr *tracker, through uint64) {
+func (k *Keeper) forgetChanges(tr *Tracker, through uint64) {
 	for e := tr.recent.Front(); e != nil && e.Value.(*change).count <= through; e = tr.recent.Front() {
 		c := tr.recent.Remove(e).(*change)
 		delete(tr.byKey, c.key)
 		tr.forgotten = c.count
-		x.trackers.changes--
+		k.trackers.changes--
 	}
 	if len(tr.byKey) == 0 {
 		tr.byKey = nil
 	}
 }
 
-func (x *Executor) tickTrackers() {
-	for visits := &x.trackers.visits; visits.Len() > 0 && (*visits.Nth(0)).visitAt <= x.Clock.Now; {
+func (k *Keeper) tickTrackers() {
+	for visits := &k.trackers.visits; visits.Len() > 0 && (*visits.Nth(0)).visitAt <= k.Clock.Now; {
 		tr := visits.Pop()
-		t := x.tenure(tr.leader.Slot().ID())
-		if t.leader != tr.leader || !tr.read && t.watches[tr.key] == nil {
-			x.dropTracker(t, tr)
+		s := tr.slot
+		if s.Leader != tr.leader || !tr.read && s.watches[tr.key] == nil {
+			k.dropTracker(s, tr)
 			continue
 		}
-		x.forgetChanges(tr, tr.visited)
-		tr.visited, tr.visitAt, tr.read = tr.count, x.Clock.Now+trackerRest, false
+		k.forgetChanges(tr, tr.visited)
+		tr.visited, tr.visitAt, tr.read = tr.count, k.Clock.Now+trackerRest, false
 		visits.Push(tr)
 	}
-	x.ringAlarms()
+	k.ringAlarms()
 }
 
-func (x *Executor) dropTracker(t *tenure, tr *tracker) {
-	x.forgetChanges(tr, tr.count)
+func (k *Keeper) dropTracker(s *Slot, tr *Tracker) {
+	k.forgetChanges(tr, tr.count)
 	for _, a := range tr.alarms {
-		x.dropAlarm(a)
+		k.dropAlarm(a)
 	}
-	if t.leader != tr.leader {
+	if s.Leader != tr.leader {
 		return
 	}
-	all := t.tracking
+	all := s.tracking
 	delete(all.byPrefix, tr.key[1:])
 	at, _ := slices.BinarySearch(all.lengths, len(tr.key)-1)
 	if all.lengths = slices.Delete(all.lengths, at, at+1); len(all.lengths) == 0 {
-		t.tracking = nil
+		s.tracking = nil
 	}
 }
