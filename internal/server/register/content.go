@@ -96,6 +96,9 @@ func (r *Register) save() checkpoint {
 }
 
 func (r *Register) settle(c *checkpoint, keep bool) {
+	if r.checkpoints == 0 || c.undoAt > len(r.undo) {
+		r.broken("ends a checkpoint that is not open")
+	}
 	if !keep {
 		if r.side != c.side {
 			r.members, r.pages = r.pages, r.members

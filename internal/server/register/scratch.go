@@ -37,6 +37,7 @@ func (r *Register) borrow() {
 // Close ends the work on a register, sealed or not, and lets go of its large value.
 // The change that Seal wrote stays valid.
 func (r *Register) Close() {
+	r.assertAtRest("is closed")
 	if r.borrowed != nil {
 		r.borrowed.buffer, r.borrowed.undo = kept.Return(r.buffer), kept.Return(r.undo)
 		spareScratch.Put(r.borrowed)

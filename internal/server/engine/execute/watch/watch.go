@@ -84,6 +84,9 @@ type Slot struct {
 	vigilant bool
 }
 
+// Any reports whether the slot holds a watch.
+func (s *Slot) Any() bool { return len(s.watches) > 0 }
+
 func (k *Keeper) view(l *paxos.Leader) view.View { return view.View{Slot: l.Slot(), Dater: k.Dater} }
 
 // Count returns how many watches count toward Limits.Watches.
