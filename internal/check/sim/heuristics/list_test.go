@@ -249,7 +249,7 @@ var ofForwarding = []heuristic{
 	missed("large forwards wait for a jam", engine, "TestLargeOperationsWaitForAJammedLink",
 		never("engine/forward/router.go", "!r.Links.HasRoom(owner)")),
 	missed("a standing watch is renewed by a confirm", sim, "TestAStandingWatchEndsIfNoMajorityConfirmsItsOwner",
-		skip("engine/execute/watch.go", "x.keepVigil(t)")),
+		skip("engine/execute/watch/watch.go", "k.keepVigil(s)")),
 	missed("a member's standing watches await the next owner", sim, "TestIdleWatchesAskForNoOwnerInAFailover",
 		never("engine/forward/park.go", "now < p.heardAt+orphanedFor")),
 	missed("a member keeps a question", forward, "TestAQuestionIsAnsweredOnceThereIsAnOwner",

@@ -68,5 +68,5 @@ var mistakesWithKeys = []mistake{
 	}},
 	{name: "a binding to any token", aim: "--tags", edits: []edit{{"register/bound.go", "!b.held.leasedTo(b.Token)", "b.held.expiry.token == 0"}}},
 	{name: "a bound key that goes outside the bundle", story: "TestABoundKeyComesBack", edits: []edit{{groupFile, "join(o, o.lease)", ""}}},
-	{name: "a scan that skips the lease", story: "TestBoundKeysVanish", edits: []edit{{"engine/execute/cut.go", " && x.untilUnbound(v, r, env) > 0", ""}}},
+	{name: "a scan that skips the lease", story: "TestBoundKeysVanish", edits: []edit{{"engine/execute/view/view.go", " && v.UntilUnbound(r, env) > 0", ""}}},
 }

@@ -27,7 +27,8 @@ func (m *mistake) seedFile() string {
 }
 
 func allMistakes() []mistake {
-	return slices.Concat(mistakes, mistakesWithKeys, mistakesWithPrefixes, mistakesWithBackups, mistakesInRecovery, mistakesWithThePast, mistakesInShops, mistakesWithRoom)
+	return slices.Concat(mistakes, mistakesWithKeys, mistakesWithPrefixes, mistakesWithBackups, mistakesInRecovery,
+		mistakesWithThePast, mistakesInShops, mistakesWithRoom, mistakesInSteps)
 }
 
 // This builds nothing, so it is the quick check after code has moved.

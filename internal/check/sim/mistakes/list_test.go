@@ -216,7 +216,7 @@ var mistakes = []mistake{
 	}},
 	{name: "a tombstone before its header is chosen", story: "TestVersionsRiseThoughTheHeaderOfARemovalIsLost", edits: []edit{
 		{"paxos/reconfigure.go", "h.Bases || !l.HeaderChosen() {", "h.Bases {"},
-		{"engine/execute/collect.go", "!l.Serves() || !l.HeaderChosen() {", "!l.Serves() {"},
+		{"engine/execute/tidy/collect.go", "!l.Serves() || !l.HeaderChosen() {", "!l.Serves() {"},
 	}},
 	{name: "a batch answer that hides a refusal", story: "TestSmallWorlds/any_order", in: explorer, edits: []edit{
 		{"paxos/batch.go", "Except: r.refused", "Except: nil"},
@@ -484,10 +484,10 @@ var mistakes = []mistake{
 		{"engine/forward/share.go", " && ahead.transit.batch == r.batch", ""},
 	}},
 	{name: "writes that do not pay for their garbage", story: "TestCollectionKeepsUpThroughAFailover", symptom: "a node held", edits: []edit{
-		{"engine/execute/tidy.go", "if growth > 0 {", "if false {"},
+		{"engine/execute/tidy/tidy.go", "if growth > 0 {", "if false {"},
 	}},
 	{name: "a deadline that waits for the next tidying", story: "TestOfTwoClocksThatDisagree", symptom: "TRYAGAIN", edits: []edit{
-		{"engine/execute/tidy.go", "x.tidyBy(t, x.Clock.Now)\n", ""},
+		{"engine/execute/tidy/tidy.go", "p.dueBy(s, p.Clock.Now)\n", ""},
 	}},
 	{name: "a deadline that stays behind a step of the clocks", story: "TestStepsOfAllClocks", symptom: "TRYAGAIN", edits: []edit{
 		{"register/timeofday.go", "e.shift, e.outdated = clampMillis(shift), true", ""},
@@ -502,7 +502,7 @@ var mistakes = []mistake{
 		{"engine/receive.go", " && in.Delay+in.Usual < 2*promptWithin", ""},
 	}},
 	{name: "an age that is given up before a member's answer", story: "TestAMemberThatRanOnDates", edits: []edit{
-		{"engine/execute/workbench.go", " && !x.Dater.Doubtful(s)", ""},
+		{"engine/execute/view/view.go", " && !v.Dater.Doubtful(v.Slot)", ""},
 	}},
 	{name: "a takeover that leaves its questions for later", story: "TestTheFirstReadBesideAMemberThatKnows/format_5", symptom: "quota: TRYAGAIN", edits: []edit{
 		{"engine/events.go", "n.dater.Elected(s)", ""},
