@@ -32,6 +32,8 @@ func (w *world) plantOld(name string, isLease bool, left time.Duration) {
 		shard := reflect.ValueOf(owner.core).Elem().FieldByName("shards").Index(owner.core.Layout().Of(0))
 		node := (*paxos.Node)(shard.Elem().FieldByName("paxos").UnsafePointer())
 		node.Slot(0).Leader().Propose(change, table.HashOf(change.Key))
+		// No step may end with that proposal's mail undispatched, and any request has it dispatched.
+		(*engine.Node)(shard.UnsafePointer()).Submit(&engine.Request{Key: change.Key, Op: versionedGet.Append(nil), Context: func() {}})
 	})
 	if !w.holds(name) {
 		w.failf("%s was not planted", name)

@@ -17,10 +17,10 @@ type Page struct {
 	Keys [][]byte
 	// Dumps has each key's compact reply to REG.DUMP, or a nil reply if its value is large.
 	Dumps [][]byte
-	// types has each key's op.Type, unless all are strings, as they are before release.V6.
+	// types has each key's op.Type, unless all are strings.
 	types []byte
 	Count int
-	// Timed is how many of those have a lease or an expiry. It is for the detail Count, from release.V6 on.
+	// Timed is how many of those have a lease or an expiry. It is for the detail Count.
 	Timed int
 	// Next is the cursor of the next page, if there is More.
 	Next uint32
