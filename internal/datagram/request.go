@@ -1,0 +1,92 @@
+package datagram
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	requestNonceAt  = 1 + ticketSize
+	requestLengthAt = requestNonceAt + nonceSize
+	requestHead     = requestLengthAt + 2
+	requestOverhead = requestHead + stampSize + tagSize
+)
+
+// AppendRequest appends a packet with one command in RESP, of up to MaxCommand bytes, and pads it to size if it is shorter.
+// Without a command it is a probe, whose reply is as long as itself. The nonce is that of the reply.
+func (t *Ticket) AppendRequest(dst []byte, stamp Stamp, command []byte, size int) ([]byte, Nonce) {
+	if len(command) > MaxCommand || size > MaxSize {
+		panic(fmt.Sprintf("datagram: a command of %d bytes in a packet of %d", len(command), size))
+	}
+	start := len(dst)
+	size = max(size, requestOverhead+len(command))
+	dst = slices.Grow(dst, size)[:start+size]
+	packet := append(append(dst[start:start], kindRequest), t.sealed[:]...)
+	nonce := packet[requestNonceAt:requestLengthAt]
+	packet = binary.LittleEndian.AppendUint16(packet[:requestLengthAt], uint16(len(command)))
+	packet = append(stamp.append(packet), command...)
+	rand.Read(nonce) // It comes last, so that a snapshot cannot part a nonce from its text.
+	packet = seal(t.toNode, packet, requestHead, nonce)
+	clear(dst[start+len(packet):])
+	return dst, Nonce(nonce)
+}
+
+// Request is one that a node has opened.
+type Request struct {
+	Nonce Nonce
+	Stamp Stamp
+	// Command lies in the packet.
+	Command []byte
+	// Retired says that the ticket is under a key that will soon be dropped.
+	Retired bool
+
+	held [heldSize]byte
+}
+
+// Login is that of the request's ticket.
+func (r *Request) Login() Login { return Login(r.held[2*keySize:]) }
+
+// ReplyKey seals the reply.
+func (r *Request) ReplyKey() *Key { return (*Key)(r.held[keySize:]) }
+
+// The errors of OpenRequest.
+var (
+	ErrMalformed = errors.New("the packet is no request, or has been altered")
+	ErrTicket    = errors.New("the request's ticket is under no key of this node's")
+)
+
+// RequestNonce returns the nonce of a packet that has the form of a request. Nothing vouches for it yet.
+func RequestNonce(packet []byte) (nonce *Nonce, ok bool) {
+	if len(packet) < requestOverhead || len(packet) > MaxSize || packet[0] != kindRequest {
+		return nil, false
+	}
+	return (*Nonce)(packet[requestNonceAt:]), true
+}
+
+// OpenRequest decrypts a packet in place, and fills r in. With ErrTicket it sets only the nonce. A nil Keyring has no keys.
+func (k *Keyring) OpenRequest(packet []byte, r *Request) error {
+	nonce, ok := RequestNonce(packet)
+	if !ok {
+		return ErrMalformed
+	}
+	r.Nonce = *nonce
+	end := requestOverhead + int(binary.LittleEndian.Uint16(packet[requestLengthAt:]))
+	if end > len(packet) {
+		return ErrMalformed
+	}
+	if k == nil {
+		return ErrTicket
+	}
+	if r.Retired, ok = k.open(packet[1:requestNonceAt], &r.held); !ok {
+		return ErrTicket
+	}
+	plain, ok := open((*Key)(r.held[:]).cipher(), packet[:end], requestHead, nonce[:])
+	if !ok {
+		return ErrMalformed
+	}
+	r.Stamp, r.Command = readStamp(plain), plain[stampSize:]
+	return nil
+}

@@ -1,0 +1,40 @@
+package routing
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/datagram"
+	"github.com/regrid/regrid/internal/keyslot"
+)
+
+// Index is a Table with what a Sender looks up in it. It never changes, so any number of clients may share one.
+type Index struct {
+	*Table
+	runOf [keyslot.Count]uint16
+	// choices has Table.Choices for each run.
+	choices [][]int
+	// named has the nodes that each name in a hint stands for.
+	named map[datagram.Name][]int
+	all   []int
+}
+
+// NewIndex takes a table that has runs.
+func NewIndex(t *Table) *Index {
+	x := &Index{Table: t, named: map[datagram.Name][]int{}}
+	for i, run := range t.Runs {
+		x.choices = append(x.choices, slices.Collect(t.Choices(run)))
+		for slot := run.First; slot <= run.Last; slot++ {
+			x.runOf[slot] = uint16(i)
+		}
+	}
+	for i, n := range t.Nodes {
+		x.all = append(x.all, i)
+		for _, name := range []datagram.Name{datagram.NodeName(n.Addr), datagram.ZoneName(n.Zone)} {
+			x.named[name] = append(x.named[name], i)
+		}
+	}
+	return x
+}
+
+// Members returns a slot's nodes, in the order of Table.Choices. The caller must not change the slice.
+func (x *Index) Members(slot uint16) []int { return x.choices[x.runOf[slot]] }

@@ -1,0 +1,221 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/datagram"
+)
+
+// A client that sends datagrams makes a few calls a second, and so cannot afford to find each failure by its own timeouts.
+// It goes by the hints in its replies. See journal/datagrams.md.
+
+const (
+	// A node that a hint calls away is left alone for toldAway, and one that has not answered in time for foundAway.
+	// Hints that send calls there end either.
+	toldAway, foundAway = 3 * time.Second, 500 * time.Millisecond
+	// An attempt is awaited for patientWaits times the usual wait, and at least for leastWait, in which a failover has nearly begun.
+	// Each further one gets twice as long, up to LongestPatience.
+	leastWait = 25 * time.Millisecond
+	// The usual wait moves by one part in waitSteps toward each.
+	waitSteps = 8
+	// mostRoutes bounds the hinted routes that are kept beside the table.
+	mostRoutes = 48
+	// shedLasts is how long a node's wish for fewer calls holds, unless it repeats that.
+	shedLasts = time.Second
+)
+
+// Sender is what one client knows of the nodes to which it sends datagrams. It names them by their places in the table.
+// Times are on one monotonic clock, and are not negative. It has no sockets, and is not safe for concurrent use.
+type Sender struct {
+	index *Index
+	nodes []contact
+	// routes has the hints that the table lacks, the latest last.
+	routes    []hinted
+	usualWait time.Duration
+	// outdated says that hints can no longer make up for the table's age.
+	outdated bool
+}
+
+// contact is what a Sender knows of one node.
+type contact struct {
+	// run is that of the node's stamps, or zero before its first reply. Their clock is ahead of the client's by at least ahead.
+	run   uint64
+	ahead time.Duration
+
+	heardAt, awayUntil time.Duration
+	shed               uint8
+}
+
+// hinted is a datagram.Route.
+type hinted struct {
+	first, last uint16
+	// node is anyMember if the hint is for a hot slot, and has been overtaken by a failure.
+	node int16
+	hot  bool
+}
+
+const anyMember = -1
+
+// Index returns the table in use, or nil before the first.
+func (s *Sender) Index() *Index { return s.index }
+
+// SetIndex must come before any other method. What is known of nodes that both tables have is kept.
+func (s *Sender) SetIndex(x *Index) {
+	nodes := make([]contact, len(x.Nodes))
+	for i, c := range s.nodes {
+		for _, now := range x.named[datagram.NodeName(s.index.Nodes[i].Addr)] {
+			nodes[now] = c
+		}
+	}
+	*s = Sender{index: x, nodes: nodes, usualWait: s.usualWait}
+}
+
+// Outdated reports whether the client should fetch the table again. That is not urgent, since any node serves any key.
+func (s *Sender) Outdated() bool { return s.outdated }
+
+// Away reports whether a node is thought not to serve.
+func (s *Sender) Away(node int, now time.Duration) bool { return now < s.nodes[node].awayUntil }
+
+// Pick returns the node for an attempt. Unless there is no other, that is not avoid, which may be -1.
+func (s *Sender) Pick(slot uint16, avoid int, now time.Duration) int {
+	other := func(node int) bool { return node != avoid }
+	usable := func(node int) bool { return node != avoid && !s.Away(node, now) }
+	route, members := s.routeOf(slot), s.index.Members(slot)
+	if route.node != anyMember && usable(int(route.node)) {
+		return int(route.node)
+	}
+	// All of a hot slot's calls together would swamp its heir.
+	if first := slices.IndexFunc(members, usable); first >= 0 && !route.hot {
+		return members[first]
+	}
+	if node, ok := draw(members, usable); ok {
+		return node
+	}
+	if node, ok := draw(s.index.all, usable); ok {
+		return node
+	}
+	if node, ok := draw(s.index.all, other); ok {
+		return node
+	}
+	return avoid
+}
+
+// draw returns one of the nodes that fit, at random.
+func draw(nodes []int, fits func(node int) bool) (drawn int, ok bool) {
+	seen := 0
+	for _, node := range nodes {
+		if !fits(node) {
+			continue
+		}
+		if seen++; rand.N(seen) == 0 {
+			drawn = node
+		}
+	}
+	return drawn, seen > 0
+}
+
+// routeOf prefers the hint for a hot slot to that for the range around it.
+func (s *Sender) routeOf(slot uint16) hinted {
+	found := hinted{node: anyMember}
+	for _, r := range s.routes {
+		if r.first <= slot && slot <= r.last && !found.hot {
+			found = r
+		}
+	}
+	return found
+}
+
+// Stamp returns the one for a request. It is zero if the node has never answered. That then runs
+// nothing, and gives its stamp.
+func (s *Sender) Stamp(node int, now time.Duration) datagram.Stamp {
+	if c := &s.nodes[node]; c.run != 0 {
+		return datagram.Stamp{Run: c.run, Millis: uint64((now + c.ahead) / time.Millisecond)}
+	}
+	return datagram.Stamp{}
+}
+
+// Sheds reports whether a call is to be held back unsent, as if the node had refused it for overload.
+func (s *Sender) Sheds(node int, now time.Duration) bool {
+	c := &s.nodes[node]
+	return c.shed > 0 && now < c.heardAt+shedLasts && rand.N(256) < int(c.shed)
+}
+
+// Wait returns how long to await an attempt before the next goes beside it, given how many of the call's have gone unanswered.
+func (s *Sender) Wait(unanswered int) time.Duration {
+	wait := Doubled(max(leastWait, patientWaits*s.usualWait), unanswered, LongestPatience)
+	return wait + rand.N(wait/4)
+}
+
+// Unanswered notes that the Wait for an attempt is over. A node that has answered since it was sent has only lost a packet.
+func (s *Sender) Unanswered(node int, sentAt, now time.Duration) {
+	if s.nodes[node].heardAt < sentAt {
+		s.setAway(node, now, foundAway)
+	}
+}
+
+func (s *Sender) setAway(node int, now, period time.Duration) {
+	if !s.Away(node, now) { // The hot slots' shares were worked out with it.
+		for i := range s.routes {
+			if s.routes[i].hot {
+				s.routes[i].node = anyMember
+			}
+		}
+	}
+	s.nodes[node].awayUntil = max(s.nodes[node].awayUntil, now+period)
+}
+
+// Heard takes a sealed reply to an attempt that was sent to a node, for a key of that slot.
+func (s *Sender) Heard(node int, slot uint16, r *datagram.Reply, sentAt, now time.Duration) {
+	c := &s.nodes[node]
+	c.learnClock(r, sentAt, now)
+	c.heardAt, c.awayUntil, c.shed = now, 0, r.Hints.Shed
+	if r.Status == datagram.Answered {
+		// One long wait, as in a failover, must not slow the client's next repeats.
+		s.usualWait += (min(now-sentAt, max(leastWait, 2*s.usualWait)) - s.usualWait) / waitSteps
+	}
+	for _, name := range r.Hints.Away {
+		if name == 0 {
+			break
+		}
+		for _, away := range s.index.named[name] {
+			s.setAway(away, now, toldAway)
+		}
+	}
+	if r.Hints.Route.Node != 0 {
+		s.learnRoute(slot, r.Hints.Route)
+	}
+}
+
+// learnClock keeps what it knew if that fits: the node has read its clock between the two times, and a client that was paused learns little.
+func (c *contact) learnClock(r *datagram.Reply, sentAt, now time.Duration) {
+	clock := time.Duration(r.Stamp.Millis) * time.Millisecond
+	if least, most := clock-now, clock+time.Millisecond-sentAt; c.run != r.Stamp.Run || c.ahead < least || c.ahead > most {
+		c.run, c.ahead = r.Stamp.Run, least
+	}
+}
+
+func (s *Sender) learnRoute(slot uint16, route datagram.Route) {
+	named := s.index.named[route.Node]
+	if len(named) == 0 || int(route.Last) >= len(s.index.runOf) || route.First > route.Last {
+		s.outdated = true
+		return
+	}
+	node := named[0]
+	s.nodes[node].awayUntil = 0
+	s.routes = slices.DeleteFunc(s.routes, func(r hinted) bool {
+		if r.hot { // A range says nothing of the other slots within it that are hot.
+			return r.first == slot
+		}
+		return !route.Hot && r.first <= route.Last && route.First <= r.last
+	})
+	if !route.Hot && s.index.runOf[route.First] == s.index.runOf[route.Last] && s.index.Members(route.First)[0] == node {
+		return
+	}
+	if len(s.routes) == mostRoutes {
+		s.outdated = s.outdated || !s.routes[0].hot
+		s.routes = slices.Delete(s.routes, 0, 1)
+	}
+	s.routes = append(s.routes, hinted{first: route.First, last: route.Last, node: int16(node), hot: route.Hot})
+}

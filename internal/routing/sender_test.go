@@ -1,0 +1,144 @@
+package routing
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/datagram"
+	"github.com/regrid/regrid/internal/keyslot"
+)
+
+const (
+	ms    = time.Millisecond
+	start = time.Hour
+	// Node 0 owns lowSlot, and node 2 highSlot.
+	lowSlot, highSlot = 100, 9000
+)
+
+func newSender() *Sender {
+	s := new(Sender)
+	s.SetIndex(NewIndex(&Table{
+		Nodes: []Node{{"a:1", "west"}, {"b:1", "west"}, {"c:1", "east"}, {"d:1", "east"}, {"e:1", "north"}},
+		Runs:  []Run{{0, 8191, []int{0, 1, 2, 3, 4}}, {8192, keyslot.Count - 1, []int{2, 4, 0, 1, 3}}},
+	}))
+	return s
+}
+
+// tell has node 4 answer a call for a slot.
+func tell(s *Sender, slot uint16, route datagram.Route, away ...datagram.Name) {
+	r := datagram.Reply{Hints: datagram.Hints{Route: route}}
+	copy(r.Hints.Away[:], away)
+	s.Heard(4, slot, &r, start-ms, start)
+}
+
+func expectPicks(t *testing.T, s *Sender, slot uint16, now time.Duration, want ...int) {
+	t.Helper()
+	picked := map[int]bool{}
+	for range 1000 {
+		picked[s.Pick(slot, -1, now)] = true
+	}
+	if got := slices.Sorted(maps.Keys(picked)); !slices.Equal(got, want) {
+		t.Errorf("slot %d goes to the nodes %v, not %v", slot, got, want)
+	}
+}
+
+func TestOneReplySparesAllTimeoutsInASilentZone(t *testing.T) {
+	s := newSender()
+	expectPicks(t, s, lowSlot, start, 0)
+	tell(s, highSlot, datagram.Route{}, datagram.ZoneName("west"))
+	expectPicks(t, s, lowSlot, start, 2)
+	expectPicks(t, s, lowSlot, start+toldAway, 0)
+}
+
+func TestAHintedOwnerIsUsedUntilTheTableIsRightAgain(t *testing.T) {
+	s := newSender()
+	tell(s, lowSlot, datagram.Route{Node: datagram.NodeName("d:1"), First: 0, Last: 4000}, datagram.NodeName("a:1"))
+	expectPicks(t, s, 4000, start, 3)
+	expectPicks(t, s, 4001, start, 2)
+	tell(s, lowSlot, datagram.Route{Node: datagram.NodeName("a:1"), First: 0, Last: 8191})
+	expectPicks(t, s, 4000, start, 0)
+	if len(s.routes) != 0 || s.Outdated() {
+		t.Errorf("it keeps %v", s.routes)
+	}
+}
+
+func TestAHotSlotIsSpreadAtOnceAfterAFailure(t *testing.T) {
+	s := newSender()
+	tell(s, lowSlot, datagram.Route{Node: datagram.NodeName("b:1"), First: lowSlot, Last: lowSlot, Hot: true})
+	tell(s, lowSlot+1, datagram.Route{Node: datagram.NodeName("d:1"), First: 0, Last: 4000})
+	expectPicks(t, s, lowSlot, start, 1)
+	s.Unanswered(2, start, start+leastWait)
+	expectPicks(t, s, lowSlot, start+leastWait, 0, 1, 3, 4)
+	tell(s, lowSlot, datagram.Route{Node: datagram.NodeName("a:1"), First: 0, Last: 8191})
+	expectPicks(t, s, lowSlot, start+leastWait, 0)
+}
+
+func TestALostPacketIsNotHeldAgainstANodeThatAnswers(t *testing.T) {
+	s := newSender()
+	tell(s, highSlot, datagram.Route{})
+	if s.Unanswered(4, start-5*ms, start+leastWait); s.Away(4, start+leastWait) {
+		t.Error("the node counts as away")
+	}
+}
+
+func TestEveryNodeIsTriedWhileAllSeemAway(t *testing.T) {
+	s := newSender()
+	for node := range 5 {
+		s.Unanswered(node, start, start)
+	}
+	expectPicks(t, s, lowSlot, start, 0, 1, 2, 3, 4)
+}
+
+func TestAnUnknownNodeOrTooManyHintsOutdateTheTable(t *testing.T) {
+	s := newSender()
+	if tell(s, lowSlot, datagram.Route{Node: datagram.NodeName("new:1"), Last: lowSlot}); !s.Outdated() {
+		t.Error("an unknown node does not")
+	}
+	s = newSender()
+	for slot := range uint16(mostRoutes + 1) {
+		tell(s, slot, datagram.Route{Node: datagram.NodeName("e:1"), First: slot, Last: slot})
+	}
+	if !s.Outdated() || len(s.routes) != mostRoutes {
+		t.Errorf("it keeps %d hints, and outdated is %v", len(s.routes), s.Outdated())
+	}
+}
+
+func TestStampsFollowTheNodesClockThroughPausesRestartsAndNewTables(t *testing.T) {
+	s := newSender()
+	expect := func(node int, now time.Duration, want datagram.Stamp) {
+		t.Helper()
+		if got := s.Stamp(node, now); got != want {
+			t.Errorf("the stamp is %+v, not %+v", got, want)
+		}
+	}
+	expect(1, start, datagram.Stamp{})
+	s.Heard(1, 0, &datagram.Reply{Stamp: datagram.Stamp{Run: 7, Millis: 5000}}, start-ms, start)
+	expect(1, start+time.Second, datagram.Stamp{Run: 7, Millis: 6000})
+	// The client reads this reply five seconds late.
+	s.Heard(1, 0, &datagram.Reply{Stamp: datagram.Stamp{Run: 7, Millis: 6001}}, start+time.Second, start+6*time.Second)
+	expect(1, start+6*time.Second, datagram.Stamp{Run: 7, Millis: 11_000})
+	// The node's clock has stood still.
+	s.Heard(1, 0, &datagram.Reply{Stamp: datagram.Stamp{Run: 7, Millis: 8000}}, start+7*time.Second-ms, start+7*time.Second)
+	expect(1, start+7*time.Second, datagram.Stamp{Run: 7, Millis: 8000})
+	s.Heard(1, 0, &datagram.Reply{Stamp: datagram.Stamp{Run: 9, Millis: 8000}}, start+7*time.Second, start+7*time.Second)
+	s.SetIndex(NewIndex(&Table{Nodes: []Node{{Addr: "b:1"}}, Runs: []Run{{0, keyslot.Count - 1, []int{0}}}}))
+	expect(0, start+7*time.Second, datagram.Stamp{Run: 9, Millis: 8000})
+}
+
+func TestANodesWishForFewerCallsLapses(t *testing.T) {
+	s := newSender()
+	s.Heard(1, 0, &datagram.Reply{Hints: datagram.Hints{Shed: 128}}, start, start)
+	count := func(node int, now time.Duration) (shed int) {
+		for range 10_000 {
+			if s.Sheds(node, now) {
+				shed++
+			}
+		}
+		return shed
+	}
+	if now, other, later := count(1, start), count(2, start), count(1, start+shedLasts); now < 4500 || now > 5500 || other+later > 0 {
+		t.Errorf("of 10,000 calls it sheds %d at once, %d to another node, and %d later", now, other, later)
+	}
+}
