@@ -42,21 +42,41 @@ type Users struct {
 	listed []*User
 	byName map[string]*User
 	roles  map[Hash]*User
+	// byLogin has every password that Authenticate accepts.
+	byLogin map[Login]*User
 }
 
 // NewUsers takes the users of a file, and the role that each of the other passwords gives.
 func NewUsers(listed []*User, roles map[Hash]*User) (*Users, error) {
-	byName := make(map[string]*User, len(listed))
+	byName, byLogin := make(map[string]*User, len(listed)), map[Login]*User{}
+	for password, role := range roles {
+		byLogin[LoginOf(role, password)] = role
+	}
 	for _, u := range listed {
 		byName[u.name] = u
 		for _, password := range u.passwords {
 			if role := roles[password]; role != nil {
 				return nil, fmt.Errorf("the user %s has a password of %s, and so would have its rights too", u.name, role.name)
 			}
+			if u.enabled {
+				byLogin[LoginOf(u, password)] = u
+			}
 		}
 	}
-	return &Users{listed, byName, roles}, nil
+	return &Users{listed, byName, roles, byLogin}, nil
 }
+
+// Login stands for a user together with one of its passwords. It is as secret as the password's Hash.
+type Login [16]byte
+
+// LoginOf returns the same on every node.
+func LoginOf(user *User, password Hash) Login {
+	sum := sha256.Sum256(append(password[:], user.name...))
+	return Login(sum[:])
+}
+
+// Resume returns the user who has logged in so, or nil if that password is not valid any more.
+func (us *Users) Resume(login Login) *User { return us.byLogin[login] }
 
 // Authenticate returns nil for a wrong password. A role's password goes with any name, because
 // many Redis clients cannot send one, and others insist on it.

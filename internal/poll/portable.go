@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"errors"
 	"os"
 	"time"
 
@@ -24,6 +25,9 @@ func newPortableWatcher(p *Poller) (watcher, error) {
 }
 
 func (p *portableWatcher) add(s *Socket) error {
+	if s.task != nil {
+		return errors.ErrUnsupported
+	}
 	s.file = os.NewFile(uintptr(s.fd), "socket")
 	return nil
 }
