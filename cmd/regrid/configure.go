@@ -20,6 +20,7 @@ type configureCmd struct {
 	NoOldSnapshots bool           `env:"-" help:"With --replicas 5: your word that no volume will ever be put back to a snapshot from before the change has ended. The command asks for it unless the cluster can rule out harm from such volumes."`
 	RetryWindow    *time.Duration `env:"-" placeholder:"TIME" help:"How long the outcome of an operation with an id is kept, from 1s to 24h."`
 	Prefixes       *string        `env:"-" placeholder:"FILE" help:"Count and limit memory by key prefix. Each line is like 'promo: 512MiB', which is for each node, or 'surge: none'. It replaces the whole list."`
+	NewTicketKeys  bool           `env:"-" help:"End all tickets for datagrams, as after a leak of a node's key or disk. Clients log in again by themselves."`
 	ClusterPorts   *string        `env:"-" enum:"on,off" placeholder:"on|off" help:"Send stock cluster clients to the nodes' cluster ports, so that their DBSIZE counts no key twice. They must be able to reach those."`
 }
 
@@ -32,8 +33,8 @@ func (c *configureCmd) Validate() error {
 		return errors.New("--no-old-snapshots goes with --replicas 5")
 	case c.RetryWindow != nil:
 		return clustermap.ValidateWindow(*c.RetryWindow)
-	case c.Replicas == nil && c.ClusterPorts == nil && c.Prefixes == nil:
-		return errors.New("say what to change: --replicas, --retry-window, --prefixes or --cluster-ports")
+	case c.Replicas == nil && c.ClusterPorts == nil && c.Prefixes == nil && !c.NewTicketKeys:
+		return errors.New("say what to change: --replicas, --retry-window, --prefixes, --cluster-ports or --new-ticket-keys")
 	}
 	return nil
 }
@@ -53,6 +54,14 @@ func (c *configureCmd) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Printf("cluster ports are %s: clients follow when they next ask for the slots\n", *c.ClusterPorts)
+	}
+	if c.NewTicketKeys {
+		lacking, err := client.NewTicketKeys(ctx)
+		if err != nil {
+			return err
+		}
+		fmt.Println("tickets have new keys, and earlier ones no longer work")
+		reportLacking(lacking)
 	}
 	settings := cluster.Settings{NoOldSnapshots: c.NoOldSnapshots}
 	if c.Replicas != nil {

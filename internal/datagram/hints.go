@@ -30,6 +30,8 @@ type Hints struct {
 	Shed uint8
 	// Renew says that the ticket will stop working within hours.
 	Renew bool
+	// From is a hash of the address from which the node has seen the request come.
+	From uint32
 }
 
 // Route says which node should get the next call for a range of slots.
@@ -46,7 +48,7 @@ const (
 	renewFlag = 0x10
 	hotFlag   = 0x20
 
-	leastHintsSize = 2 + 8
+	leastHintsSize = 2 + 8 + 4
 	maxHintsSize   = leastHintsSize + 4*MaxAway
 )
 
@@ -54,6 +56,7 @@ func (h *Hints) append(dst []byte) []byte {
 	start := len(dst)
 	dst = binary.LittleEndian.AppendUint32(append(dst, 0, h.Shed), uint32(h.Route.Node))
 	dst = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(dst, h.Route.First), h.Route.Last)
+	dst = binary.LittleEndian.AppendUint32(dst, h.From)
 	for _, name := range h.Away {
 		if name == 0 {
 			break
@@ -78,7 +81,7 @@ func (h *Hints) parse(b []byte) (rest []byte, ok bool) {
 	if away > MaxAway || len(b) < leastHintsSize+4*away {
 		return nil, false
 	}
-	*h = Hints{Shed: b[1], Renew: flags&renewFlag != 0, Route: Route{
+	*h = Hints{Shed: b[1], Renew: flags&renewFlag != 0, From: binary.LittleEndian.Uint32(b[10:]), Route: Route{
 		Node:  Name(binary.LittleEndian.Uint32(b[2:])),
 		First: binary.LittleEndian.Uint16(b[6:]),
 		Last:  binary.LittleEndian.Uint16(b[8:]),

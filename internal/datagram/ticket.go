@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"slices"
 
@@ -54,6 +55,18 @@ type Secret [32]byte
 func NewSecret() (s Secret) {
 	rand.Read(s[:])
 	return s
+}
+
+// MarshalText gives the secret in hex.
+func (s Secret) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText reverses MarshalText.
+func (s *Secret) UnmarshalText(text []byte) error {
+	if len(text) != 2*len(s) {
+		return errors.New("a secret for tickets has the wrong length")
+	}
+	_, err := hex.Decode(s[:], text)
+	return err
 }
 
 // Keyring is the keys with which a node issues and opens tickets. It never changes.

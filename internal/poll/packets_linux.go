@@ -9,6 +9,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,7 +17,7 @@ import (
 // gives no more than net.core.rmem_max and wmem_max allow.
 const wantedBuffer = 2 << 20
 
-// ListenPackets opens so many UDP sockets on one address, among which the kernel divides the senders.
+// ListenPackets opens so many UDP sockets on one address, among which the kernel divides the senders. It fills in a port of zero.
 func ListenPackets(addr *net.UDPAddr, count int) (sockets []*Socket, err error) {
 	config := net.ListenConfig{Control: func(network, _ string, raw syscall.RawConn) (err error) {
 		return errors.Join(raw.Control(func(fd uintptr) { err = setPacketOptions(int(fd), network, addr) }), err)
@@ -39,6 +40,7 @@ func listenPackets(config *net.ListenConfig, addr *net.UDPAddr) (*Socket, error)
 	if err != nil {
 		return nil, err
 	}
+	addr.Port = conn.LocalAddr().(*net.UDPAddr).Port
 	return Wrap(conn.(*net.UDPConn), nil, nil).Detach(0)
 }
 
@@ -79,6 +81,15 @@ func (p *Path) String() string {
 	}
 	port := (*[2]byte)(unsafe.Pointer(&p.remote.Port))
 	return netip.AddrPortFrom(addr, uint16(port[0])<<8|uint16(port[1])).String()
+}
+
+// Hash stands for the remote address.
+func (p *Path) Hash() uint32 {
+	size := unix.SizeofSockaddrInet6
+	if p.remote.Family == unix.AF_INET {
+		size = unix.SizeofSockaddrInet4
+	}
+	return uint32(xxh3.Hash(unsafe.Slice((*byte)(unsafe.Pointer(&p.remote)), size)))
 }
 
 // message is the kernel's mmsghdr.

@@ -13,6 +13,7 @@ import (
 type Path struct{}
 
 func (*Path) String() string { return "" }
+func (*Path) Hash() uint32   { return 0 }
 
 type Packets struct{}
 

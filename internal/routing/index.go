@@ -38,3 +38,6 @@ func NewIndex(t *Table) *Index {
 
 // Members returns a slot's nodes, in the order of Table.Choices. The caller must not change the slice.
 func (x *Index) Members(slot uint16) []int { return x.choices[x.runOf[slot]] }
+
+// RunOf returns the one that has a slot.
+func (x *Index) RunOf(slot uint16) *Run { return &x.Runs[x.runOf[slot]] }

@@ -36,6 +36,7 @@ type Sender struct {
 	usualWait time.Duration
 	// outdated says that hints can no longer make up for the table's age.
 	outdated bool
+	moved    bool
 }
 
 // contact is what a Sender knows of one node.
@@ -45,7 +46,9 @@ type contact struct {
 	ahead time.Duration
 
 	heardAt, awayUntil time.Duration
-	shed               uint8
+	// from is the client's address, as the node has last seen it.
+	from uint32
+	shed uint8
 }
 
 // hinted is a datagram.Route.
@@ -69,11 +72,19 @@ func (s *Sender) SetIndex(x *Index) {
 			nodes[now] = c
 		}
 	}
-	*s = Sender{index: x, nodes: nodes, usualWait: s.usualWait}
+	*s = Sender{index: x, nodes: nodes, usualWait: s.usualWait, moved: s.moved}
 }
 
 // Outdated reports whether the client should fetch the table again. That is not urgent, since any node serves any key.
 func (s *Sender) Outdated() bool { return s.outdated }
+
+// Moved reports, once, that this process may be a copy of the one that got the last replies, as after a snapshot. It must
+// then give its lanes a new name. A connection would have ended, but a datagram shows only another address or time.
+func (s *Sender) Moved() bool {
+	moved := s.moved
+	s.moved = false
+	return moved
+}
 
 // Away reports whether a node is thought not to serve.
 func (s *Sender) Away(node int, now time.Duration) bool { return now < s.nodes[node].awayUntil }
@@ -169,6 +180,8 @@ func (s *Sender) setAway(node int, now, period time.Duration) {
 // Heard takes a sealed reply to an attempt that was sent to a node, for a key of that slot.
 func (s *Sender) Heard(node int, slot uint16, r *datagram.Reply, sentAt, now time.Duration) {
 	c := &s.nodes[node]
+	s.moved = s.moved || r.Status == datagram.Restamp || r.Hints.From != c.from
+	c.from = r.Hints.From
 	c.learnClock(r, sentAt, now)
 	c.heardAt, c.awayUntil, c.shed = now, 0, r.Hints.Shed
 	if r.Status == datagram.Answered {

@@ -142,3 +142,20 @@ func TestANodesWishForFewerCallsLapses(t *testing.T) {
 		t.Errorf("of 10,000 calls it sheds %d at once, %d to another node, and %d later", now, other, later)
 	}
 }
+
+func TestACopyOfTheProcessNoticesItsOtherAddressOrTime(t *testing.T) {
+	s := newSender()
+	for i, c := range []struct {
+		reply datagram.Reply
+		moved bool
+	}{
+		{datagram.Reply{Hints: datagram.Hints{From: 1}}, true},
+		{datagram.Reply{Hints: datagram.Hints{From: 1}}, false},
+		{datagram.Reply{Hints: datagram.Hints{From: 2}}, true},
+		{datagram.Reply{Hints: datagram.Hints{From: 2}, Status: datagram.Restamp}, true},
+	} {
+		if s.Heard(1, 0, &c.reply, start, start); s.Moved() != c.moved {
+			t.Errorf("after reply %d, moved is not %v", i, c.moved)
+		}
+	}
+}

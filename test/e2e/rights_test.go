@@ -53,7 +53,7 @@ var examples = strings.FieldsFunc(`
 	scan CURSOR COUNT 1 ENDSLOT NEXT; scan CURSOR ENDSLOT NEXT MATCH KEY WITH DUMPS; dbsize; flushall; flushdb
 	script load return; script exists SHA; script flush; function flush
 	auth nobody wrong; hello 2; quit; reset; ping; echo hi; select 0; time; info; asking; readonly; readwrite
-	client id; client getname; client setname a; client setinfo lib-name a; client capa a; client info; client tracking off; client caching no
+	client id; client getname; client setname a; client setinfo lib-name a; client capa a; client info; client tracking off; client caching no; client ticket
 	memory usage KEY; role; slowlog len; slowlog reset; slowlog get; client list; client kill id 0; config get save; config set save no
 	command; command info get; command count; command list; command getkeys get KEY
 	cluster slots; cluster nodes; cluster shards; cluster myid; cluster id; cluster routes; cluster info; cluster keyslot KEY

@@ -55,6 +55,7 @@ type Agent struct {
 	stewards stewards
 	topology topologyCache
 	peaks    status.Peaks
+	tickets  TicketKeys
 
 	fullWords fullWords
 
@@ -92,6 +93,7 @@ func New(config Config, file *identity.File, node Node) *Agent {
 
 		ranksClosed: make(chan struct{}, 1),
 	}
+	a.tickets.agent = a
 	a.local, a.admin = a.peerHandlers(), a.adminHandlers()
 	a.restarted = a.Founded()
 	last := file.Record().PeerAddr
@@ -117,7 +119,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error { return a.belong(ctx) })
 	for _, loop := range []func(context.Context){
 		a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.standAsideIfWeak, a.raiseIfOutdated, a.keepSeniority,
-		a.carryFinishThrough, a.tellOfFullPrefixes,
+		a.carryFinishThrough, a.tellOfFullPrefixes, a.tickets.rotate,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

@@ -35,6 +35,7 @@ const (
 	ClusterPortsCall  control.Method[bool, None]               = "cluster-ports"
 	ConfigureCall     control.Method[Settings, []string]       = "configure"
 	PrefixesCall      control.Method[[]quota.Prefix, []string] = "prefixes"
+	NewTicketKeysCall control.Method[None, []string]           = "new-ticket-keys"
 	FinishUpgradeCall control.Method[None, None]               = "finish-upgrade"
 )
 
@@ -67,6 +68,7 @@ func (a *Agent) adminHandlers() control.Handlers {
 	ClusterPortsCall.Handle(h, a.setClusterPorts)
 	ConfigureCall.Handle(h, a.configure)
 	PrefixesCall.Handle(h, a.setPrefixes)
+	NewTicketKeysCall.Handle(h, a.tickets.replace)
 	FinishUpgradeCall.Handle(h, a.finishUpgrade)
 	return h
 }

@@ -28,6 +28,7 @@ type (
 	Status     = forward.Status
 	Frame      = hub.Frame
 	Notes      = hub.Notes
+	Fitness    = hub.Fitness
 	Layout     = hub.Layout
 	Commit     = persist.Commit
 	File       = persist.File

@@ -32,10 +32,16 @@ var waitSpec = command.Lookup([]byte("reg.wait"))
 // If it sets s.waits, the command must be tried again.
 func (s *session) admit(cmd admission.Command) (refusal string) {
 	cmd.Newest, cmd.Cramped = s.arrivals.rest == 0, cmd.IsLarge() && s.server.heldQuota().halfSpent()
-	switch s.worker.admission.Admit(cmd) {
-	case admission.Run:
-	case admission.Wait:
+	verdict := s.worker.admission.Admit(cmd)
+	if verdict == admission.Wait {
 		s.waits = true
+	}
+	return refusalFor(verdict)
+}
+
+// refusalFor is empty for a command that runs or waits.
+func refusalFor(verdict admission.Verdict) string {
+	switch verdict {
 	case admission.Shed:
 		return errRefusedEarly
 	case admission.Refuse:

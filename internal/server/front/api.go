@@ -54,6 +54,10 @@ type Config struct {
 	Version string
 	// OldestPeer, unless nil, returns the earliest release that an owner may run, or zero before the node has a map. It never blocks.
 	OldestPeer func() release.Version
+	// Tickets is needed for ListenDatagrams.
+	Tickets TicketKeys
+	// Fitness, unless nil, returns that of the node and its neighbours, by the same pointer until it changes. It never blocks.
+	Fitness func() *[]engine.Fitness
 	// Log may be nil.
 	Log *slog.Logger
 

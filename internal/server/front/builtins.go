@@ -19,6 +19,7 @@ import (
 
 func (s *Server) gatherBuiltins() builtin.Table {
 	all := sessionCommands()
+	all["client"].Subcommands["ticket"] = login.TicketCommand(s.ticketKeys)
 	keys := &keyspace.Keyspace{Execute: s.execute, CountsElsewhere: s.guide.CountsElsewhere, Turns: s.jobs, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
 	operator := &admin.Node{
 		Call: s.backend.Admin, Stats: s.Stats, Turns: s.jobs, Scripts: &s.scripts, Users: s.config.Users, Log: s.config.Log,

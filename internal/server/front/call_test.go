@@ -3,7 +3,7 @@ package front
 import "testing"
 
 func TestACallKeepsALargerBufferOnlyWhileItIsUsed(t *testing.T) {
-	var spare spareCalls
+	spare := spareCalls{kind: &sessionCalls}
 	var sender session
 	text := make([]byte, keptCallBytes/2)
 	answer := func(size int) (inRoom bool) {

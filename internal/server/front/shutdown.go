@@ -36,8 +36,8 @@ const (
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.enter(draining) // This comes first, so that no datagram starts while its port drains.
 	s.beginClosing()
-	s.enter(draining)
 	defer time.AfterFunc(s.drainTime, func() { s.enter(closing) }).Stop()
 	defer time.AfterFunc(s.drainTime+s.pipelineTime, func() { s.enter(cutting) }).Stop()
 	stopCutting := context.AfterFunc(ctx, func() { s.enter(stopped) })

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
 	"github.com/regrid/regrid/internal/wait"
@@ -22,6 +24,8 @@ type links struct {
 	distance atomic.Int64
 	// roomWanted is signalled while a hub.Ready says so.
 	roomWanted chan struct{}
+	// fitness is that of the node and its neighbours as of the last speak. It is replaced only when it changes.
+	fitness atomic.Pointer[[]engine.Fitness]
 
 	// mu guards the hub's own methods, and the rest.
 	mu   sync.Mutex
@@ -31,7 +35,8 @@ type links struct {
 	now  time.Time
 	mono time.Duration
 	// spokeAt is the time of the last trySpeak that spoke.
-	spokeAt time.Time
+	spokeAt    time.Time
+	fitnessNow []engine.Fitness
 }
 
 // listen gives the hub what has arrived. It reads the clocks only after taking that, so that
@@ -73,10 +78,18 @@ func (l *links) speak(out *results) (due time.Time) {
 	if int64(ready.Distance) != l.distance.Load() {
 		l.distance.Store(int64(ready.Distance))
 	}
+	l.noteFitness()
 	if l.more || ready.Wake <= 0 {
 		return time.Time{}
 	}
 	return l.now.Add(ready.Wake)
+}
+
+func (l *links) noteFitness() {
+	l.fitnessNow = l.core.Links.AppendFitness(l.fitnessNow[:0])
+	if before := l.fitness.Load(); before == nil || !slices.Equal(*before, l.fitnessNow) {
+		l.fitness.Store(new(slices.Clone(l.fitnessNow)))
+	}
 }
 
 // tryListen is listen, unless another worker is at the links.

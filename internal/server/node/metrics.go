@@ -152,9 +152,20 @@ func (n *Node) collectClients(out metrics) {
 	for prefix, count := range s.Errors {
 		out <- prometheus.MustNewConstMetric(failures, prometheus.CounterValue, float64(count), prefix)
 	}
+	collectDatagrams(out, n.front.HasDatagrams(), s.Datagrams)
 	waits := describe("command_seconds", "Time from reading a command to having its reply.", "kind")
 	out <- latency(waits, "read", s.Reads)
 	out <- latency(waits, "write", s.Writes)
+}
+
+func collectDatagrams(out metrics, open bool, d stats.Datagrams) {
+	gauge(out, "datagram_port_open", oneIf(open), "1 if the node takes datagrams.")
+	counter(out, "datagrams_total", d.Received, "Datagrams received.")
+	counter(out, "datagrams_restamped_total", d.Restamped, "Datagrams that were answered with the node's stamp alone, as a client's first is.")
+	dropped := describe("datagrams_dropped_total", "Datagrams that got no answer, by the reason.", "reason")
+	for reason, count := range map[string]uint64{"late": d.Late, "unreadable": d.Unreadable, "repeated": d.Repeated, "unsent": d.Unsent} {
+		out <- prometheus.MustNewConstMetric(dropped, prometheus.CounterValue, float64(count), reason)
+	}
 }
 
 func latency(desc *prometheus.Desc, label string, h stats.Histogram) prometheus.Metric {

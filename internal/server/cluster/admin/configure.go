@@ -26,6 +26,15 @@ func (c *Client) SetPrefixes(ctx context.Context, list []quota.Prefix) (lacking 
 	return cluster.PrefixesCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, list)
 }
 
+// NewTicketKeys ends all tickets for datagrams, and names the nodes that have yet to hear of it.
+func (c *Client) NewTicketKeys(ctx context.Context) (lacking []string, err error) {
+	addr, err := c.findUpgraded(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return cluster.NewTicketKeysCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, cluster.None{})
+}
+
 func (c *Client) findUpgraded(ctx context.Context) (addr string, err error) {
 	addr, st, err := c.findNewest(ctx)
 	if err == nil && st.FromOlderRelease() {

@@ -87,6 +87,8 @@ type Contents struct {
 	// without one, that goes by the Distances which nodes have measured.
 	PreferredZone string                               `json:"preferredZone,omitempty"`
 	Distances     map[engine.NodeID]placement.Distance `json:"distances,omitempty"`
+	// Tickets needs release.V8.
+	Tickets TicketSecrets `json:"tickets,omitzero"`
 	// Owners overrides the layout's preferred owners.
 	Owners map[uint16]engine.NodeID `json:"owners,omitempty"`
 	// Heirs overrides who takes a slot over when its preferred owner fails.

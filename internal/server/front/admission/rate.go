@@ -51,11 +51,11 @@ func (u *User) Charge(now time.Duration, commands int) {
 	}
 }
 
-// Charge counts the further keys of a command that has been admitted toward its user's rate.
-func (w *Worker) Charge(keys iter.Seq[[]byte]) {
-	if a := &w.conn.user.allowance; a.gap.Load() > 0 {
+// ChargeKeys counts the further keys of a command that has been admitted toward the user's rate.
+func (u *User) ChargeKeys(now time.Duration, keys iter.Seq[[]byte]) {
+	if u.allowance.gap.Load() > 0 {
 		for range keys {
-			a.spend(w.now, true)
+			u.allowance.spend(now, true)
 		}
 	}
 }

@@ -88,8 +88,7 @@ func (w *Worker) Begin(c *Conn, now time.Duration, input Input) {
 // Become makes the connection's further commands those of a user, who may run so many a second. Zero sets no limit.
 func (w *Worker) Become(name string, rate int) {
 	w.setDemand(demand{})
-	w.conn.user = w.gate.user(name)
-	w.conn.user.allowance.setRate(w.now, rate)
+	w.conn.user = w.gate.User(name, rate, w.now)
 }
 
 // Pass notes a command that needs no admission.
@@ -105,10 +104,7 @@ func (w *Worker) Start(bytes int) {
 func (w *Worker) Finish(u *User, bytes int, took, queued time.Duration) {
 	w.conn.inFlight -= bytes
 	w.conn.usage += forWait(bytes, took)
-	l := w.add(u, -bytes)
-	l.finished += bytes
-	l.delay += float64(bytes) * float64(took)
-	l.queued += float64(bytes) * float64(queued)
+	w.FinishLone(u, bytes, took, queued)
 }
 
 func (w *Worker) add(u *User, bytes int) *load {

@@ -52,6 +52,25 @@ type Stats struct {
 	// Reads and Writes leave out REG.WAIT.
 	Reads, Writes Histogram
 	ByCommand     ByCommand
+	Datagrams     Datagrams
+}
+
+// Datagrams counts packets on the UDP port.
+type Datagrams struct {
+	Received uint64
+	// These were dropped: for having waited too long, as not opening under a ticket, and as copies of others.
+	Late, Unreadable, Repeated uint64
+	// Restamped were answered with the node's stamp alone. Unsent are the replies that the kernel refused.
+	Restamped, Unsent uint64
+}
+
+func (d *Datagrams) add(other *Datagrams) {
+	d.Received += other.Received
+	d.Late += other.Late
+	d.Unreadable += other.Unreadable
+	d.Repeated += other.Repeated
+	d.Restamped += other.Restamped
+	d.Unsent += other.Unsent
 }
 
 // ByCommand is indexed by acl.Command. ONCE counts as the command that it wraps.
@@ -76,6 +95,7 @@ type Counters struct {
 	reads, writes                  Histogram
 	ByCommand                      ByCommand
 	ByUser                         ByUser
+	Datagrams                      Datagrams
 }
 
 // CountErrors counts n replies to a user that are this error.
@@ -130,6 +150,7 @@ func (c *Counters) AddTo(stats *Stats) {
 		stats.ByCommand[i].Calls += each.Calls
 		stats.ByCommand[i].Time += each.Time
 	}
+	stats.Datagrams.add(&c.Datagrams)
 	stats.Reads.add(&c.reads)
 	stats.Writes.add(&c.writes)
 	for i, prefix := range ErrorPrefixes {

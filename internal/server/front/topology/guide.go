@@ -13,14 +13,16 @@ const Lag = 25 * time.Millisecond
 // Guide tells a node's clients where to go. It is safe for concurrent use.
 type Guide struct {
 	current func() *Topology
+	fitness func() *[]engine.Fitness
 	views   cache
+	adviser adviser
 	desk    newsDesk
 	checkup checkup
 }
 
-// NewGuide calls neither function, and both may block. execute returns once each request has its status.
-func NewGuide(current func() *Topology, execute func([]*engine.Request)) *Guide {
-	return &Guide{current: current, checkup: checkup{execute: execute}}
+// NewGuide calls no function. All but fitness may block, which returns nil until it is known. execute returns once each request has its status.
+func NewGuide(current func() *Topology, fitness func() *[]engine.Fitness, execute func([]*engine.Request)) *Guide {
+	return &Guide{current: current, fitness: fitness, checkup: checkup{execute: execute}}
 }
 
 // CountsElsewhere reports whether this node must leave stock clients' DBSIZE to another, and gives its address. It may block.

@@ -15,7 +15,13 @@ const stripeSlots = 64
 // renderRoutes is renderSlots for regrid's own clients. It adds each slot's
 // members, which stock clients would take for replicas to read from.
 func (v *view) renderRoutes() (reply []byte, tag string) {
-	var t routing.Table
+	t := *v.table() // Encode sets the tag.
+	reply = t.Encode()
+	return reply, t.Tag
+}
+
+func (v *view) makeTable() *routing.Table {
+	t := new(routing.Table)
 	index := make(map[engine.NodeID]int, len(v.nodes))
 	for i, n := range v.nodes {
 		t.Nodes, index[n.ID] = append(t.Nodes, routing.Node{Addr: n.Addr, Zone: n.Zone}), i
@@ -44,8 +50,7 @@ func (v *view) renderRoutes() (reply []byte, tag string) {
 			t.Runs = append(t.Runs, routing.Run{First: first, Last: end - 1, Nodes: slices.Clone(nodes)})
 		}
 	}
-	reply = t.Encode()
-	return reply, t.Tag
+	return t
 }
 
 // mainOwner returns the node that owns most of the slots from first until end. The first of the runs has first.

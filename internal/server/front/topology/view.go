@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -24,6 +25,11 @@ type view struct {
 	slots             func() []byte
 	routes            func() (reply []byte, tag string)
 	nodeLines, shards func(resp3 bool) []byte
+
+	// These are for the Advice.
+	table    func() *routing.Table
+	index    func() *routing.Index
+	unseated func() []engine.NodeID
 }
 
 type nodeView struct {
@@ -56,7 +62,9 @@ func renderOnce(render func(resp3 bool) []byte) func(resp3 bool) []byte {
 func newView(t *Topology, counter engine.NodeID) *view {
 	v := &view{topology: t}
 	v.slots, v.nodeLines, v.shards = sync.OnceValue(v.renderSlots), renderOnce(v.renderNodes), renderOnce(v.renderShards)
-	v.routes = sync.OnceValues(v.renderRoutes)
+	v.table, v.routes = sync.OnceValue(v.makeTable), sync.OnceValues(v.renderRoutes)
+	v.index = sync.OnceValue(func() *routing.Index { return routing.NewIndex(v.table()) })
+	v.unseated = sync.OnceValue(v.findUnseated)
 	byID := make(map[engine.NodeID]*nodeView, len(t.Nodes))
 	for _, node := range t.Nodes {
 		byID[node.ID] = &nodeView{Node: node, id: RedisID(node.ID)}

@@ -1,0 +1,186 @@
+package front
+
+import (
+	"errors"
+	"time"
+
+	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/datagram"
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/front/admission"
+	"github.com/regrid/regrid/internal/server/front/login"
+)
+
+// This file turns datagrams into requests.
+
+const (
+	// A packet that has waited for longestUnread, with more behind it, is dropped unopened. Its sender has
+	// turned to another node by then, and to serve it would only make the next ones as late.
+	longestUnread = 100 * time.Millisecond
+	// noticeGap is the least time between a worker's answers to tickets that do not open.
+	noticeGap = time.Millisecond
+
+	errStopping = "CLUSTERDOWN this node is stopping, so the command did not take effect"
+)
+
+// loneAsker is the asker of all datagrams with one login.
+type loneAsker struct {
+	asker
+	standing *admission.User
+}
+
+// receive takes a batch of packets. Another worker may take the next meanwhile.
+func (w *datagramWorker) receive(socket *poll.Socket) {
+	packets := w.packets.Receive(socket)
+	behind := len(packets) == poll.MostPackets
+	if behind {
+		socket.MoreInput()
+	}
+	keyring := w.port.server.config.Tickets.Keyring()
+	for i := range packets {
+		if nonce, ok := datagram.RequestNonce(packets[i].Data); ok && keyring != nil {
+			w.port.filter().Prefetch(nonce)
+		}
+	}
+	w.counters.Datagrams.Received += uint64(len(packets))
+	for i := range packets {
+		packet := &packets[i]
+		w.counters.BytesRead += uint64(len(packet.Data))
+		if behind && packet.Waited > longestUnread {
+			w.counters.Datagrams.Late++
+		} else {
+			w.openPacket(keyring, packet)
+		}
+	}
+}
+
+func (w *datagramWorker) openPacket(keyring *datagram.Keyring, packet *poll.Packet) {
+	r := &w.request
+	if err := keyring.OpenRequest(packet.Data, r); err != nil {
+		w.counters.Datagrams.Unreadable++
+		if errors.Is(err, datagram.ErrTicket) && w.now >= w.nextNotice {
+			w.nextNotice = w.now + noticeGap
+			w.notify(&packet.Path, &r.Nonce)
+		}
+		return
+	}
+	verdict := w.port.filter().Take(r, w.now)
+	if verdict == datagram.Repeated { // The first copy gets the reply.
+		w.counters.Datagrams.Repeated++
+		return
+	}
+	c := w.calls.take().request.Context.(*datagramCall)
+	c.to = returnAddress{path: packet.Path, nonce: r.Nonce, key: *r.ReplyKey(), room: len(packet.Data), renew: r.Retired}
+	switch a := w.askerOf(r.Login()); {
+	case a == nil && (verdict == datagram.Fresh || r.Stamp == datagram.Stamp{}):
+		w.reply(c, datagram.LoggedOut, nil)
+	case len(r.Command) == 0:
+		w.reply(c, datagram.Probed, nil)
+	case verdict == datagram.Stale:
+		w.counters.Datagrams.Restamped++
+		w.reply(c, datagram.Restamp, nil)
+	default:
+		c.user = a.standing
+		w.execute(a, c, packet.Waited)
+	}
+}
+
+// askerOf returns nil for a login that is not valid now.
+func (w *datagramWorker) askerOf(id datagram.Login) *loneAsker {
+	server := w.port.server
+	if users := server.config.Users; users == nil {
+		id = datagram.Login{}
+	} else if now := users.Users(); now != w.users {
+		w.users, w.askers = now, nil
+	}
+	if a := w.askers[id]; a != nil {
+		return a
+	}
+	user := acl.Anyone
+	if w.users != nil {
+		user = w.users.Resume(acl.Login(id))
+	}
+	if user == nil || !user.MayRun(login.TicketRight) {
+		return nil
+	}
+	a := &loneAsker{asker: asker{server: server}, standing: server.admission.User(user.Name(), user.Rate(), w.now)}
+	a.setUser(user)
+	if w.askers == nil {
+		w.askers = map[datagram.Login]*loneAsker{}
+	}
+	w.askers[id] = a
+	return a
+}
+
+// execute starts or answers the command of a request that is fresh.
+func (w *datagramWorker) execute(a *loneAsker, c *datagramCall, waited time.Duration) {
+	text := w.request.Command
+	args, size, err := w.parser.Parse(text)
+	if err != nil || size != len(text) || len(args) == 0 || command.IsOnceExec(args) {
+		w.reply(c, datagram.NeedsTCP, nil)
+		return
+	}
+	spec := command.Lookup(args[0])
+	if spec == nil {
+		w.reply(c, datagram.NeedsTCP, nil)
+		return
+	}
+	parsed, err := spec.Parse(args, c.request.Op[:0], a.scripts)
+	if err != nil && (spec.Splits(args, err) || namesUnknown(spec, args)) || err == nil && !travelsAlone(&parsed) {
+		w.reply(c, datagram.NeedsTCP, nil)
+		return
+	}
+	w.counters.Commands++
+	w.counters.ByCommand[parsed.Right].Calls++
+	if refusal := w.admit(a, &parsed, err, waited); refusal != "" {
+		w.replyError(c, refusal)
+		return
+	}
+	a.restrain(&parsed)
+	a.sign(&parsed)
+	w.start(c, &parsed, waited)
+}
+
+// namesUnknown reports whether ONCE wraps a command that names no register.
+func namesUnknown(spec *command.Spec, args [][]byte) bool {
+	return spec.Name == "once" && len(args) > 2 && command.Lookup(args[2]) == nil
+}
+
+// travelsAlone reports whether a command needs no connection: it is answered within a second, and may be sent again.
+func travelsAlone(parsed *command.Parsed) bool {
+	repeatable := !parsed.Write || parsed.HasID || parsed.Repeatable
+	return repeatable && !parsed.Wait && !op.MayConcernCut(parsed.Op)
+}
+
+// admit returns the error with which to refuse a command, if any, in the order in which a connection would find them.
+func (w *datagramWorker) admit(a *loneAsker, parsed *command.Parsed, malformed error, waited time.Duration) (refusal string) {
+	if a.server.phase() != serving {
+		return errStopping
+	}
+	if refusal = refusalFor(w.admission.AdmitLone(a.standing, len(w.request.Command), waited)); refusal != "" {
+		return refusal
+	}
+	if malformed != nil {
+		return malformed.Error()
+	}
+	if refusal = a.lacksRight(parsed); refusal != "" {
+		return refusal
+	}
+	return a.unfit(parsed)
+}
+
+func (w *datagramWorker) start(c *datagramCall, parsed *command.Parsed, waited time.Duration) {
+	waited = min(waited, longestUnread) // The wall clock may have been stepped.
+	fill(&c.request, *parsed)
+	c.request.Session, c.request.Queued, c.request.TakesShared = 0, waited, true
+	c.name, c.started, c.heldBack, c.to.hasSlot = parsed.Right, w.now, waited, true
+	w.open++
+	w.inFlight++
+	w.admission.StartLone(c.user, c.bytes())
+	if parsed.Several {
+		c.user.ChargeKeys(w.now, op.OtherKeys(parsed.Op))
+	}
+	w.batch = append(w.batch, &c.request)
+}
