@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
 )
@@ -208,8 +209,7 @@ func TestNewNodesOfEitherReleaseJoinDuringAnUpgrade(t *testing.T) {
 		node.Binary, node.Env = program, []string{"GOMAXPROCS=1"}
 		must(t, grid.Start(t.Context()))
 		eventually(t, "the new node owns slots", func() bool {
-			routes, err := plain.Do(t.Context(), grid.Nodes[0].Addr, "CLUSTER", "NODES")
-			return err == nil && regexp.MustCompile(regexp.QuoteMeta(node.Addr)+`.* connected \d`).Match(routes.Bytes)
+			return slices.ContainsFunc(statusOf(t, grid).Nodes, func(n status.Node) bool { return n.Name == node.Name && n.Owns > 0 })
 		})
 		expectPlanted(t, node)
 	}

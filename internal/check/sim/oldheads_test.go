@@ -193,3 +193,16 @@ func TestLocksOfUnknownAgeThatAreTakenBackEndNoLater(t *testing.T) {
 		l.expectAt(down+2*time.Second, false, false, false)
 	})
 }
+
+func TestASlowOwnerServesNoOldExpiryPastItsDeadline(t *testing.T) {
+	tellWith(t, 3, 0, untidy, func(w *world) {
+		l := w.plantOldLocks()
+		w.cutPower()
+		w.awaitHealth()
+		w.follower().machine.kill(false)
+		w.restartRunning()
+		w.owner().clock.skew = -time.Hour
+		w.runFor(l.end + time.Second - w.now)
+		l.expectExpiriesRefused()
+	})
+}

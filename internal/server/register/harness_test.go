@@ -109,7 +109,7 @@ func (o *owner) stored() Stored {
 	if record := o.slot.Get(o.key); record.Live() {
 		then := record.When()
 		s.Head, s.Parts = record.Head(), o.slot.Parts(record)
-		s.Age, s.AgeLost, s.AgeAwaited = o.mono-then.Stored, !then.Exact && !o.memberAway, !then.Exact && o.memberAway
+		s.Age, s.AgeLost = o.mono-then.Stored, !then.Exact
 		s.FirstBallot = record.FirstBallot()
 		s.Served = time.Duration(o.when().Served-then.Served) * tick
 	}

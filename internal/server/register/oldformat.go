@@ -62,7 +62,8 @@ func (l *ledger) readOld(r *wire.Reader, flags byte) {
 }
 
 // An expiry of a format before 6 has no term. Its head holds the time that was left when it was sealed, and the
-// owner subtracts the head's age, as far as it knows that itself. It gets a term once that age is sure and there is room.
+// owner subtracts the head's age, as far as it knows that itself. It gets a term once there is room, and for an
+// expiry once that age is sure.
 // Until then a change keeps the old form, and says in it whether the countdown may have missed an outage.
 
 // oldDoubt says that the time left may have missed an outage, at the state whose first ballot is since.
@@ -109,9 +110,11 @@ func (e *expiry) readOld(r *wire.Reader, flags byte) {
 func (e *expiry) ageOld(s *Stored, env *Env) {
 	e.left -= s.Age.Microseconds()
 	switch {
-	case e.unsure || s.AgeLost || s.AgeAwaited:
+	case e.token != 0: // A lease has only its countdown, so there is nothing to weigh that against.
+		e.unsure = false
+	case e.unsure || s.AgeLost:
 		e.weighOld(s, env)
-	case e.token == 0 && !env.ClocksDisagree():
+	case !env.ClocksDisagree():
 		e.redate(env)
 	}
 	if !e.unsure {
@@ -121,14 +124,10 @@ func (e *expiry) ageOld(s *Stored, env *Env) {
 	}
 }
 
-// weighOld takes a countdown that may have missed an outage, and compares it with the time of day, unless it is a lease's.
+// weighOld takes a countdown that may have missed an outage, and compares it with the time of day.
 func (e *expiry) weighOld(s *Stored, env *Env) {
 	if !e.unsure {
 		e.unsure, e.since = true, s.FirstBallot
-	}
-	if e.token != 0 {
-		e.unsure = !s.AgeLost
-		return
 	}
 	// No member can tell if such a head has missed a step of the clocks. So it keeps both ends.
 	soonest, _ := e.byTimeOfDay(env)

@@ -80,9 +80,7 @@ func TestAnOldExpiryGetsATermOnceItsAgeIsKnownAndThereIsRoom(t *testing.T) {
 		o.expect(set)
 		expectTerm(false)
 		o.restart()
-		o.sealsOld, o.memberAway = false, true
-		expectTerm(false)
-		o.memberAway = false
+		o.sealsOld = false
 		if strings.HasPrefix(set, "SET") { // A lease has only its countdown, but an expiry whose age is lost has two ends.
 			expectTerm(false)
 			o.slot.Get(o.key).Backdate(table.When{Stored: o.mono, Exact: true})

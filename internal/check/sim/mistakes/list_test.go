@@ -438,9 +438,6 @@ var mistakes = []mistake{
 	{name: "an expiry without a margin", story: "TestAFastMonotonicClock", edits: []edit{
 		{"register/expiry.go", "e.left += e.margin", ""},
 	}},
-	{name: "a date with fractions of a microsecond", story: "TestWritesDoNotLengthenAnExpiry", edits: []edit{
-		{"engine/persist/disk.go", "date.Truncate(time.Microsecond)", "date"},
-	}},
 	{name: "an idle disk that does not learn the time", story: "TestALeaseCountsTheIdleTime", edits: []edit{
 		{"engine/persist/disk.go", "Usage().Timed > 0", "Usage().Timed < 0"},
 	}},
@@ -459,16 +456,16 @@ var mistakes = []mistake{
 	{name: "a rebooted member that asks for no ages", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
 		{"engine/events.go", "n.dater.Doubt(s)", ""},
 	}},
-	{name: "an overdue key that is served", story: "TestNoExpiredKeyIsServed", edits: []edit{
+	{name: "an overdue key that is served", story: "TestAWriteKeepsTheOutageOpen", in: "../../../server/register", symptom: "want -TRYAGAIN", edits: []edit{
 		{"register/oldformat.go", "e.left > soonest", "false"},
 	}},
 	{name: "an unconverted expiry that goes by the time of day", story: "TestAKeyThatWasNotConverted", edits: []edit{
 		{"register/oldformat.go", "soonest, _ := e.byTimeOfDay(env)", "soonest, latest := e.byTimeOfDay(env)\n\te.left = min(e.left, latest)"},
 	}},
-	{name: "a write that settles a disputed expiry", story: "TestNoExpiredKeyIsServed", edits: []edit{
+	{name: "a write that settles a disputed expiry", story: "TestAWriteKeepsTheOutageOpen", in: "../../../server/register", symptom: "want -TRYAGAIN", edits: []edit{
 		{"register/oldformat.go", "return e.unsure || ", "return "},
 	}},
-	{name: "a dispute by the slower of two clocks", story: "TestOneSlowClockOfTwo", edits: []edit{
+	{name: "a dispute by the slower of two clocks", story: "TestASlowOwnerServesNoOldExpiry", edits: []edit{
 		{"register/dispute.go", "left - env.MayLag - ", "left - "},
 	}},
 	{name: "an outage that is not stored", story: "TestAHeaderKeepsItsOutage", in: "../../../server/paxos/quorum", symptom: "the outage is", edits: []edit{
@@ -489,23 +486,14 @@ var mistakes = []mistake{
 	{name: "a deadline that waits for the next tidying", story: "TestOfTwoClocksThatDisagree", symptom: "TRYAGAIN", edits: []edit{
 		{"engine/execute/tidy/tidy.go", "p.dueBy(s, p.Clock.Now)\n", ""},
 	}},
-	{name: "a deadline that stays behind a step of the clocks", story: "TestStepsOfAllClocks", symptom: "TRYAGAIN", edits: []edit{
+	{name: "a deadline that stays behind a step of the clocks", story: "TestAStepThatIsPartlyTakenBack", in: "../../../server/register", symptom: "GET k: got nil", edits: []edit{
 		{"register/timeofday.go", "e.shift, e.outdated = clampMillis(shift), true", ""},
 	}},
 	{name: "a shift that outlasts its step", story: "TestStepsOfAllClocks", edits: []edit{
 		{"register/timeofday.go", "< e.shift/2 {", "< -maxMillis {"},
 	}},
-	{name: "a renewal that is dated as the grant", story: "TestAMemberThatRanOnShortensNoRenewal", edits: []edit{
-		{"register/expiry.go", "false, oldDoubt{}", "false, e.oldDoubt"},
-	}},
 	{name: "a long first round trip that passes for usual", story: "TestAnAgeThatComesLateOnANewLink", edits: []edit{
 		{"engine/receive.go", " && in.Delay+in.Usual < 2*promptWithin", ""},
-	}},
-	{name: "an age that is given up before a member's answer", story: "TestAMemberThatRanOnDates", edits: []edit{
-		{"engine/execute/view/view.go", " && !v.Dater.Doubtful(v.Slot)", ""},
-	}},
-	{name: "a takeover that leaves its questions for later", story: "TestTheFirstReadBesideAMemberThatKnows/format_5", symptom: "quota: TRYAGAIN", edits: []edit{
-		{"engine/events.go", "n.dater.Elected(s)", ""},
 	}},
 	{name: "a mark that dates later readings", story: "TestAClockThatHasStoodStill", edits: []edit{
 		{"table/moment/tenure.go", "if m.reading >= reading {", "if true {"},

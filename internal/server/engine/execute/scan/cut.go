@@ -78,7 +78,7 @@ func (s *Scanner) BeginCut(cuts *Cuts, slot *paxos.Slot, env register.Env, user 
 		env: env, past: view.Past{Date: slot.When().Stored, Aside: s.Node.Table.NewAside()},
 		reading: reading{owed: map[string]bool{}, owedEarly: map[string]bool{}}, mirrored: map[string]bool{},
 	}
-	c.view = view.View{Slot: slot, Dater: s.Dater, Past: &c.past}
+	c.view = view.View{Slot: slot, Past: &c.past}
 	c.env.Dates = slot.Dates().Clone() // The slot's own goes on learning and forgetting.
 	cuts.list = append(cuts.list, c)
 	s.cuts.add(c, user, size)

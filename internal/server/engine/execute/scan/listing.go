@@ -70,7 +70,7 @@ type listing struct {
 func (s *Scanner) List(cuts *Cuts, slot *paxos.Slot, env register.Env, o *forward.Operation) (reply []byte, ended [][]byte) {
 	request := wire.NewReader(o.Op)
 	cursor := table.Position(request.Uint32())
-	l := listing{Scanner: s, view: view.View{Slot: slot, Dater: s.Dater}, env: env, filter: filterOf(o.Key)}
+	l := listing{Scanner: s, view: view.View{Slot: slot}, env: env, filter: filterOf(o.Key)}
 	l.detail = Detail(request.Byte())
 	next, ok := table.End, false
 	if id := request.Uvarint(); id == 0 {

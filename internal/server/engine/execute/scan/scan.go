@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/regrid/regrid/internal/server/engine/dating"
 	"github.com/regrid/regrid/internal/server/engine/limit"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
@@ -16,7 +15,6 @@ import (
 // Parts are what a Scanner works with.
 type Parts struct {
 	Node   *paxos.Node
-	Dater  *dating.Dater
 	Clock  *timing.Clock
 	Limits *limit.Limits
 	Random *rand.Rand

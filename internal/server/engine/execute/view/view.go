@@ -4,7 +4,6 @@ package view
 import (
 	"time"
 
-	"github.com/regrid/regrid/internal/server/engine/dating"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/register"
@@ -13,8 +12,7 @@ import (
 
 // View is one slot at one moment. It does not show what an open register has yet to seal.
 type View struct {
-	Slot  *paxos.Slot
-	Dater *dating.Dater
+	Slot *paxos.Slot
 	// Past is nil for the present.
 	Past *Past
 }
@@ -45,12 +43,10 @@ func (v View) Stored(key []byte, r table.Record) register.Stored {
 		return stored
 	}
 	then, now := r.When(), v.Slot.When()
-	inexact := !then.Exact && r.Timed()
 	stored.Head, stored.Parts = r.Head(), v.Slot.Registers().Parts(r)
 	stored.FirstBallot = r.FirstBallot()
 	stored.Age = now.Stored - then.Stored
-	stored.AgeLost = inexact && !v.Dater.Doubtful(v.Slot)
-	stored.AgeAwaited = inexact && !stored.AgeLost
+	stored.AgeLost = !then.Exact && r.Timed()
 	stored.Served = time.Duration(max(int32(now.Served-then.Served), 0)) * paxos.ServedStepMillis * time.Millisecond
 	if v.Past != nil {
 		stored.Age = max(v.Past.Date-then.Stored, 0)

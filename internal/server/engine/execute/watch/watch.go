@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/regrid/regrid/internal/fifo"
-	"github.com/regrid/regrid/internal/server/engine/dating"
 	"github.com/regrid/regrid/internal/server/engine/execute/view"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/limit"
@@ -48,7 +47,6 @@ func (w *watch) weight() int {
 // Parts are what a Keeper works with.
 type Parts struct {
 	Router *forward.Router
-	Dater  *dating.Dater
 	Clock  *timing.Clock
 	Limits *limit.Limits
 	Random *rand.Rand
@@ -87,7 +85,7 @@ type Slot struct {
 // Any reports whether the slot holds a watch.
 func (s *Slot) Any() bool { return len(s.watches) > 0 }
 
-func (k *Keeper) view(l *paxos.Leader) view.View { return view.View{Slot: l.Slot(), Dater: k.Dater} }
+func (k *Keeper) view(l *paxos.Leader) view.View { return view.View{Slot: l.Slot()} }
 
 // Count returns how many watches count toward Limits.Watches.
 func (k *Keeper) Count() int { return k.count }
