@@ -1,13 +1,17 @@
 #!/usr/bin/env bash
-# Has a released build write the data directories that formats_test.go opens.
+# Has a released build write the data directories and backups that formats_test.go opens.
 #
-#   make-format.sh BINARY FORMAT NODES OUT.tar.gz [BACKUP.jsonl.gz]
+#   make-format.sh BINARY FORMAT NODES OUT.tar.gz
+#   make-format.sh BINARY FORMAT 1 OUT.jsonl.gz     (an export of the same keys)
 #
 # Format 1 is from commit 7b7b6a5, 2 from cc079a9, 3 from 8df9e75, 4 from 80ced39, 5 from ed15fc2, 6 from f835d525, and 7 from 8cf0c54d.
 # format-N.tar.gz has one node. cluster-N.tar.gz has three, in n1 to n3, of which n3 has missed the last writes.
 # In format 5, those are sharded. backup-N.jsonl.gz is that release's export of one node. Needs redis-cli, and the ports 7411 to 7423.
 set -euo pipefail
-binary=$1 format=$2 nodes=$3 out=$4 backup=${5:-}
+binary=$1 format=$2 nodes=$3 out=$4
+# An import waits until its export is a quarter of the window old.
+window=24h
+[[ $out != *.jsonl.gz ]] || window=2m
 dir=$(mktemp -d) markers=$(mktemp -d -p /dev/shm) pids=()
 trap 'kill -9 "${pids[@]}" 2>/dev/null || true; rm -rf "$dir" "$markers"' EXIT
 
@@ -19,7 +23,7 @@ for n in $(seq "$nodes"); do
 		--peer-listen "127.0.0.1:742$n" --join "$(addresses 7420)" "${advertise[@]}" &
 	pids+=($!)
 done
-"$binary" init --addr "$(addresses 7410)" --retry-window 24h
+"$binary" init --addr "$(addresses 7410)" --retry-window $window
 
 ask() { redis-cli -e -p 7411 "$@"; }
 century=3153600000000 micros=$(date +%s%6N) millis=$(date +%s%3N)
@@ -89,7 +93,10 @@ if ((format >= 7)); then
 fi
 
 sleep 2
-[ -z "$backup" ] || "$binary" export --addr 127.0.0.1:7411 | gzip -9n >"$backup"
+if [[ $out == *.jsonl.gz ]]; then
+	"$binary" export --addr 127.0.0.1:7411 | gzip -9n >"$out"
+	exit
+fi
 kill -9 "${pids[@]}" 2>/dev/null || true
 wait
 root=$dir files=(n{1..3}/{data,identity})
