@@ -130,7 +130,7 @@ func (a *arrivals) waited(now time.Duration) time.Duration {
 // noteWaiting dates what the session holds back when its worker leaves it, and estimates the bytes of those requests.
 // Plain commands can wait for as long as they move, so only a few of them count.
 func (s *session) noteWaiting() (heldBytes int) {
-	if s.closed {
+	if s.hasReached(closed) {
 		return 0
 	}
 	a, now, held := &s.arrivals, s.worker.now, 0

@@ -165,10 +165,10 @@ func (s *Server) enforceLimit() {
 // relieveLargest goes through the connections that hold most, and refuses their unsent replies of reads. It spares those
 // whose memory is freed as their clients read; the visit that follows finds out whether they do. If the quota would
 // be spent without those, it closes the largest other one, and reports that.
-func (s *Server) relieveLargest() (closed bool) {
+func (s *Server) relieveLargest() (evicted bool) {
 	var spared int64
 	for _, h := range s.largestHolders() {
-		if closed || !s.heldQuota().spent() {
+		if evicted || !s.heldQuota().spent() {
 			break
 		}
 		h.socket.Do(func() {
@@ -180,11 +180,11 @@ func (s *Server) relieveLargest() (closed bool) {
 			} else if q.used-spared >= q.limit {
 				h.evict()
 				h.close()
-				closed = true
+				evicted = true
 			}
 		})
 	}
-	return closed
+	return evicted
 }
 
 // holder is a session, and the weight that it had when it was picked.
@@ -214,7 +214,7 @@ func (s *session) awaitsReading() bool {
 }
 
 func (s *session) evict() {
-	if !s.abandoned {
+	if !s.hasReached(abandoned) {
 		s.server.config.Log.Warn("closing a client that holds much memory, in half-sent commands or unread replies",
 			"client", s.addr, "bytes", s.weight())
 		s.server.evicted.Add(1)

@@ -59,7 +59,7 @@ func (s *Server) returnFootprint(bytes int) { s.footprints.ofTLS.Add(-int64(byte
 // countTLSBuffers counts their growth, or closes the session.
 func (s *session) countTLSBuffers() {
 	switch more := roomFactor*(s.socket.InputRoom()-handshakeRoom) - int(s.tlsBytes); {
-	case more <= 0 || s.closed:
+	case more <= 0 || s.hasReached(closed):
 	case s.server.places.grow(&s.place, int64(more), s.server.connectionLimit()) && s.server.takeFootprint(more):
 		s.tlsBytes += int32(more)
 	default:

@@ -54,7 +54,7 @@ func (s *session) run(input []byte) {
 	if !s.skipper.Active() {
 		s.arrivals.lookAhead(input, &s.worker.parser, s.worker.now)
 	}
-	for len(input) > 0 && !s.stalled() && !s.leaving {
+	for len(input) > 0 && !s.stalled() && !s.hasReached(leaving) {
 		if s.skipper.Active() {
 			input = s.skip(input)
 			if s.skipper.Active() {
@@ -111,7 +111,7 @@ func (s *session) skip(input []byte) []byte {
 }
 
 func (s *session) keep(rest []byte) {
-	if s.leaving || len(rest) > 0 && len(rest) == len(s.input) && &rest[0] == &s.input[0] {
+	if s.hasReached(leaving) || len(rest) > 0 && len(rest) == len(s.input) && &rest[0] == &s.input[0] {
 		return
 	}
 	// rest may lie in the old buffer, which therefore goes back last.

@@ -63,7 +63,7 @@ func (s *Server) enter(next phase) {
 // takesInput reports whether new commands are still run.
 func (s *session) takesInput() bool {
 	phase := s.server.phase()
-	return !s.leaving && !s.drained && (phase < closing || phase == closing && s.unrepeatable)
+	return s.stage == running && (phase < closing || phase == closing && s.unrepeatable)
 }
 
 // mayEndPipeline reports whether the connection is to close, and would be between pipelines of
@@ -81,7 +81,7 @@ func (s *session) drain() {
 	if left := s.heardAt + s.server.quietTime - s.worker.now; left > 0 {
 		s.after(left, func() {})
 	} else {
-		s.drained = true
+		s.reach(drained)
 		s.sendReplies()
 	}
 }

@@ -81,7 +81,7 @@ func (s *session) continueWait() {
 		req := &w.call.request
 		req.Kind, req.Status, req.Reply = engine.Read, failed.Status, append(req.Reply, failed.Reply...)
 		s.answerRequest(w.call)
-	case state != nil && (s.inputEnded || s.leaving || s.withdrawn || s.server.phase() != serving):
+	case state != nil && (s.inputEnded || s.hasReached(leaving) || s.withdrawn || s.server.phase() != serving):
 		s.answerError(w.call, errWaitCutShort)
 	default:
 		return
