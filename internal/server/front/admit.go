@@ -29,14 +29,11 @@ func (s *session) startsRequest(spec *command.Spec, args [][]byte) bool {
 var waitSpec = command.Lookup([]byte("reg.wait"))
 
 // admit judges the current command, or one of its keys, and returns the error with which to refuse it, if any.
-// If it sets s.waits, the command must be tried again.
-func (s *session) admit(cmd admission.Command) (refusal string) {
+// If it reports that it waits, the command must be tried again.
+func (s *session) admit(cmd admission.Command) (refusal string, waits bool) {
 	cmd.Newest, cmd.Cramped = s.arrivals.rest == 0, cmd.IsLarge() && s.server.heldQuota().halfSpent()
 	verdict := s.worker.admission.Admit(cmd)
-	if verdict == admission.Wait {
-		s.waits = true
-	}
-	return refusalFor(verdict)
+	return refusalFor(verdict), verdict == admission.Wait
 }
 
 // refusalFor is empty for a command that runs or waits.

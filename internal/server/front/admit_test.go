@@ -158,7 +158,7 @@ func TestAConnectionInLineIsServedThoughItHasFinishedSending(t *testing.T) {
 	c.sendRaw("GET a\r\n")
 	must(t, c.Conn.(*net.TCPConn).CloseWrite())
 	r.await("it to wait", func(stats.Stats) (waits bool) {
-		r.server.eachSession(func(s *session) { waits = waits || s.waits && s.inputEnded })
+		r.server.eachSession(func(s *session) { waits = waits || s.awaitsAdmission() && s.inputEnded })
 		return waits
 	})
 	r.release()

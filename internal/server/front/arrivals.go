@@ -163,7 +163,7 @@ func (s *session) noteWaiting() (heldBytes int) {
 		a.strictUntil = 0 // The next pipeline may be a bulk load.
 	}
 	switch {
-	case s.many != nil && s.waits:
+	case blockedBy[*manyKeys](s) && s.awaitsAdmission():
 		return fewCommands * admission.Overhead
 	case held == 0:
 		return 0

@@ -26,10 +26,14 @@ func (s *session) execute(args [][]byte) (taken bool) {
 	if s.native = spec != nil && spec.Native(); s.native {
 		s.arrivals.noteNative(s.arrivals.position())
 	}
-	var refusal string
-	if !s.startsRequest(spec, args) {
+	refusal, waits := "", false
+	if s.startsRequest(spec, args) {
+		refusal, waits = s.admit(admission.Command{Size: s.arrivals.size, HeldBack: s.arrivals.waited(s.worker.now), Retried: s.native})
+	} else {
 		s.worker.admission.Pass()
-	} else if refusal = s.admit(admission.Command{Size: s.arrivals.size, HeldBack: s.arrivals.waited(s.worker.now), Retried: s.native}); s.waits {
+	}
+	if waits {
+		s.block(unadmitted{})
 		return false
 	}
 	switch s.worker.counters.Commands++; {

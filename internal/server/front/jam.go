@@ -90,7 +90,10 @@ func (s *session) easeJam() {
 
 // refusalsAreDue reports whether some are owed, and all earlier commands have had their replies.
 func (s *session) refusalsAreDue() bool {
-	return s.jam.owed > 0 && !s.full && s.calls.length == 0 && s.many == nil && s.deferred == nil && s.wait == nil && s.job == nil && !s.opens()
+	if s.jam.owed == 0 || s.full || s.calls.length > 0 {
+		return false
+	}
+	return (s.blocker == nil || blockedBy[unadmitted](s)) && !s.opens()
 }
 
 func (s *session) takeAside() {

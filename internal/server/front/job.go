@@ -31,13 +31,13 @@ type waitingSince struct{}
 
 // replyLater answers the current command with the outcome of w.
 func (s *session) replyLater(w builtin.Work) *job {
-	s.job = &job{work: w, call: s.worker.calls.take(), command: arrival{s.arrivals.position(), s.arrivals.arrivedAt(s.worker.now)}}
-	s.enqueue(s.job.call, awaitingJob)
-	return s.job
+	j := &job{work: w, call: s.worker.calls.take(), command: arrival{s.arrivals.position(), s.arrivals.arrivedAt(s.worker.now)}}
+	s.enqueue(j.call, awaitingJob)
+	s.block(j)
+	return j
 }
 
-func (s *session) startJob() {
-	j := s.job
+func (s *session) startJob(j *job) {
 	if j.cancel != nil || s.inFlight > 0 && !j.shared {
 		return
 	}
@@ -69,10 +69,9 @@ func (s *session) startJob() {
 }
 
 func (s *session) cancelJob() {
-	if s.job != nil && s.job.cancel != nil {
-		s.job.cancel()
+	if j, ok := unblock[*job](s); ok && j.cancel != nil {
+		j.cancel()
 	}
-	s.job = nil
 }
 
 // execute runs a job's requests at once, and returns how many of the first ones

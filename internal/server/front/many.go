@@ -36,6 +36,8 @@ type manyKeys struct {
 	// since is when the command's wait began. If paused is set, the client itself has held it up.
 	since  time.Duration
 	paused bool
+	// unadmitted is set while admission has the next key wait.
+	unadmitted bool
 	// end follows the keys' calls in the line, and stands for the joined reply.
 	end *call
 
@@ -81,23 +83,24 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 	}
 	s.worker.counters.ByCommand[split.Each.Right].Calls++
 	split.Each.Key = bytes.Clone(split.Each.Key)
-	s.many = &manyKeys{
+	m := &manyKeys{
 		each: split.Each, total: len(split.Keys), lists: split.Lists, waiting: wire.NewReader(keys),
 		since: s.worker.now - s.arrivals.waited(s.worker.now),
 	}
-	s.continueManyKeys()
+	s.block(m)
+	s.continueManyKeys(m)
 }
 
 // continueManyKeys starts keys while there is room, and reports whether it did anything.
-func (s *session) continueManyKeys() (advanced bool) {
-	m := s.many
+func (s *session) continueManyKeys(m *manyKeys) (advanced bool) {
 	if m.paused {
 		m.since = s.worker.now
 	}
-	for !m.allStarted() && !s.lacksRoom() {
+	for !m.allStarted() && !m.unadmitted && !s.lacksRoom() {
 		// A command that has begun is not refused early.
-		switch refusal := s.admit(admission.Command{Size: len(m.each.Op), HeldBack: s.worker.now - m.since, Part: true}); {
-		case s.waits:
+		switch refusal, waits := s.admit(admission.Command{Size: len(m.each.Op), HeldBack: s.worker.now - m.since, Part: true}); {
+		case waits:
+			m.unadmitted = true
 			continue
 		case refusal != "":
 			m.waiting.Bytes()
@@ -110,7 +113,11 @@ func (s *session) continueManyKeys() (advanced bool) {
 	if m.paused = s.waitsForItself(); !m.allStarted() {
 		return advanced
 	}
-	s.many, m.waiting, m.end = nil, wire.Reader{}, s.worker.calls.take()
+	unblock[*manyKeys](s)
+	if m.unadmitted { // A read has failed while its next key waited. The next command takes that turn.
+		s.block(unadmitted{})
+	}
+	m.waiting, m.end = wire.Reader{}, s.worker.calls.take()
 	m.end.partOf = m
 	s.enqueue(m.end, encodedReply)
 	return true

@@ -159,7 +159,7 @@ func TestACommandWhoseKeysAwaitTheWindowRunsOnce(t *testing.T) {
 	}
 	c.sendRaw(encode("DEL "+strings.Join(numberedKeys(maxPipeline), " ")) + "GET b\r\n")
 	r.await("a key to wait", func(stats.Stats) (waits bool) {
-		r.server.eachSession(func(s *session) { waits = waits || s.waits && s.many != nil })
+		r.server.eachSession(func(s *session) { waits = waits || s.awaitsAdmission() && blockedBy[*manyKeys](s) })
 		return waits
 	})
 	r.release()
@@ -186,7 +186,7 @@ func TestKeysThatHaveWaitedTooLongAreRefused(t *testing.T) {
 	r.hold()
 	c.sendRaw(encode("DEL " + strings.Join(numberedKeys(maxPipeline+7), " ")))
 	r.awaitHeld(maxPipeline)
-	r.server.eachSession(func(s *session) { s.many.since -= time.Hour })
+	r.server.eachSession(func(s *session) { s.blocker.(*manyKeys).since -= time.Hour })
 	r.release()
 	c.expect(fmt.Sprintf("-UNKNOWN 7 of the %d keys failed (tryagain)...", maxPipeline+7))
 }
@@ -198,8 +198,8 @@ func TestClientThatReadsLateGetsAllItsKeys(t *testing.T) {
 	c.sendRaw(strings.Repeat(encode("MGET a"+strings.Repeat(" big", 15)), commands))
 	r.await("a backlog", func(s stats.Stats) bool { return s.BufferedBytes >= maxUnsentBytes && s.InFlight == 0 })
 	r.server.eachSession(func(s *session) {
-		if s.many != nil {
-			s.many.since -= time.Hour
+		if m, ok := s.blocker.(*manyKeys); ok {
+			m.since -= time.Hour
 		}
 	})
 	for range commands {

@@ -30,13 +30,15 @@ func (h feedHost) Dispatch(sockets []*poll.Socket, requests []*engine.Request) {
 // afterEarlier runs the rest of a command once the connection's earlier ones have their
 // replies, so that it sees what they did. Later ones wait until then.
 func (s *session) afterEarlier(rest func()) {
-	s.deferred = rest
+	s.block(deferred(rest))
 	s.runDeferred()
 }
 
 func (s *session) runDeferred() {
-	if rest := s.deferred; rest != nil && s.inFlight == 0 {
-		s.deferred = nil
+	if s.inFlight > 0 {
+		return
+	}
+	if rest, ok := unblock[deferred](s); ok {
 		rest()
 	}
 }
@@ -61,7 +63,8 @@ func (s *session) startWait(parsed command.Parsed) {
 			s.replyError(errTooManyWatched)
 			return
 		}
-		s.wait, w.call = w, s.worker.calls.take()
+		s.block(w)
+		w.call = s.worker.calls.take()
 		s.enqueue(w.call, awaitingJob)
 		if !w.timeUp {
 			s.after(parsed.Timeout, func() { w.timeUp = true })
@@ -69,8 +72,7 @@ func (s *session) startWait(parsed command.Parsed) {
 	})
 }
 
-func (s *session) continueWait() {
-	w := s.wait
+func (s *session) continueWait(w *wait) {
 	for w.inbox.Next() != nil {
 	}
 	switch state, failed := w.watcher.State(), w.watcher.Failure(); {
@@ -98,9 +100,8 @@ func appendVersioned(b []byte, state *feed.State, resp3 bool) []byte {
 }
 
 func (s *session) endWait() {
-	if s.wait != nil {
-		s.server.feeds.Leave(&s.wait.watcher)
-		s.wait = nil
+	if w, ok := unblock[*wait](s); ok {
+		s.server.feeds.Leave(&w.watcher)
 		s.stopTimer()
 	}
 }
