@@ -57,6 +57,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [cluster-port.md](cluster-port.md) | Each key once from `SCAN` and `DBSIZE`, for plain and cluster clients | |
 | [redis-tools.md](redis-tools.md) | What `INFO` and `SLOWLOG` say, and what that may cost | |
 | [front-packages.md](front-packages.md) | Moving the commands that name no register off the path of requests | |
+| [session-state.md](session-state.md) | One stage, one blocker and a transaction's own type, in place of a session's flags | |
 | [recipes.md](recipes.md) | A line for leases, a promo, and a shift's end | |
 
 ## Memory and disk
