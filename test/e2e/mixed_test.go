@@ -201,6 +201,7 @@ func TestNewNodesOfEitherReleaseJoinDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	old := previous.Binary(t, release.V7)
 	grid := found(t, local.Options{Nodes: 3, Binary: old}).With(binary)
+	defer grid.Kill() // The founders' clean-up does not know the nodes that are added.
 	plant(t, grid.Nodes[0])
 	restartOn(t, grid, grid.Nodes[0], binary)
 	for _, program := range []string{old, binary} {
@@ -245,18 +246,25 @@ func TestRelease7GetsItsAnswersAboutOldHeads(t *testing.T) {
 			insist(t, addr, fmt.Sprintf("SET {%d}%s v PXAT %d", tag, name, end.UnixMilli()), "OK")
 		}
 	}
+	rebootOn := func(programs ...string) {
+		powerCut(t, grid)
+		time.Sleep(outage)
+		for i, node := range grid.Nodes { // Under the same boot id, a node would know how long that was.
+			dir := t.TempDir()
+			writeFile(t, dir, "boot", dir)
+			node.Binary = programs[i]
+			withMounts(t, node, "mount --bind "+filepath.Join(dir, "boot")+" /proc/sys/kernel/random/boot_id")
+		}
+		heal(t, grid)
+	}
 	plantEach("old")
-	powerCut(t, grid)
-	startOn(t, seven, grid.Nodes...)
-	heal(t, grid)
+	rebootOn(seven, seven, seven)
 	operate(t, grid, "upgrade", "finish")
 	plantEach("new")
-
-	powerCut(t, grid)
-	time.Sleep(outage)
-	grid.Nodes[2].Binary = binary
-	heal(t, grid)
+	rebootOn(seven, seven, binary)
 	for tag := range tags {
-		insist(t, addr, fmt.Sprintf("PEXPIREAT {%d}new %d LT", tag, end.Add(outage/2).UnixMilli()), "0")
+		eventually(t, "a time between the two ends is known to be later", func() bool {
+			return say(t, plain, addr, fmt.Sprintf("PEXPIRE {%d}new %d LT", tag, (time.Until(end)+outage/2).Milliseconds())) == "0"
+		})
 	}
 }
