@@ -41,7 +41,7 @@ No command writes such a head any more, so the simulator's stories plant them (`
 
 | Trap | What was done |
 |---|---|
-| A finished release 7 can hold old heads, asks about them, and waits for every answer | It gets an empty one. `TestRelease7GetsItsAnswersAboutOldHeads` has the real binaries: without the answer, no expiry of such a slot goes by the time of day after a power cut. The trial answered answers too, which two nodes could have kept up for ever. |
+| A finished release 7 can hold old heads, asks about them, and waits for every answer | It gets an empty one. `TestRelease7GetsItsAnswersAboutOldHeads` has the real binaries: without the answer, new expiries of such a slot keep two ends after a power cut. Its first form passed either way, since its power cuts kept the boot id. With real reboots it failed without the answer in one run of two, probably because release 7 can also learn of the outage from a member's book. `TestRelease7GetsAnAnswerAboutOldHeads` has no such race. The trial answered answers too, which two nodes could have kept up for ever. |
 | There was no fixture of format 7, and none of any backup | They came first. |
 | The store took "older than `release.Oldest`" to mean "from before format 5" | The trial missed this, and its fixtures opened all the same. Each start on a file of format 5 or 6 would have forgotten its incarnations, and put the disk in doubt. A unit test of the store showed it. `predatesPast` now asks for the format itself. |
 | A node can be stopped amid a finish to version 6, whose last calls are gone | Such a finish counts as overtaken. Otherwise it would refuse the raise to 7. |
