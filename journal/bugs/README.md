@@ -625,6 +625,7 @@ In the order of their names.
 - [A stock ioredis loses its prefix in an outage](stock-ioredis-loses-its-prefix-in-an-outage.md)
 - [The packages ended a subscription that began in an outage](packages-end-subscriptions-in-an-outage.md)
 - [node-redis lost or kept a listener](node-redis-loses-a-listener.md)
+- [A subscriber that ioredis had given up told old states](replaced-subscriber-tells-old-states.md)
 - [`regrid dev` and the fault run killed a node that was stopping as it should](stop-is-killed-while-it-drains.md)
 - [Stopped, empty newcomers replaced the sound disks](stopped-newcomer-replaces-a-sound-disk.md)
 - [Two stories failed with sixteen shards](stories-fail-with-sixteen-shards.md)

@@ -55,6 +55,26 @@ const reached = new WeakSet();
 /** The family for the subscriber that a Cluster of ours is making. Older versions of ioredis do not pass it on. @type {unknown} */
 let subscribersFamily;
 
+/** The subscriber that each of a Cluster's subscribing commands was last sent to. @type {WeakMap<object, unknown>} */
+const sentTo = new WeakMap();
+
+/**
+ * A Cluster would credit the confirmation of a subscriber that it has given up to the next, which lacks that change.
+ * After this error it sends the caller's commands again, and restores its subscriptions as before.
+ * @param {any} owner @param {any} subscriber
+ */
+function confirmOnlyWhilePresent(owner, subscriber) {
+  const send = subscriber.sendCommand.bind(subscriber);
+  subscriber.sendCommand = (/** @type {any} */ command, /** @type {unknown[]} */ ...rest) => {
+    if (command.name.endsWith("subscribe") && !sentTo.has(command)) {
+      const { resolve } = command;
+      command.resolve = (/** @type {unknown} */ reply) => (sentTo.get(command) === owner.subscriber ? resolve(reply) : command.reject(new Error("Connection is closed.")));
+    }
+    sentTo.set(command, subscriber);
+    return send(command, ...rest);
+  };
+}
+
 function reachIntoClients() {
   wrap("Redis", "parseOptions", (client, parse, ...args) => {
     parse(...args);
@@ -107,11 +127,7 @@ function reachIntoClients() {
     const { subscriber } = owner;
     const { host, port, family } = subscriber?.options ?? {};
     if (!diversionOf(family)) return;
-    // These restore the subscriptions. A Cluster would credit a late confirmation to its next subscriber, and forget them.
-    for (const { command } of subscriber.offlineQueue.toArray()) {
-      const { resolve } = command;
-      command.resolve = (/** @type {unknown} */ reply) => (owner.subscriber === subscriber ? resolve(reply) : command.reject(new Error("replaced")));
-    }
+    confirmOnlyWhilePresent(owner, subscriber);
     const report = (/** @type {Error} */ error) => owner.emitter.emit("node error", error, `${host}:${port}`);
     subscriber.on("error", report).on("connect", () => {
       subscriber.stream.report = report;

@@ -113,6 +113,7 @@ export class GridSocket extends Duplex {
   /** @param {() => void} done */
   _final(done) {
     this.#session.over = true;
+    this.#subscriber.retire();
     this.#schedule();
     done();
   }
@@ -134,7 +135,7 @@ export class GridSocket extends Duplex {
 
   #stopListening() {
     this.#listeningLink.close();
-    this.#mirrors.bequeath();
+    this.#subscriber.retire();
   }
 
   /** @param {Buffer} replies */

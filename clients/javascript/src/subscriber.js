@@ -57,6 +57,7 @@ export class Subscriber {
   /** Commands and listening take turns on the link. */
   #turn = Promise.resolve();
   #listening = false;
+  #retired = false;
   /** Whether the turn is spent waiting for a message, and whether a command wants it. */
   #idle = false;
   #wanted = false;
@@ -103,6 +104,12 @@ export class Subscriber {
     if (!this.#listening) this.#listen().catch(this.#audience.fail);
   }
 
+  /** Leaves what the caller has to the client's next socket, which may be telling newer states already. Commands are still answered. */
+  retire() {
+    if (!this.#retired) this.#mirrors.bequeath();
+    this.#retired = true;
+  }
+
   /** Ends every subscription without a word. */
   reset() {
     return this.#cutIn(async () => {
@@ -128,6 +135,7 @@ export class Subscriber {
 
   /** Leaves out what the caller has already, or has not subscribed to. */
   #tellNews() {
+    if (this.#retired) return;
     for (const [channel, { family, key, version, push }] of this.#news) {
       this.#news.delete(channel);
       if (!this.#keys[family].has(key) || this.#told.get(channel) === version) continue;

@@ -343,6 +343,40 @@ test("sockets", async (t) => {
     await until(() => heard.length > 0);
   });
 
+  await check("a subscriber that a Cluster has given up tells no state behind its successor's", async (t, relay, address, key) => {
+    const [client, heard] = [closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce({}, patient))), []];
+    await client.on("pmessage", (_pattern, _key, state) => heard.push(state)).psubscribe(`{${key}}*`);
+    await direct.set(`{${key}}`, "v");
+    await until(() => heard.length > 0);
+    let release;
+    const released = new Promise((resolve) => (release = resolve));
+    await new Promise((listed) => {
+      relay.gate = (sent) => sent.includes("psubscribe") && (listed(), released);
+      client.subscriber.selectSubscriber();
+    });
+    relay.gate = () => {};
+    const ended = next(client.subscriber.getInstance(), "end");
+    client.subscriber.selectSubscriber();
+    await direct.del(`{${key}}`);
+    await until(() => !heard.at(-1).includes(" "));
+    release();
+    await ended;
+    assert.doesNotMatch(heard.at(-1), / v$/);
+  });
+
+  await check("a pattern that a Cluster adds as it gives its subscriber up is followed by the next", async (t, relay, address, key) => {
+    const [client, heard] = [closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce({}, patient))), []];
+    await client.on("pmessage", (_pattern, name) => heard.push(name)).subscribe(key);
+    relay.gate = (sent) => {
+      if (!sent.includes("psubscribe")) return;
+      relay.gate = () => {};
+      client.subscriber.selectSubscriber();
+    };
+    await client.psubscribe(`{${key}}*`);
+    await direct.set(`{${key}}`, "v");
+    await until(() => heard.length > 0);
+  });
+
   await check("a wait ends with its time, and with its key's", async (_t, _relay, _address, key) => {
     const registers = forIORedis.registers(direct);
     const { version } = await registers.set(key, "1");
