@@ -199,7 +199,7 @@ func TestASlowOwnerServesNoOldExpiryPastItsDeadline(t *testing.T) {
 		l := w.plantOldLocks()
 		w.cutPower()
 		w.awaitHealth()
-		w.follower().machine.kill(false)
+		w.follower().kill(false)
 		w.restartRunning()
 		w.owner().clock.skew = -time.Hour
 		w.runFor(l.end + time.Second - w.now)
