@@ -193,6 +193,11 @@ func (c *call) appendTo(dst []byte) []byte {
 
 // receive ends an attempt with a copy of a reply in the connection's buffer.
 func (c *call) receive(v resp.Value) {
+	c.keep(v)
+	c.finish(nil)
+}
+
+func (c *call) keep(v resp.Value) {
 	if c.refusedStep != nil && v.Kind == resp.Error {
 		v.Bytes = c.refusedStep
 	}
@@ -204,7 +209,6 @@ func (c *call) receive(v resp.Value) {
 			c.elems[i] = elem.Clone()
 		}
 	}
-	c.finish(nil)
 }
 
 // refusal returns an error reply with its code as the first word.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/internal/courier"
 	"github.com/regrid/regrid/internal/routing"
 )
 
@@ -26,12 +27,15 @@ type Client struct {
 	routes  atomic.Pointer[routes]
 	// stale asks for an early refresh of the routes.
 	stale chan struct{}
-	// used is set if a call was made since the last refresh.
+	// used is set if a call has gone over TCP since the last refresh.
 	used atomic.Bool
 	// rider is a question for news that awaits a call to travel with.
 	rider atomic.Pointer[call]
 	// changes counts the times that a node has gone down or come up.
 	changes atomic.Uint64
+
+	// courier is nil if no call may go as a datagram.
+	courier *courier.Courier
 
 	// born is the zero of the clocks of budget and of each connection's patience.
 	born       time.Time
@@ -62,6 +66,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.channels.init()
 	c.errands.init()
 	c.ids.init(time.Now())
+	c.courier = c.newCourier()
 	c.routes.Store(&routes{})
 	c.install(&routing.Table{})
 	if err := c.reach(ctx); err != nil {
@@ -71,6 +76,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if !config.NoDiscovery {
 		go c.keepRoutes()
 	}
+	c.startCourier(ctx)
 	return c, nil
 }
 

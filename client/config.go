@@ -18,8 +18,11 @@ import (
 type Config struct {
 	// Addrs are the client addresses of some nodes. The rest are discovered.
 	Addrs []string
-	// NoDiscovery keeps to Addrs, for a cluster behind a proxy or a tunnel.
+	// NoDiscovery keeps to Addrs and to TCP, for a cluster behind a proxy or a tunnel.
 	NoDiscovery bool
+	// NoDatagrams sends every call over TCP. Otherwise a lone call that fits one packet
+	// goes as a sealed UDP datagram, where those pass. That costs a node far less.
+	NoDatagrams bool
 	// NoDetours sends each call to its key's owner even while that is behind the other nodes, or a hot
 	// key makes it far busier. Otherwise some of its calls then go through other members, which relieves it.
 	NoDetours bool
@@ -28,7 +31,7 @@ type Config struct {
 	TLS *tls.Config
 	// Username is a name in the cluster's users.acl. A role's password needs none.
 	Username, Password string
-	// PasswordFunc, if set, gives the password for each new connection, so that it
+	// PasswordFunc, if set, gives the password for each login, so that it
 	// can change while the client runs. It must be safe for concurrent use.
 	PasswordFunc func(context.Context) (string, error)
 
@@ -40,7 +43,7 @@ type Config struct {
 	// A node that has lately been slow is given longer.
 	Silence time.Duration
 
-	// MaxNodes bounds the nodes in use, each over one connection. In a larger
+	// MaxNodes bounds the nodes in use over TCP, each by one connection. In a larger
 	// cluster up to half are the owners that this client calls most. The
 	// others are picked at random, and forward.
 	// Default 16, at most 255.

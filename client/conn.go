@@ -54,6 +54,7 @@ type conn struct {
 	failure   error
 	// sinceNews counts the calls that were sent since the last question for news.
 	sinceNews int
+	linger    linger
 }
 
 func newConn(n *node, replacement bool) *conn {
@@ -193,6 +194,7 @@ func (c *conn) run() {
 	if c.context.stop != nil {
 		c.context.stop()
 	}
+	c.linger.stop()
 	c.failure = err
 	c.evict(err)
 }
@@ -209,10 +211,14 @@ func (c *conn) serve() error {
 	}
 	c.socket = socket
 	c.greeted.Store(true)
-	defer c.node.client.catalogs.partings.Add(1)
 	c.node.answered()
 	go c.write()
-	return c.read(reader)
+	c.startLingering()
+	err = c.read(reader)
+	if !errors.Is(context.Cause(c.life), errIdle) {
+		c.node.client.catalogs.partings.Add(1)
+	}
+	return err
 }
 
 // open returns a connection that closes when life ends.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -67,7 +68,8 @@ func TestPasswordFuncIsAskedForEachConnection(t *testing.T) {
 	}
 }
 
-func TestOnlyTheStandardLibraryIsLinked(t *testing.T) {
+// The standard library has ChaCha20-Poly1305 only for itself.
+func TestOnlyGosOwnLibrariesAreLinked(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", "-f", "{{with .Module}}{{.Path}}{{end}}", ".").Output()
 	must(t, err)
 	modules := strings.Fields(string(out))
@@ -75,7 +77,7 @@ func TestOnlyTheStandardLibraryIsLinked(t *testing.T) {
 		t.Fatal("go list named no module")
 	}
 	for _, module := range modules {
-		if module != "github.com/regrid/regrid" {
+		if !slices.Contains([]string{"github.com/regrid/regrid", "golang.org/x/crypto", "golang.org/x/sys"}, module) {
 			t.Errorf("the client links %s", module)
 		}
 	}

@@ -7,11 +7,17 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 )
 
-// attempt sends the call to a node, and to another as well if that goes silent. It leaves
-// the reply or the failure in the call, and returns the node that gave it.
-func (op *operation) attempt(ctx context.Context) *node {
+// attemptByTCP is attempt, over connections.
+func (op *operation) attemptByTCP(ctx context.Context) *node {
+	n := op.firstAndHedges(ctx)
+	op.asked = n.addr
+	return n
+}
+
+func (op *operation) firstAndHedges(ctx context.Context) *node {
 	first := op.opened
 	if first == nil {
+		op.client.noteUse()
 		n := op.client.pick(op.slot, op.avoid)
 		if op.toOwner = false; op.avoid == nil {
 			n = op.client.goRound(op.call, n)

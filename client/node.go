@@ -28,6 +28,9 @@ type node struct {
 	shared atomic.Pointer[conn]
 	detour routing.Detour
 
+	// idledAt, unless zero, is when a connection was last closed for being idle.
+	idledAt atomic.Int64
+
 	mu       sync.Mutex
 	redial   routing.Redial
 	patience routing.Patience
@@ -87,7 +90,7 @@ func (n *node) connect() *conn {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	c, now := n.shared.Load(), time.Since(n.client.born)
-	if c != nil && (c.life.Err() == nil || !n.redial.Due(now)) {
+	if c != nil && (c.life.Err() == nil || !n.redial.Due(now) && !errors.Is(context.Cause(c.life), errIdle)) {
 		return c
 	}
 	return n.dial(now, false)

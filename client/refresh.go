@@ -142,6 +142,9 @@ func (c *Client) install(table *routing.Table) {
 		r.weighed.Store(c.weigh(r, w.loads))
 	}
 	c.routes.Store(r)
+	if c.courier != nil {
+		c.courier.SetTable(table)
+	}
 	for _, n := range old.nodes {
 		if nodes[n.addr] == nil {
 			n.retire(errRetired)

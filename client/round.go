@@ -76,6 +76,7 @@ func (r *round) run(ctx context.Context, c *Client) {
 		return
 	}
 	defer c.calls.leave(len(r.ops))
+	c.noteUse()
 	r.identify(c)
 	r.send(c)
 	r.await(ctx)

@@ -35,7 +35,7 @@ func (op *operation) placeID(ctx context.Context) error {
 	if !op.mayMove() {
 		return nil
 	}
-	ask := operation{call: command(plain, "REG.RESOLVE", op.key).word(farID), client: op.client, retryUntil: op.retryUntil}
+	ask := operation{call: command(plain, "REG.RESOLVE", op.key).word(farID), client: op.client, retryUntil: op.retryUntil, alone: op.alone}
 	defer ask.free()
 	ask.deadline = op.deadline
 	err := ask.persist(ctx)

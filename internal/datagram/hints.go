@@ -2,8 +2,7 @@ package datagram
 
 import (
 	"encoding/binary"
-
-	"github.com/zeebo/xxh3"
+	"hash/crc32"
 )
 
 // Name stands for a node or a zone in hints. Two that share one cost only a detour. Zero is none.
@@ -15,7 +14,7 @@ func NodeName(addr string) Name { return nameOf("node " + addr) }
 // ZoneName names all nodes of a zone.
 func ZoneName(zone string) Name { return nameOf("zone " + zone) }
 
-func nameOf(text string) Name { return max(Name(xxh3.HashString(text)), 1) }
+func nameOf(text string) Name { return max(Name(crc32.ChecksumIEEE([]byte(text))), 1) }
 
 // MaxAway bounds Hints.Away.
 const MaxAway = 8

@@ -11,6 +11,8 @@ const (
 	replyHead    = replyNonceAt + nonceSize
 	// noticeSize is that of the reply to a ticket that does not open, which cannot be sealed.
 	noticeSize = 1 + nonceSize
+	// ReplyOverhead is the most that a reply has beside its body.
+	ReplyOverhead = replyHead + 1 + stampSize + maxHintsSize + tagSize
 )
 
 // Status says what became of a request.
@@ -62,7 +64,7 @@ func AppendReply(dst []byte, request *Nonce, r *Reply, room int) []byte {
 		dst = append(dst, r.Body...)
 	default:
 		dst[start+replyHead] = byte(TooLong)
-		dst = binary.LittleEndian.AppendUint32(dst, uint32(replyHead+1+stampSize+maxHintsSize+len(r.Body)+tagSize))
+		dst = binary.LittleEndian.AppendUint32(dst, uint32(ReplyOverhead+len(r.Body)))
 	}
 	return dst[:len(dst)+tagSize]
 }

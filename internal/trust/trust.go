@@ -1,5 +1,5 @@
 // Package trust is the part of a cluster's credentials that a client needs. Like
-// everything that the Go client links, it uses only the standard library.
+// everything that the Go client links, it uses only Go's own libraries.
 package trust
 
 import (

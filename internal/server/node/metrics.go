@@ -152,6 +152,7 @@ func (n *Node) collectClients(out metrics) {
 	for prefix, count := range s.Errors {
 		out <- prometheus.MustNewConstMetric(failures, prometheus.CounterValue, float64(count), prefix)
 	}
+	gauge(out, "clients_fallen_back", n.front.Fallbacks(), "Connections whose clients have found that their datagrams do not pass.")
 	collectDatagrams(out, n.front.HasDatagrams(), s.Datagrams)
 	waits := describe("command_seconds", "Time from reading a command to having its reply.", "kind")
 	out <- latency(waits, "read", s.Reads)

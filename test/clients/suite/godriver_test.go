@@ -116,6 +116,7 @@ func (c *driven) open(ctx context.Context, r request) (err error) {
 	c.password.Store(r.Password)
 	c.Client, err = client.Dial(ctx, client.Config{
 		Addrs: []string{r.Addr}, NoDiscovery: r.NoDiscovery, RetryFor: time.Duration(r.Timeout) * time.Millisecond,
+		NoDatagrams:  true, // The proxies carry only TCP, and their scripts would take a knock for a connection.
 		PasswordFunc: func(context.Context) (string, error) { return c.password.Load().(string), nil },
 	})
 	return err

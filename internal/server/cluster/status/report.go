@@ -28,6 +28,7 @@ type Report struct {
 	Disk           Disk        `json:"disk,omitzero"`
 	Memory         Memory      `json:"memory,omitzero"`
 	Credentials    Credentials `json:"credentials,omitzero"`
+	Datagrams      Datagrams   `json:"datagrams,omitzero"`
 	// Generation is how it would notice a revert with memory. Releases before 6 leave it out.
 	Generation generation.Source `json:"generation,omitzero"`
 	// Finishing says that an upgrade finish has begun here, so that the node cannot go back.

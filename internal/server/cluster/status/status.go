@@ -102,6 +102,7 @@ type Node struct {
 	Disk           Disk              `json:"disk,omitzero"`
 	Memory         Memory            `json:"memory,omitzero"`
 	Credentials    Credentials       `json:"credentials,omitzero"`
+	Datagrams      Datagrams         `json:"datagrams,omitzero"`
 	Generation     generation.Source `json:"generation,omitzero"`
 	Shards         int               `json:"shards,omitempty"`
 	Benched        bool              `json:"benched,omitempty"`
@@ -171,6 +172,7 @@ func (s Survey) Status() *Status {
 	st.HotKeys, st.Peaks = hottest(st.HotKeys), highest(st.Peaks)
 	st.Problems, st.Notes = s.problems(st), append(s.notes(st), st.upgradeNotes()...)
 	st.Notes = append(st.Notes, s.portNotes(st)...)
+	st.Notes = append(st.Notes, datagramNotes(st)...)
 	st.Notes = append(st.Notes, s.prefixNotes(st)...)
 	st.Healthy = len(st.Problems) == 0
 	return st
@@ -234,6 +236,7 @@ func (s Survey) nodes() []Node {
 			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
 			line.NewestProtocol, line.Finishing = r.NewestProtocol, r.Finishing
 			line.Memory, line.Credentials, line.Shards, line.SkewSeconds = r.Memory, r.Credentials, r.Shards, r.SkewSeconds
+			line.Datagrams = r.Datagrams
 			line.Benched, line.ClocksSplit = r.Benched, r.ClocksSplit
 			line.Generation = r.Generation
 			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)

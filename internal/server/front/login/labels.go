@@ -73,6 +73,9 @@ func noteCapabilities(c Client, args [][]byte) {
 	if has("listing") {
 		c.Profile().HearsOfListings = true
 	}
+	if has("fallback") || has("no-fallback") {
+		c.SetFallback(has("fallback"))
+	}
 	if has("release") {
 		builtin.Int(c, int64(release.Current))
 	} else {

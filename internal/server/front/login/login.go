@@ -33,6 +33,8 @@ type Client interface {
 	Subscribed() bool
 	// TakePlace counts the connection as the user's, unless that has its share of them.
 	TakePlace(*acl.User) bool
+	// SetFallback says whether the connection stands in for datagrams that do not pass.
+	SetFallback(bool)
 	// Become makes it one of these users.
 	Become(*acl.User, *acl.Users)
 	SetRESP3(bool)

@@ -1,0 +1,96 @@
+package courier
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/routing"
+)
+
+// This file chooses the node for an attempt. All of it needs mu.
+
+// way is how an attempt can go.
+type way uint8
+
+const (
+	byDatagram way = iota
+	byTCP
+	// notYet is for when no peer is open, and an examination has to tell why.
+	notYet
+	// noWay is for when the slot's nodes answer by neither transport.
+	noWay
+)
+
+// choose prefers any peer to avoid, which may be nil. It has those examined that it would have liked to use.
+func (c *Courier) choose(slot uint16, avoid *peer, now time.Duration) (*peer, way) {
+	if c.tickets.due(now) {
+		c.wantTicket(now)
+	}
+	if c.tickets.current == nil {
+		return nil, byTCP
+	}
+	v, avoided := c.view.Load(), gone
+	if avoid != nil {
+		avoided = avoid.place
+	}
+	best := v.peers[c.sender.Pick(slot, avoided, now)]
+	if best.state == open {
+		return best, byDatagram
+	}
+	c.examine(best, now)
+	switch {
+	case best.state == blocked || best.shared:
+		return nil, byTCP
+	case c.inState[open] > 0:
+		return c.forwarder(slot, avoid, now), byDatagram
+	case c.inState[blocked] > 0 || !c.begun:
+		return nil, byTCP
+	}
+	// One that is no member is asked too, in case only the members are out of this client's reach.
+	c.examine(v.peers[rand.N(len(v.peers))], now)
+	found := noWay
+	for _, member := range v.index.Members(slot) {
+		if c.examine(v.peers[member], now); !v.peers[member].exam.absent {
+			found = notYet
+		}
+	}
+	return nil, found
+}
+
+// forwarder returns an open peer, of which there is one: if possible a member of the slot, and one that is not away.
+func (c *Courier) forwarder(slot uint16, avoid *peer, now time.Duration) *peer {
+	v := c.view.Load()
+	isOther := func(p *peer) bool { return p.state == open && p != avoid }
+	serves := func(p *peer) bool { return isOther(p) && !c.sender.Away(p.place, now) }
+	for _, member := range v.index.Members(slot) {
+		if serves(v.peers[member]) {
+			return v.peers[member]
+		}
+	}
+	start := rand.N(len(v.peers))
+	for _, fits := range [...]func(*peer) bool{serves, isOther} {
+		for _, part := range [...][]*peer{v.peers[start:], v.peers[:start]} {
+			if i := slices.IndexFunc(part, fits); i >= 0 {
+				return part[i]
+			}
+		}
+	}
+	return avoid
+}
+
+// goRound returns another member at times, if p is the slot's owner and is behind the others.
+func (c *Courier) goRound(slot uint16, p *peer, now time.Duration) (to *peer, toOwner bool) {
+	v := c.view.Load()
+	members := v.index.Members(slot)
+	if c.config.NoDetours || members[0] != p.place {
+		return p, false
+	}
+	to = routing.GoRound(p, nil, len(members), func(i int) *peer {
+		if c.sender.Away(members[i], now) {
+			return nil
+		}
+		return v.peers[members[i]]
+	})
+	return to, to == p
+}

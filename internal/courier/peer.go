@@ -1,0 +1,104 @@
+package courier
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/internal/routing"
+)
+
+// state says whether a peer gets calls. Only a probe that is answered in full opens one.
+type state uint8
+
+const (
+	// shut is a peer that has not been probed, or has since left an attempt unanswered. Its calls go through others, or wait.
+	shut state = iota
+	open
+	// blocked is one whose calls go by TCP.
+	blocked
+	states
+)
+
+const (
+	// From crowd open calls, a connection's shared packets cost less than a datagram each.
+	crowd = 8
+	// A peer counts as crowded once crowdedReplies more of its prompt replies have found a crowd than have not. So a
+	// pile behind one stall costs no handshake. Its calls then take TCP for crowdLasts.
+	crowdedReplies, crowdLasts = 256, 250 * time.Millisecond
+	// mostCalls bounds the calls with attempts in flight, so that their replies fit the socket's buffer. More take TCP.
+	mostCalls = 128
+
+	// While a peer can get no datagrams at all, one call in each askGap looks whether that has changed.
+	askGap = 10 * time.Millisecond
+
+	// gone is the place of a peer that has left the table.
+	gone = -1
+)
+
+// peer is what a Courier knows of one node. The Courier's mu guards it.
+type peer struct {
+	// name is the address in the table, and place its index there.
+	name  string
+	place int
+	// shared is set if other nodes have that address too. A datagram could reach any of them, so it gets none.
+	shared bool
+
+	state state
+	// addr is where a probe has last been answered, and run is that of the node's stamps.
+	addr netip.AddrPort
+	run  uint64
+
+	// awaited counts the attempts in flight.
+	awaited  int
+	crowding int
+	// Until tcpUntil, the calls for its slots go by TCP. That is read without mu, which a busy client's calls so never take.
+	tcpUntil atomic.Int64
+	detour   routing.Detour
+
+	exam exam
+}
+
+// setState needs mu.
+func (c *Courier) setState(p *peer, s state, now time.Duration) {
+	if p.state == s {
+		return
+	}
+	if p.place != gone {
+		c.inState[p.state]--
+		c.inState[s]++
+	}
+	p.state = s
+	p.exam.restart(now)
+	if s != shut {
+		c.announce()
+	}
+}
+
+// shut takes calls away from an open peer. It needs mu.
+func (c *Courier) shut(p *peer, now time.Duration) {
+	if p.state == open {
+		c.setState(p, shut, now)
+	}
+}
+
+// shutAll needs mu.
+func (c *Courier) shutAll(now time.Duration) {
+	for _, p := range c.view.Load().peers {
+		c.shut(p, now)
+	}
+}
+
+// countCrowd is for each prompt reply.
+func (p *peer) countCrowd(now time.Duration) {
+	if p.awaited <= crowd {
+		p.crowding = max(p.crowding-1, 0)
+	} else if p.crowding = min(p.crowding+1, crowdedReplies); p.crowding == crowdedReplies {
+		p.tcpUntil.Store(int64(now + crowdLasts))
+	}
+}
+
+// Detour implements routing.Member, as does Load.
+func (p *peer) Detour() *routing.Detour { return &p.detour }
+
+func (p *peer) Load() (awaited int, ready bool) { return p.awaited, p.state == open }

@@ -1,0 +1,14 @@
+//go:build !linux
+
+package courier
+
+import (
+	"net"
+	"net/netip"
+)
+
+// Elsewhere than on Linux, a killed node shows by its silence.
+
+func askForBounces(*net.UDPConn) {}
+
+func takeBounces(*net.UDPConn, func(netip.AddrPort)) int { return 0 }

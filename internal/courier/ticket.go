@@ -1,0 +1,93 @@
+package courier
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/regrid/regrid/internal/datagram"
+	"github.com/regrid/regrid/internal/routing"
+)
+
+const (
+	// mostPackets is how many are sealed under one ticket, give or take a renewal. Their random nonces then collide once in 2^37 tickets.
+	mostPackets = 1 << 30
+	// renewWithin spreads the clients' logins. A ticket lasts for hours after replies first ask for its renewal.
+	renewWithin = time.Hour
+	// The pauses between requests for a ticket double up to lastPause, and so do those between probes of a blocked peer.
+	lastPause = time.Minute
+)
+
+// tickets has the ticket in use, and says when to get another. The Courier's mu guards it.
+type tickets struct {
+	current *datagram.Ticket
+	packets int
+	// refused is set once a node has not taken it. renewAt, unless zero, is when to replace it anyway.
+	refused bool
+	renewAt time.Duration
+	// refuser is the address of the last node to refuse it, until that has been asked for another.
+	refuser string
+
+	asking bool
+	// asked counts the recent requests, and nextAsk is the earliest time for another.
+	asked   int
+	nextAsk time.Duration
+}
+
+func (t *tickets) use() *datagram.Ticket {
+	t.packets++
+	return t.current
+}
+
+func (t *tickets) due(now time.Duration) bool {
+	return t.current == nil || t.refused || t.packets >= mostPackets || t.renewAt != 0 && now >= t.renewAt
+}
+
+func (t *tickets) renewSoon(ticket *datagram.Ticket, now time.Duration) {
+	if ticket == t.current && t.renewAt == 0 {
+		t.renewAt = now + 1 + rand.N(renewWithin)
+	}
+}
+
+// wantTicket asks for one, unless it is too soon. It needs mu.
+func (c *Courier) wantTicket(now time.Duration) {
+	t := &c.tickets
+	if t.asking || now < t.nextAsk {
+		return
+	}
+	if now > t.nextAsk+2*lastPause {
+		t.asked = 0
+	}
+	t.asking = true
+	go c.fetchTicket(t.refuser)
+	t.refuser = ""
+}
+
+func (c *Courier) fetchTicket(from string) {
+	var ticket *datagram.Ticket
+	reply, err := c.config.Ticket(c.life, from)
+	if err == nil {
+		ticket, err = datagram.ParseTicket(reply)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer c.announce()
+	t, now := &c.tickets, c.now()
+	// A ticket that is granted and then refused counts too, so that one odd node cannot cause login after login.
+	t.asking, t.nextAsk = false, now+routing.Jitter(routing.Doubled(routing.FirstRedial, t.asked, lastPause))
+	t.asked++
+	if err == nil && c.socket.conn == nil {
+		err = c.openSocket(now)
+	}
+	switch {
+	case err == nil:
+		*t = tickets{current: ticket, asked: t.asked, nextAsk: t.nextAsk}
+		for _, p := range c.view.Load().peers {
+			p.exam.nextAt = 0
+		}
+		c.examineSome(now)
+	case t.refused && c.inState[open] == 0, t.packets >= 2*mostPackets:
+		// Calls now meet over TCP whatever has stopped the login, and report that.
+		t.current, c.begun = nil, false
+		c.shutAll(now)
+	}
+}
