@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"bytes"
+	cryptorand "crypto/rand"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -31,6 +32,30 @@ func issue(t testing.TB, k *Keyring) *testTicket {
 		t.Fatal(err)
 	}
 	return &testTicket{ticket, Key(reply[ticketSize:]), Key(reply[ticketSize+keySize:])}
+}
+
+// snapshotSource is the kernel's randomness in a machine that is put back after its first draw.
+type snapshotSource struct{ draws, run byte }
+
+func (s *snapshotSource) Read(b []byte) (int, error) {
+	copy(b, bytes.Repeat([]byte{1 + s.draws*s.run}, len(b)))
+	s.draws++
+	return len(b), nil
+}
+
+// Two texts under one nonce would give away the key with which every ticket is authenticated.
+func TestASnapshotCannotPartATicketsNonceFromItsText(t *testing.T) {
+	k, kernel := keyring(t, Secret{1}, Secret{2}), cryptorand.Reader
+	defer func() { cryptorand.Reader = kernel }()
+	var tickets [2][]byte
+	for i := range tickets {
+		cryptorand.Reader = &snapshotSource{run: byte(1 + i)}
+		tickets[i] = k.Issue(someLogin)
+	}
+	const head = keyIDSize + nonceSize
+	if bytes.Equal(tickets[0][:head], tickets[1][:head]) && !bytes.Equal(tickets[0], tickets[1]) {
+		t.Error("two different tickets have one nonce")
+	}
 }
 
 func keyring(t testing.TB, current, next Secret, retired ...Secret) *Keyring {

@@ -28,7 +28,7 @@ const (
 	// LoggedOut means that the ticket's password is no longer valid. The command did not run.
 	LoggedOut
 	// Restamp means that the request's stamp is not a recent one of this node's. Unless that was
-	// the zero Stamp, this says nothing of an earlier copy of the packet, which may have run.
+	// the zero Stamp, this says nothing of another copy of the packet, which may have run, or may yet.
 	Restamp
 	// Probed answers a probe. The body is padding.
 	Probed

@@ -114,8 +114,8 @@ func deriveKey(secret Secret) (ticketKey, error) {
 func (k *Keyring) Issue(login Login) []byte {
 	var nonce Nonce
 	keys := make([]byte, 2*keySize)
-	rand.Read(nonce[:])
 	rand.Read(keys)
+	rand.Read(nonce[:]) // It comes last, so that a snapshot cannot part a nonce from its text.
 	key := &k.keys[0]
 	id := binary.LittleEndian.AppendUint32(nil, key.id)
 	return slices.Concat(id, nonce[:], key.aead.Seal(nil, nonce[:], slices.Concat(keys, login[:]), id), keys)
