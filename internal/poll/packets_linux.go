@@ -172,7 +172,8 @@ func (p *Packet) readControl(rest []byte, now int64) {
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
 			p.Waited = time.Duration(max(now-(*unix.Timespec)(value).Nano(), 0))
 		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO:
-			copy(p.Path.local[:], (*unix.Inet4Pktinfo)(value).Spec_dst[:])
+			// The kernel sends nothing from a broadcast address. With Spec_dst, every node of a subnet would answer one packet.
+			copy(p.Path.local[:], (*unix.Inet4Pktinfo)(value).Addr[:])
 			p.Path.hasLocal = true
 		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO:
 			p.Path.local, p.Path.hasLocal = (*unix.Inet6Pktinfo)(value).Addr, true
