@@ -61,7 +61,9 @@ type Config struct {
 	// RepairAfter is how long a neighbour may stay dead before its slots are
 	// rebuilt elsewhere. Zero means never.
 	RepairAfter time.Duration
-	Log         *slog.Logger
+	// HasCreds says that only nodes can fetch the map.
+	HasCreds bool
+	Log      *slog.Logger
 }
 
 // Validate refuses a name, a domain or an address that the map cannot hold.

@@ -45,19 +45,27 @@ func (k *TicketKeys) current() *derivedKeys {
 		return keys
 	}
 	keys = &derivedKeys{from: m}
-	if m != nil && m.Tickets.Exist() {
+	if m != nil && k.suit(m.Tickets) {
 		keys.keyring, keys.err = datagram.NewKeyring(m.Tickets.Current, m.Tickets.Next, m.Tickets.Retired)
 	}
 	k.derived.Store(keys)
 	return keys
 }
 
-// MakeKeyring first puts secrets into the map, if it has none.
+func (k *TicketKeys) suit(secrets clustermap.TicketSecrets) bool {
+	return secrets.Suit(k.agent.config.HasCreds)
+}
+
+func (k *TicketKeys) draw(d *clustermap.Editor) error {
+	return d.NewTicketSecrets(time.Now(), k.agent.config.HasCreds)
+}
+
+// MakeKeyring first puts secrets into the map, if it has none that suit.
 func (k *TicketKeys) MakeKeyring(ctx context.Context) (*datagram.Keyring, error) {
 	switch keys := k.current(); {
 	case keys.from == nil:
 		return nil, errNotFounded
-	case keys.from.Tickets.Exist():
+	case k.suit(keys.from.Tickets):
 		return keys.keyring, keys.err
 	case keys.from.Version() < release.V8:
 		return nil, clustermap.ErrUpgrading
@@ -66,13 +74,13 @@ func (k *TicketKeys) MakeKeyring(ctx context.Context) (*datagram.Keyring, error)
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), firstTicketWait)
 		defer cancel()
 		return nil, k.agent.edit(ctx, func(d *clustermap.Editor) error {
-			if d.Tickets.Exist() {
+			if k.suit(d.Tickets) {
 				return nil
 			}
-			return d.NewTicketSecrets(time.Now())
+			return k.draw(d)
 		})
 	})
-	if keys := k.current(); keys.from.Tickets.Exist() {
+	if keys := k.current(); k.suit(keys.from.Tickets) {
 		return keys.keyring, keys.err
 	}
 	if err == nil {
@@ -101,7 +109,7 @@ func (k *TicketKeys) rotate(ctx context.Context) {
 // replace ends all tickets, and names the nodes that have yet to store the change.
 func (k *TicketKeys) replace(ctx context.Context, _ None) (lacking []string, err error) {
 	a := k.agent
-	if err := a.edit(ctx, func(d *clustermap.Editor) error { return d.NewTicketSecrets(time.Now()) }); err != nil {
+	if err := a.edit(ctx, k.draw); err != nil {
 		return nil, err
 	}
 	return a.storeEverywhere(ctx, a.currentMap()), nil

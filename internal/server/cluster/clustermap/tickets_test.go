@@ -18,7 +18,7 @@ func TestTicketSecretsRotateWhenDueAndSurviveEncoding(t *testing.T) {
 	if d.RotateTicketSecrets(began); d.Tickets.Exist() {
 		t.Fatal("a rotation has made secrets that nobody asked for")
 	}
-	if err := d.NewTicketSecrets(began); err != nil {
+	if err := d.NewTicketSecrets(began, true); err != nil {
 		t.Fatal(err)
 	}
 	first := d.Tickets
@@ -29,12 +29,12 @@ func TestTicketSecretsRotateWhenDueAndSurviveEncoding(t *testing.T) {
 		d = m.Edit()
 		d.RotateTicketSecrets(began.Add(after))
 		now := d.Tickets
-		if rotated := now.Current == first.Next && now.Retired == first.Current && now.Next != first.Next; rotated != due || !due && now != first {
+		if rotated := now.Current == first.Next && now.Retired == first.Current && now.Next != first.Next; rotated != due || !due && now != first || !now.Guarded {
 			t.Errorf("after %v, rotated is %v", after, rotated)
 		}
 	}
 	d.Format = FormatOf(release.V7)
-	if err := d.NewTicketSecrets(began); !errors.Is(err, ErrUpgrading) {
+	if err := d.NewTicketSecrets(began, true); !errors.Is(err, ErrUpgrading) {
 		t.Errorf("before the upgrade's finish: %v", err)
 	}
 }
