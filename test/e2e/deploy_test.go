@@ -28,6 +28,15 @@ func TestTheChartIsOfThisRelease(t *testing.T) {
 	}
 }
 
+// An upgrade by Helm 3 or kubectl apply would put such an entry in the place of the one for TCP, and could not be rolled back.
+func TestTheChartLetsDatagramsReachThePodsWithoutAnEntryForUDP(t *testing.T) {
+	chart := manifests(t)
+	direct := strings.Contains(chart, "name: regrid-nodes\nspec:\n  clusterIP: None") && regexp.MustCompile(`REGRID_ADVERTISE, .*\.regrid-nodes\.`).MatchString(chart)
+	if !direct || strings.Contains(chart, "protocol: UDP") {
+		t.Errorf("the nodes advertise no address of their own, or a port is listed for UDP:\n%s", chart)
+	}
+}
+
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	need.Program(t, "systemd-analyze")
 	dir := t.TempDir()

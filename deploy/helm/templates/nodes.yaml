@@ -12,6 +12,8 @@ spec:
   # A node is not ready until it has reached the others by these names.
   publishNotReadyAddresses: true
   selector: {app.kubernetes.io/name: regrid}
+  # Datagrams go straight to port 7400 of a pod, which needs no entry. Do not add one for UDP, here or below:
+  # Helm 3 and kubectl apply merge ports by their number, so it would replace the one for TCP.
   ports:
     - {name: clients, port: 7400}
     - {name: peers, port: 8400}
