@@ -96,6 +96,5 @@ func (c *call) decides() bool {
 	if c.failure != nil || c.reply.Kind != resp.Error {
 		return c.failure == nil
 	}
-	refusal := routing.RefusalOf(string(c.refusal()))
-	return refusal != routing.Unknown && refusal != routing.Down && refusal != routing.Busy
+	return routing.RefusalOf(string(c.refusal())).Decides()
 }

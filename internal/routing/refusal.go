@@ -25,6 +25,9 @@ const (
 	Failed
 )
 
+// Decides reports whether the refusal leaves no reason to await another attempt of the call.
+func (r Refusal) Decides() bool { return r != Unknown && r != Down && r != Busy }
+
 // Prefix returns the first word of an error reply.
 func Prefix(line string) string {
 	prefix, _, _ := strings.Cut(line, " ")

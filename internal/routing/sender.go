@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/datagram"
+	"github.com/regrid/regrid/internal/prefetch"
 )
 
 // A client that sends datagrams makes a few calls a second, and so cannot afford to find each failure by its own timeouts.
@@ -73,6 +74,12 @@ func (s *Sender) SetIndex(x *Index) {
 		}
 	}
 	*s = Sender{index: x, nodes: nodes, usualWait: s.usualWait, moved: s.moved}
+}
+
+// Prefetch asks for the memory that a call will need. It is for a program with thousands of Senders.
+func (s *Sender) Prefetch() {
+	prefetch.Slice(s.nodes)
+	prefetch.Slice(s.routes)
 }
 
 // Outdated reports whether the client should fetch the table again. That is not urgent, since any node serves any key.

@@ -32,7 +32,7 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 	phase.Start = drive.Now() + headStart
 	var writes int64
 	sums := newStepSums(step, r.plan.Classes)
-	watch := newMonitor(servers, r.crew.workers, r.cpus)
+	watch := newMonitor(servers, r.crew.workers, r.machine.cpus)
 
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return watch.run(running, phase) })

@@ -60,7 +60,8 @@ type Options struct {
 	remote.Access `group:"Connections"`
 
 	System    string         `group:"Connections" default:"regrid" enum:"regrid,valkey,etcd" help:"What answers at --addr: ${enum}."`
-	Conns     int            `group:"Connections" help:"Connections in all. A simulated client has one to each node."`
+	Transport string         `group:"Connections" default:"" enum:",udp,tcp" help:"How lone calls travel: udp or tcp. Default: as the Go client's, by udp if they fit a packet and the nodes answer." placeholder:"udp|tcp"`
+	Conns     int            `group:"Connections" help:"Connections in all. A simulated client has one to each node. By udp it has one socket instead, and this counts the clients. Default then: one for each 7.5 calls a second."`
 	Pipeline  int            `group:"Connections" help:"Most operations in flight on a connection."`
 	Route     string         `group:"Connections" default:"owner" enum:"owner,direct,fixed" help:"owner: to each key's owner, or round one that is behind or hot, as the Go client does. direct: never round it. fixed: to the nodes in turn, whatever the key."`
 	IDs       string         `group:"Connections" name:"ids" default:"acks" enum:"acks,lane,uuid,none" help:"Ids of writes: ${enum}."`
@@ -162,6 +163,8 @@ func (o *Options) checkShape() error {
 		return errors.New("--overload sets its own rates, and has no --rate, --search, --burst or fault")
 	case o.Watches() && (o.Part.Of > 0 || o.Record != ""):
 		return errors.New("the watch and prefix workloads have no --part or --record")
+	case o.Transport != "" && o.Clients > 0:
+		return errors.New("--clients choose their own transport")
 	case o.HangUp && !impatient:
 		return errors.New("--hang-up needs --impatient or --overload")
 	case o.Batch > 0 && o.Clients == 0:

@@ -22,18 +22,20 @@ type Result struct {
 	Workload     work.Options `json:"workload"`
 	Nodes        int          `json:"nodes"`
 	CoresPerNode int          `json:"cores_per_node,omitempty"`
-	Simulated    int          `json:"clients"`
-	Conns        int          `json:"conns"`
-	Pipeline     int          `json:"pipeline"`
-	Route        string       `json:"route"`
-	IDs          string       `json:"ids"`
-	TLS          bool         `json:"tls"`
-	Workers      int          `json:"workers"`
-	Parts        int          `json:"parts,omitempty"`
-	QuickAcks    bool         `json:"quick_acks,omitempty"`
-	Clients      int          `json:"go_clients,omitempty"`
-	Batch        int          `json:"batch,omitempty"`
-	Steps        []*Step      `json:"steps"`
+	// Transport is udp or tcp. Go clients choose their own, and then it is empty.
+	Transport string  `json:"transport,omitempty"`
+	Simulated int     `json:"clients"`
+	Conns     int     `json:"conns"`
+	Pipeline  int     `json:"pipeline"`
+	Route     string  `json:"route"`
+	IDs       string  `json:"ids"`
+	TLS       bool    `json:"tls"`
+	Workers   int     `json:"workers"`
+	Parts     int     `json:"parts,omitempty"`
+	QuickAcks bool    `json:"quick_acks,omitempty"`
+	Clients   int     `json:"go_clients,omitempty"`
+	Batch     int     `json:"batch,omitempty"`
+	Steps     []*Step `json:"steps"`
 	// HighestRate is the best rate of a search whose p99 was within SearchLimit.
 	HighestRate float64 `json:"highest_rate,omitempty"`
 	SearchLimit Millis  `json:"search_limit_ms,omitempty"`
@@ -64,6 +66,11 @@ type Step struct {
 	Worst   Worst   `json:"worst"`
 	// Detours counts the operations that went round a busy owner.
 	Detours int64 `json:"detours,omitempty"`
+	// By udp, FellBack counts the commands that went by TCP, Resent the packets that were repeated for want
+	// of a reply or of room for it, and Restamped those repeated for want of a node's stamp.
+	FellBack  int64 `json:"fell_back"`
+	Resent    int64 `json:"resent"`
+	Restamped int64 `json:"restamped"`
 	// Sides are the slots of --apart, and the rest.
 	Sides []Waits `json:"sides,omitempty"`
 	// Small is all classes but those of large values, if there are both.
@@ -209,6 +216,7 @@ func (s *Step) summarise(classes []string, measured *drive.Second) {
 	s.All, s.Sides, s.Lag = newWaits("all", measured.All()), newSides(measured), newWaits("", &measured.Lag)
 	s.Rate, s.Errors, s.ErrorTexts = round(float64(measured.Completed)/float64(s.Seconds)), measured.Errors, measured.Texts
 	s.Detours = measured.Detours
+	s.FellBack, s.Resent, s.Restamped = measured.FellBack, measured.Resent, measured.Restamped
 	s.Refusals, s.Unwanted = newWaits("", &measured.Refusals), newWaits("", &measured.Unwanted)
 	var small drive.Tally
 	for i, name := range classes {

@@ -23,10 +23,9 @@ var errLate = errors.New("this part's preloading has outlasted --start-at")
 // runner holds one run together.
 type runner struct {
 	Options
-	config drive.Config
-	plan   *work.Plan
-	// cpus are those of the machine that the run uses.
-	cpus     []string
+	config   drive.Config
+	plan     *work.Plan
+	machine  machine
 	progress io.Writer
 	// cluster is nil with --addr.
 	cluster *cluster
@@ -76,7 +75,7 @@ func (r *runner) prepare() (m machine, err error) {
 	if r.config, err = r.settle(m); err != nil {
 		return m, err
 	}
-	r.cpus = m.cpus
+	r.machine = m
 	r.config.Remote = remote.Flags{Addr: r.Addr, Access: r.Access}
 	r.plan, err = work.NewPlan(r.config.Work)
 	return m, err
@@ -97,6 +96,9 @@ func (r *runner) runWith(ctx context.Context, worker func(i int) []string) error
 		if r.config.Apart, err = slotsOwnedBy(r.Apart, table); err != nil {
 			return err
 		}
+	}
+	if err := r.chooseTransport(ctx, target); err != nil {
+		return err
 	}
 	if r.config.Sharded {
 		r.config.Routes = shardRoutes(target.Addrs)
@@ -164,18 +166,18 @@ func (r *runner) stages(ctx context.Context) error {
 
 func (r *runner) connect(ctx context.Context) error {
 	c := r.config
-	fmt.Fprintf(r.progress, "%s, seed %d: opening %d connections to %d nodes from %d workers\n", r.Workload, c.Work.Seed, c.Conns, len(c.Remote.Addr), c.Workers)
+	fmt.Fprintf(r.progress, "%s, seed %d: starting %d clients of %d nodes in %d workers\n", r.Workload, c.Work.Seed, c.Simulated(), len(c.Remote.Addr), c.Workers)
 	out, err := r.crew.run(ctx, drive.Phase{Stage: drive.Connect}, nil)
 	switch {
 	case err != nil:
 		return err
 	case out.conns == 0:
 		return errors.New("cannot connect: " + out.dialError)
-	case out.conns < c.Conns:
+	case out.conns < c.Conns && c.Datagrams == 0:
 		fmt.Fprintf(r.progress, "warning: only %d connections are open: %s\n", out.conns, out.dialError)
 	}
 	r.result = &Result{
-		System: r.System, Workload: c.Work, Nodes: len(c.Remote.Addr), CoresPerNode: r.CoresPerNode, Conns: out.conns, Simulated: max(c.Simulated(), c.Workers),
+		System: r.System, Transport: r.Transport, Workload: c.Work, Nodes: len(c.Remote.Addr), CoresPerNode: r.CoresPerNode, Conns: out.conns, Simulated: max(c.Simulated(), c.Workers),
 		Pipeline: c.Pipeline, Route: r.Route, IDs: c.IDs, TLS: r.Creds != "" || r.CA != "", Workers: c.Workers, Clients: c.Clients, Batch: c.Batch, QuickAcks: c.QuickAcks,
 	}
 	if c.Sharded && len(c.Remote.Addr) > 1 {

@@ -57,9 +57,12 @@ func (s *Step) title() string {
 
 // WriteText prints the result for people.
 func (r *Result) WriteText(w io.Writer) {
-	through := fmt.Sprintf("%d clients on %d connections (pipeline %d, route %s), ids %s", r.Simulated, r.Conns, r.Pipeline, r.Route, r.IDs)
+	through := fmt.Sprintf("%d clients by TCP, on %d connections (pipeline %d, route %s), ids %s", r.Simulated, r.Conns, r.Pipeline, r.Route, r.IDs)
 	if r.QuickAcks {
 		through += ", quick ACKs"
+	}
+	if r.Transport == udp {
+		through = fmt.Sprintf("%d clients by UDP, ids %s", r.Simulated, r.IDs)
 	}
 	if r.Clients > 0 {
 		through = fmt.Sprintf("%d Go clients (route %s)", r.Clients, r.Route)
@@ -75,7 +78,7 @@ func (r *Result) WriteText(w io.Writer) {
 	}
 	fmt.Fprintf(w, "\n%s on %s: %d nodes, %d registers, %s, seed %d\n", r.Workload.Name, r.System, r.Nodes, r.Workload.Registers, through, r.Workload.Seed)
 	for _, step := range r.Steps {
-		step.writeText(w)
+		step.writeText(w, r.Transport)
 		if r.Workload.Name == work.Peak || len(step.Events) > 0 || step.Seconds > worstSeconds {
 			step.Worst.writeText(w)
 		}
@@ -89,7 +92,7 @@ func (r *Result) WriteText(w io.Writer) {
 	}
 }
 
-func (s *Step) writeText(w io.Writer) {
+func (s *Step) writeText(w io.Writer, transport string) {
 	fmt.Fprintf(w, "\n%s: %.0f ops/s answered\n", s.title(), s.Rate)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "class\tops\tfailed\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\t")
@@ -113,6 +116,9 @@ func (s *Step) writeText(w io.Writer) {
 	}
 	if s.Detours > 0 {
 		fmt.Fprintf(w, "%d operations went round a busy owner\n", s.Detours)
+	}
+	if transport == udp {
+		fmt.Fprintf(w, "%d calls fell back to TCP; %d packets were sent again, and %d more for a node's stamp\n", s.FellBack, s.Resent, s.Restamped)
 	}
 	s.writeOverload(w)
 	s.writeGenerator(w)

@@ -6,12 +6,15 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/routing"
 )
 
 // client is one simulated program. It knows only what it has been told or has met itself, and acts
 // on that by the Go client's rules. See journal/load-generator.md.
 type client struct {
+	// mailbox is unused unless lone calls go by datagram.
+	mailbox
 	view
 	// links has one for each node.
 	links      []link
@@ -20,6 +23,31 @@ type client struct {
 	medianWait routing.Median
 	// turn is the node of its last call, if it has no routes.
 	turn int
+}
+
+// makeClients makes the worker's share of them, and at least one.
+func (l *loop) makeClients() (err error) {
+	count := max(l.cfg.share(l.worker, l.cfg.Simulated()), 1)
+	l.connected, l.dialed = count, make(chan dialed, count*len(l.nodes))
+	if l.cfg.Datagrams > 0 {
+		l.connected, l.datagrams = 1, new(datagrams)
+		if l.datagrams.sockets, err = newUDPSockets(l.nodes[0].addr, l.worker); err != nil {
+			return err
+		}
+	}
+	first := l.newsOf(&l.cfg.Routes, routing.Loads{})
+	for range count {
+		l.clients = append(l.clients, l.newClient(first))
+	}
+	for _, c := range l.clients[:l.connected] {
+		for i, n := range l.nodes {
+			n.unopened.Push(&c.links[i])
+		}
+	}
+	if l.datagrams != nil {
+		return l.openMailboxes()
+	}
+	return nil
 }
 
 func (l *loop) newClient(first *news) *client {
@@ -31,11 +59,19 @@ func (l *loop) newClient(first *news) *client {
 	return c
 }
 
+// prefetchCall asks for what the client points to, and its next call will need.
+func (c *client) prefetchCall() {
+	if c.ticket != nil {
+		prefetch.Value(c.ticket)
+		c.sender.Prefetch()
+	}
+}
+
 // nextClient returns the client of a new operation.
 func (l *loop) nextClient() *client {
 	switch {
 	case l.phase.Stage != Load:
-		return l.clients[l.bulkTurn%len(l.clients)]
+		return l.clients[l.bulkTurn%l.connected]
 	case l.phase.Rate > 0:
 		return l.clients[l.arrivals.random.IntN(len(l.clients))]
 	}

@@ -41,6 +41,8 @@ type Config struct {
 	// operations at once, and is closed after ConnUses commands unless that is 0.
 	Conns, Pipeline, ConnUses int
 	IDs                       string
+	// Datagrams, unless 0, is the number of clients that send their calls so. Each opens connections only when it needs them, and Conns is unused.
+	Datagrams int
 	// Gather is the least time between two turns of an open loop, in which operations
 	// and replies collect.
 	Gather time.Duration
@@ -72,6 +74,9 @@ type Config struct {
 
 // Simulated is the number of clients that have Conns between them.
 func (c *Config) Simulated() int {
+	if c.Datagrams > 0 {
+		return c.Datagrams
+	}
 	nodes := len(c.Remote.Addr)
 	return (c.Conns + nodes - 1) / nodes
 }
@@ -79,7 +84,7 @@ func (c *Config) Simulated() int {
 // turnsOfLanes is the number of lanes that a client uses in turn. A register keeps a receipt for each lane, and
 // the workloads count a real client for each connection. So one that sends lone calls has a lane for each.
 func (c *Config) turnsOfLanes() int {
-	if c.Pipeline == 1 {
+	if c.Pipeline == 1 && c.Datagrams == 0 {
 		return len(c.Remote.Addr)
 	}
 	return 0

@@ -37,6 +37,9 @@ func newIDs(form string, turns int) ids {
 	return g
 }
 
+// rename makes every lane a new one, as the Go client does whenever it may be a copy of itself.
+func (g *ids) rename() { g.name = lanes.NewName() }
+
 func micros(now time.Duration) int64 { return (wallZero + now).Microseconds() }
 
 // next appends a new id. A lane that it returns is busy until it is freed.

@@ -214,6 +214,7 @@ func (l *loop) adopt(d dialed) {
 	}
 	k.conn = c
 	l.conns++
+	k.client.ids.rename()
 	l.hear(k)
 	l.drain(k)
 }

@@ -103,6 +103,9 @@ type Second struct {
 	Completed int64
 	// Detours counts those that went round a busy owner.
 	Detours int64
+	// By datagram, FellBack counts the commands that went by TCP. Restamped counts the packets that were
+	// sent again for want of a node's stamp, and Resent all other packets that followed no error.
+	FellBack, Resent, Restamped int64
 	// Lag is the most that the generator itself added to each wait, by starting the operation
 	// late and by leaving its reply unread.
 	Lag Tally
@@ -140,6 +143,9 @@ func (s *Second) Merge(other *Second) {
 	}
 	s.Completed += other.Completed
 	s.Detours += other.Detours
+	s.FellBack += other.FellBack
+	s.Resent += other.Resent
+	s.Restamped += other.Restamped
 	s.Lag.Merge(&other.Lag)
 	s.Refusals.Merge(&other.Refusals)
 	s.Unwanted.Merge(&other.Unwanted)

@@ -1,0 +1,122 @@
+//go:build linux
+
+package drive
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/regrid/regrid/internal/datagram"
+)
+
+// socketsPerAddress keeps the search for a free port short. Linux has 28,000 for each address.
+const socketsPerAddress = 4096
+
+// udpSockets is a worker's UDP sockets, one for each client. Package poll is made for a few busy ones,
+// and these are thousands that each get a packet now and then.
+//
+// Go's scheduler is not told of the system calls, which take a tick at most.
+type udpSockets struct {
+	epoll  int
+	family int
+	// loopback says that the nodes are on this machine, whose many addresses the sockets then share out.
+	loopback bool
+	worker   int
+	opened   int
+	events   [64]unix.EpollEvent
+	in       [datagram.MaxSize]byte
+}
+
+// address is where packets go, as the kernel takes it. There is room for either family.
+type address unix.RawSockaddrInet6
+
+func resolve(addr string) (netip.AddrPort, error) {
+	found, err := net.ResolveUDPAddr("udp", addr)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return netip.AddrPortFrom(found.AddrPort().Addr().Unmap(), found.AddrPort().Port()), nil
+}
+
+// newUDPSockets makes sockets that can reach nodes like the given one.
+func newUDPSockets(node string, worker int) (*udpSockets, error) {
+	addr, err := resolve(node)
+	if err != nil {
+		return nil, err
+	}
+	s := &udpSockets{family: unix.AF_INET6, worker: worker}
+	if addr.Addr().Is4() {
+		s.family, s.loopback = unix.AF_INET, addr.Addr().IsLoopback()
+	}
+	s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	return s, os.NewSyscallError("epoll_create", err)
+}
+
+// addressOf returns one that no packet can be sent to, if these sockets cannot reach the node.
+func (s *udpSockets) addressOf(node string) (to address) {
+	addr, err := resolve(node)
+	switch {
+	case err != nil:
+		return to
+	case s.family == unix.AF_INET6:
+		to.Family, to.Addr = unix.AF_INET6, addr.Addr().As16()
+	case addr.Addr().Is4():
+		*(*unix.RawSockaddrInet4)(unsafe.Pointer(&to)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: addr.Addr().As4()}
+	}
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&to.Port))[:], addr.Port())
+	return to
+}
+
+// open returns a new socket. Its events bear the number of those opened before it.
+func (s *udpSockets) open() (fd int, err error) {
+	fd, err = unix.Socket(s.family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, os.NewSyscallError("socket", err)
+	}
+	var local unix.Sockaddr = &unix.SockaddrInet6{}
+	if s.loopback {
+		local = &unix.SockaddrInet4{Addr: [4]byte{127, 1, byte(s.worker), byte(1 + s.opened/socketsPerAddress)}}
+	} else if s.family == unix.AF_INET {
+		local = &unix.SockaddrInet4{}
+	}
+	// Events are by level, so one read for each is enough.
+	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.opened)}
+	s.opened++
+	return fd, errors.Join(os.NewSyscallError("bind", unix.Bind(fd, local)), os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, fd, &event)))
+}
+
+// await returns once a socket has a packet, after d, or after a signal.
+func (s *udpSockets) await(d time.Duration) {
+	watched, timeout := unix.PollFd{Fd: int32(s.epoll), Events: unix.POLLIN}, unix.NsecToTimespec(int64(d))
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watched)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+}
+
+// ready lists some sockets that have packets. It never waits.
+func (s *udpSockets) ready() []unix.EpollEvent {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epoll), uintptr(unsafe.Pointer(&s.events)), uintptr(len(s.events)), 0, 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return s.events[:n]
+}
+
+// receive returns a socket's next packet, or nil. It lasts until the next call.
+func (s *udpSockets) receive(fd int) []byte {
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(&s.in)), uintptr(len(s.in)), 0, 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return s.in[:n]
+}
+
+func sendPacket(fd int, packet []byte, to *address) unix.Errno {
+	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)), 0, uintptr(unsafe.Pointer(to)), unsafe.Sizeof(*to))
+	return errno
+}
