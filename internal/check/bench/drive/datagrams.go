@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
+	"github.com/regrid/regrid/internal/server/memory"
 )
 
 const (
@@ -85,6 +86,11 @@ func (l *loop) openMailboxes() error {
 			return err
 		}
 	}
+	// Each call is another client's, so with small pages it would miss the TLB several times.
+	new(memory.Joiner).Join(func(join func()) bool {
+		join()
+		return true
+	})
 	return nil
 }
 
@@ -189,18 +195,19 @@ func (l *loop) readPackets() (more bool) {
 	for began := Now(); ; {
 		look := Now()
 		ready := d.sockets.ready()
-		for _, event := range ready {
-			prefetch.Value(&l.clients[event.Fd].mailbox)
-		}
-		for _, event := range ready {
-			c := l.clients[event.Fd]
+		var packets [mostReady][]byte
+		for i, event := range ready { // Each client's memory arrives while the kernel reads.
+			c := l.clients[event.Pad]
+			prefetch.Value(c)
+			packets[i] = d.sockets.receive(i)
 			l.prefetchReply(c)
-			packet := d.sockets.receive(c.fd)
-			l.now = Now()
-			l.unread = l.now - d.lookedAt
-			l.takePacket(c, packet)
 		}
-		if len(ready) < len(d.sockets.events) {
+		l.now = Now()
+		l.unread = l.now - d.lookedAt
+		for i, event := range ready {
+			l.takePacket(l.clients[event.Pad], packets[i])
+		}
+		if len(ready) < mostReady {
 			d.lookedAt = look
 			return false
 		}
@@ -210,10 +217,9 @@ func (l *loop) readPackets() (more bool) {
 	}
 }
 
-// prefetchReply asks for what a client's next reply will need, which arrives while the kernel reads.
+// prefetchReply asks for what a client's next reply will need.
 func (l *loop) prefetchReply(c *client) {
-	prefetch.Value(c.ticket)
-	c.sender.Prefetch()
+	c.prefetchCall()
 	if len(c.flights) > 0 {
 		l.source.Prefetch(&c.flights[0].task.op)
 	}

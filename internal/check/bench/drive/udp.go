@@ -19,6 +19,9 @@ import (
 // socketsPerAddress keeps the search for a free port short. Linux has 28,000 for each address.
 const socketsPerAddress = 4096
 
+// mostReady is how many sockets are read together.
+const mostReady = 32
+
 // udpSockets is a worker's UDP sockets, one for each client. Package poll is made for a few busy ones,
 // and these are thousands that each get a packet now and then.
 //
@@ -30,8 +33,9 @@ type udpSockets struct {
 	loopback bool
 	worker   int
 	opened   int
-	events   [64]unix.EpollEvent
-	in       [datagram.MaxSize]byte
+	// events have a socket's descriptor in Fd and its number in Pad. Each has its place in buffers.
+	events  [mostReady]unix.EpollEvent
+	buffers [mostReady][datagram.MaxSize]byte
 }
 
 // address is where packets go, as the kernel takes it. There is room for either family.
@@ -87,7 +91,7 @@ func (s *udpSockets) open() (fd int, err error) {
 		local = &unix.SockaddrInet4{}
 	}
 	// Events are by level, so one read for each is enough.
-	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(s.opened)}
+	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd), Pad: int32(s.opened)}
 	s.opened++
 	return fd, errors.Join(os.NewSyscallError("bind", unix.Bind(fd, local)), os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, fd, &event)))
 }
@@ -107,13 +111,14 @@ func (s *udpSockets) ready() []unix.EpollEvent {
 	return s.events[:n]
 }
 
-// receive returns a socket's next packet, or nil. It lasts until the next call.
-func (s *udpSockets) receive(fd int) []byte {
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(&s.in)), uintptr(len(s.in)), 0, 0, 0)
+// receive returns the next packet of the i-th socket that is ready, or nil.
+func (s *udpSockets) receive(i int) []byte {
+	fd, buffer := s.events[i].Fd, &s.buffers[i]
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(buffer)), uintptr(len(buffer)), 0, 0, 0)
 	if errno != 0 {
 		return nil
 	}
-	return s.in[:n]
+	return buffer[:n]
 }
 
 func sendPacket(fd int, packet []byte, to *address) unix.Errno {
