@@ -5,16 +5,18 @@ set -euo pipefail
 
 usage() {
 	cat >&2 <<-EOF
-		usage: scripts/compare.sh [-s SYSTEMS] [-w WORKLOADS] [-r RUNS] [-d SECONDS] [-c CORES] [-n SHARDS] [-p PORT] [-o DIR]
+		usage: scripts/compare.sh [-s SYSTEMS] [-w WORKLOADS] [-r RUNS] [-d SECONDS] [-c CORES] [-n SHARDS] [-p PORT] [-o DIR] [-t]
 		  -s  any of regrid,valkey,sharded,etcd (default: all). Valkey needs valkey-server and valkey-cli on PATH.
-		      sharded is Valkey too, and runs only pipelined and the spread ones
-		  -w  any of hot,spread,pipelined,unpipelined,single (the default), and hash-hot,hash-spread,window-hot,window-spread,transfers-hot,transfers-spread
+		      sharded is Valkey too, and runs only pipelined, rush, large-reads and the spread ones
+		  -w  any of hot,spread,pipelined,unpipelined,single (the default), and hash-hot,hash-spread,window-hot,window-spread,transfers-hot,transfers-spread.
+		      rush searches on 40,000 connections, and large-reads reads 256 KB values. Neither runs on etcd
 		  -r  runs of each (default 3)
 		  -d  measured seconds at each rate (default 3)
 		  -c  cores a node (default 2); the generator gets the next ten. 0 pins nothing
 		  -n  shards of the sharded Valkey (default 15)
 		  -p  first of the loopback ports (default 7600): 15, or five a shard; regrid also uses five 1000 and 2000 higher
 		  -o  directory for the results (default: a new one). Results already there stay in the table
+		  -t  give regrid and Valkey TLS and a password, for clients and replicas
 	EOF
 	exit 2
 }
@@ -25,8 +27,8 @@ die() {
 }
 
 systems=regrid,valkey,sharded,etcd workloads=hot,spread,pipelined,unpipelined,single
-runs=3 seconds=3 cores=2 shards=15 port=7600 out=
-while getopts s:w:r:d:c:n:p:o:h option; do
+runs=3 seconds=3 cores=2 shards=15 port=7600 out='' secured=false
+while getopts s:w:r:d:c:n:p:o:th option; do
 	case $option in
 	s) systems=$OPTARG ;;
 	w) workloads=$OPTARG ;;
@@ -36,10 +38,11 @@ while getopts s:w:r:d:c:n:p:o:h option; do
 	n) shards=$OPTARG ;;
 	p) port=$OPTARG ;;
 	o) out=$OPTARG ;;
+	t) secured=true ;;
 	*) usage ;;
 	esac
 done
-[[ ,$systems =~ ^(,(regrid|valkey|sharded|etcd))+$ && ,$workloads =~ ^(,((hash-|window-|transfers-)?(hot|spread)|pipelined|unpipelined|single))+$ ]] || usage
+[[ ,$systems =~ ^(,(regrid|valkey|sharded|etcd))+$ && ,$workloads =~ ^(,((hash-|window-|transfers-)?(hot|spread)|pipelined|unpipelined|single|rush|large-reads))+$ ]] || usage
 [[ $runs,$seconds,$cores,$port,$shards =~ ^[0-9]+(,[0-9]+){4}$ && $shards -gt 0 && $OPTIND -gt $# ]] || usage
 [[ ! $systems =~ valkey|sharded ]] || hash valkey-server valkey-cli || die "install Valkey, or leave it out with -s"
 
@@ -61,7 +64,8 @@ root=$(cd "$(dirname "$0")/.." && pwd)
 out=${out:-$(mktemp -d -t compare-XXXXXX)}
 scratch=$(mktemp -d)
 mkdir -p "$out"
-servers=() helpers=() addrs=
+servers=() helpers=() addrs=''
+creds=$scratch/creds
 
 stop_cluster() {
 	if ((${#servers[@]})); then
@@ -89,20 +93,27 @@ await() {
 }
 
 listens() { : <>"/dev/tcp/127.0.0.1/$1"; }
-replicated() { [[ $(valkey-cli -p "$1" info replication | grep -c state=online) -eq $((nodes - 1)) ]]; }
+cli() {
+	if $secured; then valkey-cli --tls --cacert "$creds/ca.pem" --no-auth-warning -a "$(<"$creds/admin.password")" "$@"; else valkey-cli "$@"; fi
+}
+replicated() { [[ $(cli -p "$1" info replication | grep -c state=online) -eq $((nodes - 1)) ]]; }
 # A replica is online before its own append-only file is in place.
-synced() { [[ $(printf 'SET ready 1\nWAITAOF 1 4 100\n' | valkey-cli -p "$1" | tail -n 1) -eq $((nodes - 1)) ]]; }
+synced() { [[ $(printf 'SET ready 1\nWAITAOF 1 4 100\n' | cli -p "$1" | tail -n 1) -eq $((nodes - 1)) ]]; }
 
 # start_shards COUNT gives each machine one server of each shard. The machines take turns to have the primary.
 start_shards() {
-	local shard copy index role primary primaries=()
+	local shard copy index role listening primary primaries=()
 	for ((shard = 0; shard < $1; shard++)); do
 		role=()
 		for ((copy = 0; copy < nodes; copy++)); do
 			index=$((shard * nodes + (shard + copy) % nodes))
 			! listens $((port + index)) 2>/dev/null || die "port $((port + index)) is in use; choose others with -p"
+			listening=(--port $((port + index)))
+			! $secured || listening=(--port 0 --tls-port $((port + index)) --tls-cert-file "$creds/node.pem" --tls-key-file "$creds/node.key"
+				--tls-ca-cert-file "$creds/ca.pem" --tls-auth-clients no --tls-replication yes
+				--requirepass "$(<"$creds/admin.password")" --primaryauth "$(<"$creds/admin.password")")
 			# A replica that falls behind must not be dropped, and a short run must not end in a rewrite of the log.
-			start_node $index valkey-server --bind 127.0.0.1 --port $((port + index)) --dir "$scratch/data/$index" --save '' \
+			start_node $index valkey-server --bind 127.0.0.1 "${listening[@]}" --dir "$scratch/data/$index" --save '' \
 				--appendonly yes --appendfsync always --hz 500 --repl-diskless-sync-delay 0 \
 				--client-output-buffer-limit 'replica 2gb 0 0' --auto-aof-rewrite-min-size 1gb "${role[@]}"
 			if ((copy == 0)); then
@@ -159,7 +170,10 @@ load() {
 	sharded,pipelined) echo counters --conns $((10 * shards)) --pipeline 1024 --gather 1ms "$search" 400000 ;;
 	regrid,pipelined) echo counters --conns 64 --pipeline 1024 --gather 1ms "$search" 1500000 ;;
 	valkey,unpipelined) echo counters --conns 4000 --pipeline 1 "$search" 20000 ;;
-	regrid,unpipelined) echo counters --conns 4000 --pipeline 1 "$search" 160000 ;;
+	regrid,unpipelined) echo counters --transport tcp --conns 4000 --pipeline 1 "$search" 160000 ;;
+	regrid,rush) echo counters "$search" 300000 ;;
+	*,rush) echo counters --conns 40000 "$search" 100000 ;;
+	*,large-reads) echo rewrite --writes 0 --value-size 262144 --callers 128 --conns 150 --pipeline 16 ;;
 	*,single) echo single ;;
 	esac
 }
@@ -169,6 +183,7 @@ measure() {
 	local flags on=$generator_cpus
 	read -ra flags <<<"$(load "$1" "$2") --json --warmup 1s --duration ${seconds}s"
 	[[ $2 != *pipelined ]] || flags+=(--registers 2000000)
+	! $secured || [[ $1 == etcd ]] || flags+=(--creds "$creds")
 	if [[ $1 == regrid ]]; then
 		on=$(cpu_list 0 $((nodes * cores + generator_cores)))
 		flags+=(--nodes "$nodes" --cores-per-node "$cores" --dir "$scratch" --port "$port")
@@ -185,6 +200,7 @@ measure() {
 
 echo "building; results go to $out" >&2
 if [[ -n ${REGRID:-} ]]; then cp "$REGRID" "$scratch/regrid"; else go build -C "$root" -o "$scratch" ./cmd/regrid; fi
+! $secured || "$scratch/regrid" creds --out "$creds" >/dev/null
 go build -C "$root/scripts/peers" -o "$scratch" ./figures
 [[ $systems != *etcd* ]] || go build -C "$root/scripts/peers" -o "$scratch" ./etcd ./etcdbridge
 
@@ -192,8 +208,8 @@ go build -C "$root/scripts/peers" -o "$scratch" ./figures
 for run in $(seq "$runs"); do
 	for workload in ${workloads//,/ }; do
 		for system in ${systems//,/ }; do
-			[[ $system != sharded || $workload == *spread || $workload == pipelined ]] || continue
-			[[ $system != etcd || $workload != *-* ]] || continue
+			[[ $system != sharded || $workload =~ spread$|^(pipelined|rush|large-reads)$ ]] || continue
+			[[ $system != etcd || ! $workload =~ -|rush ]] || continue
 			echo "run $run of $runs: $workload on $system" >&2
 			measure "$system" "$workload" >"$scratch/result"
 			mv "$scratch/result" "$out/$workload.$system.$run.json"

@@ -118,7 +118,7 @@ func (f *fake) answer(node int, args []string) []byte {
 	defer f.mu.Unlock()
 	r := request{node: node, args: args}
 	switch args[0] {
-	case "PING", "AUTH", "CLIENT":
+	case "PING", "AUTH", "CLIENT", "WAIT":
 		return resp.AppendSimple(nil, "OK")
 	case "COMMAND": // The Go client learns from this where a command's keys are.
 		return []byte("*1\r\n*6\r\n$4\r\nmget\r\n:-2\r\n*1\r\n+readonly\r\n:1\r\n:-1\r\n:1\r\n")

@@ -64,7 +64,7 @@ func pass(t *testing.T, f *fake, flags string) *Step {
 
 func TestHonestServerPassesEveryWorkload(t *testing.T) {
 	runs := []string{"rush --ids uuid --route fixed", "rush --no-preload", "patch --no-preload --writes 0.5", "rewrite --value-size 1048576 --writes 0.5 --rate 20"}
-	runs = append(runs, "peak --callers 4", "rush --prefix b --key-size 8-200 --small-size 8-1024 --burst 3 --bulk 0.1", "moving --move-every 100ms")
+	runs = append(runs, "peak --callers 4", "rush --prefix b --key-size 8-200 --small-size 8-1024 --burst 3 --bulk 0.1", "moving --move-every 100ms", "rewrite --writes 0 --system valkey")
 	for _, name := range []string{"rush", "cas", "script", "patch", "churn", "expiry", "hash-hot", "window-spread", "transfers --writes 0.5"} {
 		runs = append(runs, name+" --clients 3", name+" --clients 2 --batch 4 --gather 5ms")
 	}
@@ -176,6 +176,11 @@ func TestLiesAreCaught(t *testing.T) {
 		}, []string{"while another was held"}},
 		{"lease ended early", "rush --registers 4 --hot-share 0 --writes 1", lie("LEASE.RENEW", afterDelete), []string{"ended early"}},
 		{"flipped bit", "edit --registers 5 --writes 0.5", lie("REG.GET", func(f *fake, r request) []byte {
+			reply := honest(f, r)
+			reply[len(reply)/2] ^= 1
+			return reply
+		}), []string{"not one that was written"}},
+		{"flipped bit, in another system", "rewrite --registers 5 --writes 0 --system valkey", lie("GET", func(f *fake, r request) []byte {
 			reply := honest(f, r)
 			reply[len(reply)/2] ^= 1
 			return reply
@@ -379,26 +384,27 @@ func TestTLSAndPassword(t *testing.T) {
 
 func TestBadOptionsAreRefused(t *testing.T) {
 	for flags, want := range map[string]string{
-		"stampede":               "no workload",
-		"--rate 0":               "--rate must",
-		"--rate 5 --callers 5":   "closed loop",
-		"--registers=-1":         "negative",
-		"--writes 2":             "from 0 to 1",
-		"--duration 1500ms":      "whole seconds",
-		"--prefix {a}":           "braces",
-		"--kill-at 1s":           "local cluster",
-		"--system valkey":        "plain counters",
-		"--small-size 4-9":       "--small-size must",
-		"--overload 2 --rate 5":  "its own rates",
-		"hot --burst 2":          "need a --rate",
-		"--bulk 1e9":             "--bulk must",
-		"--batch 8":              "needs --clients",
-		"--hang-up":              "needs --impatient",
-		"--clients 1 --ids uuid": "--clients needs",
-		"peak --zones 3":         "local cluster",
-		"peak --no-creds":        "local cluster",
-		"--victims 6":            "no fewer than",
-		"hot --search 10ms":      "--search needs",
+		"stampede":                        "no workload",
+		"--rate 0":                        "--rate must",
+		"--rate 5 --callers 5":            "closed loop",
+		"--registers=-1":                  "negative",
+		"--writes 2":                      "from 0 to 1",
+		"--duration 1500ms":               "whole seconds",
+		"--prefix {a}":                    "braces",
+		"--kill-at 1s":                    "local cluster",
+		"--system valkey":                 "plain counters",
+		"--small-size 4-9":                "--small-size must",
+		"--overload 2 --rate 5":           "its own rates",
+		"hot --burst 2":                   "need a --rate",
+		"--bulk 1e9":                      "--bulk must",
+		"--batch 8":                       "needs --clients",
+		"--hang-up":                       "needs --impatient",
+		"--clients 1 --ids uuid":          "--clients needs",
+		"peak --zones 3":                  "local cluster",
+		"hot --transport tcp --clients 1": "their own transport",
+		"peak --no-creds":                 "local cluster",
+		"--victims 6":                     "no fewer than",
+		"hot --search 10ms":               "--search needs",
 	} {
 		if _, err := try(t, &fake{addrs: []string{"127.0.0.1:0"}}, flags); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gave %v, want %q", flags, err, want)

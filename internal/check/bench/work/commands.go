@@ -83,30 +83,32 @@ func (s *Source) appendReset(dst []byte, op *Op, id []byte) []byte {
 	if s.plan.Shared {
 		args = 3
 	}
-	dst = start(dst, id, "REG.SET", op, args)
-	if _, ok := op.kind.(blob); ok {
-		dst = s.appendBlob(dst, op)
-	} else {
-		dst = resp.AppendBulk(dst, "0")
-	}
+	dst = s.appendFirstValue(start(dst, id, "REG.SET", op, args), op)
 	if s.plan.Shared {
 		dst = option(dst, "IFVER", 0)
 	}
 	return dst
 }
 
+func (s *Source) appendFirstValue(dst []byte, op *Op) []byte {
+	if _, ok := op.kind.(blob); ok {
+		return s.appendBlob(dst, op)
+	}
+	return resp.AppendBulk(dst, "0")
+}
+
 // unversioned reports whether op is spelled as in Redis, and so sees no versions.
 func (s *Source) unversioned(op *Op) bool {
 	c, ok := op.kind.(counter)
-	return ok && (s.plan.Redis || c.by == script) || op.onCollection()
+	return s.plan.Redis || ok && c.by == script || op.onCollection()
 }
 
 func (s *Source) appendRedis(dst []byte, op *Op, id []byte) []byte {
 	switch {
 	case op.verb == reset && s.plan.Shared:
-		return resp.AppendBulk(start(dst, id, "SETNX", op, 1), "0")
+		return s.appendFirstValue(start(dst, id, "SETNX", op, 1), op)
 	case op.verb == reset:
-		return resp.AppendBulk(start(dst, id, "SET", op, 1), "0")
+		return s.appendFirstValue(start(dst, id, "SET", op, 1), op)
 	case op.verb == add:
 		return resp.AppendBulk(start(dst, id, "INCRBY", op, 1), "1")
 	case op.verb == script:
@@ -186,6 +188,9 @@ func decodeRedis(op *Op, v resp.Value) (_ answer, err error) {
 		return answer{applied: true, version: uint64(v.Int) + 1, number: v.Int}, nil
 	case op.verb == get && v.Kind == resp.Null:
 		return answer{}, nil
+	}
+	if _, isBlob := op.kind.(blob); isBlob { // It is only ever read.
+		return answer{version: 1, bytes: v.Bytes}, nil
 	}
 	n, ok := resp.ParseInt(v.Bytes)
 	if !ok || op.verb != get {

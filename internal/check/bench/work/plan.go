@@ -172,8 +172,8 @@ func (p *Plan) layOut(i int) error {
 	s.firstCell, s.firstClass = p.Total, len(p.Classes)
 	p.Total += s.count
 	for _, g := range s.groups {
-		if p.Redis && !portable(g.kind) {
-			return fmt.Errorf("workload %s needs regrid: other systems run plain counters and collections only", p.Name)
+		if p.Redis && !portable(g.kind, p.Writes) {
+			return fmt.Errorf("workload %s needs regrid: other systems run plain counters, collections, and values with --writes 0", p.Name)
 		}
 		if b, ok := g.kind.(blob); ok {
 			p.LargestValue = max(p.LargestValue, b.sizes.Most)
@@ -189,7 +189,11 @@ func (p *Plan) layOut(i int) error {
 	return nil
 }
 
-func portable(k kind) bool {
+// portable reports whether replies without versions are enough to check a kind. For values that takes a load of reads alone.
+func portable(k kind, writes float64) bool {
+	if _, isBlob := k.(blob); isBlob {
+		return writes == 0
+	}
 	c, isCounter := k.(counter)
 	_, isWindow := k.(window)
 	_, isPromo := k.(promo)
