@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
@@ -50,6 +51,8 @@ type fake struct {
 	requests, connections int
 	// hold, if set, may block before a node reads a request.
 	hold func(node int, args []string)
+	// port is nil if the nodes take no datagrams.
+	port *fakePort
 }
 
 const fakeNodes = 3
@@ -59,11 +62,7 @@ func (f *fake) start(t *testing.T, secure *tls.Config) *fake {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for node := range fakeNodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { listener.Close() })
+		listener := f.listen(t, node)
 		f.addrs = append(f.addrs, listener.Addr().String())
 		if secure != nil {
 			go f.accept(node, tls.NewListener(listener, secure))
@@ -95,10 +94,7 @@ func (f *fake) serve(node int, conn io.ReadWriteCloser) {
 		if err != nil {
 			return
 		}
-		var args []string
-		for _, e := range v.Elems {
-			args = append(args, string(e.Bytes))
-		}
+		args := wordsOf(v)
 		if f.hold != nil {
 			f.hold(node, args)
 		}
@@ -113,10 +109,20 @@ func (f *fake) serve(node int, conn io.ReadWriteCloser) {
 	}
 }
 
+func wordsOf(command resp.Value) (words []string) {
+	for _, e := range command.Elems {
+		words = append(words, string(e.Bytes))
+	}
+	return words
+}
+
 func (f *fake) answer(node int, args []string) []byte {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	r := request{node: node, args: args}
+	if f.port != nil && slices.Equal(args, []string{"CLIENT", "TICKET"}) {
+		return resp.AppendBulk(nil, f.port.keyring.Issue(datagram.Login{}))
+	}
 	switch args[0] {
 	case "PING", "AUTH", "CLIENT", "WAIT":
 		return resp.AppendSimple(nil, "OK")
