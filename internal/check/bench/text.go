@@ -118,7 +118,8 @@ func (s *Step) writeText(w io.Writer, transport string) {
 		fmt.Fprintf(w, "%d operations went round a busy owner\n", s.Detours)
 	}
 	if transport == udp {
-		fmt.Fprintf(w, "%d calls fell back to TCP; %d packets were sent again, and %d more for a node's stamp\n", s.FellBack, s.Resent, s.Restamped)
+		fmt.Fprintf(w, "%d calls fell back to TCP, and the routes were fetched %d times. %d packets were sent again, and %d more for a node's stamp\n",
+			s.FellBack, s.Refreshes, s.Resent, s.Restamped)
 	}
 	s.writeOverload(w)
 	s.writeGenerator(w)

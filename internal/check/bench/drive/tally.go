@@ -106,6 +106,8 @@ type Second struct {
 	// By datagram, FellBack counts the commands that went by TCP. Restamped counts the packets that were
 	// sent again for want of a node's stamp, and Resent all other packets that followed no error.
 	FellBack, Resent, Restamped int64
+	// Refreshes counts the questions for the routes that took a packet of their own, and so need a connection.
+	Refreshes int64
 	// Lag is the most that the generator itself added to each wait, by starting the operation
 	// late and by leaving its reply unread.
 	Lag Tally
@@ -144,6 +146,7 @@ func (s *Second) Merge(other *Second) {
 	s.Completed += other.Completed
 	s.Detours += other.Detours
 	s.FellBack += other.FellBack
+	s.Refreshes += other.Refreshes
 	s.Resent += other.Resent
 	s.Restamped += other.Restamped
 	s.Lag.Merge(&other.Lag)
