@@ -16,11 +16,12 @@ const (
 	// A node that a hint calls away is left alone for toldAway, and one that has not answered in time for foundAway.
 	// Hints that send calls there end either.
 	toldAway, foundAway = 3 * time.Second, 500 * time.Millisecond
-	// An attempt is awaited for patientWaits times the usual wait, and at least for leastWait, in which a failover has nearly begun.
-	// Each further one gets twice as long, up to LongestPatience.
-	leastWait = 25 * time.Millisecond
-	// The usual wait moves by one part in waitSteps toward each.
-	waitSteps = 8
+	// An attempt is awaited for usualWaits times the usual wait, and at least for leastWait. Nothing else tells of a call that
+	// was open when its node was killed. Each further attempt gets twice as long, up to LongestPatience.
+	usualWaits, leastWait = 6, 10 * time.Millisecond
+	// The usual wait moves by one part in waitSteps toward each, which counts as longWait at most, or as twice the usual.
+	// So after one long wait a client is more patient, and a slow cluster does not get each call twice.
+	waitSteps, longWait = 8, 25 * time.Millisecond
 	// mostRoutes bounds the hinted routes that are kept beside the table.
 	mostRoutes = 48
 	// shedLasts is how long a node's wish for fewer calls holds, unless it repeats that.
@@ -162,15 +163,23 @@ func (s *Sender) Sheds(node int, now time.Duration) bool {
 
 // Wait returns how long to await an attempt before the next goes beside it, given how many of the call's have gone unanswered.
 func (s *Sender) Wait(unanswered int) time.Duration {
-	wait := Doubled(max(leastWait, patientWaits*s.usualWait), unanswered, LongestPatience)
+	wait := Doubled(max(leastWait, usualWaits*s.usualWait), unanswered, LongestPatience)
 	return wait + rand.N(wait/4)
 }
 
 // Unanswered notes that the Wait for an attempt is over. A node that has answered since it was sent has only lost a packet.
 func (s *Sender) Unanswered(node int, sentAt, now time.Duration) {
-	if s.nodes[node].heardAt < sentAt {
-		s.setAway(node, now, foundAway)
+	if s.nodes[node].heardAt >= sentAt {
+		return
 	}
+	if !s.Away(node, now) { // An overloaded node drops what has waited long, so the client may never see a long wait.
+		s.waited(LongestPatience)
+	}
+	s.setAway(node, now, foundAway)
+}
+
+func (s *Sender) waited(wait time.Duration) {
+	s.usualWait += (min(wait, max(longWait, 2*s.usualWait)) - s.usualWait) / waitSteps
 }
 
 func (s *Sender) setAway(node int, now, period time.Duration) {
@@ -192,8 +201,7 @@ func (s *Sender) Heard(node int, slot uint16, r *datagram.Reply, sentAt, now tim
 	c.learnClock(r, sentAt, now)
 	c.heardAt, c.awayUntil, c.shed = now, 0, r.Hints.Shed
 	if r.Status == datagram.Answered {
-		// One long wait, as in a failover, must not slow the client's next repeats.
-		s.usualWait += (min(now-sentAt, max(leastWait, 2*s.usualWait)) - s.usualWait) / waitSteps
+		s.waited(now - sentAt)
 	}
 	for _, name := range r.Hints.Away {
 		if name == 0 {

@@ -159,3 +159,29 @@ func TestACopyOfTheProcessNoticesItsOtherAddressOrTime(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstRepeatIsEarlyUnlessTheClusterHasBeenSlow(t *testing.T) {
+	answer := func(s *Sender, times int, wait time.Duration) {
+		for range times {
+			s.Heard(4, highSlot, &datagram.Reply{}, start-wait, start)
+		}
+	}
+	for name, trouble := range map[string]func(*Sender){
+		"a long wait": func(s *Sender) { answer(s, 1, time.Second) },
+		"a hundred calls to a silent node": func(s *Sender) {
+			for range 100 {
+				s.Unanswered(0, start, start+leastWait)
+			}
+		},
+	} {
+		s := newSender()
+		answer(s, 50, ms)
+		before := s.Wait(0)
+		trouble(s)
+		after := s.Wait(0)
+		answer(s, 50, ms)
+		if later := s.Wait(0); max(before, later) > 13*ms || after < 20*ms || after > 35*ms {
+			t.Errorf("it waits %v, then %v after %s, and later %v", before, after, name, later)
+		}
+	}
+}
