@@ -18,8 +18,9 @@ func TestPeakSilencesAZoneAndBringsItBack(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	var result struct {
-		TLS   bool
-		Steps []struct {
+		Transport string
+		TLS       bool
+		Steps     []struct {
 			Counters map[string]float64
 			Events   []struct{ Node, Zone, What string }
 			Worst    struct{ Classes []struct{ Class string } }
@@ -30,8 +31,8 @@ func TestPeakSilencesAZoneAndBringsItBack(t *testing.T) {
 	if len(events) != 2 || events[0].What != "frozen" || events[1].What != "thawed" || events[0].Node != nodesOf[events[0].Zone] {
 		t.Errorf("the events were %+v", events)
 	}
-	if !result.TLS || result.Steps[0].Counters["register_accepts"] == 0 {
-		t.Errorf("it had credentials: %t, and read the counters %v", result.TLS, result.Steps[0].Counters)
+	if !result.TLS || result.Transport != "udp" || result.Steps[0].Counters["register_accepts"] == 0 {
+		t.Errorf("it had credentials: %t, went by %s, and read the counters %v", result.TLS, result.Transport, result.Steps[0].Counters)
 	}
 	if classes := result.Steps[0].Worst.Classes; len(classes) != 8 {
 		t.Errorf("a peak with no hot registers has the classes %+v", classes)

@@ -163,8 +163,8 @@ func (o *Options) checkShape() error {
 		return errors.New("--overload sets its own rates, and has no --rate, --search, --burst or fault")
 	case o.Watches() && (o.Part.Of > 0 || o.Record != ""):
 		return errors.New("the watch and prefix workloads have no --part or --record")
-	case o.Transport != "" && o.Clients > 0:
-		return errors.New("--clients choose their own transport")
+	case o.Transport == udp && o.Clients > 0:
+		return errors.New("--clients choose their own transport, unless it is to be tcp")
 	case o.HangUp && !impatient:
 		return errors.New("--hang-up needs --impatient or --overload")
 	case o.Batch > 0 && o.Clients == 0:

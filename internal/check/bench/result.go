@@ -22,7 +22,7 @@ type Result struct {
 	Workload     work.Options `json:"workload"`
 	Nodes        int          `json:"nodes"`
 	CoresPerNode int          `json:"cores_per_node,omitempty"`
-	// Transport is udp or tcp. Go clients choose their own, and then it is empty.
+	// Transport is udp or tcp. It is empty if Go clients have chosen their own.
 	Transport string  `json:"transport,omitempty"`
 	Simulated int     `json:"clients"`
 	Conns     int     `json:"conns"`

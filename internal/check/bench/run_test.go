@@ -401,7 +401,7 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"--hang-up":                       "needs --impatient",
 		"--clients 1 --ids uuid":          "--clients needs",
 		"peak --zones 3":                  "local cluster",
-		"hot --transport tcp --clients 1": "their own transport",
+		"hot --transport udp --clients 1": "their own transport",
 		"peak --no-creds":                 "local cluster",
 		"--victims 6":                     "no fewer than",
 		"hot --search 10ms":               "--search needs",

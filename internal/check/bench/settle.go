@@ -73,6 +73,7 @@ func (o *Options) settle(m machine) (drive.Config, error) {
 		c.QuickAcks = err == nil
 	}
 	if o.Clients > 0 {
+		c.NoDatagrams = o.Transport == tcp
 		c.Workers = min(c.Workers, o.Clients)
 		c.Threads = m.workerCores / c.Workers
 	}

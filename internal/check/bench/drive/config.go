@@ -59,6 +59,8 @@ type Config struct {
 	HangUp     bool
 	// Clients, unless 0, is the number of Go clients that carry the load, on Threads threads a worker.
 	Clients, Threads int
+	// NoDatagrams keeps them to TCP.
+	NoDatagrams bool
 	// Batch, unless 0, is the most operations that they are given in one call.
 	Batch int
 	// Sharded says that only a key's owner can serve it.

@@ -48,7 +48,7 @@ func dialGoClients(cfg *Config, target remote.Target, count int, source *work.So
 	g.batches.New = func() any { return new(regrid.Batch) }
 	config := regrid.Config{
 		Addrs: target.Addrs, NoDiscovery: !cfg.ToOwner, NoDetours: cfg.NoDetours, TLS: target.TLS, Username: target.User, Password: target.Password,
-		RetryFor: cfg.Timeout, Silence: cfg.Silence,
+		NoDatagrams: cfg.NoDatagrams, RetryFor: cfg.Timeout, Silence: cfg.Silence,
 	}
 	dials, ctx := errgroup.WithContext(context.Background())
 	dials.SetLimit(maxDials)
