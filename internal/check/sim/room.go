@@ -133,7 +133,12 @@ func (w *world) squeeze() {
 func (w *world) readAndDelete() {
 	w.readAll()
 	for _, k := range w.keys {
-		if w.runFor(answerTime); k.use == shop && w.takesReceiptsOfDeletes() {
+		hadRoom := w.takesReceiptsOfDeletes()
+		w.runFor(answerTime)
+		if k.use == shop && w.takesReceiptsOfDeletes() {
+			if !hadRoom { // Tidying may only just have made the room, and owners go by their members' last frames.
+				w.runFor(answerTime)
+			}
 			w.deleteUnderAnID(k)
 		}
 		if k.use != rush && w.chance(0.7) {
