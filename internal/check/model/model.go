@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
 )
@@ -171,7 +172,13 @@ func (s *Slot) play(before state, op *history.Op) (next []state) {
 		x := run{state: before, slot: s, op: op, choices: ways}
 		x.age(s.named(op))
 		reply := x.operation(o, got)
-		fits := !known || reflect.DeepEqual(reply, got) && (!o.Full || !before.occupied() || !x.outgrows(&before))
+		mustNotGrow := o.Full && before.occupied() && op.Call >= before.filledBy
+		fits := !known || reflect.DeepEqual(reply, got) && (!mustNotGrow || !x.outgrows(&before))
+		if !before.occupied() && x.occupied() {
+			x.filledBy = min(op.Return, op.Call+time.Second) // One that got no answer would have had it by then.
+		} else if op.Call >= before.filledBy {
+			x.filledBy = 0 // All that follow run later still.
+		}
 		if !fits {
 			o.expected = reply
 		} else if !slices.Contains(next, x.state) {

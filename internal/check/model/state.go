@@ -40,6 +40,9 @@ type state struct {
 	freed time.Duration
 	// floor is a lower bound.
 	floor int64
+	// filledBy is when the operation returned that made the keys occupied, or zero. A prefix's limit
+	// need not stop those that were under way beside it, since an owner learns of the use once a step.
+	filledBy time.Duration
 }
 
 func (s *state) at(word string) *value {
