@@ -109,7 +109,8 @@ func (w *world) setAll(set, unset func(*machine)) (undo func()) {
 func (w *world) squeeze() {
 	w.logf("SQUEEZE")
 	w.runFor(max(w.upgrade.knownToAll()-w.now, 0))
-	lift, replicas := w.shortage(), len(w.placement[0])
+	lift := w.shortage()
+	placed := w.placedMembers()
 	w.faults, w.totals.Faults = []fault{{"crash", (*machine).crash}, {"drain", (*machine).drain}}, min(w.totals.Faults, maxFaults-pick(w.rng, 1, 4))
 	w.profile.length = w.between(200*time.Millisecond, 2*time.Second)
 	for _, k := range w.keys {
@@ -119,7 +120,7 @@ func (w *world) squeeze() {
 	}
 	w.storm()
 	w.heal()
-	w.awaitService(len(w.placement[0]) > replicas)
+	w.awaitService(!isSubset(w.placedMembers(), placed))
 	w.awaitAnswers()
 	w.readAndDelete()
 	w.logf("the squeeze ends")
@@ -128,6 +129,25 @@ func (w *world) squeeze() {
 	w.runFor(answerTime)
 	w.awaitHealth()
 	w.settle()
+}
+
+// placedMember is a node's place in a slot.
+type placedMember struct {
+	slot int
+	id   engine.NodeID
+}
+
+func (w *world) placedMembers() (all []placedMember) {
+	for slot, members := range w.placement {
+		for _, id := range members {
+			all = append(all, placedMember{slot, id})
+		}
+	}
+	return all
+}
+
+func isSubset(some, all []placedMember) bool {
+	return !slices.ContainsFunc(some, func(m placedMember) bool { return !slices.Contains(all, m) })
 }
 
 func (w *world) readAndDelete() {
