@@ -317,6 +317,7 @@ In the order of their names.
 - [A late or repeated `GiveBack` let a period pass its limit](late-give-back-refills-the-next-period.md)
 - [A late `init` revived lost slots as empty](late-init-revives-lost-slots-as-empty.md)
 - [A late minority gave the sound majority errors](late-minority-fails-the-majority.md)
+- [A write of a large register waited for answers that had been dropped](large-write-awaits-dropped-answers.md)
 - [A watch that was parked late ended late](late-parked-watch-ends-late.md)
 - [Replies were late in pipelines, and refusals slow](late-replies-in-pipelines.md)
 - [Leads from the testers of the fixes to takeovers, room and clients](leads-from-testers-of-fixes.md)

@@ -230,3 +230,25 @@ func TestAMoveEndsOnlyWhenMostNewMembersHaveTheSlot(t *testing.T) {
 	c.stopWhen(func() bool { return owner.slot().Header().Joint() }, 4)
 	c.expect(owner.slot().Header().Joint(), "the move has ended with one whole copy")
 }
+
+// A read that waits can begin the vouching, and no answer to it says what a member has stored.
+func TestARegisterIsSpreadThoughACohortHasDroppedTheAnswersToTheSweep(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.nodes[1].mustWrite("k", "v")
+	c.isolate(1)
+	owner := c.elect(2)
+	owner.leader().BeginVouching()
+	c.run()
+	c.expect(owner.leader().Vouching() && owner.leader().Spread(key("k")), "a write would wait for good")
+}
+
+func TestARegisterIsNotSpreadBeforeANeededLaggardHasIt(t *testing.T) {
+	c := withLaggard(t, 3, nil)
+	c.isolate(2)
+	l := c.nodes[1].leader()
+	l.BeginVouching()
+	c.run()
+	c.expect(!l.Spread(key("7")), "the laggard counts without the register")
+	c.run()
+	c.expect(l.Spread(key("7")), "the laggard does not count with it")
+}

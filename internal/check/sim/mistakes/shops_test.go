@@ -57,6 +57,9 @@ var mistakesWithRoom = []mistake{
 	{name: "a late watch with a whole new deadline", story: "TestAWatchThatIsParkedLate", in: router, symptom: "it took", edits: []edit{
 		{"engine/forward/park.go", "timing.AnswerWithin - overdue", "timing.AnswerWithin + 0*overdue"},
 	}},
+	{name: "a large delete that awaits dropped answers", story: "TestARegisterIsSpreadThough", in: consensus, symptom: "wait for good", edits: []edit{
+		{"paxos/vouch.go", "(f.state == Current || f.holds(p))", "f.holds(p)"},
+	}},
 	{name: "listings that each take a turn", story: "TestNewFollowersOfManySlots", symptom: "status 2", edits: []edit{
 		{"engine/execute/backlog.go", "b.turns[sideOf(&d.Operation)].Push(d)", "b.turns[onKeys].Push(d)"},
 	}},
