@@ -110,7 +110,7 @@ func (w *world) squeeze() {
 	w.logf("SQUEEZE")
 	w.runFor(max(w.upgrade.knownToAll()-w.now, 0))
 	lift := w.shortage()
-	placed := w.placedMembers()
+	placed, placedAt := []placement{w.placement}, len(w.placements)
 	w.faults, w.totals.Faults = []fault{{"crash", (*machine).crash}, {"drain", (*machine).drain}}, min(w.totals.Faults, maxFaults-pick(w.rng, 1, 4))
 	w.profile.length = w.between(200*time.Millisecond, 2*time.Second)
 	for _, k := range w.keys {
@@ -120,7 +120,7 @@ func (w *world) squeeze() {
 	}
 	w.storm()
 	w.heal()
-	w.awaitService(!isSubset(w.placedMembers(), placed))
+	w.awaitService(gainsMember(append(placed, w.placements[placedAt:]...)))
 	w.awaitAnswers()
 	w.readAndDelete()
 	w.logf("the squeeze ends")
@@ -131,23 +131,17 @@ func (w *world) squeeze() {
 	w.settle()
 }
 
-// placedMember is a node's place in a slot.
-type placedMember struct {
-	slot int
-	id   engine.NodeID
-}
-
-func (w *world) placedMembers() (all []placedMember) {
-	for slot, members := range w.placement {
-		for _, id := range members {
-			all = append(all, placedMember{slot, id})
+// gainsMember reports whether one of some placements gives a slot a member that the one before did not.
+func gainsMember(placements []placement) bool {
+	for i := 1; i < len(placements); i++ {
+		for slot, members := range placements[i] {
+			isNew := func(id engine.NodeID) bool { return !slices.Contains(placements[i-1][slot], id) }
+			if slices.ContainsFunc(members, isNew) {
+				return true
+			}
 		}
 	}
-	return all
-}
-
-func isSubset(some, all []placedMember) bool {
-	return !slices.ContainsFunc(some, func(m placedMember) bool { return !slices.Contains(all, m) })
+	return false
 }
 
 func (w *world) readAndDelete() {
