@@ -15,6 +15,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [prior-work.md](prior-work.md) | What really limits earlier in-place Paxos | |
 | [protocol.md](protocol.md) | Heads and parts, cumulative answers, catch-up and trust | [rounds.md](rounds.md), [former-members.md](former-members.md), [reboots.md](reboots.md) |
 | [core.md](core.md) | Splitting consensus from the engine around it | |
+| [splitting-the-executor.md](splitting-the-executor.md) | Scans, watches and tidying as packages, and assertions on seals and dispatches | |
 | [rounds.md](rounds.md) | The unit of a round, and what a spread write costs | |
 | [former-members.md](former-members.md) | Only witnesses count in a takeover, and the whole cluster decides the rest | |
 | [reboots.md](reboots.md) | How many members must be back after a power cut | |
