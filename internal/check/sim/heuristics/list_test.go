@@ -223,6 +223,8 @@ var ofReach = []heuristic{
 		then("engine/link/reach/knock.go", "knockThroughGuide(l *path) {", "return")),
 	missed("corners before the guide", sim, "TestAHealthySlotsMembersRelayLittle",
 		always("engine/link/reach/knock.go", "l.knocks != 1 && ps.silence(l) >= forwardHeadStart")),
+	missed("the guide after two knocks", link, "TestAPeerThatIsNeededOffAndOnIsSoughtThroughItsGuide",
+		never("engine/link/reach/knock.go", "l.knocks > cornerKnocks")),
 	missed("no tunnel through a young link", engine, "TestAWriteWithoutAnIDOutlastsAHiccup",
 		always("engine/link/reach/knock.go", "ps.now()-alive.AliveAt(via.Peer) >= headStart")),
 	missed("a knock's late copy is ignored", link, "TestALateCopyOfAKnockReopensNoTunnel",

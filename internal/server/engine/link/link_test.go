@@ -196,3 +196,20 @@ func TestALateCopyOfAKnockReopensNoTunnel(t *testing.T) {
 		t.Error("the tunnel that both ends have given up is open again")
 	}
 }
+
+// Requests that are refused at once need their owner only briefly, so its silence never adds up.
+func TestAPeerThatIsNeededOffAndOnIsSoughtThroughItsGuide(t *testing.T) {
+	r := parttest.New(t)
+	r.Limits.Mesh = 1
+	r.SetRoster(1, 2, 3, 4, 5, 6, 7, 8, 9) // The corners toward 5 are 2 and 4, which never answer.
+	guide, far := r.Connect(3), r.Links.Peer(5)
+	for range 5 {
+		r.Links.NeedFor(guide.Peer, time.Second)
+		r.Links.Introduce(far, guide.Peer)
+		r.Links.NeedFor(far, 20*time.Millisecond)
+		r.Pass(100 * time.Millisecond)
+	}
+	if len(guide.Take(msg.KindRelay)) == 0 {
+		t.Error("only the corners are tried")
+	}
+}

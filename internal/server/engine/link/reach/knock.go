@@ -21,6 +21,8 @@ const (
 	// while requests can still wait. Later ones go through one at a time, as the peer is likely
 	// dead.
 	loudKnocks = 4
+	// cornerKnocks are one for each corner of the grid. The next is due after forwardHeadStart.
+	cornerKnocks = 2
 )
 
 type knocking struct {
@@ -79,7 +81,9 @@ func (ps *Paths) Introduce(p, by *quorum.Peer) {
 // as well only once they have had their chance.
 func (ps *Paths) knockThroughGrid(l *path) {
 	ps.knock(l, ps.byID(ps.grid.corner(ps.self.ID, l.ID, l.rotation+l.knocks)))
-	if l.knocks != 1 && ps.silence(l) >= forwardHeadStart {
+	// The silence begins anew whenever the peer was not needed for a moment, so the knocks count too.
+	silent := l.knocks != 1 && ps.silence(l) >= forwardHeadStart
+	if silent || l.knocks > cornerKnocks {
 		ps.knockThroughGuide(l)
 	}
 }
