@@ -175,7 +175,7 @@ In the order of their names.
 - [A fork went ahead beside a hung credential provider](fork-passes-a-hung-provider.md)
 - [A fork's wait for scouts swallowed a signal](fork-swallows-a-signal.md)
 - [A forked child released its parent's lease](forked-child-releases-the-lease.md)
-- [Eleven fresh seeds of the simulator fail (open)](fresh-seeds-fail.md)
+- [Fresh seeds of the simulator failed](fresh-seeds-fail.md)
 - [A node of a large cluster never reached an owner whose corners were down](guide-is-never-tried.md)
 - [A full Btrfs stopped its node](full-btrfs-stops-the-nodes.md)
 - [A full-disk test failed under the race detector](full-disk-test-under-the-race-detector.md)
