@@ -95,6 +95,17 @@ var catalogue = []*kind{
 	{"narrow-node", one, 0, (*fault).narrowNode},
 	{"delay-20ms", everyone, 0, (*fault).delay},
 
+	{"lost-datagrams", everyone, needsOneRelease, (*fault).loseDatagrams},
+	{"shuffled-datagrams", everyone, needsOneRelease, (*fault).shuffleDatagrams},
+	{"late-datagrams", everyone, needsOneRelease, (*fault).delayDatagrams},
+	{"copied-datagrams", everyone, needsOneRelease, (*fault).copyDatagrams},
+	{"copied-refusals", one, needsOneRelease, (*fault).copyRefusedDatagrams},
+	{"copies-across-restart", one, handles | needsOneRelease, (*fault).copyAcrossRestart},
+	{"block-udp", minority, needsOneRelease, (*fault).blockDatagrams},
+	{"block-all-udp", everyone, needsOneRelease, (*fault).blockDatagrams},
+	{"block-large-udp", everyone, needsOneRelease, (*fault).blockLargeDatagrams},
+	{"new-ticket-keys", everyone, needsOneRelease, (*fault).newTicketKeys},
+
 	{"empty-disk", one, handles | destroys | unseats | single, (*fault).emptyDisk},
 	{"old-disk", one, handles | destroys, (*fault).oldDisk},
 	{"old-disk-in-place", one, handles | destroys | single, (*fault).oldDiskInPlace},

@@ -213,7 +213,7 @@ func (c *Config) credsDir() string {
 }
 
 func makeCreds(dir, users string) (remote.Target, error) {
-	if err := creds.Create(dir, nil); err != nil {
+	if err := creds.Create(dir, []string{doorHost}); err != nil {
 		return remote.Target{}, err
 	}
 	if err := os.WriteFile(filepath.Join(dir, creds.UsersFile), []byte(users), 0o600); err != nil {

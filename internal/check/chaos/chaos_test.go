@@ -36,7 +36,7 @@ func testConfig(t *testing.T) Config {
 	}
 }
 
-// withoutDrills leaves out kinds that no storm has, but that would change which storm a seed draws.
+// withoutDrills leaves out the kinds that have tests of their own, and would change which storm a seed draws.
 func withoutDrills(config Config) (names []string) {
 	for _, k := range catalogue {
 		if config.allows(k) == nil && !k.has(needsOneRelease) {
@@ -49,7 +49,9 @@ func withoutDrills(config Config) (names []string) {
 func TestAShortRunKeepsEveryPromise(t *testing.T) {
 	config := testConfig(t)
 	config.FaultCount, config.Faults = stormSize/2, withoutDrills(config)
-	mustPass(t, config)
+	if report := mustPass(t, config); report.Datagrams == 0 || report.ClientCalls == 0 {
+		t.Error("no datagram, or no call of a Go client, was answered")
+	}
 }
 
 func TestAStormUnderFourOfFiveKeepsEveryPromise(t *testing.T) {
@@ -69,6 +71,18 @@ func TestARunWithCredentialsKeepsEveryPromise(t *testing.T) {
 	config.TLS, config.Mode, config.Faults = true, Alone, []string{"kill"}
 	if report := mustPass(t, config); report.Episodes["kill"].Takeovers == 0 {
 		t.Error("the nodes' metrics were not read")
+	}
+}
+
+func TestSpoiledDatagramsKeepEveryPromise(t *testing.T) {
+	config := testConfig(t)
+	config.TLS, config.FaultCount = true, stormSize/2
+	config.Faults = []string{
+		"lost-datagrams", "shuffled-datagrams", "late-datagrams", "copied-datagrams", "copied-refusals", "copies-across-restart",
+		"block-udp", "block-all-udp", "block-large-udp", "new-ticket-keys", "kill", "pause", "shatter",
+	}
+	if report := mustPass(t, config); report.Datagrams == 0 || report.ClientCalls == 0 {
+		t.Error("no datagram, or no call of a Go client, was answered")
 	}
 }
 

@@ -85,7 +85,7 @@ func (f *fault) comeBack() error {
 			err = errors.Join(err, restore(m), m.dropMarker())
 		}
 		m.hasOldCopy, m.tampered = true, true
-		endpoint := f.load.Add(m.Addr)
+		endpoint := f.load.Add(m.Addr, m.advertised)
 		defer f.load.During(&endpoint.Faulty)()
 		defer m.Kill()
 		defer f.load.Remove(endpoint)

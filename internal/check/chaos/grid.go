@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ import (
 
 const (
 	portsPerNode = 4
+	// doorHost has the addresses that nodes advertise to clients, so that these need no more ports.
+	doorHost = "127.0.0.2"
 	// maxNodes leaves ports for newcomers and copies.
 	maxNodes = 20
 	// healLimit is how long a cluster may take to be healthy after faults end.
@@ -30,7 +33,7 @@ const (
 	statusInterval = 50 * time.Millisecond
 )
 
-// grid is the cluster under test, with all peer traffic passing through proxies.
+// grid is the cluster under test, with all peer traffic and all datagrams passing through proxies.
 type grid struct {
 	run     *run
 	network proxy.Network
@@ -87,7 +90,7 @@ func (g *grid) found(ctx context.Context) error {
 	return g.awaitHealth(ctx)
 }
 
-// adopt gives a node its ports, its proxy, its disk and its clients.
+// adopt gives a node its ports, its proxies, its disk and its clients.
 func (g *grid) adopt(node *local.Node) (*member, error) {
 	m := &member{Node: node, grid: g, markers: filepath.Join(g.markers, node.Name)}
 	for slices.ContainsFunc(g.all, func(other *member) bool { return other.proxy != nil && other.place == m.place }) {
@@ -104,6 +107,10 @@ func (g *grid) adopt(node *local.Node) (*member, error) {
 	if m.proxy, err = g.network.Listen(proxyAddr, m, m.PeerAddr); err != nil {
 		return nil, err
 	}
+	if m.door, err = g.network.OpenDoor(strings.Replace(proxyAddr, "127.0.0.1", doorHost, 1), m, m.Addr); err != nil {
+		return nil, err
+	}
+	m.advertised = m.door.Addr()
 	m.PeerAdvertise, m.CPUs = m.proxy.Addr().String(), g.run.CPUs
 	m.Env = []string{clockVariable + "=" + m.clockFile()}
 	if g.run.OwnDisks {
@@ -112,7 +119,7 @@ func (g *grid) adopt(node *local.Node) (*member, error) {
 		}
 		m.Dir = filepath.Join(m.Dir, "node")
 	}
-	m.endpoint = g.run.load.Add(m.Addr)
+	m.endpoint = g.run.load.Add(m.Addr, m.advertised)
 	return m, m.dropMarker()
 }
 

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/regrid/regrid/internal/check/chaos/load"
+	"github.com/regrid/regrid/internal/check/chaos/proxy"
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/server/store"
 )
@@ -23,7 +24,10 @@ type member struct {
 	grid     *grid
 	endpoint *load.Endpoint
 	proxy    net.Listener
-	disk     *disk // nil without Config.OwnDisks
+	// door is at the advertised address.
+	door       *proxy.Door
+	advertised string
+	disk       *disk // nil without Config.OwnDisks
 	// place is its share of the ports, and markers its machine's tmpfs.
 	place   int
 	markers string
@@ -51,7 +55,7 @@ func (m *member) start(ctx context.Context) error {
 	for _, peer := range m.grid.current() {
 		m.Join = append(m.Join, peer.PeerAdvertise)
 	}
-	m.Flags = append([]string{"--marker-dir", m.markers}, m.limits...)
+	m.Flags = append([]string{"--marker-dir", m.markers, "--advertise", m.advertised}, m.limits...)
 	if m.grid.run.TLS {
 		m.Flags = append(m.Flags, "--creds", m.grid.run.credsDir())
 	}
@@ -117,6 +121,10 @@ func (m *member) discard() error {
 	if m.proxy != nil {
 		m.proxy.Close()
 		m.proxy = nil
+	}
+	if m.door != nil {
+		m.door.Close()
+		m.door = nil
 	}
 	if d := m.disk; d != nil {
 		m.disk = nil

@@ -110,6 +110,7 @@ func (r *Report) Render(w io.Writer) {
 		r.Transfers, r.Collected, r.Ushered, r.Ambushed)
 	fmt.Fprintf(w, "%d writes beside leases, %d messages to subscribers, %d commands of a limited user, %d at a limit on memory and %d reads of restored keys were checked\n",
 		r.Guarded, r.Followed, r.Policed, r.WhileFull, r.Compared)
+	fmt.Fprintf(w, "%d attempts were answered by datagram; Go clients had %d results, and called %d writes not applied\n", r.Datagrams, r.ClientCalls, r.NotApplied)
 	fmt.Fprintf(w, "late (over 1 s from a running node): %d, of which %d with no lack of CPU\nbreaches: %d\n", late, r.LateUnstarved, r.Breached)
 	for _, breach := range r.Breaches {
 		fmt.Fprintf(w, "\n%s\n", breach)

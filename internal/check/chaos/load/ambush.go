@@ -67,7 +67,7 @@ func (l *Load) keysOf(ctx context.Context, owner *Endpoint, name string) (keys [
 		return nil, err
 	}
 	for range ambushKeys {
-		if key := l.newKey(&class{name: name}); ownerOf(key, routes[0]) == owner.addr {
+		if key := l.newKey(&class{name: name}); ownerOf(key, routes[0]) == owner.advertised {
 			keys = append(keys, key)
 		}
 	}

@@ -51,6 +51,8 @@ type call struct {
 	unpipelined bool
 	// garbled is set after a reply that was a breach in itself.
 	garbled bool
+	// byDatagram and byClient are set once the request has gone that way. The Go client has an id of its own for it.
+	byDatagram, byClient bool
 }
 
 // watchTime is the timeout of a REG.WAIT.

@@ -38,6 +38,8 @@ type caller struct {
 	// own is used instead of the shared connections by an unpipelined caller.
 	own         line
 	unpipelined bool
+	// carry, unless nil, makes an attempt by another way than a connection, or reports that it will not.
+	carry func(*call) bool
 	// lanes is empty for a caller that uses UUIDv7 ids.
 	lanes    []string
 	lastDate int64
@@ -127,7 +129,7 @@ func (c *caller) identify(r *request, lane int) {
 }
 
 // do runs requests on a register, pipelined if the caller pipelines, and sees
-// each write with an id through to a final answer. It returns the first answer.
+// each write with an id through to a final answer, or to a refusal of its only attempt. It returns the first answer.
 func (c *caller) do(reg *register, requests ...request) history.Answer {
 	if c.unpipelined && len(requests) > 1 {
 		first := c.do(reg, requests[0])
@@ -147,6 +149,10 @@ func (c *caller) do(reg *register, requests ...request) history.Answer {
 		calls[i] = &c.burst[i]
 	}
 	c.exchange(reg, calls, c.rival(calls[0]))
+	if first := calls[0]; first.byDatagram && first.Outcome == history.Refused && !c.oneIn(4) {
+		c.backOff()
+		return first.Answer // A repeat would hide a late copy that runs.
+	}
 	for _, call := range calls {
 		c.settle(reg, call)
 	}
@@ -164,15 +170,29 @@ func (c *caller) rival(of *call) *call {
 	return &rival
 }
 
-// exchange sends the calls on one connection and the rival, if any, on another.
-// It waits for all replies and records them.
+// exchange makes an attempt at each call, waits for all replies and records them.
 func (c *caller) exchange(reg *register, calls []*call, rival *call) {
+	if c.carry == nil || !c.carry(calls[0]) {
+		calls = c.converse(calls, rival)
+	}
+	for _, call := range calls {
+		call.MayExpire = call.ID != 0 && c.config.mayExpire(call)
+		if call.watch != 0 {
+			call.Conn = 0
+		}
+	}
+	reg.record(calls)
+	c.spend(len(calls))
+}
+
+// converse sends the calls on one connection and the rival, if any, on another. It returns those that it has sent, once they are finished.
+func (c *caller) converse(calls []*call, rival *call) []*call {
 	conn := c.connect()
 	if conn == nil {
 		for _, call := range calls {
 			call.Outcome = history.Refused
 		}
-		return
+		return nil
 	}
 	conn.send(calls...)
 	if rival != nil {
@@ -182,14 +202,7 @@ func (c *caller) exchange(reg *register, calls []*call, rival *call) {
 		}
 	}
 	c.replies.Wait()
-	for _, call := range calls {
-		call.MayExpire = call.ID != 0 && c.config.mayExpire(call)
-		if call.watch != 0 {
-			call.Conn = 0
-		}
-	}
-	reg.record(calls)
-	c.spend(len(calls))
+	return calls
 }
 
 // spend counts commands toward the caller's share of the rate.
@@ -225,7 +238,7 @@ func (c *caller) settle(reg *register, attempt *call) {
 		attempt.Resolve = c.oneIn(4)
 		c.exchange(reg, []*call{attempt}, c.rival(attempt))
 	}
-	if attempt.ID != 0 && attempt.Settled() && c.oneIn(16) {
+	if attempt.ID != 0 && attempt.Settled() && !attempt.byClient && c.oneIn(16) {
 		reg.remember(&attempt.request, c.rng)
 	}
 }

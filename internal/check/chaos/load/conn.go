@@ -163,18 +163,24 @@ func (c *conn) deliver(reply resp.Value) bool {
 	c.waiting = c.waiting[1:]
 	c.mu.Unlock()
 
+	call.finish(c.endpoint.judge(call, reply))
+	return true
+}
+
+// judge reads a node's reply as it comes, and tallies it.
+func (e *Endpoint) judge(call *call, reply resp.Value) (history.Answer, time.Duration) {
+	l := e.load
 	answer, err := call.parse(reply, l.config.WrongClocks)
 	if codeOf(reply) == "OOM" && call.Kind != history.Get && l.Full.touches(call.Call) {
 		answer, err = history.Answer{Outcome: history.Refused}, nil
 	}
 	call.garbled = err != nil
 	if call.garbled {
-		l.Breach(c.endpoint.addr + ": " + err.Error())
+		l.Breach(e.addr + ": " + err.Error())
 	}
 	now := l.Now()
-	l.observe(c.endpoint, call, answer.Outcome, reply.Bytes, now)
-	call.finish(answer, now)
-	return true
+	l.observe(e, call, answer.Outcome, reply.Bytes, now)
+	return answer, now
 }
 
 func (c *conn) end() {

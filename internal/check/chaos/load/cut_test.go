@@ -11,7 +11,7 @@ func TestOverlappingCutsExcuseOnlyARoundThatWasPossible(t *testing.T) {
 	for _, first := range []Ways{mute, deaf, both, shared} {
 		for _, second := range []Ways{mute, deaf, both, shared} {
 			l := New(Config{})
-			e := l.Add("unused")
+			e := l.Add("unused", "unused")
 			tick := func() time.Duration {
 				time.Sleep(time.Microsecond)
 				defer time.Sleep(time.Microsecond)

@@ -27,6 +27,9 @@ type Endpoint struct {
 	CutOff Spell
 	cuts   cuts
 
+	// advertised is the address that the node gives its clients. It may be a proxy's.
+	advertised string
+
 	load    *Load
 	addr    string
 	number  uint16

@@ -2,8 +2,8 @@
 // commands through all nodes, records each with its reply, and has the record
 // checked as it goes.
 //
-// It speaks RESP itself instead of using the Go client, because it must see
-// every attempt, and must misbehave in ways that the client never would.
+// Most callers speak RESP themselves, over TCP or in datagrams, because they must see
+// every attempt, and must misbehave in ways that a client never would. A few use the Go client.
 package load
 
 import (
@@ -34,7 +34,7 @@ type Config struct {
 	// WrongClocks says that nodes' wall clocks may be wrong, which permits
 	// refusals of good ids.
 	WrongClocks bool
-	// OneRelease says that no node runs an earlier release, with its bugs. It adds the callers that bind keys, follow them, or have limited rights.
+	// OneRelease says that no node runs an earlier release, with its bugs. It adds the callers that bind keys, follow them, have limited rights, or send datagrams.
 	OneRelease bool
 	// TeamPassword is set if the cluster has the TeamUser.
 	TeamPassword string
@@ -77,7 +77,7 @@ func New(config Config) *Load {
 	l.prefix = fmt.Sprintf("chaos-%x", l.start.UnixMicro())
 	l.endpoints.Store(new([]*Endpoint))
 	for _, addr := range config.Target.Addrs {
-		l.Add(addr)
+		l.Add(addr, addr)
 	}
 	l.classes = l.newClasses()
 	return l
@@ -90,9 +90,9 @@ func (l *Load) Now() time.Duration { return time.Since(l.start) }
 func (l *Load) Prefix() string { return l.prefix }
 
 // Add makes the clients use one more node. Nodes are numbered from 1, in the
-// order in which they are added.
-func (l *Load) Add(addr string) *Endpoint {
-	e := &Endpoint{load: l, addr: addr, number: uint16(l.nextAddress.Add(1))}
+// order in which they are added. Datagrams and Go clients go to the advertised address.
+func (l *Load) Add(addr, advertised string) *Endpoint {
+	e := &Endpoint{load: l, addr: addr, advertised: advertised, number: uint16(l.nextAddress.Add(1))}
 	l.editEndpoints(func(all []*Endpoint) []*Endpoint { return append(all, e) })
 	return e
 }
@@ -172,6 +172,12 @@ func (l *Load) Run(ctx, stop context.Context) {
 		}
 		for i := range followers {
 			others.Go(func() { l.newCaller(ctx, "o", i).follow(stop, i) })
+		}
+		for i := range senders {
+			others.Go(func() { l.newCaller(ctx, "g", i).sendDatagrams(stop) })
+		}
+		for i := range programs {
+			others.Go(func() { l.newCaller(ctx, "k", i).useClient(stop) })
 		}
 		if l.config.TeamPassword != "" {
 			others.Go(func() { l.newCaller(ctx, "a", 0).trespass(stop) })

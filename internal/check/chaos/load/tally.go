@@ -56,6 +56,7 @@ type Tally struct {
 	scans, exports, sweeps, unlisted, spelled, whileCutOff atomic.Int64
 	transfers, collected, ushered, ambushed                atomic.Int64
 	guarded, followed, policed, whileFull, compared        atomic.Int64
+	datagrams, clientCalls, notApplied                     atomic.Int64
 
 	mu       sync.Mutex
 	phases   []*Phase
@@ -121,9 +122,13 @@ type Totals struct {
 	Transfers, Collected, Ushered, Ambushed int64
 	// These count the checked writes beside leases, messages to subscribers, commands of the limited user, commands by Fill, and reads by Restore.
 	Guarded, Followed, Policed, WhileFull, Compared int64
-	Breached                                        int
-	Breaches                                        []string
-	Phases                                          []PhaseReport
+	// Datagrams counts the attempts of the callers' own that were answered so. ClientCalls counts the Go clients'
+	// results, and NotApplied the writes of which they said that.
+	Datagrams, ClientCalls, NotApplied int64
+
+	Breached int
+	Breaches []string
+	Phases   []PhaseReport
 }
 
 func newTally(config Config) *Tally {
@@ -162,7 +167,7 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 		t.Breach(fmt.Sprintf("node %d was cut off from the majority, yet gave a result for a %s of %s from %v to %v", e.number, c.Kind, c.key, c.Call, now))
 	}
 	p, wait := t.phase.Load(), now-c.Call
-	timed := c.watch == 0 && !e.Frozen.touches(c.Call)
+	timed := c.watch == 0 && !c.byDatagram && !e.Frozen.touches(c.Call) // A fault may have held a datagram back.
 	if timed && wait > answerLimit {
 		t.noteLate(c.Call, now)
 	}
@@ -270,6 +275,7 @@ func (t *Tally) Totals() Totals {
 		Scans: t.scans.Load(), Exports: t.exports.Load(), Unlisted: t.unlisted.Load(), Sweeps: t.sweeps.Load(),
 		Transfers: t.transfers.Load(), Collected: t.collected.Load(), Ushered: t.ushered.Load(), Ambushed: t.ambushed.Load(),
 		Guarded: t.guarded.Load(), Followed: t.followed.Load(), Policed: t.policed.Load(), WhileFull: t.whileFull.Load(), Compared: t.compared.Load(),
+		Datagrams: t.datagrams.Load(), ClientCalls: t.clientCalls.Load(), NotApplied: t.notApplied.Load(),
 		Breached: t.breached, Breaches: slices.Clone(t.breaches),
 	}
 	for _, p := range t.phases {

@@ -20,7 +20,7 @@ func TestExcusesLeaveTheTotalsAlone(t *testing.T) {
 		"a later crash": {sent, sent + 100*time.Millisecond, PhaseCounts{}},
 	} {
 		l := New(Config{RetryWindow: time.Minute})
-		e := l.Add("unused")
+		e := l.Add("unused", "unused")
 		l.Until(&e.CutOff, 2*sent)
 		e.retryAt.Store(int64(test.down + redialDelay))
 		c := &call{request: request{Op: history.Op{ID: 1, Call: sent}, dated: test.dated}, unpipelined: true}

@@ -1,8 +1,8 @@
 //go:build linux
 
 // Package proxy stands between node processes on one machine, and cuts or slows
-// what they send to each other. It needs no privileges, and does not look into
-// the traffic.
+// what they send to each other. It also spoils their clients' datagrams. It needs
+// no privileges, and does not look into the traffic.
 package proxy
 
 import (
@@ -41,6 +41,8 @@ type Network struct {
 	hosts []Host
 	rules []*Rule
 	flows map[*flow]struct{}
+
+	packetRules []*PacketRule
 }
 
 // flow is one direction of a connection.
