@@ -49,8 +49,8 @@ func withoutDrills(config Config) (names []string) {
 func TestAShortRunKeepsEveryPromise(t *testing.T) {
 	config := testConfig(t)
 	config.FaultCount, config.Faults = stormSize/2, withoutDrills(config)
-	if report := mustPass(t, config); report.Datagrams == 0 || report.ClientCalls == 0 {
-		t.Error("no datagram, or no call of a Go client, was answered")
+	if report := mustPass(t, config); min(report.Datagrams, report.ClientDatagrams, report.ClientCalls) == 0 {
+		t.Error("the callers or the Go clients have used no datagrams")
 	}
 }
 
@@ -81,8 +81,8 @@ func TestSpoiledDatagramsKeepEveryPromise(t *testing.T) {
 		"lost-datagrams", "shuffled-datagrams", "late-datagrams", "copied-datagrams", "copied-refusals", "copies-across-restart",
 		"block-udp", "block-all-udp", "block-large-udp", "new-ticket-keys", "kill", "pause", "shatter",
 	}
-	if report := mustPass(t, config); report.Datagrams == 0 || report.ClientCalls == 0 {
-		t.Error("no datagram, or no call of a Go client, was answered")
+	if report := mustPass(t, config); min(report.Datagrams, report.ClientDatagrams, report.ClientCalls) == 0 {
+		t.Error("the callers or the Go clients have used no datagrams")
 	}
 }
 

@@ -13,10 +13,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/check/chaos/proxy"
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/store"
@@ -41,6 +43,8 @@ type grid struct {
 	markers string
 	// upgrade is nil if the run has one release.
 	upgrade *upgrade
+	// shortDatagrams counts the requests at the doors that were shorter than a Go client's probe.
+	shortDatagrams atomic.Int64
 
 	mu      sync.Mutex
 	cluster *local.Cluster
@@ -55,6 +59,7 @@ type grid struct {
 }
 
 func (g *grid) found(ctx context.Context) error {
+	g.network.ImposeOnPackets(g.countDatagram)
 	var err error
 	if g.markers, err = os.MkdirTemp(store.DefaultMarkerDir, "regrid-chaos-"); err != nil {
 		return err
@@ -88,6 +93,13 @@ func (g *grid) found(ctx context.Context) error {
 		}
 	}
 	return g.awaitHealth(ctx)
+}
+
+func (g *grid) countDatagram(p proxy.Packet) []time.Duration {
+	if !p.Reply && p.Size < datagram.MaxSize {
+		g.shortDatagrams.Add(1)
+	}
+	return proxy.Pass
 }
 
 // adopt gives a node its ports, its proxies, its disk and its clients.

@@ -31,6 +31,8 @@ type Report struct {
 	Episodes map[string]*Episodes
 	// LateUnstarved counts the late commands during which neither the load nor a node was short of CPU.
 	LateUnstarved int64
+	// ClientDatagrams is the least that Go clients have sent, without their probes. It is zero for someone else's cluster.
+	ClientDatagrams int64
 	// Failure says why the run was cut short or the cluster did not recover.
 	Failure string `json:",omitempty"`
 }
@@ -59,6 +61,9 @@ func (e *Episodes) add(healing time.Duration, risen counts) {
 func (r *run) report(failure error) *Report {
 	report := &Report{Totals: r.load.Totals(), Seed: r.Load.Seed, Elapsed: r.load.Now(), Injected: r.injected, Episodes: r.episodes}
 	report.Faultless, report.LateUnstarved = r.faultless(), r.load.LateUnstarved()
+	if r.grid != nil {
+		report.ClientDatagrams = max(r.grid.shortDatagrams.Load()-report.ShortDatagrams, 0)
+	}
 	if failure != nil {
 		report.Failure = failure.Error()
 	}
@@ -110,7 +115,8 @@ func (r *Report) Render(w io.Writer) {
 		r.Transfers, r.Collected, r.Ushered, r.Ambushed)
 	fmt.Fprintf(w, "%d writes beside leases, %d messages to subscribers, %d commands of a limited user, %d at a limit on memory and %d reads of restored keys were checked\n",
 		r.Guarded, r.Followed, r.Policed, r.WhileFull, r.Compared)
-	fmt.Fprintf(w, "%d attempts were answered by datagram; Go clients had %d results, and called %d writes not applied\n", r.Datagrams, r.ClientCalls, r.NotApplied)
+	fmt.Fprintf(w, "%d attempts were answered by datagram; Go clients sent %d datagrams, had %d results, and called %d writes not applied\n",
+		r.Datagrams, r.ClientDatagrams, r.ClientCalls, r.NotApplied)
 	fmt.Fprintf(w, "late (over 1 s from a running node): %d, of which %d with no lack of CPU\nbreaches: %d\n", late, r.LateUnstarved, r.Breached)
 	for _, breach := range r.Breaches {
 		fmt.Fprintf(w, "\n%s\n", breach)

@@ -38,6 +38,9 @@ type request struct {
 	acknowledged bool
 }
 
+// isPlain reports whether the request is one of regrid's own commands, and does not wait.
+func (r *request) isPlain() bool { return r.watch == 0 && r.spelling == nil }
+
 func (r *request) onLane() bool   { return r.id[len(r.id)-len("-0123456789ab")] != '-' }
 func (r *request) declares() bool { return strings.HasPrefix(r.id, lanes.Prefix) }
 

@@ -77,7 +77,8 @@ func (s *sender) carry(call *call) bool {
 		s.home = s.anyNode()
 	}
 	command, node := call.appendTo(nil), s.home
-	if len(command) > datagram.MaxCommand || call.watch != 0 || s.oneIn(8) || !s.hasTicket() {
+	fits := call.isPlain() && len(command) <= datagram.MaxCommand
+	if !fits || s.oneIn(8) || !s.hasTicket() {
 		return false
 	}
 	call.Call, call.Conn, call.Seq, call.Node, call.byDatagram = s.Now(), 0, 0, node.number, true
@@ -157,6 +158,9 @@ func (s *sender) ask(node *Endpoint, stamp datagram.Stamp, command []byte) (repl
 	if len(s.order) > keptAttempts {
 		delete(s.attempts, s.order[0])
 		s.order = s.order[1:]
+	}
+	if len(packet) < datagram.MaxSize {
+		s.shortDatagrams.Add(1)
 	}
 	to, err := net.ResolveUDPAddr("udp", node.advertised)
 	if err != nil || s.socket.SetReadDeadline(time.Now().Add(longest)) != nil {

@@ -45,7 +45,7 @@ func (c *caller) useClient(stop context.Context) {
 
 // carry leaves to a connection what the client would never send: a write without an id, or a repeat of another's.
 func (p *program) carry(call *call) bool {
-	if call.watch != 0 || call.receipted || call.Kind != history.Get && call.ID == 0 {
+	if !call.isPlain() || call.receipted || call.Kind != history.Get && call.ID == 0 {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, pick(p.caller, deadlines))

@@ -56,7 +56,7 @@ type Tally struct {
 	scans, exports, sweeps, unlisted, spelled, whileCutOff atomic.Int64
 	transfers, collected, ushered, ambushed                atomic.Int64
 	guarded, followed, policed, whileFull, compared        atomic.Int64
-	datagrams, clientCalls, notApplied                     atomic.Int64
+	datagrams, shortDatagrams, clientCalls, notApplied     atomic.Int64
 
 	mu       sync.Mutex
 	phases   []*Phase
@@ -125,6 +125,8 @@ type Totals struct {
 	// Datagrams counts the attempts of the callers' own that were answered so. ClientCalls counts the Go clients'
 	// results, and NotApplied the writes of which they said that.
 	Datagrams, ClientCalls, NotApplied int64
+	// ShortDatagrams counts the packets of the callers' own that were shorter than a Go client's probe.
+	ShortDatagrams int64
 
 	Breached int
 	Breaches []string
@@ -275,7 +277,7 @@ func (t *Tally) Totals() Totals {
 		Scans: t.scans.Load(), Exports: t.exports.Load(), Unlisted: t.unlisted.Load(), Sweeps: t.sweeps.Load(),
 		Transfers: t.transfers.Load(), Collected: t.collected.Load(), Ushered: t.ushered.Load(), Ambushed: t.ambushed.Load(),
 		Guarded: t.guarded.Load(), Followed: t.followed.Load(), Policed: t.policed.Load(), WhileFull: t.whileFull.Load(), Compared: t.compared.Load(),
-		Datagrams: t.datagrams.Load(), ClientCalls: t.clientCalls.Load(), NotApplied: t.notApplied.Load(),
+		Datagrams: t.datagrams.Load(), ShortDatagrams: t.shortDatagrams.Load(), ClientCalls: t.clientCalls.Load(), NotApplied: t.notApplied.Load(),
 		Breached: t.breached, Breaches: slices.Clone(t.breaches),
 	}
 	for _, p := range t.phases {
