@@ -119,7 +119,7 @@ func (g *grid) adopt(node *local.Node) (*member, error) {
 	if m.proxy, err = g.network.Listen(proxyAddr, m, m.PeerAddr); err != nil {
 		return nil, err
 	}
-	if m.door, err = g.network.OpenDoor(strings.Replace(proxyAddr, "127.0.0.1", doorHost, 1), m, m.Addr); err != nil {
+	if m.door, err = g.network.OpenDoor(strings.Replace(proxyAddr, "127.0.0.1", doorHost, 1), m, m.Addr, m.Addr); err != nil {
 		return nil, err
 	}
 	m.advertised = m.door.Addr()

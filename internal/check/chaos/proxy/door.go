@@ -42,21 +42,22 @@ const (
 // Door stands at the address that a host gives its clients, as a NAT does. It passes their
 // connections on untouched, and their datagrams under the network's packet rules.
 type Door struct {
-	network  *Network
-	host     Host
-	target   *net.UDPAddr
-	listener net.Listener
-	outer    *net.UDPConn
+	network     *Network
+	host        Host
+	connections string
+	datagrams   *net.UDPAddr
+	listener    net.Listener
+	outer       *net.UDPConn
 
 	// mu guards inner, which has a socket toward the host for each client. It is nil after Close.
 	mu    sync.Mutex
 	inner map[netip.AddrPort]*net.UDPConn
 }
 
-// OpenDoor listens at addr for the clients of the host at target.
-func (n *Network) OpenDoor(addr string, host Host, target string) (d *Door, err error) {
-	d = &Door{network: n, host: host, inner: map[netip.AddrPort]*net.UDPConn{}}
-	if d.target, err = net.ResolveUDPAddr("udp", target); err != nil {
+// OpenDoor listens at addr for the clients of a host, which takes connections at one address and datagrams at another.
+func (n *Network) OpenDoor(addr string, host Host, connections, datagrams string) (d *Door, err error) {
+	d = &Door{network: n, host: host, connections: connections, inner: map[netip.AddrPort]*net.UDPConn{}}
+	if d.datagrams, err = net.ResolveUDPAddr("udp", datagrams); err != nil {
 		return nil, err
 	}
 	err = d.listen(addr)
@@ -108,7 +109,7 @@ func (d *Door) accept() {
 
 func (d *Door) join(in net.Conn) {
 	defer in.Close()
-	out, err := net.Dial("tcp", d.target.String())
+	out, err := net.Dial("tcp", d.connections)
 	if err != nil {
 		return
 	}
@@ -126,7 +127,7 @@ func (d *Door) carryRequests() {
 			return
 		}
 		if socket := d.socketFor(client); socket != nil {
-			d.carry(buf[:size], false, socket, d.target.AddrPort())
+			d.carry(buf[:size], false, socket, d.datagrams.AddrPort())
 		}
 	}
 }
@@ -138,7 +139,7 @@ func (d *Door) socketFor(client netip.AddrPort) *net.UDPConn {
 	if d.inner == nil || d.inner[client] != nil {
 		return d.inner[client]
 	}
-	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: d.target.IP})
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: d.datagrams.IP})
 	if err != nil {
 		return nil
 	}

@@ -26,7 +26,7 @@ func echoBehindDoor(t *testing.T, n *Network) net.Conn {
 			_, _ = server.WriteTo(buf[:size], from)
 		}
 	}()
-	door, err := n.OpenDoor("127.0.0.1:0", host(1), server.LocalAddr().String())
+	door, err := n.OpenDoor("127.0.0.1:0", host(1), "unused", server.LocalAddr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
