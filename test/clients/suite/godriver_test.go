@@ -32,6 +32,8 @@ type driven struct {
 	commit   chan struct{}
 	leave    chan struct{}
 	listener func(...result)
+	// inBatches is never set beside datagrams, which carry no Batch.
+	inBatches bool
 }
 
 func (d *goDriver) serve(r request) {
@@ -55,7 +57,7 @@ func (d *goDriver) serve(r request) {
 	case "send":
 		ctx, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(r.Wait)*time.Millisecond, time.Hour))
 		defer cancel()
-		if *inBatches && !slices.ContainsFunc(r.Commands, isQuery) {
+		if c.inBatches && !slices.ContainsFunc(r.Commands, isQuery) {
 			tell(c.sendBatch(ctx, r.Commands)...)
 			return
 		}
@@ -114,9 +116,10 @@ func resultOf(value any, err error) result {
 
 func (c *driven) open(ctx context.Context, r request) (err error) {
 	c.password.Store(r.Password)
+	c.inBatches = *inBatches && !r.Datagrams
 	c.Client, err = client.Dial(ctx, client.Config{
 		Addrs: []string{r.Addr}, NoDiscovery: r.NoDiscovery, RetryFor: time.Duration(r.Timeout) * time.Millisecond,
-		NoDatagrams:  true, // The proxies carry only TCP, and their scripts would take a knock for a connection.
+		NoDatagrams:  !r.Datagrams, // The proxies carry only TCP, and their scripts would take a knock for a connection.
 		PasswordFunc: func(context.Context) (string, error) { return c.password.Load().(string), nil },
 	})
 	return err

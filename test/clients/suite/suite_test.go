@@ -46,6 +46,7 @@ const (
 	noReconnect     = "^go"
 	noUnknownNames  = "^(redis-py|asyncio)-cluster$"
 	noBareMulti     = "^go$|cluster|^redis-py|^asyncio"
+	noDatagrams     = "^[^g]|^go."
 	// noPool is for the libraries that share one connection, on which a refused WATCH lasts until EXEC or UNWATCH.
 	noPool = "^ioredis|^node-redis"
 )
@@ -127,6 +128,7 @@ var cases = map[string]testCase{
 	"slow-network":          {run: slowNetwork},
 	"closed-under-way":      {run: closedUnderWay, lacking: noReconnect},
 	"storm":                 {run: storm},
+	"storm-of-datagrams":    {run: stormOfDatagrams, lacking: noDatagrams},
 	"wrong-clock":           {run: wrongClock},
 	"balancer":              {run: balancer},
 	"wide-balancer":         {run: wideBalancer, lacking: noHome},

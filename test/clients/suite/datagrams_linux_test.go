@@ -1,0 +1,56 @@
+package suite
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	faults "github.com/regrid/regrid/internal/check/chaos/proxy"
+	"github.com/regrid/regrid/internal/datagram"
+)
+
+// openDoors advertises addresses whose connections go through the scene's proxies, and whose datagrams go round them.
+func (s *scene) openDoors(network *faults.Network) (addrs []string) {
+	for i, p := range s.proxies {
+		door, err := network.OpenDoor(s.host+":0", nil, p.Addr, s.nodes[i])
+		must(s.T, err)
+		s.Cleanup(door.Close)
+		addrs = append(addrs, door.Addr())
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.advertised = addrs
+	return addrs
+}
+
+func stormOfDatagrams(s *scene) {
+	var network faults.Network
+	var replies atomic.Int32
+	network.ImposeOnPackets(func(p faults.Packet) []time.Duration {
+		if p.Reply && p.Size < datagram.MaxSize { // That of a probe is full.
+			replies.Add(1)
+		}
+		fates := [][]time.Duration{nil, {rand.N(100 * time.Millisecond)}, {0, rand.N(time.Second)}, {rand.N(3 * time.Second)}}
+		if draw := rand.N(6 * len(fates)); draw < len(fates) {
+			return fates[draw]
+		}
+		return faults.Pass
+	})
+	s.open(request{Addr: s.openDoors(&network)[0], Timeout: enough.Milliseconds(), Datagrams: true})
+	adds := 0
+	round := func() {
+		s.want(s.send(s.add()), "ok")
+		s.want(s.send(s.get()), "ok")
+		adds++
+	}
+	s.eventually("a hundred datagrams are answered", func() bool {
+		round()
+		return replies.Load() >= 100
+	})
+	network.ImposeOnPackets(func(faults.Packet) []time.Duration { return nil })
+	for range 10 {
+		round()
+	}
+	s.wantValue(fmt.Sprint(adds))
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package suite
+
+func stormOfDatagrams(s *scene) { s.Skip("only nodes on Linux take datagrams") }
