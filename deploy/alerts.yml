@@ -47,6 +47,14 @@ groups:
         annotations:
           summary: "Clients get {{ $value | humanize }} errors a second for want of a majority."
 
+      # A few clients behind a firewall cost nothing. A multitude takes the CPU that a peak would need.
+      - alert: RegridDatagramsBlocked
+        expr: regrid_clients_fallen_back > 1000
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} clients use TCP because their datagrams do not reach {{ $labels.instance }}. Let UDP pass to its client port."
+
       - alert: RegridDiskFull
         expr: regrid_disk_full == 1
         labels: {severity: critical}

@@ -157,3 +157,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, prefix: "promo:"}
             exp_annotations: {summary: "The keys with the prefix promo: are at their memory limit, so writes that add to them are refused."}
+
+  - name: a firewall keeps many clients' datagrams from one node, and a few from another
+    interval: 1m
+    input_series:
+      - {series: 'regrid_clients_fallen_back{instance="n1"}', values: 5000x20}
+      - {series: 'regrid_clients_fallen_back{instance="n2"}', values: 3x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: RegridDatagramsBlocked}
+      - eval_time: 16m
+        alertname: RegridDatagramsBlocked
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n1}
+            exp_annotations: {summary: "5000 clients use TCP because their datagrams do not reach n1. Let UDP pass to its client port."}
