@@ -269,7 +269,7 @@ func TestHintsSteerCalls(t *testing.T) {
 	same(t, f.takeSeen()[1].node, 2)
 
 	f.with(func() { f.hints.Route.Node = datagram.NodeName("a new node") })
-	for range outdatedReplies {
+	for range routing.OutdatedReplies {
 		f.with(func() { same(t, f.events[Outdated], 0) })
 		f.exchange(t.Context(), "GET", "k")
 	}

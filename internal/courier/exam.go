@@ -18,7 +18,7 @@ import (
 
 const (
 	// A reply counts for up to probeLife. On a slower network calls keep to TCP, as they do if a knock takes longer.
-	probeLife = time.Second
+	probeLife = routing.ProbeLife
 	// keptProbes bounds those in flight to one peer, and mostAddresses those of one host name that are tried.
 	keptProbes, mostAddresses = 16, 4
 	// longestGap bounds the wait for a probe before the next step.

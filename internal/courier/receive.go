@@ -12,10 +12,6 @@ import (
 	"github.com/regrid/regrid/internal/wait"
 )
 
-// outdatedReplies is how many calls make do with hints before the table is fetched. That takes a handshake,
-// so a busy client has it within a moment, and a multitude of slow ones ask over half a minute.
-const outdatedReplies = 100
-
 // receive takes any packet. It goes by the nonce and the seal, and not by the sender's address.
 func (c *Courier) receive(packet []byte, r *datagram.Reply) {
 	nonce, ok := datagram.ReplyTo(packet)
@@ -64,7 +60,7 @@ func (c *Courier) heard(a *attempt, slot uint16, r *datagram.Reply, now time.Dur
 		c.config.Notify(Moved)
 	}
 	if c.sender.Outdated() {
-		if c.sinceOutdated++; c.sinceOutdated%outdatedReplies == 0 {
+		if c.sinceOutdated++; c.sinceOutdated%routing.OutdatedReplies == 0 {
 			c.config.Notify(Outdated)
 		}
 	}

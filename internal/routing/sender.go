@@ -24,6 +24,11 @@ const (
 	waitSteps, longWait = 8, 25 * time.Millisecond
 	// mostRoutes bounds the hinted routes that are kept beside the table.
 	mostRoutes = 48
+	// OutdatedReplies is how many calls make do with hints before the table is fetched. That takes a handshake,
+	// so a busy client has it within a moment, and a multitude of slow ones ask over half a minute.
+	OutdatedReplies = 100
+	// ProbeLife is for how long the reply to a probe shows that a node is back.
+	ProbeLife = time.Second
 	// shedLasts is how long a node's wish for fewer calls holds, unless it repeats that.
 	shedLasts = time.Second
 )

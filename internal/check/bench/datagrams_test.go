@@ -78,16 +78,17 @@ func (f *fake) answerPacket(node int, from net.Addr, filter *datagram.Filter, r 
 	reply = datagram.Reply{Status: datagram.Restamp, Stamp: filter.Stamp(now)}
 	if len(r.Command) == 0 {
 		reply.Status = datagram.Probed
-		return reply, 1
-	}
-	if filter.Take(r, now) == datagram.Fresh {
+	} else if filter.Take(r, now) == datagram.Fresh {
 		command, _ := resp.NewReader(bytes.NewReader(r.Command)).Read() // The test fails on a bad one.
 		reply.Status, reply.Body = datagram.Answered, f.answer(node, wordsOf(command))
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.port.keys[node][from.String()] = *r.ReplyKey()
-	if f.port.alter == nil {
+	if len(r.Command) > 0 {
+		f.port.keys[node][from.String()] = *r.ReplyKey()
+	}
+	// The run's first probe only chooses the transport.
+	if f.port.alter == nil || len(f.port.keys[node]) == 0 {
 		return reply, 1
 	}
 	return reply, f.port.alter(node, &reply)
@@ -139,6 +140,9 @@ func TestEachClientHasItsOwnSocketTicketAndKnowledge(t *testing.T) {
 	for _, key := range f.port.keys[0] {
 		tickets[key] = true
 	}
+	if step.Probes < int64(len(tickets)) {
+		t.Errorf("%d clients sent %d probes", len(tickets), step.Probes)
+	}
 	if met := len(f.port.keys[0]); met < clients*9/10 || met > clients || len(tickets) != met || step.Resent < int64(met) {
 		t.Errorf("the silent node heard from %d sockets with %d tickets, and %d packets were sent again", met, len(tickets), step.Resent)
 	}
@@ -158,7 +162,7 @@ func TestLostRepeatedAndRefusedDatagramsApplyOnce(t *testing.T) {
 		}
 		return honest(f, r)
 	}, func(_ int, r *datagram.Reply) int {
-		if replies++; replies%31 == 0 { // as when a late copy is answered, after the first has run
+		if replies++; replies%31 == 0 && r.Status == datagram.Answered { // as when a late copy is answered, after the first has run
 			r.Status, r.Body = datagram.Restamp, nil
 		}
 		return min(replies%23, 2)

@@ -71,6 +71,8 @@ type Step struct {
 	FellBack  int64 `json:"fell_back"`
 	Resent    int64 `json:"resent"`
 	Restamped int64 `json:"restamped"`
+	// Probes counts the packets that asked whether a node was back.
+	Probes int64 `json:"probes"`
 	// Refreshes counts the times that a client fetched the routes.
 	Refreshes int64 `json:"refreshes"`
 	// Sides are the slots of --apart, and the rest.
@@ -218,6 +220,7 @@ func (s *Step) summarise(classes []string, measured *drive.Second) {
 	s.All, s.Sides, s.Lag = newWaits("all", measured.All()), newSides(measured), newWaits("", &measured.Lag)
 	s.Rate, s.Errors, s.ErrorTexts = round(float64(measured.Completed)/float64(s.Seconds)), measured.Errors, measured.Texts
 	s.Detours, s.Refreshes = measured.Detours, measured.Refreshes
+	s.Probes = measured.Probes
 	s.FellBack, s.Resent, s.Restamped = measured.FellBack, measured.Resent, measured.Restamped
 	s.Refusals, s.Unwanted = newWaits("", &measured.Refusals), newWaits("", &measured.Unwanted)
 	var small drive.Tally

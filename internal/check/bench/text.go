@@ -118,8 +118,8 @@ func (s *Step) writeText(w io.Writer, transport string) {
 		fmt.Fprintf(w, "%d operations went round a busy owner\n", s.Detours)
 	}
 	if transport == udp {
-		fmt.Fprintf(w, "%d calls fell back to TCP, and the routes were fetched %d times. %d packets were sent again, and %d more for a node's stamp\n",
-			s.FellBack, s.Refreshes, s.Resent, s.Restamped)
+		fmt.Fprintf(w, "%d calls fell back to TCP, and the routes were fetched %d times. %d packets were sent again, %d more for a node's stamp, and %d as probes\n",
+			s.FellBack, s.Refreshes, s.Resent, s.Restamped, s.Probes)
 	}
 	s.writeOverload(w)
 	s.writeGenerator(w)

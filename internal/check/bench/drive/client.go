@@ -63,6 +63,7 @@ func (l *loop) newClient(first *news) *client {
 func (c *client) prefetchCall() {
 	if c.ticket != nil {
 		prefetch.Value(c.ticket)
+		prefetch.Slice(c.peers)
 		c.sender.Prefetch()
 	}
 }

@@ -34,15 +34,19 @@ type datagrams struct {
 
 // mailbox is one client's socket for all nodes, with its ticket and what its replies have told it.
 type mailbox struct {
-	fd     int
-	ticket *datagram.Ticket
-	sender routing.Sender
+	fd      int
+	ticket  *datagram.Ticket
+	sender  routing.Sender
+	peers   []peer
+	heardAt time.Duration
+	// sinceOutdated counts the replies since hints have outgrown the table.
+	sinceOutdated int
 	// flights are the attempts of its open calls. They lie in flightBuf, unless they have outgrown that.
 	flights   []flight
-	flightBuf [1]flight
+	flightBuf [2]flight
 }
 
-// flight is an attempt by datagram.
+// flight is an attempt by datagram, or with no task a probe.
 type flight struct {
 	task *task
 	// node is a place in the table of these routes.
@@ -52,6 +56,8 @@ type flight struct {
 	nonce  datagram.Nonce
 	// unstamped says that the node will run no copy of it.
 	unstamped bool
+	// overdue says that its wait is over.
+	overdue bool
 }
 
 // posting is the part of a task's command that is about datagrams.
@@ -81,7 +87,7 @@ func (l *loop) openMailboxes() error {
 	}
 	for i, c := range l.clients {
 		c.ticket, c.flights = tickets[i], c.flightBuf[:0]
-		c.sender.SetIndex(c.routes.index)
+		c.setTable(c.routes)
 		if c.fd, err = l.datagrams.sockets.open(); err != nil {
 			return err
 		}
@@ -103,12 +109,19 @@ func (l *loop) post(t *task) {
 	if t.retried && t.latest.routes == t.client.routes {
 		avoid = t.latest.node
 	}
-	node := sender.Pick(t.op.Slot, avoid, l.now)
+	node := l.pick(t.client, t.op.Slot, avoid)
+	if node == noNode {
+		l.pause(t)
+		return
+	}
 	if sender.Sheds(node, l.now) {
 		t.turnedAway = true
 		t.second.countError(failShed, "the node has asked for fewer calls", 1)
 		l.pause(t)
 		return
+	}
+	if avoid == noNode {
+		node = l.detour(t, node)
 	}
 	t.triedAt = l.now
 	l.postTo(t, node)
@@ -165,14 +178,10 @@ func (l *loop) runTimers() {
 	}
 }
 
-// overdue sends another attempt beside those that have had no reply, if the client's budget allows.
+// overdue is for a task whose attempts have had no reply in time.
 func (l *loop) overdue(t *task) {
-	c := t.client
-	if t.latest.routes == c.routes {
-		c.sender.Unanswered(t.latest.node, t.latest.sent, l.now)
-	}
-	t.unanswered++
-	switch node := c.sender.Pick(t.op.Slot, noNode, l.now); {
+	l.noteUnanswered(t)
+	switch {
 	case l.expired(t):
 		t.land()
 		l.gaveUp(t)
@@ -181,10 +190,21 @@ func (l *loop) overdue(t *task) {
 		t.second.countError(failImpatient, "no reply in time", 1)
 		t.unanswered = 0
 		l.post(t)
-	case !c.sender.Sheds(node, l.now) && c.budget.SpendHedge(l.age()):
+	default:
+		l.repeat(t)
+	}
+}
+
+// repeat sends another attempt beside those, if the client's budget allows.
+func (l *loop) repeat(t *task) {
+	c, avoid := t.client, noNode
+	if t.latest.routes == c.routes {
+		avoid = t.latest.node
+	}
+	if node := l.pick(c, t.op.Slot, avoid); node != noNode && c.budget.SpendHedge(l.age()) {
 		t.second.Resent++
 		l.postTo(t, node)
-	default:
+	} else {
 		l.setTimer(t)
 	}
 }
@@ -220,7 +240,7 @@ func (l *loop) readPackets() (more bool) {
 // prefetchReply asks for what a client's next reply will need.
 func (l *loop) prefetchReply(c *client) {
 	c.prefetchCall()
-	if len(c.flights) > 0 {
+	if len(c.flights) > 0 && c.flights[0].task != nil {
 		l.source.Prefetch(&c.flights[0].task.op)
 	}
 }
@@ -234,17 +254,18 @@ func (l *loop) takePacket(c *client, packet []byte) {
 	}
 	f := c.flights[at]
 	if reply.Status == datagram.BadTicket { // That proves nothing, so the attempt is still awaited.
-		f.task.second.countError(failTicket, "a node could not open the ticket", 1)
+		if f.task != nil {
+			f.task.second.countError(failTicket, "a node could not open the ticket", 1)
+		}
 		return
 	}
 	c.flights = slices.Delete(c.flights, at, at+1)
 	if f.routes == c.routes {
-		c.sender.Heard(f.node, f.task.op.Slot, &reply, f.sent, l.now)
+		l.heard(c, &f, &reply)
 	}
-	if c.sender.Moved() {
-		c.ids.rename()
+	if f.task != nil {
+		l.takeReply(&f, &reply)
 	}
-	l.takeReply(&f, &reply)
 }
 
 func (l *loop) takeReply(f *flight, reply *datagram.Reply) {
@@ -299,8 +320,8 @@ func (l *loop) takeRefusal(f *flight, reply resp.Value) {
 	if l.cfg.Impatience > 0 {
 		l.timeReply(&attempt{sent: f.sent}, reply)
 	}
-	if !routing.RefusalOf(line).Decides() && slices.ContainsFunc(t.client.flights, func(other flight) bool { return other.task == t }) {
-		// Another attempt may yet be answered, and the timer still runs.
+	if !routing.RefusalOf(line).Decides() && slices.ContainsFunc(t.client.flights, func(other flight) bool { return other.task == t && other.sent < f.sent }) {
+		// An earlier attempt may yet be answered, and the timer still runs.
 		t.turnedAway = true
 		t.second.countError(routing.Prefix(line), line, 1)
 		return

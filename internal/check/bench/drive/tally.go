@@ -108,6 +108,8 @@ type Second struct {
 	FellBack, Resent, Restamped int64
 	// Refreshes counts the questions for the routes that took a packet of their own, and so need a connection.
 	Refreshes int64
+	// Probes counts those that were sent during the second, to nodes that had left a call unanswered.
+	Probes int64
 	// Lag is the most that the generator itself added to each wait, by starting the operation
 	// late and by leaving its reply unread.
 	Lag Tally
@@ -147,6 +149,7 @@ func (s *Second) Merge(other *Second) {
 	s.Detours += other.Detours
 	s.FellBack += other.FellBack
 	s.Refreshes += other.Refreshes
+	s.Probes += other.Probes
 	s.Resent += other.Resent
 	s.Restamped += other.Restamped
 	s.Lag.Merge(&other.Lag)
