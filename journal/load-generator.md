@@ -194,3 +194,58 @@ Release 7's nodes under both generators, in turn: three nodes of one core, 30,00
 | Hedges | 321, 271 | 4,348, 3,385 |
 | The generator's µs an operation | 30.0, 29.2 | 30.6, 30.5 |
 | Its lag at p99, ms | 1.5, 2.4 | 7.0, 14.8 |
+
+## Datagrams
+
+A client has one socket, its own ticket and its own `routing.Sender`, and there is one for each 7.5 calls a second. Each worker binds its sockets to addresses of its own in 127.1.0.0/16, 4,096 to an address.
+The workers get the tickets before the run. They probe no node beforehand, so each client's first call to each node takes two trips, mostly in the warm-up.
+
+The Go client's courier takes a goroutine for each socket and each call, so the generator has its own loop around the shared rules. It follows the courier in what adds load: the timer and its budget, the probes of 1,200 bytes
+to a node that has left a call unanswered, detours, renaming lanes, and fetching the table over a new connection. In these it differs:
+
+| The Go client | The generator | So the generator is |
+|---|---|---|
+| Hears at once from the kernel that a killed node's port is closed | Waits for its timer. A real network limits such notices, and loopback does not | Harder |
+| Learns which replies need a larger packet, or TCP | Asks twice each time | Harder |
+| Repeats for free if only its one node is stuck | Always pays from its budget | Harder |
+| Sends by TCP once it has many calls open, or a node's datagrams do not pass | Keeps to datagrams | **Easier in a flood from few clients.** Use `--clients` for that |
+| Knocks by TCP at a node that has been silent for 3 s and that no hint calls away | Does not | Easier only then |
+
+### Its cost
+
+700,000 a second on eleven cores leaves 15.7 µs an operation, and 450,000 leaves 24. These runs had one worker and one node of three cores, on a machine whose other cores were all busy (load average 45 to 90), in runs of 4 to 6 s.
+
+| One worker | µs an operation | Lag p99, ms |
+|---|---|---|
+| 41,000 a second by TCP, on 3,636 connections, without TLS | 20.2 | 6.8 |
+| 41,000 by datagram, from 5,467 clients | 16.7, 15.9 | 3.2, 3.0 |
+| 64,000, from 8,534 clients | 13.5, 11.8, 12.1, 14.3, 14.7 | 3.2, 55, 4.1, 92, 19 |
+| 256 clients in a closed loop, at 115,000 | 8.6 | |
+
+**So the peak has room, and on such a host the rush at 700,000 has next to none.** The last row shows why: cold clients cost 3 to 6 µs more than ones that stay in the cache.
+The kernel has 60 to 65% of the time, in misses on the file, the socket and its wait queue, and in delivering the request, which loopback does on the sender's core. Sealing and opening take 7%.
+Each packet leaves by another socket, so `sendmmsg` cannot help. io_uring with fixed files could spare the look-up of the file and the second poll, about a tenth; it was not tried.
+
+| Tried | Gain |
+|---|---|
+| Reading 32 sockets before handling any, with the clients in huge pages | 13.9, 15.3, 14.7 µs against 13.8, 15.3, 16.1. That is within the noise, but the median wait fell in each pair: 1.07, 1.33, 1.40 ms against 1.30, 1.46, 1.93. Kept |
+| Collecting garbage before the run, and then only at five times the live heap | One collection had taken 23 ms beside the loop, and raised that second's lag to 11 ms. Two runs then had none. Kept |
+| Drawing clients four calls ahead, to prefetch them | 14.5 µs in one run: none. Dropped |
+
+### When to send again
+
+The Sender first waited for 25 ms, or four times its usual wait. A call that is open when its node is killed gets no reset, as it would by TCP, so that time is the least of the longest wait.
+A floor of 10 ms alone sent up to six times as many repeats in runs near saturation. The budget for hedges does not bound those: it lets one through each 100 ms, which is more than such a client calls.
+So the wait is now six times the usual one, and a silence counts as one long wait. After one spurious repeat a client waits about 25 ms again, until it has had some quick replies.
+
+Three nodes of one core, in turn, with data in memory and before the generator sent probes:
+
+| | 25 ms, or four times | **10 ms, or six times** |
+|---|---|---|
+| A kill at 8,000 a second: longest wait, ms | 42, 44, 44 | 35, 25, 27 |
+| The same: p99 | 29, 32, 31 | 13, 12, 13 |
+| A freeze at 50,000, which nearly fills the survivors: p99 | 60, 32, 224 | 86, 28, 30 |
+| The same: thousands of repeats | 15, 6, 49 | 24, 9, 10 |
+
+The freeze is too noisy to rank them, and has not been compared at full size. In one more run of it, at 40,000, the nodes and the generator fell seconds behind, and the clients fetched the table 24,000 times.
+The generator then did so a second after its hints had outgrown the table. The Go client waits for 100 replies, and now the generator does too.
