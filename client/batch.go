@@ -169,8 +169,16 @@ func (b *Batch) stages() [][]int {
 // unreadKeys has the keys that a batch has tried in vain to read, with the reasons.
 type unreadKeys map[string]error
 
+// mayTell reports whether a call may give out what its keys hold, as a script or a pop does too.
+func (it item) mayTell() bool {
+	return it.call.extent == someKeys && (it.shape == ofGet || it.shape == ofAny)
+}
+
 func (u *unreadKeys) note(it item, err error) {
-	if err == nil || it.call.form != plain || it.call.extent != someKeys || !errors.Is(err, ErrOverloaded) && !errors.Is(err, ErrUnavailable) {
+	if err == nil || !it.mayTell() {
+		return
+	}
+	if !errors.Is(err, ErrOverloaded) && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnknown) {
 		return
 	}
 	if *u == nil {
@@ -188,7 +196,7 @@ func (u unreadKeys) stops(it item) error {
 	}
 	for key := range it.keys {
 		if cause := u[key]; cause != nil {
-			return fmt.Errorf("an earlier read of the key failed: %w", cause)
+			return fmt.Errorf("an earlier call that may read the key failed: %w", cause)
 		}
 	}
 	return nil
@@ -199,7 +207,7 @@ func (u unreadKeys) stops(it item) error {
 // A batch is not atomic: each call takes effect at most once, or fails, by itself. Calls on one key run in
 // order, a round trip each, but for Adds or Gets in a row, which go together in any order. A write whose
 // outcome is unknown has no place in the order. A call without keys, such as SCAN, keeps its place against all others.
-// A write is not sent if an earlier read of its key has failed with ErrOverloaded or ErrUnavailable.
+// A write is not sent if an earlier Get, Query, Eval or Exec of its key has failed with ErrOverloaded, ErrUnavailable or ErrUnknown.
 // RetryFor counts anew whenever some calls have succeeded.
 func (c *Client) Run(ctx context.Context, b *Batch) ([]Reply, error) {
 	replies := make([]Reply, len(b.items))

@@ -46,7 +46,31 @@ A chained id has 9 more bytes between nodes, and takes one more search of the re
 Repeats of the case in 7c999900 were reported not to end on one busy core. That did not show again. At that commit, beside a busy loop, 39 repeats passed. One more series of five met a limit of 30 s, 3 s into a repeat.
 Each repeat starts a cluster, and takes 4 to 7 s there, so a long series may just have looked stuck. That is a guess.
 
+## Writes that return data
+
+`GETEX`, `EVAL` and a transaction with a write were left out at first. A second model staged them, with a proxy that refused the first call of a pipeline:
+
+| Pipeline | go-redis, redis-py, ioredis | The Go client's `Batch` |
+|---|---|---|
+| `GETEX` or a script gets `TRYAGAIN`, and a delete follows | The delete ran, and the first call got "a later command on the key went first" | It repeated the first call, and kept the order |
+| The same with a transaction (go-redis and ioredis) | The same | It has no such call |
+| `GETEX` gets `OOM` | The delete ran | The delete ran |
+
+Nothing took effect out of order, and each error was true. But the item was gone unread.
+
+**The rule.** `COMMAND` already says which commands give out what a key holds, by `access`. Such a write is a link in the chain while an *unlike* write of its key is open behind it: one with another name or script. The next ids name it with `>>`, which the write's own error satisfies, but no refusal.
+Without chains the unlike write waits. Once such a write has been given up, the rest of its pipeline sends no unlike one, in later batches too. node-redis kept the end of a long pipeline back until the socket had drained, so that socket now never asks for a pause.
+
+| Option | Why not |
+|---|---|
+| Chain every write | After one refusal a busy counter or promo would take a round trip for each call. Keys with only like calls now go exactly as before. |
+| Let `>` accept errors too | A saved read's error can be for its form alone. The read is then asked again, and must not have been passed. |
+| A list of such commands in each package | Three copies, and none knows a new command. |
+
+**Cost.** `INCR` and `EXPIRE` in turn are now chained, and take a round trip for each pair where chains do not work. A delete is refused behind a script of its pipeline that got `OOM`. In `tellers-go-together`, 50 pairs of a failing script and a `ZREM` must fit in ten round trips.
+
+**In the simulator.** With `--chains`, and in every other seed from 500,000,000, first attempts are chained, and some of those that they name are held back. 1,500 seeds ran 25,395 chained operations and passed. A register that ignores the link is caught there too.
+
 ## What it leaves
 
-`GETEX`, `EVAL` and a transaction with a write are writes, though they return data. A later write can overtake one that is refused, as it can any other.
-To make a delete wait for those would stall a semaphore that is taken by a script and given back by `ZREM`. To chain all writes needs a second kind of link, which an error satisfies, and a limit on a chain's length after a refusal.
+Like calls can still pass each other, and the one that was passed is refused. So one script that peeks or deletes by its arguments is not protected from itself. No package can tell that from a promo's script, which must not stall.

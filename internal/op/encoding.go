@@ -17,6 +17,7 @@ const (
 	userMark  = 0xf0 // less its sight, starts an id's User, which follows the id unless it is zero
 	userSize  = 8
 	afterMark = 0xe0 // starts an id's After, which comes last unless it is zero
+	anyMark   = 0xe1 // takes its place for AfterAny
 	afterSize = 9
 	fixedSize = 6
 )
@@ -93,7 +94,11 @@ func (id ID) append(dst []byte) []byte {
 	if id.After == 0 {
 		return dst
 	}
-	return binary.LittleEndian.AppendUint64(append(dst, afterMark), id.After)
+	mark := byte(afterMark)
+	if id.AfterAny {
+		mark = anyMark
+	}
+	return binary.LittleEndian.AppendUint64(append(dst, mark), id.After)
 }
 
 func (u User) append(dst []byte, s Sight) []byte {
@@ -116,7 +121,9 @@ func pastUser(encoded []byte) []byte {
 	return encoded[idSize:]
 }
 
-func startsWithAfter(rest []byte) bool { return len(rest) >= afterSize && rest[0] == afterMark }
+func startsWithAfter(rest []byte) bool {
+	return len(rest) >= afterSize && (rest[0] == afterMark || rest[0] == anyMark)
+}
 
 // IsChained reports whether an encoded operation has an id with an After.
 func IsChained(encoded []byte) bool { return hasID(encoded) && startsWithAfter(pastUser(encoded)) }
@@ -138,7 +145,7 @@ func readID(encoded []byte) ID {
 		id.User, id.Sight = User(binary.LittleEndian.Uint64(encoded[idSize:])>>8), Sight(userMark-encoded[idSize])
 	}
 	if rest := pastUser(encoded); startsWithAfter(rest) {
-		id.After = binary.LittleEndian.Uint64(rest[1:])
+		id.After, id.AfterAny = binary.LittleEndian.Uint64(rest[1:]), rest[0] == anyMark
 	}
 	return id
 }

@@ -32,6 +32,8 @@ type ID struct {
 	// After, from release.V8 on, makes this a chained id. It is the Lane of another id with the same Time, which
 	// must have succeeded on the register first. Ids that differ only in this are the same id.
 	After uint64
+	// AfterAny lets that other id have failed too, if it has run.
+	AfterAny bool
 }
 
 // Sight says which keys an id's sender may read, and so which replies to other users it may get.
@@ -88,7 +90,7 @@ func formOf(lane []byte, mark byte) Form {
 // ErrBadID is the reply to an id of no known form.
 var ErrBadID = errors.New("ERR invalid operation id: use a UUIDv7, a ULID, or lane@micros or lane:micros with a lane of 1 to 64 bytes and positive Unix microseconds")
 
-// ParseID reads a UUIDv7, a ULID, lane@micros or lane:micros. The last two may end in >lane, which gives After.
+// ParseID reads a UUIDv7, a ULID, lane@micros or lane:micros. The last two may end in >lane, which gives After, or in >>lane for AfterAny too.
 func ParseID(text []byte) (ID, error) {
 	var id ID
 	mark := len(text) - 1
@@ -97,9 +99,8 @@ func ParseID(text []byte) (ID, error) {
 	}
 	switch {
 	case mark > 0 && mark <= MaxLane:
-		if micros, after, ok := parseTail(text[mark+1:]); ok {
-			id = ID{Lane: xxh3.Hash(text[:mark]), Time: micros, Form: formOf(text[:mark], text[mark]), After: after}
-		}
+		id = parseTail(text[mark+1:])
+		id.Lane, id.Form = xxh3.Hash(text[:mark]), formOf(text[:mark], text[mark])
 	case len(text) == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-':
 		var digits [32]byte
 		n := 0
@@ -118,14 +119,18 @@ func ParseID(text []byte) (ID, error) {
 	return id, nil
 }
 
-// parseTail reads micros or micros>lane.
-func parseTail(text []byte) (micros int64, after uint64, ok bool) {
-	if micros, ok = ParseInt(text); ok {
-		return micros, 0, true
+// parseTail reads micros, micros>lane or micros>>lane. For any other text it gives an id without a Time.
+func parseTail(text []byte) ID {
+	if micros, ok := ParseInt(text); ok {
+		return ID{Time: micros}
 	}
 	digits, lane, _ := bytes.Cut(text, []byte(">"))
-	micros, ok = ParseInt(digits)
-	return micros, xxh3.Hash(lane), ok && len(lane) > 0 && len(lane) <= MaxLane
+	lane, afterAny := bytes.CutPrefix(lane, []byte(">"))
+	micros, ok := ParseInt(digits)
+	if !ok || len(lane) == 0 || len(lane) > MaxLane {
+		return ID{}
+	}
+	return ID{Time: micros, After: xxh3.Hash(lane), AfterAny: afterAny}
 }
 
 func parseUUID(digits []byte) ID {

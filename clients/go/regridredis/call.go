@@ -32,8 +32,10 @@ type call struct {
 	lane int
 	// spareLane is for a read that may need an id, since a write of its key follows.
 	spareLane int
-	// follows is the saved read of its round trip without which it must not run.
+	// follows is the saved read or exposed write of its round trip without which it must not run.
 	follows *call
+	// exposed is set for a write that tells what its keys hold, while an unlike write of one of them is open behind it.
+	exposed bool
 	// setsUp is set if it may come before the login.
 	setsUp bool
 	// finish, if set, sees the reply before the client does.
@@ -141,6 +143,9 @@ func (c *call) chainedID() string {
 		return c.id
 	}
 	lane, _, _ := strings.Cut(c.follows.id, "@")
+	if c.follows.kind == write { // whose own error is an answer like any other
+		return c.id + ">>" + lane
+	}
 	return c.id + ">" + lane
 }
 

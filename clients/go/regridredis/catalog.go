@@ -1,6 +1,7 @@
 package regridredis
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,7 +44,9 @@ type catalog struct {
 
 type entry struct {
 	write, readOnly, isStep, isParent bool
-	spans                             []span
+	// tells is set if it gives out or moves what a key holds, and varies if that depends on a GET among its options.
+	tells, varies bool
+	spans         []span
 }
 
 // description is that of one command or transaction. A write without keys is one whose keys are unknown.
@@ -54,6 +57,8 @@ type description struct {
 	written command
 	// isStep is set if it can surely be part of a transaction.
 	isStep bool
+	// telling is empty unless it gives out or moves what its keys hold. Calls with the same text are alike.
+	telling string
 }
 
 // span gives the positions of some keys. last counts from the end if it is negative. If counter is set, the word there gives their number.
@@ -112,9 +117,26 @@ func (k *catalog) learn(reply string, release int64) {
 func (k *catalog) add(descriptions []value) {
 	for _, d := range descriptions {
 		flags, subcommands := d.at(2), d.at(9).elems
-		k.entries[strings.Clone(d.at(0).text)] = entry{flags.has("write"), flags.has("readonly"), !flags.has("noscript"), len(subcommands) > 0, spansOf(d)}
+		use := d.at(8).at(0).field("flags")
+		k.entries[strings.Clone(d.at(0).text)] = entry{
+			write: flags.has("write"), readOnly: flags.has("readonly"), isStep: !flags.has("noscript"), isParent: len(subcommands) > 0,
+			tells: slices.ContainsFunc(d.at(8).elems, givesAccess), varies: use.has("variable_flags"), spans: spansOf(d),
+		}
 		k.add(subcommands)
 	}
+}
+
+func givesAccess(spec value) bool { return spec.field("flags").has("access") }
+
+func (e entry) telling(name string, c command) string {
+	isGet := func(word string) bool { return strings.EqualFold(word, "get") }
+	switch {
+	case !e.tells || e.varies && !slices.ContainsFunc(c[min(3, len(c)):], isGet):
+		return ""
+	case c.isScript():
+		return c.word(1)
+	}
+	return name
 }
 
 func spansOf(d value) (spans []span) {
@@ -157,7 +179,7 @@ func (k *catalog) describe(c command) description {
 		return description{kind: own}
 	}
 	e, known := k.entryOf(name, c)
-	d := description{kind: write, isStep: e.isStep}
+	d := description{kind: write, isStep: e.isStep, telling: e.telling(name, c)}
 	for _, s := range e.spans {
 		before := len(d.keys)
 		if d.keys = s.appendKeys(d.keys, c); !e.readOnly && !s.readOnly {
@@ -180,14 +202,21 @@ func (k *catalog) describe(c command) description {
 
 func (k *catalog) describeTransaction(steps []command, guards command) description {
 	all := description{kind: read, isStep: true}
+	var names []string
+	tells := false
 	for _, step := range steps {
 		d := k.describe(step)
+		names = append(names, cmp.Or(d.telling, step.lower(0)))
+		tells = tells || d.telling != ""
 		if d.kind == write && len(d.keys) == 0 {
 			return d
 		}
 		if all.keys, all.written = append(all.keys, d.keys...), append(all.written, d.written...); d.kind == write || d.kind == keywise {
 			all.kind = write
 		}
+	}
+	if tells {
+		all.telling = "multi " + strings.Join(names, " ")
 	}
 	for guard := range slices.Chunk(guards, 2) {
 		all.kind, all.keys = write, append(all.keys, guard[0])

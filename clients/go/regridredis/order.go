@@ -6,7 +6,7 @@ import "slices"
 
 const (
 	overtaken    = "TRYAGAIN a later command on the key went first, so this one did not take effect"
-	behindUnread = "TRYAGAIN an earlier read of the key failed, so this command did not take effect"
+	behindUnread = "TRYAGAIN an earlier command that reads the key failed, so this command did not take effect"
 )
 
 // smallReply is the most that a register is asked to keep of a read.
@@ -24,9 +24,49 @@ func (s keySet) add(c *call) {
 	}
 }
 
-// wouldPassARead takes the last saved read of each key. A write can join only the chain of its first key, which has its id.
-func wouldPassARead(c *call, reading keySet, chains map[string]*call) bool {
-	return c.kind == write && slices.ContainsFunc(c.keys, func(key string) bool { return reading[key] || chains[key] != nil && key != c.key() })
+// likeness has, for each key, the telling that some calls on it share, or else unlikeAny.
+type likeness map[string]string
+
+const unlikeAny = "\x00"
+
+func (l likeness) add(c *call) {
+	for _, key := range c.keys {
+		if telling, met := l[key]; c.kind != write || met && telling != c.telling {
+			l[key] = unlikeAny
+		} else {
+			l[key] = c.telling
+		}
+	}
+}
+
+// differs reports whether a call is a write that is unlike one of those calls on its keys.
+func (l likeness) differs(c *call) bool {
+	return len(l) > 0 && c.kind == write && slices.ContainsFunc(c.keys, func(key string) bool {
+		telling, met := l[key]
+		return met && telling != c.telling
+	})
+}
+
+// noteUnread adds a call that has been given up, if it was to tell what its keys hold.
+func (l likeness) noteUnread(c *call) {
+	if !c.open() && !c.served && (c.kind == read || c.kind == write && c.telling != "") {
+		l.add(c)
+	}
+}
+
+func markExposed(batch []*call) {
+	later := likeness{}
+	for _, c := range slices.Backward(batch) {
+		if c.updateKeys(); c.kind == write && c.open() {
+			c.exposed = c.telling != "" && later.differs(c)
+			later.add(c)
+		}
+	}
+}
+
+// outsideChains takes the last link of each key's chain. A call can join only those whose receipts are at its first key, which has its id.
+func outsideChains(c *call, chains map[string]*call) bool {
+	return slices.ContainsFunc(c.keys, func(key string) bool { return chains[key] != nil && chains[key].key() != c.key() })
 }
 
 // due returns the open calls that need not wait for an earlier one of their key.
@@ -40,13 +80,17 @@ func wouldPassARead(c *call, reading keySet, chains map[string]*call) bool {
 // A write waits for the reads before it, which would see it if they were sent again. With chaining, a read that is known
 // to be small takes an id instead, which makes the register keep its reply. The calls behind it then have chained ids,
 // so that the register runs none of them unless it has that reply.
+//
+// An exposed write starts a chain too. Without chaining, the writes that are unlike it wait.
 func due(batch []*call, chaining bool) (calls []*call) {
-	chains := map[string]*call{}
+	markExposed(batch)
+	chains, unchained := map[string]*call{}, likeness{}
 	type lookup struct{ key, name string }
 	small, busy, reading, shut := map[lookup]bool{}, keySet{}, keySet{}, keySet{}
 	for _, c := range batch {
-		c.updateKeys()
 		alone, like := c.keywise || c.given() || c.movable(), lookup{c.key(), c.command.lower(0)}
+		outside := outsideChains(c, chains)
+		wouldPass := unchained.differs(c) || c.kind == write && outside
 		switch {
 		case !c.open():
 			small[like] = c.served && len(c.reply) <= smallReply
@@ -55,15 +99,19 @@ func due(batch []*call, chaining bool) (calls []*call) {
 				return calls
 			}
 			calls = append(calls, c)
-		case shut.meets(c) || alone && busy.meets(c) || wouldPassARead(c, reading, chains):
+		case shut.meets(c) || alone && busy.meets(c) || wouldPass:
 			shut.add(c)
 		default:
-			c.saveReply(chaining && small[like] && !reading.meets(c))
+			c.saveReply(chaining && small[like] && !reading.meets(c) && !outside)
 			if c.follows = nil; c.ordered() {
 				c.follows = chains[c.key()]
 			}
-			if c.savesRead() {
-				chains[c.key()] = c
+			if c.savesRead() || c.exposed && chaining {
+				for _, key := range c.keys {
+					chains[key] = c
+				}
+			} else if c.exposed || !c.ordered() {
+				unchained.add(c)
 			}
 			calls = append(calls, c)
 			if busy.add(c); alone {
@@ -113,9 +161,9 @@ func plan(calls []*call) (resolve, run []*call) {
 // keepOrder has a read asked again if an earlier call of its key is open, and stops a call that must be sent
 // again from running after a later one.
 //
-// It stops the writes behind a read that has been given up, which could destroy what their caller has not seen.
+// It stops the writes that could destroy what a call that has been given up was to tell.
 func keepOrder(batch []*call) {
-	fixed, unread, unsettled := keySet{}, keySet{}, keySet{}
+	fixed, unsettled, unread := keySet{}, keySet{}, likeness{}
 	heldUp := false
 	for _, c := range batch {
 		if c.served && !c.ordered() && (unsettled.meets(c) || heldUp && len(c.keys) == 0) {
@@ -138,10 +186,9 @@ func keepOrder(batch []*call) {
 		}
 	}
 	for _, c := range batch {
-		if c.kind == read && !c.open() && !c.served {
-			unread.add(c)
-		} else if c.kind == write && c.open() && unread.meets(c) {
+		if c.open() && unread.differs(c) {
 			c.stop(behindUnread)
 		}
+		unread.noteUnread(c)
 	}
 }

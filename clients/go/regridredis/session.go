@@ -19,6 +19,8 @@ type session struct {
 	entry func() string
 	// over is set if the connection should close once it owes no reply.
 	over bool
+	// unread has what earlier batches of the present pipeline have given up.
+	unread likeness
 
 	// greeted is set from the first command that go-redis does not send by itself on a new connection.
 	greeted bool
@@ -56,7 +58,26 @@ func (s *session) nextBatch() (batch []*call) {
 	}
 	s.identify(batch)
 	s.passOnFailure(batch)
+	for _, c := range batch {
+		if c.open() && s.unread.differs(c) {
+			c.giveUp(behindUnread)
+		}
+	}
 	return batch
+}
+
+// noteUnread takes a settled batch. The rest of its pipeline must not destroy what it has failed to tell.
+func (s *session) noteUnread(batch []*call) {
+	if s.inbox.peek() == nil {
+		s.unread = nil
+		return
+	}
+	if s.unread == nil {
+		s.unread = likeness{}
+	}
+	for _, c := range batch {
+		s.unread.noteUnread(c)
+	}
 }
 
 // lacks reports whether the catalog must be asked for before a command.

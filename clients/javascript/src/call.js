@@ -38,8 +38,10 @@ export class Call {
   id = "";
   /** For a read that may need an id, since a write of its key follows. @type {number | undefined} */
   spareLane;
-  /** The saved read of its round trip without which it must not run. @type {Call | undefined} */
+  /** The saved read or exposed write of its round trip without which it must not run. @type {Call | undefined} */
   follows;
+  /** Whether it is a write that tells what its keys hold, with an unlike write of one open behind it. */
+  exposed = false;
   /** The reply to a transaction whose guard has failed. */
   aborted = "*-1\r\n";
 
@@ -73,7 +75,8 @@ export class Call {
     this.hold = holdOf(command);
     this.#catalog = catalog;
     this.#release = catalog.release;
-    const { kind, keys, written, isStep } = this.#describe();
+    const { kind, keys, written, isStep, telling = "" } = this.#describe();
+    this.telling = telling;
     this.isStep = isStep;
     this.#written = written;
     /** No one register is known to speak for such a write, so it cannot be resolved. It is only repeated. */
@@ -178,7 +181,8 @@ export class Call {
     [this.#resolving, this.#doubtBefore, this.doubt] = [resolving, this.doubt, this.id !== "" || this.kind === "flush"];
     if (resolving) return [["REG.RESOLVE", this.key, this.id]];
     const opening = this.#steps ? [["MULTI"], ...this.#steps] : [];
-    const id = this.follows ? `${this.id}>${this.follows.id.split("@")[0]}` : this.id;
+    const link = this.follows?.kind === "write" ? ">>" : ">"; // a write's own error is an answer like any other
+    const id = this.follows ? `${this.id}${link}${this.follows.id.split("@")[0]}` : this.id;
     if (this.savesRead && !this.#steps) return [["MULTI"], this.#command, ["ONCE", id, "EXEC"]];
     return [...opening, id ? ["ONCE", id, ...this.#command] : this.#command];
   }

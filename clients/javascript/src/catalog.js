@@ -12,10 +12,11 @@ import { decode } from "./resp.js";
  * If keyword is set, the one key follows that word, which comes no earlier than first.
  * @typedef {{ first: number, last: number, step: number, counter?: number, keyword?: string, readOnly?: boolean }} Span
  */
-/** @typedef {{ flags: string[], spans: Span[], isParent?: boolean }} Entry */
+/** @typedef {{ flags: string[], spans: Span[], uses: string[], isParent?: boolean }} Entry uses has the flags of all its key specifications. */
 /**
  * A write without keys is one whose keys are unknown. written has those that it may change. isStep is set if it can surely be part of a transaction.
- * @typedef {{ kind: Kind, keys: string[], written: string[], isStep?: boolean }} Description
+ * telling is set if it gives out or moves what its keys hold. Calls with the same text are alike.
+ * @typedef {{ kind: Kind, keys: string[], written: string[], isStep?: boolean, telling?: string }} Description
  */
 
 /** For how long a name that the nodes lack is not asked for again. */
@@ -57,6 +58,13 @@ function keysOf(command, spans) {
   return keys;
 }
 
+/** @param {Command} command @param {string[]} uses */
+function tellingOf(command, uses) {
+  const hasGet = () => command.some((word, at) => at >= 3 && word.length === 3 && nameOf(command, at) === "get");
+  if (!uses.includes("access") || (uses.includes("variable_flags") && !hasGet())) return "";
+  return nameOf(command).startsWith("eval") ? command[1] : nameOf(command);
+}
+
 /** Keys with the same tag share a slot, within which every command is atomic. @param {string} key */
 const tagOf = (key) => /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key;
 
@@ -79,7 +87,8 @@ export class Catalog {
     this.release = Math.max(this.release, release);
     for (const description of descriptions) {
       const subcommands = description[9];
-      this.#entries.set(description[0], { flags: description[2], spans: spansOf(description), isParent: subcommands.length > 0 });
+      const uses = description[8].flatMap((/** @type {any[]} */ spec) => fields(spec).flags);
+      this.#entries.set(description[0], { flags: description[2], spans: spansOf(description), uses, isParent: subcommands.length > 0 });
       descriptions.push(...subcommands);
     }
     this.#learnedAt = performance.now();
@@ -92,14 +101,15 @@ export class Catalog {
     if (own) return { kind: own, keys: [], written: [] };
     const entry = this.#entries.get(name);
     if (!entry) return UNFAMILIAR;
-    const { flags, spans } = (entry.isParent && this.#entries.get(`${name}|${nameOf(command, 1)}`)) || entry;
+    const { flags, spans, uses } = (entry.isParent && this.#entries.get(`${name}|${nameOf(command, 1)}`)) || entry;
     const keys = keysOf(command, spans);
+    const telling = tellingOf(command, uses);
     if (!flags.includes("write") && (keys.length === 0 || flags.includes("readonly"))) {
-      return { kind: keys.length === 0 ? "repeatable" : "read", keys, written: [], isStep: !flags.includes("noscript") };
+      return { kind: keys.length === 0 ? "repeatable" : "read", keys, written: [], isStep: !flags.includes("noscript"), telling };
     }
     if (spans.length === 0) return { kind: "flush", keys, written: [] };
     const [[{ first, last, step }], written] = [spans, keysOf(command, spans.filter((span) => !span.readOnly))];
-    return { kind: first === 1 && last === -1 && step === 1 && new Set(keys.map(tagOf)).size > 1 ? "keywise" : "write", keys, written };
+    return { kind: first === 1 && last === -1 && step === 1 && new Set(keys.map(tagOf)).size > 1 ? "keywise" : "write", keys, written, telling };
   }
 
   /** @param {Command[]} steps @param {string[]} guards @returns {Description} */
@@ -108,6 +118,8 @@ export class Catalog {
     const writes = described.filter((step) => step.kind === "write" || step.kind === "keywise");
     if (writes.some((step) => step.keys.length === 0)) return UNFAMILIAR;
     const keys = [...described.flatMap((step) => step.keys), ...guards.filter((_, at) => at % 2 === 0)];
-    return { kind: writes.length + guards.length > 0 ? "write" : "read", keys, written: writes.flatMap((step) => step.written), isStep: true };
+    const names = steps.map((step, at) => described[at].telling || nameOf(step));
+    const telling = described.some((step) => step.telling) ? ["multi", ...names].join(" ") : "";
+    return { kind: writes.length + guards.length > 0 ? "write" : "read", keys, written: writes.flatMap((step) => step.written), isStep: true, telling };
   }
 }

@@ -3,7 +3,7 @@
 /** @import { Call } from "./call.js" */
 
 const OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect";
-export const UNREAD = "TRYAGAIN an earlier read of the key failed, so this command did not take effect";
+export const UNREAD = "TRYAGAIN an earlier command that reads the key failed, so this command did not take effect";
 
 /** The most that a register is asked to keep of a read. */
 const SMALL_REPLY = 1 << 10;
@@ -14,11 +14,43 @@ const meet = (some, call) => some.size > 0 && call.keys.some((key) => some.has(k
 /** @param {Set<string>} some @param {Call} call */
 const addKeys = (some, call) => call.keys.forEach((key) => some.add(key));
 
+export class Likeness {
+  /** For each key, the telling that some calls on it share, or else null. @type {Map<string, string | null>} */
+  #shared = new Map();
+
+  /** @param {Call} call @param {string} key */
+  #unlike = (call, key) => this.#shared.has(key) && this.#shared.get(key) !== call.telling;
+
+  /** @param {Call} call */
+  add(call) {
+    for (const key of call.keys) this.#shared.set(key, call.kind !== "write" || this.#unlike(call, key) ? null : call.telling);
+  }
+
+  /** Tells whether a call is a write that is unlike one of those calls on its keys. @param {Call} call */
+  differs(call) {
+    return this.#shared.size > 0 && call.kind === "write" && call.keys.some((key) => this.#unlike(call, key));
+  }
+}
+
+/** Tells whether a call has been given up that was to tell what its keys hold. @param {Call} call */
+export const isUnread = (call) => Boolean(call.reply) && !call.served && (call.kind === "read" || call.telling !== "");
+
+/** @param {Call[]} batch */
+function markExposed(batch) {
+  const later = new Likeness();
+  for (const call of [...batch].reverse()) {
+    call.updateKeys();
+    if (call.kind !== "write" || call.reply) continue;
+    call.exposed = call.telling !== "" && later.differs(call);
+    later.add(call);
+  }
+}
+
 /**
- * A write can join only the chain of its first key, which has its id.
- * @param {Call} call @param {Set<string>} reading @param {Map<string, Call>} chains
+ * A call can join only the chains whose receipts are at its first key, which has its id.
+ * @param {Call} call @param {Map<string, Call>} chains
  */
-const wouldPassARead = (call, reading, chains) => call.kind === "write" && call.keys.some((key) => reading.has(key) || (chains.has(key) && key !== call.key));
+const outsideChains = (call, chains) => call.keys.some((key) => (chains.get(key) ?? call).key !== call.key);
 
 /**
  * Gives the open calls that need not wait for an earlier one of their key.
@@ -32,28 +64,34 @@ const wouldPassARead = (call, reading, chains) => call.kind === "write" && call.
  * A write waits for the reads before it, which would see it if they were sent again. With chaining, a read that is known
  * to be small takes an id instead, which makes the register keep its reply. The calls behind it then have chained ids,
  * so that the register runs none of them unless it has that reply.
+ *
+ * An exposed write starts a chain too. Without chaining, the writes that are unlike it wait.
  * @param {Call[]} batch @param {boolean} chaining
  */
 export function due(batch, chaining) {
-  /** The last saved read of each key. @type {Map<string, Call>} */
+  markExposed(batch);
+  const unchained = new Likeness();
+  /** The last link of each key's chain. @type {Map<string, Call>} */
   const chains = new Map();
   const [small, busy, reading, shut] = [new Map(), new Set(), new Set(), new Set()];
   /** @type {Call[]} */
   const calls = [];
   for (const call of batch) {
-    call.updateKeys();
+    const outside = outsideChains(call, chains);
+    const wouldPass = unchained.differs(call) || (outside && call.kind === "write");
     const [{ key, kind }, alone] = [call, call.given || call.keywise || call.movable];
     if (call.reply) {
       small.set(`${call.name} ${key}`, call.served && call.reply.length <= SMALL_REPLY);
     } else if (call.keys.length === 0 || calls[0]?.keys.length === 0) {
       if (calls.length > 0 && (kind !== "repeatable" || calls[0].kind !== "repeatable")) break;
       calls.push(call);
-    } else if (meet(shut, call) || (alone && meet(busy, call)) || wouldPassARead(call, reading, chains)) {
+    } else if (meet(shut, call) || (alone && meet(busy, call)) || wouldPass) {
       addKeys(shut, call);
     } else {
-      call.saveReply(chaining && !reading.has(key) && small.get(`${call.name} ${key}`));
+      call.saveReply(chaining && !reading.has(key) && !outside && small.get(`${call.name} ${key}`));
       call.follows = call.ordered ? chains.get(key) : undefined;
-      if (call.savesRead) chains.set(key, call);
+      if (call.savesRead || (call.exposed && chaining)) call.keys.forEach((each) => chains.set(each, call));
+      else if (call.exposed || !call.ordered) unchained.add(call);
       if (!call.ordered) addKeys(reading, call);
       if (alone) addKeys(shut, call);
       addKeys(busy, call);
@@ -88,11 +126,11 @@ export function plan(calls) {
 /**
  * Asks a read again if an earlier call of its key is open, and stops a call that must be sent again from running after a later one.
  *
- * Stops the writes behind a read that has been given up, which could destroy what their caller has not seen.
+ * Stops the writes that could destroy what a call that has been given up was to tell.
  * @param {Call[]} batch
  */
 export function keepOrder(batch) {
-  const [fixed, unread, unsettled] = [new Set(), new Set(), new Set()];
+  const [fixed, unread, unsettled] = [new Set(), new Likeness(), new Set()];
   let heldUp = false;
   for (const call of batch) {
     if (call.served && !call.ordered && (call.keys.length > 0 ? meet(unsettled, call) : heldUp)) call.reopen();
@@ -105,7 +143,7 @@ export function keepOrder(batch) {
     else if (call.reply && call.ordered && (call.served || call.doubt)) addKeys(fixed, call);
   }
   for (const call of batch) {
-    if (call.kind === "read" && call.reply && !call.served) addKeys(unread, call);
-    else if (call.kind === "write" && !call.reply && meet(unread, call)) call.stop(UNREAD);
+    if (!call.reply && unread.differs(call)) call.stop(UNREAD);
+    if (isUnread(call)) unread.add(call);
   }
 }

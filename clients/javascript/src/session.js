@@ -1,7 +1,7 @@
 import { Call, Wait } from "./call.js";
 import { nameOf, nameWithSource, setsUp, standsAlone } from "./commands.js";
 import { codeOf, REFUSED } from "./errors.js";
-import { UNREAD } from "./order.js";
+import { isUnread, Likeness, UNREAD } from "./order.js";
 import { bulk, errorOf, Splitter, wordOf, wordsOf } from "./resp.js";
 
 /** @import { Estate } from "./estate.js" */
@@ -17,8 +17,8 @@ const TOGETHER = 0.1;
 
 /** Turns one connection's commands into calls that any node can run, and keeps the state that a node would. */
 export class Session {
-  /** The keys of reads that were given up, and when the last was. @type {Set<string>} */
-  #unread = new Set();
+  /** What has been given up untold, and when the last was. */
+  #unread = new Likeness();
   #unreadAt = 0;
   /** Whether the connection should close once it owes no reply. */
   over = false;
@@ -82,7 +82,7 @@ export class Session {
     /** @type {Call[]} */
     const batch = [];
     let size = 0;
-    if (this.arrived > this.#unreadAt) this.#unread.clear();
+    if (this.arrived > this.#unreadAt) this.#unread = new Likeness();
     for (let command = this.peek(); command && batch.length < MAX_BATCH; command = this.peek()) {
       size += command.reduce((sum, word) => sum + word.length, 0);
       const alone = standsAlone(command);
@@ -94,14 +94,14 @@ export class Session {
     }
     this.#identify(batch);
     if (failure) for (const call of batch) if (!call.reply) call.giveUp(failure);
-    for (const call of batch) if (call.kind === "write" && !call.reply && call.keys.some((key) => this.#unread.has(key))) call.giveUp(UNREAD);
+    for (const call of batch) if (!call.reply && this.#unread.differs(call)) call.giveUp(UNREAD);
     return batch;
   }
 
-  /** Takes a settled batch. A write that is already waiting must not destroy what a read in it has failed to get. @param {Call[]} batch */
+  /** Takes a settled batch. A write that is already waiting must not destroy what it has failed to tell. @param {Call[]} batch */
   noteUnread(batch) {
-    for (const call of batch.filter(({ kind, served }) => kind === "read" && !served)) {
-      call.keys.forEach((key) => this.#unread.add(key));
+    for (const call of batch.filter(isUnread)) {
+      this.#unread.add(call);
       this.#unreadAt = performance.now();
     }
   }

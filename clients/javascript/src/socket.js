@@ -49,7 +49,8 @@ export class GridSocket extends Duplex {
 
   /** @param {string} host @param {number} port @param {Grid} grid @param {Dial} dial @param {Final} final */
   constructor(host, port, grid, dial, { provider, connectTimeout, timeout, fromArrival, estate = new Estate(), report }) {
-    super({ allowHalfOpen: false });
+    // It never asks for a pause. node-redis would keep the rest of a pipeline back, which would then pass for a later one.
+    super({ allowHalfOpen: false, writableHighWaterMark: Number.MAX_SAFE_INTEGER });
     this.remoteAddress = host;
     this.remotePort = port;
     this.report = report;

@@ -34,10 +34,11 @@ class Call:
         self.is_survey = is_survey(self._command)
         self.given = bool(self.id)  # whether its id is the caller's own
         self.spare_lane: int | None = None  # for a read that may need an id, since a write of its key follows
-        self.follows: Call | None = None  # the saved read of its round trip without which it must not run
+        self.follows: Call | None = None  # the saved read or exposed write of its round trip without which it must not run
+        self.exposed = False  # whether it is a write that tells what its keys hold, with an unlike write of one open behind it
         self.hold = hold_of(command)
         self._catalog, self._release = catalog, catalog.release
-        self.kind, self.keys, self._written, self.is_step = self._describe()
+        self.kind, self.keys, self._written, self.is_step, self.telling = self._describe()
         # No one register is known to speak for such a write, so it cannot be resolved. It is only repeated.
         self.keywise = self.kind is Kind.KEYWISE or (not self.keys and (self.given or self.kind is Kind.WRITE))
         if self.keywise or has_id:
@@ -151,7 +152,10 @@ class Call:
         return [*opening, [b"ONCE", self._chained_id(), *self._command] if self.id else self._command]
 
     def _chained_id(self) -> bytes:
-        return b"%b>%b" % (self.id, self.follows.id.partition(b"@")[0]) if self.follows else self.id
+        if not self.follows:
+            return self.id
+        link = b">>" if self.follows.kind is Kind.WRITE else b">"  # a write's own error is an answer like any other
+        return self.id + link + self.follows.id.partition(b"@")[0]
 
     def _judge_saved_read(self, reply: bytes) -> None:
         """An error of the transaction may be for its form or its receipt alone, so the read then goes as it is."""

@@ -52,6 +52,12 @@ class _Span(NamedTuple):
 class _Entry(NamedTuple):
     flags: frozenset[bytes]
     spans: list[_Span]
+    uses: frozenset[bytes]  # the flags of all its key specifications
+
+    def telling(self, name: bytes, command: Command) -> bytes:
+        if b"access" not in self.uses or (b"variable_flags" in self.uses and b"get" not in map(bytes.lower, command[3:])):
+            return b""
+        return word(command, 1) if name.startswith(b"eval") else name
 
 
 class Description(NamedTuple):
@@ -61,6 +67,7 @@ class Description(NamedTuple):
     keys: Command
     written: Command  # those of the keys that it may change
     is_step: bool = False  # whether it can surely be part of a transaction
+    telling: bytes = b""  # empty unless it gives out or moves what its keys hold; calls with the same text are alike
 
 
 _ALL_ARGUMENTS = [_Span(1, -1, 1)]
@@ -105,7 +112,8 @@ class Catalog:
     def learn(self, reply: bytes, release: int) -> None:
         entries = {}
         for description in (descriptions := decode(reply)):
-            entries[description[0]] = _Entry(frozenset(description[2]), _spans_of(description))
+            uses = frozenset(flag for spec in description[8] for flag in _fields(spec)[b"flags"])
+            entries[description[0]] = _Entry(frozenset(description[2]), _spans_of(description), uses)
             if subcommands := description[9]:
                 self._parents.add(description[0])
                 descriptions += subcommands
@@ -122,12 +130,14 @@ class Catalog:
         if name in self._parents:
             entry = self._entries.get(name + b"|" + name_of(command, 1), entry)
         keys = [key for span in entry.spans for key in span.keys_of(command)]
+        telling = entry.telling(name, command)
         if b"write" not in entry.flags and (not keys or b"readonly" in entry.flags):
-            return Description(Kind.READ if keys else Kind.REPEATABLE, keys, [], b"noscript" not in entry.flags)
+            return Description(Kind.READ if keys else Kind.REPEATABLE, keys, [], b"noscript" not in entry.flags, telling)
         if not entry.spans:
             return Description(Kind.FLUSH, [], [])
         kind = Kind.KEYWISE if entry.spans == _ALL_ARGUMENTS and len(set(map(_tag_of, keys))) > 1 else Kind.WRITE
-        return Description(kind, keys, [key for span in entry.spans if not span.read_only for key in span.keys_of(command)])
+        written = [key for span in entry.spans if not span.read_only for key in span.keys_of(command)]
+        return Description(kind, keys, written, telling=telling)
 
     def describe_transaction(self, steps: list[Command], guards: Command) -> Description:
         described = [self.describe(step) for step in steps]
@@ -136,4 +146,6 @@ class Catalog:
             return Description(Kind.WRITE, [], [])
         keys = [key for step in described for key in step.keys] + guards[::2]
         written = [key for step in writes for key in step.written]
-        return Description(Kind.WRITE if writes or guards else Kind.READ, keys, written, is_step=True)
+        names = [its.telling or name_of(step) for step, its in zip(steps, described, strict=True)]
+        telling = b" ".join([b"multi", *names]) if any(step.telling for step in described) else b""
+        return Description(Kind.WRITE if writes or guards else Kind.READ, keys, written, is_step=True, telling=telling)

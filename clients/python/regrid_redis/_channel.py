@@ -107,6 +107,7 @@ class Channel:
         batch = self._session.next_batch(failure)
         if await self._courier.deliver(batch, self._waiting_since):
             self._waiting_since = time.monotonic()
+        self._session.note_unread(batch)
         return b"".join(call.reply for call in batch)
 
     async def _learn(self) -> str:

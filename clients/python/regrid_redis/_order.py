@@ -6,7 +6,7 @@ from ._call import Call
 from ._catalog import Kind
 
 _OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect"
-_UNREAD = "TRYAGAIN an earlier read of the key failed, so this command did not take effect"
+UNREAD = "TRYAGAIN an earlier command that reads the key failed, so this command did not take effect"
 _SMALL_REPLY = 1 << 10  # the most that a register is asked to keep of a read
 
 
@@ -14,9 +14,36 @@ def _meet(some: set[bytes], keys: list[bytes]) -> bool:
     return not some.isdisjoint(keys)
 
 
-def _would_pass_a_read(call: Call, reading: set[bytes], chains: dict[bytes, Call]) -> bool:
-    """A write can join only the chain of its first key, which has its id."""
-    return call.kind is Kind.WRITE and any(key in reading or (key in chains and key != call.key) for key in call.keys)
+class Likeness(dict[bytes, bytes | None]):
+    """Has, for each key, the telling that some calls on it share, or else None."""
+
+    def add(self, call: Call) -> None:
+        telling = call.telling if call.kind is Kind.WRITE else None
+        for key in call.keys:
+            self[key] = telling if self.get(key, telling) == telling else None
+
+    def differs(self, call: Call) -> bool:
+        """Tell whether a call is a write that is unlike one of those calls on its keys."""
+        return bool(self) and call.kind is Kind.WRITE and any(self.get(key, call.telling) != call.telling for key in call.keys)
+
+    def note_unread(self, call: Call) -> None:
+        """Add a call that has been given up, if it was to tell what its keys hold."""
+        if call.reply and not call.served and (call.kind is Kind.READ or call.telling):
+            self.add(call)
+
+
+def _mark_exposed(batch: list[Call]) -> None:
+    later = Likeness()
+    for call in reversed(batch):
+        call.update_keys()
+        if call.kind is Kind.WRITE and not call.reply:
+            call.exposed = bool(call.telling) and later.differs(call)
+            later.add(call)
+
+
+def _outside_chains(call: Call, chains: dict[bytes, Call]) -> bool:
+    """A call can join only the chains whose receipts are at its first key, which has its id."""
+    return bool(chains) and any(key in chains and chains[key].key != call.key for key in call.keys)
 
 
 def due(batch: list[Call], chaining: bool) -> list[Call]:
@@ -31,15 +58,20 @@ def due(batch: list[Call], chaining: bool) -> list[Call]:
     A write waits for the reads before it, which would see it if they were sent again. With chaining, a read that is known
     to be small takes an id instead, which makes the register keep its reply. The calls behind it then have chained ids,
     so that the register runs none of them unless it has that reply.
+
+    An exposed write starts a chain too. Without chaining, the writes that are unlike it wait.
     """
+    _mark_exposed(batch)
+    unchained = Likeness()
     calls: list[Call] = []
     small: dict[tuple[bytes, bytes], bool] = {}
     busy: set[bytes] = set()
     reading: set[bytes] = set()
     shut: set[bytes] = set()
-    chains: dict[bytes, Call] = {}  # the last saved read of each key
+    chains: dict[bytes, Call] = {}  # the last link of each key's chain
     for call in batch:
-        call.update_keys()
+        outside = _outside_chains(call, chains)
+        would_pass = unchained.differs(call) or (outside and call.kind is Kind.WRITE)
         key, keys, alone = call.key, call.keys, call.given or call.keywise or call.movable
         if call.reply:
             small[key, call.name] = call.served and len(call.reply) <= _SMALL_REPLY
@@ -47,13 +79,15 @@ def due(batch: list[Call], chaining: bool) -> list[Call]:
             if calls and not (call.kind is calls[0].kind is Kind.REPEATABLE):
                 break
             calls.append(call)
-        elif _meet(shut, keys) or (alone and _meet(busy, keys)) or _would_pass_a_read(call, reading, chains):
+        elif _meet(shut, keys) or (alone and _meet(busy, keys)) or would_pass:
             shut.update(keys)
         else:
-            call.save_reply(chaining and key not in reading and small.get((key, call.name), False))
+            call.save_reply(chaining and key not in reading and not outside and small.get((key, call.name), False))
             call.follows = chains.get(key) if call.ordered else None
-            if call.saves_read:
-                chains[key] = call
+            if call.saves_read or (call.exposed and chaining):
+                chains.update(dict.fromkeys(keys, call))
+            elif call.exposed or not call.ordered:
+                unchained.add(call)
             calls.append(call)
             busy.update(keys)
             if alone:
@@ -86,10 +120,10 @@ def plan(calls: list[Call]) -> list[tuple[Call, bool]]:
 def keep_order(batch: list[Call]) -> None:
     """Ask a read again behind an open call of its key, and stop a call that must be sent again from running after a later one.
 
-    Stop the writes behind a read that has been given up, which could destroy what their caller has not seen.
+    Stop the writes that could destroy what a call that has been given up was to tell.
     """
     fixed: set[bytes] = set()
-    unread: set[bytes] = set()
+    unread = Likeness()
     unsettled: set[bytes] = set()
     held_up = False
     for call in batch:
@@ -106,7 +140,6 @@ def keep_order(batch: list[Call]) -> None:
         elif call.reply and call.ordered and (call.served or call.doubt):
             fixed.update(call.keys)
     for call in batch:
-        if call.kind is Kind.READ and call.reply and not call.served:
-            unread.update(call.keys)
-        elif call.kind is Kind.WRITE and not call.reply and _meet(unread, call.keys):
-            call.stop(_UNREAD)
+        if not call.reply and unread.differs(call):
+            call.stop(UNREAD)
+        unread.note_unread(call)

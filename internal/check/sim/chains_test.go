@@ -59,3 +59,17 @@ func TestAChainedWriteNeverRunsAlone(t *testing.T) {
 		judge(first, second)
 	})
 }
+
+func TestStormsWithChains(t *testing.T) {
+	var all Totals
+	for seed := range uint64(40) {
+		totals, err := Run(seed, Options{Chains: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		all.Add(totals)
+	}
+	if all.Chained == 0 {
+		t.Error("no chained operation has run")
+	}
+}

@@ -34,8 +34,12 @@ type operation struct {
 	doubtful bool
 	// assured marks a delete for whose receipt there must be room.
 	assured bool
-	// pending counts the attempts in flight.
-	pending int
+	// pending counts those of the attempts that are in flight.
+	attempts, pending int
+	// follows is the operation that its first attempt has named in a chained id.
+	follows *operation
+	// followed is set once an operation that has named it has run, and closed once its id is known never to run.
+	followed, closed bool
 }
 
 // lane is a caller's series of operations.
@@ -104,7 +108,7 @@ func (c *client) work() {
 		if old := c.pickRepeat(); old != nil {
 			c.send(old, c.chance(0.3))
 		} else if k.inFlight < scale*maxInFlight {
-			c.send(c.newOperation(k, k.draw(c.world, c.profile.reads)), false)
+			c.sendNew(c.newOperation(k, k.draw(c.world, c.profile.reads)))
 		}
 	}
 }
@@ -191,6 +195,7 @@ func (c *client) send(o *operation, resolve bool) *attempt {
 	}
 	conn.sent++
 	conn.inFlight++
+	o.attempts++
 	o.pending++
 	o.key.inFlight++
 	c.inFlight++
@@ -239,6 +244,7 @@ func (a *attempt) end(answer history.Answer) {
 
 	a.record.Answer, a.record.Return, a.record.MayExpire = answer, w.now, a.mayExpire()
 	a.conclude(answer)
+	a.checkChain(answer.Outcome)
 	if !a.setAside {
 		a.key.note(&a.record)
 	} else if answer.Outcome == history.OK {

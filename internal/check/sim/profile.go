@@ -48,6 +48,8 @@ type profile struct {
 	// These are shares of the commands.
 	reads, deletes, withoutID, singleUse float64
 	skewedClients, wrongClocks           bool
+	// chains has clients chain some ids.
+	chains bool
 	// manyWrong lets the wall clock of more than one machine be wrong in a run.
 	manyWrong bool
 

@@ -29,6 +29,8 @@ type Totals struct {
 	Frames, Commits   int
 	// Exports counts those that got to their end.
 	Exports int
+	// Chained counts the operations that have run under a chained id.
+	Chained int
 	Time    time.Duration
 }
 
@@ -41,6 +43,7 @@ func (t *Totals) Add(other Totals) {
 	t.Frames += other.Frames
 	t.Commits += other.Commits
 	t.Exports += other.Exports
+	t.Chained += other.Chained
 	t.Time += other.Time
 }
 
@@ -64,6 +67,8 @@ type Options struct {
 	Settings bool
 	// Shops has clients use every feature of a hash tag's keys, and Squeeze has the run end with too little room, whatever the seed.
 	Shops, Squeeze bool
+	// Chains has clients chain some ids, whatever the seed.
+	Chains bool
 }
 
 // Run plays one seed.
@@ -89,6 +94,7 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	if opts.Settings || seed%configureEvery == configureEvery-1 {
 		w.profile.allowSettings(seed)
 	}
+	w.profile.chains = opts.Chains || seed >= firstChainSeed && seed%2 == 0
 	w.profile.sharding, w.profile.busy = shardingOf(seed), busyOf(seed)
 	if opts.Followers || seed >= firstFollowerSeed && seed%followEvery == 0 {
 		w.addFollowers()

@@ -33,3 +33,15 @@ func TestAChainedIDIsTheSameID(t *testing.T) {
 		`ONCE d:5> INCR k -> -ERR invalid operation id`,
 	)
 }
+
+func TestAnIDWithTheSecondLinkRunsAfterAFailureButNotAfterARefusal(t *testing.T) {
+	newOwner(t).expect(
+		`SET k x -> OK`,
+		`ONCE b:5>>a DEL k -> -TRYAGAIN`,
+		`REG.RESOLVE k closed:5 -> -NOTAPPLIED`,
+		`ONCE b:5>>closed DEL k -> -TRYAGAIN`,
+		`ONCE c:5>> DEL k -> -ERR invalid operation id`,
+		`ONCE failed:5 INCR k -> -ERR value is not`,
+		`ONCE b:5>>failed DEL k -> 1`,
+	)
+}

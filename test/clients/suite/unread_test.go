@@ -145,3 +145,77 @@ func readsWithoutChains(s *scene) {
 		return old(c, command)
 	})
 }
+
+const peek = "return redis.call('HGET', KEYS[1], ARGV[1])"
+
+// refusing turns away the first so many commands that end in those words.
+func refusing(times int, words ...string) proxy.Script {
+	return func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if times == 0 || len(command) < len(words) || !command[len(command)-len(words):].Is(words...) {
+			return pass
+		}
+		times--
+		return proxy.Refuse("TRYAGAIN this user is over its rate")
+	}
+}
+
+func writesThatTell(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	s.writeTo("5", s.key)
+	s.play(refusing(2, "PERSIST"))
+	s.wantValues("[5 1]", []string{"GETEX", s.key, "PERSIST"}, []string{"DEL", s.key})
+
+	peekAt := func(field string) []string { return []string{"EVAL", peek, "1", s.key, field} }
+	s.wantValues("[2]", []string{"HSET", s.key, "a", "1", "b", "2"})
+	s.play(refusing(1, "1", s.key, "a"))
+	s.wantValues("[1 2 1 1]", peekAt("a"), peekAt("b"), []string{"HDEL", s.key, "a"}, []string{"HDEL", s.key, "b"})
+}
+
+func transactionThatTells(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	s.writeTo("5", s.key)
+	s.play(refusing(2, "EXEC"))
+	s.wantValues("[OK QUEUED QUEUED [5 0] 1]",
+		[]string{"MULTI"}, []string{"GET", s.key}, []string{"PERSIST", s.key}, []string{"EXEC"}, []string{"DEL", s.key})
+}
+
+func tellerGivenUp(s *scene) {
+	if s.kind == goClient && !*inBatches {
+		s.Skip("these would be calls of their own")
+	}
+	s.open(request{Timeout: enough.Milliseconds()})
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) && command[2:].Is("GETEX") {
+			return proxy.Refuse("OOM no room")
+		}
+		return pass
+	})
+	for _, between := range []int{1, 128 << 10} { // The second ends a batch.
+		s.writeTo("5", s.key)
+		filler := []string{"SET", "{" + s.key + "}+", strings.Repeat("x", between)}
+		s.values([]string{"GETEX", s.key, "PERSIST"}, filler, []string{"DEL", s.key})
+		s.wantValue("5")
+	}
+}
+
+// In tellersGoTogether the ids of one round trip have one date.
+func tellersGoTogether(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	dates := map[int64]bool{}
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) {
+			dates[timeOf(command[1])] = true
+		}
+		return pass
+	})
+	var commands [][]string
+	for range 50 {
+		commands = append(commands, []string{"EVAL", "return redis.error_reply('ERR no permit')", "1", s.key}, []string{"ZREM", s.key, "a"})
+	}
+	if got := s.values(commands...); strings.Count(got, " 0") != 50 {
+		s.Errorf("got %s", got)
+	}
+	if trips := locked(s, func() int { return len(dates) }); trips > 10 {
+		s.Errorf("50 pairs took %d round trips", trips)
+	}
+}

@@ -316,6 +316,10 @@ var mistakes = []mistake{
 	{name: "a chained id that runs alone", story: "TestAChainedWriteNeverRunsAlone", edits: []edit{
 		{"register/once.go", "case !follows:", "case !follows && false:"},
 	}},
+	{name: "a chained id that runs alone, in a storm", aim: "--chains", edits: []edit{{"register/once.go", "case !follows:", "case !follows && false:"}}},
+	{name: "a chained id that follows a closed one", story: "TestAnIDWithTheSecondLink", in: registers, symptom: "TRYAGAIN", edits: []edit{
+		{"register/once.go", `case "NOTAPPLIED", `, "case "},
+	}},
 	{name: "a fence's refusal without a receipt", story: "TestEveryOrderOfAttempts/a_declared_lane_that_ends", in: registers, edits: []edit{
 		{"register/once.go", "r.receipts.add(id, 0, closedReply)", ""},
 	}},
