@@ -12,4 +12,13 @@ Each key then has the newest state that is left, as the command says. Half a tra
 
 **Test.** `TestATornCopyThatIsKeptLosesNoWriteToAnOldUndo` found the key emptied before. It stages the copy in the package's model, and not on real nodes.
 
-**What is left, by reading.** The takeover is an ordinary one if the owner dies between the salvage and its settlement, or if `--torn keep` resumes a majority with a disk in doubt. That doubt is mostly unfounded, and the take-backs are then needed.
+## Takeovers without the permit
+
+The takeover is an ordinary one if the owner dies between the salvage and its settlement, or if `--torn keep` resumes a majority with a disk in doubt. That doubt is mostly unfounded, and the take-backs are then needed.
+
+The ballots do show the change, if it has the epoch of the key's last undo: only a later tenure takes back. So a takeover that is about to undo such a key knows that its copies are torn, and acts as with the permit. No sound takeover can meet that, and nothing new is stored.
+`TestAnOrdinaryTakeoverOfATornCopyLosesNoWriteToAnOldUndo` fails without the rule. The exhaustive search catches a rule that takes a piece for a later write.
+
+Also thought of: an undo for the first plain write after a bundle, which would record that the bundle is settled. It would cost every transaction's keys one more, and says nothing before a sweep.
+
+**What is left, by reading.** Without the permit, a change goes unseen if a later owner made it, or if it lies between two undos of an owner that had not swept. Either needs a failover during an undo's short life, then a torn copy, and then one of the two cases above.

@@ -30,4 +30,7 @@ The search also had to learn that a recovery may take back a pair of which the s
 `recover` had that hole too, where it resumes with a disk in doubt.
 
 Both now leave such a slot down and name it, by one rule, `UnlessTorn`. `resume --torn keep` goes on. It has no `drop`, since that would end the majority while a silent node may still return; `recover` has one.
-`TestATornCopyIsNotServedUnaskedBesideDisksThatMayLackWrites` fails without the rule. It works on surveys: the case was not staged on real nodes.
+`TestATornCopyIsNotServedUnaskedBesideDisksThatMayLackWrites` fails without the rule. It works on surveys.
+
+A second model staged it on three real nodes: the power failed amid n3's catch-up, n1 stayed away, and a `chmod` put n2 in doubt. `resume --accept-data-loss` named the one torn slot, left it down and exited with 1. After `--torn keep` all 1,000 pairs were whole.
+The rule only withholds permits, and changes nothing in consensus. The simulator's operator and the search's now go by it too.

@@ -20,3 +20,5 @@ An absence now counts only in a map that is no older than one which had the disk
 The call could have returned its revision instead, but then neither release's command could read the other's nodes.
 
 The test has that case, in which the command reported success before. Its first statuses now list the node, as real ones do.
+
+A second model staged it on real nodes. n1 was cut off with a map from before n4, and a balancer gave it all but the removal itself. Release 7 said that n4 held no slots while it held 4,096. This release failed, and said to keep the disk.

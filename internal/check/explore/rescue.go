@@ -27,7 +27,7 @@ func (p *plan) permitFor(id quorum.NodeID) *paxos.Permit {
 
 // recoverOrDiscard takes the next step of `recover --torn drop`.
 func recoverOrDiscard(s rescue.Survey) rescue.Plan {
-	if plan := s.Recover(); plan.Torn.IsZero() {
+	if plan := s.UnlessTorn(rescue.Survey.Recover); plan.Torn.IsZero() {
 		return plan
 	}
 	return s.DiscardTorn()

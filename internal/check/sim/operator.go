@@ -41,7 +41,7 @@ func (m *machine) orderRecover() {
 	}
 	needless := !m.overwhelmed
 	m.process.order("recover", func(s rescue.Survey) rescue.Plan {
-		plan := s.Recover()
+		plan := s.UnlessTorn(rescue.Survey.Recover)
 		if needless && !m.overwhelmed && plan.Salvaged.Len()+plan.Emptied.Len()+plan.Torn.Len() > 0 {
 			m.failf("%w: with a majority intact, recover salvages {%v}, empties {%v} and finds {%v} torn", ErrUnsafe, plan.Salvaged, plan.Emptied, plan.Torn)
 		}

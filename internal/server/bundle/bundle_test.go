@@ -278,20 +278,39 @@ func TestUndosDoNotPileUpBeforeASweep(t *testing.T) {
 	}
 }
 
-func TestATornCopyThatIsKeptLosesNoWriteToAnOldUndo(t *testing.T) {
+// withOldUndo has a copy that lacks a piece of a chosen bundle, whose other key has been written since.
+func withOldUndo(between func(*slot)) *slot {
 	s := &slot{Rand: rand.New(rand.NewPCG(1, 0)), table: table.Table{BucketRecords: 8}, findable: map[string][]table.Change{}, firm: map[string][]byte{}}
 	s.registers = s.table.NewSlot()
 	s.takeOver()
 	s.write([]string{"a", "b"})
 	s.choose(s.Seq())
+	between(s)
 	s.write([]string{"a"}) // It gets no undo, and leaves the bundle's.
 	s.choose(s.Seq())
 	delete(s.findable, "b") // The catch-up had yet to bring it.
-	for _, s.keptTorn = range []bool{true, false} {
+	return s
+}
+
+func (s *slot) keepsTheWriteThrough(t *testing.T, keptTorn ...bool) {
+	for _, s.keptTorn = range keptTorn {
 		s.takeOver()
 		if parts := s.live("a"); string(s.head("a")) != "AB" || len(parts) != 2 {
-			t.Fatalf("the head is %q, with the parts %v", s.head("a"), parts)
+			t.Fatalf("unsafe: the head is %q, with the parts %v", s.head("a"), parts)
 		}
 		s.choose(s.Seq())
 	}
+}
+
+func TestATornCopyThatIsKeptLosesNoWriteToAnOldUndo(t *testing.T) {
+	byAnotherOwner := func(s *slot) {
+		s.takeOver()
+		s.choose(s.Seq())
+	}
+	withOldUndo(byAnotherOwner).keepsTheWriteThrough(t, true, false)
+}
+
+// The salvage's owner has died at once, or the copy is resumed beside a disk in doubt.
+func TestAnOrdinaryTakeoverOfATornCopyLosesNoWriteToAnOldUndo(t *testing.T) {
+	withOldUndo(func(*slot) {}).keepsTheWriteThrough(t, false, false)
 }

@@ -37,13 +37,13 @@ func TakeOver(s Slot) *Book {
 		}
 		latest = latest.Max(id)
 	}
-	if s.Leader.KeptTorn() {
+	kept := b.spared(torn)
+	if s.Leader.KeptTorn() || b.anyOutlivedItsUndos(kept) {
 		// A piece may be missing though its bundle was chosen. Other keys may then have changed since, with no undo of
 		// that, and to apply an older one would lose those changes and mix up their parts. So all stay as they are.
-		torn, settled = nil, settlement{all: settled.all.Max(latest)}
+		kept, settled = nil, settlement{all: settled.all.Max(latest)}
 		b.propose(settled)
 	}
-	kept := b.spared(torn)
 	for i := 0; i < b.turns.Len(); i++ {
 		ch := *b.turns.Nth(i)
 		if count, loses := kept[ch]; loses {
@@ -57,6 +57,19 @@ func TakeOver(s Slot) *Book {
 	// Until the sweep and the take-backs are chosen, the next takeover may find other pieces than this one has.
 	b.await(latest, table.Ballot{})
 	return b
+}
+
+// anyOutlivedItsUndos reports whether one of these keys was changed with no undo by the tenure that added its last one.
+// That owner knew the bundle to be chosen. So a takeover that would take it back has only torn copies, permit or none.
+// A change by a later tenure shows nothing, since it may be a take-back.
+func (b *Book) anyOutlivedItsUndos(losing map[*chain]int) bool {
+	for ch := range losing {
+		undo, state := ch.links[len(ch.links)-1].part, b.Registers.Get([]byte(ch.key)).FirstBallot()
+		if state.Epoch == undo.Epoch && state.Seq > undo.Seq+1 { // An undo's id comes just before its proposal's.
+			return true
+		}
+	}
+	return false
 }
 
 // spared returns how many of their undos are left to the keys that lose any. A bundle takes with it all that follow it in some key.
