@@ -13,3 +13,5 @@
 **Left.** A state that needs several pages is not taken, nor is any while memory is at its brim. A key that was deleted for good and made anew after a takeover can use the same room, which is harmless within the limit.
 
 **Tests.** `TestAMemberAtItsBrimUndoesALostWrite` and the three after it, two planted mistakes, and the exhaustive search's "undoing at the brim".
+
+A second model checked the relaxed brim, and found the first try's mistake left within one step: each state was held against the same figure, which the disk renews only between steps. With room for one state, three were taken. Each now uses the room up; see `TestTheLimitOnUndoingHoldsForAllStatesTogether`.

@@ -193,6 +193,34 @@ func TestUndoingALostWriteHasItsOwnLimit(t *testing.T) {
 	former.expectValue("k", "-")
 }
 
+func TestTheLimitOnUndoingHoldsForAllStatesTogether(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	former, keys := c.nodes[1], []string{"a", "b", "c"}
+	for _, name := range keys {
+		former.mustWrite(name, "a long value")
+	}
+	former.DiskAtBrim, former.DiskToUndo = true, 20
+	c.hold(1, 2, 3)
+	for _, name := range keys {
+		former.propose(name, "short")
+	}
+	c.run()
+	c.isolate(1)
+	c.release(1, 2)
+	c.release(1, 3)
+	c.elect(2)
+	c.rejoin(1)
+	taken := 0
+	for _, name := range keys {
+		if string(former.slot().Registers().Get(key(name)).Head()) != "short" {
+			taken++
+		}
+	}
+	if taken != 1 {
+		t.Errorf("with room for one state it has taken %d", taken)
+	}
+}
+
 func TestTheRoomForLostWritesIsNotForGrowth(t *testing.T) {
 	c, former := withLostWrite(t, 100, func(*node) {})
 	c.nodes[2].mustWrite("k", "a much longer value")

@@ -49,7 +49,7 @@ var mistakesWithRoom = []mistake{
 		{"paxos/acceptor.go", " && !s.undoesLostWrite(c)", ""},
 	}},
 	{name: "lost writes that are undone without limit", story: "TestUndoingALostWrite", in: consensus, symptom: "node 1 holds", edits: []edit{
-		{"paxos/acceptor.go", "size <= s.node.DiskToUndo", "size > 0"},
+		{"paxos/acceptor.go", "wholeSize(c) <= s.node.DiskToUndo", "wholeSize(c) > 0"},
 	}},
 	{name: "a collection that grows at the brim", story: "TestFullMembersAreOfferedNoLongerCollection", edits: []edit{
 		{"engine/execute/room.go", "if x.Links.Health.AnyFull() ||", "if false &&"},
