@@ -31,7 +31,7 @@ return 'admitted'`
 // A promo without a hash tag may have been opened by an earlier recipe, which marked riders outside. So a user
 // that may use those keys heeds both marks. Any other needs Open's sign that the earlier recipe did not open it.
 const (
-	openWithSign = `if redis.call('SET', KEYS[1], ARGV[1], 'NX', 'PX', ARGV[2]) then redis.call('SET', KEYS[2], 1) end`
+	openWithSign = `if redis.call('SET', KEYS[1], ARGV[1], 'NX', 'PX', ARGV[2]) then return redis.call('SET', KEYS[2], 1) end`
 	redeemBySign = `if redis.call('EXISTS', KEYS[1]) == 0 then return 'sold out' end
 assert(redis.call('GETEX', KEYS[3], 'PERSIST') or KEYS[4], 'this user may not see the riders of a promo that the earlier recipe has opened')
 if KEYS[4] and redis.call('GETEX', KEYS[4], 'PERSIST') then return 'already admitted' end
@@ -46,14 +46,22 @@ type Promo struct {
 	Supply int
 }
 
-// Open starts the promo for a time, unless it is running.
+// Open starts the promo for a time. If it is running, Open takes the expiry from any marks of an earlier recipe,
+// so that any command may move its end.
 func (p Promo) Open(ctx context.Context, term time.Duration) error {
-	if !hasTag(p.Key) {
-		_, err := p.Client.EvalKeys(ctx, openWithSign, []string{p.Key, p.sign()}, []string{strconv.Itoa(p.Supply), strconv.FormatInt(term.Milliseconds(), 10)})
+	if started, err := p.start(ctx, term); started || err != nil {
 		return err
 	}
-	_, err := p.Client.Set(ctx, p.Key, []byte(strconv.Itoa(p.Supply)), client.IfVersion(0), client.TTL(term))
-	return err
+	return p.onAllMarks(ctx, "PERSIST")
+}
+
+func (p Promo) start(ctx context.Context, term time.Duration) (bool, error) {
+	if !hasTag(p.Key) {
+		reply, err := p.Client.EvalKeys(ctx, openWithSign, []string{p.Key, p.sign()}, []string{strconv.Itoa(p.Supply), strconv.FormatInt(term.Milliseconds(), 10)})
+		return reply != nil, err
+	}
+	result, err := p.Client.Set(ctx, p.Key, []byte(strconv.Itoa(p.Supply)), client.IfVersion(0), client.TTL(term))
+	return result.Applied, err
 }
 
 func (p Promo) sign() string { return p.Key + "{" + p.Key + "}" }

@@ -149,6 +149,9 @@ func promoKeepsItsRiders(t *testing.T, grid *local.Cluster) {
 		}
 		same(t, got(promo.Redeem(ctx, "bo")), recipes.AlreadyAdmitted)
 		same(t, shown(c.Query(ctx, "TTL", marks+"bo")), "-1")
+		must(t, promo.Open(ctx, time.Hour)) // as a program does that has the new recipe
+		same(t, shown(c.Query(ctx, "TTL", marks+"cy")), "-1")
+		same(t, shown(c.Exec(ctx, "EXPIRE", marks+"cy", "3600")), "1") // as from a caller that has yet to stop
 		must(t, promo.Extend(ctx, time.Millisecond))
 		same(t, shown(c.Query(ctx, "TTL", marks+"cy")), "-1")
 		eventually(t, "the promo ends", func() bool { return shown(c.Query(ctx, "EXISTS", key)) == "0" })
