@@ -77,13 +77,13 @@ func checkKeys(ctx context.Context, source io.Reader, options ImportOptions) (Co
 	}
 	err := c.checkPrefixes()
 	if err == nil && options.Replace {
-		err = c.checkReplaces()
+		err = c.checkReplaces(options.Unfiltered)
 	}
 	return c.contents, c.keys, err
 }
 
 // checkReplaces refuses a file that cannot say which keys the scope had.
-func (c *checker) checkReplaces() error {
+func (c *checker) checkReplaces(vouched bool) error {
 	switch own, asked := c.contents.Prefix, c.scope.Prefix; {
 	case own == "" && asked == "":
 		return errReplacesAll
@@ -91,6 +91,9 @@ func (c *checker) checkReplaces() error {
 		return fmt.Errorf("the export of the prefix %.100q cannot replace the keys of %.100q", own, asked)
 	case c.filtered:
 		return errors.New("the file lacks any keys that its user was not allowed to read, so it cannot replace a prefix; export just the prefix, as a user who may read all of it")
+	case c.version < versionOfFiltered && !vouched:
+		return errors.New("an export of release 7 or earlier does not say whether its user could read all keys, and --replace would delete any " +
+			"that it left out; add --unfiltered if that user could read the whole prefix")
 	}
 	return nil
 }
@@ -98,6 +101,7 @@ func (c *checker) checkReplaces() error {
 type checker struct {
 	contents    Contents
 	keys        keySet
+	version     int
 	filtered    bool
 	header, end int // line numbers
 	promised    int64
@@ -141,7 +145,8 @@ func (c *checker) visitHeader(number int, l *line) (err error) {
 		return fmt.Errorf("the format is %.40q version %d, but this regrid reads %q versions 1 to %d",
 			l.Format, l.FormatVersion, formatName, formatVersion)
 	}
-	c.header, c.filtered = number, l.Filtered
+	c.header = number
+	c.version, c.filtered = l.FormatVersion, l.Filtered
 	c.contents.Prefix, err = l.prefix()
 	return err
 }

@@ -20,9 +20,9 @@ const (
 	formatName = "regrid-export"
 	// formatVersion rises with each new field, since a reader refuses one that it does not know.
 	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32, and 4 collections, bound keys and prefix.
-	// Version 5 added bound_holder_base64. Only the export of a prefix needs that, so a whole one stays at version 4.
-	// Version 6 added filtered, and is written only with it.
-	formatVersion, versionOfPrefix, versionOfWhole = 6, 5, 4
+	// Version 5 added bound_holder_base64.
+	// Version 6 added filtered. Only from that version on does its absence say that the user could read every key.
+	formatVersion, versionOfFiltered = 6, 6
 
 	// floorMargin is added to the highest exported version to get the one from
 	// which new keys count after an import. It covers the versions that the

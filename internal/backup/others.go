@@ -37,6 +37,8 @@ func (o *ImportOptions) Validate() error {
 	switch {
 	case o.Replace && o.Partial:
 		return errors.New("--replace deletes the keys that the file lacks, so it takes no --partial")
+	case o.Unfiltered && !o.Replace:
+		return errors.New("--unfiltered goes only with --replace")
 	case o.KeepOthers && (o.Replace || !o.Overwrite):
 		return errors.New("--keep-others goes only with --overwrite")
 	}

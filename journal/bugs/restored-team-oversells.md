@@ -26,3 +26,8 @@ The check of a file already kept a hash of each key, so the scan needs only its 
 **Tests.** `TestAReplaceMakesAPrefixEqualToItsBackup`, `TestNothingIsDeletedOnTheWordOfAnIncompleteFile` and the end of `TestACopyFromValkeyListsWhatItLeavesOut`.
 Two tests that overwrite beside other keys now pass `KeepOthers`. The script passes by the refusal, and a form of it with `--replace` admits 100.
 The older script `overwrite-at-a-limit-ruins-a-collection` now meets the refusal first, so it needs `--keep-others` to reach its case.
+
+**Earlier exports.** A file of release 7 by a user with few rights looks whole, and `--replace` deleted what it lacked. Nothing in such a file tells, and new whole files looked just like it.
+Every export now has version 6, and `--replace` refuses an older one unless `--unfiltered` vouches for it. The cost is that release 7's command cannot read new exports; the new one imports them into its clusters.
+
+A second model checked both scripts' new forms. The one with `--replace` is stricter, since no warning excuses it, and `--keep-others` asks for just what `--overwrite` did.

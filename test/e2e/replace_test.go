@@ -90,6 +90,10 @@ func TestNothingIsDeletedOnTheWordOfAnIncompleteFile(t *testing.T) {
 	all := strings.SplitAfter(string(text), "\n")
 	writeFile(t, files, "cut", all[0]+all[1])
 	writeFile(t, files, "holed", all[0]+all[1]+all[3])
+	text, err = os.ReadFile(filtered)
+	must(t, err)
+	asRelease7 := strings.NewReplacer(`"format_version":6`, `"format_version":5`, `,"filtered":true`, "")
+	writeFile(t, files, "earlier", asRelease7.Replace(string(text)))
 	expect(t, admin, addr, "SET p:c 1", "OK")
 
 	for want, args := range map[string][]string{
@@ -97,6 +101,8 @@ func TestNothingIsDeletedOnTheWordOfAnIncompleteFile(t *testing.T) {
 		"but the file has 1":   {"--prefix", "p:", filepath.Join(files, "holed")},
 		"takes no --partial":   {"--prefix", "p:", "--partial", filepath.Join(files, "cut")},
 		"not allowed to read":  {filtered},
+		"so it cannot replace": {"--unfiltered", filtered},
+		"does not say whether": {filepath.Join(files, "earlier")},
 		"needs a --prefix":     {whole},
 		"selects none":         {"--prefix", "p:c", whole},
 		"one prefix at a time": {"--prefix", "p:a", "--prefix", "p:c", whole},
@@ -106,4 +112,5 @@ func TestNothingIsDeletedOnTheWordOfAnIncompleteFile(t *testing.T) {
 	}
 	runImport(t, env, append(asHalf, "--replace", "--prefix", "p:", whole), false, "must be allowed to read all")
 	expect(t, admin, addr, "DBSIZE", "3")
+	runImport(t, nil, append(asAdmin, "--replace", "--unfiltered", filepath.Join(files, "earlier")), true, "deleted 2 ")
 }

@@ -26,5 +26,5 @@ var Formats = map[Version]Format{
 	V6: {Map: 4, Backup: 4},
 	// A receipt hashes its command's meaning, and an import's pages wait beside the value. The former ways: register/oldformat.go.
 	V7: {Map: 5, Backup: 4},
-	V8: {Map: 6, Backup: 4},
+	V8: {Map: 6, Backup: 6},
 }
