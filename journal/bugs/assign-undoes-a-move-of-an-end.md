@@ -11,3 +11,5 @@
 **Cost.** Callers with release 6's recipe can no longer run beside new ones, and a reset of the copy resets nothing. The tests of those two went with the code.
 
 **Test.** `TestAssignUndoesNoMoveOfAnEnd` failed before, with the end back after `PERSIST`.
+
+A second model checked the changed tests. They are as strict for what remains. The test of a clock's step now wants the time that is left, since the key moves, and a step of an hour falls far outside its range.

@@ -19,3 +19,5 @@
 A booking takes a key and the right to `COPY`. One from before a shift's extension can be given back only until the earlier end.
 
 **Test.** The cases `bookings` and `shift` of `TestRecipes` fail without the check of the booking.
+
+A second model checked the script's new form. Only the three calls differ, and its timing and limit are the same, so it is as strict.

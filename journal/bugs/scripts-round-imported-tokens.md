@@ -16,3 +16,5 @@ The line is unchanged, so tokens still rise across the backups and imports of ev
 **Cost.** `tostring(1e15)` differs from Redis's. Another system's Lua still rounds, so the manual says to give it text.
 
 **Test.** Two rows of the script engine's table of results failed before, and a third holds the numbers that keep Lua's form.
+
+A second model checked the comparisons with Valkey. They had lost 1e14 and 1e15 also where nothing was to change: in `string.format`, arguments and replies. One script compares those again.

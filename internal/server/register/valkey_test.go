@@ -192,6 +192,7 @@ var portableScripts = []string{
 	`redis.call("set", KEYS[1], 0.1 + 0.2) return redis.call("mget", KEYS[1])`,
 	`redis.call("set", KEYS[1], 1799152840123456) return redis.call("get", KEYS[1])`,
 	`redis.call("set", KEYS[1], "x") return redis.pcall("incr", KEYS[1]).err`,
+	`redis.call("set", KEYS[1], 1e15) return {redis.call("get", KEYS[1]), 1e14, 1e15, ("%d|%g|%.14g|%.17g|%x"):format(1e15, 1e14, 1e15, 1e14, 1e15)}`,
 	`return {tostring(1/3), tostring(1e16), tostring(2^53), tostring(-0.5), 1 .. 2, 0.1 + 0.2 .. "", tostring(1/0), tostring(nil)}`,
 	`return {tostring(tonumber("1e-05")), tonumber(" 12 "), tonumber("0x10"), tonumber("z", 36), tonumber("010"), tonumber("x") or "no", tonumber(false) or "no"}`,
 	`return string.format("%5d|%-5s|%05.2f|%x|%g|%g|%e|%q|%c|%%|%s|%d", 42, "ab", 3.14159, 255, 1/3, 1e20, 5, 'a"\n', 65, 1.5, "7")`,

@@ -14,9 +14,14 @@ py <<'PY'
 import os, sys
 from wire import Wire
 wire = Wire(int(os.environ["P"]) + 1)
-wire("PSUBSCRIBE", "surge:*")
-reply = wire.read()
-print(reply)
-sys.exit(0 if isinstance(reply, list) else 10 if b"surge:overdue" in reply else 2)
+wire.send("PSUBSCRIBE", "surge:*")
+wire.send("PING")  # whose answer follows the whole listing
+heard = []
+while isinstance(reply := wire.read(), list) and b"$pong" not in reply:
+    heard += reply
+print(heard, reply)
+if isinstance(reply, list):
+    sys.exit(0 if b"$surge:sound" in heard else 2)
+sys.exit(10 if b"surge:overdue" in reply else 2)
 PY
 verdict $?
