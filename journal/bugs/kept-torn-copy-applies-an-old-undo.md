@@ -22,3 +22,5 @@ The ballots do show the change, if it has the epoch of the key's last undo: only
 Also thought of: an undo for the first plain write after a bundle, which would record that the bundle is settled. It would cost every transaction's keys one more, and says nothing before a sweep.
 
 **What is left, by reading.** Without the permit, a change goes unseen if a later owner made it, or if it lies between two undos of an owner that had not swept. Either needs a failover during an undo's short life, then a torn copy, and then one of the two cases above.
+
+A second model checked that the planted mistake of a recovery by each holder alone, which had to be fitted to the permit, is still caught by the search and by a seed.

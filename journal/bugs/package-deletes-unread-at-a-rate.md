@@ -11,3 +11,5 @@
 **The same mistake elsewhere.** A write that did wait was still sent once its read had been given up: in a `Batch` of the Go client, in the packages when the read's id could not be resolved, and in the next batch of a long pipeline of go-redis without a timeout, or of the JavaScript package. Each now refuses that write.
 
 **Tests.** `test_rates.py` is the tester's script. It failed in 3 of 3 runs with the old package. The cases are `reads-at-a-rate`, `read-lost-at-a-limit`, `read-given-up`, `read-in-another-batch` and `reads-without-chains`. `TestAChainedWriteNeverRunsAlone` has a planted mistake.
+
+A second model checked their long timeouts. With those, the old Python package still fails `test_rates.py` and the first three cases at once, and each assertion is as it was.

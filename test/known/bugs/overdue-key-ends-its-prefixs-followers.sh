@@ -14,14 +14,11 @@ py <<'PY'
 import os, sys
 from wire import Wire
 wire = Wire(int(os.environ["P"]) + 1)
-wire.send("PSUBSCRIBE", "surge:*")
-wire.send("PING")  # whose answer follows the whole listing
-heard = []
-while isinstance(reply := wire.read(), list) and b"$pong" not in reply:
-    heard += reply
-print(heard, reply)
-if isinstance(reply, list):
-    sys.exit(0 if b"$surge:sound" in heard else 2)
-sys.exit(10 if b"surge:overdue" in reply else 2)
+assert isinstance(wire("PSUBSCRIBE", "surge:*"), list)
+reply = wire.read()
+print(reply)
+if not isinstance(reply, list):
+    sys.exit(10 if b"surge:overdue" in reply else 2)
+sys.exit(0 if b"$surge:sound" in reply and b"$pong" in wire("PING") else 2)  # A pong follows the whole listing.
 PY
 verdict $?
