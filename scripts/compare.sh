@@ -183,7 +183,6 @@ measure() {
 	local flags on=$generator_cpus
 	read -ra flags <<<"$(load "$1" "$2") --json --warmup 1s --duration ${seconds}s"
 	[[ $2 != *pipelined ]] || flags+=(--registers 2000000)
-	[[ $2 != rush ]] || flags+=(--warmup 5s) # Valkey's replicas are seconds behind after the preload, which would fail the first rate.
 	! $secured || [[ $1 == etcd ]] || flags+=(--creds "$creds")
 	if [[ $1 == regrid ]]; then
 		on=$(cpu_list 0 $((nodes * cores + generator_cores)))

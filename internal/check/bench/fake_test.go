@@ -126,6 +126,8 @@ func (f *fake) answer(node int, args []string) []byte {
 	switch args[0] {
 	case "PING", "AUTH", "CLIENT", "WAIT":
 		return resp.AppendSimple(nil, "OK")
+	case "WAITAOF":
+		return []byte("*2\r\n:1\r\n:2\r\n")
 	case "COMMAND": // The Go client learns from this where a command's keys are.
 		return []byte("*1\r\n*6\r\n$4\r\nmget\r\n:-2\r\n*1\r\n+readonly\r\n:1\r\n:-1\r\n:1\r\n")
 	case "CLUSTER":
