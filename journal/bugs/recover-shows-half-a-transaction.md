@@ -34,3 +34,5 @@ Both now leave such a slot down and name it, by one rule, `UnlessTorn`. `resume 
 
 A second model staged it on three real nodes: the power failed amid n3's catch-up, n1 stayed away, and a `chmod` put n2 in doubt. `resume --accept-data-loss` named the one torn slot, left it down and exited with 1. After `--torn keep` all 1,000 pairs were whole.
 The rule only withholds permits, and changes nothing in consensus. The simulator's operator and the search's now go by it too.
+The search then found that `DiscardTorn` would drop such a copy while a node was silent. The command never got that far, since it wants every answer, but the rule now says so itself.
+A world with a doubt, a torn copy and a lost node did not end in 45 s, with the rule or without. So the rule has no planted mistake there.

@@ -41,11 +41,12 @@ func (m *machine) orderRecover() {
 	}
 	needless := !m.overwhelmed
 	m.process.order("recover", func(s rescue.Survey) rescue.Plan {
-		plan := s.UnlessTorn(rescue.Survey.Recover)
-		if needless && !m.overwhelmed && plan.Salvaged.Len()+plan.Emptied.Len()+plan.Torn.Len() > 0 {
+		plan, intact := s.Recover(), needless && !m.overwhelmed
+		if intact && plan.Salvaged.Len()+plan.Emptied.Len()+plan.Torn.Len() > 0 {
 			m.failf("%w: with a majority intact, recover salvages {%v}, empties {%v} and finds {%v} torn", ErrUnsafe, plan.Salvaged, plan.Emptied, plan.Torn)
 		}
-		if p := m.process; p != nil && !plan.Torn.IsZero() {
+		plan = s.UnlessTorn(rescue.Survey.Recover) // which also names a torn copy beside a doubt, though that may be unfounded
+		if p := m.process; p != nil && !plan.Torn.IsZero() && !intact {
 			p.order("recover --torn drop", rescue.Survey.DiscardTorn)
 			p.after(4*m.longestCall(), m.orderRecover)
 		}

@@ -53,8 +53,11 @@ func (s Survey) EvenIfTorn(decide func(Survey) Plan) Plan {
 // RecoverTorn is Recover, but takes torn copies like any others.
 func (s Survey) RecoverTorn() Plan { return s.recoverWith(true) }
 
-// DiscardTorn drops the torn copies. Recover can then go on from the others, or from none.
+// DiscardTorn drops the torn copies. Recover can then go on from the others, or from none. Like Recover, it does nothing while a node is silent.
 func (s Survey) DiscardTorn() Plan {
+	if len(s.Silent) > 0 {
+		return Plan{}
+	}
 	s.Slots = s.UnlessTorn(Survey.Recover).Torn
 	return s.plan(func(p *Plan, c *copies) {
 		p.Torn.Add(c.slot)

@@ -35,6 +35,10 @@ func TestATornCopyIsNotServedUnaskedBesideDisksThatMayLackWrites(t *testing.T) {
 			t.Errorf("%s: it is dropped: %v", name, dropped)
 		}
 	}
+	partial := surveyOf(holdings{1: torn, 2: doubted})
+	if partial.Silent = (ids{3}); len(partial.DiscardTorn().Permits) > 0 {
+		t.Error("a torn copy is dropped while a node is silent")
+	}
 	if permit := surveyOf(holdings{1: torn}).RecoverTorn().Permits[1][0]; !permit.KeepsTorn {
 		t.Error("the new owner is not told that its copy is torn")
 	}
