@@ -55,6 +55,9 @@ type progress struct {
 	size int
 	// nextAt is when another attempt may go, and giveUpAt when none is awaited any longer.
 	nextAt, giveUpAt time.Duration
+	// copy, if it has a packet, is the first attempt's, and is due at copyAt.
+	copy   letter
+	copyAt time.Duration
 	// unanswered counts the attempts whose wait is over.
 	unanswered int
 	// owed is set if the next attempt is no hedge, and so is free: a reply or the kernel has asked for it.
@@ -195,7 +198,7 @@ func (c *Courier) advance(ctx context.Context, call *Call, now time.Duration) (n
 	case call.sent == mostAttempts:
 		return step{wait: call.giveUpAt - now}, false, nil
 	case now < call.nextAt:
-		return step{wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
+		return c.awaitNext(call, now), false, nil
 	default:
 		return c.sendNext(call, now)
 	}
@@ -276,7 +279,10 @@ func (c *Courier) sendNext(call *Call, now time.Duration) (step, bool, error) {
 		return step{wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
 	}
 	send := c.begin(call, p, now)
-	return step{send: send, wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
+	if call.copy = (letter{}); call.sent == 1 {
+		call.copy, call.copyAt = send, now+(call.nextAt-now)/copyPart
+	}
+	return step{send: send, wait: c.awaitNext(call, now).wait}, false, nil
 }
 
 func (call *Call) avoided(v *view) *peer {

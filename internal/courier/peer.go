@@ -21,8 +21,8 @@ const (
 )
 
 const (
-	// From crowd open calls, a connection's shared packets cost less than a datagram each.
-	crowd = 8
+	// With more than crowd calls open, a connection's shared packets are quicker than a datagram each.
+	crowd = 2
 	// A peer counts as crowded once crowdedReplies more of its prompt replies have found a crowd than have not. So a
 	// pile behind one stall costs no handshake. Its calls then take TCP for crowdLasts.
 	crowdedReplies, crowdLasts = 256, 250 * time.Millisecond

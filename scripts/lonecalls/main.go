@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,14 +24,16 @@ var (
 	tag     = flag.String("tag", "", "a hash tag such as {a}, which puts all keys on one owner")
 	reads   = flag.Bool("reads", false, "only read")
 	span    = flag.Duration("for", 2*time.Second, "the length of each run")
+	by      = flag.String("by", "datagrams,TCP", "the transports")
 	runs    = flag.Int("runs", 3, "the runs of each transport")
 )
 
 func main() {
 	flag.Parse()
 	for range *runs {
-		run("datagrams", client.Config{Addrs: []string{*addr}})
-		run("TCP", client.Config{Addrs: []string{*addr}, NoDatagrams: true})
+		for transport := range strings.SplitSeq(*by, ",") {
+			run(transport, client.Config{Addrs: []string{*addr}, NoDatagrams: transport == "TCP"})
+		}
 	}
 }
 
