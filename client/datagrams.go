@@ -40,11 +40,8 @@ func (c *Client) startCourier(ctx context.Context) {
 // askTicket goes to the node at addr, if that is set. Otherwise it uses a connection that is there,
 // if any is. Not every node need have tickets, so it draws one.
 func (c *Client) askTicket(ctx context.Context, addr string) ([]byte, error) {
-	nodes := c.routes.Load().nodes
-	if connected := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.isConnected() }); len(connected) > 0 {
-		nodes = connected
-	}
-	n := nodes[rand.N(len(nodes))]
+	r := c.routes.Load()
+	n := cmp.Or(r.anyConnected(nil), r.nodes[rand.N(len(r.nodes))])
 	if addr != "" {
 		n = c.newNode(addr)
 		defer n.retire(errIdle)
@@ -56,6 +53,15 @@ func (c *Client) askTicket(ctx context.Context, addr string) ([]byte, error) {
 		return nil, ask.refusal()
 	}
 	return ask.reply.Bytes, ask.failure
+}
+
+// anyConnected draws a node, other than avoid, to which a connection is open. It returns nil if there is none.
+func (r *routes) anyConnected(avoid *node) *node {
+	connected := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n == avoid || !n.isConnected() })
+	if len(connected) == 0 {
+		return nil
+	}
+	return connected[rand.N(len(connected))]
 }
 
 func (n *node) isConnected() bool {

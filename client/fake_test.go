@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
 )
@@ -37,6 +38,8 @@ type fakes struct {
 	ended  chan struct{}
 	// detours are off unless a test wants them, since a busy machine makes any node late.
 	detours bool
+	// keyring, if set, issues tickets.
+	keyring *datagram.Keyring
 	// delay is how long each answer is under way.
 	delay atomic.Int64
 
@@ -147,6 +150,9 @@ func (f *fakes) answer(r request) string {
 	case "COMMAND":
 		return array(array(bulk("getdel"), integer(2), array("+write"), integer(1), integer(1), integer(1)))
 	case "CLIENT":
+		if r.args[1] == "TICKET" && f.keyring != nil {
+			return bulk(string(f.keyring.Issue(datagram.Login{})))
+		}
 		return "-ERR unknown subcommand 'CAPA' for 'client'"
 	case "CLUSTER":
 		if r.args[1] == "ID" {

@@ -37,8 +37,8 @@ func (c *Client) keepRoutes() {
 		case <-stale:
 			refresh, stale = after(routing.TroubleRefresh), nil
 		case <-refresh:
-			if c.used.Swap(false) {
-				failed = c.refreshBeside(failed)
+			if troubled := stale == nil; c.used.Load() {
+				failed = c.refreshBeside(failed, troubled)
 			}
 			refresh, stale = after(routing.QuietRefresh), c.stale
 		case <-ask:
@@ -79,8 +79,18 @@ func (c *Client) takeNews(table *routing.Table, loads routing.Loads) bool {
 }
 
 // refreshBeside asks another node than the one that failed last, and returns that if it fails too.
-func (c *Client) refreshBeside(failed *node) *node {
-	if n := c.pick(rand.N[uint16](keyslot.Count), failed); c.refresh(c.life, n, 0) != nil {
+// A client that sends datagrams opens a connection for this only after trouble.
+func (c *Client) refreshBeside(failed *node, troubled bool) *node {
+	var n *node
+	if c.courier != nil && c.courier.Begun() {
+		if n = c.routes.Load().anyConnected(failed); n == nil && !troubled {
+			return nil
+		}
+	}
+	if n == nil {
+		n = c.pick(rand.N[uint16](keyslot.Count), failed)
+	}
+	if c.used.Store(false); c.refresh(c.life, n, 0) != nil {
 		return n
 	}
 	return nil

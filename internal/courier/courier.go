@@ -191,6 +191,13 @@ const (
 	Blocked
 )
 
+// Begun reports whether calls have been travelling under the present login.
+func (c *Courier) Begun() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.begun
+}
+
 // StandingOf takes any address. One that is not in the table is needed no more than those that are.
 func (c *Courier) StandingOf(addr string) Standing {
 	c.mu.Lock()

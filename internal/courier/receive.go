@@ -114,6 +114,9 @@ func (call *Call) take(a *attempt, body []byte) {
 
 // ticketRefused sends the call elsewhere, and has the user log in again.
 func (c *Courier) ticketRefused(a *attempt, status datagram.Status, now time.Duration) {
+	if status == datagram.BadTicket && a.call == nil && now < c.tickets.gotAt+keysSpread {
+		return
+	}
 	if status == datagram.LoggedOut {
 		a.harmless = true
 		c.land(a)

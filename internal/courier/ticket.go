@@ -13,6 +13,8 @@ const (
 	mostPackets = 1 << 30
 	// renewWithin spreads the clients' logins. A ticket lasts for hours after replies first ask for its renewal.
 	renewWithin = time.Hour
+	// New keys take a moment to reach all nodes. So for keysSpread, a probe's notice is not held against a new ticket.
+	keysSpread = time.Second
 	// The pauses between requests for a ticket double up to lastPause, and so do those between probes of a blocked peer.
 	lastPause = time.Minute
 )
@@ -20,6 +22,7 @@ const (
 // tickets has the ticket in use, and says when to get another. The Courier's mu guards it.
 type tickets struct {
 	current *datagram.Ticket
+	gotAt   time.Duration
 	packets int
 	// refused is set once a node has not taken it. renewAt, unless zero, is when to replace it anyway.
 	refused bool
@@ -80,7 +83,7 @@ func (c *Courier) fetchTicket(from string) {
 	}
 	switch {
 	case err == nil:
-		*t = tickets{current: ticket, asked: t.asked, nextAsk: t.nextAsk}
+		*t = tickets{current: ticket, gotAt: now, asked: t.asked, nextAsk: t.nextAsk}
 		for _, p := range c.view.Load().peers {
 			p.exam.nextAt = 0
 		}

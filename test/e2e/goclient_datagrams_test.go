@@ -205,6 +205,25 @@ func TestARevokedPasswordEndsItsTicket(t *testing.T) {
 	same(t, got(l.Number(t.Context(), "denied")), int64(0))
 }
 
+func TestLoneCallsNeverRunInAnotherCluster(t *testing.T) {
+	t.Parallel()
+	port, reserved, err := local.ReservePorts(1)
+	must(t, err)
+	t.Cleanup(reserved.Release)
+	first := found(t, local.Options{Nodes: 1, Port: port})
+	l := dialLone(t, first, remote.Target{Addrs: first.Addrs()}, plain)
+	l.awaitNoConnection()
+	first.Kill()
+	other := dialClient(t, found(t, local.Options{Nodes: 1, Port: port})) // which has it make keys for tickets
+	eventually(t, "a write is refused as it would be over TCP", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := l.Add(ctx, "stray", 1)
+		return errors.Is(err, client.ErrOtherCluster) && errors.Is(err, client.ErrNotApplied)
+	})
+	same(t, got(other.Number(t.Context(), "stray")), int64(0))
+}
+
 func TestLoneCallsTurnToDatagramsAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V7)}).With(binary)
