@@ -98,6 +98,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [backlog.md](backlog.md) | Bounding an owner's steps, so that overload causes no failovers | [interpreter.md](interpreter.md), [early-refusal.md](early-refusal.md) |
 | [mechanisms.md](mechanisms.md) | Each heuristic, and the test that fails without it; one failure detector | |
 | [timers-8df9e75.md](timers-8df9e75.md) | The engine's thresholds at that release | |
+| [datagram-client.md](datagram-client.md) | The Go client's datagrams, and how it tells blocked UDP from a silent node | |
 | [datagrams.md](datagrams.md) | Lone calls as sealed datagrams, each taken at most once | |
 
 ## Failover and the network

@@ -289,7 +289,7 @@ func startFirewall(t *testing.T, node string) *firewall {
 func passConnections(listener net.Listener, node string) {
 	pass := func(to, from net.Conn) {
 		_, _ = io.Copy(to, from)
-		to.Close()
+		_ = to.(*net.TCPConn).CloseWrite() // Only the node may answer a knock.
 	}
 	for {
 		outer, err := listener.Accept()
@@ -302,7 +302,11 @@ func passConnections(listener net.Listener, node string) {
 			continue
 		}
 		go pass(inner, outer)
-		go pass(outer, inner)
+		go func() {
+			defer inner.Close()
+			defer outer.Close()
+			pass(outer, inner)
+		}()
 	}
 }
 
@@ -325,13 +329,15 @@ func (f *firewall) passPackets(socket *net.UDPConn, node netip.AddrPort) {
 
 func TestLoneCallsFallBackWhileUDPIsBlocked(t *testing.T) {
 	t.Parallel()
-	grid := layOut(t, local.Options{Nodes: 1})
+	dir, passwords, anonymous := makeCreds(t)
+	grid := layOut(t, local.Options{Nodes: 1, Creds: dir})
 	wall := startFirewall(t, grid.Nodes[0].Addr)
 	grid.Nodes[0].Flags = append(grid.Nodes[0].Flags, "--advertise", wall.addr)
 	must(t, grid.Start(t.Context()))
 	must(t, grid.Init(t.Context()))
 	wall.shut.Store(true)
-	l := dialLone(t, grid, remote.Target{Addrs: []string{wall.addr}}, plain)
+	l := dialLone(t, grid, remote.Target{Addrs: []string{wall.addr}, TLS: anonymous.TLS, Password: passwords.writer},
+		remote.Target{TLS: anonymous.TLS, Password: passwords.metrics})
 	for range 2 { // from the start, and from some moment
 		wall.shut.Store(true)
 		l.callUntil("the client has told the node", func() bool { return l.sum("clients_fallen_back") == 1 })
@@ -339,5 +345,8 @@ func TestLoneCallsFallBackWhileUDPIsBlocked(t *testing.T) {
 		wall.shut.Store(false)
 		l.callUntil("the client has taken that back", func() bool { return l.sum("clients_fallen_back") == 0 })
 		l.callUntil("calls travel as datagrams", l.allByDatagram)
+	}
+	if log := readFile(t, "", grid.Nodes[0].LogFile); strings.Contains(log, "handshake") {
+		t.Errorf("a knock was logged:\n%s", log)
 	}
 }

@@ -1,0 +1,83 @@
+# The Go client's datagrams
+
+## The problem
+
+[Nodes take lone calls as datagrams](datagrams.md). The client must use them wherever they pass, and TCP wherever they do not, with nobody to tell it which. Both mistakes are dear:
+a client that waits for datagrams which never come fails its calls, and 200,000 that turn to TCP because a node is slow bury it in handshakes.
+
+`internal/courier` has all of this, and knows nothing of ids or retries. One `Exchange` stands where one attempt over TCP stood, with its hedges, and ends with a reply, a failure or "use TCP". It also says whether some other packet may have run.
+So the rules for outcomes did not change.
+
+All figures are from `scripts/lonecalls`: three nodes on two cores with their data in memory, and the client on a third. The machine was shared, at a load of about 70, so pairs of runs differ by up to a half. Ratios are medians of runs in turn.
+
+## Silence does not say why
+
+| Option | Why not |
+|---|---|
+| Fall back after three attempts without an answer | At four times a node's capacity, three of four packets are dropped. Two calls in five would then fall back |
+| Fall back if other nodes call this one alive. This was the plan | When all UDP is blocked there are no hints, and that is the usual case |
+| Try the call over TCP, and see which is answered first | The trial is the handshake. A frozen cluster would thaw into all of them |
+| See whether a TCP connection opens | A frozen node's kernel accepts it |
+| **Knock: connect, hang up, and wait for the node to hang up too** | It needs a running process, and no handshake, bytes or new command |
+
+A node is *open* once it has answered a probe of 1,200 bytes, and is *shut* by a call that it leaves unanswered. Only another such probe opens it, which also finds a path that loses only large packets.
+That was needed beside the hints: every reply from another node names the owner, and would send each next call into the same wait.
+
+A knock alone does not rule out overload. So the verdict takes six more probes, and then 150 ms, which is longer than a node lets a packet wait. A slow probe or a hint to shed makes it take 3 s.
+A wrong verdict is cheap, since the next probes follow within tens of milliseconds. This has not been run against a cluster at four times its capacity.
+
+Two attempts without any reply from anyone shut all nodes. Otherwise a call would try fifteen in turn, with doubling waits.
+
+| From some moment, by nftables | Failed calls | Longest wait |
+|---|---|---|
+| All UDP is dropped (three runs) | 0 | 276, 337, 335 ms |
+| It is rejected; only replies are dropped | 0 | 274; 331 ms |
+| One node's is dropped | 0 | 29 ms |
+| 1% is lost (before copies, below) | 0 | 36 ms |
+
+## A crowd is three calls, not eight
+
+The guess was eight. With all callers on one owner and no limit, datagrams made this share of TCP's rate:
+
+| Callers | 1 | 2 | 3 | 4 | 8 |
+|---|---|---|---|---|---|
+| Reads | 0.90 | 1.00 | 0.94 | 0.86 | 0.78 |
+| Adds and reads | 0.83 | 0.89 | 1.01 | 0.80 | 0.84 |
+
+One client's connection is warm, and shares system calls from the second caller on. Datagrams win by the number of clients, not within one. With the limit at eight, 8 callers over three owners lost 5 to 12%. With it at two:
+
+| Callers | 1 | 4 | 8 | 16 | 64 | 1,024 |
+|---|---|---|---|---|---|---|
+| Rate against TCP | 0.88 | 1.01 | 1.03 | 0.98 | 0.95 | 1.03 |
+
+Allocations are as before: none for an add, and one for a read's value.
+
+**One caller in a tight loop is a little slower than over TCP without TLS.** Its median wait was 208 against 214 µs, 285 against 262, and 254 against 227 in three series. On one node it was 152 to 160 against 150 to 160 for adds and reads.
+The client makes the same system calls either way, and sealing adds about 3% to its CPU. The rest was not found in this noise, and the comparison with TLS was not run.
+
+Counting the open calls when one starts would have been simpler. But calls pile up behind any stall, and that is just when no handshake is wanted. So a crowd is counted at prompt replies, and must last for 256 of them.
+A crowded owner's calls then take TCP for 250 ms, without touching the courier's lock.
+
+## A killed node did not show at once
+
+`IP_RECVERR` reports a packet that finds no socket. But a caller's packet is usually in the node already when that dies, and its call waited for the hedge: 37 to 42 ms, against 8 to 27 over TCP.
+
+So a late first attempt is sent again, byte for byte, after a third of its wait. The filter drops the copy if the first arrived, so it adds no doubt, and it also repairs a lost request. The longest waits at a kill were then 19, 19, 24, 24 and 54 ms, against 8, 9, 10, 11 and 35.
+That is still worse than a reset connection. An earlier copy would close the gap, but at the peak it would go with most calls. Copies have a budget of their own, and stop at any sign of overload.
+
+At a freeze the failover sets the wait: 71 to 185 ms against 70 to 131, with medians of 97 and 84 over eleven runs each.
+
+The kernel gives a bounce to whichever call on the socket comes next. If that is a send, its own packet stays unsent. So senders too empty the queue of errors, and try again.
+
+## Connections
+
+A client at 7.5 calls a second held none for 40 s, and then one for good. Its one `COMMAND` had marked the routes as in use, and the quiet refresh had reconnected. That refresh now uses only a connection that is there.
+An idle close also must not make the catalog stale, or each `Exec` would open the next connection. A node's restart does, so a client that spells out commands pays one handshake for it.
+
+A cluster's first client logged in more than once, since its probes overtook the new keys on their way to the other nodes. A probe's notice is now ignored for a ticket's first second.
+
+## What got worse
+
+- A write that is the first to meet a killed node stays in doubt, since a bounce is not sealed. Over TCP the client had seen the connection end before. It shows only if the outage outlasts the call.
+- The client linked only the standard library, which has no ChaCha20-Poly1305 for others. It now links `golang.org/x/crypto`. AES-GCM would have cost nodes a tenth of their rate.
+- With `NoDiscovery` there are no datagrams. Such an address is a proxy's or a tunnel's, and its UDP port may lead anywhere.
