@@ -118,8 +118,9 @@ func TestBatchesAndLargeValuesKeepToTCP(t *testing.T) {
 	f, c := dialLone(t, Config{}, inTurn(integers(1, 1)))
 	var batch Batch
 	batch.Delete("k")
-	c.Run(t.Context(), &batch)
-	_, err := c.Set(t.Context(), "k", make([]byte, datagram.MaxCommand-30))
+	_, err := c.Run(t.Context(), &batch)
+	must(t, err)
+	_, err = c.Set(t.Context(), "k", make([]byte, datagram.MaxCommand-30))
 	must(t, err)
 	if sent := f.requests(); len(sent) != 2 || sent[0].node == overUDP || sent[1].node == overUDP {
 		t.Errorf("the attempts were %.200v", sent)

@@ -28,12 +28,12 @@ A wrong verdict is cheap, since the next probes follow within tens of millisecon
 
 Two attempts without any reply from anyone shut all nodes. Otherwise a call would try fifteen in turn, with doubling waits.
 
-| From some moment, by nftables | Failed calls | Longest wait |
+| From some moment, by nftables, with the first hedge at 25 ms | Failed calls | Longest wait |
 |---|---|---|
 | All UDP is dropped (three runs) | 0 | 276, 337, 335 ms |
 | It is rejected; only replies are dropped | 0 | 274; 331 ms |
 | One node's is dropped | 0 | 29 ms |
-| 1% is lost (before copies, below) | 0 | 36 ms |
+| 1% is lost | 0 | 36 ms |
 
 ## A crowd is three calls, not eight
 
@@ -60,12 +60,17 @@ A crowded owner's calls then take TCP for 250 ms, without touching the courier's
 
 ## A killed node did not show at once
 
-`IP_RECVERR` reports a packet that finds no socket. But a caller's packet is usually in the node already when that dies, and its call waited for the hedge: 37 to 42 ms, against 8 to 27 over TCP.
+`IP_RECVERR` reports a packet that finds no socket. But a caller's packet is usually in the node already when that dies, and its call waited 25 ms for the hedge: 37 to 42 ms, against 8 to 27 over TCP.
 
-So a late first attempt is sent again, byte for byte, after a third of its wait. The filter drops the copy if the first arrived, so it adds no doubt, and it also repairs a lost request. The longest waits at a kill were then 19, 19, 24, 24 and 54 ms, against 8, 9, 10, 11 and 35.
-That is still worse than a reset connection. An earlier copy would close the gap, but at the peak it would go with most calls. Copies have a budget of their own, and stop at any sign of overload.
+| Option | Longest wait at a kill, in five runs | Over TCP, in turn |
+|---|---|---|
+| A hedge after 25 ms, and a copy of the packet after a third of that. The filter drops the copy if the first arrived, so it adds no doubt | 19, 19, 24, 24, 54 ms | 8, 9, 10, 11, 35 |
+| **A hedge after 10 ms** | 17, 19, 24, 25, 30 ms | 7, 9, 9, 14, 22 |
 
-At a freeze the failover sets the wait: 71 to 185 ms against 70 to 131, with medians of 97 and 84 over eleven runs each.
+The copy needed a budget and a timer of its own, and gained nothing once the hedge was as early. It is in "courier: copy a late request, and leave three open calls to TCP", and goes in "courier: drop the copies of late requests".
+Either is worse than a connection that is reset.
+
+At a freeze, with the hedge at 25 ms, the failover set the wait: 71 to 185 ms against 70 to 131, with medians of 97 and 84 over eleven runs each.
 
 The kernel gives a bounce to whichever call on the socket comes next. If that is a send, its own packet stays unsent. So senders too empty the queue of errors, and try again.
 

@@ -55,9 +55,6 @@ type progress struct {
 	size int
 	// nextAt is when another attempt may go, and giveUpAt when none is awaited any longer.
 	nextAt, giveUpAt time.Duration
-	// copy, if it has a packet, is the first attempt's, and is due at copyAt.
-	copy   letter
-	copyAt time.Duration
 	// unanswered counts the attempts whose wait is over.
 	unanswered int
 	// owed is set if the next attempt is no hedge, and so is free: a reply or the kernel has asked for it.
@@ -198,7 +195,7 @@ func (c *Courier) advance(ctx context.Context, call *Call, now time.Duration) (n
 	case call.sent == mostAttempts:
 		return step{wait: call.giveUpAt - now}, false, nil
 	case now < call.nextAt:
-		return c.awaitNext(call, now), false, nil
+		return step{wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
 	default:
 		return c.sendNext(call, now)
 	}
@@ -279,10 +276,7 @@ func (c *Courier) sendNext(call *Call, now time.Duration) (step, bool, error) {
 		return step{wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
 	}
 	send := c.begin(call, p, now)
-	if call.copy = (letter{}); call.sent == 1 {
-		call.copy, call.copyAt = send, now+(call.nextAt-now)/copyPart
-	}
-	return step{send: send, wait: c.awaitNext(call, now).wait}, false, nil
+	return step{send: send, wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
 }
 
 func (call *Call) avoided(v *view) *peer {
@@ -305,7 +299,7 @@ func (c *Courier) mayRepeat(call *Call, now time.Duration) bool {
 
 // patience is the Sender's wait, moved by as much as the user's Silence is from the usual.
 func (c *Courier) patience(unanswered int) time.Duration {
-	return max(c.sender.Wait(unanswered)+c.config.Silence-routing.Silence, c.config.Silence/2)
+	return max(c.sender.Wait(unanswered)+c.config.Silence-routing.Silence, c.config.Silence/3)
 }
 
 // begin seals an attempt, and awaits its reply.

@@ -201,9 +201,9 @@ func TestRepeatsStayWithinTheBudget(t *testing.T) {
 		group.Go(func() { f.exchange(t.Context(), "GET", "k") })
 	}
 	group.Wait()
-	// Each may leave its first node once, as it would leave a broken connection. Hedges and copies each have a budget.
+	// Each may leave its first node once, as it would leave a broken connection.
 	f.with(func() {
-		if most := 2*callers + 2*(17+int(time.Since(began)/(100*time.Millisecond))); sent > most {
+		if most := 2*callers + 17 + int(time.Since(began)/(100*time.Millisecond)); sent > most {
 			t.Errorf("%d packets were sent, not at most %d", sent, most)
 		}
 	})
@@ -251,20 +251,6 @@ func TestAKilledNodeShowsAtOnce(t *testing.T) {
 	defer cancel()
 	same(t, f.exchange(ctx, "INCR", "k"), outcome{reply: "k", inDoubt: true})
 	same(t, f.exchange(ctx, "INCR", "k"), outcome{reply: "k"})
-}
-
-// The next attempt would go after 5 s, and leave the call in doubt.
-func TestACopyMakesUpForALostRequest(t *testing.T) {
-	t.Parallel()
-	f, packets := start(t, 2, 5*time.Second), 0
-	f.with(func() {
-		f.network = losing(func(packet) bool {
-			packets++
-			return packets == 1
-		})
-	})
-	same(t, f.exchange(t.Context(), "INCR", "k"), outcome{reply: "k"})
-	same(t, len(f.takeSeen()), 1)
 }
 
 func TestARestartCostsOneRoundTrip(t *testing.T) {

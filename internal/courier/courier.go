@@ -56,10 +56,8 @@ type Courier struct {
 	mu         sync.Mutex
 	sender     routing.Sender
 	medianWait routing.Median
-	// copies bounds those of late requests, as the user's budget does hedges.
-	copies  routing.Budget
-	socket  socket
-	tickets tickets
+	socket     socket
+	tickets    tickets
 	// inFlight has the attempts and probes whose replies are awaited. calls counts the calls that have any.
 	inFlight map[datagram.Nonce]*attempt
 	calls    int

@@ -63,7 +63,7 @@ func TestOnlyOneCallWaitsForANodeThatIsNotReached(t *testing.T) {
 		})
 	})
 	f.awaitStanding(t, Blocked)
-	f.with(func() { same(t, tried <= 2, true) }) // one attempt, and its copy
+	f.with(func() { same(t, tried, 1) })
 }
 
 func TestANewPortIsTriedFirst(t *testing.T) {

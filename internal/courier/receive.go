@@ -77,7 +77,6 @@ func (c *Courier) answered(a *attempt, r *datagram.Reply, now time.Duration) {
 		if a.toOwner {
 			a.peer.detour.Observe(took, &c.medianWait)
 		}
-		c.copies.Earn()
 		c.sizes.learnLength(call.Shape, len(r.Body))
 		call.take(a, r.Body)
 	case datagram.TooLong:
