@@ -83,6 +83,7 @@ type attempt struct {
 	peer   *peer
 	ticket *datagram.Ticket
 	nonce  datagram.Nonce
+	note   datagram.Note
 	sentAt time.Duration
 	// awaited is set while it is in flight, and overdue once its wait is over.
 	awaited, overdue bool
@@ -312,6 +313,11 @@ func (c *Courier) begin(call *Call, p *peer, now time.Duration) letter {
 			p, a.toOwner = c.goRound(call.Slot, p, now)
 		}
 	}
+	var awaited time.Duration
+	if call.sent > 0 && !call.owed {
+		awaited = now - call.attempts[0].sentAt
+	}
+	a.note = c.sender.Note(p.place, awaited, now)
 	call.sent++
 	call.Node, call.owed, call.again, call.nextAt = p.name, false, nil, now+c.patience(call.unanswered)
 	a.call, a.peer = call, p
@@ -322,7 +328,7 @@ func (c *Courier) begin(call *Call, p *peer, now time.Duration) letter {
 // seal puts an attempt or a probe in flight. There must be a ticket.
 func (c *Courier) seal(a *attempt, dst, command []byte, size int, now time.Duration) (packet []byte) {
 	a.ticket, a.sentAt, a.awaited = c.tickets.use(), now, true
-	packet, a.nonce = a.ticket.AppendRequest(dst, c.sender.Stamp(a.peer.place, now), command, size)
+	packet, a.nonce = a.ticket.AppendRequest(dst, c.sender.Stamp(a.peer.place, now), a.note, command, size)
 	c.inFlight[a.nonce] = a
 	return packet
 }

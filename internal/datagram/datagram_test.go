@@ -80,7 +80,8 @@ func sealedReply(key *Key, request Nonce, r *Reply, room int) []byte {
 func TestARequestAndItsReplyArriveWhole(t *testing.T) {
 	k, ticket := newPair(t)
 	command, body := []byte("*1\r\n$6\r\nsecret\r\n"), []byte("+hidden\r\n")
-	packet, nonce := ticket.AppendRequest([]byte("before"), someStamp, command, UsualSize)
+	note := Note{Shed: 200, Awaited: 300 * time.Millisecond}
+	packet, nonce := ticket.AppendRequest([]byte("before"), someStamp, note, command, UsualSize)
 	packet = packet[len("before"):]
 	if len(packet) != UsualSize || bytes.Contains(packet, []byte("secret")) {
 		t.Fatalf("the request is %q", packet)
@@ -89,7 +90,7 @@ func TestARequestAndItsReplyArriveWhole(t *testing.T) {
 	if err := k.OpenRequest(packet, &request); err != nil {
 		t.Fatal(err)
 	}
-	if request.Nonce != nonce || request.Stamp != someStamp || request.Login() != someLogin || !bytes.Equal(request.Command, command) {
+	if request.Nonce != nonce || request.Stamp != someStamp || request.Note != note || request.Login() != someLogin || !bytes.Equal(request.Command, command) {
 		t.Fatalf("opened %+v", request)
 	}
 
@@ -105,7 +106,7 @@ func TestARequestAndItsReplyArriveWhole(t *testing.T) {
 
 func TestNoAlteredBitOpens(t *testing.T) {
 	k, ticket := newPair(t)
-	request, nonce := ticket.AppendRequest(nil, someStamp, []byte("PING\r\n"), 0)
+	request, nonce := ticket.AppendRequest(nil, someStamp, Note{}, []byte("PING\r\n"), 0)
 	reply := sealedReply(&ticket.toClient, nonce, &Reply{Hints: someHints, Body: []byte("+PONG\r\n")}, UsualSize)
 	for name, c := range map[string]struct {
 		packet []byte
@@ -150,7 +151,7 @@ func TestTicketsOutlastOneRotation(t *testing.T) {
 		{"a node without keys", nil, false, ErrTicket},
 	} {
 		var r Request
-		packet, nonce := ticket.AppendRequest(nil, someStamp, nil, 0)
+		packet, nonce := ticket.AppendRequest(nil, someStamp, Note{}, nil, 0)
 		if err := c.keyring.OpenRequest(packet, &r); !errors.Is(err, c.err) || r.Retired != c.retired || r.Nonce != nonce {
 			t.Errorf("%s: %v, and retired is %v", c.name, err, r.Retired)
 		}
@@ -185,7 +186,7 @@ func TestEqualPacketsGetNewNonces(t *testing.T) {
 	_, ticket := newPair(t)
 	seen, sealer := map[Nonce]bool{}, new(Sealer)
 	for range 100 {
-		_, nonce := ticket.AppendRequest(nil, someStamp, nil, 0)
+		_, nonce := ticket.AppendRequest(nil, someStamp, Note{}, nil, 0)
 		seen[nonce] = true
 		replies := make([]Unsealed, 3)
 		for i := range replies {
@@ -276,7 +277,7 @@ func TestAFilterOfItsStatedSizeRefusesFewLateRequests(t *testing.T) {
 func FuzzOpenRequest(f *testing.F) {
 	k, ticket := newPair(f)
 	command := []byte("PING\r\n")
-	packet, _ := ticket.AppendRequest(nil, someStamp, command, UsualSize)
+	packet, _ := ticket.AppendRequest(nil, someStamp, Note{}, command, UsualSize)
 	f.Add(packet)
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		var r Request
@@ -311,7 +312,7 @@ func exchange(t testing.TB) func() {
 	buffer, sealer, unsealed := make([]byte, MaxSize), new(Sealer), make([]Unsealed, 1)
 	request, reply := new(Request), new(Reply)
 	return func() {
-		packet, _ := ticket.AppendRequest(buffer[:0], someStamp, command, UsualSize)
+		packet, _ := ticket.AppendRequest(buffer[:0], someStamp, Note{}, command, UsualSize)
 		err := k.OpenRequest(packet, request)
 		unsealed[0] = Unsealed{AppendReply(buffer[:0], &request.Nonce, &Reply{Body: body}, UsualSize), *request.ReplyKey()}
 		sealer.Seal(unsealed)

@@ -5,19 +5,38 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 )
 
 const (
 	requestNonceAt  = 1 + ticketSize
 	requestLengthAt = requestNonceAt + nonceSize
 	requestHead     = requestLengthAt + 2
-	requestOverhead = requestHead + stampSize + tagSize
+	requestOverhead = requestHead + stampSize + noteSize + tagSize
+	noteSize        = 3
 )
+
+// Note is what a request tells a busy node of its sender. Like a hint it is advice, and a wrong one harms only that sender's user.
+type Note struct {
+	// Shed is the share of its calls to this node, in 256ths, that the client holds back at present.
+	Shed uint8
+	// Awaited is zero, unless earlier attempts of the call have been unanswered for so long. It travels in whole milliseconds.
+	Awaited time.Duration
+}
+
+func (n Note) append(dst []byte) []byte {
+	return binary.LittleEndian.AppendUint16(append(dst, n.Shed), uint16(min(n.Awaited.Milliseconds(), math.MaxUint16)))
+}
+
+func readNote(b []byte) Note {
+	return Note{Shed: b[0], Awaited: time.Duration(binary.LittleEndian.Uint16(b[1:])) * time.Millisecond}
+}
 
 // AppendRequest appends a packet with one command in RESP, of up to MaxCommand bytes, and pads it to size if it is shorter.
 // Without a command it is a probe, whose reply is as long as itself. The nonce is that of the reply.
-func (t *Ticket) AppendRequest(dst []byte, stamp Stamp, command []byte, size int) ([]byte, Nonce) {
+func (t *Ticket) AppendRequest(dst []byte, stamp Stamp, note Note, command []byte, size int) ([]byte, Nonce) {
 	if len(command) > MaxCommand || size > MaxSize {
 		panic(fmt.Sprintf("datagram: a command of %d bytes in a packet of %d", len(command), size))
 	}
@@ -27,7 +46,7 @@ func (t *Ticket) AppendRequest(dst []byte, stamp Stamp, command []byte, size int
 	packet := append(append(dst[start:start], kindRequest), t.sealed[:]...)
 	nonce := packet[requestNonceAt:requestLengthAt]
 	packet = binary.LittleEndian.AppendUint16(packet[:requestLengthAt], uint16(len(command)))
-	packet = append(stamp.append(packet), command...)
+	packet = append(note.append(stamp.append(packet)), command...)
 	rand.Read(nonce) // It comes last, so that a snapshot cannot part a nonce from its text.
 	packet = seal(t.toNode, packet, requestHead, nonce)
 	clear(dst[start+len(packet):])
@@ -38,6 +57,7 @@ func (t *Ticket) AppendRequest(dst []byte, stamp Stamp, command []byte, size int
 type Request struct {
 	Nonce Nonce
 	Stamp Stamp
+	Note  Note
 	// Command lies in the packet.
 	Command []byte
 	// Retired says that the ticket is under a key that will soon be dropped.
@@ -87,6 +107,7 @@ func (k *Keyring) OpenRequest(packet []byte, r *Request) error {
 	if !ok {
 		return ErrMalformed
 	}
-	r.Stamp, r.Command = readStamp(plain), plain[stampSize:]
+	r.Stamp, r.Note = readStamp(plain), readNote(plain[stampSize:])
+	r.Command = plain[stampSize+noteSize:]
 	return nil
 }

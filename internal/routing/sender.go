@@ -162,8 +162,23 @@ func (s *Sender) Stamp(node int, now time.Duration) datagram.Stamp {
 
 // Sheds reports whether a call is to be held back unsent, as if the node had refused it for overload.
 func (s *Sender) Sheds(node int, now time.Duration) bool {
-	c := &s.nodes[node]
-	return c.shed > 0 && now < c.heardAt+shedLasts && rand.N(256) < int(c.shed)
+	shed := s.nodes[node].shedAt(now)
+	return shed > 0 && rand.N(256) < int(shed)
+}
+
+func (c *contact) shedAt(now time.Duration) uint8 {
+	if now >= c.heardAt+shedLasts {
+		return 0
+	}
+	return c.shed
+}
+
+// Note returns that for an attempt. If it goes beside unanswered ones, the first of them has been awaited for so long.
+func (s *Sender) Note(node int, awaited, now time.Duration) datagram.Note {
+	if awaited > 0 { // It stands for no calls that were held back.
+		return datagram.Note{Awaited: awaited}
+	}
+	return datagram.Note{Shed: s.nodes[node].shedAt(now)}
 }
 
 // Wait returns how long to await an attempt before the next goes beside it, given how many of the call's have gone unanswered.

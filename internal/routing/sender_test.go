@@ -141,6 +141,10 @@ func TestANodesWishForFewerCallsLapses(t *testing.T) {
 	if now, other, later := count(1, start), count(2, start), count(1, start+shedLasts); now < 4500 || now > 5500 || other+later > 0 {
 		t.Errorf("of 10,000 calls it sheds %d at once, %d to another node, and %d later", now, other, later)
 	}
+	notes := [3]datagram.Note{s.Note(1, 0, start), s.Note(1, 10*ms, start), s.Note(1, 0, start+shedLasts)}
+	if notes != [3]datagram.Note{{Shed: 128}, {Awaited: 10 * ms}, {}} {
+		t.Errorf("a call, its repeat and a later call say %+v", notes)
+	}
 }
 
 func TestACopyOfTheProcessNoticesItsOtherAddressOrTime(t *testing.T) {

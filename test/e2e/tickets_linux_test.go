@@ -37,7 +37,7 @@ func opens(t *testing.T, ticket *datagram.Ticket, addr string) bool {
 	defer conn.Close()
 	var reply datagram.Reply
 	eventually(t, "a probe is answered", func() bool {
-		probe, _ := ticket.AppendRequest(nil, datagram.Stamp{}, nil, datagram.UsualSize)
+		probe, _ := ticket.AppendRequest(nil, datagram.Stamp{}, datagram.Note{}, nil, datagram.UsualSize)
 		_, _ = conn.Write(probe) // It is sent again.
 		must(t, conn.SetReadDeadline(time.Now().Add(time.Second)))
 		size, err := conn.Read(probe)

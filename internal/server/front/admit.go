@@ -76,6 +76,9 @@ func (h *admissionHost) Remind() {
 		time.AfterFunc(admission.Interval, func() {
 			h.reminding.Store(false)
 			h.eachWorker(func(*worker) {})
+			if port := h.datagrams.Load(); port != nil {
+				h.Wake([]any{port.reminder})
+			}
 		})
 	}
 }

@@ -19,6 +19,9 @@ const (
 	// A packet that has waited for longestUnread, with more behind it, is dropped unopened. Its sender has
 	// turned to another node by then, and to serve it would only make the next ones as late.
 	longestUnread = 100 * time.Millisecond
+	// A worker goes on reading while the packets have waited for backlogWait, since in the socket a backlog would delay every user,
+	// and overflow. It does so for longestRead at most, and for half of its time, or no reply would tell a flood to stop.
+	backlogWait, longestRead = 2 * time.Millisecond, 10 * time.Millisecond
 	// noticeGap is the least time between a worker's answers to tickets that do not open.
 	noticeGap = time.Millisecond
 
@@ -31,8 +34,18 @@ type loneAsker struct {
 	standing *admission.User
 }
 
-// receive takes a batch of packets. Another worker may take the next meanwhile.
+// receive takes some packets. Another worker may take the next meanwhile.
 func (w *datagramWorker) receive(socket *poll.Socket) {
+	until := w.now + min(w.now-w.readAt, longestRead)
+	for w.receiveBatch(socket) && w.now < until {
+		w.admission.MayReport()
+		w.port.server.flush(w.pool)
+		w.readClock()
+	}
+	w.readAt = w.now
+}
+
+func (w *datagramWorker) receiveBatch(socket *poll.Socket) (backlog bool) {
 	packets := w.packets.Receive(socket)
 	behind := len(packets) == poll.MostPackets
 	if behind {
@@ -54,6 +67,7 @@ func (w *datagramWorker) receive(socket *poll.Socket) {
 			w.openPacket(keyring, packet)
 		}
 	}
+	return behind && packets[len(packets)-1].Waited > backlogWait
 }
 
 func (w *datagramWorker) openPacket(keyring *datagram.Keyring, packet *poll.Packet) {
@@ -73,7 +87,11 @@ func (w *datagramWorker) openPacket(keyring *datagram.Keyring, packet *poll.Pack
 	}
 	c := w.calls.take().request.Context.(*datagramCall)
 	c.to = returnAddress{path: packet.Path, nonce: r.Nonce, key: *r.ReplyKey(), room: len(packet.Data), renew: r.Retired}
-	switch a := w.askerOf(r.Login()); {
+	a := w.askerOf(r.Login())
+	if a != nil {
+		c.user = a.standing
+	}
+	switch {
 	case a == nil && (verdict == datagram.Fresh || r.Stamp == datagram.Stamp{}):
 		w.reply(c, datagram.LoggedOut, nil)
 	case len(r.Command) == 0:
@@ -81,8 +99,10 @@ func (w *datagramWorker) openPacket(keyring *datagram.Keyring, packet *poll.Pack
 	case verdict == datagram.Stale:
 		w.counters.Datagrams.Restamped++
 		w.reply(c, datagram.Restamp, nil)
+	case w.admission.IsHasty(a.standing, r.Note.Awaited, packet.Waited):
+		w.counters.Datagrams.Hasty++
+		w.calls.give(&c.call)
 	default:
-		c.user = a.standing
 		w.execute(a, c, packet.Waited)
 	}
 }
@@ -159,7 +179,8 @@ func (w *datagramWorker) admit(a *loneAsker, parsed *command.Parsed, malformed e
 	if a.server.phase() != serving {
 		return errStopping
 	}
-	if refusal = refusalFor(w.admission.AdmitLone(a.standing, len(w.request.Command), waited)); refusal != "" {
+	lone := admission.Lone{Size: len(w.request.Command), Unread: waited, Shed: w.request.Note.Shed}
+	if refusal = refusalFor(w.admission.AdmitLone(a.standing, lone)); refusal != "" {
 		return refusal
 	}
 	if malformed != nil {
@@ -174,13 +195,41 @@ func (w *datagramWorker) admit(a *loneAsker, parsed *command.Parsed, malformed e
 func (w *datagramWorker) start(c *datagramCall, parsed *command.Parsed, waited time.Duration) {
 	waited = min(waited, longestUnread) // The wall clock may have been stepped.
 	fill(&c.request, *parsed)
-	c.request.Session, c.request.Queued, c.request.TakesShared = 0, waited, true
+	c.request.Session, c.request.TakesShared = 0, true
 	c.name, c.started, c.heldBack, c.to.hasSlot = parsed.Right, w.now, waited, true
 	w.open++
-	w.inFlight++
-	w.admission.StartLone(c.user, c.bytes())
 	if parsed.Several {
 		c.user.ChargeKeys(w.now, op.OtherKeys(parsed.Op))
 	}
+	if !w.admission.HoldLone(c.user, c, c.bytes()) {
+		w.submit(c)
+	}
+}
+
+func (w *datagramWorker) submit(c *datagramCall) {
+	c.heldBack += max(w.now-c.started, 0) // Another worker may have held it, by a later reading of the clock.
+	c.started, c.request.Queued = w.now, c.heldBack
+	w.inFlight++
 	w.batch = append(w.batch, &c.request)
+}
+
+// releaseHeld starts the calls for which there is room now, and ends those that can wait no longer.
+func (w *datagramWorker) releaseHeld() {
+	for {
+		held, verdict := w.admission.NextLone()
+		if held == nil {
+			return
+		}
+		switch c := held.(*datagramCall); verdict {
+		case admission.Run:
+			w.submit(c)
+		case admission.Drop:
+			w.open--
+			w.counters.Datagrams.Late++
+			w.calls.give(&c.call)
+		default:
+			w.open--
+			w.replyError(c, refusalFor(verdict))
+		}
+	}
 }

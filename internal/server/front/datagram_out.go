@@ -138,6 +138,9 @@ func (w *datagramWorker) reply(c *datagramCall, status datagram.Status, body []b
 	r := datagram.Reply{Status: status, Stamp: w.port.filter().Stamp(w.now), Body: body}
 	advice := server.guide.Advice(w.now)
 	r.Hints.Away, r.Hints.Renew, r.Hints.From = advice.Away, to.renew, to.path.Hash()
+	if c.user != nil {
+		r.Hints.Shed = c.user.Shed()
+	}
 	if to.hasSlot {
 		r.Hints.Route = advice.Route(c.request.Slot)
 	}

@@ -42,6 +42,8 @@ type datagramPort struct {
 	// closed is read under a worker's lock, before it touches a socket.
 	closed atomic.Bool
 
+	// reminder is a task with no work of its own. Like any, it ends by seeing to the calls that wait for room.
+	reminder   *poll.Socket
 	outboxes   [64]outbox
 	nextOutbox atomic.Uint32
 	// workers are guarded by the locks of the server's.
@@ -54,9 +56,11 @@ type datagramWorker struct {
 	port    *datagramPort
 	packets *poll.Packets
 	calls   spareCalls
-	// open is the requests that it has started, less those that it has answered.
+	// open is the requests that it has started or held, less those that it has answered.
 	open int
 
+	// readAt is when it last took packets.
+	readAt  time.Duration
 	request datagram.Request
 	// askers has the logins that it has met among these users.
 	askers map[datagram.Login]*loneAsker
@@ -79,6 +83,7 @@ func (s *Server) ListenDatagrams(addr *net.UDPAddr) error {
 		box := &p.outboxes[i]
 		box.task = s.poller.NewTask(p.task(func(w *datagramWorker) { w.answerFinished(box) }))
 	}
+	p.reminder = s.poller.NewTask(p.task(func(*datagramWorker) {}))
 	if err := s.start(); err != nil {
 		p.close()
 		return err
@@ -102,7 +107,7 @@ func (s *Server) openSockets(addr *net.UDPAddr) ([]*poll.Socket, error) {
 	return append(sockets, more...), nil
 }
 
-// task lends f a worker, and then sends the replies and submits the requests that it has made.
+// task lends f a worker, and then sends the replies and submits the requests for which there is room.
 func (p *datagramPort) task(f func(*datagramWorker)) poll.Task {
 	return func(pool *poll.Worker) {
 		shared := p.server.workers[pool.Index()]
@@ -116,13 +121,19 @@ func (p *datagramPort) task(f func(*datagramWorker)) poll.Task {
 			w = &datagramWorker{worker: shared, port: p, packets: poll.NewPackets(datagram.MaxSize), calls: spareCalls{kind: &datagramCalls}}
 			p.workers[pool.Index()] = w
 		}
-		w.pool, w.now = pool, p.server.clock(time.Now())
-		w.admission.BeginLone(w.now)
+		w.pool = pool
+		w.readClock()
 		f(w)
+		w.releaseHeld()
 		w.admission.MayReport()
 		p.server.flush(pool)
 		w.sendReplies()
 	}
+}
+
+func (w *datagramWorker) readClock() {
+	w.now = w.port.server.clock(time.Now())
+	w.admission.BeginLone(w.now)
 }
 
 // drain closes the port once all that has started is answered. Nothing starts after a shutdown has begun.

@@ -40,7 +40,7 @@ func FuzzDatagram(f *testing.F) {
 		r.t = t
 		now.Add(int64(time.Millisecond))
 		must(t, c.SetDeadline(time.Now().Add(patience)))
-		packet, _ := c.ticket.AppendRequest(nil, r.stamp(), command[:min(len(command), datagram.MaxCommand)], min(int(size), datagram.MaxSize))
+		packet, _ := c.ticket.AppendRequest(nil, r.stamp(), datagram.Note{}, command[:min(len(command), datagram.MaxCommand)], min(int(size), datagram.MaxSize))
 		reply := c.replyTo(c.send(packet))
 		if reply.Status == datagram.Answered && len(splitReplies(t, reply.Body)) != 1 {
 			t.Fatalf("the body is %q", reply.Body)

@@ -61,6 +61,7 @@ type datagramClient struct {
 	r      *datagramRig
 	ticket *datagram.Ticket
 	size   int
+	note   datagram.Note
 }
 
 // sender logs in by the given command, if any. Its socket takes packets only from the address to which it sends.
@@ -88,7 +89,7 @@ func (c *datagramClient) pack(stamp datagram.Stamp, line string) []byte {
 	if line != "" {
 		command = []byte(encode(line))
 	}
-	packet, _ := c.ticket.AppendRequest(nil, stamp, command, c.size)
+	packet, _ := c.ticket.AppendRequest(nil, stamp, c.note, command, c.size)
 	return packet
 }
 
@@ -307,6 +308,41 @@ func TestManyDatagramsEachGetTheirOwnReply(t *testing.T) {
 			t.Errorf("client %d got %q", i, body)
 		}
 	}
+}
+
+// fillWindow has the backend hold the user's requests, and sends reads until some wait for room. It returns how many it has sent.
+func (c *datagramClient) fillWindow() (sent int) {
+	const limit = 256 << 10
+	c.r.hold()
+	c.r.server.admission.SetLimit(limit)
+	for ; sent == c.r.heldCount(); sent++ {
+		c.send(c.pack(c.r.stamp(), "GET promo:1"))
+		c.r.await("the packet", func(s stats.Stats) bool { return s.Datagrams.Received == uint64(sent+1) })
+	}
+	return sent
+}
+
+func TestADatagramWaitsForRoomBehindItsOwnUsersAlone(t *testing.T) {
+	r := startDatagramRig(t, withUsers(t, promo, "user other on >o ~* +@all"))
+	busy, other := r.sender("AUTH promo p"), r.sender("AUTH other o")
+	sent := busy.fillWindow()
+	request := other.send(other.pack(r.stamp(), "GET a"))
+	r.awaitHeld(sent)
+	r.release()
+	if reply := other.replyTo(request); string(reply.Body) != "$1\r\na\r\n" {
+		t.Errorf("the other user got %+v", reply)
+	}
+	r.await("all to be answered", func(s stats.Stats) bool {
+		return r.server.datagrams.Load().countOpen() == 0 && s.Errors["TRYAGAIN"] == 0
+	})
+}
+
+func TestADatagramThatFindsNoRoomInTimeIsRefusedThoughNothingElseHappens(t *testing.T) {
+	r := startDatagramRig(t, Config{})
+	c := r.sender("")
+	c.fillWindow()
+	r.paused(func() { r.server.clock = func(time.Time) time.Duration { return time.Minute + 2*patience } })
+	r.await("its refusal", func(s stats.Stats) bool { return s.Errors["TRYAGAIN"] == 1 })
 }
 
 func TestAShutdownAnswersTheDatagramsThatHaveStarted(t *testing.T) {

@@ -164,7 +164,7 @@ func collectDatagrams(out metrics, open bool, d stats.Datagrams) {
 	counter(out, "datagrams_total", d.Received, "Datagrams received.")
 	counter(out, "datagrams_restamped_total", d.Restamped, "Datagrams that were answered with the node's stamp alone, as a client's first is.")
 	dropped := describe("datagrams_dropped_total", "Datagrams that got no answer, by the reason.", "reason")
-	for reason, count := range map[string]uint64{"late": d.Late, "unreadable": d.Unreadable, "repeated": d.Repeated, "unsent": d.Unsent} {
+	for reason, count := range map[string]uint64{"late": d.Late, "unreadable": d.Unreadable, "repeated": d.Repeated, "hasty": d.Hasty, "unsent": d.Unsent} {
 		out <- prometheus.MustNewConstMetric(dropped, prometheus.CounterValue, float64(count), reason)
 	}
 }

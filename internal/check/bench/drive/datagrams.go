@@ -124,20 +124,20 @@ func (l *loop) post(t *task) {
 		node = l.detour(t, node)
 	}
 	t.triedAt = l.now
-	l.postTo(t, node)
+	l.postTo(t, node, 0)
 }
 
-// postTo sends one packet, and sets the task's timer.
-func (l *loop) postTo(t *task, node int) {
+// postTo sends one packet, and sets the task's timer. awaited is as for Sender.Note.
+func (l *loop) postTo(t *task, node int, awaited time.Duration) {
 	c, d := t.client, l.datagrams
 	l.fix(t)
 	if d.command = l.source.Append(d.command[:0], &t.op, t.id); len(d.command) > datagram.MaxCommand {
 		l.fallBack(t)
 		return
 	}
-	stamp := c.sender.Stamp(node, l.now)
+	stamp, note := c.sender.Stamp(node, l.now), c.sender.Note(node, awaited, l.now)
 	t.latest = flight{task: t, routes: c.routes, node: node, sent: l.now, unstamped: stamp.Run == 0}
-	d.packet, t.latest.nonce = c.ticket.AppendRequest(d.packet[:0], stamp, d.command, max(t.size, datagram.UsualSize))
+	d.packet, t.latest.nonce = c.ticket.AppendRequest(d.packet[:0], stamp, note, d.command, max(t.size, datagram.UsualSize))
 	c.flights = append(c.flights, t.latest)
 	t.mayHaveRun++
 	if errno := sendPacket(c.fd, d.packet, &c.routes.addresses[node]); errno != 0 { // It is lost, as it could be on the way.
@@ -203,7 +203,7 @@ func (l *loop) repeat(t *task) {
 	}
 	if node := l.pick(c, t.op.Slot, avoid); node != noNode && c.budget.SpendHedge(l.age()) {
 		t.second.Resent++
-		l.postTo(t, node)
+		l.postTo(t, node, l.now-t.triedAt)
 	} else {
 		l.setTimer(t)
 	}
@@ -278,7 +278,7 @@ func (l *loop) takeReply(f *flight, reply *datagram.Reply) {
 		}
 		if t.restamps++; t.restamps <= mostRestamps && f.routes == t.client.routes {
 			t.second.Restamped++
-			l.postTo(t, f.node)
+			l.postTo(t, f.node, 0)
 		}
 	case datagram.TooLong:
 		if t.size = reply.Needs; t.size > datagram.MaxSize {

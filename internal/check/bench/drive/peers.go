@@ -125,7 +125,7 @@ func (l *loop) probe(c *client, node int) {
 	p.probes++
 	c.flights = slices.DeleteFunc(c.flights, func(f flight) bool { return f.task == nil && l.now-f.sent > routing.ProbeLife })
 	f := flight{routes: c.routes, node: node, sent: l.now}
-	d.packet, f.nonce = c.ticket.AppendRequest(d.packet[:0], c.sender.Stamp(node, l.now), nil, datagram.MaxSize)
+	d.packet, f.nonce = c.ticket.AppendRequest(d.packet[:0], c.sender.Stamp(node, l.now), datagram.Note{}, nil, datagram.MaxSize)
 	c.flights = append(c.flights, f)
 	_ = sendPacket(c.fd, d.packet, &c.routes.addresses[node]) // Another follows.
 	if s := l.currentSecond(); s != nil {

@@ -81,7 +81,7 @@ func CheckDatagrams(ctx context.Context, target remote.Target, addr string) erro
 }
 
 func probe(conn net.Conn, ticket *datagram.Ticket, deadline time.Time) error {
-	packet, _ := ticket.AppendRequest(nil, datagram.Stamp{}, nil, datagram.MaxSize)
+	packet, _ := ticket.AppendRequest(nil, datagram.Stamp{}, datagram.Note{}, nil, datagram.MaxSize)
 	_ = conn.SetDeadline(deadline) // It is open.
 	if _, err := conn.Write(packet); err != nil {
 		return err

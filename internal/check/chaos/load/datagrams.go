@@ -153,7 +153,7 @@ func (s *sender) ask(node *Endpoint, stamp datagram.Stamp, command []byte) (repl
 	if s.oneIn(16) {
 		longest = answerLimit
 	}
-	packet, nonce := s.ticket.AppendRequest(nil, stamp, command, size)
+	packet, nonce := s.ticket.AppendRequest(nil, stamp, datagram.Note{}, command, size)
 	s.attempts[nonce], s.order = &attempt{ticket: s.ticket, size: len(packet)}, append(s.order, nonce)
 	if len(s.order) > keptAttempts {
 		delete(s.attempts, s.order[0])

@@ -18,7 +18,7 @@ type Host interface {
 	Distance() time.Duration
 	// Wake has the connections of those owners visited.
 	Wake(owners []any)
-	// Remind has every Worker report after Interval.
+	// Remind has every Worker report after Interval, and one of them call NextLone.
 	Remind()
 }
 
@@ -33,10 +33,14 @@ type Gate struct {
 	// Workers read these for each command, and they seldom change.
 	limit, window    atomic.Int64
 	crowded, hasLine atomic.Bool
-	_                [64]byte
+	// rivals counts the users who have asked for something in the last sample, and one who may be about to. queueing is pacer.queueing, and best the users' sum.
+	rivals, queueing, best atomic.Int64
+	_                      [64]byte
 
 	// inFlight includes what has been granted to connections in line.
 	inFlight atomic.Int64
+	_        [64]byte
+	lone     loneLine
 
 	// mu guards the rest, and what is not atomic in users.
 	mu        spin.Mutex
@@ -52,6 +56,7 @@ func New(host Host, maxWait time.Duration, workers int) *Gate {
 	g := &Gate{MaxWait: maxWait, host: host, byName: map[string]*User{}}
 	g.guest = g.user("")
 	g.limit.Store(math.MaxInt)
+	g.rivals.Store(2)
 	g.pacer = pacer{calm: calmWindow, maxWait: maxWait}
 	if workers <= 1 {
 		g.pacer.calm /= 2
@@ -66,8 +71,8 @@ func (g *Gate) NewWorker() Worker { return Worker{gate: g} }
 // SetLimit bounds InFlight. The window is at most half of that.
 func (g *Gate) SetLimit(bytes int64) { g.limit.Store(bytes) }
 
-// InFlight is the bytes of the requests that workers have reported.
-func (g *Gate) InFlight() int64 { return max(g.inFlight.Load(), 0) }
+// InFlight is the bytes of the requests that workers have reported, and of the lone calls that wait.
+func (g *Gate) InFlight() int64 { return max(g.inFlight.Load(), 0) + g.lone.bytes.Load() }
 
 // Crowded reports whether work has queued for a while.
 func (g *Gate) Crowded() bool { return g.crowded.Load() }
@@ -128,6 +133,9 @@ func (g *Gate) sample(elapsed time.Duration) {
 	p.update(&all, elapsed, overloaded)
 	g.window.Store(int64(p.window()))
 	g.crowded.Store(p.crowded)
+	g.rivals.Store(int64(max(others.active, 1) + 1))
+	g.best.Store(int64(others.best))
+	g.queueing.Store(int64(p.queueing))
 	for _, u := range g.users {
 		u.setTerms(p, others)
 	}

@@ -33,6 +33,11 @@ type model struct {
 	queue   fifo.Queue[request]
 	onPath  fifo.Queue[request]
 	remind  bool
+
+	swarms []*swarm
+	// repeats are by when they are due, and refusals counts those of lone calls whose time is yet to be taken.
+	repeats  map[time.Duration][]*loneCall
+	refusals int
 }
 
 // crowd is clients that send rate commands a second in all, or that each keep depth of them unanswered.
@@ -66,13 +71,15 @@ type client struct {
 	due      bool
 }
 
+// request has a client or a packet.
 type request struct {
 	*client
+	packet                 *packet
 	sent, started, stepped time.Duration
 }
 
 func newModel(rate int) *model {
-	m := &model{rate: rate, path: 2 * tick, random: rand.New(rand.NewPCG(1, 2))}
+	m := &model{rate: rate, path: 2 * tick, random: rand.New(rand.NewPCG(1, 2)), repeats: map[time.Duration][]*loneCall{}}
 	m.gate = New(m, maxWait, len(m.workers))
 	m.workers = [2]Worker{m.gate.NewWorker(), m.gate.NewWorker()}
 	return m
@@ -117,13 +124,20 @@ func (m *model) run(during time.Duration) {
 	for _, cr := range m.crowds {
 		cr.served, cr.refused, cr.yielded = nil, nil, 0
 	}
+	for _, s := range m.swarms {
+		s.swarmTally = swarmTally{}
+	}
 	for end := m.now + during; m.now < end; m.now += tick {
 		for _, cr := range m.crowds {
 			for range cr.rate / int(time.Second/tick) {
 				m.send(cr.clients[m.random.IntN(cr.conns)])
 			}
 		}
+		m.sendLone()
 		m.step()
+		if len(m.swarms) > 0 {
+			m.releaseLone()
+		}
 		due := m.due
 		m.due = nil
 		for _, c := range due {
@@ -138,13 +152,20 @@ func (m *model) run(during time.Duration) {
 }
 
 func (m *model) step() {
-	for range min(m.rate/int(time.Second/tick), m.queue.Len()) {
+	steps := m.rate / int(time.Second/tick)
+	refusing := min(m.refusals/refusalsInAnAnswer, steps)
+	m.refusals -= refusing * refusalsInAnAnswer
+	for range min(steps-refusing, m.queue.Len()) {
 		r := m.queue.Pop()
 		r.stepped = m.now
 		m.onPath.Push(r)
 	}
 	for m.onPath.Len() > 0 && m.onPath.Nth(0).stepped+m.path+m.distance <= m.now {
 		r := m.onPath.Pop()
+		if r.packet != nil {
+			m.answer(r)
+			continue
+		}
 		r.finished = append(r.finished, r)
 		m.schedule(r.client)
 	}

@@ -41,6 +41,8 @@ type pacer struct {
 	base, distance time.Duration
 	// delay is that of the last sample, and swing how far it usually is from the one before.
 	delay, swing time.Duration
+	// queueing is how long requests now wait within this node. Unless it is crowded, a long delay may be another node's failure, and is left out.
+	queueing time.Duration
 	// leastFor is how long the window, and about all that is in flight, has been minWindow.
 	leastFor time.Duration
 }
@@ -54,8 +56,8 @@ func (p *pacer) update(l *load, elapsed time.Duration, overloaded bool) {
 	if l.finished > 0 || p.crowded { // A failover's stall says nothing of how much the cluster can carry.
 		p.rate = smooth(p.rate, l.finished, elapsed)
 	}
+	delay, forStep := mean(l.delay, l.finished), mean(l.queued, l.finished)
 	if l.finished > 0 {
-		delay, forStep := mean(l.delay, l.finished), mean(l.queued, l.finished)
 		p.learnSwing(delay)
 		p.learnBase(max(delay-p.distance-forStep, 0), forStep, l.inFlight)
 		queued = queued || full && delay > p.target() || forStep+mean(l.unread, l.asked) > longWait
@@ -66,6 +68,9 @@ func (p *pacer) update(l *load, elapsed time.Duration, overloaded bool) {
 		p.pressure = min(p.pressure+min(elapsed, 2*Interval)+Interval, calmAfter)
 	}
 	p.crowded = overloaded || p.pressure > standsAfter+Interval/2 || p.crowded && p.pressure > 0
+	if p.queueing = forStep; p.crowded {
+		p.queueing = delay
+	}
 }
 
 func (p *pacer) learnBase(delay, forStep time.Duration, inFlight int) {

@@ -49,6 +49,7 @@ type load struct {
 	// These are sums of bytes times a wait: for a worker, for a step, and from request to reply.
 	unread, queued, delay float64
 
+	lone   loneLoad
 	listed bool // in Worker.changed
 }
 
@@ -62,6 +63,7 @@ func (l *load) add(change *load) {
 	l.unread += change.unread
 	l.queued += change.queued
 	l.delay += change.delay
+	l.lone.add(&change.lone)
 }
 
 // User is one of those among whom a node's capacity is shared.
@@ -78,6 +80,7 @@ type User struct {
 	// It copes if it is being served at a crowded node, and can work off its backlog in time.
 	overloaded, refusalsSpent, copes atomic.Bool
 	allowance                        allowance
+	lone                             loneUser
 	_                                [64]byte
 
 	load load
@@ -102,6 +105,7 @@ func newUser(name string, index int) *User {
 // add takes a worker's report.
 func (u *User) add(change *load) {
 	u.load.add(change)
+	u.lone.inFlight.Add(int64(change.lone.inFlight))
 	if u.load.denied > max(cheapRefusals, int(refusalsEach*u.best*Interval.Seconds()/Overhead)) {
 		u.refusalsSpent.Store(true)
 	}
@@ -117,12 +121,13 @@ func (u *User) measure(elapsed time.Duration, p *pacer) (overloaded bool) {
 		u.refuseFor = 0
 	}
 	u.rate = smooth(u.rate, l.finished, elapsed)
+	u.lone.throttle.measure(l, elapsed)
 	if l.finished == 0 {
 		return false
 	}
 	u.best = max(u.rate, u.best*float64(bestMemory)/float64(bestMemory+Interval))
 	u.noteBacklog(float64(l.inFlight+l.held)+l.unread/float64(elapsed), p)
-	if overloaded = u.isHopeless(p); overloaded {
+	if overloaded = u.isHopeless(p) || u.isSwamped(elapsed, p); overloaded {
 		u.refuseFor, u.contentFor = refusalSpell, 0
 	}
 	if l.withinLevel > 0 {
@@ -155,13 +160,19 @@ func (u *User) isInTime(p *pacer) bool { return u.backlog <= u.best*(p.maxWait+2
 
 // rivals is what the users of a node have between them.
 type rivals struct {
-	highestRate float64
+	highestRate, best float64
 	// wanting counts those that want more room, and ofRest is what the others have in flight.
 	wanting, ofRest int
+	// active counts those that have asked for something.
+	active int
 }
 
 func (r *rivals) add(u *User) {
 	r.highestRate = max(r.highestRate, u.rate)
+	r.best += u.best
+	if u.load.asked > 0 {
+		r.active++
+	}
 	if u.load.wanting > 0 {
 		r.wanting++
 	} else {
@@ -175,6 +186,7 @@ func (u *User) setTerms(p *pacer, all rivals) {
 	if p.crowded && u.rate >= 0.75*all.highestRate || u.refuseFor > 0 {
 		heavyFrom = u.level.Load() + usageSlack
 	}
+	u.setLoneTerms()
 	u.heavyFrom.Store(heavyFrom)
 	u.share.Store(int64(u.shareOf(p.window(), all)))
 	u.overloaded.Store(u.refuseFor > 0)

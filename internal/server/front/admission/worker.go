@@ -104,7 +104,15 @@ func (w *Worker) Start(bytes int) {
 func (w *Worker) Finish(u *User, bytes int, took, queued time.Duration) {
 	w.conn.inFlight -= bytes
 	w.conn.usage += forWait(bytes, took)
-	w.FinishLone(u, bytes, took, queued)
+	w.finish(u, bytes, took, queued)
+}
+
+func (w *Worker) finish(u *User, bytes int, took, queued time.Duration) *load {
+	l := w.add(u, -bytes)
+	l.finished += bytes
+	l.delay += float64(bytes) * float64(took)
+	l.queued += float64(bytes) * float64(queued)
+	return l
 }
 
 func (w *Worker) add(u *User, bytes int) *load {
@@ -191,5 +199,8 @@ func (w *Worker) Report(now time.Duration) {
 	w.changed, w.inFlight, w.held, w.reportedAt = w.changed[:0], 0, 0, now
 	if len(called) > 0 {
 		g.host.Wake(called)
+	}
+	if g.lone.bytes.Load() > 0 { // In a stall nothing else would end their wait.
+		g.host.Remind()
 	}
 }

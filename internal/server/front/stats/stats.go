@@ -58,8 +58,8 @@ type Stats struct {
 // Datagrams counts packets on the UDP port.
 type Datagrams struct {
 	Received uint64
-	// These were dropped: for having waited too long, as not opening under a ticket, and as copies of others.
-	Late, Unreadable, Repeated uint64
+	// These were dropped: for having waited too long, as not opening under a ticket, as copies of others, and as repeats of calls that are only slow.
+	Late, Unreadable, Repeated, Hasty uint64
 	// Restamped were answered with the node's stamp alone. Unsent are the replies that the kernel refused.
 	Restamped, Unsent uint64
 }
@@ -69,6 +69,7 @@ func (d *Datagrams) add(other *Datagrams) {
 	d.Late += other.Late
 	d.Unreadable += other.Unreadable
 	d.Repeated += other.Repeated
+	d.Hasty += other.Hasty
 	d.Restamped += other.Restamped
 	d.Unsent += other.Unsent
 }
