@@ -136,3 +136,20 @@ func storedSecrets(t *testing.T, dir string) (secrets []datagram.Secret) {
 	}
 	return secrets
 }
+
+// No datagram carries an export's reads of a slot, so each would first cost a round trip in vain.
+func TestAnExportKeepsToTCP(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 1})
+	node := grid.Nodes[0]
+	awaitTicket(t, plain, node.Addr)
+	for i := range 100 {
+		expect(t, plain, node.Addr, fmt.Sprint("SET k", i, " v"), "OK")
+	}
+	_, err := grid.Run(t.Context(), "export", filepath.Join(t.TempDir(), "export.jsonl"))
+	must(t, err)
+	_, page := get(t, node, "/metrics")
+	if count := regexp.MustCompile(`(?m)^regrid_datagrams_total .*`).FindString(page); count != "regrid_datagrams_total 0" {
+		t.Errorf("the node has %q", count)
+	}
+}

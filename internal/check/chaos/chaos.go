@@ -227,7 +227,7 @@ func makeCreds(dir, users string) (remote.Target, error) {
 	return remote.Target{TLS: config, Password: password}, err
 }
 
-// export is what `regrid export` does. It keeps to TCP, so that the datagrams which the report counts are the callers'.
+// export is what `regrid export` does.
 func export(ctx context.Context, target remote.Target, w io.Writer) error {
 	c, err := client.Dial(ctx, client.Config{Addrs: target.Addrs, TLS: target.TLS, Username: target.User, Password: target.Password, NoDatagrams: true})
 	if err != nil {
