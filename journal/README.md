@@ -100,6 +100,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [timers-8df9e75.md](timers-8df9e75.md) | The engine's thresholds at that release | |
 | [datagram-client.md](datagram-client.md) | The Go client's datagrams, and how it tells blocked UDP from a silent node | |
 | [datagrams.md](datagrams.md) | Lone calls as sealed datagrams, each taken at most once | |
+| [datagrams-review.md](datagrams-review.md) | A review of their cryptography, and their fault runs | |
 
 ## Failover and the network
 
