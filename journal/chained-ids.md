@@ -70,6 +70,8 @@ Without chains the unlike write waits. Once such a write has been given up, the 
 **Cost.** `INCR` and `EXPIRE` in turn are now chained, and take a round trip for each pair where chains do not work. A delete is refused behind a script of its pipeline that got `OOM`. In `tellers-go-together`, 50 pairs of a failing script and a `ZREM` must fit in ten round trips.
 An ioredis sent 2,000 `INCR` and 2,000 `EXPIRE` a second to one key for 5 s, on three cores with its three nodes. Three runs had no error, and their slowest calls took 33, 25 and 37 ms.
 
+**A chained write of two keys.** A tester, which was a model, found that a later write of its second key went beside it, unchained. Before `upgrade finish` the first was then always refused and overtaken. All keys of a chained call now belong to its chain, so that write waits. The case is `chain-of-two-keys`.
+
 **In the simulator.** With `--chains`, and in every other seed from 500,000,000, first attempts are chained, and some of those that they name are held back. 1,500 seeds ran 25,395 chained operations and passed. A register that ignores the link is caught there too.
 
 ## What it leaves

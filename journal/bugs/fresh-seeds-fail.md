@@ -21,3 +21,4 @@ One more false alarm came with `--squeeze`: a late export had told the simulator
 **Wrong guesses.** Equal ballots with different contents and a missed deletion were both feared, and neither was there. Moves and full prefixes were suspected in the stopped slots, and had no part in them.
 
 A second model checked the changes for 270038398, 63032746, 70058390 and the late export. A follower that keeps failing still fails its run, and the four planted mistakes that random followers catch are caught by the same seeds. The other three change what is staged, and no check. They are as strict.
+It also read the changes for the seeds from 530,000,000 on. Each excuses only the case in its row: the delete is still demanded, a move is still awaited once there is room, and a write that is sent after the first one's reply is judged as before.

@@ -106,12 +106,16 @@ func due(batch []*call, chaining bool) (calls []*call) {
 			if c.follows = nil; c.ordered() {
 				c.follows = chains[c.key()]
 			}
+			link := c.follows // It falls with that one, so its other keys must not go on without it.
 			if c.savesRead() || c.exposed && chaining {
-				for _, key := range c.keys {
-					chains[key] = c
-				}
+				link = c
 			} else if c.exposed || !c.ordered() {
 				unchained.add(c)
+			}
+			if link != nil {
+				for _, key := range c.keys {
+					chains[key] = link
+				}
 			}
 			calls = append(calls, c)
 			if busy.add(c); alone {

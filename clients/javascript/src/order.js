@@ -90,8 +90,10 @@ export function due(batch, chaining) {
     } else {
       call.saveReply(chaining && !reading.has(key) && !outside && small.get(`${call.name} ${key}`));
       call.follows = call.ordered ? chains.get(key) : undefined;
-      if (call.savesRead || (call.exposed && chaining)) call.keys.forEach((each) => chains.set(each, call));
+      let link = call.follows; // it falls with that one, so its other keys must not go on without it
+      if (call.savesRead || (call.exposed && chaining)) link = call;
       else if (call.exposed || !call.ordered) unchained.add(call);
+      if (link) for (const each of call.keys) chains.set(each, link);
       if (!call.ordered) addKeys(reading, call);
       if (alone) addKeys(shut, call);
       addKeys(busy, call);

@@ -84,10 +84,13 @@ def due(batch: list[Call], chaining: bool) -> list[Call]:
         else:
             call.save_reply(chaining and key not in reading and not outside and small.get((key, call.name), False))
             call.follows = chains.get(key) if call.ordered else None
+            link = call.follows  # it falls with that one, so its other keys must not go on without it
             if call.saves_read or (call.exposed and chaining):
-                chains.update(dict.fromkeys(keys, call))
+                link = call
             elif call.exposed or not call.ordered:
                 unchained.add(call)
+            if link:
+                chains.update(dict.fromkeys(keys, link))
             calls.append(call)
             busy.update(keys)
             if alone:

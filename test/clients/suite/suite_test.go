@@ -99,6 +99,7 @@ var cases = map[string]testCase{
 	"read-given-up":         {run: readGivenUp, lacking: noSavedReads},
 	"read-in-another-batch": {run: readInAnotherBatch},
 	"reads-without-chains":  {run: readsWithoutChains},
+	"chain-of-two-keys":     {run: chainOfTwoKeys, lacking: noSavedReads},
 	"writes-that-tell":      {run: writesThatTell},
 	"telling-transaction":   {run: transactionThatTells, lacking: noBareMulti},
 	"teller-given-up":       {run: tellerGivenUp},

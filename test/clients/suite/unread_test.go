@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/regrid/regrid/test/clients/proxy"
@@ -218,4 +219,17 @@ func tellersGoTogether(s *scene) {
 	if trips := locked(s, func() int { return len(dates) }); trips > 10 {
 		s.Errorf("50 pairs took %d round trips", trips)
 	}
+}
+
+func chainOfTwoKeys(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) && strings.Contains(command[1], ">") {
+			return proxy.Refuse("TRYAGAIN chained ids do not work yet")
+		}
+		return pass
+	})
+	first, second := "{"+s.key+"}1", "{"+s.key+"}2"
+	turn := [][]string{{"STRLEN", first}, {"DEL", first, second}, {"APPEND", second, "x"}}
+	s.wantValues("[0 0 1 0 1 1 0 1 1]", slices.Repeat(turn, 3)...)
 }
