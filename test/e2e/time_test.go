@@ -109,11 +109,11 @@ func TestImportGoesByTheClustersClock(t *testing.T) {
 	faulty, clockFile := buildWithClockFaults(t), filepath.Join(t.TempDir(), "clock")
 	grid := found(t, local.Options{Nodes: 1})
 	addr := grid.Nodes[0].Addr
-	restore := func(skew string, latestID time.Time) (string, error) {
+	restore := func(skew string, latestID time.Time, flags ...string) (string, error) {
 		must(t, os.WriteFile(clockFile, []byte(skew), 0o600))
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
-		command := exec.CommandContext(ctx, faulty, "import", "--addr", addr)
+		command := exec.CommandContext(ctx, faulty, append([]string{"import", "--addr", addr}, flags...)...)
 		command.Env = append(os.Environ(), "CHAOS_CLOCK_FILE="+clockFile)
 		command.Stdin = strings.NewReader(fmt.Sprintf(`{"format":"regrid-export","format_version":1}
 			{"key":%q,"version":1,"value":"5"}
@@ -121,9 +121,13 @@ func TestImportGoesByTheClustersClock(t *testing.T) {
 		out, err := command.CombinedOutput()
 		return string(out), err
 	}
-	for _, skew := range []string{"-3600", "3600"} {
+	if out, err := restore("3600", time.Now()); err == nil || !strings.Contains(out, "behind this machine's") {
+		t.Errorf("with a clock that is ahead of the cluster's: %v\n%s", err, out)
+	}
+	expect(t, plain, addr, "EXISTS 3600", "0")
+	for skew, flags := range map[string][]string{"-3600": nil, "3600": {"--after", "0"}} {
 		before := time.Now()
-		if out, err := restore(skew, before); err != nil {
+		if out, err := restore(skew, before, flags...); err != nil {
 			t.Fatalf("with a clock off by %s s: %v\n%s", skew, err, out)
 		}
 		expect(t, plain, addr, fmt.Sprintf("ONCE a:%d INCR %s", before.UnixMicro(), skew), "IDEXPIRED")
