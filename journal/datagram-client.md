@@ -23,17 +23,25 @@ All figures are from `scripts/lonecalls`: three nodes on two cores with their da
 A node is *open* once it has answered a probe of 1,200 bytes, and is *shut* by a call that it leaves unanswered. Only another such probe opens it, which also finds a path that loses only large packets.
 That was needed beside the hints: every reply from another node names the owner, and would send each next call into the same wait.
 
-A knock alone does not rule out overload. So the verdict takes six more probes, and then 150 ms, which is longer than a node lets a packet wait. A slow probe or a hint to shed makes it take 3 s.
-A wrong verdict is cheap, since the next probes follow within tens of milliseconds. This has not been run against a cluster at four times its capacity.
+A knock alone does not rule out overload, so more probes follow it, and then 150 ms, which is longer than a node lets a packet wait. A slow probe or a hint to shed makes the verdict take 3 s.
+That was not enough, since an overload that comes at once has given no such sign. 1,000 clients made 7,500 calls a second to a node that then lost most of its core, and served 800 to 4,500:
+
+| The verdict | Logins during the overload | Wait if UDP is blocked |
+|---|---|---|
+| Six probes, 10 ms apart | 280, 584 | 0.3 s |
+| A slow knock is a sign of overload too, and stretches the probes | 4, 16, 68 | The same, by design |
+| **And ten probes, 30 ms apart** | 0, 0, 0, 0 | 0.55 s |
+
+The knocks that misled had taken 70 to 600 ms. A wrong verdict does not last, since the next probes follow within tens of milliseconds.
 
 Two attempts without any reply from anyone shut all nodes. Otherwise a call would try fifteen in turn, with doubling waits.
 
-| From some moment, by nftables, with the first hedge at 25 ms | Failed calls | Longest wait |
+| From some moment, by nftables | Failed calls | Longest wait |
 |---|---|---|
-| All UDP is dropped (three runs) | 0 | 276, 337, 335 ms |
-| It is rejected; only replies are dropped | 0 | 274; 331 ms |
-| One node's is dropped | 0 | 29 ms |
-| 1% is lost | 0 | 36 ms |
+| All UDP is dropped (three runs) | 0 | 546, 548, 551 ms |
+| It is rejected; only replies are dropped | 0 | 499; 550 ms |
+| One node's is dropped | 0 | 12 ms |
+| 1% is lost | 0 | 57 ms |
 
 ## A crowd is three calls, not eight
 

@@ -23,8 +23,8 @@ const (
 	keptProbes, mostAddresses = 16, 4
 	// longestGap bounds the wait for a probe before the next step.
 	longestGap = 250 * time.Millisecond
-	// The verdict takes lastProbes more probes, and then lastGaps times that wait. A node keeps no packet waiting for as long.
-	lastProbes, lastGaps = 6, 5
+	// The verdict takes lastProbes more probes, and then lastGaps times that wait, or the knock's. A node keeps no packet waiting for as long.
+	lastProbes, lastGaps = 10, 5
 	// While calls have another way, or the cluster shows strain, a peer is only probed until it has been shut for slowVerdict.
 	slowVerdict = 3 * time.Second
 	// strainLasts is how long a sign of overload is remembered.
@@ -99,16 +99,32 @@ func (c *Courier) runExam(ctx context.Context, p *peer) finding {
 	if !wait.For(ctx, c.gap()) || !c.wantsVerdict(p) {
 		return undecided
 	}
-	if !knock(ctx, p.name) {
+	began := c.now()
+	answered := knock(ctx, p.name)
+	took := c.now() - began
+	if took > 2*c.gap() { // It takes two round trips.
+		c.noteStrain()
+	}
+	if !answered {
 		return absent
 	}
+	if !c.wantsVerdict(p) {
+		return undecided
+	}
 	c.changePort()
+	gap := max(c.gap(), took)
 	for range lastProbes {
 		c.probe(ctx, p)
-		wait.For(ctx, c.gap()/3)
+		wait.For(ctx, gap)
 	}
-	wait.For(ctx, lastGaps*c.gap())
+	wait.For(ctx, lastGaps*gap)
 	return deaf
+}
+
+func (c *Courier) noteStrain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.strainedUntil = c.now() + strainLasts
 }
 
 // wantsVerdict follows a first probe that has had no answer.

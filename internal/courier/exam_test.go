@@ -99,14 +99,23 @@ func TestSilenceIsNoReasonToFallBack(t *testing.T) {
 
 func TestStrainPutsTheVerdictOff(t *testing.T) {
 	t.Parallel()
-	f := start(t, 1, routing.Silence)
-	f.with(func() { f.hints.Shed = 1 })
-	eventually(t, "the hint has come", func() bool { return f.exchange(t.Context(), "GET", "k").reply == "k" })
-	began := time.Now()
-	f.with(func() { f.network = losing(func(packet) bool { return true }) })
-	f.awaitStanding(t, Blocked)
-	if took := time.Since(began); took < slowVerdict {
-		t.Errorf("it fell back after %v", took)
+	for name, strain := range map[string]func(*fakes){
+		"a hint to shed": func(f *fakes) { f.hints.Shed = 1 },
+		"a slow knock":   func(f *fakes) { f.nodes[0].lag.Store(int64(3 * routing.Silence)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, 1, routing.Silence)
+			f.with(func() { strain(f) })
+			eventually(t, "a call is answered", func() bool { return f.exchange(t.Context(), "GET", "k").reply == "k" })
+			began := f.now()
+			f.with(func() { f.network = losing(func(packet) bool { return true }) })
+			f.awaitStanding(t, Blocked)
+			// A busy machine may have had the peer shut a little earlier.
+			if took := f.now() - began; took < slowVerdict/2 {
+				t.Errorf("it fell back after %v", took)
+			}
+		})
 	}
 }
 

@@ -78,6 +78,8 @@ type fakeNode struct {
 	filter *datagram.Filter
 	// frozen leaves knocks unanswered. The network sees to the packets.
 	frozen atomic.Bool
+	// lag is how long it takes to answer one.
+	lag atomic.Int64
 }
 
 // patient keeps a busy machine from adding attempts.
@@ -166,6 +168,7 @@ func (f *fakes) accept(n *fakeNode) {
 		go func() {
 			defer conn.Close()
 			_, _ = io.Copy(io.Discard, conn)
+			time.Sleep(time.Duration(n.lag.Load()))
 			if n.frozen.Load() {
 				<-f.ended.Done()
 			}
