@@ -185,12 +185,8 @@ func (l *Leader) Offer(p *quorum.Peer) (bytes int) {
 	c, limits := f.catchUp, s.node.limits.Page
 	m := msg.Offer{Seq: l.seq, Complete: !c.guessing}
 	if c.guessing {
-		var unasked [][]byte
-		m.Page, unasked = delta.ListSince(&s.registers, s.hard.floor, c.since, c.todo[0], limits)
-		var repair msg.Repair
-		for _, key := range unasked {
-			l.repair(f, delta.Want{Key: key, Within: delta.AllIDs}, &repair)
-		}
+		push := func(key []byte) { l.repair(f, delta.Want{Key: key, Within: delta.AllIDs}) }
+		m.Page = delta.ListSince(&s.registers, s.hard.floor, c.since, c.todo[0], limits, push)
 	} else {
 		m.Page = delta.List(&s.registers, s.hard.floor, c.todo[0], limits)
 	}
@@ -208,9 +204,8 @@ func (l *Leader) onWants(f *follower, m *msg.Wants) {
 		return
 	}
 	done := m.Span.To
-	var repair msg.Repair
 	for _, w := range m.Wants {
-		if !l.repair(f, w, &repair) {
+		if !l.repair(f, w) {
 			// The next offer starts at this register, and so asks about its next page.
 			done = min(max(table.PositionOf(w.Key), m.Span.From), m.Span.To)
 			break
@@ -226,7 +221,9 @@ func (l *Leader) onWants(f *follower, m *msg.Wants) {
 }
 
 // repair answers a want with an accept at the present ballot, and reports whether one page was enough.
-func (l *Leader) repair(f *follower, w delta.Want, m *msg.Repair) bool {
+func (l *Leader) repair(f *follower, w delta.Want) bool {
+	m := &l.out.repair
+	defer m.State.Reset() // It points into the table.
 	if l.slot.supply(w, &m.Page); !m.Left.Empty() && f.voucher.usesDraft() {
 		return false
 	}

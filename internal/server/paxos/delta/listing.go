@@ -126,10 +126,10 @@ func List(registers *table.Slot, floor table.Ballot, within Span, limits Limits)
 }
 
 // ListSince is a page for a copy that may lack only what has changed since a ballot.
-// It returns the keys of such registers that are best sent unasked, and lists those
+// It gives push the keys of such registers that are best sent unasked, and lists those
 // of which the copy may have some parts.
-func ListSince(registers *table.Slot, floor, since table.Ballot, within Span, limits Limits) (page Listing, unasked [][]byte) {
-	page = Listing{Span: within, Floor: floor}
+func ListSince(registers *table.Slot, floor, since table.Ballot, within Span, limits Limits, push func(key []byte)) Listing {
+	page := Listing{Span: within, Floor: floor}
 	page.walk(registers, limits, func(r table.Record) {
 		if !since.Less(ChangedAt(r)) {
 			page.Size += lookBytes
@@ -138,12 +138,12 @@ func ListSince(registers *table.Slot, floor, since table.Ballot, within Span, li
 		parts := registers.Parts(r)
 		page.count(r, parts)
 		if parts == nil || since.Epoch == 0 && parts.Bytes() < limits.Bytes {
-			unasked = append(unasked, r.Key())
+			push(r.Key())
 		} else {
 			page.add(r)
 		}
 	})
-	return page, unasked
+	return page
 }
 
 // ChangedAt returns the ballot at which a record got its state, or was removed.
