@@ -25,6 +25,24 @@ func TestCatchUpsTakeWhatIsSpareWhateverTheyAreThoughtToCost(t *testing.T) {
 	}
 }
 
+func TestCatchUpsTakeOnlyOneCoresSpareTime(t *testing.T) {
+	const cores = 4
+	for _, requests := range []float64{0, 0.5, 0.75} {
+		var s SpareTime
+		var share float64
+		for range time.Second / SpareEvery {
+			s.noteQueue()
+			s.Note(requests+share/cores, false, cores, SpareEvery)
+			granted := time.Duration(s.left.Load())
+			s.spend(granted)
+			share = float64(granted) / float64(SpareEvery)
+		}
+		if want := busyEnough - requests; math.Abs(share-want) > 0.01 {
+			t.Errorf("beside %v of each core for requests, they take %v of the driver and not %v", requests, share, want)
+		}
+	}
+}
+
 func TestUnusedTimeDoesNotAddUp(t *testing.T) {
 	var s SpareTime
 	for range 100 {
