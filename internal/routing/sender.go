@@ -114,6 +114,13 @@ func (s *Sender) Pick(slot uint16, avoid int, now time.Duration) int {
 	if first := slices.IndexFunc(members, usable); first >= 0 && !route.hot {
 		return members[first]
 	}
+	// The whole zone may be silent, and the next repeat would be a long way off.
+	elsewhere := func(node int) bool {
+		return usable(node) && (avoid < 0 || s.index.Nodes[node].Zone != s.index.Nodes[avoid].Zone)
+	}
+	if node, ok := draw(members, elsewhere); ok {
+		return node
+	}
 	if node, ok := draw(members, usable); ok {
 		return node
 	}

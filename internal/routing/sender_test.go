@@ -75,6 +75,19 @@ func TestAHotSlotIsSpreadAtOnceAfterAFailure(t *testing.T) {
 	expectPicks(t, s, lowSlot, start+leastWait, 0)
 }
 
+func TestAHotSlotsRepeatGoesToAnotherZone(t *testing.T) {
+	s := newSender()
+	tell(s, lowSlot, datagram.Route{First: lowSlot, Last: lowSlot, Node: datagram.NodeName("a:1"), Hot: true})
+	s.Unanswered(0, start+ms, start+20*ms)
+	picked := map[int]bool{}
+	for range 1000 {
+		picked[s.Pick(lowSlot, 0, start+20*ms)] = true
+	}
+	if got := slices.Sorted(maps.Keys(picked)); !slices.Equal(got, []int{2, 3, 4}) {
+		t.Errorf("it goes to the nodes %v", got)
+	}
+}
+
 func TestALostPacketIsNotHeldAgainstANodeThatAnswers(t *testing.T) {
 	s := newSender()
 	tell(s, highSlot, datagram.Route{})
