@@ -33,7 +33,7 @@ chart template --show-only templates/nodes.yaml | grep -v updateStrategy | kubec
 report True 2 3 4
 report False 0 1
 known=$(uids)
-sed -n '/^## From kubernetes.yml/,/^## /p' docs/kubernetes.md | grep -E '^(kubectl|helm) ' | bash -e | grep 'No cluster was founded'
+sed -n '/^Release 5 came with a plain manifest/,/^#/p' CHANGELOG.md | grep -E '^(kubectl|helm) ' | bash -e | grep 'No cluster was founded'
 chart upgrade --reset-then-reuse-values --set image=regrid:next >/dev/null
 kubectl rollout restart statefulset regrid >/dev/null
 expect_still "by Kubernetes itself"
