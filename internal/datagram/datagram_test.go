@@ -322,6 +322,27 @@ func exchange(t testing.TB) func() {
 	}
 }
 
+func TestAnExchangeAllocatesNothing(t *testing.T) {
+	if allocs := testing.AllocsPerRun(100, exchange(t)); allocs != 0 {
+		t.Errorf("%v allocations", allocs)
+	}
+}
+
+func TestOneRequestAndOneSealerServeManyTickets(t *testing.T) {
+	k, _ := newPair(t)
+	var request Request
+	var sealer Sealer
+	for range 3 {
+		ticket := issue(t, k)
+		packet, nonce := ticket.AppendRequest(nil, someStamp, nil, 0)
+		err := k.OpenRequest(packet, &request)
+		packet = AppendReply(nil, &nonce, &Reply{}, UsualSize)
+		if sealer.Seal([]Unsealed{{packet, *request.ReplyKey()}}); err != nil || !ticket.OpenReply(packet, new(Reply)) {
+			t.Fatalf("a packet does not open: %v", err)
+		}
+	}
+}
+
 func BenchmarkExchange(b *testing.B) {
 	run := exchange(b)
 	b.ReportAllocs()

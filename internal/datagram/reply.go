@@ -76,7 +76,10 @@ type Unsealed struct {
 }
 
 // Sealer seals replies. The zero value is ready.
-type Sealer struct{ nonces []byte }
+type Sealer struct {
+	nonces []byte
+	cipher anyKey
+}
 
 // Seal encrypts packets in place. Their nonces are drawn together, once all texts are fixed: a machine
 // that is put back to a snapshot then repeats a nonce only with the same text.
@@ -87,7 +90,7 @@ func (s *Sealer) Seal(replies []Unsealed) {
 		packet := replies[i].Packet
 		nonce := packet[replyNonceAt:replyHead]
 		copy(nonce, s.nonces[i*nonceSize:])
-		seal(replies[i].Key.cipher(), packet[:len(packet)-tagSize], replyHead, nonce)
+		seal(s.cipher.with(&replies[i].Key), packet[:len(packet)-tagSize], replyHead, nonce)
 	}
 }
 

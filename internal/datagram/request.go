@@ -53,7 +53,7 @@ func (t *Ticket) AppendRequest(dst []byte, stamp Stamp, note Note, command []byt
 	return dst, Nonce(nonce)
 }
 
-// Request is one that a node has opened.
+// Request is one that a node has opened. It allocates nothing if it is used again.
 type Request struct {
 	Nonce Nonce
 	Stamp Stamp
@@ -63,7 +63,8 @@ type Request struct {
 	// Retired says that the ticket is under a key that will soon be dropped.
 	Retired bool
 
-	held [heldSize]byte
+	held   [heldSize]byte
+	cipher anyKey
 }
 
 // Login is that of the request's ticket.
@@ -103,7 +104,7 @@ func (k *Keyring) OpenRequest(packet []byte, r *Request) error {
 	if r.Retired, ok = k.open(packet[1:requestNonceAt], &r.held); !ok {
 		return ErrTicket
 	}
-	plain, ok := open((*Key)(r.held[:]).cipher(), packet[:end], requestHead, nonce[:])
+	plain, ok := open(r.cipher.with((*Key)(r.held[:])), packet[:end], requestHead, nonce[:])
 	if !ok {
 		return ErrMalformed
 	}
