@@ -13,7 +13,7 @@ type Format struct {
 //
 // Where a version has replaced an encoding, the reader of the former one is in a file named oldformat.go. Those
 // readers fill in private types, so each lies in the package whose type that is. test/e2e/testdata has data that each release wrote.
-var Formats = map[Version]Format{
+var Formats = [...]Format{
 	1: {Map: 1, Backup: 1},
 	2: {Map: 1, Backup: 1},
 	// Receipts are shorter. The former ones: register/oldformat.go.
