@@ -24,11 +24,6 @@ func (p *pool) driveApart(w *Worker) bool {
 	if !apart {
 		return false
 	}
-	if noHelp.On() {
-		help = 0
-	}
-	tHelp.Add(help)
-	defer func() { tApart.Add(time.Since(p.started) - began) }()
 	w.look()
 	w.serve(inputs, help)
 	help -= w.now.Sub(p.started) - began

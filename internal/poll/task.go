@@ -20,14 +20,3 @@ func (s *Socket) runTask(w *Worker) {
 	s.news.And(^uint32(allEvents))
 	s.task(w)
 }
-
-func (p *Poller) NewUrgentTask(task Task) *Socket {
-	return &Socket{fd: -1, poller: p, task: task, urgent: true}
-}
-func (w *Worker) Rouse() { w.poller.rouse() }
-func (w *Worker) ReadLinks() {
-	if !w.onlySteps {
-		w.poller.watcher.gather(w, false)
-		w.serveLinks()
-	}
-}

@@ -28,34 +28,6 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 	p.stopDriving(w)
 	for slice := timeSlice; m.Wide() && !p.stopped.Load(); {
 		p.rouse()
-		if fineWide.On() {
-			delta := 250 * time.Microsecond
-			if d150.On() {
-				delta = 150 * time.Microsecond
-			}
-			w.look()
-			w.serveLinks()
-			began := time.Now()
-			w.now = began
-			more := m.StepParts(w, p.size)
-			m.Finish(w)
-			for served := false; !served || !more && time.Since(began) < delta; served = true {
-				w.now = time.Now()
-				w.turn++
-				if w.turn%2 == 0 && (w.serveOne(inputs) || w.serveOne(outputs)) || w.serveOne(outputs) || w.serveOne(inputs) {
-					continue
-				}
-				if rest := delta - time.Since(began); rest > wakeCost && !more {
-					p.busy.Add(-int64(rest))
-					sleep(rest)
-				}
-				break
-			}
-			w.now = time.Now()
-			w.serveBackground()
-			p.busy.Add(int64(w.now.Sub(began)))
-			continue
-		}
 		w.look()
 		began := time.Now()
 		w.serveInput(slice)

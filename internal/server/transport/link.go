@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"github.com/regrid/regrid/internal/x"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"github.com/regrid/regrid/internal/poll"
 	frames "github.com/regrid/regrid/internal/server/engine/link/frame"
@@ -50,8 +48,7 @@ type link struct {
 	queued  scratch.Buffer
 	largest int
 	// made is when the last of them was queued.
-	made     generation.Stamp
-	queuedAt time.Time
+	made generation.Stamp
 
 	// The socket's lock guards the rest.
 	worker *poll.Worker
@@ -86,9 +83,6 @@ func (l *link) send(frame []byte) error {
 	}
 	if !frames.AsksNothing(frame) {
 		l.silence.spoke.Store(true)
-	}
-	if len(l.queued.Bytes) == 0 {
-		l.queuedAt = time.Now()
 	}
 	l.made = l.transport.config.Guard.Now()
 	size := appendFrame(&l.queued, frame)
@@ -148,9 +142,6 @@ func (l *link) write() {
 		l.mu.Lock()
 		l.output, l.queued = l.queued, scratch.Buffer{}
 		made := l.made
-		if len(l.output.Bytes) > 0 {
-			tWrite.Add(time.Since(l.queuedAt))
-		}
 		l.mu.Unlock()
 		if err := l.transport.config.Guard.Check(made); err != nil {
 			l.output.Release()
@@ -205,5 +196,3 @@ func (s *silence) tick() (ends bool) {
 	}
 	return s.asked && s.waited >= silentTicks || s.waited >= idleTicks
 }
-
-var tWrite = x.NewTimer("%lw")
