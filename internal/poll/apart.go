@@ -2,14 +2,19 @@ package poll
 
 import "time"
 
-// In a busy pool of three or more, the driver stands apart: it serves the links and takes steps, and
-// leaves clients to the others. Every request waits for several steps, so those then come sooner. They
-// also cost less, since the kernel's work on sockets no longer empties that CPU's cache between them.
-// journal/driver-apart.md has the measurements.
+// In a busy pool of three or more, the driver stands apart: it takes steps, and leaves every system call to the others.
+// A request waits for several steps, here and at other nodes, so its wait is a multiple of the driver's turn. Steps
+// also cost less, since the kernel's work no longer empties that CPU's cache between them.
+// journal/driver-apart.md and journal/short-turns.md have the measurements.
 
 const (
 	// apartFrom is the load, in cores, from which it pays. Below that, more steps only mean that more of them meet a stall.
-	apartFrom = 2.5
+	apartFrom = 2.0
+	// ShortTurn is the least time between such a driver's steps, and about the most for which it should keep their results.
+	// Any less costs more in frames than it saves.
+	ShortTurn = 200 * time.Microsecond
+	// lookEvery is how often the others meanwhile ask the kernel for news, so that a frame does not wait behind clients.
+	lookEvery = 30 * time.Microsecond
 	// Once sockets have waited for longer than helpAfter without a break, the driver gives them
 	// one part in helpShare of the excess in each turn.
 	helpAfter = time.Millisecond
@@ -24,18 +29,33 @@ func (p *pool) driveApart(w *Worker) bool {
 	if !apart {
 		return false
 	}
-	w.look()
-	w.serve(inputs, help)
-	help -= w.now.Sub(p.started) - began
+	if w.yield(); help > 0 || !p.woken.Load() { // The others may all have lost their CPUs.
+		p.watcher.gather(w, false)
+		w.serve(inputs, help)
+		help -= w.now.Sub(p.started) - began
+	}
+	w.apart = true
 	more := p.woken.Load() && p.step(w, began)
-	w.serve(outputs, help)
+	w.apart = false
+	if help > 0 {
+		w.serve(outputs, help)
+	}
+	// Replies are the one thing that it can do for less than the cost of a sleep.
+	for w.now = time.Now(); !more && w.now.Sub(p.started)-began < ShortTurn && w.serveOne(outputs); {
+		w.now = time.Now()
+	}
 
 	ended := w.now.Sub(p.started)
-	if next, _, _ := p.plan(w, began, ended, more); next-ended > wakeCost {
-		sleep(next - ended)
+	p.plan(w, began, ended, more)
+	if rest := began + ShortTurn - ended; !more && rest > wakeCost {
+		sleep(rest)
 	}
 	return true
 }
+
+// Apart reports whether the worker is a driver that stands apart, in its step. It should then pass its results on
+// as they come, and leave even its links and its disk to Tasks.
+func (w *Worker) Apart() bool { return w.apart }
 
 // standsApart reports whether w does, and for how long it then serves clients in this turn.
 func (p *pool) standsApart(w *Worker, now time.Duration) (help time.Duration, apart bool) {
@@ -48,3 +68,11 @@ func (p *pool) standsApart(w *Worker, now time.Duration) (help time.Duration, ap
 func (p *pool) apart() bool { return p.mayStandApart() && p.load >= apartFrom }
 
 func (p *pool) mayStandApart() bool { return p.size > 2 }
+
+// lookBetweenHands is for a worker that serves sockets beside such a driver, or between its own steps of a wide machine.
+func (w *Worker) lookBetweenHands() {
+	if w.looksOften && w.now.Sub(w.looked) >= lookEvery {
+		w.looked = w.now
+		w.poller.watcher.gather(w, false)
+	}
+}

@@ -43,3 +43,44 @@ func TestADriverApartServesClientsOnlyIfTheOthersDoNot(t *testing.T) {
 		}
 	})
 }
+
+// mailer is a machine whose step leaves work for a link.
+type mailer struct {
+	poller *Poller
+	link   *Socket
+	apart  bool
+}
+
+func (m *mailer) Step(w *Worker) time.Time {
+	m.apart = w.Apart()
+	m.poller.Schedule(m.link)
+	return time.Now().Add(time.Hour)
+}
+
+func (m *mailer) Finish(w *Worker) { w.Dispatch() }
+
+func TestOnlyADriverApartLeavesItsLinksToTheOthers(t *testing.T) {
+	eachPoller(t, func(t *testing.T, p *Poller) {
+		for _, apart := range []bool{false, true} {
+			written := false
+			m := &mailer{poller: p, link: p.NewUrgentTask(func(*Worker) { written = true })}
+			w := p.NewWorker(1)
+			w.now, w.apart = time.Now(), apart
+			(&pool{Poller: p, machine: m, size: 4, driver: w}).step(w, 0)
+			if m.apart != apart || written == apart {
+				t.Errorf("apart is %v, the machine saw %v, and written is %v", apart, m.apart, written)
+			}
+			if p.NewWorker(1).serveLinks(); !written {
+				t.Error("another worker has not written")
+			}
+		}
+	})
+}
+
+func TestAHandIsShortWhateverItsSocketsCost(t *testing.T) {
+	for each, want := range map[time.Duration]int{10 * time.Microsecond: handful, 60 * time.Microsecond: 1} {
+		if got := fitting(2, 2*each, timeSlice-2*each); got != want {
+			t.Errorf("at %v each, a hand has %d", each, got)
+		}
+	}
+}

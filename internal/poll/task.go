@@ -7,6 +7,11 @@ type Task func(w *Worker)
 // NewTask returns a Socket with no descriptor. Its task runs when it has been scheduled.
 func (p *Poller) NewTask(task Task) *Socket { return &Socket{fd: -1, poller: p, task: task} }
 
+// NewUrgentTask is NewTask for one that goes ahead of all ordinary sockets.
+func (p *Poller) NewUrgentTask(task Task) *Socket {
+	return &Socket{fd: -1, poller: p, task: task, urgent: true}
+}
+
 // AddTask has a task run whenever a packet comes to a socket from ListenPackets.
 func (p *Poller) AddTask(s *Socket, task Task) error {
 	s.poller, s.task = p, task

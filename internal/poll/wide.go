@@ -26,6 +26,7 @@ func (p *pool) stepBeside(w *Worker, m WideMachine) {
 // is no alarm to set, and none to wake but those that blocked before.
 func (p *pool) workWide(w *Worker, m WideMachine) {
 	p.stopDriving(w)
+	w.looksOften = true
 	for slice := timeSlice; m.Wide() && !p.stopped.Load(); {
 		p.rouse()
 		w.look()
