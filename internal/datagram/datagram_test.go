@@ -334,7 +334,7 @@ func TestOneRequestAndOneSealerServeManyTickets(t *testing.T) {
 	var sealer Sealer
 	for range 3 {
 		ticket := issue(t, k)
-		packet, nonce := ticket.AppendRequest(nil, someStamp, nil, 0)
+		packet, nonce := ticket.AppendRequest(nil, someStamp, Note{}, nil, 0)
 		err := k.OpenRequest(packet, &request)
 		packet = AppendReply(nil, &nonce, &Reply{}, UsualSize)
 		if sealer.Seal([]Unsealed{{packet, *request.ReplyKey()}}); err != nil || !ticket.OpenReply(packet, new(Reply)) {
