@@ -230,14 +230,15 @@ func (c *Courier) noteOverdue(call *Call, now time.Duration) {
 	}
 	a.overdue = true
 	call.unanswered++
-	// A node that is answering has only lost this packet, or is at work on it, unless large packets do not pass.
-	if p := a.peer; p.place != gone && (p.exam.heardAt < a.sentAt || call.isLarge()) {
+	if p := a.peer; p.place != gone {
 		c.sender.Unanswered(p.place, a.sentAt, now)
-		c.shut(p, now)
-		c.examine(p, now)
+		if call.isLarge() { // Small packets would not show it if large ones do not pass.
+			c.shut(p, now)
+			c.examine(p, now)
+		}
 	}
 	// Trying each node in turn would take long if the fault is this client's own.
-	if call.unanswered > 1 && c.heardAt < call.attempts[0].sentAt {
+	if began := call.attempts[0].sentAt; c.heardAt < began && now-began >= routing.SlowSilence {
 		c.shutAll(now)
 	}
 }
@@ -294,7 +295,8 @@ func (call *Call) avoided(v *view) *peer {
 // and the cluster is not, as it would leave a broken connection.
 func (c *Courier) mayRepeat(call *Call, now time.Duration) bool {
 	last := &call.attempts[call.sent-1]
-	stuck := last.peer.state == blocked || call.sent == 1 && last.peer.state == shut && c.heardAt >= last.sentAt+c.gap()
+	left := last.peer.state == shut || last.peer.place != gone && c.sender.Away(last.peer.place, now)
+	stuck := last.peer.state == blocked || call.sent == 1 && left && c.heardAt >= last.sentAt+c.gap()
 	return call.owed || stuck || c.config.Budget.SpendHedge(now)
 }
 

@@ -35,6 +35,9 @@ func (c *Courier) choose(slot uint16, avoid *peer, now time.Duration) (*peer, wa
 		avoided = avoid.place
 	}
 	best := v.peers[c.sender.Pick(slot, avoided, now)]
+	if c.sender.Silent(best.place, now) {
+		c.shut(best, now)
+	}
 	if best.state == open {
 		return best, byDatagram
 	}

@@ -27,6 +27,8 @@ const (
 	// OutdatedReplies is how many calls make do with hints before the table is fetched. That takes a handshake,
 	// so a busy client has it within a moment, and a multitude of slow ones ask over half a minute.
 	OutdatedReplies = 100
+	// SlowSilence is how long a node may only be busy. A probe costs it as much as a call, so there is none before that.
+	SlowSilence = 150 * time.Millisecond
 	// ProbeLife is for how long the reply to a probe shows that a node is back.
 	ProbeLife = time.Second
 	// shedLasts is how long a node's wish for fewer calls holds, unless it repeats that.
@@ -53,6 +55,8 @@ type contact struct {
 	ahead time.Duration
 
 	heardAt, awayUntil time.Duration
+	// owesSince, if it is after heardAt, is when the first unanswered attempt was sent.
+	owesSince time.Duration
 	// from is the client's address, as the node has last seen it.
 	from uint32
 	shed uint8
@@ -196,13 +200,25 @@ func (s *Sender) Wait(unanswered int) time.Duration {
 
 // Unanswered notes that the Wait for an attempt is over. A node that has answered since it was sent has only lost a packet.
 func (s *Sender) Unanswered(node int, sentAt, now time.Duration) {
-	if s.nodes[node].heardAt >= sentAt {
+	c := &s.nodes[node]
+	if c.heardAt >= sentAt {
 		return
+	}
+	if !c.owes() {
+		c.owesSince = sentAt
 	}
 	if !s.Away(node, now) { // An overloaded node drops what has waited long, so the client may never see a long wait.
 		s.waited(LongestPatience)
 	}
 	s.setAway(node, now, foundAway)
+}
+
+func (c *contact) owes() bool { return c.owesSince > c.heardAt }
+
+// Silent reports whether a node has owed a reply for SlowSilence, and sent none. It is then to be probed before it gets a call.
+func (s *Sender) Silent(node int, now time.Duration) bool {
+	c := &s.nodes[node]
+	return c.owes() && now-c.owesSince >= SlowSilence
 }
 
 func (s *Sender) waited(wait time.Duration) {
@@ -239,7 +255,7 @@ func (s *Sender) Heard(node int, slot uint16, r *datagram.Reply, sentAt, now tim
 		}
 	}
 	if r.Hints.Route.Node != 0 {
-		s.learnRoute(slot, r.Hints.Route)
+		s.learnRoute(slot, r.Hints.Route, now)
 	}
 }
 
@@ -251,14 +267,16 @@ func (c *contact) learnClock(r *datagram.Reply, sentAt, now time.Duration) {
 	}
 }
 
-func (s *Sender) learnRoute(slot uint16, route datagram.Route) {
+func (s *Sender) learnRoute(slot uint16, route datagram.Route, now time.Duration) {
 	named := s.index.named[route.Node]
 	if len(named) == 0 || int(route.Last) >= len(s.index.runOf) || route.First > route.Last {
 		s.outdated = true
 		return
 	}
 	node := named[0]
-	s.nodes[node].awayUntil = 0
+	if !s.nodes[node].owes() || s.Silent(node, now) { // Until then the client knows better.
+		s.nodes[node].awayUntil = 0
+	}
 	s.routes = slices.DeleteFunc(s.routes, func(r hinted) bool {
 		if r.hot { // A range says nothing of the other slots within it that are hot.
 			return r.first == slot

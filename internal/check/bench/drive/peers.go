@@ -11,7 +11,7 @@ import (
 )
 
 // This file chooses the node for a datagram as package courier does, which takes goroutines and locks for each
-// client. A node that has left a call unanswered gets no more until it has answered a probe of the largest size.
+// client. A node that has long left a call unanswered gets no more until it has answered a probe of the largest size.
 
 // peer is what a client knows of one node of its table, beside what its Sender does.
 type peer struct {
@@ -22,7 +22,6 @@ type peer struct {
 	// probes counts those since it was shut, and probeAt is the earliest time for another.
 	probes  int32
 	probeAt time.Duration
-	heardAt time.Duration
 }
 
 // Detour implements routing.Member, as does Load.
@@ -52,6 +51,9 @@ func (c *client) setTable(r *routes) {
 // pick returns the node for an attempt, or noNode if all are shut. It prefers any to avoid.
 func (l *loop) pick(c *client, slot uint16, avoid int) int {
 	best := c.sender.Pick(slot, avoid, l.now)
+	if c.sender.Silent(best, l.now) {
+		c.peers[best].shut = true
+	}
 	if !c.peers[best].shut {
 		return best
 	}
@@ -103,12 +105,8 @@ func (l *loop) noteUnanswered(t *task) {
 	}
 	last.overdue = true
 	t.unanswered++
-	if p := &c.peers[last.node]; p.heardAt < last.sent {
-		c.sender.Unanswered(last.node, last.sent, l.now)
-		p.shut = true
-		l.probe(c, last.node)
-	}
-	if t.unanswered > 1 && c.heardAt < t.triedAt { // The fault may be the client's own.
+	c.sender.Unanswered(last.node, last.sent, l.now)
+	if l.now-t.triedAt >= routing.SlowSilence && c.heardAt < t.triedAt { // The fault may be the client's own.
 		for i := range c.peers {
 			c.peers[i].shut = true
 		}
@@ -136,7 +134,7 @@ func (l *loop) probe(c *client, node int) {
 // heard takes the hints of a sealed reply.
 func (l *loop) heard(c *client, f *flight, reply *datagram.Reply) {
 	p := &c.peers[f.node]
-	c.heardAt, p.heardAt = l.now, l.now
+	c.heardAt = l.now
 	var slot uint16
 	switch {
 	case f.task != nil:
