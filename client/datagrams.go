@@ -125,6 +125,9 @@ func (op *operation) attemptByDatagram(ctx context.Context, shape courier.Shape)
 	lone.Avoid, lone.Deadline = op.avoidAddr, op.deadline
 	reply, err := c.courier.Exchange(ctx, lone)
 	op.doubt = op.doubt || lone.InDoubt && op.form != plain
+	if lone.Shed {
+		op.pauses = max(op.pauses, routing.ShedPauses)
+	}
 	op.asked, op.sent, op.refusedStep, op.failure = lone.Node, false, nil, err
 	switch r := c.routes.Load(); {
 	case err == nil:

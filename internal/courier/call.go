@@ -42,6 +42,8 @@ type Call struct {
 	Node string
 	// InDoubt says that some attempt, besides one whose reply is returned, may have run or may yet.
 	InDoubt bool
+	// Shed says that it was held back, and that its refusal is the Courier's own.
+	Shed bool
 
 	progress
 	*room
@@ -271,6 +273,7 @@ func (c *Courier) sendNext(call *Call, now time.Duration) (step, bool, error) {
 		// An examination that has ended is begun again only by a call.
 		return step{wait: min(c.gap(), call.giveUpAt-now), changed: c.changed}, false, nil
 	case call.sent == 0 && c.sender.Sheds(p.place, now):
+		call.Shed = true
 		call.Node, call.reply, call.decided = p.name, append(call.replyBytes[:0], shedReply...), true
 		return step{}, true, nil
 	case found == byTCP || call.sent > 0 && !c.mayRepeat(call, now):

@@ -117,6 +117,7 @@ func (l *loop) post(t *task) {
 	if sender.Sheds(node, l.now) {
 		t.turnedAway = true
 		t.second.countError(failShed, "the node has asked for fewer calls", 1)
+		t.pauses = max(t.pauses, routing.ShedPauses)
 		l.pause(t)
 		return
 	}
