@@ -2,6 +2,7 @@ package front
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/regrid/regrid/internal/acl"
@@ -179,6 +180,7 @@ func (w *datagramWorker) admit(a *loneAsker, parsed *command.Parsed, malformed e
 	if a.server.phase() != serving {
 		return errStopping
 	}
+	w.countHeldBack(w.request.Note.Shed)
 	lone := admission.Lone{Size: len(w.request.Command), Unread: waited, Shed: w.request.Note.Shed}
 	if refusal = refusalFor(w.admission.AdmitLone(a.standing, lone)); refusal != "" {
 		return refusal
@@ -190,6 +192,14 @@ func (w *datagramWorker) admit(a *loneAsker, parsed *command.Parsed, malformed e
 		return refusal
 	}
 	return a.unfit(parsed)
+}
+
+// countHeldBack counts as refused the calls that a sender has held back for the one that has come. By that the cluster finds a weak node.
+func (w *datagramWorker) countHeldBack(shed uint8) {
+	if shed > 0 {
+		sent := 256 - uint64(shed)
+		w.counters.Overloaded += (uint64(shed) + rand.N(sent)) / sent // It is rounded at random.
+	}
 }
 
 func (w *datagramWorker) start(c *datagramCall, parsed *command.Parsed, waited time.Duration) {

@@ -127,7 +127,8 @@ func (g *Gate) sample(elapsed time.Duration) {
 	p.distance = g.host.Distance()
 	for _, u := range g.users {
 		all.add(&u.load)
-		overloaded = u.measure(elapsed, p) || overloaded
+		// While clients hold calls back the queues may empty, but a wider window would fill at once.
+		overloaded = u.measure(elapsed, p) || u.lone.throttle.on || overloaded
 		others.add(u)
 	}
 	p.update(&all, elapsed, overloaded)
