@@ -90,7 +90,7 @@ func (c *Courier) goRound(slot uint16, p *peer, now time.Duration) (to *peer, to
 		return p, false
 	}
 	to = routing.GoRound(p, nil, len(members), func(i int) *peer {
-		if c.sender.Away(members[i], now) {
+		if c.sender.Away(members[i], now) || c.sender.Busy(members[i], now) {
 			return nil
 		}
 		return v.peers[members[i]]

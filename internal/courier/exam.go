@@ -38,7 +38,6 @@ type exam struct {
 	// since is when the peer has got its state. rounds counts its examinations from then, and nextAt is the earliest time for another.
 	since, nextAt time.Duration
 	rounds        int
-	heardAt       time.Duration
 	// absent is set if the last knock got no answer, and nothing has come since.
 	absent bool
 	// addrs are those of the peer's name.

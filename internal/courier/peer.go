@@ -12,7 +12,7 @@ import (
 type state uint8
 
 const (
-	// shut is a peer that has not been probed, or has since left an attempt unanswered. Its calls go through others, or wait.
+	// shut is a peer that has not been probed, or has since been silent for long. Its calls go through others, or wait.
 	shut state = iota
 	open
 	// blocked is one whose calls go by TCP.

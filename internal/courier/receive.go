@@ -39,7 +39,7 @@ func (c *Courier) receive(packet []byte, r *datagram.Reply) {
 // heard takes the hints of a sealed reply. It needs mu, as do the methods below that do not lock it.
 func (c *Courier) heard(a *attempt, slot uint16, r *datagram.Reply, now time.Duration) {
 	p := a.peer
-	c.heardAt, p.exam.heardAt = now, now
+	c.heardAt = now
 	if r.Hints.Shed > 0 {
 		c.strainedUntil = now + strainLasts
 	}

@@ -184,6 +184,9 @@ func (c *contact) shedAt(now time.Duration) uint8 {
 	return c.shed
 }
 
+// Busy reports whether a node has lately asked for fewer calls. It has no time to forward another's.
+func (s *Sender) Busy(node int, now time.Duration) bool { return s.nodes[node].shedAt(now) > 0 }
+
 // Note returns that for an attempt. If it goes beside unanswered ones, the first of them has been awaited for so long.
 func (s *Sender) Note(node int, awaited, now time.Duration) datagram.Note {
 	if awaited > 0 { // It stands for no calls that were held back.
@@ -206,6 +209,10 @@ func (s *Sender) Unanswered(node int, sentAt, now time.Duration) {
 	}
 	if !c.owes() {
 		c.owesSince = sentAt
+	}
+	if c.shedAt(now) > 0 { // It is only busy, and would get the calls that others forward.
+		s.waited(LongestPatience)
+		return
 	}
 	if !s.Away(node, now) { // An overloaded node drops what has waited long, so the client may never see a long wait.
 		s.waited(LongestPatience)

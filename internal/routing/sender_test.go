@@ -160,6 +160,27 @@ func TestANodesWishForFewerCallsLapses(t *testing.T) {
 	}
 }
 
+func TestANodeThatAsksForFewerCallsIsNotPassedOverForBeingLate(t *testing.T) {
+	s := newSender()
+	s.Heard(1, 0, &datagram.Reply{Hints: datagram.Hints{Shed: 1}}, start, start)
+	s.Unanswered(1, start+ms, start+20*ms)
+	if s.Away(1, start+20*ms) || !s.Busy(1, start+20*ms) || s.Busy(1, start+shedLasts) {
+		t.Errorf("it is known as %+v", s.nodes[1])
+	}
+}
+
+func TestOnlyALongSilenceCallsForAProbe(t *testing.T) {
+	s := newSender()
+	s.Unanswered(1, start, start+leastWait)
+	s.Unanswered(1, start+50*ms, start+60*ms)
+	if s.Silent(1, start+SlowSilence-ms) || !s.Silent(1, start+SlowSilence) || s.Silent(2, start+SlowSilence) {
+		t.Errorf("it is known as %+v", s.nodes[1])
+	}
+	if s.Heard(1, 0, &datagram.Reply{}, start, start+70*ms); s.Silent(1, start+time.Second) {
+		t.Error("it is silent after a late reply")
+	}
+}
+
 func TestACopyOfTheProcessNoticesItsOtherAddressOrTime(t *testing.T) {
 	s := newSender()
 	for i, c := range []struct {

@@ -86,7 +86,7 @@ func (l *loop) detour(t *task, node int) int {
 		return node
 	}
 	to := routing.GoRound(&c.peers[node], nil, len(members), func(i int) *peer {
-		if c.sender.Away(members[i], l.now) {
+		if c.sender.Away(members[i], l.now) || c.sender.Busy(members[i], l.now) {
 			return nil
 		}
 		return &c.peers[members[i]]

@@ -48,6 +48,17 @@ func TestAFloodOfLoneCallsIsHeldBackByItsSenders(t *testing.T) {
 	}
 }
 
+func TestTheWindowStaysSmallWhileCallsAreHeldBack(t *testing.T) {
+	m, flood, light := warmSwarms(swarm{clients: 15_000})
+	flood.rate = 4 * capacity
+	m.run(2 * time.Second)
+	m.rate *= 2 // The hints lag behind that, so for a while nothing waits.
+	m.run(400 * time.Millisecond)
+	if !m.gate.Crowded() || !light.spared(prompt/2) {
+		t.Errorf("%v; the other user: %v; %+v", flood, light, m.gate.pacer)
+	}
+}
+
 func TestSendersThatIgnoreHintsGetFewRefusals(t *testing.T) {
 	m, flood, light := warmSwarms(swarm{clients: 1000, deaf: true})
 	flood.rate = 10 * capacity

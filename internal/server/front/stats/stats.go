@@ -48,6 +48,7 @@ type Stats struct {
 	// fixed: any other prefix counts as ERR.
 	Errors map[string]uint64
 	// Overloaded is the part of TRYAGAIN that came of this node's load, and not of a user's rate, a key's state or the like.
+	// It includes the datagrams that clients have held back at its wish.
 	Overloaded uint64
 	// Reads and Writes leave out REG.WAIT.
 	Reads, Writes Histogram
