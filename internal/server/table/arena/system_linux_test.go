@@ -60,3 +60,13 @@ func TestAPageThatBeginsSmallIsFaultedInAsItIsUsed(t *testing.T) {
 	}
 	runtime.KeepAlive(r)
 }
+
+func TestAPageThatWasNotMadeReadyBeginsSmall(t *testing.T) {
+	var rs regions
+	memory := rs.take(new(span), 1)
+	memory[0] = 1
+	if size, err := resident(uintptr(unsafe.Pointer(&memory[0]))); size >= hugePage || err != nil {
+		t.Errorf("one byte has made %d resident (%v)", size, err)
+	}
+	runtime.KeepAlive(&rs)
+}
