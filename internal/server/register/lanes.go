@@ -27,18 +27,21 @@ const (
 	laneWays = 7
 	// maxLaneDoublings allows 16 MiB, for about 400,000 lanes.
 	maxLaneDoublings = 16
-	// A table is cut into laneSegments once it has as many buckets.
+	// A table is cut into laneSegments once it has a pair of buckets for each.
 	laneSegments = 256
 )
 
-// laneBucket is four cache lines. A free way has the time zero.
+// laneBucket is four cache lines. A free way has the time zero. Buckets come in pairs, and a lane whose own
+// is full lies in the other. A table that grew for each full bucket would be half as large again.
 type laneBucket struct {
 	// tags has a byte of each way's lane, so that one comparison finds it.
 	tags uint64
-	// evicted is the latest time that the bucket has forgotten.
+	// evicted is the latest time that the pair has forgotten.
 	evicted int64
+	// spilled says that the other bucket may have lanes of this one.
+	spilled bool
 	ways    [laneWays]laneEntry
-	_       [2]uint64
+	_       uint64
 }
 
 type laneEntry struct {
@@ -48,10 +51,14 @@ type laneEntry struct {
 	home uint64
 }
 
-func (t *Lanes) bucket(key uint64) *laneBucket {
+// lanePair is a lane's own bucket, and the other. A table of one bucket has that twice.
+type lanePair struct{ own, other *laneBucket }
+
+func (t *Lanes) pair(key uint64) lanePair {
 	segment, rest := t.segment(key)
-	i, _ := bits.Mul64(rest, uint64(len(*segment)))
-	return &(*segment)[i]
+	buckets := *segment
+	i, _ := bits.Mul64(rest, uint64(len(buckets)))
+	return lanePair{&buckets[i], &buckets[int(i^1)&(len(buckets)-1)]}
 }
 
 // segment also returns the bits of the lane's hash that choose its bucket there.
@@ -69,7 +76,7 @@ func (t *Lanes) Prefetch(encoded []byte) {
 
 func (t *Lanes) prefetch(key uint64) {
 	if t != nil && len(t.segments) > 0 {
-		prefetch.Value(t.bucket(key))
+		prefetch.Value(t.pair(key).own)
 	}
 }
 
@@ -121,9 +128,34 @@ func (b *laneBucket) oldest() (way int) {
 	return way
 }
 
-func (b *laneBucket) put(way int, e laneEntry) {
-	b.evicted = max(b.evicted, b.ways[way].time)
+func (p lanePair) find(lane ownLane) *laneEntry {
+	e := p.own.find(lane)
+	if e == nil && p.own.spilled {
+		return p.other.find(lane)
+	}
+	return e
+}
+
+// vacancy returns the way that a new lane would take: one of its own bucket if that
+// has been unused since the time idle, and else the pair's oldest.
+func (p lanePair) vacancy(idle int64) (*laneBucket, int) {
+	way := p.own.oldest()
+	if oldest := p.own.ways[way].time; oldest > idle {
+		if other := p.other.oldest(); p.other.ways[other].time < oldest {
+			return p.other, other
+		}
+	}
+	return p.own, way
+}
+
+// put takes what vacancy has returned.
+func (p lanePair) put(b *laneBucket, way int, e laneEntry) *laneEntry {
+	if evicted := b.ways[way].time; evicted > p.own.evicted {
+		p.own.evicted, p.other.evicted = evicted, evicted
+	}
+	p.own.spilled = p.own.spilled || b != p.own
 	b.ways[way], b.tags = e, b.tags&^(0xff<<(8*way))|uint64(byte(e.lane.name))<<(8*way)
+	return &b.ways[way]
 }
 
 // find returns nil for a lane that is not known.
@@ -131,7 +163,7 @@ func (t *Lanes) find(lane ownLane) *laneEntry {
 	if t == nil || len(t.segments) == 0 {
 		return nil
 	}
-	return t.bucket(lane.key()).find(lane)
+	return t.pair(lane.key()).find(lane)
 }
 
 // newHome returns a number that no other register has had.
@@ -153,44 +185,46 @@ func (t *Lanes) note(lane ownLane, time, idle int64) (before int64, novel bool) 
 	if len(t.segments) == 0 {
 		t.segments = [][]laneBucket{make([]laneBucket, 1)}
 	}
-	b := t.bucket(lane.key())
-	e := b.find(lane)
+	p := t.pair(lane.key())
+	e := p.find(lane)
 	if e == nil {
-		b, e = t.makeRoom(lane, idle)
+		p, e = t.makeRoom(lane, max(idle, 0))
 	}
 	before = e.time
 	if time > before {
 		e.time, e.home = time, 0
 	}
-	return before, time > max(before, b.evicted)
+	return before, time > max(before, p.own.evicted)
 }
 
-func (t *Lanes) makeRoom(lane ownLane, idle int64) (*laneBucket, *laneEntry) {
+func (t *Lanes) makeRoom(lane ownLane, idle int64) (lanePair, *laneEntry) {
 	for {
-		b := t.bucket(lane.key())
+		p := t.pair(lane.key())
 		segment, _ := t.segment(lane.key())
-		way := b.oldest()
-		if b.ways[way].time <= max(idle, 0) || len(*segment)*len(t.segments) == 1<<(maxLaneDoublings-t.fewerDoublings) {
-			b.put(way, laneEntry{lane: lane})
-			return b, &b.ways[way]
+		b, way := p.vacancy(idle)
+		if b.ways[way].time <= idle || len(*segment)*len(t.segments) == 1<<(maxLaneDoublings-t.fewerDoublings) {
+			return p, p.put(b, way, laneEntry{lane: lane})
 		}
 		t.double(segment)
 	}
 }
 
-// double splits each bucket of a segment in two.
+// double makes a pair of each bucket of a segment. That has room for all of the bucket's lanes.
 func (t *Lanes) double(segment *[]laneBucket) {
 	old, grown := *segment, make([]laneBucket, 2*len(*segment))
 	*segment = grown
-	if len(t.segments) == 1 && len(grown) == laneSegments {
-		t.segments = slices.Collect(slices.Chunk(grown, 1))
+	if len(t.segments) == 1 && len(grown) == 2*laneSegments {
+		t.segments = slices.Collect(slices.Chunk(grown, 2))
+	}
+	for i := range grown {
+		grown[i].evicted = old[i/2].evicted
 	}
 	for i := range old {
-		grown[2*i].evicted, grown[2*i+1].evicted = old[i].evicted, old[i].evicted
 		for _, e := range &old[i].ways {
 			if e.time != 0 {
-				to := t.bucket(e.lane.key())
-				to.put(to.oldest(), e)
+				p := t.pair(e.lane.key())
+				b, way := p.vacancy(0)
+				p.put(b, way, e)
 			}
 		}
 	}

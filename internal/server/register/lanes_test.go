@@ -3,6 +3,7 @@ package register
 import (
 	"math/rand/v2"
 	"testing"
+	"unsafe"
 )
 
 // The table may forget, but must not invent an acknowledgement or call an old id novel.
@@ -56,5 +57,17 @@ func TestALargeTableOfLanesGrowsInSmallStepsAndForgetsNone(t *testing.T) {
 		if e := table.find(ownLane{name: lane}); e == nil || e.time != int64(lane)+1 {
 			t.Fatalf("lane %d has %+v", lane, e)
 		}
+	}
+}
+
+func TestATableOfLanesIsNotMostlyEmpty(t *testing.T) {
+	const lanes = 44_000
+	var table Lanes
+	random := rand.New(rand.NewPCG(1, 2))
+	for range lanes {
+		table.note(ownLane{name: random.Uint64()}, 1, 0)
+	}
+	if bytes := table.size() * int(unsafe.Sizeof(laneBucket{})); bytes > 110*lanes {
+		t.Errorf("a lane takes %d bytes", bytes/lanes)
 	}
 }
