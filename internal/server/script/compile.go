@@ -28,7 +28,14 @@ var ErrTooLong = fmt.Errorf("ERR script is longer than %d bytes", MaxSource)
 type Digest [2 * sha1.Size]byte
 
 // DigestOf returns the name by which EVALSHA knows a script.
-func DigestOf(source []byte) (d Digest) {
+func DigestOf(source []byte) Digest {
+	if c := shared.find(source); c != nil && c != tooLong {
+		return c.digest
+	}
+	return digestOf(source)
+}
+
+func digestOf(source []byte) (d Digest) {
 	sum := sha1.Sum(source)
 	hex.Encode(d[:], sum[:])
 	return d
@@ -44,13 +51,14 @@ func Cached(source []byte) bool { return shared.find(source) != nil }
 type compiled struct {
 	source  string
 	hash    uint64
+	digest  Digest
 	program *lua.Program
 	err     error
 	steps   int
 }
 
 func compile(source string) *compiled {
-	c := &compiled{source: source, hash: xxh3.HashString(source)}
+	c := &compiled{source: source, hash: xxh3.HashString(source), digest: digestOf([]byte(source))}
 	var err error
 	if c.program, c.steps, err = lua.Compile(source); err != nil {
 		c.err = fmt.Errorf("ERR Error compiling script (new function): %w", err)

@@ -95,7 +95,7 @@ func (e *Engine) sha1Hex(t *lua.Thread) int {
 	}
 	text, _ := t.ToText(t.Arg(1))
 	t.Spend(16 + len(text)/16)
-	digest := DigestOf([]byte(text))
+	digest := digestOf([]byte(text))
 	return t.Return(lua.String(string(digest[:])))
 }
 
