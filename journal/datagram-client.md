@@ -89,6 +89,10 @@ An idle close also must not make the catalog stale, or each `Exec` would open th
 
 A cluster's first client logged in more than once, since its probes overtook the new keys on their way to the other nodes. A probe's notice is now ignored for a ticket's first second.
 
+Without that refresh a slow client never heard of new addresses. When five nodes moved in turn, 19 of 20 clients that called once a second were left with none, as a tester found. The table was fetched only at the hundredth reply after a hint had named an unknown node.
+A timer is not enough, since a client of one key gets no such hint until its own owner moves, which may be the last. So each reply has a hash of all addresses, and one that differs starts the timer.
+A node that is asked less than once a second has no fresh hints, and gives that of its last reply.
+
 ## What got worse
 
 - A write that is the first to meet a killed node stays in doubt, since a bounce is not sealed. Over TCP the client had seen the connection end before. It shows only if the outage outlasts the call.

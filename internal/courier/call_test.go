@@ -270,8 +270,18 @@ func TestHintsSteerCalls(t *testing.T) {
 
 	f.with(func() { f.hints.Route.Node = datagram.NodeName("a new node") })
 	for range routing.OutdatedReplies {
-		f.with(func() { same(t, f.events[Outdated], 0) })
 		f.exchange(t.Context(), "GET", "k")
 	}
-	f.with(func() { same(t, f.events[Outdated], 1) })
+	f.with(func() { same(t, f.events[Outdated] > 0, true) })
+}
+
+func TestOneReplyIsEnoughToHaveAnOutdatedTableFetched(t *testing.T) {
+	t.Parallel()
+	f := start(t, 1, patient)
+	f.with(func() { f.hints.Roster = datagram.NodeName(f.nodes[0].addr) + 1 })
+	f.exchange(t.Context(), "GET", "k")
+	eventually(t, "the user is told", func() (told bool) {
+		f.with(func() { told = f.events[Outdated] > 0 })
+		return told
+	})
 }

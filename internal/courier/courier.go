@@ -71,6 +71,7 @@ type Courier struct {
 	heardAt, strainedUntil time.Duration
 	// sinceOutdated counts the replies since hints have outgrown the table.
 	sinceOutdated int
+	outdatedTimer *time.Timer
 }
 
 // view is a table, with a peer for each of its nodes. It never changes.
@@ -141,7 +142,9 @@ func (c *Courier) SetTable(table *routing.Table) {
 	}
 	c.sender.SetIndex(v.index)
 	c.view.Store(v)
-	c.sinceOutdated = 0
+	if c.sinceOutdated = 0; c.begun && old.index.Roster != v.index.Roster { // The nodes that it knew may go next.
+		c.examineSome(c.now())
+	}
 	c.announce()
 }
 

@@ -2,6 +2,7 @@ package courier
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -11,6 +12,9 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/wait"
 )
+
+// The clients' handshakes for a new table are spread over outdatedPerNode for each node, and over longestOutdated at most.
+const outdatedPerNode, longestOutdated = time.Second, 30 * time.Second
 
 // receive takes any packet. It goes by the nonce and the seal, and not by the sender's address.
 func (c *Courier) receive(packet []byte, r *datagram.Reply) {
@@ -60,10 +64,27 @@ func (c *Courier) heard(a *attempt, slot uint16, r *datagram.Reply, now time.Dur
 		c.config.Notify(Moved)
 	}
 	if c.sender.Outdated() {
-		if c.sinceOutdated++; c.sinceOutdated%routing.OutdatedReplies == 0 {
+		c.noteOutdated()
+	}
+}
+
+// noteOutdated is for each reply while the table is so. A busy client fetches another soon. A slow one must
+// do so before all nodes that it knows have moved, which takes the longer the more there are.
+func (c *Courier) noteOutdated() {
+	if c.sinceOutdated++; c.sinceOutdated%routing.OutdatedReplies == 0 {
+		c.config.Notify(Outdated)
+	}
+	if c.outdatedTimer != nil {
+		return
+	}
+	v := c.view.Load()
+	c.outdatedTimer = time.AfterFunc(rand.N(min(time.Duration(len(v.peers))*outdatedPerNode, longestOutdated)), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.outdatedTimer = nil; c.view.Load() == v {
 			c.config.Notify(Outdated)
 		}
-	}
+	})
 }
 
 func (c *Courier) answered(a *attempt, r *datagram.Reply, now time.Duration) {

@@ -15,7 +15,7 @@ import (
 var (
 	someLogin = Login{1, 2, 3}
 	someStamp = Stamp{Run: 7, Millis: 9000}
-	someHints = Hints{Away: [MaxAway]Name{5, 6}, Route: Route{Node: 4, First: 10, Last: 10, Hot: true}, Shed: 3, Renew: true, From: 77}
+	someHints = Hints{Away: [MaxAway]Name{5, 6}, Route: Route{Node: 4, First: 10, Last: 10, Hot: true}, Shed: 3, Renew: true, From: 77, Roster: 78}
 	fullHints = Hints{Away: [MaxAway]Name{1, 2, 3, 4, 5, 6, 7, 8}}
 )
 

@@ -31,6 +31,8 @@ type Hints struct {
 	Renew bool
 	// From is a hash of the address from which the node has seen the request come.
 	From uint32
+	// Roster is the sum of the names of all nodes in the node's table, or zero if it has none to go by.
+	Roster Name
 }
 
 // Route says which node should get the next call for a range of slots.
@@ -47,7 +49,7 @@ const (
 	renewFlag = 0x10
 	hotFlag   = 0x20
 
-	leastHintsSize = 2 + 8 + 4
+	leastHintsSize = 2 + 8 + 4 + 4
 	maxHintsSize   = leastHintsSize + 4*MaxAway
 )
 
@@ -55,7 +57,7 @@ func (h *Hints) append(dst []byte) []byte {
 	start := len(dst)
 	dst = binary.LittleEndian.AppendUint32(append(dst, 0, h.Shed), uint32(h.Route.Node))
 	dst = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(dst, h.Route.First), h.Route.Last)
-	dst = binary.LittleEndian.AppendUint32(dst, h.From)
+	dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, h.From), uint32(h.Roster))
 	for _, name := range h.Away {
 		if name == 0 {
 			break
@@ -86,6 +88,7 @@ func (h *Hints) parse(b []byte) (rest []byte, ok bool) {
 		Last:  binary.LittleEndian.Uint16(b[8:]),
 		Hot:   flags&hotFlag != 0,
 	}}
+	h.Roster = Name(binary.LittleEndian.Uint32(b[14:]))
 	for i := range away {
 		h.Away[i] = Name(binary.LittleEndian.Uint32(b[leastHintsSize+4*i:]))
 	}

@@ -10,7 +10,9 @@ import (
 // Index is a Table with what a Sender looks up in it. It never changes, so any number of clients may share one.
 type Index struct {
 	*Table
-	runOf [keyslot.Count]uint16
+	// Roster changes when a node comes, goes or gets another address.
+	Roster datagram.Name
+	runOf  [keyslot.Count]uint16
 	// choices has Table.Choices for each run.
 	choices [][]int
 	// named has the nodes that each name in a hint stands for.
@@ -29,6 +31,7 @@ func NewIndex(t *Table) *Index {
 	}
 	for i, n := range t.Nodes {
 		x.all = append(x.all, i)
+		x.Roster += datagram.NodeName(n.Addr)
 		for _, name := range []datagram.Name{datagram.NodeName(n.Addr), datagram.ZoneName(n.Zone)} {
 			x.named[name] = append(x.named[name], i)
 		}

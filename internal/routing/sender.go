@@ -261,6 +261,9 @@ func (s *Sender) Heard(node int, slot uint16, r *datagram.Reply, sentAt, now tim
 			s.setAway(away, now, toldAway)
 		}
 	}
+	if r.Hints.Roster != 0 && r.Hints.Roster != s.index.Roster {
+		s.outdated = true
+	}
 	if r.Hints.Route.Node != 0 {
 		s.learnRoute(slot, r.Hints.Route, now)
 	}

@@ -205,6 +205,27 @@ func TestARevokedPasswordEndsItsTicket(t *testing.T) {
 	same(t, got(l.Number(t.Context(), "denied")), int64(0))
 }
 
+func TestAClientOfOneKeyFollowsNodesThatAllMove(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	l := dialLone(t, grid, remote.Target{Addrs: grid.Addrs()}, plain)
+	l.awaitNoConnection()
+	for _, node := range grid.Nodes {
+		port, reserved, err := local.ReservePorts(1)
+		must(t, err)
+		t.Cleanup(reserved.Release)
+		node.Addr = "127.0.0.1:" + strconv.Itoa(port)
+		restartOn(t, grid, node, binary)
+		must(t, grid.WaitHealthy(t.Context(), patience))
+		eventually(t, "the client probes the new address", func() bool {
+			same(t, got(l.Number(t.Context(), "k")), int64(0))
+			time.Sleep(time.Second) // So the test's patience ends long before the hundredth call.
+			return l.sum("datagrams_total", node) > 0
+		})
+	}
+	l.round()
+}
+
 func TestLoneCallsNeverRunInAnotherCluster(t *testing.T) {
 	t.Parallel()
 	port, reserved, err := local.ReservePorts(1)

@@ -141,6 +141,7 @@ func (w *datagramWorker) reply(c *datagramCall, status datagram.Status, body []b
 	if c.user != nil {
 		r.Hints.Shed = c.user.Shed()
 	}
+	r.Hints.Roster = advice.Roster
 	if to.hasSlot {
 		r.Hints.Route = advice.Route(c.request.Slot)
 	}

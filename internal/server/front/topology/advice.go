@@ -17,7 +17,8 @@ const adviceFresh, adviceLife = 100 * time.Millisecond, time.Second
 
 // Advice is what a node tells the senders of datagrams. It never changes. The zero value says nothing.
 type Advice struct {
-	Away [datagram.MaxAway]datagram.Name
+	Away   [datagram.MaxAway]datagram.Name
+	Roster datagram.Name
 
 	// index is nil if the node knows of no routes. names has that of each of its nodes, or zero for one that is away.
 	index *routing.Index
@@ -47,10 +48,14 @@ func (g *Guide) Advice(now time.Duration) *Advice {
 	if !g.adviser.writing.Load() && g.adviser.writing.CompareAndSwap(false, true) {
 		go g.writeAdvice(fitness, now)
 	}
-	if a == nil || now-a.madeAt >= adviceLife {
+	switch {
+	case a == nil:
 		return &noAdvice
+	case now-a.madeAt >= adviceLife: // A quiet node's clients too must hear of new addresses.
+		return &Advice{Roster: a.Roster}
+	default:
+		return a
 	}
-	return a
 }
 
 func (g *Guide) writeAdvice(fitness *[]engine.Fitness, now time.Duration) {
@@ -72,6 +77,7 @@ func newAdvice(v *view, fitness []engine.Fitness) *Advice {
 	away := awayNodes(v, fitness)
 	copy(a.Away[:], awayNames(t, away, fitness))
 	a.index = v.index()
+	a.Roster = a.index.Roster
 	for _, n := range t.Nodes {
 		name := datagram.NodeName(n.Addr)
 		if slices.Contains(away, n.ID) {
