@@ -94,6 +94,13 @@ func TestARefusalSettlesOnlyItsOwnDatagram(t *testing.T) {
 	}
 }
 
+func TestAWriteInDoubtThatFindsNoRoomIsSettled(t *testing.T) {
+	f, c := dialLone(t, Config{}, inTurn(restamp, "-OOM no room", "-NOTAPPLIED closed"))
+	if _, err := c.Add(t.Context(), "k", 1); !errors.Is(err, ErrNotApplied) || !errors.Is(err, ErrOverloaded) || f.count("REG.RESOLVE") != 1 {
+		t.Errorf("got %v, after %v", err, f.requests())
+	}
+}
+
 func TestADatagramThatIsAwaitedEndsWithItsContextOrItsClient(t *testing.T) {
 	for _, cause := range []error{context.Canceled, ErrClosed} {
 		arrived := make(chan struct{})

@@ -96,5 +96,7 @@ A node that is asked less than once a second has no fresh hints, and gives that 
 ## What got worse
 
 - A write that is the first to meet a killed node stays in doubt, since a bounce is not sealed. Over TCP the client had seen the connection end before. It shows only if the outage outlasts the call.
+- A hedge or a stale stamp leaves doubt in a healthy cluster too. A tester found writes unknown that TCP would have called not applied. So a final refusal now awaits the hedge behind it, and `OOM` in doubt is followed by `REG.RESOLVE`.
+  The first write after a node's restart is still unknown if it gets `NOPERM` or `IDAHEAD`, since that command gets those too.
 - The client linked only the standard library, which has no ChaCha20-Poly1305 for others. It now links `golang.org/x/crypto`. AES-GCM would have cost nodes a tenth of their rate.
 - With `NoDiscovery` there are no datagrams. Such an address is a proxy's or a tunnel's, and its UDP port may lead anywhere.

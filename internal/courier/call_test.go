@@ -113,6 +113,18 @@ func TestWhichRepliesLeaveDoubt(t *testing.T) {
 	}
 }
 
+func TestAFinalRefusalAwaitsTheHedgeBehindIt(t *testing.T) {
+	call := NewCall()
+	defer call.Free()
+	first, hedge := &call.attempts[0], &call.attempts[1]
+	call.sent, hedge.sentAt, hedge.awaited = 2, time.Millisecond, true
+	call.take(first, []byte("-OOM no room\r\n"))
+	same(t, call.decided, false)
+	hedge.awaited = false
+	call.take(hedge, []byte("-OOM no room\r\n"))
+	same(t, call.decided && first.harmless, true)
+}
+
 func TestSizesAreLearned(t *testing.T) {
 	f := start(t, 1, patient)
 	f.with(func() {

@@ -115,20 +115,27 @@ func (c *Courier) answered(a *attempt, r *datagram.Reply, now time.Duration) {
 	}
 }
 
-// take keeps a reply. A refusal that another node might not give ends the call only if no earlier attempt is awaited.
+// take keeps a reply, which ends the call unless another attempt is worth awaiting. After a refusal that another node might not
+// give, an earlier one is. After one that is final but says nothing of other attempts, a later one is, which would leave doubt.
 func (call *Call) take(a *attempt, body []byte) {
-	decides := true
+	var awaitsEarlier, awaitsLater bool
 	if len(body) > 0 && resp.Kind(body[0]) == resp.Error {
 		refusal := routing.RefusalOf(string(resp.Unmask(bytes.TrimSpace(body[1:]))))
-		a.harmless = refusal == routing.Down || refusal == routing.Busy
-		decides = !a.harmless && refusal != routing.Unknown
+		awaitsEarlier, awaitsLater = !refusal.Decides(), refusal == routing.Misdated || refusal == routing.Barred
+		a.harmless = awaitsLater || refusal == routing.Down || refusal == routing.Busy
 	}
 	if call.decided {
 		return
 	}
 	call.answer, call.reply = a, append(call.replyBytes[:0], body...)
-	call.decided = decides || !slices.ContainsFunc(call.attempts[:call.sent], func(other attempt) bool {
-		return other.awaited && !other.suspect && other.sentAt < a.sentAt
+	call.decided = !slices.ContainsFunc(call.attempts[:call.sent], func(other attempt) bool {
+		if !other.awaited || other.suspect {
+			return false
+		}
+		if other.sentAt < a.sentAt {
+			return awaitsEarlier
+		}
+		return awaitsLater
 	})
 }
 
