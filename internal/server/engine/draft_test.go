@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/timing"
@@ -272,7 +271,7 @@ func TestATakeoverHasTimeForAsLongAsItsMajorityTakesPages(t *testing.T) {
 	g.campaign(holder)
 	epoch, began := g.nodes[holder].paxos.Slot(0).Promise(), g.now
 	g.until("the holder serves", func() bool {
-		g.delayed[laggard][holder] = g.now%(30*time.Millisecond) != 0
+		g.delayed[laggard][holder] = g.now%g.limits.Suspicion != 0
 		return g.owner() == holder
 	})
 	if took, now := g.now-began, g.nodes[holder].leader().Epoch(); took < timing.GiveUpAfter || now != epoch {

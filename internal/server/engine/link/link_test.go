@@ -53,6 +53,26 @@ func TestAFrozenPeerIsSuspectedOnTime(t *testing.T) {
 	}
 }
 
+func TestHeartbeatsThatAreOnTimeEarnPatienceOnlyWhileTheyAreAllThatComes(t *testing.T) {
+	const heartbeat, longestGap = 10 * time.Millisecond, 15 * time.Millisecond
+	for busyFor, extra := range map[time.Duration]time.Duration{0: heartbeat, 20 * parttest.Step: 0} {
+		r, peer, _ := withNeighbours(t)
+		suspicions := countSuspicions(r)
+		peer.Flags = frame.Brisk
+		for range 200 {
+			peer.Silent = true
+			r.Pass(longestGap - parttest.Step)
+			peer.Silent = false
+			r.Pass(parttest.Step)
+		}
+		r.Pass(busyFor)
+		peer.Silent = true
+		if took := r.Until("it is suspected", func() bool { return peer.Suspect }); took != r.Limits.Suspicion+extra || *suspicions != 1 {
+			t.Errorf("after a busy spell of %v it is suspected in %v, and was so %d times", busyFor, took, *suspicions)
+		}
+	}
+}
+
 func TestOneMessageMakesALinkOfASmallClusterBrisk(t *testing.T) {
 	r, peer, _ := withNeighbours(t)
 	r.Links.Send(peer.Peer, 0, 0, &msg.Who{})

@@ -20,8 +20,21 @@ const (
 	listeningLasts = 2 * timing.IdleTick
 )
 
+// haste is how much sooner than brisk heartbeats a link's frames follow each other, over about the last hasteFrames.
+type haste time.Duration
+
+const hasteFrames = 8
+
+func (h *haste) note(gap time.Duration) { *h += (haste(max(briskHeartbeat-gap, 0)) - *h) / hasteFrames }
+
+// usualGap returns that between frames, in whole ticks.
+func (h *haste) usualGap() time.Duration {
+	return (briskHeartbeat - time.Duration(*h)).Round(timing.BusyTick)
+}
+
 type heartbeats struct {
-	sentAt time.Duration
+	sentAt   time.Duration
+	ownHaste haste
 	// listensUntil is set while the peer wants heartbeats.
 	listensUntil time.Duration
 	// briskUntil is when heartbeats slow down again.
@@ -41,6 +54,7 @@ func (d *Detector) Write(to *quorum.Peer, prefix *frame.Prefix, hasMessages bool
 		d.rouse(c)
 		d.extendBriskSpell(c)
 	}
+	c.ownHaste.note(now - c.sentAt)
 	c.sentAt = now
 	d.ask(c)
 	prefix.Flags |= d.sendProbe(c)
@@ -79,6 +93,9 @@ func (d *Detector) HeartbeatDue(p *quorum.Peer) bool {
 	// If the last frame said that the next would follow soon, it must, even if the brisk spell has ended since.
 	if c.sentAt < c.briskUntil {
 		d.clock.TickBy(now + timing.BusyTick)
+		if c.ownHaste.usualGap() == 0 { // The peer is used to more frames, and so has less patience.
+			return now-c.sentAt >= timing.BusyTick
+		}
 		return now-c.sentAt >= briskHeartbeat
 	}
 	return d.inTouch(p) && now-c.sentAt >= heartbeatAfter && (d.Slack(p) == 0 || d.clock.BeatSince(c.sentAt))
