@@ -67,6 +67,25 @@ func TestAFailoverOfIdleSlotsSendsNoHeaders(t *testing.T) {
 	})
 }
 
+func TestAThawedNodeIsToldOfItsSlotsInSmallFrames(t *testing.T) {
+	const slots = 1800
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, []int{1} }, func(w *world) {
+		thawed := w.running()[2]
+		thawed.paused = true
+		w.runFor(3 * time.Second)
+		mostInFrame := 0
+		w.net.tap = func(_ *end, frame []byte) bool {
+			mostInFrame = max(mostInFrame, countMessages(frame, msg.KindOwns))
+			return false
+		}
+		thawed.resume()
+		w.runFor(time.Second)
+		if w.net.tap = nil; mostInFrame == 0 || mostInFrame > slots/10 {
+			t.Errorf("one frame announced %d slots", mostInFrame)
+		}
+	})
+}
+
 func TestAFrozenOwnerIsNotSweptInEverySlotThatItLoses(t *testing.T) {
 	const slots = 900
 	tellWith(t, 3, 0, func(p *profile) { p.slots = slots }, func(w *world) {

@@ -118,6 +118,9 @@ func (n *Node) slotsOf(picks func(*Crew) bool) iter.Seq[*Slot] { return n.walk(n
 // Owned returns the slots whose promise this node holds, as their leader or their candidate.
 func (n *Node) Owned() keyslot.Set { return n.gather(ownedBy(n.self)) }
 
+// LedWith returns those of them of which a peer is a member.
+func (n *Node) LedWith(p *quorum.Peer) keyslot.Set { return n.gather(n.ledWith(p)) }
+
 func (n *Node) gather(picks func(*Crew) bool) (slots keyslot.Set) {
 	for _, c := range n.crews.byKey {
 		if picks(c) {

@@ -34,7 +34,7 @@ func newRig(t *testing.T) *rig {
 	}
 	r.OnLinkEvent = func(e liveness.Event) {
 		if e.Kind == liveness.Regained {
-			r.RetryAll()
+			r.PeerRegained(e.Peer)
 		} else {
 			r.Rerank()
 		}
@@ -169,6 +169,32 @@ func TestNoCampaignStartsUntilAMajorityIsHeard(t *testing.T) {
 	r.Connect(4)
 	if wait := r.untilCampaign(s); wait > atOnce || r.Hopeless(s) {
 		t.Errorf("with a majority it campaigns after %v; the slot is hopeless: %t", wait, r.Hopeless(s))
+	}
+}
+
+func TestAFormerOwnerWaitsWhileAReturningPeerAnnouncesSlots(t *testing.T) {
+	r := newRig(t)
+	for id := quorum.NodeID(2); id <= 4; id++ {
+		r.Disconnect(r.peers[id])
+	}
+	var slots []*paxos.Slot
+	for id := range uint16(10) {
+		slots = append(slots, r.Found(id, members...))
+		r.Handle(&paxos.Event{Kind: paxos.Serving, Slot: slots[id]})
+		r.Handle(&paxos.Event{Kind: paxos.Vacated, Slot: slots[id], Former: 1, Reason: paxos.NoQuorum})
+	}
+	r.Pass(time.Second)
+	back, unclaimed := r.Connect(4), slots[0]
+	for _, s := range slots[1:] {
+		if r.Pass(rankStep / 2); unclaimed.Campaigning() {
+			t.Fatalf("it campaigns before the peer has announced slot %d", s.ID())
+		}
+		if err := r.Node.Step(back.Peer, msg.Envelope{Slot: s.ID(), Epoch: 9}, &msg.Owns{Owner: back.ID}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if wait := r.untilCampaign(unclaimed); wait > rankStep+atOnce {
+		t.Errorf("it campaigns %v after the last announcement", wait)
 	}
 }
 
