@@ -250,6 +250,18 @@ func TestAReturningMemberIsCaughtUpFirstWhereItShouldBeTheOwner(t *testing.T) {
 	})
 }
 
+func TestAnOwnerFirstMovesTheSlotsThatItWillGiveAway(t *testing.T) {
+	const slots, given = 300, 20
+	tellOfOneOwner(t, slots, func(w *world, n []*process) {
+		w.placeAtOnce(slices.Concat(
+			slices.Repeat(placement{{n[0].id, n[1].id, n[3].id}}, slots-given), slices.Repeat(placement{{n[3].id, n[0].id, n[1].id}}, given)))
+		w.runUntil(10*time.Second, time.Millisecond, func() bool { return n[3].seen[slots-1].trusted })
+		if !n[3].seen[slots-1].trusted || n[3].seen[slots/2].trusted {
+			t.Error("the newcomer's own slots have waited behind the others")
+		}
+	}, 1)
+}
+
 func TestFullCoresCatchUpTheBusiestSlotFirstAndAllInTheEnd(t *testing.T) {
 	const slots, hot = 300, 200
 	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, []int{1} }, func(w *world) {

@@ -454,6 +454,8 @@ var ofMoves = []heuristic{
 		instead("engine/rebalance/moves.go", "limit-m.open", "limit")),
 	missed("few newcomers are filled at a time", sim, "TestAnOwnerFillsFewNewcomersAtATimeAndLeavesTheOthersInPeace",
 		always("engine/rebalance/moves.go", "others == 0")),
+	missed("slots that are given away move first", sim, "TestAnOwnerFirstMovesTheSlotsThatItWillGiveAway",
+		instead("engine/rebalance/convoy.go", "keyslot.Count + int(s.ID())", "int(s.ID())")),
 	missed("future members are told once", sim, "TestAnOwnerFillsFewNewcomersAtATimeAndLeavesTheOthersInPeace",
 		never("engine/rebalance/course.go", "t.signposted == b.sumOfLinks(strangers, false)")),
 	missed("a future member wakes the owner's link", sim, "TestASlotIsFoundThroughFutureMembersWhoseLinksAreAtRest",

@@ -19,8 +19,8 @@ const (
 
 // convoy is the waiting slots of one course. The first speaks for all.
 type convoy struct {
-	// from is the slot with which it began. Convoys take turns in that order.
-	from              uint16
+	// Convoys take turns by their rank.
+	rank              int
 	crew              *paxos.Crew
 	wanted, newcomers []quorum.NodeID
 	// slots may have some that are no longer in convoys.waiting.
@@ -32,15 +32,24 @@ type convoys struct {
 	waiting keyslot.Set
 }
 
-func (cs *convoys) add(s *paxos.Slot, c *course) {
+// rankOf puts first the slots that their owner will give away. Each move adds to its work until then, and
+// only those take some off it. Otherwise the slots go in order.
+func (b *Balancer) rankOf(s *paxos.Slot) int {
+	if slices.Index(b.courseOf(s).wanted, b.Links.Self().ID) == 0 {
+		return keyslot.Count + int(s.ID())
+	}
+	return int(s.ID())
+}
+
+func (cs *convoys) add(s *paxos.Slot, c *course, rank int) {
 	fits := func(v *convoy) bool { return v.crew == c.crew && slices.Equal(v.wanted, c.wanted) }
 	i := len(cs.list) - 1
 	for i >= 0 && !fits(cs.list[i]) {
 		i--
 	}
 	if i < 0 {
-		i, _ = slices.BinarySearchFunc(cs.list, s.ID(), func(v *convoy, id uint16) int { return cmp.Compare(v.from, id) })
-		cs.list = slices.Insert(cs.list, i, &convoy{from: s.ID(), crew: c.crew, wanted: c.wanted, newcomers: slices.Clone(c.newcomers)})
+		i, _ = slices.BinarySearchFunc(cs.list, rank, func(v *convoy, rank int) int { return cmp.Compare(v.rank, rank) })
+		cs.list = slices.Insert(cs.list, i, &convoy{rank: rank, crew: c.crew, wanted: c.wanted, newcomers: slices.Clone(c.newcomers)})
 	}
 	cs.list[i].slots = append(cs.list[i].slots, s)
 	cs.waiting.Add(s.ID())

@@ -174,7 +174,7 @@ func (b *Balancer) markMisplaced(most int) {
 		case s.Leader().Moving():
 			b.redirect(s)
 		default:
-			b.toMove.add(s, b.courseOf(s))
+			b.toMove.add(s, b.courseOf(s), b.rankOf(s))
 		}
 	}
 }
