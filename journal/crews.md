@@ -103,6 +103,6 @@ Links that should have stayed at rest ended after 2 s: the last heartbeat of a s
 ## Left
 
 - A winner made a catch-up job also for a member that had matched. [It no longer does](fleet.md#a-takeover), and a lost first sweep is now like a lost accept.
-- A peer's loss and return still visit each slot that this node owns with it, in one step, and the return announces each. A crew could keep that, and a leader look when it is next used.
+- A peer's loss and return still visit each slot that this node owns with it, in one step, and the return announces each. A crew could keep that, and a leader look when it is next used. The return [now takes many steps](thaw.md#with-datagrams).
 - A slot whose copies differ takes the survey's round trip. Its patches could come with the promise.
 - `Limits.CatchUps` and `Limits.Moves` stay. Credit ends after four round trips, and those bound work that lasts longer.

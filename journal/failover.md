@@ -186,3 +186,27 @@ and the duels that I had seen had another cause ([data-centres.md](data-centres.
 On those machines an idle write takes 7 ms, and the longest wait at 280,000 a second was 130 to 230 ms after a kill and 150 to 240 after a freeze (146 and 258 with 8df9e75). So none of this made it shorter there.
 Suspicion came at 30 ms, as intended. Each of a hot slot's six steps then took 7 to 10 ms, where the round trip at rest is 2: the 800 takeovers of each survivor fill its engine's thread, and the links' pacing
 adds 3 ms. With pacing off, one run had 116 ms. I first read the trace as late suspicion, and nearly lowered the allowance for pauses; the machines' clocks differed by 22 ms.
+
+## A true 20 ms
+
+[The earlier trial](#when-to-suspect) lowered only the floor. Patience was also twice the longest recent gap between frames, and the 10 to 15 ms between two ordinary heartbeats counted as one.
+These figures are from `bench peak` on a quiet 32-core machine, with a throwaway build that counted events in each millisecond.
+
+| ms from the freeze of two nodes | Before | After |
+|---|---|---|
+| The last of three survivors suspects both | 38, 32, 31 | 24, 24, 24 |
+| All 6,553 slots serve, in one run each | 50 to 60 | 40 to 45 |
+| The longest wait inside a survivor, in those | 79 | 38 |
+| Calls that waited there for over 9 ms, in the first 120 ms | 17,900 | 8,300 |
+
+No run had a takeover beyond the two moves of those slots. The rule took three tries:
+
+| Patience | What happened |
+|---|---|
+| 20 ms, and twice what a gap had beyond 15. The table has this | The simulator also draws a floor of 5 ms. No gap then taught anything, and 15 seeds never settled |
+| The longest gap, and once more what it had beyond a heartbeat | A link with only heartbeats had 5 ms of margin. Stories whose delay steps up by 10 ms began with a false failover |
+| **That, counted from the link's usual gap.** A sender whose frames have been dense sends its next heartbeats after 5 ms | A busy link has 20 ms and a quiet one 30, as before. Both have a margin of 10 ms |
+
+**The longest wait stayed at 130 to 150 ms, and was the client's.** Its repeat of a hot slot's call went to any member, so one time in four to the zone's other node. By then its wait had grown, and was doubled. A repeat now goes to another zone.
+
+The story of an owner that loses 2% of its packets allows 2 s for its benching. Over 150 seeds that took 1.16 s on average before and 1.15 after, with two and three seeds over the limit. So any change of timing may fail one of its 24.

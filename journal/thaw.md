@@ -124,6 +124,35 @@ A refill of 9 million keys beside 360,000 operations a second had one second wit
 
 On three small nodes, neither of the last two made a difference that showed above the noise. They are for the peak, and a trial of each at full size met up to 45% of steal.
 
+## With datagrams
+
+Datagrams left the cores of a survivor a fifth idle, and its one driver full. For six seconds after a thaw the p99 was then 12 to 62 ms.
+
+`BenchmarkSilentZone` has five engines with the peak's registers and writes, and gives each phase's CPU time and allocations, which other programs hardly change. The rest is from `bench peak` on a quiet 32-core machine, with a throwaway build that counted events in each millisecond.
+
+| Cause | Change | By itself |
+|---|---|---|
+| A catch-up listed the keys that it would push. That was 43 MB of garbage for each survivor, and nearly every stall came with a collection | It pushes them as it walks | The survivors allocate 40 to 50 MB a second during a catch-up, where it was 85 to 119. They do 40 without one. That is with the next change, which explains a third of it |
+| Catch-ups got what four cores had to spare, and one driver did it. Its rounds grew from 0.3 ms to 0.9, and it went wide | They get what one core has to spare | See below |
+| A peer's return announced 5,500 slots and queued as many catch-ups, in one step of up to 13 ms | A step takes 128 | A survivor's longest step in the thaw's first 100 ms is 1.7 to 2.8 ms in the benchmark, as in any other phase |
+
+The three were first run together with [a shorter suspicion](failover.md#a-true-20-ms), and with a fixed 15% of one core for catch-ups. The builds alternated, for 24 s each.
+
+| | Before | After |
+|---|---|---|
+| The worst class's p99, ms | 20, 21, 49 | 16, 16, 19 |
+| The worst second's p99 from the thaw on | 29, 23, 62 | 12, 39, 22 |
+| Thousands of calls that waited over 9 ms in a survivor, in the 6 s after the thaw | 192, 275 | 61, 75 |
+| Seconds until all are caught up | 6 | About 12 |
+
+**The driver's own busy time is no guide.** It was 75 to 90% at 90,000 calls a second and at 150,000, and 45% on a node that only followed, since shorter rounds come more often. So the driver is taken to have as much to spare as the average core.
+The assured share likewise grows for one core, unless requests queue.
+
+**Announcing slowly has a price.** A thawed node is first in rank for its former slots, and asked for 17,000 pre-votes before it had been told of their owners. Those slots now wait until no announcement has come for 20 ms, unless a request awaits them.
+Holding back every idle slot so also delayed the founding of a cluster, for nothing.
+
+A peer's loss still visits each slot in one step. That takes 3 to 5 ms for two peers, twice in a freeze, and made about 700 calls late.
+
 ## Left
 
 The freeze costs about 70 ms of the survivors' time, which they make up at a twentieth of their rate. That, and the seconds in which slots go back, set the number now.
