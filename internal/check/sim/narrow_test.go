@@ -211,6 +211,10 @@ func TestAPathThatHasGrownLongerIsNoBacklog(t *testing.T) {
 		if !w.runUntil(15*time.Second, 10*time.Millisecond, func() bool { return owned(n[1]) == slots }) {
 			w.failf("%d of %d slots were handed over", owned(n[1]), slots)
 		}
+		// The owner must serve at this distance. The last reads go through any node, and two such trips may miss their deadline.
+		w.runFor(time.Second)
+		w.expect(history.OK, w.askOfEach(n[1], w.keys, read)...)
+		w.setRoundTrip(2 * time.Millisecond)
 	})
 }
 
