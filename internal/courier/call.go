@@ -318,11 +318,10 @@ func (c *Courier) begin(call *Call, p *peer, now time.Duration) letter {
 			p, a.toOwner = c.goRound(call.Slot, p, now)
 		}
 	}
-	var awaited time.Duration
-	if call.sent > 0 && !call.owed {
-		awaited = now - call.attempts[0].sentAt
+	a.note = c.sender.Note(p.place, now)
+	if first := &call.attempts[0]; call.sent > 0 && !call.owed {
+		a.note = c.sender.RepeatNote(first.peer.place, now-first.sentAt)
 	}
-	a.note = c.sender.Note(p.place, awaited, now)
 	call.sent++
 	call.Node, call.owed, call.again, call.nextAt = p.name, false, nil, now+c.patience(call.unanswered)
 	a.call, a.peer = call, p

@@ -80,7 +80,7 @@ func sealedReply(key *Key, request Nonce, r *Reply, room int) []byte {
 func TestARequestAndItsReplyArriveWhole(t *testing.T) {
 	k, ticket := newPair(t)
 	command, body := []byte("*1\r\n$6\r\nsecret\r\n"), []byte("+hidden\r\n")
-	note := Note{Shed: 200, Awaited: 300 * time.Millisecond}
+	note := Note{Shed: 200, Awaited: 300 * time.Millisecond, Node: 1 << 30, Zone: 7}
 	packet, nonce := ticket.AppendRequest([]byte("before"), someStamp, note, command, UsualSize)
 	packet = packet[len("before"):]
 	if len(packet) != UsualSize || bytes.Contains(packet, []byte("secret")) {

@@ -15,7 +15,7 @@ const (
 	requestLengthAt = requestNonceAt + nonceSize
 	requestHead     = requestLengthAt + 2
 	requestOverhead = requestHead + stampSize + noteSize + tagSize
-	noteSize        = 3
+	noteSize        = 11
 )
 
 // Note is what a request tells a busy node of its sender. Like a hint it is advice, and a wrong one harms only that sender's user.
@@ -24,14 +24,25 @@ type Note struct {
 	Shed uint8
 	// Awaited is zero, unless earlier attempts of the call have been unanswered for so long. It travels in whole milliseconds.
 	Awaited time.Duration
+	// Node and Zone then say where the first of them went.
+	Node, Zone Name
 }
 
 func (n Note) append(dst []byte) []byte {
-	return binary.LittleEndian.AppendUint16(append(dst, n.Shed), uint16(min(n.Awaited.Milliseconds(), math.MaxUint16)))
+	dst = binary.LittleEndian.AppendUint16(append(dst, n.Shed), uint16(min(n.Awaited.Milliseconds(), math.MaxUint16)))
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, uint32(n.Node)), uint32(n.Zone))
 }
 
 func readNote(b []byte) Note {
-	return Note{Shed: b[0], Awaited: time.Duration(binary.LittleEndian.Uint16(b[1:])) * time.Millisecond}
+	return Note{
+		Shed: b[0], Awaited: time.Duration(binary.LittleEndian.Uint16(b[1:])) * time.Millisecond,
+		Node: Name(binary.LittleEndian.Uint32(b[3:])), Zone: Name(binary.LittleEndian.Uint32(b[7:])),
+	}
+}
+
+// WentAway reports whether the call's first attempt went to one of those nodes or zones.
+func (n Note) WentAway(away [MaxAway]Name) bool {
+	return slices.ContainsFunc(away[:], func(name Name) bool { return name != 0 && (name == n.Node || name == n.Zone) })
 }
 
 // AppendRequest appends a packet with one command in RESP, of up to MaxCommand bytes, and pads it to size if it is shorter.

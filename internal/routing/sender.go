@@ -187,12 +187,19 @@ func (c *contact) shedAt(now time.Duration) uint8 {
 // Busy reports whether a node has lately asked for fewer calls. It has no time to forward another's.
 func (s *Sender) Busy(node int, now time.Duration) bool { return s.nodes[node].shedAt(now) > 0 }
 
-// Note returns that for an attempt. If it goes beside unanswered ones, the first of them has been awaited for so long.
-func (s *Sender) Note(node int, awaited, now time.Duration) datagram.Note {
-	if awaited > 0 { // It stands for no calls that were held back.
-		return datagram.Note{Awaited: awaited}
-	}
+// Note returns that for an attempt which goes beside no other.
+func (s *Sender) Note(node int, now time.Duration) datagram.Note {
 	return datagram.Note{Shed: s.nodes[node].shedAt(now)}
+}
+
+// RepeatNote returns that for one which goes beside unanswered ones. The first of those went to a node, which may
+// since have left the table, and has been awaited for so long.
+func (s *Sender) RepeatNote(first int, awaited time.Duration) datagram.Note {
+	if first < 0 || first >= len(s.nodes) {
+		return datagram.Note{}
+	}
+	node := &s.index.Nodes[first]
+	return datagram.Note{Awaited: awaited, Node: datagram.NodeName(node.Addr), Zone: datagram.ZoneName(node.Zone)}
 }
 
 // Wait returns how long to await an attempt before the next goes beside it, given how many of the call's have gone unanswered.

@@ -154,9 +154,19 @@ func TestANodesWishForFewerCallsLapses(t *testing.T) {
 	if now, other, later := count(1, start), count(2, start), count(1, start+shedLasts); now < 4500 || now > 5500 || other+later > 0 {
 		t.Errorf("of 10,000 calls it sheds %d at once, %d to another node, and %d later", now, other, later)
 	}
-	notes := [3]datagram.Note{s.Note(1, 0, start), s.Note(1, 10*ms, start), s.Note(1, 0, start+shedLasts)}
-	if notes != [3]datagram.Note{{Shed: 128}, {Awaited: 10 * ms}, {}} {
-		t.Errorf("a call, its repeat and a later call say %+v", notes)
+	notes := [3]datagram.Note{s.Note(1, start), s.RepeatNote(-1, 10*ms), s.Note(1, start+shedLasts)}
+	if notes != [3]datagram.Note{{Shed: 128}, {}, {}} {
+		t.Errorf("a call, the repeat of one to a node that has left, and a later call say %+v", notes)
+	}
+}
+
+func TestARepeatNamesTheNodeAndZoneThatWereTriedFirst(t *testing.T) {
+	s := newSender()
+	note, first := s.RepeatNote(1, 10*ms), s.Index().Nodes[1]
+	for name, want := range map[datagram.Name]bool{datagram.NodeName(first.Addr): true, datagram.ZoneName(first.Zone): true, datagram.NodeName("other"): false} {
+		if note.Awaited != 10*ms || note.WentAway([datagram.MaxAway]datagram.Name{name}) != want {
+			t.Errorf("%+v, when %v is away", note, name)
+		}
 	}
 }
 

@@ -100,12 +100,17 @@ func (w *datagramWorker) openPacket(keyring *datagram.Keyring, packet *poll.Pack
 	case verdict == datagram.Stale:
 		w.counters.Datagrams.Restamped++
 		w.reply(c, datagram.Restamp, nil)
-	case w.admission.IsHasty(a.standing, r.Note.Awaited, packet.Waited):
+	case w.isHasty(a, r.Note, packet.Waited):
 		w.counters.Datagrams.Hasty++
 		w.calls.give(&c.call)
 	default:
 		w.execute(a, c, packet.Waited)
 	}
+}
+
+// isHasty spares the repeat of a call that went to a node which is away, since no other attempt of it will be answered.
+func (w *datagramWorker) isHasty(a *loneAsker, note datagram.Note, waited time.Duration) bool {
+	return w.admission.IsHasty(a.standing, note.Awaited, waited) && !note.WentAway(w.port.server.guide.Advice(w.now).Away)
 }
 
 // askerOf returns nil for a login that is not valid now.

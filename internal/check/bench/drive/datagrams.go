@@ -70,6 +70,8 @@ type posting struct {
 	// latest is its last attempt. Impatient clients count from triedAt.
 	latest  flight
 	triedAt time.Duration
+	// triedFirst is the node to which it went then.
+	triedFirst int
 }
 
 // timer is void once the task's has moved on.
@@ -124,19 +126,19 @@ func (l *loop) post(t *task) {
 	if avoid == noNode {
 		node = l.detour(t, node)
 	}
-	t.triedAt = l.now
-	l.postTo(t, node, 0)
+	t.triedAt, t.triedFirst = l.now, node
+	l.postTo(t, node, sender.Note(node, l.now))
 }
 
-// postTo sends one packet, and sets the task's timer. awaited is as for Sender.Note.
-func (l *loop) postTo(t *task, node int, awaited time.Duration) {
+// postTo sends one packet, and sets the task's timer.
+func (l *loop) postTo(t *task, node int, note datagram.Note) {
 	c, d := t.client, l.datagrams
 	l.fix(t)
 	if d.command = l.source.Append(d.command[:0], &t.op, t.id); len(d.command) > datagram.MaxCommand {
 		l.fallBack(t)
 		return
 	}
-	stamp, note := c.sender.Stamp(node, l.now), c.sender.Note(node, awaited, l.now)
+	stamp := c.sender.Stamp(node, l.now)
 	t.latest = flight{task: t, routes: c.routes, node: node, sent: l.now, unstamped: stamp.Run == 0}
 	d.packet, t.latest.nonce = c.ticket.AppendRequest(d.packet[:0], stamp, note, d.command, max(t.size, datagram.UsualSize))
 	c.flights = append(c.flights, t.latest)
@@ -204,7 +206,7 @@ func (l *loop) repeat(t *task) {
 	}
 	if node := l.pick(c, t.op.Slot, avoid); node != noNode && c.budget.SpendHedge(l.age()) {
 		t.second.Resent++
-		l.postTo(t, node, l.now-t.triedAt)
+		l.postTo(t, node, c.sender.RepeatNote(t.triedFirst, l.now-t.triedAt))
 	} else {
 		l.setTimer(t)
 	}
@@ -279,7 +281,7 @@ func (l *loop) takeReply(f *flight, reply *datagram.Reply) {
 		}
 		if t.restamps++; t.restamps <= mostRestamps && f.routes == t.client.routes {
 			t.second.Restamped++
-			l.postTo(t, f.node, 0)
+			l.postTo(t, f.node, t.client.sender.Note(f.node, l.now))
 		}
 	case datagram.TooLong:
 		if t.size = reply.Needs; t.size > datagram.MaxSize {
