@@ -8,31 +8,32 @@ type pass struct {
 	slot        int
 	position    Position
 	annex, leaf int
-	// looked and moved are the work of the present step.
-	looked, moved int
+	// looked and moved are the work of the present step, and allowed is its limit.
+	looked, moved, allowed int
 }
 
 // The work of a step is counted in bytes copied.
 const (
-	// stepWork takes about a quarter of a millisecond.
+	// stepWork takes about half a millisecond.
 	stepWork = 1 << 20
 	lookWork = 16
 	missWork = 512
 )
 
-// Compact takes a short step toward giving back the memory that removals have left
-// unused, and reports whether it should be called again soon. It costs next to nothing
+// Compact takes a short step, or one of so many shares of it, toward giving back the memory that removals
+// have left unused, and reports whether it should be called again soon. It costs next to nothing
 // while little is unused. It moves records, sets of parts and their data, so no Record,
 // Place, Parts or data of a part is valid after it.
-func (t *Table) Compact() (more bool) {
+func (t *Table) Compact(shares int) (more bool) {
 	p := &t.pass
 	if !p.underWay && !t.arena.BeginCompaction() {
 		return false
 	}
 	p.underWay, p.looked, p.moved = true, 0, 0
+	p.allowed = stepWork / shares
 	for ; p.slot < len(t.slots) || p.annex < len(t.annexes); p.looked += missWork {
 		switch {
-		case p.looked+p.moved >= stepWork:
+		case p.looked+p.moved >= p.allowed:
 			return true
 		case p.slot < len(t.slots):
 			t.compactSlot(t.slots[p.slot])
@@ -128,7 +129,7 @@ func (t *Table) moveLeaf(l leaf, of *annex) (done bool) {
 		if !t.arena.Leaving(e.cell) {
 			continue
 		}
-		if t.pass.moved >= stepWork {
+		if t.pass.moved >= t.pass.allowed {
 			return false
 		}
 		shared := of.sharing(*e)

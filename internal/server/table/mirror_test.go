@@ -14,7 +14,7 @@ func TestAMirrorOutlastsChangesDraftsAndCompactions(t *testing.T) {
 	}
 	expectFirstState := func(parts func() *Parts) {
 		t.Helper()
-		for table.Compact() {
+		for table.Compact(1) {
 		}
 		for seq := range uint64(count) {
 			if data, _ := parts().Get(leaf(seq).ID); !bytes.Equal(data, leaf(seq).Data) {

@@ -69,7 +69,7 @@ func TestPartsAndDraftsMatchMaps(t *testing.T) {
 			adds, drops = 2, 40
 		}
 		s.Put(held.change(random, adds, drops), When{})
-		s.table.Compact()
+		s.table.Compact(1 + step%16)
 		switch choice := random.IntN(20); {
 		case choice == 0:
 			s.ForkDraft(key)
@@ -136,7 +136,7 @@ func TestManySmallSetsAreOutOfTheCollectorsSightAndCompact(t *testing.T) {
 		}
 	}
 	full := s.table.Memory().Held
-	for s.table.Compact() {
+	for s.table.Compact(1) {
 		continue
 	}
 	if held := s.table.Memory().Held; held > full/2 {

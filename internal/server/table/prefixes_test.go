@@ -68,7 +68,7 @@ func TestPrefixesAddUp(t *testing.T) {
 				s.Clear()
 			case roll < 20:
 				m.dropTombstones()
-				m.table.Compact()
+				m.table.Compact(1)
 			case roll < 30:
 				aside.Propose(&Change{Key: key, Head: []byte("a copy")}, When{})
 			case roll < 70:

@@ -135,11 +135,11 @@ func TestTableGrowsAndShrinks(t *testing.T) {
 			m.dropTombstones()
 		}
 		if step%100 == 0 {
-			m.table.Compact()
+			m.table.Compact(1)
 		}
 	}
 	m.dropTombstones()
-	for m.table.Compact() {
+	for m.table.Compact(1) {
 	}
 	m.check()
 	if now := m.table.Memory(); full.Mapped < 16<<20 || now.Held > now.Used+now.Used/4+4<<20 {
@@ -148,7 +148,7 @@ func TestTableGrowsAndShrinks(t *testing.T) {
 	for _, s := range m.slots {
 		s.Clear()
 	}
-	for m.table.Compact() {
+	for m.table.Compact(1) {
 	}
 	if now := m.table.Memory(); now != (Memory{}) || len(m.table.slots) > 0 {
 		t.Errorf("an empty table takes %+v", now)
@@ -170,7 +170,7 @@ func TestMovedSlotsGoOn(t *testing.T) {
 	m.check()
 	for number := range 9000 {
 		m.write(number, number%4 != 0)
-		m.table.Compact()
+		m.table.Compact(1)
 	}
 	m.dropTombstones()
 	m.check()

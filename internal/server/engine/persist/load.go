@@ -78,7 +78,7 @@ func (l *loader) readGroup(r *wire.Reader) []paxos.Record {
 			}
 		}
 	}
-	l.node.Table.Compact()
+	l.node.Table.Compact(1)
 	l.node.Table.Warm(l.targets)
 	return l.group[:count]
 }
