@@ -133,3 +133,20 @@ func TestLoneCallsWaitWithinTheLimitsOfTimeAndMemory(t *testing.T) {
 		t.Errorf("with little memory: %v; the other user: %v", load, light)
 	}
 }
+
+// A survivor is slowed by its takeovers just as the calls of the silent nodes come to it.
+func TestAFailoverIsNotTakenForAFlood(t *testing.T) {
+	for _, slowFor := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond} {
+		m, load, light := warmSwarms(swarm{clients: 60_000, hasty: true})
+		load.rate = capacity / 2
+		m.run(time.Second)
+		load.rate, m.rate = capacity*85/100, capacity/4
+		if m.run(slowFor); load.unsent+load.refused+load.dropped > 0 {
+			t.Errorf("while slow for %v: %v", slowFor, load)
+		}
+		m.rate = capacity
+		if m.run(2 * time.Second); !load.spared(slowFor+prompt) || !light.spared(slowFor+prompt) {
+			t.Errorf("after %v: %v; the other user: %v", slowFor, load, light)
+		}
+	}
+}

@@ -56,16 +56,6 @@ func (t *throttle) shed(waiting int64) uint32 {
 	return uint32(min(256*(1-allowed/t.wanted), 255))
 }
 
-// isSwamped reports whether the user's lone calls are hopeless, or will be within maxWait. A flood must be told early, since to read it takes the node's time.
-func (u *User) isSwamped(elapsed time.Duration, p *pacer) bool {
-	l, waiting := &u.load.lone, float64(u.lone.waiting.Load())
-	// The means lag behind a burst that is over, and behind a load that has just begun.
-	wanted := min(u.lone.throttle.wanted, l.wanted/elapsed.Seconds())
-	served := max(u.lone.throttle.served, float64(l.finished)/elapsed.Seconds())
-	soon := waiting + (wanted-served)*p.maxWait.Seconds()
-	return l.overflowed || p.crowded && waiting > 0 && soon > served*p.maxWait.Seconds()
-}
-
 // setLoneTerms follows a sample.
 func (u *User) setLoneTerms() {
 	l, t, waiting := &u.lone, &u.lone.throttle, u.lone.waiting.Load()

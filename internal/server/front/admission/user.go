@@ -127,7 +127,7 @@ func (u *User) measure(elapsed time.Duration, p *pacer) (overloaded bool) {
 	}
 	u.best = max(u.rate, u.best*float64(bestMemory)/float64(bestMemory+Interval))
 	u.noteBacklog(float64(l.inFlight+l.held)+l.unread/float64(elapsed), p)
-	if overloaded = u.isHopeless(p) || u.isSwamped(elapsed, p); overloaded {
+	if overloaded = u.isHopeless(p) || l.lone.overflowed; overloaded {
 		u.refuseFor, u.contentFor = refusalSpell, 0
 	}
 	if l.withinLevel > 0 {
