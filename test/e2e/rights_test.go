@@ -222,7 +222,7 @@ var checks = map[string]func(p *prober, commands string) (fault string){
 
 // isSteady is false if the reply differs from call to call, or from slot to slot, whatever the key holds.
 func isSteady(commands string) bool {
-	unsteady := []string{"reg.floor", "keyslot", "hello", "time;", "info", "client id", "slowlog", "regrid status"}
+	unsteady := []string{"reg.floor", "keyslot", "hello", "time;", "info", "client id", "client ticket", "slowlog", "regrid status"}
 	return !slices.ContainsFunc(unsteady, func(words string) bool { return strings.Contains(" "+commands+";", " "+words) })
 }
 
