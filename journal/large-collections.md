@@ -63,3 +63,36 @@ None failed, and no answer was wrong. **The aim is missed: 100,000 is about all 
 
 In `BenchmarkPromo`, a rider took 6.4 and 5.7 µs at first. With each shelf's first prefix kept beside it, a guess within the shelf and a prefetch of the leaf, it took 5.8 and 5.4. With a list of where the table's runs of parts begin, 5.6 and 4.6.
 The next step is to overlap the misses of several operations, but the member is hidden in a script's arguments.
+
+## Why release 7 was slower
+
+In turn on one machine, release 7 had a p99 of 74, 34 and 19 ms, and release 6 of 21, 8.4 and 8.4. No one change made it twice as slow. The owner is nearly full, so a few percent are enough.
+Both releases ran at the same time on the same four cores, with release 6's generator, at 15,000 riders a second under `perf`. These are ms of CPU in that one run:
+
+| | Release 6 | Release 7 | Why |
+|---|--:|--:|---|
+| Running the operations | 1,263 | 1,458 | 78 of the difference is the hash of a command's meaning, which took the script's SHA-1 for each rider. The rest lies all over the script, and may be noise |
+| Parsing them | 242 | 304 | 45 is a check that looked the cluster's version up in a map, six times |
+
+A compiled script now keeps its SHA-1, and the formats are an array. In the engines' `BenchmarkPromo`, run at the same time on one CPU, the code before these changes took 1.02 of release 6's.
+With the SHA-1 kept and [the pages and lanes mended](long-steps.md) it took 0.95 of that. The row was not run again at full size.
+
+**What gained nothing:** a search for a part that reads one run of the set, and not the first entries of two (1.03). The time is in the first touch of a run, wherever that falls.
+
+## Appending to a large set
+
+A rider still costs 1,725 bytes to peers and 2,833 to disks. Of about 9 µs at the owner on a busy machine, finding the leaf takes 1.9, copying it 0.8 and sealing 1.8. Each member takes 2.3.
+A spike in which riders merely came in the order of their hashes admitted 1.37 to 1.53 times as many. **None of these was built:**
+
+| Option | Verdict |
+|---|---|
+| Gather new members in a few parts, and merge them into the leaves later | They are random, so a merge still rewrites a leaf for each, unless a large part of the set is waiting. A quarter would save half. |
+| Keep changed leaves at the owner, ship only the members, and write the leaves in turn | Cursors and exports stay as they are. But the search stays too, and a new owner must replay up to half of the set. |
+| Send a leaf as an edit of the one that it replaces | It saves only the network's bytes, since a member must rebuild and store the leaf. |
+| **A tail in the order of arrival, with an index at the owner** | The one to build, as follows. It needs a new format, and makes a failover longer. |
+
+- Beyond some size a new member's key is a mark above all hashes, a serial number from the root, and its hash. Earlier members stay where they are, so nothing is converted, and no open cursor is spoiled.
+- The index maps a hash to serial numbers, and is only a hint: a find checks each in the leaves. An entry goes only when its member's removal is sealed. So an undo needs nothing, and the index lives and dies with the directory.
+- A scan goes through the hashes, and then through the serial numbers. A member that is there throughout never moves. But all cursors below 2^53 are taken by the hashes and their crowds, and those of `DumpPage` too, so both need a range cut out.
+- The index needs a secret hash, since anyone can make a crowd. It must grow in segments, and count toward the memory: about 16 bytes a member.
+- A new owner must read every member of the tail, and not only each leaf's first. For a million that is a guessed 35 ms more, and ten times that for 64 MiB of short members, so those should stay out of the tail.
