@@ -102,6 +102,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [datagram-client.md](datagram-client.md) | The Go client's datagrams, and how it tells blocked UDP from a silent node | |
 | [short-turns.md](short-turns.md) | A busy driver passes its results on in mid-round; no garbage for each packet | |
 | [datagrams.md](datagrams.md) | Lone calls as sealed datagrams, each taken at most once | |
+| [shedding.md](shedding.md) | Overload by datagram: a line for each user, the share to hold back, and hasty repeats | |
 | [datagrams-review.md](datagrams-review.md) | A review of their cryptography, and their fault runs | |
 
 ## Failover and the network
