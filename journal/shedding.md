@@ -74,6 +74,20 @@ Two more runs of the last, with 4% of steal, had 148 and 76, and 680 and 451.
 **Probes fed it too.** A client probed a node with 1,200 bytes whenever a call was late, and all members when it was late twice. A flood's 6 s had 620,000 probes and 34,000 repeats. A node must now owe a reply for 150 ms first.
 With hints in place, that alone took the probes of 3 s from 92,000 and 101,000 to 16,000 and 9,000, and the other user's p99 at the flood's start from 461 and 512 ms to 303 and 110. The later rule, by which a client probes before its next call, has about twice as many.
 
+## At full size
+
+`scripts/figures.sh -d 8 flood-creds` offers five nodes of one core four times their closed loop's rate, from 15,000 clients. Three runs each, in turn, on a machine that ran nothing else. No answer was wrong.
+
+| | Answered in time, thousands a second | Of the closed loop's | The other user's p99, ms | Its failures | Seconds after that were not normal |
+|---|---|---|---|---|---|
+| Before | 94, 160, 116 | 68%, 108%, 80% | Endless | 186, 226, 192 | 1, 1, 1 |
+| **Now** | 157, 169, 160 | 109%, 105%, 101% | 129, 79, 112 | 0, 0, 0 | 2, 2, 2 |
+
+**The other user misses 100 ms in two of three runs.** Its own warm-up also covers most of the flood's start. Recovery takes a second more than before, as hints lapse.
+The closed loop of 4,096 impatient callers was refused 27,000 to 54,000 times in each run before. Now it was not in two runs, and counted as an overload for a while in the third.
+
+In the worst run before, 5,746 slots were taken over, and one second had 30,000 answers. No run had a takeover afterwards. A node stands aside for refusing only if the others have room, so that rule was left alone, and calls that are held back count as refused for it.
+
 ## What is left
 
 - **The start of a flood.** On a node of one core the calm window holds over 100 ms of work, and the socket overflows until the hints have spread. For about 0.3 s another user's calls wait 200 to 500 ms.
