@@ -21,6 +21,8 @@ A call that finds no room waits in the node, parsed, behind its own user's. Each
 | Read until the socket is empty | With a node built to be slow, the first second of a flood had 583 answers. So no hint got out, and the other user waited 2.8 s |
 | **Read for half of the time at most**, and call a user overloaded once its backlog *will* pass 0.4 s | 19,000 answers, and 0.5 s. The two changes were not timed apart |
 
+The second of those was a mistake. In the full peak that forecast took a failover for a flood, and 1.8 and 4.8 million calls were held back in two runs. The model's stall had not shown that. All figures below were taken with the forecast.
+
 ## The share to hold back
 
 A small client hears from a node once in 0.1 to 0.6 s. A controller that raises and lowers the share by the queue would act on clients that have yet to hear its last step.
@@ -92,4 +94,6 @@ In the worst run before, 5,746 slots were taken over, and one second had 30,000 
 
 - **The start of a flood.** On a node of one core the calm window holds over 100 ms of work, and the socket overflows until the hints have spread. For about 0.3 s another user's calls wait 200 to 500 ms.
 - A hint lasts for up to a second after the load has fallen, since a client that holds back most calls hears little.
+- **All clients of one user hold back the same share.** Beside 40 busy ones, a client with 17 calls a second lost its leases, which over TCP it keeps. A hint of calls a second for each client would mend that, if requests also told their sender's rate.
+- Floods by TCP are as they were. With 3,000 connections for each core, a trace showed a node serving its capacity, but each socket waited 300 to 500 ms to be read. Reading the newest first has not been timed.
 - Shares hold at the node that a client talks to. A client that ignores hints costs the reading of its packets.
