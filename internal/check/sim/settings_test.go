@@ -18,7 +18,7 @@ func (w *world) growWithout(happen func(third *machine)) {
 	w.beginSettings()
 	first, _ := w.holders()
 	third := first[2].id
-	if happen(first[2]); w.isGone(third) {
+	if happen(first[2]); w.isGone(third) || !slices.Contains(w.placement[0], third) {
 		first = first[:2]
 	}
 	w.runFor(time.Second)
