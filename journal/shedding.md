@@ -94,6 +94,7 @@ In the worst run before, 5,746 slots were taken over, and one second had 30,000 
 
 - **The start of a flood.** On a node of one core the calm window holds over 100 ms of work, and the socket overflows until the hints have spread. For about 0.3 s another user's calls wait 200 to 500 ms.
 - A hint lasts for up to a second after the load has fallen, since a client that holds back most calls hears little.
-- **All clients of one user hold back the same share.** Beside 40 busy ones, a client with 17 calls a second lost its leases, which over TCP it keeps. A hint of calls a second for each client would mend that, if requests also told their sender's rate.
+- **A light client of the flooding user still shares its line.** Beside 40 busy clients, one with 17 calls a second lost all five of its leases, which over TCP it keeps. The node now counts each client's calls, and lets a light one send as many as the others.
+  It then lost two and three, probably at the flood's start, when its calls wait behind the whole backlog. With that count, a small flood had 83,000 and 72,000 answers a second, in turn with 69,000 and 96,000 without, on a crowded machine.
 - Floods by TCP are as they were. With 3,000 connections for each core, a trace showed a node serving its capacity, but each socket waited 300 to 500 ms to be read. Reading the newest first has not been timed.
 - Shares hold at the node that a client talks to. A client that ignores hints costs the reading of its packets.

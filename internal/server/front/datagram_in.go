@@ -88,6 +88,7 @@ func (w *datagramWorker) openPacket(keyring *datagram.Keyring, packet *poll.Pack
 	}
 	c := w.calls.take().request.Context.(*datagramCall)
 	c.to = returnAddress{path: packet.Path, nonce: r.Nonce, key: *r.ReplyKey(), room: len(packet.Data), renew: r.Retired}
+	c.to.from = packet.Path.Hash()
 	a := w.askerOf(r.Login())
 	if a != nil {
 		c.user = a.standing
@@ -160,7 +161,7 @@ func (w *datagramWorker) execute(a *loneAsker, c *datagramCall, waited time.Dura
 	}
 	w.counters.Commands++
 	w.counters.ByCommand[parsed.Right].Calls++
-	if refusal := w.admit(a, &parsed, err, waited); refusal != "" {
+	if refusal := w.admit(a, c, &parsed, err, waited); refusal != "" {
 		w.replyError(c, refusal)
 		return
 	}
@@ -181,12 +182,12 @@ func travelsAlone(parsed *command.Parsed) bool {
 }
 
 // admit returns the error with which to refuse a command, if any, in the order in which a connection would find them.
-func (w *datagramWorker) admit(a *loneAsker, parsed *command.Parsed, malformed error, waited time.Duration) (refusal string) {
+func (w *datagramWorker) admit(a *loneAsker, c *datagramCall, parsed *command.Parsed, malformed error, waited time.Duration) (refusal string) {
 	if a.server.phase() != serving {
 		return errStopping
 	}
 	w.countHeldBack(w.request.Note.Shed)
-	lone := admission.Lone{Size: len(w.request.Command), Unread: waited, Shed: w.request.Note.Shed}
+	lone := admission.Lone{Size: len(w.request.Command), Unread: waited, Shed: w.request.Note.Shed, From: c.to.from}
 	if refusal = refusalFor(w.admission.AdmitLone(a.standing, lone)); refusal != "" {
 		return refusal
 	}

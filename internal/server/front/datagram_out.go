@@ -20,6 +20,7 @@ type datagramCall struct {
 // returnAddress is all that a reply needs of its request.
 type returnAddress struct {
 	path  poll.Path
+	from  uint32 // the hash of that
 	nonce datagram.Nonce
 	key   datagram.Key
 	// room is the size of the request, which the reply may not exceed.
@@ -137,9 +138,9 @@ func (w *datagramWorker) reply(c *datagramCall, status datagram.Status, body []b
 	server, to := w.port.server, &c.to
 	r := datagram.Reply{Status: status, Stamp: w.port.filter().Stamp(w.now), Body: body}
 	advice := server.guide.Advice(w.now)
-	r.Hints.Away, r.Hints.Renew, r.Hints.From = advice.Away, to.renew, to.path.Hash()
+	r.Hints.Away, r.Hints.Renew, r.Hints.From = advice.Away, to.renew, to.from
 	if c.user != nil {
-		r.Hints.Shed = c.user.Shed()
+		r.Hints.Shed = w.admission.ShedFor(c.user, r.Hints.From)
 	}
 	r.Hints.Roster = advice.Roster
 	if to.hasSlot {

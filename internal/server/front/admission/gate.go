@@ -3,6 +3,7 @@ package admission
 import (
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,8 @@ type Gate struct {
 	host    Host
 	// guest stands for clients that have not logged in.
 	guest *User
+	// senders is made when a user is first overloaded.
+	senders func() *senders
 
 	// Workers read these for each command, and they seldom change.
 	limit, window    atomic.Int64
@@ -55,6 +58,7 @@ type Gate struct {
 func New(host Host, maxWait time.Duration, workers int) *Gate {
 	g := &Gate{MaxWait: maxWait, host: host, byName: map[string]*User{}}
 	g.guest = g.user("")
+	g.senders = sync.OnceValue(func() *senders { return new(senders) })
 	g.limit.Store(math.MaxInt)
 	g.rivals.Store(2)
 	g.pacer = pacer{calm: calmWindow, maxWait: maxWait}

@@ -19,6 +19,8 @@ type Lone struct {
 	Unread time.Duration
 	// Shed is the share of such calls, in 256ths, that its sender holds back.
 	Shed uint8
+	// From is a hash of that sender's address.
+	From uint32
 }
 
 // heldCall is one that waits for room.
@@ -36,7 +38,8 @@ type loneUser struct {
 	waiting, waited atomic.Int64
 	// refusals is how many more of its calls may be told that they are shed, in this sample.
 	refusals atomic.Int64
-	shed     atomic.Uint32
+	// shed is the throttle's share, and typical its typical.
+	shed, typical atomic.Uint32
 	// held is guarded by the loneLine's lock, and throttle by the Gate's.
 	held     fifo.Queue[heldCall]
 	throttle throttle
@@ -57,9 +60,6 @@ func (g *Gate) User(name string, rate int, now time.Duration) *User {
 	u.allowance.setRate(now, rate)
 	return u
 }
-
-// Shed returns the share of their lone calls, in 256ths, that the user's clients should hold back.
-func (u *User) Shed() uint8 { return uint8(u.lone.shed.Load()) }
 
 // BeginLone stands in for Begin, before some lone calls start or finish. They need no End.
 func (w *Worker) BeginLone(now time.Duration) { w.visit = visit{now: now} }
@@ -82,7 +82,11 @@ func (w *Worker) AdmitLone(u *User, call Lone) Verdict {
 	l, asked := w.loadOf(u), call.Size+Overhead
 	l.asked += asked
 	l.unread += float64(asked) * float64(call.Unread)
-	l.lone.wanted += 256 / float64(256-int(call.Shed))
+	wanted := 256 / float64(256-int(call.Shed))
+	l.lone.wanted += wanted
+	if u.overloaded.Load() {
+		l.lone.bySenders += wanted * w.gate.senders().add(call.From, wanted, w.now)
+	}
 	held, limit := w.gate.lone.bytes.Load(), w.gate.limit.Load()
 	switch {
 	case held >= limit/2 && u.lone.waiting.Load() > 0:

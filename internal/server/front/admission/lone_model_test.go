@@ -19,8 +19,9 @@ type swarm struct {
 	// A deaf one ignores hints, and a hasty one repeats each call that is unanswered, at doubling gaps, for 150 ms.
 	closed, deaf, hasty bool
 
-	user  *User
-	hints []hint
+	firstClient int
+	user        *User
+	hints       []hint
 	swarmTally
 }
 
@@ -41,6 +42,8 @@ type loneCall struct {
 	over   bool
 }
 
+func (c *loneCall) from() uint32 { return uint32(c.firstClient + c.client) }
+
 // packet is an attempt. It is a repeat if it is read after its call was sent.
 type packet struct {
 	*loneCall
@@ -49,6 +52,9 @@ type packet struct {
 
 func (m *model) addSwarm(s swarm) *swarm {
 	s.user, s.hints = m.gate.User(s.name, 0, m.now), make([]hint, s.clients)
+	for _, other := range m.swarms {
+		s.firstClient += other.clients
+	}
 	m.swarms = append(m.swarms, &s)
 	for client := range s.clients {
 		if s.closed {
@@ -84,7 +90,7 @@ func (m *model) arrive(c *loneCall, shed uint8) {
 	}
 	switch {
 	case w.IsHasty(c.user, m.now-c.sent, 0):
-	case w.AdmitLone(c.user, Lone{Shed: shed}) != Run:
+	case w.AdmitLone(c.user, Lone{Shed: shed, From: c.from()}) != Run:
 		m.refuse(p)
 	case !w.HoldLone(c.user, p, Overhead):
 		m.queue.Push(request{packet: p, started: m.now})
@@ -99,7 +105,8 @@ func (m *model) refuse(p *packet) {
 }
 
 func (m *model) tell(p *packet) {
-	p.hints[p.client], p.over = hint{p.user.Shed(), m.now + hintLasts}, true
+	m.workers[0].BeginLone(m.now)
+	p.hints[p.client], p.over = hint{m.workers[0].ShedFor(p.user, p.from()), m.now + hintLasts}, true
 }
 
 func (m *model) answer(r request) {

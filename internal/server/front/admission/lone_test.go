@@ -59,6 +59,16 @@ func TestTheWindowStaysSmallWhileCallsAreHeldBack(t *testing.T) {
 	}
 }
 
+func TestTheLightClientsOfAFloodingUserHoldNothingBack(t *testing.T) {
+	m, flood, _ := warmSwarms(swarm{clients: 40})
+	light := m.addSwarm(swarm{name: flood.name, clients: 50, rate: 1000})
+	flood.rate = 4 * capacity
+	m.run(2 * time.Second)
+	if m.run(time.Second); flood.unsent == 0 || !light.spared(prompt) {
+		t.Errorf("%v; its light clients: %v", flood, light)
+	}
+}
+
 func TestSendersThatIgnoreHintsGetFewRefusals(t *testing.T) {
 	m, flood, light := warmSwarms(swarm{clients: 1000, deaf: true})
 	flood.rate = 10 * capacity

@@ -17,6 +17,8 @@ type loneLoad struct {
 	// wanted counts the calls that have come, and those that their senders have held back for each.
 	wanted   float64
 	finished int
+	// bySenders is the sum, over those, of what their senders have lately wanted.
+	bySenders float64
 	// overflowed says that a call has found no time or no memory in which to wait.
 	overflowed bool
 }
@@ -24,6 +26,7 @@ type loneLoad struct {
 func (l *loneLoad) add(change *loneLoad) {
 	l.wanted += change.wanted
 	l.finished += change.finished
+	l.bySenders += change.bySenders
 	l.overflowed = l.overflowed || change.overflowed
 }
 
@@ -34,12 +37,17 @@ func (l *loneLoad) add(change *loneLoad) {
 type throttle struct {
 	// wanted is in calls a second, and served is how many of them can be.
 	wanted, served float64
+	// typical is how many the sender of a wanted call has lately wanted, on average.
+	typical float64
 	// on lasts from when calls of an overloaded user wait, until all that are wanted can be served.
 	on bool
 }
 
 func (t *throttle) measure(l *load, elapsed time.Duration) {
 	t.wanted = smooth(t.wanted, int(l.lone.wanted), elapsed)
+	if l.lone.wanted > 0 {
+		t.typical += (l.lone.bySenders/l.lone.wanted - t.typical) / 4
+	}
 	// Neither a stall nor a lack of calls shows that fewer can be served.
 	if served := smooth(t.served, l.lone.finished, elapsed); served > t.served || l.lone.finished > 0 && l.denied > 0 {
 		t.served = served
@@ -65,6 +73,7 @@ func (u *User) setLoneTerms() {
 		u.refuseFor, u.contentFor = refusalSpell, 0 // What is held back is a backlog that the node cannot see.
 	}
 	l.shed.Store(shed)
+	l.typical.Store(uint32(t.typical))
 	// A refusal brings its sender the share, but costs a third as much as an answer.
 	l.refusals.Store(max(int64(t.served*Interval.Seconds()), leastRefusals))
 }
