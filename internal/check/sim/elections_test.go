@@ -67,21 +67,25 @@ func TestAFailoverOfIdleSlotsSendsNoHeaders(t *testing.T) {
 	})
 }
 
-func TestAThawedNodeIsToldOfItsSlotsInSmallFrames(t *testing.T) {
+func TestAThawedNodeIsToldOfItsSlotsInSmallFramesAndAsksForNone(t *testing.T) {
 	const slots = 1800
 	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, []int{1} }, func(w *world) {
 		thawed := w.running()[2]
 		thawed.paused = true
 		w.runFor(3 * time.Second)
-		mostInFrame := 0
+		for range 10 { // Each resets only some.
+			thawed.resetLinks()
+		}
+		preVotes, mostInFrame := 0, 0
 		w.net.tap = func(_ *end, frame []byte) bool {
+			preVotes += countMessages(frame, msg.KindPreVote)
 			mostInFrame = max(mostInFrame, countMessages(frame, msg.KindOwns))
 			return false
 		}
 		thawed.resume()
 		w.runFor(time.Second)
-		if w.net.tap = nil; mostInFrame == 0 || mostInFrame > slots/10 {
-			t.Errorf("one frame announced %d slots", mostInFrame)
+		if w.net.tap = nil; preVotes > 0 || mostInFrame == 0 || mostInFrame > slots/10 {
+			t.Errorf("%d pre-votes were asked for, and one frame announced %d slots", preVotes, mostInFrame)
 		}
 	})
 }
