@@ -484,17 +484,19 @@ func TestANewLinkDoesNotEndATermOnTheBench(t *testing.T) {
 // Those links keep being replaced, and what is on its way is lost with them.
 func TestComplaintsReachALateOwnerThatMostOfItsLinksDoNot(t *testing.T) {
 	for _, perValue := range []time.Duration{0, 200 * time.Millisecond} { // If the one prompt link is narrow, there is no detour.
-		tellOfOwners(t, 5, func(w *world, n []*process) {
-			if perValue > 0 {
-				w.narrow(perValue, between(n[0], n[1]))
-			}
-			for _, p := range n[2:] {
-				w.net.lag[route{p.machine, n[0].machine}] = 400 * time.Millisecond
-			}
-			w.runFor(10 * time.Second)
-			w.awaitOwning(n[0], 0, 0)
-			w.expectWithin(10*time.Millisecond, history.OK, w.askOfEach(n[2], w.keys, increment)...)
-			w.setRoundTrip(time.Millisecond)
-		})
+		for seed := range uint64(4) { // With luck, a complaint passes before its link ends.
+			tellOfOwnersSeeded(t, seed+1, 5, func(w *world, n []*process) {
+				if perValue > 0 {
+					w.narrow(perValue, between(n[0], n[1]))
+				}
+				for _, p := range n[2:] {
+					w.net.lag[route{p.machine, n[0].machine}] = 400 * time.Millisecond
+				}
+				w.runFor(10 * time.Second)
+				w.awaitOwning(n[0], 0, 0)
+				w.expectWithin(10*time.Millisecond, history.OK, w.askOfEach(n[2], w.keys, increment)...)
+				w.setRoundTrip(time.Millisecond)
+			})
+		}
 	}
 }

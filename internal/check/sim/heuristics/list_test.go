@@ -338,7 +338,7 @@ var ofElections = []heuristic{
 		then("engine/link/liveness/silence.go", "Outvote(p *quorum.Peer) {", "return")),
 	missed("campaigns wait for credit", sim, "TestAFailoverOverAThinLinkEndsAndFailsNoRequest",
 		always("engine/elect/campaign.go", "e.links.HasCredit(s.Header())")),
-	missed("catch-ups wait for credit", sim, "TestARebootBesideAThinLinkFailsNoRequest",
+	missed("catch-ups wait for credit", repair, "TestCatchUpsStartOnlyAsTheLinkHasCredit",
 		always("engine/repair/repair.go", "r.links.HasCredit(new(j.involved()))")),
 	missed("credit grows", sim, "TestCreditGrowsOnALongWideLink",
 		never("engine/link/pacing/credit.go", "paid.pressing")),

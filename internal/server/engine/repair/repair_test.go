@@ -28,6 +28,20 @@ func TestAnUrgentCatchUpLeavesTheWindowToOthers(t *testing.T) {
 	}
 }
 
+func TestCatchUpsStartOnlyAsTheLinkHasCredit(t *testing.T) {
+	const slots = 100
+	rig := parttest.New(t)
+	r, learner := New(rig.Links, new(Windows), rig.Clock, &rig.Limits), rig.Connect(2).Peer
+	for slot := range uint16(slots) {
+		l := rig.ServeAlone(slot)
+		l.MoveTo([]quorum.NodeID{1, 2})
+		r.queue(r.jobFor(l, learner))
+	}
+	if r.Pump(); r.window(learner).running == 0 || r.window(learner).running > slots/2 {
+		t.Errorf("%d of %d catch-ups start at once on a new link", r.window(learner).running, slots)
+	}
+}
+
 func TestAStepSendsFewOrdinaryPages(t *testing.T) {
 	const slots = 3
 	rig := parttest.New(t)
