@@ -199,7 +199,7 @@ These figures are from `bench peak` on a quiet 32-core machine, with a throwaway
 | The longest wait inside a survivor, in those | 79 | 38 |
 | Calls that waited there for over 9 ms, in the first 120 ms | 17,900 | 8,300 |
 
-No run had a takeover beyond the two moves of those slots. The rule took three tries:
+No run had a takeover beyond the two moves of those slots. Under `scripts/noise`, two runs of 15 s had four takeovers each, and a p99 of 8.0 and 8.3 ms. A false suspicion takes hundreds of slots, but what moved those four was not traced. The rule took three tries:
 
 | Patience | What happened |
 |---|---|
@@ -207,6 +207,6 @@ No run had a takeover beyond the two moves of those slots. The rule took three t
 | The longest gap, and once more what it had beyond a heartbeat | A link with only heartbeats had 5 ms of margin. Stories whose delay steps up by 10 ms began with a false failover |
 | **That, counted from the link's usual gap.** A sender whose frames have been dense sends its next heartbeats after 5 ms | A busy link has 20 ms and a quiet one 30, as before. Both have a margin of 10 ms |
 
-**The longest wait stayed at 130 to 150 ms, and was the client's.** Its repeat of a hot slot's call went to any member, so one time in four to the zone's other node. By then its wait had grown, and was doubled. A repeat now goes to another zone.
+**The longest wait stayed at 130 to 150 ms, and was the client's.** Its repeat of a hot slot's call went to any member, so one time in four to the zone's other node. By then its wait had grown, and was doubled. A repeat now goes to another zone. What that gains has not been measured.
 
 The story of an owner that loses 2% of its packets allows 2 s for its benching. Over 150 seeds that took 1.16 s on average before and 1.15 after, with two and three seeds over the limit. So any change of timing may fail one of its 24.

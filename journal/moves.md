@@ -146,3 +146,8 @@ Clients' p99 in the typical and the worst second of a replacement, at 80,000 a s
 Steal was 1 to 6%, and the disk was shared, so that shows no difference.
 
 Slots that the previous release owns still move by its rules, so a mixed cluster on starved cores stays slower.
+
+## The slots that are given away go first
+
+When three nodes became five at 70% of their capacity, the newcomers owned a ninth of their share after 22 s, and the p99 was over a second. Each move gives an owner two more followers to serve, and only a hand-over takes work off it.
+Moves went in the order of the slots. Now those that end in a hand-over come first. The simulator shows the order. **It has not been timed at full size.**

@@ -148,8 +148,18 @@ The three were first run together with [a shorter suspicion](failover.md#a-true-
 **The driver's own busy time is no guide.** It was 75 to 90% at 90,000 calls a second and at 150,000, and 45% on a node that only followed, since shorter rounds come more often. So the driver is taken to have as much to spare as the average core.
 The assured share likewise grows for one core, unless requests queue.
 
-**Announcing slowly has a price.** A thawed node is first in rank for its former slots, and asked for 17,000 pre-votes before it had been told of their owners. Those slots now wait until no announcement has come for 20 ms, unless a request awaits them.
-Holding back every idle slot so also delayed the founding of a cluster, for nothing.
+**Announcing slowly has a price.** A thawed node is first in rank for its former slots, and asked for 17,000 pre-votes before it had been told of their owners. A slot that has had an owner now waits until no announcement has come for 20 ms, unless a request awaits it.
+Holding back every idle slot so also delayed the founding of a cluster, for nothing. Holding back only the node's own did nothing, and six runs had 1,100 to 21,000 pre-votes: it reads old announcements
+before it finds its links ended, so those slots had last been another's. The present rule is shown only in the simulator.
+
+**Slots that go back sooner gained nothing.** These runs have the rule for one core, and later work on the collector and the driver. The host stole 0.2, 0.1 and 0% in the first row, and 1.6, 0.2 and 0% in the second.
+
+| A returning node's first probation | The worst class's p99, ms | The worst second's from the thaw on |
+|---|---|---|
+| **2 s** | 30.9, 11.7, 10.2 | 57, 22, 10 |
+| 0.5 s | 21.6, 13.5, 10.7 | 29, 15, 18 |
+
+Hand-overs took 9 s or more. Even as they ended, the three survivors answered 285,000 to 325,000 calls a second, and all nodes forwarded 105,000 to 165,000.
 
 A peer's loss still visits each slot in one step. That takes 3 to 5 ms for two peers, twice in a freeze, and made about 700 calls late.
 
