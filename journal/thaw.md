@@ -150,7 +150,7 @@ The assured share likewise grows for one core, unless requests queue.
 
 **Announcing slowly has a price.** A thawed node is first in rank for its former slots, and asked for 17,000 pre-votes before it had been told of their owners. A slot that has had an owner now waits until no announcement has come for 20 ms, unless a request awaits it.
 Holding back every idle slot so also delayed the founding of a cluster, for nothing. Holding back only the node's own did nothing, and six runs had 1,100 to 21,000 pre-votes: it reads old announcements
-before it finds its links ended, so those slots had last been another's. The present rule is shown only in the simulator.
+before it finds its links ended, so those slots had last been another's. The present rule is shown only in the simulator, with 1 pre-vote for 64.
 
 **Slots that go back sooner gained nothing.** These runs have the rule for one core, and later work on the collector and the driver. The host stole 0.2, 0.1 and 0% in the first row, and 1.6, 0.2 and 0% in the second.
 

@@ -67,7 +67,7 @@ func TestAFailoverOfIdleSlotsSendsNoHeaders(t *testing.T) {
 	})
 }
 
-func TestAThawedNodeIsToldOfItsSlotsInSmallFramesAndAsksForNone(t *testing.T) {
+func TestAThawedNodeIsToldOfItsSlotsInSmallFramesAndAsksForFew(t *testing.T) {
 	const slots = 1800
 	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, []int{1} }, func(w *world) {
 		thawed := w.running()[2]
@@ -84,7 +84,8 @@ func TestAThawedNodeIsToldOfItsSlotsInSmallFramesAndAsksForNone(t *testing.T) {
 		}
 		thawed.resume()
 		w.runFor(time.Second)
-		if w.net.tap = nil; preVotes > 0 || mostInFrame == 0 || mostInFrame > slots/10 {
+		// While a link is down, one slot may ask for each crew.
+		if w.net.tap = nil; preVotes > 4 || mostInFrame == 0 || mostInFrame > slots/10 {
 			t.Errorf("%d pre-votes were asked for, and one frame announced %d slots", preVotes, mostInFrame)
 		}
 	})

@@ -348,7 +348,7 @@ var ofElections = []heuristic{
 		then("engine/elect/campaign.go", "othersAreAtWork(s *paxos.Slot) bool {", "return false")),
 	missed("idle slots await a returning peer's word", elect, "TestAFormerOwnerWaitsWhileAReturningPeerAnnouncesSlots",
 		never("engine/elect/campaign.go", "e.clock.Awake < e.greetedUntil")),
-	missed("a step greets in few slots", sim, "TestAThawedNodeIsToldOfItsSlotsInSmallFramesAndAsksForNone",
+	missed("a step greets in few slots", sim, "TestAThawedNodeIsToldOfItsSlotsInSmallFramesAndAsksForFew",
 		instead("engine/greet.go", "greetingsInStep/n.cfg.Limits.Shards", "keyslot.Count")),
 	missed("failed campaigns back off", elect, "TestFailedCampaignsGrowRare",
 		instead("engine/elect/elect.go", "min(shortestRetry<<(v.tries-1), longestRetry)", "shortestRetry")),
