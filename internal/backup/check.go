@@ -89,10 +89,10 @@ func (c *checker) checkReplaces(vouched bool) error {
 		return errReplacesAll
 	case !strings.HasPrefix(own, asked) && !strings.HasPrefix(asked, own):
 		return fmt.Errorf("the export of the prefix %.100q cannot replace the keys of %.100q", own, asked)
-	case c.filtered:
+	case c.filtered != nil && *c.filtered:
 		return errors.New("the file lacks any keys that its user was not allowed to read, so it cannot replace a prefix; export just the prefix, as a user who may read all of it")
-	case c.version < versionOfFiltered && !vouched:
-		return errors.New("an export of release 7 or earlier does not say whether its user could read all keys, and --replace would delete any " +
+	case c.filtered == nil && !vouched:
+		return errors.New("an export by release 7 or earlier, or from a node of those, does not say whether its user could read all keys, and --replace would delete any " +
 			"that it left out; add --unfiltered if that user could read the whole prefix")
 	}
 	return nil
@@ -101,8 +101,7 @@ func (c *checker) checkReplaces(vouched bool) error {
 type checker struct {
 	contents    Contents
 	keys        keySet
-	version     int
-	filtered    bool
+	filtered    *bool
 	header, end int // line numbers
 	promised    int64
 	extremes    extremes
@@ -146,7 +145,6 @@ func (c *checker) visitHeader(number int, l *line) (err error) {
 			l.Format, l.FormatVersion, formatName, formatVersion)
 	}
 	c.header = number
-	c.version, c.filtered = l.FormatVersion, l.Filtered
 	c.contents.Prefix, err = l.prefix()
 	return err
 }
@@ -156,6 +154,7 @@ func (c *checker) visitEnd(number int, l *line) error {
 		return fmt.Errorf("a second end line, after the one on line %d", c.end)
 	}
 	c.end, c.promised, c.contents.LatestID = number, *l.Registers, l.LatestID
+	c.filtered = l.Filtered
 	c.contents.HighestVersion = max(c.contents.HighestVersion, l.HighestVersion)
 	return within("highest_version", l.HighestVersion, 0, maxVersion)
 }

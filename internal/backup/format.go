@@ -21,8 +21,8 @@ const (
 	// formatVersion rises with each new field, since a reader refuses one that it does not know.
 	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32, and 4 collections, bound keys and prefix.
 	// Version 5 added bound_holder_base64.
-	// Version 6 added filtered. Only from that version on does its absence say that the user could read every key.
-	formatVersion, versionOfFiltered = 6, 6
+	// Version 6 added filtered.
+	formatVersion = 6
 
 	// floorMargin is added to the highest exported version to get the one from
 	// which new keys count after an import. It covers the versions that the
@@ -44,8 +44,6 @@ type line struct {
 	// The export of one prefix names it, in either of a key's two ways.
 	Prefix       *string `json:"prefix,omitzero"`
 	PrefixBase64 []byte  `json:"prefix_base64,omitzero"`
-	// Filtered says that the user was not allowed to read every key that belongs in the file.
-	Filtered bool `json:"filtered,omitzero"`
 
 	// A key or value is text or base64, as its spelling says.
 	Key         *string `json:"key,omitzero"`
@@ -70,6 +68,8 @@ type line struct {
 	ItemsBase64 *itemList[[]byte] `json:"items_base64,omitzero"`
 
 	Registers *int64 `json:"registers,omitzero"`
+	// Filtered says whether the user's rights may have hidden keys that belong in the file. It is nil if that is not known.
+	Filtered *bool `json:"filtered,omitzero"`
 	// HighestVersion covers deleted keys too.
 	HighestVersion int64 `json:"highest_version,omitzero"`
 	// LatestID is a Unix time in milliseconds after which no id that has run is dated.
@@ -194,10 +194,12 @@ func spell(s *string) (text *string, binary []byte) {
 }
 
 func (l *line) isHeader() bool {
-	return l.Format != "" || l.FormatVersion != 0 || l.Started != "" || l.hasPrefix() || l.Filtered
+	return l.Format != "" || l.FormatVersion != 0 || l.Started != "" || l.hasPrefix()
 }
 
-func (l *line) isEnd() bool { return l.Registers != nil || l.HighestVersion != 0 || l.LatestID != 0 }
+func (l *line) isEnd() bool {
+	return l.Registers != nil || l.Filtered != nil || l.HighestVersion != 0 || l.LatestID != 0
+}
 
 func (l *line) isRegister() bool {
 	return l.Key != nil || l.KeyBase64 != nil || l.Value != nil || l.ValueBase64 != nil ||

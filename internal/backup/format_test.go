@@ -16,7 +16,7 @@ func TestANewFieldRaisesTheFormatVersion(t *testing.T) {
 			"bound_to bound_to_base64 bound_token type items items_base64 registers highest_version latest_id_unix_ms crc32",
 	}
 	fieldsOf[5] = strings.Replace(fieldsOf[4], "bound_token", "bound_token bound_holder_base64", 1)
-	fieldsOf[6] = strings.Replace(fieldsOf[5], "prefix_base64", "prefix_base64 filtered", 1)
+	fieldsOf[6] = strings.Replace(fieldsOf[5], "registers", "registers filtered", 1)
 	var fields []string
 	for field := range reflect.TypeFor[line]().Fields() {
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")

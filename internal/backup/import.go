@@ -28,7 +28,7 @@ type ImportOptions struct {
 	Overwrite, KeepOthers bool
 	// Replace overwrites, and deletes those keys.
 	Replace bool
-	// Unfiltered vouches that the user could read every key, for a file that is too old to say so.
+	// Unfiltered vouches that the user could read every key, where a file or a node is too old to say so.
 	Unfiltered bool
 	// After, unless nil, is a version that later ones must stay above, as they do above the file's.
 	After *int64

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,8 +36,8 @@ func (o *ImportOptions) Validate() error {
 	switch {
 	case o.Replace && o.Partial:
 		return errors.New("--replace deletes the keys that the file lacks, so it takes no --partial")
-	case o.Unfiltered && !o.Replace:
-		return errors.New("--unfiltered goes only with --replace")
+	case o.Unfiltered && !o.mindsOthers():
+		return errors.New("--unfiltered goes only with --replace, or with --overwrite without --keep-others")
 	case o.KeepOthers && (o.Replace || !o.Overwrite):
 		return errors.New("--keep-others goes only with --overwrite")
 	}
@@ -50,14 +49,20 @@ func (o *ImportOptions) mindsOthers() bool { return o.overwrites() && !o.KeepOth
 
 var errReplacesAll = errors.New("--replace needs a --prefix; to put a whole cluster back, import into an empty one")
 
-// readsAll reports whether the user may read every key with a prefix, since a scan leaves the rest out in silence.
-// Rights are patterns, and one that has this key has any other.
-func readsAll(ctx context.Context, c Querier, prefix string) (bool, error) {
-	_, err := c.Query(ctx, "EXISTS", prefix+"\x00"+rand.Text()+"\xff")
-	if errors.Is(err, client.ErrDenied) {
-		return false, nil
+// readWholePage fails if the user's rights may have hidden keys of the scope.
+func (w *writer) readWholePage(ctx context.Context, c Querier, cursor int64, endSlot int) (page, error) {
+	var seen sight
+	p, err := seen.readPage(ctx, c, cursor, endSlot, "PREFIX", w.options.Prefix)
+	switch filtered := seen.wasFiltered(); {
+	case err != nil:
+		return p, err
+	case filtered == nil && !w.options.Unfiltered:
+		return p, fmt.Errorf("a node of release 7 cannot say whether the user may read all keys that start with %q, "+
+			"as it must to find those that the backup lacks; add --unfiltered if it may", w.options.Prefix)
+	case filtered != nil && *filtered:
+		return p, fmt.Errorf("to find the keys that the backup lacks, the user must be allowed to read all that start with %q", w.options.Prefix)
 	}
-	return err == nil, err
+	return p, nil
 }
 
 // admitOthers changes nothing. It fails if the import cannot see the others, or must not go on beside them.
@@ -65,11 +70,9 @@ func (w *writer) admitOthers(ctx context.Context, source keySet) error {
 	if !w.options.mindsOthers() {
 		return nil
 	}
-	if sees, err := readsAll(ctx, w.client, w.options.Prefix); !sees {
-		return cmp.Or(err, fmt.Errorf("to find the keys that the backup lacks, the user must be allowed to read all that start with %q", w.options.Prefix))
-	}
 	if w.options.Replace {
-		return nil
+		_, err := w.readWholePage(ctx, w.client, 0, 0) // of no slot, since only the rights matter yet
+		return err
 	}
 	var mu sync.Mutex
 	var count int
@@ -134,7 +137,7 @@ func (w *writer) find(ctx context.Context, phase string, wanted func(key string)
 	return forEach(ctx, scanners, runs, func(ctx context.Context, slots []int) error {
 		last := slots[len(slots)-1]
 		for cursor := cursorAt(slots[0]); ; {
-			p, err := readPage(ctx, cluster, cursor, last+1, "PREFIX", w.options.Prefix)
+			p, err := w.readWholePage(ctx, cluster, cursor, last+1)
 			if err != nil {
 				return err
 			}

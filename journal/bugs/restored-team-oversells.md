@@ -10,7 +10,7 @@ The check of a file already kept a hash of each key, so the scan needs only its 
 | Case | Choice |
 |---|---|
 | A cut, damaged or filtered file | The whole file is checked first, and `--replace` takes no `--partial`. |
-| A backup by a user with few rights | It looked whole, though a scan hides keys in silence. An export now tries a key that only a pattern for the whole prefix covers, and marks the file `filtered`. An import tries the same for its own user. |
+| A backup by a user with few rights | It looked whole, though a scan hides keys in silence. An export now tries a key that only a pattern for the whole prefix covers, and marks the file `filtered`. An import tries the same for its own user. That [was wrong](replace-deletes-unreadable-keys.md), and the node now says. |
 | No prefix | Refused. Earlier files have no such mark, and one team's would empty the cluster. |
 | A `--prefix` wider than the file's; several | The narrower counts; one at a time. One that selects nothing is refused, as a likely slip. |
 | Held leases and lines | They stay, as in every import. To delete one would let in a second holder. |

@@ -71,7 +71,7 @@ func TestNothingIsDeletedOnTheWordOfAnIncompleteFile(t *testing.T) {
 	dir, passwords, admin := makeCreds(t)
 	admin.Password = passwords.admin
 	password := strings.Repeat("p", 32)
-	writeFile(t, dir, "users.acl", fmt.Sprintf("user half on >%s ~p:a* %%W~* +@all\n", password))
+	writeFile(t, dir, "users.acl", fmt.Sprintf("user half on >%s ~p:[^b]* %%W~* +@all\n", password))
 	addr := found(t, local.Options{Nodes: 1, Creds: dir}).Nodes[0].Addr
 	asAdmin, files := []string{"--addr", addr, "--creds", dir}, t.TempDir()
 	asHalf, env := append([]string{"--user", "half"}, asAdmin...), []string{"REGRID_PASSWORD=" + password}
@@ -111,6 +111,7 @@ func TestNothingIsDeletedOnTheWordOfAnIncompleteFile(t *testing.T) {
 		runImport(t, nil, append(append(args, "--replace"), asAdmin...), false, want)
 	}
 	runImport(t, env, append(asHalf, "--replace", "--prefix", "p:", whole), false, "must be allowed to read all")
+	runImport(t, env, append(asHalf, "--overwrite", "--unfiltered", "--prefix", "p:", whole), false, "must be allowed to read all")
 	expect(t, admin, addr, "DBSIZE", "3")
 	runImport(t, nil, append(asAdmin, "--replace", "--unfiltered", filepath.Join(files, "earlier")), true, "deleted 2 ")
 }

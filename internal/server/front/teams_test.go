@@ -59,6 +59,23 @@ func TestOwnersGetNoPatternThatHiddenKeysCouldMatch(t *testing.T) {
 	}
 }
 
+func TestAScanWithAllIsRefusedIfRightsCouldHideAKey(t *testing.T) {
+	for rights, whole := range map[string]bool{
+		"~*": true, "%R~*": true, "%R~p*": true, "~q* %R~p:*": true,
+		"%W~p:*": false, "~p:a*": false, "~p:": false, "~p:[^_]*": false, "~*[^x]": false, "~p:?*": false,
+	} {
+		r := startRig(t, withUsers(t, "user promo on >p "+rights+" +@all"))
+		newKeyspace(r)
+		c := r.dialAsPromo()
+		c.converse(`SCAN 0 ENDSLOT 1 PREFIX p: -> ["0" []]`)
+		if whole {
+			c.converse(`SCAN 0 ENDSLOT 1 PREFIX p: WITH ALL -> ["0" []]`)
+		} else {
+			c.converse(`SCAN 0 ENDSLOT 1 PREFIX p: WITH ALL -> -NOPERM ...`)
+		}
+	}
+}
+
 func TestOneUserCannotTakeAllConnections(t *testing.T) {
 	config := withUsers(t, promo)
 	config.MaxClients = 16
