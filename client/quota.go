@@ -42,7 +42,7 @@ func (c *Client) QuotaUntil(key string, limit int64, end time.Time) Quota {
 	return Quota{client: c, key: key, limit: limit, end: end, ends: true}
 }
 
-// The scripts get the end or the period, the units, and a bound. Their keys are the count and any booking.
+// The scripts get the end or the period, the units, a bound, and any booking's name. Their keys are the count and any bookings.
 const (
 	// checkShift deletes a count that has outlasted its end, as an expiry may by a moment.
 	checkShift = `local ends, units, time = tonumber(ARGV[1]), tonumber(ARGV[2]), redis.call('TIME')
@@ -56,25 +56,32 @@ if counted >= 0 and counted <= now then redis.call('DEL', KEYS[1]) end
 `
 	takeUntil = checkShift + `return redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], 'PXAT', ARGV[1], 'ENX')`
 
-	// A shift may have been extended, so its booking is current until the end that it was made with.
 	bookUntil = checkShift + `local expiry = {'PXAT', ARGV[1], 'ENX'}
-local current = units < 0 and redis.call('PEXPIRETIME', KEYS[2]) > now
 ` + changeBooking
 	bookInPeriod = `local units = tonumber(ARGV[2])
 local expiry = ARGV[1] == '0' and {} or {'PX', ARGV[1], 'ENX'}
-local current = units < 0 and redis.call('PEXPIRETIME', KEYS[2]) == redis.call('PEXPIRETIME', KEYS[1])
 ` + changeBooking
 
-	// changeBooking makes a booking as a copy of the count, so that the two end at the same moment.
-	changeBooking = `local booked = current and tonumber(redis.call('GET', KEYS[2])) or 0
+	// changeBooking keeps the bookings in a hash, with the end of the count that they were taken from. Beside any other count, or none, they are void.
+	changeBooking = `if KEYS[2] and tonumber(redis.call('HGET', KEYS[2], 'end')) ~= redis.call('PEXPIRETIME', KEYS[1]) then redis.call('DEL', KEYS[2]) end
+local booked = units < 0 and tonumber(redis.call('HGET', KEYS[2], ':' .. ARGV[5])) or 0
 if booked < -units then return {tonumber(redis.call('GET', KEYS[1])) or 0, 0} end
 local usage = redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], unpack(expiry))
-if usage[2] < 0 then redis.call('DEL', KEYS[2]) end
+if usage[2] < 0 then redis.call('HDEL', KEYS[2], ':' .. ARGV[5]) end
 if usage[2] > 0 and KEYS[2] then
-  redis.call('COPY', KEYS[1], KEYS[2], 'REPLACE')
-  redis.call('SET', KEYS[2], ARGV[2], 'KEEPTTL')
+  redis.call('HSET', KEYS[2], ':' .. ARGV[5], ARGV[2], 'end', redis.call('PEXPIRETIME', KEYS[1]))
+  if #expiry > 0 then redis.call('PEXPIRE', KEYS[2], redis.call('PTTL', KEYS[1])) end
 end
 return usage`
+
+	// moveEnd gets the new end, and any that the count must have now.
+	moveEnd = `local counted = redis.call('PEXPIRETIME', KEYS[1])
+if counted == -2 or ARGV[2] and counted ~= tonumber(ARGV[2]) then return 0 end
+if tonumber(redis.call('HGET', KEYS[2], 'end')) == counted then
+  redis.call('HSET', KEYS[2], 'end', ARGV[1])
+  redis.call('PEXPIREAT', KEYS[2], ARGV[1])
+end
+return redis.call('PEXPIREAT', KEYS[1], ARGV[1])`
 )
 
 // Take takes n units for good, or none if fewer are left. It takes WithID.
@@ -90,16 +97,27 @@ func (q Quota) Take(ctx context.Context, n int64, options ...Option) (Usage, err
 }
 
 // Book is Take for units that may be given back. Each booking needs a name of its own, such as its ride's.
-// It is a key that starts with the quota's, and lasts until it is given back or its period ends.
-// The quota's key must have a hash tag, or no braces.
+// It lasts until it is given back or its period ends, in a hash whose key starts with the quota's. So a period's bookings
+// may take 64 MiB, and the quota's key must have a hash tag, or no braces.
 func (q Quota) Book(ctx context.Context, booking string, n int64, options ...Option) (Usage, error) {
-	return q.send(ctx, n, q.onBooking(booking).number(n).with(q.upToLimit()), options)
+	return q.send(ctx, n, q.onBookings().number(n).with(q.upToLimit()).word(booking), options)
 }
 
 // GiveBack returns n units of a booking, and ends it. It changes nothing if the booking has fewer, has been
 // given back already, or was made in another period. It takes WithID.
 func (q Quota) GiveBack(ctx context.Context, booking string, n int64, options ...Option) (Usage, error) {
-	return q.send(ctx, n, q.onBooking(booking).number(-n).word("LBOUND").number(0), options)
+	return q.send(ctx, n, q.onBookings().number(-n).word("LBOUND").number(0).word(booking), options)
+}
+
+// MoveEnd gives the running period another end, and keeps its bookings. An end that has passed ends both at once.
+// It reports false if nothing is counted, or if the count has another end than was given to QuotaUntil.
+// Later calls must give QuotaUntil the new end. It takes WithID.
+func (q Quota) MoveEnd(ctx context.Context, end time.Time, options ...Option) (bool, error) {
+	call := evalCall(moveEnd, q.keys(), nil).number(end.UnixMilli())
+	if q.ends {
+		call.number(q.end.UnixMilli())
+	}
+	return do(ctx, q.client, call.withIDOnly(options), decodeBool)
 }
 
 // Used returns the number of units in use.
@@ -107,17 +125,21 @@ func (q Quota) Used(ctx context.Context) (int64, error) { return q.client.Number
 
 func (q Quota) upToLimit() []Option { return []Option{{name: "UBOUND", number: q.limit}} }
 
-// onBooking starts a call, which still lacks its units and their bound.
-func (q Quota) onBooking(booking string) *call {
+// keys are those of the count and of its bookings.
+func (q Quota) keys() []string {
 	stem := q.key
 	if _, rest, _ := strings.Cut(q.key, "{"); strings.IndexByte(rest, '}') <= 0 {
 		stem += "{" + q.key + "}" // a hash tag for the count's slot
 	}
-	keys := []string{q.key, stem + ":booking:" + booking}
+	return []string{q.key, stem + ":regrid-bookings"}
+}
+
+// onBookings starts a call, which still lacks its units, their bound and the booking's name.
+func (q Quota) onBookings() *call {
 	if q.ends {
-		return evalCall(bookUntil, keys, nil).number(q.end.UnixMilli())
+		return evalCall(bookUntil, q.keys(), nil).number(q.end.UnixMilli())
 	}
-	return evalCall(bookInPeriod, keys, nil).number(max(0, millis(q.period)))
+	return evalCall(bookInPeriod, q.keys(), nil).number(max(0, millis(q.period)))
 }
 
 func (q Quota) send(ctx context.Context, units int64, call *call, options []Option) (Usage, error) {

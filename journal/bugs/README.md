@@ -316,6 +316,7 @@ In the order of their names.
 - [A large write of small words never arrived](large-write-of-small-words-never-arrives.md)
 - [A write of the largest size was "malformed" except at its owner](largest-transaction-malformed.md)
 - [A late or repeated `GiveBack` let a period pass its limit](late-give-back-refills-the-next-period.md)
+- [A late `GiveBack` refilled the shift after one that was ended early](give-back-after-an-early-end.md)
 - [A late `init` revived lost slots as empty](late-init-revives-lost-slots-as-empty.md)
 - [A late minority gave the sound majority errors](late-minority-fails-the-majority.md)
 - [A write of a large register waited for answers that had been dropped](large-write-awaits-dropped-answers.md)

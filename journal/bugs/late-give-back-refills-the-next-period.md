@@ -18,6 +18,8 @@
 **Cost.** `GiveBack` has a new argument, so programs that call it stop compiling. The tester's script changes with it: its first `Take` is a `Book`, and both returns name that booking.
 A booking takes a key and the right to `COPY`. One from before a shift's extension can be given back only until the earlier end.
 
+The bookings have since [moved into one hash](give-back-after-an-early-end.md).
+
 **Test.** The cases `bookings` and `shift` of `TestRecipes` fail without the check of the booking.
 
 A second model checked the script's new form. Only the three calls differ, and its timing and limit are the same, so it is as strict.

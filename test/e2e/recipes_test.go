@@ -116,7 +116,7 @@ func TestRecipes(t *testing.T) {
 		"promo": promoEdges, "surge": surgeEdges, "shift": shiftEnds, "quota script": quotaScriptKeepsItsLimit, "order": waitersKeepTheirOrder,
 		"dead waiters": deadWaitersArePassed, "fence": lateDispatcherIsFenced, "named promo": namedPromoEdges, "roster": rosterEdges,
 		"presence": announcementsEndWithTheirLease, "semaphore": permitsHaveTokens, "windows": allWindowsOrNone,
-		"promo's riders": promoKeepsItsRiders, "bookings": bookingsAreGivenBackOnceAndInTime,
+		"promo's riders": promoKeepsItsRiders, "bookings": bookingsAreGivenBackOnceAndInTime, "early end": bookingsEndWithTheirCount,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, grid) })
 	}
@@ -250,14 +250,27 @@ func quotaScriptKeepsItsLimit(t *testing.T, grid *local.Cluster) {
 	page, err := os.ReadFile("../../docs/recipes.md")
 	must(t, err)
 	_, section, _ := strings.Cut(string(page), "## A quota")
-	_, script, _ := strings.Cut(section, "```lua\n")
-	script, _, _ = strings.Cut(script, "```")
+	blocks := strings.Split(section, "```lua\n")
+	script, _, _ := strings.Cut(blocks[1], "```")
+	move, _, _ := strings.Cut(blocks[2], "```")
+	keys := []string{"{script}", "{script}:bookings"}
 	c, end := dialClient(t, grid), fmt.Sprint(time.Now().Add(time.Hour).UnixMilli())
 	for _, args := range []string{"8 UBOUND 10", "-50 UBOUND 10", "50 LBOUND 0", "-50 LBOUND -99", "3 UBOUND 10", "-1 LBOUND 0", "-1 LBOUND 0"} {
-		_, _ = c.EvalKeys(t.Context(), script, []string{"{script}", "{script}:ride"}, strings.Fields(end+" "+args)) // the count shows which were applied
+		_, _ = c.EvalKeys(t.Context(), script, keys, strings.Fields(end+" "+args+" ride")) // the count shows which were applied
 	}
-	_, _ = c.Eval(t.Context(), script, "{script}", strings.Fields(end+" -1 LBOUND 0"))
+	_, _ = c.Eval(t.Context(), script, "{script}", strings.Fields(end+" -1 LBOUND 0 ride"))
 	same(t, got(c.Number(t.Context(), "{script}")), int64(7))
+
+	run := func(script, args string) string {
+		return shown(c.EvalKeys(t.Context(), script, keys, strings.Fields(args)))
+	}
+	moved, next := fmt.Sprint(time.Now().Add(2*time.Hour).UnixMilli()), fmt.Sprint(time.Now().Add(3*time.Hour).UnixMilli())
+	same(t, run(script, end+" 1 UBOUND 10 a")+run(script, end+" 2 UBOUND 10 b"), "[8 1][10 2]")
+	same(t, run(move, moved+" "+end), "1")
+	same(t, run(script, moved+" -1 LBOUND 0 a"), "[9 -1]")
+	same(t, shown(c.Exec(t.Context(), "DEL", keys[0])), "1")
+	same(t, shown(c.Eval(t.Context(), script, keys[0], strings.Fields(next+" 10 UBOUND 10"))), "[10 10]")
+	same(t, run(script, next+" -2 LBOUND 0 b"), "[10 0]")
 }
 
 func bookingsAreGivenBackOnceAndInTime(t *testing.T, grid *local.Cluster) {
@@ -272,9 +285,11 @@ func bookingsAreGivenBackOnceAndInTime(t *testing.T, grid *local.Cluster) {
 		same(t, got(quota.GiveBack(ctx, "a", 2)), client.Usage{Used: 8, Left: 2})
 	}
 
-	end = end.Add(time.Hour)
-	same(t, shown(c.Exec(ctx, "PEXPIREAT", "until", fmt.Sprint(end.UnixMilli()))), "1")
-	same(t, got(c.QuotaUntil("until", 10, end).GiveBack(ctx, "b", 6)), client.Usage{Applied: true, Used: 2, Left: 8})
+	moved := end.Add(time.Hour)
+	same(t, got(c.QuotaUntil("until", 10, end).MoveEnd(ctx, moved)), true)
+	same(t, got(c.QuotaUntil("until", 10, end).MoveEnd(ctx, time.Time{})), false) // It names an end that the count no longer has.
+	same(t, shown(c.Query(ctx, "PEXPIRETIME", "until{until}:regrid-bookings")), fmt.Sprint(moved.UnixMilli()))
+	same(t, got(c.QuotaUntil("until", 10, moved).GiveBack(ctx, "b", 6)), client.Usage{Applied: true, Used: 2, Left: 8})
 
 	// One period is ended by a delete, and one by its time.
 	same(t, shown(c.Exec(ctx, "DEL", "hourly")), "1")
@@ -284,6 +299,36 @@ func bookingsAreGivenBackOnceAndInTime(t *testing.T, grid *local.Cluster) {
 		eventually(t, "the period ends", func() bool { return got(next.Used(ctx)) == int64(0) })
 		same(t, got(next.Take(ctx, 10)), client.Usage{Applied: true, Used: 10})
 		same(t, got(next.GiveBack(ctx, "b", 6)), client.Usage{Used: 10})
+	}
+}
+
+func bookingsEndWithTheirCount(t *testing.T, grid *local.Cluster) {
+	ctx, c, end := t.Context(), dialClient(t, grid), time.Now().Add(time.Hour)
+	refill := func(next client.Quota) {
+		t.Helper()
+		same(t, got(next.GiveBack(ctx, "old", 2)), client.Usage{Used: 10})
+	}
+	for _, command := range [][]string{{"DEL"}, {"PEXPIRE", "1"}} {
+		key := "cut short by " + command[0]
+		same(t, got(c.QuotaUntil(key, 10, end).Book(ctx, "old", 2)), client.Usage{Applied: true, Used: 2, Left: 8})
+		same(t, shown(c.Exec(ctx, command[0], key, command[1:]...)), "1")
+		next := c.QuotaUntil(key, 10, end.Add(time.Hour))
+		eventually(t, "the shift ends", func() bool { return got(next.Used(ctx)) == int64(0) })
+		same(t, got(next.Take(ctx, 10)), client.Usage{Applied: true, Used: 10})
+		same(t, got(next.MoveEnd(ctx, end.Add(2*time.Hour))), true) // This must not take the old booking along.
+		refill(c.QuotaUntil(key, 10, end.Add(2*time.Hour)))
+	}
+
+	// These start again with the end that they had.
+	for key, quota := range map[string]client.Quota{"again": c.QuotaUntil("again", 10, end), "for ever": c.Quota("for ever", 10, 0)} {
+		same(t, got(quota.Book(ctx, "old", 2)), client.Usage{Applied: true, Used: 2, Left: 8})
+		same(t, shown(c.Exec(ctx, "DEL", key)), "1")
+		same(t, got(quota.Book(ctx, "new", 10)), client.Usage{Applied: true, Used: 10})
+		refill(quota)
+
+		same(t, got(quota.MoveEnd(ctx, time.Time{})), true)
+		same(t, got(quota.Take(ctx, 10)), client.Usage{Applied: true, Used: 10})
+		same(t, got(quota.GiveBack(ctx, "new", 10)), client.Usage{Used: 10})
 	}
 }
 
