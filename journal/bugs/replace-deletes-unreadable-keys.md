@@ -20,4 +20,4 @@ The mark has moved to the file's last line, and is `true`, `false` or absent. A 
 
 **Elsewhere.** `--from` has the same check of the importing user. Its source cannot be regrid, and Redis's `SCAN` lists keys whatever the user's patterns.
 
-**Tests.** `TestNothingIsDeletedOnTheWordOfAnIncompleteFile` now has a negated class. `TestAnExportIsWholeOnlyIfEachPageWas` and `TestAScanWithAllIsRefusedIfRightsCouldHideAKey` are new.
+**Tests.** `TestNothingIsDeletedOnTheWordOfAnIncompleteFile` now has a negated class. `TestAnExportIsWholeOnlyIfEachPageWas`, `TestRelease7CannotSayWhatAUserMayRead` and `TestAScanWithAllIsRefusedIfRightsCouldHideAKey` are new.

@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/lines"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 func TestAReplaceMakesAPrefixEqualToItsBackup(t *testing.T) {
@@ -114,4 +116,18 @@ func TestNothingIsDeletedOnTheWordOfAnIncompleteFile(t *testing.T) {
 	runImport(t, env, append(asHalf, "--overwrite", "--unfiltered", "--prefix", "p:", whole), false, "must be allowed to read all")
 	expect(t, admin, addr, "DBSIZE", "3")
 	runImport(t, nil, append(asAdmin, "--replace", "--unfiltered", filepath.Join(files, "earlier")), true, "deleted 2 ")
+}
+
+func TestRelease7CannotSayWhatAUserMayRead(t *testing.T) {
+	t.Parallel()
+	grid := foundBriefly(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V7)})
+	addr, file := grid.Nodes[0].Addr, filepath.Join(t.TempDir(), "backup.jsonl")
+	insist(t, addr, "SET p:a 1", "OK")
+	runBackup(t, grid, "exported 1 ", "export", "--prefix", "p:", file)
+	insist(t, addr, "SET p:b 1", "OK")
+	args := []string{"--addr", addr, file}
+	runImport(t, nil, append(args, "--replace"), false, "does not say whether")
+	runImport(t, nil, append(args, "--overwrite"), false, "cannot say whether", "nothing was imported")
+	expect(t, plain, addr, "DBSIZE", "2")
+	runImport(t, nil, append(args, "--replace", "--unfiltered"), true, "deleted 1 ")
 }
