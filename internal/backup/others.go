@@ -56,13 +56,24 @@ func (w *writer) readWholePage(ctx context.Context, c Querier, cursor int64, end
 	switch filtered := seen.wasFiltered(); {
 	case err != nil:
 		return p, err
-	case filtered == nil && !w.options.Unfiltered:
+	case filtered == nil && !w.options.Unfiltered && !w.mayReadEveryKey(ctx, c):
 		return p, fmt.Errorf("a node of release 7 cannot say whether the user may read all keys that start with %q, "+
 			"as it must to find those that the backup lacks; add --unfiltered if it may", w.options.Prefix)
 	case filtered != nil && *filtered:
 		return p, fmt.Errorf("to find the keys that the backup lacks, the user must be allowed to read all that start with %q", w.options.Prefix)
 	}
 	return p, nil
+}
+
+// mayReadEveryKey is what release 7 can say, since it runs DBSIZE only for such a user.
+func (w *writer) mayReadEveryKey(ctx context.Context, c Querier) bool {
+	if !w.readsEveryKey.Load() {
+		if _, err := c.Query(ctx, "DBSIZE"); err != nil {
+			return false
+		}
+		w.readsEveryKey.Store(true)
+	}
+	return true
 }
 
 // admitOthers changes nothing. It fails if the import cannot see the others, or must not go on beside them.

@@ -40,6 +40,8 @@ type writer struct {
 	unusedVersion               int64
 	receipts                    receiptWait
 	done, kept, lapsed, deleted atomic.Int64
+	// readsEveryKey is set once a node has shown that the user may.
+	readsEveryKey atomic.Bool
 	// paging, by slot, keeps a key that a Redis lists twice from displacing its own pages.
 	paging [keyslot.Count]sync.Mutex
 	// gathering is shared by the collections whose pages the cluster holds. Once one has found no room, it is cramped, and they take turns.

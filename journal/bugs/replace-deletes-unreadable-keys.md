@@ -16,7 +16,8 @@ The mark has moved to the file's last line, and is `true`, `false` or absent. A 
 | One question at the start | It misses rights that differ between nodes, or shrink later. |
 | A page says that it left a key out | That tells a user where hidden keys are. |
 
-**Cost.** Rights that cover a prefix only together, or by an escaped character, count as filtered. A node of release 7 refuses each page once, and an `--overwrite` beside it needs `--unfiltered`.
+**Cost.** Rights that cover a prefix only together, or by an escaped character, count as filtered. A node of release 7 refuses each page once.
+At first every `--overwrite` beside such a node needed `--unfiltered`, which `TestBackupsWorkDuringAnUpgrade` caught. It runs `DBSIZE` only for a user who may read every key, so an import now takes that for its answer.
 
 **Elsewhere.** `--from` has the same check of the importing user. Its source cannot be regrid, and Redis's `SCAN` lists keys whatever the user's patterns.
 

@@ -120,14 +120,20 @@ func TestNothingIsDeletedOnTheWordOfAnIncompleteFile(t *testing.T) {
 
 func TestRelease7CannotSayWhatAUserMayRead(t *testing.T) {
 	t.Parallel()
-	grid := foundBriefly(t, local.Options{Nodes: 1, Binary: previous.Binary(t, release.V7)})
-	addr, file := grid.Nodes[0].Addr, filepath.Join(t.TempDir(), "backup.jsonl")
-	insist(t, addr, "SET p:a 1", "OK")
-	runBackup(t, grid, "exported 1 ", "export", "--prefix", "p:", file)
-	insist(t, addr, "SET p:b 1", "OK")
-	args := []string{"--addr", addr, file}
-	runImport(t, nil, append(args, "--replace"), false, "does not say whether")
-	runImport(t, nil, append(args, "--overwrite"), false, "cannot say whether", "nothing was imported")
-	expect(t, plain, addr, "DBSIZE", "2")
-	runImport(t, nil, append(args, "--replace", "--unfiltered"), true, "deleted 1 ")
+	dir, passwords, admin := makeCreds(t)
+	admin.Password = passwords.admin
+	password := strings.Repeat("p", 32)
+	writeFile(t, dir, "users.acl", fmt.Sprintf("user team on >%s ~p:* %%W~* +@all\n", password))
+	addr := found(t, local.Options{Nodes: 1, Creds: dir, Binary: previous.Binary(t, release.V7)}).Nodes[0].Addr
+	asAdmin := []string{"--addr", addr, "--creds", dir, "--prefix", "p:", filepath.Join(t.TempDir(), "backup.jsonl")}
+	asTeam, env := append([]string{"--user", "team"}, asAdmin...), []string{"REGRID_PASSWORD=" + password}
+	expect(t, admin, addr, "SET p:a 1", "OK")
+	if out, err := regrid(t, nil, append([]string{"export"}, asAdmin...)...); err != nil {
+		t.Fatal(err, out)
+	}
+	expect(t, admin, addr, "SET p:b 1", "OK")
+	runImport(t, nil, append(asAdmin, "--replace"), false, "does not say whether")
+	runImport(t, nil, append(asAdmin, "--overwrite"), false, "1 keys in the cluster are not in the backup")
+	runImport(t, env, append(asTeam, "--overwrite"), false, "cannot say whether", "nothing was imported")
+	runImport(t, env, append(asTeam, "--overwrite", "--unfiltered"), false, "1 keys in the cluster are not in the backup")
 }
