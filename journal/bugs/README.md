@@ -577,6 +577,8 @@ In the order of their names.
 - [A second restore of one backup repeated fencing tokens](second-restore-repeats-tokens.md)
 - [After a power cut, keys were refused as overdue though every member had been back](settled-expiry-is-disputed-again.md)
 - [Starved nodes that rebooted beside a frozen member served keys seconds past their end](sharded-reboots-serve-expired-keys.md)
+- [After one failure, a shared client refused a key's writes for seconds](shared-client-refuses-a-key-for-seconds.md)
+- [At a prefix's limit, a shared client refused the pops that would give room](shared-client-refuses-a-full-queues-pops.md)
 - [Short commands that make large values take a node past --max-memory](short-commands-pass-max-memory.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [A renewal that seemed to add nothing could end early](short-renewal-ends-early.md)

@@ -36,6 +36,8 @@ type call struct {
 	follows *call
 	// exposed is set for a write that tells what its keys hold, while an unlike write of one of them is open behind it.
 	exposed bool
+	// behindUnread is set for a write that was stopped for an earlier call's failure, and not for its own.
+	behindUnread bool
 	// setsUp is set if it may come before the login.
 	setsUp bool
 	// finish, if set, sees the reply before the client does.

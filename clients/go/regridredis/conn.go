@@ -189,7 +189,7 @@ func (c *conn) answer(head command, deadline time.Time) {
 	if set, later := c.deadline.Load(), c.courier.deliver(batch, deadline); set.Equal(deadline) {
 		c.deadline.CompareAndSwap(set, &later)
 	}
-	c.session.noteUnread(batch)
+	c.session.unread.note(batch, c.inbox.length())
 	c.overdue = c.courier.lapsed && c.inbox.peek() != nil
 	for _, call := range batch {
 		c.replies.WriteString(call.reply)

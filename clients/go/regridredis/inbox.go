@@ -13,6 +13,8 @@ type inbox struct {
 	mu    sync.Mutex
 	input splitter
 	head  command
+	// added counts all bytes so far, and headBytes those of head.
+	added, headBytes int64
 }
 
 func newInbox() *inbox { return &inbox{news: make(chan struct{}, 1)} }
@@ -21,6 +23,7 @@ func (in *inbox) add(p []byte) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.input.Write(p)
+	in.added += int64(len(p))
 	in.signal()
 }
 
@@ -49,7 +52,8 @@ func (in *inbox) peek() command {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.head == nil {
-		in.head = wordsOf(in.input.next())
+		whole := in.input.next()
+		in.head, in.headBytes = wordsOf(whole), int64(len(whole))
 	}
 	return in.head
 }
@@ -59,5 +63,20 @@ func (in *inbox) take() (c command) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	c, in.head = in.head, nil
+	in.headBytes = 0
 	return c
+}
+
+// position returns how many bytes the client wrote before the next command.
+func (in *inbox) position() int64 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.added - int64(in.input.Len()) - in.headBytes
+}
+
+// length returns how many bytes the client has written in all.
+func (in *inbox) length() int64 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.added
 }

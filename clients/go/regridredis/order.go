@@ -47,9 +47,19 @@ func (l likeness) differs(c *call) bool {
 	})
 }
 
-// noteUnread adds a call that has been given up, if it was to tell what its keys hold.
+// unread reports whether a call has been given up that was to tell what its keys hold.
+func (c *call) unread() bool {
+	tells := c.kind == read || c.kind == write && c.telling != ""
+	return tells && !c.open() && !c.served
+}
+
+func (c *call) stopBehindUnread() {
+	c.behindUnread = true
+	c.stop(behindUnread)
+}
+
 func (l likeness) noteUnread(c *call) {
-	if !c.open() && !c.served && (c.kind == read || c.kind == write && c.telling != "") {
+	if c.unread() {
 		l.add(c)
 	}
 }
@@ -191,7 +201,7 @@ func keepOrder(batch []*call) {
 	}
 	for _, c := range batch {
 		if c.open() && unread.differs(c) {
-			c.stop(behindUnread)
+			c.stopBehindUnread()
 		}
 		unread.noteUnread(c)
 	}

@@ -19,8 +19,8 @@ type session struct {
 	entry func() string
 	// over is set if the connection should close once it owes no reply.
 	over bool
-	// unread has what earlier batches of the present pipeline have given up.
-	unread likeness
+	// unread has what earlier batches have given up.
+	unread unreadBatches
 
 	// greeted is set from the first command that go-redis does not send by itself on a new connection.
 	greeted bool
@@ -38,7 +38,7 @@ type session struct {
 // nextBatch returns the calls to send together. The last batch must be settled, since
 // this one uses its lanes again.
 func (s *session) nextBatch() (batch []*call) {
-	size := 0
+	size, end := 0, s.unread.advance(s.inbox.position())
 	for c := s.inbox.peek(); c != nil && len(batch) < maxBatch; c = s.inbox.peek() {
 		for _, word := range c {
 			size += len(word)
@@ -52,32 +52,14 @@ func (s *session) nextBatch() (batch []*call) {
 			s.nodes.scripts.spellOut(c)
 		}
 		batch = append(batch, s.translate(s.inbox.take()))
-		if alone {
+		if alone || s.inbox.position() >= end {
 			break
 		}
 	}
 	s.identify(batch)
 	s.passOnFailure(batch)
-	for _, c := range batch {
-		if c.open() && s.unread.differs(c) {
-			c.giveUp(behindUnread)
-		}
-	}
+	s.unread.stopWrites(batch)
 	return batch
-}
-
-// noteUnread takes a settled batch. The rest of its pipeline must not destroy what it has failed to tell.
-func (s *session) noteUnread(batch []*call) {
-	if s.inbox.peek() == nil {
-		s.unread = nil
-		return
-	}
-	if s.unread == nil {
-		s.unread = likeness{}
-	}
-	for _, c := range batch {
-		s.unread.noteUnread(c)
-	}
 }
 
 // lacks reports whether the catalog must be asked for before a command.

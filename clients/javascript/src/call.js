@@ -40,8 +40,10 @@ export class Call {
   spareLane;
   /** The saved read or exposed write of its round trip without which it must not run. @type {Call | undefined} */
   follows;
-  /** Whether it is a write that tells what its keys hold, with an unlike write of one open behind it. */
+  /** Whether it is a write that tells what its keys hold, with an unlike write of one open behind it in its pipeline. */
   exposed = false;
+  /** The number of the pipeline that it came in. */
+  pipeline = 0;
   /** The reply to a transaction whose guard has failed. */
   aborted = "*-1\r\n";
 

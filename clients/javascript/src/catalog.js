@@ -1,5 +1,5 @@
 // Learns from COMMAND where each command has its keys, and whether it writes.
-import { nameOf } from "./commands.js";
+import { digestOf, nameOf } from "./commands.js";
 import { decode } from "./resp.js";
 
 /** @import { Command } from "./resp.js" */
@@ -62,7 +62,9 @@ function keysOf(command, spans) {
 function tellingOf(command, uses) {
   const hasGet = () => command.some((word, at) => at >= 3 && word.length === 3 && nameOf(command, at) === "get");
   if (!uses.includes("access") || (uses.includes("variable_flags") && !hasGet())) return "";
-  return nameOf(command).startsWith("eval") ? command[1] : nameOf(command);
+  const name = nameOf(command);
+  if (name.startsWith("evalsha")) return nameOf(command, 1);
+  return name.startsWith("eval") ? digestOf(command[1]) : name; // so the EVAL after a NOSCRIPT is like its EVALSHA
 }
 
 /** Keys with the same tag share a slot, within which every command is atomic. @param {string} key */

@@ -36,6 +36,9 @@ export const isSubscription = (command) => /^[sp]?(un)?subscribe$/.test(nameOf(c
 export const standsAlone = (command) =>
   setsUp(command) || isSubscription(command) || holdOf(command) > 0 || ["watch", "reg.wait"].includes(nameOf(command));
 
+/** @param {string} source */
+export const digestOf = (source = "") => createHash("sha1").update(source, "latin1").digest("hex");
+
 /** Remembers scripts, since the node that takes over from another may never have seen them. */
 export class Scripts {
   /** @type {Map<string, string>} */
@@ -67,6 +70,6 @@ export class Scripts {
 
   #remember(source = "") {
     if (this.#sources.size >= MAX_SCRIPTS) this.#sources.clear();
-    this.#sources.set(createHash("sha1").update(source, "latin1").digest("hex"), source);
+    this.#sources.set(digestOf(source), source);
   }
 }

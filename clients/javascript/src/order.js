@@ -14,7 +14,7 @@ const meet = (some, call) => some.size > 0 && call.keys.some((key) => some.has(k
 /** @param {Set<string>} some @param {Call} call */
 const addKeys = (some, call) => call.keys.forEach((key) => some.add(key));
 
-export class Likeness {
+class Likeness {
   /** For each key, the telling that some calls on it share, or else null. @type {Map<string, string | null>} */
   #shared = new Map();
 
@@ -32,15 +32,35 @@ export class Likeness {
   }
 }
 
-/** Tells whether a call has been given up that was to tell what its keys hold. @param {Call} call */
-export const isUnread = (call) => Boolean(call.reply) && !call.served && (call.kind === "read" || call.telling !== "");
+/** Has what one pipeline has failed to tell, which the rest of that pipeline must not destroy. It takes calls in their order. */
+export class Unread {
+  #pipeline = -1;
+  #calls = new Likeness();
+
+  /** Adds a call that has been given up, if it was to tell what its keys hold. @param {Call} call */
+  note(call) {
+    const tells = call.kind === "read" || call.telling !== "";
+    if (!tells || !call.reply || call.served) return;
+    if (call.pipeline !== this.#pipeline) this.#calls = new Likeness();
+    this.#pipeline = call.pipeline;
+    this.#calls.add(call);
+  }
+
+  /** @param {Call} call */
+  stops(call) {
+    return !call.reply && call.pipeline === this.#pipeline && this.#calls.differs(call);
+  }
+}
 
 /** @param {Call[]} batch */
 function markExposed(batch) {
-  const later = new Likeness();
+  let later = new Likeness();
+  let pipeline = -1;
   for (const call of [...batch].reverse()) {
     call.updateKeys();
     if (call.kind !== "write" || call.reply) continue;
+    if (call.pipeline !== pipeline) later = new Likeness();
+    pipeline = call.pipeline;
     call.exposed = call.telling !== "" && later.differs(call);
     later.add(call);
   }
@@ -128,11 +148,11 @@ export function plan(calls) {
 /**
  * Asks a read again if an earlier call of its key is open, and stops a call that must be sent again from running after a later one.
  *
- * Stops the writes that could destroy what a call that has been given up was to tell.
+ * Stops the writes that could destroy what a call of their pipeline was to tell, if that has been given up.
  * @param {Call[]} batch
  */
 export function keepOrder(batch) {
-  const [fixed, unread, unsettled] = [new Set(), new Likeness(), new Set()];
+  const [fixed, unread, unsettled] = [new Set(), new Unread(), new Set()];
   let heldUp = false;
   for (const call of batch) {
     if (call.served && !call.ordered && (call.keys.length > 0 ? meet(unsettled, call) : heldUp)) call.reopen();
@@ -145,7 +165,7 @@ export function keepOrder(batch) {
     else if (call.reply && call.ordered && (call.served || call.doubt)) addKeys(fixed, call);
   }
   for (const call of batch) {
-    if (!call.reply && unread.differs(call)) call.stop(UNREAD);
-    if (isUnread(call)) unread.add(call);
+    if (unread.stops(call)) call.stop(UNREAD);
+    unread.note(call);
   }
 }

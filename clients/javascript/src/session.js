@@ -1,7 +1,7 @@
 import { Call, Wait } from "./call.js";
 import { nameOf, nameWithSource, setsUp, standsAlone } from "./commands.js";
 import { codeOf, REFUSED } from "./errors.js";
-import { isUnread, Likeness, UNREAD } from "./order.js";
+import { Unread, UNREAD } from "./order.js";
 import { bulk, errorOf, Splitter, wordOf, wordsOf } from "./resp.js";
 
 /** @import { Estate } from "./estate.js" */
@@ -17,9 +17,6 @@ const TOGETHER = 0.1;
 
 /** Turns one connection's commands into calls that any node can run, and keeps the state that a node would. */
 export class Session {
-  /** What has been given up untold, and when the last was. */
-  #unread = new Likeness();
-  #unreadAt = 0;
   /** Whether the connection should close once it owes no reply. */
   over = false;
   /** Whether it has closed, so that no reply reaches the client. */
@@ -32,9 +29,13 @@ export class Session {
   #estate;
   #entry;
   #input = new Splitter();
-  /** The commands from #first on are waiting. @type {{ command: Command, arrived: number }[]} */
+  /** The commands from #first on are waiting. @type {{ command: Command, arrived: number, pipeline: number }[]} */
   #commands = [];
   #first = 0;
+  /** The number of the latest pipeline, and whether more commands may join it. */
+  #pipeline = 0;
+  #pipelineOpen = false;
+  #unread = new Unread();
   /** @type {Command[] | undefined} */
   #transaction;
 
@@ -53,7 +54,18 @@ export class Session {
   add(bytes) {
     this.#input.add(bytes);
     const arrived = performance.now();
-    for (let value; (value = this.#input.next()); ) this.#commands.push({ command: wordsOf(value), arrived });
+    if (!this.#pipelineOpen) this.#openPipeline();
+    for (let value; (value = this.#input.next()); ) this.#commands.push({ command: wordsOf(value), arrived, pipeline: this.#pipeline });
+  }
+
+  /**
+   * Callers share the connection, so a pipeline is what is written before the program next waits for an event.
+   * A tick that a microtask asks for comes once all microtasks have run.
+   */
+  #openPipeline() {
+    this.#pipeline++;
+    this.#pipelineOpen = true;
+    queueMicrotask(() => process.nextTick(() => (this.#pipelineOpen = false)));
   }
 
   get inTransaction() {
@@ -82,28 +94,26 @@ export class Session {
     /** @type {Call[]} */
     const batch = [];
     let size = 0;
-    if (this.arrived > this.#unreadAt) this.#unread = new Likeness();
     for (let command = this.peek(); command && batch.length < MAX_BATCH; command = this.peek()) {
       size += command.reduce((sum, word) => sum + word.length, 0);
       const alone = standsAlone(command);
       const apart = size > MAX_BATCH_BYTES || alone || this.arrived > since + TOGETHER * timeout || (!failure && (this.#nodes.catalog.lacks(command) || this.unknownRight(command)));
       if (batch.length > 0 && apart) break;
-      batch.push(this.#translate(this.mayRun.get(nameWithSource(command)) === false ? command : this.#nodes.scripts.spellOut(command)));
+      const call = this.#translate(this.mayRun.get(nameWithSource(command)) === false ? command : this.#nodes.scripts.spellOut(command));
+      call.pipeline = this.#commands[this.#first].pipeline;
+      batch.push(call);
       this.skip();
       if (alone) break;
     }
     this.#identify(batch);
     if (failure) for (const call of batch) if (!call.reply) call.giveUp(failure);
-    for (const call of batch) if (!call.reply && this.#unread.differs(call)) call.giveUp(UNREAD);
+    for (const call of batch) if (this.#unread.stops(call)) call.giveUp(UNREAD);
     return batch;
   }
 
-  /** Takes a settled batch. A write that is already waiting must not destroy what it has failed to tell. @param {Call[]} batch */
+  /** Takes a settled batch. The rest of its last pipeline must not destroy what it has failed to tell. @param {Call[]} batch */
   noteUnread(batch) {
-    for (const call of batch.filter(isUnread)) {
-      this.#unread.add(call);
-      this.#unreadAt = performance.now();
-    }
+    for (const call of batch) this.#unread.note(call);
   }
 
   /** Gives the command to try before this one is spelled out, if any. @param {Command} command */
