@@ -69,16 +69,20 @@ func TestPasswordFuncIsAskedForEachConnection(t *testing.T) {
 }
 
 // The standard library has ChaCha20-Poly1305 only for itself.
-func TestOnlyGosOwnLibrariesAreLinked(t *testing.T) {
-	out, err := exec.Command("go", "list", "-deps", "-f", "{{with .Module}}{{.Path}}{{end}}", ".").Output()
-	must(t, err)
-	modules := strings.Fields(string(out))
-	if len(modules) == 0 {
-		t.Fatal("go list named no module")
+func TestOnlyTheStandardLibraryAndOneCipherAreLinked(t *testing.T) {
+	list := func(pkg string) []string {
+		const foreign = "{{with .Module}}{{if not .Main}}{{$.ImportPath}}{{end}}{{end}}"
+		out, err := exec.Command("go", "list", "-deps", "-f", foreign, pkg).Output()
+		must(t, err)
+		return slices.Sorted(strings.FieldsSeq(string(out)))
 	}
-	for _, module := range modules {
-		if !slices.Contains([]string{"github.com/regrid/regrid", "golang.org/x/crypto", "golang.org/x/sys"}, module) {
-			t.Errorf("the client links %s", module)
+	linked := list(".")
+	if cipher := list("golang.org/x/crypto/chacha20poly1305"); len(cipher) == 0 || !slices.Equal(linked, cipher) {
+		t.Errorf("the client links %v, and the cipher needs %v", linked, cipher)
+	}
+	for _, pkg := range linked {
+		if !strings.HasPrefix(pkg, "golang.org/x/crypto/") && pkg != "golang.org/x/sys/cpu" {
+			t.Errorf("the client links %s", pkg)
 		}
 	}
 }
