@@ -121,6 +121,25 @@ func TestADatagramThatIsAwaitedEndsWithItsContextOrItsClient(t *testing.T) {
 	}
 }
 
+func TestAWriteWhoseDatagramsAreLostTakesTCPThoughProbesPass(t *testing.T) {
+	t.Parallel()
+	f, c := dialLone(t, Config{Silence: 250 * time.Millisecond}, func(r request) string {
+		if r.node == overUDP {
+			return lose
+		}
+		return added
+	})
+	_, err := c.Add(t.Context(), "k", 1)
+	must(t, err)
+	sent := f.requests()
+	if sent[0].node != overUDP || sent[0].id != sent[len(sent)-1].id {
+		t.Errorf("the attempts were %v", sent)
+	}
+	if c.courier.Takes(0) {
+		t.Error("the next call would wait as long")
+	}
+}
+
 func TestBatchesAndLargeValuesKeepToTCP(t *testing.T) {
 	f, c := dialLone(t, Config{}, inTurn(integers(1, 1)))
 	var batch Batch

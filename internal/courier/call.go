@@ -15,6 +15,9 @@ import (
 // mostAttempts bounds the packets of one Exchange.
 const mostAttempts = 8
 
+// A call takes TCP once mostLosses of its Exchanges have been lost, as then do all for its owner during lastPause.
+const mostLosses = 4
+
 // shedReply stands in for the refusal that a node has asked to be spared.
 const shedReply = "-TRYAGAIN the node is overloaded, so the command was not sent\r\n"
 
@@ -37,6 +40,8 @@ type Call struct {
 	Avoid string
 	// Deadline, unless zero, counts from Config.Born. No attempt is sent or awaited after it.
 	Deadline time.Duration
+	// Losses is zero at first, and then what the call's last Exchange has left there.
+	Losses int
 
 	// Node is the address that has given the reply, or that was last tried.
 	Node string
@@ -194,6 +199,9 @@ func (c *Courier) advance(ctx context.Context, call *Call, now time.Duration) (n
 	}
 	switch {
 	case now >= call.giveUpAt:
+		if c.isLost(call, now) {
+			call.Losses++
+		}
 		return call.giveUp(ErrSilent)
 	case call.sent == mostAttempts:
 		return step{wait: call.giveUpAt - now}, false, nil
@@ -210,6 +218,14 @@ func (c *Courier) allowTime(call *Call, now time.Duration) {
 	if call.Deadline != 0 {
 		call.giveUpAt = min(call.giveUpAt, call.Deadline)
 	}
+}
+
+// isLost reports whether a call's silence is the path's fault: nodes have answered others well after it was sent, and shed no load.
+func (c *Courier) isLost(call *Call, now time.Duration) bool {
+	if call.sent == 0 || call.answer != nil {
+		return false
+	}
+	return c.heardAt >= call.attempts[0].sentAt+routing.SlowSilence && now >= c.sheddingUntil
 }
 
 // giveUp ends a call with the refusal that it has had, or else with err.
@@ -255,6 +271,10 @@ func (c *Courier) sendNext(call *Call, now time.Duration) (step, bool, error) {
 	owner := v.ownerOf(call.Slot)
 	if call.sent == 0 && c.calls >= mostCalls {
 		owner.tcpUntil.Store(int64(now + crowdLasts))
+		return step{}, true, ErrNeedsTCP
+	}
+	if call.Losses >= mostLosses {
+		owner.tcpUntil.Store(int64(now + lastPause))
 		return step{}, true, ErrNeedsTCP
 	}
 	p, found := call.again, byDatagram

@@ -69,6 +69,8 @@ type Courier struct {
 	changed chan struct{}
 	// heardAt is the time of the last sealed reply, and strainedUntil that for which a sign of overload is remembered.
 	heardAt, strainedUntil time.Duration
+	// sheddingUntil is the same for hints to shed, the one sign that a slow network does not give too.
+	sheddingUntil time.Duration
 	// sinceOutdated counts the replies since hints have outgrown the table.
 	sinceOutdated int
 	outdatedTimer *time.Timer

@@ -2,8 +2,6 @@ package courier
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net"
 	"net/netip"
 	"time"
@@ -17,13 +15,13 @@ import (
 // which datagrams do not pass: all its clients would then greet it with a handshake, at the worst time.
 
 const (
-	// A reply counts for up to probeLife. On a slower network calls keep to TCP, as they do if a knock takes longer.
+	// A reply counts for up to probeLife. On a slower network calls take TCP.
 	probeLife = routing.ProbeLife
 	// keptProbes bounds those in flight to one peer, and mostAddresses those of one host name that are tried.
 	keptProbes, mostAddresses = 16, 4
 	// longestGap bounds the wait for a probe before the next step.
 	longestGap = 250 * time.Millisecond
-	// The verdict takes lastProbes more probes, and then lastGaps times that wait, or the knock's. A node keeps no packet waiting for as long.
+	// The verdict takes more probes for lastProbes times that wait or the knock's, and then lastGaps times as long for the last. A node keeps no packet waiting for as long.
 	lastProbes, lastGaps = 10, 5
 	// While calls have another way, or the cluster shows strain, a peer is only probed until it has been shut for slowVerdict.
 	slowVerdict = 3 * time.Second
@@ -40,6 +38,8 @@ type exam struct {
 	rounds        int
 	// absent is set if the last knock got no answer, and nothing has come since.
 	absent bool
+	// knock, if set, is under way, or has ended and no examination has seen that yet.
+	knock *knock
 	// addrs are those of the peer's name.
 	addrs []netip.AddrPort
 	// probes is a ring.
@@ -98,9 +98,7 @@ func (c *Courier) runExam(ctx context.Context, p *peer) finding {
 	if !wait.For(ctx, c.gap()) || !c.wantsVerdict(p) {
 		return undecided
 	}
-	began := c.now()
-	answered := knock(ctx, p.name)
-	took := c.now() - began
+	answered, took := c.awaitKnock(ctx, p)
 	if took > 2*c.gap() { // It takes two round trips.
 		c.noteStrain()
 	}
@@ -111,10 +109,11 @@ func (c *Courier) runExam(ctx context.Context, p *peer) finding {
 		return undecided
 	}
 	c.changePort()
-	gap := max(c.gap(), took)
-	for range lastProbes {
+	gap := min(max(c.gap(), took), longestGap)
+	pace := min(gap, 2*routing.Silence) // A starved node may run only for moments, which sparse probes would miss.
+	for range int(lastProbes * gap / pace) {
 		c.probe(ctx, p)
-		wait.For(ctx, gap)
+		wait.For(ctx, pace)
 	}
 	wait.For(ctx, lastGaps*gap)
 	return deaf
@@ -247,7 +246,7 @@ func (c *Courier) probed(a *attempt, r *datagram.Reply, now time.Duration) {
 		c.strainedUntil = now + strainLasts
 	}
 	if p.exam.absent = false; took > probeLife {
-		p.exam.nextAt = 0 // It may have thawed.
+		p.exam.nextAt = min(p.exam.nextAt, now) // It may have thawed.
 		c.announce()
 		return
 	}
@@ -259,22 +258,4 @@ func (c *Courier) probed(a *attempt, r *datagram.Reply, now time.Duration) {
 	c.dropProbes(p)
 	c.begun = true
 	c.setState(p, open, now)
-}
-
-// knock reports whether a running process serves TCP at an address. It connects and ends its side at once, and the
-// node then ends its own. That takes no handshake of TLS, and a frozen node's kernel would do only the first.
-func knock(ctx context.Context, addr string) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeLife)
-	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-	if err != nil {
-		return false
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Unix(1, 0)) })()
-	if err := conn.(*net.TCPConn).CloseWrite(); err != nil {
-		return false
-	}
-	_, err = conn.Read(make([]byte, 1))
-	return err == nil || errors.Is(err, io.EOF)
 }

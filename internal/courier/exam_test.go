@@ -97,6 +97,65 @@ func TestSilenceIsNoReasonToFallBack(t *testing.T) {
 	same(t, f.persist(t, "GET", "k").reply, "k")
 }
 
+func TestAPathThatTurnsSlowIsLeftToTCP(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		roundTrip time.Duration
+		blocked   bool
+	}{
+		"too slow for probes":   {2 * time.Second, false},
+		"slow, and without UDP": {600 * time.Millisecond, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, 3, routing.Silence)
+			for _, n := range f.nodes {
+				n.lag.Store(int64(2 * c.roundTrip))
+			}
+			f.with(func() {
+				if f.network = func(packet) []time.Duration { return []time.Duration{c.roundTrip / 2} }; c.blocked {
+					f.network = losing(func(packet) bool { return true })
+				}
+			})
+			same(t, f.persist(t, "GET", "k").err, ErrNeedsTCP)
+		})
+	}
+}
+
+// The node answers the knocks of its freeze when it thaws, before any probe.
+func TestALongFreezeCostsNoLogin(t *testing.T) {
+	t.Parallel()
+	const freeze = slowVerdict + probeLife
+	f := start(t, 1, routing.Silence)
+	f.nodes[0].lag.Store(int64(freeze))
+	f.with(func() {
+		thawsAt := time.Now().Add(freeze)
+		f.network = losing(func(packet) bool { return time.Now().Before(thawsAt) })
+	})
+	same(t, f.persist(t, "GET", "k").reply, "k")
+}
+
+func TestWhichSilencesAreLosses(t *testing.T) {
+	const sentAt = time.Second
+	for name, c := range map[string]struct {
+		sent                   int
+		heardAt, sheddingUntil time.Duration
+		want                   bool
+	}{
+		"probes pass":      {sent: 1, heardAt: 2 * sentAt, want: true},
+		"nothing was sent": {heardAt: 2 * sentAt},
+		"nodes froze":      {sent: 1, heardAt: sentAt + time.Millisecond},
+		"nodes shed load":  {sent: 1, heardAt: 2 * sentAt, sheddingUntil: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var call Call
+			call.sent, call.attempts[0].sentAt = c.sent, sentAt
+			courier := Courier{heardAt: c.heardAt, sheddingUntil: c.sheddingUntil}
+			same(t, courier.isLost(&call, 3*sentAt), c.want)
+		})
+	}
+}
+
 func TestStrainPutsTheVerdictOff(t *testing.T) {
 	t.Parallel()
 	for name, strain := range map[string]func(*fakes){

@@ -46,6 +46,7 @@ func (c *Courier) heard(a *attempt, slot uint16, r *datagram.Reply, now time.Dur
 	c.heardAt = now
 	if r.Hints.Shed > 0 {
 		c.strainedUntil = now + strainLasts
+		c.sheddingUntil = c.strainedUntil
 	}
 	if r.Hints.Renew {
 		c.tickets.renewSoon(a.ticket, now)

@@ -597,6 +597,7 @@ In the order of their names.
 - [A scan that was out of time skipped keys](slow-match-skips-keys.md)
 - [`status` called members with slow disks untrusted](slow-members-are-called-untrusted.md)
 - [A node that was a second away kept its slots, or was handed them again and again](slow-owner-keeps-its-slots.md)
+- [Once its path had turned slow, the Go client failed every call](slow-path-strands-the-go-client.md)
 - [With replies of over a second, the packages' subscribers got errors and no states](slow-replies-blind-subscribers.md)
 - [With replies of 2 s, every write failed at the default timeout](slow-replies-fail-at-default-timeout.md)
 - [A slow subscriber fell minutes behind](slow-subscriber-falls-behind.md)

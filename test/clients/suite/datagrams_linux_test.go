@@ -54,3 +54,27 @@ func stormOfDatagrams(s *scene) {
 	}
 	s.wantValue(fmt.Sprint(adds))
 }
+
+// slowDatagrams is slowNetwork, for a client that has been sending them.
+func slowDatagrams(s *scene) {
+	var network faults.Network
+	var answered atomic.Bool
+	network.ImposeOnPackets(func(p faults.Packet) []time.Duration {
+		if p.Reply && p.Size < datagram.MaxSize {
+			answered.Store(true)
+		}
+		return faults.Pass
+	})
+	s.open(request{Addr: s.openDoors(&network)[0], Timeout: patience.Milliseconds(), Datagrams: true})
+	s.eventually("a datagram is answered", func() bool {
+		s.want(s.send(s.get()), "ok")
+		return answered.Load()
+	})
+	network.ImposeOnPackets(func(faults.Packet) []time.Duration { return []time.Duration{time.Second} })
+	for _, p := range s.proxies {
+		p.Delay(2 * time.Second)
+	}
+	s.want(s.send(s.add()), "ok")
+	s.want(s.send(s.add()), "ok")
+	s.wantValue("2")
+}

@@ -134,6 +134,7 @@ var cases = map[string]testCase{
 	"closed-under-way":      {run: closedUnderWay, lacking: noReconnect},
 	"storm":                 {run: storm},
 	"storm-of-datagrams":    {run: stormOfDatagrams, lacking: noDatagrams},
+	"slow-datagrams":        {run: slowDatagrams, lacking: noDatagrams},
 	"wrong-clock":           {run: wrongClock},
 	"balancer":              {run: balancer},
 	"wide-balancer":         {run: wideBalancer, lacking: noHome},
