@@ -54,6 +54,9 @@ type copier struct {
 	listed, leftOut atomic.Int64
 	// keys are the source's, if the copy minds the others.
 	keys keySet
+	// read are those that it still had when their turn came.
+	read    keySet
+	readsMu sync.Mutex
 }
 
 // admit lists the source's keys to their end, before anything is decided by them.
@@ -62,7 +65,7 @@ func (cp *copier) admit(ctx context.Context) error {
 		return nil
 	}
 	var mu sync.Mutex
-	cp.keys = keySet{}
+	cp.keys, cp.read = keySet{}, keySet{}
 	err := cp.from.Scan(ctx, cp.options.Prefix, func(page source.Page) error {
 		mu.Lock()
 		defer mu.Unlock()
@@ -104,7 +107,35 @@ func (cp *copier) run(ctx context.Context) error {
 	if err := cp.copyAll(ctx); err != nil {
 		return err
 	}
-	return cp.raiseVersions(ctx, cp.fence)
+	if err := cp.raiseVersions(ctx, cp.fence); err != nil {
+		return err
+	}
+	return cp.settleVanished(ctx)
+}
+
+// settleVanished takes the keys for others that the source had when it was listed, but not when it was read, as they may have expired.
+func (cp *copier) settleVanished(ctx context.Context) error {
+	for hash := range cp.keys {
+		if _, wasRead := cp.read[hash]; wasRead {
+			continue
+		}
+		if err := cp.admitOthers(ctx, cp.read); err != nil {
+			return err
+		}
+		return cp.deleteOthers(ctx, cp.read)
+	}
+	return nil
+}
+
+func (cp *copier) noteRead(keys []source.Key) {
+	if cp.read == nil {
+		return
+	}
+	cp.readsMu.Lock()
+	defer cp.readsMu.Unlock()
+	for _, k := range keys {
+		cp.read[xxh3.HashString128(k.Name)] = listing{}
+	}
 }
 
 func (cp *copier) copyAll(ctx context.Context) error {
@@ -134,6 +165,7 @@ func (cp *copier) copyPage(ctx context.Context, page source.Page) (err error) {
 		}
 	}
 	return page.Read(ctx, func(keys []source.Key) error {
+		cp.noteRead(keys)
 		registers := make([]register, 0, len(keys))
 		for _, k := range keys {
 			if k.Unfit != nil {

@@ -537,6 +537,7 @@ In the order of their names.
 - [A restart beside full disks stopped slots](restart-beside-full-disks-stops-slots.md)
 - [A leaving node's restart filled the others](restart-releases-a-held-removal.md)
 - [Restarts at the disks' brim stalled a slot](restarts-at-the-brim-stall.md)
+- [`import --from --replace` kept old values of keys that expired meanwhile](replace-keeps-vanished-keys.md)
 - [`import --replace` deleted keys that the exporting user could not read](replace-deletes-unreadable-keys.md)
 - [A restored lease brought back keys that had ended with it](restore-revives-a-bound-key.md)
 - [Members that were all restored by `cp -a` served the backup](restored-in-place-everywhere.md)

@@ -104,6 +104,17 @@ func TestACopyFailsIfItsSourceChanges(t *testing.T) {
 	})
 }
 
+func TestACopyReplacesAKeyThatVanishesMeanwhile(t *testing.T) {
+	t.Parallel()
+	from, addr := serveValkey(t), foundBriefly(t, local.Options{Nodes: 1}).Nodes[0].Addr
+	from.do("MSET", "{p}brief", "new", "{p}lasting", "new")
+	insist(t, addr, "MSET {p}brief trial {p}lasting trial", "OK")
+	source := "redis://" + from.upsetAt("TYPE", []any{"DEL", "{p}brief"})
+	runImport(t, nil, []string{"--addr", addr, "--from", source, "--prefix", "{p}", "--replace"}, true, "deleted 1 ")
+	expect(t, plain, addr, "EXISTS {p}brief", "0")
+	expect(t, plain, addr, "GET {p}lasting", "new")
+}
+
 func TestACopyRefusesASourceThatItCannotTell(t *testing.T) {
 	t.Parallel()
 	shard := serveValkey(t, "--cluster-enabled", "yes", "--cluster-port", "SPARE", "--rename-command", "CLUSTER", "HIDDEN")
