@@ -179,3 +179,19 @@ func (c *conn) lingerLimit() time.Duration {
 	defer c.mu.Unlock()
 	return c.linger.limit
 }
+
+func TestARenewalThatNoDatagramCarriesTakesTCP(t *testing.T) {
+	for _, byDatagram := range []string{lose, "-TRYAGAIN the node is overloaded"} {
+		f, c := dialLone(t, Config{}, func(r request) string {
+			if r.node == overUDP {
+				return byDatagram
+			}
+			return integers(1, 1)
+		})
+		lease := &Lease{client: c, key: "k", token: 1, ttl: time.Second}
+		held, err := lease.renew(t.Context())
+		if sent := f.requests(); !held || sent[0].node != overUDP {
+			t.Errorf("with %q: %v, after %v", byDatagram, err, sent)
+		}
+	}
+}

@@ -221,6 +221,8 @@ func (f *freshening) freshen(ctx context.Context, l *Lease, unknownAge bool) (he
 func (l *Lease) renew(ctx context.Context) (held bool, err error) {
 	start := thisMoment()
 	call := command(once, "LEASE.RENEW", l.key).number(int64(l.token)).number(millis(l.ttl))
+	// In a flood, datagrams wait behind all of their user's, and a light connection does not.
+	call.pressing = l.ttl / (2 * renewals)
 	result, err := do(ctx, l.client, call, decodeResult)
 	if result.Applied {
 		l.mu.Lock()

@@ -165,6 +165,7 @@ In the order of their names.
 - [An id ran twice, ran after `NOTAPPLIED`, or was denied although it ran](finished-id-runs-twice.md)
 - [A test removed its markers while a node put them back](flaky-cleanup-of-markers.md)
 - [A flipped bit on a peer link changed a value](flipped-peer-bit-is-served.md)
+- [A flood of datagrams cost a light client of the same user its leases](flood-costs-a-light-client-its-leases.md)
 - [A flood of large writes passes a prefix's limit](flood-passes-a-prefix-limit.md)
 - [A flood at a sound node's port made it give up its slots](flooded-node-benches-itself.md)
 - [Floors, first versions and cursors tell a user a little about others' keys](floors-and-cursors-tell-of-other-keys.md)
