@@ -55,7 +55,7 @@ no longer set its clock by the node's, so none of its writes ran, and it took a 
 the documented `ERR the operation id is dated ...`, and clients treat those words as a prefix.
 
 The client stays in the server's module. A module of its own would need the protocol and routing packages to be public, since the server shares
-them, and would break the `replace` lines of existing users. A test keeps it to the standard library instead.
+them, and would break the `replace` lines of existing users. A test keeps it to the standard library instead, and since [datagrams](datagram-client.md) to their cipher.
 
 ## A busy owner is not a stuck one
 

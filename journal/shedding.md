@@ -76,6 +76,10 @@ Two more runs of the last, with 4% of steal, had 148 and 76, and 680 and 451.
 **Probes fed it too.** A client probed a node with 1,200 bytes whenever a call was late, and all members when it was late twice. A flood's 6 s had 620,000 probes and 34,000 repeats. A node must now owe a reply for 150 ms first.
 With hints in place, that alone took the probes of 3 s from 92,000 and 101,000 to 16,000 and 9,000, and the other user's p99 at the flood's start from 461 and 512 ms to 303 and 110. The later rule, by which a client probes before its next call, has about twice as many.
 
+**A forecast took a failover for a flood.** A user at first counted as overloaded once its backlog *would* pass 0.4 s. But a survivor is slowed by its takeovers just as the silent nodes' calls come to it.
+In two of three runs of the full peak, clients then held back 1.8 and 4.8 million attempts, and waited for up to 7 s. One of those runs had 6% of steal. The forecast is gone, and only a backlog that *has* passed 0.4 s counts, as for connections.
+`TestAFailoverIsNotTakenForAFlood` failed with it, and the model's floods pass without it. The next table was measured with the forecast, and small floods without it served only 43 to 86% on a crowded machine.
+
 ## At full size
 
 `scripts/figures.sh -d 8 flood-creds` offers five nodes of one core four times their closed loop's rate, from 15,000 clients. Three runs each, in turn, on a machine that ran nothing else. No answer was wrong.
@@ -95,6 +99,6 @@ In the worst run before, 5,746 slots were taken over, and one second had 30,000 
 - **The start of a flood.** On a node of one core the calm window holds over 100 ms of work, and the socket overflows until the hints have spread. For about 0.3 s another user's calls wait 200 to 500 ms.
 - A hint lasts for up to a second after the load has fallen, since a client that holds back most calls hears little.
 - **A light client of the flooding user still shares its line.** Beside 40 busy clients, one with 17 calls a second lost all five of its leases, which over TCP it keeps. The node now counts each client's calls, and lets a light one send as many as the others.
-  It then lost two and three, probably at the flood's start, when its calls wait behind the whole backlog. With that count, a small flood had 83,000 and 72,000 answers a second, in turn with 69,000 and 96,000 without, on a crowded machine.
+  It then lost two and three, until [renewals turned to TCP](bugs/flood-costs-a-light-client-its-leases.md). That was probably at the flood's start, when its calls wait behind the whole backlog. With that count, a small flood had 83,000 and 72,000 answers a second, in turn with 69,000 and 96,000 without, on a crowded machine.
 - Floods by TCP are as they were. With 3,000 connections for each core, a trace showed a node serving its capacity, but each socket waited 300 to 500 ms to be read. Reading the newest first has not been timed.
 - Shares hold at the node that a client talks to. A client that ignores hints costs the reading of its packets.

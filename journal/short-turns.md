@@ -67,3 +67,20 @@ The driver now stands apart from a load of 2 cores, not 2.5, since five healthy 
 | Servers' µs an operation | 28.5, 27.6, 25.6 | 30.1, 29.9, 30.6 |
 
 A healthy second now has a p99 of about 5 ms, and one with the zone away 7 to 10. What is left is the second of the freeze, and six after the thaw.
+
+## Where the peak stands
+
+These are nine runs of one server's code, e14e6ea5, in two sandboxes. It also has the [shorter suspicion](failover.md), the [gentler thaw](thaw.md) and [shedding](shedding.md).
+
+| Steal, % | Worst class's p99, ms |
+|---|---|
+| Under 0.5 | 395, 15.1, 14.1, 11.2, 11.7 |
+| 3 to 10 | 565, 518, endless, 34 |
+
+- **The roofline.** Three survivors have 27 µs for each operation. They saturate at about 580,000 a second, so a host that is a fifth slower leaves them nothing.
+- **The profile** of a survivor, before the short turns: the kernel has 35%, of which half is `sendmmsg`. On loopback that also delivers the packet. The engines have 38%, and opening and sealing 3%.
+  The largest function is the prefetch, with 11%, from over a dozen callers. The next in our code has under 1%. So what is left is misses, and no one place.
+- **The freeze** takes much of the 1% that may be slow. Each client that calls a silent node before a hint reaches it waits 10 ms for that alone.
+- **After the thaw** the p99 stays at 7 to 10 ms for the rest of the run, where it was 4 to 5 before the freeze. Catch-ups and hand-overs go on throughout. In other runs the disk's traffic meanwhile rose from 120 to 310 MB/s.
+- **A stall is not explained.** The run of 395 ms, and one of the build before, stalled for 0.5 to 1 s about 11 s after the thaw. Nodes answered `CLUSTERDOWN`, and the generator lagged too. Six more runs with the logs kept did not show it. The shared disk is a guess.
+- **By TCP without credentials** d3753c6e had endless, 179 and 2,064 ms, in turn with release 7's endless, 59 and endless. That host was too unsteady to tell whether short turns harm TCP.
