@@ -93,8 +93,10 @@ func TestRecoveryPrefersTheSurvivorToAFormerMember(t *testing.T) {
 // placement's nodes can tell it, and it must still be in touch with them when its turn comes to ask.
 // Hasty suspicion keeps putting that turn off.
 func TestAFormerMemberAmongEmptyFellowsDropsItsSlot(t *testing.T) {
-	for _, lag := range []time.Duration{50 * time.Microsecond, 60 * time.Millisecond, 110 * time.Millisecond} {
-		tellWith(t, 10, 1, func(p *profile) { p.replicas, p.limits.Suspicion = 5, 5*time.Millisecond }, func(w *world) {
+	lags := []time.Duration{50 * time.Microsecond, 60 * time.Millisecond, 110 * time.Millisecond}
+	for play := range 8 * len(lags) { // Whether its turn falls outside a link's life depends on the seed.
+		seed, lag := uint64(1+play/len(lags)), lags[play%len(lags)]
+		tellSeeded(t, seed, 10, 1, func(p *profile) { p.replicas, p.limits.Suspicion = 5, 5*time.Millisecond }, func(w *world) {
 			first, second := w.holders()
 			first[0].powerOff()
 			w.moveTo(second...)
