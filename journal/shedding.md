@@ -78,7 +78,7 @@ With hints in place, that alone took the probes of 3 s from 92,000 and 101,000 t
 
 **A forecast took a failover for a flood.** A user at first counted as overloaded once its backlog *would* pass 0.4 s. But a survivor is slowed by its takeovers just as the silent nodes' calls come to it.
 In two of three runs of the full peak, clients then held back 1.8 and 4.8 million attempts, and waited for up to 7 s. One of those runs had 6% of steal. The forecast is gone, and only a backlog that *has* passed 0.4 s counts, as for connections.
-`TestAFailoverIsNotTakenForAFlood` failed with it, and the model's floods pass without it. The next table was measured with the forecast, and small floods without it served only 43 to 86% on a crowded machine.
+`TestAFailoverIsNotTakenForAFlood` failed with it, and the model's floods pass without it. The next table was measured with the forecast, and small floods without it served only 43 to 86% on a crowded machine. At full size they served 98, 112 and 106%, and the other user had 101, 89 and 104 ms.
 
 ## At full size
 

@@ -77,6 +77,8 @@ These are nine runs of one server's code, e14e6ea5, in two sandboxes. It also ha
 | Under 0.5 | 395, 15.1, 14.1, 11.2, 11.7 |
 | 3 to 10 | 565, 518, endless, 34 |
 
+Three later runs, of 28167a5f in turn with release 7, had **12.5, 9.7 and 10.9** with no steal. [The record](figures.txt) has them, and the other rows of that build.
+
 - **The roofline.** Three survivors have 27 µs for each operation. They saturate at about 580,000 a second, so a host that is a fifth slower leaves them nothing.
 - **The profile** of a survivor, before the short turns: the kernel has 35%, of which half is `sendmmsg`. On loopback that also delivers the packet. The engines have 38%, and opening and sealing 3%.
   The largest function is the prefetch, with 11%, from over a dozen callers. The next in our code has under 1%. So what is left is misses, and no one place.
