@@ -24,7 +24,7 @@ const (
 	callable
 	// confining is that too, but a users file need not allow it to a user who runs scripts.
 	confining
-	// synonym is another name for a callable one. A user who runs scripts need not have it either, and is not confined by that.
+	// synonym is another name for a callable one, or for a part of one. A user who runs scripts need not have it either, and is not confined by that.
 	synonym
 	// readsAll and changesAll reach keys that they do not name, and so need rights on every key.
 	readsAll
@@ -45,6 +45,7 @@ var groups = []struct {
 	{"read bitmap", callable, "bitcount bitpos"},
 	{"read keyspace fast", callable, "exists type ttl pttl expiretime pexpiretime reg.floor"},
 	{"read keyspace fast", synonym, "touch"},                  // of exists
+	{"read string fast", synonym, "lease.check"},              // of reg.dump, which gives the token
 	{"read keyspace transaction fast", callable, "reg.stamp"}, // which the packages send for WATCH
 	{"read keyspace", callable, "reg.dump"},
 	{"read keyspace", ordinary, "scan"},

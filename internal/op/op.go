@@ -60,6 +60,7 @@ const (
 	Queue           // as Acquire, and Match (a ticket), Places (the lease and its line)
 	Unqueue         // Match, Places
 	Recall          // as an Eval with a SHA-1 for its Value, or without a Value as a Multi with such steps; it only looks for ID's receipt
+	Check           // Token; from release.V8 on
 	codeEnd
 )
 

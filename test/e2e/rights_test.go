@@ -25,7 +25,7 @@ var examples = strings.FieldsFunc(`
 	get KEY; mget KEY; strlen KEY; getrange KEY 0 -1; substr KEY 0 -1; exists KEY; touch KEY; type KEY
 	mget OWN KEY; exists OWN KEY; touch KEY OWN; del OWN KEY; unlink KEY OWN
 	getbit KEY 7; bitcount KEY; bitpos KEY 1 6 7 BIT; ttl KEY; pttl KEY; expiretime KEY; pexpiretime KEY
-	reg.get KEY; reg.stamp KEY; reg.wait KEY 0 0; reg.dump KEY; reg.floor KEY
+	reg.get KEY; reg.stamp KEY; reg.wait KEY 0 0; reg.dump KEY; reg.floor KEY; lease.check KEY 1
 	set KEY 1; set KEY 1 GET; set KEY 1 NX; set KEY 1 IFEQ 7310586; set KEY 1 IFNE 7310586; setnx KEY 1; setex KEY 99 1; psetex KEY 99000 1
 	getset KEY 1; mset KEY 1; msetnx KEY 1; append KEY 1; setrange KEY 0 1; setbit KEY 7 0
 	incr KEY; decr KEY; incrby KEY 0; decrby KEY 1; incrbyfloat KEY 1; increx KEY UBOUND 5000000

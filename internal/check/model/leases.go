@@ -92,6 +92,15 @@ func (x *run) renew(args []string) Reply {
 	return x.verdict(held, v)
 }
 
+// check: lease token
+func (x *run) check(args []string) Reply {
+	if x.holds(args[1]) {
+		return "OK"
+	}
+	x.refused = true
+	return Failure("ERR")
+}
+
 // release: lease token, or lease ticket ticket
 func (x *run) release(args []string) Reply {
 	v := &x.keys[Lease]

@@ -53,6 +53,7 @@ var rules = map[string]rule{
 	"lease.acquire": {do: (*run).acquire},
 	"lease.renew":   {do: (*run).renew},
 	"lease.release": {do: (*run).release},
+	"lease.check":   {do: (*run).check, reads: true},
 	"reg.set":       {do: (*run).bind},
 
 	"reg.stamp":      {do: (*run).stamp, reads: true},

@@ -47,7 +47,7 @@ var (
 	}
 	otherTrades = [][]string{
 		{"del A", "del A B", "rename A B", "copy A B", "copy A B replace", "exists A B", "pexpire A D", "persist A", "setrange A 1048576 M"},
-		{"lease.acquire L M D", "lease.acquire L M D", "lease.renew L T D", "lease.release L T", "del L", "reg.set A M bound L T", "reg.set A N bound L T"},
+		{"lease.acquire L M D", "lease.acquire L M D", "lease.renew L T D", "lease.check L T", "lease.release L T", "del L", "reg.set A M bound L T", "reg.set A N bound L T"},
 		{"lease.acquire L M D ticket W", "lease.acquire L M D ticket W", "lease.acquire L M D ticket W", "lease.release L T", "lease.release L ticket W"},
 		{"reg.stamp A", "reg.stamp A", "reg.stamp L", "del A"},
 		{"reg.floor Z", "reg.raisefloor Z V", "reg.restore A V M", "reg.stamp A", "reg.stamp Z", "del A"},

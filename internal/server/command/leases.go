@@ -1,6 +1,8 @@
 package command
 
 import (
+	"errors"
+
 	"github.com/regrid/regrid/internal/lines"
 	"github.com/regrid/regrid/internal/op"
 )
@@ -30,6 +32,16 @@ func parseRelease(o op.Op, args [][]byte) (_ op.Op, err error) {
 	}
 	o.Token, err = parseVersion(args[0])
 	return o, err
+}
+
+// errCheckedToken is no failure, which would leave the rest of a transaction to run unchecked.
+var errCheckedToken = errors.New("ERR the token to check is not an integer or out of range")
+
+func parseCheck(o op.Op, args [][]byte) (_ op.Op, err error) {
+	if o.Token, err = parseVersion(args[0]); err != nil {
+		return o, errCheckedToken
+	}
+	return o, nil
 }
 
 func parseTicket(o op.Op, args [][]byte) (op.Op, error) {

@@ -21,6 +21,7 @@ var plainSpecs = []*Spec{
 	write("lease.acquire", -4, op.Op{Code: op.Acquire, Shape: op.VerdictValue}, parseAcquire),
 	write("lease.renew", 4, op.Op{Code: op.Renew}, parseRenew),
 	write("lease.release", -3, op.Op{Code: op.Release}, parseRelease),
+	readWith("lease.check", 3, op.Check, parseCheck),
 	{Name: "once", Arity: -4, Write: true, FirstKey: 3, LastKey: 3, KeyStep: 1, form: formOnce},
 
 	readWith("reg.dump", -2, op.Get, parseDump),

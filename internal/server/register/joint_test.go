@@ -215,6 +215,21 @@ func TestWritesUnderALease(t *testing.T) {
 		"REG.SET #a 1 IFLEASE #l 1 BOUND #l 1 -> -ERR syntax", "REG.DEL #a IFLEASE #l x -> -ERR version or token")
 }
 
+func TestAFailedCheckOfALeaseUndoesEverything(t *testing.T) {
+	const refused = " -> -" + notHeld
+	g := newTagged(t)
+	g.expect(`LEASE.ACQUIRE #l me 9000 -> [1 1 "me"]`, "LEASE.RENEW #l 1 9000 -> [1 2]", "LEASE.CHECK #l 1 -> OK",
+		"RPUSH #list a; LEASE.CHECK #l 1 -> [1 OK]", "SET #text 1 -> OK",
+		"LEASE.CHECK #l 2"+refused, "LEASE.CHECK #none 0"+refused, "LEASE.CHECK #text 1"+refused,
+		"RPUSH #list b; LEASE.CHECK #l 2; INCR #text"+refused, "LEASE.CHECK #list 1; INCR #text"+refused,
+		"LEASE.RELEASE #l 1; LEASE.CHECK #l 1"+refused,
+		"INCR #text; EVAL redis.call('LPOP',KEYS[1])pcall(redis.pcall,'LEASE.CHECK',KEYS[2],2) 2 #list #l"+refused,
+		"EVAL redis.call('LPOP',KEYS[1])redis.pcall('LEASE.CHECK',KEYS[2],'x') 2 #list #l -> -ERR the token to check",
+		"EVAL_RO return(redis.call('LEASE.CHECK',KEYS[1],1)) 1 #l -> OK", `GET #text; LLEN #list -> ["1" 1]`)
+	g.endRound(func(o *owner) { o.pass(10 * time.Second) })
+	g.expect("INCR #text; LEASE.CHECK #l 1" + refused)
+}
+
 func TestARenamedKeyEndsWhenItWouldHave(t *testing.T) {
 	g := newTagged(t)
 	g.expect("SET #a 1 PX 5000; GET #b -> [OK nil]")

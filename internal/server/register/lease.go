@@ -7,6 +7,16 @@ import "github.com/regrid/regrid/internal/op"
 
 func (r *Register) leasedTo(token uint64) bool { return token != 0 && r.expiry.token == token }
 
+// notHeld is a refusal, and so undoes its transaction or script. It is no op.Fault, since release 7 must be able to read it in a receipt.
+const notHeld = "ERR the lease is not held with that token, so nothing was changed (NOTHELD)"
+
+func (r *Register) checkLease(o *op.Op, reply []byte) []byte {
+	if !r.leasedTo(o.Token) {
+		return op.AppendText(reply, op.Error, notHeld)
+	}
+	return op.AppendOK(reply)
+}
+
 func (r *Register) acquire(o *op.Op) (bool, op.Fault) {
 	switch {
 	case r.expiry.token != 0:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/resp"
@@ -17,7 +18,7 @@ const (
 	longLease = 365 * 24 * time.Hour
 )
 
-// tenant checks BOUND and IFLEASE. It alone uses a lease and the keys beside it, so it knows what each must hold.
+// tenant checks BOUND, IFLEASE and LEASE.CHECK. It alone uses a lease and the keys beside it, so it knows what each must hold.
 type tenant struct {
 	solo
 	lease string
@@ -70,8 +71,34 @@ func (t *tenant) change() error {
 	case t.goods[i].number != 0 && t.goods[j].number == 0:
 		t.goods[i], t.goods[j] = good{}, t.goods[i]
 		return t.write("1", "RENAMENX", t.keys[i], t.keys[j])
+	case t.oneIn(3):
+		return t.writeChecked(i)
 	}
 	return t.writeGuarded(i)
+}
+
+// writeChecked adds to a key in a transaction or a script, which checks the lease before or after that.
+func (t *tenant) writeChecked(i int) error {
+	token, want := t.token, notHeld
+	if t.stale != 0 && t.oneIn(4) {
+		token = t.stale
+	} else if t.holder != "" {
+		t.goods[i].number, want = t.goods[i].number+1, "OK"
+	}
+	steps, check := [][]string{{"INCR", t.keys[i]}}, t.rng.IntN(2)
+	steps = slices.Insert(steps, check, []string{"LEASE.CHECK", t.lease, fmt.Sprint(token)})
+	reply, err := t.insist(t.atomically("rent", steps)...)
+	if err != nil {
+		return err
+	}
+	if len(reply.Elems) == len(steps) {
+		reply = reply.Elems[check]
+	}
+	if !strings.HasSuffix(string(reply.Bytes), want) {
+		return fmt.Errorf("a lease guards wrongly: with the holder %q and the token %d, %q got %.100s", t.holder, t.token, steps, reply)
+	}
+	t.guarded.Add(1)
+	return nil
 }
 
 func (t *tenant) writeGuarded(i int) error {

@@ -72,6 +72,9 @@ func TestWrongBindingsMessagesAndRightsAreCaught(t *testing.T) {
 		bug  liar
 		want string
 	}{
+		"LEASE.CHECK always passes": {(*caller).rent, replacing("LEASE.CHECK", func(rest []string) []string {
+			return []string{"SET", rest[1] + ":other", "1"}
+		}), "a lease guards wrongly"},
 		"IFLEASE is ignored": {(*caller).rent, replacing("IFLEASE", without), "a lease guards wrongly"},
 		"BOUND binds nothing": {(*caller).rent, replacing("BOUND", func(rest []string) []string {
 			return append([]string{"IFLEASE"}, rest[1:]...)

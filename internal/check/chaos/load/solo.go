@@ -16,6 +16,9 @@ import (
 // soloTries bounds the attempts at one command. An id can stay refused, as under wrong clocks.
 const soloTries = 200
 
+// notHeld ends the error that is the answer of LEASE.CHECK.
+const notHeld = "(NOTHELD)"
+
 var errGaveUp = errors.New("no attempt was answered")
 
 // solo is a caller that judges its replies by itself, so its commands are in no history.
@@ -134,7 +137,7 @@ func (s *solo) insist(commands ...[]string) (resp.Value, error) {
 	for tries := 0; tries < soloTries && s.ctx.Err() == nil; tries++ {
 		reply := s.attempt(commands...)
 		switch {
-		case reply.Kind != resp.Error:
+		case reply.Kind != resp.Error || strings.HasSuffix(string(reply.Bytes), notHeld):
 			return reply, nil
 		case slices.Contains([]string{"WRONGTYPE", "IDREUSED", "NOTAPPLIED", "DAMAGED"}, codeOf(reply)):
 			return reply, fmt.Errorf("%.80q got %s", commands, reply)

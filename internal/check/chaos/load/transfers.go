@@ -62,7 +62,7 @@ func (t *teller) transfer() error {
 	}
 	counting := t.rng.IntN(len(steps)) // so that any key may have the receipt
 	steps[0], steps[counting] = steps[counting], steps[0]
-	reply, err := t.insist(t.atomically(steps)...)
+	reply, err := t.insist(t.atomically(t.name, steps)...)
 	if t.count++; err != nil {
 		return err
 	}
@@ -74,15 +74,15 @@ func (t *teller) transfer() error {
 }
 
 // atomically makes writes a transaction or a script, under an id.
-func (t *teller) atomically(steps [][]string) [][]string {
-	if t.oneIn(2) {
-		return inMulti(t.once(t.name, "EXEC"), steps...)
+func (s *solo) atomically(lane string, steps [][]string) [][]string {
+	if s.oneIn(2) {
+		return inMulti(s.once(lane, "EXEC"), steps...)
 	}
 	var keys, args []string
 	for _, step := range steps {
 		keys, args = append(keys, step[1]), append(args, strings.Join(step, " "))
 	}
-	return [][]string{slices.Concat(t.once(t.name, "EVAL", stepsScript, strconv.Itoa(len(keys))), keys, args)}
+	return [][]string{slices.Concat(s.once(lane, "EVAL", stepsScript, strconv.Itoa(len(keys))), keys, args)}
 }
 
 func inMulti(exec []string, steps ...[]string) [][]string {

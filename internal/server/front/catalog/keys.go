@@ -28,7 +28,7 @@ var builtinKeys = map[string]keySpec{
 var useOfKeys = byCommand(map[string]string{
 	"RO": "strlen exists touch type reg.stamp reg.floor watch memory|usage hexists hstrlen hlen sismember scard zcard llen",
 	"RO access": `get mget getrange substr getbit bitcount bitpos ttl pttl expiretime pexpiretime
-		reg.get reg.wait reg.dump eval_ro evalsha_ro
+		reg.get reg.wait reg.dump lease.check eval_ro evalsha_ro
 		hget hmget hgetall hkeys hvals hrandfield hscan smismember smembers srandmember sscan sunion sinter sdiff lindex lrange lpos
 		zscore zmscore zcount zlexcount zrank zrevrank zrandmember zscan
 		zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex zrevrangebylex`,
