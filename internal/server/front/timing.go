@@ -18,6 +18,27 @@ func (w *worker) observe(c *call) {
 	if c.request.Status != engine.Overloaded {
 		w.counters.ByUser.Of(c.user.Index).Waits.Observe(c.heldBack+took, c.commands())
 	}
+	if w.observed++; w.observed%stats.StageEvery == 0 {
+		w.observeStages(c)
+	}
+}
+
+func (w *worker) observeStages(c *call) {
+	req, round := &c.request, stats.Writing
+	switch {
+	case req.Status != engine.OK || req.Kind != engine.Read && !req.Kind.Writes():
+		return
+	case req.Forwarded:
+		round = stats.Forwarded
+	case req.Kind == engine.Read:
+		round = stats.Reading
+	}
+	note := func(stage stats.Stage, took time.Duration) { w.counters.ByStage[stage].Observe(max(took, 0), 1) }
+	queued := req.Queued - c.heldBack
+	note(stats.Unread, c.heldBack)
+	note(stats.Queued, queued)
+	note(round, c.finishedAt-c.started-queued)
+	note(stats.Replying, w.now-c.finishedAt)
 }
 
 // timed notes how long so many commands on a key have waited for their replies, and reports whether the slow log should get them.

@@ -72,6 +72,8 @@ func (n *Node) collectCore(out metrics) {
 	counter(out, "batches_total", n.driver.steps.Load(), "Batches of input that the core took.")
 	out <- prometheus.MustNewConstMetric(describe("wide_seconds_total", "Time for which several cores ran the core's shards."),
 		prometheus.CounterValue, n.driver.wideFor().Seconds())
+	out <- prometheus.MustNewConstMetric(describe("round_seconds_total", "Time for which one core ran them."),
+		prometheus.CounterValue, time.Duration(n.driver.inRounds.Load()).Seconds())
 	gauge(out, "shards", s.Shards, "Shards among which this node's slots are divided.")
 	gauge(out, "records", s.Records, "Registers held, slot headers included.")
 	gauge(out, "live_bytes", s.LiveBytes, "Size of the states held.")
@@ -157,6 +159,10 @@ func (n *Node) collectClients(out metrics) {
 	waits := describe("command_seconds", "Time from reading a command to having its reply.", "kind")
 	out <- latency(waits, "read", s.Reads)
 	out <- latency(waits, "write", s.Writes)
+	stages := describe("stage_seconds", "Time that a sample of the answered commands spent at each stage.", "stage")
+	for stage, name := range stats.StageNames {
+		out <- latency(stages, name, s.ByStage[stage])
+	}
 }
 
 func collectDatagrams(out metrics, open bool, d stats.Datagrams) {

@@ -119,11 +119,12 @@ func (r *Router) endPart(s *splitRun) {
 	for _, part := range s.parts {
 		run.Reply, run.statuses = append(run.Reply, part.Reply...), append(run.statuses, part.Status)
 		run.RefusedElsewhere = run.RefusedElsewhere || part.RefusedElsewhere
+		run.Forwarded = run.Forwarded || part.Forwarded
 		if part.Status != status {
 			status = Mixed
 		}
 		if len(r.spareParts) < maxSpareParts {
-			part.Key, part.Op, part.partOf, part.RefusedElsewhere = nil, nil, nil, false
+			part.Key, part.Op, part.partOf, part.RefusedElsewhere, part.Forwarded = nil, nil, nil, false, false
 			r.spareParts = append(r.spareParts, part)
 		}
 	}

@@ -26,6 +26,7 @@ func (r *Router) send(rt *route, req *Request) {
 	t.ticket = r.tries<<msg.PlaceBits | uint64(place)
 	rt.sentTo, rt.sentEpoch = rt.owner, rt.epoch
 	rt.inFlight++
+	req.Forwarded = req.Forwarded || rt.owner != r.Links.Self()
 	if t.answeredBy, t.batch, t.sharers = t.ticket, r.batch, 0; r.share(rt, req) {
 		return
 	}

@@ -53,6 +53,7 @@ type Stats struct {
 	// Reads and Writes leave out REG.WAIT.
 	Reads, Writes Histogram
 	ByCommand     ByCommand
+	ByStage       ByStage
 	Datagrams     Datagrams
 }
 
@@ -97,6 +98,7 @@ type Counters struct {
 	reads, writes                  Histogram
 	ByCommand                      ByCommand
 	ByUser                         ByUser
+	ByStage                        ByStage
 	Datagrams                      Datagrams
 }
 
@@ -151,6 +153,9 @@ func (c *Counters) AddTo(stats *Stats) {
 	for i, each := range &c.ByCommand {
 		stats.ByCommand[i].Calls += each.Calls
 		stats.ByCommand[i].Time += each.Time
+	}
+	for i := range c.ByStage {
+		stats.ByStage[i].add(&c.ByStage[i])
 	}
 	stats.Datagrams.add(&c.Datagrams)
 	stats.Reads.add(&c.reads)
