@@ -33,7 +33,7 @@ func TestMetricsCountAndMatchTheirDocumentation(t *testing.T) {
 	_, metrics := get(t, node, "/metrics")
 	for _, name := range []string{
 		"regrid_register_accepts_total", "regrid_peer_sent_bytes_total", "regrid_disk_written_bytes_total",
-		`regrid_errors_total{prefix="ERR"}`, `regrid_command_seconds_count{kind="write"}`,
+		`regrid_errors_total{prefix="ERR"}`, `regrid_command_seconds_count{kind="write"}`, `regrid_stage_seconds_count{stage="replying"}`,
 	} {
 		if !regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + ` [1-9]`).MatchString(metrics) {
 			t.Errorf("%s is missing or zero", name)

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/check/bench/work"
@@ -118,24 +119,33 @@ func (c *cluster) counters(ctx context.Context) (scrapes []scrape) {
 	if c == nil {
 		return nil
 	}
-	for _, node := range c.Nodes {
-		// A node that does not answer, being just restarted, has counted nothing.
-		page, _ := c.fetchMetrics(ctx, node.HTTPAddr)
-		s := scrape{pid: node.Pid(), values: map[string]float64{}}
+	for i, page := range c.metricPages(ctx) {
+		s := scrape{pid: c.Nodes[i].Pid(), values: map[string]float64{}}
 		for _, name := range reportedCounters {
-			if value, found := metric(page, name+"_total"); found {
+			if value, found := metric(page, "regrid_"+name+"_total"); found {
 				s.values[name] = value
 			}
 		}
-		shards, _ := metric(page, "shards")
+		shards, _ := metric(page, "regrid_shards")
 		s.shards = int(shards)
 		scrapes = append(scrapes, s)
 	}
 	return scrapes
 }
 
+// metricPages has an empty one for a node that does not answer. One that has just restarted has counted nothing.
+func (c *cluster) metricPages(ctx context.Context) []string {
+	pages := make([]string, len(c.Nodes))
+	var fetching sync.WaitGroup
+	for i, node := range c.Nodes {
+		fetching.Go(func() { pages[i], _ = c.fetchMetrics(ctx, node.HTTPAddr) })
+	}
+	fetching.Wait()
+	return pages
+}
+
 func metric(page, name string) (value float64, found bool) {
-	_, rest, _ := strings.Cut(page, "\nregrid_"+name+" ")
+	_, rest, _ := strings.Cut(page, "\n"+name+" ")
 	number, _, _ := strings.Cut(rest, "\n")
 	value, err := strconv.ParseFloat(number, 64)
 	return value, err == nil

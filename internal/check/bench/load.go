@@ -36,6 +36,12 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return watch.run(running, phase) })
+	if len(r.Where) > 0 {
+		group.Go(func() error {
+			step.Stretches = r.cluster.survey(running, phase.Start, r.Where)
+			return nil
+		})
+	}
 	if r.faultAt() > 0 {
 		group.Go(func() (err error) {
 			step.Events, err = r.cluster.disturb(running, &r.Options, phase.Start, watch)

@@ -75,21 +75,22 @@ type Options struct {
 	Batch     int            `group:"Connections" help:"Give the Go clients up to this many operations in one call."`
 	Workers   int            `group:"Connections" help:"Worker processes. Default: as many as the load needs and the cores allow."`
 
-	Nodes        int            `group:"Local cluster" default:"5" help:"Node processes."`
-	Replicas     int            `group:"Local cluster" help:"Copies of each register. Default: as 'regrid init'."`
-	Zones        int            `group:"Local cluster" help:"Deal the nodes into this many zones. Default: none, or three for the peak."`
-	CoresPerNode int            `group:"Local cluster" help:"Pin each node to this many cores, and the generator to the rest. Default: two thirds of the cores, if that makes two each."`
-	NoPin        bool           `group:"Local cluster" help:"Let the nodes and the generator share all cores."`
-	Dir          string         `group:"Local cluster" help:"Where to make the temporary directory. It should be on a real disk." placeholder:"DIR"`
-	Port         int            `group:"Local cluster" help:"First client port. Default: free ones."`
-	Binary       string         `group:"Local cluster" type:"existingfile" help:"Run the nodes from this build of regrid, to compare builds. Default: this one." placeholder:"FILE"`
-	ServeFlag    []string       `group:"Local cluster" sep:"none" help:"A flag for 'regrid serve'. May be repeated." placeholder:"FLAG"`
-	KillAt       time.Duration  `group:"Local cluster" help:"Kill the busiest node, or zone, this long after the warm-up starts." placeholder:"TIME"`
-	FreezeAt     time.Duration  `group:"Local cluster" help:"Freeze it instead. The peak does so unasked, after a quarter of the measured time." placeholder:"TIME"`
-	DownFor      *time.Duration `group:"Local cluster" help:"Bring it back after this long. Default: 3s, or a third of the peak's measured time." placeholder:"TIME"`
-	Victims      int            `group:"Local cluster" help:"Kill or freeze this many nodes, whatever their zones."`
-	NoCreds      bool           `group:"Local cluster" help:"Run the peak without TLS and passwords. Unless --creds is given, it makes throw-away ones."`
-	NoFault      bool           `group:"Local cluster" help:"Run the peak with every node up."`
+	Nodes        int             `group:"Local cluster" default:"5" help:"Node processes."`
+	Replicas     int             `group:"Local cluster" help:"Copies of each register. Default: as 'regrid init'."`
+	Zones        int             `group:"Local cluster" help:"Deal the nodes into this many zones. Default: none, or three for the peak."`
+	CoresPerNode int             `group:"Local cluster" help:"Pin each node to this many cores, and the generator to the rest. Default: two thirds of the cores, if that makes two each."`
+	NoPin        bool            `group:"Local cluster" help:"Let the nodes and the generator share all cores."`
+	Dir          string          `group:"Local cluster" help:"Where to make the temporary directory. It should be on a real disk." placeholder:"DIR"`
+	Port         int             `group:"Local cluster" help:"First client port. Default: free ones."`
+	Binary       string          `group:"Local cluster" type:"existingfile" help:"Run the nodes from this build of regrid, to compare builds. Default: this one." placeholder:"FILE"`
+	ServeFlag    []string        `group:"Local cluster" sep:"none" help:"A flag for 'regrid serve'. May be repeated." placeholder:"FLAG"`
+	KillAt       time.Duration   `group:"Local cluster" help:"Kill the busiest node, or zone, this long after the warm-up starts." placeholder:"TIME"`
+	FreezeAt     time.Duration   `group:"Local cluster" help:"Freeze it instead. The peak does so unasked, after a quarter of the measured time." placeholder:"TIME"`
+	DownFor      *time.Duration  `group:"Local cluster" help:"Bring it back after this long. Default: 3s, or a third of the peak's measured time." placeholder:"TIME"`
+	Victims      int             `group:"Local cluster" help:"Kill or freeze this many nodes, whatever their zones."`
+	NoCreds      bool            `group:"Local cluster" help:"Run the peak without TLS and passwords. Unless --creds is given, it makes throw-away ones."`
+	NoFault      bool            `group:"Local cluster" help:"Run the peak with every node up."`
+	Where        []time.Duration `group:"Local cluster" help:"Report where each node's time goes between these times, in whole seconds after the warm-up starts." placeholder:"TIME"`
 
 	JSON  bool     `name:"json" help:"Print the result as JSON."`
 	Apart []string `help:"Report apart the slots that these hosts or addresses own at the start, to see what their failure costs." placeholder:"HOST"`
@@ -135,7 +136,21 @@ func (o *Options) check() error {
 	case o.Duration < time.Second || o.Duration%time.Second != 0 || o.Warmup%time.Second != 0:
 		return errors.New("--duration and --warmup must be whole seconds, and --duration at least one")
 	}
-	return cmp.Or(o.checkShape(), o.checkCluster())
+	return cmp.Or(o.checkShape(), o.checkCluster(), o.checkWhere())
+}
+
+func (o *Options) checkWhere() error {
+	earliest := time.Duration(0)
+	for _, at := range o.Where {
+		if at < earliest || at > o.Warmup+o.Duration || at%time.Second != 0 {
+			return errors.New("--where takes whole seconds that rise, and lie within the run")
+		}
+		earliest = at + time.Second
+	}
+	if len(o.Where) > 0 && !o.local() {
+		return errors.New("--where is for a local cluster")
+	}
+	return nil
 }
 
 // checkPart follows settleLoad, which may supply the rate.

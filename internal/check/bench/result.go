@@ -101,6 +101,7 @@ type Step struct {
 	PeerBytes     float64            `json:"peer_bytes_per_write,omitempty"`
 	LoopbackBytes float64            `json:"loopback_bytes_per_op"`
 	Counters      map[string]float64 `json:"counters,omitempty"`
+	Stretches     []Stretch          `json:"stretches,omitempty"`
 	// Shards is how many engines a node had at the end.
 	Shards int `json:"shards,omitempty"`
 }

@@ -403,6 +403,8 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"peak --zones 3":                  "local cluster",
 		"hot --transport udp --clients 1": "their own transport",
 		"peak --no-creds":                 "local cluster",
+		"--where 1s,0s":                   "that rise",
+		"--where 0s,1s":                   "local cluster",
 		"--victims 6":                     "no fewer than",
 		"hot --search 10ms":               "--search needs",
 	} {

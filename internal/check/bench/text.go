@@ -125,6 +125,7 @@ func (s *Step) writeText(w io.Writer, transport string) {
 	s.writeGenerator(w)
 	s.Host.writeText(w)
 	s.writeServers(w)
+	writeStretches(w, s.Stretches)
 }
 
 func (s *Step) writeGenerator(w io.Writer) {
