@@ -82,17 +82,38 @@ With the SHA-1 kept and [the pages and lanes mended](long-steps.md) it took 0.95
 ## Appending to a large set
 
 A rider still costs 1,725 bytes to peers and 2,833 to disks. Of about 9 µs at the owner on a busy machine, finding the leaf takes 1.9, copying it 0.8 and sealing 1.8. Each member takes 2.3.
-A spike in which riders merely came in the order of their hashes admitted 1.37 to 1.53 times as many. **None of these was built:**
+A spike in which riders merely came in the order of their hashes admitted 1.37 to 1.53 times as many. The options were:
 
 | Option | Verdict |
 |---|---|
 | Gather new members in a few parts, and merge them into the leaves later | They are random, so a merge still rewrites a leaf for each, unless a large part of the set is waiting. A quarter would save half. |
 | Keep changed leaves at the owner, ship only the members, and write the leaves in turn | Cursors and exports stay as they are. But the search stays too, and a new owner must replay up to half of the set. |
 | Send a leaf as an edit of the one that it replaces | It saves only the network's bytes, since a member must rebuild and store the leaf. |
-| **A tail in the order of arrival, with an index at the owner** | The one to build, as follows. It needs a new format, and makes a failover longer. |
+| **A tail in the order of arrival, with an index at the owner** | Built. It needs format 8, and makes a failover longer. |
 
-- Beyond some size a new member's key is a mark above all hashes, a serial number from the root, and its hash. Earlier members stay where they are, so nothing is converted, and no open cursor is spoiled.
-- The index maps a hash to serial numbers, and is only a hint: a find checks each in the leaves. An entry goes only when its member's removal is sealed. So an undo needs nothing, and the index lives and dies with the directory.
-- A scan goes through the hashes, and then through the serial numbers. A member that is there throughout never moves. But all cursors below 2^53 are taken by the hashes and their crowds, and those of `DumpPage` too, so both need a range cut out.
-- The index needs a secret hash, since anyone can make a crowd. It must grow in segments, and count toward the memory: about 16 bytes a member.
-- A new owner must read every member of the tail, and not only each leaf's first. For a million that is a guessed 35 ms more, and ten times that for 64 MiB of short members, so those should stay out of the tail.
+On a quiet machine the row's five nodes wrote 380 MB a second to their one disk, and the owner's steps took 0.9 of a core. Either is enough for a long tail of waits.
+
+From 32 leaves on, a new member's key is a mark above all hashes, a serial number and its name. Earlier members stay where they are, so nothing is converted, and no open cursor is spoiled.
+
+| Question | Answer |
+|---|---|
+| Which mark, if every hash is taken? | The highest. A tail begins only while no member has that, and from then on such a member counts as having the one below. |
+| What if the serial numbers run out, or the tail is too long for a new owner? | The member goes by its hash, as before. A search asks both places anyway, so no limit is an error. |
+| Is the index a hint, whose stale entries stay? | That was the plan. But a script that fails seals nothing, so its entries would never go. The index has a list of undos beside the map's. |
+| Which way does a scan go? | Backward. Forward, it would never catch up with a set that gains and loses members quickly. Its cursors take the highest of a crowd's 21 bits. |
+| And a dump? | Forward, and a restore begins the tail at the first member that is out of order. So an export of an import equals the original, and a restore sorts nothing. |
+
+At first a scan's page ended with the hashes. The comparison with Valkey showed that a `COUNT` above the size must list all.
+
+These are two runs each on a busy machine, with a million UUIDs:
+
+| | Before | With the tail |
+|---|--:|--:|
+| The register's work for a rider, µs | 4.9, 4.9 | 4.0, 3.5 |
+| Bytes to each member for a rider, at 30,000 a second (one run) | 459 | 129 |
+| Loading them by `SADD`s of a hundred, with a follower, s | 4.5, 4.1 | 1.9, 1.7 |
+| A new owner's directory, ms | 38, 39 | 25 to 27 |
+| Its index, filled in the order of arrival with a prefetch | | 81, 72 |
+| **Its index, sorted by segment first** | | 35 to 45 |
+
+So the first use after a failover takes about 30 ms longer. The tail ends at 2^20 members, since a step of 100 ms silences a node.

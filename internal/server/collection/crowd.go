@@ -35,8 +35,8 @@ func (c *Collection) crowdFrom(at scanCursor, patternBytes int) (page []element,
 		}
 		added = 0
 	}
-	c.walk(c.entries.Rank(c.hashKey(at.hash, nil)), c.entries.Len(), false, func(e element) bool {
-		if hashOf(e.member) != at.hash {
+	c.walk(c.entries.Rank(c.hashKey(at.hash, nil)), c.hashed(), false, func(e element) bool {
+		if c.hashOf(e.member) != at.hash {
 			return false
 		}
 		c.spend(len(e.member)+sha256.BlockSize, time.Nanosecond)

@@ -55,9 +55,15 @@ func (c *Collection) Restore(kind op.Type, dump []byte) op.Fault {
 	}
 	before := c.mark()
 	c.Clear()
-	c.kind, c.size = kind, size
+	c.kind = kind
 	c.spend(len(elements), 2*sortWork)
-	if fault = c.fill(elements); fault != 0 {
+	if (kind == op.Hash || kind == op.PlainSet) && len(elements) > maxOrdered && !c.before8 {
+		fault = c.fillInOrder(elements)
+	} else {
+		c.size = size
+		fault = c.fill(elements)
+	}
+	if fault != 0 {
 		c.undo(before)
 	}
 	return fault
@@ -101,6 +107,14 @@ func isScore(stored []byte) bool {
 	return len(stored) == scoreBytes && !math.IsNaN(readScore(stored)) && orderOf(readScore(stored)) == binary.BigEndian.Uint64(stored)
 }
 
+// fillInOrder is fill for a collection that may have a tail, so that nothing needs sorting.
+func (c *Collection) fillInOrder(elements []element) (fault op.Fault) {
+	for i := 0; i < len(elements) && fault == 0; i++ {
+		fault = c.restoreElement(elements[i])
+	}
+	return fault
+}
+
 // fill makes the entries of an empty collection in their order, which takes no search.
 func (c *Collection) fill(elements []element) op.Fault {
 	switch c.kind {
@@ -119,7 +133,7 @@ func (c *Collection) fill(elements []element) op.Fault {
 			elements[i].arrival = c.nextArrival(i)
 		}
 	}
-	byHash := sortedBy(elements, func(e *element) uint64 { return uint64(hashOf(e.member)) })
+	byHash := sortedBy(elements, func(e *element) uint64 { return uint64(c.hashOf(e.member)) })
 	for i, e := range byHash {
 		if i > 0 && e.compare(byHash[i-1]) == 0 {
 			return op.BadDump

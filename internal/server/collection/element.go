@@ -16,6 +16,7 @@ import (
 //
 //	hash        hash of the field 4, field -> arrival, value
 //	set         hash of the member 4, member -> arrival
+//	their tail  tailHash 4, serial number 4, member -> as above; see tail.go
 //	sorted set  score 8, member -> nothing
 //	            afterScores 2, hash of the member 4, member -> score 8, if it is indexed
 //	list        position 8 -> element
@@ -47,6 +48,9 @@ func (c *Collection) decode(key, value []byte) element {
 		return element{member: value}
 	case c.kind != op.SortedSet:
 		arrival, size := binary.Uvarint(value)
+		if c.inTail(key) {
+			key = key[serialBytes:]
+		}
 		return element{key[hashBytes:], value[size:], arrival}
 	case len(value) == 0:
 		return element{member: key[scoreBytes:], value: key[:scoreBytes]}
@@ -61,7 +65,13 @@ func (c *Collection) length() int {
 	return c.entries.Len()
 }
 
-func hashOf(member []byte) uint32 { return uint32(xxh3.Hash(member)) }
+func (c *Collection) hashOf(member []byte) uint32 {
+	hash := uint32(xxh3.Hash(member))
+	if c.tail.begun {
+		return min(hash, tailHash-1)
+	}
+	return hash
+}
 
 // hashKey returns the key under which a member is found by name. Like scoreKey's, it lasts until the next.
 func (c *Collection) hashKey(hash uint32, member []byte) []byte {
@@ -83,7 +93,10 @@ func (c *Collection) find(member []byte) (s sought) {
 	if c.kind == op.SortedSet && !c.indexed {
 		return c.findUnindexed(member)
 	}
-	if s.place = c.entries.Find(c.hashKey(hashOf(member), member)); s.place.Found {
+	if s.member = member; !c.findInTail(&s) {
+		s.place = c.entries.Find(c.hashKey(c.hashOf(member), member))
+	}
+	if s.place.Found {
 		s.element = c.decode(c.key, s.place.Value)
 	}
 	s.member = member
@@ -103,7 +116,11 @@ func (c *Collection) put(s *sought, value []byte) {
 	if !s.place.Found {
 		s.arrival = c.nextArrival(c.entries.Len())
 	}
-	c.entries.Put(s.place, c.key, c.withArrival(s.arrival, value))
+	if value = c.withArrival(s.arrival, value); !s.place.Found && c.goesToTail(s) {
+		c.addToTail(s.member, value)
+	} else {
+		c.entries.Put(s.place, c.key, value)
+	}
 }
 
 func (c *Collection) putEntry(key, value []byte) { c.entries.Put(c.entries.Find(key), key, value) }
@@ -131,6 +148,7 @@ func (c *Collection) remove(member []byte) bool {
 	if c.kind == op.SortedSet {
 		c.removeScored(&s)
 	} else {
+		c.leave(c.key)
 		c.entries.Delete(s.place)
 	}
 	return true

@@ -70,7 +70,7 @@ func (c *Collection) appendKeys(dst []byte, from, to int) []byte {
 func (c *Collection) buildIndex() {
 	for keys := c.copiedKeys(0, c.length()); keys.Len() > 0; {
 		e := c.decode(keys.Bytes(), nil)
-		c.putEntry(c.hashKey(hashOf(e.member), e.member), e.value)
+		c.putEntry(c.hashKey(c.hashOf(e.member), e.member), e.value)
 	}
 	c.indexed = true
 }

@@ -51,11 +51,15 @@ func (c *Collection) spop() error {
 // popInOnePass takes each member with the chance that is still needed.
 func (c *Collection) popInOnePass(wanted int) {
 	unseen := c.length()
+	if c.tail.count > 0 {
+		c.tailIndex()
+	}
 	c.entries.DeleteFunc(0, unseen, c.mostRewritten(), func(key, value []byte) bool {
 		taken := c.random.IntN(unseen) < wanted && c.replyFits()
 		if unseen--; taken {
 			e := c.decode(key, value)
 			c.addElement(e)
+			c.leave(key)
 			c.size, wanted = c.size-e.size(), wanted-1
 		}
 		return taken

@@ -129,10 +129,10 @@ func BenchmarkLargeCollections(b *testing.B) {
 				o.growBy(kind, 1_000_000, 36)
 				o.failOver()
 				o.alone = true
-				for _, words := range [][]string{{"TYPE", "k"}, {"DEL", "k"}} {
+				for i, words := range [][]string{{"TYPE", "k"}, strings.Fields(fmt.Sprintf(adders[kind], "new")), {"DEL", "k"}} {
 					began := time.Now()
 					o.do(words...)
-					b.ReportMetric(time.Since(began).Seconds()*1000, map[string]string{"TYPE": "first-ms", "DEL": "delete-ms"}[words[0]])
+					b.ReportMetric(time.Since(began).Seconds()*1000, []string{"first-ms", "add-ms", "delete-ms"}[i])
 				}
 			}
 		})

@@ -46,6 +46,9 @@ func (r *Register) Rewritten() int { return r.counted }
 
 // TakeWork returns the work of the last Apply, whose operation and reply had size bytes.
 func (r *Register) TakeWork(size int) time.Duration {
+	if r.members != nil {
+		r.assembly += r.members.TakeIndexing()
+	}
 	work := commandWork + r.work + r.assembly + copyWork(size)
 	r.work, r.assembly = 0, 0
 	if r.rewrote && len(r.value) > r.counted {

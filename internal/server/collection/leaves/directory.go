@@ -5,6 +5,7 @@ import (
 	"sort"
 	"unsafe"
 
+	"github.com/regrid/regrid/internal/server/collection/serials"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
@@ -17,6 +18,8 @@ type Directory struct {
 	length  int
 	// sealed is unset while it describes a working copy, which may be abandoned.
 	sealed bool
+	// Serials is the caller's to keep up. It goes whenever the directory is made anew.
+	Serials *serials.Index
 }
 
 // shelfLeaves bounds a shelf, and so what a new leaf has to move.
@@ -46,18 +49,21 @@ func (d *Directory) Bytes() int64 {
 	if d == nil || len(d.shelves) == 0 {
 		return 0
 	}
-	return int64(cap(d.shelves[0].leaves)+(len(d.shelves)-1)*shelfLeaves) * int64(unsafe.Sizeof(leaf{}))
+	return int64(cap(d.shelves[0].leaves)+(len(d.shelves)-1)*shelfLeaves)*int64(unsafe.Sizeof(leaf{})) + d.Serials.Bytes()
 }
 
 // Clone returns a directory for another set of the same parts.
 func (d *Directory) Clone() *Directory {
 	twin := *d
-	twin.shelves = slices.Clone(d.shelves)
+	twin.shelves, twin.Serials = slices.Clone(d.shelves), nil
 	for k := range twin.shelves {
 		twin.shelves[k].leaves = slices.Clone(d.shelves[k].leaves)
 	}
 	return &twin
 }
+
+// Leaves returns their number.
+func (d *Directory) Leaves() int { return d.length }
 
 // empty keeps the memory of one shelf.
 func (d *Directory) empty() {

@@ -71,6 +71,9 @@ func (m *Map) Open(s Stored) bool {
 	if len(s.Root) > 0 {
 		m.count, inParts = int(r.Uint32()), int(r.Uint32())
 	}
+	if !m.sealed || inParts == 0 {
+		m.Serials = nil
+	}
 	if inParts > 0 {
 		m.size = int(r.Uint32())
 		m.sealed = m.sealed || m.list(inParts)

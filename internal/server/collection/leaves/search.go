@@ -42,6 +42,11 @@ func (m *Map) Find(key []byte) (p Place) {
 	return p
 }
 
+// IsEnd reports whether a key that was not found would follow all others.
+func (m *Map) IsEnd(p Place) bool {
+	return m.length == 0 || p.leaf == m.length-1 && p.index == int(m.at(p.leaf).count)
+}
+
 // leafFor returns the last leaf that starts no later than a key, or else the first.
 func (m *Map) leafFor(key []byte, prefix uint64) int {
 	later := func(l *leaf) bool {

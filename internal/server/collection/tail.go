@@ -1,0 +1,149 @@
+package collection
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/collection/serials"
+)
+
+// In the order of their hashes, each new member of a large hash or set would rewrite another leaf. So such a collection
+// has a tail, in which members lie in the order of their arrival, and a round's new ones share a leaf. No member ever
+// moves. The owner finds those of the tail by an index, which it makes at the first search. See journal/large-collections.md.
+
+const (
+	// tailHash takes the place of a hash in the tail's keys, and a serial number follows it. No other key of that collection has it.
+	tailHash    = math.MaxUint32
+	serialBytes = 4
+	// A collection begins its tail once it has so many leaves.
+	leavesBeforeTail = 32
+	// maxTail bounds the index that a new owner must make. Further members go by their hashes.
+	maxTail   = 1 << 20
+	indexWork = 40 * time.Nanosecond
+)
+
+// tail is the root's part. It is zero until one has begun.
+type tail struct {
+	begun bool
+	count int
+	// latest is the last serial number that was given. They start again at 1 once the tail is empty.
+	latest uint32
+}
+
+// reindexing is a change of the index that can be undone. Without a serial number, it has let go of an index.
+type reindexing struct {
+	hash    serials.Hash
+	serial  uint32
+	added   bool
+	dropped *serials.Index
+}
+
+// hashed returns the number of entries before the tail.
+func (c *Collection) hashed() int { return c.entries.Len() - c.tail.count }
+
+func (c *Collection) inTail(key []byte) bool {
+	return c.tail.begun && binary.BigEndian.Uint32(key) == tailHash
+}
+
+func serialOf(key []byte) uint32 { return binary.BigEndian.Uint32(key[hashBytes:]) }
+
+func readTailKey(key []byte) (serials.Hash, uint32) {
+	return serials.HashOf(key[hashBytes+serialBytes:]), serialOf(key)
+}
+
+// tailKey is like hashKey.
+func (c *Collection) tailKey(serial uint32, member []byte) []byte {
+	c.key = append(binary.BigEndian.AppendUint32(c.hashKey(tailHash, nil), serial), member...)
+	return c.key
+}
+
+// tailIndex makes it if need be.
+func (c *Collection) tailIndex() *serials.Index {
+	if c.entries.Serials == nil {
+		work := c.entries.Work
+		c.entries.Serials = serials.New(c.tail.count, func(yield func(serials.Hash, uint32) bool) {
+			c.entries.Ascend(c.hashed(), c.entries.Len(), func(key, _ []byte) bool { return yield(readTailKey(key)) })
+		})
+		c.entries.Work, c.indexing = work, c.indexing+time.Duration(c.tail.count)*indexWork
+	}
+	return c.entries.Serials
+}
+
+// TakeIndexing is TakeWork for what an owner does only once. That is no command's own work.
+func (c *Collection) TakeIndexing() (work time.Duration) {
+	work, c.indexing = c.indexing, 0
+	return work
+}
+
+func (c *Collection) findInTail(s *sought) bool {
+	return c.tail.count > 0 && c.tailIndex().Find(serials.HashOf(s.member), func(serial uint32) bool {
+		s.place = c.entries.Find(c.tailKey(serial, s.member))
+		return s.place.Found
+	})
+}
+
+// goesToTail is for a new member of a hash or a set, whose search has just ended.
+func (c *Collection) goesToTail(s *sought) bool {
+	switch {
+	case c.restoring && c.tail.count == 0 && c.entries.IsEnd(s.place): // So a collection keeps the order of its dump.
+		return false
+	case c.tail.begun:
+		return c.tail.count < maxTail && c.tail.latest < math.MaxUint32
+	case c.before8 || !c.restoring && c.entries.Leaves() < leavesBeforeTail:
+		return false
+	}
+	last, _ := c.entryAt(c.entries.Len() - 1)
+	return !bytes.HasPrefix(last, binary.BigEndian.AppendUint32(make([]byte, 0, hashBytes), tailHash))
+}
+
+func (c *Collection) addToTail(member, value []byte) {
+	index := c.tailIndex()
+	c.tail = tail{true, c.tail.count + 1, c.tail.latest + 1}
+	c.entries.Append(c.tailKey(c.tail.latest, member), value)
+	r := reindexing{hash: serials.HashOf(member), serial: c.tail.latest, added: true}
+	index.Add(r.hash, r.serial)
+	c.reindexed = append(c.reindexed, r)
+}
+
+// leave precedes the removal of an entry. If that is in the tail, the index must have been made.
+func (c *Collection) leave(key []byte) {
+	if !c.inTail(key) {
+		return
+	}
+	hash, serial := readTailKey(key)
+	c.entries.Serials.Remove(hash, serial)
+	c.reindexed = append(c.reindexed, reindexing{hash: hash, serial: serial})
+	if c.tail.count--; c.tail.count == 0 {
+		c.tail.latest = 0
+	}
+}
+
+// dropIndex precedes the clearing of all entries.
+func (c *Collection) dropIndex() {
+	c.reindexed = append(c.reindexed, reindexing{dropped: c.entries.Serials})
+	c.entries.Serials = nil
+}
+
+// undoIndex returns the index as it was before all but so many changes.
+func (c *Collection) undoIndex(kept int) *serials.Index {
+	index := c.entries.Serials
+	for _, r := range slices.Backward(c.reindexed[kept:]) {
+		switch {
+		case r.serial == 0:
+			index = r.dropped
+		case r.added:
+			index.Remove(r.hash, r.serial)
+		default:
+			index.Add(r.hash, r.serial)
+		}
+	}
+	c.keepReindexed(kept)
+	return index
+}
+
+func (c *Collection) keepReindexed(count int) {
+	c.reindexed = slices.Delete(c.reindexed, count, len(c.reindexed))
+}
