@@ -39,7 +39,7 @@ func BindingOf(encoded []byte) *Binding {
 		return nil
 	}
 	var h head
-	h.readStored(encoded)
+	h.readStored(&h.body, encoded)
 	return h.binding
 }
 

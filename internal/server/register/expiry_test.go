@@ -133,7 +133,7 @@ func TestASlowClockKeepsReceiptsOnlyWhileThereIsRoom(t *testing.T) {
 
 func termOf(t *testing.T, encoded []byte) term {
 	var h head
-	if !h.readStored(encoded) {
+	if !h.readStored(&h.body, encoded) {
 		t.Fatalf("the head %x is malformed", encoded)
 	}
 	return h.expiry.term

@@ -17,18 +17,30 @@ import (
 // the millions of registers are idle and need no more than a version, a horizon
 // and a few bytes of value.
 type head struct {
+	facts
+	body
+}
+
+// facts are what a head has in common with a working copy, which reads and writes them where they lie.
+type facts struct {
+	// version keeps counting while the register is absent.
 	version uint64
 	present bool
 	kind    op.Type
-	expiry  expiry
-	ended   spans.Set
-	binding *Binding
-	// A value is inline or, if chain.size is not zero, in parts. A collection has its root inline.
-	inline []byte
-	chain  chain
 	// side is that of a collection's leaves. Any pages that have arrived are on the other.
-	side      leaves.Side
-	arrival   arrival
+	side    leaves.Side
+	expiry  expiry
+	binding *Binding
+	arrival arrival
+	// ended has the ends of the key's counts that are over. See period.go.
+	ended spans.Set
+}
+
+// body is the rest of a head.
+type body struct {
+	// A value is inline or, if chain.size is not zero, in parts. A collection has its root inline.
+	inline    []byte
+	chain     chain
 	pagesRoot []byte
 
 	// The encoding ends with the ledger, of which these are what read has passed over.
@@ -91,7 +103,7 @@ const (
 // IsPack reports whether a part holds receipts.
 func IsPack(part []byte) bool { return asPack(part) != nil }
 
-func (h *head) expired() bool { return h.expiry.set && h.expiry.left <= 0 }
+func (f *facts) expired() bool { return f.expiry.set && f.expiry.left <= 0 }
 
 // idle reports whether an encoded head has a value, and nothing that time would change.
 func idle(head []byte) bool {
@@ -133,33 +145,33 @@ func Moments(head []byte) (latest, prior moment.Moment) {
 	return current.from, earlier.from
 }
 
-func (h *head) append(dst []byte, l *ledger) []byte {
+func (f *facts) appendHead(dst []byte, b *body, l *ledger) []byte {
 	var value byte
-	if h.chain.size > 0 {
+	if b.chain.size > 0 {
 		value = hasChain
-	} else if h.present {
+	} else if f.present {
 		value = hasInline
 	}
-	e, flags := &h.expiry, isFormat3|l.flags()|value
+	e, flags := &f.expiry, isFormat3|l.flags()|value
 	if e.set {
 		flags |= e.flags()
 	}
-	switch more := value | byte(h.kind)<<typeShift; {
-	case h.binding != nil || h.arrival.isSet() || h.side != 0 || e.exported != 0 || h.ended != "" || e.span != 0:
-		dst = h.appendRare(append(dst, flags|hasMore), uint64(more))
+	switch more := value | byte(f.kind)<<typeShift; {
+	case f.binding != nil || f.arrival.isSet() || f.storedSide() != 0 || e.exported != 0 || f.ended != "" || e.span != 0:
+		dst = f.appendRare(append(dst, flags|hasMore), b, uint64(more))
 	case e.term.isSet():
 		dst = e.appendTerms(binary.AppendUvarint(append(dst, flags|hasMore), e.moreFlags()|uint64(more)))
-	case h.kind != op.String:
+	case f.kind != op.String:
 		dst = append(dst, flags|hasMore, more)
 	default:
 		dst = append(dst, flags)
 	}
-	dst = binary.AppendUvarint(dst, h.version)
+	dst = binary.AppendUvarint(dst, f.version)
 	switch value {
 	case hasChain:
-		dst = h.chain.last.Append(appendUvarints(dst, h.chain.size, h.chain.splices, h.chain.debt))
+		dst = b.chain.last.Append(appendUvarints(dst, b.chain.size, b.chain.splices, b.chain.debt))
 	case hasInline:
-		dst = wire.AppendBytes(dst, h.inline)
+		dst = wire.AppendBytes(dst, b.inline)
 	}
 	if e.set {
 		dst = e.append(dst)
@@ -168,46 +180,54 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 }
 
 // appendRare adds the further flags and all that they name, for a head that has more than terms.
-func (h *head) appendRare(dst []byte, more uint64) []byte {
-	start, e := len(dst), &h.expiry
+func (f *facts) appendRare(dst []byte, b *body, more uint64) []byte {
+	start, e := len(dst), &f.expiry
 	if e.term.isSet() {
 		more, dst = more|e.moreFlags(), e.appendTerms(dst)
 	}
-	if h.binding != nil {
-		more, dst = more|moreBound, h.binding.append(dst)
+	if f.binding != nil {
+		more, dst = more|moreBound, f.binding.append(dst)
 	}
-	if h.arrival.isSet() {
-		more, dst = more|morePages, h.arrival.append(dst, h.pagesRoot)
+	if f.arrival.isSet() {
+		more, dst = more|morePages, f.arrival.append(dst, b.pagesRoot)
 	}
 	if e.exported != 0 {
 		more, dst = more|moreExported, binary.AppendUvarint(dst, e.exported)
 	}
-	if h.ended != "" {
-		more, dst = more|moreEnded, h.ended.Append(dst)
+	if f.ended != "" {
+		more, dst = more|moreEnded, f.ended.Append(dst)
 	}
 	if e.span != 0 {
 		more, dst = more|moreSpan, appendUvarints(dst, e.span)
 	}
 	var flags [binary.MaxVarintLen16]byte
-	return slices.Insert(dst, start, binary.AppendUvarint(flags[:0], more|uint64(h.side)<<sideShift)...)
+	return slices.Insert(dst, start, binary.AppendUvarint(flags[:0], more|uint64(f.storedSide())<<sideShift)...)
+}
+
+// storedSide is zero if there are no leaves on either.
+func (f *facts) storedSide() leaves.Side {
+	if f.kind == op.String && !f.arrival.isSet() {
+		return 0
+	}
+	return f.side
 }
 
 // readRare reads what follows the terms.
-func (h *head) readRare(r *wire.Reader, more uint64) {
-	if h.side = leaves.Side(more >> sideShift & 1); more&moreBound != 0 {
-		h.binding = readBinding(r)
+func (f *facts) readRare(r *wire.Reader, b *body, more uint64) {
+	if f.side = leaves.Side(more >> sideShift & 1); more&moreBound != 0 {
+		f.binding = readBinding(r)
 	}
 	if more&morePages != 0 {
-		h.arrival, h.pagesRoot = readArrival(r)
+		f.arrival, b.pagesRoot = readArrival(r)
 	}
 	if more&moreExported != 0 {
-		h.expiry.exported = r.Uvarint()
+		f.expiry.exported = r.Uvarint()
 	}
 	if more&moreEnded != 0 {
-		h.ended = spans.Read(r)
+		f.ended = spans.Read(r)
 	}
 	if more&moreSpan != 0 {
-		h.expiry.span = int64(r.Uvarint())
+		f.expiry.span = int64(r.Uvarint())
 	}
 }
 
@@ -288,49 +308,51 @@ func appendUvarints[T int | int64](dst []byte, numbers ...T) []byte {
 
 // read decodes a stored head into a zero h, and brings its clocks up to the
 // present. It leaves h zero and returns false if the head is malformed.
-func (h *head) read(s *Stored, env *Env) bool {
+func (h *head) read(s *Stored, env *Env) bool { return h.readHead(&h.body, s, env) }
+
+func (f *facts) readHead(b *body, s *Stored, env *Env) bool {
 	if len(s.Head) == 0 {
-		h.version = env.BaseVersion // BaseHorizon holds for every register, so a copy would only take room.
+		f.version = env.BaseVersion // BaseHorizon holds for every register, so a copy would only take room.
 		return true
 	}
-	if !h.readStored(s.Head) {
+	if !f.readStored(b, s.Head) {
 		return false
 	}
-	if h.expiry.set {
-		h.expiry.age(s, env)
+	if f.expiry.set {
+		f.expiry.age(s, env)
 	}
 	return true
 }
 
 // readStored is read for a head that is not empty, with its clocks as they were sealed.
-func (h *head) readStored(encoded []byte) bool {
+func (f *facts) readStored(b *body, encoded []byte) bool {
 	flags, r := encoded[0], wire.NewReader(encoded[1:])
 	value, more := flags&moreValue, uint64(0)
 	if value == hasMore {
-		if more, h.kind = r.Uvarint(), TypeOf(encoded); more&^moreKnown != 0 || !h.kind.Valid() {
+		if more, f.kind = r.Uvarint(), TypeOf(encoded); more&^moreKnown != 0 || !f.kind.Valid() {
 			r.Fail()
 		}
-		h.expiry.term, h.expiry.prior = readTerms(&r, more)
+		f.expiry.term, f.expiry.prior = readTerms(&r, more)
 		if value = byte(more & moreValue); more >= moreBound {
-			h.readRare(&r, more)
+			f.readRare(&r, b, more)
 		}
 	}
-	h.version = r.Uvarint()
+	f.version = r.Uvarint()
 	if flags&(hasHorizon|isFormat3) == hasHorizon {
-		h.oldHorizon = int64(r.Uint64())
+		b.oldHorizon = int64(r.Uint64())
 	}
 	if value&hasChain != 0 {
-		h.present = true
-		h.chain = chain{int(r.Below(op.MaxValue + 1)), int(r.Below(maxSplices + 1)), int(r.Uint32()), table.ReadBallot(&r)}
+		f.present = true
+		b.chain = chain{int(r.Below(op.MaxValue + 1)), int(r.Below(maxSplices + 1)), int(r.Uint32()), table.ReadBallot(&r)}
 	} else if value&hasInline != 0 {
-		h.present, h.inline = true, r.Bytes()
+		f.present, b.inline = true, r.Bytes()
 	}
 	if flags&(hasDeadline|hasLease) != 0 {
-		h.expiry.read(&r, flags, more)
+		f.expiry.read(&r, flags, more)
 	}
-	h.flags, h.rest = flags, r.Rest()
+	b.flags, b.rest = flags, r.Rest()
 	if r.Err() != nil {
-		*h = head{}
+		*f, *b = facts{}, body{}
 		return false
 	}
 	return true

@@ -12,15 +12,21 @@ import (
 
 var startOfVerdict, startOfVerdictNumber = op.AppendArray(nil, 2)[0], op.AppendArray(nil, 3)[0]
 
-// appendImplied rebuilds a write's reply from its first byte and from c, the content that the
+var applied = op.AppendBool(nil, true)[0]
+
+// appendImplied rebuilds a write's reply from its first byte, and from the version and the value that the
 // write left. It reports false if that byte starts no such reply.
-func (c *content) appendImplied(dst []byte, start byte) (_ []byte, ok bool) {
-	if start != startOfVerdict && (start != startOfVerdictNumber || !c.parseNumber()) {
+func appendImplied(dst []byte, start byte, version uint64, value []byte) (_ []byte, ok bool) {
+	var number int64
+	if start == startOfVerdictNumber {
+		number, ok = op.ParseInt(value)
+	}
+	if !ok && start != startOfVerdict {
 		return dst, false
 	}
-	dst = op.AppendInt(op.AppendBool(append(dst, start), true), int64(c.version))
+	dst = op.AppendInt(append(dst, start, applied), int64(version))
 	if start == startOfVerdictNumber {
-		dst = op.AppendInt(dst, c.number)
+		dst = op.AppendInt(dst, number)
 	}
 	return dst, true
 }
@@ -29,7 +35,7 @@ func (c *content) appendImplied(dst []byte, start byte) (_ []byte, ok bool) {
 func (t tail) addFirst(age ticks, r receipt, c *content) tail {
 	var room [32]byte
 	reply := r.reply()
-	implied, ok := c.appendImplied(room[:0], reply[0])
+	implied, ok := appendImplied(room[:0], reply[0], c.version, c.value)
 	if !ok || !bytes.Equal(reply, implied) {
 		return t.add(age, r)
 	}
@@ -40,15 +46,15 @@ func (t tail) addFirst(age ticks, r receipt, c *content) tail {
 }
 
 // appendWhole appends a tail's first receipt as it was before addFirst.
-func (r receipt) appendWhole(dst []byte, c *content) []byte {
-	if len(r.reply()) != 1 {
-		return append(dst, r...)
-	}
+func (r receipt) appendWhole(dst []byte, version uint64, value []byte) []byte {
 	start, last := len(dst), len(r)-1
-	dst, ok := c.appendImplied(append(dst, r[:last]...), r[last])
-	if !ok {
-		return append(dst, r[last])
+	if dst = append(dst, r...); r.replyAt() != last {
+		return dst
 	}
-	receipt(dst[start:]).setShortLength(len(dst) - start - receiptFixed)
-	return dst
+	whole, ok := appendImplied(dst[:start+last], r[last], version, value)
+	if !ok {
+		return dst
+	}
+	receipt(whole[start:]).setShortLength(len(whole) - start - receiptFixed)
+	return whole
 }

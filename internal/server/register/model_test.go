@@ -144,7 +144,7 @@ func (m *model) checkTotals() {
 	var packs packSummary
 	s, valueParts := m.stored(), 0
 	h.read(&s, &m.env)
-	l.read(&h, s.Served)
+	l.read(&h.body, s.Served)
 	inTail := 0
 	for rest := l.tail; len(rest) > 0; inTail++ {
 		_, _, rest = rest.first()

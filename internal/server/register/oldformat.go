@@ -138,11 +138,11 @@ func (e *expiry) weighOld(s *Stored, env *Env) {
 func Restate(s Stored, env Env) []byte {
 	var h head
 	var l ledger
-	if env.NoRoom = 0; !h.read(&s, &env) || !l.read(&h, 0) {
+	if env.NoRoom = 0; !h.read(&s, &env) || !l.read(&h.body, 0) {
 		return s.Head
 	}
 	l.findOrigin() // Formats 1 and 2 had none.
-	return h.append(nil, &l)
+	return h.appendHead(nil, &h.body, &l)
 }
 
 // hashesBytes reports whether a receipt from before format 7 is of a command. It has the hash of the command's bytes,

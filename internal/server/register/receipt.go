@@ -77,31 +77,43 @@ func (r receipt) declared() bool { return binary.LittleEndian.Uint64(r[8:])&decl
 
 func (r receipt) setShortLength(n int) { r[8] = r[8]&formAcks | byte(n) }
 
-func (r receipt) reply() []byte { return r.body()[userBytes(r.user())+len(r.keysNote()):] }
+func (r receipt) reply() []byte { return r[r.replyAt():] }
 
-func (r receipt) keysNote() []byte {
-	if rest := r.body()[userBytes(r.user()):]; len(rest) > keysNoteSize && rest[0] == op.TagKeys {
-		return rest[:keysNoteSize]
+// These three say where a receipt's pieces begin. Those that it lacks are empty.
+
+func (r receipt) userAt() int {
+	if r[8]&longReply == longReply {
+		return receiptFixed + 3
 	}
-	return nil
+	return receiptFixed
 }
 
+func (r receipt) noteAt() int {
+	at := r.userAt()
+	if at+receiptUser < len(r) && r[at] == op.TagUser {
+		return at + receiptUser
+	}
+	return at
+}
+
+func (r receipt) replyAt() int {
+	at := r.noteAt()
+	if at+keysNoteSize < len(r) && r[at] == op.TagKeys {
+		return at + keysNoteSize
+	}
+	return at
+}
+
+func (r receipt) keysNote() []byte { return r[r.noteAt():r.replyAt()] }
+
 func (r receipt) user() op.User {
-	if body := r.body(); len(body) > receiptUser && body[0] == op.TagUser {
-		return op.User(binary.LittleEndian.Uint64(body) >> 8)
+	if at := r.userAt(); at+receiptUser < len(r) && r[at] == op.TagUser {
+		return op.User(binary.LittleEndian.Uint64(r[at:]) >> 8)
 	}
 	return 0
 }
 
 func (r receipt) ownLane() ownLane { return ownLane{r.lane(), r.user()} }
-
-// body is the user and the reply.
-func (r receipt) body() []byte {
-	if r[8]&longReply == longReply {
-		return r[receiptFixed+3:]
-	}
-	return r[receiptFixed:]
-}
 
 // receiptList is receipts laid end to end.
 type receiptList []byte

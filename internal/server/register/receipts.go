@@ -31,6 +31,11 @@ type receipts struct {
 	// held is the tail, decoded from a copy in buffer. Seal builds the next one in spare.
 	held          []heldReceipt
 	buffer, spare []byte
+	// folded says that held has yet to be filled, which no read needs. The tail's first receipt may imply
+	// the version and the inline value that Open found.
+	folded        bool
+	sealedVersion uint64
+	sealedInline  []byte
 	// sealedLatest is packs.latest as Open found it.
 	sealedLatest int64
 	// inTail is the tail's receipt in the lane of the id that was checked last.
@@ -50,25 +55,42 @@ type heldReceipt struct {
 }
 
 // open goes on from the ledger that has just been read.
-func (b *receipts) open(c *content, parts *table.Parts, env *Env) {
+func (b *receipts) open(c *content, inline []byte, parts *table.Parts, env *Env) {
 	b.content, b.parts, b.env, b.sealedLatest = c, parts, env, b.packs.latest
-	b.held = b.held[:0]
-	if age, first, rest := b.tail.first(); first != nil {
-		b.buffer = append(first.appendWhole(binary.AppendUvarint(b.buffer[:0], uint64(age)), c), rest...)
-		b.tail = b.buffer
+	b.held, b.folded, b.sealedVersion, b.sealedInline = b.held[:0], len(b.tail) > 0, c.version, inline
+	if cap(b.fresh.list) > keptBuffer && b.packs.bytes < indexedBytes {
+		b.fresh = freshReceipts{}
 	}
-	for rest := b.tail; len(rest) > 0; {
+	b.fresh.reset()
+	b.leaving, b.aged, b.mayIndex = b.leaving[:0], false, indexedPerRound
+}
+
+// unfold must precede any use of held.
+func (b *receipts) unfold() {
+	if b.folded {
+		b.decodeTail()
+	}
+}
+
+func (b *receipts) decodeTail() {
+	b.folded = false
+	age, first, rest := b.tail.first()
+	if first == nil {
+		return
+	}
+	b.buffer = binary.AppendUvarint(b.buffer[:0], uint64(age))
+	start := len(b.buffer)
+	b.buffer = first.appendWhole(b.buffer, b.sealedVersion, b.sealedInline)
+	end := len(b.buffer)
+	b.buffer = append(b.buffer, rest...)
+	b.tail, b.held = b.buffer, append(b.held, heldReceipt{receipt: b.buffer[start:end], age: age + b.waited})
+	for rest := b.tail[end:]; len(rest) > 0; {
 		age, r, next := rest.first()
 		if r == nil {
 			break
 		}
 		b.held, rest = append(b.held, heldReceipt{receipt: r, age: age + b.waited}), next
 	}
-	if cap(b.fresh.list) > keptBuffer && b.packs.bytes < indexedBytes {
-		b.fresh = freshReceipts{}
-	}
-	b.fresh.reset()
-	b.leaving, b.aged, b.mayIndex = b.leaving[:0], false, indexedPerRound
 }
 
 func (b *receipts) empty() bool { return b.ledger.empty() && b.fresh.count == 0 }
@@ -79,6 +101,7 @@ func (b *receipts) bytes() int { return b.packs.bytes + len(b.tail) + len(b.fres
 // has not run and may. The fault NotApplied means that the fence refuses it. Novel says that
 // this owner has surely never been given this id with Acks by its user, which spares a search.
 func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
+	b.unfold()
 	s := search{id: id}
 	b.searchTail(&s)
 	if b.fresh.mayBearOn(id, novel) {
@@ -128,6 +151,7 @@ func (b *receipts) add(id op.ID, hash uint32, reply []byte) {
 // dropOld drops the receipts that are past the window, by their age and by their ids' time,
 // and raises the horizon over them.
 func (b *receipts) dropOld(maxPacks int) {
+	b.unfold()
 	keep := b.env.Window + windowMargin
 	if b.packs.count > 0 && !b.aged && b.age(b.packs.oldest) >= keep {
 		b.aged = true

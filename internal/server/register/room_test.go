@@ -116,8 +116,8 @@ func TestReceiptsStayCountableHoweverMuchMemoryThereIs(t *testing.T) {
 		{5 << 30, "-TRYAGAIN", "-TRYAGAIN"}, // as an earlier release could store
 	} {
 		o := newOwner(t)
-		state := head{version: 1, present: true, inline: []byte("1")}
-		stored := Stored{Head: state.append(nil, &ledger{packs: packSummary{count: 1, receipts: 1, bytes: c.held}})}
+		state := facts{version: 1, present: true}
+		stored := Stored{Head: state.appendHead(nil, &body{inline: []byte("1")}, &ledger{packs: packSummary{count: 1, receipts: 1, bytes: c.held}})}
 		o.env.ReceiptShare = 1 << 40
 		o.register.Open(stored, o.env)
 		o.check("a read", o.apply("STRLEN", "k"), "1")
