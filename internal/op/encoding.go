@@ -139,15 +139,23 @@ func WithUser(encoded []byte, u User, s Sight) []byte {
 
 func hasID(encoded []byte) bool { return len(encoded) >= idSize && Form(idMark-encoded[0]) < formEnd }
 
-func readID(encoded []byte) ID {
-	id := ID{Lane: binary.LittleEndian.Uint64(encoded[1:]), Time: int64(binary.LittleEndian.Uint64(encoded[9:])), Form: Form(idMark - encoded[0])}
+// read overwrites a zero id with that of an operation which has one, and returns the command.
+func (id *ID) read(encoded []byte) (command []byte) {
+	fixed := (*[idSize]byte)(encoded)
+	id.Lane = binary.LittleEndian.Uint64(fixed[1:])
+	id.Time = int64(binary.LittleEndian.Uint64(fixed[9:]))
+	id.Form = Form(idMark - fixed[0])
+	command = encoded[idSize:]
 	if hasUser(encoded) {
-		id.User, id.Sight = User(binary.LittleEndian.Uint64(encoded[idSize:])>>8), Sight(userMark-encoded[idSize])
+		word := binary.LittleEndian.Uint64(command)
+		id.User, id.Sight = User(word>>8), Sight(userMark-byte(word))
+		command = command[userSize:]
 	}
-	if rest := pastUser(encoded); startsWithAfter(rest) {
-		id.After, id.AfterAny = binary.LittleEndian.Uint64(rest[1:]), rest[0] == anyMark
+	if startsWithAfter(command) {
+		id.After, id.AfterAny = binary.LittleEndian.Uint64(command[1:]), command[0] == anyMark
+		return command[afterSize:]
 	}
-	return id
+	return command
 }
 
 // AppendWithID appends an encoded operation under the given id, in place of any that it has.
@@ -156,11 +164,11 @@ func AppendWithID(dst []byte, id ID, encoded []byte) []byte {
 }
 
 // IDOf returns that of an encoded operation, or the zero one.
-func IDOf(encoded []byte) ID {
-	if !hasID(encoded) {
-		return ID{}
+func IDOf(encoded []byte) (id ID) {
+	if hasID(encoded) {
+		id.read(encoded)
 	}
-	return readID(encoded)
+	return id
 }
 
 func appendNumber(dst []byte, field byte, n int64) []byte {
@@ -222,20 +230,22 @@ func IsDrawn(encoded []byte) bool {
 // Decode overwrites o, and reports whether the bytes were a valid operation.
 // The byte fields of o point into encoded.
 func (o *Op) Decode(encoded []byte) bool {
-	*o = Op{}
-	b := Command(encoded)
-	if len(b) < fixedSize || len(b) > MaxSize {
-		return false
-	}
-	if len(b) < len(encoded) {
-		o.ID = readID(encoded)
-		if o.ID.Time <= 0 {
+	*o = Op{} // This is inlined, and so costs nothing if o is new.
+	return o.decodeOntoZero(encoded)
+}
+
+func (o *Op) decodeOntoZero(b []byte) bool {
+	if hasID(b) {
+		if b = o.ID.read(b); o.ID.Time <= 0 {
 			return false
 		}
 	}
+	if len(b) < fixedSize || len(b) > MaxSize {
+		return false
+	}
 	o.Code, o.Shape, o.If, o.Expiry = Code(b[0]), Shape(b[1]), Condition(b[2]), Expiry(b[3])
 	o.Flags = Flags(binary.LittleEndian.Uint16(b[4:]))
-	return o.decodeFields(b[fixedSize:]) && o.valid()
+	return (len(b) == fixedSize || o.decodeFields(b[fixedSize:])) && o.valid()
 }
 
 func (o *Op) decodeFields(b []byte) bool {

@@ -18,6 +18,15 @@ import (
 // rights, the case and order of options, the notation of numbers, the stamps that WATCH has read, and whether
 // a script comes as text or as SHA-1. Receipts store it, so it must not change.
 func Meaning(o *op.Op, encoded []byte) uint64 {
+	switch o.Code {
+	case op.Eval, op.Recall, op.AddFloat, op.Multi, op.Collect, op.Joint, op.Restore:
+		return meaningOfFields(o)
+	default:
+		return xxh3.Hash(encoded)
+	}
+}
+
+func meaningOfFields(o *op.Op) uint64 {
 	fields := *o
 	switch o.Code {
 	case op.Eval:
@@ -29,9 +38,7 @@ func Meaning(o *op.Op, encoded []byte) uint64 {
 		}
 	case op.AddFloat:
 		fields.Value, fields.FloatMin, fields.FloatMax = op.RespellFloat(o.Value), op.RespellFloat(o.FloatMin), op.RespellFloat(o.FloatMax)
-	case op.Multi, op.Collect, op.Joint, op.Restore:
 	default:
-		return xxh3.Hash(encoded)
 	}
 	hash := xxh3.HashSeed(fields.Value, xxh3.Hash(o.Keys))
 	fields.ID, fields.Value, fields.Keys, fields.Items = op.ID{}, nil, nil, nil

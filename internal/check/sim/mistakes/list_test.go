@@ -42,7 +42,7 @@ const registers = "../../../server/register"
 
 // Both the simulator and that package must catch these.
 var (
-	everyLaneAcknowledges = edit{"../op/encoding.go", "o.ID = readID(encoded)", "if o.ID = readID(encoded); o.ID.Form == PlainAt { o.ID.Form = Acking }"}
+	everyLaneAcknowledges = edit{"../op/encoding.go", "command = encoded[idSize:]", "if command = encoded[idSize:]; id.Form == PlainAt { id.Form = Acking }"}
 	ignoreOldFence        = edit{"register/fences.go", "id.Form != op.Lasting && id.Time <= f.old", "false"}
 )
 
