@@ -132,9 +132,11 @@ func (r *Reader) Take(n int) []byte {
 
 // Bytes reads what AppendBytes wrote. The result shares the input's memory.
 func (r *Reader) Bytes() []byte {
-	if uint(r.at) < uint(len(r.data)) && r.data[r.at] < 0x80 {
-		r.at++
-		return r.Take(int(r.data[r.at-1]))
+	if data, at := r.data, uint(r.at); at < uint(len(data)) && data[at] < 0x80 {
+		if end := at + 1 + uint(data[at]); end <= uint(len(data)) {
+			r.at = int(end)
+			return data[at+1 : end : end]
+		}
 	}
 	return r.Take(r.Count())
 }

@@ -59,12 +59,17 @@ func (b *bucket) start() Position { return Position(b.from) }
 func (b *bucket) end() Position   { return Position(b.last) + 1 }
 func (b *bucket) links() []link   { return unsafe.Slice(b.first, b.length) }
 
+// at returns the link at an index that seek has given, or at one up to the next gap.
+func (b *bucket) at(i int) *link {
+	return (*link)(unsafe.Add(unsafe.Pointer(b.first), uintptr(i)*unsafe.Sizeof(gap)))
+}
+
 func (b *bucket) covers(at Position) bool { return uint32(at)-b.from <= b.last-b.from }
 func (b *bucket) home(at Position) int    { return int(uint64(uint32(at)-b.from) * b.scale >> 32) }
 
 // windowAt returns the links from a home on. It needs no check of bounds, since a whole window follows the last home.
 func (b *bucket) windowAt(home int) *[window]link {
-	return (*[window]link)(unsafe.Add(unsafe.Pointer(b.first), uintptr(home)*unsafe.Sizeof(gap)))
+	return (*[window]link)(unsafe.Pointer(b.at(home)))
 }
 
 // seek returns where the links at a position begin, or would.

@@ -123,10 +123,10 @@ func (p *Parts) beyond(other *Parts, visit func(entry)) {
 // InstallDraft stores c's state with the draft's parts, and ends the draft.
 func (s *Slot) InstallDraft(c *Change, when When) {
 	defer s.reweigh(s.table.Bytes)
-	spot, now := s.locate(c.Key), when.Commit // store may change when
-	who := s.refund(&spot, c.Key)
-	s.freeParts(spot.Record().partsPlace())
-	s.bill(who, s.store(spot, c, s.draft.place, &when))
+	place, now := s.locate(c.Key), when.Commit // store may change when
+	who := s.refund(place.Record(), place.hash, c.Key)
+	s.freeParts(place.Record().partsPlace())
+	s.bill(who, s.store(place, c, s.draft.place, &when))
 	s.Get(c.Key).SetCommit(now, false)
 	s.draft.Installed = true
 	s.setDraft(nil)

@@ -67,23 +67,23 @@ type payer struct {
 	scope  tally.Scope
 }
 
-// refund takes the record at a place out of the count, before it or its parts change.
-func (s *Slot) refund(p *Place, key []byte) payer {
+// refund takes a key's record, which may be nil, out of the count, before it or its parts change.
+func (s *Slot) refund(held Record, hash Hash, key []byte) payer {
 	if s.table.counting.Ledger == nil {
 		return payer{}
 	}
-	return s.refundCounted(p, key)
+	return s.refundCounted(held, hash, key)
 }
 
-func (s *Slot) refundCounted(p *Place, key []byte) payer {
+func (s *Slot) refundCounted(held Record, hash Hash, key []byte) payer {
 	who := payer{s.prefixOf(key), tally.Kept}
 	if who.prefix == tally.None {
 		return payer{}
 	}
-	if s.table.uncountedSlots == 0 || p.hash.Position() < End-s.uncounted {
+	if s.table.uncountedSlots == 0 || hash.Position() < End-s.uncounted {
 		who.scope |= tally.Added
 	}
-	s.table.counting.Ledger.Add(who.prefix, who.scope, s.useOf(p.Record()), -1)
+	s.table.counting.Ledger.Add(who.prefix, who.scope, s.useOf(held), -1)
 	return who
 }
 
@@ -92,7 +92,7 @@ func (s *Slot) refundAll() {
 		return
 	}
 	s.Walk(0, End, func(r Record) bool {
-		s.refund(&Place{record: &r[0], size: len(r), hash: HashOf(r.Key())}, r.Key())
+		s.refund(r, HashOf(r.Key()), r.Key())
 		return true
 	})
 }

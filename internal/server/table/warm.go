@@ -12,6 +12,8 @@ type Target struct {
 	Hash Hash
 	// KeepsParts says that its parts will not be looked at.
 	KeepsParts bool
+
+	bucket *bucket
 }
 
 // warmGroup is how many lookups overlap.
@@ -32,34 +34,43 @@ func (t *Table) Warm(targets []Target) {
 }
 
 func (t *Table) warm(targets []Target) {
-	var buckets [warmGroup]*bucket
-	for _, target := range targets {
-		prefetch.Value((*[2 * unsafe.Sizeof(bucket{})]byte)(unsafe.Pointer(target.Slot)))
+	for i := range targets {
+		prefetch.Value((*[2 * unsafe.Sizeof(bucket{})]byte)(unsafe.Pointer(targets[i].Slot)))
 	}
-	for _, target := range targets {
-		if s := target.Slot; len(s.buckets) > 1 {
-			prefetch.Line(&s.buckets[s.likelyBucket(target.Hash.Position())])
+	for i := range targets {
+		if target := &targets[i]; len(target.Slot.buckets) > 1 {
+			prefetch.Line(target.likelyBucket())
 		}
 	}
-	for i, target := range targets {
-		s, at := target.Slot, target.Hash.Position()
-		b := &s.buckets[s.bucketAt(at)]
+	for i := range targets {
+		target := &targets[i]
+		b, at := target.likelyBucket(), target.Hash.Position()
+		if !b.covers(at) {
+			b = &target.Slot.buckets[target.Slot.searchBuckets(at)]
+		}
+		target.bucket = b
 		prefetch.Value(b.windowAt(b.home(at)))
-		buckets[i] = b
 	}
 	withParts := t.withParts[:0]
-	for i, target := range targets {
-		b, at := buckets[i], target.Hash.Position()
-		if l := b.links()[b.seek(at)]; l.position() == at && l != gap {
+	for i := range targets {
+		target := &targets[i]
+		b, at := target.bucket, target.Hash.Position()
+		if l := *b.at(b.seek(at)); l.position() == at && l != gap {
 			r := target.Slot.table.record(l)
-			r.fetch()
 			if target.Slot.partSets > 0 && !target.KeepsParts {
 				withParts = append(withParts, found{target.Slot.table, r})
 			}
+			r.fetch()
 		}
 	}
-	warmParts(withParts)
-	t.withParts = withParts
+	if len(withParts) > 0 {
+		warmParts(withParts)
+		t.withParts = withParts
+	}
+}
+
+func (target *Target) likelyBucket() *bucket {
+	return &target.Slot.buckets[target.Slot.likelyBucket(target.Hash.Position())]
 }
 
 // found is a record, and the table that has it.

@@ -10,6 +10,7 @@
 package arena
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"unsafe"
@@ -106,7 +107,12 @@ func (a *Arena) Mapped() int64 { return int64(a.regions.resident) * hugePage }
 // Cell returns the whole of a cell, which is aligned to 8 bytes.
 func (a *Arena) Cell(ref Ref) []byte {
 	v := &a.views[ref>>cellBits]
-	return unsafe.Slice((*byte)(unsafe.Add(v.base, uintptr(ref%maxCells)*uintptr(v.size))), v.size)
+	return Bytes(unsafe.Add(v.base, uintptr(ref%maxCells)*uintptr(v.size)), v.size)
+}
+
+// Bytes is unsafe.Slice for a cell, without the ten instructions of that function's checks.
+func Bytes(cell unsafe.Pointer, size uint32) []byte {
+	return (*[math.MaxInt32]byte)(cell)[:size:size]
 }
 
 // Alloc returns a cell of at least the given size, with any contents.
