@@ -9,10 +9,18 @@ type Map[T any] struct{ pages []*[pageSize]T }
 
 // At returns the key's value, which never moves.
 func (m *Map[T]) At(key int) *T {
-	if page := key / pageSize; page < len(m.pages) && m.pages[page] != nil {
-		return &m.pages[page][key%pageSize]
+	if value := m.Find(key); value != nil {
+		return value
 	}
 	return m.add(key)
+}
+
+// Find is At for a caller that takes nil for the zero value. It is inlined, where a call of At takes twenty instructions.
+func (m *Map[T]) Find(key int) *T {
+	if page := uint(key) / pageSize; page < uint(len(m.pages)) && m.pages[page] != nil {
+		return &m.pages[page][uint(key)%pageSize]
+	}
+	return nil
 }
 
 // Values yields the value of every key that has been used, and perhaps some zero values.
