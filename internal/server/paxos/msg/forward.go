@@ -35,7 +35,8 @@ func (m *Forward) Append(dst []byte) []byte {
 }
 
 func (m *Forward) Read(r *wire.Reader) {
-	*m = Forward{r.Bytes(), r.Bytes(), r.Uint64(), r.Byte(), r.Uvarint(), r.Uint32()}
+	m.Key, m.Op, m.Ticket = r.Bytes(), r.Bytes(), r.Uint64()
+	m.RequestKind, m.ResentBy, m.Micros = r.Byte(), r.Uvarint(), r.Uint32()
 }
 
 // Outcome is an owner's answer to a forward.
@@ -132,16 +133,9 @@ type Relayed struct{ Packet }
 
 func (*Relayed) Kind() Kind { return KindRelayed }
 
-// PeekKey returns the key that a repair or a forwarded request is about, given a reader of
-// its body, and nil for another kind.
-func PeekKey(kind Kind, r wire.Reader) []byte {
-	switch kind {
-	case KindRepair:
-		r.Byte()
-	case KindForward:
-	default:
-		return nil
-	}
+// PeekKey returns the key that a repair is about, given a reader of its body.
+func PeekKey(r wire.Reader) []byte {
+	r.Byte()
 	return r.Bytes()
 }
 

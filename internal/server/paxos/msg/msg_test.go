@@ -113,15 +113,10 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 
 func TestPeekKeyFindsTheKeyThatIsDecoded(t *testing.T) {
 	for _, sample := range samples() {
-		var want []byte
-		switch m := sample.(type) {
-		case *Repair:
-			want = m.State.Key
-		case *Forward:
-			want = m.Key
-		}
-		if got := PeekKey(sample.Kind(), wire.NewReader(sample.Append(nil))); !bytes.Equal(got, want) {
-			t.Errorf("the key of a %T is given as %q", sample, got)
+		if m, ok := sample.(*Repair); ok {
+			if got := PeekKey(wire.NewReader(m.Append(nil))); !bytes.Equal(got, m.State.Key) {
+				t.Errorf("the key %q is given as %q", m.State.Key, got)
+			}
 		}
 	}
 }
