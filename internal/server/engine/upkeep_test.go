@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // stream sends commands on new keys to the owners of many slots, a batch in each step.
@@ -157,4 +158,39 @@ func TestACopyTakesNoMoreMemoryThanItsOriginal(t *testing.T) {
 	s.nodes.kill(1)
 	s.start(1)
 	expectSmall("a restart")
+}
+
+// lease grants the lease "k" of slot 0, and returns its token.
+func (s *stream) lease() uint64 {
+	r := &Request{Kind: Write, Key: []byte("uk"), Op: (&op.Op{Code: op.Acquire, Value: []byte("holder"), Millis: 3600_000}).Append(nil)}
+	s.nodes[s.owner()].Submit(r)
+	s.until("the lease is granted", func() bool { return s.ended(r) })
+	reply, err := op.ParseReply(r.Reply)
+	if err != nil || len(reply.Items) != 2 || reply.Items[0].Int != 1 {
+		s.Fatalf("the lease is answered with %v, %v", reply, err)
+	}
+	return uint64(reply.Items[1].Int)
+}
+
+func TestALeasesEndCostsALookOnlyWhereKeysAreBound(t *testing.T) {
+	s := newStream(t, 1, time.Hour)
+	s.send(80, "", setting(8, 0))
+	owner := s.nodes[s.owner()]
+	s.runFor(5 * time.Second)
+	token, looks, records := s.lease(), owner.executor.Stats.Looks, owner.Stats().Records
+	receipt := op.ID{Lane: 1, Time: testEpoch.Add(s.now).UnixMicro()} // This keeps the lease's own record for the hour.
+	s.do(s.owner(), WriteOnce, op.Op{Code: op.Release, Token: token, ID: receipt})
+	if s.runFor(5 * time.Second); owner.executor.Stats.Looks != looks {
+		t.Errorf("a release has cost %d looks", owner.executor.Stats.Looks-looks)
+	}
+
+	// A batch proposes its keys in the order in which it has named them, so here the lease's end comes first.
+	token = s.lease()
+	bind := op.Op{Code: op.Set, Tie: op.Bound, Keys: wire.AppendBytes(nil, []byte("k")), LeaseAt: 1, LeaseToken: token}
+	bound := &Request{Kind: Write, Key: []byte("ubound"), Op: bind.Append(nil)}
+	bind.Code, bind.Tie = op.Delete, op.IfLease
+	naming := &Request{Kind: Write, Key: []byte("uabsent"), Op: bind.Append(nil)}
+	owner.SubmitAll([]*Request{naming, bound, {Kind: Write, Key: []byte("uk"), Op: (&op.Op{Code: op.Release, Token: token}).Append(nil)}})
+	s.until("the key is bound", func() bool { return s.ended(bound) && owner.Stats().Records > records })
+	s.until("the key is collected", func() bool { return owner.Stats().Records == records })
 }

@@ -28,14 +28,14 @@ func readBinding(r *wire.Reader) *Binding {
 	return &Binding{Lease: string(r.Bytes()), Token: r.Uvarint()}
 }
 
-// mayBeBound reports whether an encoded head's further flags take a second byte.
-func mayBeBound(head []byte) bool {
+// MayBeBound is false if an encoded head surely has no binding, since its further flags take one byte.
+func MayBeBound(head []byte) bool {
 	return len(head) > 1 && head[0]&hasMore == hasMore && head[1] >= 0x80
 }
 
 // BindingOf returns that of an encoded head, or nil.
 func BindingOf(encoded []byte) *Binding {
-	if !mayBeBound(encoded) {
+	if !MayBeBound(encoded) {
 		return nil
 	}
 	var h head

@@ -107,7 +107,7 @@ func (f *facts) expired() bool { return f.expiry.set && f.expiry.left <= 0 }
 
 // idle reports whether an encoded head has a value, and nothing that time would change.
 func idle(head []byte) bool {
-	return HasValue(head) && head[0]&(hasDeadline|hasLease|hasReceipts) == 0 && !mayBeBound(head)
+	return HasValue(head) && head[0]&(hasDeadline|hasLease|hasReceipts) == 0 && !MayBeBound(head)
 }
 
 // HasValue reports whether an encoded head has one, expired or not.

@@ -36,6 +36,6 @@ func (x *Executor) bindingOf(t *tenure, key []byte) *register.Binding {
 
 // afterLease follows the proposal of a lease's end, which has ended its keys too.
 func (x *Executor) afterLease(t *tenure, lease []byte) {
-	x.tidier.After(&t.tidy, 0)
+	x.tidier.LeaseEnded(&t.tidy)
 	x.watches.LeaseEnded(&t.watches, lease)
 }

@@ -22,6 +22,7 @@ func (x collector) Seal()                            { x.sealAll() }
 func (x collector) Memory() (used, limit int64)      { return x.memoryUse().Total, x.MemoryLimit }
 
 func (x collector) UntilDue(s *paxos.Slot, r table.Record, env *register.Env) time.Duration {
+	x.Stats.Looks++
 	key, v := r.Key(), x.view(s)
 	if string(key) == bundle.MarkKey {
 		return 0

@@ -71,6 +71,8 @@ type Slot struct {
 	due    time.Duration
 	// unswept is how many tombstones the slot holds at least.
 	unswept int
+	// unbound says that no key is bound to a lease, and seenUnbound that none is as far as the hand has come.
+	unbound, seenUnbound bool
 }
 
 // Removed must follow each removal of a record.
@@ -120,6 +122,23 @@ func (p *Tidier) ClocksDisagreed() { p.awaitsClocks = true }
 func (p *Tidier) Soon(s *Slot) {
 	if s.leader != nil {
 		p.After(s, leastLap)
+	}
+}
+
+// Proposed must be shown each new head.
+func (p *Tidier) Proposed(s *Slot, head []byte) {
+	if register.MayBeBound(head) {
+		if s.unbound { // The end of its lease may have been proposed just before.
+			p.Soon(s)
+		}
+		s.unbound, s.seenUnbound = false, false
+	}
+}
+
+// LeaseEnded has the keys that were bound to it collected. Only a look through the whole slot finds those.
+func (p *Tidier) LeaseEnded(s *Slot) {
+	if !s.unbound {
+		p.After(s, 0)
 	}
 }
 
@@ -238,7 +257,7 @@ func (p *Tidier) moveHand(allowed int) (work int) {
 func (p *Tidier) look(s *Slot, allowed int) (work int) {
 	slot := s.leader.Slot()
 	if p.position == 0 {
-		s.due = timing.Never
+		s.due, s.seenUnbound = timing.Never, true
 	}
 	var due [][]byte
 	p.env = p.Owner.Env(s.leader)
@@ -248,6 +267,7 @@ func (p *Tidier) look(s *Slot, allowed int) (work int) {
 		if !r.Live() {
 			s.unswept = max(s.unswept, 1)
 		} else if key := r.Key(); key[0] != paxos.HeaderSpace {
+			s.seenUnbound = s.seenUnbound && !register.MayBeBound(r.Head())
 			wait := p.Owner.UntilDue(slot, r, &p.env)
 			soonest = min(soonest, max(wait, 0))
 			if wait <= 0 {
@@ -257,6 +277,7 @@ func (p *Tidier) look(s *Slot, allowed int) (work int) {
 		return work < allowed
 	})
 	p.After(s, soonest)
+	s.unbound = s.unbound || s.seenUnbound && p.position == table.End
 	if last := p.position == table.End; last || len(due) > 0 {
 		p.collect(haul{leader: s.leader, keys: due, last: last})
 	}
