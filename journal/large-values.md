@@ -79,3 +79,28 @@ after the warm-up, and the second none above 8 ms. On a real disk the chosen bui
 One run of the send-to-all build, stalled for a second, reported a wrong answer: a counter at version 2 with no add. The generator's
 preload has no ids and is retried, so a first try can land after its retry. A test of just that gave the same message; such a preload
 is now run again (commit 7187577). That run kept no history, so the cause is inferred.
+
+## Reads of large values
+
+A read of 256 KB ran at 0.2 to 0.5 times Valkey's rate. Its floor is the kernel's copy into the socket. The node made three more, and two of those into new memory, which the
+collector then had to clear and free: from the table to the round's replies, from there to the request, and from there to the worker's output. A full socket made a fourth.
+
+Now the register copies the value once, into a buffer of the pool. That passes from the round to the request, and the front writes from it, or keeps it as its backlog.
+Replies of 2 to 32 KB are still copied, but into borrowed buffers too.
+
+Three nodes of one core on a busy machine, 64 callers, in turn:
+
+| Value | Before: reads a second | µs of CPU | p99, ms | After | µs | p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| 4 KB | 121,900; 125,500 | 14, 14 | 1.3, 1.3 | 149,800; 159,000 | 11, 10 | 0.7, 0.7 |
+| 16 KB | 96,800; 85,300 | 19, 23 | 4.5, 5.1 | 119,900; 116,000 | 15, 16 | 1.0, 1.1 |
+| 64 KB | 39,200 | 62 | 9.5 | 55,500 | 39 | 2.6 |
+| 256 KB | 8,800; 6,800 | 299, 395 | 27, 35 | 12,200; 12,100 | 157, 160 | 11, 11 |
+| … forwarded, two in three | 4,800 | 553 | 40 | 7,000 | 397 | 18 |
+| … with TLS | 4,100 | 645 | 47 | 5,200 | 386 | 27 |
+| 1 MiB | 2,100 | 1,301 | 111 | 2,400 | 700 | 57 |
+
+From 256 KB on, the generator's one core limits the rate. Before the buffers for small replies, 4 and 16 KB had gained nothing.
+
+**Not built: no copy at all.** The one that is left takes a quarter of the CPU, mostly as misses that the kernel's copy would then have instead. To send from the table, a part would have to stay in
+place through drops and compactions for as long as a slow client takes, and count toward that client's memory.

@@ -138,7 +138,8 @@ func NextToken(reply []byte) (t Token, rest []byte, ok bool) {
 			return Token{Kind: kind, Int: n}, rest[size:], true
 		}
 	case tag > tagGroup && tag < tagNilArray:
-		if n, size := binary.Uvarint(rest); size > 0 && n <= uint64(len(rest)) {
+		n, size := binary.Uvarint(rest)
+		if whole := n%2 == 0 || Grouping(tag-tagGroup) == AsSet; size > 0 && n <= uint64(len(rest)) && whole {
 			return Token{Kind: Array, Grouping: Grouping(tag - tagGroup), Int: int64(n)}, rest[size:], true
 		}
 	case kind < Array:

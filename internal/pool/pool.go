@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// Least is the size from which buffers are lent, and most that up to which they are taken back.
+	// Least is the size from which Grow lends buffers, and most that up to which they are taken back.
 	Least = 32 << 10
 	most  = 16 << 20
 	// firstLimit holds until SetLimit is called.

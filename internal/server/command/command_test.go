@@ -185,6 +185,9 @@ func FuzzParse(f *testing.F) {
 
 func FuzzAppendRESP(f *testing.F) {
 	f.Add(op.AppendOK(op.AppendInt(op.AppendArray(nil, 2), 300)))
+	f.Add(op.AppendOK(op.AppendGroup(nil, op.AsMap, 1)))
+	f.Add(op.AppendText(op.AppendInt(op.AppendArray(nil, 2), 300), op.Bulk, "value"))
+	f.Add(op.AppendText(op.AppendText(op.AppendGroup(nil, op.AsPairs, 2), op.Bulk, "m"), op.Bulk, "value"))
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		if _, err := op.ParseReply(reply); err != nil && len(reply) > op.MaxDepth {
 			return // it may nest deeper than any owner's reply
@@ -193,6 +196,12 @@ func FuzzAppendRESP(f *testing.F) {
 		encoded := AppendRESP(nil, reply, false)
 		if _, size, err := decoder.Decode(encoded); err != nil || size != len(encoded) {
 			t.Fatalf("%q is not one reply: %v", encoded, err)
+		}
+		for _, resp3 := range []bool{false, true} {
+			front, text := CutRESP(nil, reply, resp3, 2)
+			if text == nil && len(front) > 0 || text != nil && string(front)+string(text)+"\r\n" != string(AppendRESP(nil, reply, resp3)) {
+				t.Fatalf("%q is cut into %q and %q", reply, front, text)
+			}
 		}
 	})
 }

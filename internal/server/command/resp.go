@@ -40,6 +40,32 @@ func AppendNextRESP(dst, reply []byte, resp3 bool) (_, rest []byte) {
 	return dst, reply
 }
 
+// mostBeforeText bounds the tokens that CutRESP looks at.
+const mostBeforeText = 8
+
+// CutRESP is AppendRESP for a reply that ends with a text of at least so many bytes, as the reads of a value do. It
+// leaves out that text and its CRLF, and returns the text. For any other reply it appends nothing, and returns nil.
+func CutRESP(dst, reply []byte, resp3 bool, least int) (_, text []byte) {
+	start, left := len(dst), int64(1)
+	for range mostBeforeText {
+		token, rest, ok := op.NextToken(reply)
+		if token.Kind == op.Array {
+			left += token.Int
+		}
+		if left--; !ok || token.Grouping == op.AsPairs {
+			break
+		}
+		if left == 0 && token.Kind == op.Bulk && len(token.Text) >= least {
+			return resp.AppendBulkHeader(dst, len(token.Text)), token.Text
+		}
+		if left == 0 || len(token.Text) >= least {
+			break
+		}
+		dst, reply = appendToken(dst, token, resp3), rest
+	}
+	return dst[:start], nil
+}
+
 func appendPairs(dst, reply []byte, pairs int) (_, rest []byte) {
 	dst = resp.AppendArray(dst, pairs)
 	for range pairs {

@@ -116,8 +116,8 @@ func (s *session) keep(rest []byte) {
 	}
 	// rest may lie in the old buffer, which therefore goes back last.
 	old, limit := s.input, max(keptInputBytes, 2*len(rest))
-	s.input = append(borrow(reuse(old, limit), len(rest)), rest...)
-	giveBack(old, limit)
+	s.input = append(pool.Borrow(reuse(old, limit), len(rest)), rest...)
+	pool.Return(old, limit)
 }
 
 // fail gives the last reply on a connection that cannot go on.

@@ -3,12 +3,14 @@ package front
 import (
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/stats"
 	"github.com/regrid/regrid/internal/server/front/subscription"
@@ -166,4 +168,42 @@ func TestAKeyThatWaitedBehindAPrefixIsNotConfirmedToAClientThatHasHungUp(t *test
 	if heard := c.hear(10); !strings.Contains(heard, subscription.ErrHungUp) || strings.Contains(heard, "ssubscribe") {
 		t.Error(heard)
 	}
+}
+
+// A large reply is sent from its own buffer, which the pool may lend to the next as soon as it has that back.
+func TestLargeRepliesStayWholeWhileTheyWaitForTheSocket(t *testing.T) {
+	pool.Spoil()
+	valueOf := func(i int) string { return strings.Repeat(string(rune('a'+i%26)), pool.Least-3000+i*1500) }
+	var writes atomic.Int64
+	choppy := func(s *poll.Socket, p []byte) (int, bool, error) {
+		if kind := writes.Add(1) % 5; len(p) > 1 && kind < 2 {
+			return []mishap{takesNothing, takesHalf}[kind](s, p)
+		}
+		return s.Write(p)
+	}
+	eachVariant(t, Config{write: choppy}, func(t *testing.T, r *rig) {
+		r.answerWith(func(req *engine.Request) {
+			i, _ := strconv.Atoi(string(req.Key[1:]))
+			if req.Reply = pool.Borrow(req.Reply, len(valueOf(i))+20); i%2 == 0 {
+				req.Reply = op.AppendInt(op.AppendArray(req.Reply, 2), 7)
+			}
+			req.Reply = op.AppendText(req.Reply, op.Bulk, valueOf(i))
+		})
+		c := r.dial()
+		for i := range 100 {
+			c.sendRaw(encode(fmt.Sprint("GET ", i)) + encode("PING"))
+		}
+		for i := range 100 {
+			reply := c.read()
+			if i%2 == 0 {
+				reply = reply.Elems[1]
+			}
+			if string(reply.Bytes) != valueOf(i) {
+				t.Fatalf("reply %d is spoiled", i)
+			}
+			c.expect("PONG")
+		}
+		c.Close()
+		r.awaitNothingHeld()
+	})
 }

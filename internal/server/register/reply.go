@@ -1,6 +1,11 @@
 package register
 
-import "github.com/regrid/regrid/internal/op"
+import (
+	"encoding/binary"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/pool"
+)
 
 // appendBefore appends the replies that tell of the state before the operation.
 func (r *Register) appendBefore(reply []byte, shape op.Shape) []byte {
@@ -101,7 +106,15 @@ func (r *Register) appendValue(reply []byte) []byte {
 	if !r.present || r.kind != op.String {
 		return op.AppendNil(reply)
 	}
-	return op.AppendText(reply, op.Bulk, r.value)
+	return appendBulk(reply, r.value)
+}
+
+// appendBulk borrows the room for a large text, and some for what frames it.
+func appendBulk(reply, text []byte) []byte {
+	if len(text) >= pool.Least {
+		reply = pool.Grow(reply, len(text)+2*binary.MaxVarintLen64)
+	}
+	return op.AppendText(reply, op.Bulk, text)
 }
 
 // appendTime follows TTL: -2 if absent, -1 with no expiry, and seconds rounded

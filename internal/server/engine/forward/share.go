@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/wire"
@@ -50,15 +51,18 @@ type SharedReply struct {
 	Forms sync.Map
 }
 
-func (req *Request) setReply(reply []byte, shared *SharedReply) {
-	if shared == nil || !req.TakesShared {
-		req.Reply = append(req.Reply[:0], reply...)
-		return
+func (r *Router) setReply(req *Request, reply []byte, shared *SharedReply) {
+	switch {
+	case shared != nil && req.TakesShared:
+		if shared.reply == nil {
+			shared.reply = bytes.Clone(reply)
+		}
+		req.Reply, req.Shared = shared.reply, shared
+	case r.handed != nil:
+		req.Reply, r.handed = r.handed, nil
+	default:
+		req.Reply = append(pool.Borrow(req.Reply, len(reply)), reply...)
 	}
-	if shared.reply == nil {
-		shared.reply = bytes.Clone(reply)
-	}
-	req.Reply, req.Shared = shared.reply, shared
 }
 
 // ReplyToAll gives several tries of one slot the same reply, which each of their nodes is sent once. It spoils the list.

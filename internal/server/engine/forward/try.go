@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -94,6 +95,14 @@ func (r *Router) Reply(to Origin, how msg.Outcome, reply []byte) {
 	r.deliver(to, &r.reply)
 }
 
+// HandOver is Reply for an answer whose buffer the caller gives up. A request of this node takes that, and copies nothing.
+func (r *Router) HandOver(to Origin, reply []byte) {
+	r.handed = reply
+	r.Reply(to, msg.Answered, reply)
+	pool.Give(r.handed)
+	r.handed = nil
+}
+
 func (r *Router) deliver(to Origin, m *msg.Reply) {
 	if to.Peer == r.Links.Self() {
 		r.OnReply(to.Peer, m)
@@ -156,7 +165,7 @@ func (r *Router) answer(rt *route, req *Request, m *msg.Reply, shared *SharedRep
 	case m.Outcome == msg.Answered && r.takeBack(req, m.Reply):
 		rt.unsent, rt.rewound = rt.first, true
 	case m.Outcome == msg.Answered:
-		req.setReply(m.Reply, shared)
+		r.setReply(req, m.Reply, shared)
 		r.finish(rt, req, OK)
 	case m.Outcome == msg.Refused && req.stands():
 		r.unlink(rt, req, Overloaded)
