@@ -19,6 +19,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [rounds.md](rounds.md) | The unit of a round, and what a spread write costs | |
 | [former-members.md](former-members.md) | Only witnesses count in a takeover, and the whole cluster decides the rest | |
 | [reboots.md](reboots.md) | How many members must be back after a power cut | |
+| [absences.md](absences.md) | Outlasting a reboot while two of five members are away | [reboots.md](reboots.md) |
 | [copies.md](copies.md) | The split brain of a disk and its copy | |
 | [shards.md](shards.md) | Several engines in a node, and when to use them | [links.md](links.md) |
 | [links.md](links.md) | One hub for the links of a node, and a shard for each core | |

@@ -89,6 +89,10 @@ func (c *resumeCmd) verdict(k rescue.Case) string {
 		return "assume that none of the members that are back is on an earlier copy of its disk"
 	case k.Remedy == rescue.Resume:
 		return fmt.Sprintf("assume that at most %d of the members that are back is on an earlier copy of its disk", k.Spare)
+	case k.Bypassed && c.AcceptDataLoss:
+		return "assume that no volume is put back until the missing members have returned"
+	case k.Bypassed:
+		return "do not resume without --accept-data-loss, since two of the members that are back had long been away"
 	case c.AcceptDataLoss:
 		return "go on with a disk in doubt, and may lack saved writes"
 	}

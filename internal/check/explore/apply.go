@@ -51,6 +51,8 @@ func (w *world) apply(e event) {
 		w.grown, w.evident = true, w.evident&w.placement
 	case vacating:
 		w.vacated |= nodeSet(e.with)
+	case noting:
+		w.tell(m, input{kind: inNote, number: uint64(e.with)})
 	case confirm:
 		w.rescue(rescue.Survey.Confirm, machineSet(e.with))
 	case resume:

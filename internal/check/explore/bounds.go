@@ -3,6 +3,9 @@ package explore
 import (
 	"errors"
 	"fmt"
+	"strings"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
 // Bounds say how large the world is, and how often each thing may happen on one path through it.
@@ -26,6 +29,11 @@ type Bounds struct {
 	Pairs       string `help:"The writes that change a second register too, as letters from a on. Pages then hold one register."`
 	LongCopies  bool   `help:"Let no voter's catch-up send a page, as if the slot were huge."`
 
+	Standing string `help:"The only nodes that may campaign, as digits. With five members, most others are alike."`
+	Noting   string `help:"The only nodes that may note absences, as digits."`
+	Frail    string `help:"The only nodes whose processes, machines and disks may fail, as digits."`
+	Noted    string `enum:",all,one" default:"" help:"Start with nodes 4 and 5 noted as away, and all of the others tied, or only node 3."`
+
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
 	Reads         int `help:"Reads by an owner that no other has replaced. With any, owners poll, and the first is sworn from the start."`
 	Tidyings      int `help:"Steps toward removing the register: cover it, propose its tombstone, and sweep."`
@@ -36,6 +44,7 @@ type Bounds struct {
 	Moves         int `help:"Changes of the members."`
 	Resizes       int `help:"Changes of the replicas, from three to five or back."`
 	Vacatings     int `help:"Times at which the map notes which nodes are no members."`
+	Notes         int `help:"Headers that note an absence, prove it or end it. They need five members."`
 	Rescues       int `help:"Permits, from a member's own survey, from resume or from recover."`
 
 	Cuts         int `help:"Links that break."`
@@ -72,6 +81,9 @@ func (b *Bounds) Validate() error {
 	if b.Crowded > 0 && b.Pairs != "" {
 		return errors.New("states of two pages have no undos here")
 	}
+	if (b.Notes > 0 || b.Noted != "") && b.Members != quorum.AbsenceVoters {
+		return errors.New("only five members note absences")
+	}
 	for _, limit := range b.limits() {
 		if limit < 0 || limit > maxBound {
 			return fmt.Errorf("each bound must be from 0 to %d", maxBound)
@@ -81,6 +93,11 @@ func (b *Bounds) Validate() error {
 }
 
 func (b *Bounds) nodes() int { return b.Members + b.Spares }
+
+// among reports whether a list such as Standing allows a node.
+func among(digits string, id quorum.NodeID) bool {
+	return digits == "" || strings.ContainsRune(digits, '0'+rune(id))
+}
 
 // budget is something that is bounded.
 type budget byte
@@ -99,6 +116,7 @@ const (
 	moves
 	resizes
 	vacatings
+	notes
 	rescues
 	snapshots
 	// The rest are faults.
@@ -121,6 +139,6 @@ func (b *Bounds) limits() [budgets]int {
 		writes: b.Writes, reads: b.Reads, campaigns: b.Campaigns, handOvers: b.HandOvers, moves: b.Moves,
 		rescues: b.Rescues, snapshots: b.OldDisks, cuts: b.Cuts, crashes: b.Crashes, reboots: b.Reboots,
 		emptyDisks: b.EmptyDisks, lostNodes: b.LostNodes, oldDisks: b.OldDisks, copies: b.Copies,
-		resizes: b.Resizes, vacatings: b.Vacatings, oldVolumes: b.OldVolumes, replacements: b.Replacements,
+		notes: b.Notes, resizes: b.Resizes, vacatings: b.Vacatings, oldVolumes: b.OldVolumes, replacements: b.Replacements,
 	}
 }

@@ -42,6 +42,8 @@ func (w *world) describe(e event) string {
 		return fmt.Sprintf("%s, with answers from %v", phrases[e.kind], w.names(machineSet(e.with)))
 	case notice, cut, handOver, straying, strayDelivery, replacement:
 		return fmt.Sprintf("%s %s %d%s", w.name(e.at), phrases[e.kind], e.with, variant)
+	case noting:
+		return fmt.Sprintf("%s takes a step toward the note %+v", w.name(e.at), absences[e.with])
 	case reconnection:
 		return fmt.Sprintf("%s %s %s", w.name(e.at), phrases[e.kind], w.name(machine(e.with)))
 	case campaign:

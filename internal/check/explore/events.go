@@ -37,6 +37,7 @@ const (
 	resize
 	growthEnd
 	vacating
+	noting
 	confirm
 	resume
 	recovery
@@ -57,7 +58,7 @@ var costs = [...]budget{
 	reconnection: reconnections, write: writes, read: reads, campaign: campaigns, handOver: handOvers, move: moves, confirm: rescues, resume: rescues, recovery: rescues,
 	diskSnapshot: snapshots, cut: cuts, crash: crashes, reboot: reboots, emptyDisk: emptyDisks, lostNode: lostNodes,
 	tidying: tidyings, vouching: vouchings, straying: strays, oldDisk: oldDisks, diskCopy: copies,
-	resize: resizes, vacating: vacatings, oldVolume: oldVolumes, replacement: replacements,
+	noting: notes, resize: resizes, vacating: vacatings, oldVolume: oldVolumes, replacement: replacements,
 }
 
 // machineSet has bit i for machine i.
@@ -183,6 +184,7 @@ func (x *lister) listOwner(m machine) {
 		return
 	}
 	x.add(write, m, 0, false)
+	x.listNotes(m)
 	if others := allNodes(b) &^ (l.members | x.placement); l.mayMove && others&^x.vacated != 0 {
 		x.add(vacating, m, uint8(others), false)
 	}
@@ -208,7 +210,7 @@ func (x *lister) listOwner(m machine) {
 
 func (x *lister) listCampaigns(m machine) {
 	l := x.machines[m]
-	if !l.holding.Held || !x.may[campaigns] {
+	if !l.holding.Held || !x.may[campaigns] || !among(x.lib.bounds.Standing, l.id) {
 		return
 	}
 	others := x.involved
@@ -244,7 +246,7 @@ func (w *world) machineSets(nodes nodeSet) func(yield func(machineSet) bool) {
 
 func (x *lister) listFaults(m machine) {
 	l := x.machines[m]
-	if !x.involved.has(l.id) {
+	if !x.involved.has(l.id) || !among(x.lib.bounds.Frail, l.id) {
 		return
 	}
 	x.add(crash, m, 0, false)

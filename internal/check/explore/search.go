@@ -97,6 +97,7 @@ func (s *search) found() error {
 	if w.fault != nil || !w.machines[0].holding.Serving {
 		return errors.Join(errors.New("the slot cannot be founded"), w.fault)
 	}
+	w.noteAtFirst()
 	for range 2 * min(b.Reads, 1) { // The first read learns the members' counts, and the second swears the owner in.
 		w.tell(0, input{kind: inRead})
 		w.settle()

@@ -67,8 +67,8 @@ type profile struct {
 	cuts   float64
 	// chapters, unless zero, is the length of a saga that is played in place of a storm.
 	chapters int
-	// raids and tears, unless zero, are how many are played in place of a storm.
-	raids, tears int
+	// raids, flips and tears, unless zero, are how many are played in place of a storm.
+	raids, flips, tears int
 	// configures has the operator change the replicas and the window. The first then follows what is assured, and the second is the shortest.
 	configures bool
 	// extentSize, unless zero, takes the place of the small one.
@@ -135,6 +135,8 @@ func drawProfile(t *timeline, faults []fault, opts Options) profile {
 		p.tear(t)
 	case opts.Raids:
 		p.arm(t)
+	case opts.Flips:
+		p.flip(t)
 	case opts.Sagas || !opts.Scenes && t.chance(0.1):
 		p.lengthen(t)
 	case opts.Scenes || t.chance(0.5):

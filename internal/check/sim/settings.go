@@ -28,7 +28,7 @@ type configuration struct {
 
 // allowSettings makes room for five replicas, unless the run keeps its own account of members.
 func (p *profile) allowSettings(seed uint64) {
-	if p.chapters+p.raids == 0 && p.replicas > 1 {
+	if p.chapters+p.raids+p.flips == 0 && p.replicas > 1 {
 		p.configures, p.nodes = true, max(p.nodes, 5+int(seed%2))
 	}
 }

@@ -4,7 +4,7 @@
 //
 //	go run ./internal/check/sim/simulate --from SEED --count 1 --trace
 //
-// A run founds a cluster and works it through a storm, scenes, a saga, raids or tears. Then it heals
+// A run founds a cluster and works it through a storm, scenes, a saga, raids, flips or tears. Then it heals
 // the faults and demands progress and full trust, and has package history check
 // all that the clients saw.
 package sim
@@ -57,8 +57,8 @@ type Options struct {
 	Trace io.Writer
 	// Faults names the kinds to inject. With none, the seed picks a few.
 	Faults []string
-	// Scenes, Sagas, Raids and Tears each rule out the other kinds of run.
-	Scenes, Sagas, Raids, Tears bool
+	// Scenes, Sagas, Raids, Flips and Tears each rule out the other kinds of run.
+	Scenes, Sagas, Raids, Flips, Tears bool
 	// Tags has operations name several keys, whatever the seed. So do Tears.
 	Tags bool
 	// Followers has two prefixes followed, whatever the seed.
@@ -76,6 +76,7 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	w := newWorld(seed, opts.Trace)
 	// This draws no random number, so it changes no other run.
 	opts.Raids = opts.Raids || seed%raidEvery == raidEvery-1 && !opts.Scenes && !opts.Sagas && len(opts.Faults) == 0
+	opts.Flips = opts.Flips || seed%flipEvery == flipEvery-1 && !opts.Scenes && !opts.Sagas && len(opts.Faults) == 0
 	var err error
 	if w.faults, err = chooseFaults(w.rng, opts.Faults); err != nil {
 		return Totals{}, err
@@ -218,6 +219,8 @@ func (w *world) play() {
 		w.playSaga()
 	case w.profile.raids > 0:
 		w.playRaids()
+	case w.profile.flips > 0:
+		w.playFlips()
 	case w.profile.tears > 0:
 		w.playTears()
 	default:

@@ -41,6 +41,7 @@ type (
 	PermitKind = paxos.PermitKind
 	Voter      = paxos.Voter
 	Naming     = quorum.Naming
+	Places     = quorum.Places
 	Automatic  = paxos.Automatic
 	Tier       = elect.Tier
 
@@ -193,6 +194,8 @@ type SlotReport struct {
 	Moving bool
 	// Shedding is set while former members, which Members lacks, could count again after a crash.
 	Shedding bool
+	// AbsenceNoted says that the header has a proven note that two members are away.
+	AbsenceNoted bool
 	// AlwaysThree says that the slot is known never to have had fewer voters.
 	AlwaysThree bool
 	// WindowChange is a change of the retry window that every later owner will know of.

@@ -146,6 +146,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 		if l != nil {
 			f := l.Follower(m.Peer)
 			member.Trusted, member.CaughtUp = f.Trusted, f.State == paxos.Current && f.Stored > 0
+			member.CaughtUp = member.CaughtUp && m.Roles&quorum.Away == 0 // Until then, some majorities with it do not count.
 			member.Awaited = f.Stored == 0 && m.Incarnation == m.Peer.Incarnation
 			member.Spared = n.repair.Excused(l, m.Peer) && f.Stored > 0
 			member.Slow, member.Ready = n.links.Health.Slower(m.Peer), n.mayGiveTo(m.Peer)
@@ -154,7 +155,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 	}
 	if l != nil {
 		wanted := n.placement(s.ID())
-		report.Shedding = l.Shedding()
+		report.Shedding, report.AbsenceNoted = l.Shedding(), h.Absence().Proven && l.HeaderChosen()
 		report.Moving = h.Joint() || report.Shedding || len(wanted) > 0 && !h.Is(wanted)
 		report.Operations = n.executor.Operations(s.ID())
 	}

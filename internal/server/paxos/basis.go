@@ -26,7 +26,7 @@ const (
 	// byTrust is a trusted majority.
 	byTrust
 	// byAll includes restarted members, and enough of them that it is still a majority if any
-	// minority of the disks are old copies.
+	// minority of the disks are old copies. Or else its trusted members have witnessed all; see absence.go.
 	byAll
 	// byAssumption is a majority only if at most one disk is an old copy, or none is and a
 	// Permit or BareMajority vouches for that.
@@ -84,6 +84,8 @@ func (c *candidate) judge() basis {
 		return c.allowForFull()
 	case c.survives(quorum.MaxMembers, true):
 		return byAll
+	case c.witnessed():
+		return byAll
 	case !c.unopposed():
 		return noQuorum
 	case permit != nil && permit.Kind == Resume && c.includes(permit.Quorum) && c.vouchedFor(permit.Quorum, permit.Wary):
@@ -100,18 +102,14 @@ func (c *candidate) judge() basis {
 // sweep, nor so choose a header that names anyone else. So untrusted members with room are waited for, and
 // named as if there were no such majority. Every quorum byTrust is also one byAll.
 func (c *candidate) allowForFull() basis {
-	trusted := func(m *quorum.Member) bool {
-		el := c.elector(m.Peer)
-		return el != nil && el.agrees && m.Trusts(el.grant)
-	}
-	if c.header.Majority(func(m *quorum.Member) bool { return trusted(m) && !m.Peer.Full() }) {
+	if c.header.Majority(func(m *quorum.Member) bool { return c.trusts(m) && !m.Peer.Full() }) {
 		return byTrust
 	}
 	found := byTrust
 	for i := range c.header.Members {
 		m := &c.header.Members[i]
 		switch el := c.elector(m.Peer); {
-		case el == nil || m.Roles == 0 || m.Peer.Full() || m.Peer.Stalled || trusted(m):
+		case el == nil || m.Roles == 0 || m.Peer.Full() || m.Peer.Stalled || c.trusts(m):
 		case el.agrees:
 			return byAll
 		case !el.answered:
@@ -145,6 +143,7 @@ func (c *candidate) inDoubt() (count int) {
 // sets even if up to oldDisks of the restarted ones, and at most quorum.OldDisks,
 // are old copies. Without withRestarted, only the trusted count.
 func (c *candidate) survives(oldDisks int, withRestarted bool) bool {
+	trustCounts := c.trustCounts()
 	for _, set := range [...]quorum.Roles{quorum.InOld, quorum.InNew} {
 		size, trusted, restarted := 0, 0, 0
 		for i := range c.header.Members {
@@ -155,7 +154,7 @@ func (c *candidate) survives(oldDisks int, withRestarted bool) bool {
 			size++
 			switch el := c.elector(m.Peer); {
 			case el == nil || !el.agrees || !el.onceTrusted || c.superseded(m, el):
-			case m.Trusts(el.grant):
+			case m.Trusts(el.grant) && trustCounts:
 				trusted++
 			case withRestarted:
 				restarted++
@@ -184,15 +183,16 @@ func (c *candidate) includes(voters []Voter) bool {
 }
 
 // vouchedFor reports whether the trusted and a permit's voters are a majority. Any other member
-// may have been put back to an old disk since the permit was given.
+// may have been put back to an old disk since the permit was given. Whoever gave it has allowed for a note of absence.
 func (c *candidate) vouchedFor(voters []Voter, wary bool) bool {
-	return c.header.Majority(func(m *quorum.Member) bool {
+	h := c.header.WithAbsence(quorum.Absence{})
+	return h.Majority(func(m *quorum.Member) bool {
 		el := c.elector(m.Peer)
 		if wary && el != nil && c.doubtedByHeader(el) {
 			return false
 		}
 		named := slices.Contains(voters, Voter{m.Peer.ID, m.Peer.Incarnation})
-		return el != nil && el.agrees && el.onceTrusted && !c.superseded(m, el) && (named || m.Trusts(el.grant))
+		return c.counts(m) && (named || m.Trusts(el.grant))
 	})
 }
 

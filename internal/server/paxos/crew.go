@@ -121,6 +121,11 @@ func (n *Node) Owned() keyslot.Set { return n.gather(ownedBy(n.self)) }
 // LedWith returns those of them of which a peer is a member.
 func (n *Node) LedWith(p *quorum.Peer) keyslot.Set { return n.gather(n.ledWith(p)) }
 
+// Where returns the slots whose owner and members match. The owner is the holder of the promise, or nil.
+func (n *Node) Where(match func(owner *quorum.Peer, members *quorum.Header) bool) keyslot.Set {
+	return n.gather(func(c *Crew) bool { return match(c.owner, &c.header) })
+}
+
 func (n *Node) gather(picks func(*Crew) bool) (slots keyslot.Set) {
 	for _, c := range n.crews.byKey {
 		if picks(c) {

@@ -57,8 +57,12 @@ func (c *candidate) nameElectors() {
 
 // namingHeader returns the header held, with each untrusted elector named afresh, but for one that
 // would then no longer show as superseded. After a salvage its members are the nodes that had a copy.
+// A note of absence that rules the electors out goes, since they have been allowed to go on.
 func (c *candidate) namingHeader() quorum.Header {
 	h := c.slot.header.Clone()
+	if !h.Absence().Allows(h.Places(c.counts)) {
+		h = h.WithAbsence(quorum.Absence{})
+	}
 	if c.basis == bySalvage {
 		h.Members, h.AlwaysThree, h.Chosen = nil, false, table.Ballot{}
 		for _, v := range c.salvagers {

@@ -189,7 +189,10 @@ func (l *Leader) stepMove() {
 		l.HandOver(nil)
 	case l.target == nil || h.Is(l.target):
 		l.target = nil
-	case l.readyToJoin():
+	case !l.readyToJoin():
+	case h.Absence() != quorum.Absence{}:
+		l.NoteAbsence(quorum.Absence{})
+	default:
 		l.recast(func(m quorum.Member) quorum.Roles {
 			if slices.Contains(l.target, m.Peer.ID) {
 				return m.Roles | quorum.InNew

@@ -28,7 +28,7 @@ func (m *mistake) seedFile() string {
 
 func allMistakes() []mistake {
 	return slices.Concat(mistakes, mistakesWithKeys, mistakesWithPrefixes, mistakesWithBackups, mistakesInRecovery,
-		mistakesWithThePast, mistakesInShops, mistakesWithRoom, mistakesInSteps)
+		mistakesWithThePast, mistakesInShops, mistakesWithRoom, mistakesInSteps, mistakesWithAbsences)
 }
 
 // This builds nothing, so it is the quick check after code has moved.

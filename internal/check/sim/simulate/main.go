@@ -26,6 +26,7 @@ type batch struct {
 	Scenes    bool     `help:"Play only scenes."`
 	Sagas     bool     `help:"Play only sagas."`
 	Raids     bool     `help:"Play only raids."`
+	Flips     bool     `help:"Play only flips, in which three of five members at a time are in touch."`
 	Tears     bool     `help:"Play only tears, which have takeovers find half of a transaction."`
 	Followers bool     `help:"Have every seed follow prefixes."`
 	Tags      bool     `help:"Have every seed change several keys at once."`
@@ -71,7 +72,7 @@ func (b *batch) Run() error {
 
 func (b *batch) work(trace io.Writer) {
 	for seed, ok := b.next(); ok; seed, ok = b.next() {
-		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes, Sagas: b.Sagas, Raids: b.Raids, Tears: b.Tears, Tags: b.Tags, Followers: b.Followers, Settings: b.Settings, Shops: b.Shops, Squeeze: b.Squeeze, Chains: b.Chains}))
+		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes, Sagas: b.Sagas, Raids: b.Raids, Flips: b.Flips, Tears: b.Tears, Tags: b.Tags, Followers: b.Followers, Settings: b.Settings, Shops: b.Shops, Squeeze: b.Squeeze, Chains: b.Chains}))
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 	// ResumeCopies needs the word that copied disks are the latest.
 	ResumeCopies
 	// ResumeInDoubt and ResumeDamaged may lose writes: the majority needs a disk that is in
-	// doubt, or one that shows a loss.
+	// doubt, or one that shows a loss. So may a majority that is bypassed.
 	ResumeInDoubt
 	ResumeDamaged
 	// Await means that no command helps until the silent nodes answer, or are declared lost.
@@ -38,6 +38,8 @@ type Case struct {
 	Passes bool `json:"passes,omitempty"`
 	// Small says that they are too few for that, even if all are back.
 	Small bool `json:"small,omitempty"`
+	// Bypassed says that the silent members could still go on without these; see Survey.bypassed.
+	Bypassed bool `json:"bypassed,omitempty"`
 	// Silent are the members that gave no answer, and InDoubt those that count only at a risk. Unfit
 	// ones answered, but do not count: they are empty, copied, old or superseded.
 	Silent  []engine.NodeID `json:"silent,omitempty"`
@@ -50,8 +52,16 @@ type Case struct {
 func isTrusted(r replica) bool { return r.Trusted }
 func isSound(r replica) bool   { return r.OnceTrusted && !r.InDoubt }
 
+// bypassed reports whether the sound members are a majority that a note of absence rules out, while others are silent.
+// Those may still be running, and would go on by that note with any disk that has been put back to before the resumption.
+func (s Survey) bypassed(c *copies) bool {
+	return c.most(isSound) && c.ruledOut(isSound) && slices.ContainsFunc(s.unheard(c), c.votes)
+}
+
 func (s Survey) remedy(c *copies) Remedy {
 	switch {
+	case s.bypassed(c):
+		return ResumeInDoubt
 	case c.most(isSound):
 		return Resume
 	case c.most(isOnceTrusted):
@@ -73,7 +83,7 @@ func (s Survey) Cases() (cases []Case) {
 	index := map[string]int{}
 	s.plan(func(_ *Plan, c *copies) {
 		found := s.caseOf(c)
-		key := fmt.Sprint(found.Remedy, found.Passes, found.Small, found.Silent, found.InDoubt, found.Unfit, found.Spare)
+		key := fmt.Sprint(found.Remedy, found.Passes, found.Small, found.Bypassed, found.Silent, found.InDoubt, found.Unfit, found.Spare)
 		if _, known := index[key]; !known {
 			index[key], cases = len(cases), append(cases, found)
 		}
@@ -83,7 +93,7 @@ func (s Survey) Cases() (cases []Case) {
 }
 
 func (s Survey) caseOf(c *copies) Case {
-	found := Case{Remedy: s.remedy(c), Small: s.small(c), Spare: c.spare()}
+	found := Case{Remedy: s.remedy(c), Small: s.small(c), Bypassed: s.bypassed(c), Spare: c.spare()}
 	members := slices.Concat(c.newest.Voters...)
 	if len(members) == 0 { // Only the map can say where it may be.
 		members = slices.Clone(s.Placement(c.slot))
@@ -102,8 +112,16 @@ func (s Survey) caseOf(c *copies) Case {
 			found.Silent = append(found.Silent, id)
 		}
 	}
-	found.Passes = c.most(isTrusted) || s.confirms(c) || whole && !found.Small
+	found.Passes = c.trustSuffices() || s.confirms(c) || whole && !found.Small
 	return found
+}
+
+// trustSuffices reports whether the trusted members are a majority, or have witnessed all for one.
+func (c *copies) trustSuffices() bool {
+	if c.most(isTrusted) {
+		return !c.ruledOut(isTrusted)
+	}
+	return c.most(isOnceTrusted) && c.newest.Absence.Witnessed(c.places(isTrusted))
 }
 
 func (c *copies) spare() int {

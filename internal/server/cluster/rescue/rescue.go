@@ -161,6 +161,12 @@ func (s Survey) Steady(earlier Survey) Survey {
 	return s
 }
 
+// Unserved returns the slots that no node which has answered serves.
+func (s Survey) Unserved() (slots slotset.Set) {
+	s.plan(func(_ *Plan, c *copies) { slots.Add(c.slot) })
+	return slots
+}
+
 // plan decides on each slot that nobody serves.
 func (s Survey) plan(decide func(*Plan, *copies)) Plan {
 	p, bySlot := Plan{Permits: map[engine.NodeID][]engine.Permit{}}, s.bySlot()
@@ -297,6 +303,21 @@ func (c *copies) most(match func(replica) bool) bool {
 		}
 	}
 	return len(c.newest.Voters) > 0
+}
+
+// places returns the voters that match, for the newest header's note of absence.
+func (c *copies) places(match func(replica) bool) (places engine.Places) {
+	for _, v := range c.those(match) {
+		if i := slices.Index(c.newest.Voters[0], v.ID); i >= 0 {
+			places |= 1 << i
+		}
+	}
+	return places
+}
+
+// ruledOut reports whether the newest header has such a note, and it rules out those that match.
+func (c *copies) ruledOut(match func(replica) bool) bool {
+	return len(c.newest.Voters) > 0 && !c.newest.Absence.Allows(c.places(match))
 }
 
 func (c *copies) votes(id engine.NodeID) bool {

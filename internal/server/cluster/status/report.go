@@ -55,6 +55,8 @@ type Report struct {
 	// are no majority as it is. Releases before 5 leave out Short and Shedding.
 	Bare  slotset.Set `json:"bare,omitzero"`
 	Short slotset.Set `json:"short,omitzero"`
+	// AbsenceNoted holds those that have noted two members as away.
+	AbsenceNoted slotset.Set `json:"absenceNoted,omitzero"`
 	// Shedding says that a crash could make some slot count on a node again that Members lacks.
 	Shedding bool `json:"shedding,omitempty"`
 	// OnceTwo says that one of them may at some time have had fewer than three voters. Releases before 7 leave it out.
@@ -165,6 +167,9 @@ func (t *Tally) addServing(r *engine.SlotReport) {
 	}
 	if moving {
 		t.report.Moving.Add(r.Slot)
+	}
+	if r.AbsenceNoted {
+		t.report.AbsenceNoted.Add(r.Slot)
 	}
 	t.report.Shedding = t.report.Shedding || r.Shedding
 	t.report.OnceTwo = t.report.OnceTwo || !r.AlwaysThree

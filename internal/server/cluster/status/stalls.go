@@ -23,6 +23,7 @@ const (
 	incomplete               // too few are back to outvote the old disks that must be allowed for
 	unconfirmed              // all are accounted for, but other nodes are silent
 	small                    // all are back, but they are too few to outvote anything
+	bypassed                 // most of those who are back have been noted as away
 	inDoubt                  // a majority needs a disk that is in doubt
 	awaited                  // a majority needs members that are silent
 	unsurveyed               // only a salvage can help, and that needs the answer of every node
@@ -96,6 +97,8 @@ func (s Survey) stalls(st *Status) problems {
 		"Start the nodes that are down. To go on without them, run 'regrid resume' if "+noReverts+". "+lostAdvice)
 	say(small, " after reboots, and too few members to show that the cluster has not grown since.",
 		"Start any nodes that are down. If there are none, and "+noReverts+": regrid resume")
+	blame(bypassed, ", waiting for %s, since two of the members that are back had long been away.",
+		startAdvice+lostAdvice+". Or, if no volume will be put back until it has returned: regrid resume --accept-data-loss")
 	blame(inDoubt, " after reboots, and no majority without the disk of %s, which is in doubt.",
 		"Start the nodes that are down. Or "+lossAdvice+"resume --accept-data-loss")
 	blame(awaited, ", waiting for %s.", startAdvice+lostAdvice)
@@ -132,6 +135,10 @@ func (s Survey) explain(c rescue.Case, down []engine.NodeID) (cause, []engine.No
 		return inGrace, c.Silent
 	case c.Remedy == rescue.Resume && len(c.Silent) > 0:
 		return incomplete, c.Silent
+	case c.Bypassed && automatic == engine.BareMajority:
+		return inGrace, c.Silent
+	case c.Bypassed:
+		return bypassed, c.Silent
 	case c.Remedy == rescue.ResumeInDoubt:
 		return inDoubt, c.InDoubt
 	case c.Remedy == rescue.Resume && c.Small:

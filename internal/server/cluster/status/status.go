@@ -55,6 +55,8 @@ type Slots struct {
 	Stalled int `json:"stalled,omitempty"`
 	// Degraded slots serve, with a member that is down, untrusted or behind.
 	Degraded int `json:"degraded"`
+	// AbsenceNoted counts those of them that have noted two members as away, so as to outlast a reboot.
+	AbsenceNoted int `json:"absenceNoted,omitempty"`
 	// Moving slots do not have the members that the map wants yet.
 	Moving int `json:"moving"`
 	// Held slots are to move, but no room has been set aside for them yet. For NoRoom of them there is none.
@@ -199,16 +201,17 @@ func (s Survey) slots() Slots {
 	moving = moving.Without(stranded)
 	degraded.AddAll(stranded)
 	return Slots{
-		Total:       engine.Slots,
-		Serving:     serving.Len(),
-		Stalled:     s.stalled().Len(),
-		Degraded:    degraded.Len(),
-		Moving:      moving.Len(),
-		Held:        s.Map.Held().Len(),
-		NoRoom:      s.Room.NoRoom.Len(),
-		HandingOver: standIn.Without(degraded).Without(moving).Len(),
-		Ownerless:   serving.Complement().Without(unreported),
-		Unreported:  unreported.Len(),
+		Total:        engine.Slots,
+		Serving:      serving.Len(),
+		Stalled:      s.stalled().Len(),
+		Degraded:     degraded.Len(),
+		AbsenceNoted: s.union(func(r *Report) slotset.Set { return r.AbsenceNoted }).Len(),
+		Moving:       moving.Len(),
+		Held:         s.Map.Held().Len(),
+		NoRoom:       s.Room.NoRoom.Len(),
+		HandingOver:  standIn.Without(degraded).Without(moving).Len(),
+		Ownerless:    serving.Complement().Without(unreported),
+		Unreported:   unreported.Len(),
 	}
 }
 

@@ -85,7 +85,7 @@ func (b *Balancer) Successor(l *paxos.Leader) (best *quorum.Peer) {
 	members := l.Slot().Header().Members
 	for i := range members {
 		m, f := &members[i], l.Follower(members[i].Peer)
-		if m.Peer == b.Links.Self() || m.Roles != quorum.InBoth || !b.Links.Health.Fit(m.Peer) || !f.Trusted {
+		if m.Peer == b.Links.Self() || !m.Roles.InBoth() || !b.Links.Health.Fit(m.Peer) || !f.Trusted {
 			continue
 		}
 		if claim := b.Elections.Claim(l.Slot(), m); claim >= bestClaim && (f.State == paxos.Current || b.Repair.Spared(l, m.Peer)) {

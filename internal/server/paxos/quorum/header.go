@@ -20,8 +20,15 @@ type Roles byte
 const (
 	InOld Roles = 1 << iota
 	InNew
+	// Away, Tied and Proven are a voter's part in an Absence. Formats before 8 have none.
+	Away
+	Tied
+	Proven
 	InBoth = InOld | InNew
 )
+
+// InBoth reports whether the member votes in both sets.
+func (r Roles) InBoth() bool { return r&InBoth == InBoth }
 
 // Member is one acceptor of a slot.
 type Member struct {
@@ -178,18 +185,19 @@ func (h *Header) Joint() bool {
 // Is reports whether the members are exactly the wanted ones, all voting.
 func (h *Header) Is(wanted []NodeID) bool {
 	return len(h.Members) == len(wanted) && !slices.ContainsFunc(h.Members, func(m Member) bool {
-		return m.Roles != InBoth || !slices.Contains(wanted, m.Peer.ID)
+		return !m.Roles.InBoth() || !slices.Contains(wanted, m.Peer.ID)
 	})
 }
 
 // Tally counts votes in both member sets. Give it every member's, for or against.
-type Tally struct{ oldLead, newLead int }
+type Tally struct{ oldLead, newLead, say int }
 
 // Vote adds one member's vote.
 func (t *Tally) Vote(roles Roles, agrees bool) {
 	vote := -1
 	if agrees {
 		vote = 1
+		t.say += roles.say()
 	}
 	if roles&InOld != 0 {
 		t.oldLead += vote
@@ -199,9 +207,9 @@ func (t *Tally) Vote(roles Roles, agrees bool) {
 	}
 }
 
-// Won reports whether most of both sets agree. Any two such quorums share a member,
+// Won reports whether most of both sets agree, and no Absence rules them out. Any two such quorums share a member,
 // also if one is counted before a step of a move and the other after it.
-func (t Tally) Won() bool { return t.oldLead > 0 && t.newLead > 0 }
+func (t Tally) Won() bool { return t.oldLead > 0 && t.newLead > 0 && t.say >= neededSay }
 
 // Majority reports whether the members that agree are most of both sets.
 func (h *Header) Majority(agrees func(*Member) bool) bool {
@@ -283,7 +291,7 @@ func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	h.Members = make([]Member, count)
 	for i := range h.Members {
 		id, runsAs, named, roles := NodeID(r.Uint64()), r.Uint64(), table.ReadBallot(&r), Roles(r.Byte())
-		if id == 0 || roles > InBoth || r.Err() != nil || h.Has(d.Peer(id)) { // A member that is named twice would vote twice.
+		if id == 0 || r.Err() != nil || h.Has(d.Peer(id)) { // A member that is named twice would vote twice.
 			return Header{}, wire.ErrMalformed
 		}
 		h.Members[i] = Member{d.Peer(id), runsAs, named, roles}
@@ -297,7 +305,7 @@ func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	if r.Len() > 0 {
 		h.Window = Window{r.Uint32(), r.Varint(), r.Varint()}
 	}
-	if h.Prefixes = PrefixHorizons(r.Rest()); !h.Prefixes.valid() || !h.Ended.Valid() {
+	if h.Prefixes = PrefixHorizons(r.Rest()); !h.Prefixes.valid() || !h.Ended.Valid() || !h.validRoles() {
 		r.Fail()
 	}
 	return h, r.Err()

@@ -1,0 +1,20 @@
+package explore
+
+import "testing"
+
+// Nodes 4 and 5 are the absent. Node 2 stands for those who stay, and node 4 for the absent.
+func TestAbsences(t *testing.T) {
+	for name, b := range map[string]Bounds{
+		"a note":           {Notes: 2, Noting: "1", Campaigns: 2, Standing: "24", OldDisks: 1, Frail: "3"},
+		"its end":          {Noted: "all", Notes: 2, Noting: "1", Writes: 1, Cuts: 2, Campaigns: 1, Standing: "2", OldDisks: 1, Frail: "1"},
+		"an old disk":      {Noted: "all", Writes: 1, Campaigns: 2, Standing: "24", OldDisks: 1, Rescues: 1, Frail: "3"},
+		"one that is tied": {Noted: "one", Writes: 1, Campaigns: 2, Standing: "24", OldDisks: 1, Frail: "1"},
+		"a copy":           {Noted: "all", Campaigns: 2, Standing: "24", OldDisks: 1, Copies: 1, Frail: "13"},
+		"a move":           {Noted: "all", Spares: 1, Moves: 1, Writes: 1, Cuts: 2, Campaigns: 1, Standing: "2", OldDisks: 1, Frail: "1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b.Members, b.Assume = 5, 2
+			expectSound(t, b)
+		})
+	}
+}
