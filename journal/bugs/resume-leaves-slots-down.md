@@ -6,8 +6,11 @@
 
 **Cause,** from the code. A candidate that is behind adopts the newer header under its own ballot. If it then gives way or fails, that ballot voids every member's permit, though the slot has had no owner. The header that names the electors also clears their permits before there is one.
 
-**Tried.** The command asked for new permits while its slots stayed down, but only if exactly the same incarnations answered and no new doubt was needed. The script then passed 10 of 10 runs, against 0 of 2 before. That change came too late to be checked by a tester, and is left out.
+**Fix.** The operator's word is about incarnations, so it holds for as long as they run. The node that was asked keeps it, and gives new permits whenever slots stop finding owners, for 30 s after the last did (`cluster/renew.go`).
+It counts every other incarnation as silent, salvages nothing, and counts no doubt that the operator was not told of. The script failed 3 of 3 runs before, and passed 3 of 3 after. This also covers slots that the two surveys skip because they changed.
 
-**Elsewhere,** from the code. `recover` has the same fault for slots that it resumes from a majority. Automatic resumes ask again for as long as a slot waits.
+**Not done.** Keeping a permit across the campaign's own header would need members to tell that header from a later owner's, by ballots that both raise. That is a change to a rule of safety, for what asking again mends.
 
-**Test.** `test/known/bugs/resume-leaves-slots-down.sh`.
+**Elsewhere,** from the code. The slots that `recover` resumes have every node's answer, so their members ask for new permits by themselves, unless they are too few for the cluster's replicas.
+
+**Tests.** `TestOneResumeIsEnoughBesideMembersThatAreBehind`, `TestANewPermitAssumesNoMoreThanTheOperatorWasTold`.

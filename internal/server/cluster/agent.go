@@ -47,6 +47,8 @@ type Agent struct {
 	unvetted atomic.Bool
 	// allBound is a release.Version. This process knows that no node with which it may link can run a release before that.
 	allBound atomic.Uint32
+	// word is nil unless slots await an operator's resumption. Once it is stored, only confirmSlots changes it.
+	word atomic.Pointer[standingWord]
 
 	contacts contacts
 	board    board

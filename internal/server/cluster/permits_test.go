@@ -116,3 +116,23 @@ func TestAResumeAwaitsASlowDiskButNotAHungOne(t *testing.T) {
 		}
 	}
 }
+
+func TestANewPermitAssumesNoMoreThanTheOperatorWasTold(t *testing.T) {
+	voters := [][]engine.NodeID{{1, 2, 3}}
+	sound, doubted := engine.Holding{Voters: voters, Held: true, Whole: true, OnceTrusted: true}, engine.Holding{Voters: voters, Held: true, Whole: true, OnceTrusted: true, InDoubt: true}
+	inSlots := func(holdings ...engine.Holding) rescue.Answer {
+		for i := range holdings {
+			holdings[i].Slot = uint16(i)
+		}
+		return rescue.Answer{Incarnation: 7, Holdings: holdings}
+	}
+	survey := rescue.Survey{
+		Slots: slotset.Of(0, 1, 2), Silent: []engine.NodeID{3},
+		Answers: map[engine.NodeID]rescue.Answer{1: inSlots(sound, sound, sound), 2: inSlots(sound, doubted, doubted)},
+	}
+	told := Recovery{Resumed: slotset.Of(0, 1), Cases: []rescue.Case{{Slots: slotset.Of(1), Remedy: rescue.ResumeInDoubt}}}
+	permits := newStandingWord(Resumption{AcceptDataLoss: true}, survey, survey.Slots, told).plan(survey).Permits[1]
+	if len(permits) != 2 || permits[0].Slot != 0 || permits[1].Slot != 1 {
+		t.Errorf("the permits are %+v", permits)
+	}
+}
