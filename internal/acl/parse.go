@@ -228,6 +228,7 @@ func (d *draft) finish() (*User, error) {
 		needed := map[trait]Access{readsAll: Read, changesAll: ReadWrite}[info.trait]
 		u.usable[c] = info.trait == open || u.granted[c] && u.everywhere.covers(needed)
 	}
+	u.reach = reachOf(u.keys)
 	return &u, u.checkScripts()
 }
 

@@ -49,8 +49,8 @@ const (
 	Resolve         // ID
 	Restore         // Version, Max (the least version if it cannot be that), Value, Type, Expiry; for a lease, Token and Millis; for a page, Series and Min
 	RaiseFloor      // Version, Millis (the Unix time up to which to refuse ids), Value (the prefix whose ids those are)
-	Multi           // Items, each an encoded operation; If, Guards
-	Eval            // Value (the script), Items (its arguments), Places
+	Multi           // Items, each an encoded operation; If, Guards, Match (see Reach)
+	Eval            // Value (the script), Items (its arguments), Places, Match (see Reach)
 	GetBit          // Number (the offset)
 	SetBit          // Number (the offset), BitOn
 	CountBits       // Min and Max, as for GetRange; InBits

@@ -72,6 +72,8 @@ type Operation struct {
 	Form     Form
 	Commands []Command
 	Guards   []Guard
+	// Roams has a script declare only its first key, and Dawdles has it take many steps. Neither changes what it does.
+	Roams, Dawdles bool
 	// Full says that, from its first attempt to its result, the keys' prefix had a limit that any one key reaches.
 	Full bool
 	// expected is a reply that it could have had in place of its own. It is only evidence.
@@ -151,7 +153,15 @@ func (s *Slot) Describe(op *history.Op) string {
 
 // Check tests the keys' whole history. The error is a *history.Breach or history.ErrUndecided.
 func (s *Slot) Check(ops []history.Op) error {
-	return history.Object[state]{Named: s.named, Play: s.play, Describe: s.Describe}.Check(ops)
+	return history.Object[state]{Named: s.declared, Play: s.play, Describe: s.Describe}.Check(ops)
+}
+
+// declared has the keys on which an engine keeps a connection's order. For a script's other keys, the front sees to that.
+func (s *Slot) declared(op *history.Op) uint {
+	if o := s.Operation(op.Command); o.Roams {
+		return 1 << o.Keys()[0]
+	}
+	return s.named(op)
 }
 
 func (s *Slot) named(op *history.Op) (bits uint) {

@@ -15,6 +15,7 @@ var rules = map[string]rule{
 	"rename":   {do: (*run).rename},
 	"copy":     {do: (*run).copy},
 	"pexpire":  {do: (*run).pexpire},
+	"pttl":     {do: (*run).pttl, reads: true},
 	"persist":  {do: (*run).persist},
 
 	"hget":    {do: (*run).lookUp, needs: hash, reads: true},

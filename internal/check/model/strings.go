@@ -132,3 +132,15 @@ func (x *run) persist(args []string) Reply {
 	}
 	return flag(expires)
 }
+
+// pttl: key. It takes the time that is left as it is given.
+func (x *run) pttl(args []string) Reply {
+	switch v := x.at(args[0]); {
+	case v.kind == absent:
+		return int64(-2)
+	case v.expiry == 0:
+		return int64(-1)
+	}
+	left, _ := x.got.(int64)
+	return max(left, 1)
+}

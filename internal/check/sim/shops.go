@@ -46,7 +46,7 @@ var (
 		{"lpush A M", "rpush A M M M", "lpop A", "lrem A 0 M", "ltrim A 1 6", "lmove A B left right", "lrange A -3 -1"},
 	}
 	otherTrades = [][]string{
-		{"del A", "del A B", "rename A B", "copy A B", "copy A B replace", "exists A B", "pexpire A D", "persist A", "setrange A 1048576 M"},
+		{"del A", "del A B", "rename A B", "copy A B", "copy A B replace", "exists A B", "pexpire A D", "pttl A", "persist A", "setrange A 1048576 M"},
 		{"lease.acquire L M D", "lease.acquire L M D", "lease.renew L T D", "lease.check L T", "lease.release L T", "del L", "reg.set A M bound L T", "reg.set A N bound L T"},
 		{"lease.acquire L M D ticket W", "lease.acquire L M D ticket W", "lease.acquire L M D ticket W", "lease.release L T", "lease.release L ticket W"},
 		{"reg.stamp A", "reg.stamp A", "reg.stamp L", "del A"},
@@ -86,6 +86,9 @@ func (s *stocked) draw(w *world) history.Command {
 	o.Form = pick(w.rng, model.Transaction, model.Transaction, model.Transaction, model.Script, model.ProtectedScript, model.FailingScript)
 	if slices.ContainsFunc(o.Commands, func(c model.Command) bool { return c[0] == "reg.restore" }) {
 		o.Form = model.Transaction // A script may restore only low versions.
+	}
+	if o.Form != model.Transaction {
+		o.Roams, o.Dawdles = w.chance(0.5), w.chance(0.1)
 	}
 	for o.Form == model.Transaction && len(s.stamped) > 0 && w.chance(0.5) {
 		k := pick(w.rng, s.stamped...)

@@ -7,12 +7,14 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/check/model"
 	"github.com/regrid/regrid/internal/lines"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/script"
 )
 
 // This file translates between package model and the server, whose own parser it uses. The model's
@@ -23,8 +25,10 @@ const shopMembers = 10
 func memberNamed(number int) string { return fmt.Sprint("m", number) }
 
 // relayScript runs the commands in ARGV, each of which follows its number of words. ARGV[1] says how.
-const relayScript = `local call, replies, at = ARGV[1] == 'call' and redis.call or redis.pcall, {}, 2
+// Before each it counts to ARGV[2].
+const relayScript = `local call, replies, at = ARGV[1] == 'call' and redis.call or redis.pcall, {}, 3
 while at <= #ARGV do
+  for _ = 1, tonumber(ARGV[2]) do end
   local last = at + tonumber(ARGV[at])
   replies[#replies + 1] = call(unpack(ARGV, at + 1, last))
   at = last + 1
@@ -66,6 +70,9 @@ func (s *stocked) parse(c model.Command) command.Parsed {
 // encode returns an operation's first key, and what a front would send to its owner.
 func (s *stocked) encode(o *model.Operation, id op.ID) (key, encoded []byte) {
 	parsed := s.parseWhole(o)
+	if parsed.Roams {
+		parsed.Op = op.WithReach(parsed.Op, acl.Anyone.Reach())
+	}
 	if id != (op.ID{}) {
 		parsed.Op = op.AppendWithID(nil, id, parsed.Op)
 	}
@@ -93,12 +100,18 @@ func (s *stocked) parseWhole(o *model.Operation) command.Parsed {
 }
 
 func asScript(o *model.Operation) model.Command {
-	name, keys, args := "eval_ro", []string{}, []string{scriptModes[o.Form]}
+	name, keys, args := "eval_ro", []string{}, []string{scriptModes[o.Form], "0"}
 	if o.Writes() {
 		name = "eval"
 	}
 	for _, k := range o.Keys() {
 		keys = append(keys, k.String())
+	}
+	if o.Roams {
+		keys = keys[:1]
+	}
+	if o.Dawdles {
+		args[1] = strconv.Itoa(script.MaxSteps / len(o.Commands))
 	}
 	for _, c := range o.Commands {
 		args = append(append(args, strconv.Itoa(len(c))), c...)

@@ -1,8 +1,10 @@
 package collection
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
@@ -25,8 +27,27 @@ var (
 	errLongStep = errors.New("ERR the command takes too many steps for a script or a transaction, so nothing was changed; send it by itself")
 )
 
-// Allow bounds the work of each further command. Zero ends that.
-func (c *Collection) Allow(work time.Duration) { c.entries.MostWork = work }
+// Allowance is for a command of a transaction or a script. The zero value is for one that comes alone.
+type Allowance struct {
+	// Work bounds it.
+	Work time.Duration
+	// ExtraReply is by how much its reply may pass op.MaxReply.
+	ExtraReply int
+	// Random, unless nil, draws its members.
+	Random *rand.Rand
+}
+
+// Allow holds for each further command.
+func (c *Collection) Allow(a Allowance) { c.allowance, c.entries.MostWork = a, a.Work }
+
+// Outgrown reports whether a reply refuses a command for which a larger Allowance may do.
+func Outgrown(reply []byte) bool {
+	first, _, _ := op.NextToken(reply)
+	return op.IsFault(reply, op.ReplyTooLong) || first.Kind == op.Error && string(first.Text) == errLongStep.Error()
+}
+
+// draw returns a number below n.
+func (c *Collection) draw(n int) int { return cmp.Or(c.allowance.Random, c.random).IntN(n) }
 
 // mostWalked returns how many elements a command may go through, and the error for more.
 func (c *Collection) mostWalked() (int, error) {

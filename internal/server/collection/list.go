@@ -180,7 +180,7 @@ func (c *Collection) lpos() error {
 	c.value = c.value[:0]
 	found, err := c.search(c.args[0], func(rank int) bool {
 		c.value = op.AppendInt(c.value, int64(rank))
-		return len(c.value) <= op.MaxReply
+		return len(c.value) <= op.MaxReply+c.allowance.ExtraReply
 	})
 	if err != nil {
 		return err

@@ -84,7 +84,7 @@ func (c *Collection) drawWithRepeats(count int64) error {
 	c.spend(int(count), scoreWork)
 	c.startElements(int(count))
 	for ; count > 0 && c.replyFits(); count-- {
-		c.addElement(at(c.random.IntN(c.length())))
+		c.addElement(at(c.draw(c.length())))
 	}
 	return nil
 }
@@ -94,14 +94,14 @@ func (c *Collection) drawDistinct(count int) []element {
 	if c.worthGathering(count) {
 		all := c.gather()
 		for i := range count {
-			k := i + c.random.IntN(len(all)-i)
+			k := i + c.draw(len(all)-i)
 			all[i], all[k] = all[k], all[i]
 		}
 		return all[:count]
 	}
 	c.gathered = c.gathered[:0]
 	for drawn := map[int]bool{}; len(drawn) < count; {
-		if rank := c.random.IntN(c.length()); !drawn[rank] {
+		if rank := c.draw(c.length()); !drawn[rank] {
 			drawn[rank], c.gathered = true, append(c.gathered, c.at(rank))
 		}
 	}

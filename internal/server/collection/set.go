@@ -55,7 +55,7 @@ func (c *Collection) popInOnePass(wanted int) {
 		c.tailIndex()
 	}
 	c.entries.DeleteFunc(0, unseen, c.mostRewritten(), func(key, value []byte) bool {
-		taken := c.random.IntN(unseen) < wanted && c.replyFits()
+		taken := c.draw(unseen) < wanted && c.replyFits()
 		if unseen--; taken {
 			e := c.decode(key, value)
 			c.addElement(e)

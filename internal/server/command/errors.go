@@ -34,8 +34,8 @@ var (
 // ErrNoScript refuses an EVALSHA of a script that the node does not have.
 var ErrNoScript = errors.New("NOSCRIPT No matching script. Please use EVAL.") //nolint:staticcheck,revive // Redis's text
 
-// ErrOtherKey refuses a script's command on a key that the script did not name.
-var ErrOtherKey = errors.New("ERR a script can use only the keys that it was given in KEYS")
+// ErrOtherKey refuses a script's command on a key that the script may not name.
+var ErrOtherKey = errors.New(`ERR a script can use only the keys that it was given in KEYS, and after "regrid upgrade finish" others with one of their hash tags`)
 
 // BadArgument is an error in a command's arguments that Valkey finds only when it runs the command.
 // So it does not abort a transaction.

@@ -42,6 +42,9 @@ func meaningOfFields(o *op.Op) uint64 {
 	}
 	hash := xxh3.HashSeed(fields.Value, xxh3.Hash(o.Keys))
 	fields.ID, fields.Value, fields.Keys, fields.Items = op.ID{}, nil, nil, nil
+	if o.Reach() != nil {
+		fields.Match = nil
+	}
 	if fields.Code == op.Multi {
 		fields.Version, fields.Guards = 0, withoutStamps(o.Guards)
 	}

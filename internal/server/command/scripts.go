@@ -37,13 +37,19 @@ type Scripts struct {
 	oldest []script.Digest
 	bytes  int
 	// recent has remembered sources by a quick hash, so that an EVAL of one needs no SHA-1 or lock.
-	recent [64]atomic.Pointer[[]byte]
+	recent [64]atomic.Pointer[known]
+}
+
+// known is a script that a node remembers. It never changes.
+type known struct {
+	source []byte
+	roams  bool
 }
 
 // scriptStore has the scripts that any user keeps.
 type scriptStore struct {
 	mu      sync.RWMutex
-	sources map[script.Digest][]byte
+	sources map[script.Digest]*known
 	bytes   int
 	byUser  map[string]*Scripts
 	// keepers are those who have ever kept one.
@@ -72,34 +78,37 @@ func (s *Scripts) Load(source []byte) (string, error) {
 	if err := script.Check(source); err != nil {
 		return "", err
 	}
-	digest := s.remember(source)
+	digest, _ := s.remember(source)
 	return string(digest[:]), nil
 }
 
-func (s *Scripts) remember(source []byte) script.Digest {
+func (s *Scripts) remember(source []byte) (script.Digest, *known) {
 	digest := script.DigestOf(source)
-	s.add(digest, source)
-	return digest
+	k := s.find(digest)
+	if k == nil {
+		k = &known{bytes.Clone(source), roams(source)}
+	}
+	s.add(digest, k)
+	return digest, k
 }
 
-func (s *Scripts) recentPlace(source []byte) *atomic.Pointer[[]byte] {
+func (s *Scripts) recentPlace(source []byte) *atomic.Pointer[known] {
 	return &s.recent[xxh3.Hash(source)%uint64(len(s.recent))]
 }
 
-func (s *Scripts) add(digest script.Digest, source []byte) {
-	all := s.store()
+func (s *Scripts) add(digest script.Digest, k *known) {
+	all, source := s.store(), k.source
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	known, ok := all.sources[digest]
 	if s.kept[digest] {
-		s.recentPlace(known).Store(&known)
+		s.recentPlace(source).Store(k)
 		return
 	}
 	if all.sources == nil {
-		all.sources = map[script.Digest][]byte{}
+		all.sources = map[script.Digest]*known{}
 	}
-	if !ok {
-		all.sources[digest], all.bytes = bytes.Clone(source), all.bytes+len(source)
+	if all.sources[digest] == nil {
+		all.sources[digest], all.bytes = k, all.bytes+len(source)
 	}
 	if s.kept == nil {
 		s.kept, all.keepers = map[script.Digest]bool{}, append(all.keepers, s)
@@ -116,7 +125,7 @@ func (s *Scripts) weight() int { return max(s.bytes, len(s.oldest)*(maxScriptByt
 // forgetOldest leaves the script to any other user who keeps it.
 func (s *Scripts) forgetOldest() {
 	all, digest := s.store(), s.oldest[0]
-	source := all.sources[digest]
+	source := all.sources[digest].source
 	s.recentPlace(source).Store(nil)
 	s.oldest, s.bytes = s.oldest[1:], s.bytes-len(source)
 	if delete(s.kept, digest); !slices.ContainsFunc(all.keepers, func(other *Scripts) bool { return other.kept[digest] }) {
@@ -128,14 +137,14 @@ func (s *Scripts) forgetOldest() {
 // Exists reports whether the script with this SHA-1 is remembered, and compiles.
 // Like Load, it may have to compile.
 func (s *Scripts) Exists(sha []byte) bool {
-	source, ok := s.source(sha)
-	return ok && script.Check(source) == nil
+	k := s.find(digestNamed(sha))
+	return k != nil && script.Check(k.source) == nil
 }
 
 // MustCompile reports whether Exists would have to compile.
 func (s *Scripts) MustCompile(sha []byte) bool {
-	source, ok := s.source(sha)
-	return ok && !script.Cached(source)
+	k := s.find(digestNamed(sha))
+	return k != nil && !script.Cached(k.source)
 }
 
 // Flush forgets the scripts of all users.
@@ -164,31 +173,31 @@ func digestNamed(sha []byte) (digest script.Digest) {
 	return digest
 }
 
-func (s *Scripts) source(sha []byte) ([]byte, bool) {
+// find returns nil for a script that is not remembered.
+func (s *Scripts) find(digest script.Digest) *known {
 	all := s.store()
 	all.mu.RLock()
 	defer all.mu.RUnlock()
-	source, ok := all.sources[digestNamed(sha)]
-	return source, ok
+	return all.sources[digest]
 }
 
-// resolve returns the source that an EVAL or an EVALSHA names. It does not compile:
+// resolve returns the script that an EVAL or an EVALSHA names. It does not compile:
 // the owner does, and answers with the error if there is one.
-func (s *Scripts) resolve(form form, arg []byte) ([]byte, error) {
+func (s *Scripts) resolve(form form, arg []byte) (*known, error) {
 	if form == formEval {
 		if len(arg) > script.MaxSource {
 			return nil, script.ErrTooLong
 		}
-		if known := s.recentPlace(arg).Load(); known == nil || !bytes.Equal(*known, arg) {
-			s.remember(arg)
+		k := s.recentPlace(arg).Load()
+		if k == nil || !bytes.Equal(k.source, arg) {
+			_, k = s.remember(arg)
 		}
-		return arg, nil
+		return k, nil
 	}
-	source, ok := s.source(arg)
-	if !ok {
-		return nil, ErrNoScript
+	if k := s.find(digestNamed(arg)); k != nil {
+		return k, nil
 	}
-	return source, nil
+	return nil, ErrNoScript
 }
 
 // parseEval gives EVAL and EVALSHA of one script the same operation, so that a
@@ -215,12 +224,14 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 			return Parsed{}, err
 		}
 	}
-	o.Value, err = scripts.resolve(s.form, args[1])
-	if errors.Is(err, ErrNoScript) { // It may have run under an id before the script was forgotten.
+	switch k, err := scripts.resolve(s.form, args[1]); {
+	case errors.Is(err, ErrNoScript): // It may have run under an id before the script was forgotten.
 		digest := digestNamed(args[1])
 		o.Code, o.Value = op.Recall, digest[:]
-	} else if err != nil {
+	case err != nil:
 		return Parsed{}, err
+	default:
+		o.Value, p.Roams = k.source, k.roams && !p.Keyless
 	}
 	var room [256]byte
 	o.ID, o.Items = id, room[:0]

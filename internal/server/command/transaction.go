@@ -70,7 +70,7 @@ func (t *Transaction) Join() (Parsed, error) {
 			failing := Saying(op.AppendText(nil, op.Error, ErrNoScript.Error()))
 			step = &failing
 		}
-		joined.Write = joined.Write || step.Write
+		joined.Write, joined.Roams = joined.Write || step.Write, joined.Roams || step.Roams
 		joined.Several = joined.Several || step.Several || !bytes.Equal(step.Key, all.first)
 		o.Items = wire.AppendBytes(o.Items, step.within(&all))
 	}

@@ -53,6 +53,10 @@ type manyKeys struct {
 }
 
 func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
+	if s.roaming > 0 {
+		s.runLater(args, func(args [][]byte) { s.startManyKeys(spec, args) })
+		return
+	}
 	split, err := spec.Split(args)
 	if err != nil {
 		s.replyError(err.Error())

@@ -69,7 +69,12 @@ func (s *session) takesInput() bool {
 // mayEndPipeline reports whether the connection is to close, and would be between pipelines of
 // writes without ids if the client stayed silent from now on.
 func (s *session) mayEndPipeline() bool {
-	return s.unrepeatable && (s.withdrawn || s.server.phase() != serving) && s.takesInput() && len(s.input) == 0 && !s.jam.pending() && !s.transaction.IsOpen()
+	return s.unrepeatable && (s.withdrawn || s.server.phase() != serving) && s.takesInput() && s.hasBegunAll()
+}
+
+// hasBegunAll reports whether no command that has arrived has yet to start.
+func (s *session) hasBegunAll() bool {
+	return len(s.input) == 0 && !s.jam.pending() && !s.transaction.IsOpen() && !blockedBy[deferred](s)
 }
 
 // drain takes no more input once such a connection has fallen quiet. Nothing less shows the end

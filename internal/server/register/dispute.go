@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
@@ -66,6 +67,8 @@ func (r *Register) overdue() bool { return r.expiry.disputed && r.expiry.soonest
 func (r *Register) needPresence() {
 	if r.overdue() {
 		r.undated = overdueRefusal
+	} else if r.awaitsEnd() {
+		r.undated = cmp.Or(r.undated, notYet)
 	}
 }
 

@@ -258,7 +258,22 @@ func (o *owner) apply(words ...string) string {
 	if err != nil {
 		return "-" + err.Error()
 	}
-	return o.render(o.register.Apply(p.Op, nil))
+	return o.render(o.finish(p.Op))
+}
+
+// finish applies an operation, and again for as long as it has a long script.
+func (o *owner) finish(encoded []byte) []byte {
+	r := &o.register
+	reply := r.Apply(encoded, nil)
+	if r.Outgrown() {
+		var long Long
+		defer long.Stop()
+		defer r.Resume(nil)
+		for r.Resume(&long); r.Unfinished(); {
+			reply = r.Apply(encoded, nil)
+		}
+	}
+	return reply
 }
 
 func (o *owner) render(reply []byte) string {
@@ -300,7 +315,7 @@ func (o *owner) multi(commands ...[]string) string {
 	}
 	o.open()
 	defer o.seal()
-	return o.render(o.register.Apply(p.Op, nil))
+	return o.render(o.finish(p.Op))
 }
 
 // id returns an id of the present time.

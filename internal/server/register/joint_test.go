@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/collection"
@@ -23,6 +24,8 @@ type tagged struct {
 	owners map[string]*owner
 	// prepare, unless nil, sets up each new owner.
 	prepare func(*owner)
+	// reach is that of the scripts.
+	reach acl.Reach
 }
 
 func newTagged(t *testing.T) *tagged { return &tagged{t: t, owners: map[string]*owner{}} }
@@ -38,6 +41,8 @@ func (g *tagged) owner(key []byte) *owner {
 	}
 	return g.owners[string(key)]
 }
+
+func (g *tagged) Find(key []byte) *Register { return &g.owner(key).register }
 
 func withTag(words []string) []string {
 	words = slices.Clone(words)
@@ -58,8 +63,10 @@ func (g *tagged) run(p command.Parsed, err error, resp3 bool) resp.Value {
 	if err != nil {
 		return resp.Value{Kind: resp.Error, Bytes: []byte(err.Error())}
 	}
-	var group Group
-	first := g.owner(p.Key)
+	group, first := Group{Finder: g}, g.owner(p.Key)
+	if p.Roams {
+		p.Op = op.WithReach(p.Op, g.reach)
+	}
 	if op.HasKeys(p.Op) {
 		group.Add(&first.register)
 	}
@@ -68,7 +75,7 @@ func (g *tagged) run(p command.Parsed, err error, resp3 bool) resp.Value {
 	}
 	defer group.Disband()
 	defer first.register.TakeWork(0)
-	return first.decode(command.AppendRESP(nil, first.register.Apply(p.Op, nil), resp3))
+	return first.decode(command.AppendRESP(nil, first.finish(p.Op), resp3))
 }
 
 // endRound does something between the end of each key's round and the start of the next.
@@ -141,13 +148,16 @@ func sortedReply(words []string, v resp.Value) string {
 	return oneZero.Replace(inOrder(words, v))
 }
 
+// wrappers run a command in a script, which is given all of its keys or must find some.
+var wrappers = [][]string{{"EVAL", callScript, "5", "#c", "#a", "#d", "#b", "#c"}, {"EVAL", callScript, "1", "#c"}, {"EVAL", callScript, "1", "t"}}
+
 func TestCommandsOnSeveralKeysAgainstValkey(t *testing.T) {
 	v, kinds := startValkey(t), strings.Fields("string hash set zset list")
 	for seed := range 6 * len(kinds) {
 		kind, leafBytes, resp3 := kinds[seed/6], []int{0, 24, 100}[seed%3], seed%2 == 1
 		t.Run(fmt.Sprint(kind, " ", leafBytes, " ", resp3), func(t *testing.T) {
 			g, random := newTagged(t), rand.New(rand.NewPCG(uint64(seed), 6))
-			g.prepare = func(o *owner) { o.register.leafBytes = leafBytes }
+			g.prepare, g.reach = func(o *owner) { o.register.leafBytes = leafBytes }, acl.Anyone.Reach()
 			v.do("HELLO", strconv.Itoa(2+seed%2))
 			v.do("FLUSHALL")
 			both := func(id, wrapper, words []string) string {
@@ -170,7 +180,7 @@ func TestCommandsOnSeveralKeysAgainstValkey(t *testing.T) {
 					g.reply(false, slices.Concat([]string{"EVAL", failingScript, "4"}, choices["key"], words)...)
 				case 1, 2:
 					if p.Op != nil { // Scripts word a wrong number of arguments in their own way.
-						wrapper = []string{"EVAL", callScript, "5", "#c", "#a", "#d", "#b", "#c"}
+						wrapper = wrappers[i%len(wrappers)]
 					}
 				case 3, 4:
 					if p.Write {

@@ -16,7 +16,7 @@ var lostReply = op.AppendFault(nil, op.IDExpired)
 // ApplyLent is Apply for a write with a lent id. Again says that an earlier try may have run.
 func (r *Register) ApplyLent(encoded, reply []byte, again bool) []byte {
 	var o op.Op
-	switch {
+	switch r.unfinished, r.outgrown = false, false; {
 	case !o.Decode(encoded):
 		return op.AppendFault(reply, op.Malformed)
 	case !r.load():

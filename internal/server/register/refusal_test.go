@@ -47,7 +47,7 @@ func TestARefusalUndoesTheWholeTransactionOrScript(t *testing.T) {
 	longLease := "#" + strings.Repeat("l", op.MaxBoundLease)
 	g.expect("SET #text "+large+" -> OK", "LEASE.ACQUIRE "+longLease+` me 9000 -> [1 1 "me"]`)
 	for _, text := range []string{
-		"COPY #full #copy", "RENAME #full #copy", "SUNIONSTORE #copy #set #set", "RPUSH #full x", "LRANGE #full 0 1", "MGET #text #text",
+		"COPY #full #copy", "RENAME #full #copy", "SUNIONSTORE #copy #set #set", "RPUSH #full x", "LRANGE #full 0 4", "MGET #text #text",
 		"APPEND #text 123456789", "SETBIT #copy 9000000 1", "SRANDMEMBER #set -100000000", "SSCAN #set 0 MATCH " + strings.Repeat("?", op.MaxKey+1),
 		"REG.DUMP #full", "COPY #text #copy DB 1", "REG.SET #copy 1 BOUND " + longLease + " 1",
 		"EVAL return(string.rep('x',9e6)) 0", "EVAL return(cmsgpack.pack(1)) 0", "EVAL return(redis.pcall('XADD')) 0",

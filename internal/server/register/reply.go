@@ -47,8 +47,10 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 		}
 		return op.AppendText(reply, op.Status, "none")
 	case op.TTLSeconds, op.TTLMillis:
+		r.noteTold()
 		return r.appendTime(reply, r.expiry.millisLeft(), o.Shape == op.TTLSeconds)
 	case op.DeadlineSeconds, op.DeadlineMillis:
+		r.noteTold()
 		return r.appendTime(reply, r.deadline(), o.Shape == op.DeadlineSeconds)
 	case op.Dump:
 		if o.Token != 0 { // Only a command by itself can read under a cut.

@@ -55,13 +55,18 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	if r.overdue() && !rightEitherWay(o) {
 		return op.AppendText(reply, op.Error, overdueRefusal), false
 	}
+	if r.expiry.closing && o.Code != op.Wait && !rightEitherWay(o) && r.awaitsEnd() {
+		return r.refuseUndated(reply, notYet), false
+	}
 	if o.Keys != nil {
 		return r.runInGroup(o, reply, c)
 	}
-	if r.endGuard == nil && r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.ClocksDisagree() && !r.expiry.disputed && r.expiry.spread == 0 && !r.mayRecount() {
-		footprint, present := r.footprint(), r.present
+	if r.endGuard == nil && r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.ClocksDisagree() && !r.expiry.disputed && !r.expiry.closing && r.expiry.spread == 0 && !r.mayRecount() {
+		start, footprint, present := len(reply), r.footprint(), r.present
 		if reply = r.run(o, reply); r.host != nil {
-			r.returnHost()
+			if r.returnHost(); r.outgrown { // Its script or transaction has undone it.
+				return r.refuseUndated(reply[:start], notYet), false
+			}
 		}
 		r.grown += max(r.growthSince(footprint, present), 0)
 		return reply, true
@@ -81,7 +86,7 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	case ran:
 		r.grown += whole.added
 	case undated != "":
-		reply = op.AppendText(reply[:start], op.Error, undated)
+		reply = r.refuseUndated(reply[:start], undated)
 	case (deleted || c == closingClaim) && o.ID.Form == op.Acking && r.env.NoRoom == op.MemoryFull: // Earlier deletes are about to make room.
 		reply = op.AppendFault(reply[:start], op.ReceiptsFull)
 	default:

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -62,10 +63,11 @@ func TestFailedScriptChangesNothing(t *testing.T) {
 
 func TestScriptsOfATransactionShareABudget(t *testing.T) {
 	o := newOwner(t)
-	calls := []string{"EVAL", `for i = 1, 600 do redis.call("INCR", KEYS[1]) end return 1`, "1", "k"}
+	calls := []string{"EVAL", `for i = 1, 6000 do redis.call("INCR", KEYS[1]) end return 1`, "1", "k"}
 	if got := o.multi(calls, calls); !strings.Contains(got, "-ERR script exceeded") {
 		t.Fatal(got)
 	}
+	o.check("many", o.multi(slices.Repeat([][]string{{"EVAL", "for i = 1, 9000 do end", "1", "k"}}, op.MaxSteps)...), "-ERR script exceeded its time limit")
 	o.check("afterwards", o.do("EVAL", `return redis.call("TIME")`, "0"), `["1799152840" "0"]`)
 	o.check("without a key", o.do("EVAL", `return redis.call("GET", "")`, "0"), `-ERR a script can use only`)
 }
@@ -108,7 +110,6 @@ var longTransactions = map[string][]string{
 	"undoing":         {"SETRANGE k 1048575 x", "EVAL redis.call('SETBIT',KEYS[1],0,1)error() 1 k"},
 	"dropped replies": {"LEASE.ACQUIRE k " + strings.Repeat("x", 1<<20) + " 9000", "GETSET k x"},
 	"long floats":     {"SET k 1e4900", "INCRBYFLOAT k 1"},
-	"scripts":         {"SET k x", "EVAL for/i=1,9000/do/end 1 k"},
 }
 
 // repeated sets the value, and returns a transaction that is as long as any may be.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/regrid/regrid/internal/server/script"
 )
 
 func TestATrimOfALargeSortedSetRemovesFewOrKeepsFew(t *testing.T) {
@@ -32,9 +34,12 @@ func TestAStepThatCannotFitItsBudgetIsRefusedBeforeItBegins(t *testing.T) {
 		o := newOwner(t)
 		o.growBy(kind, 240_000, 6)
 		for _, text := range commands {
-			const want = "-ERR the command takes too many steps"
 			o.check(text, o.multi(strings.Fields(text)), "-ERR the ")
-			o.expect("EVAL redis.pcall(unpack(ARGV)) 1 k " + text + " -> " + want)
+			o.register.TakeWork(0)
+			o.register.Apply(o.encode(strings.Fields("EVAL redis.pcall(unpack(ARGV)) 1 k "+text)...), nil)
+			if work := o.register.TakeWork(0); !o.register.Outgrown() || work > 2*script.MostWork {
+				t.Errorf("%s in a script is not left to slices, or takes %v", text, work)
+			}
 		}
 	}
 }

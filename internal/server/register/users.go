@@ -23,16 +23,26 @@ func keysNote(o *op.Op) []byte {
 	return append([]byte{op.TagKeys}, sum[:keysNoteSize-1]...)
 }
 
-func withKeysNote(o *op.Op, reply []byte) []byte {
-	if o.ID.User == 0 || len(o.Keys) == 0 {
+// reachNote takes its place once a script has found further keys. Only a user with the same reach is sure to see those.
+func reachNote(o *op.Op) []byte {
+	keys, reach := sha256.Sum256(o.Keys), sha256.Sum256(o.Reach())
+	sum := sha256.Sum256(append(keys[:], reach[:]...))
+	return append([]byte{op.TagKeys}, sum[:keysNoteSize-1]...)
+}
+
+func (r *Register) withKeysNote(o *op.Op, reply []byte) []byte {
+	switch {
+	case o.ID.User == 0 || o.Keys == nil:
 		return reply
+	case r.group != nil && r.group.reached:
+		return append(reachNote(o), reply...)
 	}
 	return append(keysNote(o), reply...)
 }
 
 // signatureBytes is what an operation's receipt holds for the sake of its user.
 func signatureBytes(o *op.Op) int {
-	if o.ID.User == 0 || len(o.Keys) == 0 {
+	if o.ID.User == 0 || o.Keys == nil {
 		return userBytes(o.ID.User)
 	}
 	return receiptUser + keysNoteSize
@@ -43,5 +53,6 @@ func (r receipt) mayBeShownTo(o *op.Op) bool {
 	if r.user() == 0 || o.ID.Sight == op.SeesAll {
 		return true
 	}
-	return o.Code != op.Resolve && o.ID.Sight == op.SeesNamed && bytes.Equal(r.keysNote(), keysNote(o))
+	sameKeys := bytes.Equal(r.keysNote(), keysNote(o)) || bytes.Equal(r.keysNote(), reachNote(o))
+	return o.Code != op.Resolve && o.ID.Sight == op.SeesNamed && sameKeys
 }

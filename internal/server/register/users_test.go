@@ -80,7 +80,7 @@ func TestACommandWithTheSameHashGetsNoReplyAboutHiddenKeys(t *testing.T) {
 		first := op.Op{ID: op.IDOf(forged), Keys: []byte(otherKeys)}
 		first.ID.User = pay
 		o.open()
-		o.register.receipts.add(first.ID, uint32(xxh3.Hash(op.Command(forged))), withKeysNote(&first, op.AppendInt(nil, 4242)))
+		o.register.receipts.add(first.ID, uint32(xxh3.Hash(op.Command(forged))), new(Register).withKeysNote(&first, op.AppendInt(nil, 4242)))
 		o.register.Renew()
 		o.seal()
 		o.check("the forged repeat", o.run(forged), "-"+anothersID)

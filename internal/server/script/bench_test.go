@@ -84,3 +84,24 @@ func BenchmarkEveryStep(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLongRunaway measures the longest slice of a script that uses up a Long, and the memory that it takes.
+func BenchmarkLongRunaway(b *testing.B) {
+	for name, source := range runaways {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			longest := time.Duration(math.MaxInt64)
+			for b.Loop() {
+				l, slowest := NewLong(), time.Duration(0)
+				l.Start(Job{Source: []byte(source), Keys: [][]byte{[]byte("k")}}, echo{})
+				for reply := []byte(nil); reply == nil; {
+					began := time.Now()
+					reply, _ = l.Continue()
+					slowest = max(slowest, time.Since(began))
+				}
+				longest = min(longest, slowest)
+			}
+			b.ReportMetric(float64(longest), "ns/slice")
+		})
+	}
+}

@@ -18,7 +18,7 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// The limits of one operation, shared by all the scripts and commands in a transaction.
+// The limits of an operation that runs in one step, shared by all the scripts and commands in a transaction.
 const (
 	// MaxSteps counts operators, calls, and like work in library functions and commands.
 	MaxSteps = 300_000
@@ -66,9 +66,12 @@ func (r *Recent) note(script *compiled) bool {
 	return true
 }
 
+type limits struct{ steps, bytes, commands int }
+
 // Engine runs one script at a time. It is not safe for concurrent use.
 type Engine struct {
 	thread lua.Thread
+	limits limits
 	calls  int
 	// last spares most runs the shared cache and its lock.
 	last *compiled
@@ -76,7 +79,7 @@ type Engine struct {
 	// Of those, newSteps were for scripts that were new to the caller.
 	inOperation            Recent
 	compileSteps, newSteps int
-	refused                bool
+	refused, exhausted     bool
 
 	host      Host
 	hostErr   error
@@ -97,11 +100,16 @@ func NewEngine() *Engine {
 }
 
 // Refuel starts the budget of a new operation.
-func (e *Engine) Refuel() {
-	e.thread.Budget = lua.Budget{Steps: MaxSteps, Bytes: MaxMemory}
-	e.calls, e.inOperation, e.compileSteps, e.newSteps = op.MaxSteps, Recent{}, 0, 0
-	e.refused, e.hostErr = false, nil
+func (e *Engine) Refuel() { e.refuel(limits{MaxSteps, MaxMemory, op.MaxSteps}) }
+
+func (e *Engine) refuel(l limits) {
+	e.limits, e.thread.Budget = l, lua.Budget{Steps: l.steps, Bytes: l.bytes}
+	e.calls, e.inOperation, e.compileSteps, e.newSteps = l.commands, Recent{}, 0, 0
+	e.refused, e.exhausted, e.hostErr = false, false, nil
 }
+
+// Exhausted reports whether a script of this operation has ended at a limit that is higher for a Long.
+func (e *Engine) Exhausted() bool { return e.exhausted }
 
 // Refused reports whether a script of this operation has ended with a refusal, as package op has it. That is any
 // error but one in its syntax, or one that it has raised or returned.
@@ -116,8 +124,11 @@ func (e *Engine) Spend(work time.Duration) bool {
 
 // Work estimates the processor time that the operation has taken from the budget.
 func (e *Engine) Work() time.Duration {
-	steps, bytes := MaxSteps-max(e.thread.Steps, 0), MaxMemory-max(e.thread.Bytes, 0)
-	return time.Duration(steps+e.newSteps)*stepTime + time.Duration(bytes/bytesPerNanosecond)
+	return workOf(MaxSteps-max(e.thread.Steps, 0)+e.newSteps, MaxMemory-max(e.thread.Bytes, 0))
+}
+
+func workOf(steps, bytes int) time.Duration {
+	return time.Duration(steps)*stepTime + time.Duration(bytes/bytesPerNanosecond)
 }
 
 var errManyScripts = errors.New("ERR the transaction has too many different scripts to compile")
@@ -158,6 +169,7 @@ func (e *Engine) Run(job Job, host Host, recent *Recent, reply []byte) []byte {
 	if err != nil {
 		_, failed := errors.AsType[*lua.Error](err)
 		e.refused = e.refused || !failed
+		e.exhausted = errors.Is(err, lua.OutOfSteps) || errors.Is(err, lua.OutOfBytes) || e.calls < 0
 		return appendError(reply[:e.replyFrom], e.describe(err))
 	}
 	return reply
@@ -193,9 +205,9 @@ func (e *Engine) describe(err error) string {
 	case e.hostErr != nil:
 		return e.hostErr.Error()
 	case errors.Is(err, lua.OutOfSteps):
-		return fmt.Sprintf("ERR script exceeded its time limit of %d steps", MaxSteps)
+		return fmt.Sprintf("ERR script exceeded its time limit of %d steps", e.limits.steps)
 	case errors.Is(err, lua.OutOfBytes):
-		return fmt.Sprintf("ERR script exceeded its memory limit of %d bytes", MaxMemory)
+		return fmt.Sprintf("ERR script exceeded its memory limit of %d bytes", e.limits.bytes)
 	case !isRaised:
 		return "ERR " + strings.TrimPrefix(err.Error(), "ERR ")
 	}

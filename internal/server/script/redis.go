@@ -105,7 +105,7 @@ func (e *Engine) call(raises bool) int {
 	t.Spend(commandSteps + len(t.Args()))
 	e.calls--
 	if e.calls < 0 {
-		t.Abort("script exceeded its limit of %d commands", op.MaxSteps)
+		t.Abort("script exceeded its limit of %d commands", e.limits.commands)
 	}
 	var result lua.Value
 	failed := true
@@ -118,7 +118,9 @@ func (e *Engine) call(raises bool) int {
 			t.Abort("%v", e.hostErr)
 		}
 		t.Allocate(len(reply))
-		t.Spend(int(work / stepTime))
+		for steps := int(work / stepTime); steps > 0; steps -= MaxSteps { // A Long refuses more at once.
+			t.Spend(min(steps, MaxSteps))
+		}
 		first, _, _ := op.NextToken(reply)
 		failed = first.Kind == op.Error
 		result, _ = e.readValue(reply)

@@ -27,6 +27,8 @@ var errands = []string{
 	"SET W 1", "ID INCR W", "GETDEL W", "PEXPIRE W 1", "DEL W W", "ID DEL W W", "MSET W 1 W 2", "RENAME W W", "COPY R W REPLACE",
 	"SUNIONSTORE W R R", "REG.SET W 1 IFLEASE R 1", "REG.SET W 1 BOUND R 1", "REG.RESTORE W 5 1",
 	"ID EVAL return(redis.call('DEL',KEYS[2])) 2 W W",
+	"ID EVAL return(redis.call('COPY',ARGV[1],ARGV[2],'REPLACE')) 1 W R W", "EVAL_RO return(redis.call('GET',ARGV[1])) 1 R R",
+	"MULTI; GET R; EVAL return(redis.call('DEL',ARGV[1])) 1 W W; EXEC",
 	"MULTI; GET R; SET W 1; EXEC", "MULTI; INCR W; DEL W; GET R; ID EXEC",
 }
 

@@ -24,14 +24,17 @@ type teller struct {
 	count      int64
 }
 
-// stepsScript runs the commands in ARGV, each with spaces between its words, and gives their replies as EXEC does.
+// stepsScript runs the commands in ARGV, each with spaces between its words, and gives their replies as EXEC does. A number among them is counted to.
 const stepsScript = `local replies = {}
-for i, step in ipairs(ARGV) do
+for _, step in ipairs(ARGV) do
   local words = {}
   for word in step:gmatch('%S+') do words[#words + 1] = word end
-  replies[i] = redis.call(unpack(words))
+  if tonumber(step) then for _ = 1, tonumber(step) do end else replies[#replies + 1] = redis.call(unpack(words)) end
 end
 return replies`
+
+// longCount makes a script run in slices.
+const longCount = "400000"
 
 // padding makes a few members fill several leaves.
 var padding = strings.Repeat("-", 200)
@@ -81,6 +84,12 @@ func (s *solo) atomically(lane string, steps [][]string) [][]string {
 	var keys, args []string
 	for _, step := range steps {
 		keys, args = append(keys, step[1]), append(args, strings.Join(step, " "))
+	}
+	if s.config.OneRelease && s.oneIn(2) { // The script must find the others.
+		keys = keys[:1]
+	}
+	if s.config.OneRelease && s.oneIn(32) {
+		args = slices.Insert(args, s.rng.IntN(len(args)+1), longCount)
 	}
 	return [][]string{slices.Concat(s.once(lane, "EVAL", stepsScript, strconv.Itoa(len(keys))), keys, args)}
 }

@@ -42,6 +42,9 @@ type backlog struct {
 	// arrivals counts the operations that have been put off.
 	arrivals uint64
 	guard    *endGuard
+	// progress is that of the operation that has just run. No long script starts before longAgainAt.
+	progress    progress
+	longAgainAt time.Duration
 }
 
 // The sides of backlog.turns.
@@ -88,7 +91,7 @@ func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 }
 
 func (x *Executor) runArrival(t *tenure, o *forward.Operation) {
-	if passed := x.runGuarded(t, o, justArrived); passed != nil {
+	if passed := x.runGuarded(t, o, justArrived); passed != nil || x.backlog.progress != finished {
 		x.putOff(t, o, passed...)
 	}
 }
@@ -135,13 +138,14 @@ func (x *Executor) jammed(t *tenure, o *forward.Operation) bool {
 
 func (x *Executor) putOff(t *tenure, o *forward.Operation, earlier ...*deferral) {
 	b := &x.backlog
+	isLong := b.takeProgress() == outgrown
 	alone := b.bytes+x.Others.DeferredBytes == 0 // One that is larger than the limit would otherwise never run.
 	if !alone && b.bytes+sizeOf(o) > x.Limits.DeferredBytes/x.shareOf(len(o.Op)) {
 		x.refuse(o.From)
 		return
 	}
 	b.arrivals++
-	d := &deferral{Operation: *o, tenure: t, arrival: b.arrivals}
+	d := &deferral{Operation: *o, tenure: t, arrival: b.arrivals, outgrown: isLong}
 	d.Key, d.Op = bytes.Clone(o.Key), bytes.Clone(o.Op)
 	for _, other := range earlier {
 		d.follow(other)
@@ -156,7 +160,9 @@ func (x *Executor) putOff(t *tenure, o *forward.Operation, earlier ...*deferral)
 func (b *backlog) giveTurn(d *deferral) { b.turns[sideOf(&d.Operation)].Push(d) }
 
 // drop removes an operation that waits for no other, and returns the one that takes over its turn, if any.
-func (b *backlog) drop(d *deferral) (heir *deferral) {
+func (x *Executor) drop(d *deferral) (heir *deferral) {
+	b := &x.backlog
+	x.endLong(d)
 	b.bytes -= sizeOf(&d.Operation)
 	for _, freed := range d.dequeue(make([]*deferral, 0, 1)) {
 		if heir == nil {
@@ -190,10 +196,10 @@ func (x *Executor) runNext(turns *fifo.Queue[*deferral]) (ran bool) {
 			continue
 		}
 		t, o := d.tenure, &d.Operation
-		if !t.leader.Serves() || x.unsettled(t, o) || x.awaitsRoom(t, o) || x.awaitsAge(t, o) || x.mustWait(t, o) {
+		if !t.leader.Serves() || x.unsettled(t, o) || x.awaitsRoom(t, o) || x.awaitsAge(t, o) || x.mustWait(t, o) || x.awaitsLong(d) {
 			passed++
-		} else {
-			d, ran = x.runInTurn(d), true
+		} else if d, ran = x.runInTurn(d); !ran {
+			passed++
 		}
 		if d != nil {
 			turns.Push(d)
@@ -202,17 +208,29 @@ func (x *Executor) runNext(turns *fifo.Queue[*deferral]) (ran bool) {
 	return ran
 }
 
-// runInTurn returns the operation that takes over the turn, if any.
-func (x *Executor) runInTurn(d *deferral) *deferral {
-	for _, passed := range x.runGuarded(d.tenure, &d.Operation, d.arrival) {
-		d.follow(passed)
+// runInTurn returns the operation that has the turn then, if any, and whether this one has advanced.
+func (x *Executor) runInTurn(d *deferral) (_ *deferral, advanced bool) {
+	var passed []*deferral
+	before := x.backlog.worked
+	if d.long != nil {
+		passed = x.runUnder(&endGuard{tenure: d.tenure, arrival: d.arrival, long: d}, &d.Operation)
+	} else {
+		passed = x.runGuarded(d.tenure, &d.Operation, d.arrival)
+	}
+	if p := x.backlog.takeProgress(); p != finished {
+		d.outgrown = d.outgrown || p == outgrown
+		return d, x.backlog.worked-before >= leastProgress
+	}
+	x.endLong(d) // Those that it must follow may need the turn.
+	for _, earlier := range passed {
+		d.follow(earlier)
 	}
 	for x.rebind(d); d.waits == 0; {
-		if d = x.backlog.drop(d); d == nil || !d.followEnders() && !x.echo(d.tenure, &d.Operation) {
-			return d
+		if d = x.drop(d); d == nil || !d.followEnders() && !x.echo(d.tenure, &d.Operation) {
+			return d, true
 		}
 	}
-	return nil
+	return nil, true
 }
 
 // refuseOverdue also drops what came on a link that has ended, as no one awaits it. It returns the operation that has the turn then.
@@ -222,7 +240,7 @@ func (x *Executor) refuseOverdue(d *deferral) *deferral {
 			return d
 		}
 		from := d.From
-		d = x.backlog.drop(d)
+		d = x.drop(d)
 		x.refuse(from)
 	}
 	return nil
@@ -253,6 +271,7 @@ func (x *Executor) releaseDeferred(t *tenure) {
 	t.deferred, t.boundQueues = nil, nil
 	slices.SortFunc(all, func(a, b *deferral) int { return cmp.Compare(a.arrival, b.arrival) })
 	for _, d := range all {
+		x.endLong(d)
 		d.tenure, x.backlog.bytes = nil, x.backlog.bytes-sizeOf(&d.Operation)
 		x.Router.Reply(d.From, msg.Misdirected, nil)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/register"
 )
 
 // This file says in which order the operations that have been put off may run. Each waits for the earlier ones on the
@@ -27,6 +28,9 @@ type deferral struct {
 	// waits counts the queues in which it is not first, and the operations that it follows.
 	waits     int
 	followers []*deferral
+	// outgrown says that it has a long script, and long is set while that has the node's turn.
+	outgrown bool
+	long     *register.Long
 }
 
 // deferrals are in order of arrival.
@@ -76,30 +80,35 @@ func (x *Executor) hasEarlier(t *tenure, o *forward.Operation) bool {
 }
 
 func (x *Executor) enqueue(d *deferral) {
-	t, link := d.tenure, forward.Origin{Peer: d.From.Peer, Generation: d.From.Generation}
-	if t.deferred == nil {
-		t.deferred = map[string]*queue{}
+	if d.tenure.deferred == nil {
+		d.tenure.deferred = map[string]*queue{}
 	}
 	for key := range d.Keys {
-		q := t.deferred[string(key)]
-		switch {
-		case q == nil:
-			q = &queue{key: string(key)}
-			t.deferred[q.key] = q
-			t.bind(q, x.leaseOf(t, &d.Operation, key))
-		case *q.Nth(q.Len() - 1) == d: // It is malformed, and will be told so.
-			continue
-		default:
-			d.waits++
-		}
-		if !q.fedBy(link) {
-			q.links = append(slices.DeleteFunc(q.links, func(old forward.Origin) bool { return old.Peer == link.Peer }), link)
-		}
-		if q.Push(d); mayEndLease(&d.Operation) {
-			q.enders.Push(d)
-		}
-		d.queues = append(d.queues, q)
+		x.enter(d, key)
 	}
+}
+
+// enter puts an operation last in a key's queue.
+func (x *Executor) enter(d *deferral, key []byte) {
+	t, link := d.tenure, forward.Origin{Peer: d.From.Peer, Generation: d.From.Generation}
+	q := t.deferred[string(key)]
+	switch {
+	case q == nil:
+		q = &queue{key: string(key)}
+		t.deferred[q.key] = q
+		t.bind(q, x.leaseOf(t, &d.Operation, key))
+	case *q.Nth(q.Len() - 1) == d: // It is malformed, and will be told so.
+		return
+	default:
+		d.waits++
+	}
+	if !q.fedBy(link) {
+		q.links = append(slices.DeleteFunc(q.links, func(old forward.Origin) bool { return old.Peer == link.Peer }), link)
+	}
+	if q.Push(d); mayEndLease(&d.Operation) {
+		q.enders.Push(d)
+	}
+	d.queues = append(d.queues, q)
 }
 
 func (t *tenure) bind(q *queue, lease string) {
@@ -177,6 +186,19 @@ type endGuard struct {
 	// passed are the operations that it would have passed. If there are any, it has been undone.
 	passed []*deferral
 	work   time.Duration
+	// long is the operation, if it is running a long script.
+	long *deferral
+}
+
+func (g *endGuard) watch(reg *register.Register) {
+	if reg.GuardEnds(g); g.long != nil {
+		reg.Resume(g.long.long)
+	}
+}
+
+func (g *endGuard) leave(reg *register.Register) {
+	reg.GuardEnds(nil)
+	reg.Resume(nil)
 }
 
 // MayEnd goes through a map, but the order of passed has no effect.
@@ -196,9 +218,12 @@ func (x *Executor) runGuarded(t *tenure, o *forward.Operation, arrival uint64) (
 		x.run(t, o)
 		return nil
 	}
-	g := &endGuard{tenure: t, arrival: arrival}
+	return x.runUnder(&endGuard{tenure: t, arrival: arrival}, o)
+}
+
+func (x *Executor) runUnder(g *endGuard, o *forward.Operation) (passed []*deferral) {
 	x.backlog.guard = g
-	x.run(t, o)
+	x.run(g.tenure, o)
 	x.backlog.guard, x.backlog.worked = nil, x.backlog.worked+g.work
 	return g.passed
 }

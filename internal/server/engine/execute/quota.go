@@ -48,3 +48,28 @@ func (x *Executor) holdPrefixes(r *round, o *forward.Operation) []quota.Hold {
 	}
 	return r.holds[first:]
 }
+
+// resizeHolds follows that write. Its scripts may have found keys with other prefixes.
+func (x *Executor) resizeHolds(r *round, o *forward.Operation, holds []quota.Hold, growth int) {
+	for i := range holds {
+		holds[i].Resize(growth)
+	}
+	if len(x.bench.pins.found) == 0 {
+		return
+	}
+	var held [quota.MaxPrefixes]bool
+	isNew := func(key []byte) (is bool) {
+		if prefix := x.Ledger.Find(key[1:]); prefix != tally.None {
+			is, held[prefix] = !held[prefix], true
+		}
+		return is
+	}
+	for key := range o.Keys {
+		isNew(key)
+	}
+	for _, found := range x.bench.pins.found {
+		if isNew(found.key) {
+			r.holds = append(r.holds, x.Ledger.Hold(found.key[1:], growth))
+		}
+	}
+}

@@ -11,7 +11,11 @@ import (
 // other's use only between steps. So on a node with little memory, each could fill the whole window at the same time.
 
 // Reservations counts the bytes that all of a node's shards have under way. The zero value is empty.
-type Reservations struct{ bytes atomic.Int64 }
+type Reservations struct {
+	bytes atomic.Int64
+	// long is set while one of them runs a long script.
+	long atomic.Bool
+}
 
 // reserved is one shard's part. Made is what this batch's operations have written or read, and told what Reservations has.
 type reserved struct{ made, told int }

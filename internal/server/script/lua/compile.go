@@ -194,6 +194,7 @@ func (p *parser) function(isMethod bool, line int) expression {
 }
 
 func (t *Thread) newClosure(proto *prototype) Value {
+	t.hold(functionBytes + len(proto.captures)*upvalueBytes)
 	t.objects++
 	f := &Function{proto: proto, upvalues: make([]*upvalue, len(proto.captures)), id: t.objects}
 	for i, c := range proto.captures {

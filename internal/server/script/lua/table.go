@@ -31,6 +31,7 @@ const maxArrayBits = 26
 // NewTable returns a table with room for a list of that length and that many other keys.
 func (t *Thread) NewTable(length, keys int) *Table {
 	t.Spend(3)
+	t.hold(tableBytes + length*valueBytes)
 	t.objects++
 	table := &t.scratch.tables.take(1)[0]
 	table.id = t.objects
@@ -47,6 +48,7 @@ func (t *Thread) newNodes(table *Table, keys int) {
 	if keys > 0 {
 		size := 1 << bits.Len(uint(keys-1))
 		t.Spend(size / 2)
+		t.hold(size * nodeBytes)
 		table.nodes, table.free = t.scratch.nodes.take(size), int32(size)
 	}
 }
@@ -267,6 +269,7 @@ func (t *Thread) resize(table *Table, length, keys int) {
 	array, nodes := table.array, table.nodes
 	t.Spend(6 + (length+len(array))/4 + len(nodes))
 	if length != len(array) {
+		t.hold(length * valueBytes)
 		table.array = make([]Value, length)
 		copy(table.array, array)
 	}

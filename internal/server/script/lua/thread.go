@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"unsafe"
 )
 
 const (
@@ -57,6 +58,8 @@ const (
 // Thread runs one program at a time. It is not safe for concurrent use.
 type Thread struct {
 	Budget
+	// Refill, unless nil, is called once the Steps are overdrawn. It may raise them, and reports whether the run goes on.
+	Refill func() bool
 	// Globals holds the global variables, and StringMeta is the metatable of strings.
 	Globals, StringMeta *Table
 
@@ -108,6 +111,13 @@ type upvalue struct {
 func (t *Thread) Spend(steps int) {
 	t.Steps -= steps
 	if t.Steps < 0 {
+		t.runDry()
+	}
+}
+
+//go:noinline
+func (t *Thread) runDry() {
+	if t.Refill == nil || !t.Refill() {
 		panic(OutOfSteps)
 	}
 }
@@ -117,6 +127,22 @@ func (t *Thread) Allocate(bytes int) {
 	t.Bytes -= bytes
 	if t.Bytes < 0 {
 		panic(OutOfBytes)
+	}
+	if t.Refill != nil { // Filling them takes time, for which it may have to pause.
+		t.Spend(bytes / hashedPerStep)
+	}
+}
+
+// The sizes of what hold counts.
+const (
+	valueBytes, nodeBytes, tableBytes = int(unsafe.Sizeof(Value{})), int(unsafe.Sizeof(node{})), int(unsafe.Sizeof(Table{}))
+	functionBytes, upvalueBytes       = int(unsafe.Sizeof(Function{})), int(unsafe.Sizeof(upvalue{}))
+)
+
+// hold is Allocate for a table or a function. Without a Refill, the steps bound those well enough.
+func (t *Thread) hold(bytes int) {
+	if t.Refill != nil {
+		t.Allocate(bytes)
 	}
 }
 
@@ -178,6 +204,7 @@ func (t *Thread) Load(p *Program) Value { return p.main.value() }
 // NewNative returns a function that a Native makes during a run.
 func (t *Thread) NewNative(n Native) Value {
 	t.Spend(4)
+	t.hold(2 * functionBytes) // with what its closure keeps
 	t.objects++
 	return (&Function{native: n, id: t.objects}).value()
 }

@@ -1,0 +1,164 @@
+package register
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/op"
+)
+
+// dawdle takes more steps than one of the owner's has.
+const dawdle = " for _ = 1, 300000 do end "
+
+// slidingLog drops the entries up to ARGV[1], and counts their permits.
+const slidingLog = `local freed = 0
+for _, entry in ipairs(redis.call('ZRANGEBYSCORE', KEYS[1], 0, ARGV[1])) do freed = freed + tonumber(entry:match('%d+$')) end
+return {freed, redis.call('ZREMRANGEBYSCORE', KEYS[1], 0, ARGV[1]), redis.call('ZCARD', KEYS[1])}`
+
+func TestLongScriptsAgainstValkey(t *testing.T) {
+	v, g := startValkey(t), newTagged(t)
+	both := func(words ...string) {
+		t.Helper()
+		if got, want := g.reply(false, words...).String(), v.reply(withTag(words)...).String(); got != want {
+			t.Fatalf("%.80q gives %.200s, and Valkey %.200s", words, got, want)
+		}
+		g.endRound(func(*owner) {})
+	}
+	for first := 0; first < 100_000; first += 10_000 {
+		add := []string{"ZADD", "#log"}
+		for i := first; i < first+10_000; i++ {
+			add = append(add, strconv.Itoa(i), fmt.Sprintf("request-%d/%d", i, i%3))
+		}
+		both(add...)
+	}
+	both("EVAL", slidingLog, "1", "#log", "20000")
+	both("EVAL", "for _, m in ipairs(redis.call('ZRANGE', KEYS[1], 0, 2999)) do redis.call('ZREM', KEYS[1], m) end return redis.call('ZCARD', KEYS[1])", "1", "#log")
+	both("EVAL", slidingLog, "1", "#log", "100000")
+	both("EVAL", "for i = 1, 9000 do redis.call('INCR', KEYS[1 + i % 2]) end return redis.call('MGET', unpack(KEYS))", "2", "#a", "#b")
+}
+
+// inSteps applies an operation with a long script, as an owner does. It calls between after each step that leaves it unfinished.
+func (o *owner) inSteps(encoded []byte, between func(step int)) string {
+	var long *Long
+	for step := 0; ; step++ {
+		o.open()
+		o.seal() // an expiry
+		o.open()
+		o.register.Resume(long)
+		reply := o.register.Apply(encoded, nil)
+		o.register.Resume(nil)
+		if work := o.register.TakeWork(0); step > 0 && work > 2*time.Millisecond {
+			o.tb.Fatalf("step %d takes %v", step, work)
+		}
+		if !o.register.Unfinished() {
+			o.seal()
+			return o.render(reply)
+		}
+		if o.register.Changed() {
+			o.tb.Fatalf("step %d leaves a change", step)
+		}
+		if long == nil {
+			long = new(Long)
+			o.tb.Cleanup(long.Stop)
+		}
+		o.pass(time.Millisecond)
+		between(step)
+	}
+}
+
+func TestALongScriptTakesEffectAtOneMoment(t *testing.T) {
+	const doubling = "local n = redis.call('GET', KEYS[1]) or 1" + dawdle + "return redis.call('SET', KEYS[1], 2 * n, 'GET')"
+	for meanwhile, want := range map[string]string{"GET k": `"10"`, "SET k 7": `"14"`, "PEXPIRE k 1": `"2"`} {
+		o := newOwner(t)
+		o.do("SET", "k", "5")
+		encoded := o.encode("ONCE", o.id("a"), "EVAL", doubling, "1", "k")
+		first := o.inSteps(encoded, func(step int) {
+			if step == 2 {
+				o.do(strings.Fields(meanwhile)...)
+			}
+		})
+		o.check("a repeat", o.inSteps(encoded, func(int) { t.Fatal("it runs again") }), first)
+		o.check(meanwhile, o.do("GET", "k"), want)
+	}
+}
+
+func TestTimeAndChanceStandStillForALongScript(t *testing.T) {
+	o := newOwner(t)
+	o.do(append([]string{"SADD", "k"}, strings.Split("abcdefghijklmnopqrstuvwxyz", "")...)...)
+	joined, err := o.join([]string{"SPOP", "k", "9"}, []string{"EVAL", `local time, popped, left = redis.call('TIME')[2], redis.call('SPOP', KEYS[1], 9), redis.call('SMEMBERS', KEYS[1])` +
+		dawdle + `return {time == redis.call('TIME')[2], redis.call('SREM', KEYS[1], unpack(popped)), redis.call('SREM', KEYS[1], unpack(left))}`, "1", "k"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := o.inSteps(joined.Op, func(step int) {
+		if step > 12 {
+			t.Fatal("it starts over")
+		}
+	})
+	if !strings.HasSuffix(got, " [1 0 8]]") {
+		t.Error(got)
+	}
+}
+
+func TestALongScriptHasBoundsToo(t *testing.T) {
+	for source, want := range map[string]string{
+		"while true do end":                                                 "time limit of 6000000 steps",
+		"while true do redis.call('GET', KEYS[1]) end":                      "limit of 10000 commands",
+		"while true do redis.call('INCRBYFLOAT', KEYS[1], 1) end":           "time limit of 900000 steps for commands that write",
+		"local s = ('x'):rep(1e6) while true do local _ = s .. 'x' end":     "memory limit of 33554432 bytes",
+		"local t while true do t = {t} end":                                 "memory limit",
+		"local f while true do local g = f f = function() return g end end": "memory limit",
+	} {
+		o := newOwner(t)
+		o.check(source, o.do("EVAL", "redis.call('SET', KEYS[1], 1) "+source, "1", "k"), "-ERR script exceeded its "+want)
+		o.expect("EXISTS k -> 0")
+	}
+}
+
+func reachOf(t *testing.T, rules string) acl.Reach {
+	users, err := acl.Parse([]string{"user u on >secret +@all " + rules})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return users[0].Reach()
+}
+
+func TestAScriptFindsKeysOfItsTagWithinItsRights(t *testing.T) {
+	const try, denied = "EVAL redis.call('INCR',KEYS[1])return(redis.pcall(unpack(ARGV))) 1 #own:count ", " -> -NOPERM"
+	g := newTagged(t)
+	g.expect("MSET #shown 1 #hidden 2 -> OK", try+"SET #own:a 1 -> -ERR a script can use only")
+	g.reach = reachOf(t, "~{t}own:* %R~{t}shown %W~{t}box ~x:* ~t")
+	g.expect(try+"SET #own:a 1 -> OK", try+"COPY #shown #own:b -> 1", try+"SET #box 1 -> OK", try+"INCR x:{t} -> 1", try+"INCR t -> 1",
+		try+"GET #hidden"+denied, try+"DEL #shown"+denied, try+"GET #box"+denied, try+"RENAME #shown #own:c"+denied, try+"MGET #own:a #hidden"+denied,
+		try+"GET x:{u} -> -ERR a script can use only", "EXISTS #hidden; "+try+"GET #hidden"+denied,
+		"EVAL redis.call('GET',ARGV[1])redis.call('DEL',ARGV[1]) 1 #own:a #shown"+denied,
+		"EVAL_RO return(redis.call(unpack(ARGV))) 1 #own:a DEL #own:b -> -ERR Write commands",
+		"EVAL redis.call('DEL',ARGV[1])error() 1 #own:a #own:b -> -ERR",
+		"INCR #own:b; "+try+"INCR #own:b -> [2 3]", `MGET #own:count #own:b #shown -> ["6" "3" "1"]`)
+	const many = "for i = 1, tonumber(ARGV[1]) do redis.call('SET', KEYS[1] .. i, i) end return redis.call('GET', KEYS[1] .. 1)"
+	g.owner(nil).check("too many", g.reply(false, "EVAL", many, "1", "#own:", "1024").String(), "-"+op.TooManyKeys.Error())
+	g.expect("EXISTS #own:1 -> 0")
+	g.owner(nil).check("the most", g.reply(false, "EVAL", many, "1", "#own:", "1023").String(), `"1"`)
+}
+
+func TestAReplyThatShowsFoundKeysIsNotGivenToOneWhoMayOnlyReadTheNamed(t *testing.T) {
+	g := newTagged(t)
+	g.expect("SET #secret 7 -> OK")
+	send := func(lane, user, rules, key string) string {
+		p, err := g.owner(nil).parse(withTag([]string{"ONCE", lane + ":1799152840000000", "EVAL", "return redis.call('GET', ARGV[1])", "1", "#a", key})...)
+		p.Op, g.reach = op.WithUser(p.Op, op.UserNamed(user), op.SeesNamed), reachOf(t, rules)
+		return g.run(p, err, false).String()
+	}
+	got := []string{
+		send("x", "ann", "~{t}*", "#secret"), send("x", "bob", "~{t}a", "#secret"), send("x", "ann", "~{t}* ~more", "#secret"), send("x", "cy", "~{t}*", "#secret"),
+		send("y", "ann", "~{t}*", "#a"), send("y", "bob", "~{t}a", "#a"),
+	}
+	if want := []string{`"7"`, "-" + anothersID, `"7"`, `"7"`, "nil", "nil"}; !slices.Equal(got, want) {
+		t.Errorf("%q", got)
+	}
+}
