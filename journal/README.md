@@ -20,6 +20,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [former-members.md](former-members.md) | Only witnesses count in a takeover, and the whole cluster decides the rest | |
 | [reboots.md](reboots.md) | How many members must be back after a power cut | |
 | [absences.md](absences.md) | Outlasting a reboot while two of five members are away | [reboots.md](reboots.md) |
+| [repair.md](repair.md) | Rebuilding copies that are of no use, whatever the reason | |
 | [copies.md](copies.md) | The split brain of a disk and its copy | |
 | [shards.md](shards.md) | Several engines in a node, and when to use them | [links.md](links.md) |
 | [links.md](links.md) | One hub for the links of a node, and a shard for each core | |

@@ -47,6 +47,10 @@ type Agent struct {
 	unvetted atomic.Bool
 	// allBound is a release.Version. This process knows that no node with which it may link can run a release before that.
 	allBound atomic.Uint32
+	// stuck is nil before the first scan, and then has its finding for status.Report.
+	stuck atomic.Pointer[[]engine.NodeID]
+	// rejoinAt is only for belong.
+	rejoinAt time.Time
 	// word is nil unless slots await an operator's resumption. Once it is stored, only confirmSlots changes it.
 	word atomic.Pointer[standingWord]
 

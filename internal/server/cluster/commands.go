@@ -205,6 +205,9 @@ func (a *Agent) report(context.Context, None) (*status.Report, error) {
 	a.node.Describe(report)
 	report.Peaks, report.Prefixes = a.Peaks(), a.node.Prefixes().InUse()
 	report.Finishing = a.file.Record().Finishing > m.Version()
+	if stuck := a.stuck.Load(); stuck != nil {
+		report.Stuck = *stuck
+	}
 	_, report.Joining = a.contacts.unlisted(m)
 	return report, err
 }

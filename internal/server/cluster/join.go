@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 )
 
 const (
@@ -125,7 +128,13 @@ func (a *Agent) enrol(ctx context.Context) error {
 	if a.Outdated() {
 		return errOutdated
 	}
+	if err := a.mayReturn(); err != nil && entry.State.IsOut() {
+		return err
+	}
 	next, err := callSteward(ctx, a, joinCall, editTimeout+2*callTimeout, a.self)
+	if err != nil && strings.Contains(err.Error(), errStuck.Error()) {
+		a.rejoinAt = time.Now().Add(outageFactor * max(a.config.RepairAfter, stuckAfter))
+	}
 	if err != nil || next == nil {
 		return err
 	}
@@ -133,11 +142,32 @@ func (a *Agent) enrol(ctx context.Context) error {
 	return a.adopt(next)
 }
 
+var (
+	errStuck   = errors.New("this node never caught up, so its slots are rebuilt elsewhere: mend its network, and restart it")
+	errStalled = errors.New("this node's disk takes no writes, so its slots are rebuilt elsewhere")
+)
+
+// mayReturn is for a node that is out. Without a wait, one that was put out while it ran would undo its own repair.
+func (a *Agent) mayReturn() error {
+	var own status.Report
+	a.node.Describe(&own)
+	switch {
+	case own.Disk.Stalled():
+		return errStalled
+	case time.Now().Before(a.rejoinAt):
+		return errStuck
+	}
+	return nil
+}
+
 // admit writes a node's entry for it, and returns the map that has it. Nodes ask
 // the steward, so that hundreds that start together share a few revisions.
 func (a *Agent) admit(ctx context.Context, n clustermap.Node) (*clustermap.Map, error) {
 	// The node has looked for itself, but its map may be behind this one.
 	m := a.currentMap()
+	if entry, _ := m.Node(n.ID); entry.State.IsOut() && slices.Contains(a.reported().stuck, n.ID) {
+		return nil, errStuck
+	}
 	silent, held := m.Incumbent(n)
 	if !held {
 		silent, held = m.Successor(n)

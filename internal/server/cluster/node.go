@@ -58,7 +58,7 @@ type Config struct {
 	ClusterAddr string
 	// Join lists peer addresses at which to look for the cluster.
 	Join []string
-	// RepairAfter is how long a neighbour may stay dead before its slots are
+	// RepairAfter is how long a neighbour may stay dead or useless before its slots are
 	// rebuilt elsewhere. Zero means never.
 	RepairAfter time.Duration
 	// HasCreds says that only nodes can fetch the map.

@@ -19,17 +19,20 @@ const (
 
 	// One in repairShare of the nodes is repaired at a time.
 	repairShare = 100
+
+	// outageFactor times Config.RepairAfter is how long a zone may be away.
+	outageFactor = 6
 )
 
-// steward does the map's chores: it takes out nodes that are lost or long dead,
+// steward does the map's chores: it takes out nodes that are lost or have long been useless,
 // notes or forgets those that have handed everything over, and ends a rise of the replicas.
 func (a *Agent) steward(ctx context.Context) {
 	for rest := minRest; wait.For(ctx, rest); {
 		if rest = wait.UntilBeat(minRest); a.endGrowth(ctx) {
 			rest += lap(a.currentMap())
 		}
-		m, dead := a.currentMap(), a.reportedDead()
-		if m == nil || !a.hasChores(m, dead) || !a.isSteward(ctx, m) {
+		m, reported := a.currentMap(), a.reported()
+		if m == nil || !a.hasChores(m, reported) || !a.isSteward(ctx, m) {
 			continue
 		}
 		survey := a.survey(ctx)
@@ -39,7 +42,7 @@ func (a *Agent) steward(ctx context.Context) {
 				survey.Slow[id] = true
 			}
 		}
-		drained, overdue := survey.Drained(), repairable(survey, dead)
+		drained, overdue := survey.Drained(), repairable(survey, reported)
 		if len(drained)+len(overdue) > 0 || !a.allAdmitted(m.Layout.Ring) {
 			a.tidy(ctx, survey.Map, drained, overdue)
 		} else if !hasDeparting(m) && (survey.LargeOutage() || survey.Settled()) {
@@ -59,7 +62,7 @@ func (a *Agent) tidy(ctx context.Context, surveyed *clustermap.Map, drained, ove
 			d.Forget(id)
 		}
 		for _, id := range overdue {
-			d.Evict(id)
+			d.Abandon(id) // The trial has been on this very map.
 		}
 		return nil
 	})
@@ -69,7 +72,7 @@ func (a *Agent) tidy(ctx context.Context, surveyed *clustermap.Map, drained, ove
 	}
 	for _, id := range overdue {
 		if n, _ := a.currentMap().Node(id); n.State == clustermap.Out {
-			a.config.Log.Warn("rebuilding a dead node's slots elsewhere", "name", n.Name)
+			a.config.Log.Warn("rebuilding a node's slots elsewhere, since it is dead or cannot store them", "name", n.Name)
 		}
 	}
 }
@@ -78,9 +81,9 @@ func (a *Agent) allAdmitted(ids []engine.NodeID) bool {
 	return !slices.ContainsFunc(a.file.Record().Lost, func(id engine.NodeID) bool { return slices.Contains(ids, id) })
 }
 
-func (a *Agent) hasChores(m *clustermap.Map, dead []engine.NodeID) bool {
+func (a *Agent) hasChores(m *clustermap.Map, c complaints) bool {
 	mayBeDrained := func(n clustermap.Node) bool { return m.Draining(n) && !m.HoldsAt(n.ID) }
-	return len(dead) > 0 && len(m.Layout.Ring) > m.Replicas || !a.allAdmitted(m.Layout.Ring) || slices.ContainsFunc(m.Nodes, mayBeDrained)
+	return len(c.dead)+len(c.stuck) > 0 && len(m.Layout.Ring) > m.Replicas || !a.allAdmitted(m.Layout.Ring) || slices.ContainsFunc(m.Nodes, mayBeDrained)
 }
 
 // hasDeparting leaves out the nodes that cannot depart yet, since the map holds slots at them.
@@ -101,26 +104,64 @@ func (a *Agent) isSteward(ctx context.Context, m *clustermap.Map) bool {
 	})
 }
 
-func (a *Agent) reportedDead() []engine.NodeID {
-	var dead []engine.NodeID
-	for _, p := range a.board.pulses() {
-		dead = append(dead, p.Dead...)
+// complaints are the nodes that the fresh pulses list.
+type complaints struct{ dead, stuck, abandoned []engine.NodeID }
+
+func (a *Agent) reported() (c complaints) {
+	pulses, blame := a.board.pulses(), map[engine.NodeID]int{}
+	for _, p := range pulses {
+		for _, id := range p.Stuck {
+			blame[id]++
+		}
 	}
-	slices.Sort(dead)
-	return slices.Compact(dead)
+	for _, p := range pulses {
+		c.dead, c.abandoned = append(c.dead, p.Dead...), append(c.abandoned, p.Abandoned...)
+		for _, id := range p.Stuck {
+			if blame[id] >= blame[p.From] { // To an owner with a bad network, all its members seem stuck.
+				c.stuck = append(c.stuck, id)
+			}
+		}
+	}
+	for _, ids := range []*[]engine.NodeID{&c.dead, &c.stuck, &c.abandoned} {
+		slices.Sort(*ids)
+		*ids = slices.Compact(*ids)
+	}
+	return c
 }
 
-// repairable picks the dead nodes whose slots should be rebuilt now. There are
-// none during a large outage, or until the last repair has ended.
-func repairable(survey status.Survey, dead []engine.NodeID) []engine.NodeID {
-	if survey.LargeOutage() || !survey.Settled() {
+// useless returns those that a survey bears out. One that lags for lack of room is left alone:
+// it has what fits, and would fill the others.
+func (c complaints) useless(survey status.Survey) (ids []engine.NodeID) {
+	for _, n := range survey.Map.Nodes {
+		r := survey.Reports[n.ID]
+		dead := slices.Contains(c.dead, n.ID) && (r == nil || r.Disk.Stalled() && !r.Disk.Full)
+		stuck := slices.Contains(c.stuck, n.ID) && r != nil && !r.Disk.Full && !r.Memory.Full()
+		if dead || stuck {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+// repairable picks the nodes whose slots should be rebuilt now. There are none until the last repair has ended.
+// A large outage, or a worse spread over hosts and zones, holds back all but those that are abandoned. They go together, so that no slot moves twice.
+func repairable(survey status.Survey, c complaints) (picked []engine.NodeID) {
+	useless := c.useless(survey)
+	if !survey.Settled(useless...) {
 		return nil
 	}
 	// A trial passes over those that the cluster cannot do without.
-	trial, most := survey.Map.Edit(), max(1, len(survey.Map.Nodes)/repairShare)
-	var picked []engine.NodeID
-	for _, id := range dead {
-		if len(picked) < most && survey.Reports[id] == nil && trial.Evict(id) {
+	trial := survey.Map.Edit()
+	for _, id := range useless {
+		if slices.Contains(c.abandoned, id) && trial.Abandon(id) {
+			picked = append(picked, id)
+		}
+	}
+	if len(picked) > 0 || survey.LargeOutage(useless...) {
+		return picked
+	}
+	for _, id := range useless {
+		if len(picked) < max(1, len(survey.Map.Nodes)/repairShare) && trial.Evict(id) {
 			picked = append(picked, id)
 		}
 	}

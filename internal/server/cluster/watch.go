@@ -38,8 +38,11 @@ type pulse struct {
 	// Load comes with Hot. So does Usual, the mean operations a second of the node's other slots.
 	Load  *placement.Load `json:"load,omitempty"`
 	Usual float64         `json:"usual,omitempty"`
-	// Dead lists the neighbours that have been silent for Config.RepairAfter.
-	Dead []engine.NodeID `json:"dead,omitempty"`
+	// Dead lists the neighbours that have been silent, or whose disks have been, for Config.RepairAfter. Stuck lists those
+	// that have not caught up for as long. Abandoned has those of either that have been so for outageFactor times as long.
+	Dead      []engine.NodeID `json:"dead,omitempty"`
+	Stuck     []engine.NodeID `json:"stuck,omitempty"`
+	Abandoned []engine.NodeID `json:"abandoned,omitempty"`
 	// Distance is the node's own, if the map's is wrong.
 	Distance *placement.Distance `json:"distance,omitempty"`
 	// Gap is how much later than usual the next pulse may come.
@@ -47,7 +50,7 @@ type pulse struct {
 }
 
 func (p pulse) empty() bool {
-	return p.StandIn.IsZero() && len(p.Hot) == 0 && len(p.Dead) == 0 && p.Distance == nil
+	return p.StandIn.IsZero() && len(p.Hot) == 0 && len(p.Dead)+len(p.Stuck) == 0 && p.Distance == nil
 }
 
 // urgent reports whether the steward compares the pulse with those of the same second.
@@ -64,6 +67,7 @@ type watcher struct {
 	eventful    bool // the last scan found something to keep an eye on
 	counts      map[uint16]slotCount
 	silentSince map[engine.NodeID]time.Time
+	arrears     arrears
 	rates       []float64
 	gauge       gauge
 }
@@ -88,7 +92,7 @@ func (a *Agent) watch(ctx context.Context) {
 			if len(p.Hot) > 0 {
 				p.Load = new(a.meter.latest())
 			}
-			w.eventful = told || !p.empty() || len(w.silentSince) > 0
+			w.eventful = told || !p.empty() || len(w.silentSince)+len(w.arrears.members) > 0
 		}
 		if p.From == 0 || !told && p.empty() {
 			continue
@@ -148,6 +152,7 @@ func (w *watcher) scan(a *Agent) pulse {
 			p.StandIn.Add(r.Slot)
 		}
 		addSuspects(suspects, r, m.Members(r.Slot))
+		w.arrears.note(r)
 		rate := max(float64(w.operationsSinceScan(r))-before, 0) / elapsed
 		w.rates = append(w.rates, rate)
 		if rate >= hotRate {
@@ -155,33 +160,47 @@ func (w *watcher) scan(a *Agent) pulse {
 		}
 	})
 	a.node.Do(func(core *shard.Set) {
-		for id := range suspects {
-			if !core.Hears(id) {
+		for id, stalled := range suspects {
+			if stalled || !core.Hears(id) {
 				silent[id] = cmp.Or(w.silentSince[id], now)
 			}
 		}
 	})
 	p.Hot, w.silentSince = hottest(p.Hot, w.rates), silent
 	p.Usual = usualRate(w.rates, len(p.Hot))
-	for id, since := range silent {
-		if a.config.RepairAfter > 0 && now.Sub(since) >= a.config.RepairAfter {
-			p.Dead = append(p.Dead, id)
-		}
+	w.arrears.endScan(now)
+	a.stuck.Store(new(w.arrears.stuck(0)))
+	if wait := a.config.RepairAfter; wait > 0 {
+		p.Dead, p.Stuck = w.overdue(now, wait)
+		dead, stuck := w.overdue(now, outageFactor*wait)
+		p.Abandoned = slices.Concat(dead, stuck)
 	}
 	return p
 }
 
-// addSuspects includes the nodes to which the slot should move. One that died as it
-// joined is a member of no slot, yet holds up all that wait for it.
+// overdue returns the members that have been of no use for so long.
+func (w *watcher) overdue(now time.Time, wait time.Duration) (dead, stuck []engine.NodeID) {
+	for id, since := range w.silentSince {
+		if now.Sub(since) >= wait {
+			dead = append(dead, id)
+		}
+	}
+	return dead, w.arrears.stuck(wait)
+}
+
+// addSuspects notes for each whether its disk is stalled. It includes the nodes to which the slot should move.
+// One that died as it joined is a member of no slot, yet holds up all that wait for it.
 func addSuspects(suspects map[engine.NodeID]bool, r *engine.SlotReport, wanted []engine.NodeID) {
 	for _, member := range r.Members {
-		if !member.Reachable {
-			suspects[member.ID] = true
+		if !member.Reachable || member.Stalled {
+			suspects[member.ID] = member.Stalled
 		}
 	}
 	if r.Moving {
 		for _, id := range wanted {
-			suspects[id] = true
+			if _, noted := suspects[id]; !noted {
+				suspects[id] = false
+			}
 		}
 	}
 }

@@ -219,9 +219,16 @@ type MemberReport struct {
 	Awaited bool
 	// Spared is set if it lags only because it has just been left out of a large change.
 	Spared bool
+	// Stalled is set if it says that its disk takes no writes.
+	Stalled bool
 	// Slow is set if its disk or link is slow and the owner's is not. Ready says that it
 	// would be handed a slot now.
 	Slow, Ready bool
+}
+
+// Sound reports whether the member does its part in the slot.
+func (m MemberReport) Sound() bool {
+	return m.Reachable && (m.Trusted || m.Awaited) && (m.CaughtUp || m.Spared)
 }
 
 // Takeover counts the slots that this node has begun to serve for one reason.

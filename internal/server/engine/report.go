@@ -141,7 +141,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 		report.Owner = s.Owner().ID
 	}
 	for _, m := range h.Members {
-		member := MemberReport{ID: m.Peer.ID, Incarnation: m.Incarnation, Voter: m.Roles != 0, Reachable: m.Peer.Alive}
+		member := MemberReport{ID: m.Peer.ID, Incarnation: m.Incarnation, Voter: m.Roles != 0, Reachable: m.Peer.Alive, Stalled: m.Peer.Stalled}
 		member.OnlyBefore, member.OnlyAfter = m.Roles == quorum.InOld, m.Roles == quorum.InNew
 		if l != nil {
 			f := l.Follower(m.Peer)

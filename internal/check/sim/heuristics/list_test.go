@@ -592,7 +592,7 @@ var ofTheCluster = []heuristic{
 	missed("calls are spread over a lap", cluster, "TestAnOutageDoesNotSwampTheSteward",
 		never("cluster/lap.go", "now.Before(t.next)")),
 	missed("no repair in a large outage", cluster, "TestRepairIsPacedAndHeldBackInAnOutage",
-		never("cluster/steward.go", "survey.LargeOutage() || !survey.Settled()")),
+		never("cluster/steward.go", "len(picked) > 0 || survey.LargeOutage(useless...)")),
 	missed("hot is relative to the median slot", cluster, "TestOnlyASlotThatStandsOutIsHot",
 		instead("cluster/watch.go", "hotFactor * rates[(len(rates)-1)/2]", "0")),
 	missed("a refusing node's slots weigh more", placement, "TestBalanceLoads",

@@ -21,7 +21,7 @@ const (
 	Leaving State = "leaving"
 	// Replaced is a disk whose name has passed to an empty one.
 	Replaced State = "replaced"
-	// Out is a node that stayed dead for too long. It becomes Active if it returns.
+	// Out is a node that stayed dead, or of no use, for too long. It becomes Active if it returns.
 	Out State = "out"
 	// Vacated is one that is Out, and that has since been seen to be a member of no slot.
 	Vacated State = "vacated"

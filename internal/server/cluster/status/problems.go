@@ -13,7 +13,8 @@ const (
 	maxNames     = 8
 	maxRangeText = 60
 
-	noAction = "Nothing: this passes by itself."
+	noAction   = "Nothing: this passes by itself."
+	onceSolved = "Nothing: this passes once the problems above are solved."
 	// keepDisk is for a node that may have the last copies of something.
 	keepDisk = "Start it again, and keep its disk."
 	// checkDisk does not say to replace it: other disks may be as slow, and each may be needed.
@@ -78,7 +79,7 @@ func (s Survey) problems(st *Status) []Problem {
 	restart, passes := "Start it again; an empty disk will do. To do without it: regrid node remove NAME", noAction
 	unexplained := "Nothing, unless this lasts. Then check the network between the peer addresses."
 	if len(p) > 0 {
-		passes = "Nothing: this passes once the problems above are solved."
+		passes = onceSolved
 		unexplained = passes
 	}
 	switch {
@@ -119,8 +120,13 @@ func (s Survey) problems(st *Status) []Problem {
 	p.about(st.Nodes, func(n Node) bool { return otherwiseWell(n) && n.Unreachable > 0 },
 		"Some owners cannot reach %s, though it is running.",
 		"If this lasts, check the network between the peer addresses.")
-	p.about(st.Nodes, func(n Node) bool { return otherwiseWell(n) && n.Untrusted+n.Behind > 0 },
-		"Catching up, or not trusted yet: %s.", passes)
+	lags := func(n Node) bool { return otherwiseWell(n) && n.Untrusted+n.Behind > 0 }
+	stuck := func(n Node) bool { return lags(n) && s.stuck(n.id) }
+	p.about(st.Nodes, stuck, "Behind, and not catching up: %s.", "Look for lost large packets or a narrow link. To do without it: regrid node remove NAME")
+	if slices.ContainsFunc(st.Nodes, stuck) && len(stalls) == 0 {
+		passes = onceSolved
+	}
+	p.about(st.Nodes, func(n Node) bool { return lags(n) && !stuck(n) }, "Catching up, or not trusted yet: %s.", passes)
 	p.about(st.Nodes, func(n Node) bool { return s.TooOld[n.id] }, "Cannot join, since the release is older than the cluster's: %s.",
 		"Start it on the new release, or stop it.")
 	p.about(st.Nodes, func(n Node) bool { return n.State == Joining && !s.TooOld[n.id] }, "Waiting to join: %s.", passes)
@@ -145,7 +151,10 @@ func (s Survey) notes(st *Status) []Problem {
 	if s.Map.Replicas == 1 && active > 1 {
 		p.add(1, "Each slot has one copy, so the loss of any disk loses data.", "For more, found a new cluster with --replicas 3 or 5, and import an export.")
 	}
-	p.about(st.Nodes, func(n Node) bool { return n.State == string(clustermap.Out) },
+	p.about(st.Nodes, func(n Node) bool { return n.State == string(clustermap.Out) && n.Answers },
+		"Running, but given no slots after it could not store them: %s.",
+		"Unless it has just returned, mend its disk or network, and restart it. Or forget it: regrid node remove NAME")
+	p.about(st.Nodes, func(n Node) bool { return n.State == string(clustermap.Out) && !n.Answers },
 		"Dead for too long, and given no slots: %s.",
 		"Start it again to bring it back, or forget it: regrid node remove NAME")
 	p.about(st.Nodes, func(n Node) bool { return n.Withheld > 0 && n.Disk.CommitSeconds >= slowCommit }, "Given no slots while the disk is slow: %s.", checkDisk)
@@ -158,7 +167,7 @@ func (s Survey) notes(st *Status) []Problem {
 			"To choose for yourself: regrid prefer ZONE")
 	}
 	if s.LargeOutage() && active > s.Map.Replicas {
-		p.add(1, "No slots are rebuilt while over a fifth of the nodes are silent.", "To give a node up anyway: regrid node remove NAME")
+		p.add(1, "Over a fifth of the nodes are silent, so their slots are rebuilt only after six times --repair-after.", "To give a node up now: regrid node remove NAME")
 	}
 	if s.Map.AutoResume {
 		p.add(1, "A bare majority resumes by itself after reboots, so one reverted volume can lose writes.", "To end that: regrid resume --automatic off")

@@ -55,6 +55,8 @@ type Report struct {
 	// are no majority as it is. Releases before 5 leave out Short and Shedding.
 	Bare  slotset.Set `json:"bare,omitzero"`
 	Short slotset.Set `json:"short,omitzero"`
+	// Stuck lists the members that are heard, but have long caught up in none of the slots that lack them.
+	Stuck []engine.NodeID `json:"stuck,omitempty"`
 	// AbsenceNoted holds those that have noted two members as away.
 	AbsenceNoted slotset.Set `json:"absenceNoted,omitzero"`
 	// Shedding says that a crash could make some slot count on a node again that Members lacks.
@@ -201,14 +203,14 @@ func (t *Tally) member(id engine.NodeID) *Member {
 func (m *Member) count(r engine.MemberReport) bool {
 	m.Slots++
 	switch {
+	case r.Sound():
+		return true
 	case !r.Reachable:
 		m.Unreachable++
 	case !r.Trusted && !r.Awaited:
 		m.Untrusted++
-	case !r.CaughtUp && !r.Spared:
-		m.Behind++
 	default:
-		return true
+		m.Behind++
 	}
 	return false
 }

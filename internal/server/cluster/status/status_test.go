@@ -221,7 +221,7 @@ func TestAnOutageIsNamedByItsDomains(t *testing.T) {
 		t.Fatal(err)
 	}
 	expect(t, surveyOf(m, m, down...), false,
-		"No answer from all 20 nodes of zone z1, all 5 nodes of host h2, n3.", "No slots are rebuilt")
+		"No answer from all 20 nodes of zone z1, all 5 nodes of host h2, n3.", "rebuilt only after six times --repair-after")
 }
 
 func TestASlowDiskIsANoteAndASparedMemberNoProblem(t *testing.T) {
@@ -259,4 +259,13 @@ func TestANodeOnAnEmptyDirectoryIsNotCalledSilent(t *testing.T) {
 	emptied.ID = 33
 	s.Reports[4].Joining = []clustermap.Node{emptied}
 	expect(t, s, false, "No answer from n1, n2.", "the earlier disk counts as down: n3.", "regrid node remove n3 --lost")
+}
+
+func TestAMemberThatNeverCatchesUpIsNotSaidToPass(t *testing.T) {
+	m := founded(t, 7)
+	s := surveyOf(m, m)
+	s.Reports[1].Members[2].Behind, s.Reports[1].Stuck = 5, []engine.NodeID{2}
+	if out := expect(t, s, false, "Behind, and not catching up: n2."); strings.Contains(out, "passes by itself") {
+		t.Error(out)
+	}
 }

@@ -51,11 +51,15 @@ func (s Survey) moving() slotset.Set {
 }
 
 // outOfStep counts the nodes whose map is not the surveyor's. What such a node
-// says about moves is about another placement.
-func (s Survey) outOfStep() int {
+// says about moves is about another placement. One that is out or useless may never hear, and matters only if it serves.
+func (s Survey) outOfStep(useless ...engine.NodeID) int {
 	n := 0
-	for _, r := range s.Reports {
-		if r.Revision != s.Map.Revision() {
+	for id, r := range s.Reports {
+		if r.Revision == s.Map.Revision() {
+			continue
+		}
+		entry, _ := s.Map.Node(id)
+		if givenUp := entry.State.IsOut() || slices.Contains(useless, id); !givenUp || !r.Serving.IsZero() {
 			n++
 		}
 	}
@@ -63,31 +67,41 @@ func (s Survey) outOfStep() int {
 }
 
 // Settled reports whether every slot has an owner, and has moved as far as it can.
-// A move toward a node that does not answer, or cannot store, may not end until that node is taken out.
-func (s Survey) Settled() bool {
+// A move toward a node that does not answer, or cannot store, may not end until that node is taken out. Nor may one toward the given nodes.
+func (s Survey) Settled(useless ...engine.NodeID) bool {
 	unable := func(id engine.NodeID) bool {
 		r := s.Reports[id]
-		return r == nil || r.Disk.Stalled()
+		return r == nil || r.Disk.Stalled() || slices.Contains(useless, id)
 	}
 	for slot := range s.moving().All() {
 		if !slices.ContainsFunc(s.Map.Members(slot), unable) {
 			return false
 		}
 	}
-	return s.outOfStep() == 0 && s.Room.Fit.IsZero() && s.serving().Len() == engine.Slots
+	return s.outOfStep(useless...) == 0 && s.Room.Fit.IsZero() && s.serving().Len() == engine.Slots
 }
 
-// LargeOutage reports whether more than one node in outageShare is silent. That is a
-// zone or the network, whose slots would crowd the rest and are coming back.
-func (s Survey) LargeOutage() bool {
+// LargeOutage reports whether more than one node in outageShare is silent, or among the given ones. That is a
+// zone or the network, whose slots would crowd the rest and are coming back. Only nodes that are given slots count.
+func (s Survey) LargeOutage(useless ...engine.NodeID) bool {
 	const outageShare = 5
-	silent := 0
-	for _, n := range s.Map.Nodes {
-		if s.Reports[n.ID] == nil && !s.Slow[n.ID] && !n.State.Departing() {
-			silent++
+	down, ring := 0, s.Map.Layout.Ring
+	for _, id := range ring {
+		if s.Reports[id] == nil && !s.Slow[id] || s.Reports[id] != nil && slices.Contains(useless, id) {
+			down++
 		}
 	}
-	return silent > max(1, len(s.Map.Nodes)/outageShare)
+	return down > max(1, len(ring)/outageShare)
+}
+
+// stuck reports whether some owner says that a node never catches up.
+func (s Survey) stuck(id engine.NodeID) bool {
+	for _, r := range s.Reports {
+		if slices.Contains(r.Stuck, id) {
+			return true
+		}
+	}
+	return false
 }
 
 // accountsForAll reports whether the owners name every node that any slot may need.
