@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/memory"
 	"github.com/regrid/regrid/internal/wait"
 )
@@ -13,6 +15,9 @@ import (
 // time to spare would show in its tail. So a node joins its pages only while its shards
 // have more work than one worker can do, when requests queue for longer than that anyway.
 // journal/spread.md has the figures.
+//
+// That also happens for a few seconds to a node that stands in for another or catches it up, while requests are still on time.
+// Joins would then cause the longest waits, and take the time that ends the strain. So they wait for that to pass, unless requests queue.
 
 const (
 	// joinEvery is how often such a node looks for ranges that have filled.
@@ -25,13 +30,17 @@ const (
 
 func (n *Node) joinPages(ctx context.Context) {
 	var joiner memory.Joiner
+	var upheaval upheaval
+	mayJoin := func() bool {
+		return !upheaval.underWay(time.Now(), n.coreStats, n.driver.links.fitness.Load()) || n.front.Crowded()
+	}
 	paced := func(work func()) bool {
 		began := time.Now()
-		return n.driver.runChore(work) && wait.For(ctx, time.Since(began)) // so that its shards can catch up
+		return mayJoin() && n.driver.runChore(work) && wait.For(ctx, time.Since(began)) // so that its shards can catch up
 	}
 	var joinedAt time.Time
 	for before := n.driver.behindFor(); wait.Beat(ctx, joinEvery); before = n.driver.behindFor() {
-		if n.driver.behindFor()-before <= joinEvery/2 {
+		if n.driver.behindFor()-before <= joinEvery/2 || !mayJoin() {
 			continue
 		}
 		if time.Since(joinedAt) > rejoinAfter {
@@ -40,6 +49,25 @@ func (n *Node) joinPages(ctx context.Context) {
 		joiner.Join(paced)
 		joinedAt = time.Now()
 	}
+}
+
+// upheaval tells whether a node's work is changing, or larger for a while.
+type upheaval struct {
+	lookedAt time.Time
+	// changes counts the slots and states that had changed hands by then.
+	changes uint64
+	changed bool
+}
+
+// underWay reports whether a neighbour is unfit, or anything has changed hands between the last two looks. A look stops the core, so
+// it is taken no more than once in joinEvery/2.
+func (u *upheaval) underWay(now time.Time, stats func() engine.Stats, fitness *[]engine.Fitness) bool {
+	if now.Sub(u.lookedAt) >= joinEvery/2 {
+		s := stats()
+		changes := s.Takeovers + s.Handovers + s.CatchUps
+		*u = upheaval{now, changes, changes != u.changes}
+	}
+	return u.changed || fitness != nil && slices.ContainsFunc(*fitness, func(f engine.Fitness) bool { return !f.Fit })
 }
 
 // behindFor returns for how long, in all, the shards have had more work than one worker can do.
