@@ -38,6 +38,8 @@ type job struct {
 	// preferred says that it is in both of its window's queues, and heat orders those that are.
 	preferred bool
 	heat      int
+	// owed says that a hand-over awaits it.
+	owed bool
 	// askedAt is when one that runs last sent something that must be answered.
 	askedAt  time.Duration
 	priority priority
@@ -216,6 +218,9 @@ func (r *Scheduler) become(j *job, next state) *window {
 	if next.underWay() {
 		w.running++
 	}
+	if next == ended && j.owed {
+		j.owed, w.owed = false, w.owed-1
+	}
 	r.abandonPage(j, w)
 	j.state, j.preferred = next, false
 	if (next == queued || next == paused) && !w.listed {
@@ -297,7 +302,7 @@ func (r *Scheduler) takeUp(j *job) bool {
 	if !j.leader.Swept() {
 		p = urgent
 	}
-	mayStart := w.running < r.limits.CatchUps && !w.peer.Stalled && r.hasTime(p) && r.links.HasCredit(new(j.involved()))
+	mayStart := w.running < r.limits.CatchUps && !w.peer.Stalled && r.hasTime(w, p) && r.links.HasCredit(new(j.involved()))
 	if mayStart {
 		r.links.Charge(new(j.involved()), hub.LongChore)
 		r.shared.SpareTime.spend(startCost)
@@ -324,10 +329,13 @@ func (r *Scheduler) Awaits(l *paxos.Leader, p *quorum.Peer) bool {
 // Prefer lets a slot's catch-ups pass those of other slots, if they wait for their turn. Among such slots the hottest goes first.
 func (r *Scheduler) Prefer(l *paxos.Leader, heat int) {
 	for _, j := range *r.jobsOf(l) {
+		w := r.window(j.peer)
+		if !j.owed {
+			j.owed, w.owed = true, w.owed+1
+		}
 		if j.state != queued || j.preferred {
 			continue
 		}
-		w := r.window(j.peer)
 		j.preferred, j.heat = true, heat
 		place := sort.Search(len(w.preferred), func(i int) bool { return w.preferred[i].heat < heat })
 		w.preferred = slices.Insert(w.preferred, place, j)

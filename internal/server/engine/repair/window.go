@@ -33,8 +33,10 @@ type window struct {
 	preferred []*job
 	// running counts the jobs that run or are paused.
 	running int
-	paused  [priorities]fifo.Queue[*job]
-	listed  bool
+	// owed counts the jobs that a hand-over awaits.
+	owed   int
+	paused [priorities]fifo.Queue[*job]
+	listed bool
 }
 
 func (w *window) empty() bool {
@@ -71,11 +73,11 @@ func (r *Scheduler) hasRoom(w *window, p priority) bool {
 		r.putOff = true
 		return false
 	}
-	return r.hasTime(p) && w.pages.takeTurn(p, r.links, w.peer, r.limits)
+	return r.hasTime(w, p) && w.pages.takeTurn(p, r.links, w.peer, r.limits)
 }
 
-func (r *Scheduler) hasTime(p priority) bool {
-	if p == ordinary && r.shared.SpareTime.usedUp() {
+func (r *Scheduler) hasTime(w *window, p priority) bool {
+	if p == ordinary && r.shared.SpareTime.usedUp(r.clock.Now, w.owed > 0) {
 		r.clock.TickBy(r.clock.Awake + timing.BusyTick)
 		return false
 	}
