@@ -14,7 +14,8 @@ import (
 
 const (
 	// handOversInStep bounds those of all shards. Each is a takeover that starts at once, and has no pre-vote.
-	handOversInStep = 32
+	// It takes some 20 µs at every member, whose clients wait meanwhile. So there are fewer while the pace applies.
+	handOversInStep, pacedHandOvers = 32, 8
 	// Slots with hotRate operations a second go back first. The rest go in order, so that clients' routes stay short.
 	hotRate = 500
 )
@@ -31,6 +32,9 @@ func (b *Balancer) awaitBetterOwner(s *paxos.Slot) {
 
 func (b *Balancer) startHandOvers(most int) {
 	room := handOversInStep / b.Limits.Shards
+	if b.paced() {
+		room = max(pacedHandOvers/b.Limits.Shards, 1)
+	}
 	if b.successorsLag() && !b.Links.Health.Retiring() {
 		return
 	}
