@@ -186,7 +186,7 @@ func (a *Agent) survey(ctx context.Context) status.Survey {
 	s := status.Survey{Map: r.Map, Lost: r.Lost, Reports: reportCall.broadcast(ctx, a, surveyTimeout(r.Map), None{})}
 	maps.DeleteFunc(s.Reports, func(_ engine.NodeID, r *status.Report) bool { return r == nil })
 	if len(r.Map.Holds) > 0 {
-		s.Room = room.Reckon(r.Map, a.accounts(ctx, slices.Collect(maps.Keys(s.Reports))), r.Lost)
+		s.Room = room.Reckon(r.Map, a.accounts(ctx, slices.Collect(maps.Keys(s.Reports)), roomRequest{}), r.Lost)
 	}
 	if _, ok := r.Map.Node(a.self.ID); !ok && !r.Map.WasRemoved(a.self.ID) {
 		s.Joining = []clustermap.Node{a.self}

@@ -37,7 +37,10 @@ func (a *Agent) releaseHolds(ctx context.Context) {
 			again = time.After(rest)
 		}
 		if again != nil && a.isSteward(ctx, m) {
-			accounts := a.accounts(ctx, everyNode(m))
+			accounts := a.accounts(ctx, everyNode(m), roomRequest{Brief: !holds})
+			if !holds && room.NeedsSizes(m, accounts) {
+				accounts = a.accounts(ctx, everyNode(m), roomRequest{})
+			}
 			if holds {
 				silentSince = a.reportSilent(m, accounts, silentSince)
 				a.release(ctx, m, accounts, silentSince)
@@ -119,15 +122,24 @@ func (a *Agent) reportSilent(
 	return silent
 }
 
-func (a *Agent) accounts(ctx context.Context, ids []engine.NodeID) map[engine.NodeID]*room.Account {
-	return roomCall.multicast(ctx, a, ids, surveyTimeout(a.currentMap()), None{})
+// roomRequest asks for an account. Release 7 gives a whole one in any case.
+type roomRequest struct {
+	Brief bool `json:"brief,omitempty"`
 }
 
-func (a *Agent) account(context.Context, None) (*room.Account, error) {
+func (a *Agent) accounts(ctx context.Context, ids []engine.NodeID, r roomRequest) map[engine.NodeID]*room.Account {
+	return roomCall.multicast(ctx, a, ids, surveyTimeout(a.currentMap()), r)
+}
+
+func (a *Agent) account(_ context.Context, r roomRequest) (*room.Account, error) {
 	tally := room.NewTally(a.self.ID)
 	a.node.Report(false, tally.Add)
 	var stats engine.Stats
 	err := errStopping
 	a.node.Do(func(core *shard.Set) { stats, err = core.Stats(), nil })
-	return tally.Account(room.Size{room.Memory: stats.Memory.Used, room.Disk: stats.LiveBytes}, a.node.Limits()), err
+	account := tally.Account(room.Size{room.Memory: stats.Memory.Used, room.Disk: stats.LiveBytes}, a.node.Limits())
+	if r.Brief {
+		account.Shorten()
+	}
+	return account, err
 }

@@ -38,7 +38,7 @@ const (
 	gossipCall    control.Method[gossip, gossip]                  = "gossip"
 	joinCall      peerMethod[clustermap.Node, *clustermap.Map]    = "join"
 	reportCall    peerMethod[None, *status.Report]                = "report"
-	roomCall      peerMethod[None, *room.Account]                 = "room"
+	roomCall      peerMethod[roomRequest, *room.Account]          = "room"
 	pulseCall     peerMethod[pulse, None]                         = "pulse"
 	loadCall      peerMethod[None, placement.Load]                = "load"
 	heatCall      peerMethod[None, *heat]                         = "heat"

@@ -28,6 +28,12 @@ func (s *Size) add(other Size, times int64) {
 	}
 }
 
+func (s *Size) raise(other Size) {
+	for resource := range s {
+		s[resource] = max(s[resource], other[resource])
+	}
+}
+
 // recordBytes is about what a record takes in memory beyond its size on disk.
 const recordBytes = 64
 
@@ -41,6 +47,19 @@ type Account struct {
 	// Sizes has the slots that it serves, and Unreachable their voters that it does not hear.
 	Sizes       map[uint16]Size `json:"sizes,omitempty"`
 	Unreachable []engine.NodeID `json:"unreachable,omitempty"`
+	// Largest stands for Sizes in a brief account. None of them has more of any resource.
+	Largest Size `json:"largest,omitzero"`
+}
+
+// Shorten makes an account brief. The sizes of all slots take the steward tens of milliseconds to read.
+func (a *Account) Shorten() { a.Largest, a.Sizes = a.largest(), nil }
+
+func (a *Account) largest() Size {
+	most := a.Largest
+	for _, size := range a.Sizes {
+		most.raise(size)
+	}
+	return most
 }
 
 // Tally builds an Account slot by slot.

@@ -62,8 +62,10 @@ type ledger struct {
 type reckoning struct {
 	m       *clustermap.Map
 	ledgers map[engine.NodeID]*ledger
-	sizes   map[uint16]Size
-	gone    map[engine.NodeID]bool
+	// sized are the slots whose owners have told their sizes.
+	sizes [engine.Slots]Size
+	sized slotset.Set
+	gone  map[engine.NodeID]bool
 	// goal gives each slot the members that it is to have.
 	goal func(uint16) []engine.NodeID
 }
@@ -98,9 +100,9 @@ func Reckon(m *clustermap.Map, accounts map[engine.NodeID]*Account, lost []engin
 func (r *reckoning) verdict() (v Verdict) {
 	short, skips := map[engine.NodeID]Shortage{}, map[[2]engine.NodeID]int{}
 	for _, slot := range r.neediestFirst() {
-		size, sized := r.sizes[slot]
+		size := r.sizes[slot]
 		receivers := slices.DeleteFunc(slices.Clone(r.goal(slot)), func(id engine.NodeID) bool { return r.has(id, slot) })
-		fits := sized || len(receivers) == 0
+		fits := r.sized.Has(slot) || len(receivers) == 0
 		for _, id := range receivers {
 			l, way := r.ledgers[id], [2]engine.NodeID{r.m.Members(slot)[0], id}
 			if l != nil && skips[way] <= maxSkips && r.takes(l, slot, size) {
@@ -127,13 +129,15 @@ func (r *reckoning) verdict() (v Verdict) {
 }
 
 func newReckoning(m *clustermap.Map, goal func(uint16) []engine.NodeID, accounts map[engine.NodeID]*Account, lost []engine.NodeID) *reckoning {
-	r := &reckoning{m, map[engine.NodeID]*ledger{}, map[uint16]Size{}, map[engine.NodeID]bool{}, goal}
-	for id, a := range accounts {
+	r := &reckoning{m: m, gone: map[engine.NodeID]bool{}, goal: goal}
+	for _, a := range accounts {
 		if a == nil {
 			continue
 		}
-		r.ledgers[id] = &ledger{a, a.Used, a.Used}
-		maps.Copy(r.sizes, a.Sizes)
+		for slot, size := range a.Sizes {
+			r.sizes[slot%engine.Slots] = size
+			r.sized.Add(slot % engine.Slots)
+		}
 		for _, member := range a.Unreachable {
 			n, _ := m.Node(member)
 			r.gone[member] = n.State != clustermap.Active && n.State != clustermap.Leaving
@@ -142,37 +146,50 @@ func newReckoning(m *clustermap.Map, goal func(uint16) []engine.NodeID, accounts
 	for _, id := range lost {
 		r.gone[id] = true
 	}
-	size := r.sizeOrMean()
+	r.guessSizes()
+	r.ledgers = newLedgers(m, goal, accounts, func(slot uint16) Size { return r.sizes[slot] })
+	return r
+}
+
+func newLedgers(m *clustermap.Map, goal func(uint16) []engine.NodeID, accounts map[engine.NodeID]*Account, size func(uint16) Size) map[engine.NodeID]*ledger {
+	ledgers := map[engine.NodeID]*ledger{}
+	for id, a := range accounts {
+		if a != nil {
+			ledgers[id] = &ledger{a, a.Used, a.Used}
+		}
+	}
 	for slot := range uint16(engine.Slots) {
 		for _, id := range m.Members(slot) {
-			if l := r.ledgers[id]; l != nil && !l.Has.Has(slot) {
+			if l := ledgers[id]; l != nil && !l.Has.Has(slot) {
 				l.promised.add(size(slot), 1)
 			}
 		}
 		for _, id := range goal(slot) {
-			if l := r.ledgers[id]; l != nil {
+			if l := ledgers[id]; l != nil {
 				l.planned.add(size(slot), 1)
 			}
 		}
 	}
-	for _, l := range r.ledgers {
+	for _, l := range ledgers {
 		for slot := range l.Has.All() {
 			l.planned.add(size(slot), -1)
 		}
 	}
-	return r
+	return ledgers
 }
 
-// sizeOrMean takes a slot whose owner has not answered to be like the others.
-func (r *reckoning) sizeOrMean() func(uint16) Size {
+// guessSizes takes a slot whose owner has not answered to be like the others.
+func (r *reckoning) guessSizes() {
 	var mean Size
-	for _, size := range r.sizes {
+	for _, size := range &r.sizes {
 		mean.add(size, 1)
 	}
 	for resource := range mean {
-		mean[resource] /= int64(max(len(r.sizes), 1))
+		mean[resource] /= int64(max(r.sized.Len(), 1))
 	}
-	return func(slot uint16) Size { return cmp.Or(r.sizes[slot], mean) }
+	for slot := range r.sized.Complement().All() {
+		r.sizes[slot] = mean
+	}
 }
 
 // has reports whether a slot would take no more of a node's room than is counted already.

@@ -159,6 +159,30 @@ func TestARemovalThatClientsOutgrowIsHeldAgain(t *testing.T) {
 	}
 }
 
+func TestBriefAccountsDoUnlessAMoveMayBeOutgrown(t *testing.T) {
+	for resource := range resources {
+		for share, outgrown := range map[float64]bool{0.6: false, 0.78: true} {
+			w := newWorld(t, "aaaa", resource, 0.6)
+			w.remove(4)
+			w.look()
+			w.sizes = newWorld(t, "aaaa", resource, share).sizes
+			accounts := w.accounts()
+			if slots, _ := Outgrown(w.m, w.moved, accounts); slots.IsZero() == outgrown {
+				t.Fatalf("at %v of the %v, %d slots are outgrown", share, resource, slots.Len())
+			}
+			for _, a := range accounts {
+				a.Shorten()
+			}
+			if NeedsSizes(w.m, accounts) != outgrown {
+				t.Errorf("at %v of the %v, sizes are needed: %t", share, resource, !outgrown)
+			}
+			if slots, moving := Outgrown(w.m, w.moved, accounts); !slots.IsZero() || !moving {
+				t.Errorf("by brief accounts %d slots are held again, and moving is %t", slots.Len(), moving)
+			}
+		}
+	}
+}
+
 func TestSlotsThatHaveNearlyArrivedAreNotHeldAgain(t *testing.T) {
 	w := newWorld(t, "aaa", Memory, 0.8)
 	w.join(4, 'a')
