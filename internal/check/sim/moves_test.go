@@ -297,6 +297,33 @@ func TestFullCoresCatchUpTheBusiestSlotFirstAndAllInTheEnd(t *testing.T) {
 	})
 }
 
+func TestAHotSlotGoesBackFromFullCoresAtOnceThoughItIsLarge(t *testing.T) {
+	const slots, hot = 300, 200
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, []int{1} }, func(w *world) {
+		n := w.running()
+		w.placeAtOnce(slices.Repeat(placement{{n[2].id, n[0].id, n[1].id}}, slots))
+		w.runFor(3 * time.Second)
+		away := n[2].machine
+		away.powerOff()
+		w.runFor(time.Second)
+		w.addKeys(slots)
+		for i := range 400 {
+			w.setSizeWithoutWaiting(n[0], hot, fmt.Sprint("missed", i), 8<<10)
+			w.runFor(time.Millisecond)
+		}
+		n[0].busy, n[1].busy = 1, 1
+		for range 40 {
+			w.expect(history.OK, w.askOfEach(n[0], slices.Repeat([]*key{w.keys[len(w.keys)-slots+hot]}, 100), read)...)
+		}
+
+		away.boot()
+		w.runUntil(time.Second, oneWay, func() bool { return away.process.seen[hot].trusted })
+		if !away.process.seen[hot].trusted {
+			t.Error("it has waited for spare time")
+		}
+	})
+}
+
 func TestSurvivorsThatAreOverTheirCapacityGiveSlotsBackAsSoonAsIdleOnes(t *testing.T) {
 	const slots = 900
 	var took [2]time.Duration

@@ -403,6 +403,8 @@ var ofRepair = []heuristic{
 		then("engine/repair/repair.go", "Prefer(l *paxos.Leader, heat int) {", "return")),
 	missed("the busiest slot is caught up first", sim, "TestFullCoresCatchUpTheBusiestSlotFirstAndAllInTheEnd",
 		instead("engine/rebalance/handover.go", "b.Operations(s.ID())", "0")),
+	missed("a hot slot needs no spare time", sim, "TestAHotSlotGoesBackFromFullCoresAtOnceThoughItIsLarge",
+		never("engine/repair/repair.go", "j.heat > 0")),
 	missed("catch-ups keep to spare time", sim, "TestFullCoresCatchUpTheBusiestSlotFirstAndAllInTheEnd",
 		never("engine/repair/window.go", "r.shared.SpareTime.usedUp(r.clock.Now, w.owed > 0)")),
 	missed("catch-ups are assured a share", sim, "TestFullCoresCatchUpTheBusiestSlotFirstAndAllInTheEnd",

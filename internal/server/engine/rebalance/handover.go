@@ -16,7 +16,7 @@ const (
 	// handOversInStep bounds those of all shards. Each is a takeover that starts at once, and has no pre-vote.
 	// It takes some 20 µs at every member, whose clients wait meanwhile. So there are fewer while the pace applies.
 	handOversInStep, pacedHandOvers = 32, 8
-	// Slots with hotRate operations a second go back first. The rest go in order, so that clients' routes stay short.
+	// Slots with hotRate operations a second go back first, however busy this node is. The rest go in order, so that clients' routes stay short.
 	hotRate = 500
 )
 

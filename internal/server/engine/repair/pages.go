@@ -39,7 +39,7 @@ func (ws *Windows) of(id quorum.NodeID) *pages {
 type pages struct {
 	mu    sync.Mutex
 	lanes [priorities]lane
-	// widened is what the link has earned, beyond one page, for each lane but the ordinary one.
+	// widened is what the link has earned, beyond one page, for each lane that is not in the background.
 	widened int
 	// answeredAt is when a page last was.
 	answeredAt time.Duration
@@ -65,7 +65,7 @@ func (ps *pages) takeTurn(p priority, shard *hub.Port, peer *quorum.Peer, limits
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	l, bound := &ps.lanes[p], limits.CatchUpBytes
-	if p != ordinary {
+	if !p.background() {
 		// A few bytes of room would admit a whole page.
 		bound = limits.PageBytes + ps.widened - ps.widened%limits.PageBytes
 	}
@@ -113,7 +113,7 @@ func (ps *pages) answer(p priority, size int, prompt bool, now time.Duration) {
 	l := &ps.lanes[p]
 	if !prompt {
 		ps.widened /= 2
-	} else if p != ordinary && len(l.turns) > 0 {
+	} else if !p.background() && len(l.turns) > 0 {
 		ps.widened = min(ps.widened+size/promptPages, frame.Large)
 	}
 	ps.answeredAt, l.charged = max(ps.answeredAt, now), l.charged-size

@@ -256,7 +256,7 @@ func (r *Scheduler) start(j *job, p priority) {
 	}
 	r.await(j)
 	j.priority = p
-	j.leader.CatchUp(j.peer, p == ordinary)
+	j.leader.CatchUp(j.peer, p.background())
 }
 
 func (r *Scheduler) pageDue(j *job) {
@@ -301,11 +301,13 @@ func (r *Scheduler) takeUp(j *job) bool {
 	w, p := r.window(j.peer), ordinary
 	if !j.leader.Swept() {
 		p = urgent
+	} else if j.heat > 0 {
+		p = hot
 	}
 	mayStart := w.running < r.limits.CatchUps && !w.peer.Stalled && r.hasTime(w, p) && r.links.HasCredit(new(j.involved()))
 	if mayStart {
 		r.links.Charge(new(j.involved()), hub.LongChore)
-		r.shared.SpareTime.spend(startCost)
+		r.spend(p, startCost)
 		r.start(j, p)
 	}
 	return mayStart
@@ -327,11 +329,15 @@ func (r *Scheduler) Awaits(l *paxos.Leader, p *quorum.Peer) bool {
 }
 
 // Prefer lets a slot's catch-ups pass those of other slots, if they wait for their turn. Among such slots the hottest goes first.
+// Those with any heat are hot, and begin again if they have begun as ordinary ones.
 func (r *Scheduler) Prefer(l *paxos.Leader, heat int) {
 	for _, j := range *r.jobsOf(l) {
 		w := r.window(j.peer)
 		if !j.owed {
 			j.owed, w.owed = true, w.owed+1
+		}
+		if heat > 0 && j.state.underWay() && j.priority == ordinary {
+			r.queue(j)
 		}
 		if j.state != queued || j.preferred {
 			continue

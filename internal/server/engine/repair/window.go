@@ -18,12 +18,17 @@ type priority byte
 
 const (
 	ordinary priority = iota
+	// hot jobs need no spare time, since the hand-over that awaits each will soon have saved more than it costs.
+	hot
 	// urgent jobs are for a member that the slot's majority may need. They start at once.
 	urgent
 	// awaited jobs hold up a request.
 	awaited
 	priorities
 )
+
+// background reports whether the slot's majority does without such a job.
+func (p priority) background() bool { return p <= hot }
 
 // window is one shard's catch-ups of one peer. Its queues may hold jobs that have moved on.
 type window struct {
@@ -40,7 +45,11 @@ type window struct {
 }
 
 func (w *window) empty() bool {
-	return w.queued.Len()+len(w.preferred)+w.paused[ordinary].Len()+w.paused[urgent].Len()+w.paused[awaited].Len() == 0
+	jobs := w.queued.Len() + len(w.preferred)
+	for p := range priorities {
+		jobs += w.paused[p].Len()
+	}
+	return jobs == 0
 }
 
 func (r *Scheduler) window(p *quorum.Peer) *window {
@@ -69,7 +78,7 @@ func (r *Scheduler) pageAnswered(j *job) {
 }
 
 func (r *Scheduler) hasRoom(w *window, p priority) bool {
-	if p == ordinary && r.paged >= pagedInStep {
+	if p.background() && r.paged >= pagedInStep {
 		r.putOff = true
 		return false
 	}
@@ -82,6 +91,12 @@ func (r *Scheduler) hasTime(w *window, p priority) bool {
 		return false
 	}
 	return true
+}
+
+func (r *Scheduler) spend(p priority, cost time.Duration) {
+	if p != hot {
+		r.shared.SpareTime.spend(cost)
+	}
 }
 
 // offerOrPause sends a job's next page if it is its turn.
@@ -97,7 +112,7 @@ func (r *Scheduler) offerOrPause(j *job) {
 
 // resume sends the pages for which a window has room again.
 func (r *Scheduler) resume(w *window) {
-	for _, p := range [...]priority{awaited, urgent, ordinary} {
+	for _, p := range [...]priority{awaited, urgent, hot, ordinary} {
 		waiting := &w.paused[p]
 		for waiting.Len() > 0 && r.hasRoom(w, p) {
 			if j := waiting.Pop(); j.state == paused && j.priority == p {
@@ -111,6 +126,6 @@ func (r *Scheduler) offer(j *job, w *window) {
 	r.await(j)
 	j.charged, j.offeredAt = j.leader.Offer(j.peer), r.clock.Awake
 	r.paged += j.charged
-	r.shared.SpareTime.spend(time.Duration(j.charged) * byteCost)
+	r.spend(j.priority, time.Duration(j.charged)*byteCost)
 	w.pages.charge(j.priority, j.charged)
 }
