@@ -324,6 +324,32 @@ func TestAHotSlotGoesBackFromFullCoresAtOnceThoughItIsLarge(t *testing.T) {
 	})
 }
 
+func TestFewerSlotsAreHandedOverAtOnceBesideClients(t *testing.T) {
+	const slots = 600
+	var most [2]int
+	for clients := range most {
+		tellWith(t, 3, 0, func(p *profile) { p.slots, p.sharding.shards = slots, []int{1} }, func(w *world) {
+			n := w.running()
+			w.placeAtOnce(slices.Repeat(placement{{n[0].id, n[1].id, n[2].id}}, slots))
+			w.runFor(3 * time.Second)
+			w.addKeys(slots)
+			w.expect(history.OK, w.askOfEach(n[0], w.keys[len(w.keys)-clients*slots:], read)...)
+			w.runFor(time.Second)
+			w.placeAtOnce(slices.Repeat(placement{{n[1].id, n[0].id, n[2].id}}, slots))
+			owned := slots
+			w.runUntil(2*time.Second, time.Millisecond, func() bool {
+				before := owned
+				owned = n[0].core.Stats().OwnedSlots
+				most[clients] = max(most[clients], before-owned)
+				return owned == 0
+			})
+		})
+	}
+	if most[1] == 0 || most[1] > most[0]/2 {
+		t.Errorf("up to %d go at once beside clients, and %d without", most[1], most[0])
+	}
+}
+
 func TestSurvivorsThatAreOverTheirCapacityGiveSlotsBackAsSoonAsIdleOnes(t *testing.T) {
 	const slots = 900
 	var took [2]time.Duration
