@@ -67,6 +67,15 @@ type call struct {
 	// preamble has a transaction's MULTI and steps, which are so many commands that each get a reply.
 	preamble []byte
 	queued   int
+	// prelude has so many commands that go before each attempt, and whose replies are dropped.
+	prelude  []byte
+	preludes int
+	// chain follows the id of an attempt that must not run unless another call has.
+	chain string
+	// hold is for how long a working node may keep the reply back.
+	hold time.Duration
+	// verbatim is set if a reply that is no error is wanted in encoded. Of reply, only the Kind is then set.
+	verbatim bool
 	// mayHedge is set if the caller wants to hear that an attempt is overdue.
 	mayHedge bool
 	// toOwner is set if the attempt goes straight to the slot's owner.
@@ -95,6 +104,7 @@ type call struct {
 	// refusedStep is the first error among the replies to the preamble.
 	refusedStep []byte
 	reply       resp.Value
+	encoded     []byte
 	elems       [3]resp.Value // room for the usual reply's elements
 }
 
@@ -122,12 +132,13 @@ func (c *call) clone() *call {
 	twin.deadline, twin.silences = c.deadline, c.silences
 	twin.id, twin.body = append(twin.id, c.id...), append(twin.body, c.body...)
 	twin.preamble, twin.queued = append(twin.preamble, c.preamble...), c.queued
+	twin.prelude, twin.preludes, twin.verbatim = c.prelude, c.preludes, c.verbatim
 	return twin
 }
 
 func (c *call) free() {
-	if cap(c.body)+cap(c.preamble) <= keptBuffer {
-		*c = call{done: c.done, id: c.id[:0], body: c.body[:0], preamble: c.preamble[:0]}
+	if cap(c.body)+cap(c.preamble)+cap(c.encoded) <= keptBuffer {
+		*c = call{done: c.done, id: c.id[:0], body: c.body[:0], preamble: c.preamble[:0], encoded: c.encoded[:0]}
 		calls.Put(c)
 	}
 }
@@ -185,7 +196,8 @@ func (c *call) appendTo(dst []byte) []byte {
 	switch c.form {
 	case once:
 		dst = resp.AppendBulk(resp.AppendArray(dst, c.words+2), "ONCE")
-		return append(resp.AppendBulk(dst, c.id), c.body...)
+		dst = append(append(resp.AppendBulkHeader(dst, len(c.id)+len(c.chain)), c.id...), c.chain...)
+		return append(append(dst, "\r\n"...), c.body...)
 	case resolve:
 		return resp.AppendCommand(dst, "REG.RESOLVE", c.key, string(c.id))
 	default:
@@ -194,18 +206,21 @@ func (c *call) appendTo(dst []byte) []byte {
 }
 
 // receive ends an attempt with a copy of a reply in the connection's buffer.
-func (c *call) receive(v resp.Value) {
-	c.keep(v)
+func (c *call) receive(v resp.Value, encoded []byte) {
+	c.keep(v, encoded)
 	c.finish(nil)
 }
 
-func (c *call) keep(v resp.Value) {
+func (c *call) keep(v resp.Value, encoded []byte) {
 	if c.refusedStep != nil && v.Kind == resp.Error {
 		v.Bytes = c.refusedStep
 	}
-	if len(v.Elems) > len(c.elems) {
+	switch {
+	case c.verbatim && v.Kind != resp.Error:
+		c.reply, c.encoded = resp.Value{Kind: v.Kind}, append(c.encoded[:0], encoded...)
+	case len(v.Elems) > len(c.elems):
 		c.reply = v.Clone()
-	} else {
+	default:
 		c.reply = resp.Value{Kind: v.Kind, Int: v.Int, Bytes: bytes.Clone(v.Bytes), Elems: c.elems[:len(v.Elems)]}
 		for i, elem := range v.Elems {
 			c.elems[i] = elem.Clone()

@@ -55,7 +55,9 @@ func (c *Client) findKeys(ctx context.Context, items ...item) (waited time.Durat
 		return 0, nil
 	}
 	began := time.Now()
-	commands, err := c.catalogFor(ctx, items, began)
+	commands, err := c.catalogFor(ctx, c.config.RetryFor, func(commands routing.Catalog) bool {
+		return slices.ContainsFunc(items, func(it item) bool { return it.call.spelling != nil && !commands.Has(it.call.spelling[0]) })
+	})
 	if err != nil {
 		return 0, err
 	}
@@ -79,11 +81,13 @@ func (c *call) takeKeys(keys routing.Keys, known bool) {
 	}
 }
 
-func (c *Client) catalogFor(ctx context.Context, items []item, began time.Time) (routing.Catalog, error) {
+// catalogFor asks the nodes, for that long, if its caller may need a newer one.
+func (c *Client) catalogFor(ctx context.Context, retryFor time.Duration, lacks func(routing.Catalog) bool) (routing.Catalog, error) {
 	all := &c.catalogs
-	if commands := all.current(items); commands != nil {
+	if commands := all.current(lacks); commands != nil {
 		return commands, nil
 	}
+	began := time.Now()
 	if err := c.admit(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -93,14 +97,14 @@ func (c *Client) catalogFor(ctx context.Context, items []item, began time.Time) 
 		defer func() { <-all.turn }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case <-time.After(max(c.config.RetryFor, c.config.Silence)):
+	case <-time.After(max(retryFor, c.config.Silence)):
 		return nil, fmt.Errorf("%w: no node has described its commands", ErrUnavailable)
 	}
-	if commands := all.current(items); commands != nil {
+	if commands := all.current(lacks); commands != nil {
 		return commands, nil
 	}
 	partings := all.partings.Load()
-	commands, err := c.askCatalog(ctx, time.Since(began))
+	commands, err := c.askCatalog(ctx, c.config.RetryFor-retryFor+time.Since(began))
 	if err != nil {
 		return nil, err
 	}
@@ -122,13 +126,12 @@ func (c *Client) askCatalog(ctx context.Context, waited time.Duration) (commands
 }
 
 // current returns nil if the nodes must be asked.
-func (all *catalogs) current(items []item) routing.Catalog {
+func (all *catalogs) current(lacks func(routing.Catalog) bool) routing.Catalog {
 	latest := all.latest.Load()
 	if latest == nil || latest.partings != all.partings.Load() {
 		return nil
 	}
-	lacks := func(it item) bool { return it.call.spelling != nil && !latest.Has(it.call.spelling[0]) }
-	if time.Since(latest.learned) > freshCatalog && slices.ContainsFunc(items, lacks) {
+	if lacks(latest.Catalog) && time.Since(latest.learned) > freshCatalog {
 		return nil
 	}
 	return latest.Catalog

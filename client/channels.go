@@ -62,9 +62,12 @@ type interest struct {
 	needs int
 	// next is the least stamp that is news.
 	next uint64
-	// If queued is set, the watcher has yet to take newest.
-	newest Value
-	queued bool
+	// If fresh is set, the watcher has yet to take newest. queued is set while it is among the watcher's news.
+	newest        Value
+	fresh, queued bool
+	// For a Feed, confirmed is set once a node has taken the subscription, and failure until the Feed has seen it.
+	confirmed bool
+	failure   error
 	// absent is set if the last state that it took was an absence.
 	absent bool
 }
@@ -173,6 +176,7 @@ func (cs *channels) confirmSubscription(ch *channel, refusal error, patience tim
 	case refusal == nil:
 		ch.confirmed++
 		cs.owed.add(ch)
+		ch.tellFeeds()
 	case errors.Is(refusal, ErrOverloaded) || errors.Is(refusal, ErrUnavailable):
 		ch.refused, cs.trouble = true, refusal
 		cs.owed.add(ch)
@@ -198,9 +202,40 @@ func (cs *channels) owedSince() (time.Time, error) {
 
 func (ch *channel) fail(cause error) {
 	for in := range ch.interests {
+		if in.watcher.isFeed { // which goes on, and then gets the state anew
+			in.failure, in.fresh, in.absent, in.next = cause, false, false, 0
+			in.announce()
+			continue
+		}
 		in.watcher.failure = notApplied(ch.key, cause)
 		wait.Signal(in.watcher.wake)
 	}
+}
+
+func (ch *channel) tellFeeds() {
+	for in := range ch.interests {
+		if in.watcher.isFeed && !in.confirmed && in.needs <= ch.confirmed {
+			in.confirmed = true
+			in.announce()
+		}
+	}
+}
+
+func (in *interest) announce() {
+	if !in.queued {
+		in.queued = true
+		in.watcher.news.Push(in)
+		wait.Signal(in.watcher.wake)
+	}
+}
+
+// takeState reports false if there is none, or for an absence after an absence. The data is shared.
+func (in *interest) takeState() (value Value, isNews bool) {
+	value, isNews = in.newest, in.fresh && (in.newest.Exists() || !in.absent)
+	if in.newest, in.fresh = (Value{}), false; isNews {
+		in.absent = !value.Exists()
+	}
+	return value, isNews
 }
 
 // deliver passes on a message, and keeps its value.
@@ -220,12 +255,8 @@ func (cs *channels) deliver(key []byte, stamp uint64, value Value) {
 		if in.needs > ch.confirmed || stamp < in.next {
 			continue
 		}
-		in.newest, in.next = value, stamp+1
-		if !in.queued {
-			in.queued = true
-			in.watcher.news.Push(in)
-			wait.Signal(in.watcher.wake)
-		}
+		in.newest, in.next, in.fresh = value, stamp+1, true
+		in.announce()
 	}
 }
 

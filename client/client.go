@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +25,13 @@ type Client struct {
 	// seed makes this client's choice of nodes differ from the next one's.
 	seed maphash.Seed
 
-	cluster clusterPin
-	routes  atomic.Pointer[routes]
+	cluster *clusterPin
+	// welcomed is set once a node has taken the login, and denied while the last one that judged it has not.
+	welcomed, denied atomic.Bool
+	// installing is held while the routes are replaced, and guards addrs, the configured ones.
+	installing sync.Mutex
+	addrs      []string
+	routes     atomic.Pointer[routes]
 	// stale asks for an early refresh of the routes.
 	stale chan struct{}
 	// used is set if a call has gone over TCP since the last refresh.
@@ -58,17 +65,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err := config.check(); err != nil {
 		return nil, fmt.Errorf("regrid: %w: %w", ErrInvalid, err)
 	}
-	config.Addrs = slices.Compact(slices.Sorted(slices.Values(config.Addrs)))
-	c := &Client{config: config, seed: maphash.MakeSeed(), born: time.Now(), stale: make(chan struct{}, 1)}
-	c.life, c.end = context.WithCancelCause(context.Background())
-	c.calls.most, c.waits.most = int64(config.MaxCalls), int64(config.MaxWaits)
-	c.catalogs.turn = make(chan struct{}, 1)
-	c.channels.init()
-	c.errands.init()
-	c.ids.init(time.Now())
-	c.courier = c.newCourier()
-	c.routes.Store(&routes{})
-	c.install(&routing.Table{})
+	c := newClient(config, new(clusterPin))
 	if err := c.reach(ctx); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("regrid: connect: %w", err)
@@ -78,6 +75,21 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.startCourier(ctx)
 	return c, nil
+}
+
+// newClient takes a config that has been checked.
+func newClient(config Config, cluster *clusterPin) *Client {
+	c := &Client{config: config, addrs: joined(config.Addrs, nil), cluster: cluster, seed: maphash.MakeSeed(), born: time.Now(), stale: make(chan struct{}, 1)}
+	c.life, c.end = context.WithCancelCause(context.Background())
+	c.calls.most, c.waits.most = int64(config.MaxCalls), int64(config.MaxWaits)
+	c.catalogs.turn = make(chan struct{}, 1)
+	c.channels.init()
+	c.errands.init()
+	c.ids.init(time.Now())
+	c.courier = c.newCourier()
+	c.routes.Store(&routes{})
+	c.install(cmp.Or(cluster.table.Load(), &routing.Table{}))
+	return c
 }
 
 // reach gets the first routes. A node that is merely slow is passed over in the

@@ -53,6 +53,11 @@ type Config struct {
 	// MaxWaits bounds the keys that calls of Watch and Wait have between them.
 	// Default 65,536, which is also a node's limit.
 	MaxWaits int
+
+	// These are a Relay's.
+	dial          func(ctx context.Context, network, addr string) (net.Conn, error)
+	credentials   func(context.Context) (username, password string, err error)
+	relays, resp3 bool
 }
 
 // LoadTLS returns a Config.TLS that trusts the nodes of one cluster, given the

@@ -34,6 +34,8 @@ type conn struct {
 	wake    chan struct{} // there is something to write
 	heard   atomic.Uint64 // rises whenever bytes arrive
 	greeted atomic.Bool
+	// release is the node's. It is set before greeted.
+	release int64
 	// replacement is set if it was opened because the one before went silent.
 	replacement bool
 
@@ -102,6 +104,9 @@ func (c *conn) submit(call *call) {
 
 // submitAll starts many attempts, whose contexts the connection does not watch.
 func (c *conn) submitAll(calls []*call) {
+	for _, call := range calls {
+		call.sent, call.overdue, call.watched = false, false, false
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.failure != nil {
@@ -130,7 +135,7 @@ func (c *conn) enqueue(call *call) (direct bool) {
 	call.watched = call.ctx != nil && c.watches(call.ctx)
 	if !c.watchdog.running {
 		c.startWatchdog()
-		direct = len(call.preamble)+len(call.body)+len(call.id) <= directBytes && c.greeted.Load() && c.writing.TryLock()
+		direct = len(call.prelude)+len(call.preamble)+len(call.body)+len(call.id) <= directBytes && c.greeted.Load() && c.writing.TryLock()
 	}
 	if direct {
 		c.addToBatch(call)
@@ -223,8 +228,13 @@ func (c *conn) serve() error {
 
 // open returns a connection that closes when life ends.
 func (n *node) open(life context.Context) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: routing.ConnectTimeout}
-	raw, err := dialer.DialContext(life, "tcp", n.addr)
+	dial := n.client.config.dial
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	dialling, stop := context.WithTimeout(life, routing.ConnectTimeout)
+	defer stop()
+	raw, err := dial(dialling, "tcp", n.addr)
 	if err != nil {
 		return nil, err
 	}
@@ -245,10 +255,11 @@ func (n *node) secure(raw net.Conn) net.Conn {
 	return tls.Client(raw, config)
 }
 
-func (c *conn) greet(socket net.Conn, reader *resp.Reader) error {
+func (c *conn) greet(socket net.Conn, reader *resp.Reader) (err error) {
 	timer := time.AfterFunc(routing.ConnectTimeout, func() { c.close(c.node.unavailable(errSilent)) })
 	defer timer.Stop()
-	return c.node.greet(c.life, socket, reader)
+	c.release, err = c.node.greet(c.life, socket, reader)
+	return err
 }
 
 // write sends what is waiting, with no timer.
@@ -289,14 +300,15 @@ func (c *conn) fillBatch() {
 
 // addToBatch needs both locks.
 func (c *conn) addToBatch(call *call) {
-	if call.refusedStep = nil; call.queued > 0 && call.form != resolve {
-		c.batch = append(c.batch, call.preamble...)
-		for range call.queued {
+	if call.refusedStep = nil; call.preludes+call.queued > 0 && call.form != resolve {
+		c.batch = append(append(c.batch, call.prelude...), call.preamble...)
+		for range call.preludes + call.queued {
 			c.sent.Push(nil)
 		}
 	}
 	c.batch = call.appendTo(c.batch)
 	c.sinceNews++
+	c.watchdog.hold = call.hold
 	c.timeCall(call)
 	call.sent, call.place = true, c.sent.Push(call)
 }
@@ -304,7 +316,7 @@ func (c *conn) addToBatch(call *call) {
 // addRider ends the batch with the client's question for news, if one is due. It needs both locks.
 func (c *conn) addRider() {
 	client := c.node.client
-	if client.rider.Load() == nil || c.sinceNews < client.routes.Load().table.NewsCalls() {
+	if client.rider.Load() == nil || c.watchdog.hold > 0 || c.sinceNews < client.routes.Load().table.NewsCalls() {
 		return
 	}
 	if rider := client.rider.Swap(nil); rider != nil {
@@ -332,13 +344,13 @@ func (c *conn) read(reader *resp.Reader) error {
 			return err
 		}
 		c.node.answered()
-		if !c.deliver(reply) {
+		if !c.deliver(reply, reader.Encoded()) {
 			return fmt.Errorf("a reply to no command: %.100s", reply)
 		}
 	}
 }
 
-func (c *conn) deliver(reply resp.Value) bool {
+func (c *conn) deliver(reply resp.Value, encoded []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.sent.Len() == 0 {
@@ -346,7 +358,7 @@ func (c *conn) deliver(reply resp.Value) bool {
 	}
 	c.timeReply()
 	if call := c.sent.Pop(); call != nil {
-		call.receive(reply)
+		call.receive(reply, encoded)
 	} else if reply.Kind == resp.Error {
 		c.noteRefusedStep(reply)
 	}

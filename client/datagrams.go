@@ -99,7 +99,7 @@ func (op *operation) attempt(ctx context.Context) *node {
 	}
 	n := op.attemptByTCP(ctx)
 	if op.failure == nil {
-		c.courier.Learn(shape, lengthOf(op.reply))
+		c.courier.Learn(shape, max(lengthOf(op.reply), len(op.encoded)))
 	}
 	return n
 }
@@ -109,7 +109,7 @@ func (op *operation) travelsAlone() bool {
 	if !op.alone || op.keywise || op.extent != someKeys {
 		return false
 	}
-	return op.form == resolve || op.queued == 0 && len(op.body) <= datagram.MaxCommand
+	return op.form == resolve || op.preludes+op.queued == 0 && len(op.body) <= datagram.MaxCommand
 }
 
 func (c *call) replyShape() courier.Shape {
@@ -122,6 +122,9 @@ func (c *call) replyShape() courier.Shape {
 func (op *operation) attemptByDatagram(ctx context.Context, shape courier.Shape) bool {
 	c, lone := op.client, courier.NewCall()
 	defer lone.Free()
+	if c.config.resp3 {
+		lone.Command = append(lone.Command, datagram.InRESP3...)
+	}
 	lone.Command, lone.Slot, lone.Shape = op.appendTo(lone.Command), op.slot, shape
 	lone.Avoid, lone.Deadline = op.avoidAddr, op.deadline
 	lone.Losses = op.losses
@@ -137,7 +140,7 @@ func (op *operation) attemptByDatagram(ctx context.Context, shape courier.Shape)
 	op.asked, op.sent, op.refusedStep, op.failure = lone.Node, false, nil, err
 	switch r := c.routes.Load(); {
 	case err == nil:
-		op.keep(reply)
+		op.keep(reply, lone.Encoded())
 	case errors.Is(err, courier.ErrNeedsTCP):
 		return false
 	case errors.Is(err, courier.ErrNoNode) && len(r.nodes) > r.regular: // A configured address may be the only way left.

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/regrid/regrid/internal/routing"
 )
@@ -79,9 +80,11 @@ func (e ServerError) Unwrap() error {
 		return ErrWrongType
 	case "NOAUTH", "WRONGPASS", "NOPERM":
 		return ErrDenied
-	default:
-		return nil
 	}
+	if strings.HasPrefix(string(e), "ERR AUTH ") { // The node has no passwords.
+		return ErrDenied
+	}
+	return nil
 }
 
 // causeOf strips the outcome from the error of a step in a larger operation.

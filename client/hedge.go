@@ -23,7 +23,7 @@ func (op *operation) firstAndHedges(ctx context.Context) *node {
 			n = op.client.goRound(op.call, n)
 		}
 		first = n.connect()
-		op.mayHedge, op.ctx = true, ctx
+		op.mayHedge, op.ctx = op.isWorthAHedge(), ctx
 		first.submit(op.call)
 	}
 	if !op.heard {
@@ -34,6 +34,12 @@ func (op *operation) firstAndHedges(ctx context.Context) *node {
 	}
 	return op.race(ctx, first)
 }
+
+// largeUpload is the number of bytes above which a sound link may take more time to carry them than a node is given.
+const largeUpload = 64 << 10
+
+// isWorthAHedge is false for a Relay's large upload, which leaves a silent node only once.
+func (c *call) isWorthAHedge() bool { return !c.verbatim || len(c.preamble)+len(c.body) <= largeUpload }
 
 // race keeps one hedge going beside the first attempt, until that ends or a hedge is answered.
 // A hedge starts only when a connection's watchdog reports its attempt overdue, which it does
@@ -65,6 +71,7 @@ func (op *operation) race(ctx context.Context, first *conn) *node {
 			op.noteUnanswered(op.call)
 			first.outrun()
 			op.reply, op.failure = hedge.reply.Clone(), nil
+			op.encoded, hedge.encoded = hedge.encoded, op.encoded
 			return last.node
 		}
 		op.noteUnanswered(hedge)

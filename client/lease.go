@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrid/regrid/internal/moment"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -62,7 +63,7 @@ type Lease struct {
 	mu sync.Mutex
 	// since is the time just before the latest successful grant or renewal was
 	// first sent. The cluster keeps the lease for at least ttl from then.
-	since moment
+	since moment.Moment
 }
 
 // TryAcquire takes a lease, or fails with ErrLeaseHeld. holder is what others
@@ -102,7 +103,7 @@ func (r leaseRequest) take(ctx context.Context, ask func() (grant, error)) (*Lea
 		return nil, notApplied(key, fmt.Errorf("%w: a lease of %v is under %v", ErrInvalid, r.ttl, MinLease))
 	}
 	for f := (freshening{until: time.Now().Add(c.config.RetryFor)}); ; {
-		l := &Lease{client: c, key: key, ttl: r.ttl, since: thisMoment()}
+		l := &Lease{client: c, key: key, ttl: r.ttl, since: moment.Now()}
 		g, err := ask()
 		if err != nil {
 			return nil, err
@@ -181,7 +182,7 @@ func (l *Lease) untilRenewal() time.Duration { return l.ttl/renewals - l.age() }
 func (l *Lease) age() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.since.age()
+	return l.since.Age()
 }
 
 // Release gives the lease up. It fails with ErrLeaseLost if the cluster no
@@ -219,7 +220,7 @@ func (f *freshening) freshen(ctx context.Context, l *Lease, unknownAge bool) (he
 }
 
 func (l *Lease) renew(ctx context.Context) (held bool, err error) {
-	start := thisMoment()
+	start := moment.Now()
 	call := command(once, "LEASE.RENEW", l.key).number(int64(l.token)).number(millis(l.ttl))
 	// In a flood, datagrams wait behind all of their user's, and a light connection does not.
 	call.pressing = l.ttl / (2 * renewals)

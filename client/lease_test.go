@@ -5,6 +5,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/moment"
 )
 
 var granted = array(integer(1), integer(9), bulk("me"))
@@ -59,7 +61,8 @@ func TestRenewalThatExpiredOnItsWayIsNotHandedOut(t *testing.T) {
 }
 
 func TestErrReadsTheClock(t *testing.T) {
-	lease := &Lease{ttl: time.Second, since: moment{time.Now().Add(-time.Second), uptime()}} // with no timer running
+	lease := &Lease{ttl: time.Millisecond, since: moment.Now()} // with no timer running
+	time.Sleep(lease.ttl)
 	lease.life, lease.end = context.WithCancelCause(t.Context())
 	if !errors.Is(lease.Err(), ErrLeaseLost) {
 		t.Errorf("got %v", lease.Err())

@@ -46,8 +46,19 @@ func (n *node) unavailable(err error) error {
 	if errors.Is(err, ErrDenied) {
 		return fmt.Errorf("%s: %w", n.addr, err)
 	}
-	return fmt.Errorf("%s is %w: %w", n.addr, ErrUnavailable, err)
+	return &nodeError{n.addr, err}
 }
+
+// nodeError says why a node has given no answer.
+type nodeError struct {
+	addr  string
+	cause error
+}
+
+func (e *nodeError) Error() string {
+	return fmt.Sprintf("%s is %v: %v", e.addr, ErrUnavailable, e.cause)
+}
+func (e *nodeError) Unwrap() []error { return []error{ErrUnavailable, e.cause} }
 
 func (n *node) answered() { n.setDown(false) }
 

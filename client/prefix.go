@@ -3,17 +3,14 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"net"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
-	"github.com/regrid/regrid/internal/wait"
 )
 
 // listingPatience is for how long a node may be silent while it reads a prefix. It gives up on a slot after 3 s.
@@ -45,10 +42,8 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, yield func([]Ch
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	defer context.AfterFunc(c.life, func() { end(ErrClosed) })()
-	m := &mirror{wake: make(chan struct{}, 1), told: map[string]uint64{}, trouble: fmt.Errorf("%w: %w", ErrUnavailable, errSilent)}
-	f := &follower{client: c, prefix: prefix, mirror: m}
-	f.alarm = time.AfterFunc(max(c.config.RetryFor, listingPatience), func() { end(m.blindness()) })
-	go func() { end(f.run(ctx)) }()
+	m := newMirror(make(chan struct{}, 1), nil)
+	go func() { end(c.follow(ctx, glob.Escape(prefix)+"*", m)) }()
 	for first := true; ; first = false {
 		select {
 		case <-m.wake:
@@ -57,93 +52,41 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, yield func([]Ch
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if changes := m.take(); (first || len(changes) > 0) && !yield(changes, nil) {
+		if err := m.takeBlindness(); err != nil {
+			return err
+		}
+		var changes []Change
+		for _, s := range m.take() {
+			changes = append(changes, s.Change)
+		}
+		if (first || len(changes) > 0) && !yield(changes, nil) {
 			return nil
 		}
 	}
 }
 
-// mirror is what a loop over WatchPrefix has been told, and has yet to be.
-type mirror struct {
-	wake chan struct{}
-
-	mu sync.Mutex
-	// told has the versions of the keys that the loop takes to exist, and news each key's newest state since.
-	told map[string]uint64
-	news map[string]Value
-	// trouble is why the last connection failed.
-	trouble error
-}
-
-// replace takes a whole listing, and keeps it.
-func (m *mirror) replace(listing map[string]Value) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for key := range m.told {
-		if _, listed := listing[key]; !listed {
-			listing[key] = Value{}
-		}
-	}
-	m.news = listing
-	wait.Signal(m.wake)
-}
-
-func (m *mirror) add(key string, value Value) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.news[key] = value; value.Version == m.told[key] { // So keys that come and go do not pile up.
-		delete(m.news, key)
-	}
-	wait.Signal(m.wake)
-}
-
-func (m *mirror) take() (changes []Change) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for key, value := range m.news {
-		if value.Version != m.told[key] {
-			changes = append(changes, Change{key, value})
-		}
-		if m.told[key] = value.Version; !value.Exists() {
-			delete(m.told, key)
-		}
-	}
-	m.news = map[string]Value{}
-	return changes
-}
-
-func (m *mirror) lose(trouble error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.trouble = trouble
-}
-
-func (m *mirror) blindness() error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return fmt.Errorf("cannot watch: %w", m.trouble)
-}
-
 // follower keeps a mirror up to date, through one node after another.
 type follower struct {
-	client *Client
-	prefix string
-	mirror *mirror
-	// alarm ends the loop. It is stopped while a node serves.
+	client          *Client
+	pattern, prefix string
+	mirror          *mirror
+	// alarm rings when the prefix has gone unseen for RetryFor. It is stopped while a node serves.
 	alarm *time.Timer
 
 	socket net.Conn
 	// listing is nil once the present node has sent all the keys.
-	listing map[string]Value
+	listing map[string]state
 	heardAt time.Time
 	// trip is how long the last connection took to open, or to fail to.
 	trip time.Duration
 }
 
-// run returns when ctx ends, or with a refusal that every node would give.
-func (f *follower) run(ctx context.Context) error {
+// follow returns when ctx ends, or with a refusal that every node would give.
+func (c *Client) follow(ctx context.Context, pattern string, m *mirror) error {
+	prefix, _ := glob.CutLiteral([]byte(pattern))
+	f, tried := &follower{client: c, pattern: pattern, prefix: string(prefix), mirror: m}, new(tour)
+	f.alarm = time.AfterFunc(max(c.config.RetryFor, listingPatience), m.goBlind)
 	defer f.alarm.Stop()
-	c, tried := f.client, new(tour)
 	go c.probeDownNodes(ctx)
 	for failures := 0; ; failures++ {
 		n := tried.next(c)
@@ -168,15 +111,15 @@ func (f *follower) serve(ctx context.Context, n *node) (refusal, err error) {
 	life, end := context.WithCancel(n.life)
 	defer end()
 	defer context.AfterFunc(ctx, end)()
-	f.listing = map[string]Value{}
+	f.listing = map[string]state{}
 	began, giveUp := time.Now(), time.AfterFunc(min(probeAfter+f.patience(), routing.ConnectTimeout), end)
 	if f.socket, err = n.open(life); err == nil {
-		err = n.greet(life, f.socket, resp.NewReader(f.socket))
+		_, err = n.greet(life, f.socket, resp.NewReader(f.socket))
 	}
 	if f.trip = time.Since(began); !giveUp.Stop() {
 		return nil, errSilent
 	} else if err == nil { // RESP2 lets a subscriber read no key.
-		_, err = f.socket.Write(resp.AppendCommand(resp.AppendCommand(resp.AppendCommand(nil, "HELLO", "3"), "PSUBSCRIBE", glob.Escape(f.prefix)+"*"), "PING"))
+		_, err = f.socket.Write(resp.AppendCommand(resp.AppendCommand(resp.AppendCommand(nil, "HELLO", "3"), "PSUBSCRIBE", f.pattern), "PING"))
 	}
 	for reader := resp.NewReader(f); refusal == nil && err == nil; {
 		var reply resp.Value
@@ -193,15 +136,17 @@ func (f *follower) receive(reply resp.Value) (refusal, err error) {
 		return f.judge(ServerError(resp.Unmask(reply.Bytes)))
 	case len(reply.Elems) == 4:
 		key := string(reply.Elems[2].Bytes)
-		_, value, err := parseState(reply.Elems[3].Bytes)
+		stamp, value, err := parseState(reply.Elems[3].Bytes)
 		if err != nil {
 			return nil, err
 		}
-		if f.listing != nil {
-			f.listing[key] = value
+		if s := (state{Change{key, value}, stamp}); f.listing != nil {
+			f.listing[key] = s
 		} else {
-			f.mirror.add(key, value)
+			f.mirror.add(s)
 		}
+	case len(reply.Elems) == 3:
+		f.mirror.confirm()
 	case string(reply.Bytes) == "PONG":
 		f.alarm.Stop()
 		f.mirror.replace(f.listing)

@@ -119,14 +119,19 @@ func (c *Client) refresh(ctx context.Context, n *node, silences int) error {
 	return nil
 }
 
-// install replaces the routes, keeping the nodes that stay in use. One
-// goroutine at a time calls it.
+// install replaces the routes, keeping the nodes that stay in use.
 func (c *Client) install(table *routing.Table) {
+	c.installing.Lock()
+	defer c.installing.Unlock()
+	c.replaceRoutes(table)
+}
+
+func (c *Client) replaceRoutes(table *routing.Table) {
 	old, r := c.routes.Load(), &routes{table: table}
 	ranks := rankNodes(table, old.busiest((c.config.MaxNodes+1)/2))
 	regular := c.choose(ranks)
 	spare := map[string]rank{}
-	for _, addr := range c.config.Addrs {
+	for _, addr := range c.addrs {
 		if !slices.Contains(regular, addr) {
 			spare[addr] = other
 		}
@@ -152,6 +157,9 @@ func (c *Client) install(table *routing.Table) {
 		r.weighed.Store(c.weigh(r, w.loads))
 	}
 	c.routes.Store(r)
+	if len(table.Runs) > 0 {
+		c.cluster.table.Store(table)
+	}
 	if c.courier != nil {
 		c.courier.SetTable(table)
 	}

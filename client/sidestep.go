@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
 	"strconv"
 
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -62,6 +64,7 @@ func (op *operation) sidestep() bool {
 		op.useID(op.client.ids.next(op.lane))
 	case op.written < 0 && op.queued > 0:
 		op.client.ids.give(op.lane)
+		op.lane = lanes.Lane{}
 		if op.form, op.ownID, op.doubt = plain, false, false; op.guards == nil {
 			return true
 		}
@@ -77,6 +80,7 @@ func (op *operation) sidestep() bool {
 		op.preamble = append(resp.AppendArray([]byte(multi), op.words), op.body...)
 		op.front, op.queued = beforeCommand, 2
 	}
+	op.verbatim = true // until dropFrontStep decodes it
 	op.preamble = slices.Insert(op.preamble, len(multi), resp.AppendCommand(nil, step...)...)
 	if op.queued++; op.front != beforeSteps {
 		op.body, op.words = op.body[:0], 0
@@ -87,17 +91,23 @@ func (op *operation) sidestep() bool {
 
 // dropFrontStep makes the reply what it would have been without that step.
 func (op *operation) dropFrontStep() {
-	if op.front == noFrontStep || op.failure != nil || len(op.reply.Elems) != op.queued-1 {
+	if op.front == noFrontStep || op.failure != nil || op.reply.Kind != resp.Array {
 		return
 	}
-	switch first, rest := op.reply.Elems[0], op.reply.Elems[1:]; {
-	case op.front == beforeCommand:
-		op.reply = rest[0]
+	var decoder resp.Decoder
+	header := bytes.IndexByte(op.encoded, '\n') + 1
+	first, size, _ := decoder.Decode(op.encoded[header:]) // it has been decoded before
+	rest := bytes.Clone(op.encoded[header+size:])
+	switch {
 	case op.front == stamping && !guardsHold(op.guards, first):
-		op.reply = resp.Value{Kind: resp.Null}
-	default:
-		op.reply.Elems = rest
+		if rest = []byte("*-1\r\n"); op.client.config.resp3 {
+			rest = resp.AppendNull(nil, true)
+		}
+	case op.front != beforeCommand:
+		rest = append(resp.AppendArray(nil, op.queued-2), rest...)
 	}
+	op.reply, _, _ = decoder.Decode(rest)
+	op.encoded = rest
 }
 
 func guardsHold(guards []string, reply resp.Value) bool {

@@ -26,6 +26,8 @@ type watchdog struct {
 	// quiet is the time since conn.heard last changed from heard.
 	heard uint64
 	quiet time.Duration
+	// hold is that of the last call. One that has any has its connection to itself.
+	hold time.Duration
 	// replaced is set once the node's new calls go to another connection.
 	replaced bool
 }
@@ -64,8 +66,8 @@ func (c *conn) endSilence() bool {
 	if heard == w.heard {
 		return false
 	}
-	if w.quiet > 0 {
-		c.node.heardAfter(w.quiet)
+	if w.quiet > w.hold {
+		c.node.heardAfter(w.quiet - w.hold)
 	}
 	w.heard, w.quiet = heard, 0
 	return true
@@ -88,7 +90,7 @@ func (c *conn) check() {
 // actOnSilence leaves the connection open until it is surely dead. The node's next
 // reply then puts it back in use, with no storm of new connections.
 func (c *conn) actOnSilence() {
-	client, quiet := c.node.client, c.watchdog.quiet
+	client, quiet := c.node.client, c.watchdog.quiet-c.watchdog.hold
 	least := routing.SilenceChecks * c.checkInterval()
 	limit := c.node.silenceLimit(least)
 	switch {
@@ -106,19 +108,19 @@ func (c *conn) actOnSilence() {
 	}
 	// With nowhere to go, waiting is what lets calls finish on a slow network or an overloaded cluster.
 	elsewhere := routes.anyUp() || c.watchdog.replaced
-	c.evictIf(c.node.unavailable(errSilent), func(call *call) bool {
-		return call.isLate(now) || elsewhere && quiet >= call.patience(least)
-	})
 	if elsewhere {
 		c.hedge()
 	}
+	c.evictIf(c.node.unavailable(errSilent), func(call *call) bool {
+		return call.isLate(now) || elsewhere && quiet >= call.patience(least)
+	})
 }
 
 // patience returns the silence after which an attempt is withdrawn. A call that has met
-// one before may be on a slow network, and waits until the connection is dead.
+// one before may be on a slow network, and waits until the connection is dead. So does one that has a hedge.
 func (c *call) patience(least time.Duration) time.Duration {
 	switch usual := max(least, routing.LongestPatience); {
-	case c.silences > 0:
+	case c.silences > 0 || c.overdue:
 		return least + routing.DeadAfter
 	case c.mayHedge:
 		return usual

@@ -13,7 +13,7 @@ type stopwatch struct {
 
 // timeCall is for a call that is about to be sent.
 func (c *conn) timeCall(call *call) {
-	if !c.stopwatch.running {
+	if !c.stopwatch.running && call.hold == 0 {
 		c.stopwatch = stopwatch{running: true, ahead: c.sent.Len(), sent: time.Since(c.node.client.born), toOwner: call.toOwner}
 	}
 }

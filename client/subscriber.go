@@ -137,7 +137,7 @@ func (n *node) subscribe(s *subscriber, opening time.Duration) error {
 	began := time.Now()
 	var err error
 	if s.socket, err = n.open(life); err == nil {
-		err = n.greet(life, s.socket, reader)
+		_, err = n.greet(life, s.socket, reader)
 	}
 	if !giveUp.Stop() {
 		return errSilent

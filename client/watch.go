@@ -54,6 +54,8 @@ type watcher struct {
 	client    *Client
 	interests []*interest
 	wake      chan struct{}
+	// isFeed is set if it is a Feed's, and so outlasts the failures of its keys.
+	isFeed bool
 
 	// The lock of the client's channels guards these.
 	news    fifo.Queue[*interest]
@@ -78,9 +80,13 @@ func (w *watcher) start(ctx context.Context, keys []string) error {
 	if err := ctx.Err(); err != nil {
 		return notApplied(keys[0], err)
 	}
-	w.client.channels.add(w.interests)
-	w.client.channels.started.Do(func() { go w.client.keepSubscribed() })
+	w.client.subscribe(w.interests...)
 	return nil
+}
+
+func (c *Client) subscribe(interests ...*interest) {
+	c.channels.add(interests)
+	c.channels.started.Do(func() { go c.keepSubscribed() })
 }
 
 func (w *watcher) stop() {
@@ -114,10 +120,8 @@ func (w *watcher) take() (change Change, ok bool, err error) {
 	defer w.client.channels.mu.Unlock()
 	for w.failure == nil && w.news.Len() > 0 {
 		in := w.news.Pop()
-		value := in.newest
-		in.newest, in.queued = Value{}, false
-		if value.Exists() || !in.absent {
-			in.absent = !value.Exists()
+		in.queued = false
+		if value, isNews := in.takeState(); isNews {
 			return Change{in.key, value}, true, nil
 		}
 	}

@@ -147,6 +147,9 @@ func (c *Courier) Exchange(ctx context.Context, call *Call) (resp.Value, error) 
 	return reply, nil
 }
 
+// Encoded returns the very bytes of the reply that Exchange has returned.
+func (call *Call) Encoded() []byte { return call.reply }
+
 // step is what a call does next, outside the lock.
 type step struct {
 	send letter

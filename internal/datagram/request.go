@@ -18,6 +18,9 @@ const (
 	noteSize        = 11
 )
 
+// InRESP3 goes before a command whose reply is to be in that version.
+const InRESP3 = "3"
+
 // Note is what a request tells a busy node of its sender. Like a hint it is advice, and a wrong one harms only that sender's user.
 type Note struct {
 	// Shed is the share of its calls to this node, in 256ths, that the client holds back at present.

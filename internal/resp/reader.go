@@ -18,6 +18,7 @@ type Reader struct {
 	buf        []byte
 	start, end int // buf[start:end] is unread
 	size       int
+	last       int // where the last reply starts
 }
 
 // NewReader returns a Reader with a buffer that suits a pipelined connection.
@@ -39,7 +40,7 @@ func (r *Reader) Read() (Value, error) {
 		if r.Buffered() > 0 {
 			v, size, err := r.decoder.Decode(r.buf[r.start:r.end])
 			if size > 0 || err != nil {
-				r.start += size
+				r.last, r.start = r.start, r.start+size
 				return v, err
 			}
 		}
@@ -48,6 +49,9 @@ func (r *Reader) Read() (Value, error) {
 		}
 	}
 }
+
+// Encoded returns the very bytes of the reply that Read has just returned. They are valid for as long.
+func (r *Reader) Encoded() []byte { return r.buf[r.last:r.start] }
 
 func (r *Reader) fill() error {
 	r.makeRoom()

@@ -12,8 +12,10 @@ import (
 type Catalog map[string]description
 
 type description struct {
-	readOnly, isParent bool
-	spans              []span
+	writes, readOnly, isStep, isParent bool
+	// tells is set if it gives out or moves what a key holds, and varies if that depends on a GET among its options.
+	tells, varies bool
+	spans         []span
 }
 
 // span gives the positions of some keys. last counts from the end if it is negative. If counter is set, the word there
@@ -31,6 +33,12 @@ type Keys struct {
 	Written int
 	// Splits is set if all its arguments are keys. In several slots, it then runs key by key.
 	Splits bool
+	// Writes and ReadOnly are the command's flags. IsStep is set if it can be part of a transaction.
+	Writes, ReadOnly, IsStep bool
+	// Tells is set if it gives out or moves what a key holds.
+	Tells bool
+	// Keyless is set if no spelling of it has keys.
+	Keyless bool
 }
 
 // ParseCatalog takes the reply to COMMAND.
@@ -42,8 +50,12 @@ func ParseCatalog(reply resp.Value) (Catalog, bool) {
 
 func (c Catalog) add(entries []resp.Value) {
 	for _, entry := range entries {
-		subcommands := elem(entry, 9).Elems
-		c[string(elem(entry, 0).Bytes)] = description{hasWord(elem(entry, 2), "readonly"), len(subcommands) > 0, spansOf(entry)}
+		flags, specs, subcommands := elem(entry, 2), elem(entry, 8), elem(entry, 9).Elems
+		c[string(elem(entry, 0).Bytes)] = description{
+			writes: hasWord(flags, "write"), readOnly: hasWord(flags, "readonly"), isStep: !hasWord(flags, "noscript"), isParent: len(subcommands) > 0,
+			tells:  slices.ContainsFunc(specs.Elems, func(spec resp.Value) bool { return hasWord(field(spec, "flags"), "access") }),
+			varies: hasWord(field(elem(specs, 0), "flags"), "variable_flags"), spans: spansOf(entry),
+		}
 		c.add(subcommands)
 	}
 }
@@ -68,18 +80,34 @@ func spansOf(entry resp.Value) (spans []span) {
 
 // Has reports whether the node has a command of that name.
 func (c Catalog) Has(name string) bool {
-	_, known := c[strings.ToLower(name)]
+	_, known := c.find(name)
 	return known
 }
 
-// KeysOf reports false for a command that the node does not have.
-func (c Catalog) KeysOf(words []string) (Keys, bool) {
-	name := strings.ToLower(words[0])
-	d, known := c[name]
-	if d.isParent && len(words) > 1 {
-		d, known = c[name+"|"+strings.ToLower(words[1])]
+// find allocates nothing for a command's name, in whatever case.
+func (c Catalog) find(name string) (description, bool) {
+	lower := append(make([]byte, 0, 64), name...)
+	for i, letter := range lower {
+		if 'A' <= letter && letter <= 'Z' {
+			lower[i] += 'a' - 'A'
+		}
 	}
-	keys := Keys{Written: -1, Splits: slices.Equal(d.spans, []span{{first: 1, last: -1, step: 1}})}
+	d, known := c[string(lower)]
+	return d, known
+}
+
+// KeysOf reports false for a command that the node does not have. The keys may share memory with the words.
+func (c Catalog) KeysOf(words []string) (Keys, bool) {
+	d, known := c.find(words[0])
+	if d.isParent && len(words) > 1 {
+		d, known = c.find(words[0] + "|" + words[1])
+	}
+	isGet := func(word string) bool { return strings.EqualFold(word, "get") }
+	keys := Keys{
+		Written: -1, Splits: len(d.spans) == 1 && d.spans[0] == span{first: 1, last: -1, step: 1},
+		Writes: d.writes, ReadOnly: d.readOnly, IsStep: d.isStep, Keyless: len(d.spans) == 0,
+		Tells: d.tells && (!d.varies || slices.ContainsFunc(words[min(3, len(words)):], isGet)),
+	}
 	for _, s := range d.spans {
 		before := len(keys.All)
 		keys.All = s.appendKeys(keys.All, words)
@@ -106,7 +134,11 @@ func (s span) appendKeys(keys, words []string) []string {
 	case s.last < 0:
 		end += len(words)
 	}
-	for at := max(s.first, 1); at < min(end, len(words)); at += max(s.step, 1) {
+	start, end := max(s.first, 1), min(end, len(words))
+	if keys == nil && s.step <= 1 && start < end {
+		return words[start:end:end]
+	}
+	for at := start; at < end; at += max(s.step, 1) {
 		keys = append(keys, words[at])
 	}
 	return keys

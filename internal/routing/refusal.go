@@ -58,7 +58,7 @@ func RefusalOf(line string) Refusal {
 		return Barred
 	case "NOTAPPLIED":
 		return Closed
-	case "ERR", "WRONGTYPE", "CROSSSLOT":
+	case "ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT":
 		return Failed
 	default:
 		return Unfamiliar

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -143,7 +144,8 @@ func (w *datagramWorker) askerOf(id datagram.Login) *loneAsker {
 
 // execute starts or answers the command of a request that is fresh.
 func (w *datagramWorker) execute(a *loneAsker, c *datagramCall, waited time.Duration) {
-	text := w.request.Command
+	text, resp3 := bytes.CutPrefix(w.request.Command, []byte(datagram.InRESP3))
+	c.resp3 = resp3
 	args, size, err := w.parser.Parse(text)
 	if err != nil || size != len(text) || len(args) == 0 || command.IsOnceExec(args) {
 		w.reply(c, datagram.NeedsTCP, nil)

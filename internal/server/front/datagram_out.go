@@ -98,7 +98,7 @@ func (w *datagramWorker) completed(c *datagramCall) {
 	case len(req.Reply) > datagram.MaxSize: // Its RESP would be no shorter, and only the length is sent.
 		w.reply(c, datagram.Answered, req.Reply)
 	default:
-		w.output = command.AppendRESP(w.output[:0], req.Reply, false)
+		w.output = command.AppendRESP(w.output[:0], req.Reply, c.resp3)
 		w.replyEncoded(c)
 	}
 }

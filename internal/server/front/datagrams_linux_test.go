@@ -158,6 +158,17 @@ func TestOnlyCommandsThatNeedNoConnectionTravelAsDatagrams(t *testing.T) {
 		SUBSCRIBE a                   -> NeedsTCP`)
 }
 
+func TestADatagramGetsRESP3OnlyIfItAsks(t *testing.T) {
+	c := startDatagramRig(t, Config{}).sender("")
+	c.r.answerWith(func(req *engine.Request) { req.Reply = op.AppendNil(req.Reply) })
+	for _, version := range []string{datagram.InRESP3, "", datagram.InRESP3, ""} {
+		packet, _ := c.ticket.AppendRequest(nil, c.r.stamp(), c.note, []byte(version+encode("GET a")), c.size)
+		if got, want := c.replyTo(c.send(packet)).Body, resp.AppendNull(nil, version != ""); !bytes.Equal(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestRightsRatesAndPasswordsApplyToEachDatagram(t *testing.T) {
 	config := withUsers(t, promo)
 	r := startDatagramRig(t, config)

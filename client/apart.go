@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// firstCount is the hold of a survey's first try, which each silence doubles.
+// Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
+const firstCount = 2 * time.Second
+
+// apart is a connection for commands that take long. On a shared one they would hold up all replies behind theirs.
+// The zero value is ready.
+type apart struct {
+	// node is a view of its own, whose silence says nothing of like.
+	node, like *node
+}
+
+func (a *apart) attempt(ctx context.Context, s *step) {
+	c := s.client
+	c.noteUse()
+	// A flush has one try, so the node must just have answered a greeting.
+	if a.node == nil || s.avoid != nil || s.effect == flushes || !a.like.usable() {
+		a.close()
+		a.like = c.pick(s.slot, s.avoid)
+		a.node = c.newNode(a.like.addr)
+	}
+	if s.isSurvey() {
+		s.hold = min(walkTime, firstCount<<min(s.silences, 10))
+	} else if s.unchanged != "" {
+		s.encode()
+	}
+	s.avoid, s.via = nil, a.like
+	if a.node.exchange(ctx, s.call); s.failure != nil || s.unchanged == "" {
+		a.close()
+	}
+}
+
+// isSurvey reports whether a command may take long, and changes nothing.
+func (s *step) isSurvey() bool {
+	return is(s.Words[0], "dbsize") || is(s.Words[0], "regrid") && len(s.Words) > 1 && is(s.Words[1], "status", "hello", "claimed")
+}
+
+func (a *apart) close() {
+	if a.node != nil {
+		a.node.retire(errIdle)
+		a.node = nil
+	}
+}

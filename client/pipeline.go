@@ -1,0 +1,315 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/lanes"
+	"github.com/regrid/regrid/internal/routing"
+)
+
+// Pipeline runs the commands of one connection of a Redis client. Each write takes effect at most once, and the commands
+// on a key in order, as clients/SPEC.md has it. It is not safe for concurrent use.
+type Pipeline struct {
+	relay *Relay
+	// anySlot picks the node for commands without keys.
+	anySlot uint16
+	// room holds the steps of the last Run.
+	room     []step
+	commands []Command
+	// partings is the catalogs' count from before the steps were described.
+	partings uint64
+	steps    []*step
+	lanes    []lanes.Lane
+	bars     []bar
+
+	salvo salvo
+	apart apart
+}
+
+// bar has the keys that a Run has failed to tell. The commands before end must not destroy what those hold.
+type bar struct {
+	unread likeness
+	end    int64
+}
+
+// NewPipeline returns one that needs Close.
+func (r *Relay) NewPipeline() *Pipeline {
+	return &Pipeline{relay: r, anySlot: rand.N[uint16](keyslot.Count)}
+}
+
+// Close closes any connection that it has of its own.
+func (p *Pipeline) Close() {
+	p.Clear()
+	p.apart.close()
+}
+
+// Clear ends the life of the last Run's replies.
+func (p *Pipeline) Clear() {
+	for _, s := range p.steps {
+		s.free()
+	}
+	clear(p.room[:len(p.steps)])
+	p.steps, p.commands = p.steps[:0], nil
+}
+
+// Run gives each command its reply, or an error once ctx ends or none has been served for the timeout. It reports whether that
+// has happened. It first clears the Pipeline.
+func (p *Pipeline) Run(ctx context.Context, commands []Command, timeout time.Duration) (lapsed bool) {
+	c := p.relay.client
+	until := time.Since(c.born) + timeout
+	p.Clear()
+	p.relay.awaitStart(ctx)
+	catalog, err := p.catalogFor(ctx, commands, until-time.Since(c.born))
+	p.start(commands, catalog)
+	p.commands = commands
+	if len(p.steps) == 0 {
+		return false
+	}
+	if err == nil {
+		if err = c.calls.enter(len(p.steps)); err == nil {
+			defer c.calls.leave(len(p.steps))
+			p.persist(ctx, until, timeout)
+		}
+	}
+	p.lanes = p.lanes[:0]
+	for _, s := range p.steps {
+		if s.open() {
+			if lapsed = true; err != nil {
+				s.trouble = err
+			}
+			s.giveUp(s.lastTrouble())
+		}
+		if s.lane.Number != 0 && !s.doubt && !s.keywise { // Only now, since a later step's id may name this one's.
+			p.lanes = append(p.lanes, s.lane)
+		}
+	}
+	c.ids.give(p.lanes...)
+	return lapsed
+}
+
+func (s *step) lastTrouble() error {
+	if s.trouble == nil { // It was between two steps of a wait.
+		return errLate
+	}
+	return s.trouble
+}
+
+// catalogFor returns nil if no command needs one.
+func (p *Pipeline) catalogFor(ctx context.Context, commands []Command, timeout time.Duration) (routing.Catalog, error) {
+	p.partings = p.relay.Partings()
+	anyName := func(matches func(name string) bool) bool {
+		for i := range commands {
+			c := &commands[i]
+			if c.Reply == nil && (c.Steps == nil && matches(c.inner()[0]) || slices.ContainsFunc(c.Steps, func(words []string) bool { return matches(words[0]) })) {
+				return true
+			}
+		}
+		return false
+	}
+	if !anyName(func(name string) bool { return !isPlain(name) }) {
+		return nil, nil
+	}
+	return p.relay.client.catalogFor(ctx, timeout, func(catalog routing.Catalog) bool {
+		known := ""
+		return anyName(func(name string) bool {
+			lacks := name != known && !catalog.Has(name)
+			known = name
+			return lacks
+		})
+	})
+}
+
+func (p *Pipeline) start(commands []Command, catalog routing.Catalog) {
+	if len(p.room) < len(commands) {
+		p.room = make([]step, max(len(commands), 2*len(p.room)))
+	}
+	if len(commands) > 0 {
+		p.bars = slices.DeleteFunc(p.bars, func(b bar) bool { return b.end <= commands[0].At })
+	}
+	for i := range commands {
+		if commands[i].Reply != nil {
+			continue
+		}
+		s := &p.room[len(p.steps)]
+		s.start(p.relay.client, &commands[i], catalog, p.anySlot)
+		p.steps = append(p.steps, s)
+		for _, b := range p.bars {
+			if s.open() && s.At < b.end && b.unread.differs(s) {
+				if s.giveUp(errBehindUnread); s.unread() {
+					b.unread.add(s)
+				}
+			}
+		}
+	}
+}
+
+// Unread reports whether the last Run has given up a command that was to tell what its keys hold. The caller must then call Bar.
+func (p *Pipeline) Unread() bool { return slices.ContainsFunc(p.steps, (*step).failedByItself) }
+
+// Bar refuses the writes of those keys whose At is below end: the ones that were sent before their sender could know of the failure.
+func (p *Pipeline) Bar(end int64) {
+	if len(p.bars) == 0 || p.bars[len(p.bars)-1].end < end {
+		p.bars = append(p.bars, bar{likeness{}, end})
+	}
+	for _, s := range p.steps {
+		if s.unread() {
+			p.bars[len(p.bars)-1].unread.add(s)
+		}
+	}
+}
+
+// persist sends round after round, until all steps are settled or the time is up.
+func (p *Pipeline) persist(ctx context.Context, until, timeout time.Duration) {
+	c := p.relay.client
+	// Chaining ends with the first chain that breaks, as each further one might.
+	chaining, served, failures := true, 0, 0
+	alike := areAlike(p.steps) && !slices.ContainsFunc(p.steps, func(s *step) bool { return !s.open() })
+	if !alike {
+		offerSaving(p.steps)
+	}
+	for first := true; ctx.Err() == nil && time.Since(c.born) < until; first = false {
+		if !first && p.partings != p.relay.Partings() {
+			p.redescribe(ctx, until)
+		}
+		sent := p.steps
+		if !first || !alike {
+			sent = p.choose(chaining)
+		}
+		if len(sent) == 0 {
+			return
+		}
+		passes := sent[0].lane.Passes
+		troubled := p.round(ctx, sent, until)
+		chaining = chaining && !slices.ContainsFunc(troubled, func(s *step) bool { return s.follows != nil && !s.doubt })
+		before := served
+		if served = countServed(p.steps); served < len(p.steps) {
+			keepOrder(p.steps)
+			served = countServed(p.steps)
+		}
+		c.budget.EarnFor(max(served-before, 0))
+		if !slices.ContainsFunc(p.steps, (*step).open) {
+			return
+		}
+		if served > before || sent[0].trouble == nil {
+			until, failures = time.Since(c.born)+timeout, 0
+		}
+		if len(troubled) > 0 {
+			s := troubled[0]
+			atOnce := failures == 0 && !errors.Is(s.trouble, ErrOverloaded) || s == sent[0] && passes < s.lane.Passes && passes < lanes.MaxPasses
+			if allowed, _ := s.awaitTurn(ctx, atOnce, until); !allowed {
+				return
+			}
+			failures++
+		}
+	}
+}
+
+// redescribe follows the end of a connection. The next node may be of a newer release, which knows of more keys in a command. The first never changes.
+func (p *Pipeline) redescribe(ctx context.Context, until time.Duration) {
+	catalog, _ := p.catalogFor(ctx, p.commands, until-time.Since(p.relay.client.born)) // without one, no node will serve the steps either
+	for _, s := range p.steps {
+		if keys := s.describe(catalog).All; len(s.All) > 0 && len(keys) > len(s.All) {
+			s.All = keys
+		}
+	}
+}
+
+func countServed(steps []*step) (count int) {
+	for _, s := range steps {
+		if s.Served {
+			count++
+		}
+	}
+	return count
+}
+
+// choose returns the steps of the next round. Only nodes that have said so know chained ids.
+func (p *Pipeline) choose(chaining bool) []*step {
+	sent := plan(due(p.steps, chaining))
+	if chaining && !p.salvo.knowsChains(p.relay.client, sent) {
+		return plan(due(p.steps, false))
+	}
+	return sent
+}
+
+// round makes one attempt of each step, and returns those that need another after trouble.
+func (p *Pipeline) round(ctx context.Context, sent []*step, until time.Duration) (troubled []*step) {
+	for _, s := range sent {
+		s.retryUntil, s.deadline = until, until
+	}
+	p.identify(sent)
+	ready := sent
+	if slices.ContainsFunc(sent, (*step).mustPlaceID) {
+		ready = slices.DeleteFunc(slices.Clone(sent), func(s *step) bool { return !s.place(ctx) })
+	}
+	switch {
+	case len(ready) == 0:
+	case ready[0].hold > 0:
+		p.apart.attempt(ctx, ready[0])
+	case len(ready) == 1:
+		ready[0].alone = true
+		ready[0].via = ready[0].attempt(ctx)
+	default:
+		p.salvo.attempt(ctx, p.relay.client, ready)
+	}
+	p.salvo.forget()
+	for _, s := range ready {
+		s.judge(ctx)
+	}
+	for _, s := range sent {
+		if s.open() && s.trouble != nil {
+			troubled = append(troubled, s)
+		}
+	}
+	return troubled
+}
+
+func (s *step) mustPlaceID() bool { return !s.placed && s.mayMove() }
+
+// place reports false if it is not yet known where the step's id may lie.
+func (s *step) place(ctx context.Context) bool {
+	if !s.mustPlaceID() {
+		return true
+	}
+	if err := s.placeID(ctx); err != nil {
+		s.trouble = err
+		return false
+	}
+	s.placed = true
+	return true
+}
+
+// identify gives a new id to each step whose last one has been refused, since that would age until a fence refused it too.
+func (p *Pipeline) identify(sent []*step) {
+	ids, latest, chained := &p.relay.client.ids, int64(0), false
+	needsID := func(s *step) bool { return s.ownID && !s.doubt }
+	now := ids.lock()
+	for _, s := range sent {
+		switch {
+		case !needsID(s):
+			continue
+		case s.lane.Number == 0:
+			s.lane = ids.pool.Take(now)
+		case !s.dated:
+			s.lane = ids.pool.Next(s.lane, now)
+		}
+		latest, chained = max(latest, s.lane.Time), chained || s.follows != nil
+	}
+	ids.mu.Unlock()
+	for _, s := range sent {
+		if s.chain = ""; !needsID(s) {
+			continue
+		}
+		if chained { // A chained id names another of the same date.
+			s.lane.Time = latest
+		}
+		if s.useID(s.lane); s.follows != nil {
+			s.chain = s.follows.link()
+		}
+	}
+}

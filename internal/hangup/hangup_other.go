@@ -1,0 +1,5 @@
+//go:build !linux
+
+package hangup
+
+func isSeen(uintptr) bool { return false }
