@@ -61,7 +61,7 @@ func (g *grid) dialForClient(ctx context.Context, network, addr string) (net.Con
 	case from.grid != g: // A copy of the options has been through New again.
 		return g.dial(ctx, network, addr)
 	}
-	return g.dialConn(ctx, addr)
+	return g.dialConn(originOf(ctx), addr)
 }
 
 // dial opens a real socket.

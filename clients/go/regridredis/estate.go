@@ -1,10 +1,13 @@
 package regridredis
 
 import (
-	"cmp"
-	"runtime"
-	"strings"
+	"bytes"
+	"maps"
+	"slices"
 	"sync"
+	"time"
+
+	"github.com/regrid/regrid/internal/resp"
 )
 
 // go-redis replaces a PubSub's connection without a word, as after a Receive that outlasts its context. The new one must
@@ -12,121 +15,138 @@ import (
 // one pattern share what they leave. One may then hear of the deletion of a key that only another had.
 
 const (
-	// maxEstate counts patterns and keys. A PubSub that is closed while it has no connection never comes for its own.
+	// maxEstate counts patterns and keys. A PubSub that is closed after a timeout never comes for its own.
 	maxEstate = 1 << 18
-	forgotten = "ERR deletions may have been missed: drop the keys of this prefix, which is listed anew"
+	// claimTime is for how long a bequest stays after a claim, which may have been a new follower's. go-redis subscribes again at once.
+	claimTime = time.Second
 )
+
+// legacy is the versions of the keys that a follower may believe to exist.
+type legacy struct {
+	versions map[string]uint64
+	// partial is set if some have been forgotten.
+	partial bool
+}
 
 // estate is what dropped connections have left to those that replace them. The zero value is ready.
 type estate struct {
-	mu         sync.Mutex
-	byPattern  map[string]*bequest
-	size       int
+	mu        sync.Mutex
+	byPattern map[string][]*bequest
+	size      int
+	// overflowed is set once even the patterns have been forgotten.
 	overflowed bool
 }
 
 type bequest struct {
-	stamps map[string]uint64
-	heirs  int
+	legacy
+	claimedAt time.Time
 }
 
-// leave takes the keys that a follower may believe to exist.
-func (e *estate) leave(pattern string, stamps map[string]uint64) {
+func (e *estate) leave(pattern string, left legacy) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if full := e.size+len(stamps) >= maxEstate; full || e.byPattern == nil {
-		e.byPattern, e.size, e.overflowed = map[string]*bequest{}, 0, full
+	if e.byPattern == nil {
+		e.byPattern = map[string][]*bequest{}
 	}
-	b := e.byPattern[pattern]
-	if b == nil {
-		b = &bequest{stamps: map[string]uint64{}}
-		e.byPattern[pattern] = b
-		e.size++
-	}
-	b.heirs++
-	e.size -= len(b.stamps)
-	for key, stamp := range stamps {
-		b.stamps[key] = max(b.stamps[key], stamp)
-	}
-	e.size += len(b.stamps)
-}
-
-// inherit returns a mirror that tells each key again, and whether that surely lacks none.
-func (e *estate) inherit(pattern string) (_ *mirror, whole bool) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	m, b := newMirror(), e.byPattern[pattern]
-	if b != nil {
-		for key, stamp := range b.stamps {
-			m.told[key] = keyState{stamp: stamp}
-		}
-		if b.heirs--; b.heirs == 0 {
-			delete(e.byPattern, pattern)
-			e.size -= 1 + len(b.stamps)
-		}
-	}
-	return m, b != nil && !e.overflowed // A PubSub whose PSUBSCRIBE reached no connection may have taken it.
-}
-
-func (c *conn) notePatterns(sent command) {
-	switch sent.lower(0) {
-	case "psubscribe":
-		for _, pattern := range sent[1:] {
-			c.patterns[pattern] = true
-		}
-	case "punsubscribe":
-		if len(sent) == 1 {
-			clear(c.patterns)
-		}
-		for _, pattern := range sent[1:] {
-			delete(c.patterns, pattern)
-		}
+	e.byPattern[pattern] = append(e.byPattern[pattern], &bequest{legacy: left})
+	if e.size += 1 + len(left.versions); e.size > maxEstate {
+		e.shrink()
 	}
 }
 
-// bequeath leaves something for every pattern, or the next connection would take what another follower has left.
-func (c *conn) bequeath() {
-	for c.inbox.peek() != nil {
-		if sent := c.inbox.take(); sent.lower(0) != "psubscribe" || !c.resumes.Swap(false) { // or else the last bequest still stands
-			c.notePatterns(sent)
+func (e *estate) shrink() {
+	for pattern := range e.byPattern {
+		e.expire(pattern)
+	}
+	for _, bequests := range e.byPattern {
+		for _, b := range bequests {
+			if e.size > maxEstate/2 && len(b.versions) > 0 {
+				e.size, b.legacy = e.size-len(b.versions), legacy{partial: true}
+			}
 		}
 	}
-	for pattern := range c.patterns {
-		c.session.nodes.estate.leave(pattern, cmp.Or(c.subscriber.mirrors[pattern], newMirror()).believed())
+	if e.size > maxEstate/2 {
+		e.byPattern, e.size, e.overflowed = nil, 0, true
 	}
 }
 
-// resume comes before the PSUBSCRIBE with which go-redis restores a PubSub. It returns what the caller must hear first.
-func (s *subscriber) resume(e *estate, patterns []string) string {
-	var warnings strings.Builder
-	for _, pattern := range patterns {
-		var whole bool
-		if s.mirrors[pattern], whole = e.inherit(pattern); !whole {
-			warnings.WriteString(errorReply(forgotten) + s.inProtocol(unreadable(channel{"p", pattern}).push))
+func (e *estate) expire(pattern string) {
+	left := slices.DeleteFunc(e.byPattern[pattern], func(b *bequest) bool {
+		over := !b.claimedAt.IsZero() && time.Since(b.claimedAt) > claimTime
+		if over {
+			e.size -= 1 + len(b.versions)
 		}
-	}
-	return warnings.String()
-}
-
-// withinPubSub reports whether that method of a PubSub has led here. go-redis has no hook for them.
-func withinPubSub(method string) bool {
-	return calledBy(func(name string) bool { return strings.HasSuffix(name, ".(*PubSub)."+method) })
-}
-
-// withinChannel reports whether this is the goroutine of a PubSub's Channel.
-func withinChannel() bool {
-	return calledBy(func(name string) bool {
-		return strings.Contains(name, "go-redis/") && strings.Contains(name, "(*channel).init")
+		return over
 	})
+	if delete(e.byPattern, pattern); len(left) > 0 {
+		e.byPattern[pattern] = left
+	}
 }
 
-func calledBy(matches func(function string) bool) bool {
-	var callers [32]uintptr
-	frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])])
-	for {
-		frame, more := frames.Next()
-		if found := matches(frame.Function); found || !more {
-			return found
+// claim returns all that has been left for a pattern, and counts as the heir of the oldest bequest.
+func (e *estate) claim(pattern string) legacy {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.expire(pattern)
+	all, claimed := legacy{map[string]uint64{}, e.overflowed}, false
+	for _, b := range e.byPattern[pattern] {
+		for key, version := range b.versions {
+			all.versions[key] = max(all.versions[key], version)
 		}
+		if all.partial = all.partial || b.partial; !claimed && b.claimedAt.IsZero() {
+			b.claimedAt, claimed = time.Now(), true
+		}
+	}
+	return all
+}
+
+// heir is one connection's dealings with an estate.
+type heir struct {
+	estate *estate
+
+	mu sync.Mutex
+	// start has what has been written of the first PSUBSCRIBE, which is the one that restores a PubSub.
+	start []byte
+	// claimed is nil until that is whole, and then has what the session has yet to take.
+	claimed map[string]legacy
+}
+
+// claim sees all that go-redis writes. It cannot wait for the session, which does nothing until the next Receive.
+func (h *heir) claim(p []byte) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if _, words, _ := bytes.Cut(p, []byte("\r\n")); h.claimed != nil || h.start == nil && !bytes.HasPrefix(words, []byte("$10\r\npsubscribe\r\n")) {
+		return
+	}
+	h.start = append(h.start, p...)
+	words, size, err := new(resp.Parser).Parse(h.start)
+	if err == nil && size > len(h.start) {
+		return
+	}
+	h.claimed, h.start = map[string]legacy{}, nil
+	for _, pattern := range words[min(1, len(words)):] {
+		h.claimed[string(pattern)] = h.estate.claim(string(pattern))
+	}
+}
+
+func (h *heir) handOver(pattern string) (versions map[string]uint64, whole bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	claimed := h.claimed[pattern]
+	delete(h.claimed, pattern)
+	return claimed.versions, !claimed.partial
+}
+
+// bequeath leaves something for every pattern, or the next connection would count as the heir of another follower's.
+func (h *heir) bequeath(followed map[string]map[string]uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	all := map[string]legacy{}
+	for pattern, versions := range followed {
+		all[pattern] = legacy{versions: versions}
+	}
+	maps.Copy(all, h.claimed)
+	for pattern, left := range all {
+		h.estate.leave(pattern, left)
 	}
 }

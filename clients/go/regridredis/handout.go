@@ -4,6 +4,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/resp"
 )
 
 const (
@@ -13,96 +16,70 @@ const (
 	channelSlack = time.Second
 )
 
-// handout is the one reply that a subscriber is being given. If Channel asks for the next only after
-// channelPatience, it may have dropped a key's last state. So it gets that again, unless a newer one comes first.
-// Repeats take turns with news, since with a longer timeout nothing was dropped.
+// handout remembers the last reply that a subscriber was given. One that asks for the next only after
+// channelPatience may be a Channel that has dropped a key's last state. So it gets that again, unless a newer one comes first.
+// Repeats take turns with news, since any other reader has dropped nothing. The zero value is ready.
 type handout struct {
-	reply    string
-	isRepeat bool
-	given    int
+	last     string
 	givenAt  time.Time
-	// doubted has at most one message for each topic, and grows by at most one a minute.
-	doubted []doubtedMessage
+	isRepeat bool
+	// doubted has at most one message for each key of each topic, and grows by at most one a minute.
+	doubted []message
 }
 
-// topic is a subscription and, for a pattern, one of its keys.
-type topic struct {
-	channel
-	member string
+type message struct {
+	topic      client.Topic
+	key, reply string
+	// warns is set if it is Unreadable. waits says that its topic's last message is, which a repeat would seem to take back.
+	warns, waits bool
 }
 
-type doubtedMessage struct {
-	topic
-	reply string
-	// waits says that the subscription's last message is Unreadable, which a repeat would seem to take back.
-	waits bool
-}
-
-func warns(reply string) bool {
-	words := wordsOf(reply)
-	return words[len(words)-1] == Unreadable
-}
-
-func topicOf(reply string) (_ topic, isMessage bool) {
-	_, rest, _ := strings.Cut(reply, "\r\n")
-	for _, family := range families {
-		if strings.Contains(">*", reply[:1]) && strings.HasPrefix(rest, bulk(family+"message")) {
-			words := wordsOf(reply)
-			return topic{channel{family, words[1]}, words[len(words)-2]}, true
-		}
+func parseMessage(reply string) (_ message, isMessage bool) {
+	value, _, _ := new(resp.Decoder).Decode([]byte(reply)) // the session has made it
+	words := value.Elems
+	if len(words) < 3 {
+		return message{}, false
 	}
-	return topic{}, false
+	family, isMessage := strings.CutSuffix(string(words[0].Bytes), "message")
+	return message{
+		topic: client.Topic{Family: family, Name: string(words[1].Bytes)}, key: string(words[len(words)-2].Bytes),
+		reply: reply, warns: string(words[len(words)-1].Bytes) == Unreadable,
+	}, isMessage
 }
 
-func (h *handout) start(reply string) {
-	h.reply, h.isRepeat = reply, false
-	if len(h.doubted) == 0 {
+// gave notes that the subscriber has read a whole reply.
+func (h *handout) gave(reply string, now time.Time) {
+	if h.last, h.givenAt = reply, now; h.isRepeat || len(h.doubted) == 0 {
 		return
 	}
-	newer, _ := topicOf(reply)
-	h.doubted = slices.DeleteFunc(h.doubted, func(m doubtedMessage) bool { return m.topic == newer })
+	newer, _ := parseMessage(reply)
+	h.doubted = slices.DeleteFunc(h.doubted, func(m message) bool { return m.topic == newer.topic && m.key == newer.key })
 	for i, m := range h.doubted {
-		if m.channel == newer.channel {
-			h.doubted[i].waits = warns(reply)
+		if m.topic == newer.topic {
+			h.doubted[i].waits = newer.warns
 		}
 	}
 }
 
-// startRepeat reports whether one has its turn.
-func (h *handout) startRepeat(subscribed map[string]map[string]bool) bool {
-	h.doubted = slices.DeleteFunc(h.doubted, func(m doubtedMessage) bool { return !subscribed[m.family][m.key] })
-	next := slices.IndexFunc(h.doubted, func(m doubtedMessage) bool { return !m.waits })
-	if h.isRepeat = !h.isRepeat && next >= 0; h.isRepeat {
-		h.reply = h.doubted[next].reply
-		h.doubted = slices.Delete(h.doubted, next, next+1)
-	}
-	return h.isRepeat
-}
-
-func (h *handout) remains() bool {
-	if h.reply != "" && h.given == len(h.reply) {
-		last, waited := h.reply, time.Since(h.givenAt)
-		h.reply, h.given = "", 0
-		if waited >= channelPatience && (!h.isRepeat || waited < channelPatience+channelSlack) && withinChannel() {
-			h.doubt(last)
+// next is for a subscriber that asks for more. It returns a message whose turn it is to be repeated, or "".
+func (h *handout) next(now time.Time, subscribed func(client.Topic) bool) string {
+	last, waited := h.last, now.Sub(h.givenAt)
+	if h.last = ""; waited >= channelPatience && (!h.isRepeat || waited < channelPatience+channelSlack) {
+		switch m, isMessage := parseMessage(last); {
+		case !isMessage:
+		case m.warns: // It is about all that came before it, so nothing may pass it.
+			h.isRepeat = true
+			return last
+		default:
+			h.doubted = append(h.doubted, m)
 		}
 	}
-	return h.reply != ""
-}
-
-// doubt repeats an Unreadable at once. It is about all that came before it, so nothing may pass it.
-func (h *handout) doubt(reply string) {
-	switch t, isMessage := topicOf(reply); {
-	case !isMessage:
-	case warns(reply):
-		h.reply, h.isRepeat = reply, true
-	default:
-		h.doubted = append(h.doubted, doubtedMessage{topic: t, reply: reply})
+	h.doubted = slices.DeleteFunc(h.doubted, func(m message) bool { return !subscribed(m.topic) })
+	next := slices.IndexFunc(h.doubted, func(m message) bool { return !m.waits })
+	if h.isRepeat = !h.isRepeat && next >= 0; !h.isRepeat {
+		return ""
 	}
-}
-
-func (h *handout) read(p []byte) int {
-	n := copy(p, h.reply[h.given:])
-	h.given, h.givenAt = h.given+n, time.Now()
-	return n
+	repeat := h.doubted[next].reply
+	h.doubted = slices.Delete(h.doubted, next, next+1)
+	return repeat
 }

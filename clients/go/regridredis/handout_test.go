@@ -3,11 +3,17 @@ package regridredis
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/resp"
 )
 
 func TestARepeatSaysNothingThatNewerMessagesHaveOutdated(t *testing.T) {
-	a, b := patternPush("p*", "pa", "1 x"), patternPush("p*", "pb", "2 y")
-	warning, other := unreadable(channel{"p", "p*"}).push, patternPush("q*", "qa", "3 z")
+	push := func(pattern, key, payload string) string {
+		return string(resp.AppendCommand(nil, "pmessage", pattern, key, payload))
+	}
+	a, b, warning, other := push("p*", "pa", "1 x"), push("p*", "pb", "2 y"), push("p*", "p*", Unreadable), push("q*", "qa", "3 z")
 	for name, c := range map[string]struct {
 		dropped     string
 		newer, want []string
@@ -16,17 +22,18 @@ func TestARepeatSaysNothingThatNewerMessagesHaveOutdated(t *testing.T) {
 		"a state waits while it is not known": {a, []string{warning, other}, []string{warning, other}},
 		"and comes once the prefix is served": {a, []string{warning, b}, []string{warning, b, a}},
 	} {
-		var h handout
+		now, newer := time.Now(), c.newer
+		h := handout{last: c.dropped, givenAt: now.Add(-channelPatience), isRepeat: true} // so news has the first turn
 		var given []string
-		if h.doubt(c.dropped); h.remains() {
-			given = append(given, h.reply)
-		}
-		for _, reply := range c.newer {
-			h.start(reply)
+		for {
+			reply := h.next(now, func(client.Topic) bool { return true })
+			if reply == "" && len(newer) == 0 {
+				break
+			} else if reply == "" {
+				reply, newer = newer[0], newer[1:]
+			}
+			h.gave(reply, now)
 			given = append(given, reply)
-		}
-		if h.startRepeat(map[string]map[string]bool{"p": {"p*": true, "q*": true}}) {
-			given = append(given, h.reply)
 		}
 		if !slices.Equal(given, c.want) {
 			t.Errorf("%s: gave %q, want %q", name, given, c.want)

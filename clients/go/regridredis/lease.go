@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/regrid/regrid/internal/moment"
 )
 
 // ErrLeaseLost means that a lease ended before the work that it guarded.
@@ -15,7 +17,7 @@ const glance = 250 * time.Millisecond
 
 // Acquire returns nil, and no error, if the lease is held. It is the caller's to renew and release.
 func (r Registers) Acquire(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
-	asked := thisMoment()
+	asked := moment.Now()
 	result, err := r.write(ctx, "LEASE.ACQUIRE", key, holder, millis(ttl))
 	if !result.Applied {
 		return nil, err
@@ -84,7 +86,7 @@ type Lease struct {
 
 	mu sync.Mutex
 	// The cluster keeps it for ttl from when that was asked for.
-	asked moment
+	asked moment.Moment
 	ttl   time.Duration
 	ended bool
 }
@@ -96,12 +98,12 @@ func (l *Lease) Remaining() time.Duration {
 	if l.ended {
 		return 0
 	}
-	return max(l.ttl-l.asked.age(), 0)
+	return max(l.ttl-l.asked.Age(), 0)
 }
 
 // Renew reports false if the lease is lost.
 func (l *Lease) Renew(ctx context.Context, ttl time.Duration) (bool, error) {
-	asked := thisMoment()
+	asked := moment.Now()
 	result, err := l.registers.write(ctx, "LEASE.RENEW", l.key, l.Token, millis(ttl))
 	if err != nil {
 		return false, err
@@ -109,7 +111,7 @@ func (l *Lease) Renew(ctx context.Context, ttl time.Duration) (bool, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ended = l.ended || !result.Applied
-	if ttl-asked.age() > l.ttl-l.asked.age() {
+	if ttl-asked.Age() > l.ttl-l.asked.Age() {
 		l.asked, l.ttl = asked, ttl
 	}
 	return result.Applied, nil

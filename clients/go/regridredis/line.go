@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/regrid/regrid/internal/moment"
 )
 
 const (
@@ -127,7 +129,7 @@ func (w *waiter) ask(ctx context.Context) error {
 }
 
 func (w *waiter) request(ctx context.Context, options ...any) error {
-	asked := thisMoment()
+	asked := moment.Now()
 	reply, err := w.do(ctx, append([]any{"LEASE.ACQUIRE", w.key, w.holder, millis(w.ttl)}, options...))
 	w.askID, _ = UnknownID(err)
 	w.note(reply, asked)
@@ -135,7 +137,7 @@ func (w *waiter) request(ctx context.Context, options ...any) error {
 }
 
 // note takes in the reply to a request, if there is one.
-func (w *waiter) note(reply []any, asked moment) {
+func (w *waiter) note(reply []any, asked moment.Moment) {
 	if len(reply) == 5 {
 		pause, _ := reply[4].(int64)
 		w.ticket, _ = reply[3].(string)
@@ -173,7 +175,7 @@ func (w *waiter) giveBack(ctx context.Context) (err error) {
 			return err
 		}
 		answer, _ := reply.([]any)
-		w.note(answer, thisMoment())
+		w.note(answer, moment.Now())
 		w.askID = ""
 	}
 	if w.lease != nil {

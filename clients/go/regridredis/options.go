@@ -15,7 +15,15 @@ import (
 	"strings"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/regrid/regrid/internal/session"
 )
+
+// Unreadable is the payload of a message which says that its key's state is not known: no node
+// has served it for the ReadTimeout, or its subscription was refused. It follows the error,
+// which go-redis's Channel drops. Once the key is served again, its state comes.
+// For a prefix, one such message has the pattern as its channel.
+const Unreadable = session.Unreadable
 
 // Options are those of a plain, cluster or universal client.
 type Options interface {
@@ -28,6 +36,8 @@ type Settings struct {
 	Nodes []string
 	// NoDiscovery keeps to the addresses that the client is given.
 	NoDiscovery bool
+	// NoDatagrams sends every command over TCP, as does a Dialer of the program's own.
+	NoDatagrams bool
 }
 
 // New makes a client with one of go-redis's constructors. The nodes are those of Settings.
@@ -84,14 +94,17 @@ func divert(options any, settings Settings) (g *grid) {
 
 func newGrid(o *redis.Options, settings Settings, own []string, cluster bool) *grid {
 	g := &grid{
-		settings: settings, own: slices.Clone(own), cluster: cluster, ownDialer: o.Dialer, provider: providerOf(o), timeout: defaultTimeout,
-		nodes: map[string]*nodes{}, entries: map[string]string{},
+		settings: settings, own: slices.Clone(own), cluster: cluster, ownDialer: o.Dialer, provider: providerOf(o), timeout: session.DefaultTimeout,
+		hubs: map[string]*hub{}, mapped: map[string][]string{}, entries: map[string]string{},
 	}
 	if o.ReadTimeout > 0 {
 		g.timeout = o.ReadTimeout
 	}
 	return g
 }
+
+// provider gives the present credentials.
+type provider = func(context.Context) (username, password string, err error)
 
 // providerOf chooses as go-redis does. A streaming provider sends its own AUTH.
 func providerOf(o *redis.Options) provider {

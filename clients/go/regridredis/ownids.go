@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/regrid/regrid/client"
 )
 
 // ownIDs is a hook that leaves a write under the caller's own id in doubt when go-redis fails by itself,
@@ -45,7 +47,7 @@ type doubtError struct {
 }
 
 func (e doubtError) Error() string {
-	return fmt.Sprintf("%s (this try got %v)", unknown(e.id), e.cause)
+	return fmt.Sprintf("%s (this try got %v)", client.UnknownReply(e.id), e.cause)
 }
 func (e doubtError) Unwrap() error { return e.cause }
 func (doubtError) RedisError()     {}
@@ -68,5 +70,5 @@ func doubtOf(cmd redis.Cmder, err error) error {
 func isAnswer(err error) bool {
 	_, isReply := errors.AsType[redis.Error](err)
 	text := err.Error()
-	return isReply && !hasCode(text, refused...) && !hasCode(text, "NOAUTH", "WRONGPASS", "NOPERM")
+	return isReply && !hasCode(text, "TRYAGAIN", "CLUSTERDOWN", "NOAUTH", "WRONGPASS", "NOPERM")
 }

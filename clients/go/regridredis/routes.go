@@ -3,44 +3,16 @@ package regridredis
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"slices"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/regrid/regrid/internal/keyslot"
 )
 
-// A cluster client is shown one node, with every slot. It then has no choice of connection by which to
-// reorder a key's commands, to part a WATCH from its EXEC, or to report on only a part of a pipeline.
-
-const lastSlot = 16383
-
-// routes answers CLUSTER SLOTS or SHARDS, as soon as the node to show is known.
-func (s *session) routes(c command) *call {
-	render := func() string {
-		host, port, _ := net.SplitHostPort(s.entry()) // it has been dialled
-		id := bulk(fmt.Sprintf("%040d", 0))
-		if c.lower(1) == "slots" {
-			return fmt.Sprintf("*1\r\n*3\r\n:0\r\n:%d\r\n*3\r\n%s:%s\r\n%s", lastSlot, bulk(host), port, id)
-		}
-		node := "*12\r\n" + bulk("id") + id + bulk("endpoint") + bulk(host) + bulk("ip") + bulk(host) + bulk("port") + ":" + port + "\r\n" +
-			bulk("role") + bulk("master") + bulk("health") + bulk("online")
-		return fmt.Sprintf("*1\r\n*4\r\n%s*2\r\n:0\r\n:%d\r\n%s*1\r\n%s", bulk("slots"), lastSlot, bulk("nodes"), node)
-	}
-	asked := s.nodes.catalog.newCall(command{"CLUSTER", "ID"})
-	if s.nodes.identity() != "" {
-		asked.reply = render()
-	}
-	asked.finish = func(reply string) string {
-		if s.entry() == "" {
-			return reply
-		}
-		return render()
-	}
-	return asked
-}
+// A cluster client is shown one node, with every slot. This file sees to what go-redis would do behind that.
 
 // keptWhole has a cluster client route commands on several keys by their first. It would split them by slot,
 // an MSET too, and give one part's error for all.
@@ -71,10 +43,7 @@ func (g *grid) oneNode(own func(context.Context) ([]redis.ClusterSlot, error)) f
 			return nil, err
 		}
 		entry := g.entry("", addrs[rand.IntN(len(addrs))])
-		known := g.at(entry)
-		for _, addr := range slices.Concat(addrs, g.settings.Nodes) {
-			known.addSeed(addr)
-		}
-		return []redis.ClusterSlot{{End: lastSlot, Nodes: []redis.ClusterNode{{Addr: entry}}}}, nil
+		g.addAddrs(entry, slices.Concat(addrs, g.settings.Nodes))
+		return []redis.ClusterSlot{{End: keyslot.Count - 1, Nodes: []redis.ClusterNode{{Addr: entry}}}}, nil
 	}
 }

@@ -11,10 +11,17 @@ require (
 require github.com/bsm/redislock v0.10.0
 
 require (
+	github.com/regrid/regrid v0.0.0 // indirect
+	golang.org/x/crypto v0.60.0 // indirect
+)
+
+require (
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect
 	github.com/regrid/regrid/clients/go/regridredis v0.0.0
 	go.uber.org/atomic v1.12.0 // indirect
-	golang.org/x/sys v0.50.0 // indirect
+	golang.org/x/sys v0.51.0 // indirect
 )
 
 replace github.com/regrid/regrid/clients/go/regridredis => ../../../clients/go/regridredis
+
+replace github.com/regrid/regrid => ../../..

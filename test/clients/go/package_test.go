@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -161,8 +162,26 @@ func TestEachFaultOnItsOwn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer r.cause(t, "mend")
-			test(t, r, connect(t, redis.Options{Addr: r.proxy}), rand.Text())
+			throughProxy := func(ctx context.Context, network, addr string) (net.Conn, error) {
+				return new(net.Dialer).DialContext(ctx, network, strings.Replace(addr, r.addrs[0], r.proxy, 1))
+			}
+			c := connect(t, redis.Options{Addr: r.addrs[0], Dialer: throughProxy})
+			test(t, r, c, keyOwnedBy(t, c, r.addrs[0]))
 		})
+	}
+}
+
+// keyOwnedBy draws keys until that node has the slot of one.
+func keyOwnedBy(t *testing.T, c *redis.Client, addr string) string {
+	routes, err := c.Do(t.Context(), "CLUSTER", "ROUTES").Slice()
+	must(t, err)
+	for {
+		key := rand.Text()
+		slot, runs := c.ClusterKeySlot(t.Context(), key).Val(), routes[1].([]any)
+		run := runs[slices.IndexFunc(runs, func(run any) bool { return run.([]any)[0].(int64) >= slot })].([]any)
+		if routes[0].([]any)[run[1].(int64)].([]any)[0] == addr || t.Context().Err() != nil {
+			return key
+		}
 	}
 }
 
@@ -179,7 +198,9 @@ func lostReplies(t *testing.T, r *rig, c *redis.Client, key string) {
 }
 
 func lostScript(t *testing.T, r *rig, c *redis.Client, key string) {
-	sha := connect(t, redis.Options{Addr: r.addrs[0]}).ScriptLoad(t.Context(), countSource+" -- "+key).Val()
+	stock := redis.NewClient(&redis.Options{Addr: r.addrs[0]})
+	defer stock.Close()
+	sha := stock.ScriptLoad(t.Context(), countSource+" -- "+key).Val()
 	r.cause(t, "deafen")
 	expect(t, c.EvalSha(t.Context(), sha, []string{key}), "1")
 }
@@ -230,7 +251,7 @@ func registersAndLeases(t *testing.T, r *rig, c *redis.Client, key string) {
 	r.cause(t, "deafen")
 	lease, err := registers.Acquire(ctx, key, "me", time.Minute)
 	must(t, err)
-	if lease.Remaining() == 0 || lease.Remaining() > time.Minute-400*time.Millisecond {
+	if lease.Remaining() == 0 || lease.Remaining() > time.Minute-20*time.Millisecond { // A node is given longer than that.
 		t.Errorf("%v remains, but the stopwatch should count from the first attempt", lease.Remaining())
 	}
 	if other, err := registers.Acquire(ctx, key, "other", time.Minute); other != nil || err != nil {

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package regridredis
-
-import "time"
-
-// uptime goes on while the machine is suspended. A jump ahead ends leases early, which is safe.
-func uptime() time.Duration { return time.Duration(time.Now().UnixNano()) }

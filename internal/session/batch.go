@@ -1,0 +1,199 @@
+package session
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+// This file turns the commands that have come into batches for the engine.
+
+const (
+	// A batch has up to maxBatch commands and about maxBatchBytes. Its replies are held until the last has come,
+	// so it has only as many commands as would bring replyBytes, going by the last batch.
+	firstWindow, maxBatch     = 128, 1024
+	maxBatchBytes, replyBytes = 64 << 10, 8 << 20
+
+	// A pipeline has all come once nothing has for pipelineGap. That is awaited for pipelinePatience,
+	// since a client that shares its connection may never pause, and for commandPatience if a command has come in part.
+	pipelineGap, pipelinePatience, commandPatience = 5 * time.Millisecond, 100 * time.Millisecond, time.Second
+)
+
+// batch is the commands that are sent together.
+type batch struct {
+	commands []client.Command
+	window   int
+	// lapsed is set if the last one ran out of time.
+	lapsed bool
+}
+
+// answer appends the replies to head, and to the commands behind it that can go with it.
+func (s *Session) answer(dst []byte, head request) []byte {
+	name := lower(head.words[0])
+	s.profile.note(name, head.words)
+	if s.subscriptions.onlyListens(name, s.credentials.resp3) {
+		s.inbox.take()
+		return resp.AppendError(dst, "ERR Can't execute '"+name+"': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context")
+	}
+	deadline := s.deadlineOf(head)
+	if serve := s.loneCommand(name, head.words); serve != nil {
+		s.inbox.take()
+		s.hub.Stats.Commands.Add(1)
+		return serve(s, dst, head.words, deadline)
+	}
+	s.gather(head, deadline)
+	s.hub.Stats.Commands.Add(uint64(len(s.batch.commands)))
+	return s.send(s.life, dst, deadline)
+}
+
+// deadlineOf gives no new time to commands that have waited behind some that ran out of it. Their callers may have given up.
+func (s *Session) deadlineOf(head request) time.Time {
+	switch deadline := *s.deadline.Load(); {
+	case !deadline.IsZero():
+		return deadline
+	case s.batch.lapsed:
+		return head.cameAt.Add(s.hub.config.Client.RetryFor)
+	default:
+		return time.Now().Add(s.hub.config.Client.RetryFor)
+	}
+}
+
+func (s *Session) gather(head request, deadline time.Time) {
+	b, size := &s.batch, 0
+	for next := head; next.words != nil && len(b.commands) < b.window; next, _ = s.inbox.peek() { // Next reports any error
+		name := lower(next.words[0])
+		if size += next.size; len(b.commands) > 0 {
+			hasMoreTime := b.lapsed && next.cameAt != head.cameAt
+			if size > maxBatchBytes || hasMoreTime || s.loneCommand(name, next.words) != nil || s.mustTryRight(name, next.words) {
+				return
+			}
+			s.profile.note(name, next.words)
+		} else if s.mustTryRight(name, next.words) {
+			s.tryRight(next.words, deadline)
+		}
+		s.inbox.take()
+		command := s.translate(name, next.words)
+		command.At = next.position
+		if b.commands = append(b.commands, command); s.subscriptions.active() {
+			return
+		}
+	}
+}
+
+// translate returns a command for the engine, or one that has its reply.
+func (s *Session) translate(name string, words []string) client.Command {
+	if command, handled := s.transact(name, words); handled {
+		return command
+	}
+	if reply := s.profile.answer(name, words, s.credentials.resp3); reply != nil {
+		return client.Command{Reply: reply, Served: true}
+	}
+	return client.Command{Words: words, Scripts: s.spellOut(name, words)}
+}
+
+func refusal(text string) client.Command {
+	return client.Command{Reply: resp.AppendError(nil, text), Served: true}
+}
+
+// send runs the batch, and appends its replies.
+func (s *Session) send(ctx context.Context, dst []byte, deadline time.Time) []byte {
+	b := &s.batch
+	s.run(ctx, b.commands, deadline)
+	largest := 1
+	for i := range b.commands {
+		dst, largest = append(dst, b.commands[i].Reply...), max(largest, len(b.commands[i].Reply))
+	}
+	clear(b.commands)
+	b.commands, b.window = b.commands[:0], min(max(replyBytes/largest, 1), maxBatch)
+	if s.pipeline != nil {
+		s.pipeline.Clear()
+	}
+	return dst
+}
+
+// ask runs one command. Its reply is valid until the next.
+func (s *Session) ask(deadline time.Time, words ...string) client.Command {
+	commands := []client.Command{{Words: words}}
+	s.run(s.life, commands, deadline)
+	return commands[0]
+}
+
+// run leaves each command with its reply.
+func (s *Session) run(ctx context.Context, commands []client.Command, deadline time.Time) {
+	if !slices.ContainsFunc(commands, func(c client.Command) bool { return c.Reply == nil }) {
+		return
+	}
+	if err := s.join(); err != nil {
+		for i := range commands {
+			if c := &commands[i]; c.Reply == nil {
+				c.Reply = resp.AppendError(nil, unsent(c.Words, err.Error()))
+			}
+		}
+		return
+	}
+	given, began := s.deadline.Load(), time.Now()
+	strict := s.library != nil && s.library.Strict && !given.IsZero()
+	if s.hungUp != nil && s.hungUp() {
+		deadline, s.quit = began, true
+	} else if strict {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
+	s.batch.lapsed = s.pipeline.Run(ctx, commands, deadline.Sub(began))
+	if !given.IsZero() && !strict && !s.batch.lapsed { // Round trips that are answered do not count, since a pipeline may take many.
+		s.deadline.CompareAndSwap(given, new(given.Add(time.Since(began))))
+	}
+	if s.countFailures(commands) == 0 {
+		return
+	}
+	if s.hub.retire(s.login); s.pipeline.Unread() {
+		s.pipeline.Bar(s.endOfPipeline())
+	}
+}
+
+// unsent words a failure before any attempt. A command that names an id may have been sent before.
+func unsent(words []string, text string) string {
+	switch name := lower(words[0]); {
+	case name == "once" && len(words) > 2:
+		return client.UnknownReply(words[1])
+	case name == "reg.resolve" && len(words) > 2:
+		return client.UnknownReply(words[2])
+	}
+	return text
+}
+
+func (s *Session) countFailures(commands []client.Command) (failures int) {
+	for i := range commands {
+		switch c := &commands[i]; {
+		case c.Served:
+			continue
+		case bytes.HasPrefix(c.Reply, []byte("-UNKNOWN")):
+			s.hub.Stats.Unknown.Add(1)
+		default:
+			s.hub.Stats.Refused.Add(1)
+		}
+		failures++
+	}
+	return failures
+}
+
+// endOfPipeline returns the position after all that the client has written without knowing of a failure.
+// Through a socket some of that may still be on its way.
+func (s *Session) endOfPipeline() int64 {
+	end, midway := s.inbox.received()
+	for began, last := time.Now(), int64(-1); s.library == nil && (end != last || midway); end, midway = s.inbox.received() {
+		if waited := time.Since(began); waited > commandPatience || s.life.Err() != nil {
+			return endOfSpell(end)
+		} else if waited > pipelinePatience && !midway {
+			break
+		}
+		last = end
+		time.Sleep(pipelineGap)
+	}
+	return end
+}

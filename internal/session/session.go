@@ -1,0 +1,178 @@
+package session
+
+import (
+	"context"
+	"io"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+// Library is what a session knows of a client in the same process.
+type Library struct {
+	// Entry is set for a cluster client. It gives the address of the one node that the client is to see, or "" if it needs Hub.Cluster for that.
+	Entry func() string
+	// Inherit is called for each pattern that is new to the session. It gives the versions of the keys that the
+	// subscriber may have from an earlier connection, and whether that surely lacks none.
+	Inherit func(pattern string) (versions map[string]uint64, whole bool)
+	// Strict is set if deadlines are those of contexts. Otherwise the time starts anew with each reply.
+	Strict bool
+}
+
+// Session is one connection of a Redis client. One goroutine calls Next and Close, and any other may call the rest.
+type Session struct {
+	hub *Hub
+	// library is nil for a client behind a socket.
+	library *Library
+	// hungUp, if set, is asked before commands are sent.
+	hungUp func() bool
+	// life ends when no command may be sent any more, and patience when none may wait for a change.
+	life, patience context.Context
+	drain          context.CancelFunc
+	// wake says that Next may have something to do.
+	wake     chan struct{}
+	deadline atomic.Pointer[time.Time]
+	inbox    inbox
+
+	// login is nil until it is needed, and so is pipeline.
+	credentials credentials
+	login       *login
+	pipeline    *client.Pipeline
+	partings    uint64
+
+	profile       profile
+	transaction   transaction
+	batch         batch
+	subscriptions subscriptions
+	// quit is set once the connection is to close, whatever else has come.
+	quit bool
+	// messagesFirst lets messages and commands take turns.
+	messagesFirst bool
+}
+
+// Open starts a session for a client behind a socket. It sends nothing once life has ended, or hungUp has reported true.
+func (h *Hub) Open(life context.Context, hungUp func() bool) *Session {
+	s := &Session{hub: h, hungUp: hungUp, life: life, wake: make(chan struct{}, 1)}
+	s.patience, s.drain = context.WithCancel(life)
+	s.inbox.backlog, s.profile.id, s.batch.window = &h.Stats.Backlog, h.lastID.Add(1), firstWindow
+	s.deadline.Store(new(time.Time))
+	return s
+}
+
+// OpenFor starts one for a library in this process, which has written all of a pipeline before it reads.
+// It gets a subscription's messages one at a time, and errors between them.
+func (h *Hub) OpenFor(life context.Context, library Library) *Session {
+	s := h.Open(life, nil)
+	s.library = &library
+	return s
+}
+
+// Write takes the client's bytes. It never waits, so its caller must heed Backlog.
+func (s *Session) Write(p []byte) {
+	s.inbox.add(p)
+	wait.Signal(s.wake)
+}
+
+// Backlog returns the bytes that have been written and not yet taken up, and whether the session can do nothing without more.
+func (s *Session) Backlog() (size int, starved bool) { return s.inbox.level() }
+
+// SetDeadline sets when the commands that are owed get an error for their reply, and when Next stops waiting for one.
+// With the zero time, each command has the Hub's timeout.
+func (s *Session) SetDeadline(t time.Time) {
+	s.deadline.Store(&t)
+	wait.Signal(s.wake)
+}
+
+// Drain ends the session as soon as it owes nothing. A REG.WAIT gets an error at once.
+func (s *Session) Drain() { s.drain() }
+
+// Next appends the next replies or messages, and waits if there are none. It fails with io.EOF once the connection
+// is over, and with os.ErrDeadlineExceeded only if nothing is owed. The first never leaves a command that ran without its reply.
+func (s *Session) Next(dst []byte) ([]byte, error) {
+	for start := len(dst); len(dst) == start; {
+		head, err := s.inbox.peek()
+		if s.messagesFirst = !s.messagesFirst; s.messagesFirst || head.words == nil || s.subscriptions.goFirst() {
+			if dst = s.appendMessages(dst); len(dst) > start {
+				break
+			}
+		}
+		switch {
+		case s.quit || s.life.Err() != nil && head.words == nil:
+			return dst, io.EOF
+		case s.subscriptions.waiting():
+			err = s.await()
+		case head.words != nil:
+			dst, err = s.answer(dst, head), nil
+		case err != nil:
+			dst, s.quit, err = resp.AppendError(dst, "ERR "+err.Error()), true, nil
+		case s.Over():
+			return dst, io.EOF
+		default:
+			err = s.await()
+		}
+		if err != nil {
+			return dst, err
+		}
+	}
+	return dst, nil
+}
+
+// Over reports whether Next would fail with io.EOF, unless more is written. Only the caller of Next may ask.
+func (s *Session) Over() bool {
+	if unread, _ := s.inbox.level(); s.quit || unread > 0 {
+		return s.quit
+	}
+	if s.transaction.open {
+		return false
+	}
+	return s.patience.Err() != nil || s.login != nil && s.login.isRetired()
+}
+
+// await returns when there may be more to do.
+func (s *Session) await() error {
+	deadline, ended := *s.deadline.Load(), s.patience.Done()
+	if !deadline.IsZero() && !time.Now().Before(deadline) {
+		return os.ErrDeadlineExceeded
+	}
+	if s.life.Err() != nil {
+		return io.EOF
+	} else if s.patience.Err() != nil { // It is draining, and has part of a command or of a transaction.
+		ended = s.life.Done()
+	}
+	if due := s.subscriptions.pongBy; !due.IsZero() && (deadline.IsZero() || due.Before(deadline)) {
+		deadline = due
+	}
+	var retired <-chan struct{}
+	if s.login != nil && !s.login.isRetired() {
+		retired = s.login.retired
+	}
+	var expired <-chan time.Time
+	if !deadline.IsZero() {
+		expired = time.After(time.Until(deadline))
+	}
+	select {
+	case <-s.wake:
+	case <-expired:
+	case <-ended:
+	case <-retired:
+	}
+	return nil
+}
+
+// HasLostANode reports whether one has ended a connection since the session took its login, as they do when
+// the password is retired. Only the caller of Next may ask.
+func (s *Session) HasLostANode() bool {
+	return s.login != nil && (s.login.relay.IsParting() || s.login.relay.Partings() != s.partings)
+}
+
+// Close follows the last Next and the last Write.
+func (s *Session) Close() {
+	s.drain()
+	s.inbox.discard()
+	s.endSubscriptions()
+	s.become(credentials{}, nil)
+}

@@ -1,0 +1,111 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+// The cases of clients/SPEC.md and test/e2e try sessions on real nodes. Here none can be reached.
+func hubWithoutNodes(t testing.TB) *Hub {
+	h, err := NewHub(Config{
+		Client: client.Config{Addrs: []string{"node:1"}},
+		Dial:   func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no way") },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(h.Close)
+	return h
+}
+
+// converse returns all that a session says by a deadline that has passed.
+func converse(t *testing.T, s *Session, input string) (replies []string) {
+	s.Write([]byte(input))
+	var output []byte
+	for err := error(nil); !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded); {
+		s.SetDeadline(time.Unix(1, 0))
+		output, err = s.Next(output)
+	}
+	for len(output) > 0 {
+		_, size, err := new(resp.Decoder).Decode(output)
+		if size == 0 {
+			t.Fatalf("%q is no reply: %v", output, err)
+		}
+		replies, output = append(replies, string(output[:size])), output[size:]
+	}
+	return replies
+}
+
+func FuzzAnyInputGetsWholeRepliesAndLeavesNothing(f *testing.F) {
+	f.Add("HELLO 3 AUTH a b SETNAME c\r\nAUTH\r\nCLIENT CAPA release x\r\nCLIENT SETINFO a\r\nRESET\r\n")
+	f.Add("WATCH a a\r\nMULTI\r\nEVALSHA\r\nONCE a EVALSHA b 1\r\nONCE a EXEC b\r\nONCE a EXEC\r\nSCRIPT EXISTS\r\nSCRIPT\r\n")
+	f.Add("UNSUBSCRIBE\r\nREG.WAIT a 1 2\r\nONCE a DBSIZE\r\nREGRID\r\nCLUSTER SLOTS\r\nPSUBSCRIBE a* a*\r\nPING\r\n*1\r\n:")
+	hub := hubWithoutNodes(f)
+	f.Fuzz(func(t *testing.T, input string) {
+		s := hub.Open(t.Context(), nil)
+		converse(t, s, input)
+		if s.Close(); hub.Logins() != 0 || hub.Stats.Backlog.Load() != 0 || hub.Stats.Subscriptions.Load() != 0 {
+			t.Errorf("%d logins, %d bytes and %d subscriptions are left", hub.Logins(), hub.Stats.Backlog.Load(), hub.Stats.Subscriptions.Load())
+		}
+	})
+}
+
+func TestWhatWasNeverSentIsRefusedUnlessItNamesAnID(t *testing.T) {
+	s := hubWithoutNodes(t).Open(t.Context(), nil)
+	defer s.Close()
+	got := converse(t, s, "INCR a\r\nONCE me:1 INCR a\r\nREG.RESOLVE a me:2\r\nMULTI\r\nAUTH x\r\nONCE me:3 EXEC\r\n")
+	for i, want := range []string{"-ERR ", "id=me:1", "id=me:2", "+OK", "-ERR ", "id=me:3"} {
+		if !strings.Contains(got[i], want) {
+			t.Errorf("reply %d is %q, want %q", i, got[i], want)
+		}
+	}
+}
+
+func TestLoginsBeyondTheLimitAreRefused(t *testing.T) {
+	hub := hubWithoutNodes(t)
+	for i := range MaxLogins + 1 {
+		if _, err := hub.join(credentials{password: string(rune(i))}); (err != nil) != (i == MaxLogins) {
+			t.Fatalf("login %d: %v", i, err)
+		}
+	}
+}
+
+func TestCommandsComeOutTheSameHoweverTheyArrive(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var input []byte
+	var want [][]string
+	for range 500 {
+		want = append(want, slices.Repeat([]string{strings.Repeat("\r\n*", random.IntN(40))}, 1+random.IntN(5)))
+		input = resp.AppendCommand(append(input, "\r\n"[:2*random.IntN(2)]...), want[len(want)-1]...)
+	}
+	in, last := inbox{backlog: new(atomic.Int64)}, int64(-1)
+	for len(input) > 0 {
+		size := min(1+random.IntN(700), len(input))
+		in.add(input[:size])
+		for input = input[size:]; ; in.take() {
+			head, err := in.peek()
+			if head.words == nil && err == nil {
+				break
+			}
+			if !slices.Equal(head.words, want[0]) || head.position <= last {
+				t.Fatalf("got %+v, %v after position %d, want %q", head, err, last, want[0])
+			}
+			want, last = want[1:], head.position
+		}
+	}
+	if len(want) > 0 || in.backlog.Load() != 0 {
+		t.Errorf("%d commands and %d bytes are left", len(want), in.backlog.Load())
+	}
+}

@@ -1,0 +1,242 @@
+package session
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+// This file answers the commands of a subscriber. messages.go passes on what the nodes then say.
+
+// subscriptions is a session's. The zero value has none.
+type subscriptions struct {
+	// feed is nil while there are none.
+	feed *client.Feed
+	// held has the topics that the client has been told it has, and shards counts those of SSUBSCRIBE.
+	held   map[client.Topic]bool
+	shards int
+	// opening is a command that awaits the nodes' confirmations. ping is one that awaits every state, until pongBy.
+	opening *opening
+	ping    []string
+	pongBy  time.Time
+	// out has whole replies and messages.
+	out fifo.Queue[[]byte]
+	// alarm is the last error that a library has been given, until a message follows.
+	alarm string
+}
+
+// opening is a command that subscribes.
+type opening struct {
+	topics []client.Topic
+	// confirmed has each of them, and awaited counts those that are not.
+	confirmed map[client.Topic]bool
+	awaited   int
+	// early has the newest event of each key that has come meanwhile.
+	early map[[3]string]client.Event
+}
+
+func (b *subscriptions) active() bool  { return b.feed != nil }
+func (b *subscriptions) waiting() bool { return b.opening != nil || b.ping != nil }
+
+// goFirst reports whether the next command must wait, since a reply to an earlier one is owed.
+func (b *subscriptions) goFirst() bool { return b.waiting() || b.out.Len() > 0 }
+
+// onlyListens reports whether the client could not tell a command's reply from a message.
+func (b *subscriptions) onlyListens(name string, resp3 bool) bool {
+	return b.active() && !resp3 && !strings.HasSuffix(name, "subscribe") && name != "ping" && name != "quit" && name != "reset"
+}
+
+// Subscribed reports whether the session has subscriptions. Only the caller of Next may ask, as with the next two.
+func (s *Session) Subscribed() bool { return s.subscriptions.active() }
+
+// Holds reports whether it has that one.
+func (s *Session) Holds(topic client.Topic) bool { return s.subscriptions.held[topic] }
+
+// Followed returns, for each pattern, the versions of the keys that the client has been told of.
+func (s *Session) Followed() map[string]map[string]uint64 {
+	b, followed := &s.subscriptions, map[string]map[string]uint64{}
+	topics := slices.Collect(maps.Keys(b.held))
+	if b.opening != nil {
+		topics = append(topics, b.opening.topics...)
+	}
+	for _, topic := range topics {
+		if topic.Family == "p" {
+			followed[topic.Name] = b.feed.Versions(topic.Name)
+		}
+	}
+	return followed
+}
+
+func (s *Session) subscribe(dst []byte, words []string, _ time.Time) []byte {
+	b, name := &s.subscriptions, lower(words[0])
+	if len(words) == 1 {
+		return resp.AppendError(dst, wrongArity(name))
+	}
+	if err := s.join(); err != nil {
+		return resp.AppendError(dst, err.Error())
+	}
+	if b.feed == nil {
+		b.feed, b.held = s.login.relay.NewFeed(s.wake), map[client.Topic]bool{}
+	}
+	o := &opening{confirmed: map[client.Topic]bool{}, early: map[[3]string]client.Event{}}
+	for _, word := range words[1:] {
+		topic := client.Topic{Family: strings.TrimSuffix(name, "subscribe"), Name: strings.Clone(word)}
+		o.topics = append(o.topics, topic)
+		if _, named := o.confirmed[topic]; !named {
+			o.confirmed[topic] = false
+			b.feed.Add(topic, s.inherit(topic))
+		}
+	}
+	b.opening, o.awaited = o, len(o.confirmed)
+	return dst
+}
+
+func (s *Session) inherit(topic client.Topic) map[string]uint64 {
+	if s.library == nil || s.library.Inherit == nil || topic.Family != "p" || s.subscriptions.held[topic] {
+		return nil
+	}
+	versions, whole := s.library.Inherit(topic.Name)
+	if !whole {
+		s.warn(topic, "ERR deletions may have been missed: drop the keys of this prefix, which is listed anew")
+	}
+	return versions
+}
+
+// confirm ends the opening, whose subscriptions the client then has.
+func (s *Session) confirm() {
+	b := &s.subscriptions
+	o := b.opening
+	for _, topic := range o.topics {
+		s.note(topic, true)
+		b.out.Push(s.confirmation(topic.Family+"subscribe", &topic.Name, topic.Family))
+	}
+	b.opening = nil
+	for _, event := range o.early {
+		s.pass(event)
+	}
+}
+
+// refuse ends the opening with an error. As at a node, the client then has none of its new subscriptions.
+func (s *Session) refuse(refused client.Event) {
+	b := &s.subscriptions
+	o := b.opening
+	b.opening, b.alarm = nil, refused.Error
+	b.out.Push(resp.AppendError(nil, refused.Error))
+	for topic := range o.confirmed {
+		if b.held[topic] && topic != refused.Topic {
+			continue
+		}
+		if s.library != nil || b.held[topic] {
+			s.warn(topic, refused.Error)
+		}
+		b.feed.Remove(topic)
+		s.note(topic, false)
+	}
+	for _, event := range o.early {
+		s.pass(event)
+	}
+	s.dropIdleFeed()
+}
+
+func (s *Session) unsubscribe(dst []byte, words []string, _ time.Time) []byte {
+	b, name := &s.subscriptions, lower(words[0])
+	family, names := strings.TrimSuffix(name, "unsubscribe"), words[1:]
+	if len(names) == 0 {
+		for topic := range b.held {
+			if topic.Family == family {
+				names = append(names, topic.Name)
+			}
+		}
+		slices.Sort(names)
+	}
+	for _, word := range names {
+		if topic := (client.Topic{Family: family, Name: word}); b.held[topic] {
+			b.feed.Remove(topic)
+			s.note(topic, false)
+		}
+		b.out.Push(s.confirmation(name, &word, family))
+	}
+	if len(names) == 0 {
+		b.out.Push(s.confirmation(name, nil, family))
+	}
+	s.dropIdleFeed()
+	return dst
+}
+
+// note keeps the counts.
+func (s *Session) note(topic client.Topic, held bool) {
+	b, change := &s.subscriptions, 1
+	if b.held[topic] == held {
+		return
+	}
+	if b.held[topic] = true; !held {
+		delete(b.held, topic)
+		change = -1
+	}
+	if s.hub.Stats.Subscriptions.Add(int64(change)); topic.Family == "s" {
+		b.shards += change
+	}
+}
+
+// confirmation takes a nil name for none.
+func (s *Session) confirmation(command string, name *string, family string) []byte {
+	b, resp3 := &s.subscriptions, s.credentials.resp3
+	reply := resp.AppendBulk(resp.AppendPush(nil, 3, resp3), command)
+	if name == nil {
+		reply = resp.AppendNull(reply, resp3)
+	} else {
+		reply = resp.AppendBulk(reply, *name)
+	}
+	if family == "s" {
+		return resp.AppendInt(reply, int64(b.shards))
+	}
+	return resp.AppendInt(reply, int64(len(b.held)-b.shards))
+}
+
+// ping marks the end of every listing, so it is answered only once each subscription has had its states.
+func (s *Session) ping(dst []byte, words []string, _ time.Time) []byte {
+	if len(words) > 2 {
+		return resp.AppendError(dst, wrongArity("ping"))
+	}
+	s.subscriptions.ping, s.subscriptions.pongBy = words, time.Now().Add(s.hub.config.Client.RetryFor)
+	return dst
+}
+
+// pong answers the ping, if that is due.
+func (s *Session) pong(current bool) {
+	b := &s.subscriptions
+	switch {
+	case !current && time.Now().Before(b.pongBy):
+		return
+	case !current:
+		b.out.Push(resp.AppendError(nil, "ERR CLUSTERDOWN no node serves all of the subscriptions"))
+	case !s.credentials.resp3:
+		b.out.Push(resp.AppendCommand(nil, "pong", cmp.Or(b.ping[1:]...)))
+	case len(b.ping) > 1:
+		b.out.Push(resp.AppendBulk(nil, b.ping[1]))
+	default:
+		b.out.Push(resp.AppendSimple(nil, "PONG"))
+	}
+	b.ping, b.pongBy = nil, time.Time{}
+}
+
+func (s *Session) dropIdleFeed() {
+	if b := &s.subscriptions; b.feed != nil && len(b.held) == 0 && b.opening == nil {
+		b.feed.Close()
+		b.feed = nil
+	}
+}
+
+func (s *Session) endSubscriptions() {
+	if b := &s.subscriptions; b.feed != nil {
+		b.feed.Close()
+		s.hub.Stats.Subscriptions.Add(-int64(len(b.held)))
+	}
+	s.subscriptions = subscriptions{}
+}
