@@ -16,6 +16,7 @@ import (
 type cli struct {
 	Dev       devCmd       `cmd:"" help:"Run a cluster on this machine, to try things out."`
 	Serve     serveCmd     `cmd:"" help:"Run one node."`
+	Agent     agentCmd     `cmd:"" help:"Serve stock Redis clients on this machine, with ids, routes and failover."`
 	Export    exportCmd    `cmd:"" help:"Write all registers as JSON Lines."`
 	Import    importCmd    `cmd:"" help:"Restore registers from an export, or copy them from Redis."`
 	Backup    backupCmd    `cmd:"" help:"Keep exports in a directory, on a schedule."`

@@ -59,7 +59,7 @@ test_go() {
 	with_clusters go test -count=1 . github.com/regrid/regrid/clients/go/regridredis
 	cases
 	cases_on regrid . -batches
-	cases -driver "$work/driver" -clients go-redis,go-redis-cluster
+	cases -driver "$work/driver $work/regrid" -clients go-redis,go-redis-cluster,agent,agent-resp2
 }
 
 check_node() {

@@ -40,7 +40,7 @@ func TestTheChartLetsDatagramsReachThePodsWithoutAnEntryForUDP(t *testing.T) {
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	need.Program(t, "systemd-analyze")
 	dir := t.TempDir()
-	for _, unit := range []string{"regrid.service", "regrid-backup.service"} {
+	for _, unit := range []string{"regrid.service", "regrid-backup.service", "regrid-agent.service"} {
 		writeFile(t, dir, unit, strings.ReplaceAll(readFile(t, "../../deploy", unit), "/usr/local/bin/regrid", binary))
 		// It only warns of a setting that it does not know, and may warn of this machine's own units too.
 		if out, err := exec.CommandContext(t.Context(), "systemd-analyze", "verify", filepath.Join(dir, unit)).CombinedOutput(); err != nil || strings.Contains(string(out), unit) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -74,7 +75,7 @@ func openTerminal(t *testing.T, port int) terminal {
 	t.Cleanup(func() { _ = shell.Wait() })
 	term := terminal{keys, bufio.NewReader(screen)}
 	// On a pipe, redis-cli would leave out the types of replies.
-	term.enter(t, fmt.Sprintf(`regrid() { %q "$@"; }; redis-cli() { command redis-cli --no-raw "$@"; }`, binary))
+	term.enter(t, fmt.Sprintf(`PATH=%q:$PATH; redis-cli() { command redis-cli --no-raw "$@"; }`, filepath.Dir(binary)))
 	return term
 }
 

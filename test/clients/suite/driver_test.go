@@ -42,7 +42,7 @@ type request struct {
 	Password    string            `json:"password,omitempty"`
 	Map         map[string]string `json:"map,omitempty"`
 	NoDiscovery bool              `json:"noDiscovery,omitempty"`
-	Datagrams   bool              `json:"-"`                   // The Go client may send them.
+	Datagrams   bool              `json:"datagrams,omitempty"` // The engine may send them.
 	Provider    bool              `json:"provider,omitempty"`  // it has one though there is no Password yet
 	OwnLogin    bool              `json:"ownLogin,omitempty"`  // the program sends AUTH itself, if the library has a place for that
 	Unawaited   bool              `json:"unawaited,omitempty"` // in ioredis, separate calls take the pipeline's place

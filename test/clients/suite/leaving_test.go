@@ -51,12 +51,25 @@ func (s *scene) openAtHome(listed ...string) {
 		if command.Is("CLUSTER", "NODES") && len(listed) > 0 {
 			a.Answer = string(resp.AppendBulk(nil, "n "+strings.Join(listed, "@0 master\nn ")+"@0 master\n"))
 		}
+		if command.Is("CLUSTER", "ROUTES") && len(listed) > 0 {
+			a.Answer = routesOf(listed)
+		}
 		if command.Is("CLUSTER", "SLOTS") {
 			a.Answer = "*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n$9\r\n127.0.0.1\r\n:" + port + "\r\n$1\r\n0\r\n"
 		}
 		return a
 	})
 	s.open(request{Timeout: enough.Milliseconds()})
+}
+
+// routesOf gives every slot to the first node, with the others as its members. Like any reply, it is then readdressed.
+func routesOf(addrs []string) string {
+	routes := resp.AppendArray([]byte("*3\r\n"), len(addrs))
+	members := resp.AppendInt(resp.AppendArray([]byte("*1\r\n"), 1+len(addrs)), 16383)
+	for i, addr := range addrs {
+		routes, members = resp.AppendCommand(routes, addr, ""), resp.AppendInt(members, int64(i))
+	}
+	return string(resp.AppendBulk(append(routes, members...), "tag"))
 }
 
 // noteErrors calls note if the real node gives an error, as it may on a busy machine.
@@ -72,18 +85,22 @@ func (s *scene) noteErrors(note func()) proxy.Action {
 }
 
 // In wayHome a write may also come home because the other nodes were slow, on a busy machine. Their refusals
-// are made ones at which a client stays. The Go client's own node is the key's owner, which it tries with writes.
+// are made ones at which a client stays. The engine's own node is the one that it is told owns the key. It tries that with writes, which it hedges.
 func wayHome(s *scene) {
-	s.openAtHome()
+	if s.routes() {
+		s.openAtHome(s.nodes...)
+	} else {
+		s.openAtHome()
+	}
 	var tried, written time.Time
 	var left, mended, busy bool
 	home := s.proxies[0]
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if command.Is("CLUSTER", "ROUTES") {
+			return proxy.Action{Answer: routesOf(s.nodes)}
+		}
 		if !s.concernsKey(command) {
 			return pass
-		}
-		if s.kind == goClient && !left && written.IsZero() && s.isWrite(command) {
-			home = c.Proxy
 		}
 		if c.Proxy != home {
 			return proxy.Action{Edit: strings.NewReplacer("CLUSTERDOWN", "TRYAGAIN").Replace}
@@ -102,7 +119,7 @@ func wayHome(s *scene) {
 			s.want(s.send(s.add()), "ok")
 			time.Sleep(turn)
 			return locked(s, func() bool {
-				if s.kind != goClient && left && !mended && !busy && !written.IsZero() && written.Sub(began) < silence {
+				if !s.routes() && left && !mended && !busy && !written.IsZero() && written.Sub(began) < silence {
 					s.Error("a caller's write was the try at the failed node")
 				}
 				busy = busy || left && time.Since(began)-turn >= silence

@@ -2,6 +2,7 @@ package suite
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/regrid/regrid/test/clients/proxy"
 )
@@ -42,8 +43,8 @@ func balancer(s *scene) {
 	s.want(s.send(s.add()), "ok")
 	s.inTurn(pass, deafen)
 	s.want(s.send(s.add()), "ok")
-	// Neither the first connection nor the one after the cut has a try elsewhere before it. The Go client tries side by side.
-	if own := s.proxies[0].Accepted(); s.kind != goClient && strayed() > own-2 {
+	// Neither the first connection nor the one after the cut has a try elsewhere before it. The engine tries side by side.
+	if own := s.proxies[0].Accepted(); !s.routes() && strayed() > own-2 {
 		s.Errorf("%d connections went astray, and %d to the balancer", strayed(), own)
 	}
 }
@@ -144,7 +145,16 @@ func (s *scene) changePassword(r request) {
 	s.want(s.send(s.add()), "ok")
 	s.do(request{Op: "password", Password: "new"})
 	s.requirePassword("new")
-	s.cutAll()
+	s.writeAfterACut()
+}
+
+// writeAfterACut allows for the agent, whose client has to hear of the refusal and to connect anew before it asks for its password.
+func (s *scene) writeAfterACut() {
+	if s.cutAll(); strings.HasPrefix(s.kind, "agent") {
+		s.eventually("the client reads", func() bool {
+			return s.next(s.start(request{Op: "send", Commands: [][]string{s.get()}}))[0].Error == ""
+		})
+	}
 	s.want(s.send(s.add()), "ok")
 }
 
@@ -153,8 +163,7 @@ func gainedPassword(s *scene) {
 	s.want(s.send(s.add()), "ok")
 	s.do(request{Op: "password", Password: "first"})
 	s.requirePassword("first")
-	s.cutAll()
-	s.want(s.send(s.add()), "ok")
+	s.writeAfterACut()
 }
 
 // In fullNode the library connects anew, to a node that takes no more clients.

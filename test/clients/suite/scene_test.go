@@ -126,6 +126,11 @@ func (s *scene) readdress(advertised []string) func(reply string) string {
 	}
 }
 
+// routes reports whether the client runs on the Go client's engine, which calls each key's owner and hedges. Any other has a node of its own.
+func (s *scene) routes() bool {
+	return strings.HasPrefix(s.kind, "go") || strings.HasPrefix(s.kind, "agent")
+}
+
 // isWrite allows for a transaction, whose EXEC does not name the key. A scene writes no other but a lease's line.
 func (s *scene) isWrite(command proxy.Command) bool { return command.Is("ONCE") }
 

@@ -39,16 +39,18 @@ type testCase struct {
 
 const (
 	noSubscriptions = "^asyncio-cluster$"
-	noMap           = "^(go|redis-py|asyncio)$"
+	noMap           = "^(go|redis-py|asyncio)$|^agent"
 	noWalks         = "^go$"
 	noSavedReads    = "^go$"
-	noHome          = "^go$"
-	noReconnect     = "^go"
+	noHome          = "^go|^agent"
+	noReconnect     = "^go|^agent"
 	noUnknownNames  = "^(redis-py|asyncio)-cluster$"
 	noBareMulti     = "^go$|cluster|^redis-py|^asyncio"
-	noDatagrams     = "^[^g]|^go."
-	// noPool is for the libraries that share one connection, on which a refused WATCH lasts until EXEC or UNWATCH.
-	noPool = "^ioredis|^node-redis"
+	noDatagrams     = "^(redis-py|asyncio|ioredis|node-redis)"
+	// noPool is for the libraries that share one connection, and for the agent, which sees no pool. There a refused WATCH lasts until EXEC or UNWATCH.
+	noPool = "^ioredis|^node-redis|^agent"
+	// noWrapper is for a library that is left as it is, and so words its own errors and restores its own subscriptions.
+	noWrapper = "^agent"
 )
 
 var cases = map[string]testCase{
@@ -137,17 +139,17 @@ var cases = map[string]testCase{
 	"slow-datagrams":        {run: slowDatagrams, lacking: noDatagrams},
 	"wrong-clock":           {run: wrongClock},
 	"balancer":              {run: balancer},
-	"wide-balancer":         {run: wideBalancer, lacking: noHome},
+	"wide-balancer":         {run: wideBalancer},
 	"hasty-caller":          {run: hastyCaller},
 	"hasty-caller-cut-off":  {run: hastyCallerCutOff},
 	"way-home":              {run: wayHome},
 	"named-home":            {run: namedHome},
 	"dead-neighbours":       {run: deadNeighbours, lacking: noHome},
 	"forwarded-neighbours":  {run: forwardedNeighbours, lacking: noHome},
-	"silent-neighbours":     {run: silentNeighbours, lacking: noHome},
+	"silent-neighbours":     {run: silentNeighbours},
 	"slow-upload":           {run: slowUpload},
 	"foreign-script":        {run: foreignScript, lacking: noWalks},
-	"given-id-unconnected":  {run: givenIDUnconnected},
+	"given-id-unconnected":  {run: givenIDUnconnected, lacking: noWrapper},
 	"failure-is-final":      {run: failureIsFinal},
 	"given-id-barred":       {run: givenIDBarred},
 	"given-id-comes-back":   {run: givenIDComesBack},
@@ -164,7 +166,7 @@ var cases = map[string]testCase{
 	"frozen-follower":       {run: frozenFollower, lacking: noSubscriptions},
 	"cut-off-follower":      {run: cutOffFollower, lacking: noSubscriptions},
 	"killed-follower":       {run: killedFollower, lacking: noSubscriptions},
-	"reconnected-follower":  {run: reconnectedFollower, lacking: "^go$|" + noSubscriptions},
+	"reconnected-follower":  {run: reconnectedFollower, lacking: "^go$|" + noWrapper + "|" + noSubscriptions},
 	"slow-states":           {run: slowStates, lacking: noSubscriptions},
 	"blind-subscriber":      {run: blindSubscriber, lacking: noSubscriptions},
 	"key-out-of-reach":      {run: keyOutOfReach, lacking: noSubscriptions},

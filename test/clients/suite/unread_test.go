@@ -141,6 +141,7 @@ func readsWithoutChains(s *scene) {
 	s.wantAllTaken(func(c *proxy.Conn, command proxy.Command) proxy.Action {
 		if !cut && s.concernsKey(command) { // The client must connect anew to meet the old node.
 			cut = true
+			s.cutAll()
 			return cutBefore
 		}
 		return old(c, command)

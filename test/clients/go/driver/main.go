@@ -25,7 +25,7 @@ type request struct {
 	Pool                                                int
 	Map                                                 map[string]string
 	NoDiscovery, Stream, Unguarded, Hasty               bool
-	Provider, OwnLogin, Unwrapped                       bool
+	Provider, OwnLogin, Unwrapped, Datagrams            bool
 	Commands                                            [][]any
 }
 
@@ -50,6 +50,8 @@ type driven struct {
 	leave     chan struct{}
 	listening atomic.Pointer[redis.PubSub]
 	reconnect atomic.Bool
+	// agent is set if the client is a stock one behind that.
+	agent *agent
 }
 
 func main() {
@@ -95,10 +97,14 @@ func open(r request) *driven {
 		d.Client = redis.NewUniversalClient(options)
 		return d
 	}
+	if strings.HasPrefix(r.Kind, "agent") {
+		d.throughAgent(r, options)
+		return d
+	}
 	d.Client = regridredis.NewWith(func(wrapped *redis.UniversalOptions) redis.UniversalClient {
 		d.options = wrapped
 		return redis.NewUniversalClient(wrapped)
-	}, options, regridredis.Settings{NoDiscovery: r.NoDiscovery})
+	}, options, regridredis.Settings{NoDiscovery: r.NoDiscovery, NoDatagrams: !r.Datagrams})
 	return d
 }
 
@@ -108,6 +114,10 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 		d.Client.Close()
 		options := *d.options
 		options.Addrs, options.Password, options.CredentialsProvider = []string{r.Addr}, r.Password, nil
+		if d.agent.stop(); d.agent != nil {
+			d.throughAgent(r, &options)
+			break
+		}
 		d.Client = regridredis.New(redis.NewUniversalClient, &options)
 	case "transact":
 		tell(resultOf(d.transact(ctx, r, tell)))
@@ -145,6 +155,7 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 		close(d.leave)
 	case "close":
 		d.Client.Close()
+		d.agent.stop()
 	}
 	tell(result{})
 }
@@ -203,6 +214,9 @@ func (d *driven) subscribe(ctx context.Context, r request, tell func(...result))
 		if err != nil {
 			return err
 		}
+		if d.isWarning(message) {
+			return errUnreadable
+		}
 		if _, value, _ := strings.Cut(message.Payload, " "); message.Channel == r.Key {
 			tell(result{Value: value})
 		}
@@ -224,7 +238,9 @@ func (d *driven) follow(ctx context.Context, r request, tell func(...result)) er
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
-		if message, ok := received.(*redis.Message); ok {
+		if message, ok := received.(*redis.Message); ok && d.isWarning(message) {
+			return errUnreadable
+		} else if ok {
 			_, value, _ := strings.Cut(message.Payload, " ")
 			tell(result{Value: message.Channel + "=" + value})
 		}
@@ -246,6 +262,10 @@ func (d *driven) listen(ctx context.Context, r request, tell func(...result)) {
 		case *redis.Pong:
 			tell(result{Value: "pong"})
 		case *redis.Message:
+			if d.isWarning(m) {
+				tell(resultOf(nil, errUnreadable))
+				continue
+			}
 			_, value, _ := strings.Cut(m.Payload, " ")
 			tell(result{Value: m.Channel + "=" + value})
 		}
