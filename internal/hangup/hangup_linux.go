@@ -1,16 +1,23 @@
 package hangup
 
 import (
-	"errors"
-
-	"golang.org/x/sys/unix"
+	"syscall"
+	"unsafe"
 )
 
+// pollRDHUP is the same on every architecture that Go supports. The Go client links no package that names it.
+const pollRDHUP = 0x2000
+
 func isSeen(fd uintptr) bool {
+	watched := struct {
+		fd             int32
+		events, happen int16
+	}{fd: int32(fd), events: pollRDHUP}
 	for {
-		events := [1]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
-		if n, err := unix.Poll(events[:], 0); !errors.Is(err, unix.EINTR) {
-			return n > 0
+		var atOnce syscall.Timespec
+		_, _, err := syscall.RawSyscall6(syscall.SYS_PPOLL, uintptr(unsafe.Pointer(&watched)), 1, uintptr(unsafe.Pointer(&atOnce)), 0, 0, 0)
+		if err != syscall.EINTR {
+			return watched.happen != 0
 		}
 	}
 }
