@@ -16,15 +16,20 @@ const messageBytes = 16 << 10
 
 // appendMessages appends what a subscriber has yet to get.
 func (s *Session) appendMessages(dst []byte) []byte {
-	b := &s.subscriptions
-	for start := len(dst); len(dst) == start || s.library == nil && len(dst) < start+messageBytes; {
-		if b.out.Len() > 0 {
-			dst = append(dst, b.out.Pop()...)
-		} else if !s.takeEvent() {
-			break
-		}
+	for start := len(dst); (len(dst) == start || s.library == nil && len(dst) < start+messageBytes) && s.HasMessage(); {
+		dst = append(dst, s.subscriptions.out.Pop()...)
 	}
 	return dst
+}
+
+// HasMessage reports whether a subscriber would get something at once. Only the caller of Next may ask.
+func (s *Session) HasMessage() bool {
+	for s.subscriptions.out.Len() == 0 {
+		if !s.takeEvent() {
+			return false
+		}
+	}
+	return true
 }
 
 // takeEvent reports false if there is none, and nothing else to say.

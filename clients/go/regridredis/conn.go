@@ -93,7 +93,7 @@ func (c *conn) fill() (err error) {
 	}
 	if !c.session.Subscribed() {
 		c.handout = handout{}
-	} else if repeat := c.handout.next(time.Now(), c.session.Holds); repeat != "" {
+	} else if repeat := c.handout.next(time.Now(), c.session.Holds, c.session.HasMessage); repeat != "" {
 		c.replies = append(c.replies, repeat...)
 		return nil
 	}

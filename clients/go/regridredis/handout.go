@@ -18,7 +18,7 @@ const (
 
 // handout remembers the last reply that a subscriber was given. One that asks for the next only after
 // channelPatience may be a Channel that has dropped a key's last state. So it gets that again, unless a newer one comes first.
-// Repeats take turns with news, since any other reader has dropped nothing. The zero value is ready.
+// News goes first for up to as long again, since any other reader has dropped nothing. The zero value is ready.
 type handout struct {
 	last     string
 	givenAt  time.Time
@@ -32,6 +32,7 @@ type message struct {
 	key, reply string
 	// warns is set if it is Unreadable. waits says that its topic's last message is, which a repeat would seem to take back.
 	warns, waits bool
+	doubtedAt    time.Time
 }
 
 func parseMessage(reply string) (_ message, isMessage bool) {
@@ -62,7 +63,7 @@ func (h *handout) gave(reply string, now time.Time) {
 }
 
 // next is for a subscriber that asks for more. It returns a message whose turn it is to be repeated, or "".
-func (h *handout) next(now time.Time, subscribed func(client.Topic) bool) string {
+func (h *handout) next(now time.Time, subscribed func(client.Topic) bool, hasNews func() bool) string {
 	last, waited := h.last, now.Sub(h.givenAt)
 	if h.last = ""; waited >= channelPatience && (!h.isRepeat || waited < channelPatience+channelSlack) {
 		switch m, isMessage := parseMessage(last); {
@@ -71,12 +72,14 @@ func (h *handout) next(now time.Time, subscribed func(client.Topic) bool) string
 			h.isRepeat = true
 			return last
 		default:
+			m.doubtedAt = now
 			h.doubted = append(h.doubted, m)
 		}
 	}
 	h.doubted = slices.DeleteFunc(h.doubted, func(m message) bool { return !subscribed(m.topic) })
 	next := slices.IndexFunc(h.doubted, func(m message) bool { return !m.waits })
-	if h.isRepeat = !h.isRepeat && next >= 0; !h.isRepeat {
+	hasItsTurn := next >= 0 && !h.isRepeat && now.Sub(h.doubted[next].doubtedAt) > channelPatience
+	if h.isRepeat = hasItsTurn || next >= 0 && !hasNews(); !h.isRepeat {
 		return ""
 	}
 	repeat := h.doubted[next].reply

@@ -20,13 +20,14 @@ func TestARepeatSaysNothingThatNewerMessagesHaveOutdated(t *testing.T) {
 	}{
 		"no news passes a warning":            {warning, []string{a}, []string{warning, a}},
 		"a state waits while it is not known": {a, []string{warning, other}, []string{warning, other}},
+		"news goes before a repeat":           {a, []string{b, other}, []string{b, other, a}},
 		"and comes once the prefix is served": {a, []string{warning, b}, []string{warning, b, a}},
 	} {
 		now, newer := time.Now(), c.newer
-		h := handout{last: c.dropped, givenAt: now.Add(-channelPatience), isRepeat: true} // so news has the first turn
+		h := handout{last: c.dropped, givenAt: now.Add(-channelPatience)}
 		var given []string
 		for {
-			reply := h.next(now, func(client.Topic) bool { return true })
+			reply := h.next(now, func(client.Topic) bool { return true }, func() bool { return len(newer) > 0 })
 			if reply == "" && len(newer) == 0 {
 				break
 			} else if reply == "" {
