@@ -140,6 +140,7 @@ type Stats struct {
 	Takeovers    uint64
 	Handovers    uint64
 	CatchUps     uint64 // states sent to lagging members
+	CaughtUp     uint64 // pages of such states taken here
 	Rounds       uint64
 	Operations   uint64 // run here as owner
 	Forwards     uint64
@@ -162,7 +163,7 @@ type Stats struct {
 // Add adds those of another shard of the same node.
 func (s *Stats) Add(t Stats) {
 	s.Accepts, s.RepairWrites, s.CatchUps = s.Accepts+t.Accepts, s.RepairWrites+t.RepairWrites, s.CatchUps+t.CatchUps
-	s.Takeovers, s.Handovers = s.Takeovers+t.Takeovers, s.Handovers+t.Handovers
+	s.Takeovers, s.Handovers, s.CaughtUp = s.Takeovers+t.Takeovers, s.Handovers+t.Handovers, s.CaughtUp+t.CaughtUp
 	s.Rounds, s.Operations, s.Forwards = s.Rounds+t.Rounds, s.Operations+t.Operations, s.Forwards+t.Forwards
 	s.Deferred, s.TakenBack, s.Shards = s.Deferred+t.Deferred, s.TakenBack+t.TakenBack, s.Shards+t.Shards
 	s.Records, s.LiveBytes = s.Records+t.Records, s.LiveBytes+t.LiveBytes

@@ -16,7 +16,7 @@ func (n *Node) Stats() Stats {
 	p, x, t := &n.paxos.Stats, &n.executor.Stats, n.paxos.Table.Usage()
 	skew, split := n.skew()
 	return Stats{
-		Accepts: p.Accepts, RepairWrites: p.RepairWrites, Takeovers: p.Takeovers, Handovers: p.Handovers, CatchUps: p.CatchUps,
+		Accepts: p.Accepts, RepairWrites: p.RepairWrites, Takeovers: p.Takeovers, Handovers: p.Handovers, CatchUps: p.CatchUps, CaughtUp: p.CaughtUp,
 		HeldSlots: p.HeldSlots, OwnedSlots: p.OwnedSlots,
 		Rounds: x.Rounds, Operations: x.Operations, Deferred: x.Deferred, TakenBack: x.TakenBack,
 		Forwards: n.router.Forwards, Pending: n.router.Pending(), Shards: 1,

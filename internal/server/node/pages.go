@@ -16,7 +16,7 @@ import (
 // have more work than one worker can do, when requests queue for longer than that anyway.
 // journal/spread.md has the figures.
 //
-// That also happens for a few seconds to a node that stands in for another or catches it up, while requests are still on time.
+// That also happens for a few seconds to a node that stands in for another, catches it up or is caught up, while requests are still on time.
 // Joins would then cause the longest waits, and take the time that ends the strain. So they wait for that to pass, unless requests queue.
 
 const (
@@ -64,7 +64,7 @@ type upheaval struct {
 func (u *upheaval) underWay(now time.Time, stats func() engine.Stats, fitness *[]engine.Fitness) bool {
 	if now.Sub(u.lookedAt) >= joinEvery/2 {
 		s := stats()
-		changes := s.Takeovers + s.Handovers + s.CatchUps
+		changes := s.Takeovers + s.Handovers + s.CatchUps + s.CaughtUp
 		*u = upheaval{now, changes, changes != u.changes}
 	}
 	return u.changed || fitness != nil && slices.ContainsFunc(*fitness, func(f engine.Fitness) bool { return !f.Fit })

@@ -21,7 +21,7 @@ func TestAnUpheavalLastsWhileThingsChangeHandsOrANeighbourIsUnfit(t *testing.T) 
 		}
 	}
 	expect("at rest", false)
-	for name, counter := range map[string]*uint64{"takeover": &stats.Takeovers, "hand-over": &stats.Handovers, "catch-up": &stats.CatchUps} {
+	for name, counter := range map[string]*uint64{"takeover": &stats.Takeovers, "hand-over": &stats.Handovers, "catch-up": &stats.CatchUps, "page": &stats.CaughtUp} {
 		*counter++
 		expect("after a "+name, true)
 		stats.Operations++

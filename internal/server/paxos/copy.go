@@ -67,6 +67,7 @@ func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
 
 func (s *Slot) onRepair(from *quorum.Peer, m *msg.Repair) {
 	if s.admit(from, m.State.Ballot.Epoch) {
+		s.node.Stats.CaughtUp++
 		s.takePage(m)
 	}
 }
