@@ -17,8 +17,8 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// Limits of a node's scripts. Beyond them it forgets the oldest of the user who has most, and a client
-// that gets NOSCRIPT sends it again.
+// Limits of a node's scripts. Beyond them it forgets the oldest of the user who has most, and must
+// be told it again, by a client or by the cluster.
 const (
 	maxScripts     = 4096
 	maxScriptBytes = 16 << 20
@@ -82,6 +82,9 @@ func (s *Scripts) Load(source []byte) (string, error) {
 	return string(digest[:]), nil
 }
 
+// Remember is Load for a script that is known to compile.
+func (s *Scripts) Remember(source []byte) { s.remember(source) }
+
 func (s *Scripts) remember(source []byte) (script.Digest, *known) {
 	digest := script.DigestOf(source)
 	k := s.find(digest)
@@ -137,13 +140,13 @@ func (s *Scripts) forgetOldest() {
 // Exists reports whether the script with this SHA-1 is remembered, and compiles.
 // Like Load, it may have to compile.
 func (s *Scripts) Exists(sha []byte) bool {
-	k := s.find(digestNamed(sha))
+	k := s.find(DigestNamed(sha))
 	return k != nil && script.Check(k.source) == nil
 }
 
 // MustCompile reports whether Exists would have to compile.
 func (s *Scripts) MustCompile(sha []byte) bool {
-	k := s.find(digestNamed(sha))
+	k := s.find(DigestNamed(sha))
 	return k != nil && !script.Cached(k.source)
 }
 
@@ -164,8 +167,8 @@ func (s *Scripts) flush(of func(*Scripts) bool) {
 	}
 }
 
-// digestNamed returns one that no script has, if sha is of another length.
-func digestNamed(sha []byte) (digest script.Digest) {
+// DigestNamed returns one that no script has, if sha is of another length.
+func DigestNamed(sha []byte) (digest script.Digest) {
 	if len(sha) == len(digest) {
 		copy(digest[:], sha)
 		lower(digest[:])
@@ -194,7 +197,7 @@ func (s *Scripts) resolve(form form, arg []byte) (*known, error) {
 		}
 		return k, nil
 	}
-	if k := s.find(digestNamed(arg)); k != nil {
+	if k := s.find(DigestNamed(arg)); k != nil {
 		return k, nil
 	}
 	return nil, ErrNoScript
@@ -226,8 +229,8 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 	}
 	switch k, err := scripts.resolve(s.form, args[1]); {
 	case errors.Is(err, ErrNoScript): // It may have run under an id before the script was forgotten.
-		digest := digestNamed(args[1])
-		o.Code, o.Value = op.Recall, digest[:]
+		digest := DigestNamed(args[1])
+		o.Code, o.Value, p.LacksScript = op.Recall, digest[:], true
 	case err != nil:
 		return Parsed{}, err
 	default:

@@ -72,8 +72,8 @@ type Parsed struct {
 	Access, OthersAccess acl.Access
 	// Several says that it names several keys.
 	Several bool
-	// Roams says that it has a script that may use further keys.
-	Roams bool
+	// Roams says that it has a script that may use further keys, and LacksScript that it names one that is not remembered.
+	Roams, LacksScript bool
 	// Keyless marks a command that names no key.
 	Keyless bool
 	// NeedsAdmin marks a restore of a version that a writer may not ask for.

@@ -60,6 +60,11 @@ func (a *arrivals) date(end uint64, at time.Duration) {
 	}
 }
 
+// backdate has all the input so far count as held back since then.
+func (a *arrivals) backdate(at time.Duration) {
+	a.dates = slices.Insert(a.dates, 0, arrival{a.received, at})
+}
+
 // served notes a request that has succeeded. A large reply excuses as much of the
 // waits behind it as it may have taken to carry.
 func (a *arrivals) served(replySize int, now time.Duration) {

@@ -4,6 +4,7 @@ package front
 //
 //   - unadmitted, a command that admission has told to wait
 //   - stamping, a WATCH whose stamps are being read
+//   - lookingUp, an EVALSHA whose script is being asked for
 //   - deferred, a command that awaits the replies to earlier ones
 //   - a *wait, a *job or a *manyKeys
 type blocker interface{ blocks() }
@@ -11,11 +12,13 @@ type blocker interface{ blocks() }
 type (
 	unadmitted struct{}
 	stamping   struct{}
+	lookingUp  struct{}
 	deferred   func()
 )
 
 func (unadmitted) blocks() {}
 func (stamping) blocks()   {}
+func (lookingUp) blocks()  {}
 func (deferred) blocks()   {}
 func (*wait) blocks()      {}
 func (*job) blocks()       {}
@@ -38,6 +41,17 @@ func unblock[B blocker](s *session) (b B, ok bool) {
 		s.blocker = nil
 	}
 	return b, ok
+}
+
+// holdsCommand reports whether the blocker is a command that has no place in the line of replies yet.
+func (s *session) holdsCommand() bool { return blockedBy[deferred](s) || blockedBy[lookingUp](s) }
+
+// dropHeld forgets such a command, and reports whether there was one.
+func (s *session) dropHeld() (dropped bool) {
+	if dropped = s.holdsCommand(); dropped {
+		s.blocker = nil
+	}
+	return dropped
 }
 
 // awaitsAdmission reports whether admission has told a command, or one of its keys, to wait.

@@ -22,7 +22,7 @@ func (s *Server) gatherBuiltins() builtin.Table {
 	all["client"].Subcommands["ticket"] = login.TicketCommand(s.ticketKeys)
 	keys := &keyspace.Keyspace{Execute: s.execute, CountsElsewhere: s.guide.CountsElsewhere, Turns: s.jobs, AllowFlush: s.config.AllowFlush, Log: s.config.Log}
 	operator := &admin.Node{
-		Call: s.backend.Admin, Stats: s.Stats, Turns: s.jobs, Scripts: &s.scripts, Users: s.config.Users, Log: s.config.Log,
+		Call: s.backend.Admin, Stats: s.Stats, Turns: s.jobs, Scripts: &s.scripts, Loaded: s.loaded, Users: s.config.Users, Log: s.config.Log,
 		Version: s.config.Version, Started: s.started, MaxClients: s.config.MaxClients, MaxMemory: s.config.MaxMemory,
 		Memory: s.config.Memory, Size: keys.Size, SlowLog: &s.slowLog,
 	}

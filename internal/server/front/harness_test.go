@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -25,6 +26,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/stats"
 	"github.com/regrid/regrid/internal/server/front/topology"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // patience only ends a test that would otherwise hang.
@@ -47,6 +49,20 @@ func answerWithKey(req *engine.Request) {
 	req.Reply = op.AppendText(req.Reply, op.Bulk, req.Key[min(1, len(req.Key)):])
 }
 
+var scriptsKey = append([]byte{engine.SystemSpace}, "scripts"...)
+
+// answerWithNoScripts gives nil for each step of a transaction.
+func answerWithNoScripts(req *engine.Request) {
+	var o op.Op
+	var steps []byte
+	count := 0
+	o.Decode(req.Op)
+	for items := wire.NewReader(o.Items); items.Len() > 0; items.Bytes() {
+		steps, count = op.AppendNil(steps), count+1
+	}
+	req.Reply = append(op.AppendArray(req.Reply, count), steps...)
+}
+
 func (b *fakeBackend) Submit(reqs []*engine.Request) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -63,7 +79,11 @@ func (b *fakeBackend) complete(reqs []*engine.Request) {
 	}
 	for _, req := range reqs {
 		req.Status, req.Reply = engine.OK, req.Reply[:0]
-		b.answer(req)
+		if bytes.Equal(req.Key, scriptsKey) {
+			answerWithNoScripts(req)
+		} else {
+			b.answer(req)
+		}
 	}
 	b.server.Complete(reqs)
 	b.server.poller.Wake()

@@ -35,7 +35,7 @@ func (s *session) checkLoginAgain() {
 // withdraw ends a connection that has lost its password or a right. What has started
 // is answered, and nothing more runs under the old rights.
 func (s *session) withdraw() {
-	if _, ok := unblock[deferred](s); ok {
+	if s.dropHeld() {
 		s.replyError(errNoAuth)
 	}
 	if !s.unrepeatable || s.subscriber != nil { // Only the close tells a subscriber that it hears no more.

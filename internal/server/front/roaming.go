@@ -45,9 +45,14 @@ func (s *session) startLater(c *call, parsed command.Parsed) {
 
 // runLater is the same for a command that makes its requests by itself.
 func (s *session) runLater(args [][]byte, run func(args [][]byte)) {
+	args = cloneArgs(args)
+	s.afterEarlier(func() { run(args) })
+}
+
+func cloneArgs(args [][]byte) [][]byte {
 	kept := make([][]byte, len(args))
 	for i, arg := range args {
 		kept[i] = bytes.Clone(arg)
 	}
-	s.afterEarlier(func() { run(kept) })
+	return kept
 }

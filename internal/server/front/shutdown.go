@@ -74,7 +74,7 @@ func (s *session) mayEndPipeline() bool {
 
 // hasBegunAll reports whether no command that has arrived has yet to start.
 func (s *session) hasBegunAll() bool {
-	return len(s.input) == 0 && !s.jam.pending() && !s.transaction.IsOpen() && !blockedBy[deferred](s)
+	return len(s.input) == 0 && !s.jam.pending() && !s.transaction.IsOpen() && !s.holdsCommand()
 }
 
 // drain takes no more input once such a connection has fallen quiet. Nothing less shows the end

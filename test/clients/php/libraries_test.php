@@ -44,15 +44,7 @@ $nested = function (int $depth) use (&$nested, $funnelled) {
 };
 expect('the funnel admits two at a time', [$nested(2), $nested(3), $nested(2)], ['admitted', 'full', 'admitted']);
 
-// The semaphore's scripts make up two keys from the one that they are given, so its connection must declare those.
-$declaring = new class extends Redis {
-    public function eval($script, $args = [], $num_keys = 0): mixed
-    {
-        return parent::eval($script, [$args[0], "$args[0]:weight", "$args[0]:time", ...array_slice($args, 1)], 3);
-    }
-};
-$declaring->connect('127.0.0.1', (int) getenv('OPEN_PORT'));
-$semaphores = new Semaphore\SemaphoreFactory(new Semaphore\Store\RedisStore($declaring));
+$semaphores = new Semaphore\SemaphoreFactory(new Semaphore\Store\RedisStore($redis));
 [$first, $second, $third] = array_map(fn (int $weight) => $semaphores->createSemaphore($name, 3, $weight), [2, 2, 1]);
 expect('the semaphore admits a weight of three', [$first->acquire(), $second->acquire(), $third->acquire()], [true, false, true]);
 $third->refresh(900);

@@ -91,7 +91,18 @@ func (s *solo) atomically(lane string, steps [][]string) [][]string {
 	if s.config.OneRelease && s.oneIn(32) {
 		args = slices.Insert(args, s.rng.IntN(len(args)+1), longCount)
 	}
-	return [][]string{slices.Concat(s.once(lane, "EVAL", stepsScript, strconv.Itoa(len(keys))), keys, args)}
+	return [][]string{slices.Concat(s.once(lane, s.scriptCall()...), []string{strconv.Itoa(len(keys))}, keys, args)}
+}
+
+// scriptCall names the stepsScript. Now and then it loads a new spelling of that through one node, for another to look up.
+func (s *solo) scriptCall() []string {
+	if s.config.OneRelease && s.oneIn(16) {
+		sha := s.attempt([]string{"SCRIPT", "LOAD", fmt.Sprint(stepsScript, " -- ", s.rng.Uint64())})
+		if s.hangUp(); sha.Kind == resp.Bulk {
+			return []string{"EVALSHA", string(sha.Bytes)}
+		}
+	}
+	return []string{"EVAL", stepsScript}
 }
 
 func inMulti(exec []string, steps ...[]string) [][]string {

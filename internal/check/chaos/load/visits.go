@@ -230,6 +230,10 @@ func (c *caller) expire(r *register) {
 	} else {
 		c.do(r, write.ifVersion(0))
 	}
+	if asker := (solo{caller: c}); c.oneIn(16) { // Commands in the expiry's margin then wait for its end.
+		asker.attempt([]string{"PTTL", r.key})
+		asker.hangUp()
+	}
 }
 
 // lease tries for a lease, and if it gets it renews, releases or abandons it.

@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 	"github.com/regrid/regrid/internal/server/front/keyspace"
+	"github.com/regrid/regrid/internal/server/front/loaded"
 	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
@@ -27,6 +28,7 @@ type Node struct {
 	// Turns limits the commands that run at once.
 	Turns   *builtin.Turns
 	Scripts *command.Scripts
+	Loaded  *loaded.Keeper
 	// Users is nil if the node has no credentials.
 	Users *acl.Directory
 	Log   *slog.Logger

@@ -5,7 +5,10 @@ import (
 	"context"
 	"slices"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 	"github.com/regrid/regrid/internal/server/script"
 )
@@ -19,26 +22,48 @@ func (n *Node) scriptCommands() builtin.Table {
 }
 
 func (n *Node) loadScript(c builtin.Client, args [][]byte) {
-	source, own := bytes.Clone(args[0]), n.Scripts.Of(c.User().Name())
-	n.replyAboutScripts(c, !script.Cached(source), func(context.Context) ([]byte, error) {
-		sha, err := own.Load(source)
+	source, user := bytes.Clone(args[0]), c.User()
+	load := n.inTurnIf(!script.Cached(source), user, func(context.Context) ([]byte, error) {
+		sha, err := n.Scripts.Of(user.Name()).Load(source)
 		return resp.AppendBulk(nil, sha), err
+	})
+	c.ReplyLater(func(ctx context.Context) ([]byte, error) {
+		keeping, cancel := context.WithTimeout(ctx, engine.LongestQueued)
+		defer cancel()
+		reply, err := load(ctx)
+		if err == nil {
+			n.Loaded.Keep(keeping, user.Name(), source)
+		}
+		return reply, err
 	})
 }
 
 func (n *Node) scriptsExist(c builtin.Client, args [][]byte) {
-	shas := make([][]byte, len(args))
+	shas, exist := make([][]byte, len(args)), make([]bool, len(args))
 	for i, sha := range args {
 		shas[i] = bytes.Clone(sha)
 	}
-	n.replyAboutScripts(c, slices.ContainsFunc(shas, n.Scripts.MustCompile), func(ctx context.Context) ([]byte, error) {
-		reply := resp.AppendArray(nil, len(shas))
-		for _, sha := range shas {
+	lookHere := n.inTurnIf(slices.ContainsFunc(shas, n.Scripts.MustCompile), c.User(), func(ctx context.Context) ([]byte, error) {
+		for i, sha := range shas {
 			if ctx.Err() != nil {
 				return nil, builtin.Refusal(builtin.ErrOverloaded)
 			}
+			exist[i] = n.Scripts.Exists(sha)
+		}
+		return nil, nil
+	})
+	c.ReplyLater(func(ctx context.Context) ([]byte, error) {
+		if _, err := lookHere(ctx); err != nil {
+			return nil, err
+		}
+		var elsewhere map[script.Digest]bool
+		if slices.Contains(exist, false) && n.Loaded.Ready() {
+			elsewhere = n.Loaded.Digests(ctx)
+		}
+		reply := resp.AppendArray(nil, len(shas))
+		for i, sha := range shas {
 			var exists int64
-			if n.Scripts.Exists(sha) {
+			if exist[i] || elsewhere[command.DigestNamed(sha)] {
 				exists = 1
 			}
 			reply = resp.AppendInt(reply, exists)
@@ -47,30 +72,30 @@ func (n *Node) scriptsExist(c builtin.Client, args [][]byte) {
 	})
 }
 
-// replyAboutScripts leaves w to a job if it compiles. EVAL leaves that to the owner.
-func (n *Node) replyAboutScripts(c builtin.Client, compiles bool, w builtin.Work) {
-	if compiles {
-		inTurn := n.compiler.Limit(c.User(), w)
-		c.ReplyLater(func(ctx context.Context) ([]byte, error) {
-			ctx, cancel := context.WithTimeout(ctx, builtin.TurnWait)
-			defer cancel()
-			return inTurn(ctx)
-		})
-		return
+// inTurnIf has w await its turn if it compiles. EVAL leaves that to the owner.
+func (n *Node) inTurnIf(compiles bool, user *acl.User, w builtin.Work) builtin.Work {
+	if !compiles {
+		return w
 	}
-	reply, err := w(context.Background())
-	if err != nil {
-		builtin.Error(c, err.Error())
-		return
+	inTurn := n.compiler.Limit(user, w)
+	return func(ctx context.Context) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, builtin.TurnWait)
+		defer cancel()
+		return inTurn(ctx)
 	}
-	c.Reply(reply)
 }
 
 func (n *Node) flushScripts(c builtin.Client, _ [][]byte) {
-	if user := c.User(); user.MayWriteAll() {
-		n.Scripts.Flush()
-	} else {
-		n.Scripts.Of(user.Name()).FlushOwn()
-	}
-	builtin.OK(c)
+	user := c.User()
+	c.ReplyLater(func(ctx context.Context) ([]byte, error) {
+		switch err := n.Loaded.Flush(ctx, user.Name(), user.MayWriteAll()); {
+		case err != nil:
+			return nil, err
+		case user.MayWriteAll():
+			n.Scripts.Flush()
+		default:
+			n.Scripts.Of(user.Name()).FlushOwn()
+		}
+		return resp.AppendSimple(nil, "OK"), nil
+	})
 }

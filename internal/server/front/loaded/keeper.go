@@ -1,0 +1,126 @@
+package loaded
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/script"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+const (
+	// maxBatch scripts fit in one operation, and maxWaiting in the register. Beyond that the oldest that waits is given up.
+	maxBatch, maxWaiting = 64, maxBytes / leastBytes
+	retryPause           = time.Second
+)
+
+// Keeper stores the scripts that are loaded at one node. Those that it cannot store, as in an outage, wait for a later try.
+// It is safe for concurrent use.
+type Keeper struct {
+	Register
+	// Life ends its tries.
+	Life context.Context
+
+	mu      sync.Mutex
+	waiting []*load
+	// storing is set while a goroutine stores them, and failing while that waits for its next try.
+	storing, failing bool
+}
+
+type load struct {
+	entry
+	source []byte
+	// tried is closed after the first try.
+	tried context.Context
+	end   context.CancelFunc
+}
+
+// Keep returns once the script is stored, or that has failed for now, or ctx has ended.
+func (k *Keeper) Keep(ctx context.Context, user string, source []byte) {
+	select {
+	case <-k.add(entry{op.UserNamed(user), script.DigestOf(source), len(source)}, source).Done():
+	case <-ctx.Done():
+	}
+}
+
+func (k *Keeper) add(e entry, source []byte) (tried context.Context) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if at := slices.IndexFunc(k.waiting, func(l *load) bool { return l.entry == e }); at >= 0 {
+		return k.waiting[at].tried
+	}
+	l := &load{entry: e, source: source}
+	if l.tried, l.end = context.WithCancel(k.Life); k.failing {
+		l.end()
+	}
+	if k.waiting = append(k.waiting, l); len(k.waiting) > maxWaiting {
+		k.forget(k.waiting[0].is)
+	}
+	if !k.storing {
+		k.storing = true
+		go k.store()
+	}
+	return l.tried
+}
+
+func (l *load) is(other *load) bool { return l == other }
+
+// forget needs the lock.
+func (k *Keeper) forget(which func(*load) bool) {
+	k.waiting = slices.DeleteFunc(k.waiting, func(l *load) bool {
+		if which(l) {
+			l.end()
+		}
+		return which(l)
+	})
+}
+
+// store takes many loads at a time, so that a node has one try under way, and nodes seldom spoil each other's.
+func (k *Keeper) store() {
+	for batch := k.next(); len(batch) > 0; batch = k.next() {
+		entries, sources := make([]entry, len(batch)), map[script.Digest][]byte{}
+		for i, l := range batch {
+			entries[i], sources[l.digest] = l.entry, l.source
+		}
+		stored := k.Ready() && k.edit(k.Life, sources, func(x index) index { return x.with(entries) }) == nil
+		if k.endTry(batch, stored); !stored {
+			wait.For(k.Life, retryPause)
+		}
+	}
+}
+
+func (k *Keeper) next() []*load {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.storing, k.failing = len(k.waiting) > 0 && k.Life.Err() == nil, false; !k.storing {
+		return nil
+	}
+	return slices.Clone(k.waiting[:min(len(k.waiting), maxBatch)])
+}
+
+func (k *Keeper) endTry(batch []*load, stored bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.failing = !stored; stored {
+		k.forget(func(l *load) bool { return slices.Contains(batch, l) })
+		return
+	}
+	for _, l := range k.waiting {
+		l.end()
+	}
+}
+
+// Flush forgets the scripts that only one user has loaded, or those of all users.
+func (k *Keeper) Flush(ctx context.Context, user string, ofAll bool) error {
+	goes := func(e entry) bool { return ofAll || e.user == op.UserNamed(user) }
+	k.mu.Lock()
+	k.forget(func(l *load) bool { return goes(l.entry) })
+	k.mu.Unlock()
+	if !k.Ready() {
+		return nil
+	}
+	return k.edit(ctx, nil, func(x index) index { return slices.DeleteFunc(slices.Clone(x), goes) })
+}
