@@ -49,6 +49,9 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [expiry.md](expiry.md) | An expiry that never changes, one question for a slot, and the head of format 6 | |
 | [scripts.md](scripts.md) | Scripts on gopher-lua | [interpreter.md](interpreter.md) |
 | [interpreter.md](interpreter.md) | A Lua interpreter of our own | |
+| [undeclared-keys.md](undeclared-keys.md) | Keys that a script builds: their rights and their order | |
+| [long-scripts.md](long-scripts.md) | Scripts in slices, and operations that take several steps | |
+| [loaded-scripts.md](loaded-scripts.md) | One register for the scripts that every node must know | |
 | [watches.md](watches.md) | Watching many keys on one connection | [standing-watches.md](standing-watches.md) |
 | [standing-watches.md](standing-watches.md) | A watch on an idle key costs nothing by itself | |
 | [prefixes.md](prefixes.md) | Following all keys with a prefix, without a log | [subscribing-in-an-outage.md](subscribing-in-an-outage.md) |

@@ -551,6 +551,7 @@ In the order of their names.
 - [`resume` through a node of release 3 did nothing, and did not say why](resume-through-release-3-names-no-upgraded-node.md)
 - [`resume` is blocked by an emptied directory](resume-waits-for-an-emptied-directory.md)
 - [A copy that went on by `resume` left its original a vote](resumed-copy-leaves-its-original-a-vote.md)
+- [A caller that waited for `PTTL` found the key still there](retry-after-comes-too-soon.md)
 - [redis-py's retry settings sent a write again under a new id](retry-on-error-doubles-a-write.md)
 - [A returned node gets no share while a growth is held](returned-node-gets-no-share-in-a-held-growth.md)
 - [A returning disk could still fill for good](returning-disk-still-wedges.md)

@@ -170,6 +170,7 @@ func (s *longScript) Call(args [][]byte) (reply []byte, work time.Duration, err 
 		if s.writeWork += commandWork + work + copyWork(len(h.op)+len(reply)); s.writeWork > longWork {
 			return nil, 0, errLongWrites
 		}
+		h.register.assembly, work = h.register.assembly+work, 0 // To pause for it would only mean to do it again.
 	}
 	s.answer = append(s.answer[:0], reply...) // The host's own buffer does not outlast a pause.
 	return s.answer, work, nil

@@ -20,6 +20,15 @@ const slidingLog = `local freed = 0
 for _, entry in ipairs(redis.call('ZRANGEBYSCORE', KEYS[1], 0, ARGV[1])) do freed = freed + tonumber(entry:match('%d+$')) end
 return {freed, redis.call('ZREMRANGEBYSCORE', KEYS[1], 0, ARGV[1]), redis.call('ZCARD', KEYS[1])}`
 
+// logEntries returns a command that adds 10,000 to such a log.
+func logEntries(key string, first int) []string {
+	add := []string{"ZADD", key}
+	for i := first; i < first+10_000; i++ {
+		add = append(add, strconv.Itoa(i), fmt.Sprintf("request-%d/%d", i, i%3))
+	}
+	return add
+}
+
 func TestLongScriptsAgainstValkey(t *testing.T) {
 	v, g := startValkey(t), newTagged(t)
 	both := func(words ...string) {
@@ -30,11 +39,7 @@ func TestLongScriptsAgainstValkey(t *testing.T) {
 		g.endRound(func(*owner) {})
 	}
 	for first := 0; first < 100_000; first += 10_000 {
-		add := []string{"ZADD", "#log"}
-		for i := first; i < first+10_000; i++ {
-			add = append(add, strconv.Itoa(i), fmt.Sprintf("request-%d/%d", i, i%3))
-		}
-		both(add...)
+		both(logEntries("#log", first)...)
 	}
 	both("EVAL", slidingLog, "1", "#log", "20000")
 	both("EVAL", "for _, m in ipairs(redis.call('ZRANGE', KEYS[1], 0, 2999)) do redis.call('ZREM', KEYS[1], m) end return redis.call('ZCARD', KEYS[1])", "1", "#log")
@@ -160,5 +165,41 @@ func TestAReplyThatShowsFoundKeysIsNotGivenToOneWhoMayOnlyReadTheNamed(t *testin
 	}
 	if want := []string{`"7"`, "-" + anothersID, `"7"`, `"7"`, "nil", "nil"}; !slices.Equal(got, want) {
 		t.Errorf("%q", got)
+	}
+}
+
+// BenchmarkSlidingLog has a limiter drop its old entries. It reports each figure's least, which leaves out what else the machine does.
+func BenchmarkSlidingLog(b *testing.B) {
+	for _, size := range []struct{ all, old int }{{40_000, 40_000}, {40_000, 20_000}, {100_000, 100_000}} {
+		b.Run(fmt.Sprint(size.old, " of ", size.all), func(b *testing.B) {
+			var least []time.Duration
+			for b.Loop() {
+				o := newOwner(b)
+				for first := 0; first < size.all; first += 10_000 {
+					o.do(logEntries("k", first)...)
+				}
+				var steps []time.Duration
+				encoded, long := o.encode("EVAL", slidingLog, "1", "k", strconv.Itoa(size.old)), new(Long)
+				for r := &o.register; len(steps) == 0 || r.Unfinished(); r.Resume(long) {
+					began := time.Now()
+					o.open()
+					r.Apply(encoded, nil)
+					steps = append(steps, time.Since(began))
+				}
+				if least == nil {
+					least = steps
+				}
+				for i := range steps {
+					least[i] = min(least[i], steps[i])
+				}
+			}
+			var all time.Duration
+			for _, took := range least {
+				all += took
+			}
+			b.ReportMetric(float64(all), "ns/op")
+			b.ReportMetric(float64(slices.Max(least)), "ns/longest-step")
+			b.ReportMetric(float64(len(least)), "steps")
+		})
 	}
 }

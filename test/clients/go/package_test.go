@@ -200,9 +200,10 @@ func lostReplies(t *testing.T, r *rig, c *redis.Client, key string) {
 func lostScript(t *testing.T, r *rig, c *redis.Client, key string) {
 	stock := redis.NewClient(&redis.Options{Addr: r.addrs[0]})
 	defer stock.Close()
-	sha := stock.ScriptLoad(t.Context(), countSource+" -- "+key).Val()
+	script := redis.NewScript(countSource + " -- " + key)
+	expect(t, script.Eval(t.Context(), stock, []string{key + ":other"}), "1") // SCRIPT LOAD would tell all nodes.
 	r.cause(t, "deafen")
-	expect(t, c.EvalSha(t.Context(), sha, []string{key}), "1")
+	expect(t, c.EvalSha(t.Context(), script.Hash(), []string{key}), "1")
 }
 
 // guardedIncr increments a watched key, after calling meanwhile.

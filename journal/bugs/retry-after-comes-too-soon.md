@@ -1,0 +1,20 @@
+# A caller that waited for `PTTL` found the key still there
+
+**Found by** a tester, which was a model. A limiter's window of 30 s was full. The caller waited for `PTTL` and 50 ms more, and was refused again.
+
+**Cause.** An expiry lasts up to 250 ms longer, in case a clock is fast, and `PTTL` hides that.
+
+**Fix.** A command that comes in that margin waits for its end, if the key's time has been asked for, or may have been at an earlier owner. So the key is gone for it, and still does not end early.
+
+**What I rejected.**
+
+| Option | Why not |
+|---|---|
+| Show the margin, or all of it that is below the time asked for | `SET k v PX <its PTTL>` would add 1% with each call, and a busy key would never end. |
+| Let the margin shrink with the time left | A wait of 30 s would still be 250 ms short. |
+| End the key once the time of day agrees | A machine's two clocks run at one rate, so that is no second witness. |
+| Hold commands on every key | Each hot key with an expiry would stall as it ends. |
+
+**Test.** `TestAKeyIsGoneForWhoeverHasWaitedForItsPTTL`.
+
+**Cost.** Up to 250 ms for those commands, once in a key's life. Keys share the 16,384 places in which a shard notes who was told, so some wait needlessly.
