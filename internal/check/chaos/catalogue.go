@@ -106,6 +106,10 @@ var catalogue = []*kind{
 	{"block-large-udp", everyone, needsOneRelease, (*fault).blockLargeDatagrams},
 	{"new-ticket-keys", everyone, needsOneRelease, (*fault).newTicketKeys},
 
+	{"kill-agent", everyone, needsOneRelease, (*fault).killAgent},
+	{"pause-agent", everyone, needsOneRelease, (*fault).pauseAgent},
+	{"stop-agent", everyone, needsOneRelease, (*fault).stopAgent},
+
 	{"empty-disk", one, handles | destroys | unseats | single, (*fault).emptyDisk},
 	{"old-disk", one, handles | destroys, (*fault).oldDisk},
 	{"old-disk-in-place", one, handles | destroys | single, (*fault).oldDiskInPlace},

@@ -86,6 +86,15 @@ func TestSpoiledDatagramsKeepEveryPromise(t *testing.T) {
 	}
 }
 
+func TestFaultsOfTheAgentKeepEveryPromise(t *testing.T) {
+	config := testConfig(t)
+	config.TLS, config.FaultCount, config.Nodes, config.Replicas = true, stormSize/2, 3, 3
+	config.Faults = []string{"kill-agent", "pause-agent", "stop-agent", "kill", "pause", "isolate", "reset-links", "late-datagrams"}
+	if report := mustPass(t, config); report.AgentWrites == 0 {
+		t.Error("no write got its id from the agent")
+	}
+}
+
 func TestAFormerMemberThatComesBackDoesNoHarm(t *testing.T) {
 	config := testConfig(t)
 	config.Mode, config.Faults, config.Load.Rate = Alone, []string{"come-back"}, 400

@@ -43,6 +43,7 @@ type grid struct {
 	markers string
 	// upgrade is nil if the run has one release.
 	upgrade *upgrade
+	agent   agent
 	// shortDatagrams counts the requests at the doors that were shorter than a Go client's probe.
 	shortDatagrams atomic.Int64
 
@@ -91,6 +92,12 @@ func (g *grid) found(ctx context.Context) error {
 		if _, err := founders.Run(ctx, "resume", "--automatic", "four-of-five"); err != nil {
 			return err
 		}
+	}
+	if g.run.Load.OneRelease {
+		if err := g.startAgent(); err != nil {
+			return err
+		}
+		g.run.load.UseAgent(g.agentSocket())
 	}
 	return g.awaitHealth(ctx)
 }
@@ -211,6 +218,9 @@ func (g *grid) status(ctx context.Context) (*status.Status, error) {
 }
 
 func (g *grid) close() {
+	if g.agent.process.Running() {
+		g.agent.process.Kill()
+	}
 	for _, m := range g.all {
 		if err := m.discard(); err != nil {
 			g.run.logf("cleaning up %s: %v", m.Name, err)

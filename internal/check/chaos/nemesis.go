@@ -68,7 +68,7 @@ func (n *nemesis) disturb(ctx context.Context) error {
 	}
 	if err == nil {
 		n.load.Enter("last healing")
-		err = n.grid.awaitHealth(ctx)
+		err = errors.Join(n.grid.awaitHealth(ctx), n.grid.checkAgent())
 	}
 	if ctx.Err() != nil {
 		return errors.New("interrupted")

@@ -117,6 +117,7 @@ func (r *Report) Render(w io.Writer) {
 		r.Guarded, r.Followed, r.Policed, r.WhileFull, r.Compared)
 	fmt.Fprintf(w, "%d attempts were answered by datagram; Go clients sent %d datagrams, had %d results, and called %d writes not applied\n",
 		r.Datagrams, r.ClientDatagrams, r.ClientCalls, r.NotApplied)
+	fmt.Fprintf(w, "%d writes got their ids from the agent\n", r.AgentWrites)
 	fmt.Fprintf(w, "late (over 1 s from a running node): %d, of which %d with no lack of CPU\nbreaches: %d\n", late, r.LateUnstarved, r.Breached)
 	for _, breach := range r.Breaches {
 		fmt.Fprintf(w, "\n%s\n", breach)

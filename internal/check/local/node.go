@@ -43,6 +43,8 @@ type Node struct {
 	share int
 	// Flags and Env are added to the command line and the environment.
 	Flags, Env []string
+	// Command, if set, makes it a process of another subcommand, with these arguments alone.
+	Command []string
 
 	ports Reservation
 
@@ -80,6 +82,9 @@ func (n *Node) Start() error {
 
 // CommandLine is what Start runs.
 func (n *Node) CommandLine() []string {
+	if n.Command != nil {
+		return append([]string{n.Binary}, n.Command...)
+	}
 	var line []string
 	if n.CPUs != "" {
 		line = append(line, "taskset", "-c", n.CPUs)

@@ -40,6 +40,8 @@ type caller struct {
 	unpipelined bool
 	// carry, unless nil, makes an attempt by another way than a connection, or reports that it will not.
 	carry func(*call) bool
+	// relay is the same for a whole pipeline, and for a caller that gives its writes ids only where it must.
+	relay func([]*call) bool
 	// lanes is empty for a caller that uses UUIDv7 ids.
 	lanes    []string
 	lastDate int64
@@ -139,7 +141,7 @@ func (c *caller) do(reg *register, requests ...request) history.Answer {
 	calls := make([]*call, len(requests), maxBurst+1)
 	for i, r := range requests {
 		r.key, r.large = reg.key, reg.class.large
-		if r.Kind != history.Get && (!reg.bare || reg.murky() || !c.oneIn(4)) {
+		if r.Kind != history.Get && (!reg.bare || reg.murky() || c.relay == nil && !c.oneIn(4)) {
 			c.identify(&r, i)
 		}
 		if reg.class.dialect != nil {
@@ -172,7 +174,7 @@ func (c *caller) rival(of *call) *call {
 
 // exchange makes an attempt at each call, waits for all replies and records them.
 func (c *caller) exchange(reg *register, calls []*call, rival *call) {
-	if c.carry == nil || !c.carry(calls[0]) {
+	if carried := c.carry != nil && c.carry(calls[0]) || c.relay != nil && c.relay(calls); !carried {
 		calls = c.converse(calls, rival)
 	}
 	for _, call := range calls {

@@ -60,9 +60,11 @@ type Load struct {
 	config Config
 	start  time.Time
 	// prefix keeps this run's keys and lanes apart from any other's.
-	prefix  string
-	classes []*class
-	archive archive
+	prefix string
+	// agentSocket is empty if there is no agent.
+	agentSocket string
+	classes     []*class
+	archive     archive
 	// missedAfter is that constant, but for tests of a node that is known to miss a state.
 	missedAfter int
 
@@ -96,6 +98,9 @@ func (l *Load) Add(addr, advertised string) *Endpoint {
 	l.editEndpoints(func(all []*Endpoint) []*Endpoint { return append(all, e) })
 	return e
 }
+
+// UseAgent comes before Run. It adds callers that go through the agent at that Unix socket.
+func (l *Load) UseAgent(socket string) { l.agentSocket = socket }
 
 // Find returns the node with that address, or nil.
 func (l *Load) Find(addr string) *Endpoint {
@@ -182,6 +187,9 @@ func (l *Load) Run(ctx, stop context.Context) {
 		if l.config.TeamPassword != "" {
 			others.Go(func() { l.newCaller(ctx, "a", 0).trespass(stop) })
 		}
+	}
+	for i := 0; l.agentSocket != "" && i < guests; i++ {
+		others.Go(func() { l.newCaller(ctx, "e", i).useAgent(stop) })
 	}
 	l.each(ctx, "r", l.config.Callers, repeat((*caller).visit))
 	others.Wait()

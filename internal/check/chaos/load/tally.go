@@ -52,11 +52,11 @@ type Tally struct {
 	sampled  [len(troubleNames)]atomic.Int32
 	phase    atomic.Pointer[Phase]
 
-	sent, checked, undecided, unread, registers            atomic.Int64
-	scans, exports, sweeps, unlisted, spelled, whileCutOff atomic.Int64
-	transfers, collected, ushered, ambushed                atomic.Int64
-	guarded, followed, policed, whileFull, compared        atomic.Int64
-	datagrams, shortDatagrams, clientCalls, notApplied     atomic.Int64
+	sent, checked, undecided, unread, registers                     atomic.Int64
+	scans, exports, sweeps, unlisted, spelled, whileCutOff          atomic.Int64
+	transfers, collected, ushered, ambushed                         atomic.Int64
+	guarded, followed, policed, whileFull, compared                 atomic.Int64
+	datagrams, shortDatagrams, clientCalls, notApplied, agentWrites atomic.Int64
 
 	mu       sync.Mutex
 	phases   []*Phase
@@ -125,6 +125,8 @@ type Totals struct {
 	// Datagrams counts the attempts of the callers' own that were answered so. ClientCalls counts the Go clients'
 	// results, and NotApplied the writes of which they said that.
 	Datagrams, ClientCalls, NotApplied int64
+	// AgentWrites counts the results of writes that left their ids to the agent.
+	AgentWrites int64
 	// ShortDatagrams counts the packets of the callers' own that were shorter than a Go client's probe.
 	ShortDatagrams int64
 
@@ -278,7 +280,8 @@ func (t *Tally) Totals() Totals {
 		Transfers: t.transfers.Load(), Collected: t.collected.Load(), Ushered: t.ushered.Load(), Ambushed: t.ambushed.Load(),
 		Guarded: t.guarded.Load(), Followed: t.followed.Load(), Policed: t.policed.Load(), WhileFull: t.whileFull.Load(), Compared: t.compared.Load(),
 		Datagrams: t.datagrams.Load(), ShortDatagrams: t.shortDatagrams.Load(), ClientCalls: t.clientCalls.Load(), NotApplied: t.notApplied.Load(),
-		Breached: t.breached, Breaches: slices.Clone(t.breaches),
+		AgentWrites: t.agentWrites.Load(),
+		Breached:    t.breached, Breaches: slices.Clone(t.breaches),
 	}
 	for _, p := range t.phases {
 		totals.Phases = append(totals.Phases, p.report())
