@@ -300,6 +300,9 @@ func (c *conn) fillBatch() {
 
 // addToBatch needs both locks.
 func (c *conn) addToBatch(call *call) {
+	if c.sent.Len() == 0 || call.hold > 0 {
+		c.watchdog.hold = call.hold
+	}
 	if call.refusedStep = nil; call.preludes+call.queued > 0 && call.form != resolve {
 		c.batch = append(append(c.batch, call.prelude...), call.preamble...)
 		for range call.preludes + call.queued {
@@ -308,7 +311,6 @@ func (c *conn) addToBatch(call *call) {
 	}
 	c.batch = call.appendTo(c.batch)
 	c.sinceNews++
-	c.watchdog.hold = call.hold
 	c.timeCall(call)
 	call.sent, call.place = true, c.sent.Push(call)
 }

@@ -234,7 +234,7 @@ func (f *Feed) takePattern(topic Topic, p *following) {
 // outlasts tells of a failure, and reports whether the subscription goes on. An outage ends none.
 // But one for which no node has ever had room would crowd the others out of each.
 func (f *Feed) outlasts(topic Topic, cause error, confirmed bool) bool {
-	if errors.Is(cause, ErrOverloaded) && !confirmed || !mayPass(cause) {
+	if errors.Is(cause, ErrOverloaded) && !confirmed || !mayPass(cause) && !f.client.outwaits(cause) {
 		f.Remove(topic)
 		f.fail(Refused, topic, cause)
 		return false

@@ -44,7 +44,7 @@ func (c *Client) newNode(addr string) *node {
 
 func (n *node) unavailable(err error) error {
 	if errors.Is(err, ErrDenied) {
-		return fmt.Errorf("%s: %w", n.addr, err)
+		return &loginError{n.addr, err}
 	}
 	return &nodeError{n.addr, err}
 }

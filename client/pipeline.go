@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
@@ -18,18 +19,26 @@ type Pipeline struct {
 	relay *Relay
 	// anySlot picks the node for commands without keys.
 	anySlot uint16
-	// room holds the steps of the last Run.
-	room     []step
+	// room holds the steps of the last Run, until Clear.
+	room     *room
 	commands []Command
 	// partings is the catalogs' count from before the steps were described.
 	partings uint64
 	steps    []*step
-	lanes    []lanes.Lane
 	bars     []bar
 
-	salvo salvo
 	apart apart
 }
+
+// room is what a Run needs. It is pooled, since most Pipelines are idle.
+type room struct {
+	steps  []step
+	places []*step
+	lanes  []lanes.Lane
+	salvo  salvo
+}
+
+var rooms = sync.Pool{New: func() any { return new(room) }}
 
 // bar has the keys that a Run has failed to tell. The commands before end must not destroy what those hold.
 type bar struct {
@@ -53,8 +62,12 @@ func (p *Pipeline) Clear() {
 	for _, s := range p.steps {
 		s.free()
 	}
-	clear(p.room[:len(p.steps)])
-	p.steps, p.commands = p.steps[:0], nil
+	if p.room != nil {
+		clear(p.room.steps[:len(p.steps)])
+		p.room.places = p.steps[:0]
+		rooms.Put(p.room)
+	}
+	p.room, p.steps, p.commands = nil, nil, nil
 }
 
 // Run gives each command its reply, or an error once ctx ends or none has been served for the timeout. It reports whether that
@@ -76,7 +89,7 @@ func (p *Pipeline) Run(ctx context.Context, commands []Command, timeout time.Dur
 			p.persist(ctx, until, timeout)
 		}
 	}
-	p.lanes = p.lanes[:0]
+	p.room.lanes = p.room.lanes[:0]
 	for _, s := range p.steps {
 		if s.open() {
 			if lapsed = true; err != nil {
@@ -85,10 +98,10 @@ func (p *Pipeline) Run(ctx context.Context, commands []Command, timeout time.Dur
 			s.giveUp(s.lastTrouble())
 		}
 		if s.lane.Number != 0 && !s.doubt && !s.keywise { // Only now, since a later step's id may name this one's.
-			p.lanes = append(p.lanes, s.lane)
+			p.room.lanes = append(p.room.lanes, s.lane)
 		}
 	}
-	c.ids.give(p.lanes...)
+	c.ids.give(p.room.lanes...)
 	return lapsed
 }
 
@@ -125,8 +138,9 @@ func (p *Pipeline) catalogFor(ctx context.Context, commands []Command, timeout t
 }
 
 func (p *Pipeline) start(commands []Command, catalog routing.Catalog) {
-	if len(p.room) < len(commands) {
-		p.room = make([]step, max(len(commands), 2*len(p.room)))
+	p.room = rooms.Get().(*room)
+	if p.steps = p.room.places; len(p.room.steps) < len(commands) {
+		p.room.steps = make([]step, max(len(commands), 2*len(p.room.steps)))
 	}
 	if len(commands) > 0 {
 		p.bars = slices.DeleteFunc(p.bars, func(b bar) bool { return b.end <= commands[0].At })
@@ -135,7 +149,7 @@ func (p *Pipeline) start(commands []Command, catalog routing.Catalog) {
 		if commands[i].Reply != nil {
 			continue
 		}
-		s := &p.room[len(p.steps)]
+		s := &p.room.steps[len(p.steps)]
 		s.start(p.relay.client, &commands[i], catalog, p.anySlot)
 		p.steps = append(p.steps, s)
 		for _, b := range p.bars {
@@ -231,7 +245,7 @@ func countServed(steps []*step) (count int) {
 // choose returns the steps of the next round. Only nodes that have said so know chained ids.
 func (p *Pipeline) choose(chaining bool) []*step {
 	sent := plan(due(p.steps, chaining))
-	if chaining && !p.salvo.knowsChains(p.relay.client, sent) {
+	if chaining && !p.room.salvo.knowsChains(p.relay.client, sent) {
 		return plan(due(p.steps, false))
 	}
 	return sent
@@ -255,9 +269,9 @@ func (p *Pipeline) round(ctx context.Context, sent []*step, until time.Duration)
 		ready[0].alone = true
 		ready[0].via = ready[0].attempt(ctx)
 	default:
-		p.salvo.attempt(ctx, p.relay.client, ready)
+		p.room.salvo.attempt(ctx, p.relay.client, ready)
 	}
-	p.salvo.forget()
+	p.room.salvo.forget()
 	for _, s := range ready {
 		s.judge(ctx)
 	}

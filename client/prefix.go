@@ -91,7 +91,7 @@ func (c *Client) follow(ctx context.Context, pattern string, m *mirror) error {
 	for failures := 0; ; failures++ {
 		n := tried.next(c)
 		refusal, err := f.serve(ctx, n)
-		if refusal != nil || errors.Is(err, ErrDenied) || ctx.Err() != nil {
+		if refusal != nil || errors.Is(err, ErrDenied) && !c.outwaits(n.unavailable(err)) || ctx.Err() != nil {
 			return errors.Join(refusal, err)
 		}
 		if f.mirror.lose(n.unavailable(err)); f.listing == nil {

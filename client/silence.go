@@ -26,7 +26,7 @@ type watchdog struct {
 	// quiet is the time since conn.heard last changed from heard.
 	heard uint64
 	quiet time.Duration
-	// hold is that of the last call. One that has any has its connection to itself.
+	// hold is that of a call which has its connection to itself.
 	hold time.Duration
 	// replaced is set once the node's new calls go to another connection.
 	replaced bool

@@ -52,7 +52,7 @@ func (c *Client) keepSubscribed() {
 		err := n.unavailable(n.subscribe(s, opening))
 		slow = s.openedAt.IsZero() && time.Since(began) >= opening
 		patience := c.config.RetryFor
-		if errors.Is(err, ErrDenied) {
+		if errors.Is(err, ErrDenied) && !c.outwaits(err) {
 			patience = 0
 		}
 		lost := min(time.Since(s.provedAt), probeAfter+s.patience) // Any more is a pause of this process.

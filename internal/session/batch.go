@@ -18,6 +18,9 @@ const (
 	firstWindow, maxBatch     = 128, 1024
 	maxBatchBytes, replyBytes = 64 << 10, 8 << 20
 
+	// keptCommands is the most for which a session keeps room between batches.
+	keptCommands = 256
+
 	// A pipeline has all come once nothing has for pipelineGap. That is awaited for pipelinePatience,
 	// since a client that shares its connection may never pause, and for commandPatience if a command has come in part.
 	pipelineGap, pipelinePatience, commandPatience = 5 * time.Millisecond, 100 * time.Millisecond, time.Second
@@ -111,6 +114,9 @@ func (s *Session) send(ctx context.Context, dst []byte, deadline time.Time) []by
 	b.commands, b.window = b.commands[:0], min(max(replyBytes/largest, 1), maxBatch)
 	if s.pipeline != nil {
 		s.pipeline.Clear()
+	}
+	if cap(b.commands) > keptCommands {
+		b.commands = nil
 	}
 	return dst
 }

@@ -77,6 +77,10 @@ func (s *Session) loneCommand(name string, words []string) server {
 		if subcommand(words) == "exists" {
 			return (*Session).scriptExists
 		}
+	case "info":
+		if s.library == nil {
+			return (*Session).info
+		}
 	case "cluster":
 		return s.clusterCommand(words)
 	}
@@ -110,12 +114,23 @@ func (s *Session) clusterCommand(words []string) server {
 		return nil
 	case s.library == nil:
 		return func(_ *Session, dst []byte, _ []string, _ time.Time) []byte {
-			return resp.AppendError(dst, "ERR the agent finds the nodes itself: connect to it with a plain client, not a cluster client")
+			return resp.AppendError(dst, "ERR This instance has cluster support disabled: the agent finds the nodes itself, so use a plain client")
 		}
 	case s.library.Entry != nil && sub != "nodes":
 		return (*Session).routes
 	}
 	return nil
+}
+
+// standalone keeps a library that asks what kind of server it has from choosing its cluster mode.
+var standalone = strings.NewReplacer("_mode:cluster", "_mode:standalone", "cluster_enabled:1", "cluster_enabled:0", "$7\r\ncluster", "$10\r\nstandalone")
+
+func (s *Session) info(dst []byte, words []string, deadline time.Time) []byte {
+	asked := s.ask(deadline, words...)
+	if isError(asked.Reply) {
+		return append(dst, asked.Reply...)
+	}
+	return resp.AppendVerbatim(dst, standalone.Replace(string(decode(asked.Reply).Bytes)), s.credentials.resp3)
 }
 
 // routes shows a cluster client one node, with every slot. It then has no choice of connection by which to

@@ -103,6 +103,9 @@ func (s *Session) hello(dst []byte, words []string, deadline time.Time) []byte {
 		return append(dst, reply...)
 	}
 	s.profile.name = name
+	if s.library == nil {
+		reply = []byte(standalone.Replace(string(reply)))
+	}
 	before, id, found := bytes.Cut(reply, []byte("$2\r\nid\r\n:"))
 	if !found {
 		return append(dst, reply...)

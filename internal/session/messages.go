@@ -100,6 +100,7 @@ func (s *Session) pass(event client.Event) {
 		b.out.Push(s.message(event.Topic, event.Key, payload))
 		b.alarm = ""
 	case client.Unreadable:
+		s.hub.retire(s.login)
 		s.warn(event.Topic, event.Error)
 	case client.Refused:
 		s.hub.retire(s.login)

@@ -155,7 +155,9 @@ func TestTheAgentRepliesAsANodeDoes(t *testing.T) {
 			}
 		}
 	}
-	agent.dial(t).want("CLUSTER SLOTS", "-ERR the agent finds the nodes itself")
+	if got := fmt.Sprint(agent.dial(t).do("HELLO 3", "INFO server cluster", "CLUSTER SLOTS")); strings.Count(got, "standalone") < 2 || !strings.Contains(got, "plain client") {
+		t.Errorf("it passes for a cluster: %q", got)
+	}
 }
 
 // countThrough adds to its key in pipelines and transactions, and checks every reply.

@@ -166,6 +166,30 @@ func gainedPassword(s *scene) {
 	s.writeAfterACut()
 }
 
+// In latePassword the provider is behind the nodes for a while.
+func latePassword(s *scene) {
+	s.requirePassword("old")
+	s.openWithTag(request{Password: "old", Timeout: enough.Milliseconds()})
+	answers := s.listen()
+	s.start(request{Op: "widen"})
+	s.awaitValue(answers, "pong")
+	accepted := func() (sum int) {
+		for _, p := range s.proxies {
+			sum += p.Accepted()
+		}
+		return sum
+	}
+	s.requirePassword("new")
+	before := accepted()
+	s.cutAll()
+	s.eventually("it is refused a few times", func() bool { return accepted() > before+4 })
+	s.do(request{Op: "password", Password: "new"})
+	for _, key := range []string{s.key, s.key + ":a"} {
+		s.writeTo("new", key)
+		s.awaitValue(answers, key+"=new")
+	}
+}
+
 // In fullNode the library connects anew, to a node that takes no more clients.
 func fullNode(s *scene) {
 	s.open(request{})

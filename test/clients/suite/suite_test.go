@@ -46,6 +46,7 @@ const (
 	noReconnect     = "^go|^agent"
 	noUnknownNames  = "^(redis-py|asyncio)-cluster$"
 	noBareMulti     = "^go$|cluster|^redis-py|^asyncio"
+	onlyGoRedis     = "^([^g]|go$)"
 	noDatagrams     = "^(redis-py|asyncio|ioredis|node-redis)"
 	// noPool is for the libraries that share one connection, and for the agent, which sees no pool. There a refused WATCH lasts until EXEC or UNWATCH.
 	noPool = "^ioredis|^node-redis|^agent"
@@ -158,6 +159,7 @@ var cases = map[string]testCase{
 	"no-discovery":          {run: noDiscovery},
 	"address-map":           {run: addressMap, lacking: noMap},
 	"new-password":          {run: newPassword},
+	"late-password":         {run: latePassword, lacking: onlyGoRedis},
 	"gained-password":       {run: gainedPassword},
 	"other-cluster":         {run: otherCluster},
 	"other-cluster-locked":  {run: otherClusterLocked},
