@@ -85,6 +85,32 @@ Writes to one key, `spread-4` in the same runs: 1.63, 1.64 and 1.76 million a se
 
 Next would be to let members drop an undo by themselves, once they hear that it is settled. That spares up to three of the five accepts, but an undo could then be no part of the state's hash.
 
+### Spread transfers
+
+They ran at 0.7 of durable Valkey, and a spike without undos, which is unsafe, was 2.1 times as fast. Safe ways to do without were thought through, and none was built:
+
+| Option | Why not |
+|---|---|
+| Members take a bundle whole | They nearly always do. It is repairs and a candidate's fetches that tear, and those go by single registers. |
+| Each piece carries the others' new states | It would have to be found by a new owner and be dropped later, as an undo is. |
+| Only one of two pieces has an undo | A takeover may find the other alone, with nothing to show that it is torn. |
+| Undos in one register of the slot | A takeover may find a piece without it, unless that is chosen first. That is the transaction register above. |
+| An undo in the record, and not in a part | It spares two cells and a hash for each piece. But it needs a second form of undo for states with parts, and every reader of a record must know of it. The most promising. |
+
+The profile showed that most of the cost was cache misses around the undos, and not the undos. In `BenchmarkTransactions`, with 400,000 a second on a busy machine, in µs for five nodes:
+
+| | 100,000 pairs | Bytes to a member | A million keys, paired at random |
+|---|--:|--:|--:|
+| Two additions apart | 12 | 148 | |
+| Before | 45, and 35 beside the last row | 287 | 47 |
+| Undos rest for 1 s, and nothing else changes | 39 | 243 | |
+| **All of the following** | 22 | 233 | 29 |
+
+- **A slot lists its undos by their keys' positions**, and strikes one off as it goes. Weeding the old list looked each entry up in the table, which was an eighth of the time.
+- **An operation's other keys are prefetched**, and so are the list, a key's second undo, and what the seal needs.
+- **Small undos rest for half a second, and stay while their key is in use.** That was refused before, since replaced values would be held for long. So it is now only for a slot whose undos
+  hold none, while the node has under 65,536 keys with undos and nobody is short of room. That bounds a new owner's work too.
+
 ## Choices in the building
 
 - **An undo knows nothing of what a state means.** It is the earlier head, and lists of parts. So values, splices, leaves and receipts need no code of their own. Replaced parts stay, so that overwriting 1 MiB does not send 2. Only packs are copied, since searches would find them.

@@ -235,7 +235,9 @@ func drawLimits(t *timeline) engine.Limits {
 	l.Suspicion = pick(rng, l.Suspicion, l.Suspicion, 5*time.Millisecond, 200*time.Millisecond)
 	l.Moves = pick(rng, l.Moves, 1)
 	l.Mesh = pick(rng, l.Mesh, 1)
-	l.TidyRecords = pick(rng, l.TidyRecords, 1, 1)
+	if l.TidyRecords = pick(rng, l.TidyRecords, 1, 1); l.TidyRecords == 1 {
+		l.RestingKeys = 0
+	}
 	l.BucketRecords = pick(rng, l.BucketRecords, 2, 4)
 	l.KeptBytes = pick[int64](rng, 0, 16<<10, 64<<10)
 	l.StepWork = pick(rng, l.StepWork, 1, time.Microsecond)

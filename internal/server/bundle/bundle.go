@@ -52,7 +52,10 @@ type Book struct {
 	awaited                   fifo.Queue[milestone]
 	// lively says that a bundle has followed another since the last call of Mark.
 	lively bool
-	early  early
+	// costly counts the links that are not cheap. The keys with no bundle after idleAfter are idle.
+	costly    int
+	idleAfter table.Ballot
+	early     early
 
 	// These are scratch space.
 	undo         undo
@@ -69,7 +72,13 @@ type chain struct {
 	queuedAt table.Ballot
 }
 
-type link struct{ part, bundle table.Ballot }
+type link struct {
+	part, bundle table.Ballot
+	// cheap says that the undo is small, and keeps no other parts.
+	cheap bool
+}
+
+const cheapBytes = 256
 
 // milestone says what will be settled and released once a seq is chosen.
 type milestone struct {
@@ -198,8 +207,12 @@ func (b *Book) addUndo(c *table.Change, held table.Record, bundle table.Ballot, 
 	encoded := u.append(b.encoded[:0])
 	part := table.Part{ID: b.Leader.NextID(), Data: append(c.PartRoom(len(encoded)), encoded...)}
 	c.Add = append(c.Add, part)
+	cheap := len(encoded) <= cheapBytes && len(u.retired) == 0
+	if !cheap {
+		b.costly++
+	}
 	*u, b.encoded = undo{retired: u.retired[:0], added: u.added[:0], dropped: u.dropped[:0]}, scratch.Reuse(encoded)
-	return link{part.ID, bundle}
+	return link{part.ID, bundle, cheap}
 }
 
 // dropReleased has a change drop the undos that no takeover will need.
@@ -208,8 +221,11 @@ func (b *Book) dropReleased(c *table.Change, parts *table.Parts, ch *chain) {
 		if !b.isReleased(l.bundle) {
 			return false
 		}
-		data, _ := parts.Get(l.part)
-		c.Drop = append(append(c.Drop, Retired(table.Part{Data: data})...), l.part)
+		if !l.cheap {
+			data, _ := parts.Get(l.part)
+			c.Drop, b.costly = append(c.Drop, Retired(table.Part{Data: data})...), b.costly-1
+		}
+		c.Drop = append(c.Drop, l.part)
 		return true
 	})
 	if len(ch.links) == 0 {

@@ -314,3 +314,14 @@ func TestATornCopyThatIsKeptLosesNoWriteToAnOldUndo(t *testing.T) {
 func TestAnOrdinaryTakeoverOfATornCopyLosesNoWriteToAnOldUndo(t *testing.T) {
 	withOldUndo(func(*slot) {}).keepsTheWriteThrough(t, false, false)
 }
+
+func TestOnlyAnUndoWithoutATimeCountsAsPlain(t *testing.T) {
+	for _, timed := range []bool{false, true} {
+		for size := range 300 {
+			u := undo{bundle: table.Ballot{Epoch: uint32(size), Seq: 1 << (size % 60)}, pieces: size, before: table.Change{Head: make([]byte, size), Timed: timed}}
+			if plain := isPlain(u.append(nil)); plain != (!timed && size < 0x80) {
+				t.Fatalf("timed: %v, with %d bytes, is plain: %v", timed, size, plain)
+			}
+		}
+	}
+}

@@ -18,7 +18,7 @@ func TakeOver(s Slot) *Book {
 			b, settled, missing = New(s), markOf(s.Registers), map[table.Ballot]int{}
 		}
 		u, ch := readUndo(part.Data), b.chainOf(key)
-		ch.links, settled.all = append(ch.links, link{part.ID, u.bundle}), settled.all.Max(u.settled)
+		ch.links, settled.all = append(ch.links, link{part: part.ID, bundle: u.bundle}), settled.all.Max(u.settled)
 		if _, met := missing[u.bundle]; !met {
 			missing[u.bundle] = u.pieces // A key's piece precedes its other undos of that bundle.
 		}
@@ -50,7 +50,7 @@ func TakeOver(s Slot) *Book {
 			b.takeBack(ch, count)
 		}
 		if len(ch.links) > 0 {
-			b.early.inherited = append(b.early.inherited, ch.key)
+			b.early.inherited, b.costly = append(b.early.inherited, ch.key), b.costly+len(ch.links)
 		}
 	}
 	b.early.recorded = settled.all

@@ -60,13 +60,27 @@ func (b *Book) Backlog() int { return b.turns.Len() }
 // Tidy looks at up to so many keys, those first that have had undos for longest. For each whose undos may all go it
 // calls rewrite, which should propose the key's state anew. It returns how many it has looked at.
 func (b *Book) Tidy(most int, rewrite func(key []byte)) (looks int) {
+	return b.tidy(most, table.LastID, rewrite)
+}
+
+// Cheap reports whether it costs little to let the undos stay.
+func (b *Book) Cheap() bool { return b.costly == 0 }
+
+// TidyIdle is Tidy for a book that is Cheap. It spares the keys that have been in a bundle since its last call, as they will likely be again.
+func (b *Book) TidyIdle(most int, rewrite func(key []byte)) (looks int) {
+	looks = b.tidy(most, b.idleAfter, rewrite)
+	b.idleAfter = b.open
+	return looks
+}
+
+func (b *Book) tidy(most int, latest table.Ballot, rewrite func(key []byte)) (looks int) {
 	b.advance()
 	for most = min(most, b.turns.Len()); looks < most; looks++ {
 		ch := *b.turns.Nth(0)
 		if len(ch.links) > 0 && b.released.Max(b.early.released).Less(ch.queuedAt) {
 			break
 		}
-		if b.turns.Pop(); len(ch.links) > 0 && b.isReleased(ch.last()) {
+		if b.turns.Pop(); len(ch.links) > 0 && b.isReleased(ch.last()) && !latest.Less(ch.last()) {
 			b.key = append(b.key[:0], ch.key...)
 			rewrite(b.key)
 		}

@@ -72,6 +72,9 @@ func (u *undo) readBefore(r *wire.Reader) {
 // Undone returns the head that an undo would bring back, if that is timed, and any moment as of which it was restated.
 // Members call it for each undo, so it allocates nothing.
 func Undone(data []byte) (timedHead []byte, restated moment.Moment) {
+	if isPlain(data) {
+		return nil, restated
+	}
 	r := wire.NewReader(data[1:])
 	skipBundle(&r)
 	for range 2 { // retired and added
@@ -87,6 +90,21 @@ func Undone(data []byte) (timedHead []byte, restated moment.Moment) {
 		timedHead = u.before.Head
 	}
 	return timedHead, u.restated
+}
+
+// isPlain is a quick test for the usual undo, which lists no parts and has a short head without a time.
+func isPlain(data []byte) bool {
+	at := 1
+	for numbers := 5; numbers > 0 && at < len(data); at++ { // two ballots, and the pieces
+		numbers -= int(^data[at] >> 7)
+	}
+	const noLists = "\x00\x00\x00"
+	rest := data[at:]
+	if len(rest) <= len(noLists) || string(rest[:len(noLists)]) != noLists || rest[len(noLists)] >= 0x80 {
+		return false
+	}
+	timed := len(noLists) + 1 + int(rest[len(noLists)])
+	return timed < len(rest) && rest[timed] == 0
 }
 
 func skipBundle(r *wire.Reader) { _, _, _ = table.ReadBallot(r), r.Uint32(), table.ReadBallot(r) }

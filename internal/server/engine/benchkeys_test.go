@@ -31,7 +31,7 @@ func (g *rig) transfer(number int, slot uint16, keys [2]int, apart bool) {
 	}
 }
 
-// BenchmarkTransactions runs 100,000 a second of the nodes' time, and the tidying after them.
+// BenchmarkTransactions runs 400,000 a second of the nodes' time, and the tidying after them.
 func BenchmarkTransactions(b *testing.B) {
 	for _, load := range []struct {
 		name string
@@ -42,6 +42,10 @@ func BenchmarkTransactions(b *testing.B) {
 		{"spread", func(g *rig, _ int) (uint16, [2]int) {
 			return uint16(g.random.IntN(Slots)), [2]int{g.random.IntN(30), 30 + g.random.IntN(30)}
 		}},
+		{"100,000 pairs", func(g *rig, _ int) (uint16, [2]int) {
+			pair := g.random.IntN(100_000)
+			return uint16(pair % Slots), [2]int{2 * pair, 2*pair + 1}
+		}},
 	} {
 		for _, form := range []string{"apart", "atomic"} {
 			b.Run(load.name+"/"+form, func(b *testing.B) {
@@ -50,11 +54,11 @@ func BenchmarkTransactions(b *testing.B) {
 				b.ResetTimer()
 				for i := range b.N {
 					slot, keys := load.pick(g, i)
-					if g.transfer(i, slot, keys, form == "apart"); i%100 == 0 {
+					if g.transfer(i, slot, keys, form == "apart"); i%400 == 0 {
 						g.step(b)
 					}
 				}
-				for end := g.now + time.Second/2; g.now < end; {
+				for end := g.now + 3*time.Second; g.now < end; {
 					g.step(b)
 				}
 				b.ReportMetric(float64(g.peerBytes)/4/float64(b.N), "B/member")

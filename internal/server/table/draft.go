@@ -67,7 +67,7 @@ func (s *Slot) forkDraft(key []byte, inMemory bool) {
 	if held := s.Parts(s.Get(key)); held != nil {
 		s.draft.Forked = true
 		s.DraftParts().fork(held)
-		s.countUndos(held, 1)
+		s.countUndos(held, PositionOf(key), 1)
 	}
 }
 
@@ -79,7 +79,7 @@ func (s *Slot) AmendDraft(c *Change) (complete bool) {
 		s.draft.Gained -= s.gainedAmong(c)
 		defer func() { s.draft.Gained += s.gainedAmong(c) }()
 	}
-	s.draft.place = s.changeParts(s.draft.place, c, true)
+	s.draft.place = s.changeParts(s.draft.place, PositionOf(s.draft.Key), c, true)
 	return s.DraftParts().sum == c.Sum
 }
 
@@ -125,7 +125,7 @@ func (s *Slot) InstallDraft(c *Change, when When) {
 	defer s.reweigh(s.table.Bytes)
 	place, now := s.locate(c.Key), when.Commit // store may change when
 	who := s.refund(place.Record(), place.hash, c.Key)
-	s.freeParts(place.Record().partsPlace())
+	s.freeParts(place.Record().partsPlace(), place.hash.Position())
 	s.bill(who, s.store(place, c, s.draft.place, &when))
 	s.Get(c.Key).SetCommit(now, false)
 	s.draft.Installed = true
@@ -136,7 +136,7 @@ func (s *Slot) InstallDraft(c *Change, when When) {
 func (s *Slot) DropDraft() {
 	if s.draft != nil {
 		defer s.reweighDraft(s.draft, s.table.Bytes)
-		s.freeParts(s.draft.place)
+		s.freeParts(s.draft.place, PositionOf(s.draft.Key))
 		s.setDraft(nil)
 	}
 }

@@ -125,8 +125,8 @@ func (p *Parts) sumAfter(c *Change) uint64 {
 	return sum
 }
 
-// add needs room in the cell, unless the set has a tree.
-func (p *Parts) add(part Part) {
+// add needs room in the cell, unless the set has a tree. It returns any part with that ID as drop does.
+func (p *Parts) add(part Part) (replaced Part) {
 	t := p.table
 	e := entry{part.ID, part.hash(), t.arena.Alloc(len(part.Data)), uint32(len(part.Data))}
 	if copy(t.arena.Cell(e.cell), part.Data) > 0 && part.Data[0] == LeafKind {
@@ -136,6 +136,7 @@ func (p *Parts) add(part Part) {
 	leaves := p.leaves(new([1]leaf))
 	switch k, i, found := p.seek(leaves, part.ID); {
 	case found:
+		replaced = p.part(leaves[k][i])
 		p.release(leaves[k][i])
 		leaves[k][i] = e
 	case p.large() != nil:
@@ -149,14 +150,17 @@ func (p *Parts) add(part Part) {
 		copy(own[i+1:], own[i:])
 		own[i] = e
 	}
+	return replaced
 }
 
-func (p *Parts) drop(id Ballot) {
+// drop returns the part, if the set had it. Its data lasts until the table next allocates.
+func (p *Parts) drop(id Ballot) (dropped Part) {
 	leaves := p.leaves(new([1]leaf))
 	k, i, found := p.seek(leaves, id)
 	if !found {
-		return
+		return dropped
 	}
+	dropped = p.part(leaves[k][i])
 	p.release(leaves[k][i])
 	if a := p.large(); a != nil {
 		a.others.drop(p.table, &leaves[k][i])
@@ -166,6 +170,7 @@ func (p *Parts) drop(id Ballot) {
 	} else {
 		p.count = uint16(len(slices.Delete(p.own(), i, i+1)))
 	}
+	return dropped
 }
 
 // tally adds an entry to the totals, or with sign -1 takes it out.
@@ -206,16 +211,15 @@ func (p *Parts) fork(from *Parts) {
 
 // changeParts applies c's difference to the set at a place, or to a new one, and
 // returns its new place. A change that is foreign came from another node or the disk.
-func (s *Slot) changeParts(place uint32, c *Change, foreign bool) uint32 {
-	if s.undos.any() {
-		s.dropUndos(s.partsAt(place), c.Drop)
-	}
+func (s *Slot) changeParts(place uint32, at Position, c *Change, foreign bool) uint32 {
 	if place == 0 {
 		place = s.allotParts(len(c.Add))
 	}
 	parts := s.partsAt(place)
 	for _, id := range slices.Backward(c.Drop) { // If many go, few entries then have to move.
-		parts.drop(id)
+		if dropped := parts.drop(id); s.undos.any() {
+			s.countUndo(dropped, at, -1)
+		}
 	}
 	if foreign {
 		parts.SetCache(nil)
@@ -224,10 +228,9 @@ func (s *Slot) changeParts(place uint32, c *Change, foreign bool) uint32 {
 	place = s.table.fit(place, len(c.Add))
 	parts = s.partsAt(place)
 	for _, part := range c.Add {
-		if part.IsUndo() {
-			s.addUndo(parts, part, c.Key)
-		}
-		parts.add(part)
+		replaced := parts.add(part)
+		s.countUndo(part, at, 1)
+		s.countUndo(replaced, at, -1)
 	}
 	return place
 }
@@ -240,12 +243,12 @@ func (s *Slot) allotParts(entries int) (place uint32) {
 	return s.table.placeParts(Parts{table: s.table}, nil, min(entries, leafEntries))
 }
 
-func (s *Slot) freeParts(place uint32) {
+func (s *Slot) freeParts(place uint32, at Position) {
 	parts := s.partsAt(place)
 	if parts == nil {
 		return
 	}
-	s.countUndos(parts, -1)
+	s.countUndos(parts, at, -1)
 	for _, l := range parts.leaves(new([1]leaf)) {
 		for _, e := range l {
 			parts.release(e)

@@ -9,84 +9,69 @@ const UndoKind = 32
 // IsUndo reports whether the part is one of those.
 func (p Part) IsUndo() bool { return len(p.Data) > 0 && p.Data[0] == UndoKind }
 
-// undos has all that are in the slot's states or its draft, and some that have gone. It is nil until there has been one.
+// undos has a key's position for each undo of its state or of the draft. It is nil until there has been one.
 type undos struct {
-	list []undoPlace
-	held int
-	room [fewUndos]undoPlace
+	// A long list is not searched. Those that it has lost are then in gone, until it is weeded.
+	list, gone []uint32
+	room       [fewUndos]uint32
 }
 
-func (u *undos) any() bool { return u != nil && u.held > 0 }
+// fewUndos is as many as most slots have at a time, and searchedUndos the length of a long list.
+const fewUndos, searchedUndos = 20, 64
 
-type undoPlace struct {
-	seq             uint64
-	epoch, position uint32
+func (u *undos) any() bool { return u != nil && len(u.list) > len(u.gone) }
+
+func (u *undos) remove(at uint32) {
+	if last := len(u.list) - 1; last < searchedUndos {
+		u.list[slices.Index(u.list, at)], u.list = u.list[last], u.list[:last]
+	} else if u.gone = append(u.gone, at); 2*len(u.gone) > len(u.list) {
+		u.weed()
+	}
+	if len(u.list) == 0 {
+		u.list = u.room[:0]
+	}
 }
 
-func (p undoPlace) id() Ballot { return Ballot{p.epoch, p.seq} }
-
-// fewUndos is as many as most slots have at a time.
-const fewUndos = 14
+// weed also sorts the list.
+func (u *undos) weed() {
+	slices.Sort(u.list)
+	slices.Sort(u.gone)
+	u.list = slices.DeleteFunc(u.list, func(at uint32) bool {
+		gone := len(u.gone) > 0 && u.gone[0] == at
+		if gone {
+			u.gone = u.gone[1:]
+		}
+		return gone
+	})
+	u.gone = nil
+}
 
 // WatchUndos has a function told of each undo that a state or the draft gains, and with -1 of each that it loses.
 func (s *Slot) WatchUndos(watcher func(undo []byte, sign int)) { s.undoWatcher = watcher }
 
-// addUndo precedes the adding of one to a set.
-func (s *Slot) addUndo(parts *Parts, undo Part, key []byte) {
+// countUndo notes that one more set has a part, or with -1 that one fewer has.
+func (s *Slot) countUndo(part Part, at Position, sign int) {
+	if !part.IsUndo() || s.aside { // A mirror's would take long to count, and no owner asks for them.
+		return
+	}
 	if s.undos == nil {
 		s.undos = new(undos)
 		s.undos.list = s.undos.room[:0]
 	}
-	u := s.undos
-	if _, had := parts.find(undo.ID); !had {
-		u.list = append(u.list, undoPlace{undo.ID.Seq, undo.ID.Epoch, uint32(PositionOf(key))})
-		s.countUndo(undo, 1)
-	}
-}
-
-// countUndo notes that one more set has a part, or with -1 that one fewer has.
-func (s *Slot) countUndo(part Part, sign int) {
-	if !part.IsUndo() {
-		return
-	}
-	u := s.undos
-	if u.held += sign; u.held == 0 {
-		u.list = u.room[:0]
+	if sign > 0 {
+		s.undos.list = append(s.undos.list, uint32(at))
+	} else {
+		s.undos.remove(uint32(at))
 	}
 	if s.undoWatcher != nil {
 		s.undoWatcher(part.Data, sign)
 	}
 }
 
-func (s *Slot) countUndos(parts *Parts, sign int) {
+func (s *Slot) countUndos(parts *Parts, at Position, sign int) {
 	if s.undos.any() {
-		parts.DescendOthers(LastID, func(part Part) bool { s.countUndo(part, sign); return s.undos.any() })
+		parts.DescendOthers(LastID, func(part Part) bool { s.countUndo(part, at, sign); return s.undos.any() })
 	}
-}
-
-// findUndo returns no record if none has the undo.
-func (s *Slot) findUndo(p undoPlace) (holder Record, data []byte) {
-	s.Walk(Position(p.position), Position(p.position)+1, func(r Record) bool {
-		if found, held := s.Parts(r).Get(p.id()); held {
-			holder, data = r, found
-		}
-		return true
-	})
-	return holder, data
-}
-
-// weedUndos leaves each that is held once, oldest first.
-func (s *Slot) weedUndos() {
-	list := slices.DeleteFunc(s.undos.list, func(p undoPlace) bool {
-		holder, _ := s.findUndo(p)
-		if holder == nil && s.drafting {
-			_, drafted := s.DraftParts().find(p.id())
-			return !drafted
-		}
-		return holder == nil
-	})
-	slices.SortFunc(list, func(p, q undoPlace) int { return p.id().Compare(q.id()) })
-	s.undos.list = slices.Compact(list)
 }
 
 // Undos yields the undos of the slot's states with their keys, oldest first. Both are the table's own bytes.
@@ -94,22 +79,33 @@ func (s *Slot) Undos(yield func(key []byte, undo Part) bool) {
 	if !s.undos.any() {
 		return
 	}
-	s.weedUndos()
-	for _, p := range s.undos.list {
-		if holder, data := s.findUndo(p); holder != nil && !yield(holder.Key(), Part{p.id(), data}) {
-			return
+	type keyed struct {
+		key []byte
+		Part
+	}
+	s.undos.weed()
+	all := make([]keyed, 0, len(s.undos.list))
+	for list := s.undos.list; len(list) > 0; {
+		at, count := list[0], 1
+		for count < len(list) && list[count] == at {
+			count++
 		}
+		list = list[count:]
+		end := len(all) + count // Undos are among a key's latest parts, and it may have very many.
+		s.Walk(Position(at), Position(at)+1, func(r Record) bool {
+			s.Parts(r).DescendOthers(LastID, func(part Part) bool {
+				if part.IsUndo() {
+					all = append(all, keyed{r.Key(), part})
+				}
+				return len(all) < end
+			})
+			return true
+		})
 	}
-}
-
-// dropUndos precedes a change of a set, in a slot that has undos.
-func (s *Slot) dropUndos(parts *Parts, dropped []Ballot) {
-	if len(s.undos.list) > 2*s.undos.held+4*fewUndos {
-		s.weedUndos()
-	}
-	for i, id := range dropped {
-		if data, _ := parts.Get(id); i == 0 || dropped[i-1] != id {
-			s.countUndo(Part{id, data}, -1)
+	slices.SortFunc(all, func(a, b keyed) int { return a.ID.Compare(b.ID) })
+	for _, undo := range all {
+		if !yield(undo.key, undo.Part) {
+			return
 		}
 	}
 }

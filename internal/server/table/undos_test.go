@@ -42,6 +42,19 @@ func TestASlotListsExactlyTheUndosOfItsStates(t *testing.T) {
 	}
 }
 
+func TestALongListOfUndosStaysExact(t *testing.T) {
+	random, s := rand.New(rand.NewPCG(1, 0)), (&Table{BucketRecords: 32}).NewSlot()
+	for step := range uint64(6000) {
+		c := Change{Key: []byte{byte(random.IntN(200))}, Head: []byte{1}, Removed: random.IntN(10) < []int{2, 10}[step/1500%2]}
+		if !c.Removed {
+			c.Add = []Part{{Ballot{1, step}, []byte{UndoKind}}}
+		}
+		if s.Propose(&c, When{}); step%500 == 499 {
+			compareUndos(t, &s)
+		}
+	}
+}
+
 func compareUndos(t *testing.T, s *Slot) {
 	var got, want []Ballot
 	for _, undo := range s.Undos {

@@ -12,6 +12,8 @@ type Target struct {
 	Hash Hash
 	// KeepsParts says that its parts will not be looked at.
 	KeepsParts bool
+	// MayBundle says that it may gain or lose an undo.
+	MayBundle bool
 
 	bucket *bucket
 }
@@ -36,6 +38,9 @@ func (t *Table) Warm(targets []Target) {
 func (t *Table) warm(targets []Target) {
 	for i := range targets {
 		prefetch.Value((*[2 * unsafe.Sizeof(bucket{})]byte)(unsafe.Pointer(targets[i].Slot)))
+		if targets[i].MayBundle {
+			prefetch.Line(&targets[i].Slot.undos)
+		}
 	}
 	for i := range targets {
 		if target := &targets[i]; len(target.Slot.buckets) > 1 {
@@ -50,6 +55,9 @@ func (t *Table) warm(targets []Target) {
 		}
 		target.bucket = b
 		prefetch.Value(b.windowAt(b.home(at)))
+		if target.MayBundle {
+			prefetch.Value(target.Slot.undos)
+		}
 	}
 	withParts := t.withParts[:0]
 	for i := range targets {
@@ -84,10 +92,11 @@ func warmParts(records []found) {
 		r.table.fetchSet(r.Record)
 	}
 	for _, r := range records {
-		// A lone part is mostly a value, which is about to be read or replaced.
-		if parts := r.table.partsAt(r.partsPlace()); parts != nil && parts.count == 1 {
-			data := parts.part(parts.own()[0]).Data
-			prefetch.Slice(data[:min(len(data), fetchedBytes)])
+		// One or two parts are mostly a value or undos, which are about to be read or replaced.
+		if parts := r.table.partsAt(r.partsPlace()); parts != nil && parts.count <= 2 {
+			for _, e := range parts.own() {
+				parts.fetched(e)
+			}
 		}
 	}
 	clear(records)

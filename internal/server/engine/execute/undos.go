@@ -19,6 +19,10 @@ const (
 	// undoRest is that time, and mostWithUndos how many of a slot's keys get it.
 	undoRest      = 100 * time.Millisecond
 	mostWithUndos = 256
+	// While undos cost little, they get so many times as long.
+	longRests = 5
+	// restingBytes is about the most that a key with such undos takes of the members' memory.
+	restingBytes = 1 << 10
 )
 
 type undoKeeper struct {
@@ -28,11 +32,15 @@ type undoKeeper struct {
 	crowded []*tenure
 	// credit is how many keys may be looked at. Each piece pays for three, and each tick for some.
 	credit int
+	// keys adds up those of the visits.
+	keys int
 }
 
 type visit struct {
 	leader *paxos.Leader
 	due    time.Duration
+	// keys is the book's backlog as of when it was planned, and skipped counts the visits in a row that have done nothing.
+	keys, skipped int
 }
 
 func (x *Executor) bundleSlot(l *paxos.Leader) bundle.Slot {
@@ -54,19 +62,22 @@ func (x *Executor) mend(t *tenure) {
 	}
 	before := t.leader.Seq()
 	if t.book = bundle.TakeOver(x.bundleSlot(t.leader)); t.book != nil {
-		x.planVisit(t)
+		x.planVisit(t, 0)
 	}
 	t.firmFrom = t.leader.Seq()
 	x.Stats.TakenBack += t.firmFrom - before
 }
 
-func (x *Executor) planVisit(t *tenure) { x.undos.visits.Push(visit{t.leader, x.Clock.Now + undoRest}) }
+func (x *Executor) planVisit(t *tenure, skipped int) {
+	x.undos.visits.Push(visit{t.leader, x.Clock.Now + undoRest, t.book.Backlog(), skipped})
+	x.undos.keys += t.book.Backlog()
+}
 
 func (x *Executor) beginBundle(t *tenure) {
 	u := &x.undos
 	if t.book == nil {
 		t.book = bundle.New(x.bundleSlot(t.leader))
-		x.planVisit(t)
+		x.planVisit(t, 0)
 	}
 	if !t.crowded && t.book.Backlog()+int(t.pieces) > mostWithUndos {
 		t.crowded, u.crowded = true, append(u.crowded, t)
@@ -82,14 +93,15 @@ func (x *Executor) tidyUndos() {
 		u.credit = 0
 	}
 	for u.credit > 0 && x.undosDue() {
-		if l := u.visits.Pop().leader; l.Serves() {
-			x.visit(x.tenure(l.Slot().ID()))
+		v := u.visits.Pop()
+		if u.keys -= v.keys; v.leader.Serves() {
+			x.visit(x.tenure(v.leader.Slot().ID()), v.skipped)
 		}
 		u.credit--
 	}
 	u.crowded = slices.DeleteFunc(u.crowded, func(t *tenure) bool {
 		if t.crowded = t.crowded && t.book != nil && t.leader.Serves() && t.book.Backlog() > mostWithUndos; t.crowded {
-			x.dropUndos(t, t.book.Backlog()-mostWithUndos)
+			x.dropUndos(t, t.book.Tidy, t.book.Backlog()-mostWithUndos)
 		}
 		return !t.crowded
 	})
@@ -100,10 +112,24 @@ func (x *Executor) undosDue() bool {
 	return x.undos.visits.Len() > 0 && x.undos.visits.Nth(0).due <= x.Clock.Now
 }
 
-func (x *Executor) visit(t *tenure) {
-	x.dropUndos(t, t.book.Backlog())
+// undosMayRest bounds what they take of the members' room, and of a new owner's time.
+func (x *Executor) undosMayRest() bool {
+	most := min(int64(x.Limits.RestingKeys), x.MemoryLimit/int64(16*restingBytes*x.Limits.Shards))
+	return int64(x.undos.keys) < most && !x.Links.Health.AnyShort() && !x.Links.Health.AnyFull()
+}
+
+func (x *Executor) visit(t *tenure, skipped int) {
+	switch {
+	case !x.undosMayRest() || !t.book.Cheap():
+		x.dropUndos(t, t.book.Tidy, t.book.Backlog())
+	case skipped+1 < longRests:
+		x.planVisit(t, skipped+1)
+		return
+	default:
+		x.dropUndos(t, t.book.TidyIdle, t.book.Backlog())
+	}
 	if t.book.Mark(); !t.book.Empty() {
-		x.planVisit(t)
+		x.planVisit(t, 0)
 		return
 	}
 	t.book.Close()
@@ -111,8 +137,8 @@ func (x *Executor) visit(t *tenure) {
 	x.tidier.Soon(&t.tidy) // for the mark
 }
 
-func (x *Executor) dropUndos(t *tenure, keys int) {
-	x.undos.credit -= t.book.Tidy(min(keys, x.undos.credit), func(key []byte) {
+func (x *Executor) dropUndos(t *tenure, tidy func(int, func([]byte)) int, keys int) {
+	x.undos.credit -= tidy(min(keys, x.undos.credit), func(key []byte) {
 		o := x.openKey(t, key)
 		o.register.Renew()
 		x.sealAll()
