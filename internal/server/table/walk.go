@@ -2,8 +2,9 @@ package table
 
 import "github.com/regrid/regrid/internal/prefetch"
 
-// walkStride is how many entries of the index a walk takes at a time.
-const walkStride = 48
+// A walk takes firstStride entries of the index, and then strideGrowth more each time, up to walkStride. Most end after
+// a few records, since the carry and the tidier go on a little in each step, and all that they fetch beyond is wasted.
+const firstStride, strideGrowth, walkStride = 8, 4, 48
 
 // Walk visits the records at positions from <= p < to in order, tombstones
 // included. Once visit has returned false it stops at the next new position,
@@ -13,14 +14,15 @@ func (s *Slot) Walk(from, to Position, visit func(Record) bool) Position {
 		return to
 	}
 	var room [2][walkStride]link
-	t, more, last := s.table, true, from
+	t, more, last, longest := s.table, true, from, firstStride
 	for k := s.bucketAt(from); k < len(s.buckets) && s.buckets[k].start() < to; k++ {
 		b := &s.buckets[k]
 		rest := b.links()[b.seek(max(from, b.start())):]
 		// Each stride's records are fetched while those of the one before are visited.
 		var fetched []link
 		for turn := 0; len(rest)+len(fetched) > 0; turn++ {
-			ready, stride := fetched, min(len(rest), walkStride)
+			ready, stride := fetched, min(len(rest), longest)
+			longest = min(longest+strideGrowth, walkStride)
 			fetched, rest = squeeze(room[turn%2][:], rest[:stride]), rest[stride:]
 			t.fetch(fetched)
 			if s.partSets > 0 {
