@@ -62,14 +62,17 @@ func (r *Reader) Uvarint() uint64 {
 	return word&0x000000000fffffff | word&0x0fffffff00000000>>4
 }
 
-func (r *Reader) uvarintByBytes() uint64 {
-	v, n := binary.Uvarint(r.Rest())
-	if n <= 0 {
-		r.Fail()
-		return 0
+func (r *Reader) uvarintByBytes() (v uint64) {
+	data := r.data
+	for at, shift := uint(r.at), uint(0); at < uint(len(data)) && shift < 64; at, shift = at+1, shift+7 {
+		b := data[at]
+		if v |= uint64(b&0x7f) << shift; b < 0x80 && (shift < 63 || b < 2) {
+			r.at = int(at + 1)
+			return v
+		}
 	}
-	r.at += n
-	return v
+	r.Fail()
+	return 0
 }
 
 // Varint reads a signed varint, as binary.AppendVarint writes it.

@@ -14,6 +14,8 @@ type panel struct {
 	lineup
 	// own is the owner's seat, if it has one.
 	own seats
+	// wins has a bit for each set of the first tabledSeats that is a majority.
+	wins uint32
 	// open has the cohorts of the batch that is open, for each kind of question.
 	open [questionKinds]*cohort
 }
@@ -55,7 +57,24 @@ func (p *panel) others() seats { return p.trusted &^ p.own }
 // decides reports whether those of some members that are trusted are a majority.
 func (p *panel) decides(agree seats) bool { return p.majority(agree & p.trusted) }
 
+const tabledSeats = 5
+
 func (p *panel) majority(agree seats) bool {
+	if agree < 1<<tabledSeats {
+		return p.wins>>agree&1 != 0
+	}
+	return p.count(agree)
+}
+
+func (p *panel) tabulate() {
+	for agree := range seats(1 << tabledSeats) {
+		if p.count(agree) {
+			p.wins |= 1 << agree
+		}
+	}
+}
+
+func (p *panel) count(agree seats) bool {
 	var t quorum.Tally
 	for i := range p.all.each {
 		t.Vote(p.roles[i], agree&(1<<i) != 0)

@@ -22,6 +22,7 @@ func (s *Stock) share(p *panel) *panel {
 			s.panels = map[lineup]*panel{}
 		}
 		shared = new(*p)
+		shared.tabulate()
 		s.panels[p.lineup] = shared
 	}
 	return shared
