@@ -5,21 +5,17 @@ const pageSize = 64
 
 // Map holds its values in pages, so that finding one follows no pointer of its own. The
 // zero value has the zero value for every key.
-type Map[T any] struct {
-	// first is the first page again, which has every peer of most nodes.
-	first []T
-	pages []*[pageSize]T
-}
+type Map[T any] struct{ pages []*[pageSize]T }
 
 // At returns the key's value, which never moves.
 func (m *Map[T]) At(key int) *T {
-	if uint(key) < uint(len(m.first)) {
-		return &m.first[key]
+	if value := m.Find(key); value != nil {
+		return value
 	}
-	return m.open(key)
+	return m.add(key)
 }
 
-// Find is At for a caller that takes nil for the zero value. It makes no call for any key.
+// Find is At for a caller that takes nil for the zero value. It is inlined, where a call of At takes twenty instructions.
 func (m *Map[T]) Find(key int) *T {
 	if page := uint(key) / pageSize; page < uint(len(m.pages)) && m.pages[page] != nil {
 		return &m.pages[page][uint(key)%pageSize]
@@ -38,16 +34,11 @@ func (m *Map[T]) Values(yield func(*T) bool) {
 	}
 }
 
-func (m *Map[T]) open(key int) *T {
-	if value := m.Find(key); value != nil {
-		return value
-	}
+func (m *Map[T]) add(key int) *T {
 	page := key / pageSize
 	for page >= len(m.pages) {
 		m.pages = append(m.pages, nil)
 	}
-	if m.pages[page] = new([pageSize]T); page == 0 {
-		m.first = m.pages[0][:]
-	}
+	m.pages[page] = new([pageSize]T)
 	return &m.pages[page][key%pageSize]
 }
