@@ -230,7 +230,7 @@ func IsDrawn(encoded []byte) bool {
 // Decode overwrites o, and reports whether the bytes were a valid operation.
 // The byte fields of o point into encoded.
 func (o *Op) Decode(encoded []byte) bool {
-	*o = Op{} // This is inlined, and so costs nothing if o is new.
+	*o = Op{} // This is inlined, and so costs nothing right after o is declared.
 	return o.decodeOntoZero(encoded)
 }
 
