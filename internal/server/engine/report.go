@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/paxos"
@@ -72,6 +73,11 @@ func (n *Node) Owner(slot uint16) NodeID {
 		return p.ID
 	}
 	return 0
+}
+
+// Memberships returns the slots whose headers here name this node.
+func (n *Node) Memberships() keyslot.Set {
+	return n.paxos.Where(func(_ *quorum.Peer, members *quorum.Header) bool { return members.Has(n.links.Self()) })
 }
 
 // Holding reports false if the node knows nothing of the slot.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -72,6 +73,14 @@ func (s *Set) Neighbours() (ids []engine.NodeID) {
 
 // Owner returns the node that serves a slot as far as this one knows, or zero.
 func (s *Set) Owner(slot uint16) engine.NodeID { return s.engineOf(slot).Owner(slot) }
+
+// Memberships returns the slots whose headers here name this node.
+func (s *Set) Memberships() (slots keyslot.Set) {
+	for _, e := range s.shards {
+		slots.AddAll(new(e.Memberships()))
+	}
+	return slots
+}
 
 // Holding reports false if the node knows nothing of the slot.
 func (s *Set) Holding(slot uint16) (engine.Holding, bool) { return s.engineOf(slot).Holding(slot) }
