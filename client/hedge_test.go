@@ -138,7 +138,7 @@ func TestRepliesReachTheirCallersAmongHedges(t *testing.T) {
 func TestSharedContextEndsItsOwnCallsOnly(t *testing.T) {
 	release := make(chan struct{})
 	f := startFakes(t, 1, func(request) string { <-release; return added })
-	c := f.dial(t, Config{})
+	c := f.dial(t, Config{NoDiscovery: true}) // No question of the client's own joins the calls.
 	on, ended := c.routes.Load().nodes[0].connect(), make(chan error)
 	start := func(ctx context.Context, calls, total int) {
 		for range calls {
