@@ -145,7 +145,7 @@ func (b *Batch) stages() [][]int {
 	earliest := 0
 	for i, it := range b.items {
 		stage := earliest
-		if it.call.extent != someKeys {
+		if it.call.extent != someKeys || it.call.roams {
 			stage, earliest = len(stages), len(stages)+1
 		}
 		for key := range it.keys {
@@ -206,12 +206,14 @@ func (u unreadKeys) stops(it item) error {
 //
 // A batch is not atomic: each call takes effect at most once, or fails, by itself. Calls on one key run in
 // order, a round trip each, but for Adds or Gets in a row, which go together in any order. A write whose
-// outcome is unknown has no place in the order. A call without keys, such as SCAN, keeps its place against all others.
+// outcome is unknown has no place in the order. A call without keys, such as SCAN, keeps its place against all others,
+// and so does a script that may use their keys without naming them.
 // A write is not sent if an earlier Get, Query, Eval or Exec of its key has failed with ErrOverloaded, ErrUnavailable or ErrUnknown.
 // RetryFor counts anew whenever some calls have succeeded.
 func (c *Client) Run(ctx context.Context, b *Batch) ([]Reply, error) {
 	replies := make([]Reply, len(b.items))
 	if waited, err := c.findKeys(ctx, b.items...); err == nil {
+		waited += b.markRoaming(ctx, c, waited)
 		b.round.runAll(ctx, c, b.items, b.stages(), replies, waited)
 	} else {
 		for i, it := range b.items {

@@ -62,6 +62,9 @@ type call struct {
 	keywise bool
 	// script is set if the command runs one.
 	script bool
+	// source is that of an Eval, and roams says that it keeps its place in its batch; see roaming.go.
+	source string
+	roams  bool
 	body   []byte // the command's words, encoded
 	words  int
 	// preamble has a transaction's MULTI and steps, which are so many commands that each get a reply.

@@ -51,6 +51,7 @@ type Client struct {
 
 	calls, waits limit
 	ids          ids
+	roamers      roamers
 	catalogs     catalogs
 	folders      folders
 	channels     channels

@@ -59,7 +59,7 @@ func (s *step) failedByItself() bool { return s.unread() && !errors.Is(s.trouble
 func areAlike(steps []*step) bool {
 	first := steps[0]
 	return len(steps) == 1 || !slices.ContainsFunc(steps, func(s *step) bool {
-		return len(s.All) == 0 || s.solitary || s.effect != first.effect || s.effect == writes && s.telling != first.telling
+		return s.keepsItsPlace() || s.solitary || s.effect != first.effect || s.effect == writes && s.telling != first.telling
 	})
 }
 
@@ -103,7 +103,7 @@ type selection struct {
 
 // due returns the open steps that need not wait for an earlier one of their key.
 //
-// A step with no known keys keeps its place against every other. Only quick and repeatable ones in a row go together.
+// A step with no known keys, or one that roams, keeps its place against every other. Only quick and repeatable ones in a row go together.
 //
 // A solitary step goes alone on its keys. One in several slots cannot share a connection with the steps of each. If a keywise write or one
 // under the caller's id were in doubt beside another, only resolving could keep their order, and that would close an id for which
@@ -124,9 +124,9 @@ func due(steps []*step, chaining bool) []*step {
 		switch {
 		case !s.open():
 			small[like] = s.Served && len(s.Reply) <= smallReply
-		case len(sel.steps) == 0 && len(s.All) == 0:
+		case len(sel.steps) == 0 && s.keepsItsPlace():
 			sel.steps = append(sel.steps, s)
-		case len(s.All) == 0 || len(sel.steps) > 0 && len(sel.steps[0].All) == 0:
+		case s.keepsItsPlace() || len(sel.steps) > 0 && sel.steps[0].keepsItsPlace():
 			if !s.isQuickAndRepeatable() || !sel.steps[0].isQuickAndRepeatable() {
 				return sel.steps
 			}
@@ -139,6 +139,8 @@ func due(steps []*step, chaining bool) []*step {
 	}
 	return sel.steps
 }
+
+func (s *step) keepsItsPlace() bool { return len(s.All) == 0 || s.roams }
 
 func (s *step) isQuickAndRepeatable() bool { return s.effect == repeatable && s.hold == 0 }
 

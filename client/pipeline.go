@@ -84,6 +84,7 @@ func (p *Pipeline) Run(ctx context.Context, commands []Command, timeout time.Dur
 		return false
 	}
 	if err == nil {
+		p.markRoaming(ctx, until)
 		if err = c.calls.enter(len(p.steps)); err == nil {
 			defer c.calls.leave(len(p.steps))
 			p.persist(ctx, until, timeout)

@@ -22,7 +22,7 @@ func (c *Client) EvalKeys(ctx context.Context, script string, keys, args []strin
 
 func evalCall(script string, keys, args []string) *call {
 	call := forKeys(once, keys).word("EVAL").word(script).number(int64(len(keys))).all(keys).all(args)
-	call.script = true
+	call.script, call.source = true, script
 	return call
 }
 

@@ -37,7 +37,12 @@ The reading is a guess that is safe both ways. A false alarm costs a pipeline ro
 
 The simulator has no front. At first its checker demanded order on every key that a script used, and 10 of 415 seeds failed. It now demands it on declared keys, and 800 pass. `front/roaming_test.go` has the rest.
 
+### In the clients
+
+A client that sends a refused script again, after a later write of the undeclared key has run, breaks the order too. To order all scripts by tag would cost pipelines on one tag their batching.
+To do so only in retries would turn failovers into errors, since a read that a later script may have passed cannot be asked again. And a client cannot read Lua.
+So it asks `COMMAND ROAMS`, once for a script, and only if a pipeline has commands that the script could cross.
+
 ## What is left
 
-Clients order their retries by declared keys. To order by tag would cost every pipeline of scripts on one tag its batching, and a client cannot read Lua. A node could tell it which scripts roam.
 Found keys do not count toward a user's rate.

@@ -88,7 +88,7 @@ var groups = []struct {
 	{"connection fast", open, "auth hello quit reset"},
 	{"connection fast", ordinary, "ping echo select asking readonly readwrite"},
 	{"connection", ordinary, `client|id client|getname client|setname client|setinfo client|capa client|info client|tracking client|caching client|ticket
-		command command|info command|count command|list command|getkeys cluster|id cluster|routes`},
+		command command|info command|count command|list command|getkeys command|roams cluster|id cluster|routes`},
 	{"fast", ordinary, "time"},
 	{"", ordinary, "cluster|slots cluster|nodes cluster|shards cluster|myid cluster|info cluster|keyslot acl|whoami regrid|status regrid|metrics"},
 	{"dangerous", ordinary, "info"},

@@ -51,7 +51,7 @@ var examples = strings.FieldsFunc(`
 	watch KEY; unwatch; multi; exec; discard; once ID exec KEY 1
 	subscribe KEY; ssubscribe KEY; psubscribe their:*; psubscribe *; unsubscribe KEY; sunsubscribe KEY; punsubscribe KEY
 	scan CURSOR COUNT 1 ENDSLOT NEXT; scan CURSOR ENDSLOT NEXT MATCH KEY WITH DUMPS; dbsize; flushall; flushdb
-	script load return; script exists SHA; script flush; function flush
+	script load return; script exists SHA; command roams evalsha SHA; script flush; function flush
 	auth nobody wrong; hello 2; quit; reset; ping; echo hi; select 0; time; info; asking; readonly; readwrite
 	client id; client getname; client setname a; client setinfo lib-name a; client capa a; client info; client tracking off; client caching no; client ticket
 	memory usage KEY; role; slowlog len; slowlog reset; slowlog get; client list; client kill id 0; config get save; config set save no

@@ -42,6 +42,8 @@ export class Call {
   follows;
   /** Whether it is a write that tells what its keys hold, with an unlike write of one open behind it in its pipeline. */
   exposed = false;
+  /** Whether it must keep its place, since a script of it may use other calls' keys. */
+  roams = false;
   /** The number of the pipeline that it came in. */
   pipeline = 0;
   /** The reply to a transaction whose guard has failed. */
@@ -74,6 +76,8 @@ export class Call {
     this.isSurvey = isSurvey(this.#command);
     /** Whether its id is the caller's own. */
     this.given = this.id !== "";
+    /** The commands of it that run scripts. */
+    this.scripts = (steps ?? [this.#command]).filter((step) => step.length > 1 && nameOf(step).startsWith("eval"));
     this.hold = holdOf(command);
     this.#catalog = catalog;
     this.#release = catalog.release;

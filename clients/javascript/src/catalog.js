@@ -68,7 +68,7 @@ function tellingOf(command, uses) {
 }
 
 /** Keys with the same tag share a slot, within which every command is atomic. @param {string} key */
-const tagOf = (key) => /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key;
+export const tagOf = (key) => /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key;
 
 export class Catalog {
   /** @type {Map<string, Entry>} */
@@ -76,6 +76,8 @@ export class Catalog {
   #learnedAt = -Infinity;
   /** The newest that it has been learned from. */
   release = 0;
+  /** What the nodes have said of scripts, by their sources or digests. @type {Map<string, boolean>} */
+  roamers = new Map();
 
   /** Tells whether to ask before the command is sent. The nodes may have been upgraded since the last time. @param {Command} command */
   lacks(command) {

@@ -4,6 +4,7 @@ import { Ids } from "./ids.js";
 import { patienceFor, pauseAfter, RefusedGreeting } from "./link.js";
 import { due, keepOrder, plan } from "./order.js";
 import { encode, errorOf } from "./resp.js";
+import { askAbout, crossing, markRoaming } from "./roaming.js";
 import { Silence } from "./wire.js";
 
 /** @import { Call } from "./call.js" */
@@ -29,6 +30,8 @@ export class Courier {
   #silences = 0;
   /** Set until a chain of the present batch breaks, as each further one might. */
   #chaining = true;
+  /** Those of the present batch that may roam. @type {Call[]} */
+  #unsure = [];
   #link;
   #timeout;
 
@@ -48,6 +51,8 @@ export class Courier {
     let open = batch.filter((call) => !call.reply);
     this.#passes = this.#silences = 0;
     this.#chaining = this.#link.release === 0 || this.#link.release >= CHAINS_RELEASE;
+    const { roamers } = this.#link.catalog;
+    this.#unsure = markRoaming(crossing(batch, roamers), roamers);
     for (let attempt = 0; open.length > 0; attempt++) {
       if (open.every((call) => call.waiting)) [attempt, this.#silences, deadline] = [0, 0, performance.now() + allowed];
       if (attempt > 0) await sleep(Math.max(Math.min(pauseAfter(attempt - 1), deadline - performance.now()), 0));
@@ -103,6 +108,11 @@ export class Courier {
     await link.ready(patience, !calls[0].setsUp);
     if (calls[0].keys.length > 0) await link.updateCatalog(patience);
     if (calls.some((call) => call.outdated)) return []; // they may be due in another order
+    if (this.#unsure.length > 0 && calls[0].keys.length > 0) {
+      const anyRoams = await askAbout(this.#unsure, link, patience);
+      this.#unsure = [];
+      if (anyRoams) return [];
+    }
     if (this.#chaining && link.release < CHAINS_RELEASE && calls.some((call) => call.follows)) {
       this.#chaining = false;
       return [];

@@ -146,6 +146,10 @@ export class Link {
     this.#nodes.catalog.learn(reply, this.release);
   }
 
+  get catalog() {
+    return this.#nodes.catalog;
+  }
+
   /** @param {Command[]} commands */
   send(commands) {
     this.wire?.send(commands);

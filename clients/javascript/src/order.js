@@ -72,10 +72,13 @@ function markExposed(batch) {
  */
 const outsideChains = (call, chains) => call.keys.some((key) => (chains.get(key) ?? call).key !== call.key);
 
+/** @param {Call} call */
+const keepsItsPlace = (call) => call.keys.length === 0 || call.roams;
+
 /**
  * Gives the open calls that need not wait for an earlier one of their key.
  *
- * A call with no known keys keeps its place against every other. Only repeatable ones in a row go together.
+ * A call with no known keys, or one that roams, keeps its place against every other. Only repeatable ones in a row go together.
  *
  * A keywise write, or a call under the caller's own id, goes alone. If it were in doubt beside another, only resolving
  * could keep their order, and that would close an id for which there is no other. So does a movable one,
@@ -102,8 +105,9 @@ export function due(batch, chaining) {
     const [{ key, kind }, alone] = [call, call.given || call.keywise || call.movable];
     if (call.reply) {
       small.set(`${call.name} ${key}`, call.served && call.reply.length <= SMALL_REPLY);
-    } else if (call.keys.length === 0 || calls[0]?.keys.length === 0) {
+    } else if (keepsItsPlace(call) || (calls.length > 0 && keepsItsPlace(calls[0]))) {
       if (calls.length > 0 && (kind !== "repeatable" || calls[0].kind !== "repeatable")) break;
+      call.follows = undefined; // It may have joined a chain before it was known to roam.
       calls.push(call);
     } else if (meet(shut, call) || (alone && meet(busy, call)) || wouldPass) {
       addKeys(shut, call);

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from . import _sidestep
-from ._catalog import Catalog, Description, Kind
+from ._catalog import Catalog, Description, Kind, Script
 from ._commands import hold_of, is_survey, name_of, word
 from ._errors import BARRED, FAILED, MISDATED, REFUSED, UNKNOWN_FLUSH, code_of, fence_of, masked, unknown
 from ._ids import lasting_id
@@ -36,6 +36,12 @@ class Call:
         self.spare_lane: int | None = None  # for a read that may need an id, since a write of its key follows
         self.follows: Call | None = None  # the saved read or exposed write of its round trip without which it must not run
         self.exposed = False  # whether it is a write that tells what its keys hold, with an unlike write of one open behind it
+        self.scripts: list[Script] = [
+            (name_of(step).removesuffix(b"_ro"), word(step, 1))
+            for step in steps or [self._command]
+            if name_of(step).startswith(b"eval")
+        ]
+        self.roams = False  # whether it must keep its place, since a script of it may use other calls' keys
         self.hold = hold_of(command)
         self._catalog, self._release = catalog, catalog.release
         self.kind, self.keys, self._written, self.is_step, self.telling = self._describe()

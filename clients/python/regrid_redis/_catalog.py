@@ -11,6 +11,8 @@ from ._resp import Command, decode
 
 _FRESH_SECONDS = 1.0  # for how long a name that the nodes lack is not asked for again
 
+Script = tuple[bytes, bytes]  # eval and a source, or evalsha and a digest
+
 
 class Kind(enum.Enum):
     REPEATABLE = enum.auto()
@@ -73,7 +75,7 @@ class Description(NamedTuple):
 _ALL_ARGUMENTS = [_Span(1, -1, 1)]
 
 
-def _tag_of(key: bytes) -> bytes:
+def tag_of(key: bytes) -> bytes:
     """Keys with the same tag share a slot, within which every command is atomic."""
     tag, closed, _ = key.partition(b"{")[2].partition(b"}")
     return tag if tag and closed else key
@@ -102,6 +104,7 @@ class Catalog:
         self._entries: dict[bytes, _Entry] = {}
         self._parents: set[bytes] = set()
         self._learned_at = -math.inf
+        self.roamers: dict[Script, bool] = {}  # what the nodes have said of scripts
         self.release = 0  # the newest that it has been learned from
 
     def lacks(self, command: Command) -> bool:
@@ -135,7 +138,7 @@ class Catalog:
             return Description(Kind.READ if keys else Kind.REPEATABLE, keys, [], b"noscript" not in entry.flags, telling)
         if not entry.spans:
             return Description(Kind.FLUSH, [], [])
-        kind = Kind.KEYWISE if entry.spans == _ALL_ARGUMENTS and len(set(map(_tag_of, keys))) > 1 else Kind.WRITE
+        kind = Kind.KEYWISE if entry.spans == _ALL_ARGUMENTS and len(set(map(tag_of, keys))) > 1 else Kind.WRITE
         written = [key for span in entry.spans if not span.read_only for key in span.keys_of(command)]
         return Description(kind, keys, written, telling=telling)
 

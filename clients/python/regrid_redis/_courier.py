@@ -10,6 +10,7 @@ from ._ids import Ids
 from ._link import Link, RefusedGreeting, patience_for, pause_after
 from ._order import due, keep_order, plan
 from ._resp import encode, error_of
+from ._roaming import ask_about, crossing, mark_roaming
 from ._trouble import Silence, Trouble
 
 _LARGE_UPLOAD = 64 << 10  # more bytes may take a sound link more time to carry than a node is given
@@ -26,6 +27,7 @@ class Courier:
         self._ids = Ids()
         self._named_for = 0  # the opening of the link for which the lanes were named
         self._passes = self._silences = 0  # how often the present batch has met a fence, and silence
+        self._unsure: list[Call] = []  # those of the present batch that may roam
         self._chaining = True  # until a chain of the present batch breaks, as each further one might
 
     async def deliver(self, batch: list[Call], since: float) -> bool:
@@ -34,6 +36,7 @@ class Courier:
         deadline = since + allowed
         attempt = self._passes = self._silences = 0
         self._chaining = not 0 < self._link.release < _CHAINS_RELEASE
+        self._unsure = mark_roaming(crossing(batch), self._link.catalog.roamers)
         while calls := [call for call in batch if not call.reply]:
             if all(call.waiting for call in calls):
                 attempt, self._silences, deadline = 0, 0, time.monotonic() + allowed
@@ -95,6 +98,10 @@ class Courier:
             await link.update_catalog(patience)
         if any(call.outdated for call in calls):
             return []  # they may be due in another order
+        if self._unsure and calls[0].keys:
+            any_roams, self._unsure = await ask_about(self._unsure, link.catalog.roamers, link, patience), []
+            if any_roams:
+                return []
         if self._chaining and link.release < _CHAINS_RELEASE and any(call.follows for call in calls):
             self._chaining = False
             return []

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Coroutine
 from typing import Any, Protocol, TypeVar
 
+from ._catalog import Catalog
 from ._errors import REFUSED, code_of
 from ._greeting import Greeting, NoCredentials
 from ._nodes import Address, Nodes
@@ -151,6 +152,10 @@ class Link:
         self._nodes.needs_no_login |= not self._greeting.login
         if listing and self.address:
             self._nodes.learn(listing[0], self.address)
+
+    @property
+    def catalog(self) -> Catalog:
+        return self._nodes.catalog
 
     async def update_catalog(self, patience: float) -> None:
         """Learn the commands again from a node of a newer release."""

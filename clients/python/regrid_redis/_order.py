@@ -46,10 +46,14 @@ def _outside_chains(call: Call, chains: dict[bytes, Call]) -> bool:
     return bool(chains) and any(key in chains and chains[key].key != call.key for key in call.keys)
 
 
+def _keeps_its_place(call: Call) -> bool:
+    return not call.keys or call.roams
+
+
 def due(batch: list[Call], chaining: bool) -> list[Call]:
     """Return the open calls that need not wait for an earlier one of their key.
 
-    A call with no known keys keeps its place against every other. Only repeatable ones in a row go together.
+    A call with no known keys, or one that roams, keeps its place against every other. Only repeatable ones in a row go together.
 
     A keywise write, or a call under the caller's own id, goes alone. If it were in doubt beside another, only resolving
     could keep their order, and that would close an id for which there is no other. So does a movable one,
@@ -75,9 +79,10 @@ def due(batch: list[Call], chaining: bool) -> list[Call]:
         key, keys, alone = call.key, call.keys, call.given or call.keywise or call.movable
         if call.reply:
             small[key, call.name] = call.served and len(call.reply) <= _SMALL_REPLY
-        elif not keys or (calls and not calls[0].keys):
+        elif _keeps_its_place(call) or (calls and _keeps_its_place(calls[0])):
             if calls and not (call.kind is calls[0].kind is Kind.REPEATABLE):
                 break
+            call.follows = None  # It may have joined a chain before it was known to roam.
             calls.append(call)
         elif _meet(shut, keys) or (alone and _meet(busy, keys)) or would_pass:
             shut.update(keys)

@@ -290,3 +290,15 @@ func ParseCall(args [][]byte, buf []byte) (Parsed, error) {
 		return p, nil
 	}
 }
+
+// Roams answers COMMAND ROAMS, whose arguments are EVAL and a source, or EVALSHA and a digest. It is not sure of a script that is not remembered.
+func (s *Scripts) Roams(name, text []byte) (roaming, sure bool, err error) {
+	switch {
+	case Is(name, "evalsha"):
+		k := s.find(DigestNamed(text))
+		return k != nil && k.roams, k != nil, nil
+	case !Is(name, "eval"):
+		return false, false, errSyntax
+	}
+	return len(text) <= script.MaxSource && roams(text), true, nil
+}

@@ -30,6 +30,7 @@ func (s *Server) gatherBuiltins() builtin.Table {
 		maps.Copy(all, table)
 	}
 	catalog.AddTo(all)
+	all["command"].Subcommands["roams"] = operator.RoamsCommand()
 	all.NameRights("")
 	return all
 }

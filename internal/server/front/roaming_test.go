@@ -53,3 +53,11 @@ func TestOnlyAScriptThatRoamsTakesItsUsersRightsAlongAndOnlyToOwnersThatKnowThem
 		r.dial().converse(roamingScript + "1 k -> " + want + "\nONCE a:1 " + roamingScript + "2 {t}a {t}b -> " + want + "\n" + settledScript + "1 k -> 0")
 	}
 }
+
+func TestAClientCanAskWhetherAScriptRoams(t *testing.T) {
+	startRig(t, Config{}).dial().converse("COMMAND ROAMS " + roamingScript + "-> 1\nCOMMAND ROAMS " + settledScript + `-> 0
+		COMMAND ROAMS EVALSHA 63143b6f8007b98c53ca2149822777b3566f9241 -> nil
+		SCRIPT LOAD return                                             -> "63143b6f...
+		COMMAND ROAMS EVALSHA 63143b6f8007b98c53ca2149822777b3566f9241 -> 0
+		COMMAND ROAMS GET k                                            -> -ERR syntax error`)
+}

@@ -200,10 +200,10 @@ func lostReplies(t *testing.T, r *rig, c *redis.Client, key string) {
 func lostScript(t *testing.T, r *rig, c *redis.Client, key string) {
 	stock := redis.NewClient(&redis.Options{Addr: r.addrs[0]})
 	defer stock.Close()
-	script := redis.NewScript(countSource + " -- " + key)
-	expect(t, script.Eval(t.Context(), stock, []string{key + ":other"}), "1") // SCRIPT LOAD would tell all nodes.
+	source := countSource + " -- " + key
+	_ = stock.EvalRO(t.Context(), source, []string{key}) // It fails, but the node remembers it. SCRIPT LOAD would tell all nodes.
 	r.cause(t, "deafen")
-	expect(t, c.EvalSha(t.Context(), script.Hash(), []string{key}), "1")
+	expect(t, c.EvalSha(t.Context(), redis.NewScript(source).Hash(), []string{key}), "1")
 }
 
 // guardedIncr increments a watched key, after calling meanwhile.

@@ -131,7 +131,7 @@ test("each fault on its own", async (t) => {
   await check("a script that only the lost node knew is resolved", async (grid, key, t) => {
     const source = `${script} -- ${key}`;
     const loader = await onNodeRedis(t, createClient({ socket: { host, port: rig.ports[0] } }));
-    await loader.client.eval(source, { keys: [`${key}:other`] }); // SCRIPT LOAD would tell all nodes
+    await assert.rejects(loader.client.evalRo(source, { keys: [key] })); // the node remembers it, and SCRIPT LOAD would tell all
     await rig.cause("deafen");
     assert.equal(await grid.client.evalSha(createHash("sha1").update(source).digest("hex"), { keys: [key] }), 1);
   });

@@ -107,6 +107,8 @@ var cases = map[string]testCase{
 	"telling-transaction":   {run: transactionThatTells, lacking: noBareMulti},
 	"teller-given-up":       {run: tellerGivenUp},
 	"tellers-go-together":   {run: tellersGoTogether, lacking: noSavedReads},
+	"script-that-roams":     {run: scriptThatRoams},
+	"settled-scripts":       {run: settledScriptsGoTogether, lacking: noSavedReads},
 	"read-before-a-stop":    {run: readBeforeAStop},
 	"pairs-go-together":     {run: pairsGoTogether, lacking: noSavedReads},
 	"long-alternation":      {run: longAlternation},

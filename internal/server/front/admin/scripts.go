@@ -99,3 +99,19 @@ func (n *Node) flushScripts(c builtin.Client, _ [][]byte) {
 		return resp.AppendSimple(nil, "OK"), nil
 	})
 }
+
+// RoamsCommand is COMMAND ROAMS, by which a client learns whether a script may use keys that it is not given.
+func (n *Node) RoamsCommand() builtin.Command {
+	return builtin.Command{Arity: 4, Run: func(c builtin.Client, args [][]byte) {
+		switch roams, sure, err := n.Scripts.Roams(args[0], args[1]); {
+		case err != nil:
+			builtin.Error(c, err.Error())
+		case !sure:
+			c.Reply(resp.AppendNull(c.Scratch(), c.RESP3()))
+		case roams:
+			builtin.Int(c, 1)
+		default:
+			builtin.Int(c, 0)
+		}
+	}}
+}
