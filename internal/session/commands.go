@@ -49,6 +49,9 @@ func wrongArity(name string) string {
 
 // loneCommand returns nil for a command that can be part of a batch.
 func (s *Session) loneCommand(name string, words []string) server {
+	if inner, _ := unwrap(name, words); inner == "post" || inner == "host:" {
+		return (*Session).refuseHTTP
+	}
 	switch name {
 	case "quit":
 		return (*Session).leave
@@ -93,6 +96,12 @@ func (s *Session) loneCommand(name string, words []string) server {
 func (s *Session) leave(dst []byte, _ []string, _ time.Time) []byte {
 	s.quit = true
 	return append(dst, okReply...)
+}
+
+// refuseHTTP is as at a node: a web page can make a browser post commands to a port on loopback.
+func (s *Session) refuseHTTP(dst []byte, _ []string, _ time.Time) []byte {
+	s.quit = true
+	return resp.AppendError(dst, "ERR this port speaks the Redis protocol, not HTTP")
 }
 
 func (s *Session) hold(dst []byte, words []string, deadline time.Time) []byte {

@@ -73,6 +73,16 @@ func TestWhatWasNeverSentIsRefusedUnlessItNamesAnID(t *testing.T) {
 	}
 }
 
+func TestTheBodyOfAnHTTPRequestIsNotRun(t *testing.T) {
+	for _, start := range []string{"POST / HTTP/1.1", "Host: here", "MULTI\r\npost", "ONCE me:1 POST"} {
+		s := hubWithoutNodes(t).Open(t.Context(), nil)
+		if got := converse(t, s, start+"\r\n\r\nCLIENT ID\r\n"); !strings.Contains(got[len(got)-1], "not HTTP") {
+			t.Errorf("%q got %q", start, got)
+		}
+		s.Close()
+	}
+}
+
 func TestLoginsBeyondTheLimitAreRefused(t *testing.T) {
 	hub := hubWithoutNodes(t)
 	for i := range MaxLogins + 1 {
