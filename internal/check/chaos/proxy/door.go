@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -179,14 +178,7 @@ func (d *Door) carry(data []byte, reply bool, through *net.UDPConn, to netip.Add
 // ImposeOnPackets adds a rule for the datagrams at all doors, and returns the function that
 // lifts it. Each rule acts on the copies that earlier ones have made. Those on their way outlast it.
 func (n *Network) ImposeOnPackets(rule PacketRule) (lift func()) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.packetRules = append(n.packetRules, &rule)
-	return func() {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.packetRules = slices.DeleteFunc(n.packetRules, func(other *PacketRule) bool { return other == &rule })
-	}
+	return impose(n, &n.packetRules, &rule)
 }
 
 func (n *Network) fate(p Packet) []time.Duration {

@@ -85,14 +85,16 @@ func (n *Network) Listen(addr string, host Host, target string) (net.Listener, e
 }
 
 // Impose adds a rule, and returns the function that lifts it. Rules add up.
-func (n *Network) Impose(rule Rule) (lift func()) {
+func (n *Network) Impose(rule Rule) (lift func()) { return impose(n, &n.rules, &rule) }
+
+func impose[R any](n *Network, rules *[]*R, rule *R) (lift func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.rules = append(n.rules, &rule)
+	*rules = append(*rules, rule)
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.rules = slices.DeleteFunc(n.rules, func(other *Rule) bool { return other == &rule })
+		*rules = slices.DeleteFunc(*rules, func(other *R) bool { return other == rule })
 	}
 }
 
