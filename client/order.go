@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -29,11 +30,15 @@ type likeness map[string]string
 const unlikeAny = "\x00"
 
 func (l likeness) add(s *step) {
+	own := s.telling
+	if bytes.HasPrefix(s.Reply, []byte("-NOSCRIPT ")) { // The script's other calls must get that too, for their library to load it.
+		own, _, _ = strings.Cut(own, argumentsMark)
+	}
 	for _, key := range s.All {
-		if telling, met := l[key]; s.effect != writes || met && telling != s.telling {
+		if telling, met := l[key]; s.effect != writes || met && telling != own {
 			l[key] = unlikeAny
 		} else {
-			l[key] = s.telling
+			l[key] = own
 		}
 	}
 }
@@ -42,7 +47,7 @@ func (l likeness) add(s *step) {
 func (l likeness) differs(s *step) bool {
 	return len(l) > 0 && s.effect == writes && slices.ContainsFunc(s.All, func(key string) bool {
 		telling, met := l[key]
-		return met && telling != s.telling
+		return met && telling != s.telling && !strings.HasPrefix(s.telling, telling+argumentsMark)
 	})
 }
 
@@ -92,8 +97,9 @@ func outsideChains(s *step, chains map[string]*step) bool {
 
 // selection is the steps of one round, as far as they have been chosen.
 type selection struct {
-	steps    []*step
-	chaining bool
+	steps []*step
+	// links is how many more steps may be named by others.
+	links int
 	// chains has the last link of each key's chain, and unchained the steps that tell and are in none.
 	chains    map[string]*step
 	unchained likeness
@@ -113,10 +119,10 @@ type selection struct {
 // to be small takes an id instead, which makes the register keep its reply. The steps behind it then have chained ids,
 // so that the register runs none of them unless it has that reply.
 //
-// An exposed write starts a chain too. Without chaining, the writes that are unlike it wait.
-func due(steps []*step, chaining bool) []*step {
+// An exposed write starts a chain too. Without chaining, the writes that are unlike it wait. Chaining ends after so many links.
+func due(steps []*step, links int) []*step {
 	markExposed(steps)
-	sel := selection{chaining: chaining, chains: map[string]*step{}, unchained: likeness{}, busy: keySet{}, reading: keySet{}, shut: keySet{}}
+	sel := selection{links: links, chains: map[string]*step{}, unchained: likeness{}, busy: keySet{}, reading: keySet{}, shut: keySet{}}
 	type lookup struct{ key, name string }
 	small := map[lookup]bool{}
 	for _, s := range steps {
@@ -150,13 +156,14 @@ func (sel *selection) mustWait(s *step) bool {
 }
 
 func (sel *selection) add(s *step, isSmall bool) {
-	s.save(sel.chaining && isSmall && !sel.reading.meets(s) && !outsideChains(s, sel.chains))
+	s.save(sel.links > 0 && isSmall && !sel.reading.meets(s) && !outsideChains(s, sel.chains))
 	if s.follows = nil; s.ordered() {
 		s.follows = sel.chains[s.key]
 	}
 	link := s.follows // It falls with that one, so its other keys must not go on without it.
-	if s.saved || s.exposed && sel.chaining {
+	if s.saved || s.exposed && sel.links > 0 {
 		link = s
+		sel.links--
 	} else if s.exposed || !s.ordered() {
 		sel.unchained.add(s)
 	}

@@ -181,8 +181,7 @@ func (p *Pipeline) Bar(end int64) {
 // persist sends round after round, until all steps are settled or the time is up.
 func (p *Pipeline) persist(ctx context.Context, until, timeout time.Duration) {
 	c := p.relay.client
-	// Chaining ends with the first chain that breaks, as each further one might.
-	chaining, served, failures := true, 0, 0
+	unbroken, served, failures := allRounds, 0, 0
 	alike := areAlike(p.steps) && !slices.ContainsFunc(p.steps, func(s *step) bool { return !s.open() })
 	if !alike {
 		offerSaving(p.steps)
@@ -193,14 +192,17 @@ func (p *Pipeline) persist(ctx context.Context, until, timeout time.Duration) {
 		}
 		sent := p.steps
 		if !first || !alike {
-			sent = p.choose(chaining)
+			sent = p.choose(unbroken)
 		}
 		if len(sent) == 0 {
 			return
 		}
 		passes := sent[0].lane.Passes
 		troubled := p.round(ctx, sent, until)
-		chaining = chaining && !slices.ContainsFunc(troubled, func(s *step) bool { return s.follows != nil && !s.doubt })
+		unbroken = min(unbroken+1, allRounds)
+		if slices.ContainsFunc(troubled, func(s *step) bool { return s.follows != nil && !s.doubt }) {
+			unbroken = 0
+		}
 		before := served
 		if served = countServed(p.steps); served < len(p.steps) {
 			keepOrder(p.steps)
@@ -243,13 +245,18 @@ func countServed(steps []*step) (count int) {
 	return count
 }
 
-// choose returns the steps of the next round. Only nodes that have said so know chained ids.
-func (p *Pipeline) choose(chaining bool) []*step {
-	sent := plan(due(p.steps, chaining))
-	if chaining && !p.room.salvo.knowsChains(p.relay.client, sent) {
-		return plan(due(p.steps, false))
+// After a chain has broken, restRounds rounds have none. The number of links then doubles with each, up to allRounds.
+// So a pipeline at a limit is not sent whole again and again, and one that met a passing fault soon has its pace back.
+const restRounds, allRounds = 8, 32
+
+// choose returns the steps of the next round, so many after a chain last broke. Only nodes that have said so know chained ids.
+func (p *Pipeline) choose(unbroken int) []*step {
+	if unbroken >= restRounds {
+		if sent := plan(due(p.steps, 1<<(unbroken-restRounds))); p.room.salvo.knowsChains(p.relay.client, sent) {
+			return sent
+		}
 	}
-	return sent
+	return plan(due(p.steps, 0))
 }
 
 // round makes one attempt of each step, and returns those that need another after trouble.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -89,6 +88,9 @@ type description struct {
 	telling string
 }
 
+// argumentsMark ends the script in a telling. The arguments follow, since they may say whether it peeks or deletes.
+const argumentsMark = "\x00\x00"
+
 func (c *Command) describe(catalog routing.Catalog) description {
 	if c.Steps == nil {
 		return describe(catalog, c.inner())
@@ -114,7 +116,7 @@ func describe(catalog routing.Catalog, words []string) description {
 	}
 	if keys.Tells {
 		if d.telling = name; is(name, "eval", "evalsha", "eval_ro", "evalsha_ro") {
-			d.telling = words[1]
+			d.telling = words[1] + argumentsMark + string(resp.AppendCommand(nil, words[2:]...))
 		}
 	}
 	return d
@@ -122,7 +124,6 @@ func describe(catalog routing.Catalog, words []string) description {
 
 func describeTransaction(catalog routing.Catalog, steps [][]string, guards []string) description {
 	all := description{Keys: routing.Keys{Written: -1, IsStep: true}, effect: reads}
-	var names []string
 	for _, words := range steps {
 		d := describe(catalog, words)
 		if d.effect == writes && len(d.All) == 0 {
@@ -134,10 +135,14 @@ func describeTransaction(catalog routing.Catalog, steps [][]string, guards []str
 		if all.Written < 0 && d.effect == writes && d.Written >= 0 {
 			all.Written = len(all.All) + d.Written
 		}
-		all.All, all.Tells, names = append(all.All, d.All...), all.Tells || d.Tells, append(names, cmp.Or(d.telling, words[0]))
+		all.All, all.Tells = append(all.All, d.All...), all.Tells || d.Tells
 	}
 	if all.Tells {
-		all.telling = "multi " + strings.Join(names, " ")
+		var text []byte
+		for _, words := range steps {
+			text = resp.AppendCommand(text, words...)
+		}
+		all.telling = string(text)
 	}
 	for guard := range slices.Chunk(guards, 2) {
 		all.effect, all.All = writes, append(all.All, guard[0])

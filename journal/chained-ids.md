@@ -74,6 +74,20 @@ An ioredis sent 2,000 `INCR` and 2,000 `EXPIRE` a second to one key for 5 s, on 
 
 **In the simulator.** With `--chains`, and in every other seed from 500,000,000, first attempts are chained, and some of those that they name are held back. 1,500 seeds ran 25,395 chained operations and passed. A register that ignores the link is caught there too.
 
-## What it leaves
+## One script with two meanings
 
-Like calls can still pass each other, and the one that was passed is refused. So one script that peeks or deletes by its arguments is not protected from itself. No package can tell that from a promo's script, which must not stall.
+At first, calls of one script were alike. So one that peeks or deletes by its arguments could pass itself, as could two transactions of the same commands on other fields. No package can tell that from a promo's script, which must not stall.
+Now scripts and transactions are alike only if all their words are. The second of two such calls does just what the first would have done. Other commands stay alike by name, since each gives out what it removes.
+
+A promo's pipeline is therefore one long chain. That took two more rules:
+
+| Problem | Rule |
+|---|---|
+| After one refusal, the rest of the batch took a round trip for each call | Chains rest for 8 round trips, and then their links double with each. `chains-resume` has one refusal among 200 calls, which must take no more than 30 round trips. At a limit, no more than about twice what was served is sent in vain. |
+| A call behind a `NOSCRIPT` would get `TRYAGAIN`, and its library would not load the script | `NOSCRIPT` stops no call of its own script. |
+
+To resume at once was not chosen: before `upgrade finish` every other round trip would fail, and pause.
+
+**Cost.** Scripts that share a key but have different first keys cannot be chained, and take a round trip each. So does a pipeline of one script before `upgrade finish`. Behind a call that gets `OOM`, the script's other calls on that key get `TRYAGAIN`.
+
+**What it leaves.** If another client loads the script between a `NOSCRIPT` and a later batch of the same pipeline, that batch runs before the library repeats the first call, as in Redis.

@@ -58,13 +58,17 @@ function keysOf(command, spans) {
   return keys;
 }
 
+/** Ends the script in a telling. The arguments follow, since they may say whether it peeks or deletes. */
+export const ARGUMENTS_MARK = "\0";
+
 /** @param {Command} command @param {string[]} uses */
 function tellingOf(command, uses) {
   const hasGet = () => command.some((word, at) => at >= 3 && word.length === 3 && nameOf(command, at) === "get");
   if (!uses.includes("access") || (uses.includes("variable_flags") && !hasGet())) return "";
   const name = nameOf(command);
-  if (name.startsWith("evalsha")) return nameOf(command, 1);
-  return name.startsWith("eval") ? digestOf(command[1]) : name; // so the EVAL after a NOSCRIPT is like its EVALSHA
+  if (!name.startsWith("eval")) return name;
+  const script = name.startsWith("evalsha") ? nameOf(command, 1) : digestOf(command[1]); // so the EVAL after a NOSCRIPT is like its EVALSHA
+  return script + ARGUMENTS_MARK + JSON.stringify(command.slice(2));
 }
 
 /** Keys with the same tag share a slot, within which every command is atomic. @param {string} key */
@@ -122,8 +126,7 @@ export class Catalog {
     const writes = described.filter((step) => step.kind === "write" || step.kind === "keywise");
     if (writes.some((step) => step.keys.length === 0)) return UNFAMILIAR;
     const keys = [...described.flatMap((step) => step.keys), ...guards.filter((_, at) => at % 2 === 0)];
-    const names = steps.map((step, at) => described[at].telling || nameOf(step));
-    const telling = described.some((step) => step.telling) ? ["multi", ...names].join(" ") : "";
+    const telling = described.some((step) => step.telling) ? `multi ${JSON.stringify(steps)}` : "";
     return { kind: writes.length + guards.length > 0 ? "write" : "read", keys, written: writes.flatMap((step) => step.written), isStep: true, telling };
   }
 }

@@ -20,6 +20,12 @@ const FAR_ID = "right:9000000000000000";
 /** The first that knows chained ids. */
 const CHAINS_RELEASE = 8;
 
+/**
+ * After a chain has broken, REST_ROUNDS round trips have none. The number of links then doubles with each, up to ALL_ROUNDS.
+ * So a pipeline at a limit is not sent whole again and again, and one that met a passing fault soon has its pace back.
+ */
+const [REST_ROUNDS, ALL_ROUNDS] = [8, 32];
+
 /** Gets one connection's calls answered, by whichever node can. */
 export class Courier {
   #ids = new Ids();
@@ -28,10 +34,10 @@ export class Courier {
   /** How often the present batch has met a fence, and silence. */
   #passes = 0;
   #silences = 0;
-  /** Set until a chain of the present batch breaks, as each further one might. */
-  #chaining = true;
   /** Those of the present batch that may roam. @type {Call[]} */
   #unsure = [];
+  /** The round trips since a chain of the present batch last broke. */
+  #unbroken = ALL_ROUNDS;
   #link;
   #timeout;
 
@@ -50,16 +56,17 @@ export class Courier {
     let deadline = since + allowed;
     let open = batch.filter((call) => !call.reply);
     this.#passes = this.#silences = 0;
-    this.#chaining = this.#link.release === 0 || this.#link.release >= CHAINS_RELEASE;
     const { roamers } = this.#link.catalog;
     this.#unsure = markRoaming(crossing(batch, roamers), roamers);
+    this.#unbroken = ALL_ROUNDS;
     for (let attempt = 0; open.length > 0; attempt++) {
       if (open.every((call) => call.waiting)) [attempt, this.#silences, deadline] = [0, 0, performance.now() + allowed];
       if (attempt > 0) await sleep(Math.max(Math.min(pauseAfter(attempt - 1), deadline - performance.now()), 0));
       const left = deadline - performance.now();
       if (left <= 0 || this.#link.closed) break;
       this.#link.deadline = deadline;
-      const sent = due(batch, this.#chaining);
+      const sent = due(batch, this.#links());
+      this.#unbroken = Math.min(this.#unbroken + 1, ALL_ROUNDS);
       await this.#attempt(sent, Math.min(patienceFor(this.#silences), left), strict ? 0 : allowed);
       deadline = this.#link.deadline;
       keepOrder(batch);
@@ -70,6 +77,12 @@ export class Courier {
     if (batch.some((call) => call.doubt)) this.#ids.rename(); // a lane's next id would erase the only record of the outcome
     if (batch[0].setsUp && batch[0].reply && !errorOf(batch[0].reply)) await this.survey();
     return open.length === 0;
+  }
+
+  /** Gives how many calls of the next round trip may be named by others. */
+  #links() {
+    const { release } = this.#link;
+    return this.#unbroken < REST_ROUNDS || (release > 0 && release < CHAINS_RELEASE) ? 0 : 2 ** (this.#unbroken - REST_ROUNDS);
   }
 
   /** Learns of the other nodes, since this one may die before the first command. */
@@ -113,8 +126,8 @@ export class Courier {
       this.#unsure = [];
       if (anyRoams) return [];
     }
-    if (this.#chaining && link.release < CHAINS_RELEASE && calls.some((call) => call.follows)) {
-      this.#chaining = false;
+    if (link.release < CHAINS_RELEASE && calls.some((call) => call.follows)) {
+      this.#unbroken = 0;
       return [];
     }
     if (this.#namedFor !== link.openings) {
@@ -135,7 +148,7 @@ export class Courier {
     for (const { call, commands } of attempts) {
       const hold = call.isSurvey ? Math.min(call.hold, FIRST_COUNT_MS * 2 ** this.#silences) : call.hold;
       call.judge(await link.receive(commands.length, patience, hold));
-      if (call.follows && call.refused) this.#chaining = false;
+      if (call.follows && call.refused) this.#unbroken = 0;
       if (!call.served) renewal = 0;
       if (renewal) link.deadline = performance.now() + renewal;
     }

@@ -1,4 +1,7 @@
 // Keeps a batch's calls on each key in order, through retries.
+import { ARGUMENTS_MARK } from "./catalog.js";
+import { codeOf } from "./errors.js";
+import { errorOf } from "./resp.js";
 
 /** @import { Call } from "./call.js" */
 
@@ -19,11 +22,20 @@ class Likeness {
   #shared = new Map();
 
   /** @param {Call} call @param {string} key */
-  #unlike = (call, key) => this.#shared.has(key) && this.#shared.get(key) !== call.telling;
+  #unlike(call, key) {
+    const shared = this.#shared.get(key);
+    if (shared === undefined || shared === call.telling) return false;
+    return shared === null || !call.telling.startsWith(shared + ARGUMENTS_MARK);
+  }
 
   /** @param {Call} call */
   add(call) {
-    for (const key of call.keys) this.#shared.set(key, call.kind !== "write" || this.#unlike(call, key) ? null : call.telling);
+    // After NOSCRIPT the script's other calls must get that too, for their library to load it.
+    const own = call.reply && codeOf(errorOf(call.reply)) === "NOSCRIPT" ? call.telling.split(ARGUMENTS_MARK, 1)[0] : call.telling;
+    for (const key of call.keys) {
+      const alike = call.kind === "write" && (!this.#shared.has(key) || this.#shared.get(key) === own);
+      this.#shared.set(key, alike ? own : null);
+    }
   }
 
   /** Tells whether a call is a write that is unlike one of those calls on its keys. @param {Call} call */
@@ -88,10 +100,10 @@ const keepsItsPlace = (call) => call.keys.length === 0 || call.roams;
  * to be small takes an id instead, which makes the register keep its reply. The calls behind it then have chained ids,
  * so that the register runs none of them unless it has that reply.
  *
- * An exposed write starts a chain too. Without chaining, the writes that are unlike it wait.
- * @param {Call[]} batch @param {boolean} chaining
+ * An exposed write starts a chain too. Without chaining, the writes that are unlike it wait. Chaining ends after so many links.
+ * @param {Call[]} batch @param {number} links
  */
-export function due(batch, chaining) {
+export function due(batch, links) {
   markExposed(batch);
   const unchained = new Likeness();
   /** The last link of each key's chain. @type {Map<string, Call>} */
@@ -112,10 +124,11 @@ export function due(batch, chaining) {
     } else if (meet(shut, call) || (alone && meet(busy, call)) || wouldPass) {
       addKeys(shut, call);
     } else {
+      const chaining = links > 0;
       call.saveReply(chaining && !reading.has(key) && !outside && small.get(`${call.name} ${key}`));
       call.follows = call.ordered ? chains.get(key) : undefined;
       let link = call.follows; // it falls with that one, so its other keys must not go on without it
-      if (call.savesRead || (call.exposed && chaining)) link = call;
+      if (call.savesRead || (call.exposed && chaining)) [link, links] = [call, links - 1];
       else if (call.exposed || !call.ordered) unchained.add(call);
       if (link) for (const each of call.keys) chains.set(each, link);
       if (!call.ordered) addKeys(reading, call);

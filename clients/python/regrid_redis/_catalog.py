@@ -7,8 +7,9 @@ import time
 from typing import Any, NamedTuple
 
 from ._commands import name_of, word
-from ._resp import Command, decode
+from ._resp import Command, decode, encode
 
+ARGUMENTS_MARK = b"\0\0"  # ends the script in a telling; the arguments follow, since they may say whether it peeks or deletes
 _FRESH_SECONDS = 1.0  # for how long a name that the nodes lack is not asked for again
 
 Script = tuple[bytes, bytes]  # eval and a source, or evalsha and a digest
@@ -59,7 +60,7 @@ class _Entry(NamedTuple):
     def telling(self, name: bytes, command: Command) -> bytes:
         if b"access" not in self.uses or (b"variable_flags" in self.uses and b"get" not in map(bytes.lower, command[3:])):
             return b""
-        return word(command, 1) if name.startswith(b"eval") else name
+        return word(command, 1) + ARGUMENTS_MARK + encode([command[2:]]) if name.startswith(b"eval") else name
 
 
 class Description(NamedTuple):
@@ -149,6 +150,5 @@ class Catalog:
             return Description(Kind.WRITE, [], [])
         keys = [key for step in described for key in step.keys] + guards[::2]
         written = [key for step in writes for key in step.written]
-        names = [its.telling or name_of(step) for step, its in zip(steps, described, strict=True)]
-        telling = b" ".join([b"multi", *names]) if any(step.telling for step in described) else b""
+        telling = b"multi " + encode(steps) if any(step.telling for step in described) else b""
         return Description(Kind.WRITE if writes or guards else Kind.READ, keys, written, is_step=True, telling=telling)

@@ -18,6 +18,9 @@ _LARGE_UPLOAD = 64 << 10  # more bytes may take a sound link more time to carry 
 # Only a repeat tells a long count from a dead socket, or from a frozen node behind a balancer.
 _FIRST_COUNT_SECONDS = 2.0
 _CHAINS_RELEASE = 8  # the first that knows chained ids
+# After a chain has broken, _REST_ROUNDS round trips have none. The number of links then doubles with each, up to _ALL_ROUNDS.
+# So a pipeline at a limit is not sent whole again and again, and one that met a passing fault soon has its pace back.
+_REST_ROUNDS, _ALL_ROUNDS = 8, 32
 _FAR_ID = b"right:9000000000000000"  # too far ahead for any register to keep a receipt of it
 
 
@@ -28,15 +31,15 @@ class Courier:
         self._named_for = 0  # the opening of the link for which the lanes were named
         self._passes = self._silences = 0  # how often the present batch has met a fence, and silence
         self._unsure: list[Call] = []  # those of the present batch that may roam
-        self._chaining = True  # until a chain of the present batch breaks, as each further one might
+        self._unbroken = _ALL_ROUNDS  # the round trips since a chain of the present batch last broke
 
     async def deliver(self, batch: list[Call], since: float) -> bool:
         """Settle every call, and tell whether that was within the timeout since that moment."""
         allowed = self._timeout + max((call.hold for call in batch), default=0)
         deadline = since + allowed
         attempt = self._passes = self._silences = 0
-        self._chaining = not 0 < self._link.release < _CHAINS_RELEASE
         self._unsure = mark_roaming(crossing(batch), self._link.catalog.roamers)
+        self._unbroken = _ALL_ROUNDS
         while calls := [call for call in batch if not call.reply]:
             if all(call.waiting for call in calls):
                 attempt, self._silences, deadline = 0, 0, time.monotonic() + allowed
@@ -46,7 +49,8 @@ class Courier:
             if left <= 0 or self._link.closed:
                 break
             self._link.deadline = deadline
-            sent = due(batch, self._chaining)
+            sent = due(batch, self._links())
+            self._unbroken = min(self._unbroken + 1, _ALL_ROUNDS)
             await self._attempt(sent, min(patience_for(self._silences), left), allowed)
             deadline = self._link.deadline
             attempt += 1
@@ -60,6 +64,12 @@ class Courier:
         if batch and batch[0].sets_up and not error_of(batch[0].reply) and self._link.stale:
             await self._survey()
         return not calls
+
+    def _links(self) -> int:
+        """Return how many calls of the next round trip may be named by others."""
+        if self._unbroken < _REST_ROUNDS or 0 < self._link.release < _CHAINS_RELEASE:
+            return 0
+        return 1 << (self._unbroken - _REST_ROUNDS)
 
     async def _survey(self) -> None:
         """Learn of the other nodes, since this one may die before the first command."""
@@ -102,8 +112,8 @@ class Courier:
             any_roams, self._unsure = await ask_about(self._unsure, link.catalog.roamers, link, patience), []
             if any_roams:
                 return []
-        if self._chaining and link.release < _CHAINS_RELEASE and any(call.follows for call in calls):
-            self._chaining = False
+        if link.release < _CHAINS_RELEASE and any(call.follows for call in calls):
+            self._unbroken = 0
             return []
         if self._named_for != link.openings:
             # Copies of a process that are restored from one snapshot must connect anew, and must not share lanes.
@@ -124,7 +134,7 @@ class Courier:
             hold = min(call.hold, _FIRST_COUNT_SECONDS * 2**self._silences) if call.is_survey else call.hold
             call.judge([await link.receive(patience, hold) for _ in commands])
             if call.follows and call.refused:
-                self._chaining = False
+                self._unbroken = 0
             if renewal := renewal if call.served else 0:  # the time starts anew with each reply to a call ahead
                 link.deadline = time.monotonic() + renewal
         return [call for call, _ in attempts]

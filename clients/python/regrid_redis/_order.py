@@ -3,7 +3,9 @@
 from collections import Counter
 
 from ._call import Call
-from ._catalog import Kind
+from ._catalog import ARGUMENTS_MARK, Kind
+from ._errors import code_of
+from ._resp import error_of
 
 _OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect"
 UNREAD = "TRYAGAIN an earlier command that reads the key failed, so this command did not take effect"
@@ -19,12 +21,18 @@ class Likeness(dict[bytes, bytes | None]):
 
     def add(self, call: Call) -> None:
         telling = call.telling if call.kind is Kind.WRITE else None
+        if telling and call.reply and code_of(error_of(call.reply)) == "NOSCRIPT":
+            telling = telling.partition(ARGUMENTS_MARK)[0]  # its other calls must get that too, for their library to load it
         for key in call.keys:
             self[key] = telling if self.get(key, telling) == telling else None
 
     def differs(self, call: Call) -> bool:
         """Tell whether a call is a write that is unlike one of those calls on its keys."""
-        return bool(self) and call.kind is Kind.WRITE and any(self.get(key, call.telling) != call.telling for key in call.keys)
+        return bool(self) and call.kind is Kind.WRITE and any(self._unlike(call, key) for key in call.keys)
+
+    def _unlike(self, call: Call, key: bytes) -> bool:
+        shared = self.get(key, call.telling)
+        return shared is None or (shared != call.telling and not call.telling.startswith(shared + ARGUMENTS_MARK))
 
     def note_unread(self, call: Call) -> None:
         """Add a call that has been given up, if it was to tell what its keys hold."""
@@ -50,7 +58,7 @@ def _keeps_its_place(call: Call) -> bool:
     return not call.keys or call.roams
 
 
-def due(batch: list[Call], chaining: bool) -> list[Call]:
+def due(batch: list[Call], links: int) -> list[Call]:
     """Return the open calls that need not wait for an earlier one of their key.
 
     A call with no known keys, or one that roams, keeps its place against every other. Only repeatable ones in a row go together.
@@ -63,7 +71,7 @@ def due(batch: list[Call], chaining: bool) -> list[Call]:
     to be small takes an id instead, which makes the register keep its reply. The calls behind it then have chained ids,
     so that the register runs none of them unless it has that reply.
 
-    An exposed write starts a chain too. Without chaining, the writes that are unlike it wait.
+    An exposed write starts a chain too. Without chaining, the writes that are unlike it wait. Chaining ends after so many links.
     """
     _mark_exposed(batch)
     unchained = Likeness()
@@ -87,11 +95,12 @@ def due(batch: list[Call], chaining: bool) -> list[Call]:
         elif _meet(shut, keys) or (alone and _meet(busy, keys)) or would_pass:
             shut.update(keys)
         else:
+            chaining = links > 0
             call.save_reply(chaining and key not in reading and not outside and small.get((key, call.name), False))
             call.follows = chains.get(key) if call.ordered else None
             link = call.follows  # it falls with that one, so its other keys must not go on without it
             if call.saves_read or (call.exposed and chaining):
-                link = call
+                link, links = call, links - 1
             elif call.exposed or not call.ordered:
                 unchained.add(call)
             if link:

@@ -119,7 +119,6 @@ func (c *driven) open(ctx context.Context, r request) (err error) {
 	c.inBatches = *inBatches && !r.Datagrams
 	c.Client, err = client.Dial(ctx, client.Config{
 		Addrs: []string{r.Addr}, NoDiscovery: r.NoDiscovery, RetryFor: time.Duration(r.Timeout) * time.Millisecond,
-		NoDatagrams:  !r.Datagrams, // The proxies carry only TCP, and their scripts would take a knock for a connection.
 		PasswordFunc: func(context.Context) (string, error) { return c.password.Load().(string), nil },
 	})
 	return err

@@ -2,6 +2,7 @@ package suite
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/regrid/regrid/test/clients/proxy"
@@ -233,4 +234,75 @@ func chainOfTwoKeys(s *scene) {
 	first, second := "{"+s.key+"}1", "{"+s.key+"}2"
 	turn := [][]string{{"STRLEN", first}, {"DEL", first, second}, {"APPEND", second, "x"}}
 	s.wantValues("[0 0 1 0 1 1 0 1 1]", slices.Repeat(turn, 3)...)
+}
+
+const peekOrTake = "return redis.call(ARGV[1], KEYS[1], ARGV[2])"
+
+func (s *scene) byScript(verb, field string) []string {
+	return []string{"EVAL", peekOrTake, "1", s.key, verb, field}
+}
+
+func oneScriptPeeksAndDeletes(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	s.wantValues("[2]", []string{"HSET", s.key, "a", "1", "b", "2"})
+	s.play(refusing(2, "HGET", "a"))
+	s.wantValues("[1 1]", s.byScript("HGET", "a"), s.byScript("HDEL", "a"))
+	if s.kind == goClient && !*inBatches {
+		return // These would be calls of their own.
+	}
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) && slices.Contains(command, "HGET") {
+			return proxy.Refuse("OOM no room")
+		}
+		return pass
+	})
+	s.values(s.byScript("HGET", "b"), s.byScript("HDEL", "b"))
+	s.play(nil)
+	s.wantValues("[2]", []string{"HGET", s.key, "b"})
+}
+
+func likeTransactions(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	s.wantValues("[2]", []string{"HSET", s.key, "a", "1", "b", "2"})
+	s.play(refusing(1, "EXEC"))
+	turn := func(read, deleted string) [][]string {
+		return [][]string{{"MULTI"}, {"HGET", s.key, read}, {"HDEL", s.key, deleted}, {"EXEC"}}
+	}
+	s.wantValues("[OK QUEUED QUEUED [1 0] OK QUEUED QUEUED [2 1]]", slices.Concat(turn("a", "none"), turn("b", "a"))...)
+}
+
+// In chainsResume the ids of one round trip have one date.
+func chainsResume(s *scene) {
+	const riders = 200
+	s.open(request{Timeout: enough.Milliseconds()})
+	dates, refuse := map[int64]bool{}, refusing(1, "SADD", "5")
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) {
+			dates[timeOf(command[1])] = true
+		}
+		return refuse(c, command)
+	})
+	var commands [][]string
+	for rider := range riders {
+		commands = append(commands, s.byScript("SADD", strconv.Itoa(rider)))
+	}
+	s.wantValues("["+strings.Repeat("1 ", riders-1)+"1]", commands...)
+	if trips := locked(s, func() int { return len(dates) }); trips > 30 {
+		s.Errorf("%d calls took %d round trips", riders, trips)
+	}
+}
+
+// A library loads a script only for a call that gets NOSCRIPT.
+func scriptMissingForAll(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	sent := map[string]bool{}
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		sent[command[len(command)-1]] = true
+		return pass
+	})
+	missing := func(rider string) []string { return []string{"EVALSHA", strings.Repeat("0", 40), "1", s.key, rider} }
+	s.values(missing("first"), []string{"SET", "{" + s.key + "}+", strings.Repeat("x", 128<<10)}, missing("second"))
+	if !locked(s, func() bool { return sent["second"] }) {
+		s.Error("the second call was stopped")
+	}
 }
