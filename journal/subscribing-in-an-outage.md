@@ -39,6 +39,6 @@ Each of the seven scripts passed ten times running. In a random check of followe
 
 - A program can no longer take a confirmation to mean that the prefix was read. The reply to a `PING` still does. The script of the known issue on overdue keys now reads the error after the confirmation.
 - A new prefix that cannot be read now holds up its connection's other subscriptions, as a standing one always did.
-- A limit is still a refusal, on a connection that stays open. A stock library that restores a subscription at a full node gets that error, and does not ask again.
+- A limit was at first still a refusal, on a connection that stayed open. That [has changed for stock clients](bugs/full-node-ends-a-restored-subscription.md).
 
 A second model checked the changed tests. Those in Go are stricter, since they also want the close. The script on overdue keys had become weaker: any one message passed it, even with the error behind. It now reads up to a pong, and wants the sound key.

@@ -32,6 +32,22 @@ func (s *Skipper) Start(buf []byte) (size int) {
 	return size
 }
 
+// Drop is Start for a sound command of any size, of which buf has the first part. It uses all of that but a partial
+// header. It returns zero for an inline command.
+func (s *Skipper) Drop(buf []byte) (used int) {
+	count, size, ok := numberLine(buf)
+	if Kind(buf[0]) != Array || !ok || size == 0 {
+		return 0
+	}
+	trial := Skipper{args: count}
+	used, err := trial.Skip(buf[size:])
+	if err != nil {
+		return 0
+	}
+	*s = trial
+	return size + used
+}
+
 // Active reports whether more of the command is to come.
 func (s *Skipper) Active() bool { return s.args > 0 || s.bytes > 0 }
 

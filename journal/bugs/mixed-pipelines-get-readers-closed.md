@@ -45,6 +45,6 @@ So the refusals end the closes, and the guess ends the refusals. The wait gains 
 **Tests.** `TestASmallNodeKeepsSteadyReadersOfLongPipelines`, in `test/e2e`, is the script's load. It begins with short reads, so that even the new guess is wrong, and it failed before. `front/refuse_test.go` has a test for each step.
 
 **Left.** A write that starts only after a read was refused still runs, as behind any refusal; a stock client must use a transaction for such a pair.
-A connection that holds most in half-sent commands, open transactions or subscriptions is closed as before, whether it reads or not.
+Half-sent commands, open transactions and subscriptions [were dealt with later](half-sent-command-gets-its-client-closed.md).
 
 **Cost.** A client that does not read keeps its memory for 5 s, and others' long reads may be refused meanwhile. The ceiling is as it was.

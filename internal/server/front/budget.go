@@ -100,7 +100,7 @@ func (s *session) hold(bytes int) {
 	}
 }
 
-// stayBelowCeiling gives up replies if growing to that total would have the session closed, and returns what that has freed.
+// stayBelowCeiling gives up commands and replies if growing to that total would have the session closed, and returns what that has freed.
 func (s *session) stayBelowCeiling(growth, total int64) (freed int64) {
 	q := s.server.heldQuota()
 	q.used += growth
@@ -110,7 +110,11 @@ func (s *session) stayBelowCeiling(growth, total int64) (freed int64) {
 	freed = s.refuseReads(q.excess())
 	q.used -= freed
 	if q.atCeiling() && s.origin != builtin.Own { // Our own clients lose nothing with a connection.
-		freed += s.dropReplies(q.nearCeiling())
+		unfinished := s.refuseUnfinished()
+		if q.used -= unfinished; q.atCeiling() {
+			freed += s.dropReplies(q.nearCeiling())
+		}
+		freed += unfinished
 	}
 	return freed
 }
@@ -164,7 +168,7 @@ func (s *Server) enforceLimit() {
 
 // relieveLargest goes through the connections that hold most, and refuses their unsent replies of reads. It spares those
 // whose memory is freed as their clients read; the visit that follows finds out whether they do. If the quota would
-// be spent without those, it closes the largest other one, and reports that.
+// be spent without those, it relieves the largest other one, and reports that.
 func (s *Server) relieveLargest() (evicted bool) {
 	var spared int64
 	for _, h := range s.largestHolders() {
@@ -178,13 +182,28 @@ func (s *Server) relieveLargest() (evicted bool) {
 			if q := s.heldQuota(); h.awaitsReading() || h.weight() < h.had {
 				spared += h.weight()
 			} else if q.used-spared >= q.limit {
-				h.evict()
-				h.close()
+				h.relieve()
 				evicted = true
 			}
 		})
 	}
 	return evicted
+}
+
+// relieve takes the mildest step that is left. A stock client would send all again that has had no reply, so a close
+// waits for those if it can.
+func (s *session) relieve() {
+	switch {
+	case s.refuseUnfinished() > 0:
+		s.account()
+	case s.stage == running && s.origin != builtin.Own:
+		s.noteEviction()
+		s.leave()
+		s.account()
+	default:
+		s.evict()
+		s.close()
+	}
 }
 
 // holder is a session, and the weight that it had when it was picked.
@@ -215,9 +234,13 @@ func (s *session) awaitsReading() bool {
 
 func (s *session) evict() {
 	if !s.hasReached(abandoned) {
-		s.server.config.Log.Warn("closing a client that holds much memory, in half-sent commands or unread replies",
-			"client", s.addr, "bytes", s.weight())
-		s.server.evicted.Add(1)
+		s.noteEviction()
 		s.abandon()
 	}
+}
+
+func (s *session) noteEviction() {
+	s.server.config.Log.Warn("closing a client that holds much memory, in half-sent commands or unread replies",
+		"client", s.addr, "bytes", s.weight())
+	s.server.evicted.Add(1)
 }

@@ -28,6 +28,7 @@ func (s *session) execute(args [][]byte) (taken bool) {
 	}
 	refusal, waits := "", false
 	if s.startsRequest(spec, args) {
+		s.usesKeys = true
 		refusal, waits = s.admit(admission.Command{Size: s.arrivals.size, HeldBack: s.arrivals.waited(s.worker.now), Retried: s.native})
 	} else {
 		s.worker.admission.Pass()

@@ -169,6 +169,7 @@ func TestLargestHolderOfMemoryIsEvicted(t *testing.T) {
 	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
 		r.server.SetBufferLimit(1 << 20 * heldPart)
 		modest, greedy := r.dial(), r.dial()
+		greedy.do("CLUSTER ID") // A stock client would get a refusal.
 		modest.sendRaw("*2\r\n$3\r\nGET\r\n$1\r\n")
 		_, _ = io.WriteString(greedy, "*1\r\n$3000000\r\n"+megabyte+megabyte) // it may be cut off already
 		r.await("an eviction", func(s stats.Stats) bool { return s.Evicted == 1 })
@@ -186,9 +187,9 @@ func TestHeldMemoryIsBoundedHoweverSlowEvictionsAre(t *testing.T) {
 	r.server.SetBufferLimit(limit * heldPart)
 	r.server.evicting.Store(true) // as if one were under way, for good
 	for range senders {
-		_, _ = io.WriteString(r.dial(), "*1\r\n$3000000\r\n"+megabyte) // it may be cut off already
+		_, _ = io.WriteString(r.dial(), "*2\r\n$4\r\nECHO\r\n$3000000\r\n"+megabyte)
 	}
-	r.await("the evictions", func(s stats.Stats) bool { return s.Evicted >= senders-2 })
+	r.await("all input", func(s stats.Stats) bool { return s.BytesRead >= senders<<20 })
 	if held := r.server.BufferedBytes(); held > 3*limit {
 		t.Errorf("%d bytes are held", held)
 	}

@@ -68,3 +68,40 @@ func TestAPrefixThatCannotBeReadIsConfirmedAndItsConnectionClosed(t *testing.T) 
 	c.expect(`["psubscribe" "{t}*" 1]`)
 	c.expectEnd()
 }
+
+// A stock library subscribes again only after a close.
+func TestALimitClosesAConnectionThatMayBeRestoringItsSubscriptions(t *testing.T) {
+	r := startRig(t, Config{subscriberPatience: time.Millisecond})
+	w := watch(r, 7, "v")
+	r.server.feeds.SetLimit(3000)
+	c := r.dial()
+	c.sendRaw("SSUBSCRIBE a b c\r\n")
+	c.expect(`["ssubscribe" "a" 1]`, `["ssubscribe" "b" 2]`, `["ssubscribe" "c" 3]`, "-ERR "+errTooManyWatched)
+	c.expectEnd()
+
+	c = r.dial()
+	c.sendRaw("PSUBSCRIBE wide*\r\nSUBSCRIBE k\r\n")
+	c.expect(`["psubscribe" "wide*" 1]`)
+	c.expectEnd()
+	w.awaitWatchers(0)
+	r.awaitNothingHeld()
+}
+
+func TestALimitIsOnlyARefusalOnAConnectionThatIsInUse(t *testing.T) {
+	const wait = 300 * time.Millisecond
+	r := startRig(t, Config{subscriberPatience: wait})
+	watch(r, 7, "v")
+	r.server.feeds.SetLimit(3000)
+	own, writer, subscriber := r.dial(), r.dial(), r.dial()
+	own.do("CLUSTER ID")
+	writer.do("SET k v")
+	subscriber.sendRaw("SUBSCRIBE k\r\n")
+	subscriber.expect(`["subscribe" "k" 1]`, `["message" "k" "8 v"]`)
+	time.Sleep(wait)
+	for _, c := range []*testClient{own, writer, subscriber} {
+		c.converse("PSUBSCRIBE wide* -> -...")
+		if got := c.do("PING").String(); !strings.Contains(strings.ToLower(got), "pong") {
+			t.Errorf("got %s", got)
+		}
+	}
+}

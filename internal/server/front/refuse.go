@@ -1,17 +1,21 @@
 package front
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
-// This file frees memory by putting errors in place of replies that wait in a connection's line. That is better than
-// to close the connection, after which a stock client sends its writes again. budget.go says when.
+// This file frees memory by putting errors in place of replies that wait in a connection's line, and of commands that have
+// yet to run. That is better than to close the connection, after which a stock client sends its writes again. budget.go says when.
 
 const (
 	errNoRoomForRead  = "TRYAGAIN the node has no room for the reply to this read: send shorter pipelines"
 	errNoRoomForReply = "UNKNOWN the command may have taken effect, but the node has no room for its reply: send shorter pipelines"
+	errNoRoomToSend   = "TRYAGAIN the node has no room for this command, so it did not take effect"
 )
 
 // worthReplacing is the length from which a reply is clearly longer than its error.
@@ -48,6 +52,52 @@ func (s *session) dropReplies(bytes int64) (freed int64) {
 		}
 	}
 	return freed
+}
+
+// refuseUnfinished gives up a stock client's half-sent command and the steps of its open transaction, and returns what
+// that has freed. It needs no worker.
+func (s *session) refuseUnfinished() (freed int64) {
+	if s.origin == builtin.Own {
+		return 0
+	}
+	before := cap(s.input) + s.transaction.Held()
+	if s.transaction.HasSteps() {
+		s.transaction.Doom()
+	}
+	if s.mayRefuseHalfSent() {
+		s.refuseHalfSent()
+	}
+	return int64(before - cap(s.input) - s.transaction.Held())
+}
+
+// mayRefuseHalfSent reports whether a long command is arriving, whose reply would be the next.
+func (s *session) mayRefuseHalfSent() bool {
+	if len(s.input) < keptInputBytes || s.hasCommand() || s.isStranger() {
+		return false
+	}
+	return s.blocker == nil && !s.opens() && !s.jam.pending() && !s.skipper.Active()
+}
+
+func (s *session) refuseHalfSent() {
+	_, args, _ := bytes.Cut(s.input, []byte("\n"))
+	mayBe := func(names ...string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return resp.MayBeNamed(args, name) })
+	}
+	refuse := s.refuse
+	switch {
+	case mayBe("subscribe", "ssubscribe", "psubscribe"):
+		return // Libraries subscribe again only after a close.
+	case s.transaction.IsOpen() && mayBe("exec", "once"):
+		return // It may end the transaction, or not.
+	case mayBe("watch"):
+		refuse = s.refuseWatch
+	}
+	if used := s.skipper.Drop(s.input); used > 0 {
+		s.keep(s.input[used:])
+		s.need = 0
+		s.block(deferred(func() { refuse(errNoRoomToSend) }))
+		s.server.poller.Nudge(s.socket)
+	}
 }
 
 func (c *call) isReplaceable() bool {

@@ -186,3 +186,53 @@ func TestEarlyRepliesToWritesDoNotHideTheLargeReadsBetweenThem(t *testing.T) {
 	r.release()
 	c.hear(strings.Count(rounds, "\n"))
 }
+
+func TestAHalfSentCommandIsRefusedAndItsPipelineGoesOn(t *testing.T) {
+	const limit = 1 << 20
+	long := encode("SET big " + megabyte + megabyte + megabyte)
+	for _, onlyAtCeiling := range []bool{false, true} {
+		r := startRig(t, Config{})
+		r.server.SetBufferLimit(limit * heldPart)
+		r.server.evicting.Store(onlyAtCeiling) // as if one were under way, for good
+		c, sent := r.dialWarm(), len(long)*3/8
+		if onlyAtCeiling {
+			sent *= 2
+		}
+		r.hold()
+		c.sendRaw("INCR a\r\n" + long[:sent])
+		r.awaitHeld(1)
+		r.release()
+		c.expect(`"a"`, "-ERR "+errNoRoomToSend)
+		c.sendRaw(long[sent:] + "INCR b\r\n")
+		c.expect(`"b"`)
+	}
+}
+
+func TestAnOpenTransactionIsAbortedBeforeItsConnectionIsClosed(t *testing.T) {
+	r := startRig(t, Config{})
+	c := r.dial()
+	c.converse("MULTI -> OK")
+	c.sendRaw(encode("SET k " + megabyte))
+	c.expect("QUEUED")
+	r.await("the step to count", func(s stats.Stats) bool { return s.BufferedBytes > 1<<20 })
+	r.server.SetBufferLimit(1 << 19 * heldPart)
+	r.await("the step to go", func(s stats.Stats) bool { return s.BufferedBytes < 1<<19 })
+	c.converse("INCR k -> QUEUED\nEXEC -> -EXECABORT ...\nPING -> PONG")
+}
+
+func TestAConnectionThatHoldsMostInSubscriptionsGetsItsRepliesBeforeItsClose(t *testing.T) {
+	r := startRig(t, Config{})
+	r.serveValue("v")
+	r.hold()
+	c, keys := r.dial(), numberedKeys(1000)
+	c.do("HELLO 3")
+	c.sendRaw(encode("SUBSCRIBE " + strings.Join(keys, " ")))
+	c.hear(len(keys))
+	c.sendRaw("INCR a\r\n")
+	r.await("the write", func(s stats.Stats) bool { return s.InFlight == 1 })
+	r.server.SetBufferLimit(200 << 10 * heldPart)
+	r.await("the eviction", func(s stats.Stats) bool { return s.Evicted == 1 })
+	r.release()
+	c.hear(1)
+	c.expectEnd()
+}

@@ -154,6 +154,8 @@ func (c subscriberConn) Send(p []byte, shared bool) { c.s.send(p, shared) }
 func (c subscriberConn) Full() bool                 { return c.s.full }
 func (c subscriberConn) CountMessage()              { c.s.worker.counters.Messages++ }
 
+func (c subscriberConn) MayBeRestoring() bool { return c.s.origin != builtin.Own && !c.s.usesKeys }
+
 func (c subscriberConn) MayJoin() bool {
 	c.s.worker.joins++
 	return c.s.worker.joins <= subscription.JoinsInTurn

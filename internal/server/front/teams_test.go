@@ -112,6 +112,7 @@ func TestOneUserCannotTakeAllWatches(t *testing.T) {
 	r.server.feeds.SetLimit(64 << 10)
 	r.hold()
 	c := r.dialAsPromo()
+	c.do("CLUSTER ID") // A stock client would be closed at the limit.
 	for i := 0; strings.Contains(c.do(fmt.Sprint("SUBSCRIBE promo:", i)).String(), `"subscribe"`); {
 		i++
 	}

@@ -235,6 +235,7 @@ func TestWatchedKeysHaveALimit(t *testing.T) {
 	r := startRig(t, Config{})
 	w, c := watch(r, 7, strings.Repeat("v", 4000)), r.dial()
 	r.server.feeds.SetLimit(3000)
+	c.do("SET k v") // A connection that has done nothing else would be closed.
 	c.converse(`
 		REG.WAIT k 7 3600000 -> -ERR TRYAGAIN...
 		SUBSCRIBE a b c -> -ERR TRYAGAIN this node watches...

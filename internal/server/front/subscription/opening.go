@@ -13,6 +13,9 @@ import (
 //
 // A PSUBSCRIBE is confirmed only when its prefixes have been read, so that a limit is its reply.
 // Later commands then wait until the keys have been sent, so that a PING marks their end.
+//
+// A stock library does not ask again for a subscription that it restores and the node refuses. So where that may be so,
+// a limit ends the command as an outage does: with a wait, the confirmation, the error and a close.
 
 // These are replies to such a command.
 const (
@@ -41,6 +44,9 @@ type opening struct {
 	// signs counts the timers of signalListing, and signDue says that the last has ended.
 	signs   int
 	signDue bool
+	// limit is the one that a restored subscription has met, and closeDue says that its wait is over.
+	limit    string
+	closeDue bool
 }
 
 func (o *opening) bytes() (sum int) {
@@ -67,6 +73,7 @@ func (s *Set) Open(f Family, keys []string, user string) {
 	if s.Empty() {
 		s.inbox.Socket.FillEarly() // A state that the kernel has taken can no longer be skipped.
 	}
+	s.established = s.established || !s.Empty() && time.Since(s.openedAt) >= s.config.Patience
 	s.opening = &opening{family: f, keys: keys, user: user}
 	s.bytes += s.opening.bytes()
 }
@@ -80,9 +87,12 @@ func (s *Set) ContinueOpening() Verdict {
 	if o.confirmed {
 		return Verdict{}
 	}
-	switch refusal := s.joinSome(o); {
-	case refusal != "":
-		return s.refuse(o, refusal)
+	if o.limit != "" {
+		return s.awaitClose(o)
+	}
+	switch limit := s.joinSome(o); {
+	case limit != "":
+		return s.meetLimit(o, limit)
 	case len(o.joined) < len(o.keys):
 		s.visitAgain()
 	case s.wouldHearNothing(o): // An ioredis Cluster would credit a late confirmation to its next connection, and forget its subscriptions.
@@ -91,7 +101,7 @@ func (s *Set) ContinueOpening() Verdict {
 		return s.awaitPrefixes(o)
 	default:
 		s.confirm(o)
-		s.opening = nil
+		s.finishOpening()
 	}
 	return Verdict{}
 }
@@ -102,16 +112,18 @@ func (s *Set) EndOpening() bool {
 	if s.opening == nil || !s.opening.confirmed || slices.ContainsFunc(s.opening.joined, unlisted) {
 		return false
 	}
-	s.opening = nil
+	s.finishOpening()
 	return true
 }
+
+func (s *Set) finishOpening() { s.opening, s.openedAt = nil, time.Now() }
 
 // wouldHearNothing reports whether the client has hung up. It can still get a prefix's listing, if a later command waits for that.
 func (s *Set) wouldHearNothing(o *opening) bool {
 	return s.conn.HungUp() && (o.family != Pattern || !s.conn.HasCommand())
 }
 
-func (s *Set) joinSome(o *opening) (refusal string) {
+func (s *Set) joinSome(o *opening) (limit string) {
 	for len(o.joined) < len(o.keys) && s.conn.MayJoin() {
 		key := o.keys[len(o.joined)]
 		if s.channels[o.family][key] == nil {
@@ -149,7 +161,7 @@ func (s *Set) awaitPrefixes(o *opening) Verdict {
 		s.confirm(o)
 		return Verdict{}
 	case failure.Limit:
-		return s.refuse(o, failureText(failure))
+		return s.meetLimit(o, failureText(failure))
 	default: // Libraries subscribe again only after a close, and some only to what was confirmed.
 		s.confirm(o)
 		return Verdict{Error: failureText(failure), Close: true}
@@ -168,6 +180,32 @@ func (s *Set) signalListing(o *opening) {
 	if o.signs++; o.signs <= mostSigns {
 		time.AfterFunc(time.Second, func() { s.inbox.Socket.Do(func() { o.signDue = true }) })
 	}
+}
+
+// meetLimit refuses the command, unless a library may be restoring it. No connection has had too many for a connection.
+func (s *Set) meetLimit(o *opening, limit string) Verdict {
+	if limit == errTooMany || s.established || !s.conn.MayBeRestoring() {
+		return s.refuse(o, limit)
+	}
+	s.end(o.joined...)
+	o.joined, o.limit = nil, limit
+	// Libraries connect again at once, so this paces them.
+	time.AfterFunc(s.config.Patience, func() { s.inbox.Socket.Do(func() { o.closeDue = true }) })
+	return Verdict{}
+}
+
+func (s *Set) awaitClose(o *opening) Verdict {
+	switch {
+	case s.conn.HungUp():
+		return s.refuse(o, o.limit)
+	case !o.closeDue:
+		return Verdict{}
+	}
+	for _, key := range o.keys {
+		o.joined = append(o.joined, &channel{family: o.family, key: key})
+	}
+	s.confirm(o)
+	return Verdict{Error: o.limit, Close: true}
 }
 
 func (s *Set) refuse(o *opening, refusal string) Verdict {
@@ -192,7 +230,7 @@ func (s *Set) confirm(o *opening) {
 			s.inbox.PutBack(w)
 		}
 	}
-	s.assert(s.count() <= maxCount, "a connection's channels are bounded")
+	s.assert(s.count() <= maxCount || o.closeDue, "a connection's channels are bounded")
 	o.confirmed = true
 	s.conn.Reply(out)
 }

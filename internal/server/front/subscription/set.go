@@ -40,6 +40,8 @@ type Conn interface {
 	// HungUp reports whether the client sends no more, and HasCommand whether a command waits behind the present one.
 	HungUp() bool
 	HasCommand() bool
+	// MayBeRestoring reports whether the client is a stock one that has used this connection for nothing else.
+	MayBeRestoring() bool
 	// MayJoin reports whether this visit may begin another subscription, and counts it.
 	MayJoin() bool
 
@@ -73,6 +75,9 @@ type Set struct {
 	// bytes counts those that are opening too.
 	bytes   int
 	opening *opening
+	// openedAt is when the last opening ended. Libraries restore all at once, so one that begins long after that is new, as are all later ones.
+	openedAt    time.Time
+	established bool
 }
 
 type channel struct {

@@ -40,6 +40,9 @@ type queue struct {
 // IsOpen reports whether commands are queued rather than run.
 func (s *State) IsOpen() bool { return s.queue != nil }
 
+// HasSteps reports whether Doom would free any.
+func (s *State) HasSteps() bool { return s.IsOpen() && len(s.queue.steps) > 0 }
+
 // Held is the memory that it takes.
 func (s *State) Held() (bytes int) {
 	if q := s.queue; q != nil {
