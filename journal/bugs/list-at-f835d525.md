@@ -412,6 +412,7 @@ Many were caused by the fixes above, and were in no release. [Further leads](lea
 | new | fixed | [A newcomer refused the slots that were to be its alone](only-future-member-refuses.md) | `TestASlotIsFoundWhileItWaitsToMove` | |
 | new | fixed | [The chart's test could restore the wrong backup](chart-test-restores-the-wrong-backup.md) | `test/containers/run.sh` | |
 
-## Two seeds that are not traced
+## Two later seeds
 
 Of 100,000 fresh seeds from 531,000,000, on 98772aa6, two failed, both for want of progress. None was unsafe. In 531079001 a read gets no result, in a slot that has reached epoch 1,496. In 531086474 a former member does not drop its slot.
+Both are mended: [a corner of the grid](short-row-has-one-corner.md), and [a wait for a greeting](greeting-outlasts-congestion.md).

@@ -9,5 +9,6 @@
 **Fix.** A node becomes the guide only if its link can carry a knock.
 
 **Test.** `TestAForwarderWithoutACornerReachesASecondOwner`. Its first form passed without the fix. It fails once the forwarder has restarted, and the round trip is short.
+Since a short row has [stand-ins for its corners](short-row-has-one-corner.md), the story cuts those off too. It still fails without the fix.
 
 **Cost.** None.

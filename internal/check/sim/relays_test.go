@@ -104,7 +104,20 @@ func TestABridgeCarriesRequestsWithoutAnError(t *testing.T) {
 	})
 }
 
-// In a grid of seven, the first node is the last one's only corner toward the second and the third. The way to
+// In a grid of seven, the first row holds the slot, and the last node's own column leads to it only through the first node.
+func TestAForwarderInAShortRowOutlastsItsOnlyCorner(t *testing.T) {
+	tellWith(t, 7, 0, func(p *profile) { p.replicas, p.slots, p.limits.Mesh = 3, 1, 1 }, func(w *world) {
+		w.addKeys(1)
+		n := w.running()
+		w.placeAtOnce(placement{{n[0].id, n[1].id, n[2].id}})
+		w.runFor(5 * time.Second)
+		n[0].kill(false)
+		w.runFor(2 * time.Second)
+		w.expect(history.OK, w.ask(n[6], w.keys[0], increment))
+	})
+}
+
+// In a grid of seven, the last node loses the first, the fifth and the sixth, which lead to the second and the third. The way to
 // one of those owners is then nested. It is the slowest to name the other, and cannot relay to it.
 func TestAForwarderWithoutACornerReachesASecondOwner(t *testing.T) {
 	tellWith(t, 7, 0, func(p *profile) { p.replicas, p.slots, p.limits.Mesh = 5, 2, 1 }, func(w *world) {
@@ -116,6 +129,7 @@ func TestAForwarderWithoutACornerReachesASecondOwner(t *testing.T) {
 		n[0].kill(false)
 		n[6].kill(false) // It forgets all owners and ways.
 		n[6].boot()
+		w.block(n[6].machine, n[4].machine, n[5].machine)
 		w.runFor(2 * time.Second)
 		for _, k := range w.keys {
 			w.expect(history.OK, w.ask(n[6].process, k, increment))

@@ -264,3 +264,16 @@ func TestWaitsThatBeganAmidCongestionEndSoonAfterIt(t *testing.T) {
 		t.Errorf("a campaign waits %v for answers that were lost", wait)
 	}
 }
+
+func TestAGreetingThatBeganAmidCongestionEndsSoonAfterIt(t *testing.T) {
+	r := newRig(t)
+	drain := r.congest()
+	s := r.Found(0, members...)
+	r.Handle(&paxos.Event{Kind: paxos.Serving, Slot: s})
+	r.Handle(&paxos.Event{Kind: paxos.Vacated, Slot: s, Former: 1, Reason: paxos.NoQuorum})
+	r.PeerRegained(r.peers[3].Peer)
+	drain()
+	if wait := r.untilCampaign(s); wait > 5*time.Second {
+		t.Errorf("the heir waits %v for a returning peer's word", wait)
+	}
+}

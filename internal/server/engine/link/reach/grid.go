@@ -31,12 +31,18 @@ func (g *grid) inLine(from, to quorum.NodeID) bool {
 	return !listed || !alsoListed || a/g.width == b/g.width || a%g.width == b%g.width
 }
 
-// corner returns a relay between two nodes that are not in line. Even and odd turns give
-// different ones, unless one would be beyond the end of the last row.
+// corner returns a relay between two nodes that are not in line. Even and odd turns give different ones.
+//
+// In a short last row, a node may have no corner in its own row. Its other one is the same toward a whole row, which may
+// hold all of a slot's members. So a further node of the far one's column stands in. The other way round there is only one.
 func (g *grid) corner(from, to quorum.NodeID, turn int) quorum.NodeID {
 	a, b := g.place[from], g.place[to]
 	corners := [2]int{a - a%g.width + b%g.width, b - b%g.width + a%g.width}
-	if corners[turn%2] >= len(g.ids) {
+	if corners[0] >= len(g.ids) {
+		inFullRows := len(g.ids) - len(g.ids)%g.width
+		corners = [2]int{corners[1], (b + g.width) % inFullRows}
+	}
+	if corners[turn%2] >= len(g.ids) || corners[turn%2] == b {
 		turn++
 	}
 	return g.ids[corners[turn%2]]
