@@ -17,7 +17,7 @@ type Querier interface {
 const (
 	// askAgainAfter keeps a request that is refused at once from spinning.
 	askAgainAfter = 100 * time.Millisecond
-	// standstill is longer than the client's own patience, so that each request gets that twice.
+	// standstill is longer than the client's own patience, so that each request gets a second try.
 	standstill = 45 * time.Second
 )
 
@@ -25,21 +25,35 @@ const (
 // So an export goes at the pace that a rate or an overload allows.
 type patient struct {
 	Querier
-	answered atomic.Int64
+	answeredAt atomic.Pointer[time.Time]
 }
 
 func (p *patient) Query(ctx context.Context, name string, args ...string) (any, error) {
-	for seen, since := p.answered.Load(), time.Now(); ; {
-		reply, err := p.Querier.Query(ctx, name, args...)
-		if err == nil {
-			p.answered.Add(1)
-		} else if now := p.answered.Load(); now != seen {
-			seen, since = now, time.Now()
+	began := time.Now()
+	reply, err := p.Querier.Query(ctx, name, args...)
+	for mayPass(err) && sleep(ctx, askAgainAfter) == nil {
+		deadline := p.standsStillSince(began).Add(standstill)
+		if time.Now().After(deadline) {
+			break
 		}
-		if !mayPass(err) || time.Since(since) > standstill || sleep(ctx, askAgainAfter) != nil {
-			return reply, err
+		again, cancel := context.WithDeadline(ctx, deadline)
+		repeated, failure := p.Querier.Query(again, name, args...)
+		if failure == nil || again.Err() == nil { // A repeat that was cut short says less of the reason.
+			reply, err = repeated, failure
 		}
+		cancel()
 	}
+	if err == nil {
+		p.answeredAt.Store(new(time.Now()))
+	}
+	return reply, err
+}
+
+func (p *patient) standsStillSince(began time.Time) time.Time {
+	if last := p.answeredAt.Load(); last != nil && last.After(began) {
+		return *last
+	}
+	return began
 }
 
 func mayPass(err error) bool {

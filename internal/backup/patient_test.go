@@ -90,3 +90,27 @@ func TestAnExportOutlastsFailoversAndOtherExports(t *testing.T) {
 		}
 	}
 }
+
+// dying answers only the command LAST, and fails any other as a client does that reaches no node.
+type dying struct{}
+
+func (dying) Query(ctx context.Context, name string, _ ...string) (any, error) {
+	if name == "LAST" {
+		return nil, sleep(ctx, time.Second)
+	}
+	if err := sleep(ctx, 30*time.Second); err != nil {
+		return nil, err
+	}
+	return nil, client.ErrUnavailable
+}
+
+func TestAnExportGivesUpOneStandstillAfterTheLastAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := patient{Querier: dying{}}, time.Now()
+		go func() { _, _ = p.Query(t.Context(), "LAST") }()
+		_, err := p.Query(t.Context(), "SCAN")
+		if stood := time.Since(began) - time.Second; !errors.Is(err, client.ErrUnavailable) || stood.Round(time.Second) != standstill {
+			t.Errorf("got %v after %v", err, stood)
+		}
+	})
+}

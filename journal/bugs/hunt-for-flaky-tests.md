@@ -22,4 +22,4 @@ Two causes are mended: `only-future-member-refuses.md` and `chart-test-restores-
 - `TestOpenHTTPPortAnswersOnlyToLoopbackNames` was refused once: `Start` had returned before the HTTP port was open.
 - `TestGoClient/examples` failed once: `examples/promo` exits if one of its 10,000 tries has not been applied within 2 s.
 
-`TestOpenHTTPPortAnswersOnlyToLoopbackNames` has since been made to wait for the HTTP port.
+`TestOpenHTTPPortAnswersOnlyToLoopbackNames` has since been made to wait for the HTTP port. The guess about the export [was right](export-outstays-its-standstill.md).
