@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -42,7 +43,7 @@ func (c *Client) QuotaUntil(key string, limit int64, end time.Time) Quota {
 	return Quota{client: c, key: key, limit: limit, end: end, ends: true}
 }
 
-// The scripts get the end or the period, the units, a bound, and any booking's name. Their keys are the count and any bookings.
+// The scripts get the end or the period, the units, a bound, and any booking's name. Their keys are the count, its bookings and its moves.
 const (
 	// checkShift deletes a count that has outlasted its end, as an expiry may by a moment.
 	checkShift = `local ends, units, time = tonumber(ARGV[1]), tonumber(ARGV[2]), redis.call('TIME')
@@ -50,12 +51,11 @@ local now, counted = time[1] * 1000 + time[2] / 1000, redis.call('PEXPIRETIME', 
 if not (units >= 0 and ARGV[3] == 'UBOUND' or units < 0 and ARGV[3] == 'LBOUND' and ARGV[4] == '0') then
   return redis.error_reply('ERR take units with UBOUND, and give them back with LBOUND 0')
 end
-if now >= ends then return {0, 0, 1} end
-if counted > now and counted ~= ends then return redis.error_reply('ERR the key counts a shift with another end') end
+local moved = counted ~= ends and KEYS[3] and tonumber(redis.call('HGET', KEYS[3], ARGV[1]))
+if now >= math.min(ends, moved or ends) then return {0, 0, 1} end
+if moved or counted > now and counted ~= ends then return redis.error_reply('ERR the key counts a shift with another end') end
 if counted >= 0 and counted <= now then redis.call('DEL', KEYS[1]) end
 `
-	takeUntil = checkShift + `return redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], 'PXAT', ARGV[1], 'ENX')`
-
 	bookUntil = checkShift + `local expiry = {'PXAT', ARGV[1], 'ENX'}
 ` + changeBooking
 	bookInPeriod = `local units = tonumber(ARGV[2])
@@ -68,26 +68,44 @@ local booked = units < 0 and tonumber(redis.call('HGET', KEYS[2], ':' .. ARGV[5]
 if booked < -units then return {tonumber(redis.call('GET', KEYS[1])) or 0, 0} end
 local usage = redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], unpack(expiry))
 if usage[2] < 0 then redis.call('HDEL', KEYS[2], ':' .. ARGV[5]) end
-if usage[2] > 0 and KEYS[2] then
+if usage[2] > 0 and ARGV[5] then
   redis.call('HSET', KEYS[2], ':' .. ARGV[5], ARGV[2], 'end', redis.call('PEXPIRETIME', KEYS[1]))
   if #expiry > 0 then redis.call('PEXPIRE', KEYS[2], redis.call('PTTL', KEYS[1])) end
 end
 return usage`
 
-	// moveEnd gets the new end, and any that the count must have now.
-	moveEnd = `local counted = redis.call('PEXPIRETIME', KEYS[1])
-if counted == -2 or ARGV[2] and counted ~= tonumber(ARGV[2]) then return 0 end
+	// moveEnd gets the new end, and any that the count must have now. The hash of moves says for each former end, until
+	// that has passed, when its shift ends now. Otherwise a call that is under way would start the shift again.
+	moveEnd = `local counted, now = redis.call('PEXPIRETIME', KEYS[1]), redis.call('TIME')[1] * 1000
+local old, last = tonumber(ARGV[2]) or counted, 0
+if counted == -2 and (old <= now or redis.call('HGET', KEYS[3], old)) or counted ~= -2 and counted ~= old then return 0 end
+redis.call('HSET', KEYS[3], old, old)
+local moves = redis.call('HGETALL', KEYS[3])
+for i = 1, #moves, 2 do
+  if moves[i] == ARGV[1] or tonumber(moves[i]) <= now then
+    redis.call('HDEL', KEYS[3], moves[i])
+  else
+    if tonumber(moves[i + 1]) == old then redis.call('HSET', KEYS[3], moves[i], ARGV[1]) end
+    last = math.max(last, tonumber(moves[i]))
+  end
+end
+redis.call('PEXPIREAT', KEYS[3], last + 1000)
 if tonumber(redis.call('HGET', KEYS[2], 'end')) == counted then
   redis.call('HSET', KEYS[2], 'end', ARGV[1])
   redis.call('PEXPIREAT', KEYS[2], ARGV[1])
 end
-return redis.call('PEXPIREAT', KEYS[1], ARGV[1])`
+redis.call('PEXPIREAT', KEYS[1], ARGV[1])
+return 1`
 )
 
 // Take takes n units for good, or none if fewer are left. It takes WithID.
 func (q Quota) Take(ctx context.Context, n int64, options ...Option) (Usage, error) {
 	if q.ends {
-		return q.send(ctx, n, evalCall(takeUntil, []string{q.key}, nil).number(q.end.UnixMilli()).number(n).with(q.upToLimit()), options)
+		keys := q.keys()
+		if len(keys[1]) > MaxKey || keyslot.Of([]byte(keys[1])) != keyslot.Of([]byte(q.key)) {
+			keys = keys[:1] // It can have neither bookings nor moves.
+		}
+		return q.send(ctx, n, evalCall(bookUntil, keys, nil).number(q.end.UnixMilli()).number(n).with(q.upToLimit()), options)
 	}
 	call := command(once, "INCREX", q.key).word("BYINT").number(n).with(q.upToLimit())
 	if q.period > 0 {
@@ -110,8 +128,8 @@ func (q Quota) GiveBack(ctx context.Context, booking string, n int64, options ..
 }
 
 // MoveEnd gives the running period another end, and keeps its bookings. An end that has passed ends both at once.
-// It reports false if nothing is counted, or if the count has another end than was given to QuotaUntil.
-// Later calls must give QuotaUntil the new end. It takes WithID.
+// It reports false if no period runs, or if that has another end than was given to QuotaUntil.
+// Calls that still give QuotaUntil the old end change nothing, so the next shift needs another. It takes WithID.
 func (q Quota) MoveEnd(ctx context.Context, end time.Time, options ...Option) (bool, error) {
 	call := evalCall(moveEnd, q.keys(), nil).number(end.UnixMilli())
 	if q.ends {
@@ -125,13 +143,13 @@ func (q Quota) Used(ctx context.Context) (int64, error) { return q.client.Number
 
 func (q Quota) upToLimit() []Option { return []Option{{name: "UBOUND", number: q.limit}} }
 
-// keys are those of the count and of its bookings.
+// keys are those of the count, of its bookings and of its moves.
 func (q Quota) keys() []string {
 	stem := q.key
 	if _, rest, _ := strings.Cut(q.key, "{"); strings.IndexByte(rest, '}') <= 0 {
 		stem += "{" + q.key + "}" // a hash tag for the count's slot
 	}
-	return []string{q.key, stem + ":regrid-bookings"}
+	return []string{q.key, stem + ":regrid-bookings", stem + ":regrid-moves"}
 }
 
 // onBookings starts a call, which still lacks its units, their bound and the booking's name.

@@ -137,6 +137,7 @@ In the order of their names.
 - [An export of a pattern replaced a good backup with an empty one](export-of-a-pattern-is-empty.md)
 - [An export from release 6 took over a minute for one key](export-of-release-6-crawls.md)
 - [An export from release 6 lacked a lease that changed hands](export-of-release-6-drops-a-lease.md)
+- [An export of a dead cluster failed after 90 s, and not 45](export-outstays-its-standstill.md)
 - [An export held a state of a large collection that never was](export-tears-a-large-collection.md)
 - [An extended promo admitted its riders again](extended-promo-admits-riders-again.md)
 - [An extended shift's quota started again after the clocks stepped back](extended-quota-starts-again.md)
@@ -177,6 +178,8 @@ In the order of their names.
 - [A fork's wait for scouts swallowed a signal](fork-swallows-a-signal.md)
 - [A forked child released its parent's lease](forked-child-releases-the-lease.md)
 - [Fresh seeds of the simulator failed](fresh-seeds-fail.md)
+- [A full node ended a stock client's restored subscription, in silence](full-node-ends-a-restored-subscription.md)
+- [A wait for a returning peer's word outlasted congestion by 16 s](greeting-outlasts-congestion.md)
 - [A node of a large cluster never reached an owner whose corners were down](guide-is-never-tried.md)
 - [A full Btrfs stopped its node](full-btrfs-stops-the-nodes.md)
 - [A full-disk test failed under the race detector](full-disk-test-under-the-race-detector.md)
@@ -243,6 +246,7 @@ In the order of their names.
 - [A stock go-redis got `MOVED` as an error](goredis-without-redirects-gets-moved.md)
 - [An owner never learns that a member has its trust back](grant-is-never-acknowledged.md)
 - [The chart's guard on pods goes stale after a reinstall](guard-goes-stale-after-a-reinstall.md)
+- [A half-sent command got its client closed, which then repeated writes](half-sent-command-gets-its-client-closed.md)
 - [Half-sent HTTP requests shut out the probes](half-sent-http-shuts-out-probes.md)
 - [In mid-upgrade, an old node counted disks that `cp -a` had restored](half-upgraded-cluster-counts-restored-disks.md)
 - [Hasty senders get nothing in time](hasty-senders-get-nothing-in-time.md)
@@ -316,6 +320,7 @@ In the order of their names.
 - [A large value holds up its slot](large-value-holds-up-its-slot.md)
 - [A large write of small words never arrived](large-write-of-small-words-never-arrives.md)
 - [A write of the largest size was "malformed" except at its owner](largest-transaction-malformed.md)
+- [A call that was under way started a shift again that had been ended early](late-call-restarts-an-ended-shift.md)
 - [A late or repeated `GiveBack` let a period pass its limit](late-give-back-refills-the-next-period.md)
 - [A late `GiveBack` refilled the shift after one that was ended early](give-back-after-an-early-end.md)
 - [A late `init` revived lost slots as empty](late-init-revives-lost-slots-as-empty.md)
@@ -585,6 +590,7 @@ In the order of their names.
 - [Short commands that make large values take a node past --max-memory](short-commands-pass-max-memory.md)
 - [An export from release 6 had a short lease without its keys](short-lease-of-release-6-lacks-its-keys.md)
 - [A renewal that seemed to add nothing could end early](short-renewal-ends-early.md)
+- [One dead node cut a node of the grid's short row off from a slot](short-row-has-one-corner.md)
 - [Short writes that make large values overran small disks](short-writes-overrun-small-disks.md)
 - [Status counts a node that the finish has shut out as up](shut-out-node-counts-as-up.md)
 - [A stopping node cut a pipeline, and its writes ran twice](sigterm-cuts-a-long-pipeline.md)

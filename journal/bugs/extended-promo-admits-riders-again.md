@@ -22,6 +22,7 @@ Each also forgets the riders of a promo that lapses and is opened again.
 **Test.** The case `promo's riders` of `TestRecipes` fails with marks that are copies.
 
 **Running promos.** A bare `EXPIRE` still readmitted riders of the old recipe, unless `Extend` had been called. `Open`, which a program calls as it starts, now takes the expiry from their marks too.
-No script can do that: it cannot list keys, and a mark ends by itself even if nothing is called. So a program that has only the script needs the changelog's step.
+No script can do that: it cannot list keys, and a mark ends by itself even if nothing is called. So a program that has only the script needs the changelog's step, as `old-promo-readmits-without-persist.sh` shows.
+Nor can the script refuse such a promo: the old recipe and the new open it with the same `SET`, and leave nothing that tells them apart.
 
 A second model checked the tests that were removed. They were of callers with release 6's recipe and of an id across the change of script, which are given up above, and of a copy that no longer exists.

@@ -17,6 +17,13 @@ Counts and `Take` are as in release 7, which had no bookings. The other recipes 
 
 **Cost.** After a bare `PEXPIREAT`, earlier bookings cannot be given back, which errs on the safe side. A period's bookings must fit in one hash.
 
-**What remains.** A count that is deleted by hand, and begun again by `Take` with the very same end or with none, is the same period to the script, as if it had been `SET`. `MoveEnd` to a past time resets both keys.
+**What remains.** A count that is lowered by hand is the same period to the script, so its bookings can still be given back. A delete has that effect too if the quota has no end, and a `Take` begins it again. A shift's `Take` [now voids them](late-call-restarts-an-ended-shift.md).
+`MoveEnd` to a past time resets both keys. The test is `count-reset-by-hand-takes-bookings-back.sh`.
+
+| Thought of for that | Why not |
+|---|---|
+| Any `Take` as a script of two keys | The hot quotas would pay, and `SET` would remain. |
+| The count must have risen at least as much as its version | That shows a reset only if all takes have one unit, and an import would void all bookings. |
+| The count must be at least the sum of its bookings | One `Take` hides the reset. |
 
 **Tests.** The cases `early end` and `quota script` of `TestRecipes`. The case `bookings` now extends by `MoveEnd`.

@@ -117,6 +117,7 @@ func TestRecipes(t *testing.T) {
 		"dead waiters": deadWaitersArePassed, "fence": lateDispatcherIsFenced, "named promo": namedPromoEdges, "roster": rosterEdges,
 		"presence": announcementsEndWithTheirLease, "semaphore": permitsHaveTokens, "windows": allWindowsOrNone,
 		"promo's riders": promoKeepsItsRiders, "bookings": bookingsAreGivenBackOnceAndInTime, "early end": bookingsEndWithTheirCount,
+		"late calls": lateCallsMeetTheMovedEnd,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, grid) })
 	}
@@ -253,7 +254,7 @@ func quotaScriptKeepsItsLimit(t *testing.T, grid *local.Cluster) {
 	blocks := strings.Split(section, "```lua\n")
 	script, _, _ := strings.Cut(blocks[1], "```")
 	move, _, _ := strings.Cut(blocks[2], "```")
-	keys := []string{"{script}", "{script}:bookings"}
+	keys := []string{"{script}", "{script}:bookings", "{script}:moves"}
 	c, end := dialClient(t, grid), fmt.Sprint(time.Now().Add(time.Hour).UnixMilli())
 	for _, args := range []string{"8 UBOUND 10", "-50 UBOUND 10", "50 LBOUND 0", "-50 LBOUND -99", "3 UBOUND 10", "-1 LBOUND 0", "-1 LBOUND 0"} {
 		_, _ = c.EvalKeys(t.Context(), script, keys, strings.Fields(end+" "+args+" ride")) // the count shows which were applied
@@ -325,11 +326,43 @@ func bookingsEndWithTheirCount(t *testing.T, grid *local.Cluster) {
 		same(t, shown(c.Exec(ctx, "DEL", key)), "1")
 		same(t, got(quota.Book(ctx, "new", 10)), client.Usage{Applied: true, Used: 10})
 		refill(quota)
-
-		same(t, got(quota.MoveEnd(ctx, time.Time{})), true)
+	}
+	again, forEver := c.QuotaUntil("again", 10, end), c.Quota("for ever", 10, 0)
+	same(t, shown(c.Exec(ctx, "DEL", "again")), "1")
+	same(t, got(forEver.MoveEnd(ctx, time.Time{})), true)
+	for _, quota := range []client.Quota{again, forEver} {
 		same(t, got(quota.Take(ctx, 10)), client.Usage{Applied: true, Used: 10})
 		same(t, got(quota.GiveBack(ctx, "new", 10)), client.Usage{Used: 10})
 	}
+}
+
+// A call with a former end may have been under way while that was moved.
+func lateCallsMeetTheMovedEnd(t *testing.T, grid *local.Cluster) {
+	ctx, c, now := t.Context(), dialClient(t, grid), time.Now()
+	after := func(hours time.Duration) time.Time { return now.Add(hours * time.Hour) }
+	for _, key := range []string{"used", "unused"} {
+		shift := func(hours time.Duration) client.Quota { return c.QuotaUntil(key, 10, after(hours)) }
+		if key == "used" {
+			same(t, got(shift(1).Book(ctx, "a", 10)), client.Usage{Applied: true, Used: 10})
+		}
+		same(t, got(shift(1).MoveEnd(ctx, after(2))), true)
+		if usage, err := shift(1).Take(ctx, 1); !errors.Is(err, client.ErrNotApplied) {
+			t.Errorf("a former end of a running shift gave %v, %v", usage, err)
+		}
+		same(t, got(shift(2).MoveEnd(ctx, after(1))), true)
+		same(t, got(shift(1).MoveEnd(ctx, after(3))), true)
+		same(t, got(shift(3).MoveEnd(ctx, after(-1))), true)
+		for used := range int64(2) { // before the next shift has begun, and after
+			for _, former := range []client.Quota{shift(1), shift(2), shift(3)} {
+				same(t, got(former.Book(ctx, "late", 1)), client.Usage{Ended: true})
+				same(t, got(former.Take(ctx, 1)), client.Usage{Ended: true})
+				same(t, got(former.MoveEnd(ctx, after(5))), false)
+			}
+			same(t, got(shift(4).Take(ctx, 1)), client.Usage{Applied: true, Used: used + 1, Left: 9 - used})
+		}
+		same(t, shown(c.Query(ctx, "PEXPIRETIME", key+"{"+key+"}:regrid-moves")), fmt.Sprint(after(3).UnixMilli()+1000))
+	}
+	same(t, got(c.QuotaUntil("no {} tag", 10, after(1)).Take(ctx, 10)), client.Usage{Applied: true, Used: 10})
 }
 
 func awaitLine(t *testing.T, c *client.Client, key string, waiters int) {
