@@ -11,10 +11,10 @@ script = open(os.environ["RECIPES"]).read().split("## A quota")[1].split("```lua
 wire, end = Wire(int(os.environ["P"]) + 1), str(int(time.time() + 3600) * 1000)
 def quota(*args: str) -> object:
     return wire("EVAL", script, "3", "{q}", "{q}:bookings", "{q}:moves", end, *args)
-assert quota("6", "UBOUND", "10", "ride") == [b":6", b":6"]
+assert quota("6", "UBOUND", "10", "ride") == [b"*", b":6", b":6"]
 wire(*(["DEL", "{q}", "{q}:bookings"] if os.environ.get("CONTROL") else ["SET", "{q}", "0", "KEEPTTL"]))
-assert quota("10", "UBOUND", "10") == [b":10", b":10"]
+assert quota("10", "UBOUND", "10") == [b"*", b":10", b":10"]
 print(usage := quota("-6", "LBOUND", "0", "ride"))
-sys.exit(0 if usage == [b":10", b":0"] else 10)
+sys.exit(0 if usage == [b"*", b":10", b":0"] else 10)
 PY
 verdict $?
