@@ -178,7 +178,8 @@ func (u *unreadKeys) note(it item, err error) {
 	if err == nil || !it.mayTell() {
 		return
 	}
-	if !errors.Is(err, ErrOverloaded) && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnknown) {
+	line, _ := errors.AsType[ServerError](err)
+	if !withholds([]byte(line)) && !errors.Is(err, ErrOverloaded) && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnknown) {
 		return
 	}
 	if *u == nil {
@@ -208,7 +209,7 @@ func (u unreadKeys) stops(it item) error {
 // order, a round trip each, but for Adds or Gets in a row, which go together in any order. A write whose
 // outcome is unknown has no place in the order. A call without keys, such as SCAN, keeps its place against all others,
 // and so does a script that may use their keys without naming them.
-// A write is not sent if an earlier Get, Query, Eval or Exec of its key has failed with ErrOverloaded, ErrUnavailable or ErrUnknown.
+// A write is not sent if an earlier Get, Query, Eval or Exec of its key was refused, also for its size, or has an unknown outcome.
 // RetryFor counts anew whenever some calls have succeeded.
 func (c *Client) Run(ctx context.Context, b *Batch) ([]Reply, error) {
 	replies := make([]Reply, len(b.items))

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"slices"
 	"strings"
+
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
 )
 
 // This file keeps a Pipeline's steps on each key in order, through retries. It does no I/O.
@@ -51,10 +54,16 @@ func (l likeness) differs(s *step) bool {
 	})
 }
 
-// unread reports whether a step has been given up that was to tell what its keys hold.
+// unread reports whether a step has been given up or refused that was to tell what its keys hold.
 func (s *step) unread() bool {
 	tells := s.effect == reads || s.effect == writes && s.telling != ""
-	return tells && !s.open() && !s.Served
+	line, failed := bytes.CutPrefix(s.Reply, []byte("-"))
+	return tells && !s.open() && (!s.Served || failed && withholds(bytes.TrimSpace(line)))
+}
+
+// withholds reports whether an error was given in place of what a key holds.
+func withholds(line []byte) bool {
+	return routing.RefusalOf(string(line)) == routing.Barred || resp.IsOverLimit(line)
 }
 
 // failedByItself is false for a step that was only stopped for an earlier one's failure.

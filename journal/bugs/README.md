@@ -461,6 +461,7 @@ In the order of their names.
 - [The PHP example took a failed redial for a node's answer](php-example-fails-at-a-kill.md)
 - [A part of the JavaScript options made a stock client in silence](picked-options-lose-the-package.md)
 - [A package's `PING` ended a listing that never began](ping-ends-a-listing-that-never-began.md)
+- [A pipeline deleted a list that was too large to read](pipeline-deletes-what-was-too-large-to-read.md)
 - [A read of a bound key passed its lease's release](pipeline-passes-a-leases-end.md)
 - [A redis-py pipeline with a registered script got `NOSCRIPT` when its node stopped](pipelined-script-fails-at-failover.md)
 - [A subscriber that polled every 5 s or more never left a dead node](polling-subscriber-never-leaves-a-dead-node.md)

@@ -22,6 +22,12 @@ export function codeOf(error) {
   return first === "ERR" && REFUSED.includes(second) ? second : first;
 }
 
+/** The errors of an operation that was too large to run, where Redis would have run it. */
+const OVER_LIMIT = /^ERR (.*, so nothing was changed($|;)|script exceeded its |script's reply is longer )/;
+
+/** Tells whether an error was given in place of what a key holds. @param {string} error */
+export const withholds = (error) => error !== "" && (BARRED.includes(codeOf(error)) || OVER_LIMIT.test(error));
+
 /** Gives the time that ends a NOTAPPLIED, or 0. @param {string} error */
 export const fenceOf = (error) => Number(/ (\d+)$/.exec(error)?.[1] ?? 0);
 

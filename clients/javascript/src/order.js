@@ -1,6 +1,6 @@
 // Keeps a batch's calls on each key in order, through retries.
 import { ARGUMENTS_MARK } from "./catalog.js";
-import { codeOf } from "./errors.js";
+import { codeOf, withholds } from "./errors.js";
 import { errorOf } from "./resp.js";
 
 /** @import { Call } from "./call.js" */
@@ -49,10 +49,10 @@ export class Unread {
   #pipeline = -1;
   #calls = new Likeness();
 
-  /** Adds a call that has been given up, if it was to tell what its keys hold. @param {Call} call */
+  /** Adds a call that has been given up or refused, if it was to tell what its keys hold. @param {Call} call */
   note(call) {
     const tells = call.kind === "read" || call.telling !== "";
-    if (!tells || !call.reply || call.served) return;
+    if (!tells || !call.reply || (call.served && !withholds(errorOf(call.reply)))) return;
     if (call.pipeline !== this.#pipeline) this.#calls = new Likeness();
     this.#pipeline = call.pipeline;
     this.#calls.add(call);

@@ -11,6 +11,8 @@ MISDATED = ("IDEXPIRED", "IDAHEAD")
 BARRED = (*MISDATED, "IDREUSED", "NOSCRIPT", "NOAUTH", "NOPERM", "OOM", "DAMAGED")
 # The command's own failure, which changed nothing.
 FAILED = ("ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT")
+# The errors of an operation that was too large to run, where Redis would have run it.
+_OVER_LIMIT = re.compile(r"ERR (.*, so nothing was changed($|;)|script exceeded its |script's reply is longer )")
 
 # It quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand.
 _UNKNOWN = "UNKNOWN the write may or may not have taken effect; resolve id="
@@ -22,6 +24,11 @@ def code_of(error: str) -> str:
         return "IDAHEAD"
     first, second, *_ = *error.split(" ", 2), ""
     return second if first == "ERR" and second in REFUSED else first
+
+
+def withholds(error: str) -> bool:
+    """Tell whether an error was given in place of what a key holds."""
+    return bool(error) and (code_of(error) in BARRED or _OVER_LIMIT.match(error) is not None)
 
 
 def fence_of(error: str) -> int:

@@ -4,7 +4,7 @@ from collections import Counter
 
 from ._call import Call
 from ._catalog import ARGUMENTS_MARK, Kind
-from ._errors import code_of
+from ._errors import code_of, withholds
 from ._resp import error_of
 
 _OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect"
@@ -35,8 +35,9 @@ class Likeness(dict[bytes, bytes | None]):
         return shared is None or (shared != call.telling and not call.telling.startswith(shared + ARGUMENTS_MARK))
 
     def note_unread(self, call: Call) -> None:
-        """Add a call that has been given up, if it was to tell what its keys hold."""
-        if call.reply and not call.served and (call.kind is Kind.READ or call.telling):
+        """Add a call that has been given up or refused, if it was to tell what its keys hold."""
+        tells = call.kind is Kind.READ or call.telling
+        if tells and call.reply and (not call.served or withholds(error_of(call.reply))):
             self.add(call)
 
 

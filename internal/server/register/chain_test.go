@@ -42,6 +42,8 @@ func TestAnIDWithTheSecondLinkRunsAfterAFailureButNotAfterARefusal(t *testing.T)
 		`ONCE b:5>>closed DEL k -> -TRYAGAIN`,
 		`ONCE c:5>> DEL k -> -ERR invalid operation id`,
 		`ONCE failed:5 INCR k -> -ERR value is not`,
+		`ONCE long:5 EVAL repeat(tostring)(1)until(nil) 1 k -> -ERR script exceeded`,
+		`ONCE b:5>>long DEL k -> -TRYAGAIN`,
 		`ONCE b:5>>failed DEL k -> 1`,
 	)
 }

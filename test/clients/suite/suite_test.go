@@ -112,6 +112,7 @@ var cases = map[string]testCase{
 	"script-of-two-minds":   {run: oneScriptPeeksAndDeletes},
 	"like-transactions":     {run: likeTransactions, lacking: noBareMulti},
 	"chains-resume":         {run: chainsResume, lacking: noSavedReads},
+	"too-large-to-tell":     {run: tooLargeToTell},
 	"script-missing":        {run: scriptMissingForAll},
 	"read-before-a-stop":    {run: readBeforeAStop},
 	"pairs-go-together":     {run: pairsGoTogether, lacking: noSavedReads},

@@ -306,3 +306,22 @@ func scriptMissingForAll(s *scene) {
 		s.Error("the second call was stopped")
 	}
 }
+
+func tooLargeToTell(s *scene) {
+	if s.kind == goClient && !*inBatches {
+		s.Skip("these would be calls of their own")
+	}
+	s.open(request{Timeout: enough.Milliseconds()})
+	for length := range 4 {
+		s.wantValues("["+strconv.Itoa(length+1)+"]", []string{"RPUSH", s.key, strings.Repeat("x", 400<<10)})
+	}
+	for _, tell := range [][]string{
+		{"LRANGE", s.key, "0", "-1"},
+		{"LPOP", s.key, "4"},
+		{"EVAL", "while true do end", "1", s.key},
+		{"EVALSHA_RO", strings.Repeat("1", 40), "1", s.key},
+	} {
+		s.values(tell, []string{"DEL", s.key})
+		s.wantValues("[4]", []string{"LLEN", s.key})
+	}
+}
