@@ -21,6 +21,17 @@ The ballots do show the change, if it has the epoch of the key's last undo: only
 
 Also thought of: an undo for the first plain write after a bundle, which would record that the bundle is settled. It would cost every transaction's keys one more, and says nothing before a sweep.
 
-**What is left, by reading.** Without the permit, a change goes unseen if a later owner made it, or if it lies between two undos of an owner that had not swept. Either needs a failover during an undo's short life, then a torn copy, and then one of the two cases above.
+## Spent undos
+
+The ballots missed two cases: a change by a later owner, and one between two undos of an owner that had not swept. The same test now stages both, and lost the write in each.
+
+So a change that gets no undo now says so in the key itself. It replaces the key's last undo by a *spent* one, which still counts as a piece but has nothing to take back. A takeover that would lose a spent undo acts as with the permit. That is exact, and replaces the rule on ballots.
+
+| Option | Why not |
+|---|---|
+| Mark the take-backs instead | Those of release 7 have no mark, so a sound takeover could keep half a transaction. |
+| Make such a change a bundle of one piece | It grows the state, so a delete could need room. |
+
+A spent undo is the start of a whole one, so it is shorter, and release 7 reads from it all that a sound takeover needs. It costs the first plain write after a transaction one small part. Undos that release 7 has written are never spent, but last only a moment.
 
 A second model checked that the planted mistake of a recovery by each holder alone, which had to be fitted to the permit, is still caught by the search and by a seed.

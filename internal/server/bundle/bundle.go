@@ -76,6 +76,7 @@ type link struct {
 	part, bundle table.Ballot
 	// cheap says that the undo is small, and keeps no other parts.
 	cheap bool
+	spent bool
 }
 
 const cheapBytes = 256
@@ -156,14 +157,19 @@ func (b *Book) Amend(c *table.Change, hash table.Hash, piece bool) {
 	}
 	b.advance()
 	held := b.Registers.Find(c.Key, hash).Record()
+	undone := true
 	switch {
 	case piece:
 		ch = b.chainOf(c.Key)
 		ch.links = append(ch.links, b.addUndo(c, held, b.open, b.pieces))
 	case b.inDoubt(ch):
 		ch.links = append(ch.links, b.addUndo(c, held, ch.last(), 0))
+	default:
+		undone = false
 	}
-	b.dropReleased(c, b.Registers.Parts(held), ch)
+	if b.dropReleased(c, b.Registers.Parts(held), ch); !undone && len(ch.links) > 0 {
+		b.spend(c, b.Registers.Parts(held), &ch.links[len(ch.links)-1])
+	}
 	slices.SortFunc(c.Drop, table.Ballot.Compare)
 	if piece {
 		if b.missing--; b.missing == 0 {
@@ -204,7 +210,29 @@ func (b *Book) addUndo(c *table.Change, held table.Record, bundle table.Ballot, 
 		u.dropped = append(u.dropped, table.Part{ID: id, Data: data})
 		return false
 	})
-	encoded := u.append(b.encoded[:0])
+	return b.add(c)
+}
+
+// spend has a change that gets no undo say so in its key's last one, which must stay as the sign of a piece.
+// Only a takeover of torn copies would take that back, and would mix the parts of two states.
+func (b *Book) spend(c *table.Change, parts *table.Parts, last *link) {
+	if last.spent {
+		return
+	}
+	data, _ := parts.Get(last.part)
+	was, u := readUndo(data), &b.undo
+	u.bundle, u.pieces, u.settled, u.retired, u.spent = was.bundle, was.pieces, was.settled, append(u.retired, was.retired...), true
+	if !last.cheap {
+		b.costly--
+	}
+	c.Drop = append(c.Drop, last.part)
+	*last = b.add(c)
+}
+
+// add makes a part of the undo in the scratch space.
+func (b *Book) add(c *table.Change) link {
+	u := &b.undo
+	encoded, bundle, spent := u.append(b.encoded[:0]), u.bundle, u.spent
 	part := table.Part{ID: b.Leader.NextID(), Data: append(c.PartRoom(len(encoded)), encoded...)}
 	c.Add = append(c.Add, part)
 	cheap := len(encoded) <= cheapBytes && len(u.retired) == 0
@@ -212,7 +240,7 @@ func (b *Book) addUndo(c *table.Change, held table.Record, bundle table.Ballot, 
 		b.costly++
 	}
 	*u, b.encoded = undo{retired: u.retired[:0], added: u.added[:0], dropped: u.dropped[:0]}, scratch.Reuse(encoded)
-	return link{part.ID, bundle, cheap}
+	return link{part.ID, bundle, cheap, spent}
 }
 
 // dropReleased has a change drop the undos that no takeover will need.

@@ -278,24 +278,24 @@ func TestUndosDoNotPileUpBeforeASweep(t *testing.T) {
 	}
 }
 
-// withOldUndo has a copy that lacks a piece of a chosen bundle, whose other key has been written since.
-func withOldUndo(between func(*slot)) *slot {
+// tornCopy has a copy that lacks a piece of a chosen bundle. The function goes on with the other key.
+func tornCopy(then func(*slot)) *slot {
 	s := &slot{Rand: rand.New(rand.NewPCG(1, 0)), table: table.Table{BucketRecords: 8}, findable: map[string][]table.Change{}, firm: map[string][]byte{}}
 	s.registers = s.table.NewSlot()
 	s.takeOver()
 	s.write([]string{"a", "b"})
 	s.choose(s.Seq())
-	between(s)
-	s.write([]string{"a"}) // It gets no undo, and leaves the bundle's.
+	then(s)
 	s.choose(s.Seq())
 	delete(s.findable, "b") // The catch-up had yet to bring it.
 	return s
 }
 
-func (s *slot) keepsTheWriteThrough(t *testing.T, keptTorn ...bool) {
+func (s *slot) keeps(t *testing.T, head string, keptTorn ...bool) {
 	for _, s.keptTorn = range keptTorn {
+		s.vouched = nil
 		s.takeOver()
-		if parts := s.live("a"); string(s.head("a")) != "AB" || len(parts) != 2 {
+		if parts := s.live("a"); string(s.head("a")) != head || len(parts) != 2 {
 			t.Fatalf("unsafe: the head is %q, with the parts %v", s.head("a"), parts)
 		}
 		s.choose(s.Seq())
@@ -303,16 +303,33 @@ func (s *slot) keepsTheWriteThrough(t *testing.T, keptTorn ...bool) {
 }
 
 func TestATornCopyThatIsKeptLosesNoWriteToAnOldUndo(t *testing.T) {
-	byAnotherOwner := func(s *slot) {
-		s.takeOver()
-		s.choose(s.Seq())
-	}
-	withOldUndo(byAnotherOwner).keepsTheWriteThrough(t, true, false)
+	tornCopy(func(*slot) {}).keeps(t, "A", true, false)
 }
 
 // The salvage's owner has died at once, or the copy is resumed beside a disk in doubt.
 func TestAnOrdinaryTakeoverOfATornCopyLosesNoWriteToAnOldUndo(t *testing.T) {
-	withOldUndo(func(*slot) {}).keepsTheWriteThrough(t, false, false)
+	plain := func(s *slot) { s.write([]string{"a"}) } // It gets no undo, and leaves the bundle's.
+	failOver := func(s *slot, vouched map[string]bool) {
+		s.vouched = vouched
+		if s.takeOver(); vouched != nil {
+			s.book.Settle()
+		}
+		s.choose(s.Seq())
+	}
+	t.Run("by the bundle's owner", func(t *testing.T) { tornCopy(plain).keeps(t, "AB", false, false) })
+	t.Run("by a later owner", func(t *testing.T) {
+		tornCopy(func(s *slot) {
+			failOver(s, nil)
+			plain(s)
+		}).keeps(t, "AB", false, false)
+	})
+	t.Run("between two undos before a sweep", func(t *testing.T) {
+		tornCopy(func(s *slot) {
+			failOver(s, map[string]bool{"a": true, "b": true, "c": true})
+			plain(s)
+			s.write([]string{"a", "c"})
+		}).keeps(t, "ABC", false, false)
+	})
 }
 
 func TestOnlyAnUndoWithoutATimeCountsAsPlain(t *testing.T) {

@@ -18,7 +18,7 @@ func TakeOver(s Slot) *Book {
 			b, settled, missing = New(s), markOf(s.Registers), map[table.Ballot]int{}
 		}
 		u, ch := readUndo(part.Data), b.chainOf(key)
-		ch.links, settled.all = append(ch.links, link{part: part.ID, bundle: u.bundle}), settled.all.Max(u.settled)
+		ch.links, settled.all = append(ch.links, link{part: part.ID, bundle: u.bundle, spent: u.spent}), settled.all.Max(u.settled)
 		if _, met := missing[u.bundle]; !met {
 			missing[u.bundle] = u.pieces // A key's piece precedes its other undos of that bundle.
 		}
@@ -38,7 +38,7 @@ func TakeOver(s Slot) *Book {
 		latest = latest.Max(id)
 	}
 	kept := b.spared(torn)
-	if s.Leader.KeptTorn() || b.anyOutlivedItsUndos(kept) {
+	if s.Leader.KeptTorn() || losesSpent(kept) {
 		// A piece may be missing though its bundle was chosen. Other keys may then have changed since, with no undo of
 		// that, and to apply an older one would lose those changes and mix up their parts. So all stay as they are.
 		kept, settled = nil, settlement{all: settled.all.Max(latest)}
@@ -59,13 +59,11 @@ func TakeOver(s Slot) *Book {
 	return b
 }
 
-// anyOutlivedItsUndos reports whether one of these keys was changed with no undo by the tenure that added its last one.
-// That owner knew the bundle to be chosen. So a takeover that would take it back has only torn copies, permit or none.
-// A change by a later tenure shows nothing, since it may be a take-back.
-func (b *Book) anyOutlivedItsUndos(losing map[*chain]int) bool {
-	for ch := range losing {
-		undo, state := ch.links[len(ch.links)-1].part, b.Registers.Get([]byte(ch.key)).FirstBallot()
-		if state.Epoch == undo.Epoch && state.Seq > undo.Seq+1 { // An undo's id comes just before its proposal's.
+// losesSpent reports whether a key would lose an undo that is spent. Its owner knew the bundle to be chosen, and all
+// before it. So a takeover that would take it back has only torn copies, permit or none.
+func losesSpent(kept map[*chain]int) bool {
+	for ch, count := range kept {
+		if slices.ContainsFunc(ch.links[count:], func(l link) bool { return l.spent }) {
 			return true
 		}
 	}

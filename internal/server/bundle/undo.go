@@ -19,6 +19,8 @@ type undo struct {
 	// retired are the parts that the proposal has replaced. They stay until the undo goes.
 	retired []table.Ballot
 
+	// spent is set if the key has changed since with no undo. Such a part ends here, since it can take nothing back.
+	spent bool
 	// added are the proposal's new parts, and dropped copies of those that could not stay.
 	added   []table.Ballot
 	dropped []table.Part
@@ -30,8 +32,10 @@ type undo struct {
 
 func (u *undo) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(u.bundle.Append(append(dst, table.UndoKind)), uint64(u.pieces))
-	dst = table.AppendBallots(table.AppendBallots(u.settled.Append(dst), u.retired), u.added)
-	dst = binary.AppendUvarint(dst, uint64(len(u.dropped)))
+	if dst = table.AppendBallots(u.settled.Append(dst), u.retired); u.spent {
+		return dst
+	}
+	dst = binary.AppendUvarint(table.AppendBallots(dst, u.added), uint64(len(u.dropped)))
 	for _, part := range u.dropped {
 		dst = wire.AppendBytes(part.ID.Append(dst), part.Data)
 	}
@@ -50,7 +54,8 @@ func (u *undo) append(dst []byte) []byte {
 func readUndo(data []byte) (u undo) {
 	r := wire.NewReader(data[1:])
 	u.bundle, u.pieces, u.settled = table.ReadBallot(&r), int(r.Uint32()), table.ReadBallot(&r)
-	u.retired, u.added = table.ReadBallots(&r, nil), table.ReadBallots(&r, nil)
+	u.retired = table.ReadBallots(&r, nil)
+	u.spent, u.added = r.Len() == 0, table.ReadBallots(&r, nil)
 	for range r.Count() {
 		u.dropped = append(u.dropped, table.Part{ID: table.ReadBallot(&r), Data: r.Bytes()})
 	}

@@ -10,13 +10,13 @@ var mistakesInRecovery = []mistake{
 	{name: "a torn copy that passes for whole", story: "TestARecoveryServesNoTornCopyUnasked", edits: forgetTears},
 	{name: "a torn copy that passes for whole, by search", story: "TestSmallWorlds/a_torn_copy", in: explorer, edits: forgetTears},
 	{name: "an old undo over a later write", story: "TestAnOrdinaryTakeoverOfATornCopy", in: "../../../server/bundle", edits: []edit{
-		{"bundle/takeover.go", " || b.anyOutlivedItsUndos(kept)", ""},
+		{"bundle/takeover.go", " || losesSpent(kept)", ""},
 	}},
 	{name: "an old undo in a copy that is kept", story: "TestATornCopyThatIsKept", in: "../../../server/bundle", edits: []edit{
 		{"bundle/takeover.go", "s.Leader.KeptTorn() || ", ""},
 	}},
 	{name: "a piece that passes for a later write, by search", story: "TestSmallWorlds/two_registers", in: explorer, edits: []edit{
-		{"bundle/takeover.go", "undo.Seq+1", "undo.Seq"},
+		{"bundle/takeover.go", "return l.spent", "return true"},
 	}},
 	{name: "a replaced disk whose successor is silent", story: "TestAReplacedDiskIsNotAwaited", symptom: "expected refused", edits: awaitNoSuccessor},
 	{name: "a replaced disk whose successor is silent, by search", story: "TestReplacedDisks/an_old_disk", in: explorer, edits: awaitNoSuccessor},
