@@ -16,7 +16,7 @@ The mark takes the place of the hard state's pointer, which no release reads whi
 **What the search found.** In the new world `a torn copy`, a lost owner's last frame tore a copy after the survey, and the salvage served it. A permit for an untorn copy is now void in that case.
 The search also had to learn that a recovery may take back a pair of which the survivor has half. Its invariant that nobody serves half of one is unchanged.
 
-**What is left.** A copy that an earlier release tore has no mark, unless it was a first copy. Only the candidate checks again after the survey, so another holder that has not heard of the loss could still be torn by a lost node that runs on. I reproduced neither.
+**What is left.** A copy that an earlier release tore has no mark, unless it was a first copy. I did not reproduce that.
 
 **Cost.** One more small record for each catch-up of a slot, and a second command for the operator.
 
@@ -35,4 +35,12 @@ Both now leave such a slot down and name it, by one rule, `UnlessTorn`. `resume 
 A second model staged it on three real nodes: the power failed amid n3's catch-up, n1 stayed away, and a `chmod` put n2 in doubt. `resume --accept-data-loss` named the one torn slot, left it down and exited with 1. After `--torn keep` all 1,000 pairs were whole.
 The rule only withholds permits, and changes nothing in consensus. The simulator's operator and the search's now go by it too.
 The search then found that `DiscardTorn` would drop such a copy while a node was silent. The command never got that far, since it wants every answer, but the rule now says so itself.
-A world with a doubt, a torn copy and a lost node did not end in 45 s, with the rule or without. So the rule has no planted mistake there.
+A world with a doubt, a torn copy and a lost node did not end in 45 s, with the rule or without.
+
+## A copy that is torn after the survey
+
+That world could never have shown the rule: the search gave up on every recovery beside a majority of bad disks. It now goes on if there are pairs, and forgives lost writes but no half of one.
+It also has *stages*: a snapshot, a cut, the write and the tidying come first, in that order. The world `a tear and a doubt` then has 50,594 states, and takes a second. Without the rule it serves half a write.
+
+It did so with the rule too. A late frame of the old owner tore a copy after the survey, and only the candidate looked at its own copy again. Now its prepare asks torn copies to refuse, until the permit's quorum has promised. From then on no earlier owner's frame is taken, and the takeover's own repairs may tear.
+The request travels as a resigned epoch that nobody has, so release 7 ignores it. A flag in the promise would have needed the finished upgrade. Both rules have a planted mistake in that world.

@@ -62,7 +62,8 @@ func (w *world) apply(e event) {
 	default:
 		w.strike(e)
 	}
-	if w.mostInDoubt() && (e.kind == confirm || e.kind == recovery || w.allMayElect()) {
+	keepsPairs := w.lib.bounds.Pairs != "" // That much is promised of any recovery.
+	if w.mostInDoubt() && (e.kind == confirm || e.kind == recovery && !keepsPairs || w.allMayElect()) {
 		w.futile = true
 	}
 }

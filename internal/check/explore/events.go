@@ -92,10 +92,23 @@ func (w *world) due() (e event, found bool) {
 func (w *world) forced() (e event, found bool) {
 	b := w.lib.bounds
 	preVoting := func(l *local) bool { return l != nil && l.preVoting }
+	if b.Staged && int(w.used[tidyings]) < b.Tidyings {
+		return w.due()
+	}
 	if b.AnyOrder || int(w.used[preemptions]) < b.Preemptions && !slices.ContainsFunc(w.machines[:], preVoting) {
 		return event{}, false
 	}
 	return w.due()
+}
+
+// stage returns the only budget that may be used now, if there is one. That makes a deep world small enough to search.
+func (w *world) stage(limits *[budgets]int) (kind budget, staged bool) {
+	for _, kind := range [...]budget{snapshots, cuts, writes, tidyings} {
+		if w.lib.bounds.Staged && int(w.used[kind]) < limits[kind] {
+			return kind, true
+		}
+	}
+	return free, false
 }
 
 // lister gathers the events that can happen in a world.
@@ -115,6 +128,11 @@ func (w *world) possible(limits *[budgets]int, events []event) []event {
 	}
 	for kind := range budgets {
 		x.may[kind] = kind == free || int(w.used[kind]) < limits[kind] && (kind < snapshots || b.Faults == 0 || faults < b.Faults)
+	}
+	if stage, staged := w.stage(limits); staged {
+		for kind := free + 1; kind < budgets; kind++ {
+			x.may[kind] = kind == stage
+		}
 	}
 	for m, l := range w.machines {
 		if l != nil {

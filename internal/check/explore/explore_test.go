@@ -23,6 +23,7 @@ var smallWorlds = map[string]Bounds{
 	"a full disk":         {Full: 1, Writes: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
 	"a recovery":          {Spares: 1, Moves: 1, Campaigns: 2, Rescues: 1, Cuts: 1, LostNodes: 2},
 	"a torn copy":         {LongCopies: true, Pairs: "a", Preemptions: 1, Writes: 1, Tidyings: 3, Campaigns: 1, Rescues: 2, Cuts: 1, Reconnections: 1, LostNodes: 2},
+	"a tear and a doubt":  {Staged: true, Doubts: true, Pairs: "a", Preemptions: 1, Writes: 1, Tidyings: 3, Campaigns: 1, Rescues: 1, Cuts: 1, Reconnections: 1, LostNodes: 1, OldDisks: 1},
 	"an original":         {Campaigns: 2, Rescues: 1, Copies: 1, Reconnections: 1, Cuts: 1, Writes: 1},
 	"a permit and a move": {Spares: 1, Moves: 1, Copies: 1, Rescues: 1, Campaigns: 1, Writes: 1, Cuts: 1},
 	"a smaller past":      {AnySize: true, Moves: 2, Writes: 1, Campaigns: 1, OldDisks: 1},

@@ -55,6 +55,9 @@ func (w *world) rescue(decide func(rescue.Survey) rescue.Plan, answering machine
 	}
 	w.giveUpReplaced(survey)
 	w.plan = w.lib.plans.get(fmt.Sprint(decided.Permits), func() *plan { return &plan{w.lib.numbers.Add(1), decided.Permits} })
+	if decided.Doubted.Len() > 0 && w.mostInDoubt() {
+		w.forgive(holders)
+	}
 	if decided.Resumed.Len() > 0 {
 		return
 	}

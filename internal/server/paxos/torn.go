@@ -22,6 +22,19 @@ func (s *Slot) torn() bool {
 	return s.hard.torn || s.Held() && s.hard.floor.Epoch == 0 && s.registers.Records() > 1
 }
 
+// needsUntorn reports whether the campaign may rest on a permit that was given for whole copies.
+func (c *candidate) needsUntorn() bool {
+	p := c.permit()
+	return p != nil && p.Untorn && c.basis >= byAssumption
+}
+
+// noteUntorn follows the promises. Those keep earlier owners' frames out, and the takeover's own repairs may tear copies.
+func (c *candidate) noteUntorn() {
+	if c.needsUntorn() && c.includes(c.permit().Quorum) {
+		c.permit().Untorn = false
+	}
+}
+
 // KeptTorn reports whether the tenure began with a salvage of torn copies, whose registers may be of any ages.
 func (l *Leader) KeptTorn() bool { return l.keptTorn }
 

@@ -9,6 +9,12 @@ var (
 var mistakesInRecovery = []mistake{
 	{name: "a torn copy that passes for whole", story: "TestARecoveryServesNoTornCopyUnasked", edits: forgetTears},
 	{name: "a torn copy that passes for whole, by search", story: "TestSmallWorlds/a_torn_copy", in: explorer, edits: forgetTears},
+	{name: "a torn copy beside a doubt, by search", story: "TestSmallWorlds/a_tear_and_a_doubt", in: explorer, symptom: "half of a write", edits: []edit{
+		{"cluster/rescue/torn.go", "s.Slots = s.Slots.Without(torn)", "atRisk, torn = slotset.Set{}, slotset.Set{}"},
+	}},
+	{name: "a copy that is torn after the survey, by search", story: "TestSmallWorlds/a_tear_and_a_doubt", in: explorer, symptom: "half of a write", edits: []edit{
+		{"paxos/acceptor.go", "m.Untorn && s.torn()", "false"},
+	}},
 	{name: "an old undo over a later write", story: "TestAnOrdinaryTakeoverOfATornCopy", in: "../../../server/bundle", edits: []edit{
 		{"bundle/takeover.go", " || losesSpent(kept)", ""},
 	}},

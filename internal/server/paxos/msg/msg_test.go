@@ -40,7 +40,7 @@ func samples() []Body {
 		&Differs{delta.Marks{1}, ballot(4, 5), true, true}, &Wants{span, []delta.Want{want, want}}, &Repair{Page{state, ids}, 0}, &Repair{Page{state, ids}, 7},
 		&PreVote{}, &Verdict{standing}, &Prepare{Resigned: 6, Salvage: true}, &Promise{standing}, &Survey{Ranges: ranges}, &Surveyed{Marks: delta.Marks{1, 0}},
 		&Survey{ranges, ballot(4, 5)}, &Surveyed{delta.Marks{1}, Copy{ballot(4, 6), ballot(5, 1), digest, table.Ballot{}, patches}}, &Sweep{Ranges: ranges, Patches: patches},
-		&Prepare{6, true, digest}, &Match{ballot(5, 6), ballot(7, 8)}, &Adopt{digest},
+		&Prepare{6, true, false, digest}, &Prepare{Untorn: true}, &Match{ballot(5, 6), ballot(7, 8)}, &Adopt{digest},
 		&Surveyed{delta.Marks{1}, Copy{table.Ballot{}, ballot(5, 1), digest, ballot(4, 6), patches}},
 		&Vouch{Repair{Page: Page{state, ids}}}, &Vouched{300, Lacks, ballot(2, 3), want},
 		&List{span}, &Listed{listing}, &Fetch{want}, &Fetched{Page{State{timed, timed.Append(nil)}, ids}},

@@ -2,6 +2,7 @@ package msg
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -22,14 +23,23 @@ type Prepare struct {
 	Resigned uint32
 	// Salvage says that the takeover will replace the members outright.
 	Salvage bool
+	// Untorn says that a torn copy must refuse, since no sound majority makes up for it. There is then no Resigned.
+	Untorn bool
 	// Digest, unless zero, is that of the candidate's copy, and allows a Match.
 	Digest table.Digest
 }
 
 func (*Prepare) Kind() Kind { return KindPrepare }
 
+// untornMark travels in the place of Resigned. Release 7 takes it for an epoch that it has not promised.
+const untornMark = math.MaxUint32
+
 func (m *Prepare) Append(dst []byte) []byte {
-	if dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(m.Resigned)), m.Salvage); m.Digest == (table.Digest{}) {
+	resigned := m.Resigned
+	if m.Untorn {
+		resigned = untornMark
+	}
+	if dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(resigned)), m.Salvage); m.Digest == (table.Digest{}) {
 		return dst
 	}
 	return appendDigest(dst, m.Digest)
@@ -38,6 +48,9 @@ func (m *Prepare) Append(dst []byte) []byte {
 func (m *Prepare) Read(r *wire.Reader) {
 	if *m = (Prepare{Resigned: r.Uint32(), Salvage: r.Bool()}); r.Len() > 0 {
 		m.Digest = readDigest(r)
+	}
+	if m.Resigned == untornMark {
+		m.Resigned, m.Untorn = 0, true
 	}
 }
 
