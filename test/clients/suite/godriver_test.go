@@ -132,12 +132,12 @@ func isQuery(command []string) bool {
 func (c *driven) sendBatch(ctx context.Context, commands [][]string) (results []result) {
 	var batch client.Batch
 	for _, command := range commands {
-		switch command[0] {
-		case "REG.GET":
+		switch name := command[0]; {
+		case name == "REG.GET":
 			batch.Get(command[1])
-		case "GET", "HGET", "SCAN", "MEMORY", "REG.RESOLVE":
-			batch.Query(command[0], command[1:]...)
-		case "ONCE":
+		case slices.Contains(reads, name):
+			batch.Query(name, command[1:]...)
+		case name == "ONCE":
 			batch.Exec(command[2], command[3], command[4:], client.WithID(command[1]))
 		default:
 			batch.Exec(command[0], command[1], command[2:])
@@ -154,7 +154,7 @@ func (c *driven) sendBatch(ctx context.Context, commands [][]string) (results []
 }
 
 func (c *driven) send(ctx context.Context, command []string) (any, error) {
-	if slices.Contains([]string{"REG.GET", "GET", "HGET", "SCAN", "MEMORY", "REG.RESOLVE"}, command[0]) || isQuery(command) {
+	if slices.Contains(reads, command[0]) || isQuery(command) {
 		return c.Query(ctx, command[0], command[1:]...)
 	}
 	if command[0] == "ONCE" && (command[2] == "DEL" || command[2] == "INCR") {
@@ -230,3 +230,6 @@ func follow(ctx context.Context, c *client.Client, prefix string, tell func(...r
 	}
 	return nil
 }
+
+// reads are the commands of the cases that take no id.
+var reads = strings.Fields("REG.GET GET HGET LLEN LRANGE EVALSHA_RO SCAN MEMORY REG.RESOLVE")

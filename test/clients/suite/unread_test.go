@@ -294,6 +294,9 @@ func chainsResume(s *scene) {
 
 // A library loads a script only for a call that gets NOSCRIPT.
 func scriptMissingForAll(s *scene) {
+	if s.kind == goClient {
+		s.Skip("it sends each script's text")
+	}
 	s.open(request{Timeout: enough.Milliseconds()})
 	sent := map[string]bool{}
 	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
