@@ -41,3 +41,31 @@ These smaller ones were read and left, each for its reason:
 | Tests that skip without Valkey, Chromium or the history | `.ci/run` installs the first two, and a clone has the third. |
 
 A model that had written none of this checked the changed tests by reading, and agreed about those that were wrong.
+
+## The changes from 8cf0c54d to 5fa246dc
+
+A model that had written none of them compared each with what it replaced.
+
+| Changed | Verdict |
+|---|---|
+| `TestImportGoesByTheClustersClock` | Stricter. It wants the new refusal with nothing imported, and then all that it did before. |
+| The script on overdue keys | As strict. It passes only with the sound key and then a pong, and shows only with the overdue key's name. |
+| `TestASmallNodeKeepsSteadyReadersOfLongPipelines` | Weaker than the tester's script: a node that refused every command would have passed. Each client must now get a tenth of its counts through. |
+| The stall time of 1 ms, in the test of stalled subscribers | As strict. It only shortens the new wait of 5 s before the same close, and another test has that wait. |
+| Six traces of Paxos | As strict. They show the matches and polls that nodes use. The survey and the sweep are still in the other takeovers' traces. |
+| A former member among empty fellows; complaints | Stricter: 8 and 4 seeds, with the same demands. |
+| The growth's two snapshots | Stricter. The former member can no longer tell them that they are old. |
+| `TestAPathThatHasGrownLongerIsNoBacklog` | Weaker: no read was forwarded at the long distance any more. One is again, once its node knows the owner. |
+| `TestATakeoverHasTimeForAsLongAsItsMajorityTakesPages` | As strict. Its gaps follow the shorter suspicion, and it still demands one campaign that outlasts its time. |
+| The tests of `MoveEnd` | As strict. Only the extension's call changed. They lacked [a late call](late-call-restarts-an-ended-shift.md). |
+| The tests of `SCAN WITH ALL` | As strict. At release 7, `--overwrite` is still refused to both kinds of user, now each for its own reason. |
+| The rights test | As strict. `CLIENT TICKET` is checked for its right. Its replies are not compared, since they are random and name no key. |
+| 13 planted mistakes | Ten were in code that has gone. The code of the other three is still there, and the stories on time pass without it: see below. |
+
+Those three were planted again. Each had been caught only with heads of format 5, which no command writes now.
+
+| Mistake | What it can do today |
+|---|---|
+| A date with fractions of a microsecond | It lengthens an unconverted expiry by under a microsecond for each write. |
+| A renewal that keeps the old doubt | By reading, nothing: a renewal begins a term, whose head has no such doubt. |
+| A takeover that leaves its questions for later | By reading, it costs time: a first read after a reboot waits for the answers. |

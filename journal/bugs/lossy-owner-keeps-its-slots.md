@@ -18,3 +18,17 @@ The last would by reading bench an owner whose core is merely full. No rule can 
 
 **Cost.** A node that alone pauses twice for 150 ms within 1.6 s is benched for 5 s. This was not measured on real nodes.
 One story pauses a member so, and then missed its planted mistake. It now also plays with a wait that outlasts the term.
+
+## The test went by luck
+
+With 6 runs of 300 over 2 s, any change of timing had a chance of 38% to fail one of the 24. Four such runs were traced:
+
+| Runs | Why it took longer |
+|--:|---|
+| 1 | One link lost no packet for 1.1 s. |
+| 2 | A stand-in gave the slot back just as the node was benched, since that word was held up by a loss. It then had to come back over the same links. |
+| 1 | The node's resignation was held up, so its own turn came, and it won the slot again. |
+
+**What failed.** To give no slot to a node of which one complains. Then 7 runs took over 2 s and up to 3.6, and in 21 the node did not get its slot back within 10 s of the mend.
+
+So the test now has 128 runs. At most 7 may take over 2 s, and none over 4. By the rates above, a sound build fails that once in 200 changes of timing, and one without the rule passes it 2 times in 100, where it passed the old form 5 times. The first 24 are followed up as before.

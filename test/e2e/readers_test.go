@@ -62,6 +62,9 @@ func TestASmallNodeKeepsSteadyReadersOfLongPipelines(t *testing.T) {
 					return
 				}
 			}
+			if counted < rounds/10 {
+				t.Errorf("client %d had all but %d of its counts refused", k, counted)
+			}
 		})
 	}
 	all.Wait()

@@ -107,9 +107,13 @@ func (w *world) expectBenchedUntil(mend func(), n []*process) {
 }
 
 // It is stalled for just under half of the time.
+// No rule can be in time in every run, since the losses may not come, or may hold up the word that the owner is benched.
+// One run in 50 takes over 2 s, and one in 9 without the rule on stalls. So it takes many runs to tell the two apart.
 func TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots(t *testing.T) {
+	const seeds, followedUp, mostLate = 64, 12, 7
+	var waits []time.Duration
 	for _, nodes := range []int{3, 5} {
-		expectWaits(t, 12, 2*time.Second, 2*time.Second, func(seed uint64) (took time.Duration) {
+		for seed := uint64(1); seed <= seeds; seed++ {
 			tellOfOwnersSeeded(t, seed, nodes, func(w *world, n []*process) {
 				w.hum(n[1], 0, 1, 2)
 				w.runFor(time.Second)
@@ -117,15 +121,21 @@ func TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots(t *testing.T) {
 					return seed%2 == 0 && r.from == n[0].machine || seed%2 == 1 && r.to == n[0].machine
 				})
 				began := w.now
-				w.runUntil(time.Minute, 10*time.Millisecond, func() bool {
+				if !w.runUntil(4*time.Second, 10*time.Millisecond, func() bool {
 					return reportsAsSlow(n[1], n[0]) && slices.ContainsFunc(n[1:], func(p *process) bool { return p.seen[0].serving })
-				})
-				took = w.now - began
-				w.runFor(100 * time.Millisecond)
-				w.expectBenchedUntil(mend, n)
+				}) {
+					w.failf("it keeps its slot")
+				}
+				if waits = append(waits, w.now-began); seed <= followedUp {
+					w.runFor(100 * time.Millisecond)
+					w.expectBenchedUntil(mend, n)
+				}
+				mend()
 			})
-			return took
-		})
+		}
+	}
+	if slices.Sort(waits); waits[len(waits)-1-mostLate] > 2*time.Second {
+		t.Errorf("over %d runs took more than 2 s: %v", mostLate, waits)
 	}
 }
 

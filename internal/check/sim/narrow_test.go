@@ -214,6 +214,8 @@ func TestAPathThatHasGrownLongerIsNoBacklog(t *testing.T) {
 		// The owner must serve at this distance. The last reads go through any node, and two such trips may miss their deadline.
 		w.runFor(time.Second)
 		w.expect(history.OK, w.askOfEach(n[1], w.keys, read)...)
+		w.askOfEach(n[2], w.keys, read) // A forwarder may need a third trip to learn the owner, but then no more.
+		w.expect(history.OK, w.askOfEach(n[2], w.keys, read)...)
 		w.setRoundTrip(2 * time.Millisecond)
 	})
 }
