@@ -134,7 +134,9 @@ func (cp *copier) noteRead(keys []source.Key) {
 	cp.readsMu.Lock()
 	defer cp.readsMu.Unlock()
 	for _, k := range keys {
-		cp.read[xxh3.HashString128(k.Name)] = listing{}
+		if k.Unfit == nil || !cp.options.Replace { // An earlier copy's value must not stand in for one that is left out.
+			cp.read[xxh3.HashString128(k.Name)] = listing{}
+		}
 	}
 }
 

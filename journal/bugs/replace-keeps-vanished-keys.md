@@ -9,3 +9,5 @@
 **Cost.** A second set of hashes, and in that case one more scan.
 
 **Test.** `TestACopyReplacesAKeyThatVanishesMeanwhile`.
+
+**The same for a key that is left out.** Another tester found that a key which had grown too large kept a trial's value. The import failed, but did not say that. `--replace` now deletes it too. The test is `TestACopyThatReplacesKeepsNoOldValueOfAKeyThatItLeavesOut`.

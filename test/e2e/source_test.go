@@ -115,6 +115,16 @@ func TestACopyReplacesAKeyThatVanishesMeanwhile(t *testing.T) {
 	expect(t, plain, addr, "GET {p}lasting", "new")
 }
 
+func TestACopyThatReplacesKeepsNoOldValueOfAKeyThatItLeavesOut(t *testing.T) {
+	t.Parallel()
+	from, addr := serveValkey(t), foundBriefly(t, local.Options{Nodes: 1}).Nodes[0].Addr
+	from.do("MSET", "{p}grown", strings.Repeat("x", 2<<20), "{p}small", "new")
+	insist(t, addr, "MSET {p}grown trial {p}small trial", "OK")
+	runImport(t, nil, []string{"--addr", addr, "--from", "redis://" + from.addr, "--prefix", "{p}", "--replace"}, false, `left out "{p}grown"`)
+	expect(t, plain, addr, "EXISTS {p}grown", "0")
+	expect(t, plain, addr, "GET {p}small", "new")
+}
+
 func TestACopyRefusesASourceThatItCannotTell(t *testing.T) {
 	t.Parallel()
 	shard := serveValkey(t, "--cluster-enabled", "yes", "--cluster-port", "SPARE", "--rename-command", "CLUSTER", "HIDDEN")
