@@ -11,6 +11,7 @@ Behind a load balancer, a library that loads its script once and then sends only
 | **One hash outside the clients' keys, with an index** | It moves, survives and is counted as any register. A node reads it at a miss, once for a pipeline. |
 
 The index names each script's users, so that one of them can neither flush nor push out another's. It is changed by a guarded transaction, which may be sent twice. A node stores its loads in batches, one at a time.
+At first each load waited for the store. But the agent loads a script before each call of a user who may not send `EVAL`, which then held up a shared connection. A repeat is now answered at once.
 `EVAL` stores nothing, since programs that build their scripts would write with each call.
 
 ## When the store cannot be reached

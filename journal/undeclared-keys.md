@@ -36,6 +36,7 @@ That opened a leak which I nearly missed. Another user gets a receipt's reply if
 The reading is a guess that is safe both ways. A false alarm costs a pipeline round trips. A miss gets the old error, since only a script that roams carries rights.
 
 The simulator has no front. At first its checker demanded order on every key that a script used, and 10 of 415 seeds failed. It now demands it on declared keys, and 800 pass. `front/roaming_test.go` has the rest.
+Those seeds were blind to a found key that is left out of its bundle: 300 passed with that mistake. With tears, 2 of 12 fail, so such runs are now a test.
 
 ### In the clients
 

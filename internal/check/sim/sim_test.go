@@ -25,6 +25,16 @@ func TestSeedsWithShopsAndSqueezes(t *testing.T) {
 	}
 }
 
+// Other runs seldom tear a script from the keys that it has found.
+func TestShopsThroughTears(t *testing.T) {
+	t.Parallel()
+	for i := range uint64(40) {
+		if _, err := Run(firstShopSeed+i, Options{Shops: true, Tears: true}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func playSeeds(t *testing.T, from uint64, count int) (sum Totals) {
 	t.Parallel()
 	for i := range uint64(count) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/resp"
@@ -11,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 	"github.com/regrid/regrid/internal/server/script"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 func (n *Node) scriptCommands() builtin.Table {
@@ -21,18 +23,25 @@ func (n *Node) scriptCommands() builtin.Table {
 	}
 }
 
+// loadScript takes no job for a script that is compiled and stored already.
 func (n *Node) loadScript(c builtin.Client, args [][]byte) {
 	source, user := bytes.Clone(args[0]), c.User()
+	own := n.Scripts.Of(user.Name())
+	if script.Cached(source) {
+		if sha, err := own.Load(source); err == nil && n.Loaded.Keep(user.Name(), source).Err() != nil {
+			builtin.Bulk(c, sha)
+			return
+		}
+	}
 	load := n.inTurnIf(!script.Cached(source), user, func(context.Context) ([]byte, error) {
-		sha, err := n.Scripts.Of(user.Name()).Load(source)
+		sha, err := own.Load(source)
 		return resp.AppendBulk(nil, sha), err
 	})
 	c.ReplyLater(func(ctx context.Context) ([]byte, error) {
-		keeping, cancel := context.WithTimeout(ctx, engine.LongestQueued)
-		defer cancel()
+		deadline := time.Now().Add(engine.LongestQueued)
 		reply, err := load(ctx)
 		if err == nil {
-			n.Loaded.Keep(keeping, user.Name(), source)
+			wait.For(n.Loaded.Keep(user.Name(), source), time.Until(deadline))
 		}
 		return reply, err
 	})

@@ -26,6 +26,8 @@ type Keeper struct {
 
 	mu      sync.Mutex
 	waiting []*load
+	// seen is the index as the last try left it.
+	seen index
 	// storing is set while a goroutine stores them, and failing while that waits for its next try.
 	storing, failing bool
 }
@@ -38,22 +40,17 @@ type load struct {
 	end   context.CancelFunc
 }
 
-// Keep returns once the script is stored, or that has failed for now, or ctx has ended.
-func (k *Keeper) Keep(ctx context.Context, user string, source []byte) {
-	select {
-	case <-k.add(entry{op.UserNamed(user), script.DigestOf(source), len(source)}, source).Done():
-	case <-ctx.Done():
-	}
-}
-
-func (k *Keeper) add(e entry, source []byte) (tried context.Context) {
+// Keep returns what ends once the script is stored, or that has failed for now. For one that the node has seen stored, it has ended already,
+// since some clients load a script before each use. That is only looked for again, in case it has been flushed.
+func (k *Keeper) Keep(user string, source []byte) (tried context.Context) {
+	e := entry{op.UserNamed(user), script.DigestOf(source), len(source)}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if at := slices.IndexFunc(k.waiting, func(l *load) bool { return l.entry == e }); at >= 0 {
 		return k.waiting[at].tried
 	}
 	l := &load{entry: e, source: source}
-	if l.tried, l.end = context.WithCancel(k.Life); k.failing {
+	if l.tried, l.end = context.WithCancel(k.Life); k.failing || slices.Contains(k.seen, e) {
 		l.end()
 	}
 	if k.waiting = append(k.waiting, l); len(k.waiting) > maxWaiting {
@@ -85,8 +82,12 @@ func (k *Keeper) store() {
 		for i, l := range batch {
 			entries[i], sources[l.digest] = l.entry, l.source
 		}
-		stored := k.Ready() && k.edit(k.Life, sources, func(x index) index { return x.with(entries) }) == nil
-		if k.endTry(batch, stored); !stored {
+		var after index
+		stored := k.Ready() && k.edit(k.Life, sources, func(x index) index {
+			after = x.with(entries)
+			return after
+		}) == nil
+		if k.endTry(batch, after, stored); !stored {
 			wait.For(k.Life, retryPause)
 		}
 	}
@@ -101,10 +102,11 @@ func (k *Keeper) next() []*load {
 	return slices.Clone(k.waiting[:min(len(k.waiting), maxBatch)])
 }
 
-func (k *Keeper) endTry(batch []*load, stored bool) {
+func (k *Keeper) endTry(batch []*load, after index, stored bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.failing = !stored; stored {
+		k.seen = after
 		k.forget(func(l *load) bool { return slices.Contains(batch, l) })
 		return
 	}
@@ -118,6 +120,7 @@ func (k *Keeper) Flush(ctx context.Context, user string, ofAll bool) error {
 	goes := func(e entry) bool { return ofAll || e.user == op.UserNamed(user) }
 	k.mu.Lock()
 	k.forget(func(l *load) bool { return goes(l.entry) })
+	k.seen = nil
 	k.mu.Unlock()
 	if !k.Ready() {
 		return nil

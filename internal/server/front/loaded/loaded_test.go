@@ -76,7 +76,7 @@ func TestNodesThatLoadAtOnceLoseNoScript(t *testing.T) {
 		nodes := []*Keeper{c.node(t), c.node(t), c.node(t)}
 		var loads sync.WaitGroup
 		for i, source := range sources {
-			loads.Go(func() { nodes[i%len(nodes)].Keep(t.Context(), "ann", []byte(source)) })
+			loads.Go(func() { <-nodes[i%len(nodes)].Keep("ann", []byte(source)).Done() })
 		}
 		loads.Wait()
 		expectKnown(t, c.node(t), true, sources...)
@@ -86,11 +86,11 @@ func TestNodesThatLoadAtOnceLoseNoScript(t *testing.T) {
 func TestAUserPushesOutAndFlushesOnlyItsOwnScripts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k, many := newCluster().node(t), numbered(0, 300, script.MaxSource)
-		k.Keep(t.Context(), "ann", []byte("return 'own'"))
+		<-k.Keep("ann", []byte("return 'own'")).Done()
 		for _, source := range many {
-			k.Keep(t.Context(), "bob", []byte(source))
+			<-k.Keep("bob", []byte(source)).Done()
 		}
-		k.Keep(t.Context(), "ann", []byte(many[299]))
+		<-k.Keep("ann", []byte(many[299])).Done()
 		expectKnown(t, k, false, many[:46]...)
 		expectKnown(t, k, true, append(many[46:], "return 'own'")...)
 		for _, ofAll := range []bool{false, true} {
@@ -108,8 +108,8 @@ func TestWhatIsLoadedInAnOutageIsStoredAfterItUnlessItWasFlushed(t *testing.T) {
 		c, began := newCluster(), time.Now()
 		k := c.node(t)
 		c.setDown(true)
-		k.Keep(t.Context(), "ann", []byte("return 1"))
-		k.Keep(t.Context(), "bob", []byte("return 2"))
+		<-k.Keep("ann", []byte("return 1")).Done()
+		<-k.Keep("bob", []byte("return 2")).Done()
 		if err := k.Flush(t.Context(), "bob", false); err == nil || time.Since(began) >= retryPause {
 			t.Errorf("after %v, a flush gives %v", time.Since(began), err)
 		}
@@ -117,6 +117,19 @@ func TestWhatIsLoadedInAnOutageIsStoredAfterItUnlessItWasFlushed(t *testing.T) {
 		time.Sleep(2 * retryPause)
 		expectKnown(t, k, true, "return 1")
 		expectKnown(t, k, false, "return 2")
+	})
+}
+
+func TestARepeatedLoadDoesNotWaitAndUndoesAFlushElsewhere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster()
+		k, other := c.node(t), c.node(t)
+		<-k.Keep("ann", []byte("return 1")).Done()
+		if err := other.Flush(t.Context(), "ann", true); err != nil || k.Keep("ann", []byte("return 1")).Err() == nil {
+			t.Errorf("it waits, or the flush gives %v", err)
+		}
+		time.Sleep(retryPause)
+		expectKnown(t, other, true, "return 1")
 	})
 }
 
