@@ -150,4 +150,4 @@ Slots that the previous release owns still move by its rules, so a mixed cluster
 ## The slots that are given away go first
 
 When three nodes became five at 70% of their capacity, the newcomers owned a ninth of their share after 22 s, and the p99 was over a second. Each move gives an owner two more followers to serve, and only a hand-over takes work off it.
-Moves went in the order of the slots. Now those that end in a hand-over come first. The simulator shows the order. **It has not been timed at full size.**
+Moves went in the order of the slots. Now those that end in a hand-over come first. The simulator shows the order. [It was timed later](after-the-thaw.md#three-nodes-become-five).
