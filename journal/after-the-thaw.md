@@ -18,7 +18,7 @@ It ran `peak`, `grow` and `refill` on a 32-core virtual machine that ran nothing
 | With the first filling of each new extent | 40 |
 | A thawed node, once its catch-up is in full flow | 56 to 100 |
 
-So 120 is three nodes, and 310 is five and the catch-up. The file grows throughout a run, since it frees nothing before it has passed the [carry's lag](carry.md). Nothing was released, and a sixth as much was carried as was new, at most.
+So 120 is three nodes, and 310 is five and the catch-up. The file grows throughout a run, since it frees nothing before it has passed the [carry's lag](carry.md). Nothing was released, and a survivor carried a fifth as much as was new, at most.
 Commits took 0.4 to 0.6 ms on average in every phase.
 
 In `grow` one commit did give back dozens of extents, and took up to 16 ms. I bounded that to two, and then saw that those seconds had a p99 of 7 to 9 ms. Two tests want the room back promptly, so it was not kept.
@@ -61,7 +61,7 @@ The fourth row is about the best that pacing can do: three nodes have a p99 of 8
 The copying itself cost 2 to 4 ms. So I did not pace moves by the owner's queue, as planned. The bad seconds were the first, and one with a collection. Nodes of one core showed why:
 
 - **The steward's looks for room** each took 40 ms of its CPU, mostly to decode and look up the sizes of 16,384 slots. It takes seven in the first 6 s. Once slots are released, it now asks only for each node's largest slot,
-  and for all sizes if the moves might not fit at that size (9dad9c8e). Three runs had four or five seconds with a p99 over 30 ms at the start. Now there is one at most, that of the release.
+  and for all sizes if the moves might not fit at that size (9dad9c8e). Three runs had three to five seconds with a p99 over 30 ms at the start. Now there is one at most, that of the release.
 - **Clients were sent to the newcomers at once.** A node named the planned owner of any slot that the map no longer gave it, though it still held that slot. Only the steward's word mended that, a second or two later.
   Each newcomer got 53,000 calls a second to forward, before it had been told of the owners (0ca384da). It now gets next to none before it owns slots.
 
