@@ -21,6 +21,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [reboots.md](reboots.md) | How many members must be back after a power cut | |
 | [absences.md](absences.md) | Outlasting a reboot while two of five members are away | [reboots.md](reboots.md) |
 | [repair.md](repair.md) | Rebuilding copies that are of no use, whatever the reason | |
+| [refusals.md](refusals.md) | Refusing a slot that is down, without holding up the others | [cut-off.md](cut-off.md) |
 | [copies.md](copies.md) | The split brain of a disk and its copy | |
 | [shards.md](shards.md) | Several engines in a node, and when to use them | [links.md](links.md) |
 | [links.md](links.md) | One hub for the links of a node, and a shard for each core | |

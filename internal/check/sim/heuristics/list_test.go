@@ -264,7 +264,7 @@ var ofForwarding = []heuristic{
 		never("engine/forward/park.go", "now < p.heardAt+orphanedFor")),
 	missed("a member keeps a question", forward, "TestAQuestionIsAnsweredOnceThereIsAnOwner",
 		then("engine/forward/owner.go", "answerQuestions(slot uint16, rt *route) {", "return")),
-	missed("questions slow down", sim, "TestMembersWithoutAMajorityAreLeftAlone",
+	missed("questions slow down", forward, "TestQuestionsToMembersThatNameNoOwnerSlowDown",
 		instead("engine/forward/search.go", "searched/2", "0")),
 	missed("a failed search rests", sim, "TestMembersWithoutAMajorityAreLeftAlone",
 		then("engine/forward/search.go", "s.restEnds = s.roundEnds + s.rest/2 + time.Duration(r.Random.Int64N(int64(s.rest)))", "s.restEnds = s.roundEnds")),

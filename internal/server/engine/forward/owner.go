@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
@@ -13,6 +14,9 @@ import (
 const (
 	// questionLasts is how long a node that has asked for a slot's owner is told of a new one.
 	questionLasts = 2 * askAtLeastEvery
+	// remembersAbsent is how long the silent members of a slot that is down stay needed, and so known to be out of reach.
+	// Otherwise a request for another of their slots would wait for timing.CutOffAfter to find that out again.
+	remembersAbsent = 5 * time.Second
 	// mostQuestions bounds those that a slot keeps. A node that is left out asks again.
 	mostQuestions = 4096
 )
@@ -60,7 +64,30 @@ func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 			open = open[1:]
 		}
 		r.questions[slot] = append(open, question{from, r.Clock.Awake + questionLasts})
+		if r.Elections.Hopeless(s) {
+			r.Links.Send(from, slot, 0, &msg.Owns{})
+		}
 	}
+}
+
+// OnNoOwner takes a member's word that it refuses the slot's requests itself. It may be the only one that is cut off,
+// so that counts as no more than its absence would.
+func (r *Router) OnNoOwner(from *quorum.Peer, slot uint16) {
+	rt := r.route(slot)
+	s := rt.search
+	if !s.running(r.Clock.Awake) || slices.Contains(s.deniers, from) || len(s.deniers) == quorum.MaxMembers {
+		return
+	}
+	if s.deniers = append(s.deniers, from); !s.askedAll {
+		s.askAt = 0
+	}
+	for p := range r.candidates(slot) {
+		if !p.Alive {
+			r.Links.NeedFor(p, remembersAbsent)
+		}
+	}
+	r.expire(rt, r.hopeless(rt))
+	r.stir(rt)
 }
 
 // OnOwns takes a node's word for a slot's owner, which that node hears.

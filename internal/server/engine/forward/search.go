@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -40,6 +41,9 @@ type search struct {
 	trustedUntil time.Duration
 	// failed says that requests are refused until a member names the owner.
 	failed bool
+	// deniers are the members that have said, in this round, that they have no owner in sight. askedAll says that not just one was asked.
+	deniers  []*quorum.Peer
+	askedAll bool
 	// A failed search asks until roundEnds, and then not before restEnds. rest is the mean of that gap.
 	roundEnds, restEnds, rest time.Duration
 }
@@ -133,6 +137,7 @@ func (r *Router) keepSearching(rt *route) *search {
 
 func (r *Router) beginRound(s *search) {
 	s.rest = min(max(2*s.rest, roundLasts), time.Duration(r.Links.GridSize())*restPerNode)
+	s.deniers = nil
 	s.roundEnds = r.Clock.Awake + r.Links.Slowed(roundLasts)
 	s.restEnds = s.roundEnds + s.rest/2 + time.Duration(r.Random.Int64N(int64(s.rest)))
 	s.lapsesAt = s.restEnds + r.Links.Slowed(lapsesAfter)
@@ -161,7 +166,7 @@ func (r *Router) askMembers(rt *route) {
 	if s.failed && r.Links.GridSize() == 0 {
 		interest = link.InterestLasts // Requests for the members' other slots then fail at once too.
 	}
-	all := rt.epoch != 0 || s.failed || searched >= askEvery
+	s.askedAll = rt.epoch != 0 || s.failed || searched >= askEvery || len(s.deniers) > 0
 	for p := range r.candidates(rt.slot) {
 		if p == r.Links.Self() {
 			continue
@@ -171,7 +176,7 @@ func (r *Router) askMembers(rt *route) {
 			r.Links.Send(p, rt.slot, 0, &msg.Who{})
 			s.askAt = r.Clock.Awake + wait
 		}
-		if !all && r.Links.InReach(p) {
+		if !s.askedAll && r.Links.InReach(p) {
 			return
 		}
 	}
@@ -220,18 +225,19 @@ func (r *Router) awaitsSignpost(rt *route) bool {
 // it at once, so a member's silence on that says as much as its word would.
 func (r *Router) searchFails(rt *route) bool {
 	var searched time.Duration
+	var deniers []*quorum.Peer
+	promising := func(p *quorum.Peer) bool {
+		return p != r.Links.Self() && r.Links.InReach(p) && !r.Links.Adrift(p) && !slices.Contains(deniers, p)
+	}
 	if s := rt.search; s.running(r.Clock.Awake) {
-		searched = r.Clock.Awake - s.since
+		searched, deniers = r.Clock.Awake-s.since, s.deniers
 		if resting := s.roundEnds <= r.Clock.Awake && r.Clock.Awake < s.restEnds; s.failed && r.Links.GridSize() > 0 {
-			// Requests await the end of a round, since the slot may have recovered during the rest.
-			return resting || r.searchedInVain()
+			// Requests await a round's answers or its end, since the slot may have recovered during the rest.
+			return resting || r.searchedInVain() || len(deniers) > 0 && !r.anyMember(rt, promising)
 		}
 		if s.failed || searched >= timing.AnswerWithin {
 			return true
 		}
-	}
-	promising := func(p *quorum.Peer) bool {
-		return p != r.Links.Self() && r.Links.InReach(p) && !r.Links.Adrift(p)
 	}
 	if !r.searchedInVain() && r.majority(rt, promising) {
 		return false
@@ -243,6 +249,15 @@ func (r *Router) searchFails(rt *route) bool {
 		}
 	}
 	return true
+}
+
+func (r *Router) anyMember(rt *route, counts func(*quorum.Peer) bool) bool {
+	for p := range r.candidates(rt.slot) {
+		if counts(p) {
+			return true
+		}
+	}
+	return false
 }
 
 // majority reports whether something is true of most of the slot's members.

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/link"
@@ -123,6 +124,16 @@ func (p *Port) Needs(peer *quorum.Peer) bool {
 // InReach is liveness.Detector.InReach.
 func (p *Port) InReach(peer *quorum.Peer) bool {
 	return peer.Alive && !p.SomeStale() || ask(p, peer, func(s *link.Set, far *quorum.Peer) bool { return s.Liveness.InReach(far) })
+}
+
+// LacksDisks reports whether a slot has a hung disk, and no majority without such disks and members that are out of reach.
+func (p *Port) LacksDisks(h *quorum.Header) bool {
+	if !p.Health.AnyHung() {
+		return false
+	}
+	hung := func(m quorum.Member) bool { return p.Health.Hung(m.Peer) }
+	stores := func(m *quorum.Member) bool { return !hung(*m) && (m.Peer.Alive || p.InReach(m.Peer)) }
+	return slices.ContainsFunc(h.Members, hung) && !h.Majority(stores)
 }
 
 // Stale is liveness.Detector.Stale.

@@ -227,7 +227,7 @@ type Fetched struct{ Page }
 
 func (*Fetched) Kind() Kind { return KindFetched }
 
-// Owns names the node that serves under the envelope's epoch.
+// Owns names the node that serves under the envelope's epoch. With none, it answers a Who: the sender has no owner in sight. Release 7 ignores that.
 type Owns struct{ Owner quorum.NodeID }
 
 func (*Owns) Kind() Kind { return KindOwns }
