@@ -100,12 +100,14 @@ From 32 leaves on, a new member's key is a mark above all hashes, a serial numbe
 | Which mark, if every hash is taken? | The highest. A tail begins only while no member has that, and from then on such a member counts as having the one below. |
 | What if the serial numbers run out, or the tail is too long for a new owner? | The member goes by its hash, as before. A search asks both places anyway, so no limit is an error. |
 | Is the index a hint, whose stale entries stay? | That was the plan. But a script that fails seals nothing, so its entries would never go. The index has a list of undos beside the map's. |
-| Which way does a scan go? | Backward. Forward, it would never catch up with a set that gains and loses members quickly. Its cursors take the highest of a crowd's 21 bits. |
+| What of members that were chosen to collide? | The tail takes one member of each hash, and the others go by their hashes. The index is sorted runs, which no choice of hashes slows. |
 | And a dump? | Forward, and a restore begins the tail at the first member that is out of order. So an export of an import equals the original, and a restore sorts nothing. |
 
-At first a scan's page ended with the hashes. The comparison with Valkey showed that a `COUNT` above the size must list all.
+**The first version's scans were wrong** (1ed76940). Its index was a table by a secret hash, so a scan went through the tail by serial numbers, on the argument that no member moves.
+But a set that is replaced by an equal one, as by `RENAME` or `SUNIONSTORE`, has other serial numbers, and a tester's scan missed a quarter of the members. A scan's order must follow from the members alone.
+So the index is now in the order of the public hash, a scan merges it with the leaves, and cursors are what they were. A scan pays a search for each member of the tail.
 
-These are two runs each on a busy machine, with a million UUIDs:
+These are two runs each of that first version on a busy machine, with a million UUIDs:
 
 | | Before | With the tail |
 |---|--:|--:|
@@ -114,6 +116,7 @@ These are two runs each on a busy machine, with a million UUIDs:
 | Loading them by `SADD`s of a hundred, with a follower, s | 4.5, 4.1 | 1.9, 1.7 |
 | A new owner's directory, ms | 38, 39 | 25 to 27 |
 | Its index, filled in the order of arrival with a prefetch | | 81, 72 |
-| **Its index, sorted by segment first** | | 35 to 45 |
+| Its index, sorted by segment first | | 35 to 54 |
+| **The index of sorted runs**: made in one list; in 64 segments | | 77 to 87; **35, 42** |
 
-So the first use after a failover takes about 30 ms longer. The tail ends at 2^20 members, since a step of 100 ms silences a node.
+A rider takes 0.3 to 0.5 µs more with that index than with the table. The first use after a failover takes about 30 ms longer. The tail ends at 2^20 members, since a step of 100 ms silences a node.

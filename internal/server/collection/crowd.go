@@ -25,7 +25,7 @@ type crowded struct {
 
 // crowdFrom is pageFrom within a crowd.
 func (c *Collection) crowdFrom(at scanCursor, patternBytes int) (page []element, next scanCursor) {
-	next.hash = at.hash + 1
+	next.hash = (at.hash + 1) % tailHash
 	var lowest []crowded
 	added := 0
 	trim := func() {
@@ -35,8 +35,8 @@ func (c *Collection) crowdFrom(at scanCursor, patternBytes int) (page []element,
 		}
 		added = 0
 	}
-	c.walk(c.entries.Rank(c.hashKey(at.hash, nil)), c.hashed(), false, func(e element) bool {
-		if c.hashOf(e.member) != at.hash {
+	c.byHash(at.hash, func(e element) bool {
+		if placeOf(e.member) != at.hash {
 			return false
 		}
 		c.spend(len(e.member)+sha256.BlockSize, time.Nanosecond)

@@ -15,10 +15,7 @@ type digest [sha256.Size]byte
 // fineBits is how much of a digest a short cursor has. It keeps those below 2^53, which any client holds exactly.
 const fineBits = 21
 
-// tailFine takes the place of those bits in a cursor that has a serial number.
-const tailFine = 1<<fineBits - 1
-
-func (d digest) fine() uint64 { return min(binary.BigEndian.Uint64(d[:])>>(64-fineBits), tailFine-1) }
+func (d digest) fine() uint64 { return binary.BigEndian.Uint64(d[:]) >> (64 - fineBits) }
 
 func (d digest) compare(other digest) int { return slices.Compare(d[:], other[:]) }
 
@@ -33,8 +30,6 @@ type scanCursor struct {
 	hash uint32
 	// from is zero outside a crowd.
 	from digest
-	// below is set within a tail, whose members with lower serial numbers are still to come. Its start is at tailHash.
-	below uint32
 	// alien marks a number that no scan gives. A client may have cut a long cursor down to it.
 	alien bool
 }
@@ -49,9 +44,6 @@ const (
 
 // String is long only between members that agree in their fine bits.
 func (c scanCursor) String() string {
-	if c.below != 0 {
-		return strconv.FormatUint(tailFine<<32|uint64(c.below), 10)
-	}
 	if fine := c.from.fine(); c.from == leastWith(fine) {
 		return strconv.FormatUint(fine<<32|uint64(c.hash), 10)
 	}
@@ -61,9 +53,7 @@ func (c scanCursor) String() string {
 func parseCursor(r *request) error {
 	text := strings.TrimPrefix(string(r.args[0]), "+")
 	if n, err := strconv.ParseUint(text, 10, 64); err == nil {
-		if r.cursor = (scanCursor{hash: uint32(n), from: leastWith(n >> 32), alien: n>>32 > tailFine}); n>>32 == tailFine {
-			r.cursor = scanCursor{below: max(uint32(n), 1)}
-		}
+		r.cursor = scanCursor{uint32(n), leastWith(n >> 32), n>>32 >= 1<<fineBits}
 		return nil
 	}
 	if len(text) > mostDigits {

@@ -65,12 +65,15 @@ func (c *Collection) length() int {
 	return c.entries.Len()
 }
 
+// placeOf returns a member's hash as scans and tails take it.
+func placeOf(member []byte) uint32 { return min(uint32(xxh3.Hash(member)), lastPlace) }
+
+// hashOf returns the one under which it is stored.
 func (c *Collection) hashOf(member []byte) uint32 {
-	hash := uint32(xxh3.Hash(member))
 	if c.tail.begun {
-		return min(hash, tailHash-1)
+		return placeOf(member)
 	}
-	return hash
+	return uint32(xxh3.Hash(member))
 }
 
 // hashKey returns the key under which a member is found by name. Like scoreKey's, it lasts until the next.
@@ -87,14 +90,17 @@ func (c *Collection) hashKey(hash uint32, member []byte) []byte {
 type sought struct {
 	element
 	place leaves.Place
+	// hashInTail says that some member of the tail has its hash.
+	hash       uint32
+	hashInTail bool
 }
 
 func (c *Collection) find(member []byte) (s sought) {
 	if c.kind == op.SortedSet && !c.indexed {
 		return c.findUnindexed(member)
 	}
-	if s.member = member; !c.findInTail(&s) {
-		s.place = c.entries.Find(c.hashKey(c.hashOf(member), member))
+	if s.member, s.hash = member, c.hashOf(member); !c.findInTail(&s) {
+		s.place = c.entries.Find(c.hashKey(s.hash, member))
 	}
 	if s.place.Found {
 		s.element = c.decode(c.key, s.place.Value)
@@ -117,7 +123,7 @@ func (c *Collection) put(s *sought, value []byte) {
 		s.arrival = c.nextArrival(c.entries.Len())
 	}
 	if value = c.withArrival(s.arrival, value); !s.place.Found && c.goesToTail(s) {
-		c.addToTail(s.member, value)
+		c.addToTail(s, value)
 	} else {
 		c.entries.Put(s.place, c.key, value)
 	}

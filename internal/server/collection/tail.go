@@ -11,13 +11,15 @@ import (
 )
 
 // In the order of their hashes, each new member of a large hash or set would rewrite another leaf. So such a collection
-// has a tail, in which members lie in the order of their arrival, and a round's new ones share a leaf. No member ever
-// moves. The owner finds those of the tail by an index, which it makes at the first search. See journal/large-collections.md.
+// has a tail, in which members lie in the order of their arrival, and a round's new ones share a leaf. No two of those have one hash.
+// The owner finds them by an index, which it makes at the first search. See journal/large-collections.md.
 
 const (
 	// tailHash takes the place of a hash in the tail's keys, and a serial number follows it. No other key of that collection has it.
 	tailHash    = math.MaxUint32
 	serialBytes = 4
+	// A member with that hash counts as having lastPlace.
+	lastPlace = tailHash - 1
 	// A collection begins its tail once it has so many leaves.
 	leavesBeforeTail = 32
 	// maxTail bounds the index that a new owner must make. Further members go by their hashes.
@@ -35,10 +37,9 @@ type tail struct {
 
 // reindexing is a change of the index that can be undone. Without a serial number, it has let go of an index.
 type reindexing struct {
-	hash    serials.Hash
-	serial  uint32
-	added   bool
-	dropped *serials.Index
+	hash, serial uint32
+	added        bool
+	dropped      *serials.Index
 }
 
 // hashed returns the number of entries before the tail.
@@ -50,8 +51,8 @@ func (c *Collection) inTail(key []byte) bool {
 
 func serialOf(key []byte) uint32 { return binary.BigEndian.Uint32(key[hashBytes:]) }
 
-func readTailKey(key []byte) (serials.Hash, uint32) {
-	return serials.HashOf(key[hashBytes+serialBytes:]), serialOf(key)
+func readTailKey(key []byte) (hash, serial uint32) {
+	return placeOf(key[hashBytes+serialBytes:]), serialOf(key)
 }
 
 // tailKey is like hashKey.
@@ -64,7 +65,7 @@ func (c *Collection) tailKey(serial uint32, member []byte) []byte {
 func (c *Collection) tailIndex() *serials.Index {
 	if c.entries.Serials == nil {
 		work := c.entries.Work
-		c.entries.Serials = serials.New(c.tail.count, func(yield func(serials.Hash, uint32) bool) {
+		c.entries.Serials = serials.New(c.tail.count, func(yield func(hash, serial uint32) bool) {
 			c.entries.Ascend(c.hashed(), c.entries.Len(), func(key, _ []byte) bool { return yield(readTailKey(key)) })
 		})
 		c.entries.Work, c.indexing = work, c.indexing+time.Duration(c.tail.count)*indexWork
@@ -79,10 +80,37 @@ func (c *Collection) TakeIndexing() (work time.Duration) {
 }
 
 func (c *Collection) findInTail(s *sought) bool {
-	return c.tail.count > 0 && c.tailIndex().Find(serials.HashOf(s.member), func(serial uint32) bool {
+	if c.tail.count == 0 {
+		return false
+	}
+	serial := c.tailIndex().Get(s.hash)
+	if s.hashInTail = serial != 0; s.hashInTail {
 		s.place = c.entries.Find(c.tailKey(serial, s.member))
-		return s.place.Found
+	}
+	return s.place.Found
+}
+
+// byHash visits the members in the order of placeOf, from one on, while visit returns true. That order is
+// the same however the collection was built.
+func (c *Collection) byHash(from uint32, visit func(element) bool) {
+	var next, serial uint32
+	if c.tail.count > 0 {
+		next, serial = c.tailIndex().Next(from)
+	}
+	more := true
+	visitTailUpTo := func(hash uint32) {
+		for ; more && serial != 0 && next <= hash; next, serial = c.tailIndex().Next(next + 1) {
+			more = visit(c.decode(c.entries.Ceiling(c.tailKey(serial, nil))))
+		}
+	}
+	c.walk(c.entries.Rank(c.hashKey(from, nil)), c.hashed(), false, func(e element) bool {
+		if serial != 0 {
+			visitTailUpTo(placeOf(e.member))
+		}
+		more = more && visit(e)
+		return more
 	})
+	visitTailUpTo(lastPlace)
 }
 
 // goesToTail is for a new member of a hash or a set, whose search has just ended.
@@ -91,7 +119,7 @@ func (c *Collection) goesToTail(s *sought) bool {
 	case c.restoring && c.tail.count == 0 && c.entries.IsEnd(s.place): // So a collection keeps the order of its dump.
 		return false
 	case c.tail.begun:
-		return c.tail.count < maxTail && c.tail.latest < math.MaxUint32
+		return !s.hashInTail && c.tail.count < maxTail && c.tail.latest < math.MaxUint32
 	case c.before8 || !c.restoring && c.entries.Leaves() < leavesBeforeTail:
 		return false
 	}
@@ -99,11 +127,11 @@ func (c *Collection) goesToTail(s *sought) bool {
 	return !bytes.HasPrefix(last, binary.BigEndian.AppendUint32(make([]byte, 0, hashBytes), tailHash))
 }
 
-func (c *Collection) addToTail(member, value []byte) {
+func (c *Collection) addToTail(s *sought, value []byte) {
 	index := c.tailIndex()
 	c.tail = tail{true, c.tail.count + 1, c.tail.latest + 1}
-	c.entries.Append(c.tailKey(c.tail.latest, member), value)
-	r := reindexing{hash: serials.HashOf(member), serial: c.tail.latest, added: true}
+	c.entries.Append(c.tailKey(c.tail.latest, s.member), value)
+	r := reindexing{hash: min(s.hash, lastPlace), serial: c.tail.latest, added: true}
 	index.Add(r.hash, r.serial)
 	c.reindexed = append(c.reindexed, r)
 }
@@ -114,7 +142,7 @@ func (c *Collection) leave(key []byte) {
 		return
 	}
 	hash, serial := readTailKey(key)
-	c.entries.Serials.Remove(hash, serial)
+	c.entries.Serials.Remove(hash)
 	c.reindexed = append(c.reindexed, reindexing{hash: hash, serial: serial})
 	if c.tail.count--; c.tail.count == 0 {
 		c.tail.latest = 0
@@ -135,7 +163,7 @@ func (c *Collection) undoIndex(kept int) *serials.Index {
 		case r.serial == 0:
 			index = r.dropped
 		case r.added:
-			index.Remove(r.hash, r.serial)
+			index.Remove(r.hash)
 		default:
 			index.Add(r.hash, r.serial)
 		}

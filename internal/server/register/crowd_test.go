@@ -22,7 +22,6 @@ func crowdMember(n int) string {
 // crowdOf fills the key with a crowd of over 1 MiB, and some other members.
 func crowdOf(t *testing.T, kind string) (_ *owner, members []string) {
 	o, count := newOwner(t), map[string]int{"hash": 6, "set": 40_000, "zset": 40_000}[kind]
-	o.env.Before8 = true // Most of them would otherwise be in a tail.
 	words := []string{map[string]string{"hash": "HSET", "set": "SADD", "zset": "ZADD"}[kind], "k"}
 	for n := range count + 200 {
 		member, value := crowdMember(n), strings.Repeat("v", 600_000*min(6/count, 1))
@@ -35,7 +34,6 @@ func crowdOf(t *testing.T, kind string) (_ *owner, members []string) {
 			o.ask(words...)
 			words = words[:2]
 		}
-		o.env.Before8 = n < count+100
 	}
 	return o, members
 }

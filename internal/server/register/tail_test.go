@@ -125,6 +125,26 @@ func TestAScanEndsThoughMembersComeFasterThanItGoes(t *testing.T) {
 	}
 }
 
+func TestAScanListsEachMemberOnceThoughTheSetIsBuiltAnew(t *testing.T) {
+	o, random := newOwner(t), rand.New(rand.NewPCG(1, 1))
+	const members = 3000
+	build := func() {
+		words := []string{"SADD", "k", lastMember}
+		for _, i := range random.Perm(members) {
+			words = append(words, addToSet(i)[2])
+		}
+		random.Shuffle(members+1, func(i, k int) { words[2+i], words[2+k] = words[2+k], words[2+i] })
+		o.env.Before8 = random.IntN(4) == 0
+		o.do("DEL", "k")
+		o.do(words...)
+	}
+	build()
+	listed := o.scanSet(build)
+	if len(listed) != members+1 || slices.Max(slices.Collect(maps.Values(listed))) != 1 {
+		t.Errorf("%d are listed, or some twice", len(listed))
+	}
+}
+
 // The index must follow scripts that fail, copies that are abandoned, deletes and new owners.
 func TestASetWithATailAgreesWithAModel(t *testing.T) {
 	const all = `for i = 2, #ARGV do

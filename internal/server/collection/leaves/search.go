@@ -42,6 +42,16 @@ func (m *Map) Find(key []byte) (p Place) {
 	return p
 }
 
+// Ceiling returns the first entry from a key on. There must be one.
+func (m *Map) Ceiling(from []byte) (key, value []byte) {
+	p := m.Find(from)
+	if p.index == int(m.at(p.leaf).count) {
+		p = Place{leaf: p.leaf + 1}
+	}
+	key, value, _ = entryAt(m.entries(p.leaf), p.from)
+	return key, value
+}
+
 // IsEnd reports whether a key that was not found would follow all others.
 func (m *Map) IsEnd(p Place) bool {
 	return m.length == 0 || p.leaf == m.length-1 && p.index == int(m.at(p.leaf).count)
