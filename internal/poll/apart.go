@@ -1,10 +1,6 @@
 package poll
 
-import (
-	"time"
-
-	"github.com/regrid/regrid/internal/trial"
-)
+import "time"
 
 // In a busy pool of three or more, the driver stands apart: it takes steps, and leaves every system call to the others.
 // A request waits for several steps, here and at other nodes, so its wait is a multiple of the driver's turn. Steps
@@ -38,10 +34,6 @@ func (p *pool) driveApart(w *Worker) bool {
 		w.serve(inputs, help)
 		help -= w.now.Sub(p.started) - began
 	}
-	if trial.K().Links > 0 {
-		p.watcher.gather(w, false)
-		w.serveLinks()
-	}
 	w.apart = true
 	more := p.woken.Load() && p.step(w, began)
 	w.apart = false
@@ -49,13 +41,13 @@ func (p *pool) driveApart(w *Worker) bool {
 		w.serve(outputs, help)
 	}
 	// Replies are the one thing that it can do for less than the cost of a sleep.
-	for w.now = time.Now(); !more && w.now.Sub(p.started)-began < trial.US(trial.K().Turn, ShortTurn) && w.serveOne(outputs); {
+	for w.now = time.Now(); !more && w.now.Sub(p.started)-began < ShortTurn && w.serveOne(outputs); {
 		w.now = time.Now()
 	}
 
 	ended := w.now.Sub(p.started)
 	p.plan(w, began, ended, more)
-	if rest := began + trial.US(trial.K().Turn, ShortTurn) - ended; !more && rest > wakeCost {
+	if rest := began + ShortTurn - ended; !more && rest > wakeCost {
 		sleep(rest)
 	}
 	return true

@@ -1,10 +1,6 @@
 package poll
 
-import (
-	"time"
-
-	"github.com/regrid/regrid/internal/trial"
-)
+import "time"
 
 // WideMachine is a Machine in parts, which can have more work than one driver could do.
 type WideMachine interface {
@@ -33,10 +29,6 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 	w.looksOften = true
 	for slice := timeSlice; m.Wide() && !p.stopped.Load(); {
 		p.rouse()
-		if period := trial.US(trial.K().Period, 0); period > 0 {
-			p.beatWide(w, m.(Beating), period)
-			continue
-		}
 		w.look()
 		began := time.Now()
 		w.serveInput(slice)
@@ -55,66 +47,4 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 		}
 	}
 	p.Wake() // There is no driver now.
-}
-
-// Beating is a trial.
-type Beating interface {
-	WideMachine
-	StepBeat(w *Worker, workers int, beat int64) (more bool)
-	Tend(w *Worker)
-}
-
-// beat returns the number of the present one, and when the next begins.
-func (p *pool) beat(now, period time.Duration) (number int64, next time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.queues.length.Load() == 0 {
-		p.spareAt = now
-	}
-	if now >= p.nextBeat {
-		p.beats++
-		p.nextBeat = now + min(period+max(now-p.spareAt-helpAfter, 0)/8, 2*timeSlice)
-	}
-	return p.beats, p.nextBeat
-}
-
-func (p *pool) beatWide(w *Worker, m Beating, period time.Duration) {
-	w.look()
-	began := time.Now()
-	w.now = began
-	beat, next := p.beat(began.Sub(p.started), period)
-	left := func() time.Duration { return max(next-time.Since(p.started), 0) }
-	w.serveLinks()
-	more := m.StepBeat(w, p.size, beat)
-	if more {
-		w.serve(inputs, timeSlice/2)
-		w.serve(outputs, 2*wakeCost)
-	} else {
-		w.serve(outputs, max(left()/2, wakeCost))
-		w.serve(inputs, max(min(left(), 2*wakeCost), wakeCost))
-	}
-	w.makeUp(began)
-	w.serveBackground()
-	lead := trial.US(trial.K().Lead, 100*time.Microsecond)
-	for !more && left() > 0 {
-		m.Tend(w)
-		w.look()
-		switch rest := left(); {
-		case p.queues.length.Load() == 0 && rest > lead+wakeCost:
-			p.mu.Lock()
-			p.spareAt = time.Since(p.started)
-			p.mu.Unlock()
-			sleep(rest - lead)
-		case p.queues.length.Load() == 0 && lead < wakeCost && rest > wakeCost/2:
-			sleep(rest)
-		case p.queues.length.Load() == 0:
-			p.mu.Lock()
-			p.spareAt = time.Since(p.started)
-			p.mu.Unlock()
-		default:
-			w.serve(inputs, min(rest, 2*wakeCost))
-			w.serve(outputs, min(left(), 2*wakeCost))
-		}
-	}
-	p.busy.Add(int64(w.now.Sub(began)))
 }

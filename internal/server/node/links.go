@@ -9,7 +9,6 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
-	"github.com/regrid/regrid/internal/trial"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -32,9 +31,9 @@ type links struct {
 	mu   sync.Mutex
 	port *transport.Port
 	// more says that frames were left in the port, and now and mono are the clocks of the last listen.
-	more       bool
-	now        time.Time
-	mono, last time.Duration
+	more bool
+	now  time.Time
+	mono time.Duration
 	// spokeAt is the time of the last trySpeak that spoke.
 	spokeAt    time.Time
 	fitnessNow []engine.Fitness
@@ -61,9 +60,6 @@ func (l *links) listen() (now time.Time) {
 // speak queues the hub's frames. It returns when the links must next be tended, or the zero time for at once.
 func (l *links) speak(out *results) (due time.Time) {
 	l.core.Listen(l.mono, l.now) // for the answers that await a commit which has ended since
-	at := trial.Now()
-	trial.Note(trial.SpeakGap, at-l.last)
-	l.last = at
 	ready := l.core.Links.Flush()
 	for _, frame := range ready.Frames {
 		l.port.Send(frame.To, frame.Data)

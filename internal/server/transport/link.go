@@ -3,7 +3,6 @@ package transport
 import (
 	"net"
 	"sync/atomic"
-	"time"
 
 	"github.com/regrid/regrid/internal/poll"
 	frames "github.com/regrid/regrid/internal/server/engine/link/frame"
@@ -11,7 +10,6 @@ import (
 	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/spin"
-	"github.com/regrid/regrid/internal/trial"
 )
 
 const (
@@ -47,9 +45,8 @@ type link struct {
 
 	mu spin.Mutex
 	// queued is the frames that no worker has taken yet. largest is the largest since there was no backlog.
-	queued   scratch.Buffer
-	largest  int
-	queuedAt time.Duration
+	queued  scratch.Buffer
+	largest int
 	// made is when the last of them was queued.
 	made generation.Stamp
 
@@ -88,9 +85,6 @@ func (l *link) send(frame []byte) error {
 		l.silence.spoke.Store(true)
 	}
 	l.made = l.transport.config.Guard.Now()
-	if len(l.queued.Bytes) == 0 {
-		l.queuedAt = trial.Now()
-	}
 	size := appendFrame(&l.queued, frame)
 	l.backlog.Add(int64(size))
 	l.transport.sentBytes.Add(uint64(size))
@@ -148,11 +142,6 @@ func (l *link) write() {
 		l.mu.Lock()
 		l.output, l.queued = l.queued, scratch.Buffer{}
 		made := l.made
-		if len(l.output.Bytes) > 0 {
-			began := trial.Now()
-			trial.Note(trial.Unsent, began-l.queuedAt)
-			defer func() { trial.Note(trial.Write, trial.Now()-began) }()
-		}
 		l.mu.Unlock()
 		if err := l.transport.config.Guard.Check(made); err != nil {
 			l.output.Release()

@@ -6,14 +6,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/engine/hub"
 	"github.com/regrid/regrid/internal/server/engine/link/lane"
 	"github.com/regrid/regrid/internal/server/scratch"
-	"github.com/regrid/regrid/internal/trial"
 )
 
 // maxTaken bounds the frames of one batch, but for the last read, so that a step is short.
@@ -67,7 +65,6 @@ type read struct {
 	link    *link
 	frames  scratch.Buffer
 	holders atomic.Int32
-	at      time.Duration
 }
 
 var spareReads = sync.Pool{New: func() any { return new(read) }}
@@ -140,7 +137,6 @@ func (p *Port) Deliver(h Handler) {
 
 func (p *Port) deliver(l *link, r *read, h Handler) {
 	defer r.Release()
-	trial.Note(trial.Unheard, trial.Now()-r.at)
 	l.told = l.reads.Load()
 	if l.refused {
 		return

@@ -28,7 +28,6 @@ import (
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/spin"
-	"github.com/regrid/regrid/internal/trial"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -194,7 +193,7 @@ func (t *Transport) review() (ended []*link) {
 // received queues frames for the port, unless their link has ended.
 func (t *Transport) received(l *link, frames scratch.Buffer) {
 	r := spareReads.Get().(*read)
-	r.link, r.frames, r.at = l, frames, trial.Now()
+	r.link, r.frames = l, frames
 	r.Keep()
 	t.mu.Lock()
 	defer t.mu.Unlock()

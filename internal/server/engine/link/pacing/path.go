@@ -6,7 +6,6 @@ import (
 
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/timing"
-	"github.com/regrid/regrid/internal/trial"
 )
 
 // This file measures the path to a peer. Frames carry timestamps, which give the round trip, and that tells
@@ -84,7 +83,6 @@ func (d *path) write(prefix *frame.Prefix, clock *timing.Clock) {
 // tell. Toward the averages it counts up to longest.
 func (d *path) read(prefix *frame.Prefix, clock *timing.Clock, longest time.Duration) time.Duration {
 	theirs := prefix.Timestamp - timestamp(clock)
-	trial.Note(trial.OneWay, time.Duration(-int32(theirs))*time.Microsecond)
 	d.lateness += time.Duration(int32(d.theirs-theirs)) * time.Microsecond
 	d.theirs, d.hasTheirs, d.unechoed = theirs, true, true
 	if prefix.Echo == 0 {
