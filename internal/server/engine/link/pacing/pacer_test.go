@@ -47,6 +47,17 @@ func TestQueuesThatComeAndGoPaceOnlyARealNetwork(t *testing.T) {
 	}
 }
 
+func TestAShortPathIsNotPacedAfterABusyNodeHasLinkedAgain(t *testing.T) {
+	w := newWire(60 * time.Microsecond)
+	w.Reset(w.peer)
+	for i := range 10_000 {
+		w.exchange(time.Millisecond, time.Duration(1+i%4)*300*time.Microsecond)
+	}
+	if gap := w.gap(); gap > 0 {
+		t.Errorf("it has a gap of %v", gap)
+	}
+}
+
 // A request waits for half a gap on its way to a member, and for as long on the way back.
 func TestPacingForJitterAddsLittleToARoundTrip(t *testing.T) {
 	for _, path := range []time.Duration{300 * time.Microsecond, 1400 * time.Microsecond, 60 * time.Millisecond} {

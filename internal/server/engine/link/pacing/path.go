@@ -50,9 +50,6 @@ type path struct {
 	usual time.Duration
 	// base is the round trip without a queue, or 0 until one is known.
 	base time.Duration
-	// shortest is the least round trip that the link has ever had. On a busy one base is more,
-	// since every frame waits for a step at each end.
-	shortest time.Duration
 	// lately has the least round trips of the span that ends at spanEnd, and of the one before.
 	lately  [2]time.Duration
 	spanEnd time.Duration
@@ -99,7 +96,6 @@ func (d *path) read(prefix *frame.Prefix, clock *timing.Clock, longest time.Dura
 	if d.base == 0 || trip < d.base {
 		d.base = trip
 	}
-	d.shortest = min(cmp.Or(d.shortest, trip), trip)
 	if clock.Awake >= d.spanEnd {
 		d.lately, d.spanEnd = [2]time.Duration{trip, cmp.Or(d.lately[0], trip)}, clock.Awake+pathSpan
 	}
