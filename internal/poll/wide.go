@@ -6,7 +6,7 @@ import "time"
 type WideMachine interface {
 	Machine
 	// Wide reports whether every worker should step some parts, in place of one driver. Only
-	// steps change that.
+	// the workers' turns change that.
 	Wide() bool
 	// StepParts steps those that fall to one of so many workers, and reports whether they have
 	// left input. All workers call it at once, and often, whether there is input or not. Finish follows.
@@ -14,6 +14,25 @@ type WideMachine interface {
 	// StandIn steps those that are free while another worker is stalled in Step. Any number may call it at once. Finish follows.
 	StandIn(w *Worker)
 }
+
+// A pool of three or more is full from when its workers are busy for fullFrom of their time, until that is under fullUntil.
+// journal/where-the-time-goes.md has the measurements.
+const fullFrom, fullUntil = 0.65, 0.55
+
+// Full reports whether the machine should be wide though one driver could manage. A driver then has to help with
+// the sockets, which holds up every part. Workers that step their own parts hold up one each.
+func (p *Poller) Full() bool { return p.full.Load() }
+
+// noteFullness needs mu.
+func (p *pool) noteFullness() {
+	busy, full := p.load/float64(p.size), p.full.Load()
+	if full && busy < fullUntil || !full && busy >= fullFrom && p.mayStandApart() {
+		p.full.Store(!full)
+	}
+}
+
+// WideFor returns the time for which the machine has been wide, in all.
+func (p *Poller) WideFor() time.Duration { return time.Duration(p.wideFor.Load()) }
 
 // stepBeside is for a worker that finds the driver stalled in a step. So a driver that has lost its CPU holds up only one part.
 func (p *pool) stepBeside(w *Worker, m WideMachine) {
@@ -41,10 +60,13 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 		w.serve(outputs, slice)
 		w.makeUp(began)
 		w.serveBackground()
-		p.busy.Add(int64(w.now.Sub(began)))
+		p.mu.Lock()
+		p.addLoad(began.Sub(p.started), w.now.Sub(p.started))
+		p.mu.Unlock()
 		if rest := longestGap - w.now.Sub(began); rest > wakeCost && !more && p.queues.length.Load() == 0 {
 			sleep(rest)
 		}
+		p.wideFor.Add(int64(time.Since(began)) / int64(p.size))
 	}
 	p.Wake() // There is no driver now.
 }

@@ -25,10 +25,10 @@ type Stretch struct {
 	Node     string  `json:"node"`
 	Commands float64 `json:"commands_per_s"`
 	Forwards float64 `json:"forwards_per_s"`
-	// Cores is the node's use. One worker took steps for the share Rounds of the time, and all did for Wide.
-	Cores  float64 `json:"cores"`
-	Rounds float64 `json:"rounds"`
-	Wide   float64 `json:"wide"`
+	// Cores is the node's use. Of that, Steps went to the shards, which several workers stepped for the share Wide of the time.
+	Cores float64 `json:"cores"`
+	Steps float64 `json:"steps"`
+	Wide  float64 `json:"wide"`
 	// Commit is the mean time of one.
 	Commit Millis `json:"commit_ms"`
 	// Stages are in the order of stats.StageNames.
@@ -71,7 +71,7 @@ func newStretch(node string, from, to time.Duration, before, after string) Stret
 	s := Stretch{
 		From: int(from / time.Second), To: int(to / time.Second), Node: node,
 		Commands: rate("regrid_commands_total"), Forwards: rate("regrid_forwards_total"),
-		Cores: rate("process_cpu_seconds_total"), Rounds: rate("regrid_round_seconds_total"), Wide: rate("regrid_wide_seconds_total"),
+		Cores: rate("process_cpu_seconds_total"), Steps: rate("regrid_step_seconds_total"), Wide: rate("regrid_wide_seconds_total"),
 		Commit: mean("regrid_disk_commit_seconds", ""),
 	}
 	for _, stage := range stats.StageNames {
@@ -107,11 +107,11 @@ func writeStretches(w io.Writer, stretches []Stretch) {
 	}
 	fmt.Fprintln(w, "where the time goes, with each stage's mean and p99 in ms:")
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	for _, title := range slices.Concat([]string{"seconds", "node", "commands/s", "forwards/s", "cores", "rounds", "wide", "commit"}, stats.StageNames[:]) {
+	for _, title := range slices.Concat([]string{"seconds", "node", "commands/s", "forwards/s", "cores", "steps", "wide", "commit"}, stats.StageNames[:]) {
 		fmt.Fprint(table, title, "\t")
 	}
 	for _, s := range stretches {
-		fmt.Fprintf(table, "\n%d-%d\t%s\t%.0f\t%.0f\t%.2f\t%.2f\t%.2f\t%v\t", s.From, s.To, s.Node, s.Commands, s.Forwards, s.Cores, s.Rounds, s.Wide, s.Commit)
+		fmt.Fprintf(table, "\n%d-%d\t%s\t%.0f\t%.0f\t%.2f\t%.2f\t%.2f\t%v\t", s.From, s.To, s.Node, s.Commands, s.Forwards, s.Cores, s.Steps, s.Wide, s.Commit)
 		for _, stage := range s.Stages {
 			fmt.Fprintf(table, "%.2f %.1f\t", stage.Mean, stage.P99)
 		}

@@ -71,9 +71,9 @@ func (n *Node) collectCore(out metrics) {
 	counter(out, "forwards_total", s.Forwards, "Requests sent on to another node.")
 	counter(out, "batches_total", n.driver.steps.Load(), "Batches of input that the core took.")
 	out <- prometheus.MustNewConstMetric(describe("wide_seconds_total", "Time for which several cores ran the core's shards."),
-		prometheus.CounterValue, n.driver.wideFor().Seconds())
-	out <- prometheus.MustNewConstMetric(describe("round_seconds_total", "Time for which one core ran them."),
-		prometheus.CounterValue, time.Duration(n.driver.inRounds.Load()).Seconds())
+		prometheus.CounterValue, n.driver.poller.WideFor().Seconds())
+	out <- prometheus.MustNewConstMetric(describe("step_seconds_total", "Time that the shards' steps took, on all cores."),
+		prometheus.CounterValue, n.driver.inSteps().Seconds())
 	gauge(out, "shards", s.Shards, "Shards among which this node's slots are divided.")
 	gauge(out, "records", s.Records, "Registers held, slot headers included.")
 	gauge(out, "live_bytes", s.LiveBytes, "Size of the states held.")

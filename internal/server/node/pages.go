@@ -39,8 +39,8 @@ func (n *Node) joinPages(ctx context.Context) {
 		return mayJoin() && n.driver.runChore(work) && wait.For(ctx, time.Since(began)) // so that its shards can catch up
 	}
 	var joinedAt time.Time
-	for before := n.driver.behindFor(); wait.Beat(ctx, joinEvery); before = n.driver.behindFor() {
-		if n.driver.behindFor()-before <= joinEvery/2 || !mayJoin() {
+	for before := n.driver.inSteps(); wait.Beat(ctx, joinEvery); before = n.driver.inSteps() {
+		if !n.driver.stepsTakeOver(n.driver.inSteps()-before) || !mayJoin() {
 			continue
 		}
 		if time.Since(joinedAt) > rejoinAfter {
@@ -70,12 +70,10 @@ func (u *upheaval) underWay(now time.Time, stats func() engine.Stats, fitness *[
 	return u.changed || fitness != nil && slices.ContainsFunc(*fitness, func(f engine.Fitness) bool { return !f.Fit })
 }
 
-// behindFor returns for how long, in all, the shards have had more work than one worker can do.
-func (d *driver) behindFor() time.Duration {
-	if d.alone() { // Its sockets take what its steps leave.
-		return time.Duration(d.inRounds.Load())
-	}
-	return d.wideFor()
+// stepsTakeOver reports whether steps that took so long in joinEvery are more than one worker can do. With fewer than
+// three workers, the sockets leave them less than a whole one.
+func (d *driver) stepsTakeOver(took time.Duration) bool {
+	return took > joinEvery*time.Duration(min(d.workers, 3))/2
 }
 
 // runChore has a worker run f between its steps, and reports false if none takes it soon, as when the
