@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures `regrid agent` with redis-benchmark: what it adds to a lone call, and what one core of it carries.
 #
-#   scripts/agent.sh NODE_CPUS AGENT_CPU CLIENT_CPU [lone] [pipelined]
+#   scripts/agent.sh NODE_CPUS AGENT_CPU CLIENT_CPU [lone] [pipelined] [large]
 #
 # Three nodes keep their data in memory, so that no disk hides the agent's share. Each row is run three times, in turn with
 # the same calls straight to the key's owner. $REGRID names a binary, and $AGENT another for the agent alone.
@@ -9,7 +9,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 nodes=$1 agent_cpu=$2 client_cpu=$3
 shift 3
-[ $# -gt 0 ] || set -- lone pipelined
+[ $# -gt 0 ] || set -- lone pipelined large
 
 work=$(mktemp -d -p /dev/shm) started=()
 trap 'kill "${started[@]}"; wait; rm -rf "$work"' EXIT
@@ -44,8 +44,9 @@ lone() {
 		for command in "SET $key $value" "GET $key"; do
 			for _ in 1 2 3; do
 				read -ra words <<<"$command"
-				echo "lone ${words[0]} of $size bytes, median ms: $(bench 5 -p "${addr#*:}" -c 1 -n 2000 "${words[@]}") direct," \
-					"$(bench 5 -s "$work/socket" -c 1 -n 2000 "${words[@]}") by the agent"
+				direct=$(bench 5 -p "${addr#*:}" -c 1 -n 2000 "${words[@]}") before=$(nanoseconds)
+				echo "lone ${words[0]} of $size bytes, median ms: $direct direct, $(bench 5 -s "$work/socket" -c 1 -n 2000 "${words[@]}") by the agent," \
+					"which took $((($(nanoseconds) - before) / 2000000)) us of CPU"
 			done
 		done
 	done
@@ -64,6 +65,9 @@ pipelined() {
 	carry "INCR of 100,000 keys" 1024000 -c 8 -P 256 -r 100000 INCR n:__rand_int__
 	carry "INCR of one key" 1024000 -c 8 -P 256 INCR hot
 	[ "$(ask GET hot)" = $((3 * 1024000)) ]
+}
+
+large() {
 	carry "SET of 64 KiB" 4000 -c 8 -P 4 -r 100 SET l:__rand_int__ "$(head -c 65536 /dev/zero | tr '\0' x)"
 }
 

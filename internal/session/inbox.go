@@ -11,13 +11,15 @@ import (
 )
 
 const (
-	// keptBuffer is the most room that an empty inbox keeps.
-	keptBuffer = 64 << 10
+	// keptBuffer is the most room that an empty inbox keeps. More than that, up to pooledBuffer, serves the next that needs it.
+	keptBuffer, pooledBuffer = 4 << 10, 2 * resp.MaxCommand
 	// arrivalGrain is how exactly it is known when a command came.
 	arrivalGrain = 100 * time.Millisecond
 	// spellLength is more than a client can write before the inbox is next empty. Positions then jump to its next multiple.
 	spellLength = 1 << 40
 )
+
+var largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // inbox holds what the client has written. One goroutine may add to it while another takes.
 type inbox struct {
@@ -29,8 +31,10 @@ type inbox struct {
 	buf           []byte
 	start, needed int
 	position      int64
-	arrivals      fifo.Queue[arrival]
-	parser        resp.Parser
+	// borrowed is set while buf is from largeBuffers.
+	borrowed *[]byte
+	arrivals fifo.Queue[arrival]
+	parser   resp.Parser
 	// head is that command, if it has been parsed, and malformed why it cannot be.
 	head      request
 	malformed error
@@ -60,6 +64,10 @@ func (in *inbox) add(p []byte) {
 	}
 	if in.start > len(in.buf)/2 {
 		in.buf, in.start = in.buf[:copy(in.buf, in.buf[in.start:])], 0
+	}
+	if len(in.buf)+len(p) > keptBuffer && in.borrowed == nil {
+		in.borrowed = largeBuffers.Get().(*[]byte)
+		in.buf = append((*in.borrowed)[:0], in.buf...)
 	}
 	in.buf = append(in.buf, p...)
 }
@@ -121,8 +129,11 @@ func (in *inbox) consume(size int) {
 	if in.start < len(in.buf) {
 		return
 	}
-	if in.buf, in.start, in.position = in.buf[:0], 0, endOfSpell(in.position); cap(in.buf) > keptBuffer {
-		in.buf = nil
+	if in.buf, in.start, in.position = in.buf[:0], 0, endOfSpell(in.position); in.borrowed != nil {
+		if *in.borrowed = in.buf; cap(in.buf) <= pooledBuffer {
+			largeBuffers.Put(in.borrowed)
+		}
+		in.buf, in.borrowed = nil, nil
 	}
 	for in.arrivals.Len() > 0 {
 		in.arrivals.Pop()
