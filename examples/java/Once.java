@@ -1,4 +1,4 @@
-// Counts ten rides with Jedis, each exactly once, whichever nodes fail. It has not been run with Jedis itself.
+// Counts ten rides with Jedis, each exactly once, whichever nodes fail.
 //
 //   java -cp 'FOLDER-OF-JARS/*' Once.java [HOST:PORT...]
 import java.nio.charset.StandardCharsets;

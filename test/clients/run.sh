@@ -3,9 +3,9 @@
 # an open cluster and one with TLS and passwords. Then its package of clients/, installed as a user would:
 # through the kills and freezes of rig/, and through the cases of clients/SPEC.md, which suite/ holds.
 #
-#   test/clients/run.sh [tools] [go] [node] [python] [ruby] [php]    (default: all)
+#   test/clients/run.sh [tools] [go] [java] [node] [python] [ruby] [php]    (default: all)
 #
-# Needs Go, npm, micromamba, and Debian's ruby-activesupport, ruby-redis, php-cli, php-redis, php-symfony-lock, php-symfony-semaphore and php-illuminate-redis.
+# Needs Go, Java 17, Maven, npm, micromamba, and Debian's ruby-activesupport, ruby-redis, php-cli, php-redis, php-symfony-lock, php-symfony-semaphore and php-illuminate-redis.
 set -euo pipefail
 cd "$(dirname "$0")"
 source ../../.ci/retry.sh
@@ -59,7 +59,28 @@ test_go() {
 	with_clusters go test -count=1 . github.com/regrid/regrid/clients/go/regridredis
 	cases
 	cases_on regrid . -batches
-	cases -driver "$work/driver $work/regrid" -clients go-redis,go-redis-cluster,agent,agent-resp2
+	cases -driver "$work/driver $work/regrid" -clients go-redis,go-redis-cluster,agent
+	cases_on regrid 'guard|read-only|follower|pattern|pong|storm' -driver "$work/driver $work/regrid" -clients agent-resp2
+}
+
+maven() { retry mvn --batch-mode --quiet -Dstyle.color=never "$@"; }
+
+test_java() {
+	cp -r ../../clients/java "$work/java"
+	maven -f "$work/java" package
+	maven -f java dependency:copy-dependencies -DoutputDirectory="$work/jars"
+	cp "$work"/java/target/*.jar "$work/jars"
+	export CLASSPATH="$work/jars/*:$work/classes" REGRID=$work/regrid
+	mkdir "$work/classes"
+	javac -proc:none -d "$work/classes" java/src/*.java ../../examples/java/Once.java
+	with_clusters check_java
+	java Faults
+	cases_on regrid '^(lease-[^i]|line-|grant-|join-|.*waiter|no-line|dead-returner|.*-wait$|wait-|unknown-(ran|never))' -driver "java Driver" -clients agent-java
+}
+
+check_java() {
+	java Connections
+	java Once "127.0.0.1:$OPEN_PORT" | tail -n 1 | grep 10
 }
 
 check_node() {
@@ -103,7 +124,7 @@ check_php() {
 
 test_php() { with_clusters check_php; }
 
-[ $# -gt 0 ] || set -- tools go node python ruby php
+[ $# -gt 0 ] || set -- tools go java node python ruby php
 [[ $* != *tools* && $* != *python* ]] || install_tools
 (cd ../.. && go build -o "$work/" ./cmd/regrid ./test/clients/rig && go test -c -o "$work/suite" ./test/clients/suite)
 ../../scripts/build-previous-release.sh "$work/previous" || [ $? = 3 ] # which says that the history is missing

@@ -48,7 +48,7 @@ func runOnce(t *testing.T, grid *local.Cluster, example []string, mishaps ...[]m
 	return string(out), err
 }
 
-// The examples for Java and .NET are not run: Debian and conda-forge lack their clients.
+// test/clients runs the example for Java. That for .NET is not run: Debian and conda-forge lack its client.
 func TestOnceExamplesCountEachRideOnce(t *testing.T) {
 	t.Parallel()
 	for name, example := range map[string]struct{ probe, run []string }{
