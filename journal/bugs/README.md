@@ -19,6 +19,7 @@ In the order of their names.
 - [The case `address-map` failed now and then](address-map-is-flaky.md)
 - [`REGRID STATUS` stayed a minute on a dead socket](admin-command-stays-on-a-dead-socket.md)
 - [Two cut-off nodes without copies were slow to refuse](adrift-by-the-phase-of-ticks.md)
+- [The agent ran the body of an HTTP request](agent-runs-an-http-body.md)
 - [Python's package swallowed an alarm that landed while it waited for a node](alarm-is-swallowed.md)
 - [An alarm left a transaction's guards in the pool](alarm-leaves-guards-in-the-pool.md)
 - [An alarm that raised TimeoutError made redis-py send a write again](alarm-timeout-doubles-a-write.md)
@@ -336,6 +337,7 @@ In the order of their names.
 - [An interrupted install's job founds the next one's nodes](leftover-job-founds-unasked.md)
 - [The loan of room to the identity file had no test](lend-has-no-test.md)
 - [A delete without an id was refused for want of room](lent-id-refuses-a-delete.md)
+- [Lettuce doubled a write with the manual's setting](lettuce-replays-through-its-filter.md)
 - [A test of the benchmark's checker depended on which rule spoke first](lie-is-caught-by-another-rule.md)
 - [Light clients are not spared while memory grows fast](light-clients-while-memory-grows.md)
 - [A step that met a limit failed alone](limit-leaves-half-a-transaction.md)
