@@ -5,7 +5,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the test
 
 ## Open
 
-The [known issues](../../README.md#known-issues) are the open bugs that have been reproduced, each with its test. Every other file here tells of a bug that is mended, unless it says otherwise.
+The [known issues](../../docs/known-issues.md) are the open bugs that have been reproduced, each with its test. Every other file here tells of a bug that is mended, unless it says otherwise.
 
 [The current list](list-at-f835d525.md) has the state of each bug and lead since f835d525. Testers left [further leads](leads-from-testers-of-fixes.md), and this one: with 40 busy nodes on two cores and other load beside them, slots changed owner in three of five runs of f835d525, and four of six since.
 

@@ -6,8 +6,8 @@ A bug whose parts ended differently has a line for each.
 | State | Lines | Means |
 |---|--:|---|
 | fixed | 269 | Mended. The test guards the fix. |
-| open | 30 | It is one of the README's [known issues](../../README.md#known-issues), and its script shows it. |
-| impossible | 21 | No fix is possible, so the manual states it as a [limit](../../README.md#limits-that-no-fix-can-lift). A test shows the limit, or what holds up to it. |
+| open | 30 | It is one of the README's [known issues](../../docs/known-issues.md), and its script shows it. |
+| impossible | 21 | No fix is possible, so the manual states it as a [limit](../../docs/known-issues.md#limits-that-no-fix-can-lift). A test shows the limit, or what holds up to it. |
 | not reproduced | 19 | It was tried as the line says, and no fault showed. |
 | not tried | 6 | Nobody has taken it up. |
 | no bug | 6 | It breaks no promise. |

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Runs the tests of the README's known issues, which are expected to fail.
+# Runs the tests of docs/known-issues.md, which are expected to fail.
 #
 #   test/known/run.sh [NAME...]      (default: all of bugs/)
 #
 # A test exits with 1 if its bug shows, 0 if it does not, 2 if it could not run, and 3 if the kernel lacks what it needs. Its second line says what is expected:
 #
-#   # Expected to fail.    This run fails unless the bug shows in one of three tries. Then delete the test's entry from the README.
+#   # Expected to fail.    This run fails unless the bug shows in one of three tries. Then delete the test's row from that page.
 #   # A race.              It is run once, and only reported.
 #
 # CONTROL=1 leaves the trigger out of a test that is run by itself. Needs root, npm, and the tools that .ci/run installs and puts on PATH.
@@ -21,7 +21,7 @@ judge() {
 		case $? in 1) verdict='shows' && break ;; 3) verdict='skipped' && break ;; esac
 	done
 	printf -- '-- %s: %s\n%s\n' "$name" "$verdict" "$(tail -n 4 <<<"$output" | cut -c1-200)"
-	grep -qF "/$name.sh" ../../README.md || { echo "README.md does not list $name" && return 1; }
+	grep -qF "/$name.sh" ../../docs/known-issues.md || { echo "docs/known-issues.md does not list $name" && return 1; }
 	[ $tries = 1 ] || [[ $verdict = shows || $verdict = skipped ]]
 }
 export -f judge
