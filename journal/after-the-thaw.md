@@ -32,7 +32,7 @@ In `grow` one commit did give back dozens of extents, and took up to 16 ms. I bo
 | **Spare time came in lumps**, every 10 ms | By reading | It comes in evenly (c6aca67f) |
 | Shards with no slot to give back took their part of it | A survivor gave half of its slots back in a second, and took 5 s for the rest | Their catch-ups wait for the others' (the same commit) |
 | Hand-overs went in a burst when the probation ended | A second in which one survivor gave away 1,078 had 30% late | 8 in a step beside clients, not 32 (3803fedd) |
-| **Go's collections** | About three in a run, on any nodes. Each made 5 to 14% of that second's calls late, at all nodes | **None.** They are now the largest part |
+| **Go's collections** | About three in a run, on any nodes. Each made 5 to 14% of that second's calls late, at all nodes | Hardly any: crews' sets are used again, which were 8 MB of a small thawed node's garbage. **They are now the largest part** |
 
 | Run | Steal, % | Worst class's p99, ms | Each second's p99 from the thaw on |
 |---|--:|--:|---|

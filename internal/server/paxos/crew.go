@@ -18,7 +18,8 @@ type Crew struct {
 	header quorum.Header
 	// prompt says that a majority of the members is not lagging.
 	prompt bool
-	slots  keyslot.Set
+	// slots is nil once the last has left.
+	slots *keyslot.Set
 	// next is the crew to which the last slot went, and so probably the one to which the next will.
 	next *Crew
 }
@@ -33,6 +34,31 @@ type crewKey struct {
 type Crews struct {
 	byKey       map[crewKey]*Crew
 	campaigning keyslot.Set
+	// emptied has up to keptSets of crews that are gone. A slot that moves or changes owner passes
+	// alone through several crews, and their sets would be much of a node's garbage meanwhile.
+	emptied []*keyslot.Set
+}
+
+const keptSets = 8
+
+func (cs *Crews) add(key crewKey, header quorum.Header) *Crew {
+	c := &Crew{crewKey: key, header: header}
+	if last := len(cs.emptied) - 1; last >= 0 {
+		c.slots, cs.emptied = cs.emptied[last], cs.emptied[:last]
+	} else {
+		c.slots = new(keyslot.Set)
+	}
+	c.notePromptness()
+	cs.byKey[key] = c
+	return c
+}
+
+// remove is for a crew that has no slot left.
+func (cs *Crews) remove(c *Crew) {
+	if delete(cs.byKey, c.crewKey); len(cs.emptied) < keptSets {
+		cs.emptied = append(cs.emptied, c.slots)
+	}
+	c.slots, c.next = nil, nil
 }
 
 // Crew returns the slot's. It changes with the owner and with the members.
@@ -66,32 +92,34 @@ func (s *Slot) matchCrew() {
 }
 
 func (s *Slot) join(key crewKey) {
-	crews, former := s.node.crews.byKey, s.crew
+	crews, former := &s.node.crews, s.crew
 	switch {
 	case former != nil && former.crewKey == key:
 		return
 	case former != nil && former.next != nil && former.next.crewKey == key && former.next.Len() > 0:
 		s.crew = former.next
 	default:
-		s.crew = crews[key]
+		s.crew = crews.byKey[key]
 	}
 	if s.crew == nil {
-		s.crew = &Crew{crewKey: key, header: s.header}
-		s.crew.notePromptness()
-		crews[key] = s.crew
+		s.crew = crews.add(key, s.header)
 	}
 	if s.crew.slots.Add(s.id); former == nil {
 		return
 	}
 	former.next = s.crew
 	if former.slots.Remove(s.id); former.Len() == 0 {
-		delete(crews, former.crewKey)
-		former.next = nil
+		crews.remove(former)
 	}
 }
 
 // Len returns the number of its slots.
-func (c *Crew) Len() int { return c.slots.Len() }
+func (c *Crew) Len() int {
+	if c.slots == nil {
+		return 0
+	}
+	return c.slots.Len()
+}
 
 // Fellows yields the members of each crew, and the number of its slots. Their order means nothing.
 func (n *Node) Fellows(yield func(p *quorum.Peer, slots int) bool) {
@@ -129,7 +157,7 @@ func (n *Node) Where(match func(owner *quorum.Peer, members *quorum.Header) bool
 func (n *Node) gather(picks func(*Crew) bool) (slots keyslot.Set) {
 	for _, c := range n.crews.byKey {
 		if picks(c) {
-			slots.AddAll(&c.slots)
+			slots.AddAll(c.slots)
 		}
 	}
 	return slots

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
@@ -36,4 +37,18 @@ func TestSlotsChangeCrewsWithTheirOwnersAndMembers(t *testing.T) {
 	expect(ownedBy(second))
 	expect(ownedBy(nil), 63, 64, 16383)
 	c.expect(len(n.crews.byKey) == 2, "%d crews are kept", len(n.crews.byKey))
+}
+
+func TestASlotPassesThroughACrewWithoutANewSet(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	n := c.nodes[1]
+	n.Found(64, []quorum.NodeID{1, 2, 3})
+	s, sets := n.Slot(64), map[*keyslot.Set]bool{}
+	for turn := range 100 {
+		left := s.crew
+		s.setOwner(n.peers.Peer(quorum.NodeID(2 + turn%2)))
+		sets[s.crew.slots] = true
+		c.expect(left.Len() == 0 && s.crew.Len() == 1, "the crews have %d and %d slots", left.Len(), s.crew.Len())
+	}
+	c.expect(len(sets) == 2, "%d sets were made", len(sets))
 }
