@@ -1,5 +1,5 @@
-# Sourced by .ci/run. It runs stages side by side, each on cores of its own, or one after
-# another on a machine that has too few. A failure stops no other stage, so one run shows all.
+# Sourced by .ci/run. It runs stages side by side, each on cores of its own, and the next
+# as soon as enough are free. A failure stops no other stage, so one run shows all.
 
 stages=() stage_cores=()
 logs=$(mktemp -d)
@@ -33,21 +33,25 @@ run_stage() (
 	cat "$logs/$1"
 ) 9>"$logs/printing"
 
-# run_stages runs those that have been added since it last did.
+# run_stages starts each, in order, as soon as enough CPUs are free.
 run_stages() {
-	local cpus i wanted=0 next=0
-	mapfile -t cpus < <(usable_cpus)
-	for i in "${stage_cores[@]}"; do wanted=$((wanted + i)); done
+	local free i cores ended
+	local -A lent=()
+	mapfile -t free < <(usable_cpus)
+	local all=${#free[@]}
 	for i in "${!stages[@]}"; do
-		if [ ${#cpus[@]} -ge $wanted ]; then
-			run_stage "$i" "$(printf '%s\n' "${cpus[@]:next:stage_cores[i]}" | paste -sd,)" &
-			next=$((next + stage_cores[i]))
-		else
-			run_stage "$i" "$(usable_cpus | paste -sd,)"
-		fi
+		cores=$((stage_cores[i] < all ? stage_cores[i] : all))
+		while ((${#free[@]} < cores)); do
+			wait -n -p ended "${!lent[@]}"
+			mapfile -t -O ${#free[@]} free < <(tr , '\n' <<<"${lent[$ended]}")
+			unset "lent[$ended]"
+		done
+		local cpus
+		cpus=$(IFS=, && echo "${free[*]:0:cores}")
+		run_stage "$i" "$cpus" &
+		lent[$!]=$cpus free=("${free[@]:cores}")
 	done
 	wait
-	stages=() stage_cores=()
 }
 
 verdict() {

@@ -107,6 +107,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [mechanisms.md](mechanisms.md) | Each heuristic, and the test that fails without it; one failure detector | |
 | [timers-8df9e75.md](timers-8df9e75.md) | The engine's thresholds at that release | |
 | [datagram-client.md](datagram-client.md) | The Go client's datagrams, and how it tells blocked UDP from a silent node | |
+| [where-the-time-goes.md](where-the-time-goes.md) | The peak's milliseconds and cores, on fifteen servers and on one; going wide by load | |
 | [short-turns.md](short-turns.md) | A busy driver passes its results on in mid-round; no garbage for each packet | |
 | [datagrams.md](datagrams.md) | Lone calls as sealed datagrams, each taken at most once | |
 | [shedding.md](shedding.md) | Overload by datagram: a line for each user, the share to hold back, and hasty repeats | |
