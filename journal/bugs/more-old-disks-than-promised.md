@@ -1,6 +1,6 @@
 # More hidden old disks than promised lose writes
 
-The [manual](../../docs/old-disks.md#how-many-are-survived) states these limits. **No fix is possible:** in each row, the nodes that take part have the same disks in both histories, and have all rebooted.
+The [manual](../../docs/reference.md#old-disks) states these limits. **No fix is possible:** in each row, the nodes that take part have the same disks in both histories, and have all rebooted.
 
 | The slot goes on with | A write is lost | Nothing is lost |
 |---|---|---|

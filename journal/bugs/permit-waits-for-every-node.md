@@ -7,6 +7,6 @@ Row 63 of the known bugs, found by reading. **Reproduced; it has no safe fix,** 
 **Why it must be so.** The members cannot tell this from another history: the slot had moved to n2, n3 and n6, n3 missed the move, and n2 is a hidden old disk from before it. Only n6 then has the later writes, and one old disk is within the promise.
 The [exhaustive search](../exhaustive-search.md) found that loss when the rule ignored silent nodes, and the planted mistake "a permit although nodes are silent" shows it. The map cannot say that no slot has moved, since it may be as old as the disks.
 
-`operations.md` had promised service "at once" with all members back but the lost, and did not name this.
+The manual had promised service "at once" with all members back but the lost, and did not name this.
 
 **Since then,** a permit [does without nodes whose slots had been rebuilt](../absent-nodes.md#the-permit), and status names the others.

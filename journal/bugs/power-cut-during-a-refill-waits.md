@@ -4,7 +4,7 @@
 
 **Cause.** The replaced disk is a node of its own in the map, and counted as silent. A member neither asked for a permit while it was a voter, nor would it have got one.
 
-**Fix.** A disk whose successor answers counts as an emptied member, as one that is declared lost does. That is the second row of the table in `docs/old-disks.md`, which already counted empty disks as bad. `recover` still wants such a disk declared lost, since it gives data up.
+**Fix.** A disk whose successor answers counts as an emptied member, as one that is declared lost does. That is the second row of the table in [old disks](../../docs/reference.md#old-disks), which already counted empty disks as bad. `recover` still wants such a disk declared lost, since it gives data up.
 
 **Cost.** A disk that was only swapped out for a while now counts as bad at once, without `--lost`.
 

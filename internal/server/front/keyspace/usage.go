@@ -12,7 +12,7 @@ import (
 )
 
 // A register takes about recordBytes beside its key and value, and a value of over inlineBytes an eighth
-// more than its size. docs/operations.md has the measurements.
+// more than its size. docs/reference.md has the measurements.
 const recordBytes, inlineBytes = 80, 256
 
 // memoryUsage serves MEMORY USAGE key [SAMPLES count]. It estimates what one replica takes, without receipts.
