@@ -248,9 +248,14 @@ function connectorFor(grid) {
   };
 }
 
-/** Gives regrid's own commands on a client, with its keyPrefix. @param {Redis | Cluster} client */
+/** Gives regrid's own commands on a client, with its keyPrefix. @param {Redis | Cluster} client @returns {Registers} */
 export function registers(client) {
   // ioredis adds no prefix to the commands that it does not know, and this keeps it from doing so for those that it does.
   const unprefixed = Object.create(client, { options: { value: { keyPrefix: "" } }, sendCommand: { value: client.sendCommand.bind(client) } });
-  return new Registers(client.options.keyPrefix ?? "", (_key, [name, ...words]) => unprefixed.callBuffer(String(name), ...words));
+  const duplicate = () => {
+    const copy = /** @type {Redis} */ (client).duplicate(); // A Cluster has the same.
+    copy.on("error", () => {}); // its commands tell
+    return { registers: registers(copy), close: () => copy.disconnect() };
+  };
+  return new Registers(client.options.keyPrefix ?? "", (_key, [name, ...words]) => unprefixed.callBuffer(String(name), ...words), duplicate);
 }

@@ -1,10 +1,11 @@
 import os from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 
-/** @import { Send } from "./registers.js" */
+/** @import { Send, Spare } from "./registers.js" */
 
 /** The longest time between looks at a stopwatch, since timers stand still while the machine is suspended. */
 const GLANCE_MS = 250;
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
 /** A clock that goes on while the machine is suspended. Only Linux's uptime is fine enough, and a jump ahead of the other is safe. */
 const uptime = process.platform === "linux" ? () => os.uptime() * 1000 : Date.now;
@@ -13,6 +14,17 @@ const uptime = process.platform === "linux" ? () => os.uptime() * 1000 : Date.no
 export function countdown(ttl) {
   const [monotonic, up] = [performance.now(), uptime()];
   return () => ttl - Math.max(performance.now() - monotonic, uptime() - up);
+}
+
+/** @param {Promise<unknown>} promise one that is never rejected @param {number} time @returns {Promise<boolean>} */
+function endsWithin(promise, time) {
+  return new Promise((resolve) => {
+    const timer = setTimeout(resolve, Math.min(time, LONGEST_TIMER_MS), false).unref();
+    void promise.then(() => {
+      clearTimeout(timer);
+      resolve(true);
+    });
+  });
 }
 
 /** The lease ended before the work that it guarded. */
@@ -42,9 +54,14 @@ export class Lease {
   }
 
   /** Gives false if the lease is lost. @param {number} ttl */
-  async renew(ttl) {
+  renew(ttl) {
+    return this.#renewBy(this.#send, ttl);
+  }
+
+  /** @param {Send} send @param {number} ttl */
+  async #renewBy(send, ttl) {
     const left = countdown(ttl);
-    const [applied] = await this.#send(this.key, ["LEASE.RENEW", this.key, this.token, ttl]);
+    const [applied] = await send(this.key, ["LEASE.RENEW", this.key, this.token, ttl]);
     if (Number(applied) !== 1) this.#lose();
     else if (left() > this.#left()) this.#left = left;
     return Number(applied) === 1;
@@ -57,9 +74,9 @@ export class Lease {
     return Number(applied) === 1;
   }
 
-  /** @template T @param {number} ttl @param {(lease: Lease) => Promise<T>} work */
-  async keepDuring(ttl, work) {
-    void this.#keep(ttl);
+  /** @template T @param {number} ttl @param {(lease: Lease) => Promise<T>} work @param {() => Spare | undefined} [openSpare] */
+  async keepDuring(ttl, work, openSpare) {
+    void this.#keep(ttl, openSpare);
     void this.#awaitRemaining(ttl / 10).then(() => this.#lose()); // a tenth early, since timers fire late
     let result, held;
     try {
@@ -72,10 +89,22 @@ export class Lease {
     return result;
   }
 
-  /** Renews three times within the ttl. @param {number} ttl */
-  async #keep(ttl) {
+  /**
+   * Renews three times within the ttl. Replies come in order, so any slow command of the client holds a renewal up.
+   * Once one has waited for a sixth of the ttl, the rest go on a connection of their own.
+   * @param {number} ttl @param {() => Spare | undefined} [openSpare]
+   */
+  async #keep(ttl, openSpare) {
+    /** @type {Spare | undefined} */
+    let spare;
+    this.signal.addEventListener("abort", () => spare?.close());
     for (await this.#awaitRemaining((ttl * 2) / 3); this.remaining() > 0; await this.#awaitRemaining((ttl * 2) / 3)) {
-      await this.renew(ttl).catch(() => {}); // the stopwatch says when it is too late
+      const renewal = this.#renewBy(spare?.send ?? this.#send, ttl).catch(() => {}); // the stopwatch says when it is too late
+      if (!spare && !(await endsWithin(renewal, ttl / 6)) && !this.signal.aborted) {
+        spare = openSpare?.();
+        if (spare) continue;
+      }
+      await renewal;
       await this.#pause(10);
     }
   }

@@ -214,11 +214,19 @@ function refuseUnsafe({ url, socket, commandOptions, sentinelRootNodes }) {
 
 /**
  * Gives regrid's own commands on a client or a cluster, with its keyPrefix.
- * @param {{ sendCommand: Function, _keyPrefix?: string | Buffer }} client
+ * @param {{ sendCommand: Function, duplicate?: Function, _keyPrefix?: string | Buffer }} client
+ * @returns {Registers}
  */
 export function registers(client) {
   const options = { typeMapping: { [BLOB_STRING]: Buffer } };
-  return new Registers(String(client._keyPrefix ?? ""), (key, command) =>
-    "masters" in client ? client.sendCommand(key, false, command, options) : client.sendCommand(command, options),
-  );
+  const duplicate = () => {
+    const copy = client.duplicate?.().on("error", () => {}); // its commands tell
+    const connected = copy.connect().catch(() => {});
+    const destroy = () => new Promise((resolve) => resolve(copy.destroy())).catch(() => {}); // It throws if the client is closed.
+    // The first ends its attempts to connect, and the second a socket that was being made.
+    return { registers: registers(copy), close: () => void Promise.all([destroy(), connected.then(destroy)]) };
+  };
+  /** @param {string} key @param {(string | Buffer)[]} command */
+  const send = (key, command) => ("masters" in client ? client.sendCommand(key, false, command, options) : client.sendCommand(command, options));
+  return new Registers(String(client._keyPrefix ?? ""), send, client.duplicate && duplicate); // A pool has none.
 }

@@ -8,6 +8,7 @@ import { takeInTurn } from "./line.js";
 /** @typedef {string | Buffer} Bytes */
 /** @typedef {Bytes | number | bigint} Word */
 /** @typedef {(key: string, command: Word[]) => Promise<any>} Send Keys have their prefix, and strings come back as Buffers. */
+/** @typedef {{ send: Send, close: () => void }} Spare Another connection of the same client. */
 /** @typedef {{ applied: boolean, version: number }} Verdict */
 /** @typedef {{ key: string, token: number }} Held A Lease in the slot of the key to be written, or its token and its key with any prefix. */
 
@@ -37,11 +38,21 @@ export class Registers {
   #prefix;
   /** @type {Send} */
   #send;
+  #duplicate;
 
-  /** @param {string} prefix @param {(key: string, command: Bytes[]) => Promise<unknown>} send */
-  constructor(prefix, send) {
+  /**
+   * @param {string} prefix @param {(key: string, command: Bytes[]) => Promise<unknown>} send
+   * @param {() => { registers: Registers, close: () => void }} [duplicate] gives the same on a new connection
+   */
+  constructor(prefix, send, duplicate) {
     this.#prefix = prefix;
     this.#send = (key, command) => send(key, command.map((word) => (Buffer.isBuffer(word) ? word : String(word))));
+    this.#duplicate = duplicate;
+  }
+
+  #openSpare() {
+    const copy = this.#duplicate?.();
+    return copy && { send: copy.registers.#send, close: copy.close };
   }
 
   /** @param {string} name @param {string} key @param {Word[]} words */
@@ -143,6 +154,6 @@ export class Registers {
    */
   async withLease(key, holder, ttl, work, { signal } = {}) {
     const lease = await takeInTurn(this.#send, this.#prefix + key, holder, ttl, signal);
-    return lease.keepDuring(ttl, work);
+    return lease.keepDuring(ttl, work, () => this.#openSpare());
   }
 }

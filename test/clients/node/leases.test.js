@@ -4,7 +4,9 @@ import { randomUUID } from "node:crypto";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import IORedis from "ioredis";
+import { createClient, createCluster } from "redis";
 import { exactlyOnce, registers } from "regrid-redis/ioredis";
+import * as forNodeRedis from "regrid-redis/node-redis";
 
 test("a lease runs out while the machine is suspended", async (t) => {
   const client = new IORedis(exactlyOnce({ host: "127.0.0.1", port: Number(process.env.OPEN_PORT) }, { timeout: 60_000 }));
@@ -15,6 +17,31 @@ test("a lease runs out while the machine is suspended", async (t) => {
   await sleep(250);
   assert.equal(lease.remaining(), 0);
   clock.mock.restore();
+});
+
+test("a lease is renewed while another command holds its client up", async (t) => {
+  const address = { host: "127.0.0.1", port: Number(process.env.OPEN_PORT) };
+  const settings = { timeout: 60_000 };
+  const io = [new IORedis(exactlyOnce(address, settings)), new IORedis.Cluster([address], exactlyOnce({}, settings)), new IORedis(exactlyOnce(address, settings))];
+  const plain = await createClient(forNodeRedis.exactlyOnce({ socket: address }, settings)).connect();
+  const cluster = await createCluster(forNodeRedis.exactlyOnce({ rootNodes: [{ socket: address }] }, settings)).connect();
+  t.after(() => [...io.map((client) => client.disconnect()), plain.destroy(), cluster.destroy()]);
+  const clients = [
+    [registers(io[0]), (words) => io[0].call(...words)],
+    [registers(io[1]), (words) => io[1].call(...words)],
+    [forNodeRedis.registers(plain), (words) => plain.sendCommand(words)],
+    [forNodeRedis.registers(cluster), (words) => cluster.sendCommand(words[1], false, words)],
+  ];
+  const hold = async ([r, send]) => {
+    const key = `{${randomUUID()}}`;
+    await r.withLease(key, "me", 12_000, async (lease) => {
+      const wait = send(["REG.WAIT", `${key}other`, "0", "50000"]);
+      for (let before = Infinity; lease.remaining() <= before + 1000 && !lease.signal.aborted; await sleep(20)) before = Math.min(before, lease.remaining());
+      await io[2].set(`${key}other`, "1");
+      await wait;
+    });
+  };
+  await Promise.all(clients.map(hold));
 });
 
 test("writes depend on a lease, under a key prefix too", async (t) => {
