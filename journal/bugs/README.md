@@ -89,6 +89,7 @@ In the order of their names.
 - [A cluster that many nodes join on crowded cores never settles](crowded-joins-never-settle.md)
 - [A majority that needed a crowded member never served](crowded-majority-never-serves-again.md)
 - [A power cut after a step of the clocks ended keys early](cut-after-a-step-ends-keys.md)
+- [Stock cluster clients stay with a node that is cut off (open)](cut-off-node-keeps-cluster-clients.md)
 - [A flipped bit beyond the last whole extent became a sign later](damage-beyond-the-last-extent.md)
 - [A flipped bit in an export was imported](damaged-export-is-imported.md)
 - [A damaged file kept its reserve, and its successor had no room](damaged-file-keeps-the-room.md)
@@ -511,6 +512,7 @@ In the order of their names.
 - [A refusal parted ioredis from its `WATCH`](refusal-parts-ioredis-from-its-watch.md)
 - [A refused `Assign` brought a deleted ride back](refused-assign-revives-a-ride.md)
 - [A write that an earlier release refused could still run](refused-by-an-earlier-release.md)
+- [A key that was down cost a JavaScript holder its lease](refused-key-costs-a-js-holder-its-lease.md)
 - [The steps of a refused MULTI ran](refused-multi-runs-its-steps.md)
 - [A refused rival made a lease late by an outage, though one member had never rebooted](refused-rival-makes-a-lease-late.md)
 - [A refused `WATCH` aborts the next transaction on a pooled connection](refused-watch-aborts-the-next-caller.md)
