@@ -56,6 +56,7 @@ Each is now a planted mistake, and all but the third and last are caught by the 
 | | |
 |---|---|
 | Real processes: two nodes killed, and 3 s later a third stopped and rebooted | Served at the first try, after 1 s. Before: not in 20 s. |
+| The same under 3,000 operations a second: two killed, and 36 s later a third killed and rebooted | All slots served 1.3 s after its start. Of 263,000 answers none was wrong, and no operation failed. One run, on a crowded machine. |
 | The search, with five members | Six worlds in CI, of 7,000 to 240,000 states |
 | Flips, a new kind of run in the simulator | 23,000 seeds, with no failure |
 
