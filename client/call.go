@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
@@ -79,6 +80,8 @@ type call struct {
 	hold time.Duration
 	// verbatim is set if a reply that is no error is wanted in encoded. Of reply, only the Kind is then set.
 	verbatim bool
+	// allowance, if set, is the bytes that such replies may still take between them. One that finds none is dropped.
+	allowance *atomic.Int64
 	// mayHedge is set if the caller wants to hear that an attempt is overdue.
 	mayHedge bool
 	// toOwner is set if the attempt goes straight to the slot's owner.
@@ -210,6 +213,10 @@ func (c *call) appendTo(dst []byte) []byte {
 
 // receive ends an attempt with a copy of a reply in the connection's buffer.
 func (c *call) receive(v resp.Value, encoded []byte) {
+	if c.allowance != nil && len(encoded) > smallReply && c.allowance.Add(-int64(len(encoded))) < 0 {
+		c.finish(errPutOff)
+		return
+	}
 	c.keep(v, encoded)
 	c.finish(nil)
 }

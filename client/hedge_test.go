@@ -163,3 +163,16 @@ func TestSharedContextEndsItsOwnCallsOnly(t *testing.T) {
 	close(release)
 	must(t, errors.Join(<-ended, <-ended))
 }
+
+func TestAnotherCommandDoesNotEndAHold(t *testing.T) {
+	c := startFakes(t, 1, func(request) string { return freeze }).dial(t, Config{NoDiscovery: true})
+	on, held := c.routes.Load().nodes[0].connect(), getCall("k")
+	held.hold = time.Minute
+	on.submit(held)
+	on.submit(getCall("k"))
+	eventually(t, "both are sent within the hold", func() bool {
+		on.mu.Lock()
+		defer on.mu.Unlock()
+		return on.sent.Len() == 2 && on.watchdog.hold == held.hold
+	})
+}

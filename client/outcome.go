@@ -19,6 +19,7 @@ const (
 	errLate         ServerError = "TRYAGAIN the command did not reach its register in time, and did not take effect"
 	errOvertaken    ServerError = "TRYAGAIN a later command on the key went first, so this one did not take effect"
 	errHeldUp       ServerError = "TRYAGAIN an earlier command on the key was held up"
+	errPutOff       ServerError = "TRYAGAIN the replies before this one took all the room"
 	errBehindUnread ServerError = "TRYAGAIN an earlier command that reads the key failed, so this command did not take effect"
 
 	// unknownWrite quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand.
@@ -67,6 +68,10 @@ func masked(text string) string {
 
 // judge takes in the result of its attempt.
 func (s *step) judge(ctx context.Context) {
+	if errors.Is(s.failure, errPutOff) {
+		s.trouble = errPutOff
+		return
+	}
 	if s.saved && s.failure == nil && s.reply.Kind == resp.Error && s.judgeSavedRead() {
 		return
 	}

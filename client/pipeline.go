@@ -6,12 +6,16 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/routing"
 )
+
+// ReplyBytes is about the most that a Run holds of the replies to reads.
+const ReplyBytes = 8 << 20
 
 // Pipeline runs the commands of one connection of a Redis client. Each write takes effect at most once, and the commands
 // on a key in order, as clients/SPEC.md has it. It is not safe for concurrent use.
@@ -36,6 +40,8 @@ type room struct {
 	places []*step
 	lanes  []lanes.Lane
 	salvo  salvo
+	// allowance is what is left of ReplyBytes.
+	allowance atomic.Int64
 }
 
 var rooms = sync.Pool{New: func() any { return new(room) }}
@@ -72,6 +78,8 @@ func (p *Pipeline) Clear() {
 
 // Run gives each command its reply, or an error once ctx ends or none has been served for the timeout. It reports whether that
 // has happened. It first clears the Pipeline.
+//
+// Beyond ReplyBytes it may put off some commands, but never the first. They have no Reply and no effect, and must be run before any others.
 func (p *Pipeline) Run(ctx context.Context, commands []Command, timeout time.Duration) (lapsed bool) {
 	c := p.relay.client
 	until := time.Since(c.born) + timeout
@@ -83,16 +91,17 @@ func (p *Pipeline) Run(ctx context.Context, commands []Command, timeout time.Dur
 	if len(p.steps) == 0 {
 		return false
 	}
+	putOff := false
 	if err == nil {
 		p.markRoaming(ctx, until)
 		if err = c.calls.enter(len(p.steps)); err == nil {
 			defer c.calls.leave(len(p.steps))
-			p.persist(ctx, until, timeout)
+			putOff = p.persist(ctx, until, timeout)
 		}
 	}
 	p.room.lanes = p.room.lanes[:0]
 	for _, s := range p.steps {
-		if s.open() {
+		if s.open() && !putOff {
 			if lapsed = true; err != nil {
 				s.trouble = err
 			}
@@ -178,14 +187,15 @@ func (p *Pipeline) Bar(end int64) {
 	}
 }
 
-// persist sends round after round, until all steps are settled or the time is up.
-func (p *Pipeline) persist(ctx context.Context, until, timeout time.Duration) {
+// persist sends round after round, until all steps are settled or the time is up. It reports whether the open ones are put off instead.
+func (p *Pipeline) persist(ctx context.Context, until, timeout time.Duration) (putOff bool) {
 	c := p.relay.client
 	unbroken, served, failures := allRounds, 0, 0
 	alike := areAlike(p.steps) && !slices.ContainsFunc(p.steps, func(s *step) bool { return !s.open() })
 	if !alike {
 		offerSaving(p.steps)
 	}
+	p.room.allowance.Store(ReplyBytes)
 	for first := true; ctx.Err() == nil && time.Since(c.born) < until; first = false {
 		if !first && p.partings != p.relay.Partings() {
 			p.redescribe(ctx, until)
@@ -195,7 +205,7 @@ func (p *Pipeline) persist(ctx context.Context, until, timeout time.Duration) {
 			sent = p.choose(unbroken)
 		}
 		if len(sent) == 0 {
-			return
+			return false
 		}
 		passes := sent[0].lane.Passes
 		troubled := p.round(ctx, sent, until)
@@ -210,7 +220,10 @@ func (p *Pipeline) persist(ctx context.Context, until, timeout time.Duration) {
 		}
 		c.budget.EarnFor(max(served-before, 0))
 		if !slices.ContainsFunc(p.steps, (*step).open) {
-			return
+			return false
+		}
+		if p.room.allowance.Load() < 0 && !p.steps[0].open() && !slices.ContainsFunc(p.steps, (*step).needsItsID) {
+			return true
 		}
 		if served > before || sent[0].trouble == nil {
 			until, failures = time.Since(c.born)+timeout, 0
@@ -219,12 +232,16 @@ func (p *Pipeline) persist(ctx context.Context, until, timeout time.Duration) {
 			s := troubled[0]
 			atOnce := failures == 0 && !errors.Is(s.trouble, ErrOverloaded) || s == sent[0] && passes < s.lane.Passes && passes < lanes.MaxPasses
 			if allowed, _ := s.awaitTurn(ctx, atOnce, until); !allowed {
-				return
+				return false
 			}
 			failures++
 		}
 	}
+	return false
 }
+
+// needsItsID reports whether it is open under an id that would be lost with it.
+func (s *step) needsItsID() bool { return s.open() && s.ownID && s.doubt }
 
 // redescribe follows the end of a connection. The next node may be of a newer release, which knows of more keys in a command. The first never changes.
 func (p *Pipeline) redescribe(ctx context.Context, until time.Duration) {
@@ -262,7 +279,10 @@ func (p *Pipeline) choose(unbroken int) []*step {
 // round makes one attempt of each step, and returns those that need another after trouble.
 func (p *Pipeline) round(ctx context.Context, sent []*step, until time.Duration) (troubled []*step) {
 	for _, s := range sent {
-		s.retryUntil, s.deadline = until, until
+		s.retryUntil, s.deadline, s.allowance = until, until, nil
+		if s.effect == reads && !s.saved && s != sent[0] {
+			s.allowance = &p.room.allowance
+		}
 	}
 	p.identify(sent)
 	ready := sent

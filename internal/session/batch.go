@@ -14,9 +14,9 @@ import (
 
 const (
 	// A batch has up to maxBatch commands and about maxBatchBytes. Its replies are held until the last has come,
-	// so it has only as many commands as would bring replyBytes, going by the last batch.
-	firstWindow, maxBatch     = 128, 1024
-	maxBatchBytes, replyBytes = 64 << 10, 8 << 20
+	// so it has only as many commands as would bring half of client.ReplyBytes, going by the last batch.
+	firstWindow, maxBatch = 128, 1024
+	maxBatchBytes         = 64 << 10
 
 	// keptCommands is the most for which a session keeps room between batches.
 	keptCommands = 256
@@ -28,6 +28,7 @@ const (
 
 // batch is the commands that are sent together.
 type batch struct {
+	// commands is empty between batches, unless the engine has put some off.
 	commands []client.Command
 	window   int
 	// lapsed is set if the last one ran out of time.
@@ -102,20 +103,25 @@ func refusal(text string) client.Command {
 	return client.Command{Reply: resp.AppendError(nil, text), Served: true}
 }
 
-// send runs the batch, and appends its replies.
+// send runs the batch, and appends its replies up to the first command that is put off.
 func (s *Session) send(ctx context.Context, dst []byte, deadline time.Time) []byte {
 	b := &s.batch
-	s.run(ctx, b.commands, deadline)
-	largest := 1
-	for i := range b.commands {
-		dst, largest = append(dst, b.commands[i].Reply...), max(largest, len(b.commands[i].Reply))
+	s.run(ctx, b.commands[:min(len(b.commands), b.window)], deadline)
+	largest, answered := 1, 0
+	for ; answered < len(b.commands) && b.commands[answered].Reply != nil; answered++ {
+		reply := b.commands[answered].Reply
+		dst, largest = append(dst, reply...), max(largest, len(reply))
 	}
-	clear(b.commands)
-	b.commands, b.window = b.commands[:0], min(max(replyBytes/largest, 1), maxBatch)
+	b.commands, b.window = slices.Delete(b.commands, 0, answered), min(max(client.ReplyBytes/2/largest, 1), maxBatch)
+	for i := range b.commands {
+		if c := &b.commands[i]; c.Words != nil && c.Reply != nil {
+			*c = client.Command{Reply: bytes.Clone(c.Reply), Served: true} // which outlives the Pipeline's, and has been counted
+		}
+	}
 	if s.pipeline != nil {
 		s.pipeline.Clear()
 	}
-	if cap(b.commands) > keptCommands {
+	if len(b.commands) == 0 && cap(b.commands) > keptCommands {
 		b.commands = nil
 	}
 	return dst
@@ -176,7 +182,7 @@ func unsent(words []string, text string) string {
 func (s *Session) countFailures(commands []client.Command) (failures int) {
 	for i := range commands {
 		switch c := &commands[i]; {
-		case c.Served:
+		case c.Served || c.Reply == nil:
 			continue
 		case bytes.HasPrefix(c.Reply, []byte("-UNKNOWN")):
 			s.hub.Stats.Unknown.Add(1)

@@ -101,6 +101,8 @@ func (s *Session) Next(dst []byte) ([]byte, error) {
 			}
 		}
 		switch {
+		case len(s.batch.commands) > 0:
+			dst, err = s.send(s.life, dst, s.deadlineOf(request{cameAt: time.Now()})), nil
 		case s.quit || s.life.Err() != nil && head.words == nil:
 			return dst, io.EOF
 		case s.subscriptions.waiting():
@@ -123,6 +125,9 @@ func (s *Session) Next(dst []byte) ([]byte, error) {
 
 // Over reports whether Next would fail with io.EOF, unless more is written. Only the caller of Next may ask.
 func (s *Session) Over() bool {
+	if len(s.batch.commands) > 0 {
+		return false
+	}
 	if unread, _ := s.inbox.level(); s.quit || unread > 0 {
 		return s.quit
 	}

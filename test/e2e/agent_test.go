@@ -282,6 +282,25 @@ func TestTheAgentTakesAWholePipelineBeforeItsClientReads(t *testing.T) {
 	}
 }
 
+// Small replies come first, after which the agent would send all the reads at once.
+func TestTheAgentHoldsOnlySomeOfAPipelinesLargeReplies(t *testing.T) {
+	t.Parallel()
+	agent := startAgent(t, found(t, local.Options{Nodes: 1}))
+	c, value := agent.dial(t), strings.Repeat("x", 512<<10)
+	c.want("SET large "+value, "+OK")
+	const pairs = 500
+	c.send(slices.Repeat([]string{"GET large", "INCR n"}, pairs)...)
+	for i := range pairs {
+		if read, count := c.next(), c.next(); len(read) < len(value) || count != fmt.Sprint(":", i+1, "\r\n") {
+			t.Fatalf("pair %d got %.100q and %.100q", i, read, count)
+		}
+	}
+	status := readFile(t, "/proc", fmt.Sprint(agent.Process.Pid, "/status"))
+	if peak, _ := strconv.Atoi(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindStringSubmatch(status)[1]); peak<<10 > pairs*len(value) {
+		t.Errorf("it took %d KiB, which is more than all the replies", peak)
+	}
+}
+
 func TestTheAgentKeepsItsLimitsAndStopsCleanly(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 1})
