@@ -83,6 +83,16 @@ func TestTheBodyOfAnHTTPRequestIsNotRun(t *testing.T) {
 	}
 }
 
+// A command that is tried here takes its whole timeout, and gets CLUSTERDOWN.
+func TestNothingIsTriedForAClientThatHasHungUp(t *testing.T) {
+	s := hubWithoutNodes(t).Open(t.Context(), func() bool { return true })
+	defer s.Close()
+	s.Write([]byte("PING\r\n"))
+	if reply, _ := s.Next(nil); !strings.HasPrefix(string(reply), "-ERR TRYAGAIN") || !s.Over() {
+		t.Errorf("got %q", reply)
+	}
+}
+
 func TestLoginsBeyondTheLimitAreRefused(t *testing.T) {
 	hub := hubWithoutNodes(t)
 	for i := range MaxLogins + 1 {
