@@ -101,11 +101,11 @@ From 32 leaves on, a new member's key is a mark above all hashes, a serial numbe
 | What if the serial numbers run out, or the tail is too long for a new owner? | The member goes by its hash, as before. A search asks both places anyway, so no limit is an error. |
 | Is the index a hint, whose stale entries stay? | That was the plan. But a script that fails seals nothing, so its entries would never go. The index has a list of undos beside the map's. |
 | What of members that were chosen to collide? | The tail takes one member of each hash, and the others go by their hashes. The index is sorted runs, which no choice of hashes slows. |
-| And a dump? | Forward, and a restore begins the tail at the first member that is out of order. So an export of an import equals the original, and a restore sorts nothing. |
+| And dumps? | Pages go in the order of storage, and their restore begins the tail at the first member that is out of order. So an export of an import equals the original. A whole dump is sorted instead, in 22 ms for 6: to restore one member by member took 72 ms for 60,000, against 22. |
 
 **The first version's scans were wrong** (1ed76940). Its index was a table by a secret hash, so a scan went through the tail by serial numbers, on the argument that no member moves.
 But a set that is replaced by an equal one, as by `RENAME` or `SUNIONSTORE`, has other serial numbers, and a tester's scan missed a quarter of the members. A scan's order must follow from the members alone.
-So the index is now in the order of the public hash, a scan merges it with the leaves, and cursors are what they were. A scan pays a search for each member of the tail.
+So the index is now in the order of the public hash, a scan merges it with the leaves, and cursors are what they were. A scan pays a search for each member of the tail, which makes it about three times as slow.
 
 These are two runs each of that first version on a busy machine, with a million UUIDs:
 
@@ -120,3 +120,22 @@ These are two runs each of that first version on a busy machine, with a million 
 | **The index of sorted runs**: made in one list; in 64 segments | | 77 to 87; **35, 42** |
 
 A rider takes 0.3 to 0.5 µs more with that index than with the table. The first use after a failover takes about 30 ms longer. The tail ends at 2^20 members, since a step of 100 ms silences a node.
+
+### The row with the tail
+
+Single runs at full size, on hosts that differ by much. The disks now take 1,300 bytes a rider, for 3,800.
+
+| | Steal | p50, ms | p99 | The best and the worst second |
+|---|--:|--:|--:|--:|
+| 5fa246dc, under `perf`; without | 0 | 10; 3.5 | 403; 31 | 13 and 623; 6.4 and 66 |
+| The tail; under `perf` | 0 | 2.9; 3.0 | 21; 17 | 4.6 and 47; 5.3 and 43 |
+| The tail, with a trace; on a tmpfs | 0.7%; 2.1% | 19; 96 | 236; 477 | 8 and 356; 66 and 733 |
+
+**The aim of 8 ms is still missed.** The guess was stalls of the disk, the collector or the index. But in the first traced run no step or commit took over 10 ms, and the waits still grew for seconds.
+So it is capacity: under `perf` a rider takes 7 µs of the owner's step, of which the script has 5.2 and the set 1.8 of those. The same thread makes the links' and the disk's system calls, since the node's load is at the edge of that from which a driver stands apart.
+
+| Next | |
+|---|---|
+| Stand apart once steps alone take half a core | Not measured. An earlier spike of such a driver admitted 1.1 to 1.2 times as many. |
+| Join different clients' writes to a key into one request | Not built. All that is outside `Register.Apply` is an eighth of those 7 µs, and a join would keep some of that. |
+| A filter that spares a new member the search by its hash | A tenth of the script. Not built. |

@@ -104,3 +104,6 @@ From 256 KB on, the generator's one core limits the rate. Before the buffers for
 
 **Not built: no copy at all.** The one that is left takes a quarter of the CPU, mostly as misses that the kernel's copy would then have instead. To send from the table, a part would have to stay in
 place through drops and compactions for as long as a slow client takes, and count toward that client's memory.
+
+At full size the row had measured its own generator, whose one worker was full: 6,362 reads a second at 157 µs each, and Valkey 7,092 at 141. Both rows now have ten workers. Single runs then gave 4,171 before and
+16,949 after, against Valkey's 38,852, but with 12, 28 and 12% of steal. **So the aim of matching Valkey is not shown.** There the one copy took 87 µs, and a node's driver makes all of them, where Valkey has a process on each core.

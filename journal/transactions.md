@@ -111,6 +111,9 @@ The profile showed that most of the cost was cache misses around the undos, and 
 - **Small undos rest for half a second, and stay while their key is in use.** That was refused before, since replaced values would be held for long. So it is now only for a slot whose undos
   hold none, while the node has under 65,536 keys with undos and nobody is short of room. That bounds a new owner's work too.
 
+**The aim of 1.3 times Valkey is missed.** At full size, one run under `perf` made 280,000 a second at 68 µs, and Valkey 492,000 at 37 on the same host. The old build was not timed there.
+The profile is flat: a quarter runs and seals operations, a fifth takes accepts, and an eighth serves sockets. Two plain additions cost about 20 µs, so the aim leaves some 9 for the script and the undos.
+
 ## Choices in the building
 
 - **An undo knows nothing of what a state means.** It is the earlier head, and lists of parts. So values, splices, leaves and receipts need no code of their own. Replaced parts stay, so that overwriting 1 MiB does not send 2. Only packs are copied, since searches would find them.

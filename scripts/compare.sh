@@ -173,7 +173,7 @@ load() {
 	regrid,unpipelined) echo counters --transport tcp --conns 4000 --pipeline 1 "$search" 160000 ;;
 	regrid,rush) echo counters "$search" 300000 ;;
 	*,rush) echo counters --conns 40000 "$search" 100000 ;;
-	*,large-reads) echo rewrite --writes 0 --value-size 262144 --callers 128 --conns 150 --pipeline 16 ;;
+	*,large-reads) echo rewrite --writes 0 --value-size 262144 --workers 10 --callers 128 --conns 150 --pipeline 16 ;;
 	*,single) echo single ;;
 	esac
 }

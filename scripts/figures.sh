@@ -304,7 +304,7 @@ run_row() {
 	search-valkey) compared sharded rush -t ;;
 	transfers) bench 4 transfers --conns 64 --pipeline 1024 --callers $(sized 32768) ;;
 	transfers-valkey) compared sharded transfers-spread ;;
-	large-reads) bench 4 rewrite --writes 0 --value-size 262144 --callers 128 --conns 150 --pipeline 16 ;;
+	large-reads) bench 4 rewrite --writes 0 --value-size 262144 --workers 10 --callers 128 --conns 150 --pipeline 16 ;;
 	large-reads-valkey) compared sharded large-reads ;;
 	hot-2m) bench 4 hot $deep $(at 2000000) ;;
 	hot-open) bench 4 hot $deep $(at 1000000) ;;

@@ -26,6 +26,13 @@ func (c *Collection) Dump(kind op.Type) ([]byte, op.Fault) {
 	}
 	c.kind = kind
 	dump := make([]byte, 0, c.size)
+	if c.tail.count > 0 && c.length() > maxOrdered { // Equal collections have equal dumps, however they were built.
+		c.spend(c.length(), 2*sortWork)
+		for _, e := range sortedBy(c.gather(), func(e *element) uint64 { return uint64(placeOf(e.member)) }) {
+			dump = appendDumped(dump, kind, *e.element)
+		}
+		return dump, 0
+	}
 	for e := range c.all {
 		dump = appendDumped(dump, kind, e)
 	}
@@ -55,15 +62,9 @@ func (c *Collection) Restore(kind op.Type, dump []byte) op.Fault {
 	}
 	before := c.mark()
 	c.Clear()
-	c.kind = kind
+	c.kind, c.size = kind, size
 	c.spend(len(elements), 2*sortWork)
-	if (kind == op.Hash || kind == op.PlainSet) && len(elements) > maxOrdered && !c.before8 {
-		fault = c.fillInOrder(elements)
-	} else {
-		c.size = size
-		fault = c.fill(elements)
-	}
-	if fault != 0 {
+	if fault = c.fill(elements); fault != 0 {
 		c.undo(before)
 	}
 	return fault
@@ -105,14 +106,6 @@ func walkDump(kind op.Type, dump []byte, visit func(element)) (size int, _ op.Fa
 
 func isScore(stored []byte) bool {
 	return len(stored) == scoreBytes && !math.IsNaN(readScore(stored)) && orderOf(readScore(stored)) == binary.BigEndian.Uint64(stored)
-}
-
-// fillInOrder is fill for a collection that may have a tail, so that nothing needs sorting.
-func (c *Collection) fillInOrder(elements []element) (fault op.Fault) {
-	for i := 0; i < len(elements) && fault == 0; i++ {
-		fault = c.restoreElement(elements[i])
-	}
-	return fault
 }
 
 // fill makes the entries of an empty collection in their order, which takes no search.

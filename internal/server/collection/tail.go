@@ -20,7 +20,7 @@ const (
 	serialBytes = 4
 	// A member with that hash counts as having lastPlace.
 	lastPlace = tailHash - 1
-	// A collection begins its tail once it has so many leaves.
+	// New members go to a tail while the collection has so many leaves.
 	leavesBeforeTail = 32
 	// maxTail bounds the index that a new owner must make. Further members go by their hashes.
 	maxTail   = 1 << 20
@@ -116,11 +116,13 @@ func (c *Collection) byHash(from uint32, visit func(element) bool) {
 // goesToTail is for a new member of a hash or a set, whose search has just ended.
 func (c *Collection) goesToTail(s *sought) bool {
 	switch {
-	case c.restoring && c.tail.count == 0 && c.entries.IsEnd(s.place): // So a collection keeps the order of its dump.
+	case c.restoring && c.tail.count == 0 && c.entries.IsEnd(s.place): // So a collection keeps the order of its pages.
+		return false
+	case !c.restoring && c.entries.Leaves() < leavesBeforeTail:
 		return false
 	case c.tail.begun:
 		return !s.hashInTail && c.tail.count < maxTail && c.tail.latest < math.MaxUint32
-	case c.before8 || !c.restoring && c.entries.Leaves() < leavesBeforeTail:
+	case c.before8:
 		return false
 	}
 	last, _ := c.entryAt(c.entries.Len() - 1)

@@ -8,22 +8,18 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection"
-	"github.com/regrid/regrid/internal/wire"
 )
 
-// hasTail reads that flag of the root, which follows its size and a count.
 func (o *owner) hasTail() bool {
 	o.open()
 	defer o.seal()
-	r := wire.NewReader(o.register.root)
-	r.Uvarint()
-	r.Uvarint()
-	return r.Byte()&4 != 0
+	return collection.HasTail(o.register.root)
 }
 
 func TestARoundOfNewMembersShipsLittleMoreThanThose(t *testing.T) {
@@ -62,6 +58,24 @@ func TestNoTailBeginsBeforeTheUpgradeIsFinished(t *testing.T) {
 	o.env.Before8 = false
 	if o.do("SADD", "k", "one more"); !o.hasTail() {
 		t.Error("none has begun afterwards")
+	}
+}
+
+func TestASmallTailIsIndexedOnlyOnce(t *testing.T) {
+	o := newOwner(t)
+	o.grow(3000, addToSet)
+	for i := range 2900 {
+		o.do("SREM", "k", addToSet(i)[2])
+	}
+	o.failOver()
+	if o.expect("SISMEMBER k m2999 -> 1"); !o.hasTail() || o.stored().Parts.Len() > listedAnew {
+		t.Fatalf("it has %d parts, or no tail", o.stored().Parts.Len())
+	}
+	o.open()
+	o.register.TakeWork(0)
+	o.apply("SISMEMBER", "k", "m2999")
+	if work := o.register.TakeWork(0); work > time.Microsecond {
+		t.Errorf("a second search takes %v", work)
 	}
 }
 
@@ -210,5 +224,21 @@ func TestASetWithATailAgreesWithAModel(t *testing.T) {
 	}
 	if tails < 300 {
 		t.Errorf("only %d states had a tail", tails)
+	}
+}
+
+// BenchmarkTails times what a tail could make slower.
+func BenchmarkTails(b *testing.B) {
+	for _, before8 := range []bool{true, false} {
+		o := newOwner(b)
+		o.alone, o.env.Before8 = true, before8
+		o.growBy("set", 60_000, 8)
+		dump, name := string(o.ask("REG.DUMP", "k").Elems[1].Bytes), map[bool]string{true: "hashed", false: "tail"}[before8]
+		b.Run("member/"+name, func(b *testing.B) {
+			o.timeRounds(b, 100, func(i int) []string { return []string{"SISMEMBER", "k", fmt.Sprintf("%08d", i*7919%60_000)} })
+		})
+		for _, words := range [][]string{{"SSCAN", "k", "0", "COUNT", "1000"}, {"REG.DUMP", "k"}, {"REG.RESTORE", "k", "1", dump, "TYPE", "set"}} {
+			b.Run(words[0]+"/"+name, func(b *testing.B) { o.timeRounds(b, 1, func(int) []string { return words }) })
+		}
 	}
 }
