@@ -114,7 +114,7 @@ func describe(catalog routing.Catalog, words []string) description {
 	case keys.ReadOnly:
 		d.effect = reads
 	}
-	if keys.Tells {
+	if keys.Tells && len(keys.All) > 0 {
 		if d.telling = name; is(name, "eval", "evalsha", "eval_ro", "evalsha_ro") {
 			d.telling = words[1] + argumentsMark + string(resp.AppendCommand(nil, words[2:]...))
 		}

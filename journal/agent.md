@@ -78,6 +78,9 @@ The first run passed 139 of go-redis's 145 cases.
 
 The cases on a package's own node do not apply to a client that has none. A script that another client has loaded on one node is no longer found by luck, since `EVALSHA` goes to the key's owner.
 
+Two more were found by asking what the cases leave out. After small replies, a pipeline of 500 reads of 512 KiB took 1.3 GB of the agent. Refusing such reads, as a node does, would have failed a pipeline that is sound, so the engine drops their replies and asks again later.
+And a bare `EVAL` crashed it. The fuzzer had missed that, since it has no node and so no catalog. A test now sends every command with random words, beside a twin of the cluster.
+
 A tester, which was a model, found that the agent [ran the body of an HTTP request](bugs/agent-runs-an-http-body.md).
 
 ## Speed

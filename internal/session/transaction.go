@@ -84,6 +84,9 @@ func (s *Session) transact(name string, words []string) (_ client.Command, handl
 		name = "exec"
 	}
 	switch {
+	case len(words) > 1 && (name == "multi" || name == "discard" || name == "unwatch"):
+		t.doomed = t.open
+		return refusal(wrongArity(name)), true
 	case name == "exec" && t.open:
 		defer t.end()
 		return t.finish(words), true

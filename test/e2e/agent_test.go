@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -157,6 +159,35 @@ func TestTheAgentRepliesAsANodeDoes(t *testing.T) {
 	}
 	if got := fmt.Sprint(agent.dial(t).do("HELLO 3", "INFO server cluster", "CLUSTER SLOTS")); strings.Count(got, "standalone") < 2 || !strings.Contains(got, "plain client") {
 		t.Errorf("it passes for a cluster: %q", got)
+	}
+}
+
+// Each command gets random words, most of which it refuses. A twin of the cluster gets them directly.
+func TestTheAgentRefusesOnlyWhatANodeDoes(t *testing.T) {
+	t.Parallel()
+	twin := found(t, local.Options{Nodes: 1}).Addrs()[0]
+	direct, relayed := dialStock(t, "tcp", twin), startAgent(t, found(t, local.Options{Nodes: 1})).dial(t)
+	names, err := plain.Do(t.Context(), twin, "COMMAND", "LIST")
+	must(t, err)
+	slices.SortFunc(names.Elems, func(a, b resp.Value) int { return bytes.Compare(a.Bytes, b.Bytes) })
+	// These change the connection, or give what differs between any two clusters.
+	skipped := regexp.MustCompile(`subscribe|^(quit|reset|hello|multi|watch|cluster|client.kill|regrid)`)
+	random, words := rand.New(rand.NewPCG(1, 2)), strings.Fields("{a}1 {a}2 b 0 1 2 -1 GET")
+	for _, name := range names.Elems {
+		for count := 0; count < 12 && !skipped.Match(name.Bytes); count++ {
+			line := strings.Replace(string(name.Bytes), "|", " ", 1)
+			for range count / 2 {
+				line += " " + words[random.IntN(len(words))]
+			}
+			const forget = "DEL {a}1 {a}2 b 0 1 2 -1 GET"
+			if want, got := direct.do(line, forget)[0], relayed.do(line, forget)[0]; got[0] != want[0] {
+				t.Errorf("%s got %.100q, and from a node %.100q", line, got, want)
+			}
+			once := fmt.Sprint("ONCE me:", time.Now().UnixMicro(), " ", line)
+			if replies := relayed.do(line, "GET b", once, "MULTI", line, once, "EXEC", line, forget); !strings.HasPrefix(replies[8], ":") && replies[8][0] != '-' {
+				t.Fatalf("a pipeline with %s got %.100q", line, replies)
+			}
+		}
 	}
 }
 
