@@ -66,3 +66,54 @@ Diagrams are text, since the manual is also read in a terminal, from a release a
 ## A wrong guess
 
 The first draft said that a lane's id in seconds or milliseconds gets `IDEXPIRED`. On a fresh cluster it runs, and its retry counts once: only a horizon refuses old ids, and a new slot has none. So that mistake shows only later, and the page says so.
+
+# A page for each task
+
+## The problem
+
+A model's review of 8cf0c54d counted 55,800 words, and quoted sentences that no newcomer could follow. By 7f8bf1be there were 60,238. Known issues were two thirds of the README, and one page of 5,113 words had every task of an operator.
+The cause was that each fix added its rare case to the paragraph of the common one, and each limit was told up to four times: in the README, the guarantees, the limits and the task.
+
+## The result
+
+The aim was half the words. **That was missed:** the two groups of pages kept 62% and 63%. Words are by `wc -w`, which also counts a table's bars.
+
+| Pages | Before | After | Commit |
+|---|--:|--:|---|
+| README | 1,724 | 429, and 1,273 moved to the known issues and the manual's index | 2839094a |
+| Operations and old disks | 5,657 | 2,218 in five tasks, and 1,540 in the reference | 4744584b |
+| Troubleshooting | 1,991 | 996 | |
+| Kubernetes | 869 | 513 | |
+| Guarantees | 1,656 | 1,212 | 7189f2f9 |
+| Security | 1,552 | 1,035 | |
+| Teams | 1,206 | 674 | |
+| Clocks | 1,165 | 757 | |
+| Concepts | 941 | 551 | |
+| Retries | 704 | 438 | |
+| Limits | 700 | 341 | |
+| Glossary | 1,401 | 559 | |
+| The README and all of docs/ | 60,238 | 53,484 | |
+
+Terms were counted as the glossary's entries, and the words in italics on these pages. They fell from 93 to 47, of which the glossary has 39, down from 90. That overstates the gain for the whole manual: pages that were not rewritten still use some of the dropped words, such as *trusted* and *bulk channel*, and define them in place.
+
+## Choices
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| Reach half by dropping limits, or keep them and miss | Keep them | What is left of the guarantees and of security is nearly all rules. A promise without its exception is false, and one with a vaguer exception is weaker. |
+| Where a rare case goes | One reference page, linked from the step at which it can arise | Sections at the end of each task would have brought the long pages back. Old disks and memory also belong to several tasks. |
+| Every error in troubleshooting, or only some | 32 of 58 rows | Most errors now carry their own remedy, and their rows only repeated it. Each row was compared with the source's text. The price is that a search of the manual for such an error finds nothing. |
+| Limits as a summary of all pages, or only what no other has | The latter | It was the fourth copy, and the first to go stale. |
+| A table of cases, or one worked example | The example, for overdue keys and for counts after a jump of the clocks | The review could not read the table's rows. Their exact rules are in docs/safety.md. |
+
+The reference keeps the old headings, and so do the tasks, so a script could mend the links, and `test/docs` proves them.
+
+## What went wrong
+
+- **Shortening changed promises.** A comparison of the first draft with the old page, row by row, found four. "Deletes that free room go on" had become "deletes go on", which is false. An exception for a lossy link had lost "and no other node can relay", which made it wider. That a minority's power cut stops no service had gone, and so had that other slots go on beside a slow catch-up. All are back.
+- **A false sentence was about to be carried over.** The old page said that an import needs a finished upgrade. The code asks only for protocol 7, so it works throughout this one.
+
+## Following the pages
+
+The model that wrote the pages followed them on six nodes with credentials: deploy, a user, prefixes, export, grow, shrink, one team's restore, a power cut with `resume`, and the loss of three disks with `recover`. Every command worked. The upgrade, Kubernetes and a restore into a new cluster were not followed.
+Two steps were unclear: deploy said to copy all credentials, though `ca.key` must stay off the nodes, and nothing said how later commands find the cluster. Both are mended. No reader who is new to the project has tried these pages yet.
