@@ -101,8 +101,10 @@ func TestAKeyIsGoneForWhoeverHasWaitedForItsPTTL(t *testing.T) {
 			owner.dispatch()
 		}
 		g.runFor(end - g.now)
-		alone, inGroup := g.send(0, "INCR alone"), g.send(0, "EXISTS {t}other {t}inGroup")
-		if !failOver {
+		alone, inGroup := g.send(0, "INCR alone"), g.send(0, "DEL {t}other {t}inGroup")
+		if failOver {
+			g.expectReply(g.send(0, "EXISTS untold {untold}"), ":1")
+		} else {
 			g.expectReply(g.send(0, "INCR untold"), ":101")
 		}
 		g.expectReply(alone, ":1")
@@ -110,5 +112,21 @@ func TestAKeyIsGoneForWhoeverHasWaitedForItsPTTL(t *testing.T) {
 			t.Errorf("the key ended after %v", took)
 		}
 		g.expectReply(inGroup, ":0")
+	}
+}
+
+func TestACommandWaitsOnlyForTheMarginsThatItArrivedIn(t *testing.T) {
+	g := newSlotRig(t)
+	g.runFor(time.Second)
+	read := "EXISTS"
+	for i := range 100 { // Each has a margin of over 50 ms, and they end 10 ms apart.
+		read += fmt.Sprint(" {t}", i)
+		g.send(0, fmt.Sprintf("SET {t}%d v PX %d", i, 5000+10*i))
+		g.send(0, fmt.Sprint("PTTL {t}", i))
+	}
+	g.runFor(5105 * time.Millisecond)
+	began := g.now
+	if got := g.await(g.send(0, read)); got[0] != ':' || g.now-began > 80*time.Millisecond {
+		t.Errorf("after %v it gives %s", g.now-began, got)
 	}
 }

@@ -145,7 +145,7 @@ func (x *Executor) putOff(t *tenure, o *forward.Operation, earlier ...*deferral)
 		return
 	}
 	b.arrivals++
-	d := &deferral{Operation: *o, tenure: t, arrival: b.arrivals, outgrown: isLong}
+	d := &deferral{Operation: *o, tenure: t, arrival: b.arrivals, arrivedAt: x.Clock.Now, outgrown: isLong}
 	d.Key, d.Op = bytes.Clone(o.Key), bytes.Clone(o.Op)
 	for _, other := range earlier {
 		d.follow(other)
@@ -212,11 +212,13 @@ func (x *Executor) runNext(turns *fifo.Queue[*deferral]) (ran bool) {
 func (x *Executor) runInTurn(d *deferral) (_ *deferral, advanced bool) {
 	var passed []*deferral
 	before := x.backlog.worked
+	x.bench.told.Present = register.Waiter{Waited: x.Clock.Now - d.arrivedAt, ReadsSeveral: d.HasKeys() && !d.Kind.Writes()}
 	if d.long != nil {
 		passed = x.runUnder(&endGuard{tenure: d.tenure, arrival: d.arrival, long: d}, &d.Operation)
 	} else {
 		passed = x.runGuarded(d.tenure, &d.Operation, d.arrival)
 	}
+	x.bench.told.Present = register.Waiter{}
 	if p := x.backlog.takeProgress(); p != finished {
 		d.outgrown = d.outgrown || p == outgrown
 		return d, x.backlog.worked-before >= leastProgress

@@ -23,8 +23,9 @@ type deferral struct {
 	// tenure is nil once it has been sent back.
 	tenure *tenure
 	// arrival numbers them. Each waits only for lower numbers, so they cannot wait in a circle.
-	arrival uint64
-	queues  []*queue
+	arrival   uint64
+	arrivedAt time.Duration
+	queues    []*queue
 	// waits counts the queues in which it is not first, and the operations that it follows.
 	waits     int
 	followers []*deferral
