@@ -65,8 +65,8 @@ func FuzzAnyInputGetsWholeRepliesAndLeavesNothing(f *testing.F) {
 func TestWhatWasNeverSentIsRefusedUnlessItNamesAnID(t *testing.T) {
 	s := hubWithoutNodes(t).Open(t.Context(), nil)
 	defer s.Close()
-	got := converse(t, s, "INCR a\r\nONCE me:1 INCR a\r\nREG.RESOLVE a me:2\r\nMULTI\r\nAUTH x\r\nONCE me:3 EXEC\r\n")
-	for i, want := range []string{"-ERR ", "id=me:1", "id=me:2", "+OK", "-ERR ", "id=me:3"} {
+	got := converse(t, s, "INCR a\r\nONCE me:1 INCR a\r\nREG.RESOLVE a me:2\r\nMULTI\r\nAUTH x\r\nONCE me:3 EXEC\r\nMULTI x\r\nINCR a\r\nEXEC\r\n")
+	for i, want := range []string{"-ERR ", "id=me:1", "id=me:2", "+OK", "-ERR ", "id=me:3", "-ERR ", "+QUEUED", "-EXECABORT "} {
 		if !strings.Contains(got[i], want) {
 			t.Errorf("reply %d is %q, want %q", i, got[i], want)
 		}

@@ -85,6 +85,7 @@ func (s *Session) transact(name string, words []string) (_ client.Command, handl
 	}
 	switch {
 	case len(words) > 1 && (name == "multi" || name == "discard" || name == "unwatch"):
+		t.open = t.open || name == "multi" // or its steps would run one by one
 		t.doomed = t.open
 		return refusal(wrongArity(name)), true
 	case name == "exec" && t.open:

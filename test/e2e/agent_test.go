@@ -313,6 +313,20 @@ func TestTheAgentTakesAWholePipelineBeforeItsClientReads(t *testing.T) {
 	}
 }
 
+func TestTheAgentClosesAClientThatNeverReads(t *testing.T) {
+	t.Parallel()
+	agent := startAgent(t, found(t, local.Options{Nodes: 1}))
+	c, echo := agent.dial(t), resp.AppendCommand(nil, "ECHO", strings.Repeat("x", 64<<10))
+	written, err := 0, error(nil)
+	for ; err == nil && written < 128<<20; written += len(echo) {
+		_, err = c.Write(echo)
+	}
+	if written < 64<<20 || !errors.Is(err, syscall.EPIPE) && !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("after %d bytes it got %v", written, err)
+	}
+	eventually(t, "its commands are dropped", func() bool { return agent.metric(t, "backlog_bytes") == "0" })
+}
+
 // Small replies come first, after which the agent would send all the reads at once.
 func TestTheAgentHoldsOnlySomeOfAPipelinesLargeReplies(t *testing.T) {
 	t.Parallel()
