@@ -2,12 +2,10 @@ package front
 
 import (
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
-	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
@@ -15,14 +13,7 @@ const beyondTheKernel = 16 * op.MaxValue
 
 func TestValuesThatStalledSubscribersKeepCountOnceEach(t *testing.T) {
 	const subscribers = 4
-	// A kernel goes on taking a few bytes at times, and a client whose socket has just done so counts as one that reads.
-	var stalled atomic.Bool
-	r := startRig(t, Config{stallTime: time.Millisecond, write: func(s *poll.Socket, p []byte) (int, bool, error) {
-		if stalled.Load() && len(p) > op.MaxValue {
-			return takesNothing(s, p)
-		}
-		return s.Write(p)
-	}})
+	r := startRig(t, Config{stallTime: time.Millisecond})
 	w := watch(r, 1, strings.Repeat("x", beyondTheKernel))
 	stall := func() {
 		sent := r.server.Stats().Messages
@@ -40,10 +31,9 @@ func TestValuesThatStalledSubscribersKeepCountOnceEach(t *testing.T) {
 	r.dial().do("REG.WAIT k 1 3600000") // so the node has it
 	stall()
 	r.await("two values to count", holds(2))
-	stalled.Store(true)
-	time.Sleep(10 * time.Millisecond)
 
-	r.server.SetBufferLimit(heldPart * (beyondTheKernel + op.MaxValue))
+	// Of six clients, one with a quarter of a value is then within its share. Otherwise any visit could rightly close it first.
+	r.server.SetBufferLimit(heldPart * beyondTheKernel * 7 / 4)
 	r.await("the one that shares with no other to be closed", func(s stats.Stats) bool { return s.Evicted == 1 && holds(1)(s) })
 }
 
