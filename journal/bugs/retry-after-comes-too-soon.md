@@ -20,4 +20,4 @@
 **My first fix had two bugs**, which another tester found. A command was judged anew at each try, so an `MGET` of 400 keys that ended 20 a second never ran, and held up their writers. It now waits only for the margins that it arrived in.
 And keys shared 16,384 places in the note of who was told, so 100,000 calls of `TTL` made everyone's keys wait. Each key now has its own entry. `TestACommandWaitsOnlyForTheMarginsThatItArrivedIn`, `TestOnlyAKeyWhoseTimeWasAskedForCountsAsToldHoweverManyOthersAre`.
 
-**Cost.** Up to 250 ms for those commands, and for others behind them on their keys. After a change of owner that holds for every expiry from before it, but for reads of several keys. A shard remembers 65,536 keys, and of more those that end first.
+**Cost.** Up to 250 ms for those commands, and for others behind them on their keys. After a change of owner that holds for the writes of every expiry from before it. Reads waited too at first, and after a rolling restart a pipeline of 200 `GET`s took 150 ms, for 12. To store who was told would be exact, but would make a write of `TTL`. A shard remembers 65,536 keys, and of more those that end first.

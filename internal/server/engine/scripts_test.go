@@ -103,7 +103,7 @@ func TestAKeyIsGoneForWhoeverHasWaitedForItsPTTL(t *testing.T) {
 		g.runFor(end - g.now)
 		alone, inGroup := g.send(0, "INCR alone"), g.send(0, "DEL {t}other {t}inGroup")
 		if failOver {
-			g.expectReply(g.send(0, "EXISTS untold {untold}"), ":1")
+			g.expectReply(g.send(0, "EXISTS untold"), ":1")
 		} else {
 			g.expectReply(g.send(0, "INCR untold"), ":101")
 		}

@@ -22,9 +22,8 @@ type Told struct {
 
 // Waiter is an operation that has been put off.
 type Waiter struct {
-	Waited time.Duration
-	// ReadsSeveral is set for a read of several keys, which may well meet some margin each time.
-	ReadsSeveral bool
+	Waited    time.Duration
+	OnlyReads bool
 }
 
 type toldBucket [8]toldKey
@@ -85,7 +84,7 @@ func (t *Told) has(key []byte, now time.Duration) bool {
 }
 
 // awaitsEnd reports whether the operation's sender may expect the key to be gone. An earlier owner may have told anyone, but
-// that guess alone holds up no read of several keys.
+// that guess alone holds up no read, or each restart would stall the readers of sessions and caches.
 //
 // A margin that has begun since the operation arrived does not count, or one on many keys could wait for each in turn.
 func (r *Register) awaitsEnd() bool {
@@ -94,5 +93,5 @@ func (r *Register) awaitsEnd() bool {
 	if !e.closing || t == nil || time.Duration(e.margin-e.left)*time.Microsecond < t.Present.Waited-drift {
 		return false
 	}
-	return e.term.from.Epoch != r.env.Now.Epoch && !t.Present.ReadsSeveral || t.has(r.key, r.env.Now.Reading)
+	return e.term.from.Epoch != r.env.Now.Epoch && !t.Present.OnlyReads || t.has(r.key, r.env.Now.Reading)
 }

@@ -212,7 +212,7 @@ func (x *Executor) runNext(turns *fifo.Queue[*deferral]) (ran bool) {
 func (x *Executor) runInTurn(d *deferral) (_ *deferral, advanced bool) {
 	var passed []*deferral
 	before := x.backlog.worked
-	x.bench.told.Present = register.Waiter{Waited: x.Clock.Now - d.arrivedAt, ReadsSeveral: d.HasKeys() && !d.Kind.Writes()}
+	x.bench.told.Present = register.Waiter{Waited: x.Clock.Now - d.arrivedAt, OnlyReads: !d.Kind.Writes()}
 	if d.long != nil {
 		passed = x.runUnder(&endGuard{tenure: d.tenure, arrival: d.arrival, long: d}, &d.Operation)
 	} else {
