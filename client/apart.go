@@ -29,12 +29,18 @@ func (a *apart) attempt(ctx context.Context, s *step) {
 		s.hold = min(walkTime, firstCount<<min(s.silences, 10))
 	} else if s.unchanged != "" {
 		s.encode()
+	} else if s.Hold() == 0 { // It is an upload, and the node has to answer a greeting first. To start again elsewhere would be as slow.
+		s.hold = s.deadline - time.Since(c.born)
+		defer func() { s.hold = 0 }()
 	}
 	s.avoid, s.via = nil, a.like
 	if a.node.exchange(ctx, s.call); s.failure != nil || s.unchanged == "" {
 		a.close()
 	}
 }
+
+// takesLong is also true of a large upload that has met a silence, which may have been its own time on the way.
+func (s *step) takesLong() bool { return s.hold > 0 || s.silences > 0 && !s.isWorthAHedge() }
 
 // isSurvey reports whether a command may take long, and changes nothing.
 func (s *step) isSurvey() bool {

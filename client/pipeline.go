@@ -291,7 +291,7 @@ func (p *Pipeline) round(ctx context.Context, sent []*step, until time.Duration)
 	}
 	switch {
 	case len(ready) == 0:
-	case ready[0].hold > 0:
+	case len(ready) == 1 && ready[0].takesLong():
 		p.apart.attempt(ctx, ready[0])
 	case len(ready) == 1:
 		ready[0].alone = true

@@ -75,6 +75,7 @@ The first run passed 139 of go-redis's 145 cases.
 - **`wide-balancer`** took 27 s of its 30. The guess was that a first handshake is never replaced, and changing that did nothing. The case had listed the balancer's address as a node's. It takes 3 s, and now runs for the Go client too.
 - **`own-login`** is a race between a node's hang-up and the next write. The pool's check now asks the kernel about the shared connections.
 - A subscription ended for good at one refusal of its login, where the old package had connected anew. That was found by reading, and `late-password` holds it.
+- An upload that took over 3 s never succeeded, since a shared connection then counts as dead. `slow-upload` takes 2 s and had passed. Its second try now has a connection of its own, and `slower-upload` holds it. The Go client's own calls still have that limit.
 
 The cases on a package's own node do not apply to a client that has none. A script that another client has loaded on one node is no longer found by luck, since `EVALSHA` goes to the key's owner.
 

@@ -230,13 +230,16 @@ func wideBalancer(s *scene) {
 }
 
 // In slowUpload each try needs four times the silence.
-func slowUpload(s *scene) { s.uploadSlowly("SET", strings.Repeat("x", 100<<10)) }
+func slowUpload(s *scene) { s.uploadSlowly(4*silence, "SET", strings.Repeat("x", 100<<10)) }
+
+// In slowerUpload each try outlasts the silence after which a shared connection counts as dead.
+func slowerUpload(s *scene) { s.uploadSlowly(10*silence, "SET", strings.Repeat("x", 100<<10)) }
 
 func slowUploadOfWords(s *scene) {
-	s.uploadSlowly("RPUSH", slices.Repeat([]string{strings.Repeat("x", 1<<10)}, 100)...)
+	s.uploadSlowly(4*silence, "RPUSH", slices.Repeat([]string{strings.Repeat("x", 1<<10)}, 100)...)
 }
 
-func (s *scene) uploadSlowly(name string, words ...string) {
+func (s *scene) uploadSlowly(each time.Duration, name string, words ...string) {
 	s.open(request{Timeout: enough.Milliseconds()})
 	tries := 0
 	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
@@ -244,7 +247,7 @@ func (s *scene) uploadSlowly(name string, words ...string) {
 			tries++
 			a = s.noteErrors(func() { tries-- })
 			arrived := make(chan struct{})
-			time.AfterFunc(4*silence, func() { close(arrived) })
+			time.AfterFunc(each, func() { close(arrived) })
 			a.Hold = arrived
 		}
 		return a

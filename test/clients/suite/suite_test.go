@@ -155,6 +155,7 @@ var cases = map[string]testCase{
 	"dead-neighbours":       {run: deadNeighbours, lacking: noHome},
 	"forwarded-neighbours":  {run: forwardedNeighbours, lacking: noHome},
 	"silent-neighbours":     {run: silentNeighbours},
+	"slower-upload":         {run: slowerUpload, lacking: "^go$"},
 	"slow-upload":           {run: slowUpload},
 	"foreign-script":        {run: foreignScript, lacking: noWalks},
 	"given-id-unconnected":  {run: givenIDUnconnected, lacking: noWrapper},
