@@ -31,9 +31,10 @@ var errLongWrites = fmt.Errorf("ERR script exceeded its time limit of %d steps f
 // Long is what such an operation keeps between its steps. The zero value is ready, and must be stopped.
 type Long struct {
 	engine *script.Long
-	// seed decides what is popped at random, and wall is the time that TIME gives.
-	seed uint64
-	wall int64
+	// seed decides what is popped at random, and wall is the time that TIME gives. began is that by the tenure's clock.
+	seed  uint64
+	wall  int64
+	began time.Duration
 	// named has the states of the operation's own keys.
 	named     []keyState
 	scripts   []*longScript
@@ -97,7 +98,7 @@ func (l *Long) begin(h *host) {
 	}
 	if l.engine == nil || l.stale || !slices.Equal(named, l.named) {
 		l.Stop()
-		*l = Long{engine: script.NewLong(), seed: r.env.Random.Uint64(), wall: r.env.Wall, named: named}
+		*l = Long{engine: script.NewLong(), seed: r.env.Random.Uint64(), wall: r.env.Wall, began: r.env.Now.Reading, named: named}
 	}
 	l.host, l.next = h, 0
 }
@@ -174,6 +175,17 @@ func (s *longScript) Call(args [][]byte) (reply []byte, work time.Duration, err 
 	}
 	s.answer = append(s.answer[:0], reply...) // The host's own buffer does not outlast a pause.
 	return s.answer, work, nil
+}
+
+// turnBack has a command that asks for a key's time to live see that of the operation's start, until it is undone.
+// An expiry that the operation has set is set anew in each step.
+func (l *Long) turnBack(o *op.Op, target *Register) (undo func()) {
+	if o.Code != op.Get || o.Shape != op.TTLMillis && o.Shape != op.TTLSeconds || !target.expiry.sameEnd {
+		return func() {}
+	}
+	passed := (target.env.Now.Reading - l.began).Microseconds()
+	target.expiry.left += passed
+	return func() { target.expiry.left -= passed }
 }
 
 // allowance returns that of a transaction's or a script's command on a collection.

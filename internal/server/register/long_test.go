@@ -110,6 +110,15 @@ func TestTimeAndChanceStandStillForALongScript(t *testing.T) {
 	}
 }
 
+func TestATimeToLiveStandsStillForALongScript(t *testing.T) {
+	for first, want := range map[string]string{"": "[9000 9000]", "redis.call('PEXPIRE', KEYS[1], 500)": "[500 500]"} {
+		o := newOwner(t)
+		o.do("SET", "k", "v", "PX", "9001") // The first step is the one that it outgrows.
+		source := first + " local before = redis.call('PTTL', KEYS[1])" + dawdle + "return {before, redis.call('PTTL', KEYS[1])}"
+		o.check(first, o.inSteps(o.encode("EVAL", source, "1", "k"), func(int) {}), want)
+	}
+}
+
 func TestALongScriptHasBoundsToo(t *testing.T) {
 	for source, want := range map[string]string{
 		"while true do end":                                                 "time limit of 6000000 steps",
