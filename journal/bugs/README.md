@@ -179,6 +179,7 @@ In the order of their names.
 - [A fork went ahead beside a hung credential provider](fork-passes-a-hung-provider.md)
 - [A fork's wait for scouts swallowed a signal](fork-swallows-a-signal.md)
 - [A forked child released its parent's lease](forked-child-releases-the-lease.md)
+- [Slots of four members await the operator after a reboot beside an absence](four-members-await-the-operator.md)
 - [Fresh seeds of the simulator failed](fresh-seeds-fail.md)
 - [A full node ended a stock client's restored subscription, in silence](full-node-ends-a-restored-subscription.md)
 - [A wait for a returning peer's word outlasted congestion by 16 s](greeting-outlasts-congestion.md)
