@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -314,4 +315,25 @@ func TestSlowNetworkWithSeveralNodes(t *testing.T) {
 	defer c.Close()
 	_, err = c.Add(t.Context(), "k", 1)
 	must(t, err)
+}
+
+// endsUnnoticed is a context that ends too late to cut an attempt short.
+type endsUnnoticed struct {
+	context.Context
+	ended atomic.Bool
+}
+
+func (c *endsUnnoticed) Err() error {
+	if c.ended.Load() {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestTheAnswerToAProbeIsNoCallersError(t *testing.T) {
+	ctx := &endsUnnoticed{Context: t.Context()}
+	f := startFakes(t, 1, func(request) string { ctx.ended.Store(true); return "-ERR check the clocks (IDAHEAD)\r\n" })
+	if _, err := f.dial(t, Config{}).Copy(ctx, "{a}1", "{a}2"); !errors.Is(err, context.Canceled) || !errors.Is(err, ErrNotApplied) {
+		t.Errorf("got %v", err)
+	}
 }

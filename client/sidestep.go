@@ -42,13 +42,13 @@ func (op *operation) placeID(ctx context.Context) error {
 	ask.deadline = op.deadline
 	err := ask.persist(ctx)
 	refusal, answered := errors.AsType[ServerError](err)
-	if !answered || mayPass(err) || ctx.Err() != nil {
+	if !answered || mayPass(err) {
 		return err
 	}
 	if refusal.Prefix() == "NOPERM" {
 		op.sidestep()
 	}
-	return nil
+	return ctx.Err()
 }
 
 // sidestep follows a NOPERM, and reports whether the call has another form to try.

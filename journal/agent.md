@@ -103,6 +103,9 @@ A `SET` of 64 KiB made a new input buffer each time. In turn, twice three runs, 
 | **With those buffers pooled** | 7.9, 8.3, 7.9; 9.2, 9.7, 9.2 |
 | And `GOGC=400`, which was not worth its memory in a sidecar | 8.1, 9.7, 11.1; 9.6, 10.8, 11.4 |
 
+On idle cores, at 826f9418, [both targets are met](../docs/performance.md#the-agent). With the 8 pipelines of the runs above, the spread `INCR`s reached 295, 306 and 325 thousand a second, with the agent a third idle: a pipeline waits for its slowest owner. The script now has 32.
+A lone call takes 41 to 55 µs of the agent's CPU, but adds less to the wait, since a datagram is cheaper at the node or the rest comes after the reply; which, was not found out. On busy cores it added up to 0.17 ms, and 0.26 for 64 KiB.
+
 ## Java
 
 The jar has no ids and no failover, only settings, `Registers` and the lease block. `Registers` has a small connection of its own, since each of the three libraries sends an unknown command in another way, and Redisson only through an inner class. So a waiter also holds none of their pooled connections.

@@ -62,8 +62,8 @@ carry() {
 }
 
 pipelined() {
-	carry "INCR of 100,000 keys" 1024000 -c 8 -P 256 -r 100000 INCR n:__rand_int__
-	carry "INCR of one key" 1024000 -c 8 -P 256 INCR hot
+	carry "INCR of 100,000 keys" 1024000 -c 32 -P 256 -r 100000 INCR n:__rand_int__
+	carry "INCR of one key" 1024000 -c 32 -P 256 INCR hot
 	[ "$(ask GET hot)" = $((3 * 1024000)) ]
 }
 

@@ -473,6 +473,7 @@ In the order of their names.
 - [A prefix's backup loses its bound keys](prefix-backup-loses-its-bound-keys.md)
 - [A prefix meant less to a backup than to rights and limits](prefix-export-lacks-its-lines.md)
 - [A user with rights by prefix waited in no order](prefix-user-loses-the-line.md)
+- [A call whose context had ended blamed the clocks](probe-blames-the-clocks.md)
 - [redis-py's cluster clients stopped renewing a lease after a short outage](python-cluster-stops-renewing.md)
 - [Hundreds of Python waiters in one process were served out of order](python-crowd-loses-its-order.md)
 - [Python loses an alarm's error in a finalizer (open)](python-loses-an-alarm.md)
