@@ -123,7 +123,9 @@ A rider takes 0.3 to 0.5 µs more with that index than with the table. The first
 
 ### The row with the tail
 
-Single runs at full size, on hosts that differ by much. The disks now take 1,300 bytes a rider, for 3,800.
+Three nodes of one core on a busy machine, at 60,000 a second, had a p99 of 9.6, 25 and 82 ms, in turn with 34, 24 and 177 of 5fa246dc. They took 26 µs a rider, for 29.
+
+These are single runs at full size, on hosts that differ by much. The disks now take 1,300 bytes a rider, for 3,800.
 
 | | Steal | p50, ms | p99 | The best and the worst second |
 |---|--:|--:|--:|--:|

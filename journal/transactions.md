@@ -111,6 +111,8 @@ The profile showed that most of the cost was cache misses around the undos, and 
 - **Small undos rest for half a second, and stay while their key is in use.** That was refused before, since replaced values would be held for long. So it is now only for a slot whose undos
   hold none, while the node has under 65,536 keys with undos and nobody is short of room. That bounds a new owner's work too.
 
+Five real nodes that shared four cores made 105,000, 99,000 and 118,000 a second, in turn with 78,000, 77,000 and 88,000 of 5fa246dc. That has the same day's changes to plain writes in it too.
+
 **The aim of 1.3 times Valkey is missed.** At full size, one run under `perf` made 280,000 a second at 68 µs, and Valkey 492,000 at 37 on the same host. The old build was not timed there.
 The profile is flat: a quarter runs and seals operations, a fifth takes accepts, and an eighth serves sockets. Two plain additions cost about 20 µs, so the aim leaves some 9 for the script and the undos.
 
