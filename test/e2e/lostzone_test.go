@@ -10,6 +10,7 @@ import (
 
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/limit"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -67,6 +68,7 @@ func TestANodeStopsAndRebootsBesideALostZone(t *testing.T) {
 func TestOneResumeIsEnoughBesideMembersThatAreBehind(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 5})
+	left := time.Now()
 	must(t, grid.Nodes[0].Stop())
 	grid.Nodes[1].Kill()
 	s, field := session{addr: grid.Nodes[2].Addr}, strings.Repeat("v", 30_000)
@@ -82,8 +84,12 @@ func TestOneResumeIsEnoughBesideMembersThatAreBehind(t *testing.T) {
 	}
 	time.Sleep(5 * time.Second) // A slow machine can only make this show less.
 	powerCut(t, grid)
+	resume := []string{"resume"}
+	if time.Since(left) >= limit.Default().LongAbsence { // On a slow machine, slots have noted that the two are away.
+		resume = append(resume, "--accept-data-loss")
+	}
 	start(t, grid.Nodes[:3]...)
 	awaitProblem(t, grid, "regrid resume")
-	operate(t, grid, "resume", "--accept-data-loss") // On a slow machine the two have been away for long.
+	operate(t, grid, resume...)
 	expect(t, plain, grid.Nodes[0].Addr, "HLEN {t0}hash", "100")
 }

@@ -43,13 +43,12 @@ func TestCatchUpsTakeWhatIsSpareWhateverTheyAreThoughtToCost(t *testing.T) {
 	for _, requests := range []float64{0, 0.5, 0.95} {
 		for _, trueCost := range []float64{0.1, 1, 1.5} {
 			var s spender
-			var share, mean float64
+			var share float64
 			for range 2 * assuredAfter / SpareEvery {
 				share = trueCost * s.spell(min(requests+share, 1), 1)
-				mean += (share - mean) / 50
 			}
-			if want := max(busyEnough-requests, trueCost*assuredShare); math.Abs(mean-want) > 0.01 {
-				t.Errorf("beside %v for requests, and at %v times the cost, they take %v and not %v", requests, trueCost, mean, want)
+			if want := max(busyEnough-requests, trueCost*assuredShare); math.Abs(share-want) > 0.01 {
+				t.Errorf("beside %v for requests, and at %v times the cost, they take %v and not %v", requests, trueCost, share, want)
 			}
 		}
 	}
