@@ -416,3 +416,26 @@ Many were caused by the fixes above, and were in no release. [Further leads](lea
 
 Of 100,000 fresh seeds from 531,000,000, on 98772aa6, two failed, both for want of progress. None was unsafe. In 531079001 a read gets no result, in a slot that has reached epoch 1,496. In 531086474 a former member does not drop its slot.
 Both are mended: [a corner of the grid](short-row-has-one-corner.md), and [a wait for a greeting](greeting-outlasts-congestion.md).
+
+## A review of the changes after 5fa246dc
+
+By a model that had written none of them.
+
+**The shorter page of guarantees** kept every promise, but had lost or blurred about ten limits, which are back. The largest: a retry without an id is a second write, a receipt can end with its lane's next operation, and a stock cluster client gets each key from each node.
+An import needs protocol 7, and no longer a finished upgrade: a test imports into a mixed cluster. The page of commands still said so of its commands for backups.
+
+| Test | Verdict |
+|---|---|
+| The catch-ups' share of spare time | Weaker: a mean would hide a swing. No spell is off by more than 0.004, so the last is judged alone again, within the old 0.01. |
+| `TestOneResumeIsEnoughBesideMembersThatAreBehind` | Weaker than the script: it always gave `--accept-data-loss`. Now it does so only after 30 s. Without new permits it fails 3 runs of 3. |
+| "Questions slow down" | As strict. Without the rule, a member is asked 27 times and the test fails. The old story stays. |
+| `PeekKey` | As strict. Its one caller gives it only repairs, and decodes a forward. |
+| `everyLaneAcknowledges` | As strict. Both of its tests catch it. |
+| 36fb6c62 | Taken back by 1bba0df4. That raises the limit from 1.06 values to 1.75, which two still exceed, and demands the same one close. |
+| [The lossy owner](lossy-owner-keeps-its-slots.md) | Looser for one run: 4 s and not 2. It hides no change: of its 128 runs, 4 take over 2 s on 5fa246dc and 5 now, and the worst 2.25 s on both. |
+| The stopwatch of go-redis's lease | Looser: 20 ms and not 400, since the engine retries sooner. By reading, a slow machine could hide the mistake. Left. |
+| `dead-neighbours`, `forwarded-neighbours` | No longer run for go-redis, whose engine is the Go client's, which never ran them. Left. |
+
+**[Absences](../absences.md).** Reading found no lost write or stale read with one reverted disk, and nor did 1,500 fresh seeds of flips, from 770,000,000. Writes, reads and vouches all go through the one tally.
+A new owner's header is chosen before it can change a note, and vouching ends only once a majority has all that was chosen. No note is made before the finish, and release 7 ignores the flag of a stopping node.
+The cost was understated. The fifth guarantee blamed only reboots. Neither that page nor the changelog said that 2 s and an orderly stop are enough. By reading, stop five nodes a few seconds apart, and the first three do not serve by themselves. Both give the 2 s now.
