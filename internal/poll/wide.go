@@ -16,18 +16,28 @@ type WideMachine interface {
 }
 
 // A pool of three or more is full from when its workers are busy for fullFrom of their time, until that is under fullUntil.
+// But wide steps cost more. So once sockets have waited for swampedAfter without a break, it is not full for swampedLasts.
 // journal/where-the-time-goes.md has the measurements.
-const fullFrom, fullUntil = 0.65, 0.55
+const (
+	fullFrom, fullUntil        = 0.65, 0.55
+	swampedAfter, swampedLasts = 10 * time.Millisecond, 500 * time.Millisecond
+)
 
 // Full reports whether the machine should be wide though one driver could manage. A driver then has to help with
 // the sockets, which holds up every part. Workers that step their own parts hold up one each.
 func (p *Poller) Full() bool { return p.full.Load() }
 
 // noteFullness needs mu.
-func (p *pool) noteFullness() {
-	busy, full := p.load/float64(p.size), p.full.Load()
-	if full && busy < fullUntil || !full && busy >= fullFrom && p.mayStandApart() {
-		p.full.Store(!full)
+func (p *pool) noteFullness(now time.Duration) {
+	if now-p.spareAt > swampedAfter {
+		p.swampedUntil = now + swampedLasts
+	}
+	wasFull, least := p.full.Load(), fullFrom
+	if wasFull {
+		least = fullUntil
+	}
+	if full := p.mayStandApart() && p.load >= least*float64(p.size) && now >= p.swampedUntil; full != wasFull {
+		p.full.Store(full)
 	}
 }
 
@@ -61,7 +71,7 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 		w.makeUp(began)
 		w.serveBackground()
 		p.mu.Lock()
-		p.addLoad(began.Sub(p.started), w.now.Sub(p.started))
+		p.noteTurn(began.Sub(p.started), w.now.Sub(p.started), more)
 		p.mu.Unlock()
 		if rest := longestGap - w.now.Sub(began); rest > wakeCost && !more && p.queues.length.Load() == 0 {
 			sleep(rest)
