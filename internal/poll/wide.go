@@ -16,11 +16,12 @@ type WideMachine interface {
 }
 
 // A pool of three or more is full from when its workers are busy for fullFrom of their time, until that is under fullUntil.
-// But wide steps cost more. So once sockets have waited for swampedAfter without a break, it is not full for swampedLasts.
+// But wide steps cost more. So once more than swampedBy sockets wait, it is not full for swampedLasts. Datagrams, which
+// cost less than connections and share a few sockets, never reach that.
 // journal/where-the-time-goes.md has the measurements.
 const (
-	fullFrom, fullUntil        = 0.65, 0.55
-	swampedAfter, swampedLasts = 10 * time.Millisecond, 500 * time.Millisecond
+	fullFrom, fullUntil     = 0.65, 0.55
+	swampedBy, swampedLasts = 8 * backlog, 2 * time.Second
 )
 
 // Full reports whether the machine should be wide though one driver could manage. A driver then has to help with
@@ -29,7 +30,7 @@ func (p *Poller) Full() bool { return p.full.Load() }
 
 // noteFullness needs mu.
 func (p *pool) noteFullness(now time.Duration) {
-	if now-p.spareAt > swampedAfter {
+	if p.queues.length.Load() > swampedBy {
 		p.swampedUntil = now + swampedLasts
 	}
 	wasFull, least := p.full.Load(), fullFrom

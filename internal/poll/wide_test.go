@@ -7,25 +7,24 @@ import (
 
 func TestALargePoolIsFullWhileItHasLittleTimeToSpareButSome(t *testing.T) {
 	phases := []struct {
-		percentBusy   time.Duration
-		backlog, full bool
-		lasts         time.Duration
+		percentBusy time.Duration
+		waiting     int32
+		lasts       time.Duration
+		full        bool
 	}{
-		{60, false, false, time.Second},
-		{75, false, true, time.Second},
-		{60, false, true, time.Second},
-		{99, true, true, swampedAfter / 2},
-		{99, true, false, time.Second},
-		{90, false, false, swampedLasts / 2},
-		{90, false, true, swampedLasts},
-		{45, false, false, time.Second},
+		{60, 0, time.Second, false},
+		{75, 0, time.Second, true},
+		{60, 0, time.Second, true},
+		{99, swampedBy, time.Second, true},
+		{99, swampedBy + 1, time.Millisecond, false},
+		{90, 0, swampedLasts / 2, false},
+		{90, 0, swampedLasts, true},
+		{45, 0, time.Second, false},
 	}
 	for _, size := range []int{2, 4} {
 		p, now := pool{Poller: new(Poller), size: size}, time.Duration(0)
 		for i, phase := range phases {
-			if p.queues.length.Store(0); phase.backlog {
-				p.queues.length.Store(1)
-			}
+			p.queues.length.Store(phase.waiting)
 			for end := now + phase.lasts; now < end; now += 100 * time.Microsecond {
 				for range size {
 					p.noteTurn(now, now+phase.percentBusy*time.Microsecond, false)
