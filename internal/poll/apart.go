@@ -10,8 +10,6 @@ import "time"
 const (
 	// apartFrom is the load, in cores, from which it pays. Below that, more steps only mean that more of them meet a stall.
 	apartFrom = 2.0
-	// It pays at any load once steps alone take stepsApartFrom, as those of a hot script do. The driver would be the limit.
-	stepsApartFrom = 0.5
 	// ShortTurn is the least time between such a driver's steps, and about the most for which it should keep their results.
 	// Any less costs more in frames than it saves.
 	ShortTurn = 200 * time.Microsecond
@@ -67,9 +65,7 @@ func (p *pool) standsApart(w *Worker, now time.Duration) (help time.Duration, ap
 }
 
 // apart needs mu.
-func (p *pool) apart() bool {
-	return p.mayStandApart() && (p.load >= apartFrom || p.stepLoad >= stepsApartFrom)
-}
+func (p *pool) apart() bool { return p.mayStandApart() && p.load >= apartFrom }
 
 func (p *pool) mayStandApart() bool { return p.size > 2 }
 
