@@ -78,3 +78,8 @@ These were only estimated from the counts, and not built:
 **A step's fixed cost is a fifth of the mix.** With steps four times as large, as if a node had one shard, the mix took 11,712 instructions for 13,685, and 0.89, 0.88 and 0.79 of the time.
 That is 39,000 instructions for each step: nine small messages that end, poll and answer its batch, the file's bookkeeping, and the links, of which a real node pays some only once for all shards.
 So a driver that gave its shards one batch, one poll and one look at the file would gain more than any change above. Larger steps also overlap more misses.
+
+## A build guided by a profile
+
+a6c2d2ff has a profile of the peak and the script that renews it, and 8a5c8cf5 removes them. Three real nodes on three shared cores took 0.95, 0.95, 0.98 and 0.96 of the CPU at saturation, and 0.97 to 1.00 at a fixed rate.
+A first build costs 85 s of CPU more, and a profile ages with each change. So it waits until the release's code is settled.

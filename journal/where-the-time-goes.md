@@ -67,3 +67,71 @@ A run just before it, on the same machines with less steal, lost no pipelined ca
 | A link that is made again under load never shows how short its path is, and so was paced for good | Mended: the length outlasts the link |
 
 I first took the uneven shares for a fault of the placement. But [reserves](fleet.md) level those, and each outlier lay beside a benched node.
+
+## On one machine
+
+`regrid bench peak --where` has the target's load for each surviving core, as lone calls. Its machine has 32 AMD EPYC cores and runs nothing else. This is the best of three runs of 3c534a37, with 0.1% of steal and a worst class's p99 of 8.4 ms.
+
+| Five nodes, 450,000 a second. Means; p99, in ms | Before | The 2 s round the freeze | Two away | The 3 s round the thaw | The 11 s after |
+|---|--:|--:|--:|--:|--:|
+| **The limit** for a write: one commit, since loopback adds little | 0.39 | 0.33 | 0.32 | 0.35 | 0.42 |
+| **A call**: p50; p99 of a usual second | 2.0; 4.4 | 2.5; 28 | 2.4; 6.1 | 3.0; 7.0 | 2.6; 7.5 |
+| Unread | 0.07; 0.3 | 0.09; 0.7 | 0.09; 0.5 | 0.10; 0.5 | 0.08; 0.4 |
+| Waiting for a step | 0.15; 0.8 | 0.16; 1.1 | 0.16; 0.9 | 0.17; 1.0 | 0.16; 0.9 |
+| A read waiting for a majority | 1.1; 3.1 | 1.5; 7.4 | 1.4; 4.4 | 1.6; 4.9 | 1.5; 4.5 |
+| A write waiting for a majority | 1.7; 4.0 | 2.1; 8.1 | 2.1; 6.7 | 2.4; 7.3 | 2.2; 6.4 |
+| Forwarded, in place of those | 2.2; 5.3 | 3.6; 21 | 3.3; 8.0 | 3.6; 8.5 | 3.1; 7.9 |
+| Share that was forwarded | 11% | 16% | 16% | 14% | 30% |
+| Waiting to be sent | 0.07; 0.4 | 0.12; 1.8 | 0.10; 0.6 | 0.17; 2.0 | 0.10; 0.5 |
+| Cores, of four | 3.0 | 3.3 | 3.5 | 3.6 | 3.2 |
+| Of the hottest register's writes in the run, those over 10 ms | 0 | 0.25% | 0.05% | 0.07% | 0.15% |
+
+**Here the machines are busy.** A profile of survivors with one driver each gave 34% of their four cores to sending and receiving, 18% to the engines, 20% to clients, links and turns, 3% to commits and 4% to sleeping and polling. They were idle for 21%.
+Sending a reply takes 6.6 µs, of which half is its delivery on loopback. With 1.7 for receiving, 0.9 for the cipher and about 1 for the engines' [floor](straight-path.md), **the least is about 10 µs a call. We take 21 to 23.**
+
+**A typical write takes six times its limit**, since it waits for a turn at every hop. With one driver a frame waited 0.12 ms to leave and 0.28 until the peer's links took it. A shard then waited 0.17 for its step, and a batch needs all four shards.
+A commit waits for the one before it. No stage has a long tail of its own: the slowest 1% are forwarded writes, which make two more hops.
+
+In the freeze, nearly all calls are late for 30 to 120 ms, while the owners are replaced. Then each client whose next call goes to a silent node waits for its own timer. That share falls from 20% to 2% in 0.3 s, and no node can help it.
+
+### What was tried
+
+Two nodes stayed frozen, and all switched between variants each second, so that these met the same host. 7e53d4fd has the switches and the timers of each hop, and 966b1813 removes them. Each figure is the median of eight to ten seconds, in two runs.
+
+| Variant | p50 | p99 | Cores |
+|---|---|---|---|
+| As it was: one driver apart, and wide for spells when it is behind | 3.4, 3.4 | 8.5, 8.9 | 3.4 |
+| Never wide | 3.3, 3.3 | 7.9, 7.2 | 3.3 |
+| **Always wide** | **2.6, 2.6** | **7.2, 7.0** | **3.6** |
+| Always wide, with turns of 250 µs | 2.5, 2.5 | 8.0, 7.7 | 3.7 |
+
+These had one run each, beside their own baseline.
+
+| Variant | p50 with it; without | |
+|---|---|---|
+| The driver apart reads and writes its own links | 4.1; 3.3 | |
+| Rests a quarter as long | 3.3; 3.3 | 0.2 cores more |
+| All workers step on one beat, and the last sends the frames and starts the commit | 2.5; 2.6 | 0.25 cores more, and no better p99 |
+| Standing apart once steps take half a core (af46ea06, removed in 0f360c42), in `promo` | 2.6; 2.8 | Three runs: a p99 of 8.6, 10.9 and 12.7, against 9.7, 7.6 and 11.3 |
+
+**I had expected the beat to cut the wait by nearly half.** It shortened each frame's way, but with no core to spare the beat stretched, and took that back.
+I had also believed the driver to be the limit. Its steps took under half of its time. It was slow because it had to help with the sockets, which held up all four shards.
+
+So a pool of three or more now goes wide while it is two thirds busy. With all five nodes up that makes no difference: a p50 of 2.1 for 2.2, and a p99 of 4.5 for 4.3.
+
+| The whole peak, in turn: the worst class's p99 | Without | With | Steal, % |
+|---|---|---|---|
+| **Wide by load** (3c534a37, with the mended pacing) | 14.9, 9.4, 9.6 | **8.6, 8.4, 10.05** | 1.0, 0.4, 0.4; 0.2, 0.1, 0.3 |
+| The same by TCP, without credentials, for 12 s | Endless, 362, 90 | Endless, 557, endless | 1.3, 0.4, 0.1; 1.7, 2.6, 2.2 |
+| Not wide after 10 ms of backlog (289b6a20) | 14.8, 11.8, 8.4 | 12.7, 9.1, 10.8 | Under 0.2 |
+| **Not wide after 256 sockets have waited** (ea5ac792), by TCP, for 14 s | Endless, 212, 61 | 279, 159, 38 | 1.7, 0, 0; 0.2, 0, 0 |
+
+Wide steps cost a twentieth more, which survivors by TCP do not have. The first way to spare them also ended the wide steps in the middle of a failover, and doubled the calls that were late there. Datagrams never make 256 sockets wait.
+
+## What stands in the way
+
+- **Steal.** Six runs of ea5ac792, in turn with release 7, had 340, 12, 20, 12.5, 14.5 and 13.0 ms, at 0.8 to 3.6% of steal. With two nodes away every write needs all twelve cores, so a core that is gone for 10 ms makes most calls late. 1% of the time is the whole allowance.
+- **The stall 11 s after the thaw** came back in the first of those, for 0.8 s, and the generator lagged too. The second had a short one at the same time. Three more runs that kept the logs and the kernel's counters did not show it.
+- **Go's collections**, about three in a run, each make 5 to 14% of a second's calls late. A node in a steady state makes only about 1 MB of garbage a second, so they come of tables that grow with the first clients. A higher goal would only move them out of a short run, and was not built.
+- **After the thaw** a third of all calls are forwarded, since clients turn back to a node before most of its slots do.
+- **The generator** takes 14 to 15 µs a call, so its eleven cores cannot send 700,000 a second on time.
