@@ -46,16 +46,16 @@ The load is open and lasts 90 s, so what counts is each request's wait. This is 
 | Phase, in s from its start; read once a second | Half of the machines | 90% | The last | Why that was last |
 |---|--:|--:|--:|---|
 | Ten survivors take the zone's slots over | Under 1 | About 2 | About 3 | It had benched itself for being slow, and came back only since its slots had no one else |
-| They catch the zone up | 31 | 35 | Still at it as the run ended | Catch-ups get spare time, and it had none |
-| Five returned nodes own their slots again | 17 | 29 | 29 | Its neighbours were the slow ones. One other gave all its slots up again |
+| They catch the zone up | 31 | 35 | Still at it as the run ended | Not traced. Catch-ups get only spare time |
+| Five returned nodes own their slots again | 17 | 29 | 29 | Not traced. Another was benched, and gave all its slots up again |
 
 **Most of the time, machines waited for each other.** Before the cut a typical call took 1.6 times the floor, and nearly all of that is the one round trip to a majority: 12 ms, where a bare one between servers took 6.5.
 Frames are [paced](machines.md) on such a network, and the tunnel is 70% busy.
 
 **The slowest 1% are those of two or three slow machines.** Their hosts stole 20 to 38% for spells of many seconds. Such a node holds calls back, refuses them, and then benches itself.
-With a zone away it cannot be left out, since many slots then need all three of their members. Sound nodes beside it waited 36 to 55 ms for a majority, and took that for a queue of their own. So they refused too, with a third of their cores idle.
+With a zone away it cannot be left out, since many slots then need all three of their members. Sound nodes beside it waited 36 to 55 ms for a majority, and refused calls too, with a third of their cores idle. By my reading, admission takes that wait for a queue of the node's own. Their tunnels were also 80 to 90% busy.
 
-A run just before it, on the same machines with less steal, lost no pipelined call. Their p99 in the median second was 105 ms before the cut and 85 with the zone away. I had given one generator more lone calls than its tunnel carries, so that run's lone calls and its floor do not count.
+A run just before it, on the same machines, lost no pipelined call. Its slow spells were fewer with the zone away, and it had no earlier load's receipts to drop. Their p99 in the median second was 105 ms before the cut and 85 with the zone away. I had given one generator more lone calls than its tunnel carries, so that run's lone calls and its floor do not count.
 
 ### The hard cases that it found
 
@@ -63,8 +63,7 @@ A run just before it, on the same machines with less steal, lost no pipelined ca
 |---|---|
 | **Benching is all or nothing.** A node that is a third too slow gives up all its 1,092 slots, which adds a quarter to four neighbours. Survivors ended with 570 to 2,365 slots, for a mean of 1,638, and the fullest then benched themselves in turn | Open. It should give up a part at a time |
 | **Admission takes a slow peer for its own queue** | Open. Its target should follow the wait for a majority that no backlog of its own explains |
-| Two minutes after a load, dropping its receipts added 50,000 accepts a second to each node's 170,000. No run of 30 s sees that | Open. See [receipts](receipts.md) |
-| A link that is made again under load never shows how short its path is, and so was paced for good | Mended: the length outlasts the link |
+| Each node had 220,000 accepts a second at first, for the usual 170,000. That was probably the dropping of the earlier run's receipts, two minutes after it. No run of 30 s sees that | Open. See [receipts](receipts.md) |
 
 I first took the uneven shares for a fault of the placement. But [reserves](fleet.md) level those, and each outlier lay beside a benched node.
 
@@ -96,7 +95,7 @@ In the freeze, nearly all calls are late for 30 to 120 ms, while the owners are 
 
 ### What was tried
 
-Two nodes stayed frozen, and all switched between variants each second, so that these met the same host. 7e53d4fd has the switches and the timers of each hop, and 966b1813 removes them. Each figure is the median of eight to ten seconds, in two runs.
+Two nodes stayed frozen, and no variant but the first joined huge pages. All switched between variants each second, so that these met the same host. 7e53d4fd has the switches and the timers of each hop, and 966b1813 removes them. Each figure is the median of eight to ten seconds, in two runs.
 
 | Variant | p50 | p99 | Cores |
 |---|---|---|---|
