@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/regrid/regrid/internal/relay"
+	"github.com/regrid/regrid/internal/resp"
 )
 
 // firstCount is the hold of a survey's first try, which each silence doubles.
@@ -26,7 +29,7 @@ func (a *apart) attempt(ctx context.Context, s *step) {
 		a.node = c.newNode(a.like.addr)
 	}
 	if s.isSurvey() {
-		s.hold = min(walkTime, firstCount<<min(s.silences, 10))
+		s.hold = min(relay.WalkTime, firstCount<<min(s.silences, 10))
 	} else if s.unchanged != "" {
 		s.encode()
 	} else if s.Hold() == 0 { // It is an upload, and the node has to answer a greeting first. To start again elsewhere would be as slow.
@@ -44,7 +47,7 @@ func (s *step) takesLong() bool { return s.hold > 0 || s.silences > 0 && !s.isWo
 
 // isSurvey reports whether a command may take long, and changes nothing.
 func (s *step) isSurvey() bool {
-	return is(s.Words[0], "dbsize") || is(s.Words[0], "regrid") && len(s.Words) > 1 && is(s.Words[1], "status", "hello", "claimed")
+	return resp.Is(s.Words[0], "dbsize") || resp.Is(s.Words[0], "regrid") && len(s.Words) > 1 && resp.Is(s.Words[1], "status", "hello", "claimed")
 }
 
 func (a *apart) close() {

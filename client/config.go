@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/trust"
 )
@@ -55,7 +56,7 @@ type Config struct {
 	MaxWaits int
 
 	// These are a Relay's.
-	dial          func(ctx context.Context, network, addr string) (net.Conn, error)
+	dial          relay.Dial
 	credentials   func(context.Context) (username, password string, err error)
 	relays, resp3 bool
 }

@@ -21,8 +21,6 @@
 //     several keys at one moment, if they share a hash tag, as {a}:x and {a}:y do.
 //   - [Client.Run] makes a [Batch] of calls, for bulk work.
 //
-// A [Relay] is for programs that pass on the commands of Redis clients, and needs no heed otherwise.
-//
 // Every write carries an operation id, and is sent again through another node,
 // with the same id, until it has an answer. So a call takes effect at most
 // once, and a failover shows as a short wait. Do not add retries of your own.

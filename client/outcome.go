@@ -5,10 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/url"
-	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
 )
@@ -22,26 +21,8 @@ const (
 	errPutOff       ServerError = "TRYAGAIN the replies before this one took all the room"
 	errBehindUnread ServerError = "TRYAGAIN an earlier command that reads the key failed, so this command did not take effect"
 
-	// unknownWrite quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand.
-	unknownWrite = "UNKNOWN the write may or may not have taken effect; resolve id="
 	unknownFlush = "UNKNOWN the flush may have deleted keys, or may yet"
 )
-
-var respell = strings.NewReplacer("+", "%20", "%3A", ":", "%40", "@")
-
-// UnknownReply returns the error reply of a Relay for a write in doubt. All but the plainest bytes of the id are written as in a URL.
-func UnknownReply(id string) string { return unknownWrite + respell.Replace(url.QueryEscape(id)) }
-
-// UnknownID returns the id in an error reply of a Relay or the agent, if that says that the outcome is unknown.
-func UnknownID(reply string) (id string, ok bool) {
-	rest, ok := strings.CutPrefix(reply, unknownWrite)
-	if !ok {
-		return "", false
-	}
-	spelled, _, _ := strings.Cut(rest, " ")
-	id, err := url.PathUnescape(spelled)
-	return id, err == nil
-}
 
 // textOf words a cause as an error reply, whose code is its first word.
 func textOf(cause error) string {
@@ -161,16 +142,16 @@ func (s *step) giveUp(cause error) {
 	switch refusal := routing.RefusalOf(text); {
 	case s.givenID && (!s.doubt || routing.Prefix(text) == "IDREUSED"):
 	case s.givenID && refusal.Decides():
-		text = UnknownReply(string(s.id)) + " (this try got " + text + ")"
+		text = relay.UnknownReply(string(s.id)) + " (this try got " + text + ")"
 	case s.doubt && s.effect == writes:
 		if s.ownID {
 			s.leaveLane()
 		}
-		if text = UnknownReply(string(s.id)); s.front != noFrontStep {
+		if text = relay.UnknownReply(string(s.id)); s.front != noFrontStep {
 			text += " at the first key that it writes"
 		}
-	case len(s.Words) == 3 && is(s.Words[0], "reg.resolve"):
-		text = UnknownReply(s.Words[2])
+	case len(s.Words) == 3 && resp.Is(s.Words[0], "reg.resolve"):
+		text = relay.UnknownReply(s.Words[2])
 	case refusal == routing.Unknown:
 		text = "CLUSTERDOWN the read got no answer"
 	}

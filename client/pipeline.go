@@ -11,21 +11,18 @@ import (
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/lanes"
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/routing"
 )
 
-// ReplyBytes is about the most that a Run holds of the replies to reads.
-const ReplyBytes = 8 << 20
-
-// Pipeline runs the commands of one connection of a Redis client. Each write takes effect at most once, and the commands
-// on a key in order, as clients/SPEC.md has it. It is not safe for concurrent use.
-type Pipeline struct {
-	relay *Relay
+// pipeline implements relay.Pipeline.
+type pipeline struct {
+	relay *relayClient
 	// anySlot picks the node for commands without keys.
 	anySlot uint16
 	// room holds the steps of the last Run, until Clear.
 	room     *room
-	commands []Command
+	commands []relay.Command
 	// partings is the catalogs' count from before the steps were described.
 	partings uint64
 	steps    []*step
@@ -52,19 +49,16 @@ type bar struct {
 	end    int64
 }
 
-// NewPipeline returns one that needs Close.
-func (r *Relay) NewPipeline() *Pipeline {
-	return &Pipeline{relay: r, anySlot: rand.N[uint16](keyslot.Count)}
+func (r *relayClient) NewPipeline() relay.Pipeline {
+	return &pipeline{relay: r, anySlot: rand.N[uint16](keyslot.Count)}
 }
 
-// Close closes any connection that it has of its own.
-func (p *Pipeline) Close() {
+func (p *pipeline) Close() {
 	p.Clear()
 	p.apart.close()
 }
 
-// Clear ends the life of the last Run's replies.
-func (p *Pipeline) Clear() {
+func (p *pipeline) Clear() {
 	for _, s := range p.steps {
 		s.free()
 	}
@@ -76,11 +70,7 @@ func (p *Pipeline) Clear() {
 	p.room, p.steps, p.commands = nil, nil, nil
 }
 
-// Run gives each command its reply, or an error once ctx ends or none has been served for the timeout. It reports whether that
-// has happened. It first clears the Pipeline.
-//
-// Beyond ReplyBytes it may put off some commands, but never the first. They have no Reply and no effect, and must be run before any others.
-func (p *Pipeline) Run(ctx context.Context, commands []Command, timeout time.Duration) (lapsed bool) {
+func (p *pipeline) Run(ctx context.Context, commands []relay.Command, timeout time.Duration) (lapsed bool) {
 	c := p.relay.client
 	until := time.Since(c.born) + timeout
 	p.Clear()
@@ -123,12 +113,12 @@ func (s *step) lastTrouble() error {
 }
 
 // catalogFor returns nil if no command needs one.
-func (p *Pipeline) catalogFor(ctx context.Context, commands []Command, timeout time.Duration) (routing.Catalog, error) {
+func (p *pipeline) catalogFor(ctx context.Context, commands []relay.Command, timeout time.Duration) (routing.Catalog, error) {
 	p.partings = p.relay.Partings()
 	anyName := func(matches func(name string) bool) bool {
 		for i := range commands {
 			c := &commands[i]
-			if c.Reply == nil && (c.Steps == nil && matches(c.inner()[0]) || slices.ContainsFunc(c.Steps, func(words []string) bool { return matches(words[0]) })) {
+			if c.Reply == nil && (c.Steps == nil && matches(c.Inner()[0]) || slices.ContainsFunc(c.Steps, func(words []string) bool { return matches(words[0]) })) {
 				return true
 			}
 		}
@@ -147,7 +137,7 @@ func (p *Pipeline) catalogFor(ctx context.Context, commands []Command, timeout t
 	})
 }
 
-func (p *Pipeline) start(commands []Command, catalog routing.Catalog) {
+func (p *pipeline) start(commands []relay.Command, catalog routing.Catalog) {
 	p.room = rooms.Get().(*room)
 	if p.steps = p.room.places; len(p.room.steps) < len(commands) {
 		p.room.steps = make([]step, max(len(commands), 2*len(p.room.steps)))
@@ -172,11 +162,9 @@ func (p *Pipeline) start(commands []Command, catalog routing.Catalog) {
 	}
 }
 
-// Unread reports whether the last Run has given up a command that was to tell what its keys hold. The caller must then call Bar.
-func (p *Pipeline) Unread() bool { return slices.ContainsFunc(p.steps, (*step).failedByItself) }
+func (p *pipeline) Unread() bool { return slices.ContainsFunc(p.steps, (*step).failedByItself) }
 
-// Bar refuses the writes of those keys whose At is below end: the ones that were sent before their sender could know of the failure.
-func (p *Pipeline) Bar(end int64) {
+func (p *pipeline) Bar(end int64) {
 	if len(p.bars) == 0 || p.bars[len(p.bars)-1].end < end {
 		p.bars = append(p.bars, bar{likeness{}, end})
 	}
@@ -188,14 +176,14 @@ func (p *Pipeline) Bar(end int64) {
 }
 
 // persist sends round after round, until all steps are settled or the time is up. It reports whether the open ones are put off instead.
-func (p *Pipeline) persist(ctx context.Context, until, timeout time.Duration) (putOff bool) {
+func (p *pipeline) persist(ctx context.Context, until, timeout time.Duration) (putOff bool) {
 	c := p.relay.client
 	unbroken, served, failures := allRounds, 0, 0
 	alike := areAlike(p.steps) && !slices.ContainsFunc(p.steps, func(s *step) bool { return !s.open() })
 	if !alike {
 		offerSaving(p.steps)
 	}
-	p.room.allowance.Store(ReplyBytes)
+	p.room.allowance.Store(relay.ReplyBytes)
 	for first := true; ctx.Err() == nil && time.Since(c.born) < until; first = false {
 		if !first && p.partings != p.relay.Partings() {
 			p.redescribe(ctx, until)
@@ -244,10 +232,10 @@ func (p *Pipeline) persist(ctx context.Context, until, timeout time.Duration) (p
 func (s *step) needsItsID() bool { return s.open() && s.ownID && s.doubt }
 
 // redescribe follows the end of a connection. The next node may be of a newer release, which knows of more keys in a command. The first never changes.
-func (p *Pipeline) redescribe(ctx context.Context, until time.Duration) {
+func (p *pipeline) redescribe(ctx context.Context, until time.Duration) {
 	catalog, _ := p.catalogFor(ctx, p.commands, until-time.Since(p.relay.client.born)) // without one, no node will serve the steps either
 	for _, s := range p.steps {
-		if keys := s.describe(catalog).All; len(s.All) > 0 && len(keys) > len(s.All) {
+		if keys := describeCommand(catalog, s.Command).All; len(s.All) > 0 && len(keys) > len(s.All) {
 			s.All = keys
 		}
 	}
@@ -267,7 +255,7 @@ func countServed(steps []*step) (count int) {
 const restRounds, allRounds = 8, 32
 
 // choose returns the steps of the next round, so many after a chain last broke. Only nodes that have said so know chained ids.
-func (p *Pipeline) choose(unbroken int) []*step {
+func (p *pipeline) choose(unbroken int) []*step {
 	if unbroken >= restRounds {
 		if sent := plan(due(p.steps, 1<<(unbroken-restRounds))); p.room.salvo.knowsChains(p.relay.client, sent) {
 			return sent
@@ -277,7 +265,7 @@ func (p *Pipeline) choose(unbroken int) []*step {
 }
 
 // round makes one attempt of each step, and returns those that need another after trouble.
-func (p *Pipeline) round(ctx context.Context, sent []*step, until time.Duration) (troubled []*step) {
+func (p *pipeline) round(ctx context.Context, sent []*step, until time.Duration) (troubled []*step) {
 	for _, s := range sent {
 		s.retryUntil, s.deadline, s.allowance = until, until, nil
 		if s.effect == reads && !s.saved && s != sent[0] {
@@ -327,7 +315,7 @@ func (s *step) place(ctx context.Context) bool {
 }
 
 // identify gives a new id to each step whose last one has been refused, since that would age until a fence refused it too.
-func (p *Pipeline) identify(sent []*step) {
+func (p *pipeline) identify(sent []*step) {
 	ids, latest, chained := &p.relay.client.ids, int64(0), false
 	needsID := func(s *step) bool { return s.ownID && !s.doubt }
 	now := ids.lock()

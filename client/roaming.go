@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/resp"
 )
 
 // A script that roams may use further keys with the hash tags of its own. So it must keep its place against the other commands
@@ -24,7 +25,7 @@ type scriptName [2]string
 // scriptsOf returns those among some commands.
 func scriptsOf(commands ...[]string) (scripts []scriptName) {
 	for _, words := range commands {
-		if len(words) > 1 && is(words[0], "eval", "evalsha", "eval_ro", "evalsha_ro") {
+		if len(words) > 1 && resp.Is(words[0], "eval", "evalsha", "eval_ro", "evalsha_ro") {
 			scripts = append(scripts, scriptName{strings.TrimSuffix(strings.ToLower(words[0]), "_ro"), words[1]})
 		}
 	}
@@ -119,7 +120,7 @@ func (x *crossings) roams(ctx context.Context, script scriptName) bool {
 }
 
 // markRoaming is for a Pipeline whose steps have just been described.
-func (p *Pipeline) markRoaming(ctx context.Context, until time.Duration) {
+func (p *pipeline) markRoaming(ctx context.Context, until time.Duration) {
 	if len(p.steps) == 1 {
 		return
 	}
@@ -127,7 +128,7 @@ func (p *Pipeline) markRoaming(ctx context.Context, until time.Duration) {
 		_ = slices.ContainsFunc(p.steps, func(s *step) bool { return !yield(s.All) })
 	}}
 	for _, s := range p.steps {
-		s.roams = x.crosses(ctx, append(scriptsOf(s.inner()), scriptsOf(s.Steps...)...), s.All)
+		s.roams = x.crosses(ctx, append(scriptsOf(s.Inner()), scriptsOf(s.Steps...)...), s.All)
 	}
 }
 

@@ -4,66 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
 )
-
-const (
-	// waitStep cuts a REG.WAIT short enough to tell a frozen node from a key that does not change.
-	waitStep = 750 * time.Millisecond
-	// walkTime is how long the commands that visit every slot may take.
-	walkTime = time.Minute
-)
-
-// Command is one command or transaction of a Pipeline.
-type Command struct {
-	// Words may start with ONCE and an id. For a transaction they are its EXEC, with any keys and stamps of its guards.
-	Words []string
-	// Steps is nil, or what lies between a transaction's MULTI and its EXEC.
-	Steps [][]string
-	// Scripts are loaded into a node before it gets the command.
-	Scripts []string
-	// At is its position among all the commands of its Pipeline, in any unit. See Pipeline.Bar.
-	At int64
-
-	// Reply is in RESP, and valid until Pipeline.Clear. A Command that has one already is left as it is.
-	Reply []byte
-	// Served is set if that is the register's or the node's own answer, and not a failure to get one.
-	Served bool
-}
-
-// Hold returns for how long a working node may keep the reply back, beyond the usual second.
-// The Pipeline cuts a REG.WAIT into steps of that length.
-func (c *Command) Hold() time.Duration {
-	switch name := c.Words[0]; {
-	case is(name, "reg.wait"):
-		return waitStep
-	case is(name, "dbsize", "flushall", "flushdb", "regrid"):
-		return walkTime
-	}
-	return 0
-}
-
-// is reports whether a word is one of the names, in any case.
-func is(word string, names ...string) bool {
-	for _, name := range names {
-		if len(name) == len(word) && strings.EqualFold(name, word) {
-			return true
-		}
-	}
-	return false
-}
-
-// inner returns the words without any ONCE and id before them.
-func (c *Command) inner() []string {
-	if len(c.Words) > 2 && is(c.Words[0], "once") {
-		return c.Words[2:]
-	}
-	return c.Words
-}
 
 // effect says how a command may be sent again.
 type effect uint8
@@ -77,7 +23,7 @@ const (
 
 // isPlain reports whether a command is repeatable, whatever the catalog says, and so needs none.
 func isPlain(name string) bool {
-	return is(name, "hello", "ping", "client", "cluster", "command", "once", "reg.wait", "reg.resolve", "reg.raisefloor")
+	return resp.Is(name, "hello", "ping", "client", "cluster", "command", "once", "reg.wait", "reg.resolve", "reg.raisefloor")
 }
 
 // description is that of one command or transaction. A write without keys is one whose keys are unknown.
@@ -91,11 +37,11 @@ type description struct {
 // argumentsMark ends the script in a telling. The arguments follow, since they may say whether it peeks or deletes.
 const argumentsMark = "\x00\x00"
 
-func (c *Command) describe(catalog routing.Catalog) description {
+func describeCommand(catalog routing.Catalog, c *relay.Command) description {
 	if c.Steps == nil {
-		return describe(catalog, c.inner())
+		return describe(catalog, c.Inner())
 	}
-	return describeTransaction(catalog, c.Steps, c.inner()[1:])
+	return describeTransaction(catalog, c.Steps, c.Inner()[1:])
 }
 
 func describe(catalog routing.Catalog, words []string) description {
@@ -106,7 +52,7 @@ func describe(catalog routing.Catalog, words []string) description {
 	keys, known := catalog.KeysOf(words)
 	d := description{Keys: keys}
 	switch {
-	case is(name, "flushall", "flushdb") || keys.Writes && keys.Keyless:
+	case resp.Is(name, "flushall", "flushdb") || keys.Writes && keys.Keyless:
 		d.effect = flushes
 	case !known:
 	case len(keys.All) == 0 && (!keys.Writes || len(words) == 1): // The latter is only refused.
@@ -115,7 +61,7 @@ func describe(catalog routing.Catalog, words []string) description {
 		d.effect = reads
 	}
 	if keys.Tells && len(keys.All) > 0 {
-		if d.telling = name; is(name, "eval", "evalsha", "eval_ro", "evalsha_ro") {
+		if d.telling = name; resp.Is(name, "eval", "evalsha", "eval_ro", "evalsha_ro") {
 			d.telling = words[1] + argumentsMark + string(resp.AppendCommand(nil, words[2:]...))
 		}
 	}
@@ -153,7 +99,7 @@ func describeTransaction(catalog routing.Catalog, steps [][]string, guards []str
 // step is one Command, through all its attempts.
 type step struct {
 	operation
-	*Command
+	*relay.Command
 	description
 	// solitary is set if it must not be under way beside another step on its keys.
 	solitary bool
@@ -178,9 +124,9 @@ type step struct {
 }
 
 // start takes the slot for a command that has no key.
-func (s *step) start(c *Client, command *Command, catalog routing.Catalog, anySlot uint16) {
-	words := command.inner()
-	*s = step{Command: command, description: command.describe(catalog), trouble: errLate}
+func (s *step) start(c *Client, command *relay.Command, catalog routing.Catalog, anySlot uint16) {
+	words := command.Inner()
+	*s = step{Command: command, description: describeCommand(catalog, command), trouble: errLate}
 	given, f, key := len(words) < len(command.Words), plain, ""
 	if given || s.effect == writes {
 		s.effect, f = writes, once
@@ -208,7 +154,7 @@ func (s *step) start(c *Client, command *Command, catalog routing.Catalog, anySl
 	for _, source := range command.Scripts {
 		s.prelude, s.preludes = resp.AppendCommand(s.prelude, "SCRIPT", "LOAD", source), s.preludes+1
 	}
-	if s.hold == waitStep {
+	if s.hold == relay.WaitStep {
 		s.startWait()
 	}
 	s.encode()
@@ -233,10 +179,10 @@ func (s *step) startWait() {
 // encode gives the call the bytes of its next attempt.
 func (s *step) encode() {
 	s.body, s.words, s.preamble, s.queued = s.body[:0], 0, s.preamble[:0], 0
-	steps, last := s.Steps, s.inner()
+	steps, last := s.Steps, s.Inner()
 	switch {
 	case s.unchanged != "":
-		s.all(last[:3]).number(millis(min(max(time.Until(s.waitUntil), 0), waitStep)))
+		s.all(last[:3]).number(millis(min(max(time.Until(s.waitUntil), 0), relay.WaitStep)))
 		return
 	case s.saved && steps == nil:
 		steps, last = [][]string{last}, []string{"EXEC"}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -14,7 +14,7 @@ import (
 
 const (
 	// A batch has up to maxBatch commands and about maxBatchBytes. Its replies are held until the last has come,
-	// so it has only as many commands as would bring half of client.ReplyBytes, going by the last batch.
+	// so it has only as many commands as would bring half of relay.ReplyBytes, going by the last batch.
 	firstWindow, maxBatch = 128, 1024
 	maxBatchBytes         = 64 << 10
 
@@ -29,7 +29,7 @@ const (
 // batch is the commands that are sent together.
 type batch struct {
 	// commands is empty between batches, unless the engine has put some off.
-	commands []client.Command
+	commands []relay.Command
 	window   int
 	// lapsed is set if the last one ran out of time.
 	lapsed bool
@@ -89,18 +89,18 @@ func (s *Session) gather(head request, deadline time.Time) {
 }
 
 // translate returns a command for the engine, or one that has its reply.
-func (s *Session) translate(name string, words []string) client.Command {
+func (s *Session) translate(name string, words []string) relay.Command {
 	if command, handled := s.transact(name, words); handled {
 		return command
 	}
 	if reply := s.profile.answer(name, words, s.credentials.resp3); reply != nil {
-		return client.Command{Reply: reply, Served: true}
+		return relay.Command{Reply: reply, Served: true}
 	}
-	return client.Command{Words: words, Scripts: s.spellOut(name, words)}
+	return relay.Command{Words: words, Scripts: s.spellOut(name, words)}
 }
 
-func refusal(text string) client.Command {
-	return client.Command{Reply: resp.AppendError(nil, text), Served: true}
+func refusal(text string) relay.Command {
+	return relay.Command{Reply: resp.AppendError(nil, text), Served: true}
 }
 
 // send runs the batch, and appends its replies up to the first command that is put off.
@@ -112,10 +112,10 @@ func (s *Session) send(ctx context.Context, dst []byte, deadline time.Time) []by
 		reply := b.commands[answered].Reply
 		dst, largest = append(dst, reply...), max(largest, len(reply))
 	}
-	b.commands, b.window = slices.Delete(b.commands, 0, answered), min(max(client.ReplyBytes/2/largest, 1), maxBatch)
+	b.commands, b.window = slices.Delete(b.commands, 0, answered), min(max(relay.ReplyBytes/2/largest, 1), maxBatch)
 	for i := range b.commands {
 		if c := &b.commands[i]; c.Words != nil && c.Reply != nil {
-			*c = client.Command{Reply: bytes.Clone(c.Reply), Served: true} // which outlives the Pipeline's, and has been counted
+			*c = relay.Command{Reply: bytes.Clone(c.Reply), Served: true} // which outlives the Pipeline's, and has been counted
 		}
 	}
 	if s.pipeline != nil {
@@ -128,15 +128,15 @@ func (s *Session) send(ctx context.Context, dst []byte, deadline time.Time) []by
 }
 
 // ask runs one command. Its reply is valid until the next.
-func (s *Session) ask(deadline time.Time, words ...string) client.Command {
-	commands := []client.Command{{Words: words}}
+func (s *Session) ask(deadline time.Time, words ...string) relay.Command {
+	commands := []relay.Command{{Words: words}}
 	s.run(s.life, commands, deadline)
 	return commands[0]
 }
 
 // run leaves each command with its reply.
-func (s *Session) run(ctx context.Context, commands []client.Command, deadline time.Time) {
-	if !slices.ContainsFunc(commands, func(c client.Command) bool { return c.Reply == nil }) {
+func (s *Session) run(ctx context.Context, commands []relay.Command, deadline time.Time) {
+	if !slices.ContainsFunc(commands, func(c relay.Command) bool { return c.Reply == nil }) {
 		return
 	}
 	if err := s.join(); err != nil {
@@ -172,14 +172,14 @@ func (s *Session) run(ctx context.Context, commands []client.Command, deadline t
 func unsent(words []string, text string) string {
 	switch name := lower(words[0]); {
 	case name == "once" && len(words) > 2:
-		return client.UnknownReply(words[1])
+		return relay.UnknownReply(words[1])
 	case name == "reg.resolve" && len(words) > 2:
-		return client.UnknownReply(words[2])
+		return relay.UnknownReply(words[2])
 	}
 	return text
 }
 
-func (s *Session) countFailures(commands []client.Command) (failures int) {
+func (s *Session) countFailures(commands []relay.Command) (failures int) {
 	for i := range commands {
 		switch c := &commands[i]; {
 		case c.Served || c.Reply == nil:

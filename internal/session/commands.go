@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -87,7 +87,7 @@ func (s *Session) loneCommand(name string, words []string) server {
 	case "cluster":
 		return s.clusterCommand(words)
 	}
-	if (&client.Command{Words: words}).Hold() > 0 {
+	if (&relay.Command{Words: words}).Hold() > 0 {
 		return (*Session).hold
 	}
 	return nil
@@ -105,7 +105,7 @@ func (s *Session) refuseHTTP(dst []byte, _ []string, _ time.Time) []byte {
 }
 
 func (s *Session) hold(dst []byte, words []string, deadline time.Time) []byte {
-	command, ctx := client.Command{Words: words}, s.life
+	command, ctx := relay.Command{Words: words}, s.life
 	if s.deadline.Load().IsZero() {
 		deadline = deadline.Add(command.Hold())
 	}

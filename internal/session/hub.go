@@ -7,12 +7,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/relay"
 )
 
 const (
@@ -29,7 +29,7 @@ type Config struct {
 	// Client has the addresses and the transports. Its login is not used, and its RetryFor is DefaultTimeout unless it is set.
 	Client client.Config
 	// Dial, if set, opens the connections to the nodes.
-	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+	Dial relay.Dial
 	// Provider, if set, is where a library in this process gets the login of its greeting.
 	Provider func(context.Context) (username, password string, err error)
 	// Linger is for how long a login's connections stay open after its last session. The default is a minute.
@@ -41,7 +41,7 @@ type Hub struct {
 	Stats Stats
 
 	config  Config
-	relays  *client.Relays
+	relays  relay.Cluster
 	lastID  atomic.Int64
 	scripts scripts
 
@@ -65,7 +65,7 @@ type credentials struct {
 // login is what the sessions with the same credentials share.
 type login struct {
 	credentials
-	relay *client.Relay
+	relay relay.Relay
 	// rights is by a command's name.
 	rights sync.Map
 	// hello is a node's reply to HELLO, once one has been asked.
@@ -82,12 +82,12 @@ type login struct {
 // NewHub connects to nothing yet.
 func NewHub(config Config) (*Hub, error) {
 	config.Client.RetryFor, config.Linger = cmp.Or(config.Client.RetryFor, DefaultTimeout), cmp.Or(config.Linger, defaultLinger)
-	relays, err := client.NewRelays(config.Client, config.Dial)
+	relays, err := client.ForAgent(config.Client, config.Dial)
 	return &Hub{config: config, relays: relays, logins: map[credentials]*login{}}, err
 }
 
 // Cluster returns the cluster's id, or "" until a node has given it.
-func (h *Hub) Cluster() string { return h.relays.Cluster() }
+func (h *Hub) Cluster() string { return h.relays.ID() }
 
 // AddAddrs gives it more addresses of its cluster.
 func (h *Hub) AddAddrs(addrs []string) {
@@ -123,7 +123,7 @@ func (h *Hub) join(c credentials) (*login, error) {
 		if !h.makeRoom() {
 			return nil, fmt.Errorf("ERR TRYAGAIN %d different logins are in use, which is the limit", MaxLogins)
 		}
-		manner := client.Login{Username: c.username, Password: c.password, RESP3: c.resp3}
+		manner := relay.Login{Username: c.username, Password: c.password, RESP3: c.resp3}
 		if c.provided {
 			manner.Provider = h.config.Provider
 		}
@@ -205,7 +205,7 @@ func (h *Hub) drop(l *login) {
 
 // greet has a node judge the login, and returns its reply to HELLO.
 func (l *login) greet(ctx context.Context, deadline time.Time) []byte {
-	pipeline, commands := l.relay.NewPipeline(), []client.Command{{Words: []string{"HELLO"}}}
+	pipeline, commands := l.relay.NewPipeline(), []relay.Command{{Words: []string{"HELLO"}}}
 	defer pipeline.Close()
 	pipeline.Run(ctx, commands, time.Until(deadline))
 	reply := bytes.Clone(commands[0].Reply)

@@ -3,7 +3,7 @@ package session
 import (
 	"strconv"
 
-	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -37,7 +37,7 @@ func (s *Session) takeEvent() bool {
 	b := &s.subscriptions
 	// Every state that a pong vouches for must go before it, so this is asked before they are taken.
 	current := b.ping != nil && (b.feed == nil || b.feed.Current())
-	var event client.Event
+	var event relay.Event
 	var found bool
 	if b.feed != nil {
 		event, found = b.feed.Next()
@@ -54,25 +54,25 @@ func (s *Session) takeEvent() bool {
 }
 
 // open takes an event while a command awaits confirmations. An outage ends no subscription, so that one is confirmed too.
-func (s *Session) open(event client.Event) {
+func (s *Session) open(event relay.Event) {
 	o := s.subscriptions.opening
 	confirmed, named := o.confirmed[event.Topic]
 	switch {
 	case !named:
 		s.pass(event)
 		return
-	case event.Kind == client.Refused:
+	case event.Kind == relay.Refused:
 		s.hub.retire(s.login)
 		s.refuse(event)
 		return
-	case event.Kind == client.Changed && !confirmed: // which is of an earlier subscription
+	case event.Kind == relay.Changed && !confirmed: // which is of an earlier subscription
 		s.pass(event)
 		return
-	case event.Kind == client.Unreadable:
+	case event.Kind == relay.Unreadable:
 		s.sound(event.Error)
 		event.Key = event.Topic.Name
 	}
-	if event.Kind != client.Confirmed {
+	if event.Kind != relay.Confirmed {
 		o.early[[3]string{event.Topic.Family, event.Topic.Name, event.Key}] = event
 	}
 	if !confirmed {
@@ -85,24 +85,24 @@ func (s *Session) open(event client.Event) {
 }
 
 // pass gives the client an event of a subscription that it has.
-func (s *Session) pass(event client.Event) {
+func (s *Session) pass(event relay.Event) {
 	b := &s.subscriptions
 	if !b.held[event.Topic] {
 		return
 	}
 	switch event.Kind {
-	case client.Confirmed:
-	case client.Changed:
+	case relay.Confirmed:
+	case relay.Changed:
 		payload := strconv.AppendUint(nil, event.Stamp, 10)
 		if event.Data != nil {
 			payload = append(append(payload, ' '), event.Data...)
 		}
 		b.out.Push(s.message(event.Topic, event.Key, payload))
 		b.alarm = ""
-	case client.Unreadable:
+	case relay.Unreadable:
 		s.hub.retire(s.login)
 		s.warn(event.Topic, event.Error)
-	case client.Refused:
+	case relay.Refused:
 		s.hub.retire(s.login)
 		s.warn(event.Topic, event.Error)
 		s.note(event.Topic, false)
@@ -110,7 +110,7 @@ func (s *Session) pass(event client.Event) {
 	}
 }
 
-func (s *Session) warn(topic client.Topic, text string) {
+func (s *Session) warn(topic relay.Topic, text string) {
 	s.sound(text)
 	s.subscriptions.out.Push(s.message(topic, topic.Name, []byte(Unreadable)))
 }
@@ -123,7 +123,7 @@ func (s *Session) sound(text string) {
 	}
 }
 
-func (s *Session) message(topic client.Topic, key string, payload []byte) []byte {
+func (s *Session) message(topic relay.Topic, key string, payload []byte) []byte {
 	message := make([]byte, 0, len(topic.Name)+len(key)+len(payload)+64)
 	if topic.Family == "p" {
 		message = resp.AppendBulk(resp.AppendBulk(resp.AppendPush(message, 4, s.credentials.resp3), "pmessage"), topic.Name)

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/wait"
 )
@@ -41,7 +41,7 @@ type Session struct {
 	// login is nil until it is needed, and so is pipeline.
 	credentials credentials
 	login       *login
-	pipeline    *client.Pipeline
+	pipeline    relay.Pipeline
 	partings    uint64
 
 	profile       profile

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -17,9 +17,9 @@ import (
 // subscriptions is a session's. The zero value has none.
 type subscriptions struct {
 	// feed is nil while there are none.
-	feed *client.Feed
+	feed relay.Feed
 	// held has the topics that the client has been told it has, and shards counts those of SSUBSCRIBE.
-	held   map[client.Topic]bool
+	held   map[relay.Topic]bool
 	shards int
 	// opening is a command that awaits the nodes' confirmations. ping is one that awaits every state, until pongBy.
 	opening *opening
@@ -33,12 +33,12 @@ type subscriptions struct {
 
 // opening is a command that subscribes.
 type opening struct {
-	topics []client.Topic
+	topics []relay.Topic
 	// confirmed has each of them, and awaited counts those that are not.
-	confirmed map[client.Topic]bool
+	confirmed map[relay.Topic]bool
 	awaited   int
 	// early has the newest event of each key that has come meanwhile.
-	early map[[3]string]client.Event
+	early map[[3]string]relay.Event
 }
 
 func (b *subscriptions) active() bool  { return b.feed != nil }
@@ -56,7 +56,7 @@ func (b *subscriptions) onlyListens(name string, resp3 bool) bool {
 func (s *Session) Subscribed() bool { return s.subscriptions.active() }
 
 // Holds reports whether it has that one.
-func (s *Session) Holds(topic client.Topic) bool { return s.subscriptions.held[topic] }
+func (s *Session) Holds(topic relay.Topic) bool { return s.subscriptions.held[topic] }
 
 // Followed returns, for each pattern, the versions of the keys that the client has been told of.
 func (s *Session) Followed() map[string]map[string]uint64 {
@@ -82,11 +82,11 @@ func (s *Session) subscribe(dst []byte, words []string, _ time.Time) []byte {
 		return resp.AppendError(dst, err.Error())
 	}
 	if b.feed == nil {
-		b.feed, b.held = s.login.relay.NewFeed(s.wake), map[client.Topic]bool{}
+		b.feed, b.held = s.login.relay.NewFeed(s.wake), map[relay.Topic]bool{}
 	}
-	o := &opening{confirmed: map[client.Topic]bool{}, early: map[[3]string]client.Event{}}
+	o := &opening{confirmed: map[relay.Topic]bool{}, early: map[[3]string]relay.Event{}}
 	for _, word := range words[1:] {
-		topic := client.Topic{Family: strings.TrimSuffix(name, "subscribe"), Name: strings.Clone(word)}
+		topic := relay.Topic{Family: strings.TrimSuffix(name, "subscribe"), Name: strings.Clone(word)}
 		o.topics = append(o.topics, topic)
 		if _, named := o.confirmed[topic]; !named {
 			o.confirmed[topic] = false
@@ -97,7 +97,7 @@ func (s *Session) subscribe(dst []byte, words []string, _ time.Time) []byte {
 	return dst
 }
 
-func (s *Session) inherit(topic client.Topic) map[string]uint64 {
+func (s *Session) inherit(topic relay.Topic) map[string]uint64 {
 	if s.library == nil || s.library.Inherit == nil || topic.Family != "p" || s.subscriptions.held[topic] {
 		return nil
 	}
@@ -123,7 +123,7 @@ func (s *Session) confirm() {
 }
 
 // refuse ends the opening with an error. As at a node, the client then has none of its new subscriptions.
-func (s *Session) refuse(refused client.Event) {
+func (s *Session) refuse(refused relay.Event) {
 	b := &s.subscriptions
 	o := b.opening
 	b.opening, b.alarm = nil, refused.Error
@@ -156,7 +156,7 @@ func (s *Session) unsubscribe(dst []byte, words []string, _ time.Time) []byte {
 		slices.Sort(names)
 	}
 	for _, word := range names {
-		if topic := (client.Topic{Family: family, Name: word}); b.held[topic] {
+		if topic := (relay.Topic{Family: family, Name: word}); b.held[topic] {
 			b.feed.Remove(topic)
 			s.note(topic, false)
 		}
@@ -170,7 +170,7 @@ func (s *Session) unsubscribe(dst []byte, words []string, _ time.Time) []byte {
 }
 
 // note keeps the counts.
-func (s *Session) note(topic client.Topic, held bool) {
+func (s *Session) note(topic relay.Topic, held bool) {
 	b, change := &s.subscriptions, 1
 	if b.held[topic] == held {
 		return

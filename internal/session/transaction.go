@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -52,7 +53,7 @@ func (s *Session) watch(dst []byte, words []string, deadline time.Time) []byte {
 			ask, watched[key] = append(ask, key), true
 		}
 	}
-	var stamps client.Command
+	var stamps relay.Command
 	switch {
 	case len(words) == 1:
 		stamps = refusal(wrongArity("watch"))
@@ -78,8 +79,8 @@ func (s *Session) watch(dst []byte, words []string, deadline time.Time) []byte {
 }
 
 // transact reports false for a command that has nothing to do with a transaction.
-func (s *Session) transact(name string, words []string) (_ client.Command, handled bool) {
-	t, done := &s.transaction, client.Command{Reply: okReply, Served: true}
+func (s *Session) transact(name string, words []string) (_ relay.Command, handled bool) {
+	t, done := &s.transaction, relay.Command{Reply: okReply, Served: true}
 	if name == "once" && len(words) > 2 && lower(words[2]) == "exec" {
 		name = "exec"
 	}
@@ -110,7 +111,7 @@ func (s *Session) transact(name string, words []string) (_ client.Command, handl
 }
 
 // queue refuses at once what could change the connection that carries the transaction, which others share. A node judges the rest at EXEC.
-func (t *transaction) queue(name string, words, scripts []string) client.Command {
+func (t *transaction) queue(name string, words, scripts []string) relay.Command {
 	for _, word := range words {
 		t.size += len(word)
 	}
@@ -130,15 +131,15 @@ func (t *transaction) queue(name string, words, scripts []string) client.Command
 	if !t.doomed {
 		t.steps, t.scripts = append(t.steps, words), append(t.scripts, scripts...)
 	}
-	return client.Command{Reply: queuedReply, Served: true}
+	return relay.Command{Reply: queuedReply, Served: true}
 }
 
-func (t *transaction) finish(exec []string) client.Command {
+func (t *transaction) finish(exec []string) relay.Command {
 	switch {
 	case t.doomed:
 		return refusal(unsent(exec, "EXECABORT Transaction discarded because of previous errors."))
 	case t.watchRefused.Load():
 		return refusal(unsent(exec, "EXECABORT Transaction discarded because its WATCH was refused."))
 	}
-	return client.Command{Words: slices.Concat(exec, t.guards), Steps: t.steps, Scripts: t.scripts}
+	return relay.Command{Words: slices.Concat(exec, t.guards), Steps: t.steps, Scripts: t.scripts}
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
 )
@@ -19,7 +19,7 @@ func hasCode(text string, codes ...string) bool {
 // UnknownID returns the id of the write, for Registers.Resolve, if an error says that its outcome is unknown.
 func UnknownID(err error) (id string, ok bool) {
 	if reply, isReply := errors.AsType[redis.Error](err); isReply {
-		return client.UnknownID(reply.Error())
+		return relay.UnknownID(reply.Error())
 	}
 	return "", false
 }

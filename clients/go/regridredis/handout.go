@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -28,7 +28,7 @@ type handout struct {
 }
 
 type message struct {
-	topic      client.Topic
+	topic      relay.Topic
 	key, reply string
 	// warns is set if it is Unreadable. waits says that its topic's last message is, which a repeat would seem to take back.
 	warns, waits bool
@@ -43,7 +43,7 @@ func parseMessage(reply string) (_ message, isMessage bool) {
 	}
 	family, isMessage := strings.CutSuffix(string(words[0].Bytes), "message")
 	return message{
-		topic: client.Topic{Family: family, Name: string(words[1].Bytes)}, key: string(words[len(words)-2].Bytes),
+		topic: relay.Topic{Family: family, Name: string(words[1].Bytes)}, key: string(words[len(words)-2].Bytes),
 		reply: reply, warns: string(words[len(words)-1].Bytes) == Unreadable,
 	}, isMessage
 }
@@ -63,7 +63,7 @@ func (h *handout) gave(reply string, now time.Time) {
 }
 
 // next is for a subscriber that asks for more. It returns a message whose turn it is to be repeated, or "".
-func (h *handout) next(now time.Time, subscribed func(client.Topic) bool, hasNews func() bool) string {
+func (h *handout) next(now time.Time, subscribed func(relay.Topic) bool, hasNews func() bool) string {
 	last, waited := h.last, now.Sub(h.givenAt)
 	if h.last = ""; waited >= channelPatience && (!h.isRepeat || waited < channelPatience+channelSlack) {
 		switch m, isMessage := parseMessage(last); {

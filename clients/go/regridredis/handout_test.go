@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -27,7 +27,7 @@ func TestARepeatSaysNothingThatNewerMessagesHaveOutdated(t *testing.T) {
 		h := handout{last: c.dropped, givenAt: now.Add(-channelPatience)}
 		var given []string
 		for {
-			reply := h.next(now, func(client.Topic) bool { return true }, func() bool { return len(newer) > 0 })
+			reply := h.next(now, func(relay.Topic) bool { return true }, func() bool { return len(newer) > 0 })
 			if reply == "" && len(newer) == 0 {
 				break
 			} else if reply == "" {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/relay"
 )
 
 // ownIDs is a hook that leaves a write under the caller's own id in doubt when go-redis fails by itself,
@@ -47,7 +47,7 @@ type doubtError struct {
 }
 
 func (e doubtError) Error() string {
-	return fmt.Sprintf("%s (this try got %v)", client.UnknownReply(e.id), e.cause)
+	return fmt.Sprintf("%s (this try got %v)", relay.UnknownReply(e.id), e.cause)
 }
 func (e doubtError) Unwrap() error { return e.cause }
 func (doubtError) RedisError()     {}
