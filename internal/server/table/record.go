@@ -26,7 +26,7 @@ type fixed struct {
 const (
 	atKey = int(unsafe.Sizeof(fixed{}))
 
-	keyBits, headBits = 11, 13
+	keyBits, headBits = 11, 12
 	_                 = uint(1<<keyBits-1-MaxKey) + uint(1<<headBits-1-MaxHead) // they must fit
 )
 
@@ -39,6 +39,7 @@ const (
 	isRemoved
 	isExact
 	isTimed
+	lifeUnit // this bit and the next are a Life
 )
 
 const receiptsBytes, partsBytes, firstBallotBytes = 8, 12, 12
@@ -102,6 +103,14 @@ func (r Record) shape() shape  { return shape(r.fixed().shape) }
 
 // Live reports whether there is a record and it is not a tombstone.
 func (r Record) Live() bool { return len(r) > 0 && r.shape()&isRemoved == 0 }
+
+// Life returns how the record counts. There may be none.
+func (r Record) Life() Life {
+	if len(r) == 0 {
+		return NoKey
+	}
+	return Life(r.shape() / lifeUnit)
+}
 
 // Key returns the register's key.
 func (r Record) Key() []byte {

@@ -22,6 +22,8 @@ type Table struct {
 	BucketRecords int
 	// CacheBytes bounds the assembled values that are kept, beside the latest.
 	CacheBytes int64
+	// LifeOf, if it is set, tells how a state counts toward its slot's keys.
+	LifeOf func(key, head []byte) Life
 	// Totals over all slots. Bytes is roughly their size on disk.
 	Records, Timed, Bytes, Receipts, ReceiptBytes int64
 

@@ -23,8 +23,8 @@ const (
 	// mostPassed is how many blocked queues a batch passes over before it stops looking for one
 	// that can run.
 	mostPassed = 64
-	// scanWork is about what a page of a scan takes.
-	scanWork = 10 * time.Microsecond
+	// scanWork is about what a page of a scan takes, beside its records.
+	scanWork = 2 * time.Microsecond
 	// lookWork is about what it takes to pass over a queue.
 	lookWork = 20 * time.Nanosecond
 )

@@ -5,14 +5,17 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // A node that is paused as a scan begins must not hand back the cursor 0, which means the end.
@@ -96,5 +99,64 @@ func TestAPatternWithATagVisitsOneSlot(t *testing.T) {
 		if _, err := sc.run(t.Context(), k, time.Now().Add(time.Hour)); err != nil || asked != want || sc.at.cursor() != 0 {
 			t.Errorf("%s: %d slots were asked, up to %+v: %v", pattern, asked, sc.at, err)
 		}
+	}
+}
+
+// pagedSlots answers for slots of so many pages, of which each has the keys that a function gives. It counts the requests.
+func pagedSlots(pages func(slot uint16) uint64, keys func(slot uint16, page uint64) [][]byte, asked *int) *Keyspace {
+	return &Keyspace{Execute: func(_ context.Context, reqs []*engine.Request) (int, error) {
+		for _, req := range reqs {
+			page, _ := binary.Uvarint(req.Op)
+			next, listed := page+1, keys(req.Slot, page)
+			if next == pages(req.Slot) {
+				next = uint64(table.End)
+			}
+			req.Reply = binary.AppendUvarint(binary.AppendUvarint(nil, next), uint64(len(listed)))
+			for _, key := range listed {
+				req.Reply = wire.AppendBytes(req.Reply, key)
+			}
+		}
+		*asked += len(reqs)
+		return len(reqs), nil
+	}}
+}
+
+func TestAScanThatFindsNothingAsksForEachPageOnce(t *testing.T) {
+	asked := 0
+	k := pagedSlots(func(uint16) uint64 { return 3 }, func(uint16, uint64) [][]byte { return nil }, &asked)
+	sc := &scan{user: acl.Anyone, pattern: []byte("promo:*"), count: 10, endSlot: 1000}
+	if _, err := sc.run(t.Context(), k, time.Now().Add(time.Hour)); err != nil || sc.at.cursor() != 0 || asked != 3000 {
+		t.Errorf("%d pages were asked for, up to %+v: %v", asked, sc.at, err)
+	}
+}
+
+// Runs of empty slots widen the waves, which then meet more keys than may wait or fit in a reply.
+func TestPagesThatComeEarlyAreListedInOrder(t *testing.T) {
+	const slots = 400
+	pages := func(slot uint16) uint64 { return 1 + uint64(slot*7%5) }
+	keys := func(slot uint16, page uint64) (keys [][]byte) {
+		for i := 0; slot%200 >= 120 && i < 40; i++ {
+			keys = append(keys, fmt.Appendf(nil, "%03d %d %1000d", slot, page, i))
+		}
+		return keys
+	}
+	var got, want []byte
+	for slot := range uint16(slots) {
+		for page := range pages(slot) {
+			for _, key := range keys(slot, page) {
+				want = resp.AppendBulk(want, key)
+			}
+		}
+	}
+	k := pagedSlots(pages, keys, new(int))
+	for at, more := (position{}), true; more; more = at.cursor() != 0 {
+		sc := &scan{at: at, user: acl.Anyone, pattern: []byte("*"), count: maxScanCount, endSlot: slots}
+		if _, err := sc.run(t.Context(), k, time.Now().Add(time.Hour)); err != nil {
+			t.Fatal(err)
+		}
+		got, at = append(got, sc.keys...), sc.at
+	}
+	if !bytes.Equal(got, want) {
+		t.Errorf("the scan gives %d bytes of keys, which are not the %d that it should", len(got), len(want))
 	}
 }

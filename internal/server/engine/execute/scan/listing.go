@@ -41,7 +41,10 @@ func (f *filter) matches(key []byte) bool {
 }
 
 func (f *filter) passes(key []byte) bool {
-	if lease, isLine := lines.LeaseOf(key); f.matches(key) || isLine && f.matches(lease) {
+	if f.matches(key) {
+		return true
+	}
+	if lease, isLine := lines.LeaseOf(key); isLine && f.matches(lease) {
 		return true
 	}
 	f.skipped += len(key)
@@ -59,45 +62,76 @@ type listing struct {
 	filter
 	repeats bool
 
-	keys, types, dump []byte
-	count, timed      uint64
+	count, timed uint64
 	// ended are the keys that have expired, or whose leases have.
 	ended [][]byte
+	work  time.Duration
 }
+
+// lookWork is about what it takes to pass over a record, judgeWork to tell whether a mortal key has ended, dumpWork to
+// dump a small one, and endWork to have an end chosen.
+const lookWork, judgeWork, dumpWork, endWork = 30 * time.Nanosecond, 100 * time.Nanosecond, 100 * time.Nanosecond, time.Microsecond
 
 // List answers a Scan, with nothing if its cut cannot give the page. Ended are keys that it has left out since they have
 // ended. The caller must have those ends chosen before the reply leaves, or a later owner could serve the keys again.
+// The reply lasts until the next call.
 func (s *Scanner) List(cuts *Cuts, slot *paxos.Slot, env register.Env, o *forward.Operation) (reply []byte, ended [][]byte) {
 	request := wire.NewReader(o.Op)
 	cursor := table.Position(request.Uint32())
 	l := listing{Scanner: s, view: view.View{Slot: slot}, env: env, filter: filterOf(o.Key)}
+	s.keys, s.types = s.keys[:0], s.types[:0]
 	l.detail = Detail(request.Byte())
 	next, ok := table.End, false
 	if id := request.Uvarint(); id == 0 {
-		next, ok = l.walk(cursor, table.End), true
+		next, ok = l.walkPresent(cursor), true
 	} else if l.cut = s.useCut(cuts, id); l.cut != nil {
 		l.view, l.env = l.cut.view, l.cut.env
 		next, ok = l.walkCut(cursor, table.HashOf(o.Key))
 	}
+	*s.Worked += l.work + time.Duration(len(l.keys)+len(l.rest)*(len(l.keys)+l.skipped))
 	if !ok {
 		return nil, nil
 	}
-	*s.Worked += time.Duration(len(l.rest) * (len(l.keys) + l.skipped))
 	if l.detail == Count && l.timed > 0 {
 		l.keys = binary.AppendUvarint(l.keys, l.timed)
 	}
 	if len(l.types) > 0 && op.Type(slices.Max(l.types)) != op.String {
 		l.keys = append(l.keys, l.types...)
 	}
-	header := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(next)), l.count)
-	return slices.Insert(l.keys, 0, header...), l.ended
+	s.reply = append(binary.AppendUvarint(binary.AppendUvarint(s.reply[:0], uint64(next)), l.count), l.keys...)
+	return s.reply, l.ended
+}
+
+// walkPresent is walk without a cut.
+func (l *listing) walkPresent(from table.Position) (next table.Position) {
+	if l.detail == Count && from == 0 && l.countWhole() {
+		return table.End
+	}
+	return l.walk(from, table.End)
+}
+
+// countWhole counts the slot by its mortal keys alone. It must do so in one page, since keys change their lives
+// between pages, and otherwise reports false. Counts take no pattern.
+func (l *listing) countWhole() bool {
+	registers, seen := l.view.Slot.Registers(), 0
+	whole := registers.WalkMortal(func(r table.Record) bool {
+		if seen++; r.Life() == table.Mortal {
+			l.add(r)
+		}
+		return seen < l.Limits.PageRecords
+	})
+	l.work += time.Duration(seen) * lookWork
+	if l.count += uint64(registers.Lasting()); !whole {
+		l.count, l.timed, l.ended = 0, 0, nil
+	}
+	return whole
 }
 
 // walk lists up to a page of the slot's records, and as much again of what a cut has set aside.
 func (l *listing) walk(from, to table.Position) (next table.Position) {
 	seen, size := 0, 0
 	fits := func(bytes int) bool {
-		seen++
+		seen, l.work = seen+1, l.work+lookWork
 		if l.repeats { // It must reach the first try's end, though keys have come since.
 			return seen < 2*l.Limits.PageRecords
 		}
@@ -129,11 +163,14 @@ func (l *listing) walk(from, to table.Position) (next table.Position) {
 
 func (l *listing) add(r table.Record) {
 	key := r.Key()
-	if key[0] != forward.UserSpace || !r.Live() || !register.HasValue(r.Head()) || !l.passes(key[1:]) {
+	if r.Life() == table.NoKey || !l.passes(key[1:]) {
 		return
 	}
+	if r.Life() == table.Mortal {
+		l.work += judgeWork
+	}
 	if !l.view.Shows(r, &l.env) {
-		l.ended = append(l.ended, bytes.Clone(key))
+		l.ended, l.work = append(l.ended, bytes.Clone(key)), l.work+endWork
 		return
 	}
 	if l.count++; register.Timed(r.Head()) {
@@ -157,7 +194,7 @@ const listedBytes, mostListedBytes = 32 << 10, 768 << 10
 var dumpOp = (&op.Op{Code: op.Get, Shape: op.Dump}).Append(nil)
 
 func (l *listing) dumpOf(stored register.Stored) []byte {
-	l.dump = register.AppendSmallDump(l.dump[:0], stored, l.env)
+	l.dump, l.work = register.AppendSmallDump(l.dump[:0], stored, l.env), l.work+dumpWork
 	largest := listedBytes
 	if l.cut != nil && l.cut.listsLarge {
 		largest = pressedListedBytes

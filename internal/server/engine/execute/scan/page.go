@@ -69,6 +69,12 @@ func ParseReply(reply []byte, detail Detail) (Page, error) {
 	if detail == Count && r.Len() > 0 {
 		page.Timed = int(r.Uint32())
 	}
+	if detail != Count { // Each key takes a byte at the least.
+		page.Keys = make([][]byte, 0, min(page.Count, r.Len()))
+	}
+	if detail == Dumps {
+		page.Dumps = make([][]byte, 0, cap(page.Keys))
+	}
 	for r.Len() > 0 && len(page.Keys) < page.Count {
 		page.Keys = append(page.Keys, r.Bytes())
 		if detail == Dumps {

@@ -36,6 +36,8 @@ type Scanner struct {
 	cuts cutKeeper
 	// reader is the working copy from which dumps are made.
 	reader register.Register
+	// These are the pieces of the page that is being made, and the whole.
+	keys, types, dump, reply []byte
 }
 
 // CutBytes returns the memory that the shard's cuts take.

@@ -54,10 +54,21 @@ func (v View) Stored(key []byte, r table.Record) register.Stored {
 	return stored
 }
 
+// LifeOf is table.Table's.
+func LifeOf(key, head []byte) table.Life {
+	switch {
+	case key[0] != forward.UserSpace || !register.HasValue(head):
+		return table.NoKey
+	case register.Timed(head) || register.MayBeBound(head):
+		return table.Mortal
+	}
+	return table.Lasting
+}
+
 // Shows reports whether one of the view's records is a key that is present, or of which nobody can tell.
 func (v View) Shows(r table.Record, env *register.Env) bool {
-	if !r.Live() || !register.HasValue(r.Head()) {
-		return false
+	if life := r.Life(); life != table.Mortal {
+		return life == table.Lasting
 	}
 	return register.Present(v.Stored(r.Key(), r), *env) && v.UntilUnbound(r, env) > 0 || register.Malformed(r.Head())
 }

@@ -1,0 +1,77 @@
+package table
+
+import "math"
+
+// This file keeps each slot's count of keys, so that counting need only look at those that may have ended.
+
+// Life says how a state counts.
+type Life uint8
+
+// The lives.
+const (
+	// NoKey is for a state that is no client's, or has no value.
+	NoKey Life = iota
+	// Lasting is for a key that stays until it is changed.
+	Lasting
+	// Mortal is for one that may end by itself, or with another.
+	Mortal
+)
+
+const (
+	// A slot's positions are cut into so many equal wards.
+	wards     = 256
+	wardWidth = End / wards
+	// A ward that has had crowded mortal keys keeps that count for good.
+	crowded = math.MaxUint8
+)
+
+type census struct {
+	lasting int64
+	// mortal counts those of each ward. It is nil until there has been one.
+	mortal *[wards]uint8
+}
+
+func (t *Table) lifeOf(c *Change) Life {
+	if c.Removed || t.LifeOf == nil {
+		return NoKey
+	}
+	return t.LifeOf(c.Key, c.Head)
+}
+
+// add counts a state in or out.
+func (c *census) add(life Life, at Position, sign int) {
+	switch life {
+	case NoKey:
+	case Lasting:
+		c.lasting += int64(sign)
+	case Mortal:
+		if c.mortal == nil {
+			c.mortal = new([wards]uint8)
+		}
+		if count := &c.mortal[at/wardWidth]; *count < crowded {
+			*count += uint8(sign)
+		}
+	}
+}
+
+// Lasting counts the slot's keys of that life.
+func (s *Slot) Lasting() int64 { return s.census.lasting }
+
+// WalkMortal visits every mortal key, and the records near it. It reports false if visit has done so.
+func (s *Slot) WalkMortal(visit func(Record) bool) (whole bool) {
+	mortal, whole := s.census.mortal, true
+	for ward := 0; mortal != nil && ward < wards && whole; ward++ {
+		if mortal[ward] == 0 {
+			continue
+		}
+		first := ward
+		for ward < wards && mortal[ward] > 0 {
+			ward++
+		}
+		s.Walk(Position(first)*wardWidth, Position(ward)*wardWidth, func(r Record) bool {
+			whole = whole && visit(r)
+			return whole
+		})
+	}
+	return whole
+}
