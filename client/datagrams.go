@@ -24,8 +24,8 @@ func (c *Client) newCourier() *courier.Courier {
 		return nil
 	}
 	return courier.New(c.life, courier.Config{
-		Ticket: c.askTicket, Notify: c.takeEvent, Budget: &c.budget, Born: c.born,
-		Silence: c.config.Silence, NoDetours: c.config.NoDetours,
+		Ticket: c.askTicket, Notify: c.takeEvent, Born: c.born,
+		Rules: courier.Rules{Budget: &c.budget, Silence: c.config.Silence, NoDetours: c.config.NoDetours},
 	})
 }
 

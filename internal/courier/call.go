@@ -1,15 +1,12 @@
 package courier
 
 import (
-	"context"
 	"errors"
-	"sync"
+	"net/netip"
 	"time"
 
 	"github.com/regrid/regrid/internal/datagram"
-	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
-	"github.com/regrid/regrid/internal/wait"
 )
 
 // mostAttempts bounds the packets of one Exchange.
@@ -30,18 +27,20 @@ var (
 	ErrNoNode = errors.New("no node answers")
 )
 
-// Call is one command, and what has become of it. Calls are pooled, and so allocate nothing.
+// Call is one command, and what has become of it.
 type Call struct {
-	// Command is in RESP: a read, or a write with an id. It has room for datagram.MaxCommand bytes.
+	// Command is in RESP: a read, or a write with an id.
 	Command []byte
 	Slot    uint16
 	Shape   Shape
 	// Avoid is the address of a node that has just failed the call, or empty.
 	Avoid string
-	// Deadline, unless zero, counts from Config.Born. No attempt is sent or awaited after it.
+	// Deadline, unless zero, is on the Clerk's clock. No attempt is sent or awaited after it.
 	Deadline time.Duration
 	// Losses is zero at first, and then what the call's last Exchange has left there.
 	Losses int
+	// User is for a Host, which may note there whose call it is.
+	User any
 
 	// Node is the address that has given the reply, or that was last tried.
 	Node string
@@ -49,17 +48,32 @@ type Call struct {
 	InDoubt bool
 	// Shed says that it was held back, and that its refusal is the Courier's own.
 	Shed bool
+	// Detoured says that its first attempt went round the slot's owner.
+	Detoured bool
 
+	reply []byte
 	progress
+	// room is nil unless the call is a Courier's.
 	*room
 }
 
-// progress is that of one Exchange. The Courier's mu guards it.
+// Reset readies the call for another use. It keeps the memory of the command and of the reply.
+func (call *Call) Reset() {
+	*call = Call{Command: call.Command[:0], reply: call.reply[:0], room: call.room}
+}
+
+// Decided reports whether a reply has ended the call. A refusal does not while another attempt is worth awaiting.
+func (call *Call) Decided() bool { return call.decided }
+
+// Encoded returns the very bytes of the reply that has ended the call.
+func (call *Call) Encoded() []byte { return call.reply }
+
+// progress is that of one Exchange.
 type progress struct {
 	attempts [mostAttempts]attempt
 	sent     int
-	// size is what requests are padded to.
-	size int
+	// size is what requests are padded to, if that is more than usual. needs, unless zero, is the least that a reply has shown would do.
+	size, needs int
 	// nextAt is when another attempt may go, and giveUpAt when none is awaited any longer.
 	nextAt, giveUpAt time.Duration
 	// unanswered counts the attempts whose wait is over.
@@ -67,31 +81,24 @@ type progress struct {
 	// owed is set if the next attempt is no hedge, and so is free: a reply or the kernel has asked for it.
 	owed bool
 	// again, if set, is the peer that has asked for it.
-	again *peer
-	// answer is the attempt whose reply is in the room. It ends the call if decided is set, and else is kept for want of a better.
+	again *Peer
+	// answer is the attempt whose reply is kept. It ends the call if decided is set, and else serves for want of a better.
 	answer   *attempt
 	decided  bool
 	needsTCP bool
-}
-
-// room is what a Call keeps from one use to the next.
-type room struct {
-	wake    chan struct{}
-	timer   *time.Timer
-	decoder resp.Decoder
-	reply   []byte
-
-	commandBytes, packetBytes, replyBytes [datagram.MaxSize]byte
+	// unfit is set once a node has said that no datagram carries such a command.
+	unfit bool
 }
 
 // attempt is one packet. A probe has no call.
 type attempt struct {
 	call   *Call
-	peer   *peer
+	peer   *Peer
 	ticket *datagram.Ticket
-	nonce  datagram.Nonce
 	note   datagram.Note
 	sentAt time.Duration
+	// place is its index in Clerk.inFlight.
+	place int32
 	// awaited is set while it is in flight, and overdue once its wait is over.
 	awaited, overdue bool
 	// harmless is set once a sealed reply has shown that it did not run.
@@ -101,100 +108,32 @@ type attempt struct {
 	toOwner bool
 }
 
-var calls = sync.Pool{New: func() any {
-	r := &room{wake: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
-	r.timer.Stop()
-	return &Call{room: r}
-}}
-
-// NewCall returns an empty one, for one Exchange.
-func NewCall() *Call {
-	call := calls.Get().(*Call)
-	call.Command = call.commandBytes[:0]
-	return call
+// Letter is a packet that is to be sent.
+type Letter struct {
+	Packet []byte
+	To     netip.AddrPort
 }
 
-// Free ends the life of the call and of its reply.
-func (call *Call) Free() {
-	*call = Call{room: call.room}
-	calls.Put(call)
+// Step is what a call does next.
+type Step struct {
+	// Letter has no packet if nothing is to be sent.
+	Letter
+	// Repeat says that it goes beside an attempt whose wait is over.
+	Repeat bool
+	// The call then waits for a reply, for so long at most. One that is Stranded has no node to go to, and also waits for Host.Changed.
+	Wait     time.Duration
+	Stranded bool
 }
 
-// Takes reports whether a call is worth an Exchange. It takes no lock.
-func (c *Courier) Takes(slot uint16) bool {
-	v := c.view.Load()
-	if v == nil {
-		return false
-	}
-	until := v.ownerOf(slot).tcpUntil.Load()
-	return until == 0 || until < int64(c.now())
-}
-
-// Exchange sends a call that the Courier Takes, and sends it to other nodes too while it is unanswered, for about a second.
-// A reply that is an error says of its own attempt what it would over TCP. Whatever the outcome, the caller must heed call.InDoubt.
-func (c *Courier) Exchange(ctx context.Context, call *Call) (resp.Value, error) {
-	if call.size = c.sizes.expected(call.Shape); call.size > datagram.MaxSize || len(call.Command) > datagram.MaxCommand {
-		return resp.Value{}, ErrNeedsTCP
-	}
-	if err := c.carry(ctx, call); err != nil {
-		return resp.Value{}, err
-	}
-	reply, size, err := call.decoder.Decode(call.reply)
-	if err != nil || size != len(call.reply) || size == 0 {
-		call.decoder, call.InDoubt = resp.Decoder{}, true
-		return resp.Value{}, errors.New("a malformed reply")
-	}
-	return reply, nil
-}
-
-// Encoded returns the very bytes of the reply that Exchange has returned.
-func (call *Call) Encoded() []byte { return call.reply }
-
-// step is what a call does next, outside the lock.
-type step struct {
-	send letter
-	// It then waits until something wakes it, for so long at most, and for a change of the peers if that is set.
-	wait    time.Duration
-	changed <-chan struct{}
-}
-
-func (c *Courier) carry(ctx context.Context, call *Call) error {
-	for {
-		c.mu.Lock()
-		next, over, err := c.advance(ctx, call, c.now())
-		if over {
-			c.forget(call)
-		}
-		c.mu.Unlock()
-		if over {
-			call.timer.Stop()
-			return err
-		}
-		if next.send.packet != nil {
-			c.post(next.send)
-		}
-		call.timer.Reset(next.wait)
-		select {
-		case <-call.wake:
-		case <-call.timer.C:
-		case <-next.changed:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// advance needs mu, as does the rest of this file.
-func (c *Courier) advance(ctx context.Context, call *Call, now time.Duration) (next step, over bool, err error) {
+// Advance takes a call on: at first, after each reply to it, and when its wait is over. A packet is appended to dst. Once the call
+// is over it has a reply or an error, as from Exchange, and must be given to Forget.
+func (c *Clerk) Advance(call *Call, dst []byte, now time.Duration) (next Step, over bool, err error) {
 	if call.giveUpAt == 0 {
 		c.allowTime(call, now)
 	}
 	switch {
 	case call.decided:
 		return next, true, nil
-	case ctx.Err() != nil:
-		return next, true, ctx.Err()
-	case c.life.Err() != nil:
-		return next, true, context.Cause(c.life)
 	case call.needsTCP:
 		return next, true, ErrNeedsTCP
 	case now >= call.nextAt:
@@ -207,24 +146,24 @@ func (c *Courier) advance(ctx context.Context, call *Call, now time.Duration) (n
 		}
 		return call.giveUp(ErrSilent)
 	case call.sent == mostAttempts:
-		return step{wait: call.giveUpAt - now}, false, nil
+		return Step{Wait: call.giveUpAt - now}, false, nil
 	case now < call.nextAt:
-		return step{wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
+		return Step{Wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
 	default:
-		return c.sendNext(call, now)
+		return c.sendNext(call, dst, now)
 	}
 }
 
 // allowTime gives a call as long as a working node may take.
-func (c *Courier) allowTime(call *Call, now time.Duration) {
-	call.giveUpAt = now + max(routing.LongestPatience, 2*c.config.Silence)
+func (c *Clerk) allowTime(call *Call, now time.Duration) {
+	call.giveUpAt = now + max(routing.LongestPatience, 2*c.rules.Silence)
 	if call.Deadline != 0 {
 		call.giveUpAt = min(call.giveUpAt, call.Deadline)
 	}
 }
 
 // isLost reports whether a call's silence is the path's fault: nodes have answered others well after it was sent, and shed no load.
-func (c *Courier) isLost(call *Call, now time.Duration) bool {
+func (c *Clerk) isLost(call *Call, now time.Duration) bool {
 	if call.sent == 0 || call.answer != nil {
 		return false
 	}
@@ -232,16 +171,16 @@ func (c *Courier) isLost(call *Call, now time.Duration) bool {
 }
 
 // giveUp ends a call with the refusal that it has had, or else with err.
-func (call *Call) giveUp(err error) (step, bool, error) {
+func (call *Call) giveUp(err error) (Step, bool, error) {
 	if call.answer != nil {
 		err = nil
 	}
 	call.decided = err == nil
-	return step{}, true, err
+	return Step{}, true, err
 }
 
 // noteOverdue follows the end of the last attempt's wait.
-func (c *Courier) noteOverdue(call *Call, now time.Duration) {
+func (c *Clerk) noteOverdue(call *Call, now time.Duration) {
 	if call.sent == 0 {
 		return
 	}
@@ -269,76 +208,78 @@ func (call *Call) isLarge() bool {
 }
 
 // sendNext makes an attempt if it can.
-func (c *Courier) sendNext(call *Call, now time.Duration) (step, bool, error) {
-	v := c.view.Load()
-	owner := v.ownerOf(call.Slot)
+func (c *Clerk) sendNext(call *Call, dst []byte, now time.Duration) (Step, bool, error) {
+	owner := c.view.ownerOf(call.Slot)
 	if call.sent == 0 && c.calls >= mostCalls {
 		owner.tcpUntil.Store(int64(now + crowdLasts))
-		return step{}, true, ErrNeedsTCP
+		return Step{}, true, ErrNeedsTCP
 	}
 	if call.Losses >= mostLosses {
 		owner.tcpUntil.Store(int64(now + lastPause))
-		return step{}, true, ErrNeedsTCP
+		return Step{}, true, ErrNeedsTCP
 	}
 	p, found := call.again, byDatagram
 	if p == nil || p.state != open || p.place == gone {
-		p, found = c.choose(call.Slot, call.avoided(v), now)
+		p, found = c.choose(call.Slot, call.avoided(&c.view), now)
 	}
 	switch {
 	case found == byTCP && (call.sent == 0 || c.mayRepeat(call, now)):
 		if owner.state == blocked || owner.shared || c.tickets.current == nil {
 			owner.tcpUntil.Store(int64(now + askGap))
 		}
-		return step{}, true, ErrNeedsTCP
+		return Step{}, true, ErrNeedsTCP
 	case found == noWay:
 		return call.giveUp(ErrNoNode)
 	case found == notYet:
 		// An examination that has ended is begun again only by a call.
-		return step{wait: min(c.gap(), call.giveUpAt-now), changed: c.changed}, false, nil
+		return Step{Wait: min(c.gap(), call.giveUpAt-now), Stranded: true}, false, nil
 	case call.sent == 0 && c.sender.Sheds(p.place, now):
 		call.Shed = true
-		call.Node, call.reply, call.decided = p.name, append(call.replyBytes[:0], shedReply...), true
-		return step{}, true, nil
+		call.Node, call.reply, call.decided = p.name, append(call.reply[:0], shedReply...), true
+		return Step{}, true, nil
 	case found == byTCP || call.sent > 0 && !c.mayRepeat(call, now):
 		call.nextAt = now + c.patience(0)
-		return step{wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
+		return Step{Wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
 	}
-	send := c.begin(call, p, now)
-	return step{send: send, wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
+	repeat := call.sent > 0 && !call.owed
+	letter := c.begin(call, p, dst, now)
+	return Step{Letter: letter, Repeat: repeat, Wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
 }
 
-func (call *Call) avoided(v *view) *peer {
+func (call *Call) avoided(v *view) *Peer {
 	if call.sent > 0 {
 		return call.attempts[call.sent-1].peer
 	}
 	if call.Avoid == "" {
 		return nil
 	}
-	return v.byAddr[call.Avoid]
+	return v.peerAt(call.Avoid)
 }
 
 // mayRepeat reports whether another attempt may go. A call leaves one node for free if that is stuck
 // and the cluster is not, as it would leave a broken connection.
-func (c *Courier) mayRepeat(call *Call, now time.Duration) bool {
+func (c *Clerk) mayRepeat(call *Call, now time.Duration) bool {
 	last := &call.attempts[call.sent-1]
 	left := last.peer.state == shut || last.peer.place != gone && c.sender.Away(last.peer.place, now)
 	stuck := last.peer.state == blocked || call.sent == 1 && left && c.heardAt >= last.sentAt+c.gap()
-	return call.owed || stuck || c.config.Budget.SpendHedge(now)
+	return call.owed || stuck || c.rules.Budget.SpendHedge(now)
 }
 
 // patience is the Sender's wait, moved by as much as the user's Silence is from the usual.
-func (c *Courier) patience(unanswered int) time.Duration {
-	return max(c.sender.Wait(unanswered)+c.config.Silence-routing.Silence, c.config.Silence/3)
+func (c *Clerk) patience(unanswered int) time.Duration {
+	return max(c.sender.Wait(unanswered)+c.rules.Silence-routing.Silence, c.rules.Silence/3)
 }
 
 // begin seals an attempt, and awaits its reply.
-func (c *Courier) begin(call *Call, p *peer, now time.Duration) letter {
+func (c *Clerk) begin(call *Call, p *Peer, dst []byte, now time.Duration) Letter {
 	a := &call.attempts[call.sent]
 	if call.sent == 0 {
 		c.calls++
 		c.allowTime(call, now)
 		if call.Avoid == "" {
-			p, a.toOwner = c.goRound(call.Slot, p, now)
+			first := p
+			p, a.toOwner = c.goRound(call.Slot, first, now)
+			call.Detoured = p != first
 		}
 	}
 	a.note = c.sender.Note(p.place, now)
@@ -349,31 +290,31 @@ func (c *Courier) begin(call *Call, p *peer, now time.Duration) letter {
 	call.Node, call.owed, call.again, call.nextAt = p.name, false, nil, now+c.patience(call.unanswered)
 	a.call, a.peer = call, p
 	p.awaited++
-	return letter{c.socket.conn, c.seal(a, call.packetBytes[:0], call.Command, call.size, now), p.addr}
+	return Letter{c.seal(a, dst, call.Command, max(call.size, datagram.UsualSize), now), p.addr}
 }
 
 // seal puts an attempt or a probe in flight. There must be a ticket.
-func (c *Courier) seal(a *attempt, dst, command []byte, size int, now time.Duration) (packet []byte) {
+func (c *Clerk) seal(a *attempt, dst, command []byte, size int, now time.Duration) []byte {
 	a.ticket, a.sentAt, a.awaited = c.tickets.use(), now, true
-	packet, a.nonce = a.ticket.AppendRequest(dst, c.sender.Stamp(a.peer.place, now), a.note, command, size)
-	c.inFlight[a.nonce] = a
+	packet, nonce := a.ticket.AppendRequest(dst, c.sender.Stamp(a.peer.place, now), a.note, command, size)
+	c.inFlight.add(nonce, a)
 	return packet
 }
 
 // land ends the wait for an attempt or a probe. No reply to it is taken afterwards.
-func (c *Courier) land(a *attempt) {
+func (c *Clerk) land(a *attempt) {
 	if !a.awaited {
 		return
 	}
 	a.awaited = false
-	delete(c.inFlight, a.nonce)
+	c.inFlight.remove(a)
 	if a.call != nil {
 		a.peer.awaited--
 	}
 }
 
-// forget ends an Exchange.
-func (c *Courier) forget(call *Call) {
+// Forget ends a call, over or not, and settles its Node and InDoubt.
+func (c *Clerk) Forget(call *Call) {
 	for i := range call.attempts[:call.sent] {
 		a := &call.attempts[i]
 		c.land(a)
@@ -386,16 +327,11 @@ func (c *Courier) forget(call *Call) {
 	if call.sent > 0 {
 		c.calls--
 	}
-	select {
-	case <-call.wake:
-	default:
-	}
 }
 
 // hurry has the next attempt go at once, if a is the last. It goes to again, unless that is nil.
-func (a *attempt) hurry(again *peer) {
+func (a *attempt) hurry(again *Peer) {
 	if call := a.call; a == &call.attempts[call.sent-1] {
 		call.owed, call.again, call.nextAt = true, again, 0
-		wait.Signal(call.wake)
 	}
 }

@@ -174,7 +174,7 @@ func TestAWaitingCallEnds(t *testing.T) {
 		})
 		same(t, f.exchange(ctx, "INCR", "k"), outcome{err: want, inDoubt: true})
 		f.Courier.mu.Lock()
-		same(t, len(f.inFlight)+f.calls, 0)
+		same(t, len(f.clerk.inFlight)+f.clerk.calls, 0)
 		f.Courier.mu.Unlock()
 	}
 }
@@ -230,13 +230,13 @@ func TestCallsInFlightAreBounded(t *testing.T) {
 	eventually(t, "all are in flight", func() bool {
 		f.Courier.mu.Lock()
 		defer f.Courier.mu.Unlock()
-		return f.calls == mostCalls
+		return f.clerk.calls == mostCalls
 	})
 	same(t, f.exchange(t.Context(), "GET", "k"), outcome{err: ErrNeedsTCP})
 }
 
 func TestOnlyALastingCrowdTakesTCP(t *testing.T) {
-	var p peer
+	var p Peer
 	for p.awaited = mostCalls; p.awaited > 0; p.awaited-- { // a pile behind a stall
 		p.countCrowd(time.Second)
 	}

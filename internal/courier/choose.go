@@ -8,7 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 )
 
-// This file chooses the node for an attempt. All of it needs mu.
+// This file chooses the node for an attempt.
 
 // way is how an attempt can go.
 type way uint8
@@ -23,14 +23,14 @@ const (
 )
 
 // choose prefers any peer to avoid, which may be nil. It has those examined that it would have liked to use.
-func (c *Courier) choose(slot uint16, avoid *peer, now time.Duration) (*peer, way) {
+func (c *Clerk) choose(slot uint16, avoid *Peer, now time.Duration) (*Peer, way) {
 	if c.tickets.due(now) {
 		c.wantTicket(now)
 	}
 	if c.tickets.current == nil {
 		return nil, byTCP
 	}
-	v, avoided := c.view.Load(), gone
+	v, avoided := &c.view, gone
 	if avoid != nil {
 		avoided = avoid.place
 	}
@@ -62,18 +62,18 @@ func (c *Courier) choose(slot uint16, avoid *peer, now time.Duration) (*peer, wa
 }
 
 // forwarder returns an open peer, of which there is one: if possible a member of the slot, and one that is not away.
-func (c *Courier) forwarder(slot uint16, avoid *peer, now time.Duration) *peer {
-	v := c.view.Load()
-	isOther := func(p *peer) bool { return p.state == open && p != avoid }
-	serves := func(p *peer) bool { return isOther(p) && !c.sender.Away(p.place, now) }
+func (c *Clerk) forwarder(slot uint16, avoid *Peer, now time.Duration) *Peer {
+	v := &c.view
+	isOther := func(p *Peer) bool { return p.state == open && p != avoid }
+	serves := func(p *Peer) bool { return isOther(p) && !c.sender.Away(p.place, now) }
 	for _, member := range v.index.Members(slot) {
 		if serves(v.peers[member]) {
 			return v.peers[member]
 		}
 	}
 	start := rand.N(len(v.peers))
-	for _, fits := range [...]func(*peer) bool{serves, isOther} {
-		for _, part := range [...][]*peer{v.peers[start:], v.peers[:start]} {
+	for _, fits := range [...]func(*Peer) bool{serves, isOther} {
+		for _, part := range [...][]*Peer{v.peers[start:], v.peers[:start]} {
 			if i := slices.IndexFunc(part, fits); i >= 0 {
 				return part[i]
 			}
@@ -83,13 +83,13 @@ func (c *Courier) forwarder(slot uint16, avoid *peer, now time.Duration) *peer {
 }
 
 // goRound returns another member at times, if p is the slot's owner and is behind the others.
-func (c *Courier) goRound(slot uint16, p *peer, now time.Duration) (to *peer, toOwner bool) {
-	v := c.view.Load()
+func (c *Clerk) goRound(slot uint16, p *Peer, now time.Duration) (to *Peer, toOwner bool) {
+	v := &c.view
 	members := v.index.Members(slot)
-	if c.config.NoDetours || members[0] != p.place {
+	if c.rules.NoDetours || members[0] != p.place {
 		return p, false
 	}
-	to = routing.GoRound(p, nil, len(members), func(i int) *peer {
+	to = routing.GoRound(p, nil, len(members), func(i int) *Peer {
 		if c.sender.Away(members[i], now) || c.sender.Busy(members[i], now) {
 			return nil
 		}

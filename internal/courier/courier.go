@@ -1,10 +1,10 @@
 // Package courier carries a client's lone calls to the nodes as datagrams, and says when one must go by TCP instead.
 // It has the socket, the ticket and the attempts in flight. Ids, retries and connections are its user's.
+// A Clerk makes its decisions, and a Courier does what those take: sockets, timers and goroutines.
 // docs/datagrams.md has the scheme, and journal/datagram-client.md the reasons.
 package courier
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -23,71 +23,32 @@ type Config struct {
 	Ticket func(ctx context.Context, addr string) ([]byte, error)
 	// Notify must not block, nor call the Courier.
 	Notify func(Event)
-	// Budget pays for the attempts that go beside an unanswered one. Its clock counts from Born.
-	Budget *routing.Budget
-	Born   time.Time
-	// Silence is how long a node may be silent before it is passed over.
-	Silence time.Duration
-	// NoDetours sends calls to their owners, however busy or slow those are.
-	NoDetours bool
+	// Born is the zero of the clock, which is that of the Budget too.
+	Born time.Time
+	Rules
 }
-
-// Event is something that replies have shown.
-type Event uint8
-
-const (
-	// Moved means that this process may be a copy, so that its lanes need a new name.
-	Moved Event = iota
-	// Restarted means that a node has, and so may be of another release.
-	Restarted
-	// Outdated means that the table should be fetched again.
-	Outdated
-)
 
 // Courier is safe for concurrent use. It does nothing while it gets no calls.
 type Courier struct {
 	config Config
 	life   context.Context
-	// view is nil before the first table. It is replaced under mu.
+	// view is the clerk's, or nil before the first table. It is replaced under mu.
 	view  atomic.Pointer[view]
 	sizes sizes
 
-	// mu guards the rest, and the peers.
-	mu         sync.Mutex
-	sender     routing.Sender
-	medianWait routing.Median
-	socket     socket
-	tickets    tickets
-	// inFlight has the attempts and probes whose replies are awaited. calls counts the calls that have any.
-	inFlight map[datagram.Nonce]*attempt
-	calls    int
-	// inState counts the view's peers.
-	inState [states]int
-	// begun is set once a probe has been answered, and until the ticket is lost. Only then are calls kept from TCP.
-	begun bool
+	// mu guards the rest, and the clerk's peers and calls.
+	mu     sync.Mutex
+	clerk  Clerk
+	socket socket
 	// changed is closed and replaced whenever a call that has no node to go to should look again.
-	changed chan struct{}
-	// heardAt is the time of the last sealed reply, and strainedUntil that for which a sign of overload is remembered.
-	heardAt, strainedUntil time.Duration
-	// sheddingUntil is the same for hints to shed, the one sign that a slow network does not give too.
-	sheddingUntil time.Duration
-	// sinceOutdated counts the replies since hints have outgrown the table.
-	sinceOutdated int
+	changed       chan struct{}
 	outdatedTimer *time.Timer
 }
 
-// view is a table, with a peer for each of its nodes. It never changes.
-type view struct {
-	index  *routing.Index
-	peers  []*peer
-	byAddr map[string]*peer
-}
-
-func (v *view) ownerOf(slot uint16) *peer { return v.peers[v.index.Members(slot)[0]] }
-
 // New returns a Courier that works until life ends. Its calls then end too.
 func New(life context.Context, config Config) *Courier {
-	c := &Courier{config: config, life: life, inFlight: map[datagram.Nonce]*attempt{}, changed: make(chan struct{})}
+	c := &Courier{config: config, life: life, changed: make(chan struct{})}
+	c.clerk.Init(host{c}, config.Rules)
 	context.AfterFunc(life, c.close)
 	return c
 }
@@ -95,20 +56,50 @@ func New(life context.Context, config Config) *Courier {
 func (c *Courier) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.announce()
-	for _, a := range c.inFlight {
-		if a.call != nil {
-			wait.Signal(a.call.wake)
+	host{c}.Changed()
+	c.wakeAll()
+}
+
+// wakeAll advances the calls that have attempts in flight. It needs mu.
+func (c *Courier) wakeAll() {
+	for _, f := range c.clerk.inFlight {
+		if call := f.attempt.call; call != nil {
+			wait.Signal(call.wake)
 		}
 	}
 }
 
 func (c *Courier) now() time.Duration { return time.Since(c.config.Born) }
 
-// announce needs mu.
-func (c *Courier) announce() {
-	close(c.changed)
-	c.changed = make(chan struct{})
+// host is a Courier as its Clerk sees it, under mu.
+type host struct{ *Courier }
+
+func (h host) Notify(event Event) { h.config.Notify(event) }
+
+func (h host) Examine(p *Peer, _ time.Duration) (stop func()) { return h.examine(p) }
+
+func (h host) AskTicket(from string) { go h.fetchTicket(from) }
+
+func (h host) Changed() {
+	close(h.changed)
+	h.changed = make(chan struct{})
+}
+
+func (c *Courier) fetchTicket(from string) {
+	var ticket *datagram.Ticket
+	reply, err := c.config.Ticket(c.life, from)
+	if err == nil {
+		ticket, err = datagram.ParseTicket(reply)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil && c.socket.conn == nil {
+		err = c.openSocket(c.now())
+	}
+	if err != nil {
+		ticket = nil
+	}
+	c.clerk.tookTicket(ticket, c.now())
 }
 
 // SetTable takes each table that the user fetches, also one that has not changed.
@@ -116,38 +107,30 @@ func (c *Courier) SetTable(table *routing.Table) {
 	if len(table.Runs) == 0 {
 		return
 	}
-	v := &view{index: routing.NewIndex(table), byAddr: map[string]*peer{}}
+	index := routing.NewIndex(table)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	old := cmp.Or(c.view.Load(), new(view))
-	for _, p := range old.peers {
-		p.place = gone
+	c.clerk.SetIndex(index, c.now())
+	c.view.Store(new(c.clerk.view))
+}
+
+// The clients' handshakes for a new table are spread over outdatedPerNode for each node, and over longestOutdated at most.
+const outdatedPerNode, longestOutdated = time.Second, 30 * time.Second
+
+// refreshLater follows each reply while the table is outdated. A slow client must fetch another before all
+// nodes that it knows have moved, which takes the longer the more there are. It needs mu.
+func (c *Courier) refreshLater() {
+	if c.outdatedTimer != nil {
+		return
 	}
-	clear(c.inState[:])
-	uses := map[string]int{}
-	for _, n := range table.Nodes {
-		uses[n.Addr]++
-	}
-	for i, n := range table.Nodes {
-		p, shared := old.byAddr[n.Addr], uses[n.Addr] > 1
-		if p == nil || p.shared || shared {
-			p = &peer{name: n.Addr, shared: shared}
+	v := c.view.Load()
+	c.outdatedTimer = time.AfterFunc(rand.N(min(time.Duration(len(v.peers))*outdatedPerNode, longestOutdated)), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.outdatedTimer = nil; c.view.Load() == v {
+			c.config.Notify(Outdated)
 		}
-		p.place, v.byAddr[n.Addr] = i, p
-		v.peers = append(v.peers, p)
-		c.inState[p.state]++
-	}
-	for _, p := range old.peers {
-		if p.place == gone {
-			c.dropProbes(p)
-		}
-	}
-	c.sender.SetIndex(v.index)
-	c.view.Store(v)
-	if c.sinceOutdated = 0; c.begun && old.index.Roster != v.index.Roster { // The nodes that it knew may go next.
-		c.examineSome(c.now())
-	}
-	c.announce()
+	})
 }
 
 // Start gets a ticket and probes some nodes, which the first calls would otherwise set off. It returns once calls can
@@ -158,8 +141,8 @@ func (c *Courier) Start(ctx context.Context) {
 	if c.view.Load() == nil {
 		return
 	}
-	c.wantTicket(c.now())
-	for !c.begun && (c.tickets.asking || c.tickets.current != nil) && ctx.Err() == nil && c.life.Err() == nil {
+	c.clerk.wantTicket(c.now())
+	for !c.clerk.begun && (c.clerk.tickets.asking || c.clerk.tickets.current != nil) && ctx.Err() == nil && c.life.Err() == nil {
 		changed := c.changed
 		c.mu.Unlock()
 		select {
@@ -167,18 +150,6 @@ func (c *Courier) Start(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		c.mu.Lock()
-	}
-}
-
-// firstProbes bounds the nodes that are probed before any call needs them.
-const firstProbes = 16
-
-// examineSome needs mu.
-func (c *Courier) examineSome(now time.Duration) {
-	peers := c.view.Load().peers
-	start := rand.N(len(peers))
-	for i := range min(len(peers), firstProbes) {
-		c.examine(peers[(start+i)%len(peers)], now)
 	}
 }
 
@@ -198,20 +169,20 @@ const (
 func (c *Courier) Begun() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.begun
+	return c.clerk.begun
 }
 
 // StandingOf takes any address. One that is not in the table is needed no more than those that are.
 func (c *Courier) StandingOf(addr string) Standing {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.tickets.current == nil {
+	if c.clerk.tickets.current == nil {
 		return Unused
 	}
-	switch p := c.view.Load().byAddr[addr]; {
+	switch p := c.clerk.view.peerAt(addr); {
 	case p != nil && p.state == blocked:
 		return Blocked
-	case p != nil && c.begun && !p.shared, c.inState[open] > 0:
+	case p != nil && c.clerk.begun && !p.shared, c.clerk.inState[open] > 0:
 		return Carried
 	default:
 		return Unused

@@ -150,8 +150,8 @@ func TestWhichSilencesAreLosses(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var call Call
 			call.sent, call.attempts[0].sentAt = c.sent, sentAt
-			courier := Courier{heardAt: c.heardAt, sheddingUntil: c.sheddingUntil}
-			same(t, courier.isLost(&call, 3*sentAt), c.want)
+			clerk := Clerk{heardAt: c.heardAt, sheddingUntil: c.sheddingUntil}
+			same(t, clerk.isLost(&call, 3*sentAt), c.want)
 		})
 	}
 }
@@ -236,14 +236,14 @@ func TestTicketsAreRenewed(t *testing.T) {
 			f.with(func() { f.hints.Renew = true })
 			f.exchange(t.Context(), "GET", "k")
 			f.Courier.mu.Lock()
-			old := f.tickets.current
-			age(&f.tickets)
+			old := f.clerk.tickets.current
+			age(&f.clerk.tickets)
 			f.Courier.mu.Unlock()
 			eventually(t, "there is a new ticket", func() bool {
 				same(t, f.exchange(t.Context(), "GET", "k"), outcome{reply: "k"})
 				f.Courier.mu.Lock()
 				defer f.Courier.mu.Unlock()
-				return f.tickets.current != old
+				return f.clerk.tickets.current != old
 			})
 		})
 	}
@@ -258,7 +258,7 @@ func TestNodesBehindOneAddressGetNoDatagrams(t *testing.T) {
 		same(t, f.exchange(t.Context(), "GET", "k"), outcome{err: ErrNeedsTCP})
 		f.Courier.mu.Lock()
 		defer f.Courier.mu.Unlock()
-		return f.tickets.current != nil
+		return f.clerk.tickets.current != nil
 	})
 	f.Courier.mu.Lock()
 	defer f.Courier.mu.Unlock()

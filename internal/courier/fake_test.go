@@ -96,7 +96,7 @@ func layOut(t testing.TB, host string, nodes int, silence time.Duration) *fakes 
 	f := &fakes{script: echo, network: losing(func(packet) bool { return false }), keyring: newKeyring(t), events: map[Event]int{}}
 	f.ended, f.stop = context.WithCancelCause(t.Context())
 	table := &routing.Table{Runs: []routing.Run{{Last: keyslot.Count - 1}}}
-	f.Courier = New(f.ended, Config{Ticket: f.ticket, Notify: f.notify, Budget: new(routing.Budget), Born: time.Now(), Silence: silence})
+	f.Courier = New(f.ended, Config{Ticket: f.ticket, Notify: f.notify, Born: time.Now(), Rules: Rules{Budget: new(routing.Budget), Silence: silence}})
 	for i := range nodes {
 		n := listen(t, host)
 		f.nodes, table.Nodes, table.Runs[0].Nodes = append(f.nodes, n), append(table.Nodes, routing.Node{Addr: n.addr}), append(table.Runs[0].Nodes, i)
@@ -121,8 +121,8 @@ func (f *fakes) awaitOpen(t testing.TB) {
 	eventually(t, "all peers are open", func() bool {
 		f.Courier.mu.Lock()
 		defer f.Courier.mu.Unlock()
-		f.examineSome(f.now())
-		return f.inState[open] == len(f.nodes)
+		f.clerk.examineSome(f.now())
+		return f.clerk.inState[open] == len(f.nodes)
 	})
 }
 

@@ -20,7 +20,7 @@ type knock struct {
 }
 
 // awaitKnock waits for up to probeLife. A knock that takes longer is left to a later examination.
-func (c *Courier) awaitKnock(ctx context.Context, p *peer) (answered bool, took time.Duration) {
+func (c *Courier) awaitKnock(ctx context.Context, p *Peer) (answered bool, took time.Duration) {
 	k := c.knockAt(p)
 	select {
 	case <-k.done:
@@ -39,7 +39,7 @@ func (c *Courier) awaitKnock(ctx context.Context, p *peer) (answered bool, took 
 }
 
 // knockAt starts one, unless the last is still of use. One that had ended before the peer's present silence is not.
-func (c *Courier) knockAt(p *peer) *knock {
+func (c *Courier) knockAt(p *Peer) *knock {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if k := p.exam.knock; k != nil && (k.endedAt == 0 || k.endedAt >= p.exam.since) {

@@ -36,8 +36,8 @@ const (
 	gone = -1
 )
 
-// peer is what a Courier knows of one node. The Courier's mu guards it.
-type peer struct {
+// Peer is what a Clerk knows of one node.
+type Peer struct {
 	// name is the address in the table, and place its index there.
 	name  string
 	place int
@@ -52,15 +52,17 @@ type peer struct {
 	// awaited counts the attempts in flight.
 	awaited  int
 	crowding int
-	// Until tcpUntil, the calls for its slots go by TCP. That is read without mu, which a busy client's calls so never take.
+	// Until tcpUntil, the calls for its slots go by TCP. That is read without the Courier's mu, which a busy client's calls so never take.
 	tcpUntil atomic.Int64
 	detour   routing.Detour
 
 	exam exam
 }
 
-// setState needs mu.
-func (c *Courier) setState(p *peer, s state, now time.Duration) {
+// Place returns its index in the table, which it must not have left.
+func (p *Peer) Place() int { return p.place }
+
+func (c *Clerk) setState(p *Peer, s state, now time.Duration) {
 	if p.state == s {
 		return
 	}
@@ -71,26 +73,25 @@ func (c *Courier) setState(p *peer, s state, now time.Duration) {
 	p.state = s
 	p.exam.restart(now)
 	if s != shut {
-		c.announce()
+		c.host.Changed()
 	}
 }
 
-// shut takes calls away from an open peer. It needs mu.
-func (c *Courier) shut(p *peer, now time.Duration) {
+// shut takes calls away from an open peer.
+func (c *Clerk) shut(p *Peer, now time.Duration) {
 	if p.state == open {
 		c.setState(p, shut, now)
 	}
 }
 
-// shutAll needs mu.
-func (c *Courier) shutAll(now time.Duration) {
-	for _, p := range c.view.Load().peers {
+func (c *Clerk) shutAll(now time.Duration) {
+	for _, p := range c.view.peers {
 		c.shut(p, now)
 	}
 }
 
 // countCrowd is for each prompt reply.
-func (p *peer) countCrowd(now time.Duration) {
+func (p *Peer) countCrowd(now time.Duration) {
 	if p.awaited <= crowd {
 		p.crowding = max(p.crowding-1, 0)
 	} else if p.crowding = min(p.crowding+1, crowdedReplies); p.crowding == crowdedReplies {
@@ -99,6 +100,6 @@ func (p *peer) countCrowd(now time.Duration) {
 }
 
 // Detour implements routing.Member, as does Load.
-func (p *peer) Detour() *routing.Detour { return &p.detour }
+func (p *Peer) Detour() *routing.Detour { return &p.detour }
 
-func (p *peer) Load() (awaited int, ready bool) { return p.awaited, p.state == open }
+func (p *Peer) Load() (awaited int, ready bool) { return p.awaited, p.state == open }

@@ -2,7 +2,6 @@ package courier
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -10,38 +9,33 @@ import (
 	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
-	"github.com/regrid/regrid/internal/wait"
 )
 
-// The clients' handshakes for a new table are spread over outdatedPerNode for each node, and over longestOutdated at most.
-const outdatedPerNode, longestOutdated = time.Second, 30 * time.Second
-
-// receive takes any packet. It goes by the nonce and the seal, and not by the sender's address.
-func (c *Courier) receive(packet []byte, r *datagram.Reply) {
+// Receive takes any packet, and opens it into r. It goes by the nonce and the seal, and not by the sender's address.
+// It returns the call that the packet was a reply to, which is then to be advanced, or nil.
+func (c *Clerk) Receive(packet []byte, r *datagram.Reply, now time.Duration) *Call {
 	nonce, ok := datagram.ReplyTo(packet)
 	if !ok {
-		return
+		return nil
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	a, now := c.inFlight[nonce], c.now()
+	a := c.inFlight.find(nonce)
 	if a == nil || !a.ticket.OpenReply(packet, r) {
-		return
+		return nil
 	}
-	if r.Status == datagram.BadTicket || r.Status == datagram.LoggedOut {
+	switch {
+	case r.Status == datagram.BadTicket || r.Status == datagram.LoggedOut:
 		c.ticketRefused(a, r.Status, now)
-		return
-	}
-	if a.call == nil {
+	case a.call == nil:
 		c.probed(a, r, now)
-		return
+	default:
+		c.heard(a, a.call.Slot, r, now)
+		c.answered(a, r, now)
 	}
-	c.heard(a, a.call.Slot, r, now)
-	c.answered(a, r, now)
+	return a.call
 }
 
-// heard takes the hints of a sealed reply. It needs mu, as do the methods below that do not lock it.
-func (c *Courier) heard(a *attempt, slot uint16, r *datagram.Reply, now time.Duration) {
+// heard takes the hints of a sealed reply.
+func (c *Clerk) heard(a *attempt, slot uint16, r *datagram.Reply, now time.Duration) {
 	p := a.peer
 	c.heardAt = now
 	if r.Hints.Shed > 0 {
@@ -52,45 +46,29 @@ func (c *Courier) heard(a *attempt, slot uint16, r *datagram.Reply, now time.Dur
 		c.tickets.renewSoon(a.ticket, now)
 	}
 	if p.run != 0 && p.run != r.Stamp.Run {
-		c.config.Notify(Restarted)
+		c.host.Notify(Restarted)
 	}
 	if p.run = r.Stamp.Run; p.place == gone {
 		return
 	}
-	if r.Hints.Route.Hot && c.config.NoDetours {
+	if r.Hints.Route.Hot && c.rules.NoDetours {
 		r.Hints.Route = datagram.Route{}
 	}
 	c.sender.Heard(p.place, slot, r, a.sentAt, now)
 	if c.sender.Moved() {
-		c.config.Notify(Moved)
+		c.host.Notify(Moved)
 	}
 	if c.sender.Outdated() {
-		c.noteOutdated()
-	}
-}
-
-// noteOutdated is for each reply while the table is so. A busy client fetches another soon. A slow one must
-// do so before all nodes that it knows have moved, which takes the longer the more there are.
-func (c *Courier) noteOutdated() {
-	if c.sinceOutdated++; c.sinceOutdated%routing.OutdatedReplies == 0 {
-		c.config.Notify(Outdated)
-	}
-	if c.outdatedTimer != nil {
-		return
-	}
-	v := c.view.Load()
-	c.outdatedTimer = time.AfterFunc(rand.N(min(time.Duration(len(v.peers))*outdatedPerNode, longestOutdated)), func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.outdatedTimer = nil; c.view.Load() == v {
-			c.config.Notify(Outdated)
+		// A busy client so fetches another soon.
+		if c.sinceOutdated++; c.sinceOutdated%routing.OutdatedReplies == 0 {
+			c.host.Notify(Outdated)
 		}
-	})
+	}
 }
 
-func (c *Courier) answered(a *attempt, r *datagram.Reply, now time.Duration) {
+func (c *Clerk) answered(a *attempt, r *datagram.Reply, now time.Duration) {
 	call, took := a.call, now-a.sentAt
-	if took < c.config.Silence {
+	if took < c.rules.Silence {
 		a.peer.countCrowd(now)
 	}
 	c.land(a)
@@ -99,20 +77,16 @@ func (c *Courier) answered(a *attempt, r *datagram.Reply, now time.Duration) {
 		if a.toOwner {
 			a.peer.detour.Observe(took, &c.medianWait)
 		}
-		c.sizes.learnLength(call.Shape, len(r.Body))
+		call.needs = len(r.Body) + datagram.ReplyOverhead
 		call.take(a, r.Body)
 	case datagram.TooLong:
-		c.sizes.learnSize(call.Shape, r.Needs)
+		call.needs = r.Needs
 		call.size, call.needsTCP = max(call.size, r.Needs), call.needsTCP || r.Needs > datagram.MaxSize
 		a.hurry(a.peer)
 	case datagram.NeedsTCP:
-		c.sizes.learnUnfit(call.Shape)
-		a.harmless, call.needsTCP = true, true
+		a.harmless, call.needsTCP, call.unfit = true, true, true
 	default:
 		a.hurry(a.peer)
-	}
-	if call.decided || call.needsTCP {
-		wait.Signal(call.wake)
 	}
 }
 
@@ -128,7 +102,7 @@ func (call *Call) take(a *attempt, body []byte) {
 	if call.decided {
 		return
 	}
-	call.answer, call.reply = a, append(call.replyBytes[:0], body...)
+	call.answer, call.reply = a, append(call.reply[:0], body...)
 	call.decided = !slices.ContainsFunc(call.attempts[:call.sent], func(other attempt) bool {
 		if !other.awaited || other.suspect {
 			return false
@@ -141,7 +115,7 @@ func (call *Call) take(a *attempt, body []byte) {
 }
 
 // ticketRefused sends the call elsewhere, and has the user log in again.
-func (c *Courier) ticketRefused(a *attempt, status datagram.Status, now time.Duration) {
+func (c *Clerk) ticketRefused(a *attempt, status datagram.Status, now time.Duration) {
 	if status == datagram.BadTicket && a.call == nil && now < c.tickets.gotAt+keysSpread {
 		return
 	}
@@ -168,12 +142,9 @@ func (a *attempt) passOver() {
 }
 
 // bounced takes the kernel's word that a packet to an address cannot be delivered, as when a node has been killed.
-func (c *Courier) bounced(to netip.AddrPort) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := c.now()
-	for _, a := range c.inFlight {
-		if p := a.peer; a.call != nil && p.addr == to {
+func (c *Clerk) bounced(to netip.AddrPort, now time.Duration) {
+	for _, f := range c.inFlight {
+		if a, p := f.attempt, f.attempt.peer; a.call != nil && p.addr == to {
 			if p.state == open && p.place != gone {
 				c.sender.Unanswered(p.place, now, now)
 			}

@@ -61,10 +61,17 @@ func (s *sizes) expected(shape Shape) int {
 }
 
 // Learn takes the length of the reply to a call for which Exchange has said ErrNeedsTCP.
-func (c *Courier) Learn(shape Shape, length int) { c.sizes.learnLength(shape, length) }
+func (c *Courier) Learn(shape Shape, length int) {
+	c.sizes.learnSize(shape, length+datagram.ReplyOverhead)
+}
 
-func (s *sizes) learnLength(shape Shape, length int) {
-	s.learnSize(shape, length+datagram.ReplyOverhead)
+// learn takes what the replies to a call have shown.
+func (s *sizes) learn(call *Call) {
+	if call.unfit {
+		s.entry(call.Shape).Store(call.Shape.key&^sizeMask | unfit)
+	} else if call.needs > 0 {
+		s.learnSize(call.Shape, call.needs)
+	}
 }
 
 func (s *sizes) learnSize(shape Shape, needs int) {
@@ -90,8 +97,6 @@ func (s *sizes) learnSize(shape Shape, needs int) {
 	change(&command.score, max(command.score.Load()-1, 0))
 	change(&command.size, max(command.size.Load()-fadeStep, int32(size)))
 }
-
-func (s *sizes) learnUnfit(shape Shape) { s.entry(shape).Store(shape.key&^sizeMask | unfit) }
 
 // change spares the usual call a write that all cores would see.
 func change(v *atomic.Int32, to int32) {

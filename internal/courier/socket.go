@@ -9,6 +9,7 @@ import (
 
 	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/routing"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -26,13 +27,6 @@ type socket struct {
 	close context.CancelFunc
 	// changeAt is the earliest time for another.
 	changeAt time.Duration
-}
-
-// letter is a packet that is to be sent once mu is released.
-type letter struct {
-	from   *net.UDPConn
-	packet []byte
-	to     netip.AddrPort
 }
 
 // openSocket serves IPv4 and IPv6, as far as the machine has them. It needs mu.
@@ -77,14 +71,32 @@ func (c *Courier) read(conn *net.UDPConn) {
 	}
 }
 
+func (c *Courier) receive(packet []byte, r *datagram.Reply) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call := c.clerk.Receive(packet, r, c.now()); call != nil {
+		wait.Signal(call.wake)
+	}
+	if c.clerk.sender.Outdated() {
+		c.refreshLater()
+	}
+}
+
+func (c *Courier) bounced(to netip.AddrPort) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.clerk.bounced(to, c.now())
+	c.wakeAll()
+}
+
 // post sends a packet. The kernel reports a bounce to whichever call comes next, and that then sends nothing.
-func (c *Courier) post(l letter) {
+func (c *Courier) post(from *net.UDPConn, l Letter) {
 	const tries = 3
 	for range tries {
-		if _, err := l.from.WriteToUDPAddrPort(l.packet, l.to); err == nil {
+		if _, err := from.WriteToUDPAddrPort(l.Packet, l.To); err == nil {
 			return
 		}
-		takeBounces(l.from, c.bounced)
+		takeBounces(from, c.bounced)
 	}
-	c.bounced(l.to)
+	c.bounced(l.To)
 }

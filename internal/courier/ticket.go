@@ -19,7 +19,7 @@ const (
 	lastPause = time.Minute
 )
 
-// tickets has the ticket in use, and says when to get another. The Courier's mu guards it.
+// tickets has the ticket in use, and says when to get another.
 type tickets struct {
 	current *datagram.Ticket
 	gotAt   time.Duration
@@ -51,8 +51,8 @@ func (t *tickets) renewSoon(ticket *datagram.Ticket, now time.Duration) {
 	}
 }
 
-// wantTicket asks for one, unless it is too soon. It needs mu.
-func (c *Courier) wantTicket(now time.Duration) {
+// wantTicket asks for one, unless it is too soon.
+func (c *Clerk) wantTicket(now time.Duration) {
 	t := &c.tickets
 	if t.asking || now < t.nextAsk {
 		return
@@ -61,30 +61,21 @@ func (c *Courier) wantTicket(now time.Duration) {
 		t.asked = 0
 	}
 	t.asking = true
-	go c.fetchTicket(t.refuser)
+	c.host.AskTicket(t.refuser)
 	t.refuser = ""
 }
 
-func (c *Courier) fetchTicket(from string) {
-	var ticket *datagram.Ticket
-	reply, err := c.config.Ticket(c.life, from)
-	if err == nil {
-		ticket, err = datagram.ParseTicket(reply)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	defer c.announce()
-	t, now := &c.tickets, c.now()
+// tookTicket follows Host.AskTicket. The ticket is nil if none was to be had.
+func (c *Clerk) tookTicket(ticket *datagram.Ticket, now time.Duration) {
+	defer c.host.Changed()
+	t := &c.tickets
 	// A ticket that is granted and then refused counts too, so that one odd node cannot cause login after login.
 	t.asking, t.nextAsk = false, now+routing.Jitter(routing.Doubled(routing.FirstRedial, t.asked, lastPause))
 	t.asked++
-	if err == nil && c.socket.conn == nil {
-		err = c.openSocket(now)
-	}
 	switch {
-	case err == nil:
+	case ticket != nil:
 		*t = tickets{current: ticket, gotAt: now, asked: t.asked, nextAsk: t.nextAsk}
-		for _, p := range c.view.Load().peers {
+		for _, p := range c.view.peers {
 			p.exam.nextAt = 0
 		}
 		c.examineSome(now)

@@ -9,9 +9,12 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"reflect"
 	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/regrid/regrid/internal/prefetch"
 )
 
 // A ticket is a cookie as in Network Time Security (RFC 8915, section 6): the client's two keys and its login, sealed
@@ -46,6 +49,13 @@ func ParseTicket(reply []byte) (*Ticket, error) {
 	}
 	toClient, err := chacha20poly1305.New(reply[ticketSize+keySize:])
 	return &Ticket{sealed: [ticketSize]byte(reply), toNode: toNode, toClient: toClient}, err
+}
+
+// Prefetch asks for the memory of its keys. It is for a program with thousands of tickets.
+func (t *Ticket) Prefetch() {
+	for _, aead := range [...]cipher.AEAD{t.toNode, t.toClient} {
+		prefetch.Line((*byte)(reflect.ValueOf(aead).UnsafePointer()))
+	}
 }
 
 // Secret is random, and yields one of the keys under which tickets are sealed.

@@ -8,6 +8,8 @@ import (
 	"crypto/rand"
 	"strconv"
 	"time"
+
+	"github.com/regrid/regrid/internal/prefetch"
 )
 
 // Prefix starts the name of a lane that declares this rule, so that its receipts can go early: once
@@ -70,6 +72,9 @@ func (p *Pool) Take(now int64) Lane {
 	}
 	return p.Next(l, now)
 }
+
+// Prefetch asks for the memory that Take will need. It is for a program with thousands of pools.
+func (p *Pool) Prefetch() { prefetch.Slice(p.free) }
 
 // Give returns a lane whose operation has a result, or surely has not run and never
 // will. Any other lane must be forgotten.

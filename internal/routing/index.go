@@ -44,3 +44,13 @@ func (x *Index) Members(slot uint16) []int { return x.choices[x.runOf[slot]] }
 
 // RunOf returns the one that has a slot.
 func (x *Index) RunOf(slot uint16) *Run { return &x.Runs[x.runOf[slot]] }
+
+// PlaceOf counts the nodes that have an address, and returns the last of them.
+func (x *Index) PlaceOf(addr string) (place, count int) {
+	for _, i := range x.named[datagram.NodeName(addr)] {
+		if x.Nodes[i].Addr == addr {
+			place, count = i, count+1
+		}
+	}
+	return place, count
+}

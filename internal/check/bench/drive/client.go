@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/routing"
 )
 
@@ -57,15 +56,6 @@ func (l *loop) newClient(first *news) *client {
 		c.links[i] = link{loop: l, client: c, node: n}
 	}
 	return c
-}
-
-// prefetchCall asks for what the client points to, and its next call will need.
-func (c *client) prefetchCall() {
-	if c.ticket != nil {
-		prefetch.Value(c.ticket)
-		prefetch.Slice(c.peers)
-		c.sender.Prefetch()
-	}
 }
 
 // nextClient returns the client of a new operation.

@@ -3,75 +3,57 @@
 package drive
 
 import (
-	"context"
-	"slices"
+	"bytes"
+	"errors"
 	"time"
 
+	"github.com/regrid/regrid/internal/courier"
 	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
-	"github.com/regrid/regrid/internal/server/memory"
 )
 
-const (
-	// readSlice is how long a turn may read packets before it sends again.
-	readSlice = 500 * time.Microsecond
-	// mostRestamps bounds the repeats of one command that follow a new stamp at once. Later ones wait for their timer.
-	mostRestamps = 3
-	noNode       = -1
-)
+// readSlice is how long a turn may read packets before it sends again.
+const readSlice = 500 * time.Microsecond
 
 // datagrams is a worker's means of sending lone calls over UDP.
 type datagrams struct {
 	sockets *udpSockets
 	timers  wheel[timer]
 	// lookedAt is when the sockets were last found to have no more packets.
-	lookedAt        time.Duration
-	command, packet []byte
-	decoder         resp.Decoder
+	lookedAt time.Duration
+	// idle has the calls that are not in use. The last is likeliest to be in the cache.
+	idle    []*courier.Call
+	packet  [datagram.MaxSize]byte
+	reply   datagram.Reply
+	decoder resp.Decoder
 }
 
-// mailbox is one client's socket for all nodes, with its ticket and what its replies have told it.
-type mailbox struct {
-	fd      int
-	ticket  *datagram.Ticket
-	sender  routing.Sender
-	peers   []peer
-	heardAt time.Duration
-	// sinceOutdated counts the replies since hints have outgrown the table.
-	sinceOutdated int
-	// flights are the attempts of its open calls. They lie in flightBuf, unless they have outgrown that.
-	flights   []flight
-	flightBuf [2]flight
+func (d *datagrams) newCall() *courier.Call {
+	last := len(d.idle) - 1
+	if last < 0 {
+		return new(courier.Call)
+	}
+	call := d.idle[last]
+	d.idle = d.idle[:last]
+	return call
 }
 
-// flight is an attempt by datagram, or with no task a probe.
-type flight struct {
-	task *task
-	// node is a place in the table of these routes.
-	routes *routes
-	node   int
-	sent   time.Duration
-	nonce  datagram.Nonce
-	// unstamped says that the node will run no copy of it.
-	unstamped bool
-	// overdue says that its wait is over.
-	overdue bool
+func (d *datagrams) free(call *courier.Call) {
+	call.Reset()
+	d.idle = append(d.idle, call)
 }
 
 // posting is the part of a task's command that is about datagrams.
 type posting struct {
 	// byTCP says that no datagram can carry the command.
 	byTCP bool
-	// size is that of its packets, if the usual one has too little room for the reply.
-	size                 int
-	unanswered, restamps int
-	// latest is its last attempt. Impatient clients count from triedAt.
-	latest  flight
-	triedAt time.Duration
-	// triedFirst is the node to which it went then.
-	triedFirst int
+	// call is its last, which began at postedAt.
+	call     *courier.Call
+	postedAt time.Duration
+	// failedAt is the address of the node that its next call should avoid.
+	failedAt string
 }
 
 // timer is void once the task's has moved on.
@@ -80,135 +62,115 @@ type timer struct {
 	number uint32
 }
 
-// openMailboxes gives each client its socket and its ticket.
-func (l *loop) openMailboxes() error {
-	addr := l.cfg.Routes.Nodes[l.cfg.Routes.Runs[l.worker%len(l.cfg.Routes.Runs)].Nodes[0]].Addr
-	tickets, err := fetchTickets(context.Background(), l.target, addr, len(l.clients))
-	if err != nil {
-		return err
-	}
-	for i, c := range l.clients {
-		c.ticket, c.flights = tickets[i], c.flightBuf[:0]
-		c.setTable(c.routes)
-		if c.fd, err = l.datagrams.sockets.open(); err != nil {
-			return err
-		}
-	}
-	// Each call is another client's, so with small pages it would miss the TLB several times.
-	new(memory.Joiner).Join(func(join func()) bool {
-		join()
-		return true
-	})
-	return nil
-}
-
 // byDatagram is false while preloading and reading back, which are not measured.
 func (l *loop) byDatagram() bool { return l.datagrams != nil && l.phase.Stage == Load }
 
-// post starts a task's attempt, unless its client holds it back.
+// post gives a task's command to its client's Clerk.
 func (l *loop) post(t *task) {
-	sender, avoid := &t.client.sender, noNode
-	if t.retried && t.latest.routes == t.client.routes {
-		avoid = t.latest.node
-	}
-	node := l.pick(t.client, t.op.Slot, avoid)
-	if node == noNode {
-		l.pause(t)
-		return
-	}
-	if sender.Sheds(node, l.now) {
-		t.turnedAway = true
-		t.second.countError(failShed, "the node has asked for fewer calls", 1)
-		t.pauses = max(t.pauses, routing.ShedPauses)
-		l.pause(t)
-		return
-	}
-	if avoid == noNode {
-		node = l.detour(t, node)
-	}
-	t.triedAt, t.triedFirst = l.now, node
-	l.postTo(t, node, sender.Note(node, l.now))
-}
-
-// postTo sends one packet, and sets the task's timer.
-func (l *loop) postTo(t *task, node int, note datagram.Note) {
-	c, d := t.client, l.datagrams
+	call := l.datagrams.newCall()
 	l.fix(t)
-	if d.command = l.source.Append(d.command[:0], &t.op, t.id); len(d.command) > datagram.MaxCommand {
+	if call.Command = l.source.Append(call.Command, &t.op, t.id); len(call.Command) > datagram.MaxCommand {
+		l.datagrams.free(call)
 		l.fallBack(t)
 		return
 	}
-	stamp := c.sender.Stamp(node, l.now)
-	t.latest = flight{task: t, routes: c.routes, node: node, sent: l.now, unstamped: stamp.Run == 0}
-	d.packet, t.latest.nonce = c.ticket.AppendRequest(d.packet[:0], stamp, note, d.command, max(t.size, datagram.UsualSize))
-	c.flights = append(c.flights, t.latest)
-	t.mayHaveRun++
-	if errno := sendPacket(c.fd, d.packet, &c.routes.addresses[node]); errno != 0 { // It is lost, as it could be on the way.
+	call.User, call.Slot, call.Avoid, call.Deadline = t, t.op.Slot, t.failedAt, t.due+l.timeout()-l.born+1
+	if l.cfg.Impatience > 0 {
+		call.Deadline = min(call.Deadline, l.age()+l.cfg.Impatience)
+	}
+	t.call, t.postedAt = call, l.now
+	l.advance(t)
+}
+
+// advance does what is next for a task's call.
+func (l *loop) advance(t *task) {
+	c, d := t.client, l.datagrams
+	t.timer++
+	next, over, err := c.clerk.Advance(t.call, d.packet[:0], l.age())
+	if over {
+		l.endCall(t, err)
+		return
+	}
+	d.timers.add(l.age()+next.Wait, timer{t, t.timer})
+	if next.Packet == nil {
+		return
+	}
+	if next.Repeat {
+		t.second.Resent++
+	}
+	if errno := d.sockets.send(c.fd, next.Packet, next.To); errno != 0 { // It is lost, as it could be on the way.
 		t.second.countError(failUnsent, errno.Error(), 1)
 	}
-	l.setTimer(t)
 }
 
-func (l *loop) setTimer(t *task) {
-	wait := t.client.sender.Wait(t.unanswered)
-	if l.cfg.Impatience > 0 {
-		wait = min(wait, t.triedAt+l.cfg.Impatience-l.now)
+// runTimers acts on those that were due before the sockets were last empty, so that no node is blamed for a reply that lies unread.
+func (l *loop) runTimers() {
+	for batch := range l.datagrams.timers.due(l.datagrams.lookedAt - l.born) {
+		for _, due := range batch {
+			if due.task.timer == due.number {
+				l.advance(due.task)
+			}
+		}
 	}
-	t.timer++
-	l.datagrams.timers.add(l.age()+wait, timer{t, t.timer})
 }
 
-// land stops awaiting a task's attempts. A reply that still comes is then no one's.
-func (t *task) land() {
-	t.timer++
-	t.client.flights = slices.DeleteFunc(t.client.flights, func(f flight) bool { return f.task == t })
+// endCall follows a call that is over.
+func (l *loop) endCall(t *task, err error) {
+	call := t.call
+	defer l.datagrams.free(call)
+	if t.client.clerk.Forget(call); call.InDoubt {
+		t.mayHaveRun++
+	}
+	if call.Detoured {
+		t.second.Detours++
+	}
+	switch t.failedAt = call.Node; {
+	case errors.Is(err, courier.ErrNeedsTCP):
+		l.fallBack(t)
+	case err != nil:
+		l.unanswered(t, call)
+	case call.Shed:
+		t.turnedAway, t.failedAt = true, call.Avoid
+		t.second.countError(failShed, "the node has asked for fewer calls", 1)
+		t.pauses = max(t.pauses, routing.ShedPauses)
+		l.renewID(t)
+		l.pause(t)
+	default:
+		t.mayHaveRun++
+		l.takeAnswer(t, call.Encoded())
+	}
 }
 
 // fallBack sends a task's command by TCP from now on, with the same id.
 func (l *loop) fallBack(t *task) {
-	t.land()
 	t.byTCP = true
 	t.second.FellBack++
 	l.route(t)
 }
 
-// runTimers acts on those that were due before the sockets were last empty, so that no node is blamed for a reply that lies unread.
-func (l *loop) runTimers() {
-	for due := range l.datagrams.timers.due(l.datagrams.lookedAt - l.born) {
-		if due.task.timer == due.number {
-			l.overdue(due.task)
-		}
-	}
-}
-
-// overdue is for a task whose attempts have had no reply in time.
-func (l *loop) overdue(t *task) {
-	l.noteUnanswered(t)
+// unanswered follows a call whose time is up.
+func (l *loop) unanswered(t *task, call *courier.Call) {
 	switch {
-	case l.expired(t):
-		t.land()
-		l.gaveUp(t)
-	case l.cfg.Impatience > 0 && l.now >= t.triedAt+l.cfg.Impatience:
-		t.land()
+	case l.gaveUp(t):
+	case l.cfg.Impatience > 0 && l.now >= t.postedAt+l.cfg.Impatience:
 		t.second.countError(failImpatient, "no reply in time", 1)
-		t.unanswered = 0
+		t.failedAt = call.Avoid
 		l.post(t)
 	default:
-		l.repeat(t)
+		l.attemptFailed(t, nil, failSilent, call.Node)
 	}
 }
 
-// repeat sends another attempt beside those, if the client's budget allows.
-func (l *loop) repeat(t *task) {
-	c, avoid := t.client, noNode
-	if t.latest.routes == c.routes {
-		avoid = t.latest.node
-	}
-	if node := l.pick(c, t.op.Slot, avoid); node != noNode && c.budget.SpendHedge(l.age()) {
-		t.second.Resent++
-		l.postTo(t, node, c.sender.RepeatNote(t.triedFirst, l.now-t.triedAt))
-	} else {
-		l.setTimer(t)
+func (l *loop) takeAnswer(t *task, body []byte) {
+	reply, size, err := l.datagrams.decoder.Decode(body)
+	switch {
+	case err != nil || size == 0 || size != len(body):
+		l.datagrams.decoder = resp.Decoder{}
+		l.wrong(t, "a datagram holds no whole reply", string(body[:min(len(body), maxErrorText)]))
+	case reply.Kind != resp.Error:
+		l.answered(nil, t, reply)
+	default:
+		l.refused(t, nil, reply.Bytes)
 	}
 }
 
@@ -223,7 +185,9 @@ func (l *loop) readPackets() (more bool) {
 			c := l.clients[event.Pad]
 			prefetch.Value(c)
 			packets[i] = d.sockets.receive(i)
-			l.prefetchReply(c)
+			if call := c.clerk.Awaited(); call != nil {
+				l.source.Prefetch(&call.User.(*task).op)
+			}
 		}
 		l.now = Now()
 		l.unread = l.now - d.lookedAt
@@ -240,96 +204,38 @@ func (l *loop) readPackets() (more bool) {
 	}
 }
 
-// prefetchReply asks for what a client's next reply will need.
-func (l *loop) prefetchReply(c *client) {
-	c.prefetchCall()
-	if len(c.flights) > 0 && c.flights[0].task != nil {
-		l.source.Prefetch(&c.flights[0].task.op)
-	}
-}
-
 func (l *loop) takePacket(c *client, packet []byte) {
-	nonce, ok := datagram.ReplyTo(packet)
-	at := slices.IndexFunc(c.flights, func(f flight) bool { return f.nonce == nonce })
-	var reply datagram.Reply
-	if !ok || at < 0 || !c.ticket.OpenReply(packet, &reply) {
-		return
-	}
-	f := c.flights[at]
-	if reply.Status == datagram.BadTicket { // That proves nothing, so the attempt is still awaited.
-		if f.task != nil {
-			f.task.second.countError(failTicket, "a node could not open the ticket", 1)
-		}
-		return
-	}
-	c.flights = slices.Delete(c.flights, at, at+1)
-	if f.routes == c.routes {
-		l.heard(c, &f, &reply)
-	}
-	if f.task != nil {
-		l.takeReply(&f, &reply)
+	reply := &l.datagrams.reply
+	if call := c.clerk.Receive(packet, reply, l.age()); call != nil {
+		t := call.User.(*task)
+		l.tallyReply(t, reply)
+		l.advance(t)
 	}
 }
 
-func (l *loop) takeReply(f *flight, reply *datagram.Reply) {
-	switch t := f.task; reply.Status {
-	case datagram.Answered:
-		l.takeAnswer(f, reply.Body)
+// tallyReply counts what a reply has cost a task, even if another decides its call.
+func (l *loop) tallyReply(t *task, reply *datagram.Reply) {
+	switch reply.Status {
 	case datagram.Restamp:
-		if f.unstamped {
-			t.mayHaveRun--
-		}
-		if t.restamps++; t.restamps <= mostRestamps && f.routes == t.client.routes {
-			t.second.Restamped++
-			l.postTo(t, f.node, t.client.sender.Note(f.node, l.now))
-		}
+		t.second.Restamped++
 	case datagram.TooLong:
-		if t.size = reply.Needs; t.size > datagram.MaxSize {
-			l.fallBack(t)
-			return
-		}
-		t.land()
 		t.second.Resent++
-		l.post(t)
-	case datagram.NeedsTCP:
-		t.mayHaveRun--
-		l.fallBack(t)
-	default:
-		t.land()
-		t.second.countError(failTicket, "the ticket's password is no longer valid", 1)
-		l.fail(t)
+	case datagram.BadTicket, datagram.LoggedOut:
+		t.second.countError(failTicket, "a node has refused the ticket", 1)
+	case datagram.Answered:
+		if len(reply.Body) > 0 && resp.Kind(reply.Body[0]) == resp.Error {
+			l.tallyRefusal(t, reply.Body)
+		}
 	}
 }
 
-// takeAnswer handles a command's reply.
-func (l *loop) takeAnswer(f *flight, body []byte) {
-	t := f.task
-	reply, size, err := l.datagrams.decoder.Decode(body)
-	switch {
-	case err != nil || size == 0 || size != len(body):
-		l.datagrams.decoder = resp.Decoder{}
-		t.land()
-		l.wrong(t, "a datagram holds no whole reply", string(body[:min(len(body), maxErrorText)]))
-	case reply.Kind != resp.Error:
-		t.land()
-		l.answered(nil, t, reply)
-	default:
-		l.takeRefusal(f, reply)
-	}
-}
-
-func (l *loop) takeRefusal(f *flight, reply resp.Value) {
-	t, line := f.task, string(resp.Unmask(reply.Bytes))
-	if l.cfg.Impatience > 0 {
-		l.timeReply(&attempt{sent: f.sent}, reply)
-	}
-	if !routing.RefusalOf(line).Decides() && slices.ContainsFunc(t.client.flights, func(other flight) bool { return other.task == t && other.sent < f.sent }) {
-		// An earlier attempt may yet be answered, and the timer still runs.
+func (l *loop) tallyRefusal(t *task, body []byte) {
+	if !t.call.Decided() {
+		line := string(resp.Unmask(bytes.TrimSpace(body[1:])))
 		t.turnedAway = true
 		t.second.countError(routing.Prefix(line), line, 1)
-		return
 	}
-	t.land()
-	t.latest = *f
-	l.refused(t, nil, reply.Bytes)
+	if l.cfg.Impatience > 0 {
+		l.timeReply(&attempt{sent: t.postedAt}, resp.Value{Kind: resp.Error})
+	}
 }

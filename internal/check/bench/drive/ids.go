@@ -7,9 +7,11 @@ import (
 	"encoding/hex"
 	"math/rand/v2"
 	"time"
+	"unsafe"
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/lanes"
+	"github.com/regrid/regrid/internal/prefetch"
 )
 
 // maxID holds a UUID, or a lane's name with its time.
@@ -39,6 +41,11 @@ func newIDs(form string, turns int) ids {
 
 // rename makes every lane a new one, as the Go client does whenever it may be a copy of itself.
 func (g *ids) rename() { g.name = lanes.NewName() }
+
+func (g *ids) prefetch() {
+	prefetch.Line(unsafe.StringData(g.name))
+	g.pool.Prefetch()
+}
 
 func micros(now time.Duration) int64 { return (wallZero + now).Microseconds() }
 

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/regrid/regrid/internal/check/bench/work"
@@ -21,8 +20,6 @@ const (
 	sharedFD = 3
 	// reportQueue is how many reports may wait before the loop does.
 	reportQueue = 256
-	// gcPercent keeps collections out of most runs. Each would take the loop's only core for 10 ms or more.
-	gcPercent = 400
 )
 
 type hello struct {
@@ -109,10 +106,6 @@ func Main() error {
 	l, err := newLoop(h.Config, h.Worker, plan, shared, reports)
 	if err != nil {
 		return err
-	}
-	if h.Config.Clients == 0 { // Go clients pay for their garbage, as in any program.
-		debug.SetGCPercent(gcPercent)
-		runtime.GC()
 	}
 	go func() { failed <- readOrders(orders, phases) }()
 	go func() { failed <- writeReports(gob.NewEncoder(os.Stdout), reports) }()

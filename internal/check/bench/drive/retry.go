@@ -2,7 +2,10 @@
 
 package drive
 
-import "github.com/regrid/regrid/internal/routing"
+import (
+	"github.com/regrid/regrid/internal/prefetch"
+	"github.com/regrid/regrid/internal/routing"
+)
 
 // retry sends a task to another node than from, which may be nil: the first time at once, and later after a pause.
 func (l *loop) retry(t *task, from *link) {
@@ -23,13 +26,26 @@ func (l *loop) pause(t *task) {
 
 // resume sends the tasks whose pause is over, as far as their clients' budgets allow.
 func (l *loop) resume() {
-	for t := range l.paused.due(l.age()) {
-		switch {
-		case l.gaveUp(t):
-		case (l.goesByDatagram(t) || l.choose(t.client, t.op.Slot, t.avoid) != nil) && t.client.budget.Spend(l.age()):
-			l.route(t)
-		default:
-			l.pause(t)
+	for batch := range l.paused.due(l.age()) {
+		for _, t := range batch {
+			prefetch.Value(t)
 		}
+		for _, t := range batch {
+			prefetch.Value(t.client)
+		}
+		l.prefetchCalls(batch)
+		for _, t := range batch {
+			l.resumeOne(t)
+		}
+	}
+}
+
+func (l *loop) resumeOne(t *task) {
+	switch {
+	case l.gaveUp(t):
+	case (l.goesByDatagram(t) || l.choose(t.client, t.op.Slot, t.avoid) != nil) && t.client.budget.Spend(l.age()):
+		l.route(t)
+	default:
+		l.pause(t)
 	}
 }

@@ -38,9 +38,6 @@ type udpSockets struct {
 	buffers [mostReady][datagram.MaxSize]byte
 }
 
-// address is where packets go, as the kernel takes it. There is room for either family.
-type address unix.RawSockaddrInet6
-
 func resolve(addr string) (netip.AddrPort, error) {
 	found, err := net.ResolveUDPAddr("udp", addr)
 	if err != nil {
@@ -61,21 +58,6 @@ func newUDPSockets(node string, worker int) (*udpSockets, error) {
 	}
 	s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	return s, os.NewSyscallError("epoll_create", err)
-}
-
-// addressOf returns one that no packet can be sent to, if these sockets cannot reach the node.
-func (s *udpSockets) addressOf(node string) (to address) {
-	addr, err := resolve(node)
-	switch {
-	case err != nil:
-		return to
-	case s.family == unix.AF_INET6:
-		to.Family, to.Addr = unix.AF_INET6, addr.Addr().As16()
-	case addr.Addr().Is4():
-		*(*unix.RawSockaddrInet4)(unsafe.Pointer(&to)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: addr.Addr().As4()}
-	}
-	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&to.Port))[:], addr.Port())
-	return to
 }
 
 // open returns a new socket. Its events bear the number of those opened before it.
@@ -121,7 +103,16 @@ func (s *udpSockets) receive(i int) []byte {
 	return buffer[:n]
 }
 
-func sendPacket(fd int, packet []byte, to *address) unix.Errno {
-	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)), 0, uintptr(unsafe.Pointer(to)), unsafe.Sizeof(*to))
+// send fails for an address that these sockets cannot reach.
+func (s *udpSockets) send(fd int, packet []byte, to netip.AddrPort) unix.Errno {
+	var raw unix.RawSockaddrInet6 // There is room for either family.
+	switch {
+	case s.family == unix.AF_INET6 && to.IsValid():
+		raw.Family, raw.Addr = unix.AF_INET6, to.Addr().As16()
+	case to.Addr().Is4():
+		*(*unix.RawSockaddrInet4)(unsafe.Pointer(&raw)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: to.Addr().As4()}
+	}
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&raw.Port))[:], to.Port())
+	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)), 0, uintptr(unsafe.Pointer(&raw)), unsafe.Sizeof(raw))
 	return errno
 }

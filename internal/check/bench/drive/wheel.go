@@ -4,6 +4,7 @@ package drive
 
 import (
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -24,14 +25,14 @@ func (w *wheel[T]) add(at time.Duration, item T) {
 	*list = append(*list, item)
 }
 
-// due removes and lists the things whose times have come. The caller takes them all, and may add others meanwhile.
-func (w *wheel[T]) due(now time.Duration) iter.Seq[T] {
-	return func(yield func(T) bool) {
+// due removes and lists the things whose times have come, up to lookAhead at a time. The caller takes them all, and may add others meanwhile.
+func (w *wheel[T]) due(now time.Duration) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
 		for w.next <= int64(now/tick) {
 			list := w.at(w.next)
 			w.next++
-			for _, item := range *list {
-				yield(item)
+			for batch := range slices.Chunk(*list, lookAhead) {
+				yield(batch)
 			}
 			*list = (*list)[:0]
 		}
