@@ -62,14 +62,20 @@ if counted >= 0 and counted <= now then redis.call('DEL', KEYS[1]) end
 local expiry = ARGV[1] == '0' and {} or {'PX', ARGV[1], 'ENX'}
 ` + changeBooking
 
-	// changeBooking keeps the bookings in a hash, with the end of the count that they were taken from. Beside any other count, or none, they are void.
-	changeBooking = `if KEYS[2] and tonumber(redis.call('HGET', KEYS[2], 'end')) ~= redis.call('PEXPIRETIME', KEYS[1]) then redis.call('DEL', KEYS[2]) end
+	// changeBooking keeps the bookings in a hash, with the count's end and the number that the last call left in it.
+	// Beside another end or a lower number they are void: somebody else has ended or reset that count.
+	changeBooking = `local noted = KEYS[2] and tonumber(redis.call('HGET', KEYS[2], 'count'))
+if noted and ((tonumber(redis.call('GET', KEYS[1])) or 0) < noted or tonumber(redis.call('HGET', KEYS[2], 'end')) ~= redis.call('PEXPIRETIME', KEYS[1])) then
+  redis.call('DEL', KEYS[2])
+  noted = nil
+end
 local booked = units < 0 and tonumber(redis.call('HGET', KEYS[2], ':' .. ARGV[5])) or 0
 if booked < -units then return {tonumber(redis.call('GET', KEYS[1])) or 0, 0} end
 local usage = redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], unpack(expiry))
 if usage[2] < 0 then redis.call('HDEL', KEYS[2], ':' .. ARGV[5]) end
+if usage[2] ~= 0 and noted then redis.call('HSET', KEYS[2], 'count', usage[1]) end
 if usage[2] > 0 and ARGV[5] then
-  redis.call('HSET', KEYS[2], ':' .. ARGV[5], ARGV[2], 'end', redis.call('PEXPIRETIME', KEYS[1]))
+  redis.call('HSET', KEYS[2], ':' .. ARGV[5], ARGV[2], 'count', usage[1], 'end', redis.call('PEXPIRETIME', KEYS[1]))
   if #expiry > 0 then redis.call('PEXPIRE', KEYS[2], redis.call('PTTL', KEYS[1])) end
 end
 return usage`
@@ -100,31 +106,24 @@ return 1`
 
 // Take takes n units for good, or none if fewer are left. It takes WithID.
 func (q Quota) Take(ctx context.Context, n int64, options ...Option) (Usage, error) {
-	if q.ends {
-		keys := q.keys()
-		if len(keys[1]) > MaxKey || keyslot.Of([]byte(keys[1])) != keyslot.Of([]byte(q.key)) {
-			keys = keys[:1] // It can have neither bookings nor moves.
-		}
-		return q.send(ctx, n, evalCall(bookUntil, keys, nil).number(q.end.UnixMilli()).number(n).with(q.upToLimit()), options)
+	keys := q.keys()
+	if len(keys[1]) > MaxKey || keyslot.Of([]byte(keys[1])) != keyslot.Of([]byte(q.key)) {
+		keys = keys[:1] // It can have neither bookings nor moves.
 	}
-	call := command(once, "INCREX", q.key).word("BYINT").number(n).with(q.upToLimit())
-	if q.period > 0 {
-		call.word("PX").number(millis(q.period)).word("ENX")
-	}
-	return q.send(ctx, n, call, options)
+	return q.send(ctx, n, q.change(keys, n).with(q.upToLimit()), options)
 }
 
 // Book is Take for units that may be given back. Each booking needs a name of its own, such as its ride's.
 // It lasts until it is given back or its period ends, in a hash whose key starts with the quota's. So a period's bookings
 // may take 64 MiB, and the quota's key must have a hash tag, or no braces.
 func (q Quota) Book(ctx context.Context, booking string, n int64, options ...Option) (Usage, error) {
-	return q.send(ctx, n, q.onBookings().number(n).with(q.upToLimit()).word(booking), options)
+	return q.send(ctx, n, q.change(q.keys(), n).with(q.upToLimit()).word(booking), options)
 }
 
 // GiveBack returns n units of a booking, and ends it. It changes nothing if the booking has fewer, has been
-// given back already, or was made in another period. It takes WithID.
+// given back already, or was made in another period or before the count was lowered by hand. It takes WithID.
 func (q Quota) GiveBack(ctx context.Context, booking string, n int64, options ...Option) (Usage, error) {
-	return q.send(ctx, n, q.onBookings().number(-n).word("LBOUND").number(0).word(booking), options)
+	return q.send(ctx, n, q.change(q.keys(), -n).word("LBOUND").number(0).word(booking), options)
 }
 
 // MoveEnd gives the running period another end, and keeps its bookings. An end that has passed ends both at once.
@@ -152,12 +151,12 @@ func (q Quota) keys() []string {
 	return []string{q.key, stem + ":regrid-bookings", stem + ":regrid-moves"}
 }
 
-// onBookings starts a call, which still lacks its units, their bound and the booking's name.
-func (q Quota) onBookings() *call {
+// change starts a call, which still lacks the units' bound and any booking's name.
+func (q Quota) change(keys []string, units int64) *call {
 	if q.ends {
-		return evalCall(bookUntil, q.keys(), nil).number(q.end.UnixMilli())
+		return evalCall(bookUntil, keys, nil).number(q.end.UnixMilli()).number(units)
 	}
-	return evalCall(bookInPeriod, q.keys(), nil).number(max(0, millis(q.period)))
+	return evalCall(bookInPeriod, keys, nil).number(max(0, millis(q.period))).number(units)
 }
 
 func (q Quota) send(ctx context.Context, units int64, call *call, options []Option) (Usage, error) {

@@ -22,7 +22,18 @@ Each also forgets the riders of a promo that lapses and is opened again.
 **Test.** The case `promo's riders` of `TestRecipes` fails with marks that are copies.
 
 **Running promos.** A bare `EXPIRE` still readmitted riders of the old recipe, unless `Extend` had been called. `Open`, which a program calls as it starts, now takes the expiry from their marks too.
-No script can do that: it cannot list keys, and a mark ends by itself even if nothing is called. So a program that has only the script needs the changelog's step, as `old-promo-readmits-without-persist.sh` shows.
-Nor can the script refuse such a promo: the old recipe and the new open it with the same `SET`, and leave nothing that tells them apart.
+A program that has only the script needs the changelog's step, as `old-promo-readmits-without-persist.sh` shows.
+
+**Why no fix can spare it that.** Take two promos of release 7's recipe. One has admitted Ann, and the other Bo. Both are extended by a bare `EXPIRE`, and their first end passes. Each mark then ends as its writer has asked, with nothing called.
+The two clusters now show the same keys, values and expiries, yet Ann must be refused in one and admitted in the other. So whatever mends this must act before that end, on every rider's key. The supply is never passed either way.
+
+| Who could act before it | Why not |
+|---|---|
+| The new script | It cannot list keys, and need not be called in that time. |
+| The nodes, by letting a `COPY` follow its source's expiry | `COPY` would no longer mean what it does in Redis, and the copies that exist do not name their source. |
+| The program, or its operator | That is `Open`, `Extend` or the changelog's step. |
+
+One way is left: a new opening leaves a sign, and the script refuses all new riders of a promo without it. That stops every running promo when its program is deployed, though it may never be extended.
+And it reaches only those who copy the script and skip the step, which stand in one entry of the changelog. `Promo` does refuse so where it cannot see the old marks at all.
 
 A second model checked the tests that were removed. They were of callers with release 6's recipe and of an id across the change of script, which are given up above, and of a copy that no longer exists.

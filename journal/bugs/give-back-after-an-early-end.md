@@ -17,13 +17,25 @@ Counts and `Take` are as in release 7, which had no bookings. The other recipes 
 
 **Cost.** After a bare `PEXPIREAT`, earlier bookings cannot be given back, which errs on the safe side. A period's bookings must fit in one hash.
 
-**What remains.** A count that is lowered by hand is the same period to the script, so its bookings can still be given back. A delete has that effect too if the quota has no end, and a `Take` begins it again. A shift's `Take` [now voids them](late-call-restarts-an-ended-shift.md).
-`MoveEnd` to a past time resets both keys. The test is `count-reset-by-hand-takes-bookings-back.sh`.
+**Tests.** The cases `early end` and `quota script` of `TestRecipes`. The case `bookings` now extends by `MoveEnd`.
 
-| Thought of for that | Why not |
+## A count that is lowered by hand
+
+A quota of 10 had a booking of 6. Its count was set to 0, 10 were taken, and the booking came back, so the period granted 16. A delete did the same to a quota with no end.
+This stood among the limits that no fix can lift, because `SET 0` and a take of 10 leave the very state that two takes of 2 leave. That is true only of a `Take` that looks at nothing but the count.
+
+**Fix.** While there are bookings, every call notes in their hash the number that it leaves. A call that finds a lower one voids them. So a lowering is seen before any take can hide it, and `Take`, `Book` and `GiveBack` are one script.
+
+| Also thought of | Why not |
 |---|---|
-| Any `Take` as a script of two keys | The hot quotas would pay, and `SET` would remain. |
 | The count must have risen at least as much as its version | That shows a reset only if all takes have one unit, and an import would void all bookings. |
 | The count must be at least the sum of its bookings | One `Take` hides the reset. |
+| Any change that the script has not made voids the bookings | So would each take by a program of release 7, and a charge by hand. |
+| One hash for the count and the bookings | `GET` and release 7's `Take` would get `WRONGTYPE`. |
+| A far expiry of its own for a count with no end | It shows a delete, but no `DECRBY`. |
+| An `INCREX` that is refused at 0, and then the script | One id would stand for two commands. |
 
-**Tests.** The cases `early end` and `quota script` of `TestRecipes`. The case `bookings` now extends by `MoveEnd`.
+**Cost.** The `Take` of `Quota` was one `INCREX`, and is now a script, as that of `QuotaUntil` was. On three cores, with 256 callers and the node together, one key took 55,000 to 76,000 a second, in turn with 93,000 to 153,000 by `INCREX`.
+A number that is lowered and raised again by other commands, with no call between, counts as never lowered.
+
+**Test.** The case `reset by hand` of `TestRecipes` replaces the known bug's script. Its quotas took the booking back before.

@@ -117,7 +117,7 @@ func TestRecipes(t *testing.T) {
 		"dead waiters": deadWaitersArePassed, "fence": lateDispatcherIsFenced, "named promo": namedPromoEdges, "roster": rosterEdges,
 		"presence": announcementsEndWithTheirLease, "semaphore": permitsHaveTokens, "windows": allWindowsOrNone,
 		"promo's riders": promoKeepsItsRiders, "bookings": bookingsAreGivenBackOnceAndInTime, "early end": bookingsEndWithTheirCount,
-		"late calls": lateCallsMeetTheMovedEnd,
+		"late calls": lateCallsMeetTheMovedEnd, "reset by hand": loweredCountsVoidTheirBookings,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, grid) })
 	}
@@ -333,6 +333,30 @@ func bookingsEndWithTheirCount(t *testing.T, grid *local.Cluster) {
 	for _, quota := range []client.Quota{again, forEver} {
 		same(t, got(quota.Take(ctx, 10)), client.Usage{Applied: true, Used: 10})
 		same(t, got(quota.GiveBack(ctx, "new", 10)), client.Usage{Used: 10})
+	}
+}
+
+func loweredCountsVoidTheirBookings(t *testing.T, grid *local.Cluster) {
+	ctx, c, end := t.Context(), dialClient(t, grid), time.Now().Add(time.Hour)
+	for _, command := range [][]string{{"DEL"}, {"SET", "0"}, {"SET", "0", "KEEPTTL"}, {"DECRBY", "1"}} {
+		key := fmt.Sprint("lowered by ", command)
+		for key, quota := range map[string]client.Quota{
+			key + " for ever": c.Quota(key+" for ever", 10, 0),
+			key + " hourly":   c.Quota(key+" hourly", 10, time.Hour),
+			key + " until":    c.QuotaUntil(key+" until", 10, end),
+		} {
+			same(t, got(quota.Book(ctx, "kept", 1)), client.Usage{Applied: true, Used: 1, Left: 9})
+			same(t, got(quota.Book(ctx, "void", 2)), client.Usage{Applied: true, Used: 3, Left: 7})
+			same(t, shown(c.Exec(ctx, "INCREX", key, "BYINT", "1")), "[4 1]") // as release 7 takes
+			same(t, got(quota.GiveBack(ctx, "kept", 1)), client.Usage{Applied: true, Used: 3, Left: 7})
+			same(t, got(quota.Take(ctx, 3)), client.Usage{Applied: true, Used: 6, Left: 4})
+			_, err := c.Exec(ctx, command[0], key, command[1:]...)
+			must(t, err)
+			used, err := quota.Used(ctx)
+			must(t, err)
+			same(t, got(quota.Take(ctx, 10-used)), client.Usage{Applied: true, Used: 10})
+			same(t, got(quota.GiveBack(ctx, "void", 2)), client.Usage{Used: 10})
+		}
 	}
 }
 
