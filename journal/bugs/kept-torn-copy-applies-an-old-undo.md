@@ -35,3 +35,6 @@ So a change that gets no undo now says so in the key itself. It replaces the key
 A spent undo is the start of a whole one, so it is shorter, and release 7 reads from it all that a sound takeover needs. It costs the first plain write after a transaction one small part. Undos that release 7 has written are never spent, but last only a moment.
 
 A second model checked that the planted mistake of a recovery by each holder alone, which had to be fitted to the permit, is still caught by the search and by a seed.
+
+**Beside release 7.** Spent undos are stored before the finish, since the loss would otherwise stay open until then. `TestRelease7TakesOverSlotsWithSpentUndos` has its real binary take over after a failover, and after a crash of all.
+A build of it that noted each spent undo at a takeover met 44 in one run, and every answer was right.

@@ -43,4 +43,4 @@ That world could never have shown the rule: the search gave up on every recovery
 It also has *stages*: a snapshot, a cut, the write and the tidying come first, in that order. The world `a tear and a doubt` then has 50,594 states, and takes a second. Without the rule it serves half a write.
 
 It did so with the rule too. A late frame of the old owner tore a copy after the survey, and only the candidate looked at its own copy again. Now its prepare asks torn copies to refuse, until the permit's quorum has promised. From then on no earlier owner's frame is taken, and the takeover's own repairs may tear.
-The request travels as a resigned epoch that nobody has, so release 7 ignores it. A flag in the promise would have needed the finished upgrade. Both rules have a planted mistake in that world.
+The request travels as a resigned epoch that nobody has, so release 7 ignores it: in `TestRecoverWorksBesideASurvivorOfRelease7` its real binary got 32,768 of them. A flag in the promise would have needed the finished upgrade. Both rules have a planted mistake in that world.

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -266,5 +268,67 @@ func TestRelease7GetsItsAnswersAboutOldHeads(t *testing.T) {
 		eventually(t, "a time between the two ends is known to be later", func() bool {
 			return say(t, plain, addr, fmt.Sprintf("PEXPIRE {%d}new %d LT", tag, (time.Until(end)+outage/2).Milliseconds())) == "0"
 		})
+	}
+}
+
+// A plain write just after a transaction leaves a spent undo, which release 7 takes for a whole one.
+func TestRelease7TakesOverSlotsWithSpentUndos(t *testing.T) {
+	t.Parallel()
+	old := previous.Binary(t, release.V7)
+	grid := found(t, local.Options{Nodes: 3, Binary: old})
+	c := dialClient(t, grid)
+	var rounds [32]atomic.Int64
+	var writers sync.WaitGroup
+	var stop atomic.Bool
+	defer writers.Wait()
+	defer stop.Store(true)
+	for tag := range rounds {
+		writers.Go(func() {
+			a, b, pad := fmt.Sprintf("{%d}a", tag), fmt.Sprintf("{%d}b", tag), strings.Repeat("x", tag%2*5000) // Long values have parts.
+			for ; !stop.Load() && !t.Failed(); rounds[tag].Add(1) {
+				value := fmt.Sprint(rounds[tag].Load(), pad)
+				same(t, shown(c.Exec(t.Context(), "MSET", a, value, b, value)), "OK")
+				same(t, shown(c.Exec(t.Context(), "APPEND", a, "!")), fmt.Sprint(len(value)+1))
+				same(t, shown(c.Query(t.Context(), "MGET", a, b)), fmt.Sprintf("[%s! %s]", value, value))
+			}
+		})
+	}
+	awaitRounds := func() {
+		heal(t, grid)
+		for tag := range rounds {
+			from := rounds[tag].Load()
+			eventually(t, "each writer goes on", func() bool { return t.Failed() || rounds[tag].Load() > from+1 })
+		}
+	}
+	for _, upgraded := range [][]*local.Node{grid.Nodes[:1], grid.Nodes} { // a failover, and a crash of all
+		for _, node := range upgraded {
+			restartOn(t, grid, node, binary)
+		}
+		awaitRounds()
+		for _, node := range upgraded {
+			node.Kill()
+			node.Binary = old
+		}
+		awaitRounds()
+	}
+}
+
+// The prepare of a recovery asks torn copies to refuse. Either survivor may be the one that sends it.
+func TestRecoverWorksBesideASurvivorOfRelease7(t *testing.T) {
+	t.Parallel()
+	old := previous.Binary(t, release.V7)
+	for _, upgraded := range []int{3, 4} {
+		grid := found(t, local.Options{Nodes: 5, Binary: old}).With(binary)
+		survivor := grid.Nodes[upgraded]
+		plant(t, survivor)
+		restartOn(t, grid, survivor, binary)
+		heal(t, grid)
+		declareLost(t, survivor, grid.Nodes[:3]...)
+		awaitStatusFrom(t, survivor, "regrid recover")
+		if out, err := regrid(t, nil, "recover", "--accept-data-loss", "--addr", survivor.Addr); err != nil {
+			t.Fatalf("through %s: %v: %s", survivor.Name, err, out)
+		}
+		expectPlanted(t, survivor)
+		grid.Kill()
 	}
 }
