@@ -175,20 +175,6 @@ func TestAnOwnerThatAnswersLateLosesItsSlotsUntilItIsMended(t *testing.T) {
 	}
 }
 
-func TestANodeThatStandsAsideOwnsNothingForATerm(t *testing.T) {
-	tellOfOwners(t, 5, func(w *world, n []*process) {
-		w.hum(n[1], 0, 1, 2)
-		for _, term := range []time.Duration{20 * time.Second, 80 * time.Second} {
-			n[0].core.StandAside()
-			w.awaitOwning(n[0], 0, 200*time.Millisecond)
-			w.runFor(100 * time.Millisecond)
-			w.expectWithin(10*time.Millisecond, history.OK, w.askOfEach(n[1], w.keys, increment)...)
-			w.expectNoTakeover(term - time.Second)
-			w.awaitOwning(n[0], 1, 5*time.Second)
-		}
-	})
-}
-
 // Its heartbeats pass the values, and its uplink is free again as soon as it has lost the slot.
 func TestAnOwnerWhoseUplinkIsTooNarrowForItsValuesLosesItsSlots(t *testing.T) {
 	tellOfOwners(t, 3, func(w *world, n []*process) {

@@ -71,7 +71,6 @@ type Agent struct {
 	rebased  chan struct{} // the map has changed in more than its overrides
 	unsaved  chan struct{} // the identity may have news for the disk
 	reshaped chan struct{} // clients have been shown a new Topology
-	refusing chan struct{} // the meter has just found the node refusing commands
 	offers   chan offer
 	edits    chan edit
 
@@ -93,7 +92,6 @@ func New(config Config, file *identity.File, node Node) *Agent {
 		rebased:  make(chan struct{}, 1),
 		unsaved:  make(chan struct{}, 1),
 		reshaped: make(chan struct{}, 1),
-		refusing: make(chan struct{}, 1),
 		offers:   make(chan offer, maxOffers),
 		edits:    make(chan edit, clustermap.MaxNodes),
 
@@ -124,7 +122,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error { return control.Serve(ctx, a.node.ControlListener(), a.local, a.config.Log) })
 	group.Go(func() error { return a.belong(ctx) })
 	for _, loop := range []func(context.Context){
-		a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.standAsideIfWeak, a.raiseIfOutdated, a.keepSeniority,
+		a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.raiseIfOutdated, a.keepSeniority,
 		a.carryFinishThrough, a.tellOfFullPrefixes, a.tickets.rotate,
 	} {
 		group.Go(func() error { loop(ctx); return nil })

@@ -185,7 +185,7 @@ func TestARefusingNodeIsFullyBusy(t *testing.T) {
 	m.read(time.Unix(2, 0), Effort{Busy: time.Second, Refused: 5}, 1000)
 	first := m.latest()
 	m.read(time.Unix(4, 0), Effort{Busy: 2 * time.Second, Refused: 105}, 2000)
-	if second := m.latest(); first != (placement.Load{Busy: 0.5, Worked: 0.5, PerSecond: 500}) || second.Busy != 1 || second.Worked != 0.5 || second.Refused != 50 {
+	if second := m.latest(); first != (placement.Load{Busy: 0.5, PerSecond: 500}) || second.Busy != 1 || second.Refused != 50 {
 		t.Errorf("%+v, and then %+v", first, second)
 	}
 }

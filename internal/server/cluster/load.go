@@ -33,7 +33,7 @@ func (m *loadMeter) read(now time.Time, effort Effort, operations uint64) {
 	defer m.mu.Unlock()
 	elapsed, ran := now.Sub(m.at).Seconds(), float64(operations-m.operations)
 	m.load = placement.Load{Busy: min((effort.Busy-m.effort.Busy).Seconds()/elapsed, 1), PerSecond: ran / elapsed}
-	m.load.Worked, m.load.Calls = m.load.Busy, float64(effort.Calls-m.effort.Calls)/elapsed
+	m.load.Calls = float64(effort.Calls-m.effort.Calls) / elapsed
 	if refused := float64(effort.Refused - m.effort.Refused); refused > refusingShare*ran+1 {
 		m.load.Busy, m.load.Refused = 1, refused/elapsed
 	}

@@ -123,9 +123,6 @@ func (w *watcher) glance(a *Agent) (stats engine.Stats, distance *placement.Dist
 	})
 	a.peaks.Note(time.Now(), a.self.Name, hot)
 	a.meter.read(time.Now(), a.node.Effort(), stats.Operations)
-	if a.meter.latest().Refused > 0 {
-		wait.Signal(a.refusing)
-	}
 	return stats, distance
 }
 

@@ -222,8 +222,8 @@ type MemberReport struct {
 	Spared bool
 	// Stalled is set if it says that its disk takes no writes.
 	Stalled bool
-	// Slow is set if its disk or link is slow and the owner's is not. Ready says that it
-	// would be handed a slot now.
+	// Slow is set if its disk or link is slow and the owner's is not, or if it has given slots away for
+	// its relief. Ready says that it would be handed a slot now.
 	Slow, Ready bool
 }
 

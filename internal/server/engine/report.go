@@ -155,7 +155,8 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 			member.CaughtUp = member.CaughtUp && m.Roles&quorum.Away == 0 // Until then, some majorities with it do not count.
 			member.Awaited = f.Stored == 0 && m.Incarnation == m.Peer.Incarnation
 			member.Spared = n.repair.Excused(l, m.Peer) && f.Stored > 0
-			member.Slow, member.Ready = n.links.Health.Slower(m.Peer), n.mayGiveTo(m.Peer)
+			sated := n.links.Health.Sated(m.Peer)
+			member.Slow, member.Ready = sated || n.links.Health.Slower(m.Peer), !sated && n.mayGiveTo(m.Peer)
 		}
 		report.Members = append(report.Members, member)
 	}

@@ -24,6 +24,7 @@ type Shared struct {
 
 	windows      repair.Windows
 	intakes      rebalance.Intakes
+	burden       rebalance.Burden
 	reservations execute.Reservations
 	searching    forward.Spell
 }
@@ -41,9 +42,10 @@ func NewShared(cfg Config) *Shared {
 const BusyEvery = repair.SpareEvery
 
 // NoteBusy takes the share of the time since the last call for which the node's cores have been busy, and whether
-// requests queue for them. Catch-ups that nothing awaits are paced by that. Calls must not overlap.
+// requests queue for them. Catch-ups that nothing awaits are paced by that, and an overloaded node gives slots away. Calls must not overlap.
 func (s *Shared) NoteBusy(busy float64, crowded bool, cores int, elapsed time.Duration) {
 	s.windows.SpareTime.Note(busy, crowded, cores, elapsed)
+	s.burden.Note(busy, crowded, elapsed)
 }
 
 // Use returns how much the shard holds of the things that are bounded for a whole node.

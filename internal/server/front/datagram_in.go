@@ -202,7 +202,7 @@ func (w *datagramWorker) admit(a *loneAsker, c *datagramCall, parsed *command.Pa
 	return a.unfit(parsed)
 }
 
-// countHeldBack counts as refused the calls that a sender has held back for the one that has come. By that the cluster finds a weak node.
+// countHeldBack counts as refused the calls that a sender has held back for the one that has come. By that the cluster finds an overloaded owner of hot slots.
 func (w *datagramWorker) countHeldBack(shed uint8) {
 	if shed > 0 {
 		sent := 256 - uint64(shed)

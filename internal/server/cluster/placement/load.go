@@ -15,8 +15,6 @@ const strainedBusy, roomyBusy = 0.95, 0.9
 type Load struct {
 	// Busy is the share of its workers' time that is taken, or 1 if it is refusing commands.
 	Busy float64 `json:"busy"`
-	// Worked is that share whatever it refuses. Only the node itself knows it.
-	Worked float64 `json:"-"`
 	// PerSecond is the operations that it runs as owner.
 	PerSecond float64 `json:"perSecond"`
 	// Refused is the commands a second that it has no room for.
@@ -35,23 +33,6 @@ func (l Load) Strained() bool { return l.Busy >= strainedBusy }
 // cost is the most that so many more operations a second would add to Busy. It is less
 // in truth, since a part of Busy does not grow with the rate.
 func (l Load) cost(perSecond float64) float64 { return l.Busy * perSecond / max(l.PerSecond, 1) }
-
-// Weak reports whether a node should leave all its slots to their other members, whose loads are given. That is if it
-// refuses commands though it does little more than they do, and they would be less busy with its work than it is.
-// Of one that is asked for much more, or for commands that cost several times as much, the next owner would only take the place.
-func (l Load) Weak(others map[engine.NodeID]Load) bool {
-	const littleMore, leastBusy = 1.25, 0.2
-	takers := slices.DeleteFunc(slices.Collect(maps.Values(others)), func(o Load) bool { return o.PerSecond == 0 })
-	if l.Refused == 0 || l.PerSecond == 0 || len(takers) < 2 {
-		return false
-	}
-	lacksRoom := func(o Load) bool { return o.Busy+o.cost(l.PerSecond/float64(len(takers))) >= min(roomyBusy, l.Worked) }
-	doesAsMuch := func(o Load) bool {
-		// Each kind of work has its own cost, and a flood of calls here is a flood of operations at their owner.
-		return o.Busy >= leastBusy && l.PerSecond <= littleMore*o.PerSecond && l.Calls <= littleMore*o.Calls
-	}
-	return !slices.ContainsFunc(takers, lacksRoom) && slices.ContainsFunc(takers, doesAsMuch)
-}
 
 // BalanceLoads is Balance for nodes that differ. No slot goes to a node whose load is unknown, or that
 // is short of time and busier than the owner. Once rates are level, a node that is still strained

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"maps"
-	"slices"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/engine"
@@ -33,37 +32,6 @@ func TestBalanceLoads(t *testing.T) {
 		}
 		if got := BalanceLoads(hot, c.loads); !maps.Equal(got, c.want) {
 			t.Errorf("%s: %v", name, got)
-		}
-	}
-}
-
-func TestANodeIsWeakOnlyIfOthersWouldDoBetter(t *testing.T) {
-	sound := Load{Busy: 0.45, PerSecond: 150_000, Calls: 150_000}
-	slow := Load{Busy: 1, Worked: 1, PerSecond: 100_000, Calls: 100_000, Refused: 300_000}
-	for name, test := range map[string]struct {
-		own    Load
-		others []Load
-		weak   bool
-	}{
-		"a slow machine":            {slow, []Load{sound, sound, sound, sound}, true},
-		"beside a benched one":      {slow, []Load{sound, sound, sound, {Busy: 1}}, true},
-		"while a zone is away":      {slow, []Load{sound, sound}, true},
-		"with one other":            {slow, []Load{sound}, false},
-		"that keeps up":             {Load{Busy: 1, Worked: 1, PerSecond: 150_000}, []Load{sound, sound, sound}, false},
-		"another refuses too":       {slow, []Load{sound, sound, sound, slow}, false},
-		"another is nearly full":    {slow, []Load{sound, sound, sound, {Busy: 0.8, PerSecond: 150_000}}, false},
-		"a flood on one key":        {Load{Busy: 1, Worked: 1, PerSecond: 400_000, Refused: 1e6}, []Load{sound, sound, sound}, false},
-		"a flood through one node":  {Load{Busy: 1, Worked: 1, PerSecond: 150_000, Calls: 400_000, Refused: 1e6}, []Load{sound, sound, sound}, false},
-		"a flood for another's key": {Load{Busy: 1, Worked: 1, PerSecond: 5000, Calls: 180_000, Refused: 500_000}, []Load{{Busy: 0.2, PerSecond: 5000, Calls: 5000}, {Busy: 0.3, PerSecond: 180_000, Calls: 5000}}, false},
-		"no busier than they are":   {Load{Busy: 1, Worked: 0.5, PerSecond: 150_000, Calls: 150_000, Refused: 5000}, []Load{sound, sound}, false},
-		"a costly key":              {Load{Busy: 1, Worked: 1, PerSecond: 1100, Refused: 500}, slices.Repeat([]Load{{Busy: 0.02, PerSecond: 1000}}, 4), false},
-	} {
-		others := map[engine.NodeID]Load{}
-		for i, load := range test.others {
-			others[engine.NodeID(i+1)] = load
-		}
-		if test.own.Weak(others) != test.weak {
-			t.Errorf("%s: weak is %t", name, !test.weak)
 		}
 	}
 }

@@ -115,7 +115,7 @@ func (s Survey) problems(st *Status) []Problem {
 		"Keep the disk that runs: it takes its place back by itself.")
 	p.about(st.Nodes, func(n Node) bool { return s.Slow[n.id] }, "Running, but no report in time: %s.",
 		"Ask again. If this lasts, look for a shortage of processor time or memory, a disk that hangs, or a bad network.")
-	p.about(st.Nodes, func(n Node) bool { return n.Benched }, "Given no slots after late answers or refusals: %s.",
+	p.about(st.Nodes, func(n Node) bool { return n.Benched }, "Given no slots after late answers: %s.",
 		"If this lasts, look there for a shortage of processor time, lost packets, or links that are narrow or cut.")
 	p.about(st.Nodes, func(n Node) bool { return otherwiseWell(n) && n.Unreachable > 0 },
 		"Some owners cannot reach %s, though it is running.",
@@ -159,7 +159,7 @@ func (s Survey) notes(st *Status) []Problem {
 		"Start it again to bring it back, or forget it: regrid node remove NAME")
 	p.about(st.Nodes, func(n Node) bool { return n.Withheld > 0 && n.Disk.CommitSeconds >= slowCommit }, "Given no slots while the disk is slow: %s.", checkDisk)
 	p.about(st.Nodes, func(n Node) bool { return n.Withheld > 0 && !n.Benched && n.Disk.CommitSeconds < slowCommit },
-		"Given no slots after slow answers, though the latest commit was quick: %s.", "If this lasts, look for lost packets or a narrow link.")
+		"Given fewer slots after overload or slow answers, though the latest commit was quick: %s.", "If this lasts, look there for a shortage of processor time, lost packets or a narrow link.")
 	if s.Map.PreferredZone != "" {
 		p.add(1, fmt.Sprintf("Zone %s is preferred, so its nodes own the slots that they hold.", s.Map.PreferredZone), "To end that: regrid prefer --none")
 	} else {

@@ -87,7 +87,7 @@ type Member struct {
 	Unreachable int `json:"unreachable,omitempty"`
 	Untrusted   int `json:"untrusted,omitempty"`
 	Behind      int `json:"behind,omitempty"`
-	// Withheld counts those that it should own, but is not given because it is slow.
+	// Withheld counts those that it should own, but is not given because it is slow or has been overloaded.
 	Withheld int `json:"withheld,omitempty"`
 }
 

@@ -238,7 +238,7 @@ func TestASlowDiskIsANoteAndASparedMemberNoProblem(t *testing.T) {
 		tally.Add(&r)
 	}
 	s.Reports[1], s.Reports[2] = tally.Report(nil), NewTally(m, 2).Report(nil)
-	if out := expect(t, s, true, "Given no slots after slow answers, though the latest commit was quick: n2.", "lost packets"); strings.Contains(out, "check the disk") {
+	if out := expect(t, s, true, "Given fewer slots after overload or slow answers, though the latest commit was quick: n2.", "lost packets"); strings.Contains(out, "check the disk") {
 		t.Error(out)
 	}
 	s.Reports[2].Disk.CommitSeconds = 2 * slowCommit
@@ -249,7 +249,7 @@ func TestANodeThatAnswersLateIsNamed(t *testing.T) {
 	m := founded(t, 5)
 	s := surveyOf(m, m)
 	s.Reports[2].Benched = true
-	expect(t, s, false, "Given no slots after late answers or refusals: n2.", "processor time")
+	expect(t, s, false, "Given no slots after late answers: n2.", "processor time")
 }
 
 func TestANodeOnAnEmptyDirectoryIsNotCalledSilent(t *testing.T) {

@@ -8,8 +8,8 @@ type Use struct {
 	// Fetchers is paxos.Node.Fetchers.
 	Fetchers int
 	// These are bounded by nothing, but set the pace of moves.
-	Operations uint64
-	OwnedSlots int
+	Operations, Forwards uint64
+	OwnedSlots           int
 }
 
 // Add adds another shard's, so many times.
@@ -21,7 +21,7 @@ func (u *Use) Add(v *Use, times int) {
 	u.Pending, u.PendingBytes = u.Pending+times*v.Pending, u.PendingBytes+times*v.PendingBytes
 	u.Waiting, u.WaitingBytes = u.Waiting+times*v.Waiting, u.WaitingBytes+times*v.WaitingBytes
 	u.DeferredBytes, u.Watches = u.DeferredBytes+times*v.DeferredBytes, u.Watches+times*v.Watches
-	u.Fetchers += times * v.Fetchers
+	u.Fetchers, u.Forwards = u.Fetchers+times*v.Fetchers, u.Forwards+uint64(times)*v.Forwards
 	u.Operations, u.OwnedSlots = u.Operations+uint64(times)*v.Operations, u.OwnedSlots+times*v.OwnedSlots
 }
 
@@ -32,6 +32,6 @@ func (x *Executor) Use() Use {
 		Memory: t.Used, LiveBytes: t.Bytes, ReceiptBytes: t.ReceiptBytes, CutBytes: x.scans.CutBytes(),
 		Pending: x.Router.Pending(), PendingBytes: x.Router.PendingBytes(),
 		Waiting: x.rounds.waiting, WaitingBytes: x.rounds.waitingBytes, DeferredBytes: x.backlog.bytes, Watches: x.watches.Count(),
-		Fetchers: x.Node.Fetchers(), Operations: x.Stats.Operations, OwnedSlots: x.Node.Stats.OwnedSlots,
+		Fetchers: x.Node.Fetchers(), Operations: x.Stats.Operations, Forwards: x.Router.Forwards, OwnedSlots: x.Node.Stats.OwnedSlots,
 	}
 }

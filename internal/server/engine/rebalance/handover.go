@@ -88,13 +88,24 @@ func (b *Balancer) Successor(l *paxos.Leader) (best *quorum.Peer) {
 	var bestClaim uint64
 	members := l.Slot().Header().Members
 	for i := range members {
-		m, f := &members[i], l.Follower(members[i].Peer)
-		if m.Peer == b.Links.Self() || !m.Roles.InBoth() || !b.Links.Health.Fit(m.Peer) || !f.Trusted {
-			continue
-		}
-		if claim := b.Elections.Claim(l.Slot(), m); claim >= bestClaim && (f.State == paxos.Current || b.Repair.Spared(l, m.Peer)) {
-			best, bestClaim = m.Peer, claim
+		if m := &members[i]; b.couldSucceed(l, m) {
+			if claim := b.Elections.Claim(l.Slot(), m); claim >= bestClaim {
+				best, bestClaim = m.Peer, claim
+			}
 		}
 	}
 	return best
+}
+
+func (b *Balancer) couldSucceed(l *paxos.Leader, m *quorum.Member) bool {
+	if m.Peer == b.Links.Self() || !m.Roles.InBoth() || !b.Links.Health.Fit(m.Peer) {
+		return false
+	}
+	f := l.Follower(m.Peer)
+	return f.Trusted && (f.State == paxos.Current || b.Repair.Spared(l, m.Peer))
+}
+
+// wants reports whether a better owner should be given its slot now.
+func (b *Balancer) wants(p *quorum.Peer) bool {
+	return !b.Links.Health.Sated(p) && b.Links.MayGiveTo(p)
 }

@@ -37,6 +37,7 @@ type Parts struct {
 	Node      *paxos.Node
 	Links     *hub.Port
 	Intakes   *Intakes
+	Burden    *Burden
 	Elections *elect.Elections
 	Repair    *repair.Scheduler
 	Clock     *timing.Clock
@@ -49,6 +50,8 @@ type Balancer struct {
 	Parts
 	// Operations returns how many a slot has run in this tenure. It must be set.
 	Operations func(slot uint16) uint64
+	// MayRelieve says that all nodes tell of their burdens, and heed this one's.
+	MayRelieve bool
 
 	owned dense.Map[ownedSlot]
 	// The last step was at steppedAt.
@@ -62,12 +65,15 @@ type Balancer struct {
 	moves                moves
 	pace                 pace
 	strays               strays
+	relief               relief
 }
 
 // ownedSlot says when this node began to serve a slot, and when and on which links it last announced that to future members.
 type ownedSlot struct {
 	startedAt, signpostedAt time.Duration
 	signposted              uint64
+	// operations is how many it had run at the end of the last spell of overload.
+	operations uint64
 }
 
 // New returns a balancer.
@@ -99,9 +105,10 @@ func (b *Balancer) lapBy(at time.Duration) {
 	b.Clock.TickBy(b.next)
 }
 
-// Tick takes the next step if it is due. It is given the operations that the whole node has run, and the slots that it owns.
-func (b *Balancer) Tick(operations uint64, ownedSlots int) {
+// Tick takes the next step if it is due. It is given the operations that the whole node has run and forwarded, and the slots that it owns.
+func (b *Balancer) Tick(operations, forwards uint64, ownedSlots int) {
 	b.pace.measure(operations, ownedSlots)
+	b.planRelief(b.Burden.review(b.Clock.Now, ownedSlots, b.Links.Health.Own.Benched), operations+forwards)
 	b.tickStrays()
 	if b.Clock.Awake >= b.next {
 		b.step()
@@ -118,9 +125,10 @@ func (b *Balancer) step() {
 	}
 	b.markMisplaced(most)
 	b.startHandOvers(most)
+	b.relieve()
 	more, soon := b.startMoves(most), b.Clock.Awake+stepEvery
 	switch b.next, b.steppedAt = b.lapAt, b.Clock.Awake; {
-	case b.toLookAt.Len()+b.toHandOver.Len() > 0 || more && !b.paced():
+	case b.toLookAt.Len()+b.toHandOver.Len()+b.relief.turns > 0 || more && !b.paced():
 		b.next = soon
 	case more:
 		b.next = min(b.next, max(soon, b.pace.freeAt))
@@ -210,23 +218,31 @@ func (b *Balancer) redirect(s *paxos.Slot) bool {
 	l, h, wanted := s.Leader(), s.Header(), b.Placement(s.ID())
 	retiring := b.Links.Health.Retiring()
 	switch {
-	case !l.Serves() || b.inPlace(s):
-		return false
-	case !l.HeaderChosen() || h.Joint() || !h.Votes(b.Links.Self()):
+	case !b.settled(s) || b.inPlace(s):
 		return false
 	case b.getsRidOf(s):
-	case b.Clock.Awake-b.owned.At(int(s.ID())).startedAt < shortestTenure:
+	case b.newlyOwned(s):
 		return false
 	case len(wanted) > 0 && !h.Is(wanted):
 		b.move(l, wanted)
 		return false
 	}
 	p := b.Successor(l)
-	if p == nil || !retiring && (!b.betterOwner(s, p) || !b.Links.MayGiveTo(p) || b.catchingUp(l)) {
+	if p == nil || !retiring && (!b.betterOwner(s, p) || !b.wants(p) || b.catchingUp(l)) {
 		return false
 	}
 	l.HandOver(p)
 	return true
+}
+
+// settled reports whether this node serves a slot whose members are not about to change.
+func (b *Balancer) settled(s *paxos.Slot) bool {
+	l, h := s.Leader(), s.Header()
+	return l.Serves() && l.HeaderChosen() && !h.Joint() && h.Votes(b.Links.Self())
+}
+
+func (b *Balancer) newlyOwned(s *paxos.Slot) bool {
+	return b.Clock.Awake-b.owned.At(int(s.ID())).startedAt < shortestTenure
 }
 
 func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {

@@ -107,19 +107,16 @@ func (d *Detector) heedComplaints(neighbours []*quorum.Peer) {
 		return
 	}
 	b.benched = true
-	b.serve(shortestTerm, now)
+	b.serve(now)
 }
 
-// StandAside benches this node, if it can be spared. No complaints will tell whether it is still slow, so the term is longer.
-func (d *Detector) StandAside() { d.bench.serve(termGrowth*shortestTerm, d.clock.Awake) }
-
 // serve starts a term, or the present one anew.
-func (b *bench) serve(least, now time.Duration) {
+func (b *bench) serve(now time.Duration) {
 	if now >= b.termEnds+trial {
 		b.term = 0
 	}
 	if now >= b.termEnds {
-		b.term = min(max(termGrowth*b.term, least), longestTerm)
+		b.term = min(max(termGrowth*b.term, shortestTerm), longestTerm)
 	}
 	b.termEnds = now + b.term
 }
