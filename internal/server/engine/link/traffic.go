@@ -84,7 +84,8 @@ func (s *Set) hear(from *quorum.Peer, flags frame.Flags, delay time.Duration) {
 func (s *Set) Flush(paced bool) (due time.Duration) {
 	s.Outbox.LetGo()
 	s.Lanes.LetGo()
-	if flags := s.Health.Flags(); flags != s.said {
+	// Strain matters only under load, and then the next frame is near.
+	if flags := s.Health.Flags() &^ frame.Strained; flags != s.said {
 		s.said = flags
 		s.Liveness.Rouse()
 	}

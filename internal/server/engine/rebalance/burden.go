@@ -25,6 +25,8 @@ const (
 	shortestRest, longestRest = 2 * time.Second, 32 * time.Second
 	// It takes them back in returnParts, one in a spell.
 	returnParts = 32
+	// It has them all back once its room for more has been unusedFor.
+	unusedFor = 4 * time.Second
 )
 
 // Burden is shared by a node's shards. The zero value is a node with time to spare. It is safe for concurrent use.
@@ -50,12 +52,12 @@ type verdict struct {
 	overloaded, give bool
 }
 
-// ration limits the slots that a node is given, from when it gives some away until none have come for followTime
-// though it had room. most is zero until its rest is over, and before is what it owned when the ration began.
+// ration limits the slots that a node is given, from when it gives some away until it has them back.
+// most is zero until its rest is over, and before is what it owned when the ration began.
 type ration struct {
-	applies        bool
-	most, before   int
-	rest, restEnds time.Duration
+	applies                 bool
+	most, before            int
+	rest, restEnds, grownAt time.Duration
 }
 
 // gain counts from the slots that the node had at a time. full says that it had then just gained a part.
@@ -118,8 +120,10 @@ func (r *ration) endSpell(now time.Duration, owned int, unable bool) {
 	case !r.applies:
 		r.before = max(owned, r.before-part) // A late node may lose its slots a moment before it is benched.
 	case now >= r.restEnds && !unable:
-		r.most = cmp.Or(r.most, owned) + part
-		r.applies = r.most <= owned+part*int(followTime/spell)
+		if r.most < owned+2*part {
+			r.most, r.grownAt = cmp.Or(r.most, owned)+part, now
+		}
+		r.applies = now < r.grownAt+unusedFor
 	}
 }
 
