@@ -246,5 +246,6 @@ func drawLimits(t *timeline) engine.Limits {
 	l.CarryBytes = pick(rng, l.CarryBytes, 1, 300)
 	l.ParcelBytes = pick(rng, l.ParcelBytes, 2000, 100)
 	l.BurstBytes = pick(rng, l.BurstBytes, 1500)
+	l.BusyRate = pick(rng, l.BusyRate, 0, 0, 5)
 	return l
 }

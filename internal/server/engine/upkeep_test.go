@@ -194,3 +194,53 @@ func TestALeasesEndCostsALookOnlyWhereKeysAreBound(t *testing.T) {
 	s.until("the key is bound", func() bool { return s.ended(bound) && owner.Stats().Records > records })
 	s.until("the key is collected", func() bool { return owner.Stats().Records == records })
 }
+
+// busyWithOldReceipts returns a stream that is still busy when the receipts of so many keys have aged out.
+func busyWithOldReceipts(t *testing.T, keys int) (s *stream, keepBusy func(time.Duration)) {
+	s = newStream(t, 4, time.Second)
+	for _, n := range s.nodes {
+		n.cfg.Limits.BusyRate, n.cfg.Limits.TidyRecords = 10, 1024
+	}
+	keepBusy = func(spell time.Duration) {
+		for end := s.now + spell; s.now < end; s.runFor(20 * time.Millisecond) {
+			s.send(8, "", op.Op{Code: op.Get})
+		}
+	}
+	keepBusy(time.Second)
+	s.send(keys, "ack", setting(8, 0))
+	s.runFor(100 * time.Millisecond)
+	before := s.nodes[0].paxos.Stats.Accepts
+	keepBusy(6 * time.Second)
+	if accepts := s.nodes[0].paxos.Stats.Accepts - before; accepts > 0 || s.nodes[0].Stats().Receipts != int64(keys) {
+		t.Fatalf("%d accepts have left %d receipts of %d", accepts, s.nodes[0].Stats().Receipts, keys)
+	}
+	return s, keepBusy
+}
+
+func TestOldReceiptsCostABusyNodeNoWrite(t *testing.T) {
+	for name, then := range map[string]func(s *stream, keepBusy func(time.Duration)){
+		"they go when it is idle": func(s *stream, _ func(time.Duration)) { s.runFor(6 * time.Second) },
+		"they go when it is over half full": func(s *stream, keepBusy func(time.Duration)) {
+			for _, n := range s.nodes {
+				n.SetMemory(Memory{Full: n.Stats().Memory.Used * 5 / 4, Brim: 1 << 40})
+			}
+			keepBusy(4 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, keepBusy := busyWithOldReceipts(t, 80)
+			if then(s, keepBusy); s.nodes[0].Stats().Receipts > 0 {
+				t.Errorf("%d receipts are left", s.nodes[0].Stats().Receipts)
+			}
+		})
+	}
+}
+
+func TestABusyNodeStillRemovesDeletedKeys(t *testing.T) {
+	s, keepBusy := busyWithOldReceipts(t, 8)
+	records := s.nodes[0].Stats().Records
+	s.send(80, "uuid", setting(8, 0), op.Op{Code: op.Delete})
+	if keepBusy(8 * time.Second); s.nodes[0].Stats().Records != records {
+		t.Errorf("there are %d records, for %d before", s.nodes[0].Stats().Records, records)
+	}
+}

@@ -106,8 +106,11 @@ func IsPack(part []byte) bool { return asPack(part) != nil }
 func (f *facts) expired() bool { return f.expiry.set && f.expiry.left <= 0 }
 
 // idle reports whether an encoded head has a value, and nothing that time would change.
-func idle(head []byte) bool {
-	return HasValue(head) && head[0]&(hasDeadline|hasLease|hasReceipts) == 0 && !MayBeBound(head)
+func idle(head []byte, env *Env) bool {
+	if !HasValue(head) || Timed(head) || MayBeBound(head) {
+		return false
+	}
+	return head[0]&hasReceipts == 0 || env.keepsTail(true, head[0]&hasPacks != 0)
 }
 
 // HasValue reports whether an encoded head has one, expired or not.

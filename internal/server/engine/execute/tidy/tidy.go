@@ -167,12 +167,20 @@ func (p *Tidier) followClocks(now register.Env) {
 		return
 	}
 	p.awaitsClocks, p.clocksAt = false, at
+	if p.AllDue() {
+		p.hurried = 2 // The lap under way may have passed a slot.
+	}
+}
+
+// AllDue has every slot that this node serves looked through, and reports whether there is any.
+func (p *Tidier) AllDue() (serves bool) {
 	for _, known := range p.Node.Known() {
 		if s := p.Owner.Slot(known.ID()); s.leader != nil {
 			p.dueBy(s, p.Clock.Now)
-			p.hurried = 2 // The lap under way may have passed the slot.
+			serves = true
 		}
 	}
+	return serves
 }
 
 // Tick takes the time of day, and pays for some work.
