@@ -27,6 +27,7 @@ type Bounds struct {
 	Doubts      bool   `help:"Have an old disk that is revealed be only in doubt."`
 	NoPasts     bool   `help:"Have each disk's earlier incarnations erased, as an earlier release does."`
 	Pairs       string `help:"The writes that change a second register too, as letters from a on. Pages then hold one register."`
+	Inline      bool   `help:"Let the undos of those writes lie beside their heads."`
 	Staged      bool   `help:"Take any snapshot first, then cut, write and tidy in turn, and only then allow the rest."`
 	LongCopies  bool   `help:"Let no voter's catch-up send a page, as if the slot were huge."`
 

@@ -30,6 +30,7 @@ var smallWorlds = map[string]Bounds{
 	"a doubt":             {Doubts: true, Preemptions: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, OldDisks: 1},
 	"two doubts":          {Doubts: true, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, OldDisks: 2, EmptyDisks: 1},
 	"two registers":       {Pairs: "a", Preemptions: 1, Writes: 2, Campaigns: 2, Cuts: 1},
+	"inline undos":        {Pairs: "ab", Inline: true, Preemptions: 1, Writes: 2, Tidyings: 2, Campaigns: 1, Cuts: 1},
 	"undos that go":       {Pairs: "ab", Preemptions: 1, Writes: 2, Tidyings: 2, Campaigns: 1, Strays: 1},
 	"polls":               {Preemptions: 1, Reads: 3, Campaigns: 1, Crashes: 1, Reconnections: 1, Cuts: 1},
 	"late polls":          {Preemptions: 2, Reads: 3, Campaigns: 1, Strays: 2},

@@ -47,7 +47,7 @@ func (p *process) write(l *paxos.Leader, letter rune) {
 		if p.book == nil {
 			p.book = bundle.New(p.bundleSlot(l))
 		}
-		p.book.Begin(2)
+		p.book.Begin(2, p.bounds.Inline)
 	}
 	if p.propose(l, registerKey, value, paired); paired {
 		p.flush() // A large piece travels apart from the others.
@@ -59,7 +59,14 @@ func (p *process) write(l *paxos.Leader, letter rune) {
 // tidyUndos drops one key's, or else proposes the mark.
 func (p *process) tidyUndos(l *paxos.Leader) {
 	before := l.Seq()
-	if p.book.Tidy(1, func(key []byte) { p.propose(l, key, p.head(key), false) }); l.Seq() == before {
+	rewrite := func(key []byte) { p.propose(l, key, p.head(key), false) }
+	p.book.Tidy(1, rewrite)
+	for _, key := range [][]byte{registerKey, twinKey} {
+		if l.Seq() == before && p.slot().Registers().Get(key).InlineUndo() != nil && !p.book.Has(key) {
+			rewrite(key)
+		}
+	}
+	if l.Seq() == before {
 		p.book.Mark()
 	}
 }

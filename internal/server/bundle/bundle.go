@@ -37,7 +37,7 @@ type Slot struct {
 	Restate func(held table.Record) ([]byte, moment.Moment)
 }
 
-// Book is what an owner knows of the undos in one slot. While there are none it needs no book.
+// Book is what an owner knows of the undos in one slot. While all are released and inline it needs no book.
 type Book struct {
 	Slot
 	// chains has each key with undos, and turns all of those and some that have none any more.
@@ -56,11 +56,14 @@ type Book struct {
 	costly    int
 	idleAfter table.Ballot
 	early     early
+	// lastInline is no earlier than the bundle of any inline undo. inlines says that the open bundle may have such undos.
+	lastInline table.Ballot
+	inlines    bool
 
 	// These are scratch space.
-	undo         undo
-	encoded, key []byte
-	mark         table.Change
+	undo                 undo
+	encoded, inline, key []byte
+	mark                 table.Change
 }
 
 // chain is a key's undos, oldest first.
@@ -73,6 +76,7 @@ type chain struct {
 }
 
 type link struct {
+	// part is zero for an inline undo, which has a link only during a takeover.
 	part, bundle table.Ballot
 	// cheap says that the undo is small, and keeps no other parts.
 	cheap bool
@@ -87,10 +91,20 @@ type milestone struct {
 	settles, releases table.Ballot
 }
 
-// New returns the book of a slot that has no undos.
+// New returns the book of a slot that has had none since its takeover, or whose last one was Empty.
+// Any undos that it has are inline, and released by its mark.
 func New(s Slot) *Book {
+	b := blank(s)
+	if s.Registers.HasInlineUndos() {
+		b.chosen = markOf(s.Registers).all
+		b.settled, b.released = b.chosen, b.chosen
+	}
+	return b
+}
+
+func blank(s Slot) *Book {
 	b := spareBooks.Get().(*Book)
-	*b = Book{Slot: s, chains: b.chains, turns: b.turns, awaited: b.awaited, encoded: b.encoded, key: b.key}
+	*b = Book{Slot: s, chains: b.chains, turns: b.turns, awaited: b.awaited, encoded: b.encoded, inline: b.inline, key: b.key}
 	return b
 }
 
@@ -123,8 +137,10 @@ func (b *Book) advance() {
 	}
 }
 
-// Has reports whether a key has undos. It may then not be removed. The book may be nil.
-func (b *Book) Has(key []byte) bool { return b != nil && b.chains[string(key)] != nil }
+// Has reports whether a key has undos that cannot just go. It may then not be removed. The book may be nil.
+func (b *Book) Has(key []byte) bool {
+	return b != nil && (b.chains[string(key)] != nil || b.released.Less(b.inlineBundleOf(key)))
+}
 
 // InDoubt reports whether a takeover might take back some of a key's state. The book may be nil.
 func (b *Book) InDoubt(key []byte) bool {
@@ -132,19 +148,21 @@ func (b *Book) InDoubt(key []byte) bool {
 		return false
 	}
 	b.advance()
-	return b.inDoubt(b.chains[string(key)])
+	return b.inDoubt(b.chains[string(key)]) || b.inlineInDoubt(b.inlineBundleOf(key))
 }
 
-func (b *Book) inDoubt(ch *chain) bool {
-	return b.chosen.Less(ch.last()) || len(b.early.inherited) > 0
-}
+// inDoubt is false for a nil chain.
+func (b *Book) inDoubt(ch *chain) bool { return ch != nil && b.mayFall(ch.last()) }
+
+func (b *Book) mayFall(id table.Ballot) bool { return b.chosen.Less(id) || len(b.early.inherited) > 0 }
 
 func (c *chain) last() table.Ballot { return c.links[len(c.links)-1].bundle }
 
 // Begin starts a bundle. Its pieces must all be proposed before anything else happens to the slot.
-func (b *Book) Begin(pieces int) {
+// Inline allows undos that Tidy knows nothing of, and that stay until their keys next change.
+func (b *Book) Begin(pieces int, inline bool) {
 	b.advance()
-	b.lively = !b.Empty()
+	b.lively, b.inlines = !b.Empty(), inline && b.Leader.Swept()
 	b.open, b.pieces, b.missing = b.Leader.NextID(), pieces, pieces
 }
 
@@ -152,23 +170,32 @@ func (b *Book) Begin(pieces int) {
 // builds on a bundle in doubt gets an undo too, though it is no piece.
 func (b *Book) Amend(c *table.Change, hash table.Hash, piece bool) {
 	ch := b.chains[string(c.Key)]
-	if ch == nil && !piece {
+	if ch == nil && !piece && !b.released.Less(b.lastInline) {
 		return
 	}
 	b.advance()
 	held := b.Registers.Find(c.Key, hash).Record()
-	undone := true
+	earlier, undone := inlineBundle(held), true
 	switch {
 	case piece:
-		ch = b.chainOf(c.Key)
-		ch.links = append(ch.links, b.addUndo(c, held, b.open, b.pieces))
+		b.describe(c, held, b.open, b.pieces)
 	case b.inDoubt(ch):
-		ch.links = append(ch.links, b.addUndo(c, held, ch.last(), 0))
+		b.describe(c, held, ch.last(), 0)
+	case b.inlineInDoubt(earlier):
+		b.describe(c, held, earlier, 0)
 	default:
 		undone = false
 	}
-	if b.dropReleased(c, b.Registers.Parts(held), ch); !undone && len(ch.links) > 0 {
-		b.spend(c, b.Registers.Parts(held), &ch.links[len(ch.links)-1])
+	if inline := piece && b.mayInline(held, earlier, ch) && b.addInline(c); !inline {
+		if b.passInline(c, held, earlier); undone {
+			ch = b.chainOf(c.Key)
+			ch.links = append(ch.links, b.add(c))
+		}
+	}
+	if ch != nil {
+		if b.dropReleased(c, b.Registers.Parts(held), ch); !undone && len(ch.links) > 0 {
+			b.spend(c, b.Registers.Parts(held), &ch.links[len(ch.links)-1])
+		}
 	}
 	slices.SortFunc(c.Drop, table.Ballot.Compare)
 	if piece {
@@ -188,7 +215,8 @@ func (b *Book) chainOf(key []byte) *chain {
 	return ch
 }
 
-func (b *Book) addUndo(c *table.Change, held table.Record, bundle table.Ballot, pieces int) link {
+// describe puts the undo of a change in the scratch space.
+func (b *Book) describe(c *table.Change, held table.Record, bundle table.Ballot, pieces int) {
 	u, parts := &b.undo, b.Registers.Parts(held)
 	u.bundle, u.pieces, u.settled, u.before.Removed = bundle, pieces, b.settled, true
 	if held.Live() {
@@ -210,7 +238,6 @@ func (b *Book) addUndo(c *table.Change, held table.Record, bundle table.Ballot, 
 		u.dropped = append(u.dropped, table.Part{ID: id, Data: data})
 		return false
 	})
-	return b.add(c)
 }
 
 // spend has a change that gets no undo say so in its key's last one, which must stay as the sign of a piece.
@@ -239,7 +266,8 @@ func (b *Book) add(c *table.Change) link {
 	if !cheap {
 		b.costly++
 	}
-	*u, b.encoded = undo{retired: u.retired[:0], added: u.added[:0], dropped: u.dropped[:0]}, scratch.Reuse(encoded)
+	u.reset()
+	b.encoded = scratch.Reuse(encoded)
 	return link{part.ID, bundle, cheap, spent}
 }
 

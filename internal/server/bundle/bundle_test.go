@@ -36,6 +36,8 @@ type slot struct {
 	// vouched is nil unless the tenure goes by single registers. It has those that were asked for, and says which a majority holds.
 	vouched  map[string]bool
 	keptTorn bool
+	// inline is the chance that a write may have inline undos, and that its parts leave the next one so small an undo.
+	inline float64
 }
 
 func (s *slot) Seq() uint64             { return s.at.Seq }
@@ -78,6 +80,7 @@ func (s *slot) live(key string) []table.Part {
 
 func (s *slot) note(key string) {
 	state := table.Change{Key: []byte(key), Ballot: s.at, FirstBallot: s.at, Head: s.head(key), Add: s.parts(key), Removed: s.head(key) == nil}
+	state.InlineUndo = bytes.Clone(s.registers.Get(state.Key).InlineUndo())
 	s.findable[key] = append(s.findable[key], state)
 }
 
@@ -90,27 +93,52 @@ func (s *slot) write(written []string) {
 	if s.book == nil {
 		s.book = New(s.forBook())
 	}
+	inline, first := s.inline > 0 && s.Float64() < s.inline, byte(stays)
+	if inline {
+		first = goes
+	}
 	if s.writes = append(s.writes, written); len(written) > 1 {
-		s.book.Begin(len(written))
+		s.book.Begin(len(written), inline)
 	}
 	for _, key := range written {
 		c := table.Change{Key: []byte(key), Head: append(s.head(key), letter)}
 		for _, p := range s.live(key) {
 			c.Drop = append(c.Drop, p.ID)
 		}
-		c.Add = []table.Part{{ID: s.NextID(), Data: append([]byte{stays}, c.Head...)}, {ID: s.NextID(), Data: append([]byte{goes}, c.Head...)}}
+		c.Add = []table.Part{{ID: s.NextID(), Data: append([]byte{first}, c.Head...)}, {ID: s.NextID(), Data: append([]byte{goes}, c.Head...)}}
 		s.book.Amend(&c, table.HashOf(c.Key), len(written) > 1)
 		s.Propose(&c, 0)
 	}
 	s.ended[letter] = s.Seq()
 }
 
-func (s *slot) tidy(most int) {
-	s.book.Tidy(most, func(key []byte) {
-		c := table.Change{Key: key, Head: s.head(string(key))}
+func (s *slot) rewrite(key []byte) {
+	c := table.Change{Key: key, Head: s.head(string(key))}
+	if s.book != nil {
 		s.book.Amend(&c, table.HashOf(key), false)
-		s.Propose(&c, 0)
-	})
+	}
+	s.Propose(&c, 0)
+}
+
+func (s *slot) tidy(most int) { s.book.Tidy(most, s.rewrite) }
+
+// dropInline does so if the key has such an undo, and may.
+func (s *slot) dropInline(key string) {
+	if s.registers.Get([]byte(key)).InlineUndo() != nil && !s.book.Has([]byte(key)) {
+		s.rewrite([]byte(key))
+	}
+}
+
+// stepInline is step, but inline undos are dropped too, and outlast their books.
+func (s *slot) stepInline() {
+	switch n := s.IntN(10); {
+	case n < 1:
+		s.dropInline(keys[s.IntN(3)])
+	case n < 2 && s.book != nil && s.book.Empty():
+		s.book = nil
+	default:
+		s.step()
+	}
 }
 
 func (s *slot) choose(seq uint64) {
@@ -214,12 +242,28 @@ func (s *slot) check() error {
 	return nil
 }
 
-func TestAnyTakeoverLeavesWholeBundlesAndInTheEndNoUndo(t *testing.T) { play(t, 40, (*slot).step) }
+func TestAnyTakeoverLeavesWholeBundlesAndInTheEndNoUndo(t *testing.T) { play(t, 40, 0, (*slot).step) }
 
-func TestAnyTakeoverBeforeASweepLeavesWholeBundles(t *testing.T) { play(t, 80, (*slot).stepEarly) }
+func TestAnyTakeoverBeforeASweepLeavesWholeBundles(t *testing.T) { play(t, 80, 0, (*slot).stepEarly) }
 
-func play(t *testing.T, steps int, step func(*slot)) {
-	s := &slot{table: table.Table{BucketRecords: 8}}
+func TestAnyTakeoverOfInlineUndosLeavesWholeBundles(t *testing.T) {
+	play(t, 80, 0.8, (*slot).stepInline)
+	play(t, 10, 1, func(s *slot) {
+		step := []func(){s.stepInline, s.stepEarly}[s.IntN(2)]
+		for range 12 {
+			if s.vouched != nil && s.IntN(8) > 0 { // Only stepEarly waits for the vouching.
+				s.stepEarly()
+			} else {
+				s.vouched = nil
+				s.choose(max(s.chosen, table.AdoptionSeq))
+				step()
+			}
+		}
+	})
+}
+
+func play(t *testing.T, steps int, inline float64, step func(*slot)) {
+	s := &slot{table: table.Table{BucketRecords: 8}, inline: inline}
 	s.registers = s.table.NewSlot()
 	for seed := range uint64(4000) {
 		s.Rand, s.findable, s.writes, s.confirmed = rand.New(rand.NewPCG(seed, 0)), map[string][]table.Change{}, nil, nil
@@ -239,9 +283,12 @@ func play(t *testing.T, steps int, step func(*slot)) {
 			s.tidy(s.book.Backlog())
 		}
 		for _, key := range keys {
-			if len(s.parts(key)) > 2 || s.book.Has([]byte(key)) {
+			if s.dropInline(key); len(s.parts(key)) > 2 || s.book.Has([]byte(key)) {
 				t.Fatalf("seed %d: %s is left with %v", seed, key, s.parts(key))
 			}
+		}
+		if s.registers.HasUndos() || s.table.InlineBytes != 0 {
+			t.Fatalf("seed %d: %d bytes of inline undos are left", seed, s.table.InlineBytes)
 		}
 	}
 }
@@ -279,10 +326,15 @@ func TestUndosDoNotPileUpBeforeASweep(t *testing.T) {
 }
 
 // tornCopy has a copy that lacks a piece of a chosen bundle. The function goes on with the other key.
-func tornCopy(then func(*slot)) *slot {
+func tornCopy(then func(*slot)) *slot { return tornCopyOf(0, then) }
+
+func tornCopyOf(inline float64, then func(*slot)) *slot {
 	s := &slot{Rand: rand.New(rand.NewPCG(1, 0)), table: table.Table{BucketRecords: 8}, findable: map[string][]table.Change{}, firm: map[string][]byte{}}
 	s.registers = s.table.NewSlot()
 	s.takeOver()
+	if s.inline = inline; inline > 0 {
+		s.choose(s.Seq())
+	}
 	s.write([]string{"a", "b"})
 	s.choose(s.Seq())
 	then(s)
@@ -317,6 +369,16 @@ func TestAnOrdinaryTakeoverOfATornCopyLosesNoWriteToAnOldUndo(t *testing.T) {
 		s.choose(s.Seq())
 	}
 	t.Run("by the bundle's owner", func(t *testing.T) { tornCopy(plain).keeps(t, "AB", false, false) })
+	t.Run("with an inline undo", func(t *testing.T) {
+		for _, sweeps := range []bool{true, false} {
+			tornCopyOf(1, func(s *slot) {
+				if !sweeps {
+					failOver(s, map[string]bool{"a": true, "b": true})
+				}
+				plain(s)
+			}).keeps(t, "AB", false, false)
+		}
+	})
 	t.Run("by a later owner", func(t *testing.T) {
 		tornCopy(func(s *slot) {
 			failOver(s, nil)

@@ -10,26 +10,12 @@ import (
 // TakeOver must precede all else that a new owner proposes or shows. It takes back each bundle that is not
 // settled and lacks a piece, and all that has built on one. It returns nil if the slot has no undos.
 func TakeOver(s Slot) *Book {
-	var b *Book
-	var settled settlement
-	var missing map[table.Ballot]int
-	for key, part := range s.Registers.Undos {
-		if b == nil {
-			b, settled, missing = New(s), markOf(s.Registers), map[table.Ballot]int{}
-		}
-		u, ch := readUndo(part.Data), b.chainOf(key)
-		ch.links, settled.all = append(ch.links, link{part: part.ID, bundle: u.bundle, spent: u.spent}), settled.all.Max(u.settled)
-		if _, met := missing[u.bundle]; !met {
-			missing[u.bundle] = u.pieces // A key's piece precedes its other undos of that bundle.
-		}
-		if u.pieces > 0 {
-			missing[u.bundle]--
-		}
-	}
-	if b == nil {
+	if !s.Registers.HasUndos() {
 		return nil
 	}
-	var latest table.Ballot
+	b := blank(s)
+	settled, missing := b.inherit()
+	latest := s.Registers.SettledInline()
 	var torn []table.Ballot
 	for id, count := range missing {
 		if count != 0 && !settled.covers(id) {
@@ -50,14 +36,46 @@ func TakeOver(s Slot) *Book {
 			b.takeBack(ch, count)
 		}
 		if len(ch.links) > 0 {
-			b.early.inherited, b.costly = append(b.early.inherited, ch.key), b.costly+len(ch.links)
+			b.early.inherited = append(b.early.inherited, ch.key)
 		}
+		if ch.links = slices.DeleteFunc(ch.links, link.isInline); len(ch.links) == 0 {
+			delete(b.chains, ch.key)
+		}
+		b.costly += len(ch.links)
 	}
-	b.early.recorded = settled.all
+	if b.early.recorded = settled.all; s.Registers.HasInlineUndos() {
+		b.lastInline = latest
+	}
 	// Until the sweep and the take-backs are chosen, the next takeover may find other pieces than this one has.
 	b.await(latest, table.Ballot{})
 	return b
 }
+
+// inherit links the undos that the takeover has found, but for inline ones that are plainly settled.
+// It returns how many pieces each of their bundles lacks.
+func (b *Book) inherit() (settled settlement, missing map[table.Ballot]int) {
+	settled, missing = markOf(b.Registers), map[table.Ballot]int{}
+	settled.all = settled.all.Max(b.Registers.SettledInline())
+	take := func(key []byte, part table.Part) {
+		u, ch := readUndo(part.Data), b.chainOf(key)
+		ch.links, settled.all = append(ch.links, link{part: part.ID, bundle: u.bundle, spent: u.spent}), settled.all.Max(u.settled)
+		if _, met := missing[u.bundle]; !met {
+			missing[u.bundle] = u.pieces // A key's piece precedes its other undos of that bundle.
+		}
+		if u.pieces > 0 {
+			missing[u.bundle]--
+		}
+	}
+	for key, undo := range b.Registers.LaterInline {
+		take(key, table.Part{Data: undo})
+	}
+	for key, part := range b.Registers.Undos {
+		take(key, part)
+	}
+	return settled, missing
+}
+
+func (l link) isInline() bool { return l.part == table.Ballot{} }
 
 // losesSpent reports whether a key would lose an undo that is spent. Its owner knew the bundle to be chosen, and all
 // before it. So a takeover that would take it back has only torn copies, permit or none.
@@ -104,23 +122,29 @@ func (b *Book) spared(falling []table.Ballot) map[*chain]int {
 // takeBack proposes the state in which a key had only its first so many undos.
 func (b *Book) takeBack(ch *chain, kept int) {
 	c := table.Change{Key: []byte(ch.key)}
-	parts := b.Registers.Parts(b.Registers.Get(c.Key))
-	for len(ch.links) > kept {
-		last := len(ch.links) - 1
-		data, _ := parts.Get(ch.links[last].part)
-		u := readUndo(bytes.Clone(data))
-		u.takeBack(ch.links[last].part, &c)
-		ch.links = ch.links[:last]
+	held := b.Registers.Get(c.Key)
+	parts := b.Registers.Parts(held)
+	c.InlineUndo = bytes.Clone(held.InlineUndo())
+	for _, l := range slices.Backward(ch.links[kept:]) {
+		var u undo
+		if l.isInline() { // It may be all that calls its predecessor's bundle settled.
+			u = readUndo(c.InlineUndo)
+			c.InlineUndo = appendStub(nil, u.settled)
+		} else {
+			data, _ := parts.Get(l.part)
+			u = readUndo(bytes.Clone(data))
+			u.added = append(u.added, l.part)
+		}
+		u.takeBack(&c)
 	}
-	if len(c.Drop) == 0 {
-		return
-	}
-	if len(ch.links) == 0 {
-		delete(b.chains, ch.key)
+	if ch.links = ch.links[:kept]; c.Removed {
+		c.InlineUndo = nil
 	}
 	slices.SortFunc(c.Drop, table.Ballot.Compare)
 	slices.SortFunc(c.Add, func(p, q table.Part) int { return p.ID.Compare(q.ID) })
-	parts.SetCache(nil)
-	parts.SetAssembled(nil)
+	if parts != nil {
+		parts.SetCache(nil)
+		parts.SetAssembled(nil)
+	}
 	b.Leader.Propose(&c, table.HashOf(c.Key))
 }

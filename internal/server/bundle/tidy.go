@@ -92,5 +92,6 @@ func (b *Book) tidy(most int, latest table.Ballot, rewrite func(key []byte)) (lo
 	return looks
 }
 
-// Empty reports whether no key has undos. Once that is chosen the mark may be removed.
-func (b *Book) Empty() bool { return len(b.chains) == 0 }
+// Empty reports whether no key has undos, but for inline ones that are released. The mark may be removed once
+// those have gone too, and all that is chosen.
+func (b *Book) Empty() bool { return len(b.chains) == 0 && !b.released.Less(b.lastInline) }

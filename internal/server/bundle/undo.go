@@ -9,7 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// undo is a part that says how to take back the proposal that added it.
+// undo says how to take back the proposal that added it. It is a part, or lies inline.
 type undo struct {
 	// bundle names the one with which the proposal stands or falls. Pieces is how many that has, or zero if this is none of them.
 	bundle table.Ballot
@@ -48,6 +48,10 @@ func (u *undo) append(dst []byte) []byte {
 		return dst
 	}
 	return u.restated.Append(dst)
+}
+
+func (u *undo) reset() {
+	*u = undo{retired: u.retired[:0], added: u.added[:0], dropped: u.dropped[:0]}
 }
 
 // readUndo shares the part's bytes. Those have passed the checksum of a frame or a commit, and the hash of their state.
@@ -125,8 +129,8 @@ func Retired(part table.Part) []table.Ballot {
 }
 
 // takeBack extends a change that has taken back all later undos of its key.
-func (u *undo) takeBack(id table.Ballot, c *table.Change) {
-	for _, added := range append(u.added, id) {
+func (u *undo) takeBack(c *table.Change) {
+	for _, added := range u.added {
 		if i := slices.IndexFunc(c.Add, func(part table.Part) bool { return part.ID == added }); i >= 0 {
 			c.Add = slices.Delete(c.Add, i, i+1)
 		} else {

@@ -31,6 +31,8 @@ type Change struct {
 	SameEnd bool
 
 	Head []byte
+	// InlineUndo is mostly empty, and always in a tombstone. No release before 8 reads one.
+	InlineUndo []byte
 	// Receipts and ReceiptBytes are the totals that the state holds.
 	Receipts, ReceiptBytes uint32
 	// Sum is the running hash of the state's parts, zero if there are none. The
@@ -48,12 +50,13 @@ const (
 	changeHasParts
 	changeTimed
 	changeSameEnd
+	changeHasInlineUndo
 )
 
 // Reset empties c and keeps its lists' memory.
 func (c *Change) Reset() {
 	// Field by field is quicker than assigning the whole.
-	c.Key, c.Head, c.Ballot, c.FirstBallot, c.Removed = nil, nil, Ballot{}, Ballot{}, false
+	c.Key, c.Head, c.InlineUndo, c.Ballot, c.FirstBallot, c.Removed = nil, nil, nil, Ballot{}, Ballot{}, false
 	c.Receipts, c.ReceiptBytes, c.Sum, c.Timed, c.Age, c.SameEnd = 0, 0, 0, false, Age{}, false
 	if len(c.Add) > 0 {
 		clear(c.Add)
@@ -95,6 +98,9 @@ func (c *Change) flags() (flags byte) {
 	if c.SameEnd {
 		flags |= changeSameEnd
 	}
+	if len(c.InlineUndo) > 0 {
+		flags |= changeHasInlineUndo
+	}
 	return flags
 }
 
@@ -109,6 +115,9 @@ func (c *Change) Append(dst []byte) []byte {
 		dst = c.FirstBallot.Append(dst)
 	}
 	dst = wire.AppendBytes(dst, c.Head)
+	if flags&changeHasInlineUndo != 0 {
+		dst = wire.AppendBytes(dst, c.InlineUndo)
+	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.Receipts)), uint64(c.ReceiptBytes))
 	if flags&changeHasParts == 0 {
 		return dst
@@ -141,7 +150,10 @@ func PlainSize(data []byte) (size int, timed bool) {
 	if data[0]&changeReproposed != 0 {
 		at = skipUvarints(data, at, 2)
 	}
-	if at = skipUvarints(data, skipBytes(data, at), 2); at > len(data) { // the head and its receipts
+	if at = skipBytes(data, at); data[0]&changeHasInlineUndo != 0 { // the head
+		at = skipBytes(data, at)
+	}
+	if at = skipUvarints(data, at, 2); at > len(data) { // its receipts
 		return 0, false
 	}
 	return at, data[0]&changeTimed != 0
@@ -157,7 +169,7 @@ func skipUvarints(data []byte, at, count int) int {
 	return at
 }
 
-// skipBytes is for a key or a head, whose length takes at most two bytes.
+// skipBytes is for a key, a head or an inline undo, whose length takes at most two bytes.
 func skipBytes(data []byte, at int) int {
 	switch {
 	case at+1 >= len(data):
@@ -177,7 +189,7 @@ func (c *Change) Read(r *wire.Reader) {
 	if !c.Removed {
 		c.readState(r, flags)
 	}
-	if len(c.Key) == 0 || len(c.Key) > MaxKey || len(c.Head) > MaxHead {
+	if len(c.Key) == 0 || len(c.Key) > MaxKey || len(c.Head) > MaxHead || len(c.InlineUndo) > MaxInlineUndo {
 		r.Fail()
 	}
 }
@@ -187,7 +199,10 @@ func (c *Change) readState(r *wire.Reader, flags byte) {
 	if flags&changeReproposed != 0 {
 		c.FirstBallot = ReadBallot(r)
 	}
-	c.Head, c.Receipts, c.ReceiptBytes = r.Bytes(), r.Uint32(), r.Uint32()
+	if c.Head = r.Bytes(); flags&changeHasInlineUndo != 0 {
+		c.InlineUndo = r.Bytes()
+	}
+	c.Receipts, c.ReceiptBytes = r.Uint32(), r.Uint32()
 	if flags&changeHasParts == 0 {
 		return
 	}

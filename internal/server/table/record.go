@@ -27,7 +27,7 @@ const (
 	atKey = int(unsafe.Sizeof(fixed{}))
 
 	keyBits, headBits = 11, 12
-	_                 = uint(1<<keyBits-1-MaxKey) + uint(1<<headBits-1-MaxHead) // they must fit
+	_                 = uint(1<<keyBits-1-MaxKey) + uint(1<<headBits-1-MaxHead-MaxInlineUndo-1) // they must fit
 )
 
 // The flags. Those of the extras are in the order in which these lie.
@@ -36,10 +36,12 @@ const (
 	hasParts                                          // uint64: their sum; uint32: their place
 	hasFirstBallot                                    // uint32, uint64; if not, the first ballot is the ballot, unless isAdopted
 	isAdopted                                         // the ballot's seq is AdoptionSeq, and fixed.seq has the first ballot instead
-	isRemoved
 	isExact
 	isTimed
-	lifeUnit // this bit and the next are a Life
+	hasInlineUndo // it follows the head, and one byte with its length follows it; both count in the head's length
+	lifeUnit      // this bit and the next are a Life, or else isRemoved
+
+	isRemoved = 3 * lifeUnit
 )
 
 const receiptsBytes, partsBytes, firstBallotBytes = 8, 12, 12
@@ -65,10 +67,14 @@ var le = binary.LittleEndian
 type shape uint32
 
 func shapeOf(c *Change, exact bool) shape {
-	if len(c.Key) > MaxKey || len(c.Head) > MaxHead {
-		panic("table: a key or head is too long")
+	if len(c.Key) > MaxKey || len(c.Head) > MaxHead || len(c.InlineUndo) > MaxInlineUndo {
+		panic("table: a key, head or inline undo is too long")
 	}
-	return shape(len(c.Key)|len(c.Head)<<keyBits) |
+	lengths := shape(len(c.Key) | len(c.Head)<<keyBits)
+	if len(c.InlineUndo) > 0 {
+		lengths += shape(len(c.InlineUndo)+1)<<keyBits | hasInlineUndo
+	}
+	return lengths |
 		flagIf(c.Receipts|c.ReceiptBytes != 0, hasReceipts) | flagIf(c.Sum != 0, hasParts) |
 		ballotFlags(c) | flagIf(c.Removed, isRemoved) | flagIf(exact, isExact) |
 		flagIf(c.Timed, isTimed)
@@ -102,11 +108,11 @@ func (r Record) fixed() *fixed { return (*fixed)(unsafe.Pointer(&r[0])) }
 func (r Record) shape() shape  { return shape(r.fixed().shape) }
 
 // Live reports whether there is a record and it is not a tombstone.
-func (r Record) Live() bool { return len(r) > 0 && r.shape()&isRemoved == 0 }
+func (r Record) Live() bool { return len(r) > 0 && r.shape() < isRemoved }
 
 // Life returns how the record counts. There may be none.
 func (r Record) Life() Life {
-	if len(r) == 0 {
+	if !r.Live() {
 		return NoKey
 	}
 	return Life(r.shape() / lifeUnit)
@@ -124,7 +130,22 @@ func (r Record) Head() []byte {
 		return nil
 	}
 	s := r.shape()
-	return r[s.atHead():s.atReceipts():s.atReceipts()]
+	end := s.atReceipts()
+	if s&hasInlineUndo != 0 {
+		end -= 1 + int(r[end-1])
+	}
+	return r[s.atHead():end:end]
+}
+
+func (r Record) hasInlineUndo() bool { return len(r) > 0 && r.shape()&hasInlineUndo != 0 }
+
+// InlineUndo returns the state's, or nil.
+func (r Record) InlineUndo() []byte {
+	if !r.hasInlineUndo() {
+		return nil
+	}
+	end := r.shape().atReceipts() - 1
+	return r[end-int(r[end]) : end : end]
 }
 
 // Ballot returns the record's own accepted ballot, zero if there is no record.
@@ -209,7 +230,7 @@ func (r Record) setPartsPlace(place uint32) { le.PutUint32(r[r.shape().atParts()
 func (r Record) Describe(c *Change) {
 	c.Reset()
 	c.Key, c.Ballot, c.FirstBallot, c.Removed = r.Key(), r.Ballot(), r.FirstBallot(), !r.Live()
-	c.Head, c.Sum, c.Timed = r.Head(), r.sum(), r.Timed()
+	c.Head, c.InlineUndo, c.Sum, c.Timed = r.Head(), r.InlineUndo(), r.sum(), r.Timed()
 	c.Receipts, c.ReceiptBytes = r.receipts()
 }
 
@@ -219,6 +240,9 @@ func (r Record) fill(s shape, c *Change, partsPlace uint32, when *When) {
 	f.shape, f.epoch, f.seq = uint32(s), c.Ballot.Epoch, c.Ballot.Seq
 	f.stored, f.served, f.commit = when.Stored, when.Served, when.Commit
 	copy(r[s.atHead():], c.Head)
+	if s&hasInlineUndo != 0 {
+		r[s.atReceipts()-1] = byte(copy(r[s.atHead()+len(c.Head):], c.InlineUndo))
+	}
 	if s&hasReceipts != 0 {
 		le.PutUint64(r[s.atReceipts():], uint64(c.Receipts)|uint64(c.ReceiptBytes)<<32)
 	}

@@ -26,6 +26,8 @@ type Table struct {
 	LifeOf func(key, head []byte) Life
 	// Totals over all slots. Bytes is roughly their size on disk.
 	Records, Timed, Bytes, Receipts, ReceiptBytes int64
+	// InlineBytes is the size of the inline undos.
+	InlineBytes int64
 
 	counting Counting
 	// uncountedSlots is how many, from the first, CountSome has yet to look at.

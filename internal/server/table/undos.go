@@ -9,11 +9,12 @@ const UndoKind = 32
 // IsUndo reports whether the part is one of those.
 func (p Part) IsUndo() bool { return len(p.Data) > 0 && p.Data[0] == UndoKind }
 
-// undos has a key's position for each undo of its state or of the draft. It is nil until there has been one.
+// undos has a key's position for each undo among the parts of its state or of the draft. It is nil until there has been an undo.
 type undos struct {
 	// A long list is not searched. Those that it has lost are then in gone, until it is weeded.
 	list, gone []uint32
 	room       [fewUndos]uint32
+	inline     inlineUndos
 }
 
 // fewUndos is as many as most slots have at a time, and searchedUndos the length of a long list.
@@ -46,7 +47,14 @@ func (u *undos) weed() {
 	u.gone = nil
 }
 
-// WatchUndos has a function told of each undo that a state or the draft gains, and with -1 of each that it loses.
+func (s *Slot) needUndos() {
+	if s.undos == nil {
+		u := new(undos)
+		s.undos, u.list, u.inline.later = u, u.room[:0], u.inline.room[:0]
+	}
+}
+
+// WatchUndos has a function told of each undo part that a state or the draft gains, and with -1 of each that it loses.
 func (s *Slot) WatchUndos(watcher func(undo []byte, sign int)) { s.undoWatcher = watcher }
 
 // countUndo notes that one more set has a part, or with -1 that one fewer has.
@@ -54,11 +62,7 @@ func (s *Slot) countUndo(part Part, at Position, sign int) {
 	if !part.IsUndo() || s.aside { // A mirror's would take long to count, and no owner asks for them.
 		return
 	}
-	if s.undos == nil {
-		s.undos = new(undos)
-		s.undos.list = s.undos.room[:0]
-	}
-	if sign > 0 {
+	if s.needUndos(); sign > 0 {
 		s.undos.list = append(s.undos.list, uint32(at))
 	} else {
 		s.undos.remove(uint32(at))
@@ -74,7 +78,10 @@ func (s *Slot) countUndos(parts *Parts, at Position, sign int) {
 	}
 }
 
-// Undos yields the undos of the slot's states with their keys, oldest first. Both are the table's own bytes.
+// HasUndos reports whether any state or the draft has one, as a part or inline.
+func (s *Slot) HasUndos() bool { return s.undos.any() || s.HasInlineUndos() }
+
+// Undos yields the undos that are parts of the slot's states with their keys, oldest first. Both are the table's own bytes.
 func (s *Slot) Undos(yield func(key []byte, undo Part) bool) {
 	if !s.undos.any() {
 		return

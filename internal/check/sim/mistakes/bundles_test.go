@@ -3,6 +3,7 @@ package mistakes
 const (
 	groupFile    = "engine/execute/group.go"
 	takeoverFile = "bundle/takeover.go"
+	inlineFile   = "bundle/inline.go"
 )
 
 // bundles is the package whose test lets a takeover find any state that it could.
@@ -17,6 +18,8 @@ func inBundles(name string, edits ...edit) mistake {
 }
 
 var keepTornBundles = edit{takeoverFile, "count != 0 &&", "count < 0 &&"}
+
+var overlookInline = edit{"table/inline.go", "if u.settled.Less(bundle) {", "if false && u.settled.Less(bundle) {"}
 
 // mistakesWithKeys are those about operations on several keys, and keys that are bound to leases.
 var mistakesWithKeys = []mistake{
@@ -56,6 +59,15 @@ var mistakesWithKeys = []mistake{
 	inBundles("a bundle that is settled before the take-backs",
 		edit{takeoverFile, "b.await(latest, table.Ballot{})", ""},
 		edit{takeoverFile, "for i := 0; i < b.turns.Len()", "b.await(latest, table.Ballot{}); for i := 0; i < b.turns.Len()"}),
+	inBundles("an inline undo that is replaced in doubt", edit{inlineFile, "!b.settled.Less(earlier) && ", ""}),
+	inBundles("an inline undo above a part", edit{inlineFile, "(ch == nil || !b.released.Less(ch.last()))", "true"}),
+	inBundles("an inline undo that goes without a stub", edit{inlineFile, "case !b.released.Less(earlier):", "case b.isSettled(earlier) && c != nil:"}),
+	inBundles("a take-back that leaves no stub", edit{takeoverFile, "appendStub(nil, u.settled)", "nil"}),
+	inBundles("inherited inline undos that are released", edit{takeoverFile, "b.lastInline = latest", ""}),
+	inBundles("a book that closes before its mark", edit{"bundle/tidy.go", " && !b.released.Less(b.lastInline)", ""}),
+	inTears("no undo after an inline one", edit{"bundle/bundle.go", "case b.inlineInDoubt(earlier):", "case false:"}),
+	inTears("inline undos that a takeover overlooks", overlookInline),
+	{name: "inline undos that the search overlooks", story: "TestSmallWorlds/inline_undos", in: explorer, symptom: "half of a write", edits: []edit{overlookInline}},
 	inBundles("a pack that is not restored", edit{"bundle/undo.go", "c.Add = append(c.Add, u.dropped...)", ""}),
 	inTears("a retired leaf that is listed", edit{"bundle/undo.go", "if !part.IsUndo() {", "if part.ID != (table.Ballot{}) {"}),
 	{name: "a removal with an undo", story: "TestADeletedPieceStays", edits: []edit{{"engine/execute/collect.go", " || t.book.Has(key)", ""}}},

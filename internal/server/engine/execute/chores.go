@@ -3,8 +3,8 @@ package execute
 import "time"
 
 // This file says when chores are put off. A chore is a change that only makes a live register a little smaller, by
-// dropping old receipts from its head. The key's next write does that for nothing, but where keys are seldom
-// written, each write would cost a second one. See journal/chores.md.
+// dropping old receipts from its head, or its inline undo. The key's next write does that for nothing, but where keys
+// are seldom written, each write would cost a second one. See journal/chores.md.
 
 const (
 	// loadSpell is the least time over which the rate of operations is measured.

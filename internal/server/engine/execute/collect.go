@@ -24,8 +24,11 @@ func (x collector) Memory() (used, limit int64)      { return x.memoryUse().Tota
 func (x collector) UntilDue(s *paxos.Slot, r table.Record, env *register.Env) time.Duration {
 	x.Stats.Looks++
 	key, v := r.Key(), x.view(s)
-	if string(key) == bundle.MarkKey {
+	switch chore := string(key) == bundle.MarkKey || r.InlineUndo() != nil; {
+	case chore && !x.chores.putOff:
 		return 0
+	case string(key) == bundle.MarkKey:
+		return register.Never
 	}
 	if x.Ledger != nil && r.Receipts() > 0 {
 		env = new(*env)
@@ -44,6 +47,9 @@ func (x collector) Collect(l *paxos.Leader, key []byte) (needed quorum.Bases, do
 		return quorum.Bases{}, true
 	}
 	o := x.openKey(t, key)
+	if t.leader.Slot().Registers().Get(key).InlineUndo() != nil && !t.book.Has(key) {
+		o.register.Renew()
+	}
 	if o.register.Tidy(); o.pinned { // Its end may rest on a lease's, so that is proposed first, and its removal in a later lap.
 		return quorum.Bases{}, true
 	}
@@ -70,7 +76,8 @@ func (x collector) Collect(l *paxos.Leader, key []byte) (needed quorum.Bases, do
 
 // removeMark removes the slot's mark, once no takeover can find an undo that needs it.
 func (x collector) removeMark(t *tenure, key []byte) {
-	if t.book == nil && t.leader.ChosenThrough(t.firmFrom) && t.leader.Remove(key, quorum.Bases{}) {
+	unneeded := t.book == nil && !t.leader.Slot().Registers().HasInlineUndos() && t.leader.ChosenThrough(t.firmFrom)
+	if unneeded && t.leader.Remove(key, quorum.Bases{}) {
 		t.tidy.Removed()
 	}
 }

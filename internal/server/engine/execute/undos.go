@@ -82,7 +82,7 @@ func (x *Executor) beginBundle(t *tenure) {
 	if !t.crowded && t.book.Backlog()+int(t.pieces) > mostWithUndos {
 		t.crowded, u.crowded = true, append(u.crowded, t)
 	}
-	t.book.Begin(int(t.pieces))
+	t.book.Begin(int(t.pieces), x.chores.putOff && !x.Before8)
 	u.credit, t.pieces = u.credit+3*int(t.pieces), 0
 }
 
@@ -134,7 +134,9 @@ func (x *Executor) visit(t *tenure, skipped int) {
 	}
 	t.book.Close()
 	t.book, t.firmFrom = nil, t.leader.Seq()
-	x.tidier.Soon(&t.tidy) // for the mark
+	if !x.chores.putOff {
+		x.tidier.Soon(&t.tidy) // for the mark
+	}
 }
 
 func (x *Executor) dropUndos(t *tenure, tidy func(int, func([]byte)) int, keys int) {
