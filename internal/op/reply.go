@@ -81,6 +81,12 @@ func AppendText[T string | []byte](dst []byte, kind Kind, text T) []byte {
 	return append(dst, text...)
 }
 
+// FillText replaces the empty Bulk with which a reply ends.
+func FillText(reply, text []byte) []byte {
+	const emptyText = 2
+	return AppendText(reply[:len(reply)-emptyText], Bulk, text)
+}
+
 // AppendArray starts an array. Its n items must follow.
 func AppendArray(dst []byte, n int) []byte {
 	if n < tagFault-tagShortArray {

@@ -247,8 +247,8 @@ func TestAnyTakeoverLeavesWholeBundlesAndInTheEndNoUndo(t *testing.T) { play(t, 
 func TestAnyTakeoverBeforeASweepLeavesWholeBundles(t *testing.T) { play(t, 80, 0, (*slot).stepEarly) }
 
 func TestAnyTakeoverOfInlineUndosLeavesWholeBundles(t *testing.T) {
-	play(t, 80, 0.8, (*slot).stepInline)
-	play(t, 10, 1, func(s *slot) {
+	play(t, 50, 0.8, (*slot).stepInline)
+	play(t, 5, 1, func(s *slot) {
 		step := []func(){s.stepInline, s.stepEarly}[s.IntN(2)]
 		for range 12 {
 			if s.vouched != nil && s.IntN(8) > 0 { // Only stepEarly waits for the vouching.

@@ -198,7 +198,7 @@ func FuzzAppendRESP(f *testing.F) {
 			t.Fatalf("%q is not one reply: %v", encoded, err)
 		}
 		for _, resp3 := range []bool{false, true} {
-			front, text := CutRESP(nil, reply, resp3, 2)
+			front, text := CutRESP(nil, reply, nil, resp3, 2)
 			if text == nil && len(front) > 0 || text != nil && string(front)+string(text)+"\r\n" != string(AppendRESP(nil, reply, resp3)) {
 				t.Fatalf("%q is cut into %q and %q", reply, front, text)
 			}

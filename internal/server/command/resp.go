@@ -45,7 +45,8 @@ const mostBeforeText = 8
 
 // CutRESP is AppendRESP for a reply that ends with a text of at least so many bytes, as the reads of a value do. It
 // leaves out that text and its CRLF, and returns the text. For any other reply it appends nothing, and returns nil.
-func CutRESP(dst, reply []byte, resp3 bool, least int) (_, text []byte) {
+// Lent, unless nil, is that text, and the reply then has an empty one in its place.
+func CutRESP(dst, reply, lent []byte, resp3 bool, least int) (_, text []byte) {
 	start, left := len(dst), int64(1)
 	for range mostBeforeText {
 		token, rest, ok := op.NextToken(reply)
@@ -54,6 +55,9 @@ func CutRESP(dst, reply []byte, resp3 bool, least int) (_, text []byte) {
 		}
 		if left--; !ok || token.Grouping == op.AsPairs {
 			break
+		}
+		if left == 0 && lent != nil {
+			token.Text = lent
 		}
 		if left == 0 && token.Kind == op.Bulk && len(token.Text) >= least {
 			return resp.AppendBulkHeader(dst, len(token.Text)), token.Text

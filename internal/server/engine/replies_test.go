@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/pool"
@@ -55,5 +56,46 @@ func TestLargeRepliesTravelInBorrowedBuffers(t *testing.T) {
 	}
 	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > uint64(reads*sizes[0]/4) {
 		t.Errorf("a read allocates %d bytes", (after.TotalAlloc-before.TotalAlloc)/reads)
+	}
+}
+
+func TestALentValueOutlastsItsKey(t *testing.T) {
+	g := newSlotRig(t)
+	g.runFor(timing.IdleTick)
+	owner, empty := g.nodes[g.owner()], g.nodes[g.owner()].Stats().Memory.Used
+	valueOf := func(b byte) []byte { return bytes.Repeat([]byte{b}, 100<<10) }
+	request := func(o op.Op) *Request {
+		kind := Write
+		if o.Code == op.Get {
+			kind = Read
+		}
+		return &Request{Kind: kind, Key: []byte("uk"), Op: o.Append(nil), TakesLoan: true}
+	}
+	run := func(via int, requests ...*Request) {
+		g.nodes[via].SubmitAll(requests)
+		g.awaitAll(requests)
+	}
+	get := op.Op{Code: op.Get, Shape: op.OldValue}
+	run(g.owner(), request(op.Op{Code: op.Set, Value: valueOf(1)}))
+
+	twins, forwarded := []*Request{request(get), request(get)}, request(get)
+	run(g.owner(), twins...)
+	run((g.owner()+1)%len(g.nodes), forwarded)
+	before, after := request(get), request(get)
+	run(g.owner(), before, request(op.Op{Code: op.Set, Value: valueOf(2)}), after)
+	for r, value := range map[*Request]byte{twins[0]: 1, twins[1]: 1, forwarded: 1, after: 2} {
+		if r.Loan != nil || !bytes.Equal(r.Reply, op.AppendText(nil, op.Bulk, valueOf(value))) {
+			t.Errorf("a read of the value %d has a loan of %d bytes, and a reply of %d", value, r.Loan.Len(), len(r.Reply))
+		}
+	}
+
+	run(g.owner(), request(op.Op{Code: op.Set, Value: valueOf(3)}))
+	run(g.owner(), request(op.Op{Code: op.Delete}))
+	if g.runFor(time.Second); before.Loan == nil || !bytes.Equal(before.Loan.Bytes, valueOf(1)) {
+		t.Fatal("the first value is not on loan")
+	}
+	before.Loan.End()
+	if g.runFor(time.Second); owner.Stats().Memory.Used > empty+50<<10 {
+		t.Errorf("the memory has gone from %d to %d", empty, owner.Stats().Memory.Used)
 	}
 }

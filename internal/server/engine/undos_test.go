@@ -61,3 +61,26 @@ func TestUndosGoSoonIfTheyHoldMuchOrAreMany(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyNodeSpendsNoWriteOnUndosUntilItIsIdle(t *testing.T) {
+	g := newSlotRig(t)
+	for _, n := range g.nodes {
+		n.cfg.Limits.BusyRate = 0
+	}
+	g.runFor(2 * timing.IdleTick)
+	owner := g.nodes[g.owner()]
+	registers, records := owner.leader().Slot().Registers(), owner.Stats().Records
+	before := owner.paxos.Stats.Accepts
+	const transactions, acceptsEach = 3, 3 // two pieces and the mark
+	for range transactions {
+		g.setPair([]byte("small"))
+		g.runFor(5 * time.Second)
+	}
+	if accepts := owner.paxos.Stats.Accepts - before; accepts != transactions*acceptsEach || g.undos() > 0 || !registers.HasUndos() {
+		t.Errorf("%d transactions have taken %d accepts, and left %d parts", transactions, accepts, g.undos())
+	}
+	owner.cfg.Limits.BusyRate = 1000
+	if g.runFor(10 * time.Second); registers.HasUndos() || owner.Stats().Records != records+2 {
+		t.Errorf("undos are left, or the mark: there are %d records more", owner.Stats().Records-records)
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/regrid/regrid/internal/server/front/stats"
 	"github.com/regrid/regrid/internal/server/front/subscription"
 	"github.com/regrid/regrid/internal/server/prefix"
+	"github.com/regrid/regrid/internal/server/table/arena"
 )
 
 // mishap is what becomes of one write.
@@ -182,12 +183,24 @@ func TestLargeRepliesStayWholeWhileTheyWaitForTheSocket(t *testing.T) {
 		return s.Write(p)
 	}
 	eachVariant(t, Config{write: choppy}, func(t *testing.T, r *rig) {
+		var cells arena.Arena
+		var loans []*arena.Loan
+		lend := func(value string) *arena.Loan {
+			ref := cells.Alloc(len(value))
+			defer cells.Free(ref) // A later value takes its place once the loan has ended.
+			loans = append(loans, cells.Lend(ref, 0, copy(cells.Cell(ref), value)))
+			return loans[len(loans)-1]
+		}
 		r.answerWith(func(req *engine.Request) {
 			i, _ := strconv.Atoi(string(req.Key[1:]))
 			if req.Reply = pool.Borrow(req.Reply, len(valueOf(i))+20); i%2 == 0 {
 				req.Reply = op.AppendInt(op.AppendArray(req.Reply, 2), 7)
 			}
-			req.Reply = op.AppendText(req.Reply, op.Bulk, valueOf(i))
+			if value := valueOf(i); i%3 == 0 && len(value) >= pool.Least && req.TakesLoan {
+				req.Reply, req.Loan = op.AppendText(req.Reply, op.Bulk, ""), lend(value)
+			} else {
+				req.Reply = op.AppendText(req.Reply, op.Bulk, value)
+			}
 		})
 		c := r.dial()
 		for i := range 100 {
@@ -205,5 +218,10 @@ func TestLargeRepliesStayWholeWhileTheyWaitForTheSocket(t *testing.T) {
 		}
 		c.Close()
 		r.awaitNothingHeld()
+		r.locked(func() {
+			if cells.Reclaim(); len(loans) == 0 || cells.Used() > 0 {
+				t.Errorf("%d loans still keep %d bytes", len(loans), cells.Used())
+			}
+		})
 	})
 }

@@ -101,12 +101,13 @@ func (s *session) refuseHalfSent() {
 }
 
 func (c *call) isReplaceable() bool {
-	return c.state == compactReply && c.request.Joined == 0 && len(c.request.Reply) >= worthReplacing
+	return c.state == compactReply && c.request.Joined == 0 && c.replySize() >= worthReplacing
 }
 
 func (s *session) replaceReply(c *call, text string) (freed int64) {
 	before := s.unsent
-	s.unsent -= len(c.request.Reply)
+	s.unsent -= c.replySize()
+	c.endLoan()
 	c.request.Reply, c.request.Shared = nil, nil
 	s.answerError(c, text)
 	return int64(before - s.unsent)

@@ -18,6 +18,8 @@ const (
 	// shortens the value, and a byte for each movedPerDebt that applying it moves.
 	spliceCost   = 24
 	movedPerDebt = 512
+	// baseFixed is what precedes the value in a base part: its kind.
+	baseFixed = 1
 )
 
 // chain describes a large value: a base part that holds a whole value, then
@@ -55,7 +57,7 @@ func (c *chain) value(parts *table.Parts) []byte {
 	}
 	if c.splices == 0 {
 		base, _ := parts.Get(c.last)
-		return base[min(len(base), 1):]
+		return base[min(len(base), baseFixed):]
 	}
 	value := parts.Assembled()
 	if value == nil {
@@ -127,7 +129,7 @@ func (r *Register) sealValue(c *table.Change, nextID func() table.Ballot) {
 	}
 	if inParts {
 		r.chain = chain{size: len(r.value), last: nextID()}
-		data := append(append(c.PartRoom(1+len(r.value)), partBase), r.value...)
+		data := append(append(c.PartRoom(baseFixed+len(r.value)), partBase), r.value...)
 		c.Add = append(c.Add, table.Part{ID: r.chain.last, Data: data})
 	}
 }

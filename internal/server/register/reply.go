@@ -108,6 +108,10 @@ func (r *Register) appendValue(reply []byte) []byte {
 	if !r.present || r.kind != op.String {
 		return op.AppendNil(reply)
 	}
+	if r.omitsValue {
+		r.omitsValue = false
+		return appendBulk(reply, nil)
+	}
 	return appendBulk(reply, r.value)
 }
 

@@ -25,6 +25,7 @@ const (
 // while little is unused. It moves records, sets of parts and their data, so no Record,
 // Place, Parts or data of a part is valid after it.
 func (t *Table) Compact(shares int) (more bool) {
+	t.arena.Reclaim()
 	p := &t.pass
 	if !p.underWay && !t.arena.BeginCompaction() {
 		return false

@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/regrid/regrid/internal/prefetch"
+	"github.com/regrid/regrid/internal/server/table/arena"
 )
 
 // Part is an immutable piece of a register's state, such as a pack of receipts
@@ -57,6 +58,15 @@ func (p *Parts) Get(id Ballot) ([]byte, bool) {
 		return p.part(e).Data, true
 	}
 	return nil, false
+}
+
+// Loan keeps a part's data readable, from any goroutine, whatever becomes of the part.
+type Loan = arena.Loan
+
+// Lend returns a loan of the data from an offset on. The set must have the part, which must be large.
+func (p *Parts) Lend(id Ballot, from int) *Loan {
+	e, _ := p.find(id)
+	return p.table.arena.Lend(e.cell, from, e.bytes())
 }
 
 func (p *Parts) find(id Ballot) (entry, bool) {

@@ -64,7 +64,7 @@ var mistakesWithKeys = []mistake{
 	inBundles("an inline undo that goes without a stub", edit{inlineFile, "case !b.released.Less(earlier):", "case b.isSettled(earlier) && c != nil:"}),
 	inBundles("a take-back that leaves no stub", edit{takeoverFile, "appendStub(nil, u.settled)", "nil"}),
 	inBundles("inherited inline undos that are released", edit{takeoverFile, "b.lastInline = latest", ""}),
-	inBundles("a book that closes before its mark", edit{"bundle/tidy.go", " && !b.released.Less(b.lastInline)", ""}),
+	inBundles("a write that overlooks an inline undo", edit{"bundle/bundle.go", " && !b.released.Less(b.lastInline)", ""}),
 	inTears("no undo after an inline one", edit{"bundle/bundle.go", "case b.inlineInDoubt(earlier):", "case false:"}),
 	inTears("inline undos that a takeover overlooks", overlookInline),
 	{name: "inline undos that the search overlooks", story: "TestSmallWorlds/inline_undos", in: explorer, symptom: "half of a write", edits: []edit{overlookInline}},

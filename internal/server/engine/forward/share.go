@@ -52,7 +52,7 @@ type SharedReply struct {
 }
 
 func (r *Router) setReply(req *Request, reply []byte, shared *SharedReply) {
-	switch {
+	switch req.Loan, r.lent = r.lent, nil; {
 	case shared != nil && req.TakesShared:
 		if shared.reply == nil {
 			shared.reply = bytes.Clone(reply)

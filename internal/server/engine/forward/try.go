@@ -143,7 +143,7 @@ func (r *Router) takeAnswer(from *quorum.Peer, m *msg.Reply, shared *SharedReply
 		return
 	}
 	if req.Kind == Read && m.Outcome == msg.Answered {
-		if rt.small = 0; len(m.Reply) < r.Limits.LargeChange {
+		if rt.small = 0; len(m.Reply) < r.Limits.LargeChange && r.lent == nil {
 			rt.small = req.transit.hash
 		} else if shared == nil && req.transit.next.awaits(m.Ticket) {
 			shared = new(SharedReply)

@@ -6,7 +6,7 @@
 // The rest are runs of units in mapped regions. An arena needs no closing: its memory
 // goes when it becomes unreachable, and no cell may be used after that.
 //
-// An arena is not safe for concurrent use. Its zero value is empty.
+// An arena is not safe for concurrent use, but its loans are. Its zero value is empty.
 package arena
 
 import (
@@ -44,6 +44,7 @@ type Arena struct {
 	vacant  []uint32
 	classes []class
 	regions regions
+	loans   loans
 
 	// used is the size of all cells that are in use, spanned that of all spans, and
 	// onHeap that of the spans in Go's heap.
@@ -146,6 +147,9 @@ func (a *Arena) Alloc(size int) Ref {
 // Free ends the use of a cell. Its contents last until the next Alloc or compaction.
 func (a *Arena) Free(ref Ref) {
 	v := &a.views[ref>>cellBits]
+	if v.size >= LeastLent && a.loans.putOff(ref) {
+		return
+	}
 	a.used -= int64(v.size)
 	if v.size > largestRecent || v.leaving {
 		a.giveToSpan(ref)
