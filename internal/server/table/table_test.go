@@ -337,6 +337,9 @@ func TestPlainSizeAgreesWithRead(t *testing.T) {
 	for key, st := range m.models[0] {
 		c := st.change
 		c.Key, c.Timed = bytes.Repeat([]byte(key), 1+len(c.Head)%25), !c.Removed && len(c.Head)%2 == 0
+		if !c.Removed && len(key)%2 == 0 {
+			c.InlineUndo = make([]byte, len(c.Head)%(MaxInlineUndo+1))
+		}
 		encoded, plain := c.Append(nil), !c.Removed && c.Sum == 0
 		size, timed := PlainSize(append(encoded, 0xff, 0xff))
 		if plain && (size != len(encoded) || timed != c.Timed) || !plain && size != 0 {
