@@ -31,9 +31,9 @@ var errLongWrites = fmt.Errorf("ERR script exceeded its time limit of %d steps f
 // Long is what such an operation keeps between its steps. The zero value is ready, and must be stopped.
 type Long struct {
 	engine *script.Long
-	// seed decides what is popped at random, and wall is the time that TIME gives. began is that by the tenure's clock.
+	// seed decides what is popped at random. start has the time of day for all of the operation, and began that by the tenure's clock.
 	seed  uint64
-	wall  int64
+	start Env
 	began time.Duration
 	// named has the states of the operation's own keys.
 	named     []keyState
@@ -98,7 +98,8 @@ func (l *Long) begin(h *host) {
 	}
 	if l.engine == nil || l.stale || !slices.Equal(named, l.named) {
 		l.Stop()
-		*l = Long{engine: script.NewLong(), seed: r.env.Random.Uint64(), wall: r.env.Wall, began: r.env.Now.Reading, named: named}
+		*l = Long{engine: script.NewLong(), seed: r.env.Random.Uint64(), began: r.env.Now.Reading, named: named}
+		l.start = Env{Wall: r.env.Wall, MayLead: r.env.MayLead, MayLag: r.env.MayLag}
 	}
 	l.host, l.next = h, 0
 }
@@ -177,15 +178,39 @@ func (s *longScript) Call(args [][]byte) (reply []byte, work time.Duration, err 
 	return s.answer, work, nil
 }
 
-// turnBack has a command that asks for a key's time to live see that of the operation's start, until it is undone.
-// An expiry that the operation has set is set anew in each step.
-func (l *Long) turnBack(o *op.Op, target *Register) (undo func()) {
-	if o.Code != op.Get || o.Shape != op.TTLMillis && o.Shape != op.TTLSeconds || !target.expiry.sameEnd {
-		return func() {}
+// turnBack has a command run at the time of the operation's start, until it is undone.
+func (l *Long) turnBack(target *Register) (undo func()) {
+	outer := target.within
+	target.within = l
+	return func() { target.within = outer }
+}
+
+// backdate has an expiry that a command has just asked for count from the operation's start. If it is over by now,
+// the key still stays to the operation's end.
+func (r *Register) backdate() {
+	if l, e := r.within, &r.expiry; l != nil {
+		e.backdated = min((r.env.Now.Reading - l.began).Microseconds(), e.left-1)
+		e.left -= e.backdated
 	}
-	passed := (target.env.Now.Reading - l.began).Microseconds()
-	target.expiry.left += passed
-	return func() { target.expiry.left -= passed }
+}
+
+// millisLeft returns the time to live as the running command sees it.
+func (r *Register) millisLeft() int64 {
+	e := r.expiry
+	if l := r.within; l != nil && e.sameEnd {
+		e.left += (r.env.Now.Reading - l.began).Microseconds()
+	} else if l != nil {
+		e.left += e.backdated
+	}
+	return e.millisLeft()
+}
+
+// timeOfDay returns that of the command which is running on the register.
+func (r *Register) timeOfDay() *Env {
+	if r.within != nil {
+		return &r.within.start
+	}
+	return &r.env
 }
 
 // allowance returns that of a transaction's or a script's command on a collection.

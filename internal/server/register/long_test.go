@@ -119,6 +119,28 @@ func TestATimeToLiveStandsStillForALongScript(t *testing.T) {
 	}
 }
 
+func TestAnExpiryThatALongScriptSetsCountsFromItsStart(t *testing.T) {
+	const start = "local time = redis.call('TIME') local now = time[1] * 1000 + math.floor(time[2] / 1000) "
+	const count = dawdle + "return {redis.call('INCR', KEYS[1]), redis.call('PEXPIRETIME', KEYS[1]) - now}"
+	for _, set := range []string{
+		"redis.call('SET', KEYS[1], 5, 'PXAT', now + ARGV[1])",
+		"redis.call('SET', KEYS[1], 5, 'PX', ARGV[1])",
+		"redis.call('SET', KEYS[1], 5) redis.call('PEXPIREAT', KEYS[1], now + ARGV[1])",
+	} {
+		for _, millis := range []int{2, 500} { // The first ends while the script runs.
+			o, steps := newOwner(t), 0
+			got := o.inSteps(o.encode("EVAL", start+set+count, "1", "k", fmt.Sprint(millis)), func(int) { steps++ })
+			o.check(set, got, fmt.Sprintf("[6 %d]", millis))
+			if left := millis - (steps - 1); left > 0 { // Its first step does not count.
+				o.expect(fmt.Sprint("PTTL k -> ", left))
+			} else {
+				o.pass(time.Millisecond)
+				o.expect("EXISTS k -> 0")
+			}
+		}
+	}
+}
+
 func TestALongScriptHasBoundsToo(t *testing.T) {
 	for source, want := range map[string]string{
 		"while true do end":                                                 "time limit of 6000000 steps",

@@ -48,7 +48,7 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 		return op.AppendText(reply, op.Status, "none")
 	case op.TTLSeconds, op.TTLMillis:
 		r.noteTold()
-		return r.appendTime(reply, r.expiry.millisLeft(), o.Shape == op.TTLSeconds)
+		return r.appendTime(reply, r.millisLeft(), o.Shape == op.TTLSeconds)
 	case op.DeadlineSeconds, op.DeadlineMillis:
 		r.noteTold()
 		return r.appendTime(reply, r.deadline(), o.Shape == op.DeadlineSeconds)
