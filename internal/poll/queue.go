@@ -3,14 +3,13 @@ package poll
 import (
 	"sync/atomic"
 
-	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/spin"
 )
 
 // A priority is one of a Poller's queues. Work that is under way comes before new work,
 // except in Worker.serveInput.
-type priority int
+type priority uint8
 
 const (
 	urgent     priority = iota // sockets from AddUrgent, whatever they need
@@ -50,7 +49,7 @@ type queues struct {
 	length atomic.Int32
 
 	mu    spin.Mutex
-	lines [priorities]fifo.Queue[*Socket]
+	lines [priorities]line
 	// deals is the place in passedOver.
 	deals int
 }
@@ -62,6 +61,7 @@ type arrivals struct {
 	entries [64]struct {
 		socket *Socket
 		queue  priority
+		group  uint8
 	}
 }
 
@@ -81,14 +81,14 @@ func (a *arrivals) add(s *Socket, news events) {
 		return
 	}
 	entry := &a.entries[a.count]
-	entry.socket, entry.queue = s, queue
+	entry.socket, entry.queue, entry.group = s, queue, uint8(s.group.Load())
 	a.count++
 	if a.count == len(a.entries) {
 		a.flush()
 	}
 }
 
-// mostAhead bounds the sockets that go ahead of yielding ones. The oldest of any more yield
+// mostAhead bounds a group's sockets that go ahead of yielding ones. The oldest of any more yield
 // too, since a flood's own sockets are told to only when they are first read.
 const mostAhead = 512
 
@@ -99,10 +99,11 @@ func (a *arrivals) flush() {
 	q := a.queues
 	q.mu.Lock()
 	for _, entry := range a.entries[:a.count] {
-		q.lines[entry.queue].Push(entry.socket)
-	}
-	for q.lines[yielding].Len() > 0 && q.lines[reported].Len() > mostAhead {
-		q.lines[yielding].Push(q.lines[reported].Pop())
+		group := int(entry.group)
+		q.lines[entry.queue].push(entry.socket, group)
+		for q.lines[yielding].Len() > 0 && q.lines[reported].ofGroup[group].Len() > mostAhead {
+			q.lines[yielding].push(q.lines[reported].pop(group), group)
+		}
 	}
 	q.length.Add(int32(a.count))
 	q.mu.Unlock()
@@ -137,7 +138,9 @@ const mostDeferred = 256
 // While yielding sockets wait or replies pile up, there is more work than time, and any queue could starve those behind it.
 // So each deal of a round passes over these. Replies that pile up take part even in deals of input, or an
 // overloaded node would go on taking requests whose replies come too late.
-var passedOver = [8]prioritySet{2: replies, 4: replies, 6: replies, 7: replies | 1<<reported}
+var passedOver = [8]prioritySet{2: forReported, 4: forReported, 6: forReported, 7: forYielding}
+
+const forReported, forYielding = replies | 1<<yielding, replies | 1<<reported
 
 // deal moves sockets to hand from the first of those queues that has any, and returns them. It
 // takes as many as fit, or one if they are urgent.
@@ -161,12 +164,10 @@ func (q *queues) take(hand []*Socket, from prioritySet) ([]*Socket, priority) {
 	from = q.inTurn(from)
 	for queue := range priorities {
 		if line := &q.lines[queue]; from&(1<<queue) != 0 && line.Len() > 0 {
-			if hand = hand[:min(len(hand), line.Len())]; queue == urgent {
+			if queue == urgent {
 				hand = hand[:1]
 			}
-			for i := range hand {
-				hand[i] = line.Pop()
-			}
+			hand = line.take(hand)
 			q.length.Add(-int32(len(hand)))
 			return hand, queue
 		}

@@ -73,3 +73,21 @@ func TestOnceSocketsYieldNewInputPassesALongQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupDoesNotWaitBehindAnothersQueue(t *testing.T) {
+	for _, news := range []events{readable, asked} {
+		w, few := &Worker{poller: new(Poller)}, new(Socket)
+		few.Join(groups - 2)
+		for i := range 10 * mostAhead {
+			s := new(Socket)
+			s.Join(0)
+			s.Yield(i == 0)
+			if w.poller.report(s, news); i == mostAhead {
+				w.poller.report(few, news)
+			}
+		}
+		if first, second := w.next(foreground), w.next(foreground); first != few && second != few {
+			t.Errorf("with the news %b, it is neither first nor second", news)
+		}
+	}
+}

@@ -36,14 +36,14 @@ type wire struct {
 }
 
 // decrypt hands on the plain text of all the records that data completes. None may
-// stay behind, because the kernel would not report it.
+// stay behind, because the kernel would not report it. The text goes in one piece as far as buf holds it,
+// as it would without TLS, so that the handler can tell which of it is the newest.
 func (t *secure) decrypt(data, buf []byte, s *Socket) {
 	t.wire.input = data
 	defer func() { t.wire.input = nil }()
 	for !s.closed {
-		n, err := t.conn.Read(buf)
+		n, err := t.fill(buf)
 		if n > 0 {
-			t.wire.gathered = 0
 			s.handler.Received(buf[:n])
 		}
 		if err != nil {
@@ -53,6 +53,17 @@ func (t *secure) decrypt(data, buf []byte, s *Socket) {
 			return
 		}
 	}
+}
+
+// fill is io.ReadFull, but also notes each record that has come out.
+func (t *secure) fill(buf []byte) (filled int, err error) {
+	for err == nil && filled < len(buf) {
+		var n int
+		if n, err = t.conn.Read(buf[filled:]); n > 0 {
+			filled, t.wire.gathered = filled+n, 0
+		}
+	}
+	return filled, err
 }
 
 func (t *secure) write(p []byte) (n int, full bool, err error) {

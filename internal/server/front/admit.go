@@ -31,7 +31,7 @@ var waitSpec = command.Lookup([]byte("reg.wait"))
 // admit judges the current command, or one of its keys, and returns the error with which to refuse it, if any.
 // If it reports that it waits, the command must be tried again.
 func (s *session) admit(cmd admission.Command) (refusal string, waits bool) {
-	cmd.Newest, cmd.Cramped = s.arrivals.rest == 0, cmd.IsLarge() && s.server.heldQuota().halfSpent()
+	cmd.Following, cmd.Cramped = s.arrivals.rest, cmd.IsLarge() && s.server.heldQuota().halfSpent()
 	verdict := s.worker.admission.Admit(cmd)
 	return refusalFor(verdict), verdict == admission.Wait
 }
@@ -53,6 +53,7 @@ func refusalFor(verdict admission.Verdict) string {
 func (s *session) become(user *acl.User) {
 	if s.setUser(user); user != nil {
 		s.worker.admission.Become(user.Name(), user.Rate())
+		s.socket.Join(s.standing.User().Index)
 	}
 }
 

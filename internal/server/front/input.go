@@ -9,6 +9,7 @@ import (
 // are parsed where they lie.
 func (s *session) Received(data []byte) {
 	s.worker.counters.BytesRead += uint64(len(data))
+	s.worker.admission.Read(len(data))
 	s.countTLSBuffers()
 	if (s.jam.setsAside || len(s.jam.aside) > 0) && s.takesInput() {
 		s.jam.setAside(data)

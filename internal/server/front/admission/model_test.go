@@ -186,7 +186,7 @@ func (m *model) visit(w *Worker, c *client) {
 	replies := len(c.finished)
 	for c.finished = c.finished[:0]; c.sent.Len() > 0; c.sent.Pop() {
 		sent := *c.sent.Nth(0)
-		verdict := w.Admit(Command{HeldBack: m.now - sent, Retried: !c.plain, Newest: c.sent.Len() == 1})
+		verdict := w.Admit(Command{HeldBack: m.now - sent, Retried: !c.plain, Following: c.sent.Len() - 1})
 		if verdict == Wait {
 			break
 		}

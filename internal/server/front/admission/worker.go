@@ -21,6 +21,8 @@ type Conn struct {
 	demand   demand
 	// wanting says that its last command found no room.
 	wanting bool
+	// hasTurn says that its last read has found commands too stale to run. Read last again, their repeats would be too.
+	hasTurn bool
 	// usage is how much it has lately asked for, as of usageAt.
 	usage   int
 	usageAt time.Duration
@@ -35,8 +37,8 @@ func (c *Conn) User() *User { return c.user }
 
 // Input is what a connection's socket tells of its last read.
 type Input struct {
-	// Unread is how long the input had awaited a worker.
-	Unread time.Duration
+	// Unread is how long the input had awaited a worker, and LastUnread how long the last of it had.
+	Unread, LastUnread time.Duration
 	// Behind says that there is more, and HungUp that no more will be sent.
 	Behind, HungUp bool
 }
@@ -59,6 +61,8 @@ type visit struct {
 	conn  *Conn
 	now   time.Duration
 	input Input
+	// read is the bytes of that input.
+	read int
 	// granted is what the connection may have in flight because its turn has come.
 	granted int
 	// asked is what has been run or refused, and heldBack the wait of the last of it.
@@ -67,6 +71,8 @@ type visit struct {
 	// waiting is the command that was told to, if waits is set.
 	waiting Command
 	waits   bool
+	// shed says that a command has been.
+	shed bool
 }
 
 // Begin starts a visit to a connection.
@@ -83,6 +89,17 @@ func (w *Worker) Begin(c *Conn, now time.Duration, input Input) {
 		w.granted, c.place = p.granted, nil
 		w.add(p.user, -p.granted)
 	}
+}
+
+// Read notes bytes of the visit's Input.
+func (w *Worker) Read(bytes int) { w.read += bytes }
+
+// unreadFor estimates how long a command had awaited a worker, as if the input had come at an even pace.
+func (v *visit) unreadFor(cmd Command) time.Duration {
+	if cmd.Following >= v.read-cmd.Size {
+		return v.input.Unread
+	}
+	return v.input.LastUnread + (v.input.Unread-v.input.LastUnread)*time.Duration(cmd.Following)/time.Duration(v.read-cmd.Size)
 }
 
 // Become makes the connection's further commands those of a user, who may run so many a second. Zero sets no limit.
@@ -138,10 +155,15 @@ func (w *Worker) list(u *User) {
 // woken for them, the Gate will name it by owner. End reports whether the connection is to be read last.
 func (w *Worker) End(held int, owner any) (yields bool) {
 	c := w.conn
-	yields = w.heavy() || c.chatter > mostChatter && w.gate.crowded.Load()
+	if w.read > 0 {
+		c.hasTurn = w.shed && w.input.Unread > patience
+	}
+	chatters := c.chatter > mostChatter && w.gate.crowded.Load()
+	yields = w.heavy() && !c.hasTurn || chatters
 	if w.asked > 0 {
 		l, asked := w.loadOf(c.user), float64(w.asked)
-		c.usage += w.asked + forWait(w.asked, w.input.Unread+w.heldBack)
+		// A sender whose commands have piled up has not awaited its replies, so the wait adds only to a few of them.
+		c.usage += w.asked + forWait(min(w.asked, usageSlack), w.input.Unread+w.heldBack)
 		l.asked += w.asked
 		l.withinLevel += asked * min(float64(c.user.level.Load())/float64(c.usage), 1)
 		l.unread += asked * float64(w.input.Unread)
