@@ -62,6 +62,7 @@ var groups = []struct {
 	{"write keyspace fast", confining, "renamenx"},
 	{"write keyspace fast", ordinary, "reg.resolve"},
 	{"write keyspace dangerous", changesAll, "flushall flushdb reg.raisefloor"},
+	{"write keyspace", ordinary, "reg.mrestore"},
 
 	{"read hash fast", confining, "hget hmget hexists hstrlen hlen"},
 	{"read hash", confining, "hgetall hkeys hvals hrandfield hscan"},

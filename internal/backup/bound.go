@@ -48,7 +48,7 @@ func (e *exporter) holders(ctx context.Context) func(*register) error {
 			}
 			dumps.Store(r.boundTo, dump)
 		}
-		if lease, _, err := parseDump(dump); err == nil && lease.token == r.boundToken { // or it has ended since
+		if lease, err := parseDump(r.boundTo, dump); err == nil && lease.token == r.boundToken { // or it has ended since
 			r.boundHolder = &lease.value
 		}
 		return nil

@@ -1,13 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 )
 
 // Contents describes a file.
@@ -57,29 +56,32 @@ func Check(ctx context.Context, source io.Reader, partial bool, progress Progres
 
 // CheckFor is the Check that precedes an import.
 func CheckFor(ctx context.Context, source io.Reader, options ImportOptions) (Contents, error) {
-	contents, _, err := checkKeys(ctx, source, options)
-	return contents, err
+	keys := new(keySet)
+	defer keys.close()
+	return checkKeys(ctx, source, options, keys)
 }
 
-func checkKeys(ctx context.Context, source io.Reader, options ImportOptions) (Contents, keySet, error) {
+// checkKeys also fills an empty set.
+func checkKeys(ctx context.Context, source io.Reader, options ImportOptions, keys *keySet) (Contents, error) {
 	if err := options.Validate(); err != nil {
-		return Contents{}, nil, err
+		return Contents{}, err
 	}
-	c := checker{keys: keySet{}, scope: options.Scope, progress: options.Progress}
-	if err := readLines(ctx, source, c.visit); err != nil {
-		return Contents{}, nil, err
+	c := checker{keys: keys, scope: options.Scope, progress: options.Progress}
+	readErr := readLines(ctx, source, c.visit)
+	if err := cmp.Or(context.Cause(ctx), c.checkRepeats(), readErr); err != nil { // A repeat precedes the line that has ended the reading.
+		return Contents{}, err
 	}
 	if c.header == 0 && c.end == 0 && c.contents.Registers == 0 {
-		return Contents{}, nil, errors.New("the input is empty")
+		return Contents{}, errors.New("the input is empty")
 	}
 	if err := c.complete(); err != nil && !options.Partial {
-		return c.contents, nil, err
+		return c.contents, err
 	}
 	err := c.checkPrefixes()
 	if err == nil && options.Replace {
 		err = c.checkReplaces(options.Unfiltered)
 	}
-	return c.contents, c.keys, err
+	return c.contents, err
 }
 
 // checkReplaces refuses a file that cannot say which keys the scope had.
@@ -100,7 +102,7 @@ func (c *checker) checkReplaces(vouched bool) error {
 
 type checker struct {
 	contents    Contents
-	keys        keySet
+	keys        *keySet
 	filtered    *bool
 	header, end int // line numbers
 	promised    int64
@@ -112,7 +114,8 @@ type checker struct {
 func (c *checker) visit(p *parsed) error {
 	switch number, l := p.number, &p.line; {
 	case l.isRegister():
-		return c.visitRegister(number, &p.holds)
+		c.visitRegister(number, &p.holds)
+		return nil
 	case l.isHeader() && !l.isEnd():
 		return c.visitHeader(number, l)
 	case l.Registers != nil && !l.isHeader():
@@ -122,18 +125,23 @@ func (c *checker) visit(p *parsed) error {
 	}
 }
 
-func (c *checker) visitRegister(number int, r *register) error {
-	hash := xxh3.HashString128(r.key)
-	if first, ok := c.keys[hash]; ok {
-		return fmt.Errorf("the key %.100q is also on line %d", r.key, first.line)
-	}
-	c.keys[hash] = listing{number, r.boundToken != 0}
+func (c *checker) visitRegister(number int, r *register) {
+	c.keys.add(r.key, number, r.boundToken != 0)
 	c.contents.add(r)
 	if c.extremes.add(r.key); c.scope.has(r.key) {
 		c.contents.Selected++
 	}
-	c.progress("checking", c.contents.Registers, 0)
-	return nil
+	if c.contents.Registers%batchRegisters == 0 {
+		c.progress("checking", c.contents.Registers, 0)
+	}
+}
+
+func (c *checker) checkRepeats() error {
+	found, err := c.keys.sort()
+	if found.again != 0 {
+		return atLine(found.again, fmt.Errorf("its key is also on line %d", found.first))
+	}
+	return err
 }
 
 func (c *checker) visitHeader(number int, l *line) (err error) {

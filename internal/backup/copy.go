@@ -11,8 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/backup/source"
 	"github.com/regrid/regrid/internal/keyslot"
@@ -35,6 +33,8 @@ func Copy(ctx context.Context, c *client.Client, from *source.Redis, options Imp
 		return Copied{}, errReplacesAll
 	}
 	cp := &copier{writer: newWriter(c, options), from: from, leaveOut: leaveOut}
+	defer cp.keys.close()
+	defer cp.read.close()
 	run := cp.run
 	if c == nil {
 		run = cp.copyAll
@@ -65,23 +65,25 @@ func (cp *copier) admit(ctx context.Context) error {
 		return nil
 	}
 	var mu sync.Mutex
-	cp.keys, cp.read = keySet{}, keySet{}
 	err := cp.from.Scan(ctx, cp.options.Prefix, func(page source.Page) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, key := range page.Keys {
-			cp.keys[xxh3.HashString128(key)] = listing{}
+			cp.keys.add(key, 0, false)
 		}
-		cp.options.Progress("listing keys", int64(len(cp.keys)), 0)
+		cp.options.Progress("listing keys", cp.keys.count, 0)
 		return nil
 	})
 	if err = cmp.Or(err, cp.from.CheckUnmoved()); err != nil {
 		return err
 	}
-	if len(cp.keys) == 0 {
+	if cp.keys.count == 0 {
 		return errors.New("the source has no keys to copy; check its address, its database and any --prefix, which is plain text and no pattern")
 	}
-	return cp.admitOthers(ctx, cp.keys)
+	if _, err := cp.keys.sort(); err != nil {
+		return err
+	}
+	return cp.admitOthers(ctx, &cp.keys)
 }
 
 func (cp *copier) run(ctx context.Context) error {
@@ -91,7 +93,7 @@ func (cp *copier) run(ctx context.Context) error {
 	if err := cp.from.CheckClocks(ctx, cp.now); err != nil {
 		return err
 	}
-	if err := cp.deleteOthers(ctx, cp.keys); err != nil {
+	if err := cp.deleteOthers(ctx, &cp.keys); err != nil {
 		return err
 	}
 	var fences [keyslot.Count]int64
@@ -115,27 +117,27 @@ func (cp *copier) run(ctx context.Context) error {
 
 // settleVanished takes the keys for others that the source had when it was listed, but not when it was read, as they may have expired.
 func (cp *copier) settleVanished(ctx context.Context) error {
-	for hash := range cp.keys {
-		if _, wasRead := cp.read[hash]; wasRead {
-			continue
-		}
-		if err := cp.admitOthers(ctx, cp.read); err != nil {
-			return err
-		}
-		return cp.deleteOthers(ctx, cp.read)
+	if _, err := cp.read.sort(); err != nil {
+		return err
 	}
-	return nil
+	if readAll, err := cp.read.covers(&cp.keys); readAll || err != nil {
+		return err
+	}
+	if err := cp.admitOthers(ctx, &cp.read); err != nil {
+		return err
+	}
+	return cp.deleteOthers(ctx, &cp.read)
 }
 
 func (cp *copier) noteRead(keys []source.Key) {
-	if cp.read == nil {
+	if cp.keys.count == 0 {
 		return
 	}
 	cp.readsMu.Lock()
 	defer cp.readsMu.Unlock()
 	for _, k := range keys {
 		if k.Unfit == nil || !cp.options.Replace { // An earlier copy's value must not stand in for one that is left out.
-			cp.read[xxh3.HashString128(k.Name)] = listing{}
+			cp.read.add(k.Name, 0, false)
 		}
 	}
 }

@@ -147,8 +147,8 @@ type register struct {
 	boundHolder *string
 }
 
-func (r *register) line() (_ *line, err error) {
-	l := &line{Version: r.version, LeaseToken: r.token, LeaseTTL: r.ttl}
+func (r *register) line() (l line, err error) {
+	l = line{Version: r.version, LeaseToken: r.token, LeaseTTL: r.ttl}
 	l.Key, l.KeyBase64 = spell(&r.key)
 	if r.kind == op.String {
 		l.Value, l.ValueBase64 = spell(&r.value)
@@ -164,7 +164,7 @@ func (r *register) line() (_ *line, err error) {
 	if r.boundHolder != nil {
 		l.BoundHolder = []byte(*r.boundHolder)
 	}
-	return l.sealed(), err
+	return *l.sealed(), err
 }
 
 // spelling finds out whether some bytes stand as text. They must be valid UTF-8. If they are many, they must

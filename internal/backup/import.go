@@ -15,9 +15,6 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 )
 
-// A batch ends at batchRegisters or batchBytes. All that have been read and not written yet hold at most bytesInFlight, or are one.
-const batchRegisters, batchBytes, bytesInFlight = 512, 1 << 20, 16 << 20
-
 // ImportOptions adjust Import.
 type ImportOptions struct {
 	Scope
@@ -54,7 +51,9 @@ type Imported struct {
 // overwrites, it leaves existing keys alone, so running it again finishes an import
 // that was interrupted, and undoes no write made since.
 func Import(ctx context.Context, c *client.Client, file io.ReadSeeker, options ImportOptions) (Imported, error) {
-	contents, keys, err := checkKeys(ctx, file, options)
+	keys := new(keySet)
+	defer keys.close()
+	contents, err := checkKeys(ctx, file, options, keys)
 	if err != nil {
 		return Imported{}, fmt.Errorf("%w (nothing was imported)", err)
 	}
@@ -82,7 +81,7 @@ type importer struct {
 
 // run shuts out old ids first, since one that ran on a restored value would count twice.
 // Versions come last, since a key cannot be restored at one below its slot's floor.
-func (im *importer) run(ctx context.Context, keys keySet) error {
+func (im *importer) run(ctx context.Context, keys *keySet) error {
 	local := im.localTime()
 	now, err := im.survey(ctx)
 	if err != nil {
@@ -140,14 +139,6 @@ func (im *importer) run(ctx context.Context, keys keySet) error {
 	return im.refuseIDs(ctx, "refusing ids from fast clocks", im.contents.LatestID)
 }
 
-// batch is registers that are written together. Bytes is the size of their values.
-type batch struct {
-	registers []register
-	bytes     int64
-}
-
-func (b batch) weight() int64 { return min(b.bytes, bytesInFlight) }
-
 // The file is read in passes. A lease gets a version that would lift its slot's floor over the plain registers, if it ended
 // before they were in. A bound key needs its lease.
 const plainPass, leasePass, boundPass = 0, 1, 2
@@ -181,33 +172,21 @@ func (im *importer) read(ctx context.Context, pass int, send func(batch) error) 
 	if _, err := im.file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	var next batch
 	wanted := im.options.has
 	if im.asksForHolders(pass) {
 		wanted = im.inSlots
 	}
-	flush := func() error {
-		full := next
-		next = batch{registers: make([]register, 0, len(full.registers))}
-		if err := im.room.Acquire(ctx, full.weight()); err != nil {
-			return err
-		}
-		return send(full)
-	}
+	batches := batcher{room: im.room, send: send}
 	err := readLines(ctx, im.file, func(l *parsed) error {
 		if !l.isRegister() || l.holds.pass() != pass || !wanted(l.holds.key) {
 			return nil
 		}
-		next.registers, next.bytes = append(next.registers, l.holds), next.bytes+int64(len(l.holds.value))
-		if len(next.registers) < batchRegisters && next.bytes < batchBytes {
-			return nil
-		}
-		return flush()
+		return batches.add(ctx, &l.holds)
 	})
 	if err != nil {
 		return err
 	}
-	return flush()
+	return batches.finish(ctx)
 }
 
 func (im *importer) restore(ctx context.Context, b batch) error {
@@ -215,10 +194,14 @@ func (im *importer) restore(ctx context.Context, b batch) error {
 	if err := im.noteHeld(ctx, leasesNamedBy(b.registers)); err != nil {
 		return err
 	}
+	var leases []register
+	if len(b.registers) > 0 && im.asksForHolders(b.registers[0].pass()) {
+		leases = slices.Clone(b.registers)
+	}
 	leaveOut := func(r register) bool { return !im.options.has(r.key) || im.leaveOutIfLapsed(r) }
-	err := im.write(ctx, slices.DeleteFunc(slices.Clone(b.registers), leaveOut))
-	if err == nil && len(b.registers) > 0 && im.asksForHolders(b.registers[0].pass()) {
-		err = im.noteHeld(ctx, b.registers)
+	err := im.write(ctx, slices.DeleteFunc(b.registers, leaveOut))
+	if err == nil {
+		err = im.noteHeld(ctx, leases)
 	}
 	im.options.Progress("importing", im.done.Load(), im.contents.Selected)
 	return err

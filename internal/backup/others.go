@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/lines"
 )
@@ -21,15 +19,6 @@ import (
 
 // looksAtOnce bounds the large values that each scanner has in flight.
 const looksAtOnce = 8
-
-// keySet has a source's keys by their hashes, so that it takes about 50 bytes for each.
-type keySet map[xxh3.Uint128]listing
-
-// listing says where a key stands in a file, and whether it is bound to a lease there.
-type listing struct {
-	line  int
-	bound bool
-}
 
 // Validate refuses options that contradict each other.
 func (o *ImportOptions) Validate() error {
@@ -77,7 +66,7 @@ func (w *writer) mayReadEveryKey(ctx context.Context, c Querier) bool {
 }
 
 // admitOthers changes nothing. It fails if the import cannot see the others, or must not go on beside them.
-func (w *writer) admitOthers(ctx context.Context, source keySet) error {
+func (w *writer) admitOthers(ctx context.Context, source *keySet) error {
 	if !w.options.mindsOthers() {
 		return nil
 	}
@@ -88,8 +77,8 @@ func (w *writer) admitOthers(ctx context.Context, source keySet) error {
 	var mu sync.Mutex
 	var count int
 	var example string
-	lacked := func(key string) bool { _, has := source[xxh3.HashString128(key)]; return !has }
-	err := w.find(ctx, "looking for keys that the backup lacks, slots", lacked, func(_ context.Context, keys []string) error {
+	lacked := func(_ listing, has bool) bool { return !has }
+	err := w.find(ctx, "looking for keys that the backup lacks, slots", source, lacked, func(_ context.Context, keys []string) error {
 		mu.Lock()
 		defer mu.Unlock()
 		count, example = count+len(keys), cmp.Or(example, keys[0])
@@ -108,29 +97,32 @@ func (w *writer) admitOthers(ctx context.Context, source keySet) error {
 
 // deleteOthers comes before the writes, which may need the room. A key that the file binds to a lease goes too, since
 // it is restored only if that lease still stands, and a newer value must not stay in its place.
-func (w *writer) deleteOthers(ctx context.Context, source keySet) error {
+func (w *writer) deleteOthers(ctx context.Context, source *keySet) error {
 	if !w.options.Replace {
 		return nil
 	}
-	goes := func(key string) bool { l, has := source[xxh3.HashString128(key)]; return !has || l.bound }
-	return w.find(ctx, "deleting keys that the backup lacks, slots", goes, func(ctx context.Context, keys []string) error {
+	goes := func(l listing, has bool) bool { return !has || l.bound }
+	return w.find(ctx, "deleting keys that the backup lacks, slots", source, goes, func(ctx context.Context, keys []string) error {
 		return w.receipts.retry(ctx, w.options.Progress, func() (int, error) { return w.delete(ctx, keys, source) })
 	})
 }
 
 // delete gives each call an id, so that one which was held up cannot run after the import.
-func (w *writer) delete(ctx context.Context, keys []string, source keySet) (deleted int, _ error) {
+func (w *writer) delete(ctx context.Context, keys []string, source *keySet) (deleted int, _ error) {
 	var calls client.Batch
 	for _, key := range keys {
 		calls.Exec("DEL", key, nil)
 	}
 	replies, err := w.client.Run(ctx, &calls)
+	lookUp := source.finder()
 	for i, reply := range replies {
 		if reply.Other != int64(1) {
 			continue
 		}
 		deleted++
-		if _, has := source[xxh3.HashString128(keys[i])]; !has {
+		if _, has, err := lookUp(keys[i]); err != nil {
+			return deleted, err
+		} else if !has {
 			w.deleted.Add(1)
 		}
 	}
@@ -138,21 +130,20 @@ func (w *writer) delete(ctx context.Context, keys []string, source keySet) (dele
 }
 
 // find visits the cluster's wanted keys in the scope, a page at a time and from several goroutines. It passes over leases and lines.
-func (w *writer) find(ctx context.Context, phase string, wanted func(key string) bool, visit func(context.Context, []string) error) error {
+func (w *writer) find(ctx context.Context, phase string, source *keySet, wanted func(_ listing, has bool) bool, visit func(context.Context, []string) error) error {
 	cluster := &patient{Querier: w.client}
-	unwanted := func(e entry) bool {
-		_, isLine := lines.LeaseOf([]byte(e.key))
-		return isLine || !w.options.has(e.key) || !wanted(e.key)
-	}
 	runs := slices.Collect(slices.Chunk(w.slots, slotsPerScan))
 	return forEach(ctx, scanners, runs, func(ctx context.Context, slots []int) error {
 		last := slots[len(slots)-1]
 		for cursor := cursorAt(slots[0]); ; {
 			p, err := w.readWholePage(ctx, cluster, cursor, last+1)
+			if err == nil {
+				p.entries, err = w.pick(p.entries, source, wanted)
+			}
 			if err != nil {
 				return err
 			}
-			keys, err := withoutLeases(ctx, cluster, slices.DeleteFunc(p.entries, unwanted))
+			keys, err := withoutLeases(ctx, cluster, p.entries)
 			if err == nil && len(keys) > 0 {
 				err = visit(ctx, keys)
 			}
@@ -162,6 +153,24 @@ func (w *writer) find(ctx context.Context, phase string, wanted func(key string)
 			}
 		}
 	})
+}
+
+// pick returns the entries in the scope that are no lines, and are wanted for what the source says of them.
+func (w *writer) pick(entries []entry, source *keySet, wanted func(_ listing, has bool) bool) (picked []entry, _ error) {
+	lookUp := source.finder()
+	for _, e := range entries {
+		if _, isLine := lines.LeaseOf([]byte(e.key)); isLine || !w.options.has(e.key) {
+			continue
+		}
+		l, has, err := lookUp(e.key)
+		if err != nil {
+			return nil, err
+		}
+		if wanted(l, has) {
+			picked = append(picked, e)
+		}
+	}
+	return picked, nil
 }
 
 // withoutLeases returns the keys that exist and are no held leases.
@@ -180,15 +189,17 @@ func withoutLeases(ctx context.Context, c Querier, entries []entry) (keys []stri
 }
 
 func isLeaseOrGone(ctx context.Context, c Querier, e entry) (bool, error) {
-	if e.dump == nil { // It is a collection or has a large value, as a lease may.
-		kind, err := c.Query(ctx, "TYPE", e.key)
-		if err != nil || kind != "string" {
-			return kind == "none", err
-		}
-		if e.dump, err = c.Query(ctx, "REG.DUMP", e.key); e.dump == nil {
-			return true, err
-		}
+	if !e.lacksDump {
+		return e.token != 0, nil
 	}
-	r, _, err := parseDump(e.dump)
+	kind, err := c.Query(ctx, "TYPE", e.key) // It is a collection or has a large value, as a lease may.
+	if err != nil || kind != "string" {
+		return kind == "none", err
+	}
+	dump, err := c.Query(ctx, "REG.DUMP", e.key)
+	if dump == nil {
+		return true, err
+	}
+	r, err := parseDump(e.key, dump)
 	return r.token != 0, err
 }

@@ -31,6 +31,7 @@ type parsed struct {
 	line
 	number int
 	holds  register
+	plain  plain
 }
 
 // chunk is some whole lines. Once it is decoded it has them up to the first that is wrong.
@@ -105,7 +106,10 @@ func (p *parsed) decode(text []byte) error {
 	if bytes.HasPrefix(text, []byte("\x1f\x8b")) {
 		return errors.New("the input is compressed; pass it through gunzip")
 	}
-	err := explain(json.Unmarshal(text, &p.line, strictly), &p.line)
+	var err error
+	if !p.plain.read(text, &p.line) {
+		err = explain(json.Unmarshal(text, &p.line, strictly), &p.line)
+	}
 	if err == nil && !p.isHeader() {
 		err = p.verify()
 	}

@@ -129,7 +129,7 @@ func FuzzAnyBytesSurviveALine(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key, value string) {
 		want := register{key: key[:min(len(key), 1024)], value: value[:min(len(value), 1<<20)], version: 1}
 		written, _ := want.line()
-		text, err := json.Marshal(written)
+		text, err := json.Marshal(&written)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -173,7 +173,7 @@ func TestNoFlippedBitChangesWhatIsImported(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return l
+		return &l
 	}
 	for _, l := range []*line{
 		lineOf(register{key: "balance:é", value: "1000", version: 3}),
@@ -215,7 +215,7 @@ func TestTheChecksumIsAsDocumentedAndCanBeLeftOut(t *testing.T) {
 }
 
 func TestMain(m *testing.M) {
-	maxLine = 16 << 20
+	maxLine, keptBlocks = 16<<20, 100
 	m.Run()
 }
 

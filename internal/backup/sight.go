@@ -16,10 +16,10 @@ type sight struct {
 	filtered, untold atomic.Bool
 }
 
-// scan sends a SCAN, and returns what the user may read of its page.
+// scan sends a SCAN, and returns what the user may read of its page. The nodes that can tell that can also pack it.
 func (s *sight) scan(ctx context.Context, c Querier, args []string) (any, error) {
 	if !s.filtered.Load() {
-		reply, err := c.Query(ctx, "SCAN", slices.Concat(args, []string{"WITH", "ALL"})...)
+		reply, err := c.Query(ctx, "SCAN", slices.Concat(args, []string{"WITH", "ALL", "WITH", "PACKED"})...)
 		switch {
 		case errors.Is(err, client.ErrDenied):
 			s.filtered.Store(true)

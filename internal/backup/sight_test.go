@@ -28,7 +28,7 @@ func TestAnExportIsWholeOnlyIfEachPageWas(t *testing.T) {
 			end, _, _ = strings.Cut(end, `,"crc32"`)
 			text := header + "\n" + `{"key":"p:a","version":1,"value":""}` + "\n" + strings.Replace(end, `"registers":0`, `"registers":1`, 1) + "}\n"
 			options := ImportOptions{Replace: true, Scope: Scope{Prefix: "p:"}, Progress: func(string, int64, int64) {}}
-			_, _, err := checkKeys(t.Context(), strings.NewReader(text), options)
+			_, err := CheckFor(t.Context(), strings.NewReader(text), options)
 			if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 				t.Errorf("with %v for the page %s, --replace got %v, not %q", refusal, page, err, want)
 			}

@@ -21,9 +21,7 @@ func (s *spool) Write(text []byte) (n int, err error) {
 		return s.latest.Write(text)
 	}
 	if s.file == nil {
-		if s.file, err = os.CreateTemp("", "regrid-export-"); err == nil {
-			err = os.Remove(s.file.Name())
-		}
+		s.file, err = unnamedFile()
 	}
 	if err == nil {
 		_, err = s.latest.WriteTo(s.file)
@@ -37,14 +35,20 @@ func (s *spool) Write(text []byte) (n int, err error) {
 	return n, nil
 }
 
-func (s *spool) copyTo(w io.Writer) (err error) {
-	if s.file != nil {
-		_, err = io.Copy(w, io.NewSectionReader(s.file, 0, 1<<62))
-	}
+// unnamedFile makes one in TMPDIR, which goes when it is closed.
+func unnamedFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "regrid-backup-")
 	if err == nil {
-		_, err = s.latest.WriteTo(w)
+		err = os.Remove(file.Name())
 	}
-	return err
+	return file, err
+}
+
+func (s *spool) WriteTo(w io.Writer) (int64, error) {
+	if s.file == nil {
+		return s.latest.WriteTo(w)
+	}
+	return io.Copy(w, io.MultiReader(io.NewSectionReader(s.file, 0, 1<<62), &s.latest))
 }
 
 func (s *spool) close() { _ = s.file.Close() } // It may be nil, and nothing in it is wanted.

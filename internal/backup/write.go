@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -74,7 +75,7 @@ func (w *writer) survey(ctx context.Context) (now int64, _ error) {
 
 // write restores registers, and counts them.
 func (w *writer) write(ctx context.Context, registers []register) error {
-	var fenced, rest []*register
+	var fenced, bound []*register
 	for i := range registers {
 		switch r := &registers[i]; {
 		case r.kind != op.String && len(r.value) > op.MaxValue:
@@ -82,14 +83,17 @@ func (w *writer) write(ctx context.Context, registers []register) error {
 				return err
 			}
 		case r.boundToken != 0:
-			rest = append(rest, r)
+			bound = append(bound, r)
 		default:
 			fenced = append(fenced, r)
 		}
 	}
-	rest = append(rest, w.writeFenced(ctx, fenced)...)
-	arguments := func(r *register) []string { return r.appendArguments(nil, w.condition(r), w.unusedVersion) }
-	return w.receipts.retry(ctx, w.options.Progress, w.withIDs(ctx, rest, arguments, w.count))
+	for some := range slices.Chunk(fenced, batchRegisters) {
+		if err := w.writeFenced(ctx, some); err != nil {
+			return err
+		}
+	}
+	return w.writeWithIDs(ctx, bound, w.count)
 }
 
 // condition never lets a lease's line be replaced, since those in it are waiting now.
@@ -100,51 +104,98 @@ func (w *writer) condition(r *register) []string {
 	return []string{"NX"}
 }
 
-// writeFenced returns the registers that need an id after all. Any failure is met again then.
-func (w *writer) writeFenced(ctx context.Context, registers []*register) (rest []*register) {
-	var calls client.Batch
-	for i := 0; i < len(registers) && !w.allAbsent; i++ {
-		calls.Query("EXISTS", registers[i].key)
+// writeFenced tries the cheapest way first, and leaves to the next way what that does not settle. So any failure is met again.
+func (w *writer) writeFenced(ctx context.Context, registers []*register) error {
+	existed := w.existing(ctx, registers)
+	var refused []*register
+	var applied int64
+	note := func(r *register, v verdict) {
+		if v.applied == 0 {
+			refused = append(refused, r)
+		} else {
+			applied++
+		}
 	}
-	look, cancel := context.WithTimeout(ctx, lookPatience)
-	defer cancel()
-	existed, _ := w.client.Run(look, &calls)
-	var args []string
-	for _, r := range registers {
-		below := []string{"NX", "BELOW", decimal(w.fence(int(keyslot.Of([]byte(r.key)))))}
-		args = r.appendArguments(append(args[:0], r.key), below, w.unusedVersion)
-		calls.Query("REG.RESTORE", args...)
-	}
-	replies, _ := w.client.Run(ctx, &calls)
-	for i, r := range registers {
-		var v verdict
-		if !unpack(replies[i].Other, &v.applied, &v.version) || v.applied == 0 && w.condition(r) == nil {
+	rest := w.writeSingly(ctx, w.writeTogether(ctx, registers, note), note)
+	var kept []*register
+	for _, r := range refused {
+		if w.condition(r) == nil {
 			rest = append(rest, r)
-			continue
+		} else {
+			kept = append(kept, r)
 		}
-		if v.applied == 0 && (w.allAbsent || existed[i].Other == int64(0)) && w.holds(ctx, r) { // It was sent twice, and has found its own register.
-			v.applied = 1
+	}
+	refused = kept
+	err := w.writeWithIDs(ctx, rest, note)
+	w.done.Add(applied)
+	w.countRefused(ctx, refused, existed)
+	return err
+}
+
+// goesTogether reports whether REG.MRESTORE takes a register.
+func (w *writer) goesTogether(r *register) bool {
+	const mostBytes = 2 << 10
+	isString := r.kind == op.String && r.token == 0
+	return isString && len(r.key)+len(r.value) <= mostBytes && max(r.version, w.unusedVersion) <= op.MaxRestoredVersion
+}
+
+// writeTogether returns the registers that it has no verdict on. A node of release 7 gives none.
+func (w *writer) writeTogether(ctx context.Context, registers []*register, note func(*register, verdict)) (rest []*register) {
+	together := make([]*register, 0, len(registers))
+	for _, r := range registers {
+		if w.goesTogether(r) {
+			together = append(together, r)
+		} else {
+			rest = append(rest, r)
 		}
-		w.count(r, v)
+	}
+	if len(together) < 2 {
+		return registers
+	}
+	var version, floor lastDecimal
+	args, otherwise := make([]string, 0, 6*len(together)), decimal(w.unusedVersion)
+	for _, r := range together {
+		args = append(args, r.key, version.of(r.version), r.value, decimal(r.expires), floor.of(w.fenceOf(r)), otherwise)
+	}
+	reply, _ := w.client.Query(ctx, "REG.MRESTORE", args...)
+	replies, _ := reply.([]any)
+	if len(replies) != len(together) {
+		return registers
+	}
+	for i, r := range together {
+		if applied, ok := replies[i].(int64); ok {
+			note(r, verdict{applied: applied})
+		} else {
+			rest = append(rest, r)
+		}
 	}
 	return rest
 }
 
-func (w *writer) holds(ctx context.Context, r *register) bool {
-	reply, _ := w.client.Query(ctx, "REG.DUMP", r.key)
-	dump, _ := reply.([]any)
-	return len(dump) > 1 && (dump[1] == r.value || r.kind != op.String && dump[0] == r.version) // Members come in another order.
+func (w *writer) fenceOf(r *register) int64 { return w.fence(int(keyslot.Of([]byte(r.key)))) }
+
+// writeSingly is writeTogether with a call for each.
+func (w *writer) writeSingly(ctx context.Context, registers []*register, note func(*register, verdict)) (rest []*register) {
+	var calls client.Batch
+	var args []string
+	for _, r := range registers {
+		args = r.appendArguments(append(args[:0], r.key), []string{"NX", "BELOW", decimal(w.fenceOf(r))}, w.unusedVersion)
+		calls.Query("REG.RESTORE", args...)
+	}
+	replies, _ := w.client.Run(ctx, &calls)
+	for i, r := range registers {
+		if v := (verdict{}); unpack(replies[i].Other, &v.applied, &v.version) {
+			note(r, v)
+		} else {
+			rest = append(rest, r)
+		}
+	}
+	return rest
 }
 
-// verdict is the reply to REG.RESTORE.
-type verdict struct{ applied, version int64 }
-
-func (w *writer) count(r *register, v verdict) {
-	if w.done.Add(1); r.boundToken != 0 && v.version == 0 {
-		w.lapsed.Add(1)
-	} else if v.applied == 0 {
-		w.kept.Add(1)
-	}
+func (w *writer) writeWithIDs(ctx context.Context, registers []*register, note func(*register, verdict)) error {
+	arguments := func(r *register) []string { return r.appendArguments(nil, w.condition(r), w.unusedVersion) }
+	return w.receipts.retry(ctx, w.options.Progress, w.withIDs(ctx, registers, arguments, note))
 }
 
 // withIDs returns a function that writes those of the registers that have found no room yet.
@@ -204,3 +255,16 @@ func forced(version int64, args ...string) []string {
 }
 
 func decimal(n int64) string { return strconv.FormatInt(n, 10) }
+
+// lastDecimal spells a number anew only if it is not the one before.
+type lastDecimal struct {
+	number int64
+	text   string
+}
+
+func (d *lastDecimal) of(n int64) string {
+	if n != d.number || d.text == "" {
+		d.number, d.text = n, decimal(n)
+	}
+	return d.text
+}

@@ -15,3 +15,16 @@ make a second import of the same file claim to have restored everything. I had s
 
 **Cost.** One more read for each register. The script's import without kills took 6.0 s before and after, in one run each on two cores.
 A register that an application changes between the two attempts is still counted as kept, and the application's value is indeed what stays.
+
+## Again, for one key
+
+A tester twice saw an import into an empty cluster say "kept 1", with the data right. Those runs could not be repeated, so the cause is from reading. The look covered only part of a repeated write's fates:
+
+| The second attempt | Was counted as kept because | Shown by a test |
+|---|---|---|
+| Gets nil, since the floor has reached the fence, or an error. It is then sent with an id | That path never looked | Yes, for nil |
+| Finds its collection, which has got a higher version than the file's | Members come in another order, so the versions were compared | Yes |
+| Finds its key, which then expires; or the look before or after it fails | No answer counted as another's value | No |
+
+The client sends a late call twice even without a fault. Now every refusal passes one function, and counts as kept only if the key was seen before, or is seen to hold something else.
+`TestAnImportKnowsItsOwnRegistersWhateverFollowsTheirFirstWrite` failed before in those two cases.

@@ -284,6 +284,11 @@ func TestABackupFitsIntoAClusterLikeItsOwn(t *testing.T) {
 
 // tapped returns a node, and the address by which it is known. Commands that pass there and have the word "restored" are first given to note.
 func tapped(t *testing.T, note func(node *local.Node, command []string)) (_ *local.Node, addr string) {
+	return tappedFor(t, "restored", note)
+}
+
+// tappedFor is tapped for the commands that have another word.
+func tappedFor(t *testing.T, word string, note func(node *local.Node, command []string)) (_ *local.Node, addr string) {
 	node := found(t, local.Options{Nodes: 1}).Nodes[0]
 	tap, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
@@ -293,7 +298,7 @@ func tapped(t *testing.T, note func(node *local.Node, command []string)) (_ *loc
 	start(t, node)
 	go func() {
 		for caller, err := tap.Accept(); err == nil; caller, err = tap.Accept() {
-			go relayNoting(caller, node.Addr, "restored", func(command []string) { note(node, command) })
+			go relayNoting(caller, node.Addr, word, func(command []string) { note(node, command) })
 		}
 	}()
 	return node, tap.Addr().String()
@@ -301,8 +306,13 @@ func tapped(t *testing.T, note func(node *local.Node, command []string)) (_ *loc
 
 func importOne(t *testing.T, addr string, version int64, flags ...string) string {
 	t.Helper()
+	return importLines(t, addr, fmt.Sprintf(`{"key":"done","version":%d,"value":"restored"}`, version), flags...)
+}
+
+func importLines(t *testing.T, addr, lines string, flags ...string) string {
+	t.Helper()
 	file := filepath.Join(t.TempDir(), "backup.jsonl")
-	must(t, os.WriteFile(file, fmt.Appendf(nil, `{"key":"done","version":%d,"value":"restored"}`, version), 0o600))
+	must(t, os.WriteFile(file, []byte(lines), 0o600))
 	out, err := regrid(t, nil, append([]string{"import", "--partial", "--addr", addr, file}, flags...)...)
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
@@ -356,6 +366,47 @@ func TestAnImportCountsOnlyOthersRegistersAsKept(t *testing.T) {
 		if out := importOne(t, c[0], 1); !strings.Contains(out, c[1]) {
 			t.Errorf("it should have %s:\n%s", c[1], out)
 		}
+	}
+}
+
+// Each write runs before its own attempt does, as if its first reply had been lost. Then something more happens.
+func TestAnImportKnowsItsOwnRegistersWhateverFollowsTheirFirstWrite(t *testing.T) {
+	t.Parallel()
+	const plainLines = `{"key":"done","version":1,"value":"restored"}` + "\n" + `{"key":"also","version":1,"value":"restored"}`
+	const unsorted = `{"key":"done","version":1,"type":"zset","items":["b","2","a","1"]}`
+	raise := []string{"REG.RAISEFLOOR", "{done}floor", "4503599627370496"}
+	for name, c := range map[string]struct {
+		lines         string
+		before, after []string
+		want          string
+	}{
+		"two keys go together":              {plainLines, nil, nil, "restored 2 and kept 0"},
+		"one of them exists":                {plainLines, []string{"SET", "also", "restored"}, nil, "restored 1 and kept 1"},
+		"the floor reaches the fence":       {plainLines, nil, raise, "restored 2 and kept 0"},
+		"a collection gets another version": {unsorted, []string{"REG.RAISEFLOOR", "{done}floor", "5"}, nil, "restored 1 and kept 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			do := func(node *local.Node, command []string) {
+				if command == nil {
+					return
+				}
+				if reply, err := plain.Do(t.Context(), node.Addr, command...); err != nil || reply.Err() != nil {
+					t.Errorf("%s got %s, %v", command, text(reply), err)
+				}
+			}
+			node, addr := tappedFor(t, "done", func(node *local.Node, write []string) {
+				if strings.HasSuffix(write[0], "RESTORE") {
+					do(node, write)
+					do(node, c.after)
+				}
+			})
+			insist(t, node.Addr, "EXISTS done", "0")
+			do(node, c.before)
+			if out := importLines(t, addr, c.lines); !strings.Contains(out, c.want) {
+				t.Errorf("it should have %s:\n%s", c.want, out)
+			}
+		})
 	}
 }
 

@@ -32,7 +32,7 @@ var examples = strings.FieldsFunc(`
 	del KEY; unlink KEY; getdel KEY; delifeq KEY 7310586; delex KEY; delex KEY IFNE 7310586
 	expire KEY 99; pexpire KEY 99000; expireat KEY 9999999999; pexpireat KEY 9999999999000; persist KEY; getex KEY; getex KEY EX 99
 	reg.set KEY 1; reg.add KEY 1 MAX 5000000; reg.patch KEY 0 1; reg.del KEY; reg.resolve KEY USED
-	reg.restore KEY 1 1; reg.raisefloor KEY 1; lease.acquire KEY me 1; lease.renew KEY 1 1; lease.release KEY 1
+	reg.restore KEY 1 1; reg.mrestore KEY 1 1 0 9 0; reg.raisefloor KEY 1; lease.acquire KEY me 1; lease.renew KEY 1 1; lease.release KEY 1
 	eval return(redis.call('getdel',KEYS[1])) 1 KEY; eval_ro return(redis.call('get',KEYS[1])) 1 KEY
 	eval return(redis.call('getdel',ARGV[1])) 0 KEY; evalsha SHA 1 KEY; evalsha_ro SHA 1 KEY
 	hset KEY f 1; hmset KEY f 1; hsetnx KEY g 1; hincrby KEY f 0; hincrbyfloat KEY f 1; hdel KEY f; hget KEY f; hmget KEY f; hexists KEY f

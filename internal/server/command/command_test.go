@@ -183,6 +183,27 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
+func FuzzSplitManyRestores(f *testing.F) {
+	f.Add("a 1 v 0 9 0 b 7 w 1799157600000 9 12")
+	f.Fuzz(func(t *testing.T, line string) {
+		args := bytes.Fields([]byte("reg.mrestore " + line))
+		if _, err := manyRestoresSpec.Parse(args, nil, nil); !manyRestoresSpec.Splits(args, err) {
+			return
+		}
+		split, _ := manyRestoresSpec.Split(args)
+		for i, got := range split.Ops {
+			words := args[1+i*restoreWords:]
+			single := fmt.Sprintf("reg.restore %s %s %s PXAT %s NX BELOW %s ELSE %s", words[0], words[1], words[2], words[3], words[4], words[5])
+			p, err := parse(strings.Replace(single, " PXAT 0 NX", " NX", 1), nil)
+			var want op.Op
+			want.Decode(p.Op)
+			if want.Shape = op.Applied; err != nil || !bytes.Equal(got, want.Append(nil)) || !bytes.Equal(split.Keys[i], p.Key) {
+				t.Errorf("operation %d is not that of %s: %v", i, single, err)
+			}
+		}
+	})
+}
+
 func FuzzAppendRESP(f *testing.F) {
 	f.Add(op.AppendOK(op.AppendInt(op.AppendArray(nil, 2), 300)))
 	f.Add(op.AppendOK(op.AppendGroup(nil, op.AsMap, 1)))

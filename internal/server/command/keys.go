@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
 )
 
@@ -31,6 +32,9 @@ func (s *Spec) Keys(args [][]byte) ([][]byte, error) {
 		return inner.Keys(args[2:])
 	case s.FirstKey == 0:
 		return scriptKeys(args)
+	case s.form == formBatch:
+		split, err := s.splitBatch(args)
+		return split.Keys, err
 	case s.KeyWords != nil:
 		if o, err := s.parse(s.base, args[2:]); err == nil && o.Tie != op.Untied {
 			return [][]byte{args[1], o.Keys}, nil
@@ -46,12 +50,31 @@ type KeyByKey struct {
 	Each Parsed
 	// Keys point into the arguments. A write has each key once.
 	Keys [][]byte
-	// Lists is set if the reply is a list, with an item from each key's reply. Otherwise it is their sum.
-	Lists bool
+	// Ops, unless nil, has an operation for each key, in place of that one.
+	Ops [][]byte
+	// Also are the rights that it needs beside that of Each.
+	Also    []acl.Command
+	Joining Joining
 }
+
+// Joining says how the keys' replies make the command's.
+type Joining uint8
+
+// The joinings.
+const (
+	// Sum adds them up.
+	Sum Joining = iota
+	// Items lists an item from each.
+	Items
+	// Replies lists each as its owner has given it, even if that is an error.
+	Replies
+)
 
 // Splits reports whether a command, which Parse has refused, is for Split.
 func (s *Spec) Splits(args [][]byte, refusal error) bool {
+	if s.form == formBatch {
+		return errors.Is(refusal, errKeyByKey)
+	}
 	if !errors.Is(refusal, ErrCrossSlot) {
 		return false
 	}
@@ -60,6 +83,9 @@ func (s *Spec) Splits(args [][]byte, refusal error) bool {
 
 // Split checks a command for which Splits holds.
 func (s *Spec) Split(args [][]byte) (KeyByKey, error) {
+	if s.form == formBatch {
+		return s.splitBatch(args)
+	}
 	each, err := s.Parse(args[:s.FirstKey+1], nil, nil)
 	keys := args[s.FirstKey:]
 	switch {
@@ -73,7 +99,10 @@ func (s *Spec) Split(args [][]byte) (KeyByKey, error) {
 		keys = Distinct(keys) // Under an id, the second delete would find the first one's receipt, and count again.
 	}
 	each.Several = true
-	return KeyByKey{Each: each, Keys: keys, Lists: s.base.Shape == op.OldValueList}, nil
+	if s.base.Shape == op.OldValueList {
+		return KeyByKey{Each: each, Keys: keys, Joining: Items}, nil
+	}
+	return KeyByKey{Each: each, Keys: keys, Joining: Sum}, nil
 }
 
 // Distinct returns each key once, in the order of their first mention.

@@ -54,6 +54,8 @@ const (
 	formEvalSHA
 	formCollection
 	formJoint
+	// formBatch only runs key by key.
+	formBatch
 )
 
 // Parsed is a command that is ready to be sent to its register's owner.
@@ -152,6 +154,8 @@ func (s *Spec) Parse(args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err
 		err = op.ErrArity(s.Name)
 	case s.form == formEval || s.form == formEvalSHA:
 		p, err = s.parseEval(id, args, buf, scripts)
+	case s.form == formBatch:
+		err = errKeyByKey
 	case s.form == formCollection:
 		p = s.parseCollection(id, args, buf)
 	case s.form == formJoint || s.LastKey < 0 && len(args) != 1+s.KeyStep:

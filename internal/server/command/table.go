@@ -7,7 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/server/joint"
 )
 
-var specs = slices.Concat(plainSpecs, collectionSpecs(), jointSpecs)
+var specs = slices.Concat(plainSpecs, collectionSpecs(), jointSpecs, []*Spec{manyRestoresSpec})
 
 var plainSpecs = []*Spec{
 	read("reg.get", 2, op.Versioned),

@@ -26,7 +26,7 @@ var (
 		"INCR $key", "DECR $key", "INCRBY $key 0", "DECRBY $key 1", "INCRBYFLOAT $key 0", "INCREX $key",
 		"EXPIRE $key 600", "PEXPIRE $key 600000", "EXPIREAT $key 4000000000", "PEXPIREAT $key 4000000000000", "PERSIST $key", "GETEX $key EX 600",
 		"EVAL return_ARGV[1] 1 $key $long", "EVALSHA $sha 1 $key", "GET $key ; GET $key",
-		"DEL $absent", "SET $absent 5 PXAT 1", "SET $absent 5 ; DEL $absent",
+		"DEL $absent", "SET $absent 5 PXAT 1", "SET $absent 5 ; DEL $absent", "REG.MRESTORE $key 7 5 0 9000000000 0",
 	}
 	deletingCommands = []string{
 		"REG.DEL $key", "LEASE.RELEASE $key $token", "DEL $key", "UNLINK $key", "GETDEL $key", "DELIFEQ $key 5", "DELEX $key",
@@ -172,7 +172,13 @@ func (f *flood) submit(line, form string) *Request {
 	for words := range strings.SplitSeq(line, " ; ") {
 		args := bytes.Fields([]byte(words))
 		args[1] = bytes.ReplaceAll(args[1], []byte("_"), []byte(" "))
-		step, err := command.Lookup(args[0]).Parse(args, nil, &f.scripts)
+		spec := command.Lookup(args[0])
+		step, err := spec.Parse(args, nil, &f.scripts)
+		if spec.Splits(args, err) { // It has one key here.
+			var split command.KeyByKey
+			split, err = spec.Split(args)
+			step = split.Each
+		}
 		if err != nil {
 			f.Fatalf("%s: %v", line, err)
 		}

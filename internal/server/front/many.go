@@ -28,10 +28,10 @@ const errFirstKeyOnly = "ERR an id of this form can name only one key: use the f
 // manyKeys is one such command.
 type manyKeys struct {
 	// each is the operation, with the first key.
-	each  command.Parsed
-	total int
-	lists bool
-	// waiting has the keys that have yet to start.
+	each    command.Parsed
+	total   int
+	joining command.Joining
+	// waiting has the keys that have yet to start, each with its operation if that is not the same for all.
 	waiting wire.Reader
 	// since is when the command's wait began. If paused is set, the client itself has held it up.
 	since  time.Duration
@@ -66,17 +66,23 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 		s.replyError(errFirstKeyOnly)
 		return
 	}
-	if !s.user.MayRun(split.Each.Right) {
-		s.replyError(s.denial(split.Each.Right))
-		return
+	for _, right := range append(split.Also, split.Each.Right) {
+		if !s.user.MayRun(right) {
+			s.replyError(s.denial(right))
+			return
+		}
 	}
 	keys := make([]byte, 0, s.arrivals.size)
-	for _, key := range split.Keys {
+	for i, key := range split.Keys {
 		if !s.user.MayUse(key, split.Each.Access) {
 			s.replyError(errNoKeyRight)
 			return
 		}
-		keys = wire.AppendBytes(keys, key)
+		var own []byte
+		if split.Ops != nil {
+			own = split.Ops[i]
+		}
+		keys = wire.AppendBytes(wire.AppendBytes(keys, key), own)
 	}
 	if !s.mayStart(&split.Each) {
 		return
@@ -88,7 +94,7 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 	s.worker.counters.ByCommand[split.Each.Right].Calls++
 	split.Each.Key = bytes.Clone(split.Each.Key)
 	m := &manyKeys{
-		each: split.Each, total: len(split.Keys), lists: split.Lists, waiting: wire.NewReader(keys),
+		each: split.Each, total: len(split.Keys), joining: split.Joining, waiting: wire.NewReader(keys),
 		since: s.worker.now - s.arrivals.waited(s.worker.now),
 	}
 	s.block(m)
@@ -107,10 +113,10 @@ func (s *session) continueManyKeys(m *manyKeys) (advanced bool) {
 			m.unadmitted = true
 			continue
 		case refusal != "":
-			m.waiting.Bytes()
+			m.next()
 			m.fail(refusal)
 		default:
-			s.startKey(m, m.waiting.Bytes())
+			s.startKey(m)
 		}
 		advanced = true
 	}
@@ -130,10 +136,19 @@ func (s *session) continueManyKeys(m *manyKeys) (advanced bool) {
 // allStarted also holds for a read that has failed. A delete goes on, so that each try gets as far as it can.
 func (m *manyKeys) allStarted() bool { return m.waiting.Len() == 0 || m.failed > 0 && !m.each.Write }
 
-func (s *session) startKey(m *manyKeys, key []byte) {
+func (m *manyKeys) next() (key, operation []byte) {
+	if key, operation = m.waiting.Bytes(), m.waiting.Bytes(); len(operation) == 0 {
+		return key, m.each.Op
+	}
+	return key, operation
+}
+
+func (s *session) startKey(m *manyKeys) {
 	parsed, waited := m.each, s.worker.now-m.since
+	key, operation := m.next()
 	c := s.worker.calls.take()
-	c.partOf, parsed.Key, parsed.Op = m, key, append(c.request.Op[:0], parsed.Op...)
+	c.partOf, parsed.Key, parsed.Op = m, key, append(c.request.Op[:0], operation...)
+	s.restrain(&parsed)
 	s.sign(&parsed)
 	s.launch(c, &parsed, waited)
 }
@@ -152,7 +167,7 @@ func (s *session) gather(out []byte, c *call) []byte {
 	case m.failed > 0:
 		c.request.RefusedElsewhere = m.refusedElsewhere
 		return s.finishReply(resp.AppendError(out, m.errorText()), start, c)
-	case !m.lists:
+	case m.joining == command.Sum:
 		return resp.AppendInt(out, m.sum)
 	}
 	out = resp.AppendArray(out, m.total)
@@ -171,11 +186,13 @@ func (m *manyKeys) add(c *call) {
 		return
 	}
 	switch first, rest, _ := op.NextToken(c.request.Reply); {
+	case m.joining == command.Replies:
+		m.list, m.mayHaveRun = command.AppendRESP(m.list, c.request.Reply, c.resp3), true
 	case first.Kind == op.Error:
 		m.fail(string(first.Text))
-	case first.Kind == op.Int && !m.lists:
+	case first.Kind == op.Int && m.joining == command.Sum:
 		m.sum, m.mayHaveRun = m.sum+first.Int, true
-	case first.Kind != op.Array || first.Int != 1 || !m.lists:
+	case first.Kind != op.Array || first.Int != 1 || m.joining != command.Items:
 		m.fail(op.ErrBadReply.Error())
 	case m.failed == 0:
 		m.list = command.AppendRESP(m.list, rest, c.resp3)
@@ -198,6 +215,9 @@ func (m *manyKeys) fail(text string) {
 func (m *manyKeys) errorText() string {
 	if !m.each.Write || !m.mayHaveRun {
 		return m.failure
+	}
+	if m.each.Repeatable {
+		return fmt.Sprintf("UNKNOWN %d of the %d keys failed (%s); repeat it", m.failed, m.total, strings.ToLower(codeOf(m.failure)))
 	}
 	remedy := "read the keys, or send deletes as ONCE id DEL ... so that they can be repeated"
 	if m.each.HasID {

@@ -71,6 +71,31 @@ func TestSeveralKeysRunOneByOneOrAreRefused(t *testing.T) {
 		EXEC                      -> -EXECABORT ...`)
 }
 
+func TestEachRestoreOfManyHasItsOwnReply(t *testing.T) {
+	const rest = " 1 v 0 9 0"
+	startNamesRig(t, Config{}).dial().converse(`
+		REG.MRESTORE a` + rest + ` absent` + rest + ` closed` + rest + ` -> [1 0 -NOTAPPLIED...
+		REG.MRESTORE a` + rest + ` down` + rest + `  -> -UNKNOWN 1 of the 2 keys failed (clusterdown); repeat it
+		REG.MRESTORE a` + rest + ` b            -> -ERR wrong number of arguments...
+		REG.MRESTORE a` + rest + ` b x v 0 9 0  -> -ERR ...
+		REG.MRESTORE a 1 v -1 9 0              -> -ERR invalid expire time...
+		REG.MRESTORE a 1 v 0 9 4503599627370497 -> -ERR ...
+		ONCE x:1 REG.MRESTORE a` + rest + `     -> -ERR REG.MRESTORE runs key by key...
+		MULTI                                  -> OK
+		REG.MRESTORE a` + rest + `              -> -ERR REG.MRESTORE runs key by key...`)
+	r := startNamesRig(t, withUsers(t, "user team on >t ~a* +@all", "user other on >o ~* +@all -reg.restore -eval -evalsha"))
+	r.answerWith(func(req *engine.Request) {
+		var asked op.Op
+		asked.Decode(req.Op)
+		req.Reply = op.AppendBool(req.Reply, asked.Flags&op.Restrained == 0)
+	})
+	r.dial().converse(`
+		AUTH team t -> OK
+		REG.MRESTORE a` + rest + ` b` + rest + ` -> -NOPERM ...
+		REG.MRESTORE a` + rest + ` ab 4000000000 v 0 9 0 -> [1 0]`)
+	r.dial().converse("AUTH other o -> OK\nREG.MRESTORE a" + rest + " -> -NOPERM ...")
+}
+
 func TestErrorOfOneKeyNeverClaimsThatNothingRan(t *testing.T) {
 	r := startNamesRig(t, Config{})
 	r.dial().converse(`

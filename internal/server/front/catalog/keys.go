@@ -32,7 +32,7 @@ var useOfKeys = byCommand(map[string]string{
 		hget hmget hgetall hkeys hvals hrandfield hscan smismember smembers srandmember sscan sunion sinter sdiff lindex lrange lpos
 		zscore zmscore zcount zlexcount zrank zrevrank zrandmember zscan
 		zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex zrevrangebylex`,
-	"OW insert":        "setnx msetnx",
+	"OW insert":        "setnx msetnx reg.mrestore",
 	"OW update":        "setex psetex mset",
 	"RW insert":        "append hsetnx sadd lpush rpush lpushx rpushx",
 	"RW access insert": "lease.acquire",
