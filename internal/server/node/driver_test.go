@@ -171,14 +171,21 @@ func TestOthersStepTheShardsWhileARoundIsStalled(t *testing.T) {
 	}
 }
 
-// answersBesideAStall reports whether a write to slot 0 is answered.
+// answersBesideAStall reports whether a write to slot 0 is answered. It sends another now and then,
+// since the first can be in the very step that stalls.
 func (s *solo) answersBesideAStall() bool {
-	answered := make(chan engine.Status, 1)
-	go func() { answered <- s.submit(increment("k")) }()
-	for deadline := time.Now().Add(time.Minute); len(answered) == 0 && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+	var answered atomic.Bool
+	for tick, deadline := 0, time.Now().Add(time.Minute); !answered.Load() && time.Now().Before(deadline); tick++ {
+		if tick%500 == 0 {
+			go func() {
+				s.submit(increment("k"))
+				answered.Store(true)
+			}()
+		}
 		s.poller.WakeAt(time.Now()) // like any input
+		time.Sleep(time.Millisecond)
 	}
-	return len(answered) > 0
+	return answered.Load()
 }
 
 func TestAReportHasEachSlotOnceAndStopsNoOtherShard(t *testing.T) {
