@@ -65,6 +65,8 @@ type admissionHost struct {
 
 func (h *admissionHost) Distance() time.Duration { return h.backend.Distance() }
 
+func (h *admissionHost) Busy() time.Duration { return h.poller.Busy() / time.Duration(len(h.workers)) }
+
 func (h *admissionHost) Wake(owners []any) {
 	for _, socket := range owners {
 		h.poller.Schedule(socket.(*poll.Socket))

@@ -168,22 +168,26 @@ func TestNoOneIsLeftInLineInAnOutage(t *testing.T) {
 }
 
 func TestASlowSpellInAFloodLeavesNoLongQueue(t *testing.T) {
-	m, light := warmModel()
-	m.add(crowd{conns: 20, rate: 2 * capacity})
-	m.ownQueue, m.path = true, 100*time.Millisecond
-	m.run(4 * time.Second)
-	m.path = 2 * tick
-	m.run(time.Second)
-	if m.run(time.Second); !light.spared(prompt) {
-		t.Errorf("light clients: %v; %+v", light, m.gate.pacer)
+	for _, full := range []bool{true, false} {
+		m, light := warmModel()
+		m.full = full
+		m.add(crowd{conns: 20, rate: 2 * capacity})
+		m.ownQueue, m.path = true, 100*time.Millisecond
+		m.run(4 * time.Second)
+		m.path = 2 * tick
+		m.run(time.Second)
+		if m.run(time.Second); !light.spared(prompt) {
+			t.Errorf("light clients: %v; %+v", light, m.gate.pacer)
+		}
 	}
 }
 
 // The node knows when its majority is suddenly far away, but not when the disks become slow.
 func TestALongerPathIsNoOverload(t *testing.T) {
-	for _, known := range []bool{true, false} {
+	for _, c := range []struct{ known, full bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
 		const rate, longer = 150_000, 65 * time.Millisecond
-		m := newModel(2 * rate)
+		m, known := newModel(2*rate), c.known
+		m.full = c.full
 		load := m.add(crowd{conns: 20, rate: rate})
 		m.run(time.Second)
 		m.stall(100 * time.Millisecond)
@@ -196,7 +200,50 @@ func TestALongerPathIsNoOverload(t *testing.T) {
 			t.Errorf("at a distance: %v", load)
 		}
 		if m.run(time.Second); !load.spared(prompt) {
-			t.Errorf("later, with the distance known (%v): %v", known, load)
+			t.Errorf("later, with %+v: %v", c, load)
+		}
+	}
+}
+
+// With a zone away a majority may need a slow node, for which each request waits however few others there are.
+func TestASlowPeerIsNoOverload(t *testing.T) {
+	const rate, spell, usual, slow = 200_000, 25 * time.Millisecond, 12, 55
+	for name, millis := range map[string]func(m *model, spells int) int{
+		"steadily":   func(*model, int) int { return slow },
+		"at random":  func(m *model, _ int) int { return slow*3/4 + m.random.IntN(slow/2) },
+		"by degrees": func(_ *model, spells int) int { return min(usual+spells, slow) },
+		"in bursts":  func(_ *model, spells int) int { return usual + 25*(3-spells%4) },
+		"in spells":  func(_ *model, spells int) int { return []int{slow, slow, slow, usual}[spells/6%4] },
+	} {
+		m := newModel(rate * 3 / 2)
+		m.path = usual * tick
+		load := m.add(crowd{conns: 20, rate: rate})
+		m.run(3 * time.Second)
+		var all crowd
+		for spells := range 120 {
+			m.path = time.Duration(millis(m, spells)) * tick
+			m.run(spell)
+			all.served, all.refused = append(all.served, load.served...), append(all.refused, load.refused...)
+		}
+		if !all.spared(3 * slow * tick) {
+			t.Errorf("%s: %v; %+v", name, &all, m.gate.pacer)
+		}
+	}
+}
+
+// A node with idle cores cannot tell at once that it is a queue for which its requests wait.
+func TestAFloodWhoseCapacityFallsSoonHasAShortQueueAgain(t *testing.T) {
+	for full, longest := range map[bool]time.Duration{true: prompt, false: 3 * prompt} {
+		m, light := warmModel()
+		m.full = full
+		m.add(crowd{conns: 20, rate: 2 * capacity})
+		m.run(3 * time.Second)
+		m.rate /= 2
+		if m.run(time.Second); !light.spared(longest) {
+			t.Errorf("with full cores (%v), at first: %v", full, light)
+		}
+		if m.run(time.Second); !light.spared(prompt) {
+			t.Errorf("with full cores (%v), a second later: %v", full, light)
 		}
 	}
 }

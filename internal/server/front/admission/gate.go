@@ -17,6 +17,8 @@ const Interval = 20 * time.Millisecond
 type Host interface {
 	// Distance is how much of a request's time is the path to a majority.
 	Distance() time.Duration
+	// Busy is the time for which its average worker has had work, since the start.
+	Busy() time.Duration
 	// Wake has the connections of those owners visited.
 	Wake(owners []any)
 	// Remind has every Worker report after Interval, and one of them call NextLone.
@@ -52,6 +54,8 @@ type Gate struct {
 	inLine    []*User
 	pacer     pacer
 	sampledAt time.Duration
+	// busy is the Host's, as of then.
+	busy time.Duration
 }
 
 // New returns the Gate of a node with so many workers. It has no limit on memory.
@@ -135,7 +139,9 @@ func (g *Gate) sample(elapsed time.Duration) {
 		overloaded = u.measure(elapsed, p) || u.lone.throttle.on || overloaded
 		others.add(u)
 	}
-	p.update(&all, elapsed, overloaded)
+	busy := g.host.Busy()
+	p.update(&all, elapsed, busy-g.busy, overloaded)
+	g.busy = busy
 	g.window.Store(int64(p.window()))
 	g.crowded.Store(p.crowded)
 	g.rivals.Store(int64(max(others.active, 1) + 1))

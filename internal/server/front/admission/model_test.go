@@ -23,6 +23,8 @@ type model struct {
 	path, distance time.Duration
 	// ownQueue puts a third of the queue on the node itself, which cannot see the rest.
 	ownQueue bool
+	// full says that its workers always have work. Otherwise they have none.
+	full bool
 
 	gate    *Gate
 	workers [2]Worker
@@ -87,6 +89,13 @@ func newModel(rate int) *model {
 
 func (m *model) Distance() time.Duration { return m.distance }
 func (m *model) Remind()                 { m.remind = true }
+
+func (m *model) Busy() time.Duration {
+	if m.full {
+		return m.now
+	}
+	return 0
+}
 
 func (m *model) Wake(owners []any) {
 	for _, c := range owners {

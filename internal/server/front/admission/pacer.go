@@ -43,16 +43,13 @@ type pacer struct {
 	delay, swing time.Duration
 	// queueing is how long requests now wait within this node. Unless it is crowded, a long delay may be another node's failure, and is left out.
 	queueing time.Duration
-	// leastFor is how long the window, and about all that is in flight, has been minWindow.
-	leastFor time.Duration
+	excuse   excuse
 }
 
-func (p *pacer) update(l *load, elapsed time.Duration, overloaded bool) {
+func (p *pacer) update(l *load, elapsed, busy time.Duration, overloaded bool) {
 	queued := overloaded || p.crowded && l.denied > 0
 	full := l.denied > 0 || l.inFlight >= p.window()
-	if p.leastFor += elapsed; p.window() > minWindow || l.inFlight > 2*minWindow {
-		p.leastFor = 0
-	}
+	p.excuse.add(l, elapsed, busy, p)
 	if l.finished > 0 || p.crowded { // A failover's stall says nothing of how much the cluster can carry.
 		p.rate = smooth(p.rate, l.finished, elapsed)
 	}
@@ -77,9 +74,6 @@ func (p *pacer) learnBase(delay, forStep time.Duration, inFlight int) {
 	switch {
 	case forStep > longWait/2:
 		p.base -= p.base / 8 // A smaller window would keep the node as busy.
-	case p.leastFor > delay:
-		// The least window has not cured the delay, so it is no queue. The disks may have become slow.
-		p.base = delay
 	case !p.crowded && inFlight <= lightLoad:
 		p.base += baseStep
 	}
@@ -93,7 +87,7 @@ func (p *pacer) learnSwing(delay time.Duration) {
 }
 
 func (p *pacer) target() time.Duration {
-	return max(targetDelay, swingsAllowed*p.swing) + 2*(p.base+p.distance)
+	return max(targetDelay, swingsAllowed*p.swing) + 2*(max(p.base, p.excuse.wait)+p.distance)
 }
 
 // window is what, by Little's law, takes the target time.
