@@ -182,6 +182,19 @@ func TestASlowSpellInAFloodLeavesNoLongQueue(t *testing.T) {
 	}
 }
 
+func TestDisksThatWereSlowLeaveAFloodNoLongQueue(t *testing.T) {
+	m, light := warmModel()
+	m.ownQueue, m.path = true, 60*time.Millisecond
+	m.run(15 * time.Second)
+	m.add(crowd{conns: 20, rate: 2 * capacity})
+	m.run(500 * time.Millisecond)
+	m.path = 2 * tick
+	m.run(time.Second)
+	if m.run(time.Second); !light.spared(prompt) {
+		t.Errorf("light clients: %v; %+v", light, m.gate.pacer)
+	}
+}
+
 // The node knows when its majority is suddenly far away, but not when the disks become slow.
 func TestALongerPathIsNoOverload(t *testing.T) {
 	for _, c := range []struct{ known, full bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
