@@ -49,13 +49,13 @@ type Client struct {
 	budget     routing.Budget
 	medianWait routing.Median
 
-	calls, waits limit
-	ids          ids
-	roamers      roamers
-	catalogs     catalogs
-	folders      folders
-	channels     channels
-	errands      errands
+	calls, waits  limit
+	ids           ids
+	roamers       roamers
+	catalogs      catalogs
+	folders       folders
+	subscriptions subscriptions
+	errands       errands
 }
 
 // Dial connects to one of the nodes in config.Addrs and learns of the others.
@@ -84,7 +84,7 @@ func newClient(config Config, cluster *clusterPin) *Client {
 	c.life, c.end = context.WithCancelCause(context.Background())
 	c.calls.most, c.waits.most = int64(config.MaxCalls), int64(config.MaxWaits)
 	c.catalogs.turn = make(chan struct{}, 1)
-	c.channels.init()
+	c.subscriptions.init()
 	c.errands.init()
 	c.ids.init(time.Now())
 	c.courier = c.newCourier()

@@ -22,7 +22,7 @@ type feed struct {
 	events fifo.Queue[relay.Event]
 }
 
-// subscription is one to a key.
+// subscription is one to a key or a channel.
 type subscription struct {
 	relay.Topic
 	confirmed bool
@@ -47,6 +47,10 @@ func (f *feed) Add(topic relay.Topic, has map[string]uint64) {
 	if topic.Family == "p" && f.patterns[topic.Name] != nil {
 		has = f.Versions(topic.Name)
 	}
+	if f.IsChannel(topic) { // A new start would leave a gap.
+		f.events.Push(relay.Event{Kind: relay.Confirmed, Topic: topic})
+		return
+	}
 	f.Remove(topic)
 	c := f.client
 	err := c.waits.enter(1)
@@ -66,6 +70,12 @@ func (f *feed) Add(topic relay.Topic, has map[string]uint64) {
 	}
 }
 
+func (f *feed) IsChannel(topic relay.Topic) bool {
+	f.client.subscriptions.mu.Lock()
+	defer f.client.subscriptions.mu.Unlock()
+	return f.keys[topic] != nil && f.keys[topic].listens()
+}
+
 func (f *feed) follow(pattern string, has map[string]uint64) *following {
 	ctx, stop := context.WithCancel(f.client.life)
 	p := &following{mirror: newMirror(f.watcher.wake, has), stop: stop}
@@ -79,7 +89,7 @@ func (f *feed) follow(pattern string, has map[string]uint64) *following {
 
 func (f *feed) Remove(topic relay.Topic) {
 	if in := f.keys[topic]; in != nil {
-		f.client.channels.remove([]*interest{in})
+		f.client.subscriptions.remove([]*interest{in})
 		delete(f.keys, topic)
 		delete(f.topics, in)
 		f.client.waits.leave(1)
@@ -112,10 +122,10 @@ func (f *feed) Current() bool {
 			return false
 		}
 	}
-	f.client.channels.mu.Lock()
-	defer f.client.channels.mu.Unlock()
+	f.client.subscriptions.mu.Lock()
+	defer f.client.subscriptions.mu.Unlock()
 	for _, in := range f.keys {
-		if !in.channel.blindSince.IsZero() || in.next == 0 {
+		if !in.subject.blindSince.IsZero() || in.next == 0 && !in.listens() {
 			return false
 		}
 	}
@@ -138,7 +148,7 @@ func (f *feed) Next() (relay.Event, bool) {
 
 // takeKey reports false if no key had called for attention.
 func (f *feed) takeKey() bool {
-	cs := &f.client.channels
+	cs := &f.client.subscriptions
 	cs.mu.Lock()
 	if f.watcher.news.Len() == 0 {
 		cs.mu.Unlock()
@@ -147,21 +157,30 @@ func (f *feed) takeKey() bool {
 	in := f.watcher.news.Pop()
 	value, isNews := in.takeState()
 	confirmed, failure, stamp := in.confirmed, in.failure, in.next-1
-	in.queued, in.failure = false, nil
+	messages, lost := in.messages, in.lost
+	in.queued, in.failure, in.messages, in.unread = false, nil, fifo.Queue[message]{}, 0
 	cs.mu.Unlock()
 	s := f.topics[in]
 	if s == nil {
 		return true
 	}
-	if failure != nil && !f.outlasts(s.Topic, failure, confirmed) {
+	if failure != nil && !lost && !f.outlasts(s.Topic, failure, confirmed) {
 		return true
 	}
 	if confirmed && !s.confirmed {
 		s.confirmed = true
 		f.events.Push(relay.Event{Kind: relay.Confirmed, Topic: s.Topic})
 	}
-	if isNews {
+	if isNews && !lost {
 		f.events.Push(relay.Event{Kind: relay.Changed, Topic: s.Topic, Key: s.Name, Stamp: stamp, Data: value.Data})
+	}
+	for messages.Len() > 0 {
+		if m := messages.Pop(); m.sharded == (s.Family == "s") {
+			f.events.Push(relay.Event{Kind: relay.Published, Topic: s.Topic, Key: s.Name, Data: m.data})
+		}
+	}
+	if lost {
+		f.events.Push(relay.Event{Kind: relay.Lost, Topic: s.Topic})
 	}
 	return true
 }

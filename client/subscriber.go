@@ -35,15 +35,15 @@ func (c *Client) keepSubscribed() {
 	var tried tour
 	var slow bool
 	for failures := 0; ; failures++ {
-		for c.channels.empty() {
+		for c.subscriptions.empty() {
 			select {
-			case <-c.channels.wake:
+			case <-c.subscriptions.wake:
 			case <-c.life.Done():
 				return
 			}
 		}
 		n, began := tried.next(c), time.Now()
-		s := &subscriber{channels: &c.channels, probe: make(chan struct{}, 1), retryFor: c.config.RetryFor}
+		s := &subscriber{subscriptions: &c.subscriptions, probe: make(chan struct{}, 1), retryFor: c.config.RetryFor}
 		s.patience, s.provedAt = probePatience+c.config.Silence, began
 		opening := probeAfter + s.patience
 		if slow { // It may be the network, or a queue of handshakes.
@@ -56,7 +56,7 @@ func (c *Client) keepSubscribed() {
 			patience = 0
 		}
 		lost := min(time.Since(s.provedAt), probeAfter+s.patience) // Any more is a pause of this process.
-		c.channels.reset(err, lost, patience)
+		c.subscriptions.reset(err, lost, patience)
 		tried.leave(c, n)
 		if time.Since(began) > routing.LastRedial {
 			failures = 0
@@ -112,11 +112,11 @@ func (c *Client) probeDownNodes(ctx context.Context) {
 
 // subscriber is the connection that carries a client's watches.
 type subscriber struct {
-	channels *channels
-	socket   net.Conn
-	probe    chan struct{}
-	patience time.Duration
-	retryFor time.Duration
+	subscriptions *subscriptions
+	socket        net.Conn
+	probe         chan struct{}
+	patience      time.Duration
+	retryFor      time.Duration
 	// trip is how long the node took to answer HELLO, and until then to open.
 	openedAt time.Time
 	trip     time.Duration
@@ -161,13 +161,13 @@ func (n *node) subscribe(s *subscriber, opening time.Duration) error {
 func (s *subscriber) write(life context.Context) {
 	_, _ = s.socket.Write(resp.AppendCommand(nil, "HELLO", "3")) // RESP2 lets a subscriber read no key
 	for {
-		if batch := s.channels.appendCommands(nil); len(batch) > 0 {
+		if batch := s.subscriptions.appendCommands(nil); len(batch) > 0 {
 			_, _ = s.socket.Write(batch)
 		}
 		select {
-		case <-s.channels.wake:
+		case <-s.subscriptions.wake:
 		case <-s.probe:
-			_, _ = s.socket.Write(s.channels.appendProbe(nil))
+			_, _ = s.socket.Write(s.subscriptions.appendProbe(nil))
 		case <-life.Done():
 			return
 		}
@@ -199,7 +199,7 @@ func (s *subscriber) check(now time.Time) (next time.Time, err error) {
 	switch {
 	case s.openedAt.IsZero():
 		return now, nil
-	case s.channels.empty():
+	case s.subscriptions.empty():
 		s.prove()
 	case s.probedAt.IsZero() && now.Sub(s.provedAt) >= probeAfter:
 		s.probedAt = now
@@ -209,7 +209,7 @@ func (s *subscriber) check(now time.Time) (next time.Time, err error) {
 	if !s.probedAt.IsZero() {
 		next = now.Add(probeAfter)
 	}
-	owedSince, cause := s.channels.owedSince()
+	owedSince, cause := s.subscriptions.owedSince()
 	for _, since := range []time.Time{s.probedAt, owedSince} {
 		if since.IsZero() {
 			continue
@@ -231,24 +231,30 @@ func (s *subscriber) prove() { s.provedAt, s.probedAt = time.Now(), time.Time{} 
 func (s *subscriber) receive(reply resp.Value) error {
 	switch {
 	case reply.Kind == resp.Error:
-		return s.channels.confirm(ServerError(resp.Unmask(reply.Bytes)), s.retryFor)
+		return s.subscriptions.confirm(ServerError(resp.Unmask(reply.Bytes)), s.retryFor)
 	case reply.Kind == resp.Integer: // a probe's
 		s.prove()
-		return s.channels.confirm(nil, s.retryFor)
+		return s.subscriptions.confirm(nil, s.retryFor)
+	case reply.Kind == resp.Simple: // that of CLIENT RESUME
+		return s.subscriptions.confirm(nil, s.retryFor)
 	case len(reply.Elems) != 3: // HELLO's
 		s.trip = time.Since(s.openedAt)
 		return nil
 	}
 	switch string(reply.Elems[0].Bytes) {
 	case "subscribe", "unsubscribe":
-		return s.channels.confirm(nil, s.retryFor)
+		return s.subscriptions.confirm(nil, s.retryFor)
 	case "message":
+		if isNumbered(reply.Elems[2].Bytes) {
+			s.prove()
+			return s.subscriptions.hear(reply.Elems[1].Bytes, reply.Elems[2].Bytes)
+		}
 		stamp, value, err := parseState(reply.Elems[2].Bytes)
 		if err != nil {
 			return err
 		}
 		s.prove()
-		s.channels.deliver(reply.Elems[1].Bytes, stamp, value)
+		s.subscriptions.deliver(reply.Elems[1].Bytes, stamp, value)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -49,7 +50,7 @@ func (c *Client) Wait(ctx context.Context, key string, version uint64) (Value, e
 	panic("a watch ended without an error")
 }
 
-// watcher is one loop over a Watch.
+// watcher is one loop over a Watch, or one Subscription.
 type watcher struct {
 	client    *Client
 	interests []*interest
@@ -57,7 +58,7 @@ type watcher struct {
 	// isFeed is set if it is a Feed's, and so outlasts the failures of its keys.
 	isFeed bool
 
-	// The lock of the client's channels guards these.
+	// The lock of the client's subscriptions guards these.
 	news    fifo.Queue[*interest]
 	failure error
 }
@@ -85,45 +86,60 @@ func (w *watcher) start(ctx context.Context, keys []string) error {
 }
 
 func (c *Client) subscribe(interests ...*interest) {
-	c.channels.add(interests)
-	c.channels.started.Do(func() { go c.keepSubscribed() })
+	c.subscriptions.add(interests)
+	c.subscriptions.started.Do(func() { go c.keepSubscribed() })
 }
 
 func (w *watcher) stop() {
-	w.client.channels.remove(w.interests)
+	w.client.subscriptions.remove(w.interests)
 	for range w.interests {
 		w.client.waits.leave(1)
 	}
 }
 
-func (w *watcher) next(ctx context.Context) (Change, error) {
+func (w *watcher) next(ctx context.Context) (change Change, err error) {
+	err = w.await(ctx, func() (found bool, err error) {
+		change, found, err = w.take()
+		return found, err
+	})
+	change.Data = bytes.Clone(change.Data)
+	return change, err
+}
+
+// await calls look, under the lock of the client's subscriptions, until that has found something or the watcher has failed.
+func (w *watcher) await(ctx context.Context, look func() (found bool, _ error)) error {
 	for {
 		if err := ctx.Err(); err != nil {
-			return Change{}, notApplied(w.interests[0].key, err)
+			return notApplied(w.interests[0].key, err)
 		}
-		if change, ok, err := w.take(); ok || err != nil {
-			change.Data = bytes.Clone(change.Data)
-			return change, err
+		w.client.subscriptions.mu.Lock()
+		found, err := look()
+		err = cmp.Or(err, w.failure)
+		w.client.subscriptions.mu.Unlock()
+		if found {
+			return nil
+		} else if err != nil {
+			return err
 		}
 		select {
 		case <-w.wake:
 		case <-ctx.Done():
 		case <-w.client.life.Done():
-			return Change{}, notApplied(w.interests[0].key, ErrClosed)
+			return notApplied(w.interests[0].key, ErrClosed)
 		}
 	}
 }
 
 // take returns data that other watchers share.
 func (w *watcher) take() (change Change, ok bool, err error) {
-	w.client.channels.mu.Lock()
-	defer w.client.channels.mu.Unlock()
 	for w.failure == nil && w.news.Len() > 0 {
 		in := w.news.Pop()
-		in.queued = false
+		if in.queued = false; in.listens() {
+			return Change{}, false, notApplied(in.key, errIsChannel)
+		}
 		if value, isNews := in.takeState(); isNews {
 			return Change{in.key, value}, true, nil
 		}
 	}
-	return Change{}, false, w.failure
+	return Change{}, false, nil
 }

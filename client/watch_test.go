@@ -295,7 +295,7 @@ func TestOpeningAWatchHasItsOwnLimit(t *testing.T) {
 	f := startFakes(t, 1, onSubscribe(inTurn(freeze)))
 	c := f.dial(t, Config{})
 	f.setCluster(0, freeze)
-	if err := c.routes.Load().nodes[0].subscribe(&subscriber{channels: &c.channels}, time.Millisecond); !errors.Is(err, errSilent) {
+	if err := c.routes.Load().nodes[0].subscribe(&subscriber{subscriptions: &c.subscriptions}, time.Millisecond); !errors.Is(err, errSilent) {
 		t.Errorf("got %v", err)
 	}
 }

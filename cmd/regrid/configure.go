@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/server/channel"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/admin"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
@@ -20,6 +21,8 @@ type configureCmd struct {
 	NoOldSnapshots bool           `env:"-" help:"With --replicas 5: your word that no volume will ever be put back to a snapshot from before the change has ended. The command asks for it unless the cluster can rule out harm from such volumes."`
 	RetryWindow    *time.Duration `env:"-" placeholder:"TIME" help:"How long the outcome of an operation with an id is kept, from 1s to 24h."`
 	Prefixes       *string        `env:"-" placeholder:"FILE" help:"Count and limit memory by key prefix. Each line is like 'promo: 512MiB', which is for each node, or 'surge: none'. It replaces the whole list."`
+	Channels       []string       `env:"-" sep:"none" placeholder:"PREFIX" help:"Make the names that start so channels, for PUBLISH and SUBSCRIBE. It may be repeated, and adds to the earlier ones."`
+	NoChannels     []string       `env:"-" sep:"none" placeholder:"PREFIX" help:"Take such a prefix back. Its subscribers are disconnected within a minute."`
 	NewTicketKeys  bool           `env:"-" help:"End all tickets for datagrams, as after a leak of a node's key or disk. Clients log in again by themselves."`
 	ClusterPorts   *string        `env:"-" enum:"on,off" placeholder:"on|off" help:"Send stock cluster clients to the nodes' cluster ports, so that their DBSIZE counts no key twice. They must be able to reach those."`
 }
@@ -32,12 +35,16 @@ func (c *configureCmd) Validate() error {
 	case c.NoOldSnapshots && c.Replicas == nil:
 		return errors.New("--no-old-snapshots goes with --replicas 5")
 	case c.RetryWindow != nil:
-		return clustermap.ValidateWindow(*c.RetryWindow)
+		return errors.Join(clustermap.ValidateWindow(*c.RetryWindow), channel.Prefixes(c.Channels).Validate())
+	case c.changesChannels():
+		return channel.Prefixes(c.Channels).Validate()
 	case c.Replicas == nil && c.ClusterPorts == nil && c.Prefixes == nil && !c.NewTicketKeys:
-		return errors.New("say what to change: --replicas, --retry-window, --prefixes, --cluster-ports or --new-ticket-keys")
+		return errors.New("say what to change: --replicas, --retry-window, --prefixes, --channels, --cluster-ports or --new-ticket-keys")
 	}
 	return nil
 }
+
+func (c *configureCmd) changesChannels() bool { return len(c.Channels)+len(c.NoChannels) > 0 }
 
 func (c *configureCmd) Run(ctx context.Context) error {
 	client, err := adminClient(&c.Flags)
@@ -46,6 +53,11 @@ func (c *configureCmd) Run(ctx context.Context) error {
 	}
 	if c.Prefixes != nil {
 		if err := setPrefixes(ctx, client, *c.Prefixes); err != nil {
+			return err
+		}
+	}
+	if c.changesChannels() {
+		if err := changeChannels(ctx, client, channel.Change{Add: c.Channels, Remove: c.NoChannels}); err != nil {
 			return err
 		}
 	}
@@ -88,6 +100,21 @@ func (c *configureCmd) Run(ctx context.Context) error {
 		return nil
 	}
 	return reportMoves(ctx, client)
+}
+
+func changeChannels(ctx context.Context, client *admin.Client, change channel.Change) error {
+	set, err := client.ChangeChannels(ctx, change)
+	if err != nil {
+		return err
+	}
+	if len(set.Prefixes) == 0 {
+		fmt.Println("no name is a channel")
+	}
+	for _, p := range set.Prefixes {
+		fmt.Printf("names that start with %q are channels\n", p)
+	}
+	reportLacking(set.Lacking)
+	return nil
 }
 
 func reportLacking(lacking []string) {

@@ -26,6 +26,8 @@ const (
 	confining
 	// synonym is another name for a callable one, or for a part of one. A user who runs scripts need not have it either, and is not confined by that.
 	synonym
+	// publishes is callable too. A script takes its user's right to it along, in the Reach.
+	publishes
 	// readsAll and changesAll reach keys that they do not name, and so need rights on every key.
 	readsAll
 	changesAll
@@ -84,11 +86,12 @@ var groups = []struct {
 	{"scripting write", ordinary, "function|flush"},
 	{"transaction fast", ordinary, "multi discard watch unwatch"},
 	{"transaction", ordinary, "exec"},
+	{"pubsub fast", publishes, "publish spublish"},
 	{"pubsub", ordinary, "subscribe ssubscribe psubscribe unsubscribe sunsubscribe punsubscribe"},
 
 	{"connection fast", open, "auth hello quit reset"},
 	{"connection fast", ordinary, "ping echo select asking readonly readwrite"},
-	{"connection", ordinary, `client|id client|getname client|setname client|setinfo client|capa client|info client|tracking client|caching client|ticket
+	{"connection", ordinary, `client|id client|getname client|setname client|setinfo client|capa client|info client|tracking client|caching client|ticket client|resume
 		command command|info command|count command|list command|getkeys command|roams cluster|id cluster|routes`},
 	{"fast", ordinary, "time"},
 	{"", ordinary, "cluster|slots cluster|nodes cluster|shards cluster|myid cluster|info cluster|keyslot acl|whoami regrid|status regrid|metrics"},
@@ -160,8 +163,11 @@ func (c Command) IsOpen() bool { return commands[c].trait == open }
 
 // IsCallable reports whether a script may call the command.
 func (c Command) IsCallable() bool {
-	return commands[c].trait == callable || commands[c].trait == synonym || c.Confines()
+	return commands[c].trait == callable || commands[c].trait == synonym || c.Confines() || c.Publishes()
 }
+
+// Publishes reports whether the command needs the right to its channel.
+func (c Command) Publishes() bool { return commands[c].trait == publishes }
 
 // Confines reports whether a user who lacks the command is Confined.
 func (c Command) Confines() bool { return commands[c].trait == confining }

@@ -228,7 +228,7 @@ func (d *draft) finish() (*User, error) {
 		needed := map[trait]Access{readsAll: Read, changesAll: ReadWrite}[info.trait]
 		u.usable[c] = info.trait == open || u.granted[c] && u.everywhere.covers(needed)
 	}
-	u.reach = reachOf(u.keys)
+	u.reach = reachOf(slices.Concat(u.keys, u.publishable()))
 	return &u, u.checkScripts()
 }
 
@@ -242,7 +242,7 @@ func (u *User) checkScripts() error {
 	}
 	for i := range commands {
 		switch c := Command(i); {
-		case !c.IsCallable() || u.usable[c] || commands[c].trait == synonym:
+		case !c.IsCallable() || u.usable[c] || commands[c].trait == synonym || c.Publishes():
 		case c.Confines():
 			u.confined, u.confinedInReads = true, u.confinedInReads || c.in("read")
 		case writesKeys && mayRun("eval", "evalsha"):

@@ -205,6 +205,14 @@ func CodeOf(encoded []byte) Code {
 	return 0
 }
 
+// ShapeOf returns that of an encoded operation, or zero.
+func ShapeOf(encoded []byte) Shape {
+	if b := Command(encoded); len(b) > 1 {
+		return Shape(b[1])
+	}
+	return 0
+}
+
 // SetConfined changes that flag of an encoded operation, if it can have scripts.
 func SetConfined(encoded []byte, confined bool) {
 	b := Command(encoded)

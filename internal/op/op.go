@@ -36,7 +36,7 @@ type Code uint8
 const (
 	Get        Code = iota + 1
 	GetRange        // Min and Max, as GETRANGE counts them
-	Wait            // Version; a Get that the owner may hold back. Its shape is News, or else Versioned
+	Wait            // Version; a Get that the owner may hold back. Its shape is News, Messages or else Versioned
 	Set             // Value, If, Expiry
 	Patch           // Value, Number (the offset) or AtEnd, If
 	Add             // Number, Min, Max, Expiry
@@ -61,6 +61,8 @@ const (
 	Unqueue         // Match, Places
 	Recall          // as an Eval with a SHA-1 for its Value, or without a Value as a Multi with such steps; it only looks for ID's receipt
 	Check           // Token; from release.V8 on
+	Publish         // Value, Sharded; from release.V8 on, like the next
+	Listen          // makes a channel, or keeps it
 	codeEnd
 )
 
@@ -94,6 +96,7 @@ const (
 	Stamp       // a number that any later change of the register exceeds
 	FloorAndIDs // [that floor, the Unix ms up to which the slot refuses ids, and beyond which it does]
 	News        // for a Wait: nil if the value is that of Op.Version, or else [stamp, value or nil]
+	Messages    // for a Wait: a channel.Page of those after the number Op.Version
 	shapeEnd
 )
 
@@ -148,6 +151,10 @@ const (
 	Drawn      // the reply is drawn at random
 	Confined   // its scripts may use no collections, RENAME or COPY
 	Restrained // the Restore may not raise the versions of other keys
+
+	// The bits are used up, so these share theirs with flags of other operations.
+	Sharded  = BitOn // the message is for SSUBSCRIBE
+	OnlyKeys = BitOn // the News of a channel is that of an absent key
 )
 
 // Op is one operation. Fields that its Code does not read are left zero.

@@ -1,11 +1,14 @@
 package relay
 
+// MaxUnread bounds the bytes of the messages that wait for one subscriber of a channel.
+const MaxUnread = 32 << 20
+
 // MaxPatterns bounds those of a Feed, each of which takes a connection.
 const MaxPatterns = 256
 
 // Topic is what a subscriber names.
 type Topic struct {
-	// Family is the letter before its SUBSCRIBE: none, "s" or "p". Only with "p" is Name a pattern, and else a key.
+	// Family is the letter before its SUBSCRIBE: none, "s" or "p". Only with "p" is Name a pattern, and else a key or a channel.
 	Family, Name string
 }
 
@@ -22,6 +25,10 @@ const (
 	Unreadable
 	// Refused ends the subscription.
 	Refused
+	// Published gives the Data of a message of a channel, which has no states.
+	Published
+	// Lost says that a channel's messages cannot all be given, so the reader's connection must close.
+	Lost
 )
 
 // Event is news of one Topic.
@@ -49,6 +56,8 @@ type Feed interface {
 	Versions(pattern string) map[string]uint64
 	// Current reports whether every topic has had its states from a node that has not failed since.
 	Current() bool
+	// IsChannel reports whether a node has confirmed the topic as one.
+	IsChannel(topic Topic) bool
 	// Close ends all subscriptions.
 	Close()
 }

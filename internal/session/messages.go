@@ -25,7 +25,7 @@ func (s *Session) appendMessages(dst []byte) []byte {
 // HasMessage reports whether a subscriber would get something at once. Only the caller of Next may ask.
 func (s *Session) HasMessage() bool {
 	for s.subscriptions.out.Len() == 0 {
-		if !s.takeEvent() {
+		if s.quit || !s.takeEvent() {
 			return false
 		}
 	}
@@ -43,6 +43,8 @@ func (s *Session) takeEvent() bool {
 		event, found = b.feed.Next()
 	}
 	switch {
+	case found && event.Kind == relay.Lost:
+		s.quit = true
 	case found && b.opening != nil:
 		s.open(event)
 	case found:
@@ -65,8 +67,12 @@ func (s *Session) open(event relay.Event) {
 		s.hub.retire(s.login)
 		s.refuse(event)
 		return
-	case event.Kind == relay.Changed && !confirmed: // which is of an earlier subscription
+	case (event.Kind == relay.Changed || event.Kind == relay.Published) && !confirmed: // which is of an earlier subscription
 		s.pass(event)
+		return
+	case event.Kind == relay.Published:
+		o.published, o.publishedBytes = append(o.published, event), o.publishedBytes+len(event.Data)
+		s.quit = s.quit || o.publishedBytes > relay.MaxUnread
 		return
 	case event.Kind == relay.Unreadable:
 		s.sound(event.Error)
@@ -91,7 +97,9 @@ func (s *Session) pass(event relay.Event) {
 		return
 	}
 	switch event.Kind {
-	case relay.Confirmed:
+	case relay.Confirmed, relay.Lost:
+	case relay.Published:
+		b.out.Push(s.message(event.Topic, event.Key, event.Data))
 	case relay.Changed:
 		payload := strconv.AppendUint(nil, event.Stamp, 10)
 		if event.Data != nil {

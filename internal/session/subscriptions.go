@@ -39,6 +39,9 @@ type opening struct {
 	awaited   int
 	// early has the newest event of each key that has come meanwhile.
 	early map[[3]string]relay.Event
+	// published has all the messages of its channels that have.
+	published      []relay.Event
+	publishedBytes int
 }
 
 func (b *subscriptions) active() bool  { return b.feed != nil }
@@ -52,11 +55,16 @@ func (b *subscriptions) onlyListens(name string, resp3 bool) bool {
 	return b.active() && !resp3 && !strings.HasSuffix(name, "subscribe") && name != "ping" && name != "quit" && name != "reset"
 }
 
-// Subscribed reports whether the session has subscriptions. Only the caller of Next may ask, as with the next two.
+// Subscribed reports whether the session has subscriptions. Only the caller of Next may ask, as with the next three.
 func (s *Session) Subscribed() bool { return s.subscriptions.active() }
 
 // Holds reports whether it has that one.
 func (s *Session) Holds(topic relay.Topic) bool { return s.subscriptions.held[topic] }
+
+// IsChannel reports whether it does, and gets messages from it in place of states.
+func (s *Session) IsChannel(topic relay.Topic) bool {
+	return s.Holds(topic) && s.subscriptions.feed.IsChannel(topic)
+}
 
 // Followed returns, for each pattern, the versions of the keys that the client has been told of.
 func (s *Session) Followed() map[string]map[string]uint64 {
@@ -117,7 +125,11 @@ func (s *Session) confirm() {
 		b.out.Push(s.confirmation(topic.Family+"subscribe", &topic.Name, topic.Family))
 	}
 	b.opening = nil
-	for _, event := range o.early {
+	s.passEarly(o)
+}
+
+func (s *Session) passEarly(o *opening) {
+	for _, event := range slices.AppendSeq(o.published, maps.Values(o.early)) {
 		s.pass(event)
 	}
 }
@@ -138,9 +150,7 @@ func (s *Session) refuse(refused relay.Event) {
 		b.feed.Remove(topic)
 		s.note(topic, false)
 	}
-	for _, event := range o.early {
-		s.pass(event)
-	}
+	s.passEarly(o)
 	s.dropIdleFeed()
 }
 

@@ -93,7 +93,7 @@ func (c *conn) fill() (err error) {
 	}
 	if !c.session.Subscribed() {
 		c.handout = handout{}
-	} else if repeat := c.handout.next(time.Now(), c.session.Holds, c.session.HasMessage); repeat != "" {
+	} else if repeat := c.handout.next(time.Now(), c.session.Holds, c.session.HasMessage); repeat != "" && !c.isPublished(repeat) {
 		c.replies = append(c.replies, repeat...)
 		return nil
 	}
@@ -102,6 +102,12 @@ func (c *conn) fill() (err error) {
 		return net.ErrClosed
 	}
 	return err
+}
+
+// isPublished reports whether a message is of a channel, and so must come only once.
+func (c *conn) isPublished(reply string) bool {
+	m, _ := parseMessage(reply)
+	return c.session.IsChannel(m.topic)
 }
 
 // SetReadDeadline sets when the commands that are owed get an error for their reply.

@@ -21,7 +21,7 @@ export const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + 
 const BRIEF_HOLD = 750;
 
 /** The second is needed by release 7 for commands of several keys, and gives the node's release. */
-const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise", "release", "listing"]];
+const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise", "release", "listing", "numbers"]];
 
 /** Its cause is a node's error to a command that sets a connection up. */
 export class RefusedGreeting extends Error {}

@@ -3,6 +3,7 @@ import { nameOf } from "./commands.js";
 import { codeOf, masked } from "./errors.js";
 import { pauseAfter } from "./link.js";
 import { bulk, errorOf, errorReply, wordsOf } from "./resp.js";
+import { Streams } from "./streams.js";
 import { Silence } from "./wire.js";
 
 /** @import { Greeting } from "./greeting.js" */
@@ -43,6 +44,7 @@ export class Subscriber {
   /** The version that the caller has, by family and key. @type {Map<string, number>} */
   #told = new Map();
   #mirrors;
+  #streams = new Streams();
   /** When to probe. */
   #due = 0;
   #failures = 0;
@@ -116,6 +118,7 @@ export class Subscriber {
       for (const pattern of this.#keys.p) this.#mirrors.forget(pattern);
       this.#keys = { "": new Set(), s: new Set(), p: new Set() };
       this.#told.clear();
+      this.#streams = new Streams();
       this.#link.drop();
     });
   }
@@ -143,6 +146,11 @@ export class Subscriber {
       this.#tellPush(push);
     }
     for (const push of this.#mirrors.take(this.#keys.p)) this.#tellPush(push);
+    for (const { family, name, push } of this.#streams.take()) {
+      if (!this.#keys[family].has(name)) continue;
+      if (push) this.#tellPush(push);
+      else this.#audience.fail(new Error(`ERR messages of the channel were missed: ${Buffer.from(name, "latin1")}`));
+    }
   }
 
   /** @param {Buffer} push */
@@ -187,6 +195,7 @@ export class Subscriber {
     this.#keys[family].delete(key);
     if (family === "p") this.#mirrors.forget(key);
     this.#unseen.delete(key);
+    this.#streams.forget(family, key);
     this.#told.delete(`${family} ${key}`);
     if (!this.active) {
       this.#link.drop();
@@ -289,7 +298,9 @@ export class Subscriber {
     if (kind === "subscribe") this.#news.delete(`${family} ${wordsOf(push.subarray(0, push.lastIndexOf(":")))[1]}`);
     if (kind !== "message") return;
     const [, key, state] = wordsOf(push);
-    this.#news.set(`${family} ${key}`, { family, key, version: Number(/^\d+ /.exec(state)?.[0] ?? 0), push });
+    if (!this.#streams.note(family, key, state)) {
+      this.#news.set(`${family} ${key}`, { family, key, version: Number(/^\d+ /.exec(state)?.[0] ?? 0), push });
+    }
     this.#see(key);
   }
 
@@ -340,7 +351,7 @@ export class Subscriber {
   async #connect() {
     await this.#hearingOut(() => this.#link.ready(this.#patience));
     this.#opening = this.#link.openings;
-    this.#link.send([["HELLO", "3"]]); // whose reply goes with the next command's
+    this.#link.send([["HELLO", "3"], ...this.#streams.resumptions()]); // whose replies go with the next command's
     this.#due = performance.now() + (this.#failures > 0 ? 0 : PROBE_AFTER);
     this.#unseen = new Set(Object.values(this.#keys).flatMap((held) => [...held]));
     for (const [family, held] of Object.entries(this.#keys)) {

@@ -23,7 +23,7 @@ _T = TypeVar("_T")
 _BRIEF_HOLD = 0.75  # the longest hold for which a node's silence is simply waited out
 
 # The second is needed by release 7 for commands of several keys, and gives the node's release.
-_CHECK: list[Command] = [[b"CLUSTER", b"ID"], [b"CLIENT", b"CAPA", b"keywise", b"release", b"listing"]]
+_CHECK: list[Command] = [[b"CLUSTER", b"ID"], [b"CLIENT", b"CAPA", b"keywise", b"release", b"listing", b"numbers"]]
 
 
 class RefusedGreeting(Trouble):

@@ -11,6 +11,7 @@ from ._greeting import Greeting
 from ._link import Link, pause_after
 from ._mirrors import Mirrors
 from ._resp import Command, bulk, error_of, error_reply, words_of
+from ._streams import Streams
 from ._trouble import Silence, Trouble
 
 # After so long without a message the node must read a key. One that is cut off cannot, though it answers PING, confirms and refuses.
@@ -48,7 +49,7 @@ class Subscriber:
         # By family and key: the newest message with its version, and the version that the caller has.
         self._news: dict[tuple[bytes, bytes], tuple[bytes, bytes]] = {}
         self._told: dict[tuple[bytes, bytes], bytes] = {}
-        self._mirrors = mirrors
+        self._mirrors, self._streams = mirrors, Streams()
         self._owed: list[_Owed] = []
         self._verdicts: list[bytes] = []  # the confirmations and refusals that go before the news
         self._due = 0.0  # when to probe, or to connect again
@@ -68,6 +69,10 @@ class Subscriber:
     @property
     def _connected(self) -> bool:
         return self._link.address is not None and self._link.openings == self._opening
+
+    @property
+    def _has_news(self) -> bool:
+        return bool(self._verdicts or self._news) or self._mirrors.have_news or self._streams.have_news
 
     @property
     def _time_left(self) -> float:
@@ -120,6 +125,7 @@ class Subscriber:
         self._keys[family].pop(key, None)
         self._unseen.pop(key, None)
         self._told.pop((family, key), None)
+        self._streams.forget(family, key)
         self._owed = [entry for entry in self._owed if entry[:2] != (family, key)]
         if not self.active:
             self._link.drop()
@@ -172,9 +178,9 @@ class Subscriber:
             if key in self._keys[family] and self._told.get((family, key)) != version:
                 self._told[family, key] = version
                 pushes.append(push)
-        pushes += self._mirrors.take(self._keys[b"p"])
+        pushes += self._mirrors.take(self._keys[b"p"]) + self._streams.take(lambda family, key: key in self._keys[family])
         verdicts, self._verdicts = b"".join(self._verdicts), []
-        return verdicts + b"".join(push if self._greeting.resp3 else b"*" + push[1:] for push in pushes)
+        return verdicts + b"".join(b"*" + push[1:] if push.startswith(b">") and not self._greeting.resp3 else push for push in pushes)
 
     async def listen(self, seconds: float, wanted: Callable[[], bool]) -> bytes:
         """Return the messages that come in that time, or an error if no node has served for the whole timeout.
@@ -186,12 +192,7 @@ class Subscriber:
         if (seldom := away > _PROBE_AFTER) and self._failures:
             self._served_at = min(self._served_at + away, time.monotonic())
         error = await self._step(seconds)
-        while (
-            seldom
-            and self.active
-            and self._failures
-            and not (error or self._verdicts or self._news or self._mirrors.have_news or self._link.closed)
-        ):
+        while seldom and self.active and self._failures and not (error or self._has_news or self._link.closed):
             if self._connected and self._time_left <= 0:
                 break
             error = await self._step(seconds)
@@ -237,8 +238,9 @@ class Subscriber:
             self._news.pop((name.removesuffix(b"subscribe"), key), None)
         elif push.startswith(_MESSAGES):
             name, key, state = words_of(push)
-            stamp, present, _ = state[:32].partition(b" ")
-            self._news[name.removesuffix(b"message"), key] = stamp if present else b"0", push
+            if not self._streams.note(family := name.removesuffix(b"message"), key, state):
+                stamp, present, _ = state[:32].partition(b" ")
+                self._news[family, key] = stamp if present else b"0", push
             self._see(key)
         elif self._mirrors.note(push) and not self._unseen:
             self._succeed()
@@ -296,7 +298,7 @@ class Subscriber:
         with self._hearing_out():
             await self._link.ready(self._patience)
         self._opening = self._link.openings
-        await self._link.send([[b"HELLO", b"3"]], self._patience)  # whose reply goes with the next command's
+        await self._link.send([[b"HELLO", b"3"], *self._streams.resumptions()], self._patience)  # whose replies go with the next command's
         self._due = time.monotonic() + (0 if self._failures else _PROBE_AFTER)
         self._unseen = {key: None for held in self._keys.values() for key in held}
         for family, held in self._keys.items():

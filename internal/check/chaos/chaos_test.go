@@ -141,7 +141,7 @@ func TestAChangeOfTheReplicasKeepsEveryPromise(t *testing.T) {
 	t.Parallel()
 	config := testConfig(t)
 	config.Mode, config.Faults, config.Load.Rate = Alone, []string{"configure"}, 400
-	if report := mustPass(t, config); report.Guarded == 0 || report.Followed == 0 {
+	if report := mustPass(t, config); report.Guarded == 0 || report.Followed == 0 || report.Heard == 0 {
 		t.Error("bound keys or subscribers were not checked")
 	}
 }

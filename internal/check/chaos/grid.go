@@ -94,6 +94,9 @@ func (g *grid) found(ctx context.Context) error {
 		}
 	}
 	if g.run.Load.OneRelease {
+		if _, err := founders.Run(ctx, "configure", "--channels", g.run.load.UseChannels()); err != nil {
+			return err
+		}
 		if err := g.startAgent(); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/channel"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/shard"
@@ -113,6 +114,7 @@ func (m *machine) open() (*process, error) {
 		OnDoomed: m.reportDoomed,
 	})
 	core.SetPrefixes(m.listedPrefixes())
+	core.SetChannels(channel.Prefixes{channelName})
 	if err := m.load(s, core); err != nil {
 		return nil, err
 	}

@@ -31,7 +31,9 @@ type Totals struct {
 	Exports int
 	// Chained counts the operations that have run under a chained id.
 	Chained int
-	Time    time.Duration
+	// Heard counts the messages that listeners have checked.
+	Heard int
+	Time  time.Duration
 }
 
 // Add adds other to t.
@@ -44,6 +46,7 @@ func (t *Totals) Add(other Totals) {
 	t.Commits += other.Commits
 	t.Exports += other.Exports
 	t.Chained += other.Chained
+	t.Heard += other.Heard
 	t.Time += other.Time
 }
 
@@ -69,6 +72,8 @@ type Options struct {
 	Shops, Squeeze bool
 	// Chains has clients chain some ids, whatever the seed.
 	Chains bool
+	// Channels has scripts publish to listeners, whatever the seed.
+	Channels bool
 }
 
 // Run plays one seed.
@@ -99,6 +104,9 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	w.profile.sharding, w.profile.busy = shardingOf(seed), busyOf(seed)
 	if opts.Followers || seed >= firstFollowerSeed && seed%followEvery == 0 {
 		w.addFollowers()
+	}
+	if opts.Channels || seed >= firstChannelSeed && seed%channelEvery == 0 {
+		w.addChannel()
 	}
 	err = w.guard(w.play)
 	w.totals.Time = w.now
@@ -157,6 +165,8 @@ type world struct {
 	// followed says that the run has followers.
 	followed  bool
 	followers []*follower
+	// broadcast is nil unless the run has a channel.
+	broadcast *broadcast
 	// These count up, to give unique names.
 	connections uint32
 	operations  uint64
@@ -202,6 +212,7 @@ func (w *world) play() {
 	w.found()
 	w.populate()
 	w.startFollowers()
+	w.broadcast.start()
 	if w.profile.configures {
 		w.beginSettings()
 		w.after(time.Microsecond, w.changeSettings)
@@ -228,6 +239,7 @@ func (w *world) play() {
 	}
 	w.heal()
 	w.awaitHealth()
+	w.broadcast.end()
 	w.settle()
 	if w.shortage != nil {
 		w.squeeze()

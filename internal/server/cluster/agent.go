@@ -227,6 +227,7 @@ func (a *Agent) advise(before *identity.Record) {
 			core.SetReplicas(now.Map.Assured())
 			core.SetAutomatic(now.Map.Automatic())
 			core.SetPrefixes(now.Map.Prefixes)
+			core.SetChannels(now.Map.Channels)
 			core.SetRoster(roster)
 			core.SetSuccessors(now.Map.Successors())
 		}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrid/regrid/internal/server/channel"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/room"
@@ -21,22 +22,23 @@ import (
 
 // The operator's calls, which arrive on the client port as REGRID verb json.
 const (
-	HelloCall         control.Method[None, Hello]              = "hello"
-	ClaimCall         control.Method[*clustermap.Map, None]    = "claim"
-	ClaimedCall       control.Method[None, *clustermap.Map]    = "claimed"
-	FoundCall         control.Method[uint64, None]             = "found"
-	StatusCall        control.Method[None, *status.Status]     = "status"
-	RemoveCall        control.Method[Removal, []engine.NodeID] = "remove"
-	CancelRemovalCall control.Method[string, None]             = "cancel-removal"
-	RecoverCall       control.Method[Recovering, Recovery]     = "recover"
-	ResumeCall        control.Method[Resumption, Recovery]     = "resume"
-	AutomaticCall     control.Method[engine.Automatic, None]   = "automatic"
-	PreferZoneCall    control.Method[string, None]             = "prefer-zone"
-	ClusterPortsCall  control.Method[bool, None]               = "cluster-ports"
-	ConfigureCall     control.Method[Settings, []string]       = "configure"
-	PrefixesCall      control.Method[[]quota.Prefix, []string] = "prefixes"
-	NewTicketKeysCall control.Method[None, []string]           = "new-ticket-keys"
-	FinishUpgradeCall control.Method[None, None]               = "finish-upgrade"
+	HelloCall         control.Method[None, Hello]                 = "hello"
+	ClaimCall         control.Method[*clustermap.Map, None]       = "claim"
+	ClaimedCall       control.Method[None, *clustermap.Map]       = "claimed"
+	FoundCall         control.Method[uint64, None]                = "found"
+	StatusCall        control.Method[None, *status.Status]        = "status"
+	RemoveCall        control.Method[Removal, []engine.NodeID]    = "remove"
+	CancelRemovalCall control.Method[string, None]                = "cancel-removal"
+	RecoverCall       control.Method[Recovering, Recovery]        = "recover"
+	ResumeCall        control.Method[Resumption, Recovery]        = "resume"
+	AutomaticCall     control.Method[engine.Automatic, None]      = "automatic"
+	PreferZoneCall    control.Method[string, None]                = "prefer-zone"
+	ClusterPortsCall  control.Method[bool, None]                  = "cluster-ports"
+	ConfigureCall     control.Method[Settings, []string]          = "configure"
+	PrefixesCall      control.Method[[]quota.Prefix, []string]    = "prefixes"
+	ChannelsCall      control.Method[channel.Change, ChannelsSet] = "channels"
+	NewTicketKeysCall control.Method[None, []string]              = "new-ticket-keys"
+	FinishUpgradeCall control.Method[None, None]                  = "finish-upgrade"
 )
 
 // AdminTimeout bounds any of the operator's calls.
@@ -68,6 +70,7 @@ func (a *Agent) adminHandlers() control.Handlers {
 	ClusterPortsCall.Handle(h, a.setClusterPorts)
 	ConfigureCall.Handle(h, a.configure)
 	PrefixesCall.Handle(h, a.setPrefixes)
+	ChannelsCall.Handle(h, a.changeChannels)
 	NewTicketKeysCall.Handle(h, a.tickets.replace)
 	FinishUpgradeCall.Handle(h, a.finishUpgrade)
 	return h

@@ -38,11 +38,15 @@ func (c *Collection) push() error {
 	}
 	for _, member := range c.args {
 		position += uint64(step)
-		c.putEntry(c.positionKey(position), member)
-		size := element{member: member}.size()
-		c.size, c.largest = c.size+size, max(c.largest, size)
+		c.putElement(position, member)
 	}
 	return c.replyInt(c.length())
+}
+
+func (c *Collection) putElement(position uint64, member []byte) {
+	c.putEntry(c.positionKey(position), member)
+	size := element{member: member}.size()
+	c.size, c.largest = c.size+size, max(c.largest, size)
 }
 
 func popCountFor(name string) func(*request) error {

@@ -7,7 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/server/script/lua"
 )
 
-// A script roams if it may use keys that it is not given. Only running it shows which, so it must carry its user's rights, and wait for
+// A script roams if it may use keys that it is not given, or may publish. Only running it shows which, so it must carry its user's rights, and wait for
 // more of its connection's commands. This file spares the other scripts that: those in whose calls each key is plainly one of KEYS.
 // No promise rests on it. A script that is wrongly taken to roam is slower, and one that is wrongly taken not to is refused its other keys.
 
@@ -137,7 +137,7 @@ func (o *outline) keepsToKeys(i int) bool {
 		return false
 	}
 	s := Lookup([]byte(name))
-	return s == nil || !s.Counted && o.argumentsKeep(s, i+5, o.partner[i+3])
+	return s == nil || !s.Counted && !s.right.Publishes() && o.argumentsKeep(s, i+5, o.partner[i+3])
 }
 
 // argumentsKeep judges those of a call, from the comma behind the command's name to the closing bracket.

@@ -77,6 +77,9 @@ var plainSpecs = []*Spec{
 	read("expiretime", 2, op.DeadlineSeconds),
 	read("pexpiretime", 2, op.DeadlineMillis),
 
+	write("publish", 3, op.Op{Code: op.Publish, Shape: op.Applied}, parseValue),
+	write("spublish", 3, op.Op{Code: op.Publish, Shape: op.Applied, Flags: op.Sharded}, parseValue),
+
 	eval("eval", formEval, 0),
 	eval("evalsha", formEvalSHA, 0),
 	eval("eval_ro", formEval, op.ReadOnly),

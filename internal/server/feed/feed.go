@@ -1,14 +1,11 @@
 package feed
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
-	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/prefix"
 )
 
 const (
@@ -16,19 +13,16 @@ const (
 	retryPause = 100 * time.Millisecond
 	// longHold is that of a watch on an idle register. It ends only as a precaution.
 	longHold = time.Minute
-	// noVersion is one that no register has.
-	noVersion = math.MaxUint64
 )
 
-// feed is a node's copy of one register, and those who watch it. The hub's lock guards it.
+// feed keeps a node's copy of one register up to date, for those who watch it. The hub's lock guards it.
 //
 // The copy may lag, so a new watcher does not see it until a read that began after the
 // watcher joined has been answered. All who join meanwhile share the next such check.
 type feed struct {
-	hub *Hub
-	key string
-	// state is nil until the first answer.
-	state *State
+	hub  *Hub
+	name feedName
+	copy replica
 	audience
 
 	// check is answered at once, and watch when the register changes or after its hold.
@@ -43,19 +37,42 @@ type feed struct {
 	failingSince time.Time
 }
 
+// feedName keeps a key apart from a channel of that name.
+type feedName struct {
+	key       string
+	isChannel bool
+}
+
+// replica is a feed's copy: the state of a key, or the messages of a channel.
+type replica interface {
+	// known is false until the first answer.
+	known() bool
+	// ask gives a read its operation and its basis.
+	ask(r *read)
+	// learn takes the reply to a read. If that is the check, it also readies the watchers that are checking.
+	learn(r *read, reply []byte) (isNews bool, _ *Failure)
+	// blinds reports whether a watch that is out might not see the copy's next change.
+	blinds(watch *read) bool
+	// untilCheck says when a check is due though nobody joins.
+	untilCheck() time.Duration
+}
+
 // read is a request that a feed makes again and again.
 type read struct {
 	feed    *feed
 	request engine.Request
 	out     bool
-	// after is the feed's state when the read began, while it is out.
-	after *State
+	// basis is what the copy was when the read began, while it is out.
+	basis any
 	began time.Time
 }
 
-func newFeed(h *Hub, key []byte) *feed {
-	f := &feed{hub: h, key: string(key)}
-	inSpace := append([]byte{engine.UserSpace}, key...)
+func newFeed(h *Hub, name feedName) *feed {
+	f := &feed{hub: h, name: name}
+	if f.copy = (&keyCopy{feed: f}); name.isChannel {
+		f.copy = &channelCopy{feed: f}
+	}
+	inSpace := append([]byte{engine.UserSpace}, name.key...)
 	f.check, f.watch = f.newRead(engine.Read, inSpace), f.newRead(engine.Watch, inSpace)
 	return f
 }
@@ -71,8 +88,7 @@ func (f *feed) advance() {
 	if f.paused {
 		return
 	}
-	// A watch that stands says nothing, so after a failure only a check can show that all is well.
-	if !f.check.out && (len(f.joining) > 0 || f.standing && len(f.current) > 0 && !f.failingSince.IsZero()) {
+	if !f.check.out && (len(f.joining) > 0 || len(f.current) > 0 && f.needsCheck()) {
 		f.joining.moveTo(&f.checking)
 		f.check.request.Kind = engine.Read
 		f.start(f.check)
@@ -81,24 +97,22 @@ func (f *feed) advance() {
 		f.standing, f.check.request.Kind = false, engine.Watch
 		f.start(f.check)
 	}
-	if len(f.current) > 0 && f.watchIsBlind() { // The owner lets it go when the next comes.
+	if len(f.current) > 0 && f.watch.out && f.copy.blinds(f.watch) { // The owner lets it go when the next comes.
 		f.watch = f.newRead(engine.Watch, f.check.request.Key)
 	}
-	if !f.watch.out && f.state != nil && (f.wanted || len(f.current) > 0) {
+	if !f.watch.out && f.copy.known() && (f.wanted || len(f.current) > 0) {
 		f.wanted, f.watch.request.Hold = len(f.current) > 0, f.nextHold()
 		f.standing = f.watch.request.Hold > engine.MaxHold
 		f.start(f.watch)
 	}
 	if !f.check.out && !f.watch.out && f.watchers() == 0 {
-		f.setState(nil)
 		f.hub.remove(f)
 	}
 }
 
-// watchIsBlind reports whether a watch is out that might not see the copy's next change. All absences have version 0,
-// so one that began before the key was made takes its deletion for no change, if it reaches the owner after that.
-func (f *feed) watchIsBlind() bool {
-	return f.watch.out && !f.watch.after.Present && f.state.Present
+// needsCheck is true after a failure, since a watch that stands says nothing, and so cannot show that all is well.
+func (f *feed) needsCheck() bool {
+	return f.standing && !f.failingSince.IsZero() || f.copy.untilCheck() <= 0
 }
 
 func (f *feed) nextHold() time.Duration {
@@ -106,20 +120,15 @@ func (f *feed) nextHold() time.Duration {
 	case !f.failingSince.IsZero(): // A read that may be held takes that much longer to fail.
 		return time.Millisecond
 	case f.idle && len(f.current) > 0:
-		return longHold + rand.N(longHold)
+		return min(longHold+rand.N(longHold), max(f.copy.untilCheck(), engine.MaxHold))
 	}
 	return engine.MaxHold
 }
 
-// start names the version that is here already, so that its value is not sent again.
 func (f *feed) start(r *read) {
-	o := op.Op{Code: op.Wait, Shape: op.News, Version: noVersion}
-	if f.state != nil {
-		o.Version = f.state.Version()
-	}
-	r.request.Op, r.request.Queued, r.out = o.Append(r.request.Op[:0]), 0, true
-	r.began, r.request.Stood = time.Now(), 0
-	r.after, f.hub.requests = f.state, append(f.hub.requests, &r.request)
+	f.copy.ask(r)
+	r.request.Queued, r.request.Stood, r.began, r.out = 0, 0, time.Now(), true
+	f.hub.requests = append(f.hub.requests, &r.request)
 }
 
 // finish takes the outcome of a read.
@@ -128,61 +137,31 @@ func (r *read) finish() {
 	if r != f.check && r != f.watch { // It has been replaced.
 		return
 	}
-	status, reply, overtaken := r.request.Status, r.request.Reply, r.after != f.state
-	r.out, r.after, r.request.Reply = false, nil, nil // a state may keep the buffer
-	before := f.state
-	switch state, ok := prefix.ParseNews(reply); {
-	case status != engine.OK || !ok:
-		f.fail(r, &Failure{Status: status, Reply: reply})
-	case !f.hub.mayGrow(&f.audience, sizeOf(state)-sizeOf(f.state)):
-		f.fail(r, &Failure{Status: engine.Overloaded})
-	default:
+	reply, isNews := r.request.Reply, false
+	r.out, r.request.Reply = false, nil // The copy may keep the buffer.
+	var failure *Failure
+	if r.request.Status == engine.OK {
+		isNews, failure = f.copy.learn(r, reply)
+	} else {
+		failure = &Failure{Status: r.request.Status, Reply: reply}
+	}
+	if r.basis = nil; failure != nil {
+		f.fail(r, failure)
+	} else {
 		f.failingSince = time.Time{}
-		f.learn(state, overtaken)
-		if r == f.check {
-			f.admit()
-		}
 	}
 	if r == f.watch {
-		f.idle, f.standing = f.state == before, false
+		f.idle, f.standing = !isNews, false
 	}
 	f.advance()
 }
 
-func sizeOf(s *State) int64 {
-	if s == nil {
-		return 0
-	}
-	return int64(len(s.Value))
-}
-
-func (f *feed) setState(state *State) {
-	f.hub.charge(&f.audience, cost{ofBytes: sizeOf(state) - sizeOf(f.state)}, 1)
-	f.state = state
-}
-
-// learn ignores an older state from a read that the other has overtaken. Any other read began
-// after the copy was made, so it is right even if it is older, as it can be after a recovery.
-func (f *feed) learn(state *State, overtaken bool) {
-	if state == nil || f.state != nil && (state.Stamp == f.state.Stamp || overtaken && state.Stamp < f.state.Stamp) {
-		return
-	}
-	f.setState(state)
-	for _, w := range f.current {
-		f.show(w)
-	}
-}
-
+// admit follows a check, once those who waited for it have been given their start.
 func (f *feed) admit() {
 	for _, w := range f.checking {
-		f.show(w)
+		f.hub.tell(w)
 	}
 	f.checking.moveTo(&f.current)
-}
-
-func (f *feed) show(w *Watcher) {
-	w.state.Store(f.state)
-	f.hub.tell(w)
 }
 
 // fail drops the watchers whose patience is at an end, and tries again later for the rest.

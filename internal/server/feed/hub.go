@@ -1,7 +1,7 @@
 // Package feed lets any number of a node's clients watch a register at the cost of one.
 // For each watched key the node keeps a feed: a copy of the register, and one read that
 // the owner holds back until the register changes. Feeds use ordinary linearizable reads,
-// so the owner keeps nothing for them that a failover could lose. A prefix has a feed too.
+// so the owner keeps nothing for them that a failover could lose. A prefix and a channel have feeds too.
 package feed
 
 import (
@@ -38,7 +38,7 @@ type Hub struct {
 	host Host
 
 	mu       sync.Mutex
-	feeds    map[string]*feed
+	feeds    map[feedName]*feed
 	prefixes map[string]*prefixFeed
 	watchers int
 	pools    [kindsOfCost]share.Pool
@@ -55,7 +55,7 @@ type Hub struct {
 	running, due bool
 }
 
-// A source is the feed of a key or of a prefix.
+// A source is the feed of a key, of a channel or of a prefix.
 type source interface {
 	advance()
 	listeners() *audience
@@ -66,7 +66,7 @@ type finisher interface{ finish() }
 
 // New returns a hub that has no room until SetLimit is called.
 func New(host Host) *Hub {
-	return &Hub{host: host, feeds: map[string]*feed{}, prefixes: map[string]*prefixFeed{}}
+	return &Hub{host: host, feeds: map[feedName]*feed{}, prefixes: map[string]*prefixFeed{}}
 }
 
 // SetLimit bounds the memory of the feeds. A key whose value does not fit counts as unreadable.
@@ -84,16 +84,21 @@ func (h *Hub) Stats() Stats {
 }
 
 // Join starts to keep w up to date. It reports false if its user has no room for another key.
-func (h *Hub) Join(key []byte, w *Watcher) bool {
+func (h *Hub) Join(key []byte, w *Watcher) bool { return h.joinFeed(key, false, w) }
+
+// JoinChannel is Join for a channel. The watcher gets its messages from its Listener.
+func (h *Hub) JoinChannel(name []byte, w *Watcher) bool { return h.joinFeed(name, true, w) }
+
+func (h *Hub) joinFeed(key []byte, isChannel bool, w *Watcher) bool {
 	h.mu.Lock()
 	defer h.unlock()
-	f := h.feeds[string(key)]
+	f := h.feeds[feedName{string(key), isChannel}]
 	if f == nil {
 		if !h.allows(w.User, costOfKey(key)) {
 			return false
 		}
-		f = newFeed(h, key)
-		h.feeds[f.key] = f
+		f = newFeed(h, feedName{string(key), isChannel})
+		h.feeds[f.name] = f
 		h.charge(&f.audience, costOfKey(key), 1)
 	}
 	f.wanted = true
@@ -145,6 +150,7 @@ func (h *Hub) leave(w *Watcher) {
 	w.feed = nil
 	w.state.Store(nil) // It may stay in the inbox of a slow connection.
 	w.place.Store(nil)
+	w.listener.Store(nil)
 }
 
 // drop leaves the feed to end by itself, when its reads have come back.
@@ -162,7 +168,7 @@ func (h *Hub) drop(w *Watcher) {
 }
 
 func (h *Hub) remove(f *feed) {
-	delete(h.feeds, f.key)
+	delete(h.feeds, f.name)
 	h.charge(&f.audience, f.cost, -1)
 }
 

@@ -22,19 +22,22 @@ type Failure struct {
 	Limit bool
 }
 
-// Watcher is one client's interest in one key or prefix, from Hub.Join to Hub.Leave. It is used once.
+// Watcher is one client's interest in one key, channel or prefix, from Hub.Join to Hub.Leave. It is used once.
 type Watcher struct {
 	Inbox *Inbox
 	// User is whose it is, as package share names users.
 	User string
 	// Patience is for how long the key may be unreadable before the watcher fails.
 	Patience time.Duration
+	// Resumes, unless zero, is the number of the last message that it has had of its channel.
+	Resumes uint64
 	// Context is the caller's own.
 	Context any
 
-	state   atomic.Pointer[State]
-	place   atomic.Pointer[place]
-	failure atomic.Pointer[Failure]
+	state    atomic.Pointer[State]
+	place    atomic.Pointer[place]
+	listener atomic.Pointer[Listener]
+	failure  atomic.Pointer[Failure]
 	// While listed is set, the watcher is in its inbox, and next leads to the others there.
 	listed atomic.Bool
 	next   *Watcher
@@ -59,8 +62,12 @@ type place struct {
 	*prefix.Reader
 }
 
-// Ready reports whether all of a prefix has been read since JoinPrefix. Next and Listed must wait for that, and are for one goroutine at a time.
-func (w *Watcher) Ready() bool { return w.place.Load() != nil }
+// Ready reports whether all of a prefix has been read since JoinPrefix, or a channel since JoinChannel.
+// Next and Listed must wait for that, and are for one goroutine at a time.
+func (w *Watcher) Ready() bool { return w.place.Load() != nil || w.Listener() != nil }
+
+// Listener returns nil unless the watcher is of a channel, and ready.
+func (w *Watcher) Listener() *Listener { return w.listener.Load() }
 
 // Next returns the state of a key that has changed since the watcher last had it, if there is one.
 // It fails a watcher that is too far behind, which must then leave.
@@ -74,11 +81,15 @@ func (w *Watcher) Next() (prefix.Entry, bool) {
 	return p.Next()
 }
 
-// Inherit takes over what an earlier watcher of the prefix has yet to tell: its deletions, or its failure.
+// Inherit takes over what an earlier watcher of the prefix or channel has yet to tell: its deletions, its messages, or its failure.
 // Both must be ready. It comes before the first Next, and before the earlier one leaves.
 func (w *Watcher) Inherit(earlier *Watcher) {
 	if failure := earlier.Failure(); failure != nil {
 		w.failure.CompareAndSwap(nil, failure)
+		return
+	}
+	if l := w.Listener(); l != nil {
+		l.taken.Store(earlier.Listener().Taken())
 		return
 	}
 	p := w.place.Load()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/channel"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/topology"
 	"github.com/regrid/regrid/internal/server/release"
@@ -54,6 +55,8 @@ type Config struct {
 	Version string
 	// OldestPeer, unless nil, returns the earliest release that an owner may run, or zero before the node has a map. It never blocks.
 	OldestPeer func() release.Version
+	// Channels, unless nil, returns the prefixes of their names. It never blocks.
+	Channels func() channel.Prefixes
 	// Tickets is needed for ListenDatagrams.
 	Tickets TicketKeys
 	// Fitness, unless nil, returns that of the node and its neighbours, by the same pointer until it changes. It never blocks.

@@ -58,6 +58,8 @@ func (a *asker) lacksRight(parsed *command.Parsed) (refusal string) {
 		return errNoKeyRight
 	case parsed.Several && !a.mayUseEach(op.OtherKeys(parsed.Op), parsed.OthersAccess):
 		return errNoKeyRight
+	case parsed.Right.Publishes() && !a.user.Reach().MayPublish(parsed.Right, parsed.Key):
+		return errNoChannelRight
 	case parsed.NeedsAdmin && !a.user.MayRun(acl.Admin):
 		return "NOPERM only an admin can restore so high a version"
 	}

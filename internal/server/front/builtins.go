@@ -39,6 +39,7 @@ func sessionCommands() builtin.Table {
 	clientCommands := login.ClientCommands()
 	clientCommands["info"] = own(2, (*session).clientInfo)
 	clientCommands["list"] = own(2, (*session).listClients)
+	clientCommands["resume"] = own(5, (*session).resume)
 	clientCommands["kill"] = own(4, (*session).killClient)
 	return builtin.Table{
 		"quit":         inMulti(own(-1, (*session).quit)),

@@ -138,7 +138,7 @@ var unsupported = []struct {
 	{"use a script or a transaction on keys with one hash tag", strings.Fields("bitop lcs msetex lmpop zmpop sintercard zunion zinter zdiff zintercard zrangestore")},
 	{"there is only database 0", []string{"move", "swapdb"}},
 	{"use SETBIT and GETBIT, or SETRANGE in a script (EVAL)", strings.Fields("bitfield bitfield_ro")},
-	{"a channel is a key: SUBSCRIBE to it by name, and write it to publish; there are no keyspace notifications", strings.Fields("publish spublish pubsub")},
+	{"channels and their subscribers are not listed or counted", []string{"pubsub"}},
 	{"use SCAN, which lists the keys a page at a time", []string{"keys", "randomkey"}},
 	{"a write is on a majority of disks before it is answered", strings.Fields("wait waitaof save bgsave bgrewriteaof")},
 }

@@ -73,6 +73,28 @@ func unsubscribeFrom(f subscription.Family) func(*session, [][]byte) {
 	}
 }
 
+// resume serves CLIENT RESUME SUBSCRIBE|SSUBSCRIBE channel number.
+func (s *session) resume(args [][]byte) {
+	family, isVerb := map[string]subscription.Family{"subscribe": subscription.Global, "ssubscribe": subscription.Sharded}[builtin.Lower(args[0])]
+	switch number, _ := op.ParseInt(args[2]); {
+	case !isVerb || number <= 0 || len(args[1]) > op.MaxKey || s.resumptions == nil:
+		s.replyError("ERR syntax error: after CLIENT CAPA numbers, use CLIENT RESUME SUBSCRIBE|SSUBSCRIBE channel number")
+	default:
+		s.confirm("OK", s.resumptions.Add(family, string(args[1]), uint64(number)))
+	}
+}
+
+func (c client) NumberMessages() {
+	if c.s.resumptions == nil {
+		c.s.resumptions = new(subscription.Resumptions)
+	}
+}
+
+func (s *session) isChannel(name []byte) bool {
+	prefixes := s.server.config.Channels
+	return prefixes != nil && prefixes().Cover(name)
+}
+
 // subscriptions makes the session's set if need be. A session keeps none that is empty.
 func (s *session) subscriptions() *subscription.Set {
 	if s.subscriber == nil {
@@ -153,6 +175,10 @@ func (c subscriberConn) HasCommand() bool           { return c.s.hasCommand() }
 func (c subscriberConn) Send(p []byte, shared bool) { c.s.send(p, shared) }
 func (c subscriberConn) Full() bool                 { return c.s.full }
 func (c subscriberConn) CountMessage()              { c.s.worker.counters.Messages++ }
+
+func (c subscriberConn) IsChannel(name []byte) bool { return c.s.isChannel(name) }
+
+func (c subscriberConn) Resumptions() *subscription.Resumptions { return c.s.resumptions }
 
 func (c subscriberConn) MayBeRestoring() bool { return c.s.origin != builtin.Own && !c.s.usesKeys }
 

@@ -165,7 +165,7 @@ func TestAPlainCounterHasTheHeadOfFormat3(t *testing.T) {
 }
 
 func TestAHeadWithATypeOrAFlagOfALaterFormatIsRefused(t *testing.T) {
-	for more, want := range map[uint64]string{0: `"1"`, 5 << 4: "-DAMAGED", 7 << 4: "-DAMAGED", 1 << 9: "-DAMAGED"} {
+	for more, want := range map[uint64]string{0: `"1"`, 6 << 4: "-DAMAGED", 7 << 4: "-DAMAGED", 1 << 9: "-DAMAGED"} {
 		o := newOwner(t)
 		o.change.Head = append(binary.AppendUvarint([]byte{isFormat3 | hasMore}, more|hasInline), 1, 1, '1')
 		o.propose()

@@ -332,7 +332,7 @@ func (f *facts) readStored(b *body, encoded []byte) bool {
 	flags, r := encoded[0], wire.NewReader(encoded[1:])
 	value, more := flags&moreValue, uint64(0)
 	if value == hasMore {
-		if more, f.kind = r.Uvarint(), TypeOf(encoded); more&^moreKnown != 0 || !f.kind.Valid() {
+		if more, f.kind = r.Uvarint(), TypeOf(encoded); more&^moreKnown != 0 || !f.kind.Known() {
 			r.Fail()
 		}
 		f.expiry.term, f.expiry.prior = readTerms(&r, more)

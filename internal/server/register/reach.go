@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/channel"
 	"github.com/regrid/regrid/internal/server/command"
 )
 
@@ -22,8 +23,9 @@ const (
 )
 
 var (
-	errNotYet     = errors.New(notYet)
-	errOutOfReach = errors.New("NOPERM No permissions to access a key that the script has named")
+	errNotYet         = errors.New(notYet)
+	errOutOfReach     = errors.New("NOPERM No permissions to access a key that the script has named")
+	errNoChannelRight = errors.New("NOPERM No permissions to publish to a channel that the script has named")
 )
 
 // A Finder gives a group further keys of its slot.
@@ -67,6 +69,17 @@ func (h *host) admitKey(key []byte, needed acl.Access) error {
 	}
 	_, err := h.find(key)
 	return err
+}
+
+// mayPublish judges by the reach, which any script that might publish has once the upgrade is finished.
+func (h *host) mayPublish(p *command.Parsed) error {
+	switch g := h.register.group; {
+	case g == nil || g.reach == nil:
+		return channel.ErrNotConfigured
+	case !g.reach.MayPublish(p.Right, p.Key):
+		return errNoChannelRight
+	}
+	return nil
 }
 
 // find takes a key that the script has not used yet. An earlier step of its transaction may have.

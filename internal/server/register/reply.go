@@ -87,6 +87,19 @@ func (r *Register) appendVersioned(reply []byte) []byte {
 	return r.appendWatched(op.AppendInt(op.AppendArray(reply, 2), int64(r.visibleVersion())))
 }
 
+// appendAwaited appends the reply to an op.Wait.
+func (r *Register) appendAwaited(reply []byte, o *op.Op) []byte {
+	switch {
+	case o.Shape == op.Messages:
+		return r.appendMessages(reply, o.Version)
+	case o.Shape != op.News:
+		return r.appendVersioned(reply)
+	case r.kind == op.Channel && o.Flags&op.OnlyKeys != 0:
+		return op.AppendNil(op.AppendInt(op.AppendArray(reply, 2), int64(r.stamp())))
+	}
+	return r.appendNews(reply, o.Version)
+}
+
 // appendNews leaves out a value that the asker has. An absence is always reported, since
 // version 0 does not say which one the asker has seen.
 func (r *Register) appendNews(reply []byte, known uint64) []byte {

@@ -37,6 +37,9 @@ func (r *Register) Costly(encoded []byte) bool {
 
 // mayRange reports whether an operation may go through much of a large collection.
 func (r *Register) mayRange(o *op.Op) bool {
+	if o.Code == op.Publish {
+		return false
+	}
 	c := collection.CommandOf(o)
 	return max(int(r.collected), collection.SizeOf(r.root)) >= costlyBytes && (c == nil || c.Traits&collection.Ranges != 0)
 }

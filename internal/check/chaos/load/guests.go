@@ -86,20 +86,28 @@ func (g *guest) connect() bool {
 	if g.socket != nil {
 		return true
 	}
-	socket, err := net.Dial("unix", g.agentSocket)
-	if err != nil {
-		return false
+	if t := g.talkToAgent(2 + g.rng.IntN(2)); t != nil {
+		g.socket, g.replies, g.conn, g.seq = t.Conn, t.replies, g.nextConn.Add(1), 0
 	}
-	g.socket, g.replies, g.conn, g.seq = socket, resp.NewReader(socket), g.nextConn.Add(1), 0
-	greeting := []string{"HELLO", fmt.Sprint(2 + g.rng.IntN(2))}
-	if password := g.config.Target.Password; password != "" {
+	return g.socket != nil
+}
+
+// talkToAgent returns nil if that fails.
+func (l *Load) talkToAgent(protocol int) *talk {
+	socket, err := net.Dial("unix", l.agentSocket)
+	if err != nil {
+		return nil
+	}
+	t, greeting := &talk{socket, resp.NewReader(socket)}, []string{"HELLO", fmt.Sprint(protocol)}
+	if password := l.config.Target.Password; password != "" {
 		greeting = append(greeting, "AUTH", "default", password)
 	}
 	_ = socket.SetDeadline(time.Now().Add(patience)) // the greeting fails too
-	if logIn(socket, g.replies, greeting) != nil {
-		g.hangUp()
+	if logIn(socket, t.replies, greeting) != nil {
+		socket.Close()
+		return nil
 	}
-	return g.socket != nil
+	return t
 }
 
 func (g *guest) hangUp() {

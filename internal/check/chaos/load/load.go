@@ -63,8 +63,10 @@ type Load struct {
 	prefix string
 	// agentSocket is empty if there is no agent.
 	agentSocket string
-	classes     []*class
-	archive     archive
+	// channels is their prefix, or empty if the cluster has none.
+	channels string
+	classes  []*class
+	archive  archive
 	// missedAfter is that constant, but for tests of a node that is known to miss a state.
 	missedAfter int
 
@@ -101,6 +103,12 @@ func (l *Load) Add(addr, advertised string) *Endpoint {
 
 // UseAgent comes before Run. It adds callers that go through the agent at that Unix socket.
 func (l *Load) UseAgent(socket string) { l.agentSocket = socket }
+
+// UseChannels comes before Run. It adds callers that publish and subscribe, and returns the prefix that the cluster must be given.
+func (l *Load) UseChannels() (prefix string) {
+	l.channels = l.prefix + ":channel:"
+	return l.channels
+}
 
 // Find returns the node with that address, or nil.
 func (l *Load) Find(addr string) *Endpoint {
@@ -190,6 +198,9 @@ func (l *Load) Run(ctx, stop context.Context) {
 	}
 	for i := 0; l.agentSocket != "" && i < guests; i++ {
 		others.Go(func() { l.newCaller(ctx, "e", i).useAgent(stop) })
+	}
+	for i := 0; l.channels != "" && i < announcers; i++ {
+		others.Go(func() { l.newCaller(ctx, "n", i).announce(stop, i) })
 	}
 	l.each(ctx, "r", l.config.Callers, repeat((*caller).visit))
 	others.Wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/regrid/regrid/internal/server/channel"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/quota"
 )
@@ -24,6 +25,15 @@ func (c *Client) SetPrefixes(ctx context.Context, list []quota.Prefix) (lacking 
 		return nil, err
 	}
 	return cluster.PrefixesCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, list)
+}
+
+// ChangeChannels adds and removes prefixes of their names.
+func (c *Client) ChangeChannels(ctx context.Context, change channel.Change) (cluster.ChannelsSet, error) {
+	addr, err := c.findUpgraded(ctx)
+	if err != nil {
+		return cluster.ChannelsSet{}, err
+	}
+	return cluster.ChannelsCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, change)
 }
 
 // NewTicketKeys ends all tickets for datagrams, and names the nodes that have yet to hear of it.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/regrid/regrid/internal/server/channel"
 	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/quota"
@@ -74,6 +75,8 @@ type Contents struct {
 	ClusterPorts bool `json:"clusterPorts,omitempty"`
 	// Prefixes are those by which memory is counted and limited.
 	Prefixes []quota.Prefix `json:"prefixes,omitempty"`
+	// Channels needs release.V8.
+	Channels channel.Prefixes `json:"channels,omitempty"`
 	// Elders starts the Seniority.
 	Elders []engine.NodeID `json:"elders,omitempty"`
 	// Removed keeps nodes that the operator has removed from joining again.
@@ -141,7 +144,7 @@ func Decode(data []byte) (*Map, error) {
 	for i, n := range m.Nodes {
 		m.index[n.ID] = i
 	}
-	if err := errors.Join(m.validateRoster(), m.validateLayout(), m.validateHolds(), m.validateOverrides(), quota.Validate(m.Prefixes)); err != nil {
+	if err := errors.Join(m.validateRoster(), m.validateLayout(), m.validateHolds(), m.validateOverrides(), quota.Validate(m.Prefixes), m.Channels.Validate()); err != nil {
 		return nil, fmt.Errorf("cluster map: %w", err)
 	}
 	m.planned, m.natural = m.tables()

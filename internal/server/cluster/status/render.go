@@ -33,6 +33,9 @@ func (s *Status) Render(w io.Writer, all bool) error {
 	s.renderPeaks(out)
 	s.renderUsers(out)
 	s.renderPrefixes(out, all)
+	if len(s.Channels) > 0 {
+		fmt.Fprintf(out, "Names that start with one of %q are channels.\n", s.Channels)
+	}
 	for _, p := range s.Problems {
 		fmt.Fprintf(out, "Problem: %s\n  To do: %s\n", p.What, p.Action)
 	}

@@ -45,6 +45,8 @@ type Status struct {
 	// Peaks are the hottest keys of the last hour.
 	Peaks    []Peak   `json:"hotKeysLastHour,omitempty"`
 	Prefixes []Prefix `json:"prefixes,omitempty"`
+	// Channels has the prefixes of their names.
+	Channels []string `json:"channels,omitempty"`
 }
 
 // Slots counts slots. One may be both degraded and moving.
@@ -166,6 +168,7 @@ func (s Survey) Status() *Status {
 		Nodes:          s.nodes(),
 		Users:          s.users(),
 		Prefixes:       s.prefixes(),
+		Channels:       s.Map.Channels,
 		HotKeys:        []HotKey{},
 	}
 	for _, r := range s.Reports {
@@ -186,6 +189,7 @@ func (s *Status) SeenBy(user *acl.User) *Status {
 	seen.HotKeys = slices.DeleteFunc(slices.Clone(s.HotKeys), func(h HotKey) bool { return !user.MayUse([]byte(h.Key), acl.Read) })
 	seen.Peaks = slices.DeleteFunc(slices.Clone(s.Peaks), func(p Peak) bool { return !user.MayUse([]byte(p.Key), acl.Read) })
 	seen.Prefixes = slices.DeleteFunc(slices.Clone(s.Prefixes), func(p Prefix) bool { return !user.MayMeasure(p.Text) })
+	seen.Channels = slices.DeleteFunc(slices.Clone(s.Channels), func(p string) bool { return !user.MayMeasure(p) })
 	seen.Users = slices.DeleteFunc(slices.Clone(s.Users), func(u User) bool { return u.Name != user.Name() && !user.MayReadAll() })
 	return &seen
 }

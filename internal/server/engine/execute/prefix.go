@@ -14,7 +14,7 @@ import (
 // This file answers the reads of a prefix, which package prefix describes.
 
 // askNews asks for a register's state, by naming a version that none has.
-var askNews = (&op.Op{Code: op.Wait, Shape: op.News, Version: math.MaxUint64}).Append(nil)
+var askNews = (&op.Op{Code: op.Wait, Shape: op.News, Flags: op.OnlyKeys, Version: math.MaxUint64}).Append(nil)
 
 func (x *Executor) readPrefix(t *tenure, o *forward.Operation) {
 	tr := x.watches.Tracker(&t.watches, o.Key)

@@ -54,7 +54,7 @@ var useOfKeys = byCommand(map[string]string{
 	"OW update; RO access":            "sunionstore sinterstore sdiffstore zunionstore zinterstore zdiffstore",
 	// The command that it wraps may have more keys, or have them elsewhere.
 	"RW access update incomplete variable_flags": "once",
-	"not_key": "ssubscribe sunsubscribe",
+	"not_key": "ssubscribe sunsubscribe publish spublish",
 })
 
 func byCommand(commandsByUse map[string]string) map[string]string {

@@ -73,6 +73,9 @@ func noteCapabilities(c Client, args [][]byte) {
 	if has("listing") {
 		c.Profile().HearsOfListings = true
 	}
+	if has("numbers") {
+		c.NumberMessages()
+	}
 	if has("fallback") || has("no-fallback") {
 		c.SetFallback(has("fallback"))
 	}

@@ -35,6 +35,8 @@ type Client interface {
 	TakePlace(*acl.User) bool
 	// SetFallback says whether the connection stands in for datagrams that do not pass.
 	SetFallback(bool)
+	// NumberMessages has it sent the numbers of channels' messages.
+	NumberMessages()
 	// Become makes it one of these users.
 	Become(*acl.User, *acl.Users)
 	SetRESP3(bool)

@@ -29,13 +29,15 @@ func (s *Set) AppendMessages(out []byte) ([]byte, Verdict) {
 		if w == nil {
 			break
 		}
-		switch c, state := w.Context.(*channel), w.State(); {
+		switch c, state := w.Context.(*topic), w.State(); {
 		case c.ended:
 		case !c.confirmed: // It may have come since ContinueOpening looked, and have woken no one.
 			s.assert(s.opening != nil, "only an opening has unconfirmed channels")
 			s.visitAgain()
-		case w.Failure() != nil && c.family == Pattern:
-			return out, Verdict{Error: failureText(w.Failure()), Close: true}
+		case w.Failure() != nil && c.isReadFirst():
+			return out, Verdict{Error: c.failureText(), Close: true}
+		case c.isChannel:
+			out = s.appendPublished(out, c)
 		case c.family == Pattern:
 			out = s.appendPatternMessages(out, c)
 		case w.Failure() != nil || c.isAhead(state):
@@ -53,16 +55,16 @@ func (s *Set) AppendMessages(out []byte) ([]byte, Verdict) {
 }
 
 // isAhead reports whether the client was sent a state that a recovery has lost. Its numbers may not fall, so it must subscribe again.
-func (c *channel) isAhead(state *feed.State) bool {
+func (c *topic) isAhead(state *feed.State) bool {
 	return c.told && state.Stamp < c.sentStamp && (state.Present || c.sentPresent)
 }
 
-func (c *channel) isNews(state *feed.State) bool {
+func (c *topic) isNews(state *feed.State) bool {
 	return !c.told || state.Stamp > c.sentStamp && (state.Present || c.sentPresent)
 }
 
 // appendPatternMessages stops after a socket's write of them or when that is full, and then gives the other channels a turn.
-func (s *Set) appendPatternMessages(out []byte, c *channel) []byte {
+func (s *Set) appendPatternMessages(out []byte, c *topic) []byte {
 	s.assert(c.watcher.Ready(), "a confirmed prefix has been read, or has failed")
 	for size := 0; size < s.config.WriteSize && !s.conn.Full(); {
 		e, ok := c.watcher.Next()
@@ -80,34 +82,42 @@ func (s *Set) appendPatternMessages(out []byte, c *channel) []byte {
 }
 
 // appendMessage appends the stamp, and then a space and the value if there is one.
-// It sends a large value from where it is, so that slow readers share it.
-func (s *Set) appendMessage(out []byte, c *channel, key string, state *feed.State) []byte {
+func (s *Set) appendMessage(out []byte, c *topic, key string, state *feed.State) []byte {
 	c.told, c.sentStamp, c.sentPresent = true, state.Stamp, state.Present
-	s.conn.CountMessage()
 	var room [24]byte
 	head := strconv.AppendUint(room[:0], state.Stamp, 10)
 	if state.Present {
 		head = append(head, ' ')
 	}
+	return s.appendPush(out, c, key, head, state.Value)
+}
+
+// appendPush appends a message whose payload is the head and then the value.
+// It sends a large value from where it is, so that slow readers share it.
+func (s *Set) appendPush(out []byte, c *topic, key string, head, value []byte) []byte {
+	s.conn.CountMessage()
 	if c.family == Pattern {
 		out = resp.AppendBulk(resp.AppendBulk(resp.AppendPush(out, 4, s.conn.RESP3()), "pmessage"), c.key)
 	} else {
 		out = resp.AppendBulk(resp.AppendPush(out, 3, s.conn.RESP3()), string(c.family)+"message")
 	}
 	out = resp.AppendBulk(out, key)
-	out = append(resp.AppendBulkHeader(out, len(head)+len(state.Value)), head...)
-	if len(state.Value) >= s.config.LargeValue {
+	out = append(resp.AppendBulkHeader(out, len(head)+len(value)), head...)
+	if len(value) >= s.config.LargeValue {
 		s.conn.Send(out, false)
-		s.conn.Send(state.Value, true)
+		s.conn.Send(value, true)
 		return append(out[:0], "\r\n"...)
 	}
-	return append(append(out, state.Value...), "\r\n"...)
+	return append(append(out, value...), "\r\n"...)
 }
 
-func failureText(f *feed.Failure) string {
+func (c *topic) failureText() string {
+	f := c.watcher.Failure()
 	switch reply, _, _ := op.NextToken(f.Reply); {
 	case reply.Kind == op.Error:
 		return string(reply.Text)
+	case c.isChannel:
+		return "CLUSTERDOWN the owner of a channel is out of reach or overloaded; regrid status tells why"
 	case f.Status == engine.Overloaded:
 		return "TRYAGAIN an owner of keys with this prefix is overloaded, or tracks as many prefixes as it can"
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/glob"
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/feed"
 )
 
@@ -13,6 +14,7 @@ import (
 //
 // A PSUBSCRIBE is confirmed only when its prefixes have been read, so that a limit is its reply.
 // Later commands then wait until the keys have been sent, so that a PING marks their end.
+// A channel is confirmed only when it has been read too, so that no later message can pass unheard.
 //
 // A stock library does not ask again for a subscription that it restores and the node refuses. So where that may be so,
 // a limit ends the command as an outage does: with a wait, the confirmation, the error and a close.
@@ -37,8 +39,8 @@ type opening struct {
 	family Family
 	keys   []string
 	user   string
-	// joined has a channel for each of the first keys. So many of those are new to the connection, and so many ready.
-	joined       []*channel
+	// joined has a topic for each of the first keys. So many of those are new to the connection, and so many ready.
+	joined       []*topic
 	added, ready int
 	confirmed    bool
 	// signs counts the timers of signalListing, and signDue says that the last has ended.
@@ -56,10 +58,10 @@ func (o *opening) bytes() (sum int) {
 	return sum
 }
 
-func (o *opening) failure() *feed.Failure {
+func (o *opening) failed() *topic {
 	for _, c := range o.joined {
-		if failure := c.watcher.Failure(); failure != nil {
-			return failure
+		if c.isReadFirst() && c.watcher.Failure() != nil {
+			return c
 		}
 	}
 	return nil
@@ -97,18 +99,15 @@ func (s *Set) ContinueOpening() Verdict {
 		s.visitAgain()
 	case s.wouldHearNothing(o): // An ioredis Cluster would credit a late confirmation to its next connection, and forget its subscriptions.
 		return s.refuse(o, ErrHungUp)
-	case o.family == Pattern:
-		return s.awaitPrefixes(o)
 	default:
-		s.confirm(o)
-		s.finishOpening()
+		return s.awaitReads(o)
 	}
 	return Verdict{}
 }
 
 // EndOpening reports whether the commands behind a PSUBSCRIBE have just been let go on.
 func (s *Set) EndOpening() bool {
-	unlisted := func(c *channel) bool { return !c.ended && !c.watcher.Listed() }
+	unlisted := func(c *topic) bool { return !c.ended && !c.watcher.Listed() }
 	if s.opening == nil || !s.opening.confirmed || slices.ContainsFunc(s.opening.joined, unlisted) {
 		return false
 	}
@@ -126,51 +125,71 @@ func (s *Set) wouldHearNothing(o *opening) bool {
 func (s *Set) joinSome(o *opening) (limit string) {
 	for len(o.joined) < len(o.keys) && s.conn.MayJoin() {
 		key := o.keys[len(o.joined)]
-		if s.channels[o.family][key] == nil {
+		if s.topics[o.family][key] == nil {
 			o.added++
 		}
 		if s.count()+o.added > maxCount {
 			return errTooMany
 		}
-		c := &channel{family: o.family, key: key}
+		c := &topic{family: o.family, key: key}
 		c.watcher = feed.Watcher{Inbox: &s.inbox, User: o.user, Patience: s.config.Patience, Context: c}
-		if o.family == Pattern {
-			if start, _ := glob.CutLiteral([]byte(key)); !s.config.Feeds.JoinPrefix(start, &c.watcher) {
-				return errTooManyPrefixes
-			}
-		} else if !s.config.Feeds.Join([]byte(key), &c.watcher) {
-			return ErrTooManyWatched
+		if limit := s.join(c); limit != "" {
+			return limit
 		}
 		o.joined = append(o.joined, c)
 	}
 	return ""
 }
 
-// awaitPrefixes looks only at the first that is not ready, since each will be, or will fail.
-func (s *Set) awaitPrefixes(o *opening) Verdict {
+func (s *Set) join(c *topic) (limit string) {
+	join, name, limit := s.config.Feeds.Join, []byte(c.key), ErrTooManyWatched
+	switch {
+	case c.family == Pattern:
+		join, limit = s.config.Feeds.JoinPrefix, errTooManyPrefixes
+		name, _ = glob.CutLiteral(name)
+	case s.conn.IsChannel(name):
+		join, c.isChannel, c.watcher.Resumes = s.config.Feeds.JoinChannel, true, s.conn.Resumptions().of(c)
+	}
+	if join(name, &c.watcher) {
+		return ""
+	}
+	return limit
+}
+
+// isReadFirst reports whether its confirmation waits for its feed.
+func (c *topic) isReadFirst() bool { return c.family == Pattern || c.isChannel }
+
+// awaitReads looks only at the first that is not ready, since each will be, or will fail.
+func (s *Set) awaitReads(o *opening) Verdict {
 	for ; o.ready < len(o.joined); o.ready++ {
-		if w := &o.joined[o.ready].watcher; w.Failure() != nil {
+		if c := o.joined[o.ready]; !c.isReadFirst() {
+			continue
+		} else if c.watcher.Failure() != nil {
 			break
-		} else if !w.Ready() {
+		} else if !c.watcher.Ready() {
 			s.signalListing(o)
 			return Verdict{}
 		}
 	}
-	switch failure := o.failure(); {
-	case failure == nil:
-		s.confirm(o)
+	switch failed := o.failed(); {
+	case failed == nil:
+		if s.confirm(o); o.family != Pattern {
+			s.finishOpening()
+		}
 		return Verdict{}
-	case failure.Limit:
-		return s.meetLimit(o, failureText(failure))
+	case op.IsFault(failed.watcher.Failure().Reply, op.WrongType):
+		return s.refuse(o, failed.failureText())
+	case failed.watcher.Failure().Limit:
+		return s.meetLimit(o, failed.failureText())
 	default: // Libraries subscribe again only after a close, and some only to what was confirmed.
 		s.confirm(o)
-		return Verdict{Error: failureText(failure), Close: true}
+		return Verdict{Error: failed.failureText(), Close: true}
 	}
 }
 
 // signalListing keeps a client from taking the node for frozen.
 func (s *Set) signalListing(o *opening) {
-	if !s.conn.RESP3() || !s.conn.HearsOfListings() || o.signs > 0 && !o.signDue {
+	if wanted := o.family == Pattern && s.conn.RESP3() && s.conn.HearsOfListings(); !wanted || o.signs > 0 && !o.signDue {
 		return
 	}
 	if o.signDue {
@@ -202,7 +221,7 @@ func (s *Set) awaitClose(o *opening) Verdict {
 		return Verdict{}
 	}
 	for _, key := range o.keys {
-		o.joined = append(o.joined, &channel{family: o.family, key: key})
+		o.joined = append(o.joined, &topic{family: o.family, key: key})
 	}
 	s.confirm(o)
 	return Verdict{Error: o.limit, Close: true}
@@ -220,12 +239,12 @@ func (s *Set) confirm(o *opening) {
 	out := s.conn.Scratch()
 	for _, c := range o.joined {
 		w := &c.watcher
-		if earlier := s.channels[o.family][c.key]; earlier != nil && w.Ready() {
+		if earlier := s.topics[o.family][c.key]; earlier != nil && earlier.isChannel == c.isChannel && w.Ready() {
 			w.Inherit(&earlier.watcher)
 		}
 		s.remove(o.family, c.key)
-		s.channels[o.family][c.key], c.confirmed = c, true
-		out = s.appendConfirmation(out, o.family, "subscribe", &c.key)
+		s.topics[o.family][c.key], c.confirmed = c, true
+		out = s.appendConfirmation(s.appendStart(out, c), o.family, "subscribe", &c.key)
 		if w.Ready() || w.State() != nil || w.Failure() != nil { // News has been passed over until now.
 			s.inbox.PutBack(w)
 		}

@@ -1,5 +1,5 @@
 // Package subscription keeps one connection's subscriptions, and encodes their confirmations and messages.
-// Each key is a channel, whose messages are its states. Package feed supplies those.
+// The messages of a key are its states, and those of a channel are what is published. Package feed supplies both.
 package subscription
 
 import (
@@ -37,6 +37,10 @@ type Conn interface {
 	RESP3() bool
 	// HearsOfListings reports whether the client wants signs of life while a prefix is read.
 	HearsOfListings() bool
+	// IsChannel reports whether a name is that of a channel, and no key.
+	IsChannel(name []byte) bool
+	// Resumptions is nil unless the client wants its messages numbered.
+	Resumptions() *Resumptions
 	// HungUp reports whether the client sends no more, and HasCommand whether a command waits behind the present one.
 	HungUp() bool
 	HasCommand() bool
@@ -70,8 +74,8 @@ type Set struct {
 	config Config
 	conn   Conn
 	inbox  feed.Inbox
-	// channels has those that are confirmed.
-	channels map[Family]map[string]*channel
+	// topics has those that are confirmed.
+	topics map[Family]map[string]*topic
 	// bytes counts those that are opening too.
 	bytes   int
 	opening *opening
@@ -80,12 +84,13 @@ type Set struct {
 	established bool
 }
 
-type channel struct {
+// topic is one subscription.
+type topic struct {
 	watcher feed.Watcher
 	family  Family
 	// key is a pattern, in that family.
-	key              string
-	confirmed, ended bool
+	key                         string
+	isChannel, confirmed, ended bool
 	// If told is set, the others describe the last state that the client was sent.
 	told, sentPresent bool
 	sentStamp         uint64
@@ -103,7 +108,7 @@ type Verdict struct {
 func New(config Config, conn Conn, socket *poll.Socket) *Set {
 	return &Set{
 		config: config, conn: conn, inbox: feed.Inbox{Socket: socket},
-		channels: map[Family]map[string]*channel{Global: {}, Sharded: {}, Pattern: {}},
+		topics: map[Family]map[string]*topic{Global: {}, Sharded: {}, Pattern: {}},
 	}
 }
 
@@ -118,14 +123,14 @@ func (s *Set) Empty() bool {
 func (s *Set) Bytes() int { return s.bytes }
 
 func (s *Set) count() int {
-	return len(s.channels[Global]) + len(s.channels[Sharded]) + len(s.channels[Pattern])
+	return len(s.topics[Global]) + len(s.topics[Sharded]) + len(s.topics[Pattern])
 }
 
 // Unsubscribe ends those keys of a family, or all if none is given, and replies.
 func (s *Set) Unsubscribe(f Family, keys []string) {
 	s.assert(s.opening == nil, "later commands wait for an opening")
 	if len(keys) == 0 {
-		keys = slices.Sorted(maps.Keys(s.channels[f]))
+		keys = slices.Sorted(maps.Keys(s.topics[f]))
 	}
 	out := s.conn.Scratch()
 	for _, key := range keys {
@@ -139,29 +144,29 @@ func (s *Set) Unsubscribe(f Family, keys []string) {
 }
 
 func (s *Set) remove(f Family, key string) {
-	if c := s.channels[f][key]; c != nil {
+	if c := s.topics[f][key]; c != nil {
 		s.end(c)
-		delete(s.channels[f], key)
+		delete(s.topics[f], key)
 		s.bytes -= BytesEach + len(key)
 	}
 }
 
 // Close ends every subscription without a word, and is the set's last call. It does not use the Conn.
 func (s *Set) Close() {
-	var all []*channel
+	var all []*topic
 	if s.opening != nil && !s.opening.confirmed {
 		all = s.opening.joined
 	}
-	for _, channels := range s.channels {
-		all = slices.AppendSeq(all, maps.Values(channels))
+	for _, topics := range s.topics {
+		all = slices.AppendSeq(all, maps.Values(topics))
 	}
 	s.end(all...)
 }
 
 // end leaves the work to the hub if it is more than a visit may do.
-func (s *Set) end(channels ...*channel) {
+func (s *Set) end(topics ...*topic) {
 	var later []*feed.Watcher
-	for i, c := range channels {
+	for i, c := range topics {
 		s.assert(!c.ended, "a subscription ends once")
 		if c.ended = true; i < JoinsInTurn {
 			s.config.Feeds.Leave(&c.watcher)
@@ -181,7 +186,7 @@ func (s *Set) appendConfirmation(b []byte, f Family, verb string, key *string) [
 	} else {
 		b = resp.AppendBulk(b, *key)
 	}
-	left := len(s.channels[Sharded])
+	left := len(s.topics[Sharded])
 	if f != Sharded {
 		left = s.count() - left
 	}

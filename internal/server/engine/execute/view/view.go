@@ -57,7 +57,7 @@ func (v View) Stored(key []byte, r table.Record) register.Stored {
 // LifeOf is table.Table's.
 func LifeOf(key, head []byte) table.Life {
 	switch {
-	case key[0] != forward.UserSpace || !register.HasValue(head):
+	case key[0] != forward.UserSpace || !register.IsKey(head):
 		return table.NoKey
 	case register.Timed(head) || register.MayBeBound(head):
 		return table.Mortal

@@ -50,7 +50,7 @@ func (k *Keeper) Find(tr *Tracker, c *prefix.Cursor) (keys []Found, next table.P
 func (k *Keeper) findAll(tr *Tracker, c prefix.Cursor) (keys []Found, next table.Position) {
 	start, seen := append([]byte{forward.UserSpace}, tr.key[1:]...), 0
 	next = tr.leader.Slot().Registers().Walk(table.Position(c.From), table.End, func(r table.Record) bool {
-		if key := r.Key(); bytes.HasPrefix(key, start) && r.Live() && register.HasValue(r.Head()) {
+		if key := r.Key(); bytes.HasPrefix(key, start) && r.Live() && register.IsKey(r.Head()) {
 			keys = append(keys, Found{bytes.Clone(key), table.PositionOf(key)})
 		}
 		seen++

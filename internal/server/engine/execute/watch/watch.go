@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/execute/view"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/limit"
@@ -118,7 +119,9 @@ const (
 // Hold takes a watch on a key or a prefix, if that is unchanged. The binding may be nil.
 func (k *Keeper) Hold(s *Slot, o *forward.Operation, unchanged bool, b *register.Binding) Verdict {
 	if s.watches[string(o.Key)] != nil { // This is also how a node takes back a standing watch.
-		k.wakeWhere(s, string(o.Key), timeToAnswer, func(w *watch) bool { return w.Standing && w.From.Peer == o.From.Peer })
+		k.wakeWhere(s, string(o.Key), timeToAnswer, func(w *watch) bool {
+			return w.Standing && w.From.Peer == o.From.Peer && op.ShapeOf(w.Op) == op.ShapeOf(o.Op) // A channel may be watched as a key too.
+		})
 	}
 	hold := min(o.Deadline-timing.AnswerWithin-k.Clock.Now, forward.MaxHold) // The rest of its time is for the answer.
 	stands := o.Standing || o.Kind == forward.Standing

@@ -13,17 +13,17 @@ import (
 	"github.com/regrid/regrid/internal/wait"
 )
 
-// channels is the keys that a client watches, and what its connection knows of them.
+// subscriptions is the keys and channels that a client watches, and what its connection knows of them.
 // It does no I/O.
-type channels struct {
+type subscriptions struct {
 	started sync.Once
 	// wake says that there may be something to send.
 	wake chan struct{}
 
 	mu    sync.Mutex
-	byKey map[string]*channel
+	byKey map[string]*subject
 	// changed are those that may need a command.
-	changed     map[*channel]struct{}
+	changed     map[*subject]struct{}
 	unconfirmed fifo.Queue[question]
 	owed        debts
 	// trouble is why the last connection failed. alarm rings when a key may have been unseen for too long.
@@ -34,13 +34,13 @@ type channels struct {
 // question is a command that awaits its reply.
 type question struct {
 	command string
-	channel *channel
+	subject *subject
 }
 
-// channel is one key. A new watcher must not get a state from before it began, so it gets
+// subject is one key or channel. A new watcher must not get a state from before it began, so it gets
 // only those that follow the confirmation of a later SUBSCRIBE. Watchers that begin while
 // one is under way share the next.
-type channel struct {
+type subject struct {
 	key       string
 	interests map[*interest]struct{}
 	// These count its SUBSCRIBE commands.
@@ -51,13 +51,15 @@ type channel struct {
 	refused bool
 	// blindSince is zero while the key's states are arriving, and otherwise when they last were.
 	blindSince time.Time
+	// stream is for a channel.
+	stream
 }
 
 // interest is what one watcher has seen of one key.
 type interest struct {
 	watcher *watcher
 	key     string
-	channel *channel
+	subject *subject
 	// needs is the number of the channel's first SUBSCRIBE that counts.
 	needs int
 	// next is the least stamp that is news.
@@ -70,51 +72,52 @@ type interest struct {
 	failure   error
 	// absent is set if the last state that it took was an absence.
 	absent bool
+	mailbox
 }
 
-func (cs *channels) init() {
-	cs.wake, cs.byKey, cs.changed = make(chan struct{}, 1), map[string]*channel{}, map[*channel]struct{}{}
+func (cs *subscriptions) init() {
+	cs.wake, cs.byKey, cs.changed = make(chan struct{}, 1), map[string]*subject{}, map[*subject]struct{}{}
 }
 
-func (cs *channels) add(interests []*interest) {
+func (cs *subscriptions) add(interests []*interest) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	for _, in := range interests {
 		ch := cs.byKey[in.key]
 		if ch == nil {
-			ch = &channel{key: in.key, interests: map[*interest]struct{}{}, blindSince: time.Now()}
+			ch = &subject{key: in.key, interests: map[*interest]struct{}{}, blindSince: time.Now()}
 			cs.byKey[in.key] = ch
 		}
 		ch.needed = ch.sent + 1
-		in.channel, in.needs, ch.interests[in] = ch, ch.needed, struct{}{}
+		in.subject, in.needs, ch.interests[in] = ch, ch.needed, struct{}{}
 		cs.note(ch)
 	}
 }
 
-func (cs *channels) remove(interests []*interest) {
+func (cs *subscriptions) remove(interests []*interest) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	for _, in := range interests {
-		if ch := in.channel; ch != nil {
+		if ch := in.subject; ch != nil {
 			delete(ch.interests, in)
 			cs.note(ch)
 		}
 	}
 }
 
-func (cs *channels) note(ch *channel) {
+func (cs *subscriptions) note(ch *subject) {
 	cs.changed[ch] = struct{}{}
 	wait.Signal(cs.wake)
 }
 
-func (cs *channels) empty() bool {
+func (cs *subscriptions) empty() bool {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	return len(cs.byKey) == 0
 }
 
 // appendCommands appends those that are due, which count as sent.
-func (cs *channels) appendCommands(b []byte) []byte {
+func (cs *subscriptions) appendCommands(b []byte) []byte {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	for ch := range cs.changed {
@@ -126,7 +129,7 @@ func (cs *channels) appendCommands(b []byte) []byte {
 			delete(cs.byKey, ch.key)
 			cs.owed.forgive(ch)
 		case ch.sent < ch.needed:
-			b = cs.ask(b, "SUBSCRIBE", ch)
+			b = cs.ask(cs.appendResumption(b, ch), "SUBSCRIBE", ch)
 			ch.sent, ch.asking = ch.sent+1, true
 		}
 	}
@@ -134,13 +137,13 @@ func (cs *channels) appendCommands(b []byte) []byte {
 	return b
 }
 
-func (cs *channels) ask(b []byte, command string, ch *channel) []byte {
+func (cs *subscriptions) ask(b []byte, command string, ch *subject) []byte {
 	cs.unconfirmed.Push(question{command, ch})
 	return resp.AppendCommand(b, command, ch.key)
 }
 
 // appendProbe appends a read of any watched key.
-func (cs *channels) appendProbe(b []byte) []byte {
+func (cs *subscriptions) appendProbe(b []byte) []byte {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	for _, ch := range cs.byKey {
@@ -150,7 +153,7 @@ func (cs *channels) appendProbe(b []byte) []byte {
 }
 
 // confirm takes the reply to the oldest command: its error, or nil. It fails if the node is of no more use.
-func (cs *channels) confirm(refusal error, patience time.Duration) error {
+func (cs *subscriptions) confirm(refusal error, patience time.Duration) error {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.unconfirmed.Len() == 0 {
@@ -158,24 +161,25 @@ func (cs *channels) confirm(refusal error, patience time.Duration) error {
 	}
 	switch q := cs.unconfirmed.Pop(); {
 	case q.command == "SUBSCRIBE":
-		cs.confirmSubscription(q.channel, refusal, patience)
+		cs.confirmSubscription(q.subject, refusal, patience)
 	case !errors.Is(refusal, ErrOverloaded) && !errors.Is(refusal, ErrDenied):
 		return refusal
-	case q.command == "EXISTS" && cs.byKey[q.channel.key] == q.channel:
+	case q.command == "EXISTS" && cs.byKey[q.subject.key] == q.subject:
 		// That proves nothing. Subscribing again does, and needs no other right, but has the value sent.
-		q.channel.needed = q.channel.sent + 1
-		cs.note(q.channel)
+		q.subject.needed = q.subject.sent + 1
+		cs.note(q.subject)
 	}
 	return nil
 }
 
 // confirmSubscription counts a refusal that another node might not give as a state that never
 // comes. So the node serves the other keys before it is left.
-func (cs *channels) confirmSubscription(ch *channel, refusal error, patience time.Duration) {
+func (cs *subscriptions) confirmSubscription(ch *subject, refusal error, patience time.Duration) {
 	switch {
 	case refusal == nil:
 		ch.confirmed++
 		cs.owed.add(ch)
+		cs.place(ch)
 		ch.tellFeeds()
 	case errors.Is(refusal, ErrOverloaded) || errors.Is(refusal, ErrUnavailable):
 		ch.refused, cs.trouble = true, refusal
@@ -194,16 +198,17 @@ func (cs *channels) confirmSubscription(ch *channel, refusal error, patience tim
 
 // owedSince returns since when the node has given none of the states that it has owed longest,
 // or zero if it owes none. The error is the cause for leaving it.
-func (cs *channels) owedSince() (time.Time, error) {
+func (cs *subscriptions) owedSince() (time.Time, error) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	return cs.owed.since, cmp.Or(cs.owed.refusal, errSilent)
 }
 
-func (ch *channel) fail(cause error) {
+func (ch *subject) fail(cause error) {
 	for in := range ch.interests {
 		if in.watcher.isFeed { // which goes on, and then gets the state anew
-			in.failure, in.fresh, in.absent, in.next = cause, false, false, 0
+			in.failure, in.fresh, in.absent, in.next, in.unplaced = cause, false, false, 0, true
+			in.lost = in.lost || in.listens()
 			in.announce()
 			continue
 		}
@@ -212,7 +217,7 @@ func (ch *channel) fail(cause error) {
 	}
 }
 
-func (ch *channel) tellFeeds() {
+func (ch *subject) tellFeeds() {
 	for in := range ch.interests {
 		if in.watcher.isFeed && !in.confirmed && in.needs <= ch.confirmed {
 			in.confirmed = true
@@ -225,8 +230,8 @@ func (in *interest) announce() {
 	if !in.queued {
 		in.queued = true
 		in.watcher.news.Push(in)
-		wait.Signal(in.watcher.wake)
 	}
+	wait.Signal(in.watcher.wake)
 }
 
 // takeState reports false if there is none, or for an absence after an absence. The data is shared.
@@ -238,20 +243,29 @@ func (in *interest) takeState() (value Value, isNews bool) {
 	return value, isNews
 }
 
-// deliver passes on a message, and keeps its value.
-func (cs *channels) deliver(key []byte, stamp uint64, value Value) {
+// see notes that the node has read a subject.
+func (cs *subscriptions) see(ch *subject) {
+	if ch.asking && ch.confirmed == ch.sent {
+		ch.asking, ch.blindSince = false, time.Time{}
+		cs.owed.pay(ch)
+		cs.note(ch)
+	}
+}
+
+// deliver passes on a state, and keeps its value.
+func (cs *subscriptions) deliver(key []byte, stamp uint64, value Value) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	ch := cs.byKey[string(key)]
 	if ch == nil {
 		return
 	}
-	if ch.asking && ch.confirmed == ch.sent {
-		ch.asking, ch.blindSince = false, time.Time{}
-		cs.owed.pay(ch)
-		cs.note(ch)
-	}
+	cs.see(ch)
+	ch.stream = stream{}
 	for in := range ch.interests {
+		if in.listens() { // The name is no longer that of a channel.
+			in.lose()
+		}
 		if in.needs > ch.confirmed || stamp < in.next {
 			continue
 		}
@@ -262,7 +276,7 @@ func (cs *channels) deliver(key []byte, stamp uint64, value Value) {
 
 // reset makes ready for a new connection, after the last has failed. That one had been of no use
 // for the time lost. The watchers of a key fail once it has gone unseen for patience, whatever is being tried then.
-func (cs *channels) reset(cause error, lost, patience time.Duration) {
+func (cs *subscriptions) reset(cause error, lost, patience time.Duration) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	since := time.Now().Add(-min(lost, max(patience-leastPatience, 0)))
@@ -277,13 +291,14 @@ func (cs *channels) reset(cause error, lost, patience time.Duration) {
 			ch.blindSince = since
 		}
 		ch.needed, ch.confirmed, ch.asking, ch.refused = ch.sent+1, ch.sent, false, false
+		ch.interrupt()
 		cs.note(ch)
 	}
 	cs.failBlind(patience)
 }
 
 // failBlind sets the alarm for the keys that still have time.
-func (cs *channels) failBlind(patience time.Duration) {
+func (cs *subscriptions) failBlind(patience time.Duration) {
 	if cs.alarm != nil {
 		cs.alarm.Stop()
 	}

@@ -1,0 +1,40 @@
+import { bulk } from "./resp.js";
+
+/** @import { Command } from "./resp.js" */
+/** @typedef {{ family: string, name: string, push?: Buffer }} Item Without a push, it stands for messages that were missed. */
+
+/** Takes the numbered messages of channels from node after node, so that each comes once and in order, or the caller is told. */
+export class Streams {
+  /** The number of each channel's last message, by family and name. @type {Map<string, { family: string, name: string, number: string }>} */
+  #heard = new Map();
+  /** @type {Item[]} */
+  #news = [];
+
+  /** Gives false for the state of a key. @param {string} family @param {string} name @param {string} payload */
+  note(family, name, payload) {
+    const [head, kind, number] = /^([=ps])(\d+) /.exec(payload) ?? [];
+    const last = this.#heard.get(`${family} ${name}`);
+    if (last && (!head || (kind === "=" && number !== last.number))) this.#news.push({ family, name });
+    if (!head) this.forget(family, name);
+    else if (last || kind === "=") this.#heard.set(`${family} ${name}`, { family, name, number });
+    if (head && last && kind === (family || "p")) {
+      const push = `>3\r\n${bulk(`${family}message`)}${bulk(name)}${bulk(payload.slice(head.length))}`;
+      this.#news.push({ family, name, push: Buffer.from(push, "latin1") });
+    }
+    return head !== undefined;
+  }
+
+  /** What a new node must get before the subscriptions. @returns {Command[]} */
+  resumptions() {
+    return [...this.#heard.values()].map(({ family, name, number }) => ["CLIENT", "RESUME", `${family}subscribe`, name, number]);
+  }
+
+  /** @param {string} family @param {string} name */
+  forget(family, name) {
+    this.#heard.delete(`${family} ${name}`);
+  }
+
+  take() {
+    return this.#news.splice(0);
+  }
+}

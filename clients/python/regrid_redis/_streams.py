@@ -1,0 +1,48 @@
+"""Takes the numbered messages of channels from node after node, so that each comes once and in order, or the caller is told."""
+
+from collections.abc import Callable
+
+from ._resp import Command, bulk, error_reply
+
+_Topic = tuple[bytes, bytes]  # the prefix of its commands, and its name
+
+
+class Streams:
+    def __init__(self) -> None:
+        self._heard: dict[_Topic, int] = {}  # the number of each channel's last message
+        self._news: list[tuple[_Topic, bytes]] = []
+
+    @property
+    def have_news(self) -> bool:
+        return bool(self._news)
+
+    def note(self, family: bytes, name: bytes, payload: bytes) -> bool:
+        """Return False for the state of a key."""
+        kind, topic = payload[:1], (family, name)
+        if kind not in (b"=", b"p", b"s"):
+            if self._heard.pop(topic, None):
+                self._miss(topic)
+            return False
+        digits, _, data = payload[1:].partition(b" ")
+        if kind == b"=" and self._heard.get(topic, int(digits)) != int(digits):
+            self._miss(topic)
+        if kind == b"=" or topic in self._heard:
+            self._heard[topic] = int(digits)
+            if kind == (family or b"p"):
+                self._news.append((topic, b">3\r\n" + bulk(family + b"message") + bulk(name) + bulk(data)))
+        return True
+
+    def _miss(self, topic: _Topic) -> None:
+        self._news.append((topic, error_reply(f"ERR messages of the channel were missed: {topic[1]!r}")))
+
+    def resumptions(self) -> list[Command]:
+        """Return what a new node must get before the subscriptions."""
+        return [[b"CLIENT", b"RESUME", family + b"subscribe", name, b"%d" % n] for (family, name), n in self._heard.items()]
+
+    def forget(self, family: bytes, name: bytes) -> None:
+        self._heard.pop((family, name), None)
+
+    def take(self, is_held: Callable[[bytes, bytes], bool]) -> list[bytes]:
+        """Return pushes, and errors in the place of those that are missing."""
+        news, self._news = self._news, []
+        return [reply for topic, reply in news if is_held(*topic)]
