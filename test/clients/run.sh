@@ -5,7 +5,7 @@
 #
 #   test/clients/run.sh [tools] [go] [java] [node] [python] [ruby] [php]    (default: all)
 #
-# Needs Go, Java 17, Maven, npm, micromamba, and Debian's ruby-activesupport, ruby-redis, php-cli, php-redis, php-symfony-lock, php-symfony-semaphore and php-illuminate-redis.
+# Needs Go, Java 17, Maven, valkey-server, npm, micromamba, and Debian's ruby-activesupport, ruby-redis, php-cli, php-redis, php-symfony-lock, php-symfony-semaphore and php-illuminate-redis.
 set -euo pipefail
 cd "$(dirname "$0")"
 source ../../.ci/retry.sh
@@ -75,6 +75,7 @@ test_java() {
 	javac -proc:none -d "$work/classes" java/src/*.java ../../examples/java/Once.java
 	with_clusters check_java
 	java Faults
+	java RedissonUses
 	cases_on regrid '^(lease-[^i]|line-|grant-|join-|.*waiter|no-line|dead-returner|.*-wait$|wait-|unknown-(ran|never))' -driver "java Driver" -clients agent-java
 }
 

@@ -137,7 +137,10 @@ func (o *outline) keepsToKeys(i int) bool {
 		return false
 	}
 	s := Lookup([]byte(name))
-	return s == nil || !s.Counted && !s.right.Publishes() && o.argumentsKeep(s, i+5, o.partner[i+3])
+	if s == nil {
+		return !strings.EqualFold(name, "memory")
+	}
+	return !s.Counted && !s.right.Publishes() && o.argumentsKeep(s, i+5, o.partner[i+3])
 }
 
 // argumentsKeep judges those of a call, from the comma behind the command's name to the closing bracket.

@@ -266,10 +266,20 @@ func CallSelect(args [][]byte) error {
 	return nil
 }
 
+// memoryUsage is for a script's MEMORY USAGE, without its first word.
+var memoryUsage = Spec{Name: "usage", Arity: 2, FirstKey: 1, LastKey: 1, KeyStep: 1, right: acl.Named("exists"), base: op.Op{Code: op.Get, Shape: op.Usage}}
+
+func isMemoryUsage(args [][]byte) bool {
+	return (len(args) == 3 || len(args) == 5 && Is(args[3], "samples")) && Is(args[0], "memory") && Is(args[1], "usage")
+}
+
 // ParseCall parses what a script passes to redis.call: a command, of which args[0] is the name.
 // The caller must check that its keys are the script's.
 func ParseCall(args [][]byte, buf []byte) (Parsed, error) {
 	s := Lookup(args[0])
+	if s == nil && isMemoryUsage(args) {
+		s, args = &memoryUsage, args[1:3]
+	}
 	switch {
 	case s == nil:
 		return Parsed{}, fmt.Errorf("ERR Unknown command called from script: '%s'", printable(args[0]))

@@ -39,6 +39,11 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 		return op.AppendNil(reply)
 	case op.Length:
 		return op.AppendInt(reply, int64(r.valueSize()))
+	case op.Usage:
+		if !r.present {
+			return op.AppendNil(reply)
+		}
+		return op.AppendInt(reply, op.EstimateUsage(int64(len(r.key)), int64(r.valueSize())))
 	case op.Sum, op.SumAndStep:
 		return appendSum(reply, o, out)
 	case op.TypeName:

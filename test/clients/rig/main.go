@@ -63,6 +63,9 @@ func run(options local.Options, work string) (err error) {
 	if err := r.Init(context.Background()); err != nil {
 		return err
 	}
+	if _, err := r.Run(context.Background(), "configure", "--channels", "redisson_", "--channels", "asynq:cancel"); err != nil {
+		return err
+	}
 	if err := r.mend(); err != nil {
 		return err
 	}

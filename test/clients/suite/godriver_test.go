@@ -84,6 +84,10 @@ func (d *goDriver) serve(r request) {
 	case "follow":
 		tell(resultOf(nil, follow(ctx, c.Client, r.Key, tell)))
 	case "listen":
+		if strings.HasPrefix(r.Key, channelPrefix) {
+			tell(resultOf(nil, hearChannel(ctx, c.Client, r.Key, tell)))
+			return
+		}
 		c.listener = tell
 		for change, err := range c.Watch(ctx, r.Key) {
 			tell(resultOf(change.Key+"="+string(change.Data), err))
@@ -217,6 +221,17 @@ func (c *driven) widen(ctx context.Context, prefix string) {
 		}
 		listed()
 	}
+}
+
+func hearChannel(ctx context.Context, c *client.Client, name string, tell func(...result)) error {
+	subscription, err := c.Subscribe(ctx, name)
+	for err == nil {
+		var message []byte
+		if message, err = subscription.Next(ctx); err == nil {
+			tell(result{Value: name + "=" + strings.TrimPrefix(string(message), "0 ")})
+		}
+	}
+	return err
 }
 
 func follow(ctx context.Context, c *client.Client, prefix string, tell func(...result)) error {

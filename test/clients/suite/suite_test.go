@@ -171,6 +171,8 @@ var cases = map[string]testCase{
 	"gained-password":       {run: gainedPassword},
 	"other-cluster":         {run: otherCluster},
 	"other-cluster-locked":  {run: otherClusterLocked},
+	"channel-resumes":       {run: channelResumes, lacking: noSubscriptions},
+	"channel-has-a-gap":     {run: channelHasAGap, lacking: noSubscriptions},
 	"frozen-subscriber":     {run: frozenSubscriber, lacking: noSubscriptions},
 	"cut-off-subscriber":    {run: cutOffSubscriber, lacking: noSubscriptions},
 	"frozen-follower":       {run: frozenFollower, lacking: noSubscriptions},

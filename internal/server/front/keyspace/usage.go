@@ -11,11 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
-// A register takes about recordBytes beside its key and value, and a value of over inlineBytes an eighth
-// more than its size. docs/reference.md has the measurements.
-const recordBytes, inlineBytes = 80, 256
-
-// memoryUsage serves MEMORY USAGE key [SAMPLES count]. It estimates what one replica takes, without receipts.
+// memoryUsage serves MEMORY USAGE key [SAMPLES count]. It does without op.Usage, which release 7 lacks.
 func (k *Keyspace) memoryUsage(c builtin.Client, args [][]byte) {
 	read, err := presenceAndLength(args[0])
 	switch {
@@ -37,7 +33,7 @@ func (k *Keyspace) memoryUsage(c builtin.Client, args [][]byte) {
 			case reply.Items[0].Int == 0:
 				return resp.AppendNull(nil, resp3), nil
 			default:
-				return resp.AppendInt(nil, usage(keySize, reply.Items[1].Int)), nil
+				return resp.AppendInt(nil, op.EstimateUsage(keySize, reply.Items[1].Int)), nil
 			}
 		})
 	}
@@ -50,11 +46,4 @@ func presenceAndLength(key []byte) (command.Parsed, error) {
 		both.Steps = append(both.Steps, command.Parsed{Key: key, Op: step.Append(nil)})
 	}
 	return both.Join()
-}
-
-func usage(key, value int64) int64 {
-	if value > inlineBytes {
-		value += value / 8
-	}
-	return recordBytes + key + value
 }
