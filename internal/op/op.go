@@ -97,7 +97,7 @@ const (
 	FloorAndIDs // [that floor, the Unix ms up to which the slot refuses ids, and beyond which it does]
 	News        // for a Wait: nil if the value is that of Op.Version, or else [stamp, value or nil]
 	Messages    // for a Wait: a channel.Page of those after the number Op.Version
-	Usage // nil, or what EstimateUsage gives
+	Usage       // nil, or what EstimateUsage gives
 	shapeEnd
 )
 
