@@ -49,11 +49,11 @@ var examples = strings.FieldsFunc(`
 	smove KEY NEAR 7310586; lmove KEY NEAR LEFT LEFT; rpoplpush KEY NEAR; sunion NEAR KEY; sinter KEY; sdiff KEY NEAR
 	sunionstore NEAR KEY; sinterstore KEY NEAR; sdiffstore KEY KEY NEAR; zunionstore NEAR 1 KEY; zinterstore KEY 1 NEAR; zdiffstore NEAR 1 KEY
 	watch KEY; unwatch; multi; exec; discard; once ID exec KEY 1
-	subscribe KEY; ssubscribe KEY; psubscribe their:*; psubscribe *; unsubscribe KEY; sunsubscribe KEY; punsubscribe KEY
+	subscribe KEY; ssubscribe KEY; psubscribe their:*; psubscribe *; unsubscribe KEY; sunsubscribe KEY; punsubscribe KEY; publish KEY m; spublish KEY m
 	scan CURSOR COUNT 1 ENDSLOT NEXT; scan CURSOR ENDSLOT NEXT MATCH KEY WITH DUMPS; dbsize; flushall; flushdb
 	script load return; script exists SHA; command roams evalsha SHA; script flush; function flush
 	auth nobody wrong; hello 2; quit; reset; ping; echo hi; select 0; time; info; asking; readonly; readwrite
-	client id; client getname; client setname a; client setinfo lib-name a; client capa a; client info; client tracking off; client caching no; client ticket
+	client id; client getname; client setname a; client setinfo lib-name a; client capa a; client info; client tracking off; client caching no; client ticket; client resume subscribe a 1
 	memory usage KEY; role; slowlog len; slowlog reset; slowlog get; client list; client kill id 0; config get save; config set save no
 	command; command info get; command count; command list; command getkeys get KEY
 	cluster slots; cluster nodes; cluster shards; cluster myid; cluster id; cluster routes; cluster info; cluster keyslot KEY

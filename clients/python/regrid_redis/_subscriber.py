@@ -180,7 +180,8 @@ class Subscriber:
                 pushes.append(push)
         pushes += self._mirrors.take(self._keys[b"p"]) + self._streams.take(lambda family, key: key in self._keys[family])
         verdicts, self._verdicts = b"".join(self._verdicts), []
-        return verdicts + b"".join(b"*" + push[1:] if push.startswith(b">") and not self._greeting.resp3 else push for push in pushes)
+        start = b">" if self._greeting.resp3 else b"*"
+        return verdicts + b"".join(start + push[1:] if push.startswith(b">") else push for push in pushes)
 
     async def listen(self, seconds: float, wanted: Callable[[], bool]) -> bytes:
         """Return the messages that come in that time, or an error if no node has served for the whole timeout.
@@ -298,7 +299,8 @@ class Subscriber:
         with self._hearing_out():
             await self._link.ready(self._patience)
         self._opening = self._link.openings
-        await self._link.send([[b"HELLO", b"3"], *self._streams.resumptions()], self._patience)  # whose replies go with the next command's
+        # Their replies go with the next command's.
+        await self._link.send([[b"HELLO", b"3"], *self._streams.resumptions()], self._patience)
         self._due = time.monotonic() + (0 if self._failures else _PROBE_AFTER)
         self._unseen = {key: None for held in self._keys.values() for key in held}
         for family, held in self._keys.items():

@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/channel"
 	"github.com/regrid/regrid/internal/server/command"
 )
 
@@ -44,6 +45,7 @@ var (
 		"SMOVE $key {$key} a", "LMOVE $key {$key} LEFT LEFT", "RPOPLPUSH $key $key", "SUNIONSTORE {$key} $key", "SINTERSTORE $key $key {$key}",
 		"SDIFFSTORE $key $key {$key}", "ZUNIONSTORE $key 1 $key", "ZINTERSTORE {$key} 1 $key", "ZDIFFSTORE $key 2 $key {$key}",
 	}
+	channelCommands = []string{"PUBLISH $key $long", "SPUBLISH $key 5", "LISTEN $key"}
 	// idForms are in the words of the manual. A write without an id gets a lent one if it is forwarded.
 	idForms = []string{"none", "lent", "new ack~lane@", "same ack~lane@", "new lane:", "same lane:", "uuid"}
 )
@@ -100,6 +102,7 @@ func lacksRoom(reply []byte) bool { return op.IsFault(reply, op.MemoryFull, op.D
 func (f *flood) setLimits() {
 	for i, n := range f.nodes {
 		n.SetRetryWindow(floodWindow, WindowChanges{})
+		n.SetChannels(channel.Prefixes{"k"})
 		if !f.ofDisk && i == f.small {
 			n.SetMemory(Memory{Full: floodLimit, Brim: floodLimit / 7 * 8})
 		}
@@ -172,13 +175,7 @@ func (f *flood) submit(line, form string) *Request {
 	for words := range strings.SplitSeq(line, " ; ") {
 		args := bytes.Fields([]byte(words))
 		args[1] = bytes.ReplaceAll(args[1], []byte("_"), []byte(" "))
-		spec := command.Lookup(args[0])
-		step, err := spec.Parse(args, nil, &f.scripts)
-		if spec.Splits(args, err) { // It has one key here.
-			var split command.KeyByKey
-			split, err = spec.Split(args)
-			step = split.Each
-		}
+		step, err := f.parse(args)
 		if err != nil {
 			f.Fatalf("%s: %v", line, err)
 		}
@@ -204,6 +201,20 @@ func (f *flood) submit(line, form string) *Request {
 	}
 	f.nodes[via].Submit(r)
 	return r
+}
+
+// parse takes LISTEN for what a node sends for its subscribers.
+func (f *flood) parse(args [][]byte) (command.Parsed, error) {
+	if string(args[0]) == "LISTEN" {
+		return command.Parsed{Key: args[1], Op: channel.AppendListen(nil), Write: true}, nil
+	}
+	spec := command.Lookup(args[0])
+	step, err := spec.Parse(args, nil, &f.scripts)
+	if spec.Splits(args, err) { // It has one key here.
+		split, err := spec.Split(args)
+		return split.Each, err
+	}
+	return step, err
 }
 
 type floodWrite struct{ line, form string }
@@ -272,13 +283,17 @@ func floods(commands []string) [][]floodWrite {
 
 func TestNoCommandPassesTheCeiling(t *testing.T) {
 	keeping, deleting, collecting := floods(keepingCommands), floods(deletingCommands), floods(collectionCommands)
-	for i, writes := range slices.Concat(keeping, deleting, collecting, floods(jointCommands)) {
+	ofKeys := slices.Concat(keeping, deleting, collecting, floods(jointCommands))
+	for i, writes := range slices.Concat(ofKeys, floods(channelCommands)) {
 		var extra []string
 		if i >= len(keeping)+len(deleting) {
 			extra = []string{"HSET %s a 5 b 5", "SADD %s a b c $long $long.", "ZADD %s 1 a 1 b 1 $long", "RPUSH %s a a a a a a a a"}
 		}
 		if i >= len(keeping)+len(deleting)+len(collecting) {
 			extra = append(extra, "MSET %s 5 {%[1]s} 5", "SADD %s a b ; SADD {%[1]s} c")
+		}
+		if i >= len(ofKeys) {
+			extra = []string{"LISTEN %s"}
 		}
 		for _, seed := range []int{2 * i, 2*i + 1} {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -332,7 +347,7 @@ func TestOneLaneEmptiesAFullNodeWithoutRunningAnIDTwice(t *testing.T) {
 func TestTheFloodsHaveEveryWrite(t *testing.T) {
 	for _, spec := range command.Specs() {
 		uses := func(line string) bool { return strings.HasPrefix(line, strings.ToUpper(spec.Name)+" ") }
-		if spec.Write && spec.Name != "once" && !slices.ContainsFunc(slices.Concat(keepingCommands, deletingCommands, collectionCommands, jointCommands), uses) {
+		if spec.Write && spec.Name != "once" && !slices.ContainsFunc(slices.Concat(keepingCommands, deletingCommands, collectionCommands, jointCommands, channelCommands), uses) {
 			t.Errorf("no flood has %s", spec.Name)
 		}
 	}

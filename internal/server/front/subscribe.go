@@ -78,7 +78,7 @@ func (s *session) resume(args [][]byte) {
 	family, isVerb := map[string]subscription.Family{"subscribe": subscription.Global, "ssubscribe": subscription.Sharded}[builtin.Lower(args[0])]
 	switch number, _ := op.ParseInt(args[2]); {
 	case !isVerb || number <= 0 || len(args[1]) > op.MaxKey || s.resumptions == nil:
-		s.replyError("ERR syntax error: after CLIENT CAPA numbers, use CLIENT RESUME SUBSCRIBE|SSUBSCRIBE channel number")
+		s.replyError("ERR send CLIENT CAPA numbers, and then CLIENT RESUME SUBSCRIBE|SSUBSCRIBE channel number")
 	default:
 		s.confirm("OK", s.resumptions.Add(family, string(args[1]), uint64(number)))
 	}
