@@ -332,6 +332,7 @@ In the order of their names.
 - [A watch that was parked late ended late](late-parked-watch-ends-late.md)
 - [Replies were late in pipelines, and refusals slow](late-replies-in-pipelines.md)
 - [Leads from the testers of the fixes to takeovers, room and clients](leads-from-testers-of-fixes.md)
+- [A script's `LEASE.CHECK` without a token guarded nothing](lease-check-without-a-token-guards-nothing.md)
 - [A pause made leases late by its length](lease-late-after-a-pause.md)
 - [After a power cut, leases were late by the idle time before it](lease-late-by-idle-time.md)
 - [A lease is late by the outage of the members that hold it](lease-late-without-all-rebooting.md)

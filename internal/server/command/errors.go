@@ -55,5 +55,6 @@ var ErrDatabase = errors.New("ERR DB index is out of range: there is only databa
 var (
 	errCallArity      = op.NewFailure("ERR Wrong number of args calling command from script")
 	errCallNotAllowed = op.NewFailure("ERR This command is not allowed from script")
+	errCheckArity     = errors.New("ERR LEASE.CHECK needs a key and a token")
 	errCallNeedsAdmin = errors.New("ERR This command is not allowed from script, since it needs an admin")
 )

@@ -283,6 +283,8 @@ func ParseCall(args [][]byte, buf []byte) (Parsed, error) {
 	switch {
 	case s == nil:
 		return Parsed{}, fmt.Errorf("ERR Unknown command called from script: '%s'", printable(args[0]))
+	case !s.takes(len(args)) && s.base.Code == op.Check:
+		return Parsed{}, errCheckArity
 	case !s.takes(len(args)):
 		return Parsed{}, errCallArity
 	case !s.right.IsCallable():

@@ -240,6 +240,14 @@ func TestAFailedCheckOfALeaseUndoesEverything(t *testing.T) {
 	g.expect("INCR #text; LEASE.CHECK #l 1" + refused)
 }
 
+func TestACheckOfALeaseWithoutATokenUndoesEverything(t *testing.T) {
+	g := newTagged(t)
+	for _, call := range []string{"KEYS[1],false", "KEYS[1],ARGV[1]", "KEYS[1],{}", "nil,1", "KEYS[1]", "KEYS[1],1,1"} {
+		g.expect("INCR #n; EVAL redis.call('lease.check',"+call+") 1 #l -> -ERR",
+			"EVAL redis.pcall('LEASE.CHECK',"+call+")redis.call('INCR',KEYS[2]) 2 #l #n -> -ERR", "GET #n -> nil")
+	}
+}
+
 func TestARenamedKeyEndsWhenItWouldHave(t *testing.T) {
 	g := newTagged(t)
 	g.expect("SET #a 1 PX 5000; GET #b -> [OK nil]")

@@ -110,6 +110,9 @@ func (e *Engine) call(raises bool) int {
 	var result lua.Value
 	failed := true
 	if problem := e.collectArgs(); problem != "" {
+		if len(e.args) > 0 && op.Is(e.args[0], "lease.check") { // Whatever it guards must not happen.
+			t.Abort("LEASE.CHECK needs a key and a token")
+		}
 		result = e.replyTable(keyErr, problem)
 	} else {
 		var reply []byte
@@ -133,10 +136,10 @@ func (e *Engine) call(raises bool) int {
 
 func (e *Engine) collectArgs() (problem string) {
 	t := &e.thread
+	e.args, e.argBytes = e.args[:0], e.argBytes[:0]
 	if len(t.Args()) == 0 {
 		return "ERR Please specify at least one argument for this call"
 	}
-	e.args, e.argBytes = e.args[:0], e.argBytes[:0]
 	for _, arg := range t.Args() {
 		start := len(e.argBytes)
 		switch arg.Kind() {
