@@ -39,7 +39,9 @@ type Client struct {
 	// rider is a question for news that awaits a call to travel with.
 	rider atomic.Pointer[call]
 	// changes counts the times that a node has gone down or come up.
-	changes atomic.Uint64
+	changes   atomic.Uint64
+	strangers strangers
+	bench     bench
 
 	// courier is nil if no call may go as a datagram.
 	courier *courier.Courier

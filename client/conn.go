@@ -216,7 +216,9 @@ func (c *conn) serve() error {
 	}
 	c.socket = socket
 	c.greeted.Store(true)
-	c.node.answered()
+	if c.node.owed.Load() == nil {
+		c.node.answered()
+	}
 	go c.write()
 	c.startLingering()
 	err = c.read(reader)

@@ -47,6 +47,7 @@ func (n *node) greet(ctx context.Context, socket io.Writer, replies *resp.Reader
 	}
 	err = c.cluster.check(id)
 	if n.reached.Store(err == nil); err == nil {
+		c.noteGreeting(n)
 		c.welcomed.Store(true)
 		c.denied.Store(false)
 	}

@@ -92,7 +92,7 @@ func (op *operation) noteUnanswered(attempt *call) {
 // connBeside returns the connection for a hedge: to another node if one is up, and
 // else the latest to the first attempt's address.
 func (c *Client) connBeside(slot uint16, avoid, first *node) *conn {
-	if n := c.pick(slot, avoid); !n.down.Load() {
+	if n := c.pick(slot, avoid); n.isUp() {
 		return n.connect()
 	}
 	return first.connect()

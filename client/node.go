@@ -24,6 +24,8 @@ type node struct {
 	down atomic.Bool
 	// reached is set once it has answered a greeting. Until then it may be out of this client's reach.
 	reached atomic.Bool
+	// owed is the key of a call that it has left unanswered since it was last up. A greeting does not show that it serves keys again.
+	owed atomic.Pointer[string]
 	// shared carries every call.
 	shared atomic.Pointer[conn]
 	detour routing.Detour
@@ -60,7 +62,12 @@ func (e *nodeError) Error() string {
 }
 func (e *nodeError) Unwrap() []error { return []error{ErrUnavailable, e.cause} }
 
-func (n *node) answered() { n.setDown(false) }
+func (n *node) answered() {
+	if n.down.Load() {
+		n.owed.Store(nil)
+		n.setDown(false)
+	}
+}
 
 func (n *node) lost() {
 	n.setDown(true)
@@ -121,6 +128,9 @@ func (n *node) replace(silent *conn) bool {
 
 // dial opens a new shared connection. The caller holds mu.
 func (n *node) dial(now time.Duration, replacement bool) *conn {
+	if last := n.shared.Load(); last != nil && !last.greeted.Load() {
+		n.client.noteFailedDial(n)
+	}
 	n.redial.Dialed(now)
 	c := newConn(n, replacement)
 	n.shared.Store(c)

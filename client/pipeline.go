@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -218,7 +217,7 @@ func (p *pipeline) persist(ctx context.Context, until, timeout time.Duration) (p
 		}
 		if len(troubled) > 0 {
 			s := troubled[0]
-			atOnce := failures == 0 && !errors.Is(s.trouble, ErrOverloaded) || s == sent[0] && passes < s.lane.Passes && passes < lanes.MaxPasses
+			atOnce := s.goesAtOnce(failures, s.trouble) || s == sent[0] && s.hasPassedAFence(passes)
 			if allowed, _ := s.awaitTurn(ctx, atOnce, until); !allowed {
 				return false
 			}

@@ -129,6 +129,7 @@ func (c *Client) install(table *routing.Table) {
 func (c *Client) replaceRoutes(table *routing.Table) {
 	old, r := c.routes.Load(), &routes{table: table}
 	ranks := rankNodes(table, old.busiest((c.config.MaxNodes+1)/2))
+	c.bench.demote(ranks, old.nodes, time.Since(c.born))
 	regular := c.choose(ranks)
 	spare := map[string]rank{}
 	for _, addr := range c.addrs {
@@ -185,7 +186,8 @@ func (r *routes) index(nodes map[string]*node) {
 type rank int
 
 const (
-	other rank = iota
+	benched rank = iota
+	other
 	owner
 	busyOwner
 )

@@ -48,8 +48,14 @@ func (c *Client) pick(slot uint16, avoid *node) *node {
 			}
 		}
 	}
-	if avoid != nil && !avoid.down.Load() && avoid.life.Err() == nil {
+	if c.replaceFailed(r) {
+		return c.pick(slot, avoid)
+	}
+	if avoid != nil && avoid.isUp() && avoid.life.Err() == nil {
 		return avoid
+	}
+	if known := r.known(); c.strangers.shunned.Load() && len(known) > 0 {
+		return known[start%len(known)]
 	}
 	return r.nodes[start%len(r.nodes)]
 }
@@ -76,19 +82,23 @@ func (c *Client) pickMember(r *routes, slot uint16, avoid *node) *node {
 	return nil
 }
 
-// usable reports whether the node is up. If not, it keeps a ping on the way,
+// usable reports whether the node is up. If not, it keeps a probe on the way,
 // whose answer will tell when the node is back without risking a call.
 func (n *node) usable() bool {
-	if !n.down.Load() {
+	switch {
+	case n.isShunned():
+		n.client.tryStranger()
+	case n.down.Load():
+		n.connect().probe()
+	default:
 		return true
 	}
-	n.connect().probe()
 	return false
 }
 
-func (r *routes) anyUp() bool {
-	return slices.ContainsFunc(r.nodes, func(n *node) bool { return !n.down.Load() })
-}
+func (n *node) isUp() bool { return !n.down.Load() && !n.isShunned() }
+
+func (r *routes) anyUp() bool { return slices.ContainsFunc(r.nodes, (*node).isUp) }
 
 // belongsToOneNode reports whether the cluster gives an address as that of exactly one node.
 func (r *routes) belongsToOneNode(addr string) bool {

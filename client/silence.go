@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/routing"
@@ -100,7 +101,7 @@ func (c *conn) actOnSilence() {
 	case quiet < limit:
 		return
 	case !c.watchdog.replaced:
-		c.node.lost()
+		c.noteSilence()
 	}
 	routes, now := client.routes.Load(), time.Since(client.born)
 	if !routes.anyUp() && quiet >= replaceAfter*limit && c.mayBeBalanced(routes) {
@@ -114,6 +115,22 @@ func (c *conn) actOnSilence() {
 	c.evictIf(c.node.unavailable(errSilent), func(call *call) bool {
 		return call.isLate(now) || elsewhere && quiet >= call.patience(least)
 	})
+}
+
+func (c *conn) noteSilence() {
+	n := c.node
+	if n.lost(); !n.reached.Load() {
+		n.client.noteSilentStranger()
+	}
+	if n.owed.Load() != nil {
+		return
+	}
+	for i := range c.sent.Len() {
+		if call := *c.sent.Nth(i); call != nil && call.extent == someKeys && call.key != "" {
+			n.owed.Store(new(strings.Clone(call.key)))
+			return
+		}
+	}
 }
 
 // patience returns the silence after which an attempt is withdrawn. A call that has met
@@ -171,12 +188,16 @@ func (c *conn) outrun() {
 	}
 }
 
-// probe sends a ping that nobody waits for, unless an answer is due anyway.
+// probe sends a command that nobody waits for, unless an answer is due anyway.
 func (c *conn) probe() {
 	c.mu.Lock()
 	idle := !c.watchdog.running && c.failure == nil
 	c.mu.Unlock()
-	if idle {
+	switch key := c.node.owed.Load(); {
+	case !idle:
+	case key != nil:
+		c.submit(command(plain, "EXISTS", *key))
+	default:
 		c.submit(newCall(plain, "").word("PING"))
 	}
 }

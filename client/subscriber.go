@@ -89,7 +89,7 @@ func (t *tour) next(c *Client) *node {
 	best, r := c.pick(rand.N[uint16](keyslot.Count), t.last), c.routes.Load()
 	choice := r.nodes[:r.regular]
 	if t.last != nil && !t.last.reached.Load() {
-		if known := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return !n.reached.Load() || !n.usable() }); len(known) > 0 {
+		if known := slices.DeleteFunc(r.known(), func(n *node) bool { return !n.usable() }); len(known) > 0 {
 			best, choice = known[rand.N(len(known))], known
 		}
 	}

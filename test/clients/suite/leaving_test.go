@@ -85,7 +85,7 @@ func (s *scene) noteErrors(note func()) proxy.Action {
 }
 
 // In wayHome a write may also come home because the other nodes were slow, on a busy machine. Their refusals
-// are made ones at which a client stays. The engine's own node is the one that it is told owns the key. It tries that with writes, which it hedges.
+// are made ones at which a client stays. The engine's own node is the one that it is told owns the key.
 func wayHome(s *scene) {
 	if s.routes() {
 		s.openAtHome(s.nodes...)
@@ -119,7 +119,7 @@ func wayHome(s *scene) {
 			s.want(s.send(s.add()), "ok")
 			time.Sleep(turn)
 			return locked(s, func() bool {
-				if !s.routes() && left && !mended && !busy && !written.IsZero() && written.Sub(began) < silence {
+				if left && !mended && !busy && !written.IsZero() && written.Sub(began) < silence {
 					s.Error("a caller's write was the try at the failed node")
 				}
 				busy = busy || left && time.Since(began)-turn >= silence

@@ -43,8 +43,8 @@ func balancer(s *scene) {
 	s.want(s.send(s.add()), "ok")
 	s.inTurn(pass, deafen)
 	s.want(s.send(s.add()), "ok")
-	// Neither the first connection nor the one after the cut has a try elsewhere before it. The engine tries side by side.
-	if own := s.proxies[0].Accepted(); !s.routes() && strayed() > own-2 {
+	// Neither the first connection nor the one after the cut has a try elsewhere before it.
+	if own := s.proxies[0].Accepted(); strayed() > own-2 {
 		s.Errorf("%d connections went astray, and %d to the balancer", strayed(), own)
 	}
 }

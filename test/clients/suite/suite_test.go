@@ -42,7 +42,6 @@ const (
 	noMap           = "^(go|redis-py|asyncio)$|^agent"
 	noWalks         = "^go$"
 	noSavedReads    = "^go$"
-	noHome          = "^go|^agent"
 	noReconnect     = "^go|^agent"
 	noUnknownNames  = "^(redis-py|asyncio)-cluster$"
 	noBareMulti     = "^go$|cluster|^redis-py|^asyncio"
@@ -152,8 +151,8 @@ var cases = map[string]testCase{
 	"hasty-caller-cut-off":  {run: hastyCallerCutOff},
 	"way-home":              {run: wayHome},
 	"named-home":            {run: namedHome},
-	"dead-neighbours":       {run: deadNeighbours, lacking: noHome},
-	"forwarded-neighbours":  {run: forwardedNeighbours, lacking: noHome},
+	"dead-neighbours":       {run: deadNeighbours},
+	"forwarded-neighbours":  {run: forwardedNeighbours},
 	"silent-neighbours":     {run: silentNeighbours},
 	"slower-upload":         {run: slowerUpload, lacking: "^go$"},
 	"slow-upload":           {run: slowUpload},
