@@ -4,7 +4,7 @@
   <groupId>io.regrid</groupId>
   <artifactId>regrid-redis</artifactId>
   <version>0.8.0</version>
-  <description>Points Jedis, Lettuce or Redisson at regrid's agent, and adds registers and leases.</description>
+  <description>Points Jedis, Lettuce, Redisson or Spring Data Redis at regrid's agent, and adds registers and leases.</description>
 
   <properties>
     <maven.compiler.source>17</maven.compiler.source>
@@ -30,6 +30,12 @@
       <groupId>org.redisson</groupId>
       <artifactId>redisson</artifactId>
       <version>4.9.0</version>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
+      <groupId>org.springframework.data</groupId>
+      <artifactId>spring-data-redis</artifactId>
+      <version>4.2.1</version>
       <optional>true</optional>
     </dependency>
   </dependencies>

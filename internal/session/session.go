@@ -131,7 +131,7 @@ func (s *Session) Over() bool {
 	if unread, _ := s.inbox.level(); s.quit || unread > 0 {
 		return s.quit
 	}
-	if s.transaction.open {
+	if s.transaction.open || len(s.transaction.guards) > 0 { // Some libraries would go on with it on their next connection.
 		return false
 	}
 	return s.patience.Err() != nil || s.login != nil && s.login.isRetired()

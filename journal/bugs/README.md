@@ -341,6 +341,7 @@ In the order of their names.
 - [The loan of room to the identity file had no test](lend-has-no-test.md)
 - [A delete without an id was refused for want of room](lent-id-refuses-a-delete.md)
 - [Lettuce doubled a write with the manual's setting](lettuce-replays-through-its-filter.md)
+- [Lettuce and Redisson went on with a transaction on their next connection](lettuce-tears-transactions.md)
 - [A test of the benchmark's checker depended on which rule spoke first](lie-is-caught-by-another-rule.md)
 - [Light clients are not spared while memory grows fast](light-clients-while-memory-grows.md)
 - [A step that met a limit failed alone](limit-leaves-half-a-transaction.md)

@@ -16,8 +16,9 @@ public final class Outcomes {
     private static final String UNKNOWN = "UNKNOWN the write may or may not have taken effect; resolve id=";
     /** Redisson puts a full stop and more words after a reply. */
     private static final Pattern NAMES_ID = Pattern.compile("^" + UNKNOWN + "([^ ]*?)(\\. channel:| |$)");
+    /** A transaction whose MULTI has failed unseen has run step by step. */
     private static final Pattern IS_REFUSAL =
-        Pattern.compile("^(ERR|WRONGTYPE|CROSSSLOT|EXECABORT|NOAUTH|WRONGPASS|NOPERM|NOSCRIPT|OOM|DAMAGED|NOTAPPLIED|IDREUSED) ");
+        Pattern.compile("^(?!ERR EXEC without MULTI)(ERR|WRONGTYPE|CROSSSLOT|EXECABORT|NOAUTH|WRONGPASS|NOPERM|NOSCRIPT|OOM|DAMAGED|NOTAPPLIED|IDREUSED) ");
     /** Bounds a chain of causes, which may be a ring. */
     private static final int MAX_CAUSES = 32;
 
