@@ -65,14 +65,22 @@ test_go() {
 
 maven() { retry mvn --batch-mode --quiet -Dstyle.color=never "$@"; }
 
+# build_service builds the jar and the example as a user would, from the release archive.
+build_service() (
+	DIST=$work ../../scripts/release.sh "$(go env GOARCH)" >/dev/null
+	mkdir "$work/release" && cd "$work/release"
+	tar -xzf ../regrid-*.tar.gz --strip-components 1
+	maven -f clients/java install
+	maven -f examples/java compile dependency:copy-dependencies
+)
+
 test_java() {
-	cp -r ../../clients/java "$work/java"
-	maven -f "$work/java" package
+	build_service
 	maven -f java dependency:copy-dependencies -DoutputDirectory="$work/jars"
-	cp "$work"/java/target/*.jar "$work/jars"
-	export CLASSPATH="$work/jars/*:$work/classes" REGRID=$work/regrid
+	cp "$work"/release/clients/java/target/*.jar "$work/jars"
+	export CLASSPATH="$work/jars/*:$work/classes" REGRID=$work/release/regrid SERVICE=$work/release/examples/java/target
 	mkdir "$work/classes"
-	javac -proc:none -d "$work/classes" java/src/*.java ../../examples/java/Once.java
+	javac -proc:none -d "$work/classes" java/src/*.java
 	with_clusters check_java
 	java Faults
 	java RedissonUses
@@ -81,7 +89,7 @@ test_java() {
 
 check_java() {
 	java Connections
-	java Once "127.0.0.1:$OPEN_PORT" | tail -n 1 | grep 10
+	java Transactions
 }
 
 check_node() {
@@ -118,12 +126,7 @@ test_python() {
 
 test_ruby() { with_clusters ruby ruby/test_rails.rb; }
 
-check_php() {
-	php php/libraries_test.php
-	php php/once_test.php
-}
-
-test_php() { with_clusters check_php; }
+test_php() { with_clusters php php/libraries_test.php; }
 
 [ $# -gt 0 ] || set -- tools go java node python ruby php
 [[ $* != *tools* && $* != *python* ]] || install_tools

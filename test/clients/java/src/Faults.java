@@ -5,11 +5,17 @@ import io.regrid.redis.Agent;
 import io.regrid.redis.ForJedis;
 import io.regrid.redis.ForLettuce;
 import io.regrid.redis.ForRedisson;
+import io.regrid.redis.ForSpring;
 import io.regrid.redis.Outcomes;
 import io.regrid.redis.RegridException;
 import io.regrid.redis.Registers;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,9 +32,6 @@ import net.javacrumbs.shedlock.core.LockConfiguration;
 import net.javacrumbs.shedlock.core.SimpleLock;
 import net.javacrumbs.shedlock.provider.redis.spring.RedisLockProvider;
 import org.redisson.Redisson;
-import org.springframework.data.redis.connection.RedisStandaloneConfiguration;
-import org.springframework.data.redis.connection.lettuce.LettuceClientConfiguration;
-import org.springframework.data.redis.connection.lettuce.LettuceConnectionFactory;
 import org.springframework.data.redis.core.StringRedisTemplate;
 import org.springframework.integration.redis.util.RedisLockRegistry;
 
@@ -90,6 +93,7 @@ final class Faults {
         try (BufferedReader told = rig.inputReader(); PrintWriter orders = new PrintWriter(rig.outputWriter(), true);
             AgentProcess agent = new AgentProcess(Duration.ofSeconds(1), "--addr", String.join(",", List.of(told.readLine().split(" ")).subList(0, 3)))) {
             startCallers(agent.address());
+            startService(agent.address());
             for (String fault : List.of("kill 0", "freeze 1", "kill 2", "freeze 0", "kill 1", "freeze 2")) {
                 for (String order : List.of(fault, "mend")) {
                     awaitProgress();
@@ -169,8 +173,7 @@ final class Faults {
         var jedis = ForJedis.client(agent);
         var lettuce = ForLettuce.client(agent).connect().sync();
         var redisson = Redisson.create(ForRedisson.config(agent));
-        var spring = new LettuceConnectionFactory(new RedisStandaloneConfiguration(agent.host(), agent.port()),
-            LettuceClientConfiguration.builder().clientOptions(ForLettuce.options().build()).commandTimeout(agent.patience()).build());
+        var spring = ForSpring.connectionFactory(agent);
         spring.afterPropertiesSet();
         spring.start();
         var template = new StringRedisTemplate(spring);
@@ -193,6 +196,24 @@ final class Faults {
         });
         excludes("ShedLock", () -> () -> new RedisLockProvider(spring).lock(new LockConfiguration(Instant.now(), "job", LOCK_TIME, Duration.ZERO))
             .map((SimpleLock lock) -> (Runnable) lock::unlock).orElse(null));
+    }
+
+    /** Starts the example, as ../../run.sh has built it. It may leave no doubt, and give no error. */
+    private static void startService(Agent agent) throws IOException {
+        String built = System.getenv("SERVICE");
+        Process service = new ProcessBuilder("java", "-cp", built + "/classes:" + built + "/dependency/*", "Rides", agent.host() + ":" + agent.port(), "0")
+            .redirectError(ProcessBuilder.Redirect.INHERIT).start();
+        Runtime.getRuntime().addShutdownHook(new Thread(service::destroyForcibly));
+        var post = HttpRequest.newBuilder(URI.create(service.inputReader().readLine().split(" ")[2])).POST(HttpRequest.BodyPublishers.noBody()).build();
+        HttpClient http = HttpClient.newHttpClient();
+        counts("The service of the release archive", () -> {
+            try {
+                return Long.parseLong(http.send(post, HttpResponse.BodyHandlers.ofString()).body().strip());
+            } catch (IOException | NumberFormatException e) {
+                broken = "the service gave " + e;
+                throw e;
+            }
+        });
     }
 
     /** Leaves no doubt, whatever becomes of the agent. */

@@ -1,0 +1,32 @@
+<?php
+
+// Counts ten rides with phpredis through `regrid agent`, each exactly once, whichever nodes fail.
+//
+//   php rides.php [HOST:PORT]
+declare(strict_types=1);
+
+// It sends nothing twice, and must wait longer than the agent's 5 s.
+['host' => $host, 'port' => $port] = parse_url('//' . ($argv[1] ?? '127.0.0.1:6379'));
+$redis = new Redis();
+$redis->connect($host, $port, 7, null, 0, 7);
+
+/** Outlasts an outage that leaves the outcome unknown. After NOTAPPLIED, which has no id, it writes anew. */
+function increment(Redis $redis, string $key): int
+{
+    for ($id = null;;) {
+        try {
+            $count = $id === null ? $redis->incr($key) : $redis->rawCommand('REG.RESOLVE', $key, $id);
+            // For some errors, ERR among them, phpredis only returns false.
+            return $count === false ? throw new RedisException($redis->getLastError()) : $count;
+        } catch (RedisException $e) {
+            if (!preg_match('/^(?:UNKNOWN .*? id=(\S+)|NOTAPPLIED )/', $e->getMessage(), $found)) {
+                throw $e;
+            }
+            $id = $found[1] ?? null;
+        }
+    }
+}
+
+for ($ride = 0; $ride < 10; $ride++) {
+    echo increment($redis, 'example:rides'), "\n";
+}
