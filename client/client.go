@@ -26,8 +26,9 @@ type Client struct {
 	seed maphash.Seed
 
 	cluster *clusterPin
-	// welcomed is set once a node has taken the login, and denied while the last one that judged it has not.
-	welcomed, denied atomic.Bool
+	// welcomed is set once a node has taken the login, and denials counts the refusals since the last that has.
+	welcomed atomic.Bool
+	denials  atomic.Int64
 	// installing is held while the routes are replaced, and guards addrs, the configured ones.
 	installing sync.Mutex
 	addrs      []string

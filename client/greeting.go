@@ -35,7 +35,7 @@ func (n *node) greet(ctx context.Context, socket io.Writer, replies *resp.Reader
 	var id string
 	for range commands {
 		if id, err = readText(replies); errors.Is(err, ErrDenied) {
-			c.denied.Store(true)
+			c.denials.Add(1)
 		}
 		if err != nil {
 			return 0, err
@@ -49,7 +49,7 @@ func (n *node) greet(ctx context.Context, socket io.Writer, replies *resp.Reader
 	if n.reached.Store(err == nil); err == nil {
 		c.noteGreeting(n)
 		c.welcomed.Store(true)
-		c.denied.Store(false)
+		c.denials.Store(0)
 	}
 	return capabilities.Int, err
 }

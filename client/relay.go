@@ -114,7 +114,7 @@ func (r *relayClient) awaitStart(ctx context.Context) {
 
 func (r *relayClient) Welcome() bool { return r.client.welcomed.Load() && !r.Denied() }
 
-func (r *relayClient) Denied() bool { return r.client.denied.Load() }
+func (r *relayClient) Denied() bool { return r.client.denials.Load() > 0 }
 
 func (r *relayClient) Withdrawn() bool { return r.client.welcomed.Load() && r.Denied() }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,21 +15,23 @@ import (
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/agent"
+	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/session"
 )
 
 // agentCmd has variables of its own for what a node on the same machine has too.
 type agentCmd struct {
-	Addr        []string      `default:"127.0.0.1:7400" placeholder:"ADDR" help:"Client addresses of some nodes. It learns of the others."`
-	Listen      []string      `required:"" env:"REGRID_AGENT_LISTEN" placeholder:"unix:PATH|HOST:PORT" help:"Where clients connect: a Unix socket, a loopback address, or several."`
-	SocketMode  string        `default:"660" placeholder:"OCTAL" help:"Who may use the Unix socket, as for chmod."`
-	CA          string        `name:"ca" placeholder:"FILE" help:"The cluster's ca.pem. Turns TLS on. Clients bring their own passwords."`
-	Timeout     time.Duration `env:"REGRID_AGENT_TIMEOUT" default:"5s" help:"How long a command is tried. Give clients a longer timeout than this."`
-	MaxClients  int           `env:"REGRID_AGENT_MAX_CLIENTS" default:"10000" help:"The most connections of clients."`
-	HTTP        string        `name:"http" env:"REGRID_AGENT_HTTP" placeholder:"ADDR" help:"Serve /metrics and /healthz there."`
-	NoDiscovery bool          `help:"Keep to --addr and to TCP, for a cluster behind a proxy or a tunnel."`
-	NoDatagrams bool          `help:"Send every command over TCP."`
+	Addr        []string          `default:"127.0.0.1:7400" placeholder:"ADDR" help:"Client addresses of some nodes. It learns of the others."`
+	Listen      []string          `required:"" env:"REGRID_AGENT_LISTEN" placeholder:"unix:PATH|HOST:PORT" help:"Where clients connect: a Unix socket, a loopback address, or several."`
+	SocketMode  string            `default:"660" placeholder:"OCTAL" help:"Who may use the Unix socket, as for chmod."`
+	CA          string            `name:"ca" placeholder:"FILE" help:"The cluster's ca.pem. Turns TLS on. Clients bring their own passwords."`
+	Timeout     time.Duration     `env:"REGRID_AGENT_TIMEOUT" default:"5s" help:"How long a command is tried. Give clients a longer timeout than this."`
+	MaxClients  int               `env:"REGRID_AGENT_MAX_CLIENTS" default:"10000" help:"The most connections of clients."`
+	HTTP        string            `name:"http" env:"REGRID_AGENT_HTTP" placeholder:"ADDR" help:"Serve /metrics and /healthz there."`
+	NoDiscovery bool              `help:"Keep to --addr and to TCP, for a cluster behind a proxy or a tunnel."`
+	NoDatagrams bool              `help:"Send every command over TCP."`
+	AddressMap  map[string]string `env:"REGRID_AGENT_ADDRESS_MAP" mapsep:"," placeholder:"ADDR=ADDR" help:"Dial a node at another address than the cluster gives, as behind NAT. Keeps to TCP."`
 }
 
 // Under shortestAgentTimeout no failover could be ridden out.
@@ -41,6 +44,13 @@ func (c *agentCmd) Validate() error {
 	case c.MaxClients < 1:
 		return errors.New("--max-clients must be at least 1")
 	}
+	for from, to := range c.AddressMap {
+		for _, addr := range []string{from, to} {
+			if _, _, err := net.SplitHostPort(addr); err != nil {
+				return fmt.Errorf("--address-map: %w", err)
+			}
+		}
+	}
 	return nil
 }
 
@@ -49,7 +59,7 @@ func (c *agentCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	hub, err := session.NewHub(session.Config{Client: client.Config{
+	hub, err := session.NewHub(session.Config{Dial: c.dial(), Client: client.Config{
 		Addrs: target.Addrs, TLS: target.TLS, RetryFor: c.Timeout, NoDiscovery: c.NoDiscovery, NoDatagrams: c.NoDatagrams,
 	}})
 	if err != nil {
@@ -75,6 +85,16 @@ func (c *agentCmd) Run(ctx context.Context) error {
 	fmt.Println("ready", strings.Join(names, ","))
 	a.Serve(ctx, listeners...)
 	return nil
+}
+
+// dial returns nil if addresses are dialled as they are.
+func (c *agentCmd) dial() relay.Dial {
+	if len(c.AddressMap) == 0 {
+		return nil
+	}
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, cmp.Or(c.AddressMap[addr], addr))
+	}
 }
 
 func (c *agentCmd) listen() (listeners []net.Listener, names []string, _ error) {

@@ -169,7 +169,7 @@ func gainedPassword(s *scene) {
 // In latePassword the provider is behind the nodes for a while.
 func latePassword(s *scene) {
 	s.requirePassword("old")
-	s.openWithTag(request{Password: "old", Timeout: enough.Milliseconds()})
+	s.openWithTag(request{Password: "old", Timeout: 2 * patience.Milliseconds()})
 	answers := s.listen()
 	s.start(request{Op: "widen"})
 	s.awaitValue(answers, "pong")
@@ -184,6 +184,9 @@ func latePassword(s *scene) {
 	s.cutAll()
 	s.eventually("it is refused a few times", func() bool { return accepted() > before+4 })
 	s.do(request{Op: "password", Password: "new"})
+	if strings.HasPrefix(s.kind, "agent") { // Its client hears of each refusal, and then subscribes anew.
+		s.eventually("it has its key again", func() bool { return s.next(answers)[0].Error == "" })
+	}
 	for _, key := range []string{s.key, s.key + ":a"} {
 		s.writeTo("new", key)
 		s.awaitValue(answers, key+"=new")

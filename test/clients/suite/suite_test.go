@@ -39,18 +39,16 @@ type testCase struct {
 
 const (
 	noSubscriptions = "^asyncio-cluster$"
-	noMap           = "^(go|redis-py|asyncio)$|^agent"
+	noMap           = "^(go|redis-py|asyncio)$"
 	noWalks         = "^go$"
 	noSavedReads    = "^go$"
 	noReconnect     = "^go|^agent"
 	noUnknownNames  = "^(redis-py|asyncio)-cluster$"
 	noBareMulti     = "^go$|cluster|^redis-py|^asyncio"
-	onlyGoRedis     = "^([^g]|go$)"
+	onlyGoRedis     = "^(go$|redis-py|asyncio|ioredis|node-redis)"
 	noDatagrams     = "^(redis-py|asyncio|ioredis|node-redis)"
-	// noPool is for the libraries that share one connection, and for the agent, which sees no pool. There a refused WATCH lasts until EXEC or UNWATCH.
-	noPool = "^ioredis|^node-redis|^agent"
-	// noWrapper is for a library that is left as it is, and so words its own errors and restores its own subscriptions.
-	noWrapper = "^agent"
+	// noPool is for the libraries that share one connection, on which a refused WATCH lasts until EXEC or UNWATCH.
+	noPool = "^ioredis|^node-redis"
 )
 
 var cases = map[string]testCase{
@@ -157,7 +155,7 @@ var cases = map[string]testCase{
 	"slower-upload":         {run: slowerUpload, lacking: "^go$"},
 	"slow-upload":           {run: slowUpload},
 	"foreign-script":        {run: foreignScript, lacking: noWalks},
-	"given-id-unconnected":  {run: givenIDUnconnected, lacking: noWrapper},
+	"given-id-unconnected":  {run: givenIDUnconnected},
 	"failure-is-final":      {run: failureIsFinal},
 	"given-id-barred":       {run: givenIDBarred},
 	"given-id-comes-back":   {run: givenIDComesBack},
@@ -177,7 +175,7 @@ var cases = map[string]testCase{
 	"frozen-follower":       {run: frozenFollower, lacking: noSubscriptions},
 	"cut-off-follower":      {run: cutOffFollower, lacking: noSubscriptions},
 	"killed-follower":       {run: killedFollower, lacking: noSubscriptions},
-	"reconnected-follower":  {run: reconnectedFollower, lacking: "^go$|" + noWrapper + "|" + noSubscriptions},
+	"reconnected-follower":  {run: reconnectedFollower, lacking: "^go$|" + noSubscriptions},
 	"slow-states":           {run: slowStates, lacking: noSubscriptions},
 	"blind-subscriber":      {run: blindSubscriber, lacking: noSubscriptions},
 	"key-out-of-reach":      {run: keyOutOfReach, lacking: noSubscriptions},

@@ -134,7 +134,7 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 		if !ran {
 			reply = false
 		}
-		tell(resultOf(reply, err))
+		tell(d.withOwnID(resultOf(reply, err), r.ID))
 	case "wait":
 		state, err := d.Wait(ctx, r.Key, r.Version)
 		tell(resultOf(state.Value, err))
@@ -162,7 +162,7 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 
 func (d *driven) send(ctx context.Context, commands [][]any) (results []result) {
 	if len(commands) == 1 {
-		return []result{resultOf(d.Client.Do(ctx, commands[0]...).Result())}
+		return []result{d.resultOfCommand(d.Client.Do(ctx, commands[0]...))}
 	}
 	pipeline := d.Client.Pipeline()
 	for _, command := range commands {
@@ -170,9 +170,16 @@ func (d *driven) send(ctx context.Context, commands [][]any) (results []result) 
 	}
 	done, _ := pipeline.Exec(ctx) // each command has its own error
 	for _, command := range done {
-		results = append(results, resultOf(command.(*redis.Cmd).Result()))
+		results = append(results, d.resultOfCommand(command.(*redis.Cmd)))
 	}
 	return results
+}
+
+func (d *driven) resultOfCommand(command *redis.Cmd) result {
+	if command.Name() == "once" {
+		return d.withOwnID(resultOf(command.Result()), command.Args()[1])
+	}
+	return resultOf(command.Result())
 }
 
 func (d *driven) transact(ctx context.Context, r request, tell func(...result)) (ran bool, err error) {
@@ -181,12 +188,12 @@ func (d *driven) transact(ctx context.Context, r request, tell func(...result)) 
 		_, err = d.Client.TxPipelined(ctx, set)
 		return true, err
 	}
-	err = d.Client.Watch(ctx, func(tx *redis.Tx) error {
+	err = d.watch(ctx, r.Key, func(tx *redis.Tx) error {
 		tell(result{})
 		<-d.commit
 		_, err := tx.TxPipelined(ctx, set)
 		return err
-	}, r.Key)
+	})
 	if errors.Is(err, redis.TxFailedErr) {
 		return false, nil
 	}
@@ -226,7 +233,7 @@ func (d *driven) subscribe(ctx context.Context, r request, tell func(...result))
 func (d *driven) follow(ctx context.Context, r request, tell func(...result)) error {
 	subscription := d.Client.PSubscribe(ctx, r.Key+"*")
 	defer subscription.Close()
-	for {
+	for stock := (follower{map[string]bool{}}); ; {
 		if d.reconnect.Load() { // go-redis does so when a Receive outlasts its context.
 			over, cancel := context.WithTimeout(ctx, 0)
 			_, err := subscription.Receive(over)
@@ -244,6 +251,16 @@ func (d *driven) follow(ctx context.Context, r request, tell func(...result)) er
 			_, value, _ := strings.Cut(message.Payload, " ")
 			tell(result{Value: message.Channel + "=" + value})
 		}
+		if d.agent == nil {
+			continue
+		}
+		deleted, err := stock.take(ctx, subscription, received)
+		if err != nil {
+			return err
+		}
+		for _, key := range deleted {
+			tell(result{Value: key + "="})
+		}
 	}
 }
 
@@ -255,7 +272,7 @@ func (d *driven) listen(ctx context.Context, r request, tell func(...result)) {
 		received, err := subscription.Receive(ctx)
 		if _, isReply := errors.AsType[redis.Error](err); isReply {
 			tell(resultOf(nil, err))
-		} else if err != nil {
+		} else if errors.Is(err, redis.ErrClosed) || err != nil && d.agent == nil { // The agent hangs up once the password is retired.
 			return
 		}
 		switch m := received.(type) {
