@@ -88,8 +88,6 @@ type call struct {
 	toOwner bool
 	// deadline, if set, counts from the client's birth. After it the attempt is not sent, nor awaited at a silent node.
 	deadline time.Duration
-	// pressing, if set, is for how long datagrams may try. They get one turn, and TCP has the rest.
-	pressing time.Duration
 	// waited is how much of RetryFor had gone on finding keys when its operation began.
 	waited time.Duration
 	// silences counts the earlier attempts that were withdrawn from silent nodes.

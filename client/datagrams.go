@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/regrid/regrid/internal/courier"
 	"github.com/regrid/regrid/internal/datagram"
@@ -128,9 +127,6 @@ func (op *operation) attemptByDatagram(ctx context.Context, shape courier.Shape)
 	lone.Command, lone.Slot, lone.Shape = op.appendTo(lone.Command), op.slot, shape
 	lone.Avoid, lone.Deadline = op.avoidAddr, op.deadline
 	lone.Losses = op.losses
-	if op.pressing > 0 {
-		lone.Deadline, op.alone = min(op.deadline, time.Since(c.born)+op.pressing), false
-	}
 	reply, err := c.courier.Exchange(ctx, lone)
 	op.losses = lone.Losses
 	op.doubt = op.doubt || lone.InDoubt && op.form != plain

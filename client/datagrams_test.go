@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/datagram"
+	"github.com/regrid/regrid/internal/moment"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/tenure"
 )
 
 // Further answers of a script, for datagrams.
@@ -188,9 +190,11 @@ func TestARenewalThatNoDatagramCarriesTakesTCP(t *testing.T) {
 			}
 			return integers(1, 1)
 		})
-		lease := &Lease{client: c, key: "k", token: 1, ttl: time.Second}
-		held, err := lease.renew(t.Context())
-		if sent := f.requests(); !held || sent[0].node != overUDP {
+		hold, renewed := tenure.Granted(leaseCalls{client: c, key: "k"}, 1, 3*time.Second, moment.Now()), time.Now().Add(3*time.Second)
+		lease := c.newLease("k", hold)
+		eventually(t, "it is renewed or lost", func() bool { return lease.Deadline().After(renewed) || lease.Err() != nil })
+		err := lease.Err()
+		if sent := f.requests(); err != nil || sent[0].node != overUDP {
 			t.Errorf("with %q: %v, after %v", byDatagram, err, sent)
 		}
 	}

@@ -108,3 +108,6 @@ func isClosed(err error) bool {
 	refusal, ok := errors.AsType[ServerError](err)
 	return ok && routing.RefusalOf(string(refusal)) == routing.Closed
 }
+
+// mayPass reports whether an error is that of an outage.
+func mayPass(err error) bool { return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/moment"
+	"github.com/regrid/regrid/internal/tenure"
 )
 
 var granted = array(integer(1), integer(9), bulk("me"))
@@ -19,7 +20,7 @@ func TestLeaseRenewsWithItsTokenUntilRefused(t *testing.T) {
 	if !errors.Is(lease.Err(), ErrLeaseLost) || !errors.Is(context.Cause(lease.Context()), ErrLeaseLost) || lease.Token() != 9 {
 		t.Errorf("token %d: %v", lease.Token(), lease.Err())
 	}
-	if requests := f.requests(); len(requests) != 4 || requests[3].args[2] != "9" {
+	if requests := f.requests(); len(requests) < 4 || requests[3].args[2] != "9" {
 		t.Errorf("sent %v", requests)
 	}
 }
@@ -34,7 +35,7 @@ func TestLeaseCountsFromBeforeTheFirstAttempt(t *testing.T) {
 	const ttl = 3 * time.Second
 	lease, err := f.dial(t, Config{}).TryAcquire(t.Context(), "k", "me", ttl)
 	must(t, err)
-	if over := lease.Deadline().Sub((<-arrivals).Add(ttl - ttl/earlyLoss)); over > 0 {
+	if over := lease.Deadline().Sub((<-arrivals).Add(ttl - ttl/10)); over > 0 {
 		t.Errorf("the deadline is %v too late", over)
 	}
 	<-lease.Done() // though the renewal never returns
@@ -61,8 +62,8 @@ func TestRenewalThatExpiredOnItsWayIsNotHandedOut(t *testing.T) {
 }
 
 func TestErrReadsTheClock(t *testing.T) {
-	lease := &Lease{ttl: time.Millisecond, since: moment.Now()} // with no timer running
-	time.Sleep(lease.ttl)
+	lease := &Lease{hold: tenure.Granted(nil, 1, time.Millisecond, moment.Now())} // with no timer running
+	time.Sleep(time.Millisecond)
 	lease.life, lease.end = context.WithCancelCause(t.Context())
 	if !errors.Is(lease.Err(), ErrLeaseLost) {
 		t.Errorf("got %v", lease.Err())

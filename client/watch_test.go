@@ -136,9 +136,9 @@ func TestWatchTriesEveryNodeBeforeOneThatHasFailed(t *testing.T) {
 // Such an address may be another name for the node that has just failed.
 func TestWatchTakesNoUnadvertisedAddressWhileANodeIsUp(t *testing.T) {
 	var c Client
-	failed, other := &node{}, &node{}
+	failed, other := &node{client: &c}, &node{client: &c}
 	tried := tour{failed, map[*node]time.Time{failed: time.Now(), other: time.Now().Add(-time.Hour)}}
-	c.routes.Store(&routes{table: &routing.Table{}, nodes: []*node{failed, other, {}}, regular: 2})
+	c.routes.Store(&routes{table: &routing.Table{}, nodes: []*node{failed, other, {client: &c}}, regular: 2})
 	if tried.next(&c) != other {
 		t.Error("it passes the other node over")
 	}

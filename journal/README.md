@@ -173,6 +173,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [several-keys.md](several-keys.md) | Commands, transactions and scripts on the keys of one slot, from the parser to the clients | |
 | [many-keys-in-clients.md](many-keys-in-clients.md) | How the clients learn commands, and delete many keys once | |
 | [agent.md](agent.md) | One engine for the Go client, the go-redis package and the agent; Java | |
+| [choosing-a-node.md](choosing-a-node.md) | Dead, silent and unknown nodes, and the cases that the engine had been spared | |
 | [client-specification.md](client-specification.md) | One specification and one suite for all clients | |
 
 ## Checking and measuring

@@ -38,8 +38,12 @@ So `client.Pipeline` is the old `order.go` on the Go client's operations. Each r
 
 So the agent came for 600 lines in all. The last commit with two engines is ada7e99f, and 709285ae removes the second.
 
-Three things are still there twice. `Batch` keeps its own stages, since with the pipeline's order a call could be refused as overtaken, which its manual rules out. The go-redis package keeps its lease block, since that runs on any go-redis client, also a stock one behind the agent.
-And the engine stayed in the package `client`, behind the type `Relay`. Under `internal`, its errors and options would have become aliases, whose fields Go's documentation does not show.
+Three things were there twice, or in the wrong place, at first.
+
+- **The lease block.** The go-redis package's runs on any go-redis client, so it cannot call the engine's. `internal/tenure` now has the line, the stopwatch and the renewals, behind four calls that each client gives it.
+  With it went a field of every call, by which a renewal alone left datagrams for TCP. A late renewal now gets a second beside it, which also helps go-redis.
+- **`Relay`** was a public type of `client`, with thirteen more names. To move the whole engine under `internal` would have made its errors and options aliases, whose fields Go's documentation does not show. So `internal/relay` declares it, and one function gives it.
+- **`Batch`** keeps its own stages, since with the pipeline's order a call could be refused as overtaken, which its manual rules out.
 
 ## Logins
 
@@ -77,7 +81,7 @@ The first run passed 139 of go-redis's 145 cases.
 - A subscription ended for good at one refusal of its login, where the old package had connected anew. That was found by reading, and `late-password` holds it.
 - An upload that took over 3 s never succeeded, since a shared connection then counts as dead. `slow-upload` takes 2 s and had passed. Its second try now has a connection of its own, and `slower-upload` holds it. The Go client's own calls still have that limit.
 
-The cases on a package's own node do not apply to a client that has none. A script that another client has loaded on one node is no longer found by luck, since `EVALSHA` goes to the key's owner.
+The cases on a package's own node were first taken not to apply, [wrongly](choosing-a-node.md). A script that another client has loaded on one node is no longer found by luck, since `EVALSHA` goes to the key's owner.
 
 Two more were found by asking what the cases leave out. After small replies, a pipeline of 500 reads of 512 KiB took 1.3 GB of the agent. Refusing such reads, as a node does, would have failed a pipeline that is sound, so the engine drops their replies and asks again later.
 And a bare `EVAL` crashed it. The fuzzer had missed that, since it has no node and so no catalog. A test now sends every command with random words, beside a twin of the cluster.
@@ -111,3 +115,8 @@ A lone call takes 41 to 55 µs of the agent's CPU, but adds less to the wait, si
 The jar has no ids and no failover, only settings, `Registers` and the lease block. `Registers` has a small connection of its own, since each of the three libraries sends an unknown command in another way, and Redisson only through an inner class. So a waiter also holds none of their pooled connections.
 
 Running the real Lettuce showed that [the manual's setting for it was wrong](bugs/lettuce-replays-through-its-filter.md).
+
+## Ruby, PHP and .NET
+
+Each had a class of 60 to 100 lines to copy, which made ids and went from node to node. With the agent, one line sets the library up, and ten settle an `UNKNOWN`. The old ones are at c1b97172.
+One test runs the examples through lost replies, outages, a kill and a freeze. StackExchange.Redis is in neither Debian nor conda-forge, so CI leaves it out. It passed that test once, as 2.8.58 compiled from its source on .NET 8, with the example's two `#:` lines taken off.

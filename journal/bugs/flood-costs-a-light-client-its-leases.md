@@ -11,3 +11,5 @@
 **Test.** `TestARenewalThatNoDatagramCarriesTakesTCP` failed without it, for datagrams that are lost and for those that are refused.
 
 **What is left.** A light client's other calls still share the line: in that run their median was 110 ms, and the longest took 600. A line for each client would mend that, and costs a node memory for each.
+
+Later that became [a second renewal beside a late one](../agent.md#which-becomes-the-engine), by TCP.

@@ -11,10 +11,10 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 )
 
-// hasCode takes an error reply's text.
-func hasCode(text string, codes ...string) bool {
-	return slices.Contains(codes, routing.Prefix(string(resp.Unmask([]byte(text)))))
-}
+// codeOf takes an error reply's text, as does hasCode.
+func codeOf(text string) string { return routing.Prefix(string(resp.Unmask([]byte(text)))) }
+
+func hasCode(text string, codes ...string) bool { return slices.Contains(codes, codeOf(text)) }
 
 // UnknownID returns the id of the write, for Registers.Resolve, if an error says that its outcome is unknown.
 func UnknownID(err error) (id string, ok bool) {

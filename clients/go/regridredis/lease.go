@@ -3,17 +3,20 @@ package regridredis
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/moment"
+	"github.com/regrid/regrid/internal/tenure"
 )
 
 // ErrLeaseLost means that a lease ended before the work that it guarded.
-var ErrLeaseLost = errors.New("regridredis: the lease ended before its work")
+var ErrLeaseLost = tenure.ErrLost
 
-// glance is the longest time between looks at a stopwatch, since timers stand still while the machine is suspended.
-const glance = 250 * time.Millisecond
+// errNoGrant stands for an UNKNOWN, by whose id the caller could get the token of a lease that is being released.
+var errNoGrant = errors.New("regridredis: no node confirmed the lease")
+
+// tidyPatience is for how long a waiter keeps its caller while it cleans up.
+const tidyPatience = time.Second
 
 // Acquire returns nil, and no error, if the lease is held. It is the caller's to renew and release.
 func (r Registers) Acquire(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
@@ -22,7 +25,7 @@ func (r Registers) Acquire(ctx context.Context, key, holder string, ttl time.Dur
 	if !result.Applied {
 		return nil, err
 	}
-	return &Lease{Token: result.Version, registers: r, key: key, asked: asked, ttl: ttl}, nil
+	return &Lease{result.Version, tenure.Granted(leaseCalls{r, key, holder, ttl}, uint64(result.Version), ttl, asked)}, nil
 }
 
 // WithLease waits in line for a lease, renews it during the work, and releases it. The work's
@@ -34,12 +37,7 @@ func (r Registers) WithLease(ctx context.Context, key, holder string, ttl time.D
 		return err
 	}
 	guarded, end := context.WithCancelCause(ctx)
-	go lease.keep(guarded, ttl, end)
-	go func() { // It gives up a tenth early, since timers fire late.
-		if lease.awaitRemaining(guarded, ttl/10) {
-			end(ErrLeaseLost)
-		}
-	}()
+	go lease.hold.Keep(guarded, end)
 	defer func() {
 		end(nil)
 		held := lease.Remaining() > 0 && !errors.Is(context.Cause(guarded), ErrLeaseLost)
@@ -51,77 +49,42 @@ func (r Registers) WithLease(ctx context.Context, key, holder string, ttl time.D
 	return work(guarded, lease)
 }
 
-// keep renews three times within the ttl.
-func (l *Lease) keep(ctx context.Context, ttl time.Duration, end context.CancelCauseFunc) {
-	for l.awaitRemaining(ctx, ttl*2/3) {
-		if held, err := l.Renew(ctx, ttl); !held && err == nil { // after an error, the stopwatch says when it is too late
-			end(ErrLeaseLost)
-		}
-		time.Sleep(10 * time.Millisecond)
+func (r Registers) takeInTurn(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
+	w := &tenure.Waiter{Calls: leaseCalls{r, key, holder, ttl}, Term: ttl}
+	hold, err := w.Await(ctx)
+	tidied := make(chan struct{})
+	go func() {
+		defer close(tidied)
+		w.Withdraw(context.WithoutCancel(ctx))
+	}()
+	if err == nil {
+		return &Lease{int64(hold.Token), hold}, nil
 	}
-}
-
-// awaitRemaining returns true once no more than that remains, and false if ctx ends first.
-func (l *Lease) awaitRemaining(ctx context.Context, remaining time.Duration) bool {
-	for ctx.Err() == nil {
-		left := l.Remaining() - remaining
-		if left <= 0 {
-			return true
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(min(left, glance)):
-		}
+	select {
+	case <-tidied:
+	case <-time.After(tidyPatience):
 	}
-	return false
+	if _, inDoubt := UnknownID(err); inDoubt {
+		err = errNoGrant
+	}
+	return nil, err
 }
 
 // Lease is a granted lease. Its stopwatch starts before each request, so it runs out
 // before the cluster's does. It is safe for concurrent use.
 type Lease struct {
 	// Token is the fencing token, to pass to whatever the lease protects.
-	Token     int64
-	registers Registers
-	key       string
-
-	mu sync.Mutex
-	// The cluster keeps it for ttl from when that was asked for.
-	asked moment.Moment
-	ttl   time.Duration
-	ended bool
+	Token int64
+	hold  *tenure.Hold
 }
 
 // Remaining returns how long the lease is surely still held, unless someone deletes its key.
-func (l *Lease) Remaining() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.ended {
-		return 0
-	}
-	return max(l.ttl-l.asked.Age(), 0)
-}
+func (l *Lease) Remaining() time.Duration { return l.hold.Remaining() }
 
 // Renew reports false if the lease is lost.
 func (l *Lease) Renew(ctx context.Context, ttl time.Duration) (bool, error) {
-	asked := moment.Now()
-	result, err := l.registers.write(ctx, "LEASE.RENEW", l.key, l.Token, millis(ttl))
-	if err != nil {
-		return false, err
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.ended = l.ended || !result.Applied
-	if ttl-asked.Age() > l.ttl-l.asked.Age() {
-		l.asked, l.ttl = asked, ttl
-	}
-	return result.Applied, nil
+	return l.hold.Renew(ctx, ttl)
 }
 
 // Release reports false if the lease was already lost.
-func (l *Lease) Release(ctx context.Context) (bool, error) {
-	l.mu.Lock()
-	l.ended = true
-	l.mu.Unlock()
-	result, err := l.registers.write(ctx, "LEASE.RELEASE", l.key, l.Token)
-	return result.Applied, err
-}
+func (l *Lease) Release(ctx context.Context) (bool, error) { return l.hold.Release(ctx) }

@@ -82,9 +82,15 @@ func (r Registers) Resolve(ctx context.Context, key, id string) (reply any, ran 
 
 func millis(d time.Duration) int64 { return (d + time.Millisecond - 1).Milliseconds() }
 
-func (r Registers) do(ctx context.Context, args []any) ([]any, error) {
+// keyed tells a cluster client that the first argument is the key.
+func keyed(ctx context.Context, args []any) *redis.SliceCmd {
 	cmd := redis.NewSliceCmd(ctx, args...)
 	cmd.SetFirstKeyPos(1)
+	return cmd
+}
+
+func (r Registers) do(ctx context.Context, args []any) ([]any, error) {
+	cmd := keyed(ctx, args)
 	if err := r.Client.Process(ctx, cmd); err != nil {
 		return nil, err
 	}

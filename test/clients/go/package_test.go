@@ -249,10 +249,8 @@ func registersAndLeases(t *testing.T, r *rig, c *redis.Client, key string) {
 	want(false, 1, 0, "11")(registers.Get(ctx, key))
 	want(true, 2, 0, "")(registers.Delete(ctx, key))
 
-	r.cause(t, "deafen")
-	lease, err := registers.Acquire(ctx, key, "me", time.Minute)
-	must(t, err)
-	if lease.Remaining() == 0 || lease.Remaining() > time.Minute-20*time.Millisecond { // A node is given longer than that.
+	lease := acquireWithLostReplies(t, r, registers, key, 400*time.Millisecond)
+	if lease.Remaining() == 0 || lease.Remaining() > time.Minute-400*time.Millisecond {
 		t.Errorf("%v remains, but the stopwatch should count from the first attempt", lease.Remaining())
 	}
 	if other, err := registers.Acquire(ctx, key, "other", time.Minute); other != nil || err != nil {
@@ -264,6 +262,25 @@ func registersAndLeases(t *testing.T, r *rig, c *redis.Client, key string) {
 	if held, err := lease.Release(ctx); !held || lease.Remaining() != 0 {
 		t.Errorf("release: %v", err)
 	}
+}
+
+// acquireWithLostReplies loses every reply for so long after the grant. Its client knows only the proxy.
+func acquireWithLostReplies(t *testing.T, r *rig, witness regridredis.Registers, key string, lostFor time.Duration) (lease *regridredis.Lease) {
+	c := regridredis.NewWith(redis.NewClient, &redis.Options{Addr: r.proxy, ReadTimeout: time.Minute}, regridredis.Settings{NoDiscovery: true})
+	t.Cleanup(func() { c.Close() })
+	r.cause(t, "deafen")
+	ended := make(chan error)
+	go func() {
+		var err error
+		lease, err = regridredis.Registers{Client: c}.Acquire(t.Context(), key, "me", time.Minute)
+		ended <- err
+	}()
+	_, err := witness.Wait(t.Context(), key, 0)
+	must(t, err)
+	time.Sleep(lostFor)
+	r.cause(t, "mend")
+	must(t, <-ended)
+	return lease
 }
 
 func subscription(t *testing.T, r *rig, _ *redis.Client, key string) {
