@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/regrid/regrid/internal/resp"
@@ -166,41 +164,9 @@ func (b *Batch) stages() [][]int {
 	return stages
 }
 
-// unreadKeys has the keys that a batch has tried in vain to read, with the reasons.
-type unreadKeys map[string]error
-
 // mayTell reports whether a call may give out what its keys hold, as a script or a pop does too.
 func (it item) mayTell() bool {
 	return it.call.extent == someKeys && (it.shape == ofGet || it.shape == ofAny)
-}
-
-func (u *unreadKeys) note(it item, err error) {
-	if err == nil || !it.mayTell() {
-		return
-	}
-	line, _ := errors.AsType[ServerError](err)
-	if !withholds([]byte(line)) && !errors.Is(err, ErrOverloaded) && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnknown) {
-		return
-	}
-	if *u == nil {
-		*u = unreadKeys{}
-	}
-	for key := range it.keys {
-		(*u)[key] = causeOf(err)
-	}
-}
-
-// stops gives the error of a write that would destroy what its caller has yet to see.
-func (u unreadKeys) stops(it item) error {
-	if len(u) == 0 || it.call.form == plain {
-		return nil
-	}
-	for key := range it.keys {
-		if cause := u[key]; cause != nil {
-			return fmt.Errorf("an earlier call that may read the key failed: %w", cause)
-		}
-	}
-	return nil
 }
 
 // Run makes a batch's calls, and leaves it empty for more. It returns a Reply for each, and the first of their errors.

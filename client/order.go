@@ -32,13 +32,9 @@ type likeness map[string]string
 
 const unlikeAny = "\x00"
 
-func (l likeness) add(s *step) {
-	own := s.telling
-	if bytes.HasPrefix(s.Reply, []byte("-NOSCRIPT ")) { // The script's other calls must get that too, for their library to load it.
-		own, _, _ = strings.Cut(own, argumentsMark)
-	}
-	for _, key := range s.All {
-		if telling, met := l[key]; s.effect != writes || met && telling != own {
+func (l likeness) add(keys []string, own string) {
+	for _, key := range keys {
+		if telling, met := l[key]; met && telling != own {
 			l[key] = unlikeAny
 		} else {
 			l[key] = own
@@ -46,12 +42,25 @@ func (l likeness) add(s *step) {
 	}
 }
 
-// differs reports whether a step is a write that is unlike one of those steps on its keys.
-func (l likeness) differs(s *step) bool {
-	return len(l) > 0 && s.effect == writes && slices.ContainsFunc(s.All, func(key string) bool {
+// differs reports whether a write is unlike one of those steps on its keys.
+func (l likeness) differs(keys []string, own string) bool {
+	return len(l) > 0 && slices.ContainsFunc(keys, func(key string) bool {
 		telling, met := l[key]
-		return met && telling != s.telling && !strings.HasPrefix(s.telling, telling+argumentsMark)
+		return met && telling != own && !strings.HasPrefix(own, telling+argumentsMark)
 	})
+}
+
+// told returns the telling of the writes that are like a step.
+func (s *step) told() string {
+	switch {
+	case s.effect != writes:
+		return unlikeAny
+	case bytes.HasPrefix(s.Reply, []byte("-NOSCRIPT ")): // The script's other calls must get that too, for their library to load it.
+		script, _, _ := strings.Cut(s.telling, argumentsMark)
+		return script
+	default:
+		return s.telling
+	}
 }
 
 // unread reports whether a step has been given up or refused that was to tell what its keys hold.
@@ -82,8 +91,8 @@ func markExposed(steps []*step) {
 	later := likeness{}
 	for _, s := range slices.Backward(steps) {
 		if s.effect == writes && s.open() {
-			s.exposed = s.telling != "" && later.differs(s)
-			later.add(s)
+			s.exposed = s.telling != "" && later.differs(s.All, s.telling)
+			later.add(s.All, s.told())
 		}
 	}
 }
@@ -160,7 +169,7 @@ func (s *step) keepsItsPlace() bool { return len(s.All) == 0 || s.roams }
 func (s *step) isQuickAndRepeatable() bool { return s.effect == repeatable && s.hold == 0 }
 
 func (sel *selection) mustWait(s *step) bool {
-	wouldPass := sel.unchained.differs(s) || s.effect == writes && outsideChains(s, sel.chains)
+	wouldPass := s.effect == writes && (sel.unchained.differs(s.All, s.telling) || outsideChains(s, sel.chains))
 	return wouldPass || sel.shut.meets(s) || s.solitary && sel.busy.meets(s)
 }
 
@@ -174,7 +183,7 @@ func (sel *selection) add(s *step, isSmall bool) {
 		link = s
 		sel.links--
 	} else if s.exposed || !s.ordered() {
-		sel.unchained.add(s)
+		sel.unchained.add(s.All, s.told())
 	}
 	if link != nil {
 		for _, key := range s.All {
@@ -237,7 +246,7 @@ func plan(steps []*step) (sent []*step) {
 //
 // It stops the writes that could destroy what a step that has been given up was to tell.
 func keepOrder(steps []*step) {
-	fixed, unsettled, unread := keySet{}, keySet{}, likeness{}
+	fixed, unsettled, failed := keySet{}, keySet{}, unread{}
 	heldUp := false
 	for _, s := range steps {
 		if s.Served && !s.ordered() && (unsettled.meets(s) || heldUp && len(s.All) == 0) {
@@ -257,11 +266,9 @@ func keepOrder(steps []*step) {
 		}
 	}
 	for _, s := range steps {
-		if s.open() && unread.differs(s) {
+		if failed.stopsStep(s) {
 			s.stop(errBehindUnread)
 		}
-		if s.unread() {
-			unread.add(s)
-		}
+		failed.addStep(s)
 	}
 }

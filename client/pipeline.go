@@ -44,7 +44,7 @@ var rooms = sync.Pool{New: func() any { return new(room) }}
 
 // bar has the keys that a Run has failed to tell. The commands before end must not destroy what those hold.
 type bar struct {
-	unread likeness
+	unread unread
 	end    int64
 }
 
@@ -151,11 +151,10 @@ func (p *pipeline) start(commands []relay.Command, catalog routing.Catalog) {
 		s := &p.room.steps[len(p.steps)]
 		s.start(p.relay.client, &commands[i], catalog, p.anySlot)
 		p.steps = append(p.steps, s)
-		for _, b := range p.bars {
-			if s.open() && s.At < b.end && b.unread.differs(s) {
-				if s.giveUp(errBehindUnread); s.unread() {
-					b.unread.add(s)
-				}
+		for i := range p.bars {
+			if b := &p.bars[i]; s.At < b.end && b.unread.stopsStep(s) {
+				s.giveUp(errBehindUnread)
+				b.unread.addStep(s)
 			}
 		}
 	}
@@ -165,12 +164,10 @@ func (p *pipeline) Unread() bool { return slices.ContainsFunc(p.steps, (*step).f
 
 func (p *pipeline) Bar(end int64) {
 	if len(p.bars) == 0 || p.bars[len(p.bars)-1].end < end {
-		p.bars = append(p.bars, bar{likeness{}, end})
+		p.bars = append(p.bars, bar{end: end})
 	}
 	for _, s := range p.steps {
-		if s.unread() {
-			p.bars[len(p.bars)-1].unread.add(s)
-		}
+		p.bars[len(p.bars)-1].unread.addStep(s)
 	}
 }
 

@@ -44,6 +44,14 @@ func (r *roamers) get(script scriptName) (roams, known bool) {
 	return roams, known
 }
 
+// mayRoam is false only if the nodes have said of each script that it does not.
+func (r *roamers) mayRoam(scripts []scriptName) bool {
+	return slices.ContainsFunc(scripts, func(script scriptName) bool {
+		roams, known := r.get(script)
+		return roams || !known
+	})
+}
+
 func (r *roamers) put(script scriptName, roams bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -68,11 +76,7 @@ type crossings struct {
 func tagOf(key string) string { return string(keyslot.Tag([]byte(key))) }
 
 func (x *crossings) crosses(ctx context.Context, scripts []scriptName, keys []string) bool {
-	mayRoam := func(script scriptName) bool {
-		roams, known := x.client.roamers.get(script)
-		return roams || !known
-	}
-	return slices.ContainsFunc(scripts, mayRoam) && slices.ContainsFunc(keys, x.lacksCommonKey) &&
+	return x.client.roamers.mayRoam(scripts) && slices.ContainsFunc(keys, x.lacksCommonKey) &&
 		slices.ContainsFunc(scripts, func(script scriptName) bool { return x.roams(ctx, script) })
 }
 
@@ -128,7 +132,7 @@ func (p *pipeline) markRoaming(ctx context.Context, until time.Duration) {
 		_ = slices.ContainsFunc(p.steps, func(s *step) bool { return !yield(s.All) })
 	}}
 	for _, s := range p.steps {
-		s.roams = x.crosses(ctx, append(scriptsOf(s.Inner()), scriptsOf(s.Steps...)...), s.All)
+		s.roams = x.crosses(ctx, s.scripts(), s.All)
 	}
 }
 
@@ -142,11 +146,23 @@ func (b *Batch) markRoaming(ctx context.Context, c *Client, waited time.Duration
 		_ = slices.ContainsFunc(b.items, func(it item) bool { return !yield(slices.Collect(it.keys)) })
 	}}
 	for _, it := range b.items {
-		scripts := scriptsOf(it.call.spelling)
-		if it.call.source != "" {
-			scripts = []scriptName{{"eval", it.call.source}}
-		}
+		scripts := it.scripts()
 		it.call.roams = len(scripts) > 0 && x.crosses(ctx, scripts, slices.Collect(it.keys))
 	}
 	return time.Since(c.born) - began
+}
+
+func (s *step) scripts() []scriptName { return append(scriptsOf(s.Inner()), scriptsOf(s.Steps...)...) }
+
+func (it item) scripts() []scriptName {
+	if it.call.source != "" {
+		return []scriptName{{"eval", it.call.source}}
+	}
+	return scriptsOf(it.call.spelling)
+}
+
+func (s *step) reach() reach { return reach{s.All, s.client.roamers.mayRoam(s.scripts())} }
+
+func (it item) reach(c *Client) reach {
+	return reach{slices.Collect(it.keys), c.roamers.mayRoam(it.scripts())}
 }

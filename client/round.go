@@ -31,13 +31,13 @@ type member struct {
 
 func (r *round) runAll(ctx context.Context, c *Client, items []item, stages [][]int, replies []Reply, waited time.Duration) {
 	began := time.Since(c.born)
-	var unread unreadKeys
+	var failed unread
 	for _, stage := range stages {
 		for indexes := range slices.Chunk(stage, min(maxRound, c.config.MaxCalls)) {
 			for _, i := range indexes {
 				items[i].call.waited = waited
 				op := c.newOperation(items[i].call, began)
-				if err := cmp.Or(op.check(), unread.stops(items[i])); err != nil {
+				if err := cmp.Or(op.check(), failed.stopsItem(c, items[i])); err != nil {
 					replies[i].Err = op.failed(err)
 				} else {
 					r.ops = append(r.ops, member{op, items[i].shape, &replies[i]})
@@ -45,7 +45,7 @@ func (r *round) runAll(ctx context.Context, c *Client, items []item, stages [][]
 			}
 			r.run(ctx, c)
 			for _, i := range indexes {
-				unread.note(items[i], replies[i].Err)
+				failed.addItem(c, items[i], replies[i].Err)
 			}
 			if slices.ContainsFunc(r.ops, func(p member) bool { return p.outcome.Err == nil }) {
 				began, waited = time.Since(c.born), 0

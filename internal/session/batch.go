@@ -160,10 +160,10 @@ func (s *Session) run(ctx context.Context, commands []relay.Command, deadline ti
 	if !given.IsZero() && !strict && !s.batch.lapsed { // Round trips that are answered do not count, since a pipeline may take many.
 		s.deadline.CompareAndSwap(given, new(given.Add(time.Since(began))))
 	}
-	if s.countFailures(commands) == 0 {
-		return
+	if s.countFailures(commands) > 0 {
+		s.hub.retire(s.login)
 	}
-	if s.hub.retire(s.login); s.pipeline.Unread() {
+	if s.pipeline.Unread() {
 		s.pipeline.Bar(s.endOfPipeline())
 	}
 }

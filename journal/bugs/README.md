@@ -19,6 +19,7 @@ In the order of their names.
 - [The case `address-map` failed now and then](address-map-is-flaky.md)
 - [`REGRID STATUS` stayed a minute on a dead socket](admin-command-stays-on-a-dead-socket.md)
 - [Two cut-off nodes without copies were slow to refuse](adrift-by-the-phase-of-ticks.md)
+- [A pipeline still deleted what it had failed to read](agent-deletes-unread-keys.md)
 - [The agent ran the body of an HTTP request](agent-runs-an-http-body.md)
 - [Python's package swallowed an alarm that landed while it waited for a node](alarm-is-swallowed.md)
 - [An alarm left a transaction's guards in the pool](alarm-leaves-guards-in-the-pool.md)

@@ -97,6 +97,11 @@ export class Call {
     return this.#steps ? this.#catalog.describeTransaction(this.#steps, this.#command.slice(1)) : this.#catalog.describe(this.#command);
   }
 
+  /** Whether it has a script of which no node has said that it keeps to its keys. */
+  get mayRoam() {
+    return this.scripts.some(([, text]) => this.#catalog.roamers.get(text) !== false);
+  }
+
   /** Whether a newer release has been met, which may know of more keys in it. The first never changes. */
   get outdated() {
     return this.#release !== this.#catalog.release;

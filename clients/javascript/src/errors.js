@@ -23,7 +23,7 @@ export function codeOf(error) {
 }
 
 /** The errors of an operation that was too large to run, where Redis would have run it. */
-const OVER_LIMIT = /^ERR (.*, so nothing was changed($|;)|script exceeded its |script's reply is longer )/;
+const OVER_LIMIT = /^ERR (.*, so nothing was changed($|;)|script exceeded its |script's reply is longer |(.* )?(at most|longer than) \d)/;
 
 /** Tells whether an error was given in place of what a key holds. @param {string} error */
 export const withholds = (error) => error !== "" && (BARRED.includes(codeOf(error)) || OVER_LIMIT.test(error));

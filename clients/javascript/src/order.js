@@ -1,5 +1,5 @@
 // Keeps a batch's calls on each key in order, through retries.
-import { ARGUMENTS_MARK } from "./catalog.js";
+import { ARGUMENTS_MARK, tagOf } from "./catalog.js";
 import { codeOf, withholds } from "./errors.js";
 import { errorOf } from "./resp.js";
 
@@ -29,38 +29,45 @@ class Likeness {
   }
 
   /** @param {Call} call */
-  add(call) {
+  add(call, keys = call.keys) {
     // After NOSCRIPT the script's other calls must get that too, for their library to load it.
     const own = call.reply && codeOf(errorOf(call.reply)) === "NOSCRIPT" ? call.telling.split(ARGUMENTS_MARK, 1)[0] : call.telling;
-    for (const key of call.keys) {
+    for (const key of keys) {
       const alike = call.kind === "write" && (!this.#shared.has(key) || this.#shared.get(key) === own);
       this.#shared.set(key, alike ? own : null);
     }
   }
 
   /** Tells whether a call is a write that is unlike one of those calls on its keys. @param {Call} call */
-  differs(call) {
-    return this.#shared.size > 0 && call.kind === "write" && call.keys.some((key) => this.#unlike(call, key));
+  differs(call, keys = call.keys) {
+    return this.#shared.size > 0 && call.kind === "write" && keys.some((key) => this.#unlike(call, key));
   }
 }
 
 /** Has what one pipeline has failed to tell, which the rest of that pipeline must not destroy. It takes calls in their order. */
 export class Unread {
   #pipeline = -1;
-  #calls = new Likeness();
+  /** By the failed calls' keys, by their hash tags, and by the tags of those that may roam. */
+  #keys = new Likeness();
+  #tags = new Likeness();
+  #roamed = new Likeness();
 
   /** Adds a call that has been given up or refused, if it was to tell what its keys hold. @param {Call} call */
   note(call) {
     const tells = call.kind === "read" || call.telling !== "";
     if (!tells || !call.reply || (call.served && !withholds(errorOf(call.reply)))) return;
-    if (call.pipeline !== this.#pipeline) this.#calls = new Likeness();
+    if (call.pipeline !== this.#pipeline) [this.#keys, this.#tags, this.#roamed] = [new Likeness(), new Likeness(), new Likeness()];
     this.#pipeline = call.pipeline;
-    this.#calls.add(call);
+    const tags = call.keys.map(tagOf);
+    this.#keys.add(call);
+    this.#tags.add(call, tags);
+    if (call.mayRoam) this.#roamed.add(call, tags);
   }
 
   /** @param {Call} call */
   stops(call) {
-    return !call.reply && call.pipeline === this.#pipeline && this.#calls.differs(call);
+    if (call.reply || call.pipeline !== this.#pipeline) return false;
+    return this.#keys.differs(call) || (call.mayRoam ? this.#tags : this.#roamed).differs(call, call.keys.map(tagOf));
   }
 }
 

@@ -70,6 +70,11 @@ class Call:
         return self._catalog.describe_transaction(self._steps, self._command[1:])
 
     @property
+    def may_roam(self) -> bool:
+        """Whether it has a script of which no node has said that it keeps to its keys."""
+        return any(self._catalog.roamers.get(script, True) for script in self.scripts)
+
+    @property
     def outdated(self) -> bool:
         """Whether a newer release has been met, which may know of more keys in it. The first never changes."""
         return self._release != self._catalog.release

@@ -12,7 +12,9 @@ BARRED = (*MISDATED, "IDREUSED", "NOSCRIPT", "NOAUTH", "NOPERM", "OOM", "DAMAGED
 # The command's own failure, which changed nothing.
 FAILED = ("ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT")
 # The errors of an operation that was too large to run, where Redis would have run it.
-_OVER_LIMIT = re.compile(r"ERR (.*, so nothing was changed($|;)|script exceeded its |script's reply is longer )")
+_OVER_LIMIT = re.compile(
+    r"ERR (.*, so nothing was changed($|;)|script exceeded its |script's reply is longer |(.* )?(at most|longer than) \d)"
+)
 
 # It quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand.
 _UNKNOWN = "UNKNOWN the write may or may not have taken effect; resolve id="

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from ._call import Call
-from ._catalog import ARGUMENTS_MARK, Kind
+from ._catalog import ARGUMENTS_MARK, Kind, tag_of
 from ._errors import code_of, withholds
 from ._resp import error_of
 
@@ -19,26 +19,43 @@ def _meet(some: set[bytes], keys: list[bytes]) -> bool:
 class Likeness(dict[bytes, bytes | None]):
     """Has, for each key, the telling that some calls on it share, or else None."""
 
-    def add(self, call: Call) -> None:
+    def add(self, call: Call, keys: list[bytes]) -> None:
         telling = call.telling if call.kind is Kind.WRITE else None
         if telling and call.reply and code_of(error_of(call.reply)) == "NOSCRIPT":
             telling = telling.partition(ARGUMENTS_MARK)[0]  # its other calls must get that too, for their library to load it
-        for key in call.keys:
+        for key in keys:
             self[key] = telling if self.get(key, telling) == telling else None
 
-    def differs(self, call: Call) -> bool:
+    def differs(self, call: Call, keys: list[bytes]) -> bool:
         """Tell whether a call is a write that is unlike one of those calls on its keys."""
-        return bool(self) and call.kind is Kind.WRITE and any(self._unlike(call, key) for key in call.keys)
+        return bool(self) and call.kind is Kind.WRITE and any(self._unlike(call, key) for key in keys)
 
     def _unlike(self, call: Call, key: bytes) -> bool:
         shared = self.get(key, call.telling)
         return shared is None or (shared != call.telling and not call.telling.startswith(shared + ARGUMENTS_MARK))
 
-    def note_unread(self, call: Call) -> None:
+
+class Unread:
+    """Has what a pipeline has failed to tell, which the rest of it must not destroy."""
+
+    def __init__(self) -> None:
+        # By the failed calls' keys, by their hash tags, and by the tags of those that may roam.
+        self._keys, self._tags, self._roamed = Likeness(), Likeness(), Likeness()
+
+    def note(self, call: Call) -> None:
         """Add a call that has been given up or refused, if it was to tell what its keys hold."""
         tells = call.kind is Kind.READ or call.telling
         if tells and call.reply and (not call.served or withholds(error_of(call.reply))):
-            self.add(call)
+            tags = list(map(tag_of, call.keys))
+            self._keys.add(call, call.keys)
+            self._tags.add(call, tags)
+            self._roamed.add(call, tags if call.may_roam else [])
+
+    def stops(self, call: Call) -> bool:
+        if call.reply or not self._keys:
+            return False
+        by_tag = self._tags if call.may_roam else self._roamed
+        return self._keys.differs(call, call.keys) or by_tag.differs(call, list(map(tag_of, call.keys)))
 
 
 def _mark_exposed(batch: list[Call]) -> None:
@@ -46,8 +63,8 @@ def _mark_exposed(batch: list[Call]) -> None:
     for call in reversed(batch):
         call.update_keys()
         if call.kind is Kind.WRITE and not call.reply:
-            call.exposed = bool(call.telling) and later.differs(call)
-            later.add(call)
+            call.exposed = bool(call.telling) and later.differs(call, call.keys)
+            later.add(call, call.keys)
 
 
 def _outside_chains(call: Call, chains: dict[bytes, Call]) -> bool:
@@ -84,7 +101,7 @@ def due(batch: list[Call], links: int) -> list[Call]:
     chains: dict[bytes, Call] = {}  # the last link of each key's chain
     for call in batch:
         outside = _outside_chains(call, chains)
-        would_pass = unchained.differs(call) or (outside and call.kind is Kind.WRITE)
+        would_pass = unchained.differs(call, call.keys) or (outside and call.kind is Kind.WRITE)
         key, keys, alone = call.key, call.keys, call.given or call.keywise or call.movable
         if call.reply:
             small[key, call.name] = call.served and len(call.reply) <= _SMALL_REPLY
@@ -103,7 +120,7 @@ def due(batch: list[Call], links: int) -> list[Call]:
             if call.saves_read or (call.exposed and chaining):
                 link, links = call, links - 1
             elif call.exposed or not call.ordered:
-                unchained.add(call)
+                unchained.add(call, call.keys)
             if link:
                 chains.update(dict.fromkeys(keys, link))
             calls.append(call)
@@ -141,7 +158,7 @@ def keep_order(batch: list[Call]) -> None:
     Stop the writes that could destroy what a call that has been given up was to tell.
     """
     fixed: set[bytes] = set()
-    unread = Likeness()
+    unread = Unread()
     unsettled: set[bytes] = set()
     held_up = False
     for call in batch:
@@ -158,6 +175,6 @@ def keep_order(batch: list[Call]) -> None:
         elif call.reply and call.ordered and (call.served or call.doubt):
             fixed.update(call.keys)
     for call in batch:
-        if not call.reply and unread.differs(call):
+        if unread.stops(call):
             call.stop(UNREAD)
-        unread.note_unread(call)
+        unread.note(call)

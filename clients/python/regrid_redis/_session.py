@@ -9,7 +9,7 @@ from ._commands import is_subscription, name_of, name_with_source, sets_up, stan
 from ._errors import REFUSED, code_of
 from ._greeting import Greeting
 from ._nodes import Address, Nodes
-from ._order import UNREAD, Likeness
+from ._order import UNREAD, Unread
 from ._resp import Command, Splitter, bulk, error_of, words_of
 from ._watch import Watch
 
@@ -26,7 +26,7 @@ class Session:
         self._home, self._nodes, self._greeting, self._watch = home, nodes, greeting, watch
         self.may_run: dict[bytes, bool] = {}  # whether the user has the right to EVAL, and to EVAL_RO
         self._input = Splitter()
-        self._unread = Likeness()  # what earlier batches of the present pipeline have given up
+        self._unread = Unread()  # what earlier batches of the present pipeline have given up
         self._transaction: list[Command] | None = None
 
     def add(self, data: bytes) -> int:
@@ -64,16 +64,16 @@ class Session:
                 break
         self._identify(batch)
         for call in batch:
-            if not call.reply and (failure or self._unread.differs(call)):
+            if not call.reply and (failure or self._unread.stops(call)):
                 call.give_up(failure or UNREAD)
         return batch
 
     def note_unread(self, batch: list[Call]) -> None:
         """Take a settled batch. The rest of its pipeline must not destroy what it has failed to tell."""
         for call in batch:
-            self._unread.note_unread(call)
+            self._unread.note(call)
         if not self.commands:
-            self._unread.clear()
+            self._unread = Unread()
 
     def unknown_right(self, command: Command) -> bytes:
         """Return the command to try before this one is spelled out, if any."""

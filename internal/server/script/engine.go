@@ -131,7 +131,7 @@ func workOf(steps, bytes int) time.Duration {
 	return time.Duration(steps)*stepTime + time.Duration(bytes/bytesPerNanosecond)
 }
 
-var errManyScripts = errors.New("ERR the transaction has too many different scripts to compile")
+var errManyScripts = errors.New("ERR the transaction has too many different scripts to compile, so nothing was changed")
 
 func (e *Engine) compile(source []byte, recent *Recent) (*lua.Program, error) {
 	if e.compileSteps > lua.MaxCompileSteps {

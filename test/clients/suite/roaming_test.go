@@ -1,6 +1,8 @@
 package suite
 
 import (
+	"strings"
+
 	"github.com/regrid/regrid/test/clients/proxy"
 )
 
@@ -41,5 +43,26 @@ func settledScriptsGoTogether(s *scene) {
 	s.values(commands...)
 	if trips, asked := locked(s, func() int { return len(dates) }), locked(s, func() int { return questions }); trips > 13 || asked > 1 {
 		s.Errorf("52 scripts took %d round trips, and %d questions", trips, asked)
+	}
+}
+
+// In roamersTooLargeToTell the list is an undeclared key of the read, and then of the delete.
+func roamersTooLargeToTell(s *scene) {
+	if s.kind == goClient && !*inBatches {
+		s.Skip("these would be calls of their own")
+	}
+	s.open(request{Timeout: enough.Milliseconds()})
+	own := "{" + s.key + "}"
+	list, filler := own+"items", []string{"SET", s.key + "+", strings.Repeat("x", 128<<10)}
+	for range 4 {
+		s.values([]string{"RPUSH", list, strings.Repeat("x", 400<<10)})
+	}
+	for _, pair := range [][2][]string{
+		{{"EVAL", "return redis.call('LRANGE', KEYS[1] .. 'items', 0, -1)", "1", own}, {"DEL", list}},
+		{{"LRANGE", list, "0", "-1"}, {"EVAL", "return redis.call('DEL', KEYS[1] .. 'items')", "1", own}},
+	} {
+		s.values(pair[0], filler, pair[1])
+		s.values(pair[0], pair[1])
+		s.wantValues("[4]", []string{"LLEN", list})
 	}
 }

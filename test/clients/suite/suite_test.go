@@ -110,6 +110,7 @@ var cases = map[string]testCase{
 	"like-transactions":     {run: likeTransactions, lacking: noBareMulti},
 	"chains-resume":         {run: chainsResume, lacking: noSavedReads},
 	"too-large-to-tell":     {run: tooLargeToTell},
+	"roamer-too-large":      {run: roamersTooLargeToTell},
 	"script-missing":        {run: scriptMissingForAll},
 	"read-before-a-stop":    {run: readBeforeAStop},
 	"pairs-go-together":     {run: pairsGoTogether, lacking: noSavedReads},

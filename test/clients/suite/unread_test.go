@@ -318,13 +318,21 @@ func tooLargeToTell(s *scene) {
 	for length := range 4 {
 		s.wantValues("["+strconv.Itoa(length+1)+"]", []string{"RPUSH", s.key, strings.Repeat("x", 400<<10)})
 	}
+	manyKeys := []string{"MGET", s.key}
+	for i := range 1100 {
+		manyKeys = append(manyKeys, "{"+s.key+"}"+strconv.Itoa(i))
+	}
+	filler := []string{"SET", s.key + "+", strings.Repeat("x", 128<<10)}
 	for _, tell := range [][]string{
 		{"LRANGE", s.key, "0", "-1"},
+		manyKeys,
 		{"LPOP", s.key, "4"},
 		{"EVAL", "while true do end", "1", s.key},
 		{"EVALSHA_RO", strings.Repeat("1", 40), "1", s.key},
 	} {
-		s.values(tell, []string{"DEL", s.key})
-		s.wantValues("[4]", []string{"LLEN", s.key})
+		for _, between := range [][][]string{nil, {filler}} { // which ends a batch
+			s.values(slices.Concat([][]string{tell}, between, [][]string{{"DEL", s.key}})...)
+			s.wantValues("[4]", []string{"LLEN", s.key})
+		}
 	}
 }
