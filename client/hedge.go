@@ -48,7 +48,7 @@ func (op *operation) race(ctx context.Context, first *conn) *node {
 	hedge := op.clone()
 	defer hedge.free()
 	for last := first; ; {
-		last = op.client.connBeside(op.slot, last.node, first.node)
+		last = op.client.connBeside(op.slot, op.toAvoid(last.node), first.node)
 		last.submit(hedge)
 		firstEnded, hedgeNews := false, overdue
 		select {

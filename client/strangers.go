@@ -14,7 +14,9 @@ import (
 // strangers keeps calls from them once the first has been silent, until a listed address answers.
 type strangers struct {
 	shunned atomic.Bool
-	// One is dialled at nextTry, which counts from the client's birth. turn says which.
+	// None is shunned before neededUntil, which counts from the client's birth.
+	neededUntil atomic.Int64
+	// One is dialled at nextTry, and turn says which.
 	nextTry atomic.Int64
 	turn    atomic.Uint32
 }
@@ -24,7 +26,7 @@ func (n *node) isShunned() bool { return !n.reached.Load() && n.client.strangers
 // noteSilentStranger shuns them all, if the client has got in by other addresses alone.
 func (c *Client) noteSilentStranger() {
 	s, r := &c.strangers, c.routes.Load()
-	if s.shunned.Load() {
+	if s.shunned.Load() || int64(time.Since(c.born)) < s.neededUntil.Load() {
 		return
 	}
 	known := r.known()
@@ -39,6 +41,12 @@ func (c *Client) noteGreeting(n *node) {
 	if c.strangers.shunned.Load() && c.routes.Load().belongsToOneNode(n.addr) {
 		c.strangers.shunned.Store(false)
 	}
+}
+
+// noteOutage is for a node that cannot serve a call, so that a stranger may be the only one that can.
+func (c *Client) noteOutage() {
+	c.strangers.neededUntil.Store(int64(time.Since(c.born) + routing.ConnectTimeout))
+	c.strangers.shunned.Store(false)
 }
 
 // noteFailedDial gives the strangers a turn for each that a known address has missed.

@@ -16,7 +16,8 @@ The reason given was that the engine has no node of its own. That was wrong: eac
 - **A dial that fails costs no turn.** The call goes on at once, and goes on avoiding the node that last refused it. Each such dial marks a node down, which bounds them.
 - **Nodes in use that have all failed are replaced** by others of the list. Those that were replaced are the last choice for a minute, so a long outage costs an address one dial a minute.
 - **A silent node must answer a read** of the key that it left unanswered. Any reply will do, since a slot that is down says nothing against the node.
-- **Strangers are shunned** once the first listed address has been silent, if only unlisted ones have answered. One is then dialled every 5 s, and one more for each dial of a known address that fails.
+- **Strangers are shunned** once the first listed address has been silent, if only unlisted ones have answered. One is then dialled every 5 s, and one more for each dial of a known address that fails. `CLUSTERDOWN` or `UNKNOWN` ends that for 5 s.
+  At first it did not, and on a busy machine `dead-neighbours` failed one run in seven: a slow refusal passed for silence, and the call then stayed with a node that had no majority.
 
 ## Options for `balancer`
 

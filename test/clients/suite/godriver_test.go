@@ -57,7 +57,7 @@ func (d *goDriver) serve(r request) {
 	case "send":
 		ctx, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(r.Wait)*time.Millisecond, time.Hour))
 		defer cancel()
-		if c.inBatches && !slices.ContainsFunc(r.Commands, isQuery) {
+		if c.inBatches {
 			tell(c.sendBatch(ctx, r.Commands)...)
 			return
 		}
@@ -128,11 +128,6 @@ func (c *driven) open(ctx context.Context, r request) (err error) {
 	return err
 }
 
-// isQuery reports whether a command is a read for which a Batch has no call.
-func isQuery(command []string) bool {
-	return slices.Contains([]string{"MGET", "EXISTS", "TOUCH"}, command[0])
-}
-
 func (c *driven) sendBatch(ctx context.Context, commands [][]string) (results []result) {
 	var batch client.Batch
 	for _, command := range commands {
@@ -158,7 +153,7 @@ func (c *driven) sendBatch(ctx context.Context, commands [][]string) (results []
 }
 
 func (c *driven) send(ctx context.Context, command []string) (any, error) {
-	if slices.Contains(reads, command[0]) || isQuery(command) {
+	if slices.Contains(reads, command[0]) {
 		return c.Query(ctx, command[0], command[1:]...)
 	}
 	if command[0] == "ONCE" && (command[2] == "DEL" || command[2] == "INCR") {
@@ -247,4 +242,4 @@ func follow(ctx context.Context, c *client.Client, prefix string, tell func(...r
 }
 
 // reads are the commands of the cases that take no id.
-var reads = strings.Fields("REG.GET GET HGET LLEN LRANGE EVALSHA_RO SCAN MEMORY REG.RESOLVE")
+var reads = strings.Fields("REG.GET GET MGET EXISTS TOUCH HGET LLEN LRANGE EVALSHA_RO SCAN MEMORY REG.RESOLVE")

@@ -51,9 +51,14 @@ func (s *scene) writeTo(value string, keys ...string) {
 
 func severalKeys(s *scene) {
 	s.open(request{})
-	other := s.otherKey()
+	other, refused := s.otherKey(), map[string]bool{}
 	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
-		if slices.Contains(command, s.key) != slices.Contains(command, other) && !command.Is("EXISTS", s.key) { // which a scout may send
+		if command.Is("ONCE") && command[2:].Is("MSET") {
+			refused[command[1]] = true
+		}
+		// A scout may read the key, a hedge may bring a late copy of the opening read, and the MSET, which is not keywise, may be resolved.
+		ofOneKey := command.Is("EXISTS", s.key) || command.Is("REG.GET") || command.Is("REG.RESOLVE") && refused[command[2]]
+		if slices.Contains(command, s.key) != slices.Contains(command, other) && !ofOneKey {
 			s.Errorf("it sent only a part: %v", command)
 		}
 		return pass
