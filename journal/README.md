@@ -100,6 +100,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [peer-links.md](peer-links.md) | Links between nodes, and which goroutine drives the core | [workers.md](workers.md) |
 | [scheduling.md](scheduling.md) | Where the tail of latency comes from, and the profile | [workers.md](workers.md) |
 | [pauses.md](pauses.md) | Collections, and the slow seconds of a long rush | [table.md](table.md), [workers.md](workers.md) |
+| [relief.md](relief.md) | An overloaded node gives a part of its slots to members with time to spare, and takes them back calmly | |
+| [slow-peers.md](slow-peers.md) | Admission tells a slow peer from a queue of its own | |
 | [admission.md](admission.md) | One rule for whether a request runs, waits or is refused; shares for users and connections | |
 | [crowds.md](crowds.md) | Thousands of clients that reconnect at once | |
 | [early-refusal.md](early-refusal.md) | Refusing early, crowds of handshakes, and a clean stop | [admission.md](admission.md), [crowds.md](crowds.md) |

@@ -32,3 +32,20 @@ With 6 runs of 300 over 2 s, any change of timing had a chance of 38% to fail on
 **What failed.** To give no slot to a node of which one complains. Then 7 runs took over 2 s and up to 3.6, and in 21 the node did not get its slot back within 10 s of the mend.
 
 So the test now has 128 runs. At most 7 may take over 2 s, and none over 4. By the rates above, a sound build fails that once in 200 changes of timing, and one without the rule passes it 2 times in 100, where it passed the old form 5 times. The first 24 are followed up as before.
+
+## The limit came back
+
+The slow runs had one thing in common: **each link had to find two stalls by itself.** A link that carries only heartbeats loses a packet every few seconds, and that is what most of a node's links do once a stall has cost it its slots.
+
+But the node sees the stalls of all its links. It cannot tell whose fault they are, and one complaint tells it. So beside a complaint, a link that has stalled once no longer counts as content. One bad link still benches neither end.
+
+| Runs | | Median | p99 | Longest | Over 2 s |
+|--:|---|--:|--:|--:|--:|
+| 600 | Before | 1.13 s | 2.36 | Over 4 | 11 |
+| 3,000 | Now | 0.80 | 1.40 | 1.98 | 0 |
+
+The test allows none of its 128 over 2 s again.
+
+To probe a link densely after its first stall was not built. It would help in the simulator, where any frame can be lost, but real TCP resends at once when more packets follow, so probes would hide what they look for.
+
+**Cost.** A node with one bad link is benched for 5 s if its other links stall once too.

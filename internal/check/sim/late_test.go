@@ -107,11 +107,8 @@ func (w *world) expectBenchedUntil(mend func(), n []*process) {
 }
 
 // It is stalled for just under half of the time.
-// No rule can be in time in every run, since the losses may not come, or may hold up the word that the owner is benched.
-// One run in 50 takes over 2 s, and one in 9 without the rule on stalls. So it takes many runs to tell the two apart.
 func TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots(t *testing.T) {
-	const seeds, followedUp, mostLate = 64, 12, 7
-	var waits []time.Duration
+	const seeds, followedUp = 64, 12
 	for _, nodes := range []int{3, 5} {
 		for seed := uint64(1); seed <= seeds; seed++ {
 			tellOfOwnersSeeded(t, seed, nodes, func(w *world, n []*process) {
@@ -120,22 +117,18 @@ func TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots(t *testing.T) {
 				mend := w.losePacketsOn(func(r route) bool {
 					return seed%2 == 0 && r.from == n[0].machine || seed%2 == 1 && r.to == n[0].machine
 				})
-				began := w.now
-				if !w.runUntil(4*time.Second, 10*time.Millisecond, func() bool {
+				if !w.runUntil(2*time.Second, 10*time.Millisecond, func() bool {
 					return reportsAsSlow(n[1], n[0]) && slices.ContainsFunc(n[1:], func(p *process) bool { return p.seen[0].serving })
 				}) {
 					w.failf("it keeps its slot")
 				}
-				if waits = append(waits, w.now-began); seed <= followedUp {
+				if seed <= followedUp {
 					w.runFor(100 * time.Millisecond)
 					w.expectBenchedUntil(mend, n)
 				}
 				mend()
 			})
 		}
-	}
-	if slices.Sort(waits); waits[len(waits)-1-mostLate] > 2*time.Second {
-		t.Errorf("over %d runs took more than 2 s: %v", mostLate, waits)
 	}
 }
 

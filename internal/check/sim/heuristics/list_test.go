@@ -178,6 +178,8 @@ var ofLateness = []heuristic{
 		instead("engine/link/liveness/late.go", "(lag-harmlessLag)/lateFactor > max(majority, trips)", "lag > harmlessLag")),
 	missed("two stalls are lateness", sim, "TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots",
 		never("engine/link/liveness/late.go", "stutters(p)")),
+	missed("beside a complaint, one is enough", sim, "TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots",
+		never("engine/link/liveness/late.go", "stalled(p)")),
 	missed("a starved node complains later", sim, "TestNoOwnerIsUnseatedForBeingBusy",
 		always("engine/link/liveness/late.go", "lag > d.clock.Starved()")),
 	missed("a pause adds to the patience at rest", sim, "TestNoOwnerIsUnseatedForBeingBusy",

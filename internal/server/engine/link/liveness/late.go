@@ -101,7 +101,9 @@ func (d *Detector) Complained(p *quorum.Peer) {
 func (d *Detector) heedComplaints(neighbours []*quorum.Peer) {
 	b, now := &d.bench, d.clock.Awake
 	complains := func(p *quorum.Peer) bool { return now < d.of(p).complainsUntil }
-	content := func(p *quorum.Peer) (time.Duration, bool) { return 0, p.Alive && !complains(p) }
+	// Random losses come seldom on some links. Once one complaint has shown on which side the fault is, one stall is enough on the others.
+	stalled := func(p *quorum.Peer) bool { return d.of(p).worst() > resendLag+d.clock.Starved() }
+	content := func(p *quorum.Peer) (time.Duration, bool) { return 0, p.Alive && !complains(p) && !stalled(p) }
 	if !slices.ContainsFunc(neighbours, complains) || d.ofMajority(neighbours, content) != timing.Never {
 		b.benched = now < b.termEnds && d.dispensable(neighbours)
 		return
