@@ -109,6 +109,7 @@ func (w *world) expectBenchedUntil(mend func(), n []*process) {
 // It is stalled for just under half of the time.
 func TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots(t *testing.T) {
 	const seeds, followedUp = 64, 12
+	var waited time.Duration
 	for _, nodes := range []int{3, 5} {
 		for seed := uint64(1); seed <= seeds; seed++ {
 			tellOfOwnersSeeded(t, seed, nodes, func(w *world, n []*process) {
@@ -117,18 +118,22 @@ func TestAnOwnerThatLosesPacketsAtRandomLosesItsSlots(t *testing.T) {
 				mend := w.losePacketsOn(func(r route) bool {
 					return seed%2 == 0 && r.from == n[0].machine || seed%2 == 1 && r.to == n[0].machine
 				})
+				began := w.now
 				if !w.runUntil(2*time.Second, 10*time.Millisecond, func() bool {
 					return reportsAsSlow(n[1], n[0]) && slices.ContainsFunc(n[1:], func(p *process) bool { return p.seen[0].serving })
 				}) {
 					w.failf("it keeps its slot")
 				}
-				if seed <= followedUp {
+				if waited += w.now - began; seed <= followedUp {
 					w.runFor(100 * time.Millisecond)
 					w.expectBenchedUntil(mend, n)
 				}
 				mend()
 			})
 		}
+	}
+	if mean := waited / (2 * seeds); mean > 950*time.Millisecond {
+		t.Errorf("it took %v on average", mean)
 	}
 }
 
