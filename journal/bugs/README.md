@@ -561,6 +561,7 @@ In the order of their names.
 - [Restoring one team let a promo for 100 admit 150](restored-team-oversells.md)
 - [Subscribing again wedged a prefix](resubscribing-wedges-a-prefix.md)
 - [`resume` asks the node that was left behind](resume-asks-the-old-node.md)
+- [`resume` failed just after a power cut](resume-fails-while-the-map-changes.md)
 - [`resume` left a few slots down](resume-leaves-slots-down.md)
 - [`resume --accept-data-loss` did not list the slots that may lack writes](resume-lists-no-slots.md)
 - [Before the finish, most slots never resumed after a power cut](resume-stalls-before-finish.md)

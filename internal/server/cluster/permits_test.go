@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -34,6 +35,32 @@ func TestTheRegisterDoesNotUndoARecoverysRevision(t *testing.T) {
 		if _, listed := s.stewardsMap().Node(newcomer.ID); !listed {
 			t.Errorf("after %d revisions for load, a node that has been given slots is not in the map", revisions)
 		}
+	}
+}
+
+// After a power cut the elders demote each other for some seconds, just as the operator resumes.
+func TestOnlyAChangeOfMembersSpoilsAnInspection(t *testing.T) {
+	s := newStage(t)
+	other := s.start("other", "other:1", t.TempDir())
+	must(t, other.try())
+	asked := s.steward.file.Record()
+	inspect := func() error {
+		answer, err := s.steward.answerInspection(t.Context(), slotset.Set{})
+		must(t, err)
+		if !answer.Revision.After(asked.Map.Revision()) {
+			t.Fatal("the map has not changed")
+		}
+		_, err = sumUp(t.Context(), asked, slotset.Set{}, map[engine.NodeID]inspection{s.steward.self.ID: answer})
+		return err
+	}
+	must(t, s.steward.demote(t.Context(), asked.Map.Seniority()[0]))
+	must(t, s.steward.swapMap(t.Context(), func(d *clustermap.Editor) { d.Prefer(7, s.steward.self.ID) }))
+	if err := inspect(); err != nil {
+		t.Errorf("after a demotion and a change for load: %v", err)
+	}
+	must(t, s.start("third", "third:1", t.TempDir()).try())
+	if err := inspect(); !errors.Is(err, errMapChanged) {
+		t.Errorf("after a join: %v", err)
 	}
 }
 

@@ -101,10 +101,10 @@ type Contents struct {
 // Map is one immutable revision of the cluster map.
 type Map struct {
 	Contents
-	encoded []byte
-	hash    uint64
-	index   map[engine.NodeID]int
-	base    func() uint64
+	encoded          []byte
+	hash             uint64
+	index            map[engine.NodeID]int
+	base, membership func() uint64
 	// natural is the table without the overrides, and planned that without the holds too.
 	planned, natural, table *placement.Table
 }
@@ -148,7 +148,8 @@ func Decode(data []byte) (*Map, error) {
 		return nil, fmt.Errorf("cluster map: %w", err)
 	}
 	m.planned, m.natural = m.tables()
-	m.base, m.table = baseOf(m.Contents), m.natural.With(m.Owners, m.Heirs)
+	m.base, m.membership = baseOf(m.Contents), membershipOf(m.Contents)
+	m.table = m.natural.With(m.Owners, m.Heirs)
 	return m, nil
 }
 

@@ -52,6 +52,20 @@ func (m *Map) Base() uint64 {
 	return m.base()
 }
 
+// Membership is the same for revisions that differ only in what a cluster keeps changing by itself, and that
+// bears on no slot's members: the overrides, the seniority and the secrets of tickets.
+func (m *Map) Membership() uint64 {
+	if m == nil {
+		return 0
+	}
+	return m.membership()
+}
+
+func membershipOf(c Contents) func() uint64 {
+	c.Elders, c.Tickets = nil, TicketSecrets{}
+	return baseOf(c)
+}
+
 func baseOf(c Contents) func() uint64 {
 	return sync.OnceValue(func() uint64 {
 		c.Number, c.Owners, c.Heirs, c.Distances = 0, nil, nil, nil
