@@ -2,7 +2,36 @@
 //
 // Consensus knows nothing of it. A takeover picks each register's state by itself, and so may find only
 // some pieces of a bundle. But such a bundle was never chosen, and nobody has seen it. Each piece therefore
-// brings an undo, and the new owner takes a torn bundle back before it runs anything. docs/safety.md has the rules.
+// brings an undo, and the new owner takes a torn bundle back before it runs anything.
+//
+// A bundle is named by a ballot, and is chosen when its last piece is. It is settled once it is recorded as chosen, in a
+// later undo or in the slot's Mark, which is a register of its own. A key is firm if its state is chosen in this tenure,
+// as is any bundle that it belongs to. The rules, with the functions that keep them:
+//
+//	an operation that changes anything, if only a receipt:                  join
+//	    if two or more of the keys that it names are changed or not firm,
+//	    those are pieces of the slot's next bundle
+//	a piece adds an undo, with its bundle and the number of pieces          Amend
+//	any other change to a key whose bundle is not chosen adds one too,
+//	    with that bundle, but is no piece
+//	an undo goes only once a chosen bundle or Mark calls it settled         dropReleased, Mark
+//	but a key's oldest may lie inline, and is replaced once it is settled,  passInline
+//	    by an undo or a stub that calls it so; a take-back leaves a stub too
+//	no register with an undo is removed, nor the Mark while one is left     tidyKey, tidyMark
+//
+//	a new owner, before any operation:                                      TakeOver
+//	    take back each bundle that is not settled and lacks a piece,
+//	    and with any bundle all that follow it in some key
+//	    the others count as chosen once its sweep and those take-backs are
+//
+//	while members vouch, until that sweep is chosen:
+//	    begin no bundle until all keys with inherited undos are vouched for Settle
+//	    settle only this tenure's bundles, by an entry in the Mark          markEarly
+//
+// So every takeover finds a chosen bundle whole or settled, and whatever built on an incomplete one goes with it. The
+// exception is a salvage of torn copies, which therefore settles all and takes none back. So does a takeover that would
+// apply a spent undo. A take-back restores the head and the parts, and so the receipts too. An expiry keeps its term,
+// since members keep its marks for as long as the undo.
 package bundle
 
 import (

@@ -7,6 +7,11 @@ import "github.com/regrid/regrid/internal/server/paxos/quorum"
 // Say that D and E are away, and C reboots. Its disk may be an old copy, so for all that A and B know, C has
 // chosen writes with D and E and forgotten them. A note in the header rules that majority out beforehand.
 // The caller says when one is wanted.
+//
+// The note has D and E as away, and C as tied: a tied member is no majority with those who are away. After a long
+// absence A, B and C are all tied. Under a proven note, trusted electors are witnesses if it leaves no majority without
+// them. If it rules the trusted electors out, they count as lapsed, and a permit for them ends it. "regrid resume" gives
+// one only with --accept-data-loss while other members are silent, since those could still go on as witnesses.
 
 // NoteAbsence takes a step toward a note, or toward none, and reports whether it has proposed a header.
 // The note is proven once it is chosen, and stops being proven before it changes. So for as long as a takeover

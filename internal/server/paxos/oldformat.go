@@ -11,6 +11,9 @@ import (
 
 // First come the rules of trust for a disk that has run under protocol 3 or 4. Those knew no supersession: they named
 // an original before it had caught up, and erased a disk's past. The rules hold until the disk's next grant.
+// Until then it is in doubt in each slot whose header has a naming for it after its last grant. A takeover that finds no
+// such doubt flags its own namings as checked, so that they cause none later. No node serves until all have stored that no
+// build before format 7 may start on their directories, so no member that would count a superseded disk meets our writes.
 
 // lastGrant returns the grant for whichever incarnation, if the disk cannot say as which it has run since.
 func (s *Slot) lastGrant() table.Ballot {

@@ -1,6 +1,10 @@
 // Package rescue works out how slots that their members cannot restart may go on.
 // It takes what every node holds, so that the copy of a former member is never
 // taken for the newest, and it returns permits for the cores. It does no I/O.
+//
+// A node need not answer if it is declared lost, is replaced by one that answers, or is vacated: it is out, and the owners of
+// all slots have since said that it is no member. Its return ends that, before it is given any slot.
+// In a salvage the node with the newest header merges the copies, and the epoch jumps by 65,536 or more.
 package rescue
 
 import (

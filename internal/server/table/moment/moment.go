@@ -3,6 +3,20 @@
 // Each tenure has a clock: its owner's monotonic one. An expiry names the reading at which it was set, and never changes. A
 // member dates tenures and not keys: to know when that clock read x is to know the age of all that was set up to x. It says
 // nothing of later readings, since the clock may have stood still. The package reads no clock; "now" is on the member's own.
+//
+// Each such dating is a mark. It is exact if it is late by no more than the network's delay. A member gets marks from:
+//
+//   - a proposal that sets an expiry: exact if the frame came promptly;
+//   - a copy of a state, which comes with its age, or another member, whom it asks whenever an expiry has no exact
+//     mark: exact if theirs was, and the frame came promptly;
+//   - its disk: exact if it was, and the machine has not rebooted.
+//
+// Only a command that sets or renews an expiry names a new reading. A renewal always does, since a member may know that less
+// was left than the owner thinks. If the old term seems longer and has no exact mark, a lease keeps both, and ends with the later.
+//
+// An expiry with an exact mark ends by it. While it has none and a member has yet to answer, it still does, but its key is
+// refused from its deadline on. Once it is lost (loss.go), it also ends when both times of day have passed its deadline, and
+// is refused once either has. A lease never goes by the time of day.
 package moment
 
 import (
