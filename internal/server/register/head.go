@@ -15,7 +15,18 @@ import (
 // head is the piece of a state that every change carries whole. Its encoding
 // starts with flags, and holds only the fields that they name, since most of
 // the millions of registers are idle and need no more than a version, a horizon
-// and a few bytes of value.
+// and a few bytes of value. The fields come in this order:
+//
+//	flags, and any further flags
+//	terms           epoch, reading and length, in microseconds
+//	binding         the key of a lease, and its token
+//	arrival         an import's series of pages, their type, when the latest came, and their root
+//	exported token  the one that a restored lease had in its backup
+//	counts          the ends of those that have expired, and the span of the present one
+//	version
+//	value           its bytes; a chain's size, edits and last part; or a collection's root
+//	expiry          a lease's token, or the deadline in Unix milliseconds with any spread and shift
+//	receipts        see ledger.go
 type head struct {
 	facts
 	body

@@ -11,6 +11,20 @@ import (
 	"github.com/regrid/regrid/internal/server/release"
 )
 
+// This file has the data file's layout. Numbers are little-endian, and a checksum is 64-bit XXH3.
+//
+//	0      the label
+//	4,096  the run record, in four parts that are sealed apart
+//	4,608  notes: in each of seven sectors, up to 31 peers' ids and positions, and a checksum
+//	8,192  the extents
+//
+// Commits are numbered from 1. Each starts on a fresh block behind the one before, and goes on in a free extent when the
+// present one is full. Its piece in one extent is a fragment: a header, some of the payload, and zeros to the end of the
+// block. In the checked layout each 512-byte sector ends with the CRC-32C of the rest, xor the sector's number.
+//
+// At a start, the first header of each extent puts the extents in order, and the last gives the newest commit. If that
+// is incomplete, the one before it counts. All from its keepFrom on are loaded, and what is left of a torn one is erased.
+
 const (
 	// oldestFormat is the oldest version of the data file that this build reads. Later ones,
 	// up to release.Current, only add to it.
