@@ -16,7 +16,7 @@ var twinKey = []byte("uj")
 func (b *Bounds) paired(letter rune) bool { return strings.ContainsRune(b.Pairs, letter) }
 
 func (p *process) bundleSlot(l *paxos.Leader) bundle.Slot {
-	return bundle.Slot{Leader: l, Registers: p.slot().Registers()}
+	return bundle.Slot{Leader: l, Registers: p.slot().Registers(), Scratch: new(bundle.Scratch)}
 }
 
 func (p *process) propose(l *paxos.Leader, key []byte, value string, piece bool) {

@@ -59,6 +59,7 @@ type Leader interface {
 type Slot struct {
 	Leader    Leader
 	Registers *table.Slot
+	*Scratch
 	// MustGo reports whether a part would be found in a state that has no more use for it.
 	MustGo func(data []byte) bool
 	// Restate returns a timed record's head. One of a format before 6 counts from its proposal, so it is written
@@ -88,8 +89,10 @@ type Book struct {
 	// lastInline is no earlier than the bundle of any inline undo. inlines says that the open bundle may have such undos.
 	lastInline table.Ballot
 	inlines    bool
+}
 
-	// These are scratch space.
+// Scratch is what books work in. One serves all of an owner's, and so stays in the processor's cache.
+type Scratch struct {
 	undo                 undo
 	encoded, inline, key []byte
 	mark                 table.Change
@@ -133,7 +136,7 @@ func New(s Slot) *Book {
 
 func blank(s Slot) *Book {
 	b := spareBooks.Get().(*Book)
-	*b = Book{Slot: s, chains: b.chains, turns: b.turns, awaited: b.awaited, encoded: b.encoded, inline: b.inline, key: b.key}
+	*b = Book{Slot: s, chains: b.chains, turns: b.turns, awaited: b.awaited}
 	return b
 }
 

@@ -85,7 +85,7 @@ func (s *slot) note(key string) {
 }
 
 func (s *slot) forBook() Slot {
-	return Slot{s, &s.registers, func(data []byte) bool { return data[0] == goes }, nil}
+	return Slot{s, &s.registers, new(Scratch), func(data []byte) bool { return data[0] == goes }, nil}
 }
 
 func (s *slot) write(written []string) {

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/keyslot"
@@ -18,7 +19,9 @@ var ErrCrossSlot = errors.New("CROSSSLOT Keys in request don't hash to the same 
 type places struct {
 	first  []byte
 	others []byte
-	index  map[string]op.Place
+	// count is how many others there are. Only more than fewKeys have an index.
+	count int
+	index map[string]op.Place
 	// repeatsFirst is set once the first key has been asked for.
 	repeatsFirst bool
 	slot         uint16
@@ -31,23 +34,51 @@ func (p *places) of(key []byte) op.Place {
 		p.repeatsFirst = true
 		return 0
 	}
-	if p.index == nil {
-		p.index, p.slot = map[string]op.Place{}, keyslot.Of(p.first)
+	if p.count == 0 {
+		p.slot = keyslot.Of(p.first)
 	}
-	place, known := p.index[string(key)]
+	place, known := p.find(key)
 	switch {
 	case known || errors.Is(p.err, ErrCrossSlot): // That error comes before all others, since some commands then go key by key.
 	case keyslot.Of(key) != p.slot:
 		p.err = ErrCrossSlot
 	case len(key) > op.MaxKey:
 		p.err = errKeyTooLong
-	case len(p.index)+1 == op.MaxKeys:
+	case p.count+1 == op.MaxKeys:
 		p.err = op.TooManyKeys
 	default:
-		place = op.Place(len(p.index) + 1)
-		p.index[string(key)], p.others = place, wire.AppendBytes(p.others, key)
+		place = p.add(key)
 	}
 	return place
+}
+
+const fewKeys = 8
+
+func (p *places) find(key []byte) (place op.Place, known bool) {
+	if p.index != nil {
+		place, known = p.index[string(key)]
+		return place, known
+	}
+	for others := wire.NewReader(p.others); others.Len() > 0; {
+		if place++; bytes.Equal(others.Bytes(), key) {
+			return place, true
+		}
+	}
+	return 0, false
+}
+
+func (p *places) add(key []byte) op.Place {
+	p.count, p.others = p.count+1, wire.AppendBytes(slices.Grow(p.others, len(key)+2), key)
+	if p.index != nil {
+		p.index[string(key)] = op.Place(p.count)
+	} else if p.count > fewKeys {
+		p.index = map[string]op.Place{}
+		for others := wire.NewReader(p.others); others.Len() > 0; {
+			place := op.Place(len(p.index) + 1)
+			p.index[string(others.Bytes())] = place
+		}
+	}
+	return op.Place(p.count)
 }
 
 // needs notes the access that a command needs of the keys that were asked for.

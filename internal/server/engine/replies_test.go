@@ -85,13 +85,13 @@ func TestALentValueOutlastsItsKey(t *testing.T) {
 	run(g.owner(), before, request(op.Op{Code: op.Set, Value: valueOf(2)}), after)
 	for r, value := range map[*Request]byte{twins[0]: 1, twins[1]: 1, forwarded: 1, after: 2} {
 		if r.Loan != nil || !bytes.Equal(r.Reply, op.AppendText(nil, op.Bulk, valueOf(value))) {
-			t.Errorf("a read of the value %d has a loan of %d bytes, and a reply of %d", value, r.Loan.Len(), len(r.Reply))
+			t.Errorf("a read of the value %d has a loan of %d bytes, and a reply of %d", value, len(r.Loan.Bytes()), len(r.Reply))
 		}
 	}
 
 	run(g.owner(), request(op.Op{Code: op.Set, Value: valueOf(3)}))
 	run(g.owner(), request(op.Op{Code: op.Delete}))
-	if g.runFor(time.Second); before.Loan == nil || !bytes.Equal(before.Loan.Bytes, valueOf(1)) {
+	if g.runFor(time.Second); before.Loan == nil || !bytes.Equal(before.Loan.Bytes(), valueOf(1)) {
 		t.Fatal("the first value is not on loan")
 	}
 	before.Loan.End()

@@ -68,6 +68,8 @@ type Config struct {
 	subscriberPatience time.Duration
 	jamTime, stallTime time.Duration
 	write              func(*poll.Socket, []byte) (n int, full bool, err error)
+	// offer is the same for Socket.Offer, which is left out if only write is set.
+	offer func(*poll.Socket, [][]byte) int
 }
 
 // DefaultMaxClients lets one node hold all of a large fleet's connections.

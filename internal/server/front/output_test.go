@@ -3,6 +3,7 @@ package front
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -175,14 +176,19 @@ func TestAKeyThatWaitedBehindAPrefixIsNotConfirmedToAClientThatHasHungUp(t *test
 func TestLargeRepliesStayWholeWhileTheyWaitForTheSocket(t *testing.T) {
 	pool.Spoil()
 	valueOf := func(i int) string { return strings.Repeat(string(rune('a'+i%26)), pool.Least-3000+i*1500) }
-	var writes atomic.Int64
+	var writes, offers atomic.Int64
 	choppy := func(s *poll.Socket, p []byte) (int, bool, error) {
 		if kind := writes.Add(1) % 5; len(p) > 1 && kind < 2 {
 			return []mishap{takesNothing, takesHalf}[kind](s, p)
 		}
 		return s.Write(p)
 	}
-	eachVariant(t, Config{write: choppy}, func(t *testing.T, r *rig) {
+	offer := func(s *poll.Socket, parts [][]byte) int {
+		whole := slices.Concat(parts...)
+		ends := []int{0, 1, len(parts[0]), len(whole) / 2, len(whole) - 3, len(whole) - 1, len(whole)}
+		return s.Offer([][]byte{whole[:ends[offers.Add(1)%7]]})
+	}
+	eachVariant(t, Config{write: choppy, offer: offer}, func(t *testing.T, r *rig) {
 		var cells arena.Arena
 		var loans []*arena.Loan
 		lend := func(value string) *arena.Loan {

@@ -33,7 +33,8 @@ type undoKeeper struct {
 	// credit is how many keys may be looked at. Each piece pays for three, and each tick for some.
 	credit int
 	// keys adds up those of the visits.
-	keys int
+	keys    int
+	scratch bundle.Scratch
 }
 
 type visit struct {
@@ -52,7 +53,7 @@ func (x *Executor) bundleSlot(l *paxos.Leader) bundle.Slot {
 		env := x.env(l)
 		return register.Restate(x.view(s).Stored(held.Key(), held), env), env.Now
 	}
-	return bundle.Slot{Leader: l, Registers: l.Slot().Registers(), MustGo: register.IsPack, Restate: restate}
+	return bundle.Slot{Leader: l, Registers: l.Slot().Registers(), Scratch: &x.undos.scratch, MustGo: register.IsPack, Restate: restate}
 }
 
 // mend begins a tenure, by taking back any bundle that its takeover has torn.

@@ -32,6 +32,6 @@ func (r *Router) takesLoan(from Origin) bool {
 // Redeem ends a reply's loan, and returns the whole reply in a buffer of the pool.
 func Redeem(reply []byte, loan *table.Loan) []byte {
 	defer loan.End()
-	whole := pool.Grow(nil, len(reply)+binary.MaxVarintLen32+len(loan.Bytes))
-	return op.FillText(append(whole, reply...), loan.Bytes)
+	whole := pool.Grow(nil, len(reply)+binary.MaxVarintLen32+len(loan.Bytes()))
+	return op.FillText(append(whole, reply...), loan.Bytes())
 }

@@ -10,8 +10,7 @@ const LeastLent = largestRecent + 1
 
 // Loan lets any goroutine read a cell. If that is freed or moved meanwhile, its memory stays in use until the loan ends.
 type Loan struct {
-	// Bytes lie in the cell, and must not be changed.
-	Bytes   []byte
+	bytes   []byte
 	ending  ending
 	cleanup runtime.Cleanup
 }
@@ -44,25 +43,25 @@ func (a *Arena) Lend(ref Ref, from, to int) *Loan {
 		a.loans.cells = map[Ref]lentCell{}
 	}
 	a.loans.cells[ref] = lentCell{loans: a.loans.cells[ref].loans + 1}
-	l := &Loan{Bytes: a.Cell(ref)[from:to:to], ending: ending{a, ref}}
+	l := &Loan{bytes: a.Cell(ref)[from:to:to], ending: ending{a, ref}}
 	l.cleanup = runtime.AddCleanup(l, ending.end, l.ending)
 	return l
 }
 
-// Len is zero for a nil loan.
-func (l *Loan) Len() int {
+// Bytes lie in the cell, and must not be changed. A nil loan has none.
+func (l *Loan) Bytes() []byte {
 	if l == nil {
-		return 0
+		return nil
 	}
-	return len(l.Bytes)
+	return l.bytes
 }
 
 // End ends a loan, which may be nil. One that is left to the garbage collector ends by itself.
 func (l *Loan) End() {
-	if l != nil && l.Bytes != nil {
+	if l.Bytes() != nil {
 		l.cleanup.Stop()
 		l.ending.end()
-		l.Bytes = nil
+		l.bytes = nil
 	}
 }
 

@@ -21,7 +21,7 @@ func TestALentCellLastsUntilItsLastLoanEnds(t *testing.T) {
 	first.End()
 	a.Reclaim()
 	other := filled(&a, 2)
-	if !bytes.Equal(second.Bytes, bytes.Repeat([]byte{1}, 2*LeastLent-1)) {
+	if !bytes.Equal(second.Bytes(), bytes.Repeat([]byte{1}, 2*LeastLent-1)) {
 		t.Fatal("the cell has been used again")
 	}
 	second.End()
