@@ -81,6 +81,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [carry.md](carry.md) | Writing fewer unchanged states again | [nine-million.md](nine-million.md) |
 | [nine-million.md](nine-million.md) | Why medium values gave seconds of waiting; a lag that follows what it saves | |
 | [upkeep.md](upkeep.md) | Collection that writes pay for | |
+| [chores.md](chores.md) | Old receipts wait for their key's next write while the node is busy | |
+| [inline-undos.md](inline-undos.md) | Small undos beside the head, which cost no write to drop | |
 | [start-up.md](start-up.md) | Loading a file stripe by stripe | |
 | [full-disk.md](full-disk.md) | The room that lets deletes work on a full disk | |
 | [reverts.md](reverts.md) | Noticing a virtual machine that is put back with its memory | |

@@ -63,3 +63,11 @@ That fits [what a busy machine's cores are worth](headroom.md#the-writes-cost-is
 A spread write takes 25,000 instructions in five engines, and prefetches about 90 cache lines, counted from the code. With a dozen fetches under way a line costs some 20 ns.
 On the quiet machine the prefetches are a tenth of the profile, the kernel a fifth, copying 3%, and no other function much over 2%. Twice Valkey needs a third less of everything.
 Receipts in a table of lanes were not built: writes with no ids at all had saved only a fifth to a quarter, and an entry must be chosen together with its register, which needs groups of slots and a new format.
+
+## One hot register, again
+
+On a quiet machine `hot-closed` made 1.51, 1.55 and 1.46 million a second, and `hot-2m` fell behind at the same rate. The owner's step is serial, and has 0.4 to 0.5 µs of an add's 1.3. Half of that applies the add, and a quarter seals.
+A third of the step is in the table of lanes, which each add visits three times: to note its id, to mark its home, and to drop its pack.
+
+Three nodes of two threads made 1.60, 1.69 and 1.64 million at 6c3289d6, in turn with 1.48, 1.31 and 1.55 now. No one function explains that: ids have gained a user and a chain, and the table a second bucket and segments.
+**A wrong guess** was that the id, now of 48 bytes, stalls the processor each time that it is copied, since samples gathered at those copies. Passing it by pointer took `BenchmarkHot` from 246 ns to 250, and was not kept.

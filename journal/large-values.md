@@ -102,8 +102,30 @@ Three nodes of one core on a busy machine, 64 callers, in turn:
 
 From 256 KB on, the generator's one core limits the rate. Before the buffers for small replies, 4 and 16 KB had gained nothing.
 
-**Not built: no copy at all.** The one that is left takes a quarter of the CPU, mostly as misses that the kernel's copy would then have instead. To send from the table, a part would have to stay in
+**Not built at first: no copy at all** ([it is now](#no-copy)). The one that is left takes a quarter of the CPU, mostly as misses that the kernel's copy would then have instead. To send from the table, a part would have to stay in
 place through drops and compactions for as long as a slow client takes, and count toward that client's memory.
 
 At full size the row had measured its own generator, whose one worker was full: 6,362 reads a second at 157 µs each, and Valkey 7,092 at 141. Both rows now have ten workers. Single runs then gave 4,171 before and
 16,949 after, against Valkey's 38,852, but with 12, 28 and 12% of steal. **So the aim of matching Valkey is not shown.** There the one copy took 87 µs, and a node's driver makes all of them, where Valkey has a process on each core.
+
+## No copy
+
+On a quiet machine a read of 256 KB took 385 to 471 µs, against Valkey's 231 to 252. So the register now answers with an empty text and a *loan* of the value's cell, and the front writes from there.
+
+| Question | Answer |
+|---|---|
+| What of a write or a compaction meanwhile? | The arena puts the cell's `Free` off until the loan has ended. Only cells of over 4 KiB look for loans. |
+| And a slow client? | What its socket does not take is copied, as before. A reply that waits in line counts toward that client's memory, loan and all. |
+| A connection that closes with reads in flight? | Its calls are left to the garbage collector, so a loan that becomes unreachable ends by itself. |
+| Forwarded reads, crowds and values with splices? | They are copied once, as before. |
+
+The CRLF cannot be put behind a lent text, so at first a reply took three writes. One `sendmsg` now offers the kernel all three pieces. Three nodes on five shared cores, in turn:
+
+| | µs a read |
+|---|---|
+| One copy | 127, 128, 141 |
+| A loan | 116, 119, 142 |
+| … and one system call | 109, 102, 108 |
+
+At full size the loan alone made 43,700, 49,600 and 46,400 reads a second, for 31,900, 36,800 and 39,900 before, and Valkey's 56,400, 62,700 and 62,600.
+Two thirds of a node's time is now the kernel's send, of which the copy and the clearing of its pages are over half. `vmsplice` would spare those, but nothing says when a local receiver has read the pages, and TLS must copy anyway.

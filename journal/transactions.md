@@ -95,7 +95,7 @@ They ran at 0.7 of durable Valkey, and a spike without undos, which is unsafe, w
 | Each piece carries the others' new states | It would have to be found by a new owner and be dropped later, as an undo is. |
 | Only one of two pieces has an undo | A takeover may find the other alone, with nothing to show that it is torn. |
 | Undos in one register of the slot | A takeover may find a piece without it, unless that is chosen first. That is the transaction register above. |
-| An undo in the record, and not in a part | It spares two cells and a hash for each piece. But it needs a second form of undo for states with parts, and every reader of a record must know of it. The most promising. |
+| An undo in the record, and not in a part | It spares two cells and a hash for each piece. But it needs a second form of undo for states with parts, and every reader of a record must know of it. The most promising, and [since built](inline-undos.md). |
 
 The profile showed that most of the cost was cache misses around the undos, and not the undos. In `BenchmarkTransactions`, with 400,000 a second on a busy machine, in µs for five nodes:
 

@@ -63,7 +63,7 @@ A run just before it, on the same machines, lost no pipelined call. Its slow spe
 |---|---|
 | **Benching is all or nothing.** A node that is a third too slow gives up all its 1,092 slots, which adds a quarter to four neighbours. Survivors ended with 570 to 2,365 slots, for a mean of 1,638, and the fullest then benched themselves in turn | It now [gives a part at a time](relief.md) |
 | **Admission takes a slow peer for its own queue** | [Mended](slow-peers.md) |
-| Each node had 220,000 accepts a second at first, for the usual 170,000. That was probably the dropping of the earlier run's receipts, two minutes after it. No run of 30 s sees that | Open. See [receipts](receipts.md) |
+| Each node had 220,000 accepts a second at first, for the usual 170,000. That was probably the dropping of the earlier run's receipts, two minutes after it. No run of 30 s sees that | Mended: a busy node [puts that off](chores.md) |
 
 I first took the uneven shares for a fault of the placement. But [reserves](fleet.md) level those, and each outlier lay beside a benched node.
 
