@@ -246,7 +246,7 @@ func TestAnyTakeoverLeavesWholeBundlesAndInTheEndNoUndo(t *testing.T) { play(t, 
 
 func TestAnyTakeoverBeforeASweepLeavesWholeBundles(t *testing.T) { play(t, 80, 0, (*slot).stepEarly) }
 
-func TestAnyTakeoverOfInlineUndosLeavesWholeBundles(t *testing.T) {
+func TestInlineUndosLeaveWholeBundles(t *testing.T) {
 	play(t, 50, 0.8, (*slot).stepInline)
 	play(t, 5, 1, func(s *slot) {
 		step := []func(){s.stepInline, s.stepEarly}[s.IntN(2)]

@@ -17,6 +17,10 @@ func inBundles(name string, edits ...edit) mistake {
 	return mistake{name: name, story: "TestAnyTakeover", in: bundles, edits: edits}
 }
 
+func inInline(name string, edits ...edit) mistake {
+	return mistake{name: name, story: "TestInlineUndos", in: bundles, edits: edits}
+}
+
 var keepTornBundles = edit{takeoverFile, "count != 0 &&", "count < 0 &&"}
 
 var overlookInline = edit{"table/inline.go", "if u.settled.Less(bundle) {", "if false && u.settled.Less(bundle) {"}
@@ -59,12 +63,12 @@ var mistakesWithKeys = []mistake{
 	inBundles("a bundle that is settled before the take-backs",
 		edit{takeoverFile, "b.await(latest, table.Ballot{})", ""},
 		edit{takeoverFile, "for i := 0; i < b.turns.Len()", "b.await(latest, table.Ballot{}); for i := 0; i < b.turns.Len()"}),
-	inBundles("an inline undo that is replaced in doubt", edit{inlineFile, "!b.settled.Less(earlier) && ", ""}),
-	inBundles("an inline undo above a part", edit{inlineFile, "(ch == nil || !b.released.Less(ch.last()))", "true"}),
-	inBundles("an inline undo that goes without a stub", edit{inlineFile, "case !b.released.Less(earlier):", "case b.isSettled(earlier) && c != nil:"}),
-	inBundles("a take-back that leaves no stub", edit{takeoverFile, "appendStub(nil, u.settled)", "nil"}),
-	inBundles("inherited inline undos that are released", edit{takeoverFile, "b.lastInline = latest", ""}),
-	inBundles("a write that overlooks an inline undo", edit{"bundle/bundle.go", " && !b.released.Less(b.lastInline)", ""}),
+	inInline("an inline undo that is replaced in doubt", edit{inlineFile, "!b.settled.Less(earlier) && ", ""}),
+	inInline("an inline undo above a part", edit{inlineFile, "(ch == nil || !b.released.Less(ch.last()))", "true"}),
+	inInline("an inline undo that goes without a stub", edit{inlineFile, "case !b.released.Less(earlier):", "case b.isSettled(earlier) && c != nil:"}),
+	inInline("a take-back that leaves no stub", edit{takeoverFile, "appendStub(nil, u.settled)", "nil"}),
+	inInline("inherited inline undos that are released", edit{takeoverFile, "b.lastInline = latest", ""}),
+	inInline("a write that overlooks an inline undo", edit{"bundle/bundle.go", " && !b.released.Less(b.lastInline)", ""}),
 	inTears("no undo after an inline one", edit{"bundle/bundle.go", "case b.inlineInDoubt(earlier):", "case false:"}),
 	inTears("inline undos that a takeover overlooks", overlookInline),
 	{name: "inline undos that the search overlooks", story: "TestSmallWorlds/inline_undos", in: explorer, symptom: "half of a write", edits: []edit{overlookInline}},
