@@ -275,6 +275,9 @@ func play(t *testing.T, steps int, inline float64, step func(*slot)) {
 				t.Fatalf("seed %d: unsafe: %v", seed, err)
 			}
 		}
+		if t.Failed() { // Undos that stay have been reported, and must not hide a wrong state in a later seed.
+			continue
+		}
 		s.vouched = nil
 		if s.choose(s.Seq()); s.book != nil {
 			s.book.Mark()
@@ -284,11 +287,11 @@ func play(t *testing.T, steps int, inline float64, step func(*slot)) {
 		}
 		for _, key := range keys {
 			if s.dropInline(key); len(s.parts(key)) > 2 || s.book.Has([]byte(key)) {
-				t.Fatalf("seed %d: %s is left with %v", seed, key, s.parts(key))
+				t.Errorf("seed %d: %s is left with %v", seed, key, s.parts(key))
 			}
 		}
 		if s.registers.HasUndos() || s.table.InlineBytes != 0 {
-			t.Fatalf("seed %d: %d bytes of inline undos are left", seed, s.table.InlineBytes)
+			t.Errorf("seed %d: %d bytes of inline undos are left", seed, s.table.InlineBytes)
 		}
 	}
 }
