@@ -15,3 +15,5 @@
 **Tests.** `TestAMemberAtItsBrimUndoesALostWrite` and the three after it, two planted mistakes, and the exhaustive search's "undoing at the brim".
 
 A second model checked the relaxed brim, and found the first try's mistake left within one step: each state was held against the same figure, which the disk renews only between steps. With room for one state, three were taken. Each now uses the room up; see `TestTheLimitOnUndoingHoldsForAllStatesTogether`.
+
+That rule has since given way to [one reserve for any state](../reserve.md) of a slot with no majority with room.

@@ -15,7 +15,7 @@ type Bounds struct {
 	Spares  int  `help:"Further nodes, to which it can move."`
 	Full    int  `help:"Nodes, from the first on, that say that their disks are full."`
 	AtBrim  int  `help:"Nodes, from the last back, whose disks take no growth."`
-	Undoing bool `help:"Those still take a state in place of a write that a takeover has left out."`
+	Reserve bool `help:"Those still take growth while the slot has no majority with room."`
 	Crowded int  `help:"Nodes, from the last back, that cannot hold the register twice. Each state then takes two pages."`
 	AtOnce  bool `help:"Crowded nodes can store a whole state in one record, and so need not shed."`
 

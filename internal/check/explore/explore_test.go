@@ -44,7 +44,7 @@ var smallWorlds = map[string]Bounds{
 	"shedding by a header":  {Crowded: 3, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 2, Reconnections: 1},
 	"drafts in memory":      {Crowded: 3, AtOnce: true, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1, Crashes: 1},
 	"a disk at its brim":    {AtBrim: 1, Reconnections: 1, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 1},
-	"undoing at the brim":   {AtBrim: 1, Undoing: true, Reconnections: 1, Preemptions: 1, Writes: 2, Tidyings: 1, Campaigns: 1, Cuts: 1},
+	"a reserve at the brim": {AtBrim: 1, Reserve: true, Reconnections: 1, Preemptions: 1, Writes: 2, Tidyings: 1, Campaigns: 1, Cuts: 1},
 
 	"vouching":              {LongCopies: true, Vouchings: 2, Writes: 2, Tidyings: 1, Campaigns: 2, Cuts: 2},
 	"vouching out of turn":  {Preemptions: 2, Vouchings: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1},

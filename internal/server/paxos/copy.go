@@ -51,7 +51,7 @@ func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
 	answer := msg.Wants{Span: m.Page.Span}
 	for theirs := range m.Page.All {
 		held := s.registers.Get(theirs.Key)
-		hasRoom := held.Live() || !s.refusesGrowth(theirs.Key, false) || s.mayUndo(held, theirs.FirstBallot, epoch)
+		hasRoom := held.Live() || s.mayTakeNew(theirs.Key)
 		declined := s.crowding.declined[string(theirs.Key)]
 		if theirs.FirstBallot.Epoch != 0 && theirs.FirstBallot != held.FirstBallot() && !declined && hasRoom {
 			answer.Wants = append(answer.Wants, s.want(theirs.Key, epoch))

@@ -143,14 +143,22 @@ func TestALatePageShedsNothing(t *testing.T) {
 	owner.mustWrite("k", "v")
 }
 
+// fillWithAll puts a node at its brim, beside members whose disks are full too.
+func (n *node) fillWithAll(reserve int) {
+	n.DiskAtBrim, n.DiskReserve = true, reserve
+	for _, m := range n.slot().Header().Members {
+		m.Peer.DiskFull = true
+	}
+}
+
 // withLostWrite has node 1 alone store a write of "k" at its brim, and node 2 take the slot over without that.
 // A head that begins with a dash has no value.
-func withLostWrite(t *testing.T, toUndo int, write func(former *node)) (c *cluster, former *node) {
+func withLostWrite(t *testing.T, reserve int, write func(former *node)) (c *cluster, former *node) {
 	c = newCluster(t, 3, 3)
 	former = c.nodes[1]
 	former.mustWrite("k", "a long value")
 	former.HasValue = func(head []byte) bool { return !bytes.HasPrefix(head, []byte("-")) }
-	former.DiskAtBrim, former.DiskToUndo = true, toUndo
+	former.fillWithAll(reserve)
 	c.hold(1, 2, 3)
 	write(former)
 	c.run()
@@ -199,7 +207,7 @@ func TestTheLimitOnUndoingHoldsForAllStatesTogether(t *testing.T) {
 	for _, name := range keys {
 		former.mustWrite(name, "a long value")
 	}
-	former.DiskAtBrim, former.DiskToUndo = true, 20
+	former.fillWithAll(20)
 	c.hold(1, 2, 3)
 	for _, name := range keys {
 		former.propose(name, "short")
@@ -221,11 +229,21 @@ func TestTheLimitOnUndoingHoldsForAllStatesTogether(t *testing.T) {
 	}
 }
 
-func TestTheRoomForLostWritesIsNotForGrowth(t *testing.T) {
+func TestTheReserveIsOnlyForSlotsWithoutAMajorityWithRoom(t *testing.T) {
 	c, former := withLostWrite(t, 100, func(*node) {})
+	for _, m := range former.slot().Header().Members {
+		m.Peer.DiskFull = false
+	}
+	c.nodes[2].peers.Peer(1).DiskFull = true
 	c.nodes[2].mustWrite("k", "a much longer value")
 	c.nodes[2].mustWrite("new", "v")
 	c.rejoin(1)
 	former.expectValue("k", "a long value")
 	former.expectValue("new", "")
+
+	c.isolate(3)
+	c.nodes[2].leader().CatchUp(c.nodes[2].peers.Peer(1), false)
+	c.run()
+	c.nodes[2].mustWrite("k", "-")
+	former.expectValue("new", "v")
 }

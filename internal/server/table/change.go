@@ -131,6 +131,15 @@ func (c *Change) Append(dst []byte) []byte {
 	return AppendBallots(dst, c.Drop)
 }
 
+// Size returns the bytes of its key, its head and the parts that it adds.
+func (c *Change) Size() int {
+	size := len(c.Key) + len(c.Head) + len(c.InlineUndo)
+	for _, part := range c.Add {
+		size += len(part.Data)
+	}
+	return size
+}
+
 // addedBytes bounds the size of the added parts' encoding.
 func (c *Change) addedBytes() (size int) {
 	const framing = 2*binary.MaxVarintLen32 + binary.MaxVarintLen64

@@ -35,7 +35,7 @@ var mistakesWithKeys = []mistake{
 		{"engine/execute/collect.go", "x.awaitsFirmLease(t, key)", "false"},
 	}},
 	{name: "a bare record that is refused at the brim", story: "TestMembersAtTheirBrimTakeTheEnds", symptom: "status 1", edits: []edit{
-		{"paxos/acceptor.go", "c.Receipts == 0 &&", "false &&"},
+		{"paxos/room.go", "c.Receipts == 0 &&", "false &&"},
 	}},
 	inTears("a torn bundle that is kept", keepTornBundles),
 	{name: "a torn bundle in the search", story: "TestSmallWorlds/two_registers", in: explorer, symptom: "half of a write", edits: []edit{keepTornBundles}},

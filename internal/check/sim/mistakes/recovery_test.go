@@ -39,7 +39,7 @@ var mistakesInRecovery = []mistake{
 		{"paxos/shed.go", "return own.Less(later) &&", "return"},
 	}},
 	{name: "a yes for a state that had no room", story: "SmallWorlds/a_disk_at_its_brim", in: explorer, symptom: "is chosen in epoch", edits: []edit{
-		{"paxos/acceptor.go", "s.lacksRoomFor(c, how) {\n\t\treturn false", "s.lacksRoomFor(c, how) {\n\t\treturn true"},
+		{"paxos/acceptor.go", "s.takeRoomFor(c, how) {\n\t\treturn false", "s.takeRoomFor(c, how) {\n\t\treturn true"},
 	}},
 	{name: "no answer to an owner that seems lost", story: "TestAGrantIsAcknowledgedToAnOwnerThatSeemsLost", in: "../../../server/paxos", symptom: "get 1 answers", edits: []edit{
 		{"paxos/acceptor.go", "s.unacked = false", "if s.unacked = false; s.owner == nil {\nreturn\n}"},

@@ -36,9 +36,6 @@ var mistakesWithRoom = []mistake{
 	{name: "a delete that is refused for its lent id", story: "TestADeleteIsNotRefusedForItsLentID", symptom: "TRYAGAIN", edits: []edit{
 		{"engine/forward/lend.go", "if !req.lent() ||", "if true ||"},
 	}},
-	{name: "a brim without a warning", story: "TestSmallWritesThatMeetTheBrim", symptom: "status 1", edits: []edit{
-		{"engine/persist/room.go", "f.capacity/warningShare", "0"},
-	}},
 	{name: "a new link that shows room", story: "TestARestartBesideTheBrim", symptom: "status 1", edits: []edit{
 		{"engine/link/link.go", "s.hear(p, frame.Untold,", "s.hear(p, 0,"},
 	}},
@@ -46,10 +43,16 @@ var mistakesWithRoom = []mistake{
 		{"engine/execute/room.go", "return x.Links.Health.AnyUntold() &&", "return false &&"},
 	}},
 	{name: "a lost write that stays at the brim", story: "TestAMemberAtItsBrimUndoes", in: consensus, symptom: "node 1 holds", edits: []edit{
-		{"paxos/acceptor.go", " && !s.undoesLostWrite(c)", ""},
+		{"paxos/room.go", "p.Alive && !p.DiskFull", "p.Alive"},
 	}},
 	{name: "lost writes that are undone without limit", story: "TestUndoingALostWrite", in: consensus, symptom: "node 1 holds", edits: []edit{
-		{"paxos/acceptor.go", "wholeSize(c) <= s.node.DiskToUndo", "wholeSize(c) > 0"},
+		{"paxos/room.go", "return n.DiskReserve", "return 1 << 30"},
+	}},
+	{name: "a reserve that goes to slots with room", story: "TestTheReserveIsOnly", in: consensus, symptom: "node 1 holds", edits: []edit{
+		{"paxos/room.go", " || s.header.Majority(hasRoom)", " || false && s.header.Majority(hasRoom)"},
+	}},
+	{name: "a brim without a reserve", story: "TestAWriteThatMeetsTheBrimUnforeseen", symptom: "new: status", edits: []edit{
+		{"paxos/room.go", "return n.DiskReserve", "return 0"},
 	}},
 	{name: "a collection that grows at the brim", story: "TestFullMembersAreOfferedNoLongerCollection", edits: []edit{
 		{"engine/execute/room.go", "if x.Links.Health.AnyFull() ||", "if false &&"},

@@ -9,12 +9,12 @@ import (
 )
 
 // audit holds a state that is about to be proposed against the members' own rule, and their last word on their disks.
-// One that no majority takes stops the slot, since nothing behind it is chosen either.
+// Their reserves are not for what an owner can foresee.
 func (x *Executor) audit(l *paxos.Leader, c *table.Change) {
 	c.Sum = l.Slot().Registers().SumAfter(c) // Only the proposal would set it, and without it a state counts as one with no parts.
 	takes := func(p *quorum.Peer) bool {
 		level := x.Links.Health.DiskLevel(p)
-		return level < ceiling.DeletesOnly || !l.Slot().Grows(c, level == ceiling.DeletesOnly)
+		return level < ceiling.DeletesOnly || l.Slot().Price(c, level == ceiling.DeletesOnly) == 0
 	}
 	if c.Key[0] == forward.UserSpace && !l.Majority(takes) {
 		x.OnDoomed(c.Key[1:])

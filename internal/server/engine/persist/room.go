@@ -23,9 +23,6 @@ const (
 	// One part in leastShare is allowed in any case, so that deletes reach a file which has lost
 	// the room that it counted on.
 	leastShare = 256
-	// Owners are told of the brim one part in warningShare before it. The writes that they have under way must
-	// fit into that, since a state that a majority refuses stops its slot for good.
-	warningShare = 32
 	// At the brim, deletes may have ids until receipts take one part in receiptShare.
 	receiptShare = 100
 	// At the brim, the slot of the cluster map may still grow to one part in systemShare.
@@ -70,16 +67,16 @@ func (h holdings) live() int64 { return h.bytes + h.slots*slotBytes }
 
 // brim says whether live data may grow no further, and what room deletes then have for receipts.
 type brim struct {
-	// From near on, owners propose only deletes. From reached on, the node takes nothing else.
-	near, reached bool
+	// reached has owners propose only deletes, and the node take other states only into its reserve.
+	reached bool
 	// invitesReceipts lets owners propose such deletes. takesReceipts holds for as much again, so
 	// that those which are under way are not refused.
 	invitesReceipts, takesReceipts bool
 	systemSlotRoom                 int64
 	// distance is by how much live data can surely grow before it is reached.
 	distance int64
-	// toUndo is the same for nine tenths of the capacity, up to which lost writes are undone. A pass still fits there.
-	toUndo int64
+	// reserve is the same for nine tenths of the capacity, where a pass still fits.
+	reserve int64
 }
 
 func (f *File) brim(total holdings) brim {
@@ -88,10 +85,9 @@ func (f *File) brim(total holdings) brim {
 		left = f.capacity*4/5 - f.leastUse(total)
 	}
 	return brim{
-		near:            left <= f.capacity/warningShare,
 		reached:         left <= 0,
 		distance:        max(left, 0) / 2,
-		toUndo:          max(f.capacity*9/10-f.leastUse(total), 0) / 2,
+		reserve:         max(f.capacity*9/10-f.leastUse(total), 0) / 2,
 		invitesReceipts: total.receiptBytes <= share,
 		takesReceipts:   total.receiptBytes <= 2*share,
 		systemSlotRoom:  f.capacity / systemShare,
