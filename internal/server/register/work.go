@@ -13,8 +13,8 @@ import (
 
 const (
 	commandWork = 250 * time.Nanosecond
-	// costlyBytes is the size from which an operation or a value takes some microseconds.
-	costlyBytes = 8 << 10
+	// CostlyBytes is the size from which an operation or a value takes some microseconds.
+	CostlyBytes = 8 << 10
 )
 
 func copyWork(bytes int) time.Duration { return time.Duration(bytes / 2) }
@@ -30,9 +30,9 @@ func digitWork(digits int) time.Duration { return time.Duration(32 * digits) }
 // Costly reports whether the operation may take many times as long as most do.
 func (r *Register) Costly(encoded []byte) bool {
 	var o op.Op
-	return max(len(encoded), len(r.value), r.chain.size) >= costlyBytes ||
+	return max(len(encoded), len(r.value), r.chain.size) >= CostlyBytes ||
 		o.Decode(encoded) && (o.Code == op.Eval || o.Code == op.Multi || o.Code == op.Joint ||
-			o.Code == op.Patch && o.Number >= costlyBytes || o.Code == op.SetBit && o.Number/8 >= costlyBytes || r.kind != op.String && r.mayRange(&o))
+			o.Code == op.Patch && o.Number >= CostlyBytes || o.Code == op.SetBit && o.Number/8 >= CostlyBytes || r.kind != op.String && r.mayRange(&o))
 }
 
 // mayRange reports whether an operation may go through much of a large collection.
@@ -41,7 +41,7 @@ func (r *Register) mayRange(o *op.Op) bool {
 		return false
 	}
 	c := collection.CommandOf(o)
-	return max(int(r.collected), collection.SizeOf(r.root)) >= costlyBytes && (c == nil || c.Traits&collection.Ranges != 0)
+	return max(int(r.collected), collection.SizeOf(r.root)) >= CostlyBytes && (c == nil || c.Traits&collection.Ranges != 0)
 }
 
 // Rewritten returns the largest size that the value has been given since the register was opened, as of TakeWork.

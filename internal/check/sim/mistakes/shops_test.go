@@ -54,6 +54,9 @@ var mistakesWithRoom = []mistake{
 	{name: "a brim without a reserve", story: "TestAWriteThatMeetsTheBrimUnforeseen", symptom: "new: status", edits: []edit{
 		{"paxos/room.go", "return n.DiskReserve", "return 0"},
 	}},
+	{name: "a large write that no longer counts once it is sent", story: "TestOwnersThatHearEachOtherLate", symptom: "values are stored", edits: []edit{
+		{"engine/execute/underway.go", "x.Links.Answered(m.Peer) < h.at", "false"},
+	}},
 	{name: "a collection that grows at the brim", story: "TestFullMembersAreOfferedNoLongerCollection", edits: []edit{
 		{"engine/execute/room.go", "if x.Links.Health.AnyFull() ||", "if false &&"},
 	}},
