@@ -15,5 +15,21 @@ In the same run the node stayed at 27%, no key was refused, and the moves ended 
 
 **Cost.** One call to each node every 5 s while slots move, and more often at first. Candidates for steward go on asking the steward every 5 s.
 
-**Left.** Moves that end between two looks are not held, nor are repairs, a rise of the replicas, or moves under a steward that has restarted since they began.
-[The oldest of nine holds](restart-releases-a-held-removal.md) still ends: `test/known/bugs/ninth-hold-ends-the-first.sh`.
+## The moves that the steward does not see
+
+It holds no move that ends between two looks, no repair, no rise of the replicas, and nothing after its own restart. [The oldest of nine holds](restart-releases-a-held-removal.md) ends too. Each of those could still fill a node.
+
+**Fix.** The receiver has the last word. From 95% of its memory it says so in its frames, and owners begin no move toward it, unless one of the slot's voters is as full or it succeeds one.
+The steward and status go by the same mark, so a move that owners would stop short is held again where that can be done.
+
+| Also thought of | Why not |
+|---|---|
+| The steward's own 90% | Its sizes are estimates, so a repair that it lets go up to there would stall at its last slots. |
+| Most voters must be as full | The steward goes by the median of those that answer, and would release moves that never end. |
+| The mark alone, with no recall | That is 150 lines fewer. But a slot that stays on its way keeps `/readyz` from passing, and so stops the restarts that would bring more memory. |
+| No partial release beside eight holds | It ends only that case, and would hold up repairs. |
+| The same for disks | A file is refused its margin well before the steward's mark. One full disk also stops no client. |
+
+**Left.** Moves that have begun still end, and up to 64 of an owner's can have. The mark is told only after `upgrade finish`. It has no flag of its own, since all 24 are taken.
+
+**Tests.** `TestMovesLeaveTheLastOfANodesMemoryToClients`, with a planted mistake, moves slots with no steward at all. It replaces the script that showed the ninth hold's end, which still comes. Also `TestARemovalThatWouldNearlyFillTheOthersIsHeldAgain`.

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -83,6 +85,39 @@ func TestAReplacementIsRefilledUntilItIsFullerThanTheOwner(t *testing.T) {
 			for _, m := range w.machines {
 				m.memory = engine.Memory{}
 			}
+		})
+	}
+}
+
+// The placement knows nothing of room here, like a map whose steward has not seen the clients' writes.
+func TestMovesLeaveTheLastOfANodesMemoryToClients(t *testing.T) {
+	const slots, value = 100, 6000
+	for _, othersAsFull := range []bool{false, true} {
+		tellWith(t, 4, 0, func(p *profile) { p.slots, p.replicas, p.limits.Moves = slots, 3, 1 }, func(w *world) {
+			n := w.running()
+			placeOn := func(third *process) placement {
+				return slices.Repeat(placement{{n[0].id, n[1].id, third.id}}, slots)
+			}
+			w.placeAtOnce(placeOn(n[2]))
+			w.runFor(time.Minute)
+			for slot := range uint16(slots) {
+				w.doIn(slot, n[0], "k", engine.Write, op.Op{Code: op.Set, Value: make([]byte, value)})
+			}
+			used := n[1].core.Stats().Memory.Used
+			n[3].memory = engine.Memory{Full: used * 9 / 10, Brim: 1 << 30}
+			if othersAsFull {
+				n[1].memory, n[3].memory.Full = engine.Memory{Full: used * 102 / 100, Brim: 1 << 30}, used*102/100
+			}
+			w.placeAtOnce(placeOn(n[3]))
+			w.runFor(time.Minute)
+			if held := n[3].core.Stats().HeldSlots; held < slots*3/4 || (held == slots) != othersAsFull {
+				t.Errorf("the others are as full: %t, and it holds %d slots", othersAsFull, held)
+			}
+			for slot := range uint16(slots) {
+				w.doIn(slot, n[0], "new", engine.Write, op.Op{Code: op.Set, Value: []byte("v")})
+				w.doIn(slot, n[0], "new", engine.Write, op.Op{Code: op.Delete})
+			}
+			n[1].memory, n[3].memory = engine.Memory{}, engine.Memory{}
 		})
 	}
 }

@@ -26,6 +26,9 @@ const (
 // Use is a number of bytes in use, and the part of them that is receipts.
 type Use struct{ Total, Receipts int64 }
 
+// NearlyFull reports whether a use has reached the last twentieth of a limit, which moves leave to clients.
+func NearlyFull(used, limit int64) bool { return used >= limit-limit/20 }
+
 // Level returns how full a limit is.
 //
 // Values alone can be over the ceiling, as after a start with a lower limit. Waiting would

@@ -164,10 +164,18 @@ func (l *Leader) MoveTo(wanted []quorum.NodeID) {
 	}
 }
 
-// hasRoomAt reports whether the slot may move to a peer. The data of a full cluster is over the limit, so
+// hasRoomAt reports whether the slot may move to a peer, whatever room was once found for it. The last of a node's memory
+// is for clients, unless one of the slot's voters is as full. The data of a full cluster is over the limit, so
 // the successor of a member takes that one's slots for as long as it is no fuller than this node.
 func (s *Slot) hasRoomAt(p *quorum.Peer) bool {
-	return !p.MemoryFull || !p.Fuller && slices.ContainsFunc(s.header.Members, func(m quorum.Member) bool { return m.Peer.Successor == p })
+	switch members := s.header.Members; {
+	case !p.NearlyFull:
+		return true
+	case slices.ContainsFunc(members, func(m quorum.Member) bool { return m.Peer.Successor == p }):
+		return !p.MemoryFull || !p.Fuller
+	default:
+		return !p.MemoryFull && slices.ContainsFunc(members, func(m quorum.Member) bool { return m.Roles != 0 && m.Peer.NearlyFull })
+	}
 }
 
 // stepMove goes from trusted learners to the joint header, and from there to the new

@@ -57,6 +57,9 @@ var mistakesWithRoom = []mistake{
 	{name: "a large write that no longer counts once it is sent", story: "TestOwnersThatHearEachOtherLate", symptom: "values are stored", edits: []edit{
 		{"engine/execute/underway.go", "x.Links.Answered(m.Peer) < h.at", "false"},
 	}},
+	{name: "moves that take all of a node's memory", story: "TestMovesLeaveTheLast", symptom: "new: OOM", edits: []edit{
+		{"paxos/reconfigure.go", "case !p.NearlyFull:", "case !p.MemoryFull:"},
+	}},
 	{name: "a collection that grows at the brim", story: "TestFullMembersAreOfferedNoLongerCollection", edits: []edit{
 		{"engine/execute/room.go", "if x.Links.Health.AnyFull() ||", "if false &&"},
 	}},

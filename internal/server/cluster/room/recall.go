@@ -3,6 +3,7 @@ package room
 import (
 	"slices"
 
+	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -18,7 +19,7 @@ func NeedsSizes(m *clustermap.Map, accounts map[engine.NodeID]*Account) bool {
 		}
 	}
 	for _, l := range newLedgers(m, m.Planned, accounts, func(uint16) Size { return largest }) {
-		if _, share := l.tightest(l.promised); share > 1 {
+		if l.fullness(l.promised) > roomy {
 			return true
 		}
 	}
@@ -26,13 +27,13 @@ func NeedsSizes(m *clustermap.Map, accounts map[engine.NodeID]*Account) bool {
 }
 
 // Outgrown returns the released slots that are to be held again, since clients have taken the room that was found for them.
-// They are on their way to a node that they would fill, and still have just the members of an earlier map.
+// They are on their way to a node to which their owners would stop moving them, and still have just the members of an earlier map.
 // It also reports whether there may be any such slots later.
 func Outgrown(m, earlier *clustermap.Map, accounts map[engine.NodeID]*Account) (slots slotset.Set, moving bool) {
 	if !m.MayHoldAsIn(earlier) {
 		return slots, false
 	}
-	overfull := newReckoning(m, m.Planned, accounts, nil).overfull()
+	filled := newReckoning(m, m.Planned, accounts, nil).filled()
 	var receivers []engine.NodeID
 	for slot := range m.Held().Complement().All() {
 		from := earlier.Members(slot)
@@ -42,19 +43,23 @@ func Outgrown(m, earlier *clustermap.Map, accounts map[engine.NodeID]*Account) (
 		if len(receivers) == 0 || slices.ContainsFunc(from, lacks) || slices.ContainsFunc(receivers, has) {
 			continue
 		}
-		if moving = true; slices.ContainsFunc(receivers, func(id engine.NodeID) bool { return overfull[id] }) {
+		allowed := roomy
+		if slices.ContainsFunc(from, func(id engine.NodeID) bool { return accounts[id].fullness(accounts[id].Used) > roomy }) {
+			allowed = nearlyFull
+		}
+		if moving = true; slices.ContainsFunc(receivers, func(id engine.NodeID) bool { return filled[id] > allowed }) {
 			slots.Add(slot)
 		}
 	}
 	return slots, moving || len(m.Holds) > 0
 }
 
-// overfull returns the nodes that the slots on their way would take past a limit. What has arrived of
+// filled returns how full the slots on their way would make the nodes, unless those stay roomy. What has arrived of
 // a slot counts twice in what is promised, so the slots' own sizes must show that too.
-func (r *reckoning) overfull() map[engine.NodeID]bool {
-	nodes := map[engine.NodeID]bool{}
+func (r *reckoning) filled() map[engine.NodeID]fullness {
+	nodes := map[engine.NodeID]fullness{}
 	for id, l := range r.ledgers {
-		if _, share := l.tightest(l.promised); share <= 1 {
+		if l.fullness(l.promised) == roomy {
 			continue
 		}
 		var all Size
@@ -63,8 +68,26 @@ func (r *reckoning) overfull() map[engine.NodeID]bool {
 				all.add(r.sizes[slot], 1)
 			}
 		}
-		_, share := l.tightest(all)
-		nodes[id] = share > 1
+		nodes[id] = min(l.fullness(l.promised), l.fullness(all))
 	}
 	return nodes
+}
+
+// fullness is what owners go by as they begin a move.
+type fullness int
+
+const (
+	roomy fullness = iota
+	nearlyFull
+	overfull
+)
+
+func (a *Account) fullness(size Size) fullness {
+	switch _, share := a.tightest(size); {
+	case share > 1:
+		return overfull
+	case a.Limit[Memory] > 0 && ceiling.NearlyFull(size[Memory], a.Limit[Memory]):
+		return nearlyFull
+	}
+	return roomy
 }

@@ -159,6 +159,15 @@ func TestARemovalThatClientsOutgrowIsHeldAgain(t *testing.T) {
 	}
 }
 
+// Owners would stop these moves short of their end, and the slots would count as moving for good.
+func TestARemovalThatWouldNearlyFillTheOthersIsHeldAgain(t *testing.T) {
+	w := newWorld(t, "aaaa", Memory, 0.6)
+	w.remove(4)
+	w.look()
+	w.sizes = newWorld(t, "aaaa", Memory, 0.73).sizes
+	w.expect(true, 0.74)
+}
+
 func TestBriefAccountsDoUnlessAMoveMayBeOutgrown(t *testing.T) {
 	for resource := range resources {
 		for share, outgrown := range map[float64]bool{0.6: false, 0.78: true} {

@@ -1,6 +1,10 @@
 package status
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/regrid/regrid/internal/server/ceiling"
+)
 
 // Memory is what a node says of its memory.
 type Memory struct {
@@ -14,6 +18,10 @@ type Memory struct {
 
 // Full reports whether growth is refused in the node's slots.
 func (m Memory) Full() bool { return m.LimitBytes > 0 && m.UsedBytes >= m.LimitBytes }
+
+func (m Memory) nearlyFull() bool {
+	return m.LimitBytes > 0 && ceiling.NearlyFull(m.UsedBytes, m.LimitBytes)
+}
 
 func (m Memory) filling() bool {
 	return !m.Full() && float64(m.UsedBytes) > fillingShare*float64(m.LimitBytes)

@@ -33,10 +33,20 @@ func (s Survey) stuckAt() map[engine.NodeID]int {
 
 // outgrown returns the moving slots whose room has gone to clients' writes since they were released.
 func (s Survey) outgrown() (slots slotset.Set) {
+	var nearlyFull []*Report
+	for _, r := range s.Reports {
+		if r.Memory.nearlyFull() {
+			nearlyFull = append(nearlyFull, r)
+		}
+	}
 	for slot := range s.moving().All() {
+		holderIsAsFull := slices.ContainsFunc(nearlyFull, func(r *Report) bool { return r.Held.Has(slot) })
 		refuses := func(id engine.NodeID) bool {
 			r := s.Reports[id]
-			return r != nil && !r.Held.Has(slot) && (r.Memory.Full() || r.Disk.Full)
+			if r == nil || r.Held.Has(slot) {
+				return false
+			}
+			return r.Memory.Full() || r.Disk.Full || r.Memory.nearlyFull() && !holderIsAsFull
 		}
 		if slices.ContainsFunc(s.Map.Members(slot), refuses) {
 			slots.Add(slot)

@@ -148,8 +148,14 @@ func TestARemovalWaitsForRoomOnceClientsHaveFilledAReceiver(t *testing.T) {
 	if stuck := s.stuckAt()[6]; stuck != 0 {
 		t.Errorf("%d slots are stuck though all nodes have room", stuck)
 	}
-	s.Reports[1].Memory = Memory{LimitBytes: 100, UsedBytes: 100}
-	expect(t, s, false, "regrid node remove n6 --cancel")
+	for _, used := range []int64{100, 96} {
+		s.Reports[1].Memory = Memory{LimitBytes: 100, UsedBytes: used}
+		expect(t, s, false, "regrid node remove n6 --cancel")
+	}
+	s.Reports[6].Memory = s.Reports[1].Memory
+	if stuck := s.stuckAt()[6]; stuck != 0 {
+		t.Errorf("%d slots are stuck though they leave a node that is as full", stuck)
+	}
 }
 
 func TestAChangeIsPendingFromTheMomentThatTheMapHasIt(t *testing.T) {

@@ -35,8 +35,8 @@ type Peer struct {
 	Lagging bool
 	// MemoryFull says that it has no room for more registers, and DiskFull that its disk is down to its reserve.
 	MemoryFull, DiskFull bool
-	// Fuller says that its memory is at a higher level than this node's.
-	Fuller bool
+	// Fuller says that its memory is at a higher level than this node's, and NearlyFull that it has little left, or none.
+	Fuller, NearlyFull bool
 
 	// Successor is the cluster map's advice: the empty disk that has taken this one's name, or nil.
 	Successor *Peer
