@@ -30,6 +30,6 @@ The steward and status go by the same mark, so a move that owners would stop sho
 | No partial release beside eight holds | It ends only that case, and would hold up repairs. |
 | The same for disks | A file is refused its margin well before the steward's mark. One full disk also stops no client. |
 
-**Left.** Moves that have begun still end, and up to 64 of an owner's can have. The mark is told only after `upgrade finish`. It has no flag of its own, since all 24 are taken.
+**Left.** Copies that have begun still arrive, and each owner may have begun 64. The mark is told only after `upgrade finish`. It has no flag of its own, since all 24 are taken.
 
 **Tests.** `TestMovesLeaveTheLastOfANodesMemoryToClients`, with a planted mistake, moves slots with no steward at all. It replaces the script that showed the ninth hold's end, which still comes. Also `TestARemovalThatWouldNearlyFillTheOthersIsHeldAgain`.
