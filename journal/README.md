@@ -143,6 +143,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [placement.md](placement.md) | Which nodes hold a slot | |
 | [cluster-map.md](cluster-map.md) | How nodes learn the placement, with no master | |
 | [moves.md](moves.md) | The pace of moves, joining and full disks | [crews.md](crews.md) |
+| [reserve.md](reserve.md) | One price and one reserve at a disk's brim, and why grants on the wire were not built | |
 | [room.md](room.md) | Holding slots back until there is room, and how far a repair may go | |
 | [scale.md](scale.md) | What broke on separate machines, and where clients retry | |
 | [machines.md](machines.md) | The peak on separate machines, and its waits against bare round trips | |

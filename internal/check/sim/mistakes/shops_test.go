@@ -37,10 +37,10 @@ var mistakesWithRoom = []mistake{
 		{"engine/forward/lend.go", "if !req.lent() ||", "if true ||"},
 	}},
 	{name: "a new link that shows room", story: "TestARestartBesideTheBrim", symptom: "status 1", edits: []edit{
-		{"engine/link/link.go", "s.hear(p, frame.Untold,", "s.hear(p, 0,"},
+		{"engine/link/link.go", "s.hear(p, frame.Untold,", "s.hear(p, 0,"}, noReserve,
 	}},
 	{name: "growth while no member has told of its room", story: "TestBrokenLinksBesideTheBrim", symptom: "status 1", edits: []edit{
-		{"engine/execute/room.go", "return x.Links.Health.AnyUntold() &&", "return false &&"},
+		{"engine/execute/room.go", "return x.Links.Health.AnyUntold() &&", "return false &&"}, noReserve,
 	}},
 	{name: "a lost write that stays at the brim", story: "TestAMemberAtItsBrimUndoes", in: consensus, symptom: "node 1 holds", edits: []edit{
 		{"paxos/room.go", "p.Alive && !p.DiskFull", "p.Alive"},
@@ -52,7 +52,7 @@ var mistakesWithRoom = []mistake{
 		{"paxos/room.go", " || s.header.Majority(hasRoom)", " || false && s.header.Majority(hasRoom)"},
 	}},
 	{name: "a brim without a reserve", story: "TestAWriteThatMeetsTheBrimUnforeseen", symptom: "new: status", edits: []edit{
-		{"paxos/room.go", "return n.DiskReserve", "return 0"},
+		noReserve,
 	}},
 	{name: "a large write that no longer counts once it is sent", story: "TestOwnersThatHearEachOtherLate", symptom: "values are stored", edits: []edit{
 		{"engine/execute/underway.go", "x.Links.Answered(m.Peer) < h.at", "false"},
@@ -73,3 +73,6 @@ var mistakesWithRoom = []mistake{
 		{"engine/execute/backlog.go", "b.turns[sideOf(&d.Operation)].Push(d)", "b.turns[onKeys].Push(d)"},
 	}},
 }
+
+// noReserve alone is how release 7's members are. Beside those, an owner must not guess wrong.
+var noReserve = edit{"paxos/room.go", "return n.DiskReserve", "return 0"}
