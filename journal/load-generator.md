@@ -200,15 +200,15 @@ Release 7's nodes under both generators, in turn: three nodes of one core, 30,00
 A client has one socket, its own ticket and its own `routing.Sender`, and there is one for each 7.5 calls a second. Each worker binds its sockets to addresses of its own in 127.1.0.0/16, 4,096 to an address.
 The workers get the tickets before the run. They probe no node beforehand, so each client's first call to each node takes two trips, mostly in the warm-up.
 
-The Go client's courier takes a goroutine for each socket and each call, so the generator has its own loop around the shared rules. It follows the courier in what adds load: the timer and its budget, the probes of 1,200 bytes
-to a node that has left a call unanswered, detours, renaming lanes, and fetching the table over a new connection. In these it differs:
+Each also has its own `courier.Clerk`, which is the Go client's very code for choosing nodes, timing repeats and judging replies. Until 2e7f7b2c the generator had a copy of those rules, since the courier took a goroutine
+for each socket and each call. The copy had drifted: it paid for repeats that the courier makes for free, and made any number of attempts where the courier stops at eight. What is left to differ is what a `Courier` does round its Clerk:
 
 | The Go client | The generator | So the generator is |
 |---|---|---|
 | Hears at once from the kernel that a killed node's port is closed | Waits for its timer. A real network limits such notices, and loopback does not | Harder |
 | Learns which replies need a larger packet, or TCP | Asks twice each time | Harder |
-| Repeats for free if only its one node is stuck | Always pays from its budget | Harder |
-| Sends by TCP once it has many calls open, or a node's datagrams do not pass | Keeps to datagrams | **Easier in a flood from few clients.** Use `--clients` for that |
+| Wakes a call that has no node as soon as a probe is answered | Leaves it to its timer of 30 ms | Harder |
+| Sends by TCP once a node has several of its calls open for long, or its datagrams do not pass | Keeps to datagrams, up to 128 open calls | **Easier in a flood from few clients.** Use `--clients` for that |
 | Knocks by TCP at a node that has been silent for 3 s and that no hint calls away | Does not | Easier only then |
 
 ### Its cost
@@ -231,6 +231,30 @@ Each packet leaves by another socket, so `sendmmsg` cannot help. io_uring with f
 | Reading 32 sockets before handling any, with the clients in huge pages | 13.9, 15.3, 14.7 µs against 13.8, 15.3, 16.1. That is within the noise, but the median wait fell in each pair: 1.07, 1.33, 1.40 ms against 1.30, 1.46, 1.93. Kept |
 | Collecting garbage before the run, and then only at five times the live heap | One collection had taken 23 ms beside the loop, and raised that second's lag to 11 ms. Two runs then had none. Kept |
 | Drawing clients four calls ahead, to prefetch them | 14.5 µs in one run: none. Dropped |
+
+### It cannot be made much cheaper
+
+I set out to halve it, and did not. These runs were on Intel cores that others shared, where it takes 6.6 to 9.8 µs, by the minute. So two generators ran at once against one node, each with 64,000 calls a second from 8,534 clients, and swapped cores.
+
+| Of a worker's time | |
+|---|--:|
+| `sendto`: first touches of the client's file, socket and wait queue | 23% |
+| `sendto`: the route, the packet, its delivery and waking the node | 36% |
+| `epoll_wait` and `recvfrom` | 8% |
+| Entering and leaving system calls | 4% |
+| The cipher | 9% |
+| The client's rules, the workload, the checks and the tallies | 20% |
+
+| Change | µs a call with it; without | |
+|---|---|---|
+| The courier's Clerk, with what it points to prefetched in two more stages | 7.2, 9.4, 9.5, 9.4; 7.4, 8.8, 8.6, 9.1 | Kept. **It costs about 4% more** |
+| Each client only receives on its socket. All send through one, by `sendmmsg` with their own addresses | 7.9, 8.3, 8.1, 8.1; 8.8, 8.9, 8.7, 8.6 | Dropped uncommitted |
+
+I expected a third of the second. But the misses on a client's socket only moved to the read, and the kernel's choice of a packet's id, which is by its addresses, became one more. For 8% a client would no longer have been one socket.
+Only fewer sockets would gain more, and they would make the node's delivery cheaper too. **To judge 700,000 a second on the slower machines, give the generator more cores or a machine of its own.**
+
+Its own stalls were cheaper to remove. It had collected garbage once, before the preload, and let the heap grow into untouched pages under load. It now collects between phases, touches and joins the pages that its clients'
+tables will grow into, and collects next after 128 MB.
 
 ### When to send again
 
