@@ -254,7 +254,7 @@ I expected a third of the second. But the misses on a client's socket only moved
 Only fewer sockets would gain more, and they would make the node's delivery cheaper too. **To judge 700,000 a second on the slower machines, give the generator more cores or a machine of its own.**
 
 Its own stalls were cheaper to remove. It had collected garbage once, before the preload, and let the heap grow into untouched pages under load. It now collects between phases, touches and joins the pages that its clients'
-tables will grow into, and collects next after 128 MB.
+tables will grow into, and turns collections off until it has allocated 256 to 512 MB. A first version only raised the goal, and Go still collected on all workers at once after two minutes.
 
 ### When to send again
 
