@@ -37,6 +37,8 @@ func TestAFloodThatIsReadSeldomHasItsFreshCommandsRun(t *testing.T) {
 		{flood, Input{}, sheds(0, 20), true},
 		{flood, Input{Unread: 10 * patience, LastUnread: 2 * patience}, sheds(19, 1), false},
 		{flood, Input{}, nil, false}, // a visit for its replies
+		{flood, Input{Unread: maxWait}, sheds(0, 20), true},
+		{flood, Input{Unread: 2 * maxWait, LastUnread: maxWait}, sheds(19, 1), true},
 		{light, Input{Unread: 10 * patience}, sheds(0, 3), false},
 	} {
 		if got, yields := readPile(w, step.conn, time.Second, len(step.want), step.input); !slices.Equal(got, step.want) || yields != step.yields {

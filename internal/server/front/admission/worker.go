@@ -155,8 +155,8 @@ func (w *Worker) list(u *User) {
 // woken for them, the Gate will name it by owner. End reports whether the connection is to be read last.
 func (w *Worker) End(held int, owner any) (yields bool) {
 	c := w.conn
-	if w.read > 0 {
-		c.hasTurn = w.shed && w.input.Unread > patience
+	if w.read > 0 { // Turns take time, and so pause before any connection waits for a second.
+		c.hasTurn = w.shed && w.isOverdue() && w.input.Unread < 2*w.gate.MaxWait
 	}
 	chatters := c.chatter > mostChatter && w.gate.crowded.Load()
 	yields = w.heavy() && !c.hasTurn || chatters
