@@ -10,7 +10,8 @@ import (
 )
 
 // This file parses REG.MRESTORE, which stands for a pipeline of REG.RESTORE ... NX BELOW on strings. For an import,
-// a call for each key costs several times what the key does.
+// a call for each key costs several times what the key does. The keys may be in any slots, and it takes no id.
+// The reply has 1, 0, nil or an error for each.
 
 // restoreWords are a key, its version, its value, its deadline or 0, and the numbers of BELOW and ELSE.
 const restoreWords = 6

@@ -127,6 +127,9 @@ func parseRestoredVersion(o *op.Op, version []byte, options [][]byte) (_ [][]byt
 	return options, err
 }
 
+// parseFloor reads REG.FLOOR key [IDS [AGREED]], which needs no right to the key. The reply is the slot's version floor,
+// or with IDS [floor, oldest, newest, the owner's time], in Unix ms. The slot runs only ids that are dated after oldest and
+// up to newest. AGREED gets TRYAGAIN while no majority of the clocks agrees.
 func parseFloor(o op.Op, args [][]byte) (op.Op, error) {
 	o.Shape = op.Floor
 	if len(args) == 2 && Is(args[1], "agreed") {
@@ -140,6 +143,9 @@ func parseFloor(o op.Op, args [][]byte) (op.Op, error) {
 	return o, nil
 }
 
+// parseRaiseFloor reads REG.RAISEFLOOR key version [IDS unix-ms [PREFIX prefix]] [FORCE | IMPORT]. The reply is [applied,
+// version]. It needs an absent key, no id and no script, and takes effect shortly, so callers poll REG.FLOOR. IDS also raises
+// the oldest id. With PREFIX only those keys refuse the ids, which REG.FLOOR does not show, so callers repeat it until it is applied.
 func parseRaiseFloor(o op.Op, args [][]byte) (op.Op, error) {
 	if len(args) >= 5 && Is(args[3], "prefix") && len(args[4]) <= op.MaxKey { // first, since the prefix may be "force" or "import"
 		o.Value, args = args[4], slices.Concat(args[:3], args[5:])
@@ -189,6 +195,22 @@ func takePage(o *op.Op, args [][]byte) (rest [][]byte, err error) {
 	return args[5:], setCursor(o, args[3])
 }
 
+// parseRestore reads this, whose reply is [applied, version]:
+//
+//	REG.RESTORE key version value [TYPE type [SERIES number (PAGE members-before MORE|LAST | CANCEL)]]
+//	    [PXAT unix-ms | LEASE token ttl-ms] [BOUND lease token] [NX [BELOW floor]] [ELSE version] [FORCE | IMPORT]
+//
+// A key that may have had the version gets a higher one, at least that of ELSE. A held lease refuses. A restored lease
+// always gets a higher version as its new token, and the old one serves only to restore its BOUND keys. With BELOW the
+// reply is nil once the slot's floor has reached that number, so a late attempt can be shut out with no id.
+//
+// A large collection comes in pages with one random series number. They gather beside the key's value, which only the last
+// replaces. A page out of turn gets an error. They go at a CANCEL, which needs no id, at another first page, after
+// 5 minutes without the next, or after 5 s if the key is then deleted.
+//
+// A deleted key's version becomes its slot's floor. So only a user who may write every key can restore one above both 2^30
+// and the key's stamp, and not from a script. Versions may be up to 2^52, with FORCE 1.5 times that, and with IMPORT and
+// an admin's rights 1.75 times. So whatever a writer does leaves room for backups.
 func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
 	o.Value = args[1]
 	args, err := parseRestoredVersion(&o, args[0], args[2:])

@@ -66,6 +66,8 @@ func setInfo(c Client, args [][]byte) {
 
 // noteCapabilities passes over those that it does not know, as Valkey does. A client that names "release"
 // gets this node's in place of OK, and so can tell whether what it has learned from COMMAND is out of date.
+// With "listing" it gets the push [listing] after each second for which its PSUBSCRIBE is being read, up to 60 times.
+// "fallback" and "no-fallback" say whether the connection stands in for datagrams. "numbers" has channels' messages numbered.
 func noteCapabilities(c Client, args [][]byte) {
 	has := func(name string) bool {
 		return slices.ContainsFunc(args, func(arg []byte) bool { return builtin.Lower(arg) == name })

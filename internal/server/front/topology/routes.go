@@ -13,7 +13,11 @@ import (
 const stripeSlots = 64
 
 // renderRoutes is renderSlots for regrid's own clients. It adds each slot's
-// members, which stock clients would take for replicas to read from.
+// members, which stock clients would take for replicas to read from. The reply to CLUSTER ROUTES [tag] is
+// [[[addr, zone] ...], [[last slot, owner, member ...] ...], tag], with nodes by index, or null if the tag is the same.
+// With NEWS it is [routes, capacity, rest, [slot, rate ...], [node, extra ...]], up to 0.5 s old, or null if none is ready.
+// Those are in calls a second: what would fill a node, what all but the hot slots are asked, what each of those is,
+// and how much busier a node is than its own clients' calls explain.
 func (v *view) renderRoutes() (reply []byte, tag string) {
 	t := *v.table() // Encode sets the tag.
 	reply = t.Encode()
