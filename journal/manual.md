@@ -117,3 +117,29 @@ The reference keeps the old headings, and so do the tasks, so a script could men
 
 The model that wrote the pages followed them on six nodes with credentials: deploy, a user, prefixes, export, grow, shrink, one team's restore, a power cut with `resume`, and the loss of three disks with `recover`. Every command worked. The upgrade, Kubernetes and a restore into a new cluster were not followed.
 Two steps were unclear: deploy said to copy all credentials, though `ca.key` must stay off the nodes, and nothing said how later commands find the cluster. Both are mended. No reader who is new to the project has tried these pages yet.
+
+# Shortening the longest pages
+
+Eight pages held three fifths of the manual. Much of their text repeated something that is kept nearer to the truth: a constant, an encoder, `--help`, `go doc` or a metric's help text.
+The copies had begun to drift. The table of a head's fields lacked two that the encoder writes. f9607690 has the pages as they were, with every threshold of that day.
+
+| Page | Words before | After | Where the rest stands |
+|---|--:|--:|---|
+| Safety | 6,285 | 3,901 | Comments in `bundle`, `table/moment`, `cluster/rescue`, and `paxos` (absences, batches, vouching, shedding, old disks) |
+| Storage | 5,156 | 2,231 | Layouts in `store/format.go`, `paxos/record.go` and `register/head.go`; the carry in `persist/carry.go` |
+| Architecture | 4,499 | 1,694 | Each mechanism's file, with its constants; the rules for receipts in the safety page |
+| Testing | 2,963 | 1,415 | `--help` of the four tools; each checking caller's comment in `chaos/load` |
+| Commands | 5,735 | 4,348 | The options of the backup commands beside their parsers |
+| Clients | 3,541 | 1,995 | `go doc ./client`; the replies that only our clients use, beside their code |
+| Monitoring | 2,112 | 1,415 | The help texts of `/metrics` |
+| Recipes | 2,607 | 2,394 | One sentence on retries, in place of a row in each recipe |
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| A generated table of timing constants, as the review proposed, or none | None. The page says what each mechanism is for, and names its file. | A number without its reason tells a newcomer nothing, and the file has both. |
+| Byte layouts in the manual, or beside the encoders | Beside them | Only somebody who changes the code needs them. The format of exports stays, since other programs read it. |
+| Cut the proof too | No. The rules, the nine invariants and the argument stand whole. | A proof with a step left out is none. The side mechanisms keep their example and their reason, and give their case analysis to the code. |
+| Halve the commands and the recipes | No | What is left of the one is syntax, replies and limits. The other is mostly scripts, which tests take from the page. |
+
+The manual went from 54,952 words to 41,367, by `wc -w`, which also counts the bars of tables. The aim of 28,000 was missed.
+A second reading of the draft found five facts that the cut had lost or bent, such as that a collection's scan is no snapshot. They are back. No newcomer has read these pages yet.
