@@ -141,3 +141,6 @@ So it is capacity: under `perf` a rider takes 7 µs of the owner's step, of whic
 | Stand apart once steps alone take half a core | Not measured. An earlier spike of such a driver admitted 1.1 to 1.2 times as many. |
 | Join different clients' writes to a key into one request | Not built. All that is outside `Register.Apply` is an eighth of those 7 µs, and a join would keep some of that. |
 | A filter that spares a new member the search by its hash | A tenth of the script. Not built. |
+
+Later, with no steal, three runs of 6 s had a p99 of 10.3, 6.2 and 6.4 ms. Most seconds had 3.6 to 6.3, and one or two in each run 11 to 13, which were not traced.
+Parsing then still put 256 bytes on the heap for each script. That has gone, and was not timed.

@@ -91,14 +91,14 @@ func (p *places) needs(access acl.Access, parsed *Parsed) {
 // list gives an operation its Keys and Places. The first key is that of parsed.
 func list(keys [][]byte, access acl.Access, o *op.Op, parsed *Parsed) error {
 	all := places{first: keys[0]}
-	o.Places = op.AppendPlace(nil, 0)
+	listed := op.AppendPlace(nil, 0) // To append to o's would move all that it refers to onto the heap.
 	for _, key := range keys[1:] {
-		if o.Places = op.AppendPlace(o.Places, all.of(key)); errors.Is(all.err, ErrCrossSlot) {
+		if listed = op.AppendPlace(listed, all.of(key)); errors.Is(all.err, ErrCrossSlot) {
 			break
 		}
 	}
 	all.needs(access, parsed)
-	o.Keys = all.others
+	o.Keys, o.Places = all.others, listed
 	return all.err
 }
 

@@ -270,7 +270,7 @@ func (t *Thread) resize(table *Table, length, keys int) {
 	t.Spend(6 + (length+len(array))/4 + len(nodes))
 	if length != len(array) {
 		t.hold(length * valueBytes)
-		table.array = make([]Value, length)
+		table.array = t.scratch.values.take(length)
 		copy(table.array, array)
 	}
 	t.newNodes(table, keys)
