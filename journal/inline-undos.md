@@ -29,6 +29,7 @@ So the earlier state must be on disk, and the aim became to make that nearly fre
 - **A new owner must not look at them all**, since millions may lie settled. Each slot keeps the latest bundle that any has called settled, and the positions of the later ones. Going by the buckets' newest ballots would have walked all of a hot tag.
 - **The book has no entry for such a key.** The record says all. A key whose bundle is still in doubt gets parts on top, as before, so hot keys are unchanged.
 - **Only a busy owner makes them**, and dropping them is a [chore](chores.md). So an idle or tight cluster behaves as it did.
+- **They count as growth**, which parts do not. A member that returns with a full disk would otherwise take one with every key of its catch-up. Found by reading.
 - Undos with an expiry or retired parts stay parts, since members and collections look for those.
 
 ## Result
