@@ -78,3 +78,26 @@ A datagram that a dying node has taken gets no answer, and its client repeats it
 With one core a node, that second's p99 was 13.6 to 14.1 ms in three runs, just above the least such wait. So no faster takeover would bring 21 to 34 ms down to 20.
 
 The generator takes no notice of ICMP, as the Go client does. So thousands of its calls wait that long, and not only those that were open. I left that, since on loopback every packet bounces, while a real host limits how many do.
+
+### The most patient client
+
+The longest wait is a maximum over thousands of clients, while needless repeats come from the least patient. So the spread between clients is pure loss, and most of it came from one rule: a single late call doubled a client's wait for a second or two.
+Now it takes two late calls in a row, or a node that sheds load.
+
+A model gave 2,000 Senders waits with a log-normal spread, and one in 1,000 of 5 to 30 ms more.
+
+| With a median of 2 ms | Calls that are repeated, % | The timer's p99 among clients, ms | The longest |
+|---|--:|--:|--:|
+| Before | 0.078 | 24 | 47 |
+| **One late call counts little** | 0.080 | 19 | 26 |
+| That, with 13 ms at least and no jitter | 0.084 | 16 | 23 |
+| That, with five times the usual wait | 0.085 | 13 | 19 |
+
+With a median of 0.8 ms, the longest fell from 44 ms to 16. The last two rows repeat 1.4 and 1.8 times as often with a median of 3.3 ms, and sent a fifth more repeats in a real flood, so they were not kept.
+I first read those floods as serving less too. But whichever build ran second did worse.
+
+**That 20 ms is met has not been shown.** With three nodes of one or two cores the longest wait was 18 to 40 ms with the old timer and with the last row's, and there it is not the timer's: a trace showed every repeat leaving after 13 ms,
+and the answers coming together 20 to 35 ms after the kill. No request asks for the dead node's slots before its repeat, so by then each survivor has begun to take 2,700 idle ones, and the awaited ones wait among them.
+Five nodes of four cores have about a seventh of that work for each core.
+
+To probe a silent node early, so that its kernel says that the port is closed, was not built. A real host limits such answers, so it would mostly help on loopback.

@@ -19,9 +19,10 @@ const (
 	// An attempt is awaited for usualWaits times the usual wait, and at least for leastWait. Nothing else tells of a call that
 	// was open when its node was killed. Each further attempt gets twice as long, up to LongestPatience.
 	usualWaits, leastWait = 6, 10 * time.Millisecond
-	// The usual wait moves by one part in waitSteps toward each, which counts as longWait at most, or as twice the usual.
-	// So after one long wait a client is more patient, and a slow cluster does not get each call twice.
-	waitSteps, longWait = 8, 25 * time.Millisecond
+	// The usual wait moves by one part in waitSteps toward each, which counts as twice the usual at most: after a kill, the most patient
+	// of all clients sets the longest wait. But a slow cluster must not get each call twice. So a wait counts up to longWait at a node
+	// that sheds load, and after oneLateCall long ones in a row, which are its timeout and its reply.
+	waitSteps, oneLateCall, longWait = 8, 2, 25 * time.Millisecond
 	// mostRoutes bounds the hinted routes that are kept beside the table.
 	mostRoutes = 48
 	// OutdatedReplies is how many calls make do with hints before the table is fetched. That takes a handshake,
@@ -43,6 +44,8 @@ type Sender struct {
 	// routes has the hints that the table lacks, the latest last.
 	routes    []hinted
 	usualWait time.Duration
+	// longWaits counts those in a row that were over twice as long.
+	longWaits int
 	// outdated says that hints can no longer make up for the table's age.
 	outdated bool
 	moved    bool
@@ -218,11 +221,11 @@ func (s *Sender) Unanswered(node int, sentAt, now time.Duration) {
 		c.owesSince = sentAt
 	}
 	if c.shedAt(now) > 0 { // It is only busy, and would get the calls that others forward.
-		s.waited(LongestPatience)
+		s.waited(c, LongestPatience)
 		return
 	}
 	if !s.Away(node, now) { // An overloaded node drops what has waited long, so the client may never see a long wait.
-		s.waited(LongestPatience)
+		s.waited(c, LongestPatience)
 	}
 	s.setAway(node, now, foundAway)
 }
@@ -235,8 +238,14 @@ func (s *Sender) Silent(node int, now time.Duration) bool {
 	return c.owes() && now-c.owesSince >= SlowSilence
 }
 
-func (s *Sender) waited(wait time.Duration) {
-	s.usualWait += (min(wait, max(longWait, 2*s.usualWait)) - s.usualWait) / waitSteps
+func (s *Sender) waited(c *contact, wait time.Duration) {
+	most := 2 * s.usualWait
+	if s.longWaits++; wait <= most {
+		s.longWaits = 0
+	} else if s.longWaits > oneLateCall || c.shed > 0 {
+		most = max(most, longWait)
+	}
+	s.usualWait += (min(wait, most) - s.usualWait) / waitSteps
 }
 
 func (s *Sender) setAway(node int, now, period time.Duration) {
@@ -258,7 +267,7 @@ func (s *Sender) Heard(node int, slot uint16, r *datagram.Reply, sentAt, now tim
 	c.learnClock(r, sentAt, now)
 	c.heardAt, c.awayUntil, c.shed = now, 0, r.Hints.Shed
 	if r.Status == datagram.Answered {
-		s.waited(now - sentAt)
+		s.waited(c, now-sentAt)
 	}
 	for _, name := range r.Hints.Away {
 		if name == 0 {

@@ -214,21 +214,32 @@ func TestTheFirstRepeatIsEarlyUnlessTheClusterHasBeenSlow(t *testing.T) {
 			s.Heard(4, highSlot, &datagram.Reply{}, start-wait, start)
 		}
 	}
-	for name, trouble := range map[string]func(*Sender){
-		"a long wait": func(s *Sender) { answer(s, 1, time.Second) },
-		"a hundred calls to a silent node": func(s *Sender) {
+	// Of the thousands of calls that a killed node leaves open, the last is that of the most patient client.
+	for name, c := range map[string]struct {
+		trouble     func(*Sender)
+		least, most time.Duration
+	}{
+		"one late call": {func(s *Sender) {
+			s.Unanswered(4, start+ms, start+ms+leastWait)
+			answer(s, 1, time.Second)
+		}, 0, 13 * ms},
+		"a hundred calls to a silent node": {func(s *Sender) {
 			for range 100 {
 				s.Unanswered(0, start, start+leastWait)
 			}
-		},
+		}, 0, 13 * ms},
+		"a long wait at a node that sheds load": {func(s *Sender) {
+			s.Heard(4, highSlot, &datagram.Reply{Hints: datagram.Hints{Shed: 1}}, start-time.Second, start)
+		}, 20 * ms, 35 * ms},
+		"three long waits": {func(s *Sender) { answer(s, 3, time.Second) }, 20 * ms, 35 * ms},
 	} {
 		s := newSender()
 		answer(s, 50, ms)
 		before := s.Wait(0)
-		trouble(s)
+		c.trouble(s)
 		after := s.Wait(0)
 		answer(s, 50, ms)
-		if later := s.Wait(0); max(before, later) > 13*ms || after < 20*ms || after > 35*ms {
+		if later := s.Wait(0); max(before, later) > 13*ms || after < c.least || after > c.most {
 			t.Errorf("it waits %v, then %v after %s, and later %v", before, after, name, later)
 		}
 	}
