@@ -43,11 +43,13 @@ So the earlier state must be on disk, and the aim became to make that nearly fre
 | Valkey | 481, 498, 539 | 38, 37, 34 |
 
 **That is 0.91 to 0.95 of Valkey, and the aim of 1.3 is missed.** A transfer now takes just two accepts. On five shared cores a fifth of it runs the script, a fifth takes accepts, an eighth seals, and no function has over 5%.
-A map that parsing made for the second key, and scratch space that each book had to itself, were 2% each there. Both have gone since, and were not timed apart.
+A map that parsing made for the second key, and scratch space that each book had to itself, were 2% each there. Those and a script's other garbage have gone since.
+Together that took one node of four threads from 14.6 µs to 12.9, in one run each, and a run under `perf` had 14.4. A plain write takes 4.1 there, and the script 3. It was not run again at full size.
 
 ## Checks
 
 The package's model, in which a takeover finds any state that it could, now has inline undos, stubs and books that close. Two simulated runs in four put chores off throughout, and 7,000 fresh seeds passed, 1,500 of them tears.
 `search --pairs ab --inline --writes 2 --tidyings 1 --campaigns 2 --cuts 1` found nothing in 467,862 states. With three writes and two tidyings it had not ended after 50 s. Nine new planted mistakes are caught.
+A build that is always busy passed two runs of `regrid chaos`, with 191 faults and 74,000 transfers. The ordinary build is busy there only if the load reaches 10,000 operations a second at a node.
 
 The model passed while a take-back crashed on a key without parts, since each of its keys has two. The simulator found that at its third seed.
