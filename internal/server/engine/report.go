@@ -148,7 +148,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 	}
 	for _, m := range h.Members {
 		member := MemberReport{ID: m.Peer.ID, Incarnation: m.Incarnation, Voter: m.Roles != 0, Reachable: m.Peer.Alive, Stalled: m.Peer.Stalled}
-		member.OnlyBefore, member.OnlyAfter = m.Roles == quorum.InOld, m.Roles == quorum.InNew
+		member.OnlyBefore, member.OnlyAfter = m.Roles.Sets() == quorum.InOld, m.Roles.Sets() == quorum.InNew
 		if l != nil {
 			f := l.Follower(m.Peer)
 			member.Trusted, member.CaughtUp = f.Trusted, f.State == paxos.Current && f.Stored > 0

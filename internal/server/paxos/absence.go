@@ -58,7 +58,11 @@ func (c *candidate) trustCounts() bool {
 }
 
 // witnessed reports whether the electors are a majority whose trusted members alone know of all that has been chosen.
+// A move's new set may have gone on by itself, with no note, so it must be a quorum by the usual rule.
 func (c *candidate) witnessed() bool {
 	a := c.header.Absence()
+	if a.Proven && c.header.Joint() && !c.survivesIn(quorum.InNew, quorum.MaxMembers, true) {
+		return false
+	}
 	return a.Proven && a.Witnessed(c.header.Places(c.trusts)) && c.header.Majority(c.counts)
 }

@@ -55,3 +55,37 @@ func TestAMoveEndsANote(t *testing.T) {
 	c.expect(owner.slot().Header().Is([]quorum.NodeID{1, 2, 3, 6, 7}), "the slot has not moved")
 	c.expect(owner.slot().Header().Absence() == quorum.Absence{}, "the note has outlasted the move")
 }
+
+// rebootAmidAMove has node 1 begin to move a slot whose note is proven, and reboot. Before that, a node's disk stops once a condition holds.
+func rebootAmidAMove(t *testing.T, wanted []quorum.NodeID, slow quorum.NodeID, due func(owner *node) bool) *cluster {
+	c := newCluster(t, 7, 5)
+	owner := c.nodes[1]
+	c.isolate(4)
+	c.isolate(5)
+	owner.note(lastTwoAway)
+	owner.mustWrite("k", "v")
+	owner.leader().MoveTo(wanted)
+	c.stopWhen(func() bool { return c.nodes[slow].stuck || due(owner) }, slow)
+	c.reboot(1, owner.disk)
+	c.unstick(slow)
+	c.isolate(4)
+	c.isolate(5)
+	return c
+}
+
+func TestARebootAtAnyStepOfARepairLeavesAQuorum(t *testing.T) {
+	for last := range 100 { // The move takes about 50.
+		messages := 0
+		c := rebootAmidAMove(t, []quorum.NodeID{1, 2, 3, 6, 7}, 1, func(*node) bool { messages++; return messages > last })
+		c.expect(c.campaign(2) || c.campaign(2), "after %d messages, the slot is down", last)
+		c.nodes[2].expectValue("k", "v")
+	}
+}
+
+// For all that nodes 2 and 3 know, node 1 has ended the move with 4 and 6, and come back on an old disk.
+func TestWitnessesKnowNothingOfTheNewSet(t *testing.T) {
+	c := rebootAmidAMove(t, []quorum.NodeID{1, 2, 3, 4, 6}, 3, func(owner *node) bool { return owner.slot().Header().Joint() })
+	c.isolate(6)
+	c.expect(c.nodes[2].slot().Header().Joint(), "the move is not in its joint phase")
+	c.expect(!c.campaign(2) && !c.campaign(2), "unsafe: two of the new set have taken over")
+}

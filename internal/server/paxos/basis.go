@@ -143,28 +143,27 @@ func (c *candidate) inDoubt() (count int) {
 // sets even if up to oldDisks of the restarted ones, and at most quorum.OldDisks,
 // are old copies. Without withRestarted, only the trusted count.
 func (c *candidate) survives(oldDisks int, withRestarted bool) bool {
+	return c.survivesIn(quorum.InOld, oldDisks, withRestarted) && c.survivesIn(quorum.InNew, oldDisks, withRestarted)
+}
+
+func (c *candidate) survivesIn(set quorum.Roles, oldDisks int, withRestarted bool) bool {
 	trustCounts := c.trustCounts()
-	for _, set := range [...]quorum.Roles{quorum.InOld, quorum.InNew} {
-		size, trusted, restarted := 0, 0, 0
-		for i := range c.header.Members {
-			m := &c.header.Members[i]
-			if m.Roles&set == 0 {
-				continue
-			}
-			size++
-			switch el := c.elector(m.Peer); {
-			case el == nil || !el.agrees || !el.onceTrusted || c.superseded(m, el):
-			case m.Trusts(el.grant) && trustCounts:
-				trusted++
-			case withRestarted:
-				restarted++
-			}
+	size, trusted, restarted := 0, 0, 0
+	for i := range c.header.Members {
+		m := &c.header.Members[i]
+		if m.Roles&set == 0 {
+			continue
 		}
-		if 2*(trusted+restarted-min(restarted, oldDisks, quorum.OldDisks(size, c.slot.node.Replicas))) <= size {
-			return false
+		size++
+		switch el := c.elector(m.Peer); {
+		case el == nil || !el.agrees || !el.onceTrusted || c.superseded(m, el):
+		case m.Trusts(el.grant) && trustCounts:
+			trusted++
+		case withRestarted:
+			restarted++
 		}
 	}
-	return true
+	return 2*(trusted+restarted-min(restarted, oldDisks, quorum.OldDisks(size, c.slot.node.Replicas))) > size
 }
 
 // unopposed reports whether all who were asked agree, so that the merge has every

@@ -198,8 +198,6 @@ func (l *Leader) stepMove() {
 	case l.target == nil || h.Is(l.target):
 		l.target = nil
 	case !l.readyToJoin():
-	case h.Absence() != quorum.Absence{}:
-		l.NoteAbsence(quorum.Absence{})
 	default:
 		l.recast(func(m quorum.Member) quorum.Roles {
 			if slices.Contains(l.target, m.Peer.ID) {

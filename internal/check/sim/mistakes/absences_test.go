@@ -22,7 +22,10 @@ var mistakesWithAbsences = []mistake{
 		{"paxos/basis.go", " && trustCounts:", " && (trustCounts || withRestarted):"},
 	}},
 	{name: "a learner with a say", story: "TestALearnerMakesUpForNoMember", in: consensus, edits: []edit{
-		{"paxos/quorum/absence.go", "r == 0 || ", ""},
+		{"paxos/quorum/absence.go", "r&InOld == 0 || ", ""},
+	}},
+	{name: "witnesses for a move's new set", story: "TestWitnessesKnowNothingOfTheNewSet", in: consensus, edits: []edit{
+		{"paxos/absence.go", "if a.Proven && c.header.Joint() &&", "if false &&"},
 	}},
 	{name: "a resumption that witnesses can bypass", story: "TestAbsences/an_old_disk", in: explorer, edits: []edit{
 		{"cluster/rescue/cases.go", "case s.bypassed(c):", "case false:"},

@@ -49,9 +49,9 @@ var (
 // Both the simulator and the search must catch these.
 var (
 	countLost = edit{"paxos/basis.go", "case el == nil || !el.agrees || !el.onceTrusted ||", `
-			case m.Peer.Decommissioned && withRestarted:
-				restarted++
-			case el == nil || !el.agrees || !el.onceTrusted ||`}
+		case m.Peer.Decommissioned && withRestarted:
+			restarted++
+		case el == nil || !el.agrees || !el.onceTrusted ||`}
 	ignoreCounts    = edit{"paxos/poll.go", "m.Promises != d.promises {", "false {"}
 	countEmpty      = edit{"paxos/basis.go", " || !el.agrees || !el.onceTrusted ||", " || !el.agrees ||"}
 	growPastSilence = edit{"cluster/growth/growth.go", "!answered || answer.Small", "answered && answer.Small"}
@@ -278,7 +278,7 @@ var mistakes = []mistake{
 		// Only a member that has been swept answers for the joint header, so to
 		// wait for the new members' answers is to wait for their sweep.
 		{"paxos/quorum/header.go", "return t.oldLead > 0 && t.newLead > 0", "return t.oldLead > 0"},
-		{"paxos/basis.go", "{quorum.InOld, quorum.InNew}", "{quorum.InOld}"},
+		{"paxos/basis.go", " && c.survivesIn(quorum.InNew, oldDisks, withRestarted)", ""},
 	}},
 	{name: "a drop that keeps the floor", story: "TestLateMessagesDoNotRefillADroppedSlot", in: "../../../server/paxos", symptom: "has set a floor", edits: []edit{
 		{"paxos/acceptor.go", "hardState{promise: s.hard.promise,", "hardState{promise: s.hard.promise, floor: s.hard.floor, grant: s.hard.grant,"},

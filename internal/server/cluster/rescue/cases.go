@@ -121,6 +121,9 @@ func (c *copies) trustSuffices() bool {
 	if c.most(isTrusted) {
 		return !c.ruledOut(isTrusted)
 	}
+	if sets := c.newest.Voters; len(sets) > 1 && !c.mostOf(sets[1], isTrusted) {
+		return false
+	}
 	return c.most(isOnceTrusted) && c.newest.Absence.Witnessed(c.places(isTrusted))
 }
 

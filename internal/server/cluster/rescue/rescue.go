@@ -302,11 +302,15 @@ func (c *copies) those(match func(replica) bool) (voters []engine.Voter) {
 // most reports whether a majority of each of the newest header's sets match.
 func (c *copies) most(match func(replica) bool) bool {
 	for _, set := range c.newest.Voters {
-		if 2*len(c.those(func(r replica) bool { return match(r) && slices.Contains(set, r.ID) })) <= len(set) {
+		if !c.mostOf(set, match) {
 			return false
 		}
 	}
 	return len(c.newest.Voters) > 0
+}
+
+func (c *copies) mostOf(set []engine.NodeID, match func(replica) bool) bool {
+	return 2*len(c.those(func(r replica) bool { return match(r) && slices.Contains(set, r.ID) })) > len(set)
 }
 
 // places returns the voters that match, for the newest header's note of absence.

@@ -2,6 +2,7 @@ package quorum
 
 // This file is a header's note that two of five members are away. It rules out some majorities, so that
 // the members who are there can tell, after one of them has rebooted, that nothing was chosen without them.
+// In the joint phase of a move it stays with the old set, and ends with that.
 
 // AbsenceVoters is the size of the only slots that note absences. With three, a note would rule out as likely a majority as it saves.
 const AbsenceVoters = 5
@@ -24,7 +25,7 @@ const neededSay = 2
 
 func (r Roles) say() int {
 	switch {
-	case r == 0 || r&Away != 0:
+	case r&InOld == 0 || r&Away != 0:
 		return 0
 	case r&Tied != 0:
 		return neededSay / 2
@@ -33,7 +34,7 @@ func (r Roles) say() int {
 }
 
 func (a Absence) rolesAt(place Places) Roles {
-	roles := InBoth
+	var roles Roles
 	if a.Away&place != 0 {
 		roles |= Away
 	}
@@ -48,7 +49,7 @@ func (a Absence) rolesAt(place Places) Roles {
 
 func (a Absence) tally(agree Places) (t Tally) {
 	for place := Places(1); place < AllPlaces; place <<= 1 {
-		t.Vote(a.rolesAt(place), agree&place != 0)
+		t.Vote(InBoth|a.rolesAt(place), agree&place != 0)
 	}
 	return t
 }
@@ -63,22 +64,24 @@ func (a Absence) Witnessed(trusted Places) bool {
 }
 
 // MayNoteAbsence reports whether the slot has five voters, and is not in the joint phase of a move.
-func (h *Header) MayNoteAbsence() bool {
+func (h *Header) MayNoteAbsence() bool { return h.hasFiveOld() && !h.Joint() }
+
+func (h *Header) hasFiveOld() bool {
 	voters := 0
 	for i := range h.Members {
-		if h.Members[i].Roles != 0 {
+		if h.Members[i].Roles&InOld != 0 {
 			voters++
 		}
 	}
-	return voters == AbsenceVoters && !h.Joint()
+	return voters == AbsenceVoters
 }
 
-// Places returns the voters that match. It is for a header that MayNoteAbsence.
+// Places returns the voters of the old set that match. It is for a header with five of those.
 func (h *Header) Places(match func(*Member) bool) (places Places) {
 	place := Places(1)
 	for i := range h.Members {
 		m := &h.Members[i]
-		if m.Roles == 0 {
+		if m.Roles&InOld == 0 {
 			continue
 		}
 		if match(m) {
@@ -98,12 +101,12 @@ func (h *Header) Absence() Absence {
 	return Absence{}
 }
 
-// WithAbsence returns a header that can be edited, with another note. Unless that is empty, the header must be one that MayNoteAbsence.
+// WithAbsence returns a header that can be edited, with another note. Unless that is empty, the old set must have five voters.
 func (h Header) WithAbsence(a Absence) Header {
 	h, place := h.Clone(), Places(1)
 	for i := range h.Members {
-		if m := &h.Members[i]; m.Roles.InBoth() {
-			m.Roles = a.rolesAt(place)
+		if m := &h.Members[i]; m.Roles&InOld != 0 {
+			m.Roles = m.Roles.Sets() | a.rolesAt(place)
 			place <<= 1
 		}
 	}
@@ -120,11 +123,11 @@ func (h *Header) validRoles() bool {
 		return true
 	}
 	a := h.Absence()
-	differs := func(m, n Member) bool { return m.Roles != n.Roles || m.Roles != 0 && !m.Roles.InBoth() }
+	differs := func(m, n Member) bool { return m.Roles != n.Roles || m.Roles&InOld == 0 && m.Roles > InBoth }
 	for i, m := range h.WithAbsence(a).Members {
 		if differs(m, h.Members[i]) {
 			return false
 		}
 	}
-	return h.MayNoteAbsence() && a.Away&a.Tied == 0 && a.Allows(AllPlaces)
+	return h.hasFiveOld() && a.Away&a.Tied == 0 && a.Allows(AllPlaces)
 }

@@ -38,7 +38,7 @@ func TestRolesThatAreNoNoteAreMalformed(t *testing.T) {
 	var d Directory
 	for name, roles := range map[string][AbsenceVoters]Roles{
 		"nobody away":   {InBoth | Tied, InBoth, InBoth, InBoth, InBoth},
-		"in a move":     {InOld, InBoth | Tied, InBoth, InBoth | Away, InBoth | Away},
+		"a newcomer":    {InNew | Tied, InBoth | Tied, InBoth, InBoth | Away, InBoth | Away},
 		"a learner":     {Away, InBoth | Tied, InBoth, InBoth, InBoth | Away},
 		"partly proven": {InBoth | Proven, InBoth | Tied, InBoth, InBoth | Away, InBoth | Away},
 		"unknown":       {InBoth | Proven<<1, InBoth | Tied, InBoth, InBoth | Away, InBoth | Away},

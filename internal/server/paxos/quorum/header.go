@@ -27,6 +27,9 @@ const (
 	InBoth = InOld | InNew
 )
 
+// Sets returns the roles without any part in an Absence.
+func (r Roles) Sets() Roles { return r & InBoth }
+
 // InBoth reports whether the member votes in both sets.
 func (r Roles) InBoth() bool { return r&InBoth == InBoth }
 
@@ -179,7 +182,7 @@ func (h *Header) Namings(set Roles) (namings []Naming) {
 
 // Joint reports whether the old and the new set differ.
 func (h *Header) Joint() bool {
-	return slices.ContainsFunc(h.Members, func(m Member) bool { return m.Roles == InOld || m.Roles == InNew })
+	return slices.ContainsFunc(h.Members, func(m Member) bool { return m.Roles.Sets() == InOld || m.Roles.Sets() == InNew })
 }
 
 // Is reports whether the members are exactly the wanted ones, all voting.
