@@ -47,6 +47,24 @@ func TestEachMemberMayRebootBesideALongAbsence(t *testing.T) {
 	})
 }
 
+func TestAMemberMayRebootBesideDisksThatHaveLongHung(t *testing.T) {
+	for rebooted := range 3 {
+		tell(t, 5, 1, func(w *world) {
+			for _, m := range w.machines[3:] {
+				m.stalls, m.stalledSince = 1, w.now
+			}
+			w.ask(w.owner(), w.keys[0], increment)
+			w.runFor(longAbsence + 3*time.Second)
+			w.machines[rebooted].reboot()
+			w.runFor(3 * time.Second)
+			w.expect(history.OK, w.ask(w.machines[rebooted].process, w.keys[0], increment))
+			for _, m := range w.machines[3:] {
+				m.stalls = 0
+			}
+		})
+	}
+}
+
 func TestAMemberThatStopsMayRebootBesideAShortAbsence(t *testing.T) {
 	for stopped := range 3 {
 		tellOfAbsence(t, shortAbsence, func(w *world, m []*machine) {

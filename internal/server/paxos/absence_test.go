@@ -77,7 +77,7 @@ func TestARebootAtAnyStepOfARepairLeavesAQuorum(t *testing.T) {
 	for last := range 100 { // The move takes about 50.
 		messages := 0
 		c := rebootAmidAMove(t, []quorum.NodeID{1, 2, 3, 6, 7}, 1, func(*node) bool { messages++; return messages > last })
-		c.expect(c.campaign(2) || c.campaign(2), "after %d messages, the slot is down", last)
+		c.expect(c.campaign(2), "after %d messages, the slot is down", last)
 		c.nodes[2].expectValue("k", "v")
 	}
 }
@@ -87,5 +87,5 @@ func TestWitnessesKnowNothingOfTheNewSet(t *testing.T) {
 	c := rebootAmidAMove(t, []quorum.NodeID{1, 2, 3, 4, 6}, 3, func(owner *node) bool { return owner.slot().Header().Joint() })
 	c.isolate(6)
 	c.expect(c.nodes[2].slot().Header().Joint(), "the move is not in its joint phase")
-	c.expect(!c.campaign(2) && !c.campaign(2), "unsafe: two of the new set have taken over")
+	c.expect(!c.campaign(2), "unsafe: two of the new set have taken over")
 }

@@ -121,7 +121,8 @@ func (s Survey) stalls(st *Status) problems {
 
 // explain returns a case's cause, and the nodes to name for it.
 func (s Survey) explain(c rescue.Case, down []engine.NodeID) (cause, []engine.NodeID) {
-	away := slices.DeleteFunc(slices.Clone(c.Silent), func(id engine.NodeID) bool { return !slices.Contains(down, id) })
+	hangs := func(id engine.NodeID) bool { return s.Reports[id] != nil && s.Reports[id].Disk.Stalled() }
+	away := slices.DeleteFunc(slices.Clone(c.Silent), func(id engine.NodeID) bool { return !slices.Contains(down, id) && !hangs(id) })
 	unheard := slices.DeleteFunc(slices.Clone(down), func(id engine.NodeID) bool {
 		n, _ := s.Map.Node(id)
 		return n.State == clustermap.Vacated

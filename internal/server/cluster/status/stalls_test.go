@@ -62,6 +62,17 @@ func TestResumeIsAdvisedOnlyWhereItIsNeededAndEnough(t *testing.T) {
 	}
 }
 
+// The dry run counts their nodes as silent.
+func TestStatusAdvisesAResumeBesideHungDisks(t *testing.T) {
+	m := founded(t, 5)
+	s := rebooted(m)
+	s.Reports[4].Disk.CommitSeconds, s.Reports[5].Disk.CommitSeconds = 20, 20
+	s.Cases = rescueOf(rebooted(m, 4, 5), s.Stuck()).Cases()
+	if problems := fmt.Sprint(s.Status().Problems); !strings.Contains(problems, "run 'regrid resume'") {
+		t.Error(problems)
+	}
+}
+
 // Campaigns take turns, so only some slots have been found stuck.
 func TestEverySlotWithoutAnOwnerIsCounted(t *testing.T) {
 	s := rebooted(founded(t, 5), 4, 5)

@@ -40,7 +40,7 @@ type Absences struct {
 	due keyslot.Set
 }
 
-// presence says whether a peer was alive at the last look, and since when it has not been.
+// presence says whether a peer was away at the last look, and since when.
 type presence struct {
 	away  bool
 	since time.Duration
@@ -73,11 +73,16 @@ func (a *Absences) Tick() {
 	}
 }
 
+// isAway holds for a node whose disk hangs too, since that can promise nothing.
+func (a *Absences) isAway(p *quorum.Peer) bool { return !p.Alive || a.links.Health.Hung(p) }
+
+func (a *Absences) takesPart(m *quorum.Member) bool { return m.Present() && !a.isAway(m.Peer) }
+
 func (a *Absences) look() {
 	a.lookAt = a.clock.Awake + lookEvery
 	for p := range a.node.Fellows {
-		if seen := a.peers.At(p.Index); seen.away == p.Alive {
-			*seen = presence{!p.Alive, a.clock.Awake}
+		if seen := a.peers.At(p.Index); seen.away != a.isAway(p) {
+			*seen = presence{!seen.away, a.clock.Awake}
 		}
 	}
 	if a.due.Len() == 0 { // Otherwise the lowest slots would be first again.
@@ -91,7 +96,7 @@ func (a *Absences) Pending() int {
 		return 0
 	}
 	slots := a.node.Where(func(_ *quorum.Peer, h *quorum.Header) bool {
-		return a.outOfDate(h) && h.Majority((*quorum.Member).Present)
+		return a.outOfDate(h) && h.Majority(a.takesPart)
 	})
 	return slots.Len()
 }
@@ -104,7 +109,7 @@ func (a *Absences) outOfDate(h *quorum.Header) bool {
 // A member that has rebooted meanwhile is back once it has caught up, and is named.
 func (a *Absences) wanted(h *quorum.Header) quorum.Absence {
 	note := h.Absence()
-	if a.node.Automatic == paxos.BareMajority || note.Away&h.Places((*quorum.Member).Present) != 0 {
+	if a.node.Automatic == paxos.BareMajority || note.Away&h.Places(a.takesPart) != 0 {
 		return quorum.Absence{}
 	}
 	if note.Away == 0 {
@@ -125,6 +130,6 @@ func (a *Absences) wanted(h *quorum.Header) quorum.Absence {
 func (a *Absences) awayFor(h *quorum.Header, least time.Duration) quorum.Places {
 	return h.Places(func(m *quorum.Member) bool {
 		seen := a.peers.At(m.Peer.Index)
-		return !m.Peer.Alive && seen.away && a.clock.Awake-seen.since >= least
+		return a.isAway(m.Peer) && seen.away && a.clock.Awake-seen.since >= least
 	})
 }
