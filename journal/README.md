@@ -115,6 +115,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [where-the-time-goes.md](where-the-time-goes.md) | The peak's milliseconds and cores, on fifteen servers and on one; going wide by load | |
 | [short-turns.md](short-turns.md) | A busy driver passes its results on in mid-round; no garbage for each packet | |
 | [datagrams.md](datagrams.md) | Lone calls as sealed datagrams, each taken at most once | |
+| [floods-by-tcp.md](floods-by-tcp.md) | Floods and backlogs on thousands of connections: turns for users, stale piles, and equal waits | |
 | [shedding.md](shedding.md) | Overload by datagram: a line for each user, the share to hold back, and hasty repeats | |
 | [datagrams-review.md](datagrams-review.md) | A review of their cryptography, and their fault runs | |
 

@@ -100,5 +100,5 @@ In the worst run before, 5,746 slots were taken over, and one second had 30,000 
 - A hint lasts for up to a second after the load has fallen, since a client that holds back most calls hears little.
 - **A light client of the flooding user still shares its line.** Beside 40 busy clients, one with 17 calls a second lost all five of its leases, which over TCP it keeps. The node now counts each client's calls, and lets a light one send as many as the others.
   It then lost two and three, until [renewals turned to TCP](bugs/flood-costs-a-light-client-its-leases.md). That was probably at the flood's start, when its calls wait behind the whole backlog. With that count, a small flood had 83,000 and 72,000 answers a second, in turn with 69,000 and 96,000 without, on a crowded machine.
-- Floods by TCP are as they were. With 3,000 connections for each core, a trace showed a node serving its capacity, but each socket waited 300 to 500 ms to be read. Reading the newest first has not been timed.
+- Floods by TCP were [mended later](floods-by-tcp.md).
 - Shares hold at the node that a client talks to. A client that ignores hints costs the reading of its packets.

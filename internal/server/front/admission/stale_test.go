@@ -46,3 +46,24 @@ func TestAFloodThatIsReadSeldomHasItsFreshCommandsRun(t *testing.T) {
 		}
 	}
 }
+
+func TestEqualConnectionsBearABacklogAlike(t *testing.T) {
+	m, light := warmModel()
+	equal := m.add(crowd{conns: 5000, rate: capacity * 9 / 10})
+	m.run(time.Second)
+	m.ownQueue = true
+	m.stall(200 * time.Millisecond)
+	m.run(500 * time.Millisecond)
+	ahead := func(cr *crowd) (percent int) {
+		for _, c := range cr.clients {
+			w := Worker{gate: m.gate}
+			if w.Begin(&c.Conn, m.now, Input{}); !w.End(0, c) {
+				percent += 100
+			}
+		}
+		return percent / cr.conns
+	}
+	if equal, light := ahead(equal), ahead(light); equal > 2 || light < 90 {
+		t.Errorf("%d%% of the equal connections are read first, and %d%% of the light ones", equal, light)
+	}
+}

@@ -159,7 +159,7 @@ func (w *Worker) End(held int, owner any) (yields bool) {
 		c.hasTurn = w.shed && w.isOverdue() && w.input.Unread < 2*w.gate.MaxWait
 	}
 	chatters := c.chatter > mostChatter && w.gate.crowded.Load()
-	yields = w.heavy() && !c.hasTurn || chatters
+	yields = w.isTypical() && !c.hasTurn || chatters
 	if w.asked > 0 {
 		l, asked := w.loadOf(c.user), float64(w.asked)
 		// A sender whose commands have piled up has not awaited its replies, so the wait adds only to a few of them.
@@ -182,6 +182,17 @@ func (w *Worker) End(held int, owner any) (yields bool) {
 		w.Report(w.now)
 	}
 	return yields
+}
+
+// isTypical reports whether a connection is not far lighter than its user's heavy ones. While a backlog is being worked off, only
+// those go ahead. Equal connections lie on both sides of the level by chance, and the ones above it would bear the whole wait.
+func (w *Worker) isTypical() bool {
+	u := w.conn.user
+	from := u.heavyFrom.Load()
+	if !u.overloaded.Load() {
+		from /= lightPart
+	}
+	return int64(w.conn.usage+w.asked) > from
 }
 
 // forWait is the usage that a wait adds. A sender that awaits its replies would have asked for more meanwhile.
