@@ -13,6 +13,6 @@ Every joint quorum still has a witness. The last header needs only the new set, 
 | No move beside a note | It is the repair that ends the absence. |
 | Call the note unproven, but keep it | It would rule majorities out, and make no witness. |
 
-**Left.** A move that keeps both absent members has a new set with no witnesses, from its joint header until its own note is proven. To hold such moves back would keep a new node from relieving a full cluster. The note would have to be one for each set.
+**Left.** A move that keeps both absent members has a new set with no witnesses, from its joint header until its own note is proven. To hold such moves back would keep a new node from relieving a full cluster. The note would have to be one for each set. The test is `reboot-amid-a-move-beside-an-absence.sh`.
 
 **Tests.** `TestARebootAtAnyStepOfARepairLeavesAQuorum` failed before. `TestWitnessesKnowNothingOfTheNewSet` has a planted mistake. The search's world `a move` and the simulator's flips now carry notes through joint headers.

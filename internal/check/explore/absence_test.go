@@ -18,3 +18,17 @@ func TestAbsences(t *testing.T) {
 		})
 	}
 }
+
+// Node 4 is the absent. Nodes 1 and 2 meet every majority, but so do 3 and 4.
+func TestAbsencesAmongFour(t *testing.T) {
+	for name, b := range map[string]Bounds{
+		"a note":  {Notes: 2, Noting: "1", Campaigns: 2, Standing: "24", OldDisks: 1, Frail: "3"},
+		"its end": {Noted: "all", Notes: 2, Noting: "1", Writes: 1, Cuts: 2, Campaigns: 1, Standing: "2", OldDisks: 1, Frail: "1"},
+		"copies":  {Noted: "all", Campaigns: 2, Standing: "24", OldDisks: 1, Copies: 1, Frail: "13"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b.Members, b.Assume = 4, 2
+			expectSound(t, b)
+		})
+	}
+}

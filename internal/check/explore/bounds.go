@@ -46,7 +46,7 @@ type Bounds struct {
 	Moves         int `help:"Changes of the members."`
 	Resizes       int `help:"Changes of the replicas, from three to five or back."`
 	Vacatings     int `help:"Times at which the map notes which nodes are no members."`
-	Notes         int `help:"Headers that note an absence, prove it or end it. They need five members."`
+	Notes         int `help:"Headers that note an absence, prove it or end it. They need four or five members."`
 	Rescues       int `help:"Permits, from a member's own survey, from resume or from recover."`
 
 	Cuts         int `help:"Links that break."`
@@ -83,8 +83,8 @@ func (b *Bounds) Validate() error {
 	if b.Crowded > 0 && b.Pairs != "" {
 		return errors.New("states of two pages have no undos here")
 	}
-	if (b.Notes > 0 || b.Noted != "") && b.Members != quorum.AbsenceVoters {
-		return errors.New("only five members note absences")
+	if (b.Notes > 0 || b.Noted != "") && b.Members != quorum.AbsenceVoters && b.Members != quorum.AbsenceVoters-1 {
+		return errors.New("only four or five members note absences")
 	}
 	for _, limit := range b.limits() {
 		if limit < 0 || limit > maxBound {

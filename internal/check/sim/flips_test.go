@@ -47,6 +47,21 @@ func TestEachMemberMayRebootBesideALongAbsence(t *testing.T) {
 	})
 }
 
+func TestEachOfThreeMayRebootBesideTheAbsenceOfAFourth(t *testing.T) {
+	tell(t, 4, 1, func(w *world) {
+		w.kill(w.machines[3])
+		w.runFor(longAbsence)
+		for _, m := range w.machines[:3] {
+			snapshot := m.file.Clone()
+			w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+			m.powerOff()
+			m.file = snapshot
+			m.boot()
+			w.expectAfter(2*time.Second, history.OK)
+		}
+	})
+}
+
 func TestAMemberMayRebootBesideDisksThatHaveLongHung(t *testing.T) {
 	for rebooted := range 3 {
 		tell(t, 5, 1, func(w *world) {

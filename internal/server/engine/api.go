@@ -195,7 +195,7 @@ type SlotReport struct {
 	Moving bool
 	// Shedding is set while former members, which Members lacks, could count again after a crash.
 	Shedding bool
-	// AbsenceNoted says that the header has a proven note that two members are away.
+	// AbsenceNoted says that the header has a proven note that members are away.
 	AbsenceNoted bool
 	// AlwaysThree says that the slot is known never to have had fewer voters.
 	AlwaysThree bool

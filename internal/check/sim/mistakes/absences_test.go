@@ -27,6 +27,9 @@ var mistakesWithAbsences = []mistake{
 	{name: "witnesses for a move's new set", story: "TestWitnessesKnowNothingOfTheNewSet", in: consensus, edits: []edit{
 		{"paxos/absence.go", "if a.Proven && c.header.Joint() &&", "if false &&"},
 	}},
+	{name: "a slot of four with no absent fifth", story: "TestEachOfThreeMayReboot", symptom: "expected ok", edits: []edit{
+		{"engine/repair/absence.go", "h.Unfilled() | ", ""},
+	}},
 	{name: "a resumption that witnesses can bypass", story: "TestAbsences/an_old_disk", in: explorer, edits: []edit{
 		{"cluster/rescue/cases.go", "case s.bypassed(c):", "case false:"},
 	}},

@@ -57,7 +57,7 @@ type Report struct {
 	Short slotset.Set `json:"short,omitzero"`
 	// Stuck lists the members that are heard, but have long caught up in none of the slots that lack them.
 	Stuck []engine.NodeID `json:"stuck,omitempty"`
-	// AbsenceNoted holds those that have noted two members as away.
+	// AbsenceNoted holds those that have noted members as away.
 	AbsenceNoted slotset.Set `json:"absenceNoted,omitzero"`
 	// Shedding says that a crash could make some slot count on a node again that Members lacks.
 	Shedding bool `json:"shedding,omitempty"`

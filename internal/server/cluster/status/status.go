@@ -57,7 +57,7 @@ type Slots struct {
 	Stalled int `json:"stalled,omitempty"`
 	// Degraded slots serve, with a member that is down, untrusted or behind.
 	Degraded int `json:"degraded"`
-	// AbsenceNoted counts those of them that have noted two members as away, so as to outlast a reboot.
+	// AbsenceNoted counts those of them that have noted members as away, so as to outlast a reboot.
 	AbsenceNoted int `json:"absenceNoted,omitempty"`
 	// Moving slots do not have the members that the map wants yet.
 	Moving int `json:"moving"`

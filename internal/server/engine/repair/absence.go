@@ -128,7 +128,7 @@ func (a *Absences) wanted(h *quorum.Header) quorum.Absence {
 }
 
 func (a *Absences) awayFor(h *quorum.Header, least time.Duration) quorum.Places {
-	return h.Places(func(m *quorum.Member) bool {
+	return h.Unfilled() | h.Places(func(m *quorum.Member) bool {
 		seen := a.peers.At(m.Peer.Index)
 		return a.isAway(m.Peer) && seen.away && a.clock.Awake-seen.since >= least
 	})

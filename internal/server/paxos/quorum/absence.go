@@ -4,7 +4,8 @@ package quorum
 // the members who are there can tell, after one of them has rebooted, that nothing was chosen without them.
 // In the joint phase of a move it stays with the old set, and ends with that.
 
-// AbsenceVoters is the size of the only slots that note absences. With three, a note would rule out as likely a majority as it saves.
+// AbsenceVoters is the size of the slots that note absences. With three, a note would rule out as likely a majority as it saves.
+// A slot of four has the majorities of five of which the last is always away, and so counts as that.
 const AbsenceVoters = 5
 
 // Places has a bit for each of some voters, by their order in the header.
@@ -63,20 +64,27 @@ func (a Absence) Witnessed(trusted Places) bool {
 	return a.Proven && a.Allows(trusted) && !a.tally(AllPlaces&^trusted).Won()
 }
 
-// MayNoteAbsence reports whether the slot has five voters, and is not in the joint phase of a move.
-func (h *Header) MayNoteAbsence() bool { return h.hasFiveOld() && !h.Joint() }
+// MayNoteAbsence reports whether the slot has four or five voters, and is not in the joint phase of a move.
+func (h *Header) MayNoteAbsence() bool { return h.takesNotes() && !h.Joint() }
 
-func (h *Header) hasFiveOld() bool {
-	voters := 0
-	for i := range h.Members {
-		if h.Members[i].Roles&InOld != 0 {
-			voters++
-		}
-	}
-	return voters == AbsenceVoters
+func (h *Header) takesNotes() bool {
+	voters := h.oldVoters()
+	return voters == AbsenceVoters || voters == AbsenceVoters-1
 }
 
-// Places returns the voters of the old set that match. It is for a header with five of those.
+func (h *Header) oldVoters() (count int) {
+	for i := range h.Members {
+		if h.Members[i].Roles&InOld != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// Unfilled returns the place that a slot of four has no voter for. Each of its notes calls that away.
+func (h *Header) Unfilled() Places { return AllPlaces &^ (1<<h.oldVoters() - 1) }
+
+// Places returns the voters of the old set that match. It is for a header with four or five of those.
 func (h *Header) Places(match func(*Member) bool) (places Places) {
 	place := Places(1)
 	for i := range h.Members {
@@ -96,12 +104,12 @@ func (h *Header) Places(match func(*Member) bool) (places Places) {
 func (h *Header) Absence() Absence {
 	with := func(role Roles) Places { return h.Places(func(m *Member) bool { return m.Roles&role != 0 }) }
 	if away := with(Away); away != 0 {
-		return Absence{away, with(Tied), with(Proven) != 0}
+		return Absence{away | h.Unfilled(), with(Tied), with(Proven) != 0}
 	}
 	return Absence{}
 }
 
-// WithAbsence returns a header that can be edited, with another note. Unless that is empty, the old set must have five voters.
+// WithAbsence returns a header that can be edited, with another note. Unless that is empty, the old set must have four or five voters.
 func (h Header) WithAbsence(a Absence) Header {
 	h, place := h.Clone(), Places(1)
 	for i := range h.Members {
@@ -129,5 +137,5 @@ func (h *Header) validRoles() bool {
 			return false
 		}
 	}
-	return h.hasFiveOld() && a.Away&a.Tied == 0 && a.Allows(AllPlaces)
+	return h.takesNotes() && a.Away&a.Tied == 0 && a.Allows(AllPlaces)
 }
