@@ -35,6 +35,7 @@ func (v *view) makeTable() *routing.Table {
 		stripe = stripeSlots
 	}
 	var nodes []int
+	owned := make([]int64, len(v.nodes))
 	for first, end, runs := 0, 0, v.runs; first < keyslot.Count; first = end {
 		for runs[0].last < int64(first) {
 			runs = runs[1:]
@@ -42,7 +43,7 @@ func (v *view) makeTable() *routing.Table {
 		members := v.topology.Members(uint16(first))
 		for end++; end%stripe != 0 && slices.Equal(v.topology.Members(uint16(end)), members); end++ {
 		}
-		nodes = append(nodes[:0], index[mainOwner(runs, int64(first), int64(end))])
+		nodes = append(nodes[:0], mainOwner(runs, int64(first), int64(end), owned))
 		for _, id := range members {
 			if i, known := index[id]; known && i != nodes[0] {
 				nodes = append(nodes, i)
@@ -57,14 +58,15 @@ func (v *view) makeTable() *routing.Table {
 	return t
 }
 
-// mainOwner returns the node that owns most of the slots from first until end. The first of the runs has first.
-func mainOwner(runs []slotRun, first, end int64) (most engine.NodeID) {
-	if end <= runs[0].last+1 {
-		return runs[0].owner.ID
+// mainOwner returns the place of the node that owns most of the slots from first until end. The first of the runs
+// has first. owned is room for a count of each node's.
+func mainOwner(runs []slotRun, first, end int64, owned []int64) (most int) {
+	if most = runs[0].owner.place; end <= runs[0].last+1 {
+		return most
 	}
-	owned := map[engine.NodeID]int64{}
+	clear(owned)
 	for ; first < end; runs = runs[1:] {
-		owner, next := runs[0].owner.ID, min(runs[0].last+1, end)
+		owner, next := runs[0].owner.place, min(runs[0].last+1, end)
 		if owned[owner] += next - first; owned[owner] > owned[most] {
 			most = owner
 		}

@@ -34,6 +34,8 @@ type view struct {
 
 type nodeView struct {
 	Node
+	// place is its index among the nodes.
+	place    int
 	id, host string
 	port     int64
 	runs     []slotRun
@@ -66,8 +68,8 @@ func newView(t *Topology, counter engine.NodeID) *view {
 	v.index = sync.OnceValue(func() *routing.Index { return routing.NewIndex(v.table()) })
 	v.unseated = sync.OnceValue(v.findUnseated)
 	byID := make(map[engine.NodeID]*nodeView, len(t.Nodes))
-	for _, node := range t.Nodes {
-		byID[node.ID] = &nodeView{Node: node, id: RedisID(node.ID)}
+	for place, node := range t.Nodes {
+		byID[node.ID] = &nodeView{Node: node, place: place, id: RedisID(node.ID)}
 		v.nodes = append(v.nodes, byID[node.ID])
 	}
 	fallback := cmp.Or(byID[t.Self], v.nodes[0])
