@@ -20,9 +20,10 @@ const stirBytes = 256 << 10
 type collector struct {
 	started time.Time
 	// most is memory.Heap.Most, or zero until that is known.
-	most atomic.Int64
-	// weighedAt stays as it is during a collection, so that all workers come to mu.
+	most      atomic.Int64
 	weighedAt atomic.Int64
+	// collecting brings all workers to mu. None waits for one that only weighs, which might lose its CPU.
+	collecting atomic.Bool
 	// stirred is signalled after each stirBytes.
 	stirred chan struct{}
 
@@ -35,15 +36,18 @@ type collector struct {
 
 // await is for a worker that holds no lock.
 func (c *collector) await(now time.Time) {
-	due := func() bool { return now.Sub(c.started)-time.Duration(c.weighedAt.Load()) >= weighEvery }
-	if !due() {
-		return
+	switch {
+	case c.collecting.Load():
+		c.mu.Lock()
+		defer c.mu.Unlock()
+	case now.Sub(c.started)-time.Duration(c.weighedAt.Load()) >= weighEvery && c.mu.TryLock():
+		defer c.mu.Unlock()
+		c.weigh()
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !due() {
-		return
-	}
+}
+
+// weigh needs mu.
+func (c *collector) weigh() {
 	if allocated := runtimeGauge("/gc/heap/allocs:bytes"); allocated >= c.allocated+stirBytes {
 		c.allocated = allocated
 		wait.Signal(c.stirred)
@@ -52,7 +56,9 @@ func (c *collector) await(now time.Time) {
 	c.least = min(c.least, held)
 	// What a collection has left is no garbage, and to wait for it again would only stop the node.
 	if most > 0 && held > max(most, c.least+c.least/8) {
+		c.collecting.Store(true)
 		debug.FreeOSMemory()
+		c.collecting.Store(false)
 		c.least = runtimeBytes()
 	}
 	c.weighedAt.Store(int64(time.Since(c.started)))

@@ -246,3 +246,19 @@ func TestStoppedDriverKeepsNoCallerWaiting(t *testing.T) {
 		t.Errorf("Submit: status %d", status)
 	}
 }
+
+func TestACallThatAwaitsAStalledShardStopsNoOther(t *testing.T) {
+	s := startSolo(t)
+	stalled := s.runners[(s.core.Layout().Of(0)+1)%len(s.runners)]
+	stalled.stepping.Lock()
+	ran := make(chan struct{})
+	s.add(call{func(*shard.Set) {}, ran})
+	for !s.caller.waiting.Load() && s.caller.retryAt.Load() == 0 {
+		s.poller.Wake()
+	}
+	if !s.answersBesideAStall() {
+		t.Error("a write waits for the call")
+	}
+	stalled.stepping.Unlock()
+	<-ran
+}
