@@ -30,6 +30,12 @@ const (
 	leastTrim = 16 << 20
 )
 
+// betweenTurns is the memory's work for a worker that holds no lock.
+func (n *Node) betweenTurns(now time.Time) {
+	n.collector.await(now)
+	arena.MakeReady(now)
+}
+
 // watchMemory keeps Go's heap and the connections within what the table leaves of the budget.
 func (n *Node) watchMemory(ctx context.Context) {
 	w := memoryWatch{Node: n}
@@ -54,6 +60,7 @@ type memoryWatch struct {
 	// least is the least that the heap has held since then, and leastBefore that of the second before.
 	least, leastBefore int64
 	trimmer            trimmer
+	pacer              pacer
 
 	heap    memory.Heap
 	goLimit int64
@@ -79,6 +86,7 @@ func (w *memoryWatch) glance() {
 	})
 	budget.Excess = w.heap.Excess
 	w.share(budget)
+	w.pacer.follow(budget, live)
 }
 
 // share tells each part what the others leave.

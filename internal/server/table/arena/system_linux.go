@@ -21,9 +21,9 @@ func mapRegion(owner *region) []byte {
 	return memory
 }
 
-// populate changes no contents, so the page may be in use meanwhile.
-func (r *region) populate(page int) {
-	advise(r.page(page), unix.MADV_POPULATE_WRITE)
+// populate changes no contents, so that part of the region may be in use meanwhile.
+func (r *region) populate(memory []byte) {
+	advise(memory, unix.MADV_POPULATE_WRITE)
 	runtime.KeepAlive(r)
 }
 

@@ -70,3 +70,27 @@ func TestAPageThatWasNotMadeReadyBeginsSmall(t *testing.T) {
 	}
 	runtime.KeepAlive(&rs)
 }
+
+func TestSmallPagesAreTouchedAheadUnlessTheyHaveBeenGivenBack(t *testing.T) {
+	var rs regions
+	r, pages := rs.at(0), smallPages{waiting: make(chan pageOf, 2)}
+	touchAll := func() (size int) {
+		t.Helper()
+		for pages.touchUnit() {
+			continue
+		}
+		size, err := resident(uintptr(unsafe.Pointer(&r.memory[0])))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return size
+	}
+	for page := range 2 {
+		pages.add(r, page)
+		rs.touch(r, page)
+	}
+	if rs.release(1); touchAll() != hugePage {
+		t.Errorf("%d bytes are resident, with one page still wanted", touchAll())
+	}
+	runtime.KeepAlive(r)
+}

@@ -7,7 +7,7 @@ package arena
 
 func mapRegion(*region) []byte { return make([]byte, regionBytes) }
 
-func (r *region) populate(int) {}
+func (r *region) populate([]byte) {}
 
 func (r *region) discard(int) {}
 
