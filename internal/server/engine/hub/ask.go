@@ -91,6 +91,11 @@ func (p *Port) Shortest(peer *quorum.Peer) time.Duration {
 	return ask(p, peer, func(s *link.Set, far *quorum.Peer) time.Duration { return s.Pacer.Shortest(far) })
 }
 
+// LongAndFree is pacing.Pacer.LongAndFree.
+func (p *Port) LongAndFree(peer *quorum.Peer) bool {
+	return ask(p, peer, func(s *link.Set, far *quorum.Peer) bool { return s.Pacer.LongAndFree(far) })
+}
+
 // Answered is lane.Set.Answered.
 func (p *Port) Answered(peer *quorum.Peer) time.Duration {
 	return ask(p, peer, func(s *link.Set, far *quorum.Peer) time.Duration { return s.Lanes.Answered(far) })

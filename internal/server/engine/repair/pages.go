@@ -41,6 +41,8 @@ type pages struct {
 	lanes [priorities]lane
 	// widened is what the link has earned, beyond one page, for each lane that is not in the background.
 	widened int
+	// stretched is what it has earned for those that are, because it is long.
+	stretched int
 	// answeredAt is when a page last was.
 	answeredAt time.Duration
 }
@@ -64,7 +66,7 @@ func (l *lane) wakeNext() {
 func (ps *pages) takeTurn(p priority, shard *hub.Port, peer *quorum.Peer, limits *limit.Limits) bool {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	l, bound := &ps.lanes[p], limits.CatchUpBytes
+	l, bound := &ps.lanes[p], limits.CatchUpBytes+ps.stretched
 	if !p.background() {
 		// A few bytes of room would admit a whole page.
 		bound = limits.PageBytes + ps.widened - ps.widened%limits.PageBytes
@@ -106,8 +108,11 @@ func (ps *pages) abandon(p priority, size int, now time.Duration) {
 // may come before the page's registers have been sent, and the member may lack none of them.
 const promptPages = 8
 
-// answer widens the window while it is full and its pages are prompt.
-func (ps *pages) answer(p priority, size int, prompt bool, now time.Duration) {
+// In the background a window grows by one of stretchParts in a round trip, up to mostStretched. It then takes as long to double as a queue takes to show.
+const stretchParts, mostStretched = 16, 1 << 20
+
+// answer widens the window while it is full and its pages are prompt. For pages that nothing awaits, the link must also be free of a queue.
+func (ps *pages) answer(p priority, size int, prompt, free bool, now time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	l := &ps.lanes[p]
@@ -115,6 +120,11 @@ func (ps *pages) answer(p priority, size int, prompt bool, now time.Duration) {
 		ps.widened /= 2
 	} else if !p.background() && len(l.turns) > 0 {
 		ps.widened = min(ps.widened+size/promptPages, frame.Large)
+	}
+	if !prompt || !free {
+		ps.stretched /= 2
+	} else if p.background() && len(l.turns) > 0 {
+		ps.stretched = min(ps.stretched+size/stretchParts, mostStretched)
 	}
 	ps.answeredAt, l.charged = max(ps.answeredAt, now), l.charged-size
 	l.wakeNext()
@@ -130,5 +140,5 @@ func (ps *pages) lastAnswer() time.Duration {
 func (ps *pages) narrow() {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.widened = 0
+	ps.widened, ps.stretched = 0, 0
 }

@@ -65,3 +65,35 @@ func TestAStepSendsFewOrdinaryPages(t *testing.T) {
 		}
 	}
 }
+
+func TestALongLinkTakesMoreOrdinaryPagesUntilItHasAQueue(t *testing.T) {
+	const page = 4 << 10
+	rig := parttest.New(t)
+	ps, learner := new(pages), rig.Connect(2).Peer
+	// trip fills the window, has its pages answered one by one, and returns how many bytes it took at once.
+	trip := func(free bool) int {
+		fill := func() {
+			for ps.takeTurn(ordinary, rig.Links, learner, &rig.Limits) {
+				ps.charge(ordinary, page)
+			}
+		}
+		fill()
+		for range ps.lanes[ordinary].charged / page {
+			ps.answer(ordinary, page, true, free, 0)
+			fill()
+		}
+		return ps.lanes[ordinary].charged
+	}
+	least, bytes := rig.Limits.CatchUpBytes, 0
+	for trips := 1; trips <= 100; trips++ {
+		if bytes = trip(true); trips == 12 && (bytes < least*3/2 || bytes > least*5/2) {
+			t.Errorf("after twelve round trips the window has %d bytes", bytes)
+		}
+	}
+	if bytes != least+mostStretched {
+		t.Errorf("in the end it has %d bytes", bytes)
+	}
+	if bytes = trip(false); bytes != least {
+		t.Errorf("behind a queue it has %d bytes", bytes)
+	}
+}

@@ -72,7 +72,7 @@ func (r *Scheduler) abandonPage(j *job, w *window) {
 func (r *Scheduler) pageAnswered(j *job) {
 	if now := r.clock.Awake; j.charged > 0 {
 		prompt := now-j.offeredAt-2*r.links.Shortest(j.peer) <= promptPage
-		r.window(j.peer).pages.answer(j.priority, j.charged, prompt, now)
+		r.window(j.peer).pages.answer(j.priority, j.charged, prompt, r.links.LongAndFree(j.peer), now)
 		j.charged = 0
 	}
 }

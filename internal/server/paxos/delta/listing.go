@@ -112,8 +112,8 @@ type Entry struct {
 	Ballot, FirstBallot table.Ballot
 }
 
-// lookBytes is what a page counts for each record that it only looks at.
-const lookBytes = 16
+// lookBytes is what a page counts for each record that it only looks at. That takes as long as to send so many bytes.
+const lookBytes = 4
 
 // List returns the first page of a span.
 func List(registers *table.Slot, floor table.Ballot, within Span, limits Limits) Listing {
