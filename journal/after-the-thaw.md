@@ -101,3 +101,23 @@ and the answers coming together 20 to 35 ms after the kill. No request asks for 
 Five nodes of four cores have about a seventh of that work for each core.
 
 To probe a silent node early, so that its kernel says that the port is closed, was not built. A real host limits such answers, so it would mostly help on loopback.
+
+## A return over a real network
+
+On [fifteen servers](where-the-time-goes.md) the catch-up took over 31 s. To trace it, three nodes of one core had 6 million registers and 150,000 operations a second, behind a proxy with a round trip of 17 ms. One was frozen for 15 s.
+A throwaway build counted what each page waited for, and fixed the spare time at the fifth of a core that those servers had.
+
+**It was the window, and not the spare time.** 128 KiB in each round trip is 7 MB a second. With the rush, five sixths of that were not even sent: a page was charged 16 bytes for each record that it only looked at.
+At 15 ns a byte that is also five times what a look takes. The pages really took 26 ms in each second.
+
+| Seconds until a survivor has caught the node up; one run each | The rush | Spread writes |
+|---|--:|--:|
+| Before | 8 | |
+| A look counts 4 bytes | 2.7 | 10 |
+| **And the window grows while a link between machines has no standing queue** | 2.3 | 7 |
+
+Spare time is then the bound. In the seconds in which slots went back, the p99 was 70 to 80 ms before and 65 to 76 after: four round trips, for a forwarded call that meets a takeover.
+To go by each page's own delay was not built, since those servers' round trips vary fourfold with no queue.
+
+Slots go back at 700 a second from each stand-in there, which is the pace of their successors. That took 4 s for 2,730, and would take one for a survivor of fifteen.
+What a page is charged for a state that it sends is still three times too high. It stays, since a lower price would also raise the share that full cores must give. None of this has run on separate machines.

@@ -453,6 +453,8 @@ var ofRepair = []heuristic{
 		never("paxos/merge.go", "n.Fetchers()+n.OtherFetchers >= mostFetchers")),
 	missed("a successor prepares again for a weak quorum", sim, "TestManySlotsResumeBesideAMemberThatIsBehind",
 		then("paxos/candidate.go", "case found > afterGrace:", "c.fail(NoQuorum); return")),
+	missed("a long link takes more pages", repair, "TestALongLinkTakesMoreOrdinaryPagesUntilItHasAQueue",
+		instead("engine/repair/pages.go", "size/stretchParts", "0")),
 	missed("urgent pages have a window", sim, "TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds",
 		instead("engine/repair/pages.go", "limits.PageBytes + ps.widened", "1<<60")),
 	missed("shards share a window", sim, "TestShardsShareOneWindowForTheirCatchUps",
