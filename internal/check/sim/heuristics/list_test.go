@@ -42,7 +42,7 @@ var ofPacing = []heuristic{
 	missed("gap for the neighbours' queue", sim, "TestAFailoverOnAFullNetworkAnswersMostReads",
 		instead("engine/link/pacing/pacer.go", "max(l.queue(), pc.queue)", "l.queue()")),
 	missed("gap for the mean delay", sim, "TestQueuesThatComeAndGoHardlyLengthenTheTail",
-		never("engine/link/pacing/pacer.go", "l.length >= shortPath && !l.onTrial()")),
+		never("engine/link/pacing/pacer.go", "l.long() && !l.onTrial()")),
 	missed("no such gap on a short path", pacing, "TestQueuesThatComeAndGoPaceOnlyARealNetwork",
 		always("engine/link/pacing/pacer.go", "l.length >= shortPath")),
 	missed("gap for a crowded node", sim, "TestForwardsToACrowdedOwnerShareFrames",
