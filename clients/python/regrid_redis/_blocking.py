@@ -15,7 +15,7 @@ from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
 import redis
-from redis.cluster import ClusterPipeline, TransactionStrategy
+from redis.cluster import ClusterPipeline
 
 from ._channel import Channel
 from ._diverted import Guarded, pool_settings, refuse_unsafe
@@ -26,6 +26,7 @@ from ._pipelines import drop_guards_at_reset, keep_results
 from ._retries import restrain
 from ._threads import dials, guard_forks, is_unseen, start_thread, traffic
 from ._trouble import Trouble, is_from_a_handler, is_in_a_handler, trouble_from
+from ._version import CONNECT, GREET, Transaction, queue_of, split_no_command, take_connection
 
 _Client = TypeVar("_Client", bound=redis.Redis | redis.RedisCluster)
 
@@ -49,7 +50,8 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
         known = Nodes(timeout_of(timeout, manager.connection_kwargs), nodes, discover)
         known.route(manager)
         manager.is_regrids = True
-        restrain(client)
+        if Transaction:
+            restrain(client)
         _route_by_first_key(client)
         create = manager.create_redis_node
         manager.create_redis_node = lambda *args, **kwargs: _divert(create(*args, **kwargs), known)
@@ -74,10 +76,12 @@ def _change_classes() -> None:
     cover_pipeline(pipeline, lambda own: own.command_stack, pool_settings)
     cover_command(redis.RedisCluster, "execute_command", cluster_settings)
     cover_command(ClusterPipeline, "execute_command", cluster_settings)
-    cover_pipeline(ClusterPipeline, lambda own: own._execution_strategy.command_queue, cluster_settings)
+    cover_pipeline(ClusterPipeline, queue_of, cluster_settings)
     keep_results(cluster_settings)
+    split_no_command(redis.RedisCluster, cluster_settings)
     drop_guards_at_reset(pipeline, lambda own: (own.transaction or own.watching) and own.connection)
-    drop_guards_at_reset(TransactionStrategy, lambda own: own._transaction_connection)
+    if Transaction:
+        drop_guards_at_reset(Transaction, lambda own: own._transaction_connection)
 
 
 def _route_by_first_key(client: Any) -> None:
@@ -99,7 +103,7 @@ def _divert(client: redis.Redis, nodes: Nodes) -> redis.Redis:
         pool.disconnect()
         pool.reset()
     if client.connection is not None:
-        client.connection = pool.get_connection()
+        client.connection = take_connection(pool)
     return client
 
 
@@ -173,7 +177,7 @@ class _Diverted(Guarded, redis.Connection):
         """Whether a disconnect was interrupted."""
         return self._sock is not None and self._channel is None
 
-    def connect_check_health(self, *args: Any, **options: Any) -> None:
+    def _connect_and_greet(self, *args: Any, **options: Any) -> None:
         """redis-py would keep a connection whose greeting was interrupted, perhaps before its login."""
         if (caught := sys.exception()) and _was_caught_in_redis_py(caught) and is_from_a_handler(caught):
             raise caught  # which the pool has taken for the socket's
@@ -184,7 +188,7 @@ class _Diverted(Guarded, redis.Connection):
                 return
             try:
                 with _showing_interruptions():
-                    super().connect_check_health(*args, **options)
+                    getattr(super(), CONNECT)(*args, **options)
             except BaseException:
                 self.disconnect()
                 raise
@@ -204,13 +208,13 @@ class _Diverted(Guarded, redis.Connection):
         provider: Any = self.credential_provider
         return tuple(_GatedProvider(provider).get_credentials())
 
-    def on_connect_check_health(self, *args: Any, **options: Any) -> None:
+    def _greet(self, *args: Any, **options: Any) -> None:
         """redis-py asks the provider here by itself."""
         own = self.credential_provider
         try:
             if own and is_unseen():
                 self.credential_provider = _GatedProvider(own)
-            super().on_connect_check_health(*args, **options)
+            getattr(super(), GREET)(*args, **options)
         finally:
             self.credential_provider = own
 
@@ -276,6 +280,10 @@ class _Diverted(Guarded, redis.Connection):
             elif self._lets_go(closer):
                 with _showing_interruptions():
                     super().disconnect(*args, **options)  # type: ignore[no-untyped-call]
+
+
+setattr(_Diverted, CONNECT, _Diverted._connect_and_greet)
+setattr(_Diverted, GREET, _Diverted._greet)
 
 
 class _Wire:

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Itera
 from typing import Any, TypeVar
 
 import redis.asyncio
-from redis.asyncio.cluster import AbstractStrategy, ClusterNode, ClusterPipeline, NodesManager, TransactionStrategy
+from redis.asyncio.cluster import ClusterNode, ClusterPipeline, NodesManager
 
 from ._channel import Channel
 from ._diverted import Guarded, pool_settings, refuse_unsafe
@@ -19,6 +19,7 @@ from ._nodes import Address, Nodes, timeout_of
 from ._own_ids import cover_command, cover_pipeline, error_for
 from ._retries import restrain
 from ._trouble import Trouble, trouble_from
+from ._version import CHECK, CONNECT, AsyncTransaction, async_queue_of, client_of, split_no_command
 from ._waiting import start_task
 
 _Client = TypeVar("_Client", bound=redis.asyncio.Redis | redis.asyncio.RedisCluster)
@@ -45,9 +46,10 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
         _require_unused(manager.nodes_cache)
         known = Nodes(timeout_of(timeout, client.connection_kwargs), nodes, discover)
         known.route(manager)
-        restrain(client)
         _route_by_first_key(client)
-        _keep_transactions_in_the_loop(client)
+        if AsyncTransaction:
+            restrain(client)
+            _keep_transactions_in_the_loop(client)
         diverted = _diverted(client.connection_kwargs["connection_class"], known)
         client.connection_kwargs["connection_class"] = diverted
         manager.__class__ = _Manager
@@ -68,17 +70,17 @@ def _change_classes() -> None:
     cover_command(pipeline, "immediate_execute_command", pool_settings)
     cover_pipeline(pipeline, lambda own: own.command_stack, pool_settings)
     cover_command(redis.asyncio.RedisCluster, "execute_command", cluster_settings)
-    cover_command(_Transaction, "_execute_now", lambda own: cluster_settings(own._pipe.cluster_client))
-    cover_pipeline(
-        ClusterPipeline, lambda own: own._execution_strategy._command_queue, lambda own: cluster_settings(own.cluster_client)
-    )
+    if AsyncTransaction:
+        cover_command(_Transaction, "_execute_now", lambda own: cluster_settings(own._pipe.cluster_client))
+    cover_pipeline(ClusterPipeline, async_queue_of, lambda own: cluster_settings(client_of(own)))
+    split_no_command(redis.asyncio.RedisCluster, cluster_settings)
     connect = ClusterPipeline.initialize
 
     async def enter(own: Any) -> Any:
         """Leave connecting to the commands, since only their error can hold the caller's id."""
-        if cluster_settings(own.cluster_client) is None:
+        if cluster_settings(client_of(own)) is None:
             return await connect(own)
-        own._execution_strategy._command_queue = []
+        async_queue_of(own).clear()
         return own
 
     ClusterPipeline.initialize = enter  # type: ignore[method-assign,assignment]
@@ -105,7 +107,7 @@ def _keep_transactions_in_the_loop(client: Any) -> None:
 
     def pipeline(*args: Any, **options: Any) -> Any:
         made = make(*args, **options)
-        if type(made._execution_strategy) is TransactionStrategy:
+        if type(made._execution_strategy) is AsyncTransaction:
             made._execution_strategy.__class__ = _Transaction
         return made
 
@@ -150,13 +152,13 @@ class _Node(ClusterNode):
             attempt += 1
 
 
-class _Transaction(TransactionStrategy):
+class _Transaction(AsyncTransaction or object):  # type: ignore[misc]
     """redis-py finds each command's slot in another thread and loop, and blocks this loop meanwhile, which may hold the lock for that."""
 
     def execute_command(self, *args: Any, **options: Any) -> Any:
         if (self._watching or args[0] in self.IMMEDIATE_EXECUTE_COMMANDS) and not self._explicit_transaction:
             return self._execute_now(*args, **options)
-        return AbstractStrategy.execute_command(self, *args, **options)
+        return redis.asyncio.cluster.AbstractStrategy.execute_command(self, *args, **options)
 
     async def _execute_now(self, *args: Any, **options: Any) -> Any:
         await self._pipe.cluster_client.initialize()
@@ -169,12 +171,12 @@ class _Transaction(TransactionStrategy):
 
 
 class _Diverted(Guarded, redis.asyncio.Connection):
-    async def connect_check_health(self, *args: Any, **options: Any) -> None:
+    async def _connect_and_greet(self, *args: Any, **options: Any) -> None:
         """redis-py would keep a connection whose greeting was cancelled, perhaps before its login."""
         if self.is_connected:
             return
         try:
-            await super().connect_check_health(*args, **options)
+            await getattr(super(), CONNECT)(*args, **options)
         except BaseException:
             await self.disconnect(nowait=True)
             raise
@@ -206,12 +208,12 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         streams, twin._reader, twin._writer = (twin._reader, twin._writer), None, None
         return streams
 
-    async def can_read_destructive(self) -> Any:
+    async def _check(self) -> Any:
         """The pool calls this for the task that takes the connection."""
         self.hand_out()
         if self._channel:
             self._channel.hand_out()
-        return await super().can_read_destructive()  # type: ignore[no-untyped-call]
+        return await getattr(super(), CHECK)()
 
     async def send_command(self, *args: Any, **options: Any) -> None:
         if self._is_abandoned(sys._getframe(1)):
@@ -239,6 +241,10 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         """While another task is owed replies, leave the closing to it."""
         if self._lets_go(asyncio.current_task()):
             await super().disconnect(*args, **options)
+
+
+setattr(_Diverted, CONNECT, _Diverted._connect_and_greet)
+setattr(_Diverted, CHECK, _Diverted._check)
 
 
 @contextlib.asynccontextmanager
@@ -307,6 +313,13 @@ class _GridStream(asyncio.StreamReader):
     async def read(self, n: int = -1) -> bytes:
         self._catch_up()
         return await super().read(n)
+
+    @property
+    def transport(self) -> "_GridStream":
+        return self
+
+    def is_closing(self) -> bool:
+        return self._ended
 
     def writelines(self, chunks: Iterable[bytes]) -> None:
         self._written += b"".join(chunks)

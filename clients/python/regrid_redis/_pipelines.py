@@ -17,13 +17,16 @@ def keep_results(settings_of: SettingsOf) -> None:
 
     def prepare(pipeline: Any, /, *_: Any, **__: Any) -> Callable[[Exception], Any]:
         def handle(error: Exception) -> None:
-            if isinstance(error, RedisClusterException) and settings_of(pipeline) is not None:
+            if isinstance(error, RedisClusterException) and isinstance(pipeline, ClusterPipeline) and settings_of(pipeline) is not None:
                 raise redis.ConnectionError(str(error)) from error
             raise error
 
         return handle
 
-    on_error(ClusterPipeline, "_internal_execute_command", prepare)
+    if hasattr(ClusterPipeline, "_internal_execute_command"):
+        on_error(ClusterPipeline, "_internal_execute_command", prepare)
+    else:  # An older one calls its parent's.
+        on_error(redis.RedisCluster, "execute_command", prepare)
 
 
 def drop_guards_at_reset(owner: Any, connection_of: Callable[[Any], object]) -> None:

@@ -1,8 +1,49 @@
-"""Refuses other versions of redis-py, since the package changes its inner methods. pyproject.toml says the same to pip."""
+"""What differs between the versions of redis-py whose inner methods the package changes. It refuses others, as pyproject.toml does."""
+
+import re
+from collections.abc import Callable
+from typing import Any
 
 import redis
+import redis.asyncio.cluster
+import redis.cluster
 
-_OLDEST, _TOO_NEW = (7, 4), (8, 0)
+VERSION = tuple(map(int, re.findall(r"\d+", redis.__version__)[:3]))
 
-if not _OLDEST <= tuple(int(part) for part in redis.__version__.split(".")[:2]) < _TOO_NEW:
-    raise ImportError(f"regrid-redis needs redis-py from 7.4 and below 8, but this is {redis.__version__}")
+if not (5, 0, 2) <= VERSION < (9,):
+    raise ImportError(f"regrid-redis needs redis-py from 5.0.2 and below 9, but this is {redis.__version__}")
+
+# The names of a connection's methods that dial and greet, that greet, and by which an asyncio pool checks it.
+CONNECT, GREET = ("connect_check_health", "on_connect_check_health") if VERSION >= (6,) else ("connect", "on_connect")
+CHECK = "can_read" if VERSION >= (8,) else "can_read_destructive"
+
+# The classes of a cluster client's transactions, or None where it has none.
+Transaction: Any = getattr(redis.cluster, "TransactionStrategy", None)
+AsyncTransaction: Any = getattr(redis.asyncio.cluster, "TransactionStrategy", None)
+
+
+def split_no_command(cluster_class: Any, settings_of: Callable[[Any], object]) -> None:
+    """Keep a cluster client of this package, and its pipelines, from sending a command of several slots as one for each."""
+    if hasattr(redis.cluster, "_split_by_slot"):
+        split = cluster_class._split_multi_shard_command
+        cluster_class._split_multi_shard_command = lambda own, *words: split(own, *words) if settings_of(own) is None else None
+
+
+def take_connection(pool: Any) -> Any:
+    return pool.get_connection() if VERSION >= (5, 3) else pool.get_connection("_")
+
+
+def queue_of(pipeline: Any) -> list[Any]:
+    """Return the commands of a blocking cluster client's pipeline."""
+    queue: list[Any] = pipeline._execution_strategy.command_queue if Transaction else pipeline.command_stack
+    return queue
+
+
+def async_queue_of(pipeline: Any) -> list[Any]:
+    queue: list[Any] = pipeline._execution_strategy._command_queue if AsyncTransaction else pipeline._command_stack
+    return queue
+
+
+def client_of(pipeline: Any) -> Any:
+    """Return the asyncio cluster client that has made it."""
+    return pipeline.cluster_client if AsyncTransaction else pipeline._client
