@@ -110,11 +110,13 @@ function reachIntoClients() {
     return refresh(...args);
   });
   // A Cluster replaces a node's client whose socket has closed, so it is the Cluster that has the guards.
-  wrap("cluster/ConnectionPool", "createRedisFromOptions", (pool, create, ...args) => {
-    const node = /** @type {any} */ (create(...args));
-    if (node.connector.estate) node.connector.estate = estateOf(pool);
-    return node;
-  });
+  for (const name of ["createRedisFromOptions", "findOrCreate"]) { // Older versions have only the second.
+    wrap("cluster/ConnectionPool", name, (pool, create, ...args) => {
+      const node = /** @type {any} */ (create(...args));
+      if (node.connector.estate) node.connector.estate = estateOf(pool);
+      return node;
+    });
+  }
   // A Cluster ignores its subscriber's errors, and the caller would take the silence to mean no change.
   wrap("cluster/ClusterSubscriber", "selectSubscriber", (owner, select, ...args) => {
     const given = owner.connectionPool.redisOptions?.family;

@@ -3,7 +3,7 @@
 
 /** From the oldest major and minor version, to the newest major one. */
 const SUPPORTED = {
-  ioredis: { major: 5, minor: 11, newest: 6 },
+  ioredis: { major: 5, minor: 0, newest: 6 },
   "node-redis": { major: 5, minor: 12, newest: 6 },
 };
 
