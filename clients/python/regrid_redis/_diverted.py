@@ -115,8 +115,11 @@ class Guarded:
         except (redis.ConnectionError, redis.TimeoutError) as error:
             if not owes or type(error) not in (redis.ConnectionError, redis.TimeoutError):
                 raise
-            if isinstance(error.__context__, OSError):
-                raise error.__context__ from None
+            cause = error.__context__
+            while isinstance(cause, redis.RedisError):  # redis-py 8 wraps it twice
+                cause = cause.__context__
+            if isinstance(cause, OSError):
+                raise cause from None
             raise redis.RedisError(_CUT_OFF) from error
 
     @contextlib.contextmanager

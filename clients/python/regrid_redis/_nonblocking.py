@@ -19,7 +19,7 @@ from ._nodes import Address, Nodes, timeout_of
 from ._own_ids import cover_command, cover_pipeline, error_for
 from ._retries import restrain
 from ._trouble import Trouble, trouble_from
-from ._version import CHECK, CONNECT, AsyncTransaction, async_queue_of, client_of, split_no_command
+from ._version import CHECK, CONNECT, AsyncTransaction, async_queue_of, client_of, credentials_of, split_no_command
 from ._waiting import start_task
 
 _Client = TypeVar("_Client", bound=redis.asyncio.Redis | redis.asyncio.RedisCluster)
@@ -143,7 +143,7 @@ class _Node(ClusterNode):
             try:
                 return await super().execute_pipeline(commands)
             except (redis.ConnectionError, redis.TimeoutError) as error:  # which come only before anything is sent
-                if time.monotonic() >= deadline or not isinstance(error, redis.MaxConnectionsError):
+                if time.monotonic() >= deadline or not isinstance(error, redis.exceptions.MaxConnectionsError):
                     refusal = f"TRYAGAIN the command found no connection: {error!r}"
                     for command in commands:
                         command.result = error_for(command.args, redis.ResponseError(refusal), self.connection_kwargs)
@@ -183,7 +183,7 @@ class _Diverted(Guarded, redis.asyncio.Connection):
 
     async def _connect(self) -> None:
         self.socket_timeout = None  # at which redis-py would drop the stream, and send the command again
-        provider = self.credential_provider.get_credentials_async if self.credential_provider else None
+        provider = functools.partial(credentials_of, self.credential_provider) if self.credential_provider else None
         home = self.host, int(self.port)
         channel = Channel(home, self.nodes, self._watch, self._next_mirrors(), provider, lambda: _Wire(self._dial))
         await channel.connect(self.socket_connect_timeout)

@@ -47,3 +47,8 @@ def async_queue_of(pipeline: Any) -> list[Any]:
 def client_of(pipeline: Any) -> Any:
     """Return the asyncio cluster client that has made it."""
     return pipeline.cluster_client if AsyncTransaction else pipeline._client
+
+
+async def credentials_of(provider: Any) -> Any:
+    """Ask an asyncio client's provider."""
+    return await provider.get_credentials_async() if VERSION >= (5, 3) else provider.get_credentials()
