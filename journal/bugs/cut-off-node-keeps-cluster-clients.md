@@ -1,4 +1,4 @@
-# Stock cluster clients stay with a node that is cut off (open)
+# Stock cluster clients stay with a node that is cut off
 
 **Found by** a tester, which was a model.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Neither library reads the slots again at `ERR CLUSTERDOWN`, and the node goes on listing itself as an owner.
 
-**Options,** all from reading, and none built:
+**Options** that were first turned down, all from reading:
 
 | Option | Why not |
 |---|---|
@@ -15,4 +15,4 @@
 | Answer `MOVED`, or a bare `CLUSTERDOWN` | On the client port, a cluster client looks like a plain one. That would get an error which it does not expect, or repeat its pipeline. |
 | List only other nodes | It helps only new clients. Where the others are really dead, a client would learn of no node that runs. |
 
-The first, after some seconds of refusals, would mend all nodes but one. A third port for the node that counts would mend that one.
+**Fix.** [The first and the last together](../leaving-a-cut-off-node.md), with one slot left to the client port. **Test.** `TestANodeThatIsCutOffSendsClusterClientsAway`.

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/check/previous"
+	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -67,6 +69,42 @@ func TestClusterClientsGetEachKeyOnceHoweverOldTheirView(t *testing.T) {
 	for _, view := range views {
 		expectEachKeyOnce(t, view...)
 	}
+}
+
+// To a node, two frozen peers are like a cut.
+func TestANodeThatIsCutOffSendsClusterClientsAway(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	node := grid.Nodes[0]
+	port, err := net.ResolveTCPAddr("tcp", node.Addr)
+	must(t, err)
+	port.Port += local.ClusterPortOffset
+	answers := func(socket net.Conn) bool {
+		must(t, socket.SetDeadline(time.Now().Add(patience)))
+		_, _ = socket.Write([]byte("INCR k\r\n")) // the read fails too
+		_, err := resp.NewReader(socket).Read()
+		return err == nil
+	}
+	dial := func(addr string) net.Conn {
+		socket, err := net.Dial("tcp", addr)
+		must(t, err)
+		t.Cleanup(func() { socket.Close() })
+		return socket
+	}
+	cluster, plain := dial(port.String()), dial(node.Addr)
+	grid.Nodes[1].Pause()
+	grid.Nodes[2].Pause()
+	eventually(t, "the cluster port hangs up", func() bool { return !answers(cluster) })
+	if answers(dial(port.String())) || !answers(plain) {
+		t.Error("a new cluster client is answered, or a plain one is not")
+	}
+	if listed := primaries(t, node); slices.Contains(listed, node.Addr) || slices.Contains(listed, port.String()) {
+		t.Errorf("it lists itself among %s", listed)
+	}
+	grid.Nodes[1].Resume()
+	grid.Nodes[2].Resume()
+	eventually(t, "the port serves again", func() bool { return answers(dial(port.String())) })
+	eventually(t, "it lists itself again", func() bool { return slices.Contains(primaries(t, node), port.String()) })
 }
 
 func TestAnUpgradedClusterNamesItsClusterPortsOnlyWhenTold(t *testing.T) {

@@ -157,3 +157,16 @@ func TestOnlyOneOfTheNodesWithoutAClusterPortCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCountersClientPortHasJustOneSlot(t *testing.T) {
+	r := startRig(t, Config{})
+	r.topology.Store(twoNodes(2))
+	var got []string
+	for _, run := range r.dial().do("CLUSTER SLOTS").Elems {
+		got = append(got, fmt.Sprintf("%d-%d:%d", run.Elems[0].Int, run.Elems[1].Int, run.Elems[2].Elems[1].Int))
+	}
+	here := keyslot.Of([]byte("here"))
+	if want := fmt.Sprintf("[0-0:2 1-%d:12 %d-%[2]d:11 %d-16383:12]", here-1, here, here+1); fmt.Sprint(got) != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

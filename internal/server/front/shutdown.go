@@ -62,14 +62,14 @@ func (s *Server) enter(next phase) {
 
 // takesInput reports whether new commands are still run.
 func (s *session) takesInput() bool {
-	phase := s.server.phase()
+	phase := s.phase()
 	return s.stage == running && (phase < closing || phase == closing && s.unrepeatable)
 }
 
 // mayEndPipeline reports whether the connection is to close, and would be between pipelines of
 // writes without ids if the client stayed silent from now on.
 func (s *session) mayEndPipeline() bool {
-	return s.unrepeatable && (s.withdrawn || s.server.phase() != serving) && s.takesInput() && s.hasBegunAll()
+	return s.unrepeatable && (s.withdrawn || s.phase() != serving) && s.takesInput() && s.hasBegunAll()
 }
 
 // hasBegunAll reports whether no command that has arrived has yet to start.
@@ -100,5 +100,5 @@ func (s *session) keepsLastReply() bool {
 
 // expectsNothing reports whether the session should end once it owes no reply.
 func (s *session) expectsNothing() bool {
-	return !s.takesInput() || s.inputEnded || s.server.phase() == draining && !s.unrepeatable && len(s.input) == 0
+	return !s.takesInput() || s.inputEnded || s.phase() == draining && !s.unrepeatable && len(s.input) == 0
 }

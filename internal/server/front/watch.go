@@ -83,7 +83,7 @@ func (s *session) continueWait(w *wait) {
 		req := &w.call.request
 		req.Kind, req.Status, req.Reply = engine.Read, failed.Status, append(req.Reply, failed.Reply...)
 		s.answerRequest(w.call)
-	case state != nil && (s.inputEnded || s.hasReached(leaving) || s.withdrawn || s.server.phase() != serving):
+	case state != nil && (s.inputEnded || s.hasReached(leaving) || s.withdrawn || s.phase() != serving):
 		s.answerError(w.call, errWaitCutShort)
 	default:
 		return

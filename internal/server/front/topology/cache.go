@@ -13,7 +13,8 @@ type viewSet struct {
 	*Topology
 	// own is for regrid's clients, and names every node's client port. stock is for all others.
 	// fromHere is stock with this node in the counter's place, and alone has only this node, by its client port.
-	own, stock, fromHere, alone func() *view
+	// withoutSelf is stock for a node that is cut off.
+	own, stock, fromHere, alone, withoutSelf func() *view
 }
 
 // cache keeps the views of the latest Topology. The zero value is ready, and it is safe for concurrent use.
@@ -38,7 +39,11 @@ func (c *cache) of(t *Topology) *viewSet {
 		alone := sync.OnceValue(func() *view {
 			return newView(&Topology{Self: t.Self, Nodes: []Node{t.node(t.Self)}, Epoch: t.Epoch}, 0)
 		})
-		views = &viewSet{t, with(0), with(counter), with(t.Self), alone}
+		withoutSelf := sync.OnceValue(func() *view {
+			others := t.withoutSelf()
+			return newView(others, others.Counter())
+		})
+		views = &viewSet{t, with(0), with(counter), with(t.Self), alone, withoutSelf}
 		if t.node(counter).ClusterAddr == "" || !slices.Contains(t.Owners[:], t.Self) {
 			views.fromHere = views.stock // Other clients ask just the owners, at their listed addresses.
 		}

@@ -57,6 +57,8 @@ func (g *Guide) fromView(marksSelf bool, render func(v *view, resp3 bool) []byte
 				return render(views.alone(), resp3)
 			case origin == builtin.Stock && marksSelf:
 				return render(views.fromHere(), resp3)
+			case g.cutOff.Load() && !marksSelf:
+				return render(views.withoutSelf(), resp3)
 			}
 			return render(views.stock(), resp3)
 		})

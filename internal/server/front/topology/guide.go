@@ -2,6 +2,7 @@ package topology
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
@@ -18,12 +19,22 @@ type Guide struct {
 	adviser adviser
 	desk    newsDesk
 	checkup checkup
+	cutOff  atomic.Bool
 }
 
 // NewGuide calls no function. All but fitness may block, which returns nil until it is known. execute returns once each request has its status.
 func NewGuide(current func() *Topology, fitness func() *[]engine.Fitness, execute func([]*engine.Request)) *Guide {
 	return &Guide{current: current, fitness: fitness, checkup: checkup{execute: execute}}
 }
+
+// ReadsNoSlot reports whether this node is of a cluster, and reaches a majority for none of its slots. It may block.
+func (g *Guide) ReadsNoSlot() bool {
+	t := g.current()
+	return t != nil && len(t.Nodes) > 0 && g.checkup.of(t).servesNone()
+}
+
+// SetCutOff says whether CLUSTER SLOTS is to leave this node out, for stock clients that route by it.
+func (g *Guide) SetCutOff(cutOff bool) { g.cutOff.Store(cutOff) }
 
 // CountsElsewhere reports whether this node must leave stock clients' DBSIZE to another, and gives its address. It may block.
 //

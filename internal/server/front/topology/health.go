@@ -18,9 +18,11 @@ const leastHealthLife, lifePerRead = 100 * time.Millisecond, 10 * time.Milliseco
 // health counts the slots by what a read from this node gave. One that is overloaded is doubtful.
 type health struct{ ok, doubtful, failed int }
 
+func (h health) servesNone() bool { return h.ok+h.doubtful == 0 }
+
 // state is fail only if no slot serves, because clients then stop using all of them.
 func (h health) state() string {
-	if h.ok+h.doubtful == 0 {
+	if h.servesNone() {
 		return "fail"
 	}
 	return "ok"

@@ -47,6 +47,18 @@ func (t *Topology) Counter() engine.NodeID {
 	return slices.MinFunc(t.owningNodes(), func(a, b Node) int { return cmp.Compare(rank(a), rank(b)) }).ID
 }
 
+// withoutSelf gives this node's slots to the next one, which also becomes the eldest. A client asks that first, and if
+// it is cut off too, is sent on in turn. It returns t if there is no other node.
+func (t *Topology) withoutSelf() *Topology {
+	i := slices.IndexFunc(t.Nodes, func(n Node) bool { return n.ID == t.Self })
+	others := slices.DeleteFunc(slices.Concat(t.Nodes[i+1:], t.Nodes[:max(i, 0)]), func(n Node) bool { return n.Down })
+	if len(others) == 0 {
+		return t
+	}
+	// Self stands in for any owner that is not among the nodes.
+	return &Topology{Cluster: t.Cluster, Self: others[0].ID, Nodes: others, Owners: t.Owners, Epoch: t.Epoch, Elders: []engine.NodeID{others[0].ID}}
+}
+
 // owningNodes returns those that own a slot, of which there is at least one.
 func (t *Topology) owningNodes() []Node {
 	owns := map[engine.NodeID]bool{}

@@ -20,6 +20,8 @@ type view struct {
 	topology *Topology
 	nodes    []*nodeView
 	runs     []slotRun
+	// counter is nil unless it has the first run, and could be named by a cluster port too.
+	counter *nodeView
 
 	// These give the replies to the subcommands of CLUSTER.
 	slots             func() []byte
@@ -94,6 +96,9 @@ func newView(t *Topology, counter engine.NodeID) *view {
 			n.placeAt(n.Addr)
 		}
 	}
+	if first := v.runs[0].owner; first.ID == counter && first.ClusterAddr != "" && len(v.runs) > 1 {
+		v.counter = first
+	}
 	return v
 }
 
@@ -109,10 +114,33 @@ func (n *nodeView) placeAt(addr string) {
 // RedisID pads a node's id to the 40 digits that Redis tools expect.
 func RedisID(id engine.NodeID) string { return fmt.Sprintf("%016x%024d", uint64(id), 0) }
 
+// portedRuns leaves the counter's client port just its first slot. Only a cluster port can send a client away from a node that is cut off.
+func (v *view) portedRuns() []slotRun {
+	if v.counter == nil {
+		return v.runs
+	}
+	twin, first := *v.counter, v.runs[0]
+	twin.placeAt(twin.ClusterAddr)
+	runs := []slotRun{{first.first, first.first, v.counter}}
+	for i, run := range v.runs {
+		if i == 0 {
+			run.first++
+		}
+		if run.owner == v.counter {
+			run.owner = &twin
+		}
+		if run.first <= run.last {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
 func (v *view) renderSlots() []byte {
 	const rangeSize = len("*3\r\n:16383\r\n:16383\r\n")
-	b := resp.AppendArray(make([]byte, 0, (len(v.runs)+1)*(rangeSize+len(v.nodes[0].encoded))), len(v.runs))
-	for _, run := range v.runs {
+	runs := v.portedRuns()
+	b := resp.AppendArray(make([]byte, 0, (len(runs)+1)*(rangeSize+len(v.nodes[0].encoded))), len(runs))
+	for _, run := range runs {
 		b = resp.AppendInt(resp.AppendInt(resp.AppendArray(b, 3), run.first), run.last)
 		b = append(b, run.owner.encoded...)
 	}
