@@ -13,7 +13,7 @@ install_tools
 
 retry npm ci --silent --prefix clients/javascript
 bin=clients/javascript/node_modules/.bin
-git ls-files -z '*.js' | xargs -0 "$bin/eslint" --config clients/javascript/eslint.config.js
+git ls-files -z '*.js' | xargs -0 "$bin/eslint" --config clients/javascript/eslint.config.mjs
 "$bin/tsc" -p clients/javascript
 "$bin/tsc" -p clients/javascript/tsconfig.examples.json
 

@@ -49,6 +49,9 @@ cases() {
 	[ ! -x "$work/previous" ] || cases_on previous '^(lost-reply|reads-in-place|given-id-script|lost-guard|no-line|lease-renews)$' "$@"
 }
 
+# These turn on a library's inner methods, and so run on its oldest and newest versions too.
+of_the_library='^(lost-reply|reads-in-place|several-keys|lost-guard|refused-watch|closed-under-way|duplicate|given-id-unconnected|new-password|reconnected-follower)$'
+
 test_tools() { PATH=$tools/bin:$PATH with_clusters ./tools.sh; }
 
 test_go() {
@@ -94,6 +97,7 @@ check_java() {
 
 check_node() {
 	node --test --test-reporter=spec --test-concurrency=1 ./*.test.js
+	(cd versions/jest && node_modules/.bin/jest)
 	cp ../../../examples/javascript/quota.js "$work/quota.mjs"
 	ln -s "$PWD/node_modules" "$work"
 	node "$work/quota.mjs" "127.0.0.1:$OPEN_PORT" | grep -x '90 minutes: refused, 540 used'
@@ -109,6 +113,8 @@ test_node() {
 	with_clusters check_node
 	cases -driver "node driver.js" -clients ioredis,ioredis-cluster,node-redis,node-redis-cluster
 	cases -driver "node driver.js --plain" -clients ioredis,ioredis-cluster # single commands, in no pipeline
+	cp driver.js versions/oldest/node_modules/driver.mjs
+	cases_on regrid "$of_the_library" -driver "node versions/oldest/node_modules/driver.mjs" -clients ioredis,ioredis-cluster
 }
 
 check_python() {
@@ -122,6 +128,13 @@ test_python() {
 	export PYTHONPATH=$work/python
 	with_clusters check_python
 	cases -driver "$tools/bin/python -B python/driver.py" -clients redis-py,redis-py-cluster,asyncio,asyncio-cluster
+	for version in 5.0.2 8.2.1; do
+		retry "$tools/bin/python" -m pip install -q --root-user-action ignore --no-deps --target "$work/redis-$version" "redis==$version"
+		local lacks=^$
+		[ $version != 5.0.2 ] || lacks='TestCases/cluster/(lost-guard|refused-watch)' # Its cluster clients have no transactions.
+		PYTHONPATH=$work/redis-$version:$PYTHONPATH cases_on regrid "$of_the_library" -test.skip "$lacks" \
+			-driver "$tools/bin/python -B python/driver.py" -clients redis-py,redis-py-cluster,asyncio,asyncio-cluster
+	done
 }
 
 test_ruby() { with_clusters ruby ruby/test_rails.rb; }

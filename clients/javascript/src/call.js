@@ -1,9 +1,11 @@
-import { Catalog } from "./catalog.js";
-import { holdOf, isSurvey, nameOf } from "./commands.js";
-import { BARRED, codeOf, FAILED, fenceOf, masked, MISDATED, REFUSED, unknown, UNKNOWN_FLUSH } from "./errors.js";
-import { lastingId } from "./ids.js";
-import { errorOf, errorReply } from "./resp.js";
-import { ofCommand, ofGuardedReads, ofSteps } from "./sidestep.js";
+"use strict";
+
+const { Catalog } = require("./catalog.js");
+const { holdOf, isSurvey, nameOf } = require("./commands.js");
+const { BARRED, codeOf, FAILED, fenceOf, masked, MISDATED, REFUSED, unknown, UNKNOWN_FLUSH } = require("./errors.js");
+const { lastingId } = require("./ids.js");
+const { errorOf, errorReply } = require("./resp.js");
+const { ofCommand, ofGuardedReads, ofSteps } = require("./sidestep.js");
 
 /** @import { Command } from "./resp.js" */
 
@@ -16,7 +18,7 @@ const NO_CATALOG = new Catalog();
 const outcomeOf = (replies) => replies.find(errorOf) ?? replies[replies.length - 1];
 
 /** One command or transaction, through all its attempts. */
-export class Call {
+class Call {
   /** What the client gets, once that is settled. @type {Buffer | undefined} */
   reply;
   /** Sees the reply before the client does. @type {(reply: Buffer) => Buffer} */
@@ -303,7 +305,7 @@ export class Call {
 const WAIT_STEP_MS = 750;
 
 /** A REG.WAIT, in steps that are short enough to tell a frozen node from a key that does not change. */
-export class Wait extends Call {
+class Wait extends Call {
   #start;
   #until;
   #unchanged;
@@ -332,3 +334,6 @@ export class Wait extends Call {
     else this.trouble = "";
   }
 }
+
+exports.Call = Call;
+exports.Wait = Wait;

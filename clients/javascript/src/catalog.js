@@ -1,6 +1,8 @@
 // Learns from COMMAND where each command has its keys, and whether it writes.
-import { digestOf, nameOf } from "./commands.js";
-import { decode } from "./resp.js";
+"use strict";
+
+const { digestOf, nameOf } = require("./commands.js");
+const { decode } = require("./resp.js");
 
 /** @import { Command } from "./resp.js" */
 /**
@@ -59,7 +61,7 @@ function keysOf(command, spans) {
 }
 
 /** Ends the script in a telling. The arguments follow, since they may say whether it peeks or deletes. */
-export const ARGUMENTS_MARK = "\0";
+const ARGUMENTS_MARK = "\0";
 
 /** @param {Command} command @param {string[]} uses */
 function tellingOf(command, uses) {
@@ -72,9 +74,9 @@ function tellingOf(command, uses) {
 }
 
 /** Keys with the same tag share a slot, within which every command is atomic. @param {string} key */
-export const tagOf = (key) => /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key;
+const tagOf = (key) => /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key;
 
-export class Catalog {
+class Catalog {
   /** @type {Map<string, Entry>} */
   #entries = new Map();
   #learnedAt = -Infinity;
@@ -130,3 +132,7 @@ export class Catalog {
     return { kind: writes.length + guards.length > 0 ? "write" : "read", keys, written: writes.flatMap((step) => step.written), isStep: true, telling };
   }
 }
+
+exports.ARGUMENTS_MARK = ARGUMENTS_MARK;
+exports.tagOf = tagOf;
+exports.Catalog = Catalog;

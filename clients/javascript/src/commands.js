@@ -1,5 +1,7 @@
 // What must be known of a command to send it again safely.
-import { createHash } from "node:crypto";
+"use strict";
+
+const { createHash } = require("node:crypto");
 
 /** @import { Command } from "./resp.js" */
 
@@ -8,39 +10,39 @@ const WALK_MS = 60_000;
 const MAX_SCRIPTS = 1024;
 
 /** @param {Command} command */
-export const nameOf = (command, position = 0) => (command[position] ?? "").toLowerCase();
+const nameOf = (command, position = 0) => (command[position] ?? "").toLowerCase();
 
 /** Gives the milliseconds for which a healthy node may hold the reply back. @param {Command} command */
-export const holdOf = (command) => (["dbsize", "flushall", "flushdb", "regrid"].includes(nameOf(command)) ? WALK_MS : 0);
+const holdOf = (command) => (["dbsize", "flushall", "flushdb", "regrid"].includes(nameOf(command)) ? WALK_MS : 0);
 
 /** Tells whether it may take long, and changes nothing. @param {Command} command */
-export const isSurvey = (command) => nameOf(command) === "dbsize" || (nameOf(command) === "regrid" && /^(status|hello|claimed)$/i.test(command[1]));
+const isSurvey = (command) => nameOf(command) === "dbsize" || (nameOf(command) === "regrid" && /^(status|hello|claimed)$/i.test(command[1]));
 
 /** Tells whether a command changes the state of its connection. @param {Command} command */
-export function setsUp(command) {
+function setsUp(command) {
   const name = nameOf(command);
   if (name === "client") return ["setname", "setinfo"].includes(nameOf(command, 1));
   return name === "auth" || name === "reset" || (name === "hello" && command.length > 1);
 }
 
 /** Gives what a command that names a script's digest is called once it is spelled out, and "" for any other. @param {Command} command */
-export function nameWithSource(command) {
+function nameWithSource(command) {
   const name = nameOf(command, nameOf(command) === "once" ? 2 : 0);
   return name === "evalsha" || name === "evalsha_ro" ? name.replace("sha", "") : "";
 }
 
 /** @param {Command} command */
-export const isSubscription = (command) => /^[sp]?(un)?subscribe$/.test(nameOf(command));
+const isSubscription = (command) => /^[sp]?(un)?subscribe$/.test(nameOf(command));
 
 /** Tells whether a command needs a batch of its own, since later ones depend on it or it takes long. @param {Command} command */
-export const standsAlone = (command) =>
+const standsAlone = (command) =>
   setsUp(command) || isSubscription(command) || holdOf(command) > 0 || ["watch", "reg.wait"].includes(nameOf(command));
 
 /** @param {string} source */
-export const digestOf = (source = "") => createHash("sha1").update(source, "latin1").digest("hex");
+const digestOf = (source = "") => createHash("sha1").update(source, "latin1").digest("hex");
 
 /** Remembers scripts, since the node that takes over from another may never have seen them. */
-export class Scripts {
+class Scripts {
   /** @type {Map<string, string>} */
   #sources = new Map();
 
@@ -73,3 +75,13 @@ export class Scripts {
     this.#sources.set(digestOf(source), source);
   }
 }
+
+exports.nameOf = nameOf;
+exports.holdOf = holdOf;
+exports.isSurvey = isSurvey;
+exports.setsUp = setsUp;
+exports.nameWithSource = nameWithSource;
+exports.isSubscription = isSubscription;
+exports.standsAlone = standsAlone;
+exports.digestOf = digestOf;
+exports.Scripts = Scripts;

@@ -1,11 +1,13 @@
-import { setTimeout as sleep } from "node:timers/promises";
-import { codeOf } from "./errors.js";
-import { Ids } from "./ids.js";
-import { patienceFor, pauseAfter, RefusedGreeting } from "./link.js";
-import { due, keepOrder, plan } from "./order.js";
-import { encode, errorOf } from "./resp.js";
-import { askAbout, crossing, markRoaming } from "./roaming.js";
-import { Silence } from "./wire.js";
+"use strict";
+
+const { setTimeout: sleep } = require("node:timers/promises");
+const { codeOf } = require("./errors.js");
+const { Ids } = require("./ids.js");
+const { patienceFor, pauseAfter, RefusedGreeting } = require("./link.js");
+const { due, keepOrder, plan } = require("./order.js");
+const { encode, errorOf } = require("./resp.js");
+const { askAbout, crossing, markRoaming } = require("./roaming.js");
+const { Silence } = require("./wire.js");
 
 /** @import { Call } from "./call.js" */
 /** @import { Link } from "./link.js" */
@@ -27,7 +29,7 @@ const CHAINS_RELEASE = 8;
 const [REST_ROUNDS, ALL_ROUNDS] = [8, 32];
 
 /** Gets one connection's calls answered, by whichever node can. */
-export class Courier {
+class Courier {
   #ids = new Ids();
   /** The opening of the link for which the lanes were named. */
   #namedFor = 0;
@@ -173,3 +175,5 @@ export class Courier {
     for (const call of calls) [call.fence, call.misdated] = [0, false];
   }
 }
+
+exports.Courier = Courier;

@@ -1,9 +1,11 @@
 // Reaches the places where a library makes a connection or a client without offering an option for it.
-import { createRequire } from "node:module";
-import net from "node:net";
-import tls from "node:tls";
-import { Estate } from "./estate.js";
-import { GridSocket } from "./socket.js";
+"use strict";
+
+const { createRequire } = require("node:module");
+const net = require("node:net");
+const tls = require("node:tls");
+const { Estate } = require("./estate.js");
+const { GridSocket } = require("./socket.js");
 
 /** @import { EventEmitter } from "node:events" */
 /** @import { Provider } from "./greeting.js" */
@@ -12,13 +14,13 @@ import { GridSocket } from "./socket.js";
 /** @typedef {net.TcpNetConnectOpts & tls.ConnectionOptions & { connectTimeout?: number, socketTimeout?: number }} SocketOptions */
 
 /** Under this key, a socket's options or their family hold its Diversion. Only exactlyOnce sets it. */
-export const GRID = Symbol("regrid");
+const GRID = Symbol("regrid");
 
 /** What JSON makes of the part of the options that it cannot hold. No library connects with it, as it would without ids. */
-export const LOST = "regrid-redis: call exactlyOnce after options have been through JSON";
+const LOST = "regrid-redis: call exactlyOnce after options have been through JSON";
 
 /** @param {any} holder @returns {Diversion | undefined} */
-export const diversionOf = (holder) => holder?.[GRID];
+const diversionOf = (holder) => holder?.[GRID];
 
 /** @type {WeakMap<object, Estate>} */
 const estates = new WeakMap();
@@ -28,14 +30,14 @@ const owners = new WeakMap();
 let connecting;
 
 /** @param {object} client */
-export function estateOf(client) {
+function estateOf(client) {
   const estate = estates.get(client) ?? new Estate();
   estates.set(client, estate);
   return estate;
 }
 
 /** Ties the socket that a call opens at once to its client. @param {EventEmitter} client @param {() => unknown} connect */
-export function connectFor(client, connect) {
+function connectFor(client, connect) {
   connecting = client;
   try {
     return connect();
@@ -74,7 +76,7 @@ const wrappers = new WeakSet();
 const versions = new WeakMap();
 
 /** Gives the version of the library of an object whose method is wrapped. @param {object} self @returns {string} */
-export const versionOf = (self) => versions.get(self) ?? versionOf(Object.getPrototypeOf(self));
+const versionOf = (self) => versions.get(self) ?? versionOf(Object.getPrototypeOf(self));
 
 /**
  * Has a function stand around a method of a library's class, once. The class is taken from the copy of the library
@@ -84,17 +86,25 @@ export const versionOf = (self) => versions.get(self) ?? versionOf(Object.getPro
  * @param {(self: any, method: (...args: unknown[]) => any, ...args: any[]) => unknown} around
  * @param {Record<string, any>} [more] the exports of modules that are not in the cache, by their paths
  */
-export function wrapMethod(path, name, around, more = {}) {
-  const require = createRequire(process.execPath);
-  const cached = Object.entries(require.cache).map(([file, module]) => [file, module?.exports]);
+function wrapMethod(path, name, around, more = {}) {
+  const load = createRequire(process.execPath); // A bundler replaces the usual require.
+  const cached = Object.entries(load.cache).map(([file, module]) => [file, module?.exports]);
   const modules = [...cached, ...Object.entries(more)].filter(([file]) => path.test(file.replaceAll("\\", "/")));
   for (const [file, exports] of modules) {
     const prototype = (exports.default ?? exports.RedisClientPool ?? exports.PubSub).prototype;
     if (!prototype[name] || wrappers.has(prototype[name])) continue; // another library may have brought an older copy
     const manifest = file.replace(/^(.*[\\/])(built|dist)[\\/].*$/, "$1package.json");
-    versions.set(prototype, (more[manifest] ?? require(manifest)).version);
+    versions.set(prototype, (more[manifest] ?? load(manifest)).version);
     prototype[name] = new Proxy(prototype[name], { apply: (method, self, args) => around(self, method.bind(self), ...args) });
     wrappers.add(prototype[name]);
   }
   return modules.length > 0;
 }
+
+exports.GRID = GRID;
+exports.LOST = LOST;
+exports.diversionOf = diversionOf;
+exports.estateOf = estateOf;
+exports.connectFor = connectFor;
+exports.versionOf = versionOf;
+exports.wrapMethod = wrapMethod;

@@ -1,22 +1,24 @@
 // What an error says about the attempt that got it. Only its code counts: see clients/SPEC.md.
-import { isUtf8 } from "node:buffer";
+"use strict";
+
+const { isUtf8 } = require("node:buffer");
 
 /** This attempt did not run. At these bare words a client would send its pipeline again, and that would get new ids. */
-export const REFUSED = ["TRYAGAIN", "CLUSTERDOWN"];
+const REFUSED = ["TRYAGAIN", "CLUSTERDOWN"];
 /** The register's clock does not fit the id. */
-export const MISDATED = ["IDEXPIRED", "IDAHEAD"];
+const MISDATED = ["IDEXPIRED", "IDAHEAD"];
 /** This attempt did not run, and nothing is said of earlier ones. */
-export const BARRED = [...MISDATED, "IDREUSED", "NOSCRIPT", "NOAUTH", "NOPERM", "OOM", "DAMAGED"];
+const BARRED = [...MISDATED, "IDREUSED", "NOSCRIPT", "NOAUTH", "NOPERM", "OOM", "DAMAGED"];
 /** The command's own failure, which changed nothing. */
-export const FAILED = ["ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT"];
+const FAILED = ["ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT"];
 
 /** It quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand. */
 const UNKNOWN = "UNKNOWN the write may or may not have taken effect; resolve id=";
 
-export const UNKNOWN_FLUSH = "UNKNOWN the flush may have deleted keys, or may yet";
+const UNKNOWN_FLUSH = "UNKNOWN the flush may have deleted keys, or may yet";
 
 /** @param {string} error */
-export function codeOf(error) {
+function codeOf(error) {
   if (error.endsWith(" (IDAHEAD)")) return "IDAHEAD";
   const [first, second] = error.split(" ", 2);
   return first === "ERR" && REFUSED.includes(second) ? second : first;
@@ -26,13 +28,13 @@ export function codeOf(error) {
 const OVER_LIMIT = /^ERR (.*, so nothing was changed($|;)|script exceeded its |script's reply is longer |(.* )?(at most|longer than) \d)/;
 
 /** Tells whether an error was given in place of what a key holds. @param {string} error */
-export const withholds = (error) => error !== "" && (BARRED.includes(codeOf(error)) || OVER_LIMIT.test(error));
+const withholds = (error) => error !== "" && (BARRED.includes(codeOf(error)) || OVER_LIMIT.test(error));
 
 /** Gives the time that ends a NOTAPPLIED, or 0. @param {string} error */
-export const fenceOf = (error) => Number(/ (\d+)$/.exec(error)?.[1] ?? 0);
+const fenceOf = (error) => Number(/ (\d+)$/.exec(error)?.[1] ?? 0);
 
 /** @param {string} error */
-export const masked = (error) => (REFUSED.includes(error.split(" ", 1)[0]) ? `ERR ${error}` : error);
+const masked = (error) => (REFUSED.includes(error.split(" ", 1)[0]) ? `ERR ${error}` : error);
 
 /** @param {string} byte */
 const escaped = (byte) => `%${Buffer.from(byte, "latin1").toString("hex").toUpperCase()}`;
@@ -41,19 +43,32 @@ const escaped = (byte) => `%${Buffer.from(byte, "latin1").toString("hex").toUppe
 const unescaped = (escape) => Buffer.from(escape.slice(1), "hex").toString("latin1");
 
 /** An id may have any bytes, and an error is text. So all but the plainest are written as in a URL. @param {string} id */
-export const unknown = (id) => UNKNOWN + id.replace(/[^\w.~:@-]/g, escaped);
+const unknown = (id) => UNKNOWN + id.replace(/[^\w.~:@-]/g, escaped);
 
 /** @param {unknown} error */
-export const messageOf = (error) => (error instanceof Error ? error.message : String(error));
+const messageOf = (error) => (error instanceof Error ? error.message : String(error));
 
 /**
  * Gives the id of the write if an error says that its outcome is unknown. One that is not UTF-8 comes as a Buffer.
  * @param {unknown} error
  */
-export function unknownId(error) {
+function unknownId(error) {
   const message = messageOf(error);
   if (!message.startsWith(UNKNOWN)) return undefined;
   const [spelled] = message.slice(UNKNOWN.length).split(" ", 1);
   const id = Buffer.from(spelled.replace(/%[\dA-F]{2}/g, unescaped), "latin1");
   return isUtf8(id) ? String(id) : id;
 }
+
+exports.REFUSED = REFUSED;
+exports.MISDATED = MISDATED;
+exports.BARRED = BARRED;
+exports.FAILED = FAILED;
+exports.UNKNOWN_FLUSH = UNKNOWN_FLUSH;
+exports.codeOf = codeOf;
+exports.withholds = withholds;
+exports.fenceOf = fenceOf;
+exports.masked = masked;
+exports.unknown = unknown;
+exports.messageOf = messageOf;
+exports.unknownId = unknownId;

@@ -1,8 +1,10 @@
+"use strict";
+
 /** @import { Duplex } from "node:stream" */
 /** @import { Command } from "./resp.js" */
 
 /** What belongs to a client, and not to one of its sockets. A library may connect anew without a word, and to its caller that is one connection. */
-export class Estate {
+class Estate {
   /** The keys and stamps of WATCH, for the next EXEC. @type {Command} */
   guards = [];
   watchRefused = false;
@@ -28,3 +30,5 @@ export class Estate {
     for (const [socket, closing] of this.#closings) if (socket.writableEnded) await closing;
   }
 }
+
+exports.Estate = Estate;

@@ -1,16 +1,18 @@
-import { nameOf } from "./commands.js";
-import { messageOf } from "./errors.js";
-import { wordOf } from "./resp.js";
+"use strict";
+
+const { nameOf } = require("./commands.js");
+const { messageOf } = require("./errors.js");
+const { wordOf } = require("./resp.js");
 
 /** @import { Command } from "./resp.js" */
 /** @typedef {{ username?: string, password?: string }} Credentials */
 /** @typedef {() => Credentials | undefined | Promise<Credentials>} Provider */
 
 /** The provider has failed, which no other node would mend. */
-export class NoCredentials extends Error {}
+class NoCredentials extends Error {}
 
 /** Remembers how the client set up its connection, so that a link to any node can be set up alike. */
-export class Greeting {
+class Greeting {
   /** The arguments of AUTH. @type {Command} */
   login = [];
   /** @type {Map<string, Command>} */
@@ -81,3 +83,6 @@ export class Greeting {
 
 /** @param {Command} [login] */
 const named = (login) => (login?.length === 1 ? ["default", ...login] : login);
+
+exports.NoCredentials = NoCredentials;
+exports.Greeting = Greeting;

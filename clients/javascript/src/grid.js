@@ -1,4 +1,6 @@
-import { Nodes } from "./nodes.js";
+"use strict";
+
+const { Nodes } = require("./nodes.js");
 
 /** @import { AddressMap } from "./nodes.js" */
 /**
@@ -10,7 +12,7 @@ import { Nodes } from "./nodes.js";
 /** @typedef {{ regridMap?: AddressMap }} Wrapped The map that was taken from the library, for when a copy of the options is wrapped again. */
 
 /** What all the connections share that are made from one set of options. A duplicate of those may name another cluster. */
-export class Grid {
+class Grid {
   /** By the address that the library dials. @type {Map<string, Nodes>} */
   #nodes = new Map();
   /** By the cluster's id. @type {Map<string, string>} */
@@ -60,3 +62,5 @@ export class Grid {
     return this.settings.timeout ?? (own || 5000);
   }
 }
+
+exports.Grid = Grid;

@@ -1,4 +1,6 @@
-import { createHash, randomBytes } from "node:crypto";
+"use strict";
+
+const { createHash, randomBytes } = require("node:crypto");
 
 /** Declares that a lane never goes back to an earlier id, so that its receipts can go early. */
 const PREFIX = "ack~";
@@ -9,7 +11,7 @@ const GRACE = 100_000;
 const monotonic = () => Math.floor(performance.now() * 1000);
 
 /** Makes one connection's ids, of the form ack~lane@micros. It reads the wall clock once, so a later step of that changes nothing. */
-export class Ids {
+class Ids {
   name = "";
   #last = 0;
   #offset = 0;
@@ -48,4 +50,7 @@ export class Ids {
  * Makes an id that no fence refuses, in a lane of its own, so that it can stay the same for all of a command's keys.
  * @param {string} name @param {number} lane @param {number} micros
  */
-export const lastingId = (name, lane, micros) => `${name.slice(PREFIX.length)}.${lane}:${micros}`;
+const lastingId = (name, lane, micros) => `${name.slice(PREFIX.length)}.${lane}:${micros}`;
+
+exports.Ids = Ids;
+exports.lastingId = lastingId;

@@ -1,18 +1,18 @@
-import net from "node:net";
-import tls from "node:tls";
-import { bundled } from "./bundled.cjs";
-import { diversionOf, estateOf, GRID, LOST, versionOf, wrapMethod } from "./divert.js";
-import { codeOf } from "./errors.js";
-import { Estate } from "./estate.js";
-import { Grid } from "./grid.js";
-import { errorFor, ownIdOf } from "./own-ids.js";
-import { Registers } from "./registers.js";
-import { GridSocket } from "./socket.js";
-import { refuseRemains, refuseStockAt, take, watchAddress } from "./unused.js";
-import { needed, refuseUnsupported } from "./versions.js";
+"use strict";
 
-export { unknownId } from "./errors.js";
-export { LeaseLost } from "./leases.js";
+const net = require("node:net");
+const tls = require("node:tls");
+const { bundled } = require("./bundled.js");
+const { diversionOf, estateOf, GRID, LOST, versionOf, wrapMethod } = require("./divert.js");
+const { codeOf, unknownId } = require("./errors.js");
+const { Estate } = require("./estate.js");
+const { Grid } = require("./grid.js");
+const { LeaseLost } = require("./leases.js");
+const { errorFor, ownIdOf } = require("./own-ids.js");
+const { Registers } = require("./registers.js");
+const { GridSocket } = require("./socket.js");
+const { refuseRemains, refuseStockAt, take, watchAddress } = require("./unused.js");
+const { needed, refuseUnsupported } = require("./versions.js");
 
 /** @import { Cluster, ClusterOptions, Redis, RedisOptions } from "ioredis" */
 /** @import { Settings, Wrapped } from "./grid.js" */
@@ -29,7 +29,7 @@ const UNREACHED = `${needed("ioredis")}, and this client is of no such copy that
  * @param {Settings} [settings]
  * @returns {Options}
  */
-export function exactlyOnce(options, settings = {}) {
+function exactlyOnce(options, settings = {}) {
   const { redisOptions, regridMap, natMap = regridMap } = /** @type {ClusterOptions & Wrapped} */ (options ?? {});
   reachIntoClients();
   // The same options serve either sort of client.
@@ -251,7 +251,7 @@ function connectorFor(grid) {
 }
 
 /** Gives regrid's own commands on a client, with its keyPrefix. @param {Redis | Cluster} client @returns {Registers} */
-export function registers(client) {
+function registers(client) {
   // ioredis adds no prefix to the commands that it does not know, and this keeps it from doing so for those that it does.
   const unprefixed = Object.create(client, { options: { value: { keyPrefix: "" } }, sendCommand: { value: client.sendCommand.bind(client) } });
   const duplicate = () => {
@@ -261,3 +261,8 @@ export function registers(client) {
   };
   return new Registers(client.options.keyPrefix ?? "", (_key, [name, ...words]) => unprefixed.callBuffer(String(name), ...words), duplicate);
 }
+
+exports.unknownId = unknownId;
+exports.LeaseLost = LeaseLost;
+exports.exactlyOnce = exactlyOnce;
+exports.registers = registers;

@@ -1,5 +1,7 @@
-import os from "node:os";
-import { setTimeout as sleep } from "node:timers/promises";
+"use strict";
+
+const os = require("node:os");
+const { setTimeout: sleep } = require("node:timers/promises");
 
 /** @import { Send, Spare } from "./registers.js" */
 
@@ -11,7 +13,7 @@ const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const uptime = process.platform === "linux" ? () => os.uptime() * 1000 : Date.now;
 
 /** Starts a countdown, and gives what reads it. The cluster's clocks go on through a suspend, and performance.now does not. @param {number} ttl */
-export function countdown(ttl) {
+function countdown(ttl) {
   const [monotonic, up] = [performance.now(), uptime()];
   return () => ttl - Math.max(performance.now() - monotonic, uptime() - up);
 }
@@ -28,10 +30,10 @@ function endsWithin(promise, time) {
 }
 
 /** The lease ended before the work that it guarded. */
-export class LeaseLost extends Error {}
+class LeaseLost extends Error {}
 
 /** A granted lease. Its stopwatch starts before each request, so it runs out before the cluster's does. */
-export class Lease {
+class Lease {
   #send;
   #left;
   #life = new AbortController();
@@ -129,8 +131,13 @@ export class Lease {
 }
 
 /** @param {Send} send @param {string} key @param {string} holder @param {number} ttl */
-export async function tryAcquire(send, key, holder, ttl) {
+async function tryAcquire(send, key, holder, ttl) {
   const left = countdown(ttl);
   const [applied, token] = await send(key, ["LEASE.ACQUIRE", key, holder, ttl]);
   return Number(applied) === 1 ? new Lease(send, key, Number(token), left) : null;
 }
+
+exports.countdown = countdown;
+exports.LeaseLost = LeaseLost;
+exports.Lease = Lease;
+exports.tryAcquire = tryAcquire;

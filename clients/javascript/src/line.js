@@ -1,6 +1,8 @@
-import { setTimeout as sleep } from "node:timers/promises";
-import { codeOf, messageOf, REFUSED, unknownId } from "./errors.js";
-import { countdown, Lease, LeaseLost } from "./leases.js";
+"use strict";
+
+const { setTimeout: sleep } = require("node:timers/promises");
+const { codeOf, messageOf, REFUSED, unknownId } = require("./errors.js");
+const { countdown, Lease, LeaseLost } = require("./leases.js");
 
 /** @import { Send } from "./registers.js" */
 
@@ -21,7 +23,7 @@ const causeOf = (error) => codeOf(messageOf(error?.cause ?? error));
 const mayPass = (error) => ["UNKNOWN", ...REFUSED].includes(causeOf(error));
 
 /** @param {Send} send @param {string} key @param {string} holder @param {number} ttl @param {AbortSignal} [signal] */
-export async function takeInTurn(send, key, holder, ttl, signal) {
+async function takeInTurn(send, key, holder, ttl, signal) {
   const waiter = new Waiter(send, key, holder, ttl, signal);
   try {
     return await waiter.take();
@@ -136,3 +138,5 @@ class Waiter {
     [this.#lease, this.#ticket] = [null, ""];
   }
 }
+
+exports.takeInTurn = takeInTurn;

@@ -1,7 +1,9 @@
-import { codeOf, messageOf, REFUSED } from "./errors.js";
-import { NoCredentials } from "./greeting.js";
-import { errorOf } from "./resp.js";
-import { Silence, Wire } from "./wire.js";
+"use strict";
+
+const { codeOf, messageOf, REFUSED } = require("./errors.js");
+const { NoCredentials } = require("./greeting.js");
+const { errorOf } = require("./resp.js");
+const { Silence, Wire } = require("./wire.js");
 
 /** @import { Socket } from "node:net" */
 /** @import { Greeting } from "./greeting.js" */
@@ -13,9 +15,9 @@ import { Silence, Wire } from "./wire.js";
  * A healthy node answers within a second, and nearly always within half of that. Lasting silence may be a slow network.
  * @param {number} silences
  */
-export const patienceFor = (silences) => 500 << Math.min(silences >> 1, 16);
+const patienceFor = (silences) => 500 << Math.min(silences >> 1, 16);
 /** @param {number} attempt */
-export const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + Math.random());
+const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + Math.random());
 
 /** The longest hold for which a node's silence is simply waited out. */
 const BRIEF_HOLD = 750;
@@ -24,10 +26,10 @@ const BRIEF_HOLD = 750;
 const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise", "release", "listing", "numbers"]];
 
 /** Its cause is a node's error to a command that sets a connection up. */
-export class RefusedGreeting extends Error {}
+class RefusedGreeting extends Error {}
 
 /** A real connection that moves from node to node. */
-export class Link {
+class Link {
   /** @type {Wire | undefined} */
   wire;
   /** The last that it has carried, which a scout reads. */
@@ -332,3 +334,8 @@ export class Link {
     this.wire?.socket.destroy();
   }
 }
+
+exports.patienceFor = patienceFor;
+exports.pauseAfter = pauseAfter;
+exports.RefusedGreeting = RefusedGreeting;
+exports.Link = Link;

@@ -1,6 +1,8 @@
 // Mends how node-redis keeps its listeners. It sends nothing for a channel that has one already, so a further one would miss
 // the present state. And it decides what to send by the listeners of calls that have been answered, so calls must take turns.
-import { wrapMethod } from "./divert.js";
+"use strict";
+
+const { wrapMethod } = require("./divert.js");
 
 const PUB_SUB = /\/@redis\/client\/dist\/lib\/client\/pub-sub\.js$/;
 const FAMILIES = ["", "S", "P"];
@@ -17,7 +19,7 @@ const turnsByClient = new WeakMap();
  * A cluster's calls take turns too, since the one that opens its client for subscriptions would reach that last.
  * @param {RegExp} path that of clients, or of clusters @param {(client: any) => unknown} isOurs
  */
-export function keepListeners(path, isOurs) {
+function keepListeners(path, isOurs) {
   for (const [family, prefix] of FAMILIES.entries()) {
     for (const verb of ["SUBSCRIBE", "UNSUBSCRIBE"]) {
       wrapMethod(path, prefix + verb, (client, call, channels, ...rest) => {
@@ -65,3 +67,5 @@ function inTurn(client, family, channels, call) {
   for (const name of names) turns.set(name, ended);
   return outcome.then(); // which rejects aloud if the caller ignores it
 }
+
+exports.keepListeners = keepListeners;

@@ -1,4 +1,6 @@
-import { bulk, wordsOf } from "./resp.js";
+"use strict";
+
+const { bulk, wordsOf } = require("./resp.js");
 
 const CONFIRMATION = ">3\r\n$10\r\npsubscribe\r\n";
 const MESSAGE = ">4\r\n$8\r\npmessage\r\n";
@@ -14,7 +16,7 @@ const MESSAGE = ">4\r\n$8\r\npmessage\r\n";
  * What a subscriber knows of the keys with each prefix. A node lists them all after each confirmation.
  * Those that it leaves out have been deleted meanwhile, so their messages are made here.
  */
-export class Mirrors {
+class Mirrors {
   /** @type {Map<string, Mirror>} */
   #byPattern = new Map();
   /** What the client's sockets have told it. */
@@ -104,3 +106,5 @@ export class Mirrors {
     }
   }
 }
+
+exports.Mirrors = Mirrors;

@@ -1,13 +1,14 @@
-import { connectFor, diversionOf, estateOf, GRID, LOST, versionOf, wrapMethod } from "./divert.js";
-import { Grid } from "./grid.js";
-import { keepListeners } from "./listeners.js";
-import { errorFor, ownIdOf } from "./own-ids.js";
-import { Registers } from "./registers.js";
-import { refuseRemains, refuseStockAt, take, watchAddress } from "./unused.js";
-import { needed, refuseUnsupported } from "./versions.js";
+"use strict";
 
-export { unknownId } from "./errors.js";
-export { LeaseLost } from "./leases.js";
+const { connectFor, diversionOf, estateOf, GRID, LOST, versionOf, wrapMethod } = require("./divert.js");
+const { unknownId } = require("./errors.js");
+const { Grid } = require("./grid.js");
+const { LeaseLost } = require("./leases.js");
+const { keepListeners } = require("./listeners.js");
+const { errorFor, ownIdOf } = require("./own-ids.js");
+const { Registers } = require("./registers.js");
+const { refuseRemains, refuseStockAt, take, watchAddress } = require("./unused.js");
+const { needed, refuseUnsupported } = require("./versions.js");
 
 /** @import { Credentials } from "./greeting.js" */
 /** @import { Settings, Wrapped } from "./grid.js" */
@@ -35,7 +36,7 @@ const BLOB_STRING = "$".charCodeAt(0);
  * @param {Settings} [settings]
  * @returns {Options}
  */
-export function exactlyOnce(options, settings = {}) {
+function exactlyOnce(options, settings = {}) {
   reachIntoDuplicates();
   keepGuards();
   keepCommandsWhole();
@@ -217,7 +218,7 @@ function refuseUnsafe({ url, socket, commandOptions, sentinelRootNodes }) {
  * @param {{ sendCommand: Function, duplicate?: Function, _keyPrefix?: string | Buffer }} client
  * @returns {Registers}
  */
-export function registers(client) {
+function registers(client) {
   const options = { typeMapping: { [BLOB_STRING]: Buffer } };
   const duplicate = () => {
     const copy = client.duplicate?.().on("error", () => {}); // its commands tell
@@ -230,3 +231,8 @@ export function registers(client) {
   const send = (key, command) => ("masters" in client ? client.sendCommand(key, false, command, options) : client.sendCommand(command, options));
   return new Registers(String(client._keyPrefix ?? ""), send, client.duplicate && duplicate); // A pool has none.
 }
+
+exports.unknownId = unknownId;
+exports.LeaseLost = LeaseLost;
+exports.exactlyOnce = exactlyOnce;
+exports.registers = registers;

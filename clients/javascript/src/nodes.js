@@ -1,5 +1,7 @@
-import { Catalog } from "./catalog.js";
-import { Scripts } from "./commands.js";
+"use strict";
+
+const { Catalog } = require("./catalog.js");
+const { Scripts } = require("./commands.js");
 
 /** How long a node that failed is left alone, and how often the list of nodes is read. */
 const [AVOID_MS, LIST_MS] = [5000, 60_000];
@@ -10,7 +12,7 @@ const VISIT_MS = 500;
 /** @typedef {Record<string, Mapped> | ((address: string) => Mapped)} AddressMap */
 
 /** What the connections to one address know about its cluster. */
-export class Nodes {
+class Nodes {
   scripts = new Scripts();
   catalog = new Catalog();
   /** The id of the cluster that was reached first. */
@@ -141,3 +143,5 @@ export class Nodes {
     this.#listedAt = performance.now();
   }
 }
+
+exports.Nodes = Nodes;

@@ -1,12 +1,14 @@
 // Keeps a batch's calls on each key in order, through retries.
-import { ARGUMENTS_MARK, tagOf } from "./catalog.js";
-import { codeOf, withholds } from "./errors.js";
-import { errorOf } from "./resp.js";
+"use strict";
+
+const { ARGUMENTS_MARK, tagOf } = require("./catalog.js");
+const { codeOf, withholds } = require("./errors.js");
+const { errorOf } = require("./resp.js");
 
 /** @import { Call } from "./call.js" */
 
 const OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect";
-export const UNREAD = "TRYAGAIN an earlier command that reads the key failed, so this command did not take effect";
+const UNREAD = "TRYAGAIN an earlier command that reads the key failed, so this command did not take effect";
 
 /** The most that a register is asked to keep of a read. */
 const SMALL_REPLY = 1 << 10;
@@ -45,7 +47,7 @@ class Likeness {
 }
 
 /** Has what one pipeline has failed to tell, which the rest of that pipeline must not destroy. It takes calls in their order. */
-export class Unread {
+class Unread {
   #pipeline = -1;
   /** By the failed calls' keys, by their hash tags, and by the tags of those that may roam. */
   #keys = new Likeness();
@@ -110,7 +112,7 @@ const keepsItsPlace = (call) => call.keys.length === 0 || call.roams;
  * An exposed write starts a chain too. Without chaining, the writes that are unlike it wait. Chaining ends after so many links.
  * @param {Call[]} batch @param {number} links
  */
-export function due(batch, links) {
+function due(batch, links) {
   markExposed(batch);
   const unchained = new Likeness();
   /** The last link of each key's chain. @type {Map<string, Call>} */
@@ -154,7 +156,7 @@ export function due(batch, links) {
  * other calls is sent until it is resolved. The last goes first, which leaves the earlier ones their chance.
  * @param {Call[]} calls
  */
-export function plan(calls) {
+function plan(calls) {
   if (!calls.some((call) => call.doubt)) return calls.map((call) => ({ call, resolving: false }));
   /** @type {Map<string, number>} */
   const ordered = new Map();
@@ -175,7 +177,7 @@ export function plan(calls) {
  * Stops the writes that could destroy what a call of their pipeline was to tell, if that has been given up.
  * @param {Call[]} batch
  */
-export function keepOrder(batch) {
+function keepOrder(batch) {
   const [fixed, unread, unsettled] = [new Set(), new Unread(), new Set()];
   let heldUp = false;
   for (const call of batch) {
@@ -193,3 +195,9 @@ export function keepOrder(batch) {
     unread.note(call);
   }
 }
+
+exports.UNREAD = UNREAD;
+exports.Unread = Unread;
+exports.due = due;
+exports.plan = plan;
+exports.keepOrder = keepOrder;

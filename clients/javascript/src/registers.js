@@ -1,8 +1,10 @@
-import { isUtf8 } from "node:buffer";
-import { setTimeout as sleep } from "node:timers/promises";
-import { codeOf, messageOf, unknownId } from "./errors.js";
-import { tryAcquire } from "./leases.js";
-import { takeInTurn } from "./line.js";
+"use strict";
+
+const { isUtf8 } = require("node:buffer");
+const { setTimeout: sleep } = require("node:timers/promises");
+const { codeOf, messageOf, unknownId } = require("./errors.js");
+const { tryAcquire } = require("./leases.js");
+const { takeInTurn } = require("./line.js");
 
 /** @import { Lease } from "./leases.js" */
 /** @typedef {string | Buffer} Bytes */
@@ -34,7 +36,7 @@ const option = (word, value) => (value === undefined ? [] : [word, value]);
 const tie = (word, lease) => (lease === undefined ? [] : [word, lease.key, lease.token]);
 
 /** regrid's own commands. Times are in milliseconds, and an absent register has version 0. */
-export class Registers {
+class Registers {
   #prefix;
   /** @type {Send} */
   #send;
@@ -157,3 +159,5 @@ export class Registers {
     return lease.keepDuring(ttl, work, () => this.#openSpare());
   }
 }
+
+exports.Registers = Registers;

@@ -1,15 +1,16 @@
 // As much of RESP as it takes to find where values end, and to rewrite commands.
+"use strict";
 
 /** @typedef {string[]} Command Its words have one character for each byte. */
 
 /** @param {string} text */
-export const wordOf = (text) => Buffer.from(text).toString("latin1");
+const wordOf = (text) => Buffer.from(text).toString("latin1");
 
 /** @param {string} word */
-export const bulk = (word) => `$${word.length}\r\n${word}\r\n`;
+const bulk = (word) => `$${word.length}\r\n${word}\r\n`;
 
 /** @param {Command[]} commands */
-export function encode(commands) {
+function encode(commands) {
   let encoded = "";
   for (const command of commands) {
     encoded += `*${command.length}\r\n`;
@@ -19,13 +20,13 @@ export function encode(commands) {
 }
 
 /** @param {string} line */
-export const errorReply = (line) => Buffer.from(`-${line.replace(/[\r\n]/g, " ")}\r\n`);
+const errorReply = (line) => Buffer.from(`-${line.replace(/[\r\n]/g, " ")}\r\n`);
 
 /** Gives an error's text, and "" for any other reply. @param {Buffer} reply */
-export const errorOf = (reply) => (reply[0] === 0x2d ? reply.toString("utf8", 1, reply.length - 2) : "");
+const errorOf = (reply) => (reply[0] === 0x2d ? reply.toString("utf8", 1, reply.length - 2) : "");
 
 /** Collects bytes, and hands them out as whole values. */
-export class Splitter {
+class Splitter {
   /** Its first #length bytes are held, and the rest is room. What has been handed out is never overwritten. @type {Buffer} */
   #buffer = Buffer.alloc(0);
   #length = 0;
@@ -64,7 +65,7 @@ export class Splitter {
 }
 
 /** Gives the words of a whole command. @param {Buffer} bytes @returns {Command} */
-export function wordsOf(bytes) {
+function wordsOf(bytes) {
   const [encoded, words] = [bytes.toString("latin1"), /** @type {Command} */ ([])];
   for (let at = encoded.indexOf("\n") + 1; at < encoded.length; ) {
     const start = encoded.indexOf("\n", at) + 1;
@@ -76,7 +77,7 @@ export function wordsOf(bytes) {
 }
 
 /** Gives a reply that has no line ends within its words. Maps are arrays. @param {Buffer} bytes @returns {any} */
-export function decode(bytes) {
+function decode(bytes) {
   const lines = bytes.toString("latin1").split("\r\n").values();
   /** @returns {unknown} */
   const following = () => {
@@ -87,3 +88,12 @@ export function decode(bytes) {
   };
   return following();
 }
+
+exports.wordOf = wordOf;
+exports.bulk = bulk;
+exports.encode = encode;
+exports.errorReply = errorReply;
+exports.errorOf = errorOf;
+exports.Splitter = Splitter;
+exports.wordsOf = wordsOf;
+exports.decode = decode;

@@ -1,6 +1,8 @@
 // Finds the scripts that may use other calls' keys without naming them.
-import { tagOf } from "./catalog.js";
-import { nameOf } from "./commands.js";
+"use strict";
+
+const { tagOf } = require("./catalog.js");
+const { nameOf } = require("./commands.js");
 
 /** @import { Call } from "./call.js" */
 /** @import { Link } from "./link.js" */
@@ -10,7 +12,7 @@ const ROAMING_RELEASE = 8;
 const MAX_ROAMERS = 1024;
 
 /** Gives the calls with scripts that may roam, if the calls of their hash tag name no key in common. @param {Call[]} batch @param {Map<string, boolean>} known */
-export function crossing(batch, known) {
+function crossing(batch, known) {
   const scripted = batch.length === 1 ? [] : batch.filter((call) => call.scripts.some(([, text]) => known.get(text) !== false));
   /** @type {Map<string, string[]>} */
   const common = new Map();
@@ -22,7 +24,7 @@ export function crossing(batch, known) {
 }
 
 /** Gives the calls of which that cannot be said yet. @param {Call[]} calls @param {Map<string, boolean>} known */
-export function markRoaming(calls, known) {
+function markRoaming(calls, known) {
   for (const call of calls) call.roams = call.scripts.some(([, text]) => known.get(text));
   return calls.filter((call) => !call.roams && !call.scripts.every(([, text]) => known.has(text)));
 }
@@ -31,7 +33,7 @@ export function markRoaming(calls, known) {
  * Marks the calls as the node says, and tells whether any roams. One does if the node cannot tell.
  * @param {Call[]} calls @param {Link} link @param {number} patience
  */
-export async function askAbout(calls, link, patience) {
+async function askAbout(calls, link, patience) {
   if (link.release < ROAMING_RELEASE) return false;
   const scripts = [...new Map(calls.flatMap((call) => call.scripts).map((script) => [script[1], nameOf(script).replace("_ro", "")]))];
   const replies = (await link.ask(scripts.map(([text, name]) => ["COMMAND", "ROAMS", name, text]), patience)).map(String);
@@ -41,3 +43,7 @@ export async function askAbout(calls, link, patience) {
   markRoaming(calls, new Map(scripts.map(([text], at) => [text, replies[at] !== ":0\r\n"])));
   return calls.some((call) => call.roams);
 }
+
+exports.crossing = crossing;
+exports.markRoaming = markRoaming;
+exports.askAbout = askAbout;

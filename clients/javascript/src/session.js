@@ -1,8 +1,10 @@
-import { Call, Wait } from "./call.js";
-import { nameOf, nameWithSource, setsUp, standsAlone } from "./commands.js";
-import { codeOf, REFUSED } from "./errors.js";
-import { Unread, UNREAD } from "./order.js";
-import { bulk, errorOf, Splitter, wordOf, wordsOf } from "./resp.js";
+"use strict";
+
+const { Call, Wait } = require("./call.js");
+const { nameOf, nameWithSource, setsUp, standsAlone } = require("./commands.js");
+const { codeOf, REFUSED } = require("./errors.js");
+const { Unread, UNREAD } = require("./order.js");
+const { bulk, errorOf, Splitter, wordOf, wordsOf } = require("./resp.js");
 
 /** @import { Estate } from "./estate.js" */
 /** @import { Greeting } from "./greeting.js" */
@@ -16,7 +18,7 @@ const [MAX_BATCH, MAX_BATCH_BYTES] = [1024, 64 << 10];
 const TOGETHER = 0.1;
 
 /** Turns one connection's commands into calls that any node can run, and keeps the state that a node would. */
-export class Session {
+class Session {
   /** Whether the connection should close once it owes no reply. */
   over = false;
   /** Whether it has closed, so that no reply reaches the client. */
@@ -227,3 +229,5 @@ export class Session {
     this.#estate.unwatch();
   }
 }
+
+exports.Session = Session;

@@ -1,6 +1,8 @@
 // Serves a user who may only read a call's first key, where its id would leave a receipt. The call becomes
 // a transaction with one more step in front. These make its reply what it would have been without that.
-import { errorOf, Splitter } from "./resp.js";
+"use strict";
+
+const { errorOf, Splitter } = require("./resp.js");
 
 /** Gives the first element of an array, and the array without it. Any other reply stays whole. @param {Buffer} reply */
 function split(reply) {
@@ -13,13 +15,17 @@ function split(reply) {
 }
 
 /** @param {Buffer} reply */
-export const ofSteps = (reply) => split(reply).rest;
+const ofSteps = (reply) => split(reply).rest;
 
 /** @param {Buffer} reply */
-export const ofCommand = (reply) => (errorOf(reply) ? reply : ofSteps(reply).subarray("*1\r\n".length));
+const ofCommand = (reply) => (errorOf(reply) ? reply : ofSteps(reply).subarray("*1\r\n".length));
 
 /** @param {string[]} stamps @param {string} aborted @param {Buffer} reply */
-export function ofGuardedReads(stamps, aborted, reply) {
+function ofGuardedReads(stamps, aborted, reply) {
   const { first, rest } = split(reply);
   return first && String(String(first).match(/(?<=:)\d+/g)) !== String(stamps) ? Buffer.from(aborted) : rest;
 }
+
+exports.ofSteps = ofSteps;
+exports.ofCommand = ofCommand;
+exports.ofGuardedReads = ofGuardedReads;

@@ -1,15 +1,17 @@
-import { Duplex } from "node:stream";
-import { Call } from "./call.js";
-import { isSubscription, nameOf } from "./commands.js";
-import { Courier } from "./courier.js";
-import { codeOf } from "./errors.js";
-import { Estate } from "./estate.js";
-import { Greeting } from "./greeting.js";
-import { Link, patienceFor } from "./link.js";
-import { Mirrors } from "./mirrors.js";
-import { errorOf } from "./resp.js";
-import { Session } from "./session.js";
-import { Subscriber } from "./subscriber.js";
+"use strict";
+
+const { Duplex } = require("node:stream");
+const { Call } = require("./call.js");
+const { isSubscription, nameOf } = require("./commands.js");
+const { Courier } = require("./courier.js");
+const { codeOf } = require("./errors.js");
+const { Estate } = require("./estate.js");
+const { Greeting } = require("./greeting.js");
+const { Link, patienceFor } = require("./link.js");
+const { Mirrors } = require("./mirrors.js");
+const { errorOf } = require("./resp.js");
+const { Session } = require("./session.js");
+const { Subscriber } = require("./subscriber.js");
 
 /** @import { Provider } from "./greeting.js" */
 /** @import { Grid } from "./grid.js" */
@@ -28,7 +30,7 @@ import { Subscriber } from "./subscriber.js";
  * What a client takes for its socket. It answers every command and does not break while one is under way,
  * so the client never has cause to send anything again.
  */
-export class GridSocket extends Duplex {
+class GridSocket extends Duplex {
   connecting = true;
   /** Gets the error when no node serves the subscriptions. The socket stays open, since a library forgets much at a close. */
   report;
@@ -220,3 +222,5 @@ export class GridSocket extends Duplex {
   setNoDelay = () => this;
   setKeepAlive = () => this;
 }
+
+exports.GridSocket = GridSocket;

@@ -1,10 +1,12 @@
-import { bulk } from "./resp.js";
+"use strict";
+
+const { bulk } = require("./resp.js");
 
 /** @import { Command } from "./resp.js" */
 /** @typedef {{ family: string, name: string, push?: Buffer }} Item Without a push, it stands for messages that were missed. */
 
 /** Takes the numbered messages of channels from node after node, so that each comes once and in order, or the caller is told. */
-export class Streams {
+class Streams {
   /** The number of each channel's last message, by family and name. @type {Map<string, { family: string, name: string, number: string }>} */
   #heard = new Map();
   /** @type {Item[]} */
@@ -38,3 +40,5 @@ export class Streams {
     return this.#news.splice(0);
   }
 }
+
+exports.Streams = Streams;

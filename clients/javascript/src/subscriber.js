@@ -1,10 +1,12 @@
-import { setImmediate, setTimeout as sleep } from "node:timers/promises";
-import { nameOf } from "./commands.js";
-import { codeOf, masked } from "./errors.js";
-import { pauseAfter } from "./link.js";
-import { bulk, errorOf, errorReply, wordsOf } from "./resp.js";
-import { Streams } from "./streams.js";
-import { Silence } from "./wire.js";
+"use strict";
+
+const { setImmediate, setTimeout: sleep } = require("node:timers/promises");
+const { nameOf } = require("./commands.js");
+const { codeOf, masked } = require("./errors.js");
+const { pauseAfter } = require("./link.js");
+const { bulk, errorOf, errorReply, wordsOf } = require("./resp.js");
+const { Streams } = require("./streams.js");
+const { Silence } = require("./wire.js");
 
 /** @import { Greeting } from "./greeting.js" */
 /** @import { Link } from "./link.js" */
@@ -34,7 +36,7 @@ const PUSH = /^>3\r\n\$\d+\r\n(s?)(message|subscribe)\r\n/;
  * Keeps one connection's subscriptions on a node that can read their keys, so that silence means no change.
  * Its link speaks RESP3, where a subscriber may read. The client's confirmations are made here, once a node has given its own or an outage has been reported.
  */
-export class Subscriber {
+class Subscriber {
   /** By the prefix of their commands. @type {Record<string, Set<string>>} */
   #keys = { "": new Set(), s: new Set(), p: new Set() };
   /** The keys whose state the present node has yet to give, oldest first. @type {Set<string>} */
@@ -454,3 +456,5 @@ export class Subscriber {
     }
   }
 }
+
+exports.Subscriber = Subscriber;

@@ -1,13 +1,15 @@
-import { encode, Splitter } from "./resp.js";
+"use strict";
+
+const { encode, Splitter } = require("./resp.js");
 
 /** @import { Socket } from "node:net" */
 /** @import { Command } from "./resp.js" */
 
 /** A node has sent nothing for as long as it was given. */
-export class Silence extends Error {}
+class Silence extends Error {}
 
 /** A socket to one node. */
-export class Wire {
+class Wire {
   #input = new Splitter();
   /** @type {Error | undefined} */
   #failure;
@@ -77,3 +79,6 @@ export class Wire {
     if (!heard) throw new Silence(`the node was silent for ${Math.round(patience)} ms`);
   }
 }
+
+exports.Silence = Silence;
+exports.Wire = Wire;

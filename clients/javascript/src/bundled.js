@@ -1,4 +1,5 @@
 // A bundle has no cache of modules in which to find ioredis's classes. But a bundler puts the program's own copy here.
+"use strict";
 
 /** By the path of each module. @type {Record<string, any>} */
 exports.bundled = {};
