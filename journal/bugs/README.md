@@ -90,7 +90,7 @@ In the order of their names.
 - [A cluster that many nodes join on crowded cores never settles](crowded-joins-never-settle.md)
 - [A majority that needed a crowded member never served](crowded-majority-never-serves-again.md)
 - [A power cut after a step of the clocks ended keys early](cut-after-a-step-ends-keys.md)
-- [Stock cluster clients stay with a node that is cut off (open)](cut-off-node-keeps-cluster-clients.md)
+- [Stock cluster clients stay with a node that is cut off](cut-off-node-keeps-cluster-clients.md)
 - [A flipped bit beyond the last whole extent became a sign later](damage-beyond-the-last-extent.md)
 - [A flipped bit in an export was imported](damaged-export-is-imported.md)
 - [A damaged file kept its reserve, and its successor had no room](damaged-file-keeps-the-room.md)

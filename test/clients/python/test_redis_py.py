@@ -31,7 +31,7 @@ class Alone(unittest.TestCase):
         keys = sorted(f"{self.key}:{i}".encode() for i in range(100))
         for key in keys:
             self.client.set(key, 1)
-        nodes = 3 if isinstance(self.client, redis.RedisCluster) else 1
+        nodes = 4 if isinstance(self.client, redis.RedisCluster) else 1  # one by both of its ports
         self.assertEqual(sorted(self.client.scan_iter(f"{self.key}:*", count=1000)), sorted(keys * nodes))
         self.assertGreaterEqual(self.client.dbsize(), 100)
         self.assertEqual(self.client.delete(*keys), 100)

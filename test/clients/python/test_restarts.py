@@ -18,7 +18,7 @@ class Restart(unittest.TestCase):
             client.set(key, 0)
         rig.cause(f"kill {rig.ports.index(client.get_default_node().port)}")
         deadline = time.monotonic() + 90
-        while len(client.get_primaries()) == 3:
+        while len(client.get_primaries()) == 4:  # one by both of its ports
             self.assertLess(time.monotonic(), deadline)
             client.nodes_manager.initialize()
         client.replace_default_node()  # as it does when a call finds that node dead
