@@ -43,7 +43,14 @@ Three things were there twice, or in the wrong place, at first.
 - **The lease block.** The go-redis package's runs on any go-redis client, so it cannot call the engine's. `internal/tenure` now has the line, the stopwatch and the renewals, behind four calls that each client gives it.
   With it went a field of every call, by which a renewal alone left datagrams for TCP. A late renewal now gets a second beside it, which also helps go-redis.
 - **`Relay`** was a public type of `client`, with thirteen more names. To move the whole engine under `internal` would have made its errors and options aliases, whose fields Go's documentation does not show. So `internal/relay` declares it, and one function gives it.
-- **`Batch`** keeps its own stages, since with the pipeline's order a call could be refused as overtaken, which its manual rules out.
+- **`Batch`** keeps its own stages, since with the pipeline's order a call could be refused as overtaken, which its manual rules out. It shares the rule on what a failed read stops.
+  The pipeline's `due` gives the same order if each write is solitary, but it plans every round anew. For 1,000 `Set`s, in ms, three runs:
+
+  | Keys | `stages` | `due` |
+  |---|---|---|
+  | 1,000 | 0.13, 0.15, 0.13 | 1.2, 1.1, 1.1 |
+  | 10 | 0.18, 0.16, 0.17 | 7.3, 7.8, 10.4 |
+  | 1 | 0.31, 0.16, 0.14 | 67, 57, 60 |
 
 ## Logins
 
