@@ -13,6 +13,8 @@ const (
 	// Replacing a connection and withdrawing its calls wait for these multiples of the silence
 	// that starts hedges. That spares a node which is only waiting for another's failover.
 	replaceAfter, withdrawAfter = 4, 7
+	// A check that is over mostLag late follows a pause of this process, in which replies may have come.
+	mostLag = 100 * time.Millisecond
 )
 
 var (
@@ -24,9 +26,11 @@ var (
 type watchdog struct {
 	timer   *time.Timer
 	running bool
-	// quiet is the time since conn.heard last changed from heard.
+	// quiet is the time since conn.heard last changed from heard, as the checks count it. So a busy process suspects no node.
 	heard uint64
 	quiet time.Duration
+	// lag is how late those checks have been, and checked when the last one was.
+	lag, checked time.Duration
 	// hold is that of a call which has its connection to itself.
 	hold time.Duration
 	// replaced is set once the node's new calls go to another connection.
@@ -40,7 +44,7 @@ func (c *conn) checkInterval() time.Duration {
 // startWatchdog needs mu held. So does each method below that does not lock it.
 func (c *conn) startWatchdog() {
 	w := &c.watchdog
-	w.running, w.heard, w.quiet = true, c.heard.Load(), 0
+	w.running, w.heard, w.quiet, w.lag, w.checked = true, c.heard.Load(), 0, 0, 0
 	if w.timer == nil {
 		w.timer = time.AfterFunc(c.checkInterval(), c.check)
 	} else {
@@ -70,7 +74,7 @@ func (c *conn) endSilence() bool {
 	if w.quiet > w.hold {
 		c.node.heardAfter(w.quiet - w.hold)
 	}
-	w.heard, w.quiet = heard, 0
+	w.heard, w.quiet, w.lag, w.checked = heard, 0, 0, 0
 	return true
 }
 
@@ -83,9 +87,16 @@ func (c *conn) check() {
 	}
 	c.watchdog.timer.Reset(c.checkInterval())
 	if !c.endSilence() {
-		c.watchdog.quiet += c.checkInterval()
+		c.watchdog.count(c.checkInterval(), time.Since(c.node.client.born))
 		c.actOnSilence()
 	}
+}
+
+func (w *watchdog) count(interval, now time.Duration) {
+	if w.quiet += interval; w.checked != 0 {
+		w.lag += min(max(now-w.checked-interval, 0), mostLag)
+	}
+	w.checked = now
 }
 
 // actOnSilence leaves the connection open until it is surely dead. The node's next
@@ -95,7 +106,7 @@ func (c *conn) actOnSilence() {
 	least := routing.SilenceChecks * c.checkInterval()
 	limit := c.node.silenceLimit(least)
 	switch {
-	case quiet >= least+routing.DeadAfter:
+	case quiet+c.watchdog.lag >= least+routing.DeadAfter: // Calls with nowhere else to go wait for this.
 		c.close(c.node.unavailable(errSilent))
 		return
 	case quiet < limit:

@@ -52,6 +52,7 @@ In the order of their names.
 - [A bulk load of middling values stopped slots on small disks](bulk-load-wedges-full-disks.md)
 - [In a bundle, two ioredis Clusters could spend each other's guards](bundled-clusters-share-guards.md)
 - [Bursts of errors fire no alert](bursts-of-errors-fire-no-alert.md)
+- [A busy client took too long to give up a dead connection](busy-client-outwaits-a-dead-connection.md)
 - [A JavaScript subscriber that kept sending commands was not told of an outage](busy-js-subscriber-is-not-told.md)
 - [A busy slot on a full node is never exported](busy-slot-on-a-full-node-is-never-exported.md)
 - [Calls changed places at a `MOVED`](calls-change-places-at-a-moved.md)
