@@ -155,6 +155,8 @@ class _Node(ClusterNode):
 class _Transaction(AsyncTransaction or object):  # type: ignore[misc]
     """redis-py finds each command's slot in another thread and loop, and blocks this loop meanwhile, which may hold the lock for that."""
 
+    _pipeline_slots: set[int]
+
     def execute_command(self, *args: Any, **options: Any) -> Any:
         if (self._watching or args[0] in self.IMMEDIATE_EXECUTE_COMMANDS) and not self._explicit_transaction:
             return self._execute_now(*args, **options)
@@ -167,7 +169,8 @@ class _Transaction(AsyncTransaction or object):  # type: ignore[misc]
     async def execute(self, *args: Any, **options: Any) -> list[Any]:
         await self._pipe.cluster_client.initialize()
         self._pipeline_slots = self._pipeline_slots or {0}  # the client is shown one node
-        return await super().execute(*args, **options)
+        results: list[Any] = await super().execute(*args, **options)
+        return results
 
 
 class _Diverted(Guarded, redis.asyncio.Connection):

@@ -17,7 +17,11 @@ def keep_results(settings_of: SettingsOf) -> None:
 
     def prepare(pipeline: Any, /, *_: Any, **__: Any) -> Callable[[Exception], Any]:
         def handle(error: Exception) -> None:
-            if isinstance(error, RedisClusterException) and isinstance(pipeline, ClusterPipeline) and settings_of(pipeline) is not None:
+            if (
+                isinstance(error, RedisClusterException)
+                and isinstance(pipeline, ClusterPipeline)
+                and settings_of(pipeline) is not None
+            ):
                 raise redis.ConnectionError(str(error)) from error
             raise error
 
