@@ -5,7 +5,7 @@
 The two packages are 4,500 and 4,300 lines, and repeat what [the engine](agent.md) does. Each could start an agent and point its library at that, and lose about 6,800 lines.
 That was to be kept only if the whole shared suite passed as it is, and if an unknown outcome still came with its id.
 
-A prototype of 120 lines did so for redis-py, blocking and asyncio, and for ioredis, all in plain mode. It was added by "clients: try the Python and JavaScript packages on the agent", as `clients/thin`, and removed by "clients: keep today's Python and JavaScript packages".
+A prototype of 120 lines did so for redis-py, blocking and asyncio, and for ioredis, all in plain mode. It is `clients/thin` at 97040766, and fda47963 removes it.
 The agent may make the ids, or the package may, and send `ONCE`.
 
 ## It is faster
