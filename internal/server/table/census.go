@@ -18,18 +18,22 @@ const (
 )
 
 const (
-	// A slot's positions are cut into so many equal wards.
+	// A slot's positions are cut into so many equal wards, and each of those into as many rooms.
 	wards     = 256
 	wardWidth = End / wards
+	roomWidth = wardWidth / wards
 	// A ward that has had crowded mortal keys keeps that count for good.
 	crowded = math.MaxUint8
 )
 
 type census struct {
 	lasting int64
-	// mortal counts those of each ward. It is nil until there has been one.
-	mortal *[wards]uint8
+	// mortal is nil until there has been such a key.
+	mortal *[wards]ward
 }
+
+// ward counts its mortal keys. Rooms is the xor of their rooms, which finds one that is alone.
+type ward struct{ count, rooms uint8 }
 
 func (t *Table) lifeOf(c *Change) Life {
 	if c.Removed || t.LifeOf == nil {
@@ -46,10 +50,10 @@ func (c *census) add(life Life, at Position, sign int) {
 		c.lasting += int64(sign)
 	case Mortal:
 		if c.mortal == nil {
-			c.mortal = new([wards]uint8)
+			c.mortal = new([wards]ward)
 		}
-		if count := &c.mortal[at/wardWidth]; *count < crowded {
-			*count += uint8(sign)
+		if w := &c.mortal[at/wardWidth]; w.count < crowded {
+			w.count, w.rooms = w.count+uint8(sign), w.rooms^uint8(at/roomWidth)
 		}
 	}
 }
@@ -60,15 +64,15 @@ func (s *Slot) Lasting() int64 { return s.census.lasting }
 // WalkMortal visits every mortal key, and the records near it. It reports false if visit has done so.
 func (s *Slot) WalkMortal(visit func(Record) bool) (whole bool) {
 	mortal, whole := s.census.mortal, true
-	for ward := 0; mortal != nil && ward < wards && whole; ward++ {
-		if mortal[ward] == 0 {
+	for i := 0; mortal != nil && i < wards && whole; i++ {
+		from, width := Position(i)*wardWidth, wardWidth
+		switch mortal[i].count {
+		case 0:
 			continue
+		case 1:
+			from, width = from+Position(mortal[i].rooms)*roomWidth, roomWidth
 		}
-		first := ward
-		for ward < wards && mortal[ward] > 0 {
-			ward++
-		}
-		s.Walk(Position(first)*wardWidth, Position(ward)*wardWidth, func(r Record) bool {
+		s.Walk(from, from+width, func(r Record) bool {
 			whole = whole && visit(r)
 			return whole
 		})

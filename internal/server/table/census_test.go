@@ -32,8 +32,8 @@ func TestTheCensusMatchesTheRecords(t *testing.T) {
 			if got[Lasting] = s.Lasting(); got != want {
 				t.Errorf("%d keys, round %d: the census has %v, want %v", keys, round, got, want)
 			}
-			if keys < crowded*2 && want[Mortal] == 0 && seen > 0 {
-				t.Errorf("round %d: %d records are looked at, though no key is mortal", round, seen)
+			if keys < crowded*2 && seen > 2*int(want[Mortal]) {
+				t.Errorf("round %d: %d records are looked at for %d mortal keys", round, seen, want[Mortal])
 			}
 		}
 	}

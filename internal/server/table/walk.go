@@ -17,7 +17,11 @@ func (s *Slot) Walk(from, to Position, visit func(Record) bool) Position {
 	t, more, last, longest := s.table, true, from, firstStride
 	for k := s.bucketAt(from); k < len(s.buckets) && s.buckets[k].start() < to; k++ {
 		b := &s.buckets[k]
-		rest := b.links()[b.seek(max(from, b.start())):]
+		rest := b.links()
+		if to < b.end() { // or records beyond would be fetched
+			rest = rest[:b.seek(to)]
+		}
+		rest = rest[b.seek(max(from, b.start())):]
 		// Each stride's records are fetched while those of the one before are visited.
 		var fetched []link
 		for turn := 0; len(rest)+len(fetched) > 0; turn++ {

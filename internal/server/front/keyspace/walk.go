@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -83,9 +84,21 @@ func (k *Keyspace) fetchPages(ctx context.Context, positions []position, detail 
 	return pages, failed
 }
 
-// walk visits every page of the keyspace, in no order, a wave of them at a time.
-func (k *Keyspace) walk(ctx context.Context, width int, detail engine.ScanDetail, visit func([]engine.ScanPage) error) error {
-	for todo := wave(position{}, keyslot.Count, keyslot.Count); len(todo) > 0; {
+// scatteredSlots returns the start of each slot. An owner has long ranges, so runs of neighbours are kept apart.
+func scatteredSlots() []position {
+	const runs, each = 256, keyslot.Count / 256
+	starts := make([]position, 0, keyslot.Count)
+	for run := range runs {
+		first := int(bits.Reverse8(uint8(run))) * each
+		starts = append(starts, wave(position{slot: first}, each, keyslot.Count)...)
+	}
+	return starts
+}
+
+// walk visits every page of the keyspace, in no order, a wave of them at a time. A wave is wider than keyWave only if
+// each slot in the last has had a single page, since an owner must get through its part within the requests' time.
+func (k *Keyspace) walk(ctx context.Context, widest int, detail engine.ScanDetail, visit func([]engine.ScanPage) error) error {
+	for todo, width := scatteredSlots(), keyWave; len(todo) > 0; {
 		pages, err := k.fetchPages(ctx, todo[:min(width, len(todo))], detail, nil)
 		if err == nil {
 			err = visit(pages)
@@ -93,9 +106,13 @@ func (k *Keyspace) walk(ctx context.Context, width int, detail engine.ScanDetail
 		if err != nil {
 			return err
 		}
+		width = widest
 		for i, page := range pages {
 			if page.More {
 				todo = append(todo, todo[i].after(page))
+			}
+			if page.More || todo[i].offset > 0 {
+				width = keyWave
 			}
 		}
 		todo = todo[len(pages):]

@@ -68,9 +68,13 @@ type listing struct {
 	work  time.Duration
 }
 
-// lookWork is about what it takes to pass over a record, judgeWork to tell whether a mortal key has ended, dumpWork to
-// dump a small one, and endWork to have an end chosen.
-const lookWork, judgeWork, dumpWork, endWork = 30 * time.Nanosecond, 100 * time.Nanosecond, 100 * time.Nanosecond, time.Microsecond
+// About what it takes to pass over a record, to tell whether a mortal key has ended, to dump a small one, and to have an end chosen.
+const (
+	lookWork  = 60 * time.Nanosecond
+	judgeWork = 150 * time.Nanosecond
+	dumpWork  = 150 * time.Nanosecond
+	endWork   = time.Microsecond
+)
 
 // List answers a Scan, with nothing if its cut cannot give the page. Ended are keys that it has left out since they have
 // ended. The caller must have those ends chosen before the reply leaves, or a later owner could serve the keys again.
