@@ -105,7 +105,7 @@ func (cp *copier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cp.fence, cp.allAbsent = func(slot int) int64 { return fences[slot] }, !cp.options.overwrites()
+	cp.fence = func(slot int) int64 { return fences[slot] }
 	if err := cp.copyAll(ctx); err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (cp *copier) copyAll(ctx context.Context) error {
 
 func (cp *copier) copyPage(ctx context.Context, page source.Page) (err error) {
 	page.Keys = slices.DeleteFunc(page.Keys, func(key string) bool { return !cp.options.has(key) })
-	if cp.allAbsent {
+	if cp.client != nil && !cp.options.overwrites() {
 		if page.Keys, err = cp.missing(ctx, page.Keys); err != nil {
 			return err
 		}

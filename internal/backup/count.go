@@ -2,14 +2,20 @@ package backup
 
 import (
 	"context"
+	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/op"
 )
 
 // A write without an id may be sent twice, and then finds its own register. This file tells those from the ones that the
-// cluster already had. It serves only the counts, so it fails nothing.
+// cluster already had. It serves only the counts, so a read that gets no answer fails nothing.
+
+// lookPatience bounds the wait for a page of the keys that exist.
+const lookPatience = 5 * time.Second
 
 // verdict is the reply to REG.RESTORE.
 type verdict struct{ applied, version int64 }
@@ -22,39 +28,51 @@ func (w *writer) count(r *register, v verdict) {
 	}
 }
 
-// existing returns the registers whose keys are seen to exist, before they are written. Mostly all do, or none.
-func (w *writer) existing(ctx context.Context, registers []*register) map[*register]bool {
-	if w.allAbsent || len(registers) == 0 {
-		return nil
+// listExisting notes the scope's keys before any is written. A scan costs far less than a look at each.
+func (w *writer) listExisting(ctx context.Context) error {
+	var mu sync.Mutex
+	err := forEach(ctx, scanners, scattered(w.slots), func(ctx context.Context, slots []int) error {
+		for cursor := decimal(cursorAt(slots[0])); ; {
+			keys, next := w.listPage(ctx, cursor, slots[len(slots)-1]+1)
+			mu.Lock()
+			for _, key := range keys {
+				name, _ := key.(string)
+				w.existing.add(name, 0, false)
+			}
+			w.options.Progress("listing the keys that exist", w.existing.count, 0)
+			mu.Unlock()
+			if cursor = next; cursor == "0" {
+				return ctx.Err()
+			}
+		}
+	})
+	if err == nil {
+		_, err = w.existing.sort()
 	}
+	return err
+}
+
+// listPage takes a failure for the end.
+func (w *writer) listPage(ctx context.Context, cursor string, endSlot int) (keys []any, next string) {
 	ctx, cancel := context.WithTimeout(ctx, lookPatience)
 	defer cancel()
-	keys := make([]string, len(registers))
-	for i, r := range registers {
-		keys[i] = r.key
+	reply, _ := w.client.Query(ctx, "SCAN", cursor, "COUNT", scanPage, "ENDSLOT", strconv.Itoa(endSlot), "PREFIX", w.options.Prefix)
+	if !unpack(reply, &next, &keys) {
+		return nil, "0"
 	}
-	count, _ := w.client.Query(ctx, "EXISTS", keys...)
-	if count == int64(0) {
-		return nil
-	}
-	var calls client.Batch
-	for i := 0; i < len(keys) && count != int64(len(keys)); i++ {
-		calls.Query("EXISTS", keys[i])
-	}
-	each, _ := w.client.Run(ctx, &calls)
-	exist := make(map[*register]bool, len(registers))
-	for i, r := range registers {
-		exist[r] = len(each) == 0 || each[i].Other == int64(1)
-	}
-	return exist
+	return keys, next
 }
 
 // countRefused counts a register as kept only if it was there before, or is seen to be another than the import's.
-func (w *writer) countRefused(ctx context.Context, refused []*register, existed map[*register]bool) {
+func (w *writer) countRefused(ctx context.Context, refused []*register) {
+	if len(refused) == 0 {
+		return
+	}
 	var calls client.Batch
 	var doubted []*register
+	lookUp := w.existing.finder()
 	for _, r := range refused {
-		if existed[r] {
+		if _, existed, _ := lookUp(r.key); existed {
 			w.count(r, verdict{})
 			continue
 		}

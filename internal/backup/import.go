@@ -113,10 +113,10 @@ func (im *importer) run(ctx context.Context, keys *keySet) error {
 	}
 	fence := byClock(now) // Any later import reaches it too, in case this one is cut short.
 	im.fence, im.unusedVersion = func(int) int64 { return fence }, floorAbove(highest, now)
-	look, cancel := context.WithTimeout(ctx, lookPatience)
-	defer cancel()
-	size, _ := im.client.Query(look, "DBSIZE")
-	im.allAbsent = size == int64(0)
+	defer im.existing.close()
+	if err := im.listExisting(ctx); err != nil {
+		return err
+	}
 	if err := im.restoreAll(ctx); err != nil {
 		return err
 	}

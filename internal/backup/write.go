@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
@@ -24,17 +23,14 @@ import (
 // writers is how many batches are under way at a time.
 const writers = 16
 
-// lookPatience bounds the look at which keys exist. That serves only the counts, and gets no answer for an overdue key.
-const lookPatience = 5 * time.Second
-
 // writer puts registers into a cluster, wherever they come from.
 type writer struct {
 	client  *client.Client
 	options ImportOptions
 	// slots are those of the options' scope.
 	slots []int
-	// allAbsent says that each key has been seen to be absent, which spares the look that tells a kept one from a repeated write.
-	allAbsent bool
+	// existing has the keys that were there before. A copy from Redis leaves it empty: it overwrites those, or does not write them.
+	existing keySet
 	// fence returns a version that a slot's floor will have reached when the import ends.
 	fence func(slot int) int64
 	// unusedVersion, unless zero, is for keys that cannot have their own. The next one may have been given out after the export.
@@ -106,7 +102,6 @@ func (w *writer) condition(r *register) []string {
 
 // writeFenced tries the cheapest way first, and leaves to the next way what that does not settle. So any failure is met again.
 func (w *writer) writeFenced(ctx context.Context, registers []*register) error {
-	existed := w.existing(ctx, registers)
 	var refused []*register
 	var applied int64
 	note := func(r *register, v verdict) {
@@ -128,7 +123,7 @@ func (w *writer) writeFenced(ctx context.Context, registers []*register) error {
 	refused = kept
 	err := w.writeWithIDs(ctx, rest, note)
 	w.done.Add(applied)
-	w.countRefused(ctx, refused, existed)
+	w.countRefused(ctx, refused)
 	return err
 }
 
