@@ -29,7 +29,7 @@ func (l List) PushBack(ctx context.Context, elements ...string) (int, error) {
 	return do(ctx, l.client, l.write("RPUSH").all(elements), decodeInt)
 }
 
-// PopFront removes and returns up to count elements. It does not wait for any; Client.Wait does.
+// PopFront removes and returns up to count elements. It does not wait for any; Take does.
 func (l List) PopFront(ctx context.Context, count int) ([]string, error) {
 	return l.pop(ctx, "LPOP", count)
 }

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"strings"
+
+	"github.com/regrid/regrid/internal/relay"
 )
 
 // Eval runs a Lua script on one register at its owner, at most once. The script
@@ -27,7 +29,7 @@ func evalCall(script string, keys, args []string) *call {
 }
 
 // Exec runs any write command, at most once. key is its first argument; the nodes say which words are really keys.
-// The reply is as for Eval. A DEL of several keys is as DeleteMany.
+// The reply is as for Eval. A DEL of several keys is as DeleteMany. A blocking pop does not wait: see List.Take.
 func (c *Client) Exec(ctx context.Context, name, key string, args ...string) (any, error) {
 	return c.ExecWith(ctx, name, key, args)
 }
@@ -38,7 +40,11 @@ func (c *Client) ExecWith(ctx context.Context, name, key string, args []string, 
 }
 
 func execCall(name, key string, args []string) *call {
-	call := spelled(once, append([]string{name, key}, args...))
+	words := append([]string{name, key}, args...)
+	if relay.IsBlockingPop(words) { // It would hold up other calls.
+		words = relay.WithoutBlocking(words)
+	}
+	call := spelled(once, words)
 	if call.script = strings.HasPrefix(strings.ToUpper(name), "EVAL"); !call.script {
 		call.key = key // for the caller's error, if the nodes cannot be asked
 	}

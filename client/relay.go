@@ -24,7 +24,7 @@ type relayCluster struct {
 // relayClient implements relay.Relay.
 type relayClient struct {
 	client *Client
-	// ready is closed once it has routes, or has tried each node for them.
+	// ready is closed once it has routes, or has tried each node for them. It is nil if the client had them from the start.
 	ready chan struct{}
 }
 
@@ -100,6 +100,9 @@ func (r *relayClient) start() {
 
 // awaitStart spares the first commands a way round. It does not wait out a node that is silent.
 func (r *relayClient) awaitStart(ctx context.Context) {
+	if r.ready == nil {
+		return
+	}
 	select {
 	case <-r.ready:
 		return

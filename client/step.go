@@ -165,7 +165,7 @@ func (s *step) start(c *Client, command *relay.Command, catalog routing.Catalog,
 
 // startWait leaves a malformed REG.WAIT as it is, for the node to refuse.
 func (s *step) startWait() {
-	if len(s.Words) != 4 {
+	if len(s.Words) < 4 {
 		return
 	}
 	version, badVersion := strconv.ParseUint(s.Words[2], 10, 63)
@@ -182,7 +182,7 @@ func (s *step) encode() {
 	steps, last := s.Steps, s.Inner()
 	switch {
 	case s.unchanged != "":
-		s.all(last[:3]).number(millis(min(max(time.Until(s.waitUntil), 0), relay.WaitStep)))
+		s.all(last[:3]).number(millis(min(max(time.Until(s.waitUntil), 0), relay.WaitStep))).all(last[4:])
 		return
 	case s.saved && steps == nil:
 		steps, last = [][]string{last}, []string{"EXEC"}

@@ -81,6 +81,8 @@ var groups = []struct {
 	{"read list", confining, "lindex lrange lpos"},
 	{"write list fast", confining, "lpush rpush lpushx rpushx lpop rpop"},
 	{"write list", confining, "lset lrem ltrim lmove rpoplpush"},
+	{"write list blocking", synonym, "blpop brpop blmove brpoplpush"}, // of those that do not block, as they do not in a script
+	{"write sortedset fast blocking", synonym, "bzpopmin bzpopmax"},
 
 	{"scripting", ordinary, "eval evalsha eval_ro evalsha_ro script|load script|exists script|flush"},
 	{"scripting write", ordinary, "function|flush"},

@@ -42,6 +42,8 @@ const (
 	PrefixFull
 	PageOutOfTurn
 	ChainBroken
+	// NothingYet is in no receipt, and reaches no client.
+	NothingYet
 	faultEnd
 )
 
@@ -67,6 +69,7 @@ var faultTexts = [faultEnd][]byte{
 	Malformed:    []byte(`TRYAGAIN the key's owner does not know this operation, which may need "regrid upgrade finish"`),
 	Damaged:      []byte("DAMAGED the register's stored state cannot be read"),
 	ChainBroken:  []byte("TRYAGAIN the operation that this one follows has not succeeded, so this one did not take effect"),
+	NothingYet:   []byte("TRYAGAIN there is nothing to pop yet"),
 	Indexing:     []byte("TRYAGAIN the register's new owner is still indexing receipts as old as this id"),
 
 	WrongType:      []byte("WRONGTYPE Operation against a key holding the wrong kind of value"),

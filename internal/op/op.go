@@ -156,6 +156,8 @@ const (
 	// The bits are used up, so these share theirs with flags of other operations.
 	Sharded  = BitOn // the message is for SSUBSCRIBE
 	OnlyKeys = BitOn // the News of a channel is that of an absent key
+	// Tentative marks a pop that will be tried again. If it finds nothing, it gives NothingYet and leaves its id unused.
+	Tentative = BitOn
 )
 
 // Op is one operation. Fields that its Code does not read are left zero.

@@ -20,6 +20,16 @@ func Restrain(encoded []byte) {
 	}
 }
 
+// SetTentative sets or clears that flag of an encoded Joint.
+func SetTentative(encoded []byte, tentative bool) {
+	field := Command(encoded)[4:]
+	flags := Flags(binary.LittleEndian.Uint16(field)) &^ Tentative
+	if tentative {
+		flags |= Tentative
+	}
+	binary.LittleEndian.PutUint16(field, uint16(flags))
+}
+
 // Unrestrain clears that flag of an encoded operation, and of its steps.
 func Unrestrain(encoded []byte) {
 	var o Op

@@ -33,6 +33,8 @@ type batch struct {
 	window   int
 	// lapsed is set if the last one ran out of time.
 	lapsed bool
+	// position is that of the last command that had a batch of its own.
+	position int64
 }
 
 // answer appends the replies to head, and to the commands behind it that can go with it.
@@ -47,6 +49,7 @@ func (s *Session) answer(dst []byte, head request) []byte {
 	if serve := s.loneCommand(name, head.words); serve != nil {
 		s.inbox.take()
 		s.hub.Stats.Commands.Add(1)
+		s.batch.position = head.position
 		return serve(s, dst, head.words, deadline)
 	}
 	s.gather(head, deadline)

@@ -49,7 +49,8 @@ func wrongArity(name string) string {
 
 // loneCommand returns nil for a command that can be part of a batch.
 func (s *Session) loneCommand(name string, words []string) server {
-	if inner, _ := unwrap(name, words); inner == "post" || inner == "host:" {
+	inner, innerWords := unwrap(name, words)
+	if inner == "post" || inner == "host:" {
 		return (*Session).refuseHTTP
 	}
 	switch name {
@@ -86,6 +87,9 @@ func (s *Session) loneCommand(name string, words []string) server {
 		}
 	case "cluster":
 		return s.clusterCommand(words)
+	}
+	if relay.IsBlockingPop(innerWords) {
+		return (*Session).pop
 	}
 	if (&relay.Command{Words: words}).Hold() > 0 {
 		return (*Session).hold

@@ -87,7 +87,7 @@ func (s *Session) SetDeadline(t time.Time) {
 	wait.Signal(s.wake)
 }
 
-// Drain ends the session as soon as it owes nothing. A REG.WAIT gets an error at once.
+// Drain ends the session as soon as it owes nothing. A REG.WAIT or a pop that waits gets an error at once.
 func (s *Session) Drain() { s.drain() }
 
 // Next appends the next replies or messages, and waits if there are none. It fails with io.EOF once the connection

@@ -46,6 +46,7 @@ var examples = strings.FieldsFunc(`
 	llen KEY; lindex KEY 0; lrange KEY 0 0; lpos KEY 7310586
 	mget NEAR KEY; exists NEAR KEY; del NEAR KEY; mset NEAR 1 KEY 1; msetnx NEAR 1 KEY 1; reg.stamp NEAR KEY; watch NEAR KEY
 	reg.set NEAR 1 IFLEASE KEY 1; reg.set KEY 1 BOUND NEAR 1; rename KEY NEAR; renamenx KEY NEAR; copy KEY NEAR; copy NEAR KEY REPLACE
+	blpop NEAR KEY 0.01; brpop KEY 0.01; bzpopmin KEY 0.01; bzpopmax NEAR KEY 0.01; blmove KEY NEAR LEFT LEFT 0.01; brpoplpush KEY NEAR 0.01; reg.wait NEAR 0 1 TURN KEY
 	smove KEY NEAR 7310586; lmove KEY NEAR LEFT LEFT; rpoplpush KEY NEAR; sunion NEAR KEY; sinter KEY; sdiff KEY NEAR
 	sunionstore NEAR KEY; sinterstore KEY NEAR; sdiffstore KEY KEY NEAR; zunionstore NEAR 1 KEY; zinterstore KEY 1 NEAR; zdiffstore NEAR 1 KEY
 	watch KEY; unwatch; multi; exec; discard; once ID exec KEY 1

@@ -307,6 +307,7 @@ const WAIT_STEP_MS = 750;
 /** A REG.WAIT, in steps that are short enough to tell a frozen node from a key that does not change. */
 class Wait extends Call {
   #start;
+  #end;
   #until;
   #unchanged;
   #session;
@@ -317,13 +318,14 @@ class Wait extends Call {
     this.#session = session;
     this.hold = WAIT_STEP_MS;
     this.#start = command.slice(0, 3);
+    this.#end = command.slice(4);
     this.#until = performance.now() + Number(command[3]);
     this.#unchanged = `*2\r\n:${BigInt(command[2])}\r\n`;
   }
 
   attempt() {
     const left = Math.max(Math.ceil(this.#until - performance.now()), 0);
-    return [[...this.#start, String(Math.min(left, WAIT_STEP_MS))]];
+    return [[...this.#start, String(Math.min(left, WAIT_STEP_MS)), ...this.#end]];
   }
 
   /** @param {Buffer[]} replies */

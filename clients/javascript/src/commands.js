@@ -34,9 +34,17 @@ function nameWithSource(command) {
 /** @param {Command} command */
 const isSubscription = (command) => /^[sp]?(un)?subscribe$/.test(nameOf(command));
 
+/** @param {Command} command */
+function isBlockingPop(command) {
+  const once = nameOf(command) === "once" ? 2 : 0;
+  return command.length > once + 2 && ["blpop", "brpop", "bzpopmin", "bzpopmax", "blmove", "brpoplpush"].includes(nameOf(command, once));
+}
+
+/** @param {Command} command */
+const takesLong = (command) => holdOf(command) > 0 || nameOf(command) === "reg.wait" || isBlockingPop(command);
+
 /** Tells whether a command needs a batch of its own, since later ones depend on it or it takes long. @param {Command} command */
-const standsAlone = (command) =>
-  setsUp(command) || isSubscription(command) || holdOf(command) > 0 || ["watch", "reg.wait"].includes(nameOf(command));
+const standsAlone = (command) => takesLong(command) || setsUp(command) || isSubscription(command) || nameOf(command) === "watch";
 
 /** @param {string} source */
 const digestOf = (source = "") => createHash("sha1").update(source, "latin1").digest("hex");
@@ -82,6 +90,7 @@ exports.isSurvey = isSurvey;
 exports.setsUp = setsUp;
 exports.nameWithSource = nameWithSource;
 exports.isSubscription = isSubscription;
+exports.isBlockingPop = isBlockingPop;
 exports.standsAlone = standsAlone;
 exports.digestOf = digestOf;
 exports.Scripts = Scripts;

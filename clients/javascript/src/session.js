@@ -1,9 +1,10 @@
 "use strict";
 
 const { Call, Wait } = require("./call.js");
-const { nameOf, nameWithSource, setsUp, standsAlone } = require("./commands.js");
+const { isBlockingPop, nameOf, nameWithSource, setsUp, standsAlone } = require("./commands.js");
 const { codeOf, REFUSED } = require("./errors.js");
 const { Unread, UNREAD } = require("./order.js");
+const { popOf } = require("./pop.js");
 const { bulk, errorOf, Splitter, wordOf, wordsOf } = require("./resp.js");
 
 /** @import { Estate } from "./estate.js" */
@@ -155,7 +156,8 @@ class Session {
     }
     if (name === "watch") return this.#stamp(command);
     if (this.#entry && name === "cluster" && nameOf(command, 1) === "slots") return this.#routes(this.#entry);
-    if (name === "reg.wait" && command.length === 4 && command.slice(2).every((word) => /^\d{1,18}$/.test(word))) return new Wait(command, this);
+    if (name === "reg.wait" && command.length >= 4 && command.slice(2, 4).every((word) => /^\d{1,18}$/.test(word))) return new Wait(command, this);
+    if (isBlockingPop(command)) return popOf(command, this.#nodes.catalog, this);
     if (name === "script" && nameOf(command, 1) === "exists") {
       return Object.assign(new Call(command, this.#nodes.catalog), { finish: (/** @type {Buffer} */ reply) => this.#nodes.scripts.vouch(command.slice(2), reply) });
     }

@@ -9,6 +9,7 @@ const { Estate } = require("./estate.js");
 const { Greeting } = require("./greeting.js");
 const { Link, patienceFor } = require("./link.js");
 const { Mirrors } = require("./mirrors.js");
+const { Pop } = require("./pop.js");
 const { errorOf } = require("./resp.js");
 const { Session } = require("./session.js");
 const { Subscriber } = require("./subscriber.js");
@@ -182,7 +183,12 @@ class GridSocket extends Duplex {
     if (right) failure ||= await this.#tryRight(right, since);
     const batch = this.#session.nextBatch(since, this.#timeout, failure);
     const needsNode = batch.some((call) => !call.reply);
-    if ((await this.#courier.deliver(batch, since, this.#fromArrival)) && needsNode) this.#servedAt = performance.now();
+    if (needsNode && batch[0] instanceof Pop) {
+      batch[0] = await batch[0].take(this.#courier, since);
+      if (batch[0].served) this.#servedAt = performance.now();
+    } else if ((await this.#courier.deliver(batch, since, this.#fromArrival)) && needsNode) {
+      this.#servedAt = performance.now();
+    }
     this.#session.noteUnread(batch);
     this.#tell(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
   }

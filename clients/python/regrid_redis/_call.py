@@ -275,7 +275,7 @@ class Wait(Call):
 
     def attempt(self, resolving: bool, name: bytes, micros: int) -> list[Command]:
         millis = min(max(int((self._until - time.monotonic()) * 1000) + 1, 0), self._STEP_MILLIS)
-        return [[*self._command[:3], b"%d" % millis]]
+        return [[*self._command[:3], b"%d" % millis, *self._command[4:]]]
 
     def judge(self, replies: list[bytes]) -> None:
         if replies[0].startswith(self._unchanged) and time.monotonic() < self._until:

@@ -15,6 +15,7 @@ from ._greeting import Credentials, Greeting
 from ._link import Link, Wire, patience_for
 from ._mirrors import Mirrors
 from ._nodes import Address, Nodes
+from ._pop import Pop
 from ._resp import error_of
 from ._session import Session
 from ._subscriber import Subscriber
@@ -105,7 +106,11 @@ class Channel:
         if not failure and (name := self._session.unknown_right(head)):
             failure = await self._try_right(name)
         batch = self._session.next_batch(failure)
-        if await self._courier.deliver(batch, self._waiting_since):
+        if isinstance(batch[0], Pop) and not batch[0].reply:
+            batch[0] = await batch[0].take(self._courier, self._waiting_since)
+            if batch[0].served:
+                self._waiting_since = time.monotonic()
+        elif await self._courier.deliver(batch, self._waiting_since):
             self._waiting_since = time.monotonic()
         self._session.note_unread(batch)
         return b"".join(call.reply for call in batch)

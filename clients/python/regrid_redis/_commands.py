@@ -6,6 +6,7 @@ from ._resp import Command
 
 _WALK_SECONDS = 60.0  # how long the commands that visit every slot may take
 _MAX_SCRIPTS = 1024
+_BLOCKING_POPS = (b"blpop", b"brpop", b"bzpopmin", b"bzpopmax", b"blmove", b"brpoplpush")
 
 
 def word(command: Command, position: int) -> bytes:
@@ -45,9 +46,15 @@ def is_subscription(command: Command) -> bool:
     return name_of(command) in (b"subscribe", b"ssubscribe", b"psubscribe", b"unsubscribe", b"sunsubscribe", b"punsubscribe")
 
 
+def is_blocking_pop(command: Command) -> bool:
+    once = 2 if name_of(command) == b"once" else 0
+    return len(command) > once + 2 and name_of(command, once) in _BLOCKING_POPS
+
+
 def stands_alone(command: Command) -> bool:
     """Tell whether a command needs a batch of its own, since later ones depend on it or it takes long."""
-    return sets_up(command) or is_subscription(command) or hold_of(command) > 0 or name_of(command) in (b"watch", b"reg.wait")
+    takes_long = hold_of(command) > 0 or name_of(command) == b"reg.wait" or is_blocking_pop(command)
+    return takes_long or sets_up(command) or is_subscription(command) or name_of(command) == b"watch"
 
 
 class Scripts:

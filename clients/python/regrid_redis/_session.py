@@ -5,11 +5,12 @@ from collections import deque
 
 from ._call import Call, Wait
 from ._catalog import Kind
-from ._commands import is_subscription, name_of, name_with_source, sets_up, stands_alone
+from ._commands import is_blocking_pop, is_subscription, name_of, name_with_source, sets_up, stands_alone
 from ._errors import REFUSED, code_of
 from ._greeting import Greeting
 from ._nodes import Address, Nodes
 from ._order import UNREAD, Unread
+from ._pop import pop_of
 from ._resp import Command, Splitter, bulk, error_of, words_of
 from ._watch import Watch
 
@@ -116,8 +117,10 @@ class Session:
             return self._stamp(command)
         if self._nodes.routed and name == b"cluster" and name_of(command, 1) == b"slots":
             return self._routes()
-        if name == b"reg.wait" and len(command) == 4 and all(word.isdigit() and len(word) < 19 for word in command[2:]):
+        if name == b"reg.wait" and len(command) >= 4 and all(word.isdigit() and len(word) < 19 for word in command[2:4]):
             return Wait(command)
+        if is_blocking_pop(command):
+            return pop_of(command, self._nodes.catalog)
         if name == b"script" and name_of(command, 1) == b"exists":
             call = Call(command, self._nodes.catalog)
             call.finish = lambda reply: self._nodes.scripts.vouch(command[2:], reply)

@@ -31,9 +31,9 @@ type Totals struct {
 	Exports int
 	// Chained counts the operations that have run under a chained id.
 	Chained int
-	// Heard counts the messages that listeners have checked.
-	Heard int
-	Time  time.Duration
+	// Heard counts the messages that listeners have checked, and Taken the elements of blocking pops.
+	Heard, Taken int
+	Time         time.Duration
 }
 
 // Add adds other to t.
@@ -47,6 +47,7 @@ func (t *Totals) Add(other Totals) {
 	t.Exports += other.Exports
 	t.Chained += other.Chained
 	t.Heard += other.Heard
+	t.Taken += other.Taken
 	t.Time += other.Time
 }
 
@@ -74,6 +75,8 @@ type Options struct {
 	Chains bool
 	// Channels has scripts publish to listeners, whatever the seed.
 	Channels bool
+	// Pops has callers take from a list by blocking pops, whatever the seed.
+	Pops bool
 }
 
 // Run plays one seed.
@@ -107,6 +110,9 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	}
 	if opts.Channels || seed >= firstChannelSeed && seed%channelEvery == 0 {
 		w.addChannel()
+	}
+	if opts.Pops || seed >= firstPopSeed && seed%popEvery == 0 {
+		w.addQueue()
 	}
 	err = w.guard(w.play)
 	w.totals.Time = w.now
@@ -167,6 +173,8 @@ type world struct {
 	followers []*follower
 	// broadcast is nil unless the run has a channel.
 	broadcast *broadcast
+	// dispatch is nil unless it has blocking pops.
+	dispatch *dispatch
 	// These count up, to give unique names.
 	connections uint32
 	operations  uint64
@@ -213,6 +221,7 @@ func (w *world) play() {
 	w.populate()
 	w.startFollowers()
 	w.broadcast.start()
+	w.dispatch.start()
 	if w.profile.configures {
 		w.beginSettings()
 		w.after(time.Microsecond, w.changeSettings)
@@ -240,6 +249,7 @@ func (w *world) play() {
 	w.heal()
 	w.awaitHealth()
 	w.broadcast.end()
+	w.dispatch.end()
 	w.settle()
 	if w.shortage != nil {
 		w.squeeze()

@@ -109,7 +109,7 @@ func TestRouting(t *testing.T) {
 		"ONCE a:1 EVAL return 1 k": {Write: true, HasID: true, Right: acl.Named("eval"), Access: acl.ReadWrite},
 		"EVAL_RO return 1 k":       {Right: acl.Named("eval_ro"), Access: acl.Read},
 		"REG.RESOLVE k a:1":        {Write: true, HasID: true, Right: acl.Named("reg.resolve"), Access: acl.ReadWrite},
-		"REG.WAIT k 1 250":         {Wait: true, Timeout: 250 * time.Millisecond, Right: acl.Named("reg.wait"), Access: acl.Read},
+		"REG.WAIT k 1 250":         {Awaits: Change, Timeout: 250 * time.Millisecond, Right: acl.Named("reg.wait"), Access: acl.Read},
 	} {
 		got, err := parse(line, new(Scripts))
 		want.Key, want.Op = []byte("k"), got.Op

@@ -27,6 +27,10 @@ var jointSpecs = []*Spec{
 	onTwoKeys("lmove", 5, jointly{joint.LMove, acl.ReadWrite, acl.Write, true}),
 	onTwoKeys("rpoplpush", 3, jointly{joint.RPopLPush, acl.ReadWrite, acl.Write, true}),
 
+	onTwoKeys("blmove", 6, jointly{joint.LMove, acl.ReadWrite, acl.Write, true}).blocking(),
+	onTwoKeys("brpoplpush", 4, jointly{joint.RPopLPush, acl.ReadWrite, acl.Write, true}).blocking(),
+	popping("blpop", joint.BLPop), popping("brpop", joint.BRPop), popping("bzpopmin", joint.BZPopMin), popping("bzpopmax", joint.BZPopMax),
+
 	combining("sunion", joint.SUnion), storing("sunionstore", joint.SUnionStore), storingCounted("zunionstore", joint.ZUnionStore),
 	combining("sinter", joint.SInter), storing("sinterstore", joint.SInterStore), storingCounted("zinterstore", joint.ZInterStore),
 	combining("sdiff", joint.SDiff), storing("sdiffstore", joint.SDiffStore), storingCounted("zdiffstore", joint.ZDiffStore),
@@ -86,7 +90,7 @@ func (s *Spec) divide(args [][]byte) (keys, rest [][]byte, _ error) {
 		return s.divideCounted(args)
 	case s.LastKey > 0:
 		return args[1 : 1+s.LastKey], args[1+s.LastKey:], nil
-	case s.KeyStep == 1:
+	case s.KeyStep == 1: // A timeout has been taken off.
 		return args[1:], nil, nil
 	case len(args)%2 == 0:
 		return nil, nil, op.ErrArity(s.Name)

@@ -38,6 +38,8 @@ func meaningOfFields(o *op.Op) uint64 {
 		}
 	case op.AddFloat:
 		fields.Value, fields.FloatMin, fields.FloatMax = op.RespellFloat(o.Value), op.RespellFloat(o.FloatMin), op.RespellFloat(o.FloatMax)
+	case op.Joint:
+		fields.Flags &^= op.Tentative
 	default:
 	}
 	hash := xxh3.HashSeed(fields.Value, xxh3.Hash(o.Keys))

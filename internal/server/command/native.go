@@ -2,10 +2,8 @@ package command
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/regrid/regrid/internal/op"
 )
@@ -89,10 +87,8 @@ func parseRegPatch(o op.Op, args [][]byte) (op.Op, error) {
 }
 
 func parseWait(o op.Op, args [][]byte) (_ op.Op, err error) {
-	// Half the range of a Duration, so that adding it to a clock cannot overflow.
-	const maxMillis = math.MaxInt64 / 2 / int64(time.Millisecond)
 	millis, ok := op.ParseInt(args[1])
-	if !ok || millis < 0 || millis > maxMillis {
+	if !ok || millis < 0 || millis > maxWaitMillis {
 		return o, errTimeout
 	}
 	o.Millis = millis

@@ -297,6 +297,11 @@ func ParseCall(args [][]byte, buf []byte) (Parsed, error) {
 		return Parsed{}, ErrOtherKey
 	case err != nil:
 		return p, err
+	case p.Blocks:
+		p.Right = lpopRight
+		return p, nil
+	case p.Awaits == AnyKey:
+		return Parsed{}, errCallNotAllowed
 	default:
 		op.Restrain(p.Op[len(buf):]) // An owner does not know which keys the user may write.
 		return p, nil

@@ -54,6 +54,7 @@ const (
 	formEvalSHA
 	formCollection
 	formJoint
+	formBlocking
 	// formBatch only runs key by key.
 	formBatch
 )
@@ -80,8 +81,10 @@ type Parsed struct {
 	Keyless bool
 	// NeedsAdmin marks a restore of a version that a writer may not ask for.
 	NeedsAdmin bool
-	// Wait marks REG.WAIT, which polls for as long as Timeout.
-	Wait    bool
+	// Blocks marks a blocking pop, for which a Timeout of zero is none.
+	Blocks bool
+	// Awaits is what that or a REG.WAIT waits for, for as long as Timeout.
+	Awaits  Awaited
 	Timeout time.Duration
 }
 
@@ -158,6 +161,8 @@ func (s *Spec) Parse(args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err
 		err = errKeyByKey
 	case s.form == formCollection:
 		p = s.parseCollection(id, args, buf)
+	case s.form == formBlocking:
+		p, err = s.parseBlocking(id, args, buf)
 	case s.form == formJoint || s.LastKey < 0 && len(args) != 1+s.KeyStep:
 		p, err = s.parseJoint(id, args, buf)
 	default:
@@ -195,7 +200,9 @@ func (s *Spec) parsePlain(p *Parsed, id op.ID, args [][]byte, buf []byte) error 
 	p.Right, p.Access = s.right, s.accessOf(&o)
 	p.NeedsAdmin = (o.Code == op.Restore || o.Code == op.RaiseFloor) && max(o.Version, uint64(o.Max)) > op.MaxForcedVersion
 	if o.Code == op.Wait {
-		p.Wait, p.Timeout, o.Millis = true, time.Duration(o.Millis)*time.Millisecond, 0
+		if err := finishWait(&o, p, args[4:]); err != nil {
+			return err
+		}
 	}
 	if o.Tie != op.Untied {
 		if err := placeLease(&o, p); err != nil {

@@ -16,7 +16,7 @@ var plainSpecs = []*Spec{
 	write("reg.add", -3, op.Op{Code: op.Add, Shape: op.VerdictNumber}, parseRegAdd).tied(op.IfLease),
 	write("reg.patch", -4, op.Op{Code: op.Patch}, parseRegPatch).tied(op.IfLease),
 	write("reg.del", -2, op.Op{Code: op.Delete}, parseConditions).tied(op.IfLease),
-	readWith("reg.wait", 4, op.Wait, parseWait),
+	readWith("reg.wait", -4, op.Wait, parseWait),
 	write("reg.resolve", 3, op.Op{Code: op.Resolve}, parseResolve),
 	write("lease.acquire", -4, op.Op{Code: op.Acquire, Shape: op.VerdictValue}, parseAcquire),
 	write("lease.renew", 4, op.Op{Code: op.Renew}, parseRenew),

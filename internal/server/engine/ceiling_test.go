@@ -45,7 +45,8 @@ var (
 		"SMOVE $key {$key} a", "LMOVE $key {$key} LEFT LEFT", "RPOPLPUSH $key $key", "SUNIONSTORE {$key} $key", "SINTERSTORE $key $key {$key}",
 		"SDIFFSTORE $key $key {$key}", "ZUNIONSTORE $key 1 $key", "ZINTERSTORE {$key} 1 $key", "ZDIFFSTORE $key 2 $key {$key}",
 	}
-	channelCommands = []string{"PUBLISH $key $long", "SPUBLISH $key 5", "LISTEN $key"}
+	blockingCommands = []string{"BLPOP $key 1", "BRPOP {$key} $key 1", "BLMOVE $key {$key} LEFT LEFT 1", "BRPOPLPUSH $key $key 1", "BZPOPMIN $key 1", "BZPOPMAX $key 1"}
+	channelCommands  = []string{"PUBLISH $key $long", "SPUBLISH $key 5", "LISTEN $key"}
 	// idForms are in the words of the manual. A write without an id gets a lent one if it is forwarded.
 	idForms = []string{"none", "lent", "new ack~lane@", "same ack~lane@", "new lane:", "same lane:", "uuid"}
 )
@@ -283,7 +284,7 @@ func floods(commands []string) [][]floodWrite {
 
 func TestNoCommandPassesTheCeiling(t *testing.T) {
 	keeping, deleting, collecting := floods(keepingCommands), floods(deletingCommands), floods(collectionCommands)
-	ofKeys := slices.Concat(keeping, deleting, collecting, floods(jointCommands))
+	ofKeys := slices.Concat(keeping, deleting, collecting, floods(jointCommands), floods(blockingCommands))
 	for i, writes := range slices.Concat(ofKeys, floods(channelCommands)) {
 		var extra []string
 		if i >= len(keeping)+len(deleting) {
@@ -347,7 +348,7 @@ func TestOneLaneEmptiesAFullNodeWithoutRunningAnIDTwice(t *testing.T) {
 func TestTheFloodsHaveEveryWrite(t *testing.T) {
 	for _, spec := range command.Specs() {
 		uses := func(line string) bool { return strings.HasPrefix(line, strings.ToUpper(spec.Name)+" ") }
-		if spec.Write && spec.Name != "once" && !slices.ContainsFunc(slices.Concat(keepingCommands, deletingCommands, collectionCommands, jointCommands, channelCommands), uses) {
+		if spec.Write && spec.Name != "once" && !slices.ContainsFunc(slices.Concat(keepingCommands, deletingCommands, collectionCommands, jointCommands, blockingCommands, channelCommands), uses) {
 			t.Errorf("no flood has %s", spec.Name)
 		}
 	}

@@ -61,7 +61,7 @@ func (h *Hub) mayGrow(a *audience, bytes int64) bool {
 }
 
 func (h *Hub) findPayer(a *audience, fits func(user string) bool) bool {
-	for _, g := range [...]group{a.current, a.checking, a.joining} {
+	for _, g := range [...]group{a.current, a.queued, a.checking, a.joining} {
 		for _, w := range g {
 			if fits(w.User) {
 				h.setPayer(a, w.User)

@@ -88,7 +88,7 @@ func (f *feed) advance() {
 	if f.paused {
 		return
 	}
-	if !f.check.out && (len(f.joining) > 0 || len(f.current) > 0 && f.needsCheck()) {
+	if !f.check.out && (len(f.joining) > 0 || f.served() > 0 && f.needsCheck()) {
 		f.joining.moveTo(&f.checking)
 		f.check.request.Kind = engine.Read
 		f.start(f.check)
@@ -97,11 +97,11 @@ func (f *feed) advance() {
 		f.standing, f.check.request.Kind = false, engine.Watch
 		f.start(f.check)
 	}
-	if len(f.current) > 0 && f.watch.out && f.copy.blinds(f.watch) { // The owner lets it go when the next comes.
+	if f.served() > 0 && f.watch.out && f.copy.blinds(f.watch) { // The owner lets it go when the next comes.
 		f.watch = f.newRead(engine.Watch, f.check.request.Key)
 	}
-	if !f.watch.out && f.copy.known() && (f.wanted || len(f.current) > 0) {
-		f.wanted, f.watch.request.Hold = len(f.current) > 0, f.nextHold()
+	if !f.watch.out && f.copy.known() && (f.wanted || f.served() > 0) {
+		f.wanted, f.watch.request.Hold = f.served() > 0, f.nextHold()
 		f.standing = f.watch.request.Hold > engine.MaxHold
 		f.start(f.watch)
 	}
@@ -119,7 +119,7 @@ func (f *feed) nextHold() time.Duration {
 	switch {
 	case !f.failingSince.IsZero(): // A read that may be held takes that much longer to fail.
 		return time.Millisecond
-	case f.idle && len(f.current) > 0:
+	case f.idle && f.served() > 0:
 		return min(longHold+rand.N(longHold), max(f.copy.untilCheck(), engine.MaxHold))
 	}
 	return engine.MaxHold

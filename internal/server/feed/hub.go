@@ -157,7 +157,8 @@ func (h *Hub) leave(w *Watcher) {
 func (h *Hub) drop(w *Watcher) {
 	w.group.remove(w)
 	h.watchers--
-	if a := w.feed.listeners(); a.payer == w.User {
+	a := w.feed.listeners()
+	if a.leaveLine(w); a.payer == w.User {
 		h.findPayer(a, func(string) bool { return true })
 	}
 	if p := w.place.Load(); p != nil {

@@ -17,6 +17,7 @@ type keyCopy struct {
 	*feed
 	// state is nil until the first answer.
 	state *State
+	turns turns
 }
 
 func (c *keyCopy) known() bool               { return c.state != nil }
@@ -52,11 +53,13 @@ func (c *keyCopy) learn(r *read, reply []byte) (isNews bool, _ *Failure) {
 		}
 	}
 	if r == c.check {
+		c.lineUp()
 		for _, w := range c.checking {
 			w.state.Store(c.state)
 		}
 		c.admit()
 	}
+	c.offerTurns(isNews)
 	return isNews, nil
 }
 

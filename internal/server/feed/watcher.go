@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"container/list"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,8 @@ type Watcher struct {
 	Patience time.Duration
 	// Resumes, unless zero, is the number of the last message that it has had of its channel.
 	Resumes uint64
+	// TakesTurns says that it waits in line for its key to be present. Its State is absent until its turn comes.
+	TakesTurns bool
 	// Context is the caller's own.
 	Context any
 
@@ -38,6 +41,8 @@ type Watcher struct {
 	place    atomic.Pointer[place]
 	listener atomic.Pointer[Listener]
 	failure  atomic.Pointer[Failure]
+	// used is the state by which its turn came, from UseTurn until Hub.Requeue.
+	used *State
 	// While listed is set, the watcher is in its inbox, and next leads to the others there.
 	listed atomic.Bool
 	next   *Watcher
@@ -47,6 +52,8 @@ type Watcher struct {
 	joined time.Time
 	group  *group
 	index  int
+	// inLine is nil unless it awaits its turn.
+	inLine *list.Element
 }
 
 // State returns nil at first, and then the newest state. Each was the register's own at
@@ -147,6 +154,9 @@ func (in *Inbox) Next() *Watcher {
 // audience is a feed's watchers, each of which passes through these groups in turn.
 type audience struct {
 	joining, checking, current group
+	// queued is in place of current for those who take turns, so that a change need not visit them. line has those who await one.
+	queued group
+	line   list.List
 	// payer is the user who is charged with the feed's cost.
 	payer string
 	cost  cost
@@ -154,11 +164,14 @@ type audience struct {
 
 func (a *audience) listeners() *audience { return a }
 
-func (a *audience) watchers() int { return len(a.joining) + len(a.checking) + len(a.current) }
+func (a *audience) watchers() int { return len(a.joining) + len(a.checking) + a.served() }
+
+// served counts the watchers that have had their check.
+func (a *audience) served() int { return len(a.current) + len(a.queued) }
 
 // dismiss fails some of the watchers.
 func (a *audience) dismiss(h *Hub, failure *Failure, fails func(*Watcher) bool) {
-	for _, g := range [...]*group{&a.joining, &a.checking, &a.current} {
+	for _, g := range [...]*group{&a.joining, &a.checking, &a.current, &a.queued} {
 		for i := len(*g) - 1; i >= 0; i-- {
 			if w := (*g)[i]; fails(w) {
 				w.failure.Store(failure)

@@ -75,6 +75,8 @@ func (a *asker) unfit(parsed *command.Parsed) (refusal string) {
 		return command.ErrNoScript.Error()
 	case op.IsChained(parsed.Op) && !a.ownersKnow(release.V8):
 		return errNoChainsYet
+	case parsed.Blocks && !a.ownersKnow(release.V8):
+		return errNoPopsYet
 	case a.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID
 	}

@@ -131,8 +131,7 @@ var unsupported = []struct {
 	names  []string
 }{
 	{"there are no streams, HyperLogLogs or geospatial indexes", strings.Fields("xadd xread xrange xreadgroup pfadd pfcount geoadd")},
-	{"no pop blocks: pop without blocking, and wait for a change with REG.WAIT or SUBSCRIBE", strings.Fields(
-		"blpop brpop blmove blmpop brpoplpush bzpopmin bzpopmax bzmpop")},
+	{"use BLPOP, BRPOP, BZPOPMIN or BZPOPMAX", []string{"blmpop", "bzmpop"}},
 	{"a list grows only at its ends", []string{"linsert"}},
 	{"a hash expires as a whole, with EXPIRE", strings.Fields("hexpire hpexpire hexpireat hpexpireat httl hpttl hpersist hsetex hgetex")},
 	{"use a script or a transaction on keys with one hash tag", strings.Fields("bitop lcs msetex lmpop zmpop sintercard zunion zinter zdiff zintercard zrangestore")},

@@ -180,7 +180,7 @@ func namesUnknown(spec *command.Spec, args [][]byte) bool {
 // travelsAlone reports whether a command needs no connection: it is answered within a second, and may be sent again.
 func travelsAlone(parsed *command.Parsed) bool {
 	repeatable := !parsed.Write || parsed.HasID || parsed.Repeatable
-	return repeatable && !parsed.LacksScript && !parsed.Wait && !op.MayConcernCut(parsed.Op)
+	return repeatable && !parsed.LacksScript && parsed.Awaits == command.Nothing && !op.MayConcernCut(parsed.Op)
 }
 
 // admit returns the error with which to refuse a command, if any, in the order in which a connection would find them.

@@ -39,3 +39,9 @@ func TestNoChainedIDIsSentBeforeTheFinish(t *testing.T) {
 	oldest.Store(int64(release.V8))
 	c.converse(`ONCE b:1799152840123456>a INCR k -> "k"`)
 }
+
+func TestNoPopBlocksBeforeTheFinish(t *testing.T) {
+	c := startRig(t, Config{OldestPeer: func() release.Version { return release.V7 }}).dial()
+	c.converse(`BLPOP k 0 -> -ERR blocking pops work only after "regrid upgrade finish"
+		ONCE b:1799152840123456 BLMOVE k k LEFT LEFT 0.001 -> -ERR blocking pops...`)
+}

@@ -2,6 +2,9 @@ package front
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/poll"
@@ -43,51 +46,102 @@ func (s *session) runDeferred() {
 	}
 }
 
-// wait is a REG.WAIT.
+// wait is a REG.WAIT or a blocking pop.
 type wait struct {
-	watcher feed.Watcher
-	inbox   feed.Inbox
-	call    *call
-	version uint64
-	timeUp  bool
+	watchers []*feed.Watcher
+	inbox    feed.Inbox
+	call     *call
+	awaits   command.Awaited
+	version  uint64
+	timeUp   bool
+	// isPop says that call has a request, which is tried whenever a key's turn comes.
+	isPop bool
 }
 
 func (s *session) startWait(parsed command.Parsed) {
 	var asked op.Op
 	asked.Decode(parsed.Op)
-	key := bytes.Clone(parsed.Key)
-	w := &wait{version: asked.Version, timeUp: parsed.Timeout == 0}
-	w.inbox.Socket, w.watcher.Inbox, w.watcher.User = s.socket, &w.inbox, s.sharer()
+	key, operation := bytes.Clone(parsed.Key), bytes.Clone(parsed.Op)
+	w := &wait{awaits: parsed.Awaits, version: asked.Version, timeUp: parsed.Timeout == 0}
 	s.afterEarlier(func() {
-		if !s.server.feeds.Join(key, &w.watcher) {
-			s.replyError(errTooManyWatched)
-			return
-		}
-		s.block(w)
 		w.call = s.worker.calls.take()
 		s.enqueue(w.call, awaitingJob)
-		if !w.timeUp {
-			s.after(parsed.Timeout, func() { w.timeUp = true })
-		}
+		s.beginWait(w, parsed.Timeout)
+		s.joinFeeds(w, key, operation, 0)
 	})
 }
 
-func (s *session) continueWait(w *wait) {
+func (s *session) beginWait(w *wait, timeout time.Duration) {
+	s.block(w)
+	if w.inbox.Socket = s.socket; timeout > 0 {
+		s.after(timeout, func() { w.timeUp = true })
+	}
+}
+
+// joinFeeds is for the keys of an operation. If that fails, it ends the wait.
+func (s *session) joinFeeds(w *wait, first, operation []byte, patience time.Duration) {
+	keys := [][]byte{first}
+	if w.awaits == command.AnyKey {
+		keys = slices.AppendSeq(keys, op.OtherKeys(operation))
+	}
+	for _, key := range keys {
+		watcher := &feed.Watcher{Inbox: &w.inbox, User: s.sharer(), Patience: patience, TakesTurns: w.awaits != command.Change}
+		if !s.server.feeds.Join(key, watcher) {
+			s.failWait(w, errTooManyWatched)
+			return
+		}
+		w.watchers = append(w.watchers, watcher)
+	}
+}
+
+// outlook returns the state of a key that has news, if one has. Otherwise it returns any key's, or nil while one is not known.
+func (w *wait) outlook() (state *feed.State, isNews bool, failed *feed.Failure) {
 	for w.inbox.Next() != nil {
 	}
-	switch state, failed := w.watcher.State(), w.watcher.Failure(); {
-	case state != nil && (w.timeUp || state.Version() != w.version):
-		w.call.request.Reply = appendVersioned(w.call.request.Reply, state, w.call.resp3)
-		s.answer(w.call, encodedReply)
-	case failed != nil:
-		req := &w.call.request
-		req.Kind, req.Status, req.Reply = engine.Read, failed.Status, append(req.Reply, failed.Reply...)
-		s.answerRequest(w.call)
-	case state != nil && (s.inputEnded || s.hasReached(leaving) || s.withdrawn || s.phase() != serving):
-		s.answerError(w.call, errWaitCutShort)
-	default:
+	known := true
+	for _, watcher := range w.watchers {
+		if state = watcher.State(); state != nil && state.Version() != w.version {
+			return state, true, nil
+		}
+		known, failed = known && state != nil, cmp.Or(failed, watcher.Failure())
+	}
+	if !known {
+		state = nil
+	}
+	return state, false, failed
+}
+
+func (s *session) continueWait(w *wait) {
+	if w.isPop {
+		s.continuePop(w)
 		return
 	}
+	switch state, isNews, failed := w.outlook(); {
+	case isNews || state != nil && w.timeUp:
+		w.call.request.Reply = appendVersioned(w.call.request.Reply, state, w.call.resp3)
+		s.answer(w.call, encodedReply)
+		s.endWait()
+	case failed != nil:
+		s.passOn(w, failed)
+	case state != nil && s.isClosing():
+		s.failWait(w, errWaitCutShort)
+	}
+}
+
+// isClosing reports whether the client or the node is about to end the connection.
+func (s *session) isClosing() bool {
+	return s.inputEnded || s.hasReached(leaving) || s.withdrawn || s.phase() != serving
+}
+
+func (s *session) passOn(w *wait, failed *feed.Failure) {
+	req := &w.call.request
+	req.Kind, req.Status, req.Reply = engine.Read, failed.Status, append(req.Reply, failed.Reply...)
+	s.answerRequest(w.call)
+	s.endWait()
+}
+
+func (s *session) failWait(w *wait, text string) {
+	s.answerError(w.call, text)
 	s.endWait()
 }
 
@@ -101,7 +155,9 @@ func appendVersioned(b []byte, state *feed.State, resp3 bool) []byte {
 
 func (s *session) endWait() {
 	if w, ok := unblock[*wait](s); ok {
-		s.server.feeds.Leave(&w.watcher)
+		for _, watcher := range w.watchers {
+			s.server.feeds.Leave(watcher)
+		}
 		s.stopTimer()
 	}
 }

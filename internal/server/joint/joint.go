@@ -15,6 +15,8 @@ import (
 type Registers interface {
 	// Run runs an operation on the key at o.At. Its reply lasts until the next call.
 	Run(o *op.Op) []byte
+	// Key returns the name of a key.
+	Key(op.Place) []byte
 	// Copy gives a key the value, expiry and binding of another, which is present.
 	Copy(from, to op.Place) error
 	// Input returns what a key holds, which must be nothing, a set or of the given type.
@@ -51,6 +53,11 @@ const (
 	ZUnionStore
 	ZInterStore
 	ZDiffStore
+	// These do not block, and have no timeout. BLMOVE and BRPOPLPUSH use LMove and RPopLPush.
+	BLPop
+	BRPop
+	BZPopMin
+	BZPopMax
 	commandEnd
 )
 
@@ -81,6 +88,10 @@ var commands = [commandEnd]struct {
 	ZUnionStore: {2, 1, storing(op.SortedSet, collection.Union)},
 	ZInterStore: {2, 1, storing(op.SortedSet, collection.Intersection)},
 	ZDiffStore:  {2, 1, storing(op.SortedSet, collection.Difference)},
+	BLPop:       {1, 0, popping(lpop)},
+	BRPop:       {1, 0, popping(rpop)},
+	BZPopMin:    {1, 0, popping(zpopmin)},
+	BZPopMax:    {1, 0, popping(zpopmax)},
 }
 
 var errSyntax = op.NewFailure("ERR syntax error")
@@ -117,11 +128,18 @@ func (r *Runner) Run(o *op.Op, registers Registers, reply []byte) ([]byte, error
 	err := c.run(r)
 	if len(r.reply)-len(reply) > op.MaxReply {
 		err = op.ReplyTooLong
+	} else if err == nil && o.Flags&op.Tentative != 0 && isNil(r.reply[len(reply):]) {
+		err = op.NothingYet
 	} else if err == nil {
 		reply = r.reply
 	}
 	r.registers, r.reply, r.step = nil, nil, op.Op{}
 	return reply, err
+}
+
+func isNil(reply []byte) bool {
+	token, _, _ := op.NextToken(reply)
+	return token.Kind == op.Nil
 }
 
 // answer is the reply to an operation on one key.

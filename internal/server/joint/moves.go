@@ -2,7 +2,7 @@ package joint
 
 import "github.com/regrid/regrid/internal/op"
 
-// This file has the commands that take one member of a collection to another.
+// This file has the commands that take one member out of a collection, for another or for the caller.
 
 var (
 	scard     = collectionOp(op.PlainSet, "scard")
@@ -16,7 +16,31 @@ var (
 	lpush = collectionOp(op.List, "lpush")
 	rpush = collectionOp(op.List, "rpush")
 	index = collectionOp(op.List, "lindex")
+
+	zpopmin = collectionOp(op.SortedSet, "zpopmin")
+	zpopmax = collectionOp(op.SortedSet, "zpopmax")
 )
+
+// popping pops from the first key that has something, and gives that key's name too.
+func popping(pop op.Op) func(*Runner) error {
+	return func(r *Runner) error {
+		for _, key := range r.keys {
+			a, err := r.collect(key, pop)
+			items, popped := 1, a.whole
+			if a.Kind == op.Array {
+				items, popped = int(a.Int), a.rest
+			}
+			if err != nil {
+				return err
+			} else if a.Kind != op.Nil && items > 0 {
+				r.reply = append(op.AppendText(op.AppendArray(r.reply, 1+items), op.Bulk, r.registers.Key(key)), popped...)
+				return nil
+			}
+		}
+		r.reply = op.AppendNilArray(r.reply)
+		return nil
+	}
+}
 
 func (r *Runner) smove() error {
 	from, to, member := r.keys[0], r.keys[1], r.args[0]

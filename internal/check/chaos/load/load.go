@@ -202,6 +202,9 @@ func (l *Load) Run(ctx, stop context.Context) {
 	for i := 0; l.channels != "" && i < announcers; i++ {
 		others.Go(func() { l.newCaller(ctx, "n", i).announce(stop, i) })
 	}
+	for i := 0; l.config.OneRelease && i < dispatchers; i++ {
+		others.Go(func() { l.newCaller(ctx, "q", i).dispatch(stop) })
+	}
 	l.each(ctx, "r", l.config.Callers, repeat((*caller).visit))
 	others.Wait()
 }

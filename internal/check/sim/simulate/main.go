@@ -35,6 +35,7 @@ type batch struct {
 	Squeeze   bool     `help:"Have every seed end with full memory, disks or a full prefix."`
 	Chains    bool     `help:"Have every seed chain some ids."`
 	Channels  bool     `help:"Have every seed publish to a channel."`
+	Pops      bool     `help:"Have every seed take from a list by blocking pops."`
 	Unsafe    bool     `help:"Count only wrong answers as failures, and not a lack of progress."`
 
 	mu     sync.Mutex
@@ -73,7 +74,7 @@ func (b *batch) Run() error {
 
 func (b *batch) work(trace io.Writer) {
 	for seed, ok := b.next(); ok; seed, ok = b.next() {
-		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes, Sagas: b.Sagas, Raids: b.Raids, Flips: b.Flips, Tears: b.Tears, Tags: b.Tags, Followers: b.Followers, Settings: b.Settings, Shops: b.Shops, Squeeze: b.Squeeze, Chains: b.Chains, Channels: b.Channels}))
+		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes, Sagas: b.Sagas, Raids: b.Raids, Flips: b.Flips, Tears: b.Tears, Tags: b.Tags, Followers: b.Followers, Settings: b.Settings, Shops: b.Shops, Squeeze: b.Squeeze, Chains: b.Chains, Channels: b.Channels, Pops: b.Pops}))
 	}
 }
 

@@ -41,7 +41,7 @@ var useOfKeys = byCommand(map[string]string{
 	"RW access update": `getset getex setbit incr decr incrby decrby incrbyfloat increx
 		reg.resolve eval evalsha hincrby hincrbyfloat zincrby`,
 	"RM delete":                       "del unlink delifeq delex lease.release",
-	"RW access delete":                "getdel spop zpopmin zpopmax lpop rpop",
+	"RW access delete":                "getdel spop zpopmin zpopmax lpop rpop blpop brpop bzpopmin bzpopmax",
 	"RW delete":                       "hdel srem zrem zremrangebyrank zremrangebyscore zremrangebylex lrem ltrim",
 	"RW access update variable_flags": "set",
 	"RW update; RO":                   "reg.set reg.patch reg.restore",
@@ -49,7 +49,7 @@ var useOfKeys = byCommand(map[string]string{
 	"RM delete; RO":                   "reg.del",
 	"RW access delete; OW update":     "rename",
 	"RW access delete; OW insert":     "renamenx",
-	"RW access delete; RW insert":     "smove lmove rpoplpush",
+	"RW access delete; RW insert":     "smove lmove rpoplpush blmove brpoplpush",
 	"RO access; OW update":            "copy",
 	"OW update; RO access":            "sunionstore sinterstore sdiffstore zunionstore zinterstore zdiffstore",
 	// The command that it wraps may have more keys, or have them elsewhere.

@@ -96,7 +96,7 @@ func (s *State) Add(step command.Parsed) (refusal string) {
 	switch {
 	case q.unopened:
 		refusal = ErrUnopened
-	case step.Wait:
+	case step.Awaits != command.Nothing && !step.Blocks:
 		refusal = ErrNotAStep("reg.wait")
 	case q.countedSteps() >= op.MaxSteps || q.bytes+size > op.MaxSize:
 		refusal = fmt.Sprintf("ERR a transaction holds at most %d commands and %d bytes", op.MaxSteps, op.MaxSize)

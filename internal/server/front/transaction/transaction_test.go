@@ -45,7 +45,7 @@ func TestNothingRunsAfterARefusal(t *testing.T) {
 		"MULTI":          (*State).RefuseBegin,
 		"WATCH":          func(s *State) { s.RefuseWatch(); watch(t, s, "a") },
 		"a stamp's read": func(s *State) { s.Watch([][]byte{[]byte("a")}); watch(t, s, "a") },
-		"a step":         func(s *State) { s.Begin(); s.Add(command.Parsed{Wait: true}) },
+		"a step":         func(s *State) { s.Begin(); s.Add(command.Parsed{Awaits: command.Change}) },
 	} {
 		var s State
 		mishap(&s)
