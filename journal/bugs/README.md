@@ -663,6 +663,7 @@ In the order of their names.
 - [A node outside a slot asks its late former owner](stranger-asks-a-late-former-owner.md)
 - [A client with no password failed the probes](stranger-fails-the-probes.md)
 - [Nodes that were down never heard of strict](strict-unknown-to-absent-nodes.md)
+- [Who subscribed before `configure --channels` heard no message, and no end](subscriber-before-configure.md)
 - [With one node dead, the packages went back to their frozen node](subscriber-goes-back-to-its-frozen-node.md)
 - [A subscriber whose nodes froze got its error after 7.75 s, with a timeout of 5 s](subscriber-is-told-late.md)
 - [Subscribers heard of a deletion a minute late](subscriber-misses-a-deletion.md)

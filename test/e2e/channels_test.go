@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -134,6 +135,25 @@ func TestChannelsBesideKeys(t *testing.T) {
 	_, err := grid.Run(t.Context(), "configure", "--no-channels", "ch:")
 	must(t, err)
 	c.expect("PUBLISH ch:{1} m -> "+notConfigured, "PUBLISH a,b m -> 0")
+}
+
+func TestWhoSubscribedBeforeItsNameBecameAChannelIsDisconnected(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 1})
+	subscribers := []*conversation{talkTo(t, "tcp", grid.Nodes[0].Addr), talkTo(t, "unix", startAgent(t, grid).socket)}
+	bystander := talkTo(t, "tcp", grid.Nodes[0].Addr)
+	for i, c := range append(subscribers, bystander) {
+		c.pipeline("SUBSCRIBE " + []string{"ch:a", "ch:a", "key"}[i])
+		c.mustHear(`["message"`)
+	}
+	_, err := grid.Run(t.Context(), "configure", "--channels", "ch:")
+	must(t, err)
+	for _, c := range subscribers {
+		if reply, err := c.hear(); reply.Kind != resp.Error && !errors.Is(err, io.EOF) {
+			t.Errorf("got %s and %v, want the end", reply, err)
+		}
+	}
+	bystander.expect(`PING -> ["pong"`)
 }
 
 func TestChannelsKeepToRights(t *testing.T) {

@@ -7,7 +7,7 @@ const { bulk } = require("./resp.js");
 
 /** Takes the numbered messages of channels from node after node, so that each comes once and in order, or the caller is told. */
 class Streams {
-  /** The number of each channel's last message, by family and name. @type {Map<string, { family: string, name: string, number: string }>} */
+  /** The number of each channel's last message, by family and name. A key has none. @type {Map<string, { family: string, name: string, number?: string }>} */
   #heard = new Map();
   /** @type {Item[]} */
   #news = [];
@@ -16,10 +16,10 @@ class Streams {
   note(family, name, payload) {
     const [head, kind, number] = /^([=ps])(\d+) /.exec(payload) ?? [];
     const last = this.#heard.get(`${family} ${name}`);
-    if (last && (!head || (kind === "=" && number !== last.number))) this.#news.push({ family, name });
-    if (!head) this.forget(family, name);
-    else if (last || kind === "=") this.#heard.set(`${family} ${name}`, { family, name, number });
-    if (head && last && kind === (family || "p")) {
+    const starts = !head || kind === "=";
+    if (last && starts && number !== last.number) this.#news.push({ family, name });
+    if (starts || last?.number) this.#heard.set(`${family} ${name}`, { family, name, number });
+    if (head && last?.number && kind === (family || "p")) {
       const push = `>3\r\n${bulk(`${family}message`)}${bulk(name)}${bulk(payload.slice(head.length))}`;
       this.#news.push({ family, name, push: Buffer.from(push, "latin1") });
     }
@@ -28,7 +28,7 @@ class Streams {
 
   /** What a new node must get before the subscriptions. @returns {Command[]} */
   resumptions() {
-    return [...this.#heard.values()].map(({ family, name, number }) => ["CLIENT", "RESUME", `${family}subscribe`, name, number]);
+    return [...this.#heard.values()].flatMap(({ family, name, number }) => (number ? [["CLIENT", "RESUME", `${family}subscribe`, name, number]] : []));
   }
 
   /** @param {string} family @param {string} name */

@@ -9,7 +9,7 @@ _Topic = tuple[bytes, bytes]  # the prefix of its commands, and its name
 
 class Streams:
     def __init__(self) -> None:
-        self._heard: dict[_Topic, int] = {}  # the number of each channel's last message
+        self._heard: dict[_Topic, int] = {}  # the number of each channel's last message, and 0 for a key
         self._news: list[tuple[_Topic, bytes]] = []
 
     @property
@@ -20,13 +20,14 @@ class Streams:
         """Return False for the state of a key."""
         kind, topic = payload[:1], (family, name)
         if kind not in (b"=", b"p", b"s"):
-            if self._heard.pop(topic, None):
+            if self._heard.get(topic):
                 self._miss(topic)
+            self._heard[topic] = 0
             return False
         digits, _, data = payload[1:].partition(b" ")
         if kind == b"=" and self._heard.get(topic, int(digits)) != int(digits):
             self._miss(topic)
-        if kind == b"=" or topic in self._heard:
+        if kind == b"=" or self._heard.get(topic):
             self._heard[topic] = int(digits)
             if kind == (family or b"p"):
                 self._news.append((topic, b">3\r\n" + bulk(family + b"message") + bulk(name) + bulk(data)))
@@ -37,7 +38,7 @@ class Streams:
 
     def resumptions(self) -> list[Command]:
         """Return what a new node must get before the subscriptions."""
-        return [[b"CLIENT", b"RESUME", family + b"subscribe", name, b"%d" % n] for (family, name), n in self._heard.items()]
+        return [[b"CLIENT", b"RESUME", family + b"subscribe", name, b"%d" % n] for (family, name), n in self._heard.items() if n]
 
     def forget(self, family: bytes, name: bytes) -> None:
         self._heard.pop((family, name), None)

@@ -212,6 +212,9 @@ func (a *Agent) advise(before *identity.Record) {
 		wait.Signal(a.rebased)
 	}
 	a.node.ReviewLinks()
+	if a.config.ChannelsChanged != nil && before.Map != nil && !slices.Equal(now.Map.Channels, before.Map.Channels) {
+		a.config.ChannelsChanged()
+	}
 	a.node.SetVersion(now.Version())
 	a.node.Do(func(core *shard.Set) {
 		for _, id := range now.Lost[len(before.Lost):] {

@@ -63,7 +63,9 @@ type Config struct {
 	RepairAfter time.Duration
 	// HasCreds says that only nodes can fetch the map.
 	HasCreds bool
-	Log      *slog.Logger
+	// ChannelsChanged, unless nil, is called once Agent.Channels gives other prefixes. It must not block.
+	ChannelsChanged func()
+	Log             *slog.Logger
 }
 
 // Validate refuses a name, a domain or an address that the map cannot hold.

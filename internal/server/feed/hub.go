@@ -116,6 +116,17 @@ func (h *Hub) join(f source, joining *group, w *Watcher) {
 	f.advance()
 }
 
+// TellKeyWatchers puts each that has had its key's state in its inbox, though there is no news.
+func (h *Hub) TellKeyWatchers() {
+	h.mu.Lock()
+	defer h.unlock()
+	for name, f := range h.feeds {
+		for i := 0; !name.isChannel && i < len(f.current); i++ {
+			h.tell(f.current[i])
+		}
+	}
+}
+
 // Leave ends a watcher, which may have failed already.
 func (h *Hub) Leave(w *Watcher) {
 	h.mu.Lock()

@@ -90,6 +90,9 @@ func (c client) NumberMessages() {
 	}
 }
 
+// ChannelsChanged has each subscriber of a key look whether that has become the name of a channel.
+func (s *Server) ChannelsChanged() { go s.feeds.TellKeyWatchers() }
+
 func (s *session) isChannel(name []byte) bool {
 	prefixes := s.server.config.Channels
 	return prefixes != nil && prefixes().Cover(name)
@@ -176,7 +179,7 @@ func (c subscriberConn) Send(p []byte, shared bool) { c.s.send(p, shared) }
 func (c subscriberConn) Full() bool                 { return c.s.full }
 func (c subscriberConn) CountMessage()              { c.s.worker.counters.Messages++ }
 
-func (c subscriberConn) IsChannel(name []byte) bool { return c.s.isChannel(name) }
+func (c subscriberConn) IsChannel(name string) bool { return c.s.isChannel([]byte(name)) }
 
 func (c subscriberConn) Resumptions() *subscription.Resumptions { return c.s.resumptions }
 

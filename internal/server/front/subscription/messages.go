@@ -40,7 +40,7 @@ func (s *Set) AppendMessages(out []byte) ([]byte, Verdict) {
 			out = s.appendPublished(out, c)
 		case c.family == Pattern:
 			out = s.appendPatternMessages(out, c)
-		case w.Failure() != nil || c.isAhead(state):
+		case w.Failure() != nil || c.isAhead(state) || s.conn.IsChannel(c.key): // It was a key when it was confirmed.
 			return out, Verdict{Close: true}
 		case c.isNews(state):
 			out = s.appendMessage(out, c, c.key, state)

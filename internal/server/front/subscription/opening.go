@@ -147,7 +147,7 @@ func (s *Set) join(c *topic) (limit string) {
 	case c.family == Pattern:
 		join, limit = s.config.Feeds.JoinPrefix, errTooManyPrefixes
 		name, _ = glob.CutLiteral(name)
-	case s.conn.IsChannel(name):
+	case s.conn.IsChannel(c.key):
 		join, c.isChannel, c.watcher.Resumes = s.config.Feeds.JoinChannel, true, s.conn.Resumptions().of(c)
 	}
 	if join(name, &c.watcher) {

@@ -38,7 +38,7 @@ type Conn interface {
 	// HearsOfListings reports whether the client wants signs of life while a prefix is read.
 	HearsOfListings() bool
 	// IsChannel reports whether a name is that of a channel, and no key.
-	IsChannel(name []byte) bool
+	IsChannel(name string) bool
 	// Resumptions is nil unless the client wants its messages numbered.
 	Resumptions() *Resumptions
 	// HungUp reports whether the client sends no more, and HasCommand whether a command waits behind the present one.
