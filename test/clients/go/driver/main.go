@@ -268,11 +268,13 @@ func (d *driven) listen(ctx context.Context, r request, tell func(...result)) {
 	subscription := d.Client.Subscribe(ctx, r.Key)
 	defer subscription.Close()
 	d.listening.Store(subscription)
+	// The agent hangs up once the password is retired. To a channel's subscriber, that says that messages were missed.
+	outlivesHangUps := d.agent != nil && !strings.HasPrefix(r.Key, "channel:")
 	for {
 		received, err := subscription.Receive(ctx)
 		if _, isReply := errors.AsType[redis.Error](err); isReply {
 			tell(resultOf(nil, err))
-		} else if errors.Is(err, redis.ErrClosed) || err != nil && d.agent == nil { // The agent hangs up once the password is retired.
+		} else if errors.Is(err, redis.ErrClosed) || err != nil && !outlivesHangUps {
 			return
 		}
 		switch m := received.(type) {
