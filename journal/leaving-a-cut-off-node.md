@@ -32,5 +32,5 @@ With the tester's script, which cuts off the very node that counts, none of 100 
 ## The price
 
 - A client that goes by addresses sees one primary more than there are nodes.
-- A client whose only keys at that node lie in the one slot stays with it. So do ioredis, which is shown one node, and, at the counter, clients that read `CLUSTER NODES` or `SHARDS`.
+- A client whose only keys at that node lie in the one slot stays with it. So do ioredis, which is shown one node, and, at the counter, clients that read `CLUSTER NODES` or `SHARDS`, as go-redis does, until their next periodic look.
 - Where most nodes are really dead, cluster clients get connection errors from the rest after 2 s, and not `CLUSTERDOWN`.

@@ -31,7 +31,7 @@ func TestAStockClusterClientGetsNoWrongCountAndListsEachKeyAtEachNode(t *testing
 		}
 		return pages.Err()
 	}))
-	if listed.Load() != 4*keys { // One node is listed by both of its ports.
+	if listed.Load() != 3*keys {
 		t.Errorf("listed %d of %d keys", listed.Load(), keys)
 	}
 	refused := func(err error) bool { return err != nil && strings.Contains(err.Error(), "plain client") }
