@@ -66,6 +66,13 @@ Two clusters ran at once and swapped cores, each with 6,000 connections, 50,000 
 So the tail is as short as in one queue, and a user's light clients still pass. The median pays for it. The flood then had 108 and 148% served, and the other user 17 and 25 ms.
 A closed loop of deep pipelines made 444,000 to 532,000 a second on three nodes, and 474,000 to 490,000 before all this.
 
+## What is left
+
+- With the other user on datagrams, its p99 was 23 ms. With the flood on datagrams and the other user by TCP, it was 72.
+- **Light clients of the flooding user** wait up to 0.56 s in a flood's first second, as they did before, and 11 to 49 ms afterwards, for 110 to 300.
+- **A flood on few connections may never be seen as one.** With 24, their buffers can hold under 0.4 s of work, and the rest waits in the senders. To the node that is a closed loop, so it refuses nothing, and impatient clients get 4 to 7% in time.
+  That happened in two of six runs, both before and after these changes. The other runs served 54 to 103% before, and 57 to 74% after, with one of 4%.
+
 ## The cost of a lone call did not fall
 
 A call takes one `recvfrom` and one `sendto`, and shares its `epoll_wait`. Of a node's busy time, with three cores at 160,000 a second:
