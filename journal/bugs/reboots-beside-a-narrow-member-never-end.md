@@ -42,3 +42,8 @@ In the script every slot had an owner after 85 and 95 s, on cores shared with ot
 
 A tester, a model, then had 15 minutes with it. Beside a standing queue of 300 ms, a failover served 489 of 1,000 keys in 15 s, against 18 without it and 71 on f835d525. But that run alone had 226 errors before the kill. Each ran once.
 Its record of 2.5 million commands had 25 late leases, and nothing else. The four that were shown lay across a power cut, where that is allowed.
+
+## Tried again
+
+On cdbf4c95, with three shared cores and one run each, 317 slots had an owner after 100 s without that fix, and 9,638 with it. But it had 7,673 after 16 s and only 2,366 after 42, so tenures are still lost, and the script failed either way.
+It was left out. A failover at the peak also has a standing queue beside its chores, so the fix could slow that down, and this was not measured.
