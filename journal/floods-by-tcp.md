@@ -39,7 +39,8 @@ and clients closed 817 and 1,273 connections. The pause at 0.9 s is for that. Th
 
 ## The mistake: patient clients
 
-fad81ad2 refused whatever an overloaded user had left unread for 50 ms. In turn with 2e7f7b2c, the peak by TCP then had 231,000 to 1.6 million refusals where it had had none, and waits of 4 to 7 s.
+fad81ad2 refused whatever an overloaded user had left unread for 50 ms. The peak by TCP, for 15 s, then had 231,000 to 1.6 million refusals, and waits of 4 to 7 s.
+In turn with it, 2e7f7b2c had none and a worst p99 of 180 and 70 ms, and collapsed in a third run with 15% of steal.
 A pile of commands is the cheapest thing to serve, and refusing it kept the user overloaded. The old rule had been saved by its own fault, since it did not see such connections as heavy.
 
 To repeat it, 8,000 connections without TLS sent 50,000 calls a second, and three times that for 400 ms in each 2 s:
@@ -68,6 +69,7 @@ A closed loop of deep pipelines made 444,000 to 532,000 a second on three nodes,
 
 ## What is left
 
+- The pause of the turns, the 0.45 s and the equal waits were measured only on one core. A small peak that left its survivors room had a worst p99 of 47 and 33 ms with them, and 32 and 44 before.
 - With the other user on datagrams, its p99 was 23 ms. With the flood on datagrams and the other user by TCP, it was 72.
 - **Light clients of the flooding user** wait up to 0.56 s in a flood's first second, as they did before, and 11 to 49 ms afterwards, for 110 to 300.
 - **A flood on few connections may never be seen as one.** With 24, their buffers can hold under 0.4 s of work, and the rest waits in the senders. To the node that is a closed loop, so it refuses nothing, and impatient clients get 4 to 7% in time.
