@@ -97,6 +97,8 @@ In the model, such stalls at 70% of capacity had 275,000 refusals in 10 s, and n
 In the ten minutes it acted six times, each time at a machine with 40 to 60% of steal. Refusals ended within three seconds of each, and nothing failed. It also acted once during a preload, where I do not know that the machine was slow.
 A tester, which was a model, found that any `TRYAGAIN` counted as a refusal for load, and mended that. The rule and the bench have tests; the loop between them was seen to work only on real nodes.
 
+That rule has since given way to [relief a part at a time](relief.md).
+
 **Both changes' cost on one machine is not well measured.** The gap does not apply on loopback. On a 32-core machine, steal of up to 39% spoilt the comparison, and two of the three new runs passed their time limit.
 The one quiet `flood-deep` of each had refusals' and light clients' p99 of 100 and 78 ms before, and 93 and 48 after, with 466,000 and 390,000 a second in time. Three pairs on crowded cores gave the rush a p99 of 8 to 21 ms, and 8 to 16.
 There a flood that the generator could hardly offer had 15,000 to 238,000 in time before, and 12,000 to 64,000 after. One that it could offer had 56,000 to 73,000, and 52,000 to 85,000.

@@ -16,7 +16,8 @@ They were over their capacity until its term ended, **11 s after it was sound ag
 | A node says which sixteenths of its slots it declines, so that elections heed that too. Argued | Frames have two bits left |
 | **Each node judges itself, and two flags tell the others** | *Strained*: give me nothing of yours. *Sated*: give me nothing of mine back yet |
 
-The signal is that requests queue while the cores are 80% busy. It comes a second before any refusal. [The architecture](../docs/architecture.md#overloaded-owners) has the rule.
+The signal is that requests queue while the cores are 80% busy. It comes a second before any refusal. After half a second of that a node deals a quarter of its slots to their other members, and again each second. What would go to a strained one stays, and so does a slot with over an eighth of its work.
+After a rest of 2 s it takes an eighth back each second. The rest doubles at each relapse, up to 32 s.
 It replaces `Load.Weak`, the agent's loop that asked for loads, and the engine's `StandAside`. The cases that those had been taught, a flood on one key and a flood through one node, are now one test: a part must carry an eighth of the node's work.
 
 **Complaints still bench a node at once.** A node that loses packets, or stalls for 75 ms, delays each request however few slots it has. Its slots now come back as calmly as a relieved node's, and its neighbours no longer follow it.

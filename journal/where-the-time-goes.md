@@ -65,6 +65,8 @@ A run just before it, on the same machines, lost no pipelined call. Its slow spe
 | **Admission takes a slow peer for its own queue** | [Mended](slow-peers.md) |
 | Each node had 220,000 accepts a second at first, for the usual 170,000. That was probably the dropping of the earlier run's receipts, two minutes after it. No run of 30 s sees that | Mended: a busy node [puts that off](chores.md) |
 
+The slow return was [traced later](after-the-thaw.md#a-return-over-a-real-network), on one machine.
+
 I first took the uneven shares for a fault of the placement. But [reserves](fleet.md) level those, and each outlier lay beside a benched node.
 
 ## On one machine

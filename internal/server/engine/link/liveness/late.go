@@ -14,6 +14,7 @@ import (
 // A node *complains* to a neighbour that usually lags far more than a majority without it ever does. So none complains
 // if all are slow, if it is slow itself, or if the majority needs that neighbour. A node that the complaints leave
 // without a majority is *benched*: it gives up its slots, and is given none. One bad link thus benches neither end.
+// A node that is only overloaded gives up a part of its slots instead: see rebalance.Burden.
 
 const (
 	// A neighbour is late if its usual lag is more than harmlessLag beyond lateFactor times the majority's occasional one.
