@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/regrid/regrid/internal/keyslot"
@@ -111,5 +112,28 @@ func TestBusyOwnerGetsAConnection(t *testing.T) {
 		if f.owner(other) != busy && f.member(other) != busy && c.pick(uint16(other), nil) == r.inUse[busy] {
 			t.Fatalf("the busy owner forwards slot %d", other)
 		}
+	}
+}
+
+func TestOtherNodesStandInOnceAllInUseHaveFailed(t *testing.T) {
+	var live atomic.Int64
+	f := startFakes(t, 8, func(r request) string {
+		if int64(r.node) != live.Load() {
+			return hangUp
+		}
+		return added
+	})
+	f.setOwner(func(slot int) int { return slot / 256 % 8 })
+	c := f.dial(t, Config{MaxNodes: 2})
+	for node, n := range c.routes.Load().inUse {
+		if n == nil && node > 0 && live.CompareAndSwap(0, int64(node)) {
+			continue
+		}
+		f.setCluster(node, hangUp)
+	}
+	_, err := c.Add(t.Context(), "k", 1)
+	must(t, err)
+	if r := c.routes.Load(); r.regular != 2 {
+		t.Errorf("%d nodes are in use", r.regular)
 	}
 }

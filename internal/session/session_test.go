@@ -129,3 +129,15 @@ func TestCommandsComeOutTheSameHoweverTheyArrive(t *testing.T) {
 		t.Errorf("%d commands and %d bytes are left", len(want), in.backlog.Load())
 	}
 }
+
+func TestAStopWaitsForTheEndOfAWatch(t *testing.T) {
+	s := hubWithoutNodes(t).Open(t.Context(), nil)
+	defer s.Close()
+	s.transaction.guards = []string{"a", "1"}
+	if s.Drain(); s.Over() {
+		t.Error("it ends with a guard set")
+	}
+	if converse(t, s, "UNWATCH\r\n"); !s.Over() {
+		t.Error("it goes on without one")
+	}
+}
