@@ -21,8 +21,8 @@ type Change struct {
 // ends or it yields an error. The states of a key come in order and never twice, through
 // any failover. Some may be skipped, so a slow loop gets the newest and builds no queue.
 //
-// All of a Client's watches share one connection. A watch fails when ctx ends, or when
-// one of its registers could not be read for Config.RetryFor.
+// All of a Client's watches share one connection, which leaves a frozen or cut-off node within 2 s.
+// A watch fails when ctx ends, or when one of its registers could not be read for Config.RetryFor.
 func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Change, error] {
 	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
 	return func(yield func(Change, error) bool) {

@@ -18,6 +18,16 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 )
 
+// finerMetrics are left to their help texts, but earlier manuals have named them, so dashboards may.
+const finerMetrics = `
+	regrid_catch_ups_total regrid_clients_evicted_total regrid_clients_rejected_total regrid_datagram_port_open regrid_datagrams_restamped_total
+	regrid_datagrams_total regrid_disk_commits_total regrid_disk_used_bytes regrid_disk_written_bytes_total regrid_handovers_total regrid_live_bytes
+	regrid_memory_budget_bytes regrid_memory_connection_bytes regrid_memory_held_bytes regrid_messages_total regrid_operations_total regrid_peer_links
+	regrid_peer_links_ended_total regrid_peer_received_bytes_total regrid_peer_sent_bytes_total regrid_prefix_receipt_bytes regrid_receipts regrid_records
+	regrid_register_accepts_total regrid_repair_writes_total regrid_requests_pending regrid_requests_queued regrid_rounds_total regrid_shards
+	regrid_slots_moving regrid_step_seconds_total regrid_taken_back_total regrid_takeovers_total regrid_watched_bytes regrid_watched_keys
+	regrid_watched_prefixes regrid_watchers regrid_wide_seconds_total`
+
 func TestMetricsCountAndMatchTheirDocumentation(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
@@ -46,13 +56,13 @@ func TestMetricsCountAndMatchTheirDocumentation(t *testing.T) {
 		metrics += more + "\n"
 		return status == http.StatusOK
 	})
-	for _, file := range []string{"../../docs/monitoring.md", "../../deploy/alerts.yml"} {
-		text, err := os.ReadFile(file)
-		must(t, err)
-		for _, name := range regexp.MustCompile(`regrid_\w+`).FindAllString(string(text), -1) {
-			if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `\b`).MatchString(metrics) {
-				t.Errorf("%s names %s, which no node exports", file, name)
-			}
+	named := readFile(t, "../../docs", "monitoring.md") + readFile(t, "../../deploy", "alerts.yml") + finerMetrics
+	for _, name := range regexp.MustCompile(`regrid_\w+`).FindAllString(named, -1) {
+		family := regexp.MustCompile(`_(bucket|count|sum)$`).ReplaceAllString(name, "")
+		if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `\b`).MatchString(metrics) {
+			t.Errorf("no node exports %s", name)
+		} else if !regexp.MustCompile(`(?m)^# HELP ` + family + ` \S`).MatchString(metrics) {
+			t.Errorf("%s has no help text", name)
 		}
 	}
 }

@@ -181,21 +181,33 @@ func TestLargestHolderOfMemoryIsEvicted(t *testing.T) {
 	})
 }
 
+// A stock client gets a refusal, and one of regrid's own is closed.
 func TestHeldMemoryIsBoundedHoweverSlowEvictionsAre(t *testing.T) {
 	const limit, senders = 1 << 20, 20
-	r := startRig(t, Config{})
-	r.server.SetBufferLimit(limit * heldPart)
-	r.server.evicting.Store(true) // as if one were under way, for good
-	for range senders {
-		_, _ = io.WriteString(r.dial(), "*2\r\n$4\r\nECHO\r\n$3000000\r\n"+megabyte)
+	for greeting, ended := range map[string]func(stats.Stats) bool{
+		"PING":       func(s stats.Stats) bool { return s.BytesRead >= senders<<20 },
+		"CLUSTER ID": func(s stats.Stats) bool { return s.Evicted >= senders-2 },
+	} {
+		r := startRig(t, Config{})
+		r.server.SetBufferLimit(limit * heldPart)
+		r.server.evicting.Store(true) // as if one were under way, for good
+		var clients []io.Writer
+		for range senders {
+			c := r.dial()
+			c.do(greeting)
+			clients = append(clients, c)
+		}
+		for _, c := range clients {
+			_, _ = io.WriteString(c, "*2\r\n$4\r\nECHO\r\n$3000000\r\n"+megabyte) // it may be cut off already
+		}
+		r.await("all input or the evictions", ended)
+		if held := r.server.BufferedBytes(); held > 3*limit {
+			t.Errorf("after %s, %d bytes are held", greeting, held)
+		}
+		c := r.dial()
+		c.sendRaw(encode("GET a"))
+		c.expect(`"a"`)
 	}
-	r.await("all input", func(s stats.Stats) bool { return s.BytesRead >= senders<<20 })
-	if held := r.server.BufferedBytes(); held > 3*limit {
-		t.Errorf("%d bytes are held", held)
-	}
-	c := r.dial()
-	c.sendRaw(encode("GET a"))
-	c.expect(`"a"`)
 }
 
 func TestClaimedLengthReservesNothing(t *testing.T) {
