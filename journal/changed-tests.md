@@ -1,0 +1,48 @@
+# A second reading of changed tests, new code and the shortened manual
+
+A test that is changed beside the code that it judges can lose its edge unnoticed. So a model that had written none of it read every test that lost a line since c1b97172, and three older changes. The question for each: would it still fail where the old one did?
+
+## Loosened without need, and restored
+
+| Test | What had been lost | Now |
+|---|---|---|
+| `ninth-hold-ends-the-first.sh` | It was deleted with its row of the known issues, but still fails, at the ninth change. The new mark guards only memory. | Both are back. |
+| `TestHeldMemoryIsBoundedHoweverSlowEvictionsAre` | Once stock clients got refusals, nothing bounded the memory of clients that are closed. | It has both kinds, and passes. |
+| `TestMetricsCountAndMatchTheirDocumentation` | It takes its names from the manual, so the cut left it 49 of 87. | It has all 87, and wants a help text for each. |
+
+## Changed with reason
+
+| Test | Verdict |
+|---|---|
+| The scripts of three other mended bugs | Each was run again from history, and no longer shows its bug. |
+| Two mistakes about new links, which now also take the disk's reserve away | A second edit could have made them pass for nothing. But with that edit alone, both stories pass. |
+| The mistake "a brim without a warning" | Its rule is gone. Its story is unchanged, and fails without the reserve. |
+| An owner that loses packets | Stricter: every run must end within 2 s, where seven could take 4. |
+| A node that stands aside; which node is weak | They went with their rule. The stories of relief have the same cases: a hot key, others that are full, a queue elsewhere. |
+| The wait before a repeat | One late call no longer lengthens it, on purpose. Three do, and so does one at a node that sheds load, within the old bounds. |
+| A lease's renewals: four requests or more, where it was exactly four | Weaker, with need: a late renewal is now sent twice. |
+| A write beside a stalled worker is sent again | With need: the first can be in the very step that stalls. |
+| `several-keys` lets `REG.GET` and the resolving of an `MSET` name one key | Neither can be a part of the commands that it guards. |
+| The examples for Ruby and PHP | They meet the same kills, freezes and doubts through the agent, and two outages more. |
+| Scripts' limits (f05af27c) | The sizes rose with the limits, and each bound still has a case. A trim that is too large is now only shown to be left to slices. |
+| The simulator keeps a connection's order only on a script's declared keys (f05af27c) | That is all that an engine promises, and the simulator has no front. Half of its scripts still declare every key, and `front/roaming_test.go` has the rest. |
+| All others | Renamed, moved or stricter. |
+
+## The new code
+
+Inline undos, loans, late dropping of receipts, the disk's reserve, notes of absence, the census, channels, blocking pops and the bulk import were read for losses. **None was found.** These guesses were wrong:
+
+| Guess | Why not |
+|---|---|
+| A slot's mark could go before the tombstone of a key with an inline undo is chosen, and a takeover then revive an old value. | A removal raises `firmFrom`, and the mark waits for that. |
+| A long script's expiry counts from its start, so it could shorten a lease. | Leases do not pass through `setExpiry`. |
+| Compaction could reuse a lent cell. | `Move` ends in `Free`, which is put off. |
+| A channel that is made anew could repeat a number. | Each message raises the version, in a script too. |
+| A new format could reach release 7. | Inline undos, notes, channels, pops and the mark on memory each wait for version 8. It ignores the two new flags of a frame. |
+
+In one run, three nodes were killed in turn under all of those that a light load reaches, which leaves inline undos out. Each of 3,764 elements went to one pop, 18,129 large values were whole, 4,196 messages had no gap, and `DBSIZE` matched a scan.
+
+## The manual
+
+Nearly all that was cut stands in `go doc`, a help text or beside its code. These stood nowhere, and are back: that a command beyond a limit changes nothing, what `SCAN`'s `PREFIX` selects and when a call ends, that no label of a metric holds a value,
+that a Go watch leaves a frozen node within 2 s, what a half-closed `PSUBSCRIBE` needs, and one cause of a `/readyz` that stays 503. The page on testing was not compared.
