@@ -285,6 +285,7 @@ In the order of their names.
 - [An import upset the order of a waiting line](import-upsets-a-waiting-line.md)
 - [An installed draft could count as lately stored](installed-draft-counts-as-stored.md)
 - [After a signal's handler had raised in a call, later calls got the reply before their own](interrupted-call-shifts-replies.md)
+- [With ioredis's `blockingTimeout`, a pop dropped its element](ioredis-blocking-timeout-drops-elements.md)
 - [An ioredis `Cluster` never connected when replies took 0.4 s](ioredis-cluster-cannot-connect-when-slow.md)
 - [With replies of 0.4 s, an ioredis `Cluster`'s `connect()` failed](ioredis-cluster-connect-rejects-when-slow.md)
 - [An ioredis's transaction ran without its `WATCH`](ioredis-cluster-exec-loses-its-watch.md)

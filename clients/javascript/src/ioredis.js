@@ -171,13 +171,14 @@ function limitWaiting(client, send, command, ...rest) {
 
 /**
  * Takes the timers from ioredis. At socketTimeout it would send the commands again, and at commandTimeout it would fail writes
- * that then take effect. Auto-pipelining would let other commands overtake its own, and the package sends batches anyway.
+ * that then take effect. At blockingTimeout it would give null for a pop that then takes an element.
+ * Auto-pipelining would let other commands overtake its own, and the package sends batches anyway.
  * @param {RedisOptions & Kept} options
  */
 function disarmed({ socketTimeout, commandTimeout, regridTimeout }) {
   const millis = Number(commandTimeout || socketTimeout); // a URL gives strings
   if (millis) regridTimeout = { millis, fromArrival: Boolean(commandTimeout) };
-  return { socketTimeout: undefined, commandTimeout: undefined, enableAutoPipelining: false, regridTimeout };
+  return { socketTimeout: undefined, commandTimeout: undefined, blockingTimeout: undefined, enableAutoPipelining: false, regridTimeout };
 }
 
 /**

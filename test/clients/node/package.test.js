@@ -257,6 +257,14 @@ test("each fault on its own", async (t) => {
     assert.equal(await copy.watch(key, key), "OK");
   });
 
+  await check("ioredis's blockingTimeout drops no element", async (_, key, t) => {
+    const { client } = onIORedis(t, new IORedis(rig.proxy, host, forIORedis.exactlyOnce({ blockingTimeout: 50 })));
+    const popped = client.blpop(key, 0);
+    await sleep(300);
+    await onIORedis(t, client.duplicate()).client.rpush(key, "a");
+    assert.deepEqual(await popped, [key, "a"]);
+  });
+
   await check("reconnectOnError does not send a write in doubt again", async (_, key, t) => {
     const options = forIORedis.exactlyOnce({ reconnectOnError: () => 2 }, { timeout: 400, discover: false });
     const { client } = onIORedis(t, new IORedis(rig.proxy, host, options).on("error", () => {}));
