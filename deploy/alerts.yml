@@ -102,6 +102,13 @@ groups:
         annotations:
           summary: "The keys with the prefix {{ $labels.prefix }} are at their memory limit, so writes that add to them are refused."
 
+      - alert: RegridPrefixFilling
+        expr: max by (prefix) (regrid_prefix_charged_bytes / regrid_prefix_limit_bytes) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The keys with the prefix {{ $labels.prefix }} have used over 80% of their memory limit at some node."
+
       - alert: RegridSlotsDegraded
         expr: sum(regrid_slots_degraded) > 0
         for: 15m

@@ -158,6 +158,20 @@ tests:
           - exp_labels: {severity: warning, prefix: "promo:"}
             exp_annotations: {summary: "The keys with the prefix promo: are at their memory limit, so writes that add to them are refused."}
 
+  - name: a prefix nears its limit at one node, and another has none
+    interval: 1m
+    input_series:
+      - {series: 'regrid_prefix_charged_bytes{instance="n1", prefix="promo:"}', values: 70 81x10}
+      - {series: 'regrid_prefix_limit_bytes{instance="n1", prefix="promo:"}', values: 100x11}
+      - {series: 'regrid_prefix_charged_bytes{instance="n1", prefix="free:"}', values: 900x11}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: RegridPrefixFilling}
+      - eval_time: 7m
+        alertname: RegridPrefixFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, prefix: "promo:"}
+            exp_annotations: {summary: "The keys with the prefix promo: have used over 80% of their memory limit at some node."}
+
   - name: a firewall keeps many clients' datagrams from one node, and a few from another
     interval: 1m
     input_series:

@@ -122,6 +122,7 @@ func TestEachUserIsCountedAndKeptToItsRate(t *testing.T) {
 	for _, line := range []string{
 		`regrid_user_operations_total{user="promo"} ` + strconv.Itoa(served), `regrid_user_refusals_total{user="promo"} 1`,
 		`regrid_user_wait_seconds_count{user="dispatch"} 20`, `regrid_user_refusals_total{user="dispatch"} 0`,
+		`regrid_user_reply_bytes_total{user="dispatch"} 20`,
 	} {
 		if !strings.Contains(page, line+"\n") {
 			t.Errorf("the metrics lack %s", line)
@@ -135,6 +136,11 @@ func TestEachUserIsCountedAndKeptToItsRate(t *testing.T) {
 			t.Fatalf("one user sees another: %s", own)
 		}
 		return strings.Contains(all, "promo") && strings.Contains(all, "dispatch") && strings.Contains(own, "dispatch")
+	})
+	eventually(t, "the status page to show a user its own", func() bool {
+		say(t, as("dispatch"), node.Addr, "GET lease:1")
+		_, page := fetch(t, "https://dispatch:d@"+node.HTTPAddr+"/", anonymous.TLS, "")
+		return strings.Contains(page, "<td>dispatch</td>") && !strings.Contains(page, "promo")
 	})
 
 	writeFile(t, dir, creds.UsersFile, others+"user promo on >p rate=1000000 ~promo:* +@all\n")

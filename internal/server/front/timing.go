@@ -16,7 +16,10 @@ func (w *worker) observe(c *call) {
 	took := w.now - c.started
 	w.counters.Observe(c.request.Kind, took, c.commands())
 	if c.request.Status != engine.Overloaded {
-		w.counters.ByUser.Of(c.user.Index).Waits.Observe(c.heldBack+took, c.commands())
+		u := w.counters.ByUser.Of(c.user.Index)
+		u.Waits.Observe(c.heldBack+took, c.commands())
+		u.RequestBytes += uint64(len(c.request.Key) + len(c.request.Op))
+		u.ReplyBytes += uint64(c.replySize())
 	}
 	if w.observed++; w.observed%stats.StageEvery == 0 {
 		w.observeStages(c)

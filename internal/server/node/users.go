@@ -38,6 +38,7 @@ func (n *Node) usersReport() (report []status.User) {
 		if answered, refused := now.Waits.Count-then.Waits.Count, now.Refusals-then.Refusals; answered+refused > 0 {
 			report = append(report, status.User{
 				Name: name, PerSecond: float64(answered) / seconds, RefusedPerSecond: float64(refused) / seconds,
+				BytesPerSecond:  float64(now.RequestBytes+now.ReplyBytes-then.RequestBytes-then.ReplyBytes) / seconds,
 				MeanWaitSeconds: (now.Waits.Sum - then.Waits.Sum).Seconds() / float64(max(answered, 1)),
 			})
 		}
@@ -49,7 +50,11 @@ func (n *Node) collectUsers(out metrics) {
 	operations := describe("user_operations_total", "Operations answered, by user.", "user")
 	refusals := describe("user_refusals_total", "Replies of TRYAGAIN and OOM, by user.", "user")
 	waits := describe("user_wait_seconds", "Time from reading a command to having its reply, by user.", "user")
+	requestBytes := describe("user_request_bytes_total", "Keys and arguments of the operations answered, by user.", "user")
+	replyBytes := describe("user_reply_bytes_total", "Replies to those, by user.", "user")
 	for name, u := range n.front.Users() {
+		out <- prometheus.MustNewConstMetric(requestBytes, prometheus.CounterValue, float64(u.RequestBytes), name)
+		out <- prometheus.MustNewConstMetric(replyBytes, prometheus.CounterValue, float64(u.ReplyBytes), name)
 		out <- prometheus.MustNewConstMetric(operations, prometheus.CounterValue, float64(u.Waits.Count), name)
 		out <- prometheus.MustNewConstMetric(refusals, prometheus.CounterValue, float64(u.Refusals), name)
 		out <- latency(waits, name, u.Waits)

@@ -17,7 +17,15 @@ type User struct {
 	PerSecond        float64 `json:"perSecond"`
 	RefusedPerSecond float64 `json:"refusedPerSecond"`
 	MeanWaitSeconds  float64 `json:"meanWaitSeconds"`
+	// BytesPerSecond is that of its requests and replies.
+	BytesPerSecond float64 `json:"bytesPerSecond"`
 }
+
+// Traffic words the bytes a second.
+func (u User) Traffic() string { return Size(int64(u.BytesPerSecond)) }
+
+// MeanWait words that.
+func (u User) MeanWait() string { return fmt.Sprintf("%.1f ms", 1000*u.MeanWaitSeconds) }
 
 // Busiest returns those who have asked for most, in that order.
 func Busiest(users []User) []User {
@@ -33,7 +41,7 @@ func (s Survey) users() []User {
 		for _, u := range r.Users {
 			sum := sums[u.Name]
 			sum.Name, sum.PerSecond, sum.RefusedPerSecond = u.Name, sum.PerSecond+u.PerSecond, sum.RefusedPerSecond+u.RefusedPerSecond
-			if sum.PerSecond > 0 {
+			if sum.BytesPerSecond += u.BytesPerSecond; sum.PerSecond > 0 {
 				sum.MeanWaitSeconds += (u.MeanWaitSeconds - sum.MeanWaitSeconds) * u.PerSecond / sum.PerSecond
 			}
 			sums[u.Name] = sum
@@ -46,9 +54,9 @@ func (s *Status) renderUsers(out io.Writer) {
 	if len(s.Users) == 0 {
 		return
 	}
-	fmt.Fprintln(out, "USER\tOPS/S\tREFUSED/S\tMEAN WAIT")
+	fmt.Fprintln(out, "USER\tOPS/S\tREFUSED/S\tMEAN WAIT\tBYTES/S")
 	for _, u := range s.Users {
-		fmt.Fprintf(out, "%s\t%.0f\t%.0f\t%.1f ms\n", u.Name, u.PerSecond, u.RefusedPerSecond, 1000*u.MeanWaitSeconds)
+		fmt.Fprintf(out, "%s\t%.0f\t%.0f\t%s\t%s\n", u.Name, u.PerSecond, u.RefusedPerSecond, u.MeanWait(), u.Traffic())
 	}
 	fmt.Fprintln(out)
 }

@@ -6,12 +6,16 @@ type User struct {
 	Waits Histogram
 	// Refusals counts its TRYAGAIN and OOM.
 	Refusals uint64
+	// RequestBytes and ReplyBytes are those of its answered operations, as nodes encode them.
+	RequestBytes, ReplyBytes uint64
 }
 
 // Add adds other's counts.
 func (u *User) Add(other *User) {
 	u.Waits.add(&other.Waits)
 	u.Refusals += other.Refusals
+	u.RequestBytes += other.RequestBytes
+	u.ReplyBytes += other.ReplyBytes
 }
 
 // ByUser is indexed by the users' numbers.
