@@ -58,6 +58,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [standing-watches.md](standing-watches.md) | A watch on an idle key costs nothing by itself | |
 | [channels.md](channels.md) | Messages in a register that lasts while somebody listens | |
 | [pops.md](pops.md) | Blocking pops that wait at their node, and take turns | |
+| [listed-scripts.md](listed-scripts.md) | Users that write only through listed scripts | |
 | [prefixes.md](prefixes.md) | Following all keys with a prefix, without a log | [subscribing-in-an-outage.md](subscribing-in-an-outage.md) |
 | [subscribing-in-an-outage.md](subscribing-in-an-outage.md) | Ending a new subscription as a standing one ends, so that libraries come back | |
 | [collections.md](collections.md) | Hashes, sets, sorted sets and lists as one sorted map, cut into leaves | [large-collections.md](large-collections.md) |

@@ -181,3 +181,31 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestListedScripts(t *testing.T) {
+	a, b := " script="+strings.Repeat("a", 40), " script="+strings.Repeat("B", 40)
+	parse := func(rules string) *User {
+		users, err := Parse([]string{"user u on >p ~* +@all" + rules})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return users[0]
+	}
+	free, one, both := parse(""), parse(a+" -set"), parse(a+b)
+	if !both.Keeps(one) || !free.Keeps(both) || one.Keeps(both) || both.Keeps(parse(" -@write -@scripting +@scripting -eval -evalsha")) {
+		t.Error("a change of the list is misjudged")
+	}
+	for _, name := range Names() {
+		if c := Named(name); both.MayRun(c) != (!c.in("write") || name == "reg.resolve") {
+			t.Errorf("%s is misjudged", name)
+		}
+	}
+	if again, err := Parse([]string{both.String()}); err != nil || !again[0].MayRunScript(Digest([]byte(strings.Repeat("b", 40)))) || again[0].MayRunScript(Digest{}) {
+		t.Errorf("%s: %v", both, err)
+	}
+	for _, bad := range []string{"script=", "script=abc", "script=" + strings.Repeat("x", 40)} {
+		if _, err := Parse([]string{"user u " + bad}); err == nil {
+			t.Errorf("%s passes", bad)
+		}
+	}
+}

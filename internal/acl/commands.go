@@ -145,6 +145,9 @@ var (
 	Admin = Named("regrid|admin")
 )
 
+// resolve is a write that changes no value.
+var resolve = Named("reg.resolve")
+
 // Named returns a command of the server. It panics if the table above lacks it, so
 // that no command can be added without a thought for its rights.
 func Named(name string) Command {

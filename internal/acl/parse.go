@@ -14,8 +14,8 @@ import (
 const (
 	maxUsers     = 4096
 	maxNameBytes = 128
-	// maxPatterns bounds the time that one command's check takes.
-	maxPatterns = 256
+	// These bound the time that one command's check takes.
+	maxPatterns, maxScripts = 256, 256
 	// MaxPasswords bounds those of one user.
 	MaxPasswords = 64
 	maxRate      = 10_000_000
@@ -112,7 +112,19 @@ func (d *draft) apply(rule string) error {
 	}
 }
 
-const ratePrefix = "rate="
+const ratePrefix, scriptPrefix = "rate=", "script="
+
+func (d *draft) applyScript(text string) error {
+	switch _, err := hex.DecodeString(text); {
+	case err != nil || len(text) != len(Digest{}):
+		return errors.New("after script= comes a script's SHA-1, as 40 hexadecimal digits")
+	case len(d.scripts) == maxScripts:
+		return fmt.Errorf("a user has at most %d scripts", maxScripts)
+	default:
+		d.scripts = append(d.scripts, Digest([]byte(text)))
+		return nil
+	}
+}
 
 func (d *draft) applyRate(text string) (err error) {
 	if d.rate, err = strconv.Atoi(text); err != nil || d.rate < 1 || d.rate > maxRate {
@@ -124,6 +136,9 @@ func (d *draft) applyRate(text string) (err error) {
 func (d *draft) applyWord(word string) error {
 	if rate, ok := strings.CutPrefix(word, ratePrefix); ok {
 		return d.applyRate(rate)
+	}
+	if digest, ok := strings.CutPrefix(word, scriptPrefix); ok {
+		return d.applyScript(digest)
 	}
 	switch word {
 	case "on", "off":
@@ -226,9 +241,12 @@ func (d *draft) finish() (*User, error) {
 	}
 	for c, info := range commands {
 		needed := map[trait]Access{readsAll: Read, changesAll: ReadWrite}[info.trait]
-		u.usable[c] = info.trait == open || u.granted[c] && u.everywhere.covers(needed)
+		usable := u.granted[c] && u.everywhere.covers(needed) && !u.bypassesScripts(Command(c))
+		u.usable[c] = info.trait == open || usable
 	}
-	u.reach = reachOf(slices.Concat(u.keys, u.publishable()))
+	if u.reach = reachOf(slices.Concat(u.keys, u.publishable())); u.ListsScripts() { // Whoever lists a script allows all that it does.
+		return &u, nil
+	}
 	return &u, u.checkScripts()
 }
 

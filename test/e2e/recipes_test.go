@@ -27,7 +27,7 @@ var promoRiders = flag.Int("riders", 5000, "how many riders try for the promo")
 func TestTheManualHasTheRecipesScripts(t *testing.T) {
 	page, err := os.ReadFile("../../docs/recipes.md")
 	must(t, err)
-	for _, script := range []string{recipes.RedeemScript, recipes.ReportScript, recipes.AssignScript, recipes.RedeemByNameScript, recipes.EnterScript, recipes.PresentScript, recipes.PermitScript, recipes.WindowsScript} {
+	for _, script := range []string{recipes.RedeemScript, recipes.ReportScript, recipes.AssignScript, recipes.RedeemByNameScript, recipes.EnterScript, recipes.PresentScript, recipes.PermitScript, recipes.WindowsScript, recipes.SpendScript, recipes.CreditScript} {
 		if !strings.Contains(string(page), script) {
 			t.Errorf("docs/recipes.md lacks:\n%s", script)
 		}

@@ -15,7 +15,7 @@ import (
 const errOverRate = "TRYAGAIN this user is over its rate, so the command did not take effect"
 
 // startsRequest reports whether a command would, if it is sound. spec is nil unless it names a register.
-// A connection has one REG.WAIT at a time, so that does not count.
+// A connection has one REG.WAIT at a time, so that counts only toward its user's rate.
 func (s *session) startsRequest(spec *command.Spec, args [][]byte) bool {
 	switch {
 	case s.user == nil:

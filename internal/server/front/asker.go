@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/script"
 )
 
 // Clients match on Valkey's texts.
@@ -60,10 +61,25 @@ func (a *asker) lacksRight(parsed *command.Parsed) (refusal string) {
 		return errNoKeyRight
 	case parsed.Right.Publishes() && !a.user.Reach().MayPublish(parsed.Right, parsed.Key):
 		return errNoChannelRight
+	case a.user.ListsScripts() && !a.mayRunScript(parsed.Op):
+		return "NOPERM this script is not among those that are listed for the user"
 	case parsed.NeedsAdmin && !a.user.MayRun(acl.Admin):
 		return "NOPERM only an admin can restore so high a version"
 	}
 	return ""
+}
+
+// mayRunScript is true of an operation that is none.
+func (a *asker) mayRunScript(encoded []byte) bool {
+	var o op.Op
+	switch o.Decode(encoded); o.Code {
+	case op.Eval:
+		return a.user.MayRunScript(script.DigestOf(o.Value))
+	case op.Recall:
+		return a.user.MayRunScript(command.DigestNamed(o.Value))
+	default:
+		return true
+	}
 }
 
 // unfit says why a command that is sound and within the user's rights may not start, if it may not.

@@ -59,6 +59,11 @@ type wait struct {
 }
 
 func (s *session) startWait(parsed command.Parsed) {
+	if !s.standing.User().Spend(s.worker.now) {
+		s.replyError(errOverRate)
+		return
+	}
+	s.standing.User().ChargeKeys(s.worker.now, op.OtherKeys(parsed.Op))
 	var asked op.Op
 	asked.Decode(parsed.Op)
 	key, operation := bytes.Clone(parsed.Key), bytes.Clone(parsed.Op)
