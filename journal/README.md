@@ -219,3 +219,4 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [figures-8df9e75.md](figures-8df9e75.md) | The figures of that release | |
 | [beside-release-5.md](beside-release-5.md) | Release 6 timed beside release 5, and 7 beside 6 | |
 | [manual.md](manual.md) | A manual for newcomers, one meaning for each word, and pages that are tests | |
+| [newcomer.md](newcomer.md) | Where a model that was new to regrid stumbled in the manual | |
