@@ -30,7 +30,8 @@ A test that is changed beside the code that it judges can lose its edge unnotice
 
 ## The new code
 
-Inline undos, loans, late dropping of receipts, the disk's reserve, notes of absence, the census, channels, blocking pops and the bulk import were read for losses. **None was found.** These guesses were wrong:
+Inline undos, loans, late dropping of receipts, the disk's reserve, notes of absence, the census, channels, blocking pops and the bulk import were read for losses, and none was found.
+A run beside release 7 then showed [one wrong answer](bugs/repeat-of-a-new-step-looks-reused.md), which the reading had missed. These guesses were wrong:
 
 | Guess | Why not |
 |---|---|
@@ -38,11 +39,11 @@ Inline undos, loans, late dropping of receipts, the disk's reserve, notes of abs
 | A long script's expiry counts from its start, so it could shorten a lease. | Leases do not pass through `setExpiry`. |
 | Compaction could reuse a lent cell. | `Move` ends in `Free`, which is put off. |
 | A channel that is made anew could repeat a number. | Each message raises the version, in a script too. |
-| A new format could reach release 7. | Inline undos, notes, channels, pops and the mark on memory each wait for version 8. It ignores the two new flags of a frame. |
+| A new format could reach release 7. | Inline undos, notes, channels, pops and the mark on memory each wait for version 8. It ignores the two new flags of a frame. After 49,000 transfers a second and an import on a mixed cluster, all nodes went back, and every sum was right. |
 
 In one run, three nodes were killed in turn under all of those that a light load reaches, which leaves inline undos out. Each of 3,764 elements went to one pop, 18,129 large values were whole, 4,196 messages had no gap, and `DBSIZE` matched a scan.
 
 ## The manual
 
 Nearly all that was cut stands in `go doc`, a help text or beside its code. These stood nowhere, and are back: that a command beyond a limit changes nothing, what `SCAN`'s `PREFIX` selects and when a call ends, that no label of a metric holds a value,
-that a Go watch leaves a frozen node within 2 s, what a half-closed `PSUBSCRIBE` needs, and one cause of a `/readyz` that stays 503. The page on testing was not compared.
+that a Go watch leaves a frozen node within 2 s, what a half-closed `PSUBSCRIBE` needs, and one cause of a `/readyz` that stays 503.

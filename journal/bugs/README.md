@@ -715,5 +715,6 @@ In the order of their names.
 - [A flood by TCP held up other users for seconds](flood-by-tcp-holds-up-other-users.md)
 - [A short path was paced for good after a new link](short-path-is-paced-after-a-new-link.md)
 - [A sector of zeros made an acknowledged commit pass for a torn one](zeroed-sector-passes-for-torn.md)
+- [During an upgrade, a transaction that had run got `IDREUSED`](repeat-of-a-new-step-looks-reused.md)
 
 [The hunt for flaky tests](hunt-for-flaky-tests.md) names those that can still fail on busy cores.

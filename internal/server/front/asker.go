@@ -93,6 +93,8 @@ func (a *asker) unfit(parsed *command.Parsed) (refusal string) {
 		return errNoChainsYet
 	case parsed.Blocks && !a.ownersKnow(release.V8):
 		return errNoPopsYet
+	case op.CodeOf(parsed.Op) == op.Multi && !a.ownersKnow(release.V8) && hasStepOfRelease8(parsed.Op):
+		return errNoSuchStepYet
 	case a.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID
 	}

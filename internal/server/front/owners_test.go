@@ -45,3 +45,15 @@ func TestNoPopBlocksBeforeTheFinish(t *testing.T) {
 	c.converse(`BLPOP k 0 -> -ERR blocking pops work only after "regrid upgrade finish"
 		ONCE b:1799152840123456 BLMOVE k k LEFT LEFT 0.001 -> -ERR blocking pops...`)
 }
+
+func TestNoTransactionHasAStepOfRelease8BeforeTheFinish(t *testing.T) {
+	var oldest atomic.Int64
+	c := startRig(t, Config{OldestPeer: func() release.Version { return release.Version(oldest.Load()) }}).dial()
+	for _, step := range []string{"LEASE.CHECK k 1", "PUBLISH k m"} {
+		transaction := "MULTI -> OK\nINCR k -> QUEUED\n" + step + " -> QUEUED\nONCE b:1799152840123456 EXEC -> "
+		oldest.Store(int64(release.V7))
+		c.converse(transaction + "-ERR a transaction takes LEASE.CHECK...")
+		oldest.Store(int64(release.V8))
+		c.converse(transaction + `"k"`)
+	}
+}
