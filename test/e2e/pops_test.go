@@ -108,6 +108,29 @@ func TestPopsWaitInTurn(t *testing.T) {
 		id+" BZPOPMIN z 0.05 -> nil", "ZADD z 1 m -> 1", id+" BZPOPMIN z 0 -> nil", "ZCARD z -> 1")
 }
 
+func TestAPushWakesFewOfThoseWhoWait(t *testing.T) {
+	t.Parallel()
+	const waiters, pushes = 400, 5
+	node := found(t, local.Options{Nodes: 1}).Nodes[0]
+	for range waiters {
+		talkTo(t, "tcp", node.Addr).post("BLPOP q 0")
+	}
+	awaitWatchers(t, node, waiters)
+	c := talkTo(t, "tcp", node.Addr)
+	for i := range pushes {
+		c.expect("RPUSH q a -> 1")
+		awaitWatchers(t, node, waiters-i-1)
+	}
+	_, metrics := get(t, node, "/metrics")
+	writes, err := strconv.Atoi(regexp.MustCompile(`regrid_command_seconds_count\{kind="write"\} (\d+)`).FindStringSubmatch(metrics)[1])
+	if must(t, err); writes > 2*waiters { // A slow disk costs a try every 20 ms.
+		t.Errorf("%d waiters and %d pushes made %d writes", waiters, pushes, writes)
+	}
+	c.expect("RPUSH q" + strings.Repeat(" a", waiters) + " -> 400")
+	awaitWatchers(t, node, 0)
+	c.expect(fmt.Sprint("LLEN q -> ", pushes))
+}
+
 func TestPopsKeepToRights(t *testing.T) {
 	t.Parallel()
 	dir, _, anonymous := makeCreds(t)
