@@ -172,6 +172,7 @@ func TestTheAgentRefusesOnlyWhatANodeDoes(t *testing.T) {
 	slices.SortFunc(names.Elems, func(a, b resp.Value) int { return bytes.Compare(a.Bytes, b.Bytes) })
 	// These change the connection, or give what differs between any two clusters.
 	skipped := regexp.MustCompile(`subscribe|^(quit|reset|hello|multi|watch|cluster|client.kill|regrid)`)
+	timeouts := regexp.MustCompile(`^(b[lrz](?:pop|move).*) [012]$`) // A blocking pop would wait for as many seconds, or for ever.
 	random, words := rand.New(rand.NewPCG(1, 2)), strings.Fields("{a}1 {a}2 b 0 1 2 -1 GET")
 	for _, name := range names.Elems {
 		for count := 0; count < 12 && !skipped.Match(name.Bytes); count++ {
@@ -179,6 +180,7 @@ func TestTheAgentRefusesOnlyWhatANodeDoes(t *testing.T) {
 			for range count / 2 {
 				line += " " + words[random.IntN(len(words))]
 			}
+			line = timeouts.ReplaceAllString(line, "$1 0.01")
 			const forget = "DEL {a}1 {a}2 b 0 1 2 -1 GET"
 			if want, got := direct.do(line, forget)[0], relayed.do(line, forget)[0]; got[0] != want[0] {
 				t.Errorf("%s got %.100q, and from a node %.100q", line, got, want)
