@@ -45,6 +45,9 @@ Deleted: `calmBacklog`, `refuseAfter`, the rule that refusals count as backlog, 
 | A user that was starved as it began stayed heavy | | Its refusals end when its commands have found room for 240 ms |
 | That last chance let in all of a closed loop of one second, just before it counted as overloaded | Light clients waited 693 ms | It is only for a backlog that can be worked off in time |
 
+**The last chance looked needless for an hour.** Once a wait for other nodes widened the window (32a9bac6, by reading; it was not bisected), its story passed without it: the model's whole queue was elsewhere, and no command stood in line for long.
+With a third of the queue on the node itself, a stall of 300 ms at 90% of capacity ends in 6,280 refusals on 2,000 connections without the rule, and 10,964 on 10,000. With it there are none. The story now has both kinds of queue.
+
 **A wrong guess.** To keep one slow commit from closing the window, its rate was let fall only by a tenth in each sample, and samples without answers were skipped. Answers come in bursts, so both overstate the rate,
 and the window then settled far below capacity without reaching its floor. A crowded node now averages all samples alike.
 

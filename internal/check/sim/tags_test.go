@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/joint"
@@ -74,7 +75,11 @@ func (w *world) loseAccepts(text string) {
 
 // begin sends an operation whose reply will never come.
 func (w *world) begin(name string, kind engine.Kind, o op.Op) {
-	w.owner().submit(&engine.Request{Kind: kind, Key: []byte("u" + name), Op: o.Append(nil), Context: func() {}})
+	w.beginEncoded(name, kind, o.Append(nil))
+}
+
+func (w *world) beginEncoded(name string, kind engine.Kind, encoded []byte) {
+	w.owner().submit(&engine.Request{Kind: kind, Key: []byte("u" + name), Op: encoded, Context: func() {}})
 	w.runFor(3 * oneWay)
 }
 
@@ -96,6 +101,20 @@ func TestATornTransactionIsTakenBackWithItsExpiry(t *testing.T) {
 		if back := w.owner().core.Stats().TakenBack; back != 1 || left != 49 {
 			w.failf("%d keys were taken back, and the first has %d s left", back, left)
 		}
+	})
+}
+
+// The script is given one key, and names the other itself. The members store the new state of the first alone.
+func TestAScriptIsNotTornFromAKeyThatItHasFound(t *testing.T) {
+	script := op.Op{Code: op.Eval, Value: []byte(`redis.call('mset', KEYS[1], 'new', '{t}found', 'new')`), Places: op.AppendPlace(nil, 0)}
+	tell(t, 3, 0, func(w *world) {
+		w.writeEach(op.Op{Code: op.Set, Value: []byte("old")}, "{t}given", "{t}found")
+		w.runFor(time.Second)
+		w.loseAccepts("u{t}found")
+		w.beginEncoded("{t}given", engine.Write, op.WithReach(script.Append(nil), acl.Anyone.Reach()))
+		w.replaceOwner()
+		w.expectValues(`["old" "old"]`, "{t}given", "{t}found")
+		w.expectTakenBack(1)
 	})
 }
 

@@ -439,7 +439,7 @@ var mistakes = []mistake{
 	{name: "a time of day on which no majority agrees", story: "TestOfTwoClocksThatDisagree", edits: []edit{
 		{"register/expiry.go", "r.needTimeOfDay()", ""},
 	}},
-	{name: "a key that a script has found is left out of its bundle", story: "TestShopsThroughTears", edits: []edit{
+	{name: "a key that a script has found is left out of its bundle", story: "TestAScriptIsNotTornFromAKeyThatItHasFound", edits: []edit{
 		{"engine/execute/unfinished.go", "append(p.needed, o), ", "p.needed, "},
 	}},
 	{name: "an expiry without a margin", story: "TestAFastMonotonicClock", edits: []edit{

@@ -63,19 +63,24 @@ func TestAClosedLoopWaitsBehindLightClientsAndIsNotRefused(t *testing.T) {
 	}
 }
 
+// A wait for other nodes widens the window. One in the node's own queue does not, so the backlog stands in line, where light connections pass it.
 func TestTheBacklogOfAFailoverIsNotRefused(t *testing.T) {
-	for _, conns := range []int{20, 10_000} {
+	for _, c := range []struct {
+		conns    int
+		ownQueue bool
+	}{{20, false}, {10_000, false}, {20, true}, {2000, true}, {10_000, true}} {
 		m := newModel(capacity)
-		load := m.add(crowd{conns: conns, rate: capacity * 9 / 10})
+		m.ownQueue = c.ownQueue
+		load := m.add(crowd{conns: c.conns, rate: capacity * 9 / 10})
 		m.run(time.Second)
 		m.stall(300 * time.Millisecond)
 		refused := len(load.refused)
 		m.run(3 * time.Second) // It has a tenth to spare.
 		if refused += len(load.refused); refused > 0 {
-			t.Errorf("on %d connections, %d were refused", conns, refused)
+			t.Errorf("with %+v, %d were refused", c, refused)
 		}
 		if m.run(time.Second); !load.spared(m.path + 2*tick) {
-			t.Errorf("on %d connections, it was not worked off: %v", conns, load)
+			t.Errorf("with %+v, it was not worked off: %v", c, load)
 		}
 	}
 }
