@@ -19,9 +19,9 @@ Every command of the tutorial gave what the page shows. No key was missing after
 
 ## What the product does
 
-These were reported, and not changed here.
+These were reported, and have since been mended: see [the early resume](bugs/resume-too-early.md) and [the advice](bugs/misleading-advice.md).
 
-- Once, on an overloaded machine, `regrid resume` found nothing to resume, and after 36 s advised running `regrid resume`. It had probably come before the nodes had met. The page now says to run it again.
+- Once, on an overloaded machine, `regrid resume` found nothing to resume, and after 36 s advised running `regrid resume`. It had probably come before the nodes had met.
 - `regrid recover` suggests `import --slots` for every listed slot, without the page's warning that this brings back deleted keys.
 - "Watch for virtual machine snapshots", in `regrid status`, reads as an order.
 

@@ -49,7 +49,7 @@ func printRecovery(r cluster.Recovery) {
 	if nothing && len(r.Earlier) == 0 {
 		fmt.Println("what was recovered before protocol 5 is listed only in the log of the node that did it")
 	} else {
-		fmt.Println("to restore just their keys from a backup, pass a list to: regrid import --slots")
+		fmt.Println("restore only slots that start empty from a backup, since in others that brings back deleted keys: regrid import --slots LIST")
 	}
 	printTorn(r, "run recover again with --torn drop, to go on from their other copies or start them empty, or with --torn keep, to serve what is left")
 	if r.Unconfirmed > 0 {

@@ -71,7 +71,7 @@ func (c *resumeCmd) print(r cluster.Recovery) {
 	if c.AcceptDataLoss {
 		atRisk := r.InDoubt()
 		if atRisk.AddAll(r.Salvaged); !atRisk.IsZero() {
-			fmt.Printf("to restore just the slots that may lack writes from a backup: regrid import --slots %s\n", atRisk)
+			fmt.Printf("a backup may have writes that these slots lack, but also brings back deleted keys: regrid import --slots %s\n", atRisk)
 		}
 	}
 	printTorn(r, "run resume again with --torn keep, to serve what is left, or see regrid recover --torn drop")

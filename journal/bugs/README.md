@@ -712,6 +712,8 @@ In the order of their names.
 - [On XFS, a restart on a full disk lost the reserve](xfs-restart-loses-the-reserve.md)
 - [After a power cut, an earlier shift blocked a quota](yesterdays-shift-blocks-a-quota.md)
 - [`resume` lost a write although no volume was reverted](zeroed-sector-lost-after-resume.md)
+- [A `resume` that came too early did nothing](resume-too-early.md)
+- [Three outputs misled a newcomer](misleading-advice.md)
 - [A flood by TCP held up other users for seconds](flood-by-tcp-holds-up-other-users.md)
 - [A short path was paced for good after a new link](short-path-is-paced-after-a-new-link.md)
 - [A sector of zeros made an acknowledged commit pass for a torn one](zeroed-sector-passes-for-torn.md)

@@ -15,19 +15,30 @@ import (
 
 // answering is a client of a node that gives each connection the next of the replies.
 func answering(t *testing.T, replies ...[]byte) *Client {
+	return answeringBy(t, func(string) (reply []byte) {
+		if len(replies) > 0 {
+			reply, replies = replies[0], replies[1:]
+		}
+		return reply
+	})
+}
+
+// answeringBy is a client of a node that takes one call at a time, and goes by its method.
+func answeringBy(t *testing.T, replyTo func(method string) []byte) *Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
 	go func() {
-		for _, reply := range replies {
+		for {
 			conn, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			if _, err := resp.NewReader(conn).Read(); err == nil {
-				_, _ = conn.Write(reply) // if it fails, so does the test's call
+			if call, err := resp.NewReader(conn).Read(); err == nil {
+				method := call.Elems[min(1, len(call.Elems)-1)]  // PING has no other word.
+				_, _ = conn.Write(replyTo(string(method.Bytes))) // if it fails, so does the test's call
 			}
 			conn.Close()
 		}

@@ -3,12 +3,15 @@ package admin
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -41,5 +44,45 @@ func TestARemovalIsNotEndedByAMapFromBeforeTheNodeJoined(t *testing.T) {
 	c.Target.Addrs = append(c.Target.Addrs, answering(t, pong, without(4)).Target.Addrs...)
 	if err := remove(c); err != nil {
 		t.Errorf("with a newer map at the next address it gives %v", err)
+	}
+}
+
+func TestResumeAsksAgainOnlyIfItHasRestartedNothing(t *testing.T) {
+	const nothing, all = `{}`, `{"resumed":"0-16383"}`
+	for name, c := range map[string]struct {
+		// answers are to the calls that must come. The last leaves the slots serving, or not.
+		answers []string
+		serves  bool
+		resumed int
+	}{
+		"too early":              {[]string{nothing, all}, true, engine.Slots},
+		"without a majority":     {[]string{nothing, nothing}, false, 0},
+		"with some slots left":   {[]string{`{"resumed":"7"}`}, false, 1},
+		"when all serve already": {[]string{nothing}, true, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var asked atomic.Int64
+			client := answeringBy(t, func(method string) []byte {
+				reply := `{"cluster":"1","slots":{"ownerless":"0-6"}}`
+				switch {
+				case method == string(cluster.HelloCall):
+					reply = `{"founded":true}`
+				case method == string(cluster.ResumeCall):
+					reply = c.answers[min(int(asked.Add(1)), len(c.answers))-1]
+				case c.serves && int(asked.Load()) == len(c.answers):
+					reply = `{"cluster":"1","slots":{"serving":16384}}`
+				}
+				return resp.AppendBulk(nil, reply)
+			})
+			var reported []int
+			stuck, err := client.Resume(t.Context(), cluster.Resumption{}, func(r cluster.Recovery) { reported = append(reported, r.Resumed.Len()) })
+			if err != nil || (stuck == nil) != c.serves {
+				t.Errorf("it ends with %v, and is stuck: %v", err, stuck != nil)
+			}
+			if int(asked.Load()) != len(c.answers) || !slices.Equal(reported, []int{c.resumed}) {
+				t.Errorf("it has asked %d times, and reported %v slots", asked.Load(), reported)
+			}
+		})
 	}
 }

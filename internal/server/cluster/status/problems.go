@@ -31,12 +31,14 @@ func (p *problems) add(count int, what, action string) {
 }
 
 // about notes a problem with the nodes that match, if any do. The text has a %s
-// for their names, and in the action NAME stands for one of them.
+// for their names, and in the action NAME stands for one of them. "Start it" is made to fit several.
 func (p *problems) about(nodes []Node, match func(Node) bool, what, action string) {
 	matching := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !match(n) })
 	var names []string
 	if len(matching) == 1 {
 		action = strings.ReplaceAll(action, "NAME", matching[0].Name)
+	} else {
+		action = strings.ReplaceAll(action, "Start it ", "Start each ")
 	}
 	rest := matching
 	if len(matching) > maxNames {

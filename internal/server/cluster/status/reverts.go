@@ -29,6 +29,6 @@ func (s *Status) renderReverts(out io.Writer, all bool) {
 		if source.Name == "" {
 			source = generation.Source{Name: generation.None, Misses: "every revert (the release is too old)"}
 		}
-		fmt.Fprintf(out, "Watch for virtual machine snapshots on %s: %s, which misses %s\n", on, source.Name, source.Misses)
+		fmt.Fprintf(out, "Detector of virtual machine snapshots on %s: %s, which misses %s\n", on, source.Name, source.Misses)
 	}
 }

@@ -97,10 +97,10 @@ func expect(t *testing.T, s Survey, healthy bool, texts ...string) string {
 
 func TestTroubleIsNamedWithItsWayOut(t *testing.T) {
 	m := founded(t, 5)
-	expect(t, surveyOf(m, m), true, "5 up", "16384 of 16384 serving")
-	expect(t, surveyOf(m, m, 2), false, "No answer from n2.", "regrid node remove n2", "16384 degraded")
+	expect(t, surveyOf(m, m), true, "5 up", "16384 of 16384 serving", "Detector of virtual machine snapshots on n1")
+	expect(t, surveyOf(m, m, 2), false, "No answer from n2.", "Start it again", "regrid node remove n2", "16384 degraded")
 	s := surveyOf(m, m, 1, 2, 3)
-	expect(t, s, false, "16384 slots have no owner (0-16383), waiting for n1, n2, n3.", "remove NAME --lost", "keep its disk")
+	expect(t, s, false, "16384 slots have no owner (0-16383), waiting for n1, n2, n3.", "remove NAME --lost", "Start each again, and keep its disk")
 	s.Lost = []engine.NodeID{1, 2}
 	expect(t, s, false, "waiting for n3.", "regrid node remove n3 --lost")
 	s.Lost = []engine.NodeID{1, 2, 3}
