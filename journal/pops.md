@@ -26,4 +26,5 @@ The price is one write for each pop that begins on an empty key, a read every 0.
 
 ## Tests
 
+[The manual](../docs/performance.md#beside-valkey) has the timings, which are of stock connections at nodes.
 `TestEachElementHasOneTakerThroughFaults` in the simulator has late duplicates of each pop. `regrid chaos` has pops wait at several nodes and at the agent. The comparison with Valkey is `TestBlockingPopsGiveValkeysReplies`.
