@@ -17,8 +17,10 @@ if ARGV[3] then redis.call('RPUSH', KEYS[1] .. ':outbox', spent[2] .. ' ' .. ARG
 return 1`
 
 // CreditScript adds an amount, unless the budget has had that number or a later one from its source.
+// It compares their digits, since Lua rounds numbers from 2^53 on.
 const CreditScript = `if not (ARGV[1]:match('^[1-9]%d*$') and ARGV[3]:match('^[1-9]%d*$')) then return redis.error_reply('ERR amount and number are from 1') end
-if tonumber(ARGV[3]) <= tonumber(redis.call('HGET', KEYS[1] .. ':sources', ARGV[2]) or 0) then return 0 end
+local last = redis.call('HGET', KEYS[1] .. ':sources', ARGV[2]) or ''
+if #ARGV[3] < #last or #ARGV[3] == #last and ARGV[3] <= last then return 0 end
 redis.call('HSET', KEYS[1] .. ':sources', ARGV[2], ARGV[3])
 redis.call('INCRBY', KEYS[1], ARGV[1])
 redis.call('RPUSH', KEYS[1] .. ':trail', redis.call('TIME')[1] .. ' ' .. ARGV[1] .. ' ' .. ARGV[2])

@@ -361,6 +361,7 @@ In the order of their names.
 - [A member at its brim could not undo a lost delete](lost-delete-stays-at-the-brim.md)
 - [A reboot amid the repair of two absent nodes stopped some slots](reboot-amid-the-repair-of-an-absence.md)
 - [A reboot beside two hung disks stopped every slot](reboot-beside-two-hung-disks.md)
+- [A budget took credits with large numbers for repeats](credit-with-a-large-number-is-dropped.md)
 - [A long script lost its own write to an expiry that it had set](long-script-outlives-its-expiry.md)
 - [A busy connection that lost an unused right got NOAUTH for 20 s](lost-right-refuses-for-20-seconds.md)
 - [`node remove NAME --lost` gave up the name's new disk too](lost-takes-the-new-disk-too.md)

@@ -118,6 +118,7 @@ func TestRecipes(t *testing.T) {
 		"presence": announcementsEndWithTheirLease, "semaphore": permitsHaveTokens, "windows": allWindowsOrNone,
 		"promo's riders": promoKeepsItsRiders, "bookings": bookingsAreGivenBackOnceAndInTime, "early end": bookingsEndWithTheirCount,
 		"late calls": lateCallsMeetTheMovedEnd, "reset by hand": loweredCountsVoidTheirBookings,
+		"large credits": creditsMayHaveAnyNumber,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, grid) })
 	}
@@ -356,6 +357,18 @@ func loweredCountsVoidTheirBookings(t *testing.T, grid *local.Cluster) {
 			must(t, err)
 			same(t, got(quota.Take(ctx, 10-used)), client.Usage{Applied: true, Used: 10})
 			same(t, got(quota.GiveBack(ctx, "void", 2)), client.Usage{Used: 10})
+		}
+	}
+}
+
+// Lua's numbers cannot tell neighbours from 2^53 on.
+func creditsMayHaveAnyNumber(t *testing.T, grid *local.Cluster) {
+	budget := recipes.Budget{Client: dialClient(t, grid), Key: "{credited}"}
+	numbers := []uint64{9, 10, 1 << 60, 1<<60 + 1, 1<<64 - 2, 1<<64 - 1}
+	for i, number := range numbers {
+		same(t, got(budget.Credit(t.Context(), 100, "bank", number)), true)
+		for _, repeat := range numbers[:i+1] {
+			same(t, got(budget.Credit(t.Context(), 100, "bank", repeat)), false)
 		}
 	}
 }
