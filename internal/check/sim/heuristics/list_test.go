@@ -423,6 +423,8 @@ var ofRepair = []heuristic{
 		never("engine/repair/repair.go", "j.heat > 0")),
 	missed("catch-ups keep to spare time", sim, "TestFullCoresCatchUpTheBusiestSlotFirstAndAllInTheEnd",
 		never("engine/repair/window.go", "r.shared.SpareTime.usedUp(r.clock.Now, w.owed > 0)")),
+	missed("a member that a backlog relies on may pause", sim, "TestAMemberThatABacklogOfCatchUpsReliesOnMayPauseButNotFail",
+		never("engine/link/liveness/silence.go", "d.clock.Awake < c.reliedOnUntil")),
 	missed("catch-ups are assured a share", sim, "TestFullCoresCatchUpTheBusiestSlotFirstAndAllInTheEnd",
 		instead("engine/repair/cores.go", "assuredShare * float64(s.behind)", "0.0")),
 	missed("a queue of requests earns them that share", sim, "TestSurvivorsThatAreOverTheirCapacityGiveSlotsBackAsSoonAsIdleOnes",

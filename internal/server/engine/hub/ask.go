@@ -106,6 +106,13 @@ func (p *Port) Backlogged(peer *quorum.Peer) bool {
 	return ask(p, peer, (*link.Set).Backlogged)
 }
 
+// RelyOn is liveness.Detector.RelyOn.
+func (p *Port) RelyOn(peer *quorum.Peer, period time.Duration) {
+	p.hub.mu.Lock()
+	defer p.hub.mu.Unlock()
+	p.hub.links.Liveness.RelyOn(p.far(peer), period)
+}
+
 // HeardAt is liveness.Detector.HeardAt.
 func (p *Port) HeardAt(peer *quorum.Peer) time.Duration {
 	return ask(p, peer, func(s *link.Set, far *quorum.Peer) time.Duration { return s.Liveness.HeardAt(far) })

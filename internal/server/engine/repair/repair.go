@@ -85,10 +85,10 @@ type Scheduler struct {
 	// pagedAt is when a member last took a page of each slot.
 	pagedAt dense.Map[time.Duration]
 	// waiting are the windows with something queued, and timed the jobs that may be due.
-	waiting  []*window
-	timed    []*job
-	busy     []busyTenure
-	nextTick time.Duration
+	waiting            []*window
+	timed              []*job
+	busy               []busyTenure
+	nextTick, sampleAt time.Duration
 	// paged is the size of this step's pages, and putOff says that another awaits the next step.
 	paged  int
 	putOff bool
@@ -364,6 +364,7 @@ func (r *Scheduler) Tick() {
 		r.nextTick = r.clock.Awake + tickEvery
 		r.tickJobs()
 		r.tickTenures()
+		r.sampleBacklogs()
 	}
 	if len(r.timed)+len(r.busy) > 0 {
 		r.clock.TickBy(r.nextTick)

@@ -50,10 +50,7 @@ func (r *Scheduler) leaveOutBacklogged(l *paxos.Leader) {
 	backlogged := func(p *quorum.Peer) bool {
 		return p != r.links.Self() && r.links.Backlogged(p)
 	}
-	keepsUp := func(m *quorum.Member) bool {
-		f := l.Follower(m.Peer)
-		return f.State == paxos.Current && f.Trusted && !backlogged(m.Peer)
-	}
+	keepsUp := func(m *quorum.Member) bool { return isCurrent(l, m) && !backlogged(m.Peer) }
 	for _, m := range h.Members {
 		if backlogged(m.Peer) && l.Follower(m.Peer).State != paxos.Behind && h.Majority(keepsUp) {
 			l.Spare(m.Peer)
@@ -83,14 +80,12 @@ func (r *Scheduler) worthSkipping(c *table.Change) bool {
 // keeps a majority without slow links or disks, the owner's included.
 func (r *Scheduler) spareMinority(l *paxos.Leader, size int) {
 	h := l.Slot().Header()
-	counts := func(m *quorum.Member) bool {
-		f := l.Follower(m.Peer)
-		return f.State == paxos.Current && f.Trusted
-	}
-	choosy := h.Majority(func(m *quorum.Member) bool { return counts(m) && !r.slow(m.Peer) })
+	choosy := h.Majority(func(m *quorum.Member) bool { return isCurrent(l, m) && !r.slow(m.Peer) })
 	for {
 		slowest := r.slowest(l, size)
-		stays := func(m *quorum.Member) bool { return m.Peer != slowest && counts(m) && (!choosy || !r.slow(m.Peer)) }
+		stays := func(m *quorum.Member) bool {
+			return m.Peer != slowest && isCurrent(l, m) && (!choosy || !r.slow(m.Peer))
+		}
 		if slowest == nil || !h.Majority(stays) {
 			return
 		}

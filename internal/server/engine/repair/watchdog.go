@@ -80,8 +80,7 @@ func (r *Scheduler) tickTenure(t *busyTenure) {
 // needsLaggard reports whether a tenure has no majority without a member that is being caught up.
 func (r *Scheduler) needsLaggard(l *paxos.Leader) bool {
 	return len(*r.jobsOf(l)) > 0 && !l.Slot().Header().Majority(func(m *quorum.Member) bool {
-		f := l.Follower(m.Peer)
-		return f.State == paxos.Current && f.Trusted && m.Peer.Heard() && !m.Peer.Stalled
+		return isCurrent(l, m) && m.Peer.Heard() && !m.Peer.Stalled
 	})
 }
 
