@@ -122,13 +122,7 @@ func (r *Scheduler) resume(w *window) {
 	}
 }
 
-// offer sends a page, unless the job is in a hurry for which the need has passed. A pause of one node can start
-// thousands of those, and at their speed they would hold up all requests for seconds. They take their turn again.
 func (r *Scheduler) offer(j *job, w *window) {
-	if !j.priority.background() && j.leader.Swept() && !r.needsLaggard(j.leader) {
-		r.queue(j)
-		return
-	}
 	r.await(j)
 	j.charged, j.offeredAt = j.leader.Offer(j.peer), r.clock.Awake
 	r.paged += j.charged
