@@ -343,6 +343,7 @@ In the order of their names.
 - [An interrupted install's job founds the next one's nodes](leftover-job-founds-unasked.md)
 - [The loan of room to the identity file had no test](lend-has-no-test.md)
 - [A delete without an id was refused for want of room](lent-id-refuses-a-delete.md)
+- [The jar's Lettuce gave a blocking pop up, and the agent then popped for nobody](lettuce-pop-outlives-its-caller.md)
 - [Lettuce doubled a write with the manual's setting](lettuce-replays-through-its-filter.md)
 - [Lettuce and Redisson went on with a transaction on their next connection](lettuce-tears-transactions.md)
 - [A test of the benchmark's checker depended on which rule spoke first](lie-is-caught-by-another-rule.md)

@@ -9,6 +9,7 @@ import io.regrid.redis.Agent;
 import io.regrid.redis.ForJedis;
 import io.regrid.redis.ForLettuce;
 import io.regrid.redis.ForRedisson;
+import io.regrid.redis.ForSpring;
 import io.regrid.redis.Outcomes;
 import io.regrid.redis.Registers;
 import java.time.Duration;
@@ -17,9 +18,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.logging.LogManager;
 import org.redisson.Redisson;
 import org.redisson.api.RedissonClient;
+import org.springframework.data.redis.core.StringRedisTemplate;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.UnifiedJedis;
 
@@ -33,6 +36,7 @@ final class Connections {
             straightToTheNodes(Integer.parseInt(System.getenv("OPEN_PORT")));
             throughTheAgent();
             unknownOutcomesHaveTheirIds();
+            popsOutlastTheTimeout();
             System.out.println("every way of connecting works");
             System.exit(0);
         } catch (Exception e) {
@@ -85,6 +89,24 @@ final class Connections {
             }
             process.close();
             want(Optional.of(id), Outcomes.unknownId(failureOf(() -> new Registers(agent).withId(id).add("k", 1))));
+        }
+    }
+
+    private static void popsOutlastTheTimeout() throws Exception {
+        try (AgentProcess process = new AgentProcess(Duration.ofSeconds(30), "--addr", "127.0.0.1:" + System.getenv("OPEN_PORT"))) {
+            Agent hasty = process.address().withTimeout(Duration.ofSeconds(2));
+            var lettuce = ForLettuce.client(hasty).connect().sync();
+            var spring = ForSpring.connectionFactory(hasty);
+            spring.afterPropertiesSet();
+            String key = UUID.randomUUID().toString();
+            var pops = List.of(new FutureTask<>(() -> lettuce.blpop(60, key).getValue()),
+                new FutureTask<>(() -> new StringRedisTemplate(spring).opsForList().leftPop(key, Duration.ofSeconds(60))));
+            pops.forEach(pop -> new Thread(pop).start());
+            Thread.sleep(hasty.patience().plusSeconds(1).toMillis());
+            ForJedis.client(process.address()).rpush(key, "job", "job");
+            for (var pop : pops) {
+                want("job", pop.get());
+            }
         }
     }
 

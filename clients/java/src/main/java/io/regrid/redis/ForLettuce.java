@@ -3,12 +3,17 @@ package io.regrid.redis;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
+import io.lettuce.core.TimeoutOptions;
+import io.lettuce.core.protocol.RedisCommand;
 import io.lettuce.core.resource.ClientResources;
+import java.util.Locale;
+import java.util.Set;
 
 /** Sets Lettuce up for the agent. Left to itself, it would send each unanswered command again on its next connection, and go on with a transaction there. */
 public final class ForLettuce {
-    /** A replayFilter would not do: it spares the commands that have been written. */
-    static final ClientOptions OPTIONS = ClientOptions.builder().disconnectedBehavior(ClientOptions.DisconnectedBehavior.REJECT_COMMANDS).build();
+    /** These take as long as their caller says. Lettuce keeps its connection at a timeout, so a pop would then take an element for nobody. */
+    private static final Set<String> WAITS =
+        Set.of("BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BLMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP", "REG.WAIT");
     /** Has the threads that all the clients share, which are daemons. */
     static final ClientResources RESOURCES = ClientResources.builder().nettyCustomizer(new LettuceTransactions()).build();
 
@@ -21,7 +26,19 @@ public final class ForLettuce {
             uri.withAuthentication(agent.username() == null ? "default" : agent.username(), agent.password());
         }
         RedisClient client = RedisClient.create(RESOURCES, uri.build());
-        client.setOptions(OPTIONS);
+        client.setOptions(options(agent));
         return client;
+    }
+
+    static ClientOptions options(Agent agent) {
+        TimeoutOptions.TimeoutSource timeouts = new TimeoutOptions.TimeoutSource() {
+            @Override
+            public long getTimeout(RedisCommand<?, ?, ?> command) {
+                return WAITS.contains(command.getType().toString().toUpperCase(Locale.ROOT)) ? 0 : agent.patience().toMillis(); // 0 is none.
+            }
+        };
+        // A replayFilter would not do: it spares the commands that have been written.
+        return ClientOptions.builder().disconnectedBehavior(ClientOptions.DisconnectedBehavior.REJECT_COMMANDS)
+            .timeoutOptions(TimeoutOptions.builder().timeoutSource(timeouts).build()).build();
     }
 }

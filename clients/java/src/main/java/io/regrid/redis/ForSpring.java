@@ -1,11 +1,15 @@
 package io.regrid.redis;
 
+import java.time.Duration;
 import org.springframework.data.redis.connection.RedisStandaloneConfiguration;
 import org.springframework.data.redis.connection.lettuce.LettuceClientConfiguration;
 import org.springframework.data.redis.connection.lettuce.LettuceConnectionFactory;
 
 /** Sets Spring Data Redis up for the agent, with {@link ForLettuce}'s settings. */
 public final class ForSpring {
+    /** Spring has one more timeout, for all commands, at which it closes a blocking pop's connection. This is its default. */
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+
     private ForSpring() {}
 
     /** Returns a factory for a {@code @Bean}. Outside a container, call its {@code afterPropertiesSet}. */
@@ -14,6 +18,6 @@ public final class ForSpring {
         address.setUsername(agent.username());
         address.setPassword(agent.password());
         return new LettuceConnectionFactory(address, LettuceClientConfiguration.builder()
-            .clientOptions(ForLettuce.OPTIONS).clientResources(ForLettuce.RESOURCES).commandTimeout(agent.patience()).build());
+            .clientOptions(ForLettuce.options(agent)).clientResources(ForLettuce.RESOURCES).commandTimeout(agent.patience().plus(LONGEST_WAIT)).build());
     }
 }
