@@ -26,6 +26,8 @@ A test that is changed beside the code that it judges can lose its edge unnotice
 | The examples for Ruby and PHP | They meet the same kills, freezes and doubts through the agent, and two outages more. |
 | Scripts' limits (f05af27c) | The sizes rose with the limits, and each bound still has a case. A trim that is too large is now only shown to be left to slices. |
 | The simulator keeps a connection's order only on a script's declared keys (f05af27c) | That is all that an engine promises, and the simulator has no front. Half of its scripts still declare every key, and `front/roaming_test.go` has the rest. |
+| A found key that is left out of its bundle | Seeds had stopped catching the mistake. It now has a story that tears such a script by construction, and the seeds still run. |
+| The backlog of a failover; the agent's random commands | The first keeps its cases and gains three. The second shortens only the timeouts of blocking pops. |
 | All others | Renamed, moved or stricter. |
 
 ## The new code
