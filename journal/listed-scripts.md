@@ -3,6 +3,7 @@
 **Decision.** `script=SHA1` in `users.acl` names a script that the user may run. With any such rule it may run no other, and no write but `REG.RESOLVE`. The node that has the login checks this, so no format or protocol changes.
 
 - The rule takes the writes away by itself. Left to `-@write`, one forgotten word would open a way round the trail, and the clients need `REG.RESOLVE` back.
+- `PUBLISH` counts as a write, though it is not in `@write`. A tester found that it first did not.
 - A listed script may call any command. Other users' scripts may call only what their user may, but here the point is that the script can do what its caller cannot. Its keys are still the user's.
 - The caller chooses `KEYS`. So the recipe takes one key and derives the trail's name, or a caller could send the entry elsewhere.
 - A list that loses a digest closes the user's connections, as any lost right does, since a transaction may hold that script.

@@ -196,9 +196,12 @@ func TestListedScripts(t *testing.T) {
 		t.Error("a change of the list is misjudged")
 	}
 	for _, name := range Names() {
-		if c := Named(name); both.MayRun(c) != (!c.in("write") || name == "reg.resolve") {
+		if c := Named(name); both.MayRun(c) != (!c.in("write") && !c.Publishes() || name == "reg.resolve") {
 			t.Errorf("%s is misjudged", name)
 		}
+	}
+	if publish := Named("publish"); !both.Reach().MayPublish(publish, []byte("c")) || parse(a+" -publish").Reach().MayPublish(publish, []byte("c")) {
+		t.Error("a listed script's right to publish is misjudged")
 	}
 	if again, err := Parse([]string{both.String()}); err != nil || !again[0].MayRunScript(Digest([]byte(strings.Repeat("b", 40)))) || again[0].MayRunScript(Digest{}) {
 		t.Errorf("%s: %v", both, err)

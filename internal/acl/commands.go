@@ -182,6 +182,8 @@ func (c Command) Categories() []string {
 	return slices.DeleteFunc(slices.Clone(commands[c].categories), func(category string) bool { return category == "all" })
 }
 
+func (c Command) isWrite() bool { return c.in("write") || c.Publishes() }
+
 func (c Command) in(category string) bool { return slices.Contains(commands[c].categories, category) }
 
 // matching returns the commands that the word of a rule stands for: a category after

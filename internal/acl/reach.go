@@ -20,7 +20,7 @@ var publishing = map[Command]Access{Named("publish"): Write << 1, Named("spublis
 func (u *User) publishable() (patterns []pattern) {
 	var access Access
 	for c, kind := range publishing {
-		if u.usable[c] {
+		if u.granted[c] { // Listed scripts may, though their user may not.
 			access |= kind
 		}
 	}

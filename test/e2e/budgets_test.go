@@ -31,7 +31,7 @@ func TestAUserWritesOnlyThroughItsListedScripts(t *testing.T) {
 	id := fmt.Sprint("id:", time.Now().UnixMicro())
 	as("spender").expect("EVALSHA "+digest+" 1 b:1 -> -NOSCRIPT", "EVAL "+listed+" 1 b:1 -> 1", "ONCE "+id+" EVALSHA "+digest+" 1 b:1 -> 2", "REG.RESOLVE b:1 "+id+" -> 2",
 		"EVAL "+listed+" 1 c:1"+denied, "EVAL "+other+" 1 b:1"+denied, "SCRIPT LOAD "+other+" -> ", "EVALSHA "+otherDigest+" 1 b:1"+denied, "EVAL_RO return 0"+denied,
-		"HSET b:1 n 0"+denied, "DEL b:1 b:2"+denied, "ONCE "+id+" PEXPIRE b:1 1"+denied, "BLPOP b:2 1"+denied, "REG.RESTORE b:2 1 v"+denied,
+		"HSET b:1 n 0"+denied, "PUBLISH b:c m"+denied, "DEL b:1 b:2"+denied, "ONCE "+id+" PEXPIRE b:1 1"+denied, "BLPOP b:2 1"+denied, "REG.RESTORE b:2 1 v"+denied,
 		"MULTI -> OK", "EVAL "+other+" 1 b:1"+denied, "EXEC -> -EXECABORT", "MULTI -> OK", "EVAL "+listed+" 1 b:1 -> QUEUED", "EXEC -> [3]", `HGET b:1 n -> "3"`)
 
 	slow := as("slow")
