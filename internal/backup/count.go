@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"strings"
 	"sync"
@@ -89,10 +90,10 @@ func (w *writer) countRefused(ctx context.Context, refused []*register) {
 	}
 }
 
-// differsFrom is false if the key has ended since, or cannot be read.
+// differsFrom is false if the key has ended since, or gives no answer. If the user may not read it, the scan has not shown it either.
 func (r *register) differsFrom(dump client.Reply) bool {
 	if dump.Err != nil {
-		return strings.Contains(dump.Err.Error(), op.NeedsPages.Error())
+		return errors.Is(dump.Err, client.ErrDenied) || strings.Contains(dump.Err.Error(), op.NeedsPages.Error())
 	}
 	held, err := parseDump(r.key, dump.Other)
 	switch {
