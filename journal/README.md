@@ -86,6 +86,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [chores.md](chores.md) | Old receipts wait for their key's next write while the node is busy | |
 | [inline-undos.md](inline-undos.md) | Small undos beside the head, which cost no write to drop | |
 | [start-up.md](start-up.md) | Loading a file stripe by stripe | |
+| [ten-times-the-data.md](ten-times-the-data.md) | Counts, scans, backups and restarts at a hundred million keys | |
 | [full-disk.md](full-disk.md) | The room that lets deletes work on a full disk | |
 | [reverts.md](reverts.md) | Noticing a virtual machine that is put back with its memory | |
 | [old-copies.md](old-copies.md) | What a disk can show of being an old copy | |
@@ -159,7 +160,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [upgrades.md](upgrades.md) | Upgrading one node at a time, with a way back | |
 | [dropping-protocols.md](dropping-protocols.md) | Running only beside the last release, and raising older clusters once all their nodes are back | Raising by a majority, which left a lost write |
 | [speaking-only-to-7.md](speaking-only-to-7.md) | Running only beside release 7, and one format 8 for all that is new | |
-| [import.md](import.md) | The ids and versions that an import must shut out, also for one prefix; its speed | |
+| [import.md](import.md) | The ids and versions that an import must shut out, also for one prefix; its speed | [ten-times-the-data.md](ten-times-the-data.md) |
 | [from-redis.md](from-redis.md) | Copying a running Redis: how to read, resume and miss no key | |
 | [scheduled-backups.md](scheduled-backups.md) | One process for schedule, retention and age, and six ways to lose the last good backup | |
 | [chart.md](chart.md) | A Helm chart that founds once | |

@@ -153,3 +153,23 @@ The table now names a *reserve* for each 64 such slots: the member that would ot
 
 - A node does not notice that it shares its cores, and keeps a worker for each.
 - After a reboot of 66 nodes there were 2,500 refused campaigns, and then 1,900 hand-overs.
+
+## One script for all the stories
+
+`scripts/fleet.sh all` takes one cluster through doubling, a frozen zone, a power cut, one with a fiftieth of the nodes missing, and a rolling restart in twelve waves. It now fails if an operation does.
+
+- A story's length is not known beforehand, and an interrupted generator gives no report. So runs of the load overlap by some seconds until the story has ended.
+- On several machines each runs the same command, on its own nodes and with its own load. They keep in step through counters in a cluster of one node. So the script needs no remote shell. That has been run only with three addresses of one machine.
+- In a power cut a call may wait for 30 s, as the Go client's does. Elsewhere it has 10.
+
+Its first run found that [`resume` failed while the map changed](bugs/resume-fails-while-the-map-changes.md). After that no operation failed among 100 nodes. These are single runs on three cores, with data in memory:
+
+| The longest wait, in ms | 100 nodes, 2,000 writes a second | The same as three machines | 300 nodes, 100 a second |
+|---|--:|--:|--:|
+| Doubling | 528 | 561 | 4,424 |
+| A zone freezes | 170 | 234 | 1,081 |
+| A power cut | 6,685 | 5,931 | 17,826 |
+| With some missing, and `resume` | 9,634 | 11,928 | **222 failed** |
+| A rolling restart | 223 | 295 | Not run |
+
+Four to five seconds of a power cut of 100 went to starting the processes. For 300 that took 37 s, and `resume` another 21, which outlasts a call. Three cores are too few for them, so that run says little about the design.

@@ -26,5 +26,5 @@ A tester twice saw an import into an empty cluster say "kept 1", with the data r
 | Finds its collection, which has got a higher version than the file's | Members come in another order, so the versions were compared | Yes |
 | Finds its key, which then expires; or the look before or after it fails | No answer counted as another's value | No |
 
-The client sends a late call twice even without a fault. Now every refusal passes one function, and counts as kept only if the key was seen before, or is seen to hold something else.
+The client sends a late call twice even without a fault. The looks are now one scan before the writes. And every refusal passes one function, and counts as kept only if the key was seen before, or is seen to hold something else.
 `TestAnImportKnowsItsOwnRegistersWhateverFollowsTheirFirstWrite` failed before in those two cases.
