@@ -170,6 +170,6 @@ Its first run found that [`resume` failed while the map changed](bugs/resume-fai
 | A zone freezes | 170 | 234 | 1,081 |
 | A power cut | 6,685 | 5,931 | 17,826 |
 | With some missing, and `resume` | 9,634 | 11,928 | **222 failed** |
-| A rolling restart | 223 | 295 | Not run |
+| A rolling restart | 223 | 295 | 991 |
 
 Four to five seconds of a power cut of 100 went to starting the processes. For 300 that took 37 s, and `resume` another 21, which outlasts a call. Three cores are too few for them, so that run says little about the design.
