@@ -65,7 +65,9 @@ type admissionHost struct {
 
 func (h *admissionHost) Distance() time.Duration { return h.backend.Distance() }
 
-func (h *admissionHost) Busy() time.Duration { return h.poller.Busy() / time.Duration(len(h.workers)) }
+func (h *admissionHost) Busy() time.Duration {
+	return h.poller.Busy() / time.Duration(max(h.config.Workers, 1))
+}
 
 func (h *admissionHost) Wake(owners []any) {
 	for _, socket := range owners {

@@ -165,3 +165,13 @@ func TestAConnectionInLineIsServedThoughItHasFinishedSending(t *testing.T) {
 	c.expect(`"a"`)
 	c.expectEnd()
 }
+
+func TestAdmissionIsToldTheBusyTimeOfTheAverageWorkerThatRuns(t *testing.T) {
+	r := startRig(t, Config{})
+	r.dialWarm()
+	s := r.server
+	before, told, after := s.poller.Busy(), (&admissionHost{Server: s}).Busy(), s.poller.Busy()
+	if workers := time.Duration(s.config.Workers); before == 0 || told < before/workers || told > after/workers {
+		t.Errorf("%d workers have been busy for %v in all, and admission is told %v", workers, before, told)
+	}
+}
