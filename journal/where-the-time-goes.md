@@ -132,7 +132,7 @@ Wide steps cost a twentieth more, which survivors by TCP do not have. The first 
 ## What stands in the way
 
 - **Steal.** Six runs of ea5ac792, in turn with release 7, had 340, 12, 20, 12.5, 14.5 and 13.0 ms, at 0.8 to 3.6% of steal. With two nodes away every write needs all twelve cores, so a core that is gone for 10 ms makes most calls late. 1% of the time is the whole allowance.
-- **The stall 11 s after the thaw** came back in the first of those, for 0.8 s, and the generator lagged too. The second had a short one at the same time. Three more runs that kept the logs and the kernel's counters did not show it.
+- **The stall 11 s after the thaw** came back in the first of those, for 0.8 s, and the generator lagged too. The second had a short one at the same time. Three more runs that kept the logs and the kernel's counters did not show it. It was [traced later](stalls.md).
 - **Go's collections**, about three in a run, each make 5 to 14% of a second's calls late. A node in a steady state makes only about 1 MB of garbage a second, so they come of tables that grow with the first clients. A higher goal would only move them out of a short run, and was not built.
 - **After the thaw** a third of all calls are forwarded, since clients turn back to a node before most of its slots do.
 - **The generator** takes 14 to 15 µs a call, so its eleven cores cannot send 700,000 a second on time.

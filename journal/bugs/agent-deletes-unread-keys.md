@@ -12,3 +12,8 @@ A script's own error with such words now counts as a limit too. That refuses a w
 `Batch` had its own copy of this rule, and now shares the pipeline's.
 
 **Test.** `too-large-to-tell`, which now also has its delete in a later batch, and `roamer-too-large`.
+
+## What is left
+
+The agent cannot see what a caller has awaited, so a pipeline ends for it after 5 ms of silence. Once, on a busy machine, ioredis sent a `DEL` that long after a `GETEX` that was refused, and the key was deleted unread.
+A longer time would only make that rarer, and would refuse more writes of callers that have seen the error. Awaiting the read avoids it, as do a transaction and a package.
