@@ -92,6 +92,7 @@ These three were switches in the throwaway build, of a few lines each.
 ## What stands in the way
 
 - **Steal.** With noise, 2.5% of calls were late in the best run. A worker holds a shard for 30% of its time and a link for 8%, and with two nodes away each write needs all three survivors.
+- **Not every stall is gone.** Of six runs with all these changes, one had a p99 of 362 ms, with 1.4% of steal and a generator that lagged as much. It had no logging, so its cause is not known.
 - **One disk.** All five nodes commit to it. In a run of 150 s something else flushed 100 MB every 5 s for half a minute, which stopped all commits for up to 80 ms, and gave a p99 of 24. I did not find the writer.
   In `refill`, deleting the old directory stopped the other nodes' commits for 185 ms. That second had a p99 of 157, and the refill itself made 0.03% late.
 - **A backlog grows Go's heap.** On fresh memory the freeze cost 0.3 to 0.7%, and not 0.26.

@@ -7,6 +7,7 @@ Of three suspects, switched off one at a time, only the excuse mattered: without
 The model has its own host, and so passed. A trace of the real rounds showed 0.06 in every line.
 
 **Fix.** It is divided by the workers. On another machine, a run before had 62% and 293 ms, and three after had 86, 91 and 85%, and 125, 114 and 97 ms.
+On the first kind of machine, with 3 to 12% of steal, it now has 111, 97 and 112%, and 157, 196 and 176 ms. The aim is 100, and c1b97172 had 157 and 198.
 The figures of slow peers were taken with the bug, on nodes that were idle anyway.
 
 **Test.** `TestAdmissionIsToldTheBusyTimeOfTheAverageWorkerThatRuns`.
