@@ -146,7 +146,7 @@ func TestAPlainCommandWaitsNoLongerThanTheDeadlineFromTheLastSuccess(t *testing.
 		c := r.dial()
 		pipeline := strings.Repeat("SET a 1\r\n", commands)
 		c.sendRaw(pipeline)
-		r.await("the input", func(s stats.Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+		r.awaitInput(uint64(len(pipeline)))
 		r.age(2 * time.Minute)
 		r.locked(func() { r.complete(r.held[:1]); r.held = r.held[1:] })
 		c.expect(`"a"`)
