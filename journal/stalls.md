@@ -54,8 +54,8 @@ I did not catch an unprovoked stall with the takeovers logged, so that the earli
 | A catch-up's hurry ends once its slot has a majority without it (665bddc2, removed in 9c6a2d57) | 836, 75, 281 | 2, 1.4, 2 | 240 to 580 |
 | **That, and patience with a member that a backlog relies on** (47b6ed27), in turn with it | **20, 19**, 1,114 | 0.2, 0.7, 8.9 | 140 to 190, and up to 370 |
 
-The 1,114 was late from its first second, with slow commits. The first rule saved garbage and no waits, since the takeovers did the harm by themselves. It was taken out, and the pauses were not run again without it.
-Four pauses make over 1% late by their own length, so those runs cannot meet 10 ms.
+The 1,114 was late from its first second, with slow commits. The first rule saved garbage and no waits, since the takeovers did the harm by themselves. It was taken out. Without it, a run on a quiet host had 11 ms. Another, with 2% of steal, was endless: the first pause had moved slots, and the survivors then fell behind for 6 s at the freeze.
+Four pauses make about half a percent late by their own length, so those runs hardly meet 10 ms.
 
 **The rule.** Each 100 ms, an owner with more catch-ups waiting than may run looks at eight of them. A member without which such a slot has no current majority is given 200 ms, as a resting one is.
 The price is that a third node that really freezes in those seconds is replaced 180 ms later. A broken link still counts at once.
@@ -93,6 +93,8 @@ These three were switches in the throwaway build, of a few lines each.
 
 - **Steal.** With noise, 2.5% of calls were late in the best run. A worker holds a shard for 30% of its time and a link for 8%, and with two nodes away each write needs all three survivors.
 - **Not every stall is gone.** Of six runs with all these changes, one had a p99 of 362 ms, with 1.4% of steal and a generator that lagged as much. It had no logging, so its cause is not known.
+  Eight more had logging. With 0 to 0.2% of steal they had 7.1, 7.4, 8.8, 8.1 and 9.6. With 5 to 8% they had 356, 81 and 33, and slow commits made 10 to 13% late.
+  The 356 also fell behind for 4 s from the thaw, with page faults and joins but **no false takeover**. So there is a second kind of stall, which is open.
 - **One disk.** All five nodes commit to it. In a run of 150 s something else flushed 100 MB every 5 s for half a minute, which stopped all commits for up to 80 ms, and gave a p99 of 24. I did not find the writer.
   In `refill`, deleting the old directory stopped the other nodes' commits for 185 ms. That second had a p99 of 157, and the refill itself made 0.03% late.
 - **A backlog grows Go's heap.** On fresh memory the freeze cost 0.3 to 0.7%, and not 0.26.

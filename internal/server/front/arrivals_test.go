@@ -49,7 +49,7 @@ func TestTimeHeldBackCountsTowardTheDeadline(t *testing.T) {
 	r.awaitHeld(16)
 	r.age(40 * time.Second)
 	c.sendRaw("REG.GET newer\r\n")
-	r.await("the input", func(s stats.Stats) bool { return s.BytesRead == 16*7+13+15 })
+	r.awaitInput(16*7 + 13 + 15)
 	r.age(21 * time.Second)
 	r.release()
 	for range 16 {
@@ -196,7 +196,7 @@ func TestAPlainCommandAmongRegridsOwnIsNoBulkLoad(t *testing.T) {
 		r.hold()
 		before := r.server.Stats().BytesRead
 		c.sendRaw(test.pipeline)
-		r.await("the input", func(s stats.Stats) bool { return s.BytesRead == before+uint64(len(test.pipeline)) })
+		r.awaitInput(before + uint64(len(test.pipeline)))
 		r.age(held)
 		r.release()
 		for range 18 {
@@ -247,7 +247,7 @@ func TestAJobAndTheCommandsBehindItKeepTheirDeadlines(t *testing.T) {
 		c := r.dial()
 		pipeline := "GET a\r\n" + job + "\r\nREG.GET b\r\n"
 		c.sendRaw(pipeline)
-		r.await("the input", func(s stats.Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+		r.awaitInput(uint64(len(pipeline)))
 		r.age(held)
 		r.release()
 		for range 3 {
