@@ -50,17 +50,18 @@ func TestAGoErrorNamesTheKeyThatHasTheReceipt(t *testing.T) {
 func TestAGoBatchKeepsTheOrderOfSpelledCommands(t *testing.T) {
 	t.Parallel()
 	c := dialClient(t, found(t, local.Options{Nodes: 1}))
+	// The hash tag keeps the scan to one slot. One of all slots ends early on a slow machine.
 	for want, query := range map[string][]string{
-		"2":         {"EVAL_RO", "return redis.call('GET', KEYS[1])", "1", "k"},
-		"[<nil> 2]": {"MGET", "other", "k"},
-		"[0 [k]]":   {"SCAN", "0", "MATCH", "k", "COUNT", "100000"},
+		"2":         {"EVAL_RO", "return redis.call('GET', KEYS[1])", "1", "{k}"},
+		"[<nil> 2]": {"MGET", "other", "{k}"},
+		"[0 [{k}]]": {"SCAN", "0", "MATCH", "{k}", "COUNT", "100000"},
 	} {
 		var b client.Batch
-		b.Delete("k")
-		b.Delete("k")
-		b.Set("k", []byte("2"))
+		b.Delete("{k}")
+		b.Delete("{k}")
+		b.Set("{k}", []byte("2"))
 		b.Query(query[0], query[1:]...)
-		b.Delete("k")
+		b.Delete("{k}")
 		replies, err := c.Run(t.Context(), &b)
 		must(t, err)
 		same(t, fmt.Sprint(replies[3].Other), want)
