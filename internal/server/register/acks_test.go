@@ -314,7 +314,7 @@ func (c *crowd) disturb() {
 	case 0, 1:
 		c.failOver()
 	case 2: // an owner that is short of room for lanes
-		c.env.Lanes = &Lanes{fewerDoublings: maxLaneDoublings - c.random.IntN(3)}
+		c.env.Lanes = crampedLanes(1 + c.random.IntN(3))
 	case 3:
 		skew := []int64{0, 0, -6e6, 3600e6}[c.random.IntN(4)]
 		c.env.Wall, c.ownerSkew = c.env.Wall+skew-c.ownerSkew, skew

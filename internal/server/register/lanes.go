@@ -3,7 +3,6 @@ package register
 import (
 	"iter"
 	"math/bits"
-	"slices"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/prefetch"
@@ -15,21 +14,22 @@ import (
 //
 // The zero value is empty, and a nil one learns nothing. It is not safe for concurrent use.
 type Lanes struct {
-	// A large table is in segments, which grow one at a time. Doubling all of it stopped an owner for 40 ms.
-	segments [][]laneBucket
-	// fewerDoublings lowers maxLaneDoublings.
-	fewerDoublings int
+	// pages is indexed by the top bits of a lane's hash, and one page may have a run of places. A full
+	// page is split in two, so growing takes no long step and leaves no garbage but this list.
+	pages []*lanePage
 	// homes counts the numbers given to registers.
 	homes uint64
 }
 
 const (
 	laneWays = 7
-	// maxLaneDoublings allows 16 MiB, for about 400,000 lanes.
-	maxLaneDoublings = 16
-	// A table is cut into laneSegments once it has a pair of buckets for each.
-	laneSegments = 256
+	// pageBuckets make 4 KiB. The bits of a hash after the first lanePageBits choose among them.
+	pageBuckets = 16
+	// lanePageBits allows 16 MiB, for about 400,000 lanes.
+	lanePageBits = 12
 )
+
+type lanePage [pageBuckets]laneBucket
 
 // laneBucket is four cache lines. A free way has the time zero. Buckets come in pairs, and a lane whose own
 // is full lies in the other. A table that grew for each full bucket would be half as large again.
@@ -51,20 +51,18 @@ type laneEntry struct {
 	home uint64
 }
 
-// lanePair is a lane's own bucket, and the other. A table of one bucket has that twice.
+// lanePair is a lane's own bucket, and the other.
 type lanePair struct{ own, other *laneBucket }
 
 func (t *Lanes) pair(key uint64) lanePair {
-	segment, rest := t.segment(key)
-	buckets := *segment
-	i, _ := bits.Mul64(rest, uint64(len(buckets)))
-	return lanePair{&buckets[i], &buckets[int(i^1)&(len(buckets)-1)]}
+	page, i := t.pages[t.place(key)], (spread(key)<<lanePageBits)/(1<<64/pageBuckets)
+	return lanePair{&page[i], &page[i^1]}
 }
 
-// segment also returns the bits of the lane's hash that choose its bucket there.
-func (t *Lanes) segment(key uint64) (segment *[]laneBucket, rest uint64) {
-	i, rest := bits.Mul64(spread(key), uint64(len(t.segments)))
-	return &t.segments[i], rest
+// place returns an index into pages.
+func (t *Lanes) place(key uint64) int {
+	i, _ := bits.Mul64(spread(key), uint64(len(t.pages)))
+	return int(i)
 }
 
 // Prefetch starts to load the entry for an encoded operation's lane, if it has one.
@@ -75,7 +73,7 @@ func (t *Lanes) Prefetch(encoded []byte) {
 }
 
 func (t *Lanes) prefetch(key uint64) {
-	if t != nil && len(t.segments) > 0 {
+	if t != nil && len(t.pages) > 0 {
 		prefetch.Value(t.pair(key).own)
 	}
 }
@@ -160,7 +158,7 @@ func (p lanePair) put(b *laneBucket, way int, e laneEntry) *laneEntry {
 
 // find returns nil for a lane that is not known.
 func (t *Lanes) find(lane ownLane) *laneEntry {
-	if t == nil || len(t.segments) == 0 {
+	if t == nil || len(t.pages) == 0 {
 		return nil
 	}
 	return t.pair(lane.key()).find(lane)
@@ -182,8 +180,8 @@ func (t *Lanes) note(lane ownLane, time, idle int64) (before int64, novel bool) 
 	if t == nil {
 		return 0, false
 	}
-	if len(t.segments) == 0 {
-		t.segments = [][]laneBucket{make([]laneBucket, 1)}
+	if len(t.pages) == 0 {
+		t.pages = []*lanePage{{}}
 	}
 	p := t.pair(lane.key())
 	e := p.find(lane)
@@ -200,25 +198,49 @@ func (t *Lanes) note(lane ownLane, time, idle int64) (before int64, novel bool) 
 func (t *Lanes) makeRoom(lane ownLane, idle int64) (lanePair, *laneEntry) {
 	for {
 		p := t.pair(lane.key())
-		segment, _ := t.segment(lane.key())
 		b, way := p.vacancy(idle)
-		if b.ways[way].time <= idle || len(*segment)*len(t.segments) == 1<<(maxLaneDoublings-t.fewerDoublings) {
+		if b.ways[way].time <= idle || !t.split(lane.key()) {
 			return p, p.put(b, way, laneEntry{lane: lane})
 		}
-		t.double(segment)
 	}
 }
 
-// double makes a pair of each bucket of a segment. That has room for all of the bucket's lanes.
-func (t *Lanes) double(segment *[]laneBucket) {
-	old, grown := *segment, make([]laneBucket, 2*len(*segment))
-	*segment = grown
-	if len(t.segments) == 1 && len(grown) == 2*laneSegments {
-		t.segments = slices.Collect(slices.Chunk(grown, 2))
+// split gives half of the places of a key's page to a new one, unless the table is at its limit there.
+func (t *Lanes) split(key uint64) bool {
+	if len(t.run(key)) == 1 {
+		if len(t.pages) == 1<<lanePageBits {
+			return false
+		}
+		doubled := make([]*lanePage, 2*len(t.pages))
+		for i := range doubled {
+			doubled[i] = t.pages[i/2]
+		}
+		t.pages = doubled
 	}
-	for i := range grown {
-		grown[i].evicted = old[i/2].evicted
+	run, added := t.run(key), new(lanePage)
+	for i := len(run) / 2; i < len(run); i++ {
+		run[i] = added
 	}
+	old := *run[0]
+	for i := range old {
+		added[i].evicted = old[i].evicted
+	}
+	*run[0] = *added
+	t.putBack(&old)
+	return true
+}
+
+// run returns the places that a key's page has.
+func (t *Lanes) run(key uint64) []*lanePage {
+	at, size := t.place(key), 1
+	for size < len(t.pages) && t.pages[at^size] == t.pages[at] {
+		size *= 2
+	}
+	return t.pages[at&^(size-1):][:size]
+}
+
+// putBack enters the lanes of a page that has been split. Each keeps the number of its pair, which so has room.
+func (t *Lanes) putBack(old *lanePage) {
 	for i := range old {
 		for _, e := range &old[i].ways {
 			if e.time != 0 {
