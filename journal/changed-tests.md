@@ -49,3 +49,9 @@ In one run, three nodes were killed in turn under all of those that a light load
 
 Nearly all that was cut stands in `go doc`, a help text or beside its code. These stood nowhere, and are back: that a command beyond a limit changes nothing, what `SCAN`'s `PREFIX` selects and when a call ends, that no label of a metric holds a value,
 that a Go watch leaves a frozen node within 2 s, what a half-closed `PSUBSCRIBE` needs, and one cause of a `/readyz` that stays 503.
+
+## Later changes
+
+| Test | Change |
+|---|---|
+| The search's world "shedding by a header" | Removed: since 002a0611 it had the very bounds of "shedding". |

@@ -20,7 +20,7 @@ The rule for shedding is the same as before, so no state goes that a takeover co
 | Shed on the owner's word, with a mark that bars any quorum without a later state | The owner's disk may then have the only copy of a saved write. |
 | Refuse growth unless the largest register fits twice | It would refuse the import of backups that fit today, and do nothing for data that is there already. |
 
-**Tests.** `TestANewOwnerCatchesUpTheCrowdedMemberThatItNeeds`, `TestACrowdedCandidateSheds` and `TestACandidateWithNoRoomGivesUp` failed before. The exhaustive search has the world "shedding by a header", and `TestAHeaderCallsOnlyChosenStatesChosen` catches a planted mistake.
+**Tests.** `TestANewOwnerCatchesUpTheCrowdedMemberThatItNeeds`, `TestACrowdedCandidateSheds` and `TestACandidateWithNoRoomGivesUp` failed before. The exhaustive search has the world "shedding", and `TestAHeaderCallsOnlyChosenStatesChosen` catches a planted mistake.
 
 **Cost.** One more write of the header for each 2 MiB that large registers gain, and one for the first such write of a tenure.
 

@@ -16,4 +16,5 @@ Every joint quorum still has a witness. The last header needs only the new set, 
 **Left.** A move that keeps both absent members has a new set with no witnesses, from its joint header until its own note is proven. To hold such moves back would keep a new node from relieving a full cluster. The note would have to be one for each set. The test is `reboot-amid-a-move-beside-an-absence.sh`.
 
 **Tests.** `TestARebootAtAnyStepOfARepairLeavesAQuorum` failed before. `TestWitnessesKnowNothingOfTheNewSet` has a planted mistake. The search's world `a move` and the simulator's flips now carry notes through joint headers.
+That world missed the mistake: with no event out of turn, a move runs to its end at once. `a joint phase` allows one, and finds the lost write in 2,504 states. It stays at 222,240 states and 15 s of CPU, since only node 5 may leave and only the witnesses lose links.
 That world does not catch the planted mistake, and larger ones did not end in two minutes, so the rule for the new set rests on the argument and its story.

@@ -11,6 +11,8 @@ func TestAbsences(t *testing.T) {
 		"one that is tied": {Noted: "one", Writes: 1, Campaigns: 2, Standing: "24", OldDisks: 1, Frail: "1"},
 		"a copy":           {Noted: "all", Campaigns: 2, Standing: "24", OldDisks: 1, Copies: 1, Frail: "13"},
 		"a move":           {Noted: "all", Spares: 1, Moves: 1, Writes: 1, Cuts: 2, Campaigns: 1, Standing: "2", OldDisks: 1, Frail: "1"},
+		// Only a cut that comes out of turn can leave a member in the joint phase.
+		"a joint phase": {Noted: "all", Spares: 1, Moves: 1, Leaving: "5", Preemptions: 1, Writes: 1, Cuts: 2, Remote: "23", Campaigns: 1, Standing: "2", OldDisks: 1, Frail: "1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b.Members, b.Assume = 5, 2

@@ -34,6 +34,8 @@ type Bounds struct {
 	Standing string `help:"The only nodes that may campaign, as digits. With five members, most others are alike."`
 	Noting   string `help:"The only nodes that may note absences, as digits."`
 	Frail    string `help:"The only nodes whose processes, machines and disks may fail, as digits."`
+	Leaving  string `help:"The only nodes that a move may drop, as digits."`
+	Remote   string `help:"The only nodes that may lose their ends of links, as digits."`
 	Noted    string `enum:",all,one" default:"" help:"Start with nodes 4 and 5 noted as away, and all of the others tied, or only node 3."`
 
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
@@ -99,6 +101,15 @@ func (b *Bounds) nodes() int { return b.Members + b.Spares }
 // among reports whether a list such as Standing allows a node.
 func among(digits string, id quorum.NodeID) bool {
 	return digits == "" || strings.ContainsRune(digits, '0'+rune(id))
+}
+
+func (b *Bounds) allowsMove(from, to nodeSet) bool {
+	for _, id := range (from &^ to).ids() {
+		if !among(b.Leaving, id) {
+			return false
+		}
+	}
+	return to != from && (to.size() == b.Members || b.AnySize && to.size() < b.Members)
 }
 
 // budget is something that is bounded.

@@ -175,7 +175,7 @@ func (x *lister) listLinks(m machine) {
 		switch {
 		case e == broken && (l.campaigning || l.active() && x.lib.bounds.AnyOrder):
 			x.add(notice, m, uint8(peer), false)
-		case e >= open && (l.active() || x.machines[e-open].active()):
+		case e >= open && (l.active() || x.machines[e-open].active()) && among(x.lib.bounds.Remote, l.id):
 			x.add(cut, m, uint8(peer), false)
 		}
 	}
@@ -220,7 +220,7 @@ func (x *lister) listOwner(m machine) {
 		}
 	}
 	for target := allNodes(b); target > 0 && l.mayMove && x.may[moves]; target-- {
-		if (target.size() == b.Members || b.AnySize && target.size() < b.Members) && target != l.members && target&x.lost == 0 {
+		if b.allowsMove(l.members, target) && target&x.lost == 0 {
 			x.add(move, m, uint8(target), false)
 		}
 	}

@@ -41,7 +41,6 @@ var smallWorlds = map[string]Bounds{
 	"shedding and faults":   {Crowded: 1, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1, Crashes: 1, EmptyDisks: 1, Faults: 2},
 	"shedding and strays":   {Crowded: 1, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 2, Reconnections: 1, Strays: 1},
 	"shedding and vouching": {Crowded: 1, Preemptions: 1, Vouchings: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1},
-	"shedding by a header":  {Crowded: 3, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 2, Reconnections: 1},
 	"drafts in memory":      {Crowded: 3, AtOnce: true, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 1, Reconnections: 1, Crashes: 1},
 	"a disk at its brim":    {AtBrim: 1, Reconnections: 1, Preemptions: 1, Writes: 2, Campaigns: 1, Cuts: 1},
 	"a reserve at the brim": {AtBrim: 1, Reserve: true, Reconnections: 1, Preemptions: 1, Writes: 2, Tidyings: 1, Campaigns: 1, Cuts: 1},

@@ -2,6 +2,8 @@ package mistakes
 
 var ruleNothingOut = []edit{{"paxos/quorum/header.go", " && t.say >= neededSay", ""}, {"paxos/quorum/absence.go", "!a.tally(AllPlaces&^trusted).Won()", "true"}}
 
+var witnessTheNewSet = []edit{{"paxos/absence.go", "if a.Proven && c.header.Joint() &&", "if false &&"}}
+
 // mistakesWithAbsences are those about a header's note that two members are away.
 var mistakesWithAbsences = []mistake{
 	{name: "a note that rules no write out", story: "TestAbsences/its_end", in: explorer, edits: ruleNothingOut},
@@ -24,9 +26,8 @@ var mistakesWithAbsences = []mistake{
 	{name: "a learner with a say", story: "TestALearnerMakesUpForNoMember", in: consensus, edits: []edit{
 		{"paxos/quorum/absence.go", "r&InOld == 0 || ", ""},
 	}},
-	{name: "witnesses for a move's new set", story: "TestWitnessesKnowNothingOfTheNewSet", in: consensus, edits: []edit{
-		{"paxos/absence.go", "if a.Proven && c.header.Joint() &&", "if false &&"},
-	}},
+	{name: "witnesses for a move's new set", story: "TestWitnessesKnowNothingOfTheNewSet", in: consensus, edits: witnessTheNewSet},
+	{name: "witnesses for a move's new set, in the search", story: "TestAbsences/a_joint_phase", in: explorer, edits: witnessTheNewSet},
 	{name: "a slot of four with no absent fifth", story: "TestEachOfThreeMayReboot", symptom: "expected ok", edits: []edit{
 		{"engine/repair/absence.go", "h.Unfilled() | ", ""},
 	}},
