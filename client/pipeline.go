@@ -32,10 +32,10 @@ type pipeline struct {
 
 // room is what a Run needs. It is pooled, since most Pipelines are idle.
 type room struct {
-	steps  []step
-	places []*step
-	lanes  []lanes.Lane
-	salvo  salvo
+	steps        []step
+	places       []*step
+	lanes        []lanes.Lane
+	orderedBurst orderedBurst
 	// allowance is what is left of ReplyBytes.
 	allowance atomic.Int64
 }
@@ -253,7 +253,7 @@ const restRounds, allRounds = 8, 32
 // choose returns the steps of the next round, so many after a chain last broke. Only nodes that have said so know chained ids.
 func (p *pipeline) choose(unbroken int) []*step {
 	if unbroken >= restRounds {
-		if sent := plan(due(p.steps, 1<<(unbroken-restRounds))); p.room.salvo.knowsChains(p.relay.client, sent) {
+		if sent := plan(due(p.steps, 1<<(unbroken-restRounds))); p.room.orderedBurst.knowsChains(p.relay.client, sent) {
 			return sent
 		}
 	}
@@ -281,9 +281,9 @@ func (p *pipeline) round(ctx context.Context, sent []*step, until time.Duration)
 		ready[0].alone = true
 		ready[0].via = ready[0].attempt(ctx)
 	default:
-		p.room.salvo.attempt(ctx, p.relay.client, ready)
+		p.room.orderedBurst.attempt(ctx, p.relay.client, ready)
 	}
-	p.room.salvo.forget()
+	p.room.orderedBurst.forget()
 	for _, s := range ready {
 		s.judge(ctx)
 	}

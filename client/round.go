@@ -17,9 +17,9 @@ const maxRound = 4096
 // once for them all. A call that meets any trouble goes on as a single one does, in a goroutine
 // of its own. See journal/batches.md.
 type round struct {
-	ops    []member
-	lanes  []lanes.Lane
-	volley volley
+	ops   []member
+	lanes []lanes.Lane
+	burst burst
 }
 
 // member is one of a round's calls.
@@ -67,7 +67,7 @@ func (r *round) run(ctx context.Context, c *Client) {
 	c.noteUse()
 	r.identify(c)
 	r.aim(c)
-	r.volley.fire(ctx)
+	r.burst.fire(ctx)
 	r.settle(ctx, c)
 }
 
@@ -91,7 +91,7 @@ func (r *round) aim(c *Client) {
 	for i := range r.ops {
 		if op := &r.ops[i].operation; !op.mayMove() { // which goes as a single call from the start
 			op.mayHedge = true
-			r.volley.add(op, c.pick(op.slot, nil).connect())
+			r.burst.add(op, c.pick(op.slot, nil).connect())
 		}
 	}
 }
@@ -119,5 +119,5 @@ func (r *round) settle(ctx context.Context, c *Client) {
 	c.ids.give(r.lanes...)
 	c.budget.EarnFor(served)
 	troubled.Wait()
-	r.volley.clear()
+	r.burst.clear()
 }

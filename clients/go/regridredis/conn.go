@@ -20,10 +20,10 @@ const keptReplies = 64 << 10
 // break while one is under way, so go-redis never has cause to send one again. The
 // work is done in Read, when a reply is wanted.
 type conn struct {
-	life    context.Context
-	close   context.CancelFunc
-	session *session.Session
-	heir    heir
+	life     context.Context
+	close    context.CancelFunc
+	session  *session.Session
+	claimant claimant
 	// hooked is set if the program sets each connection up itself, and so may log in where no provider can be asked.
 	hooked bool
 	// spent is set once the connection is over, and owes nothing. What is written after that never runs.
@@ -44,9 +44,9 @@ func (g *grid) dialConn(from origin, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{hooked: from.options.OnConnect != nil, heir: heir{estate: &h.estate}}
+	c := &conn{hooked: from.options.OnConnect != nil, claimant: claimant{carryover: &h.carryover}}
 	c.life, c.close = context.WithCancel(context.Background())
-	library := session.Library{Inherit: c.heir.handOver, Strict: from.options.ContextTimeoutEnabled}
+	library := session.Library{Inherit: c.claimant.handOver, Strict: from.options.ContextTimeoutEnabled}
 	if g.cluster {
 		library.Entry = func() string { return g.entryOf(h, addr) }
 	}
@@ -59,7 +59,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	if c.life.Err() != nil {
 		return 0, io.EOF
 	}
-	c.heir.claim(p)
+	c.claimant.claim(p)
 	c.session.Write(p)
 	return len(p), nil
 }
@@ -160,7 +160,7 @@ func (c *conn) Close() error {
 		return nil
 	}
 	if c.failed {
-		c.heir.bequeath(c.session.Followed())
+		c.claimant.leave(c.session.Followed())
 	}
 	c.closed = true
 	c.spent.Store(true)

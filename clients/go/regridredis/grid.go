@@ -32,8 +32,8 @@ type grid struct {
 // hub is what the connections to one cluster share.
 type hub struct {
 	*session.Hub
-	estate estate
-	isOwn  bool
+	carryover carryover
+	isOwn     bool
 }
 
 // keyOf needs mu.

@@ -4,7 +4,7 @@
 const { createRequire } = require("node:module");
 const net = require("node:net");
 const tls = require("node:tls");
-const { Estate } = require("./estate.js");
+const { Carryover } = require("./carryover.js");
 const { GridSocket } = require("./socket.js");
 
 /** @import { EventEmitter } from "node:events" */
@@ -22,18 +22,18 @@ const LOST = "regrid-redis: call exactlyOnce after options have been through JSO
 /** @param {any} holder @returns {Diversion | undefined} */
 const diversionOf = (holder) => holder?.[GRID];
 
-/** @type {WeakMap<object, Estate>} */
-const estates = new WeakMap();
+/** @type {WeakMap<object, Carryover>} */
+const carryovers = new WeakMap();
 /** By the options that a client gives for each of its sockets. @type {WeakMap<object, EventEmitter>} */
 const owners = new WeakMap();
 /** @type {EventEmitter | undefined} */
 let connecting;
 
 /** @param {object} client */
-function estateOf(client) {
-  const estate = estates.get(client) ?? new Estate();
-  estates.set(client, estate);
-  return estate;
+function carryoverOf(client) {
+  const carryover = carryovers.get(client) ?? new Carryover();
+  carryovers.set(client, carryover);
+  return carryover;
 }
 
 /** Ties the socket that a call opens at once to its client. @param {EventEmitter} client @param {() => unknown} connect */
@@ -63,7 +63,7 @@ function divert(connect) {
       const final = { provider: diversion.provider, connectTimeout: options.connectTimeout, timeout: options.socketTimeout ?? diversion.timeout };
       if (connecting) owners.set(options, connecting);
       const owner = owners.get(options);
-      const own = owner && { estate: estateOf(owner), report: (/** @type {Error} */ error) => owner.emit("error", error) };
+      const own = owner && { carryover: carryoverOf(owner), report: (/** @type {Error} */ error) => owner.emit("error", error) };
       return new GridSocket(options.host ?? "localhost", options.port, diversion.grid, dial, { ...final, ...own });
     },
   });
@@ -104,7 +104,7 @@ function wrapMethod(path, name, around, more = {}) {
 exports.GRID = GRID;
 exports.LOST = LOST;
 exports.diversionOf = diversionOf;
-exports.estateOf = estateOf;
+exports.carryoverOf = carryoverOf;
 exports.connectFor = connectFor;
 exports.versionOf = versionOf;
 exports.wrapMethod = wrapMethod;

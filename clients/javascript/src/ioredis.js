@@ -3,9 +3,9 @@
 const net = require("node:net");
 const tls = require("node:tls");
 const { bundled } = require("./bundled.js");
-const { diversionOf, estateOf, GRID, LOST, versionOf, wrapMethod } = require("./divert.js");
+const { diversionOf, carryoverOf, GRID, LOST, versionOf, wrapMethod } = require("./divert.js");
 const { codeOf, unknownId } = require("./errors.js");
-const { Estate } = require("./estate.js");
+const { Carryover } = require("./carryover.js");
 const { Grid } = require("./grid.js");
 const { LeaseLost } = require("./leases.js");
 const { errorFor, ownIdOf } = require("./own-ids.js");
@@ -113,7 +113,7 @@ function reachIntoClients() {
   for (const name of ["createRedisFromOptions", "findOrCreate"]) { // Older versions have only the second.
     wrap("cluster/ConnectionPool", name, (pool, create, ...args) => {
       const node = /** @type {any} */ (create(...args));
-      if (node.connector.estate) node.connector.estate = estateOf(pool);
+      if (node.connector.carryover) node.connector.carryover = carryoverOf(pool);
       return node;
     });
   }
@@ -133,7 +133,7 @@ function reachIntoClients() {
     const report = (/** @type {Error} */ error) => owner.emitter.emit("node error", error, `${host}:${port}`);
     subscriber.on("error", report).on("connect", () => {
       subscriber.stream.report = report;
-      subscriber.stream.followFor(estateOf(owner)); // since each socket has a new client
+      subscriber.stream.followFor(carryoverOf(owner)); // since each socket has a new client
     });
   });
 }
@@ -210,7 +210,7 @@ function connectorFor(grid) {
 
     /** @type {GridSocket | undefined} */
     stream;
-    estate = new Estate();
+    carryover = new Carryover();
 
     /** @param {RedisOptions & Kept} options the client's own, with whatever a duplicate has changed */
     constructor(options) {
@@ -239,7 +239,7 @@ function connectorFor(grid) {
       // A program changes its password by changing the options.
       const provider = () => this.options;
       const final = { provider, connectTimeout, timeout: regridTimeout?.millis, fromArrival: regridTimeout?.fromArrival };
-      this.stream = new GridSocket(host, port, grid, dial, { ...final, estate: this.estate, report: (error) => emit("error", error) });
+      this.stream = new GridSocket(host, port, grid, dial, { ...final, carryover: this.carryover, report: (error) => emit("error", error) });
       return this.stream;
     }
 

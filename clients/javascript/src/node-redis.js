@@ -1,6 +1,6 @@
 "use strict";
 
-const { connectFor, diversionOf, estateOf, GRID, LOST, versionOf, wrapMethod } = require("./divert.js");
+const { connectFor, diversionOf, carryoverOf, GRID, LOST, versionOf, wrapMethod } = require("./divert.js");
 const { unknownId } = require("./errors.js");
 const { Grid } = require("./grid.js");
 const { LeaseLost } = require("./leases.js");
@@ -83,7 +83,7 @@ function keepGuards() {
   // No UNWATCH follows a WATCH that was refused, and that must not abort the next borrower's transaction.
   wrapMethod(POOL, "execute", (_pool, execute, task) =>
     execute((/** @type {{ _self: object }} */ client) => {
-      estateOf(client._self).watchRefused = false;
+      carryoverOf(client._self).watchRefused = false;
       return task(client);
     }),
   );
@@ -92,8 +92,8 @@ function keepGuards() {
     try {
       return await execute(...args);
     } catch (error) {
-      const estate = estateOf(client._self);
-      if (error?.constructor.name === "WatchError" && estate.watcher?.closed) estate.unwatch(); // a WATCH on the new socket is another's
+      const carryover = carryoverOf(client._self);
+      if (error?.constructor.name === "WatchError" && carryover.watcher?.closed) carryover.unwatch(); // a WATCH on the new socket is another's
       throw error;
     }
   });

@@ -7,7 +7,7 @@ const { Unread, UNREAD } = require("./order.js");
 const { popOf } = require("./pop.js");
 const { bulk, errorOf, Splitter, wordOf, wordsOf } = require("./resp.js");
 
-/** @import { Estate } from "./estate.js" */
+/** @import { Carryover } from "./carryover.js" */
 /** @import { Greeting } from "./greeting.js" */
 /** @import { Nodes } from "./nodes.js" */
 /** @import { Command } from "./resp.js" */
@@ -29,7 +29,7 @@ class Session {
 
   #nodes;
   #greeting;
-  #estate;
+  #carryover;
   #entry;
   #input = new Splitter();
   /** The commands from #first on are waiting. @type {{ command: Command, arrived: number, pipeline: number }[]} */
@@ -43,13 +43,13 @@ class Session {
   #transaction;
 
   /**
-   * @param {Nodes} nodes @param {Greeting} greeting @param {Estate} estate
+   * @param {Nodes} nodes @param {Greeting} greeting @param {Carryover} carryover
    * @param {() => string} [entry] for a cluster client, gives the one node that it is to see
    */
-  constructor(nodes, greeting, estate, entry) {
+  constructor(nodes, greeting, carryover, entry) {
     this.#nodes = nodes;
     this.#greeting = greeting;
-    this.#estate = estate;
+    this.#carryover = carryover;
     this.#entry = entry;
   }
 
@@ -200,10 +200,10 @@ class Session {
     const call = new Call(["REG.STAMP", ...keys], this.#nodes.catalog);
     call.finish = (reply) => {
       if (this.closed) return reply; // the caller has the library's error, or the library sends it again
-      this.#estate.watcher = this;
-      this.#estate.watchRefused ||= errorOf(reply) !== "";
+      this.#carryover.watcher = this;
+      this.#carryover.watchRefused ||= errorOf(reply) !== "";
       if (errorOf(reply)) return reply;
-      for (const [at, [, stamp]] of [...String(reply).matchAll(/:(\d+)/g)].entries()) this.#estate.guards.push(keys[at], stamp);
+      for (const [at, [, stamp]] of [...String(reply).matchAll(/:(\d+)/g)].entries()) this.#carryover.guards.push(keys[at], stamp);
       return Buffer.from("+OK\r\n");
     };
     return call;
@@ -217,7 +217,7 @@ class Session {
       steps.push(command);
       return Call.answered("+QUEUED");
     }
-    const { guards, watchRefused } = this.#estate;
+    const { guards, watchRefused } = this.#carryover;
     this.#endTransaction();
     if (name === "discard") return Call.answered("+OK");
     if (watchRefused) return Call.answered("-EXECABORT Transaction discarded because its WATCH was refused.");
@@ -228,7 +228,7 @@ class Session {
 
   #endTransaction() {
     this.#transaction = undefined;
-    this.#estate.unwatch();
+    this.#carryover.unwatch();
   }
 }
 

@@ -5,7 +5,7 @@ const { Call } = require("./call.js");
 const { isSubscription, nameOf } = require("./commands.js");
 const { Courier } = require("./courier.js");
 const { codeOf } = require("./errors.js");
-const { Estate } = require("./estate.js");
+const { Carryover } = require("./carryover.js");
 const { Greeting } = require("./greeting.js");
 const { Link, patienceFor } = require("./link.js");
 const { Mirrors } = require("./mirrors.js");
@@ -23,7 +23,7 @@ const { Subscriber } = require("./subscriber.js");
  * @property {number} [connectTimeout]
  * @property {number} [timeout]
  * @property {boolean} [fromArrival] whether a command's time runs even while those ahead of it are being answered
- * @property {Estate} [estate]
+ * @property {Carryover} [carryover]
  * @property {(error: Error) => void} [report] has the client emit an error
  */
 
@@ -35,7 +35,7 @@ class GridSocket extends Duplex {
   connecting = true;
   /** Gets the error when no node serves the subscriptions. The socket stays open, since a library forgets much at a close. */
   report;
-  #estate;
+  #carryover;
   #catalog;
   #session;
   #link;
@@ -51,14 +51,14 @@ class GridSocket extends Duplex {
   #servedAt = 0;
 
   /** @param {string} host @param {number} port @param {Grid} grid @param {Dial} dial @param {Final} final */
-  constructor(host, port, grid, dial, { provider, connectTimeout, timeout, fromArrival, estate = new Estate(), report }) {
+  constructor(host, port, grid, dial, { provider, connectTimeout, timeout, fromArrival, carryover = new Carryover(), report }) {
     // It never asks for a pause. node-redis would keep the rest of a pipeline back, which would then pass for a later one.
     super({ allowHalfOpen: false, writableHighWaterMark: Number.MAX_SAFE_INTEGER });
     this.remoteAddress = host;
     this.remotePort = port;
     this.report = report;
-    this.#estate = estate;
-    estate.add(this);
+    this.#carryover = carryover;
+    carryover.add(this);
     this.#timeout = grid.timeoutFor(timeout);
     this.#fromArrival = fromArrival;
     const home = `${host}:${port}`;
@@ -67,11 +67,11 @@ class GridSocket extends Duplex {
     const greeting = new Greeting(provider);
     /** @type {Dial} */
     const dialLikeThis = (...address) => (this.#referenced ? dial(...address) : dial(...address).unref());
-    this.#session = new Session(nodes, greeting, estate, grid.isCluster ? () => grid.entry(home) : undefined);
+    this.#session = new Session(nodes, greeting, carryover, grid.isCluster ? () => grid.entry(home) : undefined);
     this.#link = new Link(home, nodes, greeting, dialLikeThis);
     this.#listeningLink = new Link(home, nodes, greeting, dialLikeThis);
     this.#courier = new Courier(this.#link, this.#timeout);
-    this.#mirrors = new Mirrors(estate.followed);
+    this.#mirrors = new Mirrors(carryover.followed);
     this.#subscriber = new Subscriber(this.#listeningLink, greeting, this.#timeout, this.#mirrors, {
       tell: (replies) => this.#tell(replies),
       fail: (error) => {
@@ -99,7 +99,7 @@ class GridSocket extends Duplex {
       }
     }
     await this.#courier.survey();
-    await this.#estate.drained(); // or a command could overtake an earlier one, and an EXEC its WATCH
+    await this.#carryover.drained(); // or a command could overtake an earlier one, and an EXEC its WATCH
     if (this.destroyed) return;
     this.connecting = false;
     this.emit("connect");
@@ -132,9 +132,9 @@ class GridSocket extends Duplex {
     done(error);
   }
 
-  /** For a socket whose client is known only once it has connected. @param {Estate} estate */
-  followFor(estate) {
-    this.#mirrors.inherited = estate.followed;
+  /** For a socket whose client is known only once it has connected. @param {Carryover} carryover */
+  followFor(carryover) {
+    this.#mirrors.inherited = carryover.followed;
   }
 
   #stopListening() {

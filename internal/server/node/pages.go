@@ -30,9 +30,9 @@ const (
 
 func (n *Node) joinPages(ctx context.Context) {
 	var joiner memory.Joiner
-	var upheaval upheaval
+	var churn churn
 	mayJoin := func() bool {
-		return !upheaval.underWay(time.Now(), n.coreStats, n.driver.links.fitness.Load()) || n.front.Crowded()
+		return !churn.underWay(time.Now(), n.coreStats, n.driver.links.fitness.Load()) || n.front.Crowded()
 	}
 	paced := func(work func()) bool {
 		began := time.Now()
@@ -51,8 +51,8 @@ func (n *Node) joinPages(ctx context.Context) {
 	}
 }
 
-// upheaval tells whether a node's work is changing, or larger for a while.
-type upheaval struct {
+// churn tells whether a node's work is changing, or larger for a while.
+type churn struct {
 	lookedAt time.Time
 	// changes counts the slots and states that had changed hands by then.
 	changes uint64
@@ -61,11 +61,11 @@ type upheaval struct {
 
 // underWay reports whether a neighbour is unfit, or anything has changed hands between the last two looks. A look stops the core, so
 // it is taken no more than once in joinEvery/2.
-func (u *upheaval) underWay(now time.Time, stats func() engine.Stats, fitness *[]engine.Fitness) bool {
+func (u *churn) underWay(now time.Time, stats func() engine.Stats, fitness *[]engine.Fitness) bool {
 	if now.Sub(u.lookedAt) >= joinEvery/2 {
 		s := stats()
 		changes := s.Takeovers + s.Handovers + s.CatchUps + s.CaughtUp
-		*u = upheaval{now, changes, changes != u.changes}
+		*u = churn{now, changes, changes != u.changes}
 	}
 	return u.changed || fitness != nil && slices.ContainsFunc(*fitness, func(f engine.Fitness) bool { return !f.Fit })
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
-func TestAnUpheavalLastsWhileThingsChangeHandsOrANeighbourIsUnfit(t *testing.T) {
-	var u upheaval
+func TestChurnLastsWhileThingsChangeHandsOrANeighbourIsUnfit(t *testing.T) {
+	var u churn
 	var stats engine.Stats
 	now, fitness := time.Unix(1, 0), []engine.Fitness{{ID: 1, Fit: true}, {ID: 2, Fit: true}}
 	expect := func(when string, want bool) {

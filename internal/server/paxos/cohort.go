@@ -6,7 +6,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
-// This file counts the answers to a batch once for all the slots that have the same panel.
+// This file counts the answers to a batch once for all the slots that have the same set of followers.
 //
 // That changes no rule of Paxos. To a leader it is as if the first answers had been delayed until
 // they were a majority, and the rest had been lost. So it is visited once, and not for each member.
@@ -26,9 +26,9 @@ type question struct {
 	number uint64
 }
 
-// cohort is the questions of one kind that one batch puts to one panel.
+// cohort is the questions of one kind that one batch puts to one set of followers.
 type cohort struct {
-	panel     *panel
+	set       *followerSet
 	kind      questionKind
 	questions []question
 	// awaited are the members that may yet answer, and agreed those that have said yes to every question.
@@ -67,11 +67,11 @@ func (b *sentBatches) hear(c *cohort, seat seats, except []uint16) {
 	}
 	if !c.holding {
 		c.pass(seat, except)
-	} else if c.panel.decides(c.agreed) {
+	} else if c.set.decides(c.agreed) {
 		c.decide()
 		b.release(c)
 	}
-	if c.kind == confirms && c.agreed == c.panel.others() {
+	if c.kind == confirms && c.agreed == c.set.others() {
 		b.swear(c)
 	}
 }
@@ -81,7 +81,7 @@ func (b *sentBatches) hear(c *cohort, seat seats, except []uint16) {
 func (c *cohort) decide() {
 	changed := c.questions[:0]
 	for q := range c.living {
-		if q.leader.panel == c.panel {
+		if q.leader.set == c.set {
 			q.carry(c.kind)
 		} else {
 			changed = append(changed, q)
@@ -109,7 +109,7 @@ func (c *cohort) pass(from seats, except []uint16) {
 	for q := range c.living {
 		if _, refused := slices.BinarySearch(except, q.leader.id); !refused {
 			for i := range from.each {
-				q.agree(c.kind, c.panel.peers[i])
+				q.agree(c.kind, c.set.peers[i])
 			}
 		}
 	}

@@ -4,26 +4,26 @@ import "unsafe"
 
 // Stock is what a Node keeps only to use it again. It decides nothing.
 type Stock struct {
-	panels map[lineup]*panel
-	spare  []*cohort
+	followerSets map[followerKey]*followerSet
+	spare        []*cohort
 	// asked are the peers of the last batch.
 	asked []*debtor
 	// slotAt indexes the newest array of slots. Naming its type here would make a Slot's size depend on itself.
 	slotAt func(int) *Slot
 }
 
-// mostPanels bounds those that are kept for sharing. A leader's own stays valid when they are forgotten.
-const mostPanels = 4096
+// mostFollowerSets bounds those that are kept for sharing. A leader's own stays valid when they are forgotten.
+const mostFollowerSets = 4096
 
-func (s *Stock) share(p *panel) *panel {
-	shared := s.panels[p.lineup]
+func (s *Stock) share(p *followerSet) *followerSet {
+	shared := s.followerSets[p.followerKey]
 	if shared == nil {
-		if s.panels == nil || len(s.panels) == mostPanels {
-			s.panels = map[lineup]*panel{}
+		if s.followerSets == nil || len(s.followerSets) == mostFollowerSets {
+			s.followerSets = map[followerKey]*followerSet{}
 		}
 		shared = new(*p)
 		shared.tabulate()
-		s.panels[p.lineup] = shared
+		s.followerSets[p.followerKey] = shared
 	}
 	return shared
 }

@@ -271,7 +271,7 @@ var ofForwarding = []heuristic{
 	missed("large forwards wait for a jam", engine, "TestLargeOperationsWaitForAJammedLink",
 		never("engine/forward/router.go", "!r.Links.HasRoom(owner)")),
 	missed("a standing watch is renewed by a confirm", sim, "TestAStandingWatchEndsIfNoMajorityConfirmsItsOwner",
-		skip("engine/execute/watch/watch.go", "k.keepVigil(s)")),
+		skip("engine/execute/watch/watch.go", "k.keepRenewing(s)")),
 	missed("a member's standing watches await the next owner", sim, "TestIdleWatchesAskForNoOwnerInAFailover",
 		never("engine/forward/park.go", "now < p.heardAt+orphanedFor")),
 	missed("a member keeps a question", forward, "TestAQuestionIsAnsweredOnceThereIsAnOwner",
@@ -312,7 +312,7 @@ var ofExecution = []heuristic{
 	missed("overdue operations are swept out", engine, "TestWhatCannotRunInTimeIsRefusedBeforeItsTurn",
 		then("engine/execute/backlog.go", "tickDeferred() {", "return")),
 	missed("a busy register stays open", engine, "TestABusyRegisterAmongIdleOnesTakesFewStates",
-		skip("engine/execute/workbench.go", "w.keep(hash % workbenchSize)")),
+		skip("engine/execute/workingset.go", "w.keep(hash % workingSetSize)")),
 }
 
 var ofElections = []heuristic{
@@ -481,9 +481,9 @@ var ofMoves = []heuristic{
 	missed("few newcomers are filled at a time", sim, "TestAnOwnerFillsFewNewcomersAtATimeAndLeavesTheOthersInPeace",
 		always("engine/rebalance/moves.go", "others == 0")),
 	missed("slots that are given away move first", sim, "TestAnOwnerFirstMovesTheSlotsThatItWillGiveAway",
-		instead("engine/rebalance/convoy.go", "keyslot.Count + int(s.ID())", "int(s.ID())")),
+		instead("engine/rebalance/movequeue.go", "keyslot.Count + int(s.ID())", "int(s.ID())")),
 	missed("future members are told once", sim, "TestAnOwnerFillsFewNewcomersAtATimeAndLeavesTheOthersInPeace",
-		never("engine/rebalance/course.go", "t.signposted == b.sumOfLinks(strangers, false)")),
+		never("engine/rebalance/course.go", "t.announced == b.sumOfLinks(strangers, false)")),
 	missed("a future member wakes the owner's link", sim, "TestASlotIsFoundThroughFutureMembersWhoseLinksAreAtRest",
 		never("engine/forward/owner.go", "!s.Held() && rt.owner != nil")),
 	missed("moves are paced for clients", engine, "TestMovesArePacedOnlyForClients",
@@ -499,7 +499,7 @@ var ofMoves = []heuristic{
 	missed("no slot goes to a slower disk", engine, "TestASlotGoesBackOnlyToADiskThatHasRecovered",
 		never("engine/link/health/health.go", "b.Slow(p) && !b.Slow(b.self)")),
 	missed("future members are told the owner", sim, "TestASlotIsFoundThroughMembersThatItHasYetToMoveTo",
-		then("engine/rebalance/course.go", "signpost(s *paxos.Slot) {", "return")),
+		then("engine/rebalance/course.go", "announce(s *paxos.Slot) {", "return")),
 	missed("former members ask the owner", sim, "TestAFormerMemberThatMissedItsDropLetsTheSlotGo",
 		then("engine/rebalance/stray.go", "tickStrays() {", "return")),
 }

@@ -6,7 +6,7 @@ func inImport(name string, edits ...edit) mistake {
 
 // mistakesWithBackups are those about exports and imports.
 var mistakesWithBackups = []mistake{
-	{name: "pages of different states", story: "TestACutHoldsALargeCollectionStill", edits: []edit{{"engine/execute/workbench.go", "x.scans.SetAside(&t.cuts, o.key)", ""}}},
+	{name: "pages of different states", story: "TestACutHoldsALargeCollectionStill", edits: []edit{{"engine/execute/workingset.go", "x.scans.SetAside(&t.cuts, o.key)", ""}}},
 	{name: "a cut that goes on ageing", story: "TestACutShowsTheMoment", symptom: "the backup has", edits: []edit{{"engine/execute/scan/listing.go", "l.view, l.env = l.cut.view, l.cut.env", "l.view = l.cut.view"}}},
 	{name: "a removal that a cut shows", story: "TestACutShowsTheMoment", symptom: "the backup has", edits: []edit{{"engine/execute/collect.go", "x.scans.SetAsideRemoved(&t.cuts, key)", ""}}},
 	inImport("an imported prefix that only the owner knows", edit{"paxos/quorum/header.go", ` || h.Prefixes != ""`, ""}),

@@ -221,11 +221,11 @@ var mistakes = []mistake{
 	{name: "a batch answer that hides a refusal", story: "TestSmallWorlds/any_order", in: explorer, edits: []edit{
 		{"paxos/batch.go", "Except: r.refused", "Except: nil"},
 	}},
-	{name: "a cohort that decides by its old panel", story: "TestHeldAnswersCountByTheHeader", in: consensus, edits: []edit{
-		{"paxos/cohort.go", "if q.leader.panel == c.panel {", "if true {"},
+	{name: "a cohort that decides by its old set of followers", story: "TestHeldAnswersCountByTheHeader", in: consensus, edits: []edit{
+		{"paxos/cohort.go", "if q.leader.set == c.set {", "if true {"},
 	}},
 	{name: "a held answer that outlasts its link", story: "TestAHeldAnswerEndsWithItsLink", in: consensus, edits: []edit{
-		{"paxos/batch.go", "c.agreed &^= c.panel.seatOf(p)", "_ = c"},
+		{"paxos/batch.go", "c.agreed &^= c.set.seatOf(p)", "_ = c"},
 	}},
 	{name: "a poll whose count is ignored", aim: "--scenes --faults=link-reset", edits: []edit{ignoreCounts}},
 	{name: "a poll whose count is ignored, in a small world", story: "TestSmallWorlds/polls_in_any_order", in: explorer, edits: []edit{ignoreCounts}},
@@ -236,10 +236,10 @@ var mistakes = []mistake{
 		{"paxos/poll.go", "for d != nil && d.owes[polls].Len() > 0 {", "for false {"},
 	}},
 	{name: "an oath from an earlier era", story: "TestAYesFromBeforeAPromise", in: consensus, edits: []edit{
-		{"paxos/poll.go", "if c.era != b.era || c.panel.decides(c.panel.own)", "if c.panel.decides(c.panel.own)"},
+		{"paxos/poll.go", "if c.era != b.era || c.set.decides(c.set.own)", "if c.set.decides(c.set.own)"},
 	}},
 	{name: "an oath that not every member has given", story: "TestAPollSpeaksOnlyForMembers", in: consensus, edits: []edit{
-		{"paxos/cohort.go", "c.agreed == c.panel.others()", "c.panel.decides(c.agreed|c.panel.own)"},
+		{"paxos/cohort.go", "c.agreed == c.set.others()", "c.set.decides(c.agreed|c.set.own)"},
 	}},
 	{name: "a batch answer before the sync", aim: "--scenes --faults=wide-power-loss", edits: []edit{
 		{"engine/hub/answers.go", "h.encode(&h.stored), b.after)", "h.encode(&h.stored), 0)"},

@@ -22,7 +22,7 @@ var mistakesInShops = []mistake{
 	inShops("a watch that misses a key which came and went", edit{"register/content.go", "return r.version <= stamp &&", "return (!r.present || r.version <= stamp) &&"}),
 	inShops("a floor that is not raised", edit{"engine/execute/floor.go", "bases.Version = asked.Version", ""}),
 	inShops("closed ids that the next header forgets", edit{"paxos/quorum/header.go", "all.beyond(", "other.Prefixes.beyond("}),
-	inShops("an export that shows later writes", edit{"engine/execute/workbench.go", "x.scans.SetAside(&t.cuts, o.key)", ""}),
+	inShops("an export that shows later writes", edit{"engine/execute/workingset.go", "x.scans.SetAside(&t.cuts, o.key)", ""}),
 	inShops("an export that lacks a renewed lease", edit{"engine/execute/scan/listing.go", "l.view, l.env = l.cut.view, l.cut.env", "l.view = l.cut.view"}),
 }
 

@@ -36,7 +36,7 @@ func Balance(hot []HotSlot) map[uint16]engine.NodeID { return level(weigh(hot)) 
 // or with its zone. Balance would spread them too, but only after seconds of overload.
 func Heirs(hot []HotSlot, members func(slot uint16) []engine.NodeID, zone func(engine.NodeID) string) map[uint16]engine.NodeID {
 	hot, load := weigh(hot)
-	estates, together := map[engine.NodeID][]HotSlot{}, map[engine.NodeID]bool{}
+	byOwner, together := map[engine.NodeID][]HotSlot{}, map[engine.NodeID]bool{}
 	for _, h := range hot {
 		line := members(h.Slot)
 		if len(line) < 2 || !slices.Contains(h.Takers, line[1]) {
@@ -46,22 +46,22 @@ func Heirs(hot []HotSlot, members func(slot uint16) []engine.NodeID, zone func(e
 		if 2*len(elsewhere) > len(line) { // The slot would outlive the zone.
 			h.Takers, together[h.Owner] = elsewhere, true
 		}
-		estates[h.Owner] = append(estates[h.Owner], h)
+		byOwner[h.Owner] = append(byOwner[h.Owner], h)
 	}
-	heirs, inherited := map[uint16]engine.NodeID{}, map[bequest]float64{}
-	for _, owner := range slices.Sorted(maps.Keys(estates)) {
+	heirs, inherited := map[uint16]engine.NodeID{}, map[zoneShare]float64{}
+	for _, owner := range slices.Sorted(maps.Keys(byOwner)) {
 		// What its zone's other owners leave to a node counts half, since each may also fail alone.
 		before := map[engine.NodeID]float64{}
-		for _, h := range estates[owner] {
+		for _, h := range byOwner[owner] {
 			for _, id := range h.Takers {
-				before[id] = load[id] + inherited[bequest{zone(owner), id}]/2
+				before[id] = load[id] + inherited[zoneShare{zone(owner), id}]/2
 			}
 		}
 		after := maps.Clone(before)
-		maps.Copy(heirs, divide(estates[owner], members, after))
+		maps.Copy(heirs, divide(byOwner[owner], members, after))
 		for id := range after {
 			if together[owner] {
-				inherited[bequest{zone(owner), id}] += after[id] - before[id]
+				inherited[zoneShare{zone(owner), id}] += after[id] - before[id]
 			}
 		}
 	}
@@ -69,18 +69,18 @@ func Heirs(hot []HotSlot, members func(slot uint16) []engine.NodeID, zone func(e
 }
 
 // divide returns new heirs for one owner's slots, and adds what each node inherits to its load.
-func divide(estate []HotSlot, members func(slot uint16) []engine.NodeID, load map[engine.NodeID]float64) map[uint16]engine.NodeID {
+func divide(slots []HotSlot, members func(slot uint16) []engine.NodeID, load map[engine.NodeID]float64) map[uint16]engine.NodeID {
 	heirs := map[uint16]engine.NodeID{}
-	for i, h := range estate {
+	for i, h := range slots {
 		heir := members(h.Slot)[1]
 		if !slices.Contains(h.Takers, heir) {
 			heir = slices.MinFunc(h.Takers, func(a, b engine.NodeID) int { return cmp.Compare(load[a], load[b]) })
 			heirs[h.Slot] = heir
 		}
-		estate[i].Owner = heir
+		slots[i].Owner = heir
 		load[heir] += h.PerSecond
 	}
-	maps.Copy(heirs, level(estate, load))
+	maps.Copy(heirs, level(slots, load))
 	return heirs
 }
 

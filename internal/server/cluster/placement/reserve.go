@@ -10,8 +10,8 @@ import (
 // Reserve returns the member that should own a slot if its owner and its heir are lost with their zone, or zero.
 func (t *Table) Reserve(slot uint16) engine.NodeID { return t.lists[t.listOf[slot]].reserve }
 
-// bequest is what a lost zone leaves to one node.
-type bequest struct {
+// zoneShare is what a lost zone leaves to one node.
+type zoneShare struct {
 	fromZone string
 	to       engine.NodeID
 }
@@ -19,7 +19,7 @@ type bequest struct {
 // nameReserves gives each stripe of such slots to the member that would otherwise get least from that zone.
 // A group often has two members in one of the other zones and one in the next, so equal shares would favour the first.
 func (t *Table) nameReserves(zones map[engine.NodeID]string) {
-	inherited := map[bequest]int{}
+	inherited := map[zoneShare]int{}
 	var orphans [][]uint16
 	for slots := range t.stripes {
 		switch line := t.Members(slots[0]); {
@@ -27,7 +27,7 @@ func (t *Table) nameReserves(zones map[engine.NodeID]string) {
 		case zones[line[1]] == zones[line[0]]:
 			orphans = append(orphans, slots)
 		default:
-			inherited[bequest{zones[line[0]], line[1]}] += len(slots)
+			inherited[zoneShare{zones[line[0]], line[1]}] += len(slots)
 		}
 	}
 	for _, slots := range orphans {
@@ -35,9 +35,9 @@ func (t *Table) nameReserves(zones map[engine.NodeID]string) {
 		zone := zones[l.members[0]]
 		if left := slices.DeleteFunc(slices.Clone(l.members), func(id engine.NodeID) bool { return zones[id] == zone }); 2*len(left) > len(l.members) {
 			l.reserve = slices.MinFunc(left, func(a, b engine.NodeID) int {
-				return cmp.Or(cmp.Compare(l.tiers[a], l.tiers[b]), cmp.Compare(inherited[bequest{zone, a}], inherited[bequest{zone, b}]))
+				return cmp.Or(cmp.Compare(l.tiers[a], l.tiers[b]), cmp.Compare(inherited[zoneShare{zone, a}], inherited[zoneShare{zone, b}]))
 			})
-			inherited[bequest{zone, l.reserve}] += len(slots)
+			inherited[zoneShare{zone, l.reserve}] += len(slots)
 			t.set(l, slots...)
 		}
 	}

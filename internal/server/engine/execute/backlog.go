@@ -212,13 +212,13 @@ func (x *Executor) runNext(turns *fifo.Queue[*deferral]) (ran bool) {
 func (x *Executor) runInTurn(d *deferral) (_ *deferral, advanced bool) {
 	var passed []*deferral
 	before := x.backlog.worked
-	x.bench.told.Present = register.Waiter{Waited: x.Clock.Now - d.arrivedAt, OnlyReads: !d.Kind.Writes()}
+	x.working.told.Present = register.Waiter{Waited: x.Clock.Now - d.arrivedAt, OnlyReads: !d.Kind.Writes()}
 	if d.long != nil {
 		passed = x.runUnder(&endGuard{tenure: d.tenure, arrival: d.arrival, long: d}, &d.Operation)
 	} else {
 		passed = x.runGuarded(d.tenure, &d.Operation, d.arrival)
 	}
-	x.bench.told.Present = register.Waiter{}
+	x.working.told.Present = register.Waiter{}
 	if p := x.backlog.takeProgress(); p != finished {
 		d.outgrown = d.outgrown || p == outgrown
 		return d, x.backlog.worked-before >= leastProgress

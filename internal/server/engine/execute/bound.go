@@ -22,10 +22,10 @@ func (x *Executor) leaseOf(t *tenure, o *forward.Operation, key []byte) string {
 // bindingOf goes by the working copy, if there is one.
 func (x *Executor) bindingOf(t *tenure, key []byte) *register.Binding {
 	hash := table.HashOf(key)
-	if o := x.bench.pins.find(t, key, hash); o != nil {
+	if o := x.working.pins.find(t, key, hash); o != nil {
 		return o.register.Binding()
 	}
-	if o := x.bench.places[hash%workbenchSize]; o != nil && o.is(t, key, hash) {
+	if o := x.working.places[hash%workingSetSize]; o != nil && o.is(t, key, hash) {
 		return o.register.Binding()
 	}
 	if r := t.leader.Slot().Registers().Get(key); r.Live() {

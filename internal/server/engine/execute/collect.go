@@ -59,7 +59,7 @@ func (x collector) Collect(l *paxos.Leader, key []byte) (needed quorum.Bases, do
 		return quorum.Bases{}, true
 	}
 	endsLease := o.register.EndedLease()
-	x.bench.free(o)
+	x.working.free(o)
 	left := quorum.Bases{Version: remains.Version, Horizon: remains.Horizon, Fence: remains.Fence, Ended: remains.Ended}
 	x.scans.SetAsideRemoved(&t.cuts, key)
 	if !t.leader.Remove(key, left) {

@@ -11,7 +11,7 @@ import (
 // AssertSealed panics if a register is open, as it is if some path has forgotten sealAll. When completes the message.
 // An open register has the clock and the stored bytes of its opening, and a change that nothing else can see yet.
 func (x *Executor) AssertSealed(when string) {
-	if x.bench.taken != 0 || len(x.bench.pins.all) > 0 {
+	if x.working.taken != 0 || len(x.working.pins.all) > 0 {
 		x.broken("no register is open " + when)
 	}
 }
@@ -24,7 +24,7 @@ func (x *Executor) assert(holds bool, invariant string) {
 
 func (x *Executor) broken(invariant string) {
 	panic(fmt.Sprintf("execute: the invariant that %s is broken: %d open, %d pinned, %d open rounds, %d replies of %d bytes waiting, %d bytes put off",
-		invariant, bits.OnesCount64(uint64(x.bench.taken)), len(x.bench.pins.all), len(x.touched),
+		invariant, bits.OnesCount64(uint64(x.working.taken)), len(x.working.pins.all), len(x.touched),
 		x.rounds.waiting, x.rounds.waitingBytes, x.backlog.bytes))
 }
 

@@ -71,7 +71,7 @@ func (x *Executor) sendHolds(t *tenure, growth int) {
 	if growth < register.CostlyBytes { // Cheap writes add as much, and are not counted.
 		growth = 0
 	}
-	for _, found := range x.bench.pins.found {
+	for _, found := range x.working.pins.found {
 		x.holdPrefix(t, found.key, 0)
 	}
 	for _, hold := range u.running {

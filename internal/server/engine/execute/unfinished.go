@@ -69,7 +69,7 @@ type finder struct {
 
 // Find leaves it to the register to follow a lease, since the script may have ended that, and may yet be undone.
 func (f *finder) Find(key []byte) *register.Register {
-	t, p := f.tenure, &f.bench.pins
+	t, p := f.tenure, &f.working.pins
 	f.key = append(append(f.key[:0], forward.UserSpace), key...)
 	if o := p.find(t, f.key, table.HashOf(f.key)); o != nil && o.register.Grouped() {
 		return &o.register

@@ -204,7 +204,7 @@ func (r *Router) cutOff(rt *route) bool {
 	if s := r.Node.Slot(rt.slot); s.Held() {
 		return r.Elections.Hopeless(s) || !r.majority(rt, r.Links.InReach)
 	}
-	if r.awaitsSignpost(rt) || !r.searchFails(rt) {
+	if r.awaitsAnnouncement(rt) || !r.searchFails(rt) {
 		return false
 	}
 	if !rt.search.running(r.Clock.Awake) {
@@ -214,9 +214,9 @@ func (r *Router) cutOff(rt *route) bool {
 	return true
 }
 
-// awaitsSignpost reports whether a new placement wants a slot on this node alone. Then there is
+// awaitsAnnouncement reports whether a new placement wants a slot on this node alone. Then there is
 // nobody to ask, but the owner is about to announce itself.
-func (r *Router) awaitsSignpost(rt *route) bool {
+func (r *Router) awaitsAnnouncement(rt *route) bool {
 	wanted := r.Placement(rt.slot)
 	return r.Clock.Awake-r.placedAt < timing.AnswerWithin && len(wanted) == 1 && wanted[0] == r.Links.Self().ID
 }

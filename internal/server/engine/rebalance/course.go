@@ -9,8 +9,8 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
-// signpostLasts is when a future member is told again, in case it has restarted or a frame was lost.
-const signpostLasts = 30 * time.Second
+// announcementLasts is when a future member is told again, in case it has restarted or a frame was lost.
+const announcementLasts = 30 * time.Second
 
 // course is where a crew's slots with the same placement have to go. They lie in long runs, so it is worked out once for each.
 type course struct {
@@ -53,32 +53,32 @@ func (b *Balancer) courseOf(s *paxos.Slot) *course {
 	return c
 }
 
-// signpost tells the nodes that should hold a slot, and do not yet, who owns it. Others look for it there, and its turn
+// announce tells the nodes that should hold a slot, and do not yet, who owns it. Others look for it there, and its turn
 // to move may be a long way off. Once they are told their links may rest: an owner may have hundreds of future members.
-func (b *Balancer) signpost(s *paxos.Slot) {
-	if !b.signpostDue(s) {
+func (b *Balancer) announce(s *paxos.Slot) {
+	if !b.announcementDue(s) {
 		return
 	}
 	t, strangers := b.owned.At(int(s.ID())), b.courseOf(s).strangers
-	t.signposted, t.signpostedAt = b.sumOfLinks(strangers, true), b.Clock.Awake
+	t.announced, t.announcedAt = b.sumOfLinks(strangers, true), b.Clock.Awake
 	for _, p := range strangers {
 		s.Leader().Announce(p)
 	}
 }
 
-// signpostDue reports whether one of them could now be told. It asks for links to those that have yet to be.
-func (b *Balancer) signpostDue(s *paxos.Slot) bool {
+// announcementDue reports whether one of them could now be told. It asks for links to those that have yet to be.
+func (b *Balancer) announcementDue(s *paxos.Slot) bool {
 	t, strangers := b.owned.At(int(s.ID())), b.courseOf(s).strangers
-	if b.Clock.Awake-t.signpostedAt >= signpostLasts {
-		t.signposted = 0
+	if b.Clock.Awake-t.announcedAt >= announcementLasts {
+		t.announced = 0
 	}
-	if t.signposted == b.sumOfLinks(strangers, false) {
+	if t.announced == b.sumOfLinks(strangers, false) {
 		return false
 	}
 	for _, p := range strangers {
 		b.Links.NeedFor(p, lapAgainAfter+timing.IdleTick)
 	}
-	return t.signposted != b.sumOfLinks(strangers, true)
+	return t.announced != b.sumOfLinks(strangers, true)
 }
 
 // sumOfLinks returns a number that changes with the peers, and when the link to one has ended.

@@ -59,7 +59,7 @@ type Balancer struct {
 	// lapAt is when the next lap starts. The one under way has the slots toLookAt to go.
 	lapAt                time.Duration
 	toLookAt, toHandOver slotQueue
-	toMove               convoys
+	toMove               moveQueues
 	course               course
 	handedOver           fifo.Queue[handOver]
 	moves                moves
@@ -70,8 +70,8 @@ type Balancer struct {
 
 // ownedSlot says when this node began to serve a slot, and when and on which links it last announced that to future members.
 type ownedSlot struct {
-	startedAt, signpostedAt time.Duration
-	signposted              uint64
+	startedAt, announcedAt time.Duration
+	announced              uint64
 	// operations is how many it had run at the end of the last spell of overload.
 	operations uint64
 }
@@ -90,7 +90,7 @@ func (b *Balancer) Serving(s *paxos.Slot) {
 
 // PlacementChanged notes a new placement.
 func (b *Balancer) PlacementChanged() {
-	b.strays.possible, b.toMove = true, convoys{}
+	b.strays.possible, b.toMove = true, moveQueues{}
 	b.LookSoon()
 }
 
@@ -163,7 +163,7 @@ func (b *Balancer) slotBytes() int64 {
 func (b *Balancer) markMisplaced(most int) {
 	if b.Clock.Awake >= b.lapAt {
 		b.lapAt, b.toLookAt.Set = timing.Never, b.Node.Owned()
-		b.reviewConvoys()
+		b.reviewQueues()
 		b.toLookAt.RemoveAll(&b.toMove.waiting)
 	}
 	for range min(most, b.toLookAt.Len()) {
@@ -172,7 +172,7 @@ func (b *Balancer) markMisplaced(most int) {
 			continue
 		}
 		b.lapBy(b.Clock.Awake + lapAgainAfter)
-		b.signpost(s)
+		b.announce(s)
 		b.hurryIfShort(s)
 		switch {
 		case b.getsRidOf(s):

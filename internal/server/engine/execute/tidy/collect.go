@@ -13,40 +13,40 @@ import (
 // mostUnswept tombstones are swept before the hand is through their slot, so that a large one makes no long step.
 const mostUnswept = 2048
 
-// haul is the keys that one look has found due.
-type haul struct {
+// dueKeys is the keys that one look has found due.
+type dueKeys struct {
 	leader *paxos.Leader
 	keys   [][]byte
 	// covered says that the header has been raised for them, and last that the look reached the slot's end.
 	covered, last bool
 }
 
-// hauls are those that await a header, oldest first.
-type hauls struct {
-	list []haul
+// dueQueue has the dueKeys that await a header, oldest first.
+type dueQueue struct {
+	list []dueKeys
 	// keys counts theirs. The hand stops at Limits.Waiting.
 	keys int
 }
 
-// collect finishes a haul now if it can, and otherwise in a later batch.
-func (p *Tidier) collect(h haul) {
+// collect collects due keys now if it can, and otherwise in a later batch.
+func (p *Tidier) collect(h dueKeys) {
 	if !p.finish(&h) {
-		p.hauls.list, p.hauls.keys = append(p.hauls.list, h), p.hauls.keys+len(h.keys)
+		p.dueQueue.list, p.dueQueue.keys = append(p.dueQueue.list, h), p.dueQueue.keys+len(h.keys)
 	}
 }
 
-// collectWaiting goes on with the hauls that earlier batches have left.
+// collectWaiting goes on with the keys that earlier batches have left.
 func (p *Tidier) collectWaiting() {
-	waiting := p.hauls.list
-	p.hauls = hauls{list: waiting[:0]}
+	waiting := p.dueQueue.list
+	p.dueQueue = dueQueue{list: waiting[:0]}
 	for _, h := range waiting {
 		p.collect(h)
 	}
-	clear(waiting[len(p.hauls.list):])
+	clear(waiting[len(p.dueQueue.list):])
 }
 
-// finish reports false if the haul awaits a header. A key that is written while it waits is left to the next lap.
-func (p *Tidier) finish(h *haul) bool {
+// finish reports false if the keys await a header. A key that is written while it waits is left to the next lap.
+func (p *Tidier) finish(h *dueKeys) bool {
 	l := h.leader
 	if !l.Serves() || !l.HeaderChosen() {
 		return !l.Serves()

@@ -81,7 +81,7 @@ func (s *Slot) Removed() { s.unswept++ }
 // Tidier is the hand, for all of a shard's slots.
 type Tidier struct {
 	Parts
-	hauls hauls
+	dueQueue dueQueue
 	// env is that of the present look. It is here since Owner is given its address.
 	env register.Env
 
@@ -215,7 +215,7 @@ func (p *Tidier) Work() {
 	price := max(pressure, paidPressure)
 	p.credit += gained * price / (paidPressure * bytesPerLook)
 	for left := min(p.credit, p.Limits.TidyRecords+writes*looksPerWrite*price/paidPressure); left > 0; {
-		if p.early = p.handIsEarly(pressure); p.early || p.hauls.keys >= p.Limits.Waiting {
+		if p.early = p.handIsEarly(pressure); p.early || p.dueQueue.keys >= p.Limits.Waiting {
 			p.credit = 0
 			return
 		}
@@ -287,7 +287,7 @@ func (p *Tidier) look(s *Slot, allowed int) (work int) {
 	p.After(s, soonest)
 	s.unbound = s.unbound || s.seenUnbound && p.position == table.End
 	if last := p.position == table.End; last || len(due) > 0 {
-		p.collect(haul{leader: s.leader, keys: due, last: last})
+		p.collect(dueKeys{leader: s.leader, keys: due, last: last})
 	}
 	return work + 1
 }

@@ -67,7 +67,7 @@ type Keeper struct {
 	// count is the weight of all that are held.
 	count    int
 	next     time.Duration
-	vigils   fifo.Queue[vigil]
+	renewals fifo.Queue[renewal]
 	trackers trackers
 }
 
@@ -79,8 +79,8 @@ type Slot struct {
 	// Leader is nil between tenures.
 	Leader       *paxos.Leader
 	boundWatches boundWatches
-	// vigilant says that the slot has a vigil.
-	vigilant bool
+	// renewing says that the slot has a renewal.
+	renewing bool
 }
 
 // Any reports whether the slot holds a watch.
@@ -132,7 +132,7 @@ func (k *Keeper) Hold(s *Slot, o *forward.Operation, unchanged bool, b *register
 		return Refuse
 	case stands:
 		hold = forward.MaxHold
-		k.keepVigil(s)
+		k.keepRenewing(s)
 	}
 	w := &watch{Operation: *o, slot: s}
 	w.Kind, w.Standing = forward.Watch, stands
@@ -233,7 +233,7 @@ func (k *Keeper) tickWatches() {
 		return
 	}
 	k.next = now + watchStep
-	k.tickVigils()
+	k.tickRenewals()
 	due := func(w *watch) bool { return w.due <= now }
 	k.timed = slices.DeleteFunc(k.timed, func(w *watch) bool {
 		if !w.done && due(w) {

@@ -4,7 +4,7 @@
 /** @import { Command } from "./resp.js" */
 
 /** What belongs to a client, and not to one of its sockets. A library may connect anew without a word, and to its caller that is one connection. */
-class Estate {
+class Carryover {
   /** The keys and stamps of WATCH, for the next EXEC. @type {Command} */
   guards = [];
   watchRefused = false;
@@ -31,4 +31,4 @@ class Estate {
   }
 }
 
-exports.Estate = Estate;
+exports.Carryover = Carryover;

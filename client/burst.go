@@ -7,9 +7,9 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 )
 
-// volley makes one attempt each of many operations from one goroutine, and takes each connection's lock once for
+// burst makes one attempt each of many operations from one goroutine, and takes each connection's lock once for
 // them all. Those for one connection are sent in order. The zero value is ready. See journal/batches.md.
-type volley struct {
+type burst struct {
 	ops    []*operation
 	groups []group
 	// alarm is signalled when any attempt is overdue.
@@ -22,7 +22,7 @@ type group struct {
 	calls []*call
 }
 
-func (v *volley) add(op *operation, c *conn) {
+func (v *burst) add(op *operation, c *conn) {
 	if v.alarm == nil {
 		v.alarm = make(chan struct{}, 1)
 	}
@@ -31,20 +31,20 @@ func (v *volley) add(op *operation, c *conn) {
 	v.ops, g.calls = append(v.ops, op), append(g.calls, op.call)
 }
 
-func (v *volley) groupOf(c *conn) *group {
+func (v *burst) groupOf(c *conn) *group {
 	for i := range v.groups {
 		if v.groups[i].conn == c {
 			return &v.groups[i]
 		}
 	}
-	v.groups = slices.Grow(v.groups, 1)[:len(v.groups)+1] // which keeps an earlier volley's room
+	v.groups = slices.Grow(v.groups, 1)[:len(v.groups)+1] // which keeps an earlier burst's room
 	g := &v.groups[len(v.groups)-1]
 	g.conn = c
 	return g
 }
 
 // fire returns once every attempt has ended, or any needs its caller. Those that have news by then have heard it.
-func (v *volley) fire(ctx context.Context) {
+func (v *burst) fire(ctx context.Context) {
 	for _, g := range v.groups {
 		g.conn.submitAll(g.calls)
 	}
@@ -57,7 +57,7 @@ func (v *volley) fire(ctx context.Context) {
 }
 
 // await starts with the last, since replies come in order, and so it is woken once for each connection.
-func (v *volley) await(ctx context.Context) {
+func (v *burst) await(ctx context.Context) {
 	for _, op := range slices.Backward(v.ops) {
 		select {
 		case op.news = <-op.done: // which is far cheaper than the choice below
@@ -76,13 +76,13 @@ func (v *volley) await(ctx context.Context) {
 	}
 }
 
-// answered reports whether a volley's attempt is known to have got a reply that is no error.
+// answered reports whether a burst's attempt is known to have got a reply that is no error.
 func (op *operation) answered() bool {
 	return op.heard && op.news == ended && op.failure == nil && op.reply.Kind != resp.Error
 }
 
 // clear makes ready for the next, once all attempts have ended.
-func (v *volley) clear() {
+func (v *burst) clear() {
 	for i, g := range v.groups {
 		clear(g.calls)
 		v.groups[i] = group{calls: g.calls[:0]}

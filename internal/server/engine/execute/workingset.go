@@ -16,24 +16,24 @@ import (
 )
 
 const (
-	// workbenchSize is how many registers can be open at once.
-	workbenchSize = 64
+	// workingSetSize is how many registers can be open at once.
+	workingSetSize = 64
 	// passingGroup is how many registers are opened before those of the group before are sealed.
 	passingGroup = 6
 )
 
-// placeSet has a bit for each place of the workbench.
+// placeSet has a bit for each place of the working set.
 type placeSet uint64
 
-// workbench holds the registers that this batch has touched. All operations on
+// workingSet holds the registers that this batch has touched. All operations on
 // one of them fold into a single new state, which is proposed when it is sealed.
 //
 // Most registers take one operation. They are sealed soon, so that a few working copies
 // serve them all and stay in the processor's cache. One that takes a second stays until
 // the batch ends, or until another needs its place.
-type workbench struct {
+type workingSet struct {
 	// places is indexed by the key's hash, and taken are those that are not nil.
-	places [workbenchSize]*opened
+	places [workingSetSize]*opened
 	taken  placeSet
 	// newer and older are the last two groups of places whose registers have taken one operation.
 	newer, older placeSet
@@ -68,11 +68,11 @@ func (set placeSet) all(yield func(int) bool) {
 }
 
 // take puts a working copy in the free place for a hash.
-func (w *workbench) take(hash table.Hash) *opened {
+func (w *workingSet) take(hash table.Hash) *opened {
 	if len(w.spare) == 0 {
 		w.spare = append(w.spare, new(opened))
 	}
-	last, place := len(w.spare)-1, hash%workbenchSize
+	last, place := len(w.spare)-1, hash%workingSetSize
 	o := w.spare[last]
 	o.hash, w.places[place], w.spare = hash, o, w.spare[:last]
 	w.taken |= 1 << place
@@ -81,13 +81,13 @@ func (w *workbench) take(hash table.Hash) *opened {
 }
 
 // keep leaves a place out of the groups.
-func (w *workbench) keep(place table.Hash) {
+func (w *workingSet) keep(place table.Hash) {
 	w.newer &^= 1 << place
 	w.older &^= 1 << place
 }
 
 // free drops a working copy. Its key lasts until the next take.
-func (w *workbench) free(o *opened) {
+func (w *workingSet) free(o *opened) {
 	if o.register.Close(); o.pinned {
 		o.pinned, o.piece, o.next, o.lease = false, false, nil, nil
 	} else {
@@ -96,16 +96,16 @@ func (w *workbench) free(o *opened) {
 	w.spare = append(w.spare, o)
 }
 
-func (w *workbench) vacate(o *opened) {
-	place := o.hash % workbenchSize
+func (w *workingSet) vacate(o *opened) {
+	place := o.hash % workingSetSize
 	w.keep(place)
 	w.taken &^= 1 << place
 	w.places[place] = nil
 }
 
 // trim lets go of the copies that an operation on very many keys has needed.
-func (w *workbench) trim() {
-	if most := workbenchSize + 2*mostPinned; len(w.spare) > most {
+func (w *workingSet) trim() {
+	if most := workingSetSize + 2*mostPinned; len(w.spare) > most {
 		w.spare = slices.Delete(w.spare, most, len(w.spare))
 		clear(w.pins.all[:cap(w.pins.all)])
 		clear(w.pins.needed[:cap(w.pins.needed)])
@@ -125,15 +125,15 @@ func (x *Executor) open(t *tenure, key []byte, hash table.Hash) *opened {
 
 // openAlone is open without regard to a lease.
 func (x *Executor) openAlone(t *tenure, key []byte, hash table.Hash) *opened {
-	w := &x.bench
+	w := &x.working
 	if len(w.pins.all) > 0 {
 		if o := w.pins.find(t, key, hash); o != nil {
 			return o
 		}
 	}
-	if o := w.places[hash%workbenchSize]; o != nil {
+	if o := w.places[hash%workingSetSize]; o != nil {
 		if o.is(t, key, hash) {
-			w.keep(hash % workbenchSize)
+			w.keep(hash % workingSetSize)
 			return o
 		}
 		x.seal(o)
@@ -163,12 +163,12 @@ func (x *Executor) env(l *paxos.Leader) register.Env {
 	if env.ClocksDisagree() {
 		x.tidier.ClocksDisagreed()
 	}
-	env.Window, env.IDsUpTo, env.Lanes, env.ReceiptShare = x.windowOf(h), h.Window.IDsUpTo, &x.bench.lanes, x.receiptShare()
+	env.Window, env.IDsUpTo, env.Lanes, env.ReceiptShare = x.windowOf(h), h.Window.IDsUpTo, &x.working.lanes, x.receiptShare()
 	env.BaseVersion, env.BaseHorizon, env.BaseFence = h.Version, h.Horizon, h.Fence
 	env.Now, env.Dates = moment.Moment{Epoch: l.Epoch(), Reading: x.Node.Date.Stored}, l.Slot().Dates()
 	env.Fullness, env.NoRoom = x.fullness(l)
-	env.Tight, env.Random, env.Told = x.Links.Health.AnyShort(), x.Random, &x.bench.told
-	env.Turns, env.BaseEnded, env.Before8 = &x.bench.turns, h.Ended, x.Before8
+	env.Tight, env.Random, env.Told = x.Links.Health.AnyShort(), x.Random, &x.working.told
+	env.Turns, env.BaseEnded, env.Before8 = &x.working.turns, h.Ended, x.Before8
 	env.NoChores, env.Channels = x.chores.putOff, x.Channels
 	return env
 }
@@ -180,7 +180,7 @@ func (x *Executor) timeOfDay() register.Env {
 // seal proposes what has become of an open register, and frees its place. If the tenure
 // has ended meanwhile, the working copy is dropped, and its replies never leave.
 func (x *Executor) seal(o *opened) {
-	l, t, w := o.leader, o.tenure, &x.bench
+	l, t, w := o.leader, o.tenure, &x.working
 	if l.Ended() || !o.register.Changed() {
 		w.free(o)
 		return
@@ -221,7 +221,7 @@ func (x *Executor) seal(o *opened) {
 
 // sealOlder seals the older group, while what the newer one will need for that is loaded.
 func (x *Executor) sealOlder() {
-	w := &x.bench
+	w := &x.working
 	for place := range w.newer.all {
 		w.places[place].register.PrefetchSeal()
 	}
@@ -232,7 +232,7 @@ func (x *Executor) sealOlder() {
 }
 
 func (x *Executor) sealAll() {
-	w := &x.bench
+	w := &x.working
 	if len(w.pins.all) > 0 {
 		x.sealPinned()
 	}

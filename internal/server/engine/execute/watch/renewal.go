@@ -8,9 +8,9 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos"
 )
 
-// vigil renews all of a slot's standing watches with one confirm in each forward.MaxHold, and tells no one.
+// renewal renews all of a slot's standing watches with one confirm in each forward.MaxHold, and tells no one.
 // If a majority does not answer in time, the watches are refused, and their forwarders read for themselves.
-type vigil struct {
+type renewal struct {
 	slot    *Slot
 	leader  *paxos.Leader
 	barrier paxos.Barrier
@@ -20,25 +20,25 @@ type vigil struct {
 	breaks uint64
 }
 
-func (k *Keeper) keepVigil(s *Slot) {
-	if !s.vigilant {
-		s.vigilant = true
-		k.vigils.Push(vigil{slot: s, leader: s.Leader, askedAt: k.Clock.Now, due: k.Clock.Now + forward.MaxHold, breaks: k.Router.Breaks})
+func (k *Keeper) keepRenewing(s *Slot) {
+	if !s.renewing {
+		s.renewing = true
+		k.renewals.Push(renewal{slot: s, leader: s.Leader, askedAt: k.Clock.Now, due: k.Clock.Now + forward.MaxHold, breaks: k.Router.Breaks})
 	}
 }
 
-func (k *Keeper) tickVigils() {
-	for vigils := &k.vigils; vigils.Len() > 0 && vigils.Nth(0).due <= k.Clock.Now; {
-		v := vigils.Pop()
+func (k *Keeper) tickRenewals() {
+	for renewals := &k.renewals; renewals.Len() > 0 && renewals.Nth(0).due <= k.Clock.Now; {
+		v := renewals.Pop()
 		if s := v.slot; s.Leader == v.leader && s.Leader.Serves() {
-			if s.vigilant = len(s.watches) > 0; s.vigilant {
-				vigils.Push(k.renew(s, v))
+			if s.renewing = len(s.watches) > 0; s.renewing {
+				renewals.Push(k.renew(s, v))
 			}
 		}
 	}
 }
 
-func (k *Keeper) renew(s *Slot, v vigil) vigil {
+func (k *Keeper) renew(s *Slot, v renewal) renewal {
 	now := k.Clock.Now
 	if s.Leader.Passed(v.barrier) {
 		v.barrier, v.askedAt = s.Leader.Barrier(s.Leader.Seq()), now

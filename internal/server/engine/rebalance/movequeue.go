@@ -17,18 +17,18 @@ const (
 	mostTogether, togetherBytes = 16, 256 << 10
 )
 
-// convoy is the waiting slots of one course. The first speaks for all.
-type convoy struct {
-	// Convoys take turns by their rank.
+// moveQueue is the waiting slots of one course. The first speaks for all.
+type moveQueue struct {
+	// Queues take turns by their rank.
 	rank              int
 	crew              *paxos.Crew
 	wanted, newcomers []quorum.NodeID
-	// slots may have some that are no longer in convoys.waiting.
+	// slots may have some that are no longer in moveQueues.waiting.
 	slots []*paxos.Slot
 }
 
-type convoys struct {
-	list    []*convoy
+type moveQueues struct {
+	list    []*moveQueue
 	waiting keyslot.Set
 }
 
@@ -41,22 +41,22 @@ func (b *Balancer) rankOf(s *paxos.Slot) int {
 	return int(s.ID())
 }
 
-func (cs *convoys) add(s *paxos.Slot, c *course, rank int) {
-	fits := func(v *convoy) bool { return v.crew == c.crew && slices.Equal(v.wanted, c.wanted) }
+func (cs *moveQueues) add(s *paxos.Slot, c *course, rank int) {
+	fits := func(v *moveQueue) bool { return v.crew == c.crew && slices.Equal(v.wanted, c.wanted) }
 	i := len(cs.list) - 1
 	for i >= 0 && !fits(cs.list[i]) {
 		i--
 	}
 	if i < 0 {
-		i, _ = slices.BinarySearchFunc(cs.list, rank, func(v *convoy, rank int) int { return cmp.Compare(v.rank, rank) })
-		cs.list = slices.Insert(cs.list, i, &convoy{rank: rank, crew: c.crew, wanted: c.wanted, newcomers: slices.Clone(c.newcomers)})
+		i, _ = slices.BinarySearchFunc(cs.list, rank, func(v *moveQueue, rank int) int { return cmp.Compare(v.rank, rank) })
+		cs.list = slices.Insert(cs.list, i, &moveQueue{rank: rank, crew: c.crew, wanted: c.wanted, newcomers: slices.Clone(c.newcomers)})
 	}
 	cs.list[i].slots = append(cs.list[i].slots, s)
 	cs.waiting.Add(s.ID())
 }
 
-// first returns nil once a convoy has no slot left.
-func (cs *convoys) first(v *convoy) *paxos.Slot {
+// first returns nil once a queue has no slot left.
+func (cs *moveQueues) first(v *moveQueue) *paxos.Slot {
 	for ; len(v.slots) > 0; v.slots = v.slots[1:] {
 		if cs.waiting.Has(v.slots[0].ID()) {
 			return v.slots[0]
@@ -65,11 +65,11 @@ func (cs *convoys) first(v *convoy) *paxos.Slot {
 	return nil
 }
 
-// reviewConvoys begins a lap. It disbands those whose slots must each be looked at.
-func (b *Balancer) reviewConvoys() {
-	b.toMove.list = slices.DeleteFunc(b.toMove.list, func(v *convoy) bool {
+// reviewQueues begins a lap. It disbands those whose slots must each be looked at.
+func (b *Balancer) reviewQueues() {
+	b.toMove.list = slices.DeleteFunc(b.toMove.list, func(v *moveQueue) bool {
 		s := b.toMove.first(v)
-		if s != nil && s.Crew() == v.crew && s.Leader().Serves() && !b.Links.Health.Retiring() && !b.signpostDue(s) {
+		if s != nil && s.Crew() == v.crew && s.Leader().Serves() && !b.Links.Health.Retiring() && !b.announcementDue(s) {
 			b.lapBy(b.Clock.Awake + lapAgainAfter)
 			b.hurryIfShort(s)
 			return false
@@ -81,7 +81,7 @@ func (b *Balancer) reviewConvoys() {
 	})
 }
 
-// startMoves passes over a convoy while one of its newcomers has enough on the way, or one of its links has no credit.
+// startMoves passes over a queue while one of its newcomers has enough on the way, or one of its links has no credit.
 // It reports whether more could start, but for the pace or the given limit.
 func (b *Balancer) startMoves(most int) (more bool) {
 	defer func() { b.moves.noteMoving(b.Links.Shard(), b.toMove.waiting.Len() > 0) }()

@@ -15,63 +15,63 @@ import (
 // one pattern share what they leave. One may then hear of the deletion of a key that only another had.
 
 const (
-	// maxEstate counts patterns and keys. A PubSub that is closed after a timeout never comes for its own.
-	maxEstate = 1 << 18
-	// claimTime is for how long a bequest stays after a claim, which may have been a new follower's. go-redis subscribes again at once.
+	// maxCarryover counts patterns and keys. A PubSub that is closed after a timeout never comes for its own.
+	maxCarryover = 1 << 18
+	// claimTime is for how long an entry stays after a claim, which may have been a new follower's. go-redis subscribes again at once.
 	claimTime = time.Second
 )
 
-// legacy is the versions of the keys that a follower may believe to exist.
-type legacy struct {
+// knownKeys is the versions of the keys that a follower may believe to exist.
+type knownKeys struct {
 	versions map[string]uint64
 	// partial is set if some have been forgotten.
 	partial bool
 }
 
-// estate is what dropped connections have left to those that replace them. The zero value is ready.
-type estate struct {
+// carryover is what dropped connections have left to those that replace them. The zero value is ready.
+type carryover struct {
 	mu        sync.Mutex
-	byPattern map[string][]*bequest
+	byPattern map[string][]*carried
 	size      int
 	// overflowed is set once even the patterns have been forgotten.
 	overflowed bool
 }
 
-type bequest struct {
-	legacy
+type carried struct {
+	knownKeys
 	claimedAt time.Time
 }
 
-func (e *estate) leave(pattern string, left legacy) {
+func (e *carryover) leave(pattern string, left knownKeys) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.byPattern == nil {
-		e.byPattern = map[string][]*bequest{}
+		e.byPattern = map[string][]*carried{}
 	}
-	e.byPattern[pattern] = append(e.byPattern[pattern], &bequest{legacy: left})
-	if e.size += 1 + len(left.versions); e.size > maxEstate {
+	e.byPattern[pattern] = append(e.byPattern[pattern], &carried{knownKeys: left})
+	if e.size += 1 + len(left.versions); e.size > maxCarryover {
 		e.shrink()
 	}
 }
 
-func (e *estate) shrink() {
+func (e *carryover) shrink() {
 	for pattern := range e.byPattern {
 		e.expire(pattern)
 	}
-	for _, bequests := range e.byPattern {
-		for _, b := range bequests {
-			if e.size > maxEstate/2 && len(b.versions) > 0 {
-				e.size, b.legacy = e.size-len(b.versions), legacy{partial: true}
+	for _, entries := range e.byPattern {
+		for _, b := range entries {
+			if e.size > maxCarryover/2 && len(b.versions) > 0 {
+				e.size, b.knownKeys = e.size-len(b.versions), knownKeys{partial: true}
 			}
 		}
 	}
-	if e.size > maxEstate/2 {
+	if e.size > maxCarryover/2 {
 		e.byPattern, e.size, e.overflowed = nil, 0, true
 	}
 }
 
-func (e *estate) expire(pattern string) {
-	left := slices.DeleteFunc(e.byPattern[pattern], func(b *bequest) bool {
+func (e *carryover) expire(pattern string) {
+	left := slices.DeleteFunc(e.byPattern[pattern], func(b *carried) bool {
 		over := !b.claimedAt.IsZero() && time.Since(b.claimedAt) > claimTime
 		if over {
 			e.size -= 1 + len(b.versions)
@@ -83,12 +83,12 @@ func (e *estate) expire(pattern string) {
 	}
 }
 
-// claim returns all that has been left for a pattern, and counts as the heir of the oldest bequest.
-func (e *estate) claim(pattern string) legacy {
+// claim returns all that has been left for a pattern, and counts as the claimant of the oldest entry.
+func (e *carryover) claim(pattern string) knownKeys {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.expire(pattern)
-	all, claimed := legacy{map[string]uint64{}, e.overflowed}, false
+	all, claimed := knownKeys{map[string]uint64{}, e.overflowed}, false
 	for _, b := range e.byPattern[pattern] {
 		for key, version := range b.versions {
 			all.versions[key] = max(all.versions[key], version)
@@ -100,19 +100,19 @@ func (e *estate) claim(pattern string) legacy {
 	return all
 }
 
-// heir is one connection's dealings with an estate.
-type heir struct {
-	estate *estate
+// claimant is one connection's dealings with a carryover.
+type claimant struct {
+	carryover *carryover
 
 	mu sync.Mutex
 	// start has what has been written of the first PSUBSCRIBE, which is the one that restores a PubSub.
 	start []byte
 	// claimed is nil until that is whole, and then has what the session has yet to take.
-	claimed map[string]legacy
+	claimed map[string]knownKeys
 }
 
 // claim sees all that go-redis writes. It cannot wait for the session, which does nothing until the next Receive.
-func (h *heir) claim(p []byte) {
+func (h *claimant) claim(p []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if _, words, _ := bytes.Cut(p, []byte("\r\n")); h.claimed != nil || h.start == nil && !bytes.HasPrefix(words, []byte("$10\r\npsubscribe\r\n")) {
@@ -123,13 +123,13 @@ func (h *heir) claim(p []byte) {
 	if err == nil && size > len(h.start) {
 		return
 	}
-	h.claimed, h.start = map[string]legacy{}, nil
+	h.claimed, h.start = map[string]knownKeys{}, nil
 	for _, pattern := range words[min(1, len(words)):] {
-		h.claimed[string(pattern)] = h.estate.claim(string(pattern))
+		h.claimed[string(pattern)] = h.carryover.claim(string(pattern))
 	}
 }
 
-func (h *heir) handOver(pattern string) (versions map[string]uint64, whole bool) {
+func (h *claimant) handOver(pattern string) (versions map[string]uint64, whole bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	claimed := h.claimed[pattern]
@@ -137,16 +137,16 @@ func (h *heir) handOver(pattern string) (versions map[string]uint64, whole bool)
 	return claimed.versions, !claimed.partial
 }
 
-// bequeath leaves something for every pattern, or the next connection would count as the heir of another follower's.
-func (h *heir) bequeath(followed map[string]map[string]uint64) {
+// leave leaves something for every pattern, or the next connection would count as the claimant of another follower's.
+func (h *claimant) leave(followed map[string]map[string]uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	all := map[string]legacy{}
+	all := map[string]knownKeys{}
 	for pattern, versions := range followed {
-		all[pattern] = legacy{versions: versions}
+		all[pattern] = knownKeys{versions: versions}
 	}
 	maps.Copy(all, h.claimed)
 	for pattern, left := range all {
-		h.estate.leave(pattern, left)
+		h.carryover.leave(pattern, left)
 	}
 }

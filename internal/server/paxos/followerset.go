@@ -7,11 +7,11 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
-// panel is a summary of a leader's followers: who they are, and which of them are sent accepts and are
+// followerSet is a summary of a leader's followers: who they are, and which of them are sent accepts and are
 // trusted. It never changes, and thousands of leaders share a few. So it is in the processor's
 // cache where their own followers are not, and their answers can be counted together.
-type panel struct {
-	lineup
+type followerSet struct {
+	followerKey
 	// own is the owner's seat, if it has one.
 	own seats
 	// wins has a bit for each set of the first tabledSeats that is a majority.
@@ -20,8 +20,8 @@ type panel struct {
 	open [questionKinds]*cohort
 }
 
-// lineup is what tells panels apart.
-type lineup struct {
+// followerKey is what tells followerSets apart.
+type followerKey struct {
 	peers [quorum.MaxMembers]*quorum.Peer
 	roles [quorum.MaxMembers]quorum.Roles
 	// following are those that are not Behind.
@@ -46,27 +46,27 @@ func seatIf(holds bool, place int) seats {
 	return 0
 }
 
-func (p *panel) seatOf(peer *quorum.Peer) seats {
+func (p *followerSet) seatOf(peer *quorum.Peer) seats {
 	place := slices.Index(p.peers[:], peer)
 	return seatIf(place >= 0, place)
 }
 
 // others returns the trusted members beside the owner.
-func (p *panel) others() seats { return p.trusted &^ p.own }
+func (p *followerSet) others() seats { return p.trusted &^ p.own }
 
 // decides reports whether those of some members that are trusted are a majority.
-func (p *panel) decides(agree seats) bool { return p.majority(agree & p.trusted) }
+func (p *followerSet) decides(agree seats) bool { return p.majority(agree & p.trusted) }
 
 const tabledSeats = 5
 
-func (p *panel) majority(agree seats) bool {
+func (p *followerSet) majority(agree seats) bool {
 	if agree < 1<<tabledSeats {
 		return p.wins>>agree&1 != 0
 	}
 	return p.count(agree)
 }
 
-func (p *panel) tabulate() {
+func (p *followerSet) tabulate() {
 	for agree := range seats(1 << tabledSeats) {
 		if p.count(agree) {
 			p.wins |= 1 << agree
@@ -74,7 +74,7 @@ func (p *panel) tabulate() {
 	}
 }
 
-func (p *panel) count(agree seats) bool {
+func (p *followerSet) count(agree seats) bool {
 	var t quorum.Tally
 	for i := range p.all.each {
 		t.Vote(p.roles[i], agree&(1<<i) != 0)
@@ -84,21 +84,21 @@ func (p *panel) count(agree seats) bool {
 
 // even reports whether the trusted members are a majority, and none of them is being left out or caught up.
 // If one is, the caller of Leader.Follower needs to know how far each has come.
-func (p *panel) even() bool { return p.trusted&^p.current == 0 && p.decides(p.trusted) }
+func (p *followerSet) even() bool { return p.trusted&^p.current == 0 && p.decides(p.trusted) }
 
 // regroup must go with each change of the followers, or of one's state or trust.
-func (l *Leader) regroup() { l.panel, l.swornIn = nil, 0 }
+func (l *Leader) regroup() { l.set, l.swornIn = nil, 0 }
 
-// seated returns the leader's panel.
-func (l *Leader) seated() *panel {
-	if l.panel == nil {
+// seated returns the leader's set of followers.
+func (l *Leader) seated() *followerSet {
+	if l.set == nil {
 		l.seat()
 	}
-	return l.panel
+	return l.set
 }
 
 func (l *Leader) seat() {
-	n, p := l.slot.node, panel{}
+	n, p := l.slot.node, followerSet{}
 	for i := range l.followers {
 		f := &l.followers[i]
 		if !f.peer.Alive {
@@ -111,14 +111,14 @@ func (l *Leader) seat() {
 		p.trusted |= seatIf(f.trusted, i)
 		p.own |= seatIf(f.peer == n.self, i)
 	}
-	l.panel = n.sent.share(&p)
+	l.set = n.sent.share(&p)
 }
 
 // Members returns how many the slot has.
 func (l *Leader) Members() int { return bits.OnesCount16(uint16(l.seated().all)) }
 
 // SameMembers reports whether two leaders are known to have the same, in the same roles. The other may be nil.
-func (l *Leader) SameMembers(other *Leader) bool { return other != nil && l.seated() == other.panel }
+func (l *Leader) SameMembers(other *Leader) bool { return other != nil && l.seated() == other.set }
 
 // Majority is quorum.Header.Majority, without a look at the slot's own list of members, which is seldom cached.
 func (l *Leader) Majority(agrees func(*quorum.Peer) bool) bool {

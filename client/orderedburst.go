@@ -9,9 +9,9 @@ import (
 // chainsRelease is the first that knows chained ids.
 const chainsRelease = 8
 
-// salvo is a volley in which the steps of each slot take one connection, whose node keeps their order. The zero value is ready.
-type salvo struct {
-	volley volley
+// orderedBurst is a burst in which the steps of each slot take one connection, whose node keeps their order. The zero value is ready.
+type orderedBurst struct {
+	burst burst
 	// paths has the connection of each slot in this round, and its first step.
 	paths map[uint16]path
 }
@@ -21,7 +21,7 @@ type path struct {
 	first *step
 }
 
-func (v *salvo) pathOf(c *Client, s *step) path {
+func (v *orderedBurst) pathOf(c *Client, s *step) path {
 	p, chosen := v.paths[s.slot]
 	if !chosen {
 		if v.paths == nil {
@@ -34,7 +34,7 @@ func (v *salvo) pathOf(c *Client, s *step) path {
 }
 
 // knowsChains reports whether the nodes that would get chained ids among those steps have said that they know them.
-func (v *salvo) knowsChains(c *Client, steps []*step) bool {
+func (v *orderedBurst) knowsChains(c *Client, steps []*step) bool {
 	return !slices.ContainsFunc(steps, func(s *step) bool {
 		if s.follows == nil {
 			return false
@@ -45,7 +45,7 @@ func (v *salvo) knowsChains(c *Client, steps []*step) bool {
 }
 
 // attempt leaves each step with its reply or its failure. Only one that is alone in its slot hedges, since a hedge keeps no order.
-func (v *salvo) attempt(ctx context.Context, c *Client, steps []*step) {
+func (v *orderedBurst) attempt(ctx context.Context, c *Client, steps []*step) {
 	c.noteUse()
 	for _, s := range steps {
 		s.mayHedge, s.alone, s.toOwner = s.isWorthAHedge(), false, false
@@ -56,9 +56,9 @@ func (v *salvo) attempt(ctx context.Context, c *Client, steps []*step) {
 			s.mayHedge, p.first.mayHedge = false, false
 		}
 		s.via, s.asked = p.conn.node, p.conn.node.addr
-		v.volley.add(&s.operation, p.conn)
+		v.burst.add(&s.operation, p.conn)
 	}
-	v.volley.fire(ctx)
+	v.burst.fire(ctx)
 	var hedging sync.WaitGroup
 	var late []*step
 	for _, s := range steps {
@@ -75,11 +75,11 @@ func (v *salvo) attempt(ctx context.Context, c *Client, steps []*step) {
 		s.opened = nil
 	}
 	hedging.Wait()
-	v.volley.clear()
+	v.burst.clear()
 }
 
 // forget ends a round.
-func (v *salvo) forget() {
+func (v *orderedBurst) forget() {
 	if len(v.paths) > 0 {
 		clear(v.paths)
 	}
