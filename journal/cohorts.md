@@ -24,7 +24,7 @@ By itself, in the five-engine benchmark, it took 1.05, 0.99, 0.90 and 0.92 of th
 
 ## Polls
 
-[safety.md](../docs/safety.md#polls) has the rule. The spike had confirmed one slot of each batch and taken that for all, which is unsafe.
+[safety.md](../internal/server/paxos/README.md#polls) has the rule. The spike had confirmed one slot of each batch and taken that for all, which is unsafe.
 
 | Question | Chosen | The other way |
 |---|---|---|

@@ -8,7 +8,7 @@ There were five rules for slow nodes, each for one cause, and none for CPU or lo
 ## The rule
 
 Every frame already echoes the last that its sender has read. So each link can time how long its frames wait for an echo, which is what a request would have waited, whatever the cause.
-[The architecture](../docs/architecture.md#late-owners) has the numbers. The hard part is blame, since a slow link looks the same from both ends.
+[The architecture](../docs/recover.md#a-node-that-answers-late) has the numbers. The hard part is blame, since a slow link looks the same from both ends.
 
 | Who decides | |
 |---|---|

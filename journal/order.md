@@ -9,7 +9,7 @@ that one owner refuse instead. That fix was sound, but the router still rested o
 |---|---|
 | An owner that turns a try away never runs a later one in that epoch | Not in a shard that awaits its slot. Nor must it be in a slot that `recover` founds anew, which may repeat an epoch. |
 | An owner's word that a write has not run is final | **No, since 3a81767**, which lets an owner serve before its sweep is chosen. |
-| A link loses no frame and then delivers the next | Yes, of TCP and of tunnels. But [safety](../docs/safety.md) assumes less, and the simulator left order unchecked in the two seeds of five whose links break that. |
+| A link loses no frame and then delivers the next | Yes, of TCP and of tunnels. But [safety](../internal/server/paxos/README.md) assumes less, and the simulator left order unchecked in the two seeds of five whose links break that. |
 
 **The second was another wrong answer**, found by reading. A write reaches only its owner's disk. The next owner lacks it, takes the resent read, and has no room for the resent write, which ends as `UNKNOWN`.
 That owner dies, and the third finds the write. The read is sent again with no warning, since the write has left the queue, and sees it. `TestAResentReadDoesNotSeeALaterWriteThatWasGivenUp` fails at 80ced39.

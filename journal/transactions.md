@@ -3,7 +3,7 @@
 A takeover picks each register's state by itself. So an owner that proposed two keys in one batch could be followed by one that served the new
 state of one with the old state of the other. No checker could see that: the search had one register, and histories were checked key by key.
 
-The rule that was chosen is in [docs/safety.md](../docs/safety.md#several-keys).
+The rule that was chosen is in [docs/safety.md](../internal/server/paxos/README.md#several-keys).
 
 ## The checkers
 

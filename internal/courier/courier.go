@@ -1,7 +1,7 @@
 // Package courier carries a client's lone calls to the nodes as datagrams, and says when one must go by TCP instead.
 // It has the socket, the ticket and the attempts in flight. Ids, retries and connections are its user's.
 // A Clerk makes its decisions, and a Courier does what those take: sockets, timers and goroutines.
-// docs/datagrams.md has the scheme, and journal/datagram-client.md the reasons.
+// internal/datagram/README.md has the scheme, and journal/datagram-client.md the reasons.
 package courier
 
 import (

@@ -8,7 +8,7 @@ Row 63 of the known bugs, found by reading. **Narrowed; the rest has no safe fix
 
 **What is left.** That renewal's sync, or the touch, stalls beyond the new lease, *and* the very next write dates the file without reaching the disk, *and* the marker is gone. The directory is then exactly what `cp -a` leaves of a backup from that moment. [Excusing it](failed-write-excuses-any-restore.md) lost a write.
 I could not bring that about on a real file system: an injected error does not date the file, and a full Btrfs no longer fails the write. So it has no script.
-The two histories are "the node stalled, and its next write failed" and "the node went on, and this backup was copied over its file". They leave the same bytes and the same times, and the second must give a sign. So it is a [stated limit](../../docs/storage.md#old-copies).
+The two histories are "the node stalled, and its next write failed" and "the node went on, and this backup was copied over its file". They leave the same bytes and the same times, and the second must give a sign. So it is a [stated limit](../../internal/server/store/README.md#old-copies).
 
 **A wrong clock.** A step of a day, either way, at each change of a node's life, with a power cut at each of the next eight, left no sign. A step forward is a stall, so two of them in a row are the case above. A clock can also leave a peer's note too high, which is [another matter](../old-copies.md#peers-notes).
 

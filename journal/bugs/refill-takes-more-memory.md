@@ -12,7 +12,7 @@ Found by a tester (a model).
 |---|---|
 | Drop the later ballot at the sweep, whose floor then speaks for it | A slot is larger until its sweep, so a large hash tag could still not be refilled. Each record would move to a new cell, in one step. |
 | A list of ballots in the slot, and an index in the record | The index needs clearing, by a walk. |
-| Keep only the first ballot | A register's ballot could then fall, on which the [argument](../../docs/safety.md) rests. We found no harm, and no short proof. |
+| Keep only the first ballot | A register's ballot could then fall, on which the [argument](../../internal/server/paxos/README.md) rests. We found no harm, and no short proof. |
 | **Keep the copy under the earliest ballot of its epoch at which the owner had it** | That is its first ballot, or else the epoch's first seq. The owner had no other state from then on, so it is as if the copy had come then. |
 
 **Fix.** `heldSince` in `paxos/copy.go`. A copy from the same epoch then has one ballot. One from an earlier epoch needs only the number of epochs between, which goes into the top 20 bits of the seq.

@@ -6,6 +6,28 @@
 // A seed fixes the faults, their victims and their lengths. It cannot fix how
 // they interleave with real processes, so a failure may need several runs to
 // show again. That is why the evidence is saved.
+//
+// The checker searches quiet registers' histories with Porcupine, replays hot ones in
+// version order, and reads everything back. WATCH has tests of its own. The report counts:
+//
+//   - errors, at victims: CLUSTERDOWN, TRYAGAIN and UNKNOWN from the other nodes, and from victims;
+//   - unridden: errors that a failover should not cause, those of unpipelined reads and writes with ids;
+//   - late: commands that a running node did not answer within 1 s;
+//   - slow refusals: commands held for 200 ms by a node that had been cut off for 800 ms;
+//   - whole in: the longest time from a fault's end until all members were trusted and caught up.
+//
+// Two options need a binary of their own. A run through an upgrade leaves out datagrams,
+// the agent and several other features.
+//
+//	scripts/build-with-clock-faults.sh /tmp/clocks && regrid chaos --binary /tmp/clocks --wrong-clocks
+//	scripts/build-previous-release.sh /tmp/old && regrid chaos --previous-binary /tmp/old
+//
+// With --addr a run only loads and checks a cluster of yours. Pass --faults none, or append
+// a line to --fault-notes FILE for each fault that you cause. The fault must still be in
+// force at "until". Any result from a node in "cutOff" is a breach.
+//
+//	{"fault":"isolate","until":1799152845,"victims":["10.0.0.1:7400"],"frozen":[],"cutOff":["10.0.0.1:7400"]}
+//	{"end":true}
 package chaos
 
 import (

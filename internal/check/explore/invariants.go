@@ -10,7 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
-// This file checks the invariants of docs/safety.md, and keeps the faults within the promise.
+// This file checks the invariants of internal/server/paxos/README.md, and keeps the faults within the promise.
 
 // history is what the invariants need to know of the past.
 type history struct {

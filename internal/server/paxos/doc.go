@@ -1,5 +1,5 @@
 // Package paxos is consensus, and nothing else: CASPaxos for each register, with one
-// promise and one proposer for each slot. docs/safety.md states its rules and why they hold.
+// promise and one proposer for each slot. README.md states its rules and why they hold.
 //
 // It has no sockets, files, clocks, goroutines or callbacks, and does not know what a
 // state means. A caller passes it a message or a decision, and then takes from Output
