@@ -87,7 +87,7 @@ func AppendItems(dst []byte, items [][]byte) []byte {
 	return dst
 }
 
-func (id ID) append(dst []byte) []byte {
+func (id *ID) append(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint64(append(dst, idMark-byte(id.Form)), id.Lane)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(id.Time))
 	dst = id.User.append(dst, id.Sight)
@@ -163,12 +163,14 @@ func AppendWithID(dst []byte, id ID, encoded []byte) []byte {
 	return append(id.append(dst), Command(encoded)...)
 }
 
-// IDOf returns that of an encoded operation, or the zero one.
-func IDOf(encoded []byte) (id ID) {
-	if hasID(encoded) {
-		id.read(encoded)
+// AckingLane returns the lane and user of an encoded operation's id, and whether that has Acks.
+func AckingLane(encoded []byte) (lane uint64, user User, acks bool) {
+	if !hasID(encoded) {
+		return 0, 0, false
 	}
-	return id
+	var id ID
+	id.read(encoded)
+	return id.Lane, id.User, id.Acks()
 }
 
 func appendNumber(dst []byte, field byte, n int64) []byte {

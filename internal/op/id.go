@@ -15,7 +15,8 @@ import (
 // MaxLane bounds the name of a lane.
 const MaxLane = 64
 
-// ID identifies one write to one register.
+// ID identifies one write to one register. Busy paths pass it by pointer, since a copy of one that has
+// just been written field by field stalls the processor.
 type ID struct {
 	// Lane is a hash of the lane's name, or of the whole of a single-use id. Two
 	// names with one hash would be one lane.
@@ -73,7 +74,7 @@ const (
 )
 
 // Acks reports whether the id acknowledges its lane's earlier ones.
-func (id ID) Acks() bool { return id.Form == Acking || id.Form == OldAcking }
+func (id *ID) Acks() bool { return id.Form == Acking || id.Form == OldAcking }
 
 func formOf(lane []byte, mark byte) Form {
 	switch declares := bytes.HasPrefix(lane, []byte(lanes.Prefix)); {

@@ -62,7 +62,7 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 		s.replyError(err.Error())
 		return
 	}
-	if op.IDOf(split.Each.Op).Acks() && s.origin == builtin.Own { // It would settle that id by asking the first key alone.
+	if _, _, acks := op.AckingLane(split.Each.Op); acks && s.origin == builtin.Own { // It would settle that id by asking the first key alone.
 		s.replyError(errFirstKeyOnly)
 		return
 	}

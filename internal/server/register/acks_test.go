@@ -184,7 +184,7 @@ func TestReceiptsFollowLanesAndNotTheRate(t *testing.T) {
 			o.seal()
 			for i := 0; test.alsoElsewhere && i < callers && o.served%(10*time.Millisecond) == 0; i++ {
 				id, _ := op.ParseID([]byte(o.acking(i)))
-				o.env.Lanes.note(laneOf(id), id.Time+1, 0)
+				o.env.Lanes.note(laneOf(&id), id.Time+1, 0)
 			}
 		}
 		if o.receipts() > test.most {

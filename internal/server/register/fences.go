@@ -21,7 +21,7 @@ func (f *fences) latest() int64 { return max(f.declared, f.old) }
 func (f *fences) cover(r receipt) { f.declared = max(f.declared, r.time()) }
 
 // refusal returns the fault for an id that has no receipt, or zero if it may run. The slot's fence is a declared one.
-func (f *fences) refusal(id op.ID, slots int64) op.Fault {
+func (f *fences) refusal(id *op.ID, slots int64) op.Fault {
 	switch {
 	case id.Acks() && id.Time <= max(f.latest(), slots):
 		return op.NotApplied

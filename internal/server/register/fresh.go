@@ -37,7 +37,7 @@ func (f *freshReceipts) reset() {
 	f.user, f.severalUsers = 0, false
 }
 
-func (f *freshReceipts) add(id op.ID, hash uint32, reply []byte) {
+func (f *freshReceipts) add(id *op.ID, hash uint32, reply []byte) {
 	if id.Form == op.Lasting {
 		f.lasting = append(f.lasting, uint32(len(f.list)))
 	}
@@ -86,7 +86,7 @@ func (f *freshReceipts) sortOut(older receiptList) (lasting, rest receiptList) {
 	return lasting, rest
 }
 
-func (f *freshReceipts) mayBearOn(id op.ID, novel bool) bool {
+func (f *freshReceipts) mayBearOn(id *op.ID, novel bool) bool {
 	novel = novel && !f.severalUsers && id.User == f.user
 	return id.Time <= f.latestLasting || !novel && id.Time <= f.latestAcks
 }
@@ -105,7 +105,7 @@ func (f *freshReceipts) search(s *search) {
 		*f.slot(r.ownLane()) = uint32(f.indexed + at + 1)
 	}
 	f.indexed = len(f.list)
-	for i := f.home(s.id.Lane); f.slots[i] != 0; i = f.next(i) {
+	for i := f.home(s.lane.name); f.slots[i] != 0; i = f.next(i) {
 		s.see(firstReceipt(f.list[f.slots[i]-1:]))
 	}
 }

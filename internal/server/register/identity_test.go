@@ -42,7 +42,7 @@ func TestARepeatMatchesWhateverItsUsersRightsAndItsFirstOwnersRelease(t *testing
 			o.open()
 			want := "77"
 			if release < 7 {
-				o.register.receipts.add(op.IDOf(first), hash, op.AppendInt(nil, 77))
+				o.register.receipts.add(idOf(first), hash, op.AppendInt(nil, 77))
 				o.register.Renew()
 			} else {
 				want = o.render(o.register.Apply(first, nil))

@@ -56,6 +56,9 @@ type lanePair struct{ own, other *laneBucket }
 
 func (t *Lanes) pair(key uint64) lanePair {
 	page, i := t.pages[t.place(key)], (spread(key)<<lanePageBits)/(1<<64/pageBuckets)
+	if page == nil { // Go's own check would read the page, and so make a prefetch wait for memory.
+		panic("register: a place in the table of lanes has no page")
+	}
 	return lanePair{&page[i], &page[i^1]}
 }
 
@@ -67,8 +70,8 @@ func (t *Lanes) place(key uint64) int {
 
 // Prefetch starts to load the entry for an encoded operation's lane, if it has one.
 func (t *Lanes) Prefetch(encoded []byte) {
-	if id := op.IDOf(encoded); id.Acks() {
-		t.prefetch(laneOf(id).key())
+	if name, user, acks := op.AckingLane(encoded); acks {
+		t.prefetch(ownLane{name, user}.key())
 	}
 }
 

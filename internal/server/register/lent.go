@@ -22,8 +22,8 @@ func (r *Register) ApplyLent(encoded, reply []byte, again bool) []byte {
 	case !r.load():
 		return op.AppendFault(reply, op.Damaged)
 	}
-	_, novel := r.receipts.note(laneOf(o.ID), o.ID.Time)
-	saved, fault := r.receipts.check(o.ID, novel)
+	_, novel := r.receipts.note(laneOf(&o.ID), o.ID.Time)
+	saved, fault := r.receipts.check(&o.ID, novel)
 	switch {
 	case saved != nil:
 		return append(reply, saved.reply()...)
@@ -41,7 +41,7 @@ func (r *Register) ApplyLent(encoded, reply []byte, again bool) []byte {
 	if len(kept) > keptReply {
 		kept = lostReply
 	}
-	r.receipts.add(o.ID, 0, kept)
+	r.receipts.add(&o.ID, 0, kept)
 	r.changed = true // Perhaps only another key has.
 	return reply
 }
@@ -52,6 +52,6 @@ func (r *Register) RanLent(encoded []byte) bool {
 	if r.damaged || !o.Decode(encoded) {
 		return false
 	}
-	saved, _ := r.receipts.check(o.ID, false)
+	saved, _ := r.receipts.check(&o.ID, false)
 	return saved != nil
 }

@@ -28,7 +28,7 @@ func (list oldReceipts) all(yield func(madeAt ticks, r receipt) bool) {
 		if size > len(list) {
 			return
 		}
-		id := op.ID{Lane: binary.LittleEndian.Uint64(list), Time: int64(binary.LittleEndian.Uint64(list[8:]))}
+		id := &op.ID{Lane: binary.LittleEndian.Uint64(list), Time: int64(binary.LittleEndian.Uint64(list[8:]))}
 		r := appendReceipt(make([]byte, 0, size), id, binary.LittleEndian.Uint32(list[16:]), list[oldReceiptFixed:size])
 		if !yield(ticks(binary.LittleEndian.Uint32(list[20:])), r) {
 			return

@@ -97,10 +97,10 @@ func (b *receipts) searchPacks(s *search) (sure bool) {
 		if p == nil {
 			return true
 		}
-		if p.latest() >= s.id.Time {
+		if p.latest() >= s.time {
 			s.seeAll(p.receipts())
 		}
-		return !s.settled() && p.reach() >= s.id.Time
+		return !s.settled() && p.reach() >= s.time
 	})
 	return true
 }

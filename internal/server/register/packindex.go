@@ -125,12 +125,12 @@ func (x *packIndex) ref(number uint32) *packRef {
 func (x *packIndex) search(parts *table.Parts, s *search, allowance *int) (sure bool) {
 	unsure := func() bool {
 		for _, u := range x.users {
-			if number, found := u.lanes.get(s.id.Lane); found && x.ref(number).latest >= s.id.Time {
+			if number, found := u.lanes.get(s.lane.name); found && x.ref(number).latest >= s.time {
 				data, _ := parts.Get(x.ref(number).id)
 				s.seeAll(pack(data).receipts())
 			}
 		}
-		return !s.settled() && s.id.Time <= x.reach
+		return !s.settled() && s.time <= x.reach
 	}
 	if !unsure() {
 		return true

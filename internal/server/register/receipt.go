@@ -25,7 +25,7 @@ const (
 	maxIDTime = 1<<55 - 1
 )
 
-func appendReceipt(dst []byte, id op.ID, hash uint32, reply []byte) []byte {
+func appendReceipt(dst []byte, id *op.ID, hash uint32, reply []byte) []byte {
 	size := userBytes(id.User) + len(reply)
 	form := uint64(min(size, longReply))
 	if id.Acks() {

@@ -100,9 +100,9 @@ func (b *receipts) bytes() int { return b.packs.bytes + len(b.tail) + len(b.fres
 // check returns an id's receipt; or the fault for an id that must not run; or neither, if it
 // has not run and may. The fault NotApplied means that the fence refuses it. Novel says that
 // this owner has surely never been given this id with Acks by its user, which spares a search.
-func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
+func (b *receipts) check(id *op.ID, novel bool) (receipt, op.Fault) {
 	b.unfold()
-	s := search{id: id}
+	s := search{lane: laneOf(id), time: id.Time}
 	b.searchTail(&s)
 	if b.fresh.mayBearOn(id, novel) {
 		b.fresh.search(&s)
@@ -126,22 +126,22 @@ func (b *receipts) searchTail(s *search) {
 	b.inTail = nil
 	for i := range b.held {
 		r := &b.held[i]
-		if r.lane() != s.id.Lane || r.dropped {
+		if r.lane() != s.lane.name || r.dropped {
 			continue
 		}
 		s.see(r.receipt)
-		if r.user() == s.id.User && (b.inTail == nil || r.time() > b.inTail.time()) {
+		if r.user() == s.lane.user && (b.inTail == nil || r.time() > b.inTail.time()) {
 			b.inTail = r
 		}
 	}
 }
 
-func (b *receipts) packsMayBearOn(id op.ID, novel bool) bool {
+func (b *receipts) packsMayBearOn(id *op.ID, novel bool) bool {
 	return id.Time <= b.packs.latest && (!novel || id.Time <= b.cache().unnoted || id.User != b.cache().user)
 }
 
 // add saves the receipt of the id that was checked last.
-func (b *receipts) add(id op.ID, hash uint32, reply []byte) {
+func (b *receipts) add(id *op.ID, hash uint32, reply []byte) {
 	if b.inTail != nil {
 		b.inTail.dropped = true
 	}

@@ -8,14 +8,15 @@ type ownLane struct {
 	user op.User
 }
 
-func laneOf(id op.ID) ownLane { return ownLane{id.Lane, id.User} }
+func laneOf(id *op.ID) ownLane { return ownLane{id.Lane, id.User} }
 
 // key places a lane in a table. It cannot stand for the lane, since a user can choose a name with any key.
 func (l ownLane) key() uint64 { return l.name ^ uint64(l.user) }
 
 // search is shown a register's receipts in any order, and keeps the one that says most of an id.
 type search struct {
-	id      op.ID
+	lane    ownLane
+	time    int64
 	found   receipt
 	bearing bearing
 }
@@ -34,13 +35,13 @@ const (
 func (s *search) settled() bool { return s.bearing >= sameID }
 
 func (s *search) see(r receipt) {
-	if r.lane() != s.id.Lane || r.time() < s.id.Time {
+	if r.lane() != s.lane.name || r.time() < s.time {
 		return
 	}
 	b := othersLater
-	if r.time() == s.id.Time {
+	if r.time() == s.time {
 		b = sameID
-	} else if r.user() == s.id.User {
+	} else if r.user() == s.lane.user {
 		b = ownLater
 	}
 	if b > s.bearing {

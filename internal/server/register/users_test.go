@@ -73,14 +73,20 @@ func TestAnotherUserGetsAReplyOnlyByRepeatingItsCommand(t *testing.T) {
 	o.check("a user who may read all", o.run(op.WithUser(o.encode("REG.RESOLVE", "k", id), promo, op.SeesAll)), "[1 1 7]")
 }
 
+func idOf(encoded []byte) *op.ID {
+	var o op.Op
+	o.Decode(encoded)
+	return &o.ID
+}
+
 func TestACommandWithTheSameHashGetsNoReplyAboutHiddenKeys(t *testing.T) {
 	for sight, otherKeys := range map[op.Sight]string{op.SeesNamed: "\x09{k}secret", op.SeesLess: ""} {
 		o := newOwner(t)
 		forged := op.WithUser(o.encode("ONCE", o.id("a"), "SET", "k", "v"), promo, sight)
-		first := op.Op{ID: op.IDOf(forged), Keys: []byte(otherKeys)}
+		first := op.Op{ID: *idOf(forged), Keys: []byte(otherKeys)}
 		first.ID.User = pay
 		o.open()
-		o.register.receipts.add(first.ID, uint32(xxh3.Hash(op.Command(forged))), new(Register).withKeysNote(&first, op.AppendInt(nil, 4242)))
+		o.register.receipts.add(&first.ID, uint32(xxh3.Hash(op.Command(forged))), new(Register).withKeysNote(&first, op.AppendInt(nil, 4242)))
 		o.register.Renew()
 		o.seal()
 		o.check("the forged repeat", o.run(forged), "-"+anothersID)

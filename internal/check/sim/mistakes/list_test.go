@@ -321,7 +321,7 @@ var mistakes = []mistake{
 		{"register/once.go", `case "NOTAPPLIED", `, "case "},
 	}},
 	{name: "a fence's refusal without a receipt", story: "TestEveryOrderOfAttempts/a_declared_lane_that_ends", in: registers, edits: []edit{
-		{"register/once.go", "r.receipts.add(id, 0, closedReply)", ""},
+		{"register/once.go", "r.receipts.add(&id, 0, closedReply)", ""},
 	}},
 	{name: "a receipt that denies what an old fence hides", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{
 		{"register/once.go", "r.receipts.mayHaveRun(o.ID, saved)", "false"},
@@ -410,7 +410,7 @@ var mistakes = []mistake{
 		{"store/pulse.go", "exists && at <= s.runRecord.writesUntil &&", "exists && at >= 0 &&"},
 	}},
 	{name: "a lent id without a receipt", aim: "--faults=crash,link-reset", edits: []edit{
-		{"register/lent.go", "r.receipts.add(o.ID, 0, kept)", "_ = kept"},
+		{"register/lent.go", "r.receipts.add(&o.ID, 0, kept)", "_ = kept"},
 	}},
 	{name: "a new id for each try", story: "TestForwardedWritesWithoutIDsRideOutAFailover", edits: []edit{
 		{"engine/forward/lend.go", "if req.repeatable() ||", "if req.Kind != Write ||"},
