@@ -84,16 +84,16 @@ func (a *asker) mayRunScript(encoded []byte) bool {
 
 // unfit says why a command that is sound and within the user's rights may not start, if it may not.
 func (a *asker) unfit(parsed *command.Parsed) (refusal string) {
-	switch {
-	case a.oldestOwner() == 0: // It could wait for the map, and then reach an owner for which it is not signed.
+	switch oldest := a.oldestOwner(); {
+	case oldest == 0: // It could wait for the map, and then reach an owner for which it is not signed.
 		return errClusterDown
-	case op.CodeOf(parsed.Op) == op.Recall && !parsed.HasID:
+	case !parsed.HasID && op.CodeOf(parsed.Op) == op.Recall:
 		return command.ErrNoScript.Error()
-	case op.IsChained(parsed.Op) && !a.ownersKnow(release.V8):
+	case oldest < release.V8 && op.IsChained(parsed.Op):
 		return errNoChainsYet
-	case parsed.Blocks && !a.ownersKnow(release.V8):
+	case oldest < release.V8 && parsed.Blocks:
 		return errNoPopsYet
-	case op.CodeOf(parsed.Op) == op.Multi && !a.ownersKnow(release.V8) && hasStepOfRelease8(parsed.Op):
+	case oldest < release.V8 && op.CodeOf(parsed.Op) == op.Multi && hasStepOfRelease8(parsed.Op):
 		return errNoSuchStepYet
 	case a.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID
