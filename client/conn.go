@@ -360,7 +360,7 @@ func (c *conn) deliver(reply resp.Value, encoded []byte) bool {
 	if c.sent.Len() == 0 {
 		return false
 	}
-	c.timeReply()
+	c.timeReply(len(encoded))
 	if call := c.sent.Pop(); call != nil {
 		call.receive(reply, encoded)
 	} else if reply.Kind == resp.Error {

@@ -19,7 +19,7 @@ func (c *conn) timeCall(call *call) {
 }
 
 // timeReply is for each reply.
-func (c *conn) timeReply() {
+func (c *conn) timeReply(size int) {
 	s, client := &c.stopwatch, c.node.client
 	if !s.running {
 		return
@@ -31,6 +31,6 @@ func (c *conn) timeReply() {
 	now := time.Since(client.born)
 	c.node.waited(now-s.sent, now)
 	if s.toOwner {
-		c.node.detour.Observe(now-s.sent, &client.medianWait)
+		c.node.detour.Observe(now-s.sent, size, &client.medianWait)
 	}
 }

@@ -75,7 +75,7 @@ func (c *Clerk) answered(a *attempt, r *datagram.Reply, now time.Duration) {
 	switch r.Status {
 	case datagram.Answered:
 		if a.toOwner {
-			a.peer.detour.Observe(took, &c.medianWait)
+			a.peer.detour.Observe(took, len(r.Body), &c.medianWait)
 		}
 		call.needs = len(r.Body) + datagram.ReplyOverhead
 		call.take(a, r.Body)

@@ -13,6 +13,8 @@ const (
 	// A reply is late if it took lateFactor times the client's median wait, and detourCost more.
 	lateFactor = 1.25
 	detourCost = 500 * time.Microsecond
+	// A detour spares the owner a client's socket. Passing on a reply of largeReply bytes costs it more.
+	largeReply = 16 << 10
 	// The median moves by one part in medianSteps toward each wait.
 	medianSteps = 64
 	// The share of an owner's calls that go round it is in parts of wholeShare, up to mostShare. A late
@@ -41,10 +43,10 @@ func (m *Median) add(wait time.Duration) time.Duration {
 // Detour is the share of one owner's calls that a client sends through other nodes.
 type Detour struct{ share atomic.Int32 }
 
-// Observe takes the wait of a call that went straight to the owner.
-func (d *Detour) Observe(wait time.Duration, all *Median) {
+// Observe takes the wait of a call that went straight to the owner, and the size of its reply.
+func (d *Detour) Observe(wait time.Duration, size int, all *Median) {
 	late := wait > time.Duration(lateFactor*float64(all.add(wait)))+detourCost
-	if share := d.share.Load(); late {
+	if share := d.share.Load(); late && size < largeReply {
 		d.share.Store(min(share+lateStep, mostShare))
 	} else if share > 0 {
 		d.share.Store(share - 1)

@@ -157,18 +157,20 @@ func TestOnlyAnOwnerThatIsBehindTheOthersIsGoneRound(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		waits  []time.Duration
+		size   int
 		behind []bool
 	}{
-		"one is slow":           {[]time.Duration{2 * ms, 2 * ms, 9 * ms}, []bool{false, false, true}},
-		"all are slow":          {[]time.Duration{90 * ms, 95 * ms, 100 * ms}, []bool{false, false, false}},
-		"a detour costs more":   {[]time.Duration{ms / 10, ms / 10, ms / 2}, []bool{false, false, false}},
-		"there is only one key": {[]time.Duration{50 * ms}, []bool{false}},
+		"one is slow":           {[]time.Duration{2 * ms, 2 * ms, 9 * ms}, 9, []bool{false, false, true}},
+		"all are slow":          {[]time.Duration{90 * ms, 95 * ms, 100 * ms}, 9, []bool{false, false, false}},
+		"a detour costs more":   {[]time.Duration{ms / 10, ms / 10, ms / 2}, 9, []bool{false, false, false}},
+		"there is only one key": {[]time.Duration{50 * ms}, 9, []bool{false}},
+		"its replies are large": {[]time.Duration{2 * ms, 2 * ms, 9 * ms}, 256 << 10, []bool{false, false, false}},
 	} {
 		var median Median
 		owners := make([]Detour, len(c.waits))
 		for range 1000 {
 			for i, wait := range c.waits {
-				owners[i].Observe(wait, &median)
+				owners[i].Observe(wait, c.size, &median)
 			}
 		}
 		for i, want := range c.behind {

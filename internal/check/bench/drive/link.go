@@ -122,14 +122,11 @@ func (l *loop) reroute(k *link) {
 }
 
 // noteWait learns from the oldest attempt on a connection, whose reply has come.
-func (l *loop) noteWait(c *conn) {
-	if c.owed.Len() == 0 {
-		return
-	}
+func (l *loop) noteWait(c *conn, size int) {
 	a, k := c.owed.Nth(0), c.link
 	k.patience.Waited(l.now-a.sent, l.now)
 	if l.phase.Stage == Load && a.awaited() && k.client.routes.owns(k.node.index, a.task.op.Slot) {
-		k.detour.Observe(l.now-a.sent, &k.client.medianWait)
+		k.detour.Observe(l.now-a.sent, size, &k.client.medianWait)
 	}
 }
 
