@@ -53,3 +53,18 @@ Floods are as before. Three nodes shared a core, and were offered four times the
 The flood at full size was not run.
 
 **The price.** When a flood waits for another node, whose capacity halves, and this node is idle, light clients in the model have a p99 of 140 ms for a second, where they had 52. When it falls to a quarter, that is 248 for 105.
+
+## The price at full size, and its cure
+
+The flood by datagram had been left unrun. The other user's p99 had gone from about 100 ms to 157 to 223. A throwaway build logged each excuse: nearly all came from the rule for the least window, on full cores.
+A node of one core serves 30,000 a second, so its least window of 512 takes about the target time. Any dip then looked like a slow peer, and tripled the window.
+
+| The least window counts | The other user's p99, ms | Excuses in a run | |
+|---|---|---|---|
+| Always | 223, 181 | 20, 15 | |
+| Only on idle cores | 79, 67 | 0, 0 | A node with full cores and slow disks would stay at its least window. The model shows that |
+| Only while no user is overloaded | 71, 67 | 3, 2 | Likewise, once it has begun to refuse |
+| On full cores, only if the rate has sunk by an eighth; by half | 171; 145, 276 | 15; 9, 10 | I had not expected a flood's rate to halve so often |
+| **On full cores, only for four rounds in a row** | To be measured | | Slow disks last, and dips do not |
+
+The first four rows were switches of one line each in that build. `TestADipInAFloodOnFullCoresWidensNoWindow` failed before, with up to 324 ms.

@@ -536,6 +536,8 @@ var ofTheFront = []heuristic{
 		never("front/admission/excuse.go", "rate < sunkRate*e.usual")),
 	missed("but not on full cores", admission, "TestAFloodWhoseCapacityFallsSoonHasAShortQueueAgain",
 		always("front/admission/excuse.go", "r.busy.Seconds() < idleBusy*r.elapsed.Seconds()")),
+	missed("where a dip in a flood proves nothing", admission, "TestADipInAFloodOnFullCoresWidensNoWindow",
+		never("front/admission/excuse.go", "!r.isIdle()")),
 	missed("the base delay falls while requests await a step", admission, "TestDisksThatWereSlowLeaveAFloodNoLongQueue",
 		never("front/admission/pacer.go", "forStep > longWait/2")),
 	missed("the window allows for distance", admission, "TestALongerPathIsNoOverload",

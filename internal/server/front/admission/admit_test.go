@@ -266,6 +266,24 @@ func TestAFloodWhoseCapacityFallsSoonHasAShortQueueAgain(t *testing.T) {
 	}
 }
 
+// A small node's least window takes about the target time, so any dip makes it seem too small.
+func TestADipInAFloodOnFullCoresWidensNoWindow(t *testing.T) {
+	const rate = capacity * 3 / 10
+	m, light := warmModel()
+	m.full, m.rate = true, rate
+	m.add(crowd{conns: 20, rate: 4 * rate})
+	m.run(4 * time.Second)
+	for range 4 {
+		m.rate = rate / 3
+		m.run(150 * time.Millisecond)
+		m.rate = rate
+		m.run(prompt)
+		if m.run(500 * time.Millisecond); !light.spared(prompt / 2) {
+			t.Errorf("at %v, light clients: %v", m.now, light)
+		}
+	}
+}
+
 // On a busy host a request waits at each of its stages for a CPU, however few others there are.
 func TestStallsAreNoOverload(t *testing.T) {
 	const spell = 25 * time.Millisecond
