@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -242,4 +243,24 @@ func TestSubscribersHearEachMessageThroughKillsAndAFreeze(t *testing.T) {
 	if _, err := c.Wait(ctx, "ch:{1}", 0); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("watching a channel: %v", err)
 	}
+}
+
+// No scan shows a channel, so to an import its name is free.
+func TestAnImportRestoresAKeyWhoseNameHasBecomeAChannel(t *testing.T) {
+	t.Parallel()
+	grid, file := foundBriefly(t, local.Options{Nodes: 3}), filepath.Join(t.TempDir(), "backup")
+	run := func(args ...string) {
+		_, err := grid.Run(t.Context(), args...)
+		must(t, err)
+	}
+	c := talkTo(t, "tcp", grid.Nodes[0].Addr)
+	c.expect(`SET ch:text hello -> OK`, `RPUSH ch:list a b -> 2`)
+	run("configure", "--channels", "ch:")
+	run("export", file)
+	c.expect(`DEL ch:text -> 1`, `DEL ch:list -> 1`)
+	for _, name := range []string{"ch:text", "ch:list"} {
+		talkTo(t, "tcp", grid.Nodes[1].Addr).expect("SUBSCRIBE " + name + ` -> ["subscribe"`)
+	}
+	run("import", file)
+	c.expect(`GET ch:text -> "hello"`, `LRANGE ch:list 0 -1 -> ["a"`)
 }
