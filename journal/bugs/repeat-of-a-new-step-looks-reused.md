@@ -9,3 +9,6 @@
 **Fix.** Before the finish, a node refuses a transaction with a step that release 7 lacks. In the same run none of the 90 ran. Scripts need no such rule, since their hash is that of their text.
 
 **Test.** `TestNoTransactionHasAStepOfRelease8BeforeTheFinish` failed before.
+
+**The blocking pops were not harmless after all.** A tester repeated such a transaction at a node of release 7, which does not know the command, and got `EXECABORT` for one that had popped. The check went by codes of operations, and a pop shares an old one.
+It now goes by the commands' names, so it also covers a step that would only give an error. The same test failed for those before.

@@ -77,6 +77,8 @@ type Parsed struct {
 	Several bool
 	// Roams says that it has a script that may use further keys, and LacksScript that it names one that is not remembered.
 	Roams, LacksScript bool
+	// HasNewStep marks a transaction with a command that release 7 lacks. There a repeat of it would not get the first reply.
+	HasNewStep bool
 	// Keyless marks a command that names no key.
 	Keyless bool
 	// NeedsAdmin marks a restore of a version that a writer may not ask for.

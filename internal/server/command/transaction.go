@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"errors"
+	"strings"
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
@@ -48,6 +49,14 @@ func (t *Transaction) Empty() bool { return len(t.Steps)+len(t.Guards) == 0 }
 
 var execRight = acl.Named("exec")
 
+// isNew has the commands that release 7 takes in no transaction.
+var isNew = func() (set [1 << 8]bool) {
+	for name := range strings.FieldsSeq("lease.check publish spublish blpop brpop blmove brpoplpush bzpopmin bzpopmax") {
+		set[acl.Named(name)] = true
+	}
+	return set
+}()
+
 // Join makes one operation of a transaction that is not empty. Its Access is what the
 // id needs. The caller must check that of each step, and that each guard's key may be read.
 func (t *Transaction) Join() (Parsed, error) {
@@ -71,6 +80,7 @@ func (t *Transaction) Join() (Parsed, error) {
 			step = &failing
 		}
 		joined.Write, joined.Roams = joined.Write || step.Write, joined.Roams || step.Roams
+		joined.HasNewStep = joined.HasNewStep || isNew[step.Right]
 		joined.Several = joined.Several || step.Several || !bytes.Equal(step.Key, all.first)
 		o.Items = wire.AppendBytes(o.Items, step.within(&all))
 	}

@@ -93,7 +93,7 @@ func (a *asker) unfit(parsed *command.Parsed) (refusal string) {
 		return errNoChainsYet
 	case oldest < release.V8 && parsed.Blocks:
 		return errNoPopsYet
-	case oldest < release.V8 && op.CodeOf(parsed.Op) == op.Multi && hasStepOfRelease8(parsed.Op):
+	case oldest < release.V8 && parsed.HasNewStep:
 		return errNoSuchStepYet
 	case a.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID

@@ -49,7 +49,7 @@ func TestNoPopBlocksBeforeTheFinish(t *testing.T) {
 func TestNoTransactionHasAStepOfRelease8BeforeTheFinish(t *testing.T) {
 	var oldest atomic.Int64
 	c := startRig(t, Config{OldestPeer: func() release.Version { return release.Version(oldest.Load()) }}).dial()
-	for _, step := range []string{"LEASE.CHECK k 1", "PUBLISH k m"} {
+	for _, step := range []string{"LEASE.CHECK k 1", "PUBLISH k m", "BLPOP k 1", "BZPOPMIN k x", "BLMOVE k k LEFT LEFT 0"} {
 		transaction := "MULTI -> OK\nINCR k -> QUEUED\n" + step + " -> QUEUED\nONCE b:1799152840123456 EXEC -> "
 		oldest.Store(int64(release.V7))
 		c.converse(transaction + "-ERR a transaction takes LEASE.CHECK...")
