@@ -720,5 +720,7 @@ In the order of their names.
 - [A short path was paced for good after a new link](short-path-is-paced-after-a-new-link.md)
 - [A sector of zeros made an acknowledged commit pass for a torn one](zeroed-sector-passes-for-torn.md)
 - [During an upgrade, a transaction that had run got `IDREUSED`](repeat-of-a-new-step-looks-reused.md)
+- [An import said "restored" of a key whose name had become a channel](import-counts-a-channel-as-restored.md)
+- [`DBSIZE` gave a number of keys that never was](count-is-no-snapshot.md)
 
 [The hunt for flaky tests](hunt-for-flaky-tests.md) names those that can still fail on busy cores.
