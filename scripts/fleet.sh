@@ -169,7 +169,7 @@ relay() {
 		run=$((run + 1))
 		: >"$loads/$run.log"
 		taskset -c "$(generator_cpus)" "$generator" bench "${@:2}" --prefix "m$me-${loads##*.}-$run" --json --addr "$(addresses $client 5)" \
-			--timeout "${patience:-10s}" --warmup 1s --duration "${seconds}s" >"$loads/$run.json" 2>"$loads/$run.log" &
+			--timeout 10s --warmup 1s --duration "${seconds}s" >"$loads/$run.json" 2>"$loads/$run.log" &
 		runs+=($!)
 		until grep -q '^open loop' "$loads/$run.log"; do kill -0 "${runs[-1]}" && sleep 0.05 || return; done
 		sleep 2 && : >"$loads/begun"
@@ -280,7 +280,7 @@ grow() {
 	under_load 35 rush --rate 330000 --conns 40000 --registers 2000000 -- join 7
 }
 
-# tell STORY... takes one cluster through them in turn. Nothing serves in a power cut, so there a call has the Go client's patience.
+# tell STORY... takes one cluster through them in turn.
 tell() {
 	local story all=${size:-300}
 	if [[ $1 == double ]]; then found $((all / 2)); else found "$all"; fi
@@ -289,8 +289,8 @@ tell() {
 		case $story in
 		double) light 35 2000 join "$all" ;;
 		zone) light 12 2000 freeze ;;
-		reboot) patience=30s light 40 2000 cut_power 0 ;;
-		resume) patience=30s light 40 2000 cut_power $(((all + 49) / 50)) ;;
+		reboot) light 40 2000 cut_power 0 ;;
+		resume) light 40 2000 cut_power $(((all + 49) / 50)) ;;
 		roll) light 20 2000 roll ;;
 		esac
 	done
