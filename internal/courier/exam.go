@@ -15,7 +15,7 @@ import (
 const (
 	// mostAddresses bounds those of one host name that are tried.
 	mostAddresses = 4
-	// The verdict takes more probes for lastProbes times the gap or the knock's wait, and then lastGaps times as long for the last. A node keeps no packet waiting for as long.
+	// The verdict takes more probes for lastProbes times the gap or the TCP check's wait, and then lastGaps times as long for the last. A node keeps no packet waiting for as long.
 	lastProbes, lastGaps = 10, 5
 )
 
@@ -40,7 +40,7 @@ func (c *Courier) runExam(ctx context.Context, p *Peer) finding {
 	if !wait.For(ctx, c.clerk.gap()) || !c.wantsVerdict(p) {
 		return undecided
 	}
-	answered, took := c.awaitKnock(ctx, p)
+	answered, took := c.awaitTCPCheck(ctx, p)
 	if took > 2*c.clerk.gap() { // It takes two round trips.
 		c.noteStrain()
 	}

@@ -122,7 +122,7 @@ func TestAPathThatTurnsSlowIsLeftToTCP(t *testing.T) {
 	}
 }
 
-// The node answers the knocks of its freeze when it thaws, before any probe.
+// The node answers the TCP checks of its freeze when it thaws, before any probe.
 func TestALongFreezeCostsNoLogin(t *testing.T) {
 	t.Parallel()
 	const freeze = slowVerdict + probeLife
@@ -159,8 +159,8 @@ func TestWhichSilencesAreLosses(t *testing.T) {
 func TestStrainPutsTheVerdictOff(t *testing.T) {
 	t.Parallel()
 	for name, strain := range map[string]func(*fakes){
-		"a hint to shed": func(f *fakes) { f.hints.Shed = 1 },
-		"a slow knock":   func(f *fakes) { f.nodes[0].lag.Store(int64(3 * routing.Silence)) },
+		"a hint to shed":   func(f *fakes) { f.hints.Shed = 1 },
+		"a slow TCP check": func(f *fakes) { f.nodes[0].lag.Store(int64(3 * routing.Silence)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -178,7 +178,7 @@ func TestStrainPutsTheVerdictOff(t *testing.T) {
 	}
 }
 
-func TestANodeThatIsCalledAwayGetsNoKnock(t *testing.T) {
+func TestANodeThatIsCalledAwayGetsNoTCPCheck(t *testing.T) {
 	t.Parallel()
 	f := start(t, 3, longestGap)
 	f.with(func() { f.network = losing(func(p packet) bool { return p.node == 0 }) })

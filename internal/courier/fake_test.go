@@ -52,10 +52,10 @@ func echo(_ int, args []string) datagram.Reply {
 // fakes is a cluster whose nodes have the real format and filter. The first owns every slot.
 type fakes struct {
 	*Courier
-	nodes  []*fakeNode
-	ended  context.Context
-	stop   context.CancelCauseFunc
-	knocks atomic.Int64
+	nodes     []*fakeNode
+	ended     context.Context
+	stop      context.CancelCauseFunc
+	tcpChecks atomic.Int64
 
 	mu      sync.Mutex
 	network network
@@ -76,7 +76,7 @@ type fakeNode struct {
 	tcp    net.Listener
 	udp    *net.UDPConn
 	filter *datagram.Filter
-	// frozen leaves knocks unanswered. The network sees to the packets.
+	// frozen leaves TCP checks unanswered. The network sees to the packets.
 	frozen atomic.Bool
 	// lag is how long it takes to answer one.
 	lag atomic.Int64
@@ -164,7 +164,7 @@ func (f *fakes) accept(n *fakeNode) {
 		if err != nil {
 			return
 		}
-		f.knocks.Add(1)
+		f.tcpChecks.Add(1)
 		go func() {
 			defer conn.Close()
 			_, _ = io.Copy(io.Discard, conn)

@@ -32,10 +32,10 @@ type exam struct {
 	// since is when the peer has got its state. rounds counts its examinations from then, and nextAt is the earliest time for another.
 	since, nextAt time.Duration
 	rounds        int
-	// absent is set if the last knock got no answer, and nothing has come since.
+	// absent is set if the last TCP check got no answer, and nothing has come since.
 	absent bool
-	// knock, if set, is under way, or has ended and no examination has seen that yet.
-	knock *knock
+	// tcpCheck, if set, is under way, or has ended and no examination has seen that yet.
+	tcpCheck *tcpCheck
 	// addrs are those of the peer's name.
 	addrs []netip.AddrPort
 	// probes has the latest last.
@@ -119,7 +119,7 @@ func (c *Clerk) endExam(p *Peer, found finding, now time.Duration) {
 	e.rounds++
 }
 
-// ProbeOnce is a whole examination, for a Host that never knocks. It returns the probe for an address of the peer's.
+// ProbeOnce is a whole examination, for a Host that never checks TCP. It returns the probe for an address of the peer's.
 func (c *Clerk) ProbeOnce(p *Peer, to netip.AddrPort, now time.Duration) []Letter {
 	p.exam.addrs = append(p.exam.addrs[:0], to)
 	c.endExam(p, undecided, now+c.gap())

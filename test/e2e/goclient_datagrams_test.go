@@ -310,7 +310,7 @@ func startFirewall(t *testing.T, node string) *firewall {
 func passConnections(listener net.Listener, node string) {
 	pass := func(to, from net.Conn) {
 		_, _ = io.Copy(to, from)
-		_ = to.(*net.TCPConn).CloseWrite() // Only the node may answer a knock.
+		_ = to.(*net.TCPConn).CloseWrite() // Only the node may answer a TCP check.
 	}
 	for {
 		outer, err := listener.Accept()
@@ -368,6 +368,6 @@ func TestLoneCallsFallBackWhileUDPIsBlocked(t *testing.T) {
 		l.callUntil("calls travel as datagrams", l.allByDatagram)
 	}
 	if log := readFile(t, "", grid.Nodes[0].LogFile); strings.Contains(log, "handshake") {
-		t.Errorf("a knock was logged:\n%s", log)
+		t.Errorf("a TCP check was logged:\n%s", log)
 	}
 }

@@ -6,7 +6,7 @@ const { nameOf } = require("./commands.js");
 const { errorOf } = require("./resp.js");
 
 /** @import { Catalog } from "./catalog.js" */
-/** @import { Courier } from "./courier.js" */
+/** @import { Deliverer } from "./deliverer.js" */
 /** @import { Command } from "./resp.js" */
 
 /** The timeout with which a pop that has an id does not block. */
@@ -44,30 +44,30 @@ class Pop extends Call {
     this.#until = until;
   }
 
-  /** Gives the last try, which has the reply. @param {Courier} courier @param {number} since @returns {Promise<Call>} */
-  async take(courier, since) {
-    if (this.given) await this.#awaitTurn(courier, GIVEN_ID_MS); // only the pop can say what became of the id
-    await courier.deliver([this], this.given ? performance.now() : since);
+  /** Gives the last try, which has the reply. @param {Deliverer} deliverer @param {number} since @returns {Promise<Call>} */
+  async take(deliverer, since) {
+    if (this.given) await this.#awaitTurn(deliverer, GIVEN_ID_MS); // only the pop can say what became of the id
+    await deliverer.deliver([this], this.given ? performance.now() : since);
     let pop = /** @type {Call} */ (this);
     while (begins(pop.reply, /^([*$]-1|_)\r/) && !this.given && performance.now() < this.#until) {
-      const turn = await this.#awaitTurn(courier, FOREVER_MS);
+      const turn = await this.#awaitTurn(deliverer, FOREVER_MS);
       if (errorOf(turn)) {
         pop.reply = turn; // nothing was taken
       } else if (!begins(turn, /^\*2\r\n:0\r/)) {
         pop = this.#again();
         pop.identify(0);
-        await courier.deliver([pop], performance.now());
+        await deliverer.deliver([pop], performance.now());
       }
     }
     return pop;
   }
 
-  /** @param {Courier} courier @param {number} most */
-  async #awaitTurn(courier, most) {
+  /** @param {Deliverer} deliverer @param {number} most */
+  async #awaitTurn(deliverer, most) {
     const [first, ...others] = this.#sources;
     const ms = Math.ceil(Math.min(Math.max(this.#until - performance.now(), 0), most));
     const wait = new Wait(["REG.WAIT", first, "0", String(ms), "TURN", ...others], this.#session);
-    await courier.deliver([wait], performance.now());
+    await deliverer.deliver([wait], performance.now());
     return /** @type {Buffer} */ (wait.reply);
   }
 }

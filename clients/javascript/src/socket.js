@@ -3,7 +3,7 @@
 const { Duplex } = require("node:stream");
 const { Call } = require("./call.js");
 const { isSubscription, nameOf } = require("./commands.js");
-const { Courier } = require("./courier.js");
+const { Deliverer } = require("./deliverer.js");
 const { codeOf } = require("./errors.js");
 const { Carryover } = require("./carryover.js");
 const { Greeting } = require("./greeting.js");
@@ -40,7 +40,7 @@ class GridSocket extends Duplex {
   #session;
   #link;
   #listeningLink;
-  #courier;
+  #deliverer;
   #mirrors;
   #subscriber;
   #busy = true;
@@ -70,7 +70,7 @@ class GridSocket extends Duplex {
     this.#session = new Session(nodes, greeting, carryover, grid.isCluster ? () => grid.entry(home) : undefined);
     this.#link = new Link(home, nodes, greeting, dialLikeThis);
     this.#listeningLink = new Link(home, nodes, greeting, dialLikeThis);
-    this.#courier = new Courier(this.#link, this.#timeout);
+    this.#deliverer = new Deliverer(this.#link, this.#timeout);
     this.#mirrors = new Mirrors(carryover.followed);
     this.#subscriber = new Subscriber(this.#listeningLink, greeting, this.#timeout, this.#mirrors, {
       tell: (replies) => this.#tell(replies),
@@ -98,7 +98,7 @@ class GridSocket extends Duplex {
         if (attempt + 1 >= 2 * known || performance.now() >= deadline || this.destroyed) throw error;
       }
     }
-    await this.#courier.survey();
+    await this.#deliverer.survey();
     await this.#carryover.drained(); // or a command could overtake an earlier one, and an EXEC its WATCH
     if (this.destroyed) return;
     this.connecting = false;
@@ -184,9 +184,9 @@ class GridSocket extends Duplex {
     const batch = this.#session.nextBatch(since, this.#timeout, failure);
     const needsNode = batch.some((call) => !call.reply);
     if (needsNode && batch[0] instanceof Pop) {
-      batch[0] = await batch[0].take(this.#courier, since);
+      batch[0] = await batch[0].take(this.#deliverer, since);
       if (batch[0].served) this.#servedAt = performance.now();
-    } else if ((await this.#courier.deliver(batch, since, this.#fromArrival)) && needsNode) {
+    } else if ((await this.#deliverer.deliver(batch, since, this.#fromArrival)) && needsNode) {
       this.#servedAt = performance.now();
     }
     this.#session.noteUnread(batch);
@@ -196,7 +196,7 @@ class GridSocket extends Duplex {
   /** Asks for the catalog, and gives any error. @param {number} since */
   async #learn(since) {
     const question = new Call(["COMMAND"]);
-    await this.#courier.deliver([question], since, true);
+    await this.#deliverer.deliver([question], since, true);
     const reply = /** @type {Buffer} */ (question.reply);
     if (!errorOf(reply)) this.#catalog.learn(reply, this.#link.release);
     return errorOf(reply);
@@ -205,7 +205,7 @@ class GridSocket extends Duplex {
   /** Runs an empty script, and gives the error if no node has answered. @param {string} name @param {number} since */
   async #tryRight(name, since) {
     const question = new Call([name, "", "0"], this.#catalog);
-    await this.#courier.deliver([question], since, true);
+    await this.#deliverer.deliver([question], since, true);
     const error = errorOf(/** @type {Buffer} */ (question.reply));
     if (question.served) this.#session.mayRun.set(name, codeOf(error) !== "NOPERM");
     return question.served ? "" : error;

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import redis
 
 from ._call import Call
-from ._courier import Courier
+from ._deliverer import Deliverer
 from ._errors import code_of
 from ._greeting import Credentials, Greeting
 from ._link import Link, Wire, patience_for
@@ -42,7 +42,7 @@ class Channel:
         self._nodes = nodes = nodes.at(home)
         self._session = Session(home, nodes, greeting, watch)
         self._link, self._listening_link = (Link(home, nodes, greeting, new_wire) for _ in range(2))
-        self._courier = Courier(self._link, nodes.timeout)
+        self._deliverer = Deliverer(self._link, nodes.timeout)
         self._subscriber = Subscriber(self._listening_link, greeting, nodes.timeout, mirrors)
         self.listens = False  # whether it has ever subscribed, after which replies come unasked
         self._waiting_since = 0.0  # since when commands have waited with no batch being answered in time
@@ -107,10 +107,10 @@ class Channel:
             failure = await self._try_right(name)
         batch = self._session.next_batch(failure)
         if isinstance(batch[0], Pop) and not batch[0].reply:
-            batch[0] = await batch[0].take(self._courier, self._waiting_since)
+            batch[0] = await batch[0].take(self._deliverer, self._waiting_since)
             if batch[0].served:
                 self._waiting_since = time.monotonic()
-        elif await self._courier.deliver(batch, self._waiting_since):
+        elif await self._deliverer.deliver(batch, self._waiting_since):
             self._waiting_since = time.monotonic()
         self._session.note_unread(batch)
         return b"".join(call.reply for call in batch)
@@ -118,7 +118,7 @@ class Channel:
     async def _learn(self) -> str:
         """Ask for the catalog, and return any error."""
         question = Call([b"COMMAND"])
-        await self._courier.deliver([question], self._waiting_since)
+        await self._deliverer.deliver([question], self._waiting_since)
         if not (error := error_of(question.reply)):
             self._nodes.catalog.learn(question.reply, self._link.release)
         return error
@@ -126,7 +126,7 @@ class Channel:
     async def _try_right(self, name: bytes) -> str:
         """Run an empty script, and return the error if no node has answered."""
         question = Call([name, b"", b"0"], self._nodes.catalog)
-        await self._courier.deliver([question], self._waiting_since)
+        await self._deliverer.deliver([question], self._waiting_since)
         if not question.served:
             return error_of(question.reply)
         self._session.may_run[name] = code_of(error_of(question.reply)) != "NOPERM"

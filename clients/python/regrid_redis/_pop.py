@@ -6,7 +6,7 @@ import time
 
 from ._call import Call, Wait
 from ._catalog import Catalog
-from ._courier import Courier
+from ._deliverer import Deliverer
 from ._resp import Command, error_of
 
 _AT_ONCE = b"0.001"  # the timeout with which a pop that has an id does not block
@@ -30,26 +30,26 @@ class Pop(Call):
         super().__init__(command, catalog)
         self._until = until
 
-    async def take(self, courier: Courier, since: float) -> "Pop":
+    async def take(self, deliverer: Deliverer, since: float) -> "Pop":
         """Return the last try, which has the reply."""
         if self.given:
-            await self._await_turn(courier, _GIVEN_ID_SECONDS)  # only the pop can say what became of the id
+            await self._await_turn(deliverer, _GIVEN_ID_SECONDS)  # only the pop can say what became of the id
             since = time.monotonic()
         pop = self
-        await courier.deliver([pop], since)
+        await deliverer.deliver([pop], since)
         while pop.reply in _NOTHING and not self.given and time.monotonic() < self._until:
-            turn = await self._await_turn(courier, _FOREVER)
+            turn = await self._await_turn(deliverer, _FOREVER)
             if error_of(turn):
                 pop.reply = turn  # nothing was taken
             elif not turn.startswith(b"*2\r\n:0\r\n"):
                 pop = Pop(self._command, self._catalog, self._until)
                 pop.identify(0)
-                await courier.deliver([pop], time.monotonic())
+                await deliverer.deliver([pop], time.monotonic())
         return pop
 
-    async def _await_turn(self, courier: Courier, most: float) -> bytes:
+    async def _await_turn(self, deliverer: Deliverer, most: float) -> bytes:
         first, *others = self._command[1:2] if self.name in (b"blmove", b"brpoplpush") else self._command[1:-1]
         millis = math.ceil(1000 * min(max(self._until - time.monotonic(), 0), most))
         wait = Wait([b"REG.WAIT", first, b"0", b"%d" % millis, b"TURN", *others])
-        await courier.deliver([wait], time.monotonic())
+        await deliverer.deliver([wait], time.monotonic())
         return wait.reply

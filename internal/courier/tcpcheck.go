@@ -10,18 +10,18 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 )
 
-// knock shows whether a running process serves TCP at a peer's address. It is as patient as a connection, so that it is
+// tcpCheck shows whether a running process serves TCP at a peer's address. It is as patient as a connection, so that it is
 // answered wherever one would be. It therefore outlives examinations, whose probes must not wait so long. The Courier's mu guards it.
-type knock struct {
+type tcpCheck struct {
 	// done is closed once endedAt and answered are set.
 	done             chan struct{}
 	beganAt, endedAt time.Duration
 	answered         bool
 }
 
-// awaitKnock waits for up to probeLife. A knock that takes longer is left to a later examination.
-func (c *Courier) awaitKnock(ctx context.Context, p *Peer) (answered bool, took time.Duration) {
-	k := c.knockAt(p)
+// awaitTCPCheck waits for up to probeLife. A TCP check that takes longer is left to a later examination.
+func (c *Courier) awaitTCPCheck(ctx context.Context, p *Peer) (answered bool, took time.Duration) {
+	k := c.checkTCP(p)
 	select {
 	case <-k.done:
 	case <-time.After(probeLife):
@@ -32,21 +32,21 @@ func (c *Courier) awaitKnock(ctx context.Context, p *Peer) (answered bool, took 
 	if k.endedAt == 0 {
 		return false, c.now() - k.beganAt
 	}
-	if p.exam.knock == k {
-		p.exam.knock = nil
+	if p.exam.tcpCheck == k {
+		p.exam.tcpCheck = nil
 	}
 	return k.answered, k.endedAt - k.beganAt
 }
 
-// knockAt starts one, unless the last is still of use. One that had ended before the peer's present silence is not.
-func (c *Courier) knockAt(p *Peer) *knock {
+// checkTCP starts one, unless the last is still of use. One that had ended before the peer's present silence is not.
+func (c *Courier) checkTCP(p *Peer) *tcpCheck {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if k := p.exam.knock; k != nil && (k.endedAt == 0 || k.endedAt >= p.exam.since) {
+	if k := p.exam.tcpCheck; k != nil && (k.endedAt == 0 || k.endedAt >= p.exam.since) {
 		return k
 	}
-	k := &knock{done: make(chan struct{}), beganAt: c.now()}
-	p.exam.knock = k
+	k := &tcpCheck{done: make(chan struct{}), beganAt: c.now()}
+	p.exam.tcpCheck = k
 	go func() {
 		answered := hangsUp(c.life, p.name)
 		c.mu.Lock()

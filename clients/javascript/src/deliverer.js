@@ -29,7 +29,7 @@ const CHAINS_RELEASE = 8;
 const [REST_ROUNDS, ALL_ROUNDS] = [8, 32];
 
 /** Gets one connection's calls answered, by whichever node can. */
-class Courier {
+class Deliverer {
   #ids = new Ids();
   /** The opening of the link for which the lanes were named. */
   #namedFor = 0;
@@ -176,4 +176,4 @@ class Courier {
   }
 }
 
-exports.Courier = Courier;
+exports.Deliverer = Deliverer;

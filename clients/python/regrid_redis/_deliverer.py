@@ -24,7 +24,7 @@ _REST_ROUNDS, _ALL_ROUNDS = 8, 32
 _FAR_ID = b"right:9000000000000000"  # too far ahead for any register to keep a receipt of it
 
 
-class Courier:
+class Deliverer:
     def __init__(self, link: Link, timeout: float) -> None:
         self._link, self._timeout = link, timeout
         self._ids = Ids()
