@@ -143,3 +143,82 @@ The copies had begun to drift. The table of a head's fields lacked two that the 
 
 The manual went from 54,952 words to 41,367, by `wc -w`, which also counts the bars of tables. The aim of 28,000 was missed.
 A second reading of the draft found five facts that the cut had lost or bent, such as that a collection's scan is no snapshot. They are back. No newcomer has read these pages yet.
+
+# Reaching half
+
+## The problem
+
+At 561ce09a the README and docs/ had 42,684 words, against an aim of 28,000. The two cuts before had shortened sentences, and what was left was mostly rules. Shortening those again would have made riddles, or weaker promises.
+So this cut asked of each passage who needs it, and whether the product already says it.
+
+## The counts
+
+Words are by `wc -w` over README.md and docs/*.md, which also counts the bars of tables. The second row leaves out whatever has no letter or digit, to show that turning tables into lists is not the gain.
+Terms are the glossary's entries and the phrases in italics, without repeats. That count gives 159 for 8cf0c54d, where a model's review had found about 150.
+
+| | 8cf0c54d | 561ce09a | After |
+|---|--:|--:|--:|
+| Words | 57,631 | 42,684 | 28,321 |
+| Words with a letter or digit | 52,400 | 38,557 | 25,678 |
+| Terms | 159 | 93 | 48 |
+| Of those, in the glossary | 75 | 34 | 25 |
+| clients/README.md | 2,064 | 2,327 | 1,562 |
+| CHANGELOG.md | | 9,070 | 5,586 |
+
+**About half of the gain is a move, and not a cut.** These 7,700 words still exist, nearly unchanged, and the manual links to each. With them it would have about 36,000, and more terms.
+
+| What | Now in | Words | Its reader |
+|---|---|--:|---|
+| The proof of safety, whole | `internal/server/paxos/README.md` | 3,940 | Changes the consensus, or audits it |
+| The file's format, start-up, signs and doubts | `internal/server/store/README.md` | 1,320 | Changes the store |
+| The protocol of datagrams | `internal/datagram/README.md` | 1,080 | Writes a client |
+| The fields of exports, and their commands | `internal/backup/README.md` | 530 | Writes a tool for backups |
+| `ack~` and chained ids, tickets, waiting for a pop | `clients/SPEC.md` | 450 | Writes a client |
+| Java's jar | `clients/java/README.md` | 200 | Uses Java |
+| The report of a fault run | The comment of package `chaos` | 200 | Runs one |
+
+The rest was said twice: flags (in `--help`), metrics (in `/metrics`), errors that carry their remedy, the Go client's calls (in `go doc`), mechanisms (in package comments and this journal), and what Redis does too.
+Collections are now described by the commands that they lack. That list was made by comparing `COMMAND LIST` with Valkey's `ACL CAT`, which showed that no page had mentioned `SORT`.
+
+## Choices
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| The proof in a Go comment, or a page beside the code | A page | It has tables and links, which `test/docs` checks only in Markdown. |
+| The recipes' scripts on the page, or in files | On the page | They are what a user copies, and tests run them from there. They cost about 1,000 words. |
+| Shorten the guarantees, the tutorial and the tasks | No; some grew | Nearly each sentence is a promise or a step. Where a sentence was a riddle, it got an example with named nodes. |
+| Drop the changelog's steps for releases 3 to 7 | No | A cluster of those can still upgrade, and meets every one. Their lists of features and fixes went, but for the ways in which they lost data. |
+
+The metrics that the page no longer names are still checked, by the list in `test/e2e/monitoring_test.go`. The test of quoted errors now has 17 rows to check, since the page has no more.
+
+## How the cut was checked
+
+A script listed each number and each piece of code in the old pages that stood nowhere in the new ones, the moved ones or `--help`. Reading that list, and the two texts side by side, found seven limits and settings that had been lost. One sentence had become false without its exception: that twenty nodes give a prefix four times its limit, unless its keys share a hash tag. All are back.
+
+About 100 statements of the page on commands were then tried on `regrid dev`. Two old ones were wrong. `PTTL` does show a lease's margin, and hides only an expiry's. And `SPOP` is not held to 10,000 elements by a set's bytes, as "a pop" had said.
+
+The model that wrote the pages then followed them: the README in a fresh clone, and on five addresses with credentials deploy, an upgrade from 8cf0c54d, backups, one team's restore, and a restore into a new cluster. Every command worked. systemd and Kubernetes were not tried, and no reader who is new to the project has seen this text.
+
+| Page | Stumble, now mended |
+|---|---|
+| Deploy | No step installed the binary, or checked the result. The command lacked `--http`, so the alerts of the last step had nothing to scrape. *Zone* was not explained. |
+| Back up | Nothing said that `backup schedule` keeps running, or how to list its files. The export and the import of one team read as consecutive steps. |
+| Upgrade | "One zone of three" was a riddle, and the finish did not say which binary to use. |
+| Changelog | Three steps stood among the features and fixes: opening UDP, `resume`'s new flags, and searching old logs for passwords. Three were missing: `rmem_max`, the new alerts, and the right to a ticket. |
+
+## Names in the code
+
+| Was | Is |
+|---|---|
+| `workbench` | `workingSet` |
+| `vigil` | `renewal` |
+| `haul` | `dueKeys` |
+| `estate`, `bequest`, `legacy`, `heir` in the packages | `carryover`, `carried`, `knownKeys`, `claimant` |
+| `panel`, `lineup` | `followerSet`, `followerKey` |
+| `convoy`, `signpost` | `moveQueue`, `announce` |
+| `volley`, `salvo` | `burst`, `orderedBurst` |
+| `upheaval` | `churn` |
+| `knock` in the Go client | `tcpCheck` |
+| `Courier` in Python and JavaScript | `Deliverer` |
+
+Older entries of this journal keep the old names. Many private words remain, each explained where it is declared, such as `crew`, `era`, `brim`, `tenure`, and `knock` between nodes.
