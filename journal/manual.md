@@ -158,14 +158,14 @@ Terms are the glossary's entries and the phrases in italics, without repeats. Th
 
 | | 8cf0c54d | 561ce09a | After |
 |---|--:|--:|--:|
-| Words | 57,631 | 42,684 | 28,321 |
-| Words with a letter or digit | 52,400 | 38,557 | 25,678 |
+| Words | 57,631 | 42,684 | 28,332 |
+| Words with a letter or digit | 52,400 | 38,557 | 25,689 |
 | Terms | 159 | 93 | 48 |
 | Of those, in the glossary | 75 | 34 | 25 |
 | clients/README.md | 2,064 | 2,327 | 1,562 |
 | CHANGELOG.md | | 9,070 | 5,586 |
 
-**About half of the gain is a move, and not a cut.** These 7,700 words still exist, nearly unchanged, and the manual links to each. With them it would have about 36,000, and more terms.
+**About half of the gain is a move, and not a cut.** These 7,900 words still exist, nearly unchanged, and the manual links to each. With them it would have about 36,000, and more terms.
 
 | What | Now in | Words | Its reader |
 |---|---|--:|---|
@@ -173,7 +173,7 @@ Terms are the glossary's entries and the phrases in italics, without repeats. Th
 | The file's format, start-up, signs and doubts | `internal/server/store/README.md` | 1,320 | Changes the store |
 | The protocol of datagrams | `internal/datagram/README.md` | 1,080 | Writes a client |
 | The fields of exports, and their commands | `internal/backup/README.md` | 530 | Writes a tool for backups |
-| `ack~` and chained ids, tickets, waiting for a pop | `clients/SPEC.md` | 450 | Writes a client |
+| `ack~` and chained ids, tickets, waiting for a pop | `clients/SPEC.md` | 600 | Writes a client |
 | Java's jar | `clients/java/README.md` | 200 | Uses Java |
 | The report of a fault run | The comment of package `chaos` | 200 | Runs one |
 
@@ -193,7 +193,7 @@ The metrics that the page no longer names are still checked, by the list in `tes
 
 ## How the cut was checked
 
-A script listed each number and each piece of code in the old pages that stood nowhere in the new ones, the moved ones or `--help`. Reading that list, and the two texts side by side, found seven limits and settings that had been lost. One sentence had become false without its exception: that twenty nodes give a prefix four times its limit, unless its keys share a hash tag. All are back.
+A script listed each number and each piece of code in the old pages that stood nowhere in the new ones, the moved ones or `--help`. Going through that list and the old text found about ten limits and settings that had been lost. One sentence had become false without its exception: that twenty nodes give a prefix four times its limit, unless its keys share a hash tag. All are back.
 
 About 100 statements of the page on commands were then tried on `regrid dev`. Two old ones were wrong. `PTTL` does show a lease's margin, and hides only an expiry's. And `SPOP` is not held to 10,000 elements by a set's bytes, as "a pop" had said.
 
