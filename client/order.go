@@ -42,6 +42,12 @@ func (l likeness) add(keys []string, own string) {
 	}
 }
 
+func (l likeness) join(other likeness) {
+	for key, telling := range other {
+		l.add([]string{key}, telling)
+	}
+}
+
 // differs reports whether a write is unlike one of those steps on its keys.
 func (l likeness) differs(keys []string, own string) bool {
 	return len(l) > 0 && slices.ContainsFunc(keys, func(key string) bool {

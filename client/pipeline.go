@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -48,8 +49,15 @@ type bar struct {
 	end    int64
 }
 
-func (r *relayClient) NewPipeline() relay.Pipeline {
-	return &pipeline{relay: r, anySlot: rand.N[uint16](keyslot.Count)}
+// endless is the end of a bar until the real one is known.
+const endless = math.MaxInt64
+
+func (r *relayClient) NewPipeline(previous relay.Pipeline) relay.Pipeline {
+	p := &pipeline{relay: r, anySlot: rand.N[uint16](keyslot.Count)}
+	if previous, ok := previous.(*pipeline); ok {
+		p.bars = previous.bars
+	}
+	return p
 }
 
 func (p *pipeline) Close() {
@@ -101,6 +109,9 @@ func (p *pipeline) Run(ctx context.Context, commands []relay.Command, timeout ti
 		}
 	}
 	c.ids.give(p.room.lanes...)
+	if slices.ContainsFunc(p.steps, (*step).failedByItself) {
+		p.bar()
+	}
 	return lapsed
 }
 
@@ -160,14 +171,23 @@ func (p *pipeline) start(commands []relay.Command, catalog routing.Catalog) {
 	}
 }
 
-func (p *pipeline) Unread() bool { return slices.ContainsFunc(p.steps, (*step).failedByItself) }
-
-func (p *pipeline) Bar(end int64) {
-	if len(p.bars) == 0 || p.bars[len(p.bars)-1].end < end {
-		p.bars = append(p.bars, bar{end: end})
+// bar follows a Run that has failed to tell some keys.
+func (p *pipeline) bar() {
+	if !p.IsBarring() {
+		p.bars = append(p.bars, bar{end: endless})
 	}
 	for _, s := range p.steps {
 		p.bars[len(p.bars)-1].unread.addStep(s)
+	}
+}
+
+func (p *pipeline) IsBarring() bool { return len(p.bars) > 0 && p.bars[len(p.bars)-1].end == endless }
+
+func (p *pipeline) EndBar(end int64) {
+	last := len(p.bars) - 1
+	if p.bars[last].end = end; last > 0 && p.bars[last-1].end == end { // So a long pipeline has one, however many of its Runs fail.
+		p.bars[last-1].unread.join(p.bars[last].unread)
+		p.bars = slices.Delete(p.bars, last, last+1)
 	}
 }
 

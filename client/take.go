@@ -38,7 +38,7 @@ func take[T any](ctx context.Context, from collection, pop func() ([]T, error)) 
 		if len(from.options) > 0 {
 			err = notApplied(from.key, fmt.Errorf("%w: each pop needs an id of its own", ErrInvalid))
 		}
-		waits := (&relayClient{client: from.client}).NewPipeline()
+		waits := (&relayClient{client: from.client}).NewPipeline(nil)
 		defer waits.Close()
 		for err == nil {
 			var popped []T

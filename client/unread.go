@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -44,6 +45,14 @@ func (u *unread) add(r reach, telling string, cause error) {
 	for _, tag := range tags {
 		u.causes[tag] = cause
 	}
+}
+
+// join needs one that is not empty.
+func (u *unread) join(other unread) {
+	u.keys.join(other.keys)
+	u.tags.join(other.tags)
+	u.roamed.join(other.roamed)
+	maps.Copy(u.causes, other.causes)
 }
 
 // stops returns nil if a write may be sent, and else what an earlier call of its tag has failed with.

@@ -61,7 +61,7 @@ Nodes reply differently in RESP3, and only they know how: a map for `HGETALL`, a
 
 ## What a socket takes away
 
-- **A pipeline's end.** A write must not run behind a failed read of its key. In a process, the pipeline is all that has been written when the library first reads. Through a socket, the rest may still be on its way. So after such a failure the session waits until nothing has come for 5 ms, and no command has come in part.
+- **A pipeline's end.** A write must not run behind a failed read of its key. In a process, the pipeline is all that has been written when the library first reads. Through a socket, the rest may still be on its way. So after such a failure the agent [waits until the library reads](bugs/agent-deletes-unread-keys.md#a-fourth-cause-the-pipeline-ended-by-a-timer), and has then written nothing for 5 ms.
 - **Errors between messages.** A library in the process gets an error in an outage. Behind a socket, one that shares its connection would take that for the reply to its next write. So the agent sends only the message `?`.
 - **Backpressure.** Many libraries write a whole pipeline before they read. An agent that read, answered and only then read again would deadlock with them, so a second goroutine reads ahead, up to 64 MiB.
 - **A hang-up.** After a freeze of the agent, a socket holds a command and, behind it, the end of a client that has given up. So the kernel is asked before each batch.

@@ -66,7 +66,7 @@ func (c *agentCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer hub.Close()
-	a := agent.New(agent.Config{Hub: hub, MaxClients: c.MaxClients, Grace: c.Timeout, Log: slog.Default()})
+	a := agent.New(agent.Config{Hub: hub, MaxClients: c.MaxClients, Timeout: c.Timeout, Log: slog.Default()})
 	listeners, names, err := c.listen()
 	if err != nil {
 		return err

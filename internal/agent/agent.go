@@ -26,9 +26,9 @@ const (
 type Config struct {
 	Hub        *session.Hub
 	MaxClients int
-	// Grace is for how long the commands that have come may go on after a stop.
-	Grace time.Duration
-	Log   *slog.Logger
+	// Timeout is for how long the commands that have come may go on after a stop, and a refusal may wait for its client to read.
+	Timeout time.Duration
+	Log     *slog.Logger
 }
 
 // Agent serves the connections of some listeners.
@@ -60,7 +60,7 @@ func (a *Agent) Serve(ctx context.Context, listeners ...net.Listener) {
 		_ = listener.Close() // nothing depends on it
 	}
 	accepting.Wait()
-	defer time.AfterFunc(a.config.Grace, end).Stop()
+	defer time.AfterFunc(a.config.Timeout, end).Stop()
 	a.serving.Wait()
 }
 

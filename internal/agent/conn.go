@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +30,7 @@ const (
 // conn joins a client's socket to its session. One goroutine reads, and another answers.
 type conn struct {
 	agent   *Agent
-	socket  net.Conn
+	socket  *socket
 	session *session.Session
 	life    context.Context
 	end     context.CancelFunc
@@ -40,7 +41,7 @@ type conn struct {
 }
 
 func (a *Agent) serve(socket net.Conn) {
-	c := &conn{agent: a, socket: socket, hungUp: hangup.Of(socket)}
+	c := &conn{agent: a, socket: newSocket(socket), hungUp: hangup.Of(socket)}
 	c.life, c.end = context.WithCancel(a.life)
 	c.session = a.config.Hub.Open(c.life, c.hungUp)
 	defer context.AfterFunc(a.stopping, c.session.Drain)()
@@ -60,22 +61,26 @@ func (a *Agent) serve(socket net.Conn) {
 func (c *conn) read() {
 	defer c.end()
 	for buffer := make([]byte, firstRead); c.awaitRoom(); {
-		n, err := c.socket.Read(buffer)
+		n, err := c.socket.receive(buffer, c.session.Write)
 		if err != nil {
 			return
 		}
-		if c.session.Write(buffer[:n]); n == len(buffer) && n < largestRead {
+		if n == len(buffer) && n < largestRead {
 			buffer = make([]byte, 2*n)
 		}
 	}
+}
+
+func (c *conn) hasRoom() bool {
+	size, starved := c.session.Backlog()
+	return starved || size < MaxBacklog && c.agent.config.Hub.Stats.Backlog.Load() < MaxBacklogs
 }
 
 // awaitRoom reports false if the connection is over.
 func (c *conn) awaitRoom() bool {
 	writes, since := c.writes.Load(), time.Time{}
 	for {
-		size, starved := c.session.Backlog()
-		if starved || size < MaxBacklog && c.agent.config.Hub.Stats.Backlog.Load() < MaxBacklogs {
+		if c.hasRoom() {
 			return true
 		}
 		if now := c.writes.Load(); now != writes || now%2 == 0 || since.IsZero() {
@@ -83,6 +88,7 @@ func (c *conn) awaitRoom() bool {
 		}
 		if time.Since(since) > JamTime {
 			c.agent.jammed.Add(1)
+			size, _ := c.session.Backlog()
 			c.agent.config.Log.Warn("closing a client that writes commands and reads no replies", "waiting", size)
 			return false
 		}
@@ -99,16 +105,26 @@ func (c *conn) answer() {
 		if replies, err = c.session.Next(replies[:0]); err != nil {
 			return
 		}
-		for rest := replies; len(rest) > 0; {
-			c.writes.Add(1)
-			n, err := c.socket.Write(rest[:min(len(rest), writeSize)])
-			if c.writes.Add(1); err != nil {
-				return
-			}
-			rest = rest[n:]
+		rest := replies
+		if c.session.IsBarring() {
+			rest = c.endBar(replies)
+		}
+		if c.write(rest) != nil {
+			return
 		}
 		if cap(replies) > keptReplies {
 			replies = nil
 		}
 	}
+}
+
+func (c *conn) write(replies []byte) error {
+	for part := range slices.Chunk(replies, writeSize) {
+		c.writes.Add(1)
+		_, err := c.socket.Write(part)
+		if c.writes.Add(1); err != nil {
+			return err
+		}
+	}
+	return nil
 }

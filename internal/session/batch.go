@@ -20,10 +20,6 @@ const (
 
 	// keptCommands is the most for which a session keeps room between batches.
 	keptCommands = 256
-
-	// A pipeline has all come once nothing has for pipelineGap. That is awaited for pipelinePatience,
-	// since a client that shares its connection may never pause, and for commandPatience if a command has come in part.
-	pipelineGap, pipelinePatience, commandPatience = 5 * time.Millisecond, 100 * time.Millisecond, time.Second
 )
 
 // batch is the commands that are sent together.
@@ -166,8 +162,9 @@ func (s *Session) run(ctx context.Context, commands []relay.Command, deadline ti
 	if s.countFailures(commands) > 0 {
 		s.hub.retire(s.login)
 	}
-	if s.pipeline.Unread() {
-		s.pipeline.Bar(s.endOfPipeline())
+	if s.library != nil && s.IsBarring() { // It has written all of its pipeline.
+		end, _ := s.Received()
+		s.EndBar(end)
 	}
 }
 
@@ -195,20 +192,4 @@ func (s *Session) countFailures(commands []relay.Command) (failures int) {
 		failures++
 	}
 	return failures
-}
-
-// endOfPipeline returns the position after all that the client has written without knowing of a failure.
-// Through a socket some of that may still be on its way.
-func (s *Session) endOfPipeline() int64 {
-	end, midway := s.inbox.received()
-	for began, last := time.Now(), int64(-1); s.library == nil && (end != last || midway); end, midway = s.inbox.received() {
-		if waited := time.Since(began); waited > commandPatience || s.life.Err() != nil {
-			return endOfSpell(end)
-		} else if waited > pipelinePatience && !midway {
-			break
-		}
-		last = end
-		time.Sleep(pipelineGap)
-	}
-	return end
 }

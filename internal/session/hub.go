@@ -205,7 +205,7 @@ func (h *Hub) drop(l *login) {
 
 // greet has a node judge the login, and returns its reply to HELLO.
 func (l *login) greet(ctx context.Context, deadline time.Time) []byte {
-	pipeline, commands := l.relay.NewPipeline(), []relay.Command{{Words: []string{"HELLO"}}}
+	pipeline, commands := l.relay.NewPipeline(nil), []relay.Command{{Words: []string{"HELLO"}}}
 	defer pipeline.Close()
 	pipeline.Run(ctx, commands, time.Until(deadline))
 	reply := bytes.Clone(commands[0].Reply)

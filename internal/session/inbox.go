@@ -15,8 +15,6 @@ const (
 	keptBuffer, pooledBuffer = 4 << 10, 2 * resp.MaxCommand
 	// arrivalGrain is how exactly it is known when a command came.
 	arrivalGrain = 100 * time.Millisecond
-	// spellLength is more than a client can write before the inbox is next empty. Positions then jump to its next multiple.
-	spellLength = 1 << 40
 )
 
 var largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -129,7 +127,7 @@ func (in *inbox) consume(size int) {
 	if in.start < len(in.buf) {
 		return
 	}
-	if in.buf, in.start, in.position = in.buf[:0], 0, endOfSpell(in.position); in.borrowed != nil {
+	if in.buf, in.start = in.buf[:0], 0; in.borrowed != nil {
 		if *in.borrowed = in.buf; cap(in.buf) <= pooledBuffer {
 			largeBuffers.Put(in.borrowed)
 		}
@@ -140,9 +138,6 @@ func (in *inbox) consume(size int) {
 	}
 }
 
-// endOfSpell returns a position that comes after all commands until the inbox is next empty.
-func endOfSpell(position int64) int64 { return (position/spellLength + 1) * spellLength }
-
 // level returns the unread bytes, and whether they lack some of their first command.
 func (in *inbox) level() (unread int, starved bool) {
 	in.mu.Lock()
@@ -151,7 +146,6 @@ func (in *inbox) level() (unread int, starved bool) {
 	return unread, in.head.words == nil && unread < max(in.needed, 1)
 }
 
-// received returns the position of the next byte to come, and whether that will be within a command.
 func (in *inbox) received() (end int64, midway bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()

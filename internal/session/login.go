@@ -29,8 +29,8 @@ func (s *Session) become(c credentials, l *login) {
 		s.pipeline.Close()
 		s.hub.leave(s.login)
 	}
-	if s.credentials, s.login, s.pipeline = c, l, nil; l != nil {
-		s.pipeline, s.partings = l.relay.NewPipeline(), l.relay.Partings()
+	if s.credentials, s.login = c, l; l != nil {
+		s.pipeline, s.partings = l.relay.NewPipeline(s.pipeline), l.relay.Partings()
 	}
 }
 

@@ -38,7 +38,7 @@ type Session struct {
 	deadline atomic.Pointer[time.Time]
 	inbox    inbox
 
-	// login is nil until it is needed, and so is pipeline.
+	// login is nil until it is needed. pipeline is then nil, or the closed one of the last login.
 	credentials credentials
 	login       *login
 	pipeline    relay.Pipeline
@@ -79,6 +79,16 @@ func (s *Session) Write(p []byte) {
 
 // Backlog returns the bytes that have been written and not yet taken up, and whether the session can do nothing without more.
 func (s *Session) Backlog() (size int, starved bool) { return s.inbox.level() }
+
+// Received returns the position of the next byte to be written, and whether that will be within a command.
+func (s *Session) Received() (end int64, midway bool) { return s.inbox.received() }
+
+// IsBarring reports whether a read has been refused since the last EndBar, so that all later writes of its keys are too.
+// Only the caller of Next may ask.
+func (s *Session) IsBarring() bool { return s.pipeline != nil && s.pipeline.IsBarring() }
+
+// EndBar spares the commands from a position on. It needs IsBarring.
+func (s *Session) EndBar(end int64) { s.pipeline.EndBar(end) }
 
 // SetDeadline sets when the commands that are owed get an error for their reply, and when Next stops waiting for one.
 // With the zero time, each command has the Hub's timeout.

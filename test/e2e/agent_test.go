@@ -28,10 +28,10 @@ import (
 // runningAgent is a process of `regrid agent`.
 type runningAgent struct {
 	*exec.Cmd
-	socket, metrics string
+	socket, port, metrics string
 }
 
-// startAgent gives it a Unix socket in a folder with a short path. Its timeout outlasts any stall of a busy machine.
+// startAgent gives it a loopback port, and a Unix socket in a folder with a short path. Its timeout outlasts any stall of a busy machine.
 func startAgent(t *testing.T, grid *local.Cluster, flags ...string) *runningAgent {
 	t.Helper()
 	return startAgentAt(t, grid, filepath.Join(markerDir(t), "agent"), flags...)
@@ -40,7 +40,7 @@ func startAgent(t *testing.T, grid *local.Cluster, flags ...string) *runningAgen
 func startAgentAt(t *testing.T, grid *local.Cluster, socket string, flags ...string) *runningAgent {
 	t.Helper()
 	a := &runningAgent{socket: socket}
-	a.Cmd = exec.Command(binary, append([]string{"agent", "--addr", grid.Addrs()[0], "--listen", "unix:" + socket, "--http", "127.0.0.1:0"}, flags...)...)
+	a.Cmd = exec.Command(binary, append([]string{"agent", "--addr", grid.Addrs()[0], "--listen", "unix:" + socket + ",127.0.0.1:0", "--http", "127.0.0.1:0"}, flags...)...)
 	a.Env = append(os.Environ(), "REGRID_AGENT_TIMEOUT=30s")
 	out, err := a.StdoutPipe()
 	must(t, err)
@@ -53,7 +53,8 @@ func startAgentAt(t *testing.T, grid *local.Cluster, socket string, flags ...str
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		if _, addr, found := strings.Cut(lines.Text(), " http="); found {
 			a.metrics = "http://" + addr + "/metrics"
-		} else if lines.Text() == "ready unix:"+socket {
+		} else if addr, found := strings.CutPrefix(lines.Text(), "ready unix:"+socket+","); found {
+			a.port = addr
 			return a
 		} else {
 			t.Log(lines.Text())
