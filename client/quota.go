@@ -80,22 +80,25 @@ if usage[2] > 0 and ARGV[5] then
 end
 return usage`
 
-	// moveEnd gets the new end, and any that the count must have now. The hash of moves says for each former end, until
-	// that has passed, when its shift ends now. Otherwise a call that is under way would start the shift again.
+	// moveEnd gets the new end, and any that the count must have now. The hash of moves says for each former end when its
+	// shift ends now. Otherwise a call that is under way would start the shift again. A fourth key is a count with the former
+	// ends, so that the slot refuses those after a step back of the clocks. That can take a retry window, which the hash outlasts.
 	moveEnd = `local counted, now = redis.call('PEXPIRETIME', KEYS[1]), redis.call('TIME')[1] * 1000
-local old, last = tonumber(ARGV[2]) or counted, 0
+local old, last, kept = tonumber(ARGV[2]) or counted, 0, 25 * 3600 * 1000
 if counted == -2 and (old <= now or redis.call('HGET', KEYS[3], old)) or counted ~= -2 and counted ~= old then return 0 end
 redis.call('HSET', KEYS[3], old, old)
 local moves = redis.call('HGETALL', KEYS[3])
 for i = 1, #moves, 2 do
-  if moves[i] == ARGV[1] or tonumber(moves[i]) <= now then
+  if moves[i] == ARGV[1] or tonumber(moves[i]) + kept <= now then
     redis.call('HDEL', KEYS[3], moves[i])
   else
     if tonumber(moves[i + 1]) == old then redis.call('HSET', KEYS[3], moves[i], ARGV[1]) end
     last = math.max(last, tonumber(moves[i]))
   end
 end
-redis.call('PEXPIREAT', KEYS[3], last + 1000)
+redis.call('PEXPIREAT', KEYS[3], last + kept)
+redis.call('SET', KEYS[4], 0, 'PXAT', math.max(old, now + 2000))
+redis.call('PEXPIREAT', KEYS[4], last, 'GT')
 if tonumber(redis.call('HGET', KEYS[2], 'end')) == counted then
   redis.call('HSET', KEYS[2], 'end', ARGV[1])
   redis.call('PEXPIREAT', KEYS[2], ARGV[1])
@@ -130,7 +133,8 @@ func (q Quota) GiveBack(ctx context.Context, booking string, n int64, options ..
 // It reports false if no period runs, or if that has another end than was given to QuotaUntil.
 // Calls that still give QuotaUntil the old end change nothing, so the next shift needs another. It takes WithID.
 func (q Quota) MoveEnd(ctx context.Context, end time.Time, options ...Option) (bool, error) {
-	call := evalCall(moveEnd, q.keys(), nil).number(end.UnixMilli())
+	keys := q.keys()
+	call := evalCall(moveEnd, append(keys, keys[2]+"-at"), nil).number(end.UnixMilli())
 	if q.ends {
 		call.number(q.end.UnixMilli())
 	}

@@ -105,6 +105,7 @@ In the order of their names.
 - [After one client's crash a free lease was never granted again](dead-waiter-blocks-a-free-lease.md)
 - [A declared id ran after `NOTAPPLIED`, across an upgrade](declared-id-runs-after-notapplied.md)
 - [On full disks, a delete could stop its slot](delete-of-an-absent-key-stops-a-full-slot.md)
+- [A shift's quota was granted twice beside a step of the clocks](deleted-count-starts-again.md)
 - [A deleted data file went unnoticed](deleted-data-file-goes-unnoticed.md)
 - [A deleted data file was not put back](deleted-data-file-is-not-put-back.md)
 - [A narrow link was kept after its relay had been away](detour-is-not-resumed-after-its-relay-returns.md)

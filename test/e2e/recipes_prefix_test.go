@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -192,15 +191,10 @@ func TestAssignKeepsTheEndOfAShift(t *testing.T) {
 
 func TestAssignKeepsTheMinutesWhenTheClocksStepForward(t *testing.T) {
 	t.Parallel()
-	ctx, dir := t.Context(), t.TempDir()
-	writeFile(t, dir, "clock", "0")
-	grid := found(t, local.Options{Nodes: 1, Binary: buildWithClockFaults(t)})
-	must(t, grid.Stop())
-	grid.Nodes[0].Env = append(grid.Nodes[0].Env, "CHAOS_CLOCK_FILE="+filepath.Join(dir, "clock"))
-	start(t, grid.Nodes...)
-	addr := grid.Nodes[0].Addr
+	grid, step := foundWithAClock(t)
+	ctx, addr := t.Context(), grid.Nodes[0].Addr
 	insist(t, addr, "SET {cab}:minutes 590 EX 600", "OK")
-	writeFile(t, dir, "clock", "3600")
+	step("3600")
 	insist(t, addr, "SET probe 1 EXAT "+fmt.Sprint(time.Now().Unix()+1800), "OK")
 	c := dialClient(t, grid)
 	for shown(c.Query(ctx, "EXISTS", "probe")) != "0" { // until the node has seen the step

@@ -247,15 +247,19 @@ func shiftEnds(t *testing.T, grid *local.Cluster) {
 	same(t, got(late.Used(ctx)), int64(10))
 }
 
-// The script is the manual's, as a client in another language would send it.
-func quotaScriptKeepsItsLimit(t *testing.T, grid *local.Cluster) {
+// quotaScripts gives the manual's, as a client in another language would send them.
+func quotaScripts(t *testing.T) (script, move string, keys []string) {
 	page, err := os.ReadFile("../../docs/recipes.md")
 	must(t, err)
 	_, section, _ := strings.Cut(string(page), "## A quota")
 	blocks := strings.Split(section, "```lua\n")
-	script, _, _ := strings.Cut(blocks[1], "```")
-	move, _, _ := strings.Cut(blocks[2], "```")
-	keys := []string{"{script}", "{script}:bookings", "{script}:moves"}
+	script, _, _ = strings.Cut(blocks[1], "```")
+	move, _, _ = strings.Cut(blocks[2], "```")
+	return script, move, []string{"{script}", "{script}:bookings", "{script}:moves", "{script}:moves-at"}
+}
+
+func quotaScriptKeepsItsLimit(t *testing.T, grid *local.Cluster) {
+	script, move, keys := quotaScripts(t)
 	c, end := dialClient(t, grid), fmt.Sprint(time.Now().Add(time.Hour).UnixMilli())
 	for _, args := range []string{"8 UBOUND 10", "-50 UBOUND 10", "50 LBOUND 0", "-50 LBOUND -99", "3 UBOUND 10", "-1 LBOUND 0", "-1 LBOUND 0"} {
 		_, _ = c.EvalKeys(t.Context(), script, keys, strings.Fields(end+" "+args+" ride")) // the count shows which were applied
@@ -397,7 +401,7 @@ func lateCallsMeetTheMovedEnd(t *testing.T, grid *local.Cluster) {
 			}
 			same(t, got(shift(4).Take(ctx, 1)), client.Usage{Applied: true, Used: used + 1, Left: 9 - used})
 		}
-		same(t, shown(c.Query(ctx, "PEXPIRETIME", key+"{"+key+"}:regrid-moves")), fmt.Sprint(after(3).UnixMilli()+1000))
+		same(t, shown(c.Query(ctx, "PEXPIRETIME", key+"{"+key+"}:regrid-moves")), fmt.Sprint(after(3+25).UnixMilli()))
 	}
 	same(t, got(c.QuotaUntil("no {} tag", 10, after(1)).Take(ctx, 10)), client.Usage{Applied: true, Used: 10})
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -102,6 +103,45 @@ func buildWithClockFaults(t *testing.T) string {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return faulty
+}
+
+// foundWithAClock starts one node, and gives a function that sets by how many seconds its wall clock is off.
+func foundWithAClock(t *testing.T) (_ *local.Cluster, step func(seconds string)) {
+	dir := t.TempDir()
+	writeFile(t, dir, "clock", "0")
+	grid := found(t, local.Options{Nodes: 1, Binary: buildWithClockFaults(t)})
+	must(t, grid.Stop())
+	grid.Nodes[0].Env = append(grid.Nodes[0].Env, "CHAOS_CLOCK_FILE="+filepath.Join(dir, "clock"))
+	start(t, grid.Nodes...)
+	return grid, func(seconds string) { writeFile(t, dir, "clock", seconds) }
+}
+
+func TestAShiftThatWasEndedEarlyStaysOverWhenTheClocksStepBack(t *testing.T) {
+	t.Parallel()
+	grid, step := foundWithAClock(t)
+	_, err := grid.Run(t.Context(), "configure", "--retry-window", "1s")
+	must(t, err)
+	book, move, keys := quotaScripts(t)
+	addr, end := grid.Nodes[0].Addr, int64(0)
+	run := func(script string, args ...any) string {
+		reply, err := plain.Do(t.Context(), addr, slices.Concat([]string{"EVAL", script, "4"}, keys, strings.Fields(fmt.Sprintln(args...)))...)
+		return fmt.Sprint(text(reply), err)
+	}
+	eventually(t, "a shift is ended early", func() bool {
+		end = time.Now().Add(2 * time.Second).UnixMilli()
+		return run(move, end-3000, end) == "1<nil>"
+	})
+	time.Sleep(time.Until(time.UnixMilli(end + 1500)))
+	step("-3600")
+	refuses := func(reason string) {
+		eventually(t, "a booking hears that "+reason, func() bool {
+			say(t, plain, addr, "DEL "+keys[0])
+			return strings.Contains(run(book, end, 1, "UBOUND 10"), reason)
+		})
+	}
+	refuses("the key counts a shift with another end")
+	insist(t, addr, "DEL "+keys[2], "") // as a day later
+	refuses("a count with this end may have expired")
 }
 
 func TestImportGoesByTheClustersClock(t *testing.T) {

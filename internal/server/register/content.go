@@ -65,6 +65,7 @@ func (r *Register) remove() {
 }
 
 func (r *Register) clear() {
+	r.keepPassedEnds()
 	r.setValue(nil)
 	r.present, r.expiry, r.binding, r.loaded = false, expiry{}, nil, true
 }

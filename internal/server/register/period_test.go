@@ -154,3 +154,16 @@ func TestTimeThatFastClocksSkippedStaysOpenToAnOldCount(t *testing.T) {
 		o.expect(book(shiftEnd) + ` -> -TRYAGAIN`)
 	}
 }
+
+func TestACountThatIsDeletedPastItsEndDoesNotStartAgain(t *testing.T) {
+	for _, end := range []string{`DEL k -> 1`, `GETDEL k -> "600"`, fmt.Sprint(`PEXPIREAT k `, shiftEnd, ` -> 1`)} {
+		o := newOwner(t)
+		o.expect(book(shiftEnd) + ` -> [600 600]`)
+		o.expect(`DEL k -> 1`, book(shiftEnd)+` -> [600 600]`) // Before its end, that resets it.
+		o.env.Wall += 3600e6
+		o.expect(end)
+		o.env.Wall -= 3600e6
+		o.failOver()
+		o.expect(book(shiftEnd)+` -> -TRYAGAIN`, book(shiftEnd+1)+` -> [600 600]`)
+	}
+}

@@ -1,0 +1,17 @@
+# A shift's quota was granted twice beside a step of the clocks
+
+**Found by** a tester, which was a model. The slot [remembers the ends of counts that have expired](other-counts-start-again.md), and these two had not.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The clocks jumped past a full shift's end, a call named the next shift, and they were put right. The first shift granted 600 more. | The script deletes a count that has outlasted its end, and a delete left no trace. | Any delete of a count whose end the clocks have passed records its ends, as an expiry does. Released clients are covered. |
+| A shift was ended early. After both ends the clocks stepped back, and a booking with the old end got 600 more. | Only the hash of moves had that end, until a second after it. | `MoveEnd` leaves a count that expires at the former ends. The slot takes that over within a retry window, which is a day at most, so the hash stays for 25 hours. |
+
+| Rejected | Why |
+|---|---|
+| The register records a former end that is still to come | After a plain `PEXPIREAT`, a new count with that end is lawful. And once the slot had it, every other driver of that shift would be refused. |
+| Only keep the hash for longer | Any time is too short for some step, and for ever is a leak. |
+
+**Cost.** Two small keys for each moved shift, one of them for a day. A shift whose count was deleted by fast clocks gets `TRYAGAIN` until its end.
+
+**Tests.** `TestACountThatIsDeletedPastItsEndDoesNotStartAgain` and `TestAShiftThatWasEndedEarlyStaysOverWhenTheClocksStepBack` failed before.
