@@ -129,7 +129,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	r.Load.OneRelease = r.PreviousBinary == ""
 	if r.TLS {
 		r.Load.TeamPassword = rand.Text()
-		if r.Load.Target, err = makeCreds(r.credsDir(), load.TeamUser(r.Load.TeamPassword)); err != nil {
+		if r.Load.Target, err = makeCreds(r.credsDir(), load.TeamUsers(r.Load.TeamPassword)); err != nil {
 			return nil, err
 		}
 	}

@@ -143,8 +143,8 @@ func TestAChangeOfTheReplicasKeepsEveryPromise(t *testing.T) {
 	config.Mode, config.Faults, config.Load.Rate = Alone, []string{"configure"}, 400
 	if report := mustPass(t, config); report.Guarded == 0 || report.Followed == 0 || report.Heard == 0 {
 		t.Error("bound keys or subscribers were not checked")
-	} else if report.Taken == 0 {
-		t.Error("blocking pops were not checked")
+	} else if report.Taken == 0 || report.Audited == 0 {
+		t.Error("blocking pops or budgets were not checked")
 	}
 }
 

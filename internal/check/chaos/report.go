@@ -115,7 +115,7 @@ func (r *Report) Render(w io.Writer) {
 		r.Transfers, r.Collected, r.Ushered, r.Ambushed)
 	fmt.Fprintf(w, "%d writes beside leases, %d messages to subscribers, %d commands of a limited user, %d at a limit on memory and %d reads of restored keys were checked\n",
 		r.Guarded, r.Followed, r.Policed, r.WhileFull, r.Compared)
-	fmt.Fprintf(w, "%d messages of channels and %d elements of blocking pops were checked\n", r.Heard, r.Taken)
+	fmt.Fprintf(w, "%d messages of channels, %d elements of blocking pops and %d audits of budgets were checked\n", r.Heard, r.Taken, r.Audited)
 	fmt.Fprintf(w, "%d attempts were answered by datagram; Go clients sent %d datagrams, had %d results, and called %d writes not applied\n",
 		r.Datagrams, r.ClientDatagrams, r.ClientCalls, r.NotApplied)
 	fmt.Fprintf(w, "%d writes got their ids from the agent\n", r.AgentWrites)

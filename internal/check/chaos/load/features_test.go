@@ -39,9 +39,9 @@ func refuseCounts(v *resp.Value) bool {
 	return true
 }
 
-// securedNode has the TeamUser, and others with the same password and wrong rights.
+// securedNode has the TeamUsers, and others with the same password and wrong rights.
 func securedNode(t *testing.T, password string) remote.Target {
-	dir, users := t.TempDir(), TeamUser(password)
+	dir, users := t.TempDir(), TeamUsers(password)
 	for name, keys := range map[string]string{"reads-all": "~own:* %R~*", "writes-shown": "~own:* ~shown:*", "reads-own": "~own:*"} {
 		users += fmt.Sprintf("user %s on >%s %s +@all\n", name, password, keys)
 	}
@@ -63,6 +63,17 @@ func TestWrongBindingsMessagesAndRightsAreCaught(t *testing.T) {
 		c.missedAfter = 10
 		c.follow(stop, 2)
 	}
+	keepBudgetsFreely := func(c *caller, stop context.Context) {
+		c.config.TeamPassword = ""
+		c.keepBudgets(stop)
+	}
+	// editing changes a part of a script.
+	editing := func(from, to string) liar {
+		return replacing("EVAL", func(rest []string) []string {
+			return slices.Replace(rest, 1, 2, strings.Replace(rest[1], from, to, 1))
+		})
+	}
+	unconfined := replacing("spender", func([]string) []string { return []string{"team", password} })
 	without := func([]string) []string { return nil }
 	loggingInAs := func(user string) liar {
 		return replacing("team", func([]string) []string { return []string{user, password} })
@@ -87,6 +98,11 @@ func TestWrongBindingsMessagesAndRightsAreCaught(t *testing.T) {
 		"a shown key is written":       {(*caller).trespass, loggingInAs("writes-shown"), "went beyond its rights"},
 		"a refused write runs":         {(*caller).trespass, liar{loggingInAs("writes-shown").command, refuseCounts}, "has changed others' keys"},
 		"a shown key is refused":       {(*caller).trespass, loggingInAs("reads-own"), "was denied its rights"},
+		"any script is listed":         {(*caller).keepBudgets, unconfined, "passed by its listed script"},
+		"a budget is overdrawn":        {keepBudgetsFreely, editing(", 'MIN', 0", ""), "to spend"},
+		"an entry is lost":             {keepBudgetsFreely, editing(":trail", ":other"), "the trail of"},
+		"a transfer is lost":           {keepBudgetsFreely, editing(":outbox", ":other"), "the outbox of"},
+		"a transfer arrives twice":     {keepBudgetsFreely, editing("<= last", "< last"), "the balance of"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			target := test.bug.before(t, node)
@@ -105,7 +121,7 @@ func firstBreaches(t *testing.T, l *Load, run func(*caller, context.Context)) st
 	stop, cancel := context.WithCancel(t.Context())
 	go func() {
 		defer cancel()
-		for l.Totals().Breached == 0 && l.guarded.Load()+l.followed.Load()+l.policed.Load() < 10_000 {
+		for l.Totals().Breached == 0 && l.guarded.Load()+l.followed.Load()+l.policed.Load()+l.audited.Load() < 10_000 {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}()

@@ -34,9 +34,9 @@ type Config struct {
 	// WrongClocks says that nodes' wall clocks may be wrong, which permits
 	// refusals of good ids.
 	WrongClocks bool
-	// OneRelease says that no node runs an earlier release, with its bugs. It adds the callers that bind keys, follow them, have limited rights, or send datagrams.
+	// OneRelease says that no node runs an earlier release, with its bugs. It adds the callers that bind keys, follow them, have limited rights, keep budgets, or send datagrams.
 	OneRelease bool
-	// TeamPassword is set if the cluster has the TeamUser.
+	// TeamPassword is set if the cluster has the TeamUsers.
 	TeamPassword string
 	// Export writes a backup of the cluster.
 	Export func(context.Context, remote.Target, io.Writer) error
@@ -191,6 +191,9 @@ func (l *Load) Run(ctx, stop context.Context) {
 		}
 		for i := range programs {
 			others.Go(func() { l.newCaller(ctx, "k", i).useClient(stop) })
+		}
+		for i := range treasurers {
+			others.Go(func() { l.newCaller(ctx, "y", i).keepBudgets(stop) })
 		}
 		if l.config.TeamPassword != "" {
 			others.Go(func() { l.newCaller(ctx, "a", 0).trespass(stop) })

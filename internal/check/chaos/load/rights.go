@@ -11,9 +11,9 @@ import (
 	"github.com/regrid/regrid/internal/wait"
 )
 
-// TeamUser returns the line of users.acl that Config.TeamPassword needs.
-func TeamUser(password string) string {
-	return "user team on >" + password + " ~own:* %R~shown:* +@all\n"
+// TeamUsers returns the lines of users.acl that Config.TeamPassword needs.
+func TeamUsers(password string) string {
+	return "user team on >" + password + " ~own:* %R~shown:* +@all\n" + spenderUser(password)
 }
 
 // The team's rights to a key, from most to least. Its name starts with one of areas.

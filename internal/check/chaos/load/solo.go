@@ -25,6 +25,8 @@ var errGaveUp = errors.New("no attempt was answered")
 type solo struct {
 	*caller
 	talk *talk
+	// login, if set, makes it another user than the load's.
+	login []string
 }
 
 // expectation is a command, and the words of the reply that it must get.
@@ -100,6 +102,18 @@ func (s *solo) once(lane string, command ...string) []string {
 	return append([]string{"ONCE", fmt.Sprintf("%s-%s:%d", s.prefix, lane, s.lastDate)}, command...)
 }
 
+// dial awaits the login, since a command behind one that fails would run with the load's rights.
+func (s *solo) dial() (err error) {
+	if s.talk, err = s.anyNode().talk(s.ctx); err != nil || s.login == nil {
+		return err
+	}
+	replies, err := s.talk.exchange(s.login)
+	if err == nil && replies[0].Kind == resp.Error {
+		return errGaveUp
+	}
+	return err
+}
+
 // attempt sends commands through some node, and returns the last reply. That is UNKNOWN if there is none.
 func (s *solo) attempt(commands ...[]string) resp.Value {
 	var replies []resp.Value
@@ -108,7 +122,7 @@ func (s *solo) attempt(commands ...[]string) resp.Value {
 		s.hangUp()
 	}
 	if s.talk == nil {
-		s.talk, err = s.anyNode().talk(s.ctx)
+		err = s.dial()
 	}
 	if err == nil {
 		replies, err = s.talk.exchange(commands...)

@@ -55,7 +55,7 @@ type Tally struct {
 	sent, checked, undecided, unread, registers                     atomic.Int64
 	scans, exports, sweeps, unlisted, spelled, whileCutOff          atomic.Int64
 	transfers, collected, ushered, ambushed                         atomic.Int64
-	heard, taken                                                    atomic.Int64
+	heard, taken, audited                                           atomic.Int64
 	guarded, followed, policed, whileFull, compared                 atomic.Int64
 	datagrams, shortDatagrams, clientCalls, notApplied, agentWrites atomic.Int64
 
@@ -123,8 +123,8 @@ type Totals struct {
 	Transfers, Collected, Ushered, Ambushed int64
 	// These count the checked writes beside leases, messages to subscribers, commands of the limited user, commands by Fill, and reads by Restore.
 	Guarded, Followed, Policed, WhileFull, Compared int64
-	// Heard counts the messages of channels, and Taken the elements of blocking pops.
-	Heard, Taken int64
+	// Heard counts the messages of channels, Taken the elements of blocking pops, and Audited the comparisons of a budget and its trail.
+	Heard, Taken, Audited int64
 	// Datagrams counts the attempts of the callers' own that were answered so. ClientCalls counts the Go clients'
 	// results, and NotApplied the writes of which they said that.
 	Datagrams, ClientCalls, NotApplied int64
@@ -281,7 +281,7 @@ func (t *Tally) Totals() Totals {
 		Spelled: t.spelled.Load(), WhileCutOff: t.whileCutOff.Load(),
 		Scans: t.scans.Load(), Exports: t.exports.Load(), Unlisted: t.unlisted.Load(), Sweeps: t.sweeps.Load(),
 		Transfers: t.transfers.Load(), Collected: t.collected.Load(), Ushered: t.ushered.Load(), Ambushed: t.ambushed.Load(),
-		Heard: t.heard.Load(), Taken: t.taken.Load(),
+		Heard: t.heard.Load(), Taken: t.taken.Load(), Audited: t.audited.Load(),
 		Guarded: t.guarded.Load(), Followed: t.followed.Load(), Policed: t.policed.Load(), WhileFull: t.whileFull.Load(), Compared: t.compared.Load(),
 		Datagrams: t.datagrams.Load(), ShortDatagrams: t.shortDatagrams.Load(), ClientCalls: t.clientCalls.Load(), NotApplied: t.notApplied.Load(),
 		AgentWrites: t.agentWrites.Load(),
