@@ -112,6 +112,16 @@ func afterDelete(f *fake, r request) []byte {
 	return honest(f, r)
 }
 
+// forgetBefore deletes the register before each command of one name.
+func forgetBefore(name string) behaviour {
+	return func(f *fake, r request) []byte {
+		if r.is(name) {
+			return afterDelete(f, r)
+		}
+		return honest(f, r)
+	}
+}
+
 func twice(f *fake, r request) []byte {
 	f.run(r.args...)
 	return honest(f, r)
@@ -143,12 +153,7 @@ func TestLiesAreCaught(t *testing.T) {
 			defer f.run(r.args...)
 			return honest(f, r)
 		}, []string{"newer than every write"}},
-		{"register lost before the read-back", "hot", func(f *fake, r request) []byte {
-			if r.is("REG.GET") {
-				return afterDelete(f, r)
-			}
-			return honest(f, r)
-		}, []string{"version is older"}},
+		{"register lost before the read-back", "hot", forgetBefore("REG.GET"), []string{"version is older"}},
 		{"id forgotten on a retry", "hot", lie("REG.ADD", func(f *fake, r request) []byte {
 			f.run(r.args...)
 			return resp.AppendError(nil, "UNKNOWN")
@@ -168,13 +173,9 @@ func TestLiesAreCaught(t *testing.T) {
 			}
 			return honest(f, r)
 		}, []string{"did not rise together"}},
-		{"lease granted twice", "rush --registers 4 --hot-share 0 --writes 1", func(f *fake, r request) []byte {
-			if r.is("LEASE.ACQUIRE") {
-				return afterDelete(f, r)
-			}
-			return honest(f, r)
-		}, []string{"while another was held"}},
-		{"lease ended early", "rush --registers 4 --hot-share 0 --writes 1", lie("LEASE.RENEW", afterDelete), []string{"ended early"}},
+		{"lease granted twice", "rush --registers 4 --hot-share 0 --writes 1", forgetBefore("LEASE.ACQUIRE"), []string{"while another was held"}},
+		// A renewal awaits a grant's reply, so a slow machine may not get to the twentieth.
+		{"lease ended early", "rush --registers 4 --hot-share 0 --writes 1", forgetBefore("LEASE.RENEW"), []string{"ended early"}},
 		{"flipped bit", "edit --registers 5 --writes 0.5", lie("REG.GET", func(f *fake, r request) []byte {
 			reply := honest(f, r)
 			reply[len(reply)/2] ^= 1
