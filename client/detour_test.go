@@ -46,7 +46,7 @@ func TestCallsGoRoundAnOwnerWhileItsSlotIsHot(t *testing.T) {
 
 func TestCallsGoRoundABusyConnectionUntilTheyShareItsPackets(t *testing.T) {
 	f, _ := startHotFakes(t, inTurn(freeze))
-	c := f.dial(t, Config{})
+	c := f.dial(t, Config{NoDatagrams: true}) // No question for a ticket joins the open calls.
 	r, slot := c.routes.Load(), keyslot.Of([]byte("k"))
 	for _, n := range r.inUse {
 		n.exchange(t.Context(), newCall(plain, "").word("PING"))

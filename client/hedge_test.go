@@ -58,7 +58,7 @@ func TestHedgesAreFewUntilOneIsAnswered(t *testing.T) {
 		<-answer
 		return added
 	})
-	c := f.dial(t, Config{Silence: time.Hour})
+	c := f.dial(t, Config{Silence: time.Hour, NoDatagrams: true}) // No question for a ticket takes from the budget.
 	stuck, other := c.routes.Load().inUse[0].connect(), c.routes.Load().inUse[1].connect()
 	waiting := func(on *conn, sent func(*call) bool) (n int) {
 		on.mu.Lock()
@@ -70,7 +70,7 @@ func TestHedgesAreFewUntilOneIsAnswered(t *testing.T) {
 		}
 		return n
 	}
-	all, hedged := func(*call) bool { return true }, func(c *call) bool { return c.overdue }
+	all, hedged := func(c *call) bool { return c.key == "k" }, func(c *call) bool { return c.overdue }
 	var done sync.WaitGroup
 	for range callers {
 		done.Go(func() {
