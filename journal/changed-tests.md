@@ -55,3 +55,17 @@ that a Go watch leaves a frozen node within 2 s, what a half-closed `PSUBSCRIBE`
 | Test | Change |
 |---|---|
 | The search's world "shedding by a header" | Removed: since 002a0611 it had the very bounds of "shedding". |
+| `TestLiesAreCaught/lease ended early` | The fake forgets the lease before each renewal, and not each twentieth, which a slow machine [did not reach](shaking-tests.md). It must be caught for the same reason. |
+| `TestHedgesAreFewUntilOneIsAnswered`, `TestCallsGoRoundABusyConnectionUntilTheyShareItsPackets` | They count open calls, and the client's own questions could join those. It now asks for no ticket, and the first counts only its callers' calls. The bounds are the same. |
+
+A further model has read these, which it had not written:
+
+| What | Verdict |
+|---|---|
+| 42094114 and b73c1464, which await requests | Right, and only stricter in what they await. With threads held up at random, the old form failed 4 of 60 runs. |
+| 561ce09a, a scan of one slot | Right. The scan is still a command without keys between two writes, and one page ends it however late that comes. |
+| The three restored tests | Each has what its row says. The known issue shows at the ninth change. |
+| 50fbce74, calls that give up | No wake-up is lost: a round that leaves calls is due again in 1 ms, wide workers never block, and the last of those wakes a driver. |
+| 7a5e6df8, pages that are touched ahead | A touch can race with a page's release. That costs one unit of memory, and changes no contents. |
+| 47b6ed27 and 9c6a2d57 | Sound. Reliance is set under the hub's lock, and only lengthens a patience to one that already had a timer. |
+| 2ac99c5d | The search [now catches](bugs/reboot-amid-the-repair-of-an-absence.md) its planted mistake. |
