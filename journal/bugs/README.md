@@ -723,5 +723,6 @@ In the order of their names.
 - [During an upgrade, a transaction that had run got `IDREUSED`](repeat-of-a-new-step-looks-reused.md)
 - [An import said "restored" of a key whose name had become a channel](import-counts-a-channel-as-restored.md)
 - [`DBSIZE` gave a number of keys that never was](count-is-no-snapshot.md)
+- [At a limit, an idle consumer got `OOM`](waiting-pop-gets-oom.md)
 
 [The hunt for flaky tests](hunt-for-flaky-tests.md) names those that can still fail on busy cores.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/ceiling"
+	"github.com/regrid/regrid/internal/server/collection"
+	"github.com/regrid/regrid/internal/server/joint"
 )
 
 // This file says what an operation that has just run costs in room, for a node, a disk and a prefix alike.
@@ -58,6 +60,28 @@ func (r *Register) TakeGrowth() (bytes int) {
 
 func (r *Register) deletedBy(o *op.Op, before *content) bool {
 	return before.present && !r.present || (o.CancelsPages() || isDelete(o)) && before.arrival.isSet() && !r.arrival.isSet()
+}
+
+func isDelete(o *op.Op) bool {
+	return o.Code == op.Delete || o.Code == op.Joint && joint.Command(o.Number) == joint.Del
+}
+
+// onlyRemoves reports whether an operation is a delete, a pop or the like, whether or not it has found anything.
+// The receipts of all those are priced alike, so that clients can empty their keys, and wait on them, at any limit.
+func onlyRemoves(o *op.Op, whole cost) bool {
+	switch o.Code {
+	case op.Collect:
+		c := collection.CommandOf(o)
+		return c != nil && c.Traits&(collection.Writes|collection.Grows) == collection.Writes
+	case op.Joint:
+		switch joint.Command(o.Number) {
+		case joint.BLPop, joint.BRPop, joint.BZPopMin, joint.BZPopMax:
+			return true
+		case joint.LMove, joint.RPopLPush:
+			return !whole.changes
+		}
+	}
+	return isDelete(o)
 }
 
 // count adds a key that the operation has led from before to its present content.

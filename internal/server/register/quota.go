@@ -3,8 +3,6 @@ package register
 import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/ceiling"
-	"github.com/regrid/regrid/internal/server/collection"
-	"github.com/regrid/regrid/internal/server/joint"
 )
 
 // This file has what differs between a prefix at its limit and a full node.
@@ -18,22 +16,10 @@ func (r *Register) passesPrefixLimit(o *op.Op, whole cost, c claim, receipt int)
 	if receipt == 0 || whole.adds || r.env.Overdrawn && c == plainClaim && o.Code == op.Renew {
 		return false
 	}
-	windsDown := isDelete(o) || onlyRemoves(o) || o.Code == op.Release || o.Code == op.Renew || o.Code.InLine()
+	windsDown := onlyRemoves(o, whole) || o.Code == op.Release || o.Code == op.Renew || o.Code.InLine()
 	if !windsDown && whole.exceeds(&r.env, receipt) {
 		return false
 	}
 	exempt := whole.freed > 0 || c == lentClaim && r.recorded || windsDown && (whole.changes || r.env.Fullness == ceiling.Full)
 	return exempt && receipt <= smallReceipt+whole.freed && r.withinShare(receipt)
-}
-
-func onlyRemoves(o *op.Op) bool {
-	if o.Code != op.Collect {
-		return false
-	}
-	c := collection.CommandOf(o)
-	return c != nil && c.Traits&(collection.Writes|collection.Grows) == collection.Writes
-}
-
-func isDelete(o *op.Op) bool {
-	return o.Code == op.Delete || o.Code == op.Joint && joint.Command(o.Number) == joint.Del
 }

@@ -26,7 +26,7 @@ func TestAPrefixAtItsLimitRefusesGrowthAndChangesNothing(t *testing.T) {
 	for _, command := range []string{
 		"SET #new 1", "APPEND #text g", "HSET #hash c 3", "RPUSH #list z", "LEASE.ACQUIRE #new me 5000", "ONCE a:1 INCR #count",
 		"MSET #free 2 #text abcdefg", "INCR #free; SADD #new x", "DEL #text; RPUSH #list z", "COPY #free #new", "RENAME #free #new",
-		"ONCE a:1 RENAME #text #new", "ONCE a:1 MSET #count 55 #text a",
+		"ONCE a:1 RENAME #text #new", "ONCE a:1 MSET #count 55 #text a", "ONCE a:1 RPOPLPUSH #list #list",
 		"EVAL redis.call('del',KEYS[1])redis.call('hset',KEYS[2],'c',3) 2 #free #hash",
 	} {
 		g.expect(command + " -> -OOM the keys with this prefix")

@@ -20,7 +20,7 @@ const (
 
 	// leastShare is what any register may hold until the memory is full.
 	leastShare = 1 << 10
-	// exemptShare is what a register may hold, whatever its share, for renewals, for REG.RESOLVE and for lanes
+	// exemptShare is what a register may hold, whatever its share, for removals, renewals, REG.RESOLVE and lanes
 	// that acknowledge one receipt as they ask for the next.
 	exemptShare = 64 << 20
 	// largestShare is what a register may hold however much memory there is. Deletes may take it
@@ -129,12 +129,12 @@ func (r *Register) hasRoom(o *op.Op, before *content, whole cost, c claim, recei
 	case whole.shrinks && receipt <= smallReceipt+whole.freed:
 		return r.receipts.bytes()+receipt <= maxReceiptBytes
 	}
-	return r.hasRoomForReceipt(o, c, receipt)
+	return r.hasRoomForReceipt(o, whole, c, receipt)
 }
 
 // recordsReceiptAlone reports whether an operation would leave a record that only keeps its receipt, and could do without.
 func (r *Register) recordsReceiptAlone(o *op.Op, whole cost) bool {
-	return !whole.adds && !whole.shrinks && !r.recorded && o.Code != op.Resolve && !isDelete(o)
+	return !whole.adds && !whole.shrinks && !r.recorded && o.Code != op.Resolve && !onlyRemoves(o, whole)
 }
 
 // passesBrim allows only what members at their brim accept. They see one register at a time.
@@ -146,7 +146,7 @@ func (r *Register) passesBrim(o *op.Op, before *content, receipt int) bool {
 	return r.deletedBy(o, before) && (r.env.Fullness == ceiling.DeletesOnly || receipt == 0 || receipt+packCost <= freed)
 }
 
-func (r *Register) hasRoomForReceipt(o *op.Op, c claim, receipt int) bool {
+func (r *Register) hasRoomForReceipt(o *op.Op, whole cost, c claim, receipt int) bool {
 	level, held, replaced := r.env.Fullness, r.receipts.bytes(), r.receipts.replacedBy(o.ID)
 	switch {
 	case level == ceiling.Roomy && r.withinShare(receipt), receipt <= replaced:
@@ -156,7 +156,7 @@ func (r *Register) hasRoomForReceipt(o *op.Op, c claim, receipt int) bool {
 	case c == lentClaim: // Forwarders stop lending long before this.
 		return held < largestShare
 	}
-	exempt := c == followingClaim || replaced > 0 || o.Code == op.Renew && r.changed || o.Code == op.Resolve || isDelete(o)
+	exempt := c == followingClaim || replaced > 0 || o.Code == op.Renew && r.changed || o.Code == op.Resolve || onlyRemoves(o, whole)
 	return exempt && receipt <= smallReceipt && held < exemptShare
 }
 

@@ -138,3 +138,21 @@ func TestTheIndexOfReceiptsCountsTowardTheMemory(t *testing.T) {
 		t.Errorf("the index of %d receipts counts as %d bytes", l.receipts(), index)
 	}
 }
+
+// A consumer with ids leaves a receipt each time that it finds its queue empty.
+func TestPopsOfNothingAreAnsweredLikeDeletesAtEveryLimit(t *testing.T) {
+	for _, limit := range []op.Fault{op.MemoryFull, op.DiskFull, op.PrefixFull} {
+		for level := ceiling.Full; level <= ceiling.Reached; level++ {
+			for _, command := range []string{
+				"DEL #q", "LPOP #q", "ZPOPMIN #q", "HDEL #q f", "BLPOP #q 0.001", "BRPOP #q #r 0.001", "BZPOPMIN #q 0.001", "BZPOPMAX #q 0.001",
+				"BLMOVE #q #r left right 0.001", "BRPOPLPUSH #q #r 0.001",
+			} {
+				g := newTagged(t)
+				g.prepare = func(o *owner) { o.env.Fullness, o.env.NoRoom = level, limit }
+				if reply := g.reply(false, strings.Fields("ONCE a:1 "+command)...).String(); strings.HasPrefix(reply, "-") != (level > ceiling.Full) {
+					t.Errorf("at level %d of %q, %s gives %.40s", level, limit, command, reply)
+				}
+			}
+		}
+	}
+}
