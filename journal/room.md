@@ -61,5 +61,4 @@ The builds ran in turn, on three cores of a busy machine. No request's path has 
 
 - A release is not taken back. If clients write more than a tenth of the limit during the moves, the members' own limit is the only guard, and [the removal then waits](bugs/outgrown-removal-waits-in-silence.md).
 - An empty disk that takes a node's name is refilled unasked, and so are slots that `recover` starts empty. [Its other slots wait](bugs/recover-fills-the-survivors.md).
-- After eight changes that each follow a partial release, the oldest hold ends.
 - The steward waits 10 ms for each node between two looks, so 10 s among 1,000. That size was not run.

@@ -724,5 +724,6 @@ In the order of their names.
 - [An import said "restored" of a key whose name had become a channel](import-counts-a-channel-as-restored.md)
 - [`DBSIZE` gave a number of keys that never was](count-is-no-snapshot.md)
 - [At a limit, an idle consumer got `OOM`](waiting-pop-gets-oom.md)
+- [A ninth held change let the first one's slots move](ninth-hold-ends-the-first.md)
 
 [The hunt for flaky tests](hunt-for-flaky-tests.md) names those that can still fail on busy cores.

@@ -5,8 +5,8 @@ A bug whose parts ended differently has a line for each.
 
 | State | Lines | Means |
 |---|--:|---|
-| fixed | 269 | Mended. The test guards the fix. |
-| open | 30 | It is one of the README's [known issues](../../docs/known-issues.md), and its script shows it. |
+| fixed | 270 | Mended. The test guards the fix. |
+| open | 29 | It is one of the README's [known issues](../../docs/known-issues.md), and its script shows it. |
 | impossible | 21 | No fix is possible, so the manual states it as a [limit](../../docs/known-issues.md#limits-that-no-fix-can-lift). A test shows the limit, or what holds up to it. |
 | not reproduced | 19 | It was tried as the line says, and no fault showed. |
 | not tried | 6 | Nobody has taken it up. |
@@ -150,7 +150,7 @@ A bare `NAME.sh` is in `test/known/bugs`. Other names with dashes are cases of `
 | K41 | open | Under a flood of under 0.4 s of work, senders that give up after 100 ms get 3 to 5% answered in time. | `hasty-senders-get-nothing-in-time.sh` | To refuse after 80 ms helped them, but gave patient clients errors, and was not kept. [1](hasty-senders-get-nothing-in-time.md) |
 | K42 | fixed | A backup of registers without ids that fill about 90% of memory does not fit an equal cluster with `--require-ids`. | `TestABackupFitsIntoAClusterLikeItsOwn` | It showed at 96%, and not at 90%. [1](backup-does-not-fit-its-own-cluster.md) |
 | K43 | fixed | Moves can still fill nodes: a one-second restart of a leaving node releases its held slots, a release is never taken back, and the oldest hold ends after eight changes. | `TestALeavingNodeThatIsAwayIsExpectedBack`, `TestARemovalThatClientsOutgrowIsHeldAgain` | For a restart, and for joins and removals that clients outgrow. [1](restart-releases-a-held-removal.md), [2](moves-outlive-their-room.md) |
-| K43 | open | The rest: the ninth hold, and a few kinds of move. | `ninth-hold-ends-the-first.sh` | No fix was built for these. [1](moves-outlive-their-room.md) |
+| K43 | fixed | The rest: the ninth hold, and a few kinds of move. | `TestAnyNumberOfChangesCanBeHeldBack` | Those moves stop short of filling memory, but not a disk. [1](moves-outlive-their-room.md), [2](ninth-hold-ends-the-first.md) |
 | K44 | fixed | A running node that cannot store the first step stops `upgrade finish`. Before the finish, `--cancel` at an old node gets "unknown request". | `TestAFinishDoesWithoutStalledDisksUnlessAMajorityNeedsThem` | [1](stalled-disk-stops-the-finish.md) |
 | K45 | fixed | `kubectl delete pod` can take a pod that the majority needs, and `helm rollback` past a change of `nodes` is not refused. Before Kubernetes 1.35, over five nodes can put a majority in one zone. | `test/containers/rollout.sh` | Zones still need Kubernetes 1.35, as the manual says. [1](kubernetes-takes-needed-pods.md) |
 | K46 | fixed | A Python child can inherit a held lock and hang, if a credentials provider hangs for over 5 s during the fork. | `test_a_fork_is_refused_while_a_provider_hangs` | A fork that bypasses `os.fork` cannot be refused, and goes on after 30 s. [1](fork-passes-a-hung-provider.md) |

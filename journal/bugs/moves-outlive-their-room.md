@@ -32,4 +32,4 @@ The steward and status go by the same mark, so a move that owners would stop sho
 
 **Left.** Copies that have begun still arrive, and each owner may have begun 64. The mark is told only after `upgrade finish`. It has no flag of its own, since all 24 are taken.
 
-**Tests.** `TestMovesLeaveTheLastOfANodesMemoryToClients`, with a planted mistake, moves slots with no steward at all. The ninth hold still ends the first, and no mark guards a disk, so that script stays among the known issues. Also `TestARemovalThatWouldNearlyFillTheOthersIsHeldAgain`.
+**Tests.** `TestMovesLeaveTheLastOfANodesMemoryToClients`, with a planted mistake, moves slots with no steward at all. No mark guards a disk, so the ninth hold was [mended by itself](ninth-hold-ends-the-first.md). Also `TestARemovalThatWouldNearlyFillTheOthersIsHeldAgain`.

@@ -17,4 +17,4 @@
 | A release is never taken back. That has [since been mended](moves-outlive-their-room.md). | Hold the slots again | The map has by then forgotten their layout. |
 | | Release a tenth of a node's limit at a time | Every large move becomes a partial one, so that ordinary joins would meet the next row. |
 | The oldest of nine holds ends. Its slots [stop short of filling a node](moves-outlive-their-room.md#the-moves-that-the-steward-does-not-see). | Refuse the ninth change | That may be the repair, or the join that brings the room. |
-| | Merge two holds | A layout has one group for each node, so that needs a new format. |
+| | Merge two holds | A layout has one group for each node, so that needs a new format. [That was wrong](ninth-hold-ends-the-first.md). |

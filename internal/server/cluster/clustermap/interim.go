@@ -33,7 +33,7 @@ func (d *Editor) ReleaseToInterim(slots slotset.Set) {
 	h.Slots.AddAll(before.Slots)
 	h.Slots.AddAll(slots)
 	d.Release(h.Slots)
-	d.Holds = newestHolds(append(d.Holds, h))
+	d.Holds = d.bounded(append(d.Holds, h))
 }
 
 func (c *Contents) precedesGrowth(h Hold) bool {

@@ -8,6 +8,7 @@ package placement
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/regrid/regrid/internal/server/engine"
@@ -19,7 +20,7 @@ type Node struct {
 	Host, Zone string
 }
 
-// Layout assigns every slot to a group. It is never changed once made.
+// Layout assigns every slot to a group. It is never changed once made. Only Keeping puts a node on the ring twice.
 type Layout struct {
 	Ring []engine.NodeID `json:"ring"`
 	// Groups[i] holds positions on the ring, the first of which is i.
@@ -42,11 +43,49 @@ func Plan(old Layout, nodes []Node, replicas int) Layout {
 
 // Replace returns the layout in which heir has all the places of id.
 func (l Layout) Replace(id, heir engine.NodeID) Layout {
-	if i := slices.Index(l.Ring, id); i >= 0 {
-		l.Ring = slices.Clone(l.Ring)
-		l.Ring[i] = heir
+	l.Ring = slices.Clone(l.Ring)
+	for i := range l.Ring {
+		if l.Ring[i] == id {
+			l.Ring[i] = heir
+		}
 	}
 	return l
+}
+
+// Keeping returns the layout in which some slots have the members that an earlier one gives them.
+// A node may then stand on the ring several times, once for each group that it leads.
+func (l Layout) Keeping(earlier Layout, slots iter.Seq[uint16]) Layout {
+	groupOf, before := l.groupsBySlot(), earlier.groupsBySlot()
+	l.Ring, l.Groups = slices.Clone(l.Ring), slices.Clone(l.Groups)
+	taken := map[int]int{}
+	for slot := range slots {
+		if _, ok := taken[before[slot]]; !ok {
+			taken[before[slot]] = l.addGroup(earlier.members(before[slot]))
+		}
+		groupOf[slot] = taken[before[slot]]
+	}
+	l.Runs = toRuns(groupOf)
+	return l
+}
+
+// addGroup returns the group with these members, which it adds if there is none.
+func (l *Layout) addGroup(members []engine.NodeID) int {
+	for group, leader := range l.Ring {
+		if leader == members[0] && slices.Equal(l.members(group), members) {
+			return group
+		}
+	}
+	var positions []int
+	for i, id := range members {
+		position := slices.Index(l.Ring, id)
+		if i == 0 || position < 0 {
+			position = len(l.Ring)
+			l.Ring, l.Groups = append(l.Ring, id), append(l.Groups, []int{position})
+		}
+		positions = append(positions, position)
+	}
+	l.Groups[positions[0]] = positions
+	return positions[0]
 }
 
 // Validate checks a layout that came from outside the process.
@@ -118,6 +157,13 @@ func (l Layout) slotsByGroup() [][]uint16 {
 		}
 	}
 	return slots
+}
+
+func (l Layout) groupsBySlot() (groupOf []int) {
+	for _, run := range l.Runs {
+		groupOf = append(groupOf, slices.Repeat([]int{run[1]}, run[0])...)
+	}
+	return groupOf
 }
 
 func toRuns(groupOf []int) [][2]int {
