@@ -54,6 +54,8 @@ type conn struct {
 	stopwatch stopwatch
 	context   sharedContext
 	failure   error
+	// used is set once a call has been sent.
+	used bool
 	// sinceNews counts the calls that were sent since the last question for news.
 	sinceNews int
 	linger    linger
@@ -312,6 +314,7 @@ func (c *conn) addToBatch(call *call) {
 		}
 	}
 	c.batch = call.appendTo(c.batch)
+	c.used = true
 	c.sinceNews++
 	c.timeCall(call)
 	call.sent, call.place = true, c.sent.Push(call)
@@ -361,6 +364,7 @@ func (c *conn) deliver(reply resp.Value, encoded []byte) bool {
 		return false
 	}
 	c.timeReply(len(encoded))
+	c.watchdog.replaced = c.watchdog.replaced && !c.node.reinstate(c)
 	if call := c.sent.Pop(); call != nil {
 		call.receive(reply, encoded)
 	} else if reply.Kind == resp.Error {

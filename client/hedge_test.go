@@ -113,6 +113,41 @@ func TestQuietConnectionBehindABalancerIsReplaced(t *testing.T) {
 	}
 }
 
+func TestAReplacedConnectionThatAnswersFirstStaysInUse(t *testing.T) {
+	replaced := make(chan struct{})
+	f := startFakes(t, 1, func(request) string { <-replaced; return added })
+	c := f.dial(t, Config{NoDiscovery: true, Silence: briefSilence})
+	n := c.routes.Load().nodes[0]
+	first := n.connect()
+	f.setCluster(0, freeze) // No other connection is ever greeted.
+	failed := make(chan error)
+	go func() { _, err := c.Add(t.Context(), "k", 1); failed <- err }()
+	eventually(t, "the connection is replaced", func() bool { return n.shared.Load() != first })
+	close(replaced)
+	must(t, <-failed)
+	_, err := c.Add(t.Context(), "k", 1)
+	must(t, err)
+}
+
+func TestAReplacementThatWasNeverUsedLeavesTheCatalogValid(t *testing.T) {
+	c := startFakes(t, 1, inTurn(added)).dial(t, Config{NoDiscovery: true})
+	spare := newConn(c.routes.Load().nodes[0], true)
+	eventually(t, "it is greeted", spare.greeted.Load)
+	spare.mu.Lock()
+	spare.startWatchdog()
+	spare.watchdog.replaced = true
+	spare.mu.Unlock()
+	eventually(t, "it has ended", func() bool {
+		spare.check()
+		spare.mu.Lock()
+		defer spare.mu.Unlock()
+		return spare.failure != nil
+	})
+	if got := c.catalogs.partings.Load(); got != 0 {
+		t.Errorf("%d partings were counted", got)
+	}
+}
+
 func TestRepliesReachTheirCallersAmongHedges(t *testing.T) {
 	var served atomic.Int32
 	f := startFakes(t, 3, func(r request) string {

@@ -126,6 +126,20 @@ func (n *node) replace(silent *conn) bool {
 	return true
 }
 
+// reinstate goes back to a replaced connection that has answered, unless a later one has been greeted.
+// On a slow network that greeting would cost the next call a second round trip.
+func (n *node) reinstate(answered *conn) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	latest := n.shared.Load()
+	if latest.greeted.Load() || answered.life.Err() != nil {
+		return false
+	}
+	n.shared.Store(answered)
+	latest.close(errRetired)
+	return true
+}
+
 // dial opens a new shared connection. The caller holds mu.
 func (n *node) dial(now time.Duration, replacement bool) *conn {
 	if last := n.shared.Load(); last != nil && !last.greeted.Load() {

@@ -33,7 +33,7 @@ type watchdog struct {
 	lag, checked time.Duration
 	// hold is that of a call which has its connection to itself.
 	hold time.Duration
-	// replaced is set once the node's new calls go to another connection.
+	// replaced is set while the node's new calls go to another connection.
 	replaced bool
 }
 
@@ -60,8 +60,17 @@ func (c *conn) stopWatchdogIfIdle() {
 	c.endSilence()
 	c.watchdog.running = false
 	c.watchdog.timer.Stop()
-	if c.watchdog.replaced {
+	c.retireIfReplaced()
+}
+
+// retireIfReplaced has one that was never used end as idle, which casts no doubt on the catalog.
+func (c *conn) retireIfReplaced() {
+	switch {
+	case !c.watchdog.replaced:
+	case c.used:
 		c.close(errRetired)
+	default:
+		c.close(errIdle)
 	}
 }
 
@@ -194,9 +203,7 @@ func (c *conn) outrun() {
 		return
 	}
 	c.evict(c.node.unavailable(errSilent))
-	if c.watchdog.replaced {
-		c.close(errRetired)
-	}
+	c.retireIfReplaced()
 }
 
 // probe sends a command that nobody waits for, unless an answer is due anyway.

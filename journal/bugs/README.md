@@ -238,6 +238,7 @@ In the order of their names.
 - [A copy of go-redis's options lost its TLS](goredis-copy-sends-the-password-in-the-clear.md)
 - [A new go-redis client could fail its first command](goredis-dials-before-its-hook.md)
 - [go-redis failed once replies took over a second](goredis-fails-on-a-slow-network.md)
+- [On a slow network, the go-redis package failed its second call](slow-network-fails-the-second-call.md)
 - [A follower missed a deletion while its library connected anew](goredis-follower-misses-a-deletion.md)
 - [One go-redis follower took another's keys](goredis-follower-takes-anothers-keys.md)
 - [go-redis in full duplex repeated writes during a change of password](goredis-full-duplex-repeats-writes.md)
