@@ -83,9 +83,14 @@ return usage`
 	// moveEnd gets the new end, and any that the count must have now. The hash of moves says for each former end when its
 	// shift ends now. Otherwise a call that is under way would start the shift again. A fourth key is a count with the former
 	// ends, so that the slot refuses those after a step back of the clocks. That can take a retry window, which the hash outlasts.
-	moveEnd = `local counted, now = redis.call('PEXPIRETIME', KEYS[1]), redis.call('TIME')[1] * 1000
+	moveEnd = `local counted, time = redis.call('PEXPIRETIME', KEYS[1]), redis.call('TIME')
+local now = time[1] * 1000 + math.floor(time[2] / 1000)
 local old, last, kept = tonumber(ARGV[2]) or counted, 0, 25 * 3600 * 1000
 if counted == -2 and (old <= now or redis.call('HGET', KEYS[3], old)) or counted ~= -2 and counted ~= old then return 0 end
+if counted == -2 then -- This is refused if the count may have expired.
+  redis.call('INCREX', KEYS[1], 'BYINT', 0, 'PXAT', old)
+  redis.call('DEL', KEYS[1])
+end
 redis.call('HSET', KEYS[3], old, old)
 local moves = redis.call('HGETALL', KEYS[3])
 for i = 1, #moves, 2 do
@@ -124,7 +129,8 @@ func (q Quota) Book(ctx context.Context, booking string, n int64, options ...Opt
 }
 
 // GiveBack returns n units of a booking, and ends it. It changes nothing if the booking has fewer, has been
-// given back already, or was made in another period or before the count was lowered by hand. It takes WithID.
+// given back already, or was made in another period or before the count was lowered by hand. Nor does it after a restore
+// that has moved the period's end, as a backup can beside a step of the clocks. It takes WithID.
 func (q Quota) GiveBack(ctx context.Context, booking string, n int64, options ...Option) (Usage, error) {
 	return q.send(ctx, n, q.change(q.keys(), -n).word("LBOUND").number(0).word(booking), options)
 }

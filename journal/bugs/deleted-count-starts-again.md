@@ -1,11 +1,12 @@
 # A shift's quota was granted twice beside a step of the clocks
 
-**Found by** a tester, which was a model. The slot [remembers the ends of counts that have expired](other-counts-start-again.md), and these two had not.
+**Found by** a tester, which was a model. The slot [remembers the ends of counts that have expired](other-counts-start-again.md), and these got past that.
 
 | How it showed | Cause | Fix |
 |---|---|---|
 | The clocks jumped past a full shift's end, a call named the next shift, and they were put right. The first shift granted 600 more. | The script deletes a count that has outlasted its end, and a delete left no trace. | Any delete of a count whose end the clocks have passed records its ends, as an expiry does. Released clients are covered. |
 | A shift was ended early. After both ends the clocks stepped back, and a booking with the old end got 600 more. | Only the hash of moves had that end, until a second after it. | `MoveEnd` leaves a count that expires at the former ends. The slot takes that over within a retry window, which is a day at most, so the hash stays for 25 hours. |
+| A full shift was extended just after its end, or after that and a step back. It reported success, and granted 600 more. | `MoveEnd` read whole seconds, and took an absent count for an unused one. | It reads milliseconds, and first tries to make the count, which the slot judges. |
 
 | Rejected | Why |
 |---|---|
@@ -14,4 +15,9 @@
 
 **Cost.** Two small keys for each moved shift, one of them for a day. A shift whose count was deleted by fast clocks gets `TRYAGAIN` until its end.
 
-**Tests.** `TestACountThatIsDeletedPastItsEndDoesNotStartAgain` and `TestAShiftThatWasEndedEarlyStaysOverWhenTheClocksStepBack` failed before.
+**Tests.** `TestACountThatIsDeletedPastItsEndDoesNotStartAgain`, `TestAShiftThatHasEndedIsNotExtended` and `TestAShiftThatWasEndedEarlyStaysOverWhenTheClocksStepBack` failed before.
+
+## A restore can void bookings
+
+After a step of the clocks, a backup has [a later deadline](backup-moves-an-old-deadline.md) for a count with a period. Its bookings name the former one, so `GiveBack` changes nothing, and the units stay used until the period ends. `QuotaUntil` is not affected.
+**It is open.** The end is all that tells a count from its successor. To accept another end whenever the hash's own has moved too would let a stale hash refill a new count, and this errs on the safe side.

@@ -123,25 +123,50 @@ func TestAShiftThatWasEndedEarlyStaysOverWhenTheClocksStepBack(t *testing.T) {
 	must(t, err)
 	book, move, keys := quotaScripts(t)
 	addr, end := grid.Nodes[0].Addr, int64(0)
-	run := func(script string, args ...any) string {
-		reply, err := plain.Do(t.Context(), addr, slices.Concat([]string{"EVAL", script, "4"}, keys, strings.Fields(fmt.Sprintln(args...)))...)
-		return fmt.Sprint(text(reply), err)
-	}
 	eventually(t, "a shift is ended early", func() bool {
 		end = time.Now().Add(2 * time.Second).UnixMilli()
-		return run(move, end-3000, end) == "1<nil>"
+		return evalOn(t, addr, move, keys, end-3000, end) == "1"
 	})
 	time.Sleep(time.Until(time.UnixMilli(end + 1500)))
 	step("-3600")
 	refuses := func(reason string) {
 		eventually(t, "a booking hears that "+reason, func() bool {
 			say(t, plain, addr, "DEL "+keys[0])
-			return strings.Contains(run(book, end, 1, "UBOUND 10"), reason)
+			return strings.Contains(evalOn(t, addr, book, keys, end, 1, "UBOUND 10"), reason)
 		})
 	}
 	refuses("the key counts a shift with another end")
 	insist(t, addr, "DEL "+keys[2], "") // as a day later
 	refuses("a count with this end may have expired")
+}
+
+func TestAShiftThatHasEndedIsNotExtended(t *testing.T) {
+	t.Parallel()
+	grid, step := foundWithAClock(t)
+	book, move, keys := quotaScripts(t)
+	addr, end := grid.Nodes[0].Addr, int64(0)
+	eventually(t, "a shift is used up", func() bool {
+		end = time.Now().Unix()*1000 + 2100
+		evalOn(t, addr, book, keys, end, 10, "UBOUND 10")
+		return say(t, plain, addr, "GET "+keys[0]) == "10"
+	})
+	insist(t, addr, "EXISTS "+keys[0], "0")
+	same(t, evalOn(t, addr, move, keys, end+3600e3, end), "0")
+	step("-3600")
+	eventually(t, "an extension is refused", func() bool {
+		reply := evalOn(t, addr, move, keys, end+3600e3, end)
+		same(t, reply == "1", false)
+		return t.Failed() || strings.Contains(reply, "a count with this end may have expired")
+	})
+}
+
+// evalOn gives a reply as say does. Each argument may be several words.
+func evalOn(t *testing.T, addr, script string, keys []string, args ...any) string {
+	reply, err := plain.Do(t.Context(), addr, slices.Concat([]string{"EVAL", script, fmt.Sprint(len(keys))}, keys, strings.Fields(fmt.Sprintln(args...)))...)
+	if err != nil {
+		return err.Error()
+	}
+	return text(reply)
 }
 
 func TestImportGoesByTheClustersClock(t *testing.T) {
