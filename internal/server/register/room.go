@@ -147,9 +147,13 @@ func (r *Register) passesBrim(o *op.Op, before *content, receipt int) bool {
 }
 
 func (r *Register) hasRoomForReceipt(o *op.Op, whole cost, c claim, receipt int) bool {
-	level, held, replaced := r.env.Fullness, r.receipts.bytes(), r.receipts.replacedBy(o.ID)
+	level := r.env.Fullness
+	if level == ceiling.Roomy && r.withinShare(receipt) {
+		return true
+	}
+	held, replaced := r.receipts.bytes(), r.receipts.replacedBy(o.ID)
 	switch {
-	case level == ceiling.Roomy && r.withinShare(receipt), receipt <= replaced:
+	case receipt <= replaced:
 		return true
 	case level >= ceiling.Scarce:
 		return false

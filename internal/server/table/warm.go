@@ -37,9 +37,10 @@ func (t *Table) Warm(targets []Target) {
 
 func (t *Table) warm(targets []Target) {
 	for i := range targets {
-		prefetch.Value((*[2 * unsafe.Sizeof(bucket{})]byte)(unsafe.Pointer(targets[i].Slot)))
-		if targets[i].MayBundle {
-			prefetch.Line(&targets[i].Slot.undos)
+		s := targets[i].Slot
+		prefetch.Value((*[2 * unsafe.Sizeof(bucket{})]byte)(unsafe.Pointer(s)))
+		if targets[i].MayBundle && s != nil { // Or the compiler would check for nil by a load, which waits for memory.
+			prefetch.Line(&s.undos)
 		}
 	}
 	for i := range targets {

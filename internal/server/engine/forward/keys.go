@@ -1,6 +1,8 @@
 package forward
 
 import (
+	"slices"
+
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -14,7 +16,7 @@ func keysOf(first, encoded []byte, yield func([]byte) bool) {
 	}
 	var spaced []byte
 	for key := range op.OtherKeys(encoded) {
-		if spaced = append(append(spaced[:0], UserSpace), key...); !yield(spaced) {
+		if spaced = append(append(slices.Grow(spaced[:0], 1+len(key)), UserSpace), key...); !yield(spaced) {
 			return
 		}
 	}
