@@ -55,12 +55,20 @@ func (t *secure) decrypt(data, buf []byte, s *Socket) {
 	}
 }
 
-// fill is io.ReadFull, but also notes each record that has come out.
+// fill is io.ReadFull, but also notes each record that has come out. It spares crypto/tls a read
+// that would surely find nothing, since each leaves garbage.
 func (t *secure) fill(buf []byte) (filled int, err error) {
+	w := &t.wire
 	for err == nil && filled < len(buf) {
+		if len(w.input) == 0 && w.records.inside == 0 {
+			return filled, os.ErrDeadlineExceeded
+		}
 		var n int
 		if n, err = t.conn.Read(buf[filled:]); n > 0 {
-			filled, t.wire.gathered = filled+n, 0
+			filled, w.gathered = filled+n, 0
+		}
+		if n > 0 && filled < len(buf) { // Only the end of a record stops a read short.
+			w.records.inside--
 		}
 	}
 	return filled, err
@@ -82,7 +90,7 @@ func (w *wire) Read(p []byte) (n int, err error) {
 	case w.socket == nil:
 		n, err = w.Conn.Read(p)
 	case len(w.input) == 0:
-		err = os.ErrDeadlineExceeded
+		err, w.records.inside = os.ErrDeadlineExceeded, min(w.records.owed, 1)
 	default:
 		n = copy(p, w.input)
 		w.input = w.input[n:]
@@ -130,6 +138,9 @@ type records struct {
 	// header has so many bytes of the next record's. owed is what that record then lacks.
 	header      [5]byte
 	known, owed int
+	// inside is at least the number of those whose headers crypto/tls has, and whose text has not all come out.
+	// It is too high after one without text, until crypto/tls next asks for input in vain.
+	inside int
 }
 
 func (r *records) follow(input []byte) {
@@ -140,6 +151,7 @@ func (r *records) follow(input []byte) {
 			n = copy(r.header[r.known:], input)
 			if r.known += n; r.known == len(r.header) {
 				r.known, r.owed = 0, int(binary.BigEndian.Uint16(r.header[3:]))
+				r.inside++
 			}
 		}
 		input = input[n:]
