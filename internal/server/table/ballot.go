@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -64,7 +65,9 @@ func AppendBallots(dst []byte, list []Ballot) []byte {
 // ReadBallots decodes what AppendBallots wrote, and appends it to list.
 func ReadBallots(r *wire.Reader, list []Ballot) []Ballot {
 	var last Ballot
-	for range r.Count() {
+	count := r.Count()
+	list = slices.Grow(list, count)
+	for range count {
 		step := ReadBallot(r)
 		if step.Epoch != 0 {
 			last.Seq = 0
