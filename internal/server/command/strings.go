@@ -8,17 +8,17 @@ import (
 
 // This file parses Redis's string and expiry commands.
 
-func parseValue(o op.Op, args [][]byte) (op.Op, error) {
+func parseValue(o *op.Op, args [][]byte) error {
 	o.Value = args[0]
-	return o, nil
+	return nil
 }
 
-func parseMatch(o op.Op, args [][]byte) (op.Op, error) {
+func parseMatch(o *op.Op, args [][]byte) error {
 	o.Match = args[0]
-	return o, nil
+	return nil
 }
 
-func parseSet(o op.Op, args [][]byte) (op.Op, error) {
+func parseSet(o *op.Op, args [][]byte) error {
 	var expiry expiryOption
 	o.Value, args = args[0], args[1:]
 	for len(args) > 0 {
@@ -35,70 +35,70 @@ func parseSet(o op.Op, args [][]byte) (op.Op, error) {
 			if used > 0 {
 				break
 			}
-			if err := takeComparison(&o, args); err != nil {
-				return o, err
+			if err := takeComparison(o, args); err != nil {
+				return err
 			}
 			used = 2
 		}
 		args = args[used:]
 	}
-	err := expiry.apply(&o)
-	return o, err
+	err := expiry.apply(o)
+	return err
 }
 
 func parseSetEx(u unit) parser {
-	return func(o op.Op, args [][]byte) (op.Op, error) {
+	return func(o *op.Op, args [][]byte) error {
 		o.Value = args[1]
-		err := u.setPositive(&o, args[0])
-		return o, err
+		err := u.setPositive(o, args[0])
+		return err
 	}
 }
 
-func parseRange(o op.Op, args [][]byte) (_ op.Op, err error) {
+func parseRange(o *op.Op, args [][]byte) (err error) {
 	o.Value = args[1]
 	o.Number, err = op.IntArg(args[0])
 	if o.Number < 0 {
 		err = errOffset
 	}
-	return o, err
+	return err
 }
 
-func parseGetRange(o op.Op, args [][]byte) (_ op.Op, err error) {
+func parseGetRange(o *op.Op, args [][]byte) (err error) {
 	if o.Min, err = op.IntArg(args[0]); err == nil {
 		o.Max, err = op.IntArg(args[1])
 	}
-	return o, err
+	return err
 }
 
-func parseDelEx(o op.Op, args [][]byte) (_ op.Op, err error) {
+func parseDelEx(o *op.Op, args [][]byte) (err error) {
 	if len(args) > 2 {
-		return o, errSyntax
+		return errSyntax
 	}
 	if len(args) > 0 {
-		err = takeComparison(&o, args)
+		err = takeComparison(o, args)
 	}
-	return o, err
+	return err
 }
 
-func parseGetEx(o op.Op, args [][]byte) (op.Op, error) {
+func parseGetEx(o *op.Op, args [][]byte) error {
 	var expiry expiryOption
 	for len(args) > 0 {
 		used := expiry.take(args, "persist", op.NoExpiry)
 		if used == 0 {
-			return o, errSyntax
+			return errSyntax
 		}
 		args = args[used:]
 	}
-	err := expiry.apply(&o)
-	return o, err
+	err := expiry.apply(o)
+	return err
 }
 
 func parseExpire(u unit) parser {
-	return func(o op.Op, args [][]byte) (_ op.Op, err error) {
+	return func(o *op.Op, args [][]byte) (err error) {
 		if o.Flags, err = parseExpireFlags(args[1:]); err == nil {
-			err = u.set(&o, args[0])
+			err = u.set(o, args[0])
 		}
-		return o, err
+		return err
 	}
 }
 
