@@ -92,20 +92,15 @@ func formOf(lane []byte, mark byte) Form {
 var ErrBadID = errors.New("ERR invalid operation id: use a UUIDv7, a ULID, or lane@micros or lane:micros with a lane of 1 to 64 bytes and positive Unix microseconds")
 
 // ParseID reads a UUIDv7, a ULID, lane@micros or lane:micros. The last two may end in >lane, which gives After, or in >>lane for AfterAny too.
-func ParseID(text []byte) (id ID, err error) {
-	err = id.Parse(text)
-	return id, err
-}
-
-// Parse is ParseID into a zero id.
-func (id *ID) Parse(text []byte) error {
+func ParseID(text []byte) (ID, error) {
+	var id ID
 	mark := len(text) - 1
 	for mark >= 0 && text[mark] != '@' && text[mark] != ':' {
 		mark--
 	}
 	switch {
 	case mark > 0 && mark <= MaxLane:
-		id.parseTail(text[mark+1:])
+		id = parseTail(text[mark+1:])
 		id.Lane, id.Form = xxh3.Hash(text[:mark]), formOf(text[:mark], text[mark])
 	case len(text) == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-':
 		var digits [32]byte
@@ -113,30 +108,30 @@ func (id *ID) Parse(text []byte) error {
 		for _, group := range [...][]byte{text[:8], text[9:13], text[14:18], text[19:23], text[24:]} {
 			n += copy(digits[n:], group)
 		}
-		*id = parseUUID(digits[:])
+		id = parseUUID(digits[:])
 	case len(text) == 32:
-		*id = parseUUID(text)
+		id = parseUUID(text)
 	case len(text) == 26:
-		*id = parseULID(text)
+		id = parseULID(text)
 	}
 	if id.Time <= 0 {
-		*id = ID{}
-		return ErrBadID
+		return ID{}, ErrBadID
 	}
-	return nil
+	return id, nil
 }
 
-// parseTail reads micros, micros>lane or micros>>lane. For any other text it leaves the id without a Time.
-func (id *ID) parseTail(text []byte) {
+// parseTail reads micros, micros>lane or micros>>lane. For any other text it gives an id without a Time.
+func parseTail(text []byte) ID {
 	if micros, ok := ParseInt(text); ok {
-		id.Time = micros
-		return
+		return ID{Time: micros}
 	}
 	digits, lane, _ := bytes.Cut(text, []byte(">"))
 	lane, afterAny := bytes.CutPrefix(lane, []byte(">"))
-	if micros, ok := ParseInt(digits); ok && len(lane) > 0 && len(lane) <= MaxLane {
-		id.Time, id.After, id.AfterAny = micros, xxh3.Hash(lane), afterAny
+	micros, ok := ParseInt(digits)
+	if !ok || len(lane) == 0 || len(lane) > MaxLane {
+		return ID{}
 	}
+	return ID{Time: micros, After: xxh3.Hash(lane), AfterAny: afterAny}
 }
 
 func parseUUID(digits []byte) ID {

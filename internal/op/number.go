@@ -1,7 +1,6 @@
 package op
 
 import (
-	"encoding/binary"
 	"bytes"
 	"math"
 	"math/big"
@@ -17,15 +16,8 @@ func ParseInt(text []byte) (int64, bool) {
 	if len(digits) == 0 || len(digits) > 19 || (digits[0] == '0' && len(text) > 1) {
 		return 0, false
 	}
-	n, rest := uint64(0), digits
-	for ; len(rest) >= 8; rest = rest[8:] { // The time in an id has 16.
-		eight, ok := eightDigits(binary.LittleEndian.Uint64(rest))
-		if !ok {
-			return 0, false
-		}
-		n = n*1e8 + eight
-	}
-	for _, c := range rest {
+	var n uint64
+	for _, c := range digits {
 		if c < '0' || c > '9' {
 			return 0, false
 		}
@@ -35,18 +27,6 @@ func ParseInt(text []byte) (int64, bool) {
 		return -int64(n), n <= limit
 	}
 	return int64(n), n <= limit
-}
-
-// eightDigits reads them from a word whose lowest byte is the first.
-func eightDigits(word uint64) (n uint64, ok bool) {
-	const each = 0x0101_0101_0101_0101
-	// A digit leaves 0 to 9, to which 6 can be added within four bits.
-	n = word ^ '0'*each
-	ok = (n|(n+6*each))&(0xf0*each) == 0
-	// Neighbours are joined into pairs, fours and the whole.
-	n = (n*10 + n>>8) & 0x00ff_00ff_00ff_00ff
-	n = (n*100 + n>>16) & 0x0000_ffff_0000_ffff
-	return (n*10_000 + n>>32) & 0xffff_ffff, ok
 }
 
 // Redis adds floats in x86's long double. The same precision and range give

@@ -119,13 +119,8 @@ func FuzzDecode(f *testing.F) {
 }
 
 func FuzzParseInt(f *testing.F) {
-	for _, seed := range []string{"0", "-0", "01", "+1", "-9223372036854775808", "9223372036854775808", "-", "1799152840123456", "99999999"} {
+	for _, seed := range []string{"0", "-0", "01", "+1", "-9223372036854775808", "9223372036854775808", "-"} {
 		f.Add(seed)
-	}
-	for c := range 256 {
-		text := []byte("1234567890123456789")
-		text[c%16] = byte(c)
-		f.Add(string(text))
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		want, err := strconv.ParseInt(text, 10, 64)

@@ -8,25 +8,25 @@ import (
 
 // This file parses Redis's counter commands.
 
-func parseIncrement(o *op.Op, args [][]byte) (err error) {
+func parseIncrement(o op.Op, args [][]byte) (_ op.Op, err error) {
 	o.Number, err = op.IntArg(args[0])
-	return err
+	return o, err
 }
 
-func parseDecrement(o *op.Op, args [][]byte) error {
+func parseDecrement(o op.Op, args [][]byte) (op.Op, error) {
 	n, err := op.IntArg(args[0])
 	if n == math.MinInt64 {
-		return errDecrement
+		return o, errDecrement
 	}
 	o.Number = -n
-	return err
+	return o, err
 }
 
 var defaultStep = []byte("1")
 
 // parseIncrEx first collects the numbers as text, since BYFLOAT may come after
 // the bounds whose type it decides.
-func parseIncrEx(o *op.Op, args [][]byte) error {
+func parseIncrEx(o op.Op, args [][]byte) (op.Op, error) {
 	var expiry expiryOption
 	hasStep := false
 	o.Value = defaultStep
@@ -48,25 +48,25 @@ func parseIncrEx(o *op.Op, args [][]byte) error {
 		default:
 			used = expiry.take(args, "persist", op.NoExpiry)
 			if used == 0 {
-				return errSyntax
+				return o, errSyntax
 			}
 		}
 		args = args[used:]
 	}
-	if err := expiry.apply(o); err != nil {
-		return err
+	if err := expiry.apply(&o); err != nil {
+		return o, err
 	}
 	if o.Flags&op.IfLasting != 0 && o.Millis == 0 {
-		return errENX
+		return o, errENX
 	}
 	if o.Code == op.AddFloat {
-		return checkFloatBounds(o)
+		return o, checkFloatBounds(&o)
 	}
 	return withIntegers(o)
 }
 
 // withIntegers replaces the texts of a step and its bounds with their numbers.
-func withIntegers(o *op.Op) (err error) {
+func withIntegers(o op.Op) (_ op.Op, err error) {
 	o.Number, err = op.IntArg(o.Value)
 	if err == nil && o.Flags&op.HasMin != 0 {
 		o.Min, err = op.IntArg(o.FloatMin)
@@ -74,11 +74,11 @@ func withIntegers(o *op.Op) (err error) {
 	if err == nil && o.Flags&op.HasMax != 0 {
 		o.Max, err = op.IntArg(o.FloatMax)
 	}
-	if err == nil && hasBothBounds(o) && o.Min > o.Max {
+	if err == nil && hasBothBounds(&o) && o.Min > o.Max {
 		err = errBounds
 	}
 	o.Value, o.FloatMin, o.FloatMax = nil, nil, nil
-	return err
+	return o, err
 }
 
 func checkFloatBounds(o *op.Op) error {

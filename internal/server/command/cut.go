@@ -17,10 +17,10 @@ import "github.com/regrid/regrid/internal/op"
 // SCAN ... WITH DUMPS puts each key's dump after it, or perhaps nil if its value is over 256 bytes. A slot that begins and
 // ends in one such reply is of one moment. WITH PACKED is a shorter form, which may change. WITH ALL gets NOPERM unless
 // one of the user's patterns covers every key that could be selected.
-func parseDump(o *op.Op, args [][]byte) (err error) {
+func parseDump(o op.Op, args [][]byte) (_ op.Op, err error) {
 	if at := len(args) - 2; at >= 0 && Is(args[at], "from") {
-		if err := setCursor(o, args[at+1]); err != nil {
-			return err
+		if err := setCursor(&o, args[at+1]); err != nil {
+			return o, err
 		}
 		args = args[:at]
 	}
@@ -36,5 +36,5 @@ func parseDump(o *op.Op, args [][]byte) (err error) {
 	default:
 		err = errSyntax
 	}
-	return err
+	return o, err
 }

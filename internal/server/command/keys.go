@@ -36,7 +36,7 @@ func (s *Spec) Keys(args [][]byte) ([][]byte, error) {
 		split, err := s.splitBatch(args)
 		return split.Keys, err
 	case s.KeyWords != nil:
-		if o := s.base; s.parse(&o, args[2:]) == nil && o.Tie != op.Untied {
+		if o, err := s.parse(s.base, args[2:]); err == nil && o.Tie != op.Untied {
 			return [][]byte{args[1], o.Keys}, nil
 		}
 	}

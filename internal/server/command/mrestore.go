@@ -25,22 +25,22 @@ var manyRestoresSpec = &Spec{
 	form: formBatch, base: op.Op{Code: op.Restore, Shape: op.Applied, If: op.IfAbsentBelow, Expiry: op.NoExpiry}, parse: parseOneRestore,
 }
 
-func parseOneRestore(o *op.Op, args [][]byte) error {
+func parseOneRestore(o op.Op, args [][]byte) (op.Op, error) {
 	version, versionErr := parseVersion(args[0])
 	floor, floorErr := parseVersion(args[3])
 	otherwise, otherwiseErr := parseVersion(args[4])
 	if err := cmp.Or(versionErr, floorErr, otherwiseErr); err != nil {
-		return err
+		return o, err
 	}
 	if max(version, otherwise) > op.MaxRestoredVersion {
-		return errVersion
+		return o, errVersion
 	}
 	o.Version, o.Value, o.Number, o.Max = version, args[1], int64(floor), int64(otherwise)
 	if string(args[2]) == "0" {
-		return nil
+		return o, nil
 	}
-	err := atMillis.setPositive(o, args[2])
-	return err
+	err := atMillis.setPositive(&o, args[2])
+	return o, err
 }
 
 // splitBatch is Split for a command that gives each key an operation of its own.
@@ -55,7 +55,7 @@ func (s *Spec) splitBatch(args [][]byte) (split KeyByKey, _ error) {
 	var ops []byte
 	for i := range count {
 		var each Parsed
-		if err := s.parsePlain(&each, &op.ID{}, args[i*s.KeyStep:][:1+s.KeyStep], ops); err != nil { // It passes over the first word.
+		if err := s.parsePlain(&each, op.ID{}, args[i*s.KeyStep:][:1+s.KeyStep], ops); err != nil { // It passes over the first word.
 			return KeyByKey{}, err
 		} else if len(each.Key) > op.MaxKey {
 			return KeyByKey{}, errKeyTooLong

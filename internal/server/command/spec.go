@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/acl"
@@ -41,11 +40,9 @@ type Spec struct {
 	parse parser
 }
 
-// A parser gets the arguments after the key. It must not keep the operation.
-type parser func(o *op.Op, args [][]byte) error
-
-// spareOps are for parsers to fill in. A variable would be allocated for each command, since they are function values.
-var spareOps = sync.Pool{New: func() any { return new(op.Op) }}
+// A parser gets the arguments after the key. It takes and returns the operation
+// by value, since a pointer passed to a function value would be allocated.
+type parser func(o op.Op, args [][]byte) (op.Op, error)
 
 // form says where a command's key is, and whether it wraps something.
 type form uint8
@@ -149,7 +146,7 @@ func Lookup(name []byte) *Spec {
 func (s *Spec) Parse(args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err error) {
 	var id op.ID
 	if s.form == formOnce && s.takes(len(args)) {
-		if err = id.Parse(args[1]); err != nil {
+		if id, err = op.ParseID(args[1]); err != nil {
 			return Parsed{}, err
 		}
 		if s, err = wrapped(args); err != nil {
@@ -171,7 +168,7 @@ func (s *Spec) Parse(args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err
 	case s.form == formJoint || s.LastKey < 0 && len(args) != 1+s.KeyStep:
 		p, err = s.parseJoint(id, args, buf)
 	default:
-		err = s.parsePlain(&p, &id, args, buf)
+		err = s.parsePlain(&p, id, args, buf)
 	}
 	switch {
 	case err != nil:
@@ -187,13 +184,12 @@ func (s *Spec) Parse(args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err
 func (s *Spec) takes(words int) bool { return words == s.Arity || s.Arity < 0 && words >= -s.Arity }
 
 // parsePlain fills in a zero p, since copying one that has just been written is slow.
-func (s *Spec) parsePlain(p *Parsed, id *op.ID, args [][]byte, buf []byte) error {
-	o := spareOps.Get().(*op.Op)
-	defer spareOps.Put(o)
-	*o = s.base
-	o.ID = *id
+func (s *Spec) parsePlain(p *Parsed, id op.ID, args [][]byte, buf []byte) error {
+	o := s.base
+	o.ID = id
 	if s.parse != nil {
-		if err := s.parse(o, args[2:]); err != nil && op.IsFailure(err) {
+		var err error
+		if o, err = s.parse(o, args[2:]); err != nil && op.IsFailure(err) {
 			return BadArgument{s.named(err)}
 		} else if err != nil {
 			return err
@@ -202,20 +198,20 @@ func (s *Spec) parsePlain(p *Parsed, id *op.ID, args [][]byte, buf []byte) error
 	if len(o.Value) > op.MaxValue {
 		return op.TooLong
 	}
-	p.Key, p.Write, p.HasID, p.Repeatable = args[1], s.Write, o.ID.Time != 0, o.Repeatable()
-	p.Right, p.Access = s.right, s.accessOf(o)
+	p.Key, p.Write, p.HasID, p.Repeatable = args[1], s.Write, o.ID != op.ID{}, o.Repeatable()
+	p.Right, p.Access = s.right, s.accessOf(&o)
 	p.NeedsAdmin = (o.Code == op.Restore || o.Code == op.RaiseFloor) && max(o.Version, uint64(o.Max)) > op.MaxForcedVersion
 	if o.Code == op.Wait {
-		if err := finishWait(o, p, args[4:]); err != nil {
+		if err := finishWait(&o, p, args[4:]); err != nil {
 			return err
 		}
 	}
 	if o.Tie != op.Untied {
-		if err := placeLease(o, p); err != nil {
+		if err := placeLease(&o, p); err != nil {
 			return err
 		}
 	} else if o.Code.InLine() {
-		if err := placeLine(o, p); err != nil {
+		if err := placeLine(&o, p); err != nil {
 			return err
 		}
 	}

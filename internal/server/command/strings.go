@@ -8,17 +8,17 @@ import (
 
 // This file parses Redis's string and expiry commands.
 
-func parseValue(o *op.Op, args [][]byte) error {
+func parseValue(o op.Op, args [][]byte) (op.Op, error) {
 	o.Value = args[0]
-	return nil
+	return o, nil
 }
 
-func parseMatch(o *op.Op, args [][]byte) error {
+func parseMatch(o op.Op, args [][]byte) (op.Op, error) {
 	o.Match = args[0]
-	return nil
+	return o, nil
 }
 
-func parseSet(o *op.Op, args [][]byte) error {
+func parseSet(o op.Op, args [][]byte) (op.Op, error) {
 	var expiry expiryOption
 	o.Value, args = args[0], args[1:]
 	for len(args) > 0 {
@@ -35,70 +35,70 @@ func parseSet(o *op.Op, args [][]byte) error {
 			if used > 0 {
 				break
 			}
-			if err := takeComparison(o, args); err != nil {
-				return err
+			if err := takeComparison(&o, args); err != nil {
+				return o, err
 			}
 			used = 2
 		}
 		args = args[used:]
 	}
-	err := expiry.apply(o)
-	return err
+	err := expiry.apply(&o)
+	return o, err
 }
 
 func parseSetEx(u unit) parser {
-	return func(o *op.Op, args [][]byte) error {
+	return func(o op.Op, args [][]byte) (op.Op, error) {
 		o.Value = args[1]
-		err := u.setPositive(o, args[0])
-		return err
+		err := u.setPositive(&o, args[0])
+		return o, err
 	}
 }
 
-func parseRange(o *op.Op, args [][]byte) (err error) {
+func parseRange(o op.Op, args [][]byte) (_ op.Op, err error) {
 	o.Value = args[1]
 	o.Number, err = op.IntArg(args[0])
 	if o.Number < 0 {
 		err = errOffset
 	}
-	return err
+	return o, err
 }
 
-func parseGetRange(o *op.Op, args [][]byte) (err error) {
+func parseGetRange(o op.Op, args [][]byte) (_ op.Op, err error) {
 	if o.Min, err = op.IntArg(args[0]); err == nil {
 		o.Max, err = op.IntArg(args[1])
 	}
-	return err
+	return o, err
 }
 
-func parseDelEx(o *op.Op, args [][]byte) (err error) {
+func parseDelEx(o op.Op, args [][]byte) (_ op.Op, err error) {
 	if len(args) > 2 {
-		return errSyntax
+		return o, errSyntax
 	}
 	if len(args) > 0 {
-		err = takeComparison(o, args)
+		err = takeComparison(&o, args)
 	}
-	return err
+	return o, err
 }
 
-func parseGetEx(o *op.Op, args [][]byte) error {
+func parseGetEx(o op.Op, args [][]byte) (op.Op, error) {
 	var expiry expiryOption
 	for len(args) > 0 {
 		used := expiry.take(args, "persist", op.NoExpiry)
 		if used == 0 {
-			return errSyntax
+			return o, errSyntax
 		}
 		args = args[used:]
 	}
-	err := expiry.apply(o)
-	return err
+	err := expiry.apply(&o)
+	return o, err
 }
 
 func parseExpire(u unit) parser {
-	return func(o *op.Op, args [][]byte) (err error) {
+	return func(o op.Op, args [][]byte) (_ op.Op, err error) {
 		if o.Flags, err = parseExpireFlags(args[1:]); err == nil {
-			err = u.set(o, args[0])
+			err = u.set(&o, args[0])
 		}
-		return err
+		return o, err
 	}
 }
 
