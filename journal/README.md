@@ -213,6 +213,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [headroom.md](headroom.md) | What a core of a busy machine is worth, and the roofline of a lone request | |
 | [thaw.md](thaw.md) | A zone's return at the peak: catch-up in spare time, paced hand-overs, short routes and spinning locks | |
 | [after-the-thaw.md](after-the-thaw.md) | What made calls late while slots went back, and in a growth: joins of pages, the hottest slot, the steward and wrong routes | |
+| [garbage.md](garbage.md) | What a node allocates at the peak, and a table of lanes that grows without garbage | |
 | [stalls.md](stalls.md) | Which events make the peak's calls late, and the stall that a false suspicion caused after a thaw | |
 | [driver-apart.md](driver-apart.md) | A core for the engine alone, when all workers step, and how many shards a small node has | |
 | [turns.md](turns.md) | Why the hub slowed the rush, stepping beside a stalled round, and the limit of spread writes | |

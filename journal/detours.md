@@ -29,3 +29,9 @@ stays slow for seconds, but not a shorter lapse. That was not measured. Real tra
 
 A node that had just been thawed was up and had no late replies yet, so it was taken as a way round. The longest wait of that second rose from 8 to 16 ms to 66 to 104 in five runs of six.
 A node that was lost now counts as behind until its own replies are in time: 8, 13 and 8 ms.
+
+## Large replies
+
+A profile of 256 KB reads had 12% in copies that the direct path does not make. 2 to 6% of the reads went round a late owner, and each was then copied eight times, half of them by that owner.
+So a reply of 16 KiB or more never counts as late. On three nodes of one core, `--route direct` took 135 and 146 µs a read, against 153 and 194.
+With the rule itself no read went round, but the host's swings were as large as the gain: 149, 131 and 137 µs, against 133, 150 and 162. What remains is the kernel's, by three quarters.

@@ -71,3 +71,18 @@ A third of the step is in the table of lanes, which each add visits three times:
 
 Three nodes of two threads made 1.60, 1.69 and 1.64 million at 6c3289d6, in turn with 1.48, 1.31 and 1.55 now. No one function explains that: ids have gained a user and a chain, and the table a second bucket and segments.
 **A wrong guess** was that the id, now of 48 bytes, stalls the processor each time that it is copied, since samples gathered at those copies. Passing it by pointer took `BenchmarkHot` from 246 ns to 250, and was not kept.
+
+### A third look
+
+Two builds ran at once on the same cores, since the machine's speed swung by half. Whole clusters of three nodes took 1.15 to 1.27 times the CPU of 6c3289d6 for an add, even after the changes below. Their profiles have the same shape:
+a quarter of the difference is in `register`, a seventh in `front`, and the rest everywhere. 700 commits lie between them, and bisecting could not tell steps of 1% apart. **So the loss is only partly won back.**
+
+| Change | Measured by | CPU with it |
+|---|---|---|
+| Ids by pointer from the decoder to the receipt, and a prefetch that reads only the lane (293978ec) | Five engines, one register | 0.93, 0.92, 0.92, 0.93. They are then at 1.05 to 1.07 of 6c3289d6 |
+| That, [lanes in pages](garbage.md), and checks for old owners only during an upgrade | Three real nodes | 0.95, 0.98, 0.99 |
+| A transaction's book is prefetched, its slot's undos are so without a wait, and the lanes of its tail are looked up only if room is short (2d99864a) | Five engines, spread transfers | 0.96 to 0.99 in seven pairs, and 1.06 in one |
+| Parsers fill in a pooled operation, and numbers are read eight digits at a time (da2a3f1a, removed in 93f0e880) | The parser; three real nodes | 0.88; but 1.06, 1.01, 0.99, 0.97 |
+| Prefetching a slot's place in the node's list; filling an event in where it lies | Five engines, spread writes | 1.00 each. The samples moved to the next load. A few lines each, not committed |
+
+The earlier try of ids by pointer was timed in `register` alone, where all is in the first cache. A copy of a struct that has just been written must wait for every earlier store, and that is long only beside real misses.
