@@ -12,7 +12,8 @@ import (
 
 // This file keeps a Pipeline's steps on each key in order, through retries. It does no I/O.
 
-// smallReply is the most that a register is asked to keep of a read.
+// A read is small up to smallReply. A round's reads may together exceed that by what its
+// pipeline has yet to write, which costs as much to store.
 const smallReply = 1 << 10
 
 type keySet map[string]bool
@@ -124,6 +125,8 @@ type selection struct {
 	steps []*step
 	// links is how many more steps may be named by others.
 	links int
+	// credit is by how much more its saved reads may exceed smallReply.
+	credit int
 	// chains has the last link of each key's chain, and unchained the steps that tell and are in none.
 	chains    map[string]*step
 	unchained likeness
@@ -146,14 +149,16 @@ type selection struct {
 // An exposed write starts a chain too. Without chaining, the writes that are unlike it wait. Chaining ends after so many links.
 func due(steps []*step, links int) []*step {
 	markExposed(steps)
-	sel := selection{links: links, chains: map[string]*step{}, unchained: likeness{}, busy: keySet{}, reading: keySet{}, shut: keySet{}}
+	sel := selection{links: links, credit: bytesToWrite(steps), chains: map[string]*step{}, unchained: likeness{}, busy: keySet{}, reading: keySet{}, shut: keySet{}}
 	type lookup struct{ key, name string }
-	small := map[lookup]bool{}
+	excesses := map[lookup]int{}
 	for _, s := range steps {
 		like := lookup{s.key, s.Words[0]}
 		switch {
+		case !s.open() && s.Served:
+			excesses[like] = max(len(s.Reply)-smallReply, 0)
 		case !s.open():
-			small[like] = s.Served && len(s.Reply) <= smallReply
+			delete(excesses, like)
 		case len(sel.steps) == 0 && s.keepsItsPlace():
 			sel.steps = append(sel.steps, s)
 		case s.keepsItsPlace() || len(sel.steps) > 0 && sel.steps[0].keepsItsPlace():
@@ -164,10 +169,22 @@ func due(steps []*step, links int) []*step {
 		case sel.mustWait(s):
 			sel.shut.add(s)
 		default:
-			sel.add(s, small[like])
+			excess, known := excesses[like]
+			if sel.add(s, known && excess <= sel.credit); s.saved {
+				sel.credit = max(sel.credit-excess, 0)
+			}
 		}
 	}
 	return sel.steps
+}
+
+func bytesToWrite(steps []*step) (size int) {
+	for _, s := range steps {
+		if s.effect == writes && s.open() {
+			size += len(s.preamble) + len(s.body)
+		}
+	}
+	return size
 }
 
 func (s *step) keepsItsPlace() bool { return len(s.All) == 0 || s.roams }

@@ -299,7 +299,7 @@ Many were caused by the fixes above, and were in no release. [Further leads](lea
 | new | fixed | [`upgrade finish` asks the node whose disk has stalled](finish-asks-the-stalled-node.md) | `TestAChangeGoesToANodeWhoseDiskWorks` | |
 | new | fixed | [A full restore revived a ride](full-restore-revives-a-ride.md) | `TestAssignGoesByItsOwnKeysWhereNoEarlierCallerWrites` | |
 | new | fixed | [The readers of a bound key end a working holder's lease](readers-end-a-working-holders-lease.md) | `TestARenewalDoesNotWaitForTheReadersOfABoundKey`, `TestAScriptThatEndsALeaseTooSoonTakesEffectOnce` | |
-| new | open | [A hot document stalls a JavaScript client](hot-document-stalls-a-js-client.md) | `hot-document-stalls-a-js-client.sh` | To let writes pass reads while the client is behind lost data, and was undone. |
+| new | open | [A hot document stalls a JavaScript client](hot-document-stalls-a-js-client.md) | `hot-document-stalls-a-js-client.sh` | To let writes pass reads while the client is behind lost data, and was undone. Ids for larger reads mend it in part. |
 | new | fixed | [A hurried JavaScript pipeline deleted what it had not read](hot-document-stalls-a-js-client.md) | | By undoing the fix that caused it. It has no test of its own. |
 | new | fixed | [Restarts at the disks' brim stalled a slot](restarts-at-the-brim-stall.md) | `TestACandidateWithNoRoomGivesUp`, `TestAFullMemberWhoseDiskWasOnlyBusySaysSo` | |
 | new | fixed | [`upgrade finish` refused what status had just advised](finish-goes-by-one-look.md) | `TestANodeThatWasLeftBehindCanBeRemoved`, `TestAFinishOutwaitsAHandOverButNotAnOutage` | |

@@ -121,6 +121,11 @@ class Call {
     return call;
   }
 
+  /** The bytes of its words. */
+  get size() {
+    return (this.#steps ?? [this.#command]).flat().reduce((sum, word) => sum + word.length, 0);
+  }
+
   /** Whether it runs under an id, and so has a fixed place among its key's commands. */
   get ordered() {
     return this.id !== "" || this.#lane !== undefined;

@@ -10,7 +10,7 @@ const { errorOf } = require("./resp.js");
 const OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect";
 const UNREAD = "TRYAGAIN an earlier command that reads the key failed, so this command did not take effect";
 
-/** The most that a register is asked to keep of a read. */
+/** A read is small up to this. A round trip's reads may together exceed that by what its batch has yet to write, which costs as much to store. */
 const SMALL_REPLY = 1 << 10;
 
 /** @param {Set<string>} some @param {Call} call */
@@ -117,7 +117,10 @@ function due(batch, links) {
   const unchained = new Likeness();
   /** The last link of each key's chain. @type {Map<string, Call>} */
   const chains = new Map();
-  const [small, busy, reading, shut] = [new Map(), new Set(), new Set(), new Set()];
+  /** By how much the last reply to each command on each key exceeded SMALL_REPLY. @type {Map<string, number>} */
+  const excesses = new Map();
+  let credit = batch.reduce((sum, call) => sum + (call.kind === "write" && !call.reply ? call.size : 0), 0);
+  const [busy, reading, shut] = [new Set(), new Set(), new Set()];
   /** @type {Call[]} */
   const calls = [];
   for (const call of batch) {
@@ -125,7 +128,7 @@ function due(batch, links) {
     const wouldPass = unchained.differs(call) || (outside && call.kind === "write");
     const [{ key, kind }, alone] = [call, call.given || call.keywise || call.movable];
     if (call.reply) {
-      small.set(`${call.name} ${key}`, call.served && call.reply.length <= SMALL_REPLY);
+      excesses.set(`${call.name} ${key}`, call.served ? Math.max(call.reply.length - SMALL_REPLY, 0) : Infinity);
     } else if (keepsItsPlace(call) || (calls.length > 0 && keepsItsPlace(calls[0]))) {
       if (calls.length > 0 && (kind !== "repeatable" || calls[0].kind !== "repeatable")) break;
       call.follows = undefined; // It may have joined a chain before it was known to roam.
@@ -134,7 +137,9 @@ function due(batch, links) {
       addKeys(shut, call);
     } else {
       const chaining = links > 0;
-      call.saveReply(chaining && !reading.has(key) && !outside && small.get(`${call.name} ${key}`));
+      const excess = excesses.get(`${call.name} ${key}`) ?? Infinity;
+      call.saveReply(chaining && !reading.has(key) && !outside && excess <= credit);
+      if (call.savesRead) credit = Math.max(credit - excess, 0);
       call.follows = call.ordered ? chains.get(key) : undefined;
       let link = call.follows; // it falls with that one, so its other keys must not go on without it
       if (call.savesRead || (call.exposed && chaining)) [link, links] = [call, links - 1];

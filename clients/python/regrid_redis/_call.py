@@ -92,6 +92,11 @@ class Call:
         return call
 
     @property
+    def size(self) -> int:
+        """The bytes of its words."""
+        return sum(len(word) for step in self._steps or [self._command] for word in step)
+
+    @property
     def ordered(self) -> bool:
         """Whether it runs under an id, and so has a fixed place among its key's commands."""
         return bool(self.id) or self._lane is not None

@@ -1,6 +1,7 @@
 """Keeps a batch's calls on each key in order, through retries."""
 
 from collections import Counter
+from math import inf
 
 from ._call import Call
 from ._catalog import ARGUMENTS_MARK, Kind, tag_of
@@ -9,7 +10,8 @@ from ._resp import error_of
 
 _OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect"
 UNREAD = "TRYAGAIN an earlier command that reads the key failed, so this command did not take effect"
-_SMALL_REPLY = 1 << 10  # the most that a register is asked to keep of a read
+# A read is small up to this. A round trip's reads may together exceed that by what its batch has yet to write, which costs as much to store.
+_SMALL_REPLY = 1 << 10
 
 
 def _meet(some: set[bytes], keys: list[bytes]) -> bool:
@@ -94,7 +96,8 @@ def due(batch: list[Call], links: int) -> list[Call]:
     _mark_exposed(batch)
     unchained = Likeness()
     calls: list[Call] = []
-    small: dict[tuple[bytes, bytes], bool] = {}
+    excesses: dict[tuple[bytes, bytes], float] = {}  # over _SMALL_REPLY, of the last reply by key and command
+    credit: float = sum(call.size for call in batch if call.kind is Kind.WRITE and not call.reply)
     busy: set[bytes] = set()
     reading: set[bytes] = set()
     shut: set[bytes] = set()
@@ -104,7 +107,7 @@ def due(batch: list[Call], links: int) -> list[Call]:
         would_pass = unchained.differs(call, call.keys) or (outside and call.kind is Kind.WRITE)
         key, keys, alone = call.key, call.keys, call.given or call.keywise or call.movable
         if call.reply:
-            small[key, call.name] = call.served and len(call.reply) <= _SMALL_REPLY
+            excesses[key, call.name] = max(len(call.reply) - _SMALL_REPLY, 0) if call.served else inf
         elif _keeps_its_place(call) or (calls and _keeps_its_place(calls[0])):
             if calls and not (call.kind is calls[0].kind is Kind.REPEATABLE):
                 break
@@ -114,7 +117,10 @@ def due(batch: list[Call], links: int) -> list[Call]:
             shut.update(keys)
         else:
             chaining = links > 0
-            call.save_reply(chaining and key not in reading and not outside and small.get((key, call.name), False))
+            excess = excesses.get((key, call.name), inf)
+            call.save_reply(chaining and key not in reading and not outside and excess <= credit)
+            if call.saves_read:
+                credit = max(credit - excess, 0)
             call.follows = chains.get(key) if call.ordered else None
             link = call.follows  # it falls with that one, so its other keys must not go on without it
             if call.saves_read or (call.exposed and chaining):

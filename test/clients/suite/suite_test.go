@@ -128,6 +128,7 @@ var cases = map[string]testCase{
 	"count-lost-twice":      {run: countLostTwice, lacking: noWalks},
 	"long-count":            {run: longCount, lacking: noWalks},
 	"large-reads":           {run: largeReads},
+	"replaced-document":     {run: replacedDocument, lacking: noSavedReads},
 	"full-node":             {run: fullNode},
 	"hiccup":                {run: hiccup},
 	"lost-guard":            {run: lostGuard},

@@ -330,6 +330,33 @@ func largeReads(s *scene) {
 	}
 }
 
+// In replacedDocument each read and write would otherwise take round trips of their own, and hold up all who share the connection.
+func replacedDocument(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	document := func(n int) string { return fmt.Sprintf("%2048d", n) }
+	s.writeTo(document(0), s.key)
+	var commands [][]string
+	var want []string
+	for n := range 25 {
+		commands, want = append(commands, []string{"GET", s.key}, []string{"GETSET", s.key, document(n + 1)}), append(want, document(n), document(n))
+	}
+	saved := 0
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if command.Is("ONCE") && command[2:].Is("EXEC") {
+			if saved++; saved == 2 {
+				return cutAfter
+			}
+		}
+		return pass
+	})
+	if got := s.values(commands...); got != fmt.Sprint(want) {
+		s.Errorf("the reads and writes found %v", strings.Fields(got))
+	}
+	if locked(s, func() int { return saved }) == 0 {
+		s.Error("no read got an id")
+	}
+}
+
 func closedUnderWay(s *scene) {
 	s.open(request{})
 	closed := make(chan struct{})

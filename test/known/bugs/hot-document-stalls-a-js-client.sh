@@ -8,7 +8,7 @@ cat >"$W/main.mjs" <<'JS'
 import Redis from "ioredis";
 const { exactlyOnce } = await import(process.argv[2]);
 import { setTimeout as sleep } from "node:timers/promises";
-const { RATE = 2000, SIZE = 1100, CONTROL, MGET } = process.env, rate = +RATE, value = "x".repeat(MGET ? 5 : CONTROL ? 1000 : +SIZE);
+const { RATE = 2000, SIZE = 4000, CONTROL, MGET } = process.env, rate = +RATE, value = "x".repeat(MGET ? 5 : CONTROL ? 1000 : +SIZE);
 const client = new Redis(exactlyOnce({ host: "127.0.0.1", port: +process.env.P + 1, commandTimeout: 1000 }));
 await client.set("{t}hot", value);
 const calls = [], seen = {};
