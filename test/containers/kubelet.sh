@@ -2,16 +2,19 @@
 # user 65532, in a read-only root that holds only the static binary, with an address of its own.
 # Arguments, variables and the secret's files are those that the pod and the Containerfile name.
 #
-# A pod goes by 0 to 4 here, or by found or backup. Needs jq, iproute2, util-linux and curl.
+# A pod goes by 0 to 4 here, or by found, backup or rides. Needs jq, iproute2, util-linux and curl.
 user=65532 addresses=10
 declare -A address pid
 
-mkdir -p "${work:?}"/image/{data,creds,markers,machine,proc,etc} "$work/etc"
+mkdir -p "${work:?}"/image/{data,creds,markers,machine,proc,etc,regrid-ca} "$work/etc" "$work/regrid-ca"
 ip link add pods up type bridge
 ip addr add 10.9.0.1/24 dev pods
 
-# fetch POD keeps what the control plane says of it, for spec POD FILTER.
-fetch() { kubectl get pods --output json | jq -e "first(.items[] | select(.metadata.name | startswith(\"regrid-$1\")))" >"$work/$1.json"; }
+# fetch POD keeps what the control plane says of it, for spec POD FILTER. Only its first container runs, which is a sidecar if it has one.
+fetch() {
+	kubectl get pods --output json | jq -e "first(.items[] | select(.metadata.name | test(\"^(regrid-)?$1\")))
+		| .spec.containers = .spec.initContainers + .spec.containers" >"$work/$1.json"
+}
 spec() { jq -r "$2" "$work/$1.json"; }
 
 variables() {
@@ -31,7 +34,7 @@ contain() {
 	exec nsenter --net="$work/net-$n" unshare --mount --pid --fork --kill-child bash -ec "
 		mount --bind -o ro $work/image $work/image; cd $work/image
 		mount --bind ../volume-$n data; mount --bind ../shm-$n markers
-		mount --bind -o ro ../secret-$n creds; mount --bind -o ro ../etc etc; mount -t proc proc proc
+		mount --bind -o ro ../secret-$n creds; mount --bind -o ro ../regrid-ca regrid-ca; mount --bind -o ro ../etc etc; mount -t proc proc proc
 		exec env -i $(variables "$n" | xargs) $(command -v unshare) --root=. --setgid=$user --setuid=$user /regrid $*"
 }
 
@@ -47,7 +50,7 @@ start() {
 	unshare --net="$work/net-$n" true
 	ip link add "$link" master pods up type veth peer eth0 netns "$work/net-$n"
 	nsenter --net="$work/net-$n" sh -ec "ip addr add ${address[$n]}/24 dev eth0; ip link set eth0 up; ip link set lo up"
-	echo "127.0.0.1 localhost" >"$work/hosts"
+	printf '127.0.0.1 localhost\n%s regrid\n' "${address[0]:-127.0.0.1}" >"$work/hosts"
 	for i in "${!address[@]}"; do
 		echo "${address[$i]} regrid-$i.regrid-nodes regrid-$i.regrid-nodes.test.svc"
 	done >>"$work/hosts"

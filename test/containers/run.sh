@@ -37,6 +37,17 @@ wait $installing
 probe 200 /readyz "${all[@]}"
 ask SET ride airport | grep -x OK
 
+echo "-- a program writes through the agent's sidecar, which stops cleanly"
+kubectl create configmap regrid-ca --from-file "$work/creds/ca.pem" >/dev/null
+kubectl apply --filename deploy/agent-sidecar.yaml >/dev/null
+install -m 644 "$work/creds/ca.pem" "$work/regrid-ca"
+start rides
+await curl -sf --noproxy '*' "http://${address[rides]}:$(spec rides '.spec.containers[0].startupProbe.httpGet | "\(.port)\(.path)"')"
+REDISCLI_AUTH=$(cat "$work/creds/writer.password") nsenter --net="$work/net-rides" \
+	redis-cli -u "$(spec rides '.spec.containers[1].env[0].value')" INCR sidecar | grep -x 1
+stop TERM rides
+kubectl delete pod rides >/dev/null
+
 echo "-- a backup is taken unasked"
 start backup
 await grep 'took a backup' "$work/backup.log"

@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"bufio"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/regrid/regrid/internal/check/local"
@@ -47,6 +49,28 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 			t.Errorf("%s: %v\n%s", unit, err, out)
 		}
 	}
+}
+
+// The unit's settings and the file that its comment makes are used as they stand, but for their paths and addresses.
+func TestTheAgentsUnitServesASecuredCluster(t *testing.T) {
+	t.Parallel()
+	dir, _, _ := makeCreds(t)
+	grid, run := found(t, local.Options{Nodes: 1, Creds: dir}), markerDir(t)
+	unit := strings.NewReplacer("/usr/local/bin/regrid", binary, "/etc/regrid", dir, "/run/regrid-agent", run, `\n`, "\n").Replace(readFile(t, "../../deploy", "regrid-agent.service"))
+	unit = regexp.MustCompile(`10\.0\.0\.\d:7400`).ReplaceAllString(unit, grid.Addrs()[0])
+	words := strings.Fields(regexp.MustCompile(`ExecStart=(.*)`).FindStringSubmatch(unit)[1])
+	agent := exec.CommandContext(t.Context(), words[0], words[1:]...)
+	agent.Env = regexp.MustCompile(`REGRID_\w+=.*`).FindAllString(unit, -1)
+	out, err := agent.StdoutPipe()
+	must(t, err)
+	must(t, agent.Start())
+	_, err = bufio.NewReader(out).ReadString('\n')
+	must(t, err)
+	c := dialStock(t, "unix", filepath.Join(run, "socket"))
+	eventually(t, "the login is taken", func() bool { return c.do("AUTH " + readFile(t, dir, "writer.password"))[0] == "+OK\r\n" })
+	eventually(t, "a write is served", func() bool { return c.do("SET k v")[0] == "+OK\r\n" })
+	must(t, agent.Process.Signal(syscall.SIGTERM))
+	must(t, agent.Wait())
 }
 
 // An empty node joins only through its --join, so that must name whichever node survives.

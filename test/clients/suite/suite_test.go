@@ -42,7 +42,7 @@ const (
 	noMap           = "^(go|redis-py|asyncio)$"
 	noWalks         = "^go$"
 	noSavedReads    = "^go$"
-	noReconnect     = "^go|^agent"
+	noReconnect     = "^go"
 	noUnknownNames  = "^(redis-py|asyncio)-cluster$"
 	noBareMulti     = "^go$|cluster|^redis-py|^asyncio"
 	onlyGoRedis     = "^(go$|redis-py|asyncio|ioredis|node-redis)"

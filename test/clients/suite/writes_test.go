@@ -365,8 +365,17 @@ func closedUnderWay(s *scene) {
 		<-s.start(request{Op: "disconnect"})
 		return reply
 	}})
-	s.want(s.send(s.add(), s.add()), "ok", "ok")
+	results, class := s.send(s.add(), s.add()), "ok"
+	if strings.HasPrefix(s.kind, "agent") { // It gives up the commands of a client that has hung up.
+		class = "ok|unknown"
+	}
+	s.want(results, class, class)
 	<-closed
+	for _, r := range results {
+		if r.ID != "" {
+			s.want(s.settle(r.ID), "ok")
+		}
+	}
 	s.want(s.send(s.add()), "ok")
 	s.wantValue("3")
 }

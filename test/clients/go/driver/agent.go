@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 
 	"github.com/redis/go-redis/v9"
 
@@ -25,6 +27,9 @@ var errUnreadable = errors.New("the agent cannot read the key")
 type agent struct {
 	process *exec.Cmd
 	dir     string
+	// stock is the options of its client, and socket the last connection that this has made.
+	stock  *redis.Options
+	socket atomic.Pointer[net.UnixConn]
 }
 
 // throughAgent makes a stock client whose own resends are off, behind an agent of its own.
@@ -45,11 +50,27 @@ func (d *driven) throughAgent(r request, options *redis.UniversalOptions) {
 	must(err)
 	stock := options.Simple()
 	stock.Network, stock.Addr, stock.MaxRetries, stock.ReadTimeout, stock.WriteTimeout = "unix", socket, -1, -1, -1
-	stock.Dialer = nil
+	d.agent = &agent{process: process, dir: dir, stock: stock}
+	stock.Dialer = d.agent.dial
 	if strings.HasSuffix(r.Kind, "resp2") {
 		stock.Protocol = 2
 	}
-	d.Client, d.options, d.agent = redis.NewClient(stock), options, &agent{process, dir}
+	d.Client, d.options = redis.NewClient(stock), options
+}
+
+func (a *agent) dial(_ context.Context, network, path string) (net.Conn, error) {
+	socket, err := net.DialUnix(network, nil, &net.UnixAddr{Name: path})
+	if err != nil {
+		return nil, err
+	}
+	a.socket.Store(socket)
+	return socket, nil
+}
+
+// hangUp closes the sending side of a connection to the agent, as ioredis's disconnect does. Later calls have a new client.
+func (d *driven) hangUp() {
+	must(d.agent.socket.Load().CloseWrite())
+	d.Client = redis.NewClient(d.agent.stock)
 }
 
 // withOwnID, watch and follower do what the manual asks of a caller that has no package.

@@ -119,6 +119,8 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 			break
 		}
 		d.Client = regridredis.New(redis.NewUniversalClient, &options)
+	case "disconnect":
+		d.hangUp()
 	case "transact":
 		tell(resultOf(d.transact(ctx, r, tell)))
 	case "commit":
