@@ -16,7 +16,7 @@ type way uint8
 const (
 	byDatagram way = iota
 	byTCP
-	// notYet is for when no peer is open, and an examination has to tell why.
+	// notYet is for when no fit peer is open, and an examination has to tell why.
 	notYet
 	// noWay is for when the slot's nodes answer by neither transport.
 	noWay
@@ -46,7 +46,7 @@ func (c *Clerk) choose(slot uint16, avoid *Peer, now time.Duration) (*Peer, way)
 	case best.state == blocked || best.shared:
 		return nil, byTCP
 	case c.inState[open] > 0:
-		return c.forwarder(slot, avoid, now), byDatagram
+		return c.forwarder(slot, best, avoid, now)
 	case c.inState[blocked] > 0 || !c.begun:
 		return nil, byTCP
 	}
@@ -61,25 +61,41 @@ func (c *Clerk) choose(slot uint16, avoid *Peer, now time.Duration) (*Peer, way)
 	return nil, found
 }
 
-// forwarder returns an open peer, of which there is one: if possible a member of the slot, and one that is not away.
-func (c *Clerk) forwarder(slot uint16, avoid *Peer, now time.Duration) *Peer {
+// forwarder stands an open peer in for best: if possible a member of the slot, and one that is not away. Some peer must be open.
+func (c *Clerk) forwarder(slot uint16, best, avoid *Peer, now time.Duration) (*Peer, way) {
 	v := &c.view
 	isOther := func(p *Peer) bool { return p.state == open && p != avoid }
 	serves := func(p *Peer) bool { return isOther(p) && !c.sender.Away(p.place, now) }
 	for _, member := range v.index.Members(slot) {
 		if serves(v.peers[member]) {
-			return v.peers[member]
+			return v.peers[member], byDatagram
 		}
+	}
+	if v.index.Sparse() && c.awaitsMember(slot, best, now) {
+		return nil, notYet
 	}
 	start := rand.N(len(v.peers))
 	for _, fits := range [...]func(*Peer) bool{serves, isOther} {
 		for _, part := range [...][]*Peer{v.peers[start:], v.peers[:start]} {
 			if i := slices.IndexFunc(part, fits); i >= 0 {
-				return part[i]
+				return part[i], byDatagram
 			}
 		}
 	}
-	return avoid
+	return avoid, byDatagram
+}
+
+// awaitsMember reports whether one of a slot's members may yet answer a probe. The others get theirs only once best is late.
+func (c *Clerk) awaitsMember(slot uint16, best *Peer, now time.Duration) (awaits bool) {
+	if now < best.exam.since+c.gap() {
+		return true
+	}
+	for _, member := range c.view.index.Members(slot) {
+		p := c.view.peers[member]
+		c.examine(p, now)
+		awaits = awaits || p.state == shut && now < p.exam.since+probeLife
+	}
+	return awaits
 }
 
 // goRound returns another member at times, if p is the slot's owner and is behind the others.

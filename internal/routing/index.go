@@ -42,6 +42,13 @@ func NewIndex(t *Table) *Index {
 // Members returns a slot's nodes, in the order of Table.Choices. The caller must not change the slice.
 func (x *Index) Members(slot uint16) []int { return x.choices[x.runOf[slot]] }
 
+// Among up to fewNodes, most nodes have links to each other.
+const fewNodes = 16
+
+// Sparse reports whether a call that goes to no member of its slot costs far more than one that does. The node must open
+// paths to the members and keep them up. If clients took that way whenever members are slow, it would keep them slow.
+func (x *Index) Sparse() bool { return len(x.Nodes) > fewNodes }
+
 // RunOf returns the one that has a slot.
 func (x *Index) RunOf(slot uint16) *Run { return &x.Runs[x.runOf[slot]] }
 

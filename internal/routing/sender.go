@@ -110,6 +110,7 @@ func (s *Sender) Moved() bool {
 func (s *Sender) Away(node int, now time.Duration) bool { return now < s.nodes[node].awayUntil }
 
 // Pick returns the node for an attempt. Unless there is no other, that is not avoid, which may be -1.
+// If the table is Sparse, it picks only among the slot's members and what hints have named.
 func (s *Sender) Pick(slot uint16, avoid int, now time.Duration) int {
 	other := func(node int) bool { return node != avoid }
 	usable := func(node int) bool { return node != avoid && !s.Away(node, now) }
@@ -131,10 +132,14 @@ func (s *Sender) Pick(slot uint16, avoid int, now time.Duration) int {
 	if node, ok := draw(members, usable); ok {
 		return node
 	}
-	if node, ok := draw(s.index.all, usable); ok {
+	rest := s.index.all
+	if s.index.Sparse() {
+		rest = members
+	}
+	if node, ok := draw(rest, usable); ok {
 		return node
 	}
-	if node, ok := draw(s.index.all, other); ok {
+	if node, ok := draw(rest, other); ok {
 		return node
 	}
 	return avoid
