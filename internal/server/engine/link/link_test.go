@@ -2,6 +2,7 @@ package link_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -187,6 +188,26 @@ func TestANeighbourThatIsSlowToDialGetsNoTunnel(t *testing.T) {
 	r.Found(0, 1, 2, 3)
 	if took := r.Until("it knocks", func() bool { return len(relay.Take(msg.KindRelay)) > 0 }); took < 400*time.Millisecond {
 		t.Errorf("it knocks after %v", took)
+	}
+}
+
+func TestADeadTunnelIsGivenUpThoughItsRequestsFailFirst(t *testing.T) {
+	const welcome, brief = 1, 20 * time.Millisecond
+	r, relay, _ := withNeighbours(t)
+	far := r.Links.Peer(9)
+	r.OnStep = func() { r.Links.NeedFor(far, brief) }
+	var knocks []parttest.Message
+	r.Until("it knocks", func() bool {
+		knocks = relay.Take(msg.KindRelay)
+		return len(knocks) > 0
+	})
+	tunnel := knocks[0].Body.(*msg.Relay).Data[1:9]
+	r.Hear(relay, &msg.Relayed{Packet: msg.Packet{Far: far.ID, Data: slices.Concat([]byte{welcome}, tunnel, make([]byte, 16))}})
+	r.Until("the far node is suspected", func() bool { return far.Suspect })
+	r.OnStep = func() {}
+	r.Pass(time.Second)
+	if r.Links.NeedFor(far, brief); far.Alive {
+		t.Error("the next request would go into the same tunnel")
 	}
 }
 
