@@ -5,7 +5,6 @@ import (
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/routing"
-	"github.com/regrid/regrid/internal/server/engine"
 )
 
 // While slots change hands an exact table has thousands of runs, and every client would be sent it when the nodes can least
@@ -26,9 +25,8 @@ func (v *view) renderRoutes() (reply []byte, tag string) {
 
 func (v *view) makeTable() *routing.Table {
 	t := new(routing.Table)
-	index := make(map[engine.NodeID]int, len(v.nodes))
-	for i, n := range v.nodes {
-		t.Nodes, index[n.ID] = append(t.Nodes, routing.Node{Addr: n.Addr, Zone: n.Zone}), i
+	for _, n := range v.nodes {
+		t.Nodes = append(t.Nodes, routing.Node{Addr: n.Addr, Zone: n.Zone})
 	}
 	stripe := 1
 	if len(v.runs) > len(v.nodes)+keyslot.Count/stripeSlots {
@@ -45,8 +43,8 @@ func (v *view) makeTable() *routing.Table {
 		}
 		nodes = append(nodes[:0], mainOwner(runs, int64(first), int64(end), owned))
 		for _, id := range members {
-			if i, known := index[id]; known && i != nodes[0] {
-				nodes = append(nodes, i)
+			if n := v.byID[id]; n != nil && n.place != nodes[0] {
+				nodes = append(nodes, n.place)
 			}
 		}
 		if last := len(t.Runs) - 1; last >= 0 && slices.Equal(t.Runs[last].Nodes, nodes) {

@@ -19,6 +19,7 @@ import (
 type view struct {
 	topology *Topology
 	nodes    []*nodeView
+	byID     map[engine.NodeID]*nodeView
 	runs     []slotRun
 	// counter is nil unless it has the first run, and could be named by a cluster port too.
 	counter *nodeView
@@ -69,14 +70,14 @@ func newView(t *Topology, counter engine.NodeID) *view {
 	v.table, v.routes = sync.OnceValue(v.makeTable), sync.OnceValues(v.renderRoutes)
 	v.index = sync.OnceValue(func() *routing.Index { return routing.NewIndex(v.table()) })
 	v.unseated = sync.OnceValue(v.findUnseated)
-	byID := make(map[engine.NodeID]*nodeView, len(t.Nodes))
+	v.byID = make(map[engine.NodeID]*nodeView, len(t.Nodes))
 	for place, node := range t.Nodes {
-		byID[node.ID] = &nodeView{Node: node, place: place, id: RedisID(node.ID)}
-		v.nodes = append(v.nodes, byID[node.ID])
+		v.byID[node.ID] = &nodeView{Node: node, place: place, id: RedisID(node.ID)}
+		v.nodes = append(v.nodes, v.byID[node.ID])
 	}
-	fallback := cmp.Or(byID[t.Self], v.nodes[0])
+	fallback := cmp.Or(v.byID[t.Self], v.nodes[0])
 	for slot, id := range &t.Owners {
-		owner := cmp.Or(byID[id], fallback)
+		owner := cmp.Or(v.byID[id], fallback)
 		if last := len(v.runs) - 1; last >= 0 && v.runs[last].owner == owner {
 			v.runs[last].last++
 		} else {
