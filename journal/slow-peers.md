@@ -65,6 +65,6 @@ A node of one core serves 30,000 a second, so its least window of 512 takes abou
 | Only on idle cores | 79, 67 | 0, 0 | A node with full cores and slow disks would stay at its least window. The model shows that |
 | Only while no user is overloaded | 71, 67 | 3, 2 | Likewise, once it has begun to refuse |
 | On full cores, only if the rate has sunk by an eighth; by half | 171; 145, 276 | 15; 9, 10 | I had not expected a flood's rate to halve so often |
-| **On full cores, only for four rounds in a row** | To be measured | | Slow disks last, and dips do not |
+| **On full cores, only for four rounds in a row** | **66, 73, 65**, on another machine | | Slow disks last, and dips do not |
 
 The first four rows were switches of one line each in that build. `TestADipInAFloodOnFullCoresWidensNoWindow` failed before, with up to 324 ms.

@@ -94,7 +94,30 @@ These three were switches in the throwaway build, of a few lines each.
 - **Steal.** With noise, 2.5% of calls were late in the best run. A worker holds a shard for 30% of its time and a link for 8%, and with two nodes away each write needs all three survivors.
 - **Not every stall is gone.** Of six runs with all these changes, one had a p99 of 362 ms, with 1.4% of steal and a generator that lagged as much. It had no logging, so its cause is not known.
   Eight more had logging. With 0 to 0.2% of steal they had 7.1, 7.4, 8.8, 8.1 and 9.6. With 5 to 8% they had 356, 81 and 33, and slow commits made 10 to 13% late.
-  The 356 also fell behind for 4 s from the thaw, with page faults and joins but **no false takeover**. So there is a second kind of stall, which is open.
+  The 356 also fell behind for 4 s from the thaw, with page faults and joins but **no false takeover**. So there is [a second kind of stall](#the-second-kind-is-a-backlog-and-steal-sets-a-floor).
 - **One disk.** All five nodes commit to it. In a run of 150 s something else flushed 100 MB every 5 s for half a minute, which stopped all commits for up to 80 ms, and gave a p99 of 24. I did not find the writer.
   In `refill`, deleting the old directory stopped the other nodes' commits for 185 ms. That second had a p99 of 157, and the refill itself made 0.03% late.
 - **A backlog grows Go's heap.** On fresh memory the freeze cost 0.3 to 0.7%, and not 0.26.
+
+## The second kind is a backlog, and steal sets a floor
+
+I went back with the lanes' [garbage](garbage.md) gone, and provoked it: 3% of each core was taken in bursts of 8 ms, on fresh memory. Each variant was a switch of one line in the throwaway build. No answer was wrong.
+
+| Variant | Late calls, % | The worst class's p99, ms | Steal, % |
+|---|---|---|---|
+| No noise, as it is | 0.73, 0.38 | 10.6, 7.9 | 0.8, 0.1 |
+| No detours for datagrams, in turn with that | 0.42, 0.96 | 8.9, 11.3 | 0.1, 1.2 |
+| Noise | 5.2 | 36 | 0 |
+| And no joins of pages during a return, even if requests queue | 7.6 | 48 | 0.3 |
+| That, and no detours | 8.3, 9.0 | 87, 42 | 0.2, 0.7 |
+
+Neither switch gained, so neither was kept. I had guessed that a client with 7.5 calls a second learns only noise from its waits, and so forwards most just when the cluster is busiest. The CPU for a call was the same without detours.
+
+**The page faults had misled me.** The log blames a long turn on them if it computed and had any at all. Those turns were the reading of a backlog, which may take 10 ms. They follow a stall, and do not cause it.
+Three survivors have about an eighth of their cores to spare, so a stall of 100 ms takes several times as long to work off. None of these four runs collapsed.
+
+**Why steal cannot be hidden with a zone away.** A write then needs one shard at each of three nodes, and the workers that read and answer it. Batches are already by shard, so a worker that loses its CPU holds up only its own.
+A call thus depends on about one and a half cores being there, and late calls were 1.5 to 2.5 times the share that was taken. The freeze itself uses 0.25 of the 1%. So the target holds up to about 0.4% of steal in such bursts, and only a fourth survivor or shorter steps would raise that.
+
+**A shorter timer does not bring a kill under 20 ms.** With four times the usual wait, for six, the longest wait was 32 and 20 ms. With three times and no jitter, which is the least of 10 ms for nearly all, it was 28 and 25; with five, 21 and 29; and unchanged, 36 and 31, at more steal.
+So the last 10 ms are the takeover's. With four, the flood's closed loop also fell from 135,000 a second to 97,000 in its one run.
