@@ -32,6 +32,6 @@ A node that was lost now counts as behind until its own replies are in time: 8, 
 
 ## Large replies
 
-A profile of 256 KB reads had 12% in copies that the direct path does not make. 2 to 6% of the reads went round a late owner, and each was then copied eight times, half of them by that owner.
+A profile of 256 KB reads had 12% in copies that the direct path does not make. 2 to 6% of the reads went round a late owner, and each was then copied eight times, five of them by that owner.
 So a reply of 16 KiB or more never counts as late. On three nodes of one core, `--route direct` took 135 and 146 µs a read, against 153 and 194.
 With the rule itself no read went round, but the host's swings were as large as the gain: 149, 131 and 137 µs, against 133, 150 and 162. What remains is the kernel's, by three quarters.

@@ -75,12 +75,16 @@ Three nodes of two threads made 1.60, 1.69 and 1.64 million at 6c3289d6, in turn
 ### A third look
 
 Two builds ran at once on the same cores, since the machine's speed swung by half. Whole clusters of three nodes took 1.15 to 1.27 times the CPU of 6c3289d6 for an add, even after the changes below. Their profiles have the same shape:
-a quarter of the difference is in `register`, a seventh in `front`, and the rest everywhere. 700 commits lie between them, and bisecting could not tell steps of 1% apart. **So the loss is only partly won back.**
+a fifth of the difference is in `register`, a seventh in `front`, and the rest everywhere. **So the loss is only partly won back.**
+
+A bisection of the 700 commits, with three to five pairs for each, found two steps. About a tenth came between 972966ce and 64599c48, where receipts gained their users and room came to be judged by the whole operation.
+0c6e8f82 added 2 to 8%, by asking for each command whether the node has a map. The answer took a chain of loads and a search of the formats. It had only 1% of the profile's samples, so I had passed over it.
 
 | Change | Measured by | CPU with it |
 |---|---|---|
 | Ids by pointer from the decoder to the receipt, and a prefetch that reads only the lane (293978ec) | Five engines, one register | 0.93, 0.92, 0.92, 0.93. They are then at 1.05 to 1.07 of 6c3289d6 |
 | That, [lanes in pages](garbage.md), and checks for old owners only during an upgrade | Three real nodes | 0.95, 0.98, 0.99 |
+| The oldest release among the peers is worked out when the node's record changes | Three real nodes | 0.93, 1.02, 0.95, 1.03, 0.99. A constant in its place: 0.98, 1.04, 0.95, 0.96, 0.98 |
 | A transaction's book is prefetched, its slot's undos are so without a wait, and the lanes of its tail are looked up only if room is short (2d99864a) | Five engines, spread transfers | 0.96 to 0.99 in seven pairs, and 1.06 in one |
 | Parsers fill in a pooled operation, and numbers are read eight digits at a time (da2a3f1a, removed in 93f0e880) | The parser; three real nodes | 0.88; but 1.06, 1.01, 0.99, 0.97 |
 | Prefetching a slot's place in the node's list; filling an event in where it lies | Five engines, spread writes | 1.00 each. The samples moved to the next load. A few lines each, not committed |

@@ -30,7 +30,7 @@ The runs differed in which nodes were frozen, and the later one had a generator 
 Both forget the same lanes at their limit. A lane keeps its place within a page when that is split, so the split needs no room that it might lack.
 Reserving the whole 16 MiB at once would have touched all of it, since lanes fall anywhere.
 
-**A mistake.** The first version was no quicker in a real node. Go checks a pointer to an array for nil by reading from it, so each prefetch of a lane first waited for the page's first line: 0.7% of a node's time.
+**A mistake.** The first version stalled. Go checks a pointer to an array for nil by reading from it, so each prefetch of a lane first waited for the page's first line: 0.7% of a node's time.
 An explicit comparison removes that check. A list of the instructions with most samples showed it, and the same mistake in the prefetch of a slot's undos, which had 1.1% of spread transfers.
 
 ## What is left

@@ -253,7 +253,7 @@ I set out to halve it, and did not. These runs were on Intel cores that others s
 I expected a third of the second. But the misses on a client's socket only moved to the read, and the kernel's choice of a packet's id, which is by its addresses, became one more. For 8% a client would no longer have been one socket.
 Only fewer sockets would gain more, and they would make the node's delivery cheaper too. **To judge 700,000 a second on the slower machines, give the generator more cores or a machine of its own.**
 
-A second profile, at 10.9 µs a call, found the same. 58% is in system calls. Of the rest the cipher has 6%, the nonce's random bytes 3% and prefetches 5%, and no other function has over 1.5%.
+A second profile, at 10.9 µs a call, found the same. 58% is in system calls. Of the rest the cipher has 7%, the nonce's random bytes 3% and prefetches 5%, and no other function has over 1.5%.
 Each send also wakes its own socket's entry in epoll, for 4%. Doing without epoll would spare that, but the node's replies would then wake nothing, which is an easier load. Nothing was changed.
 
 Its own stalls were cheaper to remove. It had collected garbage once, before the preload, and let the heap grow into untouched pages under load. It now collects between phases, touches and joins the pages that its clients'

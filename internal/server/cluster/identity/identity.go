@@ -86,7 +86,7 @@ func (r *Record) format() release.Version { return max(r.Version(), r.Finishing)
 type File struct {
 	// dir is held open, since another directory may take its path while the node runs.
 	dir     *os.Root
-	current atomic.Pointer[Record]
+	current atomic.Pointer[published]
 	// changing comes before writing, and news does not wait for the latter: the disk may hang.
 	changing sync.Mutex
 	// unsaved says that the record has news for which no write has succeeded, or is under way.
@@ -121,7 +121,7 @@ func Load(dir string) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	f.current.Store(record)
+	f.publish(record)
 	f.stored.Store(record)
 	f.halves = halvesOf(data)
 	return f, nil
@@ -142,7 +142,28 @@ func (f *File) create() error {
 func (f *File) NodeID() engine.NodeID { return f.Record().Node }
 
 // Record returns what is on disk, or that with a newer map or more losses. The caller must not change it.
-func (f *File) Record() *Record { return f.current.Load() }
+func (f *File) Record() *Record { return f.current.Load().record }
+
+// OldestPeer returns the earliest release that a node may run and have a link with this one. It rises
+// here before the version does at any such node. A node without a map cannot tell, and returns zero.
+func (f *File) OldestPeer() release.Version { return f.current.Load().oldestPeer }
+
+// published is the record in force, with what every command of a client asks of it.
+type published struct {
+	record     *Record
+	oldestPeer release.Version
+}
+
+func (f *File) publish(r *Record) {
+	p := &published{record: r}
+	switch {
+	case r.AmidFinish():
+		p.oldestPeer = r.Finishing
+	case r.Map != nil || r.Founding != nil:
+		p.oldestPeer = r.Version()
+	}
+	f.current.Store(p)
+}
 
 // Update is Change, and then Flush.
 func (f *File) Update(change func(*Record) error) error {
@@ -172,7 +193,7 @@ func (f *File) Change(change func(*Record) error) error {
 	}
 	news := onlyNewsDiffers(*before, next)
 	if news && next.Version() <= max(before.Version(), f.stored.Load().format()) { // The data file's format must not get ahead of this one's.
-		f.current.Store(&next)
+		f.publish(&next)
 		if before.Map == next.Map || len(before.Lost) != len(next.Lost) || !next.Map.MayBeForgotten(before.Map) {
 			f.unsaved.Store(true)
 		}
@@ -184,7 +205,7 @@ func (f *File) Change(change func(*Record) error) error {
 	if err != nil && !news {
 		return err
 	}
-	f.current.Store(&next)
+	f.publish(&next)
 	if f.unsaved.Store(err != nil); err != nil {
 		return fmt.Errorf("%w: %w", ErrOnlyInMemory, err)
 	}

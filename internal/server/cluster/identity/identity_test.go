@@ -205,3 +205,30 @@ func TestTheFileStaysInItsOwnDirectory(t *testing.T) {
 		t.Error("it is not put back with its directory deleted and made again")
 	}
 }
+
+func TestTheOldestPeerFollowsTheRecord(t *testing.T) {
+	if got := mustLoad(t, t.TempDir()).OldestPeer(); got != 0 {
+		t.Errorf("without a map it is %d", got)
+	}
+	f, dir := founded(t)
+	draft := f.Record().Map.Edit()
+	draft.Format = clustermap.FormatOf(release.Oldest)
+	old, err := draft.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct {
+		finishers []engine.NodeID
+		want      release.Version
+	}{{nil, release.Oldest}, {[]engine.NodeID{1}, release.Current}} {
+		if err := f.Update(func(r *Record) error {
+			r.Map, r.Finishing, r.Finishers = old, release.Current, step.finishers
+			return nil
+		}); err != nil {
+			t.Fatal(err)
+		}
+		if got, loaded := f.OldestPeer(), mustLoad(t, dir).OldestPeer(); got != step.want || loaded != step.want {
+			t.Errorf("with finishers %v it is %d, and %d after a restart", step.finishers, got, loaded)
+		}
+	}
+}
