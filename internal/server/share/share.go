@@ -16,12 +16,12 @@ type Pool struct {
 // Total is what all users hold.
 func (p *Pool) Total() int64 { return p.total }
 
-// Allows reports whether a user may take so much more. One that has some already must leave
-// as much again, and a seventh of what it has.
+// Allows reports whether a user may take so much more. It must leave a seventh of what it has, and
+// as much again as it takes, unless it has less than that.
 func (p *Pool) Allows(user string, more, limit int64) bool {
 	var owed int64
 	if held := p.held[user]; held > 0 && user != Anyone {
-		owed = max(more, held/mostOverFree)
+		owed = max(min(more, held), held/mostOverFree)
 	}
 	return more <= 0 || p.total+more+owed <= limit
 }
