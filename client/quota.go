@@ -102,7 +102,7 @@ for i = 1, #moves, 2 do
   end
 end
 redis.call('PEXPIREAT', KEYS[3], last + kept)
-redis.call('SET', KEYS[4], 0, 'PXAT', math.max(old, now + 2000))
+redis.call('SET', KEYS[4], 0, 'PXAT', math.max(old, now + 1))
 redis.call('PEXPIREAT', KEYS[4], last, 'GT')
 if tonumber(redis.call('HGET', KEYS[2], 'end')) == counted then
   redis.call('HSET', KEYS[2], 'end', ARGV[1])

@@ -7,6 +7,7 @@
 | The clocks jumped past a full shift's end, a call named the next shift, and they were put right. The first shift granted 600 more. | The script deletes a count that has outlasted its end, and a delete left no trace. | Any delete of a count whose end the clocks have passed records its ends, as an expiry does. Released clients are covered. |
 | A shift was ended early. After both ends the clocks stepped back, and a booking with the old end got 600 more. | Only the hash of moves had that end, until a second after it. | `MoveEnd` leaves a count that expires at the former ends. The slot takes that over within a retry window, which is a day at most, so the hash stays for 25 hours. |
 | A full shift was extended just after its end, or after that and a step back. It reported success, and granted 600 more. | `MoveEnd` read whole seconds, and took an absent count for an unused one. | It reads milliseconds, and first tries to make the count, which the slot judges. |
+| As the second, if the end was moved in its last 2 s. Its test failed one run in four on busy cores. | The count for the former ends lasted 2 s at least, so the slot noted another end. | It lasts 1 ms at least. The test now moves the end in its last second, and awaits the count's collection. |
 
 | Rejected | Why |
 |---|---|

@@ -123,11 +123,14 @@ func TestAShiftThatWasEndedEarlyStaysOverWhenTheClocksStepBack(t *testing.T) {
 	must(t, err)
 	book, move, keys := quotaScripts(t)
 	addr, end := grid.Nodes[0].Addr, int64(0)
+	records := gaugeOf(t, grid.Nodes[0], "records")
 	eventually(t, "a shift is ended early", func() bool {
-		end = time.Now().Add(2 * time.Second).UnixMilli()
+		end = time.Now().Add(time.Second).UnixMilli()
 		return evalOn(t, addr, move, keys, end-3000, end) == "1"
 	})
 	time.Sleep(time.Until(time.UnixMilli(end + 1500)))
+	// The slot refuses the end for other keys once it has collected the fourth.
+	eventually(t, "only the moves are left", func() bool { return gaugeOf(t, grid.Nodes[0], "records") <= records+1 })
 	step("-3600")
 	refuses := func(reason string) {
 		eventually(t, "a booking hears that "+reason, func() bool {
