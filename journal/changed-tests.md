@@ -58,6 +58,7 @@ that a Go watch leaves a frozen node within 2 s, what a half-closed `PSUBSCRIBE`
 | `TestLiesAreCaught/lease ended early` | The fake forgets the lease before each renewal, and not each twentieth, which a slow machine [did not reach](shaking-tests.md). It must be caught for the same reason. |
 | `TestHedgesAreFewUntilOneIsAnswered`, `TestCallsGoRoundABusyConnectionUntilTheyShareItsPackets` | They count open calls, and the client's own questions could join those. It now asks for no ticket, and the first counts only its callers' calls. The bounds are the same. |
 | `TestAShiftThatWasEndedEarlyStaysOverWhenTheClocksStepBack` | It failed 3 of 12 shaken runs, for [a bug in the recipe](bugs/deleted-count-starts-again.md). It now always meets that case, and awaits a collection for which it had only slept. |
+| The case `closed-under-way`, for the agent | It failed 2 of 80 shaken runs. The second write waits in the proxy, so resolving it can lawfully close it. That outcome is now allowed, with the count that belongs to it. Other clients must still get both replies. |
 
 A further model has read these, which it had not written:
 

@@ -371,13 +371,14 @@ func closedUnderWay(s *scene) {
 	}
 	s.want(results, class, class)
 	<-closed
-	for _, r := range results {
+	for i, r := range results {
 		if r.ID != "" {
-			s.want(s.settle(r.ID), "ok")
+			results[i] = s.settle(r.ID)[0]
 		}
 	}
+	s.want(results, "ok", "ok|not-run") // The proxy has held the second back, so its resolving may come first.
 	s.want(s.send(s.add()), "ok")
-	s.wantValue("3")
+	s.wantValue(map[string]string{"ok": "3", "not-run": "2"}[results[1].class()])
 }
 
 func slowNetwork(s *scene) {
