@@ -728,5 +728,6 @@ In the order of their names.
 - [A dead tunnel passed for an idle one](dead-tunnel-passes-for-idle.md)
 - [At a limit, an idle consumer got `OOM`](waiting-pop-gets-oom.md)
 - [A ninth held change let the first one's slots move](ninth-hold-ends-the-first.md)
+- [The fault runs took a transaction's replies for the agent's wrong answers](guest-misreads-a-transaction.md)
 
 [The hunt for flaky tests](hunt-for-flaky-tests.md) names those that can still fail on busy cores.

@@ -155,9 +155,7 @@ func (c *conn) deliver(reply resp.Value) bool {
 	if call.queued < call.preamble() {
 		call.queued++
 		c.mu.Unlock()
-		if reply.Kind != resp.Simple && reply.Kind != resp.Error {
-			l.Breach(fmt.Sprintf("%s ran a command on %s before its EXEC: %.200s", c.endpoint.addr, call.key, reply))
-		}
+		l.judgeQueued(c.endpoint.addr, call, reply)
 		return true
 	}
 	c.waiting = c.waiting[1:]
@@ -165,6 +163,13 @@ func (c *conn) deliver(reply resp.Value) bool {
 
 	call.finish(c.endpoint.judge(call, reply))
 	return true
+}
+
+// judgeQueued is for a reply that comes before that to a call's EXEC.
+func (l *Load) judgeQueued(server string, call *call, reply resp.Value) {
+	if reply.Kind != resp.Simple && reply.Kind != resp.Error {
+		l.Breach(fmt.Sprintf("%s ran a command on %s before its EXEC: %.200s", server, call.key, reply))
+	}
 }
 
 // judge reads a node's reply as it comes, and tallies it.

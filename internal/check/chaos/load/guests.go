@@ -51,7 +51,7 @@ func (g *guest) carry(calls []*call) bool {
 	for _, call := range calls {
 		var reply resp.Value
 		if call.Answer = (history.Answer{Outcome: history.Lost}); err == nil {
-			reply, err = g.replies.Read()
+			reply, err = g.result(call)
 		}
 		if err == nil {
 			g.judge(call, reply)
@@ -64,6 +64,18 @@ func (g *guest) carry(calls []*call) bool {
 		g.hangUp()
 	}
 	return true
+}
+
+// result reads a call's replies, of which a transaction has several, and returns the last.
+func (g *guest) result(call *call) (resp.Value, error) {
+	for range call.preamble() {
+		reply, err := g.replies.Read()
+		if err != nil {
+			return reply, err
+		}
+		g.judgeQueued("the agent", call, reply)
+	}
+	return g.replies.Read()
 }
 
 func (g *guest) judge(call *call, reply resp.Value) {
