@@ -95,6 +95,11 @@ And a bare `EVAL` crashed it. The fuzzer had missed that, since it has no node a
 
 A tester, which was a model, found that the agent [ran the body of an HTTP request](bugs/agent-runs-an-http-body.md).
 
+`closed-under-way` was skipped at first, since go-redis cannot close a connection that is owed replies. The driver now closes the socket's sending side, as ioredis does. The agent then gives `UNKNOWN` with an id for what is under way, which the case resolves.
+To finish those commands would mean hedges and retries for a client that may have given them up, since over TCP that looks the same as a close.
+
+The sidecar's manifest goes through a real API server in `test/containers/run.sh`, where its arguments, probe and URL are used against the chart's nodes. The unit's command and settings have a test. Once they also ran at their real paths, as an unprivileged user: only the group could connect. Neither has run under a real kubelet or systemd.
+
 ## Speed
 
 `scripts/agent.sh`, with three nodes whose data is in memory, and the agent on one core. All cores were shared with other work and had no idle time, so the figures that count are those for each second of the agent's own CPU.

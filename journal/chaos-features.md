@@ -13,6 +13,9 @@ Most bugs of f835d525 lay where two features meet, and `regrid chaos` used few f
 | `configure` | The replicas and the retry window change and change back, each time beside a kill. Then every slot must serve without one node of three, or two of five. |
 | `restore` | Sixteen writers note each state that they pass through during an export. In the second cluster, each one's keys must be in one of those states. Idle keys and cold registers must be equal, the latter with their versions. |
 
+Budgets came later. Two callers each keep two budgets in different slots with the manual's scripts, and know every balance, trail and outbox. Their relay has no ids, and dies before one removal in three. With `--tls` they spend as a user that has only the listed script, and try nine ways round it.
+Five planted bugs are caught: a user that is not confined, an overdraft, a lost entry, a lost transfer and a doubled one. The simulator has no budgets: it has no logins, and the rest is scripts on keys of one slot.
+
 ## What each has caught on real nodes
 
 One run each, with seed 1, on three nodes but for `configure`.

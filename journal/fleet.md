@@ -59,7 +59,7 @@ The slack cut the switches to 9,000. By itself it settles nothing, since a secon
 
 | Kept | Why so |
 |---|---|
-| `regrid serve` executes itself again with the slack | The monitor starts before any of our code, and only a privileged process may set another thread's slack. Go's timers get it too, so it is 4 ms and not 20. |
+| `regrid serve` executes itself again with the slack | The monitor starts before any of our code, and only a privileged process may set another thread's slack. Go's timers got it too, so it is 4 ms and not 20. The other threads [now give it back](bugs/timer-slack-delays-lone-calls.md). |
 | A node is *crowded* after its second pause | An earlier attempt had dropped a wide first window, since a node that thaws would flood a narrow link. One freeze is only one pause. |
 | A crowded node rests and seeks no relay, only among over 16 | A link that is really cut then takes 2 s to be gone round, and not 0.2. Small clusters do not pay that. |
 

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/memory"
 )
 
 // firstCPUs are those that the process was given.
@@ -23,6 +24,9 @@ func init() {
 	_ = unix.SchedGetaffinity(0, &firstCPUs)
 	if poll.Slacken() {
 		_ = startAnew()
+	}
+	if memory.SpareAddresses() == nil { // which must precede more threads. Run reports its error.
+		poll.Sharpen()
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // It would go by "exe".
 }

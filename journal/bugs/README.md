@@ -680,6 +680,7 @@ In the order of their names.
 - [A team raised other teams' versions for good](team-raises-other-teams-versions.md)
 - [A user with a rate could not export](team-with-a-rate-cannot-export.md)
 - [Ruled out: a listener that throws would end its client's subscriptions](throwing-listener-ends-subscriptions.md)
+- [On idle cores, a lone call took 8 ms](timer-slack-delays-lone-calls.md)
 - [Timers could stop beside a busy worker](timers-stop-beside-a-busy-worker.md)
 - [Unfinished TLS handshakes passed --max-memory](tls-strangers-pass-max-memory.md)
 - [`recover` did not say that a torn copy may lack old keys](torn-copy-lacks-old-keys.md)

@@ -53,6 +53,6 @@ Idle nodes take a third of the core. Next, try filling five newcomers at a time 
 | As built, with 12% stolen | Not within a minute, when over nine tenths had moved | 1.7, 1.8, 2.7 |
 
 No write failed. **The aim of no wait over 2 s is met in only half of the runs.** The script without load passed three times of three. It depends on the machine's speed, so it stays among the known issues as a race. The other tests are of the rules:
-`TestTheRuntimesMonitorHasAWideTimerSlack`, `TestACrowdedNodeMakesNoMoreWorkForASilentNeighbour` and `TestRepeatedWaitsForACPUGiveMoreCreditButOneFreezeDoesNot`.
+`TestOnlyTheRuntimesMonitorHasAWideTimerSlack`, `TestACrowdedNodeMakesNoMoreWorkForASilentNeighbour` and `TestRepeatedWaitsForACPUGiveMoreCreditButOneFreezeDoesNot`.
 
 One more run, after f835d525, was healthy 41 s after the script began. No further fix was tried. The minute is a matter of speed, but the writes of up to 3 s are later than the promised second.

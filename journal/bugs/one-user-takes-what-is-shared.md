@@ -17,3 +17,6 @@
 **Left.** Owners do not know users, so their room for watches and followed slots is still shared as it comes. Strangers that keep connecting, and fill all free places within a second, still compete with other new connections. A rate still counts no bytes.
 
 **Tests.** `TestOneUserCannotTakeAllConnections`, `TestAStrangerGivesWayAtAFullNode`, `TestOneUserCannotTakeAllWatches`, `TestOneUserCannotFollowAllPrefixes` and `TestOneUserCannotPushOutAnothersScripts`.
+
+**The tester's script** no longer runs as written. A stock client's subscription at a node's limit now closes its connection, after 3 s, where the script awaits an error. And it takes a confirmation for a success, though that now comes first in any case.
+A form of it with a connection for each subscription, which only a pong proves, passes. There the user that hoards has no rate, which is stricter. It got 2 prefixes, 23,898 watches and 72 of 100 connections, and the other team still got one of each, and its script after 4,096 others. At `rate=10`, 11 of 200 `REG.WAIT`s ran.
