@@ -199,7 +199,7 @@ func (c *Clerk) noteOverdue(call *Call, now time.Duration) {
 	}
 	// Trying each node in turn would take long if the fault is this client's own.
 	if began := call.attempts[0].sentAt; c.heardAt < began && now-began >= routing.SlowSilence {
-		c.shutAll(now)
+		c.doubtPath(now)
 	}
 }
 

@@ -12,22 +12,25 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 )
 
-// quietFleet is a Clerk among many nodes, none of which answers. Its clock is the test's.
+// quietFleet is a Clerk among many nodes, which answer only when told to. Its clock is the test's.
 type quietFleet struct {
 	Clerk
-	now    time.Duration
+	now     time.Duration
+	keyring *datagram.Keyring
+	// probed lists the peers in turn, and probes has the last packet for each.
 	probed []int
+	probes map[int][]byte
 }
 
 var quietMembers = []int{0, 1, 2, 3, 4}
 
 func newQuietFleet(t *testing.T, nodes int) *quietFleet {
-	f := &quietFleet{now: time.Minute}
+	f := &quietFleet{now: time.Minute, keyring: newKeyring(t), probes: map[int][]byte{}}
 	table := &routing.Table{Runs: []routing.Run{{Last: keyslot.Count - 1, Nodes: quietMembers}}}
 	for i := range nodes {
 		table.Nodes = append(table.Nodes, routing.Node{Addr: fmt.Sprint("node:", i)})
 	}
-	ticket, err := datagram.ParseTicket(newKeyring(t).Issue(datagram.Login{}))
+	ticket, err := datagram.ParseTicket(f.keyring.Issue(datagram.Login{}))
 	must(t, err)
 	f.Init(f, Rules{Budget: new(routing.Budget), Silence: routing.Silence})
 	f.SetIndex(routing.NewIndex(table), f.now)
@@ -42,7 +45,7 @@ func (*quietFleet) Changed()         {}
 
 func (f *quietFleet) Examine(p *Peer, now time.Duration) (stop func()) {
 	f.probed = append(f.probed, p.place)
-	f.ProbeOnce(p, p.addr, now)
+	f.probes[p.place] = f.ProbeOnce(p, p.addr, now)[0].Packet
 	return nil
 }
 
@@ -88,5 +91,53 @@ func TestAmongManyNodesACallAwaitsTheFirstProbeOfItsOwner(t *testing.T) {
 	f.setState(f.view.peers[3], open, f.now)
 	if p, _ := f.choose(0, nil, f.now); p != f.view.peers[3] {
 		t.Errorf("it does not go to the member that has answered")
+	}
+}
+
+// answerProbe has a peer answer its last one now.
+func (f *quietFleet) answerProbe(t *testing.T, place int) {
+	var request datagram.Request
+	must(t, f.keyring.OpenRequest(f.probes[place], &request))
+	reply := seal(&request, &datagram.Reply{Status: datagram.Probed}, datagram.MaxSize)
+	f.Receive(reply, new(datagram.Reply), f.now)
+}
+
+func TestOneReplyEndsTheDoubtThatOneLateCallHasCastOnManyNodes(t *testing.T) {
+	f := newQuietFleet(t, 100)
+	f.shut(f.view.peers[99], f.now)
+	call := &Call{Command: []byte("a command")}
+	for began := f.now; f.inState[open] > 0 && f.now < began+time.Second; f.now += time.Millisecond {
+		_, _, err := f.Advance(call, nil, f.now)
+		must(t, err)
+	}
+	f.choose(0, nil, f.now)
+	if f.inState[open] > 0 {
+		t.Fatalf("after a second of silence, %d peers are open", f.inState[open])
+	}
+	f.answerProbe(t, 0)
+	if open := f.inState[open]; open < 99-len(quietMembers) || f.view.peers[99].state != shut {
+		t.Errorf("%d peers are open again, and the one that was shut before is in state %d", open, f.view.peers[99].state)
+	}
+}
+
+func TestAmongManyNodesOnlyRepliesPayForManyProbes(t *testing.T) {
+	f := newQuietFleet(t, 100)
+	f.shutAll(f.now)
+	const length = 10 * time.Second
+	for end := f.now + length; f.now < end; f.now += time.Millisecond {
+		f.choose(0, nil, f.now)
+	}
+	if most := firstProbes + int(length/examGap); len(f.probed) > most || len(f.probed) < most-1 {
+		t.Fatalf("%d probes have gone unanswered in %v", len(f.probed), length)
+	}
+	for range 50 {
+		f.answerProbe(t, f.probed[len(f.probed)-1])
+		before := len(f.probed)
+		for _, p := range f.view.peers {
+			f.examine(p, f.now)
+		}
+		if len(f.probed) == before {
+			t.Fatal("a reply has earned no probe")
+		}
 	}
 }

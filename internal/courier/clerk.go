@@ -58,10 +58,14 @@ type Clerk struct {
 	inState [states]int
 	// begun is set once a probe has been answered, and until the ticket is lost. Only then are calls kept from TCP.
 	begun bool
+	// pathInDoubt lasts from doubtPath until trustPath.
+	pathInDoubt bool
 	// heardAt is the time of the last sealed reply, and strainedUntil that for which a sign of overload is remembered.
 	heardAt, strainedUntil time.Duration
 	// sheddingUntil is the same for hints to shed, the one sign that a slow network does not give too.
 	sheddingUntil time.Duration
+	// examsSpentUntil is when all examinations so far will have been earned.
+	examsSpentUntil time.Duration
 	// sinceOutdated counts the replies since hints have outgrown the table.
 	sinceOutdated int
 	// firstFlights holds inFlight, unless that has outgrown it.

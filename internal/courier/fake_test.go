@@ -237,7 +237,11 @@ func (f *fakes) replyTo(node int, data []byte) []byte {
 		reply = f.script(node, args)
 	}
 	reply.Stamp, reply.Hints = filter.Stamp(f.now()), f.hints
-	sealed := datagram.AppendReply(nil, &request.Nonce, &reply, len(data))
+	return seal(&request, &reply, len(data))
+}
+
+func seal(request *datagram.Request, reply *datagram.Reply, room int) []byte {
+	sealed := datagram.AppendReply(nil, &request.Nonce, reply, room)
 	new(datagram.Sealer).Seal([]datagram.Unsealed{{Packet: sealed, Key: *request.ReplyKey()}})
 	return sealed
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 )
 
-// state says whether a peer gets calls. Only a probe that is answered in full opens one.
+// state says whether a peer gets calls. None is open unless it has once answered a probe in full.
 type state uint8
 
 const (
@@ -45,6 +45,8 @@ type Peer struct {
 	shared bool
 
 	state state
+	// blameless says that it is shut only because the path is in doubt.
+	blameless bool
 	// addr is where a probe has last been answered, and run is that of the node's stamps.
 	addr netip.AddrPort
 	run  uint64
@@ -70,7 +72,7 @@ func (c *Clerk) setState(p *Peer, s state, now time.Duration) {
 		c.inState[p.state]--
 		c.inState[s]++
 	}
-	p.state = s
+	p.state, p.blameless = s, false
 	p.exam.restart(now)
 	if s != shut {
 		c.host.Changed()
@@ -87,6 +89,31 @@ func (c *Clerk) shut(p *Peer, now time.Duration) {
 func (c *Clerk) shutAll(now time.Duration) {
 	for _, p := range c.view.peers {
 		c.shut(p, now)
+	}
+}
+
+// doubtPath shuts all peers, for when the fault may be this client's own.
+func (c *Clerk) doubtPath(now time.Duration) {
+	c.pathInDoubt = true
+	for _, p := range c.view.peers {
+		if p.state == open {
+			c.setState(p, shut, now)
+			p.blameless = true
+		}
+	}
+}
+
+// trustPath undoes that after a prompt reply. Among many nodes, one late call would otherwise cost a probe before nearly each of the next.
+func (c *Clerk) trustPath(now time.Duration) {
+	if !c.pathInDoubt || !c.view.index.Sparse() {
+		return
+	}
+	c.pathInDoubt = false
+	for _, p := range c.view.peers {
+		if p.blameless && !p.exam.absent {
+			c.dropProbes(p)
+			c.setState(p, open, now)
+		}
 	}
 }
 

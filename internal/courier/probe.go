@@ -23,6 +23,9 @@ const (
 	slowVerdict = 3 * time.Second
 	// strainLasts is how long a sign of overload is remembered.
 	strainLasts = 10 * time.Second
+	// Among many nodes, the pauses between each one's probes do not bound those of all. So a client earns an
+	// examination in each examGap, and one with each reply that comes within probeLife. It saves up to firstProbes.
+	examGap = 250 * time.Millisecond
 )
 
 // exam is the state of a peer's examinations.
@@ -65,7 +68,19 @@ func (c *Clerk) examine(p *Peer, now time.Duration) {
 	if p.state == shut && (e.rounds == 0 || now > e.nextAt+slowVerdict) { // The time in which nobody asked shows nothing.
 		e.since = now
 	}
-	e.stop = c.host.Examine(p, now)
+	if !c.view.index.Sparse() || c.spendExam(now) {
+		e.stop = c.host.Examine(p, now)
+	}
+}
+
+// spendExam reports whether one has been earned. Probes that filled a link would all be late, and so would never end.
+func (c *Clerk) spendExam(now time.Duration) bool {
+	until := max(c.examsSpentUntil, now) + examGap
+	if until > now+firstProbes*examGap {
+		return false
+	}
+	c.examsSpentUntil = until
+	return true
 }
 
 // firstProbes bounds the nodes that are probed before any call needs them.

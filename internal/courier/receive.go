@@ -25,11 +25,16 @@ func (c *Clerk) Receive(packet []byte, r *datagram.Reply, now time.Duration) *Ca
 	switch {
 	case r.Status == datagram.BadTicket || r.Status == datagram.LoggedOut:
 		c.ticketRefused(a, r.Status, now)
+		return a.call
 	case a.call == nil:
 		c.probed(a, r, now)
 	default:
 		c.heard(a, a.call.Slot, r, now)
 		c.answered(a, r, now)
+	}
+	if now-a.sentAt <= probeLife {
+		c.examsSpentUntil -= examGap
+		c.trustPath(now)
 	}
 	return a.call
 }

@@ -83,5 +83,6 @@ func (c *Clerk) tookTicket(ticket *datagram.Ticket, now time.Duration) {
 		// Calls now meet over TCP whatever has stopped the login, and report that.
 		t.current, c.begun = nil, false
 		c.shutAll(now)
+		c.pathInDoubt = false // Under another ticket, each peer needs a probe.
 	}
 }
