@@ -151,6 +151,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [room.md](room.md) | Holding slots back until there is room, and how far a repair may go | |
 | [scale.md](scale.md) | What broke on separate machines, and where clients retry | |
 | [machines.md](machines.md) | The peak on separate machines, and its waits against bare round trips | |
+| [fleet-on-machines.md](fleet-on-machines.md) | The peak through a zone's loss on fifteen servers, 1,000 nodes under the rush, and what a datagram client may do among so many | |
 | [readiness.md](readiness.md) | What `/readyz` means, and what the status blames | |
 | [credentials.md](credentials.md) | Changing passwords and certificates while a node runs | |
 | [users.md](users.md) | Users, and rights by key | |

@@ -160,7 +160,7 @@ The table now names a *reserve* for each 64 such slots: the member that would ot
 
 - A story's length is not known beforehand, and an interrupted generator gives no report. So runs of the load overlap by some seconds until the story has ended.
 - On several machines each runs the same command, on its own nodes and with its own load. They keep in step through counters in a cluster of one node. So the script needs no remote shell. That has been run only with three addresses of one machine.
-- In a power cut a call may wait for 30 s, as the Go client's does. Elsewhere it has 10.
+- A call has 10 s. In a power cut it had been given 30, after a wait of 9.6 s. That weakened the test, and d3835922 undoes it. **The table is of runs with 30**, so each of its waits over 10 s would now be a failure.
 
 Its first run found that [`resume` failed while the map changed](bugs/resume-fails-while-the-map-changes.md). After that no operation failed among 100 nodes. These are single runs on three cores, with data in memory:
 

@@ -47,6 +47,6 @@ In the simulator a node at three quarters of the needed speed has a queue for 3 
 
 ## Left
 
-- It has not run on separate machines.
+- On [fifteen servers](fleet-on-machines.md#the-trials) that were all nearly full, slots went round and round.
 - Slots go by their numbers, and not by their load, but for the hottest.
 - Until an upgrade is finished no node is relieved, since one of release 7 would hand the slots straight back.

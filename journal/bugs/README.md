@@ -56,6 +56,7 @@ In the order of their names.
 - [A JavaScript subscriber that kept sending commands was not told of an outage](busy-js-subscriber-is-not-told.md)
 - [A busy slot on a full node is never exported](busy-slot-on-a-full-node-is-never-exported.md)
 - [Calls changed places at a `MOVED`](calls-change-places-at-a-moved.md)
+- [Among 1,000 nodes, lone calls left their slots' members, and then drowned in probes](calls-leave-their-members.md)
 - [A cancelled block kept its lease](cancelled-block-keeps-its-lease.md)
 - [A cancelled call leaves no id to resolve](cancelled-call-leaves-no-id.md)
 - [A cancelled `WATCH` stayed on the pooled connection](cancelled-watch-fails-the-next-caller.md)
