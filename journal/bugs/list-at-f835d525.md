@@ -5,8 +5,8 @@ A bug whose parts ended differently has a line for each.
 
 | State | Lines | Means |
 |---|--:|---|
-| fixed | 270 | Mended. The test guards the fix. |
-| open | 29 | It is one of the README's [known issues](../../docs/known-issues.md), and its script shows it. |
+| fixed | 271 | Mended. The test guards the fix. |
+| open | 28 | It is one of the README's [known issues](../../docs/known-issues.md), and its script shows it. |
 | impossible | 21 | No fix is possible, so the manual states it as a [limit](../../docs/known-issues.md#limits-that-no-fix-can-lift). A test shows the limit, or what holds up to it. |
 | not reproduced | 19 | It was tried as the line says, and no fault showed. |
 | not tried | 6 | Nobody has taken it up. |
@@ -71,7 +71,7 @@ A bare `NAME.sh` is in `test/known/bugs`. Other names with dashes are cases of `
 | N43 | fixed | On full disks, deleting a present and an absent key stops their slot. | `TestAnOwnerProposesNothingThatMembersAtTheirBrimRefuse`, `TestMembersAtTheirBrimTakeTheEndsOfBoundKeys` | [1](delete-of-an-absent-key-stops-a-full-slot.md) |
 | N44 | fixed | A large trim deposes one owner after another. In a script it holds others up. | `TestATrimOfALargeSortedSetRemovesFewOrKeepsFew`, `TestNoCommandGoesThroughAllOfTheLongestList`, `TestAStepThatCannotFitItsBudgetIsRefusedBeforeItBegins` | [1](large-trim-deposes-every-owner.md) |
 | N45 | fixed | Many new subscribers stall a node, or fail others' scripts. | `TestALargeSubscribeTakesSeveralVisits`, `TestSubscriptionsCountAsHeldBeforeTheyAreConfirmed`, `TestListingsTogetherGetEveryOtherTurn` | [1](many-subscribers-at-once-stall-a-node.md), [2](new-followers-fail-others-scripts.md) |
-| N45 | open | The rest: a few scripts fail beside large listings over long links. | `new-followers-still-fail-scripts.sh` | A fix was built, and taken out again untried. [1](new-followers-still-fail-scripts.md) |
+| N45 | fixed | The rest: a few scripts fail beside large listings over long links. | `TestShortTransactionsPassAJamUntilOneTurnsOutLarge` | [1](new-followers-still-fail-scripts.md) |
 | N46 | fixed | A node that returns to an emptied hash tag stalls all its slots. | `TestAMemberRemovesWhatTheOwnerHasForgottenAPageAtATime`, `TestAnEmptiedSlotServesWhileItsMajorityNeedsAMemberWithTheOldKeys` | [1](emptied-tag-stalls-a-returning-node.md) |
 | N47 | fixed | After a power cut during a refill, slots wait though all nodes are back. | `TestAReplacedDiskIsNotAwaitedAfterAPowerCut` | [1](power-cut-during-a-refill-waits.md) |
 | N48 | fixed | A node that returns on the previous release defeats `resume`, and stops repairs. | `TestANodeThatWasLeftBehindDoesNotDefeatResume` | [1](old-node-defeats-resume.md) |

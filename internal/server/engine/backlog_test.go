@@ -1,13 +1,17 @@
 package engine
 
 import (
+	"bytes"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/collection"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // flood gives the owner's step room for one operation, and submits count additions.
@@ -205,4 +209,54 @@ func TestListingsTogetherGetEveryOtherTurn(t *testing.T) {
 	if g.until("the listings end", func() bool { return g.ended(listing) }); listing.Status != OK {
 		t.Errorf("the last listing ended with status %d", listing.Status)
 	}
+}
+
+func TestShortTransactionsPassAJamUntilOneTurnsOutLarge(t *testing.T) {
+	small, growing := op.Op{Code: op.Set, Value: []byte("v")}, op.Op{Code: op.Patch, Number: 20 << 10, Value: []byte("v")}
+	// Each large step runs on the transaction's second key, after the preparing one.
+	for name, c := range map[string]struct{ prepare, large op.Op }{
+		"growth":          {small, growing},
+		"reply":           {growing, op.Op{Code: op.Get, Shape: op.OldValue}},
+		"rewritten value": {growing, op.Op{Code: op.Patch, Value: []byte("w")}},
+		"replaced fields": {setFields(500, "old"), setFields(50, "new")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newSlotRig(t)
+			g.runFor(timing.IdleTick)
+			owner, via := g.nodes[g.owner()], (g.owner()+1)%3
+			submit := func(step op.Op, second byte) *Request {
+				step.At = 1
+				whole := op.Op{Code: op.Multi, Keys: wire.AppendBytes(nil, []byte{second}), Items: wire.AppendBytes(nil, step.Append(nil))}
+				r := &Request{Kind: Write, Key: []byte{forward.UserSpace, 'k'}, Op: whole.Append(nil)}
+				g.nodes[via].Submit(r)
+				g.runFor(timing.IdleTick)
+				return r
+			}
+			for _, key := range []byte("ab") {
+				submit(c.prepare, key)
+				owner.SetJams([]NodeID{NodeID(via + 1)})
+				for i, r := range []*Request{submit(small, 's'), submit(small, 's'), submit(c.large, key)} {
+					if !g.ended(r) || r.Status != OK {
+						t.Fatalf("transaction %d did not pass jam %c", i, key)
+					}
+				}
+				next := submit(small, 's')
+				if g.ended(next) {
+					t.Fatalf("a transaction passed jam %c behind a large one", key)
+				}
+				owner.SetJams(nil)
+				g.until("it ends", func() bool { return g.ended(next) })
+			}
+		})
+	}
+}
+
+// setFields gives each of a hash's first fields a value of 120 bytes.
+func setFields(count int, word string) op.Op {
+	hset := slices.IndexFunc(collection.Commands[op.Hash], func(c collection.Command) bool { return c.Name == "hset" })
+	o := op.Op{Code: op.Collect, Type: op.Hash, Number: int64(hset)}
+	for field := range count {
+		o.Items = wire.AppendBytes(wire.AppendBytes(o.Items, strconv.AppendInt(nil, int64(field), 10)), bytes.Repeat([]byte(word), 40))
+	}
+	return o
 }

@@ -30,10 +30,18 @@ func digitWork(digits int) time.Duration { return time.Duration(32 * digits) }
 // Costly reports whether the operation may take many times as long as most do.
 func (r *Register) Costly(encoded []byte) bool {
 	var o op.Op
-	return max(len(encoded), len(r.value), r.chain.size) >= CostlyBytes ||
-		o.Decode(encoded) && (o.Code == op.Eval || o.Code == op.Multi || o.Code == op.Joint ||
+	return !r.Small(encoded) ||
+		o.Decode(encoded) && (OpenEnded(o.Code) ||
 			o.Code == op.Patch && o.Number >= CostlyBytes || o.Code == op.SetBit && o.Number/8 >= CostlyBytes || r.kind != op.String && r.mayRange(&o))
 }
+
+// Small reports whether both the operation and the value are so.
+func (r *Register) Small(encoded []byte) bool {
+	return max(len(encoded), len(r.value), r.chain.size) < CostlyBytes
+}
+
+// OpenEnded reports whether only running such an operation shows how much it does.
+func OpenEnded(code op.Code) bool { return code == op.Eval || code == op.Multi || code == op.Joint }
 
 // mayRange reports whether an operation may go through much of a large collection.
 func (r *Register) mayRange(o *op.Op) bool {

@@ -307,6 +307,8 @@ var ofExecution = []heuristic{
 		never("engine/execute/backlog.go", "all >= x.Limits.CostlyWindow")),
 	missed("costly operations wait for a jam", engine, "TestLargeOperationsWaitForAJammedLink",
 		never("engine/execute/backlog.go", "x.Links.AnyJammed() && x.jammed(t, o)")),
+	missed("short scripts pass a jam", engine, "TestShortTransactionsPassAJamUntilOneTurnsOutLarge",
+		never("engine/execute/backlog.go", "x.mayPass(t, o)")),
 	missed("large operations get half the room", engine, "TestLargeWritesLeaveRoomForSmallOnes",
 		never("engine/execute/execute.go", "size >= x.Limits.LargeChange")),
 	missed("overdue operations are swept out", engine, "TestWhatCannotRunInTimeIsRefusedBeforeItsTurn",

@@ -45,6 +45,8 @@ type backlog struct {
 	// progress is that of the operation that has just run. No long script starts before longAgainAt.
 	progress    progress
 	longAgainAt time.Duration
+	// turnedLarge says that no short script may pass for now; see passing.go.
+	turnedLarge bool
 }
 
 // The sides of backlog.turns.
@@ -122,7 +124,7 @@ func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
 // mustWait reports whether an operation could add much to a queue for the disks or the
 // network, which would hold up every other.
 func (x *Executor) mustWait(t *tenure, o *forward.Operation) bool {
-	return (x.windowFull() || x.Links.AnyJammed() && x.jammed(t, o)) && x.costly(t, o)
+	return (x.windowFull() || x.Links.AnyJammed() && x.jammed(t, o)) && x.costly(t, o) && !x.mayPass(t, o)
 }
 
 func (x *Executor) windowFull() bool {

@@ -54,6 +54,8 @@ type opened struct {
 	tenure *tenure
 	hash   table.Hash
 	key    []byte
+	// openEnded says that a script or transaction has run on it; see passing.go.
+	openEnded bool
 	// The next four are for a copy that is pinned; see group.go. Lease is that to which it was bound when it was last used.
 	pinned, piece bool
 	next, lease   *opened
@@ -143,6 +145,7 @@ func (x *Executor) openAlone(t *tenure, key []byte, hash table.Hash) *opened {
 	}
 	o, s := w.take(hash), t.leader.Slot()
 	o.leader, o.tenure, o.key = t.leader, t, append(o.key[:0], key...)
+	o.openEnded = false
 	env := x.env(t.leader)
 	if key[0] == forward.SystemSpace && s.ID() == paxos.SystemSlot { // The cluster map must be able to grow, since that is how nodes are added.
 		env.Fullness, env.NoRoom, env.ReceiptShare = ceiling.Roomy, 0, 0
@@ -200,8 +203,11 @@ func (x *Executor) seal(o *opened) {
 	if o.register.EndedLease() {
 		x.afterLease(t, o.key)
 	}
-	w.free(o)
 	size := c.Size()
+	if o.openEnded {
+		x.backlog.noteMade(size)
+	}
+	w.free(o)
 	if x.Repair.BeforeProposal(l, c, size); x.OnDoomed != nil {
 		x.audit(l, c)
 	}
