@@ -71,3 +71,15 @@ A further model has read these, which it had not written:
 | 7a5e6df8, pages that are touched ahead | A touch can race with a page's release. That costs one unit of memory, and changes no contents. |
 | 47b6ed27 and 9c6a2d57 | Sound. Reliance is set under the hub's lock, and only lengthens a patience to one that already had a timer. |
 | 2ac99c5d | The search [now catches](bugs/reboot-amid-the-repair-of-an-absence.md) its planted mistake. |
+
+The same model read every test that others changed or removed after 561ce09a. None is weaker.
+
+| Test | Verdict |
+|---|---|
+| `ninth-hold-ends-the-first.sh` | Removed with its bug. Run again from history, it no longer shows. |
+| `new-followers-still-fail-scripts.sh` | Removed with its bug. It only reported, and a test that must pass has replaced it. |
+| The table of lanes | Stricter: it grows by 64 buckets at most, where 256 were allowed, and allocates 90 bytes a lane, where it could hold 110. The bound on a cramped table's size went with the setting that it tested. |
+| `lateCallsMeetTheMovedEnd` | The hash of moves now lasts 25 hours on purpose, and is still checked to the millisecond. |
+| `hot-document-stalls-a-js-client.sh` | Its value has 4,000 bytes, and had 1,100. It only reports, and the case `replaced-document` is new. |
+| The monitor's timer slack | Stricter: most other threads must lack it. 2 of 16 had it in each of 80 runs. |
+| All others | Renamed, moved or stricter. |
