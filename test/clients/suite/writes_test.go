@@ -359,16 +359,16 @@ func replacedDocument(s *scene) {
 
 func closedUnderWay(s *scene) {
 	s.open(request{})
-	closed := make(chan struct{})
+	closed, closing, class := make(chan struct{}), "disconnect", "ok"
+	if strings.HasPrefix(s.kind, "agent") { // go-redis has no such call. The agent gives up the commands of a client that has hung up.
+		closing, class = "hang-up", "ok|unknown"
+	}
 	s.inTurn(pass, proxy.Action{Edit: func(reply string) string {
 		defer close(closed)
-		<-s.start(request{Op: "disconnect"})
+		<-s.start(request{Op: closing})
 		return reply
 	}})
-	results, class := s.send(s.add(), s.add()), "ok"
-	if strings.HasPrefix(s.kind, "agent") { // It gives up the commands of a client that has hung up.
-		class = "ok|unknown"
-	}
+	results := s.send(s.add(), s.add())
 	s.want(results, class, class)
 	<-closed
 	for i, r := range results {

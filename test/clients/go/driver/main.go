@@ -119,7 +119,7 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 			break
 		}
 		d.Client = regridredis.New(redis.NewUniversalClient, &options)
-	case "disconnect":
+	case "hang-up":
 		d.hangUp()
 	case "transact":
 		tell(resultOf(d.transact(ctx, r, tell)))
