@@ -33,6 +33,7 @@ type request struct {
 	//	            or Hold. It gives up after Wait.
 	//	leave       ends that block
 	//	disconnect  has the library close its connections
+	//	hang-up     closes the sending side of its connection to the agent
 	//	close       ends the client
 	Op string `json:"op"`
 
