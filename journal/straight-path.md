@@ -82,4 +82,15 @@ So a driver that gave its shards one batch, one poll and one look at the file wo
 ## A build guided by a profile
 
 a6c2d2ff has a profile of the peak and the script that renews it, and 8a5c8cf5 removes them. Three real nodes on three shared cores took 0.95, 0.95, 0.98 and 0.96 of the CPU at saturation, and 0.97 to 1.00 at a fixed rate.
-A first build costs 85 s of CPU more, and a profile ages with each change. So it waits until the release's code is settled.
+A profile ages with each change, so it came back only once the release's code was settled, with transfers and pipelined spread writes in it too.
+
+Two clusters of three nodes ran at once on the same cores, with and without a profile. These are the ratios of their CPU for an operation, for two profiles taken half an hour apart:
+
+| Load | The first | The second |
+|---|---|---|
+| Spread writes | 0.95, 0.98, 0.87 | 0.98, 0.94, 0.87 |
+| One register | 0.96, 0.97, 0.93 | 0.89, 0.95, 1.00 |
+| Spread transfers | 0.96, 1.04, 1.03 | 0.88, 1.00, 0.94 |
+| The peak's lone calls, at a fixed rate | 1.00, 1.01, 0.99 | Not run |
+
+So it gains some 4% where nodes are full, and nothing that shows where the kernel has half of the time. A build with a new profile took 100 to 160 s of CPU. CI makes three such builds, side by side.
