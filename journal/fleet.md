@@ -173,3 +173,6 @@ Its first run found that [`resume` failed while the map changed](bugs/resume-fai
 | A rolling restart | 223 | 295 | 991 |
 
 Four to five seconds of a power cut of 100 went to starting the processes. For 300 that took 37 s, and `resume` another 21, which outlasts a call. Three cores are too few for them, so that run says little about the design.
+
+With the 10 s back, `-n 100 -d 20 reboot resume` passed in both of two runs of 04dce2df, on four shared cores. The longest waits were 6.3 and 5.3 s, and 8.1 and 7.9 with some missing. Starting the processes took 4.4 to 5.7 of those.
+The 300 were not run again, and on such cores would fail both rows. [1,000 nodes on separate machines](fleet-on-machines.md#the-last-run) fail too.
