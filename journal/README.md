@@ -207,6 +207,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [check-api.md](check-api.md) | A check of `MOVED`, collections and rates on real processes | |
 | [check-ops.md](check-ops.md) | A check of imports, backups, waiting lines and prefixes' limits on real processes | |
 | [check-release.md](check-release.md) | The check of every promise before the release | |
+| [check-scripts-8.md](check-scripts-8.md) | The testers' scripts, old formats, the upgrade and the ways to install, before release 8 | |
 | [changed-tests.md](changed-tests.md) | A second reading of changed tests, new code and the shortened manual | |
 | [shaking-tests.md](shaking-tests.md) | How tests that depend on speed or luck were found | |
 | [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source | [interpreter.md](interpreter.md) |

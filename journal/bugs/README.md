@@ -91,6 +91,7 @@ In the order of their names.
 - [A restore by `cp -a` was served with no command](cp-a-restore-serves-by-itself.md)
 - [A cluster that many nodes join on crowded cores never settles](crowded-joins-never-settle.md)
 - [A majority that needed a crowded member never served](crowded-majority-never-serves-again.md)
+- [Busy nodes on crowded cores take each other's slots](crowded-nodes-unseat-each-other.md)
 - [A power cut after a step of the clocks ended keys early](cut-after-a-step-ends-keys.md)
 - [Stock cluster clients stay with a node that is cut off](cut-off-node-keeps-cluster-clients.md)
 - [A flipped bit beyond the last whole extent became a sign later](damage-beyond-the-last-extent.md)
