@@ -7,6 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -102,6 +103,7 @@ func TestNewFollowersOfManySlotsFailNoTransaction(t *testing.T) {
 		w.runFor(2 * oneWay)
 		for range 10 {
 			w.writeEach(addOne, "a", "b")
+			w.writeEach(op.Op{Code: op.Set, Value: make([]byte, register.CostlyBytes)}, "c", "d") // A short one need not take turns.
 		}
 		w.stopFollowers()
 	})
