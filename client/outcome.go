@@ -143,7 +143,7 @@ func (s *step) giveUp(cause error) {
 	case s.givenID && (!s.doubt || routing.Prefix(text) == "IDREUSED"):
 	case s.givenID && refusal.Decides():
 		text = relay.UnknownReply(string(s.id)) + " (this try got " + text + ")"
-	case s.doubt && s.effect == writes:
+	case s.doubt && s.ordered(): // A write behind a saved read may have run, and left the value only in that read's receipt.
 		if s.ownID {
 			s.leaveLane()
 		}

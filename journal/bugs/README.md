@@ -727,6 +727,7 @@ In the order of their names.
 - [During an upgrade, a transaction that had run got `IDREUSED`](repeat-of-a-new-step-looks-reused.md)
 - [An import said "restored" of a key whose name had become a channel](import-counts-a-channel-as-restored.md)
 - [`DBSIZE` gave a number of keys that never was](count-is-no-snapshot.md)
+- [An outage hid a read, and the delete behind it had run](outage-hides-a-saved-read.md)
 - [A stale tunnel costs a write without an id its answer](stale-tunnel-costs-an-unknown.md)
 - [One watched key shut its user out of a prefix](one-watched-key-shuts-out-a-prefix.md)
 - [A dead tunnel passed for an idle one](dead-tunnel-passes-for-idle.md)

@@ -294,7 +294,8 @@ class Call {
       error = UNKNOWN_FLUSH;
     } else if (this.given && this.kind === "write" && (this.keywise ? NO_ANSWER_FOR_ALL : NO_ANSWER).includes(codeOf(error))) {
       error = `${unknown(this.id)} (this try got ${error})`;
-    } else if ((this.doubt || repeat) && this.kind === "write") {
+    } else if ((this.doubt && this.ordered) || (repeat && this.kind === "write")) {
+      // A write behind a saved read may have left the value only in that read's receipt.
       // No fence refuses an id in this spelling.
       error = unknown(this.#lane === undefined ? this.id : this.id.replace("@", ":"));
       if (this.#moved) error += " at the first key that it writes";

@@ -256,7 +256,8 @@ class Call:
             error = UNKNOWN_FLUSH
         elif self.given and self.kind is Kind.WRITE and code_of(error) in (_NO_ANSWER_FOR_ALL if self.keywise else _NO_ANSWER):
             error = f"{unknown(self.id)} (this try got {error})"
-        elif (self.doubt or repeat) and self.kind is Kind.WRITE:
+        elif (self.doubt and self.ordered) or (repeat and self.kind is Kind.WRITE):
+            # A write behind a saved read may have left the value only in that read's receipt.
             # No fence refuses an id in this spelling.
             error = unknown(self.id if self._lane is None else self.id.replace(b"@", b":"))
             error += " at the first key that it writes" if self._moved else ""

@@ -96,6 +96,7 @@ var cases = map[string]testCase{
 	"reads-between-deletes": {run: readsBetweenDeletes},
 	"reads-at-a-rate":       {run: readsAtARate},
 	"read-lost-at-a-limit":  {run: readLostAtALimit},
+	"read-outlasted":        {run: readOutlasted, lacking: noSavedReads},
 	"read-given-up":         {run: readGivenUp, lacking: noSavedReads},
 	"read-in-another-batch": {run: readInAnotherBatch},
 	"reads-without-chains":  {run: readsWithoutChains},

@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -97,10 +98,42 @@ func readGivenUp(s *scene) {
 		}
 		return pass
 	})
-	if !strings.HasPrefix(got, "[1 1 refused refused ") {
+	if !strings.HasPrefix(got, "[1 1 unknown refused ") {
 		s.Errorf("got %s", got)
 	}
 	s.wantValues("[2]", []string{"HGET", s.key, "b"})
+}
+
+// In readOutlasted a read with an id has run, and so has the delete behind it. Only its receipt still has the value.
+func readOutlasted(s *scene) {
+	s.open(request{Timeout: brief.Milliseconds()})
+	s.writeTo("5", s.key)
+	outage := false
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		switch {
+		case outage && s.concernsKey(command):
+			return proxy.Refuse("ERR " + down)
+		case s.isWrite(command) && slices.Contains(command, "SET"):
+			return proxy.Action{Deafen: true}
+		case s.isWrite(command) && slices.Contains(command, "DEL"):
+			outage = true
+			return proxy.Action{CutAfter: true}
+		}
+		return pass
+	})
+	get := []string{"GET", s.key}
+	results := s.next(s.start(request{Op: "send", Commands: [][]string{get, {"SET", s.key, "6"}, get, {"DEL", s.key}}}))
+	s.want(results, "ok", "unknown", "unknown", "unknown")
+	s.play(func(*proxy.Conn, proxy.Command) proxy.Action { return pass })
+	var got result
+	s.eventually("the read is settled", func() bool {
+		got = s.next(s.start(request{Op: "resolve", ID: results[2].ID}))[0]
+		return got.ID == ""
+	})
+	if fmt.Sprint(got.Value) != "[6]" {
+		s.Errorf("the read's id gives %+v", got)
+	}
+	s.wantValue("")
 }
 
 func readInAnotherBatch(s *scene) {
