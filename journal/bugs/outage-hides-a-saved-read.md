@@ -10,3 +10,4 @@ With `DEL` in that place, the value would have been gone for the caller.
 **Fix.** Any call that is in doubt under an id gets `UNKNOWN` with it. Resolving that gives the read's reply, within the retry window, as it would for a lone `GETDEL`.
 
 **Tests.** `read-outlasted` failed before, with go-redis and the agent. `read-given-up` now expects `UNKNOWN` for its read, where it expected a refusal; it still demands that the item stays.
+`regrid chaos` likewise allows it from the agent, but only for a read that has a write of its key behind it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
@@ -48,13 +49,13 @@ func (g *guest) carry(calls []*call) bool {
 	}
 	_ = g.socket.SetDeadline(time.Now().Add(pick(g.caller, deadlines[2:]))) // the write fails too
 	_, err := g.socket.Write(pipeline)
-	for _, call := range calls {
+	for i, call := range calls {
 		var reply resp.Value
 		if call.Answer = (history.Answer{Outcome: history.Lost}); err == nil {
 			reply, err = g.result(call)
 		}
 		if err == nil {
-			g.judge(call, reply)
+			g.judge(call, reply, calls[i+1:])
 		}
 		if call.Return = g.Now(); call.Outcome == history.Lost || call.Outcome == history.Unknown {
 			call.Conn = 0 // It has no place in the order.
@@ -78,19 +79,26 @@ func (g *guest) result(call *call) (resp.Value, error) {
 	return g.replies.Read()
 }
 
-func (g *guest) judge(call *call, reply resp.Value) {
+func (g *guest) judge(c *call, reply resp.Value, later []*call) {
 	var err error
-	call.Answer, err = call.parse(reply, g.config.WrongClocks)
+	c.Answer, err = c.parse(reply, g.config.WrongClocks)
 	wrongClock := g.config.WrongClocks && routing.RefusalOf(string(reply.Bytes)) == routing.Misdated
-	if call.ID == 0 && (wrongClock || codeOf(reply) == "OOM" && g.Full.touches(call.Call)) {
-		call.Answer, err = history.Answer{Outcome: history.Refused}, nil
+	if c.ID == 0 && (wrongClock || codeOf(reply) == "OOM" && g.Full.touches(c.Call)) {
+		c.Answer, err = history.Answer{Outcome: history.Refused}, nil
 	}
-	if call.garbled = err != nil; call.garbled {
+	if c.Kind == history.Get && codeOf(reply) == "UNKNOWN" && writesTo(c.key, later) { // The agent may have given it an id.
+		c.Answer, err = history.Answer{Outcome: history.Refused}, nil
+	}
+	if c.garbled = err != nil; c.garbled {
 		g.Breach("the agent: " + err.Error())
 	}
-	if call.ID == 0 && call.Kind != history.Get && call.Outcome == history.OK {
+	if c.ID == 0 && c.Kind != history.Get && c.Outcome == history.OK {
 		g.agentWrites.Add(1)
 	}
+}
+
+func writesTo(key string, calls []*call) bool {
+	return slices.ContainsFunc(calls, func(c *call) bool { return c.Kind != history.Get && c.key == key })
 }
 
 // connect reports false while the agent is away, or can reach no node to log in at.
