@@ -83,3 +83,11 @@ The same model read every test that others changed or removed after 561ce09a. No
 | `hot-document-stalls-a-js-client.sh` | Its value has 4,000 bytes, and had 1,100. It only reports, and the case `replaced-document` is new. |
 | The monitor's timer slack | Stricter: most other threads must lack it. 2 of 16 had it in each of 80 runs. |
 | All others | Renamed, moved or stricter. |
+
+## The last changes before release 8
+
+Another model read ed1dc52e, 7b698491, 1100ae17, 0ff07323, ae592e6b, 90492a63, 2d2b7534, 7c81648c, a4f56f0d and e6c3e895, and ran nothing. It found the tests as strict as before, with three remarks:
+
+- `closed-under-way` is looser for the agent alone, which had skipped it.
+- Chaos excused a read's `UNKNOWN` even without an id. It now demands one.
+- The test of the timer slack lets a third of the threads keep the wide one, though one is enough for the bug. That stays, since the monitor may start threads.

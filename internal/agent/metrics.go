@@ -21,7 +21,7 @@ func (a *Agent) Handler() http.Handler {
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		counter("commands_total", "Commands of clients.", hub.Stats.Commands.Load),
 		counter("refused_total", "Commands that no node ran, and that never take effect.", hub.Stats.Refused.Load),
-		counter("unknown_total", "Writes that ended with an unknown outcome.", hub.Stats.Unknown.Load),
+		counter("unknown_total", "Commands that ended with an unknown outcome.", hub.Stats.Unknown.Load),
 		counter("clients_turned_away_total", "Connections beyond --max-clients.", a.turnedAway.Load),
 		counter("clients_jammed_total", "Connections that were closed since they wrote commands and read no replies.", a.jammed.Load),
 		gauge("clients", "Open connections of clients.", a.clients.Load),

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -86,7 +87,8 @@ func (g *guest) judge(c *call, reply resp.Value, later []*call) {
 	if c.ID == 0 && (wrongClock || codeOf(reply) == "OOM" && g.Full.touches(c.Call)) {
 		c.Answer, err = history.Answer{Outcome: history.Refused}, nil
 	}
-	if c.Kind == history.Get && codeOf(reply) == "UNKNOWN" && writesTo(c.key, later) { // The agent may have given it an id.
+	hasID := codeOf(reply) == "UNKNOWN" && bytes.Contains(reply.Bytes, []byte("resolve id="))
+	if c.Kind == history.Get && hasID && writesTo(c.key, later) { // The agent has saved that read's reply.
 		c.Answer, err = history.Answer{Outcome: history.Refused}, nil
 	}
 	if c.garbled = err != nil; c.garbled {
