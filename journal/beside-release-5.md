@@ -1,7 +1,7 @@
 # Release 6 beside release 5, and release 7 beside 6
 
 The manual once had these comparisons. Release 5 is ed15fc2, and release 6 f835d525. They took turns, and each cell has all three runs, in order. Waits are in ms.
-[The manual](../docs/performance.md#how-it-was-measured) has the method, and [figures.txt](figures.txt) each run.
+[The manual](../docs/performance.md) has the method, and [figures.txt](figures.txt) each run.
 
 ## A zone goes silent
 

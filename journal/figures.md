@@ -1,5 +1,41 @@
 # Which figures to publish
 
+## Release 8
+
+[figures.txt](figures.txt) ends with every run. Release 7 is 8cf0c54d, which has no datagrams and so ran by TCP, in turn, from the same generator. A target counts as met if two of three runs meet it. The peak ran on afacb0d8, and the rest on builds of the hours before.
+
+| Target of issue 56 | | Release 8 | Release 7, or Valkey | |
+|---|---|---|---|---|
+| The peak with credentials, p99 | 10 ms; no run over 25 | 8.8, 10.0, 6.6; three more had 8.0, 7.7, 6.6 | Endless; 1,171; 664 | **Met**, with at most 0.3% of steal |
+| The same by plain TCP | 25 ms | 68, 46, 82 | Endless, 71, 170 | **Missed**, but no worse |
+| The rush with credentials, within 10 ms | 700,000 | 714, 654, 654 thousand | | **Missed** |
+| | Twice Valkey with TLS | | 7, 11, 8 thousand | Met |
+| Longest wait, owner killed | 20 ms | 23, 61, 27 | 4,719; 664; 618 | **Missed** |
+| Frozen | 45 ms | 40, 39, 40 | 66, 64, 84 | Met |
+| The flood: served | 90% | 114, 100, 136; by TCP 116, 122, 132 | 56, 14, 17; 12, 15, 13 | Met |
+| Another user's p99 | 100 ms | 66, 73, 65; by TCP 13, 12, 12 | 1,663 to 5,472 | Met |
+| Normal again | 2 s | 2, 2, 2; by TCP 1, 1, 1 | 1 to 2 | Met |
+| Three nodes become five | 25 ms | 7.6, 50, 9.6 | Not run | Met |
+| A refill | 25 ms | 9 by the issue's script, run once. `refill`: 9.9, 27, 158 | Not run | Met by the script; **missed** by the row |
+| `promo` | 8 ms | 5.9, 4.8, 5.0 | 6.7, 22, 46 | Met |
+| Spread writes for 150 s | 2 times Valkey | 1.74, 1.18, 1.43 | | **Missed** |
+| Transfers | 1.3 times | 1.14, 0.61, 0.92 | | **Missed** |
+| 256 KB reads | 1 time | 0.98, 0.81, 1.11 | | **Missed** |
+| `rush-2` | No worse | 4.7, 6.2, 3.9 | 9.2, 9.5, 11.4 | Met |
+| `noise` | No worse | 8.5, 18.2, 8.4 | 8.6, 8.4, 9.1 | Met |
+| One caller, writes a second | No worse | 1,451; 1,312; 1,508 | 1,433; 1,511; 1,448 | Met |
+| Idle, % of a core | No worse | 3.5, 2.8, 2.9 | Not printed; f835d525 had 2.6, 2.6, 3.5 | Not compared in turn |
+
+- **The peak has little to spare.** On a busy host c18009c8 had 85, 362 and 28, with 5, 1 and 3% of steal. Each of today's runs has one second, that of the freeze, with a p99 of 29 to 49 ms.
+- **The generator ends the rush.** In every step that missed 10 ms, its lag was most of the wait. So these runs do not show what the nodes can take. `rush-700-creds`, which starts at the full rate, never caught up.
+- **Valkey's rate within 10 ms says little of its capacity.** It carried 100,000 a second at a p99 of 57 to 295 ms. Its 75 servers sync on one disk, and each client has a TLS connection.
+- **The refill's worst second is that of the kill**, in all three runs. The issue's script starts to count after it. From there on the rows had 6.3, 5.2 and 7.5. The 158 ms were not traced, nor were `grow`'s 50, which came half a minute after the join.
+- **The flood's share passes 100%**, since it is a share of what a closed loop got just before. By TCP that loop itself had timeouts, in both releases.
+- **Transfers have a median of 21 to 35 ms and a p99 of 330 to 360.** Not traced. They and the large reads ran for only 3 s.
+- **Spread writes are no faster than f835d525's** 1.92, 1.91 and 1.49 million, which met more steal. Those were not run in turn.
+- **The first release, 7b7b6a5, cannot be driven by today's generator.** It lacks `CLUSTER ROUTES`, and with fixed routes it refuses the ids. [Its own figures](#against-the-baseline) stand.
+- The manual dropped the rows that were not measured again. They are in docs/performance.md at 8cf0c54d.
+
 ## Release 6
 
 [figures.txt](figures.txt) has every run, in five series. None was repeated or left out. The first two series, on fce5761e and 2d16f65b, came before 985a036e, which ended garbage in runs of writes to one key and a stall of Go's timers, and before two fixes to recovery from a reboot.
