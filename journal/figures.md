@@ -33,8 +33,8 @@
 - **The flood's share passes 100%**, since it is a share of what a closed loop got just before. By TCP that loop itself had timeouts, in both releases.
 - **Transfers have a median of 21 to 35 ms and a p99 of 330 to 360.** Not traced. They and the large reads ran for only 3 s.
 - **Spread writes are no faster than f835d525's** 1.92, 1.91 and 1.49 million, which met more steal. Those were not run in turn.
-- **The first release, 7b7b6a5, cannot be driven by today's generator.** It lacks `CLUSTER ROUTES`, and with fixed routes it refuses the ids. [Its own figures](#against-the-baseline) stand.
-- The manual dropped the rows that were not measured again. They are in docs/performance.md at 8cf0c54d.
+- **The first release, 7b7b6a5, cannot be driven by today's generator.** It lacks `CLUSTER ROUTES`, and with fixed routes it refused a quarter of the preload for its ids.
+- The manual dropped the rows that were not measured again. They are in docs/performance.md at 1d3b8e03.
 
 ## Release 6
 
