@@ -104,7 +104,7 @@ func readGivenUp(s *scene) {
 	s.wantValues("[2]", []string{"HGET", s.key, "b"})
 }
 
-// In readOutlasted a read with an id has run, and so has the delete behind it. Only its receipt still has the value.
+// In readOutlasted a read with an id has run, and so has the delete behind it. Only its receipt still has its reply.
 func readOutlasted(s *scene) {
 	s.open(request{Timeout: brief.Milliseconds()})
 	s.writeTo("5", s.key)
@@ -121,8 +121,8 @@ func readOutlasted(s *scene) {
 		}
 		return pass
 	})
-	get := []string{"GET", s.key}
-	results := s.next(s.start(request{Op: "send", Commands: [][]string{get, {"SET", s.key, "6"}, get, {"DEL", s.key}}}))
+	read := []string{"STRLEN", s.key} // Every driver gives a number in the same form.
+	results := s.next(s.start(request{Op: "send", Commands: [][]string{read, {"SET", s.key, "678"}, read, {"DEL", s.key}}}))
 	s.want(results, "ok", "unknown", "unknown", "unknown")
 	s.play(func(*proxy.Conn, proxy.Command) proxy.Action { return pass })
 	var got result
@@ -130,7 +130,7 @@ func readOutlasted(s *scene) {
 		got = s.next(s.start(request{Op: "resolve", ID: results[2].ID}))[0]
 		return got.ID == ""
 	})
-	if fmt.Sprint(got.Value) != "[6]" {
+	if fmt.Sprint(got.Value) != "[3]" {
 		s.Errorf("the read's id gives %+v", got)
 	}
 	s.wantValue("")
