@@ -26,7 +26,7 @@
 | One caller, writes a second | No worse | 1,451; 1,312; 1,508 | 1,433; 1,511; 1,448 | Met |
 | Idle, % of a core | No worse | 3.5, 2.8, 2.9 | Not printed; f835d525 had 2.6, 2.6, 3.5 | Not compared in turn |
 
-- **The peak has little to spare.** On a busy host c18009c8 had 85, 362 and 28, with 5, 1 and 3% of steal. Each of today's runs has one second, that of the freeze, with a p99 of 29 to 49 ms.
+- **The peak has little to spare.** A seventh run, of b18bcfbc on another host, had 14 ms with 2.9% of steal. On a busy host c18009c8 had 85, 362 and 28, with 5, 1 and 3% of steal. Each of these seven runs has one second, that of the freeze, with a p99 of 29 to 49 ms.
 - **The generator ends the rush.** In every step that missed 10 ms, its lag was most of the wait. So these runs do not show what the nodes can take. `rush-700-creds`, which starts at the full rate, never caught up.
 - **Valkey's rate within 10 ms says little of its capacity.** It carried 100,000 a second at a p99 of 57 to 295 ms. Its 75 servers sync on one disk, and each client has a TLS connection.
 - **The refill's worst second is that of the kill**, in all three runs. The issue's script starts to count after it. From there on the rows had 6.3, 5.2 and 7.5. The 158 ms were not traced, nor were `grow`'s 50, which came half a minute after the join.

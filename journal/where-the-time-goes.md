@@ -129,6 +129,26 @@ So a pool of three or more now goes wide while it is two thirds busy. With all f
 
 Wide steps cost a twentieth more, which survivors by TCP do not have. The first way to spare them also ended the wide steps in the middle of a failover, and doubled the calls that were late there. Datagrams never make 256 sockets wait.
 
+## At the release
+
+This is one run of b18bcfbc with `--where 5s,11s,13s,21s,24s,34s`. **Its host stole 2.9%, and the worst class's p99 was 14 ms.** [Six runs on a quiet host](figures.md#release-8) had 6.6 to 10.0, but their stages were not kept.
+Each cell is the mean over the serving nodes.
+
+| Five nodes, 450,000 a second. Means; p99, in ms | Before | The 2 s round the freeze | Two away | The 3 s round the thaw | The 10 s after |
+|---|--:|--:|--:|--:|--:|
+| **The limit** for a write: one commit | 0.57 | 0.56 | 0.36 | 0.44 | 0.89 |
+| **A call**: p99 of the worst second | 7.3 | 43 | 8.1 | 13 | 18 |
+| Unread | 0.07; 0.4 | 0.12; 1.2 | 0.10; 0.5 | 0.11; 0.6 | 0.10; 0.7 |
+| Waiting for a step | 0.16; 1.0 | 0.23; 2.1 | 0.16; 1.0 | 0.19; 1.1 | 0.22; 1.7 |
+| A read waiting for a majority | 1.2; 4.1 | 2.0; 12 | 1.5; 4.7 | 1.7; 5.9 | 2.3; 9.6 |
+| A write waiting for a majority | 2.3; 7.2 | 3.2; 14 | 2.4; 7.3 | 2.7; 7.9 | 4.2; 15 |
+| Forwarded, in place of those | 3.6; 7.3 | 5.6; 48 | 3.8; 8.1 | 4.0; 11 | 4.8; 15 |
+| Share that was forwarded | 12% | 22% | 17% | 16% | 24% |
+| Waiting to be sent | 0.08; 0.5 | 0.25; 4.5 | 0.12; 0.8 | 0.20; 2.6 | 0.16; 1.3 |
+| Cores, of four; of those, in steps | 3.0; 0.9 | 3.4; 1.0 | 3.7; 1.0 | 3.7; 1.1 | 3.2; 1.0 |
+
+Most of a call's time is still the wait for a majority, and the survivors use nine tenths of their cores, of which steps take only one. This run's slow seconds came after the thaw, when commits took over twice as long as with two nodes away. The quiet runs had no such seconds.
+
 ## What stands in the way
 
 - **Steal.** Six runs of ea5ac792, in turn with release 7, had 340, 12, 20, 12.5, 14.5 and 13.0 ms, at 0.8 to 3.6% of steal. With two nodes away every write needs all twelve cores, so a core that is gone for 10 ms makes most calls late. 1% of the time is the whole allowance.
