@@ -2,12 +2,14 @@
 
 By a model that wrote none of the code, but for the one fix below. The machine was shared with other work, and the checks had six of its cores. The runners are not in the repository.
 
-**No check lost a write or got a wrong answer.** They found one regression, which is mended, and one older bug, which is open.
+**No check lost a write or got a wrong answer.** They found these:
 
 | Find | State |
 |---|---|
 | On a slow network, [the go-redis package failed its second call](bugs/slow-network-fails-the-second-call.md) | Mended in 835fd4d0 |
 | Busy nodes on crowded cores [take each other's slots](bugs/crowded-nodes-unseat-each-other.md) | Open, as in release 7 |
+| A hot key behind narrow links [is served unevenly](bugs/fan-in-is-unsteady-again.md) | **Open, and probably a regression** |
+| `regrid chaos --previous-binary` cannot start with `--tls`, since release 7 refuses the rule `script=` of one of its users | Open on 7c81648c. It passed with those users left out. |
 
 ## The testers' scripts
 
@@ -17,10 +19,11 @@ A failure was repeated alone. If it failed again, and no stated change explained
 | Build | Run | Passed | Passed only alone | Outdated, or a stated limit | Failed |
 |---|--:|--:|--:|--:|--:|
 | fc6a2950 | 318 | 296 | 2 | 19 | 1 |
+| 7c81648c | 318 | 295 | 3 | 19 | 1 |
 
-That takes 15 minutes, and 100 of CPU. The failure is the open bug. An earlier pass, on 561ce09a, showed the regression. It also had seven false alarms from starved cores, of which six passed alone, and the seventh on fc6a2950.
+That took 15 minutes on six cores, and 8 on twelve, where 26 at once filled the disk for a while. The failure is that of the crowded cores. Controls were not run. An earlier pass, on 561ce09a, showed the regression. It also had seven false alarms from starved cores, of which six passed alone, and the seventh on fc6a2950.
 
-Nine more scripts need running nodes of release 5 or 3, and no longer apply. `refill-slows-the-peak` and `fan-in-storm` need more cores, and **were not run**.
+Nine more scripts need running nodes of release 5 or 3, and no longer apply. `fan-in-storm` was run apart, and passed once in three. `refill-slows-the-peak` needs the whole machine, and **was not run**.
 
 Two steps from the changelog had to be taken for the scripts' own programs. Those that use the go-redis package got a `replace` for the main module. Thirteen call `New` in place of `ExactlyOnce`.
 
@@ -71,9 +74,12 @@ These ran on 561ce09a with the fix above, once each.
 **Spent undos** are stored before the finish. So the second run was repeated on fc6a2950, with a build of release 7 that notes each one that it reads. It noted 3,563, and all 5.1 million answers were right.
 A wrong balance that was planted at the end of that run was caught. The new mark in prepares is sent only by `recover`, which these runs leave to `TestRecoverWorksBesideASurvivorOfRelease7`.
 
+All the checks of formats and of the upgrade passed again on 7c81648c, but for `regrid chaos`, which passed on b18bcfbc without `--tls`.
+
 ## Ways to install
 
 On 835fd4d0, `bench peak` ran from a fresh clone, from the release archive with the checkout deleted, and from a shallow clone of a `file://` URL. On six cores it offers 40,000 operations a second.
 Each run checked 3.0 million answers, with none wrong, and the highest p99 was 13 to 14 ms.
 
 `go install`, `regrid dev` and the README's Python example work in the clone. The archive's source builds. A Go program takes the client from the archive, and from a git URL, as `docs/clients.md` says.
+Those passed again on 7c81648c or b18bcfbc. The README's `go test` in a fresh clone was stopped after nine minutes, with nine packages passed and none failed, so it is **not shown** here.

@@ -92,6 +92,7 @@ In the order of their names.
 - [A cluster that many nodes join on crowded cores never settles](crowded-joins-never-settle.md)
 - [A majority that needed a crowded member never served](crowded-majority-never-serves-again.md)
 - [Busy nodes on crowded cores take each other's slots](crowded-nodes-unseat-each-other.md)
+- [A hot key behind narrow links is served unevenly again](fan-in-is-unsteady-again.md)
 - [A power cut after a step of the clocks ended keys early](cut-after-a-step-ends-keys.md)
 - [Stock cluster clients stay with a node that is cut off](cut-off-node-keeps-cluster-clients.md)
 - [A flipped bit beyond the last whole extent became a sign later](damage-beyond-the-last-extent.md)
