@@ -16,6 +16,17 @@ Of those calls 5,177,445 were answered, 418,236 refused, and 14,467 left unknown
 The record also has 343,945 repeats of ids, 2.6 million messages of channels, 1.8 million states of watched keys, and 225 exports. 2.4 million replies came as datagrams.
 Runs made while the harness grew are not counted. The change of the replicas, and a node's leaving and joining, had one more clean run each among those.
 
+## Repeated after the last fixes
+
+The tester's script ran again unattended, unchanged.
+
+| Code | Runs | Faults | Calls | Result |
+|---|--:|--:|--:|---|
+| afacb0d8 | 21 | 854 | 6,509,665 | **One run failed**: [an outage hid a read](bugs/outage-hides-a-saved-read.md), and the write behind it had run |
+| 929193fa, with that mended | 15 | 636 | 5,842,569 | No violation. That case is rare, so it is the suite's test that shows the fix |
+
+The simulator ran 100,000 fresh seeds twice. At 561ce09a [one failed](bugs/dead-tunnel-passes-for-idle.md), and was mended. At 19c58165, whose engine is the release's, [one failed](bugs/stale-tunnel-costs-an-unknown.md), and is open. Both were `UNKNOWN`s, and neither was unsafe.
+
 ## The promises
 
 *Held* means that the record could have contradicted the promise, and did not. *Not checked* means that it could not.

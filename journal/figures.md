@@ -24,7 +24,7 @@
 | `rush-2` | No worse | 4.7, 6.2, 3.9 | 9.2, 9.5, 11.4 | Met |
 | `noise` | No worse | 8.5, 18.2, 8.4 | 8.6, 8.4, 9.1 | Met |
 | One caller, writes a second | No worse | 1,451; 1,312; 1,508 | 1,433; 1,511; 1,448 | Met |
-| Idle, % of a core | No worse | 3.5, 2.8, 2.9 | Not printed; f835d525 had 2.6, 2.6, 3.5 | Not compared in turn |
+| Idle, % of a core | No worse | 3.5, 2.8, 2.9 | Not printed; f835d525 had 2.6, 2.6, 3.5 | Probably **missed**: see below |
 
 - **The peak has little to spare.** A seventh run, of b18bcfbc on another host, had 14 ms with 2.9% of steal. On a busy host c18009c8 had 85, 362 and 28, with 5, 1 and 3% of steal. Each of these seven runs has one second, that of the freeze, with a p99 of 29 to 49 ms.
 - **The generator ends the rush.** In every step that missed 10 ms, its lag was most of the wait. So these runs do not show what the nodes can take. `rush-700-creds`, which starts at the full rate, never caught up.
@@ -34,6 +34,9 @@
 - **Transfers have a median of 21 to 35 ms and a p99 of 330 to 360.** Not traced. They and the large reads ran for only 3 s.
 - **Spread writes are no faster than f835d525's** 1.92, 1.91 and 1.49 million, which met more steal. Those were not run in turn.
 - **The first release, 7b7b6a5, cannot be driven by today's generator.** It lacks `CLUSTER ROUTES`, and with fixed routes it refused a quarter of the preload for its ids.
+  So each ran its own `regrid bench rush --rate 300000 --registers 2000000 --duration 5s`, in turn, which is TCP for one and datagrams for the other. 7b7b6a5 had a p99 of 173, 176 and 190 ms, at 52 to 53 µs of CPU an operation.
+  110cd06a had 5.7, 19 and 3.4, with 6, 12 and 1% of steal, at 37 to 41 µs.
+- **An idle node costs a little more.** Side by side on a busy machine, five with no client took 396 and 543 ms in 10 s, against release 7's 364 and 476. The narrower timer slack came after that, and adds about a fifth to their switches.
 - The manual dropped the rows that were not measured again. They are in docs/performance.md at 1d3b8e03.
 
 ## Release 6
