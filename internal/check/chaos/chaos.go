@@ -128,8 +128,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	r.Load.EvidenceDir, r.Load.Troubles, r.Load.Export = r.Dir, troubles, export
 	r.Load.OneRelease = r.PreviousBinary == ""
 	if r.TLS {
-		r.Load.TeamPassword = rand.Text()
-		if r.Load.Target, err = makeCreds(r.credsDir(), load.TeamUsers(r.Load.TeamPassword)); err != nil {
+		users := "# none\n"
+		if r.Load.OneRelease { // The previous release cannot read all their rules.
+			r.Load.TeamPassword = rand.Text()
+			users = load.TeamUsers(r.Load.TeamPassword)
+		}
+		if r.Load.Target, err = makeCreds(r.credsDir(), users); err != nil {
 			return nil, err
 		}
 	}
