@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/regrid/regrid/internal/resp"
-	"github.com/regrid/regrid/internal/routing"
 )
 
 // This file keeps a Pipeline's steps on each key in order, through retries. It does no I/O.
@@ -60,7 +59,7 @@ func (l likeness) differs(keys []string, own string) bool {
 // told returns the telling of the writes that are like a step.
 func (s *step) told() string {
 	switch {
-	case s.effect != writes:
+	case s.effect != writes || len(s.All) == 0:
 		return unlikeAny
 	case bytes.HasPrefix(s.Reply, []byte("-NOSCRIPT ")): // The script's other calls must get that too, for their library to load it.
 		script, _, _ := strings.Cut(s.telling, argumentsMark)
@@ -72,14 +71,12 @@ func (s *step) told() string {
 
 // unread reports whether a step has been given up or refused that was to tell what its keys hold.
 func (s *step) unread() bool {
-	tells := s.effect == reads || s.effect == writes && s.telling != ""
 	line, failed := bytes.CutPrefix(s.Reply, []byte("-"))
-	return tells && !s.open() && (!s.Served || failed && withholds(bytes.TrimSpace(line)))
+	return failed && s.mayTell() && (!s.Served || resp.Withholds(bytes.TrimSpace(line)))
 }
 
-// withholds reports whether an error was given in place of what a key holds.
-func withholds(line []byte) bool {
-	return routing.RefusalOf(string(line)) == routing.Barred || resp.IsOverLimit(line)
+func (s *step) mayTell() bool {
+	return s.effect == reads || s.effect == writes && (s.telling != "" || len(s.All) == 0) || resp.Is(s.Words[0], "reg.wait")
 }
 
 // failedByItself is false for a step that was only stopped for an earlier one's failure.
@@ -221,12 +218,9 @@ func (sel *selection) add(s *step, isSmall bool) {
 	}
 }
 
-// link returns what follows the id of a step that depends on this one. A write's own error is an answer like any other.
+// link returns what follows the id of a step that depends on this one. Any error breaks the chain, so that keepOrder judges it.
 func (s *step) link() string {
 	lane, _, _ := strings.Cut(string(s.id), "@")
-	if s.effect == writes {
-		return ">>" + lane
-	}
 	return ">" + lane
 }
 

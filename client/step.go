@@ -63,6 +63,8 @@ func describe(catalog routing.Catalog, words []string) description {
 	if keys.Tells && len(keys.All) > 0 {
 		if d.telling = name; resp.Is(name, "eval", "evalsha", "eval_ro", "evalsha_ro") {
 			d.telling = words[1] + argumentsMark + string(resp.AppendCommand(nil, words[2:]...))
+		} else if len(keys.All) > 1 { // One's source may be another's destination.
+			d.telling += string(resp.AppendCommand(nil, keys.All...))
 		}
 	}
 	return d

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/regrid/regrid/internal/resp"
 )
 
 // reach is the keys that a call may use.
@@ -20,6 +22,18 @@ func (r reach) tags() []string {
 		tags[i] = tagOf(key)
 	}
 	return tags
+}
+
+// orArguments stands in for keys that are not known: any argument of those commands may be one.
+func (r reach) orArguments(commands ...[]string) reach {
+	if len(r.keys) > 0 {
+		return r
+	}
+	r.keys = nil
+	for _, words := range commands {
+		r.keys = append(r.keys, words[1:]...)
+	}
+	return r
 }
 
 // unread is what a batch or a pipeline has failed to tell, and so what its later writes must not destroy. The zero value has nothing.
@@ -66,21 +80,25 @@ func (u *unread) stops(r reach, telling string) error {
 
 func (u *unread) addStep(s *step) {
 	if s.unread() {
-		u.add(s.reach(), s.told(), errBehindUnread)
+		u.add(s.reach().orArguments(append([][]string{s.Inner()}, s.Steps...)...), s.told(), errBehindUnread)
 	}
 }
 
 func (u *unread) stopsStep(s *step) bool {
-	return !u.isEmpty() && s.open() && s.effect == writes && u.stops(s.reach(), s.telling) != nil
+	return !u.isEmpty() && s.open() && (s.effect == flushes || s.effect == writes && u.stops(s.reach(), s.telling) != nil)
 }
 
 // addItem lets no later write go on, since a Batch does not ask which calls are alike.
 func (u *unread) addItem(c *Client, it item, err error) {
-	if err == nil || !it.mayTell() {
+	if err == nil {
 		return
 	}
 	line, _ := errors.AsType[ServerError](err)
-	if withholds([]byte(line)) || mayPass(err) || errors.Is(err, ErrUnknown) {
+	switch {
+	case errors.Is(err, ErrNotApplied) && !resp.Withholds([]byte(line)):
+	case it.call.extent == unknownKeys:
+		u.add(reach{}.orArguments(it.call.spelling), unlikeAny, causeOf(err))
+	case it.mayTell():
 		u.add(it.reach(c), unlikeAny, causeOf(err))
 	}
 }

@@ -104,6 +104,18 @@ class Call {
     return this.scripts.some(([, text]) => this.#catalog.roamers.get(text) !== false);
   }
 
+  /** The keys whose data it may give out or move. If they are not known, any argument may be one. */
+  get told() {
+    if (this.keys.length === 0 && (this.kind === "write" || this.name === "reg.wait")) return (this.#steps ?? [this.#command]).flatMap((step) => step.slice(1));
+    return this.kind === "read" || this.telling ? this.keys : [];
+  }
+
+  /** Settles it with an error of the package's own, which is judged as a node's would be. @param {string} error */
+  refuse(error) {
+    this.reply = errorReply(error);
+    return this;
+  }
+
   /** Whether a newer release has been met, which may know of more keys in it. The first never changes. */
   get outdated() {
     return this.#release !== this.#catalog.release;
@@ -199,8 +211,7 @@ class Call {
     [this.#resolving, this.#doubtBefore, this.doubt] = [resolving, this.doubt, this.id !== "" || this.kind === "flush"];
     if (resolving) return [["REG.RESOLVE", this.key, this.id]];
     const opening = this.#steps ? [["MULTI"], ...this.#steps] : [];
-    const link = this.follows?.kind === "write" ? ">>" : ">"; // a write's own error is an answer like any other
-    const id = this.follows ? `${this.id}${link}${this.follows.id.split("@")[0]}` : this.id;
+    const id = this.follows ? `${this.id}>${this.follows.id.split("@")[0]}` : this.id; // any error breaks the chain, so that keepOrder judges it
     if (this.savesRead && !this.#steps) return [["MULTI"], this.#command, ["ONCE", id, "EXEC"]];
     return [...opening, id ? ["ONCE", id, ...this.#command] : this.#command];
   }

@@ -63,12 +63,12 @@ function keysOf(command, spans) {
 /** Ends the script in a telling. The arguments follow, since they may say whether it peeks or deletes. */
 const ARGUMENTS_MARK = "\0";
 
-/** @param {Command} command @param {string[]} uses */
-function tellingOf(command, uses) {
+/** @param {Command} command @param {string[]} uses @param {string[]} keys */
+function tellingOf(command, uses, keys) {
   const hasGet = () => command.some((word, at) => at >= 3 && word.length === 3 && nameOf(command, at) === "get");
   if (!uses.includes("access") || (uses.includes("variable_flags") && !hasGet())) return "";
   const name = nameOf(command);
-  if (!name.startsWith("eval")) return name;
+  if (!name.startsWith("eval")) return keys.length > 1 ? name + JSON.stringify(keys) : name; // one's source may be another's destination
   const script = name.startsWith("evalsha") ? nameOf(command, 1) : digestOf(command[1]); // so the EVAL after a NOSCRIPT is like its EVALSHA
   return script + ARGUMENTS_MARK + JSON.stringify(command.slice(2));
 }
@@ -113,7 +113,7 @@ class Catalog {
     if (!entry) return UNFAMILIAR;
     const { flags, spans, uses } = (entry.isParent && this.#entries.get(`${name}|${nameOf(command, 1)}`)) || entry;
     const keys = keysOf(command, spans);
-    const telling = tellingOf(command, uses);
+    const telling = tellingOf(command, uses, keys);
     if (!flags.includes("write") && (keys.length === 0 || flags.includes("readonly"))) {
       return { kind: keys.length === 0 ? "repeatable" : "read", keys, written: [], isStep: !flags.includes("noscript"), telling };
     }

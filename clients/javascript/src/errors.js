@@ -24,11 +24,21 @@ function codeOf(error) {
   return first === "ERR" && REFUSED.includes(second) ? second : first;
 }
 
-/** The errors of an operation that was too large to run, where Redis would have run it. */
-const OVER_LIMIT = /^ERR (.*, so nothing was changed($|;)|script exceeded its |script's reply is longer |(.* )?(at most|longer than) \d)/;
+/** With WRONGTYPE, these are the errors that Valkey gives for the data itself. */
+const OF_THE_DATA = [
+  "ERR no such key",
+  "ERR index out of range",
+  "ERR value is not an integer or out of range",
+  "ERR value is not a valid float",
+  "ERR hash value is not an integer",
+  "ERR hash value is not a float",
+  "ERR increment or decrement would overflow",
+  "ERR increment would produce NaN or Infinity",
+  "ERR resulting score is not a number (NaN)",
+];
 
-/** Tells whether an error was given in place of what a key holds. @param {string} error */
-const withholds = (error) => error !== "" && (BARRED.includes(codeOf(error)) || OVER_LIMIT.test(error));
+/** Tells whether an error may stand in place of what a key holds. @param {string} error */
+const withholds = (error) => error !== "" && codeOf(error) !== "WRONGTYPE" && !OF_THE_DATA.includes(error);
 
 /** Gives the time that ends a NOTAPPLIED, or 0. @param {string} error */
 const fenceOf = (error) => Number(/ (\d+)$/.exec(error)?.[1] ?? 0);

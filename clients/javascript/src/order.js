@@ -35,7 +35,7 @@ class Likeness {
     // After NOSCRIPT the script's other calls must get that too, for their library to load it.
     const own = call.reply && codeOf(errorOf(call.reply)) === "NOSCRIPT" ? call.telling.split(ARGUMENTS_MARK, 1)[0] : call.telling;
     for (const key of keys) {
-      const alike = call.kind === "write" && (!this.#shared.has(key) || this.#shared.get(key) === own);
+      const alike = call.kind === "write" && call.keys.length > 0 && (!this.#shared.has(key) || this.#shared.get(key) === own);
       this.#shared.set(key, alike ? own : null);
     }
   }
@@ -56,12 +56,13 @@ class Unread {
 
   /** Adds a call that has been given up or refused, if it was to tell what its keys hold. @param {Call} call */
   note(call) {
-    const tells = call.kind === "read" || call.telling !== "";
-    if (!tells || !call.reply || (call.served && !withholds(errorOf(call.reply)))) return;
+    const error = call.reply ? errorOf(call.reply) : "";
+    const keys = (call.served ? withholds(error) : error) ? call.told : [];
+    if (keys.length === 0) return;
     if (call.pipeline !== this.#pipeline) [this.#keys, this.#tags, this.#roamed] = [new Likeness(), new Likeness(), new Likeness()];
     this.#pipeline = call.pipeline;
-    const tags = call.keys.map(tagOf);
-    this.#keys.add(call);
+    const tags = keys.map(tagOf);
+    this.#keys.add(call, keys);
     this.#tags.add(call, tags);
     if (call.mayRoam) this.#roamed.add(call, tags);
   }
@@ -69,7 +70,7 @@ class Unread {
   /** @param {Call} call */
   stops(call) {
     if (call.reply || call.pipeline !== this.#pipeline) return false;
-    return this.#keys.differs(call) || (call.mayRoam ? this.#tags : this.#roamed).differs(call, call.keys.map(tagOf));
+    return call.kind === "flush" || this.#keys.differs(call) || (call.mayRoam ? this.#tags : this.#roamed).differs(call, call.keys.map(tagOf));
   }
 }
 

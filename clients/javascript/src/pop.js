@@ -21,8 +21,8 @@ const begins = (reply, start) => start.test(reply?.toString("latin1", 0, 8) ?? "
 /** @param {Command} command @param {Catalog} catalog @param {{ over: boolean }} session @returns {Call} */
 function popOf(command, catalog, session) {
   const timeout = command[command.length - 1];
-  if (!/^[-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?$/i.test(timeout)) return Call.answered("-ERR timeout is not a float or out of range");
-  if (Number(timeout) < 0) return Call.answered("-ERR timeout is negative");
+  if (!/^[-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?$/i.test(timeout)) return new Call(command, catalog).refuse("ERR timeout is not a float or out of range");
+  if (Number(timeout) < 0) return new Call(command, catalog).refuse("ERR timeout is negative");
   const until = performance.now() + Math.min(1000 * Number(timeout) || FOREVER_MS, FOREVER_MS);
   return new Pop([...command.slice(0, -1), AT_ONCE], catalog, session, until);
 }

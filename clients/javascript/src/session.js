@@ -110,7 +110,10 @@ class Session {
     }
     this.#identify(batch);
     if (failure) for (const call of batch) if (!call.reply) call.giveUp(failure);
-    for (const call of batch) if (this.#unread.stops(call)) call.giveUp(UNREAD);
+    for (const call of batch) {
+      if (this.#unread.stops(call)) call.giveUp(UNREAD);
+      this.#unread.note(call);
+    }
     return batch;
   }
 
@@ -220,8 +223,8 @@ class Session {
     const { guards, watchRefused } = this.#carryover;
     this.#endTransaction();
     if (name === "discard") return Call.answered("+OK");
-    if (watchRefused) return Call.answered("-EXECABORT Transaction discarded because its WATCH was refused.");
     const call = new Call([...command, ...guards], this.#nodes.catalog, steps);
+    if (watchRefused) return call.refuse("EXECABORT Transaction discarded because its WATCH was refused.");
     if (this.#greeting.resp3) call.aborted = "_\r\n";
     return call;
   }

@@ -75,6 +75,18 @@ class Call:
         return any(self._catalog.roamers.get(script, True) for script in self.scripts)
 
     @property
+    def told(self) -> Command:
+        """The keys whose data it may give out or move. If they are not known, any argument may be one."""
+        if not self.keys and (self.kind is Kind.WRITE or self.name == b"reg.wait"):
+            return [word for step in self._steps or [self._command] for word in step[1:]]
+        return self.keys if self.kind is Kind.READ or self.telling else []
+
+    def refuse(self, error: str) -> "Call":
+        """Settle it with an error of the package's own, which is judged as a node's would be."""
+        self.reply = error_reply(error)
+        return self
+
+    @property
     def outdated(self) -> bool:
         """Whether a newer release has been met, which may know of more keys in it. The first never changes."""
         return self._release != self._catalog.release
@@ -168,10 +180,8 @@ class Call:
         return [*opening, [b"ONCE", self._chained_id(), *self._command] if self.id else self._command]
 
     def _chained_id(self) -> bytes:
-        if not self.follows:
-            return self.id
-        link = b">>" if self.follows.kind is Kind.WRITE else b">"  # a write's own error is an answer like any other
-        return self.id + link + self.follows.id.partition(b"@")[0]
+        """Any error breaks the chain, so that keep_order judges it."""
+        return self.id + b">" + self.follows.id.partition(b"@")[0] if self.follows else self.id
 
     def _judge_saved_read(self, reply: bytes) -> None:
         """An error of the transaction may be for its form or its receipt alone, so the read then goes as it is."""

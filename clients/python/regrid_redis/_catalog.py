@@ -57,10 +57,12 @@ class _Entry(NamedTuple):
     spans: list[_Span]
     uses: frozenset[bytes]  # the flags of all its key specifications
 
-    def telling(self, name: bytes, command: Command) -> bytes:
+    def telling(self, name: bytes, command: Command, keys: Command) -> bytes:
         if b"access" not in self.uses or (b"variable_flags" in self.uses and b"get" not in map(bytes.lower, command[3:])):
             return b""
-        return word(command, 1) + ARGUMENTS_MARK + encode([command[2:]]) if name.startswith(b"eval") else name
+        if name.startswith(b"eval"):
+            return word(command, 1) + ARGUMENTS_MARK + encode([command[2:]])
+        return name + encode([keys]) if len(keys) > 1 else name  # one's source may be another's destination
 
 
 class Description(NamedTuple):
@@ -134,7 +136,7 @@ class Catalog:
         if name in self._parents:
             entry = self._entries.get(name + b"|" + name_of(command, 1), entry)
         keys = [key for span in entry.spans for key in span.keys_of(command)]
-        telling = entry.telling(name, command)
+        telling = entry.telling(name, command, keys)
         if b"write" not in entry.flags and (not keys or b"readonly" in entry.flags):
             return Description(Kind.READ if keys else Kind.REPEATABLE, keys, [], b"noscript" not in entry.flags, telling)
         if not entry.spans:

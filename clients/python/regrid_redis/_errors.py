@@ -11,9 +11,17 @@ MISDATED = ("IDEXPIRED", "IDAHEAD")
 BARRED = (*MISDATED, "IDREUSED", "NOSCRIPT", "NOAUTH", "NOPERM", "OOM", "DAMAGED")
 # The command's own failure, which changed nothing.
 FAILED = ("ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT")
-# The errors of an operation that was too large to run, where Redis would have run it.
-_OVER_LIMIT = re.compile(
-    r"ERR (.*, so nothing was changed($|;)|script exceeded its |script's reply is longer |(.* )?(at most|longer than) \d)"
+# With WRONGTYPE, these are the errors that Valkey gives for the data itself.
+_OF_THE_DATA = (
+    "ERR no such key",
+    "ERR index out of range",
+    "ERR value is not an integer or out of range",
+    "ERR value is not a valid float",
+    "ERR hash value is not an integer",
+    "ERR hash value is not a float",
+    "ERR increment or decrement would overflow",
+    "ERR increment would produce NaN or Infinity",
+    "ERR resulting score is not a number (NaN)",
 )
 
 # It quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand.
@@ -29,8 +37,8 @@ def code_of(error: str) -> str:
 
 
 def withholds(error: str) -> bool:
-    """Tell whether an error was given in place of what a key holds."""
-    return bool(error) and (code_of(error) in BARRED or _OVER_LIMIT.match(error) is not None)
+    """Tell whether an error may stand in place of what a key holds."""
+    return bool(error) and code_of(error) != "WRONGTYPE" and error not in _OF_THE_DATA
 
 
 def fence_of(error: str) -> int:

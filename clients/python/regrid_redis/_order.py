@@ -22,7 +22,7 @@ class Likeness(dict[bytes, bytes | None]):
     """Has, for each key, the telling that some calls on it share, or else None."""
 
     def add(self, call: Call, keys: list[bytes]) -> None:
-        telling = call.telling if call.kind is Kind.WRITE else None
+        telling = call.telling if call.kind is Kind.WRITE and call.keys else None
         if telling and call.reply and code_of(error_of(call.reply)) == "NOSCRIPT":
             telling = telling.partition(ARGUMENTS_MARK)[0]  # its other calls must get that too, for their library to load it
         for key in keys:
@@ -46,10 +46,9 @@ class Unread:
 
     def note(self, call: Call) -> None:
         """Add a call that has been given up or refused, if it was to tell what its keys hold."""
-        tells = call.kind is Kind.READ or call.telling
-        if tells and call.reply and (not call.served or withholds(error_of(call.reply))):
-            tags = list(map(tag_of, call.keys))
-            self._keys.add(call, call.keys)
+        if (error := error_of(call.reply)) and (not call.served or withholds(error)):
+            tags = list(map(tag_of, keys := call.told))
+            self._keys.add(call, keys)
             self._tags.add(call, tags)
             self._roamed.add(call, tags if call.may_roam else [])
 
@@ -57,7 +56,7 @@ class Unread:
         if call.reply or not self._keys:
             return False
         by_tag = self._tags if call.may_roam else self._roamed
-        return self._keys.differs(call, call.keys) or by_tag.differs(call, list(map(tag_of, call.keys)))
+        return call.kind is Kind.FLUSH or self._keys.differs(call, call.keys) or by_tag.differs(call, list(map(tag_of, call.keys)))
 
 
 def _mark_exposed(batch: list[Call]) -> None:

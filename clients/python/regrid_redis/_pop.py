@@ -17,9 +17,9 @@ _NOTHING = (b"*-1\r\n", b"$-1\r\n", b"_\r\n")
 
 def pop_of(command: Command, catalog: Catalog) -> Call:
     if not re.fullmatch(rb"[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?", command[-1]):
-        return Call.answered(b"-ERR timeout is not a float or out of range")
+        return Call(command, catalog).refuse("ERR timeout is not a float or out of range")
     if (seconds := float(command[-1])) < 0:
-        return Call.answered(b"-ERR timeout is negative")
+        return Call(command, catalog).refuse("ERR timeout is negative")
     return Pop([*command[:-1], _AT_ONCE], catalog, time.monotonic() + min(seconds or _FOREVER, _FOREVER))
 
 

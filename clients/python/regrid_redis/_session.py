@@ -67,6 +67,7 @@ class Session:
         for call in batch:
             if not call.reply and (failure or self._unread.stops(call)):
                 call.give_up(failure or UNREAD)
+            self._unread.note(call)
         return batch
 
     def note_unread(self, batch: list[Call]) -> None:
@@ -183,9 +184,9 @@ class Session:
         self._end_transaction()
         if name == b"discard":
             return Call.answered(b"+OK")
-        if refused:
-            return Call.answered(b"-EXECABORT Transaction discarded because its WATCH was refused.")
         call = Call(command + guards, self._nodes.catalog, steps)
+        if refused:
+            return call.refuse("EXECABORT Transaction discarded because its WATCH was refused.")
         if self._greeting.resp3:
             call.aborted = b"_\r\n"
         return call

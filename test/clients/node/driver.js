@@ -124,7 +124,7 @@ const operations = {
   send: async (request, driven, tell) => tell(...(await driven.send(request.commands, request.unawaited))),
   async resolve(request, driven) {
     const { ran, reply } = await driven.registers.resolve(request.key, request.id);
-    return ran && reply;
+    return ran && (Array.isArray(reply) ? reply.map((each) => (Buffer.isBuffer(each) ? String(each) : each)) : reply);
   },
   wait: async (request, driven) => (await driven.registers.wait(request.key, request.version, 3_600_000)).value,
   async subscribe(request, driven, tell) {

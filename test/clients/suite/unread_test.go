@@ -121,7 +121,7 @@ func readOutlasted(s *scene) {
 		}
 		return pass
 	})
-	read := []string{"STRLEN", s.key} // Every driver gives a number in the same form.
+	read := []string{"GET", s.key}
 	results := s.next(s.start(request{Op: "send", Commands: [][]string{read, {"SET", s.key, "678"}, read, {"DEL", s.key}}}))
 	s.want(results, "ok", "unknown", "unknown", "unknown")
 	s.play(func(*proxy.Conn, proxy.Command) proxy.Action { return pass })
@@ -130,7 +130,7 @@ func readOutlasted(s *scene) {
 		got = s.next(s.start(request{Op: "resolve", ID: results[2].ID}))[0]
 		return got.ID == ""
 	})
-	if fmt.Sprint(got.Value) != "[3]" {
+	if fmt.Sprint(got.Value) != "[678]" {
 		s.Errorf("the read's id gives %+v", got)
 	}
 	s.wantValue("")
@@ -246,7 +246,7 @@ func tellersGoTogether(s *scene) {
 	})
 	var commands [][]string
 	for range 50 {
-		commands = append(commands, []string{"EVAL", "return redis.error_reply('ERR no permit')", "1", s.key}, []string{"ZREM", s.key, "a"})
+		commands = append(commands, []string{"EVAL", "return 'no permit'", "1", s.key}, []string{"ZREM", s.key, "a"})
 	}
 	if got := s.values(commands...); strings.Count(got, " 0") != 50 {
 		s.Errorf("got %s", got)
@@ -368,4 +368,84 @@ func tooLargeToTell(s *scene) {
 			s.wantValues("[4]", []string{"LLEN", s.key})
 		}
 	}
+}
+
+// wantBarred sends a delete of the key behind some commands, in their batch and then in a later one.
+func (s *scene) wantBarred(before []string, deletion ...string) {
+	s.Helper()
+	filler := []string{"SET", s.key + "+", strings.Repeat("x", 128<<10)}
+	for _, between := range [][][]string{nil, {filler}} {
+		s.writeTo("5", s.key)
+		if got := s.values(slices.Concat([][]string{before}, between, [][]string{deletion})...); !strings.HasSuffix(got, " refused]") {
+			s.Errorf("%v and %v got %s", before, deletion, got)
+		}
+		s.wantValue("5")
+	}
+}
+
+func anyErrorBars(s *scene) {
+	if s.kind == goClient && !*inBatches {
+		s.Skip("these would be calls of their own")
+	}
+	s.open(request{Timeout: enough.Milliseconds()})
+	for _, script := range []string{
+		"return redis.call('SORT', KEYS[1])",
+		"return redis.call('MGET', KEYS[1], 'of another slot')",
+		"return redis.error_reply('WHATEVER it has of its own')",
+	} {
+		s.wantBarred([]string{"EVAL", script, "1", s.key}, "DEL", s.key)
+	}
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if command.Is("MGET") {
+			return proxy.Refuse("ERR a reason that no client has heard of")
+		}
+		return pass
+	})
+	s.wantBarred([]string{"MGET", s.key}, "DEL", s.key)
+}
+
+func errorsOfTheData(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	for _, failing := range [][]string{{"LLEN", s.key}, {"INCR", s.key}, {"RENAME", "{" + s.key + "}absent", s.key}} {
+		s.writeTo("text", s.key)
+		s.wantValues("[refused 1]", failing, []string{"DEL", s.key})
+	}
+}
+
+func renameOntoUnread(s *scene) {
+	if s.kind == goClient && !*inBatches {
+		s.Skip("these would be calls of their own")
+	}
+	s.open(request{Timeout: enough.Milliseconds()})
+	aside, fresh := "{"+s.key+"}aside", "{"+s.key+"}fresh"
+	s.writeTo("6", fresh)
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) && slices.Contains(command, aside) {
+			return proxy.Refuse("OOM no room")
+		}
+		return pass
+	})
+	s.wantBarred([]string{"RENAME", s.key, aside}, "RENAME", fresh, s.key)
+}
+
+func unknownRead(s *scene) {
+	if s.kind == goClient && !*inBatches {
+		s.Skip("these would be calls of their own")
+	}
+	s.open(request{Timeout: enough.Milliseconds()})
+	s.wantBarred([]string{"DUMPALL", s.key}, "DEL", s.key)
+}
+
+func flushBehindUnread(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		switch {
+		case command.Is("MGET"):
+			return proxy.Refuse("OOM no room")
+		case command.Is("FLUSHALL"):
+			return proxy.Action{Answer: "+OK\r\n"}
+		}
+		return pass
+	})
+	s.wantBarred([]string{"MGET", s.key}, "FLUSHALL")
 }
