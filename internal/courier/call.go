@@ -218,10 +218,7 @@ func (c *Clerk) sendNext(call *Call, dst []byte, now time.Duration) (Step, bool,
 		owner.tcpUntil.Store(int64(now + lastPause))
 		return Step{}, true, ErrNeedsTCP
 	}
-	p, found := call.again, byDatagram
-	if p == nil || p.state != open || p.place == gone {
-		p, found = c.choose(call.Slot, call.avoided(&c.view), now)
-	}
+	p, found := c.admit(call, now)
 	switch {
 	case found == byTCP && (call.sent == 0 || c.mayRepeat(call, now)):
 		if owner.state == blocked || owner.shared || c.tickets.current == nil {

@@ -22,14 +22,22 @@ const (
 	noWay
 )
 
-// choose prefers any peer to avoid, which may be nil. It has those examined that it would have liked to use.
-func (c *Clerk) choose(slot uint16, avoid *Peer, now time.Duration) (*Peer, way) {
+// admit is the one way to a call's next attempt. With byDatagram there is a ticket, and the peer is open and in the table.
+func (c *Clerk) admit(call *Call, now time.Duration) (*Peer, way) {
 	if c.tickets.due(now) {
 		c.wantTicket(now)
 	}
 	if c.tickets.current == nil {
 		return nil, byTCP
 	}
+	if p := call.again; p != nil && p.state == open && p.place != gone {
+		return p, byDatagram
+	}
+	return c.choose(call.Slot, call.avoided(&c.view), now)
+}
+
+// choose prefers any peer to avoid, which may be nil. It has those examined that it would have liked to use.
+func (c *Clerk) choose(slot uint16, avoid *Peer, now time.Duration) (*Peer, way) {
 	v, avoided := &c.view, gone
 	if avoid != nil {
 		avoided = avoid.place

@@ -49,6 +49,12 @@ func (f *quietFleet) Examine(p *Peer, now time.Duration) (stop func()) {
 	return nil
 }
 
+func (f *quietFleet) shutAll(now time.Duration) {
+	for _, p := range f.view.peers {
+		f.shut(p, now)
+	}
+}
+
 // firstStranger makes an attempt every millisecond, and returns how long it takes until one goes to no member.
 func (f *quietFleet) firstStranger(t *testing.T) time.Duration {
 	for began := f.now; f.now < began+time.Minute; f.now += time.Millisecond {
@@ -96,9 +102,13 @@ func TestAmongManyNodesACallAwaitsTheFirstProbeOfItsOwner(t *testing.T) {
 
 // answerProbe has a peer answer its last one now.
 func (f *quietFleet) answerProbe(t *testing.T, place int) {
+	f.answer(t, f.probes[place], datagram.Probed)
+}
+
+func (f *quietFleet) answer(t *testing.T, packet []byte, status datagram.Status) {
 	var request datagram.Request
-	must(t, f.keyring.OpenRequest(f.probes[place], &request))
-	reply := seal(&request, &datagram.Reply{Status: datagram.Probed}, datagram.MaxSize)
+	must(t, f.keyring.OpenRequest(packet, &request))
+	reply := seal(&request, &datagram.Reply{Status: status}, len(packet))
 	f.Receive(reply, new(datagram.Reply), f.now)
 }
 

@@ -79,16 +79,10 @@ func (c *Clerk) setState(p *Peer, s state, now time.Duration) {
 	}
 }
 
-// shut takes calls away from an open peer.
+// shut takes calls away from an open peer, until it answers a probe of its own.
 func (c *Clerk) shut(p *Peer, now time.Duration) {
-	if p.state == open {
+	if p.blameless = false; p.state == open {
 		c.setState(p, shut, now)
-	}
-}
-
-func (c *Clerk) shutAll(now time.Duration) {
-	for _, p := range c.view.peers {
-		c.shut(p, now)
 	}
 }
 

@@ -82,7 +82,9 @@ func (c *Clerk) tookTicket(ticket *datagram.Ticket, now time.Duration) {
 	case t.refused && c.inState[open] == 0, t.packets >= 2*mostPackets:
 		// Calls now meet over TCP whatever has stopped the login, and report that.
 		t.current, c.begun = nil, false
-		c.shutAll(now)
-		c.pathInDoubt = false // Under another ticket, each peer needs a probe.
+		for _, p := range c.view.peers { // Under another ticket, each needs another probe.
+			c.dropProbes(p)
+			c.shut(p, now)
+		}
 	}
 }
