@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.regrid</groupId>
   <artifactId>regrid-redis</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <description>Points Jedis, Lettuce, Redisson or Spring Data Redis at regrid's agent, and adds registers and leases.</description>
 
   <properties>

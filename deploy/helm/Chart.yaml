@@ -1,5 +1,5 @@
 apiVersion: v2
 name: regrid
 description: A regrid cluster over three zones, with scheduled backups
-version: 0.8.0
-appVersion: 0.8.0
+version: 0.9.0
+appVersion: 0.9.0

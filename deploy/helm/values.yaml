@@ -1,6 +1,6 @@
 # docs/kubernetes.md has the steps. The names of the objects are fixed, so a namespace holds one cluster.
 
-# Required: the image of deploy/Containerfile, such as registry.example.com/regrid:0.8.0.
+# Required: the image of deploy/Containerfile, such as registry.example.com/regrid:0.9.0.
 image: ""
 imagePullSecrets: []
 

@@ -16,7 +16,7 @@
     <dependency>
       <groupId>io.regrid</groupId>
       <artifactId>regrid-redis</artifactId>
-      <version>0.8.0</version>
+      <version>0.9.0</version>
     </dependency>
   </dependencies>
 </project>
