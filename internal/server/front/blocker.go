@@ -4,7 +4,7 @@ package front
 //
 //   - unadmitted, a command that admission has told to wait
 //   - stamping, a WATCH whose stamps are being read
-//   - lookingUp, an EVALSHA whose script is being asked for
+//   - a *lookingUp, an EVALSHA whose script is being asked for
 //   - deferred, a command that awaits the replies to earlier ones
 //   - a *wait, a *job or a *manyKeys
 type blocker interface{ blocks() }
@@ -12,13 +12,18 @@ type blocker interface{ blocks() }
 type (
 	unadmitted struct{}
 	stamping   struct{}
-	lookingUp  struct{}
-	deferred   func()
+	// lookingUp has its command's words. Its address tells the look-up whether that still waits.
+	lookingUp struct{ args [][]byte }
+	// deferred ends with a call of one of these, unless the session does first.
+	deferred struct {
+		run    func()
+		refuse func(text string)
+	}
 )
 
 func (unadmitted) blocks() {}
 func (stamping) blocks()   {}
-func (lookingUp) blocks()  {}
+func (*lookingUp) blocks() {}
 func (deferred) blocks()   {}
 func (*wait) blocks()      {}
 func (*job) blocks()       {}
@@ -44,14 +49,18 @@ func unblock[B blocker](s *session) (b B, ok bool) {
 }
 
 // holdsCommand reports whether the blocker is a command that has no place in the line of replies yet.
-func (s *session) holdsCommand() bool { return blockedBy[deferred](s) || blockedBy[lookingUp](s) }
+func (s *session) holdsCommand() bool { return blockedBy[deferred](s) || blockedBy[*lookingUp](s) }
 
-// dropHeld forgets such a command, and reports whether there was one.
-func (s *session) dropHeld() (dropped bool) {
-	if dropped = s.holdsCommand(); dropped {
-		s.blocker = nil
+// dropHeld forgets such a command, and returns how to refuse it, or nil if there was none.
+func (s *session) dropHeld() (refuse func(text string)) {
+	if d, ok := unblock[deferred](s); ok {
+		return d.refuse
 	}
-	return dropped
+	if l, ok := unblock[*lookingUp](s); ok {
+		s.lookups = nil // No answer has come for that script.
+		return s.refuserOf(l.args)
+	}
+	return nil
 }
 
 // awaitsAdmission reports whether admission has told a command, or one of its keys, to wait.

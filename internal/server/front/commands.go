@@ -19,7 +19,7 @@ func (s *session) execute(args [][]byte) (taken bool) {
 		return true
 	}
 	if s.jam.refusing {
-		s.refuseJammed(args)
+		s.refuserOf(args)(errJammed) // so that no step of a transaction runs alone
 		return true
 	}
 	spec := command.Lookup(args[0])
@@ -41,7 +41,7 @@ func (s *session) execute(args [][]byte) (taken bool) {
 	case refusal == "":
 		s.dispatch(spec, args)
 	case spec == nil && !s.transaction.IsOpen():
-		s.refuseWatch(refusal)
+		s.failWatch()
 	default:
 		s.turnAway(refusal) // unparsed, since this may be most of the node's work
 	}
@@ -52,13 +52,16 @@ func (s *session) execute(args [][]byte) (taken bool) {
 func (s *session) dispatch(spec *command.Spec, args [][]byte) {
 	switch {
 	case s.onlyListens() && !slices.Contains(listenersCommands, builtin.Lower(args[0])):
+		if command.Is(args[0], "watch") {
+			s.transaction.RefuseWatch()
+		}
 		s.replyError(errOnlyListens(args[0]))
 	case spec == nil:
 		s.runBuiltin(builtin.Lower(args[0]), args)
 	case s.user == nil && s.native && command.IsOnceExec(args):
 		s.refuseEnd(errNoAuth)
 	case s.user == nil:
-		s.refuse(errNoAuth)
+		s.replyError(errNoAuth)
 	case s.native && command.IsOnceExec(args) && !s.user.MayRun(execRight):
 		s.refuseEnd(s.denial(execRight))
 	case s.native && command.IsOnceExec(args):
@@ -81,13 +84,13 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 		sub := builtin.Lower(rest[0])
 		b, ok = b.Subcommands[sub]
 		if !ok {
-			s.refuse(fmt.Sprintf("ERR unknown subcommand '%s' for '%s'", builtin.Printable(rest[0]), name))
+			s.replyError(fmt.Sprintf("ERR unknown subcommand '%s' for '%s'", builtin.Printable(rest[0]), name))
 			return
 		}
 		name, rest = name+"|"+sub, rest[1:]
 	}
 	s.noteLibrary(name, rest)
-	refuse := s.refuserOf(name)
+	refuse := s.refuserOf(args)
 	switch {
 	case len(args) != b.Arity && (b.Arity > 0 || len(args) < -b.Arity):
 		refuse(builtin.ErrArity(name))
@@ -122,7 +125,7 @@ func (s *session) refuseUnknown(name string, typed []byte) {
 			text += ": " + group.reason
 		}
 	}
-	s.refuse(text)
+	s.replyError(text)
 }
 
 // unsupported explains the absence of the Redis commands that people try most.

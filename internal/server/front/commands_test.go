@@ -122,6 +122,8 @@ func TestTransactions(t *testing.T) {
 		EXEC    -> -ERR EXEC without MULTI
 		MULTI   -> OK
 		MULTI   -> -ERR MULTI calls can not be nested
+		EXEC    -> -EXECABORT ...
+		MULTI   -> OK
 		INCR k  -> QUEUED
 		PTTL k  -> QUEUED
 		EXEC    -> "k"

@@ -5,9 +5,11 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // startGuardRig gives every key the stamp 7, and has transactions describe themselves.
@@ -59,12 +61,12 @@ func TestAnyRefusedWatchFailsTheExec(t *testing.T) {
 		"WATCH k other -> -CROSSSLOT ...":                                "-EXECABORT ...",
 		"WATCH k -> OK\nWATCH other -> -CROSSSLOT ...":                   "-EXECABORT ...",
 		"WATCH " + strings.Repeat("k", 2000) + " -> -ERR key is long...": "-EXECABORT ...",
-		"WATCH down -> -ERR CLUSTERDOWN ...":                             "-EXECABORT ...",
-		"WATCH busy -> -ERR TRYAGAIN ...\nWATCH k -> OK":                 "-EXECABORT ...",
+		"WATCH down -> OK":                                               "-EXECABORT ...",
+		"WATCH busy -> OK\nWATCH k -> OK":                                "-EXECABORT ...",
 	} {
 		c.converse(watch + transactionOnK + exec + transactionOnK + "unguarded at 0")
 	}
-	c.converse("WATCH down -> -ERR CLUSTERDOWN ...\nMULTI -> OK\nINCR k -> QUEUED\nONCE a:5 EXEC -> -EXECABORT ...")
+	c.converse("WATCH down -> OK\nMULTI -> OK\nINCR k -> QUEUED\nONCE a:5 EXEC -> -EXECABORT ...")
 	c.converse("MULTI -> OK\nWATCH k -> -ERR 'watch' cannot...\nEXEC -> -EXECABORT ...")
 
 	guest := startGuardRig(t, withUsers(t)).dial()
@@ -174,4 +176,81 @@ func TestRegridsOwnClientsGetTheBareWordsForItsOwnCommands(t *testing.T) {
 		ONCE b:5 INCR down -> -CLUSTERDOWN ...
 		REG.GET busy       -> -TRYAGAIN ...
 		GET down           -> -ERR CLUSTERDOWN ...`)
+}
+
+func TestAnyRefusalSinceTheWatchFailsTheExec(t *testing.T) {
+	c := startGuardRig(t, Config{}).dial()
+	for _, refused := range []string{"NONSENSE -> -ERR unknown...", "SUNION k other -> -CROSSSLOT ..."} {
+		c.converse("WATCH k -> OK\n" + refused + transactionOnK + "-EXECABORT ..." + transactionOnK + "unguarded at 0")
+	}
+	c.converse("WATCH k -> OK\nGET -> -ERR wrong number...\nINCRBY k x -> -ERR value is not..." + transactionOnK + "since 7 at 0") // as in Valkey
+	for _, refused := range []string{"DISCARD now -> -ERR wrong number...", "MULTI -> -ERR MULTI calls..."} {
+		c.converse("MULTI -> OK\nINCR k -> QUEUED\n" + refused + "\nINCR k -> QUEUED\nEXEC -> -EXECABORT ...")
+	}
+}
+
+func TestAWatchThatASubscriberSendsFailsTheExec(t *testing.T) {
+	r := startRig(t, Config{})
+	watch(r, 1, "v")
+	c := r.dial()
+	c.converse(`SUBSCRIBE k -> ["subscribe" "k" 1]`)
+	c.expect(`["message" "k" "1 v"]`)
+	c.converse("WATCH k -> -ERR Can't execute...\nUNSUBSCRIBE -> [\"unsubscribe\" \"k\" 0]" + transactionOnK + "-EXECABORT ...")
+}
+
+// startLosingRights returns a writer, and a function that takes a right from it that it does not use.
+func startLosingRights(t *testing.T) (*rig, *testClient, func()) {
+	config := withUsers(t, "user app on >p ~* +@all")
+	r := startGuardRig(t, config)
+	r.server.quietTime = 2 * patience
+	c := r.dial()
+	c.converse("AUTH app p -> OK\nINCR k -> unguarded at 0")
+	t.Cleanup(r.fallQuiet)
+	return r, c, func() {
+		config.Users.Replace(usersOf(t, "user app on >p ~* +@all -scan"))
+		r.awaitSession("the withdrawal", func(s *session) bool { return s.withdrawn })
+	}
+}
+
+func (r *rig) awaitSession(what string, ok func(*session) bool) {
+	r.t.Helper()
+	r.await(what, func(stats.Stats) (found bool) {
+		r.server.eachSession(func(s *session) { found = found || ok(s) })
+		return found
+	})
+}
+
+func TestAWatchThatIsRefusedAsRightsChangeFailsTheExec(t *testing.T) {
+	r, c, loseRight := startLosingRights(t)
+	r.hold()
+	c.sendRaw(encode(roamingScript+"1 {t}a") + "WATCH k\r\nMULTI\r\nINCR k\r\nEXEC\r\nQUIT\r\n")
+	r.awaitSession("the watch to wait", (*session).holdsCommand)
+	loseRight()
+	r.release()
+	c.expect("unguarded at 0", "-NOAUTH ...", "OK", "QUEUED", "-EXECABORT ...")
+}
+
+func TestAScriptThatIsRefusedAsRightsChangeDoesNotRunInAnothersPlace(t *testing.T) {
+	r, c, loseRight := startLosingRights(t)
+	r.hold()
+	c.sendRaw("EVALSHA " + strings.Repeat("a", 40) + " 1 k\r\nEVALSHA " + strings.Repeat("b", 40) + " 1 k\r\nQUIT\r\n")
+	r.awaitHeld(1)
+	loseRight()
+	r.awaitHeld(2)
+	c.expect("-NOAUTH ...")
+	answer := func() {
+		r.locked(func() {
+			req := r.held[0]
+			r.held, req.Status, req.Reply = r.held[1:], engine.OK, op.AppendNil(op.AppendArray(nil, 1))
+			r.server.Complete([]*engine.Request{req})
+		})
+	}
+	answer()
+	time.Sleep(50 * time.Millisecond) // The answer must have no effect, so there is nothing to wait for.
+	r.awaitSession("the second to wait for its own answer", (*session).holdsCommand)
+	if r.heldCount() != 1 {
+		t.Fatal("the first script was asked for again")
+	}
+	answer()
+	c.expect("-NOSCRIPT ...")
 }

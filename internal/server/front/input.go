@@ -98,7 +98,7 @@ func (s *session) refuseInput(input []byte, text string) []byte {
 	case resp.MayBeNamed(input[header:], "watch"):
 		s.refuseWatch(text)
 	default:
-		s.refuse(text)
+		s.replyError(text)
 	}
 	return input[header:]
 }

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/resp"
-	"github.com/regrid/regrid/internal/server/command"
-	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 // A client that writes a whole pipeline before it reads waits for the node to read on, while the node waits for it to
@@ -101,15 +99,6 @@ func (s *session) takeAside() {
 	first := j.aside[0]
 	j.aside[0], j.aside = nil, j.aside[1:]
 	s.take(first)
-}
-
-// refuseJammed keeps a transaction's bounds, so that no step of one runs alone.
-func (s *session) refuseJammed(args [][]byte) {
-	if command.IsOnceExec(args) {
-		s.refuseEnd(errJammed)
-	} else {
-		s.refuserOf(builtin.Lower(args[0]))(errJammed)
-	}
 }
 
 // watchJam ends a visit, and reports whether to read the socket.

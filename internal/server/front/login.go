@@ -35,8 +35,8 @@ func (s *session) checkLoginAgain() {
 // withdraw ends a connection that has lost its password or a right. What has started
 // is answered, and nothing more runs under the old rights.
 func (s *session) withdraw() {
-	if s.dropHeld() {
-		s.replyError(errNoAuth)
+	if refuse := s.dropHeld(); refuse != nil {
+		refuse(errNoAuth)
 	}
 	if !s.unrepeatable || s.subscriber != nil { // Only the close tells a subscriber that it hears no more.
 		s.leave()

@@ -40,19 +40,20 @@ func (s *session) looksUp(spec *command.Spec, args [][]byte, parsed *command.Par
 	asked.digests, args = append(asked.digests, digest), cloneArgs(args)
 	waited, own := s.arrivals.waited(s.worker.now), s.scripts
 	since := s.worker.now - waited
-	s.block(lookingUp{})
+	waiting := &lookingUp{args}
+	s.block(waiting)
 	go func() {
 		if source := s.server.loaded.Source(context.WithValue(s.server.closing, waitingSince{}, since), digest); source != nil {
 			own.Remember(source)
 		}
 		s.socket.Do(func() {
-			if _, ok := unblock[lookingUp](s); ok {
-				s.block(deferred(func() {
+			if l, _ := s.blocker.(*lookingUp); l == waiting {
+				s.blocker = deferred{func() {
 					s.arrivals.backdate(since)
 					asked.resumed = true
 					s.dispatch(spec, args)
 					asked.resumed = false
-				}))
+				}, s.replyError}
 			}
 		})
 	}()

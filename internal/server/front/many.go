@@ -54,7 +54,7 @@ type manyKeys struct {
 
 func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 	if s.roaming > 0 {
-		s.runLater(args, func(args [][]byte) { s.startManyKeys(spec, args) })
+		s.runLater(args, func(args [][]byte) { s.startManyKeys(spec, args) }, s.replyError)
 		return
 	}
 	split, err := spec.Split(args)

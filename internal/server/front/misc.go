@@ -29,7 +29,7 @@ func (s *session) selectDatabase(args [][]byte) {
 	if string(args[0]) == "0" {
 		s.say(op.AppendOK(nil))
 	} else {
-		s.refuse(command.ErrDatabase.Error()) // The steps behind it are meant for that database.
+		s.replyError(command.ErrDatabase.Error()) // The steps behind it are meant for that database.
 	}
 }
 

@@ -83,7 +83,7 @@ func (s *session) refuseHalfSent() {
 	mayBe := func(names ...string) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return resp.MayBeNamed(args, name) })
 	}
-	refuse := s.refuse
+	refuse := s.replyError
 	switch {
 	case mayBe("subscribe", "ssubscribe", "psubscribe"):
 		return // Libraries subscribe again only after a close.
@@ -95,7 +95,7 @@ func (s *session) refuseHalfSent() {
 	if used := s.skipper.Drop(s.input); used > 0 {
 		s.keep(s.input[used:])
 		s.need = 0
-		s.block(deferred(func() { refuse(errNoRoomToSend) }))
+		s.block(deferred{func() { refuse(errNoRoomToSend) }, refuse})
 		s.server.poller.Nudge(s.socket)
 	}
 }

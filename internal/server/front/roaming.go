@@ -44,9 +44,9 @@ func (s *session) startLater(c *call, parsed command.Parsed) {
 }
 
 // runLater is the same for a command that makes its requests by itself.
-func (s *session) runLater(args [][]byte, run func(args [][]byte)) {
+func (s *session) runLater(args [][]byte, run func(args [][]byte), refuse func(text string)) {
 	args = cloneArgs(args)
-	s.afterEarlier(func() { run(args) })
+	s.putOff(deferred{func() { run(args) }, refuse})
 }
 
 func cloneArgs(args [][]byte) [][]byte {

@@ -32,8 +32,10 @@ func (h feedHost) Dispatch(sockets []*poll.Socket, requests []*engine.Request) {
 
 // afterEarlier runs the rest of a command once the connection's earlier ones have their
 // replies, so that it sees what they did. Later ones wait until then.
-func (s *session) afterEarlier(rest func()) {
-	s.block(deferred(rest))
+func (s *session) afterEarlier(rest func()) { s.putOff(deferred{rest, s.replyError}) }
+
+func (s *session) putOff(d deferred) {
+	s.block(d)
 	s.runDeferred()
 }
 
@@ -41,8 +43,8 @@ func (s *session) runDeferred() {
 	if s.inFlight > 0 {
 		return
 	}
-	if rest, ok := unblock[deferred](s); ok {
-		rest()
+	if d, ok := unblock[deferred](s); ok {
+		d.run()
 	}
 }
 

@@ -58,6 +58,7 @@ func (s *State) Held() (bytes int) {
 // Begin serves MULTI.
 func (s *State) Begin() (refusal string) {
 	if s.IsOpen() {
+		s.Doom()
 		return "ERR MULTI calls can not be nested"
 	}
 	s.queue = new(queue)
@@ -72,8 +73,11 @@ func (s *State) RefuseBegin() {
 	s.Doom()
 }
 
-// Doom makes the open transaction, if any, fail at its EXEC.
+// Doom makes the next EXEC fail, if a transaction is open or keys are watched.
 func (s *State) Doom() {
+	if s.guard != nil {
+		s.guard = new(guard)
+	}
 	if q := s.queue; q != nil {
 		q.steps, q.bytes, q.doomed = nil, 0, true
 	}
@@ -133,7 +137,7 @@ func (s *State) Finish() (t command.Transaction, refusal string) {
 	case g == nil:
 		return command.Transaction{Steps: q.steps}, ""
 	case !g.set:
-		return t, "EXECABORT Transaction discarded because its WATCH was refused."
+		return t, "EXECABORT Transaction discarded because its WATCH, or a command since, was refused."
 	}
 	assert(g.stamped == len(g.keys), "each watched key has its stamp")
 	return command.Transaction{Steps: q.steps, Guards: g.keys}, ""
