@@ -130,7 +130,7 @@ func TestChannelsBesideKeys(t *testing.T) {
 		t.Errorf("the export: %v\n%s", err, out)
 	}
 	c.expect("DEL ch:{1} -> 1")
-	if reply, _ := subscriber.hear(); !strings.Contains(reply.String(), "has missed messages") {
+	if reply, err := subscriber.hear(); !errors.Is(err, io.EOF) {
 		t.Errorf("after the end of its channel, the subscriber heard %s", reply)
 	}
 	_, err := grid.Run(t.Context(), "configure", "--no-channels", "ch:")
@@ -263,4 +263,27 @@ func TestAnImportRestoresAKeyWhoseNameHasBecomeAChannel(t *testing.T) {
 	}
 	run("import", file)
 	c.expect(`GET ch:text -> "hello"`, `LRANGE ch:list 0 -1 -> ["a"`)
+}
+
+func TestASubscriberThatIsBehindGetsItsMessagesBeforeItsSubscriptionEnds(t *testing.T) {
+	t.Parallel()
+	grid, padding := foundWithChannels(t, local.Options{Nodes: 3}), strings.Repeat("x", 4000)
+	for i, end := range []string{"UNSUBSCRIBE", "UNSUBSCRIBE ch:1", "RESET"} {
+		const count = 1000
+		publisher, subscriber, name := talkTo(t, "tcp", grid.Nodes[0].Addr), talkTo(t, "tcp", grid.Nodes[1].Addr), fmt.Sprint("ch:", i)
+		subscriber.pipeline("SUBSCRIBE " + name)
+		for n := range count {
+			publisher.expect(fmt.Sprint("PUBLISH ", name, " ", n, padding, " -> 1"))
+		}
+		heard := 0
+		for reply := subscriber.pipeline(end)[0]; reply.String() == fmt.Sprintf(`["message" %q "%d%s"]`, name, heard, padding); heard++ {
+			var err error
+			reply, err = subscriber.hear()
+			must(t, err)
+		}
+		if heard != count {
+			t.Errorf("%s came after %d messages of %d", end, heard, count)
+		}
+		subscriber.expect("PING -> PONG")
+	}
 }

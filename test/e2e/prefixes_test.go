@@ -107,17 +107,20 @@ func TestAPrefixIsFollowedThroughAKillUntilTheMajorityIsLost(t *testing.T) {
 	write(40, 150, "after")
 	l.await(want)
 	grid.Nodes[2].Kill()
-	l.expect("", "ERR CLUSTERDOWN")
+	l.expectEnd()
 	listen(t, grid.Nodes[0]).expectOutage("{city}:*")
 }
 
-// expectOutage wants what makes a library subscribe again: a confirmation, and after the error a close.
+// expectOutage wants what makes a library subscribe again: a confirmation, and a close.
 func (l *listener) expectOutage(pattern string) {
 	l.t.Helper()
 	l.expect("PSUBSCRIBE "+pattern, "psubscribe")
-	if reply := l.hear(); !strings.Contains(reply, "ERR CLUSTERDOWN") {
-		l.t.Fatal(reply)
-	}
+	l.expectEnd()
+}
+
+func (l *listener) expectEnd() {
+	l.t.Helper()
+	must(l.t, l.conn.SetDeadline(time.Now().Add(patience)))
 	if reply, err := l.replies.Read(); !errors.Is(err, io.EOF) {
 		l.t.Fatal(reply, err)
 	}
@@ -135,6 +138,7 @@ func TestAPrefixWithTooManyKeysIsRefusedAndLetGo(t *testing.T) {
 		}
 		writer.expect(string(command), "OK")
 	}
+	l.ask("CLUSTER ID") // Only regrid's own clients are told why they are closed.
 	l.expect("PSUBSCRIBE {t}*", "psubscribe")
 	l.expect("PING", "pong")
 	same(t, len(l.values), prefix.MaxKeys)

@@ -8,11 +8,12 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/front/admission"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 // This file is where every request of a client is admitted. Package admission has the rule.
 
-const errOverRate = "TRYAGAIN this user is over its rate, so the command did not take effect"
+const errOverRate = builtin.ErrOverRate
 
 // startsRequest reports whether a command would, if it is sound. spec is nil unless it names a register.
 // A connection has one REG.WAIT at a time, so that counts only toward its user's rate.

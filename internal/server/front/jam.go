@@ -91,7 +91,7 @@ func (s *session) refusalsAreDue() bool {
 	if s.jam.owed == 0 || s.full || s.calls.length > 0 {
 		return false
 	}
-	return (s.blocker == nil || blockedBy[unadmitted](s)) && !s.opens()
+	return (s.blocker == nil || blockedBy[unadmitted](s)) && !s.subscribing()
 }
 
 func (s *session) takeAside() {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/server/front/subscription"
 )
 
 // logOut gives the session the standing of a new connection.
@@ -61,6 +62,10 @@ func (s *session) quit([][]byte) {
 }
 
 func (s *session) reset([][]byte) {
+	s.afterMessages(nil, s.startAfresh, subscription.Global, subscription.Sharded)
+}
+
+func (s *session) startAfresh() {
 	s.resp3, s.profile.Name = false, ""
 	s.transaction.Reset()
 	s.endSubscriptions()

@@ -60,10 +60,10 @@ func TestAPrefixThatCannotBeReadIsConfirmedAndItsConnectionClosed(t *testing.T) 
 	r.answerWith(func(req *engine.Request) { req.Status = engine.Unavailable })
 	c := r.dial()
 	c.sendRaw("PSUBSCRIBE {t}* {u}*\r\n")
-	c.expect(`["psubscribe" "{t}*" 1]`, `["psubscribe" "{u}*" 2]`, "-ERR CLUSTERDOWN...")
+	c.expect(`["psubscribe" "{t}*" 1]`, `["psubscribe" "{u}*" 2]`)
 	c.expectEnd()
 
-	c = r.dial() // Here the error would pass for a refusal of the key.
+	c = r.dial()
 	c.sendRaw("PSUBSCRIBE {t}*\r\nSSUBSCRIBE k\r\n")
 	c.expect(`["psubscribe" "{t}*" 1]`)
 	c.expectEnd()
@@ -76,7 +76,7 @@ func TestALimitClosesAConnectionThatMayBeRestoringItsSubscriptions(t *testing.T)
 	r.server.feeds.SetLimit(3000)
 	c := r.dial()
 	c.sendRaw("SSUBSCRIBE a b c\r\n")
-	c.expect(`["ssubscribe" "a" 1]`, `["ssubscribe" "b" 2]`, `["ssubscribe" "c" 3]`, "-ERR "+errTooManyWatched)
+	c.expect(`["ssubscribe" "a" 1]`, `["ssubscribe" "b" 2]`, `["ssubscribe" "c" 3]`)
 	c.expectEnd()
 
 	c = r.dial()
@@ -104,4 +104,41 @@ func TestALimitIsOnlyARefusalOnAConnectionThatIsInUse(t *testing.T) {
 			t.Errorf("got %s", got)
 		}
 	}
+}
+
+func TestEachNameOfASubscriptionCountsTowardItsUsersRate(t *testing.T) {
+	r := startRig(t, withUsers(t, "user slow on >s rate=1 ~* +@all", "user quick on >q rate=200 ~* +@all"))
+	watch(r, 7, "v")
+	subscribe := func(c *testClient, count int) {
+		c.sendRaw(encode("SUBSCRIBE " + strings.Join(numberedKeys(count), " ")))
+		c.hear(2 * count)
+	}
+	own := r.dial()
+	own.converse("AUTH slow s -> OK")
+	own.do("CLUSTER ID")
+	subscribe(own, 100)
+	own.converse("SUBSCRIBE k -> -ERR " + errOverRate)
+
+	restoring := r.dial() // A stock library would not ask again, so it is made to wait.
+	restoring.converse("AUTH quick q -> OK")
+	began := time.Now()
+	subscribe(restoring, 260)
+	restoring.converse(`SUBSCRIBE k -> ["subscribe" "k" 261]`)
+	if waited := time.Since(began); waited < 250*time.Millisecond {
+		t.Errorf("61 names beyond a second's worth took %v", waited)
+	}
+}
+
+// ioredis takes an error that answers no command for a broken protocol, and ends its program.
+func TestOnlyRegridsOwnClientsAreToldWhyTheirSubscriptionsEnd(t *testing.T) {
+	r := startRig(t, Config{subscriberPatience: time.Millisecond})
+	r.answerWith(func(req *engine.Request) { req.Status = engine.Unavailable })
+	stock, own := r.dial(), r.dial()
+	own.do("CLUSTER ID")
+	for _, c := range []*testClient{stock, own} {
+		c.converse(`PSUBSCRIBE {t}* -> ["psubscribe" "{t}*" 1]`)
+	}
+	own.expect("-ERR CLUSTERDOWN...")
+	own.expectEnd()
+	stock.expectEnd()
 }

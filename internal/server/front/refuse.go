@@ -75,7 +75,7 @@ func (s *session) mayRefuseHalfSent() bool {
 	if len(s.input) < keptInputBytes || s.hasCommand() || s.isStranger() {
 		return false
 	}
-	return s.blocker == nil && !s.opens() && !s.jam.pending() && !s.skipper.Active()
+	return s.blocker == nil && !s.subscribing() && !s.jam.pending() && !s.skipper.Active()
 }
 
 func (s *session) refuseHalfSent() {

@@ -56,7 +56,7 @@ func subscribeTo(f subscription.Family) func(*session, [][]byte) {
 		}
 		s.afterEarlier(func() {
 			s.subscriptions().Open(f, keys, s.sharer())
-			s.continueOpening()
+			s.continueSubscribing()
 		})
 	}
 }
@@ -67,10 +67,31 @@ func unsubscribeFrom(f subscription.Family) func(*session, [][]byte) {
 		for _, arg := range args {
 			keys = append(keys, string(arg))
 		}
-		if s.subscriptions().Unsubscribe(f, keys); s.subscriber.Empty() {
-			s.subscriber = nil
+		s.afterMessages(keys, func() {
+			if s.subscriptions().Unsubscribe(f, keys); s.subscriber.Empty() {
+				s.subscriber = nil
+			}
+		}, f)
+	}
+}
+
+// afterMessages runs the rest of a command once the client has been sent what has been published on those keys of the
+// families, or on all if none is given.
+func (s *session) afterMessages(keys []string, rest func(), families ...subscription.Family) {
+	var channels subscription.Channels
+	for _, f := range families {
+		if s.subscriber != nil {
+			channels = append(channels, s.subscriber.ChannelsAmong(f, keys)...)
 		}
 	}
+	if len(channels) == 0 {
+		rest()
+		return
+	}
+	s.afterEarlier(func() {
+		s.subscriber.AfterMessages(channels, rest)
+		s.continueSubscribing()
+	})
 }
 
 // resume serves CLIENT RESUME SUBSCRIBE|SSUBSCRIBE channel number.
@@ -117,17 +138,16 @@ func (s *session) endSubscriptions() {
 	}
 }
 
-func (s *session) opens() bool      { return s.subscriber != nil && s.subscriber.Opens() }
-func (s *session) endOpening() bool { return s.subscriber != nil && s.subscriber.EndOpening() }
+func (s *session) subscribing() bool    { return s.subscriber != nil && s.subscriber.Waits() }
+func (s *session) endSubscribing() bool { return s.subscriber != nil && s.subscriber.EndWait() }
 
-func (s *session) continueOpening() {
-	switch verdict := s.subscriber.ContinueOpening(); {
+func (s *session) continueSubscribing() {
+	switch verdict := s.subscriber.Continue(); {
 	case verdict.Close:
-		if s.mayHearOfFailure() {
+		if s.hearsOfFailure() {
 			s.replyError(verdict.Error)
 		}
-		s.server.evicted.Add(1)
-		s.leave()
+		s.dismiss(verdict)
 	case verdict.Error != "":
 		if s.replyError(verdict.Error); s.subscriber.Empty() {
 			s.subscriber = nil
@@ -141,19 +161,28 @@ func (s *session) sendMessages() {
 		return // That reply may be a confirmation, which must come first.
 	}
 	out, verdict := s.subscriber.AppendMessages(s.scratch())
-	if verdict.Error != "" && s.calls.length == 0 && s.mayHearOfFailure() {
-		out = s.finishReply(resp.AppendError(out, verdict.Error), len(out), &call{bare: s.origin == builtin.Own})
+	if verdict.Error != "" && s.calls.length == 0 && s.hearsOfFailure() {
+		out = s.finishReply(resp.AppendError(out, verdict.Error), len(out), &call{bare: true})
 	}
 	if verdict.Close {
-		s.server.evicted.Add(1)
-		s.leave()
+		s.dismiss(verdict)
 	}
 	s.send(out, false)
 	s.worker.output = out
 }
 
-// mayHearOfFailure is false if a stock library would take the error for the reply to its next command, and give that up.
-func (s *session) mayHearOfFailure() bool { return s.origin == builtin.Own || !s.hasCommand() }
+// hearsOfFailure is false for a stock library. That would take the error for the reply to its next command, or for a broken protocol.
+func (s *session) hearsOfFailure() bool { return s.origin == builtin.Own }
+
+// dismiss ends a subscriber that cannot be kept current. The log has the reason for one a second.
+func (s *session) dismiss(verdict subscription.Verdict) {
+	second := int64(s.worker.now/time.Second) + 1
+	if verdict.Error != "" && !s.hearsOfFailure() && s.server.dismissedAt.Swap(second) != second {
+		s.server.config.Log.Warn("closing a subscriber", "client", s.addr, "reason", verdict.Error)
+	}
+	s.server.evicted.Add(1)
+	s.leave()
+}
 
 // onlyListens reports whether the client could not tell a reply from a message.
 func (s *session) onlyListens() bool { return s.subscriber != nil && !s.resp3 }
@@ -184,6 +213,15 @@ func (c subscriberConn) IsChannel(name string) bool { return c.s.isChannel([]byt
 func (c subscriberConn) Resumptions() *subscription.Resumptions { return c.s.resumptions }
 
 func (c subscriberConn) MayBeRestoring() bool { return c.s.origin != builtin.Own && !c.s.usesKeys }
+
+func (c subscriberConn) Spend(keys int) bool {
+	user, now := c.s.standing.User(), c.s.worker.now
+	within := user.Spend(now)
+	if within {
+		user.Charge(now, keys-1)
+	}
+	return within
+}
 
 func (c subscriberConn) MayJoin() bool {
 	c.s.worker.joins++

@@ -14,6 +14,7 @@ py <<'PY'
 import os, sys
 from wire import Wire
 wire = Wire(int(os.environ["P"]) + 1)
+wire("CLUSTER", "ID")  # Only regrid's own clients are told why they are closed.
 assert isinstance(wire("PSUBSCRIBE", "surge:*"), list)
 reply = wire.read()
 print(reply)

@@ -110,6 +110,7 @@ const (
 	ErrSyntax          = "ERR syntax error"
 	ErrNoNotifications = "ERR keyspace notifications are not supported: SUBSCRIBE to a key by its own name, which reports its changes, its deletion and its expiry"
 	ErrNoKeyRight      = "NOPERM No permissions to access a key"
+	ErrOverRate        = "TRYAGAIN this user is over its rate, so the command did not take effect"
 	ErrOverloaded      = "TRYAGAIN the cluster is overloaded or at a limit, so the command did not take effect"
 )
 

@@ -31,8 +31,8 @@ func (s *Set) AppendMessages(out []byte) ([]byte, Verdict) {
 		}
 		switch c, state := w.Context.(*topic), w.State(); {
 		case c.ended:
-		case !c.confirmed: // It may have come since ContinueOpening looked, and have woken no one.
-			s.assert(s.opening != nil, "only an opening has unconfirmed channels")
+		case !c.confirmed: // It may have come since Continue looked, and have woken no one.
+			s.assert(s.Waits(), "only a command that waits has unconfirmed channels")
 			s.visitAgain()
 		case w.Failure() != nil && c.isReadFirst():
 			return out, Verdict{Error: c.failureText(), Close: true}

@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/feed"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 // This file takes a command that subscribes from its start to its confirmation. Later commands wait meanwhile.
@@ -17,13 +18,16 @@ import (
 // A channel is confirmed only when it has been read too, so that no later message can pass unheard.
 //
 // A stock library does not ask again for a subscription that it restores and the node refuses. So where that may be so,
-// a limit ends the command as an outage does: with a wait, the confirmation, the error and a close.
+// a limit ends the command as an outage does: with a wait, the confirmation and a close.
 
 // These are replies to such a command.
 const (
 	ErrHungUp         = "ERR the client hung up before its subscription began"
 	ErrTooManyWatched = "TRYAGAIN this node watches as many keys as it can"
 )
+
+// ratePause is how long a command that waits for its user's rate does so at a time.
+const ratePause = 100 * time.Millisecond
 
 var (
 	errTooMany         = fmt.Sprintf("ERR a connection can subscribe to at most %d keys", maxCount)
@@ -43,6 +47,8 @@ type opening struct {
 	joined       []*topic
 	added, ready int
 	confirmed    bool
+	// paid says that its keys have been counted toward its user's rate, and timed that a visit is to come for that.
+	paid, timed bool
 	// signs counts the timers of signalListing, and signDue says that the last has ended.
 	signs   int
 	signDue bool
@@ -70,7 +76,7 @@ func (o *opening) failed() *topic {
 // Open begins a command that takes all of the keys or none, for a user as package share names them. A key that
 // is already subscribed is subscribed anew, so that every confirmation is followed by the present state.
 func (s *Set) Open(f Family, keys []string, user string) {
-	s.assert(s.opening == nil, "later commands wait for an opening")
+	s.assert(!s.Waits(), "one command waits at a time")
 	s.assert(len(keys) > 0, "a command subscribes to something")
 	if s.Empty() {
 		s.inbox.Socket.FillEarly() // A state that the kernel has taken can no longer be skipped.
@@ -80,17 +86,16 @@ func (s *Set) Open(f Family, keys []string, user string) {
 	s.bytes += s.opening.bytes()
 }
 
-// Opens reports whether later commands must wait. ContinueOpening is then due at each visit.
-func (s *Set) Opens() bool { return s.opening != nil }
-
-// ContinueOpening confirms the command once it can. A verdict that does not close the connection is its refusal.
-func (s *Set) ContinueOpening() Verdict {
-	o := s.opening
+// continueOpening confirms the command once it can.
+func (s *Set) continueOpening(o *opening) Verdict {
 	if o.confirmed {
 		return Verdict{}
 	}
 	if o.limit != "" {
 		return s.awaitClose(o)
+	}
+	if o.paid = o.paid || s.conn.Spend(len(o.keys)); !o.paid {
+		return s.meetRate(o)
 	}
 	switch limit := s.joinSome(o); {
 	case limit != "":
@@ -105,8 +110,8 @@ func (s *Set) ContinueOpening() Verdict {
 	return Verdict{}
 }
 
-// EndOpening reports whether the commands behind a PSUBSCRIBE have just been let go on.
-func (s *Set) EndOpening() bool {
+// endOpening reports whether the commands behind a PSUBSCRIBE have just been let go on.
+func (s *Set) endOpening() bool {
 	unlisted := func(c *topic) bool { return !c.ended && !c.watcher.Listed() }
 	if s.opening == nil || !s.opening.confirmed || slices.ContainsFunc(s.opening.joined, unlisted) {
 		return false
@@ -201,9 +206,23 @@ func (s *Set) signalListing(o *opening) {
 	}
 }
 
+func (s *Set) mayBeRestoring() bool { return !s.established && s.conn.MayBeRestoring() }
+
+// meetRate refuses the command, unless a library may be restoring it. That waits, since after a close it would start from its first again.
+func (s *Set) meetRate(o *opening) Verdict {
+	if !s.mayBeRestoring() || s.conn.HungUp() {
+		return s.refuse(o, builtin.ErrOverRate)
+	}
+	if !o.timed {
+		o.timed = true
+		time.AfterFunc(ratePause, func() { s.inbox.Socket.Do(func() { o.timed = false }) })
+	}
+	return Verdict{}
+}
+
 // meetLimit refuses the command, unless a library may be restoring it. No connection has had too many for a connection.
 func (s *Set) meetLimit(o *opening, limit string) Verdict {
-	if limit == errTooMany || s.established || !s.conn.MayBeRestoring() {
+	if limit == errTooMany || !s.mayBeRestoring() {
 		return s.refuse(o, limit)
 	}
 	s.end(o.joined...)

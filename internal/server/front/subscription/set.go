@@ -48,6 +48,8 @@ type Conn interface {
 	MayBeRestoring() bool
 	// MayJoin reports whether this visit may begin another subscription, and counts it.
 	MayJoin() bool
+	// Spend counts a command with so many keys toward its user's rate, unless the user is over that.
+	Spend(keys int) bool
 
 	// Reply copies what was built in Scratch to the next place in the line of replies.
 	Scratch() []byte
@@ -79,6 +81,7 @@ type Set struct {
 	// bytes counts those that are opening too.
 	bytes   int
 	opening *opening
+	closing *closing
 	// openedAt is when the last opening ended. Libraries restore all at once, so one that begins long after that is new, as are all later ones.
 	openedAt    time.Time
 	established bool
@@ -98,7 +101,7 @@ type topic struct {
 
 // A Verdict is what a set leaves its connection to do. The zero value asks for nothing.
 type Verdict struct {
-	// Error is for the client, unless it is empty.
+	// Error says why, unless it is empty.
 	Error string
 	// Close says that the client can no longer be kept current, so the connection must end.
 	Close bool
@@ -119,6 +122,25 @@ func (s *Set) Empty() bool {
 	return empty
 }
 
+// Waits reports whether later commands must wait. Each visit must then call Continue, and after AppendMessages, EndWait.
+func (s *Set) Waits() bool { return s.opening != nil || s.closing != nil }
+
+// Continue goes on with the command that they wait for. A verdict that does not close the connection is its refusal.
+func (s *Set) Continue() Verdict {
+	if s.closing != nil {
+		return s.learnNewest(s.closing)
+	}
+	return s.continueOpening(s.opening)
+}
+
+// EndWait reports whether later commands have just been let go on.
+func (s *Set) EndWait() bool {
+	if s.closing != nil {
+		return s.endClosing(s.closing)
+	}
+	return s.endOpening()
+}
+
 // Bytes returns about how much memory the subscriptions take.
 func (s *Set) Bytes() int { return s.bytes }
 
@@ -128,7 +150,7 @@ func (s *Set) count() int {
 
 // Unsubscribe ends those keys of a family, or all if none is given, and replies.
 func (s *Set) Unsubscribe(f Family, keys []string) {
-	s.assert(s.opening == nil, "later commands wait for an opening")
+	s.assert(!s.Waits(), "one command waits at a time")
 	if len(keys) == 0 {
 		keys = slices.Sorted(maps.Keys(s.topics[f]))
 	}
@@ -156,6 +178,9 @@ func (s *Set) Close() {
 	var all []*topic
 	if s.opening != nil && !s.opening.confirmed {
 		all = s.opening.joined
+	}
+	if s.closing != nil {
+		all = s.closing.probes
 	}
 	for _, topics := range s.topics {
 		all = slices.AppendSeq(all, maps.Values(topics))
