@@ -144,6 +144,8 @@ type selection struct {
 // so that the register runs none of them unless it has that reply.
 //
 // An exposed write starts a chain too. Without chaining, the writes that are unlike it wait. Chaining ends after so many links.
+//
+// A step in doubt that must wait, as when it was chained and chaining has ended, is due to be resolved. It may have run, and no earlier one may pass it.
 func due(steps []*step, links int) []*step {
 	markExposed(steps)
 	sel := selection{links: links, credit: bytesToWrite(steps), chains: map[string]*step{}, unchained: likeness{}, busy: keySet{}, reading: keySet{}, shut: keySet{}}
@@ -164,7 +166,9 @@ func due(steps []*step, links int) []*step {
 			}
 			sel.steps = append(sel.steps, s)
 		case sel.mustWait(s):
-			sel.shut.add(s)
+			if sel.shut.add(s); s.unsettled() {
+				s.form, sel.steps = resolve, append(sel.steps, s)
+			}
 		default:
 			excess, known := excesses[like]
 			if sel.add(s, known && excess <= sel.credit); s.saved {
@@ -243,7 +247,7 @@ func plan(steps []*step) (sent []*step) {
 		ordered.add(s)
 	}
 	for _, s := range slices.Backward(steps) {
-		if s.unsettled() && (s.stopped != nil || shared.meets(s)) {
+		if s.unsettled() && (s.stopped != nil || s.form == resolve || shared.meets(s)) {
 			s.form, s.follows, sent = resolve, nil, append(sent, s)
 			held.add(s)
 		}

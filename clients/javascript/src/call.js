@@ -44,6 +44,8 @@ class Call {
   follows;
   /** Whether it is a write that tells what its keys hold, with an unlike write of one open behind it in its pipeline. */
   exposed = false;
+  /** Whether it is in doubt and may not be sent yet, so that it can only be resolved. */
+  stranded = false;
   /** Whether it must keep its place, since a script of it may use other calls' keys. */
   roams = false;
   /** The number of the pipeline that it came in. */

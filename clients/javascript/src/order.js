@@ -111,6 +111,8 @@ const keepsItsPlace = (call) => call.keys.length === 0 || call.roams;
  * so that the register runs none of them unless it has that reply.
  *
  * An exposed write starts a chain too. Without chaining, the writes that are unlike it wait. Chaining ends after so many links.
+ *
+ * A call in doubt that must wait, as when it was chained and chaining has ended, is due to be resolved. It may have run, and no earlier one may pass it.
  * @param {Call[]} batch @param {number} links
  */
 function due(batch, links) {
@@ -136,7 +138,9 @@ function due(batch, links) {
       calls.push(call);
     } else if (meet(shut, call) || (alone && meet(busy, call)) || wouldPass) {
       addKeys(shut, call);
+      if (call.doubt && !call.given && !call.keywise) calls.push(Object.assign(call, { stranded: true, follows: undefined }));
     } else {
+      call.stranded = false;
       const chaining = links > 0;
       const excess = excesses.get(`${call.name} ${key}`) ?? Infinity;
       call.saveReply(chaining && !reading.has(key) && !outside && excess <= credit);
@@ -167,7 +171,7 @@ function plan(calls) {
   /** @type {Map<string, number>} */
   const ordered = new Map();
   for (const call of calls) if (call.ordered) for (const key of new Set(call.keys)) ordered.set(key, (ordered.get(key) ?? 0) + 1);
-  const doubted = calls.filter((call) => call.doubt && (call.stopped || call.keys.some((key) => ordered.get(key) !== 1))).reverse();
+  const doubted = calls.filter((call) => call.doubt && (call.stopped || call.stranded || call.keys.some((key) => ordered.get(key) !== 1))).reverse();
   const held = new Set(doubted.flatMap((call) => call.keys));
   const free = calls.filter((call) => {
     const waits = meet(held, call) || (call.doubt && call.stopped);

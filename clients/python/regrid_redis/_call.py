@@ -36,6 +36,7 @@ class Call:
         self.spare_lane: int | None = None  # for a read that may need an id, since a write of its key follows
         self.follows: Call | None = None  # the saved read or exposed write of its round trip without which it must not run
         self.exposed = False  # whether it is a write that tells what its keys hold, with an unlike write of one open behind it
+        self.stranded = False  # whether it is in doubt and may not be sent yet, so that it can only be resolved
         self.scripts: list[Script] = [
             (name_of(step).removesuffix(b"_ro"), word(step, 1))
             for step in steps or [self._command]

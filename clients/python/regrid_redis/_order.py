@@ -56,7 +56,9 @@ class Unread:
         if call.reply or not self._keys:
             return False
         by_tag = self._tags if call.may_roam else self._roamed
-        return call.kind is Kind.FLUSH or self._keys.differs(call, call.keys) or by_tag.differs(call, list(map(tag_of, call.keys)))
+        return (
+            call.kind is Kind.FLUSH or self._keys.differs(call, call.keys) or by_tag.differs(call, list(map(tag_of, call.keys)))
+        )
 
 
 def _mark_exposed(batch: list[Call]) -> None:
@@ -91,6 +93,9 @@ def due(batch: list[Call], links: int) -> list[Call]:
     so that the register runs none of them unless it has that reply.
 
     An exposed write starts a chain too. Without chaining, the writes that are unlike it wait. Chaining ends after so many links.
+
+    A call in doubt that must wait, as when it was chained and chaining has ended, is due to be resolved.
+    It may have run, and no earlier one may pass it.
     """
     _mark_exposed(batch)
     unchained = Likeness()
@@ -114,8 +119,11 @@ def due(batch: list[Call], links: int) -> list[Call]:
             calls.append(call)
         elif _meet(shut, keys) or (alone and _meet(busy, keys)) or would_pass:
             shut.update(keys)
+            if call.doubt and not (call.given or call.keywise):
+                call.stranded, call.follows = True, None
+                calls.append(call)
         else:
-            chaining = links > 0
+            chaining, call.stranded = links > 0, False
             excess = excesses.get((key, call.name), inf)
             call.save_reply(chaining and key not in reading and not outside and excess <= credit)
             if call.saves_read:
@@ -146,7 +154,11 @@ def plan(calls: list[Call]) -> list[tuple[Call, bool]]:
     if not any(call.doubt for call in calls):
         return [(call, False) for call in calls]
     ordered = Counter(key for call in calls if call.ordered for key in set(call.keys))
-    doubted = [call for call in reversed(calls) if call.doubt and (call.stopped or any(ordered[key] > 1 for key in call.keys))]
+    doubted = [
+        call
+        for call in reversed(calls)
+        if call.doubt and (call.stopped or call.stranded or any(ordered[key] > 1 for key in call.keys))
+    ]
     held = {key for call in doubted for key in call.keys}
     planned = [(call, True) for call in doubted]
     for call in calls:

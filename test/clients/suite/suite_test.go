@@ -47,6 +47,8 @@ const (
 	noBareMulti     = "^go$|cluster|^redis-py|^asyncio"
 	onlyGoRedis     = "^(go$|redis-py|asyncio|ioredis|node-redis)"
 	noDatagrams     = "^(redis-py|asyncio|ioredis|node-redis)"
+	// samePlanner leaves one client of each language, for a long case on what they all share. The Go client has no pipeline.
+	samePlanner = "^go|cluster|^agent-|^asyncio|^node-redis"
 	// noPool is for the libraries that share one connection, on which a refused WATCH lasts until EXEC or UNWATCH.
 	noPool = "^ioredis|^node-redis"
 )
@@ -66,6 +68,7 @@ var cases = map[string]testCase{
 	"script-error-resolved": {run: scriptErrorResolved},
 	"new-lanes":             {run: newLanes},
 	"overtaken":             {run: overtaken},
+	"every-mix":             {run: everyMix, lacking: samePlanner},
 	"late-attempt":          {run: lateAttempt},
 	"reads-in-place":        {run: readsInPlace},
 	"several-keys":          {run: severalKeys},
