@@ -13,4 +13,4 @@ Spring needs Lettuce's resources as well as its options for that, so `ForSpring`
 
 **Test.** `test/clients/java/src/Transactions.java`.
 
-**What is left.** An asynchronous caller that does not look at the failure of its `WATCH` or `MULTI`.
+**What was left.** An asynchronous caller that does not look at the failure of its `WATCH` or `MULTI`. [A later fix](lettuce-leaves-a-multi-open.md) covers that, and replaces the gate for Lettuce.

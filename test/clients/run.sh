@@ -93,6 +93,7 @@ test_java() {
 check_java() {
 	java Connections
 	java Transactions
+	java Outages
 }
 
 check_node() {

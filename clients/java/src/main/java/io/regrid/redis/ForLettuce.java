@@ -1,11 +1,20 @@
 package io.regrid.redis;
 
 import io.lettuce.core.ClientOptions;
+import io.lettuce.core.RedisChannelWriter;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
+import io.lettuce.core.StatefulRedisConnectionImpl;
 import io.lettuce.core.TimeoutOptions;
+import io.lettuce.core.codec.RedisCodec;
+import io.lettuce.core.protocol.PushHandler;
 import io.lettuce.core.protocol.RedisCommand;
+import io.lettuce.core.pubsub.PubSubEndpoint;
+import io.lettuce.core.pubsub.StatefulRedisPubSubConnectionImpl;
 import io.lettuce.core.resource.ClientResources;
+import io.lettuce.core.resource.NettyCustomizer;
+import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 
@@ -15,7 +24,30 @@ public final class ForLettuce {
     private static final Set<String> WAITS =
         Set.of("BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BLMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP", "REG.WAIT");
     /** Has the threads that all the clients share, which are daemons. */
-    static final ClientResources RESOURCES = ClientResources.builder().nettyCustomizer(new LettuceTransactions()).build();
+    static final ClientResources RESOURCES = ClientResources.builder().nettyCustomizer(new NettyCustomizer() {
+        @Override
+        public void afterChannelInitialized(Channel channel) {
+            channel.pipeline().addLast(new LettuceGate());
+        }
+    }).build();
+
+    private static final class Client extends RedisClient {
+        Client(RedisURI uri) {
+            super(RESOURCES, uri);
+        }
+
+        @Override
+        protected <K, V> StatefulRedisConnectionImpl<K, V> newStatefulRedisConnection(
+            RedisChannelWriter writer, PushHandler pushes, RedisCodec<K, V> codec, Duration timeout) {
+            return super.newStatefulRedisConnection(new LettuceTransactions(writer), pushes, codec, timeout);
+        }
+
+        @Override
+        protected <K, V> StatefulRedisPubSubConnectionImpl<K, V> newStatefulRedisPubSubConnection(
+            PubSubEndpoint<K, V> endpoint, RedisChannelWriter writer, RedisCodec<K, V> codec, Duration timeout) {
+            return super.newStatefulRedisPubSubConnection(endpoint, new LettuceTransactions(writer), codec, timeout);
+        }
+    }
 
     private ForLettuce() {}
 
@@ -25,8 +57,12 @@ public final class ForLettuce {
         if (agent.password() != null) {
             uri.withAuthentication(agent.username() == null ? "default" : agent.username(), agent.password());
         }
-        RedisClient client = RedisClient.create(RESOURCES, uri.build());
-        client.setOptions(options(agent));
+        return client(uri.build(), options(agent));
+    }
+
+    static RedisClient client(RedisURI uri, ClientOptions options) {
+        RedisClient client = new Client(uri);
+        client.setOptions(options);
         return client;
     }
 

@@ -1,6 +1,9 @@
 package io.regrid.redis;
 
+import io.lettuce.core.AbstractRedisClient;
+import io.lettuce.core.RedisURI;
 import java.time.Duration;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.data.redis.connection.RedisStandaloneConfiguration;
 import org.springframework.data.redis.connection.lettuce.LettuceClientConfiguration;
 import org.springframework.data.redis.connection.lettuce.LettuceConnectionFactory;
@@ -18,6 +21,13 @@ public final class ForSpring {
         address.setUsername(agent.username());
         address.setPassword(agent.password());
         return new LettuceConnectionFactory(address, LettuceClientConfiguration.builder()
-            .clientOptions(ForLettuce.options(agent)).clientResources(ForLettuce.RESOURCES).commandTimeout(agent.patience().plus(LONGEST_WAIT)).build());
+            .clientOptions(ForLettuce.options(agent)).clientResources(ForLettuce.RESOURCES).commandTimeout(agent.patience().plus(LONGEST_WAIT)).build()) {
+            /** Spring's own client has the address with all of the factory's settings, and has not connected. */
+            @Override
+            protected AbstractRedisClient createClient() {
+                AbstractRedisClient stock = super.createClient();
+                return ForLettuce.client((RedisURI) new DirectFieldAccessor(stock).getPropertyValue("redisURI"), stock.getOptions());
+            }
+        };
     }
 }

@@ -1,107 +1,136 @@
 package io.regrid.redis;
 
+import io.lettuce.core.RedisChannelWriter;
 import io.lettuce.core.RedisCommandExecutionException;
-import io.lettuce.core.codec.StringCodec;
-import io.lettuce.core.output.StatusOutput;
-import io.lettuce.core.protocol.Command;
-import io.lettuce.core.protocol.CommandType;
-import io.lettuce.core.protocol.CommandWrapper;
+import io.lettuce.core.protocol.ConnectionFacade;
 import io.lettuce.core.protocol.RedisCommand;
-import io.lettuce.core.protocol.TransactionalCommand;
-import io.lettuce.core.resource.NettyCustomizer;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
-import io.netty.util.AttributeKey;
+import io.lettuce.core.resource.ClientResources;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
-/** Aborts a transaction whose socket is gone. Lettuce would go on with it on the next, where its WATCH and MULTI are unknown. */
-final class LettuceTransactions implements NettyCustomizer {
-    /** Is set from a WATCH to the end of its transaction. All sockets of one connection come from one Bootstrap, and so share it. */
-    private static final AttributeKey<AtomicBoolean> WATCHING = AttributeKey.valueOf(LettuceTransactions.class, "watching");
+/**
+ * Keeps one connection's transaction back until its EXEC, which alone can fail or time out. So no socket is ever left within a MULTI,
+ * and no step runs alone. {@link LettuceGate} then writes it whole. As in Lettuce, a transaction needs the connection to itself.
+ */
+final class LettuceTransactions implements RedisChannelWriter {
+    private final RedisChannelWriter next;
+    private LettuceGate.Guards guards = new LettuceGate.Guards();
+    /** Is null outside a MULTI. */
+    private List<RedisCommand<?, ?, ?>> steps;
 
-    @Override
-    public void afterBootstrapInitialized(Bootstrap bootstrap) {
-        bootstrap.attr(WATCHING, new AtomicBoolean());
+    LettuceTransactions(RedisChannelWriter next) {
+        this.next = next;
     }
 
     @Override
-    public void afterChannelInitialized(Channel channel) {
-        channel.pipeline().addLast(new Gate(channel.attr(WATCHING).get()));
+    public <K, V, T> RedisCommand<K, V, T> write(RedisCommand<K, V, T> command) {
+        RedisCommand<K, V, ?> passed = admit(command);
+        if (passed != null) {
+            next.write(passed);
+        }
+        return command;
     }
 
-    /** Sees the commands of one socket before they are written. */
-    private static final class Gate extends ChannelOutboundHandlerAdapter {
-        private final AtomicBoolean watching;
-        private boolean watchLost;
-        private boolean inMulti;
-        private boolean stepLost;
+    @Override
+    public <K, V> Collection<RedisCommand<K, V, ?>> write(Collection<? extends RedisCommand<K, V, ?>> commands) {
+        next.write(commands.stream().<RedisCommand<K, V, ?>>map(this::admit).filter(Objects::nonNull).toList());
+        return List.copyOf(commands);
+    }
 
-        Gate(AtomicBoolean watching) {
-            this.watching = watching;
-            this.watchLost = watching.get();
+    /** Returns what is to be written for a command, or null. */
+    private <K, V> RedisCommand<K, V, ?> admit(RedisCommand<K, V, ?> command) {
+        String name = command.getType().toString().toUpperCase(Locale.ROOT);
+        if (steps != null) {
+            return admitWithinMulti(name, command);
         }
-
-        @Override
-        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-            List<RedisCommand<?, ?, ?>> passed = new ArrayList<>(1);
-            if (message instanceof RedisCommand<?, ?, ?> command) {
-                admit(command, passed);
-            } else if (message instanceof Collection<?> commands) {
-                commands.forEach(command -> admit((RedisCommand<?, ?, ?>) command, passed));
-            } else {
-                context.write(message, promise);
-                return;
+        switch (name) {
+            case "MULTI" -> {
+                steps = new ArrayList<>();
+                confirm(command);
+                return null;
             }
-            if (passed.isEmpty()) {
-                promise.trySuccess();
-            } else {
-                context.write(passed.size() == 1 ? passed.get(0) : passed, promise);
+            case "WATCH" -> {
+                return guards.add(command);
             }
+            case "UNWATCH", "RESET" -> guards = new LettuceGate.Guards();
+            default -> { }
         }
+        return command;
+    }
 
-        private void admit(RedisCommand<?, ?, ?> command, List<RedisCommand<?, ?, ?>> passed) {
-            String name = command.getType().toString().toUpperCase(Locale.ROOT);
-            boolean isStep = CommandWrapper.unwrap(command, TransactionalCommand.class) != null || command instanceof TransactionalCommand;
-            if (name.equals("MULTI") && watchLost && !inMulti) { // The agent aborts the transaction behind a WATCH that it has refused.
-                passed.add(new Command<>(CommandType.WATCH, new StatusOutput<>(StringCodec.UTF8)));
+    private <K, V> RedisCommand<K, V, ?> admitWithinMulti(String name, RedisCommand<K, V, ?> command) {
+        switch (name) {
+            case "EXEC" -> {
+                var commit = new LettuceGate.Commit<>(command, steps, guards);
+                end();
+                return commit;
             }
-            if (!inMulti && (isStep || stepLost && name.equals("EXEC"))) {
-                stepLost = true;
-                command.completeExceptionally(new RedisCommandExecutionException("EXECABORT Transaction discarded because its connection was lost."));
-            } else {
-                passed.add(command);
-            }
-            note(name);
-        }
-
-        private void note(String name) {
-            switch (name) {
-                case "MULTI" -> inMulti = true;
-                case "WATCH" -> watching.set(true);
-                case "UNWATCH" -> {
-                    if (!inMulti) {
-                        unwatch();
-                    }
+            case "DISCARD" -> {
+                if (guards.isSet()) {
+                    next.write(LettuceGate.unwatch());
                 }
-                case "EXEC", "DISCARD", "RESET" -> {
-                    inMulti = false;
-                    stepLost = false;
-                    unwatch();
-                }
-                default -> { }
+                List<RedisCommand<?, ?, ?>> dropped = steps;
+                end();
+                dropped.forEach(RedisCommand::complete); // in place of QUEUED
+                confirm(command);
             }
+            case "MULTI" -> { // If this failed, Lettuce would take the first to be over.
+                guards.doom();
+                confirm(command);
+            }
+            case "WATCH", "RESET" -> {
+                guards.doom();
+                command.completeExceptionally(new RedisCommandExecutionException("ERR " + name + " inside MULTI is not allowed"));
+            }
+            default -> steps.add(command);
         }
+        return null;
+    }
 
-        private void unwatch() {
-            watching.set(false);
-            watchLost = false;
+    private void end() {
+        steps = null;
+        guards = new LettuceGate.Guards();
+    }
+
+    private static void confirm(RedisCommand<?, ?, ?> command) {
+        if (command.getOutput() != null) {
+            command.getOutput().setSingle(StandardCharsets.US_ASCII.encode("OK"));
         }
+        command.complete();
+    }
+
+    @Override
+    public void close() {
+        next.close();
+    }
+
+    @Override
+    public CompletableFuture<Void> closeAsync() {
+        return next.closeAsync();
+    }
+
+    @Override
+    public void setConnectionFacade(ConnectionFacade connection) {
+        next.setConnectionFacade(connection);
+    }
+
+    @Override
+    public void setAutoFlushCommands(boolean autoFlush) {
+        next.setAutoFlushCommands(autoFlush);
+    }
+
+    @Override
+    public void flushCommands() {
+        next.flushCommands();
+    }
+
+    @Override
+    public ClientResources getClientResources() {
+        return next.getClientResources();
     }
 }

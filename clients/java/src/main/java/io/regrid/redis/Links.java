@@ -20,7 +20,15 @@ final class Links implements AutoCloseable {
 
     /** Sends a command once. The agent may keep its reply back for {@code hold}. {@code id} is null unless the command names one. */
     Object call(List<?> words, Duration hold, String id) {
-        Link link = take(id);
+        return send(take(id), words, hold, id);
+    }
+
+    /** Is {@link #call} for an id that has never been sent, so that a failure to connect leaves no doubt. */
+    Object callFirst(List<?> words, String id) {
+        return send(take(null), words, Duration.ZERO, id);
+    }
+
+    private Object send(Link link, List<?> words, Duration hold, String id) {
         Object reply;
         try {
             reply = link.call(agent.patience().plus(hold), words);

@@ -21,15 +21,28 @@ public final class Outcomes {
         Pattern.compile("^(?!ERR EXEC without MULTI)(ERR|WRONGTYPE|CROSSSLOT|EXECABORT|NOAUTH|WRONGPASS|NOPERM|NOSCRIPT|OOM|DAMAGED|NOTAPPLIED|IDREUSED) ");
     /** Bounds a chain of causes, which may be a ring. */
     private static final int MAX_CAUSES = 32;
+    /** Spring throws this with the first error of a pipeline, whose other commands have run. */
+    private static final String PIPELINE_FAILURE = "org.springframework.data.redis.connection.RedisPipelineException";
+
+    /** Is attached to the error of one command, which a library may throw for its whole transaction or batch. */
+    private static final class Partial extends Exception {
+        private static final long serialVersionUID = 1L;
+
+        Partial() {
+            super("other commands of this transaction or batch may have taken effect", null, false, false);
+        }
+    }
 
     private Outcomes() {}
 
     /**
      * Reports whether the write may have taken effect, or may yet. That is so unless the agent has refused it, and so also
      * after a timeout or a broken connection. If the write had an id of yours, an earlier call with it may have run in any case.
+     * For a transaction, a batch or a pipeline it reports whether any of its commands may have.
      */
     public static boolean isUnknown(Throwable failure) {
-        return unknownId(failure).isPresent() || messages(failure).noneMatch(message -> IS_REFUSAL.matcher(message).find());
+        return unknownId(failure).isPresent() || causes(failure).anyMatch(Outcomes::isPartial)
+            || messages(failure).noneMatch(message -> IS_REFUSAL.matcher(message).find());
     }
 
     /** Returns the id for {@link Registers#resolve}. There is none if the agent itself has stalled or died. */
@@ -50,7 +63,21 @@ public final class Outcomes {
         return UNKNOWN + URLEncoder.encode(id, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
+    static void markPartial(Throwable error) {
+        if (!isPartial(error)) {
+            error.addSuppressed(new Partial());
+        }
+    }
+
+    private static boolean isPartial(Throwable error) {
+        return error.getClass().getName().equals(PIPELINE_FAILURE) || Stream.of(error.getSuppressed()).anyMatch(Partial.class::isInstance);
+    }
+
+    private static Stream<Throwable> causes(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).limit(MAX_CAUSES);
+    }
+
     private static Stream<String> messages(Throwable failure) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).limit(MAX_CAUSES).map(Throwable::getMessage).filter(Objects::nonNull);
+        return causes(failure).map(Throwable::getMessage).filter(Objects::nonNull);
     }
 }

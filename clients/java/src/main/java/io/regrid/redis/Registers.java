@@ -35,6 +35,9 @@ public final class Registers implements AutoCloseable {
         T run(Lease lease) throws E;
     }
 
+    /** Under a caller's id, which may have been sent before, the agent gives a refusal such as OOM as an UNKNOWN with these words. */
+    private static final String QUOTES_REFUSAL = " (this try got ";
+
     private final Links links;
     /** The caller's id for its write, or null to leave that to the agent. */
     private final String id;
@@ -83,9 +86,30 @@ public final class Registers implements AutoCloseable {
 
     /** Runs any command that leaves its connection as it is. The reply is null, a Long, a byte[], or a List of these. */
     public Object call(Object... words) {
+        return links.call(commandOf(id, words), Duration.ZERO, id);
+    }
+
+    /** Runs a write of that key under a new id, which outlives the agent. */
+    Object callWithNewId(String key, Object... words) {
+        String newId = Outcomes.newId();
+        try {
+            return links.callFirst(commandOf(newId, words), newId);
+        } catch (RegridException e) {
+            if (!e.getMessage().contains(QUOTES_REFUSAL)) {
+                throw e;
+            }
+        }
+        try { // An earlier attempt of the agent's may have run.
+            return links.call(List.of("REG.RESOLVE", key, newId), Duration.ZERO, newId);
+        } catch (RegridException noReply) { // Under the agent's id a refusal is plain, and this machine's clock does not matter.
+            return call(words);
+        }
+    }
+
+    private static List<Object> commandOf(String id, Object[] words) {
         List<Object> command = new ArrayList<>(id == null ? List.of() : List.of("ONCE", id));
         Collections.addAll(command, words);
-        return links.call(command, Duration.ZERO, id);
+        return command;
     }
 
     /** Settles a write whose outcome is unknown. If it has not run, it never will. One that failed throws its own error. */

@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * One call's wait for a lease. The lease's owner keeps the line, and says when to ask again. It has a thread
- * of its own, since a request that was cut short would leave no id to settle it by.
+ * of its own, which settles a request that is under way when the caller leaves.
  */
 final class Waiter {
     /** Bounds the grants that it gives back for coming too late, and so the time for which it keeps the lease from others. */
@@ -126,7 +126,7 @@ final class Waiter {
     private void request(Object... words) {
         Lease.Moment asked = Lease.Moment.now();
         try {
-            note((List<?>) registers.call(words), asked);
+            note((List<?>) registers.callWithNewId(key, words), asked);
         } catch (RegridException e) {
             askId = Outcomes.unknownId(e).orElse(null);
             throw e;
