@@ -5,19 +5,17 @@
 //   php rides.php [HOST:PORT]
 declare(strict_types=1);
 
-// It sends nothing twice, and must wait longer than the agent's 5 s.
+require __DIR__ . '/../../clients/php/regrid_redis.php';
+
 ['host' => $host, 'port' => $port] = parse_url('//' . ($argv[1] ?? '127.0.0.1:6379'));
-$redis = new Redis();
-$redis->connect($host, $port, 7, null, 0, 7);
+$redis = new Regrid\Redis($host, $port);
 
 /** Outlasts an outage that leaves the outcome unknown. After NOTAPPLIED, which has no id, it writes anew. */
 function increment(Redis $redis, string $key): int
 {
     for ($id = null;;) {
         try {
-            $count = $id === null ? $redis->incr($key) : $redis->rawCommand('REG.RESOLVE', $key, $id);
-            // For some errors, ERR among them, phpredis only returns false.
-            return $count === false ? throw new RedisException($redis->getLastError()) : $count;
+            return $id === null ? $redis->incr($key) : $redis->rawCommand('REG.RESOLVE', $key, $id);
         } catch (RedisException $e) {
             if (!preg_match('/^(?:UNKNOWN .*? id=(\S+)|NOTAPPLIED )/', $e->getMessage(), $found)) {
                 throw $e;

@@ -1,10 +1,9 @@
 # Counts ten rides with redis-rb through `regrid agent`, each exactly once, whichever nodes fail.
 #
 #   ruby rides.rb [HOST:PORT]
-require "redis"
+require_relative "../../clients/ruby/regrid_redis"
 
-# It must send nothing twice, and wait longer than the agent's 5 s.
-redis = Redis.new(url: "redis://#{ARGV.fetch(0, "127.0.0.1:6379")}", reconnect_attempts: 0, timeout: 7)
+redis = Regrid::Redis.new(url: "redis://#{ARGV.fetch(0, "127.0.0.1:6379")}")
 
 # Outlasts an outage that leaves the outcome unknown. After NOTAPPLIED, which has no id, it writes anew.
 #: (Redis, String, String?) -> Integer

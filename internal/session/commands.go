@@ -60,6 +60,9 @@ func (s *Session) loneCommand(name string, words []string) server {
 		return (*Session).reset
 	}
 	if s.transaction.open {
+		if name == "exec" && isStepwise(s.transaction.steps) {
+			return (*Session).execStepwise
+		}
 		return nil
 	}
 	switch name {

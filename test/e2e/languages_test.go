@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -69,15 +68,7 @@ func (r *ride) run(t *testing.T, grid *local.Cluster, example []string) (string,
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	agent := exec.CommandContext(ctx, binary, "agent", "--addr", strings.Join(addrs, ","), "--no-discovery", "--listen", "127.0.0.1:0")
-	told, err := agent.StdoutPipe()
-	must(t, err)
-	must(t, agent.Start())
-	defer func() { cancel(); _ = agent.Wait() }() // which says that it was killed
-	var addr string
-	_, err = fmt.Fscanf(told, "ready %s\n", &addr)
-	must(t, err)
-	front, err := proxy.Start("127.0.0.1", addr, r.atAgent)
+	front, err := proxy.Start("127.0.0.1", agentAt(ctx, t, addrs...), r.atAgent)
 	must(t, err)
 	defer front.Close()
 	out, err := exec.CommandContext(ctx, example[0], append(example[1:], front.Addr)...).CombinedOutput()

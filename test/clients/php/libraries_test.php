@@ -1,8 +1,11 @@
 <?php
 
-// Tests Symfony's lock and semaphore, and Laravel's throttle and funnel. ../run.sh starts the clusters and runs it.
+// Tests Symfony's lock and semaphore, and Laravel's throttle and funnel. ../run.sh runs it at a node,
+// and ../../e2e/setups_test.go with the set-up of clients/php.
 declare(strict_types=1);
 
+require __DIR__ . '/../../../clients/php/regrid_redis.php';
+require __DIR__ . '/expect.php';
 require 'Illuminate/Redis/autoload.php';
 require 'Symfony/Component/Lock/autoload.php';
 require 'Symfony/Component/Semaphore/autoload.php';
@@ -12,16 +15,12 @@ use Symfony\Component\Lock\LockFactory;
 use Symfony\Component\Lock\Store\RedisStore;
 use Symfony\Component\Semaphore;
 
-function expect(string $what, array $got, array $want): void
-{
-    if ($got !== $want) {
-        throw new RuntimeException("$what: got " . json_encode($got) . ', want ' . json_encode($want));
-    }
-    echo "ok $what\n";
+if (getenv('AGENT_PORT')) {
+    $redis = new Regrid\Redis('127.0.0.1', (int) getenv('AGENT_PORT'), 60);
+} else {
+    $redis = new Redis();
+    $redis->connect('127.0.0.1', (int) getenv('OPEN_PORT'));
 }
-
-$redis = new Redis();
-$redis->connect('127.0.0.1', (int) getenv('OPEN_PORT'));
 $name = bin2hex(random_bytes(8));
 
 $locks = new LockFactory(new RedisStore($redis));
