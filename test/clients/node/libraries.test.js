@@ -59,6 +59,15 @@ test("keyv reads and clears many keys", async (t) => {
   assert.equal(await other.get("n0"), "kept");
 });
 
+test("keyv writes many keys of any slots, as the manual sets it up", async (t) => {
+  const store = Object.assign(new KeyvRedis(url, { throwOnErrors: true }), { setMany: undefined, deleteMany: undefined });
+  const keyv = new Keyv(store, { namespace: randomUUID(), throwOnErrors: true });
+  t.after(() => keyv.disconnect());
+  await keyv.setMany(names.map((key) => ({ key, value: key, ttl: 600_000 })));
+  await keyv.deleteMany(names.slice(2));
+  assert.deepEqual(await keyv.getMany(names.slice(0, 3)), ["n0", "n1", undefined]);
+});
+
 test("keyv writes many keys under a hash tag", async (t) => {
   const keyv = new Keyv(new KeyvRedis(url), { namespace: `{${randomUUID()}}`, throwOnErrors: true });
   t.after(() => keyv.disconnect());

@@ -2,6 +2,8 @@
 require "active_support"
 require "active_support/cache"
 require "minitest/autorun"
+require "redis"
+require "redis/distributed"
 require "securerandom"
 
 class RailsCache < Minitest::Test
@@ -18,6 +20,16 @@ class RailsCache < Minitest::Test
     cache = cache_in("{#{SecureRandom.hex}}")
     cache.write_multi(values)
     assert_equal values, cache.read_multi(*values.keys)
+  end
+
+  def test_many_writes_of_any_slots_as_the_manual_sets_it_up
+    redis = Redis::Distributed.new(["redis://127.0.0.1:#{ENV.fetch("OPEN_PORT")}"], reconnect_attempts: 0, timeout: 60)
+    cache = ActiveSupport::Cache.lookup_store(:redis_cache_store, redis: redis, namespace: SecureRandom.hex)
+    cache.write_multi(values)
+    assert_equal values, cache.read_multi(*values.keys)
+    assert_equal 2, cache.delete_multi(%w[n1 n2 absent])
+    cache.clear
+    assert_empty cache.read_multi(*values.keys)
   end
 
   def test_many_keys
