@@ -260,7 +260,7 @@ func (n *node) secure(raw net.Conn) net.Conn {
 }
 
 func (c *conn) greet(socket net.Conn, reader *resp.Reader) (err error) {
-	timer := time.AfterFunc(routing.ConnectTimeout, func() { c.close(c.node.unavailable(errSilent)) })
+	timer := time.AfterFunc(routing.ConnectTimeout, c.giveUpGreeting)
 	defer timer.Stop()
 	c.release, err = c.node.greet(c.life, socket, reader)
 	return err

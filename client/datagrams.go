@@ -126,9 +126,9 @@ func (op *operation) attemptByDatagram(ctx context.Context, shape courier.Shape)
 	}
 	lone.Command, lone.Slot, lone.Shape = op.appendTo(lone.Command), op.slot, shape
 	lone.Avoid, lone.Deadline = op.avoidAddr, op.deadline
-	lone.Losses = op.losses
+	lone.Past = op.past
 	reply, err := c.courier.Exchange(ctx, lone)
-	op.losses = lone.Losses
+	op.past = lone.Past
 	op.doubt = op.doubt || lone.InDoubt && op.form != plain
 	if lone.Shed {
 		op.pauses = max(op.pauses, routing.ShedPauses)

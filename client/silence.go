@@ -15,6 +15,8 @@ const (
 	replaceAfter, withdrawAfter = 4, 7
 	// A check that is over mostLag late follows a pause of this process, in which replies may have come.
 	mostLag = 100 * time.Millisecond
+	// A new connection sends about so many bytes before its first call.
+	plainGreeting, secureGreeting = 400, 3000
 )
 
 var (
@@ -114,8 +116,9 @@ func (c *conn) actOnSilence() {
 	client, quiet := c.node.client, c.watchdog.quiet-c.watchdog.hold
 	least := routing.SilenceChecks * c.checkInterval()
 	limit := c.node.silenceLimit(least)
+	dead := quiet+c.watchdog.lag >= least+routing.DeadAfter
 	switch {
-	case quiet+c.watchdog.lag >= least+routing.DeadAfter: // Calls with nowhere else to go wait for this.
+	case dead && (c.watchdog.replaced || c.watchdog.hold > 0 || c.mayGiveUp()): // Calls with nowhere else to go wait for this.
 		c.close(c.node.unavailable(errSilent))
 		return
 	case quiet < limit:
@@ -133,8 +136,28 @@ func (c *conn) actOnSilence() {
 		c.hedge()
 	}
 	c.evictIf(c.node.unavailable(errSilent), func(call *call) bool {
-		return call.isLate(now) || elsewhere && quiet >= call.patience(least)
+		return call.isLate(now) || dead && call.deadline == 0 || elsewhere && quiet >= call.patience(least)
 	})
+}
+
+// mayGiveUp pays for the connection that will take the place of this silent one. Its node may only be paused, or its
+// link full, where all clients' handshakes would keep each other from ending. It needs no lock.
+func (c *conn) mayGiveUp() bool {
+	client, cost := c.node.client, plainGreeting
+	if client.config.TLS != nil {
+		cost = secureGreeting
+	}
+	return c.heard.Load() == 0 || client.budget.Recovery.SpendWhole(cost, time.Since(client.born))
+}
+
+// giveUpGreeting closes a connection whose greeting has taken too long, as soon as it may.
+func (c *conn) giveUpGreeting() {
+	for !c.greeted.Load() && c.life.Err() == nil {
+		if c.mayGiveUp() {
+			c.close(c.node.unavailable(errSilent))
+		}
+		wait.For(c.life, routing.LastRedial)
+	}
 }
 
 func (c *conn) noteSilence() {

@@ -12,7 +12,8 @@ import (
 // mostAttempts bounds the packets of one Exchange.
 const mostAttempts = 8
 
-// A call takes TCP once mostLosses of its Exchanges have been lost, as then do all for its owner during lastPause.
+// A call takes TCP once mostLosses of its Exchanges have been lost, or as many of the client's in a row,
+// as then do all for its owner during lastPause.
 const mostLosses = 4
 
 // shedReply stands in for the refusal that a node has asked to be spared.
@@ -23,7 +24,7 @@ var (
 	// ErrNeedsTCP says to make the call over a connection, with the same id.
 	ErrNeedsTCP = errors.New("no datagram can carry the call")
 	ErrSilent   = errors.New("no answer")
-	// ErrNoNode says that the slot's nodes answer neither datagrams nor connections at their advertised addresses.
+	// ErrNoNode says that most of the slot's nodes answer neither datagrams nor connections at their advertised addresses.
 	ErrNoNode = errors.New("no node answers")
 )
 
@@ -37,8 +38,8 @@ type Call struct {
 	Avoid string
 	// Deadline, unless zero, is on the Clerk's clock. No attempt is sent or awaited after it.
 	Deadline time.Duration
-	// Losses is zero at first, and then what the call's last Exchange has left there.
-	Losses int
+	// Past is zero at first, and then what the call's last Exchange has left there.
+	Past Past
 	// User is for a Host, which may note there whose call it is.
 	User any
 
@@ -55,6 +56,13 @@ type Call struct {
 	progress
 	// room is nil unless the call is a Courier's.
 	*room
+}
+
+// Past is what a call's Exchanges hand on to each other.
+type Past struct {
+	losses int
+	// begun is set by the first. unanswered is set while the last that sent anything has had no reply.
+	begun, unanswered bool
 }
 
 // Reset readies the call for another use. It keeps the memory of the command and of the reply.
@@ -99,6 +107,7 @@ type attempt struct {
 	sentAt time.Duration
 	// place is its index in Clerk.inFlight.
 	place int32
+	size  int16
 	// awaited is set while it is in flight, and overdue once its wait is over.
 	awaited, overdue bool
 	// harmless is set once a sealed reply has shown that it did not run.
@@ -131,6 +140,10 @@ func (c *Clerk) Advance(call *Call, dst []byte, now time.Duration) (next Step, o
 	if call.giveUpAt == 0 {
 		c.allowTime(call, now)
 	}
+	if !call.Past.begun {
+		call.Past.begun = true
+		c.rules.Budget.Recovery.Earn(routing.CallShare * call.packetSize() / datagram.UsualSize)
+	}
 	switch {
 	case call.decided:
 		return next, true, nil
@@ -142,7 +155,7 @@ func (c *Clerk) Advance(call *Call, dst []byte, now time.Duration) (next Step, o
 	switch {
 	case now >= call.giveUpAt:
 		if c.isLost(call, now) {
-			call.Losses++
+			c.countLoss(call, now)
 		}
 		return call.giveUp(ErrSilent)
 	case call.sent == mostAttempts:
@@ -162,12 +175,19 @@ func (c *Clerk) allowTime(call *Call, now time.Duration) {
 	}
 }
 
-// isLost reports whether a call's silence is the path's fault: nodes have answered others well after it was sent, and shed no load.
+// isLost reports whether a call's silence is the path's fault: nodes have answered others well after it was sent,
+// promptly, and shed no load.
 func (c *Clerk) isLost(call *Call, now time.Duration) bool {
 	if call.sent == 0 || call.answer != nil {
 		return false
 	}
-	return c.heardAt >= call.attempts[0].sentAt+routing.SlowSilence && now >= c.sheddingUntil
+	return c.heardAt >= call.attempts[0].sentAt+routing.SlowSilence && !c.queued && now >= c.sheddingUntil
+}
+
+func (c *Clerk) countLoss(call *Call, now time.Duration) {
+	if call.Past.losses++; call.attempts[0].sentAt >= c.lostAt {
+		c.losses, c.lostAt = c.losses+1, now
+	}
 }
 
 // giveUp ends a call with the refusal that it has had, or else with err.
@@ -190,21 +210,23 @@ func (c *Clerk) noteOverdue(call *Call, now time.Duration) {
 	}
 	a.overdue = true
 	call.unanswered++
+	if c.silentSince <= c.heardAt {
+		c.silentSince = a.sentAt
+	}
 	if p := a.peer; p.place != gone {
 		c.sender.Unanswered(p.place, a.sentAt, now)
-		if call.isLarge() { // Small packets would not show it if large ones do not pass.
+		if a.isLarge() { // Small packets would not show it if large ones do not pass.
+			p.carriesLarge = false
 			c.shut(p, now)
 			c.examine(p, now)
 		}
 	}
-	// Trying each node in turn would take long if the fault is this client's own.
-	if began := call.attempts[0].sentAt; c.heardAt < began && now-began >= routing.SlowSilence {
-		c.doubtPath(now)
-	}
 }
 
-func (call *Call) isLarge() bool {
-	return call.size > datagram.UsualSize || len(call.Command) > datagram.UsualSize-(datagram.MaxSize-datagram.MaxCommand)
+func (a *attempt) isLarge() bool { return a.size > datagram.UsualSize }
+
+func (call *Call) packetSize() int {
+	return max(call.size, datagram.UsualSize, datagram.MinSize+len(call.Command))
 }
 
 // sendNext makes an attempt if it can.
@@ -214,13 +236,14 @@ func (c *Clerk) sendNext(call *Call, dst []byte, now time.Duration) (Step, bool,
 		owner.tcpUntil.Store(int64(now + crowdLasts))
 		return Step{}, true, ErrNeedsTCP
 	}
-	if call.Losses >= mostLosses {
+	if max(call.Past.losses, c.losses) >= mostLosses {
 		owner.tcpUntil.Store(int64(now + lastPause))
+		c.losses = min(c.losses, mostLosses-1) // Another owner's calls get one try.
 		return Step{}, true, ErrNeedsTCP
 	}
 	p, found := c.admit(call, now)
 	switch {
-	case found == byTCP && (call.sent == 0 || c.mayRepeat(call, now)):
+	case found == byTCP && (call.sent == 0 || c.affords(call, now)):
 		if owner.state == blocked || owner.shared || c.tickets.current == nil {
 			owner.tcpUntil.Store(int64(now + askGap))
 		}
@@ -234,7 +257,7 @@ func (c *Clerk) sendNext(call *Call, dst []byte, now time.Duration) (Step, bool,
 		call.Shed = true
 		call.Node, call.reply, call.decided = p.name, append(call.reply[:0], shedReply...), true
 		return Step{}, true, nil
-	case found == byTCP || call.sent > 0 && !c.mayRepeat(call, now):
+	case found == byTCP || !c.affords(call, now):
 		call.nextAt = now + c.patience(0)
 		return Step{Wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
 	}
@@ -253,13 +276,13 @@ func (call *Call) avoided(v *view) *Peer {
 	return v.peerAt(call.Avoid)
 }
 
-// mayRepeat reports whether another attempt may go. A call leaves one node for free if that is stuck
-// and the cluster is not, as it would leave a broken connection.
-func (c *Clerk) mayRepeat(call *Call, now time.Duration) bool {
-	last := &call.attempts[call.sent-1]
-	left := last.peer.state == shut || last.peer.place != gone && c.sender.Away(last.peer.place, now)
-	stuck := last.peer.state == blocked || call.sent == 1 && left && c.heardAt >= last.sentAt+c.gap()
-	return call.owed || stuck || c.rules.Budget.SpendHedge(now)
+// affords pays for an attempt that follows a silence, in this Exchange or the last.
+func (c *Clerk) affords(call *Call, now time.Duration) bool {
+	free := !call.Past.unanswered
+	if call.sent > 0 {
+		free = call.owed || call.attempts[call.sent-1].peer.state == blocked
+	}
+	return free || c.rules.Budget.Recovery.Spend(call.packetSize(), now)
 }
 
 // patience is the Sender's wait, moved by as much as the user's Silence is from the usual.
@@ -287,12 +310,12 @@ func (c *Clerk) begin(call *Call, p *Peer, dst []byte, now time.Duration) Letter
 	call.Node, call.owed, call.again, call.nextAt = p.name, false, nil, now+c.patience(call.unanswered)
 	a.call, a.peer = call, p
 	p.awaited++
-	return Letter{c.seal(a, dst, call.Command, max(call.size, datagram.UsualSize), now), p.addr}
+	return Letter{c.seal(a, dst, call.Command, call.packetSize(), now), p.addr}
 }
 
 // seal puts an attempt or a probe in flight. There must be a ticket.
 func (c *Clerk) seal(a *attempt, dst, command []byte, size int, now time.Duration) []byte {
-	a.ticket, a.sentAt, a.awaited = c.tickets.use(), now, true
+	a.ticket, a.sentAt, a.size, a.awaited = c.tickets.use(), now, int16(size), true
 	packet, nonce := a.ticket.AppendRequest(dst, c.sender.Stamp(a.peer.place, now), a.note, command, size)
 	c.inFlight.add(nonce, a)
 	return packet
@@ -322,6 +345,7 @@ func (c *Clerk) Forget(call *Call) {
 		}
 	}
 	if call.sent > 0 {
+		call.Past.unanswered = call.answer == nil
 		c.calls--
 	}
 }

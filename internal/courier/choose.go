@@ -18,7 +18,7 @@ const (
 	byTCP
 	// notYet is for when no fit peer is open, and an examination has to tell why.
 	notYet
-	// noWay is for when the slot's nodes answer by neither transport.
+	// noWay is for when most of the slot's nodes answer by neither transport.
 	noWay
 )
 
@@ -29,6 +29,10 @@ func (c *Clerk) admit(call *Call, now time.Duration) (*Peer, way) {
 	}
 	if c.tickets.current == nil {
 		return nil, byTCP
+	}
+	// Trying each node in turn would take long if the fault is this client's own.
+	if c.silentSince > c.heardAt && now-c.silentSince >= routing.SlowSilence && c.inState[open] > 0 {
+		c.doubtPath(now)
 	}
 	if p := call.again; p != nil && p.state == open && p.place != gone {
 		return p, byDatagram
@@ -49,24 +53,31 @@ func (c *Clerk) choose(slot uint16, avoid *Peer, now time.Duration) (*Peer, way)
 	if best.state == open {
 		return best, byDatagram
 	}
+	if c.inState[open]+c.inState[blocked] == 0 && c.begun && !best.shared {
+		return nil, c.searchForAny(slot, best, now)
+	}
 	c.examine(best, now)
-	switch {
-	case best.state == blocked || best.shared:
-		return nil, byTCP
-	case c.inState[open] > 0:
-		return c.forwarder(slot, best, avoid, now)
-	case c.inState[blocked] > 0 || !c.begun:
+	if best.state == blocked || best.shared || c.inState[open] == 0 {
 		return nil, byTCP
 	}
-	// One that is no member is asked too, in case only the members are out of this client's reach.
-	c.examine(v.peers[rand.N(len(v.peers))], now)
-	found := noWay
-	for _, member := range v.index.Members(slot) {
-		if c.examine(v.peers[member], now); !v.peers[member].exam.absent {
-			found = notYet
+	return c.forwarder(slot, best, avoid, now)
+}
+
+// searchForAny is for when all peers are shut. One that is no member is asked too, in case only the members are out of this client's reach.
+func (c *Clerk) searchForAny(slot uint16, best *Peer, now time.Duration) way {
+	var room [8]int
+	members := c.view.index.Members(slot)
+	c.examineInTurn(append(append(append(room[:0], best.place), members...), rand.N(len(c.view.peers))), now)
+	absent := 0
+	for _, place := range members {
+		if c.view.peers[place].exam.absent {
+			absent++
 		}
 	}
-	return nil, found
+	if 2*absent > len(members) {
+		return noWay
+	}
+	return notYet
 }
 
 // forwarder stands an open peer in for best: if possible a member of the slot, and one that is not away. Some peer must be open.
@@ -98,9 +109,9 @@ func (c *Clerk) awaitsMember(slot uint16, best *Peer, now time.Duration) (awaits
 	if now < best.exam.since+c.gap() {
 		return true
 	}
+	c.examineInTurn(c.view.index.Members(slot), now)
 	for _, member := range c.view.index.Members(slot) {
 		p := c.view.peers[member]
-		c.examine(p, now)
 		awaits = awaits || p.state == shut && now < p.exam.since+probeLife
 	}
 	return awaits

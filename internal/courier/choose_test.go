@@ -20,6 +20,8 @@ type quietFleet struct {
 	// probed lists the peers in turn, and probes has the last packet for each.
 	probed []int
 	probes map[int][]byte
+	// bytes counts all that has been sent.
+	bytes int
 }
 
 var quietMembers = []int{0, 1, 2, 3, 4}
@@ -46,6 +48,7 @@ func (*quietFleet) Changed()         {}
 func (f *quietFleet) Examine(p *Peer, now time.Duration) (stop func()) {
 	f.probed = append(f.probed, p.place)
 	f.probes[p.place] = f.ProbeOnce(p, p.addr, now)[0].Packet
+	f.bytes += len(f.probes[p.place])
 	return nil
 }
 
@@ -137,8 +140,13 @@ func TestAmongManyNodesOnlyRepliesPayForManyProbes(t *testing.T) {
 	for end := f.now + length; f.now < end; f.now += time.Millisecond {
 		f.choose(0, nil, f.now)
 	}
-	if most := firstProbes + int(length/examGap); len(f.probed) > most || len(f.probed) < most-1 {
+	if most := (routing.RecoverySavings+routing.RecoveryFloor*int(length/time.Second))/datagram.MinSize + 1; len(f.probed) > most || len(f.probed) < most-1 {
 		t.Fatalf("%d probes have gone unanswered in %v", len(f.probed), length)
+	}
+	for before := len(f.probed); ; f.now += time.Millisecond { // The last probe is too old for a prompt reply.
+		if f.choose(0, nil, f.now); len(f.probed) > before {
+			break
+		}
 	}
 	for range 50 {
 		f.answerProbe(t, f.probed[len(f.probed)-1])

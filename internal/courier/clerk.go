@@ -11,7 +11,7 @@ import (
 
 // Rules are a Clerk's settings. All of them are required.
 type Rules struct {
-	// Budget pays for the attempts that go beside an unanswered one.
+	// Budget pays for all that follows a silence.
 	Budget *routing.Budget
 	// Silence is how long a node may be silent before it is passed over.
 	Silence time.Duration
@@ -62,10 +62,16 @@ type Clerk struct {
 	pathInDoubt bool
 	// heardAt is the time of the last sealed reply, and strainedUntil that for which a sign of overload is remembered.
 	heardAt, strainedUntil time.Duration
+	// silentSince, if it is after heardAt, is when the first attempt was sent whose wait is over.
+	silentSince time.Duration
 	// sheddingUntil is the same for hints to shed, the one sign that a slow network does not give too.
 	sheddingUntil time.Duration
-	// examsSpentUntil is when all examinations so far will have been earned.
-	examsSpentUntil time.Duration
+	// queued is set if the last reply was not prompt.
+	queued  bool
+	drought drought
+	// losses counts the Exchanges that have been lost, one after the other, since any was answered. lostAt is the end of the last.
+	losses int
+	lostAt time.Duration
 	// sinceOutdated counts the replies since hints have outgrown the table.
 	sinceOutdated int
 	// firstFlights holds inFlight, unless that has outgrown it.
@@ -130,7 +136,7 @@ func (c *Clerk) SetIndex(index *routing.Index, now time.Duration) {
 func (c *Clerk) Resume(ticket *datagram.Ticket, addrs []netip.AddrPort, now time.Duration) {
 	c.tickets.current, c.begun = ticket, true
 	for i, p := range c.view.peers {
-		p.addr = addrs[i]
+		p.addr, p.carriesLarge = addrs[i], true
 		c.setState(p, open, now)
 	}
 }

@@ -35,6 +35,8 @@ type Courier struct {
 	// view is the clerk's, or nil before the first table. It is replaced under mu.
 	view  atomic.Pointer[view]
 	sizes sizes
+	// checking has an element while an examination awaits a TCP check.
+	checking chan struct{}
 
 	// mu guards the rest, and the clerk's peers and calls.
 	mu     sync.Mutex
@@ -47,7 +49,7 @@ type Courier struct {
 
 // New returns a Courier that works until life ends. Its calls then end too.
 func New(life context.Context, config Config) *Courier {
-	c := &Courier{config: config, life: life, changed: make(chan struct{})}
+	c := &Courier{config: config, life: life, checking: make(chan struct{}, 1), changed: make(chan struct{})}
 	c.clerk.Init(host{c}, config.Rules)
 	context.AfterFunc(life, c.close)
 	return c

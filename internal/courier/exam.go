@@ -40,18 +40,20 @@ func (c *Courier) runExam(ctx context.Context, p *Peer) finding {
 	if !wait.For(ctx, c.clerk.gap()) || !c.wantsVerdict(p) {
 		return undecided
 	}
-	answered, took := c.awaitTCPCheck(ctx, p)
-	if took > 2*c.clerk.gap() { // It takes two round trips.
-		c.noteStrain()
-	}
-	if !answered {
+	check := c.awaitTCPCheck(ctx, p)
+	if check == nil {
+		return undecided
+	} else if !check.answered {
 		return absent
 	}
 	if !c.wantsVerdict(p) {
 		return undecided
 	}
-	c.changePort()
-	gap := min(max(c.clerk.gap(), took), longestGap)
+	if c.changePort(); !check.prompt {
+		return undecided
+	}
+	// The link has room, so these are free.
+	gap := min(max(c.clerk.gap(), check.took), longestGap)
 	pace := min(gap, 2*routing.Silence) // A starved node may run only for moments, which sparse probes would miss.
 	for range int(lastProbes * gap / pace) {
 		c.probe(ctx, p)
@@ -59,12 +61,6 @@ func (c *Courier) runExam(ctx context.Context, p *Peer) finding {
 	}
 	wait.For(ctx, lastGaps*gap)
 	return deaf
-}
-
-func (c *Courier) noteStrain() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.clerk.strainedUntil = c.now() + strainLasts
 }
 
 func (c *Courier) wantsVerdict(p *Peer) bool {
@@ -118,6 +114,6 @@ func (c *Courier) probe(ctx context.Context, p *Peer) {
 	from := c.socket.conn
 	c.mu.Unlock()
 	for _, l := range letters {
-		c.post(from, l)
+		c.post(from, l, new(outlet))
 	}
 }

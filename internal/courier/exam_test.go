@@ -56,7 +56,7 @@ func TestOnlyOneCallWaitsForANodeThatIsNotReached(t *testing.T) {
 	f.with(func() {
 		f.hints.Route = datagram.Route{Node: datagram.NodeName(f.nodes[0].addr), Last: 10}
 		f.network = losing(func(p packet) bool {
-			if p.node == 0 && p.size < datagram.MaxSize {
+			if p.node == 0 && p.size == datagram.UsualSize {
 				tried++
 			}
 			return p.node == 0

@@ -17,6 +17,7 @@ type room struct {
 	wake    chan struct{}
 	timer   *time.Timer
 	decoder resp.Decoder
+	outlet  outlet
 
 	commandBytes, packetBytes, replyBytes [datagram.MaxSize]byte
 }
@@ -73,7 +74,7 @@ func (c *Courier) carry(ctx context.Context, call *Call) error {
 			return err
 		}
 		if next.Packet != nil {
-			c.post(next.from, next.Letter)
+			c.post(next.from, next.Letter, &call.outlet)
 		}
 		call.timer.Reset(next.Wait)
 		select {

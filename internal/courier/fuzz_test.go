@@ -147,6 +147,8 @@ func (s *story) step() {
 		s.giveTicket()
 	case event == 26 && len(s.examined) > 0:
 		s.endAnExam()
+	case event == 30 && len(s.examined) > 0:
+		s.checked(oneOf(s, s.examined...), oneOf(s, time.Millisecond, time.Second), s.now)
 	case event == 27 && len(s.sent) > 0:
 		s.bounced(s.recent().To, s.now)
 	case event == 28 && len(s.open) > 0:

@@ -47,6 +47,10 @@ type Peer struct {
 	state state
 	// blameless says that it is shut only because the path is in doubt.
 	blameless bool
+	// carriesLarge is set from an answered probe of the largest size until a large call goes unanswered.
+	carriesLarge bool
+	// fastest is the shortest wait for a reply, or zero before the first.
+	fastest time.Duration
 	// addr is where a probe has last been answered, and run is that of the node's stamps.
 	addr netip.AddrPort
 	run  uint64
@@ -97,9 +101,9 @@ func (c *Clerk) doubtPath(now time.Duration) {
 	}
 }
 
-// trustPath undoes that after a prompt reply. Among many nodes, one late call would otherwise cost a probe before nearly each of the next.
+// trustPath undoes that after a timely reply. One late call would otherwise cost a probe of each node.
 func (c *Clerk) trustPath(now time.Duration) {
-	if !c.pathInDoubt || !c.view.index.Sparse() {
+	if !c.pathInDoubt {
 		return
 	}
 	c.pathInDoubt = false

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -19,13 +20,6 @@ const (
 	keptProbes = 16
 	// longestGap bounds the wait for a probe before the next step.
 	longestGap = 250 * time.Millisecond
-	// While calls have another way, or the cluster shows strain, a peer is only probed until it has been shut for slowVerdict.
-	slowVerdict = 3 * time.Second
-	// strainLasts is how long a sign of overload is remembered.
-	strainLasts = 10 * time.Second
-	// Among many nodes, the pauses between each one's probes do not bound those of all. So a client earns an
-	// examination in each examGap, and one with each reply that comes within probeLife. It saves up to firstProbes.
-	examGap = 250 * time.Millisecond
 )
 
 // exam is the state of a peer's examinations.
@@ -35,9 +29,11 @@ type exam struct {
 	// since is when the peer has got its state. rounds counts its examinations from then, and nextAt is the earliest time for another.
 	since, nextAt time.Duration
 	rounds        int
+	// lastAt is when the last began.
+	lastAt time.Duration
 	// absent is set if the last TCP check got no answer, and nothing has come since.
 	absent bool
-	// tcpCheck, if set, is under way, or has ended and no examination has seen that yet.
+	// tcpCheck, if set, is under way.
 	tcpCheck *tcpCheck
 	// addrs are those of the peer's name.
 	addrs []netip.AddrPort
@@ -59,38 +55,59 @@ func (e *exam) restart(now time.Duration) {
 
 func (c *Clerk) gap() time.Duration { return min(c.rules.Silence, longestGap) }
 
-// examine starts an examination of a peer that is not open, unless it is too soon.
+// examine starts an examination of a peer that is not open, unless it is too soon or the budget has nothing left.
 func (c *Clerk) examine(p *Peer, now time.Duration) {
-	e := &p.exam
-	if p.state == open || p.shared || e.stop != nil || now < e.nextAt {
-		return
-	}
-	if p.state == shut && (e.rounds == 0 || now > e.nextAt+slowVerdict) { // The time in which nobody asked shows nothing.
-		e.since = now
-	}
-	if !c.view.index.Sparse() || c.spendExam(now) {
-		e.stop = c.host.Examine(p, now)
+	if p.isDue(now) && c.rules.Budget.Recovery.Spend(p.probeSize()*max(len(p.exam.addrs), 1), now) {
+		c.beginExam(p, now)
 	}
 }
 
-// spendExam reports whether one has been earned. Probes that filled a link would all be late, and so would never end.
-func (c *Clerk) spendExam(now time.Duration) bool {
-	until := max(c.examsSpentUntil, now) + examGap
-	if until > now+firstProbes*examGap {
-		return false
+// examineInTurn is examine for several. The one that has waited longest is first, or a dead one could take all of a small budget.
+func (c *Clerk) examineInTurn(places []int, now time.Duration) {
+	var room [8]*Peer
+	due := room[:0]
+	for _, place := range places {
+		if p := c.view.peers[place]; p.isDue(now) {
+			due = append(due, p)
+		}
 	}
-	c.examsSpentUntil = until
-	return true
+	slices.SortStableFunc(due, func(a, b *Peer) int { return cmp.Compare(a.exam.lastAt, b.exam.lastAt) })
+	for _, p := range due {
+		c.examine(p, now)
+	}
+}
+
+func (p *Peer) isDue(now time.Duration) bool {
+	return p.state != open && !p.shared && p.exam.stop == nil && now >= p.exam.nextAt
+}
+
+func (c *Clerk) beginExam(p *Peer, now time.Duration) {
+	e := &p.exam
+	if e.lastAt = now; p.state == shut && e.rounds == 0 {
+		e.since = now
+	}
+	e.stop = c.host.Examine(p, now)
+}
+
+// probeSize is large only while it is in doubt whether such packets pass.
+func (p *Peer) probeSize() int {
+	if p.carriesLarge {
+		return datagram.MinSize
+	}
+	return datagram.MaxSize
 }
 
 // firstProbes bounds the nodes that are probed before any call needs them.
 const firstProbes = 16
 
+// examineSome is free, since it follows a ticket or a table that has come over TCP.
 func (c *Clerk) examineSome(now time.Duration) {
 	peers := c.view.peers
 	start := rand.N(len(peers))
 	for i := range min(len(peers), firstProbes) {
-		c.examine(peers[(start+i)%len(peers)], now)
+		if p := peers[(start+i)%len(peers)]; p.isDue(now) {
+			c.beginExam(p, now)
+		}
 	}
 }
 
@@ -103,20 +120,6 @@ const (
 	deaf
 )
 
-// wantsVerdict follows a first probe that has had no answer.
-func (c *Clerk) wantsVerdict(p *Peer, now time.Duration) bool {
-	switch {
-	case p.place == gone || c.tickets.current == nil || c.tickets.asking:
-		return false
-	case p.state == blocked:
-		return false
-	case c.inState[open] > 0:
-		return now >= p.exam.since+slowVerdict && !c.sender.Away(p.place, now)
-	default:
-		return now >= p.exam.since+slowVerdict || now >= c.strainedUntil
-	}
-}
-
 func (c *Clerk) endExam(p *Peer, found finding, now time.Duration) {
 	if found == deaf && !c.tickets.asking {
 		c.setState(p, blocked, now)
@@ -125,13 +128,25 @@ func (c *Clerk) endExam(p *Peer, found finding, now time.Duration) {
 	if p.state == blocked {
 		longest = lastPause
 	}
-	// Spare addresses are for when all advertised ones are absent.
-	if found != undecided && e.absent != (found == absent) {
-		e.absent = found == absent
-		c.host.Changed()
+	if found == absent {
+		c.setAbsent(p, true)
 	}
 	e.stop, e.nextAt = nil, now+routing.Jitter(routing.Doubled(routing.FirstRedial, e.rounds, longest))
 	e.rounds++
+}
+
+// setAbsent wakes the calls that wait, since spare addresses are for when the advertised ones are absent.
+// A peer that is back has thawed or restarted, and so is worth the next probe.
+func (c *Clerk) setAbsent(p *Peer, absent bool) {
+	e := &p.exam
+	if e.absent == absent {
+		return
+	}
+	if e.absent = absent; !absent {
+		e.nextAt, e.lastAt = 0, 0
+		c.rules.Budget.Recovery.Passed(datagram.MinSize / 2)
+	}
+	c.host.Changed()
 }
 
 // ProbeOnce is a whole examination, for a Host that never checks TCP. It returns the probe for an address of the peer's.
@@ -141,12 +156,13 @@ func (c *Clerk) ProbeOnce(p *Peer, to netip.AddrPort, now time.Duration) []Lette
 	return c.sealProbes(p, now)
 }
 
-// sealProbes returns a packet of the largest size for each of a peer's addresses.
+// sealProbes returns a packet for each of a peer's addresses.
 func (c *Clerk) sealProbes(p *Peer, now time.Duration) (letters []Letter) {
 	if c.tickets.current == nil || p.place == gone {
 		return nil
 	}
 	e := &p.exam
+	c.drought.probes++
 	for _, to := range e.addrs {
 		if len(e.probes) == keptProbes {
 			c.land(&e.probes[0].attempt)
@@ -154,7 +170,7 @@ func (c *Clerk) sealProbes(p *Peer, now time.Duration) (letters []Letter) {
 		}
 		next := &probe{attempt{peer: p}, to}
 		e.probes = append(e.probes, next)
-		letters = append(letters, Letter{c.seal(&next.attempt, nil, nil, datagram.MaxSize, now), to})
+		letters = append(letters, Letter{c.seal(&next.attempt, nil, nil, p.probeSize(), now), to})
 	}
 	return letters
 }
@@ -174,10 +190,10 @@ func (c *Clerk) probed(a *attempt, r *datagram.Reply, now time.Duration) {
 		return
 	}
 	c.heard(a, 0, r, now)
-	if took > c.gap() { // A probe waits only for the node's workers.
+	if !c.isPrompt(p, took) { // A probe waits only for the node's workers.
 		c.strainedUntil = now + strainLasts
 	}
-	if p.exam.absent = false; took > probeLife {
+	if c.setAbsent(p, false); took > probeLife || int(a.size) < p.probeSize() {
 		p.exam.nextAt = min(p.exam.nextAt, now) // It may have thawed.
 		c.host.Changed()
 		return
@@ -188,6 +204,6 @@ func (c *Clerk) probed(a *attempt, r *datagram.Reply, now time.Duration) {
 		}
 	}
 	c.dropProbes(p)
-	c.begun = true
+	c.begun, p.carriesLarge = true, true
 	c.setState(p, open, now)
 }

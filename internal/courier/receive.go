@@ -33,7 +33,7 @@ func (c *Clerk) Receive(packet []byte, r *datagram.Reply, now time.Duration) *Ca
 		c.answered(a, r, now)
 	}
 	if now-a.sentAt <= probeLife {
-		c.examsSpentUntil -= examGap
+		c.drought.since = 0
 		c.trustPath(now)
 	}
 	return a.call
@@ -43,6 +43,7 @@ func (c *Clerk) Receive(packet []byte, r *datagram.Reply, now time.Duration) *Ca
 func (c *Clerk) heard(a *attempt, slot uint16, r *datagram.Reply, now time.Duration) {
 	p := a.peer
 	c.heardAt = now
+	c.timeReply(a, now-a.sentAt)
 	if r.Hints.Shed > 0 {
 		c.strainedUntil = now + strainLasts
 		c.sheddingUntil = c.strainedUntil
@@ -71,6 +72,18 @@ func (c *Clerk) heard(a *attempt, slot uint16, r *datagram.Reply, now time.Durat
 	}
 }
 
+// timeReply finds out whether the link has room.
+func (c *Clerk) timeReply(a *attempt, took time.Duration) {
+	p := a.peer
+	c.queued = !c.isPrompt(p, took)
+	if p.fastest == 0 || took < p.fastest {
+		p.fastest = took
+	}
+	if !c.queued && !a.overdue {
+		c.rules.Budget.Recovery.Passed(int(a.size))
+	}
+}
+
 func (c *Clerk) answered(a *attempt, r *datagram.Reply, now time.Duration) {
 	call, took := a.call, now-a.sentAt
 	if took < c.rules.Silence {
@@ -82,7 +95,7 @@ func (c *Clerk) answered(a *attempt, r *datagram.Reply, now time.Duration) {
 		if a.toOwner {
 			a.peer.detour.Observe(took, len(r.Body), &c.medianWait)
 		}
-		call.needs = len(r.Body) + datagram.ReplyOverhead
+		c.losses, call.needs = 0, len(r.Body)+datagram.ReplyOverhead
 		call.take(a, r.Body)
 	case datagram.TooLong:
 		call.needs = r.Needs
@@ -153,6 +166,7 @@ func (c *Clerk) bounced(to netip.AddrPort, now time.Duration) {
 			if p.state == open && p.place != gone {
 				c.sender.Unanswered(p.place, now, now)
 			}
+			p.carriesLarge = p.carriesLarge && !a.isLarge() // That may be why.
 			c.shut(p, now)
 			a.passOver()
 		}

@@ -89,11 +89,11 @@ func (c *Courier) bounced(to netip.AddrPort) {
 	c.wakeAll()
 }
 
-// post sends a packet. The kernel reports a bounce to whichever call comes next, and that then sends nothing.
-func (c *Courier) post(from *net.UDPConn, l Letter) {
+// post sends a packet, and never waits. The kernel reports a bounce to whichever call comes next, and that then sends nothing.
+func (c *Courier) post(from *net.UDPConn, l Letter, by *outlet) {
 	const tries = 3
 	for range tries {
-		if _, err := from.WriteToUDPAddrPort(l.Packet, l.To); err == nil {
+		if by.send(from, l) == nil {
 			return
 		}
 		takeBounces(from, c.bounced)

@@ -1,8 +1,10 @@
 package courier
 
 import (
+	"errors"
 	"net"
 	"net/netip"
+	"strconv"
 	"syscall"
 )
 
@@ -38,4 +40,53 @@ func control(conn *net.UDPConn, f func(fd int)) {
 	if raw, err := conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 	}
+}
+
+// outlet sends one packet at a time, with no allocation after the first. The library's own write would wait for room in the socket's
+// buffer, which packets for a dead link can fill for seconds. The zero value is ready.
+type outlet struct {
+	conn  *net.UDPConn
+	raw   syscall.RawConn
+	write func(fd uintptr)
+
+	packet []byte
+	to     syscall.Sockaddr
+	v4     syscall.SockaddrInet4
+	v6     syscall.SockaddrInet6
+	err    error
+}
+
+// send takes a full queue on this machine for a loss on the way. That says nothing of the node.
+func (o *outlet) send(conn *net.UDPConn, l Letter) error {
+	if o.conn != conn {
+		raw, err := conn.SyscallConn()
+		if err != nil {
+			return err
+		}
+		o.conn, o.raw = conn, raw
+		o.write = func(fd uintptr) { o.err = syscall.Sendto(int(fd), o.packet, syscall.MSG_DONTWAIT, o.to) }
+	}
+	o.packet, o.to = l.Packet, o.addressOf(l.To)
+	if err := o.raw.Control(o.write); err != nil || errors.Is(o.err, syscall.EAGAIN) || errors.Is(o.err, syscall.ENOBUFS) {
+		return err
+	}
+	return o.err
+}
+
+// addressOf relies on Linux, where a socket for both families also takes the addresses of IPv4.
+func (o *outlet) addressOf(to netip.AddrPort) syscall.Sockaddr {
+	ip := to.Addr()
+	if ip.Is4() {
+		o.v4 = syscall.SockaddrInet4{Port: int(to.Port()), Addr: ip.As4()}
+		return &o.v4
+	}
+	o.v6 = syscall.SockaddrInet6{Port: int(to.Port()), Addr: ip.As16()}
+	if ip.Zone() != "" {
+		index, _ := strconv.Atoi(ip.Zone()) // It is a number or a name.
+		if link, err := net.InterfaceByName(ip.Zone()); err == nil {
+			index = link.Index
+		}
+		o.v6.ZoneId = uint32(index)
+	}
+	return &o.v6
 }

@@ -12,3 +12,10 @@ import (
 func askForBounces(*net.UDPConn) {}
 
 func takeBounces(*net.UDPConn, func(netip.AddrPort)) int { return 0 }
+
+type outlet struct{}
+
+func (*outlet) send(conn *net.UDPConn, l Letter) error {
+	_, err := conn.WriteToUDPAddrPort(l.Packet, l.To)
+	return err
+}

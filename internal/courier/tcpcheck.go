@@ -4,54 +4,73 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"time"
 
 	"github.com/regrid/regrid/internal/routing"
 )
 
+const (
+	// checkBytes is about what a TCP check sends.
+	checkBytes = 320
+	// A client that has nothing to spare checks an absent peer again in one examination of rarely.
+	rarely = 6
+)
+
 // tcpCheck shows whether a running process serves TCP at a peer's address. It is as patient as a connection, so that it is
 // answered wherever one would be. It therefore outlives examinations, whose probes must not wait so long. The Courier's mu guards it.
 type tcpCheck struct {
-	// done is closed once endedAt and answered are set.
+	// done is closed once the rest is set.
 	done             chan struct{}
-	beganAt, endedAt time.Duration
-	answered         bool
+	took             time.Duration
+	answered, prompt bool
 }
 
-// awaitTCPCheck waits for up to probeLife. A TCP check that takes longer is left to a later examination.
-func (c *Courier) awaitTCPCheck(ctx context.Context, p *Peer) (answered bool, took time.Duration) {
-	k := c.checkTCP(p)
+// awaitTCPCheck waits for up to probeLife. A check that takes longer still counts when it ends. It returns nil if there is to be none.
+func (c *Courier) awaitTCPCheck(ctx context.Context, p *Peer) *tcpCheck {
+	select {
+	case c.checking <- struct{}{}:
+		defer func() { <-c.checking }()
+	case <-time.After(c.clerk.gap()): // One slow check shows as much as five.
+		return nil
+	}
+	k := c.checkTCP(ctx, p)
+	if k == nil {
+		return nil
+	}
 	select {
 	case <-k.done:
+		return k
 	case <-time.After(probeLife):
 	case <-ctx.Done():
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if k.endedAt == 0 {
-		return false, c.now() - k.beganAt
-	}
-	if p.exam.tcpCheck == k {
-		p.exam.tcpCheck = nil
-	}
-	return k.answered, k.endedAt - k.beganAt
+	return new(tcpCheck)
 }
 
-// checkTCP starts one, unless the last is still of use. One that had ended before the peer's present silence is not.
-func (c *Courier) checkTCP(p *Peer) *tcpCheck {
+// checkTCP starts one, unless one is under way.
+func (c *Courier) checkTCP(ctx context.Context, p *Peer) *tcpCheck {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if k := p.exam.tcpCheck; k != nil && (k.endedAt == 0 || k.endedAt >= p.exam.since) {
-		return k
+	if p.exam.tcpCheck != nil || ctx.Err() != nil {
+		return p.exam.tcpCheck
 	}
-	k := &tcpCheck{done: make(chan struct{}), beganAt: c.now()}
+	began, budget := c.now(), &c.config.Budget.Recovery
+	if !budget.Spend(checkBytes, began) {
+		if p.exam.absent && rand.N(rarely) > 0 {
+			return nil
+		}
+		budget.Charge(checkBytes, began) // Otherwise the probe before it would always take what there is.
+	}
+	k := &tcpCheck{done: make(chan struct{})}
 	p.exam.tcpCheck = k
 	go func() {
-		answered := hangsUp(c.life, p.name)
+		k.answered = hangsUp(c.life, p.name)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		k.answered, k.endedAt = answered, c.now()
+		now := c.now()
+		p.exam.tcpCheck, k.took = nil, now-began
+		k.prompt = k.answered && c.clerk.checked(p, k.took, now)
 		close(k.done)
 	}()
 	return k

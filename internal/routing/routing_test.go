@@ -187,3 +187,40 @@ func TestOnlyAnOwnerThatIsBehindTheOthersIsGoneRound(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryFollowsCallsAndPromptReplies(t *testing.T) {
+	const size = 320
+	var b Budget
+	allowed := func(now time.Duration) (n int) {
+		for b.Recovery.Spend(size, now) {
+			n++
+		}
+		return n
+	}
+	first := allowed(0)
+	b.EarnFor(40)
+	earned := allowed(0)
+	b.Recovery.Charge(1<<20, 0)
+	soon, later := allowed(time.Second), allowed(2*time.Second+time.Millisecond)
+	b.Recovery.Passed(size)
+	if got := []int{first, earned, soon, later, allowed(0), allowed(time.Hour)}; !slices.Equal(got, []int{7, 10, 0, 1, 2, 1}) {
+		t.Errorf("allowed %v", got)
+	}
+}
+
+func TestHandshakesAreSavedUpOrFarApart(t *testing.T) {
+	const size = 12 * RecoveryFloor
+	var b Budget
+	var at []time.Duration
+	for now := time.Duration(0); now < 30*time.Second; now += time.Second {
+		if now == 27*time.Second {
+			b.EarnFor(1000)
+		}
+		if b.Recovery.SpendWhole(size, now) {
+			at = append(at, now/time.Second)
+		}
+	}
+	if !slices.Equal(at, []time.Duration{0, 12, 24, 27, 28, 29}) {
+		t.Errorf("they went at %v", at)
+	}
+}

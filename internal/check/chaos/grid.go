@@ -16,9 +16,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/internal/check/chaos/load"
 	"github.com/regrid/regrid/internal/check/chaos/proxy"
 	"github.com/regrid/regrid/internal/check/local"
-	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/store"
@@ -44,7 +44,7 @@ type grid struct {
 	// upgrade is nil if the run has one release.
 	upgrade *upgrade
 	agent   agent
-	// shortDatagrams counts the requests at the doors that were shorter than a Go client's probe.
+	// shortDatagrams counts the requests at the doors whose size is not that of a Go client's probe.
 	shortDatagrams atomic.Int64
 
 	mu      sync.Mutex
@@ -106,7 +106,7 @@ func (g *grid) found(ctx context.Context) error {
 }
 
 func (g *grid) countDatagram(p proxy.Packet) []time.Duration {
-	if !p.Reply && p.Size < datagram.MaxSize {
+	if !p.Reply && load.IsNoProbe(p.Size) {
 		g.shortDatagrams.Add(1)
 	}
 	return proxy.Pass

@@ -24,11 +24,16 @@ func (s *scene) openDoors(network *faults.Network) (addrs []string) {
 	return addrs
 }
 
+// answersACall rules out the two sizes of probes, whose replies are as long as they are.
+func answersACall(p faults.Packet) bool {
+	return p.Reply && p.Size != datagram.MinSize && p.Size != datagram.MaxSize
+}
+
 func stormOfDatagrams(s *scene) {
 	var network faults.Network
 	var replies atomic.Int32
 	network.ImposeOnPackets(func(p faults.Packet) []time.Duration {
-		if p.Reply && p.Size < datagram.MaxSize { // That of a probe is full.
+		if answersACall(p) {
 			replies.Add(1)
 		}
 		fates := [][]time.Duration{nil, {rand.N(100 * time.Millisecond)}, {0, rand.N(time.Second)}, {rand.N(3 * time.Second)}}
@@ -60,7 +65,7 @@ func slowDatagrams(s *scene) {
 	var network faults.Network
 	var answered atomic.Bool
 	network.ImposeOnPackets(func(p faults.Packet) []time.Duration {
-		if p.Reply && p.Size < datagram.MaxSize {
+		if answersACall(p) {
 			answered.Store(true)
 		}
 		return faults.Pass

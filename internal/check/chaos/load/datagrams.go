@@ -159,7 +159,7 @@ func (s *sender) ask(node *Endpoint, stamp datagram.Stamp, command []byte) (repl
 		delete(s.attempts, s.order[0])
 		s.order = s.order[1:]
 	}
-	if len(packet) < datagram.MaxSize {
+	if IsNoProbe(len(packet)) {
 		s.shortDatagrams.Add(1)
 	}
 	to, err := net.ResolveUDPAddr("udp", node.advertised)
@@ -193,3 +193,6 @@ func (s *sender) hear(packet []byte, reply *datagram.Reply) datagram.Nonce {
 	}
 	return nonce
 }
+
+// IsNoProbe reports whether a request has a size that a Go client gives only to calls.
+func IsNoProbe(size int) bool { return datagram.UsualSize <= size && size < datagram.MaxSize }

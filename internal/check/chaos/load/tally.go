@@ -130,7 +130,7 @@ type Totals struct {
 	Datagrams, ClientCalls, NotApplied int64
 	// AgentWrites counts the results of writes that left their ids to the agent.
 	AgentWrites int64
-	// ShortDatagrams counts the packets of the callers' own that were shorter than a Go client's probe.
+	// ShortDatagrams counts the packets of the callers' own for which IsNoProbe.
 	ShortDatagrams int64
 
 	Breached int
