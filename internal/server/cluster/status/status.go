@@ -250,6 +250,8 @@ func (s Survey) nodes() []Node {
 			line.Untrusted = max(line.Untrusted, r.Untrusted)
 		} else if s.Slow[n.ID] {
 			line.State = cmp.Or(string(n.State), Slow)
+		} else {
+			line.Withheld = 0 // Owners go by what it said last, however long ago.
 		}
 		if slices.Contains(s.Lost, n.ID) {
 			line.State = Lost

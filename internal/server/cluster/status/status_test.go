@@ -249,6 +249,11 @@ func TestASlowDiskIsANoteAndASparedMemberNoProblem(t *testing.T) {
 	}
 	s.Reports[2].Disk.CommitSeconds = 2 * slowCommit
 	expect(t, s, true, "Given no slots while the disk is slow: n2.", "check the disk")
+
+	delete(s.Reports, 2) // Its peers still have what it said last.
+	if out := expect(t, s, false, "No answer from n2."); strings.Contains(out, "Given") {
+		t.Error(out)
+	}
 }
 
 func TestANodeThatAnswersLateIsNamed(t *testing.T) {
