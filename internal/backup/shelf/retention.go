@@ -19,12 +19,12 @@ type Retention struct {
 // so that one that was founded anew, and is empty, cannot push out what would restore it.
 func (r Retention) surplus(backups []Backup, cluster string, every time.Duration) (surplus []Backup) {
 	own := slices.DeleteFunc(slices.Clone(backups), func(b Backup) bool { return b.Cluster != cluster })
-	days, full, sound := map[string]bool{}, lastFull(own), beforeOutage(own, every)
+	days, full := map[string]bool{}, lastFull(own)
 	for seen, b := range own {
 		day := b.Began.Format(time.DateOnly)
 		lastOfDay := !days[day]
 		days[day] = true
-		if daily := (lastOfDay || b == sound) && len(days) <= r.Days; seen >= r.Last && !daily && b != full {
+		if daily := (lastOfDay || isGap(b, own[seen-1], every)) && len(days) <= r.Days; seen >= r.Last && !daily && b != full {
 			surplus = append(surplus, b)
 		}
 	}
@@ -43,15 +43,14 @@ func lastFull(backups []Backup) (full Backup) {
 	return full
 }
 
-// beforeOutage returns the newest backup whose successor came late, or the zero value. If the outage has
-// ended with a recovery, the later ones lack the slots that it emptied.
-func beforeOutage(backups []Backup, every time.Duration) Backup {
-	for i := 1; i < len(backups); i++ {
-		if backups[i-1].Began.Sub(backups[i].Began) >= every+firstRetry {
-			return backups[i]
-		}
+// isGap reports whether the next backup came late. If an outage has ended with a recovery, the later ones lack the slots that it emptied.
+// Pruning makes such gaps too, but only after a backup that stays anyway.
+func isGap(b, next Backup, every time.Duration) bool {
+	due := b.Began.Add(every)
+	if b.ended.After(due) && !b.ended.After(next.Began) { // A later time is that of a copy.
+		due = b.ended
 	}
-	return Backup{}
+	return next.Began.Sub(due) >= firstRetry
 }
 
 func (s Shelf) prune(keep Retention, cluster string, every time.Duration) error {

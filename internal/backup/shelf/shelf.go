@@ -1,6 +1,6 @@
 // Package shelf keeps backups in a directory, and takes them on a schedule.
 //
-// The names of the files are its only record. A file gets such a name once it
+// The names and times of the files are its only record. A file gets such a name once it
 // is on disk and has been read back whole, so each name stands for a good backup.
 package shelf
 
@@ -39,6 +39,8 @@ type Backup struct {
 	// Cluster is its id, or what PartOf makes of that.
 	Cluster string
 	Bytes   int64
+	// ended is its file's time.
+	ended time.Time
 }
 
 // PartOf names the keys of a cluster that a user may read. Their backups neither stand for the whole cluster's, nor push those out.
@@ -79,7 +81,7 @@ func (s Shelf) List() (backups []Backup, _ error) {
 	for _, entry := range slices.Backward(entries) {
 		b, ok := parse(entry.Name())
 		if info, err := entry.Info(); ok && err == nil && info.Mode().IsRegular() {
-			b.Bytes = info.Size()
+			b.Bytes, b.ended = info.Size(), info.ModTime()
 			backups = append(backups, b)
 		}
 	}
@@ -108,6 +110,7 @@ func (s Shelf) Add(ctx context.Context, cluster string, export func(io.Writer) e
 	if b.Bytes, err = writeChecked(ctx, partial, export); err != nil {
 		return b, err
 	}
+	_ = os.Chtimes(partial, time.Time{}, time.Now()) // Without this, a long check counts as a gap, and the backup stays longer.
 	if err := os.Rename(partial, s.join(b.Name())); err != nil {
 		return b, err
 	}

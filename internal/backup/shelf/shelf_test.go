@@ -191,3 +191,24 @@ func TestAnotherClustersBackupHidesNoFailure(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLastBackupBeforeEachOutageStays(t *testing.T) {
+	onShelf(t, func(t *testing.T, s Shelf) {
+		for range 3 {
+			runFor(t, s, 150*time.Minute, first, writing(whole, nil))
+			time.Sleep(90 * time.Minute)
+		}
+		runFor(t, s, 150*time.Minute, first, writing(whole, nil))
+		expect(t, s, "1 14:00 1", "1 13:00 1", "1 10:00 1", "1 06:00 1", "1 02:00 1")
+	})
+}
+
+func TestBackupsThatOutlastTheirIntervalLeaveNoGaps(t *testing.T) {
+	onShelf(t, func(t *testing.T, s Shelf) {
+		runFor(t, s, 9*time.Hour+time.Minute, first, func(w io.Writer) error {
+			time.Sleep(90 * time.Minute)
+			return writing(whole, nil)(w)
+		})
+		expect(t, s, "1 07:30 1", "1 06:00 1")
+	})
+}
