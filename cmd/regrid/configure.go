@@ -52,7 +52,7 @@ func (c *configureCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Prefixes != nil {
-		if err := setPrefixes(ctx, client, *c.Prefixes); err != nil {
+		if err := setPrefixesFrom(ctx, client, *c.Prefixes); err != nil {
 			return err
 		}
 	}

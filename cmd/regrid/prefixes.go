@@ -10,8 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/server/quota"
 )
 
-// setPrefixes repeats what it has read, so that a slip shows at once.
-func setPrefixes(ctx context.Context, client *admin.Client, file string) error {
+func setPrefixesFrom(ctx context.Context, client *admin.Client, file string) error {
 	lines, err := creds.ReadLines(file)
 	if err != nil {
 		return err
@@ -20,6 +19,11 @@ func setPrefixes(ctx context.Context, client *admin.Client, file string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", file, err)
 	}
+	return setPrefixes(ctx, client, list)
+}
+
+// setPrefixes repeats the list, so that a slip shows at once.
+func setPrefixes(ctx context.Context, client *admin.Client, list []quota.Prefix) error {
 	lacking, err := client.SetPrefixes(ctx, list)
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/regrid/regrid/client"
@@ -53,50 +52,6 @@ func (e *exporter) holders(ctx context.Context) func(*register) error {
 		}
 		return nil
 	}
-}
-
-func leasesNamedBy(registers []register) (leases []register) {
-	for i := range registers {
-		if r := &registers[i]; r.boundHolder != nil {
-			leases = append(leases, register{key: r.boundTo, value: *r.boundHolder})
-		}
-	}
-	return leases
-}
-
-func (im *importer) inSlots(key string) bool {
-	_, found := slices.BinarySearch(im.slots, int(keyslot.Of([]byte(key))))
-	return found
-}
-
-// noteHeld follows the writing of leases. A token alone does not tell a kept one from the file's, which may be another cluster's.
-func (im *importer) noteHeld(ctx context.Context, leases []register) error {
-	var calls client.Batch
-	for i := range leases {
-		calls.Query("MGET", leases[i].key) // GET would fail on a collection.
-	}
-	replies, _ := im.client.Run(ctx, &calls)
-	for i, reply := range replies {
-		anothers := errors.Is(reply.Err, client.ErrDenied) && !im.options.has(leases[i].key)
-		if reply.Err != nil && !anothers {
-			return reply.Err
-		}
-		if holder := ""; unpack(reply.Other, &holder) && holder == leases[i].value {
-			im.heldLeases.Store(leases[i].key, nil)
-		}
-	}
-	return nil
-}
-
-func (im *importer) leaveOutIfLapsed(r register) (lapsed bool) {
-	if r.boundToken == 0 {
-		return false
-	}
-	_, held := im.heldLeases.Load(r.boundTo)
-	if !held {
-		im.count(&r, verdict{})
-	}
-	return !held
 }
 
 // cutBinding takes a bound key's lease and token from the end of a reply to REG.DUMP.

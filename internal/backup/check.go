@@ -21,6 +21,8 @@ type Contents struct {
 	Prefix string
 	// Selected counts the registers within the scope of a check.
 	Selected int64
+	// Settings is nil if the file does not say which the cluster had.
+	Settings *Settings
 }
 
 func (c *Contents) add(r *register) {
@@ -126,7 +128,7 @@ func (c *checker) visit(p *parsed) error {
 }
 
 func (c *checker) visitRegister(number int, r *register) {
-	c.keys.add(r.key, number, r.boundToken != 0)
+	c.keys.add(r.key, number)
 	c.contents.add(r)
 	if c.extremes.add(r.key); c.scope.has(r.key) {
 		c.contents.Selected++
@@ -162,9 +164,9 @@ func (c *checker) visitEnd(number int, l *line) error {
 		return fmt.Errorf("a second end line, after the one on line %d", c.end)
 	}
 	c.end, c.promised, c.contents.LatestID = number, *l.Registers, l.LatestID
-	c.filtered = l.Filtered
+	c.filtered, c.contents.Settings = l.Filtered, l.Settings
 	c.contents.HighestVersion = max(c.contents.HighestVersion, l.HighestVersion)
-	return within("highest_version", l.HighestVersion, 0, maxVersion)
+	return errors.Join(within("highest_version", l.HighestVersion, 0, maxVersion), l.Settings.validate())
 }
 
 func (c *checker) complete() error {

@@ -69,7 +69,7 @@ func (cp *copier) admit(ctx context.Context) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, key := range page.Keys {
-			cp.keys.add(key, 0, false)
+			cp.keys.add(key, 0)
 		}
 		cp.options.Progress("listing keys", cp.keys.count, 0)
 		return nil
@@ -137,7 +137,7 @@ func (cp *copier) noteRead(keys []source.Key) {
 	defer cp.readsMu.Unlock()
 	for _, k := range keys {
 		if k.Unfit == nil || !cp.options.Replace { // An earlier copy's value must not stand in for one that is left out.
-			cp.read.add(k.Name, 0, false)
+			cp.read.add(k.Name, 0)
 		}
 	}
 }

@@ -22,7 +22,8 @@ const lookPatience = 5 * time.Second
 type verdict struct{ applied, version int64 }
 
 func (w *writer) count(r *register, v verdict) {
-	if w.done.Add(1); r.boundToken != 0 && v.version == 0 {
+	r.lapsed = r.boundToken != 0 && v.applied == 0 && (v.version == 0 || w.options.overwrites())
+	if w.done.Add(1); r.lapsed {
 		w.lapsed.Add(1)
 	} else if v.applied == 0 {
 		w.kept.Add(1)
@@ -38,7 +39,7 @@ func (w *writer) listExisting(ctx context.Context) error {
 			mu.Lock()
 			for _, key := range keys {
 				name, _ := key.(string)
-				w.existing.add(name, 0, false)
+				w.existing.add(name, 0)
 			}
 			w.options.Progress("listing the keys that exist", w.existing.count, 0)
 			mu.Unlock()

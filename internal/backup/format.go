@@ -21,8 +21,8 @@ const (
 	// formatVersion rises with each new field, since a reader refuses one that it does not know.
 	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32, and 4 collections, bound keys and prefix.
 	// Version 5 added bound_holder_base64.
-	// Version 6 added filtered.
-	formatVersion = 6
+	// Version 6 added filtered, and 7 settings.
+	formatVersion = 7
 
 	// floorMargin is added to the highest exported version to get the one from
 	// which new keys count after an import. It covers the versions that the
@@ -74,6 +74,8 @@ type line struct {
 	HighestVersion int64 `json:"highest_version,omitzero"`
 	// LatestID is a Unix time in milliseconds after which no id that has run is dated.
 	LatestID int64 `json:"latest_id_unix_ms,omitzero"`
+	// Settings is nil unless the export is of a whole cluster, and its user may see all of them.
+	Settings *Settings `json:"settings,omitzero"`
 
 	// CRC32 is on each line of an export but the header. A line that has been edited goes without.
 	CRC32 *int64 `json:"crc32,omitzero"`
@@ -90,7 +92,7 @@ func (l *line) checksum() int64 {
 	}
 	if l.isEnd() {
 		numbers(orZero(l.Registers), l.HighestVersion, l.LatestID)
-		text = text[:len(text)-1]
+		text = l.Settings.appendChecked(text[:len(text)-1])
 	} else {
 		numbers(l.Version, orZero(l.Expires), l.LeaseToken, l.LeaseTTL, int64(len(orZero(l.Key))+len(l.KeyBase64)))
 		text = append(append(text, orZero(l.Key)...), l.KeyBase64...)
@@ -145,6 +147,8 @@ type register struct {
 	boundToken int64
 	// boundHolder, unless nil, has that lease.
 	boundHolder *string
+	// lapsed is set once an import has left a bound key out.
+	lapsed bool
 }
 
 func (r *register) line() (l line, err error) {
@@ -198,7 +202,7 @@ func (l *line) isHeader() bool {
 }
 
 func (l *line) isEnd() bool {
-	return l.Registers != nil || l.Filtered != nil || l.HighestVersion != 0 || l.LatestID != 0
+	return l.Registers != nil || l.Filtered != nil || l.HighestVersion != 0 || l.LatestID != 0 || l.Settings != nil
 }
 
 func (l *line) isRegister() bool {

@@ -17,6 +17,7 @@ func TestANewFieldRaisesTheFormatVersion(t *testing.T) {
 	}
 	fieldsOf[5] = strings.Replace(fieldsOf[4], "bound_token", "bound_token bound_holder_base64", 1)
 	fieldsOf[6] = strings.Replace(fieldsOf[5], "registers", "registers filtered", 1)
+	fieldsOf[7] = strings.Replace(fieldsOf[6], "crc32", "settings crc32", 1)
 	var fields []string
 	for field := range reflect.TypeFor[line]().Fields() {
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -43,8 +44,12 @@ type Imported struct {
 	Deleted int64
 	// Lapsed counts the bound keys whose leases were not held any more, or are not in the file.
 	Lapsed int64
+	// Displaced counts the keys that a replace deleted in the place of those.
+	Displaced int64
 	// After, unless zero, is what the next import must be given, since this one's versions are ahead of the clock.
 	After int64
+	// Unsure, unless nil, says which keys a replace has had to leave as they were.
+	Unsure error
 }
 
 // Import checks the whole file, and only then restores it. Unless it
@@ -65,7 +70,10 @@ func Import(ctx context.Context, c *client.Client, file io.ReadSeeker, options I
 	if err := im.run(ctx, keys); err != nil {
 		return Imported{}, fmt.Errorf("%w (stopped after %d of %d registers; it is safe to import again)", err, im.done.Load(), contents.Selected)
 	}
-	return Imported{Contents: contents, Kept: im.kept.Load(), Deleted: im.deleted.Load(), Lapsed: im.lapsed.Load(), After: im.after}, nil
+	return Imported{
+		Contents: contents, Kept: im.kept.Load(), Deleted: im.deleted.Load(), Lapsed: im.lapsed.Load(), Displaced: im.displaced.Load(), After: im.after,
+		Unsure: im.checkSure(),
+	}, nil
 }
 
 type importer struct {
@@ -75,8 +83,10 @@ type importer struct {
 	room     *semaphore.Weighted
 	// after is the floor that was set, if that is ahead of the clock.
 	after int64
-	// heldLeases has the key of each of the file's leases that its holder has in this cluster, in the scope or not.
-	heldLeases sync.Map
+	// grants has a standing for each of the file's leases whose holder could be compared with the cluster's, in the scope or not.
+	grants            sync.Map
+	displaced, unsure atomic.Int64
+	unsureOf          atomic.Pointer[string]
 }
 
 // run shuts out old ids first, since one that ran on a restored value would count twice.
@@ -161,7 +171,8 @@ func (im *importer) restoreAll(ctx context.Context) error {
 			continue
 		}
 		read := func(ctx context.Context, send func(batch) error) error { return im.read(ctx, pass, send) }
-		if err := inParallel(ctx, writers, read, im.restore); err != nil {
+		restore := func(ctx context.Context, b batch) error { return im.restore(ctx, pass, b) }
+		if err := inParallel(ctx, writers, read, restore); err != nil {
 			return err
 		}
 	}
@@ -189,20 +200,18 @@ func (im *importer) read(ctx context.Context, pass int, send func(batch) error) 
 	return batches.finish(ctx)
 }
 
-func (im *importer) restore(ctx context.Context, b batch) error {
+func (im *importer) restore(ctx context.Context, pass int, b batch) error {
 	defer im.room.Release(b.weight())
-	if err := im.noteHeld(ctx, leasesNamedBy(b.registers)); err != nil {
-		return err
+	defer func() { im.options.Progress("importing", im.done.Load(), im.contents.Selected) }()
+	if pass == boundPass {
+		return im.restoreBound(ctx, b.registers)
 	}
 	var leases []register
-	if len(b.registers) > 0 && im.asksForHolders(b.registers[0].pass()) {
+	if im.asksForHolders(pass) {
 		leases = slices.Clone(b.registers)
 	}
-	leaveOut := func(r register) bool { return !im.options.has(r.key) || im.leaveOutIfLapsed(r) }
-	err := im.write(ctx, slices.DeleteFunc(b.registers, leaveOut))
-	if err == nil {
-		err = im.noteHeld(ctx, leases)
+	if err := im.write(ctx, slices.DeleteFunc(b.registers, func(r register) bool { return !im.options.has(r.key) })); err != nil {
+		return err
 	}
-	im.options.Progress("importing", im.done.Load(), im.contents.Selected)
-	return err
+	return im.noteHolders(ctx, leases)
 }

@@ -18,33 +18,27 @@ import (
 const (
 	binBits       = 10
 	blockListings = 256
-	// A listing takes listingBytes in a block: the hash, and then twice the line, plus one if it is bound.
+	// A listing takes listingBytes in a block: the hash, and then the line.
 	listingBytes = 24
 )
 
 // keptBlocks have about a million keys in 24 MiB. Tests lower it.
 var keptBlocks = 4096
 
-// listing says where a key stands in a file, and whether it is bound to a lease there.
+// listing says where a key stands in a file.
 type listing struct {
-	hash  xxh3.Uint128
-	line  int
-	bound bool
+	hash xxh3.Uint128
+	line int
 }
 
 func (l listing) appendTo(block []byte) []byte {
-	place := 2 * uint64(l.line)
-	if l.bound {
-		place++
-	}
 	order := binary.BigEndian
-	return order.AppendUint64(order.AppendUint64(order.AppendUint64(block, l.hash.Hi), l.hash.Lo), place)
+	return order.AppendUint64(order.AppendUint64(order.AppendUint64(block, l.hash.Hi), l.hash.Lo), uint64(l.line))
 }
 
 func listingAt(block []byte) listing {
 	order := binary.BigEndian
-	place := order.Uint64(block[16:])
-	return listing{xxh3.Uint128{Hi: order.Uint64(block), Lo: order.Uint64(block[8:])}, int(place / 2), place%2 == 1}
+	return listing{xxh3.Uint128{Hi: order.Uint64(block), Lo: order.Uint64(block[8:])}, int(order.Uint64(block[16:]))}
 }
 
 func compareHashes(a, b xxh3.Uint128) int {
@@ -76,7 +70,7 @@ type block struct {
 
 func binOf(hash xxh3.Uint128) uint64 { return hash.Hi >> (64 - binBits) }
 
-func (s *keySet) add(key string, line int, bound bool) {
+func (s *keySet) add(key string, line int) {
 	hash := xxh3.HashString128(key)
 	bin := &s.bins[binOf(hash)]
 	if len(*bin) == 0 {
@@ -87,7 +81,7 @@ func (s *keySet) add(key string, line int, bound bool) {
 		*bin = append(*bin, block{data: s.spill(open)})
 		open = &(*bin)[len(*bin)-1]
 	}
-	open.data, s.count = listing{hash, line, bound}.appendTo(open.data), s.count+1
+	open.data, s.count = listing{hash, line}.appendTo(open.data), s.count+1
 }
 
 // spill moves a full block to the file, and returns room for another. Where TMPDIR takes nothing, it stays in memory.

@@ -17,10 +17,10 @@ func TestAKeySetKeepsFewOfItsKeysInMemory(t *testing.T) {
 			all, some := new(keySet), new(keySet)
 			defer all.close()
 			for i := range keys {
-				all.add(strconv.Itoa(i), i+1, i%3 == 0)
+				all.add(strconv.Itoa(i), i+1)
 			}
-			all.add(strconv.Itoa(keys-7), keys+1, false)
-			all.add("5", keys+2, false)
+			all.add(strconv.Itoa(keys-7), keys+1)
+			all.add("5", keys+2)
 			if found, err := all.sort(); err != nil || found != (repeat{keys - 6, keys + 1}) {
 				t.Errorf("the first repeat is %+v: %v", found, err)
 			}
@@ -30,10 +30,10 @@ func TestAKeySetKeepsFewOfItsKeysInMemory(t *testing.T) {
 			lookUp := all.finder()
 			for i := 0; i < 2*keys; i += 101 {
 				l, has, err := lookUp(strconv.Itoa(i))
-				if err != nil || has != (i < keys) || has && (l.line != i+1 || l.bound != (i%3 == 0)) {
+				if err != nil || has != (i < keys) || has && l.line != i+1 {
 					t.Fatalf("key %d gives %+v, %t, %v", i, l, has, err)
 				} else if has {
-					some.add(strconv.Itoa(i), 0, false)
+					some.add(strconv.Itoa(i), 0)
 				}
 			}
 			_, _ = some.sort()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/lines"
@@ -77,8 +78,7 @@ func (w *writer) admitOthers(ctx context.Context, source *keySet) error {
 	var mu sync.Mutex
 	var count int
 	var example string
-	lacked := func(_ listing, has bool) bool { return !has }
-	err := w.find(ctx, "looking for keys that the backup lacks, slots", source, lacked, func(_ context.Context, keys []string) error {
+	err := w.find(ctx, "looking for keys that the backup lacks, slots", source, func(_ context.Context, keys []string) error {
 		mu.Lock()
 		defer mu.Unlock()
 		count, example = count+len(keys), cmp.Or(example, keys[0])
@@ -95,42 +95,36 @@ func (w *writer) admitOthers(ctx context.Context, source *keySet) error {
 		"give %s, or add --keep-others", count, example, advice)
 }
 
-// deleteOthers comes before the writes, which may need the room. A key that the file binds to a lease goes too, since
-// it is restored only if that lease still stands, and a newer value must not stay in its place.
+// deleteOthers comes before the writes, which may need the room.
 func (w *writer) deleteOthers(ctx context.Context, source *keySet) error {
 	if !w.options.Replace {
 		return nil
 	}
-	goes := func(l listing, has bool) bool { return !has || l.bound }
-	return w.find(ctx, "deleting keys that the backup lacks, slots", source, goes, func(ctx context.Context, keys []string) error {
-		return w.receipts.retry(ctx, w.options.Progress, func() (int, error) { return w.delete(ctx, keys, source) })
+	return w.find(ctx, "deleting keys that the backup lacks, slots", source, func(ctx context.Context, keys []string) error {
+		return w.delete(ctx, keys, &w.deleted)
 	})
 }
 
 // delete gives each call an id, so that one which was held up cannot run after the import.
-func (w *writer) delete(ctx context.Context, keys []string, source *keySet) (deleted int, _ error) {
-	var calls client.Batch
-	for _, key := range keys {
-		calls.Exec("DEL", key, nil)
-	}
-	replies, err := w.client.Run(ctx, &calls)
-	lookUp := source.finder()
-	for i, reply := range replies {
-		if reply.Other != int64(1) {
-			continue
+func (w *writer) delete(ctx context.Context, keys []string, count *atomic.Int64) error {
+	return w.receipts.retry(ctx, w.options.Progress, func() (deleted int, _ error) {
+		var calls client.Batch
+		for _, key := range keys {
+			calls.Exec("DEL", key, nil)
 		}
-		deleted++
-		if _, has, err := lookUp(keys[i]); err != nil {
-			return deleted, err
-		} else if !has {
-			w.deleted.Add(1)
+		replies, err := w.client.Run(ctx, &calls)
+		for _, reply := range replies {
+			if reply.Other == int64(1) {
+				deleted++
+			}
 		}
-	}
-	return deleted, err
+		count.Add(int64(deleted))
+		return deleted, err
+	})
 }
 
-// find visits the cluster's wanted keys in the scope, a page at a time and from several goroutines. It passes over leases and lines.
-func (w *writer) find(ctx context.Context, phase string, source *keySet, wanted func(_ listing, has bool) bool, visit func(context.Context, []string) error) error {
+// find visits the others, a page at a time and from several goroutines.
+func (w *writer) find(ctx context.Context, phase string, source *keySet, visit func(context.Context, []string) error) error {
 	cluster := &patient{Querier: w.client}
 	runs := slices.Collect(slices.Chunk(w.slots, slotsPerScan))
 	return forEach(ctx, scanners, runs, func(ctx context.Context, slots []int) error {
@@ -138,7 +132,7 @@ func (w *writer) find(ctx context.Context, phase string, source *keySet, wanted 
 		for cursor := cursorAt(slots[0]); ; {
 			p, err := w.readWholePage(ctx, cluster, cursor, last+1)
 			if err == nil {
-				p.entries, err = w.pick(p.entries, source, wanted)
+				p.entries, err = w.pick(p.entries, source)
 			}
 			if err != nil {
 				return err
@@ -155,18 +149,18 @@ func (w *writer) find(ctx context.Context, phase string, source *keySet, wanted 
 	})
 }
 
-// pick returns the entries in the scope that are no lines, and are wanted for what the source says of them.
-func (w *writer) pick(entries []entry, source *keySet, wanted func(_ listing, has bool) bool) (picked []entry, _ error) {
+// pick returns the entries in the scope that are no lines, and that the source lacks.
+func (w *writer) pick(entries []entry, source *keySet) (picked []entry, _ error) {
 	lookUp := source.finder()
 	for _, e := range entries {
 		if _, isLine := lines.LeaseOf([]byte(e.key)); isLine || !w.options.has(e.key) {
 			continue
 		}
-		l, has, err := lookUp(e.key)
+		_, has, err := lookUp(e.key)
 		if err != nil {
 			return nil, err
 		}
-		if wanted(l, has) {
+		if !has {
 			picked = append(picked, e)
 		}
 	}

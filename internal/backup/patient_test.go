@@ -21,6 +21,8 @@ func (fails emptyCluster) Query(_ context.Context, name string, args ...string) 
 	switch err := fails(append([]string{name}, args...)); {
 	case err != nil:
 		return nil, err
+	case name == "REGRID":
+		return "{}", nil
 	case name == "REG.FLOOR":
 		return []any{int64(0), int64(0), int64(0), int64(0)}, nil
 	case name == "REG.DUMP":

@@ -116,8 +116,8 @@ func TestBadLineIsNamed(t *testing.T) {
 }
 
 func TestLaterFormatIsNamed(t *testing.T) {
-	_, err := check(t, `{"format":"regrid-export","format_version":7,"new":1}`, false)
-	if err == nil || !strings.Contains(err.Error(), "version 7") {
+	_, err := check(t, `{"format":"regrid-export","format_version":8,"new":1}`, false)
+	if err == nil || !strings.Contains(err.Error(), "version 8") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -57,8 +57,8 @@ func TestAReplaceMakesAPrefixEqualToItsBackup(t *testing.T) {
 	expect(t, plain, addr, "GET p:{t}supply", "40")
 	expect(t, plain, addr, "REG.FLOOR p:{t}supply", "0")
 
-	for _, deleted := range []string{"deleted 2502 ", "deleted 0 "} {
-		runImport(t, nil, append(args, "--replace"), true, deleted)
+	for _, deleted := range [][]string{{"deleted 2502 ", "left out 1 ", "deleted 1 that the cluster had"}, {"deleted 0 ", "left out 1 "}} {
+		runImport(t, nil, append(args, "--replace"), true, deleted...)
 		for command, want := range map[string]string{
 			"GET p:{t}supply": "90", "GET p:{t}rider1": "in", "HLEN p:hash": "1", "EXISTS p:brief p:{u}bound p:list p:large p:{t}rider2": "0",
 			"EXISTS p:lease p:wordy " + lines.Of("p:lease"): "3", "GET q:kept": "new", "DBSIZE": "9",
@@ -94,7 +94,7 @@ func TestNothingIsDeletedOnTheWordOfAnIncompleteFile(t *testing.T) {
 	writeFile(t, files, "holed", all[0]+all[1]+all[3])
 	text, err = os.ReadFile(filtered)
 	must(t, err)
-	asRelease7 := strings.NewReplacer(`"format_version":6`, `"format_version":5`, `,"filtered":true`, "")
+	asRelease7 := strings.NewReplacer(`"format_version":7`, `"format_version":5`, `,"filtered":true`, "")
 	writeFile(t, files, "earlier", asRelease7.Replace(string(text)))
 	expect(t, admin, addr, "SET p:c 1", "OK")
 
@@ -116,6 +116,32 @@ func TestNothingIsDeletedOnTheWordOfAnIncompleteFile(t *testing.T) {
 	runImport(t, env, append(asHalf, "--overwrite", "--unfiltered", "--prefix", "p:", whole), false, "must be allowed to read all")
 	expect(t, admin, addr, "DBSIZE", "3")
 	runImport(t, nil, append(asAdmin, "--replace", "--unfiltered", filepath.Join(files, "earlier")), true, "deleted 2 ")
+}
+
+func TestAReplaceDeletesNoBoundKeyThatItCannotPutBack(t *testing.T) {
+	t.Parallel()
+	dir, passwords, admin := makeCreds(t)
+	admin.Password = passwords.admin
+	password := strings.Repeat("p", 32)
+	writeFile(t, dir, "users.acl", fmt.Sprintf("user team on >%s %%R~p:* +@all\n", password))
+	addr := foundBriefly(t, local.Options{Nodes: 1, Creds: dir}).Nodes[0].Addr
+	asAdmin := []string{"--addr", addr, "--creds", dir, "--prefix", "p:", filepath.Join(t.TempDir(), "backup.jsonl")}
+	for _, tag := range []string{"{same}", "{changed}", "{ended}", "{unbound}"} {
+		say(t, admin, addr, "LEASE.ACQUIRE "+tag+" me 3600000")
+		say(t, admin, addr, "REG.SET p:"+tag+" old BOUND "+tag+" 1")
+	}
+	if out, err := regrid(t, []string{"REGRID_PASSWORD=" + password}, append([]string{"export", "--user", "team"}, asAdmin...)...); err != nil {
+		t.Fatal(err, out)
+	}
+	for _, command := range []string{"SET p:{changed} new KEEPTTL", "DEL {ended}", "SET p:{ended} new", "SET p:{unbound} new"} {
+		say(t, admin, addr, command)
+	}
+	runImport(t, nil, append(asAdmin, "--replace"), false, "restored 2 ", "left out 2 ", "deleted 1 that the cluster had", `1 bound keys, such as "p:{unbound}"`)
+	for key, want := range map[string]string{"p:{same}": "old", "p:{changed}": "old", "p:{ended}": "nil", "p:{unbound}": "new"} {
+		expect(t, admin, addr, "GET "+key, want)
+	}
+	expect(t, admin, addr, "DEL {changed}", "1")
+	expect(t, admin, addr, "GET p:{changed}", "nil")
 }
 
 func TestRelease7CannotSayWhatAUserMayRead(t *testing.T) {

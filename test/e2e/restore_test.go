@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -137,4 +138,26 @@ func TestAnImportLeavesAWaitingLineAlone(t *testing.T) {
 	before := got(c.Query(ctx, "GET", lines.Of("lease")))
 	must(t, overwrite(ctx, c, fmt.Sprintf(`{"key":%q,"version":1,"value":".~oldest"}`, lines.Of("lease")), nil))
 	same(t, got(c.Query(ctx, "GET", lines.Of("lease"))), before)
+}
+
+func TestARestoreBringsChannelsAndLimitsBack(t *testing.T) {
+	t.Parallel()
+	source, target, dir := foundBriefly(t, local.Options{Nodes: 1}), foundBriefly(t, local.Options{Nodes: 1}), t.TempDir()
+	file, addr := filepath.Join(dir, "backup.jsonl"), target.Nodes[0].Addr
+	writeFile(t, dir, "before", "promo: 32MiB\nsurge: none\nshift: 8MiB\n")
+	writeFile(t, dir, "after", "shift: 16MiB\nown: 4MiB\n")
+	operate(t, source, "configure", "--channels", "offers:", "--prefixes", filepath.Join(dir, "before"))
+	operate(t, target, "configure", "--channels", "news:", "--prefixes", filepath.Join(dir, "after"))
+	expect(t, plain, source.Nodes[0].Addr, "SET promo:final 1000", "OK")
+	runBackup(t, source, "exported 1 ", "export", file)
+	settings := func() string { return fmt.Sprint(got(backup.ReadSettings(t.Context(), dialClient(t, target)))) }
+
+	runImport(t, nil, []string{"--addr", addr, "--prefix", "promo:", file}, true, "restored 1 ")
+	same(t, settings(), "&{[news:] [{own: 4194304} {shift: 16777216}]}")
+	runImport(t, nil, []string{"--addr", addr, file}, true, `"offers:" are channels`)
+	same(t, settings(), "&{[news: offers:] [{own: 4194304} {promo: 33554432} {shift: 16777216} {surge: 0}]}")
+	expect(t, plain, addr, "PUBLISH offers:d17 ride", "0")
+
+	writeFile(t, dir, "earlier", `{"format":"regrid-export","format_version":6}`+"\n"+`{"registers":0}`)
+	runImport(t, nil, []string{"--addr", addr, filepath.Join(dir, "earlier")}, true, "does not say which channels", "regrid configure")
 }
