@@ -54,8 +54,8 @@ func (l *Long) pause() bool {
 	if !l.running || -t.Steps > MaxSteps || l.spent() > LongSteps {
 		return false
 	}
-	l.paused <- true
 	l.granted, t.Steps = l.spent()+sliceSteps, sliceSteps
+	l.paused <- true
 	return <-l.resume
 }
 
