@@ -35,6 +35,7 @@ type (
 	Use        = execute.Use
 	HotKey     = execute.HotKey
 	ScanPage   = scan.Page
+	ScanSum    = scan.Sum
 	ScanDetail = scan.Detail
 	Holding    = paxos.Holding
 	Permit     = paxos.Permit

@@ -86,3 +86,27 @@ func TestAStepListsOnlySoManyRecords(t *testing.T) {
 		t.Errorf("a step looks at %d records", records)
 	}
 }
+
+func TestACountOfSeveralPagesIsOfOneMoment(t *testing.T) {
+	g := newSlotRig(t)
+	const keys = 5000
+	set := op.Op{Code: op.Set, Shape: op.OKOrNil, Value: []byte("v"), Expiry: op.ExpireIn, Millis: 3600_000}
+	g.writeKeys(0, keys, set)
+	set.Millis = 100
+	g.writeKeys(-1000, 0, set)
+	g.runFor(500 * time.Millisecond)
+	set.Millis = 3600_000
+	var count ScanSum
+	pages := 0
+	for page := (ScanPage{More: true}); page.More; pages++ {
+		r := &Request{Kind: Scan, Op: AppendScanOp(nil, page.Next, ScanCount)}
+		g.all(r)
+		page, _ = ParseScanReply(r.Reply, ScanCount)
+		count.Add(&page)
+		g.writeKeys(pages*keys, (pages+1)*keys, op.Op{Code: op.Delete, Shape: op.Applied})
+		g.writeKeys((pages+1)*keys, (pages+2)*keys, set)
+	}
+	if count.Keys != keys || pages < 3 {
+		t.Errorf("%d keys in %d pages", count.Keys, pages)
+	}
+}

@@ -27,7 +27,8 @@ const (
 )
 
 type census struct {
-	lasting int64
+	// keys counts those of both lives.
+	keys, lasting int64
 	// mortal is nil until there has been such a key.
 	mortal *[wards]ward
 }
@@ -46,6 +47,7 @@ func (t *Table) lifeOf(c *Change) Life {
 func (c *census) add(life Life, at Position, sign int) {
 	switch life {
 	case NoKey:
+		return
 	case Lasting:
 		c.lasting += int64(sign)
 	case Mortal:
@@ -56,7 +58,11 @@ func (c *census) add(life Life, at Position, sign int) {
 			w.count, w.rooms = w.count+uint8(sign), w.rooms^uint8(at/roomWidth)
 		}
 	}
+	c.keys += int64(sign)
 }
+
+// Keys counts the slot's, with any that have ended and are still stored.
+func (s *Slot) Keys() int64 { return s.census.keys }
 
 // Lasting counts the slot's keys of that life.
 func (s *Slot) Lasting() int64 { return s.census.lasting }

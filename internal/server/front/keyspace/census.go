@@ -60,11 +60,15 @@ func (k *Keyspace) countKeys(ctx context.Context) ([]byte, error) {
 }
 
 func (k *Keyspace) count(ctx context.Context) (size Size, err error) {
-	err = k.walk(ctx, maxWave, engine.ScanCount, func(pages []engine.ScanPage) error {
-		for _, page := range pages {
-			size.Keys, size.Expiring = size.Keys+int64(page.Count), size.Expiring+int64(page.Timed)
+	sums := make([]engine.ScanSum, engine.Slots)
+	err = k.walk(ctx, maxWave, engine.ScanCount, func(at []position, pages []engine.ScanPage) error {
+		for i := range pages {
+			sums[at[i].slot].Add(&pages[i])
 		}
 		return nil
 	})
+	for _, sum := range sums {
+		size.Keys, size.Expiring = size.Keys+int64(sum.Keys), size.Expiring+int64(sum.Timed)
+	}
 	return size, err
 }

@@ -24,7 +24,7 @@ func (k *Keyspace) flush(c builtin.Client, args [][]byte) {
 
 // deleteAll deletes keys one by one, like any client, so that their versions never repeat.
 func (k *Keyspace) deleteAll(ctx context.Context) ([]byte, error) {
-	err := k.walk(ctx, keyWave, engine.ScanKeys, func(pages []engine.ScanPage) error {
+	err := k.walk(ctx, keyWave, engine.ScanKeys, func(_ []position, pages []engine.ScanPage) error {
 		var keys [][]byte
 		for _, page := range pages {
 			keys = append(keys, page.Keys...)

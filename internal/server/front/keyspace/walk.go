@@ -97,11 +97,11 @@ func scatteredSlots() []position {
 
 // walk visits every page of the keyspace, in no order, a wave of them at a time. A wave is wider than keyWave only if
 // each slot in the last has had a single page, since an owner must get through its part within the requests' time.
-func (k *Keyspace) walk(ctx context.Context, widest int, detail engine.ScanDetail, visit func([]engine.ScanPage) error) error {
+func (k *Keyspace) walk(ctx context.Context, widest int, detail engine.ScanDetail, visit func([]position, []engine.ScanPage) error) error {
 	for todo, width := scatteredSlots(), keyWave; len(todo) > 0; {
 		pages, err := k.fetchPages(ctx, todo[:min(width, len(todo))], detail, nil)
 		if err == nil {
-			err = visit(pages)
+			err = visit(todo[:len(pages)], pages)
 		}
 		if err != nil {
 			return err

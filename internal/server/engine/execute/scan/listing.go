@@ -96,8 +96,12 @@ func (s *Scanner) List(cuts *Cuts, slot *paxos.Slot, env register.Env, o *forwar
 	if !ok {
 		return nil, nil
 	}
-	if l.detail == Count && l.timed > 0 {
+	totals := l.detail == Count && l.cut == nil && cursor > 0 && next == table.End
+	if l.detail == Count && l.timed > 0 || totals {
 		l.keys = binary.AppendUvarint(l.keys, l.timed)
+	}
+	if totals { // Earlier pages have had their ends chosen. Release 8 passes over this as it would over a key.
+		l.keys = wire.AppendBytes(l.keys, binary.AppendUvarint(nil, uint64(slot.Registers().Keys())-uint64(len(l.ended))))
 	}
 	if len(l.types) > 0 && op.Type(slices.Max(l.types)) != op.String {
 		l.keys = append(l.keys, l.types...)

@@ -22,6 +22,9 @@ type Page struct {
 	Count int
 	// Timed is how many of those have a lease or an expiry. It is for the detail Count.
 	Timed int
+	// The last of several such pages has the slot's total as of its own moment, unless it is from release 8.
+	total    int
+	hasTotal bool
 	// Next is the cursor of the next page, if there is More.
 	Next uint32
 	More bool
@@ -33,6 +36,16 @@ func (p *Page) Type(i int) op.Type {
 		return op.Type(p.types[i])
 	}
 	return op.String
+}
+
+// Sum is the count of one slot. Its pages are of different moments, so a key that is renamed meanwhile can be in two or in none.
+type Sum struct{ Keys, Timed int }
+
+// Add takes the next page.
+func (s *Sum) Add(p *Page) {
+	if s.Keys, s.Timed = s.Keys+p.Count, s.Timed+p.Timed; p.hasTotal {
+		s.Keys, s.Timed = p.total, min(s.Timed, p.total)
+	}
 }
 
 // Detail says how much of a Page is filled.
@@ -68,6 +81,10 @@ func ParseReply(reply []byte, detail Detail) (Page, error) {
 	page := Page{Count: int(r.Uint32()), Next: uint32(next), More: next < table.End}
 	if detail == Count && r.Len() > 0 {
 		page.Timed = int(r.Uint32())
+	}
+	if page.hasTotal = detail == Count && r.Len() > 0; page.hasTotal {
+		total, _ := binary.Uvarint(r.Bytes())
+		page.total = int(total)
 	}
 	if detail != Count { // Each key takes a byte at the least.
 		page.Keys = make([][]byte, 0, min(page.Count, r.Len()))
