@@ -61,6 +61,13 @@ func (n *Node) Share(others Use) {
 	l.DeferredBytes, l.Watches = whole.DeferredBytes-others.DeferredBytes, whole.Watches-others.Watches
 }
 
+// trimSpares leaves them what the data does, up to the brim. A shard may use all that the others do not, and always has its share.
+func (n *Node) trimSpares() {
+	table, others := &n.paxos.Table, &n.executor.Others
+	free := n.paxos.MemoryLimit - table.Used()
+	table.TrimSpares(max(free-others.SpareBytes, free/int64(n.cfg.Layout.Shards)))
+}
+
 func (n *Node) shareMemory() {
 	m := n.memory
 	n.executor.MemoryLimit, n.paxos.MemoryLimit = m.Full, m.Brim-n.executor.Others.Memory

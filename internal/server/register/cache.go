@@ -31,6 +31,25 @@ func (c *cache) weigh(parts *table.Parts) {
 	parts.SetCacheBytes(c.index.bytes() + c.directories[0].Bytes() + c.directories[1].Bytes())
 }
 
+// SpareBytes implements table.Spare, for the indexes of tails.
+func (c *cache) SpareBytes() (bytes int64) {
+	for _, d := range c.directories {
+		if d != nil {
+			bytes += d.Serials.Bytes()
+		}
+	}
+	return bytes
+}
+
+// DropSpare implements table.Spare.
+func (c *cache) DropSpare() {
+	for _, d := range c.directories {
+		if d != nil {
+			d.Serials = nil
+		}
+	}
+}
+
 func cacheOf(parts *table.Parts) *cache {
 	c, ok := parts.Cache().(*cache)
 	if !ok {

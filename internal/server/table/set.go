@@ -33,8 +33,8 @@ type annex struct {
 	cache any
 	// cacheBytes is what the owner has said that the cache takes.
 	cacheBytes int64
-	// assembled is its place in the table's cache.
-	assembled *list.Element
+	// assembled is its place in the table's cache, and spare that among its spares.
+	assembled, spare *list.Element
 }
 
 const (
@@ -154,6 +154,7 @@ func (p *Parts) dropAnnex() {
 	if a.twin != nil {
 		a.twin.twin = nil
 	}
+	t.spares.forget(a)
 	t.annexes[p.annex-1], t.vacantAnnexes = nil, append(t.vacantAnnexes, p.annex)
 	t.onHeap -= annexBytes + a.cacheBytes + int64(a.drops.Len())*notedDropBytes
 	p.annex = 0
@@ -199,6 +200,7 @@ func (p *Parts) SetCache(cache any) {
 	if cache != nil || p.annex != 0 {
 		p.needAnnex().cache = cache
 		p.SetCacheBytes(0)
+		p.table.spares.forget(p.annexed())
 	}
 }
 

@@ -39,9 +39,10 @@ type Table struct {
 	vacantAnnexes []uint32
 	onHeap        int64
 	// slots are those that have cells.
-	slots []*Slot
-	pass  pass
-	cache cache
+	slots  []*Slot
+	pass   pass
+	cache  cache
+	spares spares
 
 	// leaves are empty ones, of full size. The rest is scratch space.
 	leaves    []leaf
@@ -53,7 +54,7 @@ type Table struct {
 type Memory struct {
 	// Used is what its contents need. It falls as soon as they are removed.
 	Used int64
-	// Held is what it takes from the system. Compact keeps that within about a quarter of Used.
+	// Held is what it takes from the system. Compact keeps that within about a quarter of Used and the spares.
 	Held int64
 	// Mapped is the part of Held that Go's runtime knows nothing of.
 	Mapped int64
@@ -61,7 +62,7 @@ type Memory struct {
 
 // Memory returns what the table takes now.
 func (t *Table) Memory() Memory {
-	return Memory{t.Used(), t.arena.Held() + t.onHeap, t.arena.Mapped()}
+	return Memory{t.Used(), t.arena.Held() + t.onHeap + t.spares.bytes, t.arena.Mapped()}
 }
 
 // Charge counts memory that its user holds for the sake of some records, or with a negative size ends that.

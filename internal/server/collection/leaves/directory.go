@@ -44,12 +44,12 @@ type leaf struct {
 	draft int32
 }
 
-// Bytes returns about the memory that a directory takes. It may be nil.
+// Bytes returns about the memory that a directory takes without its Serials. It may be nil.
 func (d *Directory) Bytes() int64 {
 	if d == nil || len(d.shelves) == 0 {
 		return 0
 	}
-	return int64(cap(d.shelves[0].leaves)+(len(d.shelves)-1)*shelfLeaves)*int64(unsafe.Sizeof(leaf{})) + d.Serials.Bytes()
+	return int64(cap(d.shelves[0].leaves)+(len(d.shelves)-1)*shelfLeaves) * int64(unsafe.Sizeof(leaf{}))
 }
 
 // Clone returns a directory for another set of the same parts.

@@ -2,7 +2,7 @@ package execute
 
 // Use is how much a shard holds of the things that are bounded for a whole node.
 type Use struct {
-	Memory, LiveBytes, ReceiptBytes, InlineBytes, CutBytes int64
+	Memory, LiveBytes, ReceiptBytes, InlineBytes, CutBytes, SpareBytes int64
 	// These are in the terms of limit.Limits.
 	Pending, PendingBytes, Waiting, WaitingBytes, DeferredBytes, Watches int
 	// Fetchers is paxos.Node.Fetchers.
@@ -19,6 +19,7 @@ func (u *Use) Add(v *Use, times int) {
 	u.ReceiptBytes += int64(times) * v.ReceiptBytes
 	u.InlineBytes += int64(times) * v.InlineBytes
 	u.CutBytes += int64(times) * v.CutBytes
+	u.SpareBytes += int64(times) * v.SpareBytes
 	u.Pending, u.PendingBytes = u.Pending+times*v.Pending, u.PendingBytes+times*v.PendingBytes
 	u.Waiting, u.WaitingBytes = u.Waiting+times*v.Waiting, u.WaitingBytes+times*v.WaitingBytes
 	u.DeferredBytes, u.Watches = u.DeferredBytes+times*v.DeferredBytes, u.Watches+times*v.Watches
@@ -31,7 +32,7 @@ func (x *Executor) Use() Use {
 	t := x.Node.Table.Usage()
 	return Use{
 		Memory: t.Used, LiveBytes: t.Bytes, ReceiptBytes: t.ReceiptBytes, InlineBytes: x.Node.Table.InlineBytes, CutBytes: x.scans.CutBytes(),
-		Pending: x.Router.Pending(), PendingBytes: x.Router.PendingBytes(),
+		SpareBytes: x.Node.Table.SpareBytes(), Pending: x.Router.Pending(), PendingBytes: x.Router.PendingBytes(),
 		Waiting: x.rounds.waiting, WaitingBytes: x.rounds.waitingBytes, DeferredBytes: x.backlog.bytes, Watches: x.watches.Count(),
 		Fetchers: x.Node.Fetchers(), Operations: x.Stats.Operations, Forwards: x.Router.Forwards, OwnedSlots: x.Node.Stats.OwnedSlots,
 	}
