@@ -27,6 +27,7 @@ func (r *Register) runOnChannel(o *op.Op, reply []byte) []byte {
 	case r.kind != op.Channel:
 		return op.AppendBool(reply, false)
 	}
+	r.uncharged(r.trimChannel)
 	r.log().Append(o, r.env.Wall/1000)
 	r.touchChannel()
 	return op.AppendBool(reply, true)
@@ -44,11 +45,16 @@ func (r *Register) listen(reply []byte) []byte {
 	case r.expiry.until() > channel.Life-channel.RenewAfter/2 && !r.expiry.disputed:
 		return r.appendMessages(reply, math.MaxUint64)
 	default:
-		r.log().Trim(r.env.Wall / 1000)
+		r.trimChannel()
 	}
 	r.touchChannel()
 	r.setExpiry(&channelLife)
 	return r.appendMessages(reply, math.MaxUint64)
+}
+
+func (r *Register) trimChannel() {
+	r.log().Trim(r.env.Wall / 1000)
+	r.work += r.members.TakeWork()
 }
 
 func (r *Register) touchChannel() {

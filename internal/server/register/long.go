@@ -2,7 +2,6 @@ package register
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -87,7 +86,7 @@ func (l *Long) Stop() {
 }
 
 // outgrow ends an operation that has used up what it may in one step.
-func (r *Register) outgrow() { r.undated, r.outgrown = cmp.Or(r.undated, notYet), true }
+func (r *Register) outgrow() { r.outgrown = true }
 
 // begin precedes all that the operation does in a step.
 func (l *Long) begin(h *host) {
@@ -141,11 +140,14 @@ func (s *longScript) replay() bool {
 	return !s.stale
 }
 
-func (s *longScript) repeats(entry *logged) bool {
+func (s *longScript) repeats(entry *logged) (same bool) {
 	h := s.host
 	if entry.args == nil {
-		found, err := h.find(entry.key)
-		return err == nil && found.state == entry.state
+		h.register.uncharged(func() {
+			found, err := h.find(entry.key)
+			same = err == nil && found.state == entry.state
+		})
+		return same
 	}
 	reply, work, err := h.Call(entry.args)
 	h.register.assembly += commandWork + work
@@ -164,7 +166,6 @@ func (s *longScript) Call(args [][]byte) (reply []byte, work time.Duration, err 
 		s.log = append(s.log, logged{key: bytes.Clone(found.key), state: found.state})
 	}
 	if err != nil {
-		s.stale = h.register.undated == notYet // That error is no outcome.
 		return nil, 0, err
 	}
 	if h.wrote {

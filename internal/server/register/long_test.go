@@ -10,6 +10,7 @@ import (
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/channel"
 )
 
 // dawdle takes more steps than one of the owner's has.
@@ -233,4 +234,64 @@ func BenchmarkSlidingLog(b *testing.B) {
 			b.ReportMetric(float64(len(least)), "steps")
 		})
 	}
+}
+
+func TestALongScriptIsRefusedAnOverdueKey(t *testing.T) {
+	for _, keys := range [][]string{{"2", "#rider", "#offer"}, {"1", "#rider"}} {
+		g := onOneClock(t)
+		g.reach = acl.Anyone.Reach()
+		g.expect("SET #offer half EX 60 -> OK", "GET #rider -> nil")
+		g.cutPower()
+		g.pass(21 * time.Second)
+		source := dawdle + "local offer = redis.call('GET', ARGV[1])" + dawdle + "return redis.call('SET', KEYS[1], offer)"
+		g.owner(nil).check("the script", g.reply(false, slices.Concat([]string{"EVAL", source}, keys, []string{"#offer"})...).String(), "-"+overdueRefusal)
+		g.expect("GET #rider -> nil")
+	}
+}
+
+func TestAScriptIsStoppedBeforeItsChangesTakeMuchMemory(t *testing.T) {
+	for _, write := range []string{"'SETBIT', key, 8000000, 1", "'SETRANGE', key, 1000000, 'x'"} {
+		g := newTagged(t)
+		g.reach = acl.Anyone.Reach()
+		source := "for day = 1, 365 do local key = KEYS[1] .. day redis.pcall(" + write + ") end"
+		g.owner(nil).check(write, g.reply(false, "EVAL", source, "1", "#day").String(), "-"+op.ChangesTooMuch.Error())
+		if g.expect("EXISTS #day1 -> 0"); len(g.owners) > 12 {
+			t.Errorf("%s has made %d values", write, len(g.owners)-2)
+		}
+	}
+	g := newTagged(t)
+	g.reach = acl.Anyone.Reach()
+	const passing = "for i = 1, 6 do redis.call('SETBIT', KEYS[1] .. i, 8000000, 1) end for i = 2, 6 do redis.call('DEL', KEYS[1] .. i) end return 1"
+	g.owner(nil).check("values that do not stay", g.reply(false, "EVAL", passing, "1", "#k").String(), "1")
+}
+
+func TestKeysThatScriptsFindAgainAreNotChargedToTheirTransaction(t *testing.T) {
+	g := newTagged(t)
+	g.reach = acl.Anyone.Reach()
+	steps := slices.Repeat([][]string{{"EVAL", "for i = 1, 20 do redis.call('GET', KEYS[1] .. i) end for _ = 1, 5000 do end return 1", "1", "{t}k"}}, 300)
+	p, err := g.owner(nil).join(steps...)
+	if reply := g.run(p, err, false); len(reply.Elems) != len(steps) {
+		t.Error(reply)
+	}
+}
+
+func TestTheEndOfALargeKeyIsNotChargedToATransaction(t *testing.T) {
+	g := newTagged(t)
+	for first := 0; first < 1_000_000; first += 10_000 {
+		g.reply(false, logEntries("#log", first)...)
+	}
+	g.expect("PEXPIRE #log 5 -> 1")
+	g.pass(time.Second)
+	g.expect("INCR #n; EXISTS #log -> [1 0]")
+}
+
+func TestDroppingOldMessagesIsNotChargedToATransaction(t *testing.T) {
+	g := newTagged(t)
+	g.prepare = func(o *owner) { o.env.Channels = &channel.Prefixes{"{t}c"} }
+	g.owner([]byte("{t}c")).finish((&op.Op{Code: op.Listen}).Append(nil))
+	for range 70_000 {
+		g.reply(false, "PUBLISH", "#c", strings.Repeat("m", 200))
+	}
+	g.pass(12 * time.Second)
+	g.expect("INCR #n; PUBLISH #c m -> [1 1]")
 }

@@ -76,7 +76,7 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	r.changed, r.undated = false, ""
 	reply = r.run(o, reply)
 	r.askGuard(r, &before.content)
-	undated, deleted := r.undated, before.present && !r.present
+	undated, deleted := r.whyUndone(r.undated), before.present && !r.present
 	var whole cost
 	whole.count(o, r, &before.content)
 	ran = undated == "" && r.hasRoom(o, &before.content, whole, c, r.receiptSize(o, c, len(reply)-start, r.changed))

@@ -17,3 +17,15 @@ func (r *Register) refuseUndated(reply []byte, reason string) []byte {
 	r.unfinished = reason == notYet
 	return op.AppendText(reply, op.Error, reason)
 }
+
+// whyUndone takes the first of its keys' refusals, and returns the operation's, if any. A long script that has met one
+// starts over, since no later step makes its reads again.
+func (r *Register) whyUndone(undated string) string {
+	switch {
+	case undated == "" && r.outgrown:
+		return notYet
+	case undated != "" && r.long != nil:
+		r.long.stale = true
+	}
+	return undated
+}

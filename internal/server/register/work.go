@@ -68,3 +68,10 @@ func (r *Register) TakeWork(size int) time.Duration {
 	}
 	return work
 }
+
+// uncharged does what the node needs for its own sake. That work counts toward its step, and toward no command's budget.
+func (r *Register) uncharged(do func()) {
+	earlier := r.work
+	do()
+	r.assembly, r.work = r.assembly+r.work-earlier, earlier
+}
