@@ -17,10 +17,12 @@ func TestReadsOfLargeSetsTakeNoRoomFromData(t *testing.T) {
 		}
 		g.expectReply(g.send(0, fmt.Sprint("SADD {t}", first/members, &add)), ":1000")
 	}
-	former := g.nodes[g.owner()]
-	former.leader().HandOver(nil)
-	former.dispatch()
-	g.runFor(time.Second)
+	for i := range g.nodes { // No node has an index then.
+		g.until("the slot is whole", g.whole)
+		g.runFor(time.Second)
+		g.start(i)
+	}
+	g.runFor(5 * time.Second)
 	g.until("the slot is whole", g.whole)
 	owner := g.nodes[g.owner()]
 	before := owner.Stats().Memory
@@ -30,7 +32,8 @@ func TestReadsOfLargeSetsTakeNoRoomFromData(t *testing.T) {
 		set %= sets
 		g.expectReply(g.send(0, fmt.Sprintf("SISMEMBER {t}%d rider%d", set, (set+1)*members-1)), ":1")
 	}
-	if after := owner.Stats().Memory; after.Held-before.Held > full/7*8-before.Used || after.Held-before.Held < before.Used/10 {
+	after := owner.Stats().Memory
+	if indexes := after.Held - before.Held; after.Used >= full || indexes > full/7*8-before.Used || indexes < before.Used/10 {
 		t.Errorf("the reads have taken the table from %v to %v, with a limit of %d", before, after, full)
 	}
 	g.expectReply(g.send(0, "SADD {t}0 another"), ":1")
