@@ -62,20 +62,22 @@ if counted >= 0 and counted <= now then redis.call('DEL', KEYS[1]) end
 local expiry = ARGV[1] == '0' and {} or {'PX', ARGV[1], 'ENX'}
 ` + changeBooking
 
-	// changeBooking keeps the bookings in a hash, with the count's end and the number that the last call left in it.
-	// Beside another end or a lower number they are void: somebody else has ended or reset that count.
-	changeBooking = `local noted = KEYS[2] and tonumber(redis.call('HGET', KEYS[2], 'count'))
-if noted and ((tonumber(redis.call('GET', KEYS[1])) or 0) < noted or tonumber(redis.call('HGET', KEYS[2], 'end')) ~= redis.call('PEXPIRETIME', KEYS[1])) then
+	// changeBooking keeps the bookings in a hash, with the version in which the last call left the count.
+	// Beside another they are void: somebody else may have ended or reset that count.
+	changeBooking = `local noted = KEYS[2] and tonumber(redis.call('HGET', KEYS[2], 'version'))
+if noted and noted ~= redis.call('REG.GET', KEYS[1])[1] then
   redis.call('DEL', KEYS[2])
   noted = nil
 end
-local booked = units < 0 and tonumber(redis.call('HGET', KEYS[2], ':' .. ARGV[5])) or 0
+local booked = units < 0 and tonumber(redis.call('HGET', KEYS[2], '=' .. ARGV[5])) or 0
 if booked < -units then return {tonumber(redis.call('GET', KEYS[1])) or 0, 0} end
 local usage = redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], unpack(expiry))
-if usage[2] < 0 then redis.call('HDEL', KEYS[2], ':' .. ARGV[5]) end
-if usage[2] ~= 0 and noted then redis.call('HSET', KEYS[2], 'count', usage[1]) end
-if usage[2] > 0 and ARGV[5] then
-  redis.call('HSET', KEYS[2], ':' .. ARGV[5], ARGV[2], 'count', usage[1], 'end', redis.call('PEXPIRETIME', KEYS[1]))
+local books = usage[2] > 0 and ARGV[5]
+local version = (noted or books) and redis.call('REG.GET', KEYS[1])[1]
+if version and version ~= noted then redis.call('HSET', KEYS[2], 'version', version) end
+if usage[2] < 0 then redis.call('HDEL', KEYS[2], '=' .. ARGV[5]) end
+if books then
+  redis.call('HSET', KEYS[2], '=' .. ARGV[5], ARGV[2])
   if #expiry > 0 then redis.call('PEXPIRE', KEYS[2], redis.call('PTTL', KEYS[1])) end
 end
 return usage`
@@ -104,11 +106,12 @@ end
 redis.call('PEXPIREAT', KEYS[3], last + kept)
 redis.call('SET', KEYS[4], 0, 'PXAT', math.max(old, now + 1))
 redis.call('PEXPIREAT', KEYS[4], last, 'GT')
-if tonumber(redis.call('HGET', KEYS[2], 'end')) == counted then
-  redis.call('HSET', KEYS[2], 'end', ARGV[1])
+local booked = tonumber(redis.call('HGET', KEYS[2], 'version')) == redis.call('REG.GET', KEYS[1])[1]
+redis.call('PEXPIREAT', KEYS[1], ARGV[1])
+if booked then
+  redis.call('HSET', KEYS[2], 'version', redis.call('REG.GET', KEYS[1])[1])
   redis.call('PEXPIREAT', KEYS[2], ARGV[1])
 end
-redis.call('PEXPIREAT', KEYS[1], ARGV[1])
 return 1`
 )
 
@@ -129,8 +132,7 @@ func (q Quota) Book(ctx context.Context, booking string, n int64, options ...Opt
 }
 
 // GiveBack returns n units of a booking, and ends it. It changes nothing if the booking has fewer, has been
-// given back already, or was made in another period or before the count was lowered by hand. Nor does it after a restore
-// that has moved the period's end, as a backup can beside a step of the clocks. It takes WithID.
+// given back already, or was made in another period or before anything but a Quota changed the count. It takes WithID.
 func (q Quota) GiveBack(ctx context.Context, booking string, n int64, options ...Option) (Usage, error) {
 	return q.send(ctx, n, q.change(q.keys(), -n).word("LBOUND").number(0).word(booking), options)
 }

@@ -10,6 +10,7 @@ import (
 
 // SpendScript takes an amount off a budget and notes that in its trail. Given a target, it also puts a transfer in its outbox.
 const SpendScript = `if not ARGV[1]:match('^[1-9]%d*$') then return redis.error_reply('ERR amount is a number from 1') end
+if not KEYS[1]:find('^[^{]*{[^}]+}$') or ARGV[3] and not ARGV[3]:find('^[^{]*{[^}]+}$') then return redis.error_reply('ERR the key of a budget ends with its hash tag') end
 local spent = redis.call('REG.ADD', KEYS[1], '-' .. ARGV[1], 'MIN', 0)
 if spent[1] == 0 then return 0 end
 redis.call('RPUSH', KEYS[1] .. ':trail', redis.call('TIME')[1] .. ' -' .. ARGV[1] .. ' ' .. ARGV[2])
@@ -19,6 +20,7 @@ return 1`
 // CreditScript adds an amount, unless the budget has had that number or a later one from its source.
 // It compares their digits, since Lua rounds numbers from 2^53 on.
 const CreditScript = `if not (ARGV[1]:match('^[1-9]%d*$') and ARGV[3]:match('^[1-9]%d*$')) then return redis.error_reply('ERR amount and number are from 1') end
+if not KEYS[1]:find('^[^{]*{[^}]+}$') then return redis.error_reply('ERR the key of a budget ends with its hash tag') end
 local last = redis.call('HGET', KEYS[1] .. ':sources', ARGV[2]) or ''
 if #ARGV[3] < #last or #ARGV[3] == #last and ARGV[3] <= last then return 0 end
 redis.call('HSET', KEYS[1] .. ':sources', ARGV[2], ARGV[3])
@@ -26,7 +28,7 @@ redis.call('INCRBY', KEYS[1], ARGV[1])
 redis.call('RPUSH', KEYS[1] .. ':trail', redis.call('TIME')[1] .. ' ' .. ARGV[1] .. ' ' .. ARGV[2])
 return 1`
 
-// Budget is a balance that never falls below zero, with a trail of all its changes. Key needs a hash tag.
+// Budget is a balance that never falls below zero, with a trail of all its changes. Key must end with its hash tag.
 type Budget struct {
 	Client *client.Client
 	Key    string

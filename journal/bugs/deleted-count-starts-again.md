@@ -21,4 +21,4 @@
 ## A restore can void bookings
 
 After a step of the clocks, a backup has [a later deadline](backup-moves-an-old-deadline.md) for a count with a period. Its bookings name the former one, so `GiveBack` changes nothing, and the units stay used until the period ends. `QuotaUntil` is not affected.
-**It is open.** The end is all that tells a count from its successor. To accept another end whenever the hash's own has moved too would let a stale hash refill a new count, and this errs on the safe side.
+It stayed open for a release, since the end was all that told a count from its successor. To accept another end whenever the hash's own has moved too would let a stale hash refill a new count, and this errs on the safe side. It is mended: [bookings now go by the version](give-back-after-a-reset-grants-too-much.md).

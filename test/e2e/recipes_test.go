@@ -118,7 +118,8 @@ func TestRecipes(t *testing.T) {
 		"presence": announcementsEndWithTheirLease, "semaphore": permitsHaveTokens, "windows": allWindowsOrNone,
 		"promo's riders": promoKeepsItsRiders, "bookings": bookingsAreGivenBackOnceAndInTime, "early end": bookingsEndWithTheirCount,
 		"late calls": lateCallsMeetTheMovedEnd, "reset by hand": loweredCountsVoidTheirBookings,
-		"large credits": creditsMayHaveAnyNumber,
+		"large credits": creditsMayHaveAnyNumber, "shared quota": quotaScriptSharesAQuotaWithGo, "refilled by hand": refilledCountsVoidTheirBookings,
+		"budget's targets": spendersReachOnlyBudgets,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, grid) })
 	}
@@ -255,7 +256,7 @@ func quotaScripts(t *testing.T) (script, move string, keys []string) {
 	blocks := strings.Split(section, "```lua\n")
 	script, _, _ = strings.Cut(blocks[1], "```")
 	move, _, _ = strings.Cut(blocks[2], "```")
-	return script, move, []string{"{script}", "{script}:bookings", "{script}:moves", "{script}:moves-at"}
+	return script, move, []string{"{script}", "{script}:regrid-bookings", "{script}:regrid-moves", "{script}:regrid-moves-at"}
 }
 
 func quotaScriptKeepsItsLimit(t *testing.T, grid *local.Cluster) {
@@ -277,6 +278,28 @@ func quotaScriptKeepsItsLimit(t *testing.T, grid *local.Cluster) {
 	same(t, shown(c.Exec(t.Context(), "DEL", keys[0])), "1")
 	same(t, shown(c.Eval(t.Context(), script, keys[0], strings.Fields(next+" 10 UBOUND 10"))), "[10 10]")
 	same(t, run(script, next+" -2 LBOUND 0 b"), "[10 0]")
+}
+
+func quotaScriptSharesAQuotaWithGo(t *testing.T, grid *local.Cluster) {
+	script, move, _ := quotaScripts(t)
+	ctx, c, end := t.Context(), dialClient(t, grid), time.Now().Add(time.Hour)
+	for key, stem := range map[string]string{"shared:{d}": "shared:{d}", "shared": "shared{shared}"} {
+		run := func(script, middle, args string) string {
+			keys := []string{key, stem + middle + "bookings", stem + middle + "moves", stem + middle + "moves-at"}
+			return shown(c.EvalKeys(ctx, script, keys, strings.Fields(fmt.Sprint(end.UnixMilli(), " ", args))))
+		}
+		shift := c.QuotaUntil(key, 10, end)
+		same(t, got(shift.Book(ctx, "go", 3)), client.Usage{Applied: true, Used: 3, Left: 7})
+		for _, reply := range []string{run(script, ":", "1 UBOUND 10"), run(move, ":", fmt.Sprint(end.UnixMilli()))} {
+			if !strings.Contains(reply, stem+":regrid-moves") {
+				t.Errorf("other keys give %s", reply)
+			}
+		}
+		same(t, run(script, ":regrid-", "4 UBOUND 10 lua")+run(script, ":regrid-", "-3 LBOUND 0 go"), "[7 4][4 -3]")
+		same(t, got(shift.GiveBack(ctx, "lua", 4)), client.Usage{Applied: true, Left: 10})
+		same(t, got(shift.MoveEnd(ctx, time.Now().Add(-time.Minute))), true)
+		same(t, run(script, ":regrid-", "10 UBOUND 10 late"), "[0 0 1]")
+	}
 }
 
 func bookingsAreGivenBackOnceAndInTime(t *testing.T, grid *local.Cluster) {
@@ -352,7 +375,7 @@ func loweredCountsVoidTheirBookings(t *testing.T, grid *local.Cluster) {
 		} {
 			same(t, got(quota.Book(ctx, "kept", 1)), client.Usage{Applied: true, Used: 1, Left: 9})
 			same(t, got(quota.Book(ctx, "void", 2)), client.Usage{Applied: true, Used: 3, Left: 7})
-			same(t, shown(c.Exec(ctx, "INCREX", key, "BYINT", "1")), "[4 1]") // as release 7 takes
+			same(t, got(quota.Take(ctx, 1)), client.Usage{Applied: true, Used: 4, Left: 6})
 			same(t, got(quota.GiveBack(ctx, "kept", 1)), client.Usage{Applied: true, Used: 3, Left: 7})
 			same(t, got(quota.Take(ctx, 3)), client.Usage{Applied: true, Used: 6, Left: 4})
 			_, err := c.Exec(ctx, command[0], key, command[1:]...)
@@ -363,6 +386,33 @@ func loweredCountsVoidTheirBookings(t *testing.T, grid *local.Cluster) {
 			same(t, got(quota.GiveBack(ctx, "void", 2)), client.Usage{Used: 10})
 		}
 	}
+}
+
+// The count may be just as the last call left it.
+func refilledCountsVoidTheirBookings(t *testing.T, grid *local.Cluster) {
+	ctx, c := t.Context(), dialClient(t, grid)
+	for _, refill := range []int64{6, 10} {
+		key := fmt.Sprint("refilled to ", refill)
+		quota := c.Quota(key, 10, time.Hour)
+		same(t, got(quota.Book(ctx, "old", 6)), client.Usage{Applied: true, Used: 6, Left: 4})
+		same(t, shown(c.Exec(ctx, "DECRBY", key, "6")), "0")
+		same(t, shown(c.Exec(ctx, "INCRBY", key, fmt.Sprint(refill))), fmt.Sprint(refill))
+		same(t, got(quota.GiveBack(ctx, "old", 6)), client.Usage{Used: refill, Left: 10 - refill})
+	}
+}
+
+func spendersReachOnlyBudgets(t *testing.T, grid *local.Cluster) {
+	ctx, c := t.Context(), dialClient(t, grid)
+	ann := recipes.Budget{Client: c, Key: "budget:{ann}"}
+	same(t, got(ann.Credit(ctx, 10, "bank", 1)), true)
+	for _, key := range []string{"budget:{bob}:outbox", "budget:{bob}:trail{bob}", "budget:bob", "budget:{}"} {
+		_, sent := ann.Send(ctx, 1, key)
+		_, credited := recipes.Budget{Client: c, Key: key}.Credit(ctx, 1, "bank", 1)
+		if got := fmt.Sprint(sent, credited); strings.Count(got, "ends with its hash tag") != 2 {
+			t.Errorf("%s: %s", key, got)
+		}
+	}
+	same(t, got(c.Number(ctx, ann.Key)), int64(10))
 }
 
 // Lua's numbers cannot tell neighbours from 2^53 on.

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/backup"
@@ -160,4 +163,18 @@ func TestARestoreBringsChannelsAndLimitsBack(t *testing.T) {
 
 	writeFile(t, dir, "earlier", `{"format":"regrid-export","format_version":6}`+"\n"+`{"registers":0}`)
 	runImport(t, nil, []string{"--addr", addr, filepath.Join(dir, "earlier")}, true, "does not say which channels", "regrid configure")
+}
+
+func TestBookingsOutliveARestoreThatMovesTheirCountsEnd(t *testing.T) {
+	t.Parallel()
+	source, target := foundBriefly(t, local.Options{Nodes: 1}), foundBriefly(t, local.Options{Nodes: 1})
+	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup.jsonl")
+	same(t, got(dialClient(t, source).Quota("minutes", 100, time.Hour).Book(ctx, "ride", 50)), client.Usage{Applied: true, Used: 50, Left: 50})
+	runBackup(t, source, "exported 2 ", "export", file)
+	text, err := os.ReadFile(file)
+	must(t, err)
+	later := fmt.Sprintf(`"expires_unix_ms":%d${1}`, time.Now().Add(2*time.Hour).UnixMilli()) // as beside a step of the clocks
+	must(t, os.WriteFile(file, regexp.MustCompile(`"expires_unix_ms":\d+(.*),"crc32":\d+`).ReplaceAll(text, []byte(later)), 0o600))
+	runBackup(t, target, "restored 2 ", "import", file)
+	same(t, got(dialClient(t, target).Quota("minutes", 100, time.Hour).GiveBack(ctx, "ride", 50)), client.Usage{Applied: true, Left: 100})
 }

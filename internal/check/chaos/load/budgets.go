@@ -61,7 +61,7 @@ func (c *caller) keepBudgets(stop context.Context) {
 
 func (t *treasurer) open() {
 	for i := range t.budgets {
-		t.budgets[i] = budget{key: areas[mayWrite] + t.newTag("budget")}
+		t.budgets[i] = budget{key: areas[mayWrite] + strings.TrimSuffix(t.newTag("budget"), ":")}
 	}
 }
 
