@@ -32,7 +32,7 @@ What is lost is the case in which D and E return just as two of the others are d
 So a note is the better bet whenever it is in force. But a short absence is often part of a storm of faults, in which any three may be next. And a note costs four headers in each slot, two to make it and two to end it.
 
 - **After 30 s** all three are tied. A zone that is silent for 10 s thus costs no header at all, which a story checks.
-- **As a member stops**, 2 s are enough, and only that member is tied. Most reboots are announced so. The stop waits for it, within the limits of its hand-over.
+- **As a member stops**, 2 s are enough, and only that member is tied. Most reboots are announced so. The stop waits for it, within the limits of its hand-over. That is [no longer so](bugs/staggered-stop-leaves-a-majority-down.md) if one of the two was stopped too.
 - **It ends** as soon as one of the absent is back under the incarnation that the header names, and before its catch-up. Status calls it behind until then, so a rolling restart waits.
 - A node proposes at most 64 headers in 5 ms, within its links' credit.
 

@@ -83,14 +83,78 @@ func TestAMemberMayRebootBesideDisksThatHaveLongHung(t *testing.T) {
 func TestAMemberThatStopsMayRebootBesideAShortAbsence(t *testing.T) {
 	for stopped := range 3 {
 		tellOfAbsence(t, shortAbsence, func(w *world, m []*machine) {
-			p := m[stopped].process
-			p.input(p.core.Drain)
-			w.runFor(time.Millisecond)
-			w.runWhile(time.Second, func() bool { return p.core.Undrained() > 0 })
+			w.drain(m[stopped].process)
 			m[stopped].reboot()
 			w.expectAfter(2*time.Second, history.OK)
 		})
 	}
+}
+
+func (w *world) drain(p *process) {
+	p.input(p.core.Drain)
+	w.runFor(time.Millisecond)
+	w.runWhile(time.Second, func() bool { return p.core.Undrained() > 0 })
+}
+
+func TestAnyThreeServeAfterAllHaveStoppedInTurn(t *testing.T) {
+	for _, crashed := range []int{0, 1} {
+		tell(t, 5, 1, func(w *world) {
+			w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+			for i, m := range w.machines {
+				if i >= crashed {
+					w.drain(m.process)
+					w.runFor(100 * time.Millisecond)
+				}
+				w.kill(m)
+				w.runFor(shortAbsence)
+			}
+			w.boot(w.machines[:3]...)
+			w.expectAfter(2*time.Second, history.OK)
+		})
+	}
+}
+
+func TestARestartBesideHungDisksEndsNoNote(t *testing.T) {
+	tellWith(t, 5, 0, func(p *profile) { p.slots = 10 }, func(w *world) {
+		w.addKeys(10)
+		for _, m := range w.machines[3:] {
+			m.stalls, m.stalledSince = 1, w.now
+		}
+		w.askOfEach(w.machines[0].process, w.keys, increment)
+		w.runFor(longAbsence + 3*time.Second)
+		for _, m := range w.machines[:2] {
+			w.kill(m)
+			w.boot(m)
+			w.runFor(4 * time.Second)
+		}
+		w.machines[2].reboot()
+		w.runFor(3 * time.Second)
+		w.expect(history.OK, w.askOfEach(w.machines[2].process, w.keys, increment)...)
+		for _, m := range w.machines[3:] {
+			m.stalls = 0
+		}
+	})
+}
+
+func TestANoteEndsBeforeANarrowCatchUp(t *testing.T) {
+	const slots = 300
+	tellWith(t, 5, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+		m := w.machines
+		w.kill(m[3:]...)
+		w.runFor(longAbsence)
+		for slot := range uint16(slots) {
+			w.setIn(slot, "missed", 20_000)
+		}
+		w.narrow(largeValue*4*time.Microsecond, func(r route) bool { return r.to == m[3] || r.to == m[4] })
+		w.boot(m[3:]...)
+		w.runFor(time.Second)
+		for slot := range uint16(slots) {
+			if h, _ := m[2].process.core.Holding(slot); h.Absence.Away != 0 {
+				w.failf("slot %d still has the note %+v", slot, h.Absence)
+			}
+		}
+		clear(w.net.byteCost)
+	})
 }
 
 // Nothing is written for such an absence, so any three go on afterwards.

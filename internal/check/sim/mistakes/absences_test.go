@@ -31,6 +31,12 @@ var mistakesWithAbsences = []mistake{
 	{name: "a slot of four with no absent fifth", story: "TestEachOfThreeMayReboot", symptom: "expected ok", edits: []edit{
 		{"engine/repair/absence.go", "h.Unfilled() | ", ""},
 	}},
+	{name: "a note as the whole cluster stops", story: "TestAnyThreeServeAfterAllHaveStoppedInTurn", symptom: "expected ok", edits: []edit{
+		{"engine/repair/absence.go", "return a.links.Health.Stopped(m.Peer)", "return false"},
+	}},
+	{name: "a note that a stalled member ends", story: "TestARestartBesideHungDisksEndsNoNote", symptom: "expected ok", edits: []edit{
+		{"engine/repair/absence.go", " && !m.Peer.Stalled", ""},
+	}},
 	{name: "a resumption that witnesses can bypass", story: "TestAbsences/an_old_disk", in: explorer, edits: []edit{
 		{"cluster/rescue/cases.go", "case s.bypassed(c):", "case false:"},
 	}},

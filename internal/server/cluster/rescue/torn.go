@@ -24,13 +24,13 @@ func (s Survey) UnlessTorn(decide func(Survey) Plan) Plan {
 	return plan
 }
 
-// atRisk returns the slots that only ResumeAtRisk resumes, and those of them in which it would count on a torn copy.
+// atRisk returns the slots that only ResumeAtRisk resumes for want of a sound majority, and those of them in which it would count on a torn copy.
 func (s Survey) atRisk() (all, torn slotset.Set) {
 	s.plan(func(_ *Plan, c *copies) {
 		counts := isTorn
-		switch s.remedy(c) {
-		case ResumeDamaged:
-		case ResumeInDoubt:
+		switch remedy := s.remedy(c); {
+		case remedy == ResumeDamaged:
+		case remedy == ResumeInDoubt && !s.bypassed(c):
 			counts = func(r replica) bool { return r.Torn && c.votes(r.ID) }
 		default:
 			return

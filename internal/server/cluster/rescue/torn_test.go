@@ -1,6 +1,10 @@
 package rescue
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
 
 func TestATornCopyIsNotServedUnaskedBesideDisksThatMayLackWrites(t *testing.T) {
 	members := ids{1, 2, 3}
@@ -44,5 +48,21 @@ func TestATornCopyIsNotServedUnaskedBesideDisksThatMayLackWrites(t *testing.T) {
 	}
 	if permit := surveyOf(holdings{1: sound, 2: doubted}).UnlessTorn(Survey.ResumeAtRisk).Permits[1][0]; !permit.Untorn {
 		t.Error("a permit at a risk holds for a copy that is torn after the survey")
+	}
+}
+
+func TestATornCopyIsNoRiskInASoundMajorityThatANoteRulesOut(t *testing.T) {
+	held := holdings{}
+	for _, id := range (ids{3, 4, 5}) {
+		h := onceTrusted(2, ids{1, 2, 3, 4, 5})
+		h.Absence, h.Torn = quorum.Absence{Away: 0b11000, Tied: 0b00111, Proven: true}, id == 4
+		held[id] = h
+	}
+	survey := surveyOf(held, 1, 2)
+	if plan := survey.UnlessTorn(Survey.Resume); len(plan.Permits) > 0 {
+		t.Errorf("unasked, the plan is %s", describe(plan))
+	}
+	if plan := survey.UnlessTorn(Survey.ResumeAtRisk); len(plan.Permits) == 0 || plan.Torn.Has(0) {
+		t.Errorf("the plan is %s, and lists %q as torn", describe(plan), plan.Torn)
 	}
 }

@@ -35,10 +35,13 @@ func (p *Port) choresWith(peer *quorum.Peer) *chores {
 
 // HasCredit reports whether a chore may start in a slot. Its members must have credit, since all are sent its header.
 // A suspect counts only if there is no majority without it. If one has none, the shard gets a step when a frame next comes.
-func (p *Port) HasCredit(h *quorum.Header) bool {
+func (p *Port) HasCredit(h *quorum.Header) bool { return p.HasCreditWithout(h, 0) }
+
+// HasCreditWithout is HasCredit for a chore that cannot wait for the members with a role.
+func (p *Port) HasCreditWithout(h *quorum.Header, role quorum.Roles) bool {
 	prompt := h.Majority(func(m *quorum.Member) bool { return m.Present() && !m.Peer.Suspect })
 	for _, m := range h.Members {
-		if m.Peer == p.self || !m.Peer.Alive || m.Peer.Suspect && prompt {
+		if m.Peer == p.self || !m.Peer.Alive || m.Peer.Suspect && prompt || m.Roles&role != 0 {
 			continue
 		}
 		if account := p.choresWith(m.Peer); account.charged >= account.credit {

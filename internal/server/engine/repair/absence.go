@@ -15,7 +15,8 @@ import (
 
 // This file decides when a slot notes that two of its members are away; see paxos.Leader.NoteAbsence.
 // A note has a price: the two, once back, cannot go on with just one of the others. So it is made
-// only when a reboot is the likelier: after a long absence, or as a member stops. journal/absences.md has more.
+// only when a reboot is the likelier: after a long absence, or as a member stops beside two that have failed.
+// Beside one that was stopped too, the whole cluster may be stopping. journal/absences.md has more.
 
 const (
 	// lookEvery is how often absences are timed, and slots found whose notes are out of date.
@@ -59,7 +60,7 @@ func (a *Absences) Tick() {
 	left := max(notesInTick/a.limits.Shards, 1)
 	for id := a.due.Next(0); id < keyslot.Count && left > 0; id = a.due.Next(id) {
 		s := a.node.Slot(uint16(id))
-		if s.Leader() != nil && !a.links.HasCredit(s.Header()) {
+		if s.Leader() != nil && !a.links.HasCreditWithout(s.Header(), quorum.Away) { // Their catch-up uses theirs up.
 			break
 		}
 		if l := s.Leader(); l != nil && l.NoteAbsence(a.wanted(s.Header())) {
@@ -76,7 +77,10 @@ func (a *Absences) Tick() {
 // isAway holds for a node whose disk hangs too, since that can promise nothing.
 func (a *Absences) isAway(p *quorum.Peer) bool { return !p.Alive || a.links.Health.Hung(p) }
 
-func (a *Absences) takesPart(m *quorum.Member) bool { return m.Present() && !a.isAway(m.Peer) }
+// takesPart goes by the member's own word, since a node that has just started has yet to call any disk hung.
+func (a *Absences) takesPart(m *quorum.Member) bool {
+	return m.Present() && !a.isAway(m.Peer) && !m.Peer.Stalled
+}
 
 func (a *Absences) look() {
 	a.lookAt = a.clock.Awake + lookEvery
@@ -115,7 +119,9 @@ func (a *Absences) wanted(h *quorum.Header) quorum.Absence {
 	if note.Away == 0 {
 		note.Away = a.awayFor(h, a.limits.ShortAbsence)
 	}
-	note.Tied |= h.Places(func(m *quorum.Member) bool { return a.links.Health.Stopping(m.Peer) })
+	if note.Away&h.Places(func(m *quorum.Member) bool { return a.links.Health.Stopped(m.Peer) }) == 0 {
+		note.Tied |= h.Places(func(m *quorum.Member) bool { return a.links.Health.Stopping(m.Peer) })
+	}
 	if a.awayFor(h, a.limits.LongAbsence) == note.Away {
 		note.Tied = quorum.AllPlaces
 	}
