@@ -136,6 +136,11 @@ test_python() {
 		PYTHONPATH=$work/redis-$version:$PYTHONPATH cases_on regrid "$of_the_library" -test.skip "$lacks" \
 			-driver "$tools/bin/python -B python/driver.py" -clients redis-py,redis-py-cluster,asyncio,asyncio-cluster
 	done
+	retry "$tools/bin/python" -m pip install -q --root-user-action ignore --no-deps --target "$work/hiredis" hiredis==3.5.0
+	export PYTHONPATH=$work/hiredis:$work/redis-8.2.1:$PYTHONPATH # redis-py takes hiredis wherever it finds it
+	with_clusters "$tools/bin/python" -B -m unittest discover python -p test_channels.py
+	cases_on regrid "$of_the_library|^(channel-.*|frozen-subscriber|pop-after-close)$" \
+		-driver "$tools/bin/python -B python/driver.py" -clients redis-py,redis-py-cluster,asyncio,asyncio-cluster
 }
 
 test_ruby() { with_clusters ruby ruby/test_rails.rb; }

@@ -11,6 +11,7 @@ import ssl
 import sys
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
@@ -26,7 +27,7 @@ from ._pipelines import drop_guards_at_reset, keep_results
 from ._retries import restrain
 from ._threads import dials, guard_forks, is_unseen, start_thread, traffic
 from ._trouble import Trouble, is_from_a_handler, is_in_a_handler, trouble_from
-from ._version import CONNECT, GREET, Transaction, queue_of, split_no_command, take_connection
+from ._version import CONNECT, GREET, Transaction, poll_by_reading, queue_of, split_no_command, take_connection
 
 _Client = TypeVar("_Client", bound=redis.Redis | redis.RedisCluster)
 
@@ -202,6 +203,7 @@ class _Diverted(Guarded, redis.Connection):
         with _hiding_interruptions():
             run_blocking(channel.connect(self.socket_connect_timeout))
         self._channel, self._cut_off = channel, False
+        poll_by_reading(self._parser)
         return _GridSocket((self.host, self.port), channel)
 
     async def _credentials(self) -> Sequence[str]:
@@ -342,11 +344,13 @@ class _Wire:
 
 
 class _GridSocket:
-    """What redis-py takes for its socket. The work is done in recv, when a reply is wanted."""
+    """What redis-py takes for its socket. The work is done in recv, when a reply is wanted, but a subscription leaves at once."""
 
     def __init__(self, home: Address, channel: Channel) -> None:
         self._home, self._channel = home, channel
         self._replies = io.BytesIO()
+        self._later: deque[bytes] = deque()  # the replies behind those
+        self._turn = threading.Lock()  # since one thread may subscribe while another listens
         self._timeout: float | None = None
 
     def settimeout(self, timeout: float | None) -> None:
@@ -354,22 +358,38 @@ class _GridSocket:
 
     def sendall(self, data: bytes) -> None:
         self._channel.accept(data, threading.get_ident())
+        if self._channel.has_subscription and not self._turn.locked():  # if it is, the listener sees to that
+            with self._turn:
+                while self._channel.is_joining:
+                    self._work(math.inf)
+
+    def _work(self, seconds: float) -> None:
+        with _hiding_interruptions():
+            if replies := run_blocking(self._channel.next_replies(seconds)):
+                self._later.append(replies)
 
     def recv(self, size: int) -> bytes:
         channel = self._channel
         channel.reader = threading.get_ident()
         deadline = time.monotonic() + (math.inf if self._timeout is None else self._timeout)
         while not (data := self._replies.read(size)):
-            channel.mirrors.delivered()
+            if self._later:
+                self._replies = io.BytesIO(self._later.popleft())
+                continue
             if not channel.has_commands and channel.over:
                 break
             if not channel.has_commands and not channel.listens:
                 raise BlockingIOError(errno.EWOULDBLOCK, "no reply is owed")
-            with _hiding_interruptions():
-                replies = run_blocking(channel.next_replies(max(deadline - time.monotonic(), 0.001)))
-            if not replies and time.monotonic() >= deadline:
+            with self._turn:
+                if not self._later:
+                    channel.mirrors.delivered()
+                    self._work(max(deadline - time.monotonic(), 0.001))
+            while channel.has_subscription:  # which another thread has added meanwhile
+                with self._turn:
+                    if channel.has_subscription:
+                        self._work(0)
+            if not self._later and time.monotonic() >= deadline:
                 raise TimeoutError("no message came")
-            self._replies = io.BytesIO(replies)
         return data
 
     def recv_into(self, buffer: bytearray) -> int:

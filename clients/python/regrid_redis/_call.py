@@ -12,6 +12,7 @@ from ._ids import lasting_id
 from ._resp import Command, error_of, error_reply
 
 _LATE = "TRYAGAIN the command did not reach its register in time, and did not take effect"
+_CLOSING = "TRYAGAIN the connection is closing"  # as a node says
 
 _NO_ANSWER = tuple(code for code in BARRED if code != "IDREUSED")
 _NO_ANSWER_FOR_ALL = (*_NO_ANSWER, *FAILED)  # Another node may have run it for some keys.
@@ -54,6 +55,7 @@ class Call:
 
         self.reply = b""  # what the client gets, once that is settled
         self.finish: Callable[[bytes], bytes] = lambda reply: reply  # sees the reply before the client does
+        self.is_unwanted: Callable[[], bool] = lambda: False  # for one that blocks, whether its connection is to close
         self.sets_up = False  # whether it may come before the login
         self.served = False  # whether the register has run it
         self.doubt = False  # whether an attempt with its present id may have run, or may yet
@@ -256,6 +258,11 @@ class Call:
         else:
             self.give_up(error)
 
+    def heed_close(self) -> None:
+        """Make no further attempt for a caller that has stopped waiting."""
+        if self.is_unwanted():
+            (self.give_up if self.given else self.stop)(_CLOSING)
+
     def reopen(self) -> None:
         """Forget the reply of a read."""
         self.reply, self.served, self.trouble = b"", False, "TRYAGAIN an earlier command on the key was held up"
@@ -284,11 +291,17 @@ class Wait(Call):
 
     _STEP_MILLIS = 750
 
-    def __init__(self, command: Command) -> None:
+    def __init__(self, command: Command, is_unwanted: Callable[[], bool]) -> None:
         super().__init__(command)
+        self.is_unwanted = is_unwanted
         self.hold = self._STEP_MILLIS / 1000
         self._until = time.monotonic() + int(command[3]) / 1000
         self._unchanged = b"*2\r\n:%d\r\n" % int(command[2])
+
+    def heed_close(self) -> None:
+        """It takes nothing, so it gets one answer from a node."""
+        if self.waiting:
+            super().heed_close()
 
     def attempt(self, resolving: bool, name: bytes, micros: int) -> list[Command]:
         millis = min(max(int((self._until - time.monotonic()) * 1000) + 1, 0), self._STEP_MILLIS)

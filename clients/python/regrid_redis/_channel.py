@@ -50,7 +50,7 @@ class Channel:
         self.reader: object = None  # the thread or task that is to read the replies
         self._owed = 0
         self._torn = False  # whether it holds input that has not been counted, as when a sender is interrupted
-        self._closing = self._let_go = False
+        self._let_go = False
 
     async def connect(self, seconds: float | None) -> None:
         """Give each known node two tries, and fail as the last one did. The second is patient, since the network may be slow."""
@@ -80,6 +80,20 @@ class Channel:
         return bool(self._session.commands)
 
     @property
+    def has_subscription(self) -> bool:
+        """Whether the next command is a subscriber's, whose reply the client may not ask for until much later."""
+        return self.has_commands and self._session.next_for_subscriber(self._subscriber.active) is not None
+
+    @property
+    def is_joining(self) -> bool:
+        """Whether a subscription has yet to reach a node, or to get its error."""
+        return (self.has_subscription or self._subscriber.is_joining) and not (self.over or self._session.closing)
+
+    @property
+    def holds_too_much(self) -> bool:
+        return self._subscriber.is_full
+
+    @property
     def owes(self) -> bool:
         """Whether the client has yet to read the reply to a command that may have run."""
         return (self._owed > 0 or self._torn) and not self.listens
@@ -89,7 +103,7 @@ class Channel:
         # This counts before it looks, and may_close marks before it looks, so one of the two sees the other.
         self._owed += self._session.add(data)
         self.reader, self._waiting_since, self._torn = reader, time.monotonic(), self._session.in_a_command
-        if self._closing and (idle or self._let_go):
+        if self._session.closing and (idle or self._let_go):
             raise ConnectionError("the connection was closed")
 
     async def next_replies(self, seconds: float = _LISTEN_SECONDS, wanted: Callable[[], bool] = lambda: True) -> bytes:
@@ -112,7 +126,7 @@ class Channel:
                 self._waiting_since = time.monotonic()
         elif await self._deliverer.deliver(batch, self._waiting_since):
             self._waiting_since = time.monotonic()
-        self._session.note_unread(batch)
+        self._session.note_failures(batch)
         return b"".join(call.reply for call in batch)
 
     async def _learn(self) -> str:
@@ -143,18 +157,18 @@ class Channel:
 
     def abandon(self) -> None:
         """Let anyone close it, since nobody will read its replies."""
-        self._closing = self._let_go = True
+        self._session.closing = self._let_go = True
 
     def may_close(self, closer: object) -> bool:
         """Tell whether the connection may close now. A reader that lost its replies would send its commands again."""
-        self._closing = True
+        self._session.closing = True
         self._let_go = self._let_go or self._owed == 0 or self.listens or closer == self.reader
         return self._let_go
 
     def note_read(self) -> bool:
         """Count a reply that the client has read, and tell whether a close has waited for it."""
         self._owed = max(self._owed - 1, 0)
-        return self._closing and self._owed == 0
+        return self._session.closing and self._owed == 0
 
     def close(self) -> None:
         if self.owes:

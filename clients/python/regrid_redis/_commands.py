@@ -36,6 +36,11 @@ def sets_up(command: Command) -> bool:
     return name in (b"auth", b"reset") or (name == b"hello" and len(command) > 1)
 
 
+def greets(name: bytes) -> bool:
+    """Tell whether a library may send such a command by itself, as it connects."""
+    return name in (b"auth", b"client", b"cluster", b"command", b"hello", b"info", b"ping", b"readonly", b"select")
+
+
 def name_with_source(command: Command) -> bytes:
     """Return what a command that names a script's digest is called once it is spelled out, and b"" for any other."""
     name = name_of(command, 2 if name_of(command) == b"once" else 0)

@@ -124,6 +124,9 @@ class Deliverer:
                 call.note_right(*await link.ask([[b"REG.RESOLVE", call.key, _FAR_ID]], patience))
         await self._correct_clock(calls, patience)
         micros = self._ids.date(self._passes)
+        calls[0].heed_close()  # one that blocks is alone
+        if calls[0].reply:
+            return []
         attempts = [(call, call.attempt(resolving, self._ids.name, micros)) for call, resolving in plan(calls)]
         upload = [command for _, commands in attempts for command in commands]
         if self._silences and len(encode(upload)) > _LARGE_UPLOAD:

@@ -58,15 +58,15 @@ class Hold:
     def remaining(self) -> float:
         return 0 if self._ended else max(self._left(), 0)
 
-    async def renew(self, ttl: float) -> bool:
+    async def renew(self, ttl: float, send: Send | None = None) -> bool:
         left = countdown(ttl)
-        applied: bool = (await self._send("LEASE.RENEW", self.key, self.token, millis(ttl)))[0] == 1
+        applied: bool = (await (send or self._send)("LEASE.RENEW", self.key, self.token, millis(ttl)))[0] == 1
         self._left, self._ended = max(self._left, left, key=lambda read: read()), self._ended or not applied
         return applied
 
-    async def release(self) -> bool:
+    async def release(self, send: Send | None = None) -> bool:
         self._ended = True
-        applied: bool = (await self._send("LEASE.RELEASE", self.key, self.token))[0] == 1
+        applied: bool = (await (send or self._send)("LEASE.RELEASE", self.key, self.token))[0] == 1
         return applied
 
     async def freshen(self, ttl: float) -> bool:
@@ -75,12 +75,12 @@ class Hold:
             await self.renew(ttl)
         return self.remaining() > ttl / 10
 
-    async def keep(self, ttl: float, pause: Callable[[float], Awaitable[object]]) -> None:
+    async def keep(self, ttl: float, pause: Callable[[float], Awaitable[object]], send: Send) -> None:
         """Renew three times within the ttl, until the lease is lost or pause returns something true."""
         while self.remaining() > 0 and not await pause(min(max(self.remaining() - ttl * 2 / 3, 0.01), _GLANCE)):
             if self.remaining() <= ttl * 2 / 3:
                 with contextlib.suppress(*CLIENT_ERRORS):  # the stopwatch says when it is too late
-                    await self.renew(ttl)
+                    await self.renew(ttl, send)
 
     async def end(self) -> bool:
         """Release, and tell whether the lease was held until now. A forked child leaves it to its parent, whose block goes on."""

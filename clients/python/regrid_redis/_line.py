@@ -21,7 +21,7 @@ class Means(Protocol):
     async def send(self, *words: Any) -> Any: ...
 
     async def send_apart(self, *words: Any) -> Any:
-        """Use a connection outside the client's pool, which renewals need."""
+        """Use a connection of its own, outside the client's pool."""
 
     async def shield(self, write: Coroutine[Any, Any, None]) -> None:
         """Let a write go on if its caller is cancelled, which would leave no id to settle it by."""
@@ -40,6 +40,7 @@ class Waiter:
     def __init__(self, means: Means, key: Text, holder: Text, ttl: float, wait: float | None) -> None:
         self._means, self._key, self._holder, self._ttl = means, key, holder, ttl
         self._deadline = time.monotonic() + (math.inf if wait is None else wait)
+        self._send = means.send  # only for the first request, since all waiters wake together
         # What it has: a ticket, a grant, or the id of a request in doubt.
         self._ticket: Text = b""
         self._hold: Hold | None = None
@@ -68,6 +69,7 @@ class Waiter:
             await self._means.shield(self._ask())
             if self._hold:
                 return self._hold
+            self._send = self._means.send_apart
             if self._version == 0:  # it is free, but left to another
                 await self._means.sleep(self._pause)
             elif self._ticket and self._ticket != ticket:  # the owner is to time the way
@@ -98,7 +100,7 @@ class Waiter:
     async def _request(self, *options: Text) -> None:
         left = countdown(self._ttl)
         try:
-            self._note(await self._means.send("LEASE.ACQUIRE", self._key, self._holder, millis(self._ttl), *options), left)
+            self._note(await self._send("LEASE.ACQUIRE", self._key, self._holder, millis(self._ttl), *options), left)
         except CLIENT_ERRORS as error:
             self._ask_id = unknown_id(error)
             raise
@@ -121,15 +123,15 @@ class Waiter:
         """Settle any request in doubt, and release the grant or the ticket."""
         try:
             if self._ask_id:
-                self._note(await self._means.send("REG.RESOLVE", self._key, self._ask_id), lambda: 0)
+                self._note(await self._means.send_apart("REG.RESOLVE", self._key, self._ask_id), lambda: 0)
         except CLIENT_ERRORS as error:
             if _may_pass(error):
                 raise
         self._ask_id = None
         if self._hold:
-            await self._hold.release()
+            await self._hold.release(self._means.send_apart)
         elif self._ticket:
-            await self._means.send("LEASE.RELEASE", self._key, "TICKET", self._ticket)
+            await self._means.send_apart("LEASE.RELEASE", self._key, "TICKET", self._ticket)
         self._hold, self._ticket = None, b""
 
 

@@ -18,7 +18,7 @@ from ._link import pause_after
 from ._nodes import Address, Nodes, timeout_of
 from ._own_ids import cover_command, cover_pipeline, error_for
 from ._retries import restrain
-from ._trouble import Trouble, trouble_from
+from ._trouble import Silence, Trouble, trouble_from
 from ._version import CHECK, CONNECT, AsyncTransaction, async_queue_of, client_of, credentials_of, split_no_command
 from ._waiting import start_task
 
@@ -27,6 +27,7 @@ _Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 # A subscriber that has this many bytes unread stops listening, so that errors build no queue.
 _MAX_UNREAD = 64 << 10
+_READ_BYTES = 64 << 10
 
 
 def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterable[str] = (), discover: bool = True) -> _Client:
@@ -276,8 +277,11 @@ class _Wire:
             await self._writer.drain()
 
     async def read(self, patience: float) -> bytes:
-        async with _within(patience):
-            return await self._reader.read(1 << 16)
+        with contextlib.suppress(Silence):
+            async with _within(patience):
+                return await self._reader.read(_READ_BYTES)
+        async with _within(0):  # After a stall of the loop, the timer wins against the bytes that have come meanwhile.
+            return await self._reader.read(_READ_BYTES)
 
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
@@ -339,7 +343,7 @@ class _GridStream(asyncio.StreamReader):
         channel = self._channel
         try:
             while channel.has_commands or (channel.listens and not channel.over):
-                if not channel.has_commands and len(self._buffer) > _MAX_UNREAD:
+                if not channel.has_commands and (len(self._buffer) > _MAX_UNREAD or (self._buffer and channel.holds_too_much)):
                     await asyncio.sleep(0.05)
                 else:
                     self.feed_data(await channel.next_replies(wanted=lambda: not self._buffer))

@@ -3,6 +3,7 @@
 import math
 import re
 import time
+from collections.abc import Callable
 
 from ._call import Call, Wait
 from ._catalog import Catalog
@@ -15,20 +16,20 @@ _GIVEN_ID_SECONDS = 5.0  # the longest wait under the caller's own id, which may
 _NOTHING = (b"*-1\r\n", b"$-1\r\n", b"_\r\n")
 
 
-def pop_of(command: Command, catalog: Catalog) -> Call:
+def pop_of(command: Command, catalog: Catalog, is_unwanted: Callable[[], bool]) -> Call:
     if not re.fullmatch(rb"[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?", command[-1]):
         return Call(command, catalog).refuse("ERR timeout is not a float or out of range")
     if (seconds := float(command[-1])) < 0:
         return Call(command, catalog).refuse("ERR timeout is negative")
-    return Pop([*command[:-1], _AT_ONCE], catalog, time.monotonic() + min(seconds or _FOREVER, _FOREVER))
+    return Pop([*command[:-1], _AT_ONCE], catalog, time.monotonic() + min(seconds or _FOREVER, _FOREVER), is_unwanted)
 
 
 class Pop(Call):
     """One try."""
 
-    def __init__(self, command: Command, catalog: Catalog, until: float) -> None:
+    def __init__(self, command: Command, catalog: Catalog, until: float, is_unwanted: Callable[[], bool]) -> None:
         super().__init__(command, catalog)
-        self._until = until
+        self._until, self.is_unwanted = until, is_unwanted
 
     async def take(self, deliverer: Deliverer, since: float) -> "Pop":
         """Return the last try, which has the reply."""
@@ -42,7 +43,7 @@ class Pop(Call):
             if error_of(turn):
                 pop.reply = turn  # nothing was taken
             elif not turn.startswith(b"*2\r\n:0\r\n"):
-                pop = Pop(self._command, self._catalog, self._until)
+                pop = Pop(self._command, self._catalog, self._until, self.is_unwanted)
                 pop.identify(0)
                 await deliverer.deliver([pop], time.monotonic())
         return pop
@@ -50,6 +51,6 @@ class Pop(Call):
     async def _await_turn(self, deliverer: Deliverer, most: float) -> bytes:
         first, *others = self._command[1:2] if self.name in (b"blmove", b"brpoplpush") else self._command[1:-1]
         millis = math.ceil(1000 * min(max(self._until - time.monotonic(), 0), most))
-        wait = Wait([b"REG.WAIT", first, b"0", b"%d" % millis, b"TURN", *others])
+        wait = Wait([b"REG.WAIT", first, b"0", b"%d" % millis, b"TURN", *others], self.is_unwanted)
         await deliverer.deliver([wait], time.monotonic())
         return wait.reply

@@ -13,7 +13,6 @@ import redis.asyncio
 from ._errors import code_of, unknown_id
 from ._leases import Hold, LeaseLost, Send, Text, millis, try_acquire
 from ._link import run_blocking
-from ._threads import run_unseen
 from ._waiting import AsyncWait, BlockingWait, despite_cancellation
 
 
@@ -120,7 +119,7 @@ class Registers:
         return Register(*self._send("REG.GET", key))
 
     def wait(self, key: Text, version: int, timeout: float) -> Register:
-        """Read once the version is another or the time is up. It holds no pooled connection, which a renewal could need."""
+        """Read once the version is another or the time is up. It holds no pooled connection."""
         return Register(*BlockingWait(self._client).once("REG.WAIT", key, version, millis(timeout)))
 
     def set(
@@ -169,12 +168,8 @@ class Registers:
         """
         hold = BlockingWait(self._client).take(key, holder, ttl, wait)
         done = threading.Event()
-
-        async def pause(seconds: float) -> bool:
-            return done.wait(seconds)
-
         try:
-            threading.Thread(target=lambda: run_unseen(hold.keep(ttl, pause)), daemon=True).start()
+            BlockingWait(self._client).keep(hold, ttl, done)
             yield Lease(hold)
         finally:
             if not hold.inherited:  # a child has no such thread, and may have its lock held
@@ -233,7 +228,7 @@ class AsyncRegisters:
     @contextlib.asynccontextmanager
     async def lease(self, key: Text, holder: Text, ttl: float, *, wait: float | None = None) -> AsyncIterator[AsyncLease]:
         hold = await AsyncWait(self._client).take(key, holder, ttl, wait)
-        keeper = asyncio.create_task(hold.keep(ttl, asyncio.sleep))
+        keeper = asyncio.create_task(AsyncWait(self._client).keep(hold, ttl))
         try:
             yield AsyncLease(hold)
         finally:

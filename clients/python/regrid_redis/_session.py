@@ -5,8 +5,8 @@ from collections import deque
 
 from ._call import Call, Wait
 from ._catalog import Kind
-from ._commands import is_blocking_pop, is_subscription, name_of, name_with_source, sets_up, stands_alone
-from ._errors import REFUSED, code_of
+from ._commands import greets, is_blocking_pop, is_subscription, name_of, name_with_source, sets_up, stands_alone
+from ._errors import REFUSED, code_of, withholds
 from ._greeting import Greeting
 from ._nodes import Address, Nodes
 from ._order import UNREAD, Unread
@@ -16,6 +16,16 @@ from ._watch import Watch
 
 # A batch is written whole before its replies are read, so it must fit in the socket's buffers.
 _MAX_BATCH, _MAX_BATCH_BYTES = 1024, 64 << 10
+# What these get within a transaction, but for a bare DISCARD.
+_MISPLACED = {
+    b"multi": b"-ERR MULTI calls can not be nested",
+    b"discard": b"-ERR wrong number of arguments for 'discard' command",
+}
+
+
+def _may_doom(call: Call) -> bool:
+    """Tell whether it has been refused or may yet be, which aborts the transaction of a WATCH before it."""
+    return not greets(call.name) and (not call.reply or withholds(error_of(call.reply)))
 
 
 class Session:
@@ -23,12 +33,14 @@ class Session:
 
     def __init__(self, home: Address, nodes: Nodes, greeting: Greeting, watch: Watch) -> None:
         self.over = False  # whether the connection should close once it owes no reply
+        self.closing = False  # whether the client has asked to close it
         self.commands: deque[Command] = deque()
         self._home, self._nodes, self._greeting, self._watch = home, nodes, greeting, watch
         self.may_run: dict[bytes, bool] = {}  # whether the user has the right to EVAL, and to EVAL_RO
         self._input = Splitter()
         self._unread = Unread()  # what earlier batches of the present pipeline have given up
         self._transaction: list[Command] | None = None
+        self._doomed = False  # whether a command within it has been refused
 
     def add(self, data: bytes) -> int:
         """Return the number of commands that are now whole."""
@@ -58,6 +70,8 @@ class Session:
             alone = stands_alone(self.commands[0])
             if batch and (size > _MAX_BATCH_BYTES or alone or (not failure and self._lacks(self.commands[0]))):
                 break
+            if self._watch.guards and self._ends_transaction(self.commands[0]) and any(map(_may_doom, batch)):
+                break
             if self.may_run.get(name_with_source(command := self.commands.popleft()), True):
                 command = self._nodes.scripts.spell_out(command)
             batch.append(self._translate(command))
@@ -70,8 +84,10 @@ class Session:
             self._unread.note(call)
         return batch
 
-    def note_unread(self, batch: list[Call]) -> None:
-        """Take a settled batch. The rest of its pipeline must not destroy what it has failed to tell."""
+    def note_failures(self, batch: list[Call]) -> None:
+        """Take a settled batch. The rest of its pipeline must not destroy what it has failed to tell, nor a transaction rely on it."""
+        if self._watch.guards and any(map(_may_doom, batch)):
+            self._watch.refused = True
         for call in batch:
             self._unread.note(call)
         if not self.commands:
@@ -108,10 +124,10 @@ class Session:
             self._end_transaction()
         if self._transaction is not None:
             return self._queue(command, self._transaction)
-        if name == b"multi":
+        if name == b"multi" and len(command) == 1:
             self._transaction = []
             return Call.answered(b"+OK")
-        if name == b"unwatch":
+        if name == b"unwatch" and len(command) == 1:
             self._end_transaction()
             return Call.answered(b"+OK")
         if name == b"watch":
@@ -119,9 +135,9 @@ class Session:
         if self._nodes.routed and name == b"cluster" and name_of(command, 1) == b"slots":
             return self._routes()
         if name == b"reg.wait" and len(command) >= 4 and all(word.isdigit() and len(word) < 19 for word in command[2:4]):
-            return Wait(command)
+            return Wait(command, lambda: self.closing)
         if is_blocking_pop(command):
-            return pop_of(command, self._nodes.catalog)
+            return pop_of(command, self._nodes.catalog, lambda: self.closing)
         if name == b"script" and name_of(command, 1) == b"exists":
             call = Call(command, self._nodes.catalog)
             call.finish = lambda reply: self._nodes.scripts.vouch(command[2:], reply)
@@ -173,24 +189,29 @@ class Session:
         call.finish = finish
         return call
 
+    def _ends_transaction(self, command: Command) -> bool:
+        return self._transaction is not None and name_of(command, 2 if name_of(command) == b"once" else 0) == b"exec"
+
     def _queue(self, command: Command, steps: list[Command]) -> Call:
         name = name_of(command, 2 if name_of(command) == b"once" else 0)
-        if name == b"multi":
-            return Call.answered(b"-ERR MULTI calls can not be nested")
-        if name not in (b"exec", b"discard"):
+        if name == b"discard" and len(command) == 1:
+            self._end_transaction()
+            return Call.answered(b"+OK")
+        if name in _MISPLACED:
+            self._doomed = True
+            return Call.answered(_MISPLACED[name])
+        if name != b"exec":
             steps.append(command)
             return Call.answered(b"+QUEUED")
-        guards, refused = self._watch.guards, self._watch.refused
+        guards, refused = self._watch.guards, self._watch.refused or self._doomed
         self._end_transaction()
-        if name == b"discard":
-            return Call.answered(b"+OK")
         call = Call(command + guards, self._nodes.catalog, steps)
         if refused:
-            return call.refuse("EXECABORT Transaction discarded because its WATCH was refused.")
+            return call.refuse("EXECABORT Transaction discarded because of previous errors.")
         if self._greeting.resp3:
             call.aborted = b"_\r\n"
         return call
 
     def _end_transaction(self) -> None:
-        self._transaction = None
+        self._transaction, self._doomed = None, False
         self._watch.clear()

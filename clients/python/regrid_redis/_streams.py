@@ -11,6 +11,7 @@ class Streams:
     def __init__(self) -> None:
         self._heard: dict[_Topic, int] = {}  # the number of each channel's last message, and 0 for a key
         self._news: list[tuple[_Topic, bytes]] = []
+        self.size = 0  # of the news, in bytes
 
     @property
     def have_news(self) -> bool:
@@ -21,20 +22,27 @@ class Streams:
         kind, topic = payload[:1], (family, name)
         if kind not in (b"=", b"p", b"s"):
             if self._heard.get(topic):
-                self._miss(topic)
+                self.miss(*topic)
             self._heard[topic] = 0
             return False
         digits, _, data = payload[1:].partition(b" ")
         if kind == b"=" and self._heard.get(topic, int(digits)) != int(digits):
-            self._miss(topic)
+            self.miss(*topic)
         if kind == b"=" or self._heard.get(topic):
             self._heard[topic] = int(digits)
             if kind == (family or b"p"):
-                self._news.append((topic, b">3\r\n" + bulk(family + b"message") + bulk(name) + bulk(data)))
+                self._add(topic, b">3\r\n" + bulk(family + b"message") + bulk(name) + bulk(data))
         return True
 
-    def _miss(self, topic: _Topic) -> None:
-        self._news.append((topic, error_reply(f"ERR messages of the channel were missed: {topic[1]!r}")))
+    def is_channel(self, family: bytes, name: bytes) -> bool:
+        return bool(self._heard.get((family, name)))
+
+    def miss(self, family: bytes, name: bytes) -> None:
+        self._add((family, name), error_reply(f"ERR messages of the channel were missed: {name!r}"))
+
+    def _add(self, topic: _Topic, reply: bytes) -> None:
+        self._news.append((topic, reply))
+        self.size += len(reply)
 
     def resumptions(self) -> list[Command]:
         """Return what a new node must get before the subscriptions."""
@@ -45,5 +53,5 @@ class Streams:
 
     def take(self, is_held: Callable[[bytes, bytes], bool]) -> list[bytes]:
         """Return pushes, and errors in the place of those that are missing."""
-        news, self._news = self._news, []
+        news, self._news, self.size = self._news, [], 0
         return [reply for topic, reply in news if is_held(*topic)]

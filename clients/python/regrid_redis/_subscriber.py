@@ -1,7 +1,7 @@
 """Keeps one connection's subscriptions on a node that can read their keys, so that silence means no change."""
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
@@ -22,6 +22,7 @@ _MOST_PATIENCE = 4.0  # for a node that is silent while no other answers, during
 _KEYS_PER_COMMAND = 1000
 # Messages pile up in the socket while the caller is away. After so long away in all, they are read until there is a gap.
 _SKIP_AFTER, _GAP = 0.01, 0.001
+_MAX_HELD = 1 << 20  # bytes of channels' messages. Beyond that they are left to the node, which has a limit of its own.
 _NODES_ASKED = 3  # for room for more keys
 _LASTING = ("ERR", "NOPERM")  # the refusals that every node would give
 _NO_ROOM = "TRYAGAIN"  # the refusal that another node may not give
@@ -65,6 +66,16 @@ class Subscriber:
     @property
     def active(self) -> bool:
         return any(self._keys.values())
+
+    @property
+    def is_full(self) -> bool:
+        """Whether nobody should listen until the news has been taken."""
+        return self._streams.size > _MAX_HELD
+
+    @property
+    def is_joining(self) -> bool:
+        """Whether no node has a subscription yet, and the caller has not been told so."""
+        return bool(self._owed) and not self._warned
 
     @property
     def _connected(self) -> bool:
@@ -133,21 +144,36 @@ class Subscriber:
 
     async def _ping(self, arguments: Command) -> bytes:
         """Its reply marks the end of every listing, so a node that has all the subscriptions must answer first."""
+        report = await self._insist(lambda: self._probe() if self._connected else self._connect())
+        return self._take_news() + (report or self._pong(arguments))
+
+    async def _insist(self, work: Callable[[], Awaitable[None]]) -> bytes:
+        """Try one node after another, and return the caller's error if the time is up."""
         while True:
             try:
-                await (self._probe() if self._connected else self._connect())
-                return self._take_news() + self._pong(arguments)
+                await work()
+                return b""
             except Trouble as error:
                 if report := self._fail_or_report(error):
-                    return self._take_news() + report
+                    return report
             await self._link.wire.sleep(max(self._due - time.monotonic(), 0))
 
     async def _unsubscribe(self, name: bytes, keys: Command) -> bytes:
         family = name.removesuffix(b"unsubscribe")
         held = self._keys[family]
-        if held and self._connected:
+
+        async def leave() -> None:
+            if not self._connected:
+                await self._connect()
+            await self._request(name, keys)
+
+        # Only a node can tell that a channel has no more messages from before the end.
+        if channels := [key for key in keys or held if self._streams.is_channel(family, key)]:
+            for key in channels if await self._insist(leave) else []:
+                self._streams.miss(family, key)
+        elif held and self._connected:
             try:
-                await self._request(name, keys)
+                await leave()
             except Trouble as error:
                 self._fail(error)
         news, confirmations = self._take_news(), []
@@ -228,7 +254,7 @@ class Subscriber:
             self._note(await self._link.receive(seconds))
             if self._behind > _SKIP_AFTER:
                 until, self._behind = time.monotonic() + min(self._behind, _PATIENCE), 0
-                while time.monotonic() < until:
+                while time.monotonic() < until and not self.is_full:
                     self._note(await self._link.receive(_GAP))
         if time.monotonic() >= self._due:
             await self._probe()

@@ -1,12 +1,14 @@
 """What differs between the versions of redis-py whose inner methods the package changes. It refuses others, as pyproject.toml does."""
 
 import re
+import weakref
 from collections.abc import Callable
 from typing import Any
 
 import redis
 import redis.asyncio.cluster
 import redis.cluster
+from redis._parsers import _HiredisParser
 
 VERSION = tuple(map(int, re.findall(r"\d+", redis.__version__)[:3]))
 
@@ -27,6 +29,13 @@ def split_no_command(cluster_class: Any, settings_of: Callable[[Any], object]) -
     if hasattr(redis.cluster, "_split_by_slot"):
         split = cluster_class._split_multi_shard_command
         cluster_class._split_multi_shard_command = lambda own, *words: split(own, *words) if settings_of(own) is None else None
+
+
+def poll_by_reading(parser: Any) -> None:
+    """Have a blocking connection's parser read to see whether it can. From redis-py 8 that of hiredis would poll a descriptor."""
+    if VERSION >= (8,) and isinstance(parser, _HiredisParser):
+        own: Any = weakref.proxy(parser)
+        own.can_read = lambda timeout=0: bool(own._reader and own._reader.has_data()) or own.read_from_socket(timeout, False)
 
 
 def take_connection(pool: Any) -> Any:

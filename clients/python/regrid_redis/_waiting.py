@@ -1,10 +1,10 @@
-"""Runs a waiter for each kind of client, outside its pool, and has it clean up if it fails."""
+"""Waits for a lease and keeps it, for each kind of client. That needs a connection apart: the client's may all be in use, or have no lock."""
 
 import asyncio
 import contextlib
 import threading
 import time
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
 import redis
@@ -40,14 +40,32 @@ class BlockingWait:
     def take(self, key: Text, holder: Text, ttl: float, wait: float | None) -> Hold:
         waiter = Waiter(self, key, holder, ttl, wait)
         try:
-            return run_blocking(waiter.take())
-        except BaseException:
-            tidying = threading.Thread(target=lambda: run_unseen(waiter.tidy()), daemon=True)
-            tidying.start()
-            tidying.join(_TIDY_PATIENCE)
-            raise
-        finally:
+            hold = run_blocking(waiter.take())
             self._hang_up()
+        except BaseException:
+            self._hang_up()
+            self._start(waiter.tidy).join(_TIDY_PATIENCE)
+            raise
+        return hold
+
+    def keep(self, hold: Hold, ttl: float, done: threading.Event) -> None:
+        async def pause(seconds: float) -> bool:
+            return done.wait(seconds)
+
+        self._start(lambda: hold.keep(ttl, pause, self.send_apart))
+
+    def _start(self, work: Callable[[], Awaitable[None]]) -> threading.Thread:
+        """Leave the connection to a new thread."""
+
+        async def run() -> None:
+            try:
+                await work()
+            finally:
+                self._hang_up()
+
+        thread = threading.Thread(target=lambda: run_unseen(run()), daemon=True)
+        thread.start()
+        return thread
 
     def once(self, *words: Any) -> Any:
         try:
@@ -101,11 +119,20 @@ class AsyncWait:
             await self._hang_up()
 
     async def _tidy(self, waiter: Waiter) -> None:
-        await self._hang_up()
         if self._write:
             with contextlib.suppress(*CLIENT_ERRORS):  # the waiter has noted what became of it
                 await self._write
-        await waiter.tidy()
+        await self._hang_up()
+        try:
+            await waiter.tidy()
+        finally:
+            await self._hang_up()
+
+    async def keep(self, hold: Hold, ttl: float) -> None:
+        try:
+            await hold.keep(ttl, asyncio.sleep, self.send_apart)
+        finally:
+            await self._hang_up()
 
     async def _hang_up(self) -> None:
         if self._apart:

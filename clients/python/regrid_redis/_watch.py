@@ -11,7 +11,7 @@ class Watch:
 
     def clear(self) -> None:
         self.guards: Command = []  # the keys and their stamps
-        self.refused = False
+        self.refused = False  # whether it was, or a command behind it
 
     @property
     def armed(self) -> bool:

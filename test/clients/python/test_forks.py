@@ -52,9 +52,8 @@ class Forks(unittest.TestCase):
                     self.leave.wait(LONG)
             return plain(*args, **options)
 
-        async def keep(hold: Hold, ttl: float, _: object) -> None:
-            self.client.connection_pool.disconnect()
-            await hold.renew(ttl)
+        async def keep(hold: Hold, ttl: float, _: object, send: Callable) -> None:
+            await hold.renew(ttl, send)
             renewed.set()
 
         renewed = threading.Event()

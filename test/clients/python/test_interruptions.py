@@ -249,14 +249,15 @@ class Interruptions(unittest.TestCase):
 
     def test_a_subscriber_goes_on_after_an_alarm(self) -> None:
         subscription = self.enterContext(self.other.pubsub())
+        with alarm_in(socket.socket, "recv", too_slow), self.assertRaisesRegex(TimeoutError, "too slow"):
+            subscription.subscribe(self.key)
         subscription.subscribe(self.key)
-        for expected in "subscribe", "message":
-            if expected == "message":
-                self.assertEqual(subscription.get_message(timeout=TIMEOUT)["data"], b"0")
-                self.other.set(self.key, "new")
-            with alarm_in(socket.socket, "recv", too_slow), self.assertRaisesRegex(TimeoutError, "too slow"):
-                subscription.get_message(timeout=TIMEOUT)
-            self.assertEqual(subscription.get_message(timeout=TIMEOUT)["type"], expected)
+        self.assertEqual(subscription.get_message(timeout=TIMEOUT)["type"], "subscribe")
+        self.assertEqual(subscription.get_message(timeout=TIMEOUT)["data"], b"0")
+        self.other.set(self.key, "new")
+        with alarm_in(socket.socket, "recv", too_slow), self.assertRaisesRegex(TimeoutError, "too slow"):
+            subscription.get_message(timeout=TIMEOUT)
+        self.assertEqual(subscription.get_message(timeout=TIMEOUT)["type"], "message")
 
     def test_a_greeting_that_is_cut_short_is_made_anew(self) -> None:
         client = self.connect(client_name="named")

@@ -55,6 +55,49 @@ class LeasesAndSubscribers(unittest.TestCase):
                 self.assertLess(now[0], 106)
         self.assertLess(now[0], 106)
 
+    def test_a_block_leaves_its_clients_connections_to_the_programs_threads(self) -> None:
+        """A single connection has no lock before redis-py 5.3."""
+        users, send = set(), self.client.execute_command
+
+        def note(*words: object) -> object:
+            users.add(threading.get_ident())
+            return send(*words)
+
+        with unittest.mock.patch.object(self.client, "execute_command", note):
+            registers = regrid_redis.Registers(self.client)
+            with registers.lease(self.key, "me", 9) as lease:
+                least = lease.remaining()
+                while 0 < (left := lease.remaining()) <= least:
+                    least = left
+                    time.sleep(0.01)
+                with self.assertRaises(TimeoutError), registers.lease(self.key, "other", 9, wait=0.1):
+                    pass
+        self.assertEqual(users, {threading.get_ident()})
+
+    def test_waiters_that_wake_together_need_no_pooled_connection(self) -> None:
+        async def run() -> None:
+            client = redis.asyncio.Redis(host="127.0.0.1", port=int(os.environ["OPEN_PORT"]), max_connections=2)
+            registers = regrid_redis.asyncio.Registers(regrid_redis.asyncio.exactly_once(client, timeout=60))
+            first, asked, send = await registers.acquire(self.key, "first", 600), asyncio.Queue(), client.execute_command
+
+            async def note(*words: object) -> object:
+                reply = await send(*words)
+                asked.put_nowait(words)
+                return reply
+
+            async def wait() -> None:
+                async with registers.lease(self.key, "waiter", 600):
+                    pass
+
+            client.execute_command = note
+            async with client, asyncio.TaskGroup() as waiters:
+                for _ in range(10):
+                    waiters.create_task(wait())
+                    await asked.get()
+                await first.release()
+
+        asyncio.run(run())
+
     def test_a_forked_child_leaves_the_lease_to_its_parent(self) -> None:
         registers, child = regrid_redis.Registers(self.client), None
         try:
@@ -89,7 +132,7 @@ class LeasesAndSubscribers(unittest.TestCase):
 
     def test_a_block_that_gets_no_thread_releases_its_lease(self) -> None:
         registers = regrid_redis.Registers(self.client)
-        with unittest.mock.patch("regrid_redis._registers.threading", wraps=threading) as threads:
+        with unittest.mock.patch("regrid_redis._waiting.threading", wraps=threading) as threads:
             threads.Thread.side_effect = RuntimeError("no more threads")
             with self.assertRaises(RuntimeError), registers.lease(self.key, "me", 600):
                 pass

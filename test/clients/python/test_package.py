@@ -348,14 +348,16 @@ class EachFault(unittest.TestCase):
     def test_a_lease_is_renewed_after_a_cluster_client_found_no_node(self) -> None:
         renewals = []
 
-        def send(*words: object) -> object:
+        send_apart = regrid_redis._waiting.BlockingWait.send_apart
+
+        async def send(own: object, *words: object) -> object:
             if words[0] == "LEASE.RENEW":
                 renewals.append(words)
                 if len(renewals) == 1:
                     raise redis.exceptions.RedisClusterException("Redis Cluster cannot be connected")
-            return redis.Redis.execute_command(self.client, *words)
+            return await send_apart(own, *words)
 
-        with unittest.mock.patch.object(self.client, "execute_command", send):
+        with unittest.mock.patch.object(regrid_redis._waiting.BlockingWait, "send_apart", send):
             block = regrid_redis.Registers(self.client).lease(self.key, "me", 9)
             with block as lease:
                 while len(renewals) < 2 and lease.remaining() > 0:

@@ -1,0 +1,85 @@
+"""Tests what subscribers of channels get. ../run.sh runs it, with hiredis too."""
+
+import asyncio
+import os
+import time
+import unittest
+import uuid
+
+import redis
+import redis.asyncio
+import regrid_redis
+import regrid_redis.asyncio
+from test_package import HOST, Rig
+
+PORT = int(os.environ["OPEN_PORT"])
+
+
+class Channels(unittest.TestCase):
+    def setUp(self) -> None:
+        self.name = f"redisson_{uuid.uuid4()}"  # which is a channel in a rig too
+        self.client = self.connect(PORT)
+        self.client.execute_command("REGRID", "channels", '{"add": ["redisson_"]}')
+
+    def connect(self, port: int, timeout: float = 60) -> redis.Redis:
+        return self.enterContext(regrid_redis.exactly_once(redis.Redis(HOST, port), timeout=timeout))
+
+    def kinds_heard(self, subscription: redis.client.PubSub, count: int) -> list[str]:
+        return [(subscription.get_message(timeout=60) or {}).get("type") for _ in range(count)]
+
+    def test_a_subscription_leaves_before_its_first_read(self) -> None:
+        with self.client.pubsub() as subscription:
+            subscription.subscribe(self.name)
+            self.client.publish(self.name, "answer")
+            self.assertEqual(subscription.get_message(timeout=60)["type"], "subscribe")
+            self.client.publish(self.name, "later")
+            self.assertEqual(subscription.get_message(timeout=60)["data"], b"answer")
+
+    def test_so_it_does_beside_a_thread_that_listens(self) -> None:
+        with self.client.pubsub() as subscription:
+            heard = set()
+            subscription.subscribe(**{self.name: print})
+            listener = subscription.run_in_thread(sleep_time=0.01)
+            self.addCleanup(listener.join)
+            for name in (f"{self.name}:{i}" for i in range(10)):
+                subscription.subscribe(**{name: lambda message: heard.add(message["channel"].decode())})
+                while name not in heard and listener.is_alive():
+                    self.client.publish(name, "hello")
+                    time.sleep(0.01)
+            listener.stop()
+            listener.join()
+        self.assertEqual(len(heard), 10)
+
+    def test_an_unsubscription_hides_no_message_of_a_node_that_has_died(self) -> None:
+        rig = Rig()
+        self.addCleanup(rig.stop)
+        with self.connect(rig.ports[0]).pubsub() as subscription:
+            subscription.subscribe(self.name)
+            self.assertEqual(self.kinds_heard(subscription, 1), ["subscribe"])
+            rig.cause("kill 0")
+            self.connect(rig.ports[1]).publish(self.name, "last")
+            subscription.unsubscribe(self.name)
+            try:
+                self.assertEqual(self.kinds_heard(subscription, 1), ["message"])
+            except redis.ResponseError as error:
+                self.assertIn("were missed", str(error))
+
+    def test_an_asyncio_subscriber_that_is_stuck_leaves_messages_to_the_node(self) -> None:
+        count, payload = 80, b"x" * 100_000
+
+        async def run() -> None:
+            client = regrid_redis.asyncio.exactly_once(redis.asyncio.Redis(host=HOST, port=PORT), timeout=60)
+            async with client, client.pubsub() as subscription:
+                await subscription.subscribe(self.name)
+                await subscription.get_message(timeout=60)
+                await client.publish(self.name, "small")
+                while not subscription.connection._reader._buffer:
+                    await asyncio.sleep(0.01)
+                for _ in range(count):
+                    await client.publish(self.name, payload)
+                held = subscription.connection._channel._subscriber._streams._news
+                self.assertLess(len(held), count // 4)
+                heard = [(await subscription.get_message(timeout=60))["data"] for _ in range(1 + count)]
+                self.assertEqual(heard, [b"small", *[payload] * count])
+
+        asyncio.run(run())
