@@ -10,6 +10,7 @@ const { ofCommand, ofGuardedReads, ofSteps } = require("./sidestep.js");
 /** @import { Command } from "./resp.js" */
 
 const LATE = "TRYAGAIN the command did not reach its register in time, and did not take effect";
+const CLOSING = "TRYAGAIN the connection is closing"; // as a node says
 const NO_ANSWER = BARRED.filter((code) => code !== "IDREUSED");
 const NO_ANSWER_FOR_ALL = [...NO_ANSWER, ...FAILED]; // Another node may have run it for some keys.
 const NO_CATALOG = new Catalog();
@@ -23,6 +24,8 @@ class Call {
   reply;
   /** Sees the reply before the client does. @type {(reply: Buffer) => Buffer} */
   finish = (reply) => reply;
+  /** For one that blocks, its connection. @type {{ over: boolean } | undefined} */
+  session;
   /** Whether it may come before the login. */
   setsUp = false;
   /** Whether the register has run it. */
@@ -294,6 +297,11 @@ class Call {
     else this.giveUp(error);
   }
 
+  /** Makes no further attempt for a caller that has stopped waiting. */
+  heedClose() {
+    if (this.session?.over) this[this.given ? "giveUp" : "stop"](CLOSING);
+  }
+
   /** Forgets the reply of a read. */
   reopen() {
     [this.reply, this.served, this.trouble] = [undefined, false, "TRYAGAIN an earlier command on the key was held up"];
@@ -329,17 +337,21 @@ class Wait extends Call {
   #end;
   #until;
   #unchanged;
-  #session;
 
-  /** @param {Command} command @param {{ over: boolean }} session */
+  /** @param {Command} command @param {Call["session"]} session */
   constructor(command, session) {
     super(command);
-    this.#session = session;
+    this.session = session;
     this.hold = WAIT_STEP_MS;
     this.#start = command.slice(0, 3);
     this.#end = command.slice(4);
     this.#until = performance.now() + Number(command[3]);
     this.#unchanged = `*2\r\n:${BigInt(command[2])}\r\n`;
+  }
+
+  /** It takes nothing, so it gets one answer from a node. */
+  heedClose() {
+    if (this.waiting) super.heedClose();
   }
 
   attempt() {
@@ -351,7 +363,6 @@ class Wait extends Call {
   judge(replies) {
     const unchanged = replies[0].toString("latin1", 0, this.#unchanged.length) === this.#unchanged;
     if (!unchanged || performance.now() >= this.#until) super.judge(replies);
-    else if (this.#session.over) this.giveUp("TRYAGAIN the connection is closing"); // as a node does
     else this.trouble = "";
   }
 }

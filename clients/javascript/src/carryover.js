@@ -7,6 +7,7 @@
 class Carryover {
   /** The keys and stamps of WATCH, for the next EXEC. @type {Command} */
   guards = [];
+  /** Whether it was, or a command behind it. */
   watchRefused = false;
   /** The session that made the last WATCH. @type {{ closed: boolean } | undefined} */
   watcher;

@@ -18,6 +18,9 @@ const holdOf = (command) => (["dbsize", "flushall", "flushdb", "regrid"].include
 /** Tells whether it may take long, and changes nothing. @param {Command} command */
 const isSurvey = (command) => nameOf(command) === "dbsize" || (nameOf(command) === "regrid" && /^(status|hello|claimed)$/i.test(command[1]));
 
+/** Tells whether a library may send such a command by itself, as it connects. @param {string} name */
+const greets = (name) => ["auth", "client", "cluster", "command", "hello", "info", "ping", "readonly", "select"].includes(name);
+
 /** Tells whether a command changes the state of its connection. @param {Command} command */
 function setsUp(command) {
   const name = nameOf(command);
@@ -90,6 +93,7 @@ exports.isSurvey = isSurvey;
 exports.setsUp = setsUp;
 exports.nameWithSource = nameWithSource;
 exports.isSubscription = isSubscription;
+exports.greets = greets;
 exports.isBlockingPop = isBlockingPop;
 exports.standsAlone = standsAlone;
 exports.digestOf = digestOf;

@@ -140,6 +140,8 @@ class Deliverer {
     for (const call of calls) if (call.mustTryRight) call.noteRight(await link.ask([["REG.RESOLVE", call.key, FAR_ID]], patience));
     await this.#correctClock(calls, patience);
     const micros = this.#ids.date(this.#passes);
+    calls[0].heedClose(); // one that blocks is alone
+    if (calls[0].reply) return [];
     const attempts = plan(calls).map(({ call, resolving }) => ({ call, commands: call.attempt(resolving, this.#ids.name, micros) }));
     const upload = attempts.flatMap(({ commands }) => commands);
     if (this.#silences > 0 && encode(upload).length > LARGE_UPLOAD) {

@@ -31,7 +31,6 @@ function popOf(command, catalog, session) {
 class Pop extends Call {
   #again;
   #sources;
-  #session;
   #until;
 
   /** @param {Command} command @param {Catalog} catalog @param {{ over: boolean }} session @param {number} until */
@@ -40,7 +39,7 @@ class Pop extends Call {
     const inner = command.slice(this.given ? 2 : 0);
     this.#again = () => Object.assign(new Pop(command, catalog, session, until), { pipeline: this.pipeline });
     this.#sources = inner.slice(1, ["blmove", "brpoplpush"].includes(nameOf(inner)) ? 2 : -1);
-    this.#session = session;
+    this.session = session;
     this.#until = until;
   }
 
@@ -66,7 +65,7 @@ class Pop extends Call {
   async #awaitTurn(deliverer, most) {
     const [first, ...others] = this.#sources;
     const ms = Math.ceil(Math.min(Math.max(this.#until - performance.now(), 0), most));
-    const wait = new Wait(["REG.WAIT", first, "0", String(ms), "TURN", ...others], this.#session);
+    const wait = new Wait(["REG.WAIT", first, "0", String(ms), "TURN", ...others], this.session);
     await deliverer.deliver([wait], performance.now());
     return /** @type {Buffer} */ (wait.reply);
   }

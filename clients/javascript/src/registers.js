@@ -88,9 +88,19 @@ class Registers {
       const due = performance.now() >= until;
       const stamp = await this.#call("REG.STAMP", key); // which, unlike the value, is small
       if (stamp === seen && !due) continue;
-      const state = await this.getBuffer(key);
+      const state = await this.#stateOf(key);
       if (state.version !== Number(version) || due) return state;
       seen = stamp;
+    }
+  }
+
+  /** A collection has its type in place of a value. @param {string} key */
+  async #stateOf(key) {
+    try {
+      return await this.getBuffer(key);
+    } catch (error) {
+      if (codeOf(messageOf(error)) !== "WRONGTYPE") throw error;
+      return register(await this.#call("REG.WAIT", key, 0, 0));
     }
   }
 

@@ -1,8 +1,8 @@
 "use strict";
 
 const { Call, Wait } = require("./call.js");
-const { isBlockingPop, nameOf, nameWithSource, setsUp, standsAlone } = require("./commands.js");
-const { codeOf, REFUSED } = require("./errors.js");
+const { greets, isBlockingPop, nameOf, nameWithSource, setsUp, standsAlone } = require("./commands.js");
+const { codeOf, REFUSED, withholds } = require("./errors.js");
 const { Unread, UNREAD } = require("./order.js");
 const { popOf } = require("./pop.js");
 const { bulk, errorOf, Splitter, wordOf, wordsOf } = require("./resp.js");
@@ -17,6 +17,15 @@ const [MAX_BATCH, MAX_BATCH_BYTES] = [1024, 64 << 10];
 
 /** Commands share a batch, and so a deadline, if they came within this share of the timeout. */
 const TOGETHER = 0.1;
+
+/** What these get within a transaction, but for a bare DISCARD. */
+const MISPLACED = new Map([
+  ["multi", "-ERR MULTI calls can not be nested"],
+  ["discard", "-ERR wrong number of arguments for 'discard' command"],
+]);
+
+/** Tells whether it has been refused or may yet be, which aborts the transaction of a WATCH before it. @param {Call} call */
+const mayDoom = (call) => !greets(call.name) && (!call.reply || withholds(errorOf(call.reply)));
 
 /** Turns one connection's commands into calls that any node can run, and keeps the state that a node would. */
 class Session {
@@ -41,6 +50,8 @@ class Session {
   #unread = new Unread();
   /** @type {Command[] | undefined} */
   #transaction;
+  /** Whether a command within it has been refused. */
+  #doomed = false;
 
   /**
    * @param {Nodes} nodes @param {Greeting} greeting @param {Carryover} carryover
@@ -102,6 +113,7 @@ class Session {
       const alone = standsAlone(command);
       const apart = size > MAX_BATCH_BYTES || alone || this.arrived > since + TOGETHER * timeout || (!failure && (this.#nodes.catalog.lacks(command) || this.unknownRight(command)));
       if (batch.length > 0 && apart) break;
+      if (this.#carryover.guards.length > 0 && this.#endsTransaction(command) && batch.some(mayDoom)) break;
       const call = this.#translate(this.mayRun.get(nameWithSource(command)) === false ? command : this.#nodes.scripts.spellOut(command));
       call.pipeline = this.#commands[this.#first].pipeline;
       batch.push(call);
@@ -117,8 +129,9 @@ class Session {
     return batch;
   }
 
-  /** Takes a settled batch. The rest of its last pipeline must not destroy what it has failed to tell. @param {Call[]} batch */
-  noteUnread(batch) {
+  /** Takes a settled batch. The rest of its last pipeline must not destroy what it has failed to tell, nor a transaction rely on it. @param {Call[]} batch */
+  noteFailures(batch) {
+    if (!this.closed && this.#carryover.guards.length > 0 && batch.some(mayDoom)) this.#carryover.watchRefused = true;
     for (const call of batch) this.#unread.note(call);
   }
 
@@ -149,11 +162,11 @@ class Session {
     }
     if (name === "reset") this.#endTransaction();
     if (this.#transaction) return this.#queue(command, this.#transaction);
-    if (name === "multi") {
+    if (name === "multi" && command.length === 1) {
       this.#transaction = [];
       return Call.answered("+OK");
     }
-    if (name === "unwatch") {
+    if (name === "unwatch" && command.length === 1) {
       this.#endTransaction();
       return Call.answered("+OK");
     }
@@ -212,25 +225,37 @@ class Session {
     return call;
   }
 
+  /** @param {Command} command */
+  #endsTransaction(command) {
+    return this.inTransaction && nameOf(command, nameOf(command) === "once" ? 2 : 0) === "exec";
+  }
+
   /** @param {Command} command @param {Command[]} steps */
   #queue(command, steps) {
     const name = nameOf(command, nameOf(command) === "once" ? 2 : 0);
-    if (name === "multi") return Call.answered("-ERR MULTI calls can not be nested");
-    if (name !== "exec" && name !== "discard") {
+    if (name === "discard" && command.length === 1) {
+      this.#endTransaction();
+      return Call.answered("+OK");
+    }
+    const misplaced = MISPLACED.get(name);
+    if (misplaced) {
+      this.#doomed = true;
+      return Call.answered(misplaced);
+    }
+    if (name !== "exec") {
       steps.push(command);
       return Call.answered("+QUEUED");
     }
-    const { guards, watchRefused } = this.#carryover;
+    const [guards, refused] = [this.#carryover.guards, this.#carryover.watchRefused || this.#doomed];
     this.#endTransaction();
-    if (name === "discard") return Call.answered("+OK");
     const call = new Call([...command, ...guards], this.#nodes.catalog, steps);
-    if (watchRefused) return call.refuse("EXECABORT Transaction discarded because its WATCH was refused.");
+    if (refused) return call.refuse("EXECABORT Transaction discarded because of previous errors.");
     if (this.#greeting.resp3) call.aborted = "_\r\n";
     return call;
   }
 
   #endTransaction() {
-    this.#transaction = undefined;
+    [this.#transaction, this.#doomed] = [undefined, false];
     this.#carryover.unwatch();
   }
 }

@@ -189,7 +189,7 @@ class GridSocket extends Duplex {
     } else if ((await this.#deliverer.deliver(batch, since, this.#fromArrival)) && needsNode) {
       this.#servedAt = performance.now();
     }
-    this.#session.noteUnread(batch);
+    this.#session.noteFailures(batch);
     this.#tell(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
   }
 

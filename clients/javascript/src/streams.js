@@ -17,13 +17,28 @@ class Streams {
     const [head, kind, number] = /^([=ps])(\d+) /.exec(payload) ?? [];
     const last = this.#heard.get(`${family} ${name}`);
     const starts = !head || kind === "=";
-    if (last && starts && number !== last.number) this.#news.push({ family, name });
+    if (last && starts && number !== last.number) this.miss(family, name);
     if (starts || last?.number) this.#heard.set(`${family} ${name}`, { family, name, number });
     if (head && last?.number && kind === (family || "p")) {
       const push = `>3\r\n${bulk(`${family}message`)}${bulk(name)}${bulk(payload.slice(head.length))}`;
       this.#news.push({ family, name, push: Buffer.from(push, "latin1") });
     }
     return head !== undefined;
+  }
+
+  /** Takes a subscription that was confirmed without a node. If it is to a channel, that will start too late. @param {string} family @param {string} name */
+  promise(family, name) {
+    if (!this.#heard.has(`${family} ${name}`)) this.#heard.set(`${family} ${name}`, { family, name });
+  }
+
+  /** Tells whether it is known to be a channel. @param {string} family @param {string} name */
+  isChannel(family, name) {
+    return this.#heard.get(`${family} ${name}`)?.number !== undefined;
+  }
+
+  /** @param {string} family @param {string} name */
+  miss(family, name) {
+    this.#news.push({ family, name });
   }
 
   /** What a new node must get before the subscriptions. @returns {Command[]} */

@@ -174,6 +174,7 @@ class Subscriber {
     for (const key of keys) {
       this.#told.delete(`${family} ${key}`);
       if (family === "p") this.#mirrors.tellAgain(key);
+      else if (outage) this.#streams.promise(family, key);
       this.#keys[family].add(key);
       this.#confirm(name, key, this.#count(family));
     }
@@ -183,7 +184,14 @@ class Subscriber {
   async #unsubscribe(name, keys) {
     const family = name.replace("unsubscribe", "");
     const held = this.#keys[family];
-    if (held.size > 0 && this.#connected) await this.#request(name, keys).catch((error) => this.#fail(error));
+    const channels = (keys.length > 0 ? keys : [...held]).filter((key) => this.#streams.isChannel(family, key));
+    const leave = async () => {
+      if (!this.#connected) await this.#connect();
+      await this.#request(name, keys);
+    };
+    // Only a node can tell that a channel has no more messages from before the end.
+    if (channels.length > 0 && (await this.#insist(leave))) for (const key of channels) this.#streams.miss(family, key);
+    else if (channels.length === 0 && held.size > 0 && this.#connected) await leave().catch((error) => this.#fail(error));
     this.#tellNews();
     if (keys.length + held.size === 0) this.#confirm(name, undefined, this.#count(family));
     for (const key of keys.length > 0 ? keys : [...held]) {

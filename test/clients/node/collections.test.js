@@ -52,3 +52,10 @@ test("rolling-rate-limiter on node-redis, stock and wrapped", async (t) => {
     await rollingWindow(client);
   }
 });
+
+test("a wait for a collection gives its version and type", async (t) => {
+  const [client, key] = [new IORedis(forIORedis.exactlyOnce(address, patient)), randomUUID()];
+  t.after(() => client.disconnect());
+  const [{ version, value }] = await Promise.all([forIORedis.registers(client).wait(key, 0, long), client.rpush(key, "transfer")]);
+  assert.deepEqual([version > 0, value], [true, "list"]);
+});

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import IORedis from "ioredis";
 import { createClient } from "redis";
 import { exactlyOnce } from "regrid-redis/ioredis";
-import { startRig } from "./rig.js";
+import { startRelay, startRig } from "./rig.js";
 
 async function until(holds) {
   for (const deadline = Date.now() + 60_000; !holds(); await sleep(10)) assert.ok(Date.now() < deadline, `never ${holds}`);
@@ -42,4 +42,33 @@ test("followers of a prefix and a key are current again after their libraries ha
   await until(() => closes >= 3 && errors >= 3);
   await rig.cause("mend");
   await spread("new");
+});
+
+test("a channel that was confirmed in an outage gets an error once a node has it, and a key gets none", async (t) => {
+  const rig = await startRig(t);
+  const client = new IORedis(exactlyOnce({ host: "127.0.0.1", port: rig.ports[0] }, { timeout: 2000 }));
+  t.after(() => client.disconnect());
+  const [missed, heard] = [[], []];
+  client.on("error", ({ message }) => message.includes("were missed") && missed.push(message)).on("message", (key) => heard.push(key));
+  await until(() => client.status === "ready");
+  for (const node of [0, 1, 2]) await rig.cause(`freeze ${node}`);
+  await client.subscribe("key", "redisson_news");
+  await rig.cause("mend");
+  await until(() => missed.length > 0 && heard.includes("key"));
+  assert.deepEqual(missed, ["ERR messages of the channel were missed: redisson_news"]);
+});
+
+test("an unsubscription hides no message of a node that has fallen silent", async (t) => {
+  const rig = await startRig(t);
+  const relay = await startRelay(t, rig.ports[0]);
+  const [client, publisher] = [relay.port, rig.ports[1]].map((port) => new IORedis(exactlyOnce({ host: "127.0.0.1", port }, { timeout: 60_000 })));
+  t.after(() => [client, publisher].forEach((each) => each.disconnect()));
+  const heard = [];
+  await client.on("message", (_, message) => heard.push(message)).subscribe("redisson_news");
+  await publisher.publish("redisson_news", "first");
+  await until(() => heard.length > 0);
+  relay.gate = () => new Promise(() => {});
+  await publisher.publish("redisson_news", "last");
+  await client.unsubscribe("redisson_news");
+  assert.deepEqual(heard, ["first", "last"]);
 });
