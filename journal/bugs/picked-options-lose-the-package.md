@@ -12,4 +12,7 @@
 
 **What cannot be seen.** Fields that are picked after another client has taken the options, or picked from a cluster's, look like a stock client that the program wants. [Only `--require-ids` stops that](stock-client-resends-a-pipeline.md).
 
+A second look built nothing. Getters could tell a pick from a whole copy, which also reads the package's own field. But `new Redis({ host: o.host, port: o.port })` is the same call whether the program has forgotten the package or wants a stock client beside its others, and so is one that follows a log line with `o.host`.
+A rule refuses all of those or none. A cluster's addresses are not in its options, so no getter sees them.
+
 **Tests.** Two in `sockets.test.js`, which failed before.

@@ -67,3 +67,21 @@ func popTimesOut(s *scene) {
 		s.Errorf("two pops made %d writes", writes)
 	}
 }
+
+func popAfterClose(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	waits := false
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		waits = waits || command.Is("REG.WAIT")
+		return pass
+	})
+	answers := s.start(request{Op: "send", Commands: [][]string{{"BLPOP", s.key, "0"}}})
+	s.eventually("the pop waits", func() bool { return locked(s, func() bool { return waits }) })
+	s.do(request{Op: "disconnect"})
+	s.push("job")
+	s.want(s.next(answers), "refused")
+	length, err := s.direct.List(s.key).Len(s.Context())
+	if must(s.T, err); length != 1 {
+		s.Error("the job was taken")
+	}
+}

@@ -49,6 +49,8 @@ const (
 	noDatagrams     = "^(redis-py|asyncio|ioredis|node-redis)"
 	// samePlanner leaves one client of each language, for a long case on what they all share. The Go client has no pipeline.
 	samePlanner = "^go|cluster|^agent-|^asyncio|^node-redis"
+	// noHalfClose is for the clients whose close either ends every call at once, or waits for them all.
+	noHalfClose = "^go|^agent|^node-redis"
 	// noPool is for the libraries that share one connection, on which a refused WATCH lasts until EXEC or UNWATCH.
 	noPool = "^ioredis|^node-redis"
 )
@@ -202,6 +204,7 @@ var cases = map[string]testCase{
 	"frozen-command-wait":   {run: frozenCommandWait, lacking: noWalks},
 	"frozen-pop":            {run: frozenPop, lacking: noWalks},
 	"lost-blocking-pop":     {run: lostBlockingPop, lacking: noWalks},
+	"pop-after-close":       {run: popAfterClose, lacking: noHalfClose},
 	"pop-times-out":         {run: popTimesOut, lacking: noWalks},
 	"wait-beside-a-lease":   {run: waitBesideALease},
 	"frozen-wait":           {run: frozenWait},
