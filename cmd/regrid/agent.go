@@ -18,6 +18,7 @@ import (
 	"github.com/regrid/regrid/internal/relay"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/session"
+	"github.com/regrid/regrid/internal/trust"
 )
 
 // agentCmd has variables of its own for what a node on the same machine has too.
@@ -55,7 +56,10 @@ func (c *agentCmd) Validate() error {
 }
 
 func (c *agentCmd) Run(ctx context.Context) error {
-	target, err := (&remote.Flags{Addr: c.Addr, Access: remote.Access{CA: c.CA}}).Target()
+	target, err := (&remote.Flags{Addr: c.Addr}).Target()
+	if err == nil && c.CA != "" {
+		target.TLS, err = trust.RenewedTLS(c.CA)
+	}
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 )
 
-// Keys from Redis have had no versions and no ids. So a copy refuses no id, and raises each slot's floor only by
+// Keys from Redis have had no versions and no ids. So a copy raises each slot's floor only by
 // copyMargin, to shut out its own late writes. If deletes take a floor that far first, the slot's other keys are written with ids.
 const copyMargin = 1 << 10
 
@@ -87,17 +87,23 @@ func (cp *copier) admit(ctx context.Context) error {
 }
 
 func (cp *copier) run(ctx context.Context) error {
-	if _, err := cp.survey(ctx); err != nil {
+	now, err := cp.survey(ctx)
+	if err != nil {
 		return err
 	}
 	if err := cp.from.CheckClocks(ctx, cp.now); err != nil {
 		return err
 	}
+	if cp.options.overwrites() { // No floor stops the overwrites and deletes of a run that was cut short.
+		if err := cp.refuseIDs(ctx, "refusing earlier ids", now+1); err != nil {
+			return err
+		}
+	}
 	if err := cp.deleteOthers(ctx, &cp.keys); err != nil {
 		return err
 	}
 	var fences [keyslot.Count]int64
-	err := forEach(ctx, slotsAtOnce, cp.slots, func(ctx context.Context, slot int) error {
+	err = forEach(ctx, slotsAtOnce, cp.slots, func(ctx context.Context, slot int) error {
 		has, err := floorOf(ctx, cp.client, slot)
 		fences[slot] = has.version + copyMargin
 		return err

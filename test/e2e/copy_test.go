@@ -238,6 +238,20 @@ func TestALateWriteOfACopyRevivesNothing(t *testing.T) {
 	insist(t, node.Addr, earlier, "1")
 }
 
+func TestACopyThatOverwritesShutsOutTheWritesOfOneThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	from := serveValkey(t)
+	from.do("SET", "p:done", "copied")
+	for _, scope := range [][]string{{"--overwrite"}, {"--replace", "--prefix", "p:"}} {
+		addr := found(t, local.Options{Nodes: 1}).Nodes[0].Addr
+		late := fmt.Sprintf("ONCE earlier:%d REG.RESTORE p:done 1 copied", time.Now().UnixMicro())
+		runImport(t, nil, append([]string{"--addr", addr, "--from", "redis://" + from.addr}, scope...), true, "copied 1 and")
+		insist(t, addr, "SET p:done newer", "OK")
+		expect(t, plain, addr, late, "IDEXPIRED")
+		insist(t, addr, "GET p:done", "newer")
+	}
+}
+
 func TestACopyOfAValkeyClusterGoesOnAfterKills(t *testing.T) {
 	t.Parallel()
 	nodes := serveValkeyCluster(t)
