@@ -318,7 +318,7 @@ var mistakes = []mistake{
 	}},
 	{name: "a chained id that runs alone, in a storm", aim: "--chains", edits: []edit{{"register/once.go", "case !follows:", "case !follows && false:"}}},
 	{name: "a chained id that follows a closed one", story: "TestAnIDWithTheSecondLink", in: registers, symptom: "TRYAGAIN", edits: []edit{
-		{"register/once.go", `case "NOTAPPLIED", `, "case "},
+		{"register/once.go", "!resp.Withholds(first.Text)", `(!resp.Withholds(first.Text) || bytes.HasPrefix(first.Text, []byte("NOTAPPLIED")))`},
 	}},
 	{name: "a fence's refusal without a receipt", story: "TestEveryOrderOfAttempts/a_declared_lane_that_ends", in: registers, edits: []edit{
 		{"register/once.go", "r.receipts.add(&id, 0, closedReply)", ""},
