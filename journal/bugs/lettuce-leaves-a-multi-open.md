@@ -10,7 +10,7 @@
 
 **Cause.** `MULTI` and each step were requests of their own, each with its own timer and its own way to fail. After a failure, Lettuce, the socket and the caller could each have another idea of whether a transaction was open. The gate saw only what reached a socket.
 
-**Fix.** The jar's client keeps a transaction back until `EXEC`, in a writer that sees all of a connection's commands. `MULTI` cannot fail. The socket's gate then writes the whole at once, if each `WATCH` has passed through that same gate. Only `EXEC` is timed, and its steps fail with it. The agent keeps steps until `EXEC` anyway, so nothing is learned later than before.
+**Fix.** The jar's client keeps a transaction back until `EXEC`, in a writer that sees all of a connection's commands. `MULTI` cannot fail. The socket's gate then writes the whole at once, if each `WATCH` has passed through that same gate. Only `EXEC` is timed, and its steps fail with it, or when the connection is closed. The agent keeps steps until `EXEC` anyway, so nothing is learned later than before.
 
 **What I rejected.** Closing the socket when `MULTI` fails, and refusing what follows. A caller that saw the failure goes on with plain commands, and one that did not goes on with steps. Nothing tells the two apart.
 

@@ -19,3 +19,5 @@
 **Cost.** A call's own timeout, shorter or longer, no longer applies once it has been sent. `take()` throws when the agent restarts, where it used to go on waiting. A timeout closes its socket.
 
 **Tests.** `test/clients/java/src/RedissonOutages.java`. Six of its cases failed with the old jar for these causes. The slow commit at first passed with it: the stall was used up before the `EXEC` was sent. It now starts at `EXEC`, and left 10. The tester's three scripts pass.
+
+**The other libraries.** Jedis, Lettuce and Spring give a blocking move's reply after a stall of 6 s, and send it once though its reply is lost (`PopOutages.java`). They needed no change.

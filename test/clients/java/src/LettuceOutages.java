@@ -109,9 +109,14 @@ final class LettuceOutages {
         var commit = async.exec();
         connection.flushCommands();
         Outages.want(5L, commit.get().get(0));
+
+        async.multi();
+        RedisFuture<Long> unsent = async.incr(s.key());
+        connection.close();
+        Outages.failureOf(unsent::get);
     }
 
-    private static RedisConnection spring(Agent agent) {
+    static RedisConnection spring(Agent agent) {
         LettuceConnectionFactory factory = ForSpring.connectionFactory(agent);
         factory.afterPropertiesSet();
         return factory.getConnection();

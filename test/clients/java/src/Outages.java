@@ -51,6 +51,7 @@ final class Outages {
         Map<String, Case> cases = new TreeMap<>(RedissonOutages.CASES);
         cases.putAll(LettuceOutages.CASES);
         cases.put("a waiter releases a grant whose reply was lost", Outages::waiterReleases);
+        cases.putAll(PopOutages.cases());
         List<String> failed;
         try (AgentProcess agent = new AgentProcess(Duration.ofSeconds(30), "--addr", node)) {
             failed = run(cases, agent.address());

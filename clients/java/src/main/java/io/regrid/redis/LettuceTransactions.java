@@ -106,11 +106,16 @@ final class LettuceTransactions implements RedisChannelWriter {
 
     @Override
     public void close() {
-        next.close();
+        closeAsync().join();
     }
 
     @Override
     public CompletableFuture<Void> closeAsync() {
+        List<RedisCommand<?, ?, ?>> unsent = steps;
+        end();
+        if (unsent != null) {
+            unsent.forEach(RedisCommand::cancel);
+        }
         return next.closeAsync();
     }
 
