@@ -13,11 +13,12 @@ use ReflectionMethod;
 
 // phpredis has no hook for its replies, so each of its 200 commands is overridden. Libraries demand a \Redis, which rules a wrapper out.
 eval('namespace Regrid; trait Commands {' . implode(array_map(
-    fn (ReflectionMethod $method): string => preg_match(
-        '/^(_.*|p?(connect|open)|close|isConnected|(get|set)Option|(get|clear)LastError'
-            . '|get(Auth|DBNum|Host|Mode|PersistentID|Port|ReadTimeout|Timeout))$/',
-        $method->name,
-    ) ? '' : "public function $method->name(...\$arguments) { return \$this->send('$method->name', \$arguments); }",
+    function (ReflectionMethod $method): string {
+        $local = '/^(_.*|close|isConnected|clearLastError|get(Auth|DBNum|Host|LastError|Mode|Option|PersistentID|Port|.*Timeout))$/';
+        $handler = preg_match('/^(p?(connect|open)|setOption|auth)$/', $method->name) ? 'setUp' : 'send';
+        $override = "public function $method->name(...\$arguments) { return \$this->$handler('$method->name', \$arguments); }";
+        return preg_match($local, $method->name) ? '' : $override;
+    },
     (new ReflectionClass(\Redis::class))->getMethods(),
 )) . '}');
 
@@ -47,13 +48,17 @@ class Redis extends \Redis
     private ?array $pipeline = null;
     /** @var array<string, bool> Says of each watched key whether its connection is still there. */
     private array $watched = [];
+    /** @var array<string, array{string, array}> The calls that have set the connection up, each with its arguments. */
+    private array $settings = [];
+    /** Is set if phpredis may have given the connection up for good, as it does when the agent is away. */
+    private bool $dead = false;
 
     /** The timeout is the agent's, in seconds. */
     public function __construct(string $host = '127.0.0.1', int $port = 6379, float $timeout = 5)
     {
         parent::__construct();
         $this->patience = $timeout + self::MARGIN;
-        parent::connect($host, $port, $this->patience, null, 0, $this->patience);
+        $this->connect($host, $port, $this->patience, null, 0, $this->patience);
     }
 
     public function watch(mixed ...$keys): mixed
@@ -71,6 +76,7 @@ class Redis extends \Redis
 
     public function pipeline(): static
     {
+        $this->revive();
         parent::pipeline();
         $this->pipeline ??= [];
         return $this;
@@ -90,6 +96,7 @@ class Redis extends \Redis
             throw new RedisException('EXECABORT Transaction discarded because the connection of its WATCH was lost.');
         }
         if ($this->pipeline === null) {
+            $this->revive();
             parent::pipeline(); // which forgets the steps of a transaction that has broken off
             parent::discard();
         }
@@ -125,7 +132,8 @@ class Redis extends \Redis
         }
         [$this->inMulti, $this->pipeline, $this->wait] = [false, null, 0];
         $this->watched = array_map(fn (): bool => false, $this->watched);
-        return parent::close();
+        $this->dead = $this->dead || !parent::close();
+        return !$this->dead;
     }
 
     public function scan(mixed &$cursor, mixed ...$options): array|false
@@ -157,6 +165,29 @@ class Redis extends \Redis
             throw new RedisException("ERR the agent has refused $method");
         }
         return $page;
+    }
+
+    private function setUp(string $method, array $arguments): mixed
+    {
+        if ($method === 'auth' || $method === 'setOption') {
+            $this->revive();
+        } else {
+            [$this->settings, $this->dead, $this->inMulti, $this->pipeline] = [[], false, false, null];
+            $this->watched = array_map(fn (): bool => false, $this->watched);
+        }
+        $reply = $method === 'auth' ? $this->send($method, $arguments) : parent::$method(...$arguments);
+        if ($reply !== false) {
+            $this->settings[$method === 'setOption' ? "option $arguments[0]" : $method] = [$method, $arguments];
+        }
+        return $reply;
+    }
+
+    private function revive(): void
+    {
+        foreach ($this->dead ? $this->settings : [] as [$method, $arguments]) {
+            parent::$method(...$arguments) ?: throw new RedisException("$method has failed on a new connection");
+        }
+        $this->dead = false;
     }
 
     private function send(string $method, array $arguments): mixed
@@ -220,8 +251,9 @@ class Redis extends \Redis
     /** Closes the connection unless it is sure that no reply is left on it. The call may be for a whole of several commands. */
     private function attempt(Closure $call, ?string $whole = null): mixed
     {
-        parent::clearLastError();
         [$wait, $this->wait] = [$this->wait, 0];
+        $this->revive();
+        parent::clearLastError();
         if ($wait > 0) {
             $usual = parent::getOption(self::OPT_READ_TIMEOUT);
             parent::setOption(self::OPT_READ_TIMEOUT, is_finite($wait) ? $this->patience + $wait : -1);

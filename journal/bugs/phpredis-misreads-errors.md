@@ -1,6 +1,6 @@
 # phpredis took errors for answers, and one call's reply for the next one's
 
-**Found by** a tester, which was a model. Reading phpredis 5.3.7 found the last three cases.
+**Found by** a tester, which was a model. Reading phpredis 5.3.7 found the last four cases.
 
 **How it showed.**
 
@@ -10,14 +10,15 @@
 - A refused `scan` looks like the scan's end, and leaves its text on the socket.
 - In a pipeline, an error of `lRange` and its like is not even noted.
 - After a timeout it connects anew, and goes on with a transaction without its `WATCH`.
+- Once it has found the agent gone, an object throws for the rest of its life.
 
 **Cause.** phpredis has a reader for each kind of reply, and they treat errors in different ways. Only some ever throw.
 
 **What I rejected.** Giving it errors that it throws, by taking `ERR` off in the agent. That mends `get`, but the readers of arrays, scans and `EXEC` throw for no code at all. phpredis 5.3 does not say who it is, either, so every library would get the bare words, at which several resend.
 
-**Fix.** `clients/php` has a subclass that checks each call. It must be a `\Redis` for Symfony, and phpredis has no hook, so its overrides are generated by reflection. It closes the socket unless it is sure that no reply is left. In a pipeline it sends `MULTI` and `EXEC` as raw commands, whose errors are read properly.
+**Fix.** `clients/php` has a subclass that checks each call. It must be a `\Redis` for Symfony, and phpredis has no hook, so its overrides are generated by reflection. It closes the socket unless it is sure that no reply is left, and repeats the calls that set the connection up if phpredis has given it up. In a pipeline it sends `MULTI` and `EXEC` as raw commands, whose errors are read properly.
 For a plain `multi()` that would lose phpredis's decoding of each step. I found no way to make phpredis keep the first line of `EXEC`'s reply. So the class adds a last step that echoes a mark, and the agent then gives an error of `EXEC` to each step (`internal/session/stepwise.go`). The mark is part of the transaction, so no reconnection can lose it. An older agent ignores it, and `exec()` then times out as before.
 
-**Cost.** One more step in each transaction. A pipeline with any error throws, and its other replies are lost. Programs must change their set-up.
+**Cost.** The file took 2 ms to load, without an opcode cache, and a call was no slower within the noise. One more step in each transaction. A pipeline with any error throws, and its other replies are lost. Programs must change their set-up.
 
 **Tests.** `test/clients/php/setup_test.php`, which `test/e2e/setups_test.go` runs. The tester's three scripts build a bare `Redis`, as the manual did, and so still fail. They pass with the manual's new line in its place.

@@ -22,13 +22,15 @@ type wordFaults struct {
 	cut, doubting sync.Map
 }
 
-func (f *wordFaults) atAgent(_ *proxy.Conn, command proxy.Command) proxy.Action {
+func (f *wordFaults) atAgent(conn *proxy.Conn, command proxy.Command) proxy.Action {
 	for _, word := range command {
 		switch {
 		case strings.HasSuffix(word, "-turned-away"):
 			return proxy.Refuse("ERR CLUSTERDOWN no node answered")
 		case strings.Contains(word, "unanswered"):
 			return proxy.Action{Deafen: true}
+		case strings.HasSuffix(word, "-hang-up"):
+			return proxy.Action{Edit: func(reply string) string { conn.Push(reply); conn.Proxy.CutAll(); return "" }}
 		case strings.HasSuffix(word, "-slow"):
 			return proxy.Action{Edit: func(reply string) string { time.Sleep(2 * time.Second); return reply }}
 		case strings.HasSuffix(word, "-cut-once"):

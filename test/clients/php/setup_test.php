@@ -98,6 +98,16 @@ $cases['timeouts'] = function (Redis $r, string $key): void {
     expect('a pop has the time of its wait', $r->blPop($key . 'list', 1), []);
 };
 
+$cases['restarts'] = function (Redis $r, string $key): void {
+    $r->setOption(Redis::OPT_PREFIX, $key);
+    $r->set('name', 'Ada');
+    $r->watch('name');
+    $r->get('then-hang-up');
+    usleep(200_000); // so that phpredis finds the connection closed before it writes, and gives up for good
+    fails('a lost connection throws', '/Connection lost|read error/', fn () => $r->get('name'));
+    expect('the next call connects anew, with its options', $r->get('name'), 'Ada');
+};
+
 foreach ($cases as $case) {
     $case(connect(), '{' . bin2hex(random_bytes(8)) . '}');
 }
