@@ -71,6 +71,9 @@ func redeem(ctx context.Context, promo recipes.Promo, rider string) (recipes.Ver
 	if failure, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrUnknown) {
 		// Time ran out after the write was sent. The same id gets the first answer.
 		verdict, err = promo.Redeem(ctx, rider, client.WithID(failure.ID))
+	} else if errors.Is(err, client.ErrNotApplied) && quick.Err() != nil {
+		// Time ran out, and the write can never run. So it is simply made again.
+		verdict, err = promo.Redeem(ctx, rider)
 	}
 	return verdict, err
 }

@@ -20,6 +20,6 @@ Two causes are mended: `only-future-member-refuses.md` and `chart-test-restores-
 
 - `TestScheduledBackupsOutlastAnOutageAndANewCluster` twice counted no failure within its minute. Probably the node died during an export, which by design waits out the client's patience twice.
 - `TestOpenHTTPPortAnswersOnlyToLoopbackNames` was refused once: `Start` had returned before the HTTP port was open.
-- `TestGoClient/examples` failed once: `examples/promo` exits if one of its 10,000 tries has not been applied within 2 s.
+- `TestGoClient/examples` failed once: `examples/promo` exits if one of its 10,000 tries has not been applied within 2 s. It now makes such a try again. The failure was not staged.
 
 `TestOpenHTTPPortAnswersOnlyToLoopbackNames` has since been made to wait for the HTTP port. The guess about the export [was right](export-outstays-its-standstill.md).

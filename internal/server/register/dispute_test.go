@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrid/regrid/internal/lines"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/channel"
 )
 
 // afterOutage returns an owner whose key had a minute left, before an outage of 40 s from which a member has not returned.
@@ -126,4 +127,22 @@ func TestARestoreKeepsOrReplacesAnOverdueKey(t *testing.T) {
 	o, _ := afterOutage(newOwner(t))
 	o.pass(21 * time.Second)
 	o.expect(`REG.RESTORE k 7 new NX -> [0 1]`, `REG.RESTORE k 7 new -> [1 7]`, `GET k -> "new"`, `PTTL k -> -1`)
+}
+
+func TestAChannelIsNeverOverdue(t *testing.T) {
+	o := newOwner(t)
+	o.env.Channels = &channel.Prefixes{"k"}
+	listen := func() string {
+		o.open()
+		defer o.seal()
+		return o.render(o.finish((&op.Op{Code: op.Listen}).Append(nil)))
+	}
+	first := listen()
+	o.restart()
+	o.env.Wall, o.memberAway = o.env.Wall+70e6, true
+	o.check("a subscription", listen(), first)
+	o.pass(channel.Life - time.Second)
+	o.expect("PUBLISH k m -> 1")
+	o.pass(2 * time.Second)
+	o.expect("PUBLISH k m -> 0")
 }

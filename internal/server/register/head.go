@@ -335,6 +335,9 @@ func (f *facts) readHead(b *body, s *Stored, env *Env) bool {
 	if f.expiry.set {
 		f.expiry.age(s, env)
 	}
+	if f.kind == op.Channel { // No client has given it an end, so it goes by the later of two, and is never overdue.
+		f.expiry.soonest = f.expiry.left
+	}
 	return true
 }
 
