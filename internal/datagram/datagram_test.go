@@ -274,6 +274,23 @@ func TestAFilterOfItsStatedSizeRefusesFewLateRequests(t *testing.T) {
 	}
 }
 
+func TestRequestsThatAreStampedAheadPushNoOthersOut(t *testing.T) {
+	f, random := NewFilter(64), rand.NewChaCha8([32]byte{3})
+	take := func(stamp, now time.Duration) Verdict {
+		r := Request{Stamp: f.Stamp(stamp)}
+		_, _ = random.Read(r.Nonce[:])
+		return f.Take(&r, now)
+	}
+	for now := time.Second; now < 2*time.Second; now += 10 * time.Millisecond {
+		for range 10 {
+			take(now+mostAhead, now)
+		}
+		if take(now, now) != Fresh {
+			t.Fatalf("at %v, a request of that moment is refused", now)
+		}
+	}
+}
+
 func FuzzOpenRequest(f *testing.F) {
 	k, ticket := newPair(f)
 	command := []byte("PING\r\n")

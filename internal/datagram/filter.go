@@ -18,6 +18,8 @@ const (
 
 	// An entry of a Filter is a stamp's milliseconds, above so many bits of the nonce.
 	nonceBits = 24
+	// Only mostEarly of a line's entries may be stamped ahead of the node's clock, since no honest request can push those out.
+	mostEarly = 3
 )
 
 // Filter lets a node take each request at most once, however often the network or an eavesdropper repeats it. So a refusal
@@ -79,7 +81,7 @@ func (f *Filter) Take(r *Request, now time.Duration) Verdict {
 	line := f.lineOf(&r.Nonce)
 	line.mu.Lock()
 	defer line.mu.Unlock()
-	lowest := &line.taken[0]
+	lowest, present, early := &line.taken[0], f.Stamp(now+time.Millisecond).Millis, 0
 	for i, taken := range &line.taken {
 		if taken == entry {
 			return Repeated
@@ -87,8 +89,11 @@ func (f *Filter) Take(r *Request, now time.Duration) Verdict {
 		if taken < *lowest {
 			lowest = &line.taken[i]
 		}
+		if taken>>nonceBits > present {
+			early++
+		}
 	}
-	if entry < *lowest {
+	if entry < *lowest || r.Stamp.Millis > present && early >= mostEarly {
 		return Stale
 	}
 	*lowest = entry

@@ -84,6 +84,9 @@ type Request struct {
 // Login is that of the request's ticket.
 func (r *Request) Login() Login { return Login(r.held[2*keySize:]) }
 
+// Holder is a hash of the request's ticket, which only its holder knows.
+func (r *Request) Holder() uint32 { return binary.LittleEndian.Uint32(r.held[:]) }
+
 // ReplyKey seals the reply.
 func (r *Request) ReplyKey() *Key { return (*Key)(r.held[keySize:]) }
 

@@ -92,6 +92,14 @@ func (p *Path) Hash() uint32 {
 	return uint32(xxh3.Hash(unsafe.Slice((*byte)(unsafe.Pointer(&p.remote)), size)))
 }
 
+// HostHash stands for the remote address without its port.
+func (p *Path) HostHash() uint32 {
+	if p.remote.Family == unix.AF_INET {
+		return uint32(xxh3.Hash((*unix.RawSockaddrInet4)(unsafe.Pointer(&p.remote)).Addr[:]))
+	}
+	return uint32(xxh3.Hash(p.remote.Addr[:]))
+}
+
 // message is the kernel's mmsghdr.
 type message struct {
 	header unix.Msghdr

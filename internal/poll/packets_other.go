@@ -12,8 +12,9 @@ import (
 // Path is described in packets_linux.go, as is the rest.
 type Path struct{}
 
-func (*Path) String() string { return "" }
-func (*Path) Hash() uint32   { return 0 }
+func (*Path) String() string   { return "" }
+func (*Path) Hash() uint32     { return 0 }
+func (*Path) HostHash() uint32 { return 0 }
 
 type Packets struct{}
 

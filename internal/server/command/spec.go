@@ -181,6 +181,18 @@ func (s *Spec) Parse(args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err
 	return p, nil
 }
 
+// RightOf returns what Parse would give as the Right, with none of its work. It reports false for some commands that Parse refuses at once.
+func (s *Spec) RightOf(args [][]byte) (right acl.Command, ok bool) {
+	if s.form == formOnce && s.takes(len(args)) {
+		inner, err := wrapped(args)
+		if err != nil {
+			return right, false
+		}
+		s, args = inner, args[2:]
+	}
+	return s.right, s.takes(len(args))
+}
+
 func (s *Spec) takes(words int) bool { return words == s.Arity || s.Arity < 0 && words >= -s.Arity }
 
 // parsePlain fills in a zero p, since copying one that has just been written is slow.

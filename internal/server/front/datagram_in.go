@@ -95,6 +95,9 @@ func (w *datagramWorker) openPacket(keyring *datagram.Keyring, packet *poll.Pack
 		c.user = a.standing
 	}
 	switch {
+	case (a == nil || len(r.Command) == 0 || verdict == datagram.Stale) && !w.port.unpaid().Allows(r.Holder()^packet.Path.HostHash(), w.now):
+		w.counters.Datagrams.Repeated++
+		w.calls.give(&c.call)
 	case a == nil && (verdict == datagram.Fresh || r.Stamp == datagram.Stamp{}):
 		w.reply(c, datagram.LoggedOut, nil)
 	case len(r.Command) == 0:
@@ -142,8 +145,13 @@ func (w *datagramWorker) askerOf(id datagram.Login) *loneAsker {
 	return a
 }
 
-// execute starts or answers the command of a request that is fresh.
+// execute starts or answers the command of a request that is fresh. The rate and the right come first, since a script is stored as it is parsed.
 func (w *datagramWorker) execute(a *loneAsker, c *datagramCall, waited time.Duration) {
+	if refusal := w.admit(a, c, waited); refusal != "" {
+		w.counters.Commands++
+		w.replyError(c, refusal)
+		return
+	}
 	text, resp3 := bytes.CutPrefix(w.request.Command, []byte(datagram.InRESP3))
 	c.resp3 = resp3
 	args, size, err := w.parser.Parse(text)
@@ -156,6 +164,12 @@ func (w *datagramWorker) execute(a *loneAsker, c *datagramCall, waited time.Dura
 		w.reply(c, datagram.NeedsTCP, nil)
 		return
 	}
+	if right, ok := spec.RightOf(args); ok && !a.user.MayRun(right) {
+		w.counters.Commands++
+		w.counters.ByCommand[right].Calls++
+		w.replyError(c, a.denial(right))
+		return
+	}
 	parsed, err := spec.Parse(args, c.request.Op[:0], a.scripts)
 	if err != nil && (spec.Splits(args, err) || namesUnknown(spec, args)) || err == nil && !travelsAlone(&parsed) {
 		w.reply(c, datagram.NeedsTCP, nil)
@@ -163,10 +177,11 @@ func (w *datagramWorker) execute(a *loneAsker, c *datagramCall, waited time.Dura
 	}
 	w.counters.Commands++
 	w.counters.ByCommand[parsed.Right].Calls++
-	if refusal := w.admit(a, c, &parsed, err, waited); refusal != "" {
+	if refusal := a.objection(&parsed, err); refusal != "" {
 		w.replyError(c, refusal)
 		return
 	}
+	w.countHeldBack(a.standing.HeldBackForLoad(w.request.Note.Shed))
 	a.restrain(&parsed)
 	a.sign(&parsed)
 	w.start(c, &parsed, waited)
@@ -183,16 +198,17 @@ func travelsAlone(parsed *command.Parsed) bool {
 	return repeatable && !parsed.LacksScript && parsed.Awaits == command.Nothing && !op.MayConcernCut(parsed.Op)
 }
 
-// admit returns the error with which to refuse a command, if any, in the order in which a connection would find them.
-func (w *datagramWorker) admit(a *loneAsker, c *datagramCall, parsed *command.Parsed, malformed error, waited time.Duration) (refusal string) {
+// admit returns the error with which to refuse a command unread, if any.
+func (w *datagramWorker) admit(a *loneAsker, c *datagramCall, waited time.Duration) (refusal string) {
 	if a.server.phase() != serving {
 		return errStopping
 	}
-	w.countHeldBack(w.request.Note.Shed)
 	lone := admission.Lone{Size: len(w.request.Command), Unread: waited, Shed: w.request.Note.Shed, From: c.to.from}
-	if refusal = refusalFor(w.admission.AdmitLone(a.standing, lone)); refusal != "" {
-		return refusal
-	}
+	return refusalFor(w.admission.AdmitLone(a.standing, lone))
+}
+
+// objection returns the error with which to refuse one that has been parsed, if any, in the order in which a connection would find them.
+func (a *loneAsker) objection(parsed *command.Parsed, malformed error) (refusal string) {
 	if malformed != nil {
 		return malformed.Error()
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/front/admission"
 )
 
 // This file has the life of the UDP port. datagram_in.go starts its requests, and datagram_out.go answers them.
@@ -39,6 +40,7 @@ type datagramPort struct {
 	server  *Server
 	sockets []*poll.Socket
 	filter  func() *datagram.Filter
+	unpaid  func() *admission.Unpaid
 	// closed is read under a worker's lock, before it touches a socket.
 	closed atomic.Bool
 
@@ -79,6 +81,7 @@ func (s *Server) ListenDatagrams(addr *net.UDPAddr) error {
 	}
 	p := &datagramPort{server: s, sockets: sockets}
 	p.filter = sync.OnceValue(func() *datagram.Filter { return datagram.NewFilter(max(s.config.Workers, 1) * filterBytes) })
+	p.unpaid = sync.OnceValue(func() *admission.Unpaid { return new(admission.Unpaid) })
 	for i := range p.outboxes {
 		box := &p.outboxes[i]
 		box.task = s.poller.NewTask(p.task(func(w *datagramWorker) { w.answerFinished(box) }))

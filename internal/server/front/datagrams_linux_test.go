@@ -3,6 +3,7 @@ package front
 import (
 	"bytes"
 	"context"
+	"crypto/sha1"
 	"fmt"
 	"net"
 	"os"
@@ -193,6 +194,44 @@ func TestRightsRatesAndPasswordsApplyToEachDatagram(t *testing.T) {
 	config.Users.Replace(usersOf(t, "user promo on >p ~* +@all rate=1"))
 	user.do("MGET {a}1" + strings.Repeat(" {a}2", 100))
 	user.converse("GET a -> -TRYAGAIN this user is over its rate...")
+}
+
+func TestADatagramThatIsRefusedStoresNoScript(t *testing.T) {
+	r := startDatagramRig(t, withUsers(t, "user guest on >g ~* +@connection", "user slow on >s ~* +@all rate=1"))
+	guest, slow := r.sender("AUTH guest g"), r.sender("AUTH slow s")
+	guest.converse("EVAL_RO return 1 k -> -NOPERM ...\nONCE " + someID + " EVAL return 1 k -> -NOPERM ...")
+	slow.do("GET k")
+	slow.converse("EVAL_RO return 1 k -> -TRYAGAIN this user is over its rate...")
+	for _, user := range []string{"guest", "slow"} {
+		if r.server.scripts.Of(user).Exists(fmt.Appendf(nil, "%x", sha1.Sum([]byte("return")))) {
+			t.Errorf("the script of %s is stored", user)
+		}
+	}
+}
+
+func TestANoteOfSheddingThatNobodyAskedForCountsForNothing(t *testing.T) {
+	r := startDatagramRig(t, withUsers(t, promo))
+	c := r.sender("AUTH promo p")
+	c.note.Shed = 255
+	c.converse("GET a -> -NOPERM ...\nGET promo:1 -> \"promo:1\"")
+	if count := r.server.Stats().Overloaded; count != 0 {
+		t.Errorf("%d calls count as refused for load", count)
+	}
+}
+
+func TestCopiesOfStalePacketsGetFewReplies(t *testing.T) {
+	const copies = 300
+	r := startDatagramRig(t, Config{})
+	c, other := r.sender(""), r.sender("")
+	packet := c.pack(datagram.Stamp{}, "GET a")
+	for sent := range uint64(copies) {
+		c.send(packet)
+		r.await("the copy", func(s stats.Stats) bool { return s.Datagrams.Received == sent+1 })
+	}
+	if replies := r.server.Stats().Datagrams.Restamped; replies == 0 || replies == copies {
+		t.Errorf("%d copies got %d replies", copies, replies)
+	}
+	other.converse(`GET a -> "a"`)
 }
 
 func TestAWriteByDatagramBearsItsUserAsOverTCP(t *testing.T) {

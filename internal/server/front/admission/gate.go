@@ -148,6 +148,6 @@ func (g *Gate) sample(elapsed time.Duration) {
 	g.best.Store(int64(others.best))
 	g.queueing.Store(int64(p.queueing))
 	for _, u := range g.users {
-		u.setTerms(p, others)
+		u.setTerms(p, others, g.sampledAt)
 	}
 }

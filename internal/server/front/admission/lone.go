@@ -17,7 +17,7 @@ type Lone struct {
 	Size int
 	// Unread is how long it has waited for a worker.
 	Unread time.Duration
-	// Shed is the share of such calls, in 256ths, that its sender holds back.
+	// Shed is the share of such calls, in 256ths, that its sender claims to hold back.
 	Shed uint8
 	// From is a hash of that sender's address.
 	From uint32
@@ -40,6 +40,8 @@ type loneUser struct {
 	refusals atomic.Int64
 	// shed is the throttle's share, and typical its typical.
 	shed, typical atomic.Uint32
+	// asked is the highest share that its clients may still be acting on, and askedForLoad the same without its rate's.
+	asked, askedForLoad peak
 	// held is guarded by the loneLine's lock, and throttle by the Gate's.
 	held     fifo.Queue[heldCall]
 	throttle throttle
@@ -82,9 +84,9 @@ func (w *Worker) AdmitLone(u *User, call Lone) Verdict {
 	l, asked := w.loadOf(u), call.Size+Overhead
 	l.asked += asked
 	l.unread += float64(asked) * float64(call.Unread)
-	wanted := 256 / float64(256-int(call.Shed))
+	wanted := 256 / float64(256-int(u.lone.asked.cap(call.Shed)))
 	l.lone.wanted += wanted
-	if u.overloaded.Load() {
+	if u.overloaded.Load() || u.lone.shed.Load() > 0 {
 		l.lone.bySenders += wanted * w.gate.senders().add(call.From, wanted, w.now)
 	}
 	held, limit := w.gate.lone.bytes.Load(), w.gate.limit.Load()
@@ -95,10 +97,14 @@ func (w *Worker) AdmitLone(u *User, call Lone) Verdict {
 	case int64(w.used())+held >= limit:
 		return Refuse
 	case !u.allowance.spend(w.now, false):
+		l.lone.overRate++
 		return OverRate
 	}
 	return Run
 }
+
+// HeldBackForLoad returns as much of a sender's claim as this node's load has asked for.
+func (u *User) HeldBackForLoad(claimed uint8) uint8 { return u.lone.askedForLoad.cap(claimed) }
 
 // HoldLone keeps a call for NextLone, unless there is room for it. If it returns false, the call counts as started.
 func (w *Worker) HoldLone(u *User, call any, bytes int) bool {

@@ -160,3 +160,46 @@ func TestAFailoverIsNotTakenForAFlood(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodOverARateIsHeldBackByItsSenders(t *testing.T) {
+	const rate = capacity / 5
+	m, flood, light := warmSwarms(swarm{clients: 8000})
+	m.gate.User(flood.name, rate, m.now)
+	flood.rate = capacity * 12 / 10
+	m.run(3 * time.Second)
+	if m.run(time.Second); len(flood.served) < rate*95/100 || flood.refused == 0 || flood.refused > rate/2 || !light.spared(prompt/2) {
+		t.Errorf("%v; the other user: %v", flood, light)
+	}
+	if flood.user.HeldBackForLoad(255) != 0 {
+		t.Error("the node counts as overloaded")
+	}
+	flood.rate = rate / 2
+	m.run(hintLasts + 2*prompt)
+	if m.run(time.Second); !flood.spared(prompt) {
+		t.Errorf("within its rate: %v", flood)
+	}
+}
+
+func TestCallsOverARateDoNotKeepANodeCrowded(t *testing.T) {
+	m, flood, _ := warmSwarms(swarm{clients: 8000})
+	m.gate.User(flood.name, capacity/5, m.now)
+	flood.rate = capacity * 12 / 10
+	m.run(time.Second)
+	m.stall(time.Second)
+	if m.run(5 * time.Second); m.gate.Crowded() {
+		t.Errorf("it is still crowded: %v", flood)
+	}
+}
+
+func TestFalseNotesDoNotKeepANodeCrowded(t *testing.T) {
+	m, flood, _ := warmSwarms(swarm{clients: 8000})
+	flood.rate = 4 * capacity
+	m.run(2 * time.Second)
+	flood.rate = 0
+	for end := m.now + 15*time.Second; m.now < end; m.run(time.Millisecond) {
+		m.arrive(&loneCall{swarm: flood, sent: m.now}, 255)
+	}
+	if m.gate.Crowded() {
+		t.Errorf("it is still crowded: %+v", flood.user.lone.throttle)
+	}
+}

@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// An overloaded user is asked for as many lone calls as keep aimedWait of them in line, and to make up for any
@@ -8,6 +11,8 @@ const (
 	aimedWait, correctIn = patience / 2, 2 * patience
 	// leastRefusals is how many of a user's lone calls may be told that they are shed in a sample, if fewer are served.
 	leastRefusals = 64
+	// hintMemory is a little more than the time for which a client acts on a hint.
+	hintMemory = 1250 * time.Millisecond
 )
 
 // loneLoad is the part of a load that is about lone calls.
@@ -17,6 +22,8 @@ type loneLoad struct {
 	// wanted counts the calls that have come, and those that their senders have held back for each.
 	wanted   float64
 	finished int
+	// overRate counts those that were refused for the user's rate.
+	overRate int
 	// bySenders is the sum, over those, of what their senders have lately wanted.
 	bySenders float64
 	// overflowed says that a call has found no time or no memory in which to wait.
@@ -26,6 +33,7 @@ type loneLoad struct {
 func (l *loneLoad) add(change *loneLoad) {
 	l.wanted += change.wanted
 	l.finished += change.finished
+	l.overRate += change.overRate
 	l.bySenders += change.bySenders
 	l.overflowed = l.overflowed || change.overflowed
 }
@@ -39,8 +47,10 @@ type throttle struct {
 	wanted, served float64
 	// typical is how many the sender of a wanted call has lately wanted, on average.
 	typical float64
-	// on lasts from when calls of an overloaded user wait, until all that are wanted can be served.
+	// on lasts from when calls of an overloaded user wait, until all that are wanted can be served, or all that its rate allows.
 	on bool
+	// floods lasts from when a user's rate refuses many calls, until it would refuse few of all that are wanted.
+	floods bool
 }
 
 func (t *throttle) measure(l *load, elapsed time.Duration) {
@@ -57,21 +67,56 @@ func (t *throttle) measure(l *load, elapsed time.Duration) {
 // shed is in 256ths, given how many calls wait.
 func (t *throttle) shed(waiting int64) uint32 {
 	aimed := t.served * aimedWait.Seconds()
-	allowed := t.served + (aimed-min(float64(waiting), 2*aimed))/correctIn.Seconds()
+	return t.shedFor(t.served + (aimed-min(float64(waiting), 2*aimed))/correctIn.Seconds())
+}
+
+func (t *throttle) shedFor(allowed float64) uint32 {
 	if allowed >= t.wanted {
 		return 0
 	}
 	return uint32(min(256*(1-allowed/t.wanted), 255))
 }
 
+// shedOverRate keeps a user's refused calls and their retries from filling the socket that all share. Some still come, and learn why.
+func (t *throttle) shedOverRate(refused int, gap time.Duration) uint32 {
+	allowed := 1/gap.Seconds() + leastRefusals/Interval.Seconds()
+	if t.floods = gap > 0 && (refused > leastRefusals || t.floods && t.wanted > allowed); !t.floods {
+		return 0
+	}
+	return t.shedFor(allowed)
+}
+
+// peak is the highest share of the last one or two hintMemory. Only note needs the Gate's lock.
+type peak struct {
+	highest     atomic.Uint32
+	last, fresh uint32
+	since       time.Duration
+}
+
+func (p *peak) note(shed uint32, now time.Duration) {
+	if passed := now - p.since; passed >= 2*hintMemory {
+		p.last, p.fresh, p.since = 0, 0, now
+	} else if passed >= hintMemory {
+		p.last, p.fresh, p.since = p.fresh, 0, now
+	}
+	p.fresh = max(p.fresh, shed)
+	p.highest.Store(max(p.last, p.fresh))
+}
+
+func (p *peak) cap(shed uint8) uint8 { return min(shed, uint8(p.highest.Load())) }
+
 // setLoneTerms follows a sample.
-func (u *User) setLoneTerms() {
-	l, t, waiting := &u.lone, &u.lone.throttle, u.lone.waiting.Load()
+func (u *User) setLoneTerms(now time.Duration) {
+	l, t, waiting, overRate := &u.lone, &u.lone.throttle, u.lone.waiting.Load(), u.load.lone.overRate
 	var shed uint32
-	if t.on = u.refuseFor > 0 && waiting > 0 || t.on && t.wanted > t.served; t.on {
+	getsItsRate := overRate > 0 && waiting == 0
+	if t.on = u.refuseFor > 0 && waiting > 0 || t.on && t.wanted > t.served && !getsItsRate; t.on {
 		shed = t.shed(waiting)
 		u.refuseFor, u.contentFor = refusalSpell, 0 // What is held back is a backlog that the node cannot see.
 	}
+	l.askedForLoad.note(shed, now)
+	shed = max(shed, t.shedOverRate(overRate, time.Duration(u.allowance.gap.Load())))
+	l.asked.note(shed, now)
 	l.shed.Store(shed)
 	l.typical.Store(uint32(t.typical))
 	// A refusal brings its sender the share, but costs a third as much as an answer.

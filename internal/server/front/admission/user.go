@@ -181,12 +181,12 @@ func (r *rivals) add(u *User) {
 }
 
 // setTerms ends a sample.
-func (u *User) setTerms(p *pacer, all rivals) {
+func (u *User) setTerms(p *pacer, all rivals, now time.Duration) {
 	heavyFrom := int64(math.MaxInt64)
 	if p.crowded && u.rate >= 0.75*all.highestRate || u.refuseFor > 0 {
 		heavyFrom = u.level.Load() + usageSlack
 	}
-	u.setLoneTerms()
+	u.setLoneTerms(now)
 	u.heavyFrom.Store(heavyFrom)
 	u.share.Store(int64(u.shareOf(p.window(), all)))
 	u.overloaded.Store(u.refuseFor > 0)
