@@ -87,6 +87,17 @@ func (us *Users) Authenticate(name string, password Hash) *User {
 	return us.roles[password]
 }
 
+// PasswordsOf returns those of a role, in an order that is the same at every node.
+func (us *Users) PasswordsOf(role *User) (passwords []Hash) {
+	for password, given := range us.roles {
+		if given == role {
+			passwords = append(passwords, password)
+		}
+	}
+	slices.SortFunc(passwords, func(a, b Hash) int { return slices.Compare(a[:], b[:]) })
+	return passwords
+}
+
 // String counts the users, and the passwords of each role.
 func (us *Users) String() string {
 	count := map[*User]int{}

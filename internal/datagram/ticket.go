@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -67,6 +68,14 @@ func NewSecret() (s Secret) {
 	return s
 }
 
+// BoundTo returns a secret that takes both this one and another to know.
+func (s Secret) BoundTo(other []byte) Secret {
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write([]byte("regrid bound secret"))
+	mac.Write(other)
+	return Secret(mac.Sum(nil))
+}
+
 // MarshalText gives the secret in hex.
 func (s Secret) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
 
@@ -95,13 +104,18 @@ type ticketKey struct {
 // have made current already, and those of retired ones, whose holders are told to get new tickets.
 // It fails only in FIPS 140-only mode.
 func NewKeyring(current, next Secret, retired ...Secret) (*Keyring, error) {
+	return KeyringOf([]Secret{current, next}, retired)
+}
+
+// KeyringOf is NewKeyring for any number of secrets. It issues under the first.
+func KeyringOf(live, retired []Secret) (*Keyring, error) {
 	k := new(Keyring)
-	for i, secret := range append([]Secret{current, next}, retired...) {
+	for i, secret := range slices.Concat(live, retired) {
 		key, err := deriveKey(secret)
 		if err != nil {
 			return nil, err
 		}
-		key.retired = i >= 2
+		key.retired = i >= len(live)
 		k.keys = append(k.keys, key)
 	}
 	return k, nil

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,45 @@ func TestTicketKeysFromBeforeCredentialsAreNotUsedWithThem(t *testing.T) {
 	restart()
 	if fresh := awaitTicket(t, secure, node.Addr); !opens(t, fresh, node.Addr) || opens(t, exposed, node.Addr) {
 		t.Error("the node goes on with the old keys, or has no new ones")
+	}
+}
+
+func TestTicketKeysDoNotComeBackWithCredentials(t *testing.T) {
+	t.Parallel()
+	dir, passwords, secure := makeCreds(t)
+	grid := found(t, local.Options{Nodes: 1})
+	node := grid.Nodes[0]
+	open := slices.Clip(node.Flags)
+	restart := func(flags ...string) {
+		node.Kill()
+		node.Flags = append(open, flags...)
+		start(t, node)
+	}
+	restart("--creds", dir)
+	secure.Password = passwords.writer
+	exposed := awaitTicket(t, secure, node.Addr)
+	changes := func() int { return strings.Count(readFile(t, "", node.LogFile), "changed the cluster map") }
+	eventually(t, "the secrets are in the map", func() bool { return changes() > 0 })
+	before := changes()
+	restart()
+	eventually(t, "they are dropped", func() bool { return changes() > before })
+	restart("--creds", dir)
+	eventually(t, "the old ticket has ended, and new ones work", func() bool {
+		return opens(t, awaitTicket(t, secure, node.Addr), node.Addr) && !opens(t, exposed, node.Addr)
+	})
+}
+
+func TestADataDirectoryOpensNoDatagram(t *testing.T) {
+	t.Parallel()
+	dir, passwords, secure := makeCreds(t)
+	secure.Password = passwords.writer
+	grid := found(t, local.Options{Nodes: 1, Creds: dir})
+	overheard, _ := awaitTicket(t, secure, grid.Nodes[0].Addr).AppendRequest(nil, datagram.Stamp{}, datagram.Note{}, nil, 0)
+	must(t, grid.Stop())
+	stolen, err := datagram.KeyringOf(storedSecrets(t, grid.Nodes[0].Dir), nil)
+	must(t, err)
+	if stolen.OpenRequest(overheard, new(datagram.Request)) == nil {
+		t.Error("the secrets on the disk open it")
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/status"
@@ -61,8 +62,8 @@ type Config struct {
 	// RepairAfter is how long a neighbour may stay dead or useless before its slots are
 	// rebuilt elsewhere. Zero means never.
 	RepairAfter time.Duration
-	// HasCreds says that only nodes can fetch the map.
-	HasCreds bool
+	// Users is nil without credentials, when anyone can fetch the map.
+	Users *acl.Directory
 	// ChannelsChanged, unless nil, is called once Agent.Channels gives other prefixes. It must not block.
 	ChannelsChanged func()
 	Log             *slog.Logger

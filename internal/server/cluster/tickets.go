@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/release"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// rotationLook is how often a node looks whether the secrets are due.
-	rotationLook = time.Minute
+	// rotationLook is how often a node looks whether the secrets are due. It does so each firstLook at its start, and while they lie open.
+	rotationLook, firstLook = time.Minute, 250 * time.Millisecond
 	// firstTicketWait keeps CLIENT TICKET within the second in which every command is answered.
 	firstTicketWait = 800 * time.Millisecond
 )
@@ -27,12 +28,6 @@ type TicketKeys struct {
 	making  singleflight.Group
 }
 
-type derivedKeys struct {
-	from    *clustermap.Map
-	keyring *datagram.Keyring
-	err     error
-}
-
 // TicketKeys returns the cluster's.
 func (a *Agent) TicketKeys() *TicketKeys { return &a.tickets }
 
@@ -40,33 +35,34 @@ func (a *Agent) TicketKeys() *TicketKeys { return &a.tickets }
 func (k *TicketKeys) Keyring() *datagram.Keyring { return k.current().keyring }
 
 func (k *TicketKeys) current() *derivedKeys {
+	var users *acl.Users
+	if k.guarded() {
+		users = k.agent.config.Users.Users()
+	}
 	m, keys := k.agent.currentMap(), k.derived.Load()
-	if keys != nil && keys.from == m {
+	if keys != nil && keys.from == m && keys.users == users {
 		return keys
 	}
-	keys = &derivedKeys{from: m}
-	if m != nil && k.suit(m.Tickets) {
-		keys.keyring, keys.err = datagram.NewKeyring(m.Tickets.Current, m.Tickets.Next, m.Tickets.Retired)
-	}
+	keys = deriveKeys(keys, m, users)
 	k.derived.Store(keys)
 	return keys
 }
 
-func (k *TicketKeys) suit(secrets clustermap.TicketSecrets) bool {
-	return secrets.Suit(k.agent.config.HasCreds)
-}
+func (k *TicketKeys) guarded() bool { return k.agent.config.Users != nil }
+
+func (k *TicketKeys) suit(secrets clustermap.TicketSecrets) bool { return secrets.Suit(k.guarded()) }
 
 func (k *TicketKeys) draw(d *clustermap.Editor) error {
-	return d.NewTicketSecrets(time.Now(), k.agent.config.HasCreds)
+	return d.NewTicketSecrets(time.Now(), k.guarded())
 }
 
-// MakeKeyring first puts secrets into the map, if it has none that suit.
+// MakeKeyring is for one ticket. It first puts secrets into the map, if it has none that suit.
 func (k *TicketKeys) MakeKeyring(ctx context.Context) (*datagram.Keyring, error) {
 	switch keys := k.current(); {
 	case keys.from == nil:
 		return nil, errNotFounded
 	case k.suit(keys.from.Tickets):
-		return keys.keyring, keys.err
+		return keys.forTicket()
 	case keys.from.Version() < release.V8:
 		return nil, clustermap.ErrUpgrading
 	}
@@ -81,7 +77,7 @@ func (k *TicketKeys) MakeKeyring(ctx context.Context) (*datagram.Keyring, error)
 		})
 	})
 	if keys := k.current(); k.suit(keys.from.Tickets) {
-		return keys.keyring, keys.err
+		return keys.forTicket()
 	}
 	if err == nil {
 		err = errMapChanged
@@ -89,15 +85,30 @@ func (k *TicketKeys) MakeKeyring(ctx context.Context) (*datagram.Keyring, error)
 	return nil, err
 }
 
-// rotate has the steward replace the oldest secret whenever that is due.
+// areExposed reports whether secrets that were drawn with credentials are now in a map that anyone can fetch.
+func (k *TicketKeys) areExposed(secrets clustermap.TicketSecrets) bool {
+	return secrets.Guarded && !k.guarded()
+}
+
+// rotate has the steward replace the oldest secret whenever that is due, and drop all that are exposed.
 func (k *TicketKeys) rotate(ctx context.Context) {
 	a := k.agent
-	for wait.For(ctx, rotationLook) {
-		if m := a.currentMap(); m == nil || !m.Tickets.Due(time.Now()) || !a.isSteward(ctx, m) {
+	for pause := firstLook; wait.For(ctx, pause); {
+		m := a.currentMap()
+		if pause = min(2*pause, rotationLook); m == nil {
+			continue
+		}
+		exposed := k.areExposed(m.Tickets)
+		if exposed {
+			pause = firstLook
+		}
+		if !exposed && !m.Tickets.Due(time.Now()) || !a.isSteward(ctx, m) {
 			continue
 		}
 		err := a.edit(ctx, func(d *clustermap.Editor) error {
-			d.RotateTicketSecrets(time.Now())
+			if d.RotateTicketSecrets(time.Now()); k.areExposed(d.Tickets) {
+				d.Tickets = clustermap.TicketSecrets{}
+			}
 			return nil
 		})
 		if err != nil {
