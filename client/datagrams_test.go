@@ -199,3 +199,14 @@ func TestARenewalThatNoDatagramCarriesTakesTCP(t *testing.T) {
 		}
 	}
 }
+
+func TestAWrongClockIsSetByTheNodeThatHasAnswered(t *testing.T) {
+	f := startFakes(t, 2, inTurn(integers(0, 0, 0, 1_800_000_000_000)))
+	c := f.dial(t, Config{})
+	op := c.newOperation(command(once, "INCR", "k"), 0)
+	op.useID(c.ids.take())
+	op.asked = f.addrs[1]
+	if again, sent := op.followClock(t.Context(), nil), f.requests(); !again || len(sent) != 1 || sent[0].node != 1 {
+		t.Errorf("it asked %v, and goes on: %v", sent, again)
+	}
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
@@ -16,6 +17,9 @@ func (op *operation) attemptByTCP(ctx context.Context) *node {
 
 func (op *operation) firstAndHedges(ctx context.Context) *node {
 	first := op.opened
+	if first == nil && op.silences > 0 && op.isLarge() && op.deadline != 0 {
+		return op.uploadApart(ctx)
+	}
 	if first == nil {
 		op.client.noteUse()
 		n := op.client.pick(op.slot, op.avoid)
@@ -39,7 +43,24 @@ func (op *operation) firstAndHedges(ctx context.Context) *node {
 const largeUpload = 64 << 10
 
 // isWorthAHedge is false for a Relay's large upload, which leaves a silent node only once.
-func (c *call) isWorthAHedge() bool { return !c.verbatim || len(c.preamble)+len(c.body) <= largeUpload }
+func (c *call) isWorthAHedge() bool { return !c.verbatim || !c.isLarge() }
+
+func (c *call) isLarge() bool { return len(c.preamble)+len(c.body) > largeUpload }
+
+// uploadApart follows a silence that may have been the upload's own time on the way. To start again elsewhere would be as slow.
+// So it gets a connection of its own, whose node has to answer a greeting first, and all the time that is left.
+func (op *operation) uploadApart(ctx context.Context) *node {
+	c := op.client
+	c.noteUse()
+	like := c.pick(op.slot, op.avoid)
+	own := c.newNode(like.addr)
+	defer own.retire(errIdle)
+	usual := op.hold
+	op.mayHedge, op.toOwner, op.hold = false, false, max(op.deadline-time.Since(c.born), usual)
+	own.exchange(ctx, op.call)
+	op.hold = usual
+	return like
+}
 
 // race keeps one hedge going beside the first attempt, until that ends or a hedge is answered.
 // A hedge starts only when a connection's watchdog reports its attempt overdue, which it does

@@ -68,6 +68,8 @@ func TestOutcomeOfAWrite(t *testing.T) {
 		"ahead in doubt":               {[]string{hangUp, ahead}, "A A", ErrUnknown},
 		"clock ahead":                  {[]string{ahead, clock, added}, "A t B", nil},
 		"clock ahead, in other words":  {[]string{"-ERR x (IDAHEAD)", clock, added}, "A t B", nil},
+		"clock ahead, and a dead node": {[]string{ahead, hangUp, ahead, clock, added}, "A t A t B", nil},
+		"clock ahead, and an outage":   {[]string{ahead, "-CLUSTERDOWN x", ahead, clock, added}, "A t A t B", nil},
 		"clock behind":                 {[]string{"-IDEXPIRED x", clock, added}, "A t B", nil},
 		"fenced":                       {[]string{fenced, fenced, added}, "A B C", nil},
 		"fenced in doubt":              {[]string{hangUp, fenced, added}, "A A B", nil},
