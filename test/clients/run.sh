@@ -63,6 +63,8 @@ test_go() {
 	cases
 	cases_on regrid . -batches
 	cases -driver "$work/driver $work/regrid" -clients go-redis,go-redis-cluster,agent
+	cases_on regrid . -datagrams
+	cases_on regrid . -datagrams -driver "$work/driver $work/regrid" -clients go-redis,go-redis-cluster,agent
 	cases_on regrid 'guard|read-only|follower|pattern|pong|storm' -driver "$work/driver $work/regrid" -clients agent-resp2
 }
 

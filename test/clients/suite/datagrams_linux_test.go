@@ -60,9 +60,9 @@ func stormOfDatagrams(s *scene) {
 	s.wantValue(fmt.Sprint(adds))
 }
 
-// slowDatagrams is slowNetwork, for a client that has been sending them.
-func slowDatagrams(s *scene) {
-	var network faults.Network
+// openByDatagram is open, for a client whose lone calls then travel so.
+func (s *scene) openByDatagram(r request) *faults.Network {
+	network := new(faults.Network)
 	var answered atomic.Bool
 	network.ImposeOnPackets(func(p faults.Packet) []time.Duration {
 		if answersACall(p) {
@@ -70,11 +70,18 @@ func slowDatagrams(s *scene) {
 		}
 		return faults.Pass
 	})
-	s.open(request{Addr: s.openDoors(&network)[0], Timeout: patience.Milliseconds(), Datagrams: true})
+	r.Addr, r.Datagrams = s.openDoors(network)[0], true
+	s.openAsGiven(r)
 	s.eventually("a datagram is answered", func() bool {
-		s.want(s.send(s.get()), "ok")
+		s.do(request{Op: "send", Commands: [][]string{s.get()}}) // It is no part of the history.
 		return answered.Load()
 	})
+	return network
+}
+
+// slowDatagrams is slowNetwork, for a client that has been sending them.
+func slowDatagrams(s *scene) {
+	network := s.openByDatagram(request{Timeout: patience.Milliseconds()})
 	network.ImposeOnPackets(func(faults.Packet) []time.Duration { return []time.Duration{time.Second} })
 	for _, p := range s.proxies {
 		p.Delay(2 * time.Second)

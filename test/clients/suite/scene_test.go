@@ -188,6 +188,15 @@ func (s *scene) do(r request) {
 // open makes a client that has connected, and has learned of the nodes.
 func (s *scene) open(r request) {
 	s.Helper()
+	if *byDatagram {
+		s.openByDatagram(r)
+	} else {
+		s.openAsGiven(r)
+	}
+}
+
+func (s *scene) openAsGiven(r request) {
+	s.Helper()
 	r.Op, r.Kind, r.Addr = "open", s.kind, cmp.Or(r.Addr, s.proxies[0].Addr)
 	s.do(r)
 	s.Cleanup(func() { s.next(s.start(request{Op: "close"})) })

@@ -22,6 +22,7 @@ var (
 	markers       = flag.String("marker-dir", "", "for the nodes")
 	driverCommand = flag.String("driver", "", "the command that starts a driver; without it, the Go client is tested")
 	inBatches     = flag.Bool("batches", false, "the Go client sends each pipeline as a Batch")
+	byDatagram    = flag.Bool("datagrams", false, "only the cases that need no script run, with lone calls as datagrams")
 	clientKinds   = flag.String("clients", goClient, "the driver's kinds of client, with commas between")
 )
 
@@ -165,7 +166,7 @@ var cases = map[string]testCase{
 	"dead-neighbours":       {run: deadNeighbours},
 	"forwarded-neighbours":  {run: forwardedNeighbours},
 	"silent-neighbours":     {run: silentNeighbours},
-	"slower-upload":         {run: slowerUpload, lacking: "^go$"},
+	"slower-upload":         {run: slowerUpload},
 	"slow-upload":           {run: slowUpload},
 	"foreign-script":        {run: foreignScript, lacking: noWalks},
 	"given-id-unconnected":  {run: givenIDUnconnected},
@@ -228,6 +229,11 @@ var cases = map[string]testCase{
 	"lease-lost":            {run: leaseLost},
 }
 
+// unscripted are the cases that act on no command of a connection, and so hold by datagram too.
+var unscripted = strings.Fields(`script-error-resolved too-large-to-tell errors-of-the-data unknown-read roamer-too-large long-alternation
+	lost-guard slow-start wait-beside-a-lease lease-waits-in-line line-keeps-moving passed-waiter-returns dead-returner
+	hasty-waiters waiter-gives-up crowd-of-waiters lease-lost`)
+
 func (c testCase) appliesTo(kind string) bool {
 	return c.lacking == "" || !regexp.MustCompile(c.lacking).MatchString(kind)
 }
@@ -258,7 +264,7 @@ func TestCases(t *testing.T) {
 	d := startDriver(t)
 	for kind := range strings.SplitSeq(*clientKinds, ",") {
 		for name, c := range cases {
-			if !c.appliesTo(kind) {
+			if !c.appliesTo(kind) || *byDatagram && !slices.Contains(unscripted, name) {
 				continue
 			}
 			t.Run(kind+"/"+name, func(t *testing.T) {

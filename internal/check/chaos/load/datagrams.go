@@ -151,7 +151,7 @@ func (s *sender) ask(node *Endpoint, stamp datagram.Stamp, command []byte) (repl
 		size = datagram.MaxSize
 	}
 	if s.oneIn(16) {
-		longest = answerLimit
+		longest = answerLimit * 3 / 2 // so that a late answer is seen
 	}
 	packet, nonce := s.ticket.AppendRequest(nil, stamp, datagram.Note{}, command, size)
 	s.attempts[nonce], s.order = &attempt{ticket: s.ticket, size: len(packet)}, append(s.order, nonce)

@@ -45,6 +45,9 @@ var troubleNames = [...]string{errorOrWait: "", unridden: "unridden ", slowRefus
 
 // Tally sums up what the clients saw.
 type Tally struct {
+	// Spoiled covers the faults that may hold a datagram back.
+	Spoiled Spell
+
 	evidenceDir string
 	saved       atomic.Int32
 	// troubles takes a sample of the errors and long waits of each stretch.
@@ -174,7 +177,7 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 		t.Breach(fmt.Sprintf("node %d was cut off from the majority, yet gave a result for a %s of %s from %v to %v", e.number, c.Kind, c.key, c.Call, now))
 	}
 	p, wait := t.phase.Load(), now-c.Call
-	timed := c.watch == 0 && !c.byDatagram && !e.Frozen.touches(c.Call) // A fault may have held a datagram back.
+	timed := c.watch == 0 && !e.Frozen.touches(c.Call) && (!c.byDatagram || !t.Spoiled.touches(c.Call))
 	if timed && wait > answerLimit {
 		t.noteLate(c.Call, now)
 	}

@@ -7,6 +7,19 @@ import (
 	"github.com/regrid/regrid/internal/check/history"
 )
 
+func TestADatagramIsExcusedOnlyWhileSuchAreSpoiled(t *testing.T) {
+	const sent = time.Hour
+	for spoiledUntil, late := range map[time.Duration]int64{0: 1, 2 * sent: 0} {
+		l := New(Config{})
+		e := l.Add("unused", "unused")
+		l.Until(&l.Spoiled, spoiledUntil)
+		l.observe(e, &call{request: request{Op: history.Op{Call: sent}}, byDatagram: true}, history.OK, nil, sent+2*answerLimit)
+		if got := l.Totals().Phases[0].Late; got != late {
+			t.Errorf("spoiled until %v: %d are late", spoiledUntil, got)
+		}
+	}
+}
+
 func TestExcusesLeaveTheTotalsAlone(t *testing.T) {
 	const sent = time.Hour
 	for name, test := range map[string]struct {
