@@ -44,7 +44,7 @@ func TestTooManyKeysOfOneSlotAreRefusedAndNotSplit(t *testing.T) {
 }
 
 func TestEachKeyNeedsItsOwnRight(t *testing.T) {
-	startKeysRig(t, withUsers(t, "user app on >p ~{t}own* %R~{t}read %W~{t}write +@all")).dial().converse(`
+	startKeysRig(t, withUsers(t, "user app on >p ~{t}own* %R~{t}read %W~{t}write +@all")).dial().takeTurns(`
 		AUTH app p                          -> OK
 		MSET {t}own 1 {t}write 1            -> [own write]
 		MSET {t}own 1 {t}read 1             -> -NOPERM ...

@@ -109,19 +109,15 @@ func (s *session) stayBelowCeiling(growth, total int64) (freed int64) {
 	}
 	freed = s.refuseReads(q.excess())
 	q.used -= freed
-	if q.atCeiling() && s.origin != builtin.Own { // Our own clients lose nothing with a connection.
-		unfinished := s.refuseUnfinished()
-		if q.used -= unfinished; q.atCeiling() {
-			freed += s.dropReplies(q.nearCeiling())
-		}
-		freed += unfinished
+	if q.atCeiling() {
+		freed += s.refuseUnfinished()
 	}
 	return freed
 }
 
-// holdsMore keeps the limit. At the ceiling, a connection that takes more than an equal share is closed at once.
+// holdsMore keeps the limit. At the ceiling, a connection that takes more than an equal share, beside what it was promised, is closed at once.
 func (s *session) holdsMore() {
-	if s.server.heldQuota().atCeiling() && s.server.isOverShare(s.weight()) {
+	if s.server.heldQuota().atCeiling() && s.server.isOverShare(s.weight()-int64(s.room.promised)) {
 		s.evict()
 	}
 	s.server.enforceLimit()

@@ -13,18 +13,21 @@ import (
 
 const errNoAuth = "NOAUTH Authentication required."
 
+var onceSpec = command.Lookup([]byte("once"))
+
 // execute begins or refuses a command. Only if it reports that it has done neither may the command be given again.
 func (s *session) execute(args [][]byte) (taken bool) {
 	if len(args) == 0 {
 		return true
 	}
 	if s.jam.refusing {
-		s.refuserOf(args)(errJammed) // so that no step of a transaction runs alone
+		s.attempt(args, func() { s.refuserOf(args)(errJammed) }) // so that no step of a transaction runs alone
 		return true
 	}
 	spec := command.Lookup(args[0])
 	if s.native = spec != nil && spec.Native(); s.native {
 		s.arrivals.noteNative(s.arrivals.position())
+		s.unread.usesIDs = s.unread.usesIDs || spec == onceSpec
 	}
 	refusal, waits := "", false
 	if s.startsRequest(spec, args) {
@@ -37,14 +40,17 @@ func (s *session) execute(args [][]byte) (taken bool) {
 		s.block(unadmitted{})
 		return false
 	}
-	switch s.worker.counters.Commands++; {
-	case refusal == "":
-		s.dispatch(spec, args)
-	case spec == nil && !s.transaction.IsOpen():
-		s.failWatch()
-	default:
-		s.turnAway(refusal) // unparsed, since this may be most of the node's work
-	}
+	s.worker.counters.Commands++
+	s.attempt(args, func() {
+		switch {
+		case refusal == "":
+			s.dispatch(spec, args)
+		case spec == nil && !s.transaction.IsOpen():
+			s.failWatch()
+		default:
+			s.turnAway(refusal) // unparsed, since this may be most of the node's work
+		}
+	})
 	return true
 }
 

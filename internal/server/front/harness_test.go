@@ -309,6 +309,14 @@ func (c *testClient) converse(script string) {
 	c.expect(replies...)
 }
 
+// takeTurns is converse, but awaits each reply. So no write is sent blindly behind a refusal.
+func (c *testClient) takeTurns(script string) {
+	c.t.Helper()
+	for line := range strings.Lines(strings.TrimSpace(script)) {
+		c.converse(line)
+	}
+}
+
 func (c *testClient) expectEnd() {
 	c.t.Helper()
 	if v, err := c.reader.Read(); !errors.Is(err, io.EOF) {

@@ -1,6 +1,8 @@
 package front
 
 import (
+	"bytes"
+
 	"github.com/regrid/regrid/internal/pool"
 	"github.com/regrid/regrid/internal/resp"
 )
@@ -98,9 +100,18 @@ func (s *session) refuseInput(input []byte, text string) []byte {
 	case resp.MayBeNamed(input[header:], "watch"):
 		s.refuseWatch(text)
 	default:
+		s.barAll(nameAt(input[header:]))
 		s.replyError(text)
 	}
 	return input[header:]
+}
+
+// nameAt returns the first argument of a command whose header has been cut off, or nil if that has not arrived.
+func nameAt(args []byte) []byte {
+	if lines := bytes.SplitN(args[:min(len(args), maxNameBytes)], crlf, 3); len(lines) == 3 {
+		return lines[1]
+	}
+	return nil
 }
 
 func (s *session) skip(input []byte) []byte {

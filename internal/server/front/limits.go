@@ -19,6 +19,8 @@ const (
 	// maxUnsentBytes bounds replies that the client has not taken. It is generous,
 	// because some clients write a whole pipeline before they read.
 	maxUnsentBytes = 32 << 20
+	// maxWaitingBytes bounds the commands that wait for reads of their keys.
+	maxWaitingBytes = 4 << 20
 )
 
 // Other limits of one connection.
@@ -34,6 +36,9 @@ const (
 	// the commands behind it. A short pipeline can ask for more than can be sent in a second.
 	largeReply    = 16 << 10
 	replyByteTime = 250 * time.Nanosecond
+
+	// maxNameBytes holds the name of any command, with its length.
+	maxNameBytes = 64
 
 	// A client that has not logged in gets little room and time.
 	maxGuestBytes     = 16 << 10

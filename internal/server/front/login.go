@@ -37,6 +37,7 @@ func (s *session) checkLoginAgain() {
 // is answered, and nothing more runs under the old rights.
 func (s *session) withdraw() {
 	if refuse := s.dropHeld(); refuse != nil {
+		s.barAll(nil)
 		refuse(errNoAuth)
 	}
 	if !s.unrepeatable || s.subscriber != nil { // Only the close tells a subscriber that it hears no more.

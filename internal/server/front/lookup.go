@@ -51,7 +51,7 @@ func (s *session) looksUp(spec *command.Spec, args [][]byte, parsed *command.Par
 				s.blocker = deferred{func() {
 					s.arrivals.backdate(since)
 					asked.resumed = true
-					s.dispatch(spec, args)
+					s.attempt(args, func() { s.dispatch(spec, args) })
 					asked.resumed = false
 				}, s.replyError}
 			}

@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/front/admission"
+	"github.com/regrid/regrid/internal/server/front/bar"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -31,7 +33,8 @@ type manyKeys struct {
 	each    command.Parsed
 	total   int
 	joining command.Joining
-	// waiting has the keys that have yet to start, each with its operation if that is not the same for all.
+	// keys has each with its operation if that is not the same for all, and waiting those that have yet to start.
+	keys    []byte
 	waiting wire.Reader
 	// since is when the command's wait began. If paused is set, the client itself has held it up.
 	since  time.Duration
@@ -50,11 +53,13 @@ type manyKeys struct {
 	refusedElsewhere bool
 	// mayHaveRun is set once a key has a result, or its outcome is unknown.
 	mayHaveRun bool
+	// tells says that its end stands for its keys in package bar, since any of them can fail the whole reply.
+	tells bool
 }
 
 func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 	if s.roaming > 0 {
-		s.runLater(args, func(args [][]byte) { s.startManyKeys(spec, args) }, s.replyError)
+		s.runLater(args, func(args [][]byte) { s.attempt(args, func() { s.startManyKeys(spec, args) }) }, s.replyError)
 		return
 	}
 	split, err := spec.Split(args)
@@ -94,8 +99,8 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 	s.worker.counters.ByCommand[split.Each.Right].Calls++
 	split.Each.Key = bytes.Clone(split.Each.Key)
 	m := &manyKeys{
-		each: split.Each, total: len(split.Keys), joining: split.Joining, waiting: wire.NewReader(keys),
-		since: s.worker.now - s.arrivals.waited(s.worker.now),
+		each: split.Each, total: len(split.Keys), joining: split.Joining, keys: keys, waiting: wire.NewReader(keys),
+		since: s.worker.now - s.arrivals.waited(s.worker.now), tells: s.roleOf(&split.Each).Has(bar.Tells),
 	}
 	s.block(m)
 	s.continueManyKeys(m)
@@ -130,6 +135,10 @@ func (s *session) continueManyKeys(m *manyKeys) (advanced bool) {
 	m.waiting, m.end = wire.Reader{}, s.worker.calls.take()
 	m.end.partOf = m
 	s.enqueue(m.end, encodedReply)
+	if m.end.watched = s.transaction.Watches(); m.tells {
+		m.end.role = bar.Tells
+		s.lineUp(m.end)
+	}
 	return true
 }
 
@@ -150,6 +159,7 @@ func (s *session) startKey(m *manyKeys) {
 	c.partOf, parsed.Key, parsed.Op = m, key, append(c.request.Op[:0], operation...)
 	s.restrain(&parsed)
 	s.sign(&parsed)
+	c.role = s.roleOf(&parsed) & bar.Destroys
 	s.launch(c, &parsed, waited)
 }
 
@@ -163,6 +173,10 @@ func (s *session) gather(out []byte, c *call) []byte {
 		return out
 	}
 	s.timed(m.each.Right, m.each.Key, s.worker.now-m.since, 1)
+	if m.failed > 0 && !op.IsFailure(errors.New(m.failure)) {
+		s.noteRefusal(c)
+	}
+	s.endTelling(c, m.failed == 0)
 	switch start := len(out); {
 	case m.failed > 0:
 		c.request.RefusedElsewhere = m.refusedElsewhere

@@ -16,8 +16,7 @@ const popPatience = 3 * time.Second
 
 func (s *session) startPop(c *call, parsed *command.Parsed) {
 	if s.callerHasGone() {
-		s.worker.calls.give(c)
-		s.replyError(errWaitCutShort)
+		s.refuseParsed(c, parsed, errWaitCutShort)
 		return
 	}
 	s.beginWait(&wait{call: c, awaits: parsed.Awaits, isPop: true}, parsed.Timeout)
@@ -74,6 +73,5 @@ func (s *session) tryAgain(w *wait) {
 	}
 	c.state, c.started, c.heldBack, c.request.Queued = submitted, s.worker.now, 0, 0
 	s.count(c, 1)
-	s.worker.admission.Start(c.bytes())
-	s.submit(c)
+	s.start(c)
 }

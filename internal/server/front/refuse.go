@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/bar"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
@@ -13,42 +14,33 @@ import (
 // yet to run. That is better than to close the connection, after which a stock client sends its writes again. budget.go says when.
 
 const (
-	errNoRoomForRead  = "TRYAGAIN the node has no room for the reply to this read: send shorter pipelines"
-	errNoRoomForReply = "UNKNOWN the command may have taken effect, but the node has no room for its reply: send shorter pipelines"
-	errNoRoomToSend   = "TRYAGAIN the node has no room for this command, so it did not take effect"
+	errNoRoomForRead = "TRYAGAIN the node has no room for the reply to this read: send shorter pipelines"
+	errNoRoomToSend  = "TRYAGAIN the node has no room for this command, so it did not take effect"
 )
 
 // worthReplacing is the length from which a reply is clearly longer than its error.
 const worthReplacing = 256
 
 // refuseReads frees so many bytes if it can, and returns how many it did. It leaves a read
-// alone if a later write of its slot has started, since that may have removed what it read.
+// alone if a later write has started that may have removed what it read.
 func (s *session) refuseReads(bytes int64) (freed int64) {
-	written := map[uint16]bool{}
+	var written bar.Set
+	var claim bar.Claim
 	for _, c := range slices.Backward(s.calls.list()) {
 		if freed >= bytes {
 			break
 		}
-		switch req := &c.request; {
-		case req.Kind != engine.Read:
-			written[req.Slot] = true
-		case written[req.Slot]:
-		case c.partOf != nil && len(written) > 0: // The error would stand for its command's other slots too.
-		case c.isReplaceable():
-			freed += s.replaceReply(c, errNoRoomForRead)
-		}
-	}
-	return freed
-}
-
-// dropReplies is refuseReads for any command. It loses what the end of the connection would lose too.
-func (s *session) dropReplies(bytes int64) (freed int64) {
-	for _, c := range slices.Backward(s.calls.list()) {
-		if freed >= bytes {
-			break
-		}
-		if c.isReplaceable() {
-			freed += s.replaceReply(c, errNoRoomForReply)
+		switch isOwn := s.origin == builtin.Own; {
+		case c.request.Kind != engine.Read && (isOwn || c.role.Has(bar.Destroys) && c.begun):
+			c.describe(&claim)
+			claim.Like, claim.Place, claim.Roams = 0, 0, claim.Roams || isOwn
+			written.Add(&claim)
+		case c.request.Kind != engine.Read || !c.isReplaceable():
+		case c.partOf != nil && !written.Empty(): // The error would stand for its command's other keys too.
+		default:
+			if c.describe(&claim); !written.Meets(&claim) {
+				freed += s.replaceReply(c)
+			}
 		}
 	}
 	return freed
@@ -93,6 +85,7 @@ func (s *session) refuseHalfSent() {
 		refuse = s.refuseWatch
 	}
 	if used := s.skipper.Drop(s.input); used > 0 {
+		s.barAll(nameAt(args))
 		s.keep(s.input[used:])
 		s.need = 0
 		s.block(deferred{func() { refuse(errNoRoomToSend) }, refuse})
@@ -104,11 +97,12 @@ func (c *call) isReplaceable() bool {
 	return c.state == compactReply && c.request.Joined == 0 && c.replySize() >= worthReplacing
 }
 
-func (s *session) replaceReply(c *call, text string) (freed int64) {
+func (s *session) replaceReply(c *call) (freed int64) {
 	before := s.unsent
 	s.unsent -= c.replySize()
 	c.endLoan()
 	c.request.Reply, c.request.Shared = nil, nil
-	s.answerError(c, text)
+	s.answerError(c, errNoRoomForRead)
+	s.noteRefusal(c)
 	return int64(before - s.unsent)
 }

@@ -79,49 +79,80 @@ func TestReadsAreRefusedBeforeTheirReaderIsClosed(t *testing.T) {
 func TestAReadIsNotRefusedOnceAWriteBehindItHasStarted(t *testing.T) {
 	r := startCramped(t, time.Hour)
 	c := r.dialWarm()
-	r.surprise(c, strings.Repeat("GET big\r\n", 10)+"GETDEL big\r\n"+strings.Repeat("GET big\r\n", 10))
+	r.surpriseWith(c, strings.Repeat("GET big\r\n", 9)+"GETDEL big\r\n"+strings.Repeat("GET big\r\n", 10), 9)
+	r.await("the last reads to be refused", func(s stats.Stats) bool { return s.InFlight == 0 && s.Reads.Count == 119 && s.BufferedBytes < 11<<20 })
 	r.blocked.Store(false)
-	if before, after := c.count(11), c.count(10); before["value"] != 11 || after[errNoRoomForRead] != 10 {
+	if before, after := c.count(10), c.count(10); before["value"] != 10 || after[errNoRoomForRead] != 10 {
 		t.Errorf("got %v up to the write, and then %v", before, after)
 	}
 }
 
-func TestNoKeyOfAReadIsRefusedOnceAWriteOfAnotherOfItsKeysHasStarted(t *testing.T) {
-	r := startCramped(t, time.Hour)
-	c := r.dialWarm()
-	r.answerWith(func(req *engine.Request) {
-		if req.Kind == engine.Read {
-			req.Reply = op.AppendArray(req.Reply, 1)
+func TestAWriteDoesNotStartBehindAReadThatIsRefusedForRoom(t *testing.T) {
+	for read, requests := range map[string]int{"GET big": 20, "MGET big a": 40} {
+		r := startCramped(t, time.Hour)
+		c := r.dialWarm()
+		r.answerWith(func(req *engine.Request) {
+			if req.Kind != engine.Read {
+				t.Errorf("the write has started behind %s", read)
+			} else if op.ShapeOf(req.Op) == op.OldValueList {
+				req.Reply = op.AppendArray(req.Reply, 1)
+			}
+			answerBig(req)
+		})
+		r.surpriseWith(c, strings.Repeat(read+"\r\n", 20)+"DEL big\r\n", requests)
+		r.await("the limit", func(s stats.Stats) bool { return s.BufferedBytes < 8<<20 })
+		r.blocked.Store(false)
+		if got := c.count(20); got[errNoRoomForRead] == 0 {
+			t.Errorf("%s got %v", read, got)
 		}
-		answerBig(req)
-	})
-	r.surpriseWith(c, strings.Repeat("MGET big a\r\n", 10)+"INCR a\r\n"+strings.Repeat("MGET big b\r\n", 10), 41)
-	r.blocked.Store(false)
-	for range 10 {
-		if got := c.read(); len(got.Elems) != 2 {
-			t.Fatalf("got %.100s", got)
-		}
-	}
-	c.expect(`"a"`)
-	if got := c.count(10); got[errNoRoomForRead] != 10 {
-		t.Errorf("behind the write, got %v", got)
+		c.expect("-ERR " + errBarred)
 	}
 }
 
-func TestAtTheCeilingAStockClientLosesRepliesAndKeepsItsConnection(t *testing.T) {
+func TestPopsStartOnlyAsTheNodeHasRoomForTheirReplies(t *testing.T) {
+	for _, pop := range []string{"LPOP big\r\n", "SET big v GET\r\n", encode("EVAL redis.call('LPOP',KEYS[1]) 1 big")} {
+		r := startCramped(t, time.Hour)
+		c := r.dialWarm()
+		r.hold()
+		r.blocked.Store(true)
+		c.sendRaw(strings.Repeat(pop, 40))
+		r.await("some to start", func(s stats.Stats) bool { return r.heldCount() >= 8 })
+		r.release()
+		r.await("their replies", func(s stats.Stats) bool { return s.InFlight == 0 && s.BufferedBytes >= 8<<20 })
+		r.blocked.Store(false)
+		if got := c.count(40); got["value"] != 40 {
+			t.Errorf("%q got %v", pop, got)
+		}
+		if reserved := r.server.reservedBytes.Load(); reserved != 0 {
+			t.Errorf("%d bytes are still set aside", reserved)
+		}
+	}
+}
+
+func TestWorkersThatPopAllAtOnceAreNotClosedAtTheCeiling(t *testing.T) {
 	r := startCramped(t, time.Hour)
-	c := r.dialWarm()
-	r.surprise(c, strings.Repeat("LPOP big\r\n", 40))
-	r.await("the ceiling", func(s stats.Stats) bool { return s.BufferedBytes < 12<<20 })
+	workers := make([]*testClient, 20)
+	r.hold()
+	r.blocked.Store(true)
+	for i := range workers {
+		workers[i] = r.dial()
+		workers[i].sendRaw("LPOP big\r\n")
+	}
+	r.awaitHeld(len(workers))
+	r.release()
+	r.await("the replies", func(s stats.Stats) bool { return s.InFlight == 0 })
 	r.blocked.Store(false)
-	if got := c.count(40); got["value"] < 9 || got["value"] > 11 || got["value"]+got[errNoRoomForReply] != 40 {
-		t.Errorf("got %v", got)
+	for _, c := range workers {
+		if got := c.count(1); got["value"] != 1 {
+			t.Fatalf("got %v", got)
+		}
 	}
 }
 
 func TestNearTheCeilingNoLongReplyOfAReadIsBegun(t *testing.T) {
 	r := startCramped(t, time.Hour)
 	slow, other := r.dialWarm(), r.dialWarm()
+	slow.do("CLUSTER ID") // A stock client's pops would not all start.
 	r.surprise(slow, strings.Repeat("LPOP big\r\n", 11))
 	r.surprise(other, strings.Repeat("GET big\r\n", 5))
 	r.blocked.Store(false)
@@ -132,7 +163,7 @@ func TestNearTheCeilingNoLongReplyOfAReadIsBegun(t *testing.T) {
 
 func TestAClientThatTakesNothingIsClosed(t *testing.T) {
 	r := startCramped(t, time.Millisecond)
-	r.surprise(r.dialWarm(), strings.Repeat("LPOP big\r\n", 10))
+	r.surprise(r.dialWarm(), strings.Repeat("LPOP big\r\n", 8))
 	r.await("the eviction", func(s stats.Stats) bool { return s.Evicted == 1 })
 }
 

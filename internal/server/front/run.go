@@ -6,6 +6,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/bar"
 )
 
 // This file makes one request of a connection's consecutive writes to one key; see
@@ -15,7 +16,7 @@ import (
 const maxRun = 64
 
 // joinRun adds a write to the request just before it, if that has not left the worker.
-func (s *session) joinRun(parsed *command.Parsed) bool {
+func (s *session) joinRun(parsed *command.Parsed, role bar.Role) bool {
 	w, last := s.worker, s.calls.last
 	if !parsed.Joinable || last == nil || len(w.batch) == 0 || w.batch[len(w.batch)-1] != &last.request {
 		return false
@@ -24,10 +25,16 @@ func (s *session) joinRun(parsed *command.Parsed) bool {
 	if !last.joinable || last.refusals > 0 || req.Joined == maxRun-1 || !bytes.Equal(req.Key[1:], parsed.Key) {
 		return false
 	}
+	if u := &s.unread; role.Has(bar.Destroys) && (u.tellers > 0 || u.bars != nil) || u.lines != nil {
+		return false
+	}
 	before := last.bytes()
 	s.count(last, -1)
+	w.count(last, -1)
 	req.Join(parsed.Op)
+	last.role |= role
 	s.count(last, 1)
+	w.count(last, 1)
 	w.admission.Start(last.bytes() - before)
 	return true
 }

@@ -35,6 +35,7 @@ func onceAdd(key string, n int) string {
 func TestOnlyConsecutiveCheapWritesWithIDsAreJoined(t *testing.T) {
 	r := startRig(t, Config{})
 	c := r.dialWarm()
+	c.do("CLUSTER ID") // or SETRANGE would wait for INCRBY
 	r.answerWith(answerWithNumbers)
 	r.hold()
 	commands := onceAdd("a", 1) + onceAdd("a", 0) + onceAdd("a", 3) + onceAdd("b", 4) + "INCRBY b 5\r\n" + onceAdd("b", 6) + "PING\r\n" +

@@ -145,11 +145,13 @@ func (s *session) passOn(w *wait, failed *feed.Failure) {
 	req.Kind, req.Status, req.Reply = engine.Read, failed.Status, append(req.Reply, failed.Reply...)
 	s.answerRequest(w.call)
 	s.endWait()
+	s.noteOutcome(w.call)
 }
 
 func (s *session) failWait(w *wait, text string) {
 	s.answerError(w.call, text)
 	s.endWait()
+	s.noteRefusal(w.call)
 }
 
 func appendVersioned(b []byte, state *feed.State, resp3 bool) []byte {

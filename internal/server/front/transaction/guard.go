@@ -83,3 +83,6 @@ func (s *State) Unwatch() {
 		s.guard = nil
 	}
 }
+
+// Watches reports whether a WATCH has come, and its EXEC has not.
+func (s *State) Watches() bool { return s.guard != nil }

@@ -1,0 +1,180 @@
+package front
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/stats"
+)
+
+const barred = "-ERR TRYAGAIN an earlier command..."
+
+// startUnreadRig refuses each read of a key whose name has "big", and each script that reads one that has "slow".
+func startUnreadRig(t *testing.T, config Config) *rig {
+	r := startRig(t, config)
+	r.answerWith(func(req *engine.Request) {
+		switch key := string(req.Key); {
+		case op.ShapeOf(req.Op) == op.Stamp:
+			req.Reply = op.AppendInt(req.Reply, 7)
+		case req.Kind == engine.Read && strings.Contains(key, "big") || op.CodeOf(req.Op) == op.Eval && strings.Contains(key, "slow") && strings.Contains(string(req.Op), "GET"):
+			req.Reply = op.AppendFault(req.Reply, op.ReplyTooLong)
+		case req.Kind == engine.Read && key == "uset":
+			req.Reply = op.AppendFault(req.Reply, op.WrongType)
+		case op.ShapeOf(req.Op) == op.OldValueList:
+			req.Reply = op.AppendInt(op.AppendArray(req.Reply, 1), 1)
+		default:
+			req.Reply = op.AppendInt(req.Reply, 1)
+		}
+	})
+	return r
+}
+
+func TestNoWriteDestroysWhatARefusedCommandWasToShow(t *testing.T) {
+	const tooLong = " -> -ERR the reply would be too long...\n"
+	r := startUnreadRig(t, withUsers(t, "user app on >p ~* +@all -hgetall"))
+	c := r.dial()
+	c.converse("AUTH app p -> OK")
+	for refused, key := range map[string]string{
+		"LRANGE big 0 -1" + tooLong:                                          "big",
+		"MGET {big}a {big}b" + tooLong:                                       "{big}b",
+		"MGET a big" + tooLong:                                               "a",
+		settledScript + "1 slow" + tooLong:                                   "slow",
+		roamingScript + "1 {slow}a" + tooLong:                                "{slow}b",
+		"MULTI -> OK\nGET big -> QUEUED\nEXEC" + tooLong:                     "big",
+		"HGETALL k -> -NOPERM ...\n":                                         "k",
+		"SUNION a k -> -CROSSSLOT ...\n":                                     "k",
+		"XRANGE k - + -> -ERR unknown command...\n":                          "k",
+		"EVALSHA " + strings.Repeat("a", 40) + " 1 k -> -NOSCRIPT ...\n":     "k",
+		"MULTI -> OK\nGET k -> QUEUED\nNO -> -ERR ...\nEXEC -> -EXEC...\n":   "k",
+		"MULTI -> OK\nHGETALL k -> -NOPERM ...\nEXEC -> -EXECABORT ...\n":    "k",
+		"MULTI -> OK\nGET a -> QUEUED\nGET k -> QUEUED\nEXEC -> -CROSS...\n": "k",
+	} {
+		for _, write := range []string{"DEL %s", "SET %s v", "LTRIM %s 5 -1", "PEXPIRE %s 0", "BLPOP %s 1", "EVAL redis.call('DEL',KEYS[1]) 1 %s"} {
+			write = fmt.Sprintf(write, key)
+			c.converse(refused + write + " -> " + barred + "\nRPUSH " + key + " v -> 1\nDEL other -> 1")
+			c.converse(write + " -> 1") // Its caller has seen the error.
+		}
+		c.converse(refused + "MULTI -> OK\nDEL " + key + " -> QUEUED\nEXEC -> " + barred)
+	}
+	c.converse("GET big" + tooLong + "RENAME big {big}2 -> " + barred + "\nDEL {big}2 -> " + barred)
+	c.converse("GET big" + tooLong + "DEL other big -> -UNKNOWN 1 of the 2 keys failed (tryagain)...")
+	c.sendRaw(encode("MGET "+strings.Join(numberedKeys(17000), " ")) + "DEL k5\r\n")
+	c.expect("-ERR ...", barred)
+}
+
+func TestOtherWritesRunBehindARefusal(t *testing.T) {
+	const tooLong = " -> -ERR the reply would be too long...\n"
+	r := startUnreadRig(t, Config{})
+	r.dial().converse("GET set -> -WRONGTYPE ...\nDEL set -> 1")
+	r.dial().converse("GET k -> 1\nDEL k -> 1\nXRANGE k - + -> -ERR unknown...") // The delete waits, and the refusal comes later.
+	r.dial().converse("GET big" + tooLong + "INCR big -> 1\nEXPIRE big 60 -> 1\nDEL {big}other -> 1")
+	r.dial().converse(settledScript + "1 slow" + tooLong + settledScript + "1 slow" + tooLong)
+	own := r.dial()
+	own.do("CLUSTER ID")
+	own.converse("GET big" + tooLong + "DEL big -> 1")
+}
+
+func TestAWriteThatWaitsForAReadHoldsUpNoOtherKeyAndNoCounter(t *testing.T) {
+	for pipeline, together := range map[string]int{
+		"GET a\r\nDEL a\r\nINCR a\r\nGET b\r\nDEL c\r\n":                              3,
+		strings.Repeat("INCR a\r\nGET a\r\nEXPIRE a 60\r\n", 10):                      30,
+		strings.Repeat("MULTI\r\nINCR a\r\nSET {a}at 1\r\nEXEC\r\n", 10):              10,
+		strings.Repeat(encode("EVAL redis.call('INCR',KEYS[1]) 1 a")+"LPOP b\r\n", 5): 10,
+	} {
+		r := startRig(t, Config{})
+		c := r.dialWarm()
+		r.hold()
+		c.sendRaw(pipeline)
+		if r.awaitHeld(together); r.server.Stats().InFlight != together {
+			t.Errorf("%d of %q are in flight", r.server.Stats().InFlight, pipeline)
+		}
+		r.release()
+		c.read()
+	}
+}
+
+func TestAReadThatTheOwnerRefusesAfterAWatchFailsTheExec(t *testing.T) {
+	c := startUnreadRig(t, Config{}).dial()
+	c.converse("WATCH k -> OK\nGET big -> -ERR the reply..." + transactionOnK + "-EXECABORT ...")
+	c.converse("WATCH k -> OK\nGET set -> -WRONGTYPE ..." + transactionOnK + "1")
+	c.converse("GET big -> -ERR the reply...\nWATCH k -> OK" + transactionOnK + "1")
+}
+
+func TestWritesThatWaitAreLetGoWithTheirConnection(t *testing.T) {
+	r := startRig(t, Config{})
+	c := r.dialWarm()
+	r.hold()
+	c.sendRaw("GET a\r\nLPOP a\r\nLPOP a\r\nMGET a b\r\nDEL b\r\n")
+	r.awaitHeld(2)
+	r.server.eachSession((*session).close)
+	r.release()
+	r.await("all to be counted off", func(s stats.Stats) bool {
+		return s.InFlight == 0 && s.BufferedBytes == 0 && r.server.reservedBytes.Load() == 0
+	})
+}
+
+// Each command has a number, which a write has as its value. The backend answers in a random order, and refuses some reads.
+func TestRandomPipelinesKeepEachKeysOrderAndDestroyNothingUnread(t *testing.T) {
+	for seed := range uint64(20) {
+		random, r := rand.New(rand.NewPCG(seed, 1)), startRig(t, Config{})
+		c, keys := r.dialWarm(), []string{"{t}a", "{t}b", "{t}c", "u"}
+		var commands [][]string
+		var pipeline string
+		for n := range 60 {
+			a, b := keys[random.IntN(4)], keys[random.IntN(3)]
+			words := [][]string{
+				{"GET", a}, {"MGET", a, b}, {"APPEND", a, fmt.Sprint("#", n, "#")}, {"SET", a, fmt.Sprint("#", n, "#")},
+				{"MSET", keys[random.IntN(3)], fmt.Sprint("#", n, "#"), b, "v"},
+			}[random.IntN(5)]
+			commands, pipeline = append(commands, words), pipeline+encode(strings.Join(words, " "))
+		}
+		var started []int
+		r.answerWith(func(req *engine.Request) {
+			if req.Reply = op.AppendInt(op.AppendArray(req.Reply, 1), 1); req.Kind == engine.Read && random.IntN(12) == 0 {
+				req.Status = engine.Unavailable
+			}
+		})
+		r.hold()
+		c.sendRaw(pipeline)
+		r.awaitInput(uint64(100*len(encode("GET a")) + len(pipeline)))
+		var pending []*engine.Request
+		r.await("all replies", func(stats.Stats) (done bool) {
+			r.locked(func() {
+				for _, req := range r.held {
+					if parts := strings.Split(string(req.Op), "#"); len(parts) >= 3 {
+						var n int
+						_, _ = fmt.Sscan(parts[len(parts)-2], &n)
+						started = append(started, n)
+					}
+				}
+				if pending, r.held = append(pending, r.held...), nil; len(pending) > 0 {
+					i := random.IntN(len(pending))
+					r.complete(pending[i : i+1])
+					pending = slices.Delete(pending, i, i+1)
+				}
+			})
+			r.server.eachSession(func(s *session) { done = s.calls.length == 0 })
+			return done
+		})
+		unread, last := map[string]bool{}, map[string]int{}
+		for n, words := range commands {
+			failed, own := c.read().Err() != nil, slices.DeleteFunc(slices.Clone(words), func(word string) bool { return !slices.Contains(keys, word) })
+			at, isRead := slices.Index(started, n), strings.HasSuffix(words[0], "GET")
+			mustFail := strings.HasSuffix(words[0], "SET") && slices.ContainsFunc(own, func(key string) bool { return unread[key] })
+			if !isRead && (failed != mustFail || failed != (at < 0)) {
+				t.Fatalf("seed %d: %q failed: %v, started: %v, behind unread keys %v", seed, words, failed, at >= 0, unread)
+			}
+			for _, key := range own {
+				if unread[key] = unread[key] || isRead && failed; at >= 0 && at < last[key] {
+					t.Fatalf("seed %d: %q passed an earlier write of %s", seed, words, key)
+				}
+				last[key] = max(last[key], at)
+			}
+		}
+	}
+}
