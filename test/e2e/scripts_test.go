@@ -63,3 +63,12 @@ func TestFullerScriptsStartToWorkWhenTheUpgradeIsFinished(t *testing.T) {
 		eventually(t, node.Name+" runs the script", func() bool { return say(t, plain, node.Addr, "EVALSHA "+sha+" 1 {k}") == fmt.Sprint(i+1) })
 	}
 }
+
+func TestAScriptThatIsLoadedAtFullMemoryIsKnownToEveryNode(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3, Flags: []string{"--max-memory", "128MiB"}})
+	addr := grid.Nodes[0].Addr
+	fill(t, addr, 1000)
+	insist(t, addr, "SET another value", "OOM ")
+	insist(t, grid.Nodes[1].Addr, "EVALSHA "+say(t, plain, addr, "SCRIPT LOAD return(7)")+" 1 k", "7")
+}

@@ -146,19 +146,54 @@ func (c *channelCopy) extend(messages []channel.Message) {
 	}
 }
 
-// trim lets go of the messages that all have taken, and of the slowest watchers while the rest is too much.
+// trim lets go of the messages that all have taken, and of the slowest watchers while the rest is too much. If the node
+// lacks room, those are of the channel that holds most.
 func (c *channelCopy) trim() {
-	for len(c.messages) > 0 {
-		slowest := c.end()
-		for _, w := range c.current {
-			slowest = min(slowest, w.Listener().Taken())
-		}
-		c.dropThrough(slowest)
-		if slowest == c.end() || c.bytes <= MaxBehind && c.hub.mayGrow(&c.audience, 1) {
+	for c.dropTaken() < c.end() {
+		switch {
+		case c.bytes > MaxBehind:
+			c.dismissSlowest()
+		case c.hub.mayGrow(&c.audience, 1):
 			return
+		default:
+			if largest := c.largestBacklog(); !c.hub.mayGrow(&c.audience, 1) {
+				if largest.dismissSlowest(); largest != c {
+					largest.advance()
+				}
+			}
 		}
-		c.dismiss(c.hub, farBehind, func(w *Watcher) bool { return w.group == &c.current && w.Listener().Taken() <= slowest })
 	}
+}
+
+// dropTaken returns the number of the last message that all have taken.
+func (c *channelCopy) dropTaken() (slowest uint64) {
+	slowest = c.end()
+	if len(c.messages) == 0 {
+		return slowest
+	}
+	for _, w := range c.current {
+		slowest = min(slowest, w.Listener().Taken())
+	}
+	c.dropThrough(slowest)
+	return slowest
+}
+
+func (c *channelCopy) dismissSlowest() {
+	if slowest := c.dropTaken(); slowest < c.end() {
+		c.dismiss(c.hub, farBehind, func(w *Watcher) bool { return w.group == &c.current && w.Listener().Taken() <= slowest })
+		c.dropTaken()
+	}
+}
+
+// largestBacklog drops what has been taken of all channels. It chooses among those whose users hold as much as c's does.
+func (c *channelCopy) largestBacklog() *channelCopy {
+	largest, room := c, &c.hub.pools[ofBytes]
+	for other := range c.hub.backlogs {
+		if other.dropTaken() < other.end() && other.bytes > largest.bytes && room.Of(other.payer) >= room.Of(c.payer) {
+			largest = other
+		}
+	}
+	return largest
 }
 
 // dropThrough keeps what a check that is out may start its watchers at.
@@ -180,6 +215,11 @@ func (c *channelCopy) replace(start uint64, messages []channel.Message, growth i
 	defer c.mu.Unlock()
 	c.start, c.messages, c.bytes = start, messages, c.bytes+growth
 	c.hub.charge(&c.audience, cost{ofBytes: growth}, 1)
+	if c.bytes > 0 {
+		c.hub.backlogs[c] = true
+	} else {
+		delete(c.hub.backlogs, c)
+	}
 }
 
 func costOf(messages []channel.Message) (bytes int64) {

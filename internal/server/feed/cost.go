@@ -16,6 +16,32 @@ type cost [kindsOfCost]int64
 // overhead is about what a feed takes besides its value and its two copies of the key.
 const overhead = 1 << 10
 
+// WatcherBytes is about what a watcher takes, with its place in a line.
+const WatcherBytes = 256
+
+// Reserve takes room that a user needs for its watchers, if there is that much.
+func (h *Hub) Reserve(user string, bytes int64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	fits := h.allows(user, cost{ofBytes: bytes})
+	if fits {
+		h.pools[ofBytes].Add(user, bytes)
+	}
+	return fits
+}
+
+// Release gives it back.
+func (h *Hub) Release(user string, bytes int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.pools[ofBytes].Add(user, -bytes)
+}
+
+// isCrowded reports whether a quarter of the room for feeds is taken.
+func (h *Hub) isCrowded() bool {
+	return 4*h.pools[ofKeys].Total() >= MaxKeys || 4*h.pools[ofBytes].Total() >= h.maxBytes
+}
+
 func bytesFor(key []byte) int64 { return int64(overhead + 2*len(key)) }
 
 func costOfKey(key []byte) cost { return cost{ofKeys: 1, ofBytes: bytesFor(key)} }

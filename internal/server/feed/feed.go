@@ -13,6 +13,8 @@ const (
 	retryPause = 100 * time.Millisecond
 	// longHold is that of a watch on an idle register. It ends only as a precaution.
 	longHold = time.Minute
+	// Where room is short, a feed in its youth has a hold of its age, so that it outlasts a brief wait only briefly.
+	youth, briefHold = engine.MaxHold, 10 * time.Millisecond
 )
 
 // feed keeps a node's copy of one register up to date, for those who watch it. The hub's lock guards it.
@@ -30,9 +32,11 @@ type feed struct {
 	// idle says that the last watch brought no news, and standing that one is out which has a long hold and has not been taken back.
 	idle, standing bool
 	// wanted says that there has been a watcher since the last watch began. A feed thus
-	// outlasts the gap between one REG.WAIT of a client and the next.
+	// outlasts the gap between one REG.WAIT of a client and the next, unless room is short.
 	wanted bool
 	paused bool
+	// briefSince is when it began, if that was for a Brief watcher.
+	briefSince time.Time
 	// failingSince is zero if the last read was answered, and otherwise when the copy was last known to be right.
 	failingSince time.Time
 }
@@ -100,7 +104,7 @@ func (f *feed) advance() {
 	if f.served() > 0 && f.watch.out && f.copy.blinds(f.watch) { // The owner lets it go when the next comes.
 		f.watch = f.newRead(engine.Watch, f.check.request.Key)
 	}
-	if !f.watch.out && f.copy.known() && (f.wanted || f.served() > 0) {
+	if !f.watch.out && f.copy.known() && (f.wanted && !f.hub.isCrowded() || f.served() > 0) {
 		f.wanted, f.watch.request.Hold = f.served() > 0, f.nextHold()
 		f.standing = f.watch.request.Hold > engine.MaxHold
 		f.start(f.watch)
@@ -119,6 +123,8 @@ func (f *feed) nextHold() time.Duration {
 	switch {
 	case !f.failingSince.IsZero(): // A read that may be held takes that much longer to fail.
 		return time.Millisecond
+	case f.hub.isCrowded() && time.Since(f.briefSince) < youth: // A feed ends only when its reads are back.
+		return max(briefHold, time.Since(f.briefSince))
 	case f.idle && f.served() > 0:
 		return min(longHold+rand.N(longHold), max(f.copy.untilCheck(), engine.MaxHold))
 	}

@@ -1,6 +1,9 @@
 package feed
 
 import (
+	"bytes"
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -92,4 +95,100 @@ func TestAnIdleKeyIsSeldomReadAndIsLetGoWithItsLastWatcher(t *testing.T) {
 			t.Errorf("%d reads, and then %+v", reads, stats)
 		}
 	})
+}
+
+func TestBriefWaitsOnEverNewKeysDoNotUseUpTheRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &fadingOwner{lostAt: time.Now().Add(time.Hour)}
+		o.hub = New(o)
+		o.hub.SetLimit(40 * overhead)
+		for n := range 2000 {
+			w := &Watcher{Inbox: new(Inbox), Brief: true}
+			if !o.hub.Join(fmt.Append(nil, n), w) {
+				t.Errorf("wait %d is refused, with no other under way", n)
+				break
+			}
+			time.Sleep(2 * time.Millisecond)
+			o.hub.Leave(w)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// channelOwner has channels whose messages are all of one size. It holds a watch until the next.
+type channelOwner struct {
+	hub  *Hub
+	mu   sync.Mutex
+	last map[string]uint64
+	held map[string]*engine.Request
+}
+
+const messageSize = 100 << 10
+
+func (o *channelOwner) Dispatch(_ []*poll.Socket, requests []*engine.Request) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, r := range requests {
+		if name := string(r.Key[1:]); r.Kind == engine.Watch {
+			o.held[name] = r
+		} else {
+			o.answer(r, name)
+		}
+	}
+}
+
+func (o *channelOwner) answer(r *engine.Request, name string, bodies ...[]byte) {
+	r.Status, r.Reply = engine.OK, op.AppendInt(op.AppendInt(op.AppendArray(nil, 2+len(bodies)), 1), int64(1+o.last[name]))
+	for _, body := range bodies {
+		r.Reply = op.AppendText(r.Reply, op.Bulk, body)
+	}
+	o.hub.Complete(r)
+}
+
+func (o *channelOwner) publish(name string) {
+	defer synctest.Wait()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if r := o.held[name]; r != nil {
+		delete(o.held, name)
+		o.last[name]++
+		o.answer(r, name, bytes.Repeat([]byte("p"), messageSize))
+	}
+}
+
+func TestWithoutRoomTheSubscriberThatHoldsMostIsDismissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &channelOwner{last: map[string]uint64{}, held: map[string]*engine.Request{}}
+		o.hub = New(o)
+		o.hub.SetLimit(10*messageSize + messageSize/2)
+		stalled, prompt := &Watcher{Inbox: new(Inbox)}, &Watcher{Inbox: new(Inbox)}
+		o.hub.JoinChannel([]byte("logs"), stalled)
+		o.hub.JoinChannel([]byte("maps"), prompt)
+		synctest.Wait()
+		for range 10 {
+			o.publish("logs")
+		}
+		for range 30 {
+			o.publish("maps")
+			if _, ok := prompt.Listener().Next(); !ok || prompt.Failure() != nil {
+				t.Fatal("the prompt one has been dismissed")
+			}
+		}
+		if stalled.Failure() == nil {
+			t.Error("the stalled one has been kept")
+		}
+	})
+}
+
+func TestAnInboxGivesNewsInTheOrderInWhichItCame(t *testing.T) {
+	var in Inbox
+	var watchers [3]Watcher
+	for i := range watchers {
+		in.add(&watchers[i])
+	}
+	for i := range watchers {
+		if in.Next() != &watchers[i] {
+			t.Fatalf("watcher %d is out of turn", i)
+		}
+	}
 }

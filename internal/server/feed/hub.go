@@ -40,6 +40,8 @@ type Hub struct {
 	mu       sync.Mutex
 	feeds    map[feedName]*feed
 	prefixes map[string]*prefixFeed
+	// backlogs has the channels that hold messages.
+	backlogs map[*channelCopy]bool
 	watchers int
 	pools    [kindsOfCost]share.Pool
 	maxBytes int64
@@ -66,7 +68,7 @@ type finisher interface{ finish() }
 
 // New returns a hub that has no room until SetLimit is called.
 func New(host Host) *Hub {
-	return &Hub{host: host, feeds: map[feedName]*feed{}, prefixes: map[string]*prefixFeed{}}
+	return &Hub{host: host, feeds: map[feedName]*feed{}, prefixes: map[string]*prefixFeed{}, backlogs: map[*channelCopy]bool{}}
 }
 
 // SetLimit bounds the memory of the feeds. A key whose value does not fit counts as unreadable.
@@ -98,7 +100,9 @@ func (h *Hub) joinFeed(key []byte, isChannel bool, w *Watcher) bool {
 			return false
 		}
 		f = newFeed(h, feedName{string(key), isChannel})
-		h.feeds[f.name] = f
+		if h.feeds[f.name] = f; w.Brief {
+			f.briefSince = time.Now()
+		}
 		h.charge(&f.audience, costOfKey(key), 1)
 	}
 	f.wanted = true
@@ -181,6 +185,9 @@ func (h *Hub) drop(w *Watcher) {
 
 func (h *Hub) remove(f *feed) {
 	delete(h.feeds, f.name)
+	if c, ok := f.copy.(*channelCopy); ok {
+		delete(h.backlogs, c)
+	}
 	h.charge(&f.audience, f.cost, -1)
 }
 

@@ -34,6 +34,8 @@ type Watcher struct {
 	Resumes uint64
 	// TakesTurns says that it waits in line for its key to be present. Its State is absent until its turn comes.
 	TakesTurns bool
+	// Brief says that it may soon leave, as a wait may.
+	Brief bool
 	// Context is the caller's own.
 	Context any
 
@@ -136,12 +138,14 @@ func (in *Inbox) add(w *Watcher) bool {
 // PutBack is for a watcher whose news has not all been taken. It wakes no one.
 func (in *Inbox) PutBack(w *Watcher) { in.add(w) }
 
-// Next returns a watcher that has news, or nil. It may be one that has left. None is
+// Next returns the watcher whose news came first, or nil. It may be one that has left. None is
 // returned again before all that were waiting with it have been. One goroutine at a
 // time may call it.
 func (in *Inbox) Next() *Watcher {
 	if in.taken == nil {
-		in.taken = in.latest.Swap(nil)
+		for w := in.latest.Swap(nil); w != nil; {
+			w.next, in.taken, w = in.taken, w, w.next
+		}
 	}
 	w := in.taken
 	if w != nil {

@@ -58,6 +58,9 @@ type wait struct {
 	timeUp   bool
 	// isPop says that call has a request, which is tried whenever a key's turn comes.
 	isPop bool
+	// reserved is the room for watches that it has taken for user, beside what its keys' feeds do.
+	reserved int64
+	user     string
 }
 
 func (s *session) startWait(parsed command.Parsed) {
@@ -91,8 +94,15 @@ func (s *session) joinFeeds(w *wait, first, operation []byte, patience time.Dura
 	if w.awaits == command.AnyKey {
 		keys = slices.AppendSeq(keys, op.OtherKeys(operation))
 	}
+	if more := int64(len(keys)-1)*feed.WatcherBytes + int64(cap(operation)); len(keys) > 1 { // One key is part of a connection's own cost.
+		if w.user = s.sharer(); !s.server.feeds.Reserve(w.user, more) {
+			s.failWait(w, errTooManyWatched)
+			return
+		}
+		w.reserved = more
+	}
 	for _, key := range keys {
-		watcher := &feed.Watcher{Inbox: &w.inbox, User: s.sharer(), Patience: patience, TakesTurns: w.awaits != command.Change}
+		watcher := &feed.Watcher{Inbox: &w.inbox, User: s.sharer(), Patience: patience, Brief: true, TakesTurns: w.awaits != command.Change}
 		if !s.server.feeds.Join(key, watcher) {
 			s.failWait(w, errTooManyWatched)
 			return
@@ -166,6 +176,9 @@ func (s *session) endWait() {
 	if w, ok := unblock[*wait](s); ok {
 		for _, watcher := range w.watchers {
 			s.server.feeds.Leave(watcher)
+		}
+		if w.reserved > 0 {
+			s.server.feeds.Release(w.user, w.reserved)
 		}
 		s.stopTimer()
 	}

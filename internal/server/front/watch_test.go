@@ -364,3 +364,35 @@ func TestOldStatesDoNotFillTheNodesSendBuffer(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitsOnTheSameManyKeysCountTowardTheLimitOfWatches(t *testing.T) {
+	const keys, room = 200, 1 << 20
+	r := startRig(t, Config{})
+	w := watch(r, 7, "")
+	w.change(func() { w.value = nil })
+	r.answerWith(func(req *engine.Request) {
+		if w.read(req); req.Kind.Writes() {
+			req.Reply, w.stamp = op.AppendFault(nil, op.NothingYet), 7
+		}
+	})
+	r.server.feeds.SetLimit(room)
+	pop := encode("BLPOP {t}" + strings.Join(numberedKeys(keys), " {t}") + " 0")
+	var waiters []*testClient
+	for n := 1; r.server.Stats().Errors["TRYAGAIN"] == 0; n++ {
+		if n*keys*100 > room {
+			t.Fatalf("%d waits have been taken", n)
+		}
+		waiters = append(waiters, r.dial())
+		waiters[n-1].sendRaw(pop)
+		r.await("the wait", func(s stats.Stats) bool { return s.Watched.Watchers == n*keys || s.Errors["TRYAGAIN"] > 0 })
+	}
+	waiters[len(waiters)-1].expect("-ERR " + errTooManyWatched)
+	for _, c := range waiters {
+		c.Close()
+	}
+	w.awaitWatchers(0)
+	r.await("the room to be free", func(s stats.Stats) bool {
+		w.change(func() {})
+		return s.Watched.Bytes == 0
+	})
+}

@@ -16,6 +16,9 @@ type Pool struct {
 // Total is what all users hold.
 func (p *Pool) Total() int64 { return p.total }
 
+// Of is what one user holds.
+func (p *Pool) Of(user string) int64 { return p.held[user] }
+
 // Allows reports whether a user may take so much more. It must leave a seventh of what it has, and
 // as much again as it takes, unless it has less than that.
 func (p *Pool) Allows(user string, more, limit int64) bool {

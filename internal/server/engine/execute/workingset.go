@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/engine/execute/view"
 	"github.com/regrid/regrid/internal/server/engine/forward"
@@ -149,6 +150,8 @@ func (x *Executor) openAlone(t *tenure, key []byte, hash table.Hash) *opened {
 	env := x.env(t.leader)
 	if key[0] == forward.SystemSpace && s.ID() == paxos.SystemSlot { // The cluster map must be able to grow, since that is how nodes are added.
 		env.Fullness, env.NoRoom, env.ReceiptShare = ceiling.Roomy, 0, 0
+	} else if key[0] == forward.SystemSpace && env.NoRoom == op.MemoryFull { // Loaded scripts take little, and one may be needed to delete keys.
+		env.Fullness, env.NoRoom = ceiling.Roomy, 0
 	} else if x.Ledger != nil {
 		x.heedPrefix(&env, s, key)
 	}

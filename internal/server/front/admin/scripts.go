@@ -23,16 +23,10 @@ func (n *Node) scriptCommands() builtin.Table {
 	}
 }
 
-// loadScript takes no job for a script that is compiled and stored already.
+// loadScript takes no turn for a script that is compiled already.
 func (n *Node) loadScript(c builtin.Client, args [][]byte) {
 	source, user := bytes.Clone(args[0]), c.User()
 	own := n.Scripts.Of(user.Name())
-	if script.Cached(source) {
-		if sha, err := own.Load(source); err == nil && n.Loaded.Keep(user.Name(), source).Err() != nil {
-			builtin.Bulk(c, sha)
-			return
-		}
-	}
 	load := n.inTurnIf(!script.Cached(source), user, func(context.Context) ([]byte, error) {
 		sha, err := own.Load(source)
 		return resp.AppendBulk(nil, sha), err

@@ -26,10 +26,8 @@ type Keeper struct {
 
 	mu      sync.Mutex
 	waiting []*load
-	// seen is the index as the last try left it.
-	seen index
-	// storing is set while a goroutine stores them, and failing while that waits for its next try.
-	storing, failing bool
+	// storing is set while a goroutine stores them, and failing while that waits for its next try. early says that the last came before Ready.
+	storing, failing, early bool
 }
 
 type load struct {
@@ -38,19 +36,25 @@ type load struct {
 	// tried is closed after the first try.
 	tried context.Context
 	end   context.CancelFunc
+	// taken is set while a try has it.
+	taken bool
 }
 
-// Keep returns what ends once the script is stored, or that has failed for now. For one that the node has seen stored, it has ended already,
-// since some clients load a script before each use. That is only looked for again, in case it has been flushed.
+// Keep returns what ends once the script is stored, or that has failed for now. Only a try that begins from now on
+// counts, since another node may have flushed it.
 func (k *Keeper) Keep(user string, source []byte) (tried context.Context) {
 	e := entry{op.UserNamed(user), script.DigestOf(source), len(source)}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if at := slices.IndexFunc(k.waiting, func(l *load) bool { return l.entry == e }); at >= 0 {
-		return k.waiting[at].tried
+	hopeless := k.failing && (!k.early || !k.Ready())
+	if at := slices.IndexFunc(k.waiting, func(l *load) bool { return l.entry == e && !l.taken }); at >= 0 {
+		if l := k.waiting[at]; l.tried.Err() == nil || hopeless {
+			return l.tried
+		}
+		k.forget(k.waiting[at].is)
 	}
 	l := &load{entry: e, source: source}
-	if l.tried, l.end = context.WithCancel(k.Life); k.failing || slices.Contains(k.seen, e) {
+	if l.tried, l.end = context.WithCancel(k.Life); hopeless {
 		l.end()
 	}
 	if k.waiting = append(k.waiting, l); len(k.waiting) > maxWaiting {
@@ -82,12 +86,9 @@ func (k *Keeper) store() {
 		for i, l := range batch {
 			entries[i], sources[l.digest] = l.entry, l.source
 		}
-		var after index
-		stored := k.Ready() && k.edit(k.Life, sources, func(x index) index {
-			after = x.with(entries)
-			return after
-		}) == nil
-		if k.endTry(batch, after, stored); !stored {
+		ready := k.Ready()
+		stored := ready && k.edit(k.Life, sources, func(x index) index { return x.with(entries) }) == nil
+		if k.endTry(batch, ready, stored); !stored {
 			wait.For(k.Life, retryPause)
 		}
 	}
@@ -99,20 +100,27 @@ func (k *Keeper) next() []*load {
 	if k.storing, k.failing = len(k.waiting) > 0 && k.Life.Err() == nil, false; !k.storing {
 		return nil
 	}
-	return slices.Clone(k.waiting[:min(len(k.waiting), maxBatch)])
+	batch := slices.Clone(k.waiting[:min(len(k.waiting), maxBatch)])
+	for _, l := range batch {
+		l.taken = true
+	}
+	return batch
 }
 
-func (k *Keeper) endTry(batch []*load, after index, stored bool) {
+func (k *Keeper) endTry(batch []*load, ready, stored bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.failing = !stored; stored {
-		k.seen = after
+	if k.failing, k.early = !stored, !ready; stored {
 		k.forget(func(l *load) bool { return slices.Contains(batch, l) })
 		return
 	}
-	for _, l := range k.waiting {
+	kept := map[entry]bool{}
+	k.waiting = slices.DeleteFunc(k.waiting, func(l *load) bool {
 		l.end()
-	}
+		twice := kept[l.entry]
+		kept[l.entry], l.taken = true, false
+		return twice
+	})
 }
 
 // Flush forgets the scripts that only one user has loaded, or those of all users.
@@ -120,7 +128,6 @@ func (k *Keeper) Flush(ctx context.Context, user string, ofAll bool) error {
 	goes := func(e entry) bool { return ofAll || e.user == op.UserNamed(user) }
 	k.mu.Lock()
 	k.forget(func(l *load) bool { return goes(l.entry) })
-	k.seen = nil
 	k.mu.Unlock()
 	if !k.Ready() {
 		return nil

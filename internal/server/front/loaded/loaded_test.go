@@ -120,16 +120,28 @@ func TestWhatIsLoadedInAnOutageIsStoredAfterItUnlessItWasFlushed(t *testing.T) {
 	})
 }
 
-func TestARepeatedLoadDoesNotWaitAndUndoesAFlushElsewhere(t *testing.T) {
+func TestARepeatedLoadUndoesAFlushElsewhereBeforeItIsAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster()
 		k, other := c.node(t), c.node(t)
 		<-k.Keep("ann", []byte("return 1")).Done()
-		if err := other.Flush(t.Context(), "ann", true); err != nil || k.Keep("ann", []byte("return 1")).Err() == nil {
-			t.Errorf("it waits, or the flush gives %v", err)
+		if err := other.Flush(t.Context(), "ann", true); err != nil {
+			t.Fatal(err)
 		}
-		time.Sleep(retryPause)
+		<-k.Keep("ann", []byte("return 1")).Done()
 		expectKnown(t, other, true, "return 1")
+	})
+}
+
+func TestALoadJustAfterAnUpgradeIsStoredBeforeItIsAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, finished := newCluster(), time.Now().Add(retryPause/10)
+		k := c.node(t)
+		k.Ready = func() bool { return !time.Now().Before(finished) }
+		<-k.Keep("ann", []byte("return 1")).Done()
+		time.Sleep(time.Until(finished))
+		<-k.Keep("ann", []byte("return 1")).Done()
+		expectKnown(t, c.node(t), true, "return 1")
 	})
 }
 
