@@ -10,7 +10,7 @@
 
 It has two parts, in package `front/bar`. `front/unread.go` joins them to a session. regrid's own clients have a rule of their own, and are left alone, so their retries are as they were.
 
-**A write that can destroy waits** for the commands of its connection that are under way on its keys, and that tell of them. It has its place in the line of replies meanwhile. Later commands on those keys wait behind it, and all others pass.
+**A write that can destroy waits** for the commands of its connection that are under way on its keys, and that tell of them. It has its place in the line of replies meanwhile. Later commands of its slot wait behind it, and all others pass.
 
 **A refusal bars its keys**, and such a write then gets `TRYAGAIN`. A command that was not parsed bars all its arguments, one that was too long to look at bars all keys, and an aborted transaction bars those of its steps.
 Errors that Valkey gives for the data or the arguments bar nothing, since a program meets those there too. A script's own error does, as the node cannot tell it from a limit's.
@@ -26,7 +26,7 @@ So a caller that awaits its errors on a connection of its own is never refused. 
 | Option | |
 |---|---|
 | Make the whole connection wait | Not built. A thousand pairs of `GET` and `DEL` would take a thousand round trips. |
-| Wait by slot | Not built. The same, for keys of one hash tag. |
+| Let other keys of the slot pass too | Built first. `TestABoundKeyAndItsLeaseKeepTheirOrderBehindSlowScripts` failed: a read of a bound key passed the release of its lease, and the front cannot know which keys are bound. So such pairs on keys of one hash tag do take a round trip each. |
 | Have the owner chain the write to the read | Not built. Chains need ids, and a receipt for each read. |
 | Index every command's keys | Not built. The index is made only once a destroying write meets a telling command, so pure reads and counters only count. |
 

@@ -188,7 +188,7 @@ func TestASlowSubscriberIsDisconnected(t *testing.T) {
 	}
 	for i := 0; ; i++ {
 		reply, err := slow.hear()
-		if must(t, err); reply.Kind == resp.Error && i < messages {
+		if errors.Is(err, io.EOF) && i < messages {
 			break
 		} else if len(reply.Elems) != 3 || int(reply.Elems[2].Bytes[0]-'0') != i%10 {
 			t.Fatalf("message %d: %.100s", i, reply)

@@ -102,6 +102,10 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 		each: split.Each, total: len(split.Keys), joining: split.Joining, keys: keys, waiting: wire.NewReader(keys),
 		since: s.worker.now - s.arrivals.waited(s.worker.now), tells: s.roleOf(&split.Each).Has(bar.Tells),
 	}
+	if s.isBarred(m) {
+		s.replyError(errBarred)
+		return
+	}
 	s.block(m)
 	s.continueManyKeys(m)
 }

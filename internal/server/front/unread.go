@@ -14,7 +14,7 @@ import (
 // This file joins a session to package bar, so that no write of a stock client destroys what a refused read has failed
 // to show. regrid's own clients see to that themselves, and their commands have no role here.
 
-const errBarred = "TRYAGAIN an earlier command on this key was refused, so this write, which could destroy what that was to show, did not take effect"
+const errBarred = "TRYAGAIN an earlier command that reads the key failed, so this command did not take effect"
 
 // unread is a session's part in that.
 type unread struct {
@@ -43,7 +43,7 @@ func (u *unread) held() int {
 }
 
 // mayTell is false for the commands of a client that retries under ids, and so reads their errors.
-func (s *session) mayTell() bool { return s.origin != builtin.Own && !(s.native && s.unread.usesIDs) }
+func (s *session) mayTell() bool { return s.origin != builtin.Own && (!s.native || !s.unread.usesIDs) }
 
 func (s *session) roleOf(parsed *command.Parsed) (role bar.Role) {
 	switch {
@@ -107,6 +107,16 @@ func (m *manyKeys) addKeysTo(claim *bar.Claim) {
 	for keys := wire.NewReader(m.keys); keys.Len() > 0; keys.Bytes() {
 		claim.AddKey(keys.Bytes())
 	}
+}
+
+// isBarred reports whether a write of many keys would find one of them barred. It is then refused as a whole.
+func (s *session) isBarred(m *manyKeys) bool {
+	if s.unread.bars == nil || !s.roleOf(&m.each).Has(bar.Destroys) {
+		return false
+	}
+	claim := bar.Claim{Place: s.calls.pushed + 1}
+	m.addKeysTo(&claim)
+	return s.unread.bars.Stops(&claim)
 }
 
 // lineUp takes the last call of the line of replies, and reports whether it need not wait for earlier ones.

@@ -63,6 +63,7 @@ func TestNoWriteDestroysWhatARefusedCommandWasToShow(t *testing.T) {
 	}
 	c.converse("GET big" + tooLong + "RENAME big {big}2 -> " + barred + "\nDEL {big}2 -> " + barred)
 	c.converse("GET big" + tooLong + "DEL other big -> -UNKNOWN 1 of the 2 keys failed (tryagain)...")
+	c.converse("HGETALL k -> -NOPERM ...\nDEL other k -> " + barred)
 	c.sendRaw(encode("MGET "+strings.Join(numberedKeys(17000), " ")) + "DEL k5\r\n")
 	c.expect("-ERR ...", barred)
 }
@@ -79,7 +80,7 @@ func TestOtherWritesRunBehindARefusal(t *testing.T) {
 	own.converse("GET big" + tooLong + "DEL big -> 1")
 }
 
-func TestAWriteThatWaitsForAReadHoldsUpNoOtherKeyAndNoCounter(t *testing.T) {
+func TestAWriteThatWaitsForAReadHoldsUpNoOtherSlotAndNoCounter(t *testing.T) {
 	for pipeline, together := range map[string]int{
 		"GET a\r\nDEL a\r\nINCR a\r\nGET b\r\nDEL c\r\n":                              3,
 		strings.Repeat("INCR a\r\nGET a\r\nEXPIRE a 60\r\n", 10):                      30,

@@ -18,6 +18,8 @@ const MaxKeys = 1 << 15
 // what one that is like it has failed to show, since it shows that itself. Zero is like nothing.
 type Likeness uint64
 
+func (l Likeness) is(other Likeness) bool { return l != 0 && l == other }
+
 var seed = maphash.MakeSeed()
 
 // LikenessOf takes any command but a transaction.
@@ -58,12 +60,16 @@ type Claim struct {
 	keys              []key
 }
 
-// Reset empties it, and keeps a little room.
-func (c *Claim) Reset() {
+// Reset empties it.
+func (c *Claim) Reset() { *c = Claim{keys: emptied(c.keys)} }
+
+// emptied keeps only a little room.
+func emptied(keys []key) []key {
 	const kept = 16
-	if *c = (Claim{keys: c.keys[:0]}); cap(c.keys) > kept {
-		c.keys = nil
+	if cap(keys) > kept {
+		return nil
 	}
+	return keys[:0]
 }
 
 // Bytes is the memory that its keys take.

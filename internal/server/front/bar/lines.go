@@ -2,120 +2,115 @@ package bar
 
 import "slices"
 
-// Lines has a line for each key that a connection's commands under way tell of, or wait for. A command that destroys waits
-// until those that tell of its keys have ended, unless it is like them. Any other waits only behind one that waits.
-// The zero value is empty.
+// Lines has the keys that a connection's commands under way tell of, and a line for each slot of those that wait. A command
+// that destroys waits until those that tell of its keys have ended, unless it is like them. Any other waits only behind one
+// of its slot, since a key can be bound to a lease there. The zero value is empty.
 type Lines[T any] struct {
-	byKey   map[key]line[T]
-	waiting int
+	told    map[key]tellers
+	waiting map[key][]*Ticket[T]
 }
 
-type line[T any] struct {
-	// tellers counts those under way, and like is what they have in common.
-	tellers int
-	like    Likeness
-	waiting []*Ticket[T]
+// tellers is how many tell of a key, and what they have in common.
+type tellers struct {
+	count int
+	like  Likeness
 }
 
-// Ticket is a command's place in the lines of its keys.
+// Ticket is a command's place in the lines of its slots.
 type Ticket[T any] struct {
 	Claim
 	Owner T
+	slots []key
 }
 
 // Empty reports whether no command tells or waits.
-func (l *Lines[T]) Empty() bool { return len(l.byKey) == 0 }
+func (l *Lines[T]) Empty() bool { return len(l.told) == 0 && !l.AnyWaits() }
 
 // AnyWaits reports whether a command does.
-func (l *Lines[T]) AnyWaits() bool { return l.waiting > 0 }
+func (l *Lines[T]) AnyWaits() bool { return len(l.waiting) > 0 }
 
 // Join reports whether a command is under way. If not, End will say when it is.
 func (l *Lines[T]) Join(t *Ticket[T]) bool {
-	if l.byKey == nil {
-		l.byKey = map[key]line[T]{}
+	if l.told == nil {
+		l.told, l.waiting = map[key]tellers{}, map[key][]*Ticket[T]{}
 	}
-	if len(t.keys) > 1 {
-		slices.Sort(t.keys)
-		t.keys = slices.Compact(t.keys)
+	t.slots = emptied(t.slots)
+	for _, k := range t.keys {
+		if slot := k.someOfSlot(); len(t.slots) == 0 || slot != t.slots[0] {
+			t.slots = append(t.slots, slot)
+		}
 	}
-	if l.isFree(t) {
+	slices.Sort(t.slots)
+	if t.slots = slices.Compact(t.slots); l.isFree(t) {
 		l.begin(t)
 		return true
 	}
-	for _, k := range t.keys {
-		at := l.byKey[k]
-		at.waiting = append(at.waiting, t)
-		l.byKey[k] = at
+	for _, slot := range t.slots {
+		l.waiting[slot] = append(l.waiting[slot], t)
 	}
-	l.waiting++
 	return false
 }
 
 func (l *Lines[T]) isFree(t *Ticket[T]) bool {
-	for _, k := range t.keys {
-		at := l.byKey[k]
-		if len(at.waiting) > 0 && at.waiting[0] != t || t.Role.Has(Destroys) && at.tellers > 0 && !at.like.is(t.Like) {
+	for _, slot := range t.slots {
+		if line := l.waiting[slot]; len(line) > 0 && line[0] != t {
 			return false
 		}
 	}
-	return true
+	return !t.Role.Has(Destroys) || !slices.ContainsFunc(t.keys, func(k key) bool {
+		at := l.told[k]
+		return at.count > 0 && !at.like.is(t.Like)
+	})
 }
-
-func (l Likeness) is(other Likeness) bool { return l != 0 && l == other }
 
 func (l *Lines[T]) begin(t *Ticket[T]) {
 	if !t.Role.Has(Tells) {
 		return
 	}
 	for _, k := range t.keys {
-		at := l.byKey[k]
-		if at.tellers++; at.tellers == 1 {
+		at := l.told[k]
+		if at.count++; at.count == 1 {
 			at.like = t.Like
 		} else if at.like != t.Like {
 			at.like = 0
 		}
-		l.byKey[k] = at
+		l.told[k] = at
 	}
 }
 
 // End is for a command that tells, once it has been answered or refused. It appends those that are under way from now on.
 func (l *Lines[T]) End(t *Ticket[T], freed []*Ticket[T]) []*Ticket[T] {
 	for _, k := range t.keys {
-		at := l.byKey[k]
-		at.tellers--
-		l.put(k, at)
+		if at := l.told[k]; at.count > 1 {
+			l.told[k] = tellers{at.count - 1, at.like}
+		} else {
+			delete(l.told, k)
+		}
 	}
 	next := len(freed)
-	for freed = l.free(t.keys, freed); next < len(freed); next++ {
-		freed = l.free(freed[next].keys, freed)
+	for freed = l.free(t.slots, freed); next < len(freed); next++ {
+		freed = l.free(freed[next].slots, freed)
 	}
 	return freed
 }
 
 // free takes the first of each of those lines, if it may go.
-func (l *Lines[T]) free(keys []key, freed []*Ticket[T]) []*Ticket[T] {
-	for i := 0; i < len(keys) && l.waiting > 0; i++ {
-		waiting := l.byKey[keys[i]].waiting
-		if len(waiting) == 0 || !l.isFree(waiting[0]) {
+func (l *Lines[T]) free(slots []key, freed []*Ticket[T]) []*Ticket[T] {
+	for _, slot := range slots {
+		line := l.waiting[slot]
+		if len(line) == 0 || !l.isFree(line[0]) {
 			continue
 		}
-		t := waiting[0]
-		for _, k := range t.keys {
-			at := l.byKey[k]
-			at.waiting[0], at.waiting = nil, at.waiting[1:]
-			l.put(k, at)
+		t := line[0]
+		for _, own := range t.slots {
+			if line = l.waiting[own]; len(line) > 1 {
+				line[0], l.waiting[own] = nil, line[1:]
+			} else {
+				delete(l.waiting, own)
+			}
 		}
-		l.waiting--
 		l.begin(t)
 		freed = append(freed, t)
 	}
 	return freed
-}
-
-func (l *Lines[T]) put(k key, at line[T]) {
-	if at.tellers == 0 && len(at.waiting) == 0 {
-		delete(l.byKey, k)
-	} else {
-		l.byKey[k] = at
-	}
 }

@@ -33,13 +33,13 @@ func (r Role) Has(part Role) bool { return r&part == part }
 var exceptions = map[Role]string{
 	0: "setnx msetnx append hsetnx sadd lpush rpush lpushx rpushx persist publish spublish watch reg.raisefloor reg.resolve " +
 		"expire pexpire expireat pexpireat",
-	Tells: "incr decr incrby decrby incrbyfloat increx reg.add hincrby hincrbyfloat zincrby " +
+	Tells: "incr decr incrby decrby incrbyfloat increx reg.add hincrby hincrbyfloat zincrby lease.acquire lease.renew " +
 		"strlen exists touch type getbit bitcount bitpos ttl pttl expiretime pexpiretime reg.stamp reg.floor lease.check " +
 		"hexists hstrlen hlen sismember scard zscore zcard zcount zlexcount zrank zrevrank llen",
 	Destroys: "set setex psetex mset setrange del unlink delifeq delex hset hmset hdel srem zadd zrem " +
 		"zremrangebyrank zremrangebyscore zremrangebylex lset lrem ltrim reg.restore reg.mrestore",
 	Tells | Destroys: "setbit rename renamenx copy smove sunionstore zunionstore sinterstore zinterstore sdiffstore zdiffstore " +
-		"lease.acquire lease.renew lease.release",
+		"lease.release",
 	Tells | Destroys | Returns | Takes: "getdel getset lpop rpop spop zpopmin zpopmax blpop brpop bzpopmin bzpopmax",
 }
 
