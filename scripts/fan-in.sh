@@ -1,5 +1,5 @@
 #!/bin/bash
-# Has many nodes forward to one hot key over narrow links, through a power cut. It fails in some runs; see docs/known-issues.md.
+# Has many nodes forward to one hot key over narrow links, through a power cut. It fails in some runs; see the README's known issues.
 #
 #   sudo scripts/fan-in.sh path/to/regrid [path/to/regrid-for-bench]
 #

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A race.
+# Expected to fail: a race.
 # Three nodes share one core with 24 busy loops, and 600 clients send one write at a time each. All must be answered within a second, if only with an error.
 # CONTROL=1 has no loops, and 6 clients.
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A race.
+# Expected to fail: a race.
 # Five nodes share one core with 45 that join at once. The cluster must be healthy within a minute. CONTROL=1: 5 join.
 . "$(dirname "$0")/../lib.sh"
 inside --net; tools taskset ip; ip link set lo up # The newcomers need more ports than a script has.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A race.
+# Expected to fail: a race.
 # 19 nodes share one core, and 512 callers keep them busy. Nothing fails, so no slot may be taken from its owner. CONTROL=1 has 3 nodes.
 . "$(dirname "$0")/../lib.sh"
 NODES=$((${CONTROL:-0} ? 3 : 19)); UNDER=$ONE_CORE; PATIENCE=2; cluster $NODES

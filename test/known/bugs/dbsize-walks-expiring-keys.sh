@@ -1,5 +1,5 @@
 #!/bin/bash
-# A race.
+# Expected to fail: a race.
 # DBSIZE is timed beside a million keys in a hundred slots, and again once they have an expiry. It must not take three times as long. CONTROL=1 gives them none.
 . "$(dirname "$0")/../lib.sh"
 cluster 1

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A race.
+# Expected to fail: a race.
 # Eight writers fill three equal disks with values of 50 KB, one command at a time each. None may get an error but "the disk is full". Needs root.
 . "$(dirname "$0")/../lib.sh"
 inside --mount; export GOMAXPROCS=2; trap 'umount -l "$W"/n? 2>/dev/null; cleanup' EXIT

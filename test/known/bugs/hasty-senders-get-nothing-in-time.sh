@@ -1,5 +1,5 @@
 #!/bin/bash
-# A race.
+# Expected to fail: a race.
 # Clients keep a node busy with a quarter of a second's scripts, and each gives up after 100 ms. Served newest first, or refused, most would have an answer
 # by then. At least a fifth must. CONTROL=1 has four clients.
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A race.
+# Expected to fail: a race.
 # An ioredis client with a commandTimeout of 1 s serves independent requests: RATE a second read one value of SIZE bytes, and as many replace it. Ten a second use other keys.
 # The cluster is healthy, so none may fail. CONTROL=1 has a value of 1,000 bytes. MGET=1 reads a tiny value beside another key of its tag instead.
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A race.
+# Expected to fail: a race.
 # Nodes restart in turn, while a stock ioredis Cluster adds up DBSIZE at its primaries. It must get 300, or an error. Needs npm. CONTROL=1 has no restart.
 . "$(dirname "$0")/../lib.sh"
 node_modules; cluster 3

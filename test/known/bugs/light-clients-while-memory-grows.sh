@@ -1,5 +1,5 @@
 #!/bin/bash
-# A race.
+# Expected to fail: a race.
 # 2,000 clients make 500 values of 1 MB, with a short command each. A light client that reads and adds beside them must get no error, and never wait for 0.3 s. CONTROL=1: the values have 1 KB.
 . "$(dirname "$0")/../lib.sh"
 export GOMAXPROCS=2; cluster 3

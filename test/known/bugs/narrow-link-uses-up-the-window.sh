@@ -1,5 +1,5 @@
 #!/bin/bash
-# A race.
+# Expected to fail: a race.
 # 200 clients repeat a write of 100 KB each under its id, behind uplinks of 4 Mbit/s, with a retry window of 4 s. None may get only errors and then
 # IDEXPIRED, which leaves its outcome unknown for good. CONTROL=1 leaves the links wide.
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A race.
+# Expected to fail: a race.
 # An alarm's handler raises TimeoutError at a random moment of the Python package's calls. Each such error must reach the caller.
 # CONTROL=1 has the alarms land in a sleep.
 . "$(dirname "$0")/../lib.sh"
