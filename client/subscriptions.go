@@ -206,15 +206,27 @@ func (cs *subscriptions) owedSince() (time.Time, error) {
 
 func (ch *subject) fail(cause error) {
 	for in := range ch.interests {
-		if in.watcher.isFeed { // which goes on, and then gets the state anew
-			in.failure, in.fresh, in.absent, in.next, in.unplaced = cause, false, false, 0, true
-			in.lost = in.lost || in.listens()
-			in.announce()
-			continue
-		}
-		in.watcher.failure = notApplied(ch.key, cause)
-		wait.Signal(in.watcher.wake)
+		in.fail(cause)
 	}
+}
+
+func (in *interest) fail(cause error) {
+	if in.watcher.isFeed { // which goes on, and then gets the state anew
+		in.failure, in.fresh, in.absent, in.next, in.unplaced = cause, false, false, 0, true
+		in.lost = in.lost || in.listens()
+		in.announce()
+		return
+	}
+	in.watcher.failure = notApplied(in.key, cause)
+	wait.Signal(in.watcher.wake)
+}
+
+var errWentBack = fmt.Errorf("%w: cannot watch: the key has gone back to an earlier version, as after a recovery that lost writes", ErrUnavailable)
+
+// goesBack reports whether a state is older than the last. Owners may give one absence different stamps.
+func (in *interest) goesBack(stamp uint64, value Value) bool {
+	wasAbsent := in.fresh && !in.newest.Exists() || !in.fresh && in.absent
+	return stamp+1 < in.next && (value.Exists() || !wasAbsent)
 }
 
 func (ch *subject) tellFeeds() {
@@ -265,6 +277,9 @@ func (cs *subscriptions) deliver(key []byte, stamp uint64, value Value) {
 	for in := range ch.interests {
 		if in.listens() { // The name is no longer that of a channel.
 			in.lose()
+		}
+		if in.needs <= ch.confirmed && in.goesBack(stamp, value) { // Each state is read after those before it.
+			in.fail(errWentBack)
 		}
 		if in.needs > ch.confirmed || stamp < in.next {
 			continue

@@ -22,7 +22,8 @@ type Change struct {
 // any failover. Some may be skipped, so a slow loop gets the newest and builds no queue.
 //
 // All of a Client's watches share one connection, which leaves a frozen or cut-off node within 2 s.
-// A watch fails when ctx ends, or when one of its registers could not be read for Config.RetryFor.
+// A watch fails when ctx ends, or when one of its registers could not be read for Config.RetryFor,
+// or has gone back to an earlier version in a recovery.
 func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Change, error] {
 	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
 	return func(yield func(Change, error) bool) {

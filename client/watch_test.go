@@ -50,10 +50,10 @@ func TestWatchNeverGoesBackAfterAReconnect(t *testing.T) {
 		must(t, err)
 		seen = append(seen, fmt.Sprintf("%d %t %s", change.Version, change.Exists(), change.Data))
 		if len(seen) == 1 {
-			answers <- subscribed("k", "5", "7 a b") + garbage
+			answers <- subscribed("k", "7 a b") + garbage
 			answers <- subscribed("k", "8") + garbage
 		} else if len(seen) == 2 {
-			answers <- subscribed("k", "7 a b", "20") + garbage
+			answers <- subscribed("k", "20", "9") + garbage
 			answers <- subscribed("k", "21 ")
 		} else {
 			break
@@ -61,6 +61,25 @@ func TestWatchNeverGoesBackAfterAReconnect(t *testing.T) {
 	}
 	if want := []string{"7 true a b", "0 false ", "21 true "}; !slices.Equal(seen, want) {
 		t.Errorf("saw %q, want %q", seen, want)
+	}
+}
+
+// Only a recovery that has lost writes gives such a state.
+func TestWatchFailsRatherThanGoBack(t *testing.T) {
+	for _, states := range [][2]string{{"7 new", "5 old"}, {"7 new", "5"}, {"8", "5 old"}} {
+		answers := make(chan string, 2)
+		c := startFakes(t, 2, onSubscribe(func(request) string { return <-answers })).dial(t, Config{})
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		answers <- subscribed("k", states[0]) + "\r\n?"
+		var errs []error
+		for _, err := range c.Watch(ctx, "k") {
+			if errs = append(errs, err); len(errs) == 1 {
+				answers <- subscribed("k", states[1])
+			}
+		}
+		if cancel(); len(errs) != 2 || errs[0] != nil || !strings.Contains(fmt.Sprint(errs[1]), "gone back") {
+			t.Fatalf("%q gives %v", states, errs)
+		}
 	}
 }
 
