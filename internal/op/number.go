@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 	"math/big"
+
+	"github.com/regrid/regrid/internal/longdouble"
 )
 
 // ParseInt reads a signed 64-bit decimal as strictly as Redis does: no plus
@@ -32,35 +34,16 @@ func ParseInt(text []byte) (int64, bool) {
 // Redis adds floats in x86's long double. The same precision and range give
 // the same digits, so that 0.1 plus 0.2 is 0.3.
 const (
-	floatPrecision = 64
-	maxFloatExp    = 16384
-	minFloatExp    = -16444
+	floatPrecision = longdouble.Precision
+	maxFloatExp    = longdouble.MaxExp
 	floatDecimals  = 17
 )
 
 // MaxFloatText is the length from which a text is no float.
-const MaxFloatText = 5 << 10
+const MaxFloatText = longdouble.MaxText
 
 // ParseFloat reads a number as INCRBYFLOAT does. It may be infinite.
-func ParseFloat(text []byte) (*big.Float, bool) {
-	if len(text) >= MaxFloatText || bytes.IndexByte(text, '_') >= 0 {
-		return nil, false
-	}
-	text = bytes.Replace(bytes.ToLower(text), []byte("infinity"), []byte("inf"), 1)
-	base := 0
-	if !bytes.Contains(text, []byte("0x")) {
-		base = 10
-		if bytes.IndexByte(text, 'p') >= 0 {
-			return nil, false
-		}
-	}
-	f, _, err := big.ParseFloat(string(text), base, floatPrecision, big.ToNearestEven)
-	if err != nil || (f.IsInf() && !bytes.HasSuffix(text, []byte("inf"))) {
-		return nil, false
-	}
-	exp := f.MantExp(nil)
-	return f, exp >= minFloatExp && exp <= maxFloatExp
-}
+func ParseFloat(text []byte) (*big.Float, bool) { return longdouble.Parse(text) }
 
 // RespellFloat gives all notations of a number the same text, and leaves any other text as it is.
 func RespellFloat(text []byte) []byte {

@@ -1,26 +1,15 @@
 package command
 
 import (
-	"errors"
-	"math"
-	"math/big"
 	"time"
 
 	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/longdouble"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/joint"
 )
 
 // This file parses the commands that wait for an element. The waiting is the node's, so no operation has a timeout.
-
-var (
-	errPopTimeout      = errors.New("ERR timeout is not a float or out of range")
-	errNegativeTimeout = errors.New("ERR timeout is negative")
-	errHugeTimeout     = errors.New("ERR timeout is out of range")
-)
-
-// maxWaitMillis is half the range of a Duration, so that adding it to a clock cannot overflow.
-const maxWaitMillis = math.MaxInt64 / 2 / int64(time.Millisecond)
 
 // lpopRight stands for a blocking pop in a script, where that does not block.
 var lpopRight = acl.Named("lpop")
@@ -39,7 +28,7 @@ func (s *Spec) blocking() *Spec {
 
 func (s *Spec) parseBlocking(id op.ID, args [][]byte, buf []byte) (Parsed, error) {
 	last := len(args) - 1
-	timeout, err := parseSeconds(args[last])
+	timeout, err := longdouble.ParseTimeout(args[last])
 	if err != nil {
 		return Parsed{}, BadArgument{err}
 	}
@@ -52,25 +41,6 @@ func (s *Spec) parseBlocking(id op.ID, args [][]byte, buf []byte) (Parsed, error
 		p.Awaits = FirstKey
 	}
 	return p, err
-}
-
-// parseSeconds rounds up to whole milliseconds.
-func parseSeconds(word []byte) (time.Duration, error) {
-	seconds, ok := op.ParseFloat(word)
-	if !ok {
-		return 0, errPopTimeout
-	}
-	millis, accuracy := seconds.Mul(seconds, big.NewFloat(1000)).Int64()
-	if accuracy == big.Below && millis < math.MaxInt64 {
-		millis++
-	}
-	switch {
-	case millis < 0:
-		return 0, errNegativeTimeout
-	case millis == math.MaxInt64:
-		return 0, errHugeTimeout
-	}
-	return time.Duration(min(millis, maxWaitMillis)) * time.Millisecond, nil
 }
 
 // Awaited says what a command waits for at its node.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/regrid/regrid/internal/longdouble"
 	"github.com/regrid/regrid/internal/op"
 )
 
@@ -88,7 +89,7 @@ func parseRegPatch(o op.Op, args [][]byte) (op.Op, error) {
 
 func parseWait(o op.Op, args [][]byte) (_ op.Op, err error) {
 	millis, ok := op.ParseInt(args[1])
-	if !ok || millis < 0 || millis > maxWaitMillis {
+	if !ok || millis < 0 || millis > longdouble.MaxWaitMillis {
 		return o, errTimeout
 	}
 	o.Millis = millis
