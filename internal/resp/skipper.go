@@ -1,6 +1,9 @@
 package resp
 
-import "bytes"
+import (
+	"bytes"
+	"math"
+)
 
 // No client sends a command beyond these, which are Redis's own limits.
 const (
@@ -14,21 +17,23 @@ const (
 type Skipper struct {
 	// args have not begun yet, and bytes are left of the present one.
 	args, bytes int64
+	// boundless lifts Redis's limits.
+	boundless bool
 }
 
 // Start begins on the command at the start of buf, which Parse has refused. It returns
 // the size of its header, or zero if the command is malformed rather than large.
 func (s *Skipper) Start(buf []byte) (size int) {
 	count, size, ok := numberLine(buf)
-	if Kind(buf[0]) != Array || !ok || count > maxSkippedArgs {
+	if Kind(buf[0]) != Array || !ok || count > maxSkippedArgs && !s.boundless {
 		return 0
 	}
-	trial := Skipper{args: count}
+	trial := Skipper{args: count, boundless: s.boundless}
 	used, err := trial.Skip(buf[size:])
 	if err != nil || count <= MaxArgs && int64(size+used)+trial.bytes <= MaxCommand {
 		return 0
 	}
-	*s = Skipper{args: count}
+	s.args, s.bytes = count, 0
 	return size
 }
 
@@ -52,14 +57,17 @@ func (s *Skipper) Drop(buf []byte) (used int) {
 func (s *Skipper) Active() bool { return s.args > 0 || s.bytes > 0 }
 
 // Skip returns how much of buf belongs to the command. It leaves a partial header.
-func (s *Skipper) Skip(buf []byte) (used int, err error) {
+func (s *Skipper) Skip(buf []byte) (used int, err error) { return s.skip(buf, nil) }
+
+// skip shows each argument to keep, if that is set, and stops before one for which it reports false.
+func (s *Skipper) skip(buf []byte, keep func(length int64, rest []byte) bool) (used int, err error) {
 	for s.Active() && used < len(buf) {
 		if s.bytes == 0 {
 			length, size, ok := numberLine(buf[used:])
-			if Kind(buf[used]) != Bulk || !ok || length < 0 || length > maxSkippedArgument {
+			if Kind(buf[used]) != Bulk || !ok || length < 0 || length > maxSkippedArgument && !s.boundless || length > math.MaxInt64/2 {
 				return used, ProtocolError("invalid bulk length")
 			}
-			if size == 0 {
+			if size == 0 || keep != nil && !keep(length, buf[used+size:]) {
 				break
 			}
 			s.args, s.bytes, used = s.args-1, length+2, used+size
