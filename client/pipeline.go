@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -26,7 +25,8 @@ type pipeline struct {
 	// partings is the catalogs' count from before the steps were described.
 	partings uint64
 	steps    []*step
-	bars     []bar
+	// bars may be nil.
+	bars *bars
 
 	apart apart
 }
@@ -43,20 +43,9 @@ type room struct {
 
 var rooms = sync.Pool{New: func() any { return new(room) }}
 
-// bar has the keys that a Run has failed to tell. The commands before end must not destroy what those hold.
-type bar struct {
-	unread unread
-	end    int64
-}
-
-// endless is the end of a bar until the real one is known.
-const endless = math.MaxInt64
-
-func (r *relayClient) NewPipeline(previous relay.Pipeline) relay.Pipeline {
+func (r *relayClient) NewPipeline(shared relay.Bars) relay.Pipeline {
 	p := &pipeline{relay: r, anySlot: rand.N[uint16](keyslot.Count)}
-	if previous, ok := previous.(*pipeline); ok {
-		p.bars = previous.bars
-	}
+	p.bars, _ = shared.(*bars)
 	return p
 }
 
@@ -109,8 +98,8 @@ func (p *pipeline) Run(ctx context.Context, commands []relay.Command, timeout ti
 		}
 	}
 	c.ids.give(p.room.lanes...)
-	if slices.ContainsFunc(p.steps, (*step).failedByItself) {
-		p.bar()
+	if p.bars != nil {
+		p.bars.raise(p.steps)
 	}
 	return lapsed
 }
@@ -152,9 +141,6 @@ func (p *pipeline) start(commands []relay.Command, catalog routing.Catalog) {
 	if p.steps = p.room.places; len(p.room.steps) < len(commands) {
 		p.room.steps = make([]step, max(len(commands), 2*len(p.room.steps)))
 	}
-	if len(commands) > 0 {
-		p.bars = slices.DeleteFunc(p.bars, func(b bar) bool { return b.end <= commands[0].At })
-	}
 	for i := range commands {
 		if commands[i].Reply != nil {
 			continue
@@ -162,32 +148,9 @@ func (p *pipeline) start(commands []relay.Command, catalog routing.Catalog) {
 		s := &p.room.steps[len(p.steps)]
 		s.start(p.relay.client, &commands[i], catalog, p.anySlot)
 		p.steps = append(p.steps, s)
-		for i := range p.bars {
-			if b := &p.bars[i]; s.At < b.end && b.unread.stopsStep(s) {
-				s.giveUp(errBehindUnread)
-				b.unread.addStep(s)
-			}
-		}
 	}
-}
-
-// bar follows a Run that has failed to tell some keys.
-func (p *pipeline) bar() {
-	if !p.IsBarring() {
-		p.bars = append(p.bars, bar{end: endless})
-	}
-	for _, s := range p.steps {
-		p.bars[len(p.bars)-1].unread.addStep(s)
-	}
-}
-
-func (p *pipeline) IsBarring() bool { return len(p.bars) > 0 && p.bars[len(p.bars)-1].end == endless }
-
-func (p *pipeline) EndBar(end int64) {
-	last := len(p.bars) - 1
-	if p.bars[last].end = end; last > 0 && p.bars[last-1].end == end { // So a long pipeline has one, however many of its Runs fail.
-		p.bars[last-1].unread.join(p.bars[last].unread)
-		p.bars = slices.Delete(p.bars, last, last+1)
+	if p.bars != nil && len(p.steps) > 0 {
+		p.bars.screen(p.steps)
 	}
 }
 

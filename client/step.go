@@ -54,6 +54,8 @@ func describe(catalog routing.Catalog, words []string) description {
 	switch {
 	case resp.Is(name, "flushall", "flushdb") || keys.Writes && keys.Keyless:
 		d.effect = flushes
+	case !known && catalog.Has(name): // It is a subcommand, and those take no id.
+		d.effect = repeatable
 	case !known:
 	case len(keys.All) == 0 && (!keys.Writes || len(words) == 1): // The latter is only refused.
 		d.effect = repeatable
@@ -148,7 +150,7 @@ func (s *step) start(c *Client, command *relay.Command, catalog routing.Catalog,
 		s.extent, s.slot = noKeys, anySlot
 	}
 	s.keywise = f == once && (len(s.All) == 0 || s.Splits && spread)
-	s.script = !s.keywise // so any error that is not known is confirmed
+	s.script = f == once && !s.keywise // so any error that is not known is confirmed, which takes an id
 	s.solitary = given || spread || f == once && s.written != 0
 	if command.Steps != nil && len(words) > 1 {
 		s.guards = words[1:]
@@ -160,7 +162,9 @@ func (s *step) start(c *Client, command *relay.Command, catalog routing.Catalog,
 		s.startWait()
 	}
 	s.encode()
-	if s.words > resp.MaxArgs || len("*16400\r\n")+len(s.body) > resp.MaxCommand { // A node would close the connection, which others share.
+	if s.Refusal != "" {
+		s.settle(s.Refusal, false)
+	} else if s.words > resp.MaxArgs || len("*16400\r\n")+len(s.body) > resp.MaxCommand { // A node would close the connection, which others share.
 		s.giveUp(ServerError(fmt.Sprintf("ERR a command holds at most %d words and %d bytes", resp.MaxArgs, resp.MaxCommand)))
 	}
 }
@@ -211,6 +215,6 @@ func (s *step) save(wanted bool) {
 	if !s.mayBeSaved || s.doubt || s.saved == wanted {
 		return
 	}
-	s.saved, s.ownID, s.form, s.dated = wanted, wanted, plain, false
+	s.saved, s.ownID, s.script, s.form, s.dated = wanted, wanted, wanted, plain, false
 	s.encode()
 }

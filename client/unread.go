@@ -78,14 +78,21 @@ func (u *unread) stops(r reach, telling string) error {
 	return nil
 }
 
+func (s *step) anyReach() reach {
+	if r := s.reach(); len(r.keys) > 0 {
+		return r
+	}
+	return s.reach().orArguments(append([][]string{s.Inner()}, s.Steps...)...)
+}
+
 func (u *unread) addStep(s *step) {
 	if s.unread() {
-		u.add(s.reach().orArguments(append([][]string{s.Inner()}, s.Steps...)...), s.told(), errBehindUnread)
+		u.add(s.anyReach(), s.told(), errBehindUnread)
 	}
 }
 
 func (u *unread) stopsStep(s *step) bool {
-	return !u.isEmpty() && s.open() && (s.effect == flushes || s.effect == writes && u.stops(s.reach(), s.telling) != nil)
+	return !u.isEmpty() && s.open() && (s.effect == flushes || s.effect == writes && u.stops(s.anyReach(), s.telling) != nil)
 }
 
 // addItem lets no later write go on, since a Batch does not ask which calls are alike.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,14 +14,11 @@ import (
 )
 
 const (
-	// Many clients write a whole pipeline before they read, so commands are taken in while replies wait: up to MaxBacklog
-	// from one client, while all together have under MaxBacklogs. Beyond that only the next command is.
-	MaxBacklog, MaxBacklogs = 64 << 20, 256 << 20
 	// A client that is held back and takes no reply for JamTime is waiting for the agent in turn, and is closed.
 	JamTime = 10 * time.Second
 
 	// A connection reads firstRead bytes at a time, and up to largestRead once it has filled those.
-	firstRead, largestRead = 4 << 10, 128 << 10
+	firstRead, largestRead = socketRoom, 128 << 10
 	// keptReplies is the most room for replies that a connection keeps, and writeSize the most that one write takes.
 	keptReplies, writeSize = 256 << 10, 256 << 10
 	// roomCheck is how often a client that is held back is looked at.
@@ -38,23 +36,25 @@ type conn struct {
 	hungUp func() bool
 	// writes rises at the start and at the end of each write.
 	writes atomic.Uint64
+	// came is signalled after each read.
+	came    chan struct{}
+	running sync.WaitGroup
 }
 
 func (a *Agent) serve(socket net.Conn) {
-	c := &conn{agent: a, socket: newSocket(socket), hungUp: hangup.Of(socket)}
+	c := &conn{agent: a, socket: newSocket(socket), hungUp: hangup.Of(socket), came: make(chan struct{}, 1)}
 	c.life, c.end = context.WithCancel(a.life)
-	c.session = a.config.Hub.Open(c.life, c.hungUp)
+	c.session = a.config.Hub.Open(c.life, func() bool { return c.socket.isClosing() || c.hungUp() })
 	defer context.AfterFunc(a.stopping, c.session.Drain)()
 	defer context.AfterFunc(c.life, func() { _ = socket.SetWriteDeadline(time.Now().Add(lastWords)) })() // or it is closed
-	read := make(chan struct{})
-	go func() {
-		defer close(read)
-		c.read()
-	}()
+	c.running.Go(c.read)
 	c.answer()
 	c.end()
 	_ = socket.Close() // nothing more can be done
-	<-read
+	c.running.Wait()
+	if c.session.Bars().IsStuck() {
+		a.config.Log.Warn("closed a client whose writes were refused, since it was not seen to read an earlier error")
+	}
 	c.session.Close()
 }
 
@@ -65,22 +65,18 @@ func (c *conn) read() {
 		if err != nil {
 			return
 		}
-		if n == len(buffer) && n < largestRead {
+		wait.Signal(c.came)
+		if n == len(buffer) && n < largestRead && c.session.IsAdmitted() {
 			buffer = make([]byte, 2*n)
 		}
 	}
-}
-
-func (c *conn) hasRoom() bool {
-	size, starved := c.session.Backlog()
-	return starved || size < MaxBacklog && c.agent.config.Hub.Stats.Backlog.Load() < MaxBacklogs
 }
 
 // awaitRoom reports false if the connection is over.
 func (c *conn) awaitRoom() bool {
 	writes, since := c.writes.Load(), time.Time{}
 	for {
-		if c.hasRoom() {
+		if c.session.HasRoom() {
 			return true
 		}
 		if now := c.writes.Load(); now != writes || now%2 == 0 || since.IsZero() {
@@ -100,16 +96,13 @@ func (c *conn) awaitRoom() bool {
 
 func (c *conn) answer() {
 	var replies []byte
+	lookout := &lookout{conn: c, news: make(chan struct{}, 1)}
 	for {
 		var err error
 		if replies, err = c.session.Next(replies[:0]); err != nil {
 			return
 		}
-		rest := replies
-		if c.session.IsBarring() {
-			rest = c.endBar(replies)
-		}
-		if c.write(rest) != nil {
+		if lookout.write(replies) != nil {
 			return
 		}
 		if cap(replies) > keptReplies {

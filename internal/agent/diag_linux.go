@@ -35,34 +35,44 @@ type diagRequest struct {
 // diagReply is one with struct inet_diag_msg. Attributes follow.
 type diagReply struct {
 	Header unix.NlMsghdr
-	_      [4]uint8
+	_      uint8
+	State  uint8
+	_      [2]uint8
 	_      diagID
 	_      uint32
 	Unread uint32
 	_      [3]uint32
 }
 
+// diagnosis is what the kernel tells of a socket.
+type diagnosis struct {
+	// read counts only if known is set.
+	read  uint64
+	known bool
+	// closing is set if it has been shut for writing, and its peer has yet to hear of that.
+	closing bool
+}
+
 // bytesRead returns how much the owner of a socket on this machine has read from it.
 func bytesRead(own, peer netip.AddrPort) (read uint64, known bool) {
 	// The kernel notes the unread bytes first, so it can count some as read that came in between. They are unread in the next answer.
-	first, _ := askKernel(own, peer)
-	second, known := askKernel(own, peer)
-	return min(first, second), known
+	first, second := askKernel(own, peer), askKernel(own, peer)
+	return min(first.read, second.read), second.known
 }
 
-func askKernel(own, peer netip.AddrPort) (read uint64, known bool) {
+func askKernel(own, peer netip.AddrPort) (d diagnosis) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
-		return 0, false
+		return d
 	}
 	defer unix.Close(fd)
 	if _, err := unix.Write(fd, encodeRequest(own, peer)); err != nil {
-		return 0, false
+		return d
 	}
 	message := make([]byte, 2<<10)
 	n, err := unix.Read(fd, message) // The kernel has answered during the write.
 	if err != nil {
-		return 0, false
+		return d
 	}
 	return decodeReply(message[:n])
 }
@@ -82,19 +92,21 @@ func encodeRequest(own, peer netip.AddrPort) []byte {
 	return message
 }
 
-func decodeReply(message []byte) (read uint64, known bool) {
+func decodeReply(message []byte) (d diagnosis) {
 	var reply diagReply
 	at, err := binary.Decode(message, binary.NativeEndian, &reply)
 	if err != nil || reply.Header.Type != unix.SOCK_DIAG_BY_FAMILY {
-		return 0, false
+		return d
 	}
+	d.closing = reply.State == unix.BPF_TCP_FIN_WAIT1
 	for attribute := (unix.NlAttr{}); at < len(message); at += (int(attribute.Len) + unix.NLA_ALIGNTO - 1) &^ (unix.NLA_ALIGNTO - 1) {
 		if _, err := binary.Decode(message[at:], binary.NativeEndian, &attribute); err != nil || attribute.Len < unix.SizeofNlAttr {
 			break
 		}
 		if field := at + receivedAt; attribute.Type == diagInfo && field+8 <= min(at+int(attribute.Len), len(message)) {
-			return binary.NativeEndian.Uint64(message[field:]) - uint64(reply.Unread), true
+			received := binary.NativeEndian.Uint64(message[field:])
+			d.read, d.known = received-min(uint64(reply.Unread), received), true
 		}
 	}
-	return 0, false
+	return d
 }

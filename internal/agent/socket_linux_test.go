@@ -28,6 +28,11 @@ func connect(t *testing.T, address string) (*socket, net.Conn) {
 	return newSocket(accepted), client
 }
 
+func hasOutput(s *socket) bool {
+	taken, known := s.taken()
+	return !known || taken < s.written.Load()
+}
+
 func TestOutputCountsUntilTheClientHasReadIt(t *testing.T) {
 	for _, address := range []string{"unix:" + filepath.Join(t.TempDir(), "s"), "127.0.0.1:0", "[::1]:0"} {
 		t.Run(address[:4], func(t *testing.T) {
@@ -37,14 +42,14 @@ func TestOutputCountsUntilTheClientHasReadIt(t *testing.T) {
 					t.Fatal(err)
 				}
 				for _, part := range []int{size - 1, 1} {
-					if !s.hasOutput() {
+					if !hasOutput(s) {
 						t.Fatalf("%d bytes count as read, before the last one is", size)
 					}
 					if _, err := io.ReadFull(client, make([]byte, part)); err != nil {
 						t.Fatal(err)
 					}
 				}
-				if s.hasOutput() {
+				if hasOutput(s) {
 					t.Fatalf("%d bytes were read, and still count", size)
 				}
 			}
@@ -57,8 +62,8 @@ func FuzzAnyReplyOfTheKernelIsSurvived(f *testing.F) {
 	reply[4], reply[88], reply[90] = 20, 168, diagInfo
 	f.Add(reply)
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if read, known := decodeReply(message); !known && read != 0 {
-			t.Errorf("%d bytes, which are not known", read)
+		if d := decodeReply(message); !d.known && d.read != 0 {
+			t.Errorf("%d bytes, which are not known", d.read)
 		}
 	})
 }

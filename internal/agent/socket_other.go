@@ -4,17 +4,20 @@ package agent
 
 import "net"
 
-// socket is a client's connection. The kernel is not asked about the bytes that are on their way.
-type socket struct{ net.Conn }
+// kernel is not asked about the bytes that are on their way.
+type kernel struct{}
 
-func newSocket(conn net.Conn) *socket { return &socket{conn} }
+func newSocket(conn net.Conn) *socket { return &socket{Conn: conn} }
 
 func (s *socket) receive(buffer []byte, deliver func([]byte)) (int, error) {
 	n, err := s.Read(buffer)
+	s.count(n)
 	deliver(buffer[:n])
 	return n, err
 }
 
-func (s *socket) hasInput() bool { return false }
+func (s *socket) input() int { return 0 }
 
-func (s *socket) hasOutput() bool { return false }
+func (s *socket) taken() (bytes uint64, known bool) { return 0, false }
+
+func (s *socket) isClosing() bool { return false }

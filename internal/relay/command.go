@@ -23,8 +23,12 @@ type Command struct {
 	Steps [][]string
 	// Scripts are loaded into a node before it gets the command.
 	Scripts []string
-	// At is its position among all the commands of its Pipeline, in any unit. See Pipeline.Bar.
+	// At is its position among all the commands of its Pipeline, in any unit. See Bars.
 	At int64
+	// Refusal, if set, is its error. It is not sent, and bars its keys as any other failure does.
+	// Abridged says that it had more Words or Steps, whose keys are not known.
+	Refusal  string
+	Abridged bool
 
 	// Reply is in RESP, and valid until Pipeline.Clear. A Command that has one already is left as it is.
 	Reply []byte

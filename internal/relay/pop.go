@@ -1,11 +1,8 @@
 package relay
 
 import (
-	"math"
-	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/resp"
@@ -31,23 +28,6 @@ func IsBlockingPop(words []string) bool {
 // WithoutBlocking returns a copy of a blocking pop's words that does not.
 func WithoutBlocking(words []string) []string {
 	return append(slices.Clip(words[:len(words)-1]), AtOnce)
-}
-
-var decimal = regexp.MustCompile(`^\+?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
-
-// PopTimeout returns a blocking pop's timeout, or the error for it.
-func PopTimeout(words []string) (_ time.Duration, refusal string) {
-	word := words[len(words)-1]
-	switch seconds, _ := strconv.ParseFloat(word, 64); { // One that is too large is infinite.
-	case !decimal.MatchString(strings.TrimPrefix(word, "-")):
-		return 0, "ERR timeout is not a float or out of range"
-	case seconds < 0:
-		return 0, "ERR timeout is negative"
-	case seconds == 0:
-		return Forever, ""
-	default:
-		return time.Duration(math.Min(seconds, Forever.Seconds()) * float64(time.Second)), ""
-	}
 }
 
 // SourcesOf returns the keys from which a blocking pop takes.

@@ -27,6 +27,8 @@ type Login struct {
 type Cluster interface {
 	// Open returns a Relay at once, which starts from the nodes that earlier ones have learned of.
 	Open(Login) Relay
+	// NewBars returns those of one connection of a Redis client, which outlive its logins.
+	NewBars() Bars
 	// ID returns "" until a node has given it.
 	ID() string
 	// AddAddrs gives more addresses to the Relays that are opened from now on.
@@ -35,8 +37,8 @@ type Cluster interface {
 
 // Relay is a client with one Login. It is safe for concurrent use.
 type Relay interface {
-	// NewPipeline returns one that needs Close. It takes over the bars of previous, which is nil or closed.
-	NewPipeline(previous Pipeline) Pipeline
+	// NewPipeline returns one that needs Close. Without bars, a failure stops no write of a later Run.
+	NewPipeline(bars Bars) Pipeline
 	// NewFeed returns one that needs Close. It signals wake, without waiting, when Next may have more.
 	NewFeed(wake chan struct{}) Feed
 	// AddAddrs gives it more addresses of its cluster.
@@ -63,12 +65,6 @@ type Pipeline interface {
 	//
 	// Beyond ReplyBytes it may put off some commands, but never the first. They have no Reply and no effect, and must be run before any others.
 	Run(ctx context.Context, commands []Command, timeout time.Duration) (lapsed bool)
-	// IsBarring reports whether a Run has given up a command that was to tell what its keys hold, since the last EndBar.
-	// All later writes of those keys are then refused.
-	IsBarring() bool
-	// EndBar limits that to the writes whose At is below end: the ones that were sent before their sender could know of the failure.
-	// It needs IsBarring.
-	EndBar(end int64)
 	// Clear ends the life of the last Run's replies.
 	Clear()
 	// Close closes any connection that it has of its own.

@@ -2,7 +2,9 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -29,7 +31,7 @@ type batch struct {
 	window   int
 	// lapsed is set if the last one ran out of time.
 	lapsed bool
-	// position is that of the last command that had a batch of its own.
+	// position is that of the command with which the last one began.
 	position int64
 }
 
@@ -37,19 +39,31 @@ type batch struct {
 func (s *Session) answer(dst []byte, head request) []byte {
 	name := lower(head.words[0])
 	s.profile.note(name, head.words)
+	deadline := s.deadlineOf(head)
+	s.batch.position = head.position
 	if s.subscriptions.onlyListens(name, s.credentials.resp3) {
 		s.inbox.take()
-		return resp.AppendError(dst, "ERR Can't execute '"+name+"': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context")
+		return s.refuseAlone(dst, head, "ERR Can't execute '"+name+"': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", deadline)
 	}
-	deadline := s.deadlineOf(head)
-	if serve := s.loneCommand(name, head.words); serve != nil {
+	if serve := s.loneCommand(name, head.words); serve != nil && head.refusal == "" {
 		s.inbox.take()
 		s.hub.Stats.Commands.Add(1)
-		s.batch.position = head.position
-		return serve(s, dst, head.words, deadline)
+		start := len(dst)
+		dst = serve(s, dst, head.words, deadline)
+		s.transaction.heed(dst[start:])
+		return dst
 	}
 	s.gather(head, deadline)
 	s.hub.Stats.Commands.Add(uint64(len(s.batch.commands)))
+	return s.send(s.life, dst, deadline)
+}
+
+// refuseAlone is for a command that has a batch of its own, and has been taken.
+func (s *Session) refuseAlone(dst []byte, r request, text string, deadline time.Time) []byte {
+	r.refusal = text
+	command := s.turnDown(r)
+	command.At = s.batch.position
+	s.batch.commands = append(s.batch.commands, command)
 	return s.send(s.life, dst, deadline)
 }
 
@@ -71,7 +85,7 @@ func (s *Session) gather(head request, deadline time.Time) {
 		name := lower(next.words[0])
 		if size += next.size; len(b.commands) > 0 {
 			hasMoreTime := b.lapsed && next.cameAt != head.cameAt
-			if size > maxBatchBytes || hasMoreTime || s.loneCommand(name, next.words) != nil || s.mustTryRight(name, next.words) {
+			if size > maxBatchBytes || hasMoreTime || s.loneCommand(name, next.words) != nil || s.mustTryRight(name, next.words) || s.mustAwaitRefusals(name, next.words) {
 				return
 			}
 			s.profile.note(name, next.words)
@@ -79,7 +93,7 @@ func (s *Session) gather(head request, deadline time.Time) {
 			s.tryRight(next.words, deadline)
 		}
 		s.inbox.take()
-		command := s.translate(name, next.words)
+		command := s.translate(name, next)
 		command.At = next.position
 		if b.commands = append(b.commands, command); s.subscriptions.active() {
 			return
@@ -88,7 +102,11 @@ func (s *Session) gather(head request, deadline time.Time) {
 }
 
 // translate returns a command for the engine, or one that has its reply.
-func (s *Session) translate(name string, words []string) relay.Command {
+func (s *Session) translate(name string, r request) relay.Command {
+	words := r.words
+	if r.refusal != "" {
+		return s.turnDown(r)
+	}
 	if command, handled := s.transact(name, words); handled {
 		return command
 	}
@@ -98,6 +116,7 @@ func (s *Session) translate(name string, words []string) relay.Command {
 	return relay.Command{Words: words, Scripts: s.spellOut(name, words)}
 }
 
+// refusal is for an error that withholds nothing which a key holds. Any other goes through turnDown.
 func refusal(text string) relay.Command {
 	return relay.Command{Reply: resp.AppendError(nil, text), Served: true}
 }
@@ -110,11 +129,12 @@ func (s *Session) send(ctx context.Context, dst []byte, deadline time.Time) []by
 	for ; answered < len(b.commands) && b.commands[answered].Reply != nil; answered++ {
 		reply := b.commands[answered].Reply
 		dst, largest = append(dst, reply...), max(largest, len(reply))
+		s.transaction.heed(reply)
 	}
 	b.commands, b.window = slices.Delete(b.commands, 0, answered), min(max(relay.ReplyBytes/2/largest, 1), maxBatch)
 	for i := range b.commands {
 		if c := &b.commands[i]; c.Words != nil && c.Reply != nil {
-			*c = relay.Command{Reply: bytes.Clone(c.Reply), Served: true} // which outlives the Pipeline's, and has been counted
+			*c = relay.Command{Reply: bytes.Clone(c.Reply), Served: true, At: c.At} // which outlives the Pipeline's, and has been counted
 		}
 	}
 	if s.pipeline != nil {
@@ -128,7 +148,7 @@ func (s *Session) send(ctx context.Context, dst []byte, deadline time.Time) []by
 
 // ask runs one command. Its reply is valid until the next.
 func (s *Session) ask(deadline time.Time, words ...string) relay.Command {
-	commands := []relay.Command{{Words: words}}
+	commands := []relay.Command{{Words: words, At: s.batch.position}}
 	s.run(s.life, commands, deadline)
 	return commands[0]
 }
@@ -138,10 +158,14 @@ func (s *Session) run(ctx context.Context, commands []relay.Command, deadline ti
 	if !slices.ContainsFunc(commands, func(c relay.Command) bool { return c.Reply == nil }) {
 		return
 	}
+	if s.library != nil {
+		defer s.endLibrarysBars()
+	}
 	if err := s.join(); err != nil {
 		for i := range commands {
 			if c := &commands[i]; c.Reply == nil {
-				c.Reply = resp.AppendError(nil, unsent(c.Words, err.Error()))
+				c.Reply = resp.AppendError(nil, cmp.Or(c.Refusal, unsent(c.Words, err.Error())))
+				s.bars.BarAll(c.At)
 			}
 		}
 		return
@@ -149,7 +173,8 @@ func (s *Session) run(ctx context.Context, commands []relay.Command, deadline ti
 	given, began := s.deadline.Load(), time.Now()
 	strict := s.library != nil && s.library.Strict && !given.IsZero()
 	if s.hungUp != nil && s.hungUp() {
-		deadline, s.quit = began, true
+		deadline = began
+		s.quit(errClosing)
 	} else if strict {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline)
@@ -162,9 +187,15 @@ func (s *Session) run(ctx context.Context, commands []relay.Command, deadline ti
 	if s.countFailures(commands) > 0 {
 		s.hub.retire(s.login)
 	}
-	if s.library != nil && s.IsBarring() { // It has written all of its pipeline.
-		end, _ := s.Received()
-		s.EndBar(end)
+	if !s.admitted.Load() && s.login.relay.Welcome() {
+		s.admitted.Store(true)
+	}
+}
+
+// endLibrarysBars is for one that has written all of its pipeline.
+func (s *Session) endLibrarysBars() {
+	if _, barring := s.bars.Endless(); barring {
+		s.bars.End(math.MaxInt64, s.inbox.size())
 	}
 }
 

@@ -57,10 +57,12 @@ func (s *Session) loneCommand(name string, words []string) server {
 	case "quit":
 		return (*Session).leave
 	case "reset":
-		return (*Session).reset
+		if len(words) == 1 {
+			return (*Session).reset
+		}
 	}
 	if s.transaction.open {
-		if name == "exec" && isStepwise(s.transaction.steps) {
+		if name == "exec" && !s.transaction.doomed && isStepwise(s.transaction.steps) {
 			return (*Session).execStepwise
 		}
 		return nil
@@ -81,8 +83,11 @@ func (s *Session) loneCommand(name string, words []string) server {
 			return (*Session).ping
 		}
 	case "script":
-		if subcommand(words) == "exists" {
+		switch subcommand(words) {
+		case "exists":
 			return (*Session).scriptExists
+		case "flush":
+			return (*Session).scriptFlush
 		}
 	case "info":
 		if s.library == nil {
@@ -101,18 +106,18 @@ func (s *Session) loneCommand(name string, words []string) server {
 }
 
 func (s *Session) leave(dst []byte, _ []string, _ time.Time) []byte {
-	s.quit = true
+	s.quit(errClosing)
 	return append(dst, okReply...)
 }
 
 // refuseHTTP is as at a node: a web page can make a browser post commands to a port on loopback.
 func (s *Session) refuseHTTP(dst []byte, _ []string, _ time.Time) []byte {
-	s.quit = true
-	return resp.AppendError(dst, "ERR this port speaks the Redis protocol, not HTTP")
+	s.quit("ERR this port speaks the Redis protocol, not HTTP")
+	return resp.AppendError(dst, s.farewell)
 }
 
 func (s *Session) hold(dst []byte, words []string, deadline time.Time) []byte {
-	command, ctx := relay.Command{Words: words}, s.life
+	command, ctx := relay.Command{Words: words, At: s.batch.position}, s.life
 	if s.deadline.Load().IsZero() {
 		deadline = deadline.Add(command.Hold())
 	}
@@ -172,6 +177,9 @@ func (s *Session) routes(dst []byte, words []string, deadline time.Time) []byte 
 }
 
 func isError(reply []byte) bool { return bytes.HasPrefix(reply, []byte("-")) }
+
+// textOf takes an error reply.
+func textOf(reply []byte) string { return string(reply[1 : len(reply)-len("\r\n")]) }
 
 // decode takes a reply that the engine has given.
 func decode(reply []byte) resp.Value {

@@ -69,7 +69,7 @@ type login struct {
 	// rights is by a command's name.
 	rights sync.Map
 	// hello is a node's reply to HELLO, once one has been asked.
-	hello atomic.Pointer[[]byte]
+	hello atomic.Pointer[greeting]
 
 	// retired is closed once the nodes no longer take it.
 	retired chan struct{}
@@ -77,6 +77,11 @@ type login struct {
 	// The Hub's mu guards these.
 	sessions int
 	expiry   *time.Timer
+}
+
+type greeting struct {
+	reply []byte
+	at    time.Time
 }
 
 // NewHub connects to nothing yet.
@@ -210,7 +215,7 @@ func (l *login) greet(ctx context.Context, deadline time.Time) []byte {
 	pipeline.Run(ctx, commands, time.Until(deadline))
 	reply := bytes.Clone(commands[0].Reply)
 	if !isError(reply) {
-		l.hello.Store(&reply)
+		l.hello.Store(&greeting{reply, time.Now()})
 	}
 	return reply
 }

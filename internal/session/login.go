@@ -11,6 +11,9 @@ import (
 // This file logs a session in. It checks no password itself: it joins the sessions that have the same
 // credentials, whose connections the nodes judge.
 
+// helloTime is for how long a node's word on a login stands for the next sessions. No node can withdraw it from one that is idle.
+const helloTime = time.Second
+
 // join gives the session the login for its credentials, if it has none yet.
 func (s *Session) join() error {
 	if s.login != nil {
@@ -30,8 +33,9 @@ func (s *Session) become(c credentials, l *login) {
 		s.hub.leave(s.login)
 	}
 	if s.credentials, s.login = c, l; l != nil {
-		s.pipeline, s.partings = l.relay.NewPipeline(s.pipeline), l.relay.Partings()
+		s.pipeline, s.partings = l.relay.NewPipeline(s.bars), l.relay.Partings()
 	}
+	s.admitted.Store(l != nil && l.relay.Welcome())
 }
 
 // logIn returns a node's reply to HELLO. After an error the session is as it was.
@@ -43,9 +47,10 @@ func (s *Session) logIn(c credentials, deadline time.Time) (hello []byte) {
 	if err != nil {
 		return resp.AppendError(nil, err.Error())
 	}
-	if known := l.hello.Load(); known != nil && l.relay.Welcome() {
-		hello = *known
+	if known := l.hello.Load(); known != nil && l.relay.Welcome() && time.Since(known.at) < helloTime {
+		hello = known.reply
 	} else if hello = l.greet(s.life, deadline); isError(hello) {
+		s.hub.retire(l)
 		s.hub.leave(l)
 		return hello
 	}

@@ -25,14 +25,14 @@ func (s *Session) appendMessages(dst []byte) []byte {
 // HasMessage reports whether a subscriber would get something at once. Only the caller of Next may ask.
 func (s *Session) HasMessage() bool {
 	for s.subscriptions.out.Len() == 0 {
-		if s.quit || !s.takeEvent() {
+		if s.isLeaving() || !s.takeEvent() && s.subscriptions.out.Len() == 0 {
 			return false
 		}
 	}
 	return true
 }
 
-// takeEvent reports false if there is none, and nothing else to say.
+// takeEvent reports false if there is none. It may then have answered a ping.
 func (s *Session) takeEvent() bool {
 	b := &s.subscriptions
 	// Every state that a pong vouches for must go before it, so this is asked before they are taken.
@@ -44,7 +44,7 @@ func (s *Session) takeEvent() bool {
 	}
 	switch {
 	case found && event.Kind == relay.Lost:
-		s.quit = true
+		s.quit(errClosing)
 	case found && b.opening != nil:
 		s.open(event)
 	case found:
@@ -52,7 +52,7 @@ func (s *Session) takeEvent() bool {
 	case b.ping != nil:
 		s.pong(current)
 	}
-	return found || b.out.Len() > 0
+	return found
 }
 
 // open takes an event while a command awaits confirmations. An outage ends no subscription, so that one is confirmed too.
@@ -72,7 +72,9 @@ func (s *Session) open(event relay.Event) {
 		return
 	case event.Kind == relay.Published:
 		o.published, o.publishedBytes = append(o.published, event), o.publishedBytes+len(event.Data)
-		s.quit = s.quit || o.publishedBytes > relay.MaxUnread
+		if o.publishedBytes > relay.MaxUnread {
+			s.quit(errClosing)
+		}
 		return
 	case event.Kind == relay.Unreadable:
 		s.sound(event.Error)

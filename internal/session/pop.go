@@ -2,20 +2,22 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/longdouble"
 	"github.com/regrid/regrid/internal/relay"
-	"github.com/regrid/regrid/internal/resp"
 )
 
 // pop runs a blocking pop, as package relay describes.
 func (s *Session) pop(dst []byte, words []string, deadline time.Time) []byte {
 	_, inner := unwrap(lower(words[0]), words)
-	timeout, refusal := relay.PopTimeout(inner)
-	if refusal != "" {
-		return resp.AppendError(dst, refusal)
+	timeout, err := longdouble.ParseTimeout([]byte(inner[len(inner)-1]))
+	if err != nil {
+		return s.refuseAlone(dst, request{words: words}, err.Error(), deadline)
 	}
+	timeout = min(cmp.Or(timeout, relay.Forever), relay.Forever)
 	start, until, keys := len(dst), time.Now().Add(timeout), relay.SourcesOf(inner)
 	renewed := func() time.Time { return s.deadlineOf(request{cameAt: time.Now()}) }
 	try := func(deadline time.Time) []byte {
@@ -28,10 +30,13 @@ func (s *Session) pop(dst []byte, words []string, deadline time.Time) []byte {
 	}
 	for dst = try(deadline); isNull(dst[start:]) && time.Now().Before(until); dst = try(renewed()) {
 		if turn := s.hold(nil, relay.TurnAt(keys, time.Until(until)), renewed()); isError(turn) {
-			return append(dst[:start], turn...)
+			return s.refuseAlone(dst[:start], request{words: words}, textOf(turn), renewed())
 		} else if bytes.HasPrefix(turn, []byte("*2\r\n:0\r\n")) {
 			break
 		}
+	}
+	if string(dst[start:]) == "$-1\r\n" { // A move that has waited in vain gives the other null.
+		dst[start] = '*'
 	}
 	return dst
 }

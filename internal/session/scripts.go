@@ -46,6 +46,12 @@ func (all *scripts) remember(source string) {
 	all.sources[digest], all.digests[source] = source, digest
 }
 
+func (all *scripts) forget() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.sources, all.digests, all.size = nil, nil, 0
+}
+
 func (all *scripts) source(digest string) (source string, known bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -126,6 +132,14 @@ func (s *Session) tryRight(words []string, deadline time.Time) {
 	} else if tried := s.ask(deadline, name, "", "0"); tried.Served {
 		s.login.rights.Store(name, right{bytes.HasPrefix(tried.Reply, []byte("-NOPERM")), time.Now()})
 	}
+}
+
+func (s *Session) scriptFlush(dst []byte, words []string, deadline time.Time) []byte {
+	reply := s.ask(deadline, words...).Reply
+	if !isError(reply) {
+		s.hub.scripts.forget()
+	}
+	return append(dst, reply...)
 }
 
 // scriptExists goes by what is remembered here, since the node that is asked is not the one that will run the script. That only checks the right.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -43,22 +44,26 @@ type Session struct {
 	login       *login
 	pipeline    relay.Pipeline
 	partings    uint64
+	bars        relay.Bars
+	// admitted is set once the nodes have taken that login.
+	admitted atomic.Bool
 
 	profile       profile
 	transaction   transaction
 	batch         batch
 	subscriptions subscriptions
-	// quit is set once the connection is to close, whatever else has come.
-	quit bool
+	// farewell is set once the connection is to close. It is the error of each command that is still owed a reply.
+	farewell string
 	// messagesFirst lets messages and commands take turns.
 	messagesFirst bool
 }
 
 // Open starts a session for a client behind a socket. It sends nothing once life has ended, or hungUp has reported true.
 func (h *Hub) Open(life context.Context, hungUp func() bool) *Session {
-	s := &Session{hub: h, hungUp: hungUp, life: life, wake: make(chan struct{}, 1)}
+	s := &Session{hub: h, hungUp: hungUp, life: life, wake: make(chan struct{}, 1), bars: h.relays.NewBars()}
 	s.patience, s.drain = context.WithCancel(life)
 	s.inbox.backlog, s.profile.id, s.batch.window = &h.Stats.Backlog, h.lastID.Add(1), firstWindow
+	s.transaction.backlog = &h.Stats.Backlog
 	s.deadline.Store(new(time.Time))
 	return s
 }
@@ -67,11 +72,11 @@ func (h *Hub) Open(life context.Context, hungUp func() bool) *Session {
 // It gets a subscription's messages one at a time, and errors between them.
 func (h *Hub) OpenFor(life context.Context, library Library) *Session {
 	s := h.Open(life, nil)
-	s.library = &library
+	s.library, s.inbox.answersBlanks = &library, true
 	return s
 }
 
-// Write takes the client's bytes. It never waits, so its caller must heed Backlog.
+// Write takes the client's bytes. It never waits, so its caller must heed HasRoom.
 func (s *Session) Write(p []byte) {
 	s.inbox.add(p)
 	wait.Signal(s.wake)
@@ -83,12 +88,16 @@ func (s *Session) Backlog() (size int, starved bool) { return s.inbox.level() }
 // Received returns the position of the next byte to be written, and whether that will be within a command.
 func (s *Session) Received() (end int64, midway bool) { return s.inbox.received() }
 
-// IsBarring reports whether a read has been refused since the last EndBar, so that all later writes of its keys are too.
-// Only the caller of Next may ask.
-func (s *Session) IsBarring() bool { return s.pipeline != nil && s.pipeline.IsBarring() }
+// Bars returns what keeps its writes behind its failed reads. For a client behind a socket, the caller must end those.
+func (s *Session) Bars() relay.Bars { return s.bars }
 
-// EndBar spares the commands from a position on. It needs IsBarring.
-func (s *Session) EndBar(end int64) { s.pipeline.EndBar(end) }
+// Answered returns the position of the first command whose reply Next has yet to give. Only the caller of Next may ask.
+func (s *Session) Answered() int64 {
+	if len(s.batch.commands) > 0 {
+		return s.batch.commands[0].At
+	}
+	return s.inbox.front()
+}
 
 // SetDeadline sets when the commands that are owed get an error for their reply, and when Next stops waiting for one.
 // With the zero time, each command has the Hub's timeout.
@@ -101,7 +110,7 @@ func (s *Session) SetDeadline(t time.Time) {
 func (s *Session) Drain() { s.drain() }
 
 // Next appends the next replies or messages, and waits if there are none. It fails with io.EOF once the connection
-// is over, and with os.ErrDeadlineExceeded only if nothing is owed. The first never leaves a command that ran without its reply.
+// is over, and with os.ErrDeadlineExceeded only if nothing is owed. The first never leaves a whole command without its reply.
 func (s *Session) Next(dst []byte) ([]byte, error) {
 	for start := len(dst); len(dst) == start; {
 		head, err := s.inbox.peek()
@@ -113,16 +122,22 @@ func (s *Session) Next(dst []byte) ([]byte, error) {
 		switch {
 		case len(s.batch.commands) > 0:
 			dst, err = s.send(s.life, dst, s.deadlineOf(request{cameAt: time.Now()})), nil
-		case s.quit || s.life.Err() != nil && head.words == nil:
-			return dst, io.EOF
+		case s.subscriptions.waiting() && (s.isLeaving() || s.life.Err() != nil):
+			s.quit(errClosing)
+			s.subscriptions.abandon(s.farewell)
 		case s.subscriptions.waiting():
 			err = s.await()
+		case head.words != nil && s.isLeaving():
+			dst, err = s.turnAwayRest(dst, head), nil
 		case head.words != nil:
 			dst, err = s.answer(dst, head), nil
-		case err != nil:
-			dst, s.quit, err = resp.AppendError(dst, "ERR "+err.Error()), true, nil
-		case s.Over():
+		case err != nil && !s.isLeaving():
+			s.quit(errClosing)
+			dst, err = resp.AppendError(dst, "ERR "+err.Error()), nil
+		case s.life.Err() != nil || s.Over():
+			assert(head.words == nil && len(s.batch.commands) == 0 && !s.subscriptions.goFirst(), "no command is owed a reply as its connection ends")
 			return dst, io.EOF
+		case s.refusesUnfinished():
 		default:
 			err = s.await()
 		}
@@ -133,18 +148,45 @@ func (s *Session) Next(dst []byte) ([]byte, error) {
 	return dst, nil
 }
 
+// errClosing has no code at which a library would send its pipeline again.
+const errClosing = "ERR the connection is closing, so this command did not take effect"
+
+// quit runs no more commands. At a bare end, a library would send those that have run again.
+func (s *Session) quit(farewell string) { s.farewell = cmp.Or(s.farewell, farewell) }
+
+func (s *Session) isLeaving() bool { return s.farewell != "" }
+
+func (s *Session) turnAwayRest(dst []byte, head request) []byte {
+	for start := len(dst); head.words != nil && len(dst) < start+maxBatchBytes; head, _ = s.inbox.peek() {
+		s.inbox.take()
+		dst = resp.AppendError(dst, unsent(head.words, s.farewell))
+	}
+	return dst
+}
+
+func assert(holds bool, what string) {
+	if !holds {
+		panic("session: it must hold that " + what)
+	}
+}
+
 // Over reports whether Next would fail with io.EOF, unless more is written. Only the caller of Next may ask.
 func (s *Session) Over() bool {
-	if len(s.batch.commands) > 0 {
+	if len(s.batch.commands) > 0 || s.subscriptions.goFirst() {
 		return false
 	}
-	if unread, _ := s.inbox.level(); s.quit || unread > 0 {
-		return s.quit
+	unread, _ := s.inbox.level()
+	if s.isLeaving() { // A library writes the rest of a command that it has begun.
+		head, malformed := s.inbox.peek()
+		return head.words == nil && (unread == 0 || malformed != nil || s.library == nil)
+	}
+	if unread > 0 {
+		return false
 	}
 	if s.transaction.open || len(s.transaction.guards) > 0 { // Some libraries would go on with it on their next connection.
 		return false
 	}
-	return s.patience.Err() != nil || s.login != nil && s.login.isRetired()
+	return s.patience.Err() != nil || s.login != nil && s.login.isRetired() || s.bars.IsStuck()
 }
 
 // await returns when there may be more to do.
@@ -154,7 +196,7 @@ func (s *Session) await() error {
 		return os.ErrDeadlineExceeded
 	}
 	if s.life.Err() != nil {
-		return io.EOF
+		return nil
 	} else if s.patience.Err() != nil { // It is draining, and has part of a command or of a transaction.
 		ended = s.life.Done()
 	}
@@ -188,6 +230,7 @@ func (s *Session) HasLostANode() bool {
 func (s *Session) Close() {
 	s.drain()
 	s.inbox.discard()
+	s.transaction.end()
 	s.endSubscriptions()
 	s.become(credentials{}, nil)
 }

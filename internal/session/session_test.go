@@ -48,14 +48,28 @@ func converse(t *testing.T, s *Session, input string) (replies []string) {
 	return replies
 }
 
+func countCommands(input string) (count int) {
+	for rest := []byte(input); ; {
+		args, size, err := new(resp.Parser).Parse(rest)
+		if err != nil || size > len(rest) {
+			return count
+		}
+		count, rest = count+min(len(args), 1), rest[size:]
+	}
+}
+
 func FuzzAnyInputGetsWholeRepliesAndLeavesNothing(f *testing.F) {
 	f.Add("HELLO 3 AUTH a b SETNAME c\r\nAUTH\r\nCLIENT CAPA release x\r\nCLIENT SETINFO a\r\nRESET\r\n")
 	f.Add("WATCH a a\r\nMULTI\r\nEVALSHA\r\nONCE a EVALSHA b 1\r\nONCE a EXEC b\r\nONCE a EXEC\r\nSCRIPT EXISTS\r\nSCRIPT\r\n")
 	f.Add("UNSUBSCRIBE\r\nREG.WAIT a 1 2\r\nONCE a DBSIZE\r\nREGRID\r\nCLUSTER SLOTS\r\nPSUBSCRIBE a* a*\r\nPING\r\n*1\r\n:")
+	f.Add("INCR a\r\nQUIT\r\nPING\r\nPING\r\n")
+	f.Add("MULTI\r\n*99999\r\n$3\r\nGET\r\n$2000\r\nx")
 	hub := hubWithoutNodes(f)
 	f.Fuzz(func(t *testing.T, input string) {
 		s := hub.Open(t.Context(), nil)
-		converse(t, s, input)
+		if replies, commands := converse(t, s, input), countCommands(input); len(replies) < commands && !s.subscriptions.waiting() {
+			t.Errorf("%d whole commands got %d replies", commands, len(replies))
+		}
 		if s.Close(); hub.Logins() != 0 || hub.Stats.Backlog.Load() != 0 || hub.Stats.Subscriptions.Load() != 0 {
 			t.Errorf("%d logins, %d bytes and %d subscriptions are left", hub.Logins(), hub.Stats.Backlog.Load(), hub.Stats.Subscriptions.Load())
 		}
@@ -127,6 +141,51 @@ func TestCommandsComeOutTheSameHoweverTheyArrive(t *testing.T) {
 	}
 	if len(want) > 0 || in.backlog.Load() != 0 {
 		t.Errorf("%d commands and %d bytes are left", len(want), in.backlog.Load())
+	}
+}
+
+func TestASkippedCommandLeavesItsKeysHoweverItArrives(t *testing.T) {
+	random, long := rand.New(rand.NewPCG(1, 2)), strings.Repeat("x", resp.MaxCommand)
+	wordy := append([]string{"MGET"}, slices.Repeat([]string{"key"}, resp.MaxArgs)...)
+	input := slices.Concat(resp.AppendCommand(nil, "SET", "a", long, "GET"), resp.AppendCommand(nil, wordy...), resp.AppendCommand(nil, "GET", "b"))
+	in, want := inbox{backlog: new(atomic.Int64)}, [][]string{{"SET", "a", "", "GET"}, wordy, {"GET", "b"}}
+	for len(input) > 0 {
+		size := min(1+random.IntN(40), len(input))
+		in.add(input[:size])
+		input = input[size:]
+		head, err := in.peek()
+		for ; head.words != nil; head, err = in.peek() {
+			if !slices.Equal(head.words, want[0]) || (head.refusal == "") != (len(want) == 1) {
+				t.Fatalf("got %.20q and %q", head.words[:2], head.refusal)
+			}
+			want = want[1:]
+			in.take()
+		}
+		if held := in.backlog.Load(); err != nil || held > oversizedKeys {
+			t.Fatalf("it holds %d bytes: %v", held, err)
+		}
+	}
+	if len(want) > 0 || in.backlog.Load() != 0 {
+		t.Errorf("%d commands and %d bytes are left", len(want), in.backlog.Load())
+	}
+}
+
+func TestNothingLongIsHeldOnceAllRoomIsTaken(t *testing.T) {
+	hub := hubWithoutNodes(t)
+	s := hub.Open(t.Context(), nil)
+	defer s.Close()
+	if err := s.join(); err != nil {
+		t.Fatal(err)
+	}
+	s.admitted.Store(true)
+	hub.Stats.Backlog.Add(maxHeld)
+	command := string(resp.AppendCommand(nil, "SET", "k", strings.Repeat("x", 4*guestBytes)))
+	if converse(t, s, command[:2*guestBytes]); !s.HasRoom() || hub.Stats.Backlog.Load() > maxHeld+guestBytes {
+		t.Errorf("it holds %d bytes", hub.Stats.Backlog.Load()-maxHeld)
+	}
+	got := converse(t, s, command[2*guestBytes:]+"MULTI\r\n"+command+"EXEC\r\n")
+	if want := "-" + errNoRoom + "\r\n"; len(got) != 4 || got[0] != want || got[2] != want || !strings.HasPrefix(got[3], "-EXECABORT") {
+		t.Errorf("got %q", got)
 	}
 }
 

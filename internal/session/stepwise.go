@@ -21,7 +21,7 @@ func isStepwise(steps [][]string) bool {
 // execStepwise puts ERR before the error, since for most other codes phpredis would throw the replies away.
 func (s *Session) execStepwise(dst []byte, words []string, deadline time.Time) []byte {
 	start, steps := len(dst), len(s.transaction.steps)
-	exec := s.translate("exec", words)
+	exec := s.translate("exec", request{words: words})
 	exec.At = s.batch.position
 	s.batch.commands = append(s.batch.commands, exec)
 	if dst = s.send(s.life, dst, deadline); !isError(dst[start:]) {

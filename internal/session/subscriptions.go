@@ -42,10 +42,23 @@ type opening struct {
 	// published has all the messages of its channels that have.
 	published      []relay.Event
 	publishedBytes int
+	// abandoned is set if it has had an error, since the connection is closing.
+	abandoned bool
 }
 
-func (b *subscriptions) active() bool  { return b.feed != nil }
-func (b *subscriptions) waiting() bool { return b.opening != nil || b.ping != nil }
+func (b *subscriptions) active() bool { return b.feed != nil }
+func (b *subscriptions) waiting() bool {
+	return b.opening != nil && !b.opening.abandoned || b.ping != nil
+}
+
+// abandon answers the command that is waiting.
+func (b *subscriptions) abandon(text string) {
+	if b.ping = nil; b.opening != nil {
+		b.opening.abandoned = true
+	}
+	b.pongBy = time.Time{}
+	b.out.Push(resp.AppendError(nil, text))
+}
 
 // goFirst reports whether the next command must wait, since a reply to an earlier one is owed.
 func (b *subscriptions) goFirst() bool { return b.waiting() || b.out.Len() > 0 }
@@ -152,6 +165,35 @@ func (s *Session) refuse(refused relay.Event) {
 	}
 	s.passEarly(o)
 	s.dropIdleFeed()
+}
+
+// maxUnfetched bounds the replies and messages that Advance makes ready.
+const maxUnfetched = 1 << 16
+
+// Advance starts a subscriber's commands, for a library that may not read for long. Next gives their replies.
+// It never waits, and reports whether one is left that a later call could start. It must not run beside Next.
+func (s *Session) Advance() (again bool) {
+	for b := &s.subscriptions; len(s.batch.commands) == 0 && !s.isLeaving() && !s.transaction.open && b.out.Len() < maxUnfetched; {
+		head, _ := s.inbox.peek()
+		if head.words == nil || head.refusal != "" {
+			break
+		}
+		switch name := lower(head.words[0]); {
+		case !isSubscribers(name) && (name != "ping" || !b.active()):
+			return false
+		case !b.waiting():
+			if refusal := s.answer(nil, head); len(refusal) > 0 {
+				b.out.Push(refusal)
+			}
+		case !s.takeEvent() && b.waiting():
+			return true
+		}
+	}
+	return false
+}
+
+func isSubscribers(name string) bool {
+	return resp.Is(name, "subscribe", "ssubscribe", "psubscribe", "unsubscribe", "sunsubscribe", "punsubscribe")
 }
 
 func (s *Session) unsubscribe(dst []byte, words []string, _ time.Time) []byte {

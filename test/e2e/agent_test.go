@@ -123,11 +123,11 @@ func (c *stock) want(line, start string) {
 
 // In the script, % stands for a prefix of keys, and $ for the time.
 const agentScript = `PING, PING x, ECHO y, SELECT 0, SELECT 1, CLIENT GETNAME, CLIENT SETNAME me, CLIENT GETNAME, CLIENT SETINFO lib-name x
-	GET %a, SET %a 1, INCR %a, GET %a, incrby %a 3, GETEX %a PERSIST, DEL %a, GET %a, INCR, NOSUCH %a, ONCE, ONCE x, ONCE x INCR %a
+	GET %a, SET %a 1, INCR %a, GET %a, incrby %a 3, GETEX %a PERSIST, DEL %a, GET %a, INCR, NOSUCH %x, ONCE, ONCE x, ONCE x INCR %y
 	HSET %h f 1, HGETALL %h, HGET %h g, INCR %h, SADD %s m, SMEMBERS %s, ZADD %z 1.5 m, ZSCORE %z m, ZRANGE %z 0 -1 WITHSCORES, LPOP %l 2
 	ONCE %:$ INCR %o, ONCE %:$ INCR %o, REG.RESOLVE %o %:$, ONCE %:$ DECR %o
 	SET %b 1, SET %c 2, MGET %a %b %c, EXISTS %a %b, DEL %a %b %c, MGET %b %c, MSET %a 1 %b 2, MSET {%}1 1 {%}2 2, COPY {%}1 {%}3, RENAME {%}9 {%}8
-	EXEC, DISCARD, MULTI, EXEC, MULTI, MULTI, INCR {%}1, GET {%}2, HGET {%}1 f, EXEC, MULTI, INCR {%}1, DISCARD, MULTI, SUBSCRIBE x, EXEC
+	EXEC, DISCARD, MULTI, EXEC, MULTI, MULTI, INCR {%}4, EXEC, MULTI, INCR {%}1, GET {%}2, HGET {%}1 f, EXEC, MULTI, INCR {%}1, DISCARD, MULTI, SUBSCRIBE x, EXEC
 	WATCH {%}1 {%}2, INCR {%}2, WATCH {%}2, MULTI, INCR {%}1, EXEC, WATCH {%}1, MULTI, INCR {%}1, EXEC, WATCH {%}1, INCR {%}1, UNWATCH, MULTI, GET {%}1, EXEC
 	SCRIPT LOAD return(7), EVALSHA 3b0bd8b7b0c1c0b9e0f8f0a8c0b1a0c0d0e0f0a0 1 %n, EVAL return(7) 1 %a, EVAL error('x') 1 %a, EVAL return(7) 0
 	REG.WAIT %w 0 900, REG.WAIT %w, UNSUBSCRIBE, PUNSUBSCRIBE x*, PSUBSCRIBE a?b, HELLO 4, HELLO x, RESET, CLIENT GETNAME, QUIT`
@@ -161,6 +161,15 @@ func TestTheAgentRepliesAsANodeDoes(t *testing.T) {
 	if got := fmt.Sprint(agent.dial(t).do("HELLO 3", "INFO server cluster", "CLUSTER SLOTS")); strings.Count(got, "standalone") < 2 || !strings.Contains(got, "plain client") {
 		t.Errorf("it passes for a cluster: %q", got)
 	}
+}
+
+func TestTheAgentForgetsItsScriptsAtAFlush(t *testing.T) {
+	t.Parallel()
+	c := startAgent(t, found(t, local.Options{Nodes: 1})).dial(t)
+	call := "EVALSHA " + strings.Fields(c.do("SCRIPT LOAD return(7)")[0])[1] + " 1 k"
+	c.want(call, ":7")
+	c.want("SCRIPT FLUSH", "+OK")
+	c.want(call, "-NOSCRIPT")
 }
 
 // Each command gets random words, most of which it refuses. A twin of the cluster gets them directly.

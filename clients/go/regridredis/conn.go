@@ -1,6 +1,7 @@
 package regridredis
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -11,14 +12,18 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/session"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 // keptReplies is the most room for replies that a connection keeps.
 const keptReplies = 64 << 10
 
+// advancePause is how often a subscriber's command is tried, while it waits for an earlier one and nobody reads.
+const advancePause = time.Millisecond
+
 // conn is what go-redis takes for its socket. It answers every command and does not
 // break while one is under way, so go-redis never has cause to send one again. The
-// work is done in Read, when a reply is wanted.
+// work is done in Read, when a reply is wanted. Only a subscriber's commands start without one.
 type conn struct {
 	life     context.Context
 	close    context.CancelFunc
@@ -28,6 +33,8 @@ type conn struct {
 	hooked bool
 	// spent is set once the connection is over, and owes nothing. What is written after that never runs.
 	spent atomic.Bool
+	// written is made at the first SUBSCRIBE, and then signalled at each Write.
+	written atomic.Pointer[chan struct{}]
 
 	reading sync.Mutex
 	// replies[given:] is unread.
@@ -61,7 +68,35 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 	c.claimant.claim(p)
 	c.session.Write(p)
+	if c.written.Load() == nil && subscribes(p) && c.written.CompareAndSwap(nil, new(make(chan struct{}, 1))) {
+		go c.advance(*c.written.Load())
+	}
+	if written := c.written.Load(); written != nil {
+		wait.Signal(*written)
+	}
 	return len(p), nil
+}
+
+// subscribes takes what a PubSub writes at once, which starts with a command.
+func subscribes(p []byte) bool {
+	return bytes.Contains(p[:min(len(p), len("*16400\r\n$10\r\npsubscribe\r\n"))], []byte("subscribe\r\n"))
+}
+
+// advance starts a subscriber's commands while nobody reads. go-redis awaits no reply to them.
+func (c *conn) advance(written <-chan struct{}) {
+	for retry := (<-chan time.Time)(nil); ; {
+		select {
+		case <-c.life.Done():
+			return
+		case <-written:
+		case <-retry:
+		}
+		c.reading.Lock()
+		if retry = nil; !c.spent.Load() && c.session.Advance() {
+			retry = time.After(advancePause)
+		}
+		c.reading.Unlock()
+	}
 }
 
 func (c *conn) Read(p []byte) (int, error) {

@@ -11,11 +11,11 @@ require (
 require (
 	github.com/bsm/redislock v0.10.0
 	github.com/hibiken/asynq v0.26.0
+	github.com/regrid/regrid v0.0.0
 )
 
 require (
 	github.com/google/uuid v1.6.0 // indirect
-	github.com/regrid/regrid v0.0.0 // indirect
 	github.com/robfig/cron/v3 v3.0.1 // indirect
 	github.com/spf13/cast v1.10.0 // indirect
 	golang.org/x/crypto v0.60.0 // indirect
