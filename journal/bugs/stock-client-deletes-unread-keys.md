@@ -12,7 +12,7 @@ It has two parts, in package `front/bar`. `front/unread.go` joins them to a sess
 
 **A write that can destroy waits** for the commands of its connection that are under way on its keys, and that tell of them. It has its place in the line of replies meanwhile. Later commands of its slot wait behind it, and all others pass.
 
-**A refusal bars its keys**, and such a write then gets `TRYAGAIN`. A command that was not parsed bars all its arguments, one that was too long to look at bars all keys, and an aborted transaction bars those of its steps.
+**A refusal bars its keys**, and such a write then gets `TRYAGAIN`. A command that was not parsed bars all its arguments, one that was too long to look at bars all keys, and an aborted transaction bars those of its steps. More than 4,096 keys stand for all, so that a flood of refusals takes little memory. Any bar stops a flush.
 Errors that Valkey gives for the data or the arguments bar nothing, since a program meets those there too. A script's own error does, as the node cannot tell it from a limit's.
 
 Every write counts as destroying but for a list: counters, pushes, `SADD`, `PUBLISH`, an expiry of a second or more, and a few like them. So a counter's pipeline waits for nothing.

@@ -111,6 +111,9 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 	default:
 		s.worker.counters.ByCommand[b.Right].Calls++
 		b.Run(client{s}, rest)
+		if j, ok := s.blocker.(*job); ok {
+			j.flushes = name == "flushall" || name == "flushdb"
+		}
 	}
 }
 

@@ -22,6 +22,8 @@ type job struct {
 	shared bool
 	// slow is set if it may take any time. The commands behind it then wait without a deadline.
 	slow bool
+	// flushes is set if it destroys the data of all keys.
+	flushes bool
 	// command is the date of its command, and its end in the input.
 	command arrival
 }
@@ -39,6 +41,12 @@ func (s *session) replyLater(w builtin.Work) *job {
 
 func (s *session) startJob(j *job) {
 	if j.cancel != nil || s.inFlight > 0 && !j.shared {
+		return
+	}
+	if j.flushes && s.unread.bars != nil {
+		s.cancelJob()
+		s.answerError(j.call, errBarred)
+		s.server.poller.Nudge(s.socket)
 		return
 	}
 	var ctx context.Context

@@ -283,3 +283,8 @@ func TestRefusedLoginsAndAdminsActsAreLogged(t *testing.T) {
 		}
 	}
 }
+
+func TestAScriptThatItsUserMayNotRunIsNotStored(t *testing.T) {
+	r := startRig(t, withUsers(t, "user app on >p ~* +@all -eval"))
+	r.dial().converse("AUTH app p -> OK\nEVAL return 1 k -> -NOPERM ...\nSCRIPT EXISTS 63143b6f8007b98c53ca2149822777b3566f9241 -> [0]")
+}

@@ -179,3 +179,8 @@ func TestRandomPipelinesKeepEachKeysOrderAndDestroyNothingUnread(t *testing.T) {
 		}
 	}
 }
+
+func TestNoFlushRunsBehindARefusedRead(t *testing.T) {
+	c := startUnreadRig(t, Config{AllowFlush: true}).dial()
+	c.converse("GET big -> -ERR the reply...\nFLUSHALL -> " + barred + "\nFLUSHDB -> " + barred + "\nPING -> PONG")
+}

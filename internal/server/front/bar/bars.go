@@ -6,6 +6,9 @@ import "time"
 // long pipeline, whose end the node cannot see, or be shared by many callers, who must get to write again.
 const busyTime = time.Second
 
+// maxKeys is about how many a Set holds, each with an entry for its slot. More stand for all keys.
+const maxKeys = 4096
+
 // Set is the keys of some commands. The zero value is empty.
 type Set struct {
 	keys map[key]users
@@ -31,7 +34,7 @@ func (u users) precedeUnlike(c *Claim) bool { return u.first < c.Place && !u.lik
 // Add adds the keys of a claim.
 func (s *Set) Add(c *Claim) {
 	own := users{c.Like, c.Place}
-	if c.Everything || len(s.keys) >= MaxKeys {
+	if c.Everything || len(s.keys)+2*len(c.keys) > 2*maxKeys {
 		if s.everything == nil {
 			s.everything = &users{first: c.Place}
 		}

@@ -34,10 +34,10 @@ func TestOnABusyConnectionABarOutlastsAllThatHadArrivedAndThenEnds(t *testing.T)
 
 func TestTooManyBarsStandForAllKeys(t *testing.T) {
 	var b Bars
-	for n := range 2 * MaxKeys {
+	for n := range 2 * maxKeys {
 		b.Raise(claimOn(Tells, 1, 1, fmt.Sprint(n)))
 	}
-	if !b.Stops(claimOn(Destroys, 2, 2, fmt.Sprint(2*MaxKeys-1))) || b.Bytes() > 2<<20 {
+	if !b.Stops(claimOn(Destroys, 2, 2, fmt.Sprint(2*maxKeys-1))) || b.Bytes() > 1<<19 {
 		t.Errorf("the last key is not barred, or they take %d bytes", b.Bytes())
 	}
 }

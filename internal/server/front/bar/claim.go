@@ -11,8 +11,8 @@ import (
 	"github.com/regrid/regrid/internal/server/script"
 )
 
-// MaxKeys bounds the keys of a transaction's claim, and of each generation of bars. More stand for all keys.
-const MaxKeys = 1 << 15
+// maxClaimed bounds the keys of a claim. It is more than one command has, and more stand for all keys.
+const maxClaimed = 1 << 15
 
 // Likeness is the same for calls of one command or script, and for transactions of the same ones. A write does not destroy
 // what one that is like it has failed to show, since it shows that itself. Zero is like nothing.
@@ -77,7 +77,7 @@ func (c *Claim) Bytes() int { return 8 * cap(c.keys) }
 
 // AddKey adds one, which it may have already.
 func (c *Claim) AddKey(name []byte) {
-	if len(c.keys) == MaxKeys {
+	if len(c.keys) == maxClaimed {
 		c.Everything = true
 	} else if len(name) <= op.MaxKey {
 		c.keys = append(c.keys, keyOf(name))
