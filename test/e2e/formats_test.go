@@ -27,7 +27,7 @@ func formatOf(data []byte) uint32 { return encoding.LittleEndian.Uint32(data[8:]
 // The directories were written by the released builds; see testdata/make-format.sh.
 func TestReleasedFormatsOpenWhole(t *testing.T) {
 	t.Parallel()
-	for format := uint32(1); format < uint32(release.Current); format++ {
+	for format := uint32(1); format <= uint32(release.V8); format++ {
 		t.Run(fmt.Sprint("format-", format), func(t *testing.T) { openOneNode(t, format) })
 	}
 }
@@ -61,7 +61,7 @@ func openOneNode(t *testing.T, format uint32) {
 // The third node of each had missed the last writes.
 func TestReleasedClustersOpenWhole(t *testing.T) {
 	t.Parallel()
-	for format := release.V3; format < release.Current; format++ {
+	for format := release.V3; format <= release.V8; format++ {
 		t.Run(fmt.Sprint("format-", format), func(t *testing.T) {
 			grid := layOut(t, local.Options{Nodes: 3})
 			first := grid.Nodes[0]
@@ -86,7 +86,7 @@ func TestReleasedClustersOpenWhole(t *testing.T) {
 
 func TestReleasedBackupsImportWhole(t *testing.T) {
 	t.Parallel()
-	for format := release.V3; format < release.Current; format++ {
+	for format := release.V3; format <= release.V8; format++ {
 		t.Run(fmt.Sprint("format-", format), func(t *testing.T) {
 			backup, err := exec.Command("gzip", "-dc", fmt.Sprintf("testdata/backup-%d.jsonl.gz", format)).Output()
 			must(t, err)

@@ -4,7 +4,7 @@
 #   make-format.sh BINARY FORMAT NODES OUT.tar.gz
 #   make-format.sh BINARY FORMAT 1 OUT.jsonl.gz     (an export of the same keys)
 #
-# Format 1 is from commit 7b7b6a5, 2 from cc079a9, 3 from 8df9e75, 4 from 80ced39, 5 from ed15fc2, 6 from f835d525, and 7 from 8cf0c54d.
+# Format 1 is from commit 7b7b6a5, 2 from cc079a9, 3 from 8df9e75, 4 from 80ced39, 5 from ed15fc2, 6 from f835d525, 7 from 8cf0c54d, and 8 from 1646c02a.
 # format-N.tar.gz has one node. cluster-N.tar.gz has three, in n1 to n3, of which n3 has missed the last writes.
 # In format 5, those are sharded. backup-N.jsonl.gz is that release's export of one node. Needs redis-cli, and the ports 7411 to 7423.
 set -euo pipefail
