@@ -51,6 +51,15 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	}
 }
 
+// systemd puts a dynamic user's folder below /run/private if it is to outlast a restart.
+func TestTheAgentsClientsCanReachTheFolderOfItsUnit(t *testing.T) {
+	unit := readFile(t, "../../deploy", "regrid-agent.service")
+	user := regexp.MustCompile(`(?m)^User=(.*)`).FindStringSubmatch(unit)
+	if strings.Contains(unit, "DynamicUser") || user == nil || !strings.Contains(unit, "useradd --system --no-create-home "+user[1]+"\n") {
+		t.Error("the unit needs a user that its comment makes")
+	}
+}
+
 // The unit's settings and the file that its comment makes are used as they stand, but for their paths and addresses.
 func TestTheAgentsUnitServesASecuredCluster(t *testing.T) {
 	t.Parallel()
