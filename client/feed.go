@@ -26,6 +26,8 @@ type feed struct {
 type subscription struct {
 	relay.Topic
 	confirmed bool
+	// probe is set during a Flush.
+	probe *interest
 }
 
 // following is one to a pattern.
@@ -76,6 +78,19 @@ func (f *feed) IsChannel(topic relay.Topic) bool {
 	return f.keys[topic] != nil && f.keys[topic].listens()
 }
 
+func (f *feed) Flush(topic relay.Topic) {
+	in := f.keys[topic]
+	f.topics[in].probe = &interest{watcher: f.watcher, key: topic.Name, mailbox: mailbox{probed: in}}
+	f.client.subscribe(f.topics[in].probe)
+}
+
+func (f *feed) endProbe(s *subscription) {
+	if s.probe != nil {
+		f.client.subscriptions.remove([]*interest{s.probe})
+		s.probe = nil
+	}
+}
+
 func (f *feed) follow(pattern string, has map[string]uint64) *following {
 	ctx, stop := context.WithCancel(f.client.life)
 	p := &following{mirror: newMirror(f.watcher.wake, has), stop: stop}
@@ -89,6 +104,7 @@ func (f *feed) follow(pattern string, has map[string]uint64) *following {
 
 func (f *feed) Remove(topic relay.Topic) {
 	if in := f.keys[topic]; in != nil {
+		f.endProbe(f.topics[in])
 		f.client.subscriptions.remove([]*interest{in})
 		delete(f.keys, topic)
 		delete(f.topics, in)
@@ -157,10 +173,13 @@ func (f *feed) takeKey() bool {
 	in := f.watcher.news.Pop()
 	value, isNews := in.takeState()
 	confirmed, failure, stamp := in.confirmed, in.failure, in.next-1
-	messages, lost := in.messages, in.lost
-	in.queued, in.failure, in.messages, in.unread = false, nil, fifo.Queue[message]{}, 0
+	s, messages, lost, flushed := f.topics[in], in.takeMessages(), in.lost, false
+	if in.queued, in.failure = false, nil; in.probed != nil {
+		in.probed.announce()
+	} else if s != nil && s.probe != nil {
+		lost, flushed = lost || s.probe.lost, s.probe.listens() && in.subject.heard >= s.probe.after
+	}
 	cs.mu.Unlock()
-	s := f.topics[in]
 	if s == nil {
 		return true
 	}
@@ -181,6 +200,9 @@ func (f *feed) takeKey() bool {
 	}
 	if lost {
 		f.events.Push(relay.Event{Kind: relay.Lost, Topic: s.Topic})
+	} else if flushed {
+		f.endProbe(s)
+		f.events.Push(relay.Event{Kind: relay.Flushed, Topic: s.Topic})
 	}
 	return true
 }

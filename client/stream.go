@@ -37,14 +37,28 @@ type mailbox struct {
 	unread   int
 	// unplaced says that its reader may have had a confirmation, though no node had given it a start. lost says that it gets no more.
 	unplaced, lost bool
+	// probed is set for one that takes no messages, and only learns for that other the number of the newest.
+	probed *interest
 }
 
 func (m *mailbox) listens() bool { return m.after != 0 }
 
-func (m *mailbox) takeMessage() message {
-	next := m.messages.Pop()
-	m.unread -= messageCost + len(next.data)
+func (in *interest) count(unread int) {
+	in.unread += unread
+	in.watcher.unread += unread
+}
+
+func (in *interest) takeMessage() message {
+	next := in.messages.Pop()
+	in.count(-messageCost - len(next.data))
 	return next
+}
+
+func (in *interest) takeMessages() fifo.Queue[message] {
+	all := in.messages
+	in.messages = fifo.Queue[message]{}
+	in.count(-in.unread)
+	return all
 }
 
 func (in *interest) lose() {
@@ -116,11 +130,11 @@ func (cs *subscriptions) hear(name, payload []byte) error {
 func (ch *subject) shareOut(m message) {
 	for in := range ch.interests {
 		switch cost := messageCost + len(m.data); {
-		case !in.listens() || ch.heard <= in.after || in.lost || in.watcher.failure != nil:
-		case in.unread+cost > relay.MaxUnread:
+		case !in.listens() || ch.heard <= in.after || in.lost || in.watcher.failure != nil || in.probed != nil:
+		case in.watcher.unread+cost > relay.MaxUnread:
 			in.lose()
 		default:
-			in.unread += cost
+			in.count(cost)
 			in.messages.Push(m)
 			in.announce()
 		}

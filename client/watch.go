@@ -60,7 +60,9 @@ type watcher struct {
 	isFeed bool
 
 	// The lock of the client's subscriptions guards these.
-	news    fifo.Queue[*interest]
+	news fifo.Queue[*interest]
+	// unread is the sum over its mailboxes.
+	unread  int
 	failure error
 }
 

@@ -102,6 +102,7 @@ func (c *conn) answer() {
 		if replies, err = c.session.Next(replies[:0]); err != nil {
 			return
 		}
+		c.socket.fillEarly(c.session.Subscribed())
 		if lookout.write(replies) != nil {
 			return
 		}

@@ -27,7 +27,7 @@ func (a *Agent) Handler() http.Handler {
 		gauge("clients", "Open connections of clients.", a.clients.Load),
 		gauge("logins", "Pairs of a login and a protocol that have connections to the nodes.", func() int64 { return int64(hub.Logins()) }),
 		gauge("subscriptions", "Keys and patterns that clients subscribe to.", hub.Stats.Subscriptions.Load),
-		gauge("backlog_bytes", "Commands that have come and wait for earlier ones, or for their EXEC.", hub.Stats.Backlog.Load),
+		gauge("backlog_bytes", "Commands that have come and wait for earlier ones or for their EXEC, and long ones that are under way.", hub.Stats.Backlog.Load),
 	)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

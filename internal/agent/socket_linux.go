@@ -16,7 +16,8 @@ type kernel struct {
 	// moving is held while bytes have left the kernel and are not yet delivered.
 	moving sync.Mutex
 	// lookedAt is the count of bulks when isClosing last asked.
-	lookedAt uint64
+	lookedAt   uint64
+	fillsEarly bool
 }
 
 // newSocket takes a TCP or a Unix connection that is open.
@@ -80,6 +81,21 @@ func (s *socket) isClosing() bool {
 	}
 	s.lookedAt = s.bulks.Load()
 	return askKernel(client.AddrPort(), s.LocalAddr().(*net.TCPAddr).AddrPort()).closing
+}
+
+// littleUnsent is what a subscriber's socket takes beyond what its peer has room for. The rest may yet be overtaken by newer states.
+const littleUnsent = 16 << 10
+
+// fillEarly sets or lifts that limit. Only the goroutine that writes may call it.
+func (s *socket) fillEarly(early bool) {
+	if early == s.fillsEarly {
+		return
+	}
+	limit := 0 // the system's own
+	if s.fillsEarly = early; early {
+		limit = littleUnsent
+	}
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit) }) // A Unix socket's room does not grow.
 }
 
 func (s *socket) queued(request uint) (size int, known bool) {

@@ -20,4 +20,6 @@ func (s *socket) input() int { return 0 }
 
 func (s *socket) taken() (bytes uint64, known bool) { return 0, false }
 
+func (s *socket) fillEarly(bool) {}
+
 func (s *socket) isClosing() bool { return false }

@@ -1,6 +1,6 @@
 package relay
 
-// MaxUnread bounds the bytes of the messages that wait for one subscriber of a channel.
+// MaxUnread bounds the bytes of the messages that wait for one subscriber, of all its channels.
 const MaxUnread = 32 << 20
 
 // MaxPatterns bounds those of a Feed, each of which takes a connection.
@@ -29,6 +29,8 @@ const (
 	Published
 	// Lost says that a channel's messages cannot all be given, so the reader's connection must close.
 	Lost
+	// Flushed follows the last message that a Flush is about.
+	Flushed
 )
 
 // Event is news of one Topic.
@@ -50,6 +52,8 @@ type Feed interface {
 	Add(topic Topic, has map[string]uint64)
 	// Remove ends a subscription, if there is one. Next may still give events of it that were waiting.
 	Remove(topic Topic)
+	// Flush is for a channel. It gives Flushed behind all messages that have been published by now, or else Lost.
+	Flush(topic Topic)
 	// Next reports false if there is no event now.
 	Next() (Event, bool)
 	// Versions returns those of the keys of a pattern that its reader takes to exist, or will once Next has no more.

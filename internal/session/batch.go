@@ -38,6 +38,9 @@ type batch struct {
 // answer appends the replies to head, and to the commands behind it that can go with it.
 func (s *Session) answer(dst []byte, head request) []byte {
 	name := lower(head.words[0])
+	if s.mustFlush(name, head.words) {
+		return dst
+	}
 	s.profile.note(name, head.words)
 	deadline := s.deadlineOf(head)
 	s.batch.position = head.position
@@ -54,6 +57,10 @@ func (s *Session) answer(dst []byte, head request) []byte {
 		return dst
 	}
 	s.gather(head, deadline)
+	if head.size > maxBatchBytes { // It is alone in its batch, and takes memory until it is answered.
+		s.hub.Stats.Backlog.Add(int64(head.size))
+		defer s.hub.Stats.Backlog.Add(-int64(head.size))
+	}
 	s.hub.Stats.Commands.Add(uint64(len(s.batch.commands)))
 	return s.send(s.life, dst, deadline)
 }

@@ -45,6 +45,8 @@ func (s *Session) takeEvent() bool {
 	switch {
 	case found && event.Kind == relay.Lost:
 		s.quit(errClosing)
+	case found && event.Kind == relay.Flushed:
+		b.flushing--
 	case found && b.opening != nil:
 		s.open(event)
 	case found:
@@ -99,7 +101,7 @@ func (s *Session) pass(event relay.Event) {
 		return
 	}
 	switch event.Kind {
-	case relay.Confirmed, relay.Lost:
+	case relay.Confirmed, relay.Lost, relay.Flushed:
 	case relay.Published:
 		b.out.Push(s.message(event.Topic, event.Key, event.Data))
 	case relay.Changed:

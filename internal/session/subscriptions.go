@@ -25,6 +25,9 @@ type subscriptions struct {
 	opening *opening
 	ping    []string
 	pongBy  time.Time
+	// flushing counts the channels whose messages the next command awaits, since it ends them. flushed is set once it has begun to.
+	flushing int
+	flushed  bool
 	// out has whole replies and messages.
 	out fifo.Queue[[]byte]
 	// alarm is the last error that a library has been given, until a message follows.
@@ -48,11 +51,15 @@ type opening struct {
 
 func (b *subscriptions) active() bool { return b.feed != nil }
 func (b *subscriptions) waiting() bool {
-	return b.opening != nil && !b.opening.abandoned || b.ping != nil
+	return b.opening != nil && !b.opening.abandoned || b.ping != nil || b.flushing > 0
 }
 
 // abandon answers the command that is waiting.
 func (b *subscriptions) abandon(text string) {
+	if b.flushing > 0 { // That one has not been taken yet.
+		b.flushing = 0
+		return
+	}
 	if b.ping = nil; b.opening != nil {
 		b.opening.abandoned = true
 	}
@@ -194,6 +201,31 @@ func (s *Session) Advance() (again bool) {
 
 func isSubscribers(name string) bool {
 	return resp.Is(name, "subscribe", "ssubscribe", "psubscribe", "unsubscribe", "sunsubscribe", "punsubscribe")
+}
+
+// mustFlush reports whether a command has to wait for the messages that were published before it, and has them fetched.
+func (s *Session) mustFlush(name string, words []string) bool {
+	b := &s.subscriptions
+	family, unsubscribes := strings.CutSuffix(name, "unsubscribe")
+	if b.flushed || !b.active() || !unsubscribes && name != "reset" {
+		b.flushed = false
+		return false
+	}
+	ended := b.held
+	if len(words) > 1 {
+		ended = map[relay.Topic]bool{}
+		for _, word := range words[1:] {
+			ended[relay.Topic{Family: family, Name: word}] = true
+		}
+	}
+	for topic := range ended {
+		if (topic.Family == family || name == "reset") && s.IsChannel(topic) {
+			b.feed.Flush(topic)
+			b.flushing++
+		}
+	}
+	b.flushed = b.flushing > 0
+	return b.flushed
 }
 
 func (s *Session) unsubscribe(dst []byte, words []string, _ time.Time) []byte {

@@ -60,6 +60,23 @@ func TestTheAgentHoldsLittleForAStrangerAndCountsWhatItHolds(t *testing.T) {
 	eventually(t, "nothing is held", func() bool { return held() == 0 })
 }
 
+func TestTheAgentCountsALongCommandUntilItIsAnswered(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 1})
+	agent := startAgent(t, grid)
+	c := agent.dial(t)
+	c.want("SET k v", "+OK")
+	grid.Nodes[0].Pause()
+	c.send("SET k " + strings.Repeat("x", 200<<10))
+	eventually(t, "it is under way", func() bool { return agent.metric(t, "commands_total") == "2" })
+	if got := agent.metric(t, "backlog_bytes"); got == "0" {
+		t.Error("it does not count")
+	}
+	grid.Nodes[0].Resume()
+	c.next()
+	eventually(t, "nothing is held", func() bool { return agent.metric(t, "backlog_bytes") == "0" })
+}
+
 func TestARemovedPasswordNoLongerLogsInAtTheAgent(t *testing.T) {
 	t.Parallel()
 	agent, grid, usersFile := securedAgent(t, presentUser+"user former on >leaked-password ~* +@all\n")
