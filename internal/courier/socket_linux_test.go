@@ -48,3 +48,12 @@ func TestAFullUplinkOnlyLosesPackets(t *testing.T) {
 	defer c.mu.Unlock()
 	same(t, c.clerk.inState[open], 5)
 }
+
+func TestSendingAllocatesNothing(t *testing.T) {
+	conn, err := net.ListenUDP("udp", nil)
+	must(t, err)
+	defer conn.Close()
+	to := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), conn.LocalAddr().(*net.UDPAddr).AddrPort().Port())
+	by, letter := new(outlet), Letter{make([]byte, datagram.UsualSize), to}
+	same(t, testing.AllocsPerRun(100, func() { must(t, by.send(conn, letter)) }), 0)
+}
