@@ -18,14 +18,14 @@ const lateCopy = datagram.MaxAge * 3 / 2
 // spoilPackets imposes a rule on the victims' datagrams.
 func (f *fault) spoilPackets(rule proxy.PacketRule) (lift func()) {
 	end := f.load.During(&f.load.Spoiled)
-	lift = f.grid.network.ImposeOnPackets(func(p proxy.Packet) []time.Duration {
+	liftRule := f.grid.network.ImposeOnPackets(func(p proxy.Packet) []time.Duration {
 		if f.isVictim(p.Host) {
 			return rule(p)
 		}
 		return proxy.Pass
 	})
 	return func() {
-		lift()
+		liftRule()
 		end()
 	}
 }
