@@ -13,6 +13,7 @@ In Python one thread may subscribe while another listens. The sender then leaves
 JavaScript cannot just hold its confirmation back as Python does. A library's later commands wait behind it, and one that gets an error forgets the subscription.
 
 **Cost.** A blocking `subscribe` takes a round trip, and the first a dial too. In an outage it takes the timeout, as does leaving a channel.
+Every blocking call now takes a lock and looks for a subscription. In three runs each on a shared machine, a `GET` took 176 to 207 µs of CPU before, and 183 to 204 after.
 JavaScript's error also comes if nothing was published meanwhile, which it cannot know.
 
 **Test.** `test_channels.py`, and the last two tests of `outages.test.js`.

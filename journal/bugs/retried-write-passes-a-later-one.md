@@ -13,7 +13,7 @@ The tester proposed to hold the earlier write until the later one is due. To res
 
 **Test.** `every-mix` in the clients' suite, for the agent, redis-py and ioredis. One model in Go stands in for the nodes, with receipts and chains, so that each language's real planner is tested through its socket.
 It runs all 125 pipelines of three commands out of five, through all 125 mixes of five fates for their first three requests, and drawn fates for the next two. Those with a read go again behind a pair that lets the read take an id. The confirmed commands must replay in order to the same replies and data, and no unlike write may run behind a failed read.
-Before the fix all three languages failed, with the same trial. It takes 2 to 10 s for each.
+Before the fix all three languages failed, with the same trial. It takes 2 to 10 s for each. A run by hand with four commands and four drawn fates passed for the agent, in 92 s. An earlier one was cut off at 200 s on a busy machine, with no failure by then.
 
 **What it leaves out.** A lost reply is an `UNKNOWN`, and no connection breaks, which other cases cover. Many trials share one pipeline, so most meet a broken chain in their second round trip.
 A first version allowed no unknown outcome at all. A longer run failed on a read that had been sent twice, as a hedge does on a busy machine, and so was rightly in doubt at an `OOM`. Trials with such an outcome are now passed over.
