@@ -20,3 +20,5 @@ redis-py then knows that it is watching, and sends `UNWATCH` when its caller giv
 **Cost.** The caller learns of the outage one command later, and the refusal is counted as an `EXECABORT`.
 
 **Test.** `TestAnyRefusedWatchFailsTheExec`, which expected the error before. The `EXEC` is checked as it was.
+
+An older tester's script, `failed-watch-gives-nil`, can no longer run, since it insists that the `WATCH` fails. Its `EXEC` still gets `EXECABORT`.
