@@ -6,7 +6,7 @@ the commit and the day of each decision, and figures mostly from a shared machin
 The baselines for comparisons are the releases: `v0.1.0` (7b7b6a5), cc079a9, which was the last before the engine was rebuilt, 8df9e75, 80ced39, ed15fc2, f835d525 and 8cf0c54d.
 For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [workers.md](workers.md). For what came after 8df9e75, start with [copies.md](copies.md), [rush.md](rush.md) and [shards.md](shards.md). For what came after ed15fc2, start with [links.md](links.md), [collections.md](collections.md) and [transactions.md](transactions.md).
 
-[bugs/](bugs/README.md) has one file for each bug that was found after 80ced39, and lists them all. [One table](bugs/list-at-f835d525.md) has the state of each since f835d525. [cost-of-fixes.md](cost-of-fixes.md) times the fixes.
+[bugs/](bugs/README.md) has one file for each bug that was found after 80ced39, and lists them all. [One table](bugs/index.md) has the state of each that was known or found at release 8. [cost-of-fixes.md](cost-of-fixes.md) times the fixes.
 
 ## Consensus
 

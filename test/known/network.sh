@@ -16,3 +16,6 @@ narrow() { # Mbit/s i...: each of these nodes sends no faster to its peers
 		for port in sport dport; do nft add rule inet harm out meta skgid 700$i tcp $port $((P + 21))-$((P + 29)) meta priority set 1:1$i || exit 3; done
 	done 2>/dev/null
 }
+drop() { # i j: what node i sends to node j on its own connections is lost
+	nft add rule inet harm out meta skgid 700$1 th dport $((P + 20 + $2)) drop || exit 3
+}

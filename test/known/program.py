@@ -17,6 +17,16 @@ def node(i: int, timeout: float = 120) -> Wire:
     return Wire(int(os.environ["P"]) + i, timeout)
 
 
+def agent(timeout: float = 120) -> Wire:
+    return node(60, timeout)
+
+
+def signal_nodes(number: int, *nodes: int) -> None:
+    """Sends a signal to some of the first three nodes."""
+    for i in nodes:
+        os.kill(int(os.environ["PIDS"].split()[i - 1]), number)
+
+
 def login(user: str) -> Wire:
     """Connects to the first node over TLS. Each user has the password NAME-secret."""
     wire, context = node(1), ssl.create_default_context(cafile=os.environ["W"] + "/creds/ca.pem")
