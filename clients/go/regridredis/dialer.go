@@ -47,7 +47,12 @@ func (o origin) DialHook(next redis.DialHook) redis.DialHook {
 	}
 }
 
-func (origin) ProcessHook(next redis.ProcessHook) redis.ProcessHook { return next }
+func (o origin) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, cmd redis.Cmder) error {
+		o.introduce(ctx)
+		return next(ctx, cmd)
+	}
+}
 
 func (origin) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
 	return next

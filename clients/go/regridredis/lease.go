@@ -25,14 +25,16 @@ func (r Registers) Acquire(ctx context.Context, key, holder string, ttl time.Dur
 	if !result.Applied {
 		return nil, err
 	}
-	return &Lease{result.Version, tenure.Granted(leaseCalls{r, key, holder, ttl}, uint64(result.Version), ttl, asked)}, nil
+	return &Lease{result.Version, tenure.Granted(leaseCalls{r, key, holder, ttl, new(apart)}, uint64(result.Version), ttl, asked)}, nil
 }
 
 // WithLease waits in line for a lease, renews it during the work, and releases it. The work's
 // context ends before anyone else can have the lease, and the error is then ErrLeaseLost.
 // If it fails before the work, it leaves the line and releases any grant that was under way.
 func (r Registers) WithLease(ctx context.Context, key, holder string, ttl time.Duration, work func(context.Context, *Lease) error) (err error) {
-	lease, err := r.takeInTurn(ctx, key, holder, ttl)
+	calls := leaseCalls{r, key, holder, ttl, new(apart)}
+	defer calls.apart.close()
+	lease, err := takeInTurn(ctx, calls)
 	if err != nil {
 		return err
 	}
@@ -49,8 +51,8 @@ func (r Registers) WithLease(ctx context.Context, key, holder string, ttl time.D
 	return work(guarded, lease)
 }
 
-func (r Registers) takeInTurn(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
-	w := &tenure.Waiter{Calls: leaseCalls{r, key, holder, ttl}, Term: ttl}
+func takeInTurn(ctx context.Context, calls leaseCalls) (*Lease, error) {
+	w := &tenure.Waiter{Calls: calls, Term: calls.ttl}
 	hold, err := w.Await(ctx)
 	tidied := make(chan struct{})
 	go func() {

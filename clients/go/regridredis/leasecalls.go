@@ -15,6 +15,7 @@ type leaseCalls struct {
 	registers   Registers
 	key, holder string
 	ttl         time.Duration
+	apart       *apart
 }
 
 // Ask lets the request go on if ctx ends, since cancelling it would leave no id to settle it by.
@@ -27,7 +28,7 @@ func (l leaseCalls) Ask(ctx context.Context, options ...string) (tenure.Answer, 
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		reply, err = l.registers.do(context.WithoutCancel(ctx), withWords(options, "LEASE.ACQUIRE", l.key, l.holder, millis(l.ttl)))
+		reply, err = l.registers.do(l.apart.follow(context.WithoutCancel(ctx)), withWords(options, "LEASE.ACQUIRE", l.key, l.holder, millis(l.ttl)))
 	}()
 	settle := func(ctx context.Context) (tenure.Answer, error) {
 		<-ended
@@ -71,12 +72,12 @@ func answerOf(reply []any) (a tenure.Answer) {
 }
 
 func (l leaseCalls) Renew(ctx context.Context, token uint64, ttl time.Duration, pressing bool) (bool, error) {
-	words := []any{"LEASE.RENEW", l.key, token, millis(ttl)}
+	registers, words := l.apart.open(l.registers), []any{"LEASE.RENEW", l.key, token, millis(ttl)}
 	if !pressing {
-		result, err := l.registers.write(ctx, words...)
+		result, err := registers.write(ctx, words...)
 		return result.Applied, err
 	}
-	pipeline := l.registers.Client.Pipeline() // Only a lone command is a datagram, so a read goes along.
+	pipeline := registers.Client.Pipeline() // Only a lone command is a datagram, so a read goes along.
 	renewal := keyed(ctx, words)
 	_ = pipeline.BatchProcess(ctx, renewal, keyed(ctx, []any{"REG.GET", l.key})) // which only queues them
 	_, _ = pipeline.Exec(ctx)                                                    // each command has its own error
@@ -84,7 +85,7 @@ func (l leaseCalls) Renew(ctx context.Context, token uint64, ttl time.Duration, 
 }
 
 func (l leaseCalls) Release(ctx context.Context, words ...string) (bool, error) {
-	result, err := l.registers.write(ctx, withWords(words, "LEASE.RELEASE", l.key)...)
+	result, err := l.apart.ifOpen(l.registers).write(ctx, withWords(words, "LEASE.RELEASE", l.key)...)
 	return result.Applied, err
 }
 

@@ -34,6 +34,38 @@ func TestLeaseRunsOutWhileTheMachineIsSuspended(t *testing.T) {
 	})
 }
 
+func TestABlockNeedsNoPooledConnection(t *testing.T) {
+	addr := "127.0.0.1:" + os.Getenv("OPEN_PORT")
+	for name, c := range map[string]redis.UniversalClient{
+		"plain":   regridredis.New(redis.NewClient, &redis.Options{Addr: addr, PoolSize: 1, ReadTimeout: time.Minute}),
+		"cluster": regridredis.New(redis.NewClusterClient, &redis.ClusterOptions{Addrs: []string{addr}, PoolSize: 1, ReadTimeout: time.Minute}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			defer c.Close()
+			key, taken, over := rand.Text(), make(chan struct{}), make(chan struct{})
+			defer close(over)
+			takeTheConnection := func(*redis.Tx) error { close(taken); <-over; return nil }
+			must(t, regridredis.Registers{Client: c}.WithLease(t.Context(), key, "me", 12*time.Second, func(ctx context.Context, lease *regridredis.Lease) error {
+				go func() { _ = c.Watch(ctx, takeTheConnection, key) }()
+				<-taken
+				// Two renewals, so that it cannot be the second try of one, which may have a pipeline's pool.
+				for renewals, least := 0, lease.Remaining(); renewals < 2 && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					left := lease.Remaining()
+					if left > least {
+						renewals++
+					}
+					least = left
+				}
+				return nil
+			}))
+			if left, err := wrapped(t, time.Minute).Exists(t.Context(), key).Result(); left != 0 || err != nil {
+				t.Errorf("the lease was not released: %v", err)
+			}
+		})
+	}
+}
+
 // A busy machine may make any one read outlast so short a timeout.
 func TestWaitOutlastsTheReadTimeout(t *testing.T) {
 	const timeout = 300 * time.Millisecond
