@@ -255,12 +255,9 @@ function connectorFor(grid) {
 function registers(client) {
   // ioredis adds no prefix to the commands that it does not know, and this keeps it from doing so for those that it does.
   const unprefixed = Object.create(client, { options: { value: { keyPrefix: "" } }, sendCommand: { value: client.sendCommand.bind(client) } });
-  const duplicate = () => {
-    const copy = /** @type {Redis} */ (client).duplicate(); // A Cluster has the same.
-    copy.on("error", () => {}); // its commands tell
-    return { registers: registers(copy), close: () => copy.disconnect() };
-  };
-  return new Registers(client.options.keyPrefix ?? "", (_key, [name, ...words]) => unprefixed.callBuffer(String(name), ...words), duplicate);
+  const { connectionPool, connector } = /** @type {any} */ (client);
+  const findRenewer = () => (connectionPool ? carryoverOf(connectionPool) : connector?.carryover)?.renewer;
+  return new Registers(client.options.keyPrefix ?? "", (_key, [name, ...words]) => unprefixed.callBuffer(String(name), ...words), findRenewer);
 }
 
 exports.unknownId = unknownId;

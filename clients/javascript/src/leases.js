@@ -3,11 +3,12 @@
 const os = require("node:os");
 const { setTimeout: sleep } = require("node:timers/promises");
 
-/** @import { Send, Spare } from "./registers.js" */
+/** @import { Send } from "./registers.js" */
+/** @typedef {(key: string, command: (string | number)[]) => Promise<any>} SendRenewal */
 
 /** The longest time between looks at a stopwatch, since timers stand still while the machine is suspended. */
 const GLANCE_MS = 250;
-const LONGEST_TIMER_MS = 2 ** 31 - 1;
+const LONGEST_RETRY_MS = 320;
 
 /** A clock that goes on while the machine is suspended. Only Linux's uptime is fine enough, and a jump ahead of the other is safe. */
 const uptime = process.platform === "linux" ? () => os.uptime() * 1000 : Date.now;
@@ -18,15 +19,13 @@ function countdown(ttl) {
   return () => ttl - Math.max(performance.now() - monotonic, uptime() - up);
 }
 
-/** @param {Promise<unknown>} promise one that is never rejected @param {number} time @returns {Promise<boolean>} */
-function endsWithin(promise, time) {
-  return new Promise((resolve) => {
-    const timer = setTimeout(resolve, Math.min(time, LONGEST_TIMER_MS), false).unref();
-    void promise.then(() => {
-      clearTimeout(timer);
-      resolve(true);
-    });
-  });
+/** Ends early at the signal. @param {number} time @param {AbortSignal} signal */
+const pause = (time, signal) => sleep(Math.max(time, 1), undefined, { signal }).catch(() => {});
+
+/** Gives the time until a failed renewal's next try. Leases share these moments, and so a round trip. @param {number} failures @param {number} ttl */
+function untilRetry(failures, ttl) {
+  const period = Math.min(5 * 2 ** failures, LONGEST_RETRY_MS, ttl / 10);
+  return period - (performance.now() % period);
 }
 
 /** The lease ended before the work that it guarded. */
@@ -37,6 +36,8 @@ class Lease {
   #send;
   #left;
   #life = new AbortController();
+  /** Whether its block has ended with the lease held. */
+  #closing = false;
 
   /** @param {Send} send @param {string} key @param {number} token @param {() => number} left */
   constructor(send, key, token, left) {
@@ -60,7 +61,7 @@ class Lease {
     return this.#renewBy(this.#send, ttl);
   }
 
-  /** @param {Send} send @param {number} ttl */
+  /** @param {SendRenewal} send @param {number} ttl */
   async #renewBy(send, ttl) {
     const left = countdown(ttl);
     const [applied] = await send(this.key, ["LEASE.RENEW", this.key, this.token, ttl]);
@@ -76,49 +77,44 @@ class Lease {
     return Number(applied) === 1;
   }
 
-  /** @template T @param {number} ttl @param {(lease: Lease) => Promise<T>} work @param {() => Spare | undefined} [openSpare] */
-  async keepDuring(ttl, work, openSpare) {
-    void this.#keep(ttl, openSpare);
-    void this.#awaitRemaining(ttl / 10).then(() => this.#lose()); // a tenth early, since timers fire late
+  /**
+   * The release goes behind the client's other commands, so that it passes none of the work's. The lease is kept until it is answered.
+   * @template T @param {number} ttl @param {(lease: Lease) => Promise<T>} work @param {SendRenewal} sendRenewal
+   */
+  async keepDuring(ttl, work, sendRenewal) {
+    const keeping = new AbortController();
+    this.signal.addEventListener("abort", () => this.#closing || keeping.abort());
+    void this.#keep(ttl, sendRenewal, keeping.signal);
+    void this.#awaitLeft(ttl / 10, this.signal).then(() => this.#lose()); // a tenth early, since timers fire late
     let result, held;
     try {
       result = await work(this);
     } finally {
-      held = this.remaining() > 0;
+      held = this.#closing = this.remaining() > 0;
       held = (await this.release().catch(() => true)) && held; // after an error it expires by itself
+      keeping.abort();
     }
     if (!held) throw this.#loss();
     return result;
   }
 
-  /**
-   * Renews three times within the ttl. Replies come in order, so any slow command of the client holds a renewal up.
-   * Once one has waited for a sixth of the ttl, the rest go on a connection of their own.
-   * @param {number} ttl @param {() => Spare | undefined} [openSpare]
-   */
-  async #keep(ttl, openSpare) {
-    /** @type {Spare | undefined} */
-    let spare;
-    this.signal.addEventListener("abort", () => spare?.close());
-    for (await this.#awaitRemaining((ttl * 2) / 3); this.remaining() > 0; await this.#awaitRemaining((ttl * 2) / 3)) {
-      const renewal = this.#renewBy(spare?.send ?? this.#send, ttl).catch(() => {}); // the stopwatch says when it is too late
-      if (!spare && !(await endsWithin(renewal, ttl / 6)) && !this.signal.aborted) {
-        spare = openSpare?.();
-        if (spare) continue;
+  /** Renews three times within the ttl. @param {number} ttl @param {SendRenewal} send @param {AbortSignal} signal */
+  async #keep(ttl, send, signal) {
+    for (let failures = 0; ; ) {
+      await this.#awaitLeft((ttl * 2) / 3, signal);
+      if (signal.aborted || this.#left() <= 0) return;
+      try {
+        if (!(await this.#renewBy(send, ttl))) return;
+        failures = 0;
+      } catch {
+        await pause(untilRetry(++failures, ttl), signal); // the stopwatch says when it is too late
       }
-      await renewal;
-      await this.#pause(10);
     }
   }
 
-  /** @param {number} remaining */
-  async #awaitRemaining(remaining) {
-    while (this.remaining() > remaining) await this.#pause(Math.min(this.remaining() - remaining, GLANCE_MS));
-  }
-
-  /** Ends early with the lease. @param {number} time */
-  #pause(time) {
-    return sleep(Math.max(time, 1), undefined, { signal: this.signal }).catch(() => {});
+  /** @param {number} left @param {AbortSignal} signal */
+  async #awaitLeft(left, signal) {
+    while (!signal.aborted && this.#left() > left) await pause(Math.min(this.#left() - left, GLANCE_MS), signal);
   }
 
   #loss() {

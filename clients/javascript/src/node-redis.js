@@ -81,9 +81,10 @@ function keepGuards() {
     return connectFor(client._self, () => connect(...args));
   });
   // No UNWATCH follows a WATCH that was refused, and that must not abort the next borrower's transaction.
-  wrapMethod(POOL, "execute", (_pool, execute, task) =>
+  wrapMethod(POOL, "execute", (pool, execute, task) =>
     execute((/** @type {{ _self: object }} */ client) => {
-      carryoverOf(client._self).watchRefused = false;
+      const carryover = carryoverOf(client._self);
+      [carryover.watchRefused, carryover.pool] = [false, carryoverOf(pool._self)];
       return task(client);
     }),
   );
@@ -215,21 +216,19 @@ function refuseUnsafe({ url, socket, commandOptions, sentinelRootNodes }) {
 
 /**
  * Gives regrid's own commands on a client or a cluster, with its keyPrefix.
- * @param {{ sendCommand: Function, duplicate?: Function, _keyPrefix?: string | Buffer }} client
+ * @param {{ sendCommand: Function, _keyPrefix?: string | Buffer }} client
  * @returns {Registers}
  */
 function registers(client) {
   const options = { typeMapping: { [BLOB_STRING]: Buffer } };
-  const duplicate = () => {
-    const copy = client.duplicate?.().on("error", () => {}); // its commands tell
-    const connected = copy.connect().catch(() => {});
-    const destroy = () => new Promise((resolve) => resolve(copy.destroy())).catch(() => {}); // It throws if the client is closed.
-    // The first ends its attempts to connect, and the second a socket that was being made.
-    return { registers: registers(copy), close: () => void Promise.all([destroy(), connected.then(destroy)]) };
-  };
   /** @param {string} key @param {(string | Buffer)[]} command */
   const send = (key, command) => ("masters" in client ? client.sendCommand(key, false, command, options) : client.sendCommand(command, options));
-  return new Registers(String(client._keyPrefix ?? ""), send, client.duplicate && duplicate); // A pool has none.
+  const findRenewer = () => {
+    const own = /** @type {any} */ (client);
+    const carrier = "masters" in own ? own.masters[0]?.client : own; // A cluster is shown one node.
+    return carrier?._self && carryoverOf(carrier._self).renewer;
+  };
+  return new Registers(String(client._keyPrefix ?? ""), send, findRenewer);
 }
 
 exports.unknownId = unknownId;

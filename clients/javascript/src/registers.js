@@ -7,10 +7,10 @@ const { tryAcquire } = require("./leases.js");
 const { takeInTurn } = require("./line.js");
 
 /** @import { Lease } from "./leases.js" */
+/** @import { Renewer } from "./renewer.js" */
 /** @typedef {string | Buffer} Bytes */
 /** @typedef {Bytes | number | bigint} Word */
 /** @typedef {(key: string, command: Word[]) => Promise<any>} Send Keys have their prefix, and strings come back as Buffers. */
-/** @typedef {{ send: Send, close: () => void }} Spare Another connection of the same client. */
 /** @typedef {{ applied: boolean, version: number }} Verdict */
 /** @typedef {{ key: string, token: number }} Held A Lease in the slot of the key to be written, or its token and its key with any prefix. */
 
@@ -40,21 +40,16 @@ class Registers {
   #prefix;
   /** @type {Send} */
   #send;
-  #duplicate;
+  #findRenewer;
 
   /**
    * @param {string} prefix @param {(key: string, command: Bytes[]) => Promise<unknown>} send
-   * @param {() => { registers: Registers, close: () => void }} [duplicate] gives the same on a new connection
+   * @param {() => Renewer | undefined} findRenewer gives none for a client without exactlyOnce
    */
-  constructor(prefix, send, duplicate) {
+  constructor(prefix, send, findRenewer) {
     this.#prefix = prefix;
     this.#send = (key, command) => send(key, command.map((word) => (Buffer.isBuffer(word) ? word : String(word))));
-    this.#duplicate = duplicate;
-  }
-
-  #openSpare() {
-    const copy = this.#duplicate?.();
-    return copy && { send: copy.registers.#send, close: copy.close };
+    this.#findRenewer = findRenewer;
   }
 
   /** @param {string} name @param {string} key @param {Word[]} words */
@@ -166,7 +161,11 @@ class Registers {
    */
   async withLease(key, holder, ttl, work, { signal } = {}) {
     const lease = await takeInTurn(this.#send, this.#prefix + key, holder, ttl, signal);
-    return lease.keepDuring(ttl, work, () => this.#openSpare());
+    let renewer = this.#findRenewer();
+    return lease.keepDuring(ttl, work, (key, command) => {
+      renewer = this.#findRenewer() ?? renewer; // a cluster may be replacing its node's client
+      return renewer ? renewer.send(command) : this.#send(key, command);
+    });
   }
 }
 

@@ -10,6 +10,7 @@ const { Greeting } = require("./greeting.js");
 const { Link, patienceFor } = require("./link.js");
 const { Mirrors } = require("./mirrors.js");
 const { Pop } = require("./pop.js");
+const { Renewer } = require("./renewer.js");
 const { errorOf } = require("./resp.js");
 const { Session } = require("./session.js");
 const { Subscriber } = require("./subscriber.js");
@@ -41,6 +42,7 @@ class GridSocket extends Duplex {
   #link;
   #listeningLink;
   #deliverer;
+  #renewer;
   #mirrors;
   #subscriber;
   #busy = true;
@@ -71,6 +73,7 @@ class GridSocket extends Duplex {
     this.#link = new Link(home, nodes, greeting, dialLikeThis);
     this.#listeningLink = new Link(home, nodes, greeting, dialLikeThis);
     this.#deliverer = new Deliverer(this.#link, this.#timeout);
+    this.#renewer = new Renewer(new Link(home, nodes, greeting, (...address) => dial(...address).unref()), this.#timeout);
     this.#mirrors = new Mirrors(carryover.followed);
     this.#subscriber = new Subscriber(this.#listeningLink, greeting, this.#timeout, this.#mirrors, {
       tell: (replies) => this.#tell(replies),
@@ -128,6 +131,7 @@ class GridSocket extends Duplex {
   _destroy(error, done) {
     this.#session.closed = true;
     this.#link.close();
+    this.#renewer.retire();
     this.#stopListening();
     done(error);
   }
@@ -189,6 +193,7 @@ class GridSocket extends Duplex {
     } else if ((await this.#deliverer.deliver(batch, since, this.#fromArrival)) && needsNode) {
       this.#servedAt = performance.now();
     }
+    if (batch.some((call) => call.served && call.key)) this.#carryover.offer(this.#renewer);
     this.#session.noteFailures(batch);
     this.#tell(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
   }

@@ -1,10 +1,13 @@
 // Tests what ../suite cannot see of the package's leases. ../run.sh runs it.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
-import { test } from "node:test";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import net from "node:net";
+import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import IORedis from "ioredis";
-import { createClient, createCluster } from "redis";
+import { createClient, createClientPool, createCluster } from "redis";
 import { exactlyOnce, registers } from "regrid-redis/ioredis";
 import * as forNodeRedis from "regrid-redis/node-redis";
 
@@ -42,6 +45,104 @@ test("a lease is renewed while another command holds its client up", async (t) =
     });
   };
   await Promise.all(clients.map(hold));
+});
+
+/** Waits for a lease's next renewal. */
+async function renewal(lease) {
+  for (let least = Infinity; lease.remaining() <= least + 1000; await sleep(20)) {
+    lease.signal.throwIfAborted();
+    least = Math.min(least, lease.remaining());
+  }
+}
+
+/** Stands before a node, which then seems to refuse the renewals of keys that start with "down". */
+async function startWitness(t) {
+  const witness = { renewing: new Set(), renewed: new Set() };
+  const server = net.createServer((client) => {
+    const node = net.connect(Number(process.env.OPEN_PORT), "127.0.0.1");
+    client.setEncoding("latin1").on("data", (text) => {
+      const refuse = (command, key) => {
+        witness.renewing.add(client);
+        witness.renewed.add(key);
+        return key.startsWith("down") ? "*2\r\n$4\r\nECHO\r\n$4\r\ndown\r\n" : command;
+      };
+      node.write(text.replace(/\*6\r\n(?:\S+\r\n){5}LEASE\.RENEW\r\n\S+\r\n(\S+)\r\n(?:\S+\r\n){4}/g, refuse), "latin1");
+    });
+    node.setEncoding("latin1").on("data", (text) => client.write(text.replaceAll("$4\r\ndown\r\n", "-ERR CLUSTERDOWN no majority\r\n"), "latin1"));
+    for (const [one, other] of [[client, node], [node, client]]) one.on("error", () => {}).on("close", () => other.destroy());
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close());
+  return Object.assign(witness, { address: { host: "127.0.0.1", port: server.address().port } });
+}
+
+describe("a block's renewals", { concurrency: true }, () => {
+  const [ttl, settings] = [12_000, { timeout: 60_000, discover: false }];
+  const open = { host: "127.0.0.1", port: Number(process.env.OPEN_PORT) };
+  const connect = (t, address = open) => {
+    const client = new IORedis(exactlyOnce(address, settings));
+    t.after(() => client.disconnect());
+    return client;
+  };
+
+  test("stay out of the caller's transaction", async (t) => {
+    const [client, key] = [connect(t), `{${randomUUID()}}`];
+    await registers(client).withLease(key, "me", ttl, async (lease) => {
+      await client.multi({ pipeline: false });
+      await renewal(lease);
+      await client.incrby(`${key}n`, 10);
+      assert.deepEqual(await client.exec(), [[null, 10]]);
+    });
+  });
+
+  test("share a connection with those of other blocks", async (t) => {
+    const witness = await startWitness(t);
+    const [client, key, blocks] = [connect(t, witness.address), randomUUID(), 50];
+    let [begun, wait] = [0];
+    const hold = (_, n) =>
+      registers(client).withLease(`${key}:${n}`, "me", ttl, async (lease) => {
+        if (++begun === blocks) wait = client.call("REG.WAIT", key, 0, 50_000);
+        await renewal(lease);
+        if (--begun === 0) await connect(t).set(key, "1");
+      });
+    await Promise.all(Array.from({ length: blocks }, hold));
+    await wait;
+    assert.ok(witness.renewing.size < blocks / 5, `${witness.renewing.size} connections`);
+  });
+
+  test("are not held up by those of a slot that is down", async (t) => {
+    const witness = await startWitness(t);
+    const [r, key] = [registers(connect(t, witness.address)), randomUUID()];
+    const beside = async () => {
+      while (!witness.renewed.has(`down${key}`)) await sleep(20);
+      await r.withLease(key, "me", ttl, renewal);
+    };
+    await r.withLease(`down${key}`, "me", ttl, beside).catch((error) => assert.match(error.message, /"down/));
+  });
+
+  test("have the login that the program made", async (t) => {
+    const [key, password] = [randomUUID(), process.env.SECURE_PASSWORD];
+    const socket = { host: "127.0.0.1", port: Number(process.env.SECURE_PORT), tls: true, ca: readFileSync(process.env.SECURE_CA) };
+    const client = await createClient(forNodeRedis.exactlyOnce({ socket, RESP: 2 }, settings)).connect();
+    const other = await createClient(forNodeRedis.exactlyOnce({ socket, password }, settings)).connect();
+    t.after(() => [client.destroy(), other.destroy()]);
+    await client.auth({ password });
+    await forNodeRedis.registers(client).withLease(key, "me", ttl, async (lease) => {
+      const wait = client.sendCommand(["REG.WAIT", `${key}other`, "0", "50000"]);
+      await renewal(lease).finally(() => Promise.all([wait, other.set(`${key}other`, "1")]));
+    });
+  });
+
+  test("need no member of a pool", async (t) => {
+    const pool = await createClientPool(forNodeRedis.exactlyOnce({ socket: open }, settings), { maximum: 1 }).connect();
+    t.after(() => pool.destroy());
+    await forNodeRedis.registers(pool).withLease(randomUUID(), "me", ttl, (lease) => pool.execute(() => renewal(lease)));
+  });
+
+  test("go on while the release waits behind the work's commands", async (t) => {
+    const [client, key] = [connect(t), randomUUID()];
+    await registers(client).withLease(key, "me", ttl, async () => void client.call("REG.WAIT", `${key}other`, 0, ttl + 2000));
+  });
 });
 
 test("writes depend on a lease, under a key prefix too", async (t) => {
