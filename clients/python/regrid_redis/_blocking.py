@@ -26,6 +26,7 @@ from ._own_ids import cover_command, cover_pipeline
 from ._pipelines import drop_guards_at_reset, keep_results
 from ._retries import restrain
 from ._threads import dials, guard_forks, is_unseen, start_thread, traffic
+from ._tls import recipe_of
 from ._trouble import Trouble, is_from_a_handler, is_in_a_handler, trouble_from
 from ._version import CONNECT, GREET, Transaction, poll_by_reading, queue_of, split_no_command, take_connection
 
@@ -226,10 +227,22 @@ class _Diverted(Guarded, redis.Connection):
         twin.__dict__ = vars(self) | {"disconnect": lambda: None}  # its finalizer must not close what it shares
         twin.host, twin.port, twin.socket_connect_timeout, twin.socket_timeout = *address, patience, patience
         try:
-            connected: socket.socket = super(_Diverted, twin)._connect()  # type: ignore[no-untyped-call]
-            return connected
+            return twin._open_socket()
         except redis.RedisError as error:  # from a check of the certificate
             raise Trouble(error) from error
+
+    def _open_socket(self) -> socket.socket:
+        connect: Any = super()._connect
+        checks_more = self._options.get("ssl_validate_ocsp") or self._options.get("ssl_validate_ocsp_stapled")
+        if checks_more or not self._is_just(redis.SSLConnection):
+            connected: socket.socket = connect()
+            return connected
+        if context := self.nodes.tls.get(recipe := recipe_of(self._options)):
+            with self.nodes.tls.on_trial():
+                return context.wrap_socket(redis.Connection._connect(self), server_hostname=self.host)  # type: ignore[no-untyped-call]
+        secure: ssl.SSLSocket = connect()
+        self.nodes.tls.keep(recipe, secure.context)
+        return secure
 
     def can_read(self, *args: Any, **options: Any) -> Any:
         """The pool calls this for the caller that takes the connection."""

@@ -38,6 +38,14 @@ class Guarded:
     _cut_off = False  # whether the last channel was closed while it owed replies
     _guards_before: list[bytes] | None = None  # set while the caller has yet to read the reply to a WATCH
 
+    def __init__(self, *args: Any, **options: Any) -> None:
+        self._options = options
+        super().__init__(*args, **options)
+
+    def _is_just(self, stock: type) -> bool:
+        """Tell whether the client's own class of connection is that very one, and so does nothing in a way of its own."""
+        return type(self).__bases__[-1] is stock
+
     @functools.cached_property
     def _watch(self) -> Watch:
         return Watch()

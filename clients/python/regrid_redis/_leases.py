@@ -2,13 +2,14 @@
 
 import contextlib
 import math
-import os
 import sys
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 import redis
+
+from ._endings import Ending
 
 Text = str | bytes
 Send = Callable[..., Awaitable[Any]]
@@ -47,25 +48,29 @@ class Hold:
     def __init__(self, send: Send, key: Text, token: int, left: Callable[[], float]) -> None:
         self.token = token
         self._send, self.key, self._left = send, key, left
-        self._ended = False
-        self._process = os.getpid()
+        self._ended = Ending()
+        self._closing = False  # whether it has ended only in that its block's release is under way
 
     @property
     def inherited(self) -> bool:
         """Whether this process is a fork of the one that took it."""
-        return os.getpid() != self._process
+        return self._ended.inherited
 
     def remaining(self) -> float:
-        return 0 if self._ended else max(self._left(), 0)
+        return 0 if self._ended.is_set() else max(self._left(), 0)
 
     async def renew(self, ttl: float, send: Send | None = None) -> bool:
         left = countdown(ttl)
         applied: bool = (await (send or self._send)("LEASE.RENEW", self.key, self.token, millis(ttl)))[0] == 1
-        self._left, self._ended = max(self._left, left, key=lambda read: read()), self._ended or not applied
+        if applied:
+            self._left = max(self._left, left, key=lambda read: read())
+        else:
+            self._closing = False
+            self._ended.set()
         return applied
 
     async def release(self, send: Send | None = None) -> bool:
-        self._ended = True
+        self._ended.set()
         applied: bool = (await (send or self._send)("LEASE.RELEASE", self.key, self.token))[0] == 1
         return applied
 
@@ -75,21 +80,37 @@ class Hold:
             await self.renew(ttl)
         return self.remaining() > ttl / 10
 
+    def _left_to_keep(self) -> float:
+        return self._left() if self._closing else self.remaining()
+
     async def keep(self, ttl: float, pause: Callable[[float], Awaitable[object]], send: Send) -> None:
-        """Renew three times within the ttl, until the lease is lost or pause returns something true."""
-        while self.remaining() > 0 and not await pause(min(max(self.remaining() - ttl * 2 / 3, 0.01), _GLANCE)):
-            if self.remaining() <= ttl * 2 / 3:
+        """Renew three times within the ttl, until the lease is lost or released, or pause returns something true."""
+        while (left := self._left_to_keep()) > 0 and not await pause(min(max(left - ttl * 2 / 3, 0.01), _GLANCE)):
+            if 0 < self._left_to_keep() <= ttl * 2 / 3:
                 with contextlib.suppress(*CLIENT_ERRORS):  # the stopwatch says when it is too late
                     await self.renew(ttl, send)
 
-    async def end(self) -> bool:
-        """Release, and tell whether the lease was held until now. A forked child leaves it to its parent, whose block goes on."""
+    async def end(self, send_apart: Send) -> bool:
+        """Release, and tell whether the lease was held until now. A forked child leaves it to its parent, whose block goes on.
+
+        It is kept meanwhile, since the release may have to wait for one of the client's connections.
+        """
         held = self.remaining() > 0
         if self.inherited:
             return held
-        with contextlib.suppress(*CLIENT_ERRORS):  # it then expires by itself
-            held = await self.release() and held
+        self._closing = held
+        try:
+            with contextlib.suppress(*CLIENT_ERRORS):  # it then expires by itself
+                held = await self._release_despite_the_pool(send_apart) and held
+        finally:
+            self._closing = False
         return held
+
+    async def _release_despite_the_pool(self, send_apart: Send) -> bool:
+        try:
+            return await self.release()
+        except redis.ConnectionError:  # as when the pool is full
+            return await self.release(send_apart)
 
 
 async def try_acquire(send: Send, key: Text, holder: Text, ttl: float) -> Hold | None:

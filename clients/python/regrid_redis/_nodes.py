@@ -9,6 +9,7 @@ from typing import Any
 
 from ._catalog import Catalog
 from ._commands import Scripts
+from ._tls import SharedContext
 
 Address = tuple[str, int]
 Remap = Callable[[Address], Address]
@@ -38,6 +39,7 @@ class Nodes:
             raise ValueError(f"timeout must be a positive number of seconds, not {timeout!r}")
         self.timeout = timeout
         self.scripts, self.catalog = Scripts(), Catalog()
+        self.tls = SharedContext()
         self.routed = False  # whether the client is a cluster client
         self.entry: Address | None = None  # the one node that such a client is shown
         self.needs_no_login = False  # whether the cluster has given its id without one. A node that then asks may be another's.

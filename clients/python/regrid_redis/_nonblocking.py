@@ -18,6 +18,7 @@ from ._link import pause_after
 from ._nodes import Address, Nodes, timeout_of
 from ._own_ids import cover_command, cover_pipeline, error_for
 from ._retries import restrain
+from ._tls import recipe_of
 from ._trouble import Silence, Trouble, trouble_from
 from ._version import CHECK, CONNECT, AsyncTransaction, async_queue_of, client_of, credentials_of, split_no_command
 from ._waiting import start_task
@@ -208,7 +209,11 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         """Connect as the client's own class does, TLS included."""
         twin: Any = copy.copy(self)
         twin.host, twin.port, twin._reader, twin._writer = *address, None, None
-        await super(_Diverted, twin)._connect()  # type: ignore[no-untyped-call]
+        if self._is_just(redis.asyncio.SSLConnection):
+            twin.ssl_context.context = self.nodes.tls.get(recipe := recipe_of(self._options))
+            self.nodes.tls.keep(recipe, twin.ssl_context.get())
+        with self.nodes.tls.on_trial():
+            await super(_Diverted, twin)._connect()  # type: ignore[no-untyped-call]
         streams, twin._reader, twin._writer = (twin._reader, twin._writer), None, None
         return streams
 

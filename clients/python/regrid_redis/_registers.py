@@ -120,7 +120,7 @@ class Registers:
 
     def wait(self, key: Text, version: int, timeout: float) -> Register:
         """Read once the version is another or the time is up. It holds no pooled connection."""
-        return Register(*BlockingWait(self._client).once("REG.WAIT", key, version, millis(timeout)))
+        return Register(*run_blocking(BlockingWait(self._client).send_once("REG.WAIT", key, version, millis(timeout))))
 
     def set(
         self,
@@ -172,9 +172,11 @@ class Registers:
             BlockingWait(self._client).keep(hold, ttl, done)
             yield Lease(hold)
         finally:
-            if not hold.inherited:  # a child has no such thread, and may have its lock held
-                done.set()
-            held = run_blocking(hold.end())
+            try:
+                held = run_blocking(hold.end(BlockingWait(self._client).send_once))
+            finally:
+                if not hold.inherited:  # a child has no such thread, and may have its lock held
+                    done.set()
         if not held:
             raise LeaseLost(f"the lease {key!r} ended before its block")
 
@@ -190,7 +192,7 @@ class AsyncRegisters:
         return Register(*await self._send("REG.GET", key))
 
     async def wait(self, key: Text, version: int, timeout: float) -> Register:
-        return Register(*await AsyncWait(self._client).once("REG.WAIT", key, version, millis(timeout)))
+        return Register(*await AsyncWait(self._client).send_once("REG.WAIT", key, version, millis(timeout)))
 
     async def set(
         self,
@@ -229,10 +231,16 @@ class AsyncRegisters:
     async def lease(self, key: Text, holder: Text, ttl: float, *, wait: float | None = None) -> AsyncIterator[AsyncLease]:
         hold = await AsyncWait(self._client).take(key, holder, ttl, wait)
         keeper = asyncio.create_task(AsyncWait(self._client).keep(hold, ttl))
+
+        async def end() -> bool:
+            try:
+                return await hold.end(AsyncWait(self._client).send_once)
+            finally:
+                keeper.cancel()
+
         try:
             yield AsyncLease(hold)
         finally:
-            keeper.cancel()
-            held = await despite_cancellation(hold.end())
+            held = await despite_cancellation(end())
         if not held:
             raise LeaseLost(f"the lease {key!r} ended before its block")

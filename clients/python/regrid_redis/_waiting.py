@@ -67,9 +67,9 @@ class BlockingWait:
         thread.start()
         return thread
 
-    def once(self, *words: Any) -> Any:
+    async def send_once(self, *words: Any) -> Any:
         try:
-            return run_blocking(self.send_apart(*words))
+            return await self.send_apart(*words)
         finally:
             self._hang_up()
 
@@ -112,7 +112,7 @@ class AsyncWait:
             raise
         return hold
 
-    async def once(self, *words: Any) -> Any:
+    async def send_once(self, *words: Any) -> Any:
         try:
             return await self.send_apart(*words)
         finally:

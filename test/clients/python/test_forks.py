@@ -70,7 +70,7 @@ class Forks(unittest.TestCase):
         self.assertTrue(child_finds(lambda: not self.lock.locked(), fork))
 
     def test_a_fork_waits_for_a_dial(self) -> None:
-        self.check_fork_beside(ssl.SSLContext, "load_verify_locations")
+        self.check_fork_beside(ssl.SSLContext, "wrap_socket")
 
     def test_a_fork_waits_for_a_provider(self) -> None:
         self.check_fork_beside(self.provider, "get_credentials")
@@ -89,7 +89,7 @@ class Forks(unittest.TestCase):
         self.check_fork_beside(ssl.SSLSocket, "recv")
 
     def test_a_fork_past_the_wrapper_waits_too(self) -> None:
-        self.check_fork_beside(ssl.SSLContext, "load_verify_locations", posix.fork)
+        self.check_fork_beside(ssl.SSLContext, "wrap_socket", posix.fork)
 
     def test_a_fork_waits_for_a_scout_that_dials(self) -> None:
         def dial(*_: object) -> None:
@@ -108,7 +108,7 @@ class Forks(unittest.TestCase):
                 signal.setitimer(signal.ITIMER_REAL, 0)
                 raise KeyboardInterrupt
 
-        self.catch_renewer_in(ssl.SSLContext, "load_verify_locations")
+        self.catch_renewer_in(ssl.SSLContext, "wrap_socket")
         self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, interrupt))
         self.addCleanup(signal.setitimer, signal.ITIMER_REAL, 0)
         signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)

@@ -1,6 +1,7 @@
 """Tests what ../suite cannot see of the package's leases and subscribers. ../run.sh runs it."""
 
 import asyncio
+import multiprocessing
 import os
 import threading
 import time
@@ -109,6 +110,47 @@ class LeasesAndSubscribers(unittest.TestCase):
         finally:
             if child == 0:
                 os._exit(0)
+
+    def test_a_forked_child_sees_that_its_parent_has_released(self) -> None:
+        fork = multiprocessing.get_context("fork")
+        ours, its = fork.Pipe()
+
+        def report() -> None:
+            while its.recv():
+                its.send((lease.remaining() > 0, other.remaining() > 0))
+
+        other = regrid_redis.Registers(self.client).acquire(f"{self.key}:other", "parent", 600)
+        with regrid_redis.Registers(self.client).lease(self.key, "parent", 600) as lease:
+            (child := fork.Process(target=report)).start()
+            self.addCleanup(child.join)
+            self.addCleanup(ours.send, False)
+            ours.send(True)
+            self.assertEqual(ours.recv(), (True, True))
+        ours.send(True)
+        self.assertEqual(ours.recv(), (False, True))
+
+    def test_a_block_is_released_though_the_pool_is_full(self) -> None:
+        stock = redis.Redis("127.0.0.1", int(os.environ["OPEN_PORT"]), max_connections=1)
+        client = self.enterContext(regrid_redis.exactly_once(stock, timeout=60))
+        with regrid_redis.Registers(client).lease(self.key, "me", 600):
+            self.enterContext(client.pubsub()).subscribe(f"{self.key}:other")
+        self.assertEqual(self.client.exists(self.key), 0)
+
+    def test_a_lease_is_kept_while_its_release_waits(self) -> None:
+        send = self.client.execute_command
+
+        def wait_for_a_renewal(*words: object) -> object:
+            least = float("inf")
+            while words[0] == "LEASE.RELEASE" and 0 < (left := lease._hold._left()) <= least:
+                least = left
+                time.sleep(0.01)
+            if words[0] == "LEASE.RELEASE":
+                self.assertEqual((left > 0, lease.remaining()), (True, 0))
+            return send(*words)
+
+        self.enterContext(unittest.mock.patch.object(self.client, "execute_command", wait_for_a_renewal))
+        with regrid_redis.Registers(self.client).lease(self.key, "me", 9) as lease:
+            pass
 
     def test_a_block_releases_its_lease_however_often_it_is_cancelled(self) -> None:
         async def work(inside: asyncio.Event) -> None:
