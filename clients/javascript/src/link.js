@@ -24,6 +24,8 @@ const BRIEF_HOLD = 750;
 
 /** The second is needed by release 7 for commands of several keys, and gives the node's release. */
 const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise", "release", "listing", "numbers"]];
+const LIST = ["CLUSTER", "NODES"];
+const PUSH = ">".charCodeAt(0);
 
 /** Its cause is a node's error to a command that sets a connection up. */
 class RefusedGreeting extends Error {}
@@ -47,6 +49,8 @@ class Link {
   #address;
   /** Whether the node is known to be of the right cluster. */
   #checked = false;
+  /** Whether the next reply but for pushes is the list of nodes. */
+  #owesList = false;
   /** That of the node which was checked last. */
   release = 0;
   /** Whether this socket has done its work before. */
@@ -124,7 +128,8 @@ class Link {
 
   /** Takes one round trip at most. @param {Command[]} greeting @param {number} patience @param {boolean} check */
   async #greet(greeting, patience, check) {
-    const questions = !check ? [] : this.stale ? [...CHECK, ["CLUSTER", "NODES"]] : this.#checked ? [] : CHECK;
+    if (check && this.#checked) return this.refreshList();
+    const questions = !check ? [] : this.stale ? [...CHECK, LIST] : CHECK;
     this.send([...greeting, ...questions]);
     for (let left = greeting.length; left > 0; left--) {
       const error = errorOf((await this.receive(1, patience))[0]);
@@ -138,6 +143,28 @@ class Link {
     this.release = Number(String(release).slice(1)) || 0;
     this.#nodes.needsNoLogin ||= this.#greeting.login.length === 0;
     if (list && this.#address) this.#nodes.learn(String(list), this.#address);
+  }
+
+  /** Asks for the list of nodes if it is due, in no caller's time: receive takes it in. No other reply may be owed. */
+  refreshList() {
+    if (!this.stale || this.#owesList) return;
+    this.#nodes.expectList();
+    this.#owesList = true;
+    this.send([LIST]);
+  }
+
+  /** Takes a reply in if it is the list of nodes, and tells whether it was. @param {Buffer} reply */
+  #takesAsList(reply) {
+    if (!this.#owesList || !this.#address || reply[0] === PUSH) return false;
+    this.#owesList = false;
+    this.#nodes.learn(String(reply), this.#address);
+    return true;
+  }
+
+  /** Gives a reply that has come already, if any. @returns {Buffer | undefined} */
+  next() {
+    const reply = this.wire?.next();
+    return reply && this.#takesAsList(reply) ? this.next() : reply;
   }
 
   /** Learns the commands again from a node of a newer release. @param {number} patience */
@@ -169,7 +196,7 @@ class Link {
         if (this.#nodes.needsNoLogin) this.#greeting.wantLogin();
       }
       if (errorOf(reply).startsWith("ERR max number of clients")) throw new Error(errorOf(reply));
-      replies.push(reply);
+      if (!this.#takesAsList(reply)) replies.push(reply);
     }
     return replies;
   }
@@ -326,7 +353,7 @@ class Link {
 
   drop() {
     this.wire?.socket.destroy();
-    [this.wire, this.#address, this.#checked, this.#proven] = [undefined, undefined, false, false];
+    [this.wire, this.#address, this.#checked, this.#proven, this.#owesList] = [undefined, undefined, false, false, false];
   }
 
   close() {

@@ -3,8 +3,10 @@
 const { Catalog } = require("./catalog.js");
 const { Scripts } = require("./commands.js");
 
-/** How long a node that failed is left alone, and how often the list of nodes is read. */
-const [AVOID_MS, LIST_MS] = [5000, 60_000];
+/** How long a node that failed is left alone. */
+const AVOID_MS = 5000;
+/** The list of nodes must be read before all of them have moved. A longer one costs more, and takes longer to go out of date. */
+const [LIST_MS_PER_NODE, MOST_LIST_MS] = [250, 60_000];
 /** The least time between two scouts to one address. */
 const VISIT_MS = 500;
 
@@ -128,7 +130,13 @@ class Nodes {
   }
 
   get stale() {
-    return this.#discover && performance.now() - this.#listedAt > LIST_MS;
+    const lasts = Math.min(this.#listed.length * LIST_MS_PER_NODE || Infinity, MOST_LIST_MS);
+    return this.#discover && performance.now() - this.#listedAt > lasts;
+  }
+
+  /** Notes that one connection is asking, so that no other need. */
+  expectList() {
+    this.#listedAt = performance.now();
   }
 
   /** @param {string} reply to CLUSTER NODES, which may be an error @param {string} source */

@@ -286,11 +286,12 @@ class Subscriber {
   }
 
   async #hear() {
+    this.#link.refreshList();
     this.#idle = true;
     try {
       this.#note((await this.#link.receive(1, Math.max(this.#due - performance.now(), 1)))[0]);
       await setImmediate(); // for all that has piled up in the socket behind a slow handler
-      for (let push; (push = this.#link.wire?.next()); ) this.#note(push);
+      for (let push; (push = this.#link.next()); ) this.#note(push);
       return true;
     } catch (error) {
       if (error instanceof Silence) return false;

@@ -24,6 +24,7 @@ _BRIEF_HOLD = 0.75  # the longest hold for which a node's silence is simply wait
 
 # The second is needed by release 7 for commands of several keys, and gives the node's release.
 _CHECK: list[Command] = [[b"CLUSTER", b"ID"], [b"CLIENT", b"CAPA", b"keywise", b"release", b"listing", b"numbers"]]
+_LIST: Command = [b"CLUSTER", b"NODES"]
 
 
 class RefusedGreeting(Trouble):
@@ -77,6 +78,7 @@ class Link:
         self._home, self._nodes, self._greeting = home, nodes, greeting
         self._input = Splitter()
         self._checked = False  # whether the node is known to be of the right cluster
+        self._owes_list = False  # whether the next reply but for pushes is the list of nodes
         self._proven = False  # whether this socket has done its work before
         self._astray = False  # whether the last address may be out of this client's reach
         nodes.seeds.add(home)
@@ -133,7 +135,9 @@ class Link:
 
     async def _greet(self, greeting: list[Command], patience: float, check: bool) -> None:
         """Take one round trip at most."""
-        questions = [] if not check else [*_CHECK, [b"CLUSTER", b"NODES"]] if self.stale else [] if self._checked else _CHECK
+        if check and self._checked:
+            return await self.refresh_list(patience)
+        questions = [] if not check else [*_CHECK, _LIST] if self.stale else _CHECK
         await self.send(greeting + questions, patience)
         for _ in greeting:
             error = error_of(await self.receive(patience))
@@ -152,6 +156,13 @@ class Link:
         self._nodes.needs_no_login |= not self._greeting.login
         if listing and self.address:
             self._nodes.learn(listing[0], self.address)
+
+    async def refresh_list(self, patience: float) -> None:
+        """Ask for the list of nodes if it is due, in no caller's time: receive takes it in. No other reply may be owed."""
+        if self.stale and not self._owes_list:
+            self._nodes.expect_list()
+            self._owes_list = True
+            await self.send([_LIST], patience)
 
     @property
     def catalog(self) -> Catalog:
@@ -183,6 +194,10 @@ class Link:
                 self._greeting.want_login()
         if reply.startswith(b"-ERR max number of clients"):
             raise Trouble(error_of(reply))
+        if self._owes_list and self.address and not reply.startswith(b">"):
+            self._owes_list = False
+            self._nodes.learn(reply, self.address)
+            return await self.receive(patience, hold)
         return reply
 
     async def _hear_out(self, patience: float, hold: float) -> bytes:
@@ -341,7 +356,7 @@ class Link:
 
     def drop(self) -> None:
         self.wire.close()
-        self.address, self._checked, self._proven = None, False, False
+        self.address, self._checked, self._proven, self._owes_list = None, False, False, False
 
     def close(self) -> None:
         self.closed = True

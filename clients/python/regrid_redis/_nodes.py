@@ -17,7 +17,8 @@ Visit = Callable[[], Coroutine[Any, Any, None]]  # a scout's
 
 _AVOID_SECONDS = 5  # how long a node that failed is left alone
 _VISIT_SECONDS = 0.5  # the least time between two scouts to one address
-_LIST_SECONDS = 60  # how often the list of nodes is read
+# The list of nodes must be read before all of them have moved. A longer one costs more, and takes longer to go out of date.
+_LIST_SECONDS_PER_NODE, _MOST_LIST_SECONDS = 0.25, 60
 
 
 def timeout_of(given: float | None, client_options: Mapping[str, Any]) -> float:
@@ -142,7 +143,12 @@ class Nodes:
 
     @property
     def stale(self) -> bool:
-        return self._discover and time.monotonic() - self._listed_at > _LIST_SECONDS
+        lasts = min(len(self._listed) * _LIST_SECONDS_PER_NODE or math.inf, _MOST_LIST_SECONDS)
+        return self._discover and time.monotonic() - self._listed_at > lasts
+
+    def expect_list(self) -> None:
+        """Note that one connection is asking, so that no other need."""
+        self._listed_at = time.monotonic()
 
     def learn(self, reply: bytes, source: Address) -> None:
         """Take the reply to CLUSTER NODES, which may be an error."""

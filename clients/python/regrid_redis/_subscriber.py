@@ -250,6 +250,9 @@ class Subscriber:
         return error_reply(masked(trouble))
 
     async def _hear(self, seconds: float) -> None:
+        if self._link.stale:
+            with self._hearing_out():
+                await self._link.refresh_list(self._patience)
         with suppress(Silence):
             self._note(await self._link.receive(seconds))
             if self._behind > _SKIP_AFTER:

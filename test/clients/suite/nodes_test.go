@@ -72,6 +72,44 @@ func addressMap(s *scene) {
 	}
 }
 
+// moveNodes gives every node a new address, and ends the old ones once the client has had the new list.
+// A client has taken one list in when it asks for the next.
+func (s *scene) moveNodes(meanwhile func()) {
+	var moved []string
+	for _, node := range s.nodes {
+		moved = append(moved, s.startProxy(node, s.act).Addr)
+	}
+	lists := 0
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.advertised = moved; command.Is("CLUSTER", "NODES") {
+			lists++
+		}
+		return pass
+	})
+	s.eventually("the client reads the list of nodes", func() bool {
+		meanwhile()
+		return locked(s, func() bool { return lists >= 2 })
+	})
+	s.play(func(c *proxy.Conn, _ proxy.Command) proxy.Action {
+		return proxy.Action{CutBefore: slices.Contains(s.proxies, c.Proxy)}
+	})
+	s.cutAll()
+}
+
+func movedNodes(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	s.moveNodes(func() { s.want(s.send(s.get()), "ok") })
+	s.want(s.send(s.add()), "ok")
+}
+
+func movedSubscriber(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	answers, _ := s.subscribe(request{})
+	s.moveNodes(func() {})
+	s.write("new")
+	s.awaitValue(answers, "new")
+}
+
 // In deadSocket the client has reached the other nodes before, but they are frozen by the time that its connection goes silent.
 func deadSocket(s *scene) {
 	s.open(request{Timeout: patience.Milliseconds() / 2})

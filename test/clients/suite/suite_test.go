@@ -52,6 +52,8 @@ const (
 	samePlanner = "^go|cluster|^agent-|^asyncio|^node-redis"
 	// noHalfClose is for the clients whose close either ends every call at once, or waits for them all.
 	noHalfClose = "^go|^agent|^node-redis"
+	// noList is for the clients on the Go client's engine, which follow the routes instead.
+	noList = "^go|^agent"
 	// noPool is for the libraries that share one connection, on which a refused WATCH lasts until EXEC or UNWATCH.
 	noPool = "^ioredis|^node-redis"
 )
@@ -176,6 +178,8 @@ var cases = map[string]testCase{
 	"given-id-script":       {run: givenIDScript, lacking: noWalks},
 	"dead-socket":           {run: deadSocket},
 	"no-discovery":          {run: noDiscovery},
+	"moved-nodes":           {run: movedNodes, lacking: noList},
+	"moved-subscriber":      {run: movedSubscriber, lacking: noList + "|" + noSubscriptions},
 	"address-map":           {run: addressMap, lacking: noMap},
 	"new-password":          {run: newPassword},
 	"late-password":         {run: latePassword, lacking: onlyGoRedis},
