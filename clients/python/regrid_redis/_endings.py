@@ -1,5 +1,6 @@
 """Lets the processes that a fork has given copies of a lease see that any of them has ended it."""
 
+import contextlib
 import mmap
 import os
 import weakref
@@ -38,9 +39,10 @@ class Ending:
 
 def _share_all() -> None:
     endings = []
-    while _unshared:  # one at a time, since another thread may be forking too
-        if (ending := _unshared.pop()()) and not ending.inherited:
-            endings.append(ending)
+    with contextlib.suppress(KeyError):  # one at a time, since other threads change the set
+        while True:
+            if (ending := _unshared.pop()()) and not ending.inherited:
+                endings.append(ending)
     if endings:
         memory = memoryview(mmap.mmap(-1, len(endings)))
         for at, ending in enumerate(endings):

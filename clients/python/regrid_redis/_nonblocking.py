@@ -209,7 +209,8 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         """Connect as the client's own class does, TLS included."""
         twin: Any = copy.copy(self)
         twin.host, twin.port, twin._reader, twin._writer = *address, None, None
-        if self._is_just(redis.asyncio.SSLConnection):
+        if self._is_just(redis.asyncio.SSLConnection) and not twin.ssl_context.context:  # which the program may have set
+            twin.ssl_context = copy.copy(twin.ssl_context)
             twin.ssl_context.context = self.nodes.tls.get(recipe := recipe_of(self._options))
             self.nodes.tls.keep(recipe, twin.ssl_context.get())
         with self.nodes.tls.on_trial():
