@@ -35,10 +35,12 @@ func TestLeaseRunsOutWhileTheMachineIsSuspended(t *testing.T) {
 }
 
 func TestABlockNeedsNoPooledConnection(t *testing.T) {
+	// A renewal that waited for a sixth of the ttl would get a second try, in the pool of pipelines.
+	const ttl, poolTimeout = 30 * time.Second, 4 * time.Second
 	addr := "127.0.0.1:" + os.Getenv("OPEN_PORT")
 	for name, c := range map[string]redis.UniversalClient{
-		"plain":   regridredis.New(redis.NewClient, &redis.Options{Addr: addr, PoolSize: 1, ReadTimeout: time.Minute}),
-		"cluster": regridredis.New(redis.NewClusterClient, &redis.ClusterOptions{Addrs: []string{addr}, PoolSize: 1, ReadTimeout: time.Minute}),
+		"plain":   regridredis.New(redis.NewClient, &redis.Options{Addr: addr, PoolSize: 1, PoolTimeout: poolTimeout, MaxRetries: -1, ReadTimeout: time.Minute}),
+		"cluster": regridredis.New(redis.NewClusterClient, &redis.ClusterOptions{Addrs: []string{addr}, PoolSize: 1, PoolTimeout: poolTimeout, MaxRedirects: -1, ReadTimeout: time.Minute}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -46,16 +48,11 @@ func TestABlockNeedsNoPooledConnection(t *testing.T) {
 			key, taken, over := rand.Text(), make(chan struct{}), make(chan struct{})
 			defer close(over)
 			takeTheConnection := func(*redis.Tx) error { close(taken); <-over; return nil }
-			must(t, regridredis.Registers{Client: c}.WithLease(t.Context(), key, "me", 12*time.Second, func(ctx context.Context, lease *regridredis.Lease) error {
+			must(t, regridredis.Registers{Client: c}.WithLease(t.Context(), key, "me", ttl, func(ctx context.Context, lease *regridredis.Lease) error {
 				go func() { _ = c.Watch(ctx, takeTheConnection, key) }()
 				<-taken
-				// Two renewals, so that it cannot be the second try of one, which may have a pipeline's pool.
-				for renewals, least := 0, lease.Remaining(); renewals < 2 && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-					left := lease.Remaining()
-					if left > least {
-						renewals++
-					}
-					least = left
+				for least, left := ttl, lease.Remaining(); left <= least && ctx.Err() == nil; least, left = left, lease.Remaining() {
+					time.Sleep(10 * time.Millisecond)
 				}
 				return nil
 			}))
