@@ -39,7 +39,10 @@ The tester's scene, one run each, on four cores of a shared machine. "Back" is w
 | Savings of 4 KiB that time refills, and a check of TCP for each node | 1 s | 11 s | 24 |
 | **2 KiB that only calls and replies refill, and one check at a time** | 1 s | 7 s | 0 |
 | The same | 8 s | 7 s | 632, at their deadline of 10 s |
-| TCP with TLS, with no budget for connections | 5 s | Not in 35 s; 11,300 sockets | 1,480 |
+| As landed | 1 s | 7 s | 0 |
+| As landed, 200 clients of 18 nodes | 1 s | 4 s | 0 |
+| As landed | 30 s | 11 s | The last 11 s after the thaw |
+| TCP with TLS, with no budget for connections | 5 s | Not in 35 s; 11,300 sockets | 1,394 |
 | Connections paid like packets, so one in 2 s | 5 s | Not in 35 s; 5,900 sockets | 308 |
 | **Paid in whole** | 5 s | 9 s, and a second wave until 22 s | 96 |
 
@@ -58,6 +61,6 @@ Old and new clients ran side by side on one cluster of five nodes, two busy ones
 In two earlier pairs of runs, each on a cluster of its own, the new clients' waits were mostly 15 to 30 ms longer, and once 160. I take that for the clusters' difference, since it went when they shared one.
 
 - After a pause of all nodes for 6 s, with one dead, the last quiet client was back after 1.8 s, and not 0.7. It was 3.9 s until an absent node's answer earned a probe.
-- On a path that is slow and blocks UDP, the fallback takes 11 to 19 s. It took 3 to 10.
+- On a path that is slow and blocks UDP, the fallback takes 11 to 19 s. By the old rules it took 3 to 10.
 - A quiet client with TLS whose connections all die in silence replaces one after 3 s, and the others 12 s apart.
 - Where all advertised addresses go silent, a quiet client needs some seconds more to try the configured ones. It now does so once most of a slot's members are absent, and not all.

@@ -10,4 +10,4 @@
 
 **Cost:** none that I know of. The send allocates nothing.
 
-**Test.** `TestAFullUplinkOnlyLosesPackets` shut a node before with a short queue, and hung with a long one. Both scripts pass: no call failed after the second of the burst, and the longest call on the dead link took 166 ms.
+**Test.** `TestAFullUplinkOnlyLosesPackets` shut a node before with a short queue, and hung with a long one. Both scripts pass: in two runs, none and three calls failed after the second of the burst, and the longest call on the dead link took 166 ms.

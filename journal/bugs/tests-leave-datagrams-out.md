@@ -9,6 +9,8 @@
 **Fix.** With `-datagrams` the suite runs the 17 cases that need no such script, for the Go client, go-redis and the agent, once a datagram has been answered. They found nothing.
 A fault run excuses a datagram only while a fault on those is in force, and one call in 16 waits for 1.5 s.
 
+My first version of that excuse called itself for ever, and I landed it before a fault run had tried it.
+
 **What is left.** The scripted cases still run by TCP alone. A gateway that opens datagrams and passes them through the proxies would change that. But a hedge after 10 ms would then use up a script's next step whenever the machine is busy.
 
 **Test.** `TestADatagramIsExcusedOnlyWhileSuchAreSpoiled`.
