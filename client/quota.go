@@ -62,19 +62,22 @@ if counted >= 0 and counted <= now then redis.call('DEL', KEYS[1]) end
 local expiry = ARGV[1] == '0' and {} or {'PX', ARGV[1], 'ENX'}
 ` + changeBooking
 
-	// changeBooking keeps the bookings in a hash, with the version in which the last call left the count.
-	// Beside another they are void: somebody else may have ended or reset that count.
-	changeBooking = `local noted = KEYS[2] and tonumber(redis.call('HGET', KEYS[2], 'version'))
-if noted and noted ~= redis.call('REG.GET', KEYS[1])[1] then
+	// checkBookings finds them in a hash, with the version and the number that the last call left in the count.
+	// Beside another version they are void: somebody else may have ended or reset that count.
+	checkBookings = `local noted = KEYS[2] and tonumber(redis.call('HGET', KEYS[2], 'version'))
+local count = noted and redis.call('REG.GET', KEYS[1])
+if noted and count[1] ~= noted -- An import gives both keys one version, far above.
+  and not (count[1] > noted + 2^31 and count[1] == redis.call('REG.STAMP', KEYS[2]) and count[2] == redis.call('HGET', KEYS[2], 'used')) then
   redis.call('DEL', KEYS[2])
   noted = nil
 end
-local booked = units < 0 and tonumber(redis.call('HGET', KEYS[2], '=' .. ARGV[5])) or 0
+`
+	changeBooking = checkBookings + `local booked = units < 0 and tonumber(redis.call('HGET', KEYS[2], '=' .. ARGV[5])) or 0
 if booked < -units then return {tonumber(redis.call('GET', KEYS[1])) or 0, 0} end
 local usage = redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], unpack(expiry))
 local books = usage[2] > 0 and ARGV[5]
 local version = (noted or books) and redis.call('REG.GET', KEYS[1])[1]
-if version and version ~= noted then redis.call('HSET', KEYS[2], 'version', version) end
+if version and version ~= noted then redis.call('HSET', KEYS[2], 'version', version, 'used', usage[1]) end
 if usage[2] < 0 then redis.call('HDEL', KEYS[2], '=' .. ARGV[5]) end
 if books then
   redis.call('HSET', KEYS[2], '=' .. ARGV[5], ARGV[2])
@@ -106,9 +109,8 @@ end
 redis.call('PEXPIREAT', KEYS[3], last + kept)
 redis.call('SET', KEYS[4], 0, 'PXAT', math.max(old, now + 1))
 redis.call('PEXPIREAT', KEYS[4], last, 'GT')
-local booked = tonumber(redis.call('HGET', KEYS[2], 'version')) == redis.call('REG.GET', KEYS[1])[1]
-redis.call('PEXPIREAT', KEYS[1], ARGV[1])
-if booked then
+` + checkBookings + `redis.call('PEXPIREAT', KEYS[1], ARGV[1])
+if noted then
   redis.call('HSET', KEYS[2], 'version', redis.call('REG.GET', KEYS[1])[1])
   redis.call('PEXPIREAT', KEYS[2], ARGV[1])
 end

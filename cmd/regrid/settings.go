@@ -54,7 +54,14 @@ func configuring(s backup.Settings) string {
 		words = append(words, fmt.Sprintf("--channels %q", p))
 	}
 	if len(s.Prefixes) > 0 {
-		words = append(words, `--prefixes FILE, with the "prefixes" of the backup's last line`)
+		words = append(words, "--prefixes FILE, with the cluster's own prefixes and these lines in it:")
+	}
+	for _, p := range s.Prefixes {
+		limit := "none"
+		if p.Limit != 0 {
+			limit = fmt.Sprint(p.Limit, "B")
+		}
+		words = append(words, fmt.Sprintf("\n%q %s", p.Text, limit))
 	}
 	return strings.Join(words, " ")
 }

@@ -16,6 +16,16 @@ It also mends [the restore that voided bookings](deleted-count-starts-again.md#a
 | Void them if the number differs at all | A reset and a take of just the booked 6 leave the same number. |
 | Allow one foreign write that has not lowered it | It keeps a single charge by hand harmless, but not two, which nobody could rely on. |
 
-**Cost.** Any other command that changes the count now voids its bookings: a charge by `INCRBY`, a take by a program of an earlier release, or an import over a live count. That errs on the safe side. Release 8's bookings have other fields, so neither release gives back the other's: its script would do so unchecked.
+**Cost.** Any other command that changes the count now voids its bookings: a charge by `INCRBY`, or a take by a program of an earlier release. That errs on the safe side. Release 8's bookings have other fields, so neither release gives back the other's: its script would do so unchecked.
 
 **Tests.** The case `refilled by hand` of `TestRecipes`, and `TestBookingsOutliveARestoreThatMovesTheirCountsEnd`, which replaces the known bug's script. Both fail on release 8. The case `reset by hand` had a foreign `INCREX` that left a booking alive; it now takes through the quota there.
+
+## An import voided every booking
+
+**Found by** a tester of this fix, which was a model. I had tested only an import into an untouched cluster, and written "an import over a live count" down as a cost. But any earlier import, or a delete, lifts a slot's floor, and a key below that gets a new version. So a second team's backup lost all its bookings, where release 8 lost none.
+
+**Fix.** An import gives the count and its bookings the same new version. That, with the number that was noted, stands for no change. The tester's proposal had just those two conditions, but a reset and a refill by hand can bring a young count to its hash's version. So the version must also be 2^31 above the noted one, as only an import makes it.
+
+**What is left.** Bookings that were void only by a reset and a refill to the very same number, with no call since, are revived by a restore of that moment.
+
+**Test.** `TestBookingsOutliveAnImportThatGivesNewVersions` failed before.

@@ -178,3 +178,22 @@ func TestBookingsOutliveARestoreThatMovesTheirCountsEnd(t *testing.T) {
 	runBackup(t, target, "restored 2 ", "import", file)
 	same(t, got(dialClient(t, target).Quota("minutes", 100, time.Hour).GiveBack(ctx, "ride", 50)), client.Usage{Applied: true, Left: 100})
 }
+
+func TestBookingsOutliveAnImportThatGivesNewVersions(t *testing.T) {
+	t.Parallel()
+	grid, file := foundBriefly(t, local.Options{Nodes: 1}), filepath.Join(t.TempDir(), "backup.jsonl")
+	ctx, c := t.Context(), dialClient(t, grid)
+	quota := func(name string) client.Quota { return c.Quota("q:"+name, 100, time.Hour) }
+	for _, name := range []string{"kept", "deleted", "moved", "void", "reset"} {
+		same(t, got(quota(name).Book(ctx, "ride", 50)), client.Usage{Applied: true, Used: 50, Left: 50})
+	}
+	same(t, shown(c.Exec(ctx, "DECRBY", "q:void", "1")), "49")
+	runBackup(t, grid, "exported 10 ", "export", "--prefix", "q:", file)
+	same(t, shown(c.Exec(ctx, "DEL", "q:deleted")), "1")
+	runBackup(t, grid, "restored 10 ", "import", "--replace", file)
+	same(t, got(quota("moved").MoveEnd(ctx, time.Now().Add(2*time.Hour))), true)
+	same(t, shown(c.Exec(ctx, "DECRBY", "q:reset", "50"))+shown(c.Exec(ctx, "INCRBY", "q:reset", "50")), "050")
+	for name, left := range map[string]int64{"kept": 100, "deleted": 100, "moved": 100, "void": 51, "reset": 50} {
+		same(t, got(quota(name).GiveBack(ctx, "ride", 50)), client.Usage{Applied: left == 100, Used: 100 - left, Left: left})
+	}
+}
