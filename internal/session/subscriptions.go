@@ -199,6 +199,9 @@ func (s *Session) Advance() (again bool) {
 	return false
 }
 
+// HasUnfetched reports whether Advance has made something ready that Next has yet to give. Followed counts that as told.
+func (s *Session) HasUnfetched() bool { return s.subscriptions.out.Len() > 0 }
+
 func isSubscribers(name string) bool {
 	return resp.Is(name, "subscribe", "ssubscribe", "psubscribe", "unsubscribe", "sunsubscribe", "punsubscribe")
 }

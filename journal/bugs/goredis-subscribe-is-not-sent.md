@@ -8,6 +8,9 @@
 
 **Fix.** A subscriber's connection has a goroutine that starts its commands while nobody reads, and leaves their replies in the session. It cannot call `Next`, whose deadline is the reader's.
 
+Two tests of followers had used the bug to keep a subscription from starting until after a deletion, and failed once it was mended. They now refuse its dials for that time.
+A connection that is replaced with replies unread may have a deletion among them, so its successor is warned that some may have been missed. That is by reading, and has no test.
+
 **Cost.** A goroutine for each `PubSub`.
 
 **Test.** `TestASubscriptionLeavesBeforeItsFirstRead`.

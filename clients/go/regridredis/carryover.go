@@ -138,12 +138,12 @@ func (h *claimant) handOver(pattern string) (versions map[string]uint64, whole b
 }
 
 // leave leaves something for every pattern, or the next connection would count as the claimant of another follower's.
-func (h *claimant) leave(followed map[string]map[string]uint64) {
+func (h *claimant) leave(followed map[string]map[string]uint64, partial bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	all := map[string]knownKeys{}
 	for pattern, versions := range followed {
-		all[pattern] = knownKeys{versions: versions}
+		all[pattern] = knownKeys{versions, partial}
 	}
 	maps.Copy(all, h.claimed)
 	for pattern, left := range all {

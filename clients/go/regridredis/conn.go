@@ -195,7 +195,7 @@ func (c *conn) Close() error {
 		return nil
 	}
 	if c.failed {
-		c.claimant.leave(c.session.Followed())
+		c.claimant.leave(c.session.Followed(), c.session.HasUnfetched())
 	}
 	c.closed = true
 	c.spent.Store(true)

@@ -114,13 +114,28 @@ func TestSubscriberGoesOnThroughKills(t *testing.T) {
 	}
 }
 
+// followerAndWriter gives a client that can open no connection while down is set, so that its new subscriptions wait, and another.
+func followerAndWriter(t *testing.T, r *rig, timeout time.Duration) (follower, writer *redis.Client, down *atomic.Bool) {
+	down = new(atomic.Bool)
+	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if down.Load() {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}
+	follower = regridredis.New(redis.NewClient, &redis.Options{Addr: r.addrs[0], Dialer: dial, ReadTimeout: timeout})
+	writer = regridredis.New(redis.NewClient, &redis.Options{Addr: r.addrs[0], ReadTimeout: time.Minute})
+	t.Cleanup(func() { follower.Close(); writer.Close() })
+	must(t, writer.Ping(t.Context()).Err())
+	return follower, writer, down
+}
+
 // One that is new, or closed, must not take what the others have left.
 func TestFollowersOfOnePatternEachHearOfADeletion(t *testing.T) {
 	r := startRig(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	c := regridredis.New(redis.NewClient, &redis.Options{Addr: r.addrs[0], ReadTimeout: time.Minute})
-	defer c.Close()
+	c, writer, down := followerAndWriter(t, r, time.Minute)
 	hear := func(sub *redis.PubSub, present bool) *redis.PubSub {
 		t.Helper()
 		message, err := sub.ReceiveMessage(ctx)
@@ -134,18 +149,20 @@ func TestFollowersOfOnePatternEachHearOfADeletion(t *testing.T) {
 	over, stop := context.WithTimeout(ctx, 0)
 	defer stop()
 	away := []*redis.PubSub{hear(c.PSubscribe(ctx, "p:*"), true), hear(c.PSubscribe(ctx, "p:*"), true)}
+	down.Store(true)
 	for _, sub := range away {
 		if _, err := sub.Receive(over); err == nil {
 			t.Fatal("a message came")
 		}
 	}
-	must(t, hear(c.PSubscribe(ctx, "p:*"), true).Close())
+	must(t, c.PSubscribe(ctx, "p:*").Close())
 	unconfirmed := c.PSubscribe(ctx, "p:*")
 	for err := error(nil); err == nil; {
 		_, err = unconfirmed.Receive(over)
 	}
-	must(t, hear(unconfirmed, true).Close())
-	must(t, c.Del(ctx, "p:k").Err())
+	must(t, unconfirmed.Close())
+	must(t, writer.Del(ctx, "p:k").Err())
+	down.Store(false)
 	for _, sub := range away {
 		must(t, hear(sub, false).Close())
 	}
@@ -155,15 +172,7 @@ func TestAFollowerThatNoNodeConfirmedTakesNoOthersKeys(t *testing.T) {
 	r := startRig(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	var down atomic.Bool
-	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
-		if down.Load() {
-			return nil, net.ErrClosed
-		}
-		return new(net.Dialer).DialContext(ctx, network, addr)
-	}
-	c := regridredis.New(redis.NewClient, &redis.Options{Addr: r.addrs[0], Dialer: dial, ReadTimeout: 5 * time.Second})
-	defer c.Close()
+	c, writer, down := followerAndWriter(t, r, 5*time.Second)
 	// listing returns whether each key exists, as far as the follower is told before a pong.
 	listing := func(sub *redis.PubSub) string {
 		t.Helper()
@@ -180,15 +189,15 @@ func TestAFollowerThatNoNodeConfirmedTakesNoOthersKeys(t *testing.T) {
 		}
 	}
 	must(t, c.Set(ctx, "{p}k", "v", 0).Err())
-	first, second := c.PSubscribe(ctx, "{p}*"), c.PSubscribe(ctx, "{p}*")
+	first := c.PSubscribe(ctx, "{p}*")
 	defer first.Close()
-	defer second.Close()
 	listing(first)
 	down.Store(true)
+	second := c.PSubscribe(ctx, "{p}*")
+	defer second.Close()
 	if reply, err := second.Receive(ctx); err == nil {
 		t.Fatalf("with no node in reach, got %v", reply)
 	}
-	down.Store(false)
 	over, stop := context.WithTimeout(ctx, 0)
 	defer stop()
 	for _, sub := range []*redis.PubSub{first, second} { // go-redis replaces their connections.
@@ -196,8 +205,9 @@ func TestAFollowerThatNoNodeConfirmedTakesNoOthersKeys(t *testing.T) {
 			_, err = sub.Receive(over)
 		}
 	}
+	must(t, writer.Del(ctx, "{p}k").Err())
+	down.Store(false)
 	listing(second)
-	must(t, c.Del(ctx, "{p}k").Err())
 	if got := listing(first); got != "map[{p}k:false]" {
 		t.Errorf("after the deletion, the first is told %s", got)
 	}
