@@ -212,6 +212,7 @@ In the order of their names.
 - [A follower that hung up killed its node](follower-that-hangs-up-crashes-the-node.md)
 - [A fork went ahead beside a hung credential provider](fork-passes-a-hung-provider.md)
 - [A fork's wait for scouts swallowed a signal](fork-swallows-a-signal.md)
+- [A forked child believed a lease that its parent had released](forked-child-believes-a-released-lease.md)
 - [A forked child released its parent's lease](forked-child-releases-the-lease.md)
 - [Slots of four members await the operator after a reboot beside an absence](four-members-await-the-operator.md)
 - [Fresh seeds of the simulator failed](fresh-seeds-fail.md)
@@ -227,6 +228,7 @@ In the order of their names.
 - [At the memory limit, a replaced disk was not refilled whole](full-memory-leaves-replacement-short.md)
 - [A full node ended a stock client's restored subscription, in silence](full-node-ends-a-restored-subscription.md)
 - [Room was judged key by key, and by several measures](full-node-refuses-a-delete-of-several.md)
+- [A full pool cost a lease beside a slot that was down](full-pool-costs-a-lease-beside-a-down-slot.md)
 - [Renames closed the followers of a full prefix](full-prefix-ends-its-followers.md)
 - [A full restore revived a ride](full-restore-revives-a-ride.md)
 - [Values that would fill any uplink benched a sound node](full-uplink-benches-a-sound-node.md)
@@ -354,6 +356,9 @@ In the order of their names.
 - [A joining node refused ids in an upgrade](joiner-refuses-ids-in-an-upgrade.md)
 - [A JavaScript follower was lost by a reconnect in an outage](js-follower-is-lost-by-a-reconnect-in-an-outage.md)
 - [A JavaScript follower of a key and a prefix was never told](js-follower-with-a-key-is-never-told.md)
+- [A JavaScript lease kept to a spare that had never connected](js-lease-keeps-to-a-dead-spare.md)
+- [Spare clients cost a JavaScript process all its leases](js-lease-spares-lose-every-lease.md)
+- [A JavaScript renewal joined the caller's transaction](js-renewal-joins-the-callers-transaction.md)
 - [A JavaScript follower that connected anew missed keys or deletions](js-restored-follower-gets-no-listing.md)
 - [node-redis's options went through JSON with their old socket settings](json-copy-has-old-socket-options.md)
 - [`recover --torn keep` applied an old undo](kept-torn-copy-applies-an-old-undo.md)
@@ -536,6 +541,7 @@ In the order of their names.
 - [Python and JavaScript ran a transaction in pieces, or behind a refusal](packages-commit-after-a-refusal.md)
 - [The packages ended a subscription that began in an outage](packages-end-subscriptions-in-an-outage.md)
 - [The packages kept the id of a refused write](packages-keep-a-refused-id.md)
+- [Python and JavaScript lost a cluster that changed its addresses](packages-lose-a-cluster-that-changes-addresses.md)
 - [The packages refused `ACL WHOAMI` and `WATCH k k`](packages-refuse-plain-commands.md)
 - [Pages of the manual disagreed](pages-that-disagree.md)
 - [Rewriting one large hash tag on a tight disk failed writes](pass-over-a-large-tag-fails-writes.md)
@@ -561,6 +567,7 @@ In the order of their names.
 - [After a short pause, Go clients keep a shared link full for good](probes-keep-a-shared-link-full.md)
 - [redis-py's cluster clients stopped renewing a lease after a short outage](python-cluster-stops-renewing.md)
 - [Hundreds of Python waiters in one process were served out of order](python-crowd-loses-its-order.md)
+- [Python lost leases in a failover with TLS](python-leases-are-lost-in-a-failover-with-tls.md)
 - [Python loses an alarm's error in a finalizer (open)](python-loses-an-alarm.md)
 - [A Python pipeline that could not connect ignored `raise_on_error`](python-pipeline-ignores-raise-on-error.md)
 - [Python's wait lost a login that the program had made](python-wait-loses-its-login.md)

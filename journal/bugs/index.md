@@ -42,8 +42,8 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | `DBSIZE` gave a number that never was. | [1](count-is-no-snapshot.md) |  |
 | mended | A read-only script's error was replaced, and a busy event loop gave `CLUSTERDOWN`. | [1](read-only-script-loses-its-error.md), [2](busy-loop-fails-waiting-pops.md) |  |
 | mended | A watch was deaf after a recovery. | [1](watch-is-deaf-after-a-recovery.md) |  |
-| open | A forked child believed a lease that its parent had released. |  | none yet |
-| open | A hidden renewal joined a JavaScript caller's transaction. |  | none yet |
+| mended | A forked child believed a lease that its parent had released. | [1](forked-child-believes-a-released-lease.md) |  |
+| mended | A hidden renewal joined a JavaScript caller's transaction. | [1](js-renewal-joins-the-callers-transaction.md) |  |
 | open | After `recover`, versions and tokens repeat, and a watcher can keep a lost value. | [1](watch-is-deaf-after-a-recovery.md) | [test](../../test/known/bugs/versions-repeat-after-a-recovery.sh) |
 | open | Messages of different channels change places. | [1](messages-of-two-channels-change-places.md) | [test](../../test/known/bugs/messages-of-two-channels-change-places.sh) |
 | open | If the agent dies under a write, its caller has no id. So it is after a cancelled call or a crash with a package. | [1](../thin-packages.md) | [test](../../test/known/bugs/dead-agent-leaves-no-id.sh) |
@@ -118,16 +118,19 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A busy connection to the agent never recovered from an outage. | [1](busy-agent-connection-never-recovers.md) |  |
 | mended | Clients never turned to TCP, or overran their deadline. | [1](client-never-falls-back.md), [2](full-uplink-blocks-or-misleads-the-client.md) |  |
 | mended | The agent and an asyncio subscriber took memory without bound. | [1](agent-passes-its-limits-of-memory.md), [2](asyncio-subscriber-hoards-messages.md) |  |
+| open | A pipeline of scripts with large replies still fills the agent, and a stalled subscriber is closed only when it reads again. | [1](agent-passes-its-limits-of-memory.md) | [test](../../test/known/bugs/replies-of-scripts-fill-the-agent.sh) |
 | mended | Redisson's semaphore waited for ever, after a restart of the agent or an outage, and a Java waiter left its lease behind. | [1](redisson-waiter-misses-its-message.md), [2](java-waiter-leaves-its-grant-behind.md) |  |
-| mended | Woken waiters exhausted a Python pool. | [1](lease-thread-shares-a-single-connection.md) |  |
+| mended | Woken waiters exhausted a Python pool. Its leases now ask on a connection apart. | [1](lease-thread-shares-a-single-connection.md) |  |
 | mended | Calls failed with a wrong clock beside a dead node, on a slow upload, and in JavaScript's `wait`. | [1](wrong-clock-fails-beside-a-dead-node.md), [2](go-client-cannot-finish-a-slow-upload.md), [3](javascript-wait-fails-on-a-collection.md) |  |
 | mended | A `WATCH` that met an outage failed the pool's next caller. | [1](refused-watch-aborts-the-next-caller.md) |  |
 | limit | One that is wrong in itself still does. | [1](refused-watch-aborts-the-next-caller.md) | [test](../../test/known/bugs/refused-watch-aborts-the-next-caller.sh) |
 | mended | Under its systemd unit, only root could use the agent. | [1](agents-unit-shuts-its-clients-out.md) |  |
-| open | The packages lost a cluster that had changed its addresses. |  | none yet |
-| open | JavaScript's spare connections lost every lease with TLS, or one lease for good. |  | none yet |
-| open | A pool that a down slot had filled cost a sound slot's lease. |  | none yet |
-| open | asyncio lost leases in a failover with TLS. |  | none yet |
+| mended | The packages lost a cluster that had changed its addresses. | [1](packages-lose-a-cluster-that-changes-addresses.md) |  |
+| open | One that is idle through a change of all addresses still does. | [1](packages-lose-a-cluster-that-changes-addresses.md) | none yet |
+| mended | JavaScript's spare connections lost every lease with TLS, or one lease for good. | [1](js-lease-spares-lose-every-lease.md), [2](js-lease-keeps-to-a-dead-spare.md) |  |
+| mended | A pool that a down slot had filled cost a sound slot's lease. | [1](full-pool-costs-a-lease-beside-a-down-slot.md) |  |
+| open | A go-redis block that ends before its first renewal still releases through that pool, and `AutoPipeline` renews through it. | [1](full-pool-costs-a-lease-beside-a-down-slot.md) | none yet |
+| mended | asyncio lost leases in a failover with TLS. | [1](python-leases-are-lost-in-a-failover-with-tls.md) |  |
 | open | asynq and Redisson meet a script's limits, and stay stuck. | [1](asynq-never-runs-a-large-group.md) | [test](../../test/known/bugs/asynq-never-runs-a-large-group.sh) |
 | open | The asyncio package fails a burst, and never recovers from an outage. | [1](asyncio-burst-fails-with-no-fault.md) | [test](../../test/known/bugs/asyncio-burst-fails-with-no-fault.sh) |
 | open | One node's death, or one dead channel, cuts off the agent's subscribers. | [1](one-kill-cuts-off-many-channels.md) | [test](../../test/known/bugs/one-kill-cuts-off-many-channels.sh), [test](../../test/known/bugs/one-dead-channel-cuts-off-sound-subscribers.sh) |

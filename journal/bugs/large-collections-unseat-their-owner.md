@@ -6,6 +6,6 @@
 
 **Cause.** `collection/effort.go` bounds neither a delete of several keys, which goes through every leaf, nor the building of directories in a new owner's first command.
 
-**No fix was tried.** The test has only the delete, with a quarter of the data and of a core.
+**No fix was tried.** The test has the delete at a restarted owner, with a quarter of the data and of a core. Without the restart, it showed in one run of three.
 
 **Test.** [`large-collections-unseat-their-owner.sh`](../../test/known/bugs/large-collections-unseat-their-owner.sh), expected to fail.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Expected to fail: a race.
-# 70 nodes have links of 1,500 packets a second, and all forward to one key, at 2,000 adds a second. One owner can carry that.
+# 70 nodes have links of 1,500 packets a second, and all forward to one key, at 3,000 adds a second. One owner can carry that.
 # It must not be benched for its full link and give all its slots away, and the next owner after it. CONTROL=1 has wide links.
 . "$(dirname "$0")/../lib.sh"
 inside --net; tools ip tc nsenter; ulimit -n 16000 || exit 3
@@ -14,14 +14,17 @@ for i in $(seq $NODES); do
 		nsenter -n -t $! ip -batch - || broken ip
 	mkdir -m 700 "$M/n$i"
 	GOMAXPROCS=1 nsenter -n -t $! "$BIN" serve --insecure --dir "$M/data$i" --marker-dir "$M/n$i" --name n$i --host h$i --zone z$((i % 3)) --max-memory 1GiB \
-		--listen 10.9.0.$i:$P --peer-listen 10.9.0.$i:$((P + 1)) --join $JOIN >"$W/n$i.log" 2>&1 & PID[n$i]=$!
+		--listen 10.9.0.$i:$P --peer-listen 10.9.0.$i:$((P + 1)) --http 10.9.0.$i:$((P + 2)) --join $JOIN >"$W/n$i.log" 2>&1 & PID[n$i]=$!
 done
 sleep 2; found $ALL; healthy $ALL || broken "$(tail -1 "$W/status")"; sleep 2
 narrow="root tbf rate 24000kbit mpu 2000 burst 100k limit 150000"   # Every small packet costs the same.
 [ -n "${CONTROL:-}" ] || for i in $(seq $NODES); do tc qdisc add dev v$i $narrow && nsenter -n -t ${PID[net$i]} tc qdisc add dev eth0 $narrow || exit 3; done
-owners() { redis-cli -h 10.9.0.1 -p $P --json CLUSTER SLOTS | python3 -c 'import json, sys; [print(f"{r[2][0]}\n" * (r[1] - r[0] + 1), end="") for r in json.load(sys.stdin)]'; }
-owners >"$W/before" || broken "CLUSTER SLOTS"
-"$BIN" bench hot --addr $ALL --seed 1 --conns $NODES --pipeline 2048 --workers 1 --gather 2ms --warmup 0s --route fixed --rate 2000 --duration 20s >"$W/bench" 2>&1
-moved=$(owners | paste - "$W/before" | awk '$1 != $2' | wc -l)
-echo "$moved slots have another owner, and a node has $((16384 / NODES))"
+takeovers() {
+	for i in $(seq $NODES); do (exec 3<>/dev/tcp/10.9.0.$i/$((P + 2)) && printf 'GET /metrics HTTP/1.0\r\nHost: 10.9.0.%d\r\n\r\n' $i >&3 && timeout 5 cat <&3); done |
+		awk '/^regrid_takeovers_total/ { sum += $2 } END { print sum + 0 }'
+}
+before=$(takeovers); ((before)) || broken "no metrics"
+"$BIN" bench hot --addr $ALL --seed 1 --conns $NODES --pipeline 2048 --workers 1 --gather 2ms --warmup 0s --route fixed --rate 3000 --duration 20s >"$W/bench" 2>&1
+moved=$(($(takeovers) - before))
+echo "$moved slots changed owner, and a node has $((16384 / NODES))"
 ((moved < 16384 / NODES))

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Expected to fail: a race.
-# One DEL names six sorted sets of one hash tag, with 220,000 long members together. It must be answered within a second, and other keys get no error.
-# Nothing bounds a step over several collections. The same holds for a new owner's first transaction on them. The nodes share one core with two busy
+# After a restart of their owner, one DEL names six sorted sets of one hash tag, with 220,000 long members together. It must be answered within a second, and other keys get no error.
+# Nothing bounds a step over several collections. So it is with a new owner's first transaction. The nodes share one core with two busy
 # loops, so that a quarter of the data that shows it on whole cores is enough. CONTROL=1 deletes small sets of that tag.
 . "$(dirname "$0")/../lib.sh"
 export GOMAXPROCS=2; FLAGS="--max-memory 2GiB"; cluster 3
@@ -14,6 +14,8 @@ for k in range(6):
         must(wire, "ZADD", f"{{board}}:large{k}", *(word for n in range(first, first + 4000) for word in (1, f"{n:0400}")))
 PY
 healthy $ALL || broken "not healthy after the fill"
+owner=$(py <<<'from program import *; print(owner("{board}"))') || broken "no owner"
+stop n$owner; start n$owner $owner; healthy $ALL || broken "not healthy after the restart"
 for n in n1 n2 n3; do taskset -apc "${ONE_CORE##* }" ${PID[$n]} >/dev/null; done; crowd 2
 py <<'PY'
 import threading
