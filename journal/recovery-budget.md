@@ -13,6 +13,7 @@ Each kind of recovery had a limit of its own, and each limit was sized for one b
 |---|---|
 | Half of each call's packet: a quarter when it begins, and a quarter when it ends | Load plus repeats must fit. With a whole packet, a link at 60% could stay full. The first quarter is for a busy client in an outage, in which nothing ends |
 | Twice the request, for a reply that comes before its hedge and within twice the node's best wait plus 30 ms | Such a link has room, and what it loses is worth repeating. It doubles each round trip, so a pile of calls leaves a dead node quickly |
+| Its own size, for a repeat that brings its call's first answer | It has taken the place of a lost packet, so it has added no load. On a link that only queues, the first attempt's answer comes first, and the repeat earns nothing |
 | 250 bytes a second, only toward a debt | One waiting call must find the nodes again. A debt is two seconds at most |
 
 A handshake is larger than any debt, so one that has not been saved up goes only once in the time that the floor needs for it: 12 s with TLS, and 1.6 s without. Until then the silent connection stays open, and a node that was only paused answers on it.

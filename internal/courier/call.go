@@ -114,7 +114,8 @@ type attempt struct {
 	harmless bool
 	// suspect is set once something that proves nothing has said that it will get no reply.
 	suspect bool
-	toOwner bool
+	// repeats is set if it follows another attempt, or a silence in the last Exchange.
+	toOwner, repeats bool
 }
 
 // Letter is a packet that is to be sent.
@@ -306,6 +307,7 @@ func (c *Clerk) begin(call *Call, p *Peer, dst []byte, now time.Duration) Letter
 	if first := &call.attempts[0]; call.sent > 0 && !call.owed {
 		a.note = c.sender.RepeatNote(first.peer.place, now-first.sentAt)
 	}
+	a.repeats = call.sent > 0 || call.Past.unanswered
 	call.sent++
 	call.Node, call.owed, call.again, call.nextAt = p.name, false, nil, now+c.patience(call.unanswered)
 	a.call, a.peer = call, p

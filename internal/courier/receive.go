@@ -95,6 +95,9 @@ func (c *Clerk) answered(a *attempt, r *datagram.Reply, now time.Duration) {
 		if a.toOwner {
 			a.peer.detour.Observe(took, len(r.Body), &c.medianWait)
 		}
+		if a.repeats && call.answer == nil { // It has taken the place of one that was lost, and so has added no load.
+			c.rules.Budget.Recovery.Earn(int(a.size))
+		}
 		c.losses, call.needs = 0, len(r.Body)+datagram.ReplyOverhead
 		call.take(a, r.Body)
 	case datagram.TooLong:

@@ -53,6 +53,48 @@ func TestRecoveryCostsNoMoreThanTheLoad(t *testing.T) {
 	}
 }
 
+// No reply is prompt, so only those that a repeat has brought can pay for the next.
+func TestABurstOfSlowWritesDrainsAfterABlip(t *testing.T) {
+	const blip, took, limit = 500 * time.Millisecond, 45 * time.Millisecond, 5 * time.Second
+	f := newQuietFleet(t, 5)
+	for _, p := range f.view.peers {
+		p.fastest = time.Millisecond
+	}
+	var open []*Call
+	for range 200 {
+		open = append(open, &Call{Command: []byte("a command")})
+	}
+	due := map[time.Duration][][]byte{}
+	for began := f.now; len(open) > 0; f.now += time.Millisecond {
+		if f.now > began+limit {
+			t.Fatalf("%d calls are left", len(open))
+		}
+		for _, packet := range due[f.now] {
+			f.answer(t, packet, datagram.Answered)
+		}
+		for place := range f.probes {
+			if f.now >= began+blip {
+				f.answerProbe(t, place)
+			}
+			delete(f.probes, place)
+		}
+		open = slices.DeleteFunc(open, func(call *Call) bool {
+			next, over, err := f.Advance(call, nil, f.now)
+			if next.Packet != nil && f.now >= began+blip {
+				due[f.now+took] = append(due[f.now+took], next.Packet)
+			}
+			if over {
+				f.Forget(call)
+				*call = Call{Command: call.Command, Avoid: call.Node, Past: call.Past}
+			}
+			if over && err == nil {
+				f.rules.Budget.Recovery.Earn(routing.CallShare)
+			}
+			return over && err == nil
+		})
+	}
+}
+
 func TestASmallBudgetGoesRoundAllMembers(t *testing.T) {
 	f := newQuietFleet(t, 5)
 	f.callInVain(t, time.Minute, time.Minute, 30*time.Second, false)
