@@ -19,13 +19,14 @@ These were reasoned through, and only the last was built.
 | Keep the hold, and drop its 5 and 100 ms | Exact for a library of one thread. One that reads on a thread of its own would lose a key whenever its caller pauses for a round trip between the read and the delete. |
 | Never hold: send the error, and watch the kernel | A caller that awaits the error and then writes looks the same as one that wrote a microsecond before reading. So the plainest program would get `TRYAGAIN` after each error of a script. |
 | Ask the kernel only when a barred write comes | The same, and for a write that comes a minute later too. |
-| **Hold three bytes if nothing else waits, and else watch** | Chosen. |
+| **Hold the last bytes if nothing else waits, and else watch** | Chosen. |
 
 ## The design
 
 `lookout` in internal/agent does both. The bars belong to the session, outlive its logins, and have a lock, so that another goroutine can end them.
 
-**If no command waits**, the last three bytes of the last reply are held. Once the library has read all before them, which includes the start of every refusal, it gets 5 ms and two single bytes, as before. A command that comes ends the hold at once. So only a reply on an otherwise idle connection is late, and a caller that awaits is never refused.
+**If no command waits**, the last five bytes of the last reply are held. Once the library has read all before them, which includes the start of every refusal, it gets 5 ms and two single bytes, as before. A command that comes ends the hold at once. So only a reply on an otherwise idle connection is late, and a caller that awaits is never refused.
+The first version held three, so that only the LF was left as the bar ended. A tester, which was a model, showed that node-redis and ioredis give an error to their caller at its CR, and that the caller's next write was refused. `TestABarHasEndedBeforeALibraryCanTakeTheLastReplyForWhole` guards that.
 
 **Otherwise** the replies leave, and a goroutine waits until the kernel says that they are read. It then ends the bar at a pause of 5 ms, or after 100 ms.
 Node.js keeps back what a full socket does not take. A library whose socket was full has sent 4 KiB at once, so after such a read the goroutine first waits for two more of its reads, with nothing as large between.

@@ -20,6 +20,8 @@ const (
 	pipelineGap, pipelinePatience = 5 * time.Millisecond, 100 * time.Millisecond
 	// An event loop writes what it has kept back between any two of its reads, which are its turns.
 	turns = 2
+	// Some libraries take a reply for whole without its CRLF, but none without the last unfinished bytes.
+	unfinished = 3
 	// socketRoom is less than an empty socket takes. A library that writes less at a time has not found its socket full.
 	socketRoom = 4 << 10
 )
@@ -87,7 +89,8 @@ func (l *lookout) hold(replies []byte, answered int64) (rest []byte) {
 		rest = rest[len(part):]
 		return c.write(part) == nil && l.awaitRead(c.socket.written.Load(), pause)
 	}
-	if !give(turns + 1) { // No reply is shorter.
+	held := min(turns+unfinished, len(replies)) // No reply is as short as turns.
+	if !give(held) {
 		return rest
 	}
 	for until := time.Now().Add(pipelineGap); time.Now().Before(until); {
@@ -95,8 +98,8 @@ func (l *lookout) hold(replies []byte, answered int64) (rest []byte) {
 			return rest
 		}
 	}
-	for left := turns; left > 0; left-- {
-		if !give(left) {
+	for turn := range turns {
+		if !give(held - 1 - turn) {
 			return rest
 		}
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/sha1"
@@ -146,6 +147,26 @@ func TestABusyConnectionRecoversFromALongOutage(t *testing.T) {
 	}
 	grid.Nodes[0].Resume()
 	eventually(t, "it serves again", served)
+}
+
+// node-redis and ioredis give a line to their caller at its CR, and a string at its last byte.
+func TestABarHasEndedBeforeALibraryCanTakeTheLastReplyForWhole(t *testing.T) {
+	t.Parallel()
+	agent := startAgent(t, found(t, local.Options{Nodes: 1}))
+	for end, pipeline := range map[string][]string{"EVAL.\r": {missingScript + "k"}, "echoed": {missingScript + "k", "ECHO echoed"}} {
+		c := agent.dial(t)
+		c.send(pipeline...)
+		for got, next := "", make([]byte, 1); !strings.HasSuffix(got, end); got += string(next) {
+			_, err := c.Read(next)
+			must(t, err)
+		}
+		c.send("SET k v")
+		lines := bufio.NewReader(c)
+		_, _ = lines.ReadString('\n') // the rest of that reply
+		if got, err := lines.ReadString('\n'); got != "+OK\r\n" {
+			t.Errorf("behind %q a write got %q, %v", end, got, err)
+		}
+	}
 }
 
 // The library is amid a command, so its pipeline has no end yet.
