@@ -35,6 +35,7 @@ final class RedissonOutages {
         Map.entry("Redisson sends a write once, whatever its options", RedissonOutages::ownOptions),
         Map.entry("Redisson renews locks after a start in an outage", RedissonOutages::startInAnOutage),
         Map.entry("Redisson renews locks beside one whose slot is down", RedissonOutages::slotDown),
+        Map.entry("Redisson renews locks beside hundreds whose slots hang", RedissonOutages::manySlotsDown),
         Map.entry("a failed batch of Redisson's joins no other", RedissonOutages::strayStep),
         Map.entry("a batch of Redisson's that ran in part is unknown", RedissonOutages::failedStep),
         Map.entry("Redisson's waiters look again after a lost message", RedissonOutages::lostMessages));
@@ -134,6 +135,22 @@ final class RedissonOutages {
         }
         s.relay().refuse(s.key() + "down");
         awaitRenewals(s, sound);
+    }
+
+    private static void manySlotsDown(Outages.Scene s) throws Exception {
+        RedissonClient client = ForRedisson.client(config(s.agent()).setLockWatchdogTimeout(24_000));
+        List<String> sound = new ArrayList<>();
+        for (int i = 0; i < 320; i++) {
+            String name = "{" + i + "}" + s.key();
+            client.getLock(i % 16 == 0 ? name : name + "down").lock();
+            if (i % 16 == 0) {
+                sound.add(name);
+            }
+        }
+        s.relay().ignore(s.key() + "down");
+        awaitRenewals(s, sound);
+        awaitRenewals(s, sound);
+        client.shutdown();
     }
 
     private static void awaitRenewals(Outages.Scene s, List<String> locks) throws InterruptedException {

@@ -23,6 +23,7 @@ final class Relay {
     private volatile CompletableFuture<Void> flowing = CompletableFuture.completedFuture(null);
     private volatile Predicate<String> losesReply = request -> false;
     private volatile String refused;
+    private volatile String ignored;
     private volatile boolean down;
 
     Relay(Agent agent) throws IOException {
@@ -70,6 +71,11 @@ final class Relay {
         refused = text;
     }
 
+    /** Passes on nothing of a connection from its first request that has this text, as the agent does while it seeks a majority. */
+    void ignore(String text) {
+        ignored = text;
+    }
+
     /** Cuts all connections, and each new one until {@link #up}. */
     synchronized void down() throws IOException {
         down = true;
@@ -90,7 +96,12 @@ final class Relay {
         Socket server = new Socket(agent.host(), agent.port());
         sockets.add(client);
         AtomicBoolean cuts = new AtomicBoolean();
+        AtomicBoolean heldUp = new AtomicBoolean();
         copy(client, server, request -> {
+            if (heldUp.get() || ignored != null && request.contains(ignored)) {
+                heldUp.set(true);
+                return;
+            }
             if (refused != null && request.contains(refused)) {
                 send(client, "-ERR CLUSTERDOWN no node answered\r\n");
                 return;

@@ -1,37 +1,55 @@
 package io.regrid.redis;
 
 import java.lang.System.Logger.Level;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import org.redisson.api.RFuture;
 import org.redisson.client.codec.Codec;
+import org.redisson.client.protocol.CommandData;
 import org.redisson.client.protocol.RedisCommand;
-import org.redisson.client.protocol.RedisCommands;
 import org.redisson.command.CommandAsyncExecutor;
 import org.redisson.command.CommandAsyncService;
 import org.redisson.misc.CompletableFutureWrapper;
 
 /**
- * Runs the scripts that renew Redisson's locks. Redisson goes through their slots in turn, and stops at an error. So one slot
- * without a majority would let the locks of all later ones expire.
+ * Runs the scripts that renew Redisson's locks. Redisson goes through their slots in turn, awaits each, and stops at an error. So slots
+ * without a majority would let the locks of later ones expire. Here its round awaits nothing.
  */
 final class RedissonRenewals extends CommandAsyncService {
-    /** A renewal that takes longer goes on beside the next. */
-    private static final long TURN_MILLIS = 100;
+    /** Redisson's action gives up the holds that the reply says are gone, and none that was taken since. So it may come late, or never. */
+    private static final class Unawaited<T> extends CompletableFutureWrapper<T> {
+        Unawaited(CompletableFuture<T> reply) {
+            super(reply);
+        }
+
+        @Override
+        public CompletionStage<Void> thenAccept(Consumer<? super T> action) {
+            super.thenAccept(action);
+            return CompletableFuture.completedFuture(null);
+        }
+    }
+
+    private final RedissonLanes lanes;
 
     RedissonRenewals(CommandAsyncExecutor executor) {
         super(executor, false);
+        lanes = new RedissonLanes(executor.getConnectionManager());
     }
 
-    /** The reply only says which locks need no more renewals. Without it, none is given up. */
     @Override
-    @SuppressWarnings("unchecked")
     public <T> RFuture<T> syncedEval(String key, Codec codec, RedisCommand<T> type, String script, List<Object> keys, Object... params) {
-        T allHeld = (T) (RedisCommands.EVAL_LONG_LIST.equals(type) ? Collections.nCopies(params.length, 1L) : List.copyOf(keys));
-        return new CompletableFutureWrapper<>(super.syncedEval(key, codec, type, script, keys, params).toCompletableFuture().exceptionally(error -> {
-            System.getLogger(RedissonRenewals.class.getName()).log(Level.WARNING, "the lock " + key + " could not be renewed", error);
-            return allHeld;
-        }).completeOnTimeout(allHeld, TURN_MILLIS, TimeUnit.MILLISECONDS));
+        List<Object> words = new ArrayList<>(List.of(script, keys.size()));
+        words.addAll(keys);
+        words.addAll(List.of(params));
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        reply.exceptionally(error -> {
+            System.getLogger(RedissonRenewals.class.getName()).log(Level.WARNING, "the lock " + key + " could not be renewed: " + error);
+            return null;
+        });
+        lanes.add(new CommandData<>(reply, codec, type, words.toArray()));
+        return new Unawaited<>(reply);
     }
 }
