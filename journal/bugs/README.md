@@ -58,6 +58,7 @@ In the order of their names.
 - [A bulk load that fitted was refused on small disks](bulk-load-refused-on-small-disks.md)
 - [A bulk load of middling values stopped slots on small disks](bulk-load-wedges-full-disks.md)
 - [In a bundle, two ioredis Clusters could spend each other's guards](bundled-clusters-share-guards.md)
+- [A burst of slow writes starved after a blip](burst-starves-after-a-blip.md)
 - [Bursts of errors fire no alert](bursts-of-errors-fire-no-alert.md)
 - [A busy connection to the agent never recovered from an outage](busy-agent-connection-never-recovers.md)
 - [A busy client took too long to give up a dead connection](busy-client-outwaits-a-dead-connection.md)
