@@ -7,7 +7,7 @@ const { bulk } = require("./resp.js");
 
 /** Takes the numbered messages of channels from node after node, so that each comes once and in order, or the caller is told. */
 class Streams {
-  /** The number of each channel's last message, by family and name. A key has none. @type {Map<string, { family: string, name: string, number?: string }>} */
+  /** The number of each channel's last message, by family and name. A key has none. @type {Map<string, { family: string, name: string, number?: string, promised?: boolean }>} */
   #heard = new Map();
   /** @type {Item[]} */
   #news = [];
@@ -28,12 +28,13 @@ class Streams {
 
   /** Takes a subscription that was confirmed without a node. If it is to a channel, that will start too late. @param {string} family @param {string} name */
   promise(family, name) {
-    if (!this.#heard.has(`${family} ${name}`)) this.#heard.set(`${family} ${name}`, { family, name });
+    if (!this.#heard.has(`${family} ${name}`)) this.#heard.set(`${family} ${name}`, { family, name, promised: true });
   }
 
-  /** Tells whether it is known to be a channel. @param {string} family @param {string} name */
-  isChannel(family, name) {
-    return this.#heard.get(`${family} ${name}`)?.number !== undefined;
+  /** Tells whether it is known to be a channel, or was promised and may be one. @param {string} family @param {string} name */
+  mayBeChannel(family, name) {
+    const last = this.#heard.get(`${family} ${name}`);
+    return last?.number !== undefined || last?.promised === true;
   }
 
   /** @param {string} family @param {string} name */

@@ -184,7 +184,7 @@ class Subscriber {
   async #unsubscribe(name, keys) {
     const family = name.replace("unsubscribe", "");
     const held = this.#keys[family];
-    const channels = (keys.length > 0 ? keys : [...held]).filter((key) => this.#streams.isChannel(family, key));
+    const channels = (keys.length > 0 ? keys : [...held]).filter((key) => this.#streams.mayBeChannel(family, key));
     const leave = async () => {
       if (!this.#connected) await this.#connect();
       await this.#request(name, keys);

@@ -72,3 +72,17 @@ test("an unsubscription hides no message of a node that has fallen silent", asyn
   await client.unsubscribe("redisson_news");
   assert.deepEqual(heard, ["first", "last"]);
 });
+
+test("a channel that was confirmed in an outage gets its error though it is left before a node has it", async (t) => {
+  const rig = await startRig(t);
+  const client = new IORedis(exactlyOnce({ host: "127.0.0.1", port: rig.ports[0] }, { timeout: 2000 }));
+  t.after(() => client.disconnect());
+  const missed = [];
+  client.on("error", ({ message }) => message.includes("were missed") && missed.push(message));
+  await until(() => client.status === "ready");
+  for (const node of [0, 1, 2]) await rig.cause(`freeze ${node}`);
+  await client.subscribe("redisson_news");
+  await client.unsubscribe("redisson_news");
+  await rig.cause("mend");
+  assert.deepEqual(missed, ["ERR messages of the channel were missed: redisson_news"]);
+});
