@@ -17,4 +17,6 @@ Every blocking call now takes a lock and looks for a subscription. In three runs
 JavaScript's error also comes if nothing was published meanwhile, which it cannot know.
 
 **Test.** `test_channels.py`, and the last two tests of `outages.test.js`.
-`test_a_subscriber_goes_on_after_an_alarm` had its first alarm land in the read that sent the subscription. It now lands in `subscribe`, which raises it and is called again.
+`test_a_subscriber_goes_on_after_an_alarm` had its first alarm land in the read that sent the subscription. It was changed to land in `subscribe`, which was then called again.
+
+**Later** a tester broke this in four ways, and the sender now waits after all: [an alarm lost messages](alarm-in-subscribe-loses-messages.md), which that change of the test had hidden; [the listener starved](subscriptions-starve-the-listener.md); [a subscription beside it was late](subscribe-beside-a-listener-is-late.md); and [a promised channel was left in silence](promised-channel-is-left-in-silence.md).

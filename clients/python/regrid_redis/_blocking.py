@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 import redis
 from redis.cluster import ClusterPipeline
 
-from ._channel import Channel
+from ._channel import LOOK_SECONDS, Channel
 from ._diverted import Guarded, pool_settings, refuse_unsafe
 from ._link import run_blocking
 from ._nodes import Address, Nodes, timeout_of
@@ -33,6 +33,7 @@ from ._version import CONNECT, GREET, Transaction, poll_by_reading, queue_of, sp
 _Client = TypeVar("_Client", bound=redis.Redis | redis.RedisCluster)
 
 _READ_BYTES = 64 << 10
+_MAX_UNREAD = 32 << 20  # bytes of replies. Beyond that a subscription waits for the reader, since messages come with its reply.
 
 
 def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterable[str] = (), discover: bool = True) -> _Client:
@@ -84,6 +85,22 @@ def _change_classes() -> None:
     drop_guards_at_reset(pipeline, lambda own: (own.transaction or own.watching) and own.connection)
     if Transaction:
         drop_guards_at_reset(Transaction, lambda own: own._transaction_connection)
+    for name in "subscribe", "psubscribe", "ssubscribe", "unsubscribe", "punsubscribe", "sunsubscribe":
+        setattr(redis.client.PubSub, name, _then_join(getattr(redis.client.PubSub, name)))
+
+
+def _then_join(method: Callable[..., Any]) -> Callable[..., Any]:
+    """The send is too early for that: redis-py has yet to note the handlers, and would drop the connection at an alarm."""
+
+    @functools.wraps(method)
+    def joining(own: Any, /, *args: Any, **handlers: Any) -> Any:
+        result = method(own, *args, **handlers)
+        if isinstance(grid := getattr(own.connection, "_sock", None), _GridSocket):
+            with _showing_interruptions():
+                grid.join()
+        return result
+
+    return joining
 
 
 def _route_by_first_key(client: Any) -> None:
@@ -357,13 +374,14 @@ class _Wire:
 
 
 class _GridSocket:
-    """What redis-py takes for its socket. The work is done in recv, when a reply is wanted, but a subscription leaves at once."""
+    """What redis-py takes for its socket. The work is done in recv, when a reply is wanted, or in join."""
 
     def __init__(self, home: Address, channel: Channel) -> None:
         self._home, self._channel = home, channel
         self._replies = io.BytesIO()
         self._later: deque[bytes] = deque()  # the replies behind those
-        self._turn = threading.Lock()  # since one thread may subscribe while another listens
+        self._bytes_in = self._bytes_out = 0  # of those
+        self._turn: list[int] = []  # One thread may subscribe while another listens. The first in here may work.
         self._timeout: float | None = None
 
     def settimeout(self, timeout: float | None) -> None:
@@ -371,15 +389,34 @@ class _GridSocket:
 
     def sendall(self, data: bytes) -> None:
         self._channel.accept(data, threading.get_ident())
-        if self._channel.has_subscription and not self._turn.locked():  # if it is, the listener sees to that
-            with self._turn:
-                while self._channel.is_joining:
-                    self._work(math.inf)
 
-    def _work(self, seconds: float) -> None:
+    def join(self) -> None:
+        """Wait until the commands so far have reached a node. A signal's handler leaves that to the work that it interrupts."""
+        is_joining = self._channel.joining()
+        while is_joining() and self._bytes_in - self._bytes_out < _MAX_UNREAD and threading.get_ident() not in self._turn:
+            self._work(math.inf, is_joining)
+
+    def _work(self, seconds: float, is_needed: Callable[[], bool]) -> None:
+        """Nobody waits for the turn, since the thread that has it may do what is needed, and may keep it for long."""
+        me = threading.get_ident()
+        try:
+            self._turn.append(me)
+            if self._turn[0] == me:
+                with _hiding_interruptions():
+                    if is_needed() and (replies := run_blocking(self._channel.next_replies(seconds))):
+                        self._later.append(replies)
+                        self._bytes_in += len(replies)
+                return
+        finally:
+            self._turn.remove(me)
         with _hiding_interruptions():
-            if replies := run_blocking(self._channel.next_replies(seconds)):
-                self._later.append(replies)
+            time.sleep(LOOK_SECONDS)
+
+    def _has_run_dry(self) -> bool:
+        if self._later:
+            return False
+        self._channel.mirrors.delivered()
+        return True
 
     def recv(self, size: int) -> bytes:
         channel = self._channel
@@ -387,20 +424,14 @@ class _GridSocket:
         deadline = time.monotonic() + (math.inf if self._timeout is None else self._timeout)
         while not (data := self._replies.read(size)):
             if self._later:
+                self._bytes_out += len(self._later[0])
                 self._replies = io.BytesIO(self._later.popleft())
                 continue
             if not channel.has_commands and channel.over:
                 break
             if not channel.has_commands and not channel.listens:
                 raise BlockingIOError(errno.EWOULDBLOCK, "no reply is owed")
-            with self._turn:
-                if not self._later:
-                    channel.mirrors.delivered()
-                    self._work(max(deadline - time.monotonic(), 0.001))
-            while channel.has_subscription:  # which another thread has added meanwhile
-                with self._turn:
-                    if channel.has_subscription:
-                        self._work(0)
+            self._work(max(deadline - time.monotonic(), 0.001), self._has_run_dry)
             if not self._later and time.monotonic() >= deadline:
                 raise TimeoutError("no message came")
         return data

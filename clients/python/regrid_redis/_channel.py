@@ -23,7 +23,8 @@ from ._trouble import Trouble
 from ._watch import Watch
 
 # How long a subscriber listens before it looks for commands, which another thread or task may have added.
-_LISTEN_SECONDS = 0.05
+# Commands come in bursts, so it listens for no longer than the last one is ago.
+LOOK_SECONDS, _LISTEN_SECONDS = 0.001, 0.05
 _CONNECT_SECONDS = 5.0
 
 
@@ -45,6 +46,7 @@ class Channel:
         self._deliverer = Deliverer(self._link, nodes.timeout)
         self._subscriber = Subscriber(self._listening_link, greeting, nodes.timeout, mirrors)
         self.listens = False  # whether it has ever subscribed, after which replies come unasked
+        self._ran, self._ran_at = 0, 0.0  # the number of the subscriber's commands, and when the last one ended
         self._waiting_since = 0.0  # since when commands have waited with no batch being answered in time
 
         self.reader: object = None  # the thread or task that is to read the replies
@@ -79,15 +81,12 @@ class Channel:
     def has_commands(self) -> bool:
         return bool(self._session.commands)
 
-    @property
-    def has_subscription(self) -> bool:
-        """Whether the next command is a subscriber's, whose reply the client may not ask for until much later."""
-        return self.has_commands and self._session.next_for_subscriber(self._subscriber.active) is not None
-
-    @property
-    def is_joining(self) -> bool:
-        """Whether a subscription has yet to reach a node, or to get its error."""
-        return (self.has_subscription or self._subscriber.is_joining) and not (self.over or self._session.closing)
+    def joining(self) -> Callable[[], bool]:
+        """Return a test of whether the subscriptions so far have yet to reach a node, or to get their error."""
+        last = len(self._session.commands) + self._ran  # in this order, another thread's work can only make it too large
+        return lambda: (
+            ((self.has_commands and self._ran < last) or self._subscriber.is_joining) and not (self.over or self._session.closing)
+        )
 
     @property
     def holds_too_much(self) -> bool:
@@ -109,11 +108,13 @@ class Channel:
     async def next_replies(self, seconds: float = _LISTEN_SECONDS, wanted: Callable[[], bool] = lambda: True) -> bytes:
         """Return the replies to the next batch of commands. If there is none, listen for up to so long, and return any news if wanted."""
         if not self.has_commands:
-            return await self._subscriber.listen(min(seconds, _LISTEN_SECONDS), wanted)
+            calm = max(time.monotonic() - self._ran_at, LOOK_SECONDS)
+            return await self._subscriber.listen(min(seconds, calm, _LISTEN_SECONDS), wanted)
         if command := self._session.next_for_subscriber(self._subscriber.active):
             self.listens = True
             self._link.drop()
             replies = await self._subscriber.run(command)
+            self._ran, self._ran_at = self._ran + 1, time.monotonic()
             self._session.commands.popleft()  # only now, since a subscriber goes on after a signal's handler has raised
             return replies
         failure = await self._learn() if self._nodes.catalog.lacks(head := self._session.commands[0]) else ""

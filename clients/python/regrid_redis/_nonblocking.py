@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import redis.asyncio
 from redis.asyncio.cluster import ClusterNode, ClusterPipeline, NodesManager
 
-from ._channel import Channel
+from ._channel import LOOK_SECONDS, Channel
 from ._diverted import Guarded, pool_settings, refuse_unsafe
 from ._link import pause_after
 from ._nodes import Address, Nodes, timeout_of
@@ -86,6 +86,21 @@ def _change_classes() -> None:
         return own
 
     ClusterPipeline.initialize = enter  # type: ignore[method-assign,assignment]
+    for name in {"subscribe", "psubscribe", "ssubscribe"} & vars(redis.asyncio.client.PubSub).keys():
+        setattr(redis.asyncio.client.PubSub, name, _then_join(getattr(redis.asyncio.client.PubSub, name)))
+
+
+def _then_join(method: Callable[..., Awaitable[Any]]) -> Callable[..., Awaitable[Any]]:
+    """As for a blocking client."""
+
+    @functools.wraps(method)
+    async def joining(own: Any, /, *args: Any, **handlers: Any) -> Any:
+        result = await method(own, *args, **handlers)
+        if isinstance(stream := getattr(own.connection, "_writer", None), _GridStream):
+            await stream.join()
+        return result
+
+    return joining
 
 
 def _require_unused(connections: object) -> None:
@@ -312,6 +327,7 @@ class _GridStream(asyncio.StreamReader):
         self._written = bytearray()
         self._worker: asyncio.Task[None] | None = None
         self._ended = False
+        self._looking = asyncio.Lock()  # so that of many tasks in join only one polls
 
     def _catch_up(self) -> None:
         """A reader that has read all else gets the newest states at once, or it would take their absence for no change."""
@@ -345,11 +361,23 @@ class _GridStream(asyncio.StreamReader):
         if self._worker is None or self._worker.done():
             self._worker = asyncio.create_task(self._work())
 
+    async def join(self) -> None:
+        """Wait until the subscriptions so far have reached a node."""
+        is_joining = self._channel.joining()
+        async with self._looking:
+            while is_joining() and self._worker and not (self._worker.done() or self._waits_for_reader):
+                await asyncio.sleep(LOOK_SECONDS)
+
+    @property
+    def _waits_for_reader(self) -> bool:
+        unread = len(self._buffer)
+        return not self._channel.has_commands and (unread > _MAX_UNREAD or (unread > 0 and self._channel.holds_too_much))
+
     async def _work(self) -> None:
         channel = self._channel
         try:
             while channel.has_commands or (channel.listens and not channel.over):
-                if not channel.has_commands and (len(self._buffer) > _MAX_UNREAD or (self._buffer and channel.holds_too_much)):
+                if self._waits_for_reader:
                     await asyncio.sleep(0.05)
                 else:
                     self.feed_data(await channel.next_replies(wanted=lambda: not self._buffer))

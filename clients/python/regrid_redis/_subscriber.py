@@ -110,9 +110,11 @@ class Subscriber:
         if not self.active:
             self._served_at = self._left_at = time.monotonic()
         family = name.removesuffix(b"subscribe")
-        held, earlier = self._keys[family], self._take_news()
+        held = self._keys[family]
+        if earlier := self._take_news():
+            self._verdicts.append(earlier)  # where it outlasts a signal's handler that raises
         if refusal := await self._subscribe(family, command[1:]):
-            return earlier + self._take_news() + error_reply(masked(refusal))
+            return self._take_news() + error_reply(masked(refusal))
         for key in command[1:]:
             is_new, held[key] = key not in held, None
             self._told.pop((family, key), None)
@@ -121,7 +123,7 @@ class Subscriber:
             self._owed.append(_Owed(family, key, is_new, self._confirmation(name, key, family)))
         if self._connected:
             self._confirm(family)
-        return earlier + self._take_news()
+        return self._take_news()
 
     def _confirm(self, family: bytes, key: bytes | None = None) -> None:
         """A node has taken that key, or all of the family's."""

@@ -2,8 +2,10 @@
 
 import asyncio
 import os
-import time
+import queue
+import threading
 import unittest
+import unittest.mock
 import uuid
 
 import redis
@@ -35,20 +37,61 @@ class Channels(unittest.TestCase):
             self.client.publish(self.name, "later")
             self.assertEqual(subscription.get_message(timeout=60)["data"], b"answer")
 
+    def listen_in_a_thread(self, **handlers: object) -> redis.client.PubSub:
+        subscription = self.enterContext(self.client.pubsub())
+        subscription.subscribe(**handlers)
+        listener = subscription.run_in_thread(sleep_time=0.1)
+        self.addCleanup(listener.join)
+        self.addCleanup(listener.stop)
+        return subscription
+
     def test_so_it_does_beside_a_thread_that_listens(self) -> None:
-        with self.client.pubsub() as subscription:
-            heard = set()
-            subscription.subscribe(**{self.name: print})
-            listener = subscription.run_in_thread(sleep_time=0.01)
-            self.addCleanup(listener.join)
-            for name in (f"{self.name}:{i}" for i in range(10)):
-                subscription.subscribe(**{name: lambda message: heard.add(message["channel"].decode())})
-                while name not in heard and listener.is_alive():
-                    self.client.publish(name, "hello")
-                    time.sleep(0.01)
-            listener.stop()
-            listener.join()
-        self.assertEqual(len(heard), 10)
+        subscription, heard = self.listen_in_a_thread(**{self.name: print}), queue.Queue()
+        for name in (f"{self.name}:{i}" for i in range(10)):
+            subscription.subscribe(**{name: heard.put})
+            self.client.publish(name, "answer")
+            self.client.publish(name, "later")
+            self.assertEqual([heard.get(timeout=20)["data"] for _ in range(2)], [b"answer", b"later"])
+
+    def test_so_it_does_in_asyncio(self) -> None:
+        async def run() -> None:
+            client = regrid_redis.asyncio.exactly_once(redis.asyncio.Redis(host=HOST, port=PORT), timeout=60)
+            async with client, client.pubsub() as subscription:
+                for name in (f"{self.name}:{i}" for i in range(3)):
+                    await subscription.subscribe(name)
+                    self.client.publish(name, "answer")
+                    self.assertEqual((await subscription.get_message(timeout=60))["type"], "subscribe")
+                    await client.publish(name, "later")
+                    self.assertEqual((await subscription.get_message(timeout=60))["data"], b"answer")
+                    self.assertEqual((await subscription.get_message(timeout=60))["data"], b"later")
+
+        asyncio.run(run())
+
+    def test_a_listener_gets_messages_while_commands_keep_coming(self) -> None:
+        heard, enough = queue.Queue(), threading.Event()
+        subscription = self.listen_in_a_thread(**{self.name: heard.put})
+        self.addCleanup(enough.set)
+        subscriber = subscription.connection._channel._subscriber
+        run, running = subscriber.run, threading.Event()
+
+        async def run_and_add_another(command: list[bytes]) -> bytes:
+            running.set()
+            if not enough.is_set():
+                subscription.execute_command("SUBSCRIBE", f"{self.name}:other")
+            return await run(command)
+
+        subscriber.run = run_and_add_another
+        subscription.subscribe(f"{self.name}:other")
+        running.wait()
+        self.client.publish(self.name, "hello")
+        self.assertEqual(heard.get(timeout=20)["data"], b"hello")
+
+    def test_subscriptions_wait_for_a_reader_that_is_far_behind(self) -> None:
+        with self.client.pubsub() as subscription, unittest.mock.patch("regrid_redis._blocking._MAX_UNREAD", 1):
+            subscription.subscribe(self.name)
+            subscription.subscribe(f"{self.name}:other")
+            self.assertEqual(len(subscription.connection._sock._later), 1)
+            self.assertEqual(self.kinds_heard(subscription, 2), ["subscribe", "subscribe"])
 
     def test_an_unsubscription_hides_no_message_of_a_node_that_has_died(self) -> None:
         rig = Rig()

@@ -249,15 +249,42 @@ class Interruptions(unittest.TestCase):
 
     def test_a_subscriber_goes_on_after_an_alarm(self) -> None:
         subscription = self.enterContext(self.other.pubsub())
+        self.other.ping()  # so that no alarm lands in the greeting
         with alarm_in(socket.socket, "recv", too_slow), self.assertRaisesRegex(TimeoutError, "too slow"):
             subscription.subscribe(self.key)
-        subscription.subscribe(self.key)
-        self.assertEqual(subscription.get_message(timeout=TIMEOUT)["type"], "subscribe")
-        self.assertEqual(subscription.get_message(timeout=TIMEOUT)["data"], b"0")
-        self.other.set(self.key, "new")
-        with alarm_in(socket.socket, "recv", too_slow), self.assertRaisesRegex(TimeoutError, "too slow"):
+        for expected in "subscribe", "message":
+            if expected == "message":
+                self.assertEqual(subscription.get_message(timeout=TIMEOUT)["data"], b"0")
+                self.other.set(self.key, "new")
+            with alarm_in(socket.socket, "recv", too_slow), self.assertRaisesRegex(TimeoutError, "too slow"):
+                subscription.get_message(timeout=TIMEOUT)
+            self.assertEqual(subscription.get_message(timeout=TIMEOUT)["type"], expected)
+
+    def test_an_alarm_in_a_subscribers_command_costs_no_message(self) -> None:
+        def check_health(subscription: redis.client.PubSub) -> None:
+            subscription.connection.health_check_interval, subscription.connection.next_health_check = 600, 0
             subscription.get_message(timeout=TIMEOUT)
-        self.assertEqual(subscription.get_message(timeout=TIMEOUT)["type"], "message")
+
+        name = f"redisson_{self.key}"  # which is a channel
+        for command in lambda own: own.subscribe(f"{name}:new"), lambda own: own.unsubscribe(f"{name}:old"), check_health:
+            with self.subTest(command), self.other.pubsub() as subscription:
+                subscription.subscribe(name, f"{name}:old")
+                for _ in range(2):
+                    self.assertEqual(subscription.get_message(timeout=TIMEOUT)["type"], "subscribe")
+                self.other.publish(name, "before")
+                with alarm_in(socket.socket, "recv", too_slow), self.assertRaisesRegex(TimeoutError, "too slow"):
+                    command(subscription)
+                subscription.subscribe(name)
+                self.other.publish(name, "after")
+                heard = (message["data"] for message in subscription.listen() if message["type"] == "message")
+                self.assertEqual(next(heard), b"before")
+                self.assertEqual(next(heard), b"after")
+
+    def test_a_handler_may_end_the_listening_that_it_interrupts(self) -> None:
+        subscription = self.enterContext(self.other.pubsub())
+        subscription.subscribe(f"redisson_{self.key}")
+        with alarm_in(socket.socket, "recv", lambda *_: subscription.unsubscribe()):
+            self.assertEqual([message["type"] for message in subscription.listen()], ["subscribe", "unsubscribe"])
 
     def test_a_greeting_that_is_cut_short_is_made_anew(self) -> None:
         client = self.connect(client_name="named")
