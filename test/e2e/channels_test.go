@@ -287,3 +287,33 @@ func TestASubscriberThatIsBehindGetsItsMessagesBeforeItsSubscriptionEnds(t *test
 		subscriber.expect("PING -> PONG")
 	}
 }
+
+func TestEachChannelOfASubscriptionCountsTowardItsUsersRate(t *testing.T) {
+	t.Parallel()
+	dir, passwords, admin := makeCreds(t)
+	admin.Password = passwords.admin
+	password := strings.Repeat("p", 32)
+	writeFile(t, dir, "users.acl", fmt.Sprintf("user slow on >%[1]s rate=1 ~* +@all\nuser quick on >%[1]s rate=200 ~* +@all\n", password))
+	addr := foundWithChannels(t, local.Options{Nodes: 1, Creds: dir}).Nodes[0].Addr
+	subscribed := func(user, greeting string, count int) *conversation {
+		target := admin
+		target.User, target.Password = user, password
+		c, command := converse(t, target, addr), "SUBSCRIBE"
+		for i := range count {
+			command += fmt.Sprint(" ch:", i)
+		}
+		c.pipeline(greeting)
+		c.pipeline(command)
+		for range count - 1 {
+			_, err := c.hear()
+			must(t, err)
+		}
+		return c
+	}
+	subscribed("slow", "CLUSTER ID", 1000).expect("SUBSCRIBE ch:more -> -ERR TRYAGAIN")
+	began := time.Now()
+	subscribed("quick", "PING", 260).expect(`SUBSCRIBE ch:more -> ["subscribe" "ch:more" 261]`) // A stock library would not ask again, so it waits.
+	if waited := time.Since(began); waited < 250*time.Millisecond {
+		t.Errorf("61 names beyond a second's worth took %v", waited)
+	}
+}

@@ -106,27 +106,16 @@ func TestALimitIsOnlyARefusalOnAConnectionThatIsInUse(t *testing.T) {
 	}
 }
 
-func TestEachNameOfASubscriptionCountsTowardItsUsersRate(t *testing.T) {
-	r := startRig(t, withUsers(t, "user slow on >s rate=1 ~* +@all", "user quick on >q rate=200 ~* +@all"))
+// A package restores them all at once, and takes a refusal for a node without room.
+func TestSubscriptionsToKeysCountTowardNoRate(t *testing.T) {
+	r := startRig(t, withUsers(t, "user slow on >s rate=1 ~* +@all"))
 	watch(r, 7, "v")
-	subscribe := func(c *testClient, count int) {
-		c.sendRaw(encode("SUBSCRIBE " + strings.Join(numberedKeys(count), " ")))
-		c.hear(2 * count)
-	}
 	own := r.dial()
 	own.converse("AUTH slow s -> OK")
 	own.do("CLUSTER ID")
-	subscribe(own, 100)
-	own.converse("SUBSCRIBE k -> -ERR " + errOverRate)
-
-	restoring := r.dial() // A stock library would not ask again, so it is made to wait.
-	restoring.converse("AUTH quick q -> OK")
-	began := time.Now()
-	subscribe(restoring, 260)
-	restoring.converse(`SUBSCRIBE k -> ["subscribe" "k" 261]`)
-	if waited := time.Since(began); waited < 250*time.Millisecond {
-		t.Errorf("61 names beyond a second's worth took %v", waited)
-	}
+	own.sendRaw(encode("SUBSCRIBE " + strings.Join(numberedKeys(100), " ")))
+	own.hear(200)
+	own.converse(`SUBSCRIBE k -> ["subscribe" "k" 101]`)
 }
 
 // ioredis takes an error that answers no command for a broken protocol, and ends its program.

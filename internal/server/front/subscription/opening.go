@@ -47,7 +47,7 @@ type opening struct {
 	joined       []*topic
 	added, ready int
 	confirmed    bool
-	// paid says that its keys have been counted toward its user's rate, and timed that a visit is to come for that.
+	// paid says that its channels have been counted toward its user's rate, and timed that a visit is to come for that.
 	paid, timed bool
 	// signs counts the timers of signalListing, and signDue says that the last has ended.
 	signs   int
@@ -94,7 +94,7 @@ func (s *Set) continueOpening(o *opening) Verdict {
 	if o.limit != "" {
 		return s.awaitClose(o)
 	}
-	if o.paid = o.paid || s.conn.Spend(len(o.keys)); !o.paid {
+	if o.paid = o.paid || s.pay(o); !o.paid {
 		return s.meetRate(o)
 	}
 	switch limit := s.joinSome(o); {
@@ -108,6 +108,17 @@ func (s *Set) continueOpening(o *opening) Verdict {
 		return s.awaitReads(o)
 	}
 	return Verdict{}
+}
+
+// pay counts a command's channels toward its user's rate, since each is a write. Keys and prefixes are only watched.
+func (s *Set) pay(o *opening) bool {
+	channels := 0
+	for _, key := range o.keys {
+		if o.family != Pattern && s.conn.IsChannel(key) {
+			channels++
+		}
+	}
+	return channels == 0 || s.conn.Spend(channels)
 }
 
 // endOpening reports whether the commands behind a PSUBSCRIBE have just been let go on.
