@@ -25,6 +25,7 @@ In the order of their names.
 - [The agent ended a bar too soon: without `sock_diag`, and behind large replies](agent-without-sock-diag-deletes-unread.md)
 - [Under its systemd unit, only root could use the agent](agents-unit-shuts-its-clients-out.md)
 - [`UNSUBSCRIBE` at the agent dropped messages that were published before it](agents-unsubscribe-drops-messages.md)
+- [An alarm in `subscribe` lost a Python subscriber's messages](alarm-in-subscribe-loses-messages.md)
 - [Python's package swallowed an alarm that landed while it waited for a node](alarm-is-swallowed.md)
 - [An alarm left a transaction's guards in the pool](alarm-leaves-guards-in-the-pool.md)
 - [An alarm that raised TimeoutError made redis-py send a write again](alarm-timeout-doubles-a-write.md)
@@ -566,6 +567,7 @@ In the order of their names.
 - [A user with rights by prefix waited in no order](prefix-user-loses-the-line.md)
 - [A call whose context had ended blamed the clocks](probe-blames-the-clocks.md)
 - [After a short pause, Go clients keep a shared link full for good](probes-keep-a-shared-link-full.md)
+- [JavaScript left a promised channel in silence](promised-channel-is-left-in-silence.md)
 - [redis-py's cluster clients stopped renewing a lease after a short outage](python-cluster-stops-renewing.md)
 - [Hundreds of Python waiters in one process were served out of order](python-crowd-loses-its-order.md)
 - [Python lost leases in a failover with TLS](python-leases-are-lost-in-a-failover-with-tls.md)
@@ -786,11 +788,13 @@ In the order of their names.
 - [A client with no password failed the probes](stranger-fails-the-probes.md)
 - [A client without a password made the agent hold a gigabyte](stranger-fills-the-agent.md)
 - [Nodes that were down never heard of strict](strict-unknown-to-absent-nodes.md)
+- [A Python subscription beside a listener left late](subscribe-beside-a-listener-is-late.md)
 - [Subscribing passed a user's rate, and wrote](subscribe-passes-a-rate.md)
 - [Who subscribed before `configure --channels` heard no message, and no end](subscriber-before-configure.md)
 - [With one node dead, the packages went back to their frozen node](subscriber-goes-back-to-its-frozen-node.md)
 - [A subscriber whose nodes froze got its error after 7.75 s, with a timeout of 5 s](subscriber-is-told-late.md)
 - [Subscribers heard of a deletion a minute late](subscriber-misses-a-deletion.md)
+- [Subscriptions starved a Python listener](subscriptions-starve-the-listener.md)
 - [After a power cut, a thousand slots never serve](successor-never-resumes.md)
 - [Without cluster ports, a sum has each key once for each node](sums-repeat-keys-without-cluster-ports.md)
 - [An original counted again after its copy had replaced it](superseded-original-counts-again.md)

@@ -13,6 +13,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A pipelined delete ran behind a refused read, in the agent and the packages. | [1](delete-runs-behind-an-unlisted-refusal.md), [2](sessions-own-refusal-bars-nothing.md), [3](agent-without-sock-diag-deletes-unread.md) |  |
 | mended | The same for a stock client at a node. | [1](stock-client-deletes-unread-keys.md) |  |
 | limit | Such a delete still runs if it comes after the library has the error, or reaches a node after the error has left. | [1](agent-deletes-unread-keys.md) | [test](../../test/known/bugs/delete-follows-an-ignored-refusal.sh) |
+| open | At the agent, a read that an old bar refuses raises no bar of its own, so a delete behind it runs. That is new since release 8. |  | none yet |
 | open | At a node, a write destroys what a like command had failed to read. |  | [test](../../test/known/bugs/alike-write-destroys-unread.sh) |
 | mended | A retried write passed a later one. | [1](retried-write-passes-a-later-one.md) |  |
 | mended | `import --replace` deleted live bound keys. | [1](replace-deletes-a-bound-key-that-it-has.md) |  |
@@ -22,9 +23,9 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | open | It can still drop some of hundreds of very long replies of scripts. Two tries with 400 clients and 128 MiB did not show it. | [1](node-drops-what-a-pop-has-taken.md) | none yet |
 | mended | A closed client still took a job, or overwrote a value. | [1](closed-package-still-pops.md), [2](closed-clients-pipeline-starts.md) |  |
 | mended | Subscribers lost messages in silence. | [1](unsubscribe-drops-messages.md), [2](agents-unsubscribe-drops-messages.md), [3](package-subscribers-miss-messages.md), [4](goredis-subscribe-is-not-sent.md) |  |
-| open | JavaScript leaves a channel that no node has confirmed without telling of missed messages. |  | [test](../../test/known/bugs/js-leaves-a-promised-channel-in-silence.sh) |
-| open | A Python subscription beside a listening thread starts late. |  | [test](../../test/known/bugs/subscribe-beside-a-listener-is-late.sh) |
-| open | An alarm in Python's `subscribe` loses other channels' messages. That is new since release 8. |  | [test](../../test/known/bugs/alarm-in-subscribe-loses-messages.sh) |
+| mended | JavaScript leaves a channel that no node has confirmed without telling of missed messages. | [1](promised-channel-is-left-in-silence.md) |  |
+| mended | A Python subscription beside a listening thread starts late. | [1](subscribe-beside-a-listener-is-late.md) |  |
+| mended | An alarm in Python's `subscribe` loses other channels' messages. That is new since release 8. | [1](alarm-in-subscribe-loses-messages.md) |  |
 | mended | Redisson's `poll` said "empty" and took the job. Lettuce confirmed queued writes, and went on after a failed `WATCH`. | [1](redisson-times-and-resends-by-itself.md), [2](lettuce-leaves-a-multi-open.md), [3](redisson-batch-joins-another.md) |  |
 | mended | keyv and Rails dropped a bulk write across slots. The manual has a set-up for each, without which they still do. | [1](caches-hide-a-refused-bulk-write.md) |  |
 | open | `recover` can serve a copy that an earlier release tore. Found by reading. | [1](recover-shows-half-a-transaction.md) | none yet |
@@ -132,10 +133,13 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A `WATCH` that met an outage failed the pool's next caller. | [1](refused-watch-aborts-the-next-caller.md) |  |
 | limit | One that is wrong in itself still does. | [1](refused-watch-aborts-the-next-caller.md) | [test](../../test/known/bugs/refused-watch-aborts-the-next-caller.sh) |
 | mended | Under its systemd unit, only root could use the agent. | [1](agents-unit-shuts-its-clients-out.md) |  |
+| open | The agent never answers an `UNSUBSCRIBE` during a burst. That is new since release 8. |  | none yet |
+| open | go-redis's renewals skip the program's hooks. That is new since release 8. |  | none yet |
+| open | The health check takes a stuck go-redis subscriber past its limit of memory. That is new since release 8. |  | none yet |
 | mended | After an error that it had awaited, a JavaScript caller of the agent had its next write refused. No release had that. | [1](../ending-a-bar.md) |  |
 | mended | A burst of Go calls starved after a blip. No release had that. | [1](burst-starves-after-a-blip.md) |  |
 | open | A large write of the Go client waits for a frozen node. That is new since release 8. |  | [test](../../test/known/bugs/large-write-waits-for-a-frozen-node.sh) |
-| open | Python's subscriptions starve its listener. That is new since release 8. |  | [test](../../test/known/bugs/subscriptions-starve-the-listener.sh) |
+| mended | Python's subscriptions starve its listener. That is new since release 8. | [1](subscriptions-starve-the-listener.md) |  |
 | open | A stock connection stalls behind one hash. That is new since release 8. |  | [test](../../test/known/bugs/shared-connection-stalls-behind-one-hash.sh) |
 | open | A refusal dooms a later `WATCH` of its pipeline. That is new since release 8. |  | [test](../../test/known/bugs/refusal-dooms-a-later-watch.sh) |
 | open | `NOSCRIPT` aborts a watched transaction. That is new since release 8. |  | [test](../../test/known/bugs/noscript-aborts-a-watched-transaction.sh) |
