@@ -108,6 +108,7 @@ type call struct {
 	// refusedStep is the first error among the replies to the preamble.
 	refusedStep []byte
 	reply       resp.Value
+	ordinary    bool // that is an error which Valkey would give too, as the node has said
 	encoded     []byte
 	elems       [3]resp.Value // room for the usual reply's elements
 }
@@ -222,6 +223,9 @@ func (c *call) receive(v resp.Value, encoded []byte) {
 func (c *call) keep(v resp.Value, encoded []byte) {
 	if c.refusedStep != nil && v.Kind == resp.Error {
 		v.Bytes = c.refusedStep
+	}
+	if c.ordinary = false; v.Kind == resp.Error {
+		v.Bytes, c.ordinary = resp.CutOrdinary(v.Bytes)
 	}
 	switch {
 	case c.verbatim && v.Kind != resp.Error:

@@ -137,6 +137,7 @@ func (op *operation) attemptByDatagram(ctx context.Context, shape courier.Shape)
 	switch r := c.routes.Load(); {
 	case err == nil:
 		op.keep(reply, lone.Encoded())
+		op.ordinary = lone.Ordinary
 	case errors.Is(err, courier.ErrNeedsTCP):
 		return false
 	case errors.Is(err, courier.ErrNoNode) && len(r.nodes) > r.regular: // A configured address may be the only way left.

@@ -29,7 +29,7 @@ func (n *node) greet(ctx context.Context, socket io.Writer, replies *resp.Reader
 	for _, command := range commands {
 		greeting = resp.AppendCommand(greeting, command...)
 	}
-	if _, err := socket.Write(resp.AppendCommand(greeting, "CLIENT", "CAPA", "keywise", "release", "listing", "numbers")); err != nil {
+	if _, err := socket.Write(resp.AppendCommand(greeting, "CLIENT", "CAPA", "keywise", "release", "listing", "numbers", "ordinary")); err != nil {
 		return 0, err
 	}
 	var id string

@@ -91,7 +91,7 @@ func (op *operation) race(ctx context.Context, first *conn) *node {
 			first.abandon(op.call, errSilent)
 			op.noteUnanswered(op.call)
 			first.outrun()
-			op.reply, op.failure = hedge.reply.Clone(), nil
+			op.reply, op.ordinary, op.failure = hedge.reply.Clone(), hedge.ordinary, nil
 			op.encoded, hedge.encoded = hedge.encoded, op.encoded
 			return last.node
 		}

@@ -71,8 +71,7 @@ func (s *step) told() string {
 
 // unread reports whether a step has been given up or refused that was to tell what its keys hold.
 func (s *step) unread() bool {
-	line, failed := bytes.CutPrefix(s.Reply, []byte("-"))
-	return failed && s.mayTell() && (!s.Served || resp.Withholds(bytes.TrimSpace(line)))
+	return s.Withholds() && s.mayTell()
 }
 
 func (s *step) mayTell() bool {
@@ -271,7 +270,7 @@ func keepOrder(steps []*step) {
 	heldUp := false
 	for _, s := range steps {
 		if s.Served && !s.ordered() && (unsettled.meets(s) || heldUp && len(s.All) == 0) {
-			s.Reply, s.Served, s.trouble = nil, false, errHeldUp
+			s.Reply, s.Served, s.Ordinary, s.trouble = nil, false, false, errHeldUp
 		}
 		if s.open() {
 			heldUp = true

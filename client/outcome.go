@@ -72,6 +72,7 @@ func (s *step) judge(ctx context.Context) {
 		s.trouble = cause
 	case s.failure == nil && !s.doubt && s.isOwnError():
 		s.settle(textOf(cause), true)
+		s.Ordinary = s.ordinary
 	default:
 		s.giveUp(cause)
 	}

@@ -102,7 +102,7 @@ func (u *unread) addItem(c *Client, it item, err error) {
 	}
 	line, _ := errors.AsType[ServerError](err)
 	switch {
-	case errors.Is(err, ErrNotApplied) && !resp.Withholds([]byte(line)):
+	case errors.Is(err, ErrNotApplied) && (it.call.ordinary && line == it.call.refusal() || !resp.Withholds([]byte(line))):
 	case it.call.extent == unknownKeys:
 		u.add(reach{}.orArguments(it.call.spelling), unlikeAny, causeOf(err))
 	case it.mayTell():

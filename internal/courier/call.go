@@ -43,6 +43,8 @@ type Call struct {
 	// User is for a Host, which may note there whose call it is.
 	User any
 
+	// Ordinary is as in the datagram.Reply that it has taken.
+	Ordinary bool
 	// Node is the address that has given the reply, or that was last tried.
 	Node string
 	// InDoubt says that some attempt, besides one whose reply is returned, may have run or may yet.

@@ -118,10 +118,10 @@ func TestAFinalRefusalAwaitsTheHedgeBehindIt(t *testing.T) {
 	defer call.Free()
 	first, hedge := &call.attempts[0], &call.attempts[1]
 	call.sent, hedge.sentAt, hedge.awaited = 2, time.Millisecond, true
-	call.take(first, []byte("-OOM no room\r\n"))
+	call.take(first, []byte("-OOM no room\r\n"), false)
 	same(t, call.decided, false)
 	hedge.awaited = false
-	call.take(hedge, []byte("-OOM no room\r\n"))
+	call.take(hedge, []byte("-OOM no room\r\n"), false)
 	same(t, call.decided && first.harmless, true)
 }
 

@@ -99,7 +99,7 @@ func (c *Clerk) answered(a *attempt, r *datagram.Reply, now time.Duration) {
 			c.rules.Budget.Recovery.Earn(int(a.size))
 		}
 		c.losses, call.needs = 0, len(r.Body)+datagram.ReplyOverhead
-		call.take(a, r.Body)
+		call.take(a, r.Body, r.Ordinary)
 	case datagram.TooLong:
 		call.needs = r.Needs
 		call.size, call.needsTCP = max(call.size, r.Needs), call.needsTCP || r.Needs > datagram.MaxSize
@@ -113,7 +113,7 @@ func (c *Clerk) answered(a *attempt, r *datagram.Reply, now time.Duration) {
 
 // take keeps a reply, which ends the call unless another attempt is worth awaiting. After a refusal that another node might not
 // give, an earlier one is. After one that is final but says nothing of other attempts, a later one is, which would leave doubt.
-func (call *Call) take(a *attempt, body []byte) {
+func (call *Call) take(a *attempt, body []byte, ordinary bool) {
 	var awaitsEarlier, awaitsLater bool
 	if len(body) > 0 && resp.Kind(body[0]) == resp.Error {
 		refusal := routing.RefusalOf(string(resp.Unmask(bytes.TrimSpace(body[1:]))))
@@ -123,7 +123,7 @@ func (call *Call) take(a *attempt, body []byte) {
 	if call.decided {
 		return
 	}
-	call.answer, call.reply = a, append(call.reply[:0], body...)
+	call.answer, call.reply, call.Ordinary = a, append(call.reply[:0], body...), ordinary
 	call.decided = !slices.ContainsFunc(call.attempts[:call.sent], func(other attempt) bool {
 		if !other.awaited || other.suspect {
 			return false

@@ -48,6 +48,8 @@ const (
 	awayBits  = 0x0F
 	renewFlag = 0x10
 	hotFlag   = 0x20
+	// ordinaryFlag is no hint, but a Reply's. Here it is passed over by clients that do not know it.
+	ordinaryFlag = 0x40
 
 	leastHintsSize = 2 + 8 + 4 + 4
 	maxHintsSize   = leastHintsSize + 4*MaxAway

@@ -46,6 +46,8 @@ type Reply struct {
 	Hints Hints
 	// Body lies in the packet.
 	Body []byte
+	// Ordinary says that the body is an error that Valkey would give too.
+	Ordinary bool
 	// Needs is, with TooLong, the size of a request that has room for the reply. That may exceed MaxSize.
 	Needs int
 }
@@ -57,6 +59,9 @@ func AppendReply(dst []byte, request *Nonce, r *Reply, room int) []byte {
 	dst = append(append(slices.Grow(dst, room), kindReply), request[:]...)
 	dst = append(dst[:start+replyHead], byte(r.Status))
 	dst = r.Hints.append(r.Stamp.append(dst))
+	if r.Ordinary {
+		dst[start+replyHead+1+stampSize] |= ordinaryFlag
+	}
 	switch left := room - (len(dst) - start) - tagSize; {
 	case r.Status == Probed:
 		dst = append(dst, make([]byte, left)...)
@@ -127,6 +132,7 @@ func (r *Reply) parse(plain []byte) bool {
 	}
 	r.Status, r.Stamp, r.Needs = Status(plain[0]), readStamp(plain[1:]), 0
 	body, ok := r.Hints.parse(plain[1+stampSize:])
+	r.Ordinary = ok && plain[1+stampSize]&ordinaryFlag != 0
 	if r.Body = body; !ok || r.Status != TooLong {
 		return ok
 	}

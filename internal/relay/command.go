@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"net/url"
 	"strings"
 	"time"
@@ -34,6 +35,14 @@ type Command struct {
 	Reply []byte
 	// Served is set if that is the register's or the node's own answer, and not a failure to get one.
 	Served bool
+	// Ordinary is set if the node has said that Valkey would give that error too.
+	Ordinary bool
+}
+
+// Withholds reports whether its reply is an error that may stand in place of what a key holds.
+func (c *Command) Withholds() bool {
+	line, failed := bytes.CutPrefix(c.Reply, []byte("-"))
+	return failed && (!c.Served || !c.Ordinary && resp.Withholds(bytes.TrimSpace(line)))
 }
 
 // Hold returns for how long a working node may keep the reply back, beyond the usual second.

@@ -53,7 +53,7 @@ func (s *Session) answer(dst []byte, head request) []byte {
 		s.hub.Stats.Commands.Add(1)
 		start := len(dst)
 		dst = serve(s, dst, head.words, deadline)
-		s.transaction.heed(dst[start:])
+		s.transaction.heed(&relay.Command{Reply: dst[start:], Served: true})
 		return dst
 	}
 	s.gather(head, deadline)
@@ -136,12 +136,12 @@ func (s *Session) send(ctx context.Context, dst []byte, deadline time.Time) []by
 	for ; answered < len(b.commands) && b.commands[answered].Reply != nil; answered++ {
 		reply := b.commands[answered].Reply
 		dst, largest = append(dst, reply...), max(largest, len(reply))
-		s.transaction.heed(reply)
+		s.transaction.heed(&b.commands[answered])
 	}
 	b.commands, b.window = slices.Delete(b.commands, 0, answered), min(max(relay.ReplyBytes/2/largest, 1), maxBatch)
 	for i := range b.commands {
 		if c := &b.commands[i]; c.Words != nil && c.Reply != nil {
-			*c = relay.Command{Reply: bytes.Clone(c.Reply), Served: true, At: c.At} // which outlives the Pipeline's, and has been counted
+			*c = relay.Command{Reply: bytes.Clone(c.Reply), Served: true, Ordinary: c.Ordinary, At: c.At} // which outlives the Pipeline's, and has been counted
 		}
 	}
 	if s.pipeline != nil {

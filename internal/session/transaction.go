@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -48,8 +49,9 @@ func (t *transaction) unwatch() {
 }
 
 // heed takes each reply. A refusal after a WATCH fails the next EXEC, whose steps may rest on what was not told.
-func (t *transaction) heed(reply []byte) {
-	if len(t.guards) > 0 && isError(reply) && resp.Withholds([]byte(textOf(reply))) {
+// A library answers NOSCRIPT by itself.
+func (t *transaction) heed(c *relay.Command) {
+	if len(t.guards) > 0 && c.Withholds() && !strings.HasPrefix(textOf(c.Reply), "NOSCRIPT ") {
 		t.watchRefused.Store(true)
 	}
 }

@@ -140,11 +140,11 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A burst of Go calls starved after a blip. No release had that. | [1](burst-starves-after-a-blip.md) |  |
 | open | A large write of the Go client waits for a frozen node. That is new since release 8. |  | [test](../../test/known/bugs/large-write-waits-for-a-frozen-node.sh) |
 | mended | Python's subscriptions starve its listener. That is new since release 8. | [1](subscriptions-starve-the-listener.md) |  |
-| open | A stock connection stalls behind one hash. That is new since release 8. |  | [test](../../test/known/bugs/shared-connection-stalls-behind-one-hash.sh) |
+| mended | A stock connection stalls behind one hash. | [1](counter-stalls-a-shared-connection.md) |  |
 | open | A refusal dooms a later `WATCH` of its pipeline. That is new since release 8. |  | [test](../../test/known/bugs/refusal-dooms-a-later-watch.sh) |
-| open | `NOSCRIPT` aborts a watched transaction. That is new since release 8. |  | [test](../../test/known/bugs/noscript-aborts-a-watched-transaction.sh) |
-| open | At a node, a script's own error or `NOSCRIPT` bars its key on a busy connection. That is new since release 8. |  | [test](../../test/known/bugs/scripts-own-error-bars-its-key-for-ever.sh) |
-| open | A script's own error fails other callers of the agent or a package. That is new since release 8. |  | [test](../../test/known/bugs/script-error-fails-other-callers.sh) |
+| mended | `NOSCRIPT` aborts a watched transaction. | [1](scripts-own-error-counts-as-a-refusal.md) |  |
+| mended | At a node, a script's own error or `NOSCRIPT` bars its key on a busy connection. | [1](scripts-own-error-counts-as-a-refusal.md) |  |
+| mended | A script's own error fails other callers of the agent or a package. | [1](scripts-own-error-counts-as-a-refusal.md) |  |
 | mended | The packages lost a cluster that had changed its addresses. | [1](packages-lose-a-cluster-that-changes-addresses.md) |  |
 | open | One that is idle through a change of all addresses still does. | [1](packages-lose-a-cluster-that-changes-addresses.md) | none yet |
 | mended | JavaScript's spare connections lost every lease with TLS, or one lease for good. | [1](js-lease-spares-lose-every-lease.md), [2](js-lease-keeps-to-a-dead-spare.md) |  |

@@ -2,6 +2,7 @@
 "use strict";
 
 const { isUtf8 } = require("node:buffer");
+const { errorOf } = require("./resp.js");
 
 /** This attempt did not run. At these bare words a client would send its pipeline again, and that would get new ids. */
 const REFUSED = ["TRYAGAIN", "CLUSTERDOWN"];
@@ -37,8 +38,25 @@ const OF_THE_DATA = [
   "ERR resulting score is not a number (NaN)",
 ];
 
-/** Tells whether an error may stand in place of what a key holds. @param {string} error */
-const withholds = (error) => error !== "" && codeOf(error) !== "WRONGTYPE" && !OF_THE_DATA.includes(error);
+/** A node ends other errors so that Valkey would give too, such as a script's own. */
+const MARK = " (ORDINARY)";
+
+/** The replies that have had it. @type {WeakSet<Buffer>} */
+const ordinary = new WeakSet();
+
+/** Gives a reply as the program is to get it. @param {Buffer} reply */
+function unmarked(reply) {
+  if (!errorOf(reply).endsWith(MARK)) return reply;
+  const bare = Buffer.concat([reply.subarray(0, -MARK.length - 2), reply.subarray(-2)]);
+  ordinary.add(bare);
+  return bare;
+}
+
+/** Tells whether it is an error that may stand in place of what a key holds. @param {Buffer} reply */
+function withholds(reply) {
+  const error = errorOf(reply);
+  return error !== "" && !ordinary.has(reply) && codeOf(error) !== "WRONGTYPE" && !OF_THE_DATA.includes(error);
+}
 
 /** Gives the time that ends a NOTAPPLIED, or 0. @param {string} error */
 const fenceOf = (error) => Number(/ (\d+)$/.exec(error)?.[1] ?? 0);
@@ -76,6 +94,7 @@ exports.BARRED = BARRED;
 exports.FAILED = FAILED;
 exports.UNKNOWN_FLUSH = UNKNOWN_FLUSH;
 exports.codeOf = codeOf;
+exports.unmarked = unmarked;
 exports.withholds = withholds;
 exports.fenceOf = fenceOf;
 exports.masked = masked;

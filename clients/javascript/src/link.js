@@ -1,6 +1,6 @@
 "use strict";
 
-const { codeOf, messageOf, REFUSED } = require("./errors.js");
+const { codeOf, messageOf, REFUSED, unmarked } = require("./errors.js");
 const { NoCredentials } = require("./greeting.js");
 const { errorOf } = require("./resp.js");
 const { Silence, Wire } = require("./wire.js");
@@ -23,7 +23,7 @@ const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + Math.ra
 const BRIEF_HOLD = 750;
 
 /** The second is needed by release 7 for commands of several keys, and gives the node's release. */
-const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise", "release", "listing", "numbers"]];
+const CHECK = [["CLUSTER", "ID"], ["CLIENT", "CAPA", "keywise", "release", "listing", "numbers", "ordinary"]];
 const LIST = ["CLUSTER", "NODES"];
 const PUSH = ">".charCodeAt(0);
 
@@ -196,7 +196,7 @@ class Link {
         if (this.#nodes.needsNoLogin) this.#greeting.wantLogin();
       }
       if (errorOf(reply).startsWith("ERR max number of clients")) throw new Error(errorOf(reply));
-      if (!this.#takesAsList(reply)) replies.push(reply);
+      if (!this.#takesAsList(reply)) replies.push(unmarked(reply));
     }
     return replies;
   }

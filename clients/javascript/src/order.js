@@ -56,8 +56,7 @@ class Unread {
 
   /** Adds a call that has been given up or refused, if it was to tell what its keys hold. @param {Call} call */
   note(call) {
-    const error = call.reply ? errorOf(call.reply) : "";
-    const keys = (call.served ? withholds(error) : error) ? call.told : [];
+    const keys = call.reply && (call.served ? withholds : errorOf)(call.reply) ? call.told : [];
     if (keys.length === 0) return;
     if (call.pipeline !== this.#pipeline) [this.#keys, this.#tags, this.#roamed] = [new Likeness(), new Likeness(), new Likeness()];
     this.#pipeline = call.pipeline;

@@ -24,8 +24,8 @@ const MISPLACED = new Map([
   ["discard", "-ERR wrong number of arguments for 'discard' command"],
 ]);
 
-/** Tells whether it has been refused or may yet be, which aborts the transaction of a WATCH before it. @param {Call} call */
-const mayDoom = (call) => !greets(call.name) && (!call.reply || withholds(errorOf(call.reply)));
+/** Tells whether it has been refused or may yet be, which aborts the transaction of a WATCH before it. A library answers NOSCRIPT. @param {Call} call */
+const mayDoom = (call) => !greets(call.name) && (!call.reply || (withholds(call.reply) && codeOf(errorOf(call.reply)) !== "NOSCRIPT"));
 
 /** Turns one connection's commands into calls that any node can run, and keeps the state that a node would. */
 class Session {

@@ -3,6 +3,8 @@
 import re
 from urllib.parse import quote_from_bytes, unquote_to_bytes
 
+from ._resp import error_of
+
 # This attempt did not run. At these bare words redis-py would send its pipeline again, and that would get new ids.
 REFUSED = ("TRYAGAIN", "CLUSTERDOWN")
 # The register's clock does not fit the id.
@@ -23,6 +25,8 @@ _OF_THE_DATA = (
     "ERR increment would produce NaN or Infinity",
     "ERR resulting score is not a number (NaN)",
 )
+# A node ends other errors so that Valkey would give too, such as a script's own.
+_MARK = b" (ORDINARY)\r\n"
 
 # It quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand.
 _UNKNOWN = "UNKNOWN the write may or may not have taken effect; resolve id="
@@ -36,9 +40,19 @@ def code_of(error: str) -> str:
     return second if first == "ERR" and second in REFUSED else first
 
 
-def withholds(error: str) -> bool:
-    """Tell whether an error may stand in place of what a key holds."""
-    return bool(error) and code_of(error) != "WRONGTYPE" and error not in _OF_THE_DATA
+class _Ordinary(bytes):
+    """An error reply of which the node has said that Valkey would give it too."""
+
+
+def unmarked(reply: bytes) -> bytes:
+    """Return an error reply as the program is to get it. Only withholds can tell that it had the node's mark."""
+    return _Ordinary(reply.removesuffix(_MARK) + b"\r\n") if reply.endswith(_MARK) else reply
+
+
+def withholds(reply: bytes) -> bool:
+    """Tell whether it is an error that may stand in place of what a key holds."""
+    error = error_of(reply)
+    return bool(error) and not isinstance(reply, _Ordinary) and code_of(error) != "WRONGTYPE" and error not in _OF_THE_DATA
 
 
 def fence_of(error: str) -> int:

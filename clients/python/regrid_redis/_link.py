@@ -12,7 +12,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, Protocol, TypeVar
 
 from ._catalog import Catalog
-from ._errors import REFUSED, code_of
+from ._errors import REFUSED, code_of, unmarked
 from ._greeting import Greeting, NoCredentials
 from ._nodes import Address, Nodes
 from ._resp import Command, Splitter, encode, error_of
@@ -23,7 +23,7 @@ _T = TypeVar("_T")
 _BRIEF_HOLD = 0.75  # the longest hold for which a node's silence is simply waited out
 
 # The second is needed by release 7 for commands of several keys, and gives the node's release.
-_CHECK: list[Command] = [[b"CLUSTER", b"ID"], [b"CLIENT", b"CAPA", b"keywise", b"release", b"listing", b"numbers"]]
+_CHECK: list[Command] = [[b"CLUSTER", b"ID"], [b"CLIENT", b"CAPA", b"keywise", b"release", b"listing", b"numbers", b"ordinary"]]
 _LIST: Command = [b"CLUSTER", b"NODES"]
 
 
@@ -198,7 +198,7 @@ class Link:
             self._owes_list = False
             self._nodes.learn(reply, self.address)
             return await self.receive(patience, hold)
-        return reply
+        return unmarked(reply) if reply.startswith(b"-") else reply
 
     async def _hear_out(self, patience: float, hold: float) -> bytes:
         def within(span: float) -> float:

@@ -46,7 +46,7 @@ class Unread:
 
     def note(self, call: Call) -> None:
         """Add a call that has been given up or refused, if it was to tell what its keys hold."""
-        if (error := error_of(call.reply)) and (not call.served or withholds(error)):
+        if withholds(call.reply) if call.served else error_of(call.reply):
             tags = list(map(tag_of, keys := call.told))
             self._keys.add(call, keys)
             self._tags.add(call, tags)

@@ -24,8 +24,8 @@ _MISPLACED = {
 
 
 def _may_doom(call: Call) -> bool:
-    """Tell whether it has been refused or may yet be, which aborts the transaction of a WATCH before it."""
-    return not greets(call.name) and (not call.reply or withholds(error_of(call.reply)))
+    """Tell whether it has been refused or may yet be, which aborts the transaction of a WATCH before it. A library answers NOSCRIPT."""
+    return not greets(call.name) and (not call.reply or (withholds(call.reply) and code_of(error_of(call.reply)) != "NOSCRIPT"))
 
 
 class Session:

@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/front/admission"
 	"github.com/regrid/regrid/internal/server/front/login"
@@ -178,7 +179,8 @@ func (w *datagramWorker) execute(a *loneAsker, c *datagramCall, waited time.Dura
 	w.counters.Commands++
 	w.counters.ByCommand[parsed.Right].Calls++
 	if refusal := a.objection(&parsed, err); refusal != "" {
-		w.replyError(c, refusal)
+		w.output = resp.AppendError(w.output[:0], refusal)
+		w.replyEncoded(c, err != nil && isMistyped(spec, err))
 		return
 	}
 	w.countHeldBack(a.standing.HeldBackForLoad(w.request.Note.Shed))

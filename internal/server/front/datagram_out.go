@@ -99,21 +99,21 @@ func (w *datagramWorker) completed(c *datagramCall) {
 		w.reply(c, datagram.Answered, req.Reply)
 	default:
 		w.output = command.AppendRESP(w.output[:0], req.Reply, c.resp3)
-		w.replyEncoded(c)
+		w.replyEncoded(c, resp.Kind(w.output[0]) == resp.Error && isOrdinary(req.Reply))
 	}
 }
 
 func (w *datagramWorker) replyError(c *datagramCall, text string) {
 	w.output = resp.AppendError(w.output[:0], text)
-	w.replyEncoded(c)
+	w.replyEncoded(c, false)
 }
 
 // replyEncoded answers with the RESP in w.output.
-func (w *datagramWorker) replyEncoded(c *datagramCall) {
+func (w *datagramWorker) replyEncoded(c *datagramCall, ordinary bool) {
 	if resp.Kind(w.output[0]) == resp.Error {
 		w.countErrors(c.user, w.output[1:], 1, !c.request.RefusedElsewhere)
 	}
-	w.reply(c, datagram.Answered, w.output)
+	w.sendReply(c, datagram.Reply{Status: datagram.Answered, Body: w.output, Ordinary: ordinary})
 }
 
 // replyBatch is the packets that a worker is about to send. The zero value is empty.
@@ -135,8 +135,12 @@ func (b *replyBatch) room() []byte {
 
 // reply ends a call.
 func (w *datagramWorker) reply(c *datagramCall, status datagram.Status, body []byte) {
+	w.sendReply(c, datagram.Reply{Status: status, Body: body})
+}
+
+func (w *datagramWorker) sendReply(c *datagramCall, r datagram.Reply) {
 	server, to := w.port.server, &c.to
-	r := datagram.Reply{Status: status, Stamp: w.port.filter().Stamp(w.now), Body: body}
+	r.Stamp = w.port.filter().Stamp(w.now)
 	advice := server.guide.Advice(w.now)
 	r.Hints.Away, r.Hints.Renew, r.Hints.From = advice.Away, to.renew, to.from
 	if c.user != nil {

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/bar"
@@ -180,7 +181,19 @@ func (c *call) isRefused() bool {
 			return true
 		}
 	}
-	return c.state == encodedReply || len(req.Reply) == 0 || op.IsRefusal(req.Reply)
+	return c.state == encodedReply || len(req.Reply) == 0 || op.IsRefusal(req.Reply) && !isNoScript(req.Reply)
+}
+
+// isNoScript reports whether a reply is that error, which Valkey gives after any restart, and libraries answer by themselves.
+func isNoScript(reply []byte) bool {
+	first, _, _ := op.NextToken(reply)
+	return string(first.Text) == command.ErrNoScript.Error()
+}
+
+// isOrdinary reports whether a reply is an error that Valkey would give too, though its words do not tell a client so.
+func isOrdinary(reply []byte) bool {
+	first, _, _ := op.NextToken(reply)
+	return first.Kind == op.Error && !op.IsRefusal(reply) && resp.Withholds(first.Text)
 }
 
 // noteRefusal is for a call that has got an error in place of its reply. It needs no worker.

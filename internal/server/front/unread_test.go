@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/stats"
 )
@@ -23,6 +24,10 @@ func startUnreadRig(t *testing.T, config Config) *rig {
 			req.Reply = op.AppendInt(req.Reply, 7)
 		case req.Kind == engine.Read && strings.Contains(key, "big") || op.CodeOf(req.Op) == op.Eval && strings.Contains(key, "slow") && strings.Contains(string(req.Op), "GET"):
 			req.Reply = op.AppendFault(req.Reply, op.ReplyTooLong)
+		case key == "usoldout":
+			req.Reply = op.MarkFailure(op.AppendText(req.Reply, op.Error, "ERR SOLDOUT"), 0)
+		case op.CodeOf(req.Op) == op.Recall:
+			req.Reply = op.AppendText(req.Reply, op.Error, command.ErrNoScript.Error())
 		case req.Kind == engine.Read && key == "uset":
 			req.Reply = op.AppendFault(req.Reply, op.WrongType)
 		case op.ShapeOf(req.Op) == op.OldValueList:
@@ -49,7 +54,6 @@ func TestNoWriteDestroysWhatARefusedCommandWasToShow(t *testing.T) {
 		"HGETALL k -> -NOPERM ...\n":                                         "k",
 		"SUNION a k -> -CROSSSLOT ...\n":                                     "k",
 		"XRANGE k - + -> -ERR unknown command...\n":                          "k",
-		"EVALSHA " + strings.Repeat("a", 40) + " 1 k -> -NOSCRIPT ...\n":     "k",
 		"MULTI -> OK\nGET k -> QUEUED\nNO -> -ERR ...\nEXEC -> -EXEC...\n":   "k",
 		"MULTI -> OK\nHGETALL k -> -NOPERM ...\nEXEC -> -EXECABORT ...\n":    "k",
 		"MULTI -> OK\nGET a -> QUEUED\nGET k -> QUEUED\nEXEC -> -CROSS...\n": "k",
@@ -84,6 +88,7 @@ func TestAWriteThatWaitsForAReadHoldsUpNoOtherSlotAndNoCounter(t *testing.T) {
 	for pipeline, together := range map[string]int{
 		"GET a\r\nDEL a\r\nINCR a\r\nGET b\r\nDEL c\r\n":                              3,
 		strings.Repeat("INCR a\r\nGET a\r\nEXPIRE a 60\r\n", 10):                      30,
+		strings.Repeat("HINCRBY a n 1\r\nHSET a at 1\r\n", 10):                        20,
 		strings.Repeat("MULTI\r\nINCR a\r\nSET {a}at 1\r\nEXEC\r\n", 10):              10,
 		strings.Repeat(encode("EVAL redis.call('INCR',KEYS[1]) 1 a")+"LPOP b\r\n", 5): 10,
 	} {
@@ -104,6 +109,24 @@ func TestAReadThatTheOwnerRefusesAfterAWatchFailsTheExec(t *testing.T) {
 	c.converse("WATCH k -> OK\nGET big -> -ERR the reply..." + transactionOnK + "-EXECABORT ...")
 	c.converse("WATCH k -> OK\nGET set -> -WRONGTYPE ..." + transactionOnK + "1")
 	c.converse("GET big -> -ERR the reply...\nWATCH k -> OK" + transactionOnK + "1")
+}
+
+func TestErrorsThatValkeyGivesTooBarNothingAndFailNoExec(t *testing.T) {
+	missing := "EVALSHA " + strings.Repeat("a", 40) + " 1 k -> -NOSCRIPT ..."
+	for failing, key := range map[string]string{settledScript + "1 soldout -> -ERR SOLDOUT": "{soldout}", missing: "k", "ONCE a:5 " + missing: "k"} {
+		startUnreadRig(t, Config{}).dial().converse(failing + "\nEVAL redis.call('DEL',KEYS[1]) 1 " + key + " -> 1")
+		startUnreadRig(t, Config{}).dial().converse("WATCH k -> OK\n" + failing + transactionOnK + "1")
+	}
+	startUnreadRig(t, Config{}).dial().converse(settledScript + "1 soldout -> -ERR SOLDOUT\nDEL soldout -> -ERR SOLDOUT") // It has reached the backend.
+}
+
+func TestOrdinaryErrorsAreMarkedForAClientThatAsks(t *testing.T) {
+	startUnreadRig(t, Config{}).dial().converse(`
+		INCRBY k -> -ERR wrong number of arguments for 'incrby' command
+		CLIENT CAPA ordinary -> OK
+		INCRBY k -> -ERR wrong number of arguments for 'incrby' command (ORDINARY)
+		GET big -> -ERR the reply would be too long, so nothing was changed
+		` + settledScript + "1 soldout -> -ERR SOLDOUT (ORDINARY)")
 }
 
 func TestWritesThatWaitAreLetGoWithTheirConnection(t *testing.T) {

@@ -45,5 +45,7 @@ func TestAnIDWithTheSecondLinkRunsAfterAFailureButNotAfterARefusal(t *testing.T)
 		`ONCE long:5 EVAL repeat(tostring)(1)until(nil) 1 k -> -ERR script exceeded`,
 		`ONCE b:5>>long DEL k -> -TRYAGAIN`,
 		`ONCE b:5>>failed DEL k -> 1`,
+		`ONCE own:5 EVAL error(1,0) 1 k -> -ERR 1`,
+		`ONCE c:5>>own INCR k -> 1`,
 	)
 }

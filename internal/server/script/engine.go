@@ -153,6 +153,14 @@ func (e *Engine) compile(source []byte, recent *Recent) (*lua.Program, error) {
 // Run appends the compact reply of a script. If that is an error, the caller
 // should undo the script's commands.
 func (e *Engine) Run(job Job, host Host, recent *Recent, reply []byte) []byte {
+	start := len(reply)
+	if reply = e.run(job, host, recent, reply); e.refused {
+		return reply
+	}
+	return op.MarkFailure(reply, start)
+}
+
+func (e *Engine) run(job Job, host Host, recent *Recent, reply []byte) []byte {
 	program, err := e.compile(job.Source, recent)
 	if err != nil {
 		_, failed := errors.AsType[lua.SyntaxError](err)

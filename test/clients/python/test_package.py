@@ -166,6 +166,17 @@ class EachFault(unittest.TestCase):
         self.assertRaises(redis.exceptions.ExecAbortError, pipeline.incr(self.key).execute)
         self.assertEqual(self.client.get(self.key), b"2")
 
+    def test_errors_that_valkey_gives_too_abort_no_transaction(self) -> None:
+        pipeline = self.enterContext(self.client.pipeline())
+        pipeline.watch(self.key)
+        self.assertRaises(redis.exceptions.NoScriptError, pipeline.evalsha, "0" * 40, 1, self.key)
+        self.assertRaisesRegex(
+            redis.ResponseError, "^SOLDOUT$", pipeline.eval, "return redis.error_reply('SOLDOUT')", 1, self.key
+        )
+        self.assertRaisesRegex(redis.ResponseError, "command$", pipeline.set, self.key, 1, ex=0)
+        pipeline.multi()
+        self.assertEqual(pipeline.incr(self.key).execute(), [1])
+
     def test_registers_and_leases(self) -> None:
         key, registers = self.key, regrid_redis.Registers(self.client)
         version = registers.set(key, "10", if_version=0, ttl=600).version

@@ -120,6 +120,8 @@ var cases = map[string]testCase{
 	"chains-resume":         {run: chainsResume, lacking: noSavedReads},
 	"too-large-to-tell":     {run: tooLargeToTell},
 	"any-error-bars":        {run: anyErrorBars},
+	"ordinary-errors":       {run: ordinaryErrorsBarNothing},
+	"ordinary-after-watch":  {run: ordinaryErrorsAbortNothing, lacking: noBareMulti},
 	"errors-of-the-data":    {run: errorsOfTheData},
 	"rename-onto-unread":    {run: renameOntoUnread},
 	"unknown-read":          {run: unknownRead, lacking: noUnknownNames},

@@ -391,7 +391,7 @@ func anyErrorBars(s *scene) {
 	for _, script := range []string{
 		"return redis.call('SORT', KEYS[1])",
 		"return redis.call('MGET', KEYS[1], 'of another slot')",
-		"return redis.error_reply('WHATEVER it has of its own')",
+		"pcall(redis.pcall, 'SORT', KEYS[1]) return redis.error_reply('WHATEVER it has of its own')",
 	} {
 		s.wantBarred([]string{"EVAL", script, "1", s.key}, "DEL", s.key)
 	}
@@ -399,9 +399,42 @@ func anyErrorBars(s *scene) {
 		if command.Is("MGET") {
 			return proxy.Refuse("ERR a reason that no client has heard of")
 		}
-		return pass
+		return proxy.Action{Edit: func(reply string) string { return strings.Replace(reply, " (ORDINARY)", "", 1) }} // as from release 8
 	})
 	s.wantBarred([]string{"MGET", s.key}, "DEL", s.key)
+	s.wantBarred([]string{"EVAL", "return redis.error_reply('WHATEVER it has of its own')", "1", s.key}, "DEL", s.key)
+}
+
+// ordinaryErrors are commands that fail as they would in Valkey, with words that are on no list.
+func (s *scene) ordinaryErrors() map[string][]string {
+	return map[string][]string{
+		"SOLDOUT":               {"EVAL", "return redis.error_reply('SOLDOUT')", "1", s.key},
+		"of its own":            {"EVAL", "return redis.error_reply('WHATEVER it has of its own')", "1", s.key},
+		"user_script:1: raised": {"EVAL", "error('raised')", "1", s.key},
+		"must be positive":      {"LPOP", s.key, "-1"},
+	}
+}
+
+func ordinaryErrorsBarNothing(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	for ending, failing := range s.ordinaryErrors() {
+		s.writeTo("text", s.key)
+		got := s.next(s.start(request{Op: "send", Commands: [][]string{failing, {"DEL", s.key}}, Unawaited: true}))
+		if !strings.Contains(got[0].Error, ending) || strings.Contains(got[0].Error, "ORDINARY") || fmt.Sprint(got[1].Value) != "1" {
+			s.Errorf("%v and a delete got %v", failing, got)
+		}
+	}
+}
+
+func ordinaryErrorsAbortNothing(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	all := s.ordinaryErrors()
+	all["NOSCRIPT"] = []string{"EVALSHA", strings.Repeat("0", 40), "1", s.otherKey()}
+	for _, failing := range all {
+		s.writeTo("5", s.key)
+		s.values([]string{"WATCH", s.key}, failing, []string{"MULTI"}, []string{"INCR", s.key}, []string{"EXEC"})
+		s.wantValue("6")
+	}
 }
 
 func errorsOfTheData(s *scene) {

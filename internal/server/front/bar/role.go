@@ -32,8 +32,8 @@ func (r Role) Has(part Role) bool { return r&part == part }
 // exceptions has the commands that do less than any other read or write is taken to.
 var exceptions = map[Role]string{
 	0: "setnx msetnx append hsetnx sadd lpush rpush lpushx rpushx persist publish spublish watch reg.raisefloor reg.resolve " +
-		"expire pexpire expireat pexpireat",
-	Tells: "incr decr incrby decrby incrbyfloat increx reg.add hincrby hincrbyfloat zincrby lease.acquire lease.renew " +
+		"expire pexpire expireat pexpireat incr decr incrby decrby incrbyfloat increx reg.add hincrby hincrbyfloat zincrby",
+	Tells: "lease.acquire lease.renew " +
 		"strlen exists touch type getbit bitcount bitpos ttl pttl expiretime pexpiretime reg.stamp reg.floor lease.check " +
 		"hexists hstrlen hlen sismember scard zscore zcard zcount zlexcount zrank zrevrank llen",
 	Destroys: "set setex psetex mset setrange del unlink delifeq delex hset hmset hdel srem zadd zrem " +

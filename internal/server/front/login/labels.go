@@ -68,12 +68,16 @@ func setInfo(c Client, args [][]byte) {
 // gets this node's in place of OK, and so can tell whether what it has learned from COMMAND is out of date.
 // With "listing" it gets the push [listing] after each second for which its PSUBSCRIBE is being read, up to 60 times.
 // "fallback" and "no-fallback" say whether the connection stands in for datagrams. "numbers" has channels' messages numbered.
+// "ordinary" has errors marked that are no refusals.
 func noteCapabilities(c Client, args [][]byte) {
 	has := func(name string) bool {
 		return slices.ContainsFunc(args, func(arg []byte) bool { return builtin.Lower(arg) == name })
 	}
 	if has("listing") {
 		c.Profile().HearsOfListings = true
+	}
+	if has("ordinary") {
+		c.Profile().HearsOfOrdinary = true
 	}
 	if has("numbers") {
 		c.NumberMessages()

@@ -19,6 +19,8 @@ type Profile struct {
 	Name, Library, LibraryVersion string
 	// HearsOfListings is set if it wants to be told that a prefix is still being read.
 	HearsOfListings bool
+	// HearsOfOrdinary is set if it wants resp.MarkOrdinary on the errors that Valkey would give too.
+	HearsOfOrdinary bool
 
 	// user and password are what it logged in with.
 	user     string
