@@ -35,6 +35,21 @@ class Setup < Minitest::Test
     assert_equal([1], @redis.multi { |steps| steps.incr(@key) })
   end
 
+  def test_nor_does_one_in_a_pipeline
+    @redis.watch(@key)
+    @redis.close
+    assert_raises(Redis::CommandError) { @redis.pipelined { |pipeline| pipeline.multi { |steps| steps.incr(@key) } } }
+    assert_nil @redis.get(@key)
+  end
+
+  def test_an_unknown_version_is_refused
+    %w[4.7.1 5.0.8 6.0.0].each do |version|
+      program = "Redis.const_set(:VERSION, '#{version}'); require ARGV[0]"
+      said = IO.popen([RbConfig.ruby, "-rredis", "-e", program, "#{__dir__}/../../../clients/ruby/regrid_redis"], err: %i[child out], &:read)
+      assert_includes said, "cannot make #{version} safe"
+    end
+  end
+
   def test_a_guard_can_be_set_anew
     assert_raises(Redis::ConnectionError) { @redis.watch(@key) { @redis.get("#{@key}-cut-once") } }
     assert_equal([1], @redis.watch(@key) { @redis.multi { |steps| steps.incr(@key) } })
