@@ -1,22 +1,31 @@
 <?php
 
-// Sets phpredis 5.3 up for regrid's agent. Left to itself, it gives false for most errors as for an absent key,
+// Sets phpredis 5.3 or 6 up for regrid's agent. Left to itself, it gives false for most errors as for an absent key,
 // misreads an error of EXEC, and after some timeouts gives each call the reply of the one before.
-declare(strict_types=1);
+// It declares no strict types, since those would apply to the arguments that it passes on for its callers.
 
 namespace Regrid;
 
 use Closure;
+use LogicException;
 use RedisException;
 use ReflectionClass;
 use ReflectionMethod;
 
+if (!preg_match('/^(5\.3|6)\./', (string) phpversion('redis'))) {
+    throw new LogicException('Regrid\Redis needs phpredis 5.3 or 6, and has found ' . (phpversion('redis') ?: 'none'));
+}
+
 // phpredis has no hook for its replies, so each of its 200 commands is overridden. Libraries demand a \Redis, which rules a wrapper out.
-eval('namespace Regrid; trait Commands {' . implode(array_map(
+eval('declare(strict_types=1); namespace Regrid; trait Commands {' . implode(array_map(
     function (ReflectionMethod $method): string {
-        $local = '/^(_.*|close|isConnected|clearLastError|get(Auth|DBNum|Host|LastError|Mode|Option|PersistentID|Port|.*Timeout))$/';
+        $local = '/^(_.*|close|isConnected|clear.*|get(Auth|DBNum|Host|LastError|Mode|Option|PersistentID|Port|.*Timeout|.*Bytes))$/';
         $handler = preg_match('/^(p?(connect|open)|setOption|auth)$/', $method->name) ? 'setUp' : 'send';
-        $override = "public function $method->name(...\$arguments) { return \$this->$handler('$method->name', \$arguments); }";
+        $type = str_replace('Redis', '\Redis', (string) $method->getReturnType()) ?: 'mixed';
+        // An override must keep to phpredis 6's type, though the original does not. So a queued pexpire cannot give the object.
+        $queued = preg_match('/Redis|mixed/', $type) ? '$this' : ['int' => '0', 'int|false' => '0', 'array' => '[]'][$type] ?? 'true';
+        $override = "public function $method->name(...\$arguments): $type {
+            \$reply = \$this->$handler('$method->name', \$arguments); return \$reply === \$this ? $queued : \$reply; }";
         return preg_match($local, $method->name) ? '' : $override;
     },
     (new ReflectionClass(\Redis::class))->getMethods(),
@@ -30,12 +39,15 @@ class Redis extends \Redis
     /** It waits this many seconds longer than the agent, so that it hears the outcome. */
     private const MARGIN = 2;
     /** The last argument of these is the time for which they wait. */
-    private const WAITS = ['blPop', 'brPop', 'brpoplpush', 'bzPopMax', 'bzPopMin'];
+    private const WAITS = ['blmove', 'blPop', 'brPop', 'brpoplpush', 'bzPopMax', 'bzPopMin'];
+    /** And the first of these. */
+    private const WAITS_FIRST = ['blmpop', 'bzmpop'];
     /** In a pipeline, phpredis gives false for an error of these, and notes nothing. They have no other false. */
     private const LISTS = [
         'blPop', 'brPop', 'bzPopMax', 'bzPopMin', 'getKeys', 'getMultiple', 'hKeys', 'hVals', 'keys', 'lGetRange', 'lrange',
         'mget', 'sDiff', 'sGetMembers', 'sInter', 'sMembers', 'sUnion', 'time', 'zRange', 'zRangeByLex', 'zRangeByScore',
-        'zRevRange', 'zRevRangeByLex', 'zRevRangeByScore', 'zReverseRange',
+        'zRevRange', 'zRevRangeByLex', 'zRevRangeByScore', 'zReverseRange', 'geohash', 'xclaim', 'xinfo', 'xrange', 'xread',
+        'xreadgroup', 'xrevrange',
     ];
     /** After a last step that echoes this, the agent gives an error of EXEC to each step, behind "ERR ". */
     private const LAST_STEP = 'regrid:errors-by-step';
@@ -53,22 +65,22 @@ class Redis extends \Redis
     /** Is set if phpredis may have given the connection up for good, as it does when the agent is away. */
     private bool $dead = false;
 
-    /** The timeout is the agent's, in seconds. */
+    /** The host may be a socket's path. The timeout is the agent's, in seconds. */
     public function __construct(string $host = '127.0.0.1', int $port = 6379, float $timeout = 5)
     {
         parent::__construct();
         $this->patience = $timeout + self::MARGIN;
-        $this->connect($host, $port, $this->patience, null, 0, $this->patience);
+        $this->connect($host, preg_match('~^(unix://)?/~', $host) ? 0 : $port, $this->patience, null, 0, $this->patience);
     }
 
-    public function watch(mixed ...$keys): mixed
+    public function watch(mixed ...$keys): \Redis|bool
     {
         $reply = $this->send('watch', $keys);
         $this->watched = array_fill_keys(is_array($keys[0]) ? $keys[0] : $keys, true) + $this->watched;
         return $reply;
     }
 
-    public function unwatch(): mixed
+    public function unwatch(): \Redis|bool
     {
         $this->watched = $this->inMulti ? $this->watched : [];
         return $this->send('unwatch', []);
@@ -105,7 +117,7 @@ class Redis extends \Redis
         return $this->pipeline === null ? $this->send('multi', []) : $this->send('rawcommand', ['MULTI']);
     }
 
-    public function exec(): mixed
+    public function exec(): \Redis|array|false
     {
         if ($this->pipeline === null) {
             return $this->inMulti ? $this->commit() : false;
@@ -169,6 +181,10 @@ class Redis extends \Redis
 
     private function setUp(string $method, array $arguments): mixed
     {
+        $serializes = $method === 'setOption' && (int) $arguments[0] === self::OPT_SERIALIZER && $arguments[1];
+        if ($serializes && version_compare(phpversion('redis'), '6', '>=')) {
+            throw new LogicException('under phpredis 6 a subclass cannot give what lPop and others unserialize, so serialize values yourself');
+        }
         if ($method === 'auth' || $method === 'setOption') {
             $this->revive();
         } else {
@@ -192,12 +208,20 @@ class Redis extends \Redis
 
     private function send(string $method, array $arguments): mixed
     {
-        $this->wait += in_array($method, self::WAITS, true) && !$this->inMulti ? (end($arguments) ?: INF) : 0;
+        if ($method === 'lPos') { // phpredis 6 takes its error for an absent element.
+            return $this->send('rawcommand', $this->wordsOfLPos(...$arguments));
+        }
+        $this->wait += match (true) {
+            $this->inMulti => 0,
+            in_array($method, self::WAITS, true) => end($arguments) ?: INF,
+            in_array($method, self::WAITS_FIRST, true) => reset($arguments) ?: INF,
+            default => 0,
+        };
         if ($this->pipeline !== null) {
             return $this->enqueue($method, $arguments);
         }
         $reply = $this->attempt(fn (): mixed => parent::$method(...$arguments));
-        $error = $reply === false ? parent::getLastError() : null;
+        $error = $reply === false || $method === 'getWithMeta' ? parent::getLastError() : null;
         if ($error === null || str_starts_with($error, 'NOSCRIPT ') && !$this->inMulti) {
             return $reply;
         }
@@ -205,6 +229,16 @@ class Redis extends \Redis
             $this->close();
         }
         throw new RedisException(rtrim($error, "\0"));
+    }
+
+    private function wordsOfLPos(string $key, mixed $value, ?array $options = null): array
+    {
+        $this->revive();
+        $words = ['LPOS', parent::_prefix($key), parent::_pack($value)];
+        foreach ($options ?? [] as $name => $number) {
+            array_push($words, $name, $number);
+        }
+        return $words;
     }
 
     private function enqueue(string $method, array $arguments): static|false
@@ -227,7 +261,8 @@ class Redis extends \Redis
         $this->send('echo', [self::LAST_STEP]);
         [$this->inMulti, $this->watched] = [false, []];
         $replies = $this->attempt(fn (): mixed => parent::exec(), 'transaction');
-        if ($replies !== false && array_pop($replies) === false) {
+        // In phpredis 5.3, an error of info() turns all the replies into false.
+        if ($replies === false ? parent::getLastError() !== null : array_pop($replies) === false) {
             throw new RedisException(substr(rtrim(parent::getLastError(), "\0"), strlen('ERR ')));
         }
         return $replies;

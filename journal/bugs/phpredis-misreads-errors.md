@@ -22,3 +22,18 @@ For a plain `multi()` that would lose phpredis's decoding of each step. I found 
 **Cost.** The file took 2 ms to load, without an opcode cache, and a call was no slower within the noise. One more step in each transaction. A pipeline with any error throws, and its other replies are lost. Programs must change their set-up.
 
 **Tests.** `test/clients/php/setup_test.php`, which `test/e2e/setups_test.go` runs. The tester's three scripts build a bare `Redis`, as the manual did, and so still fail. They pass with the manual's new line in its place.
+
+## Under phpredis 6, and the last false answers
+
+**Found by** a second tester, which was a model. Under phpredis 6.2 the file was a fatal error. Under 5.3, a pipelined `xRange` or `xRead` and a `multi()` with `info()` gave false for an error, and a socket's path needed the port 0.
+
+**Cause.** phpredis 6 declares return types, which an override must repeat. The list of readers that drop an error was made by reading, and was incomplete.
+
+**Fix.** The overrides take their types by reflection, and the file refuses other versions than 5.3 and 6. Then I called each method, under both versions, with about 50 lists of arguments:
+
+- **At a server that refuses everything**, alone and in a pipeline. That completed the list for 5.3. Under 6, `lPos` drops its error, so it is now sent as a raw command, and `getWithMeta` hides it in an array. The `sortAsc` family crashed PHP, as `sortAsc` does without the class. The arguments made no request for a few methods, such as `setBit` and `xGroup`.
+- **At Valkey, beside a bare `Redis`**, with keys of each type: 28,584 comparisons under 6.2, without the blocking, geo, sorting and server commands. The file's strict types had applied to its callers' arguments, so a number as a field was a `TypeError`. And `zRandMember`'s false became an empty string, which now throws.
+
+**Cost.** phpredis 6 does not keep to its own types, but PHP makes a subclass do so. `lPop` may not give an unserialized object, and would fail after taking it, so the class refuses `OPT_SERIALIZER` there. A queued `pexpire` or `sAddArray` cannot return the object. An agent of release 8 ignores the mark, and phpredis 6 then takes an error of `EXEC` for a conflict (by reading), so the manual asks for a current agent.
+
+**Tests.** `setup_test.php` has new cases, which failed before. It and `libraries_test.php` pass with Debian 13's PHP 8.4 and phpredis 6.2 first in `PATH`. CI has only 5.3.

@@ -28,7 +28,8 @@ $cases = [];
 $cases['refusals'] = function (Redis $r, string $key): void {
     $r->set($key, 'here');
     $calls = [['get'], ['lRange', 0, -1], ['hGetAll'], ['eval', []], ['exists'], ['sMembers'], ['sPop', 2], ['blPop', 1]];
-    foreach ($calls as $call) {
+    $calls = [...$calls, ['xRange', '-', '+'], ['lPos', 'a'], ['getWithMeta']];
+    foreach (array_filter($calls, fn ($call) => method_exists($r, $call[0])) as $call) {
         $send = fn (Redis $r) => $r->{$call[0]}("$key-turned-away", ...array_slice($call, 1));
         fails("a refused $call[0] throws", '/^ERR CLUSTERDOWN/', fn () => $send($r));
         fails("and so does its pipeline", '/pipeline/', fn () => $send($r->pipeline())->get($key)->exec());
@@ -38,6 +39,29 @@ $cases['refusals'] = function (Redis $r, string $key): void {
     expect('false is an answer', [$r->get("$key-absent"), $r->set($key, 'x', ['nx']), $r->get($key)], [false, false, 'here']);
     expect('in a pipeline too', $r->pipeline()->get("$key-absent")->lRange("$key-absent", 0, -1)->exec(), [false, []]);
     expect('an unknown script is left to its caller', $r->evalSha(str_repeat('0', 40)), false);
+};
+
+$cases['types'] = function (Redis $r, string $key): void {
+    // As from a caller without strict types.
+    expect('a number can be a field', eval('return $r->hSetNx($key, 1, "v") && $r->hExists($key, 1);'), true);
+    $r->multi()->pexpire($key, 600_000);
+    expect('a step whose method is typed bool is queued', $r->exec(), [true]);
+    if (method_exists($r, 'lPos')) {
+        $r->setOption(Redis::OPT_PREFIX, $key);
+        $r->rPush('list', 'a', 'b', 'a');
+        expect('lPos answers', [$r->lPos('list', 'b'), $r->lPos('list', 'c'), $r->lPos('list', 'a', ['count' => 0])], [1, false, [0, 2]]);
+    }
+};
+
+$cases['sockets'] = function (): void {
+    $path = sys_get_temp_dir() . '/regrid-' . bin2hex(random_bytes(8));
+    $listener = stream_socket_server("unix://$path");
+    try {
+        expect('a path needs no port', (new Regrid\Redis($path))->isConnected(), true);
+    } finally {
+        fclose($listener);
+        unlink($path);
+    }
 };
 
 $cases['scans'] = function (Redis $r, string $key): void {
@@ -62,6 +86,7 @@ $cases['transactions'] = function (Redis $r, string $key): void {
     expect('and empty in a pipeline', $r->pipeline()->multi()->incr("$key-n")->exec()->exec(), [[]]);
     expect('one can be discarded', [$r->multi()->incr("$key-n")->discard(), $r->get("$key-n")], [true, '5']);
     fails('a refused one says why', '/^(CROSSSLOT|EXECABORT)/', fn () => $r->multi()->lRange('{a}', 0, 1)->lRange('{b}', 0, 1)->exec());
+    fails('also with info()', '/cannot be part of a transaction/', fn () => $r->multi()->incr($key)->info()->exec());
     fails('in a pipeline too', '/: (CROSSSLOT|EXECABORT)/', fn () => $r->pipeline()->multi()->incr('{a}')->incr('{b}')->exec()->exec());
     fails('a refused step ends it', '/^ERR CLUSTERDOWN/', fn () => $r->multi()->hGetAll($key)->incr("$key-turned-away"));
     expect('and the next is its own', [$r->get("$key-n"), $r->multi()->incr("$key-n")->exec()], ['5', [6]]);
