@@ -13,3 +13,7 @@
 **Cost.** A write for each key, one after another in Rails. Without the set-up, both still hide the error.
 
 **Tests.** `test/clients/node/libraries.test.js` and `test/clients/ruby/test_rails.rb`. Each new case failed with the stock set-up.
+
+## keyv's `hasMany` and `clear`
+
+A second tester, which was a model, found that with that set-up `hasMany` threw `CROSSSLOT`, and `clear()` returned in an outage as if it had worked. The store's `clear` only emits its error, whatever `throwOnErrors` says. The manual's set-up is now a small subclass, which leaves `hasMany` out too, and throws what is emitted during a `clear`. The tests take that class from the manual's text.

@@ -1,6 +1,7 @@
 // Tests libraries that name several keys in a command, or select a database in a script. ../run.sh starts the clusters and runs it.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import KeyvRedis from "@keyv/redis";
 import { Redlock } from "@sesamecare-oss/redlock";
@@ -59,13 +60,26 @@ test("keyv reads and clears many keys", async (t) => {
   assert.equal(await other.get("n0"), "kept");
 });
 
+const manual = readFileSync(new URL("../../../docs/clients.md", import.meta.url), "utf8");
+const Store = new Function("KeyvRedis", `return ${/^class Store extends KeyvRedis .*?^}/ms.exec(manual)[0]}`)(KeyvRedis);
+
+test("keyv's clear fails in an outage, as the manual sets it up", async (t) => {
+  const store = new Store(url, { throwOnErrors: true });
+  const keyv = new Keyv(store, { namespace: randomUUID(), throwOnErrors: true });
+  t.after(() => keyv.disconnect());
+  await keyv.clear();
+  t.mock.method(await store.getClient(), "scan", () => Promise.reject(new Error("ERR CLUSTERDOWN no node answered")));
+  await assert.rejects(keyv.clear(), /CLUSTERDOWN/);
+});
+
 test("keyv writes many keys of any slots, as the manual sets it up", async (t) => {
-  const store = Object.assign(new KeyvRedis(url, { throwOnErrors: true }), { setMany: undefined, deleteMany: undefined });
+  const store = new Store(url, { throwOnErrors: true });
   const keyv = new Keyv(store, { namespace: randomUUID(), throwOnErrors: true });
   t.after(() => keyv.disconnect());
   await keyv.setMany(names.map((key) => ({ key, value: key, ttl: 600_000 })));
   await keyv.deleteMany(names.slice(2));
   assert.deepEqual(await keyv.getMany(names.slice(0, 3)), ["n0", "n1", undefined]);
+  assert.deepEqual(await keyv.hasMany(names.slice(0, 3)), [true, true, false]);
 });
 
 test("keyv writes many keys under a hash tag", async (t) => {
