@@ -162,8 +162,9 @@ class GridSocket extends Duplex {
       const name = nameOf(head);
       if (name === "reset") await this.#subscriber.reset();
       if (!this.#session.inTransaction && (isSubscription(head) || (name === "ping" && this.#subscriber.active))) {
+        const { arrived } = this.#session;
         this.#session.skip();
-        await this.#subscriber.run(head);
+        await this.#subscriber.run(head, arrived);
         if (this.#subscriber.active) this.#link.drop();
       } else {
         await this.#deliver(head);

@@ -100,11 +100,11 @@ class Subscriber {
     return this.#failures === 0 ? PATIENCE : Math.min(PATIENCE, Math.max(this.#timeLeft, LEAST_PATIENCE));
   }
 
-  /** Answers a command that subscribes or unsubscribes, or a PING. @param {Command} command */
-  async run(command) {
+  /** Answers a command that subscribes or unsubscribes, or a PING. @param {Command} command @param {number} arrived */
+  async run(command, arrived) {
     const name = nameOf(command);
     if (name === "ping") return this.#cutIn(() => this.#ping(command[1]));
-    await this.#cutIn(() => (name.endsWith("unsubscribe") ? this.#unsubscribe(name, command.slice(1)) : this.#subscribe(name, command.slice(1))));
+    await this.#cutIn(() => (name.endsWith("unsubscribe") ? this.#unsubscribe(name, command.slice(1), arrived) : this.#subscribe(name, command.slice(1))));
     if (!this.#listening) this.#listen().catch(this.#audience.fail);
   }
 
@@ -180,8 +180,8 @@ class Subscriber {
     }
   }
 
-  /** @param {string} name @param {string[]} keys */
-  async #unsubscribe(name, keys) {
+  /** @param {string} name @param {string[]} keys @param {number} arrived */
+  async #unsubscribe(name, keys, arrived) {
     const family = name.replace("unsubscribe", "");
     const held = this.#keys[family];
     const channels = (keys.length > 0 ? keys : [...held]).filter((key) => this.#streams.mayBeChannel(family, key));
@@ -189,8 +189,9 @@ class Subscriber {
       if (!this.#connected) await this.#connect();
       await this.#request(name, keys);
     };
+    const timedOut = this.#warned && !this.#connected && this.#servedAt > arrived; // while it waited behind another
     // Only a node can tell that a channel has no more messages from before the end.
-    if (channels.length > 0 && (await this.#insist(leave))) for (const key of channels) this.#streams.miss(family, key);
+    if (channels.length > 0 && (timedOut || (await this.#insist(leave)))) for (const key of channels) this.#streams.miss(family, key);
     else if (channels.length === 0 && held.size > 0 && this.#connected) await leave().catch((error) => this.#fail(error));
     this.#tellNews();
     if (keys.length + held.size === 0) this.#confirm(name, undefined, this.#count(family));

@@ -216,7 +216,7 @@ class _Diverted(Guarded, redis.Connection):
         self.socket_timeout = None  # at which redis-py would drop the socket, and send the command again
         provider = self._credentials if self.credential_provider else None
         channel = Channel(
-            (self.host, self.port), self.nodes, self._watch, self._next_mirrors(), provider, lambda: _Wire(self._dial)
+            (self.host, self.port), self.nodes, self._watch, self._next_known(), provider, lambda: _Wire(self._dial)
         )
         with _hiding_interruptions():
             run_blocking(channel.connect(self.socket_connect_timeout))
@@ -415,7 +415,7 @@ class _GridSocket:
     def _has_run_dry(self) -> bool:
         if self._later:
             return False
-        self._channel.mirrors.delivered()
+        self._channel.delivered()
         return True
 
     def recv(self, size: int) -> bytes:

@@ -18,6 +18,7 @@ from ._nodes import Address, Nodes
 from ._pop import Pop
 from ._resp import error_of
 from ._session import Session
+from ._streams import Streams
 from ._subscriber import Subscriber
 from ._trouble import Trouble
 from ._watch import Watch
@@ -34,17 +35,17 @@ class Channel:
         home: Address,
         nodes: Nodes,
         watch: Watch,
-        mirrors: Mirrors,
+        known: tuple[Mirrors, Streams],
         provider: Credentials | None,
         new_wire: Callable[[], Wire],
     ) -> None:
         self.greeting = greeting = Greeting(provider)
-        self.mirrors = mirrors
+        self._known = known
         self._nodes = nodes = nodes.at(home)
         self._session = Session(home, nodes, greeting, watch)
         self._link, self._listening_link = (Link(home, nodes, greeting, new_wire) for _ in range(2))
         self._deliverer = Deliverer(self._link, nodes.timeout)
-        self._subscriber = Subscriber(self._listening_link, greeting, nodes.timeout, mirrors)
+        self._subscriber = Subscriber(self._listening_link, greeting, nodes.timeout, *known)
         self.listens = False  # whether it has ever subscribed, after which replies come unasked
         self._ran, self._ran_at = 0, 0.0  # the number of the subscriber's commands, and when the last one ended
         self._waiting_since = 0.0  # since when commands have waited with no batch being answered in time
@@ -113,7 +114,7 @@ class Channel:
         if command := self._session.next_for_subscriber(self._subscriber.active):
             self.listens = True
             self._link.drop()
-            replies = await self._subscriber.run(command)
+            replies = await self._subscriber.run(command, self._waiting_since)
             self._ran, self._ran_at = self._ran + 1, time.monotonic()
             self._session.commands.popleft()  # only now, since a subscriber goes on after a signal's handler has raised
             return replies
@@ -146,6 +147,11 @@ class Channel:
             return error_of(question.reply)
         self._session.may_run[name] = code_of(error_of(question.reply)) != "NOPERM"
         return ""
+
+    def delivered(self) -> None:
+        """The caller has read all the news that was returned."""
+        for part in self._known:
+            part.delivered()
 
     def held_news(self) -> bytes:
         return self._subscriber.held_news()

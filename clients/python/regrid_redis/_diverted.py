@@ -12,6 +12,7 @@ from ._channel import Channel
 from ._mirrors import Mirrors
 from ._nodes import Nodes
 from ._retries import SafeRetry
+from ._streams import Streams
 from ._watch import Watch
 
 # These classes of redis-py read all of a call's replies before their next call. A PubSub, a greeting or the program may send ahead.
@@ -34,7 +35,7 @@ class Guarded:
     nodes: Nodes
     retry: Any = SafeRetry()
     _channel: Channel | None = None
-    _mirrors: Mirrors | None = None
+    _known: tuple[Mirrors, Streams] | None = None
     _cut_off = False  # whether the last channel was closed while it owed replies
     _guards_before: list[bytes] | None = None  # set while the caller has yet to read the reply to a WATCH
 
@@ -50,14 +51,14 @@ class Guarded:
     def _watch(self) -> Watch:
         return Watch()
 
-    def _next_mirrors(self) -> Mirrors:
-        """A PubSub keeps its connection when that connects anew, and must hear of the keys that were deleted meanwhile."""
-        self._mirrors = self._mirrors.successor() if self._mirrors else Mirrors()
-        return self._mirrors
+    def _next_known(self) -> tuple[Mirrors, Streams]:
+        """A PubSub keeps its connection when that connects anew, and must hear of the deletions and messages that came meanwhile."""
+        self._known = (self._known[0].successor(), self._known[1].successor()) if self._known else (Mirrors(), Streams())
+        return self._known
 
     def deregister_connect_callback(self, callback: Any) -> None:
         """A PubSub calls this as it gives the connection up."""
-        self._mirrors = None
+        self._known = None
         super().deregister_connect_callback(callback)  # type: ignore[misc]
 
     def hand_out(self) -> None:

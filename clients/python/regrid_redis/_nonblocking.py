@@ -205,7 +205,7 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         self.socket_timeout = None  # at which redis-py would drop the stream, and send the command again
         provider = functools.partial(credentials_of, self.credential_provider) if self.credential_provider else None
         home = self.host, int(self.port)
-        channel = Channel(home, self.nodes, self._watch, self._next_mirrors(), provider, lambda: _Wire(self._dial))
+        channel = Channel(home, self.nodes, self._watch, self._next_known(), provider, lambda: _Wire(self._dial))
         await channel.connect(self.socket_connect_timeout)
         stream: Any = _GridStream(channel)
         self._channel, self._cut_off, self._reader, self._writer = channel, False, stream, stream
@@ -332,7 +332,7 @@ class _GridStream(asyncio.StreamReader):
     def _catch_up(self) -> None:
         """A reader that has read all else gets the newest states at once, or it would take their absence for no change."""
         if not self._buffer and not self._ended:
-            self._channel.mirrors.delivered()
+            self._channel.delivered()
             self.feed_data(self._channel.held_news())
 
     async def readline(self) -> bytes:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from ._resp import Command, bulk, error_reply
 
 _Topic = tuple[bytes, bytes]  # the prefix of its commands, and its name
+_UNKNOWN = -1  # in the place of a number, so that any start counts as a gap
 
 
 class Streams:
@@ -12,6 +13,17 @@ class Streams:
         self._heard: dict[_Topic, int] = {}  # the number of each channel's last message, and 0 for a key
         self._news: list[tuple[_Topic, bytes]] = []
         self.size = 0  # of the news, in bytes
+        self._unread: set[_Topic] = set()  # those whose news has been taken, and may not have reached the caller
+
+    def successor(self) -> "Streams":
+        """Return those for the socket with which the library replaces this one's. What is unread is lost with this."""
+        heir, lost = Streams(), self._unread | {topic for topic, _ in self._news}
+        heir._heard = self._heard | dict.fromkeys(lost, _UNKNOWN)
+        return heir
+
+    def delivered(self) -> None:
+        """The caller has read all that was taken."""
+        self._unread.clear()
 
     @property
     def have_news(self) -> bool:
@@ -46,7 +58,9 @@ class Streams:
 
     def resumptions(self) -> list[Command]:
         """Return what a new node must get before the subscriptions."""
-        return [[b"CLIENT", b"RESUME", family + b"subscribe", name, b"%d" % n] for (family, name), n in self._heard.items() if n]
+        return [
+            [b"CLIENT", b"RESUME", family + b"subscribe", name, b"%d" % n] for (family, name), n in self._heard.items() if n > 0
+        ]
 
     def forget(self, family: bytes, name: bytes) -> None:
         self._heard.pop((family, name), None)
@@ -54,4 +68,5 @@ class Streams:
     def take(self, is_held: Callable[[bytes, bytes], bool]) -> list[bytes]:
         """Return pushes, and errors in the place of those that are missing."""
         news, self._news, self.size = self._news, [], 0
+        self._unread.update(topic for topic, _ in news)
         return [reply for topic, reply in news if is_held(*topic)]

@@ -43,14 +43,14 @@ class _Owed(NamedTuple):
 class Subscriber:
     """Its link speaks RESP3, where a subscriber may read. The client's confirmations are made here, once a node has given its own."""
 
-    def __init__(self, link: Link, greeting: Greeting, timeout: float, mirrors: Mirrors) -> None:
+    def __init__(self, link: Link, greeting: Greeting, timeout: float, mirrors: Mirrors, streams: Streams) -> None:
         self._link, self._greeting, self._timeout = link, greeting, timeout
         self._keys: dict[bytes, dict[bytes, None]] = {b"": {}, b"s": {}, b"p": {}}  # by the prefix of their commands
         self._unseen: dict[bytes, None] = {}  # the keys whose state the present node has yet to give, oldest first
         # By family and key: the newest message with its version, and the version that the caller has.
         self._news: dict[tuple[bytes, bytes], tuple[bytes, bytes]] = {}
         self._told: dict[tuple[bytes, bytes], bytes] = {}
-        self._mirrors, self._streams = mirrors, Streams()
+        self._mirrors, self._streams = mirrors, streams
         self._owed: list[_Owed] = []
         self._verdicts: list[bytes] = []  # the confirmations and refusals that go before the news
         self._due = 0.0  # when to probe, or to connect again
@@ -93,20 +93,20 @@ class Subscriber:
     def _patience(self) -> float:
         return min(_PATIENCE, max(self._time_left, _LEAST_PATIENCE)) if self._failures else _PATIENCE
 
-    async def run(self, command: Command) -> bytes:
+    async def run(self, command: Command, arrived: float) -> bytes:
         """Return the replies to a command that subscribes or unsubscribes, or to a PING."""
         self._running = True
         try:
-            return await self._run(command)
+            return await self._run(command, arrived)
         finally:
             self._running = False
 
-    async def _run(self, command: Command) -> bytes:
+    async def _run(self, command: Command, arrived: float) -> bytes:
         name = name_of(command)
         if name == b"ping":
             return await self._ping(command[1:])
         if name.endswith(b"unsubscribe"):
-            return await self._unsubscribe(name, command[1:])
+            return await self._unsubscribe(name, command[1:], arrived)
         if not self.active:
             self._served_at = self._left_at = time.monotonic()
         family = name.removesuffix(b"subscribe")
@@ -160,7 +160,7 @@ class Subscriber:
                     return report
             await self._link.wire.sleep(max(self._due - time.monotonic(), 0))
 
-    async def _unsubscribe(self, name: bytes, keys: Command) -> bytes:
+    async def _unsubscribe(self, name: bytes, keys: Command, arrived: float) -> bytes:
         family = name.removesuffix(b"unsubscribe")
         held = self._keys[family]
 
@@ -171,7 +171,8 @@ class Subscriber:
 
         # Only a node can tell that a channel has no more messages from before the end.
         if channels := [key for key in keys or held if self._streams.is_channel(family, key)]:
-            for key in channels if await self._insist(leave) else []:
+            timed_out = self._warned and not self._connected and self._served_at > arrived  # while it waited behind another
+            for key in channels if timed_out or await self._insist(leave) else []:
                 self._streams.miss(family, key)
         elif held and self._connected:
             try:

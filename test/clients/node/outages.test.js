@@ -86,3 +86,15 @@ test("a channel that was confirmed in an outage gets its error though it is left
   await rig.cause("mend");
   assert.deepEqual(missed, ["ERR messages of the channel were missed: redisson_news"]);
 });
+
+test("unsubscriptions that wait together share one timeout", async (t) => {
+  const rig = await startRig(t);
+  const client = new IORedis(exactlyOnce({ host: "127.0.0.1", port: rig.ports[0] }, { timeout: 3000 }));
+  t.after(() => client.disconnect());
+  const [names, missed] = [[0, 1, 2, 3].map((n) => `redisson_${n}`), []];
+  client.on("error", ({ message }) => missed.push(message.includes("were missed")));
+  await client.subscribe(...names);
+  for (const node of [0, 1, 2]) await rig.cause(`kill ${node}`);
+  await Promise.all(names.map((name) => client.unsubscribe(name)));
+  assert.deepEqual(missed.slice(missed.indexOf(true)), [true, true, true, true], "no outage is reported between them");
+});

@@ -74,11 +74,11 @@ class Channels(unittest.TestCase):
         subscriber = subscription.connection._channel._subscriber
         run, running = subscriber.run, threading.Event()
 
-        async def run_and_add_another(command: list[bytes]) -> bytes:
+        async def run_and_add_another(*args: object) -> bytes:
             running.set()
             if not enough.is_set():
                 subscription.execute_command("SUBSCRIBE", f"{self.name}:other")
-            return await run(command)
+            return await run(*args)
 
         subscriber.run = run_and_add_another
         subscription.subscribe(f"{self.name}:other")
@@ -92,6 +92,53 @@ class Channels(unittest.TestCase):
             subscription.subscribe(f"{self.name}:other")
             self.assertEqual(len(subscription.connection._sock._later), 1)
             self.assertEqual(self.kinds_heard(subscription, 2), ["subscribe", "subscribe"])
+
+    def test_a_subscriber_that_connects_anew_resumes(self) -> None:
+        with self.client.pubsub() as subscription:
+            subscription.subscribe(self.name)
+            self.assertEqual(self.kinds_heard(subscription, 1), ["subscribe"])
+            subscription.connection.disconnect()
+            self.client.publish(self.name, "meanwhile")
+            self.assertEqual(self.kinds_heard(subscription, 1), ["subscribe"])
+            self.client.publish(self.name, "later")
+            self.assertEqual(subscription.get_message(timeout=60)["data"], b"meanwhile")
+        with self.client.pubsub() as next_user, self.client.pubsub() as other:  # one has that connection
+            for subscription in next_user, other:
+                subscription.subscribe(self.name)
+            self.client.publish(self.name, "new")
+            for subscription in next_user, other:
+                self.assertEqual(self.kinds_heard(subscription, 1), ["subscribe"])
+                self.assertEqual(subscription.get_message(timeout=60)["data"], b"new")
+
+    def test_or_is_told_of_what_it_had_left_unread(self) -> None:
+        with self.client.pubsub() as subscription:
+            subscription.subscribe(self.name)
+            self.client.publish(self.name, "unread")
+            subscription.unsubscribe(self.name)
+            subscription.connection.disconnect()
+            self.assertEqual(self.kinds_heard(subscription, 1), ["subscribe"])
+            self.client.publish(self.name, "later")
+            with self.assertRaisesRegex(redis.ResponseError, "were missed"):
+                subscription.get_message(timeout=60)
+            self.assertEqual(subscription.get_message(timeout=60)["data"], b"later")
+
+    def test_unsubscriptions_that_wait_together_share_one_timeout(self) -> None:
+        rig, names = Rig(), [f"{self.name}:{i}" for i in range(4)]
+        self.addCleanup(rig.stop)
+        with self.connect(rig.ports[0], timeout=3).pubsub() as subscription:
+            subscription.subscribe(*names)
+            self.assertEqual(self.kinds_heard(subscription, 4), ["subscribe"] * 4)
+            for node in range(3):
+                rig.cause(f"kill {node}")
+            for name in names:
+                subscription.execute_command("UNSUBSCRIBE", name)
+            subscriber = subscription.connection._channel._subscriber
+            with unittest.mock.patch.object(subscriber, "_insist", wraps=subscriber._insist) as insist:
+                for _ in names:
+                    with self.assertRaisesRegex(redis.ResponseError, "were missed"):
+                        subscription.get_message(timeout=60)
+                    self.assertEqual(self.kinds_heard(subscription, 1), ["unsubscribe"])
+            self.assertEqual(insist.call_count, 1)
 
     def test_an_unsubscription_hides_no_message_of_a_node_that_has_died(self) -> None:
         rig = Rig()

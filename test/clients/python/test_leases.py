@@ -50,7 +50,9 @@ class LeasesAndSubscribers(unittest.TestCase):
 
         link.receive.side_effect = silence
         with unittest.mock.patch("time.monotonic", lambda: now[0]):
-            subscriber = regrid_redis._subscriber.Subscriber(link, unittest.mock.Mock(), 5, regrid_redis._mirrors.Mirrors())
+            subscriber = regrid_redis._subscriber.Subscriber(
+                link, unittest.mock.Mock(), 5, regrid_redis._mirrors.Mirrors(), regrid_redis._streams.Streams()
+            )
             subscriber._keys[b""][b"key"], subscriber._served_at, subscriber._due = None, 100, 100.75
             while not regrid_redis._link.run_blocking(subscriber.listen(0.05, lambda: True)):
                 self.assertLess(now[0], 106)
