@@ -140,6 +140,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A burst of Go calls starved after a blip. No release had that. | [1](burst-starves-after-a-blip.md) |  |
 | open | A large write of the Go client waits for a frozen node. That is new since release 8. |  | [test](../../test/known/bugs/large-write-waits-for-a-frozen-node.sh) |
 | mended | Python's subscriptions starve its listener. That is new since release 8. | [1](subscriptions-starve-the-listener.md) |  |
+| mended | In an outage, each waiting unsubscription took a timeout of its own. That is new since release 8. | [1](each-unsubscription-takes-a-timeout.md) |  |
 | mended | A stock connection stalls behind one hash. | [1](counter-stalls-a-shared-connection.md) |  |
 | open | A refusal dooms a later `WATCH` of its pipeline. That is new since release 8. |  | [test](../../test/known/bugs/refusal-dooms-a-later-watch.sh) |
 | mended | `NOSCRIPT` aborts a watched transaction. | [1](scripts-own-error-counts-as-a-refusal.md) |  |
