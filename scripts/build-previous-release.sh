@@ -18,7 +18,7 @@ if ! git cat-file -e "$previous^{commit}" 2>/dev/null; then
 fi
 tree=$(mktemp -d)
 trap 'rm -rf "$tree"' EXIT
-git archive "$previous" go.mod go.sum client cmd internal | tar -x -C "$tree"
+git archive "$previous" go.mod go.sum client cmd examples internal | tar -x -C "$tree"
 [ $# -lt 3 ] || cp -r "$3" "$tree/cmd/"
 # Without its path in it, the build is cached from one run to the next.
 go build -C "$tree" -trimpath -o "$out" "./cmd/$(basename "${3:-regrid}")"

@@ -172,9 +172,13 @@ func TestABackupUnderLoadRestoresWhatClientsSaw(t *testing.T) {
 	}
 }
 
-func TestMixedReleasesKeepEveryPromise(t *testing.T) {
+func TestMixedReleasesKeepEveryPromise(t *testing.T) { upgradeUnderFaults(t, release.Oldest) }
+
+func TestReleasesOfOneProtocolKeepEveryPromise(t *testing.T) { upgradeUnderFaults(t, release.V8) }
+
+func upgradeUnderFaults(t *testing.T, from release.Version) {
 	config := testConfig(t)
-	config.PreviousBinary, config.FaultCount = previous.Binary(t, release.Oldest), stormSize/2
+	config.PreviousBinary, config.FaultCount = previous.Binary(t, from), stormSize/2
 	config.Faults = []string{"kill", "kill-minority", "reboot", "reboot-all", "pause", "isolate", "partial", "old-disk", "replace"}
 	if report := mustPass(t, config); report.Episodes[finishUpgrade.name] == nil {
 		t.Error("the upgrade was not finished")

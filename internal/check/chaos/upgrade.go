@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // upgrade chooses the release that a node starts on, in a run with Config.PreviousBinary. The
@@ -51,7 +53,12 @@ func (f *fault) finishUpgrade() error {
 	u := f.grid.upgrade
 	u.enter(allNext)
 	f.victims = slices.DeleteFunc(f.victims, func(m *member) bool { return m.Binary == u.next })
-	if len(f.victims) > 0 && f.grid.command(f.ctx, "upgrade", "finish") == nil {
+	st, err := f.grid.status(f.ctx)
+	if err != nil {
+		return err
+	}
+	newProtocol := st.Protocol < int(release.Current) // Otherwise there is nothing to finish, and so nothing to refuse.
+	if newProtocol && len(f.victims) > 0 && f.grid.command(f.ctx, "upgrade", "finish") == nil {
 		return errors.New("the upgrade was finished while nodes ran the previous release")
 	}
 	if err := f.roll(); err != nil {
