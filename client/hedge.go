@@ -17,7 +17,7 @@ func (op *operation) attemptByTCP(ctx context.Context) *node {
 
 func (op *operation) firstAndHedges(ctx context.Context) *node {
 	first := op.opened
-	if first == nil && op.silences > 0 && op.isLarge() && op.deadline != 0 {
+	if first == nil && op.mayBeASlowUpload() {
 		return op.uploadApart(ctx)
 	}
 	if first == nil {
@@ -46,6 +46,11 @@ const largeUpload = 64 << 10
 func (c *call) isWorthAHedge() bool { return !c.verbatim || !c.isLarge() }
 
 func (c *call) isLarge() bool { return len(c.preamble)+len(c.body) > largeUpload }
+
+// mayBeASlowUpload is false after a brief silence, as when another call's hedge has won. Then a second node may be frozen too, which only a hedge leaves soon.
+func (op *operation) mayBeASlowUpload() bool {
+	return op.silences > 0 && op.isLarge() && op.deadline != 0 && time.Since(op.client.born)-op.began >= routing.LongestPatience
+}
 
 // uploadApart follows a silence that may have been the upload's own time on the way. To start again elsewhere would be as slow.
 // So it gets a connection of its own, whose node has to answer a greeting first, and all the time that is left.

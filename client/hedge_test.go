@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/routing"
 )
 
 const briefSilence = 8 * time.Millisecond
@@ -210,4 +212,21 @@ func TestAnotherCommandDoesNotEndAHold(t *testing.T) {
 		defer on.mu.Unlock()
 		return on.sent.Len() == 2 && on.watchdog.hold == held.hold
 	})
+}
+
+// The watchdog's timer never fires here, and the call's age is set by the test.
+func TestALargeWriteGoesApartOnlyAfterALongSilence(t *testing.T) {
+	for age, wantApart := range map[time.Duration]bool{-time.Hour: false, routing.LongestPatience: true} {
+		f := startFakes(t, 1, inTurn("+OK"))
+		c := f.dial(t, Config{NoDiscovery: true, RetryFor: time.Hour})
+		op := c.newOperation(command(plain, "SET", "k").data(make([]byte, largeUpload)), time.Since(c.born)-age)
+		op.silences = 1
+		op.attemptByTCP(t.Context())
+		must(t, op.failure)
+		f.mu.Lock()
+		if apart := f.conns > 1; apart != wantApart || op.mayHedge == wantApart {
+			t.Errorf("at an age of %v: apart is %v, and a hedge %v", age, apart, op.mayHedge)
+		}
+		f.mu.Unlock()
+	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A connection counts as dead after 3 s without a reply. Only the steps of the agent and of go-redis got a connection of their own for the second try.
 
-**Fix.** So does any call of over 64 KiB that has met a silence. The node must first answer a greeting, and the upload then has all the time that is left.
+**Fix.** So does any call of over 64 KiB that has met a silence, [once it is 1.25 s old](large-write-waits-for-a-frozen-node.md). The node must first answer a greeting, and the upload then has all the time that is left.
 To count acknowledged bytes as life would spare the first try, but a proxy acknowledges what it has not passed on.
 
 **Cost:** a node that freezes just after that greeting holds the call until its deadline. The upload took 10 s, where a stock client takes 4.
