@@ -90,6 +90,9 @@ func (n *node) heardAfter(gap time.Duration) {
 func (n *node) waited(wait, now time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.patience.IsPrompt(wait, n.client.config.Silence) {
+		n.client.budget.Recovery.NoteRoom()
+	}
 	n.patience.Waited(wait, now)
 }
 

@@ -134,6 +134,8 @@ func (c *conn) actOnSilence() {
 	elsewhere := routes.anyUp() || c.watchdog.replaced
 	if elsewhere {
 		c.hedge()
+	} else if dead {
+		routes.reopen()
 	}
 	c.evictIf(c.node.unavailable(errSilent), func(call *call) bool {
 		return call.isLate(now) || dead && call.deadline == 0 || elsewhere && quiet >= call.patience(least)
@@ -147,7 +149,22 @@ func (c *conn) mayGiveUp() bool {
 	if client.config.TLS != nil {
 		cost = secureGreeting
 	}
-	return c.heard.Load() == 0 || client.budget.Recovery.SpendWhole(cost, time.Since(client.born))
+	if c.greeted.Load() {
+		return client.budget.Recovery.SpendWhole(cost, time.Since(client.born))
+	}
+	return c.heard.Load() == 0 || client.budget.Recovery.SpendAgain(cost, time.Since(client.born))
+}
+
+// reopen probes the nodes whose connections have ended, for calls that wait on one that may not yet be given up.
+// The caller may hold a connection's mu.
+func (r *routes) reopen() {
+	for _, n := range r.nodes {
+		if last := n.shared.Load(); last != nil && last.life.Err() != nil && !n.isShunned() {
+			if next := n.connect(); next != last {
+				go next.probe()
+			}
+		}
+	}
 }
 
 // giveUpGreeting closes a connection whose greeting has taken too long, as soon as it may.

@@ -29,16 +29,22 @@ type Recovery struct {
 	// spent is negative if a busy client has more than its savings. It keeps what it earns in about hedgeMemory.
 	spent  float64
 	usedAt time.Duration
-	// nextWhole is when SpendWhole next needs no savings.
-	nextWhole time.Duration
+	// nextWhole is when SpendWhole next needs no savings, and nextAgain is the same for SpendAgain.
+	nextWhole, nextAgain time.Duration
 }
 
 // Earn is for calls.
 func (r *Recovery) Earn(bytes int) { r.earned.Add(int64(bytes)) }
 
-// Passed is for a packet whose reply has met no queue. The link has room, so that ends any debt, and pays for two more.
+// Passed is for a packet whose reply has met no queue. That shows room, and pays for two more.
 func (r *Recovery) Passed(bytes int) {
-	if r.Earn(2 * bytes); !r.roomy.Load() {
+	r.Earn(2 * bytes)
+	r.NoteRoom()
+}
+
+// NoteRoom is for any sign that the link has room. It ends any debt, and the wait for the next handshake.
+func (r *Recovery) NoteRoom() {
+	if !r.roomy.Load() {
 		r.roomy.Store(true)
 	}
 }
@@ -64,13 +70,22 @@ func (r *Recovery) Charge(bytes int, now time.Duration) {
 
 // SpendWhole is for a handshake, which is more than a debt may be. Unless it has been saved up, it goes only as often as the floor pays for all of it.
 func (r *Recovery) SpendWhole(bytes int, now time.Duration) bool {
+	return r.spendInTurn(bytes, now, &r.nextWhole)
+}
+
+// SpendAgain is for a handshake in place of one that has not ended. It waits for SpendWhole's turn, but leaves that free, or a frozen node would take each.
+func (r *Recovery) SpendAgain(bytes int, now time.Duration) bool {
+	return r.spendInTurn(bytes, now, &r.nextAgain)
+}
+
+func (r *Recovery) spendInTurn(bytes int, now time.Duration, next *time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.settle(now); r.spent+float64(bytes) > RecoverySavings {
-		if now < r.nextWhole {
+		if now < max(r.nextWhole, *next) {
 			return false
 		}
-		r.nextWhole = now + time.Duration(bytes)*time.Second/RecoveryFloor
+		*next = now + time.Duration(bytes)*time.Second/RecoveryFloor
 	}
 	r.take(bytes)
 	return true
@@ -82,7 +97,7 @@ func (r *Recovery) settle(now time.Duration) {
 	elapsed := max(now-r.usedAt, 0)
 	r.usedAt += elapsed
 	if r.roomy.Swap(false) {
-		r.spent = min(r.spent, RecoverySavings)
+		r.spent, r.nextWhole, r.nextAgain = min(r.spent, RecoverySavings), 0, 0
 	}
 	if r.spent -= float64(r.earned.Swap(0)); r.spent < 0 {
 		r.spent *= float64(hedgeMemory) / float64(hedgeMemory+elapsed)

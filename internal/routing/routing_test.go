@@ -224,3 +224,25 @@ func TestHandshakesAreSavedUpOrFarApart(t *testing.T) {
 		t.Errorf("they went at %v", at)
 	}
 }
+
+func TestRoomGivesTheTurnBackAndAFrozenNodeLeavesItFree(t *testing.T) {
+	const size, now = 12 * RecoveryFloor, time.Second
+	var r Recovery
+	got := []bool{r.SpendAgain(size, now), r.SpendAgain(size, now), r.SpendWhole(size, now), r.SpendWhole(size, now)}
+	r.NoteRoom()
+	got = append(got, r.SpendWhole(size, now), r.SpendWhole(size, now), r.SpendAgain(size, now))
+	if !slices.Equal(got, []bool{true, false, true, false, true, false, false}) {
+		t.Errorf("allowed %v", got)
+	}
+}
+
+func TestAWaitIsPromptBesideTheFastest(t *testing.T) {
+	const trip = 100 * time.Millisecond
+	var p Patience
+	first := p.IsPrompt(trip, Silence)
+	p.Waited(trip, time.Second)
+	p.Waited(10*trip, 2*time.Second)
+	if got := []bool{first, p.IsPrompt(2*trip, Silence), p.IsPrompt(3*trip, Silence)}; !slices.Equal(got, []bool{false, true, false}) {
+		t.Errorf("got %v", got)
+	}
+}
