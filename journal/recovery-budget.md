@@ -17,6 +17,7 @@ Each kind of recovery had a limit of its own, and each limit was sized for one b
 | 250 bytes a second, only toward a debt | One waiting call must find the nodes again. A debt is two seconds at most |
 
 A handshake is larger than any debt, so one that has not been saved up goes only once in the time that the floor needs for it: 12 s with TLS, and 1.6 s without. Until then the silent connection stays open, and a node that was only paused answers on it.
+A reply that has met no queue ends that wait, and a greeting that never ends has [a turn of its own](bugs/dead-connections-are-kept-past-the-deadline.md).
 
 What stays outside:
 
@@ -63,5 +64,10 @@ In two earlier pairs of runs, each on a cluster of its own, the new clients' wai
 
 - After a pause of all nodes for 6 s, with one dead, the last quiet client was back after 1.8 s, and not 0.7. It was 3.9 s until an absent node's answer earned a probe.
 - On a path that is slow and blocks UDP, the fallback takes 11 to 19 s. By the old rules it took 3 to 10.
-- A quiet client with TLS whose connections all die in silence replaces one after 3 s, and the others 12 s apart.
+- A quiet client with TLS whose connections all die in silence replaces one after 3 s. The others follow when that answers promptly, and otherwise 12 s apart.
 - Where all advertised addresses go silent, a quiet client needs some seconds more to try the configured ones. It now does so once most of a slot's members are absent, and not all.
+
+## What a tester found
+
+A model tried to break this and the fix for slow uploads, and found three regressions: [a burst that starved](bugs/burst-starves-after-a-blip.md), [a large write that waited for a frozen node](bugs/large-write-waits-for-a-frozen-node.md), and [dead connections that were kept](bugs/dead-connections-are-kept-past-the-deadline.md).
+It also measured a cost. Beside two frozen nodes of five, after a blip of 1 s or a pause of 2 s, quiet clients waited up to 6.5 s, against release 8's 1.5 to 2.6.
