@@ -33,6 +33,9 @@ type bars struct {
 // bar has the keys that some commands have failed to tell. The commands before end must not destroy what those hold.
 type bar struct {
 	unread unread
+	// barred has those of commands that an earlier bar has stopped. It stops only writes that tell nothing, since two
+	// that tell could otherwise keep each other barred for ever.
+	barred unread
 	size   int
 	// total is set if the keys are not known, or too many.
 	total bool
@@ -113,6 +116,8 @@ func (bs *bars) screen(steps []*step) {
 		}
 		if !s.open() && (s.failedByItself() || s.mayHaveLostKeys()) {
 			bs.open(s.At).add(s)
+		} else if s.unread() { // The bar that has stopped it can end before this refusal is read.
+			bs.open(s.At).addBarred(s)
 		}
 	}
 }
@@ -140,9 +145,8 @@ func (b *bar) add(s *step) {
 	if !s.unread() && !s.mayHaveLostKeys() {
 		return
 	}
-	switch b.size += len(s.preamble) + len(s.body) + barredKeyBytes*len(s.All); {
-	case b.total || b.size > relay.MaxBarBytes || s.mayHaveLostKeys():
-		b.widen()
+	switch {
+	case !b.makeRoom(s):
 		return
 	case s.Steps == nil && strings.HasPrefix(string(s.Reply), "-NOSCRIPT ") && len(s.Inner()) > 1:
 		if b.unloaded == nil {
@@ -155,25 +159,39 @@ func (b *bar) add(s *step) {
 	b.unread.addStep(s)
 }
 
-func (b *bar) widen() { b.total, b.unread, b.unloaded = true, unread{}, nil }
+func (b *bar) addBarred(s *step) {
+	if b.makeRoom(s) {
+		b.barred.addStep(s)
+	}
+}
+
+// makeRoom reports false if the bar stands for all keys instead.
+func (b *bar) makeRoom(s *step) bool {
+	if b.size += len(s.preamble) + len(s.body) + barredKeyBytes*len(s.All); b.size > relay.MaxBarBytes || s.mayHaveLostKeys() {
+		b.widen()
+	}
+	return !b.total
+}
+
+func (b *bar) widen() { b.total, b.unread, b.barred, b.unloaded = true, unread{}, unread{}, nil }
 
 func (b *bar) join(later *bar) {
-	b.last, b.end, b.size, b.unloaded = later.last, max(b.end, later.end), b.size+later.size, later.unloaded
-	switch {
-	case b.total || later.total || b.size > relay.MaxBarBytes:
-		b.widen()
-	case b.unread.isEmpty():
-		b.unread = later.unread
-	default:
-		b.unread.join(later.unread)
+	if b.last, b.end, b.size = later.last, max(b.end, later.end), b.size+later.size; !later.unread.isEmpty() {
+		b.unloaded = later.unloaded
 	}
+	if b.total || later.total || b.size > relay.MaxBarBytes {
+		b.widen()
+		return
+	}
+	b.unread.join(later.unread)
+	b.barred.join(later.barred)
 }
 
 func (b *bar) stops(s *step) bool {
 	if b.total {
 		return s.open() && (s.effect == writes || s.effect == flushes)
 	}
-	return b.unread.stopsStep(s) && !b.takesRepeat(s)
+	return b.unread.stopsStep(s) && !b.takesRepeat(s) || !s.mayTell() && b.barred.stopsStep(s)
 }
 
 // takesRepeat reports whether a step is a library's answer to NOSCRIPT, which stands in for the call that got it.

@@ -61,8 +61,12 @@ func (u *unread) add(r reach, telling string, cause error) {
 	}
 }
 
-// join needs one that is not empty.
+// join may take over the other's maps.
 func (u *unread) join(other unread) {
+	if u.isEmpty() {
+		*u = other
+		return
+	}
 	u.keys.join(other.keys)
 	u.tags.join(other.tags)
 	u.roamed.join(other.roamed)
