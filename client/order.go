@@ -221,9 +221,27 @@ func (sel *selection) add(s *step, isSmall bool) {
 	}
 }
 
-// link returns what follows the id of a step that depends on this one. Any error breaks the chain, so that keepOrder judges it.
+// markLenient finds the keys whose owner has marked a script's own error, and so can tell that from a refusal. It reports whether any is new.
+func markLenient(steps []*step) (news bool) {
+	keys := keySet{}
+	for _, s := range steps {
+		if s.Ordinary && s.effect == writes && strings.Contains(s.telling, argumentsMark) {
+			keys[s.key] = true
+		}
+		if keys[s.key] && !s.lenient {
+			s.lenient, news = true, true
+		}
+	}
+	return news
+}
+
+// link returns what follows the id of a step that depends on this one. An error breaks the chain, so that keepOrder judges it,
+// unless the owner is known to do so.
 func (s *step) link() string {
 	lane, _, _ := strings.Cut(string(s.id), "@")
+	if s.lenient && s.effect == writes {
+		return ">>" + lane
+	}
 	return ">" + lane
 }
 

@@ -177,7 +177,7 @@ func (p *pipeline) persist(ctx context.Context, until, timeout time.Duration) (p
 		passes := sent[0].lane.Passes
 		troubled := p.round(ctx, sent, until)
 		unbroken = min(unbroken+1, allRounds)
-		if slices.ContainsFunc(troubled, func(s *step) bool { return s.follows != nil && !s.doubt }) {
+		if slices.ContainsFunc(troubled, func(s *step) bool { return s.follows != nil && !s.doubt }) && !markLenient(p.steps) {
 			unbroken = 0
 		}
 		before := served

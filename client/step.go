@@ -114,6 +114,8 @@ type step struct {
 	follows *step
 	// exposed is set for a write that tells what its keys hold, while an unlike write of one of them is open behind it.
 	exposed bool
+	// lenient is set by markLenient.
+	lenient bool
 	// A REG.WAIT goes on until waitUntil while its reply starts with unchanged.
 	waitUntil time.Time
 	unchanged string

@@ -22,6 +22,10 @@
 Bad arguments get the last two marks too. Whatever has no mark still bars, so a node of release 8 on the way costs only needless refusals.
 At a node `NOSCRIPT` is no refusal, since Valkey gives it after any restart. In the agent and the packages it aborts no transaction, and bars as it did in release 8, which keeps a key's order while a library loads the script.
 
+**Chains.** Clients had given up `>>`, since an owner of release 8 lets some refusals pass there. So 50 pairs of a failing script and a write took a round trip each, and 51 for release 8's packages too, whose `>>` new owners broke at such an error.
+An owner now lets its marked errors pass. A client starts with `>`, and takes `>>` for a key once a script of it has had a marked error in that batch, which only a new owner gives. If the key moves to an owner of release 8 within that batch, the rest is judged as that release does.
+`tellers-go-together` has its failing script back, and the Python and JavaScript packages of release 8 pass it too.
+
 **What else was weighed.** None of these was built.
 
 | Option | |

@@ -47,6 +47,8 @@ class Call {
   follows;
   /** Whether it is a write that tells what its keys hold, with an unlike write of one open behind it in its pipeline. */
   exposed = false;
+  /** Set by markLenient. */
+  lenient = false;
   /** Whether it is in doubt and may not be sent yet, so that it can only be resolved. */
   stranded = false;
   /** Whether it must keep its place, since a script of it may use other calls' keys. */
@@ -216,7 +218,9 @@ class Call {
     [this.#resolving, this.#doubtBefore, this.doubt] = [resolving, this.doubt, this.id !== "" || this.kind === "flush"];
     if (resolving) return [["REG.RESOLVE", this.key, this.id]];
     const opening = this.#steps ? [["MULTI"], ...this.#steps] : [];
-    const id = this.follows ? `${this.id}>${this.follows.id.split("@")[0]}` : this.id; // any error breaks the chain, so that keepOrder judges it
+    // An error breaks the chain, so that keepOrder judges it, unless the owner is known to do so.
+    const link = this.follows?.lenient && this.follows.kind === "write" ? ">>" : ">";
+    const id = this.follows ? `${this.id}${link}${this.follows.id.split("@")[0]}` : this.id;
     if (this.savesRead && !this.#steps) return [["MULTI"], this.#command, ["ONCE", id, "EXEC"]];
     return [...opening, id ? ["ONCE", id, ...this.#command] : this.#command];
   }

@@ -52,6 +52,9 @@ function unmarked(reply) {
   return bare;
 }
 
+/** @param {Buffer} reply */
+const isOrdinary = (reply) => ordinary.has(reply);
+
 /** Tells whether it is an error that may stand in place of what a key holds. @param {Buffer} reply */
 function withholds(reply) {
   const error = errorOf(reply);
@@ -95,6 +98,7 @@ exports.FAILED = FAILED;
 exports.UNKNOWN_FLUSH = UNKNOWN_FLUSH;
 exports.codeOf = codeOf;
 exports.unmarked = unmarked;
+exports.isOrdinary = isOrdinary;
 exports.withholds = withholds;
 exports.fenceOf = fenceOf;
 exports.masked = masked;

@@ -2,7 +2,7 @@
 "use strict";
 
 const { ARGUMENTS_MARK, tagOf } = require("./catalog.js");
-const { codeOf, withholds } = require("./errors.js");
+const { codeOf, isOrdinary, withholds } = require("./errors.js");
 const { errorOf } = require("./resp.js");
 
 /** @import { Call } from "./call.js" */
@@ -205,6 +205,18 @@ function keepOrder(batch) {
   }
 }
 
+/** Finds the keys whose owner has marked a script's own error, and so can tell that from a refusal. Tells whether any is new. @param {Call[]} batch */
+function markLenient(batch) {
+  const keys = new Set();
+  let news = false;
+  for (const call of batch) {
+    if (call.reply && isOrdinary(call.reply) && call.scripts.length > 0 && call.kind === "write") keys.add(call.key);
+    if (keys.has(call.key) && !call.lenient) call.lenient = news = true;
+  }
+  return news;
+}
+
+exports.markLenient = markLenient;
 exports.UNREAD = UNREAD;
 exports.Unread = Unread;
 exports.due = due;

@@ -37,6 +37,7 @@ class Call:
         self.spare_lane: int | None = None  # for a read that may need an id, since a write of its key follows
         self.follows: Call | None = None  # the saved read or exposed write of its round trip without which it must not run
         self.exposed = False  # whether it is a write that tells what its keys hold, with an unlike write of one open behind it
+        self.lenient = False  # set by mark_lenient
         self.stranded = False  # whether it is in doubt and may not be sent yet, so that it can only be resolved
         self.scripts: list[Script] = [
             (name_of(step).removesuffix(b"_ro"), word(step, 1))
@@ -183,8 +184,11 @@ class Call:
         return [*opening, [b"ONCE", self._chained_id(), *self._command] if self.id else self._command]
 
     def _chained_id(self) -> bytes:
-        """Any error breaks the chain, so that keep_order judges it."""
-        return self.id + b">" + self.follows.id.partition(b"@")[0] if self.follows else self.id
+        """An error breaks the chain, so that keep_order judges it, unless the owner is known to do so."""
+        if not self.follows:
+            return self.id
+        link = b">>" if self.follows.lenient and self.follows.kind is Kind.WRITE else b">"
+        return self.id + link + self.follows.id.partition(b"@")[0]
 
     def _judge_saved_read(self, reply: bytes) -> None:
         """An error of the transaction may be for its form or its receipt alone, so the read then goes as it is."""

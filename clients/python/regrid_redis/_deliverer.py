@@ -8,7 +8,7 @@ from ._catalog import Kind
 from ._errors import code_of
 from ._ids import Ids
 from ._link import Link, RefusedGreeting, patience_for, pause_after
-from ._order import due, keep_order, plan
+from ._order import due, keep_order, mark_lenient, plan
 from ._resp import encode, error_of
 from ._roaming import ask_about, crossing, mark_roaming
 from ._trouble import Silence, Trouble
@@ -50,8 +50,10 @@ class Deliverer:
                 break
             self._link.deadline = deadline
             sent = due(batch, self._links())
-            self._unbroken = min(self._unbroken + 1, _ALL_ROUNDS)
+            self._unbroken = unbroken = min(self._unbroken + 1, _ALL_ROUNDS)
             await self._attempt(sent, min(patience_for(self._silences), left), allowed)
+            if not self._unbroken and mark_lenient(batch):
+                self._unbroken = unbroken
             deadline = self._link.deadline
             attempt += 1
             keep_order(batch)

@@ -40,19 +40,19 @@ def code_of(error: str) -> str:
     return second if first == "ERR" and second in REFUSED else first
 
 
-class _Ordinary(bytes):
+class Ordinary(bytes):
     """An error reply of which the node has said that Valkey would give it too."""
 
 
 def unmarked(reply: bytes) -> bytes:
-    """Return an error reply as the program is to get it. Only withholds can tell that it had the node's mark."""
-    return _Ordinary(reply.removesuffix(_MARK) + b"\r\n") if reply.endswith(_MARK) else reply
+    """Return an error reply as the program is to get it. Its type tells whether it had the node's mark."""
+    return Ordinary(reply.removesuffix(_MARK) + b"\r\n") if reply.endswith(_MARK) else reply
 
 
 def withholds(reply: bytes) -> bool:
     """Tell whether it is an error that may stand in place of what a key holds."""
     error = error_of(reply)
-    return bool(error) and not isinstance(reply, _Ordinary) and code_of(error) != "WRONGTYPE" and error not in _OF_THE_DATA
+    return bool(error) and not isinstance(reply, Ordinary) and code_of(error) != "WRONGTYPE" and error not in _OF_THE_DATA
 
 
 def fence_of(error: str) -> int:

@@ -5,7 +5,7 @@ from math import inf
 
 from ._call import Call
 from ._catalog import ARGUMENTS_MARK, Kind, tag_of
-from ._errors import code_of, withholds
+from ._errors import Ordinary, code_of, withholds
 from ._resp import error_of
 
 _OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect"
@@ -68,6 +68,17 @@ def _mark_exposed(batch: list[Call]) -> None:
         if call.kind is Kind.WRITE and not call.reply:
             call.exposed = bool(call.telling) and later.differs(call, call.keys)
             later.add(call, call.keys)
+
+
+def mark_lenient(batch: list[Call]) -> bool:
+    """Find the keys whose owner has marked a script's own error, and so can tell that from a refusal. Tell whether any is new."""
+    keys, news = set(), False
+    for call in batch:
+        if isinstance(call.reply, Ordinary) and call.scripts and call.kind is Kind.WRITE:
+            keys.add(call.key)
+        if call.key in keys and not call.lenient:
+            call.lenient = news = True
+    return news
 
 
 def _outside_chains(call: Call, chains: dict[bytes, Call]) -> bool:

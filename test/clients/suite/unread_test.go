@@ -246,7 +246,7 @@ func tellersGoTogether(s *scene) {
 	})
 	var commands [][]string
 	for range 50 {
-		commands = append(commands, []string{"EVAL", "return 'no permit'", "1", s.key}, []string{"ZREM", s.key, "a"})
+		commands = append(commands, []string{"EVAL", "return redis.error_reply('ERR no permit')", "1", s.key}, []string{"ZREM", s.key, "a"})
 	}
 	if got := s.values(commands...); strings.Count(got, " 0") != 50 {
 		s.Errorf("got %s", got)
