@@ -14,7 +14,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | The same for a stock client at a node. | [1](stock-client-deletes-unread-keys.md) |  |
 | limit | Such a delete still runs if it comes after the library has the error, or reaches a node after the error has left. | [1](agent-deletes-unread-keys.md) | [test](../../test/known/bugs/delete-follows-an-ignored-refusal.sh) |
 | open | At the agent, a read that an old bar refuses raises no bar of its own, so a delete behind it runs. That is new since release 8. |  | none yet |
-| open | At a node, a write destroys what a like command had failed to read. |  | [test](../../test/known/bugs/alike-write-destroys-unread.sh) |
+| open | At a node, a script or transaction destroys what a like one had failed to read. | [1](alike-write-destroys-unread.md) | [test](../../test/known/bugs/alike-write-destroys-unread.sh) |
 | mended | A retried write passed a later one. | [1](retried-write-passes-a-later-one.md) |  |
 | mended | `import --replace` deleted live bound keys. | [1](replace-deletes-a-bound-key-that-it-has.md) |  |
 | mended | An interrupted copy from Redis overwrote later writes. | [1](interrupted-copy-overwrites-later-writes.md) |  |
@@ -144,7 +144,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | Python's subscriptions starve its listener. That is new since release 8. | [1](subscriptions-starve-the-listener.md) |  |
 | mended | In an outage, each waiting unsubscription took a timeout of its own. That is new since release 8. | [1](each-unsubscription-takes-a-timeout.md) |  |
 | mended | A stock connection stalls behind one hash. | [1](counter-stalls-a-shared-connection.md) |  |
-| open | A refusal dooms a later `WATCH` of its pipeline. That is new since release 8. |  | [test](../../test/known/bugs/refusal-dooms-a-later-watch.sh) |
+| mended | A refusal dooms a later `WATCH` of its pipeline. | [1](refusal-dooms-a-later-watch.md) |  |
 | mended | `NOSCRIPT` aborts a watched transaction. | [1](scripts-own-error-counts-as-a-refusal.md) |  |
 | mended | At a node, a script's own error or `NOSCRIPT` bars its key on a busy connection. | [1](scripts-own-error-counts-as-a-refusal.md) |  |
 | mended | A script's own error fails other callers of the agent or a package. | [1](scripts-own-error-counts-as-a-refusal.md) |  |

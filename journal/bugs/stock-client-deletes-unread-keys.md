@@ -60,3 +60,16 @@ On a shared connection, a write can be refused for up to two seconds after an er
 
 - A write that reaches the node after the refusal has left, and after the connection was owed nothing, runs. It looks just like one that follows a handled error. That takes a pipeline whose packets come slower than the node answers.
 - On a connection that has sent `ONCE`, refusals of `ONCE`, `REG.` and `LEASE.` commands bar nothing. Such a program retries by itself, as the benchmark does, and must keep the rules of `clients/SPEC.md`.
+
+## Later
+
+Testers, which were models, found that the rule reached too far, for [a script's own error and `NOSCRIPT`](scripts-own-error-counts-as-a-refusal.md) and for [counters](counter-stalls-a-shared-connection.md), and [not far enough](alike-write-destroys-unread.md) for like commands.
+One also timed single runs on a busy machine, at nodes of 256 MiB:
+
+| Stock pipelines | Release 8 | Now |
+|---|---|---|
+| 10,000 pairs of `GET` and `SET`, on different keys of one hash tag | 0.09 s | 6.5 s |
+| 20 connections with 3,000 `EVAL`s each, which [wait for room](node-drops-what-a-pop-has-taken.md) | 0.08 s | 2.4 s |
+| The same with `LPOP` | 0.07 s | 1.25 s |
+
+Those costs stay. Any `GET` can be refused in an outage that its `SET` just misses, so no rule at the front lets the `SET` leave sooner. The owner would have to hold it back, and the others need the owner to bound a reply. Both take a new field between nodes.

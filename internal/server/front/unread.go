@@ -30,6 +30,8 @@ type unread struct {
 	quiet   bool
 	// steps is the claim of the last transaction, or nil.
 	steps *bar.Claim
+	// unwatched is the place of the last command before the present guard's first WATCH.
+	unwatched uint64
 	// refused is set by each refusal of the current command. usesIDs is set by the first ONCE.
 	refused, usesIDs bool
 }
@@ -198,7 +200,7 @@ func isOrdinary(reply []byte) bool {
 
 // noteRefusal is for a call that has got an error in place of its reply. It needs no worker.
 func (s *session) noteRefusal(c *call) {
-	if c.watched && s.transaction.Watches() {
+	if c.watched && c.place > s.unread.unwatched && s.transaction.Watches() {
 		s.transaction.Doom()
 	}
 	if c.role.Has(bar.Tells) {

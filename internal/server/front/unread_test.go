@@ -66,6 +66,7 @@ func TestNoWriteDestroysWhatARefusedCommandWasToShow(t *testing.T) {
 		c.converse(refused + "MULTI -> OK\nDEL " + key + " -> QUEUED\nEXEC -> " + barred)
 	}
 	c.converse("GET big" + tooLong + "RENAME big {big}2 -> " + barred + "\nDEL {big}2 -> " + barred)
+	c.converse("RENAME {k}1 archive -> -CROSSSLOT ...\nRENAME {k}0 {k}1 -> " + barred)
 	c.converse("GET big" + tooLong + "DEL other big -> -UNKNOWN 1 of the 2 keys failed (tryagain)...")
 	c.converse("HGETALL k -> -NOPERM ...\nDEL other k -> " + barred)
 	c.sendRaw(encode("MGET "+strings.Join(numberedKeys(17000), " ")) + "DEL k5\r\n")
@@ -109,6 +110,18 @@ func TestAReadThatTheOwnerRefusesAfterAWatchFailsTheExec(t *testing.T) {
 	c.converse("WATCH k -> OK\nGET big -> -ERR the reply..." + transactionOnK + "-EXECABORT ...")
 	c.converse("WATCH k -> OK\nGET set -> -WRONGTYPE ..." + transactionOnK + "1")
 	c.converse("GET big -> -ERR the reply...\nWATCH k -> OK" + transactionOnK + "1")
+}
+
+func TestARefusalFromBeforeAnUnwatchFailsNoLaterExec(t *testing.T) {
+	r := startUnreadRig(t, Config{})
+	c := r.dial()
+	c.converse("WATCH k -> OK")
+	r.hold()
+	c.sendRaw("GET big\r\nUNWATCH\r\nWATCH k\r\n")
+	r.awaitHeld(2)
+	r.release()
+	c.expect("-ERR the reply...", "OK", "OK")
+	c.converse(transactionOnK + "1")
 }
 
 func TestErrorsThatValkeyGivesTooBarNothingAndFailNoExec(t *testing.T) {

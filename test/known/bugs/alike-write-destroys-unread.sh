@@ -1,6 +1,6 @@
 #!/bin/bash
 # Expected to fail: a race.
-# A stock pipeline has a RENAME, a script or a transaction that is refused, and then a like one that overwrites or deletes its key. The key must stay.
+# A stock pipeline has a script or a transaction that is refused, and then a like one that deletes its key. The key must stay.
 # A node takes it that a like write shows the data itself. CONTROL=1 uses a plain DEL for each write.
 . "$(dirname "$0")/../lib.sh"; . "$KNOWN/package.sh"
 cluster 3
@@ -10,11 +10,10 @@ c, control, lost = redis.Redis(port=int(os.environ["P"]) + 1), os.environ.get("C
 S = "if ARGV[1] == 'read' then return redis.call('lrange', KEYS[1], 0, -1) end return redis.call('del', KEYS[1])"
 K = "{log}:1"
 for name, read, write in (
-    ("rename", [("RENAME", K, "archive")], [("RENAME", "{log}:0", K)]),
     ("script", [("EVAL", S, 1, K, "read")], [("EVAL", S, 1, K, "clear")]),
     ("transaction", [("MULTI",), ("LRANGE", K, 0, -1), ("DEL", "{log}:x"), ("EXEC",)], [("MULTI",), ("LRANGE", "{log}:y", 0, -1), ("DEL", K), ("EXEC",)]),
 ):
-    c.delete(K); c.rpush("{log}:0", "new")
+    c.delete(K)
     for _ in range(12): c.rpush(K, *[b"x" * 1000] * 100)
     p = c.pipeline(transaction=False)
     for words in read + ([("DEL", K)] if control else write): p.execute_command(*words)

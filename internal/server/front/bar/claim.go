@@ -30,6 +30,8 @@ func LikenessOf(right acl.Command, encoded []byte) Likeness {
 		return likenessOfScript(script.DigestOf(o.Value))
 	case code == op.Recall && o.Decode(encoded):
 		return likenessOfScript(command.DigestNamed(o.Value))
+	case overwriters[right]:
+		return 0
 	}
 	return 1 + Likeness(right)
 }
