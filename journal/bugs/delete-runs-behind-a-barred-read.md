@@ -12,6 +12,6 @@
 
 **Cost.** While stopped commands keep coming, plain writes of their keys are refused for up to 100 ms longer.
 
-**What is left.** A write that tells, such as a script that deletes, can still run behind a stopped command once the first bar has ended.
+**What is left.** A write that tells, such as a script that deletes, can still run behind a stopped command once the first bar has ended ([test](../../test/known/bugs/script-deletes-behind-a-barred-read.sh)).
 
 **Test.** `TestACommandThatABarStopsGetsABarOfItsOwn`.

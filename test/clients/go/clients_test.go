@@ -137,13 +137,10 @@ func TestWatch(t *testing.T) {
 // The write behind the error would run again if go-redis took that error for one to retry.
 func TestNoErrorRepeatsAPipeline(t *testing.T) {
 	eachClient(t, func(t *testing.T, c redis.UniversalClient, key string) {
-		ctx, failing := t.Context(), key
-		if strings.HasSuffix(t.Name(), "exactly_once") { // which bars the keys of a script that fails
-			failing += "+"
-		}
+		ctx := t.Context()
 		for i, text := range []string{"TRYAGAIN x", "LOADING x", "READONLY x", "MASTERDOWN x", "NOREPLICAS x", "ERR max number of clients reached"} {
 			p := c.Pipeline()
-			failed, sum := p.Eval(ctx, "return redis.error_reply(ARGV[1])", []string{failing}, text), p.Incr(ctx, key)
+			failed, sum := p.Eval(ctx, "return redis.error_reply(ARGV[1])", []string{key}, text), p.Incr(ctx, key)
 			_, _ = p.Exec(ctx) // each command has its own error
 			expect(t, failed, "ERR ")
 			expect(t, sum, fmt.Sprint(i+1))
