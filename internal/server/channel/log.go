@@ -49,12 +49,13 @@ func (l Log) Begin(number uint64, now int64) { l.add(number, now, mark, nil) }
 // Last returns the number of the newest message.
 func (l Log) Last() uint64 { return decode(l.At(l.Len() - 1)).number }
 
-// Append takes an op.Publish. It drops messages only for their size.
+// Append takes an op.Publish.
 func (l Log) Append(o *op.Op, now int64) {
 	kind := byte(plain)
 	if o.Flags&op.Sharded != 0 {
 		kind = sharded
 	}
+	l.Trim(now)
 	for l.add(l.Last()+1, now, kind, o.Value); l.Size() > MaxBytes; {
 		l.Drop(max(l.Len()/16, 1))
 	}
