@@ -71,3 +71,6 @@ In two earlier pairs of runs, each on a cluster of its own, the new clients' wai
 
 A model tried to break this and the fix for slow uploads, and found three regressions: [a burst that starved](bugs/burst-starves-after-a-blip.md), [a large write that waited for a frozen node](bugs/large-write-waits-for-a-frozen-node.md), and [dead connections that were kept](bugs/dead-connections-are-kept-past-the-deadline.md).
 It also measured a cost. Beside two frozen nodes of five, after a blip of 1 s or a pause of 2 s, quiet clients waited up to 6.5 s, against release 8's 1.5 to 2.6.
+That is open, with `test/known/bugs/quiet-client-is-late-beside-frozen-nodes.sh`. There the slowest of 200 clients waited 5.9 to 6.6 s through a pause of 2 s, and release 8's 3.0 to 3.2. Probably the few repeats that the floor allows go to the frozen nodes. I did not trace it.
+
+After the three fixes the first scene was back after 7 s with no failed call, and the full uplink after 2 s. Over TCP with a pause of 5 s, it was back after 9 s, with 21 failed calls and no second wave. Each ran once.

@@ -141,6 +141,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A large write of the Go client waited for a frozen node. No release had that. | [1](large-write-waits-for-a-frozen-node.md) |  |
 | mended | A quiet Go client kept dead connections past a call's deadline. No release had that. | [1](dead-connections-are-kept-past-the-deadline.md) |  |
 | open | Its call can still wait 15 s if a node falls silent at the same moment. That is new since release 8. | [1](dead-connections-are-kept-past-the-deadline.md) | [test](../../test/known/bugs/lost-connections-wait-for-a-frozen-node.sh) |
+| open | Beside two frozen nodes, a quiet Go client can need 4.5 s to find the others back from a pause. That is new since release 8. | [1](../recovery-budget.md#what-a-tester-found) | [test](../../test/known/bugs/quiet-client-is-late-beside-frozen-nodes.sh) |
 | mended | Python's subscriptions starve its listener. That is new since release 8. | [1](subscriptions-starve-the-listener.md) |  |
 | mended | In an outage, each waiting unsubscription took a timeout of its own. That is new since release 8. | [1](each-unsubscription-takes-a-timeout.md) |  |
 | mended | A stock connection stalls behind one hash. | [1](counter-stalls-a-shared-connection.md) |  |

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Expected to fail: a race.
-# Quiet Go clients with TLS call over TCP. One node freezes just as a firewall forgets all open connections. No call may take over 8 s.
+# Quiet Go clients with TLS call over TCP. One node freezes just as a firewall forgets all open connections. No call may take over 10 s.
 # A client that spends its one handshake on that node waits 12 s for the next. CONTROL=1 freezes no node.
 . "$(dirname "$0")/../lib.sh"
 tools nft ss; inside --net; ip link set lo up
