@@ -130,6 +130,8 @@ func (cs *subscriptions) hear(name, payload []byte) error {
 func (ch *subject) shareOut(m message) {
 	for in := range ch.interests {
 		switch cost := messageCost + len(m.data); {
+		case in.probed != nil && ch.heard == in.after: // The flush is done, even if this message is not for its subscriber.
+			in.announce()
 		case !in.listens() || ch.heard <= in.after || in.lost || in.watcher.failure != nil || in.probed != nil:
 		case in.watcher.unread+cost > relay.MaxUnread:
 			in.lose()

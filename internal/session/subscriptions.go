@@ -29,10 +29,30 @@ type subscriptions struct {
 	flushing int
 	flushed  bool
 	// out has whole replies and messages.
-	out fifo.Queue[[]byte]
+	out outbox
 	// alarm is the last error that a library has been given, until a message follows.
 	alarm string
 }
+
+// outbox is a queue that knows its bytes.
+type outbox struct {
+	fifo.Queue[[]byte]
+	size int
+}
+
+func (o *outbox) Push(reply []byte) {
+	o.size += len(reply)
+	o.Queue.Push(reply)
+}
+
+func (o *outbox) Pop() []byte {
+	reply := o.Queue.Pop()
+	o.size -= len(reply)
+	return reply
+}
+
+// isFull bounds what Advance makes ready.
+func (o *outbox) isFull() bool { return o.Len() >= maxUnfetched || o.size >= relay.MaxUnread }
 
 // opening is a command that subscribes.
 type opening struct {
@@ -180,7 +200,7 @@ const maxUnfetched = 1 << 16
 // Advance starts a subscriber's commands, for a library that may not read for long. Next gives their replies.
 // It never waits, and reports whether one is left that a later call could start. It must not run beside Next.
 func (s *Session) Advance() (again bool) {
-	for b := &s.subscriptions; len(s.batch.commands) == 0 && !s.isLeaving() && !s.transaction.open && b.out.Len() < maxUnfetched; {
+	for b := &s.subscriptions; len(s.batch.commands) == 0 && !s.isLeaving() && !s.transaction.open && !b.out.isFull(); {
 		head, _ := s.inbox.peek()
 		if head.words == nil || head.refusal != "" {
 			break

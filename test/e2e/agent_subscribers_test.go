@@ -4,9 +4,14 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/relay"
+	sessions "github.com/regrid/regrid/internal/session"
 )
 
 // The messages are more than the sockets hold.
@@ -29,6 +34,54 @@ func TestTheAgentEndsASubscriptionBehindItsMessages(t *testing.T) {
 			}
 			c.Close()
 		}
+	}
+}
+
+// The agent has yet to hear messages that are older than the subscription, and so wake no reader of it.
+func TestTheAgentEndsASubscriptionThatIsNewerThanABurst(t *testing.T) {
+	t.Parallel()
+	grid := foundWithChannels(t, local.Options{Nodes: 1})
+	agent, publisher, payload := startAgent(t, grid), dialStock(t, "tcp", grid.Addrs()[0]), strings.Repeat("x", 100_000)
+	for turn := range 5 {
+		name, early, late := fmt.Sprint("ch:", turn), agent.dial(t), agent.dial(t)
+		early.want("SUBSCRIBE "+name, "*3")
+		late.want("PING", "+PONG")
+		must(t, agent.Process.Signal(syscall.SIGSTOP))
+		for range 140 {
+			publisher.want("PUBLISH "+name+" "+payload, ":")
+		}
+		late.send("SUBSCRIBE " + name)
+		late.send("UNSUBSCRIBE " + name)
+		must(t, agent.Process.Signal(syscall.SIGCONT))
+		for _, wanted := range []string{"\nsubscribe", "\nunsubscribe"} {
+			if got := late.next(); !strings.Contains(got, wanted) {
+				t.Fatalf("got %.100q in place of %q", got, wanted)
+			}
+		}
+		early.Close()
+	}
+}
+
+func TestALibrarysSubscriberFetchesOnlySoMuchAhead(t *testing.T) {
+	t.Parallel()
+	grid := foundWithChannels(t, local.Options{Nodes: 1})
+	hub, err := sessions.NewHub(sessions.Config{Client: client.Config{Addrs: grid.Addrs(), RetryFor: time.Minute}})
+	must(t, err)
+	defer hub.Close()
+	s, publisher, payload := hub.OpenFor(t.Context(), sessions.Library{}), dialStock(t, "tcp", grid.Addrs()[0]), strings.Repeat("x", 512<<10)
+	defer s.Close()
+	starts := func(commands string) bool {
+		for s.Write([]byte(commands)); s.Advance(); {
+			time.Sleep(time.Millisecond)
+		}
+		backlog, _ := s.Backlog()
+		return backlog == 0
+	}
+	for sent := 0; starts("SUBSCRIBE ch:a\r\nSUBSCRIBE ch:b\r\nUNSUBSCRIBE ch:b\r\n"); sent += len(payload) {
+		if sent > 3*relay.MaxUnread {
+			t.Fatal("it has fetched all messages")
+		}
+		publisher.want("PUBLISH ch:a "+payload, ":1")
 	}
 }
 

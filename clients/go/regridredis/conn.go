@@ -33,7 +33,7 @@ type conn struct {
 	hooked bool
 	// spent is set once the connection is over, and owes nothing. What is written after that never runs.
 	spent atomic.Bool
-	// written is made at the first SUBSCRIBE, and then signalled at each Write.
+	// written is made at the first SUBSCRIBE, and then signalled at each Write but a health check.
 	written atomic.Pointer[chan struct{}]
 
 	reading sync.Mutex
@@ -71,11 +71,14 @@ func (c *conn) Write(p []byte) (int, error) {
 	if c.written.Load() == nil && subscribes(p) && c.written.CompareAndSwap(nil, new(make(chan struct{}, 1))) {
 		go c.advance(*c.written.Load())
 	}
-	if written := c.written.Load(); written != nil {
+	if written := c.written.Load(); written != nil && string(p) != healthCheck {
 		wait.Signal(*written)
 	}
 	return len(p), nil
 }
+
+// healthCheck waits for a Read. Its pong goes behind all messages, which would be fetched for a reader that may be stuck.
+const healthCheck = "*1\r\n$4\r\nping\r\n"
 
 // subscribes takes what a PubSub writes at once, which starts with a command.
 func subscribes(p []byte) bool {
