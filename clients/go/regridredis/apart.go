@@ -30,30 +30,28 @@ func (a *apart) follow(ctx context.Context) context.Context {
 
 func (o origin) introduce(ctx context.Context) {
 	if a, asks := ctx.Value(apartKey{}).(*apart); asks {
+		o.sidetrack.install()
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.from = o
 	}
 }
 
-// open returns the registers to renew on. They are the program's own if its client is not from New, or outside a block.
-func (a *apart) open(own Registers) Registers {
+// open returns nil if the program's client is not from New, or outside a block.
+func (a *apart) open() *redis.Client {
 	a.mu.Lock()
+	defer a.mu.Unlock()
 	if a.client == nil && a.from.grid != nil && !a.closed {
 		a.client = a.from.newClient()
 	}
-	a.mu.Unlock()
-	return a.ifOpen(own)
+	return a.client
 }
 
 // ifOpen spares a block that has never renewed another login.
-func (a *apart) ifOpen(own Registers) Registers {
+func (a *apart) ifOpen() *redis.Client {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.client == nil {
-		return own
-	}
-	return Registers{a.client}
+	return a.client
 }
 
 // close leaves later calls to the program's client.

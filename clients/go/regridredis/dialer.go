@@ -20,8 +20,9 @@ var (
 
 // origin is the client that dials, and its hook.
 type origin struct {
-	grid    *grid
-	options *redis.Options
+	grid      *grid
+	options   *redis.Options
+	sidetrack *sidetrack
 }
 
 type originKey struct{}
@@ -35,7 +36,9 @@ func (g *grid) adopt(client redis.UniversalClient) {
 	case interface{ OnNewNode(func(*redis.Client)) }:
 		c.OnNewNode(func(node *redis.Client) { g.adopt(node) })
 	case interface{ Options() *redis.Options }:
-		client.AddHook(origin{g, c.Options()})
+		last := &sidetrack{client: client}
+		client.AddHook(origin{g, c.Options(), last})
+		client.AddHook(last)
 	default:
 		panic("regridredis: the constructor must give a Client or a ClusterClient")
 	}
@@ -48,6 +51,7 @@ func (o origin) DialHook(next redis.DialHook) redis.DialHook {
 }
 
 func (o origin) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	o.sidetrack.learn(next)
 	return func(ctx context.Context, cmd redis.Cmder) error {
 		o.introduce(ctx)
 		return next(ctx, cmd)

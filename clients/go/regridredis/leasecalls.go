@@ -72,20 +72,26 @@ func answerOf(reply []any) (a tenure.Answer) {
 }
 
 func (l leaseCalls) Renew(ctx context.Context, token uint64, ttl time.Duration, pressing bool) (bool, error) {
-	registers, words := l.apart.open(l.registers), []any{"LEASE.RENEW", l.key, token, millis(ttl)}
-	if !pressing {
-		result, err := registers.write(ctx, words...)
+	way, words := detour{l.apart.open(), pressing}, []any{"LEASE.RENEW", l.key, token, millis(ttl)}
+	if !pressing || way.client != nil {
+		result, err := l.registers.write(way.mark(ctx), words...)
 		return result.Applied, err
 	}
-	pipeline := registers.Client.Pipeline() // Only a lone command is a datagram, so a read goes along.
 	renewal := keyed(ctx, words)
-	_ = pipeline.BatchProcess(ctx, renewal, keyed(ctx, []any{"REG.GET", l.key})) // which only queues them
-	_, _ = pipeline.Exec(ctx)                                                    // each command has its own error
-	return answerOf(renewal.Val()).Granted, renewal.Err()
+	err := press(ctx, l.registers.Client, renewal)
+	return answerOf(renewal.Val()).Granted, err
+}
+
+// press sends a renewal over TCP. Only a lone command is a datagram, so a read goes along.
+func press(ctx context.Context, client redis.UniversalClient, renewal redis.Cmder) error {
+	pipeline := client.Pipeline()
+	_ = pipeline.BatchProcess(ctx, renewal, keyed(ctx, []any{"REG.GET", renewal.Args()[1]})) // which only queues them
+	_, _ = pipeline.Exec(ctx)                                                                // each command has its own error
+	return renewal.Err()
 }
 
 func (l leaseCalls) Release(ctx context.Context, words ...string) (bool, error) {
-	result, err := l.apart.ifOpen(l.registers).write(ctx, withWords(words, "LEASE.RELEASE", l.key)...)
+	result, err := l.registers.write(detour{client: l.apart.ifOpen()}.mark(ctx), withWords(words, "LEASE.RELEASE", l.key)...)
 	return result.Applied, err
 }
 

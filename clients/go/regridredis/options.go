@@ -52,8 +52,8 @@ func NewWith[C redis.UniversalClient, T Options](construct func(*T) C, options *
 	ours := *options
 	g := divert(&ours, settings)
 	client := construct(&ours)
-	g.adopt(client)
 	client.AddHook(ownIDs{})
+	g.adopt(client)
 	return client
 }
 

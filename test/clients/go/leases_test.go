@@ -3,7 +3,10 @@ package clients
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -60,6 +63,83 @@ func TestABlockNeedsNoPooledConnection(t *testing.T) {
 				t.Errorf("the lease was not released: %v", err)
 			}
 		})
+	}
+}
+
+// tenant is a hook that replaces each command on a lease by one on a key with its prefix.
+type tenant string
+
+func (tenant) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (tenant) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return next
+}
+
+func (prefix tenant) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, cmd redis.Cmder) error {
+		original, _ := cmd.(*redis.SliceCmd)
+		if !strings.HasPrefix(cmd.Name(), "lease.") {
+			return next(ctx, cmd)
+		}
+		args := slices.Clone(cmd.Args())
+		args[1] = string(prefix) + args[1].(string)
+		own := redis.NewSliceCmd(ctx, args...)
+		err := next(ctx, own)
+		original.SetVal(own.Val())
+		return err
+	}
+}
+
+// The second hook is added after a block, and so behind the package's.
+func TestABlocksRenewalsPassTheProgramsHooks(t *testing.T) {
+	t.Parallel()
+	c, key := wrapped(t, time.Minute), rand.Text()
+	for _, prefix := range []tenant{"first:", "second:"} {
+		c.AddHook(prefix)
+		must(t, regridredis.Registers{Client: c}.WithLease(t.Context(), key, "me", time.Minute, func(ctx context.Context, lease *regridredis.Lease) error {
+			_, err := lease.Renew(ctx, time.Minute)
+			return err
+		}))
+	}
+}
+
+func TestAClosedClientRenewsNothing(t *testing.T) {
+	t.Parallel()
+	c := wrapped(t, time.Minute)
+	must(t, regridredis.Registers{Client: c}.WithLease(t.Context(), rand.Text(), "me", time.Minute, func(ctx context.Context, lease *regridredis.Lease) error {
+		_, err := lease.Renew(ctx, time.Minute)
+		must(t, errors.Join(err, c.Close()))
+		if _, err := lease.Renew(ctx, time.Minute); !errors.Is(err, redis.ErrClosed) {
+			t.Errorf("a renewal gave %v", err)
+		}
+		return nil
+	}))
+}
+
+func TestAHealthCheckFetchesNothingForAReaderThatIsStuck(t *testing.T) {
+	t.Parallel()
+	c, key := wrapped(t, time.Minute), rand.Text()
+	stuck, witness := c.Subscribe(t.Context(), key), c.Subscribe(t.Context(), key)
+	defer stuck.Close()
+	defer witness.Close()
+	reach := func(subscription *redis.PubSub, value string) (others int) {
+		must(t, c.Set(t.Context(), key, value, 0).Err())
+		for ; ; others++ {
+			message, err := subscription.ReceiveMessage(t.Context())
+			if must(t, err); strings.HasSuffix(message.Payload, " "+value) {
+				return others
+			}
+		}
+	}
+	reach(stuck, "first")
+	const checks = 40
+	for i := range checks {
+		reach(witness, strconv.Itoa(i))
+		must(t, stuck.Ping(t.Context()))
+		time.Sleep(5 * time.Millisecond)
+	}
+	if old := reach(stuck, "last"); old > checks/2 {
+		t.Errorf("%d old states were kept", old)
 	}
 }
 
