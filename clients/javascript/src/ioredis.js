@@ -257,7 +257,8 @@ function registers(client) {
   const unprefixed = Object.create(client, { options: { value: { keyPrefix: "" } }, sendCommand: { value: client.sendCommand.bind(client) } });
   const { connectionPool, connector } = /** @type {any} */ (client);
   const findRenewer = () => (connectionPool ? carryoverOf(connectionPool) : connector?.carryover)?.renewer;
-  return new Registers(client.options.keyPrefix ?? "", (_key, [name, ...words]) => unprefixed.callBuffer(String(name), ...words), findRenewer);
+  const isClosed = () => client.status === "end";
+  return new Registers(client.options.keyPrefix ?? "", (_key, [name, ...words]) => unprefixed.callBuffer(String(name), ...words), findRenewer, isClosed);
 }
 
 exports.unknownId = unknownId;

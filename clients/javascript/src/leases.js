@@ -9,6 +9,8 @@ const { setTimeout: sleep } = require("node:timers/promises");
 /** The longest time between looks at a stopwatch, since timers stand still while the machine is suspended. */
 const GLANCE_MS = 250;
 const LONGEST_RETRY_MS = 320;
+/** How long a lease is kept for a release that waits. What it waits behind may never end. */
+const CLOSING_MS = 10_000;
 
 /** A clock that goes on while the machine is suspended. Only Linux's uptime is fine enough, and a jump ahead of the other is safe. */
 const uptime = process.platform === "linux" ? () => os.uptime() * 1000 : Date.now;
@@ -78,7 +80,7 @@ class Lease {
   }
 
   /**
-   * The release goes behind the client's other commands, so that it passes none of the work's. The lease is kept until it is answered.
+   * The release goes behind the client's other commands, so that it passes none of the work's. The lease is kept meanwhile, within a limit.
    * @template T @param {number} ttl @param {(lease: Lease) => Promise<T>} work @param {SendRenewal} sendRenewal
    */
   async keepDuring(ttl, work, sendRenewal) {
@@ -91,6 +93,7 @@ class Lease {
       result = await work(this);
     } finally {
       held = this.#closing = this.remaining() > 0;
+      void pause(CLOSING_MS, keeping.signal).then(() => keeping.abort());
       held = (await this.release().catch(() => true)) && held; // after an error it expires by itself
       keeping.abort();
     }

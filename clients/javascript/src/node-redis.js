@@ -228,7 +228,7 @@ function registers(client) {
     const carrier = "masters" in own ? own.masters[0]?.client : own; // A cluster is shown one node.
     return carrier?._self && carryoverOf(carrier._self).renewer;
   };
-  return new Registers(String(client._keyPrefix ?? ""), send, findRenewer);
+  return new Registers(String(client._keyPrefix ?? ""), send, findRenewer, () => !client.isOpen);
 }
 
 exports.unknownId = unknownId;

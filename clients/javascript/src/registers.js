@@ -41,15 +41,18 @@ class Registers {
   /** @type {Send} */
   #send;
   #findRenewer;
+  #isClosed;
 
   /**
    * @param {string} prefix @param {(key: string, command: Bytes[]) => Promise<unknown>} send
    * @param {() => Renewer | undefined} findRenewer gives none for a client without exactlyOnce
+   * @param {() => boolean} isClosed
    */
-  constructor(prefix, send, findRenewer) {
+  constructor(prefix, send, findRenewer, isClosed) {
     this.#prefix = prefix;
     this.#send = (key, command) => send(key, command.map((word) => (Buffer.isBuffer(word) ? word : String(word))));
     this.#findRenewer = findRenewer;
+    this.#isClosed = isClosed;
   }
 
   /** @param {string} name @param {string} key @param {Word[]} words */
@@ -164,7 +167,7 @@ class Registers {
     let renewer = this.#findRenewer();
     return lease.keepDuring(ttl, work, (key, command) => {
       renewer = this.#findRenewer() ?? renewer; // a cluster may be replacing its node's client
-      return renewer ? renewer.send(command) : this.#send(key, command);
+      return renewer && !this.#isClosed() ? renewer.send(command) : this.#send(key, command);
     });
   }
 }

@@ -20,6 +20,9 @@ CLIENT_ERRORS = (redis.RedisError, redis.exceptions.RedisClusterException)
 # The longest time between looks at a stopwatch, since sleeps stand still while the machine is suspended.
 _GLANCE = 0.25
 
+# How long a lease is kept for a release that waits. What it waits behind may never end.
+_CLOSING = 10.0
+
 
 def _uptime() -> float:
     """Read a clock that goes on while the machine is suspended. A jump ahead ends leases early, which is safe."""
@@ -49,7 +52,7 @@ class Hold:
         self.token = token
         self._send, self.key, self._left = send, key, left
         self._ended = Ending()
-        self._closing = False  # whether it has ended only in that its block's release is under way
+        self._closing_until = 0.0  # set while it has ended only in that its block's release is under way
 
     @property
     def inherited(self) -> bool:
@@ -65,7 +68,7 @@ class Hold:
         if applied:
             self._left = max(self._left, left, key=lambda read: read())
         else:
-            self._closing = False
+            self._closing_until = 0
             self._ended.set()
         return applied
 
@@ -81,7 +84,7 @@ class Hold:
         return self.remaining() > ttl / 10
 
     def _left_to_keep(self) -> float:
-        return self._left() if self._closing else self.remaining()
+        return self._left() if time.monotonic() < self._closing_until else self.remaining()
 
     async def keep(self, ttl: float, pause: Callable[[float], Awaitable[object]], send: Send) -> None:
         """Renew three times within the ttl, until the lease is lost or released, or pause returns something true."""
@@ -93,17 +96,17 @@ class Hold:
     async def end(self, send_apart: Send) -> bool:
         """Release, and tell whether the lease was held until now. A forked child leaves it to its parent, whose block goes on.
 
-        It is kept meanwhile, since the release may have to wait for one of the client's connections.
+        It is kept for a while, since the release may have to wait for one of the client's connections.
         """
         held = self.remaining() > 0
         if self.inherited:
             return held
-        self._closing = held
+        self._closing_until = time.monotonic() + _CLOSING if held else 0
         try:
             with contextlib.suppress(*CLIENT_ERRORS):  # it then expires by itself
                 held = await self._release_despite_the_pool(send_apart) and held
         finally:
-            self._closing = False
+            self._closing_until = 0
         return held
 
     async def _release_despite_the_pool(self, send_apart: Send) -> bool:

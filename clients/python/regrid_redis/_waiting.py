@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import threading
 import time
 from collections.abc import Awaitable, Callable, Coroutine
@@ -20,7 +21,22 @@ _TIDY_PATIENCE = 1.0  # how long a waiter that fails, or a block that is cancell
 # The event loop keeps only weak references.
 _tasks: set[asyncio.Task[Any]] = set()
 
+# The blocks' keepers that stay connected between renewals.
+_connected: set[object] = set()
+
 _Result = TypeVar("_Result")
+
+
+def _may_stay(keeper: object) -> bool:
+    """Blocks keep half of the process's files at most. Any more connect for each renewal."""
+    if not hasattr(os, "sysconf") or len(_connected) < os.sysconf("SC_OPEN_MAX") // 2:
+        _connected.add(keeper)
+    return keeper in _connected
+
+
+def _keeps_to_a_node(client: Any, connection: Any) -> bool:
+    """A stock cluster client finds another node for a key, but a connection like its own does not."""
+    return isinstance(client, redis.RedisCluster | redis.asyncio.RedisCluster) and not hasattr(connection, "_channel")
 
 
 def _connection_like(source: Any, client: Any) -> Any:
@@ -52,7 +68,20 @@ class BlockingWait:
         async def pause(seconds: float) -> bool:
             return done.wait(seconds)
 
-        self._start(lambda: hold.keep(ttl, pause, self.send_apart))
+        self._start(lambda: hold.keep(ttl, pause, self._renew))
+
+    async def _renew(self, *words: Any) -> Any:
+        try:
+            return await self.send_apart(*words)
+        except CLIENT_ERRORS:
+            if not _keeps_to_a_node(self._client, self._apart):
+                raise
+            self._hang_up()
+            self._apart = None
+            return await self.send(*words)
+        finally:
+            if not _may_stay(self):
+                self._hang_up()
 
     def _start(self, work: Callable[[], Awaitable[None]]) -> threading.Thread:
         """Leave the connection to a new thread."""
@@ -74,6 +103,7 @@ class BlockingWait:
             self._hang_up()
 
     def _hang_up(self) -> None:
+        _connected.discard(self)
         if self._apart:
             self._apart.disconnect()
 
@@ -130,11 +160,25 @@ class AsyncWait:
 
     async def keep(self, hold: Hold, ttl: float) -> None:
         try:
-            await hold.keep(ttl, asyncio.sleep, self.send_apart)
+            await hold.keep(ttl, asyncio.sleep, self._renew)
         finally:
             await self._hang_up()
 
+    async def _renew(self, *words: Any) -> Any:
+        try:
+            return await self.send_apart(*words)
+        except CLIENT_ERRORS:
+            if not _keeps_to_a_node(self._client, self._apart):
+                raise
+            await self._hang_up()
+            self._apart = None
+            return await self.send(*words)
+        finally:
+            if not _may_stay(self):
+                await self._hang_up()
+
     async def _hang_up(self) -> None:
+        _connected.discard(self)
         if self._apart:
             await self._apart.disconnect(nowait=True)
 

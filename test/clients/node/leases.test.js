@@ -143,6 +143,23 @@ describe("a block's renewals", { concurrency: true }, () => {
     const [client, key] = [connect(t), randomUUID()];
     await registers(client).withLease(key, "me", ttl, async () => void client.call("REG.WAIT", `${key}other`, 0, ttl + 2000));
   });
+
+  test("end though the release waits for ever", { timeout: 120_000 }, async (t) => {
+    const [client, other, key] = [connect(t), connect(t), randomUUID()];
+    let block;
+    await new Promise((begun) => {
+      block = assert.rejects(registers(client).withLease(key, "me", 3000, async () => begun(void client.blpop(`${key}jobs`, 0))), /ended before/);
+    });
+    await registers(other).withLease(key, "next", 60_000, () => other.rpush(`${key}jobs`, "1"), { signal: t.signal });
+    await block;
+  });
+
+  test("end with the client", { timeout: 120_000 }, async (t) => {
+    const [io, plain] = [connect(t), await createClient(forNodeRedis.exactlyOnce({ socket: open }, settings)).connect()];
+    const closeInABlock = (r, close) =>
+      assert.rejects(r.withLease(randomUUID(), "me", 6000, (lease) => Promise.all([once(lease.signal, "abort"), close()])), /ended before/);
+    await Promise.all([closeInABlock(registers(io), () => io.quit()), closeInABlock(forNodeRedis.registers(plain), () => plain.close())]);
+  });
 });
 
 test("writes depend on a lease, under a key prefix too", async (t) => {

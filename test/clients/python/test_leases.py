@@ -1,6 +1,8 @@
 """Tests what ../suite cannot see of the package's leases and subscribers. ../run.sh runs it."""
 
 import asyncio
+import contextlib
+import gc
 import multiprocessing
 import os
 import threading
@@ -13,6 +15,13 @@ import redis
 import redis.asyncio
 import regrid_redis
 import regrid_redis.asyncio
+
+
+def await_a_renewal(lease: regrid_redis.Lease) -> None:
+    least = lease.remaining()
+    while 0 < (left := lease.remaining()) <= least:
+        least = left
+        time.sleep(0.01)
 
 
 class LeasesAndSubscribers(unittest.TestCase):
@@ -153,6 +162,57 @@ class LeasesAndSubscribers(unittest.TestCase):
         self.enterContext(unittest.mock.patch.object(self.client, "execute_command", wait_for_a_renewal))
         with regrid_redis.Registers(self.client).lease(self.key, "me", 9) as lease:
             pass
+
+    def test_a_lease_is_not_kept_for_a_release_that_waits_for_ever(self) -> None:
+        send = self.client.execute_command
+
+        def wait_for_the_end(*words: object) -> object:
+            until = time.monotonic() + 60
+            while words[0] == "LEASE.RELEASE" and send("EXISTS", self.key) and time.monotonic() < until:
+                time.sleep(0.05)
+            return send(*words)
+
+        self.enterContext(unittest.mock.patch.object(self.client, "execute_command", wait_for_the_end))
+        with self.assertRaises(regrid_redis.LeaseLost), regrid_redis.Registers(self.client).lease(self.key, "me", 3):
+            pass
+
+    def test_a_stock_cluster_client_renews_though_the_first_node_is_gone(self) -> None:
+        def to_a_dead_node(kind: type) -> object:
+            connection = unittest.mock.create_autospec(kind, instance=True)
+            connection.send_command.side_effect = redis.ConnectionError
+            return unittest.mock.patch("regrid_redis._waiting._connection_like", return_value=connection)
+
+        async def run() -> None:
+            client = redis.asyncio.RedisCluster(*address)
+            async with client, regrid_redis.asyncio.Registers(client).lease(self.key, "me", 9) as lease:
+                await asyncio.to_thread(await_a_renewal, lease)
+
+        address = "127.0.0.1", int(os.environ["OPEN_PORT"])
+        with to_a_dead_node(redis.asyncio.Connection):
+            asyncio.run(run())
+        client = self.enterContext(redis.RedisCluster(*address))
+        with to_a_dead_node(redis.Connection), regrid_redis.Registers(client).lease(self.key, "me", 9) as lease:
+            await_a_renewal(lease)
+
+    def test_blocks_leave_the_program_half_of_its_files(self) -> None:
+        def files() -> int:
+            return len(os.listdir("/proc/self/fd"))
+
+        async def run() -> None:
+            stock = redis.asyncio.Redis(host="127.0.0.1", port=int(os.environ["OPEN_PORT"]))
+            async with contextlib.AsyncExitStack() as stack:
+                client = await stack.enter_async_context(regrid_redis.asyncio.exactly_once(stock, timeout=60))
+                registers = regrid_redis.asyncio.Registers(client)
+                leases = [await stack.enter_async_context(registers.lease(f"{self.key}:{n}", "me", 12)) for n in range(40)]
+                gc.collect()
+                before, until = files(), time.monotonic() + 20
+                await asyncio.to_thread(await_a_renewal, leases[-1])
+                while files() > before + 20:
+                    self.assertLess(time.monotonic(), until)
+                    await asyncio.sleep(0.05)
+
+        with unittest.mock.patch("os.sysconf", return_value=10):
+            asyncio.run(run())
 
     def test_a_block_releases_its_lease_however_often_it_is_cancelled(self) -> None:
         async def work(inside: asyncio.Event) -> None:
