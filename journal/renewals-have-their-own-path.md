@@ -6,9 +6,9 @@
 
 | | The path | What it costs |
 |---|---|---|
-| Python | A connection for each block, from its first renewal on | A handshake for each block that renews |
+| Python | A connection for each block, from its first renewal on, [up to half of the process's files](bugs/python-blocks-use-up-the-files.md) | A handshake for each block that renews |
 | JavaScript | One link for the client, below the library, from its first renewal on | One more socket for the client's life |
-| go-redis | A small pool for each block, whose connections are sessions of the client's hub | A login for each block that renews, and a look at the context for each command |
+| go-redis | A small pool for each block, [behind the program's hooks](bugs/goredis-renewal-skips-the-hooks.md), whose connections are sessions of the client's hub | A login for each block that renews, and a look at the context for each command |
 
 **JavaScript's options.**
 

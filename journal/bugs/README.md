@@ -83,6 +83,7 @@ In the order of their names.
 - [JavaScript options lost the package in a clone](cloned-options-lose-the-package.md)
 - [The original of a cloned volume counted again](cloned-volumes-original-counts-again.md)
 - [Closing a blocking client in a signal's handler applied a pipeline twice](close-in-a-handler-doubles-a-pipeline.md)
+- [A closed client went on renewing](closed-client-goes-on-renewing.md)
 - [The agent started the long pipeline of a client that had closed](closed-clients-pipeline-starts.md)
 - [A closed client's pop still took a job](closed-package-still-pops.md)
 - [A fence's refusal could leave a receipt where only deletes fit](closing-receipt-where-only-deletes-fit.md)
@@ -149,6 +150,7 @@ In the order of their names.
 - [A node that returned to an emptied hash tag stalled](emptied-tag-stalls-a-returning-node.md)
 - [An emptied `users.acl` locked every user out](emptied-users-file-locks-everyone-out.md)
 - [A removal from an absent collection got OOM at a prefix's limit](empty-removal-gets-oom.md)
+- [A block that had ended kept its lease for ever](ended-block-keeps-its-lease-for-ever.md)
 - [Waits that had ended used up the watches](ended-waits-use-up-the-watches.md)
 - [A write can end as UNKNOWN while the disks fill](errors-as-disks-fill.md)
 - [Reports of errors and waits that did not show, or break no promise](errors-without-a-script.md)
@@ -230,6 +232,7 @@ In the order of their names.
 - [At the memory limit, a replaced disk was not refilled whole](full-memory-leaves-replacement-short.md)
 - [A full node ended a stock client's restored subscription, in silence](full-node-ends-a-restored-subscription.md)
 - [Room was judged key by key, and by several measures](full-node-refuses-a-delete-of-several.md)
+- [Full nodes cost new blocks their leases](full-nodes-cost-new-blocks-their-leases.md)
 - [A full pool cost a lease beside a slot that was down](full-pool-costs-a-lease-beside-a-down-slot.md)
 - [Renames closed the followers of a full prefix](full-prefix-ends-its-followers.md)
 - [A full restore revived a ride](full-restore-revives-a-ride.md)
@@ -283,9 +286,11 @@ In the order of their names.
 - [go-redis from options alone hid that an id may have run](goredis-options-hide-a-callers-id.md)
 - [One refused pattern ended all of a package's subscriptions](goredis-refused-pattern-ends-all-subscriptions.md)
 - [A refused `WATCH` aborted a later caller's transaction](goredis-refused-watch-aborts-others.md)
+- [go-redis's renewals skipped the program's hooks](goredis-renewal-skips-the-hooks.md)
 - [The go-redis package applied a pipeline's writes four times](goredis-repeats-a-pipelines-writes.md)
 - [The go-redis package sent no `SUBSCRIBE` before the first read](goredis-subscribe-is-not-sent.md)
 - [One time-out ended a large subscription of go-redis](goredis-subscriber-drops-its-keys.md)
+- [A stuck go-redis subscriber kept 65,536 messages of any size](goredis-subscriber-hoards-messages.md)
 - [go-redis could not wait with a short `ReadTimeout`](goredis-wait-outlasts-read-timeout.md)
 - [Waiters took the connections that holders needed to renew](goredis-waiters-starve-the-holder.md)
 - [A stock go-redis got `MOVED` as an error](goredis-without-redirects-gets-moved.md)
@@ -568,11 +573,13 @@ In the order of their names.
 - [A call whose context had ended blamed the clocks](probe-blames-the-clocks.md)
 - [After a short pause, Go clients keep a shared link full for good](probes-keep-a-shared-link-full.md)
 - [JavaScript left a promised channel in silence](promised-channel-is-left-in-silence.md)
+- [Python's lease blocks used up the process's files](python-blocks-use-up-the-files.md)
 - [redis-py's cluster clients stopped renewing a lease after a short outage](python-cluster-stops-renewing.md)
 - [Hundreds of Python waiters in one process were served out of order](python-crowd-loses-its-order.md)
 - [Python lost leases in a failover with TLS](python-leases-are-lost-in-a-failover-with-tls.md)
 - [Python loses an alarm's error in a finalizer (open)](python-loses-an-alarm.md)
 - [A Python pipeline that could not connect ignored `raise_on_error`](python-pipeline-ignores-raise-on-error.md)
+- [A stock Python cluster client renewed at a dead node](python-stock-cluster-renews-at-a-dead-node.md)
 - [Python's wait lost a login that the program had made](python-wait-loses-its-login.md)
 - [A backup of an idle node passed for sound, if the power failed right after the next write](quiet-backup-of-any-age-is-only-a-doubt.md)
 - [A newer client's repeat of a booking got `IDREUSED`](quota-denies-a-booking-after-a-deploy.md)
@@ -820,6 +827,7 @@ In the order of their names.
 - [Four of five went on by themselves, and lost a write to two reverted volumes](two-reverted-volumes-lose-a-write.md)
 - [Two snapshots from a time of two members served after a growth](two-snapshots-serve-after-a-growth.md)
 - [`UNSUBSCRIBE` dropped messages that had been published](unsubscribe-drops-messages.md)
+- [The agent never answered an `UNSUBSCRIBE` behind a burst](unsubscribe-is-never-answered.md)
 - [An `Update` that was overwritten returns an old version](update-that-was-overwritten-gives-an-old-version.md)
 - [Sound disks that release 4 had rebooted took themselves for superseded](upgrade-erases-sound-grants.md)
 - [Before an upgrade is finished, a takeover can name a rebooted original too soon](upgrade-names-an-original-too-soon.md)

@@ -133,9 +133,12 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A `WATCH` that met an outage failed the pool's next caller. | [1](refused-watch-aborts-the-next-caller.md) |  |
 | limit | One that is wrong in itself still does. | [1](refused-watch-aborts-the-next-caller.md) | [test](../../test/known/bugs/refused-watch-aborts-the-next-caller.sh) |
 | mended | Under its systemd unit, only root could use the agent. | [1](agents-unit-shuts-its-clients-out.md) |  |
-| open | The agent never answers an `UNSUBSCRIBE` during a burst. That is new since release 8. |  | none yet |
-| open | go-redis's renewals skip the program's hooks. That is new since release 8. |  | none yet |
-| open | The health check takes a stuck go-redis subscriber past its limit of memory. That is new since release 8. |  | none yet |
+| mended | The agent never answered an `UNSUBSCRIBE` during a burst. No release had that. | [1](unsubscribe-is-never-answered.md) |  |
+| mended | go-redis's renewals skipped the program's hooks. No release had that. | [1](goredis-renewal-skips-the-hooks.md) |  |
+| mended | The health check took a stuck go-redis subscriber past its limit of memory. No release had that. | [1](goredis-subscriber-hoards-messages.md) |  |
+| mended | A closed client, or a block whose release waited, kept its lease for ever. | [1](closed-client-goes-on-renewing.md), [2](ended-block-keeps-its-lease-for-ever.md) |  |
+| mended | Python's blocks used up the files, and a stock cluster client's renewed at a dead node. | [1](python-blocks-use-up-the-files.md), [2](python-stock-cluster-renews-at-a-dead-node.md) |  |
+| open | While all nodes are at `--max-clients`, a new Python or JavaScript block loses its lease. That is new since release 8. | [1](full-nodes-cost-new-blocks-their-leases.md) | [test](../../test/known/bugs/full-nodes-cost-new-blocks-their-leases.sh) |
 | mended | After an error that it had awaited, a JavaScript caller of the agent had its next write refused. No release had that. | [1](../ending-a-bar.md) |  |
 | mended | A burst of Go calls starved after a blip. No release had that. | [1](burst-starves-after-a-blip.md) |  |
 | mended | A large write of the Go client waited for a frozen node. No release had that. | [1](large-write-waits-for-a-frozen-node.md) |  |
