@@ -2,7 +2,7 @@
 
 **The problem.** A block's renewals went through the program's client, and left it only by special cases. A tester, which was a model, lost leases in five ways: by an open `MULTI`, a full pool, a spare that never connected, a spare for each lease, and a context of TLS for each connection. The first also gave wrong replies.
 
-**The rule.** A block's renewals never use a connection of the program's. Its release does, so that it passes none of the work's writes, and so that a short block costs no login.
+**The rule.** A block's renewals never use a connection of the program's. Its release does, so that it passes none of the work's writes, and so that a short block costs no login. In Go, where a call ends before the next begins, a block that has renewed releases on its own pool.
 
 | | The path | What it costs |
 |---|---|---|

@@ -216,7 +216,7 @@ function refuseUnsafe({ url, socket, commandOptions, sentinelRootNodes }) {
 
 /**
  * Gives regrid's own commands on a client or a cluster, with its keyPrefix.
- * @param {{ sendCommand: Function, _keyPrefix?: string | Buffer }} client
+ * @param {{ isOpen: boolean, sendCommand: Function, _keyPrefix?: string | Buffer }} client
  * @returns {Registers}
  */
 function registers(client) {

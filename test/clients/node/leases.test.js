@@ -55,7 +55,7 @@ async function renewal(lease) {
   }
 }
 
-/** Stands before a node, which then seems to refuse the renewals of keys that start with "down". */
+/** Stands before a node, which then seems to refuse the renewals of the key that it is given as down. */
 async function startWitness(t) {
   const witness = { renewing: new Set(), renewed: new Set() };
   const server = net.createServer((client) => {
@@ -64,7 +64,7 @@ async function startWitness(t) {
       const refuse = (command, key) => {
         witness.renewing.add(client);
         witness.renewed.add(key);
-        return key.startsWith("down") ? "*2\r\n$4\r\nECHO\r\n$4\r\ndown\r\n" : command;
+        return key === witness.down ? "*2\r\n$4\r\nECHO\r\n$4\r\ndown\r\n" : command;
       };
       node.write(text.replace(/\*6\r\n(?:\S+\r\n){5}LEASE\.RENEW\r\n\S+\r\n(\S+)\r\n(?:\S+\r\n){4}/g, refuse), "latin1");
     });
@@ -114,6 +114,8 @@ describe("a block's renewals", { concurrency: true }, () => {
     const witness = await startWitness(t);
     const [r, key] = [registers(connect(t, witness.address)), randomUUID()];
     const beside = async () => {
+      witness.down = `down${key}`; // only now, since a grant that is slow is renewed before its work
+      witness.renewed.clear();
       while (!witness.renewed.has(`down${key}`)) await sleep(20);
       await r.withLease(key, "me", ttl, renewal);
     };
