@@ -21,15 +21,16 @@ _TIDY_PATIENCE = 1.0  # how long a waiter that fails, or a block that is cancell
 # The event loop keeps only weak references.
 _tasks: set[asyncio.Task[Any]] = set()
 
-# The blocks' keepers that stay connected between renewals.
+# The blocks' keepers that have a connection apart.
 _connected: set[object] = set()
 
 _Result = TypeVar("_Result")
 
 
-def _may_stay(keeper: object) -> bool:
-    """Blocks keep half of the process's files at most. Any more connect for each renewal."""
-    if not hasattr(os, "sysconf") or len(_connected) < os.sysconf("SC_OPEN_MAX") // 2:
+def _may_connect(keeper: object, client: Any) -> bool:
+    """Blocks keep half of the process's files at most. Any more renew through their client, if that has a pool."""
+    has_room = not hasattr(os, "sysconf") or not 0 <= os.sysconf("SC_OPEN_MAX") // 2 <= len(_connected)
+    if has_room or getattr(client, "connection", None):
         _connected.add(keeper)
     return keeper in _connected
 
@@ -71,6 +72,8 @@ class BlockingWait:
         self._start(lambda: hold.keep(ttl, pause, self._renew))
 
     async def _renew(self, *words: Any) -> Any:
+        if not _may_connect(self, self._client):
+            return await self.send(*words)
         try:
             return await self.send_apart(*words)
         except CLIENT_ERRORS:
@@ -79,9 +82,6 @@ class BlockingWait:
             self._hang_up()
             self._apart = None
             return await self.send(*words)
-        finally:
-            if not _may_stay(self):
-                self._hang_up()
 
     def _start(self, work: Callable[[], Awaitable[None]]) -> threading.Thread:
         """Leave the connection to a new thread."""
@@ -165,6 +165,8 @@ class AsyncWait:
             await self._hang_up()
 
     async def _renew(self, *words: Any) -> Any:
+        if not _may_connect(self, self._client):
+            return await self.send(*words)
         try:
             return await self.send_apart(*words)
         except CLIENT_ERRORS:
@@ -173,9 +175,6 @@ class AsyncWait:
             await self._hang_up()
             self._apart = None
             return await self.send(*words)
-        finally:
-            if not _may_stay(self):
-                await self._hang_up()
 
     async def _hang_up(self) -> None:
         _connected.discard(self)

@@ -199,17 +199,16 @@ class LeasesAndSubscribers(unittest.TestCase):
             return len(os.listdir("/proc/self/fd"))
 
         async def run() -> None:
-            stock = redis.asyncio.Redis(host="127.0.0.1", port=int(os.environ["OPEN_PORT"]))
+            pool = redis.asyncio.BlockingConnectionPool(host="127.0.0.1", port=int(os.environ["OPEN_PORT"]), max_connections=2)
             async with contextlib.AsyncExitStack() as stack:
+                stock = redis.asyncio.Redis.from_pool(pool)
                 client = await stack.enter_async_context(regrid_redis.asyncio.exactly_once(stock, timeout=60))
                 registers = regrid_redis.asyncio.Registers(client)
                 leases = [await stack.enter_async_context(registers.lease(f"{self.key}:{n}", "me", 12)) for n in range(40)]
                 gc.collect()
-                before, until = files(), time.monotonic() + 20
+                before = files()
                 await asyncio.to_thread(await_a_renewal, leases[-1])
-                while files() > before + 20:
-                    self.assertLess(time.monotonic(), until)
-                    await asyncio.sleep(0.05)
+                self.assertLess(files(), before + 20)
 
         with unittest.mock.patch("os.sysconf", return_value=10):
             asyncio.run(run())
