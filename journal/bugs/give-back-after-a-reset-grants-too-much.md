@@ -26,6 +26,6 @@ It also mends [the restore that voided bookings](deleted-count-starts-again.md#a
 
 **Fix.** An import gives the count and its bookings the same new version. That, with the number that was noted, stands for no change. The tester's proposal had just those two conditions, but a reset and a refill by hand can bring a young count to its hash's version. So the version must also be 2^31 above the noted one, as only an import makes it.
 
-**What is left.** Bookings that were void only by a reset and a refill to the very same number, with no call since, are revived by a restore of that moment.
+**What is left.** Bookings that were void only by a reset and a refill to the very same number, with no call since, are revived by a restore of that moment. A second tester, which was a model too, [showed it](../../test/known/bugs/import-revives-a-void-booking.sh).
 
 **Test.** `TestBookingsOutliveAnImportThatGivesNewVersions` failed before.

@@ -46,6 +46,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A write that ran was reported as one that did not. | [1](outcomes-denies-a-transaction-that-ran.md), [2](lease-thread-shares-a-single-connection.md) |  |
 | mended | A quota granted too much, or a restore voided its bookings. | [1](quota-recipe-disagrees-with-the-go-client.md), [2](give-back-after-a-reset-grants-too-much.md) |  |
 | mended | An import voided every booking. No release had that. | [1](give-back-after-a-reset-grants-too-much.md) |  |
+| open | It revives bookings that a reset and a refill to the same number had voided. | [1](give-back-after-a-reset-grants-too-much.md) | [test](../../test/known/bugs/import-revives-a-void-booking.sh) |
 | mended | A restore dropped channels and teams' limits. | [1](restore-turns-channels-into-keys.md) |  |
 | mended | `DBSIZE` gave a number that never was. | [1](count-is-no-snapshot.md) |  |
 | mended | A read-only script's error was replaced, and a busy event loop gave `CLUSTERDOWN`. | [1](read-only-script-loses-its-error.md), [2](busy-loop-fails-waiting-pops.md) |  |

@@ -160,9 +160,17 @@ func TestFollowersOfOnePatternEachHearOfADeletion(t *testing.T) {
 	for err := error(nil); err == nil; {
 		_, err = unconfirmed.Receive(over)
 	}
-	must(t, unconfirmed.Close())
 	must(t, writer.Del(ctx, "p:k").Err())
 	down.Store(false)
+	for _, newcomer := range []*redis.PubSub{c.PSubscribe(ctx, "p:*"), unconfirmed} { // These are confirmed, and read first.
+		must(t, newcomer.Ping(ctx))
+		for listed := false; !listed; {
+			reply, err := newcomer.Receive(ctx)
+			must(t, err)
+			_, listed = reply.(*redis.Pong)
+		}
+		must(t, newcomer.Close())
+	}
 	for _, sub := range away {
 		must(t, hear(sub, false).Close())
 	}
