@@ -36,7 +36,7 @@ func (g *grid) adopt(client redis.UniversalClient) {
 	case interface{ OnNewNode(func(*redis.Client)) }:
 		c.OnNewNode(func(node *redis.Client) { g.adopt(node) })
 	case interface{ Options() *redis.Options }:
-		last := &sidetrack{client: client}
+		last := &sidetrack{client: client, limited: c.Options().Limiter != nil}
 		client.AddHook(origin{g, c.Options(), last})
 		client.AddHook(last)
 	default:

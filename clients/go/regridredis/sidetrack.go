@@ -17,6 +17,8 @@ type sidetrack struct {
 	learned, added sync.Once
 	// bare is the code that follows the last hook.
 	bare uintptr
+	// limited is set if the client has a Limiter, which would count each isClosed as a failure. It then keeps all its commands.
+	limited bool
 }
 
 // learn is first called while its caller is the last hook.
@@ -39,7 +41,7 @@ func (d detour) mark(ctx context.Context) context.Context {
 }
 
 func (s *sidetrack) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
-	if reflect.ValueOf(next).Pointer() != s.bare {
+	if s.limited || reflect.ValueOf(next).Pointer() != s.bare {
 		return next
 	}
 	return func(ctx context.Context, cmd redis.Cmder) error {

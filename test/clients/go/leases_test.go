@@ -103,6 +103,27 @@ func TestABlocksRenewalsPassTheProgramsHooks(t *testing.T) {
 	}
 }
 
+// breaker is a Limiter that fails its test at any failure.
+type breaker struct{ t *testing.T }
+
+func (breaker) Allow() error { return nil }
+
+func (b breaker) ReportResult(err error) {
+	if err != nil {
+		b.t.Errorf("the limiter was told %v", err)
+	}
+}
+
+func TestARenewalReportsNoFailureToTheLimiter(t *testing.T) {
+	t.Parallel()
+	c := regridredis.New(redis.NewClient, &redis.Options{Addr: addr("OPEN_PORT"), ReadTimeout: time.Minute, Limiter: breaker{t}})
+	defer c.Close()
+	must(t, regridredis.Registers{Client: c}.WithLease(t.Context(), rand.Text(), "me", time.Minute, func(ctx context.Context, lease *regridredis.Lease) error {
+		_, err := lease.Renew(ctx, time.Minute)
+		return err
+	}))
+}
+
 func TestAClosedClientRenewsNothing(t *testing.T) {
 	t.Parallel()
 	c := wrapped(t, time.Minute)
