@@ -184,6 +184,9 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [many-keys-in-clients.md](many-keys-in-clients.md) | How the clients learn commands, and delete many keys once | |
 | [agent.md](agent.md) | One engine for the Go client, the go-redis package and the agent; Java | |
 | [choosing-a-node.md](choosing-a-node.md) | Dead, silent and unknown nodes, and the cases that the engine had been spared | |
+| [recovery-budget.md](recovery-budget.md) | One budget for the Go engine's repeats, probes and new connections | |
+| [ending-a-bar.md](ending-a-bar.md) | When the agent lets writes follow a failed read again | |
+| [renewals-have-their-own-path.md](renewals-have-their-own-path.md) | Renewing leases on connections that the program does not use | |
 | [thin-packages.md](thin-packages.md) | Keeping Python and JavaScript off the engine, and widening their libraries | |
 | [leaving-a-cut-off-node.md](leaving-a-cut-off-node.md) | Sending stock cluster clients away from a node that is cut off | |
 | [client-specification.md](client-specification.md) | One specification and one suite for all clients | |

@@ -124,3 +124,19 @@ And on 8a0cacb9, which has the queue for each key and the shared replies. No ans
 | Servers' CPU for an operation, µs | 42.2, 38.6, 38.2 | 39.0, 38.6, 38.9 |
 | p99, ms | 8.3, 3.5, 4.5 | 4.0, 3.4, 3.9 |
 | Time that the host stole | 3.2%, 0.4%, 0.1% | 0.6%, 0.1%, 0.6% |
+
+## The fixes after release 8
+
+The peak ran on 1646c02a and on the fixes in turn, on a quiet machine of 32 cores: 450,000 calls a second on 6 million registers, from 40,000 connections with credentials, at nodes of four cores. No call failed, and no answer was wrong.
+
+| | 1646c02a | 523bd3ba |
+|---|---|---|
+| p99 of the worst phase, ms | 11.26, 6.72, 7.97, 7.58 | 8.83, 8.38, 9.66, 7.52 |
+| Longest wait, ms | 129, 125, 177, 72 | 70, 254, 132, 266 |
+| Servers' CPU for an operation, µs | 30.3, 29.3, 29.8, 28.9 | 29.9, 30.0, 30.3, 30.1 |
+| Time that the host stole | 0.1%, 0%, 0.3%, 0% | 0%, 0.1%, 0.5%, 0.1% |
+| The generator's lag at p99, ms | 0.45, 0.37, 0.53, 0.36 | 0.37, 0.39, 0.97, 0.37 |
+
+Earlier, 90836410 had 9.09, 44.29 and 8.06 ms beside 8.19, 8.38 and 8.45, with 4, 0 and 0 s stolen beside 6, 6 and 0. The 44 ms were not traced.
+
+So the CPU shows a cost of under 2%, which is within the spread, and the longest waits may be worse. A node's resident memory is about 100 MB more. **The bench loads its registers in about 12 s, where it took 6.** That was not traced. My guess is the node's [wait for a pipeline's earlier reads](bugs/stock-client-deletes-unread-keys.md), or its [count of the room for replies](bugs/node-drops-what-a-pop-has-taken.md).

@@ -29,6 +29,7 @@ In the order of their names.
 - [Python's package swallowed an alarm that landed while it waited for a node](alarm-is-swallowed.md)
 - [An alarm left a transaction's guards in the pool](alarm-leaves-guards-in-the-pool.md)
 - [An alarm that raised TimeoutError made redis-py send a write again](alarm-timeout-doubles-a-write.md)
+- [At a node, a write destroyed what a like command had failed to read](alike-write-destroys-unread.md)
 - [Another user's lane of the same name made a write run twice](anothers-lane-makes-a-write-run-twice.md)
 - [Answers outlast the second on full cores](answers-outlast-the-second-on-full-cores.md)
 - [Any TRYAGAIN could bench a sound node](any-refusal-benches-a-node.md)
@@ -109,6 +110,7 @@ In the order of their names.
 - [One other booking let an expired count start again](count-forgets-its-end.md)
 - [`DBSIZE` gave a number of keys that never was](count-is-no-snapshot.md)
 - [A test of counts depended on its ports](count-test-depends-on-its-ports.md)
+- [A counter and a write of one hash stalled a shared connection](counter-stalls-a-shared-connection.md)
 - [A restore by `cp -a` was served with no command](cp-a-restore-serves-by-itself.md)
 - [A budget took credits with large numbers for repeats](credit-with-a-large-number-is-dropped.md)
 - [A cluster that many nodes join on crowded cores never settles](crowded-joins-never-settle.md)
@@ -127,12 +129,14 @@ In the order of their names.
 - [Behind a balancer, `DBSIZE` stayed on a frozen node for a minute](dbsize-behind-a-balancer.md)
 - [`DBSIZE` kept a client on a frozen node for a minute](dbsize-holds-client-on-frozen-node.md)
 - [A dead cluster raises only warnings](dead-cluster-raises-no-critical-alert.md)
+- [Dead connections were kept past a call's deadline](dead-connections-are-kept-past-the-deadline.md)
 - [`CLUSTER NODES` called a dead node connected](dead-node-is-listed-as-connected.md)
 - [A package never dialled its own node again while the others were frozen](dead-socket-beside-frozen-nodes.md)
 - [A dead tunnel passed for an idle one](dead-tunnel-passes-for-idle.md)
 - [After one client's crash a free lease was never granted again](dead-waiter-blocks-a-free-lease.md)
 - [A declared id ran after `NOTAPPLIED`, across an upgrade](declared-id-runs-after-notapplied.md)
 - [On full disks, a delete could stop its slot](delete-of-an-absent-key-stops-a-full-slot.md)
+- [The agent ran a delete behind a read that a bar had stopped](delete-runs-behind-a-barred-read.md)
 - [A pipelined delete ran behind a refusal that was on no list](delete-runs-behind-an-unlisted-refusal.md)
 - [A shift's quota was granted twice beside a step of the clocks](deleted-count-starts-again.md)
 - [A deleted data file went unnoticed](deleted-data-file-goes-unnoticed.md)
@@ -144,6 +148,7 @@ In the order of their names.
 - [Pipelined random draws gave the same members](draws-repeat.md)
 - [A reader's client became the writer at a failover](duplicate-changes-user-at-failover.md)
 - [A copy of a client for another cluster wrote to the first](duplicate-writes-to-the-other-cluster.md)
+- [In an outage each unsubscription took a timeout of its own](each-unsubscription-takes-a-timeout.md)
 - [A node panics at every start, after transactions before a sweep](early-mark-stops-a-node-from-starting.md)
 - [Status called an emptied node silent](emptied-node-is-called-silent.md)
 - [Three pods that lost their volumes never found the other two](emptied-seeds-never-rejoin.md)
@@ -388,6 +393,7 @@ In the order of their names.
 - [A large value holds up its slot](large-value-holds-up-its-slot.md)
 - [A write of a large register waited for answers that had been dropped](large-write-awaits-dropped-answers.md)
 - [A large write of small words never arrived](large-write-of-small-words-never-arrives.md)
+- [A large write waited for a frozen node](large-write-waits-for-a-frozen-node.md)
 - [A write of the largest size was "malformed" except at its owner](largest-transaction-malformed.md)
 - [A call that was under way started a shift again that had been ended early](late-call-restarts-an-ended-shift.md)
 - [A late or repeated `GiveBack` let a period pass its limit](late-give-back-refills-the-next-period.md)
@@ -622,6 +628,7 @@ In the order of their names.
 - [A refill stops a slot with one node down](refill-stops-a-slot-with-one-node-down.md)
 - [A refilled key took more memory than its original](refill-takes-more-memory.md)
 - [A refilled disk lost its new grants at the next start](refilled-disk-keeps-its-sign.md)
+- [A refusal aborted the transaction of a later `WATCH`](refusal-dooms-a-later-watch.md)
 - [After a refusal, a transaction ran unguarded or in pieces](refusal-leaves-a-transaction-unguarded.md)
 - [A bare TRYAGAIN made stock clients repeat a pipeline](refusal-makes-stock-clients-repeat.md)
 - [A refusal parted ioredis from its `WATCH`](refusal-parts-ioredis-from-its-watch.md)
@@ -719,6 +726,7 @@ In the order of their names.
 - [A script is refused a key of its own hash tag](script-is-refused-a-key-of-its-tag.md)
 - [One numeral let a script stall the cluster](script-numeral-stalls-the-cluster.md)
 - [Some work in a script cost too few steps](script-work-is-undercharged.md)
+- [A script's own error, or `NOSCRIPT`, barred keys and aborted transactions](scripts-own-error-counts-as-a-refusal.md)
 - [Scripts rounded the tokens that an import gives from October 2027](scripts-round-imported-tokens.md)
 - [Versions repeated after a second import](second-import-lets-versions-repeat.md)
 - [A second listener of node-redis gets no listing](second-listener-gets-no-listing.md)

@@ -39,7 +39,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A refused script ran, and the next caller got its reply. | [1](refused-script-runs-in-anothers-place.md) |  |
 | mended | A long script read a key past its deadline. | [1](long-script-reads-an-overdue-key.md) |  |
 | mended | Redisson and redis-rb sent a write twice. | [1](redisson-times-and-resends-by-itself.md), [2](ruby-resends-a-blocking-move.md) |  |
-| open | Under redis-rb 5, the Ruby class can commit without its `WATCH`. | [1](ruby-resends-a-blocking-move.md) | none yet |
+| mended | Under redis-rb 5, the Ruby class could commit without its `WATCH`. | [1](ruby-resends-a-blocking-move.md) |  |
 | mended | A Redisson lock got two holders. | [1](redisson-stops-renewing-its-locks.md) |  |
 | mended | With hundreds of its locks in slots that are down, Redisson lets the others expire. | [1](redisson-stops-renewing-its-locks.md) |  |
 | mended | phpredis took errors for answers. | [1](phpredis-misreads-errors.md) |  |
@@ -159,6 +159,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A pool that a down slot had filled cost a sound slot's lease. | [1](full-pool-costs-a-lease-beside-a-down-slot.md) |  |
 | open | A go-redis block that ends before its first renewal still releases through that pool, and `AutoPipeline` renews through it. | [1](full-pool-costs-a-lease-beside-a-down-slot.md) | none yet |
 | mended | asyncio lost leases in a failover with TLS. | [1](python-leases-are-lost-in-a-failover-with-tls.md) |  |
+| open | Since channels count toward a rate, packages with more of them than that may never restore their subscriptions. | [1](subscribe-passes-a-rate.md) | [test](../../test/known/bugs/rate-keeps-subscribers-from-returning.sh) |
 | open | asynq and Redisson meet a script's limits, and stay stuck. | [1](asynq-never-runs-a-large-group.md) | [test](../../test/known/bugs/asynq-never-runs-a-large-group.sh) |
 | open | The asyncio package fails a burst, and never recovers from an outage. | [1](asyncio-burst-fails-with-no-fault.md) | [test](../../test/known/bugs/asyncio-burst-fails-with-no-fault.sh) |
 | open | One node's death, or one dead channel, cuts off the agent's subscribers. | [1](one-kill-cuts-off-many-channels.md) | [test](../../test/known/bugs/one-kill-cuts-off-many-channels.sh), [test](../../test/known/bugs/one-dead-channel-cuts-off-sound-subscribers.sh) |

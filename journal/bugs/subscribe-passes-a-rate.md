@@ -20,4 +20,11 @@ A tester of it, a model, had the Python package watch 2,500 keys under `rate=500
 
 Only channels count now, since only they write. `TestSubscriptionsToKeysCountTowardNoRate` got `TRYAGAIN` before.
 
-**What is left.** By reading, the same loop awaits a package with more channels than its user's rate allows in a second or two. The manual says to set the rate above that. To let resumed channels go free would let anyone make channels by claiming to resume them; left to try is to charge those afterwards, if they turn out to have a gap.
+## What is left
+
+The same loop awaits channels, and release 8 did not have it. I first wrote that a rate above one subscriber's channels would do. A third tester, a model, showed that this was wrong: under `rate=1200`, of six Python subscribers with 1,100 channels each, none or one heard a message in the 30 s after their node's death. Release 8 took 1.2 s. Their first commands keep the user in debt, so each second command is refused. With `rate=7000`, which is above their sum, all six heard it after 0.4 s. The manual now says so. The test is `rate-keeps-subscribers-from-returning`.
+
+- **Tried: let regrid's own clients wait too**, as stock ones do. The six then took 2.0 to 2.8 s. But of twenty only three returned, and one with 5,000 channels under `rate=500` did not. A package takes a node that waits for a silent one, so the error also blamed the nodes, and no longer the rate. It was not kept.
+- **Rejected: let the rest of a restore run on credit.** Ten connections could then make 65,536 channels each under `rate=10`, which is the first bug again.
+- **Rejected: let resumed channels go free.** Anyone could make channels by claiming to resume them.
+- **Left to try:** charge only for a channel that the subscription really makes, once its owner has said so.
