@@ -36,6 +36,7 @@ final class RedissonOutages {
         Map.entry("Redisson renews locks after a start in an outage", RedissonOutages::startInAnOutage),
         Map.entry("Redisson renews locks beside one whose slot is down", RedissonOutages::slotDown),
         Map.entry("Redisson renews locks beside hundreds whose slots hang", RedissonOutages::manySlotsDown),
+        Map.entry("Redisson renews locks at an agent that is full", RedissonOutages::fullAgent),
         Map.entry("a failed batch of Redisson's joins no other", RedissonOutages::strayStep),
         Map.entry("a batch of Redisson's that ran in part is unknown", RedissonOutages::failedStep),
         Map.entry("Redisson's waiters look again after a lost message", RedissonOutages::lostMessages));
@@ -150,6 +151,17 @@ final class RedissonOutages {
         s.relay().ignore(s.key() + "down");
         awaitRenewals(s, sound);
         awaitRenewals(s, sound);
+        client.shutdown();
+    }
+
+    private static void fullAgent(Outages.Scene s) throws Exception {
+        Config config = config(s.agent()).setLockWatchdogTimeout(24_000);
+        config.useSingleServer().setConnectionPoolSize(1);
+        RedissonClient client = ForRedisson.client(config);
+        client.getLock(s.key()).lock();
+        s.relay().fill();
+        awaitRenewals(s, List.of(s.key()));
+        awaitRenewals(s, List.of(s.key()));
         client.shutdown();
     }
 

@@ -25,6 +25,7 @@ final class Relay {
     private volatile String refused;
     private volatile String ignored;
     private volatile boolean down;
+    private volatile boolean full;
 
     Relay(Agent agent) throws IOException {
         this.agent = agent;
@@ -88,8 +89,16 @@ final class Relay {
         down = false;
     }
 
+    /** Turns each new connection away, as an agent does that has all the clients it may have. */
+    void fill() {
+        full = true;
+    }
+
     private synchronized void join(Socket client) throws IOException {
-        if (down) {
+        if (full) {
+            client.getOutputStream().write("-ERR max number of clients reached\r\n".getBytes(StandardCharsets.ISO_8859_1));
+        }
+        if (down || full) {
             client.close();
             return;
         }

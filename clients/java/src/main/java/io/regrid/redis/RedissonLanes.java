@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.redisson.client.RedisConnection;
+import org.redisson.client.RedisConnectionException;
 import org.redisson.client.RedisException;
 import org.redisson.client.protocol.CommandData;
 import org.redisson.connection.ConnectionManager;
@@ -29,6 +30,11 @@ final class RedissonLanes {
 
     RedissonLanes(ConnectionManager manager) {
         this.manager = manager;
+    }
+
+    /** Tells whether a renewal failed for want of a connection, as at an agent that is full. */
+    static boolean foundNoLane(Throwable error) {
+        return error instanceof RedisConnectionException || String.valueOf(error.getMessage()).startsWith("ERR max number of clients");
     }
 
     synchronized void add(CommandData<?, ?> renewal) {
@@ -84,12 +90,12 @@ final class RedissonLanes {
         (keeps ? CompletableFuture.completedFuture(last) : connect()).whenComplete((connection, failure) -> {
             renewal.getPromise().whenCompleteAsync((reply, error) -> sendNext(connection), manager.getServiceManager().getGroup());
             if (failure != null) {
-                renewal.tryFailure(failure);
+                renewal.tryFailure(new RedisConnectionException("no lane could be opened", failure));
                 return;
             }
             connection.send(renewal).addListener(write -> {
                 if (!write.isSuccess()) {
-                    renewal.tryFailure(write.cause());
+                    renewal.tryFailure(new RedisConnectionException("the lane is broken", write.cause()));
                 }
             });
         });

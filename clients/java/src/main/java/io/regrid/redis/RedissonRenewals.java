@@ -44,12 +44,15 @@ final class RedissonRenewals extends CommandAsyncService {
         List<Object> words = new ArrayList<>(List.of(script, keys.size()));
         words.addAll(keys);
         words.addAll(List.of(params));
-        CompletableFuture<T> reply = new CompletableFuture<>();
+        CompletableFuture<T> inLane = new CompletableFuture<>();
+        // The pool's connections still serve when no new one can be had. A renewal may run twice.
+        CompletableFuture<T> reply = inLane.exceptionallyCompose(
+            error -> RedissonLanes.foundNoLane(error) ? super.syncedEval(key, codec, type, script, keys, params) : inLane);
         reply.exceptionally(error -> {
             System.getLogger(RedissonRenewals.class.getName()).log(Level.WARNING, "the lock " + key + " could not be renewed: " + error);
             return null;
         });
-        lanes.add(new CommandData<>(reply, codec, type, words.toArray()));
+        lanes.add(new CommandData<>(inLane, codec, type, words.toArray()));
         return new Unawaited<>(reply);
     }
 }
