@@ -38,21 +38,21 @@ func (s *Session) become(c credentials, l *login) {
 	s.admitted.Store(l != nil && l.relay.Welcome())
 }
 
-// logIn returns a node's reply to HELLO. After an error the session is as it was.
+// logIn returns a node's reply to HELLO. After an error the session is as it was, unless failLogin ends it.
 func (s *Session) logIn(c credentials, deadline time.Time) (hello []byte) {
 	if s.subscriptions.active() && c != s.credentials {
 		return resp.AppendError(nil, "ERR unsubscribe before changing the login or the protocol")
 	}
 	l, err := s.hub.join(c)
 	if err != nil {
-		return resp.AppendError(nil, err.Error())
+		return s.failLogin(resp.AppendError(nil, err.Error()))
 	}
 	if known := l.hello.Load(); known != nil && l.relay.Welcome() && time.Since(known.at) < helloTime {
 		hello = known.reply
 	} else if hello = l.greet(s.life, deadline); isError(hello) {
 		s.hub.retire(l)
 		s.hub.leave(l)
-		return hello
+		return s.failLogin(hello)
 	}
 	if l == s.login {
 		s.hub.leave(l)
@@ -60,6 +60,16 @@ func (s *Session) logIn(c credentials, deadline time.Time) (hello []byte) {
 		s.become(c, l)
 	}
 	return hello
+}
+
+// failLogin ends a socket's session behind the error of its first login, if no node has judged that.
+// Some libraries would keep the connection, and never log in again.
+func (s *Session) failLogin(failure []byte) []byte {
+	unjudged := bytes.HasPrefix(failure, []byte("-ERR CLUSTERDOWN")) || bytes.HasPrefix(failure, []byte("-ERR TRYAGAIN"))
+	if unjudged && s.library == nil && !s.admitted.Load() {
+		s.quit(errClosing)
+	}
+	return failure
 }
 
 func (s *Session) auth(dst []byte, words []string, deadline time.Time) []byte {

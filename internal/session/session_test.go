@@ -107,6 +107,17 @@ func TestNothingIsTriedForAClientThatHasHungUp(t *testing.T) {
 	}
 }
 
+func TestALoginThatNoNodeJudgedEndsItsConnection(t *testing.T) {
+	for _, login := range []string{"AUTH secret", "HELLO 3 AUTH me secret"} {
+		s := hubWithoutNodes(t).Open(t.Context(), nil)
+		got := converse(t, s, login+"\r\nINCR a\r\n")
+		if len(got) != 2 || !strings.HasPrefix(got[0], "-ERR ") || got[1] != "-"+errClosing+"\r\n" || !s.Over() {
+			t.Errorf("%s got %q, and the connection is over: %v", login, got, s.Over())
+		}
+		s.Close()
+	}
+}
+
 func TestLoginsBeyondTheLimitAreRefused(t *testing.T) {
 	hub := hubWithoutNodes(t)
 	for i := range MaxLogins + 1 {

@@ -622,6 +622,7 @@ In the order of their names.
 - [redis-py lost its `WATCH` when another thread closed the pool](redis-py-close-drops-a-watch.md)
 - [redis-py's cluster clients could not `WATCH`](redis-py-cluster-cannot-watch.md)
 - [A step of a failed Redisson batch ran in another's transaction](redisson-batch-joins-another.md)
+- [At an agent that was full, Redisson renewed no lock](redisson-renews-nothing-at-a-full-agent.md)
 - [Redisson stopped renewing sound locks](redisson-stops-renewing-its-locks.md)
 - [Redisson's own timers made up results and sent writes twice](redisson-times-and-resends-by-itself.md)
 - [A waiter at Redisson's semaphore slept for ever after a restart of its agent](redisson-waiter-misses-its-message.md)
@@ -712,6 +713,7 @@ In the order of their names.
 - [The rollout takes a pod that the majority needs, beside a full disk](rollout-takes-the-pod-beside-a-full-disk.md)
 - [A Kubernetes rollout took a pod that the majority needed](rollout-takes-the-third-pod.md)
 - [The roster recipe could not list 30,000 members](roster-cannot-list-a-citys-drivers.md)
+- [A redis-rb 5 client that connected in an outage never logged in](ruby-5-stays-logged-out.md)
 - [redis-rb sent a blocking move twice](ruby-resends-a-blocking-move.md)
 - [A scan could not pass members of one hash](scan-cannot-pass-members-of-one-hash.md)
 - [A scan's cursor confirmed guesses of hidden names](scan-cursor-confirms-hidden-names.md)

@@ -42,6 +42,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | Under redis-rb 5, the Ruby class could commit without its `WATCH`. | [1](ruby-resends-a-blocking-move.md) |  |
 | mended | A Redisson lock got two holders. | [1](redisson-stops-renewing-its-locks.md) |  |
 | mended | With hundreds of its locks in slots that are down, Redisson lets the others expire. | [1](redisson-stops-renewing-its-locks.md) |  |
+| mended | At an agent that was full, Redisson renewed no lock. | [1](redisson-renews-nothing-at-a-full-agent.md) |  |
 | mended | phpredis took errors for answers. | [1](phpredis-misreads-errors.md) |  |
 | mended | A write that ran was reported as one that did not. | [1](outcomes-denies-a-transaction-that-ran.md), [2](lease-thread-shares-a-single-connection.md) |  |
 | mended | A quota granted too much, or a restore voided its bookings. | [1](quota-recipe-disagrees-with-the-go-client.md), [2](give-back-after-a-reset-grants-too-much.md) |  |
@@ -78,6 +79,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A user passed its rate and rights by subscribing, or by datagrams. | [1](subscribe-passes-a-rate.md), [2](datagrams-come-before-rights-and-rates.md), [3](refused-script-is-stored.md) |  |
 | mended | A confined spender disabled another's budget. | [1](confined-spender-disables-anothers-budget.md) |  |
 | mended | A removed password still logged in, and old secrets of tickets came back. | [1](removed-password-still-logs-in.md), [2](old-ticket-secrets-come-back.md) |  |
+| mended | A redis-rb 5 client that connected in an outage never logged in. | [1](ruby-5-stays-logged-out.md) |  |
 | mended | A node's disk opened all datagrams. Logins that were read so before the upgrade last until their password changes. | [1](data-directory-opens-datagrams.md) |  |
 | mended | Copies of datagrams were answered without bound, and early stamps crowded the filter. | [1](datagrams-reflect-and-crowd-the-filter.md) |  |
 | mended | The agent never learnt a new authority. | [1](agent-never-learns-a-new-authority.md) |  |
