@@ -142,6 +142,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | A closed client, or a block whose release waited, kept its lease for ever. | [1](closed-client-goes-on-renewing.md), [2](ended-block-keeps-its-lease-for-ever.md) |  |
 | mended | Python's blocks used up the files, and a stock cluster client's renewed at a dead node. | [1](python-blocks-use-up-the-files.md), [2](python-stock-cluster-renews-at-a-dead-node.md) |  |
 | open | While all nodes are at `--max-clients`, a new Python or JavaScript block loses its lease. That is new since release 8. | [1](full-nodes-cost-new-blocks-their-leases.md) | [test](../../test/known/bugs/full-nodes-cost-new-blocks-their-leases.sh) |
+| open | Only read: at an agent that is full, hundreds of Redisson's locks in slots that are down may let the others expire. | [1](redisson-renews-nothing-at-a-full-agent.md) | none yet |
 | mended | After an error that it had awaited, a JavaScript caller of the agent had its next write refused. No release had that. | [1](../ending-a-bar.md) |  |
 | mended | A burst of Go calls starved after a blip. No release had that. | [1](burst-starves-after-a-blip.md) |  |
 | mended | A large write of the Go client waited for a frozen node. No release had that. | [1](large-write-waits-for-a-frozen-node.md) |  |
