@@ -31,7 +31,7 @@ func IsFailure(err error) bool { return failures[err.Error()] }
 // IsRefusal reports whether a command's reply is an error, and no failure.
 func IsRefusal(reply []byte) bool {
 	first, _, _ := NextToken(reply)
-	return first.Kind == Error && !failures[string(first.Text)] && !isMarked(reply)
+	return first.Kind == Error && !failures[string(first.Text)] && !IsMarked(reply)
 }
 
 // MarkFailure makes a failure of the reply that starts at from, if that is an error in a script's own words. The mark is a needless
@@ -45,7 +45,8 @@ func MarkFailure(reply []byte, from int) []byte {
 	return slices.Insert(reply, from+size+1, 0)
 }
 
-func isMarked(reply []byte) bool {
+// IsMarked reports whether a reply has the mark of MarkFailure.
+func IsMarked(reply []byte) bool {
 	_, size := binary.Uvarint(reply[1:])
 	return Kind(reply[0]) == Error && size > 1 && reply[size] == 0
 }

@@ -14,7 +14,11 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | mended | The same for a stock client at a node. | [1](stock-client-deletes-unread-keys.md) |  |
 | limit | Such a delete still runs if it comes after the library has the error, or reaches a node after the error has left. | [1](agent-deletes-unread-keys.md) | [test](../../test/known/bugs/delete-follows-an-ignored-refusal.sh) |
 | open | At the agent, a read that an old bar refuses raises no bar of its own, so a delete behind it runs. That is mended for plain writes, and open for those that tell, such as scripts. | [1](delete-runs-behind-a-barred-read.md) | [test](../../test/known/bugs/script-deletes-behind-a-barred-read.sh) |
-| open | At a node, a script or transaction destroys what a like one had failed to read. | [1](alike-write-destroys-unread.md) | [test](../../test/known/bugs/alike-write-destroys-unread.sh) |
+| mended | A `#!lua` header, an outage's `NOSCRIPT` and an old owner's error passed as ordinary, so a delete ran behind a refusal. | [1](refusals-pass-as-ordinary.md) |  |
+| open | A write runs behind a refused script if its key moves to an owner of release 8 within a package's pipeline. Only read. | [1](refusals-pass-as-ordinary.md) | none yet |
+| mended | A refused `REG.WAIT` or `DBSIZE` doomed no `WATCH`. | [1](refusals-pass-as-ordinary.md) |  |
+| mended | Commands like `SUNIONSTORE` stalled a shared connection. | [1](alike-write-destroys-unread.md) |  |
+| open | At a node, a script, a transaction or a command like `SUNIONSTORE` destroys what a like one had failed to read. | [1](alike-write-destroys-unread.md) | [test](../../test/known/bugs/alike-write-destroys-unread.sh) |
 | mended | A retried write passed a later one. | [1](retried-write-passes-a-later-one.md) |  |
 | mended | `import --replace` deleted live bound keys. | [1](replace-deletes-a-bound-key-that-it-has.md) |  |
 | mended | An interrupted copy from Redis overwrote later writes. | [1](interrupted-copy-overwrites-later-writes.md) |  |

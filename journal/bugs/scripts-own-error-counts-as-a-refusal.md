@@ -36,7 +36,7 @@ An owner now lets its marked errors pass. A client starts with `>`, and takes `>
 | Mark for every client, as by a space | Programs compare those words. |
 
 **Cost.** One byte in the receipt of such an error.
-A stock pipeline of `EVALSHA` and `DEL` now deletes behind `NOSCRIPT`, as with Valkey. That holds too at a node that says so only because it is cut off.
+A stock pipeline of `EVALSHA` and `DEL` now deletes behind `NOSCRIPT`, as with Valkey. That held too at a node that said so only because it was cut off, which is [mended](refusals-pass-as-ordinary.md).
 Errors that the agent or a package makes itself, as for a pop's bad timeout, still count as refusals.
 
 **Tests.** `TestErrorsThatValkeyGivesTooBarNothingAndFailNoExec`, `TestOnlyAScriptsOwnErrorIsNoRefusal`, `ordinary-errors` and `ordinary-after-watch` in the clients' suite, and `test_errors_that_valkey_gives_too_abort_no_transaction` in Python.

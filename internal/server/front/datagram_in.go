@@ -180,7 +180,7 @@ func (w *datagramWorker) execute(a *loneAsker, c *datagramCall, waited time.Dura
 	w.counters.ByCommand[parsed.Right].Calls++
 	if refusal := a.objection(&parsed, err); refusal != "" {
 		w.output = resp.AppendError(w.output[:0], refusal)
-		w.replyEncoded(c, err != nil && isMistyped(spec, err))
+		w.replyEncoded(c, err != nil && isMistyped(spec, err) && !namesScript(args))
 		return
 	}
 	w.countHeldBack(a.standing.HeldBackForLoad(w.request.Note.Shed))

@@ -99,7 +99,7 @@ func (w *datagramWorker) completed(c *datagramCall) {
 		w.reply(c, datagram.Answered, req.Reply)
 	default:
 		w.output = command.AppendRESP(w.output[:0], req.Reply, c.resp3)
-		w.replyEncoded(c, resp.Kind(w.output[0]) == resp.Error && isOrdinary(req.Reply))
+		w.replyEncoded(c, resp.Kind(w.output[0]) == resp.Error && isOrdinary(req))
 	}
 }
 

@@ -43,6 +43,8 @@ type fakeBackend struct {
 	withhold func(*engine.Request) bool
 	holding  bool
 	held     []*engine.Request
+	// scriptsStatus is that of the loaded scripts' register.
+	scriptsStatus engine.Status
 }
 
 func answerWithKey(req *engine.Request) {
@@ -81,6 +83,7 @@ func (b *fakeBackend) complete(reqs []*engine.Request) {
 		req.Status, req.Reply = engine.OK, req.Reply[:0]
 		if bytes.Equal(req.Key, scriptsKey) {
 			answerWithNoScripts(req)
+			req.Status = b.scriptsStatus
 		} else {
 			b.answer(req)
 		}

@@ -64,6 +64,8 @@ func (s *session) startJob(j *job) {
 			s.cancelJob()
 			if err == nil {
 				s.arrivals.served(len(reply), s.server.clock(time.Now()))
+			} else {
+				s.transaction.Doom()
 			}
 			if j.shared && err == nil {
 				j.call.shared = reply

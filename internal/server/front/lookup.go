@@ -21,6 +21,13 @@ type lookups struct {
 	// until is where those commands end in the input. resumed is set while the one that asked runs again.
 	until   uint64
 	resumed bool
+	// failed says that the cluster could not tell of one.
+	failed bool
+}
+
+// missesInOutage reports whether a stock client's command lacks a script that the cluster may have, so that its NOSCRIPT is a refusal.
+func (s *session) missesInOutage(parsed *command.Parsed) bool {
+	return parsed.LacksScript && !parsed.HasID && s.lookups != nil && s.lookups.failed && s.mayTell()
 }
 
 // looksUp reports whether a command that lacks its script has been put off for that.
@@ -43,10 +50,12 @@ func (s *session) looksUp(spec *command.Spec, args [][]byte, parsed *command.Par
 	waiting := &lookingUp{args}
 	s.block(waiting)
 	go func() {
-		if source := s.server.loaded.Source(context.WithValue(s.server.closing, waitingSince{}, since), digest); source != nil {
+		source, err := s.server.loaded.Source(context.WithValue(s.server.closing, waitingSince{}, since), digest)
+		if source != nil {
 			own.Remember(source)
 		}
 		s.socket.Do(func() {
+			asked.failed = asked.failed || err != nil
 			if l, _ := s.blocker.(*lookingUp); l == waiting {
 				s.blocker = deferred{func() {
 					s.arrivals.backdate(since)

@@ -101,7 +101,7 @@ func (c *call) describe(claim *bar.Claim) {
 		claim.Like, claim.Roams = c.like, c.roams
 	default:
 		claim.AddKeys(req.Key[1:], req.Op)
-		claim.Like, claim.Roams = bar.LikenessOf(c.name, req.Op), c.roams
+		claim.Like, claim.Roams = bar.LikenessOf(c.name, req.Key[1:], req.Op), c.roams
 	}
 	claim.Role, claim.Place = c.role, c.place
 }
@@ -193,9 +193,21 @@ func isNoScript(reply []byte) bool {
 }
 
 // isOrdinary reports whether a reply is an error that Valkey would give too, though its words do not tell a client so.
-func isOrdinary(reply []byte) bool {
-	first, _, _ := op.NextToken(reply)
-	return first.Kind == op.Error && !op.IsRefusal(reply) && resp.Withholds(first.Text)
+// A script's needs the owner's mark, since a client takes it for proof that the owner can tell refusals.
+func isOrdinary(req *engine.Request) bool {
+	if code := op.CodeOf(req.Op); (code == op.Eval || code == op.Recall || code == op.Multi) && !op.IsMarked(req.Reply) {
+		return false
+	}
+	first, _, _ := op.NextToken(req.Reply)
+	return first.Kind == op.Error && !op.IsRefusal(req.Reply) && resp.Withholds(first.Text)
+}
+
+// namesScript reports whether a command runs one. Its errors of parsing get no mark, for the same reason.
+func namesScript(args [][]byte) bool {
+	if len(args) > 2 && command.Is(args[0], "once") {
+		args = args[2:]
+	}
+	return command.Is(args[0][:min(len(args[0]), len("eval"))], "eval")
 }
 
 // noteRefusal is for a call that has got an error in place of its reply. It needs no worker.

@@ -67,6 +67,7 @@ func TestNoWriteDestroysWhatARefusedCommandWasToShow(t *testing.T) {
 	}
 	c.converse("GET big" + tooLong + "RENAME big {big}2 -> " + barred + "\nDEL {big}2 -> " + barred)
 	c.converse("RENAME {k}1 archive -> -CROSSSLOT ...\nRENAME {k}0 {k}1 -> " + barred)
+	c.converse("COPY {k}1 archive -> -CROSSSLOT ...\nCOPY {k}0 {k}1 REPLACE -> " + barred)
 	c.converse("GET big" + tooLong + "DEL other big -> -UNKNOWN 1 of the 2 keys failed (tryagain)...")
 	c.converse("HGETALL k -> -NOPERM ...\nDEL other k -> " + barred)
 	c.sendRaw(encode("MGET "+strings.Join(numberedKeys(17000), " ")) + "DEL k5\r\n")
@@ -89,6 +90,8 @@ func TestAWriteThatWaitsForAReadHoldsUpNoOtherSlotAndNoCounter(t *testing.T) {
 	for pipeline, together := range map[string]int{
 		"GET a\r\nDEL a\r\nINCR a\r\nGET b\r\nDEL c\r\n":                              3,
 		strings.Repeat("INCR a\r\nGET a\r\nEXPIRE a 60\r\n", 10):                      30,
+		strings.Repeat("SUNIONSTORE {a}x a {a}b\r\nSUNIONSTORE {a}y a {a}b\r\n", 5):   10,
+		strings.Repeat("COPY a {a}x\r\nCOPY a {a}y\r\n", 5):                           10,
 		strings.Repeat("HINCRBY a n 1\r\nHSET a at 1\r\n", 10):                        20,
 		strings.Repeat("MULTI\r\nINCR a\r\nSET {a}at 1\r\nEXEC\r\n", 10):              10,
 		strings.Repeat(encode("EVAL redis.call('INCR',KEYS[1]) 1 a")+"LPOP b\r\n", 5): 10,
@@ -140,6 +143,36 @@ func TestOrdinaryErrorsAreMarkedForAClientThatAsks(t *testing.T) {
 		INCRBY k -> -ERR wrong number of arguments for 'incrby' command (ORDINARY)
 		GET big -> -ERR the reply would be too long, so nothing was changed
 		` + settledScript + "1 soldout -> -ERR SOLDOUT (ORDINARY)")
+}
+
+// A client takes a script's marked error for proof that the owner can tell refusals.
+func TestOnlyItsOwnerMakesAScriptsErrorOrdinary(t *testing.T) {
+	r := startRig(t, Config{})
+	r.answerWith(func(req *engine.Request) { req.Reply = op.AppendText(req.Reply, op.Error, "ERR syntax error") }) // as from release 8
+	r.dial().converse(`
+		CLIENT CAPA ordinary -> OK
+		LPOP k -> -ERR syntax error (ORDINARY)
+		ONCE a:5 EVAL return(1) 1 k -> -ERR syntax error
+		ONCE b:5 EVAL return(1) 2 k -> -ERR Number of keys can't be greater than number of args`)
+}
+
+func TestAScriptThatCouldNotBeLookedUpIsRefused(t *testing.T) {
+	r := startUnreadRig(t, Config{})
+	r.locked(func() { r.scriptsStatus = engine.Unavailable })
+	missing := "EVALSHA " + strings.Repeat("a", 40) + " 1 k -> -NOSCRIPT ...\n"
+	r.dial().converse(missing + "DEL k -> " + barred)
+	r.dial().converse("MULTI -> OK\n" + missing + "DEL k -> QUEUED\nEXEC -> -EXECABORT ...")
+}
+
+func TestARefusedWaitOrCountAfterAWatchFailsTheExec(t *testing.T) {
+	for _, read := range []string{"REG.WAIT j 0 100", "DBSIZE"} {
+		r := startUnreadRig(t, Config{})
+		c := r.dial()
+		c.converse("WATCH k -> OK")
+		r.answerWith(func(req *engine.Request) { req.Status = engine.Unavailable })
+		c.converse(read + " -> -ERR CLUSTERDOWN ...")
+		c.converse(transactionOnK + "-EXECABORT ...")
+	}
 }
 
 func TestWritesThatWaitAreLetGoWithTheirConnection(t *testing.T) {

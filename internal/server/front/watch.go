@@ -75,6 +75,7 @@ func (s *session) startWait(parsed command.Parsed) {
 	w := &wait{awaits: parsed.Awaits, version: asked.Version, timeUp: parsed.Timeout == 0}
 	s.afterEarlier(func() {
 		w.call = s.worker.calls.take()
+		w.call.watched = s.transaction.Watches()
 		s.enqueue(w.call, awaitingJob)
 		s.beginWait(w, parsed.Timeout)
 		s.joinFeeds(w, key, operation, 0)

@@ -5,6 +5,7 @@
 package script
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -164,7 +165,7 @@ func (e *Engine) run(job Job, host Host, recent *Recent, reply []byte) []byte {
 	program, err := e.compile(job.Source, recent)
 	if err != nil {
 		_, failed := errors.AsType[lua.SyntaxError](err)
-		e.refused = e.refused || !failed
+		e.refused = e.refused || !failed || bytes.HasPrefix(job.Source, []byte("#!")) // Valkey takes such a header.
 		return appendError(reply, err.Error())
 	}
 	t := &e.thread

@@ -356,7 +356,7 @@ func BenchmarkCompile(b *testing.B) {
 func TestOnlyAScriptsOwnErrorIsNoRefusal(t *testing.T) {
 	for source, want := range map[string]bool{
 		"return redis.error_reply('SOLDOUT')": false, "error(string.rep('x', 200))": false, "return {err=''}": false, "return (": false, "return 1": false,
-		"while true do end": true, "pcall(math.random) return redis.error_reply('SOLDOUT')": true,
+		"while true do end": true, "pcall(math.random) return redis.error_reply('SOLDOUT')": true, "#!lua\nreturn 1": true,
 	} {
 		const before = "earlier"
 		reply := NewEngine().Run(Job{Source: []byte(source)}, echo{}, new(Recent), []byte(before))[len(before):]

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Expected to fail: a race.
-# A stock pipeline has a script or a transaction that is refused, and then a like one that deletes its key. The key must stay.
+# A stock pipeline has a script, a transaction or a ZUNIONSTORE that is refused, and then a like one that deletes its key. The key must stay.
 # A node takes it that a like write shows the data itself. CONTROL=1 uses a plain DEL for each write.
 . "$(dirname "$0")/../lib.sh"; . "$KNOWN/package.sh"
 cluster 3
@@ -10,6 +10,7 @@ c, control, lost = redis.Redis(port=int(os.environ["P"]) + 1), os.environ.get("C
 S = "if ARGV[1] == 'read' then return redis.call('lrange', KEYS[1], 0, -1) end return redis.call('del', KEYS[1])"
 K = "{log}:1"
 for name, read, write in (
+    ("store", [("ZUNIONSTORE", "archive", 1, K)], [("ZUNIONSTORE", K, 1, "{log}:none")]),
     ("script", [("EVAL", S, 1, K, "read")], [("EVAL", S, 1, K, "clear")]),
     ("transaction", [("MULTI",), ("LRANGE", K, 0, -1), ("DEL", "{log}:x"), ("EXEC",)], [("MULTI",), ("LRANGE", "{log}:y", 0, -1), ("DEL", K), ("EXEC",)]),
 ):

@@ -22,16 +22,21 @@ func (l Likeness) is(other Likeness) bool { return l != 0 && l == other }
 
 var seed = maphash.MakeSeed()
 
+// These replace a key without telling of it.
+var renameRight, copyRight = acl.Named("rename"), acl.Named("copy")
+
 // LikenessOf takes any command but a transaction.
-func LikenessOf(right acl.Command, encoded []byte) Likeness {
+func LikenessOf(right acl.Command, first, encoded []byte) Likeness {
 	var o op.Op
 	switch code := op.CodeOf(encoded); {
 	case code == op.Eval && o.Decode(encoded):
 		return likenessOfScript(script.DigestOf(o.Value))
 	case code == op.Recall && o.Decode(encoded):
 		return likenessOfScript(command.DigestNamed(o.Value))
-	case overwriters[right]:
+	case right == renameRight:
 		return 0
+	case right == copyRight:
+		return Likeness(keyOf(first)) // Copies of one source leave it as it is.
 	}
 	return 1 + Likeness(right)
 }
@@ -98,7 +103,7 @@ func (c *Claim) AddKeys(first, encoded []byte) {
 func (c *Claim) AddStep(step *command.Parsed) {
 	role := RoleOf(step)
 	c.Role |= role &^ Takes
-	c.Like = c.Like*1099511628211 + LikenessOf(step.Right, step.Op) + 1<<8
+	c.Like = c.Like*1099511628211 + LikenessOf(step.Right, step.Key, step.Op) + 1<<8
 	if role.Has(Tells) {
 		c.Roams = c.Roams || step.Roams
 		c.AddKeys(step.Key, step.Op)

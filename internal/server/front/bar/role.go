@@ -29,9 +29,6 @@ const (
 // Has reports whether it includes all of another.
 func (r Role) Has(part Role) bool { return r&part == part }
 
-// overwriting are the commands that replace a key without telling of it. So none is like another.
-const overwriting = "rename copy sunionstore zunionstore sinterstore zinterstore sdiffstore zdiffstore"
-
 // exceptions has the commands that do less than any other read or write is taken to.
 var exceptions = map[Role]string{
 	0: "setnx msetnx append hsetnx sadd lpush rpush lpushx rpushx persist publish spublish watch reg.raisefloor reg.resolve " +
@@ -41,13 +38,13 @@ var exceptions = map[Role]string{
 		"hexists hstrlen hlen sismember scard zscore zcard zcount zlexcount zrank zrevrank llen",
 	Destroys: "set setex psetex mset setrange del unlink delifeq delex hset hmset hdel srem zadd zrem " +
 		"zremrangebyrank zremrangebyscore zremrangebylex lset lrem ltrim reg.restore reg.mrestore",
-	Tells | Destroys:                   "setbit renamenx smove lease.release " + overwriting,
+	Tells | Destroys: "setbit rename renamenx copy smove sunionstore zunionstore sinterstore zinterstore sdiffstore zdiffstore " +
+		"lease.release",
 	Tells | Destroys | Returns | Takes: "getdel getset lpop rpop spop zpopmin zpopmax blpop brpop bzpopmin bzpopmax",
 }
 
 var (
-	roles       [1 << 8]Role
-	overwriters [1 << 8]bool
+	roles [1 << 8]Role
 	// rights has those of the commands on keys, but for ONCE.
 	rights = map[*command.Spec]acl.Command{}
 )
@@ -66,9 +63,6 @@ func init() {
 		for name := range strings.FieldsSeq(names) {
 			roles[acl.Named(name)] = role
 		}
-	}
-	for name := range strings.FieldsSeq(overwriting) {
-		overwriters[acl.Named(name)] = true
 	}
 }
 

@@ -60,12 +60,13 @@ func (r *Register) transact(ctx context.Context, guards []command.Guard, command
 	}
 }
 
-// Source returns that of a script, or nil if the cluster has none or cannot tell.
-func (r *Register) Source(ctx context.Context, digest script.Digest) []byte {
-	if replies, err := r.transact(ctx, nil, []string{"hget", string(digest[:])}); err == nil && replies[0].Kind == op.Bulk {
-		return append([]byte{}, replies[0].Text...)
+// Source returns that of a script, or nil if the cluster has none.
+func (r *Register) Source(ctx context.Context, digest script.Digest) ([]byte, error) {
+	replies, err := r.transact(ctx, nil, []string{"hget", string(digest[:])})
+	if err != nil || replies[0].Kind != op.Bulk {
+		return nil, err
 	}
-	return nil
+	return append([]byte{}, replies[0].Text...), nil
 }
 
 // Digests returns those of all scripts, or none if the cluster cannot tell.

@@ -57,7 +57,7 @@ func expectKnown(t *testing.T, k *Keeper, want bool, sources ...string) {
 	listed := k.Digests(t.Context())
 	for _, source := range sources {
 		digest := script.DigestOf([]byte(source))
-		if got := k.Source(t.Context(), digest); listed[digest] != want || (got != nil) != want || want && string(got) != source {
+		if got, _ := k.Source(t.Context(), digest); listed[digest] != want || (got != nil) != want || want && string(got) != source {
 			t.Fatalf("%.20q is listed: %t, and reads as %.20q", source, listed[digest], got)
 		}
 	}
