@@ -13,6 +13,7 @@ In the order of their names.
 
 - [A copy that had only been started gave its original a sign](abandoned-copy-discredits-the-original.md)
 - [A redis-py pipeline that raised between two replies spoiled its connection for others](abandoned-pipeline-poisons-the-pool.md)
+- [Reports that nobody awaited kept a node "slow", and stalled a removal](abandoned-reports-keep-a-node-slow.md)
 - [Writes of an interrupted import landed after the next one](aborted-import-writes-after-the-next.md)
 - [The case `address-map` failed now and then](address-map-is-flaky.md)
 - [`REGRID STATUS` stayed a minute on a dead socket](admin-command-stays-on-a-dead-socket.md)

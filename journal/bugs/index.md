@@ -167,6 +167,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | open | A go-redis block that ends before its first renewal still releases through that pool, and `AutoPipeline` renews through it. | [1](full-pool-costs-a-lease-beside-a-down-slot.md) | none yet |
 | mended | asyncio lost leases in a failover with TLS. | [1](python-leases-are-lost-in-a-failover-with-tls.md) |  |
 | open | Since channels count toward a rate, packages with more of them than that may never restore their subscriptions. | [1](subscribe-passes-a-rate.md) | [test](../../test/known/bugs/rate-keeps-subscribers-from-returning.sh) |
+| mended | Reports that nobody awaited kept a node slow, and stalled a removal. | [1](abandoned-reports-keep-a-node-slow.md) |  |
 | open | asynq and Redisson meet a script's limits, and stay stuck. | [1](asynq-never-runs-a-large-group.md) | [test](../../test/known/bugs/asynq-never-runs-a-large-group.sh) |
 | open | The asyncio package fails a burst, and never recovers from an outage. | [1](asyncio-burst-fails-with-no-fault.md) | [test](../../test/known/bugs/asyncio-burst-fails-with-no-fault.sh) |
 | open | One node's death, or one dead channel, cuts off the agent's subscribers. | [1](one-kill-cuts-off-many-channels.md) | [test](../../test/known/bugs/one-kill-cuts-off-many-channels.sh), [test](../../test/known/bugs/one-dead-channel-cuts-off-sound-subscribers.sh) |

@@ -203,6 +203,42 @@ func TestAReportHasEachSlotOnceAndStopsNoOtherShard(t *testing.T) {
 	}
 }
 
+func TestThoseWhoWaitForAReportShareOnePass(t *testing.T) {
+	const callers = 20
+	s := startSolo(t)
+	first := s.runners[0]
+	var seen [callers][engine.Slots]int
+	var turns []int // the caller of each visit in the first shard
+	var all sync.WaitGroup
+	first.reporting.Lock()
+	for caller := range callers {
+		all.Go(func() {
+			s.Report(true, func(r *engine.SlotReport) {
+				if seen[caller][r.Slot]++; s.core.Layout().Of(r.Slot) == first.shard {
+					turns = append(turns, caller)
+				}
+			})
+		})
+	}
+	for joined := 0; joined < callers; time.Sleep(time.Millisecond) {
+		first.nextReports.mu.Lock()
+		if next := first.nextReports.waiting[true]; next != nil {
+			joined = len(next.visitors)
+		}
+		first.nextReports.mu.Unlock()
+	}
+	first.reporting.Unlock()
+	all.Wait()
+	if served := slices.Compact(slices.Sorted(slices.Values(turns[:callers]))); len(served) != callers {
+		t.Errorf("the first pass served %v", served)
+	}
+	for caller := range seen {
+		if slot := slices.IndexFunc(seen[caller][:], func(times int) bool { return times != 1 }); slot >= 0 {
+			t.Errorf("caller %d saw slot %d %d times", caller, slot, seen[caller][slot])
+		}
+	}
+}
+
 func TestAChunkCountsEachWriteOfARun(t *testing.T) {
 	var r runner
 	for range chunkCommands {

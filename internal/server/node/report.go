@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
@@ -15,32 +16,70 @@ const (
 	reportChunk = 16
 )
 
-// report is one that a shard has under way.
+// report is one pass over a shard's slots, for all who asked before it began.
 type report struct {
 	onlyServing bool
-	visit       func(*engine.SlotReport)
+	visitors    []func(*engine.SlotReport)
 	// next is a place in the shard's list of slots, at which the report has stood since pausedAt.
 	next     int
 	pausedAt time.Time
 	done     chan struct{}
 }
 
+func (p *report) visit(slot *engine.SlotReport) {
+	for _, visit := range p.visitors {
+		visit(slot)
+	}
+}
+
+// nextReports has those that have not begun, by onlyServing. With a pass for each caller,
+// those who give up and ask again would keep a busy node behind for good.
+type nextReports struct {
+	mu      sync.Mutex
+	waiting map[bool]*report
+}
+
+// join returns the visitor's report. Its first visitor must begin it.
+func (n *nextReports) join(onlyServing bool, visit func(*engine.SlotReport)) (p *report, first bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.waiting == nil {
+		n.waiting = map[bool]*report{}
+	}
+	if p = n.waiting[onlyServing]; p == nil {
+		p = &report{onlyServing: onlyServing, done: make(chan struct{})}
+		n.waiting[onlyServing] = p
+	}
+	p.visitors = append(p.visitors, visit)
+	return p, len(p.visitors) == 1
+}
+
+func (n *nextReports) begin(p *report) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.waiting, p.onlyServing)
+}
+
 // Report describes each slot that the node holds, or only those that it serves, and waits. It leaves
-// the rest out once the driver has stopped. It is not for workers.
+// the rest out once the driver has stopped. It is not for workers, and visit must change nothing that it is shown.
 func (d *driver) Report(onlyServing bool, visit func(*engine.SlotReport)) {
 	for _, r := range d.runners {
-		if !r.awaitReport(&report{onlyServing: onlyServing, visit: visit, done: make(chan struct{})}) {
+		if !r.awaitReport(onlyServing, visit) {
 			return
 		}
 	}
 }
 
-func (r *runner) awaitReport(asked *report) (done bool) {
-	r.reporting.Lock()
-	defer r.reporting.Unlock()
-	asked.pausedAt = time.Now()
-	r.report.Store(asked)
-	r.poller.Wake()
+func (r *runner) awaitReport(onlyServing bool, visit func(*engine.SlotReport)) (done bool) {
+	asked, first := r.nextReports.join(onlyServing, visit)
+	if first {
+		r.reporting.Lock()
+		defer r.reporting.Unlock()
+		r.nextReports.begin(asked)
+		asked.pausedAt = time.Now()
+		r.report.Store(asked)
+		r.poller.Wake()
+	}
 	select {
 	case <-asked.done:
 		return true

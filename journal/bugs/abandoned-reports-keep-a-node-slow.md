@@ -1,0 +1,17 @@
+# Reports that nobody awaited kept a node "slow", and stalled a removal
+
+**Found by** `TestMixedReleasesKeepEveryPromise`, on six cores of a busy machine. It failed in three runs of three. No promise about data was broken.
+
+**How it showed.** After a storm, `regrid node remove` had not ended in two minutes, while clients were served as usual. `regrid status` timed out, or called three nodes slow and a third of the slots held back.
+
+**Wrong guesses.** I first suspected the new keys of tickets, and then a slot that needed a second `resume`. A dump of the goroutines showed the cause at once: 28 and 65 of them waited for a report, at two nodes.
+
+**Cause.** A node describes its slots a few at a time, in a 24th of a shard's time, and made one such pass for each caller in turn. A caller that gave up stayed in the line. Once the line was longer than a caller's patience, each asked again, and commands asked other nodes too, which asked the slow one. So the line did not get shorter. The steward needs these reports to let slots move. Release 8 has the same code.
+
+**Fix.** All who wait share the next pass. None joins one that has begun, so each still sees every slot as of a moment after it asked.
+
+**Rejected: dropping callers that have given up.** If they come faster than passes end, each pass would begin just before its caller's deadline.
+
+**Left.** A pass still takes longer the more callers it has.
+
+**Test.** `TestThoseWhoWaitForAReportShareOnePass`.
