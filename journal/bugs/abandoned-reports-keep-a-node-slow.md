@@ -1,6 +1,6 @@
 # Reports that nobody awaited kept a node "slow", and stalled a removal
 
-**Found by** `TestMixedReleasesKeepEveryPromise`, on six cores of a busy machine. It failed in three runs of three. No promise about data was broken.
+**Found by** `TestMixedReleasesKeepEveryPromise`, on six cores of a busy machine. It failed in four runs of four. No promise about data was broken.
 
 **How it showed.** After a storm, `regrid node remove` had not ended in two minutes, while clients were served as usual. `regrid status` timed out, or called three nodes slow and a third of the slots held back.
 
@@ -12,6 +12,6 @@
 
 **Rejected: dropping callers that have given up.** If they come faster than passes end, each pass would begin just before its caller's deadline.
 
-**Left.** A pass still takes longer the more callers it has.
+**Left.** A pass still takes longer the more callers it has. And release 8 passed the same test in two runs of two, so some change since may have made a pass slower or callers more frequent. I read the changes to the node and profiled one, and found none.
 
-**Test.** `TestThoseWhoWaitForAReportShareOnePass`.
+**Test.** `TestThoseWhoWaitForAReportShareOnePass`, which fails if each caller gets a pass of its own. With the fix, the fault run passed three times of three.
