@@ -165,6 +165,7 @@ func (s *Session) run(ctx context.Context, commands []relay.Command, deadline ti
 	if !slices.ContainsFunc(commands, func(c relay.Command) bool { return c.Reply == nil }) {
 		return
 	}
+	defer s.quitIfLoginIsLost()
 	if s.library != nil {
 		defer s.endLibrarysBars()
 	}

@@ -38,7 +38,7 @@ func (s *Session) become(c credentials, l *login) {
 	s.admitted.Store(l != nil && l.relay.Welcome())
 }
 
-// logIn returns a node's reply to HELLO. After an error the session is as it was, unless failLogin ends it.
+// logIn returns a node's reply to HELLO. After an error the session has the login that it had.
 func (s *Session) logIn(c credentials, deadline time.Time) (hello []byte) {
 	if s.subscriptions.active() && c != s.credentials {
 		return resp.AppendError(nil, "ERR unsubscribe before changing the login or the protocol")
@@ -54,7 +54,7 @@ func (s *Session) logIn(c credentials, deadline time.Time) (hello []byte) {
 		s.hub.leave(l)
 		return s.failLogin(hello)
 	}
-	if l == s.login {
+	if s.lostLogin = false; l == s.login {
 		s.hub.leave(l)
 	} else {
 		s.become(c, l)
@@ -62,13 +62,11 @@ func (s *Session) logIn(c credentials, deadline time.Time) (hello []byte) {
 	return hello
 }
 
-// failLogin ends a socket's session behind the error of its first login, if no node has judged that.
-// Some libraries would keep the connection, and never log in again.
+// failLogin notes that no node has judged the first login of a socket's session. Some libraries would keep the connection,
+// and never log in again. So it ends behind AUTH. Behind HELLO it outlasts no command for the nodes, but AUTH may follow.
 func (s *Session) failLogin(failure []byte) []byte {
 	unjudged := bytes.HasPrefix(failure, []byte("-ERR CLUSTERDOWN")) || bytes.HasPrefix(failure, []byte("-ERR TRYAGAIN"))
-	if unjudged && s.library == nil && !s.admitted.Load() {
-		s.quit(errClosing)
-	}
+	s.lostLogin = unjudged && s.library == nil && !s.admitted.Load()
 	return failure
 }
 
@@ -85,9 +83,16 @@ func (s *Session) auth(dst []byte, words []string, deadline time.Time) []byte {
 		return resp.AppendError(dst, "ERR syntax error")
 	}
 	if reply := s.logIn(c.named(), deadline); isError(reply) {
+		s.quitIfLoginIsLost()
 		return append(dst, reply...)
 	}
 	return append(dst, okReply...)
+}
+
+func (s *Session) quitIfLoginIsLost() {
+	if s.lostLogin {
+		s.quit(errClosing)
+	}
 }
 
 // named gives a login without a name the default one, so that both spellings are one, and an empty password is still a login.

@@ -47,6 +47,8 @@ type Session struct {
 	bars        relay.Bars
 	// admitted is set once the nodes have taken that login.
 	admitted atomic.Bool
+	// lostLogin is set by failLogin.
+	lostLogin bool
 
 	profile       profile
 	transaction   transaction

@@ -108,11 +108,18 @@ func TestNothingIsTriedForAClientThatHasHungUp(t *testing.T) {
 }
 
 func TestALoginThatNoNodeJudgedEndsItsConnection(t *testing.T) {
-	for _, login := range []string{"AUTH secret", "HELLO 3 AUTH me secret"} {
+	const hello = "HELLO 3 AUTH me secret\r\n"
+	for _, c := range []struct {
+		input string
+		over  bool
+	}{{"AUTH secret\r\n", true}, {hello, false}, {hello + "AUTH secret\r\n", true}, {hello + "INCR a\r\n", true}} {
 		s := hubWithoutNodes(t).Open(t.Context(), nil)
-		got := converse(t, s, login+"\r\nINCR a\r\n")
-		if len(got) != 2 || !strings.HasPrefix(got[0], "-ERR ") || got[1] != "-"+errClosing+"\r\n" || !s.Over() {
-			t.Errorf("%s got %q, and the connection is over: %v", login, got, s.Over())
+		got := converse(t, s, c.input)
+		isOther := func(reply string) bool {
+			return !strings.HasPrefix(reply, "-ERR ") || strings.Contains(reply, errClosing)
+		}
+		if len(got) != strings.Count(c.input, "\n") || slices.ContainsFunc(got, isOther) || s.Over() != c.over {
+			t.Errorf("%q got %q, and the connection is over: %v", c.input, got, s.Over())
 		}
 		s.Close()
 	}
