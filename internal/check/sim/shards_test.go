@@ -163,3 +163,11 @@ func TestShardsShareOneWindowForTheirCatchUps(t *testing.T) {
 		t.Errorf("the largest frame by the number of shards: %v", most)
 	}
 }
+
+func TestStormsWithShardsThatAreNoPowerOfTwo(t *testing.T) {
+	for seed := range uint64(40) {
+		if _, err := Run(seed, Options{Shards: []int{3, 4, 3, 5, 1, 3, 12}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -73,6 +73,8 @@ type Options struct {
 	Shops, Squeeze bool
 	// Chains has clients chain some ids, whatever the seed.
 	Chains bool
+	// Shards, unless nil, has the numbers of shards that the processes take in turn, whatever the seed.
+	Shards []int
 	// Channels has scripts publish to listeners, whatever the seed.
 	Channels bool
 	// Pops has callers take from a list by blocking pops, whatever the seed.
@@ -105,6 +107,9 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	}
 	w.profile.chains = opts.Chains || seed >= firstChainSeed && seed%2 == 0
 	w.profile.sharding, w.profile.busy = shardingOf(seed), busyOf(seed)
+	if opts.Shards != nil {
+		w.profile.sharding.shards = opts.Shards
+	}
 	if opts.Followers || seed >= firstFollowerSeed && seed%followEvery == 0 {
 		w.addFollowers()
 	}

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"math/bits"
-
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/engine/hub"
 )
@@ -13,8 +11,8 @@ const Most = hub.MostShards
 // stripeBits makes a stripe a page of the shards' tables of slots.
 const stripeBits = 6
 
-// LayoutFor returns that of a node with so many workers. It has a shard for each, and no more than it must,
-// since each adds to the cost of a round.
+// LayoutFor returns that of a node with so many workers. It has one shard for each. A further
+// one would add to the cost of a round, and give some worker twice the work of the others.
 func LayoutFor(workers int) engine.Layout {
-	return engine.Layout{Shards: min(1<<bits.Len(uint(workers-1)), Most), StripeBits: stripeBits}
+	return engine.Layout{Shards: min(workers, Most), StripeBits: stripeBits}
 }

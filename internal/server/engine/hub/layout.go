@@ -11,17 +11,17 @@ const MostShards = msg.Series
 
 // Layout says which of a node's shards has each slot. Peers need not know it.
 type Layout struct {
-	// Shards is a power of two.
+	// Shards is from one to MostShards.
 	Shards int
 	// The slots go to the shards in stripes of 1 << StripeBits.
 	StripeBits uint8
 }
 
 // Of returns a slot's shard.
-func (l Layout) Of(slot uint16) int { return (int(slot)>>l.StripeBits + 1) & (l.Shards - 1) }
+func (l Layout) Of(slot uint16) int { return int((uint32(slot)>>l.StripeBits + 1) % uint32(l.Shards)) }
 
 // ofSeries returns the shard that drew a number which has come back in an answer.
-func (l Layout) ofSeries(number uint64) int { return int(number) & (l.Shards - 1) }
+func (l Layout) ofSeries(number uint64) int { return int(uint32(number%msg.Series) % uint32(l.Shards)) }
 
 // All returns every shard.
 func (l Layout) All() Mask { return 1<<l.Shards - 1 }
