@@ -267,3 +267,12 @@ func TestAConnectionThatHoldsMostInSubscriptionsGetsItsRepliesBeforeItsClose(t *
 	c.hear(1)
 	c.expectEnd()
 }
+
+func TestWritesWithShortRepliesNeedNoRoomSetAside(t *testing.T) {
+	r := startCramped(t, time.Hour)
+	c := r.dialWarm()
+	r.hold()
+	c.sendRaw(strings.Repeat("REG.SET a v\r\nREG.PATCH b 0 v\r\nREG.DEL c\r\n", 20))
+	r.awaitHeld(60)
+	r.release()
+}

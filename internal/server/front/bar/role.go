@@ -39,7 +39,7 @@ var exceptions = map[Role]string{
 	Destroys: "set setex psetex mset setrange del unlink delifeq delex hset hmset hdel srem zadd zrem " +
 		"zremrangebyrank zremrangebyscore zremrangebylex lset lrem ltrim reg.restore reg.mrestore",
 	Tells | Destroys: "setbit rename renamenx copy smove sunionstore zunionstore sinterstore zinterstore sdiffstore zdiffstore " +
-		"lease.release",
+		"lease.release reg.set reg.patch reg.del",
 	Tells | Destroys | Returns | Takes: "getdel getset lpop rpop spop zpopmin zpopmax blpop brpop bzpopmin bzpopmax",
 }
 
