@@ -43,6 +43,7 @@ type Scripts struct {
 // known is a script that a node remembers. It never changes.
 type known struct {
 	source []byte
+	digest script.Digest
 	roams  bool
 }
 
@@ -89,7 +90,7 @@ func (s *Scripts) remember(source []byte) (script.Digest, *known) {
 	digest := script.DigestOf(source)
 	k := s.find(digest)
 	if k == nil {
-		k = &known{bytes.Clone(source), roams(source)}
+		k = &known{bytes.Clone(source), digest, roams(source)}
 	}
 	s.add(digest, k)
 	return digest, k
@@ -230,11 +231,11 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 	switch k, err := scripts.resolve(s.form, args[1]); {
 	case errors.Is(err, ErrNoScript): // It may have run under an id before the script was forgotten.
 		digest := DigestNamed(args[1])
-		o.Code, o.Value, p.LacksScript = op.Recall, digest[:], true
+		o.Code, o.Value, p.Script, p.LacksScript = op.Recall, digest[:], &digest, true
 	case err != nil:
 		return Parsed{}, err
 	default:
-		o.Value, p.Roams = k.source, k.roams && !p.Keyless
+		o.Value, p.Script, p.Roams = k.source, &k.digest, k.roams && !p.Keyless
 	}
 	var room [256]byte
 	o.ID, o.Items = id, room[:0]

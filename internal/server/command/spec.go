@@ -13,6 +13,7 @@ import (
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/collection"
+	"github.com/regrid/regrid/internal/server/script"
 )
 
 // Spec describes a command, in the terms of Redis's COMMAND.
@@ -64,7 +65,9 @@ type Parsed struct {
 	// Key points into the arguments.
 	Key []byte
 	// Op is the buffer that was passed in, with the operation appended.
-	Op           []byte
+	Op []byte
+	// Script is nil unless it is a call of one.
+	Script       *script.Digest
 	Write, HasID bool
 	// Repeatable marks a write that needs no id, since a second run changes nothing.
 	Repeatable bool

@@ -25,7 +25,7 @@ func (s *session) joinRun(parsed *command.Parsed, role bar.Role) bool {
 	if !last.joinable || last.refusals > 0 || req.Joined == maxRun-1 || !bytes.Equal(req.Key[1:], parsed.Key) {
 		return false
 	}
-	if u := &s.unread; role.Has(bar.Destroys) && (u.tellers > 0 || u.bars != nil) || u.lines != nil {
+	if u := &s.unread; role.Has(bar.Destroys) && (u.tellers.Count > 0 || u.bars != nil) || u.lines != nil {
 		return false
 	}
 	before := last.bytes()

@@ -20,7 +20,7 @@ const errBarred = "TRYAGAIN an earlier command that reads the key failed, so thi
 // unread is a session's part in that.
 type unread struct {
 	// tellers counts the calls that are telling. Their keys matter only once a write may have to wait, so lines is nil until then.
-	tellers int
+	tellers bar.Tellers
 	lines   *bar.Lines[*call]
 	// waitingBytes is what the calls that wait there hold.
 	waitingBytes int
@@ -96,12 +96,9 @@ func (c *call) describe(claim *bar.Claim) {
 		c.partOf.addKeysTo(claim)
 	case req.Joined > 0:
 		claim.AddKey(req.Key[1:])
-	case c.name == execRight:
-		claim.AddKeys(req.Key[1:], req.Op)
-		claim.Like, claim.Roams = c.like, c.roams
 	default:
 		claim.AddKeys(req.Key[1:], req.Op)
-		claim.Like, claim.Roams = bar.LikenessOf(c.name, req.Key[1:], req.Op), c.roams
+		claim.Like, claim.Roams = c.like, c.roams
 	}
 	claim.Role, claim.Place = c.role, c.place
 }
@@ -125,7 +122,7 @@ func (s *session) isBarred(m *manyKeys) bool {
 // lineUp takes the last call of the line of replies, and reports whether it need not wait for earlier ones.
 func (s *session) lineUp(c *call) bool {
 	u := &s.unread
-	if u.lines == nil && u.tellers > 0 && c.role.Has(bar.Destroys) {
+	if u.lines == nil && c.role.Has(bar.Destroys) && u.tellers.HoldUp(c.like) {
 		u.lines = spareLines.Get().(*bar.Lines[*call])
 		for earlier := s.calls.first; earlier != c; earlier = earlier.next {
 			if earlier.telling {
@@ -136,7 +133,7 @@ func (s *session) lineUp(c *call) bool {
 		}
 	}
 	if c.telling = c.role.Has(bar.Tells); c.telling {
-		u.tellers++
+		u.tellers.Add(c.like)
 	}
 	if u.lines == nil || c.role&(bar.Tells|bar.Destroys) == 0 && !u.lines.AnyWaits() || u.lines.Join(c.newTicket()) {
 		return true
@@ -244,7 +241,7 @@ func (u *unread) end(c *call, freed []*bar.Ticket[*call]) []*bar.Ticket[*call] {
 		return freed
 	}
 	c.telling = false
-	if u.tellers--; u.lines == nil {
+	if u.tellers.Count--; u.lines == nil {
 		return freed
 	}
 	return u.lines.End(c.ticket, freed)

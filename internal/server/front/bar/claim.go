@@ -26,19 +26,16 @@ var seed = maphash.MakeSeed()
 var renameRight, copyRight = acl.Named("rename"), acl.Named("copy")
 
 // LikenessOf takes any command but a transaction.
-func LikenessOf(right acl.Command, first, encoded []byte) Likeness {
-	var o op.Op
-	switch code := op.CodeOf(encoded); {
-	case code == op.Eval && o.Decode(encoded):
-		return likenessOfScript(script.DigestOf(o.Value))
-	case code == op.Recall && o.Decode(encoded):
-		return likenessOfScript(command.DigestNamed(o.Value))
-	case right == renameRight:
+func LikenessOf(p *command.Parsed) Likeness {
+	switch {
+	case p.Script != nil:
+		return likenessOfScript(*p.Script)
+	case p.Right == renameRight:
 		return 0
-	case right == copyRight:
-		return Likeness(keyOf(first)) // Copies of one source leave it as it is.
+	case p.Right == copyRight:
+		return Likeness(keyOf(p.Key)) // Copies of one source leave it as it is.
 	}
-	return 1 + Likeness(right)
+	return 1 + Likeness(p.Right)
 }
 
 func likenessOfScript(digest script.Digest) Likeness { return Likeness(maphash.Bytes(seed, digest[:])) }
@@ -103,7 +100,7 @@ func (c *Claim) AddKeys(first, encoded []byte) {
 func (c *Claim) AddStep(step *command.Parsed) {
 	role := RoleOf(step)
 	c.Role |= role &^ Takes
-	c.Like = c.Like*1099511628211 + LikenessOf(step.Right, step.Key, step.Op) + 1<<8
+	c.Like = c.Like*1099511628211 + LikenessOf(step) + 1<<8
 	if role.Has(Tells) {
 		c.Roams = c.Roams || step.Roams
 		c.AddKeys(step.Key, step.Op)

@@ -6,15 +6,27 @@ import "slices"
 // that destroys waits until those that tell of its keys have ended, unless it is like them. Any other waits only behind one
 // of its slot, since a key can be bound to a lease there. The zero value is empty.
 type Lines[T any] struct {
-	told    map[key]tellers
+	told    map[key]Tellers
 	waiting map[key][]*Ticket[T]
 }
 
-// tellers is how many tell of a key, and what they have in common.
-type tellers struct {
-	count int
+// Tellers is some commands that tell: how many, and what they have in common. The zero value is none.
+type Tellers struct {
+	Count int
 	like  Likeness
 }
+
+// Add adds one.
+func (t *Tellers) Add(like Likeness) {
+	if t.Count++; t.Count == 1 {
+		t.like = like
+	} else if t.like != like {
+		t.like = 0
+	}
+}
+
+// HoldUp reports whether a command that destroys must wait for them, if it has one of their keys.
+func (t Tellers) HoldUp(like Likeness) bool { return t.Count > 0 && !t.like.is(like) }
 
 // Ticket is a command's place in the lines of its slots.
 type Ticket[T any] struct {
@@ -32,7 +44,7 @@ func (l *Lines[T]) AnyWaits() bool { return len(l.waiting) > 0 }
 // Join reports whether a command is under way. If not, End will say when it is.
 func (l *Lines[T]) Join(t *Ticket[T]) bool {
 	if l.told == nil {
-		l.told, l.waiting = map[key]tellers{}, map[key][]*Ticket[T]{}
+		l.told, l.waiting = map[key]Tellers{}, map[key][]*Ticket[T]{}
 	}
 	t.slots = emptied(t.slots)
 	for _, k := range t.keys {
@@ -57,10 +69,7 @@ func (l *Lines[T]) isFree(t *Ticket[T]) bool {
 			return false
 		}
 	}
-	return !t.Role.Has(Destroys) || !slices.ContainsFunc(t.keys, func(k key) bool {
-		at := l.told[k]
-		return at.count > 0 && !at.like.is(t.Like)
-	})
+	return !t.Role.Has(Destroys) || !slices.ContainsFunc(t.keys, func(k key) bool { return l.told[k].HoldUp(t.Like) })
 }
 
 func (l *Lines[T]) begin(t *Ticket[T]) {
@@ -69,11 +78,7 @@ func (l *Lines[T]) begin(t *Ticket[T]) {
 	}
 	for _, k := range t.keys {
 		at := l.told[k]
-		if at.count++; at.count == 1 {
-			at.like = t.Like
-		} else if at.like != t.Like {
-			at.like = 0
-		}
+		at.Add(t.Like)
 		l.told[k] = at
 	}
 }
@@ -81,8 +86,8 @@ func (l *Lines[T]) begin(t *Ticket[T]) {
 // End is for a command that tells, once it has been answered or refused. It appends those that are under way from now on.
 func (l *Lines[T]) End(t *Ticket[T], freed []*Ticket[T]) []*Ticket[T] {
 	for _, k := range t.keys {
-		if at := l.told[k]; at.count > 1 {
-			l.told[k] = tellers{at.count - 1, at.like}
+		if at := l.told[k]; at.Count > 1 {
+			l.told[k] = Tellers{at.Count - 1, at.like}
 		} else {
 			delete(l.told, k)
 		}
