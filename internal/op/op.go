@@ -69,6 +69,11 @@ const (
 // InLine reports whether the operation is that of a lease's waiter.
 func (c Code) InLine() bool { return c == Queue || c == Unqueue }
 
+// MayEndLease reports whether such a write can, and so can remove the keys that are bound to that.
+func (c Code) MayEndLease() bool {
+	return c == Delete || c == Release || c == Multi || c == Eval || c == Joint
+}
+
 // Shape says which facts the reply holds.
 type Shape uint8
 

@@ -36,6 +36,8 @@ func TestABoundKeyAndItsLeaseKeepTheirOrderBehindSlowScripts(t *testing.T) {
 		{bind, slow("$key") + end + read, "0"},
 		{bind, slow("$lease") + release + read, "0"},
 		{bind, slow("$key") + read + release, "4"},
+		{bind, slow("$lease") + "GET $lease\nDEL $lease\n" + read, "0"},
+		{bind, slow("$key") + "REG.SET $key again KEEPTTL\n" + read + release, "5"},
 		{"", slow("$key") + bind + slow("$key") + read + release, "4"},
 	} {
 		lease := fmt.Sprintf("{%d}lease", i)

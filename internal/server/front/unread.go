@@ -80,7 +80,20 @@ func (c *call) newTicket() *bar.Ticket[*call] {
 		c.ticket = &bar.Ticket[*call]{Owner: c}
 	}
 	c.describe(&c.ticket.Claim)
+	c.ticket.Manner = c.manner()
 	return c.ticket
+}
+
+func (c *call) manner() bar.Manner {
+	switch req := &c.request; {
+	case c.state != submitted || req.Joined > 0: // It stands for many keys, or is under way.
+		return bar.InTurn
+	case c.roams || req.Kind.Writes() && op.CodeOf(req.Op).MayEndLease():
+		return bar.Fences
+	case req.Kind == engine.Read:
+		return bar.Passes
+	}
+	return bar.InTurn
 }
 
 func (c *call) claim() *bar.Claim {

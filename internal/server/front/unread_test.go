@@ -88,13 +88,15 @@ func TestOtherWritesRunBehindARefusal(t *testing.T) {
 
 func TestAWriteThatWaitsForAReadHoldsUpNoOtherSlotAndNoCounter(t *testing.T) {
 	for pipeline, together := range map[string]int{
-		"GET a\r\nDEL a\r\nINCR a\r\nGET b\r\nDEL c\r\n":                              3,
-		strings.Repeat("INCR a\r\nGET a\r\nEXPIRE a 60\r\n", 10):                      30,
-		strings.Repeat("SUNIONSTORE {a}x a {a}b\r\nSUNIONSTORE {a}y a {a}b\r\n", 5):   10,
-		strings.Repeat("COPY a {a}x\r\nCOPY a {a}y\r\n", 5):                           10,
-		strings.Repeat("HINCRBY a n 1\r\nHSET a at 1\r\n", 10):                        20,
-		strings.Repeat("MULTI\r\nINCR a\r\nSET {a}at 1\r\nEXEC\r\n", 10):              10,
-		strings.Repeat(encode("EVAL redis.call('INCR',KEYS[1]) 1 a")+"LPOP b\r\n", 5): 10,
+		"GET a\r\nDEL a\r\nINCR a\r\nGET b\r\nDEL c\r\n":                                   3,
+		"GET a\r\nSET a v\r\nGET a\r\nGET {a}b\r\nSET {a}b v\r\nINCR {a}c\r\nGET {a}d\r\n": 3,
+		"GET a\r\nDEL a\r\nGET {a}b\r\nGET c\r\n":                                          2,
+		strings.Repeat("INCR a\r\nGET a\r\nEXPIRE a 60\r\n", 10):                           30,
+		strings.Repeat("SUNIONSTORE {a}x a {a}b\r\nSUNIONSTORE {a}y a {a}b\r\n", 5):        10,
+		strings.Repeat("COPY a {a}x\r\nCOPY a {a}y\r\n", 5):                                10,
+		strings.Repeat("HINCRBY a n 1\r\nHSET a at 1\r\n", 10):                             20,
+		strings.Repeat("MULTI\r\nINCR a\r\nSET {a}at 1\r\nEXEC\r\n", 10):                   10,
+		strings.Repeat(encode("EVAL redis.call('INCR',KEYS[1]) 1 a")+"LPOP b\r\n", 5):      10,
 	} {
 		r := startRig(t, Config{})
 		c := r.dialWarm()

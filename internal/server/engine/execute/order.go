@@ -65,7 +65,7 @@ const justArrived = math.MaxUint64
 func (q *queue) fedBy(link forward.Origin) bool { return q != nil && slices.Contains(q.links, link) }
 
 func mayEndLease(o *forward.Operation) bool {
-	return o.Kind.Writes() && !o.IsRun && slices.Contains([]op.Code{op.Delete, op.Release, op.Multi, op.Eval, op.Joint}, op.CodeOf(o.Op))
+	return o.Kind.Writes() && !o.IsRun && op.CodeOf(o.Op).MayEndLease()
 }
 
 // hasEarlier reports whether an operation that has just arrived must wait for one that has been put off.
