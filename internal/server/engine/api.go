@@ -24,6 +24,7 @@ type (
 	Limits     = limit.Limits
 	Memory     = limit.Memory
 	Request    = forward.Request
+	Previewer  = forward.Previewer
 	Kind       = forward.Kind
 	Status     = forward.Status
 	Frame      = hub.Frame

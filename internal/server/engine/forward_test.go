@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -77,5 +78,26 @@ func TestAnOwnerDoesNotRunWhatItsSenderHasGivenUpOn(t *testing.T) {
 	g.runFor(time.Second)
 	if ran := g.nodes[owner].Stats().Operations - before; ran != 0 || g.owner() != owner {
 		t.Errorf("%d operations ran, and node %d owns the slot", ran, g.owner())
+	}
+}
+
+type previews []string
+
+func (p *previews) Preview(reply []byte) { *p = append(*p, string(reply)) }
+
+func TestOnlyAWriteThatCannotRunAgainHasItsReplyPreviewed(t *testing.T) {
+	g := newSlotRig(t)
+	g.runFor(timing.IdleTick)
+	add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1}
+	for via := range g.nodes {
+		var shown, want previews
+		r := &Request{Kind: Write, Key: []byte("uk"), Op: add.Append(nil), TakesPreview: true, Context: &shown}
+		g.nodes[via].Submit(r)
+		if g.until("the write ends", func() bool { return g.ended(r) }); via == g.owner() {
+			want.Preview(r.Reply)
+		}
+		if r.Status != OK || !slices.Equal(shown, want) {
+			t.Errorf("node %d gave the status %d, and showed %q in place of %q", via, r.Status, shown, want)
+		}
 	}
 }

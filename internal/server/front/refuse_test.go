@@ -276,3 +276,32 @@ func TestWritesWithShortRepliesNeedNoRoomSetAside(t *testing.T) {
 	r.awaitHeld(60)
 	r.release()
 }
+
+func TestAPreviewFreesOnlyTheRoomThatItsReplyDoesNotNeed(t *testing.T) {
+	for reply, want := range map[string]int{"short": 40, strings.Repeat("x", op.MaxReply): 8, string(op.AppendFault(nil, op.Indexing)): 8} {
+		r := startCramped(t, time.Hour)
+		c := r.dialWarm()
+		r.hold()
+		c.sendRaw(strings.Repeat("LPOP big\r\n", 40))
+		shown := 1 // The first has no room set aside.
+		r.await("all to start that can", func(stats.Stats) (done bool) {
+			r.locked(func() {
+				for ; shown < len(r.held); shown++ {
+					r.held[shown].Context.(engine.Previewer).Preview([]byte(reply))
+				}
+			})
+			r.server.eachSession(func(*session) {})
+			return shown >= want
+		})
+		if r.server.eachSession(func(*session) {}); r.heldCount() != want {
+			t.Errorf("%d have started behind replies of %d bytes", r.heldCount(), len(reply))
+		}
+		r.release()
+		c.count(40)
+		r.server.eachSession(func(s *session) {
+			if s.room.spare.Load() != 0 || s.room.reserved != 0 {
+				t.Errorf("%d bytes are spare, and %d set aside", s.room.spare.Load(), s.room.reserved)
+			}
+		})
+	}
+}

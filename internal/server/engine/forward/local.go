@@ -40,6 +40,20 @@ func (r *Router) RunLocal(x Executor) {
 	r.local = local{tries: r.local.tries[:0]}
 }
 
+// Previewer is shown the reply of a Write that has run at this node, before that is committed. The request will end with
+// that reply or fail, since it has no id under which to run again. Preview is called within a step, and must keep nothing.
+type Previewer interface{ Preview(reply []byte) }
+
+// Ran is for each operation that has its reply, and awaits its commit.
+func (r *Router) Ran(o *Operation, reply []byte) {
+	if o.Kind != Write || o.From.Peer != r.Links.Self() {
+		return
+	}
+	if req := r.sent[placeOf(o.From.Ticket)]; req != nil && req.transit.ticket == o.From.Ticket && req.TakesPreview {
+		req.Context.(Previewer).Preview(reply)
+	}
+}
+
 // LetGo ends a batch, and keeps the router's scratch space from holding large values until the next.
 func (r *Router) LetGo() {
 	r.batch++
