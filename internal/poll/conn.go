@@ -56,6 +56,7 @@ func (c Conn) Detach(lowest int) (*Socket, error) {
 	s := &Socket{fd: fd, secure: c.secure}
 	if c.secure != nil {
 		c.secure.wire.socket = s
+		c.secure.findCiphers()
 	}
 	return s, nil
 }

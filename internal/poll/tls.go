@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"time"
+	"unsafe"
 )
 
 // maxRecord is the most plain text that one TLS record holds.
@@ -16,6 +17,8 @@ const maxRecord = 16 << 10
 type secure struct {
 	conn *tls.Conn
 	wire wire
+	// in and out are for Prefetch.
+	in, out cipherMemory
 }
 
 // wire is what crypto/tls takes for the network. Until Detach it is the real
@@ -33,6 +36,8 @@ type wire struct {
 	// gathered is what crypto/tls has been given since it last gave plain text. room is the most
 	// that this has been, with the space that it offered for more. It never shrinks its buffers.
 	gathered, room int
+	// lastRead is where crypto/tls has last had input put, and probably will again.
+	lastRead *byte
 }
 
 // decrypt hands on the plain text of all the records that data completes. None may
@@ -85,7 +90,7 @@ func (t *secure) write(p []byte) (n int, full bool, err error) {
 }
 
 func (w *wire) Read(p []byte) (n int, err error) {
-	w.room = max(w.room, w.gathered+len(p))
+	w.room, w.lastRead = max(w.room, w.gathered+len(p)), unsafe.SliceData(p)
 	switch {
 	case w.socket == nil:
 		n, err = w.Conn.Read(p)

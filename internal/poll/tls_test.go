@@ -98,3 +98,14 @@ func TestAWholeRecordTakesOneAllocationAtMost(t *testing.T) {
 		t.Errorf("it takes %v", allocations)
 	}
 }
+
+// If this fails with a new Go, TLS still works, but takes more time on many connections.
+func TestBothCiphersAreFoundForPrefetching(t *testing.T) {
+	near, _ := sealedPair(t)
+	near.findCiphers()
+	for _, object := range append(near.in[:], near.out[:]...) {
+		if len(object) == 0 {
+			t.Fatal("crypto/tls has other fields than findCiphers looks for")
+		}
+	}
+}
