@@ -50,6 +50,8 @@ type Ticket[T any] struct {
 	Manner Manner
 	Owner  T
 	lines  []key
+	// behind counts those in which it is not the first.
+	behind int
 }
 
 func (t *Ticket[T]) slot() key { return t.keys[0].someOfSlot() }
@@ -88,7 +90,10 @@ func (l *Lines[T]) chooseLines(t *Ticket[T]) {
 		}
 	}
 	slices.Sort(t.lines)
-	t.lines = slices.Compact(t.lines)
+	t.lines, t.behind = slices.Compact(t.lines), 0
+	for _, line := range t.lines {
+		t.behind += min(len(l.waiting[line]), 1)
+	}
 }
 
 func (l *Lines[T]) count(t *Ticket[T], sign int) {
@@ -104,12 +109,7 @@ func (l *Lines[T]) count(t *Ticket[T], sign int) {
 }
 
 func (l *Lines[T]) isFree(t *Ticket[T]) bool {
-	for _, own := range t.lines {
-		if line := l.waiting[own]; len(line) > 0 && line[0] != t {
-			return false
-		}
-	}
-	if t.Manner == Fences && l.manners[t.slot()][Passes] > 0 {
+	if t.behind > 0 || t.Manner == Fences && l.manners[t.slot()][Passes] > 0 {
 		return false
 	}
 	return !t.Role.Has(Destroys) || !slices.ContainsFunc(t.keys, func(k key) bool { return l.told[k].HoldUp(t.Like) })
@@ -156,6 +156,7 @@ func (l *Lines[T]) free(freed []*Ticket[T], lines ...key) []*Ticket[T] {
 		for _, own := range t.lines {
 			if line = l.waiting[own]; len(line) > 1 {
 				line[0], l.waiting[own] = nil, line[1:]
+				line[1].behind--
 			} else {
 				delete(l.waiting, own)
 			}
