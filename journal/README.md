@@ -43,6 +43,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [acknowledgements.md](acknowledgements.md) | Receipts that do not grow with the rate | |
 | [lent-ids.md](lent-ids.md) | Ids for forwarded writes that have none | |
 | [order.md](order.md) | A connection's order, whatever owners and links do | |
+| [stock-pipelines.md](stock-pipelines.md) | Winning back what the fixes cost stock clients | |
 | [chained-ids.md](chained-ids.md) | No pipelined write behind a read that failed | |
 | [lane.md](lane.md) | Keeping large messages from holding up small ones | |
 | [large-values.md](large-values.md) | Sending an edit and not the whole value | |

@@ -139,4 +139,4 @@ The peak ran on 1646c02a and on the fixes in turn, on a quiet machine of 32 core
 
 Earlier, 90836410 had 9.09, 44.29 and 8.06 ms beside 8.19, 8.38 and 8.45, with 4, 0 and 0 s stolen beside 6, 6 and 0. The 44 ms were not traced.
 
-So the CPU shows a cost of under 2%, which is within the spread, and the longest waits may be worse. A node's resident memory is about 100 MB more. **The bench loads its registers in about 12 s, where it took 6.** That was not traced. My guess is the node's [wait for a pipeline's earlier reads](bugs/stock-client-deletes-unread-keys.md), or its [count of the room for replies](bugs/node-drops-what-a-pop-has-taken.md).
+So the CPU shows a cost of under 2%, which is within the spread, and the longest waits may be worse. A node's resident memory is about 100 MB more. **The bench loads its registers in about 12 s, where it took 6.** That was later [traced](stock-pipelines.md) to the node's [count of the room for replies](bugs/node-drops-what-a-pop-has-taken.md).

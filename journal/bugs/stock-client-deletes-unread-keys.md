@@ -72,4 +72,4 @@ One also timed single runs on a busy machine, at nodes of 256 MiB:
 | 20 connections with 3,000 `EVAL`s each, which [wait for room](node-drops-what-a-pop-has-taken.md) | 0.08 s | 2.4 s |
 | The same with `LPOP` | 0.07 s | 1.25 s |
 
-Those costs stay. Any `GET` can be refused in an outage that its `SET` just misses, so no rule at the front lets the `SET` leave sooner. The owner would have to hold it back, and the others need the owner to bound a reply. Both take a new field between nodes.
+Those costs stayed, until [some were won back](../stock-pipelines.md). Any `GET` can be refused in an outage that its `SET` just misses, so no rule at the front lets the `SET` leave sooner. The owner would have to hold it back, and the others need the owner to bound a reply. Both take a new field between nodes.
