@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func lines(p unsafe.Pointer, size uintptr)
+
+// burst does that for each of one or more places, and asks for all their first lines before any others.
+//
+//go:noescape
+func burst(places []place)

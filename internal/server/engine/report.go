@@ -99,7 +99,7 @@ func (n *Node) ReportSome(from, count int, onlyServing bool, visit func(*SlotRep
 	n.report.calls++
 	for group := range slices.Chunk(some, groupSize) {
 		for _, s := range group {
-			s.PrefetchRoles()
+			s.PrefetchRoles(nil)
 		}
 		for _, s := range group {
 			if !onlyServing || s.Leader() != nil {

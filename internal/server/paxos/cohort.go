@@ -3,6 +3,7 @@ package paxos
 import (
 	"slices"
 
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
@@ -44,12 +45,14 @@ const lookAhead = 16
 
 // living yields the questions whose tenures have not ended.
 func (c *cohort) living(yield func(question) bool) {
+	var ahead prefetch.List
 	for group := range slices.Chunk(c.questions, lookAhead) {
 		for _, q := range group {
-			if q.leader.Prefetch(); !c.holding {
-				q.leader.prefetchFollowers()
+			if q.leader.Prefetch(&ahead); !c.holding {
+				q.leader.prefetchFollowers(&ahead)
 			}
 		}
+		ahead.Fetch()
 		for _, q := range group {
 			if !q.leader.ended && !yield(q) {
 				return

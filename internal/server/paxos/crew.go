@@ -173,8 +173,8 @@ func (n *Node) walk(set *keyslot.Set) iter.Seq[*Slot] {
 	return func(yield func(*Slot) bool) {
 		for i, s := range slots {
 			if i+2*ahead < len(slots) {
-				slots[i+2*ahead].Prefetch()
-				slots[i+2*ahead].PrefetchRoles()
+				slots[i+2*ahead].Prefetch(nil)
+				slots[i+2*ahead].PrefetchRoles(nil)
 				slots[i+ahead].PrefetchRole()
 			}
 			if !yield(s) {

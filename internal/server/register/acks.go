@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/lanes"
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
@@ -127,12 +128,14 @@ func (b *receipts) dropAcknowledgedPacks(looks int) {
 		b.leaving = append(b.leaving, part)
 		return true
 	})
+	var ahead prefetch.List
 	looked := b.leaving[aged:]
 	for _, part := range looked {
 		if first := firstReceipt(pack(part.Data).receipts()); first != nil {
-			b.env.Lanes.prefetch(first.ownLane().key())
+			b.env.Lanes.prefetch(&ahead, first.ownLane().key())
 		}
 	}
+	ahead.Fetch()
 	stays := func(part table.Part) bool { return !b.dropIfAcknowledged(part.Data, c.home) }
 	b.leaving = b.leaving[:aged+len(slices.DeleteFunc(looked, stays))]
 }

@@ -69,15 +69,15 @@ func (t *Lanes) place(key uint64) int {
 }
 
 // Prefetch starts to load the entry for an encoded operation's lane, if it has one.
-func (t *Lanes) Prefetch(encoded []byte) {
+func (t *Lanes) Prefetch(ahead *prefetch.List, encoded []byte) {
 	if name, user, acks := op.AckingLane(encoded); acks {
-		t.prefetch(ownLane{name, user}.key())
+		t.prefetch(ahead, ownLane{name, user}.key())
 	}
 }
 
-func (t *Lanes) prefetch(key uint64) {
+func (t *Lanes) prefetch(ahead *prefetch.List, key uint64) {
 	if t != nil && len(t.pages) > 0 {
-		prefetch.Value(t.pair(key).own)
+		prefetch.AddValue(ahead, t.pair(key).own)
 	}
 }
 
@@ -85,16 +85,17 @@ func (t *Lanes) prefetch(key uint64) {
 // itself, since a search that ends early mostly ends there.
 func (t *Lanes) fetching(list receiptList) iter.Seq[receipt] {
 	return func(yield func(receipt) bool) {
+		var ahead prefetch.List
 		for at, fetched, group := 0, 0, 1; ; group = maxPackReceipts {
 			for ; group > 0; group-- {
 				r := firstReceipt(list[fetched:])
 				if r == nil {
 					break
 				}
-				t.prefetch(r.ownLane().key())
+				t.prefetch(&ahead, r.ownLane().key())
 				fetched += len(r)
 			}
-			if at == fetched {
+			if ahead.Fetch(); at == fetched {
 				return
 			}
 			for at < fetched {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -39,7 +40,9 @@ func (a *acceptor) accept(b *testing.B, encoded []byte, warm bool) {
 			a.targets = append(a.targets, Target{Slot: s, Hash: HashOf(c.Key)})
 		}
 		if warm {
-			a.table.Warm(a.targets)
+			var ahead prefetch.List
+			a.table.Warm(&ahead, a.targets)
+			ahead.Fetch()
 		}
 		for i, target := range a.targets {
 			s, c := target.Slot, &a.changes[i]

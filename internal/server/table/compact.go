@@ -1,5 +1,7 @@
 package table
 
+import "github.com/regrid/regrid/internal/prefetch"
+
 // pass says how far a compaction has come: first at which position of which of Table.slots,
 // then at which leaf of which annex. Both change between its steps, so it may miss a few
 // cells, which then wait for the next.
@@ -78,12 +80,14 @@ func (t *Table) moveBucket(b *bucket) {
 	if a.Leaving(b.ref) {
 		b.place(a, a.Move(b.ref))
 	}
+	var ahead prefetch.List
 	links := b.links()
 	for _, l := range links {
 		if l != gap && a.Leaving(l.ref()) {
-			t.record(l).fetch()
+			fetchStart(&ahead, t.record(l))
 		}
 	}
+	ahead.Fetch()
 	for i, l := range links {
 		if l != gap && a.Leaving(l.ref()) {
 			t.pass.moved += missWork + len(t.record(l))

@@ -5,7 +5,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/table/arena"
 )
 
@@ -98,7 +97,7 @@ func (p *Parts) part(e entry) Part {
 
 func (p *Parts) fetched(e entry) Part {
 	part := p.part(e)
-	prefetch.Slice(part.Data[:min(len(part.Data), fetchedBytes)])
+	fetchStart(nil, part.Data)
 	return part
 }
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 	"unsafe"
+
+	"github.com/regrid/regrid/internal/prefetch"
 )
 
 // state is what a model knows of a register.
@@ -248,7 +250,7 @@ func TestSteadyChangesMakeNoGarbage(t *testing.T) {
 		targets[i] = Target{Slot: m.slots[i%4], Hash: HashOf(keys[i])}
 	}
 	round := func() {
-		m.table.Warm(targets)
+		m.table.Warm(new(prefetch.List), targets)
 		for i, target := range targets {
 			m.seq++
 			c.Key, c.Head = keys[i], head[:(i+int(m.seq)/len(keys))%2*len(head)]

@@ -49,24 +49,30 @@ func (s *Slot) Walk(from, to Position, visit func(Record) bool) Position {
 const fetchedBytes = 384
 
 func (t *Table) fetch(links []link) {
+	var ahead prefetch.List
 	for _, l := range links {
-		t.record(l).fetch()
+		fetchStart(&ahead, t.record(l))
 	}
+	ahead.Fetch()
 }
 
-func (r Record) fetch() { prefetch.Slice(r[:min(len(r), fetchedBytes)]) }
+func fetchStart(ahead *prefetch.List, cell []byte) {
+	prefetch.AddSlice(ahead, cell[:min(len(cell), fetchedBytes)])
+}
 
 // fetchSets should come some time after fetch.
 func (t *Table) fetchSets(links []link) {
+	var ahead prefetch.List
 	for _, l := range links {
-		t.fetchSet(t.record(l))
+		t.fetchSet(&ahead, t.record(l))
 	}
+	ahead.Fetch()
 }
 
-func (t *Table) fetchSet(r Record) {
+func (t *Table) fetchSet(ahead *prefetch.List, r Record) {
 	if place := r.partsPlace(); place != 0 {
 		cell := t.arena.Cell(refOf(place))
-		prefetch.Slice(cell[:min(len(cell), 2*fetchedBytes)])
+		prefetch.AddSlice(ahead, cell[:min(len(cell), 2*fetchedBytes)])
 	}
 }
 

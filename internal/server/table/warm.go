@@ -26,28 +26,31 @@ const warmGroup = 64
 //
 // Finding one register among millions takes several cache misses, each of which
 // needs the one before. Here every loop takes one such step for all targets, so
-// that their misses overlap.
-func (t *Table) Warm(targets []Target) {
+// that their misses overlap. The first step also fetches what is in the list, and
+// the last is left there for the caller to fetch.
+func (t *Table) Warm(ahead *prefetch.List, targets []Target) {
 	for len(targets) > 0 {
 		group := targets[:min(len(targets), warmGroup)]
-		t.warm(group)
+		t.warm(ahead, group)
 		targets = targets[len(group):]
 	}
 }
 
-func (t *Table) warm(targets []Target) {
+func (t *Table) warm(ahead *prefetch.List, targets []Target) {
 	for i := range targets {
 		s := targets[i].Slot
-		prefetch.Value((*[2 * unsafe.Sizeof(bucket{})]byte)(unsafe.Pointer(s)))
+		prefetch.AddValue(ahead, (*[2 * unsafe.Sizeof(bucket{})]byte)(unsafe.Pointer(s)))
 		if targets[i].MayBundle && s != nil { // Or the compiler would check for nil by a load, which waits for memory.
-			prefetch.Line(&s.undos)
+			prefetch.AddLine(ahead, &s.undos)
 		}
 	}
+	ahead.Fetch()
 	for i := range targets {
 		if target := &targets[i]; len(target.Slot.buckets) > 1 {
-			prefetch.Line(target.likelyBucket())
+			prefetch.AddLine(ahead, target.likelyBucket())
 		}
 	}
+	ahead.Fetch()
 	for i := range targets {
 		target := &targets[i]
 		b, at := target.likelyBucket(), target.Hash.Position()
@@ -55,11 +58,12 @@ func (t *Table) warm(targets []Target) {
 			b = &target.Slot.buckets[target.Slot.searchBuckets(at)]
 		}
 		target.bucket = b
-		prefetch.Value(b.windowAt(b.home(at)))
+		prefetch.AddValue(ahead, b.windowAt(b.home(at)))
 		if target.MayBundle {
-			prefetch.Value(target.Slot.undos)
+			prefetch.AddValue(ahead, target.Slot.undos)
 		}
 	}
+	ahead.Fetch()
 	withParts := t.withParts[:0]
 	for i := range targets {
 		target := &targets[i]
@@ -69,11 +73,11 @@ func (t *Table) warm(targets []Target) {
 			if target.Slot.partSets > 0 && !target.KeepsParts {
 				withParts = append(withParts, found{target.Slot.table, r})
 			}
-			r.fetch()
+			fetchStart(ahead, r)
 		}
 	}
 	if len(withParts) > 0 {
-		warmParts(withParts)
+		warmParts(ahead, withParts)
 		t.withParts = withParts
 	}
 }
@@ -88,15 +92,17 @@ type found struct {
 	Record
 }
 
-func warmParts(records []found) {
+func warmParts(ahead *prefetch.List, records []found) {
+	ahead.Fetch()
 	for _, r := range records {
-		r.table.fetchSet(r.Record)
+		r.table.fetchSet(ahead, r.Record)
 	}
+	ahead.Fetch()
 	for _, r := range records {
 		// One or two parts are mostly a value or undos, which are about to be read or replaced.
 		if parts := r.table.partsAt(r.partsPlace()); parts != nil && parts.count <= 2 {
 			for _, e := range parts.own() {
-				parts.fetched(e)
+				fetchStart(ahead, parts.part(e).Data)
 			}
 		}
 	}

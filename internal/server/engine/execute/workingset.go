@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/engine/execute/view"
 	"github.com/regrid/regrid/internal/server/engine/forward"
@@ -230,10 +231,12 @@ func (x *Executor) seal(o *opened) {
 
 // sealOlder seals the older group, while what the newer one will need for that is loaded.
 func (x *Executor) sealOlder() {
+	var ahead prefetch.List
 	w := &x.working
 	for place := range w.newer.all {
-		w.places[place].register.PrefetchSeal()
+		w.places[place].register.PrefetchSeal(&ahead)
 	}
+	ahead.Fetch()
 	for place := range w.older.all {
 		x.seal(w.places[place])
 	}

@@ -72,17 +72,17 @@ func (r *Router) OnForward(x Executor, in *frame.Inbound, e msg.Envelope, m *msg
 }
 
 // PrefetchRequest starts to load the request that a reply is for, if it is one of this node's.
-func (r *Router) PrefetchRequest(to Origin) {
+func (r *Router) PrefetchRequest(ahead *prefetch.List, to Origin) {
 	if to.Peer == r.Links.Self() {
-		prefetch.Value(r.sent[placeOf(to.Ticket)])
+		prefetch.AddValue(ahead, r.sent[placeOf(to.Ticket)])
 	}
 }
 
 // PrefetchReply starts to load what OnReply will need for a peer's answer.
-func (r *Router) PrefetchReply(slot uint16, ticket uint64) {
+func (r *Router) PrefetchReply(ahead *prefetch.List, slot uint16, ticket uint64) {
 	if place := placeOf(ticket); place < len(r.sent) {
-		prefetch.Value(r.sent[place])
-		r.Prefetch(slot)
+		prefetch.AddValue(ahead, r.sent[place])
+		r.Prefetch(ahead, slot)
 	}
 }
 

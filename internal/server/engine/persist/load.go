@@ -1,6 +1,7 @@
 package persist
 
 import (
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/bundle"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/register"
@@ -65,6 +66,7 @@ func (d *Disk) restore(record *paxos.Record) error {
 }
 
 func (l *loader) readGroup(r *wire.Reader) []paxos.Record {
+	var ahead prefetch.List
 	count := 0
 	l.targets = l.targets[:0]
 	for ; r.Len() > 0 && count < len(l.group); count++ {
@@ -73,13 +75,14 @@ func (l *loader) readGroup(r *wire.Reader) []paxos.Record {
 		if key := record.Key(); key != nil {
 			record.Hash = table.HashOf(key)
 			if s := l.node.Slot(record.Slot); s != nil {
-				s.Prefetch()
+				s.Prefetch(&ahead)
 				l.targets = append(l.targets, table.Target{Slot: s.Registers(), Hash: record.Hash})
 			}
 		}
 	}
 	l.node.Table.Compact(1)
-	l.node.Table.Warm(l.targets)
+	l.node.Table.Warm(&ahead, l.targets)
+	ahead.Fetch()
 	return l.group[:count]
 }
 

@@ -40,7 +40,7 @@ func (r *Scheduler) tickTenures() {
 	kept := r.busy[:0]
 	for i, t := range r.busy {
 		if ahead := i + 8; ahead < len(r.busy) {
-			r.busy[ahead].leader.Prefetch()
+			r.busy[ahead].leader.Prefetch(nil)
 		}
 		if t.leader.Ended() || t.leader.Idle() && t.leader.Swept() {
 			t.leader.Rest()

@@ -165,9 +165,14 @@ func (a *Arena) Free(ref Ref) {
 
 // giveToSpans lets the cells' cache misses overlap.
 func (a *Arena) giveToSpans(refs []Ref) {
+	var ahead prefetch.List
 	for _, ref := range refs {
-		prefetch.Value(a.spans[ref>>cellBits])
+		if s := a.spans[ref>>cellBits]; s != nil { // Or the compiler would check for nil by a load, which waits for memory.
+			prefetch.AddLine(&ahead, s)
+			prefetch.AddLine(&ahead, &s.used[ref%maxCells/64])
+		}
 	}
+	ahead.Fetch()
 	for _, ref := range refs {
 		a.giveToSpan(ref)
 	}

@@ -69,7 +69,7 @@ func (b *Book) open(epoch uint32) *tenure {
 }
 
 // Prefetch starts to load what most writes need.
-func (b *Book) Prefetch() { prefetch.Value(b) }
+func (b *Book) Prefetch(ahead *prefetch.List) { prefetch.AddValue(ahead, b) }
 
 // Hold counts a state that names a moment, which had come by the given date. It reports whether its age is known exactly.
 func (b *Book) Hold(m Moment, when table.When) (exact bool) {
