@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 	"time"
 	"unsafe"
@@ -19,11 +20,8 @@ const wantedBuffer = 2 << 20
 
 // ListenPackets opens so many UDP sockets on one address, among which the kernel divides the senders. It fills in a port of zero.
 func ListenPackets(addr *net.UDPAddr, count int) (sockets []*Socket, err error) {
-	config := net.ListenConfig{Control: func(network, _ string, raw syscall.RawConn) (err error) {
-		return errors.Join(raw.Control(func(fd uintptr) { err = setPacketOptions(int(fd), network, addr) }), err)
-	}}
 	for range count {
-		socket, err := listenPackets(&config, addr)
+		socket, err := listenWithOutlet("udp", addr)
 		if err != nil {
 			for _, s := range sockets {
 				s.Close()
@@ -35,8 +33,40 @@ func ListenPackets(addr *net.UDPAddr, count int) (sockets []*Socket, err error) 
 	return sockets, nil
 }
 
-func listenPackets(config *net.ListenConfig, addr *net.UDPAddr) (*Socket, error) {
-	conn, err := config.ListenPacket(context.Background(), "udp", addr.String())
+// listenWithOutlet gives a socket a second one by which to send. Linux tells a socket's watchers of each packet that has left it,
+// under a lock that arriving packets take too. The outlet has no watcher, and gets no packets, since it is connected to itself.
+// The kernel gives its share of the senders to the socket that was bound next.
+func listenWithOutlet(network string, addr *net.UDPAddr) (s *Socket, err error) {
+	if s, err = listenPackets(network, addr); err != nil {
+		return nil, err
+	}
+	if s.outlet, err = listenPackets(network, addr); err == nil {
+		err = connectToSelf(s.outlet.fd)
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func connectToSelf(fd int) error {
+	self, err := unix.Getsockname(fd)
+	if err != nil {
+		return os.NewSyscallError("getsockname", err)
+	}
+	// The kernel would take this for ::1, which a host may lack.
+	if all, ok := self.(*unix.SockaddrInet6); ok && all.Addr == [16]byte{} {
+		all.Addr = netip.AddrFrom4([4]byte{127, 0, 0, 1}).As16()
+	}
+	return os.NewSyscallError("connect", unix.Connect(fd, self))
+}
+
+func listenPackets(network string, addr *net.UDPAddr) (*Socket, error) {
+	config := net.ListenConfig{Control: func(network, _ string, raw syscall.RawConn) (err error) {
+		return errors.Join(raw.Control(func(fd uintptr) { err = setPacketOptions(int(fd), network, addr) }), err)
+	}}
+	conn, err := config.ListenPacket(context.Background(), network, addr.String())
 	if err != nil {
 		return nil, err
 	}
@@ -215,7 +245,7 @@ func (p *Packets) Send(s *Socket, packets []Packet) (lost int) {
 	}
 	for next := 0; next < len(packets); {
 		first := unsafe.Pointer(&p.out.messages[next])
-		sent, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(first), uintptr(len(packets)-next), unix.MSG_DONTWAIT, 0, 0)
+		sent, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.outlet.fd), uintptr(first), uintptr(len(packets)-next), unix.MSG_DONTWAIT, 0, 0)
 		if errno != 0 { // The error is that of the first alone.
 			sent = 1
 			lost++

@@ -1,10 +1,8 @@
 package poll
 
 import (
-	"errors"
 	"net"
 	"net/netip"
-	"syscall"
 	"testing"
 	"time"
 )
@@ -19,14 +17,10 @@ func echoOnce(t *testing.T, network string, to netip.Addr) (from netip.Addr) {
 			t.Fatal(err)
 		}
 	}
-	config := net.ListenConfig{Control: func(network, _ string, raw syscall.RawConn) (err error) {
-		return errors.Join(raw.Control(func(fd uintptr) { err = setPacketOptions(int(fd), network, &net.UDPAddr{}) }), err)
-	}}
-	conn, err := config.ListenPacket(t.Context(), network, ":0")
+	addr := new(net.UDPAddr)
+	socket, err := listenWithOutlet(network, addr)
 	must(err)
-	port := conn.LocalAddr().(*net.UDPAddr).AddrPort().Port()
-	socket, err := Wrap(conn.(*net.UDPConn), nil, nil).Detach(0)
-	must(err)
+	port := addr.AddrPort().Port()
 	defer socket.Close()
 	own := net.IPv4(127, 0, 0, 1)
 	if to.Is6() {
@@ -73,5 +67,40 @@ func TestAnAnswerComesFromTheAddressThatWasAskedAndNoneToABroadcast(t *testing.T
 				t.Errorf("the answer is from %v", from)
 			}
 		})
+	}
+}
+
+// The sockets by which a port sends are never read.
+func TestEverySendersPacketsComeToASocketThatIsRead(t *testing.T) {
+	const senders = 200
+	for _, addr := range []*net.UDPAddr{{}, {IP: net.IPv4(127, 0, 0, 1)}} {
+		sockets, err := ListenPackets(addr, 3)
+		if err != nil {
+			t.Fatal(err)
+		}
+		buffers, counts := NewPackets(10), make([]int, len(sockets))
+		for range senders {
+			client, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: addr.Port})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := client.Write([]byte("x")); err != nil {
+				t.Fatal(err)
+			}
+			client.Close()
+			for i, deadline := 0, time.Now().Add(time.Minute); ; i = (i + 1) % len(sockets) {
+				if len(buffers.Receive(sockets[i])) > 0 {
+					counts[i]++
+					break
+				} else if time.Now().After(deadline) {
+					t.Fatalf("a packet to %v is lost, after the sockets have had %v", addr, counts)
+				}
+			}
+		}
+		for i, s := range sockets {
+			if s.Close(); counts[i] == 0 {
+				t.Errorf("the sockets on %v have had %v", addr, counts)
+			}
+		}
 	}
 }
