@@ -261,7 +261,7 @@ func (c *Clerk) sendNext(call *Call, dst []byte, now time.Duration) (Step, bool,
 		call.Node, call.reply, call.decided = p.name, append(call.reply[:0], shedReply...), true
 		return Step{}, true, nil
 	case found == byTCP || !c.affords(call, now):
-		call.nextAt = now + c.patience(0)
+		call.nextAt = now + c.patience(0, now)
 		return Step{Wait: min(call.nextAt, call.giveUpAt) - now}, false, nil
 	}
 	repeat := call.sent > 0 && !call.owed
@@ -289,8 +289,8 @@ func (c *Clerk) affords(call *Call, now time.Duration) bool {
 }
 
 // patience is the Sender's wait, moved by as much as the user's Silence is from the usual.
-func (c *Clerk) patience(unanswered int) time.Duration {
-	return max(c.sender.Wait(unanswered)+c.rules.Silence-routing.Silence, c.rules.Silence/3)
+func (c *Clerk) patience(unanswered int, now time.Duration) time.Duration {
+	return max(c.sender.Wait(unanswered, now)+c.rules.Silence-routing.Silence, c.rules.Silence/3)
 }
 
 // begin seals an attempt, and awaits its reply.
@@ -311,7 +311,7 @@ func (c *Clerk) begin(call *Call, p *Peer, dst []byte, now time.Duration) Letter
 	}
 	a.repeats = call.sent > 0 || call.Past.unanswered
 	call.sent++
-	call.Node, call.owed, call.again, call.nextAt = p.name, false, nil, now+c.patience(call.unanswered)
+	call.Node, call.owed, call.again, call.nextAt = p.name, false, nil, now+c.patience(call.unanswered, now)
 	a.call, a.peer = call, p
 	p.awaited++
 	return Letter{c.seal(a, dst, call.Command, call.packetSize(), now), p.addr}

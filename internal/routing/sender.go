@@ -20,9 +20,9 @@ const (
 	// was open when its node was killed. Each further attempt gets twice as long, up to LongestPatience.
 	usualWaits, leastWait = 6, 10 * time.Millisecond
 	// The usual wait moves by one part in waitSteps toward each, which counts as twice the usual at most: after a kill, the most patient
-	// of all clients sets the longest wait. But a slow cluster must not get each call twice. So a wait counts up to longWait at a node
-	// that sheds load, and after oneLateCall long ones in a row, which are its timeout and its reply.
-	waitSteps, oneLateCall, longWait = 8, 2, 25 * time.Millisecond
+	// of all clients sets the longest wait. But a cluster with a backlog must not get each call twice, and a slow client would
+	// take seconds to learn of one by such steps. So an attempt also gets twice the last wait, for as long as that is news.
+	waitSteps = 8
 	// mostRoutes bounds the hinted routes that are kept beside the table.
 	mostRoutes = 48
 	// OutdatedReplies is how many calls make do with hints before the table is fetched. That takes a handshake,
@@ -32,8 +32,8 @@ const (
 	SlowSilence = 150 * time.Millisecond
 	// ProbeLife is for how long the reply to a probe shows that a node is back.
 	ProbeLife = time.Second
-	// shedLasts is how long a node's wish for fewer calls holds, unless it repeats that.
-	shedLasts = time.Second
+	// newsLasts is how long a wait, or a node's wish for fewer calls, says anything of the next call.
+	newsLasts = time.Second
 )
 
 // Sender is what one client knows of the nodes to which it sends datagrams. It names them by their places in the table.
@@ -44,8 +44,8 @@ type Sender struct {
 	// routes has the hints that the table lacks, the latest last.
 	routes    []hinted
 	usualWait time.Duration
-	// longWaits counts those in a row that were over twice as long.
-	longWaits int
+	// lastWait has ended at waitedAt, with a reply or without.
+	lastWait, waitedAt time.Duration
 	// outdated says that hints can no longer make up for the table's age.
 	outdated bool
 	moved    bool
@@ -86,7 +86,7 @@ func (s *Sender) SetIndex(x *Index) {
 			nodes[now] = c
 		}
 	}
-	*s = Sender{index: x, nodes: nodes, usualWait: s.usualWait, moved: s.moved}
+	*s = Sender{index: x, nodes: nodes, usualWait: s.usualWait, lastWait: s.lastWait, waitedAt: s.waitedAt, moved: s.moved}
 }
 
 // Prefetch asks for the memory that a call will need. It is for a program with thousands of Senders.
@@ -186,7 +186,7 @@ func (s *Sender) Sheds(node int, now time.Duration) bool {
 }
 
 func (c *contact) shedAt(now time.Duration) uint8 {
-	if now >= c.heardAt+shedLasts {
+	if now >= c.heardAt+newsLasts {
 		return 0
 	}
 	return c.shed
@@ -211,8 +211,11 @@ func (s *Sender) RepeatNote(first int, awaited time.Duration) datagram.Note {
 }
 
 // Wait returns how long to await an attempt before the next goes beside it, given how many of the call's have gone unanswered.
-func (s *Sender) Wait(unanswered int) time.Duration {
+func (s *Sender) Wait(unanswered int, now time.Duration) time.Duration {
 	wait := Doubled(max(leastWait, usualWaits*s.usualWait), unanswered, LongestPatience)
+	if now < s.waitedAt+newsLasts {
+		wait = max(wait, Doubled(s.lastWait, 1, LongestPatience))
+	}
 	return wait + rand.N(wait/4)
 }
 
@@ -226,11 +229,11 @@ func (s *Sender) Unanswered(node int, sentAt, now time.Duration) {
 		c.owesSince = sentAt
 	}
 	if c.shedAt(now) > 0 { // It is only busy, and would get the calls that others forward.
-		s.waited(c, LongestPatience)
+		s.waited(sentAt, now)
 		return
 	}
 	if !s.Away(node, now) { // An overloaded node drops what has waited long, so the client may never see a long wait.
-		s.waited(c, LongestPatience)
+		s.waited(sentAt, now)
 	}
 	s.setAway(node, now, foundAway)
 }
@@ -243,14 +246,9 @@ func (s *Sender) Silent(node int, now time.Duration) bool {
 	return c.owes() && now-c.owesSince >= SlowSilence
 }
 
-func (s *Sender) waited(c *contact, wait time.Duration) {
-	most := 2 * s.usualWait
-	if s.longWaits++; wait <= most {
-		s.longWaits = 0
-	} else if s.longWaits > oneLateCall || c.shed > 0 {
-		most = max(most, longWait)
-	}
-	s.usualWait += (min(wait, most) - s.usualWait) / waitSteps
+func (s *Sender) waited(sentAt, now time.Duration) {
+	s.lastWait, s.waitedAt = now-sentAt, now
+	s.usualWait += (min(s.lastWait, max(2*s.usualWait, leastWait/usualWaits)) - s.usualWait) / waitSteps
 }
 
 func (s *Sender) setAway(node int, now, period time.Duration) {
@@ -272,7 +270,7 @@ func (s *Sender) Heard(node int, slot uint16, r *datagram.Reply, sentAt, now tim
 	c.learnClock(r, sentAt, now)
 	c.heardAt, c.awayUntil, c.shed = now, 0, r.Hints.Shed
 	if r.Status == datagram.Answered {
-		s.waited(c, now-sentAt)
+		s.waited(sentAt, now)
 	}
 	for _, name := range r.Hints.Away {
 		if name == 0 {

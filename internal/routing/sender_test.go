@@ -151,10 +151,10 @@ func TestANodesWishForFewerCallsLapses(t *testing.T) {
 		}
 		return shed
 	}
-	if now, other, later := count(1, start), count(2, start), count(1, start+shedLasts); now < 4500 || now > 5500 || other+later > 0 {
+	if now, other, later := count(1, start), count(2, start), count(1, start+newsLasts); now < 4500 || now > 5500 || other+later > 0 {
 		t.Errorf("of 10,000 calls it sheds %d at once, %d to another node, and %d later", now, other, later)
 	}
-	notes := [3]datagram.Note{s.Note(1, start), s.RepeatNote(-1, 10*ms), s.Note(1, start+shedLasts)}
+	notes := [3]datagram.Note{s.Note(1, start), s.RepeatNote(-1, 10*ms), s.Note(1, start+newsLasts)}
 	if notes != [3]datagram.Note{{Shed: 128}, {}, {}} {
 		t.Errorf("a call, the repeat of one to a node that has left, and a later call say %+v", notes)
 	}
@@ -174,7 +174,7 @@ func TestANodeThatAsksForFewerCallsIsNotPassedOverForBeingLate(t *testing.T) {
 	s := newSender()
 	s.Heard(1, 0, &datagram.Reply{Hints: datagram.Hints{Shed: 1}}, start, start)
 	s.Unanswered(1, start+ms, start+20*ms)
-	if s.Away(1, start+20*ms) || !s.Busy(1, start+20*ms) || s.Busy(1, start+shedLasts) {
+	if s.Away(1, start+20*ms) || !s.Busy(1, start+20*ms) || s.Busy(1, start+newsLasts) {
 		t.Errorf("it is known as %+v", s.nodes[1])
 	}
 }
@@ -208,7 +208,7 @@ func TestACopyOfTheProcessNoticesItsOtherAddressOrTime(t *testing.T) {
 	}
 }
 
-func TestTheFirstRepeatIsEarlyUnlessTheClusterHasBeenSlow(t *testing.T) {
+func TestTheFirstRepeatIsEarlyUnlessTheLastCallWasSlow(t *testing.T) {
 	answer := func(s *Sender, times int, wait time.Duration) {
 		for range times {
 			s.Heard(4, highSlot, &datagram.Reply{}, start-wait, start)
@@ -217,29 +217,29 @@ func TestTheFirstRepeatIsEarlyUnlessTheClusterHasBeenSlow(t *testing.T) {
 	// Of the thousands of calls that a killed node leaves open, the last is that of the most patient client.
 	for name, c := range map[string]struct {
 		trouble     func(*Sender)
+		later       time.Duration
 		least, most time.Duration
 	}{
-		"one late call": {func(s *Sender) {
-			s.Unanswered(4, start+ms, start+ms+leastWait)
-			answer(s, 1, time.Second)
-		}, 0, 13 * ms},
+		"a late call":                  {func(s *Sender) { answer(s, 1, 80*ms) }, 0, 160 * ms, 200 * ms},
+		"a late call, long ago":        {func(s *Sender) { answer(s, 1, 80*ms) }, newsLasts, 0, 13 * ms},
+		"a late call and a prompt one": {func(s *Sender) { answer(s, 1, time.Second); answer(s, 1, ms) }, 0, 0, 13 * ms},
 		"a hundred calls to a silent node": {func(s *Sender) {
 			for range 100 {
-				s.Unanswered(0, start, start+leastWait)
+				s.Unanswered(0, start-leastWait, start)
 			}
-		}, 0, 13 * ms},
-		"a long wait at a node that sheds load": {func(s *Sender) {
-			s.Heard(4, highSlot, &datagram.Reply{Hints: datagram.Hints{Shed: 1}}, start-time.Second, start)
-		}, 20 * ms, 35 * ms},
-		"three long waits": {func(s *Sender) { answer(s, 3, time.Second) }, 20 * ms, 35 * ms},
+		}, 0, 20 * ms, 25 * ms},
+		"no reply from a node that sheds load": {func(s *Sender) {
+			s.Heard(4, highSlot, &datagram.Reply{Hints: datagram.Hints{Shed: 1}}, start-ms, start)
+			s.Unanswered(4, start+ms, start+31*ms)
+		}, 31 * ms, 60 * ms, 75 * ms},
 	} {
 		s := newSender()
 		answer(s, 50, ms)
-		before := s.Wait(0)
+		before := s.Wait(0, start)
 		c.trouble(s)
-		after := s.Wait(0)
-		answer(s, 50, ms)
-		if later := s.Wait(0); max(before, later) > 13*ms || after < c.least || after > c.most {
+		after := s.Wait(0, start+c.later)
+		answer(s, 1, ms)
+		if later := s.Wait(0, start); max(before, later) > 13*ms || after < c.least || after > c.most {
 			t.Errorf("it waits %v, then %v after %s, and later %v", before, after, name, later)
 		}
 	}
