@@ -38,9 +38,9 @@ type Gate struct {
 	// Workers read these for each command, and they seldom change.
 	limit, window    atomic.Int64
 	crowded, hasLine atomic.Bool
-	// rivals counts the users who have asked for something in the last sample, and one who may be about to. queueing is pacer.queueing, and best the users' sum.
-	rivals, queueing, best atomic.Int64
-	_                      [64]byte
+	// rivals counts the users who have asked for something in the last sample, and one who may be about to. delay is pacer.delay, and best the users' sum.
+	rivals, delay, best atomic.Int64
+	_                   [64]byte
 
 	// inFlight includes what has been granted to connections in line.
 	inFlight atomic.Int64
@@ -146,7 +146,7 @@ func (g *Gate) sample(elapsed time.Duration) {
 	g.crowded.Store(p.crowded)
 	g.rivals.Store(int64(max(others.active, 1) + 1))
 	g.best.Store(int64(others.best))
-	g.queueing.Store(int64(p.queueing))
+	g.delay.Store(int64(p.delay))
 	for _, u := range g.users {
 		u.setTerms(p, others, g.sampledAt)
 	}

@@ -67,16 +67,16 @@ func (g *Gate) User(name string, rate int, now time.Duration) *User {
 func (w *Worker) BeginLone(now time.Duration) { w.visit = visit{now: now} }
 
 // IsHasty reports whether a repeat is to be dropped, given how long its sender has awaited the first attempt. If this node's own
-// queues take half as long, that attempt is probably only slow too. The repeat would then lengthen the wait that has caused it.
+// calls take half as long, that attempt is probably only slow too. The repeat would then lengthen the wait that has caused it.
 func (w *Worker) IsHasty(u *User, awaited, unread time.Duration) bool {
 	if awaited == 0 || awaited > w.gate.MaxWait {
 		return false
 	}
-	queueing := time.Duration(w.gate.queueing.Load())
+	delay := time.Duration(w.gate.delay.Load())
 	if used := int64(w.used()); used > lightLoad/2 { // A stall shows in no request's wait until it is over.
-		queueing = max(queueing, time.Duration(used*int64(time.Second)/(w.gate.best.Load()+1)))
+		delay = max(delay, time.Duration(used*int64(time.Second)/(w.gate.best.Load()+1)))
 	}
-	return awaited < 2*(unread+time.Duration(u.lone.waited.Load())+queueing)
+	return awaited < 2*(unread+time.Duration(u.lone.waited.Load())+delay)
 }
 
 // AdmitLone returns Run, Refuse or OverRate. A call that is to run must still pass HoldLone.

@@ -41,9 +41,7 @@ type pacer struct {
 	base, distance time.Duration
 	// delay is that of the last sample, and swing how far it usually is from the one before.
 	delay, swing time.Duration
-	// queueing is how long requests now wait within this node. Unless it is crowded, a long delay may be another node's failure, and is left out.
-	queueing time.Duration
-	excuse   excuse
+	excuse       excuse
 }
 
 func (p *pacer) update(l *load, elapsed, busy time.Duration, overloaded bool) {
@@ -65,9 +63,6 @@ func (p *pacer) update(l *load, elapsed, busy time.Duration, overloaded bool) {
 		p.pressure = min(p.pressure+min(elapsed, 2*Interval)+Interval, calmAfter)
 	}
 	p.crowded = overloaded || p.pressure > standsAfter+Interval/2 || p.crowded && p.pressure > 0
-	if p.queueing = forStep; p.crowded {
-		p.queueing = delay
-	}
 }
 
 func (p *pacer) learnBase(delay, forStep time.Duration, inFlight int) {
