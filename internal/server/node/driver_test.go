@@ -60,7 +60,7 @@ func startSolo(t *testing.T) *solo { return startSoloOn(t, nil) }
 
 // startSoloOn uses the scripted disk if it is given no other.
 func startSoloOn(t *testing.T, other disk) *solo {
-	core := shard.New(engine.Config{ID: 1, Incarnation: 1, Run: 1, Layout: shard.LayoutFor(3)})
+	core := shard.New(engine.Config{ID: 1, Incarnation: 1, Run: 1, Layout: shard.LayoutFor(4)})
 	if err := core.Start(0, 1); err != nil {
 		t.Fatal(err)
 	}
