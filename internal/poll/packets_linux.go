@@ -19,35 +19,30 @@ import (
 const wantedBuffer = 2 << 20
 
 // ListenPackets opens so many UDP sockets on one address, among which the kernel divides the senders. It fills in a port of zero.
-func ListenPackets(addr *net.UDPAddr, count int) (sockets []*Socket, err error) {
-	for range count {
-		socket, err := listenWithOutlet("udp", addr)
-		if err != nil {
-			for _, s := range sockets {
-				s.Close()
-			}
-			return nil, err
-		}
-		sockets = append(sockets, socket)
-	}
-	return sockets, nil
+func ListenPackets(addr *net.UDPAddr, count int) ([]*Socket, error) {
+	return listenWithOutlets("udp", addr, count)
 }
 
-// listenWithOutlet gives a socket a second one by which to send. Linux tells a socket's watchers of each packet that has left it,
-// under a lock that arriving packets take too. The outlet has no watcher, and gets no packets, since it is connected to itself.
-// The kernel gives its share of the senders to the socket that was bound next.
-func listenWithOutlet(network string, addr *net.UDPAddr) (s *Socket, err error) {
-	if s, err = listenPackets(network, addr); err != nil {
-		return nil, err
+// listenWithOutlets gives each socket a second one by which to send. Linux tells a socket's watchers of each packet that has left it,
+// under a lock that arriving packets take too. An outlet has no watcher, and gets no packets, since it is connected to itself.
+func listenWithOutlets(network string, addr *net.UDPAddr, count int) (sockets []*Socket, err error) {
+	for err == nil && len(sockets) < count {
+		var s *Socket
+		if s, err = listenPackets(network, addr); err == nil {
+			sockets = append(sockets, s)
+			s.outlet, err = listenPackets(network, addr)
+		}
 	}
-	if s.outlet, err = listenPackets(network, addr); err == nil {
-		err = connectToSelf(s.outlet.fd)
+	for i := 0; err == nil && i < count; i++ { // A socket that is bound after this would get all senders.
+		err = connectToSelf(sockets[i].outlet.fd)
 	}
 	if err != nil {
-		s.Close()
+		for _, s := range sockets {
+			s.Close()
+		}
 		return nil, err
 	}
-	return s, nil
+	return sockets, nil
 }
 
 func connectToSelf(fd int) error {

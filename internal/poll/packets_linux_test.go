@@ -18,9 +18,9 @@ func echoOnce(t *testing.T, network string, to netip.Addr) (from netip.Addr) {
 		}
 	}
 	addr := new(net.UDPAddr)
-	socket, err := listenWithOutlet(network, addr)
+	sockets, err := listenWithOutlets(network, addr, 1)
 	must(err)
-	port := addr.AddrPort().Port()
+	socket, port := sockets[0], addr.AddrPort().Port()
 	defer socket.Close()
 	own := net.IPv4(127, 0, 0, 1)
 	if to.Is6() {

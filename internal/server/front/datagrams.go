@@ -106,8 +106,10 @@ func (s *Server) openSockets(addr *net.UDPAddr) ([]*poll.Socket, error) {
 		return sockets, err
 	}
 	s.config.Log.Info("the kernel keeps UDP buffers small, so a busy node may lose datagrams: raise net.core.rmem_max", "wanted", leastBuffer)
-	more, _ := poll.ListenPackets(addr, (smallSockets-1)*workers) // The first will do.
-	return append(sockets, more...), nil
+	for _, socket := range sockets {
+		socket.Close()
+	}
+	return poll.ListenPackets(addr, smallSockets*workers)
 }
 
 // task lends f a worker, and then sends the replies and submits the requests for which there is room.
