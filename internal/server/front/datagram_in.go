@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/front/admission"
@@ -251,21 +252,29 @@ func (w *datagramWorker) submit(c *datagramCall) {
 
 // releaseHeld starts the calls for which there is room now, and ends those that can wait no longer.
 func (w *datagramWorker) releaseHeld() {
-	for {
-		held, verdict := w.admission.NextLone()
-		if held == nil {
-			return
+	for more := true; more; {
+		released := w.admission.ReleaseLone(w.released[:])
+		for _, r := range released {
+			prefetch.Value(r.Call.(*datagramCall))
 		}
-		switch c := held.(*datagramCall); verdict {
-		case admission.Run:
-			w.submit(c)
-		case admission.Drop:
-			w.open--
-			w.counters.Datagrams.Late++
-			w.calls.give(&c.call)
-		default:
-			w.open--
-			w.replyError(c, refusalFor(verdict))
+		for _, r := range released {
+			w.release(r.Call.(*datagramCall), r.Verdict)
 		}
+		more = len(released) == len(w.released)
+		clear(released)
+	}
+}
+
+func (w *datagramWorker) release(c *datagramCall, verdict admission.Verdict) {
+	switch verdict {
+	case admission.Run:
+		w.submit(c)
+	case admission.Drop:
+		w.open--
+		w.counters.Datagrams.Late++
+		w.calls.give(&c.call)
+	default:
+		w.open--
+		w.replyError(c, refusalFor(verdict))
 	}
 }

@@ -71,6 +71,8 @@ type datagramWorker struct {
 	nextNotice time.Duration
 
 	replies replyBatch
+	// released is scratch space.
+	released [poll.MostPackets]admission.Released
 }
 
 // ListenDatagrams opens the UDP port, and serves it until Shutdown. Without it, clients get no tickets.

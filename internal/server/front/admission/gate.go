@@ -21,7 +21,7 @@ type Host interface {
 	Busy() time.Duration
 	// Wake has the connections of those owners visited.
 	Wake(owners []any)
-	// Remind has every Worker report after Interval, and one of them call NextLone.
+	// Remind has every Worker report after Interval, and one of them call ReleaseLone.
 	Remind()
 }
 

@@ -106,7 +106,7 @@ func (w *Worker) AdmitLone(u *User, call Lone) Verdict {
 // HeldBackForLoad returns as much of a sender's claim as this node's load has asked for.
 func (u *User) HeldBackForLoad(claimed uint8) uint8 { return u.lone.askedForLoad.cap(claimed) }
 
-// HoldLone keeps a call for NextLone, unless there is room for it. If it returns false, the call counts as started.
+// HoldLone keeps a call for ReleaseLone, unless there is room for it. If it returns false, the call counts as started.
 func (w *Worker) HoldLone(u *User, call any, bytes int) bool {
 	if u.lone.waiting.Load() == 0 && w.hasRoomForLone(u) {
 		w.add(u, bytes).lone.inFlight += bytes
@@ -138,23 +138,32 @@ func (w *Worker) hasRoomForLone(u *User) bool {
 	return w.used() < window || int(u.lone.inFlight.Load())+w.loadOf(u).lone.inFlight < window/int(w.gate.rivals.Load())
 }
 
-// NextLone returns a call whose wait is over, or nil. With Run it counts as started. Otherwise the verdict is Shed, Drop or Refuse.
-// It is to be called after lone calls have come or finished, and when the Host reminds.
-func (w *Worker) NextLone() (call any, verdict Verdict) {
-	line := &w.gate.lone
+// Released is a call whose wait is over. With Run it counts as started. Otherwise the verdict is Shed, Drop or Refuse.
+type Released struct {
+	Call    any
+	Verdict Verdict
+}
+
+// ReleaseLone returns as many as fit into room. It is to be called after lone calls have come or finished, and when the Host reminds.
+// All workers share the line, and a node has one just when it has no time to pass it between them for each call.
+func (w *Worker) ReleaseLone(room []Released) []Released {
+	line, count := &w.gate.lone, 0
 	if line.bytes.Load() == 0 {
-		return nil, Wait
+		return nil
 	}
 	line.mu.Lock()
 	defer line.mu.Unlock()
-	for range line.users {
+	for waiting := 0; count < len(room) && waiting < len(line.users); {
 		line.turn = (line.turn + 1) % len(line.users)
 		u := line.users[line.turn]
-		if verdict = w.judgeHeld(u, w.now-u.lone.held.Nth(0).since); verdict != Wait {
-			return w.release(u, verdict), verdict
+		if verdict := w.judgeHeld(u, w.now-u.lone.held.Nth(0).since); verdict == Wait {
+			waiting++
+		} else {
+			room[count] = Released{w.release(u, verdict), verdict}
+			count, waiting = count+1, 0
 		}
 	}
-	return nil, Wait
+	return room[:count]
 }
 
 func (w *Worker) judgeHeld(u *User, waited time.Duration) Verdict {

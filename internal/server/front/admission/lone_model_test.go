@@ -138,8 +138,9 @@ func (m *model) sendLone() {
 
 func (m *model) releaseLone() {
 	w := m.loneWorker()
-	for held, verdict := w.NextLone(); held != nil; held, verdict = w.NextLone() {
-		switch p := held.(*packet); verdict {
+	var room [1]Released
+	for len(w.ReleaseLone(room[:])) > 0 {
+		switch p := room[0].Call.(*packet); room[0].Verdict {
 		case Run:
 			m.queue.Push(request{packet: p, started: m.now})
 		case Drop:
