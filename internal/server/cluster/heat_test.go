@@ -37,3 +37,15 @@ func TestClientsAreToldOfHotSlotsOnlyWhileTheirOwnersAreWarm(t *testing.T) {
 		t.Errorf("later: %+v", got)
 	}
 }
+
+// Each node has the others' accepts to store, and spends spare time on more turns.
+func TestWorkThatAllNodesHaveMakesTheBusiestSeemNoQuicker(t *testing.T) {
+	extra := extraLoads(map[engine.NodeID]placement.Load{
+		1: {Busy: 0.875, Sockets: 0.5, Steps: 0.25, Calls: 128e3},
+		2: {Busy: 0.75, Sockets: 0.25, Steps: 0.25, Calls: 64e3},
+		3: {Busy: 0.875, Sockets: 0.25, Steps: 0.625, Calls: 64e3},
+	})
+	if want := map[engine.NodeID]float64{1: -32e3, 2: -32e3, 3: 64e3}; !reflect.DeepEqual(extra, want) {
+		t.Errorf("%v", extra)
+	}
+}

@@ -15,8 +15,8 @@ const refusingShare = 0.01
 type Effort struct {
 	// Busy is the time for which its average worker has had work, whether or not it had a CPU.
 	Busy time.Duration
-	// Work is the part of that which has gone to clients' sockets and to steps.
-	Work time.Duration
+	// These are the parts of that which have gone to clients' sockets and to steps.
+	Sockets, Steps time.Duration
 	// Calls counts the reads and writes of its own clients, and Refused the commands that it has refused for load.
 	Calls, Refused uint64
 }
@@ -35,10 +35,10 @@ func (m *loadMeter) read(now time.Time, effort Effort, operations uint64) {
 	defer m.mu.Unlock()
 	elapsed, ran := now.Sub(m.at).Seconds(), float64(operations-m.operations)
 	m.load = placement.Load{Busy: min((effort.Busy-m.effort.Busy).Seconds()/elapsed, 1), PerSecond: ran / elapsed}
-	m.load.Work = (effort.Work - m.effort.Work).Seconds() / elapsed
+	m.load.Sockets, m.load.Steps = (effort.Sockets-m.effort.Sockets).Seconds()/elapsed, (effort.Steps-m.effort.Steps).Seconds()/elapsed
 	m.load.Calls = float64(effort.Calls-m.effort.Calls) / elapsed
 	if refused := float64(effort.Refused - m.effort.Refused); refused > refusingShare*ran+1 {
-		m.load.Busy, m.load.Work, m.load.Refused = 1, 1, refused/elapsed
+		m.load.Busy, m.load.Refused = 1, refused/elapsed
 	}
 	m.at, m.effort, m.operations = now, effort, operations
 }

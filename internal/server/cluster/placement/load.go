@@ -15,9 +15,10 @@ const strainedBusy, roomyBusy = 0.95, 0.9
 type Load struct {
 	// Busy is the share of its workers' time that is taken, or 1 if it is refusing commands.
 	Busy float64 `json:"busy"`
-	// Work is the part of Busy that grows with the load. A node with time to spare takes more turns, and so seems
-	// nearly as busy as a full one. A node of release 8 does not tell it.
-	Work float64 `json:"work,omitempty"`
+	// These are the parts of that time which grow with the load. The rest says little, since a node
+	// with time to spare takes more turns. A node of release 8 tells neither.
+	Sockets float64 `json:"sockets,omitempty"`
+	Steps   float64 `json:"steps,omitempty"`
 	// PerSecond is the operations that it runs as owner.
 	PerSecond float64 `json:"perSecond"`
 	// Refused is the commands a second that it has no room for.
