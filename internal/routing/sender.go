@@ -44,7 +44,7 @@ type Sender struct {
 	// routes has the hints that the table lacks, the latest last.
 	routes    []hinted
 	usualWait time.Duration
-	// lastWait has ended at waitedAt, with a reply or without.
+	// lastWait has ended at waitedAt, with a reply, or without one from a node that sheds load.
 	lastWait, waitedAt time.Duration
 	// outdated says that hints can no longer make up for the table's age.
 	outdated bool
@@ -124,7 +124,9 @@ func (s *Sender) Pick(slot uint16, avoid int, now time.Duration) int {
 	}
 	// The whole zone may be silent, and the next repeat would be a long way off.
 	elsewhere := func(node int) bool {
-		return usable(node) && (avoid < 0 || s.index.Nodes[node].Zone != s.index.Nodes[avoid].Zone)
+		zone := s.index.Nodes[node].Zone
+		failsThere := func(member int) bool { return !usable(member) && s.index.Nodes[member].Zone == zone }
+		return usable(node) && (avoid < 0 || !slices.ContainsFunc(members, failsThere))
 	}
 	if node, ok := draw(members, elsewhere); ok {
 		return node
@@ -233,7 +235,7 @@ func (s *Sender) Unanswered(node int, sentAt, now time.Duration) {
 		return
 	}
 	if !s.Away(node, now) { // An overloaded node drops what has waited long, so the client may never see a long wait.
-		s.waited(sentAt, now)
+		s.nudgeUsualWait(now - sentAt)
 	}
 	s.setAway(node, now, foundAway)
 }
@@ -248,7 +250,11 @@ func (s *Sender) Silent(node int, now time.Duration) bool {
 
 func (s *Sender) waited(sentAt, now time.Duration) {
 	s.lastWait, s.waitedAt = now-sentAt, now
-	s.usualWait += (min(s.lastWait, max(2*s.usualWait, leastWait/usualWaits)) - s.usualWait) / waitSteps
+	s.nudgeUsualWait(s.lastWait)
+}
+
+func (s *Sender) nudgeUsualWait(wait time.Duration) {
+	s.usualWait += (min(wait, max(2*s.usualWait, leastWait/usualWaits)) - s.usualWait) / waitSteps
 }
 
 func (s *Sender) setAway(node int, now, period time.Duration) {

@@ -86,6 +86,12 @@ func TestAHotSlotsRepeatGoesToAnotherZone(t *testing.T) {
 	if got := slices.Sorted(maps.Keys(picked)); !slices.Equal(got, []int{2, 3, 4}) {
 		t.Errorf("it goes to the nodes %v", got)
 	}
+	s.Unanswered(2, start+20*ms, start+50*ms)
+	for range 1000 {
+		if third := s.Pick(lowSlot, 2, start+50*ms); third != 4 {
+			t.Fatalf("the next goes to node %d", third)
+		}
+	}
 }
 
 func TestALostPacketIsNotHeldAgainstANodeThatAnswers(t *testing.T) {
@@ -227,7 +233,7 @@ func TestTheFirstRepeatIsEarlyUnlessTheLastCallWasSlow(t *testing.T) {
 			for range 100 {
 				s.Unanswered(0, start-leastWait, start)
 			}
-		}, 0, 20 * ms, 25 * ms},
+		}, 0, 0, 13 * ms},
 		"no reply from a node that sheds load": {func(s *Sender) {
 			s.Heard(4, highSlot, &datagram.Reply{Hints: datagram.Hints{Shed: 1}}, start-ms, start)
 			s.Unanswered(4, start+ms, start+31*ms)
