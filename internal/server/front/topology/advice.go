@@ -27,8 +27,15 @@ type Advice struct {
 	hot     []uint16
 	weights routing.Weights
 
+	grounds
 	fitness *[]engine.Fitness
 	madeAt  time.Duration
+}
+
+// grounds is what it takes a while to find out for an Advice. The view is nil if the node knows of no cluster.
+type grounds struct {
+	view  *view
+	loads routing.Loads
 }
 
 var noAdvice Advice
@@ -46,37 +53,48 @@ func (g *Guide) Advice(now time.Duration) *Advice {
 		return a
 	}
 	if !g.adviser.writing.Load() && g.adviser.writing.CompareAndSwap(false, true) {
-		go g.writeAdvice(fitness, now)
+		go g.writeAdvice(now)
 	}
 	switch {
 	case a == nil:
 		return &noAdvice
 	case now-a.madeAt >= adviceLife: // A quiet node's clients too must hear of new addresses.
 		return &Advice{Roster: a.Roster}
-	default:
+	case a.fitness == fitness:
 		return a
 	}
+	// New grounds have to wait for the shards, which are busiest after a failure. Each reply meanwhile would leave a client to find it by a timeout.
+	next := newAdvice(a.grounds, fitness, a.madeAt)
+	g.adviser.latest.CompareAndSwap(a, next)
+	return next
 }
 
-func (g *Guide) writeAdvice(fitness *[]engine.Fitness, now time.Duration) {
+func (g *Guide) writeAdvice(now time.Duration) {
 	defer g.adviser.writing.Store(false)
-	a := new(Advice)
-	if views := g.views.of(g.current()); views != nil && fitness != nil {
-		a = newAdvice(views.own(), *fitness)
+	var found grounds
+	if views := g.views.of(g.current()); views != nil {
+		if found.view = views.own(); views.Loads != nil {
+			found.loads = views.Loads()
+		}
+		found.view.index() // These take too long for a worker.
+		found.view.unseated()
 	}
-	a.fitness, a.madeAt = fitness, now
-	g.adviser.latest.Store(a)
+	g.adviser.latest.Store(newAdvice(found, g.fitness(), now))
 }
 
-func newAdvice(v *view, fitness []engine.Fitness) *Advice {
-	t, a := v.topology, new(Advice)
-	if isCutOff(t.Self, fitness) { // All that it could say of others would be wrong.
+func newAdvice(from grounds, fitness *[]engine.Fitness, madeAt time.Duration) *Advice {
+	a := &Advice{grounds: from, fitness: fitness, madeAt: madeAt}
+	if a.view == nil || fitness == nil {
+		return a
+	}
+	t := a.view.topology
+	if isCutOff(t.Self, *fitness) { // All that it could say of others would be wrong.
 		a.Away[0] = datagram.NodeName(t.node(t.Self).Addr)
 		return a
 	}
-	away := awayNodes(v, fitness)
-	copy(a.Away[:], awayNames(t, away, fitness))
-	a.index = v.index()
+	away := awayNodes(a.view, *fitness)
+	copy(a.Away[:], awayNames(t, away, *fitness))
+	a.index = a.view.index()
 	a.Roster = a.index.Roster
 	for _, n := range t.Nodes {
 		name := datagram.NodeName(n.Addr)
@@ -85,14 +103,11 @@ func newAdvice(v *view, fitness []engine.Fitness) *Advice {
 		}
 		a.names = append(a.names, name)
 	}
-	if t.Loads != nil {
-		loads := t.Loads()
-		a.weights = a.index.Weigh(loads, func(node int) bool { return a.names[node] != 0 })
-		for _, hot := range loads.Hot {
-			a.hot = append(a.hot, uint16(hot.Of))
-		}
-		slices.Sort(a.hot)
+	a.weights = a.index.Weigh(a.loads, func(node int) bool { return a.names[node] != 0 })
+	for _, hot := range a.loads.Hot {
+		a.hot = append(a.hot, uint16(hot.Of))
 	}
+	slices.Sort(a.hot)
 	return a
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/regrid/regrid/internal/datagram"
 	"github.com/regrid/regrid/internal/keyslot"
@@ -34,7 +35,11 @@ func adviceOf(t *Topology, neighbours ...int) *Advice {
 	for _, n := range neighbours {
 		fitness = append(fitness, engine.Fitness{ID: engine.NodeID(max(n, -n)), Fit: n > 0})
 	}
-	return newAdvice(newView(t, 0), fitness)
+	from := grounds{view: newView(t, 0)}
+	if t.Loads != nil {
+		from.loads = t.Loads()
+	}
+	return newAdvice(from, &fitness, 0)
 }
 
 func expectAway(t *testing.T, a *Advice, want ...datagram.Name) {
@@ -51,6 +56,20 @@ func TestAdviceNamesSilentNodesOrTheirWholeZone(t *testing.T) {
 	expectAway(t, adviceOf(nineNodes(), -2, 3, 4, 5), datagram.NodeName("n2"))
 	expectAway(t, adviceOf(nineNodes(), -2, 3, 4, -5), datagram.ZoneName("z2"))
 	expectAway(t, adviceOf(nineNodes(), -2, 3, 4, -5, 8), datagram.NodeName("n2"), datagram.NodeName("n5"))
+}
+
+func TestAFailureIsToldBeforeTheOwnersCanBeListed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		topologies, fitness := make(chan *Topology, 1), &[]engine.Fitness{{ID: 2, Fit: true}, {ID: 3, Fit: true}}
+		defer close(topologies)
+		g := NewGuide(func() *Topology { return <-topologies }, func() *[]engine.Fitness { return fitness }, nil)
+		topologies <- nineNodes()
+		g.Advice(0)
+		synctest.Wait()
+		expectAway(t, g.Advice(1))
+		fitness = &[]engine.Fitness{{ID: 2}, {ID: 3, Fit: true}}
+		expectAway(t, g.Advice(2), datagram.NodeName("n2"))
+	})
 }
 
 func TestANodeThatIsCutOffBlamesOnlyItself(t *testing.T) {
