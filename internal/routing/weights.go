@@ -46,20 +46,23 @@ func (w Weights) Draw(slot uint16) (node int, ok bool) {
 
 // Weigh levels the loads of the nodes that are up, given that all clients do the same. A client
 // weighs again as soon as it finds a node down, so an heir is relieved before anyone has measured it.
-func (t *Table) Weigh(l Loads, up func(node int) bool) Weights {
+// A member that owns nothing may be too slow or too far to be given slots. It takes calls only if it is named as returning.
+func (t *Table) Weigh(l Loads, up func(node int) bool, returning ...int) Weights {
 	if len(l.Hot) == 0 {
 		return nil
 	}
-	loads, owns := t.loadsAtFirstChoices(l, up), make([]bool, len(t.Nodes))
+	loads, takes := t.loadsAtFirstChoices(l, up), make([]bool, len(t.Nodes))
 	for _, run := range t.Runs {
-		owns[run.Nodes[0]] = true
+		takes[run.Nodes[0]] = true
+	}
+	for _, n := range returning {
+		takes[n] = true
 	}
 	weights := Weights{}
 	for _, hot := range l.Hot {
 		run := t.runOf(hot.Of)
 		if first, ok := t.firstChoice(run, up); ok {
-			// A member that owns nothing is catching up, or is too slow or too far to be given slots.
-			takers := slices.DeleteFunc(slices.Clone(run.Nodes), func(n int) bool { return n == first || !up(n) || !owns[n] })
+			takers := slices.DeleteFunc(slices.Clone(run.Nodes), func(n int) bool { return n == first || !up(n) || !takes[n] })
 			if shares := relieve(loads, first, takers, float64(hot.PerSecond), float64(l.Capacity)); shares != nil {
 				weights[uint16(hot.Of)] = shares
 			}

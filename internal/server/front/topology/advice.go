@@ -92,7 +92,7 @@ func newAdvice(from grounds, fitness *[]engine.Fitness, madeAt time.Duration) *A
 		a.Away[0] = datagram.NodeName(t.node(t.Self).Addr)
 		return a
 	}
-	away := awayNodes(a.view, *fitness)
+	away := unfitNodes(*fitness)
 	copy(a.Away[:], awayNames(t, away, *fitness))
 	a.index = a.view.index()
 	a.Roster = a.index.Roster
@@ -103,7 +103,8 @@ func newAdvice(from grounds, fitness *[]engine.Fitness, madeAt time.Duration) *A
 		}
 		a.names = append(a.names, name)
 	}
-	a.weights = a.index.Weigh(a.loads, func(node int) bool { return a.names[node] != 0 })
+	// A node that is back gives the others more to do long before it gets its slots, but can take their hot calls at once.
+	a.weights = a.index.Weigh(a.loads, func(node int) bool { return a.names[node] != 0 }, a.view.unseated()...)
 	for _, hot := range a.loads.Hot {
 		a.hot = append(a.hot, uint16(hot.Of))
 	}
@@ -125,19 +126,13 @@ func isCutOff(self engine.NodeID, fitness []engine.Fitness) bool {
 	return 2*unfit > neighbours
 }
 
-// awayNodes lists those that are unfit, and then those that have lost all their slots and have yet to get some back.
-func awayNodes(v *view, fitness []engine.Fitness) (away []engine.NodeID) {
+func unfitNodes(fitness []engine.Fitness) (ids []engine.NodeID) {
 	for _, f := range fitness {
 		if !f.Fit {
-			away = append(away, f.ID)
+			ids = append(ids, f.ID)
 		}
 	}
-	for _, id := range v.unseated() {
-		if !slices.Contains(away, id) {
-			away = append(away, id)
-		}
-	}
-	return away
+	return ids
 }
 
 // awayNames has zones first. A zone counts as away if two of its nodes are, and this node knows of none there that serves.
@@ -187,8 +182,8 @@ func (a *Advice) Route(slot uint16) datagram.Route {
 	return route
 }
 
-// findUnseated returns the nodes that own no slot, though the map wants them to.
-func (v *view) findUnseated() (ids []engine.NodeID) {
+// findUnseated returns the places of the nodes that own no slot, though the map wants them to.
+func (v *view) findUnseated() (places []int) {
 	preferred := map[engine.NodeID]bool{}
 	var last engine.NodeID
 	for slot := range uint16(len(v.topology.Owners)) {
@@ -199,8 +194,8 @@ func (v *view) findUnseated() (ids []engine.NodeID) {
 	}
 	for _, n := range v.nodes {
 		if preferred[n.ID] && len(n.runs) == 0 {
-			ids = append(ids, n.ID)
+			places = append(places, n.place)
 		}
 	}
-	return ids
+	return places
 }

@@ -79,7 +79,7 @@ func TestANodeThatIsCutOffBlamesOnlyItself(t *testing.T) {
 	}
 }
 
-func TestAReturningNodeIsAwayUntilItOwnsSlots(t *testing.T) {
+func TestAReturningNodeTakesHotCallsBeforeItOwnsSlots(t *testing.T) {
 	topology := nineNodes()
 	if route := adviceOf(topology, -2, 3, 4, 5).Route(slotOfNode2); route != (datagram.Route{}) {
 		t.Errorf("before the takeover the route is %+v", route)
@@ -89,8 +89,19 @@ func TestAReturningNodeIsAwayUntilItOwnsSlots(t *testing.T) {
 			topology.Owners[slot] = 3
 		}
 	}
+	topology.Loads = func() routing.Loads {
+		return routing.Loads{Capacity: 100_000, Rest: 90_000, Hot: []routing.Rate{{Of: 0, PerSecond: 200_000}}}
+	}
+	takesHotCalls := func(a *Advice) (takes bool) {
+		for range 1000 {
+			takes = takes || a.Route(0).Node == datagram.NodeName("n2")
+		}
+		return takes
+	}
 	a := adviceOf(topology, 2, 3, 4, 5)
-	expectAway(t, a, datagram.NodeName("n2"))
+	if expectAway(t, a); !takesHotCalls(a) || takesHotCalls(adviceOf(topology, -2, 3, 4, 5)) {
+		t.Error("it must take hot calls once it is fit, and no sooner")
+	}
 	if route := a.Route(slotOfNode2); route != (datagram.Route{Node: datagram.NodeName("n3"), First: 1821, Last: 3640}) {
 		t.Errorf("the route is %+v", route)
 	}

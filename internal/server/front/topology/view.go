@@ -32,7 +32,7 @@ type view struct {
 	// These are for the Advice.
 	table    func() *routing.Table
 	index    func() *routing.Index
-	unseated func() []engine.NodeID
+	unseated func() []int
 }
 
 type nodeView struct {
