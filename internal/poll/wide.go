@@ -15,33 +15,6 @@ type WideMachine interface {
 	StandIn(w *Worker)
 }
 
-// A pool of three or more is full from when its workers are busy for fullFrom of their time, until that is under fullUntil.
-// But wide steps cost more. So once more than swampedBy sockets wait, it is not full for swampedLasts. Datagrams, which
-// cost less than connections and share a few sockets, never reach that.
-// journal/where-the-time-goes.md has the measurements.
-const (
-	fullFrom, fullUntil     = 0.65, 0.55
-	swampedBy, swampedLasts = 8 * backlog, 2 * time.Second
-)
-
-// Full reports whether the machine should be wide though one driver could manage. A driver then has to help with
-// the sockets, which holds up every part. Workers that step their own parts hold up one each.
-func (p *Poller) Full() bool { return p.full.Load() }
-
-// noteFullness needs mu.
-func (p *pool) noteFullness(now time.Duration) {
-	if p.queues.length.Load() > swampedBy {
-		p.swampedUntil = now + swampedLasts
-	}
-	wasFull, least := p.full.Load(), fullFrom
-	if wasFull {
-		least = fullUntil
-	}
-	if full := p.mayStandApart() && p.load >= least*float64(p.size) && now >= p.swampedUntil; full != wasFull {
-		p.full.Store(full)
-	}
-}
-
 // WideFor returns the time for which the machine has been wide, in all.
 func (p *Poller) WideFor() time.Duration { return time.Duration(p.wideFor.Load()) }
 
