@@ -25,7 +25,7 @@ type Table struct {
 type Node struct{ Addr, Zone string }
 
 // Run is a range of slots. Nodes are indexes of Table.Nodes: the owner, and then
-// the other members, its heir first.
+// the other members, in the order in which they would succeed it.
 type Run struct {
 	First, Last int
 	Nodes       []int

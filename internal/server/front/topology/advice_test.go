@@ -122,3 +122,17 @@ func TestAHotSlotsCallsAreDealtAmongItsMembersThatServe(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsAreToldWhoComesAfterTheHeir(t *testing.T) {
+	topology := nineNodes()
+	topology.Reserve = func(slot uint16) engine.NodeID {
+		if slot < stripeSlots {
+			return 5
+		}
+		return 0
+	}
+	runs := newView(topology, 0).table().Runs
+	if runs[0].Last != stripeSlots-1 || !slices.Equal(runs[0].Nodes, []int{0, 1, 4, 2, 3}) || !slices.Equal(runs[1].Nodes, []int{0, 1, 2, 3, 4}) {
+		t.Errorf("the table begins with %v", runs[:2])
+	}
+}

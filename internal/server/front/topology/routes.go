@@ -5,6 +5,7 @@ import (
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/routing"
+	"github.com/regrid/regrid/internal/server/engine"
 )
 
 // While slots change hands an exact table has thousands of runs, and every client would be sent it when the nodes can least
@@ -33,16 +34,18 @@ func (v *view) makeTable() *routing.Table {
 		stripe = stripeSlots
 	}
 	var nodes []int
+	var line []engine.NodeID
 	owned := make([]int64, len(v.nodes))
 	for first, end, runs := 0, 0, v.runs; first < keyslot.Count; first = end {
 		for runs[0].last < int64(first) {
 			runs = runs[1:]
 		}
-		members := v.topology.Members(uint16(first))
-		for end++; end%stripe != 0 && slices.Equal(v.topology.Members(uint16(end)), members); end++ {
+		members, reserve := v.topology.Members(uint16(first)), v.reserve(first)
+		for end++; end%stripe != 0 && slices.Equal(v.topology.Members(uint16(end)), members) && v.reserve(end) == reserve; end++ {
 		}
+		line = succession(line[:0], members, reserve)
 		nodes = append(nodes[:0], mainOwner(runs, int64(first), int64(end), owned))
-		for _, id := range members {
+		for _, id := range line {
 			if n := v.byID[id]; n != nil && n.place != nodes[0] {
 				nodes = append(nodes, n.place)
 			}
@@ -54,6 +57,24 @@ func (v *view) makeTable() *routing.Table {
 		}
 	}
 	return t
+}
+
+func (v *view) reserve(slot int) engine.NodeID {
+	if v.topology.Reserve == nil {
+		return 0
+	}
+	return v.topology.Reserve(uint16(slot))
+}
+
+// succession appends a slot's members in the order in which they would own it. A client that guessed wrong after a zone's
+// loss would load one survivor with another's sockets.
+func succession(line, members []engine.NodeID, reserve engine.NodeID) []engine.NodeID {
+	const ownerAndHeir = 2
+	line = append(line, members...)
+	if at := slices.Index(line, reserve); at > ownerAndHeir {
+		line = slices.Insert(slices.Delete(line, at, at+1), ownerAndHeir, reserve)
+	}
+	return line
 }
 
 // mainOwner returns the place of the node that owns most of the slots from first until end. The first of the runs

@@ -22,6 +22,8 @@ type Topology struct {
 	Owners [keyslot.Count]engine.NodeID
 	// Members returns the nodes that should hold a slot.
 	Members func(slot uint16) []engine.NodeID
+	// Reserve returns the member that takes a slot whose owner and heir are both gone, or zero. It may be nil.
+	Reserve func(slot uint16) engine.NodeID
 	// Epoch is the version of the cluster map.
 	Epoch uint64
 	// Elders are the nodes that have served for longest, in that order.
