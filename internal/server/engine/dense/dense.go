@@ -40,5 +40,12 @@ func (m *Map[T]) add(key int) *T {
 		m.pages = append(m.pages, nil)
 	}
 	m.pages[page] = new([pageSize]T)
+	touch(m.pages[page][:])
 	return &m.pages[page][key%pageSize]
 }
+
+// touch writes to fresh memory before anything reads it. Linux answers a first read with its shared page of zeros,
+// and must then interrupt all of the process's CPUs to replace that. A failover makes many pages, when it has least time.
+//
+//go:noinline
+func touch[T any](values []T) { clear(values) }
