@@ -35,6 +35,7 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 		w.look()
 		began := time.Now()
 		w.serveInput(slice)
+		stepAt := w.now
 		more := m.StepParts(w, p.size)
 		m.Finish(w)
 		slice = timeSlice
@@ -42,7 +43,7 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 			slice = 2 * wakeCost
 		}
 		w.serve(outputs, slice)
-		w.makeUp(began)
+		w.makeUp(stepAt)
 		w.serveBackground()
 		p.mu.Lock()
 		p.noteTurn(began.Sub(p.started), w.now.Sub(p.started), more)
