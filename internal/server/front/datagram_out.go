@@ -36,44 +36,20 @@ var datagramCalls = callKind{make: func() *call {
 	return &c.call
 }}
 
-// repliesEach is how many finished calls go into an outbox in a row. Sending is most of a datagram's cost, so a step's
-// replies are dealt out among the workers.
-const repliesEach = 8
-
-// outbox holds finished calls until a worker runs its task.
-type outbox struct {
-	finished finishedCalls
-	task     *poll.Socket
-
-	_ [48]byte // Each is used on another core.
-}
-
-// dealer deals the finished calls of one Server.Complete into outboxes. The zero value is ready.
-type dealer struct {
-	box   *outbox
-	dealt int
-}
-
-// deal returns the task that is to be scheduled for c, or nil if it has been already.
-func (d *dealer) deal(p *datagramPort, c *datagramCall) *poll.Socket {
-	if d.dealt%repliesEach == 0 {
-		d.box = &p.outboxes[p.nextOutbox.Add(1)%uint32(len(p.outboxes))]
+func (w *datagramWorker) answerFinished(task *poll.Socket) {
+	var room [mostReplies]*datagramCall
+	calls, more := w.port.outbox.take(room[:0], task)
+	if more {
+		w.port.server.poller.Schedule(task)
 	}
-	d.dealt++
-	if d.box.finished.push(&c.call) {
-		return d.box.task
+	for _, c := range calls[:min(len(calls), 2)] {
+		prefetch.Value(c)
 	}
-	return nil
-}
-
-func (w *datagramWorker) answerFinished(box *outbox) {
-	for c := box.finished.takeAll(); c != nil; {
-		next := c.nextFinished
-		if next != nil {
-			prefetch.Value(next)
+	for i, c := range calls {
+		if ahead := i + 2; ahead < len(calls) {
+			prefetch.Value(calls[ahead])
 		}
-		w.completed(c.request.Context.(*datagramCall))
-		c = next
+		w.completed(c)
 	}
 }
 

@@ -45,9 +45,10 @@ type datagramPort struct {
 	closed atomic.Bool
 
 	// reminder is a task with no work of its own. Like any, it ends by seeing to the calls that wait for room.
-	reminder   *poll.Socket
-	outboxes   [64]outbox
-	nextOutbox atomic.Uint32
+	reminder *poll.Socket
+	_        [64]byte // The rest is read for each call, and the outbox is changed on every core.
+	outbox   outbox
+	_        [64]byte
 	// workers are guarded by the locks of the server's.
 	workers [poll.MaxWorkers]*datagramWorker
 }
@@ -84,9 +85,10 @@ func (s *Server) ListenDatagrams(addr *net.UDPAddr) error {
 	p := &datagramPort{server: s, sockets: sockets}
 	p.filter = sync.OnceValue(func() *datagram.Filter { return datagram.NewFilter(max(s.config.Workers, 1) * filterBytes) })
 	p.unpaid = sync.OnceValue(func() *admission.Unpaid { return new(admission.Unpaid) })
-	for i := range p.outboxes {
-		box := &p.outboxes[i]
-		box.task = s.poller.NewTask(p.task(func(w *datagramWorker) { w.answerFinished(box) }))
+	for range outboxTasks {
+		var task *poll.Socket
+		task = s.poller.NewTask(p.task(func(w *datagramWorker) { w.answerFinished(task) }))
+		p.outbox.idle = append(p.outbox.idle, task)
 	}
 	p.reminder = s.poller.NewTask(p.task(func(*datagramWorker) {}))
 	if err := s.start(); err != nil {
