@@ -1,6 +1,10 @@
 package register
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/prefetch"
+)
 
 // laneTable maps lanes to the numbers of packs, in 12 bytes a slot and with no
 // pointers for the garbage collector to follow. It is made of segments that split when
@@ -65,6 +69,12 @@ func (s *laneSegment) probe(key laneSlot) int {
 		i = s.next(i)
 	}
 	return i
+}
+
+func (t *laneTable) prefetch(ahead *prefetch.List, lane uint64) {
+	if s, key := t.locate(lane); s.used > 0 {
+		prefetch.AddValue(ahead, &s.slots[s.home(key)])
+	}
 }
 
 func (t *laneTable) get(lane uint64) (pack uint32, ok bool) {

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
@@ -176,12 +177,21 @@ func (x *packIndex) addOldest(part table.Part) {
 
 func (x *packIndex) addNewest(part table.Part) {
 	x.makeRoom()
+	x.prefetch(part.Data)
 	for _, r := range x.cover(part, x.end).receipts().all {
 		if earlier, ok := x.lanesOf(r.user()).swap(r.lane(), x.end); ok {
 			x.supersede(earlier)
 		}
 	}
 	x.end++
+}
+
+func (x *packIndex) prefetch(p pack) {
+	var ahead prefetch.List
+	for _, r := range p.receipts().all {
+		x.lanesOf(r.user()).prefetch(&ahead, r.lane())
+	}
+	ahead.Fetch()
 }
 
 func (x *packIndex) cover(part table.Part, number uint32) pack {
@@ -226,6 +236,7 @@ func (x *packIndex) forget(part table.Part) {
 	}
 	number := x.first + uint32(i)
 	x.ref(number).dropped = true
+	x.prefetch(part.Data)
 	for _, r := range pack(part.Data).receipts().all {
 		x.lanesOf(r.user()).remove(r.lane(), number)
 	}
