@@ -16,6 +16,7 @@ type Target struct {
 	MayBundle bool
 
 	bucket *bucket
+	link   link
 }
 
 // warmGroup is how many lookups overlap.
@@ -64,11 +65,17 @@ func (t *Table) warm(ahead *prefetch.List, targets []Target) {
 		}
 	}
 	ahead.Fetch()
+	for i := range targets {
+		target := &targets[i]
+		b := target.bucket
+		target.link = *b.at(b.seek(target.Hash.Position()))
+		target.Slot.table.arena.Prefetch(ahead, target.link.ref())
+	}
+	ahead.Fetch()
 	withParts := t.withParts[:0]
 	for i := range targets {
 		target := &targets[i]
-		b, at := target.bucket, target.Hash.Position()
-		if l := *b.at(b.seek(at)); l.position() == at && l != gap {
+		if l := target.link; l.position() == target.Hash.Position() && l != gap {
 			r := target.Slot.table.record(l)
 			if target.Slot.partSets > 0 && !target.KeepsParts {
 				withParts = append(withParts, found{target.Slot.table, r})

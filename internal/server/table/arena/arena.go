@@ -111,6 +111,13 @@ func (a *Arena) Cell(ref Ref) []byte {
 	return Bytes(unsafe.Add(v.base, uintptr(ref%maxCells)*uintptr(v.size)), v.size)
 }
 
+// Prefetch starts to load what Cell will need. The ref may be of no cell.
+func (a *Arena) Prefetch(ahead *prefetch.List, ref Ref) {
+	if i := int(ref >> cellBits); i < len(a.views) {
+		prefetch.AddLine(ahead, &a.views[i])
+	}
+}
+
 // Bytes is unsafe.Slice for a cell, without the ten instructions of that function's checks.
 func Bytes(cell unsafe.Pointer, size uint32) []byte {
 	return (*[math.MaxInt32]byte)(cell)[:size:size]
