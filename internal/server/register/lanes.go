@@ -68,10 +68,24 @@ func (t *Lanes) place(key uint64) int {
 	return int(i)
 }
 
-// Prefetch starts to load the entry for an encoded operation's lane, if it has one.
-func (t *Lanes) Prefetch(ahead *prefetch.List, encoded []byte) {
-	if name, user, acks := op.AckingLane(encoded); acks {
-		t.prefetch(ahead, ownLane{name, user}.key())
+// LaneHint tells Lanes.Prefetch which entry to load. Zero is for none.
+type LaneHint uint64
+
+// Locate starts to load what Prefetch will need for an encoded operation's lane, if it has one.
+func (t *Lanes) Locate(ahead *prefetch.List, encoded []byte) LaneHint {
+	name, user, acks := op.AckingLane(encoded)
+	if !acks || len(t.pages) == 0 {
+		return 0
+	}
+	key := ownLane{name, user}.key()
+	prefetch.AddLine(ahead, &t.pages[t.place(key)])
+	return LaneHint(key)
+}
+
+// Prefetch starts to load a lane's entry.
+func (t *Lanes) Prefetch(ahead *prefetch.List, lane LaneHint) {
+	if lane != 0 {
+		t.prefetch(ahead, uint64(lane))
 	}
 }
 
