@@ -99,17 +99,16 @@ func (t *Lanes) prefetch(ahead *prefetch.List, key uint64) {
 // itself, since a search that ends early mostly ends there.
 func (t *Lanes) fetching(list receiptList) iter.Seq[receipt] {
 	return func(yield func(receipt) bool) {
-		var ahead prefetch.List
 		for at, fetched, group := 0, 0, 1; ; group = maxPackReceipts {
 			for ; group > 0; group-- {
 				r := firstReceipt(list[fetched:])
 				if r == nil {
 					break
 				}
-				t.prefetch(&ahead, r.ownLane().key())
+				t.prefetch(nil, r.ownLane().key())
 				fetched += len(r)
 			}
-			if ahead.Fetch(); at == fetched {
+			if at == fetched {
 				return
 			}
 			for at < fetched {
