@@ -31,6 +31,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [cohorts.md](cohorts.md) | Counting answers once for many slots, and confirming reads by a poll | |
 | [engine-cost.md](engine-cost.md) | Small gains in the engine, the carry of little data, and what gained nothing | |
 | [straight-path.md](straight-path.md) | What a plain read and write cost at the peak, a tenth taken off, and why not half | |
+| [bursts.md](bursts.md) | Why a prefetch stalls, fetching in bursts, and a shard for each worker | |
 | [long-steps.md](long-steps.md) | What makes one step long in a steady load: pages, compaction and the table of lanes | |
 | [spreading.md](spreading.md) | Moving the slots into their shards with no copy and no takeover | [links.md](links.md) |
 | [catch-up.md](catch-up.md) | Paged copies of large registers, and restarts under load | |
