@@ -10,11 +10,11 @@ import "time"
 const (
 	// apartFrom is the load, in cores, from which it pays. Below that, more steps only mean that more of them meet a stall.
 	apartFrom = 2.0
-	// ShortTurn is the least time between such a driver's steps, and about the most for which it should keep their results.
-	// Any less costs more in frames than it saves.
-	ShortTurn = 200 * time.Microsecond
+	// shortestTurn is the least time between such a driver's steps. Any less costs more in frames than it saves.
+	// A pool that is nearly full needs its cores more than short turns, and has its usual gap.
+	shortestTurn = 200 * time.Microsecond
 	// lookEvery is how often the others meanwhile ask the kernel for news, so that a frame does not wait behind clients.
-	lookEvery = 30 * time.Microsecond
+	lookEvery = 60 * time.Microsecond
 	// Once sockets have waited for longer than helpAfter without a break, the driver gives them
 	// one part in helpShare of the excess in each turn.
 	helpAfter = time.Millisecond
@@ -25,7 +25,7 @@ const (
 func (p *pool) driveApart(w *Worker) bool {
 	w.now = time.Now()
 	began := w.now.Sub(p.started)
-	help, apart := p.standsApart(w, began)
+	turn, help, apart := p.standsApart(w, began)
 	if !apart {
 		return false
 	}
@@ -34,20 +34,20 @@ func (p *pool) driveApart(w *Worker) bool {
 		w.serve(inputs, help)
 		help -= w.now.Sub(p.started) - began
 	}
-	w.apart = true
+	w.apart, w.turn = true, turn
 	more := p.woken.Load() && p.step(w, began)
 	w.apart = false
 	if help > 0 {
 		w.serve(outputs, help)
 	}
 	// Replies are the one thing that it can do for less than the cost of a sleep.
-	for w.now = time.Now(); !more && w.now.Sub(p.started)-began < ShortTurn && w.serveOne(outputs); {
+	for w.now = time.Now(); !more && w.now.Sub(p.started)-began < turn && w.serveOne(outputs); {
 		w.now = time.Now()
 	}
 
 	ended := w.now.Sub(p.started)
 	p.plan(w, began, ended, more)
-	if rest := began + ShortTurn - ended; !more && rest > wakeCost {
+	if rest := began + turn - ended; !more && rest > wakeCost {
 		sleep(rest)
 	}
 	return true
@@ -57,11 +57,14 @@ func (p *pool) driveApart(w *Worker) bool {
 // as they come, and leave even its links and its disk to Tasks.
 func (w *Worker) Apart() bool { return w.apart }
 
-// standsApart reports whether w does, and for how long it then serves clients in this turn.
-func (p *pool) standsApart(w *Worker, now time.Duration) (help time.Duration, apart bool) {
+// ShortTurn is about the most time for which such a driver should keep its results.
+func (w *Worker) ShortTurn() time.Duration { return w.turn }
+
+// standsApart reports whether w does, the least length of its turn, and for how long it serves clients in that.
+func (p *pool) standsApart(w *Worker, now time.Duration) (turn, help time.Duration, apart bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return min(max(now-p.spareAt-helpAfter, 0)/helpShare, timeSlice), p.driver == w && p.apart()
+	return max(shortestTurn, p.gap()), min(max(now-p.spareAt-helpAfter, 0)/helpShare, timeSlice), p.driver == w && p.apart()
 }
 
 // apart needs mu.

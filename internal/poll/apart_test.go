@@ -15,7 +15,7 @@ func TestOnlyTheDriverOfALargeAndBusyPoolStandsApart(t *testing.T) {
 		apart  bool
 	}{{4, 3, driver, true}, {4, 3, new(Worker), false}, {4, 0.5, driver, false}, {2, 2, driver, false}} {
 		p := pool{size: c.size, load: c.load, driver: driver}
-		if _, apart := p.standsApart(c.worker, 0); apart != c.apart {
+		if _, _, apart := p.standsApart(c.worker, 0); apart != c.apart {
 			t.Errorf("%d workers, a load of %v, the driver %t: apart is %t", c.size, c.load, c.worker == driver, apart)
 		}
 	}
