@@ -14,7 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 )
 
-// readSlice is how long a turn may read packets before it sends again.
+// readSlice is how long a turn may read packets before it sends again, or repeat calls before it reads again.
 const readSlice = 500 * time.Microsecond
 
 // datagrams is a worker's means of sending lone calls over UDP.

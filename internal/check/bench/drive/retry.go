@@ -24,8 +24,10 @@ func (l *loop) pause(t *task) {
 	t.pauses++
 }
 
-// resume sends the tasks whose pause is over, as far as their clients' budgets allow.
-func (l *loop) resume() {
+// resume sends the tasks whose pause is over, as far as their clients' budgets allow. It stops after readSlice, and reports
+// whether it has. Under overload they could take seconds, in which no client would read its replies as a real one does.
+func (l *loop) resume() (more bool) {
+	began := l.now
 	for batch := range l.paused.due(l.age()) {
 		for _, t := range batch {
 			prefetch.Value(t)
@@ -37,7 +39,11 @@ func (l *loop) resume() {
 		for _, t := range batch {
 			l.resumeOne(t)
 		}
+		if l.now = Now(); l.now-began >= readSlice {
+			return true
+		}
 	}
+	return false
 }
 
 func (l *loop) resumeOne(t *task) {

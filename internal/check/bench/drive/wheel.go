@@ -4,7 +4,6 @@ package drive
 
 import (
 	"iter"
-	"slices"
 	"time"
 )
 
@@ -15,6 +14,8 @@ type wheel[T any] struct {
 	ticks [2048][]T
 	// next is the number of the first tick that has not come.
 	next int64
+	// last has the things of the one before, and left those of them that have yet to be listed.
+	last, left []T
 }
 
 func (w *wheel[T]) at(number int64) *[]T { return &w.ticks[number%int64(len(w.ticks))] }
@@ -25,16 +26,21 @@ func (w *wheel[T]) add(at time.Duration, item T) {
 	*list = append(*list, item)
 }
 
-// due removes and lists the things whose times have come, up to lookAhead at a time. The caller takes them all, and may add others meanwhile.
+// due removes and lists the things whose times have come, up to lookAhead at a time. The caller may add others meanwhile, and may leave some for later.
 func (w *wheel[T]) due(now time.Duration) iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
-		for w.next <= int64(now/tick) {
-			list := w.at(w.next)
-			w.next++
-			for batch := range slices.Chunk(*list, lookAhead) {
-				yield(batch)
+		for {
+			if batch := w.left[:min(len(w.left), lookAhead)]; len(batch) > 0 {
+				if w.left = w.left[len(batch):]; !yield(batch) {
+					return
+				}
+			} else if list := w.at(w.next); w.next <= int64(now/tick) {
+				w.next++
+				w.last, *list = *list, w.last[:0]
+				w.left = w.last
+			} else {
+				return
 			}
-			*list = (*list)[:0]
 		}
 	}
 }
