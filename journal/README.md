@@ -154,6 +154,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [scale.md](scale.md) | What broke on separate machines, and where clients retry | |
 | [machines.md](machines.md) | The peak on separate machines, and its waits against bare round trips | |
 | [fleet-on-machines.md](fleet-on-machines.md) | The peak through a zone's loss on fifteen servers, 1,000 nodes under the rush, and what a datagram client may do among so many | |
+| [fleet-at-release-9.md](fleet-at-release-9.md) | The peak on fifteen servers beside release 8, and why calls still wait over 250 ms at a zone's loss | |
 | [readiness.md](readiness.md) | What `/readyz` means, and what the status blames | |
 | [credentials.md](credentials.md) | Changing passwords and certificates while a node runs | |
 | [users.md](users.md) | Users, and rights by key | |
