@@ -60,6 +60,8 @@ type contact struct {
 	heardAt, awayUntil time.Duration
 	// owesSince, if it is after heardAt, is when the first unanswered attempt was sent.
 	owesSince time.Duration
+	// While it asks for fewer calls, one for it has last come up at triedAt, and one has last gone at sentAt.
+	triedAt, sentAt time.Duration
 	// from is the client's address, as the node has last seen it.
 	from uint32
 	shed uint8
@@ -115,23 +117,24 @@ func (s *Sender) Pick(slot uint16, avoid int, now time.Duration) int {
 	other := func(node int) bool { return node != avoid }
 	usable := func(node int) bool { return node != avoid && !s.Away(node, now) }
 	route, members := s.routeOf(slot), s.index.Members(slot)
-	if route.node != anyMember && usable(int(route.node)) {
-		return int(route.node)
-	}
-	// All of a hot slot's calls together would swamp its heir.
-	if first := slices.IndexFunc(members, usable); first >= 0 && !route.hot {
-		return members[first]
-	}
 	// The whole zone may be silent, and the next repeat would be a long way off.
 	elsewhere := func(node int) bool {
 		zone := s.index.Nodes[node].Zone
 		failsThere := func(member int) bool { return !usable(member) && s.index.Nodes[member].Zone == zone }
-		return usable(node) && (avoid < 0 || !slices.ContainsFunc(members, failsThere))
+		return usable(node) && zone != s.index.Nodes[avoid].Zone && !slices.ContainsFunc(members, failsThere)
 	}
-	if node, ok := draw(members, elsewhere); ok {
-		return node
+	fits := usable
+	if avoid >= 0 && slices.ContainsFunc(members, elsewhere) {
+		fits = elsewhere
 	}
-	if node, ok := draw(members, usable); ok {
+	if route.node != anyMember && fits(int(route.node)) {
+		return int(route.node)
+	}
+	// All of a hot slot's calls together would swamp its heir.
+	if first := slices.IndexFunc(members, fits); first >= 0 && !route.hot {
+		return members[first]
+	}
+	if node, ok := draw(members, fits); ok {
 		return node
 	}
 	rest := s.index.all
@@ -182,9 +185,22 @@ func (s *Sender) Stamp(node int, now time.Duration) datagram.Stamp {
 }
 
 // Sheds reports whether a call is to be held back unsent, as if the node had refused it for overload.
+//
+// A client that holds back most calls hears little, and has piled some up. If the wish lapsed for want of news, it would send them all.
+// So that lasts for as long as calls come up, and one goes in each newsLasts to find out.
 func (s *Sender) Sheds(node int, now time.Duration) bool {
-	shed := s.nodes[node].shedAt(now)
-	return shed > 0 && rand.N(256) < int(shed)
+	c := &s.nodes[node]
+	if now >= max(c.heardAt, c.triedAt)+newsLasts {
+		c.shed = 0
+	}
+	if c.shed == 0 {
+		return false
+	}
+	if c.triedAt = now; now < max(c.heardAt, c.sentAt)+newsLasts && rand.N(256) < int(c.shed) {
+		return true
+	}
+	c.sentAt = now
+	return false
 }
 
 func (c *contact) shedAt(now time.Duration) uint8 {

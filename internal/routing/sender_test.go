@@ -94,6 +94,14 @@ func TestAHotSlotsRepeatGoesToAnotherZone(t *testing.T) {
 	}
 }
 
+func TestADetoursRepeatDoesNotGoToAnOwnerInTheSameZone(t *testing.T) {
+	s := newSender()
+	s.Unanswered(1, start, start+leastWait)
+	if node := s.Pick(lowSlot, 1, start+leastWait); node != 2 {
+		t.Errorf("it goes to node %d", node)
+	}
+}
+
 func TestALostPacketIsNotHeldAgainstANodeThatAnswers(t *testing.T) {
 	s := newSender()
 	tell(s, highSlot, datagram.Route{})
@@ -157,12 +165,29 @@ func TestANodesWishForFewerCallsLapses(t *testing.T) {
 		}
 		return shed
 	}
-	if now, other, later := count(1, start), count(2, start), count(1, start+newsLasts); now < 4500 || now > 5500 || other+later > 0 {
-		t.Errorf("of 10,000 calls it sheds %d at once, %d to another node, and %d later", now, other, later)
-	}
 	notes := [3]datagram.Note{s.Note(1, start), s.RepeatNote(-1, 10*ms), s.Note(1, start+newsLasts)}
 	if notes != [3]datagram.Note{{Shed: 128}, {}, {}} {
 		t.Errorf("a call, the repeat of one to a node that has left, and a later call say %+v", notes)
+	}
+	if now, other, later := count(1, start), count(2, start), count(1, start+newsLasts); now < 4500 || now > 5500 || other+later > 0 {
+		t.Errorf("of 10,000 calls it sheds %d at once, %d to another node, and %d later", now, other, later)
+	}
+}
+
+func TestAClientThatHearsNothingSendsOneCallASecondAndNotItsPile(t *testing.T) {
+	s := newSender()
+	s.Heard(1, 0, &datagram.Reply{Hints: datagram.Hints{Shed: 255}}, start, start)
+	var sentAt time.Duration
+	sent := 0
+	for after := time.Duration(0); after <= 10*newsLasts; after += 50 * ms {
+		if !s.Sheds(1, start+after) {
+			sent, sentAt = sent+1, after
+		} else if after-sentAt >= newsLasts {
+			t.Fatalf("no call has gone from %v to %v", sentAt, after)
+		}
+	}
+	if sent > 25 {
+		t.Errorf("%d calls of 200 have gone", sent)
 	}
 }
 
