@@ -1,11 +1,11 @@
 package poll
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"syscall"
 	"time"
 	"unsafe"
@@ -20,12 +20,13 @@ const wantedBuffer = 2 << 20
 
 // ListenPackets opens so many UDP sockets on one address, among which the kernel divides the senders. It fills in a port of zero.
 func ListenPackets(addr *net.UDPAddr, count int) ([]*Socket, error) {
-	return listenWithOutlets("udp", addr, count)
+	return listenWithOutlets("udp", addr, count, connectToSelf)
 }
 
 // listenWithOutlets gives each socket a second one by which to send. Linux tells a socket's watchers of each packet that has left it,
 // under a lock that arriving packets take too. An outlet has no watcher, and gets no packets, since it is connected to itself.
-func listenWithOutlets(network string, addr *net.UDPAddr, count int) (sockets []*Socket, err error) {
+// That takes a route to the address, which a floating one may not have yet. The socket then sends its own packets.
+func listenWithOutlets(network string, addr *net.UDPAddr, count int, connect func(fd int) error) (sockets []*Socket, err error) {
 	for err == nil && len(sockets) < count {
 		var s *Socket
 		if s, err = listenPackets(network, addr); err == nil {
@@ -34,7 +35,10 @@ func listenWithOutlets(network string, addr *net.UDPAddr, count int) (sockets []
 		}
 	}
 	for i := 0; err == nil && i < count; i++ { // A socket that is bound after this would get all senders.
-		err = connectToSelf(sockets[i].outlet.fd)
+		if s := sockets[i]; connect(s.outlet.fd) != nil {
+			s.outlet.Close()
+			s.outlet = nil
+		}
 	}
 	if err != nil {
 		for _, s := range sockets {
@@ -48,13 +52,13 @@ func listenWithOutlets(network string, addr *net.UDPAddr, count int) (sockets []
 func connectToSelf(fd int) error {
 	self, err := unix.Getsockname(fd)
 	if err != nil {
-		return os.NewSyscallError("getsockname", err)
+		return err
 	}
 	// The kernel would take this for ::1, which a host may lack.
 	if all, ok := self.(*unix.SockaddrInet6); ok && all.Addr == [16]byte{} {
 		all.Addr = netip.AddrFrom4([4]byte{127, 0, 0, 1}).As16()
 	}
-	return os.NewSyscallError("connect", unix.Connect(fd, self))
+	return unix.Connect(fd, self)
 }
 
 func listenPackets(network string, addr *net.UDPAddr) (*Socket, error) {
@@ -240,7 +244,7 @@ func (p *Packets) Send(s *Socket, packets []Packet) (lost int) {
 	}
 	for next := 0; next < len(packets); {
 		first := unsafe.Pointer(&p.out.messages[next])
-		sent, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.outlet.fd), uintptr(first), uintptr(len(packets)-next), unix.MSG_DONTWAIT, 0, 0)
+		sent, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(cmp.Or(s.outlet, s).fd), uintptr(first), uintptr(len(packets)-next), unix.MSG_DONTWAIT, 0, 0)
 		if errno != 0 { // The error is that of the first alone.
 			sent = 1
 			lost++

@@ -3,13 +3,14 @@ package poll
 import (
 	"net"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
 )
 
 // echoOnce sends a packet to a socket on all addresses of a network, which answers it. It returns the source
 // of the answer, which is zero if the kernel would not send one.
-func echoOnce(t *testing.T, network string, to netip.Addr) (from netip.Addr) {
+func echoOnce(t *testing.T, network string, to netip.Addr, connect func(fd int) error) (from netip.Addr) {
 	t.Helper()
 	must := func(err error) {
 		t.Helper()
@@ -18,7 +19,7 @@ func echoOnce(t *testing.T, network string, to netip.Addr) (from netip.Addr) {
 		}
 	}
 	addr := new(net.UDPAddr)
-	sockets, err := listenWithOutlets(network, addr, 1)
+	sockets, err := listenWithOutlets(network, addr, 1, connect)
 	must(err)
 	socket, port := sockets[0], addr.AddrPort().Port()
 	defer socket.Close()
@@ -63,10 +64,17 @@ func TestAnAnswerComesFromTheAddressThatWasAskedAndNoneToABroadcast(t *testing.T
 	} {
 		t.Run(c.network+" "+c.to, func(t *testing.T) {
 			to := netip.MustParseAddr(c.to)
-			if from := echoOnce(t, c.network, to); from.IsValid() != c.answered || c.answered && from != to {
+			if from := echoOnce(t, c.network, to, connectToSelf); from.IsValid() != c.answered || c.answered && from != to {
 				t.Errorf("the answer is from %v", from)
 			}
 		})
+	}
+}
+
+func TestAPortWithNoRouteToItselfStillAnswers(t *testing.T) {
+	to := netip.MustParseAddr("127.9.8.7")
+	if from := echoOnce(t, "udp", to, func(int) error { return syscall.ENETUNREACH }); from != to {
+		t.Errorf("the answer is from %v", from)
 	}
 }
 
