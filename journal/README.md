@@ -117,7 +117,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [mechanisms.md](mechanisms.md) | Each heuristic, and the test that fails without it; one failure detector | |
 | [timers-8df9e75.md](timers-8df9e75.md) | The engine's thresholds at that release | |
 | [datagram-client.md](datagram-client.md) | The Go client's datagrams, and how it tells blocked UDP from a silent node | |
-| [where-the-time-goes.md](where-the-time-goes.md) | The peak's milliseconds and cores, on fifteen servers and on one; going wide by load | |
+| [where-the-time-goes.md](where-the-time-goes.md) | The peak's milliseconds and cores, on fifteen servers and on one; going wide by load | [three-cores.md](three-cores.md) |
+| [three-cores.md](three-cores.md) | The peak on three cores a node: level survivors, a shorter failover, and why a call costs only a tenth less | |
 | [short-turns.md](short-turns.md) | A busy driver passes its results on in mid-round; no garbage for each packet | |
 | [datagrams.md](datagrams.md) | Lone calls as sealed datagrams, each taken at most once | |
 | [floods-by-tcp.md](floods-by-tcp.md) | Floods and backlogs on thousands of connections: turns for users, stale piles, and equal waits | |

@@ -573,6 +573,7 @@ In the order of their names.
 - [A read of a bound key passed its lease's release](pipeline-passes-a-leases-end.md)
 - [A redis-py pipeline with a registered script got `NOSCRIPT` when its node stopped](pipelined-script-fails-at-failover.md)
 - [A subscriber that polled every 5 s or more never left a dead node](polling-subscriber-never-leaves-a-dead-node.md)
+- [A node with no route to its own address served no datagrams](port-closes-without-a-route-to-itself.md)
 - [After a power cut during a refill, slots wait for the old disk](power-cut-during-a-refill-waits.md)
 - [A prefix's backup loses its bound keys](prefix-backup-loses-its-bound-keys.md)
 - [A prefix meant less to a backup than to rights and limits](prefix-export-lacks-its-lines.md)
@@ -634,6 +635,7 @@ In the order of their names.
 - [After a refusal, a transaction ran unguarded or in pieces](refusal-leaves-a-transaction-unguarded.md)
 - [A bare TRYAGAIN made stock clients repeat a pipeline](refusal-makes-stock-clients-repeat.md)
 - [A refusal parted ioredis from its `WATCH`](refusal-parts-ioredis-from-its-watch.md)
+- [Three refusals passed as ordinary errors, and two doomed no `WATCH`](refusals-pass-as-ordinary.md)
 - [A refused `Assign` brought a deleted ride back](refused-assign-revives-a-ride.md)
 - [A write that an earlier release refused could still run](refused-by-an-earlier-release.md)
 - [A key that was down cost a JavaScript holder its lease](refused-key-costs-a-js-holder-its-lease.md)

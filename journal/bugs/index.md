@@ -204,7 +204,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | open | Relief hands slots round and round. | [1](relief-hands-slots-round-and-round.md) | [test](../../test/known/bugs/relief-hands-slots-round-and-round.sh) |
 | open | Costly scripts get no relief. | [1](costly-scripts-get-no-relief.md) | [test](../../test/known/bugs/costly-scripts-get-no-relief.sh) |
 | open | A hot key benches its owners in turn, and fan-in is unsteady. | [1](hot-key-benches-its-owners-in-turn.md), [2](fan-in-is-unsteady-again.md) | [test](../../test/known/bugs/hot-key-benches-its-owners-in-turn.sh) |
-| open | The peak collapses at 600,000 a second on three cores a node. | [1](peak-collapses-on-three-cores.md) | none yet |
+| open | The peak can still fail calls at 600,000 a second on three cores a node. | [1](peak-collapses-on-three-cores.md) | none yet |
 | open | Busy nodes that share cores unseat each other, or are benched. | [1](crowded-nodes-unseat-each-other.md) | [test](../../test/known/bugs/crowded-nodes-unseat-each-other.sh) |
 | open | Dozens of joins on a crowded core take a minute. | [1](crowded-joins-never-settle.md) | [test](../../test/known/bugs/crowded-joins-never-settle.sh) |
 | open | Hasty senders get nothing in time. | [1](hasty-senders-get-nothing-in-time.md) | [test](../../test/known/bugs/hasty-senders-get-nothing-in-time.sh) |
@@ -217,12 +217,13 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | open | 1,000 nodes did not carry the rush through a power cut. It was not run again with the clients' new budget. | [1](../fleet-on-machines.md), [2](../recovery-budget.md) | none yet |
 | open | Among 1,000 nodes, `resume` takes 11 s and `status` up to 7 s, and a slot may be refused for 4 ms a node after its majority is back. | [1](../fleet-on-machines.md), [2](../fleet.md) | none yet |
 | open | On many machines a key stalled for 885 ms at a zone's cut, and one slow machine holds up many slots while a zone is away. | [1](../fleet-on-machines.md), [2](../relief.md) | none yet |
-| open | The peak's p99 holds only on a quiet host, and not by TCP. Several other targets of speed are missed. | [1](../stalls.md), [2](../figures.md) | none yet |
+| open | The peak's p99 holds only on a quiet host, and not by TCP. Several other targets of speed are missed. | [1](../stalls.md), [2](../figures.md), [3](../three-cores.md) | none yet |
 | open | In a flood's first 0.3 s, other users wait. | [1](../shedding.md), [2](../floods-by-tcp.md) | none yet |
 | open | At 100 million keys, scans and imports are slow, and an import moves slots. | [1](../ten-times-the-data.md) | none yet |
 | open | A node of 128 MiB passed its memory limit under large rewrites, in an early release. | [1](garbage-outruns-the-collector.md), [2](large-rewrites-pass-max-memory.md) | none yet |
 | open | A lone node is slow for two seconds after its founding, and a thread with a wide timer slack can come back. | [1](timer-slack-delays-lone-calls.md) | none yet |
 | | **Tests and records** | | |
+| mended | A node with no route to its own address served no datagrams. | [1](port-closes-without-a-route-to-itself.md) |  |
 | mended | The tutorial's test failed, since status spoke of a dead node's load. | [1](status-speaks-of-a-dead-nodes-load.md) |  |
 | mended | The promo's example failed at one slow try. | [1](hunt-for-flaky-tests.md) |  |
 | mended | Most of the clients' suite, and the fault runs' time limit, left datagrams out. The scripted cases still do. | [1](tests-leave-datagrams-out.md) |  |
