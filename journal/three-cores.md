@@ -132,6 +132,6 @@ The slowest calls' attempts showed four mistakes. None was timed alone. Together
 - **The kernel and the ciphers take 9 of the 20 µs**, and the rest is flat: no function of ours has over 2%. A third less would halve all of our own code. On the slower hosts three survivors can take 430,000 to 450,000 a second, so no schedule holds 10 ms there.
 - **The p99 allows 300 ms of late arrivals.** In two traced runs on a quick host the freeze took 96 and 155 of them, the time away 148 and 178, the thaw 130 and 139, and the rest 96 and 83.
 - **A takeover costs three survivors about 130 ms of CPU**, after 20 to 25 ms of silence. The calls that are open at the freeze are answered 55 to 68 ms later, after their first repeat.
-- **A thaw costs each survivor about 45 ms of CPU at once**, for greetings, pre-votes and handshakes. Spreading that over half a second is the next thing to try.
+- **A thaw costs each survivor about 45 ms of CPU at once**, for greetings, pre-votes and handshakes. Spreading that over half a second is the next thing to try. This figure and the takeover's are rough, since their profile itself slowed the nodes.
 - **A growing file begins 25 extents a second**, each in a commit of 1.8 ms for the usual 0.4. To fill them beforehand was not tried.
 - **With a tenth of each core taken**, a write needs every shard of all three survivors, and a forwarded one meets each several times. Most late spells began with a step that had lost its CPU.

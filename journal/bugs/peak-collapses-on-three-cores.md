@@ -9,7 +9,7 @@
 - Once waits passed a client's timer, every call was sent twice. The timer took seconds to follow, and a node judged repeats only by its wait for a step.
 - A node's wish for fewer calls lapsed after a second without a reply. The client then sent all that it had piled up, and nodes got 1.7 calls for each that they answered.
 - Admission's line took 6% of a node.
-- The generator repeated all calls that were due before it read a reply, for up to 7 s. Real clients would not. So all its clients' hints lapsed together.
+- The generator repeated all calls that were due before it read a reply, and was 7 s behind within the freeze's second. Real clients would go on reading.
 
 **Fix.** An attempt is awaited for twice the client's last wait, which replaces two thresholds. A node judges a repeat by its calls' whole delay. A wish lasts while calls come up, and one a second goes to find out.
 The line is served in batches, and the generator reads after each 0.5 ms.
