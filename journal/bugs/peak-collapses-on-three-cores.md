@@ -20,5 +20,6 @@ With all of them, three runs failed 181,000, none and 137,000, and answered 501,
 **Tests.** `TestTheFirstRepeatIsEarlyUnlessTheLastCallWasSlow`, `TestAClientThatHearsNothingSendsOneCallASecondAndNotItsPile` and `TestAWheelKeepsWhatItsCallerLeaves`. The whole has none, since it takes 31 cores.
 
 **Cost.** A client whose last call, within a second, was slow waits twice as long before it passes over a dead node. A node that has recovered may be spared some calls until its next reply.
+By arithmetic, one on a slow link that calls less than once a second repeats about fifteen calls before its timer fits, where it repeated six.
 
 **What is left.** Calls that are held back draw lots at each retry, so the unluckiest wait for 10 s where the oldest of a queue would have waited for 2. Sending the oldest first was not built: in a lasting flood every answer would then be late.
