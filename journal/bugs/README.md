@@ -302,6 +302,7 @@ In the order of their names.
 - [A stock go-redis got `MOVED` as an error](goredis-without-redirects-gets-moved.md)
 - [An owner never learns that a member has its trust back](grant-is-never-acknowledged.md)
 - [A wait for a returning peer's word outlasted congestion by 16 s](greeting-outlasts-congestion.md)
+- [A test of growth looked at the shares too soon](growth-test-looks-too-soon.md)
 - [The chart's guard on pods goes stale after a reinstall](guard-goes-stale-after-a-reinstall.md)
 - [The fault runs took a transaction's replies for the agent's wrong answers](guest-misreads-a-transaction.md)
 - [A node of a large cluster never reached an owner whose corners were down](guide-is-never-tried.md)

@@ -224,6 +224,7 @@ This has all that was known at release 8 (1646c02a), and what testers have found
 | open | A lone node is slow for two seconds after its founding, and a thread with a wide timer slack can come back. | [1](timer-slack-delays-lone-calls.md) | none yet |
 | | **Tests and records** | | |
 | mended | A node with no route to its own address served no datagrams. | [1](port-closes-without-a-route-to-itself.md) |  |
+| mended | A test of growth failed once, since it judged the nodes' shares too soon. | [1](growth-test-looks-too-soon.md) |  |
 | mended | The tutorial's test failed, since status spoke of a dead node's load. | [1](status-speaks-of-a-dead-nodes-load.md) |  |
 | mended | The promo's example failed at one slow try. | [1](hunt-for-flaky-tests.md) |  |
 | mended | Most of the clients' suite, and the fault runs' time limit, left datagrams out. The scripted cases still do. | [1](tests-leave-datagrams-out.md) |  |

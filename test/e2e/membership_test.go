@@ -147,11 +147,16 @@ func TestGrowAndReplaceEveryOriginalNode(t *testing.T) {
 		addNode(t, grid)
 	}
 	must(t, grid.Start(t.Context()))
-	for _, n := range awaitNodes(t, grid, 6).Nodes {
-		if n.Owns < keyslot.Count/7 || n.Slots > keyslot.Count*4/7 {
-			t.Errorf("%s owns %d slots and holds %d", n.Name, n.Owns, n.Slots)
+	// A cluster is healthy also while a stand-in has yet to hand some slots to their preferred owner.
+	eventually(t, "each node owns and holds its share", func() bool {
+		uneven := func(n status.Node) bool { return n.Owns < keyslot.Count/7 || n.Slots > keyslot.Count*4/7 }
+		nodes := awaitNodes(t, grid, 6).Nodes
+		if i := slices.IndexFunc(nodes, uneven); i >= 0 {
+			t.Logf("%s owns %d slots and holds %d", nodes[i].Name, nodes[i].Owns, nodes[i].Slots)
+			return false
 		}
-	}
+		return true
+	})
 	for _, node := range grid.Nodes[:3] {
 		operate(t, grid, "node", "remove", node.Name)
 		node.Kill()
